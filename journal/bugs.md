@@ -97,6 +97,10 @@ those of the day. All are in `TestSeeds`, and the tests named are scripts that f
 - A section whose members had all changed during a fault stayed unknown to its neighbours, and an anchor among them could not
   give it a checkpoint, though the section itself was asking. The anchor now fetches a neighbour's key from whoever asks (2681).
 - The only anchor was evicted, drew a place in a section that it knew nobody in, and asked only its dead seeds (6859).
+- **A merge took over 20 s, with one side sealed (P4).** New members could not judge an old key that a newcomer had worked on, and voted against
+  every proposal that named it (9937; `TestMembersThatCannotJudgeANewcomersWorkDoNotHoldUpALink` in `internal/core`). It takes a third
+  of the members to be newer than a newcomer's ticket. See [sections-and-admission.md](sections-and-admission.md).
+- A leaver waited for ever in a section of four with one silent member (3871; `TestALeaverGetsOutOfASmallestSectionWithASilentMember`). See [merging.md](merging.md).
 
 ## Receipts that came 30 s after a heal
 

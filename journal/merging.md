@@ -35,6 +35,21 @@ merges and none failed. The trouble was in what a merge does to *knowledge*.
 - **Nodes were stranded.** One that slept through a merge could know nobody who still answered for its address.
   The simulator found that too.
 
+## Leavers wait for the merge
+
+A section used to let its leavers go first, and commit when it found itself short. That went wrong in two ways, and the
+simulator found both. Several leavers at once could take a section down to one or two members, of whom one hostile one is
+over a third (seed 941). And in a section of four with one silent member the leaver could not go at all, since the other
+three would have had no quorum. As it had not gone the section was not short, so it never committed (seed 3871).
+
+Now a link may not take a section below its least size by letting a leaver go. The notices that must wait are shown in
+the proposal to commit, as its reason, and are acted on by the half. A half keeps enough leavers to bring half the least
+size, so that the merged key starts no smaller than a section at rest.
+
+A floor alone would do harm. The sibling may be down, and a process that is told to stop exits after two minutes whatever
+its section says: ten of twenty would take the quorum with them. So after one minute a leaver signs an *urgent* notice, to
+which the floor does not apply. We chose that over a timer in each member because it keeps validity a matter of evidence.
+
 ## What is left
 
 A side that has sealed its half waits for the other. If the sibling loses its quorum at just that moment, both are

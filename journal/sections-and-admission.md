@@ -43,5 +43,10 @@ seats fall free. [docs/security.md](../docs/security.md) says so.
 
 - **Any frame counted as a sign of life.** A node that had joined again next door kept its old seat alive by relaying.
   The simulator found it.
+- **Each member judged for itself whether a newcomer's work was recent.** The work may be over any section's key, and a member
+  that came later inherits only the newest. It took the key for retired, and voted against the whole proposal. With four such
+  members in ten, each round failed in 4 s until one of them led, while the sibling waited sealed (seed 9937). Members now list the keys
+  that they find recent in their statements of readiness, and a newcomer needs the word of more than a third.
 - **A wish that cannot be met** (seating a dead reserve, say) ends in a renewal, and the new key has the same wish.
-  We saw that coming, and each such renewal doubles the wait before the next, up to two minutes.
+  We saw that coming, and each such renewal doubles the wait before the next, up to two minutes. The wish to commit or
+  to merge is spared that, since others wait for it.

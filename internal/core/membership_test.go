@@ -8,6 +8,7 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/membership"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/quorum"
@@ -97,5 +98,37 @@ func TestKnockingFastDoesNotMultiplyProbes(t *testing.T) {
 	knocks := slices.Repeat([]peer.Message{&peer.Join{Contact: contact, Key: w.status(w.nodes[0]).Ref}}, 100)
 	if probes := w.turn(w.nodes[0], core.Frame{From: contact.Key, Data: peer.Encode(knocks...)}).Probes; len(probes) != 1 {
 		t.Errorf("%d probes", len(probes))
+	}
+}
+
+// Members that came later never knew the key that a newcomer worked on. They used
+// to vote against every link that admitted it, and so held up a merge (seed 9937).
+func TestMembersThatCannotJudgeANewcomersWorkDoNotHoldUpALink(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	section, neighbour := w.nodes[:seats], w.nodes[seats:]
+	w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
+		news := is[*peer.Tell](m) || is[*peer.Answer](m)
+		return !news || (to != section[2].Key && to != section[3].Key)
+	}
+	w.turn(neighbour[3], core.Leave{})
+	w.run(5 * time.Second)
+	join := &peer.Join{Contact: chain.Contact{Key: secret("newcomer").Public(), Endpoint: "newcomer:1"}, Key: w.status(neighbour[0]).Ref}
+	if slices.Contains(w.status(section[3]).Neighbours, join.Key) {
+		t.Fatal("every member knows the key")
+	}
+	for place := (address.Address{0xff}); !w.status(section[0]).Key.Prefix.Contains(place); {
+		join.Nonce++
+		place, _ = membership.Place(w.Network, join)
+	}
+	for range 90 { // a leader that cannot judge it proposes nothing for it, so it may take several keys
+		for _, n := range section {
+			w.send(join.Contact.Key, n.Key, join)
+		}
+		w.run(time.Second)
+	}
+	census := w.status(section[0]).Census
+	if _, admitted := census.Find(join.Contact.Key); !admitted {
+		t.Error("the newcomer is still at the door")
 	}
 }

@@ -20,7 +20,7 @@ const (
 	workSlice = 1 << 14
 	// A candidate is forgotten unless it keeps knocking.
 	candidateFor  = 10 * time.Second
-	maxCandidates = 64
+	maxCandidates = peer.MaxRecent
 )
 
 // joining is a node's way into a section.
@@ -138,7 +138,17 @@ func (m *Membership) Reached(contact chain.Contact) {
 	}
 }
 
-// admissible forgets stale candidates, and returns those whom the next link should admit.
+// recentKeys returns the keys that candidates have worked on, if they are still recent.
+func (m *Membership) recentKeys() (keys []quorum.Hash) {
+	for _, c := range m.candidates {
+		if !slices.Contains(keys, c.Key.ID) && m.recent(c.Key) == nil {
+			keys = append(keys, c.Key.ID)
+		}
+	}
+	return keys
+}
+
+// admissible forgets stale candidates, and returns those who could be admitted, first come first.
 func (m *Membership) admissible() (joins []peer.Join) {
 	t := m.term
 	m.candidates = slices.DeleteFunc(m.candidates, func(c *candidate) bool {
@@ -147,7 +157,7 @@ func (m *Membership) admissible() (joins []peer.Join) {
 		return present || !t.Prefix.Contains(place) || m.env.Now.Sub(c.knocked) > candidateFor
 	})
 	for _, c := range m.candidates {
-		if c.reached && len(joins) < maxJoins && len(t.Census.Reserves) < maxReserves && m.recent(c.Key) == nil {
+		if c.reached && len(t.Census.Reserves) < maxReserves && m.recent(c.Key) == nil {
 			joins = append(joins, c.Join)
 		}
 	}

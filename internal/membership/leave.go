@@ -12,6 +12,9 @@ import (
 
 const (
 	leaveEvery = time.Second
+	// urgentAfter is how long a leaver waits for a merge. A process that is told to stop has only
+	// twice as long, and a small section is better than one that has lost its quorum.
+	urgentAfter = time.Minute
 	// rejoinAfter is how long an evicted node waits for its successors before it seeks a new place anyway.
 	rejoinAfter = 10 * time.Second
 	// shedAfter is how long state is kept after a handover has been seen to be over.
@@ -21,6 +24,7 @@ const (
 // departure is a node's way out of a section, or out of half of one.
 type departure struct {
 	leaving, left bool
+	resigned      time.Time
 	polled        time.Time
 	farewell      env.Timer
 	shedding      env.Timer
@@ -33,7 +37,9 @@ func (m *Membership) Left() bool { return m.left }
 
 // Depart gives up the node's place for good.
 func (m *Membership) Depart() {
-	m.leaving = true
+	if !m.leaving {
+		m.leaving, m.resigned = true, m.env.Now
+	}
 	m.stopJoining()
 	m.env.Set(&m.farewell, leaveEvery, m.Depart)
 	t := m.term
@@ -41,7 +47,8 @@ func (m *Membership) Depart() {
 	case !m.Placed || (t.Census != nil && len(t.Nodes()) == 1 && t.Prefix.Len() == 0 && m.atlas.Settled()):
 		m.left = true // there is nobody to hand over to
 	case m.atlas.Settled():
-		leave := &peer.Leave{Node: m.env.Self.Key, Signature: m.env.Sign(peer.LeaveDigest(m.env.Net, m.Address))}
+		leave := &peer.Leave{Node: m.env.Self.Key, Urgent: m.env.Now.Sub(m.resigned) >= urgentAfter}
+		leave.Signature = m.env.Sign(leave.Digest(m.env.Net, m.Address))
 		m.env.SendAll(t.Members, leave)
 		m.Leave(leave)
 	default:
@@ -52,16 +59,28 @@ func (m *Membership) Depart() {
 // Leave takes a node's notice.
 func (m *Membership) Leave(leave *peer.Leave) {
 	t := m.term
-	if !t.member || t.Census == nil || slices.ContainsFunc(m.leaves, func(old peer.Leave) bool { return old.Node == leave.Node }) {
+	same := func(old peer.Leave) bool { return old.Node == leave.Node }
+	if i := slices.IndexFunc(m.leaves, same); !t.member || t.Census == nil || (i >= 0 && (m.leaves[i].Urgent || !leave.Urgent)) {
 		return
 	}
 	node, present := t.Find(leave.Node)
 	if !present {
 		m.env.Send(chain.Contact{Key: leave.Node}, m.trust.Greeting(false))
-	} else if m.env.Net.Signed(leave.Node, peer.LeaveDigest(m.env.Net, node.Address), leave.Signature) {
-		m.leaves, m.fruitless = append(m.leaves, *leave), 0
+	} else if m.env.Net.Signed(leave.Node, leave.Digest(m.env.Net, node.Address), leave.Signature) {
+		m.leaves = slices.DeleteFunc(m.leaves, same)
+		turn := len(m.leaves)
+		if leave.Urgent {
+			turn = 0
+		}
+		m.leaves, m.fruitless = slices.Insert(m.leaves, turn, *leave), 0
 		m.consider()
 	}
+}
+
+// releasable reports whether some leaver could go without a merge.
+func (m *Membership) releasable() bool {
+	t := m.term
+	return len(m.leaves) > 0 && (m.leaves[0].Urgent || t.Prefix.Len() == 0 || len(t.Nodes()) > m.env.Net.Params.MinSeats)
 }
 
 // outside serves the node's sealed state for as long as it is needed. Then the node goes, or joins again.

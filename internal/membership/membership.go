@@ -82,7 +82,7 @@ type Membership struct {
 	departure
 
 	candidates []*candidate
-	leaves     []peer.Leave
+	leaves     []peer.Leave // in their turn, the urgent first
 	compaction *compaction
 	// fruitless counts the renewals in a row that came of wanting something else.
 	fruitless int

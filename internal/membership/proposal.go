@@ -28,13 +28,15 @@ const (
 // Proposal is what members agree on. It holds only evidence: the statement
 // follows from it by a fixed rule, so a proposer cannot choose who sits.
 type Proposal struct {
-	Kind    chain.Kind
-	Birth   time.Time
-	Joins   []peer.Join
-	Leaves  []peer.Leave
-	Readies []peer.Ready
-	Sibling quorum.Hash  // for a merge, the sibling's pledge
-	Plan    *quorum.Plan // for signing the link jointly; it has no bearing on the statement
+	Kind   chain.Kind
+	Birth  time.Time
+	Joins  []peer.Join
+	Leaves []peer.Leave
+	// Deferred are notices that must wait for a merge, and show that one is needed.
+	Deferred []peer.Leave
+	Readies  []peer.Ready
+	Sibling  quorum.Hash  // for a merge, the sibling's pledge
+	Plan     *quorum.Plan // for signing the link jointly; it has no bearing on the statement
 }
 
 // Code implements the canonical encoding.
@@ -43,6 +45,7 @@ func (p *Proposal) Code(c *wire.Coder) {
 	c.Time(&p.Birth)
 	wire.List(c, &p.Joins, maxJoins)
 	wire.List(c, &p.Leaves, chain.MaxNodes)
+	wire.List(c, &p.Deferred, chain.MaxNodes)
 	wire.List(c, &p.Readies, chain.MaxNodes)
 	p.Sibling.Code(c)
 	wire.Optional(c, &p.Plan)
@@ -73,8 +76,8 @@ func (p *Proposal) authentic(n *chain.Network, key chain.Trusted, census *chain.
 		}
 		seen[ready.Node] = true
 	}
-	for _, leave := range p.Leaves {
-		if node, ok := census.Find(leave.Node); !ok || !n.Signed(leave.Node, peer.LeaveDigest(n, node.Address), leave.Signature) {
+	for _, leave := range slices.Concat(p.Leaves, p.Deferred) {
+		if node, ok := census.Find(leave.Node); !ok || !n.Signed(leave.Node, leave.Digest(n, node.Address), leave.Signature) {
 			return errors.New("a notice of leaving is false")
 		}
 	}
@@ -84,9 +87,29 @@ func (p *Proposal) authentic(n *chain.Network, key chain.Trusted, census *chain.
 		if _, present := census.Find(newcomer); present || seen[newcomer] || !worked || !key.Prefix.Contains(place) {
 			return errors.New("a newcomer has no place here")
 		}
+		if !p.recent(key.Roster, p.Joins[i].Key) {
+			return errors.New("too few say that a newcomer's work is recent")
+		}
 		seen[newcomer] = true
 	}
 	return nil
+}
+
+// recent reports whether more than a third of the members vouch for a key that was worked on.
+// Each cannot be left to judge for itself: one that came later never knew the key, and would refuse.
+func (p *Proposal) recent(roster quorum.Roster, key chain.Ref) bool {
+	witnesses := 0
+	for _, ready := range p.Readies {
+		if roster.Has(ready.Node) && slices.Contains(ready.Recent, key.ID) {
+			witnesses++
+		}
+	}
+	return witnesses >= roster.Witnesses()
+}
+
+// hollows reports whether p leaves fewer seated than a floor, by letting go of someone who could have waited.
+func (p *Proposal) hollows(seated, floor int) bool {
+	return seated < floor && slices.ContainsFunc(p.Leaves, func(leave peer.Leave) bool { return !leave.Urgent })
 }
 
 // gone returns who leaves, and who is evicted on the word of a quorum of the members.
@@ -121,6 +144,9 @@ func (p *Proposal) Outcome(n *chain.Network, key chain.Trusted, census *chain.Ce
 		if err != nil {
 			return nil, nil, err
 		}
+		if p.hollows(len(half.Ready), (n.Params.MinSeats+1)/2) {
+			return nil, nil, errors.New("leavers must help to fill the merged section")
+		}
 		statement.Half = half
 	case chain.Split:
 		prefixes = []address.Prefix{key.Prefix.Child(0), key.Prefix.Child(1)}
@@ -133,6 +159,9 @@ func (p *Proposal) Outcome(n *chain.Network, key chain.Trusted, census *chain.Ce
 		next, ok := p.seat(n, members, reserves)
 		if !ok || (p.Kind == chain.Split && (len(members)+len(reserves) < n.Params.SplitSeats || len(next.Members) < n.Params.MinSeats)) {
 			return nil, nil, fmt.Errorf("too few nodes are ready for section %v", prefix)
+		}
+		if prefix.Len() > 0 && p.hollows(len(next.Members), n.Params.MinSeats) {
+			return nil, nil, errors.New("leavers must wait for the merge")
 		}
 		for i := range p.Joins {
 			if place, _ := Place(n, &p.Joins[i]); prefix.Contains(place) && len(next.Reserves) < maxReserves {

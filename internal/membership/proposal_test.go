@@ -54,10 +54,20 @@ func (s *section) readies(like peer.Ready, nodes ...int) (list []peer.Ready) {
 
 func (s *section) leaves(nodes ...int) (list []peer.Leave) {
 	for _, i := range nodes {
-		node := s.nodes[i]
-		list = append(list, peer.Leave{Node: node.Key, Signature: s.Network.Sign(s.Secret(node.Key), peer.LeaveDigest(s.Network, node.Address))})
+		list = append(list, s.notice(i, false))
 	}
 	return list
+}
+
+func (s *section) notice(node int, urgent bool) peer.Leave {
+	leave := peer.Leave{Node: s.nodes[node].Key, Urgent: urgent}
+	leave.Signature = s.Network.Sign(s.Secret(leave.Node), leave.Digest(s.Network, s.nodes[node].Address))
+	return leave
+}
+
+// welcome returns the word of some nodes that the section's key is recent.
+func (s *section) welcome(nodes ...int) []peer.Ready {
+	return s.readies(peer.Ready{Recent: []quorum.Hash{s.key.Ref.ID}}, nodes...)
 }
 
 // join finds a ticket for a node that does or does not work, and that falls under a prefix.
@@ -97,7 +107,7 @@ func TestWhoSitsAfterAChange(t *testing.T) {
 		"a quorum evicts":                {Proposal{Readies: accuse(0, 1, 2, 3, 4)}, upTo(6), []int{7, 8, 9}},
 		"one short of it does not":       {Proposal{Readies: slices.Concat(accuse(0, 1, 2, 3), ready(4))}, upTo(7), []int{7, 8, 9}},
 		"nor with a reserve's help":      {Proposal{Readies: slices.Concat(accuse(0, 1, 2, 3, 9), ready(4))}, upTo(7), []int{7, 8, 9}},
-		"a newcomer waits last":          {Proposal{Readies: ready(upTo(10)...), Joins: []peer.Join{newcomer}}, upTo(9), []int{9, -1}},
+		"a newcomer waits last":          {Proposal{Readies: slices.Concat(s.welcome(0, 1, 2), ready(upTo(10)[3:]...)), Joins: []peer.Join{newcomer}}, upTo(9), []int{9, -1}},
 	} {
 		c.proposal.Kind, c.proposal.Birth = chain.Change, s.Now
 		if err := c.proposal.authentic(s.Network, s.key, s.census); err != nil {
@@ -120,26 +130,58 @@ func TestWhoSitsAfterAChange(t *testing.T) {
 }
 
 func TestFalseEvidenceIsRefused(t *testing.T) {
-	s, later := newSection("0", 0, quorum.Hash{}), newSection("0", 1, quorum.Hash{})
-	outsider := later.nodes[members]
+	s, later := newSection("0", 1, quorum.Hash{}), newSection("0", 2, quorum.Hash{})
+	outsider := later.nodes[members+1]
 	altered := s.readies(peer.Ready{}, 0)
 	altered[0].Silent = []quorum.PublicKey{s.nodes[1].Key}
 	forced := s.leaves(0)
 	forced[0].Node = s.nodes[1].Key
+	hurried := s.leaves(0)
+	hurried[0].Urgent = true
+	welcome := s.welcome(0, 1, 2)
 	good := s.join(outsider, true, s.key.Prefix)
 	for name, p := range map[string]Proposal{
-		"an altered report":         {Readies: altered},
-		"a report twice":            {Readies: s.readies(peer.Ready{}, 0, 0)},
-		"a report for another key":  {Readies: later.readies(peer.Ready{}, 0)},
-		"somebody else's notice":    {Leaves: forced},
-		"an outsider's notice":      {Leaves: later.leaves(members)},
-		"a newcomer without work":   {Joins: []peer.Join{s.join(outsider, false, s.key.Prefix)}},
-		"a newcomer from elsewhere": {Joins: []peer.Join{s.join(outsider, true, s.key.Prefix.Sibling())}},
-		"a newcomer twice":          {Joins: []peer.Join{good, good}},
-		"a member as a newcomer":    {Joins: []peer.Join{s.join(s.nodes[0], true, s.key.Prefix)}},
+		"an altered report":           {Readies: altered},
+		"a report twice":              {Readies: s.readies(peer.Ready{}, 0, 0)},
+		"a report for another key":    {Readies: later.readies(peer.Ready{}, 0)},
+		"somebody else's notice":      {Leaves: forced},
+		"an outsider's notice":        {Leaves: later.leaves(members + 1)},
+		"a false deferred notice":     {Deferred: forced},
+		"a notice made urgent":        {Leaves: hurried},
+		"work that too few vouch for": {Readies: s.welcome(0, 1, members), Joins: []peer.Join{good}},
+		"a newcomer without work":     {Readies: welcome, Joins: []peer.Join{s.join(outsider, false, s.key.Prefix)}},
+		"a newcomer from elsewhere":   {Readies: welcome, Joins: []peer.Join{s.join(outsider, true, s.key.Prefix.Sibling())}},
+		"a newcomer twice":            {Readies: welcome, Joins: []peer.Join{good, good}},
+		"a member as a newcomer":      {Readies: welcome, Joins: []peer.Join{s.join(s.nodes[0], true, s.key.Prefix)}},
 	} {
 		if p.authentic(s.Network, s.key, s.census) == nil {
 			t.Errorf("%s was taken", name)
+		}
+	}
+}
+
+func TestOnlyUrgentLeaversTakeASectionBelowItsFloor(t *testing.T) {
+	for name, c := range map[string]struct {
+		prefix          string
+		kind            chain.Kind
+		patient, urgent int
+		allowed         bool
+	}{
+		"down to four":            {"0", chain.Change, 3, 0, true},
+		"down to three":           {"0", chain.Change, 4, 0, false},
+		"one of them could wait":  {"0", chain.Change, 1, 3, false},
+		"none of them could":      {"0", chain.Change, 0, 4, true},
+		"nobody to merge with":    {"*", chain.Change, 6, 0, true},
+		"two go into the merge":   {"0", chain.Merge, 5, 0, true},
+		"one goes into the merge": {"0", chain.Merge, 6, 0, false},
+	} {
+		s := newSection(c.prefix, 0, quorum.Hash{1})
+		p := Proposal{Kind: c.kind, Birth: s.Now, Readies: s.readies(peer.Ready{Sibling: true}, upTo(members)...)}
+		for i := range c.patient + c.urgent {
+			p.Leaves = append(p.Leaves, s.notice(i, i < c.urgent))
+		}
+		if _, _, err := p.Outcome(s.Network, s.key, s.census); (err == nil) != c.allowed {
+			t.Errorf("%s: the error is %v", name, err)
 		}
 	}
 }

@@ -55,12 +55,8 @@ func (m *Membership) consider() {
 		return
 	}
 	wait := m.env.Net.Params.Renewal - m.atlas.Age(t.Key)
-	if _, wanted := m.wish(); wanted || len(m.leaves) > 0 || len(m.admissible()) > 0 || len(m.silent()) > 0 {
-		pause := time.Duration(0)
-		if m.fruitless > 0 {
-			pause = min(backoff<<min(m.fruitless-1, 8), maxBackoff)
-		}
-		wait = min(wait, pause-m.env.Now.Sub(t.began))
+	if wish, wanted := m.wish(); wanted || m.releasable() || len(m.admissible()) > 0 || len(m.silent()) > 0 {
+		wait = min(wait, m.pause(wish)-m.env.Now.Sub(t.began))
 	}
 	if wait > 0 {
 		m.env.Set(&t.review, wait, m.consider)
@@ -68,6 +64,17 @@ func (m *Membership) consider() {
 	}
 	t.agreement.Wake(m.env.Now)
 	m.stirred = true
+}
+
+// pause is how long a key is left in peace, after renewals that changed nothing.
+func (m *Membership) pause(wish chain.Kind) time.Duration {
+	switch {
+	case m.fruitless == 0:
+		return 0
+	case wish == chain.Commit || wish == chain.Merge:
+		return backoff // others wait for these, and the sibling may have stopped serving
+	}
+	return min(backoff<<min(m.fruitless-1, 8), maxBackoff)
 }
 
 // resumeAgreement picks up the votes that this node cast under the term's key before a restart.
@@ -123,14 +130,6 @@ func (m *Membership) timely(t *term, p *Proposal) error {
 	if p.Birth.Sub(m.env.Now).Abs() > params.Skew {
 		return errors.New("the birth time is not now")
 	}
-	for i := range p.Joins {
-		if err := m.recent(p.Joins[i].Key); atlas.Missing(err) {
-			m.trust.Await(p.Joins[i].Key, m.env.Cause.Peer, func() { m.stirred = true })
-			return err
-		} else if err != nil {
-			return err
-		}
-	}
 	switch sibling, partnered := m.partner(); {
 	case p.Kind == chain.Merge && (!partnered || sibling.Pledge != p.Sibling):
 		return errors.New("the sibling has not committed")
@@ -144,6 +143,9 @@ func (m *Membership) timely(t *term, p *Proposal) error {
 
 func (m *Membership) starves(t *term, p *Proposal) bool {
 	gone := p.gone(t.Roster)
+	for _, leave := range p.Deferred {
+		gone[leave.Node] = true
+	}
 	return len(slices.DeleteFunc(t.Nodes(), func(node chain.Node) bool { return gone[node.Key] })) < m.env.Net.Params.MinSeats
 }
 
@@ -181,7 +183,7 @@ func (m *Membership) stopGathering() {
 func (m *Membership) Ready(from quorum.PublicKey, ready *peer.Ready) {
 	t := m.term
 	// Only members' reports count, and enough of the reserves' would overfill a proposal.
-	if t.gathering == nil || from != ready.Node || (len(ready.Silent) > 0 && !t.Roster.Has(from)) {
+	if t.gathering == nil || from != ready.Node || (len(ready.Silent)+len(ready.Recent) > 0 && !t.Roster.Has(from)) {
 		return
 	}
 	if _, ok := t.Find(from); !ok || !m.env.Net.Signed(from, ready.Digest(m.env.Net, t.Ref.ID), ready.Signature) {
@@ -196,7 +198,13 @@ func (m *Membership) Ready(from quorum.PublicKey, ready *peer.Ready) {
 // propose offers the most that the evidence at hand allows, unless more is worth waiting for.
 func (m *Membership) propose() {
 	t := m.term
-	p := Proposal{Birth: chain.Millis(m.env.Now), Readies: t.gathering.readies, Leaves: m.leaves, Joins: m.admissible()}
+	p := Proposal{Birth: chain.Millis(m.env.Now), Readies: t.gathering.readies, Leaves: m.leaves}
+	knocking := m.admissible()
+	for _, join := range knocking {
+		if len(p.Joins) < maxJoins && p.recent(t.Roster, join.Key) {
+			p.Joins = append(p.Joins, join)
+		}
+	}
 	if p.Birth.Before(t.Birth) {
 		p.Birth = t.Birth
 	}
@@ -216,7 +224,7 @@ func (m *Membership) propose() {
 		p.Readies = m.prudent(t, &p)
 	}
 	best := m.feasible(t, p, wish)
-	if best.Kind != wish && waited < gatherMax && (wanted || stragglers) {
+	if best.Kind != wish && waited < gatherMax && (wanted || stragglers || len(knocking) > len(p.Joins)) {
 		return
 	}
 	best.Plan = m.plan(t, &best)
@@ -251,6 +259,9 @@ func (m *Membership) feasible(t *term, p Proposal, wish chain.Kind) Proposal {
 		for _, kind := range []chain.Kind{wish, chain.Change} {
 			try := p
 			try.Kind, try.Leaves = kind, p.Leaves[:leaves]
+			if kind == chain.Commit {
+				try.Deferred = p.Leaves[leaves:]
+			}
 			statement, _, err := try.Outcome(m.env.Net, t.Trusted, t.Census)
 			if err == nil && m.timely(t, &try) == nil && (kind != chain.Change || statement.Children[0].Census != t.Key.Census) {
 				return try
@@ -332,6 +343,9 @@ func (m *Membership) seal(t *term, value []byte) {
 	}
 	m.env.Log.Debug("sealed", "key", t.Ref, "kind", p.Kind)
 	m.atlas.Seal()
+	for i := range p.Deferred {
+		m.Leave(&p.Deferred[i]) // or a notice shown only to a hostile leader would force a merge and cost no seat
+	}
 	for _, census := range censuses {
 		atlas.PutCensus(m.env.Net, m.env.Store, census)
 	}

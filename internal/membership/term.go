@@ -229,7 +229,7 @@ func (m *Membership) approachSibling() {
 	m.repair.Stop(t.siblingGoal)
 	t.sibling = sibling.Ref
 	t.siblingGoal = &repair.Goal{From: *sibling, Scope: sibling.Prefix, Need: sibling.Roster.Witnesses(), Done: func() {
-		t.siblingSynced = true
+		t.siblingSynced, m.fruitless = true, 0
 		m.consider()
 	}}
 	m.repair.Start(t.siblingGoal)
@@ -255,7 +255,7 @@ func (m *Membership) answerAskers() {
 	}
 	ready := &peer.Ready{Node: m.env.Self.Key, Sibling: t.siblingSynced}
 	if t.member {
-		ready.Silent, ready.Commitment = m.silent(), m.commit(t)
+		ready.Silent, ready.Recent, ready.Commitment = m.silent(), m.recentKeys(), m.commit(t)
 	}
 	ready.Signature = m.env.Sign(ready.Digest(m.env.Net, t.Ref.ID))
 	for _, asker := range t.askers {

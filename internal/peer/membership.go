@@ -26,19 +26,21 @@ func (m *Join) Code(c *wire.Coder) {
 // Leave gives up a place for good.
 type Leave struct {
 	Node      quorum.PublicKey
+	Urgent    bool // it cannot wait for a merge any longer
 	Signature quorum.Signature
 }
 
 // Code implements the canonical encoding.
 func (m *Leave) Code(c *wire.Coder) {
 	m.Node.Code(c)
+	c.Bool(&m.Urgent)
 	m.Signature.Code(c)
 }
 
-// LeaveDigest returns what a leaver signs. It names the address, so it cannot
+// Digest returns what a leaver signs. It names the address, so it cannot
 // be replayed against a node that has joined again.
-func LeaveDigest(n *chain.Network, place address.Address) quorum.Hash {
-	return n.Digest("leave", &place)
+func (m *Leave) Digest(n *chain.Network, place address.Address) quorum.Hash {
+	return n.Digest("leave", &place, wire.Func(func(c *wire.Coder) { c.Bool(&m.Urgent) }))
 }
 
 // Prepare asks the nodes of a section for their Ready, on behalf of a proposal to come.
@@ -47,24 +49,29 @@ type Prepare struct{ Key chain.Ref }
 // Code implements the canonical encoding.
 func (m *Prepare) Code(c *wire.Coder) { m.Key.Code(c) }
 
-// Ready is a node's signed word that it is synced and could take a seat, and
-// its report of who has fallen silent.
+// Ready is a node's signed word that it is synced and could take a seat. A member
+// also reports who has fallen silent, and whose proofs of work are over recent keys.
 type Ready struct {
 	Node      quorum.PublicKey
 	Sibling   bool // it has synced the sibling's streams too
 	Silent    []quorum.PublicKey
+	Recent    []quorum.Hash // keys that the newcomers at its door have worked on
 	Signature quorum.Signature
 	// Commitment is a member's first step towards signing the link jointly. It is not signed, and only the leader needs it.
 	Commitment *quorum.Commitment
 }
 
-// MaxSilent bounds one report. Any more wait for the next link.
-const MaxSilent = 32
+// These bound one report. Any more wait for the next link.
+const (
+	MaxSilent = 32
+	MaxRecent = 64
+)
 
 func (m *Ready) codeSigned(c *wire.Coder) {
 	m.Node.Code(c)
 	c.Bool(&m.Sibling)
 	wire.List(c, &m.Silent, MaxSilent)
+	wire.List(c, &m.Recent, MaxRecent)
 }
 
 // Code implements the canonical encoding.

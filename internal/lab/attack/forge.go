@@ -214,7 +214,9 @@ func (f *forger) forgeAck() {
 func (f *forger) forgeLeave() {
 	if members := f.own().Members; len(members) > 0 {
 		if victim := pick(f.agent, members); victim.Key != f.self.Key {
-			f.sendAll("notices", members, &peer.Leave{Node: victim.Key, Signature: f.net.Sign(f.secret, peer.LeaveDigest(f.net, victim.Address))})
+			notice := &peer.Leave{Node: victim.Key}
+			notice.Signature = f.net.Sign(f.secret, notice.Digest(f.net, victim.Address))
+			f.sendAll("notices", members, notice)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/lab/sim"
 )
 
@@ -95,5 +96,34 @@ func TestASectionServesOnWhenItsClocksAreSetBack(t *testing.T) {
 	w.Kill(w.Nodes()...).Heal()
 	chat(w, both(w, "0", "1"), time.Second, 5*time.Second)
 	w.Run(5 * time.Second)
+	finish(t, w)
+}
+
+func TestALeaverGetsOutOfASmallestSectionWithASilentMember(t *testing.T) {
+	t.Parallel()
+	w := sim.New(network(sim.Small(), 5, "0", "1"))
+	members := movable(w, w.Members(first("0")))
+	members[0].Leave()
+	w.Rest()
+	w.Attack(attack.Silent, members[1])
+	members[2].Leave()
+	w.Await("the departure", 20*time.Second, func() bool { return !members[2].Up() })
+	finish(t, w)
+}
+
+func TestLeaversWaitForTheMergeButNotForEver(t *testing.T) {
+	t.Parallel()
+	w := sim.New(network(sim.Small(), 7, "0", "1"))
+	w.Run(time.Second)
+	w.Pause(w.Members(first("1"))...)
+	leavers := movable(w, w.Members(first("0")))[:5]
+	for _, n := range leavers {
+		n.Leave()
+	}
+	w.Run(50 * time.Second)
+	if seated := len(w.Members(first("0"))); seated != w.Network.Params.MinSeats {
+		t.Errorf("%d members wait for the merge", seated)
+	}
+	w.Await("the departures", 30*time.Second, func() bool { return !slices.ContainsFunc(leavers, (*sim.Node).Up) })
 	finish(t, w)
 }
