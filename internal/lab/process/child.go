@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"runtime/pprof"
 	"slices"
 	"syscall"
@@ -115,6 +116,8 @@ type child struct {
 	reports chan report
 	attacks chan attack.Order
 	lastID  call.ID
+	// profiles is the directory of the CPU profile, once there is one.
+	profiles string
 }
 
 // The parent's calls count up from here, far beyond any that the driver will make.
@@ -142,7 +145,7 @@ func (c *child) obey(orders *gob.Decoder, log *slog.Logger) {
 		case o.Attack != nil:
 			c.attacks <- *o.Attack
 		case o.Profile != nil:
-			err = profile(*o.Profile)
+			err = c.profile(o.Profile.File)
 		}
 		if err != nil {
 			log.Error("cannot obey the lab", "error", err)
@@ -151,16 +154,29 @@ func (c *child) obey(orders *gob.Decoder, log *slog.Logger) {
 	}
 }
 
-func profile(name string) error {
+// profile starts a CPU profile, or ends it and writes one of the heap beside it.
+func (c *child) profile(name string) error {
 	if name == "" {
 		pprof.StopCPUProfile()
-		return nil
+		return c.profileHeap()
 	}
 	file, err := os.Create(name)
 	if err != nil {
 		return err
 	}
+	c.profiles = filepath.Dir(name)
 	return pprof.StartCPUProfile(file)
+}
+
+func (c *child) profileHeap() error {
+	if c.profiles == "" {
+		return nil
+	}
+	file, err := os.Create(filepath.Join(c.profiles, "heap.pprof"))
+	if err != nil {
+		return err
+	}
+	return errors.Join(pprof.WriteHeapProfile(file), file.Close())
 }
 
 func (c *child) report(status call.Status) report {

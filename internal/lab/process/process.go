@@ -47,8 +47,11 @@ type order struct {
 	Inspect bool
 	Cuts    *cuts
 	Attack  *attack.Order
-	Profile *string // a file to start a CPU profile in, or empty to end it
+	Profile *profile
 }
+
+// profile is a file to start a CPU profile in, or none to end it. Gob would leave out a pointer to an empty string.
+type profile struct{ File string }
 
 type cuts struct {
 	Groups [][]quorum.PublicKey
@@ -223,7 +226,7 @@ func (p *Process) Attacks() map[attack.Kind]attack.Counts {
 }
 
 // Profile starts a CPU profile in a file, or with an empty name ends it.
-func (p *Process) Profile(file string) { p.give(order{Profile: &file}) }
+func (p *Process) Profile(file string) { p.give(order{Profile: &profile{file}}) }
 
 // Pause freezes the node, with its connections open.
 func (p *Process) Pause() { p.signal(syscall.SIGSTOP) }
