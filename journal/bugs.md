@@ -124,3 +124,10 @@ A stricter ping would have beaten our own attacker and no other. A resend after 
 redelivers by itself. So there is a new call, `Receipt`, with which such a client asks a random other member every few seconds. It refuses unless the
 receipt has already come. A receipt under a superseded key is signed again, and that does carry along whatever else the outbox holds, which we did not see until
 the review. The workload then passed, in the one run that it has had.
+
+## A flipped bit that passed for a torn write
+
+Damage to the last record of the store's log lost that sync in silence, so a member could forget what it had signed. We knew
+when we wrote the log, and believed that closing it would take a second sync. The test of corruption chose the last record but one, so it
+could not show it. Each record now ends with a block of parity, in the same write ([storage.md](storage.md)).
+`TestRotInOneBlockOfTheLogLosesNothing` damages each block in turn.

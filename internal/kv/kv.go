@@ -81,6 +81,12 @@ func (m *Memory) Get(key []byte) ([]byte, bool) {
 // Put implements Store.
 func (m *Memory) Put(key, value []byte) { m.tree.ReplaceOrInsert(pair{key, value}) }
 
+// Swap is Put, and returns the value that was there.
+func (m *Memory) Swap(key, value []byte) (old []byte, ok bool) {
+	p, ok := m.tree.ReplaceOrInsert(pair{key, value})
+	return p.value, ok
+}
+
 // Delete implements Store.
 func (m *Memory) Delete(key []byte) { m.tree.Delete(pair{key: key}) }
 

@@ -25,3 +25,9 @@ func SyncData(fd uintptr) error {
 	_, err := unix.FcntlInt(fd, unix.F_FULLFSYNC, 0)
 	return err
 }
+
+// Direct makes a file's reads and writes bypass the kernel's cache.
+func Direct(fd uintptr) error {
+	_, err := unix.FcntlInt(fd, unix.F_NOCACHE, 1)
+	return err
+}

@@ -9,6 +9,8 @@ package rawio
 import (
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // Read is syscall.Read.
@@ -34,4 +36,10 @@ func SyncData(fd uintptr) error {
 		return errno
 	}
 	return nil
+}
+
+// Direct makes a file's reads and writes bypass the kernel's cache. They must then be of whole, aligned blocks.
+func Direct(fd uintptr) error {
+	_, err := unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT)
+	return err
 }

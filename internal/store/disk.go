@@ -1,9 +1,12 @@
 package store
 
 import (
+	"errors"
 	"time"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/lanternet/lanternet/internal/rawio"
 )
@@ -13,6 +16,8 @@ const (
 	// quickSync each, and less than one part in quietShare of the time.
 	quickSync  = 20 * time.Millisecond
 	quietShare = 8
+	// growthBytes of zeros are written ahead of a log that has reached the end of its file.
+	growthBytes = 1 << 20
 )
 
 // Disk returns the real file system.
@@ -28,20 +33,46 @@ func (d disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options
 	if err != nil {
 		return nil, err
 	}
-	return &logFile{File: file, fd: file.Fd()}, nil
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	// Skipping the kernel's cache saves a third of a sync's work. Not every file system can.
+	_ = rawio.Direct(file.Fd())
+	return &logFile{File: file, fd: file.Fd(), size: info.Size()}, nil
+}
+
+// aligned returns memory that the disk can be written from directly.
+func aligned(size int) []byte {
+	buf := make([]byte, size+blockBytes)
+	return buf[-uintptr(unsafe.Pointer(&buf[0]))%blockBytes:][:size]
 }
 
 // logFile waits for a quick and seldom used disk on the spot, which costs much
 // less than letting another thread run meanwhile. A busy or slow disk is waited
 // for in the ordinary way, so that the node goes on relaying.
+//
+// It takes only whole blocks, from aligned memory.
 type logFile struct {
 	vfs.File
-	fd uintptr
+	fd       uintptr
+	at, size int64
+	dirty    bool
 	pace
 }
 
 func (f *logFile) Write(p []byte) (n int, err error) {
-	if !f.begin(time.Now()) {
+	if !f.dirty {
+		f.dirty = true
+		f.begin(time.Now())
+	}
+	if f.at += int64(len(p)); f.at > f.size {
+		// A write that lengthens the file costs its sync two more, so few should.
+		if err := f.grow(); err != nil {
+			return 0, err
+		}
+	}
+	if !f.quiet {
 		return f.File.Write(p)
 	}
 	if n, err = rawio.Write(f.fd, p); err != nil || n == len(p) {
@@ -51,7 +82,19 @@ func (f *logFile) Write(p []byte) (n int, err error) {
 	return n + rest, err
 }
 
+func (f *logFile) grow() error {
+	// Mapped zeros take no memory, and leave no garbage.
+	zeros, err := unix.Mmap(-1, 0, growthBytes, unix.PROT_READ, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		return err
+	}
+	f.size = f.at + growthBytes
+	_, err = f.WriteAt(zeros, f.at)
+	return errors.Join(err, unix.Munmap(zeros))
+}
+
 func (f *logFile) SyncData() error {
+	f.dirty = false
 	defer func() { f.end(time.Now()) }()
 	if f.quiet {
 		return rawio.SyncData(f.fd)
@@ -66,11 +109,10 @@ type pace struct {
 	credit       time.Duration
 }
 
-func (p *pace) begin(now time.Time) bool {
+func (p *pace) begin(now time.Time) {
 	took := p.ended.Sub(p.began)
 	p.credit = min(max(p.credit-took+now.Sub(p.began)/quietShare, -quickSync), quickSync)
 	p.quiet, p.began = !p.ended.IsZero() && took < quickSync && p.credit > 0, now
-	return p.quiet
 }
 
 func (p *pace) end(now time.Time) { p.ended = now }

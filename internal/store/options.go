@@ -9,13 +9,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Fifty nodes may share a small machine, so the store gets about 8 MiB.
+// Fifty nodes may share a small machine, so the store gets about 5 MiB.
 const (
-	memTableBytes = 2 << 20
-	// cacheBytes includes the table being filled and the one kept for reuse.
-	cacheBytes = 6 << 20
-	// memTables may queue up during a burst before writes wait for the disk.
-	memTables = 6
+	// recentBytes of writes are held in memory before they go to the tables.
+	recentBytes = 2 << 20
+	// cacheBytes includes the writes that are on their way there.
+	cacheBytes = 2 << 20
+	// queuedBytes of those may pile up during a burst before a turn waits for the disk.
+	queuedBytes = 3 * recentBytes
+	// memTableBytes is small, since Pebble writes a larger batch out as it is.
+	memTableBytes = 64 << 10
 )
 
 func options(fs vfs.FS, fail func(error)) *pebble.Options {
@@ -25,7 +28,7 @@ func options(fs vfs.FS, fail func(error)) *pebble.Options {
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		CacheSize:                   cacheBytes,
 		MemTableSize:                memTableBytes,
-		MemTableStopWritesThreshold: memTables,
+		MemTableStopWritesThreshold: queuedBytes / memTableBytes,
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       48,
 		MaxOpenFiles:                256,

@@ -1,8 +1,9 @@
 // Package store keeps a node's state on disk: a synced log, in front of Pebble
 // tables that are written at leisure.
 //
-// Writes gather until Commit, which applies them atomically, in memory. Sync
-// then makes everything committed so far durable, with one write to the log.
+// Recent writes are held in memory, where most are soon overwritten or deleted.
+// Commit ends a turn's writes, which from then on survive together or not at all.
+// Sync makes everything committed so far durable, with one write to the log.
 // The first error of any kind is final: a store that may have lost a write
 // must not be believed again until it has been reopened.
 package store
@@ -20,10 +21,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternet/lanternet/internal/kv"
 )
 
 // Version is the disk format. A store of another version is refused.
-const Version = 1
+const Version = 2
 
 // The store's own keys sort before the protocol's tables, which start with a letter.
 const (
@@ -33,10 +36,10 @@ const (
 )
 
 const (
-	// maxUnlogged bounds the committed writes that wait in memory. Beyond it, Commit syncs.
-	maxUnlogged = 4 << 20
+	// maxUnlogged bounds the committed writes that wait for the log. Beyond it, Commit syncs.
+	maxUnlogged = 1 << 20
 	// keptBuffer is the size of the largest buffer that is kept for reuse.
-	keptBuffer = 256 << 10
+	keptBuffer = 32 << 10
 )
 
 // ErrLocked says that another process has the store open.
@@ -44,14 +47,15 @@ var ErrLocked = errors.New("another node is using this directory")
 
 // Store is a kv.Store on disk. One goroutine reads, writes and commits; another may Sync meanwhile.
 type Store struct {
-	db   *pebble.DB
-	turn *pebble.Batch
+	tables
+	turn *pebble.Batch // the writes since the last Commit
 
 	mu       sync.Mutex
 	unlogged *pebble.Batch // the writes of the turns after synced, or after those being synced
 
 	logging sync.Mutex
 	log     log
+	spare   *pebble.Batch // takes the place of unlogged during a sync
 
 	committed, synced atomic.Uint64 // numbers of turns; only those that wrote count
 
@@ -66,7 +70,7 @@ func Open(dir string, fs vfs.FS) (*Store, error) {
 	if fs == nil {
 		fs = Disk()
 	}
-	s := &Store{failed: make(chan struct{}), log: log{fs: fs, dir: dir}}
+	s := &Store{tables: tables{closed: make(chan struct{})}, failed: make(chan struct{}), log: log{fs: fs, dir: dir}}
 	opened := make(chan error, 1)
 	go func() { opened <- s.open() }() // Pebble retries some failures for ever
 	var err error
@@ -88,11 +92,15 @@ func (s *Store) open() (err error) {
 	if s.db, err = pebble.Open(s.log.dir, options(s.log.fs, s.fail)); err != nil {
 		return err
 	}
-	s.turn, s.unlogged, s.log.db = s.db.NewIndexedBatch(), s.db.NewBatch(), s.db
+	s.turn, s.unlogged, s.spare, s.recent = s.newBatch(), s.newBatch(), s.newBatch(), kv.NewMemory()
 	if err := s.recover(); err != nil {
-		return errors.Join(err, s.db.Close())
+		return errors.Join(err, s.close())
 	}
 	return nil
+}
+
+func (s *Store) newBatch() *pebble.Batch {
+	return s.db.NewBatch(pebble.WithMaxRetainedSizeBytes(keptBuffer))
 }
 
 // recover moves what the log holds into the tables, and begins a new epoch.
@@ -106,7 +114,7 @@ func (s *Store) recover() (err error) {
 		var old epoch
 		stored, _ := s.Get([]byte(epochKey))
 		copy(old[:], stored)
-		err = s.log.replay(old, s.lastTurn())
+		err = s.log.replay(old, s.lastTurn(), s.apply)
 	}
 	if err != nil {
 		return err
@@ -120,6 +128,9 @@ func (s *Store) recover() (err error) {
 	}
 	s.synced.Store(s.committed.Load())
 	s.unlogged.Reset()
+	if err := s.spill(s.committed.Load()); err != nil {
+		return err
+	}
 	return s.db.Flush()
 }
 
@@ -131,42 +142,31 @@ func (s *Store) lastTurn() uint64 {
 
 // Get implements kv.Store.
 func (s *Store) Get(key []byte) ([]byte, bool) {
-	value, closer, err := s.turn.Get(key)
-	if err != nil {
-		if !errors.Is(err, pebble.ErrNotFound) {
-			s.fail(err)
-		}
-		return nil, false
-	}
-	value = bytes.Clone(value)
-	s.fail(closer.Close())
-	return value, true
+	value, err := s.get(key)
+	s.fail(err)
+	return value, value != nil
 }
 
 // Put implements kv.Store.
-func (s *Store) Put(key, value []byte) { s.fail(s.turn.Set(key, value, nil)) }
+func (s *Store) Put(key, value []byte) {
+	if value == nil {
+		value = []byte{}
+	}
+	s.set(key, value)
+	s.fail(s.turn.Set(key, value, nil))
+}
 
 // Delete implements kv.Store.
-func (s *Store) Delete(key []byte) { s.fail(s.turn.Delete(key, nil)) }
+func (s *Store) Delete(key []byte) {
+	s.set(key, nil)
+	s.fail(s.turn.Delete(key, nil))
+}
 
 // Scan implements kv.Store.
 func (s *Store) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
-	if bytes.Compare(lo, hi) >= 0 {
-		return
+	if bytes.Compare(lo, hi) < 0 {
+		s.fail(s.scan(lo, hi, visit))
 	}
-	iter, err := s.turn.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
-	if err != nil {
-		s.fail(err)
-		return
-	}
-	for ok := iter.First(); ok; ok = iter.Next() {
-		value, err := iter.ValueAndErr()
-		s.fail(err)
-		if err != nil || !visit(iter.Key(), value) {
-			break
-		}
-	}
-	s.fail(iter.Close())
 }
 
 // Commit ends a turn. It fails if anything has failed so far, reads included.
@@ -175,6 +175,9 @@ func (s *Store) Commit() error {
 		return s.Err()
 	}
 	unlogged, err := s.commit()
+	if err == nil && (s.held >= recentBytes || s.spilled < s.log.awaited.Load()) {
+		err = s.spill(s.committed.Load())
+	}
 	if s.fail(err); unlogged > maxUnlogged {
 		return s.Sync()
 	}
@@ -185,16 +188,14 @@ func (s *Store) commit() (unlogged int, err error) {
 	s.Put([]byte(turnKey), binary.AppendUvarint(nil, s.committed.Load()+1))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err := s.unlogged.Apply(s.turn, nil); err != nil {
-		return 0, err
-	}
-	if err := s.turn.Commit(pebble.NoSync); err != nil {
+	if s.unlogged.Empty() {
+		s.unlogged, s.turn = s.turn, s.unlogged
+	} else if err := s.unlogged.Apply(s.turn, nil); err != nil {
 		return 0, err
 	}
 	s.committed.Add(1)
-	err = s.turn.Close()
-	s.turn = s.db.NewIndexedBatch()
-	return s.unlogged.Len(), err
+	s.turn.Reset()
+	return s.unlogged.Len(), nil
 }
 
 // Synced reports whether every committed turn is durable.
@@ -212,9 +213,10 @@ func (s *Store) Sync() error {
 	}
 	s.mu.Lock()
 	batch, last := s.unlogged, s.committed.Load()
-	s.unlogged = s.db.NewBatch()
+	s.unlogged, s.spare = s.spare, batch
 	s.mu.Unlock()
-	s.fail(errors.Join(s.log.write(record{s.synced.Load() + 1, last, batch.Repr()}), batch.Close()))
+	s.fail(s.log.write(s.synced.Load()+1, last, batch.Repr(), s.flushed.Load()))
+	batch.Reset()
 	if s.Err() == nil {
 		s.synced.Store(last)
 	}
@@ -227,7 +229,7 @@ func (s *Store) Close() error {
 	if err := s.Sync(); err != nil {
 		return err
 	}
-	return errors.Join(s.log.close(), s.turn.Close(), s.db.Close())
+	return errors.Join(s.log.close(), s.close())
 }
 
 // Failed is closed once Err is not nil. After that, any other method may block for ever.

@@ -185,11 +185,11 @@ func TestFullDiskIsFinal(t *testing.T) {
 	}
 }
 
-// The log cannot be reused until the tables have caught up, which they now never will.
-func TestCloseReturnsWhenTheTablesCannotBeWritten(t *testing.T) {
+// A segment cannot be reused until the tables have caught up, which they now never will.
+func TestLogOutlastsTablesThatCannotBeWritten(t *testing.T) {
 	var armed atomic.Bool
-	stuck := make(chan struct{})
-	s := open(t, "db", errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+	fs, stuck := vfs.NewCrashableMem(), make(chan struct{})
+	s := open(t, "db", errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if armed.Load() && strings.HasSuffix(op.Path, ".sst") {
 			<-stuck
 			return syscall.ENOSPC
@@ -197,21 +197,94 @@ func TestCloseReturnsWhenTheTablesCannotBeWritten(t *testing.T) {
 		return nil
 	})))
 	armed.Store(true)
-	for range 2 {
-		s.Put([]byte("a"), make([]byte, segmentBytes))
+	for i := range 3 * segmentBytes / (2 * blockBytes) {
+		s.Put(fmt.Appendf(nil, "a%04d", i), nil)
 		must(t, errors.Join(s.Commit(), s.Sync()))
 	}
-	s.Put([]byte("a"), nil)
-	must(t, s.Commit())
-	go s.Sync()
-	for s.logging.TryLock() {
-		s.logging.Unlock()
-		runtime.Gosched()
+	after := open(t, "db", fs.CrashClone(vfs.CrashCloneCfg{}))
+	if dumpAll(after) != dumpAll(s) {
+		t.Error("the log was overwritten while it was needed")
 	}
+	must(t, after.Close())
 	stuck <- struct{}{}
 	<-s.Failed()
 	if err := s.Close(); !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestLogStaysShortAndShortLivesNeverReachTheTables(t *testing.T) {
+	fs := vfs.NewMem()
+	s := open(t, "db", fs)
+	for i := range 1000 {
+		s.Put(fmt.Appendf(nil, "a%04d", i+1), make([]byte, 30000))
+		s.Delete(fmt.Appendf(nil, "a%04d", i))
+		must(t, errors.Join(s.Commit(), s.Sync()))
+		for s.flushed.Load() < s.spilled {
+			runtime.Gosched()
+		}
+	}
+	if n := s.db.Metrics().Levels[0].TableBytesFlushed; n > 1<<20 {
+		t.Errorf("%d bytes were flushed", n)
+	}
+	must(t, s.Close())
+	for segment := range 2 {
+		if file, _ := fs.UnsafeGetFileDataBuffer(s.log.path(segment)); len(file) > segmentBytes*9/8 {
+			t.Errorf("segment %d has %d bytes", segment, len(file))
+		}
+	}
+}
+
+// The last record is the one whose damage could pass for a torn write.
+func TestRotInOneBlockOfTheLogLosesNothing(t *testing.T) {
+	for _, size := range []int{0, 100, pieceBytes, 3 * pieceBytes} {
+		r, fs := rand.New(rand.NewPCG(3, 3)), vfs.NewCrashableMem()
+		s := open(t, "db", fs)
+		value := make([]byte, size)
+		for i := range value {
+			value[i] = byte(r.Uint32())
+		}
+		for _, key := range []string{"a", "b"} {
+			s.Put([]byte(key), value)
+			must(t, errors.Join(s.Commit(), s.Sync()))
+		}
+		for block := 0; block < s.log.size; block += blockBytes {
+			for _, at := range []int{0, 4, 19, 27, 31, 35, 50, r.IntN(blockBytes), -1} {
+				rotten := fs.CrashClone(vfs.CrashCloneCfg{})
+				file, err := rotten.UnsafeGetFileDataBuffer(s.log.path(s.log.segment))
+				must(t, err)
+				if at < 0 {
+					clear(file[block:][:blockBytes])
+				} else {
+					file[block+at] ^= 1 << r.IntN(8)
+				}
+				after := open(t, "db", rotten)
+				for _, key := range []string{"a", "b"} {
+					if got, ok := after.Get([]byte(key)); !ok || !bytes.Equal(got, value) {
+						t.Errorf("%d bytes, with damage at %d+%d: %q is lost", size, block, at, key)
+					}
+				}
+				must(t, after.Close())
+			}
+		}
+		must(t, s.Close())
+	}
+}
+
+func TestRealDisk(t *testing.T) {
+	r, dir, model := rand.New(rand.NewPCG(4, 4)), t.TempDir(), kv.NewMemory()
+	for range 3 {
+		s := open(t, dir, nil)
+		if dumpAll(s) != dumpAll(model) {
+			t.Fatal("writes were lost")
+		}
+		for range 20 {
+			for range 1 + r.IntN(40) {
+				scribble(r, s, model)
+			}
+			must(t, errors.Join(s.Commit(), s.Sync()))
+		}
+		must(t, s.Close())
 	}
 }
 
@@ -240,14 +313,14 @@ func TestCorruptionIsNeverServed(t *testing.T) {
 	}
 }
 
-// flip changes one bit wherever a file holds the pattern.
+// flip changes a bit wherever a file holds the pattern.
 func flip(t *testing.T, fs *vfs.MemFS, pattern []byte) {
 	names, err := fs.List("db")
 	must(t, err)
 	for _, name := range names {
 		file, err := fs.UnsafeGetFileDataBuffer(fs.PathJoin("db", name))
 		must(t, err)
-		if at := bytes.Index(file, pattern); at >= 0 {
+		for at := bytes.Index(file, pattern); at >= 0; at = bytes.Index(file, pattern) {
 			file[at+2] ^= 1
 		}
 	}
@@ -257,7 +330,7 @@ func TestRefusesAnotherFormat(t *testing.T) {
 	fs := vfs.NewMem()
 	s := open(t, "db", fs)
 	s.Put([]byte(versionKey), []byte("99"))
-	must(t, errors.Join(s.Commit(), s.db.Flush(), s.Close()))
+	must(t, errors.Join(s.Commit(), s.spill(0), s.db.Flush(), s.Close()))
 	if _, err := Open("db", fs); err == nil || !strings.Contains(err.Error(), "disk format 99") {
 		t.Errorf("got %v", err)
 	}
