@@ -9,9 +9,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"os"
-	"runtime"
-	"runtime/debug"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -133,18 +130,5 @@ func (c *Config) closeListeners() {
 		if listener != nil {
 			_ = listener.Close() // its server may have closed it already
 		}
-	}
-}
-
-// Tune sets the Go runtime up for a process that is one node, unless the
-// environment says otherwise. Call it before Run.
-func Tune() {
-	// The protocol is one goroutine. With a second processor, each hand-off to it would wake a thread.
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(1)
-	}
-	// Most of the heap is the store's tables, which cost the collector nothing to scan.
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(50)
 	}
 }

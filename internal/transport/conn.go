@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,7 +17,10 @@ const (
 	headerBytes = 4
 	// chunkBytes is the most that is encrypted ahead of the socket. It fits a message of the largest size.
 	chunkBytes = 96 << 10
-	// smallFrame is allocated on a header's word alone. TLS holds as much for one record.
+	// recordBytes is the most that goes into one TLS record. The peer keeps a buffer
+	// of a few times the largest that it has seen, for each connection and for good.
+	recordBytes = 2 << 10
+	// smallFrame is allocated on a header's word alone. TLS may hold as much for one record.
 	smallFrame = 16 << 10
 )
 
@@ -97,7 +101,7 @@ func (c *conn) encrypt(frames [][]byte) error {
 		for len(*buf)+len(frame) > chunkBytes {
 			n := max(chunkBytes-len(*buf), 0)
 			*buf, frame = append(*buf, frame[:n]...), frame[n:]
-			if _, err := c.tls.Write(*buf); err != nil {
+			if err := c.seal(*buf); err != nil {
 				return err
 			}
 			if err := c.socket.flush(); err != nil {
@@ -107,6 +111,14 @@ func (c *conn) encrypt(frames [][]byte) error {
 		}
 		*buf = append(*buf, frame...)
 	}
-	_, err := c.tls.Write(*buf)
-	return err
+	return c.seal(*buf)
+}
+
+func (c *conn) seal(plain []byte) error {
+	for record := range slices.Chunk(plain, recordBytes) {
+		if _, err := c.tls.Write(record); err != nil {
+			return err
+		}
+	}
+	return nil
 }
