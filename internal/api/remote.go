@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"iter"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -26,7 +27,8 @@ func NewTransport() *http.Transport {
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Transport{
 		Protocols: &protocols, DisableCompression: true, IdleConnTimeout: 2 * time.Minute,
-		HTTP2: &http.HTTP2Config{SendPingTimeout: 30 * time.Second, PingTimeout: 10 * time.Second},
+		DialContext: (&net.Dialer{KeepAlive: -1}).DialContext, // the pings do that work
+		HTTP2:       &http.HTTP2Config{SendPingTimeout: 30 * time.Second, PingTimeout: 10 * time.Second},
 	}
 }
 

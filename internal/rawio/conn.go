@@ -1,10 +1,12 @@
 package rawio
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
 	"syscall"
+	"time"
 )
 
 // Conn is a TCP connection whose reads and writes are raw. They never block in
@@ -72,9 +74,13 @@ func (c *Conn) write(p []byte, wait bool) (int, error) {
 	return o.n, o.err
 }
 
+// keepAlive is how long a connection is silent before the kernel asks whether the other
+// end is still there. Go's 15 s would be most of an idle machine's packets.
+const keepAlive = 5 * time.Minute
+
 // Listen listens on TCP, and accepts connections as Conns.
 func Listen(address string) (net.Listener, error) {
-	l, err := net.Listen("tcp", address)
+	l, err := (&net.ListenConfig{KeepAlive: keepAlive}).Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -36,7 +36,7 @@ func (l *load) transport(key quorum.PublicKey) *http.Transport {
 // dial makes a connection whose bytes take some time each way, as does its handshake.
 func dial(ctx context.Context, network, address string, out, back time.Duration) (net.Conn, error) {
 	sleepUntil(ctx, time.Now().Add(out+back))
-	far, err := (&net.Dialer{Timeout: 5 * time.Second}).DialContext(ctx, network, address)
+	far, err := (&net.Dialer{Timeout: 5 * time.Second, KeepAlive: -1}).DialContext(ctx, network, address)
 	if err != nil || out+back == 0 {
 		return far, err
 	}
