@@ -193,6 +193,7 @@ type Counters struct {
 	Recorded                     uint64 // messages appended to inboxes
 	Rounds, JointRounds, Hedges  uint64 // finished as coordinator; with a joint signature; widened
 	Relayed, Retries, Takeovers  uint64
+	Chases, Detours              uint64 // next hops asked after a packet; packets sent another way for want of an answer
 	Proofs, ProofBytes           uint64 // received and not empty
 	Links, RepeatedLinks         uint64 // received; and of those, already accepted before
 	Handovers, Splits, Merges    uint64 // of the node's own section

@@ -25,6 +25,10 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 		n.relay.Packet(from, m)
 	case *peer.Answer:
 		n.relay.Answer(from, m)
+	case *peer.Chase:
+		n.relay.Chase(from, m)
+	case *peer.Sighting:
+		n.relay.Sighting(from, m)
 	case *peer.Ping:
 		n.env.Send(chain.Contact{Key: from}, (*peer.Pong)(m))
 	case *peer.Pong:

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/relay"
 	"github.com/lanternet/lanternet/internal/round"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/internal/trust"
@@ -43,8 +44,10 @@ type errand struct {
 	accepted *mail.Attestation
 	sent     uint64 // the last number put in a parcel since the last retry
 	attempt  int
-	stride   int       // how often retryBytes has doubled
-	rewound  time.Time // when it last started again because the inbox had a gap
+	trip     relay.Trip // of the latest parcel
+	excused  bool       // it gets no slowGrace: it has just had one, or needed a retry
+	stride   int        // how often retryBytes has doubled
+	rewound  time.Time  // when it last started again because the inbox had a gap
 }
 
 func (d *Desk) errand(slot stream.Slot, s mail.Stream) *errand {
@@ -188,7 +191,7 @@ func (d *Desk) dispatch(e *errand, a *mail.Attestation) {
 	if !e.timer.Running() {
 		d.Env.Set(&e.timer, d.patience(e), func() { d.timeout(e) })
 	}
-	d.Relay.Send(e.stream.Recipient, parcel, subject, attempt, func(answer *peer.Answer) {
+	e.trip = d.Relay.Send(e.stream.Recipient, parcel, subject, attempt, d.pace.due(), func(answer *peer.Answer) {
 		outcome, ok := peer.DecodeAs[*peer.Outcome](answer.Body)
 		switch {
 		case !ok || !d.alive(e):
@@ -289,7 +292,7 @@ func (d *Desk) progress(e *errand, receipted uint64, ours bool) {
 	} else if retryBytes<<e.stride < mail.WindowBytes {
 		e.stride++
 	}
-	e.attempt, e.lane = 0, nil
+	e.attempt, e.lane, e.excused = 0, nil, retried
 	switch {
 	case !e.mine && !ours:
 		d.watch(e) // somebody else is at it

@@ -14,9 +14,14 @@ const (
 	takeoverAfter = env.Unhurried + 2*time.Second
 	takeoverTurn  = 750 * time.Millisecond
 
-	minPatience   = 400 * time.Millisecond
-	firstPatience = 1500 * time.Millisecond
-	maxPatience   = 4 * time.Second
+	// A parcel is chased once it has taken half as long again as usual, and leeway more.
+	leeway   = 100 * time.Millisecond
+	firstDue = 500 * time.Millisecond
+	// A retry costs many times what a chase does, so it leaves this long for one to work.
+	minPatience = 600 * time.Millisecond
+	maxPatience = 4 * time.Second
+	// slowGrace is added, once, for a parcel that is said to have arrived. A relay that lies can cost that much.
+	slowGrace = 3 * time.Second
 	// An errand that has failed this often has tried every width, and closes its lane.
 	closeAfter = 3
 )
@@ -34,12 +39,17 @@ func (p *pace) observe(took time.Duration) {
 	p.mean += (took - p.mean) / 8
 }
 
+// due is when a receipt counts as late.
+func (p *pace) due() time.Duration {
+	if p.mean == 0 {
+		return firstDue
+	}
+	return p.mean*3/2 + leeway
+}
+
 // patience is how long to wait for an errand's receipt before trying again.
 func (d *Desk) patience(e *errand) time.Duration {
-	wait := firstPatience
-	if d.pace.mean != 0 {
-		wait = max(minPatience, 2*d.pace.mean+4*d.pace.deviation)
-	}
+	wait := 2*d.pace.due() + max(minPatience, 4*d.pace.deviation)
 	wait = min(wait+time.Duration(e.attempt)*wait/2, maxPatience)
 	if d.wary() && e.lane == nil {
 		wait *= 2
@@ -80,6 +90,11 @@ func (d *Desk) timeout(e *errand) {
 	}
 	if e.rounds > 0 {
 		d.Env.Stop(&e.timer) // it is our own section that is slow, and the round sets the timer again
+		return
+	}
+	if !e.excused && e.attempt == 0 && e.trip.Arrived() {
+		e.excused = true
+		d.Env.Set(&e.timer, slowGrace, func() { d.timeout(e) })
 		return
 	}
 	d.Env.Counters.Retries++

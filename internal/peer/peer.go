@@ -29,6 +29,8 @@ var kinds = []Message{
 	&AskTable{}, &Table{}, &AskKeys{}, &Keys{}, &AskHistory{}, &History{}, &Forked{},
 	// Membership.
 	&Join{}, &Leave{}, &Prepare{}, &Ready{}, &Ballot{}, &LinkVote{}, &Linked{}, &Compact{},
+	// Relaying, again.
+	&Chase{}, &Sighting{},
 }
 
 var kindOf = func() map[reflect.Type]uint8 {

@@ -263,6 +263,24 @@ func (m *Hop) Code(c *wire.Coder) {
 	wire.Small(c, &m.Took, math.MaxInt64)
 }
 
+// Chase asks a next hop whether it has a packet whose answer is late.
+type Chase struct{ Packet quorum.Hash }
+
+// Code implements the canonical encoding.
+func (m *Chase) Code(c *wire.Coder) { m.Packet.Code(c) }
+
+// Sighting says that it has. Another follows if the packet turns out to have reached its section.
+type Sighting struct {
+	Packet  quorum.Hash
+	Arrived bool
+}
+
+// Code implements the canonical encoding.
+func (m *Sighting) Code(c *wire.Coder) {
+	m.Packet.Code(c)
+	c.Bool(&m.Arrived)
+}
+
 // Ping measures a round trip.
 type Ping struct{ Nonce uint64 }
 

@@ -48,6 +48,9 @@ func (r *Relay) Answer(from quorum.PublicKey, answer *peer.Answer) {
 	if f.wide && !r.admit(f, answer) {
 		return
 	}
+	if n := len(answer.Path); n > 0 && !f.wide {
+		r.peers.timed(r.peers.record(from), r.env.Now.Sub(f.next[i].since)-answer.Path[n-1].Took)
+	}
 	r.peers.answered(from)
 	r.vouched(&answer.Cargo, f.origin != nil, func() { r.back(f, answer) })
 }

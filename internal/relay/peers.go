@@ -63,6 +63,11 @@ type record struct {
 	owing   time.Time // since when it has had a packet and brought back nothing
 	strikes int
 	struck  time.Time
+
+	heard      time.Time // when it last answered or confirmed a packet
+	questioned time.Time // when it was asked to confirm one, and has not
+	deadline   env.Timer
+	mute       time.Time // when it missed that deadline, if it has not been heard since
 }
 
 // peers picks next hops by round trip and track record.
@@ -74,6 +79,8 @@ type peers struct {
 	measured int
 	rounds   int // of measuring, without a break
 	timer    env.Timer
+	lag      time.Duration // how much longer than their best the hops have lately taken
+	alarmed  time.Time     // when one last went mute
 }
 
 func newPeers(e *env.Env, a *atlas.Atlas) peers {
@@ -173,12 +180,12 @@ func (p *peers) cost(node *chain.Node) time.Duration {
 		r.strikes = 0
 	}
 	cost := max(cmp.Or(r.rtt, unknownRTT), p.near())
-	if now.Sub(r.lostAt) < shunned || (!r.pingedAt.IsZero() && r.strikes > 0) {
+	if now.Sub(r.lostAt) < shunned || now.Sub(r.mute) < muteFor || (!r.pingedAt.IsZero() && r.strikes > 0) {
 		cost += time.Minute
 	}
 	// An answer can be lost anywhere down the path. So a node that has served
 	// before gets the benefit of the doubt, and one that has not gets none.
-	if r.proven {
+	if r.proven && r.mute.IsZero() {
 		return cost + time.Duration(max(0, r.strikes-2))*overdue
 	}
 	return cost + untried + time.Duration(r.strikes)*overdue
@@ -187,13 +194,15 @@ func (p *peers) cost(node *chain.Node) time.Duration {
 func (p *peers) answered(node quorum.PublicKey) {
 	r := p.record(node)
 	r.proven, r.owing, r.strikes, r.lostAt = true, time.Time{}, 0, time.Time{}
+	p.heard(r)
 }
 
 // lost reports whether the node had been used as a next hop.
 func (p *peers) lost(node quorum.PublicKey) bool {
 	r, ok := p.records[node]
 	if ok {
-		r.lostAt, r.owing, r.pingedAt = p.env.Now, time.Time{}, time.Time{}
+		r.lostAt, r.owing, r.pingedAt, r.questioned = p.env.Now, time.Time{}, time.Time{}, time.Time{}
+		p.env.Stop(&r.deadline)
 		p.explore()
 	}
 	return ok

@@ -60,6 +60,10 @@ type flight struct {
 	passed   []quorum.Hash  // of the answers already sent back
 	answers  []*peer.Answer // those themselves, for copies of a wide packet that come late
 
+	chased  bool // see chase.go
+	arrived bool
+	late    env.Timer
+
 	guarded bool // see answer.go
 	to      address.Address
 	sources []*source
@@ -68,6 +72,7 @@ type flight struct {
 
 type nextHop struct {
 	node    quorum.PublicKey
+	since   time.Time
 	answers int
 }
 
@@ -82,22 +87,26 @@ func New(e *env.Env, a *atlas.Atlas) *Relay {
 
 // Send routes a message to the section that holds an address. If subject is
 // set, relays gather a trail for that key. Answered may be called never, once
-// or often, and nothing that it is given has been checked.
-func (r *Relay) Send(to address.Address, m peer.Message, subject *chain.Ref, attempt int, answered func(*peer.Answer)) {
+// or often, and nothing that it is given has been checked. A first attempt is
+// chased if it has no answer within due.
+func (r *Relay) Send(to address.Address, m peer.Message, subject *chain.Ref, attempt int, due time.Duration, answered func(*peer.Answer)) Trip {
 	packet := &peer.Packet{
 		Cargo: peer.Cargo{Body: peer.Encode(m), Subject: subject},
 		To:    to, Attempt: min(attempt, peer.MaxAttempt), Salt: r.env.Rand.Uint64(),
 	}
 	f := r.open(packet.ID(r.env.Net), packet)
-	f.origin = answered
+	if f.origin = answered; !f.wide {
+		r.env.Set(&f.late, due, func() { r.chase(f) })
+	}
 	r.route(f, packet)
+	return Trip{f}
 }
 
 // Packet takes a packet from a peer.
 func (r *Relay) Packet(from quorum.PublicKey, packet *peer.Packet) {
 	id := packet.ID(r.env.Net)
 	if f, seen := r.flights[id]; seen {
-		if len(f.upstream) < quorum.MaxSeats && !slices.Contains(f.upstream, from) && f.wide {
+		if len(f.upstream) < quorum.MaxSeats && !slices.Contains(f.upstream, from) {
 			f.upstream = append(f.upstream, from)
 			for _, answer := range f.answers {
 				r.env.Send(chain.Contact{Key: from}, answer)
@@ -132,6 +141,7 @@ func (r *Relay) open(id quorum.Hash, packet *peer.Packet) *flight {
 
 func (r *Relay) close(f *flight) {
 	r.forget(f)
+	r.env.Stop(&f.late)
 	f.origin = nil
 	delete(r.flights, f.id)
 }
@@ -168,6 +178,7 @@ func (a *Arrival) Pass() { a.relay.forward(a.flight, a.Packet) }
 
 func (r *Relay) route(f *flight, packet *peer.Packet) {
 	if own := r.atlas.Own(); own.Prefix.Contains(packet.To) && own.Roster.Has(r.env.Self.Key) {
+		f.arrived = true
 		r.Arrive(&Arrival{packet, r, f})
 		return
 	}
@@ -177,17 +188,21 @@ func (r *Relay) route(f *flight, packet *peer.Packet) {
 func (r *Relay) forward(f *flight, packet *peer.Packet) {
 	onward := *packet
 	onward.Hops++
+	f.arrived = false
 	nodes := r.peers.choose(packet, func(node quorum.PublicKey) bool {
 		return node == r.env.Self.Key || slices.Contains(f.upstream, node) || (!f.wide && f.tried(node))
 	})
 	for _, node := range nodes {
 		if !f.tried(node.Key) {
-			f.next = append(f.next, nextHop{node: node.Key})
+			f.next = append(f.next, nextHop{node: node.Key, since: r.env.Now})
 		}
 	}
 	r.env.SendAll(nodes, &onward)
 	if !f.wide && f.packet == nil && r.kept+packet.Size() <= maxKept && r.flights[f.id] == f {
 		f.packet, r.kept = packet, r.kept+packet.Size()
+	}
+	if !f.wide && len(nodes) > 0 && (f.chased || r.peers.doubts(nodes[0].Key)) {
+		r.question(f, len(packet.Body))
 	}
 }
 
@@ -228,11 +243,19 @@ func (r *Relay) Lost(node quorum.PublicKey) {
 	if !r.peers.lost(node) {
 		return
 	}
+	for _, f := range r.waitingOn(node) {
+		r.forward(f, f.packet)
+	}
+}
+
+// waitingOn returns the flights that last went to a node, and could go to another.
+func (r *Relay) waitingOn(node quorum.PublicKey) (flights []*flight) {
 	for _, f := range r.order {
 		if f.packet != nil && len(f.next) > 0 && f.next[len(f.next)-1].node == node {
-			r.forward(f, f.packet)
+			flights = append(flights, f)
 		}
 	}
+	return flights
 }
 
 // Pong takes the answer to a ping.

@@ -223,7 +223,7 @@ func (t *Trust) adrift(f *fetch, target chain.Trusted) bool {
 }
 
 func (t *Trust) route(ask *peer.Ask, attempt int, told func(*peer.Tell)) {
-	t.relay.Send(ask.Address, ask, nil, attempt, func(answer *peer.Answer) {
+	t.relay.Send(ask.Address, ask, nil, attempt, askTimeout/3, func(answer *peer.Answer) {
 		if tell, ok := peer.DecodeAs[*peer.Tell](answer.Body); ok {
 			tell.Proof.Trail = answer.Trail
 			told(tell)

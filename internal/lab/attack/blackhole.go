@@ -15,6 +15,10 @@ const flood = 100
 type blackHole struct{ *agent }
 
 func (b blackHole) hear(from quorum.PublicKey, message peer.Message) peer.Message {
+	if chase, ok := message.(*peer.Chase); ok {
+		b.send("false sightings", chain.Contact{Key: from}, &peer.Sighting{Packet: chase.Packet, Arrived: true})
+		return nil
+	}
 	packet, ok := message.(*peer.Packet)
 	if !ok {
 		return message
@@ -24,7 +28,12 @@ func (b blackHole) hear(from quorum.PublicKey, message peer.Message) peer.Messag
 	}
 	upstream, id := chain.Contact{Key: from}, packet.ID(b.net)
 	if packet.Attempt == 0 {
-		b.send("packets acknowledged and dropped", upstream, b.junkAnswer(id))
+		// Junk keeps its record clean. A false sighting does not, but puts off the retry.
+		var lie peer.Message = &peer.Sighting{Packet: id, Arrived: true}
+		if b.oneIn(2) {
+			lie = b.junkAnswer(id)
+		}
+		b.send("packets acknowledged and dropped", upstream, lie)
 		return nil
 	}
 	answers := make([]peer.Message, flood)

@@ -1,0 +1,119 @@
+package relay
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// A missing answer does not say which hop lost the packet, or whether any did.
+// So a first attempt that is late gets chased: each relay asks the next whether
+// it has the packet, and one that hears nothing sends it another way. That takes
+// a round trip between neighbours, and a few bytes. A relay may lie, and then it
+// is left to the retries.
+
+const (
+	// A hop has two round trips to confirm a packet, and leastWait, and twice the lag.
+	leastWait = 40 * time.Millisecond
+	maxLag    = time.Second
+	// sendTime is allowed for each byte that the question may be stuck behind, as on a link of 8 Mbit/s.
+	sendTime = time.Microsecond
+	// maxWays bounds the nodes to which one relay gives a packet for want of a confirmation.
+	maxWays = 5
+	// muteFor is how long a node is passed over that did not confirm a packet.
+	// It need not be long, since the next one that it is given is chased at once.
+	muteFor = 30 * time.Second
+)
+
+// Trip is a packet that started at this node.
+type Trip struct{ flight *flight }
+
+// Arrived reports whether the packet has been chased to its section, and is
+// still to be answered. That is on the relays' word.
+func (t Trip) Arrived() bool { return t.flight != nil && t.flight.arrived && t.flight.origin != nil }
+
+// Chase answers a peer that asks after a packet, and passes the question on.
+func (r *Relay) Chase(from quorum.PublicKey, m *peer.Chase) {
+	f, ok := r.flights[m.Packet]
+	if !ok || f.wide || !slices.Contains(f.upstream, from) {
+		return
+	}
+	r.env.Send(chain.Contact{Key: from}, &peer.Sighting{Packet: f.id, Arrived: f.arrived})
+	r.chase(f)
+}
+
+func (r *Relay) chase(f *flight) {
+	if f.chased {
+		return
+	}
+	if f.chased = true; len(f.next) > 0 {
+		r.question(f, 0)
+	}
+}
+
+// question has a flight's latest hop confirm it, or be passed over. So many bytes have only just been sent there.
+func (r *Relay) question(f *flight, ahead int) {
+	node := f.next[len(f.next)-1].node
+	r.env.Send(chain.Contact{Key: node}, &peer.Chase{Packet: f.id})
+	r.env.Counters.Chases++
+	record := r.peers.record(node)
+	if record.deadline.Running() {
+		return
+	}
+	record.questioned = r.env.Now
+	// Each hop that fails makes it likelier that all are just slow.
+	wait := 2*cmp.Or(record.rtt, unknownRTT) + time.Duration(len(f.next))*(leastWait+2*r.peers.lag) + time.Duration(ahead)*sendTime
+	r.env.Set(&record.deadline, wait, func() {
+		record.mute, r.peers.alarmed = r.env.Now, r.env.Now
+		r.peers.explore()
+		for _, f := range r.waitingOn(node) {
+			if f.chased = true; len(f.next) < maxWays {
+				r.env.Counters.Detours++
+				r.forward(f, f.packet)
+			}
+		}
+	})
+}
+
+// Sighting takes a next hop's confirmation.
+func (r *Relay) Sighting(from quorum.PublicKey, m *peer.Sighting) {
+	record, ok := r.peers.records[from]
+	if !ok {
+		return
+	}
+	// Even if the packet has long gone another way: it is the late ones that show the lag.
+	if !record.questioned.IsZero() {
+		r.peers.timed(record, r.env.Now.Sub(record.questioned))
+	}
+	r.peers.heard(record)
+	if f, ok := r.flights[m.Packet]; ok && m.Arrived && !f.arrived && f.tried(from) {
+		f.arrived = true
+		for _, node := range f.upstream {
+			r.env.Send(chain.Contact{Key: node}, m)
+		}
+	}
+}
+
+// heard notes that a node is doing its part.
+func (p *peers) heard(r *record) {
+	p.env.Stop(&r.deadline)
+	r.heard, r.questioned, r.mute = p.env.Now, time.Time{}, time.Time{}
+}
+
+// timed notes a round trip to a node under the present load. The lag rises at once, and falls slowly.
+func (p *peers) timed(r *record, took time.Duration) {
+	if r.rtt != 0 {
+		p.lag = min(max(took-r.rtt, p.lag-p.lag/8), maxLag)
+	}
+}
+
+// doubts reports whether a packet for a node should be chased without waiting
+// for it to be late. Once one hop has gone mute, each of the others is asked once.
+func (p *peers) doubts(node quorum.PublicKey) bool {
+	r := p.record(node)
+	return !r.mute.IsZero() || (r.heard.Before(p.alarmed) && p.env.Now.Sub(p.alarmed) < forgiven)
+}
