@@ -57,7 +57,7 @@ type Config struct {
 	Raw bool
 	// Resend is how long an accepted message waits for its receipt before it is
 	// sent again through another node. Zero means 5 s. With Never, it is sent again only if its
-	// node fails, and other nodes are just asked whether the receipt has come.
+	// node fails, or keeps the receipt until its key has retired. Other nodes are just asked whether it has come.
 	Resend time.Duration
 	// Transport carries all calls, and may be shared. Nil means NewTransport().
 	Transport http.RoundTripper

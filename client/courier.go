@@ -24,12 +24,10 @@ const (
 	maxLeft = 3
 	// checkEvery is how often a member that owes a receipt must answer a ping.
 	checkEvery = 2 * time.Second
-	// inquireEvery is how often a stream that never resends asks another member for an overdue receipt.
-	inquireEvery = 3 * time.Second
 )
 
 // errWaited is the reason for a resend, which need not be the member's fault.
-var errWaited = errors.New("no receipt has come yet")
+var errWaited = errors.New("the receipt is overdue")
 
 // errBenched is the reason for passing over a member whose fault the section has already noted.
 var errBenched = errors.New("the member has failed")
@@ -65,6 +63,18 @@ type offer struct {
 	last  uint64
 	at    time.Time
 	bytes int
+	// Whether other members have been asked about it, and whether any had heard of it.
+	doubted, heard bool
+}
+
+// unaccepted returns the first offer that is, if any, and the time to allow for sending all such.
+func (r *route) unaccepted() (first *offer, upload time.Duration) {
+	for _, f := range slices.Backward(r.offers) {
+		if f.last > r.accepted {
+			first, upload = f, upload+time.Duration(f.bytes)*uploadTime
+		}
+	}
+	return first, upload
 }
 
 func newCourier(o *outgoing) *courier {
@@ -125,7 +135,7 @@ func (k *courier) step(now time.Time) time.Duration {
 		return 0
 	}
 	if len(r.offers) > 0 {
-		due = earlier(due, k.check(r, now))
+		due = earlier(due, earlier(k.check(r, now), k.inquire(r, now)))
 	}
 	if batch := k.nextBatch(r); len(batch) > 0 && len(r.offers) < maxCalls {
 		next := r.latest.Add(time.Duration(len(r.offers)) * spacing)
@@ -145,17 +155,22 @@ func earlier(a, b time.Time) time.Time {
 	return a
 }
 
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
+
 // deadline returns when to leave a route if nothing happens, and why.
 func (k *courier) deadline(r *route) (due time.Time, reason error) {
 	due = time.Now().Add(time.Hour)
-	var upload time.Duration
-	for _, f := range r.offers {
-		if f.last > r.accepted {
-			upload += time.Duration(f.bytes) * uploadTime
+	if f, upload := r.unaccepted(); f != nil {
+		patience := k.c.section.patience(k.failures)
+		if f.heard {
+			patience *= 2
 		}
-	}
-	if i := slices.IndexFunc(r.offers, func(f *offer) bool { return f.last > r.accepted }); i >= 0 {
-		due, reason = r.offers[i].at.Add(k.c.section.patience(k.failures)+upload), errMute
+		due, reason = f.at.Add(patience+upload), errMute
 	}
 	if resend := k.c.config.Resend; resend > 0 && len(r.offers) > 0 && r.offers[0].last <= r.accepted {
 		if at := r.offers[0].at.Add(resend); at.Before(due) {
@@ -171,10 +186,6 @@ func (k *courier) check(r *route, now time.Time) time.Time {
 		return due
 	}
 	r.checked = now
-	if f := r.offers[0]; k.c.config.Resend < 0 && f.last <= r.accepted && now.Sub(f.at) > inquireEvery && now.Sub(r.inquired) > inquireEvery {
-		r.inquired = now
-		go k.inquire(r.ctx, r.member, f)
-	}
 	go func() {
 		ctx, cancel := context.WithTimeout(r.ctx, checkEvery+k.c.section.patience(0))
 		defer cancel()
@@ -183,22 +194,6 @@ func (k *courier) check(r *route, now time.Time) time.Time {
 		}
 	}()
 	return now.Add(checkEvery)
-}
-
-// inquire asks any other member for a receipt, since the one that owes it may answer pings and yet keep it.
-func (k *courier) inquire(ctx context.Context, owing *member, f *offer) {
-	ctx, cancel := context.WithTimeout(ctx, 2*mostPatience)
-	defer cancel()
-	aside := &route{member: k.c.section.other(owing), ctx: ctx}
-	if aside.member == nil {
-		return
-	}
-	for event, err := range aside.member.remote().Receipt(ctx, call.Receipt{Stream: k.stream, Number: f.last, Known: k.known()}) {
-		if delivered, ok := event.(call.Delivered); ok && err == nil {
-			_ = k.attested(aside, f, mail.Inbox, delivered) // the next inquiry goes elsewhere
-		}
-		break
-	}
 }
 
 func (k *courier) known() chain.Known {

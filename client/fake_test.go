@@ -58,6 +58,7 @@ type node struct {
 	dead, frozen  bool
 	conduct       conduct
 	sends, proves int
+	inquiries     int
 }
 
 // conduct answers a call in a node's place. It may call honest, with a request and an emit of its own.
@@ -221,6 +222,8 @@ func (n *node) Call(ctx context.Context, request call.Request) api.Call {
 		n.sends++
 	case call.Prove:
 		n.proves++
+	case call.Receipt:
+		n.inquiries++
 	}
 	if n.conduct != nil {
 		go n.conduct(request, emit, honest)
@@ -239,7 +242,7 @@ func (n *node) serve(ctx context.Context, request call.Request, emit func(call.E
 	case call.Receipt:
 		event = n.receipt(r)
 	case call.Read:
-		n.read(ctx, mail.AddressOf(r.Pass.Recipient), emit)
+		n.read(ctx, mail.AddressOf(r.Pass.Holder), emit)
 		return
 	case call.Prove:
 		n.do(func() { event = n.prove(r) })
@@ -354,9 +357,13 @@ func (n *node) send(r call.Send, emit func(call.Event)) {
 }
 
 func (n *node) receipt(r call.Receipt) (event call.Event) {
-	event = call.Refused{Reason: mail.ErrUnavailable}
 	n.do(func() {
-		if b := n.boxes[r.Stream]; b != nil && uint64(b.delivered) >= r.Number {
+		switch b := n.boxes[r.Stream]; {
+		case b == nil || uint64(len(b.messages)) < r.Number:
+			event = call.Refused{Reason: mail.ErrGap}
+		case uint64(b.delivered) < r.Number:
+			event = call.Refused{Reason: mail.ErrPending}
+		default:
 			proved := n.prove(call.Prove{Address: r.Stream.Recipient, Known: r.Known})
 			event = call.Delivered{Attestation: n.attestNow(mail.Inbox, r.Stream, b.positions[b.delivered-1]), Proof: proved.Proof}
 		}

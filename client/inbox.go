@@ -152,7 +152,7 @@ func (in *inbox) remind(ctx context.Context, m *member, runs []call.Run) {
 
 func (in *inbox) acknowledge(ctx context.Context, m *member, acks []mail.Ack) error {
 	const perAck = time.Millisecond
-	ctx, cancel := context.WithTimeoutCause(ctx, firstPatience+in.c.section.patience(0)+time.Duration(len(acks))*perAck, errMute)
+	ctx, cancel := context.WithTimeoutCause(ctx, readPatience+in.c.section.patience(0)+time.Duration(len(acks))*perAck, errMute)
 	defer cancel()
 	if err := m.remote().Acknowledge(ctx, acks); err != nil {
 		return errors.Join(err, context.Cause(ctx))

@@ -83,9 +83,13 @@ func (m *member) rank(now time.Time) time.Duration {
 type estimate struct{ mean, deviation time.Duration }
 
 const (
-	firstPatience = time.Second
-	leastPatience = 300 * time.Millisecond
-	mostPatience  = 5 * time.Second
+	firstOverdue = 450 * time.Millisecond
+	leastOverdue = 300 * time.Millisecond
+	// inquiryTime is how long other members have to say whether they have heard of an overdue message.
+	inquiryTime = 600 * time.Millisecond
+	// readPatience is how long the members that a mailbox is drained from may all be quiet.
+	readPatience = time.Second
+	mostPatience = 5 * time.Second
 )
 
 func (e *estimate) add(sample time.Duration) {
@@ -96,12 +100,17 @@ func (e *estimate) add(sample time.Duration) {
 	e.mean += (sample - e.mean) / 8
 }
 
+// overdue is when an acceptance counts as late.
+func (e *estimate) overdue() time.Duration {
+	if e.mean == 0 {
+		return firstOverdue
+	}
+	return max(leastOverdue, 2*e.mean, e.mean+4*e.deviation)
+}
+
 // patience is how long to wait for one member. It grows with each failure in a
 // row, which makes it likelier that the whole section is slow.
 func (e *estimate) patience(failures int) time.Duration {
-	wait := firstPatience
-	if e.mean > 0 {
-		wait = max(leastPatience, 2*e.mean, e.mean+4*e.deviation)
-	}
+	wait := e.overdue() + inquiryTime
 	return min(wait+wait*time.Duration(failures)/4, mostPatience)
 }

@@ -231,7 +231,7 @@ func (r *reader) followOne(primary *subscription) error {
 func (r *reader) drain() error {
 	done, asked := map[*member]bool{}, map[*member]bool{}
 	open := map[*subscription]bool{}
-	timer := time.NewTimer(firstPatience)
+	timer := time.NewTimer(readPatience)
 	for spare := 0; ; {
 		needed := r.c.section.witnesses()
 		for m := range done {
@@ -260,9 +260,9 @@ func (r *reader) drain() error {
 			for s := range open {
 				asked[s.member] = true
 			}
-			timer.Reset(firstPatience)
+			timer.Reset(readPatience)
 		case len(n.letters) > 0:
-			timer.Reset(firstPatience)
+			timer.Reset(readPatience)
 		case n.caughtUp:
 			done[n.from.member] = true
 			n.from.hangUp()

@@ -24,6 +24,8 @@ const (
 	waveSize = 5
 	waveTime = 3 * near
 	pingTime = 3 * time.Second
+	// surveyTime is how long a first message waits for any member to answer.
+	surveyTime = time.Second
 	// hedgeTime is how long one node has to prove the section before the next is asked too.
 	hedgeTime = 400 * time.Millisecond
 	// refreshGap spaces the refreshes that faults set off.
@@ -112,15 +114,37 @@ func (s *section) has(m *member) bool {
 	return slices.Contains(s.members, m)
 }
 
-// other returns some member but m, at random, or nil if there is none.
-func (s *section) other(m *member) *member {
+// others returns up to n members but m, at random, and none that is known to lie.
+func (s *section) others(m *member, n int) []*member {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	others := slices.DeleteFunc(slices.Clone(s.members), func(other *member) bool { return other == m })
-	if len(others) == 0 {
-		return nil
-	}
-	return others[rand.N(len(others))]
+	now := time.Now()
+	others := slices.DeleteFunc(slices.Clone(s.members), func(other *member) bool {
+		return other == m || (other.bench == benchLiar && other.benched(now))
+	})
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	return others[:min(n, len(others))]
+}
+
+// alternatives returns the best members that are not ruled out, in order, and enough to include an honest one.
+func (s *section) alternatives(ruledOut func(*member) bool) []*member {
+	n := s.witnesses()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ranked := slices.DeleteFunc(byRank(s.members), ruledOut)
+	return ranked[:min(n, len(ranked))]
+}
+
+func byRank(members []*member) []*member {
+	now := time.Now()
+	return slices.SortedStableFunc(slices.Values(members), func(a, b *member) int { return cmp.Compare(a.rank(now), b.rank(now)) })
+}
+
+// timed notes a round trip to a member.
+func (s *section) timed(m *member, took time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	m.roundTrip = min(m.roundTrip, took)
 }
 
 // refresh learns the section's newest key and its census, from whichever node proves them first.
@@ -172,11 +196,9 @@ func (s *section) race() (any, error) {
 func (s *section) sources() []*member {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now := time.Now()
-	byRank := func(a, b *member) int { return cmp.Compare(a.rank(now), b.rank(now)) }
-	ranked := slices.SortedStableFunc(slices.Values(s.members), byRank)
+	ranked := byRank(s.members)
 	best := min(len(ranked), 3)
-	return slices.Concat(ranked[:best], slices.SortedStableFunc(slices.Values(s.seeds), byRank), ranked[best:])
+	return slices.Concat(ranked[:best], byRank(s.seeds), ranked[best:])
 }
 
 func (s *section) learnFrom(ctx context.Context, m *member) error {
@@ -206,7 +228,7 @@ func (s *section) pick(ctx context.Context, ruledOut func(*member) bool) (*membe
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.survey()
-	for impatient := time.Now().Add(firstPatience); ; {
+	for impatient := time.Now().Add(surveyTime); ; {
 		best := s.best(ruledOut)
 		if best == nil {
 			return nil, errNoMember
@@ -347,7 +369,7 @@ func (s *section) served(m *member, took time.Duration) {
 	s.overloads -= min(s.overloads, 2)
 	now, benched := time.Now(), 0
 	m.excuse(benchFailed) // it was slow at worst
-	if took < s.accepting.patience(0) && now.Sub(m.faulted) > took {
+	if took < s.accepting.overdue() && now.Sub(m.faulted) > took {
 		m.strikes = 0
 	}
 	for _, other := range s.members {
@@ -362,6 +384,12 @@ func (s *section) served(m *member, took time.Duration) {
 			other.strikes = 0
 		}
 	}
+}
+
+func (s *section) overdue() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.accepting.overdue()
 }
 
 func (s *section) patience(failures int) time.Duration {

@@ -202,7 +202,7 @@ func TestWithoutResendingOnlyAFailedNodeCausesOne(t *testing.T) {
 		w.do(func() { members[0].conduct = altering(func(call.Delivered) call.Event { return nil }) })
 		w.do(func() {
 			for _, m := range members[1:] {
-				m.conduct = answering[call.Receipt](call.Refused{Reason: mail.ErrUnavailable})
+				m.conduct = answering[call.Receipt](call.Refused{Reason: mail.ErrPending})
 			}
 		})
 		s := w.send(c, "hello")
@@ -212,18 +212,6 @@ func TestWithoutResendingOnlyAFailedNodeCausesOne(t *testing.T) {
 		}
 		w.do(func() { members[0].frozen = true })
 		w.delivered(s, 10*time.Second)
-	})
-}
-
-func TestWithoutResendingAKeptReceiptIsGotFromAnotherMember(t *testing.T) {
-	inWorld(t, func(w *world) {
-		members := w.members(alice())
-		c := w.connected(client.Config{Secret: alice(), Resend: client.Never})
-		w.do(func() { members[0].conduct = altering(func(call.Delivered) call.Event { return nil }) })
-		w.delivered(w.send(c, "hello"), 10*time.Second)
-		if calls := w.sendsTo(members...); calls != 1 {
-			w.Fatalf("the message was sent %d times", calls)
-		}
 	})
 }
 

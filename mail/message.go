@@ -39,6 +39,9 @@ var (
 	ErrUnavailable = errors.New("this node is not serving at present")
 )
 
+// ErrPending answers a question about a message that a node holds, but has no receipt for.
+var ErrPending = errors.New("no receipt has come yet")
+
 // AddressOf returns an application's address, which is the hash of its key.
 func AddressOf(key quorum.PublicKey) address.Address {
 	return sha256.Sum256(append([]byte("lanternet/1/address"), key[:]...))
@@ -153,24 +156,24 @@ func (a *Ack) Check(n *chain.Network) error {
 	return nil
 }
 
-// Pass lets a recipient read its mail at one node, around one time.
+// Pass lets its holder read its mail, or ask after what it has sent, at one node and around one time.
 type Pass struct {
-	Recipient quorum.PublicKey
+	Holder    quorum.PublicKey
 	Time      time.Time
 	Signature quorum.Signature
 }
 
 // Code implements the canonical encoding.
 func (p *Pass) Code(c *wire.Coder) {
-	p.Recipient.Code(c)
+	p.Holder.Code(c)
 	c.Time(&p.Time)
 	p.Signature.Code(c)
 }
 
 // NewPass signs a pass for a node.
-func NewPass(n *chain.Network, recipient *quorum.Secret, node quorum.PublicKey, now time.Time) Pass {
-	p := Pass{Recipient: recipient.Public(), Time: chain.Millis(now)}
-	p.Signature = n.Sign(recipient, p.digest(n, node))
+func NewPass(n *chain.Network, holder *quorum.Secret, node quorum.PublicKey, now time.Time) Pass {
+	p := Pass{Holder: holder.Public(), Time: chain.Millis(now)}
+	p.Signature = n.Sign(holder, p.digest(n, node))
 	return p
 }
 
@@ -180,7 +183,7 @@ func (p *Pass) digest(n *chain.Network, node quorum.PublicKey) quorum.Hash {
 
 // Check verifies that p was made for this node, and lately.
 func (p *Pass) Check(n *chain.Network, node quorum.PublicKey, now time.Time) error {
-	if now.Sub(p.Time).Abs() > n.Params.Skew || !n.Signed(p.Recipient, p.digest(n, node), p.Signature) {
+	if now.Sub(p.Time).Abs() > n.Params.Skew || !n.Signed(p.Holder, p.digest(n, node), p.Signature) {
 		return ErrSignature
 	}
 	return nil

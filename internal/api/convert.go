@@ -122,7 +122,10 @@ func decodeSendResponse(d *decoder, response *pb.SendResponse) call.Event {
 	if accepted := response.GetAccepted(); accepted != nil {
 		return call.Accepted{Attestation: decode[mail.Attestation](d, accepted.GetAttestation())}
 	}
-	attested := response.GetDelivered()
+	return decodeDelivered(d, response.GetDelivered())
+}
+
+func decodeDelivered(d *decoder, attested *pb.Attested) call.Delivered {
 	delivered := call.Delivered{
 		Attestation: decode[mail.Attestation](d, attested.GetAttestation()),
 		Proof:       decodeOrZero[chain.Proof](d, attested.GetProof()),

@@ -30,6 +30,7 @@ func refusals() []refusal {
 		{mail.ErrElsewhere, pb.Reason_REASON_ELSEWHERE, connect.CodeNotFound},
 		{mail.ErrUnavailable, pb.Reason_REASON_UNAVAILABLE, connect.CodeUnavailable},
 		{wire.ErrMalformed, pb.Reason_REASON_MALFORMED, connect.CodeInvalidArgument},
+		{mail.ErrPending, pb.Reason_REASON_PENDING, connect.CodeUnavailable},
 	}
 }
 

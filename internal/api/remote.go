@@ -70,12 +70,17 @@ func (r Remote) Send(ctx context.Context, request call.Send) iter.Seq2[call.Even
 	return events(ctx, r.service.Send, &pb.SendRequest{Messages: encodeAll(request.Messages), Known: wire.Encode(&request.Known)}, decodeSendResponse)
 }
 
-// Receipt is like Send, for a call.Receipt.
-func (r Remote) Receipt(ctx context.Context, request call.Receipt) iter.Seq2[call.Event, error] {
-	q := &pb.ReceiptRequest{Stream: wire.Encode(&request.Stream), Number: request.Number, Known: wire.Encode(&request.Known)}
-	return events(ctx, r.service.Receipt, q, func(d *decoder, r *pb.ReceiptResponse) call.Event {
-		return decodeSendResponse(d, &pb.SendResponse{Stage: &pb.SendResponse_Delivered{Delivered: r.GetDelivered()}})
+// Receipt makes a call.Receipt.
+func (r Remote) Receipt(ctx context.Context, request call.Receipt) (call.Delivered, error) {
+	response, err := r.service.Receipt(ctx, &pb.ReceiptRequest{
+		Stream: wire.Encode(&request.Stream), Number: request.Number, Known: wire.Encode(&request.Known), Pass: wire.Encode(&request.Pass),
 	})
+	if err != nil {
+		return call.Delivered{}, reasonOf(err)
+	}
+	d := new(decoder)
+	delivered := decodeDelivered(d, response.GetDelivered())
+	return delivered, d.err
 }
 
 // Read is like Send, for a call.Read.

@@ -86,15 +86,16 @@ func (s server) Send(ctx context.Context, r *pb.SendRequest, stream *connect.Ser
 	})
 }
 
-func (s server) Receipt(ctx context.Context, r *pb.ReceiptRequest, stream *connect.ServerStream[pb.ReceiptResponse]) error {
+func (s server) Receipt(ctx context.Context, r *pb.ReceiptRequest) (*pb.ReceiptResponse, error) {
 	d := new(decoder)
-	request := call.Receipt{Stream: decode[mail.Stream](d, r.GetStream()), Number: r.GetNumber(), Known: decodeOrZero[chain.Known](d, r.GetKnown())}
-	return s.relay(ctx, d, request, func(event call.Event) error {
-		if e, ok := event.(call.Delivered); ok {
-			return stream.Send(&pb.ReceiptResponse{Delivered: encodeDelivered(&e)})
-		}
-		return unexpected(event)
+	delivered, err := answer[call.Delivered](ctx, s, d, call.Receipt{
+		Stream: decode[mail.Stream](d, r.GetStream()), Number: r.GetNumber(),
+		Known: decodeOrZero[chain.Known](d, r.GetKnown()), Pass: decode[mail.Pass](d, r.GetPass()),
 	})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.ReceiptResponse{Delivered: encodeDelivered(&delivered)}, nil
 }
 
 func (s server) Read(ctx context.Context, r *pb.ReadRequest, stream *connect.ServerStream[pb.ReadResponse]) error {

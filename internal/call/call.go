@@ -39,12 +39,14 @@ type Send struct {
 	Known chain.Known
 }
 
-// Receipt asks for a receipt that has already come, in case the member that took
-// the message is keeping it. The event is Delivered or Refused.
+// Receipt asks a member what has become of a message that was handed to another. It
+// changes nothing. The event is Delivered, or Refused with mail.ErrPending if the
+// member holds the message, and with mail.ErrGap if it has not heard of it.
 type Receipt struct {
 	Stream mail.Stream
 	Number uint64
 	Known  chain.Known
+	Pass   mail.Pass // the sender's
 }
 
 // Read subscribes to a mailbox. The events are Mail and CaughtUp, without end;

@@ -135,18 +135,27 @@ func (d *Desk) admit(id call.ID, request call.Send) {
 	d.await(entry, &send{id: id, last: last, count: len(messages), known: request.Known}, before)
 }
 
-// Receipt answers a client that will not send a message again just to learn its fate.
+// Receipt tells a sender what has become of a message. It sets off no work, so a
+// receipt is served as it is, even if only a resend could get one that still counts.
 func (d *Desk) Receipt(id call.ID, request call.Receipt) {
-	if err := d.serves(request.Stream.Owner(mail.Outbox)); err != nil {
+	err := d.serves(request.Stream.Owner(mail.Outbox))
+	if err == nil && request.Pass.Holder != request.Stream.Sender {
+		err = fmt.Errorf("%w: the pass is not the sender's", mail.ErrSignature)
+	} else if err == nil {
+		err = request.Pass.Check(d.Env.Net, d.Env.Self.Key, d.Env.Now)
+	}
+	if err != nil {
 		d.Env.Refuse(id, err)
 		return
 	}
-	entry := d.Ledger.Get(mail.Outbox, request.Stream)
-	if request.Number == 0 || request.Number > entry.Released.Number || entry.Forked {
-		d.Env.Refuse(id, fmt.Errorf("%w: it has no such receipt", mail.ErrUnavailable))
-		return
+	switch entry := d.Ledger.Get(mail.Outbox, request.Stream); {
+	case request.Number > entry.Head.Number:
+		d.Env.Refuse(id, fmt.Errorf("%w: it has not heard of that message", mail.ErrGap))
+	case entry.Attestation == nil || request.Number > entry.Attestation.Position.Number:
+		d.Env.Refuse(id, mail.ErrPending)
+	default:
+		d.Env.Reply(id, call.Delivered{Attestation: *entry.Attestation, Proof: d.proof(entry.Attestation, request.Known)}, true)
 	}
-	d.await(entry, &send{id: id, last: request.Number, known: request.Known, accepted: true}, entry.Head.Number)
 }
 
 // await has a call answered by a receipt. The outbox held the messages up to before already.

@@ -315,17 +315,28 @@ func (d *Desk) deliver(e *errand, receipt *mail.Attestation, path []peer.Hop) {
 			return false
 		}
 		delivered := call.Delivered{Attestation: *receipt, Path: hops}
-		if !proved && len(s.known.Heads) > 0 && atlas.Lacks(s.known, receipt.Key) {
-			// A long chain is left for the client to fetch once, rather than sent with every receipt.
-			proof, whole := d.Atlas.Proof(d.Atlas.Head(e.stream.Recipient).Ref, s.known)
-			if proved = true; whole && len(proof.Links) <= atlas.MaxPushed {
-				delivered.Proof = proof
-			}
+		if !proved && lacks(s.known, receipt) {
+			proved, delivered.Proof = true, d.proof(receipt, s.known)
 		}
 		d.Env.Counters.Delivered += uint64(s.count)
 		d.Env.Reply(s.id, delivered, true)
 		return true
 	})
+}
+
+func lacks(known chain.Known, receipt *mail.Attestation) bool {
+	return len(known.Heads) > 0 && atlas.Lacks(known, receipt.Key)
+}
+
+// proof returns what a client lacks to check a receipt. A long chain is left
+// for it to fetch once, rather than sent with every receipt.
+func (d *Desk) proof(receipt *mail.Attestation, known chain.Known) chain.Proof {
+	if lacks(known, receipt) {
+		if proof, whole := d.Atlas.Proof(d.Atlas.Head(receipt.Stream.Recipient).Ref, known); whole && len(proof.Links) <= atlas.MaxPushed {
+			return proof
+		}
+	}
+	return chain.Proof{}
 }
 
 // answer forgets the calls for which done reports true.

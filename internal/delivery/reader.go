@@ -52,7 +52,7 @@ type unread struct {
 
 // Read subscribes a client to its mailbox.
 func (d *Desk) Read(id call.ID, request call.Read) {
-	recipient := mail.AddressOf(request.Pass.Recipient)
+	recipient := mail.AddressOf(request.Pass.Holder)
 	err := request.Pass.Check(d.Env.Net, d.Env.Self.Key, d.Env.Now)
 	if err == nil {
 		err = d.serves(recipient)

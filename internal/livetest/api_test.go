@@ -94,14 +94,6 @@ func badInput(l *live) {
 	_, err = l.hand(node, good[1:]...)
 	l.check(err)
 	l.holds(bob, "1", "2", "3")
-	for number, want := range map[uint64]error{3: nil, 4: mail.ErrUnavailable} {
-		for _, err = range l.remote(node.API).Receipt(l.ctx, call.Receipt{Stream: good[0].Stream, Number: number}) {
-			break
-		}
-		if !errors.Is(err, want) {
-			l.Errorf("asking for receipt %d: got %v, want: %v", number, err, want)
-		}
-	}
 }
 
 func fullWindow(l *live) {
@@ -158,7 +150,7 @@ func onlyTheRecipient(l *live) {
 	members := l.members(bob)
 	node, remote := members[0], l.remote(members[0].API)
 	posing := mail.NewPass(n, eve, node.Key, time.Now())
-	posing.Recipient = bob.Public()
+	posing.Holder = bob.Public()
 	for name, pass := range map[string]mail.Pass{
 		"signed by another":     posing,
 		"made for another node": mail.NewPass(n, bob, members[1].Key, time.Now()),

@@ -52,6 +52,8 @@ func TestLive(t *testing.T) {
 			"full mailbox":              fullMailbox,
 			"resend through other node": resendThroughAnother,
 			"only the recipient":        onlyTheRecipient,
+			"only the sender":           onlyTheSender,
+			"kept receipt":              keptReceipt,
 			"pipelined":                 pipelined,
 			"commands":                  commands,
 			"killed sender":             killedSender,

@@ -30,8 +30,11 @@ func (b *backend) Traffic() transport.Stats { return b.peers.Stats() }
 func (b *backend) OverBandwidth() bool      { return !b.gate.open(time.Now()) }
 
 func (b *backend) Call(ctx context.Context, request call.Request) api.Call {
-	if _, sending := request.(call.Send); sending && b.OverBandwidth() {
-		return refusal{fmt.Errorf("%w: it has used up its bandwidth", mail.ErrUnavailable)}
+	switch request.(type) {
+	case call.Send, call.Receipt:
+		if b.OverBandwidth() {
+			return refusal{fmt.Errorf("%w: it has used up its bandwidth", mail.ErrUnavailable)}
+		}
 	}
 	return b.calls.start(ctx, request)
 }

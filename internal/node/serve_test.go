@@ -33,10 +33,11 @@ func TestAPIOverTLS(t *testing.T) {
 	}
 }
 
-func TestOverBandwidthOnlyNewMessagesAreRefused(t *testing.T) {
+func TestOverBandwidthOnlySendersAreRefused(t *testing.T) {
 	flood := func() transport.Stats { return transport.Stats{Sent: 1 << 30} }
 	b := &backend{calls: newCalls(newInbox()), gate: newGate(Rate{1, time.Hour}, flood, time.Now())}
 	b.Call(t.Context(), call.Read{})
+	b.Call(t.Context(), call.Receipt{})
 	sending := b.Call(t.Context(), call.Send{})
 	if n := len(b.calls.inbox.take(nil)); n != 1 {
 		t.Fatalf("%d calls reached the protocol", n)

@@ -10,7 +10,7 @@ import { type Codec, decode, encode, Hash, type Hex, must, utf8 } from "./wire.j
 /** The most that a node can make us hold for one response. */
 const maxResponse = 16 << 20;
 
-const reasons = ["too large", "signature", "conflict", "gap", "window full", "mailbox full", "overloaded", "elsewhere", "unavailable", "malformed"] as const;
+const reasons = ["too large", "signature", "conflict", "gap", "window full", "mailbox full", "overloaded", "elsewhere", "unavailable", "malformed", "pending"] as const;
 
 /** A node turned a request down. */
 export class RefusedError extends Error {

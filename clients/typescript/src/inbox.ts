@@ -78,7 +78,7 @@ export class Inbox {
 
   private pass(member: Member) {
     const time = Date.now();
-    return { recipient: this.identity.key, time, signature: this.identity.sign(passDigest(this.section.around.network.id, member.key, time)) };
+    return { holder: this.identity.key, time, signature: this.identity.sign(passDigest(this.section.around.network.id, member.key, time)) };
   }
 
   /** Verifies a run, and hands out the messages in it that are new. */

@@ -36,7 +36,7 @@ export type Receipt = Decoded<typeof Receipt>;
 export const Ack = struct({ stream: Stream, position: Position, recipient: Hash, signature: Signature });
 export type Ack = Decoded<typeof Ack>;
 
-export const Pass = struct({ recipient: Hash, time, signature: Signature });
+export const Pass = struct({ holder: Hash, time, signature: Signature });
 export type Pass = Decoded<typeof Pass>;
 
 export const start: Position = { number: 0n, hash: zeros };

@@ -71,9 +71,10 @@ type NodeServiceClient interface {
 	// section. It answers accepted, which may be skipped, and then delivered.
 	// Sending the same messages again, to any member, makes no second copy.
 	Send(context.Context, *SendRequest) (*connect.ServerStreamForClient[SendResponse], error)
-	// Receipt asks a member of the sender's section for a receipt that has already
-	// come. If its key has been superseded, the member has it signed again.
-	Receipt(context.Context, *ReceiptRequest) (*connect.ServerStreamForClient[ReceiptResponse], error)
+	// Receipt asks a member of the sender's section what has become of a message.
+	// It does nothing to get it delivered. Without a receipt it refuses, as PENDING
+	// if the member holds the message and as GAP if not.
+	Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error)
 	// Read subscribes to a mailbox at a member of the recipient's section.
 	Read(context.Context, *ReadRequest) (*connect.ServerStreamForClient[ReadResponse], error)
 	// Acknowledge lets the recipient's section drop mail.
@@ -205,8 +206,12 @@ func (c *nodeServiceClient) Send(ctx context.Context, req *SendRequest) (*connec
 }
 
 // Receipt calls lanternet.v1.NodeService.Receipt.
-func (c *nodeServiceClient) Receipt(ctx context.Context, req *ReceiptRequest) (*connect.ServerStreamForClient[ReceiptResponse], error) {
-	return c.receipt.CallServerStream(ctx, connect.NewRequest(req))
+func (c *nodeServiceClient) Receipt(ctx context.Context, req *ReceiptRequest) (*ReceiptResponse, error) {
+	response, err := c.receipt.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // Read calls lanternet.v1.NodeService.Read.
@@ -270,9 +275,10 @@ type NodeServiceHandler interface {
 	// section. It answers accepted, which may be skipped, and then delivered.
 	// Sending the same messages again, to any member, makes no second copy.
 	Send(context.Context, *SendRequest, *connect.ServerStream[SendResponse]) error
-	// Receipt asks a member of the sender's section for a receipt that has already
-	// come. If its key has been superseded, the member has it signed again.
-	Receipt(context.Context, *ReceiptRequest, *connect.ServerStream[ReceiptResponse]) error
+	// Receipt asks a member of the sender's section what has become of a message.
+	// It does nothing to get it delivered. Without a receipt it refuses, as PENDING
+	// if the member holds the message and as GAP if not.
+	Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error)
 	// Read subscribes to a mailbox at a member of the recipient's section.
 	Read(context.Context, *ReadRequest, *connect.ServerStream[ReadResponse]) error
 	// Acknowledge lets the recipient's section drop mail.
@@ -314,7 +320,7 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("Send")),
 		connect.WithHandlerOptions(opts...),
 	)
-	nodeServiceReceiptHandler := connect.NewServerStreamHandlerSimple(
+	nodeServiceReceiptHandler := connect.NewUnaryHandlerSimple(
 		NodeServiceReceiptProcedure,
 		svc.Receipt,
 		connect.WithSchema(nodeServiceMethods.ByName("Receipt")),
@@ -402,8 +408,8 @@ func (UnimplementedNodeServiceHandler) Send(context.Context, *SendRequest, *conn
 	return connect.NewError(connect.CodeUnimplemented, errors.New("lanternet.v1.NodeService.Send is not implemented"))
 }
 
-func (UnimplementedNodeServiceHandler) Receipt(context.Context, *ReceiptRequest, *connect.ServerStream[ReceiptResponse]) error {
-	return connect.NewError(connect.CodeUnimplemented, errors.New("lanternet.v1.NodeService.Receipt is not implemented"))
+func (UnimplementedNodeServiceHandler) Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lanternet.v1.NodeService.Receipt is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) Read(context.Context, *ReadRequest, *connect.ServerStream[ReadResponse]) error {

@@ -43,6 +43,7 @@ const (
 	Reason_REASON_ELSEWHERE    Reason = 8
 	Reason_REASON_UNAVAILABLE  Reason = 9
 	Reason_REASON_MALFORMED    Reason = 10
+	Reason_REASON_PENDING      Reason = 11
 )
 
 // Enum value maps for Reason.
@@ -59,6 +60,7 @@ var (
 		8:  "REASON_ELSEWHERE",
 		9:  "REASON_UNAVAILABLE",
 		10: "REASON_MALFORMED",
+		11: "REASON_PENDING",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":  0,
@@ -72,6 +74,7 @@ var (
 		"REASON_ELSEWHERE":    8,
 		"REASON_UNAVAILABLE":  9,
 		"REASON_MALFORMED":    10,
+		"REASON_PENDING":      11,
 	}
 )
 
@@ -372,6 +375,7 @@ type ReceiptRequest struct {
 	Stream        []byte                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"` // Stream
 	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	Known         []byte                 `protobuf:"bytes,3,opt,name=known,proto3" json:"known,omitempty"` // as for Send
+	Pass          []byte                 `protobuf:"bytes,4,opt,name=pass,proto3" json:"pass,omitempty"`   // Pass, of the sender
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +427,13 @@ func (x *ReceiptRequest) GetNumber() uint64 {
 func (x *ReceiptRequest) GetKnown() []byte {
 	if x != nil {
 		return x.Known
+	}
+	return nil
+}
+
+func (x *ReceiptRequest) GetPass() []byte {
+	if x != nil {
+		return x.Pass
 	}
 	return nil
 }
@@ -1588,11 +1599,12 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\x04file\x18\x03 \x01(\tR\x04file\"?\n" +
 	"\vSendRequest\x12\x1a\n" +
 	"\bmessages\x18\x01 \x03(\fR\bmessages\x12\x14\n" +
-	"\x05known\x18\x02 \x01(\fR\x05known\"V\n" +
+	"\x05known\x18\x02 \x01(\fR\x05known\"j\n" +
 	"\x0eReceiptRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\fR\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05known\x18\x03 \x01(\fR\x05known\"G\n" +
+	"\x05known\x18\x03 \x01(\fR\x05known\x12\x12\n" +
+	"\x04pass\x18\x04 \x01(\fR\x04pass\"G\n" +
 	"\x0fReceiptResponse\x124\n" +
 	"\tdelivered\x18\x01 \x01(\v2\x16.lanternet.v1.AttestedR\tdelivered\"\x85\x01\n" +
 	"\fSendResponse\x124\n" +
@@ -1678,7 +1690,7 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\fR\n" +
 	"checkpoint\"\x10\n" +
-	"\x0eReviveResponse*\xfd\x01\n" +
+	"\x0eReviveResponse*\x91\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_TOO_LARGE\x10\x01\x12\x14\n" +
@@ -1692,12 +1704,13 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\x10REASON_ELSEWHERE\x10\b\x12\x16\n" +
 	"\x12REASON_UNAVAILABLE\x10\t\x12\x14\n" +
 	"\x10REASON_MALFORMED\x10\n" +
-	"2\xe1\x05\n" +
+	"\x12\x12\n" +
+	"\x0eREASON_PENDING\x10\v2\xdf\x05\n" +
 	"\vNodeService\x12B\n" +
 	"\x04Ping\x12\x19.lanternet.v1.PingRequest\x1a\x1a.lanternet.v1.PingResponse\"\x03\x90\x02\x01\x12K\n" +
 	"\aNetwork\x12\x1c.lanternet.v1.NetworkRequest\x1a\x1d.lanternet.v1.NetworkResponse\"\x03\x90\x02\x01\x12?\n" +
-	"\x04Send\x12\x19.lanternet.v1.SendRequest\x1a\x1a.lanternet.v1.SendResponse0\x01\x12H\n" +
-	"\aReceipt\x12\x1c.lanternet.v1.ReceiptRequest\x1a\x1d.lanternet.v1.ReceiptResponse0\x01\x12?\n" +
+	"\x04Send\x12\x19.lanternet.v1.SendRequest\x1a\x1a.lanternet.v1.SendResponse0\x01\x12F\n" +
+	"\aReceipt\x12\x1c.lanternet.v1.ReceiptRequest\x1a\x1d.lanternet.v1.ReceiptResponse\x12?\n" +
 	"\x04Read\x12\x19.lanternet.v1.ReadRequest\x1a\x1a.lanternet.v1.ReadResponse0\x01\x12R\n" +
 	"\vAcknowledge\x12 .lanternet.v1.AcknowledgeRequest\x1a!.lanternet.v1.AcknowledgeResponse\x12E\n" +
 	"\x05Prove\x12\x1a.lanternet.v1.ProveRequest\x1a\x1b.lanternet.v1.ProveResponse\"\x03\x90\x02\x01\x12H\n" +

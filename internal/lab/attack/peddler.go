@@ -31,6 +31,7 @@ type peddler struct {
 
 	recipients recent[address.Address] // real ones, who would notice a false message
 	parcels    recent[quorum.Hash]     // the packets in which false ones went
+	claims     recent[mail.Claim]
 	rounds     recent[*falseRound]
 	drip       []func()
 }
@@ -78,6 +79,7 @@ func (p *peddler) hear(from quorum.PublicKey, message peer.Message) peer.Message
 // overhear tells the section that a message which it has just accepted is delivered, so that it may drop it.
 func (p *peddler) overhear(claim mail.Claim) {
 	p.recipients.add(claim.Stream.Recipient)
+	p.claims.add(claim)
 	if claim.Box == mail.Outbox && p.oneIn(4) {
 		release := &peer.Release{Update: stream.Update{Stream: claim.Stream}}
 		release.Attestation, _ = p.receipt(claim)
@@ -208,8 +210,11 @@ func (p *peddler) asked(id call.ID, request call.Request) call.Request {
 		p.reply("acceptances to clients", id, call.Accepted{Attestation: *accepted}, false)
 		p.reply("receipts to clients", id, call.Delivered{Attestation: *receipt, Proof: proof}, true)
 		return nil
+	case call.Receipt:
+		p.deceiveInquirer(id, r)
+		return nil
 	case call.Read:
-		update, _, _ := p.invent(mail.AddressOf(r.Pass.Recipient))
+		update, _, _ := p.invent(mail.AddressOf(r.Pass.Holder))
 		p.reply("mail to clients", id, call.Mail{Runs: []call.Run{{Messages: update.Messages, Attestation: *update.Attestation}}}, false)
 		p.reply("mail withheld", id, call.CaughtUp{}, false)
 		return nil
@@ -220,6 +225,21 @@ func (p *peddler) asked(id call.ID, request call.Request) call.Request {
 		}
 	}
 	return request
+}
+
+// deceiveInquirer makes up a receipt, for the real message if it has overheard that.
+// Or it denies all knowledge, so as to draw the client away from an honest member.
+func (p *peddler) deceiveInquirer(id call.ID, r call.Receipt) {
+	if p.oneIn(3) {
+		p.reply("denials to inquirers", id, call.Refused{Reason: mail.ErrGap}, true)
+		return
+	}
+	claim := mail.Claim{Stream: r.Stream, Position: mail.Position{Number: r.Number, Hash: p.junk()}}
+	if i := slices.IndexFunc(p.claims, func(c mail.Claim) bool { return c.Stream == r.Stream && c.Position.Number >= r.Number }); i >= 0 {
+		claim = p.claims[i]
+	}
+	receipt, proof := p.receipt(claim)
+	p.reply("receipts to inquirers", id, call.Delivered{Attestation: *receipt, Proof: proof}, true)
 }
 
 // sham returns a trail for a key from a neighbour of the attacker's own making.

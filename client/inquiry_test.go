@@ -1,0 +1,119 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/call"
+)
+
+func keepingReceipts() conduct { return altering(func(call.Delivered) call.Event { return nil }) }
+
+func (w *world) inquiriesAt(nodes ...*node) (inquiries int) {
+	w.do(func() {
+		for _, n := range nodes {
+			inquiries += n.inquiries
+		}
+	})
+	return inquiries
+}
+
+func TestSeveralSilentMembersCostOneWait(t *testing.T) {
+	inWorld(t, func(w *world) {
+		members := w.members(alice())
+		c := w.connected(client.Config{Secret: alice()})
+		w.delivered(w.send(c, "healthy"), time.Second)
+		if n := w.inquiriesAt(members...); n != 0 {
+			w.Errorf("a healthy send made %d inquiries", n)
+		}
+		w.do(func() {
+			members[0].conduct, members[1].conduct = answering[call.Request](nil), answering[call.Request](nil)
+		})
+		w.delivered(w.send(c, "meets both"), 800*time.Millisecond)
+		w.delivered(w.send(c, "meets neither"), members[2].roundTrip+acceptTime+deliverTime+time.Millisecond)
+	})
+}
+
+func TestASlowSectionIsNotSentTheMessageAgain(t *testing.T) {
+	inWorld(t, func(w *world) {
+		members := w.members(alice())
+		c := w.connected(client.Config{Secret: alice()})
+		w.do(func() {
+			members[0].conduct = altering(func(e call.Accepted) call.Event { time.Sleep(1500 * time.Millisecond); return e })
+		})
+		if w.delivered(w.send(c, "hello"), 2*time.Second); w.sendsTo(members...) != 1 {
+			w.Errorf("it was sent %d times", w.sendsTo(members...))
+		}
+	})
+}
+
+func TestAKeptReceiptIsAskedForEveryThreeSeconds(t *testing.T) {
+	inWorld(t, func(w *world) {
+		members := w.members(alice())
+		c := w.connected(client.Config{Secret: alice(), Resend: client.Never})
+		w.do(func() {
+			for _, m := range members {
+				m.conduct = keepingReceipts()
+			}
+		})
+		s := w.send(c, "hello")
+		time.Sleep(31 * time.Second)
+		if n := w.inquiriesAt(members...); n != 2*10 {
+			w.Errorf("%d inquiries were made", n)
+		}
+		w.do(func() {
+			for _, m := range members[1:] {
+				m.conduct = nil
+			}
+		})
+		if w.delivered(s, 3*time.Second); w.sendsTo(members...) != 1 {
+			w.Errorf("it was sent %d times", w.sendsTo(members...))
+		}
+		w.delivered(w.send(c, "the keeper is remembered"), time.Second)
+	})
+}
+
+func TestWhoeverForgesAReceiptIsNotAskedAgain(t *testing.T) {
+	inWorld(t, func(w *world) {
+		members := w.members(alice())
+		c := w.connected(client.Config{Secret: alice(), Resend: client.Never})
+		w.do(func() {
+			for _, m := range members {
+				m.conduct = keepingReceipts()
+			}
+			members[1].conduct = altering(func(e call.Delivered) call.Event { e.Attestation.Position.Hash[0]++; return e })
+		})
+		s := w.send(c, "hello")
+		if _, err := s.Delivered(w.within(5 * time.Minute)); err == nil || w.inquiriesAt(members[1]) != 1 {
+			w.Errorf("the forger was asked %d times, and the outcome is %v", w.inquiriesAt(members[1]), err)
+		}
+	})
+}
+
+func TestAReceiptKeptUntilItsKeyRetiredIsSignedAgain(t *testing.T) {
+	inWorld(t, func(w *world) {
+		time.Sleep(time.Hour) // so that the first key has retired
+		members := w.members(alice())
+		c := w.connected(client.Config{Secret: alice(), Resend: client.Never})
+		w.do(func() {
+			members[0].conduct = keepingReceipts()
+			for _, m := range members[1:] {
+				m.conduct = func(request call.Request, emit func(call.Event), honest func(call.Request, func(call.Event))) {
+					honest(request, func(event call.Event) {
+						_, inquiry := request.(call.Receipt)
+						if e, ok := event.(call.Delivered); ok && inquiry {
+							w.do(func() { event = call.Delivered{Attestation: w.attest(w.chain.Genesis(), seats, e.Attestation.Claim)} })
+						}
+						emit(event)
+					})
+				}
+			}
+		})
+		s, grace := w.send(c, "hello"), w.chain.Network.Params.Grace
+		if time.Sleep(grace / 4); w.sendsTo(members...) != 1 {
+			w.Fatal("a lie made the client send again")
+		}
+		w.delivered(s, grace)
+	})
+}
