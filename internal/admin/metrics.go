@@ -70,6 +70,8 @@ func (out sink) counters(c *call.Counters) {
 	out.counter("joint_rounds", "Those that ended in one joint signature.", c.JointRounds)
 	out.counter("hedges", "Those that had to ask further members.", c.Hedges)
 	out.counter("relayed", "Parcels passed on towards another section.", c.Relayed)
+	out.counter("chases", "Next hops asked whether they have a packet.", c.Chases)
+	out.counter("detours", "Packets sent another way because they did not say.", c.Detours)
 	out.counter("retries", "Deliveries tried again.", c.Retries)
 	out.counter("takeovers", "Deliveries taken over from a quiet member.", c.Takeovers)
 	out.counter("proofs", "Proofs received that were not empty.", c.Proofs)

@@ -10,7 +10,6 @@ import (
 	"github.com/lanternet/lanternet/internal/relay"
 	"github.com/lanternet/lanternet/internal/round"
 	"github.com/lanternet/lanternet/internal/stream"
-	"github.com/lanternet/lanternet/internal/trust"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -38,7 +37,8 @@ func (d *Desk) Parcel(arrival *relay.Arrival, m *peer.Parcel) {
 		news = proof
 	}
 	m.Links = nil
-	d.Trust.Await(a.Key, trust.Nobody, func() { d.record(arrival, m, news) })
+	// All the members that are known here of a neighbour may have gone, and then only the sender can prove its key.
+	d.Trust.Await(a.Key, arrival.Sender(), func() { d.record(arrival, m, news) })
 }
 
 // pass gets rid of a parcel that this node cannot serve. One that has been

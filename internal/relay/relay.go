@@ -173,6 +173,14 @@ func (a *Arrival) Rank() int {
 	return max(0, slices.IndexFunc(drawn, func(node chain.Node) bool { return node.Key == a.relay.env.Self.Key }))
 }
 
+// Sender returns the node at which the packet started, if that is the one that it came from.
+func (a *Arrival) Sender() (node quorum.PublicKey) {
+	if a.Hops == 1 && len(a.flight.upstream) > 0 {
+		return a.flight.upstream[0]
+	}
+	return node
+}
+
 // Pass hands the packet on, when this node turns out not to be the one for it.
 func (a *Arrival) Pass() { a.relay.forward(a.flight, a.Packet) }
 

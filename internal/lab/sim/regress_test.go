@@ -127,3 +127,34 @@ func TestLeaversWaitForTheMergeButNotForEver(t *testing.T) {
 	w.Await("the departures", 30*time.Second, func() bool { return !slices.ContainsFunc(leavers, (*sim.Node).Up) })
 	finish(t, w)
 }
+
+// Whoever hands over a neighbour's parcel may be the only way to that neighbour.
+func TestMailComesFromANeighbourWhoseKnownMembersHaveAllGone(t *testing.T) {
+	t.Parallel()
+	setup := network(sim.Small(), 7, "0", "1")
+	if slices.ContainsFunc(sim.New(setup).Members(first("0")), (*sim.Node).Anchor) {
+		setup.Sections[0], setup.Sections[1] = setup.Sections[1], setup.Sections[0]
+	}
+	setup.Sections[0].Nodes = 14
+	w := sim.New(setup)
+	from, to := setup.Sections[0].Prefix, setup.Sections[1].Prefix
+	sender, recipient, known := w.NewApp(from), w.NewApp(to), w.Members(from.First())
+	warm := sender.Open(sender) // keeps the sender up to date on its own section
+	warm.Send(1, 100)
+	w.Run(5 * time.Second)
+	cut := w.Partition(w.Members(to.First())...)
+	for _, n := range known {
+		n.Leave()
+		warm.Send(1, 100)
+		w.Run(3 * time.Second)
+	}
+	var streams []*sim.Stream
+	for range 20 {
+		streams = append(streams, sender.Open(recipient))
+		streams[len(streams)-1].Send(1, 100)
+	}
+	w.Run(10 * time.Second)
+	cut.Heal()
+	w.Await("the mail", 10*time.Second, func() bool { return !slices.ContainsFunc(streams, func(s *sim.Stream) bool { return s.Pending() > 0 }) })
+	finish(t, w)
+}
