@@ -160,7 +160,9 @@ func (p *Proposal) Outcome(n *chain.Network, key chain.Trusted, census *chain.Ce
 		if !ok || (p.Kind == chain.Split && (len(members)+len(reserves) < n.Params.SplitSeats || len(next.Members) < n.Params.MinSeats)) {
 			return nil, nil, fmt.Errorf("too few nodes are ready for section %v", prefix)
 		}
-		if prefix.Len() > 0 && p.hollows(len(next.Members), n.Params.MinSeats) {
+		// A reserve that is not ready may be dead, and is no substitute for a leaver.
+		relief := slices.DeleteFunc(slices.Clone(next.Members[len(members):]), func(node chain.Node) bool { return !p.ready(node.Key, false) })
+		if prefix.Len() > 0 && p.hollows(len(members)+len(relief), n.Params.MinSeats) {
 			return nil, nil, errors.New("leavers must wait for the merge")
 		}
 		for i := range p.Joins {

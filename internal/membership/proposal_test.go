@@ -186,6 +186,16 @@ func TestOnlyUrgentLeaversTakeASectionBelowItsFloor(t *testing.T) {
 	}
 }
 
+func TestAReserveThatIsNotReadyRelievesNoLeaver(t *testing.T) {
+	s := newSection("0", 1, quorum.Hash{})
+	for ready, allowed := range map[int]bool{members: false, members + 1: true} {
+		p := Proposal{Kind: chain.Change, Birth: s.Now, Readies: s.readies(peer.Ready{}, upTo(ready)...), Leaves: s.leaves(upTo(4)...)}
+		if _, _, err := p.Outcome(s.Network, s.key, s.census); (err == nil) != allowed {
+			t.Errorf("with %d ready the error is %v", ready, err)
+		}
+	}
+}
+
 func TestASplitNeedsBothHalvesLargeAndReady(t *testing.T) {
 	for name, c := range map[string]struct {
 		reserves, ready int

@@ -226,7 +226,15 @@ func (n *Node) faulty() bool {
 }
 
 // useless reports whether a section cannot count on a member for progress, even after healing.
-func (n *Node) useless() bool { return n.gone || n.faulty() }
+func (n *Node) useless() bool { return n.gone || n.faulty() || n.misplaced() }
+
+// misplaced reports whether a node that lost its disk still has a seat in which it does not count.
+func (n *Node) misplaced() bool {
+	blank := func(e *entry) bool { return e.Roster.Has(n.Contact.Key) && n.blank(e) }
+	return n.forgot >= 0 && slices.ContainsFunc(n.w.ledger.heads, func(head *entry) bool {
+		return blank(head) || !head.active && slices.ContainsFunc(head.parents, blank)
+	})
+}
 
 // Anchor reports whether the node is one of the network's anchors.
 func (n *Node) Anchor() bool { return n.anchor }

@@ -19,8 +19,10 @@ const (
 
 // audit checks P4 every second.
 func (w *World) audit() {
-	if len(w.outages) > 0 || w.stalled() != nil || w.lapsed() != "" {
-		w.calm = w.now
+	if params := &w.Network.Params; len(w.outages) == 0 && w.stalled() == nil && w.excused() == "" {
+		w.whole = w.now
+	} else if w.calm = w.now; w.now-w.whole >= params.Lifetime-params.Renewal {
+		w.outlasted = w.Now()
 	}
 	for _, s := range w.post.streams {
 		if l := s.overdue(); l != nil && w.now-max(l.posted, w.calm) > Deadline {
@@ -131,6 +133,9 @@ func (w *World) Rest() {
 }
 
 func (w *World) unrest() (Promise, string) {
+	if lapses := w.lapses(); len(lapses) > 0 {
+		return Liveness, lapses[0].what
+	}
 	var covered uint64 // wraps to zero when the prefixes add up to everything
 	for _, head := range w.ledger.heads {
 		covered += 1 << (64 - head.Prefix.Len())

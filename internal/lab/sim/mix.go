@@ -148,7 +148,7 @@ func (w *World) depart(n *Node, how func(*Node)) {
 func (w *World) corruptible(n *Node) bool {
 	faulty := 0
 	for _, other := range w.nodes {
-		if other.faulty() && w.byKey[other.Contact.Key] == other {
+		if (other.faulty() || other.misplaced()) && w.byKey[other.Contact.Key] == other {
 			faulty++
 		}
 	}

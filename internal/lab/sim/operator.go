@@ -16,12 +16,15 @@ import (
 func (w *World) attend() {
 	w.recall()
 	for end := w.now + restLimit; !w.failed(); w.Run(5 * time.Second) {
-		problem := w.lapsed()
+		if w.now > w.healed+w.Network.Params.Lifetime/2 && w.now == end-restLimit {
+			for _, l := range w.lapses() {
+				w.fail(Liveness, "%s, though nothing was wrong", l.what)
+			}
+		}
+		problem := w.excused()
 		switch {
 		case problem == "":
 			return
-		case w.now > w.healed+w.Network.Params.Lifetime/2 && w.now == end-restLimit:
-			w.fail(Liveness, "%s, though nothing was wrong", problem)
 		case w.now > end:
 			w.fail(Liveness, "%s, and checkpoints do not help", problem)
 		}
@@ -59,15 +62,23 @@ func (w *World) blame(e *entry) {
 	}
 }
 
-// lapsed says what has outlasted a key's lifetime and so needs an operator's
-// checkpoint: a section's silence or isolation, or an anchor's absence.
-func (w *World) lapsed() string {
-	for _, head := range w.ledger.heads {
-		if !head.Live(w.Network, w.Now()) {
-			return fmt.Sprintf("key %v has expired", head.Ref)
+// lapse is trust that has run out, and that only an operator's checkpoint is sure to restore.
+type lapse struct {
+	what   string
+	expiry time.Time
+}
+
+// lapses finds what has outlasted a key's lifetime: a section's silence or isolation, or an anchor's absence.
+func (w *World) lapses() (found []lapse) {
+	note := func(key *chain.Key, format string, args ...any) {
+		if !key.Live(w.Network, w.Now()) {
+			found = append(found, lapse{fmt.Sprintf(format, args...), key.Expiry(w.Network)})
 		}
-		if w.estranged(head) {
-			return fmt.Sprintf("no neighbour has a live key of section %v", head.Prefix)
+	}
+	for _, head := range w.ledger.heads {
+		note(head.Key, "key %v has expired", &head.Ref)
+		if key := w.knownNextDoor(head); key != nil {
+			note(key, "no neighbour has a live key of section %v", &head.Prefix)
 		}
 	}
 	for _, n := range w.nodes {
@@ -80,29 +91,48 @@ func (w *World) lapsed() string {
 			v.Follow(status.Node.Address, chain.Neighbourhood)
 			n.followed = v.Followed()
 		}
-		for _, key := range n.followed {
-			if !key.Live(w.Network, w.Now()) {
-				return fmt.Sprintf("anchor %v is still at key %v", n, key.Ref)
+		for i := range n.followed {
+			note(n.followed[i].Key, "anchor %v is still at key %v", n, &n.followed[i].Ref)
+		}
+	}
+	return found
+}
+
+// knownNextDoor returns a key of a section that an honest neighbour could vouch for, or else the last to have expired.
+func (w *World) knownNextDoor(section *entry) (newest *chain.Key) {
+	for _, other := range w.ledger.heads {
+		if !other.Prefix.Neighbours(section.Prefix) {
+			continue
+		}
+		for _, n := range slices.DeleteFunc(w.members(other.Key), (*Node).Hostile) {
+			if n.heads == nil {
+				n.heads = n.verifier().Heads(address.Prefix{})
+			}
+			for _, key := range n.heads {
+				if key.Prefix.Overlaps(section.Prefix) && (newest == nil || key.Birth.After(newest.Birth)) {
+					newest = key.Key
+				}
+			}
+			if newest != nil && newest.Live(w.Network, w.Now()) {
+				return newest
 			}
 		}
 	}
-	return ""
+	return newest
 }
 
-// estranged reports whether a section has been cut off for so long that nobody can vouch for it.
-func (w *World) estranged(section *entry) bool {
-	live := func(key chain.Trusted) bool {
-		return key.Prefix.Overlaps(section.Prefix) && key.Live(w.Network, w.Now())
+// excused returns a lapse that the network need not mend by itself: one that came before the
+// end of an outage too long to heal unaided, or within the time that P4 allows for healing.
+func (w *World) excused() (what string) {
+	if w.outlasted.IsZero() {
+		return ""
 	}
-	follows := func(n *Node) bool {
-		if n.heads == nil && !n.hostile {
-			n.heads = n.verifier().Heads(address.Prefix{})
+	for _, l := range w.lapses() {
+		if !l.expiry.After(w.outlasted.Add(Deadline)) {
+			return l.what
 		}
-		return !n.hostile && slices.ContainsFunc(n.heads, live)
 	}
-	return len(w.ledger.heads) > 1 && !slices.ContainsFunc(w.ledger.heads, func(other *entry) bool {
-		return other.Prefix.Neighbours(section.Prefix) && slices.ContainsFunc(w.members(other.Key), follows)
-	})
+	return ""
 }
 
 // Revive does what `lanternet checkpoint` does, with the keys of all anchors, and returns how many it signed.

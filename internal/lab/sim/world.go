@@ -99,6 +99,9 @@ type World struct {
 	outages []*Outage
 	healed  time.Duration // when the last outage ended, or the operator last stepped in
 	calm    time.Duration // since when the promise of delivery has held
+	whole   time.Duration // when the audit last found no fault in force
+	// outlasted is the last moment of an outage that was too long to heal by itself, or zero.
+	outlasted time.Time
 
 	ledger ledger
 	post   post
