@@ -92,8 +92,8 @@ those of the day. All are in `TestSeeds`, and the tests named are scripts that f
 - A clock that was set back and then put right overshot by nearly the whole step, and its node voted against every proposal (3154).
 - Fakes pushed a renewal's link out of the pool while it awaited its checkpoint, so a member took the key and lost the link (3984).
 - A black hole that stayed the cheapest next hop let a window of large messages through one at a time, at 1.6 s each, which broke P4.
-  A retry now carries twice as much as the last that got through (959). Seed 959 fails without this only on the code of
-  that hour, and a script written for it passed either way and was dropped, so no test holds this fix.
+  A retry now carries twice as much as the last that got through (959). A first script for it passed either way.
+  `TestAFullWindowGetsPastABlackHoleInTime`, in `internal/core`, drops every first attempt, and does not.
 - A section whose members had all changed during a fault stayed unknown to its neighbours, and an anchor among them could not
   give it a checkpoint, though the section itself was asking. The anchor now fetches a neighbour's key from whoever asks (2681).
 - The only anchor was evicted, drew a place in a section that it knew nobody in, and asked only its dead seeds (6859).

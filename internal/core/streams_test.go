@@ -218,3 +218,20 @@ func TestAMemberThatIsCutOffDoesNotCallAMailboxEmpty(t *testing.T) {
 		t.Errorf("the reader got %d events, and: %v", len(w.events[id]), w.outcome(id))
 	}
 }
+
+// With a black hole on the usual path, each retry used to carry one large message and no more (seed 959).
+func TestAFullWindowGetsPastABlackHoleInTime(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
+		packet, ok := m.(*peer.Packet)
+		return !ok || packet.Attempt > 0
+	}
+	const size = 20 << 10
+	s := w.writer(0)
+	id := w.call(w.nodes[0], call.Send{Messages: s.write(mail.WindowBytes/size, size)})
+	w.run(30 * time.Second)
+	if err := w.outcome(id); err != nil {
+		t.Error(err)
+	}
+}

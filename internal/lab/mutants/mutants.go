@@ -82,6 +82,10 @@ func mutants() []mutant {
 		"takeoverAfter = ", "takeoverAfter = time.Hour + ",
 		simulated("TestAFalseReceipt"), "P4 at",
 	}, {
+		"never carrying more in a retry", "internal/delivery/errand.go",
+		"retryBytes<<e.stride)", "retryBytes)",
+		suite{pkg: "./internal/core", tests: "TestAFullWindowGetsPastABlackHole"}, "--- FAIL",
+	}, {
 		"never widening a retry", "internal/relay/peers.go",
 		"[...]int{1, 3, 6, 11}", "[...]int{1, 1, 1, 1}",
 		silent, "P4 at",
