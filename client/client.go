@@ -64,7 +64,10 @@ type Config struct {
 	// Keys are trusted without proof, and Censuses may include that of the client's own section.
 	Keys     []*chain.Key
 	Censuses []*chain.Census
-	Log      *slog.Logger
+	// Beside is a client whose trusted keys and knowledge of members this one uses, and keeps none of
+	// its own. It must stay open, and the two addresses must agree in more bits than their section will ever have.
+	Beside *Client
+	Log    *slog.Logger
 }
 
 // Client acts for one identity. It is safe for concurrent use, and has no goroutine while idle.
@@ -109,15 +112,18 @@ func Open(config Config) (*Client, error) {
 	if err := c.restore(); err != nil {
 		return nil, errors.Join(fmt.Errorf("client state in %s: %w", config.Dir, err), c.Close())
 	}
-	c.scheduleUpkeep()
+	if config.Beside == nil {
+		c.scheduleUpkeep()
+	}
 	return c, nil
 }
 
 func (c *Client) restore() (err error) {
-	if c.trust, err = openTrust(c); err != nil {
+	if other := c.config.Beside; other != nil {
+		c.trust, c.section = other.trust, other.section
+	} else if c.trust, err = openTrust(c); err != nil {
 		return err
-	}
-	if c.section, err = openSection(c); err != nil {
+	} else if c.section, err = openSection(c); err != nil {
 		return err
 	}
 	if c.inbox, err = openInbox(c); err != nil {

@@ -67,7 +67,7 @@ func invalidRun(problem string) error {
 // recipient itself acknowledged elsewhere.
 func (in *inbox) open(ctx context.Context, from *member, run *call.Run, opened mail.Position) ([]Letter, error) {
 	n, a := in.c.network, &run.Attestation
-	if a.Stream.Recipient != in.c.trust.home {
+	if a.Stream.Recipient != in.c.Identity().Address() {
 		return nil, invalidRun("is for someone else")
 	}
 	messages, position := run.Messages, in.cursor(a.Stream).yielded

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -35,10 +37,7 @@ func (f *runFlags) register(cmd *cobra.Command) {
 	flags.DurationVar(&f.Patience, "patience", 0, "wait this much beyond the deadline for late receipts")
 }
 
-func (f *runFlags) run(cmd *cobra.Command, path string) (_ *report.Summary, err error) {
-	if f.Profiles > 0 && f.Dir == "" {
-		return nil, errors.New("--profile needs --dir")
-	}
+func readWorkload(path string) (*workload.Workload, error) {
 	file, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -46,6 +45,20 @@ func (f *runFlags) run(cmd *cobra.Command, path string) (_ *report.Summary, err 
 	w, err := workload.Parse(file)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return w, nil
+}
+
+func (f *runFlags) run(cmd *cobra.Command, path string) (_ *report.Summary, err error) {
+	if f.Profiles > 0 && f.Dir == "" {
+		return nil, errors.New("--profile needs --dir")
+	}
+	w, err := readWorkload(path)
+	if err != nil {
+		return nil, err
+	}
+	if f.Share != nil && w.Machines != 0 && w.Machines != len(f.Share.Hosts) {
+		return nil, fmt.Errorf("%s is for %d machines; `lanternet-lab scale` makes one for %d", path, w.Machines, len(f.Share.Hosts))
 	}
 	w.Lopsided = int(f.lopsided)
 	if f.Progress = cmd.ErrOrStderr(); f.record != "" {
@@ -137,15 +150,12 @@ func hostCommand() *cobra.Command {
 				return err
 			}
 			share.Start, flags.Share = time.Unix(start, 0).UTC(), share
-			summary, err := flags.run(cmd, args[0])
-			if err != nil {
-				return err
+			// Whoever fetches the file finds a whole one.
+			flags.Save = func(file []byte) error {
+				return errors.Join(os.WriteFile(summaryFile+".new", file, 0o644), os.Rename(summaryFile+".new", summaryFile))
 			}
-			file, err := os.Create(summaryFile)
-			if err != nil {
-				return err
-			}
-			return errors.Join(summary.Write(file), file.Close())
+			_, err = flags.run(cmd, args[0])
+			return err
 		},
 	}
 	flags.register(cmd)
@@ -154,6 +164,7 @@ func hostCommand() *cobra.Command {
 	f.IntVar(&share.Index, "index", 0, "which of them this is, from 0")
 	f.Int64Var(&start, "start", 0, "time 0, in Unix `seconds`")
 	f.DurationVar(&share.Warmup, "warmup", time.Minute, "how long before time 0 the nodes start")
+	f.DurationVar(&share.Closing, "closing", time.Minute, "how long after the last send or fault they stop")
 	f.IntVar(&share.Port, "port", bench.DefaultPort, "the first port; each node takes two")
 	f.IntVar(&share.LoadHosts, "load-hosts", 0, "run applications on the first `N` hosts only (default all)")
 	f.StringSliceVar(&outages, "outage", nil, "a `span` after time 0, such as 60s-90s, in which faults will be caused from outside")
@@ -187,19 +198,45 @@ func mergeCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			var summaries []*report.Summary
 			for _, path := range paths {
-				file, err := os.Open(path)
-				if err != nil {
-					return err
+				file, err := os.ReadFile(path)
+				var summary *report.Summary
+				if err == nil {
+					summary, err = report.ReadSummary(bytes.NewReader(file))
 				}
-				summary, err := report.ReadSummary(file)
-				if err := errors.Join(err, file.Close()); err != nil {
-					return fmt.Errorf("%s: %w", path, err)
+				if err != nil { // the report will say whose is missing
+					cmd.PrintErrf("%s: %v\n", path, err)
+					continue
 				}
 				summaries = append(summaries, summary)
+			}
+			if len(summaries) == 0 {
+				return errors.New("no summary could be read")
 			}
 			return printReport(cmd, asJSON, summaries...)
 		},
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as one JSON object")
+	return cmd
+}
+
+func scaleCommand() *cobra.Command {
+	var machines, nodes int
+	cmd := &cobra.Command{
+		Use:   "scale FILE",
+		Short: "Print the same workload for another number of machines",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			w, err := readWorkload(args[0])
+			if err != nil {
+				return err
+			}
+			if machines < 1 || nodes < 0 || (nodes == 0 && w.Machines == 0) {
+				return errors.New("it takes --machines, and --nodes too unless the file names its machines")
+			}
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(w.Scale(machines, cmp.Or(nodes, w.Nodes*machines/max(w.Machines, 1))))
+		},
+	}
+	cmd.Flags().IntVar(&machines, "machines", 0, "the `number` of machines")
+	cmd.Flags().IntVar(&nodes, "nodes", 0, "the `number` of nodes in all (default: as many to a machine as in the file)")
 	return cmd
 }

@@ -71,6 +71,7 @@ func New(config Config, store kv.Store, now time.Time) (Machine, error) {
 	n.repair = repair.New(e, n.atlas, n.trust, n.ledger)
 	n.rounds = round.New(e, n.atlas, n.trust, n.repair, n.ledger, cmp.Or(config.MailboxBytes, defaultMailboxBytes))
 	n.membership = membership.New(e, n.atlas, n.trust, n.repair, n.ledger)
+	n.membership.Aim(config.Within)
 	n.desk = delivery.New(delivery.Parts{
 		Env: e, Atlas: n.atlas, Relay: n.relay, Trust: n.trust, Repair: n.repair, Rounds: n.rounds, Ledger: n.ledger,
 	}, cmp.Or(config.DiskBytes, defaultDiskBytes))

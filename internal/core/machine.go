@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/quorum"
@@ -86,6 +87,8 @@ type Config struct {
 	Endpoint, API string
 	// Seeds are where a newcomer knocks, besides the anchors.
 	Seeds []chain.Contact
+	// Within makes a newcomer work until its address falls under a prefix. Each bit doubles the work.
+	Within address.Prefix
 	// MailboxBytes and DiskBytes are where the entrance starts to refuse. Zero means the default.
 	MailboxBytes, DiskBytes int64
 	// Entropy seeds every random choice, and must differ from one start to the next.

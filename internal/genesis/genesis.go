@@ -106,7 +106,7 @@ func New(config Config) (*Genesis, error) {
 		return nil, err
 	}
 	g.found()
-	each(len(g.Sections), func(i int) { _, g.Sections[i].Key = g.history(g.Sections[i]) })
+	Each(len(g.Sections), func(i int) { _, g.Sections[i].Key = g.history(g.Sections[i]) })
 	for _, s := range g.Sections {
 		g.heads = append(g.heads, s.Key)
 		s.steps = sync.OnceValue(func() []chain.Step {

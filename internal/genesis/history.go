@@ -118,7 +118,7 @@ func (g *Genesis) derive(purpose string, s *Section, i int) [32]byte {
 // sign certifies each draft by a bare quorum, jointly, as a section in good health does.
 func (g *Genesis) sign(drafts []draft) []chain.Step {
 	steps := make([]chain.Step, len(drafts))
-	each(len(drafts), func(i int) {
+	Each(len(drafts), func(i int) {
 		d := drafts[i]
 		secrets := make([]*quorum.Secret, d.parent.Roster.Quorum())
 		for seat := range secrets {
@@ -130,8 +130,8 @@ func (g *Genesis) sign(drafts []draft) []chain.Step {
 	return steps
 }
 
-// each calls do for every index below n, on all cores.
-func each(n int, do func(i int)) {
+// Each calls do for every index below n, on all cores.
+func Each(n int, do func(i int)) {
 	var next atomic.Int64
 	var workers sync.WaitGroup
 	for range min(n, runtime.GOMAXPROCS(0)) {

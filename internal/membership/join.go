@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/env"
@@ -25,6 +26,7 @@ const (
 
 // joining is a node's way into a section.
 type joining struct {
+	within  address.Prefix
 	working *peer.Join
 	since   time.Time // of knocking with the present ticket
 	knock   env.Timer
@@ -35,6 +37,9 @@ func (m *Membership) recent(key chain.Ref) error {
 	_, err := m.atlas.KeySince(m.env.Now.Add(-m.env.Net.Params.Renewal), m.env.Now, key)
 	return err
 }
+
+// Aim makes the node pass over any address that it earns outside a prefix.
+func (m *Membership) Aim(within address.Prefix) { m.within = within }
 
 // join keeps a node that is in no section working its way into one.
 func (m *Membership) join() {
@@ -74,7 +79,7 @@ func (m *Membership) work() {
 	for range workSlice {
 		m.working.Nonce++
 		place, ok := Place(m.env.Net, m.working)
-		if !ok {
+		if !ok || !m.within.Contains(place) {
 			continue
 		}
 		m.env.Log.Info("found an address", "address", place.Prefix(16))

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"maps"
 	"runtime"
 	"slices"
 	"sync"
@@ -12,7 +13,6 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/lab/check"
@@ -20,7 +20,7 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// finish notes how the network stands, stops it, and examines the disks.
+// finish notes how the network stands, and stops it.
 func (r *run) finish(ctx context.Context) error {
 	if r.alone() {
 		// A handover may be under way, or the news of a fork.
@@ -28,17 +28,16 @@ func (r *run) finish(ctx context.Context) error {
 			sleepUntil(ctx, time.Now().Add(time.Second))
 		}
 	} else {
-		r.fetchChains(ctx)
-		sleepUntil(ctx, r.giveUp().Add(readTime))
+		sleepUntil(ctx, r.closing())
 		r.takeStock(ctx)
-		sleepUntil(ctx, r.giveUp().Add(readTime+margin))
+		sleepUntil(ctx, r.closing().Add(statusTime))
 	}
 	_, peak := r.fleet.totals(ctx)
-	r.update(func(s *report.Summary) { s.Window(len(s.Windows) - 1).PeakBytes = peak })
+	r.update(func(s *report.Summary) { s.Window(max(len(s.Windows)-1, 0)).PeakBytes = peak })
 	r.fleet.judgeAttacks()
 	r.load.close()
 	r.fleet.stop()
-	return r.examineDisks()
+	return nil
 }
 
 // takeStock fills in the summary's view of the end, and reports whether all is at rest.
@@ -63,7 +62,7 @@ func (r *run) takeStock(ctx context.Context) (settled bool) {
 }
 
 // short is enough of a hash to tell apart the keys of one run.
-func short(h quorum.Hash) string { return fmt.Sprintf("%x", h[:6]) }
+func short(h quorum.Hash) string { return fmt.Sprintf("%x", h[:5]) }
 
 // noteForks counts the evidence that an honest node shows.
 func (r *run) noteForks(forks []*chain.Fork) {
@@ -84,7 +83,7 @@ func (r *run) noteForks(forks []*chain.Fork) {
 
 // examineDisks gathers every link that an honest node accepted, those that
 // have left or died included. A stopped node cannot put a gloss on its disk.
-func (r *run) examineDisks() error {
+func (r *run) examineDisks(context.Context) error {
 	network := r.genesis.Network
 	r.record.Network, r.record.Params = network.ID, network.Params
 	r.record.Host, r.record.Hosts = r.share.Index, len(r.share.Hosts)
@@ -104,9 +103,12 @@ func (r *run) examineDisks() error {
 	if err := group.Wait(); err != nil {
 		r.violate(check.Broken, "a disk cannot be examined: %v", err)
 	}
-	for head := range a.heads {
-		if r.alone() { // otherwise the chain to a key that a node inherited may be on another host
-			r.record.Heads = append(r.record.Heads, head)
+	if r.alone() { // otherwise the chain to a key that a node inherited may be on another host
+		r.record.Heads = slices.Collect(maps.Keys(a.heads))
+	}
+	for _, g := range r.load.guides {
+		if g.client != nil {
+			g.client.Verifier(a.gather) // for the keys of receipts, which this host's nodes may never have met
 		}
 	}
 	return nil
@@ -127,9 +129,14 @@ func (a *audit) seed(key *chain.Key) {
 
 func (a *audit) examine(store kv.Store) error {
 	verifier, err := chain.NewVerifier(a.genesis.Network, store)
-	if err != nil {
-		return err
+	if err == nil {
+		a.gather(verifier)
 	}
+	return err
+}
+
+// gather takes the links that a verifier has accepted. The checker verifies them for itself.
+func (a *audit) gather(verifier *chain.Verifier) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, head := range verifier.Heads(address.Prefix{}) {
@@ -137,7 +144,6 @@ func (a *audit) examine(store kv.Store) error {
 		a.trace(verifier, head)
 		a.note(verifier, head) // half of a merge, perhaps
 	}
-	return nil
 }
 
 // trace notes the steps to a key, and reports whether this verifier held them
@@ -177,72 +183,15 @@ func (a *audit) note(v *chain.Verifier, parent chain.Trusted) {
 	if !ok {
 		return
 	}
-	key, digest := short(parent.Ref.ID), short(link.Digest(a.genesis.Network))[:8]
-	if a.summary.Links[key].Digest == digest {
-		return
-	}
-	a.record.Steps = append(a.record.Steps, chain.Step{Parent: *parent.Key, Link: *link})
-	a.summary.Links[key] = report.Link{
-		Digest: digest, Window: report.WindowAt(link.Birth.Sub(a.zero)),
-		Split: link.Kind == chain.Split, Merge: link.Kind == chain.Merge && chain.Side(parent.Prefix) == 0,
-	}
-}
-
-// fetchChains asks other hosts' nodes for the links behind the keys that signed
-// this host's receipts. The checker verifies them like any others.
-func (r *run) fetchChains(ctx context.Context) {
-	ctx, cancel := context.WithDeadline(ctx, r.giveUp().Add(readTime))
-	defer cancel()
-	wanted := map[chain.Ref]address.Address{}
-	for _, messages := range r.load.streams {
-		for _, m := range messages {
-			if m.Receipt != nil && m.Receipt.Attestation.Key.Generation > r.genesis.Section(m.Stream.Recipient).Key.Generation {
-				wanted[m.Receipt.Attestation.Key] = m.Stream.Recipient
-			}
+	key, digest := short(parent.Ref.ID), short(link.Digest(a.genesis.Network))[:4]
+	a.update(func(s *report.Summary) {
+		if s.Links[key].Digest == digest {
+			return
 		}
-	}
-	transport := client.NewTransport()
-	defer transport.CloseIdleConnections()
-	var group errgroup.Group
-	group.SetLimit(connecting)
-	for key, recipient := range wanted {
-		group.Go(func() error {
-			for _, node := range r.genesis.Section(recipient).Census.Nodes() {
-				if r.fetchChain(ctx, client.NewNode(node.API, transport), key) {
-					break
-				}
-			}
-			return nil // a receipt whose chain is missing will be refused
-		})
-	}
-	_ = group.Wait()
-}
-
-// fetchChain reports whether a node had all the steps from the seeded keys to a key.
-func (r *run) fetchChain(ctx context.Context, from *client.Node, key chain.Ref) bool {
-	ctx, cancel := context.WithTimeout(ctx, statusTime)
-	defer cancel()
-	network, made := r.genesis.Network, map[quorum.Hash]*chain.Step{}
-	var follow func(key *chain.Key) bool
-	follow = func(key *chain.Key) bool {
-		if key.Generation <= r.genesis.Section(key.Prefix.First()).Key.Generation {
-			return true
+		a.record.Steps = append(a.record.Steps, chain.Step{Parent: *parent.Key, Link: *link})
+		s.Links[key] = report.Link{
+			Digest: digest, Window: report.WindowAt(link.Birth.Sub(a.zero)),
+			Split: link.Kind == chain.Split, Merge: link.Kind == chain.Merge && chain.Side(parent.Prefix) == 0,
 		}
-		if slices.ContainsFunc(key.Origins, func(origin quorum.Hash) bool { return made[origin] == nil }) {
-			_, steps, _ := from.History(ctx, key.Ref(network)) // with none, the loop below fails
-			for i := range steps {
-				made[steps[i].Link.Digest(network)] = &steps[i]
-			}
-		}
-		return !slices.ContainsFunc(key.Origins, func(origin quorum.Hash) bool {
-			step := made[origin]
-			if step == nil {
-				return true
-			}
-			r.update(func(*report.Summary) { r.record.Steps = append(r.record.Steps, *step) })
-			return !follow(&step.Parent)
-		})
-	}
-	head, _, err := from.History(ctx, key)
-	return err == nil && follow(&head)
+	})
 }

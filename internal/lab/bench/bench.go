@@ -13,7 +13,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +23,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/genesis"
 	"github.com/lanternet/lanternet/internal/lab/check"
+	"github.com/lanternet/lanternet/internal/lab/process"
 	"github.com/lanternet/lanternet/internal/lab/report"
 	"github.com/lanternet/lanternet/internal/lab/workload"
 	"github.com/lanternet/lanternet/quorum"
@@ -31,8 +34,6 @@ const (
 	difficulty = 10
 	// startTime is how long a lone host waits for its nodes, and then for its clients.
 	startTime = 3 * time.Minute
-	// readTime is what hosts that share a run leave each other for the last reading.
-	readTime = time.Minute
 	// margin lets a receipt that is just late be told from one that never comes.
 	margin = 5 * time.Second
 )
@@ -52,6 +53,8 @@ type Options struct {
 	MortalAnchors bool
 	// Patience is how much longer than the deadline to wait for receipts. They still count as late.
 	Patience time.Duration
+	// Save, if set, is given the summary as it stands every 10 s, and at the end, even after an error.
+	Save func(file []byte) error
 	// Share is set if other hosts take part.
 	Share *Share
 }
@@ -65,6 +68,7 @@ type Share struct {
 	LoadHosts int
 	Start     time.Time     // time 0
 	Warmup    time.Duration // how long before it the nodes start
+	Closing   time.Duration // how long after the last send or fault they stop
 	// Outages are those that will be caused from outside.
 	Outages []workload.Outage
 }
@@ -99,14 +103,51 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (_ *report.
 	if err := r.prepare(w); err != nil {
 		return nil, err
 	}
+	err = r.perform(ctx)
+	r.update(func(s *report.Summary) {
+		if err != nil {
+			s.Violations.Add(check.Broken, "host %d: %v", s.Host, err)
+		} else {
+			s.Unfinished = ""
+		}
+	})
+	r.save()
+	return r.summary, err
+}
+
+func (r *run) perform(ctx context.Context) error {
 	defer r.fleet.kill()
 	defer r.load.close()
-	for _, phase := range []func(context.Context) error{r.start, r.connect, r.play, r.read, r.finish, r.judge} {
-		if err := errors.Join(phase(ctx), context.Cause(ctx)); err != nil {
-			return nil, err
+	var monitor sync.WaitGroup
+	defer monitor.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	monitor.Go(func() { r.monitor(ctx) })
+	for _, phase := range []struct {
+		name string
+		do   func(context.Context) error
+	}{
+		{"seeding", r.seed}, {"starting the nodes", r.start}, {"connecting", r.connect}, {"sending", r.play},
+		{"reading the mailboxes", r.read}, {"waiting to stop", r.finish}, {"examining the disks", r.examineDisks}, {"checking the record", r.judge},
+	} {
+		r.progress("%s", phase.name)
+		r.update(func(s *report.Summary) { s.Unfinished = phase.name })
+		if err := errors.Join(phase.do(ctx), context.Cause(ctx)); err != nil {
+			return err
 		}
 	}
-	return r.summary, nil
+	return nil
+}
+
+func (r *run) save() {
+	if r.Save == nil {
+		return
+	}
+	var file []byte
+	r.update(func(s *report.Summary) { file = s.File() })
+	if err := r.Save(file); err != nil {
+		r.progress("cannot save the summary: %v", err)
+	}
 }
 
 func (r *run) alone() bool { return r.Share == nil }
@@ -125,6 +166,7 @@ func (r *run) prepare(w *workload.Workload) (err error) {
 	} else {
 		r.share = *r.Share
 	}
+	r.share.seeded = w.Nodes
 	nodes := slices.Clone(r.plan.Seeded)
 	for slot := range nodes {
 		nodes[slot].Endpoint, nodes[slot].API = r.share.endpoint(slot), r.share.url(slot)
@@ -138,33 +180,49 @@ func (r *run) prepare(w *workload.Workload) (err error) {
 	}
 	given, err := json.Marshal([]any{w, w.Lopsided, r.share, r.MortalAnchors, r.Patience})
 	r.summary = report.NewSummary(fmt.Sprintf("%.8x", sha256.Sum256(given)), r.share.Index, len(r.share.Hosts))
+	for _, s := range w.Stretches {
+		r.summary.Stretches = append(r.summary.Stretches, report.Stretch{Name: s.Name, First: report.WindowAt(s.At.Duration())})
+	}
 	r.fleet, r.sections, r.load = newFleet(r), newSections(r), newLoad(r)
+	r.plan.SenderIDs, r.plan.RecipientIDs = nil, slices.Clone(r.plan.RecipientIDs[:1]) // all else is some other host's, or the load's
 	return err
 }
 
-// start seeds this host's nodes and starts them. On a host that comes back in
-// mid-run, it starts those that should be running by now, from their directories.
-func (r *run) start(ctx context.Context) error {
-	r.progress("seeding %d nodes in %d sections", r.plan.Nodes, len(r.genesis.Sections))
+// seed makes this host's nodes' directories, and its clients.
+func (r *run) seed(context.Context) error {
 	if !r.alone() {
 		r.zero = r.share.Start
+		r.director.Assume(r.sections.list())
 		r.catchUp()
 	}
 	if err := r.fleet.makeDirs(); err != nil {
 		return err
 	}
-	r.progress("seeded")
-	sleepUntil(ctx, r.share.Start.Add(-r.share.Warmup))
-	if err := r.fleet.startAll(); err != nil {
+	if !r.alone() && time.Since(r.zero) > check.Deadline && r.load.abandon() {
+		r.violate(check.Broken, "host %d runs applications, but was not ready in time", r.share.Index)
+	}
+	err := r.load.openAll()
+	debug.FreeOSMemory()
+	r.progress("seeded its share of %d nodes in %d sections, with %.0f s of CPU", r.plan.Nodes, len(r.genesis.Sections), process.OwnCPU().Seconds())
+	return err
+}
+
+// start starts the nodes. On a host that comes back in mid-run, it starts
+// those that should be running by now, from their directories.
+func (r *run) start(ctx context.Context) error {
+	if late := time.Since(r.share.Start.Add(-r.share.Warmup)); !r.alone() && late > 0 {
+		r.note("host %d started its nodes %.0f s late, or again; what they had used before is not counted", r.share.Index, late.Seconds())
+	}
+	if err := r.fleet.startAll(ctx); err != nil {
 		return err
 	}
 	if r.alone() {
 		return r.fleet.awaitReady(ctx, time.Now().Add(startTime))
 	}
-	if time.Now().After(r.zero) {
-		r.note("host %d was started again; what its nodes had used before is not counted", r.share.Index)
-	} else if err := r.fleet.awaitReady(ctx, r.zero); err != nil {
-		r.violate(check.Broken, "host %d: %v", r.share.Index, err)
+	// Until then, clients would measure the start-up and not the distance.
+	sleepUntil(ctx, r.zero.Add(-r.share.Warmup/3))
+	if err := r.fleet.awaitReady(ctx, r.zero.Add(-margin)); err != nil {
+		r.note("host %d, just before time 0: %v", r.share.Index, err)
 	}
 	return nil
 }
@@ -175,11 +233,8 @@ func (r *run) connect(ctx context.Context) error {
 		r.zero = time.Now().Add(time.Second) // for the readers' subscriptions to arrive
 		return err
 	}
-	if time.Now().After(r.zero) && r.load.abandon() {
-		r.violate(check.Broken, "host %d runs applications, but was not ready at time 0", r.share.Index)
-	}
 	if err := r.load.connect(ctx, r.zero); err != nil {
-		r.violate(check.Broken, "host %d: %v", r.share.Index, err)
+		r.note("host %d, at time 0: %v", r.share.Index, err)
 	}
 	return nil
 }
@@ -214,34 +269,48 @@ func (r *run) play(ctx context.Context) error {
 	return err
 }
 
-// giveUp returns when no receipt can be in time any more.
-func (r *run) giveUp() time.Time {
+// end returns when the sending and all faults are over.
+func (r *run) end() time.Time {
 	end := r.director.End()
 	for _, o := range r.share.Outages {
 		end = max(end, o.To)
 	}
-	return r.zero.Add(end + check.Deadline + margin + r.Patience)
+	return r.zero.Add(end)
 }
 
-// read reads every mailbox to its end.
+// giveUp returns when no receipt can be in time any more.
+func (r *run) giveUp() time.Time { return r.end().Add(check.Deadline + margin + r.Patience) }
+
+// closing returns when hosts that share a run can no longer count on each other's nodes.
+func (r *run) closing() time.Time { return r.end().Add(r.share.Closing + r.Patience) }
+
+// read reads every mailbox to its end. One host of many cannot know when the others have
+// their receipts. So it starts early, and reads again, once they must have, what it found short.
 func (r *run) read(ctx context.Context) error {
-	if !r.alone() {
-		r.progress("waiting for the other hosts' receipts")
-		sleepUntil(ctx, r.giveUp())
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, r.giveUp().Add(readTime))
-		defer cancel()
+	readers := slices.Collect(maps.Values(r.load.readers))
+	if r.alone() {
+		r.load.drain(ctx, readers)
+		return nil
 	}
-	r.progress("reading %d mailboxes", len(r.load.readers))
-	r.load.drain(ctx)
+	ctx, cancel := context.WithDeadline(ctx, r.closing())
+	defer cancel()
+	sleepUntil(ctx, r.end().Add(margin))
+	early := time.Now().Before(r.giveUp())
+	if readers = r.load.drain(ctx, readers); early && len(readers) > 0 && sleepUntil(ctx, r.giveUp()) {
+		r.load.drain(ctx, readers)
+	}
 	return nil
 }
 
 func (r *run) judge(context.Context) error {
-	r.progress("checking the record")
-	r.load.report()
-	r.summary.Violations.Merge(r.record.Check())
-	r.summary.Notes = append(r.summary.Notes, r.director.Shortfalls...)
+	r.update(func(*report.Summary) { r.load.report() })
+	violations := r.record.Check()
+	r.update(func(s *report.Summary) {
+		s.Violations.Merge(violations)
+		for _, shortfall := range r.director.Shortfalls {
+			s.Note(shortfall)
+		}
+	})
 	if r.Record == nil {
 		return nil
 	}
@@ -269,7 +338,8 @@ func (r *run) violate(kind check.Kind, format string, args ...any) {
 }
 
 func (r *run) note(format string, args ...any) {
-	r.update(func(s *report.Summary) { s.Notes = append(s.Notes, fmt.Sprintf(format, args...)) })
+	r.progress(format, args...)
+	r.update(func(s *report.Summary) { s.Note(fmt.Sprintf(format, args...)) })
 }
 
 // sleepUntil reports whether ctx is still alive.

@@ -140,7 +140,7 @@ func TestThreeHostsWithNoController(t *testing.T) {
 	w, fifth := load(t, "smoke"), 0.2
 	w.Duration, w.Churn = 40, []workload.Churn{{Joins: 900, Leaves: 900}}
 	w.Faults = []workload.Fault{{At: 5, Do: workload.Partition, Group: "a", Fraction: &fifth}, {At: 15, Do: workload.Heal, Group: "a"}}
-	share := bench.Share{LoadHosts: 2, Start: time.Now().Add(40 * time.Second), Warmup: 30 * time.Second}
+	share := bench.Share{LoadHosts: 2, Start: time.Now().Add(40 * time.Second), Warmup: 30 * time.Second, Closing: time.Minute}
 	share.Port = bench.DefaultPort
 	for range 3 {
 		share.Hosts = append(share.Hosts, fmt.Sprintf("127.%d.%d.1", 1+rand.N(254), rand.N(256)))

@@ -26,7 +26,7 @@ func (l *load) transport(key quorum.PublicKey) *http.Transport {
 		t := client.NewTransport()
 		t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 			node := l.fleet.keyAt(address)
-			return dial(ctx, network, address, l.plan.RTT.OneWay(key, node), l.plan.RTT.OneWay(node, key))
+			return l.dial(ctx, network, address, l.plan.RTT.OneWay(key, node), l.plan.RTT.OneWay(node, key))
 		}
 		l.transports[pool] = t
 	}
@@ -34,20 +34,28 @@ func (l *load) transport(key quorum.PublicKey) *http.Transport {
 }
 
 // dial makes a connection whose bytes take some time each way, as does its handshake.
-func dial(ctx context.Context, network, address string, out, back time.Duration) (net.Conn, error) {
-	sleepUntil(ctx, time.Now().Add(out+back))
+func (l *load) dial(ctx context.Context, network, address string, out, back time.Duration) (net.Conn, error) {
+	sleepUntil(ctx, l.after(out+back))
 	far, err := (&net.Dialer{Timeout: 5 * time.Second, KeepAlive: -1}).DialContext(ctx, network, address)
 	if err != nil || out+back == 0 {
 		return far, err
 	}
 	outer, inner := net.Pipe()
-	go delay(far, inner, out)
-	go delay(inner, far, back)
+	go l.delay(far, inner, out)
+	go l.delay(inner, far, back)
 	return outer, nil
 }
 
+// after returns when something that takes a while to travel arrives. The last reading is not timed, and need not wait.
+func (l *load) after(d time.Duration) time.Time {
+	if l.draining.Load() {
+		return time.Now()
+	}
+	return time.Now().Add(d)
+}
+
 // delay copies bytes, each a fixed time after it came, and then closes both ends.
-func delay(to, from net.Conn, by time.Duration) {
+func (l *load) delay(to, from net.Conn, by time.Duration) {
 	type chunk struct {
 		due  time.Time
 		data []byte
@@ -60,7 +68,7 @@ func delay(to, from net.Conn, by time.Duration) {
 			if err != nil {
 				return
 			}
-			inFlight <- chunk{time.Now().Add(by), bytes.Clone(buf[:n])}
+			inFlight <- chunk{l.after(by), bytes.Clone(buf[:n])}
 		}
 	}()
 	for c := range inFlight {

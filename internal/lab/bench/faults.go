@@ -19,11 +19,13 @@ func (r *run) direct(ctx context.Context) error {
 			return nil
 		}
 		var sections []workload.Section
-		if draws {
+		if draws && r.alone() { // hosts that share a run would get different answers
 			sections = r.sections.survey(ctx)
 		}
-		if err := r.fleet.act(sections); err != nil {
+		if err := r.fleet.act(sections); err != nil && r.alone() {
 			return err
+		} else if err != nil { // the others still need this host's nodes
+			r.violate(check.Broken, "host %d: %v", r.share.Index, err)
 		}
 	}
 }
@@ -32,7 +34,7 @@ func (r *run) direct(ctx context.Context) error {
 // choices never depend on what really happened.
 func (r *run) catchUp() {
 	for at, _, ok := r.director.Next(); ok && time.Since(r.zero) > at; at, _, ok = r.director.Next() {
-		r.fleet.place(r.director.Step(r.sections.survey(context.Background())).Nodes)
+		r.fleet.place(r.director.Step(nil).Nodes)
 	}
 }
 
@@ -81,7 +83,9 @@ func (f *fleet) act(sections []workload.Section) error {
 }
 
 func (f *fleet) dismiss(n *workload.Node) error {
-	f.change(n.Slot, func(l *life) { l.ended = true }).Leave()
+	if l := f.change(n.Slot, func(l *life) { l.ended = true }); l != nil {
+		l.Leave()
+	}
 	return nil
 }
 
@@ -109,6 +113,9 @@ func (f *fleet) adjust(n *workload.Node) error {
 		return nil
 	}
 	l := f.change(n.Slot, func(l *life) { l.paused, l.hostile = n.Paused, !n.Honest() })
+	if l == nil { // it could not be started, which has been reported
+		return nil
+	}
 	if n.Paused {
 		l.Pause()
 	} else {

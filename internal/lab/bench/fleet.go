@@ -23,8 +23,14 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// statusTime is how long a node has to say how it is.
-const statusTime = 3 * time.Second
+const (
+	// statusTime is how long a node has to say how it is.
+	statusTime = 3 * time.Second
+	// stopTime is how long it has to stop. A node that is killed instead leaves a disk that is as good.
+	stopTime = 10 * time.Second
+	// startShare is the part of the warm-up, as a divisor, over which nodes are started.
+	startShare = 6
+)
 
 // fleet is this host's node processes.
 type fleet struct {
@@ -74,7 +80,7 @@ func (f *fleet) each(nodes []*workload.Node, do func(*workload.Node) error) erro
 	var group errgroup.Group
 	group.SetLimit(2 * runtime.GOMAXPROCS(0))
 	for _, n := range nodes {
-		if f.share.host(n.Slot) == f.share.Index {
+		if host, _ := f.share.place(n.Slot); host == f.share.Index {
 			group.Go(func() error { return do(n) })
 		}
 	}
@@ -117,11 +123,15 @@ func (f *fleet) shelve(n *workload.Node) error {
 	return os.Rename(string(f.dir(n)), string(old))
 }
 
-func (f *fleet) startAll() error {
+// startAll spreads the starts over the beginning of the warm-up. Nodes with the same
+// number are mostly of one section, so its members come up together on all hosts.
+func (f *fleet) startAll(ctx context.Context) error {
 	f.changing.Lock()
 	defer f.changing.Unlock()
+	gap := f.share.Warmup / startShare / time.Duration(f.plan.Nodes/len(f.share.Hosts)+1)
 	return f.each(f.director.Nodes, func(n *workload.Node) error {
-		if n.Down || n.Departed {
+		_, number := f.share.place(n.Slot)
+		if n.Down || n.Departed || !sleepUntil(ctx, f.share.Start.Add(time.Duration(number)*gap-f.share.Warmup)) {
 			return nil
 		}
 		return f.start(n)
@@ -139,7 +149,7 @@ func (f *fleet) start(n *workload.Node) error {
 		Secret: n.Secret.Seed(), Network: f.genesis.Network.File(), RTT: f.plan.RTT, Cuts: f.director.Cuts(), Verbose: f.Verbose,
 	}
 	if !n.Seeded {
-		spec.Seeds = f.entrances("join", n.Slot)
+		spec.Seeds, spec.Within = f.entrances("join", n.Slot), n.Within
 	}
 	p, err := process.Start(spec)
 	if err != nil {
@@ -268,7 +278,7 @@ func (f *fleet) profile(on bool) {
 }
 
 // stop ends every process in good order, so that its disk can be examined.
-func (f *fleet) stop() { f.endAll(func(l *life) { l.Stop() }) }
+func (f *fleet) stop() { f.endAll(func(l *life) { l.Stop(stopTime) }) }
 
 // kill leaves no process behind.
 func (f *fleet) kill() {

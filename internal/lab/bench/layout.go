@@ -5,28 +5,34 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+
+	"github.com/lanternet/lanternet/internal/lab/workload"
 )
 
 // DefaultPort leaves room for 3,000 nodes a host below port 16384.
 const DefaultPort = 10000
 
-// Layout says where each node listens. Nodes are dealt to the hosts in turn,
-// and are numbered section by section, so a section's members are on different
-// hosts as far as the hosts allow. Each takes two ports: for peers, and for applications.
+// Layout says where each node listens: on the host that workload.Deal gives it,
+// and on two ports, for peers and for applications.
 type Layout struct {
 	Hosts []string // names or addresses
 	Port  int      // the first
+
+	seeded int // nodes
 }
 
 // loopback returns an address of its own for a run, so that runs on one machine do not collide.
 func loopback() Layout {
-	return Layout{[]string{fmt.Sprintf("127.%d.%d.%d", 1+rand.N(254), rand.N(256), 1+rand.N(254))}, DefaultPort}
+	return Layout{Hosts: []string{fmt.Sprintf("127.%d.%d.%d", 1+rand.N(254), rand.N(256), 1+rand.N(254))}, Port: DefaultPort}
 }
 
-func (l *Layout) host(slot int) int { return slot % len(l.Hosts) }
+func (l *Layout) place(slot int) (host, number int) {
+	return workload.Deal(l.seeded, len(l.Hosts), slot)
+}
 
 func (l *Layout) address(slot, offset int) string {
-	return net.JoinHostPort(l.Hosts[l.host(slot)], strconv.Itoa(l.Port+2*(slot/len(l.Hosts))+offset))
+	host, number := l.place(slot)
+	return net.JoinHostPort(l.Hosts[host], strconv.Itoa(l.Port+2*number+offset))
 }
 
 func (l *Layout) endpoint(slot int) string { return l.address(slot, 0) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"iter"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,9 +19,14 @@ import (
 // reader is a recipient. What it expects follows from the plan, wherever its senders are.
 type reader struct {
 	application
-	expected    []workload.Message
+	expected    []expected
 	mailbox     check.Mailbox
 	unsubscribe func()
+}
+
+type expected struct {
+	workload.Message
+	from quorum.PublicKey
 }
 
 // subscribe reads and acknowledges mail as it comes.
@@ -57,28 +63,30 @@ func (r *reader) take(l *load, letters iter.Seq2[client.Letter, error], then fun
 
 // awaitReaders gives those that read during the run a moment for the last messages.
 func (l *load) awaitReaders(ctx context.Context) {
-	expected := 0
+	due := 0
 	for _, r := range l.readers {
 		if r.Reads {
-			expected += len(r.expected)
+			due += len(r.expected)
 		}
 	}
-	for deadline := time.Now().Add(margin); l.read.Load() < int64(expected) && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(margin); l.read.Load() < int64(due) && time.Now().Before(deadline); {
 		sleepUntil(ctx, time.Now().Add(10*time.Millisecond))
 	}
 }
 
-// drain has each recipient read whatever is left, in one attempt.
-func (l *load) drain(ctx context.Context) {
+// drain has some recipients read whatever is left, in one attempt, and returns
+// those that have read less than they should. The fullest mailboxes go first.
+func (l *load) drain(ctx context.Context, readers []*reader) []*reader {
+	l.draining.Store(true)
+	slices.SortFunc(readers, func(a, b *reader) int { return len(b.expected) - len(a.expected) })
 	var group errgroup.Group
-	group.SetLimit(connecting)
+	group.SetLimit(l.atOnce())
 	// A section that cannot be read would otherwise cost a deadline for each of its mailboxes.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stalled := time.AfterFunc(2*check.Deadline, cancel)
-	for _, r := range l.readers {
+	for _, r := range readers {
 		group.Go(func() error {
-			defer r.close()
 			if err := r.drain(ctx, l); err != nil {
 				r.mailbox.Problem = err.Error()
 			} else {
@@ -88,13 +96,20 @@ func (l *load) drain(ctx context.Context) {
 		})
 	}
 	_ = group.Wait() // each problem is in its mailbox
+	return slices.DeleteFunc(readers, func(r *reader) bool { return len(r.mailbox.Read) >= len(r.expected) })
 }
 
 func (r *reader) drain(ctx context.Context, l *load) error {
 	if r.unsubscribe != nil {
 		r.unsubscribe()
-	} else if err := l.open(&r.application); err != nil {
-		return err
+	}
+	if r.client == nil {
+		if err := l.open(&r.application); err != nil {
+			return err
+		}
+	}
+	if r.guide == nil { // it has a table of keys to itself, and will not be asked twice
+		defer func() { r.close(); r.client = nil }()
 	}
 	return r.take(l, r.client.Drain(ctx), func(...client.Letter) error { return nil })
 }
@@ -106,7 +121,7 @@ func (r *reader) report(to *run) {
 		times[letter.Sender] = append(times[letter.Sender], letter.At)
 	}
 	for _, m := range r.expected {
-		letter := check.Letter{Sender: to.plan.SenderIDs[m.Sender].Key, Payload: sha256.Sum256(to.plan.Bytes(m)), At: to.zero.Add(m.At)}
+		letter := check.Letter{Sender: m.from, Payload: sha256.Sum256(to.plan.Bytes(m.Message)), At: to.zero.Add(m.At)}
 		r.mailbox.Expected = append(r.mailbox.Expected, letter)
 		var read time.Time
 		if from := times[letter.Sender]; len(from) > 0 {

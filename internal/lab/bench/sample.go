@@ -4,12 +4,51 @@ import (
 	"context"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/lab/process"
 	"github.com/lanternet/lanternet/internal/lab/report"
 )
 
-// sample books what the nodes have used in each period, until the measured part is over.
+// gauges are readings of the clocks that cost the nodes nothing.
+type gauges struct {
+	at                  time.Time
+	nodes, runner, host time.Duration // of CPU
+}
+
+func (r *run) gauge() gauges {
+	g := gauges{at: time.Now(), runner: process.OwnCPU(), host: process.HostCPU()}
+	for _, l := range r.fleet.all(func(*life) bool { return true }) {
+		g.nodes += l.Usage().CPU
+	}
+	return g
+}
+
+// cores returns how many were in use since an earlier reading.
+func (g gauges) cores(since gauges) (nodes, runner, host float64) {
+	span := float64(g.at.Sub(since.at))
+	return float64(g.nodes-since.nodes) / span, float64(g.runner-since.runner) / span, float64(g.host-since.host) / span
+}
+
+// monitor prints a line of progress in each period, and saves the summary as it stands.
+func (r *run) monitor(ctx context.Context) {
+	for before := r.gauge(); sleepUntil(ctx, before.at.Add(report.Period)); {
+		now, p99 := r.gauge(), 0.0
+		r.update(func(*report.Summary) { p99, r.load.recent = r.load.recent.Spread().P99, report.Histogram{} })
+		nodes, runner, host := now.cores(before)
+		r.progress("sent %d, delivered %d, read %d, p99 %.0f ms; cores: nodes %.2f, runner %.2f, host %.2f",
+			r.load.sent.Load(), r.load.delivered.Load(), r.load.read.Load(), p99, nodes, runner, host)
+		r.save()
+		before = now
+	}
+}
+
+// sample books what has been used in each period, until the measured part is over.
 func (r *run) sample(ctx context.Context, over <-chan struct{}) {
 	before, _ := r.fleet.totals(ctx)
+	earlier := r.gauge()
+	r.update(func(s *report.Summary) {
+		s.Startup.Add(before, 1)
+		s.Startup.Add(report.Counts{report.RunnerCPU: int64(earlier.runner)}, 1)
+	})
 	for window, last := report.WindowAt(time.Since(r.zero)), false; !last; window++ {
 		end := r.zero.Add(time.Duration(window+1) * report.Period)
 		select {
@@ -18,16 +57,18 @@ func (r *run) sample(ctx context.Context, over <-chan struct{}) {
 			last = true
 		}
 		now, peak := r.fleet.totals(ctx)
+		later := r.gauge()
 		r.update(func(s *report.Summary) {
 			w := s.Window(window)
 			w.Counts.Add(now, 1)
 			w.Counts.Add(before, -1)
+			w.Counts.Add(report.Counts{report.RunnerCPU: int64(later.runner - earlier.runner)}, 1)
 			w.PeakBytes, w.InFlight = peak, r.load.sent.Load()-r.load.delivered.Load()
+			if _, _, host := later.cores(earlier); !last {
+				w.Busy.Add(host)
+			}
 		})
-		cpu := time.Duration(now[report.CPU] - before[report.CPU])
-		r.progress("%4.0f s  sent %d, delivered %d, read %d; %d nodes used %.1f s of CPU", time.Since(r.zero).Seconds(),
-			r.load.sent.Load(), r.load.delivered.Load(), r.load.read.Load(), len(r.fleet.all(awake)), cpu.Seconds())
-		before = now
+		before, earlier = now, later
 	}
 }
 

@@ -18,7 +18,6 @@ const surveyTime = 500 * time.Millisecond
 // sections keeps track of the network's sections, from what its nodes say.
 type sections struct {
 	*run
-	seeded []workload.Section
 
 	mu    sync.Mutex
 	known []sighting // oldest generation first; a parent stays until all its children are known
@@ -32,8 +31,7 @@ type sighting struct {
 func newSections(r *run) *sections {
 	s := &sections{run: r}
 	for _, section := range r.genesis.Sections {
-		s.seeded = append(s.seeded, workload.Section{Prefix: section.Key.Prefix, Census: section.Census})
-		s.known = append(s.known, sighting{s.seeded[len(s.seeded)-1], section.Key.Generation})
+		s.known = append(s.known, sighting{workload.Section{Prefix: section.Key.Prefix, Census: section.Census}, section.Key.Generation})
 	}
 	return s
 }
@@ -76,11 +74,7 @@ func (s *sections) list() []workload.Section {
 }
 
 // survey returns the sections as they are now, after asking one member of each.
-// Hosts that share a run would get different answers, so they use a forecast.
 func (s *sections) survey(ctx context.Context) []workload.Section {
-	if !s.alone() {
-		return s.director.Forecast(s.seeded)
-	}
 	// Where nobody answers in time, the last answer must do, or the events would fall behind.
 	ctx, cancel := context.WithTimeout(ctx, surveyTime)
 	defer cancel()

@@ -17,6 +17,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
@@ -75,6 +76,7 @@ func runChild() error {
 	defer pprof.StopCPUProfile() // waits for one that is being written
 
 	c := &child{network: newNetwork(secret.Public(), spec.RTT, m), reports: make(chan report, 1), attacks: make(chan attack.Order, queuedOrders)}
+	c.within = spec.Within
 	c.network.cut(spec.Cuts)
 	config.Leave, config.API = leave.Done(), meteredListener{config.API, &m.apiBytes}
 	config.Seams = node.Seams{
@@ -118,12 +120,14 @@ type child struct {
 	lastID  call.ID
 	// profiles is the directory of the CPU profile, once there is one.
 	profiles string
+	within   address.Prefix
 }
 
 // The parent's calls count up from here, far beyond any that the driver will make.
 const firstID = math.MaxUint64 / 2
 
 func (c *child) start(config core.Config, store kv.Store, now time.Time) (core.Machine, error) {
+	config.Within = c.within
 	honest, err := core.New(config, store, now)
 	c.Machine, c.lastID = attack.Wrap(config, store, honest), firstID
 	return c, err

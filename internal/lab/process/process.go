@@ -20,6 +20,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/lab/attack"
@@ -37,6 +38,7 @@ type Spec struct {
 	ListenPeers, ListenAPI string
 	Endpoint, API          string // as others reach them
 	Seeds                  []chain.Contact
+	Within                 address.Prefix // where a newcomer is to land
 	RTT                    workload.RoundTrips
 	Cuts                   [][]quorum.PublicKey
 	Verbose                bool // log at debug level
@@ -250,12 +252,12 @@ func (p *Process) Kill() error {
 }
 
 // Stop ends the node in good order, as for a restart, or kills it if that takes too long.
-func (p *Process) Stop() {
+func (p *Process) Stop(patience time.Duration) {
 	p.signal(syscall.SIGINT)
 	p.Resume()
 	select {
 	case <-p.done:
-	case <-time.After(30 * time.Second):
+	case <-time.After(patience):
 		p.signal(syscall.SIGKILL)
 		<-p.done
 	}
@@ -281,6 +283,9 @@ func (p *Process) Exited() bool {
 func (p *Process) Killed() bool {
 	return p.Exited() && p.cmd.ProcessState.Sys().(syscall.WaitStatus).Signal() == syscall.SIGKILL
 }
+
+// OwnCPU returns the CPU time of the calling process, without its children's.
+func OwnCPU() time.Duration { return cpuTime(os.Getpid()) }
 
 // Usage is what a process has used since it started.
 type Usage struct {

@@ -35,3 +35,12 @@ func peakBytes(pid int) int64 {
 	_, _ = fmt.Sscan(line, &kib)
 	return kib << 10
 }
+
+// HostCPU returns the time for which this machine's cores have been busy, with anything, since it started.
+func HostCPU() time.Duration {
+	const tick = 10 * time.Millisecond
+	stat, _ := os.ReadFile("/proc/stat")
+	var user, nice, system, idle, disk, hard, soft time.Duration
+	_, _ = fmt.Sscanf(string(stat), "cpu %d %d %d %d %d %d %d", &user, &nice, &system, &idle, &disk, &hard, &soft)
+	return (user + nice + system + hard + soft) * tick
+}

@@ -12,3 +12,6 @@ import (
 func childAttributes() *syscall.SysProcAttr { return nil }
 func cpuTime(int) time.Duration             { return 0 }
 func peakBytes(int) int64                   { return 0 }
+
+// HostCPU is known only on Linux.
+func HostCPU() time.Duration { return 0 }

@@ -47,7 +47,8 @@ type Spread struct {
 	Max   float64 `json:"max"`
 }
 
-func (h *Histogram) spread() Spread {
+// Spread returns the quantiles.
+func (h *Histogram) Spread() Spread {
 	s := Spread{Max: round(h.Max)}
 	for _, count := range h.Bins {
 		s.Count += count

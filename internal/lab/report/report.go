@@ -30,6 +30,7 @@ type Figures struct {
 	ForksReported int     `json:"forks_reported"`
 	Lag           float64 `json:"generator_lag_ms"` // the most by which a send was late
 	FaultLag      float64 `json:"fault_lag_ms"`     // likewise, until churn or a fault had been carried out
+	Busy          Spread  `json:"host_cores_busy"`  // over hosts and periods
 	Counts        Counts  `json:"counts"`
 }
 
@@ -38,6 +39,14 @@ type Moment struct {
 	At       float64 `json:"at_s"`
 	InFlight int64   `json:"in_flight"` // at its end
 	Figures
+}
+
+// Part is one stretch of a run.
+type Part struct {
+	Name string  `json:"name"`
+	At   float64 `json:"at_s"`
+	Figures
+	ByCrossed map[int]Spread `json:"receipt_ms_by_sections_crossed"`
 }
 
 // Report is the verdict on a run, and its figures.
@@ -52,6 +61,8 @@ type Report struct {
 	Stages      Counts            `json:"nodes_at_end"`
 	Connections Spread            `json:"connections_per_node"`
 	Attacks     map[string]Counts `json:"attacks,omitempty"`
+	Startup     Counts            `json:"before_time_0,omitempty"`
+	Stretches   []Part            `json:"stretches,omitempty"`
 	Timeline    []Moment          `json:"timeline"`
 }
 
@@ -64,6 +75,9 @@ func Merge(summaries []*Summary) *Report {
 			continue
 		}
 		seen[s.Host] = true
+		if s.Unfinished != "" {
+			all.Violations.Add(check.Broken, "host %d got no further than %s", s.Host, s.Unfinished)
+		}
 		all.merge(s)
 	}
 	for host := range all.Hosts {
@@ -78,15 +92,16 @@ func Merge(summaries []*Summary) *Report {
 func (s *Summary) merge(other *Summary) {
 	s.Violations.Merge(other.Violations)
 	for _, note := range other.Notes {
-		if !slices.Contains(s.Notes, note) {
-			s.Notes = append(s.Notes, note)
-		}
+		s.Note(note)
 	}
+	s.Startup.Add(other.Startup, 1)
 	for i, w := range other.Windows {
 		s.Window(i).merge(w)
 	}
-	for n, h := range other.ByCrossed {
-		s.Crossing(n).merge(h)
+	for i, stretch := range other.Stretches {
+		sum := grow(&s.Stretches, i)
+		sum.Name, sum.First = stretch.Name, stretch.First
+		mergeAll(&sum.ByCrossed, stretch.ByCrossed)
 	}
 	for parent, link := range other.Links {
 		if earlier, ok := s.Links[parent]; ok && earlier.Digest != link.Digest {
@@ -104,6 +119,12 @@ func (s *Summary) merge(other *Summary) {
 	s.Serving = append(s.Serving, other.Serving...)
 	s.Stages.Add(other.Stages, 1)
 	s.Connections.merge(other.Connections)
+}
+
+func mergeAll(into *[]Histogram, from []Histogram) {
+	for i, h := range from {
+		grow(into, i).merge(h)
+	}
 }
 
 func earliest(into, from map[string]int) {
@@ -132,22 +153,35 @@ func (s *Summary) report() *Report {
 	violations.Merge(s.Violations)
 	r := &Report{
 		Pass: len(violations.Counts) == 0, Violations: describe(violations), ViolationCounts: violations.Counts, Notes: s.Notes,
-		ByCrossed: map[int]Spread{}, Sections: len(sections), Stages: s.Stages, Connections: s.Connections.spread(), Attacks: s.Attacks,
+		Startup: s.Startup, Sections: len(sections), Stages: s.Stages, Connections: s.Connections.Spread(), Attacks: s.Attacks,
 	}
-	var total Window
 	for i, w := range s.Windows {
-		total.merge(w)
-		// What happened after the last window, while the mail was being read, counts in it.
-		in := func(window int) bool { return min(window, len(s.Windows)-1) == i }
-		r.Timeline = append(r.Timeline, Moment{(time.Duration(i) * Period).Seconds(), w.InFlight, s.figures(w, in)})
+		r.Timeline = append(r.Timeline, Moment{(time.Duration(i) * Period).Seconds(), w.InFlight, s.figures(i, i+1)})
 	}
-	r.Figures = s.figures(total, func(int) bool { return true })
-	for n, h := range s.ByCrossed {
-		if len(h.Bins) > 0 {
-			r.ByCrossed[n] = h.spread()
+	r.Figures = s.figures(0, len(s.Windows))
+	var byCrossed []Histogram
+	for i, stretch := range s.Stretches {
+		mergeAll(&byCrossed, stretch.ByCrossed)
+		end := len(s.Windows)
+		if i+1 < len(s.Stretches) {
+			end = min(end, s.Stretches[i+1].First)
+		}
+		if at := time.Duration(stretch.First) * Period; stretch.Name != "" && stretch.First < end {
+			r.Stretches = append(r.Stretches, Part{stretch.Name, at.Seconds(), s.figures(stretch.First, end), spreads(stretch.ByCrossed)})
 		}
 	}
+	r.ByCrossed = spreads(byCrossed)
 	return r
+}
+
+func spreads(histograms []Histogram) map[int]Spread {
+	all := map[int]Spread{}
+	for n, h := range histograms {
+		if len(h.Bins) > 0 {
+			all[n] = h.Spread()
+		}
+	}
+	return all
 }
 
 func describe(v check.Violations) []string {
@@ -163,7 +197,17 @@ func describe(v check.Violations) []string {
 	return lines
 }
 
-func (s *Summary) figures(w Window, in func(window int) bool) Figures {
+// figures sums up the windows from first until end.
+func (s *Summary) figures(first, end int) Figures {
+	var w Window
+	for _, other := range s.Windows[first:end] {
+		w.merge(other)
+	}
+	in := func(window int) bool {
+		// What happened after the last window, while the mail was being read, counts in it.
+		window = min(window, len(s.Windows)-1)
+		return first <= window && window < end
+	}
 	c := w.Counts
 	each := func(n float64) float64 {
 		if c[Delivered] == 0 {
@@ -172,10 +216,10 @@ func (s *Summary) figures(w Window, in func(window int) bool) Figures {
 		return round(n / float64(c[Delivered]))
 	}
 	f := Figures{
-		Sent: c[Sent], Delivered: c[Delivered], Receipt: w.Receipt.spread(), Elsewhere: w.Elsewhere.spread(), Read: w.Read.spread(),
+		Sent: c[Sent], Delivered: c[Delivered], Receipt: w.Receipt.Spread(), Elsewhere: w.Elsewhere.Spread(), Read: w.Read.Spread(),
 		CPU: each(float64(c[CPU]) / 1e6), Bytes: each(float64(c[PeerBytes] + c[APIBytes])),
 		ProofBytes: each(float64(c[ProofBytes] + c[ClientProofBytes])), Frames: each(float64(c[Frames])), Syncs: each(float64(c[Syncs])),
-		PeakMiB: round(float64(w.PeakBytes) / (1 << 20)), Crossed: w.Crossed, Counts: c,
+		PeakMiB: round(float64(w.PeakBytes) / (1 << 20)), Crossed: w.Crossed, Busy: w.Busy.Spread(), Counts: c,
 		Lag: round(w.Lag.Seconds() * 1000), FaultLag: round(w.FaultLag.Seconds() * 1000),
 	}
 	for _, link := range s.Links {

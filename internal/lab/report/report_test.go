@@ -33,9 +33,7 @@ func TestSummariesMergeExactly(t *testing.T) {
 		}
 	}
 	for i, s := range parts {
-		var file bytes.Buffer
-		s.Write(&file)
-		parts[i], _ = report.ReadSummary(&file)
+		parts[i], _ = report.ReadSummary(bytes.NewReader(s.File()))
 	}
 	got := report.Merge(parts)
 	if !reflect.DeepEqual(got, report.Merge(whole)) {
@@ -62,8 +60,9 @@ func TestWhatOnlyTheMergeCanSee(t *testing.T) {
 		want  check.Kind
 		plant func(a, b *report.Summary)
 	}{
-		"a missing host": {check.Broken, func(a, _ *report.Summary) { a.Hosts++ }},
-		"another run":    {check.Broken, func(_, b *report.Summary) { b.Run = "other" }},
+		"a missing host":      {check.Broken, func(a, _ *report.Summary) { a.Hosts++ }},
+		"a host that stopped": {check.Broken, func(_, b *report.Summary) { b.Unfinished = "reading" }},
+		"another run":         {check.Broken, func(_, b *report.Summary) { b.Run = "other" }},
 		"rival links": {check.Rivals, func(a, b *report.Summary) {
 			a.Links["k"], b.Links["k"] = report.Link{Digest: "a"}, report.Link{Digest: "b"}
 		}},
@@ -79,22 +78,42 @@ func TestWhatOnlyTheMergeCanSee(t *testing.T) {
 	}
 }
 
-// A host of the largest planned run sees ten minutes of 12.5 messages a second, and about a thousand links.
+func TestStretchesAreReportedApart(t *testing.T) {
+	all := hosts(2)
+	for _, s := range all {
+		s.Stretches = append(s.Stretches, report.Stretch{Name: "cold"}, report.Stretch{Name: "quiet", First: 2})
+		for window, ms := range []float64{900, 900, 100} {
+			s.Window(window).Receipt.Add(ms)
+			s.Crossing(window, 3).Add(ms)
+		}
+	}
+	r := report.Merge(all)
+	cold, quiet := r.Stretches[0], r.Stretches[1]
+	if cold.Receipt.Count != 4 || quiet.At != 20 || quiet.Receipt.Max != 100 || quiet.ByCrossed[3].Max != 100 || r.ByCrossed[3].Count != 6 {
+		t.Errorf("got %+v", r.Stretches)
+	}
+}
+
+// A host of the stand-in sees six minutes of 12.5 messages a second, and up to 2,500 links.
 func TestASummaryIsSmall(t *testing.T) {
-	s, random := hosts(1)[0], rand.New(rand.NewPCG(1, 2))
-	for i := range 7500 {
-		w := s.Window(i % 60)
-		w.Receipt.Add(200 + 300*random.ExpFloat64())
-		w.Read.Add(200 + 300*random.ExpFloat64())
-		w.Counts = report.Counts{report.CPU: random.Int64N(1e10), report.PeerBytes: random.Int64N(1e8), report.Frames: random.Int64N(1e5)}
-		s.Crossing(i % 14).Add(200 + 300*random.ExpFloat64())
+	for links, fits := range map[int]bool{2500: true, 10_000: false} {
+		s, random := hosts(1)[0], rand.New(rand.NewPCG(1, 2))
+		s.Stretches = []report.Stretch{{}, {First: 6}, {First: 15}, {First: 20}, {First: 28}}
+		for i := range 4500 {
+			w, ms := s.Window(i%36), 200+300*random.ExpFloat64()
+			w.Receipt.Add(ms)
+			w.Elsewhere.Add(ms)
+			w.Counts = report.Counts{report.CPU: random.Int64N(1e10), report.PeerBytes: random.Int64N(1e8), report.Frames: random.Int64N(1e5)}
+			s.Crossing(i%36, random.IntN(12)).Add(ms)
+		}
+		for range links {
+			s.Links[fmt.Sprintf("%010x", random.Uint64()>>24)] = report.Link{Digest: fmt.Sprintf("%04x", random.Uint32()>>16), Window: random.IntN(36)}
+		}
+		file := s.File()
+		read, err := report.ReadSummary(bytes.NewReader(file))
+		if err != nil || len(file) > report.MaxBytes || report.Merge([]*report.Summary{read}).Pass != fits {
+			t.Errorf("%d links: %d bytes, %v, %v", links, len(file), read.Violations, err)
+		}
+		t.Logf("%d links: %d bytes", links, len(file))
 	}
-	for range 1000 {
-		s.Links[fmt.Sprintf("%012x", random.Uint64()>>16)] = report.Link{Digest: fmt.Sprintf("%08x", random.Uint32()), Window: random.IntN(60)}
-	}
-	var file bytes.Buffer
-	if err := s.Write(&file); err != nil || file.Len() > 50_000 {
-		t.Errorf("%d bytes, %v", file.Len(), err)
-	}
-	t.Logf("%d bytes", file.Len())
 }

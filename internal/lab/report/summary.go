@@ -3,28 +3,42 @@
 package report
 
 import (
+	"bytes"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/lab/check"
+	"github.com/lanternet/lanternet/internal/lab/workload"
 )
 
 // Period is the length of a Window.
-const Period = 10 * time.Second
+const Period = workload.Period
+
+// MaxBytes bounds a written summary, so that a thousand are easy to collect.
+const MaxBytes = 50_000
+
+// maxNotes keeps a report short when every host has something to say.
+const maxNotes = 20
 
 // Summary is one host's share of a run.
 type Summary struct {
 	Run         string // the same on all hosts of a run
 	Host, Hosts int
-	Violations  check.Violations
-	Notes       []string
-	Windows     []Window
-	// ByCrossed holds the milliseconds to a receipt, by the number of sections on the path.
-	ByCrossed []Histogram
+	// Unfinished says what the host was doing, unless this is its last word.
+	Unfinished string
+	Violations check.Violations
+	Notes      []string
+	Windows    []Window
+	// Startup is what was used before time 0.
+	Startup Counts
+	// Stretches cover all windows, in order. The first has no name.
+	Stretches []Stretch
 	// Links are those that honest nodes accepted, by the start of their parent's ID.
 	Links map[string]Link
 	// ForksOffered and ForksReported give the first window, by the start of the forked key's ID.
@@ -36,6 +50,14 @@ type Summary struct {
 	Serving     []chain.Ref
 	Stages      Counts
 	Connections Histogram // of each node, with other nodes
+}
+
+// Stretch is the windows from First until the next stretch.
+type Stretch struct {
+	Name  string
+	First int
+	// ByCrossed holds the milliseconds to a receipt, by the number of sections on the path.
+	ByCrossed []Histogram
 }
 
 // Link is as much of a link as it takes to count it once, and to notice a rival.
@@ -50,6 +72,7 @@ type Link struct {
 type Window struct {
 	Receipt, Read Histogram // milliseconds from the scheduled send
 	Elsewhere     Histogram // the part of Receipt with neither end in the busiest recipient's section
+	Busy          Histogram // the cores in use on each host, whatever used them
 	Counts        Counts
 	InFlight      int64 // messages sent and without a receipt, at its end
 	// These are maxima.
@@ -66,6 +89,7 @@ const (
 	Sent       = "sent"
 	Delivered  = "delivered"
 	CPU        = "cpu_ns"
+	RunnerCPU  = "runner_cpu_ns"
 	PeerBytes  = "peer_bytes"
 	APIBytes   = "api_bytes"
 	Frames     = "frames"
@@ -96,8 +120,24 @@ func WindowAt(at time.Duration) int { return int(max(at, 0) / Period) }
 // Window returns a window, adding those that are missing.
 func (s *Summary) Window(i int) *Window { return grow(&s.Windows, i) }
 
-// Crossing returns the histogram for paths of n sections.
-func (s *Summary) Crossing(n int) *Histogram { return grow(&s.ByCrossed, n) }
+// Crossing returns the histogram for paths of n sections, in the stretch that holds a window.
+func (s *Summary) Crossing(window, n int) *Histogram {
+	i := len(s.Stretches) - 1
+	for s.Stretches[i].First > window {
+		i--
+	}
+	return grow(&s.Stretches[i].ByCrossed, n)
+}
+
+// Note adds a remark, unless it has been made or there are many.
+func (s *Summary) Note(note string) {
+	if len(s.Notes) == maxNotes {
+		note = "and further notes"
+	}
+	if len(s.Notes) <= maxNotes && !slices.Contains(s.Notes, note) {
+		s.Notes = append(s.Notes, note)
+	}
+}
 
 func grow[T any](list *[]T, i int) *T {
 	*list = append(*list, make([]T, max(0, i+1-len(*list)))...)
@@ -108,6 +148,7 @@ func (w *Window) merge(other Window) {
 	w.Receipt.merge(other.Receipt)
 	w.Read.merge(other.Read)
 	w.Elsewhere.merge(other.Elsewhere)
+	w.Busy.merge(other.Busy)
 	w.Counts.Add(other.Counts, 1)
 	w.InFlight += other.InFlight
 	w.Lag, w.FaultLag = max(w.Lag, other.Lag), max(w.FaultLag, other.FaultLag)
@@ -117,18 +158,34 @@ func (w *Window) merge(other Window) {
 // NewSummary returns an empty summary.
 func NewSummary(run string, host, hosts int) *Summary {
 	return &Summary{
-		Run: run, Host: host, Hosts: hosts, Links: map[string]Link{}, Stages: Counts{},
+		Run: run, Host: host, Hosts: hosts, Links: map[string]Link{}, Stages: Counts{}, Stretches: []Stretch{{}},
 		ForksOffered: map[string]int{}, ForksReported: map[string]int{}, Attacks: map[string]Counts{},
 	}
 }
 
-// Write writes s as gzipped JSON.
-func (s *Summary) Write(w io.Writer) error {
-	packed := gzip.NewWriter(w)
-	return errors.Join(json.NewEncoder(packed).Encode(s), packed.Close())
+// File returns s as gzipped JSON, within MaxBytes. If need be it leaves out links,
+// and so fails the run, since one of them might have had a rival.
+func (s *Summary) File() []byte {
+	short := *s
+	for keys := slices.Sorted(maps.Keys(s.Links)); ; {
+		var file bytes.Buffer
+		packed := gzip.NewWriter(&file)
+		if err := errors.Join(json.NewEncoder(packed).Encode(&short), packed.Close()); err != nil {
+			panic(err) // there is nothing in it that JSON cannot say
+		}
+		if file.Len() <= MaxBytes || len(keys) == 0 {
+			return file.Bytes()
+		}
+		keys, short.Links, short.Violations = keys[:len(keys)*3/4], map[string]Link{}, check.Violations{}
+		for _, key := range keys {
+			short.Links[key] = s.Links[key]
+		}
+		short.Violations.Add(check.Broken, "host %d had room for only %d of its %d links", s.Host, len(keys), len(s.Links))
+		short.Violations.Merge(s.Violations)
+	}
 }
 
-// ReadSummary reads what Write wrote.
+// ReadSummary reads a File.
 func ReadSummary(r io.Reader) (*Summary, error) {
 	packed, err := gzip.NewReader(r)
 	if err != nil {

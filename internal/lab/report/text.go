@@ -12,22 +12,32 @@ import (
 func (r *Report) String() string {
 	var b strings.Builder
 	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "at\tsent\tdelivered\tp50 ms\tp99 ms\tmax ms\tCPU ms\tbytes\tproof bytes\tMiB\tlinks\tsplits\tmerges\t")
+	fmt.Fprintln(table, "at\tsent\tdelivered\tp50 ms\tp99 ms\tmax ms\tCPU ms\tbytes\tproof bytes\tMiB\tcores\tlinks\tsplits\tmerges\t")
 	row := func(name string, f *Figures) {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\t%s\t%.2f\t%.0f\t%.0f\t%.0f\t%d\t%d\t%d\t\n", name, f.Sent, f.Delivered,
-			wait(f.Receipt.P50), wait(f.Receipt.P99), wait(f.Receipt.Max), f.CPU, f.Bytes, f.ProofBytes, f.PeakMiB, f.Links, f.Splits, f.Merges)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\t%s\t%.2f\t%.0f\t%.0f\t%.0f\t%.2f\t%d\t%d\t%d\t\n", name, f.Sent, f.Delivered,
+			wait(f.Receipt.P50), wait(f.Receipt.P99), wait(f.Receipt.Max), f.CPU, f.Bytes, f.ProofBytes, f.PeakMiB, f.Busy.P50, f.Links, f.Splits, f.Merges)
 	}
 	for _, moment := range r.Timeline {
 		row(fmt.Sprintf("%.0f s", moment.At), &moment.Figures)
+	}
+	for _, part := range r.Stretches {
+		row(part.Name, &part.Figures)
 	}
 	row("all", &r.Figures)
 	_ = table.Flush() // a Builder takes everything
 
 	fmt.Fprintf(&b, "\nto reading: %v\n", r.Read)
 	fmt.Fprintf(&b, "to a receipt, away from the busiest recipient's section: %v\n", r.Elsewhere)
-	for _, n := range slices.Sorted(maps.Keys(r.ByCrossed)) {
-		fmt.Fprintf(&b, "to a receipt, with %d sections on the path: %v\n", n, r.ByCrossed[n])
+	crossings := func(when string, all map[int]Spread) {
+		for _, n := range slices.Sorted(maps.Keys(all)) {
+			fmt.Fprintf(&b, "%s, with %d sections on the path: %v\n", when, n, all[n])
+		}
 	}
+	crossings("to a receipt", r.ByCrossed)
+	if i := slices.IndexFunc(r.Stretches, func(p Part) bool { return p.Name == "quiet" }); i >= 0 {
+		crossings("in the quiet stretch", r.Stretches[i].ByCrossed)
+	}
+	fmt.Fprintf(&b, "before time 0: %v\n", r.Startup)
 	fmt.Fprintf(&b, "a message took %.1f frames and %.1f fsyncs; a send was at most %.1f ms late, and a fault %.1f ms\n", r.Frames, r.Syncs, r.Lag, r.FaultLag)
 	fmt.Fprintf(&b, "counts: %v\n", r.Counts)
 	fmt.Fprintf(&b, "at the end: %d sections, %d forks reported, at most %.0f connections a node; nodes: %v\n", r.Sections, r.ForksReported, r.Connections.Max, r.Stages)

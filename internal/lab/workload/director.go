@@ -3,11 +3,11 @@ package workload
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -15,7 +15,8 @@ import (
 type Node struct {
 	Slot   int // its index in Director.Nodes
 	Secret *quorum.Secret
-	Seeded bool // it has the identity that it had at time 0
+	Seeded bool           // it has the identity that it had at time 0
+	Within address.Prefix // where a newcomer is to land
 
 	Down, Paused bool
 	Departed     bool  // it has crashed or been told to leave, and never returns
@@ -64,6 +65,8 @@ type Director struct {
 	groups map[string][]*Node
 	cut    map[string]bool // by group
 	minted int
+
+	assumed *survey
 }
 
 // Direct starts at time 0. Anchors are spared, as the format says, unless mortalAnchors is set.
@@ -82,9 +85,9 @@ func (p *Plan) Direct(mortalAnchors bool) *Director {
 	for i, c := range p.Churn {
 		random, length := p.Random("churn", i), p.length(c)
 		for j, rate := range []float64{c.Joins, c.Leaves, c.Crashes} {
-			for range int(math.Ceil(rate*float64(length)/3600 - rounding)) {
+			for range p.count(c, rate) {
 				at := c.At + length*Seconds(random.Float64())
-				d.events = append(d.events, event{at: at.Duration(), do: []Verb{Join, Leave, Crash}[j], where: c.Where})
+				d.events = append(d.events, event{at: at.Duration(), do: []Verb{Join, Leave, Crash}[j], where: []Where{c.Land, c.Where, c.Where}[j]})
 			}
 		}
 	}
@@ -128,6 +131,7 @@ func (d *Director) Next() (at time.Duration, draws, ok bool) {
 }
 
 // Step carries out the next event in d's books, given the sections as they now are.
+// With none it goes by what it was told to Assume.
 func (d *Director) Step(sections []Section) Action {
 	e := d.events[0]
 	d.events = d.events[1:]
@@ -135,10 +139,11 @@ func (d *Director) Step(sections []Section) Action {
 	switch e.do {
 	case Join:
 		action.Nodes = []*Node{d.add(d.mint())}
+		action.Nodes[0].Within, _ = e.where.prefix() // Parse has checked it
 	case Leave, Crash:
-		action.Nodes = d.depart(e, d.survey(sections))
+		action.Nodes = d.depart(e, d.survey(sections, e.at))
 	default:
-		action.Nodes = d.afflict(e, d.survey(sections))
+		action.Nodes = d.afflict(e, d.survey(sections, e.at))
 	}
 	return action
 }
@@ -167,7 +172,9 @@ func (d *Director) depart(e event, s *survey) []*Node {
 
 func (d *Director) afflict(e event, s *survey) []*Node {
 	f := d.plan.Faults[e.fault]
-	if _, filled := d.groups[f.Group]; !filled {
+	if _, filled := d.groups[f.Group]; !filled && f.Machines {
+		d.groups[f.Group] = d.fillByMachine(f, s)
+	} else if !filled {
 		d.groups[f.Group] = d.fill(e, s)
 	}
 	var nodes []*Node
@@ -203,6 +210,38 @@ func (d *Director) fill(e event, s *survey) []*Node {
 	}
 	if len(group) < want && protected > 0 {
 		d.Shortfalls = append(d.Shortfalls, fmt.Sprintf("group %s has %d nodes of %d: more would cost a section its honest quorum", f.Group, len(group), want))
+	}
+	return group
+}
+
+// fillByMachine draws whole machines, passing over any that has a node which the rules protect.
+func (d *Director) fillByMachine(f Fault, s *survey) (group []*Node) {
+	machines := make([][]*Node, d.plan.Machines)
+	for _, n := range d.Nodes {
+		if machine, _ := Deal(d.plan.Nodes, len(machines), n.Slot); n.Running() {
+			machines[machine] = append(machines[machine], n)
+		}
+	}
+	wanted, dooms := int(*f.Fraction*float64(len(machines))+rounding), d.plan.dooms(f.Group)
+	protected := func(n *Node) bool { return n.spared || (dooms && !s.keepsQuorum(n)) }
+	for _, machine := range d.random.Perm(len(machines)) {
+		if wanted == 0 {
+			break
+		}
+		nodes, were := machines[machine], []bool{}
+		for _, n := range nodes {
+			were, n.doomed = append(were, n.doomed), n.doomed || dooms
+		}
+		if !slices.ContainsFunc(nodes, protected) {
+			group, wanted = append(group, nodes...), wanted-1
+			continue
+		}
+		for i, n := range nodes {
+			n.doomed = were[i]
+		}
+	}
+	if wanted > 0 || len(group) == 0 {
+		d.Shortfalls = append(d.Shortfalls, fmt.Sprintf("group %s has %d nodes: there are too few machines that can be spared", f.Group, len(group)))
 	}
 	return group
 }
@@ -244,6 +283,9 @@ func (d *Director) replace(n *Node) {
 		n.Secret = d.mint()
 	}
 	delete(d.byKey, old)
+	if d.assumed != nil {
+		delete(d.assumed.places, n)
+	}
 	d.byKey[n.Secret.Public()], n.Seeded, n.doomed = n, false, false
 }
 
@@ -267,7 +309,7 @@ func (d *Director) Cuts() [][]quorum.PublicKey {
 
 // shuffled returns the running nodes in where, in random order.
 func (d *Director) shuffled(s *survey, where Where) []*Node {
-	var nodes []*Node
+	nodes := make([]*Node, 0, len(d.Nodes))
 	in := s.selector(where)
 	for _, n := range d.Nodes {
 		if n.Running() && in(n) {

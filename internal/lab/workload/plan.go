@@ -87,12 +87,18 @@ func (w *Workload) Plan(params chain.Params) *Plan {
 func (w *Workload) identities(role string, count, end int) []Identity {
 	tree := LopsidedTree(w.Lopsided)
 	ids := make([]Identity, 0, count)
-	for i := 0; len(ids) < count; i++ {
-		id := Identity{Seed: w.Derive(role, i)}
-		id.Key = quorum.NewSecret(id.Seed).Public()
-		if id.Address = mail.AddressOf(id.Key); tree[end*(len(tree)-1)].Contains(id.Address) {
-			ids = append(ids, id)
-		}
+	for drawn := 0; len(ids) < count; drawn += count {
+		// Only the new ones are sifted, and in place: there may be a million.
+		kept := len(ids)
+		ids = slices.Grow(ids, count)[:kept+count]
+		genesis.Each(count, func(i int) {
+			id := Identity{Seed: w.Derive(role, drawn+i)}
+			id.Key = quorum.NewSecret(id.Seed).Public()
+			id.Address = mail.AddressOf(id.Key)
+			ids[kept+i] = id
+		})
+		elsewhere := func(id Identity) bool { return !tree[end*(len(tree)-1)].Contains(id.Address) }
+		ids = ids[:min(count, kept+len(slices.DeleteFunc(ids[kept:], elsewhere)))]
 	}
 	for _, i := range w.some("stale "+role, w.History.Stale, count) {
 		ids[i].Stale = true

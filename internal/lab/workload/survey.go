@@ -2,7 +2,7 @@ package workload
 
 import (
 	"slices"
-	"strings"
+	"time"
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
@@ -14,27 +14,19 @@ type Section struct {
 	Census *chain.Census
 }
 
-// Forecast guesses how the seeded sections stand at the next event, for hosts
-// that must choose alike without asking anybody. It drops the nodes that have
-// been gone for long enough to be evicted, and seats reserves in their place.
-// It knows nothing of where newcomers land, nor of splits and merges.
-func (d *Director) Forecast(seeded []Section) []Section {
-	sections := make([]Section, len(seeded))
-	for i, s := range seeded {
-		nodes := slices.DeleteFunc(s.Census.Nodes(), func(node chain.Node) bool {
-			n := d.byKey[node.Key]
-			return n == nil || ((n.Departed || (n.Down && n.doomed)) && d.events[0].at-n.since > 2*d.plan.Params.Silence)
-		})
-		seats := min(len(nodes), d.plan.Params.MaxSeats)
-		sections[i] = Section{s.Prefix, &chain.Census{Members: nodes[:seats], Reserves: nodes[seats:]}}
-	}
-	return sections
+// Assume is for hosts that must choose alike without asking anybody. They go by
+// the seeded sections, drop the nodes that have been gone for long enough to be
+// evicted, and seat reserves in their place. They know nothing of where
+// newcomers land, nor of splits and merges.
+func (d *Director) Assume(seeded []Section) {
+	d.assumed = d.survey(seeded, 0)
 }
 
 // survey says where each node is. One that is still joining is nowhere.
 type survey struct {
 	*Director
 	places map[*Node]place
+	at     time.Duration
 }
 
 type place struct {
@@ -42,8 +34,12 @@ type place struct {
 	address address.Address
 }
 
-func (d *Director) survey(sections []Section) *survey {
-	s := &survey{d, make(map[*Node]place, len(d.Nodes))}
+func (d *Director) survey(sections []Section, at time.Duration) *survey {
+	if sections == nil && d.assumed != nil {
+		d.assumed.at = at
+		return d.assumed
+	}
+	s := &survey{d, make(map[*Node]place, len(d.Nodes)), at}
 	for _, section := range sections {
 		for _, node := range section.Census.Nodes() {
 			if n := d.byKey[node.Key]; n != nil {
@@ -54,26 +50,41 @@ func (d *Director) survey(sections []Section) *survey {
 	return s
 }
 
+// place returns where a node is, with its section as it now stands.
+func (s *survey) place(n *Node) (place, bool) {
+	p, placed := s.places[n]
+	if placed && s == s.assumed {
+		nodes := slices.DeleteFunc(p.Census.Nodes(), func(node chain.Node) bool {
+			m := s.byKey[node.Key]
+			return m == nil || ((m.Departed || (m.Down && m.doomed)) && s.at-m.since > 2*s.plan.Params.Silence)
+		})
+		seats := min(len(nodes), s.plan.Params.MaxSeats)
+		p.Census = &chain.Census{Members: nodes[:seats], Reserves: nodes[seats:]}
+	}
+	return p, placed
+}
+
 func (s *survey) selector(where Where) func(*Node) bool {
 	prefix, _ := where.prefix() // Parse has checked it
 	return func(n *Node) bool {
-		p, placed := s.places[n]
-		switch {
-		case where.everywhere():
+		if where.everywhere() {
 			return true
+		}
+		switch p, placed := s.places[n]; {
 		case where == hot:
 			return placed && p.Prefix.Contains(s.plan.RecipientIDs[0].Address)
-		case strings.HasSuffix(string(where), "*"):
+		case where.subtree():
 			return placed && prefix.Contains(p.address)
+		default:
+			return placed && p.Prefix.Contains(prefix.First())
 		}
-		return placed && p.Prefix.Contains(prefix.First())
 	}
 }
 
 // keepsQuorum reports whether n's section has an honest quorum once its
 // leavers are gone, without the members that are lost for good.
 func (s *survey) keepsQuorum(n *Node) bool {
-	p, placed := s.places[n]
+	p, placed := s.place(n)
 	if !placed {
 		return true
 	}
@@ -93,7 +104,7 @@ func (s *survey) keepsQuorum(n *Node) bool {
 // mostlyHonest reports whether attackers have less than a third of n's section,
 // even if those among its reserves are seated, or it splits.
 func (s *survey) mostlyHonest(n *Node) bool {
-	p, placed := s.places[n]
+	p, placed := s.place(n)
 	if !placed {
 		return false
 	}

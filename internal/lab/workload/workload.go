@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -39,6 +40,8 @@ type Workload struct {
 	History    History     `json:"history,omitzero"`
 	Churn      []Churn     `json:"churn,omitempty"`
 	Faults     []Fault     `json:"faults,omitempty"`
+	Machines   int         `json:"machines,omitempty"`
+	Stretches  []Stretch   `json:"stretches,omitempty"`
 
 	// Lopsided is not part of the format. If set, the nodes form the tree
 	// LopsidedTree(Lopsided), with all senders at one end and all recipients at the other.
@@ -51,6 +54,15 @@ type Burst struct {
 	For   Seconds `json:"for_s"`
 	Times float64 `json:"times"`
 }
+
+// Stretch is a part of the run that is reported apart. It lasts until the next.
+type Stretch struct {
+	Name string  `json:"name"`
+	At   Seconds `json:"at_s"`
+}
+
+// Period is the length of one line of a report's timeline. Stretches are made of whole ones.
+const Period = 10 * time.Second
 
 // Population is a number of identities, of which rank k has weight k^-Zipf.
 type Population struct {
@@ -78,6 +90,7 @@ type Churn struct {
 	At      Seconds  `json:"at_s,omitempty"`
 	For     *Seconds `json:"for_s,omitempty"` // nil means to the end
 	Where   Where    `json:"where,omitempty"`
+	Land    Where    `json:"land,omitempty"` // the prefix under which the joins land
 }
 
 // Fault is something done to a group of nodes.
@@ -89,6 +102,8 @@ type Fault struct {
 	Where    Where    `json:"where,omitempty"`
 	Disk     Disk     `json:"disk,omitempty"`
 	Back     int      `json:"back,omitempty"`
+	// Machines makes Fraction a share of the machines, all of whose nodes join the group.
+	Machines bool `json:"machines,omitempty"`
 }
 
 // Verb says what happens to nodes.
@@ -140,6 +155,8 @@ func (w Where) everywhere() bool { return w == "" || w == "*" }
 func (w Where) prefix() (address.Prefix, error) {
 	return address.ParsePrefix(strings.TrimSuffix(string(w), "*"))
 }
+
+func (w Where) subtree() bool { return strings.HasSuffix(string(w), "*") }
 
 func (w Where) valid() bool {
 	_, err := w.prefix()
@@ -193,6 +210,11 @@ func (w *Workload) checkLoad(p *problems) {
 	for i, b := range w.Bursts {
 		p.require(b.At >= 0 && b.For > 0 && b.Times >= 0, "bursts[%d]: for_s must be positive, and nothing negative", i)
 	}
+	p.require(w.Machines >= 0, "machines must not be negative")
+	for i, s := range w.Stretches {
+		p.require(s.Name != "" && s.At >= 0 && s.At.Duration()%Period == 0, "stretches[%d]: want a name, and a multiple of %v", i, Period)
+		p.require(i == 0 || s.At > w.Stretches[i-1].At, "stretches[%d]: out of time order", i)
+	}
 	weight := 0.0
 	for i, entry := range w.Payload {
 		ok := len(entry) == 2 && entry[0] >= 0 && entry[0] <= mail.MaxPayload && entry[0] == float64(int(entry[0])) && entry[1] >= 0
@@ -210,7 +232,13 @@ func (w *Workload) checkChurn(p *problems) {
 	for i, c := range w.Churn {
 		p.require(min(c.Joins, c.Leaves, c.Crashes) >= 0 && c.At >= 0 && w.length(c) >= 0, "churn[%d]: a rate or a time is negative", i)
 		p.require(c.Where.valid(), "churn[%d]: where is %q", i, c.Where)
+		p.require(c.Land == "" || (c.Land.valid() && c.Land.subtree()), "churn[%d]: land is %q, and not a prefix such as 01*", i, c.Land)
 	}
+}
+
+// count returns how many times something happens in an entry of churn.
+func (w *Workload) count(c Churn, hourly float64) int {
+	return int(math.Ceil(hourly*float64(w.length(c))/3600 - rounding))
 }
 
 func (w *Workload) length(c Churn) Seconds {
@@ -228,6 +256,8 @@ func (w *Workload) checkFaults(p *problems) {
 		p.require(f.Group != "", "faults[%d]: group is missing", i)
 		p.require(filled[f.Group] || (f.Fraction != nil && share(*f.Fraction)), "faults[%d]: the first fault of a group needs a fraction from 0 to 1", i)
 		p.require(f.Where.valid(), "faults[%d]: where is %q", i, f.Where)
+		p.require(!f.Machines || (w.Machines > 0 && f.Where.everywhere() && !f.Do.Byzantine()),
+			"faults[%d]: a fault of machines needs their number, and can have no where and no attack", i)
 		p.require(f.Disk == "" || (f.Do == Restart && slices.Contains([]Disk{Old, RolledBack, Empty}, f.Disk)), "faults[%d]: %s cannot have disk %q", i, f.Do, f.Disk)
 		p.require(f.Back >= 0 && (f.Back > 0) == (f.Do == OldKeyFork), "faults[%d]: back must be positive for old_key_fork, and absent otherwise", i)
 		filled[f.Group], last = true, f.At
