@@ -39,6 +39,9 @@ and the first answer ends the sync. [simulator.md](simulator.md) has the measure
   has synced, and its members were then nobody's sibling. The simulator found it within 100 seeds.
 - **A founder with an empty disk started the network again**, in the first outline. That is a fork. Now an empty store
   always joins, and `network init` writes the founder's store.
+- **A restart could make a section unreadable.** A restarted member catches up with a quorum before it does anything, so with 12 of
+  25 gone and the rest restarted nobody ever served. We found it by reading. After 10 s without a quorum, such a member now syncs with
+  more than a third, and may then hand out and witness the mail that it holds. It never says that a reader is caught up, since it cannot know.
 - [bugs.md](bugs.md) has those that could have lost data.
 
 ## What is left

@@ -11,7 +11,9 @@ import (
 type seat struct {
 	signing  quorum.Hash // the key under which the node is activated and not sealed
 	caughtUp bool        // it has activated since it last started or lost its seat
-	waiting  env.Waitlist
+	// witnessing is the key under which it may confirm mail to readers, for want of a quorum to catch up with.
+	witnessing quorum.Hash
+	waiting    env.Waitlist
 }
 
 // Serving returns the node's section if the node may sign for it now.
@@ -24,9 +26,21 @@ func (a *Atlas) Seated() bool {
 	return a.caughtUp && a.own.Roster.Has(a.env.Self.Key) && a.Live(a.own.Key)
 }
 
+// Witnessing reports whether the node may hand out and confirm the mail that it holds, but do no more.
+func (a *Atlas) Witnessing() bool {
+	if a.witnessing != a.own.Ref.ID {
+		return false
+	}
+	_, sealed := a.Successor(a.witnessing)
+	return !sealed && a.Live(a.own.Key)
+}
+
+// Witness lets the node do that, until it activates.
+func (a *Atlas) Witness() { a.witnessing, a.changed = a.own.Ref.ID, true }
+
 // Activate lets the node sign under its section's key.
 func (a *Atlas) Activate() {
-	a.signing, a.caughtUp = a.own.Ref.ID, true
+	a.signing, a.caughtUp, a.witnessing = a.own.Ref.ID, true, quorum.Hash{}
 	a.refresh()
 }
 

@@ -55,7 +55,7 @@ func (d *Desk) Read(id call.ID, request call.Read) {
 	recipient := mail.AddressOf(request.Pass.Holder)
 	err := request.Pass.Check(d.Env.Net, d.Env.Self.Key, d.Env.Now)
 	if err == nil {
-		err = d.serves(recipient)
+		err = d.reads(recipient)
 	}
 	if err == nil && len(d.readers) >= maxReaders {
 		err = fmt.Errorf("%w: this node has too many readers", mail.ErrOverloaded)
@@ -71,6 +71,14 @@ func (d *Desk) Read(id call.ID, request call.Read) {
 	r.backlog = len(r.due)
 	d.readers[id], d.mailboxes[recipient] = r, append(d.mailboxes[recipient], r)
 	d.stir(r)
+}
+
+// reads is like serves, for a recipient, whom a section without a quorum can still help.
+func (d *Desk) reads(recipient address.Address) error {
+	if d.Atlas.Witnessing() && d.Atlas.Own().Prefix.Contains(recipient) {
+		return nil
+	}
+	return d.serves(recipient)
 }
 
 // More says that a reader has taken its last Mail.
@@ -116,7 +124,7 @@ func (d *Desk) dismiss(r *reader) {
 
 func (d *Desk) reviewReaders() {
 	for _, id := range slices.Sorted(maps.Keys(d.readers)) {
-		if err := d.serves(d.readers[id].recipient); err != nil {
+		if err := d.reads(d.readers[id].recipient); err != nil {
 			d.dismiss(d.readers[id])
 			d.Env.Refuse(id, err)
 		}
@@ -130,6 +138,11 @@ func (d *Desk) Flush() {
 		r := d.stirred[0]
 		d.stirred, r.stirred = d.stirred[1:], false
 		if d.readers[r.id] != r || r.busy {
+			continue
+		}
+		if r.backlog == 0 && d.Atlas.Witnessing() {
+			d.dismiss(r)
+			d.Env.Refuse(r.id, fmt.Errorf("%w: too few members are up for it to know that there is no more mail", mail.ErrUnavailable))
 			continue
 		}
 		if r.backlog == 0 && !r.caughtUp {
@@ -251,7 +264,7 @@ func (d *Desk) Acknowledge(id call.ID, request call.Acknowledge) {
 		ack := &request.Acks[i]
 		err := ack.Check(d.Env.Net)
 		if err == nil {
-			err = d.serves(ack.Stream.Recipient)
+			err = d.reads(ack.Stream.Recipient)
 		}
 		if err != nil {
 			d.Env.Refuse(id, err)

@@ -77,21 +77,26 @@ func (m *Membership) pause(wish chain.Kind) time.Duration {
 	return min(backoff<<min(m.fruitless-1, 8), maxBackoff)
 }
 
-// resumeAgreement picks up the votes that this node cast under the term's key before a restart.
-func (m *Membership) resumeAgreement(t *term) {
+// savedAgreement reads the votes that this node cast under the term's key before a restart.
+func (m *Membership) savedAgreement(t *term) *agreement.Agreement {
 	stored, _ := m.env.Store.Get(votesKey)
 	record, ours := bytes.CutPrefix(stored, t.Ref.ID[:])
 	if !ours {
 		record = nil
 	}
-	var err error
-	t.agreement, err = agreement.New(agreement.Config{
+	saved, err := agreement.New(agreement.Config{
 		Domain: m.env.Net.Domain, Key: t.Ref.ID, Generation: t.Generation, Roster: t.Roster, Secret: m.env.Secret,
 		Valid: func(_ time.Time, value []byte) bool { return m.valid(t, value) },
 	}, record)
 	if err != nil {
 		panic(err) // the record is our own, and the store has checksummed it
 	}
+	return saved
+}
+
+// resumeAgreement goes on from those.
+func (m *Membership) resumeAgreement(t *term) {
+	t.agreement = m.savedAgreement(t)
 	// A link, or a decision on record, seals the key before anything can be signed under it.
 	if t.link != nil {
 		m.atlas.Seal()

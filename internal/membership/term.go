@@ -13,9 +13,13 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// lateAfter is how long a new member tries its parents alone before it also
-// asks its fellows. They have nothing to add unless the parents have gone.
-const lateAfter = 1500 * time.Millisecond
+const (
+	// lateAfter is how long a new member tries its parents alone before it also
+	// asks its fellows. They have nothing to add unless the parents have gone.
+	lateAfter = 1500 * time.Millisecond
+	// strandedAfter is how long a restarted member waits for a quorum before it sets about serving readers without one.
+	strandedAfter = 10 * time.Second
+)
 
 // term is the node's time under one key.
 type term struct {
@@ -142,6 +146,9 @@ func (m *Membership) sync(t *term) {
 		// After a restart the disk may be old. A quorum has all that was ever certified.
 		fellows.Need = t.Roster.Quorum() - 1
 		pursue(fellows)
+		m.env.Set(&t.late, strandedAfter, func() {
+			pursue(&repair.Goal{From: t.Section, Scope: t.Prefix, Need: t.Roster.Witnesses(), Done: func() { m.witness(t) }})
+		})
 		return
 	case !t.member || !known || len(parents) == 0:
 		pursue(fellows)
@@ -163,6 +170,14 @@ func (m *Membership) sync(t *term) {
 			}
 		}
 		pursue(g)
+	}
+}
+
+// witness keeps a section readable that has lost its quorum. The node has synced with
+// enough members to meet every quorum, though not to be sure that one of those is honest.
+func (m *Membership) witness(t *term) {
+	if _, sealed := m.savedAgreement(t).Decision(); !sealed && !t.synced && t.link == nil && t.Ref == m.atlas.Own().Ref {
+		m.atlas.Witness()
 	}
 }
 

@@ -198,7 +198,7 @@ func (r *Rounds) fail(request *Request, err error) {
 func (r *Rounds) Flush() {
 	for len(r.queue) > 0 && r.young < maxYoung && r.inFlight < maxInFlight && (r.young == 0 || !r.Strained()) {
 		own, serving := r.atlas.Serving()
-		if !serving {
+		if !serving && (!r.atlas.Witnessing() || !r.queue[0].Witness) {
 			return
 		}
 		if wait := r.tempo.drained.Add(r.tempo.rest(r.env.Now)).Sub(r.env.Now); wait > 0 && len(r.queue) < peer.MaxItems {

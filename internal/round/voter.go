@@ -71,7 +71,7 @@ func (r *Rounds) Propose(from quorum.PublicKey, m *peer.Propose) {
 		if slices.ContainsFunc(decline.Objections, func(o peer.Objection) bool { return o.Ground == peer.Behind }) {
 			r.repair.Nudge()
 		}
-	case !serving:
+	case !serving && (!r.atlas.Witnessing() || slices.ContainsFunc(m.Items, beyondReading)):
 		r.atlas.Await(func() { r.Propose(from, m) })
 	case len(decline.Objections) == 0:
 		digest, _ := mail.Batch(r.env.Net, own.Ref.ID, claims)
@@ -83,6 +83,9 @@ func (r *Rounds) Propose(from quorum.PublicKey, m *peer.Propose) {
 		}
 	}
 }
+
+// beyondReading reports whether an item asks for more than a reader needs.
+func beyondReading(item peer.Item) bool { return item.Box == mail.Outbox }
 
 // awaitKeys fetches all the keys that a round needs side by side, and considers it again when one has come.
 func (r *Rounds) awaitKeys(from quorum.PublicKey, m *peer.Propose, objections []peer.Objection, last chain.Ref) {

@@ -78,15 +78,20 @@ func TestAPartitionSeparatesMergingSiblings(t *testing.T) {
 
 func TestMailStaysReadableWithTwelveOfTwentyFiveGone(t *testing.T) {
 	t.Parallel()
-	w := sim.New(network(sim.Full(), 25, "0", "1"))
-	sender, recipient := w.NewApp(sim.Prefix("0")), w.NewApp(sim.Prefix("1"))
-	stream := sender.Open(recipient)
-	stream.Send(50, 1000)
-	w.Await("the receipt", sim.Deadline, func() bool { return stream.Pending() == 0 })
-	for _, n := range movable(w, w.Members(recipient.Address))[:12] {
-		n.Crash()
+	for _, restart := range []bool{false, true} {
+		w := sim.New(network(sim.Full(), 25, "0", "1"))
+		sender, recipient := w.NewApp(sim.Prefix("0")), w.NewApp(sim.Prefix("1"))
+		stream := sender.Open(recipient)
+		stream.Send(50, 1000)
+		w.Await("the receipt", sim.Deadline, func() bool { return stream.Pending() == 0 })
+		for _, n := range movable(w, w.Members(recipient.Address))[:12] {
+			n.Crash()
+		}
+		if restart {
+			w.PowerOff(w.Members(recipient.Address)...).Heal()
+		}
+		recipient.Read(false, 3*time.Second)
+		w.Await("reading", sim.Deadline, func() bool { return stream.Unread() == 0 })
+		check(t, w.Result())
 	}
-	recipient.Read(false, 3*time.Second)
-	w.Await("reading", sim.Deadline, func() bool { return stream.Unread() == 0 })
-	check(t, w.Result())
 }
