@@ -70,6 +70,9 @@ func (s *survey) selector(where Where) func(*Node) bool {
 		if where.everywhere() {
 			return true
 		}
+		if s == s.assumed && where.subtree() { // every host asks this of every node, at each departure of a wave
+			return n.Seeded && prefix.Contains(s.plan.Seeded[n.Slot].Address)
+		}
 		switch p, placed := s.places[n]; {
 		case where == hot:
 			return placed && p.Prefix.Contains(s.plan.RecipientIDs[0].Address)

@@ -49,6 +49,8 @@ func TestMistakesAreRefused(t *testing.T) {
 		`"unknown": 1`, `"pairing": {"near": 0.6, "far": 0.6}`, `"history": {"links": 1, "old": 1}`, `"nodes": 0`,
 		`"payload": [[65537, 1]]`, `"payload": [[1]]`, `"rtt_ms": [[1, 2]]`, `"rtt_ms": [[]]`, `"reading": 2`,
 		`"churn": [{"leaves": 1, "where": "2*"}]`, `"churn": [{"joins": 1, "at_s": 200}]`,
+		`"churn": [{"joins": 1, "land": "01"}]`, `"stretches": [{"name": "a", "at_s": 15}]`,
+		`"faults": [{"at_s": 1, "do": "kill", "group": "a", "fraction": 1, "machines": true}]`,
 		`"faults": [{"at_s": 1, "do": "kill", "group": "a"}]`,
 		`"faults": [{"at_s": 1, "do": "crash", "group": "a", "fraction": 1}]`,
 		`"faults": [{"at_s": 1, "do": "old_key_fork", "group": "a", "fraction": 1}]`,
@@ -111,22 +113,28 @@ func TestMessagesFollowTheFile(t *testing.T) {
 	about(t, "rank 2", second, total/harmonic50/2)
 }
 
-// play takes all steps over sections that never change.
-func play(p *workload.Plan) (d *workload.Director, actions []workload.Action, groups []genesis.Group) {
+func seededSections(p *workload.Plan) (sections []workload.Section, groups []genesis.Group) {
 	var addresses []address.Address
 	for _, n := range p.Seeded {
 		addresses = append(addresses, n.Address)
 	}
-	var sections []workload.Section
 	groups = genesis.Divide(p.Params, addresses)
-	for i, g := range groups {
+	for _, g := range groups {
 		var nodes []chain.Node
 		for _, slot := range g.Nodes {
 			nodes = append(nodes, chain.Node{Contact: chain.Contact{Key: p.Seeded[slot].Secret.Public()}, Address: addresses[slot]})
 		}
 		seats := min(len(nodes), p.Params.MaxSeats)
 		sections = append(sections, workload.Section{Prefix: g.Prefix, Census: &chain.Census{Members: nodes[:seats], Reserves: nodes[seats:]}})
-		groups[i].Nodes = g.Nodes[:seats]
+	}
+	return sections, groups
+}
+
+// play takes all steps over sections that never change, and returns their members.
+func play(p *workload.Plan) (d *workload.Director, actions []workload.Action, groups []genesis.Group) {
+	sections, groups := seededSections(p)
+	for i, s := range sections {
+		groups[i].Nodes = groups[i].Nodes[:len(s.Census.Members)]
 	}
 	for d = p.Direct(false); ; actions = append(actions, d.Step(sections)) {
 		if _, _, ok := d.Next(); !ok {
