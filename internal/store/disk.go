@@ -1,7 +1,9 @@
 package store
 
 import (
+	"bufio"
 	"errors"
+	"strings"
 	"time"
 	"unsafe"
 
@@ -26,6 +28,31 @@ func Disk() vfs.FS { return disk{vfs.Default} }
 type disk struct{ vfs.FS }
 
 func (d disk) Unwrap() vfs.FS { return d.FS }
+
+// Create gathers a table's writes, which Pebble makes a block at a time.
+func (d disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := d.FS.Create(name, category)
+	if err != nil || !strings.HasSuffix(name, ".sst") {
+		return file, err
+	}
+	return tableFile{file, bufio.NewWriterSize(file, writeBytes)}, nil
+}
+
+type tableFile struct {
+	vfs.File
+	out *bufio.Writer
+}
+
+func (f tableFile) Write(p []byte) (int, error) { return f.out.Write(p) }
+func (f tableFile) Sync() error                 { return errors.Join(f.out.Flush(), f.File.Sync()) }
+func (f tableFile) SyncData() error             { return errors.Join(f.out.Flush(), f.File.SyncData()) }
+func (f tableFile) Close() error                { return errors.Join(f.out.Flush(), f.File.Close()) }
+
+// SyncTo is only a hint to start writing, and must not claim to cover what is still gathered.
+func (f tableFile) SyncTo(length int64) (fullSync bool, err error) {
+	_, err = f.File.SyncTo(length)
+	return false, err
+}
 
 // OpenReadWrite is used for the log alone.
 func (d disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {

@@ -2,6 +2,8 @@ package store
 
 import (
 	"encoding/binary"
+	"math"
+	"syscall"
 	"testing"
 	"time"
 
@@ -30,24 +32,45 @@ func TestOnlyAQuickAndQuietDiskHoldsUpTheProcess(t *testing.T) {
 	}
 }
 
-// BenchmarkTurns writes messages of 1 KB to a thousand streams, 25 to a turn, and syncs every turn.
+// BenchmarkTurns writes messages of 700 bytes to some streams, 50 to a turn, and syncs every turn.
+// Each is read and deleted some messages later, or else kept.
 func BenchmarkTurns(b *testing.B) {
+	b.Run("read", func(b *testing.B) { benchmarkTurns(b, 400, 1000) })
+	b.Run("kept", func(b *testing.B) { benchmarkTurns(b, 400, math.MaxUint64) })
+	b.Run("scattered", func(b *testing.B) { benchmarkTurns(b, 20011, 50000) })
+}
+
+func benchmarkTurns(b *testing.B, streams, life uint64) {
+	const perTurn = 50
 	s := open(b, b.TempDir(), nil)
 	defer s.Close()
+	stream := func(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n%streams*0x9e3779b97f4a7c15) }
+	body := func(n uint64) []byte { return kv.Key('b', stream(n), binary.BigEndian.AppendUint64(nil, n)) }
 	var slowest time.Duration
-	for n := uint64(0); b.Loop(); {
+	before, n := cpuTime(b), uint64(0)
+	for b.Loop() {
 		start := time.Now()
-		for range 25 {
+		for range perTurn {
 			n++
-			stream := binary.BigEndian.AppendUint64(nil, n%1000*0x9e3779b97f4a7c15)
-			s.Get(kv.Key('h', stream))
-			s.Put(kv.Key('h', stream), make([]byte, 300))
-			s.Put(kv.Key('m', stream, binary.BigEndian.AppendUint64(nil, n)), make([]byte, 1000))
+			s.Get(kv.Key('s', stream(n)))
+			s.Put(kv.Key('s', stream(n)), make([]byte, 500))
+			s.Put(body(n), make([]byte, 700))
+			if n > life {
+				s.Get(body(n - life))
+				s.Delete(body(n - life))
+			}
 		}
 		must(b, s.Commit())
 		must(b, s.Sync())
 		slowest = max(slowest, time.Since(start))
 	}
-	b.ReportMetric(float64(25*b.N)/b.Elapsed().Seconds(), "messages/s")
+	b.ReportMetric(float64(n)/b.Elapsed().Seconds(), "messages/s")
+	b.ReportMetric(float64(cpuTime(b)-before)/1000/float64(n), "CPU-µs/message")
 	b.ReportMetric(slowest.Seconds()*1000, "slowest-ms")
+}
+
+func cpuTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

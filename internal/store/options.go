@@ -29,7 +29,7 @@ func options(fs vfs.FS, fail func(error)) *pebble.Options {
 		CacheSize:                   cacheBytes,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: queuedBytes / memTableBytes,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       48,
 		MaxOpenFiles:                256,
 		Logger:                      logger{fail},
