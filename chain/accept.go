@@ -98,19 +98,29 @@ func (u *update) acceptAncestry(origins ...quorum.Hash) (forked quorum.Hash) {
 		}
 	}
 	for _, c := range links {
-		u.acceptLink(c.parent.Trusted, c.Link)
+		u.acceptCandidate(c)
 	}
 	return quorum.Hash{}
 }
 
-// acceptLink accepts a link that has been checked, its parent, and the keys that it makes.
+// acceptLink is acceptCandidate for a link that did not come through the pool.
 func (u *update) acceptLink(parent Trusted, link *Link) {
+	c := &candidate{Link: link, digest: link.Digest(u.network), parent: lead{Trusted: parent}}
+	children, _ := link.children(u.network, parent, c.digest)
+	for _, child := range children {
+		c.children = append(c.children, lead{Trusted: u.network.named(child)})
+	}
+	u.acceptCandidate(c)
+}
+
+// acceptCandidate accepts a link that has been checked, its parent, and the keys that it makes.
+func (u *update) acceptCandidate(c *candidate) {
+	parent, link, digest := c.parent.Trusted, c.Link, c.digest
 	u.acceptKey(parent)
-	digest := link.Digest(u.network)
 	u.archive.save(linkShelf, parent.Ref.ID, link)
 	u.archive.save(originShelf, digest, &parent.Ref.ID)
-	if c := u.pool.byDigest[digest]; c != nil {
-		c.accepted = true
+	if pooled := u.pool.byDigest[digest]; pooled != nil {
+		pooled.accepted = true
 	}
 	u.noteFork(parent)
 	if link.Kind == Merge {
@@ -124,9 +134,8 @@ func (u *update) acceptLink(parent Trusted, link *Link) {
 		}
 		return
 	}
-	children, _ := link.Apply(u.network, parent.Key)
-	for _, child := range children {
-		u.acceptKey(u.network.named(child))
+	for _, child := range c.children {
+		u.acceptKey(child.Trusted)
 	}
 	u.supersede(parent.Ref, link.Birth)
 }

@@ -15,6 +15,8 @@ const maxConfirmed = 256
 // page is a proof whose signatures have been checked.
 type page struct {
 	pool
+	batch     quorum.Batch
+	last      lead    // the last key that the link before made, if any
 	orphans   bool    // some link's parent is unknown
 	targets   []Ref   // what the trail and the checkpoint are for, unless accepted
 	trail     []Vouch // as much of the trail as may be needed
@@ -60,11 +62,14 @@ func (v *Verifier) check(now time.Time, proof *Proof) (*page, error) {
 	if len(proof.Links) > PageLinks || len(proof.Trail) > MaxDepth {
 		return nil, fmt.Errorf("%w: the proof is longer than a page", ErrInvalid)
 	}
-	p := new(page)
+	p := &page{batch: quorum.Batch{Domain: v.network.Domain}}
 	for _, link := range proof.Links {
 		if err := v.checkLink(now, p, &link); err != nil {
 			return nil, err
 		}
+	}
+	if err := p.batch.Verify(); err != nil {
+		return nil, fmt.Errorf("links: %w", invalid(err))
 	}
 	if checkpoint := proof.Checkpoint; checkpoint != nil && v.needs(p, checkpoint.For) {
 		if err := checkpoint.Check(v.network); err != nil {
@@ -73,7 +78,7 @@ func (v *Verifier) check(now time.Time, proof *Proof) (*page, error) {
 		p.confirmed = append(p.confirmed, checkpoint.For)
 	}
 	if len(proof.Trail) > 0 && v.needs(p, proof.Trail[0].For) {
-		p.trail = v.cut(now, proof.Trail, p)
+		p.trail = v.cut(now, v.Restore(proof.Trail), true, p)
 		if err := v.checkVouches(p.trail); err != nil {
 			return nil, err
 		}
@@ -93,17 +98,23 @@ func (v *Verifier) needs(p *page, target Ref) bool {
 func (v *Verifier) accepted(id quorum.Hash) bool { return v.archive.has(keyShelf, id) }
 
 func (v *Verifier) checkLink(now time.Time, p *page, link *Link) error {
+	if link.Parent == (quorum.Hash{}) && p.last.Key != nil {
+		link.Parent = p.last.Ref.ID
+	}
 	parent, ok := v.lead(p, link.Parent)
-	if !ok {
+	if p.last = (lead{}); !ok {
 		p.orphans = true
 		return nil
 	}
-	children, err := link.Apply(v.network, parent.Key)
+	c := &candidate{Link: link, digest: link.Digest(v.network), parent: parent, forked: parent.forked, seen: now}
+	children, err := link.children(v.network, parent.Trusted, c.digest)
 	if err != nil {
 		return err
 	}
-	c := &candidate{Link: link, digest: link.Digest(v.network), parent: parent, forked: parent.forked, seen: now}
-	if p.byDigest[c.digest] != nil {
+	if twin := p.byDigest[c.digest]; twin != nil {
+		if link.Kind != Merge {
+			p.last = twin.children[len(twin.children)-1]
+		}
 		return nil
 	}
 	if successor, ok := v.Successor(link.Parent); ok {
@@ -114,12 +125,13 @@ func (v *Verifier) checkLink(now time.Time, p *page, link *Link) error {
 	if old := v.pool.byDigest[c.digest]; old != nil {
 		c.Link = old.Link // whose certificate has been checked
 	} else if !c.accepted {
-		if err := v.network.certified(parent.Roster, c.digest, &link.Certificate); err != nil {
-			return fmt.Errorf("link from key %v: %w", parent.Ref, err)
+		if err := p.batch.Add(parent.Roster, c.digest, &link.Certificate); err != nil {
+			return fmt.Errorf("link from key %v: %w", parent.Ref, invalid(err))
 		}
 	}
 	for _, child := range children {
-		c.children = append(c.children, lead{v.network.named(child), c.forked})
+		p.last = lead{v.network.named(child), c.forked}
+		c.children = append(c.children, p.last)
 	}
 	if link.Kind == Merge {
 		c.children = v.mergers(p, c)
@@ -219,7 +231,7 @@ func (u *update) follow(now time.Time) (progress bool) {
 			continue
 		}
 		if !u.archive.has(linkShelf, h.Ref.ID) && !u.archive.has(forkShelf, h.Ref.ID) {
-			u.acceptLink(h.Trusted, links[0].Link)
+			u.acceptCandidate(links[0])
 			progress = true
 		}
 	}

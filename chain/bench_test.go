@@ -75,54 +75,105 @@ func benchmarkCertificate(b *testing.B, seats int) {
 	b.Run("cold", run(len(heads)))
 }
 
-// BenchmarkCatchUp takes 400 changes of members and a trail of vouches, with a cold cache. Every
-// change alters the signers, which is the worst case. Its targets are 80 KB and 500 checks.
+// BenchmarkCatchUp decodes and takes 400 changes of members and a trail of vouches, with a cold
+// cache. Every change alters the signers, which is the worst case. Its targets are 80 KB and 500 checks.
 func BenchmarkCatchUp(b *testing.B) {
-	b.Run("lists, 13 hops", func(b *testing.B) { benchmarkCatchUp(b, false, 13) })
-	b.Run("joint, 13 hops", func(b *testing.B) { benchmarkCatchUp(b, true, 13) })
-	b.Run("joint, 4 hops", func(b *testing.B) { benchmarkCatchUp(b, true, 4) })
+	b.Run("lists, 13 hops", func(b *testing.B) { benchmarkCatchUp(b, laggard{hops: 13}) })
+	b.Run("joint, 13 hops", func(b *testing.B) { benchmarkCatchUp(b, laggard{hops: 13, joint: true}) })
+	b.Run("joint, 13 hops, any member leaves", func(b *testing.B) { benchmarkCatchUp(b, laggard{hops: 13, joint: true, scattered: true}) })
+	b.Run("joint, 4 hops", func(b *testing.B) { benchmarkCatchUp(b, laggard{hops: 4, joint: true}) })
 }
 
-func benchmarkCatchUp(b *testing.B, joint bool, hops int) {
-	builder := chaintest.New(chaintest.Config{Seats: 25})
+// laggard is the case of a receiver that is 400 links behind.
+type laggard struct {
+	hops      int
+	joint     bool
+	scattered bool // the signer who leaves is not always the oldest
+
+	builder *chaintest.Builder
+	archive *kv.Memory // the receiver's
+	key     chain.Trusted
+	pages   [][]byte
+	size    int
+}
+
+// build makes the history, and has a prover answer the receiver until it has caught up.
+func (c *laggard) build(t testing.TB) {
+	b := chaintest.New(chaintest.Config{Seats: 25})
 	var far address.Address
-	for hop := range hops + 1 { // split just the sections that a trail passes
-		for builder.Head(far).Prefix.Len() < hops {
-			builder.Split(builder.Head(far))
+	for hop := range c.hops + 1 { // split just the sections that a trail passes
+		for b.Head(far).Prefix.Len() < c.hops {
+			b.Split(b.Head(far))
 		}
-		if hop < hops {
+		if hop < c.hops {
 			far[hop/8] |= 0x80 >> (hop % 8)
 		}
 	}
-	key, archive := builder.Head(far), kv.NewMemory()
-	start, stale := len(builder.Links), key
+	c.builder, c.archive, c.key = b, kv.NewMemory(), b.Head(far)
+	stale := c.key
 	for i := range 400 {
-		builder.Advance(time.Hour)
-		signers := key.Roster
-		key = builder.Change(key)
-		if link := &builder.Links[start+i]; joint {
-			link.Certificate = builder.CertifyJointly(signers, signers.Quorum(), link.Digest(builder.Network))
+		b.Advance(time.Hour)
+		signers, seat := c.key.Roster, 0
+		if c.scattered {
+			seat = i * 7 % signers.Quorum()
+		}
+		c.key = b.Replace(c.key, seat)
+		if link := &b.Links[len(b.Links)-1]; c.joint {
+			link.Certificate = b.CertifyJointly(signers, signers.Quorum(), link.Digest(b.Network))
 		}
 	}
-	links := builder.Links[start:]
-	builder.RenewAll()
-	trail := builder.Trail(home, key.Ref)
-	if len(trail) != hops {
-		b.Fatalf("%d vouches", len(trail))
+	b.RenewAll()
+	trail := b.Trail(home, c.key.Ref)
+	for i := range trail {
+		if by := &trail[i].By; c.joint {
+			trail[i].Certificate = b.CertifyJointly(by.Roster, by.Roster.Quorum(), chain.VouchDigest(b.Network, by.ID(b.Network), trail[i].For))
+		}
 	}
-	open(b, builder, archive, chain.Home).Inherit([]*chain.Key{stale.Key, builder.Head(home).Key})
+	prover := open(t, b, kv.NewMemory(), chain.Home)
+	if err := prover.Adopt(b.Links); err != nil || len(trail) != c.hops {
+		t.Fatalf("%d vouches, %v", len(trail), err)
+	}
+	open(t, b, c.archive, chain.Home).Inherit([]*chain.Key{stale.Key, b.Head(home).Key})
+	for v, full := open(t, b, c.archive.Clone(), chain.Home), true; full; {
+		proof, _ := prover.Prove(c.key.Ref, v.Known(c.key.Prefix))
+		if full = len(proof.Links) == chain.PageLinks; !full {
+			proof.Trail = prover.Abridge(b.Now, trail)
+		}
+		v.Add(b.Now, &proof)
+		c.pages, c.size = append(c.pages, wire.Encode(&proof)), c.size+len(wire.Encode(&proof))
+	}
+}
+
+func (c *laggard) run(t testing.TB) {
+	c.builder.Network.Scheme = quorum.Ed25519()
+	v := open(t, c.builder, c.archive.Clone(), chain.Home)
+	for _, page := range c.pages {
+		var proof chain.Proof
+		if err := wire.Decode(page, &proof); err != nil {
+			t.Fatal(err)
+		}
+		v.Add(c.builder.Now, &proof)
+	}
+	expect(t, v, c.builder.Now, c.key, "accepted")
+}
+
+func benchmarkCatchUp(b *testing.B, c laggard) {
+	c.build(b)
 	y := newYardstick()
 	for b.Loop() {
-		builder.Network.Scheme = quorum.Ed25519()
-		v := open(b, builder, archive.Clone(), chain.Home)
-		for page := range slices.Chunk(links, chain.PageLinks) {
-			v.Add(builder.Now, &chain.Proof{Links: page, Trail: trail})
-		}
-		expect(b, v, builder.Now, key, "accepted")
-		y.run(b, 1000)
+		c.run(b)
+		y.run(b, 500)
 	}
-	b.ReportMetric(float64(len(wire.Encode(&chain.Proof{Links: links, Trail: trail})))/1e3, "KB")
+	b.ReportMetric(float64(c.size)/1e3, "KB")
 	y.report(b)
+}
+
+func TestFourHundredLinksAndThirteenVouchesFitIn80KB(t *testing.T) {
+	c := laggard{hops: 13, joint: true}
+	c.build(t)
+	if c.run(t); c.size > 80_000 {
+		t.Errorf("they take %d bytes", c.size)
+	}
 }
 
 // bigTable returns the archive of a verifier that trusts 8,000 sections of 30 members.

@@ -163,7 +163,8 @@ func catchUp(t tester, b *chaintest.Builder, prover, v *chain.Verifier, key chai
 		if _, err := v.Add(b.Now, reread(t, &proof)); errors.Is(err, chain.ErrInvalid) {
 			t.Fatalf("a good page is refused: %v", err)
 		}
-		links = append(links, proof.Links...)
+		page, _ := prover.Sift(proof.Links)
+		links = append(links, page...)
 		for _, f := range between {
 			f()
 		}

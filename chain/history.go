@@ -136,7 +136,7 @@ func (v *Verifier) Compact(parent quorum.Hash, cert *quorum.Certificate) (bool, 
 	if err := v.network.certified(key.Roster, link.Digest(v.network), cert); err != nil {
 		return false, fmt.Errorf("link from key %v: %w", key.Ref, err)
 	}
-	link.Certificate = *cert
+	link.Certificate = v.network.StateKey(key.Roster, *cert)
 	v.archive.save(linkShelf, parent, link)
 	return true, nil
 }

@@ -252,3 +252,18 @@ func TestPrune(t *testing.T) {
 	}
 	mend(t, b.Prover(), v, b.At("111"))
 }
+
+// Seed 7086 of the simulator found that it was.
+func TestAnAcceptedHalfOfAMergeIsNotSentAgain(t *testing.T) {
+	b := newBuilder()
+	v, _ := eight(t, b, chain.Neighbourhood)
+	near := b.Commit(b.At("100"))
+	add(t, v, b.Now, chain.Proof{Links: last(b, 1)}, "accepted")
+	far := b.Commit(renew(b, b.At("101"), 2))
+	merged := b.Merge(near, far)
+	add(t, v, b.Now, chain.Proof{Links: last(b, 2)[:1]}, "accepted")
+	links := catchUp(t, b, b.Prover(), v, merged)
+	if len(links) != 4 || links[3].Parent != far.Ref.ID {
+		t.Errorf("two renewals, a commitment and a half came as %d links", len(links))
+	}
+}

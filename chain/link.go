@@ -135,11 +135,16 @@ func NewDiff(n *Network, parent quorum.Roster, next *Census) Diff {
 // two for a split, none for half of a merge, and otherwise one. Prefixes are
 // derived and never stated, so no statement can claim a foreign one.
 func (s *Statement) Apply(n *Network, parent *Key) ([]*Key, error) {
-	if problem := s.problem(n, parent); problem != "" {
+	return s.children(n, n.named(parent), s.Digest(n))
+}
+
+// children is Apply for a caller that has done the hashing.
+func (s *Statement) children(n *Network, parent Trusted, digest quorum.Hash) ([]*Key, error) {
+	if problem := s.problem(parent); problem != "" {
 		return nil, fmt.Errorf("%w: link from section %v: %s", ErrInvalid, parent.Prefix, problem)
 	}
-	next := *parent
-	next.Generation, next.Birth, next.Origins = parent.Generation+1, Millis(s.Birth), []quorum.Hash{s.Digest(n)}
+	next := *parent.Key
+	next.Generation, next.Birth, next.Origins = parent.Generation+1, Millis(s.Birth), []quorum.Hash{digest}
 	if s.Kind == Renew {
 		return []*Key{&next}, nil
 	}
@@ -161,11 +166,11 @@ func (s *Statement) Apply(n *Network, parent *Key) ([]*Key, error) {
 	return children, nil
 }
 
-func (s *Statement) problem(n *Network, parent *Key) string {
+func (s *Statement) problem(parent Trusted) string {
 	switch {
 	case s.Kind > Merge || len(s.Children) != s.Kind.diffs() || (s.Half != nil) != (s.Kind == Merge):
 		return "its fields do not fit its kind"
-	case s.Parent != parent.ID(n):
+	case s.Parent != parent.Ref.ID:
 		return "it names another parent"
 	case s.Birth.Before(parent.Birth):
 		return "it is older than its parent"

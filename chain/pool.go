@@ -78,6 +78,9 @@ func (p *pool) index(key lead) {
 // rebuild makes p hold just these links and tips.
 func (p *pool) rebuild(links []*candidate, tips []tip) {
 	*p = pool{}
+	if n := len(links); n > 0 {
+		p.byDigest, p.from, p.keys = make(map[quorum.Hash]*candidate, n), make(map[quorum.Hash][]*candidate, n), make(map[quorum.Hash]lead, n)
+	}
 	for _, c := range links {
 		p.add(c)
 	}

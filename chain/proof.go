@@ -15,7 +15,9 @@ const (
 
 // Proof is what a verifier needs to come to trust a key, or a page of it.
 type Proof struct {
-	Links []Link // parents before children
+	// Links has parents before children. One whose Parent is zero follows
+	// from the last key that the link before it makes.
+	Links []Link
 	// Trail starts with the vouch for the key in question. Each further vouch
 	// is for the signer of the one before, in the order that relays add them.
 	Trail      []Vouch
@@ -27,7 +29,7 @@ type Proof struct {
 
 // Code implements the canonical encoding.
 func (p *Proof) Code(c *wire.Coder) {
-	wire.List(c, &p.Links, PageLinks)
+	codeLinks(c, &p.Links)
 	wire.List(c, &p.Trail, MaxDepth)
 	wire.Optional(c, &p.Checkpoint)
 	wire.Optional(c, &p.Widen)
@@ -41,14 +43,27 @@ func (p *Proof) Empty() bool {
 // Vouch is a section's certificate that a neighbour's key is genuine. It
 // carries the signing key whole, so that a trail needs no chains of its own.
 type Vouch struct {
+	// By is bare, with only a prefix and a generation, in a trail that has been through Abridge.
 	By          Key
 	For         Ref
 	Certificate quorum.Certificate
 }
 
-// Code implements the canonical encoding.
+// Code implements the canonical encoding. It leaves out what a key does not have.
 func (v *Vouch) Code(c *wire.Coder) {
-	v.By.Code(c)
+	by := &v.By
+	by.Prefix.Code(c)
+	c.Uint(&by.Generation)
+	if by.Roster.Code(c); len(by.Roster) > 0 {
+		c.Time(&by.Birth)
+		by.Census.Code(c)
+		wire.List(c, &by.Origins, 2)
+		pledged := by.Pledged()
+		if c.Bool(&pledged); pledged {
+			by.Pledge.Code(c)
+			c.Require(by.Pledged(), "an empty pledge")
+		}
+	}
 	v.For.Code(c)
 	v.Certificate.Code(c)
 }

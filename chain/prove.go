@@ -26,12 +26,18 @@ func (v *Verifier) Known(around address.Prefix) Known {
 	// Leaving heads out is safe: the prover then starts further back.
 	for _, h := range heads[:min(len(heads), MaxMarks)] {
 		known.Heads = append(known.Heads, h.Ref)
+		if h.Pledged() {
+			if link, ok := v.Successor(h.Ref.ID); ok && link.Kind == Merge {
+				known.Tips = append(known.Tips, v.halfMark(h.Ref, link))
+			}
+		}
 	}
 	for _, t := range v.pool.tips {
 		if known.describes(t.Prefix) {
 			known.Tips = append(known.Tips, t.Ref)
 		}
 	}
+	known.Tips = known.Tips[max(0, len(known.Tips)-MaxMarks):]
 	return known
 }
 
@@ -57,13 +63,13 @@ func (v *Verifier) Prove(target Ref, known Known) (Proof, bool) {
 	slices.SortFunc(lacking, func(a, b descent) int {
 		return cmp.Or(cmp.Compare(a.child.Generation, b.child.Generation), a.child.Prefix.Compare(b.child.Prefix))
 	})
-	return v.firstPage(lacking)
+	return v.firstPage(lacking, known.Tips)
 }
 
 // descent is a key with the keys whose links made it.
 type descent struct {
 	child   Ref
-	parents []quorum.Hash
+	parents []Ref
 }
 
 // lacking walks back from a key to those that the receiver holds, which the
@@ -90,7 +96,7 @@ func (v *Verifier) lacking(key Trusted, known Known) (lacking []descent, scope a
 		complete = complete && ok
 		d := descent{child: key.Ref}
 		for _, parent := range parents {
-			d.parents = append(d.parents, parent.Ref.ID)
+			d.parents = append(d.parents, parent.Ref)
 		}
 		lacking, stack = append(lacking, d), append(stack, parents...)
 	}
@@ -102,25 +108,40 @@ func (k *Known) describes(p address.Prefix) bool {
 	return k.Scope.Overlaps(p) || slices.ContainsFunc(k.Heads, func(h Ref) bool { return h.Prefix.Covers(p) })
 }
 
-// firstPage never parts the halves of a merge, since a lone half moves no tip.
-func (v *Verifier) firstPage(lacking []descent) (Proof, bool) {
+// firstPage never parts the halves of a merge, since a lone half moves no tip,
+// unless the receiver has accepted the other.
+func (v *Verifier) firstPage(lacking []descent, tips []Ref) (Proof, bool) {
 	var proof Proof
+	var last quorum.Hash // the key that the last link made, if it made just one
 	sent := map[quorum.Hash]bool{}
 	for _, d := range lacking {
 		if len(proof.Links)+len(d.parents) > PageLinks {
 			break
 		}
 		for _, parent := range d.parents {
-			if sent[parent] {
+			if sent[parent.ID] {
 				continue
 			}
-			link, ok := v.Successor(parent)
+			link, ok := v.Successor(parent.ID)
 			if !ok {
 				return Proof{}, false
 			}
-			sent[parent] = true
+			if sent[parent.ID] = true; link.Kind == Merge && slices.Contains(tips, v.halfMark(parent, link)) {
+				continue
+			}
+			if parent.ID == last {
+				link.Parent = quorum.Hash{}
+			}
+			if last = d.child.ID; link.Kind == Split || link.Kind == Merge {
+				last = quorum.Hash{}
+			}
 			proof.Links = append(proof.Links, *link)
 		}
 	}
 	return proof, true
+}
+
+// halfMark is the tip that stands for an accepted half of a merge, which has made no key yet.
+func (v *Verifier) halfMark(parent Ref, half *Link) Ref {
+	return Ref{parent.Prefix, parent.Generation + 1, half.Digest(v.network)}
 }

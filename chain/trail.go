@@ -6,21 +6,22 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// CheckTrail checks that a trail leads from a followed key to target, without
-// changing v. One that is merely stale, or stops short, gets a *MissingError.
+// CheckTrail checks that a trail leads all the way from a followed key to target, as one that is
+// passed on must, without changing v. One that is merely stale, or stops short, gets a *MissingError.
 func (v *Verifier) CheckTrail(now time.Time, target Ref, trail []Vouch) error {
 	if len(trail) > MaxDepth || (len(trail) > 0 && trail[0].For != target) {
 		return fmt.Errorf("%w: the trail is not for key %v", ErrInvalid, target)
 	}
-	trail = v.cut(now, trail, nil)
+	trail = v.cut(now, trail, false, nil)
 	if err := v.checkVouches(trail); err != nil {
 		return err
 	}
-	if !v.reaches(now, trail) {
+	if len(trail) == 0 {
 		return v.missing(now, target, false)
 	}
 	return nil
@@ -29,11 +30,11 @@ func (v *Verifier) CheckTrail(now time.Time, target Ref, trail []Vouch) error {
 // cut returns as much of a trail as is worth checking: up to the first signer
 // at which it can start. Failing that, and given a page, it goes up to the last
 // signer that the page might bring within reach.
-func (v *Verifier) cut(now time.Time, trail []Vouch, p *page) []Vouch {
+func (v *Verifier) cut(now time.Time, trail []Vouch, shortcut bool, p *page) []Vouch {
 	hopeful := 0
 	for i := range trail {
 		signer := v.network.named(&trail[i].By)
-		if v.starts(now, signer.Ref) {
+		if v.starts(now, signer.Ref) || (shortcut && v.onTheWay(now, signer.Ref, trail[0].For.Prefix)) {
 			return trail[:i+1]
 		}
 		if !v.mayVouch(now, signer) {
@@ -48,9 +49,9 @@ func (v *Verifier) cut(now time.Time, trail []Vouch, p *page) []Vouch {
 	return trail[:hopeful]
 }
 
-// reaches reports whether a trail leads from a followed key through signers that may vouch now.
+// reaches reports whether a trail leads from a key that may start it, through signers that may vouch now.
 func (v *Verifier) reaches(now time.Time, trail []Vouch) bool {
-	return len(v.cut(now, trail, nil)) > 0
+	return len(v.cut(now, trail, true, nil)) > 0
 }
 
 // starts reports whether a key counts now and is, or just was, followed.
@@ -64,6 +65,47 @@ func (v *Verifier) starts(now time.Time, ref Ref) bool {
 	}
 	key, ok := v.Lookup(ref.ID)
 	return ok && v.counts(now, &head{key, v.archive.superseded(ref.ID)})
+}
+
+// onTheWay reports whether a node may start a trail at a distant key that it has already
+// accepted. That spares it the vouches for the key, and gives a say to no section
+// that had none: the key must lie on a way to the target, and not be due for renewal.
+func (v *Verifier) onTheWay(now time.Time, ref Ref, target address.Prefix) bool {
+	h := v.heads.find(ref)
+	if v.reach != Neighbourhood || h == nil || !h.superseded.IsZero() || !v.counts(now, h) {
+		return false
+	}
+	own, _ := v.heads.holder(v.home)
+	astray := ref.Prefix.Distance(own.Prefix) & ref.Prefix.Distance(target)
+	return astray == 0 && now.Sub(h.Birth) < v.network.Params.Renewal+v.network.Params.Grace
+}
+
+// Abridge returns as much of a trail as v needs itself, with the last signer
+// left bare. A fellow member, who trusts much the same keys, is likely to need no more.
+func (v *Verifier) Abridge(now time.Time, trail []Vouch) []Vouch {
+	short := slices.Clone(v.cut(now, trail, true, nil))
+	if len(short) == 0 {
+		return trail
+	}
+	if start := &short[len(short)-1].By; v.heads.find(start.Ref(v.network)) != nil {
+		*start = Key{Prefix: start.Prefix, Generation: start.Generation}
+	}
+	return short
+}
+
+// Restore fills in the bare signer that ends an abridged trail, or drops its vouch if that is not one of v's heads.
+func (v *Verifier) Restore(trail []Vouch) []Vouch {
+	last := len(trail) - 1
+	if last < 0 || len(trail[last].By.Roster) > 0 {
+		return trail
+	}
+	vouch := trail[last]
+	at := v.heads.node(vouch.By.Prefix)
+	if at == nil || at.head == nil || at.head.Generation != vouch.By.Generation {
+		return trail[:last]
+	}
+	vouch.By = *at.head.Key
+	return append(trail[:last:last], vouch)
 }
 
 // mayVouch reports whether a key inside a trail is live and not known to have retired.
@@ -86,11 +128,25 @@ func (v *Verifier) checkVouches(trail []Vouch) error {
 			return fmt.Errorf("%w: the vouch for key %v leads no closer to section %v", ErrInvalid, vouch.For, target)
 		}
 	}
-	// From the trusted end, so that a forger's own good signatures cost nothing.
+	// From the trusted end, so that a forger's own good lists cost nothing.
+	batch := quorum.Batch{Domain: v.network.Domain}
+	var fresh []quorum.Hash
 	for i := range slices.Backward(trail) {
-		if err := v.checkVouch(&trail[i]); err != nil {
-			return err
+		if sum := quorum.Hash(sha256.Sum256(wire.Encode(&trail[i]))); !v.goodVouches[sum] {
+			if err := trail[i].addTo(&batch, v.network); err != nil {
+				return err
+			}
+			fresh = append(fresh, sum)
 		}
+	}
+	if err := batch.Verify(); err != nil {
+		return fmt.Errorf("trail to key %v: %w", trail[0].For, invalid(err))
+	}
+	for _, sum := range fresh {
+		if v.goodVouches == nil || len(v.goodVouches) == maxGoodVouches {
+			v.goodVouches = map[quorum.Hash]bool{}
+		}
+		v.goodVouches[sum] = true
 	}
 	return nil
 }
@@ -99,29 +155,22 @@ func (v *Verifier) checkVouches(trail []Vouch) error {
 // each. Trails to different sections share most of their way, and so most of their vouches.
 const maxGoodVouches = 4096
 
-func (v *Verifier) checkVouch(vouch *Vouch) error {
-	sum := quorum.Hash(sha256.Sum256(wire.Encode(vouch)))
-	if v.goodVouches[sum] {
-		return nil
-	}
-	if err := vouch.Check(v.network); err != nil {
-		return err
-	}
-	if v.goodVouches == nil || len(v.goodVouches) == maxGoodVouches {
-		v.goodVouches = map[quorum.Hash]bool{}
-	}
-	v.goodVouches[sum] = true
-	return nil
-}
-
 // Check verifies that a quorum of the signing key vouched for a neighbour. It
 // does not say that the signing key is genuine, or live.
 func (v *Vouch) Check(n *Network) error {
+	batch := quorum.Batch{Domain: n.Domain}
+	if err := v.addTo(&batch, n); err != nil {
+		return err
+	}
+	return invalid(batch.Verify())
+}
+
+func (v *Vouch) addTo(batch *quorum.Batch, n *Network) error {
 	if !v.By.Roster.Valid() || !v.By.Prefix.Neighbours(v.For.Prefix) {
 		return fmt.Errorf("%w: section %v cannot vouch for section %v", ErrInvalid, v.By.Prefix, v.For.Prefix)
 	}
-	if err := n.certified(v.By.Roster, VouchDigest(n, v.By.ID(n), v.For), &v.Certificate); err != nil {
-		return fmt.Errorf("vouch for key %v: %w", v.For, err)
+	if err := batch.Add(v.By.Roster, VouchDigest(n, v.By.ID(n), v.For), &v.Certificate); err != nil {
+		return fmt.Errorf("vouch for key %v: %w", v.For, invalid(err))
 	}
 	return nil
 }

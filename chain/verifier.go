@@ -12,7 +12,8 @@
 //
 //   - on its certificate, if the parent is a live key that the verifier follows;
 //   - as an ancestor of a live key that is confirmed, either by a trail of
-//     vouches from a followed key, or by the anchors' checkpoint.
+//     vouches from a followed key, or by the anchors' checkpoint. A node may
+//     also start a trail at a young key, on the way, that it has accepted before.
 //
 // Until then a link is a candidate. Every check ends in one of four verdicts:
 // see ErrInvalid, MissingError and ForkError. The package does no I/O, reads no

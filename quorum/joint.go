@@ -41,6 +41,10 @@ type Cosigner interface {
 	VerifyShare(session *Session, key PublicKey, commitment Commitment, share Share) bool
 	// VerifyJoint reports whether all of keys made a signature.
 	VerifyJoint(digest Hash, keys []PublicKey, signature Signature) bool
+	// JointKey returns the key under which all of keys sign, unless one of them is no key.
+	JointKey(keys []PublicKey) (PublicKey, bool)
+	// VerifyStated reports whether each signature was made by all its signers, under the key stated.
+	VerifyStated(all []Stated) bool
 	// SignForAll makes a joint signature in one step, always the same, out of all the signers' secrets.
 	SignForAll(secrets []*Secret, digest Hash) Signature
 }
@@ -79,13 +83,18 @@ func (d Domain) Cosigner() (Cosigner, bool) {
 
 // hashToScalar is all of the scheme's hashes. H_sig has no tag, as Ed25519 demands,
 // but it takes 96 bytes, and each of the others takes more.
-func hashToScalar(tag string, parts ...[]byte) *scalar.Scalar {
+func hashToScalar(tag string, parts ...[]byte) *scalar.Scalar { return reduce(hashWide(tag, parts...)) }
+
+func hashWide(tag string, parts ...[]byte) [64]byte {
 	text := append(make([]byte, 0, 160), tag...)
 	for _, part := range parts {
 		text = append(text, part...)
 	}
-	sum := sha512.Sum512(text)
-	s, _ := scalar.NewFromBytesModOrderWide(sum[:]) // the length is right
+	return sha512.Sum512(text)
+}
+
+func reduce(wide [64]byte) *scalar.Scalar {
+	s, _ := scalar.NewFromBytesModOrderWide(wide[:]) // the length is right
 	return s
 }
 
@@ -101,7 +110,11 @@ func listHash(keys []PublicKey) (list [64]byte) {
 }
 
 func coefficient(list *[64]byte, key PublicKey) *scalar.Scalar {
-	return hashToScalar("lanternet/1/musig2/key", list[:], key[:])
+	return reduce(wideCoefficient(list, key))
+}
+
+func wideCoefficient(list *[64]byte, key PublicKey) [64]byte {
+	return hashWide("lanternet/1/musig2/key", list[:], key[:])
 }
 
 func decodePoint(b []byte) (*edwards.EdwardsPoint, bool) {
@@ -274,7 +287,7 @@ func (c curve) VerifyShare(s *Session, key PublicKey, commitment Commitment, sha
 	return rest.Add(rest, r1).IsSmallOrder() // as ZIP-215 would have it of the whole
 }
 
-func (curve) SignForAll(secrets []*Secret, digest Hash) (signature Signature) {
+func (c curve) SignForAll(secrets []*Secret, digest Hash) (signature Signature) {
 	keys := make([]PublicKey, len(secrets))
 	for i, secret := range secrets {
 		keys[i] = secret.Public()
@@ -286,15 +299,20 @@ func (curve) SignForAll(secrets []*Secret, digest Hash) (signature Signature) {
 	}
 	private, _ := x.MarshalBinary() // it cannot fail
 	r := hashToScalar("lanternet/1/musig2/alone", private, list[:], digest[:])
-	point, key := times(r), times(x)
+	point := times(r)
+	key, _ := c.sums.get([32]byte(list[:]), func() (PublicKey, bool) { return times(x), true })
 	s := hashToScalar("", point[:], key[:], digest[:])
 	copy(signature[:], point[:])
 	_ = s.Mul(s, x).Add(s, r).ToBytes(signature[32:]) // the length is right
 	return signature
 }
 
-func (c curve) VerifyJoint(digest Hash, keys []PublicKey, signature Signature) bool {
+func (c curve) JointKey(keys []PublicKey) (PublicKey, bool) {
 	list := listHash(keys)
-	key, ok := c.jointKey(&list, keys)
+	return c.jointKey(&list, keys)
+}
+
+func (c curve) VerifyJoint(digest Hash, keys []PublicKey, signature Signature) bool {
+	key, ok := c.JointKey(keys)
 	return ok && ed25519.VerifyWithOptions(key[:], digest[:], signature[:], zip215)
 }

@@ -7,7 +7,6 @@ package quorum
 
 import (
 	"errors"
-	"fmt"
 	"iter"
 	"math"
 	"math/bits"
@@ -26,7 +25,11 @@ var ErrCertificate = errors.New("bad certificate")
 type Roster []PublicKey
 
 // Code implements the canonical encoding.
-func (r *Roster) Code(c *wire.Coder) { wire.List(c, (*[]PublicKey)(r), MaxSeats) }
+func (r *Roster) Code(c *wire.Coder) {
+	const rest = 128 // of a key, which is where rosters mostly are
+	c.Reserve(len(*r)*len(PublicKey{}) + rest)
+	wire.List(c, (*[]PublicKey)(r), MaxSeats)
+}
 
 // Quorum is the least number of members that is more than two thirds. Any two
 // quorums share more than a third of the roster, and so an honest member.
@@ -95,7 +98,9 @@ func (s Seats) All() iter.Seq[int] {
 type Certificate struct {
 	Signers Seats
 	// Joint says that all the signers made one signature between them: see Cosigner.
-	Joint      bool
+	Joint bool
+	// Key, if set, is the signers' joint key. It is not believed, but lets a Batch put off checking it.
+	Key        *PublicKey  `json:",omitempty"`
 	Signatures []Signature // that one, or one for each signer in seat order
 }
 
@@ -106,17 +111,28 @@ func (cert *Certificate) size() int {
 	return cert.Signers.Len()
 }
 
-// Code implements the canonical encoding: the signers, plus 2^32 if joint, then the signatures.
+// Code implements the canonical encoding: the signers, plus 2^32 if joint and
+// 2^33 more if the key is stated, then that key, then the signatures.
 func (cert *Certificate) Code(c *wire.Coder) {
-	const joint = 1 << MaxSeats
+	const joint, stated = 1 << MaxSeats, 2 << MaxSeats
 	head := int64(cert.Signers)
 	if cert.Joint {
 		head |= joint
 	}
-	wire.Small(c, &head, 2*joint-1)
+	if cert.Key != nil {
+		head |= stated
+	}
+	wire.Small(c, &head, 2*stated-1)
+	c.Require(head&(joint|stated) != stated, "a list has no joint key")
 	if c.Reading() && head != 0 {
-		cert.Signers, cert.Joint = Seats(head), head >= joint
+		cert.Signers, cert.Joint = Seats(head), head&joint != 0
 		cert.Signatures = make([]Signature, cert.size())
+		if head&stated != 0 {
+			cert.Key = new(PublicKey)
+		}
+	}
+	if cert.Key != nil {
+		cert.Key.Code(c)
 	}
 	for i := range cert.Signatures {
 		cert.Signatures[i].Code(c)
@@ -131,24 +147,11 @@ func (d Domain) Verify(roster Roster, digest Hash, cert *Certificate) error {
 // VerifyAtLeast checks that at least need members of roster signed digest, and
 // that the certificate holds nothing else.
 func (d Domain) VerifyAtLeast(need int, roster Roster, digest Hash, cert *Certificate) error {
-	signers := roster.Members(cert.Signers)
-	switch {
-	case len(signers) != cert.Signers.Len() || len(cert.Signatures) != cert.size():
-		return fmt.Errorf("%w: its signers do not fit a roster of %d", ErrCertificate, len(roster))
-	case len(signers) < max(need, 1):
-		return fmt.Errorf("%w: %d of %d signed, and it takes %d", ErrCertificate, len(signers), len(roster), need)
-	case !d.signedByAll(signers, digest, cert):
-		return fmt.Errorf("%w: a signature is wrong", ErrCertificate)
+	batch := Batch{Domain: d}
+	if err := batch.add(need, roster, digest, cert); err != nil {
+		return err
 	}
-	return nil
-}
-
-func (d Domain) signedByAll(signers Roster, digest Hash, cert *Certificate) bool {
-	if !cert.Joint {
-		return d.Scheme.Verify(digest, signers, cert.Signatures)
-	}
-	cosigner, ok := d.Cosigner()
-	return ok && cosigner.VerifyJoint(digest, signers, cert.Signatures[0])
+	return batch.Verify()
 }
 
 // Tally gathers signatures over one digest until they make a certificate.

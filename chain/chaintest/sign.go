@@ -24,7 +24,7 @@ func (b *Builder) CertifyJointly(roster quorum.Roster, signers int, digest quoru
 	for seat := range secrets {
 		secrets[seat] = b.secrets[roster[seat]]
 	}
-	return b.Network.CertifyFor(secrets, digest)
+	return b.Network.StateKey(roster, b.Network.CertifyFor(secrets, digest))
 }
 
 // Sign has a quorum of key certify any statement, and does not record it.
@@ -74,8 +74,12 @@ func (b *Builder) RenewAll() {
 }
 
 // Change replaces a section's oldest member.
-func (b *Builder) Change(key chain.Trusted) chain.Trusted {
-	return b.succeed(key, chain.Change, b.fill(key.Prefix, b.Census(key).Members[1:]))[0]
+func (b *Builder) Change(key chain.Trusted) chain.Trusted { return b.Replace(key, 0) }
+
+// Replace replaces the member in a seat.
+func (b *Builder) Replace(key chain.Trusted, seat int) chain.Trusted {
+	stay := slices.Delete(slices.Clone(b.Census(key).Members), seat, seat+1)
+	return b.succeed(key, chain.Change, b.fill(key.Prefix, stay))[0]
 }
 
 // Commit binds a section to merge with its sibling.

@@ -124,7 +124,7 @@ func (g *Genesis) sign(drafts []draft) []chain.Step {
 		for seat := range secrets {
 			secrets[seat] = d.seats[seat].secret
 		}
-		certificate := g.Network.CertifyFor(secrets, d.statement.Digest(g.Network))
+		certificate := g.Network.StateKey(d.parent.Roster, g.Network.CertifyFor(secrets, d.statement.Digest(g.Network)))
 		steps[i] = chain.Step{Parent: *d.parent, Link: chain.Link{Statement: d.statement, Certificate: certificate}}
 	})
 	return steps

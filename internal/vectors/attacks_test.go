@@ -39,6 +39,7 @@ func stories() []story {
 		{"links that no key may sign", impossibleLinks},
 		{"false evidence of a fork", falseEvidence},
 		{"links that are signed jointly", jointLinks},
+		{"links that follow the one before, checked together", shortLinks},
 		{"vouches and mail that are signed jointly", jointMail},
 	}
 }

@@ -20,13 +20,14 @@ import (
 )
 
 type encodings struct {
-	Network    json.RawMessage  `json:"network"`
-	NetworkID  quorum.Hash      `json:"network_id"`
-	Identities []identity       `json:"identities"`
-	Values     []value          `json:"values"`
-	Malformed  []value          `json:"malformed"`
-	Signatures []signature      `json:"signatures"`
-	Joint      []jointSignature `json:"joint_signatures"`
+	Network    json.RawMessage   `json:"network"`
+	NetworkID  quorum.Hash       `json:"network_id"`
+	Identities []identity        `json:"identities"`
+	Values     []value           `json:"values"`
+	Malformed  []value           `json:"malformed"`
+	Signatures []signature       `json:"signatures"`
+	Joint      []jointSignature  `json:"joint_signatures"`
+	Stated     []statedSignature `json:"stated_signatures"`
 }
 
 type identity struct {
@@ -64,7 +65,7 @@ func secretOf(name string) *quorum.Secret { return quorum.NewSecret(sha256.Sum25
 
 func TestEncodingVectors(t *testing.T) {
 	b := chaintest.New(chaintest.Config{Name: "vectors"})
-	e := &encodings{Network: b.Network.File(), NetworkID: b.Network.ID, Malformed: malformed(), Signatures: signatures(), Joint: jointSignatures()}
+	e := &encodings{Network: b.Network.File(), NetworkID: b.Network.ID, Malformed: malformed(), Signatures: signatures(), Joint: jointSignatures(), Stated: statedSignatures()}
 	for _, name := range []string{"alice", "bob", "node"} {
 		secret := secretOf(name)
 		seed := secret.Seed()
@@ -140,7 +141,17 @@ func (e *encodings) addChain(b *chaintest.Builder) {
 	e.add("for the merged key", "Checkpoint", checkpoint, chain.CheckpointDigest(n, key.Ref))
 	e.add("the checkpoint's", "Certificate", &checkpoint.Certificate, none)
 	joint := b.CertifyJointly(n.AnchorRoster(), n.Threshold, chain.CheckpointDigest(n, key.Ref))
-	e.add("the same, joint", "Certificate", &joint, none)
+	e.add("the same, joint, with its key", "Certificate", &joint, none)
+	unstated := joint
+	unstated.Key = nil
+	e.add("the same, without its key", "Certificate", &unstated, none)
+	short := slices.Clone(b.Links[:4])
+	for i := range short {
+		short[i].Parent, short[i].Certificate = none, joint
+	}
+	pledged, bare := b.Vouch(zero, one.Ref), vouch
+	bare.By = chain.Key{Prefix: zero.Prefix, Generation: zero.Generation}
+	e.add("with short links, a pledged signer and a bare one", "Proof", &chain.Proof{Links: append(short[:1:1], short...), Trail: []chain.Vouch{pledged, bare}}, none)
 	e.add("empty", "Proof", &chain.Proof{}, none)
 	e.add("with every field", "Proof", &chain.Proof{Links: b.Links[:2], Trail: []chain.Vouch{vouch}, Checkpoint: checkpoint, Widen: &scope}, none)
 	e.add("with a tip", "Known", &chain.Known{Scope: scope, Heads: []chain.Ref{first.Ref}, Tips: []chain.Ref{one.Ref}}, none)
@@ -177,6 +188,7 @@ func attest(b *chaintest.Builder, key chain.Trusted, claim mail.Claim, signers i
 
 func malformed() []value {
 	hash := make([]byte, 32)
+	renewal := slices.Concat(hash, blob{0, 0}, blob{0x81, 0x80, 0x80, 0x80, 0x30}, hash, hash, hash)
 	return []value{
 		{Name: "nothing", Type: "uint", Bytes: blob{}},
 		{Name: "padded with a zero", Type: "uint", Bytes: blob{0x80, 0}},
@@ -186,7 +198,11 @@ func malformed() []value {
 		{Name: "65 bits", Type: "Prefix", Bytes: append(blob{65}, hash[:9]...)},
 		{Name: "33 members", Type: "Roster", Bytes: append(blob{33}, bytes.Repeat(hash, 33)...)},
 		{Name: "two signers and one signature", Type: "Certificate", Bytes: slices.Concat(blob{3}, hash, hash)},
-		{Name: "a head of 2^33", Type: "Certificate", Bytes: slices.Concat(blob{0x80, 0x80, 0x80, 0x80, 0x20}, hash, hash)},
+		{Name: "a list that states a key", Type: "Certificate", Bytes: slices.Concat(blob{0x81, 0x80, 0x80, 0x80, 0x20}, hash, hash, hash)},
+		{Name: "a head of 2^34", Type: "Certificate", Bytes: slices.Concat(blob{0x80, 0x80, 0x80, 0x80, 0x40}, hash, hash)},
+		{Name: "a short link comes first", Type: "Proof", Bytes: slices.Concat(blob{1, 1}, renewal, blob{0, 0, 0})},
+		{Name: "a link that could be short is whole", Type: "Proof", Bytes: slices.Concat(blob{2, 0}, renewal, blob{0}, renewal, blob{0, 0, 0})},
+		{Name: "a pledge of zeros", Type: "Vouch", Bytes: slices.Concat(blob{0, 0, 1}, hash, blob{0}, hash, blob{0, 1}, hash, blob{0, 0}, hash, blob{0})},
 		{Name: "joint, with no signature", Type: "Certificate", Bytes: blob{0x83, 0x80, 0x80, 0x80, 0x10}},
 		{Name: "joint, with two signatures", Type: "Certificate", Bytes: slices.Concat(blob{0x83, 0x80, 0x80, 0x80, 0x10}, hash, hash, hash, hash)},
 		{Name: "kind 5", Type: "Link", Bytes: slices.Concat(hash, blob{5, 0, 0})},
@@ -196,23 +212,28 @@ func malformed() []value {
 	}
 }
 
-// signatures includes the cases in which Ed25519 libraries differ.
-func signatures() []signature {
-	alice, digest := secretOf("alice"), quorum.Hash(sha256.Sum256([]byte("digest")))
-	seed := alice.Seed()
-	good := ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), digest[:])
+// unreduce adds the order of the group to a signature's S.
+func unreduce(good []byte) []byte {
 	unreduced, carry := slices.Clone(good), 0
 	order := [32]byte{0xed, 0xd3, 0xf5, 0x5c, 0x1a, 0x63, 0x12, 0x58, 0xd6, 0x9c, 0xf7, 0xa2, 0xde, 0xf9, 0xde, 0x14, 31: 0x10}
 	for i, digit := range order {
 		carry += int(unreduced[32+i]) + int(digit)
 		unreduced[32+i], carry = byte(carry), carry>>8
 	}
+	return unreduced
+}
+
+// signatures includes the cases in which Ed25519 libraries differ.
+func signatures() []signature {
+	alice, digest := secretOf("alice"), quorum.Hash(sha256.Sum256([]byte("digest")))
+	seed := alice.Seed()
+	good := ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), digest[:])
 	neutral := quorum.PublicKey{1}
 	wrapped := slices.Concat(blob{0xee}, bytes.Repeat([]byte{0xff}, 30), blob{0x7f}) // y = p + 1
 	return []signature{
 		{"ordinary", alice.Public(), digest, good, true},
 		{"of another digest", alice.Public(), quorum.Hash{}, good, false},
-		{"S is not reduced", alice.Public(), digest, unreduced, false},
+		{"S is not reduced", alice.Public(), digest, unreduce(good), false},
 		{"holds only with the cofactor", neutral, digest, make([]byte, 64), true},
 		{"R is not canonical", neutral, digest, append(wrapped, make([]byte, 32)...), true},
 		{"the key is not on the curve", quorum.PublicKey{2}, digest, make([]byte, 64), false},

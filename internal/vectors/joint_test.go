@@ -23,6 +23,12 @@ type jointSignature struct {
 	Valid     bool          `json:"valid"`
 }
 
+// statedSignature is a joint signature whose certificate states the joint key.
+type statedSignature struct {
+	jointSignature
+	Stated quorum.PublicKey `json:"stated"`
+}
+
 func pointOf(key quorum.PublicKey) *edwards25519.Point {
 	point, _ := new(edwards25519.Point).SetBytes(key[:])
 	return point
@@ -31,12 +37,18 @@ func pointOf(key quorum.PublicKey) *edwards25519.Point {
 // signJointly follows docs/protocol.md, and shares no code with package quorum.
 // A nil secret stands for zero, which suits a key of small order.
 func signJointly(keys []quorum.PublicKey, secrets []*quorum.Secret, digest quorum.Hash) quorum.Signature {
+	signature, _ := signStating(keys, secrets, digest, edwards25519.NewIdentityPoint())
+	return signature
+}
+
+// signStating signs under the joint key plus a point, and returns that sum too.
+func signStating(keys []quorum.PublicKey, secrets []*quorum.Secret, digest quorum.Hash, plus *edwards25519.Point) (quorum.Signature, quorum.PublicKey) {
 	text := []byte("lanternet/1/musig2/list")
 	for _, key := range keys {
 		text = append(text, key[:]...)
 	}
 	list := sha512.Sum512(text)
-	public, private := edwards25519.NewIdentityPoint(), edwards25519.NewScalar()
+	public, private := new(edwards25519.Point).Set(plus), edwards25519.NewScalar()
 	for i, key := range keys {
 		coefficient := hashToScalar([]byte("lanternet/1/musig2/key"), list[:], key[:])
 		point := pointOf(key)
@@ -51,7 +63,7 @@ func signJointly(keys []quorum.PublicKey, secrets []*quorum.Secret, digest quoru
 	nonce := hashToScalar(private.Bytes(), list[:], digest[:])
 	r := new(edwards25519.Point).ScalarBaseMult(nonce).Bytes()
 	s := hashToScalar(r, public.Bytes(), digest[:])
-	return quorum.Signature(slices.Concat(r, s.MultiplyAdd(s, private, nonce).Bytes()))
+	return quorum.Signature(slices.Concat(r, s.MultiplyAdd(s, private, nonce).Bytes())), quorum.PublicKey(public.Bytes())
 }
 
 func hashToScalar(parts ...[]byte) *edwards25519.Scalar {
@@ -98,6 +110,97 @@ func TestJointSignatureVectors(t *testing.T) {
 			t.Errorf("%s: got %v, want valid to be %v", s.Name, err, s.Valid)
 		}
 	}
+}
+
+// statedSignatures has all the joint signatures again with their true keys, and then the ways to lie about one.
+func statedSignatures() (all []statedSignature) {
+	scheme, _ := quorum.Domain{Scheme: quorum.Ed25519()}.Cosigner()
+	for _, s := range jointSignatures() {
+		key, _ := scheme.JointKey(s.Keys)
+		all = append(all, statedSignature{s, key})
+	}
+	good, secrets := all[0], []*quorum.Secret{secretOf("alice"), secretOf("bob"), secretOf("node")}
+	add := func(name string, signature quorum.Signature, key quorum.PublicKey, valid bool) {
+		all = append(all, statedSignature{jointSignature{name, good.Keys, good.Digest, signature[:], valid}, key})
+	}
+	stranger := secretOf("stranger")
+	add("a stranger states its own key, and signs", quorum.Ed25519().Sign(stranger, good.Digest), stranger.Public(), false)
+	add("the right signature and another key", quorum.Signature(good.Signature), stranger.Public(), false)
+	add("a key that is not on the curve is stated", quorum.Signature(good.Signature), quorum.PublicKey{2}, false)
+	add("a key of small order is stated, under which anyone can sign", quorum.Signature{}, quorum.PublicKey{1}, false)
+	signature, key := signStating(good.Keys, secrets, good.Digest, pointOf(stranger.Public()))
+	add("all the signers hash in a false key", signature, key, false)
+	signature, key = signStating(good.Keys, secrets, good.Digest, pointOf(quorum.PublicKey{}))
+	add("all the signers hash in a key that is off by a point of small order", signature, key, true)
+	add("somebody else puts the key off by that point", quorum.Signature(good.Signature), key, false)
+	add("S is not reduced", quorum.Signature(unreduce(good.Signature)), good.Stated, false)
+	return all
+}
+
+func TestStatedKeysHoldAloneAndInBatches(t *testing.T) {
+	all, domain := statedSignatures(), quorum.Domain{Scheme: quorum.Ed25519()}
+	verify := func(signatures ...statedSignature) bool {
+		batch := quorum.Batch{Domain: domain}
+		for _, s := range signatures {
+			cert := &quorum.Certificate{Signers: 1<<len(s.Keys) - 1, Joint: true, Key: &s.Stated, Signatures: []quorum.Signature{quorum.Signature(s.Signature)}}
+			if err := batch.Add(s.Keys, s.Digest, cert); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return batch.Verify() == nil
+	}
+	for _, a := range all {
+		if verify(a) != a.Valid {
+			t.Errorf("%s: want valid to be %v", a.Name, a.Valid)
+		}
+		for _, b := range all {
+			if verify(a, b) != (a.Valid && b.Valid) {
+				t.Errorf("%s, with %s: the verdict differs from theirs alone", a.Name, b.Name)
+			}
+		}
+	}
+	// Errors that would cancel if the signatures were simply added up.
+	over, under, one := all[0], all[0], hashToScalar(nil)
+	s, _ := edwards25519.NewScalar().SetCanonicalBytes(over.Signature[32:])
+	over.Signature = slices.Concat(over.Signature[:32], edwards25519.NewScalar().Add(s, one).Bytes())
+	under.Signature = slices.Concat(under.Signature[:32], edwards25519.NewScalar().Subtract(s, one).Bytes())
+	if verify(over, under) {
+		t.Error("two wrong signatures make a right")
+	}
+}
+
+// shortLinks are those that follow from the link before, with their joint keys stated.
+func shortLinks(s *stage) {
+	s.age("100", "110")
+	key, start := s.At("111"), len(s.Links)
+	for i := range 6 {
+		signers := key.Roster
+		if s.Advance(time.Minute); i%3 == 2 {
+			key = s.Renew(key)
+		} else {
+			key = s.Replace(key, i%4)
+		}
+		link := &s.Links[start+i]
+		link.Certificate = s.CertifyJointly(signers, 3+i%2, link.Digest(s.Network))
+	}
+	page := func(spoil func(links []chain.Link)) *chain.Proof {
+		links := slices.Clone(s.Links[start:])
+		for i := range links[1:] {
+			links[1+i].Parent = quorum.Hash{}
+		}
+		spoil(links)
+		return s.proof(key, links...)
+	}
+	s.refuse("one in the middle states the key of another", invalid, page(func(l []chain.Link) { l[3].Certificate.Key = l[1].Certificate.Key }))
+	s.refuse("two have each other's signatures", invalid, page(func(l []chain.Link) {
+		l[2].Certificate.Signatures, l[4].Certificate.Signatures = l[4].Certificate.Signatures, l[2].Certificate.Signatures
+	}))
+	s.refuse("the last names a fourth signer less", invalid, page(func(l []chain.Link) { l[5].Certificate.Signers = 0b0111 }))
+	s.refuse("one is left out, so the next follows another key", invalid, page(func(l []chain.Link) { copy(l[2:], l[3:]) }))
+	s.refuse("the first follows nothing", missing, page(func(l []chain.Link) { l[0].Parent = quorum.Hash{} }))
+	s.show("as they were signed", accepted, page(func([]chain.Link) {}))
+	s.trusts(key)
+	s.refuse("again", accepted, page(func([]chain.Link) {}))
 }
 
 func jointLinks(s *stage) {

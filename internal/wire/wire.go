@@ -12,6 +12,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -63,6 +64,13 @@ func (c *Coder) Reading() bool { return c.reading }
 
 // Remaining is the number of bytes not yet read.
 func (c *Coder) Remaining() int { return len(c.buf) }
+
+// Reserve makes room for n more bytes, to save growing step by step. It does nothing while reading.
+func (c *Coder) Reserve(n int) {
+	if !c.reading {
+		c.buf = slices.Grow(c.buf, n)
+	}
+}
 
 // Require fails the decoding unless ok. It does nothing while writing.
 func (c *Coder) Require(ok bool, problem string) {
@@ -127,13 +135,13 @@ func (c *Coder) Bool(v *bool) {
 	}
 }
 
-// lastMillisecond ends the year 9999. The bound keeps date arithmetic from overflowing.
-const lastMillisecond = 253402300799999
+// LastMillisecond ends the year 9999. The bound keeps date arithmetic from overflowing.
+const LastMillisecond = 253402300799999
 
 // Time codes whole milliseconds since 1970. Earlier times are written as 0.
 func (c *Coder) Time(t *time.Time) {
 	ms := max(t.UnixMilli(), 0)
-	Small(c, &ms, lastMillisecond)
+	Small(c, &ms, LastMillisecond)
 	if c.reading {
 		*t = time.UnixMilli(ms).UTC()
 	}

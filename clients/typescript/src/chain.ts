@@ -2,8 +2,10 @@
 
 import { Census, maxNodes, type Network, Node } from "./network.js";
 import { Prefix, side } from "./prefix.js";
-import { Certificate, checkCertificate, Roster, Seats, validRoster } from "./quorum.js";
-import { type Codec, type Decoded, digest, Hash, type Hex, list, must, oneOf, optional, struct, time, uint, zeros } from "./wire.js";
+import { Certificate, checkCertificate, differing, Roster, Seats, validRoster } from "./quorum.js";
+import {
+  atMost, type Codec, type Decoded, digest, Hash, type Hex, lastTime, list, must, oneOf, optional, type Reader, Signature, struct, time, uint, zeros,
+} from "./wire.js";
 
 /** A section this deep cannot split. */
 const maxDepth = 32;
@@ -46,13 +48,95 @@ export const Statement: Codec<Statement> = {
 export const Link = struct({ statement: Statement, certificate: Certificate });
 export type Link = Decoded<typeof Link>;
 
-export const Vouch = struct({ by: Key, for: Ref, certificate: Certificate });
+const [wholeLink, shortRenewal, shortChange] = [0, 1, 2];
+const Form = atMost(shortChange + 32);
+
+/** How a link of a proof is written after another. */
+function formOf({ statement: { parent, kind, birth, diffs }, certificate }: Link, before?: Link): number {
+  if (!before || parent !== zeros || birth < before.statement.birth || !certificate.key) return wholeLink;
+  return kind === "renew" ? shortRenewal : kind === "change" ? shortChange + diffs[0]!.added.length : wholeLink;
+}
+
+/** The seats that the last link with a Diff kept. */
+const lastKept = (links: Link[]) => links.findLast((link) => link.statement.diffs.length > 0)?.statement.diffs[0]!.kept ?? [];
+
+function readShort(from: Reader, form: number, earlier: Link[]): Link {
+  const before = earlier.at(-1)!;
+  const birth = before.statement.birth + atMost(lastTime - before.statement.birth).read(from);
+  const diffs = form === shortRenewal ? [] : [{
+    kept: differing(Seats.read(from), lastKept(earlier)),
+    added: Array.from({ length: form - shortChange }, () => Hash.read(from)),
+    census: Hash.read(from),
+  }];
+  const signers = differing(Seats.read(from), before.certificate.signers);
+  return {
+    statement: { parent: zeros, kind: form === shortRenewal ? "renew" : "change", birth, diffs, half: undefined },
+    certificate: { signers, joint: true, key: Hash.read(from), signatures: [Signature.read(from)] },
+  };
+}
+
+function writeShort(to: number[], { statement, certificate }: Link, earlier: Link[]): void {
+  const before = earlier.at(-1)!;
+  time.write(to, statement.birth - before.statement.birth);
+  for (const { kept, added, census } of statement.diffs) {
+    Seats.write(to, differing(kept, lastKept(earlier)));
+    for (const hash of [...added, census]) Hash.write(to, hash);
+  }
+  Seats.write(to, differing(certificate.signers, before.certificate.signers));
+  Hash.write(to, certificate.key!);
+  Signature.write(to, certificate.signatures[0]!);
+}
+
+const Count = atMost(128);
+
+/** The links of a proof. One whose parent is zeros follows from the link before. */
+const Page: Codec<Link[]> = {
+  read(from) {
+    const links: Link[] = [];
+    for (let left = Count.read(from); left > 0; left--) {
+      const form = Form.read(from);
+      const link = form === wholeLink || links.length === 0 ? Link.read(from) : readShort(from, form, links);
+      must(form === formOf(link, links.at(-1)), "a link is not in its shortest form");
+      links.push(link);
+    }
+    return links;
+  },
+  write(to, links) {
+    Count.write(to, links.length);
+    links.forEach((link, at) => {
+      const form = formOf(link, links[at - 1]);
+      Form.write(to, form);
+      if (form === wholeLink) Link.write(to, link);
+      else writeShort(to, link, links.slice(0, at));
+    });
+  },
+};
+
+const Bare = struct({ prefix: Prefix, generation: uint, roster: Roster });
+const Particulars = struct({ birth: time, census: Hash, origins: list(Hash, 2), pledge: optional(Hash) });
+
+/** A key as a vouch spells it. Nodes send each other bare ones, which start no trail here. */
+const Signer: Codec<Key> = {
+  read(from) {
+    const bare = Bare.read(from);
+    if (bare.roster.length === 0) return { ...bare, birth: 0, census: zeros, origins: [], pledge: zeros };
+    const rest = Particulars.read(from);
+    must(rest.pledge !== zeros, "an empty pledge");
+    return { ...bare, ...rest, pledge: rest.pledge ?? zeros };
+  },
+  write(to, key) {
+    Bare.write(to, key);
+    if (key.roster.length > 0) Particulars.write(to, { ...key, pledge: pledged(key) ? key.pledge : undefined });
+  },
+};
+
+export const Vouch = struct({ by: Signer, for: Ref, certificate: Certificate });
 export type Vouch = Decoded<typeof Vouch>;
 
 export const Checkpoint = struct({ for: Ref, certificate: Certificate });
 export type Checkpoint = Decoded<typeof Checkpoint>;
 
-export const Proof = struct({ links: list(Link, 128), trail: list(Vouch, 32), checkpoint: optional(Checkpoint), widen: optional(Prefix) });
+export const Proof = struct({ links: Page, trail: list(Vouch, 32), checkpoint: optional(Checkpoint), widen: optional(Prefix) });
 export type Proof = Decoded<typeof Proof>;
 
 export const Known = struct({ scope: Prefix, heads: list(Ref, maxKnown), tips: list(Ref, maxKnown) });

@@ -14,6 +14,9 @@ export const Roster = list(Hash, maxSeats);
 const seatsOf = (bits: number) => [...Array(maxSeats).keys()].filter((seat) => (bits >>> seat) & 1);
 const bitsOf = (seats: number[]) => seats.reduce((bits, seat) => bits + 2 ** seat, 0);
 
+/** The seats that are in just one of two sets. */
+export const differing = (a: number[], b: number[]): number[] => seatsOf(bitsOf(a) ^ bitsOf(b));
+
 /** Seats in rising order. */
 export const Seats = convert(atMost(2 ** maxSeats - 1), seatsOf, bitsOf);
 
@@ -21,21 +24,26 @@ export interface Certificate {
   signers: number[];
   /** Whether all the signers made one signature between them. */
   joint: boolean;
+  /** The signers' joint key, if the certificate states it. */
+  key?: Hex;
   /** That one, or one for each signer. */
   signatures: Hex[];
 }
 
 const jointBit = 2 ** maxSeats;
-const Head = atMost(2 * jointBit - 1);
+const statedBit = 2 * jointBit;
+const Head = atMost(2 * statedBit - 1);
 
 export const Certificate: Codec<Certificate> = {
   read(from) {
     const head = Head.read(from);
-    const [signers, joint] = [seatsOf(head % jointBit), head >= jointBit];
-    return { signers, joint, signatures: Array.from({ length: joint ? 1 : signers.length }, () => Signature.read(from)) };
+    const [signers, joint, stated] = [seatsOf(head % jointBit), head % statedBit >= jointBit, head >= statedBit];
+    must(joint || !stated, "a list has no joint key");
+    return { signers, joint, key: stated ? Hash.read(from) : undefined, signatures: Array.from({ length: joint ? 1 : signers.length }, () => Signature.read(from)) };
   },
-  write(to, { signers, joint, signatures }) {
-    Head.write(to, bitsOf(signers) + (joint ? jointBit : 0));
+  write(to, { signers, joint, key, signatures }) {
+    Head.write(to, bitsOf(signers) + (joint ? jointBit : 0) + (key ? statedBit : 0));
+    if (key) Hash.write(to, key);
     for (const signature of signatures) Signature.write(to, signature);
   },
 };
@@ -64,16 +72,19 @@ function jointKey(keys: Hex[]): Hex | undefined {
   return mulAddUnsafe(Point, points, coefficients).toHex(); // "unsafe" for secrets, and these are public
 }
 
-/** Checks a signature that all of keys made between them. */
-export function signedJointly(keys: Hex[], digest: Hex, signature: Hex): boolean {
+/** Checks a signature that all of keys made between them, under the key stated if there is one. */
+export function signedJointly(keys: Hex[], digest: Hex, signature: Hex, stated?: Hex): boolean {
   const key = jointKey(keys);
-  return key !== undefined && signedBy(key, digest, signature);
+  if (key === undefined) return false;
+  if (stated === undefined) return signedBy(key, digest, signature);
+  const pointOf = (spelled: Hex) => ed25519.Point.fromBytes(hex.decode(spelled), true);
+  return signedBy(stated, digest, signature) && pointOf(stated).subtract(pointOf(key)).isSmallOrder();
 }
 
-export function checkCertificate({ signers, joint, signatures }: Certificate, roster: Hex[], digest: Hex, needed = quorum(roster)): void {
+export function checkCertificate({ signers, joint, key, signatures }: Certificate, roster: Hex[], digest: Hex, needed = quorum(roster)): void {
   must(signers.length >= needed, `${signers.length} signed, and ${needed} are needed`);
   must(signers.every((seat) => seat < roster.length), "a signer has no seat");
   const keys = signers.map((seat) => roster[seat]!);
-  if (joint) must(signedJointly(keys, digest, signatures[0]!), "the joint signature is wrong");
+  if (joint) must(signedJointly(keys, digest, signatures[0]!, key), "the joint signature is wrong");
   else keys.forEach((key, i) => must(signedBy(key, digest, signatures[i]!), `the signature of seat ${signers[i]} is wrong`));
 }

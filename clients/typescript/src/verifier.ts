@@ -1,14 +1,14 @@
 // Which keys to believe: docs/protocol.md, section 7.
 
 import {
-  checkCheckpoint, checkLink, type Fork, type Key, type Known, type Link, linkDigest, maxKnown,
+  checkCheckpoint, checkLink, children, type Fork, type Key, type Known, type Link, linkDigest, maxKnown,
   named, type NamedKey, names, pledged, type Proof, type Ref, type Vouch, vouchDigest,
 } from "./chain.js";
 import { Graph } from "./graph.js";
 import type { Network } from "./network.js";
 import { contains, distance, neighbours, overlap, type Prefix, sibling } from "./prefix.js";
 import { checkCertificate, validRoster } from "./quorum.js";
-import { type Hex, must } from "./wire.js";
+import { type Hex, must, zeros } from "./wire.js";
 
 /** A key is not yet provable. Ask for proof. */
 export class MissingError extends Error {
@@ -94,7 +94,12 @@ export class Verifier {
     const tips = [...this.graph.tips]
       .flatMap((id) => this.graph.candidateKeys.get(id) ?? [])
       .filter((tip) => overlap(tip.prefix, scope) || heads.some((head) => tip.prefix.startsWith(head.prefix)));
-    return { scope, heads: heads.slice(0, maxKnown), tips: tips.slice(-maxKnown) };
+    // An accepted half of a merge has made no key yet, so its digest stands for it.
+    const halves = heads.flatMap(({ prefix, generation, id }) => {
+      const link = this.graph.steps.get(id)?.link;
+      return link?.statement.half ? [{ prefix, generation: generation + 1n, id: linkDigest(this.network, link) }] : [];
+    });
+    return { scope, heads: heads.slice(0, maxKnown), tips: [...halves, ...tips].slice(-maxKnown) };
   }
 
   /** Learns what it can from a proof. An invalid one throws an InvalidError, and changes nothing. */
@@ -102,8 +107,9 @@ export class Verifier {
     this.advance(now);
     const before = this.graph;
     this.graph = before.draft();
+    let links: Link[];
     try {
-      this.takeLinks(proof.links);
+      links = this.takeLinks(proof.links);
       if (proof.checkpoint && !this.isAccepted(proof.checkpoint.for)) {
         checkCheckpoint(this.network, proof.checkpoint);
         this.graph.confirm(proof.checkpoint.for);
@@ -117,21 +123,28 @@ export class Verifier {
       throw error;
     }
     const targets = [proof.trail[0], proof.checkpoint].flatMap((naming) => naming?.for ?? []);
-    if (this.showsFork(before, proof.links) || targets.some((ref) => this.isBroken(ref))) return "fork";
-    const complete = proof.links.every((link) => this.graph.isAccepted(link)) && targets.every((ref) => this.isAccepted(ref));
+    if (this.showsFork(before, links) || targets.some((ref) => this.isBroken(ref))) return "fork";
+    const complete = links.every((link) => this.graph.isAccepted(link)) && targets.every((ref) => this.isAccepted(ref));
     return complete ? "accepted" : "missing";
   }
 
-  private takeLinks(links: Link[]): void {
+  /** Returns the links with their parents filled in. */
+  private takeLinks(page: Link[]): Link[] {
     const ends = new Set<Hex>();
-    for (const link of links) {
+    let last = zeros;
+    const links = page.map(({ statement, certificate }) => {
+      const link = { statement: statement.parent === zeros ? { ...statement, parent: last } : statement, certificate };
       const parent = this.graph.key(link.statement.parent);
-      if (!parent || this.graph.isAccepted(link)) continue;
-      checkLink(this.network, parent, link);
-      ends.delete(parent.id);
-      for (const key of this.graph.propose({ parent, link })) ends.add(key.id);
-    }
+      if (parent && !this.graph.isAccepted(link)) {
+        checkLink(this.network, parent, link);
+        ends.delete(parent.id);
+        for (const key of this.graph.propose({ parent, link })) ends.add(key.id);
+      }
+      last = (parent && children(this.network, parent, link).at(-1)?.id) ?? zeros;
+      return link;
+    });
     this.graph.tips = new Set([...this.graph.tips, ...ends].slice(-maxKnown));
+    return links;
   }
 
   /** Confirms a trail's target, unless the trail is stale or not needed. */

@@ -87,7 +87,8 @@ export function atMost(limit: number): Codec<number> {
 export const bool = convert(atMost(1), Boolean, Number);
 
 /** Milliseconds since 1970, up to the end of the year 9999. */
-export const time = atMost(253402300799999);
+export const lastTime = 253402300799999;
+export const time = atMost(lastTime);
 
 export function oneOf<const T extends string>(...names: T[]): Codec<T> {
   return convert(atMost(names.length - 1), (index) => names[index]!, (name) => names.indexOf(name));

@@ -74,8 +74,8 @@ describe("encoding", () => {
     test(`signature: ${name}`, () => assert.equal(signedBy(key, digest, signature), valid));
   }
 
-  for (const { name, keys, digest, signature, valid } of golden.joint_signatures) {
-    test(`joint signature: ${name}`, () => assert.equal(signedJointly(keys, digest, signature), valid));
+  for (const { name, keys, stated, digest, signature, valid } of [...golden.joint_signatures, ...golden.stated_signatures]) {
+    test(`joint signature${stated ? ", with its key" : ""}: ${name}`, () => assert.equal(signedJointly(keys, digest, signature, stated), valid));
   }
 });
 

@@ -76,3 +76,8 @@ func (m metered) VerifyJoint(digest quorum.Hash, keys []quorum.PublicKey, signat
 	m.count(1)
 	return m.stamps.VerifyJoint(digest, keys, signature)
 }
+
+func (m metered) VerifyStated(all []quorum.Stated) bool {
+	m.count(len(all))
+	return m.stamps.VerifyStated(all)
+}

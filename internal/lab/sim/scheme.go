@@ -3,6 +3,7 @@ package sim
 import (
 	"crypto/sha256"
 	"crypto/subtle"
+	"slices"
 
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -77,4 +78,18 @@ func (s stamps) VerifyJoint(digest quorum.Hash, keys []quorum.PublicKey, signatu
 	}
 	want, _ := s.Join(nil, shares)
 	return signature == want
+}
+
+func (stamps) JointKey(keys []quorum.PublicKey) (sum quorum.PublicKey, ok bool) {
+	for i := range keys {
+		subtle.XORBytes(sum[:], sum[:], keys[i][:])
+	}
+	return sum, true
+}
+
+func (s stamps) VerifyStated(all []quorum.Stated) bool {
+	return !slices.ContainsFunc(all, func(one quorum.Stated) bool {
+		key, _ := s.JointKey(one.Signers)
+		return key != one.Key || !s.VerifyJoint(one.Digest, one.Signers, one.Signature)
+	})
 }
