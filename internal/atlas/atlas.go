@@ -55,6 +55,7 @@ type Atlas struct {
 
 	seat
 	evidence
+	told
 
 	changed bool
 	forks   int
@@ -211,18 +212,14 @@ func (a *Atlas) Learn(proof *chain.Proof) (news bool) {
 	counters := &a.env.Counters
 	counters.Proofs++
 	counters.ProofBytes += uint64(len(wire.Encode(proof)))
-	for i := range proof.Links {
-		counters.Links++
-		link := &proof.Links[i]
-		if old, ok := a.Successor(link.Parent); ok && old.Digest(a.env.Net) == link.Digest(a.env.Net) {
-			counters.RepeatedLinks++
-		}
-	}
+	repeated, _ := a.Sift(proof.Links)
+	counters.Links, counters.RepeatedLinks = counters.Links+uint64(len(proof.Links)), counters.RepeatedLinks+uint64(len(repeated))
 	return a.Accept(proof)
 }
 
 // Accept is Learn for a proof that was not sent to this node as one.
 func (a *Atlas) Accept(proof *chain.Proof) (news bool) {
+	proof.Trail = a.Restore(proof.Trail) // for keepWarrant
 	heads, err := a.Add(a.env.Now, proof)
 	var fork *chain.ForkError
 	switch {

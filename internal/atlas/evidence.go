@@ -2,7 +2,6 @@ package atlas
 
 import (
 	"crypto/sha256"
-	"maps"
 	"slices"
 	"time"
 
@@ -29,7 +28,6 @@ const (
 type evidence struct {
 	vouches     map[quorum.Hash]*chain.Vouch // by this node's section, by the key vouched for
 	checkpoints []chain.Checkpoint           // oldest first
-	told        map[address.Prefix]chain.Ref // which of our keys each distant section knows
 	checked     map[quorum.Hash]bool
 }
 
@@ -38,7 +36,7 @@ var checkpointsKey = kv.Key(kv.Self, []byte("checkpoints"))
 func (v *evidence) codeCheckpoints(c *wire.Coder) { wire.List(c, &v.checkpoints, maxCheckpoints) }
 
 func (v *evidence) open(store kv.Store) {
-	v.vouches, v.told, v.checked = map[quorum.Hash]*chain.Vouch{}, map[address.Prefix]chain.Ref{}, map[quorum.Hash]bool{}
+	v.vouches, v.checked = map[quorum.Hash]*chain.Vouch{}, map[quorum.Hash]bool{}
 	kv.Load(store, checkpointsKey, wire.Func(v.codeCheckpoints))
 }
 
@@ -76,9 +74,16 @@ func (a *Atlas) Vouched(id quorum.Hash) bool {
 	return ok && vouch.By.Generation == a.own.Generation && vouch.By.Prefix == a.own.Prefix
 }
 
+// Improves reports whether a vouch by the node's section is newer than the one it has for that key, or else shorter.
+func (a *Atlas) Improves(vouch *chain.Vouch) bool {
+	old, ok := a.vouches[vouch.For.ID]
+	return !ok || old.By.Generation < vouch.By.Generation ||
+		(old.By.Generation == vouch.By.Generation && !old.Certificate.Joint && vouch.Certificate.Joint)
+}
+
 // KeepVouch keeps a checked vouch by the node's section.
 func (a *Atlas) KeepVouch(vouch *chain.Vouch) {
-	if old, ok := a.vouches[vouch.For.ID]; ok && old.By.Generation > vouch.By.Generation {
+	if !a.Improves(vouch) {
 		return
 	}
 	if len(a.vouches) > 4*len(a.neighbours) {
@@ -127,33 +132,51 @@ func (a *Atlas) keepWarrant(heads []chain.Trusted, proof *chain.Proof) {
 	}
 }
 
+// KeepTrail keeps a trail that goes the whole way to a head, for clients. They
+// cannot start one where a node can, so what convinced the node may not do for them.
+func (a *Atlas) KeepTrail(trail []chain.Vouch) {
+	if len(trail) == 0 {
+		return
+	}
+	if head := trail[0].For; a.Head(head.Prefix.First()).Ref == head && a.CheckTrail(a.env.Now, head, trail) == nil {
+		a.env.Store.Put(warrantKey(head.Prefix), wire.Encode(&chain.Proof{Trail: trail}))
+	}
+}
+
+func (a *Atlas) warrant(head chain.Ref) []chain.Vouch {
+	if vouch, ok := a.Vouch(head.ID); ok {
+		return []chain.Vouch{*vouch}
+	}
+	var stored chain.Proof
+	if !kv.Load(a.env.Store, warrantKey(head.Prefix), &stored) || stored.Trail[0].For != head {
+		return nil
+	}
+	return stored.Trail
+}
+
 // Trail returns a trail from the node's own section to a head, if it has one that is still good.
 func (a *Atlas) Trail(head chain.Ref) ([]chain.Vouch, bool) {
 	if head.Prefix.Overlaps(a.own.Prefix) {
 		return nil, true
 	}
-	if vouch, ok := a.Vouch(head.ID); ok {
-		return []chain.Vouch{*vouch}, true
-	}
-	var stored chain.Proof
-	if !kv.Load(a.env.Store, warrantKey(head.Prefix), &stored) || stored.Trail[0].For != head {
-		return nil, false
-	}
-	for i := range stored.Trail {
-		signer := &stored.Trail[i].By
+	trail := a.warrant(head)
+	for i := range trail {
+		signer := &trail[i].By
 		ref := signer.Ref(a.env.Net)
 		if _, err := a.Key(a.env.Now, ref); !a.Live(signer) || (err != nil && !Missing(err)) {
 			break
 		}
+		way := trail[:i+1]
 		// After a split, the way that the trail came may no longer be the way from here.
 		if vouch, ok := a.Vouch(ref.ID); ok && ref.Prefix.Distance(head.Prefix) < vouch.By.Prefix.Distance(head.Prefix) {
-			return append(stored.Trail[:i+1], *vouch), true
+			way = append(way, *vouch)
+		} else if !signer.Prefix.Overlaps(a.own.Prefix) {
+			continue
 		}
-		if signer.Prefix.Overlaps(a.own.Prefix) {
-			return stored.Trail[:i+1], true
-		}
+		// The node itself may have needed, and checked, only the first of it.
+		return way, len(way) == 1 || a.CheckTrail(a.env.Now, head, way) == nil
 	}
-	return stored.Trail, false
+	return trail, false
 }
 
 // Lacks reports whether a verifier has yet to accept a key or any later one.
@@ -185,40 +208,26 @@ func (a *Atlas) Proof(head chain.Ref, known chain.Known) (proof chain.Proof, who
 	return proof, ok
 }
 
-// Tell notes that a distant section is about to need one of our keys, as every
-// member does that signs for a stream shared with it. It returns the key that
-// the section needed before. Erring this way costs a fetch at worst,
-// and never sends a link twice.
-func (a *Atlas) Tell(section address.Prefix, ours chain.Ref) (before chain.Ref, known bool) {
-	if before, known = a.told[section]; !known {
-		// After a split and a merge the old prefix comes back, and its entry would be stale.
-		maps.DeleteFunc(a.told, func(old address.Prefix, _ chain.Ref) bool { return old.Overlaps(section) })
+// Brief is Proof for a fellow member, with no more of the trail than this node would need.
+func (a *Atlas) Brief(head chain.Ref, known chain.Known) (proof chain.Proof) {
+	if !Lacks(known, head) {
+		return proof
 	}
-	if !known || before.Generation < ours.Generation {
-		a.told[section] = ours
+	proof, ok := a.Prove(head, known)
+	if ok && LastPage(&proof) {
+		proof.Trail = a.Abridge(a.env.Now, a.warrant(head))
 	}
-	return before, known
+	return proof
 }
 
-// Untold reports whether a distant section was last told of an older key than ours.
-func (a *Atlas) Untold(section address.Prefix, ours chain.Ref) bool {
-	before, known := a.told[section]
-	return known && before.Generation < ours.Generation
-}
-
-// Untell forgets what others know, when this node has missed some of its section's dealings.
-func (a *Atlas) Untell() { clear(a.told) }
-
-// LinksSince returns the few links from one of our keys to a later one, for a
-// section that does not follow ours.
-func (a *Atlas) LinksSince(section address.Prefix, theirs, ours chain.Ref) []chain.Link {
-	if section.Overlaps(a.own.Prefix) || section.Neighbours(a.own.Prefix) ||
-		theirs.Generation >= ours.Generation || ours.Generation-theirs.Generation > MaxPushed {
+// Arrived is Learn for links that came with mail. If they were news, it returns what fellow members will need of them.
+func (a *Atlas) Arrived(links []chain.Link, trail []chain.Vouch) *chain.Proof {
+	if len(links) == 0 {
 		return nil
 	}
-	if _, ok := a.Lookup(theirs.ID); !ok {
+	_, fresh := a.Sift(links)
+	if !a.Learn(&chain.Proof{Links: links, Trail: trail}) {
 		return nil
 	}
-	proof, _ := a.Prove(ours, chain.Known{Scope: theirs.Prefix, Heads: []chain.Ref{theirs}})
-	return proof.Links
+	return &chain.Proof{Links: fresh, Trail: a.Abridge(a.env.Now, trail)}
 }

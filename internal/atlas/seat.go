@@ -41,6 +41,7 @@ func (a *Atlas) Witness() { a.witnessing, a.changed = a.own.Ref.ID, true }
 // Activate lets the node sign under its section's key.
 func (a *Atlas) Activate() {
 	a.signing, a.caughtUp, a.witnessing = a.own.Ref.ID, true, quorum.Hash{}
+	a.listen(a.own.Ref)
 	a.refresh()
 }
 
@@ -48,7 +49,10 @@ func (a *Atlas) Activate() {
 func (a *Atlas) Seal() { a.signing, a.changed = quorum.Hash{}, true }
 
 // Unseat notes that the node is no longer a member, so that its state will go stale.
-func (a *Atlas) Unseat() { a.caughtUp = false }
+func (a *Atlas) Unseat() {
+	a.caughtUp = false
+	a.Untell()
+}
 
 // Await keeps work until the next change of the node's section or standing.
 func (a *Atlas) Await(resume func()) { a.env.Wait(&a.waiting, resume) }

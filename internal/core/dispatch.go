@@ -54,6 +54,10 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 		n.trust.AskVouch(from, m)
 	case *peer.VouchVote:
 		n.trust.VouchVote(from, m)
+	case *peer.VouchPlan:
+		n.trust.VouchPlan(from, m)
+	case *peer.VouchShare:
+		n.trust.VouchShare(from, m)
 	case *peer.Vouched:
 		n.trust.Vouched(from, m)
 	case *peer.AskAnchor:

@@ -178,7 +178,7 @@ func (d *Desk) dispatch(e *errand, a *mail.Attestation) {
 	destination := d.Atlas.Head(e.stream.Recipient)
 	parcel := &peer.Parcel{
 		Messages:    d.Ledger.First(entry, e.sent, a.Position.Number, 3*mail.WindowBytes),
-		Attestation: *a, Knows: destination.Ref,
+		Attestation: *a, Knows: destination.Ref, WantsTrail: d.lacksTrail(e, destination.Ref),
 	}
 	var subject *chain.Ref
 	if theirs, known := d.Atlas.Tell(destination.Prefix, a.Key); known && e.attempt == 0 {
@@ -214,11 +214,23 @@ func (d *Desk) dispatch(e *errand, a *mail.Attestation) {
 	})
 }
 
+// lacksTrail reports whether a waiting client needs a proof of a key that this node could not give.
+func (d *Desk) lacksTrail(e *errand, key chain.Ref) bool {
+	if !slices.ContainsFunc(e.sends, func(s *send) bool { return len(s.known.Heads) > 0 && atlas.Lacks(s.known, key) }) {
+		return false
+	}
+	_, whole := d.Atlas.Trail(key)
+	return !whole
+}
+
 // receipt checks the answer to a parcel.
 func (d *Desk) receipt(e *errand, outcome *peer.Outcome, answer *peer.Answer) {
 	release := &peer.Release{Update: stream.Update{Stream: e.stream}}
 	release.Attestation = outcome.Receipt
 	news := len(outcome.Links) > 0 && d.Atlas.Learn(&chain.Proof{Links: outcome.Links, Trail: answer.Trail})
+	if !news && d.lacksTrail(e, outcome.Receipt.Key) {
+		d.Atlas.KeepTrail(answer.Trail)
+	}
 	d.Trust.Await(outcome.Receipt.Key, trust.Nobody, func() {
 		slow := d.Env.Now.Sub(e.since) > env.Unhurried/2
 		if !d.alive(e) || !d.release(release, answer.Path) {

@@ -32,10 +32,7 @@ func (d *Desk) Parcel(arrival *relay.Arrival, m *peer.Parcel) {
 		d.pass(arrival, m)
 		return
 	}
-	var news *chain.Proof
-	if proof := (&chain.Proof{Links: m.Links, Trail: arrival.Trail}); len(m.Links) > 0 && d.Atlas.Learn(proof) {
-		news = proof
-	}
+	news := d.Atlas.Arrived(m.Links, arrival.Trail)
 	m.Links = nil
 	// All the members that are known here of a neighbour may have gone, and then only the sender can prove its key.
 	d.Trust.Await(a.Key, arrival.Sender(), func() { d.record(arrival, m, news) })
@@ -114,7 +111,7 @@ func (d *Desk) sendReceipt(arrival *relay.Arrival, m *peer.Parcel, receipt *mail
 	source, outcome := m.Attestation.Key.Prefix, &peer.Outcome{Receipt: receipt}
 	var subject *chain.Ref
 	if arrival.Attempt == 0 {
-		if outcome.Links = d.Atlas.LinksSince(source, m.Knows, receipt.Key); len(outcome.Links) > 0 {
+		if outcome.Links = d.Atlas.LinksSince(source, m.Knows, receipt.Key); len(outcome.Links) > 0 || m.WantsTrail {
 			subject = &receipt.Key
 		}
 	}

@@ -31,6 +31,8 @@ var kinds = []Message{
 	&Join{}, &Leave{}, &Prepare{}, &Ready{}, &Ballot{}, &LinkVote{}, &Linked{}, &Compact{},
 	// Relaying, again.
 	&Chase{}, &Sighting{},
+	// Joint vouches.
+	&VouchPlan{}, &VouchShare{},
 }
 
 var kindOf = func() map[reflect.Type]uint8 {

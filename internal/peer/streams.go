@@ -145,6 +145,7 @@ type Parcel struct {
 	Attestation mail.Attestation
 	Links       []chain.Link
 	Knows       chain.Ref // the newest of the destination's keys that the source trusts
+	WantsTrail  bool      // for the receipt's key, even with no links: the sender lacks that key
 }
 
 // Code implements the canonical encoding.
@@ -153,6 +154,7 @@ func (m *Parcel) Code(c *wire.Coder) {
 	m.Attestation.Code(c)
 	wire.List(c, &m.Links, chain.PageLinks)
 	m.Knows.Code(c)
+	c.Bool(&m.WantsTrail)
 }
 
 // Outcome answers a Parcel. Without a receipt it means that earlier messages are missing.

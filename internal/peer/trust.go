@@ -32,6 +32,7 @@ type Ask struct {
 	Census     bool // the asker wants the key's census too
 	Checkpoint bool // the asker cannot use a trail
 	Forward    bool // the asker has no route of its own, so the peer should use its
+	Brief      bool // the asker is a fellow member, and will try an abridged trail
 }
 
 // Code implements the canonical encoding.
@@ -42,6 +43,7 @@ func (m *Ask) Code(c *wire.Coder) {
 	c.Bool(&m.Census)
 	c.Bool(&m.Checkpoint)
 	c.Bool(&m.Forward)
+	c.Bool(&m.Brief)
 }
 
 // Tell answers an Ask with a page of proof.
@@ -73,12 +75,39 @@ func (m *AskVouch) Code(c *wire.Coder) {
 type VouchVote struct {
 	For       quorum.Hash
 	Signature quorum.Signature
+	// Commitment is a member's first step towards signing the same jointly.
+	Commitment *quorum.Commitment
 }
 
 // Code implements the canonical encoding.
 func (m *VouchVote) Code(c *wire.Coder) {
 	m.For.Code(c)
 	m.Signature.Code(c)
+	wire.Optional(c, &m.Commitment)
+}
+
+// VouchPlan asks those whose offers made a vouch for their shares.
+type VouchPlan struct {
+	For  quorum.Hash
+	Plan quorum.Plan
+}
+
+// Code implements the canonical encoding.
+func (m *VouchPlan) Code(c *wire.Coder) {
+	m.For.Code(c)
+	m.Plan.Code(c)
+}
+
+// VouchShare answers a VouchPlan.
+type VouchShare struct {
+	For   quorum.Hash
+	Share quorum.Share
+}
+
+// Code implements the canonical encoding.
+func (m *VouchShare) Code(c *wire.Coder) {
+	m.For.Code(c)
+	m.Share.Code(c)
 }
 
 // Vouched hands a finished vouch to the whole section.

@@ -34,7 +34,8 @@ var Nobody quorum.PublicKey
 
 // fetch is the one conversation in progress about the chain beyond one head.
 type fetch struct {
-	id      uint64
+	id      uint64 // of its first question, from which the others count up
+	asked   uint64
 	head    address.Prefix
 	wants   []want
 	waiters env.Waitlist
@@ -42,6 +43,7 @@ type fetch struct {
 	asking  want
 	scope   address.Prefix
 	source  *chain.Contact // nil if the question is routed
+	brief   bool           // an abridged trail is worth trying
 	attempt int
 	unheard int       // attempts in a row that brought no answer to believe
 	began   time.Time // the last attempt
@@ -61,6 +63,9 @@ type want struct {
 func (t *Trust) Await(ref chain.Ref, hint quorum.PublicKey, then func()) {
 	if _, err := t.atlas.Key(t.env.Now, ref); !atlas.Missing(err) {
 		then()
+		return
+	}
+	if t.awaitTable(ref, func() { t.Await(ref, hint, then) }) {
 		return
 	}
 	place := ref.Prefix.First()
@@ -126,8 +131,14 @@ func (t *Trust) attempt(f *fetch) {
 	f.asking = f.wants[t.env.Rand.IntN(len(f.wants))]
 	f.scope, f.source, f.heard = f.asking.scope, t.source(f), false
 	f.began, f.pages = t.env.Now, 0
+	f.brief = f.attempt == 0 && f.source != nil && t.fellow(f.source.Key) && !t.follows(f.scope)
+	if _, unproved := t.atlas.Pending(f.asking.place); unproved {
+		f.brief = false // that may be what came with a proposal
+	}
 	t.ask(f)
 }
+
+func (t *Trust) fellow(node quorum.PublicKey) bool { return t.atlas.Own().Roster.Has(node) }
 
 func (t *Trust) source(f *fetch) *chain.Contact {
 	// Hints are tried again now and then, since all the nodes that are known here may have gone.
@@ -189,11 +200,12 @@ func (t *Trust) ask(f *fetch) {
 	target := t.atlas.Head(f.asking.place)
 	followed := t.follows(target.Prefix)
 	ask := &peer.Ask{
-		ID: f.id, Address: f.asking.place, Known: t.atlas.Known(f.scope),
+		ID: f.id + f.asked, Brief: f.brief, Address: f.asking.place, Known: t.atlas.Known(f.scope),
 		Census:     followed,
 		Checkpoint: followed && t.adrift(f, target),
 		Forward:    f.asking.hint == Nobody || f.attempt > 0,
 	}
+	f.asked++
 	t.env.Set(&f.timer, askTimeout+time.Duration(min(f.attempt, 4))*askTimeout/3, func() { t.conclude(f) })
 	if f.source != nil {
 		t.env.Send(*f.source, ask)
@@ -234,7 +246,7 @@ func (t *Trust) route(ask *peer.Ask, attempt int, told func(*peer.Tell)) {
 // Tell takes a direct answer.
 func (t *Trust) Tell(m *peer.Tell) {
 	for _, f := range t.fetches {
-		if f.id == m.ID {
+		if m.ID-f.id < f.asked {
 			t.told(f, m)
 			return
 		}
@@ -267,6 +279,9 @@ func (t *Trust) told(f *fetch, m *peer.Tell) {
 		} else {
 			t.resume(f) // a source with nothing new must not make the fetch spin
 		}
+	case f.brief && len(m.Proof.Trail) > 0:
+		f.brief = false
+		t.ask(f)
 	case f.attempt == 0, f.source == nil && f.attempt < relay.FirstGuarded && !reached && atlas.LastPage(&m.Proof):
 		t.conclude(f)
 	}

@@ -15,6 +15,10 @@ import (
 const (
 	heritageStep  = time.Second
 	heritageSteps = 10 // after which whatever is missing is fetched when it is needed
+	// A node that meets a key this many links ahead asks its section for the table, which
+	// is likely to bring it level with all sections at once. It waits for that so many steps.
+	farBehind    = 32
+	patientSteps = 2
 )
 
 // heritage is a table of trusted keys on its way from a section's members.
@@ -39,11 +43,30 @@ func (t *Trust) Inherit(from atlas.Section) bool {
 	if t.heritage != nil {
 		t.env.Stop(&t.heritage.timer)
 	}
-	t.heritage = &heritage{
-		from: from, blocking: from.Ref == t.atlas.Own().Ref,
-		reports: map[chain.Ref]quorum.Seats{}, asked: map[quorum.Hash]bool{},
-	}
+	t.beginHeritage(from, from.Ref == t.atlas.Own().Ref)
+	return true
+}
+
+func (t *Trust) beginHeritage(from atlas.Section, blocking bool) {
+	t.inherited = t.env.Now
+	t.heritage = &heritage{from: from, blocking: blocking, reports: map[chain.Ref]quorum.Seats{}, asked: map[quorum.Hash]bool{}}
 	t.pressHeritage()
+}
+
+// awaitTable reports whether it has put off the search for a distant key, because a table
+// may bring it. Anyone can name such a key, so that is tried only once in a renewal.
+func (t *Trust) awaitTable(ref chain.Ref, again func()) bool {
+	if ref.Generation < t.atlas.Head(ref.Prefix.First()).Generation+farBehind || t.follows(ref.Prefix) {
+		return false
+	}
+	own := t.atlas.Own()
+	if t.heritage == nil && t.env.Now.Sub(t.inherited) > t.env.Net.Params.Renewal && t.atlas.Settled() && t.atlas.Live(own.Key) && len(own.Members) > 1 {
+		t.beginHeritage(*own, false)
+	}
+	if t.heritage == nil || t.heritage.steps > patientSteps {
+		return false
+	}
+	t.env.Wait(&t.heirs, again)
 	return true
 }
 
@@ -61,13 +84,18 @@ func (t *Trust) pressHeritage() {
 	t.env.Set(&h.timer, heritageStep, t.pressHeritage)
 	clear(h.asked)
 	t.askKeys()
+	t.env.Resume(&t.heirs)
 }
 
 // askKeys asks for each key that is agreed on, from one of those who reported it.
 func (t *Trust) askKeys() {
 	h := t.heritage
 	h.wanted = slices.DeleteFunc(h.wanted, func(ref chain.Ref) bool { return !t.newer(ref) })
-	if len(h.wanted) == 0 && h.reported.Len() >= min(h.from.Roster.Quorum(), len(h.from.Roster)) {
+	others := len(h.from.Roster)
+	if h.from.Roster.Has(t.env.Self.Key) {
+		others--
+	}
+	if len(h.wanted) == 0 && h.reported.Len() >= min(h.from.Roster.Quorum(), others) {
 		t.endHeritage()
 		return
 	}
@@ -97,6 +125,7 @@ func (t *Trust) endHeritage() {
 	t.env.Stop(&t.heritage.timer)
 	t.heritage = nil
 	t.follow()
+	t.env.Resume(&t.heirs)
 }
 
 // Table takes one member's report.
@@ -136,6 +165,7 @@ func (t *Trust) Keys(m *peer.Keys) {
 	}
 	t.atlas.Inherit(keys)
 	t.askKeys()
+	t.env.Resume(&t.heirs)
 }
 
 // Kin reports whether a node may see what this one holds under a prefix: it belongs

@@ -33,7 +33,7 @@ func (t *Trust) Arrived(arrival *relay.Arrival, m *peer.Ask) {
 	if m.Address != arrival.To {
 		return
 	}
-	m.Forward = false
+	m.Forward, m.Brief = false, false
 	t.serve(m, func(tell *peer.Tell) {
 		// Every relay passes on every author's answer, and a page of links is large.
 		if len(tell.Proof.Links) > atlas.MaxPushed && arrival.Rank() >= longAnswers {
@@ -94,7 +94,13 @@ func (t *Trust) suffices(ask *peer.Ask, head chain.Trusted) bool {
 
 // tell answers from what the node has, and reports whether that is all it takes.
 func (t *Trust) tell(ask *peer.Ask, head chain.Trusted) (*peer.Tell, bool) {
-	proof, whole := t.atlas.Proof(head.Ref, ask.Known)
+	var proof chain.Proof
+	var whole bool
+	if ask.Brief {
+		proof = t.atlas.Brief(head.Ref, ask.Known)
+	} else {
+		proof, whole = t.atlas.Proof(head.Ref, ask.Known)
+	}
 	tell := &peer.Tell{ID: ask.ID, Key: head.Ref, Proof: proof}
 	if !atlas.LastPage(&proof) {
 		return tell, whole
@@ -173,6 +179,7 @@ func (t *Trust) vet(ask *peer.Ask, answer *peer.Tell, pass func(*peer.Tell)) {
 		if atlas.LastPage(&tell.Proof) {
 			if !whole && t.atlas.CheckTrail(t.env.Now, head.Ref, answer.Proof.Trail) == nil {
 				tell.Proof.Trail = answer.Proof.Trail
+				t.atlas.KeepTrail(answer.Proof.Trail)
 			}
 			if checkpoint := answer.Proof.Checkpoint; checkpoint != nil && checkpoint.Check(t.env.Net) == nil {
 				tell.Proof.Checkpoint = checkpoint

@@ -27,8 +27,12 @@ type Trust struct {
 
 	fetches  map[address.Prefix]*fetch
 	vouching map[quorum.Hash]*vouching
+	cosigning
 	checking map[quorum.Hash]*checkpointing
 	heritage *heritage
+	heirs    env.Waitlist // who hope that it will spare them a long chain
+	// inherited is when a table was last asked for.
+	inherited time.Time
 	// forwarding counts the questions being routed for others.
 	forwarding int
 

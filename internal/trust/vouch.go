@@ -21,13 +21,16 @@ type vouching struct {
 	by    chain.Ref
 	tally *quorum.Tally
 	ref   chain.Ref
-	timer env.Timer
+	// commitments came with the signatures, by seat.
+	commitments [quorum.MaxSeats]*quorum.Commitment
+	timer       env.Timer
 }
 
 // planVouches sees to it that the section vouches for each neighbour under its
 // present key. Members take turns, so normally just one does the work.
 func (t *Trust) planVouches() {
 	own, serving := t.atlas.Serving()
+	t.cosigning.turnTo(own.Ref)
 	wanted := map[quorum.Hash]bool{}
 	for _, neighbour := range t.atlas.Neighbours() {
 		id := neighbour.Ref.ID
@@ -63,11 +66,12 @@ func (t *Trust) gather(v *vouching) {
 	}
 	t.env.Set(&v.timer, max(vouchRetry, time.Duration(len(own.Roster))*vouchTurn), func() { t.gather(v) })
 	t.env.SendAll(own.Members, &peer.AskVouch{By: v.by, For: v.ref})
-	t.VouchVote(t.env.Self.Key, t.vouchVote(v.by, v.ref))
+	t.VouchVote(t.env.Self.Key, t.vouchVote(t.env.Self.Key, v.by, v.ref))
 }
 
-func (t *Trust) vouchVote(by, neighbour chain.Ref) *peer.VouchVote {
-	return &peer.VouchVote{For: neighbour.ID, Signature: t.env.Sign(chain.VouchDigest(t.env.Net, by.ID, neighbour))}
+func (t *Trust) vouchVote(gatherer quorum.PublicKey, by, neighbour chain.Ref) *peer.VouchVote {
+	signature := t.env.Sign(chain.VouchDigest(t.env.Net, by.ID, neighbour))
+	return &peer.VouchVote{For: neighbour.ID, Signature: signature, Commitment: t.commit(gatherer, by, neighbour)}
 }
 
 // AskVouch signs for a neighbour's key, once this node trusts it too.
@@ -84,7 +88,7 @@ func (t *Trust) AskVouch(from quorum.PublicKey, m *peer.AskVouch) {
 	default:
 		t.Await(m.For, from, func() {
 			if own, serving := t.atlas.Serving(); serving && own.Ref == m.By && t.atlas.Counts(m.For) {
-				t.env.Send(chain.Contact{Key: from}, t.vouchVote(m.By, m.For))
+				t.env.Send(chain.Contact{Key: from}, t.vouchVote(from, m.By, m.For))
 			}
 		})
 	}
@@ -94,15 +98,22 @@ func (t *Trust) AskVouch(from quorum.PublicKey, m *peer.AskVouch) {
 func (t *Trust) VouchVote(from quorum.PublicKey, m *peer.VouchVote) {
 	own := t.atlas.Own()
 	v, ok := t.vouching[m.For]
-	if !ok || v.by != own.Ref || t.atlas.Vouched(m.For) {
+	if !ok || v.by != own.Ref || t.atlas.Vouched(m.For) || !own.Roster.Has(from) {
 		return
 	}
 	v.tally.Add(from, m.Signature)
+	v.commitments[own.Roster.Seat(from)] = m.Commitment
 	if certificate, ok := v.tally.Certificate(own.Roster.Quorum()); ok {
-		vouch := &chain.Vouch{By: *own.Key, For: v.ref, Certificate: certificate}
-		t.atlas.KeepVouch(vouch)
-		t.env.SendAll(own.Nodes(), &peer.Vouched{Vouch: *vouch})
+		t.publish(v.ref, certificate)
+		t.planJoint(v, certificate.Signers)
 	}
+}
+
+func (t *Trust) publish(neighbour chain.Ref, certificate quorum.Certificate) {
+	own := t.atlas.Own()
+	vouch := &chain.Vouch{By: *own.Key, For: neighbour, Certificate: certificate}
+	t.atlas.KeepVouch(vouch)
+	t.env.SendAll(own.Nodes(), &peer.Vouched{Vouch: *vouch})
 }
 
 // Vouched keeps a vouch by the node's own section. It is also how reserves,
@@ -113,7 +124,7 @@ func (t *Trust) Vouched(from quorum.PublicKey, m *peer.Vouched) {
 		return
 	}
 	t.Await(by, from, func() {
-		if !t.atlas.Counts(by) || (by == t.atlas.Own().Ref && t.atlas.Vouched(m.For.ID)) {
+		if !t.atlas.Counts(by) || !t.atlas.Improves(&m.Vouch) {
 			return
 		}
 		if err := m.Check(t.env.Net); err != nil {

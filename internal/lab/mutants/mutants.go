@@ -98,7 +98,7 @@ func mutants() []mutant {
 		"first := c.Generation * golden >> 48", "first := uint64(c.Key[0])",
 		simulated("TestHandoversGoOnWith/usurp"), "liveness at",
 	}, {
-		"always attaching the last link", "internal/atlas/evidence.go",
+		"always attaching the last link", "internal/atlas/told.go",
 		"theirs, ours chain.Ref) []chain.Link {", "theirs, ours chain.Ref) []chain.Link {\nkey, _ := a.Lookup(ours.ID)\nparents, _ := a.Parents(key.Key)\ntheirs = parents[0].Ref",
 		silent, "P5 at",
 	}}

@@ -1,0 +1,104 @@
+package trust
+
+import (
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// A vouch is made once and then checked by much of the network, so it is worth a
+// second exchange to sign it jointly. Nothing waits for that: the list is handed
+// round first, and stays if one of its signers gives no share.
+
+// cosigning is the joint vouches in the making under one key of the node's section.
+type cosigning struct {
+	under  chain.Ref
+	offers map[offerName]offer         // this node's, as a signer
+	joints map[quorum.Hash]*jointVouch // by the key vouched for, as the gatherer
+}
+
+type offerName struct {
+	gatherer  quorum.PublicKey
+	neighbour quorum.Hash
+}
+
+// offer is a nonce that is good for one vouch, which the node has signed plainly.
+type offer struct {
+	neighbour chain.Ref
+	nonce     *quorum.Nonce
+}
+
+type jointVouch struct {
+	*quorum.Joint
+	neighbour chain.Ref
+}
+
+func (c *cosigning) turnTo(own chain.Ref) {
+	if c.under != own {
+		*c = cosigning{own, map[offerName]offer{}, map[quorum.Hash]*jointVouch{}}
+	}
+}
+
+func (t *Trust) commit(gatherer quorum.PublicKey, by, neighbour chain.Ref) *quorum.Commitment {
+	cosigner, ok := t.env.Net.Cosigner()
+	if !ok {
+		return nil
+	}
+	nonce, commitment := cosigner.NewNonce(t.env.Secret)
+	t.cosigning.turnTo(by)
+	t.offers[offerName{gatherer, neighbour.ID}] = offer{neighbour, nonce}
+	return &commitment
+}
+
+// planJoint asks the signers of a list to sign again, as one.
+func (t *Trust) planJoint(v *vouching, signers quorum.Seats) {
+	own := t.atlas.Own()
+	var commitments []quorum.Commitment
+	for seat := range signers.All() {
+		if v.commitments[seat] == nil {
+			return
+		}
+		commitments = append(commitments, *v.commitments[seat])
+	}
+	plan, ok := t.env.Net.NewPlan(signers, commitments)
+	if !ok {
+		return
+	}
+	joint, _ := t.env.Net.NewJoint(own.Roster, plan, chain.VouchDigest(t.env.Net, v.by.ID, v.ref)) // the plan fits the roster
+	t.joints[v.ref.ID] = &jointVouch{joint, v.ref}
+	for _, signer := range own.Roster.Members(signers) {
+		t.env.Send(chain.Contact{Key: signer}, &peer.VouchPlan{For: v.ref.ID, Plan: plan})
+	}
+}
+
+// VouchPlan gives this node's share, once.
+func (t *Trust) VouchPlan(from quorum.PublicKey, m *peer.VouchPlan) {
+	name := offerName{from, m.For}
+	offer, ok := t.offers[name]
+	delete(t.offers, name)
+	own, serving := t.atlas.Serving()
+	if !ok || !serving || own.Ref != t.under || !t.atlas.Counts(offer.neighbour) {
+		return
+	}
+	if joint, ok := t.env.Net.NewJoint(own.Roster, m.Plan, chain.VouchDigest(t.env.Net, own.Ref.ID, offer.neighbour)); ok {
+		if share := joint.Sign(t.env.Secret, offer.nonce); share != nil {
+			t.env.Send(chain.Contact{Key: from}, &peer.VouchShare{For: m.For, Share: *share})
+		}
+	}
+}
+
+// VouchShare takes a signer's share, and hands round the vouch once it is whole.
+func (t *Trust) VouchShare(from quorum.PublicKey, m *peer.VouchShare) {
+	own := t.atlas.Own()
+	joint, ok := t.joints[m.For]
+	if !ok || own.Ref != t.under {
+		return
+	}
+	if joint.Add(from, &m.Share); joint.Awaited() != 0 {
+		return
+	}
+	delete(t.joints, m.For)
+	if certificate, ok := joint.Certificate(); ok {
+		t.publish(joint.neighbour, t.env.Net.StateKey(own.Roster, certificate))
+	}
+}
