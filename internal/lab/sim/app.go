@@ -181,16 +181,14 @@ func (a *App) add(from *Node, proof *chain.Proof, asked time.Duration) error {
 	if proof.Empty() {
 		return nil
 	}
-	for i := range proof.Links {
-		parent := proof.Links[i].Parent
-		if at, ok := a.learned[parent]; ok && at < asked && a.w.quiet != nil && !from.hostile {
+	for _, parent := range a.w.ledger.parents(proof.Links) {
+		if at, ok := a.learned[parent]; ok && at < asked && !from.hostile {
 			a.w.fail(OnlyNew, "%v sent %v the link from %v, which it had said it knew", from, a, a.w.ledger.keys[parent].Ref)
 		}
 	}
 	_, err := a.verifier.Add(a.w.Now(), proof)
 	a.w.ledger.take(a.Name, a.verifier)
-	for i := range proof.Links {
-		parent := proof.Links[i].Parent
+	for _, parent := range a.w.ledger.parents(proof.Links) {
 		if _, known := a.learned[parent]; !known {
 			if _, accepted := a.verifier.Successor(parent); accepted {
 				a.learned[parent] = a.w.now

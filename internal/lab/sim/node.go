@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
@@ -40,6 +41,7 @@ type Node struct {
 	// What it follows and trusts, as the checker last read them; nil once its chain has changed.
 	followed []chain.Trusted
 	heads    []chain.Trusted
+	learned  map[quorum.Hash]time.Duration // when it accepted the link from each key, if that was during the run
 
 	*process      // nil while it is down
 	dark     bool // down without power, so that nothing answers for it
@@ -66,6 +68,7 @@ type process struct {
 	conns   map[quorum.PublicKey]*conn
 	losing  map[quorum.PublicKey]bool // peers for which a Lost is on its way
 	calls   map[call.ID]*exchange
+	dealings
 }
 
 // durable is a frame that waits until so many turns are synced.
@@ -95,6 +98,7 @@ func (w *World) addNode(secret *quorum.Secret, endpoint string, store *kv.Memory
 		Contact: chain.Contact{Key: key, Endpoint: endpoint, API: endpoint},
 		w:       w, index: len(w.nodes), secret: secret, place: w.newPlace(),
 		disk: &disk{Memory: store, sharedKeys: w.keys, unwatched: true}, backup: store.Clone(), forgot: -1,
+		learned: map[quorum.Hash]time.Duration{},
 	}
 	n.log = w.logger(n.Name)
 	w.nodes = append(w.nodes, n)
@@ -123,7 +127,8 @@ func (n *Node) Start() {
 	machine = n.arm(config, n.disk, machine)
 	n.dark, n.gone, n.followed = false, false, nil
 	n.process = &process{
-		machine: machine, turnAt: never,
+		dealings: dealings{map[address.Address]uint64{}, map[handing]bool{}},
+		machine:  machine, turnAt: never,
 		conns: map[quorum.PublicKey]*conn{}, losing: map[quorum.PublicKey]bool{}, calls: map[call.ID]*exchange{},
 	}
 	if n.leaving {
@@ -187,8 +192,10 @@ func (n *Node) turn() {
 			}
 		}
 	}
-	n.w.post.written(n, n.disk.commit())
+	writes := n.disk.commit()
+	n.w.post.written(n, writes)
 	n.w.ledger.watch(n)
+	n.w.checkOnlyNew(n, writes, effects.Sends)
 	n.carryOut(&effects, now)
 }
 

@@ -53,10 +53,10 @@ func (w *World) checkFrame(from, to *Node, data []byte) {
 	}
 	messages, _ := peer.Decode(data)
 	for _, m := range slices.DeleteFunc(messages, w.enemy.handled) {
-		for _, link := range w.linksFor(to, m) {
-			recent := slices.ContainsFunc(w.ledger.links[q.links:], func(l *chain.Link) bool { return l.Parent == link.Parent })
-			if _, known := q.known[to].Successor(link.Parent); known && !recent {
-				w.fail(OnlyNew, "%v sent %v the link from %v, which it already had, in %s", from, to, w.ledger.keys[link.Parent].Ref, describe(m))
+		for _, parent := range w.ledger.parents(w.linksFor(to, m)) {
+			recent := slices.ContainsFunc(w.ledger.links[q.links:], func(l *chain.Link) bool { return l.Parent == parent })
+			if _, known := q.known[to].Successor(parent); known && !recent {
+				w.fail(OnlyNew, "%v sent %v the link from %v, which it already had, in %s", from, to, w.ledger.keys[parent].Ref, describe(m))
 			}
 		}
 	}

@@ -103,10 +103,11 @@ type World struct {
 	// outlasted is the last moment of an outage that was too long to heal by itself, or zero.
 	outlasted time.Time
 
-	ledger ledger
-	post   post
-	quiet  *quiet
-	enemy  enemy
+	ledger    ledger
+	post      post
+	quiet     *quiet
+	questions map[quorum.Hash]question
+	enemy     enemy
 
 	figures   Figures
 	trace     uint64
@@ -117,7 +118,7 @@ type World struct {
 func New(setup Setup) *World {
 	w := &World{
 		setup: setup, dice: newDice(setup.Seed, 0), epoch: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC),
-		byKey: map[quorum.PublicKey]*Node{}, listeners: map[string][]*Node{}, keys: sharedKeys{},
+		byKey: map[quorum.PublicKey]*Node{}, listeners: map[string][]*Node{}, keys: sharedKeys{}, questions: map[quorum.Hash]question{},
 	}
 	w.log = w.logger("")
 	w.post.w = w
