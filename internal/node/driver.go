@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/rawio"
 	"github.com/lanternet/lanternet/internal/store"
 	"github.com/lanternet/lanternet/internal/transport"
 	"github.com/lanternet/lanternet/quorum"
@@ -50,10 +51,15 @@ func (d *driver) run(ctx context.Context, leave <-chan struct{}) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer d.calls.close()
+	alarm := new(alarm)
+	if alarm.Alarm, err = rawio.NewAlarm(func() { signal(d.inbox.ready) }); err != nil {
+		return err
+	}
+	defer alarm.Close()
 	done := make(chan struct{})
 	go func() {
 		defer close(d.wantSync)
-		d.turns(ctx)
+		d.turns(ctx, alarm)
 	}()
 	go func() {
 		defer close(done)
@@ -79,9 +85,8 @@ func (d *driver) run(ctx context.Context, leave <-chan struct{}) (err error) {
 	}
 }
 
-func (d *driver) turns(ctx context.Context) {
-	alarm := time.NewTimer(0)
-	defer alarm.Stop()
+func (d *driver) turns(ctx context.Context, alarm *alarm) {
+	alarm.set(now())
 	out := courier{driver: d}
 	var inputs []core.Input
 	for {
@@ -89,7 +94,6 @@ func (d *driver) turns(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-d.inbox.ready:
-		case <-alarm.C:
 		}
 		runtime.Gosched() // lets the other readers that woke with this one add to the turn
 		inputs = d.inbox.take(inputs)
@@ -105,11 +109,7 @@ func (d *driver) turns(ctx context.Context) {
 		if effects.Left {
 			return
 		}
-		if effects.WakeAt.IsZero() {
-			alarm.Stop()
-		} else {
-			alarm.Reset(time.Until(effects.WakeAt))
-		}
+		alarm.set(effects.WakeAt)
 		d.awaitDisk(ctx)
 	}
 }
@@ -132,6 +132,28 @@ func (d *driver) turn(inputs []core.Input) core.Effects {
 // now is the wall clock alone, which goes on while the machine sleeps, as a key's
 // lifetime does. The protocol itself copes with its being set back.
 func now() time.Time { return time.Now().Round(0) }
+
+// alarm starts a turn at the time that the machine asks for.
+type alarm struct {
+	*rawio.Alarm
+	at    time.Time // on the wall clock
+	rings time.Time // on the steady one, by which it goes
+}
+
+// set spares the system call if the alarm is still to ring at that time, as it is after most turns.
+func (a *alarm) set(at time.Time) {
+	present := time.Now()
+	rings := present.Add(at.Sub(present))
+	switch {
+	case at.IsZero():
+		a.Stop()
+	case at.Equal(a.at) && present.Before(a.rings) && a.rings.Sub(rings) < time.Millisecond:
+		return
+	default:
+		a.Set(rings.Sub(present))
+	}
+	a.at, a.rings = at, rings
+}
 
 // holdDurable keeps back the frames that must wait for a sync, and returns the rest.
 func (d *driver) holdDurable(sends []core.Send) []core.Send {

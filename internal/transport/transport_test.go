@@ -46,11 +46,11 @@ func (p *party) Receive(from quorum.PublicKey, frame []byte) {
 func (p *party) Lost(peer quorum.PublicKey)    { p.lost <- peer }
 func (p *party) Reached(contact chain.Contact) { p.reached <- contact }
 
-func newParty(t *testing.T, tweak func(*limits)) *party {
+func newParty(t testing.TB, tweak func(*limits)) *party {
 	return partyAt(t, quorum.GenerateSecret(), "127.0.0.1:0", tweak)
 }
 
-func partyAt(t *testing.T, secret *quorum.Secret, endpoint string, tweak func(*limits)) *party {
+func partyAt(t testing.TB, secret *quorum.Secret, endpoint string, tweak func(*limits)) *party {
 	listener, err := net.Listen("tcp", endpoint)
 	must(t, err)
 	p := &party{
@@ -66,7 +66,7 @@ func partyAt(t *testing.T, secret *quorum.Secret, endpoint string, tweak func(*l
 	return p
 }
 
-func identityOf(t *testing.T, secret *quorum.Secret) *Identity {
+func identityOf(t testing.TB, secret *quorum.Secret) *Identity {
 	id, err := NewIdentity(quorum.Hash{1}, secret)
 	must(t, err)
 	return id
@@ -80,14 +80,14 @@ func rogue(t *testing.T, p *party) *conn {
 	return c
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func next[T any](t *testing.T, c <-chan T) T {
+func next[T any](t testing.TB, c <-chan T) T {
 	t.Helper()
 	select {
 	case v := <-c:
@@ -107,7 +107,7 @@ func eventually(t *testing.T, what string, ok func() bool) {
 	}
 }
 
-func exchange(t *testing.T, from, to *party, frame []byte) {
+func exchange(t testing.TB, from, to *party, frame []byte) {
 	t.Helper()
 	from.Send(to.contact, [][]byte{frame})
 	if got := next(t, to.frames); got.from != from.contact.Key || !bytes.Equal(got.frame, frame) {

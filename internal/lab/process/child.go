@@ -76,6 +76,11 @@ func runChild() error {
 	defer pprof.StopCPUProfile() // waits for one that is being written
 
 	c := &child{network: newNetwork(secret.Public(), spec.RTT, m), reports: make(chan report, 1), attacks: make(chan attack.Order, queuedOrders)}
+	alarm, err := rawio.NewAlarm(c.network.release)
+	if err != nil {
+		return err
+	}
+	c.network.setAlarm = alarm.Set
 	c.within = spec.Within
 	c.network.cut(spec.Cuts)
 	config.Leave, config.API = leave.Done(), meteredListener{config.API, &m.apiBytes}

@@ -21,21 +21,20 @@ const (
 )
 
 // network stands between a node and its transport. It delays and drops frames
-// on their way out, where one timer serves all that a turn sends to a site.
+// on their way out, where one alarm serves all that a turn sends to a site.
 type network struct {
-	self   quorum.PublicKey
-	rtt    workload.RoundTrips
-	meters *meters
-	out    transport.Sender
-	in     transport.Receiver
-	timer  *time.Timer
+	self     quorum.PublicKey
+	rtt      workload.RoundTrips
+	meters   *meters
+	out      transport.Sender
+	in       transport.Receiver
+	setAlarm func(after time.Duration) // which calls release
 
-	releasing sync.Mutex // keeps frames in order when timers overlap
-	mu        sync.Mutex
-	groups    []map[quorum.PublicKey]bool
-	dropped   map[quorum.PublicKey]bool      // and not yet reported lost
-	open      map[quorum.PublicKey]time.Time // when a connection was, or will be, ready
-	queue     []parcel                       // soonest first
+	mu      sync.Mutex
+	groups  []map[quorum.PublicKey]bool
+	dropped map[quorum.PublicKey]bool      // and not yet reported lost
+	open    map[quorum.PublicKey]time.Time // when a connection was, or will be, ready
+	queue   []parcel                       // soonest first
 }
 
 type parcel struct {
@@ -45,9 +44,7 @@ type parcel struct {
 }
 
 func newNetwork(self quorum.PublicKey, rtt workload.RoundTrips, m *meters) *network {
-	n := &network{self: self, rtt: rtt, meters: m, dropped: map[quorum.PublicKey]bool{}, open: map[quorum.PublicKey]time.Time{}}
-	n.timer = time.AfterFunc(time.Hour, n.release)
-	return n
+	return &network{self: self, rtt: rtt, meters: m, dropped: map[quorum.PublicKey]bool{}, open: map[quorum.PublicKey]time.Time{}}
 }
 
 func (n *network) cut(groups [][]quorum.PublicKey) {
@@ -108,20 +105,18 @@ func (n *network) hold(to chain.Contact, frames [][]byte) bool {
 	p := parcel{start.Add(wait), to, slices.Clone(frames)}
 	at := sort.Search(len(n.queue), func(i int) bool { return n.queue[i].due.After(p.due) })
 	if n.queue = slices.Insert(n.queue, at, p); at == 0 {
-		n.timer.Reset(wait)
+		n.setAlarm(wait)
 	}
 	return true
 }
 
 func (n *network) release() {
-	n.releasing.Lock()
-	defer n.releasing.Unlock()
 	for p, ok := n.due(); ok; p, ok = n.due() {
 		n.send(p.to, p.frames)
 	}
 }
 
-// due takes the next parcel, or else sets the timer for it.
+// due takes the next parcel, or else sets the alarm for it.
 func (n *network) due() (parcel, bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -130,7 +125,7 @@ func (n *network) due() (parcel, bool) {
 	}
 	p := n.queue[0]
 	if wait := time.Until(p.due); wait > 0 {
-		n.timer.Reset(wait)
+		n.setAlarm(wait)
 		return parcel{}, false
 	}
 	n.queue[0], n.queue = parcel{}, n.queue[1:]

@@ -71,7 +71,8 @@ func TestDelaysAndPartitions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		near, far, w := chain.Contact{Key: quorum.PublicKey{2}}, chain.Contact{Key: quorum.PublicKey{1}}, &wires{start: time.Now()}
 		n := newNetwork(quorum.PublicKey{4}, workload.RoundTrips{{10, 80}, {80, 10}}, new(meters))
-		n.out, n.in = w, w
+		timer := time.AfterFunc(time.Hour, n.release)
+		n.out, n.in, n.setAlarm = w, w, func(after time.Duration) { timer.Reset(after) }
 		send := func(to chain.Contact, text string) { n.Send(to, [][]byte{[]byte(text)}) }
 
 		n.Receive(near.Key, nil)
