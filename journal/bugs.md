@@ -100,6 +100,10 @@ those of the day. All are in `TestSeeds`, and the tests named are scripts that f
 - **A merge took over 20 s, with one side sealed (P4).** New members could not judge an old key that a newcomer had worked on, and voted against
   every proposal that named it (9937; `TestMembersThatCannotJudgeANewcomersWorkDoNotHoldUpALink` in `internal/core`). It takes a third
   of the members to be newer than a newcomer's ticket. See [sections-and-admission.md](sections-and-admission.md).
+- The only anchor came back with one of its keys expired, and asked its section again and again for a checkpoint that only it could sign, when a
+  neighbour's vouch would have done (11247; `TestTheOnlyAnchorFindsItsWayBackByANeighboursVouch`). The simulated operator used to step in and hide that.
+- A newcomer whose clock stepped forward thought that it had knocked for two minutes, and drew another place. It was seated in the first as well,
+  and with two crashes that cost the section its quorum (11653; `TestANewcomerKeepsItsPlaceWhenItsClockSteps`). It now counts its knocks.
 - A leaver waited for ever in a section of four with one silent member (3871; `TestALeaverGetsOutOfASmallestSectionWithASilentMember`). See [merging.md](merging.md).
 
 ## Receipts that came 30 s after a heal

@@ -15,8 +15,9 @@ import (
 
 const (
 	knockEvery = time.Second
-	// A newcomer that is kept waiting this long by a section that answers draws another place.
-	knockFor = 2 * time.Minute
+	// A newcomer that a section answers this often without admitting it, for about two minutes, draws another
+	// place. It does not go by the clock, which may step: the place that it gives up may be granted yet.
+	maxKnocks = 60
 	// workSlice hashes are tried in one turn, so that the node goes on answering.
 	workSlice = 1 << 14
 	// A candidate is forgotten unless it keeps knocking.
@@ -28,7 +29,7 @@ const (
 type joining struct {
 	within  address.Prefix
 	working *peer.Join
-	since   time.Time // of knocking with the present ticket
+	knocks  int // with the present ticket
 	knock   env.Timer
 }
 
@@ -44,7 +45,7 @@ func (m *Membership) Aim(within address.Prefix) { m.within = within }
 // join keeps a node that is in no section working its way into one.
 func (m *Membership) join() {
 	if !m.knock.Running() && !m.leaving {
-		m.since = m.env.Now
+		m.knocks = 0
 		m.env.Set(&m.knock, 0, m.step)
 	}
 }
@@ -65,12 +66,13 @@ func (m *Membership) step() {
 		if m.Placed && own.Census == nil {
 			return // it may well be listed
 		}
-		if m.Ticket == nil || m.recent(m.Ticket.Key) != nil || m.env.Now.Sub(m.since) > knockFor {
+		if m.Ticket == nil || m.recent(m.Ticket.Key) != nil || m.knocks >= maxKnocks {
 			m.working = &peer.Join{Contact: m.env.Self, Key: own.Ref, Nonce: uint64(m.env.Rand.Uint32())}
 			m.env.Set(&m.knock, 0, m.work)
 			return
 		}
 		m.Ticket.Contact = m.env.Self
+		m.knocks++
 		m.env.PromiseAll(own.Members, m.Ticket) // after a crash it must come back for this place, not another
 	})
 }
@@ -83,7 +85,7 @@ func (m *Membership) work() {
 			continue
 		}
 		m.env.Log.Info("found an address", "address", place.Prefix(16))
-		m.Placed, m.Address, m.Ticket, m.working, m.since = true, place, m.working, nil, m.env.Now
+		m.Placed, m.Address, m.Ticket, m.working, m.knocks = true, place, m.working, nil, 0
 		m.inherited = false
 		m.save()
 		m.atlas.Move(place, chain.Neighbourhood)

@@ -151,7 +151,8 @@ func (t *Trust) source(f *fetch) *chain.Contact {
 	case f.attempt%2 == 0 && t.atlas.CensusOf(target.Key) == nil && len(t.makers(target)) > 0:
 		nodes = t.makers(target)
 	case !t.atlas.Settled() || target.Ref == own.Ref:
-		if f.attempt == 0 || choice > 0 {
+		// Adrift, a neighbour's vouch may be the only help, since this node may itself be the anchor.
+		if f.attempt == 0 || (choice > 0 && (f.attempt%2 == 0 || !t.adrift(f, target))) {
 			nodes = own.Members
 		}
 	case !t.follows(target.Prefix) || (f.attempt > 0 && choice == 0):

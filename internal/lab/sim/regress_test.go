@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/lab/sim"
 )
@@ -156,5 +157,49 @@ func TestMailComesFromANeighbourWhoseKnownMembersHaveAllGone(t *testing.T) {
 	w.Run(10 * time.Second)
 	cut.Heal()
 	w.Await("the mail", 10*time.Second, func() bool { return !slices.ContainsFunc(streams, func(s *sim.Stream) bool { return s.Pending() > 0 }) })
+	finish(t, w)
+}
+
+// Its own section's key has expired, and nobody else could sign a checkpoint. But a neighbour's key is younger.
+func TestTheOnlyAnchorFindsItsWayBackByANeighboursVouch(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		setup := network(sim.Small(), 7, "0", "1")
+		setup.Seed += seed
+		setup.Params.Renewal, setup.Params.Lifetime, setup.Params.Grace, setup.Params.Skew = 2*time.Minute, 8*time.Minute, time.Minute, time.Second
+		w := sim.New(setup)
+		home, away := first("0"), first("1")
+		if !slices.ContainsFunc(w.Members(home), (*sim.Node).Anchor) {
+			home, away = away, home
+		}
+		anchor, key := w.Members(home)[slices.IndexFunc(w.Members(home), (*sim.Node).Anchor)], w.Section(home)
+		w.Await("a renewal", 5*time.Minute, func() bool { return w.Section(home).Ref != key.Ref })
+		w.Run(100 * time.Second)
+		w.Members(away)[0].Leave()
+		w.Run(5 * time.Second)
+		w.Pause(anchor).For(380 * time.Second)
+		w.Run(380 * time.Second)
+		w.Await("the anchor's return", sim.Deadline, func() bool {
+			status, _ := anchor.Status()
+			return status.Stage.Ready() && status.Key.Live(w.Network, w.Now())
+		})
+		finish(t, w)
+	}
+}
+
+func TestANewcomerKeepsItsPlaceWhenItsClockSteps(t *testing.T) {
+	t.Parallel()
+	w := sim.New(network(sim.Small(), 5, "0", "1"))
+	newcomer := w.Join()
+	var before call.Status
+	w.Await("a place", time.Minute, func() bool {
+		before, _ = newcomer.Status()
+		return before.Stage == call.Knocking
+	})
+	newcomer.Skew(130 * time.Second)
+	w.Rest()
+	if after, _ := newcomer.Status(); after.Node.Address != before.Node.Address {
+		t.Error("the newcomer drew another place")
+	}
 	finish(t, w)
 }
