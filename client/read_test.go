@@ -206,3 +206,18 @@ func TestDrainNeedsOnlyMoreThanAThird(t *testing.T) {
 		}
 	})
 }
+
+func TestAClientBesideAnotherUsesItsKeysButReadsItsOwnMail(t *testing.T) {
+	inWorld(t, func(w *world) {
+		sender := w.open(client.Config{Secret: alice(), Beside: w.connected(client.Config{Secret: secretIn("0001")})})
+		if first := w.delivered(w.send(sender, "1"), time.Minute); first.Links == 0 {
+			w.Error("the first receipt needed no proof, so the second shows nothing")
+		}
+		second := w.open(client.Config{Secret: alice(), Beside: sender})
+		if w.delivered(w.send(second, "1"), time.Minute).Links > 0 {
+			w.Error("links were fetched again")
+		}
+		reader := w.open(client.Config{Secret: bob(), Beside: w.connected(client.Config{Secret: secretIn("1101")})})
+		w.expect(reader.Drain(w.within(time.Minute)), "1", "1")
+	})
+}
