@@ -51,7 +51,7 @@ func simCommand() *cobra.Command {
 			var total campaign
 			for result := range sim.Campaign(cmd.Context(), seed, last, max(parallel, 1), draw) {
 				total.add(result)
-				if !asJSON && (result.Violation != nil || seed == last) {
+				if !asJSON && (result.Violation != nil || result.Redrawn != nil || seed == last) {
 					printRun(cmd.OutOrStdout(), result)
 				}
 				if first && len(total.Failed) > 0 {
@@ -79,19 +79,19 @@ func simCommand() *cobra.Command {
 type campaign struct {
 	Passed int
 	Failed []sim.Result
-	// Beyond are the seeds whose faults outran the assumptions, and which were checked only up to there.
-	Beyond []uint64
+	// Redrawn are the seeds whose faults outran the assumptions, and which were run again with fewer.
+	Redrawn []uint64
 	sim.Figures
 }
 
 func (c *campaign) add(result sim.Result) {
 	c.Figures.Add(result.Figures)
-	switch {
-	case result.Violation == nil:
+	if result.Redrawn != nil {
+		c.Redrawn = append(c.Redrawn, result.Seed)
+	}
+	if result.Violation == nil {
 		c.Passed++
-	case result.Violation.Promise == sim.Assumptions:
-		c.Beyond = append(c.Beyond, result.Seed)
-	default:
+	} else {
 		c.Failed = append(c.Failed, result)
 	}
 }
@@ -102,6 +102,9 @@ func printRun(out io.Writer, result sim.Result) {
 		verdict = result.Violation.Error()
 	}
 	fmt.Fprintf(out, "seed %d: %s\n    %s\n", result.Seed, verdict, result.Mix)
+	for _, reason := range result.Redrawn {
+		fmt.Fprintf(out, "    drawn again, after: %s\n", reason)
+	}
 }
 
 func (c *campaign) report(out io.Writer, asJSON bool) error {
@@ -110,7 +113,7 @@ func (c *campaign) report(out io.Writer, asJSON bool) error {
 			return err
 		}
 	} else {
-		fmt.Fprintf(out, "%d passed, %d failed, %d went beyond the assumptions\n", c.Passed, len(c.Failed), len(c.Beyond))
+		fmt.Fprintf(out, "%d passed, %d failed, %d were drawn again\n", c.Passed, len(c.Failed), len(c.Redrawn))
 		fmt.Fprintf(out, "%v simulated: %d messages, %d frames, %d handovers, %d splits, %d merges\nfaults: %v\n",
 			c.Simulated.Round(time.Second), c.Messages, c.Frames, c.Handovers, c.Splits, c.Merges, c.Faults)
 		for _, what := range slices.Sorted(maps.Keys(c.Attacks)) {

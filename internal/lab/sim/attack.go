@@ -75,6 +75,7 @@ func (w *World) recruit(kind attack.Kind) {
 	var group []*Node
 	for _, n := range shuffled(w.dice, w.members(pick(w.dice, w.ledger.heads).Key)) {
 		if w.corruptible(n) && (len(group) == 0 || w.dice.chance(0.9)) {
+			w.allowance--
 			n.hostile, group = true, append(group, n)
 		}
 	}

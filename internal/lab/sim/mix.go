@@ -156,17 +156,19 @@ func (w *World) corruptible(n *Node) bool {
 	small := func(head *entry) bool {
 		return head.Roster.Has(n.Contact.Key) && len(head.Roster) < w.Network.Params.MinSeats
 	}
-	return faulty < w.tolerance() && w.spare(n) && !slices.ContainsFunc(w.ledger.heads, small)
+	return w.allowance > 0 && faulty < w.tolerance() && w.spare(n) && !slices.ContainsFunc(w.ledger.heads, small)
 }
 
 func (w *World) subvert(how func(*Node)) {
 	if n := w.anyNode(); w.corruptible(n) {
+		w.allowance--
 		how(n)
 	}
 }
 
 func (w *World) loseDisk(n *Node, how func(*Node)) {
 	if w.corruptible(n) {
+		w.allowance--
 		w.Kill(n).For(w.spell())
 		how(n)
 	}

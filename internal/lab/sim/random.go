@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -22,7 +23,22 @@ type Draw struct {
 }
 
 // Random draws a network, a workload and a mix of faults from a seed, and runs them.
+// Rosters change after a fault is drawn, so a run may outrun the assumptions. Having been
+// checked that far, it is then run again without the last node to have turned faulty.
 func Random(seed uint64, draw Draw) Result {
+	var outran []string
+	for allowance := math.MaxInt; ; {
+		result, corrupted := randomWithin(seed, draw, allowance)
+		if v := result.Violation; v == nil || v.Promise != Assumptions || corrupted == 0 {
+			result.Redrawn = outran
+			return result
+		}
+		outran, allowance = append(outran, result.Violation.Error()), corrupted-1
+	}
+}
+
+// randomWithin lets at most so many nodes turn hostile or lose their disks, and also returns how many did.
+func randomWithin(seed uint64, draw Draw, allowance int) (Result, int) {
 	d := newDice(seed, 1)
 	setup := drawSetup(d)
 	setup.Seed, setup.Options = seed, draw.Options
@@ -60,6 +76,7 @@ func Random(seed uint64, draw Draw) Result {
 		setup.Latency, setup.Sync, setup.Resend, span.Round(time.Second), strings.Join(names, ","))
 
 	w := New(setup)
+	w.allowance = allowance
 	w.log.Info("sim: " + description)
 	if !w.failed() {
 		w.Load(2+d.IntN(6), pace*(1+3*d.Float64()), span+afterHealing)
@@ -74,7 +91,7 @@ func Random(seed uint64, draw Draw) Result {
 	w.Run(afterHealing)
 	result := w.Finish()
 	result.Mix = description
-	return result
+	return result, allowance - w.allowance
 }
 
 func drawSetup(d dice) Setup {

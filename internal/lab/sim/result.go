@@ -82,6 +82,7 @@ func (f *Figures) count(kind string, n int) {
 type Result struct {
 	Seed      uint64
 	Mix       string     // what Random drew
+	Redrawn   []string   // how earlier draws outran the assumptions
 	Violation *Violation // nil if the run passed
 	Trace     uint64     // a hash of every frame and its time
 	Figures

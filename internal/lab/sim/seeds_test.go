@@ -29,7 +29,7 @@ func TestSeeds(t *testing.T) {
 	for _, seed := range slices.Compact(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			checkDrawn(t, sim.Random(seed, sim.Draw{}))
+			check(t, sim.Random(seed, sim.Draw{}))
 		})
 	}
 }
@@ -37,19 +37,11 @@ func TestSeeds(t *testing.T) {
 func TestSeedsThatFailedUnderLongAbsences(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{497, 498, 552} {
-		checkDrawn(t, sim.Random(seed, sim.Draw{Only: []string{"absence", "shrink", "join", "crash", "power-at-handover"}}))
+		check(t, sim.Random(seed, sim.Draw{Only: []string{"absence", "shrink", "join", "crash", "power-at-handover"}}))
 	}
 }
 
 func TestRealSignatures(t *testing.T) {
 	t.Parallel()
-	checkDrawn(t, sim.Random(2, sim.Draw{Only: []string{"join", "shrink", "power-at-write"}, Options: sim.Options{Ed25519: true}}))
-}
-
-func checkDrawn(t *testing.T, result sim.Result) {
-	t.Helper()
-	if v := result.Violation; v != nil && v.Promise == sim.Assumptions {
-		t.Skipf("seed %d is checked only this far: %v", result.Seed, v)
-	}
-	check(t, result)
+	check(t, sim.Random(2, sim.Draw{Only: []string{"join", "shrink", "power-at-write"}, Options: sim.Options{Ed25519: true}}))
 }

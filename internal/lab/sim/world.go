@@ -94,6 +94,8 @@ type World struct {
 	calls     call.ID
 	apps      []*App
 
+	allowance int // of nodes that a drawn fault may yet make faulty
+
 	weather Weather
 	cuts    []*cut
 	outages []*Outage
