@@ -33,8 +33,16 @@ A crash is drawn only where the section can bear it, but rosters change after th
 into a section of five. Drawing so cautiously that this never happens would also leave out the interesting cases.
 So a crashed node keeps its disk, and is *recalled* if its section lacks a quorum after healing, as the design says that
 such a section stops until they return. Where that cannot help, because the missing are hostile or have lost their disks,
-the run ends as "beyond the assumptions". It is checked up to there, and counted apart from those that pass. Where
-an outage has outlasted a key, a simulated operator runs the code behind `lanternet checkpoint`.
+the run has gone beyond the assumptions. It is checked up to there, and then run again without the last node to have turned
+faulty, so that every seed is checked to the end. A campaign prints each such seed, with the reason.
+
+We used to count them apart and look no further, which was a mistake. Of the 18 at ee6afd7, all had more faulty members in one key than
+it could bear, but ten were the protocol's own doing: it had let a section shrink to two or three (nine), or seated a dead
+reserve in a leaver's place (one). In the other eight, a member that had lost its disk still held its seat when the next fault was drawn.
+
+Where an outage has outlasted a key, a simulated operator runs the code behind `lanternet checkpoint`, and P4's deadline starts again.
+It used to come for any expired key. Now it comes only if faults were in force without a break for a lifetime less the renewal interval, and the
+key expired before they ended, or within 30 s. That found a bug within 2,000 seeds (11247). Any fault anywhere still counts toward that time.
 
 ## What it found
 
@@ -82,15 +90,15 @@ The first four ran on a machine of 32 cores that was shared with other work, and
 That of 4717605 took 9,279 s of CPU, or 0.93 s a seed, for 348 simulated hours, 3.0 million messages, 252,364 handovers, 7,375 splits
 and 5,573 merges. Its three failures were stalls. Two were fixed (2681, 6859). In the third (3871) a node could not leave, because the
 three members left would have included a silent one; we counted that as beyond the assumptions, and were wrong to, since the section
-should have merged. The check is strict again, and the bug is open.
+should have merged. The check is strict again, and the bug [fixed](merging.md#leavers-wait-for-the-merge).
 
 The next campaign stranded eight newcomers for good. A node that knows a key but not its census
 has its members' names and no addresses, and spent most of its questions on them. It now asks only those it can dial (9a95867).
 So **run the whole campaign after every change to the protocol**: the bug showed in one of 1,250.
 What still fails is in [testing.md](../docs/testing.md#open-failures).
 
-Several of the late failures began with leavers taking a section down to one or two members, which nothing forbids. One hostile
-node is then more than a third of it. At the real sizes it takes nearly a whole section leaving before its merge is done.
+Several of the late failures began with leavers taking a section down to one or two members, which nothing then forbade. One hostile
+node is then more than a third of it.
 
 `BenchmarkHandoverPause` gives the longest extra wait for acceptance over five handovers, in a section of seven with syncs that take no
 time: 2.5 round trips with 100 streams, and 3.9 with 100,000.
