@@ -9,7 +9,7 @@ SUDO = $(if $(filter 0,$(shell id -u)),,sudo)
 .PHONY: build test lint unit typescript browser model mutants campaign workloads audit overload fuzz bench speed vectors generate clean
 
 build: ## Build the programs into bin/
-	go build -o bin/ ./cmd/...
+	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
 test: lint unit typescript ## Run the linters and all tests
 

@@ -5,13 +5,20 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"time"
 )
 
-// A collection costs the same however little it frees. So a small heap may fill
-// heapBytes first, and only a larger one is held to growing by heapGrowth percent.
 const (
+	// A collection costs the same however little it frees. So a small heap may fill
+	// heapBytes first, and only a larger one is held to growing by heapGrowth percent.
 	heapBytes  = 14 << 20
 	heapGrowth = 33
+	// A node that collects more often than every calmGap, by more than
+	// burst collections, is short of CPU rather than memory. It gets busyGrowth.
+	calmGap    = 2 * time.Second
+	burst      = 8
+	busyGrowth = 100
+	busyBytes  = 32 << 20
 	// The runtime never collects a heap smaller than this, scaled by its percentage.
 	runtimeFloor = 4 << 20
 )
@@ -24,17 +31,32 @@ func Tune() {
 		runtime.GOMAXPROCS(1)
 	}
 	if os.Getenv("GOGC") == "" {
-		paceCollector([]metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}})
+		new(pacer).pace()
 	}
 }
 
-// paceCollector sets when the next collection comes, and is called again after it.
-// The runtime's own limit on memory would not do: above it, half of the CPU goes to collecting.
-func paceCollector(samples []metrics.Sample) {
+// pacer decides when garbage is collected. The runtime's own limit on memory
+// would not do: above it, half of the CPU goes to collecting.
+type pacer struct {
+	due time.Time // of the next collection, had all so far been calmGap apart
+}
+
+// pace sets when the next collection comes, and is called again after it.
+func (p *pacer) pace() {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}}
 	metrics.Read(samples)
-	live := int64(samples[0].Value.Uint64())
-	scanned := live + int64(samples[1].Value.Uint64()+samples[2].Value.Uint64())
-	percent := min(100*(heapBytes-live)/max(scanned, 1), 100*heapBytes/runtimeFloor)
-	debug.SetGCPercent(int(max(percent, heapGrowth)))
-	runtime.AddCleanup(new([32]byte), paceCollector, samples)
+	live, roots := samples[0].Value.Uint64(), samples[1].Value.Uint64()+samples[2].Value.Uint64()
+	debug.SetGCPercent(p.percent(time.Now(), int(live), int(roots)))
+	runtime.AddCleanup(new([32]byte), (*pacer).pace, p)
+}
+
+// percent is by how much, of what was live and the roots, the heap may grow.
+func (p *pacer) percent(now time.Time, live, roots int) int {
+	ahead := min(max(p.due.Sub(now), 0), 2*burst*calmGap)
+	p.due = now.Add(ahead + calmGap)
+	goal, growth := heapBytes, heapGrowth
+	if ahead > burst*calmGap {
+		goal, growth = busyBytes, busyGrowth
+	}
+	return max(min((goal-live)/((live+roots)/100+1), goal/(runtimeFloor/100)), growth)
 }

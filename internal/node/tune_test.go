@@ -1,0 +1,33 @@
+package node
+
+import (
+	"testing"
+	"time"
+)
+
+func TestHeapKeepsToItsBudgetUnlessCollectingIsConstant(t *testing.T) {
+	const mib = 1 << 20
+	var p pacer
+	now := time.Unix(1, 0)
+	for _, step := range []struct {
+		times      int
+		gap        time.Duration
+		live, want int // MiB
+	}{
+		{100, calmGap, 5, 14},
+		{100, calmGap, 30, 40},
+		{burst - 1, time.Millisecond, 5, 14},
+		{1000, time.Millisecond, 5, 32},
+		{1, time.Millisecond, 30, 60},
+		{1, time.Minute, 5, 14},
+	} {
+		var percent int
+		for range step.times {
+			now = now.Add(step.gap)
+			percent = p.percent(now, step.live*mib, 0)
+		}
+		if got := (step.live*(100+percent) + 50) / 100; got != step.want {
+			t.Errorf("%+v: the heap may grow to %d MiB", step, got)
+		}
+	}
+}
