@@ -15,6 +15,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -34,6 +35,8 @@ const (
 	difficulty = 10
 	// startTime is how long a lone host waits for its nodes, and then for its clients.
 	startTime = 3 * time.Minute
+	// lightLoad is how many messages a second leave a host's applications well within one core.
+	lightLoad = 50
 	// margin lets a receipt that is just late be told from one that never comes.
 	margin = 5 * time.Second
 )
@@ -246,6 +249,10 @@ func (r *run) play(ctx context.Context) error {
 	slices.SortFunc(outages, func(a, b workload.Outage) int { return int(a.From - b.From) })
 	for _, o := range outages {
 		r.record.Outages = append(r.record.Outages, check.Outage{From: r.zero.Add(o.From), To: r.zero.Add(o.To)})
+	}
+	if !r.alone() && r.plan.Rate < lightLoad*float64(r.share.LoadHosts) {
+		runtime.GOMAXPROCS(1) // with more, each hand-off between goroutines would wake a thread
+		defer runtime.SetDefaultGOMAXPROCS()
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/lab/check"
 )
 
@@ -86,6 +87,7 @@ func Merge(summaries []*Summary) *Report {
 		}
 	}
 	all.checkForks()
+	all.checkAttacks()
 	return all.report()
 }
 
@@ -144,6 +146,17 @@ func (s *Summary) checkForks() {
 	for key := range s.ForksReported {
 		if _, ok := s.ForksOffered[key]; !ok {
 			s.Violations.Add(check.Rivals, "key %s certified two successors, though no attacker had its secrets", key)
+		}
+	}
+}
+
+// checkAttacks fails the run if an attack got through, and also if one never fired.
+func (s *Summary) checkAttacks() {
+	for kind, sum := range s.Attacks {
+		if len(sum) == 0 {
+			s.Violations.Add(check.Broken, "the attack %s never fired", kind)
+		} else if sum[attack.Breached] > 0 {
+			s.Violations.Add(check.Forged, "the attack %s got honest members to sign for it", kind)
 		}
 	}
 }

@@ -66,6 +66,7 @@ func TestWhatOnlyTheMergeCanSee(t *testing.T) {
 		"rival links": {check.Rivals, func(a, b *report.Summary) {
 			a.Links["k"], b.Links["k"] = report.Link{Digest: "a"}, report.Link{Digest: "b"}
 		}},
+		"an idle attack":  {check.Broken, func(a, _ *report.Summary) { a.Attacks["forge"] = report.Counts{} }},
 		"a silent fork":   {check.Unreported, func(a, _ *report.Summary) { a.ForksOffered["k"] = 1 }},
 		"a real fork":     {check.Rivals, func(a, _ *report.Summary) { a.ForksReported["k"] = 1 }},
 		"a reported fork": {"", func(a, b *report.Summary) { a.ForksOffered["k"], b.ForksReported["k"] = 1, 1 }},
