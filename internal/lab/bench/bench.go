@@ -169,7 +169,7 @@ func (r *run) prepare(w *workload.Workload) (err error) {
 	} else {
 		r.share = *r.Share
 	}
-	r.share.seeded = w.Nodes
+	r.share.deal = r.plan.Deal(len(r.share.Hosts))
 	nodes := slices.Clone(r.plan.Seeded)
 	for slot := range nodes {
 		nodes[slot].Endpoint, nodes[slot].API = r.share.endpoint(slot), r.share.url(slot)

@@ -80,7 +80,7 @@ func (f *fleet) each(nodes []*workload.Node, do func(*workload.Node) error) erro
 	var group errgroup.Group
 	group.SetLimit(2 * runtime.GOMAXPROCS(0))
 	for _, n := range nodes {
-		if host, _ := f.share.place(n.Slot); host == f.share.Index {
+		if host, _ := f.share.deal.Node(n.Slot); host == f.share.Index {
 			group.Go(func() error { return do(n) })
 		}
 	}
@@ -130,7 +130,7 @@ func (f *fleet) startAll(ctx context.Context) error {
 	defer f.changing.Unlock()
 	gap := f.share.Warmup / startShare / time.Duration(f.plan.Nodes/len(f.share.Hosts)+1)
 	return f.each(f.director.Nodes, func(n *workload.Node) error {
-		_, number := f.share.place(n.Slot)
+		_, number := f.share.deal.Node(n.Slot)
 		if n.Down || n.Departed || !sleepUntil(ctx, f.share.Start.Add(time.Duration(number)*gap-f.share.Warmup)) {
 			return nil
 		}

@@ -18,7 +18,7 @@ type Layout struct {
 	Hosts []string // names or addresses
 	Port  int      // the first
 
-	seeded int // nodes
+	deal *workload.Deal
 }
 
 // loopback returns an address of its own for a run, so that runs on one machine do not collide.
@@ -26,12 +26,8 @@ func loopback() Layout {
 	return Layout{Hosts: []string{fmt.Sprintf("127.%d.%d.%d", 1+rand.N(254), rand.N(256), 1+rand.N(254))}, Port: DefaultPort}
 }
 
-func (l *Layout) place(slot int) (host, number int) {
-	return workload.Deal(l.seeded, len(l.Hosts), slot)
-}
-
 func (l *Layout) address(slot, offset int) string {
-	host, number := l.place(slot)
+	host, number := l.deal.Node(slot)
 	return net.JoinHostPort(l.Hosts[host], strconv.Itoa(l.Port+2*number+offset))
 }
 

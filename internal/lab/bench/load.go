@@ -54,12 +54,12 @@ func newLoad(r *run) *load {
 	if r.share.Index >= r.share.LoadHosts {
 		return l
 	}
-	for rank, home := range workload.Homes(r.plan.RecipientIDs, r.share.LoadHosts) {
+	for rank, home := range r.share.deal.Homes(r.plan.RecipientIDs, r.share.LoadHosts) {
 		if int(home) == r.share.Index {
 			l.readers[rank] = &reader{application: application{Identity: r.plan.RecipientIDs[rank], role: "recipient", rank: rank}}
 		}
 	}
-	homes, streams := workload.Homes(r.plan.SenderIDs, r.share.LoadHosts), map[[2]int]*stream{}
+	homes, streams := r.share.deal.Homes(r.plan.SenderIDs, r.share.LoadHosts), map[[2]int]*stream{}
 	for m := range r.plan.Messages() {
 		if reader := l.readers[m.Recipient]; reader != nil {
 			from := &r.plan.SenderIDs[m.Sender]

@@ -216,9 +216,9 @@ func (d *Director) fill(e event, s *survey) []*Node {
 
 // fillByMachine draws whole machines, passing over any that has a node which the rules protect.
 func (d *Director) fillByMachine(f Fault, s *survey) (group []*Node) {
-	machines := make([][]*Node, d.plan.Machines)
+	machines, deal := make([][]*Node, d.plan.Machines), d.plan.Deal(d.plan.Machines)
 	for _, n := range d.Nodes {
-		if machine, _ := Deal(d.plan.Nodes, len(machines), n.Slot); n.Running() {
+		if machine, _ := deal.Node(n.Slot); n.Running() {
 			machines[machine] = append(machines[machine], n)
 		}
 	}

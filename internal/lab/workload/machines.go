@@ -8,39 +8,71 @@ import (
 	"slices"
 
 	"github.com/lanternet/lanternet/address"
-	"github.com/lanternet/lanternet/chain"
 )
 
-// Deal returns the machine of the node at a slot, and a small number that no other node there has.
+// Deal says which machine each node and identity is on.
 //
-// Seeded nodes are numbered section by section. Each run of them is dealt in turn to a band of
-// machines, which is just wide enough that a section's members are all on different ones. The bands
-// divide the tree as its first bits do, so a machine has peers in few bands, however many there are.
-func Deal(seeded, machines, slot int) (machine, number int) {
-	if slot >= seeded {
-		return (slot - seeded) % machines, seeded/machines + 1 + (slot-seeded)/machines
-	}
-	bands := 1 << max(bits.Len(uint(machines/chain.DefaultParams().MaxSeats))-1, 0)
-	for band := 0; ; band++ {
-		first, next := band*machines/bands, (band+1)*machines/bands
-		if offset := slot - first*seeded/machines; slot < next*seeded/machines {
-			return first + offset%(next-first), offset / (next - first)
-		}
-	}
+// The machines form bands, each just wide enough that a section's members are all on
+// different ones. A section's band is the first bits of its prefix, folded by XOR. So its
+// neighbours are in few bands, and a machine has few others to talk to, however many
+// there are; yet whatever befalls one part of the tree is spread over many bands.
+type Deal struct {
+	machines        int
+	bandBits, depth int // depth is how many bits are folded
+	seeded          []spot
+	most            int // seeded nodes on one machine
 }
 
-// Homes returns the machine of each identity. Each gets an equal share, in the
-// order of their addresses, so its applications talk to few sections, and those in its own band.
-func Homes(ids []Identity, machines int) []int32 {
+type spot struct{ machine, number int }
+
+// Deal deals the plan to some machines.
+func (p *Plan) Deal(machines int) *Deal {
+	log2 := func(n int) int { return max(bits.Len(uint(n))-1, 0) }
+	d := &Deal{machines: machines, depth: log2(p.Nodes / (2 * p.Params.SplitSeats))}
+	if p.Lopsided == 0 {
+		d.bandBits = min(log2(machines/p.Params.MaxSeats), d.depth)
+	}
+	dealt := make([]int, 1<<d.bandBits)
+	for _, section := range p.groups {
+		band := d.band(section.Prefix.First())
+		first, next := band*machines>>d.bandBits, (band+1)*machines>>d.bandBits
+		for range section.Nodes {
+			s := spot{first + dealt[band]%(next-first), dealt[band] / (next - first)}
+			d.seeded, d.most = append(d.seeded, s), max(d.most, s.number+1)
+			dealt[band]++
+		}
+	}
+	return d
+}
+
+func (d *Deal) band(a address.Address) (band int) {
+	for i := 0; i < d.depth && d.bandBits > 0; i++ {
+		band ^= a.Prefix(d.depth).Bit(i) << (i % d.bandBits)
+	}
+	return band
+}
+
+// Node returns the machine of the node at a slot, and a small number that no other node there has.
+func (d *Deal) Node(slot int) (machine, number int) {
+	if newcomer := slot - len(d.seeded); newcomer >= 0 {
+		return newcomer % d.machines, d.most + newcomer/d.machines
+	}
+	return d.seeded[slot].machine, d.seeded[slot].number
+}
+
+// Homes returns the machine of each identity, among the first few. Each gets an equal share, in the
+// order of bands and then of addresses, so its applications talk to few sections, mostly in its own band.
+func (d *Deal) Homes(ids []Identity, machines int) []int32 {
 	type entry struct {
-		bits uint64
-		rank int
+		place uint64
+		rank  int
 	}
 	order, homes := make([]entry, len(ids)), make([]int32, len(ids))
 	for rank := range ids {
-		order[rank] = entry{binary.BigEndian.Uint64(ids[rank].Address[:]), rank}
+		a := ids[rank].Address
+		order[rank] = entry{uint64(d.band(a))<<32 | uint64(binary.BigEndian.Uint32(a[:])), rank}
 	}
-	slices.SortFunc(order, func(a, b entry) int { return cmp.Or(cmp.Compare(a.bits, b.bits), a.rank-b.rank) })
+	slices.SortFunc(order, func(a, b entry) int { return cmp.Or(cmp.Compare(a.place, b.place), a.rank-b.rank) })
 	for i, e := range order {
 		homes[e.rank] = int32(i * machines / len(ids))
 	}

@@ -14,18 +14,43 @@ import (
 )
 
 func TestDeal(t *testing.T) {
-	for _, machines := range []int{1, 25, 100, 300, 1000} {
-		seeded, taken, latest := 50*machines+7, map[[2]int]bool{}, map[int]int{}
-		for slot := range seeded + 2*machines {
-			machine, number := workload.Deal(seeded, machines, slot)
-			if taken[[2]int{machine, number}] || machine >= machines || number > seeded/machines+2 {
+	for machines, mostPeers := range map[int]int{25: 25, 100: 100, 1000: 260} {
+		p := standIn(t, machines)
+		deal, taken := p.Deal(machines), map[[2]int]bool{}
+		for slot := range p.Nodes + 2*machines {
+			machine, number := deal.Node(slot)
+			if taken[[2]int{machine, number}] || machine >= machines || number > 56 {
 				t.Fatalf("%d machines: slot %d is number %d on machine %d", machines, slot, number, machine)
 			}
-			if last, ok := latest[machine]; ok && slot < seeded && slot-last < min(machines, 30) {
-				t.Fatalf("%d machines: slots %d and %d could be members of one section", machines, last, slot)
-			}
-			taken[[2]int{machine, number}], latest[machine] = true, slot
+			taken[[2]int{machine, number}] = true
 		}
+		hosts := func(slots []int) map[int]bool {
+			set := map[int]bool{}
+			for _, slot := range slots {
+				machine, _ := deal.Node(slot)
+				set[machine] = true
+			}
+			return set
+		}
+		_, groups := seededSections(p)
+		var peers, corner []int
+		for _, g := range groups {
+			if members := g.Nodes[:min(len(g.Nodes), p.Params.MaxSeats)]; len(hosts(members)) < min(len(members), machines) {
+				t.Errorf("%d machines: members of %v share one", machines, g.Prefix)
+			}
+			for i, first := 0, hosts(g.Nodes)[0]; first && i < len(groups); i++ {
+				if groups[i].Prefix.Neighbours(g.Prefix) {
+					peers = append(peers, groups[i].Nodes...)
+				}
+			}
+			if g.Prefix.First()[0] < 16 {
+				corner = append(corner, g.Nodes...)
+			}
+		}
+		if len(hosts(peers)) > mostPeers || len(hosts(corner)) < machines*9/10 {
+			t.Errorf("%d machines: the first has peers on %d, and 0000* is on %d", machines, len(hosts(peers)), len(hosts(corner)))
+		}
+		t.Logf("%d machines: the first has peers on %d", machines, len(hosts(peers)))
 	}
 }
 
@@ -63,11 +88,11 @@ func TestTheStandInAtEachSize(t *testing.T) {
 		if again, _ := forecast(p); len(shortfalls) > 0 || !reflect.DeepEqual(actions, again) {
 			t.Errorf("%d machines: two hosts chose differently, or %v", machines, shortfalls)
 		}
-		hit, lost := map[workload.Verb]int{}, map[int]int{}
+		hit, lost, deal := map[workload.Verb]int{}, map[int]int{}, p.Deal(machines)
 		for _, a := range actions {
 			hit[a.Do] += len(a.Nodes)
 			for i := 0; a.Do == workload.Kill && i < len(a.Nodes); i++ {
-				machine, _ := workload.Deal(p.Nodes, machines, a.Nodes[i].Slot)
+				machine, _ := deal.Node(a.Nodes[i].Slot)
 				lost[machine]++
 			}
 		}

@@ -50,6 +50,8 @@ type Plan struct {
 	// Seeded are the nodes at time 0, section by section, without their endpoints.
 	Seeded                  []genesis.Node
 	SenderIDs, RecipientIDs []Identity // by rank
+
+	groups []genesis.Group
 }
 
 // Identity is a sender or a recipient.
@@ -72,7 +74,8 @@ func (w *Workload) Plan(params chain.Params) *Plan {
 	for i := range addresses {
 		addresses[i] = within(tree[i%len(tree)], w.Derive("address", i))
 	}
-	for _, group := range genesis.Divide(params, addresses) {
+	p.groups = genesis.Divide(params, addresses)
+	for _, group := range p.groups {
 		for _, i := range group.Nodes {
 			p.Seeded = append(p.Seeded, genesis.Node{Secret: quorum.NewSecret(w.Derive("node", i)), Address: addresses[i], Anchor: i < anchors})
 		}
