@@ -4,6 +4,7 @@ GOLANGCI_VERSION := v2.12.2
 GOLANGCI := bin/golangci-lint-$(GOLANGCI_VERSION)
 BUF_VERSION := v1.75.0
 FUZZTIME ?= 10s
+CORES ?= 0-3
 SUDO = $(if $(filter 0,$(shell id -u)),,sudo)
 
 .PHONY: build test lint unit typescript browser model mutants campaign workloads audit overload fuzz bench speed vectors generate clean
@@ -46,8 +47,8 @@ mutants: ## Plant bugs one at a time, and demand that the tests catch each; ONLY
 workloads: ## Run the workloads on real processes, two at a time (about an hour); ONLY=name picks some
 	go test -v -timeout 0 -parallel 2 ./internal/lab/bench -workloads $(if $(ONLY),-run 'Workloads/$(ONLY)')
 
-overload: ## Offer four cores more than three times what they can carry, and see the network recover
-	taskset -c 0-3 go test -v -timeout 0 ./internal/lab/bench -workloads -run Overload
+overload: ## Offer four cores more than three times what they can carry, and see the network recover; CORES names them
+	taskset -c $(CORES) go test -v -timeout 0 ./internal/lab/bench -workloads -run Overload
 
 audit: build ## Record workloads/audit.json (4 minutes, 4 cores) and check it with tools/audit; RECORDS=files checks those instead
 	$(if $(RECORDS),,bin/lanternet-lab bench workloads/audit.json --record bin/audit.json)

@@ -66,7 +66,7 @@ func (k *courier) ask(ctx context.Context, members []*member, number uint64) <-c
 func (k *courier) doubt(r *route, f *offer, members []*member) {
 	ctx, cancel := context.WithTimeout(r.ctx, inquiryTime)
 	defer cancel()
-	best, heard := len(members), false
+	best := len(members)
 	words, began := k.ask(ctx, members, f.last), time.Now()
 	for range members {
 		switch w := <-words; {
@@ -77,12 +77,15 @@ func (k *courier) doubt(r *route, f *offer, members []*member) {
 			best = min(best, slices.Index(members, w.member))
 			k.c.section.timed(w.member, time.Since(began))
 		case w.err == nil || errors.Is(w.err, mail.ErrPending):
-			heard = true
+			k.mu.Lock()
+			f.heard = true
+			k.mu.Unlock()
+			return
 		}
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if f.heard = heard; heard || best == len(members) || k.route != r || f.last <= max(r.accepted, k.delivered.Number) {
+	if best == len(members) || k.route != r || f.last <= max(r.accepted, k.delivered.Number) {
 		return
 	}
 	for _, m := range members[:best] {

@@ -133,11 +133,12 @@ func TestLeaversWaitForTheMergeButNotForEver(t *testing.T) {
 func TestMailComesFromANeighbourWhoseKnownMembersHaveAllGone(t *testing.T) {
 	t.Parallel()
 	setup := network(sim.Small(), 7, "0", "1")
-	if slices.ContainsFunc(sim.New(setup).Members(first("0")), (*sim.Node).Anchor) {
-		setup.Sections[0], setup.Sections[1] = setup.Sections[1], setup.Sections[0]
-	}
 	setup.Sections[0].Nodes = 14
 	w := sim.New(setup)
+	for slices.ContainsFunc(w.Members(first("0")), (*sim.Node).Anchor) { // which must stay
+		setup.Seed += 1000
+		w = sim.New(setup)
+	}
 	from, to := setup.Sections[0].Prefix, setup.Sections[1].Prefix
 	sender, recipient, known := w.NewApp(from), w.NewApp(to), w.Members(from.First())
 	warm := sender.Open(sender) // keeps the sender up to date on its own section
