@@ -202,8 +202,9 @@ func (k *courier) known() chain.Known {
 
 // choose picks the member for a new route. It lets go of the lock meanwhile.
 func (k *courier) choose() {
-	passed := maps.Clone(k.passed)
+	passed, since := maps.Clone(k.passed), k.queue[0].queued
 	k.mu.Unlock()
+	k.c.section.queue.wait(k.c.ctx, since)
 	m, err := k.c.section.pick(k.c.ctx, func(m *member) bool { return passed[m] != nil })
 	k.mu.Lock()
 	switch {
@@ -327,6 +328,9 @@ func (k *courier) attested(r *route, f *offer, box mail.Box, answer call.Deliver
 	defer k.mu.Unlock()
 	defer k.nudge()
 	r.accepted, r.checked = max(r.accepted, a.Position.Number), time.Now()
+	if a.Position.Number > k.accepted {
+		k.c.section.queue.accepted()
+	}
 	if box == mail.Inbox || a.Position.Number > k.accepted {
 		k.progress()
 	}
@@ -381,8 +385,8 @@ func (k *courier) leave(r *route, err error) {
 		return
 	}
 	reason, agreed := reasons[i], 0
-	if errors.Is(reason, mail.ErrOverloaded) && k.failures > 1 {
-		k.resumeAt = time.Now().Add(max(time.Until(k.resumeAt), k.c.section.overloaded()))
+	if errors.Is(reason, mail.ErrOverloaded) {
+		k.c.section.queue.refused()
 	}
 	k.passed[r.member] = reason
 	for m, given := range k.passed {

@@ -21,6 +21,8 @@ const (
 	benchLiar   = time.Hour
 	// strikeCost is the distance that each fault adds, until the member serves well again.
 	strikeCost = 20 * time.Millisecond
+	// After forgetAfter, a member that was only slow or busy ranks as before, or an overload would scatter the clients for good.
+	forgetAfter = 15 * time.Second
 	// unmeasured is the distance of a member that has not answered a ping.
 	unmeasured = 10 * time.Second
 )
@@ -75,6 +77,9 @@ func (m *member) rank(now time.Time) time.Duration {
 	const last = 1000 * time.Hour
 	if m.benched(now) {
 		return last - now.Sub(m.faulted)
+	}
+	if m.bench <= benchFailed && now.Sub(m.faulted) > forgetAfter {
+		return max(m.roundTrip, near)
 	}
 	return max(m.roundTrip, near) + time.Duration(m.strikes)*strikeCost
 }

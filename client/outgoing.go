@@ -143,7 +143,7 @@ func (o *outgoing) append(ctx context.Context, payloadAt func(mail.Stream, mail.
 
 func (o *outgoing) push(m mail.Message, position mail.Position) *Sending {
 	s := &Sending{
-		Message: m, Position: position, stream: o, digest: sha256.Sum256(m.Payload),
+		Message: m, Position: position, stream: o, queued: time.Now(), digest: sha256.Sum256(m.Payload),
 		accepted: make(chan struct{}), ended: make(chan struct{}),
 	}
 	o.queue, o.bytes = append(o.queue, s), o.bytes+len(m.Payload)

@@ -40,12 +40,12 @@ type section struct {
 	c         *Client
 	seeds     []*member
 	refreshes singleflight.Group
+	queue     queue
 
 	mu        sync.Mutex
 	key       chain.Trusted // whose census this is; zero until one is known
 	members   []*member     // those with an API, in seat order
 	accepting estimate
-	overloads int // refusals for overload, less two for each acceptance
 	surveying bool
 	pings     int
 	measured  signal
@@ -350,23 +350,11 @@ func (s *section) fault(m *member, err error) {
 	}
 }
 
-// overloaded notes a refusal for overload, and returns how long to wait
-// before asking again. Asking costs the section too, so once half the members could
-// have refused, all of the client's streams slow down, new ones included.
-func (s *section) overloaded() time.Duration {
-	const step, steps = 200 * time.Millisecond, 20
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.overloads = min(s.overloads+1, len(s.members)/2+steps)
-	return jitter(time.Duration(max(s.overloads-len(s.members)/2, 0)) * step)
-}
-
 // served notes how long a member took to have a message accepted.
 func (s *section) served(m *member, took time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.accepting.add(took)
-	s.overloads -= min(s.overloads, 2)
 	now, benched := time.Now(), 0
 	m.excuse(benchFailed) // it was slow at worst
 	if took < s.accepting.overdue() && now.Sub(m.faulted) > took {

@@ -21,6 +21,7 @@ type Sending struct {
 	Position mail.Position
 
 	stream     *outgoing
+	queued     time.Time
 	digest     quorum.Hash // of the payload
 	accepted   chan struct{}
 	ended      chan struct{}

@@ -19,7 +19,12 @@ import (
 const (
 	// A hop has two round trips to confirm a packet, and leastWait, and twice the lag.
 	leastWait = 40 * time.Millisecond
-	maxLag    = time.Second
+	maxLag    = 2 * time.Second
+	lagHalves = 2 * time.Second
+	// A hop that lags by busyLag counts as busyCost further off for busyFor, so that another near one shares its work.
+	busyLag  = 300 * time.Millisecond
+	busyCost = 50 * time.Millisecond
+	busyFor  = 3 * time.Second
 	// sendTime is allowed for each byte that the question may be stuck behind, as on a link of 8 Mbit/s.
 	sendTime = time.Microsecond
 	// maxWays bounds the nodes to which one relay gives a packet for want of a confirmation.
@@ -66,7 +71,7 @@ func (r *Relay) question(f *flight, ahead int) {
 	}
 	record.questioned = r.env.Now
 	// Each hop that fails makes it likelier that all are just slow.
-	wait := 2*cmp.Or(record.rtt, unknownRTT) + time.Duration(len(f.next))*(leastWait+2*r.peers.lag) + time.Duration(ahead)*sendTime
+	wait := 2*cmp.Or(record.rtt, unknownRTT) + time.Duration(len(f.next))*(leastWait+2*r.peers.lag()) + time.Duration(ahead)*sendTime
 	r.env.Set(&record.deadline, wait, func() {
 		record.mute, r.peers.alarmed = r.env.Now, r.env.Now
 		r.peers.explore()
@@ -100,16 +105,29 @@ func (r *Relay) Sighting(from quorum.PublicKey, m *peer.Sighting) {
 
 // heard notes that a node is doing its part.
 func (p *peers) heard(r *record) {
-	p.env.Stop(&r.deadline)
+	if p.env.Stop(&r.deadline); r.mute.Equal(p.alarmed) {
+		p.alarmed = time.Time{} // it was only slow
+	}
 	r.heard, r.questioned, r.mute = p.env.Now, time.Time{}, time.Time{}
 }
 
-// timed notes a round trip to a node under the present load. The lag rises at once, and falls slowly.
+// timed notes a round trip to a node under the present load.
 func (p *peers) timed(r *record, took time.Duration) {
-	if r.rtt != 0 {
-		p.lag = min(max(took-r.rtt, p.lag-p.lag/8), maxLag)
+	if r.rtt == 0 {
+		return
+	}
+	lag := min(took-r.rtt, maxLag)
+	if lag > p.lag() {
+		p.worst, p.worstAt = lag, p.env.Now
+	}
+	if lag > busyLag {
+		r.busy = p.env.Now
 	}
 }
+
+// lag is how much longer than their best the hops have lately taken, at worst.
+// On a busy machine most answers are still prompt, so a mean would say little.
+func (p *peers) lag() time.Duration { return p.worst >> (p.env.Now.Sub(p.worstAt) / lagHalves) }
 
 // doubts reports whether a packet for a node should be chased without waiting
 // for it to be late. Once one hop has gone mute, each of the others is asked once.

@@ -67,6 +67,7 @@ type record struct {
 	heard      time.Time // when it last answered or confirmed a packet
 	questioned time.Time // when it was asked to confirm one, and has not
 	deadline   env.Timer
+	busy       time.Time // when it last lagged badly
 	mute       time.Time // when it missed that deadline, if it has not been heard since
 }
 
@@ -79,8 +80,9 @@ type peers struct {
 	measured int
 	rounds   int // of measuring, without a break
 	timer    env.Timer
-	lag      time.Duration // how much longer than their best the hops have lately taken
-	alarmed  time.Time     // when one last went mute
+	worst    time.Duration // see lag
+	worstAt  time.Time
+	alarmed  time.Time // when a hop last went mute
 }
 
 func newPeers(e *env.Env, a *atlas.Atlas) peers {
@@ -182,6 +184,9 @@ func (p *peers) cost(node *chain.Node) time.Duration {
 	cost := max(cmp.Or(r.rtt, unknownRTT), p.near())
 	if now.Sub(r.lostAt) < shunned || now.Sub(r.mute) < muteFor || (!r.pingedAt.IsZero() && r.strikes > 0) {
 		cost += time.Minute
+	}
+	if now.Sub(r.busy) < busyFor {
+		cost += busyCost
 	}
 	// An answer can be lost anywhere down the path. So a node that has served
 	// before gets the benefit of the doubt, and one that has not gets none.
