@@ -25,8 +25,8 @@ func measureCommand() *cobra.Command {
 		Example: "  lanternet-lab sim measure --nodes 3000 --silent 0.2",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if load.Nodes < 20 || load.Renewal < time.Minute || load.Span <= 0 || load.Warm < 0 ||
-				min(load.Far, load.Crashed, load.Silent) < 0 || load.Far > 0.9 || load.Crashed+load.Silent >= 1.0/3 {
+			if load.Nodes < 20 || load.Renewal < time.Minute || load.Span <= 0 || load.Warm < 0 || load.History.Links < 0 || load.History.Stale > 1 ||
+				min(load.History.Stale, load.Far, load.Crashed, load.Silent) < 0 || load.Far > 0.9 || load.Crashed+load.Silent >= 1.0/3 {
 				return errors.New("it takes 20 nodes, a renewal of a minute, --far of at most 0.9, and faults in under a third")
 			}
 			if verbose {
@@ -50,6 +50,8 @@ func measureCommand() *cobra.Command {
 	flags.DurationVar(&load.Warm, "warm", 20*time.Second, "how long messages flow before measuring begins")
 	flags.DurationVar(&load.Span, "span", 40*time.Second, "how long to measure")
 	flags.DurationVar(&load.Renewal, "renewal", time.Hour, "the age at which a section renews its key")
+	flags.IntVar(&load.History.Links, "links", 0, "how many times each section has changed before the run")
+	flags.Float64Var(&load.History.Stale, "stale", 0, "the share of nodes and senders that have missed those changes")
 	flags.Float64Var(&load.Far, "far", 0.4, "the share of messages sent to the opposite address")
 	flags.Float64Var(&load.Crashed, "crashed", 0, "the share of each section that crashes as measuring begins")
 	flags.Float64Var(&load.Silent, "silent", 0, "the share of each section that looks alive but does nothing")

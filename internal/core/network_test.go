@@ -54,14 +54,17 @@ func secret(name ...any) *quorum.Secret {
 }
 
 // newNetwork starts a section under each prefix of some length. Nodes are numbered in tree order.
-func newNetwork(t testing.TB, depth int) *network {
+func newNetwork(t testing.TB, depth int) *network { return newAgedNetwork(t, depth, 1) }
+
+// newAgedNetwork gives each section so many links, which some nodes have missed.
+func newAgedNetwork(t testing.TB, depth, links int, stale ...int) *network {
 	params := chain.DefaultParams()
 	params.MinSeats, params.SplitSeats, params.MaxSeats, params.Difficulty = seats-1, seats, seats+1, 0
 	w := &network{TB: t, now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), events: map[call.ID][]call.Event{}}
-	config := genesis.Config{Name: "core", Params: params, Scheme: quorum.Ed25519(), Now: w.now, Links: 1}
+	config := genesis.Config{Name: "core", Params: params, Scheme: quorum.Ed25519(), Now: w.now, Links: links}
 	for i := range seats << depth {
 		n := w.add(address.Address{byte(i / seats << (8 - depth)), byte(i)})
-		config.Nodes = append(config.Nodes, genesis.Node{Secret: n.secret, Endpoint: n.Endpoint, Address: n.Address, Anchor: i == 0})
+		config.Nodes = append(config.Nodes, genesis.Node{Secret: n.secret, Endpoint: n.Endpoint, Address: n.Address, Anchor: i == 0, Stale: slices.Contains(stale, i)})
 	}
 	var err error
 	if w.genesis, err = genesis.New(config); err != nil {

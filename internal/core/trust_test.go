@@ -11,6 +11,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 func TestAnEndlessFakeBranchDoesNotKeepAFetch(t *testing.T) {
@@ -77,4 +78,88 @@ func TestParcelsUnderUnknownKeysOfManySectionsCostBoundedMemory(t *testing.T) {
 		t.Errorf("the node keeps %d MiB", grown>>20)
 	}
 	runtime.KeepAlive(w)
+}
+
+// mailFarSection sends a message from the first section to the last, and returns how many links a node has taken in.
+func (w *network) mailFarSection(n *node) uint64 {
+	s := w.writer(0)
+	id := w.call(w.nodes[0], call.Send{Messages: s.write(1, 1)})
+	if w.run(5 * time.Second); w.outcome(id) != nil {
+		w.Fatal(w.outcome(id))
+	}
+	counters := w.status(n).Counters
+	if counters.Recorded != 1 {
+		w.Fatal("the stale member has not recorded the message")
+	}
+	return counters.Links
+}
+
+func TestAMemberFarBehindInheritsWhatMoreThanAThirdKnow(t *testing.T) {
+	t.Parallel()
+	const links, last = 40, 4*seats - 1
+	w := newAgedNetwork(t, 2, links, last)
+	if got := w.mailFarSection(w.nodes[last]); got != 0 {
+		t.Errorf("it fetched %d links, though its fellows had the key", got)
+	}
+	w = newAgedNetwork(t, 2, links, last, last-1, last-2)
+	if got := w.mailFarSection(w.nodes[last]); got < links {
+		t.Errorf("it took the word of one member in four, and %d links", got)
+	}
+}
+
+// askVouch has a member ask another to vouch for their neighbour, and returns its answers.
+func (w *network) askVouch(victim, asker *node) []peer.Message {
+	status := w.status(victim)
+	return w.tell(victim, asker.Key, &peer.AskVouch{By: status.Ref, For: status.Neighbours[0]})
+}
+
+func TestVouchesBecomeJointOrStayGood(t *testing.T) {
+	t.Parallel()
+	for _, spoilt := range []bool{false, true} {
+		w := newNetwork(t, 1)
+		w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
+			if share, ok := m.(*peer.VouchShare); ok && spoilt {
+				share.Share[0] ^= 1
+			}
+			return true
+		}
+		for _, n := range w.nodes[:seats] {
+			w.start(n) // vouches are kept in memory alone
+		}
+		w.run(5 * time.Second)
+		for i, n := range w.nodes[:seats] {
+			vouches := only[*peer.Vouched](w.askVouch(n, w.nodes[(i+1)%seats]))
+			if len(vouches) != 1 || vouches[0].Check(w.Network) != nil || vouches[0].Certificate.Joint == spoilt {
+				t.Errorf("with spoilt shares %v, member %d has %+v", spoilt, i, vouches)
+			}
+		}
+	}
+}
+
+func TestACommitmentToAVouchGetsOneShareForItsGatherer(t *testing.T) {
+	t.Parallel()
+	w, a := newNetwork(t, 1), newAuditor(t)
+	w.Scheme = a
+	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
+		return !is[*peer.Vouched](m) && !is[*peer.VouchVote](m)
+	}
+	victim, hostile, other := w.nodes[0], w.nodes[1], w.nodes[2]
+	w.start(victim)
+	w.run(time.Second)
+	for range 3 {
+		vote := only[*peer.VouchVote](w.askVouch(victim, hostile))[0]
+		plan := func() *peer.VouchPlan {
+			_, mine := a.Cosigner.NewNonce(hostile.secret)
+			plan, _ := w.NewPlan(1<<seats-1, []quorum.Commitment{*vote.Commitment, mine})
+			return &peer.VouchPlan{For: vote.For, Plan: plan}
+		}
+		forFake := plan()
+		forFake.For[0] ^= 1
+		if shares := only[*peer.VouchShare](slices.Concat(w.tell(victim, other.Key, plan()), w.tell(victim, hostile.Key, forFake))); len(shares) > 0 {
+			t.Fatal("a share went to another member, or for another key")
+		}
+		if shares := only[*peer.VouchShare](w.tell(victim, hostile.Key, plan(), plan())); len(shares) != 1 {
+			t.Fatalf("two plans got %d shares", len(shares))
+		}
+	}
 }

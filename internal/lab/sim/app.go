@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/address"
@@ -53,7 +54,7 @@ func (w *World) NewApp(under address.Prefix) *App {
 // settledApp makes an application that knows its section as it was formed, and has found a near member of it.
 func (w *World) settledApp(seed [32]byte) *App {
 	a := w.addApp(quorum.NewSecret(seed), w.newPlace())
-	a.inherit(a.Address)
+	a.inherit(a.Address, false)
 	a.census = w.ledger.genesis.Section(a.Address).Census
 	for _, n := range shuffled(w.dice, w.Members(a.Address)) {
 		if !n.useless() && (a.node == nil || w.latency(a.place, n.place) < w.latency(a.place, a.node.place)) {
@@ -63,9 +64,11 @@ func (w *World) settledApp(seed [32]byte) *App {
 	return a
 }
 
-// inherit gives the application the key that held an address when the network was formed.
-func (a *App) inherit(at address.Address) {
-	a.verifier.Inherit([]*chain.Key{a.w.ledger.genesis.Section(at).Key})
+// inherit gives the application the key that held an address when the network was formed,
+// or, if it is stale and the address is far, before the network's history.
+func (a *App) inherit(at address.Address, stale bool) {
+	g := a.w.ledger.genesis
+	a.verifier.Inherit([]*chain.Key{g.Trust(a.Address, stale)[slices.Index(g.Sections, g.Section(at))]})
 }
 
 func (w *World) addApp(secret *quorum.Secret, at place) *App {

@@ -33,7 +33,9 @@ type Load struct {
 	// Renewal is how often keys change by themselves. A message meets a new key more
 	// often the more sections there are, so a short one imitates a larger network.
 	Renewal time.Duration
-	Far     float64 // the share of messages that go to the opposite address
+	// History gives every section a past, which a share of nodes and of senders have missed.
+	History workload.History `json:",omitzero"`
+	Far     float64          // the share of messages that go to the opposite address
 	// These shares of each section crash when Span begins, and are silent from the start.
 	Crashed, Silent float64
 	Progress        io.Writer `json:"-"` // gets a line for each simulated second, unless nil
@@ -47,6 +49,7 @@ func (l Load) plan() *workload.Plan {
 		Senders:    workload.Population{Count: identitiesPerNode * l.Nodes, Zipf: 0.8},
 		Recipients: workload.Population{Count: identitiesPerNode * l.Nodes, Zipf: 0.9},
 		Pairing:    workload.Pairing{Near: 0.1, Far: l.Far},
+		History:    l.History,
 		Payload:    [][]float64{{loadPayload, 1}},
 		RTT:        workload.RoundTrips{{10, 80, 150}, {80, 10, 220}, {150, 220, 10}},
 	}
@@ -79,7 +82,7 @@ type Latency struct {
 // Measure runs a load. Every receipt is verified, and held against its signers' disks.
 func Measure(load Load) Measurement {
 	plan := load.plan()
-	w := New(Setup{Seed: load.Seed, Params: plan.Params, Plan: plan, Sync: 2 * time.Millisecond, Resend: true})
+	w := New(Setup{Seed: load.Seed, Params: plan.Params, Plan: plan, Links: load.History.Links, Sync: 2 * time.Millisecond, Resend: true})
 	m := Measurement{Load: load, Sections: len(w.ledger.heads)}
 	for _, head := range w.ledger.heads {
 		m.Depth = max(m.Depth, head.Prefix.Len())
@@ -142,7 +145,7 @@ func (w *World) play(plan *workload.Plan, start time.Duration) {
 			pair := [2]int{m.Sender, m.Recipient}
 			if streams[pair] == nil {
 				from, to := app(&plan.SenderIDs[m.Sender]), app(&plan.RecipientIDs[m.Recipient])
-				from.inherit(to.Address)
+				from.inherit(to.Address, plan.SenderIDs[m.Sender].Stale)
 				streams[pair] = from.Open(to)
 			}
 			streams[pair].Send(1, m.Size)

@@ -183,17 +183,22 @@ func (w *World) form(scheme quorum.Scheme) {
 	g := must(genesis.New(config))
 	w.Network = g.Network
 	// A section's disks start as copies of one, and share its memory.
-	masters := map[*genesis.Section]*kv.Memory{}
+	type kind struct {
+		section *genesis.Section
+		stale   bool
+	}
+	masters := map[kind]*kv.Memory{}
 	for i, node := range config.Nodes {
 		section := g.Section(node.Address)
-		first := masters[section] == nil
+		like := kind{section, node.Stale}
+		first := masters[like] == nil
 		if first {
-			masters[section] = kv.NewMemory()
-			if err := core.Settle(w.Network, masters[section], g.Settled(i)); err != nil {
+			masters[like] = kv.NewMemory()
+			if err := core.Settle(w.Network, masters[like], g.Settled(i)); err != nil {
 				panic(err)
 			}
 		}
-		store := masters[section].Clone()
+		store := masters[like].Clone()
 		membership.Settle(store, node.Address, section.Key.Ref(w.Network))
 		n := w.addNode(node.Secret, node.Endpoint, store)
 		n.anchor, n.disk.unwatched = node.Anchor, first
