@@ -33,6 +33,7 @@ func (v *Verifier) Inherit(keys []*Key) {
 // it. Each link's parent must be accepted, or come from a link before it.
 func (v *Verifier) Adopt(links []Link) error {
 	u := update{Verifier: v}
+	defer u.finish(time.Time{})
 	for i := range links {
 		parent, ok := v.Lookup(links[i].Parent)
 		if !ok {
@@ -43,23 +44,25 @@ func (v *Verifier) Adopt(links []Link) error {
 		}
 		u.acceptLink(parent, &links[i])
 	}
-	u.finish(time.Time{})
 	return nil
 }
 
-// finish forgets the candidates that are accepted, too many, or last seen before stale.
+// finish archives the new heads, and forgets the candidates that are accepted, too many, or last seen before stale.
 func (u *update) finish(stale time.Time) {
+	u.crowned = slices.DeleteFunc(u.crowned, func(h *head) bool { return u.heads.find(h.Ref) != h })
+	for _, h := range u.crowned {
+		u.archive.save(headShelf, h.Ref.ID, &h.Ref.ID)
+	}
 	u.pool.trim(stale, u.accepted)
 	u.confirmed = slices.DeleteFunc(u.confirmed, func(ref Ref) bool { return u.accepted(ref.ID) })
 }
 
 // newHeads returns the keys that became heads, and still are.
 func (u *update) newHeads() []Trusted {
-	heads := slices.DeleteFunc(u.crowned, func(h *head) bool { return u.heads.find(h.Ref) != h })
-	if len(heads) == 0 {
+	if len(u.crowned) == 0 {
 		return nil
 	}
-	return keysOf(inTreeOrder(heads))
+	return keysOf(inTreeOrder(u.crowned))
 }
 
 // acceptBranch accepts a genuine key, with the candidates that it fixes, unless
@@ -156,9 +159,7 @@ func (u *update) acceptKey(key Trusted) {
 		}
 	}
 	if len(older) > 0 {
-		h := &head{Trusted: key}
-		u.crown(h)
-		u.crowned = append(u.crowned, h)
+		u.crown(&head{Trusted: key})
 	}
 	for _, h := range older {
 		if !key.Prefix.Covers(h.Prefix) && u.heads.node(h.Prefix).split {
@@ -179,14 +180,19 @@ func (v *Verifier) store(key Trusted) {
 	}
 }
 
-func (v *Verifier) crown(h *head) {
-	v.archive.save(headShelf, h.Ref.ID, &h.Ref.ID)
-	v.heads, v.followed = v.heads.set(h.Prefix, 0, h), nil
+// crown leaves the archive to finish, since along a chain only the last head stays one.
+func (u *update) crown(h *head) {
+	u.crowned = append(u.crowned, h)
+	u.heads, u.followed = u.heads.set(h.Prefix, 0, h), nil
 }
 
-func (v *Verifier) depose(h *head) {
-	v.archive.drop(headShelf, h.Ref.ID)
-	v.heads, v.followed = v.heads.set(h.Prefix, 0, nil), nil
+func (u *update) depose(h *head) {
+	if last := len(u.crowned) - 1; last >= 0 && u.crowned[last] == h {
+		u.crowned = u.crowned[:last]
+	} else {
+		u.archive.drop(headShelf, h.Ref.ID)
+	}
+	u.heads, u.followed = u.heads.set(h.Prefix, 0, nil), nil
 }
 
 // supersede notes that a newer key than ref was born at some time.

@@ -41,25 +41,28 @@ const (
 )
 
 // records reads and writes an archive in the canonical encoding.
-type records struct{ Archive }
+type records struct {
+	Archive
+	scratch []byte
+}
 
 func (s shelf) at(id quorum.Hash) []byte {
 	return append(append(make([]byte, 0, 2+len(id)), 'c', byte(s)), id[:]...)
 }
 
-func (r records) has(s shelf, id quorum.Hash) bool {
+func (r *records) has(s shelf, id quorum.Hash) bool {
 	_, ok := r.Get(s.at(id))
 	return ok
 }
 
 // load takes a record that does not decode for a missing one. Noticing damage
 // is the archive's job, and a verifier that knows less is still safe.
-func (r records) load(s shelf, id quorum.Hash, into wire.Value) bool {
+func (r *records) load(s shelf, id quorum.Hash, into wire.Value) bool {
 	value, ok := r.Get(s.at(id))
 	return ok && wire.Decode(value, into) == nil
 }
 
-func (r records) key(id quorum.Hash) (*Key, bool) {
+func (r *records) key(id quorum.Hash) (*Key, bool) {
 	decoder, shared := r.Archive.(KeyDecoder)
 	if !shared {
 		key := new(Key)
@@ -73,14 +76,15 @@ func (r records) key(id quorum.Hash) (*Key, bool) {
 	return key, err == nil
 }
 
-// save trims the encoding's spare capacity, which an archive in memory would keep.
-func (r records) save(s shelf, id quorum.Hash, value wire.Value) {
-	r.Put(s.at(id), bytes.Clone(wire.Encode(value)))
+// save copies the encoding without spare capacity, which an archive in memory would keep.
+func (r *records) save(s shelf, id quorum.Hash, value wire.Value) {
+	r.scratch = wire.Append(r.scratch[:0], value)
+	r.Put(s.at(id), bytes.Clone(r.scratch))
 }
 
-func (r records) drop(s shelf, id quorum.Hash) { r.Delete(s.at(id)) }
+func (r *records) drop(s shelf, id quorum.Hash) { r.Delete(s.at(id)) }
 
-func (r records) list(s shelf) []quorum.Hash {
+func (r *records) list(s shelf) []quorum.Hash {
 	var ids []quorum.Hash
 	r.Scan([]byte{'c', byte(s)}, []byte{'c', byte(s) + 1}, func(key, _ []byte) bool {
 		var id quorum.Hash
@@ -91,7 +95,7 @@ func (r records) list(s shelf) []quorum.Hash {
 	return ids
 }
 
-func (r records) superseded(id quorum.Hash) (at time.Time) {
+func (r *records) superseded(id quorum.Hash) (at time.Time) {
 	r.load(supersededShelf, id, timeValue(&at))
 	return at
 }

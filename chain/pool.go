@@ -92,13 +92,14 @@ func (p *pool) rebuild(links []*candidate, tips []tip) {
 
 // take adds the unproved links of a page, or marks them as seen again.
 func (p *pool) take(page *pool) {
-	links := slices.DeleteFunc(p.links, func(c *candidate) bool { return page.byDigest[c.digest] != nil })
+	if again := func(c *candidate) bool { return page.byDigest[c.digest] != nil }; slices.ContainsFunc(p.links, again) {
+		p.rebuild(slices.DeleteFunc(p.links, again), p.tips)
+	}
 	for _, c := range page.links {
 		if !c.accepted {
-			links = append(links, c)
+			p.add(c)
 		}
 	}
-	p.rebuild(links, p.tips)
 }
 
 // ends returns the keys that p's links make and do not carry further.
@@ -126,6 +127,7 @@ func (p *pool) ends() []lead {
 
 func (p *pool) mark(t tip) {
 	p.tips = append(slices.DeleteFunc(p.tips, func(old tip) bool { return old.Ref == t.Ref }), t)
+	p.index(t.lead)
 }
 
 // otherHalf returns the link seen last that could complete c's merge, or nil.
@@ -140,6 +142,7 @@ func (p *pool) otherHalf(c *candidate) *candidate {
 
 // trim drops what has been accepted, was last seen before stale, or exceeds the limits.
 func (p *pool) trim(stale time.Time, accepted func(id quorum.Hash) bool) {
+	held := len(p.links)
 	links := slices.DeleteFunc(p.links, func(c *candidate) bool { return c.accepted || c.seen.Before(stale) })
 	first, nodes := len(links), 0
 	for ; first > 0 && len(links)-first < maxCandidates; first-- {
@@ -149,6 +152,9 @@ func (p *pool) trim(stale time.Time, accepted func(id quorum.Hash) bool) {
 			}
 		}
 	}
+	marked := len(p.tips)
 	tips := slices.DeleteFunc(p.tips, func(t tip) bool { return t.seen.Before(stale) || (!t.accepted && accepted(t.Ref.ID)) })
-	p.rebuild(links[first:], tips[max(0, len(tips)-maxTips):])
+	if links, tips = links[first:], tips[max(0, len(tips)-maxTips):]; len(links) < held || len(tips) < marked {
+		p.rebuild(links, tips)
+	}
 }

@@ -71,11 +71,13 @@ type Verifier struct {
 
 // NewVerifier restores a verifier from its archive. With an empty one it trusts the first key alone.
 func NewVerifier(n *Network, archive Archive) (*Verifier, error) {
-	v := &Verifier{network: n, archive: records{archive}}
+	v := &Verifier{network: n, archive: records{Archive: archive}}
 	first, ids := n.named(n.Genesis()), v.archive.list(headShelf)
 	if len(ids) == 0 {
-		v.store(first)
-		v.crown(&head{Trusted: first})
+		u := update{Verifier: v}
+		u.store(first)
+		u.crown(&head{Trusted: first})
+		u.finish(time.Time{})
 		return v, nil
 	}
 	if !v.archive.has(keyShelf, first.Ref.ID) {

@@ -130,7 +130,7 @@ func (c *combination) addJointKey(weight *scalar.Scalar, signers []PublicKey) {
 	for _, key := range signers {
 		total := c.members[key]
 		if total == nil {
-			total = new(big.Int)
+			total = new(big.Int).SetBits(make([]big.Word, 0, 16))
 			c.members[key] = total
 		}
 		wide := wideCoefficient(&list, key)

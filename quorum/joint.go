@@ -130,9 +130,9 @@ const (
 	// cachedSums bounds the joint keys remembered, at about 150 bytes each. A
 	// section keeps to a few sets of signers, and a sum costs four signature checks.
 	cachedSums = 8192
-	// cachedPoints bounds the signers' keys kept ready for summing, at 1.5 KB
-	// each. Along a chain, each set of signers is nearly the one before.
-	cachedPoints = 128
+	// cachedPoints bounds the signers' keys kept decoded, at about 200 bytes each.
+	// Tables of their multiples would cost a stranger's certificate more than they save a known one.
+	cachedPoints = 1024
 )
 
 // memo remembers what a function returned, and forgets it all when full.
@@ -161,26 +161,21 @@ func (m *memo[V]) get(key [32]byte, compute func() (V, bool)) (V, bool) {
 	return value, true
 }
 
-func (c curve) expand(key PublicKey) (*edwards.ExpandedEdwardsPoint, bool) {
-	return c.points.get(key, func() (*edwards.ExpandedEdwardsPoint, bool) {
-		if point, ok := decodePoint(key[:]); ok {
-			return edwards.NewExpandedEdwardsPoint(point), true
-		}
-		return nil, false
-	})
+func (c curve) point(key PublicKey) (*edwards.EdwardsPoint, bool) {
+	return c.points.get(key, func() (*edwards.EdwardsPoint, bool) { return decodePoint(key[:]) })
 }
 
 // jointKey returns X.
 func (c curve) jointKey(list *[64]byte, keys []PublicKey) (PublicKey, bool) {
 	return c.sums.get([32]byte(list[:]), func() (sum PublicKey, ok bool) {
-		scalars, points := make([]*scalar.Scalar, len(keys)), make([]*edwards.ExpandedEdwardsPoint, len(keys))
+		scalars, points := make([]*scalar.Scalar, len(keys)), make([]*edwards.EdwardsPoint, len(keys))
 		for i, key := range keys {
-			if points[i], ok = c.expand(key); !ok {
+			if points[i], ok = c.point(key); !ok {
 				return sum, false
 			}
 			scalars[i] = coefficient(list, key)
 		}
-		return encodePoint(edwards.NewEdwardsPoint().ExpandedMultiscalarMulVartime(scalars, points, nil, nil)), ok
+		return encodePoint(edwards.NewEdwardsPoint().MultiscalarMulVartime(scalars, points)), ok
 	})
 }
 

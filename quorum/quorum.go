@@ -10,7 +10,6 @@ import (
 	"iter"
 	"math"
 	"math/bits"
-	"slices"
 
 	"github.com/lanternet/lanternet/internal/wire"
 )
@@ -40,7 +39,14 @@ func (r Roster) Quorum() int { return 2*len(r)/3 + 1 }
 func (r Roster) Witnesses() int { return len(r)/3 + 1 }
 
 // Seat returns the seat of a member, or -1.
-func (r Roster) Seat(member PublicKey) int { return slices.Index(r, member) }
+func (r Roster) Seat(member PublicKey) int {
+	for seat := range r {
+		if r[seat][0] == member[0] && r[seat] == member { // the first test saves a call
+			return seat
+		}
+	}
+	return -1
+}
 
 // Has reports whether member has a seat.
 func (r Roster) Has(member PublicKey) bool { return r.Seat(member) >= 0 }

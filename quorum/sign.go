@@ -97,14 +97,14 @@ func Ed25519() Scheme {
 	return curve{
 		keys:   cache.NewVerifier(cache.NewLRUCache(cachedKeys)),
 		sums:   &memo[PublicKey]{limit: cachedSums},
-		points: &memo[*edwards.ExpandedEdwardsPoint]{limit: cachedPoints},
+		points: &memo[*edwards.EdwardsPoint]{limit: cachedPoints},
 	}
 }
 
 type curve struct {
 	keys   *cache.Verifier
 	sums   *memo[PublicKey]
-	points *memo[*edwards.ExpandedEdwardsPoint]
+	points *memo[*edwards.EdwardsPoint]
 }
 
 var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}

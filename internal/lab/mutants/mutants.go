@@ -100,6 +100,18 @@ func mutants() []mutant {
 	}, {
 		"always attaching the last link", "internal/atlas/told.go",
 		"theirs, ours chain.Ref) []chain.Link {", "theirs, ours chain.Ref) []chain.Link {\nkey, _ := a.Lookup(ours.ID)\nparents, _ := a.Parents(key.Key)\ntheirs = parents[0].Ref",
-		silent, "P5 at",
+		silent, "P5 at.* answered .* when it asked",
+	}, {
+		"not noting what a section has been sent", "internal/atlas/told.go",
+		"		t.notes[section] = ours\n", "",
+		simulated("TestLinksRideAlongOnce"), "P5 at.* having dealt with it",
+	}, {
+		"putting off the check of a page for ever", "chain/add.go",
+		"err := p.batch.Verify(); err != nil", "err := error(nil); err != nil",
+		suite{pkg: "./internal/vectors", tests: "TestAttackVectors"}, "the verdict is (accepted|missing), want invalid",
+	}, {
+		"believing a stated joint key", "quorum/batch.go",
+		"return sum.vanishes(base)", "return !slices.ContainsFunc(all, func(s Stated) bool { return !(curve{}).Verify(s.Digest, []PublicKey{s.Key}, []Signature{s.Signature}) })",
+		suite{pkg: "./internal/vectors", tests: "TestStatedKeys"}, "a stranger states its own key",
 	}}
 }

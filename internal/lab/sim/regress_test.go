@@ -204,3 +204,21 @@ func TestANewcomerKeepsItsPlaceWhenItsClockSteps(t *testing.T) {
 	}
 	finish(t, w)
 }
+
+// With one message at a time nothing can cross in flight, so no link may come twice.
+func TestLinksRideAlongOnce(t *testing.T) {
+	t.Parallel()
+	params := sim.Small()
+	params.Renewal, params.Lifetime = 30*time.Second, 10*time.Minute
+	w := sim.New(network(params, 5, "00", "01", "10", "11"))
+	w.Run(40 * time.Second)
+	streams := both(w, "00", "11")
+	every(w, 3*time.Second, 100*time.Second, func() { streams[0].Send(1, 100) })
+	w.Run(100 * time.Second)
+	for _, n := range w.Nodes() {
+		if status, _ := n.Status(); status.Counters.RepeatedLinks > 0 {
+			t.Errorf("%v had %d of the %d links that it was sent", n, status.Counters.RepeatedLinks, status.Counters.Links)
+		}
+	}
+	finish(t, w)
+}
