@@ -100,7 +100,11 @@ func mutants() []mutant {
 	}, {
 		"always attaching the last link", "internal/atlas/told.go",
 		"theirs, ours chain.Ref) []chain.Link {", "theirs, ours chain.Ref) []chain.Link {\nkey, _ := a.Lookup(ours.ID)\nparents, _ := a.Parents(key.Key)\ntheirs = parents[0].Ref",
-		silent, "P5 at.* answered .* when it asked",
+		silent, "P5 at",
+	}, {
+		"answering without regard to what the asker holds", "chain/prove.go",
+		"slices.Concat(known.Heads, known.Tips)", "known.Tips",
+		simulated("TestLinksRideAlongOnce"), "P5 at.* when it asked",
 	}, {
 		"not noting what a section has been sent", "internal/atlas/told.go",
 		"		t.notes[section] = ours\n", "",
