@@ -2,7 +2,6 @@ package quorum
 
 import (
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -162,10 +161,7 @@ func (d Domain) Digest(purpose Purpose, parts ...wire.Value) Hash {
 	buf := make([]byte, 0, 256)
 	buf = append(buf, byte(len(family)+len(purpose)))
 	buf = append(append(append(buf, family...), purpose...), d.ID[:]...)
-	for _, part := range parts {
-		buf = wire.Append(buf, part)
-	}
-	return sha256.Sum256(buf)
+	return wire.Sum(buf, parts...)
 }
 
 // Sign signs a digest.

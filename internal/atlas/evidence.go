@@ -1,7 +1,6 @@
 package atlas
 
 import (
-	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -48,7 +47,7 @@ func (a *Atlas) Attested(attestation *mail.Attestation, since time.Time) error {
 		return err
 	}
 	digest := attestation.Digest(a.env.Net)
-	memo := quorum.Hash(sha256.Sum256(wire.Append(digest[:], &attestation.Certificate)))
+	memo := quorum.Hash(wire.Sum(digest[:], &attestation.Certificate))
 	if a.checked[memo] && key.Prefix.Contains(attestation.Stream.Owner(attestation.Box)) {
 		return nil
 	}

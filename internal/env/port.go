@@ -1,6 +1,7 @@
 package env
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -23,7 +24,8 @@ type Frame struct {
 	To      chain.Contact
 	Data    []byte
 	Durable bool
-	count   int
+	parts   [][]byte // until the turn ends
+	size    int
 }
 
 // Port gathers a turn's messages into as few frames as it can, since a packet
@@ -104,8 +106,8 @@ func (p *Port) add(to chain.Contact, data []byte, durable bool) {
 	}
 	p.queued[to.Key] += len(data)
 	if i, ok := p.open[lane{to.Key, durable}]; ok {
-		if f := &p.frames[i]; len(f.Data)+len(data) <= frameBytes && f.count < frameMessages {
-			f.Data, f.count = append(f.Data, data...), f.count+1
+		if f := &p.frames[i]; f.size+len(data) <= frameBytes && len(f.parts) < frameMessages {
+			f.parts, f.size = append(f.parts, data), f.size+len(data)
 			if f.To.Endpoint == "" {
 				f.To = to
 			}
@@ -113,8 +115,7 @@ func (p *Port) add(to chain.Contact, data []byte, durable bool) {
 		}
 	}
 	p.open[lane{to.Key, durable}] = len(p.frames)
-	// The data may be shared with other frames, so appending to it must copy.
-	p.frames = append(p.frames, Frame{To: to, Data: slices.Clip(data), Durable: durable, count: 1})
+	p.frames = append(p.frames, Frame{To: to, Durable: durable, parts: [][]byte{data}, size: len(data)})
 }
 
 // Queued is how many bytes the turn has for a peer so far.
@@ -136,5 +137,21 @@ func (p *Port) Frames(now time.Time) []Frame {
 	p.frames = nil
 	clear(p.open)
 	clear(p.queued)
+	join(frames)
 	return frames
+}
+
+// join gives each frame its data. Most members get the same messages, and then share one copy.
+func join(frames []Frame) {
+	bySize := map[int]*Frame{}
+	for i := range frames {
+		f := &frames[i]
+		if len(f.parts) == 1 {
+			f.Data = f.parts[0]
+		} else if like := bySize[f.size]; like != nil && slices.EqualFunc(like.parts, f.parts, bytes.Equal) {
+			f.Data = like.Data
+		} else {
+			f.Data, bySize[f.size] = bytes.Join(f.parts, nil), f
+		}
+	}
 }

@@ -48,15 +48,16 @@ const maxMessages = 1 << 14
 
 // Encode returns a frame of messages. Frames may be concatenated.
 func Encode(messages ...Message) []byte {
-	frame := make([]byte, 0, 256)
-	for _, m := range messages {
-		kind, ok := kindOf[reflect.TypeOf(m)]
-		if !ok {
-			panic("peer: not a message: " + reflect.TypeOf(m).String())
+	return wire.Encode(wire.Func(func(c *wire.Coder) {
+		for _, m := range messages {
+			kind, ok := kindOf[reflect.TypeOf(m)]
+			if !ok {
+				panic("peer: not a message: " + reflect.TypeOf(m).String())
+			}
+			c.Fixed([]byte{kind})
+			m.Code(c)
 		}
-		frame = wire.Append(append(frame, kind), m)
-	}
-	return frame
+	}))
 }
 
 // Decode reads a frame, all or nothing. The messages may share memory with it.

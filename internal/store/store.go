@@ -39,7 +39,7 @@ const (
 	// maxUnlogged bounds the committed writes that wait for the log. Beyond it, Commit syncs.
 	maxUnlogged = 1 << 20
 	// keptBuffer is the size of the largest buffer that is kept for reuse.
-	keptBuffer = 32 << 10
+	keptBuffer = 256 << 10
 )
 
 // ErrLocked says that another process has the store open.

@@ -8,7 +8,6 @@
 package stream
 
 import (
-	"crypto/sha256"
 	"math"
 
 	"github.com/lanternet/lanternet/address"
@@ -32,7 +31,7 @@ type Slot = address.Address
 
 // SlotOf returns the slot of one box of a stream.
 func SlotOf(box mail.Box, stream mail.Stream) Slot {
-	slot := Slot(sha256.Sum256(wire.Append([]byte{byte(box)}, &stream)))
+	slot := Slot(wire.Sum([]byte{byte(box)}, &stream))
 	owner := stream.Owner(box)
 	copy(slot[:ownerBytes], owner[:])
 	return slot

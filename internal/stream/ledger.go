@@ -28,7 +28,7 @@ type Ledger struct {
 	tree  tree
 	// recent are the entries lately used, nil for none. One message looks at its box many times.
 	recent map[Slot]*Entry
-	vetted map[quorum.Hash]quorum.Signature // by the hash of their position
+	vetted map[*mail.Message]*vetted
 
 	bytes     int64
 	mailboxes map[address.Address]int64 // bytes of unread mail
@@ -135,9 +135,12 @@ func (l *Ledger) save(slot Slot, before, after *Entry) {
 	if before.Summary == after.Summary {
 		return
 	}
-	// Decoded afresh, since the evidence in after may be a small part of a large frame.
-	data, kept := wire.Encode(after), new(Entry)
-	decode(data, kept)
+	data, kept := wire.Encode(after), after
+	if after.Attestation != before.Attestation || after.Ack != before.Ack || after.Forked != before.Forked {
+		// Decoded afresh, since new evidence may be a small part of a large frame.
+		kept = new(Entry)
+		decode(data, kept)
+	}
 	l.store.Put(entryKey(slot), data)
 	l.remember(slot, kept)
 	l.account(after, after.Bytes-before.Bytes)
@@ -159,8 +162,7 @@ func (l *Ledger) account(e *Entry, delta int64) {
 const hashSize = len(quorum.Hash{})
 
 func (l *Ledger) putBody(slot Slot, position mail.Position, m *mail.Message) {
-	record := append(make([]byte, 0, hashSize+Size(m)), position.Hash[:]...)
-	l.store.Put(bodyKey(slot, position.Number), wire.Append(record, m))
+	l.store.Put(bodyKey(slot, position.Number), wire.Join(position.Hash[:], m))
 }
 
 func (l *Ledger) body(slot Slot, number uint64) (m mail.Message, hash quorum.Hash, ok bool) {

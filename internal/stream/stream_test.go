@@ -273,7 +273,7 @@ func naiveHash(boxes map[Slot]Summary, p address.Prefix) quorum.Hash {
 	data := []byte{0}
 	for _, slot := range slots {
 		summary := boxes[slot]
-		data = wire.Append(data, &summary)
+		data = wire.Join(data, &summary)
 	}
 	return sha256.Sum256(data)
 }

@@ -1,15 +1,24 @@
 package stream
 
 import (
+	"bytes"
+
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
+
+// vetted is a message as it was when its signature was found good.
+type vetted struct {
+	mail.Message
+	position mail.Position
+}
 
 // Vet checks the senders' signatures of all that is new in some updates, at
 // once, which takes half the work. It only saves Check the trouble: if one is
 // wrong, Check finds out which.
 func (l *Ledger) Vet(updates ...*Update) {
 	var batch []quorum.Signed
+	var messages []*mail.Message
 	for _, u := range updates {
 		if len(u.Messages) == 0 {
 			continue
@@ -18,24 +27,22 @@ func (l *Ledger) Vet(updates ...*Update) {
 		for i := range u.Messages {
 			if m := &u.Messages[i]; m.Number() > head && len(m.Payload) <= mail.MaxPayload && len(batch) < MaxRun {
 				batch = append(batch, quorum.Signed{Key: m.Stream.Sender, Digest: m.Position(l.net).Hash, Signature: m.Signature})
+				messages = append(messages, m)
 			}
 		}
 	}
 	if l.vetted = nil; len(batch) > 0 && l.net.AllSigned(batch) {
-		l.vetted = make(map[quorum.Hash]quorum.Signature, len(batch))
-		for _, s := range batch {
-			l.vetted[s.Digest] = s.Signature
+		l.vetted = make(map[*mail.Message]*vetted, len(batch))
+		for i, m := range messages {
+			l.vetted[m] = &vetted{*m, mail.Position{Number: m.Number(), Hash: batch[i].Digest}}
 		}
 	}
 }
 
-// Check is Message.Check, but for a signature that the last Vet found good.
+// Check is Message.Check, but for a message that the last Vet found good.
 func (l *Ledger) Check(m *mail.Message) (mail.Position, error) {
-	if len(l.vetted) > 0 {
-		position := m.Position(l.net) // whose hash covers the sender's key
-		if signature, ok := l.vetted[position.Hash]; ok && signature == m.Signature {
-			return position, nil
-		}
+	if v := l.vetted[m]; v != nil && v.Stream == m.Stream && v.After == m.After && v.Signature == m.Signature && bytes.Equal(v.Payload, m.Payload) {
+		return v.position, nil
 	}
 	return m.Check(l.net)
 }

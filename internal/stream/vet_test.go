@@ -33,3 +33,19 @@ func TestVettingLetsNoWrongSignatureThrough(t *testing.T) {
 		})
 	}
 }
+
+func TestVettingDoesNotCoverAMessageThatHasChanged(t *testing.T) {
+	n := network()
+	for name, change := range map[string]func(*mail.Message){
+		"payload":   func(m *mail.Message) { m.Payload = []byte("z") },
+		"place":     func(m *mail.Message) { m.After.Number++ },
+		"recipient": func(m *mail.Message) { m.Stream.Recipient[0]++ },
+	} {
+		l, u := Open(n, kv.NewMemory()), write(n, 1, "a").update(mail.Outbox, 0, 1)
+		l.Vet(u)
+		change(&u.Messages[0])
+		if _, err := l.Check(&u.Messages[0]); !errors.Is(err, mail.ErrSignature) {
+			t.Errorf("another %s: %v", name, err)
+		}
+	}
+}

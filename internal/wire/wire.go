@@ -9,10 +9,12 @@ package wire
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -41,13 +43,39 @@ type Func func(c *Coder)
 func (f Func) Code(c *Coder) { f(c) }
 
 // Encode returns the encoding of v.
-func Encode(v Value) []byte { return Append(make([]byte, 0, 256), v) }
+func Encode(v Value) []byte { return Join(nil, v) }
 
-// Append appends the encoding of v to buf.
-func Append(buf []byte, v Value) []byte {
-	c := Coder{buf: buf}
-	v.Code(&c)
-	return c.buf
+// Join returns a prefix and the encodings of some values, in memory of just that size.
+func Join(prefix []byte, values ...Value) []byte {
+	c := draft(prefix, values)
+	defer c.release()
+	return append([]byte{}, c.buf...)
+}
+
+// Sum returns the SHA-256 of what Join would.
+func Sum(prefix []byte, values ...Value) [sha256.Size]byte {
+	c := draft(prefix, values)
+	defer c.release()
+	return sha256.Sum256(c.buf)
+}
+
+// drafts lends out coders, whose buffers have already grown to the usual sizes.
+var drafts = sync.Pool{New: func() any { return new(Coder) }}
+
+func draft(prefix []byte, values []Value) *Coder {
+	c := drafts.Get().(*Coder)
+	c.buf = append(c.buf[:0], prefix...)
+	for _, v := range values {
+		v.Code(c)
+	}
+	return c
+}
+
+func (c *Coder) release() {
+	const rare = 256 << 10 // a buffer this large is not worth keeping
+	if cap(c.buf) < rare {
+		drafts.Put(c)
+	}
 }
 
 // Decode reads all of data into v, which must be a zero value. A byte string that
