@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/wire"
@@ -43,7 +42,6 @@ const (
 // records reads and writes an archive in the canonical encoding.
 type records struct {
 	Archive
-	scratch []byte
 }
 
 func (s shelf) at(id quorum.Hash) []byte {
@@ -76,10 +74,8 @@ func (r *records) key(id quorum.Hash) (*Key, bool) {
 	return key, err == nil
 }
 
-// save copies the encoding without spare capacity, which an archive in memory would keep.
 func (r *records) save(s shelf, id quorum.Hash, value wire.Value) {
-	r.scratch = wire.Append(r.scratch[:0], value)
-	r.Put(s.at(id), bytes.Clone(r.scratch))
+	r.Put(s.at(id), wire.Encode(value))
 }
 
 func (r *records) drop(s shelf, id quorum.Hash) { r.Delete(s.at(id)) }
