@@ -104,6 +104,8 @@ those of the day. All are in `TestSeeds`, and the tests named are scripts that f
   neighbour's vouch would have done (11247; `TestTheOnlyAnchorFindsItsWayBackByANeighboursVouch`). The simulated operator used to step in and hide that.
 - A newcomer whose clock stepped forward thought that it had knocked for two minutes, and drew another place. It was seated in the first as well,
   and with two crashes that cost the section its quorum (11653; `TestANewcomerKeepsItsPlaceWhenItsClockSteps`). It now counts its knocks.
+- A section that was down while a neighbour merged could not prove the merged key. It had never followed the other side, and a question to a
+  neighbour passes no relay that could add a vouch. It now asks its other neighbours (15065; `TestASectionThatSleptThroughANeighboursMergeCatchesUp`).
 - A leaver waited for ever in a section of four with one silent member (3871; `TestALeaverGetsOutOfASmallestSectionWithASilentMember`). See [merging.md](merging.md).
 
 ## Receipts that came 30 s after a heal

@@ -155,6 +155,8 @@ func (t *Trust) source(f *fetch) *chain.Contact {
 		if f.attempt == 0 || (choice > 0 && (f.attempt%2 == 0 || !t.adrift(f, target))) {
 			nodes = own.Members
 		}
+	case f.attempt%2 == 1 && t.follows(target.Prefix) && len(t.vouchers(f.asking.place)) > 0:
+		nodes = t.vouchers(f.asking.place)
 	case !t.follows(target.Prefix) || (f.attempt > 0 && choice == 0):
 		return nil
 	case choice == 1 && t.atlas.Live(target.Key):
@@ -178,6 +180,18 @@ func (t *Trust) source(f *fetch) *chain.Contact {
 		return nil
 	}
 	return &t.seeds[t.env.Rand.IntN(len(t.seeds))]
+}
+
+// vouchers returns the neighbours who could vouch for a key that a place's links lead to, but do not prove.
+// A neighbour that merged while this node was away has such a key, and no relay on the way to add a vouch.
+func (t *Trust) vouchers(place address.Address) (nodes []chain.Node) {
+	key, unproved := t.atlas.Pending(place)
+	for _, neighbour := range t.atlas.Neighbours() {
+		if unproved && neighbour.Prefix.Neighbours(key.Prefix) && t.atlas.Live(neighbour.Key) {
+			nodes = append(nodes, neighbour.Members...)
+		}
+	}
+	return nodes
 }
 
 // dialable leaves out the members that are known only from a roster, which has no addresses.

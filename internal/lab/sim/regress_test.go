@@ -222,3 +222,27 @@ func TestLinksRideAlongOnce(t *testing.T) {
 	}
 	finish(t, w)
 }
+
+// It never followed the other side of the merge, so it needs a vouch for the merged key, and no relay lies between.
+func TestASectionThatSleptThroughANeighboursMergeCatchesUp(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		setup := network(sim.Small(), 5, "00", "01", "10", "11")
+		setup.Seed, setup.Links, setup.Stale = setup.Seed+seed, 10, true
+		w := sim.New(setup)
+		w.Run(time.Second)
+		sleepers := w.Members(first("11"))
+		off := w.Kill(sleepers...)
+		starve(w, "00")
+		w.Run(20 * time.Second)
+		off.Heal()
+		merged := w.Section(first("0")).Ref
+		w.Await("catching up", sim.Deadline, func() bool {
+			return !slices.ContainsFunc(sleepers, func(n *sim.Node) bool {
+				status, _ := n.Status()
+				return !slices.Contains(status.Neighbours, merged)
+			})
+		})
+		finish(t, w)
+	}
+}
