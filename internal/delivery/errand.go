@@ -67,6 +67,12 @@ func (d *Desk) track(slot stream.Slot, before, after *stream.Entry) {
 	if progress {
 		e.since = d.Env.Now
 	}
+	// A sync or a proposal may bring the receipt, and then no release need follow.
+	if receipt := after.Attestation; progress && receipt != nil && slices.ContainsFunc(e.sends, func(s *send) bool {
+		return s.last <= receipt.Position.Number && d.usable(receipt, s.known)
+	}) {
+		d.deliver(e, receipt, nil)
+	}
 	if progress && e.queued {
 		e.attempt = 0
 	}
@@ -197,7 +203,7 @@ func (d *Desk) dispatch(e *errand, a *mail.Attestation) {
 		case !ok || !d.alive(e):
 		case outcome.Receipt != nil:
 			if attempt == 0 {
-				d.pace.observe(d.Env.Now.Sub(sentAt))
+				d.pace.observe(min(d.Env.Now.Sub(sentAt), maxPatience))
 			}
 			d.receipt(e, outcome, answer)
 		case e.attempt > 0 || !e.carrying:
@@ -244,6 +250,9 @@ func (d *Desk) receipt(e *errand, outcome *peer.Outcome, answer *peer.Answer) {
 			d.Env.Mention(d.Atlas.Own().Members, release)
 		}
 	})
+	if answer.Author != nil && *answer.Subject == outcome.Receipt.Key {
+		d.Trust.Insist(outcome.Receipt.Key)
+	}
 }
 
 // Release takes a receipt or an acknowledgement from another member.

@@ -45,6 +45,9 @@ func (r *Relay) Answer(from quorum.PublicKey, answer *peer.Answer) {
 		return
 	}
 	f.next[i].answers++
+	if !f.guarded {
+		answer.Author = nil // so that whoever gets an answer with one may rely on it
+	}
 	if f.wide && !r.admit(f, answer) {
 		return
 	}
@@ -63,7 +66,6 @@ func (r *Relay) admit(f *flight, answer *peer.Answer) bool {
 		return false
 	}
 	if !f.guarded {
-		answer.Author = nil
 		if !r.sound(&answer.Cargo) {
 			return false
 		}

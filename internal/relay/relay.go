@@ -87,7 +87,7 @@ func New(e *env.Env, a *atlas.Atlas) *Relay {
 
 // Send routes a message to the section that holds an address. If subject is
 // set, relays gather a trail for that key. Answered may be called never, once
-// or often, and nothing that it is given has been checked. A first attempt is
+// or often, and nothing that it is given has been checked but an Author. A first attempt is
 // chased if it has no answer within due.
 func (r *Relay) Send(to address.Address, m peer.Message, subject *chain.Ref, attempt int, due time.Duration, answered func(*peer.Answer)) Trip {
 	packet := &peer.Packet{

@@ -50,6 +50,11 @@ type fetch struct {
 	pages   int       // asked for since the last attempt began
 	heard   bool      // an answer has come since the last attempt began
 	timer   env.Timer
+
+	// A made-up key keeps a fetch going, and slowly, for as long as its maker likes.
+	// So when there is reason to expect a real one, it does not wait for the next attempt.
+	prompted []quorum.PublicKey // fellows that have been asked out of turn, since the last attempt
+	sure     chain.Ref          // the last key that was insisted on
 }
 
 type want struct {
@@ -105,8 +110,24 @@ func (t *Trust) need(w want, again func(*fetch)) {
 	}
 	if !running {
 		t.attempt(f)
+	} else if f.idling() && t.fellow(w.hint) && w.hint != t.env.Self.Key && !slices.Contains(f.prompted, w.hint) {
+		f.prompted = append(f.prompted, w.hint)
+		t.env.Send(chain.Contact{Key: w.hint}, t.question(f, w.place, w.scope))
 	}
 }
+
+// Insist hurries the fetch of a key that is awaited, once a trail has shown that it is real.
+func (t *Trust) Insist(ref chain.Ref) {
+	place := ref.Prefix.First()
+	f, running := t.fetches[t.atlas.Head(place).Prefix]
+	if _, err := t.atlas.Key(t.env.Now, ref); running && f.idling() && f.sure != ref && atlas.Missing(err) {
+		f.sure = ref
+		t.route(t.question(f, place, ref.Prefix), relay.FirstGuarded, func(tell *peer.Tell) { t.told(f, tell) })
+	}
+}
+
+// idling reports whether a fetch is past its first attempt, and is not following a chain.
+func (f *fetch) idling() bool { return f.attempt > 0 && f.pages == 0 }
 
 // crowded reports whether there is no room for the message being handled to wait on a fetch.
 func (t *Trust) crowded(f *fetch) bool {
@@ -130,7 +151,7 @@ func (t *Trust) attempt(f *fetch) {
 	}
 	f.asking = f.wants[t.env.Rand.IntN(len(f.wants))]
 	f.scope, f.source, f.heard = f.asking.scope, t.source(f), false
-	f.began, f.pages = t.env.Now, 0
+	f.began, f.pages, f.prompted = t.env.Now, 0, nil
 	f.brief = f.attempt == 0 && f.source != nil && t.fellow(f.source.Key) && !t.follows(f.scope)
 	if _, unproved := t.atlas.Pending(f.asking.place); unproved {
 		f.brief = false // that may be what came with a proposal
@@ -211,16 +232,15 @@ func (t *Trust) makers(key chain.Trusted) (nodes []chain.Node) {
 	return nodes
 }
 
-func (t *Trust) ask(f *fetch) {
-	target := t.atlas.Head(f.asking.place)
-	followed := t.follows(target.Prefix)
-	ask := &peer.Ask{
-		ID: f.id + f.asked, Brief: f.brief, Address: f.asking.place, Known: t.atlas.Known(f.scope),
-		Census:     followed,
-		Checkpoint: followed && t.adrift(f, target),
-		Forward:    f.asking.hint == Nobody || f.attempt > 0,
-	}
+func (t *Trust) question(f *fetch, place address.Address, scope address.Prefix) *peer.Ask {
 	f.asked++
+	return &peer.Ask{ID: f.id + f.asked - 1, Address: place, Known: t.atlas.Known(scope), Census: t.follows(t.atlas.Head(place).Prefix)}
+}
+
+func (t *Trust) ask(f *fetch) {
+	ask := t.question(f, f.asking.place, f.scope)
+	ask.Brief, ask.Forward = f.brief, f.asking.hint == Nobody || f.attempt > 0
+	ask.Checkpoint = ask.Census && t.adrift(f, t.atlas.Head(f.asking.place))
 	t.env.Set(&f.timer, askTimeout+time.Duration(min(f.attempt, 4))*askTimeout/3, func() { t.conclude(f) })
 	if f.source != nil {
 		t.env.Send(*f.source, ask)
