@@ -16,6 +16,10 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
+// atOnce is how many clients connect, or read their mail at the end, at a time.
+// Each member has its section witness what it serves, and readers who come together share those rounds.
+const atOnce = 64
+
 // application is one identity.
 type application struct {
 	workload.Identity
@@ -76,15 +80,6 @@ func (l *load) open(a *application) (err error) {
 	return err
 }
 
-// atOnce is how many clients connect, or read their mail at the end, at a time. One host of many has
-// few cores, and a client that finds its members slow asks more of them.
-func (l *load) atOnce() int {
-	if l.alone() {
-		return 64
-	}
-	return 4
-}
-
 // early lists the guides, the senders, and the recipients that read during the run.
 func (l *load) early() (apps []*application) {
 	for _, g := range l.guides {
@@ -116,7 +111,7 @@ func (l *load) connect(ctx context.Context, deadline time.Time) error {
 	limited, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	var group errgroup.Group
-	group.SetLimit(l.atOnce())
+	group.SetLimit(atOnce)
 	for _, a := range apps {
 		group.Go(func() error {
 			if err := a.client.Connect(limited); err != nil {

@@ -80,7 +80,7 @@ func (l *load) drain(ctx context.Context, readers []*reader) []*reader {
 	l.draining.Store(true)
 	slices.SortFunc(readers, func(a, b *reader) int { return len(b.expected) - len(a.expected) })
 	var group errgroup.Group
-	group.SetLimit(l.atOnce())
+	group.SetLimit(atOnce)
 	// A section that cannot be read would otherwise cost a deadline for each of its mailboxes.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
