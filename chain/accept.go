@@ -121,6 +121,7 @@ func (u *update) acceptCandidate(c *candidate) {
 	parent, link, digest := c.parent.Trusted, c.Link, c.digest
 	u.acceptKey(parent)
 	u.archive.save(linkShelf, parent.Ref.ID, link)
+	u.tie(parent.Ref)
 	u.archive.save(originShelf, digest, &parent.Ref.ID)
 	if pooled := u.pool.byDigest[digest]; pooled != nil {
 		pooled.accepted = true
@@ -160,6 +161,8 @@ func (u *update) acceptKey(key Trusted) {
 	}
 	if len(older) > 0 {
 		u.crown(&head{Trusted: key})
+	} else {
+		u.loosen(key.Ref)
 	}
 	for _, h := range older {
 		if !key.Prefix.Covers(h.Prefix) && u.heads.node(h.Prefix).split {
@@ -193,6 +196,22 @@ func (u *update) depose(h *head) {
 		u.archive.drop(headShelf, h.Ref.ID)
 	}
 	u.heads, u.followed = u.heads.set(h.Prefix, 0, nil), nil
+	u.loosen(h.Ref)
+}
+
+// loosen notes a key that is no head, if its chain ends there.
+func (v *Verifier) loosen(ref Ref) {
+	if !v.archive.has(linkShelf, ref.ID) {
+		v.archive.save(looseShelf, ref.ID, &ref)
+		v.loose = append(v.loose, ref)
+	}
+}
+
+func (v *Verifier) tie(ref Ref) {
+	if i := slices.Index(v.loose, ref); i >= 0 {
+		v.archive.drop(looseShelf, ref.ID)
+		v.loose = slices.Delete(v.loose, i, i+1)
+	}
 }
 
 // supersede notes that a newer key than ref was born at some time.

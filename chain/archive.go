@@ -35,6 +35,7 @@ const (
 	supersededShelf shelf = 's' // key's ID -> birth of the first newer key known
 	rootedShelf     shelf = 'r' // key's ID -> itself, if its history is known to be complete
 	headShelf       shelf = 'h' // head's ID -> itself
+	looseShelf      shelf = 'e' // key's ID -> its Ref, if it is no head and has no accepted link
 	forkShelf       shelf = 'f' // key's ID -> Fork
 	disputeShelf    shelf = 'x' // confirmed rival's ID -> dispute
 )

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/quorum"
@@ -161,7 +162,10 @@ func (v *Verifier) Prune(cutoff time.Time) {
 			v.archive.drop(rootedShelf, id)
 		}
 		link, linked := v.Successor(id)
-		if !keep[id] && v.heads.find(key.Ref) == nil && key.Expiry(v.network).Before(cutoff) {
+		// A key that split from a kept one stays too, as the mark of how far that chain is held.
+		parents, _ := v.Parents(key.Key)
+		kept := keep[id] || slices.ContainsFunc(parents, func(parent Trusted) bool { return keep[parent.Ref.ID] })
+		if !kept && v.heads.find(key.Ref) == nil && key.Expiry(v.network).Before(cutoff) {
 			v.forget(key, link)
 			continue
 		}
@@ -185,6 +189,7 @@ func (v *Verifier) forget(key Trusted, link *Link) {
 		v.archive.drop(s, key.Ref.ID)
 	}
 	if link == nil {
+		v.tie(key.Ref)
 		return
 	}
 	v.archive.save(originShelf, link.Digest(v.network), new(quorum.Hash))

@@ -267,3 +267,16 @@ func TestAnAcceptedHalfOfAMergeIsNotSentAgain(t *testing.T) {
 		t.Errorf("two renewals, a commitment and a half came as %d links", len(links))
 	}
 }
+
+// Seeds 12066 and 13559 found the whole chain sent again, from the first key.
+func TestAChainThatAnInheritedKeyPassedOverIsNotSentAgain(t *testing.T) {
+	b := newBuilder()
+	_, archive := eight(t, b, chain.Home)
+	start := len(b.Links)
+	zero, one := b.Split(b.Merge(b.At("110"), b.At("111")))
+	open(t, b, archive, chain.Home).Inherit([]*chain.Key{b.Renew(one).Key})
+	restarted := open(t, b, archive, chain.Home)
+	if links, lacked := catchUp(t, b, b.Prover(), restarted, zero), len(b.Links)-start-1; len(links) != lacked {
+		t.Errorf("it lacked %d links, and was sent %d", lacked, len(links))
+	}
+}

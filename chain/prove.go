@@ -32,6 +32,11 @@ func (v *Verifier) Known(around address.Prefix) Known {
 			}
 		}
 	}
+	for _, end := range v.loose {
+		if known.describes(end.Prefix) {
+			known.Tips = append(known.Tips, end)
+		}
+	}
 	for _, t := range v.pool.tips {
 		if known.describes(t.Prefix) {
 			known.Tips = append(known.Tips, t.Ref)

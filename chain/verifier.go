@@ -58,6 +58,8 @@ type Verifier struct {
 	archive  records
 	heads    *table
 	disputes []dispute
+	// loose are the ends of chains that an inherited key has passed over. A later merge may lead back to one.
+	loose []Ref
 
 	home     address.Address
 	reach    Reach
@@ -92,6 +94,11 @@ func NewVerifier(n *Network, archive Archive) (*Verifier, error) {
 	}
 	if !v.heads.covered() {
 		return nil, errors.New("chain: the archive's keys do not cover the address space")
+	}
+	for _, id := range v.archive.list(looseShelf) {
+		if ref := new(Ref); v.archive.load(looseShelf, id, ref) {
+			v.loose = append(v.loose, *ref)
+		}
 	}
 	for _, id := range v.archive.list(disputeShelf) {
 		var d dispute
