@@ -246,3 +246,26 @@ func TestASectionThatSleptThroughANeighboursMergeCatchesUp(t *testing.T) {
 		finish(t, w)
 	}
 }
+
+// A reserve signs nothing, and so used never to sync.
+func TestAReserveKeepsItsTrustThroughACrash(t *testing.T) {
+	t.Parallel()
+	setup := network(sim.Small(), 9, "0", "1")
+	setup.Params.Renewal, setup.Params.Grace = 30*time.Second, 15*time.Second
+	w := sim.New(setup)
+	for range 10 {
+		w.Run(setup.Params.Renewal)
+		for _, n := range w.Nodes() {
+			before, _ := n.Status()
+			if before.Stage != call.Reserve {
+				continue
+			}
+			w.Run(time.Second)
+			w.PowerOff(n).Heal()
+			if after, _ := n.Status(); after.Ref.Generation < before.Ref.Generation {
+				t.Errorf("%v went back from %v to %v", n, before.Ref, after.Ref)
+			}
+		}
+	}
+	finish(t, w)
+}
