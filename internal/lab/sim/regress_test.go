@@ -211,9 +211,12 @@ func TestLinksRideAlongOnce(t *testing.T) {
 	params := sim.Small()
 	params.Renewal, params.Lifetime = 30*time.Second, 10*time.Minute
 	w := sim.New(network(params, 5, "00", "01", "10", "11"))
+	// The sender finds its section first. The node that it asks learns that key on the way, which no member can know.
+	sender := w.NewApp(sim.Prefix("00"))
+	sender.Read(false, time.Hour)
 	w.Run(40 * time.Second)
-	streams := both(w, "00", "11")
-	every(w, 3*time.Second, 100*time.Second, func() { streams[0].Send(1, 100) })
+	stream := sender.Open(w.NewApp(sim.Prefix("11")))
+	every(w, 3*time.Second, 100*time.Second, func() { stream.Send(1, 100) })
 	w.Run(100 * time.Second)
 	for _, n := range w.Nodes() {
 		if status, _ := n.Status(); status.Counters.RepeatedLinks > 0 {
