@@ -112,7 +112,9 @@ func (t *Trust) need(w want, again func(*fetch)) {
 		t.attempt(f)
 	} else if f.idling() && t.fellow(w.hint) && w.hint != t.env.Self.Key && !slices.Contains(f.prompted, w.hint) {
 		f.prompted = append(f.prompted, w.hint)
-		t.env.Send(chain.Contact{Key: w.hint}, t.question(f, w.place, w.scope))
+		ask := t.question(f, w.place, w.scope)
+		ask.Forward = true // it may hold the key without a trail
+		t.env.Send(chain.Contact{Key: w.hint}, ask)
 	}
 }
 
