@@ -36,12 +36,13 @@ var errBenched = errors.New("the member has failed")
 // lives while there is a queue, and the stream's lock guards it.
 type courier struct {
 	*outgoing
-	wake     chan struct{}
-	route    *route
-	left     []*route
-	passed   map[*member]error // over, by this stream alone, and why
-	failures int               // since the last progress
-	resumeAt time.Time
+	wake       chan struct{}
+	route      *route
+	left       []*route
+	passed     map[*member]error // over, by this stream alone, and why
+	failures   int               // since the last progress
+	progressed time.Time
+	resumeAt   time.Time
 }
 
 // route is the calls made to one member. It starts from the first message without a receipt.
@@ -78,7 +79,7 @@ func (r *route) unaccepted() (first *offer, upload time.Duration) {
 }
 
 func newCourier(o *outgoing) *courier {
-	return &courier{outgoing: o, wake: make(chan struct{}, 1), passed: map[*member]error{}}
+	return &courier{outgoing: o, wake: make(chan struct{}, 1), passed: map[*member]error{}, progressed: time.Now()}
 }
 
 func (k *courier) nudge() {
@@ -168,7 +169,7 @@ func (k *courier) deadline(r *route) (due time.Time, reason error) {
 	if f, upload := r.unaccepted(); f != nil {
 		patience := k.c.section.patience(k.failures)
 		if f.heard {
-			patience *= 2
+			patience = mostPatience
 		}
 		due, reason = f.at.Add(patience+upload), errMute
 	}
@@ -182,18 +183,20 @@ func (k *courier) deadline(r *route) (due time.Time, reason error) {
 
 // check pings a member that has been quiet, since a frozen one breaks no connection. It returns when to check next.
 func (k *courier) check(r *route, now time.Time) time.Time {
-	if due := r.checked.Add(checkEvery); now.Before(due) {
+	// The longer a message waits, the likelier that the network is slow, and that many others wait too.
+	every := min(max(checkEvery, now.Sub(k.progressed)/2), mostPatience)
+	if due := r.checked.Add(every); now.Before(due) {
 		return due
 	}
 	r.checked = now
 	go func() {
-		ctx, cancel := context.WithTimeout(r.ctx, checkEvery+k.c.section.patience(0))
+		ctx, cancel := context.WithTimeout(r.ctx, every+k.c.section.patience(0))
 		defer cancel()
 		if err := r.member.remote().Ping(ctx); err != nil {
 			k.failed(r, fmt.Errorf("%w: %w", errMute, err))
 		}
 	}()
-	return now.Add(checkEvery)
+	return now.Add(every)
 }
 
 func (k *courier) known() chain.Known {
@@ -352,7 +355,7 @@ func (k *courier) progress() {
 		}
 	}
 	clear(k.passed)
-	k.failures = 0
+	k.failures, k.progressed = 0, time.Now()
 }
 
 func (k *courier) failed(r *route, err error) {

@@ -16,6 +16,9 @@ import (
 // make the second worse. So it asks other members, which costs them no round.
 
 const (
+	// doubtsAsked members are all silent one time in a hundred, at worst. More would
+	// be strangers, and handshakes are the last thing that a slow section needs.
+	doubtsAsked = 4
 	// A stream that never resends asks so many members for an overdue receipt, so often.
 	receiptsAsked = 2
 	inquireEvery  = 3 * time.Second
@@ -61,8 +64,8 @@ func (k *courier) ask(ctx context.Context, members []*member, number uint64) <-c
 	return words
 }
 
-// doubt finds out whether the section has heard of an offer. If it has, the member
-// is given longer. If not, the best of those that said so takes its place, however many are silent.
+// doubt finds out whether the section has heard of an offer. If it has, or nobody answers,
+// the member is given longer. If not, the best of those that said so takes its place.
 func (k *courier) doubt(r *route, f *offer, members []*member) {
 	ctx, cancel := context.WithTimeout(r.ctx, inquiryTime)
 	defer cancel()
@@ -85,7 +88,7 @@ func (k *courier) doubt(r *route, f *offer, members []*member) {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if best == len(members) || k.route != r || f.last <= max(r.accepted, k.delivered.Number) {
+	if f.heard = best == len(members) && best > 0; best == len(members) || k.route != r || f.last <= max(r.accepted, k.delivered.Number) {
 		return
 	}
 	for _, m := range members[:best] {

@@ -126,13 +126,12 @@ func (s *section) others(m *member, n int) []*member {
 	return others[:min(n, len(others))]
 }
 
-// alternatives returns the best members that are not ruled out, in order, and enough to include an honest one.
+// alternatives returns the best members that are not ruled out, in order.
 func (s *section) alternatives(ruledOut func(*member) bool) []*member {
-	n := s.witnesses()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	ranked := slices.DeleteFunc(byRank(s.members), ruledOut)
-	return ranked[:min(n, len(ranked))]
+	return ranked[:min(doubtsAsked, len(ranked))]
 }
 
 func byRank(members []*member) []*member {

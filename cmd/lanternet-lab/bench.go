@@ -32,6 +32,7 @@ func (f *runFlags) register(cmd *cobra.Command) {
 	flags.StringVar(&f.record, "record", "", "save all that the clients sent and got back in this `file`")
 	flags.IntVar(&f.Profiles, "profile", 0, "have `N` nodes, and the runner, write cpu.pprof in their directories; needs --dir")
 	flags.BoolVar(&f.Verbose, "verbose", false, "have the nodes log at debug level")
+	flags.DurationVar(&f.Linger, "linger", 0, "give the nodes this setting, which trades time for CPU")
 	flags.BoolVar(&f.MortalAnchors, "mortal-anchors", false, "let churn and faults hit the anchors too")
 	flags.Uint8Var(&f.lopsided, "lopsided", 0, "form a lopsided tree of this `depth`, so that every message crosses one more section than that")
 	flags.DurationVar(&f.Patience, "patience", 0, "wait this much beyond the deadline for late receipts")

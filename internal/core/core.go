@@ -69,7 +69,7 @@ func New(config Config, store kv.Store, now time.Time) (Machine, error) {
 	n.relay = relay.New(e, n.atlas)
 	n.trust = trust.New(e, n.atlas, n.relay, config.Seeds)
 	n.repair = repair.New(e, n.atlas, n.trust, n.ledger)
-	n.rounds = round.New(e, n.atlas, n.trust, n.repair, n.ledger, cmp.Or(config.MailboxBytes, defaultMailboxBytes))
+	n.rounds = round.New(e, n.atlas, n.trust, n.repair, n.ledger, cmp.Or(config.MailboxBytes, defaultMailboxBytes), config.Linger)
 	n.membership = membership.New(e, n.atlas, n.trust, n.repair, n.ledger)
 	n.membership.Aim(config.Within)
 	n.desk = delivery.New(delivery.Parts{

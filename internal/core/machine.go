@@ -91,6 +91,8 @@ type Config struct {
 	Within address.Prefix
 	// MailboxBytes and DiskBytes are where the entrance starts to refuse. Zero means the default.
 	MailboxBytes, DiskBytes int64
+	// Linger is the least that a message waits for others to share its round. It trades time for CPU.
+	Linger time.Duration
 	// Entropy seeds every random choice, and must differ from one start to the next.
 	Entropy [32]byte
 	Log     *slog.Logger

@@ -50,6 +50,7 @@ type Desk struct {
 	readers   map[call.ID]*reader
 	mailboxes map[address.Address][]*reader
 	stirred   []*reader
+	earlyAcks int
 }
 
 // New returns a desk that has picked up the errands on disk. It refuses new

@@ -197,7 +197,7 @@ func (d *Desk) dispatch(e *errand, a *mail.Attestation) {
 	if !e.timer.Running() {
 		d.Env.Set(&e.timer, d.patience(e), func() { d.timeout(e) })
 	}
-	e.trip = d.Relay.Send(e.stream.Recipient, parcel, subject, attempt, d.pace.due(), func(answer *peer.Answer) {
+	e.trip = d.Relay.Send(e.stream.Recipient, parcel, subject, attempt, d.due(), func(answer *peer.Answer) {
 		outcome, ok := peer.DecodeAs[*peer.Outcome](answer.Body)
 		switch {
 		case !ok || !d.alive(e):
@@ -238,7 +238,7 @@ func (d *Desk) receipt(e *errand, outcome *peer.Outcome, answer *peer.Answer) {
 		d.Atlas.KeepTrail(answer.Trail)
 	}
 	d.Trust.Await(outcome.Receipt.Key, trust.Nobody, func() {
-		slow := d.Env.Now.Sub(e.since) > env.Unhurried/2
+		slow := d.Env.Now.Sub(e.since) > env.Unhurried/2 && !d.congested() // when they are in no hurry to
 		if !d.alive(e) || !d.release(release, answer.Path) {
 			return
 		}
@@ -262,7 +262,7 @@ func (d *Desk) Release(from quorum.PublicKey, m *peer.Release) {
 	}
 	m.Messages, m.Rivals = nil, nil
 	if m.Box == mail.Inbox {
-		_, _ = d.Ledger.Apply(&m.Update, mail.Position{}) // one that does not fit is left to repair
+		d.acknowledged(m)
 		return
 	}
 	if m.FromFarEnd() {

@@ -254,6 +254,22 @@ func (d *Desk) hand(r *reader, runs []call.Run, failed []stream.Slot) {
 	}
 }
 
+// acknowledged drops mail that has been read. A coordinator may still be holding that
+// mail back from this node, so an early acknowledgement gets a second try. After that it is left to repair.
+func (d *Desk) acknowledged(m *peer.Release) {
+	e, _ := d.Ledger.Apply(&m.Update, mail.Position{})
+	if m.Ack == nil || m.Ack.Position.Number <= e.Head.Number || d.earlyAcks >= maxAcks {
+		return
+	}
+	again := &stream.Update{Box: mail.Inbox, Stream: m.Stream, Evidence: stream.Evidence{Ack: new(*m.Ack)}}
+	d.earlyAcks++
+	d.Env.Set(new(env.Timer), earlyFor, func() {
+		if d.earlyAcks--; d.Atlas.Own().Prefix.Contains(again.Slot()) {
+			_, _ = d.Ledger.Apply(again, mail.Position{})
+		}
+	})
+}
+
 // Acknowledge lets the section drop mail. The other members hear with the next traffic.
 func (d *Desk) Acknowledge(id call.ID, request call.Acknowledge) {
 	if len(request.Acks) > maxAcks {

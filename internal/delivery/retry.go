@@ -17,6 +17,9 @@ const (
 	// A parcel is chased once it has taken half as long again as usual, and leeway more.
 	leeway   = 100 * time.Millisecond
 	firstDue = 500 * time.Millisecond
+	// When the machines are busy, a parcel and its receipt wait about this many times the lag.
+	lagsOnPath  = 16
+	maxQueueing = 15 * time.Second
 	// A retry costs many times what a chase does, so it leaves this long for one to work.
 	minPatience = 600 * time.Millisecond
 	maxPatience = 4 * time.Second
@@ -40,19 +43,20 @@ func (p *pace) observe(took time.Duration) {
 }
 
 // due is when a receipt counts as late.
-func (p *pace) due() time.Duration {
-	if p.mean == 0 {
-		return firstDue
+func (d *Desk) due() time.Duration {
+	queues := min(lagsOnPath*d.Env.Lag(), maxQueueing)
+	if d.pace.mean == 0 {
+		return firstDue + queues
 	}
-	return p.mean*3/2 + leeway
+	return d.pace.mean*3/2 + leeway + queues
 }
 
 // patience is how long to wait for an errand's receipt before trying again.
 func (d *Desk) patience(e *errand) time.Duration {
-	wait := 2*d.pace.due() + max(minPatience, 4*d.pace.deviation)
+	wait := 2*d.due() + max(minPatience, 4*d.pace.deviation)
 	wait = min(wait+time.Duration(e.attempt)*wait/2, maxPatience)
 	if d.wary() && e.lane == nil {
-		wait *= 2
+		wait = max(2*wait, d.due())
 	}
 	if e.lane != nil {
 		wait = max(wait, maxPatience/2)
@@ -131,7 +135,7 @@ func (d *Desk) scout(l *lane) {
 		delete(d.lanes, l.prefix)
 		return
 	}
-	if !d.hasRoom(1) {
+	if d.Rounds.Strained() || !d.hasRoom(1) || !d.mayScout() {
 		d.Env.Set(&l.timer, d.Env.Jitter(maxPatience), func() { d.scout(l) })
 		return
 	}

@@ -3,15 +3,21 @@ package delivery
 import (
 	"time"
 
+	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/internal/stream"
 )
 
 const (
 	// maxCarried errands are beyond what one coordinator's rounds have in flight.
 	maxCarried = 1024
+	// So many fit in a round or two. To refuse them would only send their
+	// clients to other members, for a round each.
+	minCarried = 64
 	// maxTakeovers keeps a merely slow coordinator's work from being done many times over.
 	maxTakeovers = 48
-	// For calmAfter since the section was last strained, it counts as congested.
+	// While the section is congested that is fewer still.
+	congestedTakeovers = 1
+	// For calmAfter since the section was last strained or lagging, it counts as congested.
 	// From then on the limit doubles every such period, even with no receipts.
 	calmAfter = 3 * time.Second
 	// For waryFor since then, an errand with no receipt is probably just waiting
@@ -28,6 +34,8 @@ type throttle struct {
 	limit              int
 	carried, takeovers int
 	strained, grown    time.Time
+	troubled           time.Time // when the section was last strained or lagging
+	scouted            time.Time
 
 	own    []*errand // that wait for room, oldest first
 	others []*errand // likewise, to be taken over
@@ -55,9 +63,12 @@ func (d *Desk) carries(slot stream.Slot) bool {
 // adjust brings the limit up to date.
 func (d *Desk) adjust() {
 	t, now := &d.throttle, d.Env.Now
+	if d.Rounds.Strained() || d.Env.Lag() >= lag.Congested {
+		t.troubled = now
+	}
 	if d.Rounds.Strained() {
 		if now.Sub(t.strained) >= time.Second {
-			t.limit, t.strained, t.grown = max(min(t.limit, t.carried)/2, 1), now, now
+			t.limit, t.strained, t.grown = max(min(t.limit, t.carried)/2, minCarried), now, now
 		}
 		return
 	}
@@ -68,14 +79,14 @@ func (d *Desk) adjust() {
 
 func (d *Desk) congested() bool {
 	d.adjust()
-	return d.Env.Now.Sub(d.throttle.strained) < calmAfter
+	return d.Env.Now.Sub(d.throttle.troubled) < calmAfter
 }
 
-func (d *Desk) wary() bool { return d.Env.Now.Sub(d.throttle.strained) < waryFor }
+func (d *Desk) wary() bool { return d.Env.Now.Sub(d.throttle.troubled) < waryFor }
 
 // widen notes a receipt for an errand that this node carried.
 func (d *Desk) widen() {
-	if !d.congested() {
+	if d.Env.Now.Sub(d.throttle.strained) >= calmAfter {
 		d.throttle.limit = min(d.throttle.limit+1, maxCarried)
 	}
 }
@@ -83,7 +94,7 @@ func (d *Desk) widen() {
 // hasRoom reports whether the node may carry another errand, given some places beyond the limit.
 func (d *Desk) hasRoom(extra int) bool {
 	d.adjust()
-	return !d.Rounds.Strained() && d.throttle.carried < d.throttle.limit+extra
+	return d.throttle.carried < d.throttle.limit+extra
 }
 
 // enqueue has an errand carried once there is room.
@@ -106,7 +117,7 @@ func (d *Desk) next() (e *errand) {
 	t := &d.throttle
 	if len(t.own) > 0 {
 		e, t.own[0], t.own = t.own[0], nil, t.own[1:]
-	} else if last := len(t.others) - 1; last >= 0 && t.takeovers < maxTakeovers {
+	} else if last := len(t.others) - 1; last >= 0 && d.mayTakeOver() {
 		i := d.Env.Rand.IntN(last + 1)
 		e, t.others[i] = t.others[i], t.others[last]
 		t.others[last], t.others = nil, t.others[:last]
@@ -114,9 +125,24 @@ func (d *Desk) next() (e *errand) {
 	return e
 }
 
+// mayScout lets one scout go at a time under congestion, however many lanes are closed.
+func (d *Desk) mayScout() bool {
+	if t := &d.throttle; d.congested() {
+		if d.Env.Now.Sub(t.scouted) < maxPatience {
+			return false
+		}
+		t.scouted = d.Env.Now
+	}
+	return true
+}
+
+func (d *Desk) mayTakeOver() bool {
+	return (d.throttle.takeovers < congestedTakeovers && !d.Rounds.Strained()) || (d.throttle.takeovers < maxTakeovers && !d.congested())
+}
+
 // takeUp starts on as many waiting errands as there is room for.
 func (d *Desk) takeUp() {
-	for d.hasRoom(0) {
+	for len(d.throttle.own)+len(d.throttle.others) > 0 && d.hasRoom(0) {
 		e := d.next()
 		if e == nil {
 			return

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -25,6 +26,7 @@ type Env struct {
 	Log      *slog.Logger
 	Counters call.Counters
 	Now      time.Time
+	Gauge    lag.Gauge
 
 	Replies []call.Reply
 	Probes  []chain.Contact
@@ -35,6 +37,9 @@ type Env struct {
 	timers   timerHeap
 	sequence uint64
 }
+
+// Lag is how much slower than their best the section's members are at present.
+func (e *Env) Lag() time.Duration { return e.Gauge.Read(e.Now) }
 
 // Reply queues an event for a client.
 func (e *Env) Reply(id call.ID, event call.Event, last bool) {

@@ -10,8 +10,7 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// liveness is who in the section has been heard from. Votes count, and the
-// heartbeat itself waits for a frame to ride in.
+// liveness is who in the section has been heard from. Votes count, as heartbeats do.
 type liveness struct {
 	heard map[quorum.PublicKey]time.Time
 	down  map[quorum.PublicKey]bool // its connection broke, and it has not been heard since
@@ -29,6 +28,7 @@ func (m *Membership) quiet() time.Duration { return 2 * m.beatEvery() }
 
 // roll starts listening for the nodes of a new census, and drops requests that it has met.
 func (m *Membership) roll(census *chain.Census) {
+	m.env.Gauge.Follow(census.Roster())
 	for node := range m.heard {
 		if _, ok := census.Find(node); !ok {
 			delete(m.heard, node)
@@ -60,6 +60,9 @@ func (m *Membership) Heard(node quorum.PublicKey, message peer.Message) {
 		if !message.Head.Prefix.Overlaps(m.term.Ref.Prefix) {
 			return
 		}
+		if message.Sent != 0 {
+			m.env.Gauge.Sent(m.env.Now, node, time.UnixMicro(message.Sent))
+		}
 	default:
 		return
 	}
@@ -86,7 +89,8 @@ func (m *Membership) silent() (silent []quorum.PublicKey) {
 		m.deaf = now
 		m.atlas.Untell()
 	}
-	limit := m.env.Net.Params.Silence
+	// An eviction costs a handover, which a section that is merely slow can least afford.
+	limit := m.env.Net.Params.Silence + 4*m.env.Lag()
 	for _, node := range t.Nodes() {
 		if now.Sub(m.heard[node.Key]) >= limit && now.Sub(m.deaf) >= limit && len(silent) < peer.MaxSilent {
 			silent = append(silent, node.Key)
@@ -107,8 +111,8 @@ func (m *Membership) tick() {
 		audience = t.Nodes()
 	}
 	hello := m.trust.Greeting(false)
-	hello.Serving = t.member && t.synced
-	m.env.Mention(audience, hello)
+	hello.Serving, hello.Sent = t.member && t.synced, m.env.Now.UnixMicro()
+	m.env.SendAll(audience, hello)
 	m.trust.Tick()
 	m.silent()
 	if !t.synced || m.deaf.Equal(m.env.Now) || !m.atlas.Live(t.Key) {

@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"math"
+
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/wire"
@@ -11,9 +13,10 @@ import (
 // heartbeat too. Links are never pushed with it: whoever is behind asks.
 type Hello struct {
 	Head    chain.Ref
-	Serving bool // the sender has activated under Head
-	Forks   int  // how many forks it has evidence of
-	Answer  bool // it wants a Hello back
+	Serving bool  // the sender has activated under Head
+	Forks   int   // how many forks it has evidence of
+	Answer  bool  // it wants a Hello back
+	Sent    int64 // of a heartbeat, in Unix microseconds; otherwise zero
 }
 
 // Code implements the canonical encoding.
@@ -22,6 +25,7 @@ func (m *Hello) Code(c *wire.Coder) {
 	c.Bool(&m.Serving)
 	wire.Small(c, &m.Forks, 1<<20)
 	c.Bool(&m.Answer)
+	wire.Small(c, &m.Sent, math.MaxInt64)
 }
 
 // Ask requests the newest key that holds an address, directly or in a Packet.

@@ -71,7 +71,7 @@ func (r *Relay) question(f *flight, ahead int) {
 	}
 	record.questioned = r.env.Now
 	// Each hop that fails makes it likelier that all are just slow.
-	wait := 2*cmp.Or(record.rtt, unknownRTT) + time.Duration(len(f.next))*(leastWait+2*r.peers.lag()) + time.Duration(ahead)*sendTime
+	wait := 2*cmp.Or(record.rtt, unknownRTT) + time.Duration(len(f.next))*(leastWait+2*max(r.peers.lag(), 2*r.env.Lag())) + time.Duration(ahead)*sendTime
 	r.env.Set(&record.deadline, wait, func() {
 		record.mute, r.peers.alarmed = r.env.Now, r.env.Now
 		r.peers.explore()

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/env"
+	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -35,14 +36,17 @@ func width(attempt int) int {
 }
 
 const (
-	unknownRTT = 300 * time.Millisecond // what a first contact costs, with its handshakes
-	overdue    = 1500 * time.Millisecond
-	untried    = time.Millisecond // tips a tie towards a node that has served
+	unknownRTT  = 300 * time.Millisecond // what a first contact costs, with its handshakes
+	overdue     = 1500 * time.Millisecond
+	lagsOverdue = 32               // and so many times the lag
+	untried     = time.Millisecond // tips a tie towards a node that has served
 	// Nodes are measured until a section has this many near ones: one to use and one spare.
 	nearNodes    = 2
 	exploreEvery = 250 * time.Millisecond
 	quickRounds  = 8
 	maxPings     = 4
+	// No further stranger is greeted in a section while this many have yet to answer.
+	maxPending = 3
 	// Until this many nodes are measured, the best so far says little about what near is.
 	firstSample = 8
 	// shunned is how long a node is avoided after its connection broke, and
@@ -78,7 +82,8 @@ type peers struct {
 	records  map[quorum.PublicKey]*record
 	nearest  time.Duration
 	measured int
-	rounds   int // of measuring, without a break
+	rounds   int       // of measuring, without a break
+	used     time.Time // when it last had a packet to pass on
 	timer    env.Timer
 	worst    time.Duration // see lag
 	worstAt  time.Time
@@ -101,6 +106,10 @@ func (p *peers) record(node quorum.PublicKey) *record {
 // choose returns the nodes to which a packet goes next.
 func (p *peers) choose(packet *peer.Packet, avoid func(quorum.PublicKey) bool) []chain.Node {
 	if packet.Attempt == 0 {
+		if p.env.Now.Sub(p.used) >= forgiven {
+			p.explore()
+		}
+		p.used = p.env.Now
 		return p.best(p.section(packet.To, nil).Members, avoid)
 	}
 	var detour *rand.Rand
@@ -173,7 +182,7 @@ func (p *peers) cost(node *chain.Node) time.Duration {
 		return unknownRTT
 	}
 	now := p.env.Now
-	if !r.owing.IsZero() && now.Sub(r.owing) > overdue {
+	if !r.owing.IsZero() && now.Sub(r.owing) > overdue && now.Sub(r.owing) > overdue+lagsOverdue*p.env.Lag() {
 		r.owing, r.strikes, r.struck = time.Time{}, r.strikes+1, now
 		p.ping(node.Contact, r)
 		p.explore()
@@ -242,42 +251,80 @@ func (p *peers) explore() {
 }
 
 func (p *peers) measure() {
-	current := map[quorum.PublicKey]bool{}
+	if p.env.Lag() >= lag.Congested/2 {
+		p.env.Set(&p.timer, p.env.Jitter(quickRounds*exploreEvery), p.measure) // it would measure only the queues
+		return
+	}
 	p.rounds++
+	own := p.atlas.Own()
+	current := map[quorum.PublicKey]bool{}
+	needed := p.env.Now.Sub(p.used) < forgiven || p.inLine(own)
 	for _, section := range p.atlas.Neighbours() {
-		near := 0
-		var unknown, doubtful []chain.Node
 		for _, node := range section.Members {
 			current[node.Key] = true
-			switch r, ok := p.records[node.Key]; {
-			case !ok || r.pings == 0 || (r.rtt == 0 && p.env.Now.Sub(r.lostAt) > shunned && r.pingedAt.IsZero()):
-				unknown = append(unknown, node)
-			case p.measured >= firstSample && r.rtt != 0 && p.cost(&node) <= p.near()+untried:
-				near++
-			case r.rtt != 0 && r.pings < maxPings && r.pingedAt.IsZero():
-				doubtful = append(doubtful, node)
-			}
 		}
-		if near >= nearNodes {
-			continue
-		}
-		// A second look costs no handshake, and the first may have met a busy moment.
-		if p.rounds <= quickRounds {
-			doubtful = nil
-		}
-		for _, nodes := range [][]chain.Node{unknown[:min(1, len(unknown))], doubtful} { // strangers in seat order
-			if contact, ok := p.env.Pick(nodes); ok {
-				p.ping(contact, p.record(contact.Key))
-				p.explore()
-			}
+		if needed {
+			p.survey(section.Members, 1)
 		}
 	}
 	if !p.timer.Running() {
 		p.rounds = 0
 	}
 	for node := range p.records {
-		if !current[node] && !p.atlas.Own().Roster.Has(node) {
+		if !current[node] && !own.Roster.Has(node) {
 			delete(p.records, node)
 		}
 	}
+}
+
+// inLine reports whether this node is likely to be given packets. They go to the
+// first near seat, so one with enough near members before it need not meet its
+// neighbours yet. That spares most nodes most of their connections.
+func (p *peers) inLine(own *atlas.Section) bool {
+	seat := own.Roster.Seat(p.env.Self.Key)
+	if seat < 0 || seat >= len(own.Members) {
+		return false
+	}
+	if seat < firstSample {
+		return true
+	}
+	near, unmeasured := p.survey(own.Members[:seat], firstSample)
+	return near < nearNodes && unmeasured == 0
+}
+
+// survey pings so many strangers among some nodes, unless enough of those are known to be near.
+func (p *peers) survey(nodes []chain.Node, strangers int) (near, unmeasured int) {
+	var unknown, doubtful []chain.Node
+	pending := 0
+	for _, node := range nodes {
+		switch r, ok := p.records[node.Key]; {
+		case !ok || r.pings == 0 || (r.rtt == 0 && p.env.Now.Sub(r.lostAt) > shunned && r.pingedAt.IsZero()):
+			unknown = append(unknown, node)
+		case r.rtt == 0 && p.env.Now.Sub(r.pingedAt) < overdue:
+			pending++
+		case p.measured >= firstSample && r.rtt != 0 && p.cost(&node) <= p.near()+untried:
+			near++
+		case r.rtt != 0 && r.pings < maxPings && r.pingedAt.IsZero():
+			doubtful = append(doubtful, node)
+		}
+	}
+	if near >= nearNodes {
+		return near, len(unknown) + pending
+	}
+	targets := unknown[:min(strangers, len(unknown))] // in seat order
+	if pending > 0 {
+		p.explore()
+	}
+	if pending >= maxPending {
+		targets = nil
+	}
+	// A second look costs no handshake, and the first may have met a busy moment.
+	if p.rounds > quickRounds && len(doubtful) > 0 {
+		targets = append(targets, doubtful[p.env.Rand.IntN(len(doubtful))])
+	}
+	for _, node := range targets {
+		p.ping(node.Contact, p.record(node.Key))
+		p.explore()
+	}
+	return near, len(unknown) + pending
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/env"
+	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -29,6 +30,9 @@ const (
 	maxAnswers = 2 * quorum.MaxSeats
 	// vouchWait is how long cargo waits for this section to vouch for a key that has just changed.
 	vouchWait = time.Second
+	// Under congestion one packet in wideEvery may go wide, and none once the lag is beyond poorLinks.
+	wideEvery = 10 * time.Second
+	poorLinks = 4 * lag.Congested
 )
 
 // Relay is one node's part in routing.
@@ -42,6 +46,7 @@ type Relay struct {
 	flights map[quorum.Hash]*flight
 	order   []*flight // oldest first
 	kept    int
+	widened time.Time // when a packet last went wide under congestion
 
 	unvouched env.Waitlist
 	recheck   env.Timer
@@ -92,7 +97,7 @@ func New(e *env.Env, a *atlas.Atlas) *Relay {
 func (r *Relay) Send(to address.Address, m peer.Message, subject *chain.Ref, attempt int, due time.Duration, answered func(*peer.Answer)) Trip {
 	packet := &peer.Packet{
 		Cargo: peer.Cargo{Body: peer.Encode(m), Subject: subject},
-		To:    to, Attempt: min(attempt, peer.MaxAttempt), Salt: r.env.Rand.Uint64(),
+		To:    to, Attempt: r.breadth(attempt), Salt: r.env.Rand.Uint64(),
 	}
 	f := r.open(packet.ID(r.env.Net), packet)
 	if f.origin = answered; !f.wide {
@@ -100,6 +105,19 @@ func (r *Relay) Send(to address.Address, m peer.Message, subject *chain.Ref, att
 	}
 	r.route(f, packet)
 	return Trip{f}
+}
+
+// breadth returns the attempt that a packet goes as. A wide one costs tens of packets
+// and handshakes a hop, so under congestion it goes as a first attempt would. Now and
+// then one is let through, if the lag is such as poor links alone might cause.
+func (r *Relay) breadth(attempt int) int {
+	if late := r.env.Lag(); attempt > 0 && late >= lag.Congested {
+		if late >= poorLinks || r.env.Now.Sub(r.widened) < wideEvery {
+			return 0
+		}
+		r.widened = r.env.Now
+	}
+	return min(attempt, peer.MaxAttempt)
 }
 
 // Packet takes a packet from a peer.

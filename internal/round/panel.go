@@ -39,7 +39,8 @@ type panelist struct {
 // packets and syncs than asking those who would have made the quorum anyway.
 type panel struct {
 	members  map[quorum.PublicKey]*panelist
-	takes    time.Duration // a quorum, lately
+	farthest time.Duration // the best time of the last member that a quorum needs
+	takes    time.Duration // the same, with some room
 	usual    time.Duration // how long rounds have really been taking
 	rounds   int           // since the node started
 	everyone time.Time     // when all were last asked
@@ -66,10 +67,20 @@ func (p *panel) delay(now time.Time, key quorum.PublicKey) time.Duration {
 	return min(m.fastest[0], m.fastest[1])
 }
 
-func (m *panelist) voted(took time.Duration, offers []peer.Offer) {
+// slack is how long a member's proposal can wait without holding up the round.
+func (p *panel) slack(now time.Time, key quorum.PublicKey, votes bool) time.Duration {
+	if !votes {
+		return p.farthest
+	}
+	return max(0, p.farthest-p.delay(now, key)-margin)
+}
+
+// voted returns by how much the member was later than its best.
+func (m *panelist) voted(took time.Duration, offers []peer.Offer) (late time.Duration) {
 	m.owing, m.fastest[0] = time.Time{}, min(m.fastest[0], took)
 	m.offers = append(m.offers, offers...)
 	m.offers = m.offers[max(0, len(m.offers)-stock):]
+	return took - min(m.fastest[0], m.fastest[1])
 }
 
 // finished notes how long a round took.
@@ -107,14 +118,14 @@ func (p *panel) draw(now time.Time, own *atlas.Section) {
 	for i := range seats {
 		seats[i], delays[i] = i, p.delay(now, own.Roster[i])
 	}
-	p.key, p.signers, p.asked = own.Ref.ID, 0, 0
+	p.key, p.signers, p.asked, p.farthest = own.Ref.ID, 0, 0, 0
 	takes := slices.Sorted(slices.Values(delays))[need-1]
 	if takes == unknown {
 		return
 	}
 	// Of those who are about as fast as the quorum, all coordinators prefer the same
 	// ones: the longest seated, so that the set outlasts most changes of key.
-	p.takes = takes + max(takes/16, minGrace)
+	p.farthest, p.takes = takes, takes+max(takes/16, minGrace)
 	slices.SortStableFunc(seats, func(a, b int) int { return cmp.Compare(max(delays[a], p.takes), max(delays[b], p.takes)) })
 	for i, seat := range seats[:min(need+spares, n)] {
 		if delays[seat] == unknown {

@@ -17,6 +17,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/env"
+	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/repair"
 	"github.com/lanternet/lanternet/internal/stream"
@@ -53,7 +54,8 @@ type Request struct {
 	// Done is called once. The attestation may be of a later position.
 	Done func(*mail.Attestation, error)
 
-	alone bool // it has been objected to, and must not hold up others again
+	since time.Time // when it was asked
+	alone bool      // it has been objected to, and must not hold up others again
 }
 
 // Rounds is one node's part, as coordinator and as voter.
@@ -65,16 +67,18 @@ type Rounds struct {
 	ledger *stream.Ledger
 	// mailboxBytes is the size at which a mailbox is reported full.
 	mailboxBytes int64
+	leastLinger  time.Duration
 
-	queue    []*Request
-	queued   map[stream.Slot]*Request // those that a later request may still join
-	rounds   map[uint64]*round
-	next     uint64
-	young    int
-	inFlight int
-	slow     int // rounds that are overdue, though nobody has objected to them
+	queue     []*Request
+	queued    map[stream.Slot]*Request // those that a later request may still join
+	rounds    map[uint64]*round
+	next      uint64
+	young     int
+	inFlight  int
+	lingering env.Timer
+	slow      int // rounds that are overdue, though nobody has objected to them
 
-	tempo  tempo
+	post   post
 	panel  panel
 	opened [lateRounds]opening
 	echoes map[stream.Slot]echo
@@ -111,10 +115,10 @@ type round struct {
 	timer    env.Timer
 }
 
-// New returns the part.
-func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, r *repair.Repair, ledger *stream.Ledger, mailboxBytes int64) *Rounds {
+// New returns the part. Requests wait at least linger for others to share their round.
+func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, r *repair.Repair, ledger *stream.Ledger, mailboxBytes int64, linger time.Duration) *Rounds {
 	return &Rounds{
-		env: e, atlas: a, trust: t, repair: r, ledger: ledger, mailboxBytes: mailboxBytes,
+		env: e, atlas: a, trust: t, repair: r, ledger: ledger, mailboxBytes: mailboxBytes, leastLinger: linger,
 		queued: map[stream.Slot]*Request{}, rounds: map[uint64]*round{},
 		panel: panel{takes: repeatAfter / 4, members: map[quorum.PublicKey]*panelist{}}, nonces: map[quorum.PublicKey]*nonces{},
 		echoes: map[stream.Slot]echo{},
@@ -132,6 +136,7 @@ func (r *Rounds) Strained() bool { return r.slow > 0 }
 
 // Ask queues a request. Nothing is signed during a handover, so it may wait for one.
 func (r *Rounds) Ask(request *Request) {
+	request.since = r.env.Now
 	slot := stream.SlotOf(request.Box, request.Stream)
 	earlier, ok := r.queued[slot]
 	if request.Witness || !ok || request.Position.Number < earlier.Position.Number {
@@ -156,6 +161,9 @@ func (r *Rounds) Ask(request *Request) {
 // Changed tells the part that the atlas has. Rounds under an old key start again.
 func (r *Rounds) Changed() {
 	own := r.atlas.Own()
+	if held := r.post.held; len(held) > 0 && held[0].round.section.Ref != own.Ref {
+		r.releaseAll()
+	}
 	var again []*Request
 	maps.DeleteFunc(r.panel.members, func(key quorum.PublicKey, _ *panelist) bool { return !own.Roster.Has(key) })
 	maps.DeleteFunc(r.nonces, func(key quorum.PublicKey, _ *nonces) bool { return !own.Roster.Has(key) })
@@ -196,20 +204,28 @@ func (r *Rounds) fail(request *Request, err error) {
 
 // Flush proposes what has been asked for during the turn.
 func (r *Rounds) Flush() {
-	for len(r.queue) > 0 && r.young < maxYoung && r.inFlight < maxInFlight && (r.young == 0 || !r.Strained()) {
+	for len(r.queue) > 0 && r.mayPropose() {
 		own, serving := r.atlas.Serving()
 		if !serving && (!r.atlas.Witnessing() || !r.queue[0].Witness) {
 			return
 		}
-		if wait := r.tempo.drained.Add(r.tempo.rest(r.env.Now)).Sub(r.env.Now); wait > 0 && len(r.queue) < peer.MaxItems {
-			r.env.Set(&r.tempo.timer, wait, func() {}) // the turn ends in another Flush
+		wait := r.queue[0].since.Add(max(linger(r.env.Lag()), r.leastLinger)).Sub(r.env.Now)
+		if wait > 0 && len(r.queue) < peer.MaxItems {
+			r.env.Set(&r.lingering, wait, func() {}) // the turn ends in another Flush
 			return
 		}
-		r.env.Stop(&r.tempo.timer)
-		if r.propose(own); len(r.queue) == 0 {
-			r.tempo.drained = r.env.Now
-		}
+		r.env.Stop(&r.lingering)
+		r.propose(own)
 	}
+}
+
+// mayPropose reports whether there is room for another round. A section that is behind gets
+// one at a time from each coordinator, so the slower it is, the larger and fewer they are.
+func (r *Rounds) mayPropose() bool {
+	if r.young > 0 && (r.Strained() || r.env.Lag() >= lag.Congested) {
+		return false
+	}
+	return r.young < maxYoung && r.inFlight < maxInFlight
 }
 
 func (r *Rounds) propose(own *atlas.Section) {
@@ -217,8 +233,8 @@ func (r *Rounds) propose(own *atlas.Section) {
 	round := &round{id: r.next, section: *own, need: own.Roster.Quorum(), since: r.env.Now}
 	m := &peer.Propose{Key: own.Ref, Round: round.id}
 	var claims []mail.Claim
-	all := false
-	for size := 0; len(r.queue) > 0 && len(claims) < peer.MaxItems && size < batchBytes; {
+	all, size := false, 0
+	for len(r.queue) > 0 && len(claims) < peer.MaxItems && size < batchBytes {
 		request := r.queue[0]
 		if len(claims) > 0 && (request.alone || round.requests[0].alone || request.Witness != round.requests[0].Witness) {
 			break
@@ -259,10 +275,9 @@ func (r *Rounds) propose(own *atlas.Section) {
 	round.digest, round.paths, round.tally = digest, paths, r.env.Net.NewTally(own.Roster, digest)
 	round.against, round.rivals = make([]quorum.Seats, len(claims)), make([]quorum.Seats, len(claims))
 	r.rounds[round.id] = round
-	r.tempo.note(r.env.Now, len(claims))
 	r.young, r.inFlight = r.young+1, r.inFlight+len(claims)
 	r.env.Set(&round.timer, repeatAfter, func() { r.repeat(round) })
-	r.open(round, m, all)
+	r.open(round, m, all, size > maxHeldProposal)
 }
 
 // far returns the section at the other end of a claim's stream, as far as this node knows.

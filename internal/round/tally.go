@@ -21,7 +21,7 @@ const (
 // open sends a round to those who are to vote. The other members get an
 // inbox's messages too, for their readers, but need neither sync nor answer. Of
 // an outbox they need only hear the receipt.
-func (r *Rounds) open(round *round, m *peer.Propose, all bool) {
+func (r *Rounds) open(round *round, m *peer.Propose, all, large bool) {
 	own, now := &round.section, r.env.Now
 	signers, asked, patience := r.panel.choose(now, own)
 	if all || round.need != own.Roster.Quorum() {
@@ -30,7 +30,8 @@ func (r *Rounds) open(round *round, m *peer.Propose, all bool) {
 	if round.need == own.Roster.Quorum() {
 		round.cosign = r.cosign(round, signers)
 	}
-	m.Voters, m.Cosign = asked.With(own.Roster.Seat(r.env.Self.Key)), round.cosign.ask
+	self := quorum.Seats(0).With(own.Roster.Seat(r.env.Self.Key))
+	m.Voters, m.Cosign = asked|self, round.cosign.ask
 	for seat := range m.Voters.All() {
 		member := r.panel.member(own.Roster[seat])
 		if member.owing.IsZero() {
@@ -42,12 +43,13 @@ func (r *Rounds) open(round *round, m *peer.Propose, all bool) {
 		}
 	}
 	round.asked, round.short = m.Voters, m.Short
-	r.opened[round.id%lateRounds] = opening{round.id, now, own.Roster, m.Voters, m.Short}
+	r.opened[round.id%lateRounds] = opening{id: round.id, roster: own.Roster, voters: m.Voters, short: m.Short}
 	audience := m.Voters
 	if slices.ContainsFunc(m.Items, func(item peer.Item) bool { return item.Box == mail.Inbox }) {
 		audience = everyone(own)
 	}
-	r.env.SendAll(round.members(audience), m)
+	r.hold(round, m, audience&^self, large || round.need != own.Roster.Quorum())
+	r.sent(round, self)
 	r.env.Promise(r.env.Self, r.vote(r.env.Self.Key, m, round.digest))
 	if round.asked != everyone(own) {
 		r.env.Set(&round.hedge, patience, func() { r.hedge(round) })
@@ -57,10 +59,19 @@ func (r *Rounds) open(round *round, m *peer.Propose, all bool) {
 // opening is when a round was proposed, and to whom.
 type opening struct {
 	id     uint64
-	at     time.Time
+	at     [quorum.MaxSeats]time.Time
 	roster quorum.Roster
 	voters quorum.Seats // that have yet to answer
 	short  quorum.Seats
+}
+
+// sent notes that a round's proposal has left for some seats.
+func (r *Rounds) sent(round *round, seats quorum.Seats) {
+	if o := &r.opened[round.id%lateRounds]; o.id == round.id {
+		for seat := range seats.All() {
+			o.at[seat] = r.env.Now
+		}
+	}
 }
 
 func (round *round) members(seats quorum.Seats) (members []chain.Node) {
@@ -77,6 +88,7 @@ func (round *round) again(voters quorum.Seats) *peer.Propose {
 
 // hedge asks the rest of the section, because those who were asked will not do, or are late.
 func (r *Rounds) hedge(round *round) {
+	r.releaseAll()
 	rest := everyone(&round.section) &^ round.asked
 	if rest == 0 {
 		return
@@ -123,10 +135,10 @@ func (r *Rounds) Vote(from quorum.PublicKey, m *peer.Vote) {
 	}
 	// Only a first vote is timed, or a member could keep its place by repeating old ones.
 	o := &r.opened[m.Round%lateRounds]
-	if seat := o.roster.Seat(from); o.id == m.Round && seat >= 0 && o.voters.Has(seat) && r.atlas.Own().Roster.Has(from) {
+	if seat := o.roster.Seat(from); o.id == m.Round && seat >= 0 && o.voters.Has(seat) && !o.at[seat].IsZero() && r.atlas.Own().Roster.Has(from) {
 		o.voters &^= 1 << seat
 		member := r.panel.member(from)
-		member.voted(r.env.Now.Sub(o.at), m.Offers)
+		r.env.Gauge.Late(r.env.Now, from, member.voted(r.env.Now.Sub(o.at[seat]), m.Offers))
 		if _, able := r.env.Net.Cosigner(); able && o.short.Has(seat) && len(m.Offers) == 0 {
 			member.bar(r.env.Now)
 		}

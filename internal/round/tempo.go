@@ -1,45 +1,23 @@
 package round
 
-import (
-	"time"
-
-	"github.com/lanternet/lanternet/internal/env"
-)
+import "time"
 
 const (
-	// Coordinators begin to rest when their section makes busyClaims a second,
-	// which is over twice the target load, and rest longest from busiestClaims.
-	busyClaims    = 64
-	busiestClaims = 256
-	maxRest       = 150 * time.Millisecond
+	// Up to this much lag is the noise of disks and links.
+	calmLag = 3 * time.Millisecond
+	// Beyond it requests linger steeply longer, up to busyLinger, so that the
+	// machines settle short of full. If they fill all the same, the wait goes on
+	// growing with the lag, up to maxLinger.
+	steepness  = 16
+	busyLinger = 150 * time.Millisecond
+	maxLinger  = 250 * time.Millisecond
 )
 
-// tempo has a coordinator rest between its rounds while the section is busy.
+// linger is how long a request waits for others to share its round.
 //
-// A round costs every member a packet, a sync and a signature, whatever its
-// size, and each coordinator has only its own share of the traffic to batch.
-// Left alone, they would begin to batch only once the section was overloaded.
-type tempo struct {
-	claims  int       // proposed by any member, each fading over about a second
-	faded   time.Time // up to when they have
-	drained time.Time // when this node last proposed all that it had
-	timer   env.Timer
-}
-
-func (t *tempo) note(now time.Time, claims int) {
-	const step = time.Second / 8
-	for t.claims > 0 && now.Sub(t.faded) >= step {
-		t.claims, t.faded = t.claims*7/8, t.faded.Add(step)
-	}
-	if t.claims == 0 {
-		t.faded = now
-	}
-	t.claims += claims
-}
-
-// rest is the time to leave between two rounds.
-func (t *tempo) rest(now time.Time) time.Duration {
-	t.note(now, 0)
-	busy := min(max(t.claims, busyClaims), busiestClaims) - busyClaims
-	return maxRest * time.Duration(busy) / (busiestClaims - busyClaims)
+// A round costs every voter two packets, a sync and a signature, whatever its
+// size. That is worth paying for each message while the machines have the time.
+func linger(lag time.Duration) time.Duration {
+	over := max(0, lag-calmLag)
+	return min(min(steepness*over, busyLinger)+over, maxLinger)
 }

@@ -5,16 +5,13 @@ import (
 	"time"
 )
 
-func TestOnlyABusySectionRests(t *testing.T) {
-	for perSecond, want := range map[int]time.Duration{25: 0, 50: 0, 500: maxRest} {
-		var beat tempo
-		now := time.Unix(1, 0)
-		for range 10 * perSecond {
-			now = now.Add(time.Second / time.Duration(perSecond))
-			beat.note(now, 1)
-		}
-		if rest, later := beat.rest(now), beat.rest(now.Add(3*time.Second)); rest != want || later != 0 {
-			t.Errorf("at %d claims a second it rests %v, and %v once they have stopped", perSecond, rest, later)
+func TestOnlyABusySectionLingers(t *testing.T) {
+	if got := linger(calmLag); got != 0 {
+		t.Errorf("a calm section lingers %v", got)
+	}
+	for lag := calmLag; lag < time.Second; lag += time.Millisecond {
+		if now, next := linger(lag), linger(lag+time.Millisecond); next > maxLinger || (next <= now && now < maxLinger) {
+			t.Fatalf("it lingers %v at a lag of %v, and %v at a little more", now, lag, next)
 		}
 	}
 }

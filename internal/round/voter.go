@@ -36,7 +36,6 @@ func (r *Rounds) Propose(from quorum.PublicKey, m *peer.Propose) {
 		r.atlas.Learn(&m.Proofs[i])
 	}
 	m.Proofs = nil
-	r.tempo.note(r.env.Now, len(m.Items))
 	updates := make([]*stream.Update, len(m.Items))
 	for i := range m.Items {
 		updates[i] = &m.Items[i].Update

@@ -51,7 +51,8 @@ type Options struct {
 	Progress io.Writer
 	// Profiles is the number of nodes that write cpu.pprof in their directories.
 	Profiles int
-	Verbose  bool // nodes log at debug level
+	Verbose  bool          // nodes log at debug level
+	Linger   time.Duration // the nodes' setting
 	// MortalAnchors lets churn and faults hit the anchors too.
 	MortalAnchors bool
 	// Patience is how much longer than the deadline to wait for receipts. They still count as late.

@@ -146,7 +146,7 @@ func (f *fleet) start(n *workload.Node) error {
 	endpoint := f.share.endpoint(n.Slot)
 	spec := process.Spec{
 		Dir: f.dir(n), Endpoint: endpoint, API: f.share.url(n.Slot), ListenPeers: listener(endpoint), ListenAPI: listener(f.share.api(n.Slot)),
-		Secret: n.Secret.Seed(), Network: f.genesis.Network.File(), RTT: f.plan.RTT, Cuts: f.director.Cuts(), Verbose: f.Verbose,
+		Secret: n.Secret.Seed(), Network: f.genesis.Network.File(), RTT: f.plan.RTT, Cuts: f.director.Cuts(), Verbose: f.Verbose, Linger: f.Linger,
 	}
 	if !n.Seeded {
 		spec.Seeds, spec.Within = f.entrances("join", n.Slot), n.Within

@@ -103,7 +103,7 @@ func (s *Spec) config() (config node.Config, err error) {
 		level = slog.LevelDebug
 	}
 	config = node.Config{
-		Dir: s.Dir, Endpoint: s.Endpoint, APIURL: s.API, Seeds: s.Seeds,
+		Dir: s.Dir, Endpoint: s.Endpoint, APIURL: s.API, Seeds: s.Seeds, Linger: s.Linger,
 		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})),
 	}
 	if config.Network, err = chain.ParseNetwork(s.Network); err != nil {

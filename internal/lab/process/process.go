@@ -42,6 +42,7 @@ type Spec struct {
 	RTT                    workload.RoundTrips
 	Cuts                   [][]quorum.PublicKey
 	Verbose                bool // log at debug level
+	Linger                 time.Duration
 }
 
 // order is one instruction to a child.

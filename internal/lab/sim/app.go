@@ -56,8 +56,9 @@ func (w *World) settledApp(seed [32]byte) *App {
 	a := w.addApp(quorum.NewSecret(seed), w.newPlace())
 	a.inherit(a.Address, false)
 	a.census = w.ledger.genesis.Section(a.Address).Census
-	for _, n := range shuffled(w.dice, w.Members(a.Address)) {
-		if !n.useless() && (a.node == nil || w.latency(a.place, n.place) < w.latency(a.place, a.node.place)) {
+	// Like the real client, it takes the first in seat order of those that are near.
+	for _, n := range w.Members(a.Address) {
+		if !n.useless() && (a.node == nil || 2*w.latency(a.place, n.place) < w.latency(a.place, a.node.place)) {
 			a.node = n
 		}
 	}
