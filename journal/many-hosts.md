@@ -1,0 +1,65 @@
+# Fitting the runner to a thousand hosts
+
+## The problem
+
+The stand-in puts 50 nodes and 1,000 identities on each of 1,000 small machines, and can be afforded once. Earlier runs on 25 machines
+of one or two cores were behind from the start and never recovered. The runner took 0.09 core a host, and the end of a run 100 s, at times without a summary. (These are quoted.)
+
+All that follows was measured on loopback, on four cores of a machine that was busy with other work. The same run's CPU a message wandered between 30 and 40 ms.
+
+## Applications
+
+A host's 500 senders send 12.5 messages a second between them. Each client also refreshed its census every 45 s, which is 11 calls a second (calculated), pinged members
+in fives until it found a near one, and held a table of keys. With identities dealt by rank, those calls went to every host there is.
+
+Now identities are dealt by address, so a host's are in one or two sections, and those at one site share one client's keys and measurements. That is 26 sets on a host of 50 nodes.
+The runner takes **0.03 core** at 12.5 messages a second, and 74 to 84 MB. What is left is mostly HTTP/2 and system calls. The price is that clients fetch fewer proofs than a million separate ones would.
+A run on one host shares nothing, so its figures compare with earlier ones.
+
+The links behind receipts used to be fetched from other hosts' nodes at the end, one first contact each. They now come from the clients' own verifiers, and the checker verifies them as before.
+
+## Which node goes where
+
+Dealt in turn, a host's 50 sections and their neighbours are on all 1,000 hosts, and each first contact between machines is dear. So hosts form bands, and a section lives in one.
+
+- **A band for each value of the first five bits** was built first. It puts a wave under one prefix, or the whole backlog of a partition, on one or two bands. A join or a leave costs the network
+  about 0.9 s of CPU (125 s for 135 of them, at 200 nodes), so the stand-in's wave would have added 0.4 core or more to each of those hosts (calculated).
+- **The first ten bits, folded by XOR into five**, was chosen. Flipping one bit still flips one bit of the band, so the first host's sections and their neighbours are on 186 hosts. A sixteenth of the tree is on nearly all.
+
+## The cold start was not the trouble
+
+The guess was that start-up had put those early runs behind. Starting 50 nodes takes 6.5 s of CPU in a network of 200, and is over in 20 s on one core. It is now paced, and the load ramps, but the same failure came three times
+without any cold start. **Once the cores were saturated, the network did not recover.**
+
+| Nodes, messages a second, cores | When quiet | What tipped it | Afterwards |
+|---|---|---|---|
+| 300, 75, 4 | p50 437 ms at 41 a second | The ramp reaching 59 a second | Under 1 a second delivered, while nodes sent 25 MB/s |
+| 200, 50, 4 | p99 512 ms, 35% busy | A wave of 135 joins and leaves in 40 s | 1% delivered, 170 s later; the clients alone took 2.2 cores |
+| 200, 50, one for each of four hosts | p99 533 ms, about half busy | A quarter more load, and 4% of nodes killed | A third delivered, 100 s later |
+
+Each stalled stream tried again every few seconds, so the work grew with the backlog. [overload.md](overload.md) has what was done about it. With a fifth of the load, the second run passed, with all its faults.
+
+## The last reading
+
+A mailbox is drained from 11 members, and each has its section witness what it serves. So reading costs rounds, and for 500 mailboxes a host it is most of the end of a run.
+The guess was that few readers at a time would be gentler. But readers who come together share rounds:
+
+| Mailboxes at a time | Seconds for 500 mailboxes and 773 letters | Nodes' CPU |
+|---|---|---|
+| 4 | 22 | about 15 s |
+| 64 | 14 | about 9 s |
+
+Reading now starts 5 s after the last send, where it used to wait 35 s for other hosts' receipts; only a mailbox that is short is read again after that. The summary is saved every 10 s, and says how far its host got.
+In the runs above that collapsed, every host still wrote a whole one.
+
+## Waves that are certain
+
+Random joins split a section only if it is one node short, so at 25 machines the old wave would have made half a split (calculated), and `in-flight` depended on luck. A newcomer can now be made to work until it lands
+under a prefix. A test works out the stand-in's plan at each size. It showed that losing 43%, and then 51%, of the nodes under a prefix left every section there with 20 at some size; the wave now takes 61%.
+
+Every host draws every victim. Working out all sections anew for each draw was replaced by working out the one that is asked about.
+
+## The node with 1,413 connections
+
+On the lopsided tree of depth 13, section `01` is a neighbour of 79 sections, with 1,738 members, and `101` of 68. Relays look for a near member of each neighbour in seat order, so that those of one region
+choose the same one and share its rounds. So the first seats of `01` hear from nearly all of them. In a balanced tree a section has as many neighbours as its prefix has bits.
