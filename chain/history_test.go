@@ -253,7 +253,6 @@ func TestPrune(t *testing.T) {
 	mend(t, b.Prover(), v, b.At("111"))
 }
 
-// Seed 7086 of the simulator found that it was.
 func TestAnAcceptedHalfOfAMergeIsNotSentAgain(t *testing.T) {
 	b := newBuilder()
 	v, _ := eight(t, b, chain.Neighbourhood)

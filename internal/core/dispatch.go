@@ -49,7 +49,7 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 	case *peer.Ask:
 		n.trust.Ask(from, m)
 	case *peer.Tell:
-		n.trust.Tell(m)
+		n.trust.Tell(from, m)
 	case *peer.AskVouch:
 		n.trust.AskVouch(from, m)
 	case *peer.VouchVote:

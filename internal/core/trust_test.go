@@ -163,3 +163,33 @@ func TestACommitmentToAVouchGetsOneShareForItsGatherer(t *testing.T) {
 		}
 	}
 }
+
+// In seed 7086 of the simulator, the asker had got some of those links elsewhere meanwhile.
+func TestALateAnswerBringsNoLinksUntilAskedAgain(t *testing.T) {
+	t.Parallel()
+	w := newAgedNetwork(t, 2, 5, 0)
+	forwarder, asker, far, start := w.nodes[0], secret("asker").Public(), w.genesis.Sections[3], w.now
+	var tells []*peer.Tell
+	w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
+		if tell, ok := m.(*peer.Tell); ok && to == asker {
+			tells = append(tells, tell)
+		}
+		return !is[*peer.Answer](m) || w.now.Sub(start) > 2*time.Second
+	}
+	known := chain.Known{Scope: far.Key.Prefix, Heads: []chain.Ref{far.Former().Ref(w.Network)}}
+	w.tell(forwarder, asker, &peer.Ask{Address: far.Key.Prefix.First(), Known: known, Forward: true})
+	w.run(5 * time.Second)
+	w.tell(forwarder, asker, &peer.Ask{Address: far.Key.Prefix.First(), Known: known})
+	if len(tells) != 2 || !tells[0].Late || len(tells[0].Proof.Links) != 0 || len(tells[1].Proof.Links) != 5 {
+		t.Fatalf("the answers were %+v", tells)
+	}
+
+	// A node that is told so asks again at once, but cannot be kept at it.
+	bait := chain.Ref{Generation: 1 << 20}
+	first := only[*peer.Ask](w.tell(w.nodes[1], asker, &peer.Hello{Head: bait}))[0]
+	w.run(2 * time.Second)
+	late := &peer.Tell{ID: first.ID, Key: bait, Late: true}
+	if asks := only[*peer.Ask](w.tell(w.nodes[1], asker, late, late)); len(asks) != 1 {
+		t.Errorf("two late answers led to %d questions", len(asks))
+	}
+}

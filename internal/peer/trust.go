@@ -56,6 +56,7 @@ type Tell struct {
 	Key    chain.Ref
 	Proof  chain.Proof
 	Census *chain.Census
+	Late   bool // so the links are left out: ask again for those that are still lacking
 }
 
 // Code implements the canonical encoding.
@@ -64,6 +65,7 @@ func (m *Tell) Code(c *wire.Coder) {
 	m.Key.Code(c)
 	m.Proof.Code(c)
 	wire.Optional(c, &m.Census)
+	c.Bool(&m.Late)
 }
 
 // AskVouch asks the members of key By to vouch for a neighbour.

@@ -53,7 +53,7 @@ type fetch struct {
 
 	// A made-up key keeps a fetch going, and slowly, for as long as its maker likes.
 	// So when there is reason to expect a real one, it does not wait for the next attempt.
-	prompted []quorum.PublicKey // fellows that have been asked out of turn, since the last attempt
+	prompted []quorum.PublicKey // who have been asked out of turn, since the last attempt
 	sure     chain.Ref          // the last key that was insisted on
 }
 
@@ -281,12 +281,18 @@ func (t *Trust) route(ask *peer.Ask, attempt int, told func(*peer.Tell)) {
 }
 
 // Tell takes a direct answer.
-func (t *Trust) Tell(m *peer.Tell) {
+func (t *Trust) Tell(from quorum.PublicKey, m *peer.Tell) {
 	for _, f := range t.fetches {
-		if m.ID-f.id < f.asked {
-			t.told(f, m)
-			return
+		if m.ID-f.id >= f.asked {
+			continue
 		}
+		place, scope := f.asking.place, f.scope
+		t.told(f, m)
+		if _, reached := t.atlas.Lookup(m.Key.ID); m.Late && !reached && t.fetches[f.head] == f && !slices.Contains(f.prompted, from) {
+			f.prompted = append(f.prompted, from)
+			t.env.Send(chain.Contact{Key: from}, t.question(f, place, scope))
+		}
+		return
 	}
 }
 

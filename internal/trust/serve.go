@@ -21,10 +21,18 @@ const forwardAttempts = 4
 
 // Ask answers a peer.
 func (t *Trust) Ask(from quorum.PublicKey, m *peer.Ask) {
+	asked := t.env.Now
 	t.serve(m, func(tell *peer.Tell) {
-		if tell != nil {
-			t.env.Send(chain.Contact{Key: from}, tell)
+		if tell == nil {
+			return
 		}
+		// By now the peer has asked others, so what it said it lacked may no longer be so.
+		if t.env.Now.Sub(asked) > askTimeout && len(tell.Proof.Links) > 0 {
+			if _, archived := t.atlas.Prove(tell.Key, m.Known); archived {
+				tell.Proof.Links, tell.Late = nil, true
+			}
+		}
+		t.env.Send(chain.Contact{Key: from}, tell)
 	})
 }
 
