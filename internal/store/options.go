@@ -9,30 +9,28 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Fifty nodes may share a small machine, so the store gets about 5 MiB.
+// Fifty nodes may share a small machine, so the store gets about 4 MiB.
 const (
 	// recentBytes of writes are held in memory before they go to the tables.
 	recentBytes = 2 << 20
-	// cacheBytes includes the writes that are on their way there.
-	cacheBytes = 2 << 20
-	// queuedBytes of those may pile up during a burst before a turn waits for the disk.
-	queuedBytes = 3 * recentBytes
-	// memTableBytes is small, since Pebble writes a larger batch out as it is.
-	memTableBytes = 64 << 10
+	// maxRecentBytes may pile up during a burst before a turn waits for the disk.
+	maxRecentBytes = 4 * recentBytes
+	cacheBytes     = 3 << 19
+	// memTableBytes is for a table that is never written to.
+	memTableBytes = 16 << 10
 )
 
 func options(fs vfs.FS, fail func(error)) *pebble.Options {
 	o := &pebble.Options{
 		FS: fs, DisableWAL: true,
 		// This format also checksums tables' footers.
-		FormatMajorVersion:          pebble.FormatTableFormatV6,
-		CacheSize:                   cacheBytes,
-		MemTableSize:                memTableBytes,
-		MemTableStopWritesThreshold: queuedBytes / memTableBytes,
-		L0CompactionThreshold:       8,
-		L0StopWritesThreshold:       48,
-		MaxOpenFiles:                256,
-		Logger:                      logger{fail},
+		FormatMajorVersion:    pebble.FormatTableFormatV6,
+		CacheSize:             cacheBytes,
+		MemTableSize:          memTableBytes,
+		L0CompactionThreshold: 8,
+		L0StopWritesThreshold: 48,
+		MaxOpenFiles:          256,
+		Logger:                logger{fail},
 		EventListener: &pebble.EventListener{
 			BackgroundError: fail,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { fail(info.Details) },
@@ -47,6 +45,7 @@ func options(fs vfs.FS, fail func(error)) *pebble.Options {
 		// Nearly all bytes are ciphertext, hashes and signatures.
 		o.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	}
+	o.EnsureDefaults()
 	return o
 }
 

@@ -10,6 +10,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -21,8 +22,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/lanternet/lanternet/internal/kv"
 )
 
 // Version is the disk format. A store of another version is refused.
@@ -70,7 +69,7 @@ func Open(dir string, fs vfs.FS) (*Store, error) {
 	if fs == nil {
 		fs = Disk()
 	}
-	s := &Store{tables: tables{closed: make(chan struct{})}, failed: make(chan struct{}), log: log{fs: fs, dir: dir}}
+	s := &Store{failed: make(chan struct{}), log: log{fs: fs, dir: dir}}
 	opened := make(chan error, 1)
 	go func() { opened <- s.open() }() // Pebble retries some failures for ever
 	var err error
@@ -89,12 +88,16 @@ func Open(dir string, fs vfs.FS) (*Store, error) {
 }
 
 func (s *Store) open() (err error) {
-	if s.db, err = pebble.Open(s.log.dir, options(s.log.fs, s.fail)); err != nil {
+	s.options = options(s.log.fs, s.fail)
+	if s.db, err = pebble.Open(s.log.dir, s.options); err != nil {
 		return err
 	}
-	s.turn, s.unlogged, s.spare, s.recent = s.newBatch(), s.newBatch(), s.newBatch(), kv.NewMemory()
+	s.turn, s.unlogged, s.spare, s.recent = s.newBatch(), s.newBatch(), s.newBatch(), newWrites()
 	if err := s.recover(); err != nil {
-		return errors.Join(err, s.close())
+		if s.Err() != nil {
+			return err // and Pebble may be stuck
+		}
+		return errors.Join(err, s.db.Close())
 	}
 	return nil
 }
@@ -123,15 +126,13 @@ func (s *Store) recover() (err error) {
 	rand.Read(s.log.epoch[:])
 	s.Put([]byte(versionKey), []byte(version))
 	s.Put([]byte(epochKey), s.log.epoch[:])
-	if err := s.Commit(); err != nil {
-		return err
+	if _, err := s.commit(); err != nil || s.Err() != nil {
+		return cmp.Or(err, s.Err())
 	}
 	s.synced.Store(s.committed.Load())
 	s.unlogged.Reset()
-	if err := s.spill(s.committed.Load()); err != nil {
-		return err
-	}
-	return s.db.Flush()
+	s.spill()
+	return s.settle()
 }
 
 func (s *Store) lastTurn() uint64 {
@@ -175,10 +176,10 @@ func (s *Store) Commit() error {
 		return s.Err()
 	}
 	unlogged, err := s.commit()
-	if err == nil && (s.held >= recentBytes || s.spilled < s.log.awaited.Load()) {
-		err = s.spill(s.committed.Load())
+	if s.fail(err); err == nil {
+		s.tend()
 	}
-	if s.fail(err); unlogged > maxUnlogged {
+	if unlogged > maxUnlogged {
 		return s.Sync()
 	}
 	return s.Err()
@@ -226,10 +227,10 @@ func (s *Store) Sync() error {
 // Close syncs what was committed and releases the store. A failed store is
 // abandoned as it is, since Pebble may then be stuck, and the process should exit.
 func (s *Store) Close() error {
-	if err := s.Sync(); err != nil {
-		return err
+	if s.Sync() != nil || s.settle() != nil {
+		return s.Err()
 	}
-	return errors.Join(s.log.close(), s.close())
+	return errors.Join(s.log.close(), s.db.Close())
 }
 
 // Failed is closed once Err is not nil. After that, any other method may block for ever.

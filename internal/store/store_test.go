@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -61,6 +61,14 @@ func scribble(r *rand.Rand, stores ...kv.Store) {
 	}
 }
 
+// commit ends a turn, and now and then starts a spill early.
+func commit(t *testing.T, r *rand.Rand, s *Store) {
+	must(t, s.Commit())
+	if r.IntN(15) == 0 && s.later == nil {
+		s.spill()
+	}
+}
+
 func randomKey(r *rand.Rand) []byte { return []byte{'a' + byte(r.IntN(3)), byte(r.IntN(60))} }
 
 func TestBehavesLikeTheMap(t *testing.T) {
@@ -77,7 +85,7 @@ func TestBehavesLikeTheMap(t *testing.T) {
 			t.Fatalf("step %d: Scan gives\n%s\nwant\n%s", step, got, want)
 		}
 		if r.IntN(5) == 0 {
-			must(t, s.Commit())
+			commit(t, r, s)
 			if r.IntN(400) == 0 {
 				must(t, s.Close())
 				s = open(t, "db", fs)
@@ -90,7 +98,7 @@ func TestBehavesLikeTheMap(t *testing.T) {
 // A power cut keeps any part of what was not synced. The store must then be as
 // after some turn, no earlier than the last sync, and must stay so through a second cut.
 func TestPowerCutLeavesAWholeTurn(t *testing.T) {
-	r, fs, model := rand.New(rand.NewPCG(2, 2)), vfs.NewCrashableMem(), kv.NewMemory()
+	r, fs, model := rand.New(rand.NewPCG(2, 2)), newCrashable(), kv.NewMemory()
 	s := open(t, "db", fs)
 	for cut := range 24 {
 		allowed := map[string]*kv.Memory{dumpAll(model): model.Clone()}
@@ -98,7 +106,7 @@ func TestPowerCutLeavesAWholeTurn(t *testing.T) {
 			for range 1 + r.IntN(4) {
 				scribble(r, s, model)
 			}
-			must(t, s.Commit())
+			commit(t, r, s)
 			if r.IntN(20) == 0 {
 				must(t, s.Sync())
 				clear(allowed)
@@ -124,7 +132,7 @@ func TestPowerCutLeavesAWholeTurn(t *testing.T) {
 
 // A killed process leaves its unsynced writes with the kernel, where the next one reads them.
 func TestWhatWasReadAtTheStartIsDurable(t *testing.T) {
-	fs := vfs.NewCrashableMem()
+	fs := newCrashable()
 	var dead atomic.Bool
 	s := open(t, "db", errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if dead.Load() && (op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpFileSync) {
@@ -150,13 +158,18 @@ func TestWhatWasReadAtTheStartIsDurable(t *testing.T) {
 }
 
 func TestFullDiskIsFinal(t *testing.T) {
-	for _, failAt := range []int32{1, 2, 3, 10, 53, 54, 55, 56, 57, 58, 60, 64, 70, 200, 333} {
-		fs := vfs.NewCrashableMem()
+	failures := []int32{1, 2, 3, 10, 53, 54, 55, 56, 57, 58, 60, 64, 70, 200, 333}
+	for write := range int32(30) {
+		failures = append(failures, 255+write) // around the first spill
+	}
+	for _, failAt := range failures {
+		fs := newCrashable()
 		var writes atomic.Int32
 		var armed atomic.Bool
 		s := open(t, "db", errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			// Pebble does without these, or copies what it cannot link.
 			if armed.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose &&
-				op.Kind != errorfs.OpFilePreallocate && op.Kind != errorfs.OpRemove && writes.Add(1) == failAt {
+				op.Kind != errorfs.OpFilePreallocate && op.Kind != errorfs.OpRemove && op.Kind != errorfs.OpLink && writes.Add(1) == failAt {
 				return syscall.ENOSPC // once only: the store must not trust the disk again
 			}
 			return nil
@@ -188,7 +201,7 @@ func TestFullDiskIsFinal(t *testing.T) {
 // A segment cannot be reused until the tables have caught up, which they now never will.
 func TestLogOutlastsTablesThatCannotBeWritten(t *testing.T) {
 	var armed atomic.Bool
-	fs, stuck := vfs.NewCrashableMem(), make(chan struct{})
+	fs, stuck := newCrashable(), make(chan struct{})
 	s := open(t, "db", errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if armed.Load() && strings.HasSuffix(op.Path, ".sst") {
 			<-stuck
@@ -220,11 +233,9 @@ func TestLogStaysShortAndShortLivesNeverReachTheTables(t *testing.T) {
 		s.Put(fmt.Appendf(nil, "a%04d", i+1), make([]byte, 30000))
 		s.Delete(fmt.Appendf(nil, "a%04d", i))
 		must(t, errors.Join(s.Commit(), s.Sync()))
-		for s.flushed.Load() < s.spilled {
-			runtime.Gosched()
-		}
+		must(t, s.settle())
 	}
-	if n := s.db.Metrics().Levels[0].TableBytesFlushed; n > 1<<20 {
+	if n := s.db.Metrics().Total().TableBytesIngested; n == 0 || n > 1<<20 {
 		t.Errorf("%d bytes were flushed", n)
 	}
 	must(t, s.Close())
@@ -238,7 +249,7 @@ func TestLogStaysShortAndShortLivesNeverReachTheTables(t *testing.T) {
 // The last record is the one whose damage could pass for a torn write.
 func TestRotInOneBlockOfTheLogLosesNothing(t *testing.T) {
 	for _, size := range []int{0, 100, pieceBytes, 3 * pieceBytes} {
-		r, fs := rand.New(rand.NewPCG(3, 3)), vfs.NewCrashableMem()
+		r, fs := rand.New(rand.NewPCG(3, 3)), newCrashable()
 		s := open(t, "db", fs)
 		value := make([]byte, size)
 		for i := range value {
@@ -330,7 +341,9 @@ func TestRefusesAnotherFormat(t *testing.T) {
 	fs := vfs.NewMem()
 	s := open(t, "db", fs)
 	s.Put([]byte(versionKey), []byte("99"))
-	must(t, errors.Join(s.Commit(), s.spill(0), s.db.Flush(), s.Close()))
+	must(t, s.Commit())
+	s.spill()
+	must(t, s.Close())
 	if _, err := Open("db", fs); err == nil || !strings.Contains(err.Error(), "disk format 99") {
 		t.Errorf("got %v", err)
 	}
@@ -350,6 +363,26 @@ func TestTurnWithoutWritesNeedsNoSync(t *testing.T) {
 	if !s.Synced() {
 		t.Error("a read made the store dirty")
 	}
+}
+
+// crashable keeps a crash and a link apart, since MemFS deadlocks if they meet.
+type crashable struct {
+	*vfs.MemFS
+	mu sync.Mutex
+}
+
+func newCrashable() *crashable { return &crashable{MemFS: vfs.NewCrashableMem()} }
+
+func (c *crashable) Link(from, to string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.MemFS.Link(from, to)
+}
+
+func (c *crashable) CrashClone(config vfs.CrashCloneCfg) *crashable {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return &crashable{MemFS: c.MemFS.CrashClone(config)}
 }
 
 // unlocked stands for the lock that a dead process no longer holds.

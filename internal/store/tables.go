@@ -2,11 +2,15 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternet/lanternet/internal/kv"
 )
@@ -14,16 +18,34 @@ import (
 // pairBytes is what a recent write costs in memory besides its key and value.
 const pairBytes = 80
 
-// tables is Pebble, and the recent writes that it has not been given yet.
-// Pebble's own table in memory would keep every version of each, to be flushed when full.
-type tables struct {
-	db     *pebble.DB
-	recent *kv.Memory // a nil value is a deletion
-	held   int        // bytes in recent
+// writes are the latest value of some keys, where nil is a deletion.
+type writes struct {
+	*kv.Memory
+	bytes int
+}
 
-	spilled uint64        // the last turn that Pebble has been given
-	flushed atomic.Uint64 // and one that it has made durable
-	closed  chan struct{}
+func newWrites() *writes { return &writes{Memory: kv.NewMemory()} }
+
+func (w *writes) set(key, value []byte) {
+	w.bytes += cap(value)
+	if old, ok := w.Swap(key, value); ok {
+		w.bytes -= cap(old)
+	} else {
+		w.bytes += cap(key) + pairBytes
+	}
+}
+
+// tables is Pebble, and the recent writes that it has not been given yet. It gets them as
+// finished tables: its own table in memory would keep every version of each, and copy them all.
+type tables struct {
+	db      *pebble.DB
+	options *pebble.Options
+	recent  *writes
+
+	// While a table is being written, the writes that it will lack are also kept apart.
+	later   *writes
+	written chan struct{}
+	flushed atomic.Uint64 // the last turn that Pebble has made durable
 }
 
 // get returns nil if there is no such key.
@@ -41,11 +63,8 @@ func (t *tables) get(key []byte) ([]byte, error) {
 }
 
 func (t *tables) set(key, value []byte) {
-	t.held += cap(value)
-	if old, ok := t.recent.Swap(key, value); ok {
-		t.held -= cap(old)
-	} else {
-		t.held += cap(key) + pairBytes
+	if t.recent.set(key, value); t.later != nil {
+		t.later.set(key, value)
 	}
 }
 
@@ -90,43 +109,56 @@ func (t *tables) scan(lo, hi []byte, visit func(key, value []byte) bool) error {
 	return errors.Join(err, iter.Close())
 }
 
-// spill gives Pebble the recent writes, which end with a whole turn, and has it write them out meanwhile.
-func (t *tables) spill(turn uint64) (err error) {
-	batch := t.db.NewBatchWithSize(t.held)
-	t.recent.Scan(nil, []byte{0xff}, func(key, value []byte) bool {
+// tend keeps the recent writes few, and the log short. It waits only if the disk is far behind.
+func (s *Store) tend() {
+	if len(s.written) > 0 || s.recent.bytes > maxRecentBytes {
+		s.fail(s.settle())
+	}
+	if s.later == nil && (s.recent.bytes >= recentBytes || s.flushed.Load() < s.log.awaited.Load()) {
+		s.spill()
+	}
+}
+
+// spill starts to write out the recent writes, which end with a whole turn.
+func (s *Store) spill() {
+	snapshot, turn := s.recent.Clone(), s.committed.Load()
+	s.later, s.written = newWrites(), make(chan struct{}, 1)
+	go func() {
+		if s.fail(s.ingest(s.log.fs.PathJoin(s.log.dir, "draft.sst"), snapshot)); s.Err() == nil {
+			s.flushed.Store(turn)
+			s.written <- struct{}{}
+		}
+	}()
+}
+
+// settle waits for a spill, if there is one, and forgets what it wrote.
+func (s *Store) settle() error {
+	if s.later != nil {
+		select {
+		case <-s.written:
+			s.recent, s.later = s.later, nil
+		case <-s.failed:
+		}
+	}
+	return s.Err()
+}
+
+func (t *tables) ingest(path string, writes *kv.Memory) error {
+	file, err := t.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), t.options.MakeWriterOptions(0, t.db.TableFormat()))
+	writes.Scan(nil, []byte{0xff}, func(key, value []byte) bool {
 		if value == nil {
-			err = batch.Delete(key, nil)
+			err = table.Delete(key)
 		} else {
-			err = batch.Set(key, value, nil)
+			err = table.Set(key, value)
 		}
 		return err == nil
 	})
-	if err != nil {
+	if err := errors.Join(err, table.Close()); err != nil {
 		return err
 	}
-	if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {
-		return err
-	}
-	t.recent, t.held, t.spilled = kv.NewMemory(), 0, turn
-	flushed, err := t.db.AsyncFlush()
-	if err != nil {
-		return err
-	}
-	go t.await(flushed, turn)
-	return nil
-}
-
-func (t *tables) await(flushed <-chan struct{}, turn uint64) {
-	select {
-	case <-t.closed:
-	case <-flushed:
-		for old := t.flushed.Load(); old < turn && !t.flushed.CompareAndSwap(old, turn); {
-			old = t.flushed.Load()
-		}
-	}
-}
-
-func (t *tables) close() error {
-	close(t.closed)
-	return t.db.Close()
+	return t.db.Ingest(context.Background(), []string{path})
 }
