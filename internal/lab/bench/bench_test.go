@@ -1,6 +1,8 @@
 package bench_test
 
 import (
+	"bytes"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -98,11 +100,18 @@ func TestWorkloads(t *testing.T) {
 		"partition-minority":  func(r *report.Report) bool { return r.Stages["member"]+r.Stages["reserve"] == 100 },
 		"partition-no-quorum": func(r *report.Report) bool { return r.Links == 0 && r.Stages["member"]+r.Stages["reserve"] == 100 },
 		"harsh-churn":         reshaped, "harsh-outages": nil, "harsh-attack": attacked,
+		"sly": nil,
 	} {
 		variants := map[string]*workload.Workload{name: load(t, name)}
 		if strings.HasPrefix(name, "harsh") {
 			variants[name+"-without-resends"] = load(t, name)
 			variants[name+"-without-resends"].Retry = 0
+		}
+		if name == "sly" {
+			for _, verb := range []workload.Verb{workload.LieInSync, workload.Usurp} {
+				w := load(t, name)
+				w.Faults[0].Do, variants[name+"-"+string(verb)] = verb, w
+			}
 		}
 		for variant, w := range variants {
 			t.Run(variant, func(t *testing.T) {
@@ -117,18 +126,42 @@ func TestWorkloads(t *testing.T) {
 	}
 }
 
-// Messages may be late here, since they wait at the client while the network refuses them.
+// A message may wait at its client for as long as it is refused. Once it is accepted, the deadline holds.
 func TestOverload(t *testing.T) {
 	if !*long || runtime.NumCPU() != 4 {
 		t.Skip("the burst is sized for four cores; run make overload")
 	}
-	r := run(t, load(t, "overload"), bench.Options{Patience: 2 * time.Minute})
-	delete(r.ViolationCounts, check.Late)
-	if len(r.ViolationCounts) > 0 || r.Counts["refused"] == 0 || r.PeakMiB > 128 {
-		t.Error("mail was lost, nothing was refused, or memory was not bounded")
+	var saved bytes.Buffer
+	r := run(t, load(t, "overload"), bench.Options{Patience: 2 * time.Minute, Record: &saved})
+	before, burst, last := r.Timeline[0], r.Timeline[1:3], r.Timeline[17]
+	offered := burst[0].Sent + burst[1].Sent
+	if carried := offered + before.InFlight - burst[1].InFlight; offered < 3*carried {
+		t.Errorf("the burst is too small: it offered %d messages, and %d were carried meanwhile", offered, carried)
 	}
-	if last := r.Timeline[17]; last.InFlight > last.Sent/2 {
-		t.Errorf("%d messages still wait, 150 s after the burst", last.InFlight)
+	if r.Counts["refused"] == 0 {
+		t.Error("nothing was refused")
+	}
+	if r.PeakMiB > 128 {
+		t.Errorf("a node took %.0f MiB", r.PeakMiB)
+	}
+	if delete(r.ViolationCounts, check.Late); len(r.ViolationCounts) > 0 {
+		t.Error("mail was lost")
+	}
+	var record struct {
+		Sent []struct{ Accepted, Delivered time.Time }
+	}
+	if err := json.Unmarshal(saved.Bytes(), &record); err != nil || int64(len(record.Sent)) != r.Sent {
+		t.Fatalf("the record has %d messages: %v", len(record.Sent), err)
+	}
+	var longest time.Duration
+	for _, m := range record.Sent {
+		longest = max(longest, m.Delivered.Sub(m.Accepted))
+	}
+	if t.Logf("an accepted message waited at most %v", longest); longest > check.Deadline {
+		t.Error("more was accepted than could be delivered in time")
+	}
+	if last.InFlight > last.Sent/2 || last.Receipt.P99 > 3000 {
+		t.Errorf("150 s after the burst, %d messages still wait, and p99 is %.0f ms", last.InFlight, last.Receipt.P99)
 	}
 }
 

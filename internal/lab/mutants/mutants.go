@@ -88,7 +88,7 @@ func mutants() []mutant {
 	}, {
 		"never widening a retry", "internal/relay/peers.go",
 		"[...]int{1, 3, 6, 11}", "[...]int{1, 1, 1, 1}",
-		silent, "P4 at",
+		blackHoles, "P4 at",
 	}, {
 		"letting junk crowd out the answers", "internal/relay/peers.go",
 		"const guardedWidth = 6", "const guardedWidth = 99",

@@ -37,7 +37,7 @@ func TestMessagesCrossLongPathsWithUnderAThirdOfEverySectionHostile(t *testing.T
 	t.Parallel()
 	for kind, things := range map[attack.Kind][]string{
 		attack.Silent:     {"packets dropped", "proposals ignored"},
-		attack.BlackHole:  {"packets acknowledged and dropped", "floods of answers", "spoilt copies"},
+		attack.BlackHole:  {"packets acknowledged and dropped", "false sightings", "floods of answers", "spoilt copies"},
 		attack.Forge:      {"receipts to relays", "parcels altered", "proofs"},
 		attack.OldKeyFork: {"receipts to relays", "endless pages", "heard itself reported"},
 	} {
@@ -60,6 +60,33 @@ func TestMessagesCrossLongPathsWithUnderAThirdOfEverySectionHostile(t *testing.T
 				t.Errorf("the longest path had %d sections", result.Hops)
 			}
 		})
+	}
+}
+
+// The times are simulated, and so the same on any machine.
+func TestSilentMembersSoonCostLittleOnALongPath(t *testing.T) {
+	t.Parallel()
+	slowest := func(share func(int) int) (worst time.Duration) {
+		depth := scale(7, 12)
+		setup := network(sim.Full(), scale(10, 25), lopsided(depth)...)
+		setup.Params.MinSeats, setup.Params.SplitSeats, setup.Resend = scale(7, 20), scale(8, 22), true
+		w := sim.New(setup)
+		streams := both(w, strings.Repeat("0", depth), strings.Repeat("1", depth))
+		chat(w, streams, time.Second/2, 20*time.Second)
+		w.After(10*time.Second, func() { turn(w, attack.Silent, share) })
+		w.Run(20 * time.Second)
+		for i := range 20 {
+			start, s := w.Now(), streams[i%2]
+			s.Send(1, 100)
+			w.Await("a receipt", sim.Deadline, func() bool { return s.Pending() == 0 })
+			worst = max(worst, w.Now().Sub(start))
+		}
+		check(t, w.Result())
+		return worst
+	}
+	healthy, silent := slowest(func(int) int { return 0 }), slowest(underAThird)
+	if t.Logf("healthy %v, silent %v", healthy, silent); silent > 3*healthy {
+		t.Error("that is over three times as long")
 	}
 }
 
