@@ -43,6 +43,8 @@ type Desk struct {
 	sends     map[call.ID]*errand
 	lanes     map[address.Prefix]*lane
 	throttle  throttle
+	intake    intake
+	gulled    time.Time // when a parcel last had its slowGrace in vain
 	pace      pace
 	servedAs  quorum.Hash
 	recording int // bytes of the parcels that await a receipt from this section

@@ -91,7 +91,7 @@ func (d *Desk) check(messages []mail.Message) error {
 		return err
 	}
 	// This comes before the signatures, since under overload it is most of what a node does.
-	if s := messages[0].Stream; !d.hasRoom(0) && !d.carries(stream.SlotOf(mail.Outbox, s)) &&
+	if s := messages[0].Stream; !d.welcomes() && !d.carries(stream.SlotOf(mail.Outbox, s)) &&
 		messages[len(messages)-1].Number() > d.Ledger.Get(mail.Outbox, s).Head.Number {
 		return fmt.Errorf("%w: it is not keeping up", mail.ErrOverloaded)
 	}

@@ -55,6 +55,7 @@ func (d *Desk) errand(slot stream.Slot, s mail.Stream) *errand {
 	if !ok {
 		e = &errand{slot: slot, stream: s, since: d.Env.Now}
 		d.errands[slot] = e
+		d.intake.waiting++
 	}
 	return e
 }
@@ -66,6 +67,7 @@ func (d *Desk) track(slot stream.Slot, before, after *stream.Entry) {
 	progress := after.Released != before.Released
 	if progress {
 		e.since = d.Env.Now
+		d.intake.cleared++
 	}
 	// A sync or a proposal may bring the receipt, and then no release need follow.
 	if receipt := after.Attestation; progress && receipt != nil && slices.ContainsFunc(e.sends, func(s *send) bool {

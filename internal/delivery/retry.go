@@ -23,8 +23,10 @@ const (
 	// A retry costs many times what a chase does, so it leaves this long for one to work.
 	minPatience = 600 * time.Millisecond
 	maxPatience = 4 * time.Second
-	// slowGrace is added, once, for a parcel that is said to have arrived. A relay that lies can cost that much.
+	// slowGrace is added, once, for a parcel that is said to have arrived. A relay may be
+	// lying, so if that is in vain, only a congested section tries it again within gulledFor.
 	slowGrace = 3 * time.Second
+	gulledFor = 5 * time.Minute
 	// An errand that has failed this often has tried every width, and closes its lane.
 	closeAfter = 3
 )
@@ -96,9 +98,12 @@ func (d *Desk) timeout(e *errand) {
 		d.Env.Stop(&e.timer) // it is our own section that is slow, and the round sets the timer again
 		return
 	}
-	if !e.excused && e.attempt == 0 && e.trip.Arrived() {
+	if !e.excused && e.attempt == 0 && e.trip.Arrived() && (d.wary() || d.Env.Now.Sub(d.gulled) > gulledFor) {
 		e.excused = true
-		d.Env.Set(&e.timer, slowGrace, func() { d.timeout(e) })
+		d.Env.Set(&e.timer, slowGrace, func() {
+			d.gulled = d.Env.Now
+			d.timeout(e)
+		})
 		return
 	}
 	d.Env.Counters.Retries++
