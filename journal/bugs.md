@@ -73,6 +73,7 @@ those of the day. All are in `TestSeeds`, and the tests named are scripts that f
 | After a split, a node added its vouch to a stored trail that then led away from its target, and sent a client a proof that was invalid. | 986 | The new sibling has to lie on the old trail. | |
 | Links went to nodes that had them (P5): from a note about a prefix that had since split and merged again, and from a member that had lost them in a crash and took them for news to all. Releases no longer carry links. | 3668, 325 | Both need a particular past, and then a quiet spell. | |
 | A node that had passed a question on answered it 2.5 s later, with half of a merge that the asker had got elsewhere meanwhile (P5). A late answer now has no links, and says so. | 7086 | The answer has to be late just as the quiet spell begins. | `TestALateAnswerBringsNoLinksUntilAskedAgain` |
+| A relay sent a parcel another way after 16 s, and the receipt brought the links that its source had lacked back then (P5). Old packets are now left to the retries. | 1797 | It takes a hop that fails long after it was given the packet. | `TestAnOldPacketIsNotSentAnotherWay` |
 | An asker could not say that it held half of a merge, which makes no key, and was sent it again (P5). | | It was our first guess at 7086, and wrong: that seed still failed with it fixed. The bug was real all the same. | `TestAnAcceptedHalfOfAMergeIsNotSentAgain` |
 | An answer had the whole chain from the first key (P5). A merge led back into a section for which the asker had inherited a later key, so no head stopped the prover's walk. | 12066, 13559 | It is over long before the quiet spell. Checking P5 at every turn found it. | `TestAChainThatAnInheritedKeyPassedOverIsNotSentAgain` |
 

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -191,5 +192,25 @@ func TestALateAnswerBringsNoLinksUntilAskedAgain(t *testing.T) {
 	late := &peer.Tell{ID: first.ID, Key: bait, Late: true}
 	if asks := only[*peer.Ask](w.tell(w.nodes[1], asker, late, late)); len(asks) != 1 {
 		t.Errorf("two late answers led to %d questions", len(asks))
+	}
+}
+
+// In seed 1797 a relay sent a parcel on after 16 s, and its receipt brought links that had long since come.
+func TestAnOldPacketIsNotSentAnotherWay(t *testing.T) {
+	t.Parallel()
+	for waited, want := range map[time.Duration]int{time.Second: 2, 10 * time.Second: 1} {
+		w := newNetwork(t, 1)
+		var hops []quorum.PublicKey
+		w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
+			if is[*peer.Packet](m) {
+				hops = append(hops, to)
+			}
+			return !is[*peer.Packet](m)
+		}
+		w.tell(w.nodes[0], secret("upstream").Public(), &peer.Packet{Cargo: peer.Cargo{Body: []byte{0}}, To: address.Address{0xff}})
+		w.run(waited)
+		if w.turn(w.nodes[0], core.Lost{Peer: hops[0]}); len(hops) != want {
+			t.Errorf("with its hop lost after %v, the packet was sent %d times", waited, len(hops))
+		}
 	}
 }

@@ -110,7 +110,7 @@ func (d *Desk) record(arrival *relay.Arrival, m *peer.Parcel, proof *chain.Proof
 func (d *Desk) sendReceipt(arrival *relay.Arrival, m *peer.Parcel, receipt *mail.Attestation) {
 	source, outcome := m.Attestation.Key.Prefix, &peer.Outcome{Receipt: receipt}
 	var subject *chain.Ref
-	if arrival.Attempt == 0 {
+	if arrival.Attempt == 0 && arrival.Fresh() {
 		if outcome.Links = d.Atlas.LinksSince(source, m.Knows, receipt.Key); len(outcome.Links) > 0 || m.WantsTrail {
 			subject = &receipt.Key
 		}

@@ -23,6 +23,8 @@ const (
 	// A relay remembers the way back for so long, and for so many packets.
 	flightTime = 20 * time.Second
 	maxFlights = 1 << 15
+	// After freshFor a packet's sender has tried again, and what the packet says of its keys may be out of date.
+	freshFor = 3 * time.Second
 	// maxKept bounds the bytes of packets kept in case the next hop breaks, and of answers kept for latecomers.
 	maxKept = 4 << 20
 	// maxAnswers bounds the different answers taken from one node for one wide packet.
@@ -199,6 +201,9 @@ func (a *Arrival) Sender() (node quorum.PublicKey) {
 	return node
 }
 
+// Fresh reports whether the packet came so lately that what it says of its sender may be relied on.
+func (a *Arrival) Fresh() bool { return a.relay.env.Now.Sub(a.flight.since) < freshFor }
+
 // Pass hands the packet on, when this node turns out not to be the one for it.
 func (a *Arrival) Pass() { a.relay.forward(a.flight, a.Packet) }
 
@@ -277,7 +282,7 @@ func (r *Relay) Lost(node quorum.PublicKey) {
 // waitingOn returns the flights that last went to a node, and could go to another.
 func (r *Relay) waitingOn(node quorum.PublicKey) (flights []*flight) {
 	for _, f := range r.order {
-		if f.packet != nil && len(f.next) > 0 && f.next[len(f.next)-1].node == node {
+		if f.packet != nil && len(f.next) > 0 && f.next[len(f.next)-1].node == node && r.env.Now.Sub(f.since) < freshFor {
 			flights = append(flights, f)
 		}
 	}
