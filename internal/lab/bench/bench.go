@@ -225,9 +225,6 @@ func (r *run) start(ctx context.Context) error {
 	}
 	// Until then, clients would measure the start-up and not the distance.
 	sleepUntil(ctx, r.zero.Add(-r.share.Warmup/3))
-	if err := r.fleet.awaitReady(ctx, r.zero.Add(-margin)); err != nil {
-		r.note("host %d, just before time 0: %v", r.share.Index, err)
-	}
 	return nil
 }
 
@@ -237,8 +234,9 @@ func (r *run) connect(ctx context.Context) error {
 		r.zero = time.Now().Add(time.Second) // for the readers' subscriptions to arrive
 		return err
 	}
-	if err := r.load.connect(ctx, r.zero); err != nil {
-		r.note("host %d, at time 0: %v", r.share.Index, err)
+	by := r.zero.Add(-statusTime)
+	if err := errors.Join(r.load.connect(ctx, by), r.fleet.awaitReady(ctx, by)); err != nil {
+		r.note("host %d, just before time 0: %v", r.share.Index, err)
 	}
 	return nil
 }
