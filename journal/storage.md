@@ -45,8 +45,8 @@ corruption from a torn write, and did not find out why it failed to here. A memb
 signed is a liar.
 
 Ours writes a record only once the one before is synced, so a sound record beyond a gap proves corruption, and
-recovery searches both files for one. **Damage to the very last record still looks like a torn write**, and loses
-that one sync. Closing that would take a second sync for each.
+recovery searches both files for one. Damage to the very last record still looked like a torn write, and lost
+that one sync. We wrote here that closing that would take a second sync for each, which was wrong: see below.
 
 It costs 190 lines. In return a failed write is an error, where Pebble's log answered with a panic.
 
@@ -57,7 +57,64 @@ is used only while the last sync took under 20 ms and syncs take under an eighth
 waited for on another thread, while the node goes on. A quick disk that suddenly stalls does freeze the node for that
 one sync, which to its peers is a pause.
 
+## The last record
+
+A record now takes whole blocks of 4 KiB, each with its own checksum, and ends with one block of parity. Any one block
+may rot or vanish, and is rebuilt. So there is no need to tell torn from rotten: a torn record that can be rebuilt is
+simply a write that got through. **Two bad blocks in the very last record still pass for a torn write.**
+
+We did not build the other two ideas. Two whole copies would double a busy section's writing, where parity adds one block.
+Checksums for each sector would tell rot from tearing but repair nothing, and a disk that leaves rubbish in a torn sector would then stop the node.
+
+Whole blocks also let the log skip the kernel's cache. A small C program made 400 syncs 15 ms apart, all variants at the same time, twice, on ext4
+without a journal. These are microseconds of CPU for each:
+
+| | 2,500 bytes | 4 KiB | 8 KiB |
+|---|---|---|---|
+| Appending, as the log did until it first wrapped | 174, 192 | | |
+| Overwriting | 164, 206 | | 177, 209 |
+| **Overwriting with `O_DIRECT`** | | 130, 119 | **107, 129** |
+| The same with `O_DSYNC`, in one call | | 107, 112 | 104, 116 |
+
+The parity block costs nothing that we could measure. Allocating beforehand, our first guess, gained nothing by itself. One call
+instead of two is within the noise, and would sync each part of a long record, so we kept two. A fifth of what is left is the
+kernel writing the file's time of change, which a program cannot turn off.
+
+## Recent writes stay out of Pebble
+
+Pebble's table in memory keeps every version of a key until it is flushed. Most of ours are dead by then: a box's entry
+changes with each message, and an outbox holds a body for half a second. So recent writes now live in a B-tree, and what is left
+of them is written as one finished table, after 2 MiB or when the log needs its other file.
+
+`BenchmarkTurns` gives microseconds of CPU for a message of 700 bytes. Each group of rows ran at the same time, on one processor each.
+
+| | Read soon | Kept | 20,000 streams, read late |
+|---|---|---|---|
+| Before | 16, 16 | 32, 30 | |
+| The B-tree, handed over as a batch | 11, 11 | **40, 41** | |
+| and compacting at 16 tables, not 4 | 11, 10 | 28, 28 | |
+| or with Pebble's blob files for bodies | 11, 11 | 26, 25 | |
+| *With a read of each entry, and tables written in pieces of 128 KiB:* | | | |
+| Before | 22 | 41 | 88 |
+| The B-tree | 13 | 43 | 91 |
+| and twice the cache | 13 | 43 | 76 |
+| or compacting at 8 tables | 13 | 32 | 76 |
+| or blob files | 14 | 27 | 78 |
+| *Last:* | | | |
+| Before | 19 | 34 | 87 |
+| A batch, compacting at 8 | 10 | 27 | 77 |
+| **A finished table, compacting at 8** | **10** | **24** | **72** |
+
+That is 63,000, 33,000 and 13,000 messages a second, where a hot section needs 5,000. The B-tree alone made kept mail *dearer*. Pebble writes a
+table 4 KiB at a time, and gathering those took it from 32 and 33 to 24 and 24. Blob files would stop compaction from
+rewriting bodies, but gained little more at 200 MB, and are still experimental, so **bodies are still rewritten**. A store of many gigabytes might decide otherwise.
+
+The batch lost for its memory, not its speed. Heap profiles of the largest nodes showed 2.4 MB of batches each. By our reading, Pebble's queue
+goes on pointing at a batch that it has flushed.
+
 ## Memory and idling
+
+These figures are older than the two sections above. [memory.md](memory.md) has what came after.
 
 - Pebble ticks ten times a second to schedule compactions, and has a ticker for each file that it writes. With both
   off, the edges idle at 0.01 ms of CPU a second, against the probe's 1.7 (quoted). A whole node of `lanternet up`

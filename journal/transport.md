@@ -32,6 +32,28 @@ for each frame that it delays. Most of the monitor's wakings there came from the
 now raw too. Together with a keener collector, that took two ten-second samples from 56.8 and 53.0 ms a message to
 53.1 and 51.0, in one pair of simultaneous runs: within the noise.
 
+## Timers
+
+A trace of one node showed two wakings for nearly every timer. Go rounds a sleep down to whole milliseconds, wakes early, and sleeps
+for one more. Its monitor thread may wake too. The node's alarm, and the lab's for delayed frames, are now timers of the kernel (`rawio.Alarm`).
+Side by side on 110 nodes that took a message from 36.5 ms to 34.9. Most of those timers are the lab's, so a real network gains less.
+
+## What gained nothing
+
+Each was one run beside its control, unless said.
+
+| | With | Without |
+|---|---|---|
+| Profile-guided optimisation, from 55 nodes' profiles: ms a message | 38.3 | 36.9 |
+| 2 ms of timer slack, to quieten the monitor thread: 56 nodes on one core | 35.6 | 35.2 |
+| The same, in an overloaded hot section | 10.9 | 11.0 |
+| P-256 for the key exchange: ms for both ends of a connection, three runs | 0.78, 0.77, 0.81 | 0.82, 0.86, 0.71 |
+
+Handshakes are half of a cold start, but at 0.4 ms an end, 350 of them take a node 0.14 s (calculated). Resumption was not tried: a cold start has
+nothing to resume. Nor was sparing the second read that finds a socket empty, which is under 1% of a profile, or anything about bare acknowledgements.
+
+Applications' connections had TCP's keep-alive every 15 s from both ends, which is Go's default. The client's own pings do that work, so now only the node asks, after five minutes.
+
 ## Decisions
 
 Only the chosen side of these was built.

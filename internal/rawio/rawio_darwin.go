@@ -31,3 +31,6 @@ func Direct(fd uintptr) error {
 	_, err := unix.FcntlInt(fd, unix.F_NOCACHE, 1)
 	return err
 }
+
+// ReadCached never reads on macOS, which cannot promise not to wait.
+func ReadCached(uintptr, []byte, int64) bool { return false }

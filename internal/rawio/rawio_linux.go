@@ -43,3 +43,11 @@ func Direct(fd uintptr) error {
 	_, err := unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT)
 	return err
 }
+
+// ReadCached fills p from a file if the kernel has those bytes in memory, and reports whether it had.
+func ReadCached(fd uintptr, p []byte, offset int64) bool {
+	vector := unix.Iovec{Base: unsafe.SliceData(p)}
+	vector.SetLen(len(p))
+	n, _, errno := syscall.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
+	return errno == 0 && int(n) == len(p)
+}

@@ -29,6 +29,27 @@ type disk struct{ vfs.FS }
 
 func (d disk) Unwrap() vfs.FS { return d.FS }
 
+// Open spares the scheduler the reads that need not wait, which are nearly all.
+func (d disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return cachedFile{file, file.Fd()}, nil
+}
+
+type cachedFile struct {
+	vfs.File
+	fd uintptr
+}
+
+func (f cachedFile) ReadAt(p []byte, offset int64) (int, error) {
+	if rawio.ReadCached(f.fd, p, offset) {
+		return len(p), nil
+	}
+	return f.File.ReadAt(p, offset)
+}
+
 // Create gathers a table's writes, which Pebble makes a block at a time.
 func (d disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := d.FS.Create(name, category)
