@@ -13,12 +13,12 @@ const (
 	// heapBytes first, and only a larger one is held to growing by heapGrowth percent.
 	heapBytes  = 14 << 20
 	heapGrowth = 33
-	// A node that collects more often than every calmGap, by more than
-	// burst collections, is short of CPU rather than memory. It gets busyGrowth.
-	calmGap    = 2 * time.Second
-	burst      = 8
-	busyGrowth = 100
-	busyBytes  = 32 << 20
+	// A node that collects more often than every calmGap, by more than a handover's burst
+	// of collections, is short of CPU rather than memory. Over ramp more it gets the busy figures.
+	calmGap     = 2 * time.Second
+	burst, ramp = 16, 32
+	busyGrowth  = 100
+	busyBytes   = 32 << 20
 	// The runtime never collects a heap smaller than this, scaled by its percentage.
 	runtimeFloor = 4 << 20
 )
@@ -52,11 +52,9 @@ func (p *pacer) pace() {
 
 // percent is by how much, of what was live and the roots, the heap may grow.
 func (p *pacer) percent(now time.Time, live, roots int) int {
-	ahead := min(max(p.due.Sub(now), 0), 2*burst*calmGap)
+	ahead := min(max(p.due.Sub(now), 0), (burst+ramp)*calmGap)
 	p.due = now.Add(ahead + calmGap)
-	goal, growth := heapBytes, heapGrowth
-	if ahead > burst*calmGap {
-		goal, growth = busyBytes, busyGrowth
-	}
+	busy := max(int(ahead/calmGap)-burst, 0)
+	goal, growth := heapBytes+(busyBytes-heapBytes)/ramp*busy, heapGrowth+(busyGrowth-heapGrowth)*busy/ramp
 	return max(min((goal-live)/((live+roots)/100+1), goal/(runtimeFloor/100)), growth)
 }

@@ -19,7 +19,7 @@ func TestHeapKeepsToItsBudgetUnlessCollectingIsConstant(t *testing.T) {
 		{burst - 1, time.Millisecond, 5, 14},
 		{1000, time.Millisecond, 5, 32},
 		{1, time.Millisecond, 30, 60},
-		{1, time.Minute, 5, 14},
+		{1, 2 * time.Minute, 5, 14},
 	} {
 		var percent int
 		for range step.times {
