@@ -44,11 +44,18 @@ func (l *log) path(segment int) string {
 
 // replay hands over the batches of the turns that the tables lack. A record is written
 // only once the one before is synced, so a torn write can only be the last: a gap is corruption.
+//
+// So is a later run's block. Pebble takes damage to its manifest for a torn write, and goes back
+// to older tables without a word. An earlier run's never begins after the turn that ended its epoch.
 func (l *log) replay(e epoch, applied uint64, apply func(batch []byte) error) error {
-	found := map[header]*remains{}
+	found, later := map[header]*remains{}, false
 	for segment := range 2 {
 		if err := l.read(segment, func(block []byte) {
-			if h, index, sound := unseal(block); sound && h.epoch == e && h.last > applied {
+			switch h, index, sound := unseal(block); {
+			case !sound:
+			case h.epoch != e:
+				later = later || h.first > applied
+			case h.last > applied:
 				if found[h] == nil {
 					found[h] = newRemains(h)
 				}
@@ -57,6 +64,9 @@ func (l *log) replay(e epoch, applied uint64, apply func(batch []byte) error) er
 		}); err != nil {
 			return err
 		}
+	}
+	if later {
+		return errors.New("the tables are corrupt: they are older than the log")
 	}
 	for _, r := range slices.SortedFunc(maps.Values(found), func(a, b *remains) int { return cmp.Compare(a.first, b.first) }) {
 		if r.first > applied+1 {

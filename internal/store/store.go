@@ -113,7 +113,8 @@ func (s *Store) recover() (err error) {
 		err = s.log.create()
 	} else if string(found) != version {
 		err = fmt.Errorf("it has disk format %s, and this program reads only format %s", found, version)
-	} else {
+	}
+	if err == nil {
 		var old epoch
 		stored, _ := s.Get([]byte(epochKey))
 		copy(old[:], stored)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -389,3 +390,37 @@ func (c *crashable) CrashClone(config vfs.CrashCloneCfg) *crashable {
 type unlocked struct{ vfs.FS }
 
 func (unlocked) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+// Pebble takes damage to its manifest for a torn write, and goes back to the tables that it had before.
+func TestRotInTheManifestIsNeverSilent(t *testing.T) {
+	fs := newCrashable()
+	for run := range 2 {
+		s := open(t, "db", fs)
+		for i := range 3 {
+			s.Put(fmt.Appendf(nil, "a%d%d", run, i), []byte("synced"))
+			if must(t, errors.Join(s.Commit(), s.Sync())); i == 1 {
+				s.spill()
+			}
+		}
+		want := dumpAll(s)
+		must(t, s.Close())
+		names, err := fs.List("db")
+		must(t, err)
+		names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "MANIFEST") })
+		manifest := fs.PathJoin("db", slices.Max(names))
+		file, err := fs.UnsafeGetFileDataBuffer(manifest)
+		must(t, err)
+		for at := 0; at < len(file); at += 7 {
+			rotten := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(5, 5))})
+			file, err := rotten.UnsafeGetFileDataBuffer(manifest)
+			must(t, err)
+			file[at] ^= 1
+			if after, err := Open("db", rotten); err == nil {
+				if dumpAll(after) != want && after.Err() == nil {
+					t.Errorf("run %d: damage at byte %d of %d lost synced writes in silence", run, at, len(file))
+				}
+				_ = after.Close()
+			}
+		}
+	}
+}
