@@ -15,6 +15,8 @@ RATE = 0.25  # messages a second for each node
 CHURN = 0.04  # joins and departures an hour for each node
 TARGET = 200_000
 EVERY_LINK = 400  # on each message, if nothing were remembered
+# Bytes of the shortest proof of a distant key, which is one link and one vouch with a bare signer, and of each further vouch.
+SHORTEST, FURTHER = 290, 1175
 
 
 def lines(name):
@@ -34,8 +36,10 @@ class Model:
         self.p99 = against_depth(runs, lambda r: r["Receipt"]["P99"])
         self.frames = against_depth(runs, lambda r: r["PerMessage"]["Frames"])
         self.peers = against_depth(runs, lambda r: r["MedianPeers"])
-        self.link_bytes = against_depth(renewing + [r for r in runs if r["Nodes"] >= 8000], lambda r: r["PerMessage"]["ProofBytes"] / r["PerMessage"]["Links"])
-        self.plain_checks = mean(r["PerMessage"]["Checks"] - r["PerMessage"]["Links"] * self.link_checks(r["Nodes"]) for r in renewing)
+        # At 6,000 nodes and a renewal a minute, a node knows as large a share of the newest keys as it would at the target.
+        self.link_bytes = against_depth([r for r in renewing if r["Renewal"] == 60e9], lambda r: r["PerMessage"]["ProofBytes"] / r["PerMessage"]["Links"])
+        calmest = max(renewing, key=lambda r: r["Renewal"])
+        self.plain_checks = calmest["PerMessage"]["Checks"] - calmest["PerMessage"]["Links"] * self.link_checks(calmest["Nodes"])
 
     def links(self, nodes):
         """Links taken in for each message, once the network has run for hours.
@@ -49,8 +53,8 @@ class Model:
         return sections * changes / RATE * meetings / (meetings + changes)
 
     def link_checks(self, nodes):
-        """An upper bound: the link, and every vouch of a trail across half the depth, each by a quorum."""
-        return (2 * min(self.size, 30) / 3 + 1) * max(math.log2(nodes / self.size) / 2, 1)
+        """The link and its vouches, each one joint signature. Their number follows from their bytes."""
+        return 2 + (self.link_bytes(nodes) - SHORTEST) / FURTHER
 
     def proof_bytes(self, nodes):
         return self.links(nodes) * self.link_bytes(nodes)
@@ -137,7 +141,7 @@ def draw(runs, real, model):
 
     plot = Plot("Proof bytes for each message", powers(0, 6))
     plot.measured("real, with applications'", green, machines("proof_bytes"))
-    plot.measured("simulated, first 15 s", blue, simulated(lambda r: r["PerMessage"]["ProofBytes"]))
+    plot.measured("simulated, with whole trails", blue, simulated(lambda r: r["PerMessage"]["ProofBytes"]))
     plot.calculated("model, after hours", blue, model.proof_bytes)
     plot.save("proof-bytes.svg")
 
@@ -162,7 +166,7 @@ def tabulate(runs, model):
     print()
     for n in (3000, 50_000, TARGET):
         print(f"| {n:,} | {n / model.size:,.0f} | {model.p50(n):.0f} | {model.p99(n):.0f} | {model.frames(n):.0f} | {model.peers(n):.0f} | {model.links(n):.1f} "
-              f"| {model.proof_bytes(n) / 1e3:.0f} | {model.checks(n):,.0f} | {short(model.links(n) * RATE * n)} | {short(model.checks(n) * RATE * n)} |")
+              f"| {model.proof_bytes(n) / 1e3:.1f} | {model.checks(n):,.0f} | {short(model.links(n) * RATE * n)} | {short(model.checks(n) * RATE * n)} |")
 
 
 def main():
