@@ -105,7 +105,7 @@ at the end of simulated runs, these were lists:
 
 None of those attackers aims at this. One that withheld its share could keep a list on every link for which it is chosen.
 
-### The target is missed
+### At first the target was missed
 
 `go test ./chain -run '^$' -bench CatchUp -cpu 1`, three runs. Every link changes the signers, which is the worst case.
 
@@ -140,3 +140,27 @@ MuSig2, and lets an old quorum seat a rogue key and so put honest names on a for
 
 If the CPU comes to matter, the third row is the way: it leaves the signature as it is. Its 32 bytes could be won
 back by leaving out of a proof each link's parent, which follows from the link before.
+
+### The target is met, narrowly
+
+We took that way. The benchmark now also has a prover make the pages, and counts decoding them. It ran on one core of a shared machine, whose speed varied by nearly half between runs.
+
+| 400 links of 25 seats, and 13 vouches | KB | Checks |
+|---|---|---|
+| Before, on the day | 97.3 | 1,584 |
+| Joint keys stated and a page checked at once; short links; joint vouches | 79.3 | 584 |
+| Members' weights reduced once, and not for each link; buffers reserved | 79.3 | 489 to 558 |
+| Only the last head written; the pool not rebuilt for each page | 79.3 | 484 to 510 |
+| **A quicker search for seats, and one rebuild fewer** (seven runs) | **79.3** | **436 to 491** |
+| The same, if any signer may leave and not just the oldest | 79.8 | 462 to 494 |
+| The same, all as lists | 505 | 2,495 to 2,536 |
+
+- **The check** is Bellare, Garay and Rabin's small exponents test, over two equations for each link: that the signature holds, and that the stated key is the signers' sum. Signing is unchanged. A batch cannot see
+  a part of small order, so the rule for a single certificate allows one too, as ZIP-215 does, or a hostile quorum could make verifiers differ. Not decoding the stated key at all would have been quicker, but
+  that is no longer MuSig2's equation.
+- **The bytes.** Leaving out the parent only pays for the stated key, which would have left 84 KB (calculated). The rest came from writing births and sets of seats as differences, which makes a link 168 bytes,
+  160 of them keys, hashes and the signature, and from leaving out empty pledges and the roster of a trail's last signer. A client gets that roster, so its 13 hops come to 80.2 KB (calculated).
+- **Adding up a page's signatures** would save 32 bytes a link, but the receiver could then neither serve part of it nor show one link as evidence. It was not built.
+- **What is left** is two thirds arithmetic: three points to decode and to multiply for each link, and 17 coefficients to hash. The archive was in memory, and a disk will cost more.
+
+With chains out of its way, the cache of signers' keys was measured again. Its tables of multiples made a stranger's certificate of 20 signers cost 395 µs, where plain points cost 306. It now holds plain points.

@@ -86,8 +86,75 @@ With faults, spreading had the lower p99, and we do not count that. Variants tha
 - **Fetching saves less than it seems to**: under a third of the links, at 3,000 nodes with fast renewals. At the target load nearly every two sections exchange a message
   within the life of a key, so nearly everyone needs nearly every link anyway. The choice is close, and it might go the other way in a long run of 200,000
   nodes, where about one message in five meets a new key (calculated). Pull is the one to try again there.
-- **The cost is in the trails.** A link is about 1.5 KB (calculated). With its vouches it came to 7.6 KB at 3,000 nodes, and 11.4 KB at 20,000. A verifier now remembers
-  the vouches that it has checked, since trails share most of their way. We hoped to halve the checks of proofs, and in a run of 50 s it saved under a tenth of
-  them (196.4 to 190.3 checks a message in all). Few trails reach one node in that time, so a long run should gain more, but none has shown it. Vouches are
-  still lists of signatures, each with its signer's whole roster. Signing them jointly is the next thing to do.
-- **Riding along still repeats a link now and then**: 2 to 12 in 1,000 above. The simulator's check of P5 covers only links older than the quiet spell, so it does not see these. We have not traced them.
+- **The cost was in the trails.** A link is about 1.5 KB as a list (calculated). With its vouches it came to 7.6 KB at 3,000 nodes, and 11.4 KB at 20,000. A verifier was made to remember
+  the vouches that it had checked. We hoped to halve the checks of proofs, and in a run of 50 s it saved under a tenth of
+  them (196.4 to 190.3 checks a message in all). What worked is below.
+
+## Short trails
+
+The model said that at 200,000 nodes each message would bring 127 KB of proof and 1,492 signature checks. Some ten nodes take in a new link for each
+message, and each got with it about six vouches of 2 KB.
+
+| Way | | |
+|---|---|---|
+| Only some members take a key in | Not built | Whoever signs a receipt must have a chain (P1), and whoever drops a message must have checked its receipt. More than a third could vouch to the rest, which at best saves two thirds and costs a round trip. |
+| Trust the vouch, and skip the links' certificates | Not built | Checking only the first link does not help: a false voucher would send the real first link, and then anything. P1 asks for a valid chain. |
+| Vouches ride on the handover | Not built | Half of them are for a neighbour's new key, when there is no handover to ride on. |
+| **Start a trail at a key that the node already has** | Built | The very thing that makes proofs dear, that every node knows nearly every key, makes the way unnecessary: the target's neighbour is known too. So a trail is mostly one vouch, whatever the distance. [The conditions](../docs/security.md#where-a-trail-starts) give a say to no section that had none. |
+| **Name that key, and leave out its roster** | Built | The coordinator cuts the trail to what it needed itself. A member for whom that is too short asks for the whole. |
+| **Sign vouches jointly** | Built | A second exchange, for which nothing waits. The list goes round first. |
+
+The three were built and measured together. By calculation, a link with one vouch is 2.5 KB after the first, 1.6 KB after the second and 0.3 KB after the third.
+
+| Nodes, renewal | | p50, p99 ms | Links | Proof KB | All KB | Checks | Repeated, of 1,000 |
+|---|---|---|---|---|---|---|---|
+| 3,000, 4 min | before | 367, 527 | 1.2 | 7.7 | 79 | 226 | 1.2 |
+| | **after** | 376, 519 | 1.1 | **0.6** | 71 | 194 | 0.6 |
+| 3,000, 1 min | before | 377, 805 | 4.5 | 31.5 | 119 | 340 | 4.4 |
+| | **after** | 376, 853 | 4.6 | **3.3** | 96 | 225 | 2.5 |
+| 6,000, 1 min | **after** | 387, 768 | 6.8 | **5.4** | 103 | 269 | 1.3 |
+
+These are `sim measure` at 638556d and 8115651, with one seed and the windows given above (20 and 15 s for 6,000 nodes). Other work lies between the two commits, so do not credit the latencies
+to this. A joint signature counts as one check, though a stranger's costs about five. At 6,000 nodes and a renewal a minute, a node knows about as large a share of the newest keys as it would at the target (calculated).
+
+The model now gives **9.7 KB and 217 checks** at the target. It is still linear in the size of the network, and must be while every signer checks every link: what fell is the price of one, from 12 KB to 0.9.
+
+Two things came with it.
+
+- **Clients still need whole trails**, and members no longer get those. A client would have paid a trip across the network for about one message in ten (calculated, at 50,000 nodes). So a parcel asks for the trail
+  when its sender lacks the key, and it comes back with the receipt. A node checks all of a trail before it passes it on.
+- **Links ride along at a first contact too.** A member that has been listening since some key knows that no section has met a later one, unless it has a note that says so. Before, no note meant no links,
+  and nearly three quarters of distant links were fetched (2,234 of 3,067, at 600 nodes).
+
+## A cold start
+
+A node that is 400 links behind caught up with every section that its own dealt with. At 50,000 nodes that is some 15 new sections a second, at about 0.1 s each (calculated), on one node of every machine.
+But its fellows know all those keys, and a newcomer simply inherits them. Now a node that is far behind does too.
+
+| 1,500 nodes, 400 links, 2% of nodes and senders stale, the first 20 s | Links | Proof KB | All KB | p99, p99.9 ms |
+|---|---|---|---|---|
+| Before | 52.3 | 11.9 | 148 | 607, 2,901 |
+| After | 0.6 | 0.3 | 69 | 555, 765 |
+
+That is `sim measure --nodes 1500 --links 400 --stale 0.02 --warm 0s --span 20s`, for each message, and links are those that nodes took in. Stale applications still fetch their chains, and so does a section
+in which two thirds are stale. [That has become cheaper](joint-certificates.md#the-target-is-met-narrowly).
+
+## Tracing the repeats
+
+Nodes count the links that they already had, which came to between 0.06% and 4%, and nothing failed on them. We logged where each had come from the first time.
+
+| It came again | Having come | 600 nodes, renewal 1 min, at first | 40 seeds of joins, splits and merges, at last |
+|---|---|---|---|
+| by a fetch | in an answer that the node passed on to a client or a peer | | 1,330 |
+| by a fetch | as half of a merge, from the other side | | 171 |
+| by a fetch | by another fetch | | 104 |
+| by a fetch | with mail | 11 | 7 |
+| with mail | by a fetch | 14 | 56 |
+| with mail | with other mail | 6 | 10 |
+| | of all links | 4,955 | 91,634 |
+
+The second column leaves out 15 of other kinds. All those of the first came within a second of each other. We had guessed that the many in the second were members who asked for their own section's link just before its last vote came, and
+those were 3. A node that passes a question on could wait for its own fetch instead, which would end most of them. That is not built.
+
+These are copies that cross, which no sender can know of. To be sure of that, the simulator now checks at every turn what each sender *had* been told ([security.md](../docs/security.md#what-p5-leaves-out)). The check
+first failed through a fault of its own: it forgot questions after a minute or two, and took a paused node that passed one on for its asker. Then it found a real bug. That and three more are in [bugs.md](bugs.md).
