@@ -6,6 +6,8 @@ import (
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 func keepingReceipts() conduct { return altering(func(call.Delivered) call.Event { return nil }) }
@@ -115,5 +117,30 @@ func TestAReceiptKeptUntilItsKeyRetiredIsSignedAgain(t *testing.T) {
 			w.Fatal("a lie made the client send again")
 		}
 		w.delivered(s, grace)
+	})
+}
+
+func TestRefusedStreamsAskSeldomAndOldestFirst(t *testing.T) {
+	inWorld(t, func(w *world) {
+		members := w.members(alice())
+		c := w.connected(client.Config{Secret: alice()})
+		w.do(func() { w.refusal = mail.ErrOverloaded })
+		var all []*client.Sending
+		for i := range 50 {
+			s, err := c.Send(w.Context(), client.IdentityOf(quorum.NewSecret([32]byte{byte(i)})), nil)
+			if err != nil {
+				w.Fatal(err)
+			}
+			all = append(all, s)
+			time.Sleep(200 * time.Millisecond)
+		}
+		before := w.sendsTo(members...)
+		if time.Sleep(time.Minute); w.sendsTo(members...)-before > 60 {
+			w.Errorf("it asked %d times in a minute", w.sendsTo(members...)-before)
+		}
+		w.do(func() { w.refusal = nil })
+		if newest := w.delivered(all[len(all)-1], 15*time.Second); !w.delivered(all[0], time.Second).At.Before(newest.At) {
+			w.Error("the newest went before the oldest")
+		}
 	})
 }

@@ -26,6 +26,7 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 
 - [Messages without consensus](messages-without-consensus.md)
 - [Relaying, and what to do when it fails](relaying.md)
+- [A silent third](silence.md)
 - [Asking the fastest quorum first, and how long to batch](quorum-first.md)
 - [A busy section](throughput.md)
 - [Overload, and why it did not end by itself](overload.md)

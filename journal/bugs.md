@@ -143,3 +143,25 @@ Damage to the last record of the store's log lost that sync in silence, so a mem
 when we wrote the log, and believed that closing it would take a second sync. The test of corruption chose the last record but one, so it
 could not show it. Each record now ends with a block of parity, in the same write ([storage.md](storage.md)).
 `TestRotInOneBlockOfTheLogLosesNothing` damages each block in turn.
+
+## Receipts that were late after a partition, under attack
+
+The same workload also had late receipts for messages sent during its partition. Five cores cannot run it, so we put its attackers, joins and partition in the
+simulator, and timed each call that stayed open at an honest member. The simulator had never done that: without resends it asks only that mail arrive.
+In the first seed some receipts came 21 s after the heal. That this is what happened on real processes is an inference.
+
+- **A made-up key held up a real one.** The mail had been delivered at once, but the far section had changed its key meanwhile. There is one fetch for each section,
+  and forged receipts keep it going for ever, at its slowest: an attempt every 3.5 s, guarded one time in four. The real key waited its turn for 12 s, though fellow members
+  had it. Now a fellow that shows a receipt is asked for its key at once, and so is the section, once a guarded answer has shown that the key is real (`TestAMadeUpKeyDoesNotHoldUpARealOne`).
+- **A receipt that came with a sync or a proposal answered no call.** The member trimmed its outbox, and left its client waiting until the stream's next turn
+  (`TestAReceiptThatComesWithAProposalAnswersTheCall`).
+
+In four seeds the last receipt had come 16, 10, 8 and 12 s after the heal, to the nearest 2 s below. With both fixes it came after 6, 2, 2 and 8 s.
+
+The review of `Receipt` found that anyone could call it, and through it have a receipt signed again without limit. It now takes the sender's pass, counts against the cap on bandwidth,
+and serves what the member has, forked streams included. A member that forges an answer is not asked again for an hour. If the receipt has been kept until its key retired, the client sends again.
+
+## A neighbour whose known members had all gone
+
+Seed 65 failed P4 when relays began to chase, which only gave it another run. During a partition every member of one section had been replaced. Afterwards its parcels reached the
+neighbour, which asked for their key from the members that it knew, all gone. It now asks the node that handed it the parcel (`TestMailComesFromANeighbourWhoseKnownMembersHaveAllGone`).

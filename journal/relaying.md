@@ -81,7 +81,8 @@ Frames and handshakes are for each message.
 
 Handshakes did not make a direct return slower than retracing: the path has stayed within one site, so its two ends are near each other too.
 
-## Left as it is
+## Mended later
 
 With a tenth of each section silent, and one crash in each, p99 was 2.7 s at 400 nodes, which is over five times the healthy figure.
-A lost packet costs a whole timeout, and a node that sends a quarter of a message a second learns slowly whom to avoid.
+A lost packet costs a whole timeout, and a node that sends a quarter of a message a second learns slowly whom to avoid. Relays now
+chase a late packet hop by hop: see [silence.md](silence.md).
