@@ -3,7 +3,6 @@ package delivery
 import (
 	"time"
 
-	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/internal/stream"
 )
 
@@ -15,8 +14,8 @@ const (
 	minCarried = 64
 	// maxTakeovers keeps a merely slow coordinator's work from being done many times over.
 	maxTakeovers = 48
-	// While the section is congested that is fewer still.
-	congestedTakeovers = 1
+	// While the section is congested, a member begins only one in this time.
+	takeoverEvery = 8 * time.Second
 	// For calmAfter since the section was last strained or lagging, it counts as congested.
 	// From then on the limit doubles every such period, even with no receipts.
 	calmAfter = 3 * time.Second
@@ -35,7 +34,7 @@ type throttle struct {
 	carried, takeovers int
 	strained, grown    time.Time
 	troubled           time.Time // when the section was last strained or lagging
-	scouted            time.Time
+	scouted, tookOver  time.Time
 
 	own    []*errand // that wait for room, oldest first
 	others []*errand // likewise, to be taken over
@@ -63,7 +62,7 @@ func (d *Desk) carries(slot stream.Slot) bool {
 // adjust brings the limit up to date.
 func (d *Desk) adjust() {
 	t, now := &d.throttle, d.Env.Now
-	if d.Rounds.Strained() || d.Env.Lag() >= lag.Congested {
+	if d.Rounds.Strained() || d.Env.Congested() {
 		t.troubled = now
 	}
 	if d.Rounds.Strained() {
@@ -137,7 +136,10 @@ func (d *Desk) mayScout() bool {
 }
 
 func (d *Desk) mayTakeOver() bool {
-	return (d.throttle.takeovers < congestedTakeovers && !d.Rounds.Strained()) || (d.throttle.takeovers < maxTakeovers && !d.congested())
+	if t := &d.throttle; d.congested() {
+		return t.takeovers == 0 && !d.Rounds.Strained() && d.Env.Now.Sub(t.tookOver) >= takeoverEvery
+	}
+	return d.throttle.takeovers < maxTakeovers
 }
 
 // takeUp starts on as many waiting errands as there is room for.
@@ -160,6 +162,9 @@ func (d *Desk) takeUp() {
 		}
 		if !e.mine && e.attempt == 0 {
 			d.Env.Counters.Takeovers++
+		}
+		if !e.mine {
+			d.throttle.tookOver = d.Env.Now
 		}
 		d.carry(e)
 	}

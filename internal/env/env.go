@@ -41,6 +41,9 @@ type Env struct {
 // Lag is how much slower than their best the section's members are at present.
 func (e *Env) Lag() time.Duration { return e.Gauge.Read(e.Now) }
 
+// Congested reports whether a missing answer is more likely queued than lost.
+func (e *Env) Congested() bool { return e.Gauge.Congested(e.Now) }
+
 // Reply queues an event for a client.
 func (e *Env) Reply(id call.ID, event call.Event, last bool) {
 	e.Replies = append(e.Replies, call.Reply{Call: id, Event: event, Last: last})

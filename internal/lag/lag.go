@@ -18,6 +18,9 @@ import (
 const (
 	// Congested is the lag from which a missing answer is more likely queued than lost.
 	Congested = 50 * time.Millisecond
+	// Congestion lasts until the lag is down to calm, or has been below Congested for lingers.
+	calm    = Congested / 4
+	lingers = time.Minute
 	// A sample counts for this long, which covers two heartbeats.
 	fresh = 25 * time.Second
 	// What arrives this soon after a longer silence has waited out an outage, and says nothing of the load.
@@ -30,6 +33,7 @@ const (
 // Gauge follows one section. The zero Gauge has no members, and reads zero.
 type Gauge struct {
 	members map[quorum.PublicKey]*member
+	peaked  time.Time // when it last read Congested, if it has not been calm since
 }
 
 type member struct {
@@ -101,4 +105,16 @@ func (g *Gauge) Read(now time.Time) time.Duration {
 	}
 	slices.Sort(lates)
 	return lates[len(lates)-half]
+}
+
+// Congested reports whether the section is. When work piles up on a few members, the
+// median falls back a little though nothing is better, so it takes much more to end than to begin.
+func (g *Gauge) Congested(now time.Time) bool {
+	switch late := g.Read(now); {
+	case late >= Congested:
+		g.peaked = now
+	case late < calm:
+		g.peaked = time.Time{}
+	}
+	return now.Sub(g.peaked) < lingers
 }

@@ -71,7 +71,7 @@ func (r *Relay) question(f *flight, ahead int) {
 	}
 	record.questioned = r.env.Now
 	// Each hop that fails makes it likelier that all are just slow.
-	wait := 2*cmp.Or(record.rtt, unknownRTT) + time.Duration(len(f.next))*(leastWait+2*max(r.peers.lag(), 2*r.env.Lag())) + time.Duration(ahead)*sendTime
+	wait := 2*cmp.Or(record.rtt, unknownRTT) + time.Duration(len(f.next))*(leastWait+2*r.peers.lag()) + time.Duration(ahead)*sendTime
 	r.env.Set(&record.deadline, wait, func() {
 		record.mute, r.peers.alarmed = r.env.Now, r.env.Now
 		r.peers.explore()
@@ -127,7 +127,13 @@ func (p *peers) timed(r *record, took time.Duration) {
 
 // lag is how much longer than their best the hops have lately taken, at worst.
 // On a busy machine most answers are still prompt, so a mean would say little.
-func (p *peers) lag() time.Duration { return p.worst >> (p.env.Now.Sub(p.worstAt) / lagHalves) }
+// The section's own median says only when to assume the worst.
+func (p *peers) lag() time.Duration {
+	if p.env.Congested() {
+		return maxLag
+	}
+	return p.worst >> (p.env.Now.Sub(p.worstAt) / lagHalves)
+}
 
 // doubts reports whether a packet for a node should be chased without waiting
 // for it to be late. Once one hop has gone mute, each of the others is asked once.

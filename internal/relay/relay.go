@@ -113,8 +113,8 @@ func (r *Relay) Send(to address.Address, m peer.Message, subject *chain.Ref, att
 // and handshakes a hop, so under congestion it goes as a first attempt would. Now and
 // then one is let through, if the lag is such as poor links alone might cause.
 func (r *Relay) breadth(attempt int) int {
-	if late := r.env.Lag(); attempt > 0 && late >= lag.Congested {
-		if late >= poorLinks || r.env.Now.Sub(r.widened) < wideEvery {
+	if attempt > 0 && r.env.Congested() {
+		if r.env.Lag() >= poorLinks || r.env.Now.Sub(r.widened) < wideEvery {
 			return 0
 		}
 		r.widened = r.env.Now

@@ -283,7 +283,11 @@ func (r *Repair) Nudge() {
 	}
 	r.lastNudge = r.env.Now
 	own := r.atlas.Own()
-	r.inBackground(*own, min(own.Roster.Witnesses(), len(own.Roster)-1))
+	need := min(own.Roster.Witnesses(), len(own.Roster)-1)
+	if r.env.Congested() {
+		need = min(need, 1) // most differences are only on their way, and to list them all would hold them up
+	}
+	r.inBackground(*own, need)
 }
 
 func (r *Repair) inBackground(from atlas.Section, need int) {
