@@ -100,6 +100,31 @@ func (curve) VerifyStated(all []Stated) bool {
 	return sum.vanishes(base)
 }
 
+// verifyRuns is the same test for plain signatures, 8 (R + cK - sG) = 0. The term of a key
+// is the larger part of the work, and a run of signatures by one key shares one.
+func verifyRuns(all []Signed) bool {
+	var sum combination
+	base, weight := scalar.New(), scalar.New() // of G, and of the key at hand
+	for i := range all {
+		one := &all[i]
+		s, err := scalar.NewFromCanonicalBytes(one.Signature[32:])
+		z := randomWeight()
+		if err != nil || !sum.add(z, one.Signature[:32]) {
+			return false
+		}
+		base.Sub(base, s.Mul(s, z))
+		c := hashToScalar("", one.Signature[:32], one.Key[:], one.Digest[:])
+		weight.Add(weight, c.Mul(c, z))
+		if i+1 == len(all) || one.Key != all[i+1].Key {
+			if !sum.add(weight, one.Key[:]) {
+				return false
+			}
+			weight = scalar.New()
+		}
+	}
+	return sum.vanishes(base)
+}
+
 func randomWeight() *scalar.Scalar {
 	var bits [32]byte
 	rand.Read(bits[:16])

@@ -138,3 +138,58 @@ func TestASecretDoesNotPrint(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+func TestAllSignedAgreesWithSigned(t *testing.T) {
+	s := newSection(3)
+	var good []quorum.Signed
+	for i, seat := range []int{0, 0, 0, 1, 2, 2, 0} {
+		digest := quorum.Hash{byte(i)}
+		good = append(good, quorum.Signed{Key: s.roster[seat], Digest: digest, Signature: s.Sign(s.secrets[seat], digest)})
+	}
+	if !s.AllSigned(good) {
+		t.Fatal("good signatures were refused")
+	}
+	// A point of order 4, and the identity spelt with y = p + 1. ZIP-215 takes both.
+	small, unreduced := [32]byte{}, [32]byte(slices.Concat([]byte{0xee}, slices.Repeat([]byte{0xff}, 30), []byte{0x7f}))
+	for name, c := range map[string]struct {
+		change func(one, other *quorum.Signed)
+		valid  bool
+	}{
+		"another digest":    {change: func(one, _ *quorum.Signed) { one.Digest[9]++ }},
+		"another s":         {change: func(one, _ *quorum.Signed) { one.Signature[32]++ }},
+		"an s too large":    {change: func(one, _ *quorum.Signed) { one.Signature[63] |= 0x80 }},
+		"an R of no point":  {change: func(one, _ *quorum.Signed) { one.Signature = quorum.Signature{2} }},
+		"a key of no point": {change: func(one, _ *quorum.Signed) { one.Key = quorum.PublicKey{2} }},
+		"errors that cancel": {change: func(one, other *quorum.Signed) {
+			one.Signature[32], other.Signature[32] = other.Signature[32], one.Signature[32]
+		}},
+		"a small key": {func(one, _ *quorum.Signed) {
+			one.Key, one.Signature = small, quorum.Signature(append(unreduced[:], small[:]...))
+		}, true},
+		"an unreduced key": {func(one, _ *quorum.Signed) { one.Key, one.Signature = unreduced, quorum.Signature{} }, true},
+	} {
+		for i := range good {
+			all := slices.Clone(good)
+			c.change(&all[i], &all[(i+1)%len(all)])
+			if alone, together := s.Signed(all[i].Key, all[i].Digest, all[i].Signature), s.AllSigned(all); alone != c.valid || together != c.valid {
+				t.Errorf("%s at %d: %v alone, and %v among others", name, i, alone, together)
+			}
+		}
+	}
+}
+
+func BenchmarkAllSigned(b *testing.B) {
+	for _, run := range []int{1, 2, 4, 60} {
+		b.Run(fmt.Sprintf("60 in runs of %d", run), func(b *testing.B) {
+			s := newSection(60)
+			var all []quorum.Signed
+			for i := range s.roster {
+				digest := quorum.Hash{byte(i)}
+				all = append(all, quorum.Signed{Key: s.roster[i/run], Digest: digest, Signature: s.Sign(s.secrets[i/run], digest)})
+			}
+			for b.Loop() {
+				s.AllSigned(all)
+			}
+		})
+	}
+}

@@ -131,17 +131,13 @@ type Signed struct {
 	Signature Signature
 }
 
-// AllSigned reports whether every signature is good. Many at once cost half as much each.
+// AllSigned reports whether every signature is good. Many at once cost half as
+// much each, and less still where neighbours in the list have the same key.
 func (d Domain) AllSigned(all []Signed) bool {
 	if _, batches := d.Scheme.(curve); !batches || len(all) < 2 {
 		return !slices.ContainsFunc(all, func(s Signed) bool { return !d.Signed(s.Key, s.Digest, s.Signature) })
 	}
-	batch := ed25519.NewBatchVerifierWithCapacity(len(all))
-	batch.ForceNoPublicKeyExpansion()
-	for i := range all {
-		batch.AddWithOptions(all[i].Key[:], all[i].Digest[:], all[i].Signature[:], zip215)
-	}
-	return batch.VerifyBatchOnly(rand.Reader)
+	return verifyRuns(all)
 }
 
 // Purpose says what a digest is for. It is hashed in, so a signature made for
