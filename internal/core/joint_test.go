@@ -192,6 +192,32 @@ func TestAMemberThatSpoilsItsVotesDoesNotForceLists(t *testing.T) {
 	}
 }
 
+func TestANonceOutlastsTheOffersOfVotesOnTheirWay(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0)
+	member, coordinator, s := w.nodes[0], w.nodes[1], w.writer(0)
+	item := peer.Item{Update: stream.Update{Stream: s.stream, Messages: s.write(1, 1)}, Position: s.at}
+	var votes []*peer.Vote
+	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
+		if vote, ok := m.(*peer.Vote); ok {
+			votes = append(votes, vote)
+		}
+		return true
+	}
+	m := &peer.Propose{Key: w.status(member).Ref, Items: []peer.Item{item}, Voters: 1<<seats - 1, Short: 1<<seats - 1}
+	for range 20 {
+		w.tell(member, coordinator.Key, m)
+	}
+	w.run(time.Second)
+	first := votes[0].Offers[0]
+	plan, _ := w.NewPlan(m.Voters, []quorum.Commitment{first.Commitment})
+	m.Cosign = &peer.Cosign{Plan: plan, Nonces: slices.Repeat([]byte{first.Nonce}, seats)}
+	w.tell(member, coordinator.Key, m)
+	if w.run(time.Second); votes[len(votes)-1].Share == nil {
+		t.Error("the member has forgotten its first offer, and would be barred")
+	}
+}
+
 func TestWrongVotesDoNotPutOffARepeat(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 0)

@@ -9,9 +9,11 @@ import (
 
 const (
 	// stock is how many commitments a coordinator likes to hold from each member, one
-	// for each round that it may have in flight. A member keeps a few more nonces.
-	stock     = maxYoung + 1
-	maxNonces = 2 * stock
+	// for each round that it may have in flight.
+	stock = maxYoung + 1
+	// A member keeps more nonces, since each vote that is on its way may offer two.
+	// If those crowded out one that has just been spent, the member would be barred.
+	maxNonces = stock + 2*lateRounds
 )
 
 // cosigning is a round's try at a joint signature.
