@@ -204,7 +204,7 @@ func (r *Rounds) fail(request *Request, err error) {
 
 // Flush proposes what has been asked for during the turn.
 func (r *Rounds) Flush() {
-	for len(r.queue) > 0 && r.mayPropose() {
+	for full := false; len(r.queue) > 0 && r.mayPropose(full); {
 		own, serving := r.atlas.Serving()
 		if !serving && (!r.atlas.Witnessing() || !r.queue[0].Witness) {
 			return
@@ -215,20 +215,22 @@ func (r *Rounds) Flush() {
 			return
 		}
 		r.env.Stop(&r.lingering)
-		r.propose(own)
+		full = r.propose(own)
 	}
 }
 
 // mayPropose reports whether there is room for another round. A section that is behind gets
 // one at a time from each coordinator, so the slower it is, the larger and fewer they are.
-func (r *Rounds) mayPropose() bool {
-	if r.young > 0 && (r.Strained() || r.env.Lag() >= lag.Congested) {
+// What a full round has left over may follow it, since waiting would not make that any cheaper.
+func (r *Rounds) mayPropose(leftOver bool) bool {
+	if r.young > 0 && (r.Strained() || (r.env.Lag() >= lag.Congested && !leftOver)) {
 		return false
 	}
 	return r.young < maxYoung && r.inFlight < maxInFlight
 }
 
-func (r *Rounds) propose(own *atlas.Section) {
+// propose opens a round for the front of the queue, and reports whether it is full.
+func (r *Rounds) propose(own *atlas.Section) (full bool) {
 	r.next++
 	round := &round{id: r.next, section: *own, need: own.Roster.Quorum(), since: r.env.Now}
 	m := &peer.Propose{Key: own.Ref, Round: round.id}
@@ -266,7 +268,7 @@ func (r *Rounds) propose(own *atlas.Section) {
 		}
 	}
 	if len(claims) == 0 {
-		return
+		return false
 	}
 	if round.requests[0].Witness {
 		round.need = own.Roster.Witnesses()
@@ -278,6 +280,7 @@ func (r *Rounds) propose(own *atlas.Section) {
 	r.young, r.inFlight = r.young+1, r.inFlight+len(claims)
 	r.env.Set(&round.timer, repeatAfter, func() { r.repeat(round) })
 	r.open(round, m, all, size > maxHeldProposal)
+	return len(claims) == peer.MaxItems || size >= batchBytes
 }
 
 // far returns the section at the other end of a claim's stream, as far as this node knows.

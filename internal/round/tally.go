@@ -14,6 +14,9 @@ const (
 	// Once any quorum has voted, the chosen signers get at least this much longer.
 	// Their joint signature is a twentieth of the size, and a fifth of the work to check.
 	minGrace = 15 * time.Millisecond
+	// Each claim has a client and a section that will check the certificate, so a large round waits longer.
+	claimGrace    = 2 * time.Millisecond
+	maxClaimGrace = 150 * time.Millisecond
 	// lateRounds is how many finished rounds are remembered, to time the votes that come after.
 	lateRounds = 32
 )
@@ -188,7 +191,8 @@ func (r *Rounds) count(round *round) {
 // grace is how long to wait for the last signers. A round that is already slow
 // says that the machines are busy, and a list would only make them busier.
 func (r *Rounds) grace(round *round) time.Duration {
-	return max(minGrace, r.panel.takes/10) + min(max(0, r.env.Now.Sub(round.since)-r.panel.takes), repeatAfter/2)
+	least := max(minGrace, r.panel.takes/10, min(claimGrace*time.Duration(len(round.items)), maxClaimGrace))
+	return least + min(max(0, r.env.Now.Sub(round.since)-r.panel.takes), repeatAfter/2)
 }
 
 func (r *Rounds) finish(round *round, certificate quorum.Certificate) {
