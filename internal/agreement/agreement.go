@@ -76,9 +76,10 @@ type Agreement struct {
 	dirty  bool // own has changed since the last Flush
 	active bool
 
-	round  round
-	peers  []peer // by seat
-	absent quorum.Seats
+	round     round
+	peers     []peer // by seat
+	absent    quorum.Seats
+	allowance time.Duration
 
 	sends    []Send
 	news     bool // own.Status is yet to be announced
@@ -133,6 +134,9 @@ func (a *Agreement) Absent(now time.Time, seats quorum.Seats) {
 		a.advance(now)
 	}
 }
+
+// Allow lengthens every wait that starts from now on, because the members are known to be slow.
+func (a *Agreement) Allow(extra time.Duration) { a.allowance = min(extra, maxTimeout) }
 
 // Wanted reports whether this member leads the present round and needs a value to Propose.
 func (a *Agreement) Wanted() bool { return a.mustPropose() && a.own.Proof == nil }

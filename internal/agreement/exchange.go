@@ -160,7 +160,7 @@ func (a *Agreement) broadcast(now time.Time) {
 	default:
 		return
 	}
-	a.repeatAt = now.Add(a.pause)
+	a.repeatAt = now.Add(a.pause + a.allowance)
 }
 
 // announce sends this member's status. A leader adds its proposal for those

@@ -145,7 +145,7 @@ func (a *Agreement) expire(now time.Time) bool {
 	need, deadlines := a.config.Roster.Quorum(), &a.round.deadlines
 	for step := range Precommit + 1 {
 		if at := (Position{a.own.Round, step}); deadlines[step].IsZero() && a.reached(at).Len() >= need {
-			deadlines[step] = now.Add(timeout(at))
+			deadlines[step] = now.Add(timeout(at) + a.allowance)
 		}
 	}
 	over := func(step Step) bool { return !deadlines[step].IsZero() && !now.Before(deadlines[step]) }

@@ -16,6 +16,8 @@ import (
 )
 
 const (
+	// Calm is the lag up to which it is only the noise of disks and links.
+	Calm = 3 * time.Millisecond
 	// Congested is the lag from which a missing answer is more likely queued than lost.
 	Congested = 50 * time.Millisecond
 	// Congestion lasts until the lag is down to calm, or has been below Congested for lingers.

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternet/lanternet/internal/agreement"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/env"
+	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
@@ -24,7 +25,10 @@ const (
 	backoff    = 2 * time.Second
 	maxBackoff = 2 * time.Minute
 	resendLink = time.Second
-	maxJudged  = 64
+	// A respite is at most so many times the lag.
+	respiteLags = 1000
+	maxRespite  = 20 * time.Second
+	maxJudged   = 64
 )
 
 // wish returns the kind of link that the section needs now, beyond joins and departures.
@@ -56,7 +60,10 @@ func (m *Membership) consider() {
 	}
 	wait := m.env.Net.Params.Renewal - m.atlas.Age(t.Key)
 	if wish, wanted := m.wish(); wanted || m.releasable() || len(m.admissible()) > 0 || len(m.silent()) > 0 {
-		wait = min(wait, m.pause(wish)-m.env.Now.Sub(t.began))
+		if t.wanted.IsZero() {
+			t.wanted = m.env.Now
+		}
+		wait = min(wait, max(m.pause(wish)-m.env.Now.Sub(t.began), m.respite(wish)-m.env.Now.Sub(t.wanted)))
 	}
 	if wait > 0 {
 		m.env.Set(&t.review, wait, m.consider)
@@ -64,6 +71,18 @@ func (m *Membership) consider() {
 	}
 	t.agreement.Wake(m.env.Now)
 	m.stirred = true
+}
+
+// respite is how long a change that is not urgent waits when the machines are busy. A handover
+// costs as much as fifty messages, and one that waits takes in more joins and departures.
+// It differs from key to key, so that sections struck by one fault do not all act at once.
+func (m *Membership) respite(wish chain.Kind) time.Duration {
+	t := m.term
+	if wish == chain.Commit || wish == chain.Merge || 2*len(m.silent()) >= t.Roster.Witnesses() {
+		return 0
+	}
+	most := min(respiteLags*max(0, m.env.Lag()-lag.Calm), maxRespite)
+	return most/4 + most*3/4*time.Duration(t.Ref.ID[1])/256
 }
 
 // pause is how long a key is left in peace, after renewals that changed nothing.
@@ -310,6 +329,7 @@ func (m *Membership) Flush() {
 		}
 	}
 	t.agreement.Absent(m.env.Now, absent)
+	t.agreement.Allow(4 * m.env.Lag())
 	out := t.agreement.Flush(m.env.Now)
 	if out.Record != nil {
 		m.env.Store.Put(votesKey, slices.Concat(t.Ref.ID[:], out.Record))
@@ -377,7 +397,7 @@ func (m *Membership) press(t *term, vote *peer.LinkVote) {
 	} else {
 		return
 	}
-	m.env.Set(&t.resend, m.env.Jitter(2*resendLink), func() {
+	m.env.Set(&t.resend, m.env.Jitter(2*resendLink+2*m.env.Lag()), func() {
 		m.press(t, &peer.LinkVote{Key: t.Ref, Signature: vote.Signature, Share: vote.Share, Again: true})
 	})
 }

@@ -25,6 +25,7 @@ const (
 type term struct {
 	atlas.Section
 	began  time.Time
+	wanted time.Time // when a change was first
 	member bool
 	synced bool // a member has activated, or a reserve has caught up
 	shed   bool // no streams from beyond the section are left
@@ -154,7 +155,7 @@ func (m *Membership) sync(t *term) {
 		pursue(fellows)
 		return
 	}
-	m.env.Set(&t.late, lateAfter, func() { pursue(fellows) })
+	m.env.Set(&t.late, lateAfter+4*m.env.Lag(), func() { pursue(fellows) })
 	remaining := len(parents)
 	for _, parent := range parents {
 		g := &repair.Goal{From: m.atlas.Section(parent), Scope: t.Prefix, Sealed: true, Handover: true, Need: parent.Roster.Quorum()}

@@ -2,6 +2,7 @@ package round
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
@@ -14,6 +15,8 @@ const (
 	// A member keeps more nonces, since each vote that is on its way may offer two.
 	// If those crowded out one that has just been spent, the member would be barred.
 	maxNonces = stock + 2*lateRounds
+	// From this lag on, a joint signature is worth a second round trip.
+	tryAgainLag = 10 * time.Millisecond
 )
 
 // cosigning is a round's try at a joint signature.
@@ -21,6 +24,7 @@ type cosigning struct {
 	*quorum.Joint
 	ask         *peer.Cosign
 	commitments []quorum.Commitment // in seat order
+	answered    quorum.Seats        // have voted since it was asked for
 }
 
 // cosign spends a commitment of each signer, if all have one.
@@ -46,6 +50,48 @@ func (r *Rounds) cosign(round *round, signers quorum.Seats) (c cosigning) {
 		}
 	}
 	return cosigning{}
+}
+
+// tryAgain asks a quorum of those who have voted for their shares, rather than end
+// a round with a list, and reports whether it has. A list costs each of those who check
+// it seven times the work, and busy machines are just when the first try fails.
+// The votes stand, so if this try fails too there is still the list.
+func (r *Rounds) tryAgain(round *round, voted quorum.Seats) bool {
+	roster := round.section.Roster
+	if round.retried || round.need != roster.Quorum() || r.env.Lag() < tryAgainLag {
+		return false
+	}
+	round.retried = true
+	r.env.Stop(&round.grace)
+	var signers quorum.Seats
+	for _, seats := range []quorum.Seats{voted & r.panel.signers, voted} {
+		for seat := range seats.All() {
+			if signers.Len() < round.need && len(r.panel.member(roster[seat]).offers) > 0 {
+				signers = signers.With(seat)
+			}
+		}
+	}
+	if signers.Len() < round.need {
+		return false
+	}
+	if round.cosign = r.cosign(round, signers); round.cosign.Joint == nil {
+		return false
+	}
+	// Under a new number, so that a late share for the first try is not taken for a wrong one.
+	delete(r.rounds, round.id)
+	r.next++
+	round.id, round.short, round.excused, round.impatient = r.next, 0, round.excused&^signers, false
+	r.rounds[round.id] = round
+	r.opened[round.id%lateRounds] = opening{id: round.id, roster: roster, voters: signers}
+	r.sent(round, signers)
+	m := round.again(signers)
+	r.env.SendAll(round.members(signers), m)
+	if signers.Has(roster.Seat(r.env.Self.Key)) {
+		r.env.Promise(r.env.Self, r.vote(r.env.Self.Key, m, round.digest))
+	}
+	r.env.Stop(&round.hedge)
+	r.env.Set(&round.grace, r.panel.takes+r.grace(round), func() { r.giveUpSigners(round) })
+	return true
 }
 
 // join finishes a round whose shares have all come, unless one is wrong.

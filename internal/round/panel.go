@@ -28,11 +28,12 @@ const (
 type panelist struct {
 	// fastest is its best time from a proposal to its vote, in this period of
 	// everyoneEvery and the one before. An average would follow the load, not the member.
-	fastest [2]time.Duration
-	owing   time.Time // when it was sent a proposal, with no vote since
-	offers  []peer.Offer
-	voided  time.Time // when it last disowned its offers
-	barred  time.Time // until when
+	fastest   [2]time.Duration
+	owing     time.Time // when it was sent a proposal, with no vote since
+	offers    []peer.Offer
+	voided    time.Time // when it last disowned its offers
+	barred    time.Time // until when
+	straggled time.Time // when it last cost a round its joint signature
 }
 
 // panel picks who votes in a round. Asking the whole section costs a third more
@@ -83,6 +84,11 @@ func (m *panelist) voted(took time.Duration, offers []peer.Offer) (late time.Dur
 	return took - min(m.fastest[0], m.fastest[1])
 }
 
+// straggled has the signers drawn again, with a member behind those that have kept up.
+func (p *panel) straggled(now time.Time, key quorum.PublicKey) {
+	p.member(key).straggled, p.key = now, quorum.Hash{}
+}
+
 // finished notes how long a round took.
 func (p *panel) finished(took time.Duration) { p.usual += (min(took, repeatAfter) - p.usual) / 4 }
 
@@ -126,7 +132,12 @@ func (p *panel) draw(now time.Time, own *atlas.Section) {
 	// Of those who are about as fast as the quorum, all coordinators prefer the same
 	// ones: the longest seated, so that the set outlasts most changes of key.
 	p.farthest, p.takes = takes, takes+max(takes/16, minGrace)
-	slices.SortStableFunc(seats, func(a, b int) int { return cmp.Compare(max(delays[a], p.takes), max(delays[b], p.takes)) })
+	for i, key := range own.Roster {
+		if delays[i] = max(delays[i], p.takes); delays[i] != unknown && now.Sub(p.member(key).straggled) < everyoneEvery {
+			delays[i] += p.takes
+		}
+	}
+	slices.SortStableFunc(seats, func(a, b int) int { return cmp.Compare(delays[a], delays[b]) })
 	for i, seat := range seats[:min(need+spares, n)] {
 		if delays[seat] == unknown {
 			break

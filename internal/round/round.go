@@ -101,6 +101,7 @@ type round struct {
 	short     quorum.Seats // owe an offer
 	cosign    cosigning
 	impatient bool // a list will do
+	retried   bool // has had its second try at a joint signature
 	hedge     env.Timer
 	grace     env.Timer
 

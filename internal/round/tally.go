@@ -154,6 +154,7 @@ func (r *Rounds) Vote(from quorum.PublicKey, m *peer.Vote) {
 		round.heard, round.voted = round.heard.With(seat), r.env.Now
 	}
 	round.tally.Add(from, m.Signature)
+	round.cosign.answered = round.cosign.answered.With(round.section.Roster.Seat(from))
 	r.count(round)
 }
 
@@ -167,17 +168,17 @@ func (r *Rounds) count(round *round) {
 		switch awaited := round.cosign.Awaited(); {
 		case awaited == 0 && r.join(round):
 			return
-		case awaited != 0 && awaited&(voted|round.excused) == 0:
+		case awaited != 0 && awaited&(round.cosign.answered|round.excused) == 0:
 			if !round.grace.Running() {
 				r.env.Stop(&round.hedge)
-				r.env.Set(&round.grace, r.grace(round), func() {
-					round.impatient = true
-					r.count(round)
-				})
+				r.env.Set(&round.grace, r.grace(round), func() { r.giveUpSigners(round) })
 			}
 			return
 		}
 		round.impatient = true
+	}
+	if r.tryAgain(round, voted) {
+		return
 	}
 	certificate, ok := round.tally.Certificate(round.need)
 	r.bar(round, voted&^round.tally.Seats()) // whose signatures were wrong
@@ -186,6 +187,15 @@ func (r *Rounds) count(round *round) {
 	} else {
 		r.hedge(round)
 	}
+}
+
+// giveUpSigners stops waiting for the last shares, and looks for other signers next time.
+func (r *Rounds) giveUpSigners(round *round) {
+	for seat := range (round.cosign.Awaited() &^ round.cosign.answered).All() {
+		r.panel.straggled(r.env.Now, round.section.Roster[seat])
+	}
+	round.impatient = true
+	r.count(round)
 }
 
 // grace is how long to wait for the last signers. A round that is already slow

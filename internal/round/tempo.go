@@ -1,11 +1,13 @@
 package round
 
-import "time"
+import (
+	"time"
+
+	"github.com/lanternet/lanternet/internal/lag"
+)
 
 const (
-	// Up to this much lag is the noise of disks and links.
-	calmLag = 3 * time.Millisecond
-	// Beyond it requests linger steeply longer, up to busyLinger, so that the
+	// Beyond a calm lag, requests linger steeply longer, up to busyLinger, so that the
 	// machines settle short of full. If they fill all the same, the wait goes on
 	// growing with the lag, up to maxLinger.
 	steepness  = 16
@@ -17,7 +19,7 @@ const (
 //
 // A round costs every voter two packets, a sync and a signature, whatever its
 // size. That is worth paying for each message while the machines have the time.
-func linger(lag time.Duration) time.Duration {
-	over := max(0, lag-calmLag)
+func linger(late time.Duration) time.Duration {
+	over := max(0, late-lag.Calm)
 	return min(min(steepness*over, busyLinger)+over, maxLinger)
 }
