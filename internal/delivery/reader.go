@@ -263,7 +263,7 @@ func (d *Desk) acknowledged(m *peer.Release) {
 	}
 	again := &stream.Update{Box: mail.Inbox, Stream: m.Stream, Evidence: stream.Evidence{Ack: new(*m.Ack)}}
 	d.earlyAcks++
-	d.Env.Set(new(env.Timer), earlyFor, func() {
+	d.Env.Set(new(env.Timer), 2*earlyFor, func() {
 		if d.earlyAcks--; d.Atlas.Own().Prefix.Contains(again.Slot()) {
 			_, _ = d.Ledger.Apply(again, mail.Position{})
 		}

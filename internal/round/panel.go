@@ -68,11 +68,8 @@ func (p *panel) delay(now time.Time, key quorum.PublicKey) time.Duration {
 	return min(m.fastest[0], m.fastest[1])
 }
 
-// slack is how long a member's proposal can wait without holding up the round.
-func (p *panel) slack(now time.Time, key quorum.PublicKey, votes bool) time.Duration {
-	if !votes {
-		return p.farthest
-	}
+// slack is how long a voter's proposal can wait without holding up the round.
+func (p *panel) slack(now time.Time, key quorum.PublicKey) time.Duration {
 	return max(0, p.farthest-p.delay(now, key)-margin)
 }
 

@@ -18,6 +18,8 @@ const (
 	lively = time.Second
 	// Larger ones may need the time to get down the wire.
 	maxHeldProposal = 16 << 10
+	// When requests linger, rounds are further apart, so members that are not asked wait this many times as long.
+	unaskedLingers = 4
 )
 
 // post holds proposals back from the members that can spare the time.
@@ -46,8 +48,12 @@ func (r *Rounds) hold(round *round, m *peer.Propose, to quorum.Seats, hurry bool
 	p.held, p.last = append(p.held, posting{round, m, to}), now
 	for seat := range to.All() {
 		due := now
-		if !hurry {
-			due = now.Add(r.panel.slack(now, round.section.Roster[seat], m.Voters.Has(seat)) - room)
+		switch {
+		case hurry:
+		case m.Voters.Has(seat):
+			due = now.Add(r.panel.slack(now, round.section.Roster[seat]) - room)
+		default: // only its readers are waiting
+			due = now.Add(r.panel.farthest + unaskedLingers*r.linger())
 		}
 		if p.due[seat].IsZero() || due.Before(p.due[seat]) {
 			p.due[seat] = due

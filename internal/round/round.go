@@ -210,7 +210,7 @@ func (r *Rounds) Flush() {
 		if !serving && (!r.atlas.Witnessing() || !r.queue[0].Witness) {
 			return
 		}
-		wait := r.queue[0].since.Add(max(linger(r.env.Lag()), r.leastLinger)).Sub(r.env.Now)
+		wait := r.queue[0].since.Add(r.linger()).Sub(r.env.Now)
 		if wait > 0 && len(r.queue) < peer.MaxItems {
 			r.env.Set(&r.lingering, wait, func() {}) // the turn ends in another Flush
 			return

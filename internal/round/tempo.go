@@ -23,3 +23,5 @@ func linger(late time.Duration) time.Duration {
 	over := max(0, late-lag.Calm)
 	return min(min(steepness*over, busyLinger)+over, maxLinger)
 }
+
+func (r *Rounds) linger() time.Duration { return max(linger(r.env.Lag()), r.leastLinger) }
