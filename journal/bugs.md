@@ -112,6 +112,8 @@ those of the day. All are in `TestSeeds`, and the tests named are scripts that f
   neighbour passes no relay that could add a vouch. It now asks its other neighbours (15065; `TestASectionThatSleptThroughANeighboursMergeCatchesUp`).
 - A reserve signs nothing, so it never synced, and a crash took its chain back to keys that had expired. For the only anchor that needed an operator. A
   node now syncs whenever a key that it follows changes (17813; `TestAReserveKeepsItsTrustThroughACrash`). This too the simulated operator had hidden.
+- A newcomer took turns between the founders and one neighbour, who had all gone, and never asked its seeds again
+  (227; `TestANewcomerGoesBackToItsSeedsWhenAllItKnowsHaveGone`).
 - A leaver waited for ever in a section of four with one silent member (3871; `TestALeaverGetsOutOfASmallestSectionWithASilentMember`). See [merging.md](merging.md).
 
 ## Receipts that came 30 s after a heal

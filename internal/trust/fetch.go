@@ -191,7 +191,9 @@ func (t *Trust) source(f *fetch) *chain.Contact {
 	if !t.atlas.Settled() {
 		nodes = dialable(nodes)
 	}
-	if len(nodes) == 0 && f.attempt%2 == 1 {
+	if !t.atlas.Settled() && f.attempt%pollAttempts == pollAttempts-1 && len(t.seeds) > 0 {
+		nodes = nil // all that a newcomer has heard of since may have gone
+	} else if len(nodes) == 0 && f.attempt%2 == 1 {
 		for _, neighbour := range t.atlas.Neighbours() {
 			nodes = append(nodes, dialable(neighbour.Members)...) // the seeds may all have gone
 		}

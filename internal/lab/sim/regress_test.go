@@ -272,3 +272,35 @@ func TestAReserveKeepsItsTrustThroughACrash(t *testing.T) {
 	}
 	finish(t, w)
 }
+
+// It works on a key of one section, draws a place in the other, and has an address for nobody there.
+func TestANewcomerGoesBackToItsSeedsWhenAllItKnowsHaveGone(t *testing.T) {
+	t.Parallel()
+	tried := 0
+	for seed := range uint64(40) {
+		setup := network(sim.Small(), 5, "0", "1")
+		setup.Seed, setup.Links = setup.Seed+seed, 3
+		w := sim.New(setup)
+		w.Run(time.Second)
+		newcomer := w.Join()
+		var status call.Status
+		for status.Stage != call.Knocking && w.Result().Violation == nil {
+			w.Run(time.Millisecond)
+			status, _ = newcomer.Status()
+		}
+		visited := w.Members(status.Key.Prefix.Sibling().First())
+		if len(status.Census.Members) > 0 || slices.ContainsFunc(visited, (*sim.Node).Anchor) {
+			continue
+		}
+		tried++
+		w.Kill(visited...)
+		w.Await("admission", 2*time.Minute, func() bool {
+			status, _ = newcomer.Status()
+			return status.Stage.Ready()
+		})
+		check(t, w.Result())
+	}
+	if tried == 0 {
+		t.Error("no newcomer drew such a place")
+	}
+}
