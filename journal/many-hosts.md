@@ -49,8 +49,16 @@ The guess was that few readers at a time would be gentler. But readers who come 
 | 4 | 22 | about 15 s |
 | 64 | 14 | about 9 s |
 
+With all of a run's mail, 3,706 letters a host, it took 24 s on two cores. One mailbox of 11,149 letters, as full as the stand-in's fullest, took 39 s with its 30 members on four cores.
+Having each recipient first read from one member and acknowledge, so that the other ten had nothing to serve, was built and thrown away: 4 s against 5 s for 1,265 letters, and about the same CPU.
+
 Reading now starts 5 s after the last send, where it used to wait 35 s for other hosts' receipts; only a mailbox that is short is read again after that. The summary is saved every 10 s, and says how far its host got.
 In the runs above that collapsed, every host still wrote a whole one.
+
+## Seeding
+
+One host of 1,000 took 56 s of CPU, and 41 s in a later run. In the first, 23 s went on every section's 400 former keys and 17 s on a million identities' keys, since a host cannot tell which are its own without them.
+Neither was made cheaper, but both now use all cores. The runner peaks at 423 MB before its nodes start, drops the other hosts' identities, and then holds 217 MB.
 
 ## Waves that are certain
 
