@@ -34,6 +34,7 @@ type panelist struct {
 	voided    time.Time // when it last disowned its offers
 	barred    time.Time // until when
 	straggled time.Time // when it last cost a round its joint signature
+	demoted   time.Time // when it was last put behind those that keep up
 }
 
 // panel picks who votes in a round. Asking the whole section costs a third more
@@ -81,9 +82,14 @@ func (m *panelist) voted(took time.Duration, offers []peer.Offer) (late time.Dur
 	return took - min(m.fastest[0], m.fastest[1])
 }
 
-// straggled has the signers drawn again, with a member behind those that have kept up.
+// straggled notes that a member has cost a round its joint signature. If it has done so
+// lately too, the signers are drawn again. Once is not enough, since verifiers pay for each new set.
 func (p *panel) straggled(now time.Time, key quorum.PublicKey) {
-	p.member(key).straggled, p.key = now, quorum.Hash{}
+	m := p.member(key)
+	if now.Sub(m.straggled) < everyoneEvery/2 {
+		m.demoted, p.key = now, quorum.Hash{}
+	}
+	m.straggled = now
 }
 
 // finished notes how long a round took.
@@ -130,7 +136,7 @@ func (p *panel) draw(now time.Time, own *atlas.Section) {
 	// ones: the longest seated, so that the set outlasts most changes of key.
 	p.farthest, p.takes = takes, takes+max(takes/16, minGrace)
 	for i, key := range own.Roster {
-		if delays[i] = max(delays[i], p.takes); delays[i] != unknown && now.Sub(p.member(key).straggled) < everyoneEvery {
+		if delays[i] = max(delays[i], p.takes); delays[i] != unknown && now.Sub(p.member(key).demoted) < barFor {
 			delays[i] += p.takes
 		}
 	}
