@@ -37,7 +37,12 @@ without any cold start. **Once the cores were saturated, the network did not rec
 | 200, 50, 4 | p99 512 ms, 35% busy | A wave of 135 joins and leaves in 40 s | 1% delivered, 170 s later; the clients alone took 2.2 cores |
 | 200, 50, one for each of four hosts | p99 533 ms, about half busy | A quarter more load, and 4% of nodes killed | A third delivered, 100 s later |
 
-Each stalled stream tried again every few seconds, so the work grew with the backlog. [overload.md](overload.md) has what was done about it. With a fifth of the load, the second run passed, with all its faults.
+Each stalled stream tried again every few seconds, so the work grew with the backlog. [overload.md](overload.md) has what was done about it.
+
+With a fifth of the load, a shortened form of the second run passed on 25 hosts, with all its faults and 48 links of history. On 64 hosts, with 400 links and later code, it failed by one receipt that came 1.6 s late:
+the wave, which at that size replaces a third of the network, kept all four cores busy.
+
+In two runs the CPU a message rose by a third or more after a minute or two, and the guess was the store's first flush. A profile of 260 s had its reads at 5%, and no step. The machine had become busier meanwhile.
 
 ## The last reading
 
@@ -70,4 +75,5 @@ Every host draws every victim. Working out all sections anew for each draw was r
 ## The node with 1,413 connections
 
 On the lopsided tree of depth 13, section `01` is a neighbour of 79 sections, with 1,738 members, and `101` of 68. Relays look for a near member of each neighbour in seat order, so that those of one region
-choose the same one and share its rounds. So the first seats of `01` hear from nearly all of them. In a balanced tree a section has as many neighbours as its prefix has bits.
+choose the same one and share its rounds. So the first seats of `01` should hear from most of them. That run was not repeated, but one of depth 5 shows the pattern:
+the first eight seats of `01` had 157 to 184 connections and its last five 32 to 34, and the first seats of most other sections about 90. It was left so. In a balanced tree a section has as many neighbours as its prefix has bits.

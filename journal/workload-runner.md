@@ -3,7 +3,8 @@
 ## The problem
 
 Every claim about real processes rests on the runner. It must be faithful without root, must not distort the CPU
-figure that it reports, and must run on a thousand hosts with no controller. [docs/lab.md](../docs/lab.md) says what it does.
+figure that it reports, and must run on a thousand hosts with no controller. [docs/lab.md](../docs/lab.md) says what it does, and
+[many-hosts.md](many-hosts.md) how it was later made cheaper.
 
 ## What was chosen
 
