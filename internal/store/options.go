@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -13,8 +14,12 @@ import (
 const (
 	// recentBytes of writes are held in memory before they go to the tables.
 	recentBytes = 2 << 20
+	// Every few tables, a compaction rewrites all that they overlap, and a busy mailbox's overlap
+	// everything. So a store that keeps filling one within spillEvery lets it grow, up to busyBytes.
+	spillEvery = 4 * time.Second
+	busyBytes  = 16 << 20
 	// maxRecentBytes may pile up during a burst before a turn waits for the disk.
-	maxRecentBytes = 4 * recentBytes
+	maxRecentBytes = busyBytes + 3*recentBytes
 	cacheBytes     = 3 << 19
 	// memTableBytes is for a table that is never written to.
 	memTableBytes = 16 << 10

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -245,6 +246,29 @@ func TestLogStaysShortAndShortLivesNeverReachTheTables(t *testing.T) {
 			t.Errorf("segment %d has %d bytes", segment, len(file))
 		}
 	}
+}
+
+func TestOnlyALastingLoadMakesLargerTables(t *testing.T) {
+	s := open(t, "db", vfs.NewMem())
+	written := 0
+	// most writes two full tables' worth, and returns the most that was held in memory.
+	most := func(calm time.Time) (held int) {
+		for range 2 * busyBytes >> 18 {
+			s.calm, s.spilled, written = calm, time.Now().Add(time.Hour), written+1
+			s.Put(fmt.Appendf(nil, "a%04d", written), make([]byte, 1<<18))
+			must(t, errors.Join(s.Commit(), s.Sync()))
+			held = max(held, s.recent.bytes)
+			must(t, s.settle())
+		}
+		return held
+	}
+	if held := most(time.Now().Add(time.Hour)); held > 2*recentBytes {
+		t.Errorf("a burst held %d bytes", held)
+	}
+	if held := most(time.Time{}); held < busyBytes || held > busyBytes+recentBytes {
+		t.Errorf("a lasting load held %d bytes", held)
+	}
+	must(t, s.Close())
 }
 
 // The last record is the one whose damage could pass for a torn write.

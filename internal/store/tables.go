@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
@@ -45,6 +46,8 @@ type tables struct {
 	// While a table is being written, the writes that it will lack are also kept apart.
 	later   *writes
 	written chan struct{}
+	spilled time.Time     // when the latest was begun
+	calm    time.Time     // when one last followed a pause
 	flushed atomic.Uint64 // the last turn that Pebble has made durable
 }
 
@@ -114,15 +117,27 @@ func (s *Store) tend() {
 	if len(s.written) > 0 || s.recent.bytes > maxRecentBytes {
 		s.fail(s.settle())
 	}
-	if s.later == nil && (s.recent.bytes >= recentBytes || s.flushed.Load() < s.log.awaited.Load()) {
+	if s.later == nil && s.due() {
 		s.spill()
 	}
 }
 
+// due reports whether it is time for another table.
+func (s *Store) due() bool {
+	if s.recent.bytes < recentBytes {
+		return s.flushed.Load() < s.log.awaited.Load()
+	}
+	burst := time.Since(s.calm) < spillEvery // such as a newcomer's sync, which is not worth the memory
+	return burst || s.recent.bytes >= busyBytes || time.Since(s.spilled) >= spillEvery
+}
+
 // spill starts to write out the recent writes, which end with a whole turn.
 func (s *Store) spill() {
+	if time.Since(s.spilled) >= 2*spillEvery {
+		s.calm = time.Now()
+	}
 	snapshot, turn := s.recent.Clone(), s.committed.Load()
-	s.later, s.written = newWrites(), make(chan struct{}, 1)
+	s.later, s.written, s.spilled = newWrites(), make(chan struct{}, 1), time.Now()
 	go func() {
 		if s.fail(s.ingest(s.log.fs.PathJoin(s.log.dir, "draft.sst"), snapshot)); s.Err() == nil {
 			s.flushed.Store(turn)
