@@ -102,7 +102,7 @@ func (curve) VerifyStated(all []Stated) bool {
 
 // verifyRuns is the same test for plain signatures, 8 (R + cK - sG) = 0. The term of a key
 // is the larger part of the work, and a run of signatures by one key shares one.
-func verifyRuns(all []Signed) bool {
+func (c curve) verifyRuns(all []Signed) bool {
 	var sum combination
 	base, weight := scalar.New(), scalar.New() // of G, and of the key at hand
 	for i := range all {
@@ -113,13 +113,14 @@ func verifyRuns(all []Signed) bool {
 			return false
 		}
 		base.Sub(base, s.Mul(s, z))
-		c := hashToScalar("", one.Signature[:32], one.Key[:], one.Digest[:])
-		weight.Add(weight, c.Mul(c, z))
+		challenge := hashToScalar("", one.Signature[:32], one.Key[:], one.Digest[:])
+		weight.Add(weight, challenge.Mul(challenge, z))
 		if i+1 == len(all) || one.Key != all[i+1].Key {
-			if !sum.add(weight, one.Key[:]) {
+			key, ok := c.point(one.Key)
+			if !ok {
 				return false
 			}
-			weight = scalar.New()
+			sum.weights, sum.points, weight = append(sum.weights, weight), append(sum.points, key), scalar.New()
 		}
 	}
 	return sum.vanishes(base)

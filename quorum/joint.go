@@ -130,7 +130,7 @@ const (
 	// cachedSums bounds the joint keys remembered, at about 150 bytes each. A
 	// section keeps to a few sets of signers, and a sum costs four signature checks.
 	cachedSums = 8192
-	// cachedPoints bounds the signers' keys kept decoded, at about 200 bytes each.
+	// cachedPoints bounds the signers' and senders' keys kept decoded, at about 200 bytes each.
 	// Tables of their multiples would cost a stranger's certificate more than they save a known one.
 	cachedPoints = 1024
 )

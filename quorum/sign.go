@@ -134,10 +134,11 @@ type Signed struct {
 // AllSigned reports whether every signature is good. Many at once cost half as
 // much each, and less still where neighbours in the list have the same key.
 func (d Domain) AllSigned(all []Signed) bool {
-	if _, batches := d.Scheme.(curve); !batches || len(all) < 2 {
+	c, batches := d.Scheme.(curve)
+	if !batches || len(all) < 2 {
 		return !slices.ContainsFunc(all, func(s Signed) bool { return !d.Signed(s.Key, s.Digest, s.Signature) })
 	}
-	return verifyRuns(all)
+	return c.verifyRuns(all)
 }
 
 // Purpose says what a digest is for. It is hashed in, so a signature made for
