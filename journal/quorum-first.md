@@ -45,7 +45,27 @@ of the bytes when a section is both behind and changing.
 
 ## How long to batch
 
-Never, when idle: a request goes out in the turn in which it arrives. At the target load a coordinator starts a round
-every two seconds, so any wait short enough to be tolerable would catch nothing, by calculation about 1 message in 40 for
-50 ms. A busy coordinator has at most four rounds young, and what arrives meanwhile shares the next.
-[throughput.md](throughput.md) has what we changed for a hot section.
+At first, never when idle: the clients of a section were spread over its members, so a wait would have caught nothing. Since [they gather](throughput.md) at
+one member for each region, a coordinator has about five requests a second at the target's load, and waiting pays. These are simulated runs of 400 nodes
+for 15 s, one each. The last three also hold proposals, as below.
+
+| | p50 ms | p99 ms | Frames a message | Syncs |
+|---|---|---|---|---|
+| Never wait | 335 | 513 | 108 | 43 |
+| **Hold proposals for near members** | 326 | 487 | 94 | 38 |
+| And wait 75 ms | 472 | 636 | 77 | 27 |
+| And wait 150 ms | 575 | 776 | 67 | 22 |
+
+**Holding is free.** A round ends when the farthest of its quorum answers, so a near member's vote only waits at the coordinator. Its proposal can wait
+instead, and the next may join it in one packet and one sync (`internal/round/post.go`). We had calculated a saving of a quarter, and got an eighth.
+The first measurement showed only 7%, because the simulator's applications still picked a near member at random, unlike the real client.
+
+**Waiting is not**: it costs twice its length in p99, which is the number that matters most. So a request waits only when
+[the machines are busy](lag.md), or when the operator asks for it with `--linger`.
+
+### One coordinator for a whole section
+
+This was calculated and not built. With all of a section's 16 requests a second at its most central member, 150 ms would gather 3.4 of them where it now gathers 1.7,
+and on the three sites of `steady.json` p99 would be no worse. That is about a third of all the CPU of a full machine. But where no site is central it adds a
+round trip to every message, and one node would carry all that three do now. Among 1,000 machines of 50 nodes some would hold six or seven such hubs, and a path crosses
+seven sections, so the fullest machines would set everyone's p99.

@@ -201,7 +201,7 @@ func (r *Rounds) giveUpSigners(round *round) {
 // grace is how long to wait for the last signers. A round that is already slow
 // says that the machines are busy, and a list would only make them busier.
 func (r *Rounds) grace(round *round) time.Duration {
-	least := max(minGrace, r.panel.takes/10, min(claimGrace*time.Duration(len(round.items)), maxClaimGrace))
+	least := max(minGrace, r.panel.takes/10, r.linger()/3, min(claimGrace*time.Duration(len(round.items)), maxClaimGrace))
 	return least + min(max(0, r.env.Now.Sub(round.since)-r.panel.takes), repeatAfter/2)
 }
 

@@ -1,0 +1,60 @@
+# Telling busy from broken
+
+## The problem
+
+Fifty nodes keep about one core busy at the target's load, yet on machines with two cores the network never kept up. We took it for a
+cold start that was too dear. It was a collapse: once the cores filled, for whatever reason, delivery fell to nearly nothing and stayed there,
+even after the load had stopped. [The throttle](overload.md) was meant to prevent that, but it waits for a round to take a second, and only a
+node that is coordinating a round can notice.
+
+We looked at it on 25 machines of one core, with 1,250 nodes, counting the frames that one machine received by their kind. Each row is one run, and
+the machines differed from run to run by up to twice. One core does not carry the full rate, so these runs show what overload does.
+
+| Build | At half the rate | 30 s into the full rate: delivered of 12.5 a second | What had grown |
+|---|---|---|---|
+| Before | did not get that far | 0 | 225 connections a node. Clients could not connect. |
+| Only nodes in line explore; clients share what they know | 30% busy | 0.6 | Wide packets, 16 to 236 a second. Handshakes, 130 a second. |
+| The gauge below, with narrow retries | 35 to 72% | 2 | Refused clients went from member to member: 65 calls a second for 12 messages. |
+| Fewer refusals | 35% | 0.3 | Wide packets again. The gauge took anything over 5 s late for an outage, and read zero. |
+| That mended; one wide retry in 20 s for each node | 47% | 0.6 | Wide packets again. One of width 11 is 200 frames, and a machine has 50 nodes. |
+
+So every answer to silence had to know whether the network was broken or merely busy: retries, takeovers, measuring new relays, telling
+everyone of a late receipt, evictions, the agreement's timeouts, and the client's inquiries.
+
+## The signal
+
+| Option | |
+|---|---|
+| A node's own slow rounds | What we had. Members that are about to take over have none. |
+| How late its timers fire, or the machine's load | Not built. A node that sleeps is woken promptly even on a full machine, and the queues were in the tunnels. |
+| The coordinator says that it is busy | Not built. One hostile member could then hold off every takeover. |
+| Ping some members before acting | Not built: 14 frames each time, just when there are too many. |
+| **The median member's lateness** | Votes are timed anyway, and heartbeats got a timestamp. Each is compared with that member's best, so clocks need not agree. |
+
+It costs no packet, every node has it, and a third of the members can neither raise it nor hide it (`internal/lag`). On a machine
+that was 40% busy it read 1 to 4 ms. Within seconds of the cores filling it read 40 to 150 ms, and later seconds.
+
+## What goes by it
+
+- **Batching.** Up to 3 ms of lag a request never waits. From there it lingers steeply longer, to 150 ms at 12 ms of lag and 250 at most, and from 50 ms a coordinator
+  has one round at a time. So an idle network pays nothing, and a busy one gets cheaper. `--linger` sets a floor, for machines that hold many nodes.
+- **Retries and takeovers** stay narrow and few. [overload.md](overload.md) has what was added for the entrance, and the flaw that review found here.
+- **Handovers that can wait** do so for up to 20 s, a different time for each key. The agreement's timeouts and repeats grow too.
+- **A second try at a joint signature**, below.
+
+## Lists made it worse again
+
+On two cores the stand-in was calm until a wave of joins, which took 73 handovers in 50 s. CPU for a message went from 31 to 85 ms and
+did not come back down. The frames were about as many as before. A profile showed 30% of the nodes' CPU checking *lists* of signatures:
+on busy machines some chosen signer is always late, so only 57% of the run's rounds ended joint, and a list cost each of 57 verifiers about seven times as much.
+It is the trap that [quorum-first.md](quorum-first.md) had already described once.
+
+From 10 ms of lag, a round that would end with a list now asks again, of those who have just voted. That costs a round trip and no sync, and the list is
+still there if it fails. A member that straggles twice is put behind the others. Our first version did that after one straggle, and verifiers then spent 13% of their
+time working out new joint keys.
+
+## Wrong guesses
+
+- That the cold start was the trouble. With no clients, 1,250 nodes on 25 cores were idle 30 s after they started.
+- That a single wide retry now and then would be harmless. It is the sum over a machine's nodes that counts.
+- That frames would show where the CPU went. They showed the first three loops and hid the fourth.
