@@ -36,6 +36,7 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 
 - [Transport, and the node's loop](transport.md)
 - [Storage](storage.md)
+- [Memory, and garbage](memory.md)
 - [The client](client.md)
 - [A second client, from the documents alone](second-client.md)
 - [The map](map.md)
