@@ -167,7 +167,7 @@ func (d *Desk) await(entry *stream.Entry, s *send, before uint64) {
 		d.retire(e)
 		return
 	}
-	if e.carrying || s.last > before || (d.hasRoom(0) && !d.congested()) {
+	if e.carrying || s.last > before || (d.hasRoom(0) && (!d.congested() || d.Env.Now.Sub(e.since) >= stuckAfter)) {
 		d.adopt(e, entry, before)
 	} else if e.lane == nil && !e.queued && !e.timer.Running() {
 		d.watch(e) // a resend may not be refused, but it need not be hurried

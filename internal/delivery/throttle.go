@@ -22,6 +22,8 @@ const (
 	// For waryFor since then, an errand with no receipt is probably just waiting
 	// its turn somewhere. It is left to its coordinator until it is that old.
 	waryFor = 15 * time.Second
+	// A resend is acted on sooner, and is not rationed as takeovers are: it goes to one member, and shows that someone still waits.
+	stuckAfter = 10 * time.Second
 )
 
 // throttle limits the errands that a node carries at once, as TCP's window does
