@@ -70,11 +70,40 @@ level for every question, because it did not cache empty subtrees. Now it does: 
   721 messages were late instead of 953, but p99 was 50 s for both, with 60% more refusals. It was dropped.
 - Bytes looked like the cause, at megabytes a message. In the profile, reading and writing sockets was about a tenth of the CPU.
 
+## Goodput: keeping the work together
+
+The throttle ended the collapse, but only about 30 messages a second were delivered during a burst, and refused ones got in by lottery. We logged
+each node's state every 2 s. Three coordinators carried 240 a second for 10 s. Then a busy one looked dead, clients and relays turned to others, and with the
+work spread over 70 coordinators and done twice, about 100 a second were accepted.
+
+The burst here is 300 a second for 20 s, on 4 cores. Each row is one run on a busy machine, and the first had 2,200 more messages in a quiet tail.
+
+| | Drained, from the burst's start | p50 | Takeovers | Detours | Refusals |
+|---|---|---|---|---|---|
+| The throttle, and relays that chase | 70 s | 30 s | 7,099 | 12,023 | 47,043 |
+| A window on each member's own round times, and one trial takeover before more | 75 s | | 1,666 | 2,977 | 53,592 |
+| That, a queue at the client, and relays that spare a lagging hop | 37 s | 12.6 s | 11 | 845 | 18,666 |
+| The section's median lag in place of that window, with little refused | 72 s | | 5,328 | 6,053 | 4,108 |
+| **That, and an intake for the whole section** | 36 s | 6.0 s | 19 | 348 | 9,550 |
+
+- **The client has one queue** (`client/queue.go`). Each refused stream used to ask by itself, so the asking grew with the backlog, and it fell on the busiest member.
+  Now refusals space all of a client's calls, up to 2 s apart, and its oldest message goes first. Between clients it is still chance.
+- **The intake** (`internal/delivery/intake.go`). A limit for each member is no limit, since a refused client goes to the next. While the lag says congested, a section
+  takes a stream only if fewer wait than it clears in 2 s, and only at a member that already carries a share. The window on round times was dropped, to have one signal of congestion and not two.
+- **Congestion is slow to end.** 200 nodes on 3 cores, with a burst, a kill and a wave of churn, still collapsed: as work piled on a few nodes the median lag fell
+  to about the threshold, and there followed 198,000 wide packets, and up to 750 detours a second. Now it lasts until the lag is a quarter of that. Meanwhile a member takes over one stream
+  in 8 s, and relays wait 4 s before a detour. The same run then drained 15 s after its load ended.
+
+Wrong guesses: that a node could tell from its own timers (idle ones woke 30 ms late while coordinators woke 1.5 s late), and that admission alone would do (the second row).
+
+`make overload` now offers 750 a second, and checks that this is three times what is carried meanwhile, and that no *accepted* message waits 30 s. Its first such run failed that, at 32.6 s.
+We guessed at rationed takeovers, and a resend is now acted on after 10 s whatever the lag. The next run passed, at 14.8 s and 79 MiB, and had drained 60 s after the burst began.
+But the machine was quieter then, so it does not show that the guess was right.
+
 ## Left
 
-- During the burst itself, only about 30 messages a second are delivered: refusing and accepting take the rest.
-- Messages that wait at the client miss the 30 s deadline, and are not served oldest first.
-- So on 8 cores `reshape.json` delivers everything, but 519 of 17,953 messages are late after its bursts; `harsh-churn.json` is late too.
-  With up to 14 cores to use, `reshape.json` passed, with a p99 of 1.1 s.
+- Messages that wait at the client miss the 30 s deadline.
+- While a section is congested nearly all its retries are narrow, so black holes then cost far more: p99 was 16 s with a quarter of the nodes hostile.
+- `reshape.json` and `harsh-churn.json` were late on 8 cores before this work, and have not been run on so few since.
 - A section that is overloaded only as a destination drops retries, but cannot slow its senders.
 - A wide retry still sends its bodies over every pair of nodes in two sections, up to 121 times a hop.

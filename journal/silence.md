@@ -41,7 +41,7 @@ it waits longer than it used to. If none has, it goes to the best of those that 
 |---|---|---|---|---|---|---|---|
 | Before (638556d) | 5.6 | 3.8 | 2.8 | 2.5 | 1.6 | 1.5 | 43.6 |
 | Chasing and inquiring (ae163b5) | 3.3 | 1.5 | 1.4 | 1.4 | 1.3 | 1.3 | 38.4 |
-@@ROW
+| With the work on congestion too (4331d03) | 3.0 | 1.5 | 1.5 | 1.4 | 1.3 | 1.3 | 37.5 |
 
 `sim measure --nodes 1500 --warm 10s --span 20s`, whose paths cross up to 6 sections. Its applications are not the client library, and start at a member that works.
 
@@ -51,21 +51,26 @@ it waits longer than it used to. If none has, it goes to the best of those that 
 | Chasing | none | 517 | 508 | 108.7 | 0 | 0.013 |
 | Before | 32% | 6,278 | 2,532 | 113.2 | 0.118 | |
 | Chasing | 32% | 1,595 | 1,079 | 104.7 | 0.001 | 0.49 |
+| Later, with other changes to rounds and relays | none | 592 | 557 | 93.9 | 0 | 0.002 |
+| The same | 32% | 1,582 | 716 | 93.0 | 0 | 0.07 |
 
-The last three are for each message. So healthy traffic is not quite free: about one hop in 250 is chased, for two or three small frames.
+The last three are for each message. So healthy traffic is not quite free: one message in 600 has a hop chased, for two or three small frames.
+`TestSilentMembersSoonCostLittleOnALongPath` holds the target on a path of 8 sections, and of 13 at full size.
 
 ## What failed
 
 - **Chasing fed an overload.** The first version allowed for the latest delays of the hops, and forgot them within a few answers. On a busy machine most answers are
   still prompt, so it made 12,023 detours for 8,301 messages. It now remembers the worst delay for some seconds. See [overload.md](overload.md).
 - **A liar could use the 3 s.** With a quarter of all nodes black holes that swore to every packet's arrival, p99 on real processes stayed at 5.1 to 5.9 s.
-  A node that has waited in vain now believes no such word for five minutes, unless its own section is congested. @@HOLE
+  A node that has waited in vain now believes no such word for five minutes, unless its own section is congested. That is not shown to help:
+  the one run since was on 3 busy cores, where p99 was 4.2 to 4.8 s until the nodes felt congested, and then 16 s.
 - **An inquiry waited for all its answers**, silent members' included, and by then the client had sometimes left a member of whose work it had long heard.
 
 ## Left
 
 - **The first 10 s miss the target.** A message may then pay for the client's discovery, the relays', and that of two coordinators, each of which
   loses 0.3 to 1 s in the first round for which it counts on silent signers.
+- **A message whose member falls silent just after accepting it** waits for a resend or a takeover. That took 6 s, and once 20 s, probably because its section felt congested.
 - **A relay that confirms a packet and drops it** still costs a retry. Chasing beats nodes that hang, and not nodes that lie.
 - **Readers are slow to leave a silent member**: p99 to reading was 17 s, before and after.
 - **A wide retry still sends its bodies over every pair of nodes.** It has become rare, not cheap.
