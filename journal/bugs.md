@@ -114,6 +114,8 @@ those of the day. All are in `TestSeeds`, and the tests named are scripts that f
   node now syncs whenever a key that it follows changes (17813; `TestAReserveKeepsItsTrustThroughACrash`). This too the simulated operator had hidden.
 - A newcomer took turns between the founders and one neighbour, who had all gone, and never asked its seeds again
   (227; `TestANewcomerGoesBackToItsSeedsWhenAllItKnowsHaveGone`).
+- A newcomer that was told to leave exited at once, was admitted on its last knock, and was seated dead beside a hostile member. It now stays until it
+  has heard that nothing came of the knock (5737; `TestANewcomerThatLeavesSeesItsKnockThrough`). We had seen it several times as "beyond the assumptions", and let it be.
 - A leaver waited for ever in a section of four with one silent member (3871; `TestALeaverGetsOutOfASmallestSectionWithASilentMember`). See [merging.md](merging.md).
 
 ## Receipts that came 30 s after a heal

@@ -29,7 +29,8 @@ const (
 type joining struct {
 	within  address.Prefix
 	working *peer.Join
-	knocks  int // with the present ticket
+	knocks  int       // with the present ticket
+	knocked time.Time // when it last knocked, until it knows what came of that
 	knock   env.Timer
 }
 
@@ -72,8 +73,21 @@ func (m *Membership) step() {
 			return
 		}
 		m.Ticket.Contact = m.env.Self
-		m.knocks++
+		m.knocks, m.knocked = m.knocks+1, m.env.Now
 		m.env.PromiseAll(own.Members, m.Ticket) // after a crash it must come back for this place, not another
+	})
+}
+
+// withdraw makes sure that a leaver is not listed, and that nothing came of its last knock.
+// If it went at once it might be admitted after all, and a section would seat a node that is dead.
+func (m *Membership) withdraw() {
+	if m.env.Now.Sub(m.knocked) <= candidateFor {
+		return
+	}
+	m.trust.Poll(m.Address, func() {
+		if m.atlas.Own().Census != nil {
+			m.knocked = time.Time{}
+		}
 	})
 }
 

@@ -87,6 +87,8 @@ func (m *Membership) releasable() bool {
 func (m *Membership) outside() {
 	over := !slices.ContainsFunc(m.Held, func(key chain.Ref) bool { return !m.handedOver(key) })
 	switch {
+	case m.leaving && over && (!m.knocked.IsZero() || m.atlas.Own().Census == nil):
+		m.withdraw()
 	case m.leaving && over:
 		m.left = true
 	case over || (!m.leaving && m.env.Now.Sub(m.term.began) >= rejoinAfter):

@@ -143,6 +143,7 @@ func (m *Membership) Changed() {
 		return
 	}
 	m.stopJoining()
+	m.knocked = time.Time{}
 	m.approachSibling()
 	m.answerAskers()
 	m.consider()

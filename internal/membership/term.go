@@ -78,6 +78,7 @@ func (m *Membership) begin(own atlas.Section) {
 		return // it is being fetched, and the term begins again with it
 	}
 	m.roll(own.Census)
+	m.admissible() // or one that was admitted, and soon leaves, would be admitted again
 	node, present := own.Census.Find(m.env.Self.Key)
 	if !present {
 		return

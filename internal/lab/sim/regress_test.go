@@ -304,3 +304,22 @@ func TestANewcomerGoesBackToItsSeedsWhenAllItKnowsHaveGone(t *testing.T) {
 		t.Error("no newcomer drew such a place")
 	}
 }
+
+// Otherwise it may be admitted once it has gone, and seated dead.
+func TestANewcomerThatLeavesSeesItsKnockThrough(t *testing.T) {
+	t.Parallel()
+	for wait := time.Duration(0); wait < 3*time.Second; wait += 100 * time.Millisecond {
+		w := sim.New(network(sim.Small(), 5, "*"))
+		w.Run(time.Second)
+		newcomer := w.Join()
+		w.Run(wait)
+		newcomer.Leave()
+		w.Await("the departure", 20*time.Second, func() bool { return !newcomer.Up() })
+		w.Run(5 * time.Second)
+		status, _ := w.Nodes()[0].Status()
+		if _, listed := status.Census.Find(newcomer.Contact.Key); listed {
+			t.Errorf("a newcomer that left after %v is listed", wait)
+		}
+		check(t, w.Result())
+	}
+}
