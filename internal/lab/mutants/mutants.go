@@ -115,7 +115,8 @@ func mutants() []mutant {
 		suite{pkg: "./internal/vectors", tests: "TestAttackVectors"}, "the verdict is (accepted|missing), want invalid",
 	}, {
 		"believing a stated joint key", "quorum/batch.go",
-		"return sum.vanishes(base)", "return !slices.ContainsFunc(all, func(s Stated) bool { return !(curve{}).Verify(s.Digest, []PublicKey{s.Key}, []Signature{s.Signature}) })",
+		"weight.Zero()\n\t\t}\n\t}\n\treturn sum.vanishes(base)",
+		"}\n}\nreturn !slices.ContainsFunc(all, func(s Stated) bool { return !(curve{}).Verify(s.Digest, []PublicKey{s.Key}, []Signature{s.Signature}) })",
 		suite{pkg: "./internal/vectors", tests: "TestStatedKeys"}, "a stranger states its own key",
 	}}
 }
