@@ -112,7 +112,8 @@ The three were built and measured together. By calculation, a link with one vouc
 | | **after** | 376, 519 | 1.1 | **0.6** | 71 | 194 | 0.6 |
 | 3,000, 1 min | before | 377, 805 | 4.5 | 31.5 | 119 | 340 | 4.4 |
 | | **after** | 376, 853 | 4.6 | **3.3** | 96 | 225 | 2.5 |
-| 6,000, 1 min | **after** | 387, 768 | 6.8 | **5.4** | 103 | 269 | 1.3 |
+| 6,000, 1 min | before | 387, 798 | 6.7 | 51.5 | 144 | 454 | 1.5 |
+| | **after** | 387, 768 | 6.8 | **5.4** | 103 | 269 | 1.3 |
 
 These are `sim measure` at 638556d and 8115651, with one seed and the windows given above (20 and 15 s for 6,000 nodes). Other work lies between the two commits, so do not credit the latencies
 to this. A joint signature counts as one check, though a stranger's costs about five. At 6,000 nodes and a renewal a minute, a node knows about as large a share of the newest keys as it would at the target (calculated).
