@@ -55,7 +55,7 @@ it waits longer than it used to. If none has, it goes to the best of those that 
 | The same | 32% | 1,582 | 716 | 93.0 | 0 | 0.07 |
 
 The last three are for each message. So healthy traffic is not quite free: one message in 600 has a hop chased, for two or three small frames.
-`TestSilentMembersSoonCostLittleOnALongPath` holds the target on a path of 8 sections, and of 13 at full size.
+`TestSilentMembersSoonCostLittleOnALongPath` holds the target on a path of 8 sections of 10. Without chasing it fails, at 2 s against 0.5.
 
 ## What failed
 
@@ -70,6 +70,9 @@ The last three are for each message. So healthy traffic is not quite free: one m
 
 - **The first 10 s miss the target.** A message may then pay for the client's discovery, the relays', and that of two coordinators, each of which
   loses 0.3 to 1 s in the first round for which it counts on silent signers.
+- **On a path of 13 sections it matters where the silent sit.** With 8 of 25 drawn at random, the slowest of 20 messages, sent from 10 s on, took 1.4, 1.4 and 1.7 s in three seeds,
+  against 0.6 to 0.7 s healthy. With the first 8 seats of every section silent, which is what relays try first, one direction stayed at 2.4 to 5.3 s, and once 7.3 s. A relay gives up after five nodes,
+  and the one before it then turns to another, which must learn afresh. Trying eleven, and keeping a hop that has confirmed, settled at 0.6 s after two or three more messages in two seeds. That is not merged.
 - **A message whose member falls silent just after accepting it** waits for a resend or a takeover. That took 6 s, and once 20 s, probably because its section felt congested.
 - **A relay that confirms a packet and drops it** still costs a retry. Chasing beats nodes that hang, and not nodes that lie.
 - **Readers are slow to leave a silent member**: p99 to reading was 17 s, before and after.
