@@ -58,3 +58,6 @@ time working out new joint keys.
 - That the cold start was the trouble. With no clients, 1,250 nodes on 25 cores were idle 30 s after they started.
 - That a single wide retry now and then would be harmless. It is the sum over a machine's nodes that counts.
 - That frames would show where the CPU went. They showed the first three loops and hid the fourth.
+- That the slow rise in CPU through every long run, from 28 ms a message to 49 in two minutes, was the store filling. It was lists again. A nonce is named by one byte, and
+  an offer that was never spent was still there when its name came round, 256 offers later. The member then made a wrong share, and was barred for it. No nonce was
+  used twice, and no short benchmark lasted long enough to show it.

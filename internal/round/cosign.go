@@ -161,14 +161,20 @@ func (r *Rounds) vote(coordinator quorum.PublicKey, m *peer.Propose, digest quor
 	}
 	for range offers {
 		nonce, commitment := cosigner.NewNonce(r.env.Secret)
-		mine.next++
-		mine.offered = append(mine.offered[max(0, len(mine.offered)+1-maxNonces):], offered{mine.next, nonce})
-		vote.Offers = append(vote.Offers, peer.Offer{Nonce: mine.next, Commitment: commitment})
+		vote.Offers = append(vote.Offers, peer.Offer{Nonce: mine.offer(nonce), Commitment: commitment})
 	}
 	return vote
 }
 
-// take removes a nonce, or returns nil. Names come round again, which at worst spoils a share.
+// offer keeps a nonce, and returns its name.
+func (n *nonces) offer(nonce *quorum.Nonce) uint8 {
+	n.next++
+	n.take(n.next) // names come round again, and one that was never spent would be mistaken for this
+	n.offered = append(n.offered[max(0, len(n.offered)+1-maxNonces):], offered{n.next, nonce})
+	return n.next
+}
+
+// take removes a nonce, or returns nil.
 func (n *nonces) take(name uint8) *quorum.Nonce {
 	i := slices.IndexFunc(n.offered, func(o offered) bool { return o.name == name })
 	if i < 0 {
