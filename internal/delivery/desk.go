@@ -39,15 +39,16 @@ type Desk struct {
 	Parts
 	entrance
 
-	errands   map[stream.Slot]*errand
-	sends     map[call.ID]*errand
-	lanes     map[address.Prefix]*lane
-	throttle  throttle
-	intake    intake
-	gulled    time.Time // when a parcel last had its slowGrace in vain
-	pace      pace
-	servedAs  quorum.Hash
-	recording int // bytes of the parcels that await a receipt from this section
+	errands     map[stream.Slot]*errand
+	sends       map[call.ID]*errand
+	lanes       map[address.Prefix]*lane
+	throttle    throttle
+	intake      intake
+	gulled      time.Time // when a parcel last had its slowGrace in vain
+	pace        pace
+	servedAs    quorum.Hash
+	servedSince time.Time
+	recording   int // bytes of the parcels that await a receipt from this section
 
 	readers   map[call.ID]*reader
 	mailboxes map[address.Address][]*reader
@@ -86,7 +87,7 @@ func (d *Desk) Changed() {
 		return
 	}
 	if serving {
-		d.servedAs = own.Ref.ID
+		d.servedAs, d.servedSince = own.Ref.ID, d.Env.Now
 	}
 	d.reviewErrands()
 	d.reviewReaders()

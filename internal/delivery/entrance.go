@@ -149,13 +149,20 @@ func (d *Desk) Receipt(id call.ID, request call.Receipt) {
 		return
 	}
 	switch entry := d.Ledger.Get(mail.Outbox, request.Stream); {
-	case request.Number > entry.Head.Number:
+	case request.Number > entry.Head.Number && !d.paused():
 		d.Env.Refuse(id, fmt.Errorf("%w: it has not heard of that message", mail.ErrGap))
 	case entry.Attestation == nil || request.Number > entry.Attestation.Position.Number:
 		d.Env.Refuse(id, mail.ErrPending)
 	default:
 		d.Env.Reply(id, call.Delivered{Attestation: *entry.Attestation, Proof: d.proof(entry.Attestation, request.Known)}, true)
 	}
+}
+
+// paused reports whether a handover may be holding up rounds, or has only just stopped doing so.
+// It then says nothing against a member that the others have not heard of a message that it took.
+func (d *Desk) paused() bool {
+	own, serving := d.Atlas.Serving()
+	return !serving || (d.Env.Now.Sub(d.servedSince) < time.Second && d.Atlas.Age(own.Key) < time.Minute)
 }
 
 // await has a call answered by a receipt. The outbox held the messages up to before already.
