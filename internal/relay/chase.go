@@ -28,7 +28,8 @@ const (
 	// sendTime is allowed for each byte that the question may be stuck behind, as on a link of 8 Mbit/s.
 	sendTime = time.Microsecond
 	// maxWays bounds the nodes to which one relay gives a packet for want of a confirmation.
-	maxWays = 5
+	// It is over a third of any section, since the silent may hold all the first seats.
+	maxWays = 11
 	// muteFor is how long a node is passed over that did not confirm a packet.
 	// It need not be long, since the next one that it is given is chased at once.
 	muteFor = 30 * time.Second
@@ -95,6 +96,8 @@ func (r *Relay) Sighting(from quorum.PublicKey, m *peer.Sighting) {
 		r.peers.timed(record, r.env.Now.Sub(record.questioned))
 	}
 	r.peers.heard(record)
+	// Any loss is then further on, where the relays are learning. To turn to another would start that again.
+	record.owing = time.Time{}
 	if f, ok := r.flights[m.Packet]; ok && m.Arrived && !f.arrived && f.tried(from) {
 		f.arrived = true
 		for _, node := range f.upstream {
