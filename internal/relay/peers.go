@@ -2,6 +2,7 @@ package relay
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -110,7 +111,7 @@ func (p *peers) choose(packet *peer.Packet, avoid func(quorum.PublicKey) bool) [
 			p.explore()
 		}
 		p.used = p.env.Now
-		return p.best(p.section(packet.To, nil).Members, avoid)
+		return p.best(p.order(p.section(packet.To, nil)), avoid)
 	}
 	var detour *rand.Rand
 	if random := rand.New(rand.NewPCG(packet.Salt, ^uint64(packet.Hops))); packet.Attempt >= len(widths) && random.IntN(2) == 0 {
@@ -123,9 +124,13 @@ func (p *peers) choose(packet *peer.Packet, avoid func(quorum.PublicKey) bool) [
 // draw returns the members to which a wide packet goes at one hop. All relays
 // of that hop draw the same ones, so the copies do not multiply.
 func draw(members []chain.Node, packet *peer.Packet, hop int) []chain.Node {
+	return shuffled(members, packet.Salt, uint64(hop))[:min(width(packet.Attempt), len(members))]
+}
+
+func shuffled(members []chain.Node, seed1, seed2 uint64) []chain.Node {
 	nodes := slices.Clone(members)
-	rand.New(rand.NewPCG(packet.Salt, uint64(hop))).Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	return nodes[:min(width(packet.Attempt), len(nodes))]
+	rand.New(rand.NewPCG(seed1, seed2)).Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
 }
 
 // section returns the neighbour closest to an address, or for a detour round a
@@ -154,7 +159,22 @@ func (p *peers) section(to address.Address, detour *rand.Rand) *atlas.Section {
 // near is the round trip up to which nodes count as equally near.
 func (p *peers) near() time.Duration { return 2*p.nearest + 10*time.Millisecond }
 
-// best returns the cheapest node, and of equals the first in seat order. So the
+// order returns a section's members as they are to be tried. That is by seat, unless two have
+// gone mute: the silent may hold all the first seats, but cannot know where a shuffle will put them.
+func (p *peers) order(s *atlas.Section) []chain.Node {
+	mute := 0
+	for i := range s.Members {
+		if r, ok := p.records[s.Members[i].Key]; ok && !r.mute.IsZero() {
+			mute++
+		}
+	}
+	if mute < 2 {
+		return s.Members
+	}
+	return shuffled(s.Members, binary.BigEndian.Uint64(s.Ref.ID[:]), 0)
+}
+
+// best returns the cheapest node, and of equals the first. So the
 // relays of one region choose the same one, and their parcels share its rounds.
 func (p *peers) best(nodes []chain.Node, avoid func(quorum.PublicKey) bool) []chain.Node {
 	best, least := -1, time.Duration(0)
@@ -264,7 +284,7 @@ func (p *peers) measure() {
 			current[node.Key] = true
 		}
 		if needed {
-			p.survey(section.Members, 1)
+			p.survey(p.order(&section), 1)
 		}
 	}
 	if !p.timer.Running() {
