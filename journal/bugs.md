@@ -116,6 +116,9 @@ those of the day. All are in `TestSeeds`, and the tests named are scripts that f
   (227; `TestANewcomerGoesBackToItsSeedsWhenAllItKnowsHaveGone`).
 - A newcomer that was told to leave exited at once, was admitted on its last knock, and was seated dead beside a hostile member. It now stays until it
   has heard that nothing came of the knock (5737; `TestANewcomerThatLeavesSeesItsKnockThrough`). We had seen it several times as "beyond the assumptions", and let it be.
+- **A handover stalled for good.** One member took a forked stream's message under a key that was in its grace. The others had inherited a later key, and
+  so called that one retired. With one member dead they needed the holder's report, and could never take it. A stalled handover now fetches the history
+  behind the inherited key from its section (1601; `TestAHandoverTakesEvidenceUnderAKeyThatItsMembersSkipped` in `internal/core`).
 - A leaver waited for ever in a section of four with one silent member (3871; `TestALeaverGetsOutOfASmallestSectionWithASilentMember`). See [merging.md](merging.md).
 
 ## Receipts that came 30 s after a heal

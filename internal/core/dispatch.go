@@ -106,6 +106,8 @@ func (n *node) arrive(arrival *relay.Arrival) {
 		n.desk.Parcel(arrival, m)
 	case *peer.Ask:
 		n.trust.Arrived(arrival, m)
+	case *peer.AskHistory:
+		n.trust.Recalled(arrival, m)
 	}
 }
 

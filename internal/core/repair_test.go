@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
@@ -141,5 +142,44 @@ func TestAFullListIsNotTakenForTheWhole(t *testing.T) {
 	w.pass = nil
 	if w.run(3 * time.Second); w.status(victim).Stage != call.Member {
 		t.Error("the member did not ask for the rest")
+	}
+}
+
+// A forked stream is never certified again, so its one holder's evidence is all that there will be (seed 1601).
+func TestAHandoverTakesEvidenceUnderAKeyThatItsMembersSkipped(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	source, holder, skippers := w.nodes[0], w.nodes[seats], w.nodes[seats+1:]
+	for _, n := range skippers {
+		n.machine = nil
+	}
+	var keys []chain.Key
+	for range 2 {
+		renewal := w.link(source, chain.Statement{Birth: w.now})
+		for _, n := range w.nodes[:seats] {
+			w.send(source.Key, n.Key, renewal)
+		}
+		w.run(3 * time.Second)
+		keys = append(keys, w.status(source).Key)
+	}
+	for _, n := range skippers[:2] { // the third is gone for good
+		verifier, err := chain.NewVerifier(w.Network, n.store)
+		if err != nil {
+			t.Fatal(err)
+		}
+		verifier.Inherit([]*chain.Key{&keys[1]})
+		w.start(n)
+	}
+	w.run(3 * time.Second)
+
+	s := w.writer(0)
+	item := peer.Item{Update: stream.Update{Box: mail.Inbox, Stream: s.stream, Messages: s.write(1, 1)}, Position: s.at}
+	item.Attestation = &mail.Attestation{Claim: mail.Claim{Stream: s.stream, Position: s.at}, Key: keys[0].Ref(w.Network)}
+	item.Attestation.Certificate = w.certify(w.genesis.Secrets(&keys[0]), item.Attestation.Digest(w.Network))
+	before := w.status(holder).Ref
+	w.tell(holder, skippers[0].Key, &peer.Propose{Key: before, Items: []peer.Item{item}})
+	w.run(time.Minute)
+	if status := w.status(skippers[0]); status.Ref == before || status.Stage != call.Member || status.Bytes == 0 {
+		t.Errorf("after the eviction a member is %s at %v, with %d bytes", status.Stage, status.Ref, status.Bytes)
 	}
 }

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -249,6 +250,9 @@ func (r *Repair) believe(w *want, s *session, m *peer.Piece) bool {
 			w.retry()
 			r.touched = append(r.touched, w.slot)
 		})
+	} else if errors.Is(err, chain.ErrRetired) && s.goal.Handover && s.idle >= idleBeats/2 {
+		// Redelivery would normally have come by now, but a forked stream is never certified again.
+		r.trust.Recall(m.Attestation.Key, s.goal.From.Birth)
 	}
 	return err == nil
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/relay"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -72,6 +73,38 @@ func (t *Trust) History(m *peer.History) {
 		t.env.Reject("history", err)
 	} else if after, _ := t.gap(); after != before {
 		t.env.Set(&t.backfill, 0, t.mendHistory)
+	}
+}
+
+// Recall fetches the history behind a distant key that was inherited, if a key that
+// is named there and was passed over can have counted since some time.
+func (t *Trust) Recall(ref chain.Ref, since time.Time) {
+	if _, known := t.atlas.Lookup(ref.ID); known || t.env.Now.Sub(t.recalled) < askTimeout {
+		return
+	}
+	place := ref.Prefix.First()
+	gap, found := t.atlas.Gap(t.atlas.Head(place).Ref)
+	oldest, held := t.atlas.Lookup(gap.ID)
+	if !found || !held || gap.Generation <= ref.Generation || oldest.Birth.Add(t.env.Net.Params.Grace).Before(since) {
+		return
+	}
+	t.recalled, t.recalls = t.env.Now, t.recalls+1
+	t.relay.Send(place, &peer.AskHistory{Key: gap}, nil, t.recalls%forwardAttempts, askTimeout/3, func(answer *peer.Answer) {
+		if history, ok := peer.DecodeAs[*peer.History](answer.Body); ok {
+			if err := t.atlas.Backfill(history.Steps); err != nil {
+				t.env.Reject("history", err)
+			}
+		}
+	})
+}
+
+// Recalled answers such a question.
+func (t *Trust) Recalled(arrival *relay.Arrival, m *peer.AskHistory) {
+	if arrival.Rank() >= longAnswers {
+		return
+	}
+	if steps := t.atlas.History(m.Key); len(steps) > 0 {
+		arrival.Answer(&peer.History{Steps: steps}, nil)
 	}
 }
 

@@ -40,6 +40,8 @@ type Trust struct {
 	announced quorum.Hash
 	turn      int // which followed section to poll next
 	backfill  env.Timer
+	recalled  time.Time // when another section was last asked for its history
+	recalls   int
 	forksSent time.Time
 }
 
