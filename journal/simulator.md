@@ -43,6 +43,7 @@ reserve in a leaver's place (one). In the other eight, a member that had lost it
 Where an outage has outlasted a key, a simulated operator runs the code behind `lanternet checkpoint`, and P4's deadline starts again.
 It used to come for any expired key. Now it comes only if faults were in force without a break for a lifetime less the renewal interval, and the
 key expired before they ended, or within 30 s. That found a bug within 2,000 seeds (11247). Any fault anywhere still counts toward that time.
+At first any break at all counted, which was wrong: seed 4066 gave a section 1.1 s between two outages in which to renew its key. A break must now last 10 s.
 
 ## What it found
 

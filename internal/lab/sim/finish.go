@@ -13,6 +13,8 @@ import (
 const (
 	// Deadline is the time that P4 allows, from a message's posting or the last healing.
 	Deadline = 30 * time.Second
+	// Outages with less than a lull between them count as one, since a renewal may need a few rounds.
+	lull = 10 * time.Second
 	// restLimit allows for a cascade of evictions and merges, each of which may wait out a silence.
 	restLimit = 5 * time.Minute
 )
@@ -20,7 +22,9 @@ const (
 // audit checks P4 every second.
 func (w *World) audit() {
 	if params := &w.Network.Params; len(w.outages) == 0 && w.stalled() == nil && w.excused() == "" {
-		w.whole = w.now
+		if w.now-w.calm >= lull {
+			w.whole = w.now
+		}
 	} else if w.calm = w.now; w.now-w.whole >= params.Lifetime-params.Renewal {
 		w.outlasted = w.Now()
 	}

@@ -101,7 +101,7 @@ type World struct {
 	outages []*Outage
 	healed  time.Duration // when the last outage ended, or the operator last stepped in
 	calm    time.Duration // since when the promise of delivery has held
-	whole   time.Duration // when the audit last found no fault in force
+	whole   time.Duration // when the audit last found that no fault had been in force for a lull
 	// outlasted is the last moment of an outage that was too long to heal by itself, or zero.
 	outlasted time.Time
 
