@@ -60,6 +60,18 @@ func TestSilentRelaysAreGoneRoundWithoutARetry(t *testing.T) {
 	}
 }
 
+// The next relay would drop it unconfirmed, so a stranger could have honest ones passed over until it was offered its own.
+func TestAPacketOnItsLastHopCostsNoRelayItsPlace(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	relay, stranger := w.nodes[0], secret("stranger").Public()
+	packet := &peer.Packet{To: w.nodes[seats].Address, Hops: peer.MaxHops - 1}
+	w.tell(relay, stranger, packet, &peer.Chase{Packet: packet.ID(w.Network)})
+	if w.run(3 * time.Second); w.status(relay).Counters.Detours > 0 {
+		t.Errorf("%d honest relays were taken for mute", w.status(relay).Counters.Detours)
+	}
+}
+
 func TestAParcelThatIsOnlySlowIsNotSentAgain(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 2)

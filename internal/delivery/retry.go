@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/env"
+	"github.com/lanternet/lanternet/internal/relay"
 )
 
 const (
@@ -27,6 +28,8 @@ const (
 	// lying, so if that is in vain, only a congested section tries it again within gulledFor.
 	slowGrace = 3 * time.Second
 	gulledFor = 5 * time.Minute
+	// A congested section takes on only what it soon clears, so an errand this old may well be lost.
+	lostAfter = 2 * maxPatience
 	// An errand that has failed this often has tried every width, and closes its lane.
 	closeAfter = 3
 )
@@ -69,6 +72,20 @@ func (d *Desk) patience(e *errand) time.Duration {
 	return wait
 }
 
+func (d *Desk) lost(e *errand) bool { return d.Env.Now.Sub(e.since) >= lostAfter }
+
+// effort is the attempt as which a parcel is routed. Under congestion few may go
+// wide, so those are the ones that seem lost, and at a width that no liar can spoil.
+func (d *Desk) effort(e *errand) int {
+	switch {
+	case e.attempt == 0 || !d.Env.Congested():
+		return e.attempt
+	case d.lost(e):
+		return relay.FirstGuarded
+	}
+	return 0
+}
+
 // watch waits for this node's turn to take over an errand.
 func (d *Desk) watch(e *errand) {
 	d.setCarrying(e, false)
@@ -107,7 +124,7 @@ func (d *Desk) timeout(e *errand) {
 		return
 	}
 	d.Env.Counters.Retries++
-	if !d.congested() {
+	if !d.congested() || (d.Env.Congested() && d.lost(e)) {
 		e.attempt++ // otherwise it is more likely slow than lost, and going wider would make that worse
 	}
 	prefix := d.Atlas.Head(e.stream.Recipient).Prefix

@@ -32,9 +32,15 @@ const (
 	maxAnswers = 2 * quorum.MaxSeats
 	// vouchWait is how long cargo waits for this section to vouch for a key that has just changed.
 	vouchWait = time.Second
-	// Under congestion one packet in wideEvery may go wide, and none once the lag is beyond poorLinks.
-	wideEvery = 10 * time.Second
-	poorLinks = 4 * lag.Congested
+	// Under congestion one packet in wideEvery may go wide. Beyond poorLinks it is one in wideSeldom, which must be guarded.
+	wideEvery  = 10 * time.Second
+	wideSeldom = 30 * time.Second
+	poorLinks  = 4 * lag.Congested
+	// If a guarded one is answered within unqueued, the tries before it were lost and not queued. Others may then follow for lossyFor.
+	unqueued = 3 * time.Second
+	lossyFor = 15 * time.Second
+	// From this lag on no answer could be that quick, and the machines are full.
+	swamped = unqueued / 3
 )
 
 // Relay is one node's part in routing.
@@ -49,6 +55,7 @@ type Relay struct {
 	order   []*flight // oldest first
 	kept    int
 	widened time.Time // when a packet last went wide under congestion
+	through time.Time // when a guarded one was last answered promptly
 
 	unvouched env.Waitlist
 	recheck   env.Timer
@@ -102,7 +109,13 @@ func (r *Relay) Send(to address.Address, m peer.Message, subject *chain.Ref, att
 		To:    to, Attempt: r.breadth(attempt), Salt: r.env.Rand.Uint64(),
 	}
 	f := r.open(packet.ID(r.env.Net), packet)
-	if f.origin = answered; !f.wide {
+	f.origin = func(answer *peer.Answer) {
+		if packet.Attempt >= FirstGuarded && r.env.Now.Sub(f.since) < unqueued {
+			r.through = r.env.Now
+		}
+		answered(answer)
+	}
+	if !f.wide {
 		r.env.Set(&f.late, due, func() { r.chase(f) })
 	}
 	r.route(f, packet)
@@ -111,10 +124,12 @@ func (r *Relay) Send(to address.Address, m peer.Message, subject *chain.Ref, att
 
 // breadth returns the attempt that a packet goes as. A wide one costs tens of packets
 // and handshakes a hop, so under congestion it goes as a first attempt would. Now and
-// then one is let through, if the lag is such as poor links alone might cause.
+// then one is let through: links that jitter look the same, and may do so for ever.
 func (r *Relay) breadth(attempt int) int {
-	if attempt > 0 && r.env.Congested() {
-		if r.env.Lag() >= poorLinks || r.env.Now.Sub(r.widened) < wideEvery {
+	guarded := attempt >= FirstGuarded
+	if attempt > 0 && r.env.Congested() && (!guarded || r.env.Now.Sub(r.through) >= lossyFor) {
+		since, late := r.env.Now.Sub(r.widened), r.env.Lag()
+		if since < wideEvery || late >= swamped || (late >= poorLinks && (!guarded || since < wideSeldom)) {
 			return 0
 		}
 		r.widened = r.env.Now
@@ -218,8 +233,10 @@ func (r *Relay) route(f *flight, packet *peer.Packet) {
 
 func (r *Relay) forward(f *flight, packet *peer.Packet) {
 	onward := *packet
-	onward.Hops++
 	f.arrived = false
+	if onward.Hops++; onward.Hops == peer.MaxHops && !f.wide {
+		return // the next would drop it, and be taken for mute if it were chased
+	}
 	nodes := r.peers.choose(packet, func(node quorum.PublicKey) bool {
 		return node == r.env.Self.Key || slices.Contains(f.upstream, node) || (!f.wide && f.tried(node))
 	})

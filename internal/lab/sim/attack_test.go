@@ -196,3 +196,26 @@ func TestMembersThatMissedMailFindItAtAHandover(t *testing.T) {
 	}
 	fired(t, finish(t, w), attack.LieInSync, "boxes hidden")
 }
+
+// Links that jitter look like busy machines, for which retries are kept narrow, and a narrow one may never
+// get past a black hole. Such weather is an outage to the audit, so the test has a deadline of its own.
+func TestBlackHolesDoNotHideBehindLag(t *testing.T) {
+	t.Parallel()
+	const depth = 6
+	setup := network(sim.Full(), 10, lopsided(depth)...)
+	setup.Params.MinSeats, setup.Params.SplitSeats, setup.Resend = 7, 8, true
+	w := sim.New(setup)
+	turn(w, attack.BlackHole, underAThird)
+	w.Storm(sim.Weather{Reordering: 1, Delay: 300 * time.Millisecond})
+	w.Run(time.Minute)
+	var streams []*sim.Stream
+	for range 8 {
+		s := both(w, strings.Repeat("0", depth), strings.Repeat("1", depth))[0]
+		s.Send(1, 100)
+		streams = append(streams, s)
+	}
+	w.Await("the receipts", 2*sim.Deadline, func() bool {
+		return !slices.ContainsFunc(streams, func(s *sim.Stream) bool { return s.Pending() > 0 })
+	})
+	check(t, w.Result())
+}
