@@ -124,7 +124,7 @@ func (d *Desk) timeout(e *errand) {
 		return
 	}
 	d.Env.Counters.Retries++
-	if !d.congested() || (d.Env.Congested() && d.lost(e)) {
+	if !d.congested() || (d.Env.Congested() && d.lost(e) && d.Relay.Allows(relay.FirstGuarded)) {
 		e.attempt++ // otherwise it is more likely slow than lost, and going wider would make that worse
 	}
 	prefix := d.Atlas.Head(e.stream.Recipient).Prefix

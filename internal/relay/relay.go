@@ -126,15 +126,29 @@ func (r *Relay) Send(to address.Address, m peer.Message, subject *chain.Ref, att
 // and handshakes a hop, so under congestion it goes as a first attempt would. Now and
 // then one is let through: links that jitter look the same, and may do so for ever.
 func (r *Relay) breadth(attempt int) int {
-	guarded := attempt >= FirstGuarded
-	if attempt > 0 && r.env.Congested() && (!guarded || r.env.Now.Sub(r.through) >= lossyFor) {
-		since, late := r.env.Now.Sub(r.widened), r.env.Lag()
-		if since < wideEvery || late >= swamped || (late >= poorLinks && (!guarded || since < wideSeldom)) {
-			return 0
-		}
+	if !r.Allows(attempt) {
+		return 0
+	}
+	if attempt > 0 && r.env.Congested() && !r.lossy(attempt) {
 		r.widened = r.env.Now
 	}
 	return min(attempt, peer.MaxAttempt)
+}
+
+// Allows reports whether an attempt would go at its own width if it were sent now.
+func (r *Relay) Allows(attempt int) bool {
+	if attempt == 0 || !r.env.Congested() || r.lossy(attempt) {
+		return true
+	}
+	since, late := r.env.Now.Sub(r.widened), r.env.Lag()
+	if late < poorLinks {
+		return since >= wideEvery
+	}
+	return late < swamped && attempt >= FirstGuarded && since >= wideSeldom
+}
+
+func (r *Relay) lossy(attempt int) bool {
+	return attempt >= FirstGuarded && r.env.Now.Sub(r.through) < lossyFor
 }
 
 // Packet takes a packet from a peer.

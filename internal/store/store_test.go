@@ -164,11 +164,14 @@ func TestFullDiskIsFinal(t *testing.T) {
 	for write := range int32(30) {
 		failures = append(failures, 255+write) // around the first spill
 	}
-	for _, failAt := range failures {
-		fs := newCrashable()
+	for i, failAt := range slices.Repeat(failures, 2) {
+		fs, copies := newCrashable(), i >= len(failures)
 		var writes atomic.Int32
 		var armed atomic.Bool
 		s := open(t, "db", errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpLink && copies {
+				return syscall.ENOSPC
+			}
 			// Pebble does without these, or copies what it cannot link.
 			if armed.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose &&
 				op.Kind != errorfs.OpFilePreallocate && op.Kind != errorfs.OpRemove && op.Kind != errorfs.OpLink && writes.Add(1) == failAt {

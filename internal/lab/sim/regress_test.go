@@ -226,6 +226,30 @@ func TestLinksRideAlongOnce(t *testing.T) {
 	finish(t, w)
 }
 
+// A sender's first question may teach a far node a key behind its section's back. That excuses the first message alone.
+func TestLinksRideAlongOnceAfterAStrangersFirstMessage(t *testing.T) {
+	t.Parallel()
+	params := sim.Small()
+	params.Renewal, params.Lifetime = 30*time.Second, 10*time.Minute
+	w := sim.New(network(params, 5, "00", "01", "10", "11"))
+	repeated := func() (links uint64) {
+		for _, n := range w.Nodes() {
+			status, _ := n.Status()
+			links += status.Counters.RepeatedLinks
+		}
+		return links
+	}
+	w.Run(40 * time.Second)
+	stream := both(w, "00", "11")[0]
+	every(w, 3*time.Second, 100*time.Second, func() { stream.Send(1, 100) })
+	w.Run(5 * time.Second)
+	first := repeated()
+	if w.Run(95 * time.Second); repeated() > first {
+		t.Errorf("%d links were repeated for the first message, and %d later", first, repeated()-first)
+	}
+	finish(t, w)
+}
+
 // It never followed the other side of the merge, so it needs a vouch for the merged key, and no relay lies between.
 func TestASectionThatSleptThroughANeighboursMergeCatchesUp(t *testing.T) {
 	t.Parallel()
