@@ -172,3 +172,10 @@ and serves what the member has, forked streams included. A member that forges an
 
 Seed 65 failed P4 when relays began to chase, which only gave it another run. During a partition every member of one section had been replaced. Afterwards its parcels reached the
 neighbour, which asked for their key from the members that it knew, all gone. It now asks the node that handed it the parcel (`TestMailComesFromANeighbourWhoseKnownMembersHaveAllGone`).
+
+## A flipped bit in Pebble's manifest
+
+Pebble takes any damage to its manifest for a torn write, and opens the tables that it had before. If that undid the table that began a run, the store looked for the
+run before in its log, found nothing, and started without all that had been synced since, in silence. Review found it, by asking what the new log takes on trust.
+The tests of corruption flipped only bits of values. The store now refuses to open if its log has a block from a later run than its tables
+(`TestRotInTheManifestIsNeverSilent`). Losing a later table was always noticed, or made good from the log.

@@ -38,7 +38,7 @@ that was 40% busy it read 1 to 4 ms. Within seconds of the cores filling it read
 
 - **Batching.** Up to 3 ms of lag a request never waits. From there it lingers steeply longer, to 150 ms at 12 ms of lag and 250 at most, and from 50 ms a coordinator
   has one round at a time. So an idle network pays nothing, and a busy one gets cheaper. `--linger` sets a floor, for machines that hold many nodes.
-- **Retries and takeovers** stay narrow and few. [overload.md](overload.md) has what was added for the entrance, and the flaw that review found here.
+- **Retries and takeovers** stay narrow and few. [overload.md](overload.md) has what was added for the entrance.
 - **Handovers that can wait** do so for up to 20 s, a different time for each key. The agreement's timeouts and repeats grow too.
 - **A second try at a joint signature**, below.
 
@@ -52,6 +52,35 @@ It is the trap that [quorum-first.md](quorum-first.md) had already described onc
 From 10 ms of lag, a round that would end with a list now asks again, of those who have just voted. That costs a round trip and no sync, and the list is
 still there if it fails. A member that straggles twice is put behind the others. Our first version did that after one straggle, and verifiers then spent 13% of their
 time working out new joint keys.
+
+## What review found
+
+**Links that jitter read as congestion, for as long as they jitter.** Retries then never widened, and a narrow one seldom gets past a black hole. No simulated run
+could show it, since bad weather counts as an outage and stops P4's clock. Here 3 of every 10 members are black holes, a path has 7 sections, and nothing is busy.
+Each cell covers eight messages sent together, twice in each of four seeds, with and without resends. A run was cut off at 100 s.
+
+| Frames are late by up to | The last of a batch, before | After |
+|---|---|---|
+| 1 ms | 5 to 12 s | 4 to 13 s |
+| 80 ms | 8 to 44 s | 12 to 21 s |
+| 160 ms | 26 s to over 100 | 10 to 30 s |
+| 300 ms | 24 s to over 100 | 20 to 33 s |
+
+Now a parcel with no receipt for 8 s may go at the guarded width: one for each node in 10 s, or in 30 s beyond 200 ms of lag, and none beyond 1 s. If it is answered within 3 s,
+the ones before were lost and not queued, and others like it may follow for 15 s. That it does not bring back the collapse on full machines of one core has not been shown.
+
+- The first version counted an attempt even if the relay then kept it narrow, which costs a round of everyone and a smaller parcel for nothing. `make overload` failed with it,
+  at 30.6 s and with 142 retries, against 12.9 s and 25 for the build before. The present one passed, at 29.0 s and with 13 retries, so they were not the whole cause.
+- Keeping the probe for a fifth attempt starved the search for keys that a node makes for a client, which has only four.
+- Our first measurement waited for receipts at senders that never ask twice, and so overstated the stall.
+
+These were read, and not tried:
+
+- **Only an outage of over 25 s is ignored.** What TCP delivers after a shorter one reads as up to 10 s of lag until the next heartbeat, and a clock that steps forward does for a minute or two.
+  The simulator's partitions drop frames, so it never meets the first. In that time retries, takeovers and a handover's repeats are all slower.
+- **A third can move the median** to about the 70th percentile of the honest members, though never past them.
+- **A dead coordinator's backlog** is taken over at about three streams a second while the lag lasts (calculated), unless its senders resend.
+- **The second try at a joint signature** cannot get two shares from one nonce. It spends fresh offers, a member removes a nonce before using it, and `Share` zeroes it.
 
 ## Wrong guesses
 

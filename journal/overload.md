@@ -103,7 +103,7 @@ But the machine was quieter then, so it does not show that the guess was right.
 ## Left
 
 - Messages that wait at the client miss the 30 s deadline.
-- While a section is congested nearly all its retries are narrow, so black holes then cost far more: p99 was 16 s with a quarter of the nodes hostile.
+- While a section is congested nearly all its retries are narrow, so black holes then cost far more: p99 was 16 s with a quarter of the nodes hostile. [lag.md](lag.md#what-review-found) has the worst of that, and its mending.
 - `reshape.json` and `harsh-churn.json` were late on 8 cores before this work, and have not been run on so few since.
 - A section that is overloaded only as a destination drops retries, but cannot slow its senders.
 - A wide retry still sends its bodies over every pair of nodes in two sections, up to 121 times a hop.

@@ -159,3 +159,14 @@ those were 3. A node that passes a question on could wait for its own fetch inst
 
 These are copies that cross, which no sender can know of. To be sure of that, the simulator now checks at every turn what each sender *had* been told ([security.md](../docs/security.md#what-p5-leaves-out)). The check
 first failed through a fault of its own: it forgot questions after a minute or two, and took a paused node that passed one on for its asker. Then it found a real bug. That and three more are in [bugs.md](bugs.md).
+
+## Review
+
+Someone who wrote none of this read it against P1 and P2, and found no way to break either. It was reading, with no new tests.
+
+- **Batches.** Each equation has a random weight of its own, so errors cannot cancel, and nothing of a page is kept before its batch has passed.
+  The challenge covers the stated key, so nobody but the signers can change that.
+- **Short links and bare signers** are filled in from what the verifier holds before anything is hashed. A wrong guess fails the certificate.
+- **Joint vouches.** A nonce is kept in memory for one gatherer and one neighbour, and removed before use. Asking again replaces it, and a restart or a twin draws another.
+- **A trail that starts at a young key** needs that key accepted, live, undisputed and with no known successor. A retired quorum cannot vouch for its own successor, as each vouch must lead closer.
+- **An inherited table** takes more than a third of a live roster, and never replaces a key of the node's own section.

@@ -50,3 +50,6 @@ seats fall free. [docs/security.md](../docs/security.md) says so.
 - **A wish that cannot be met** (seating a dead reserve, say) ends in a renewal, and the new key has the same wish.
   We saw that coming, and each such renewal doubles the wait before the next, up to two minutes. The wish to commit or
   to merge is spared that, since others wait for it.
+
+A review read the newer rules and found no flaw. A third cannot pass off old work, since that takes more than a third. A notice that forces a merge costs its signer the seat.
+A member that serves readers without a quorum signs only for inboxes that it holds, and stops at any link.

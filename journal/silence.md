@@ -65,6 +65,9 @@ The last three are for each message. So healthy traffic is not quite free: one m
   A node that has waited in vain now believes no such word for five minutes, unless its own section is congested. That is not shown to help:
   the one run since was on 3 busy cores, where p99 was 4.2 to 4.8 s until the nodes felt congested, and then 16 s.
 - **An inquiry waited for all its answers**, silent members' included, and by then the client had sometimes left a member of whose work it had long heard.
+- **A stranger could have honest relays taken for mute.** It handed over a packet with one hop left, and chased it. Each next relay dropped it unconfirmed, and
+  was passed over for 30 s. Review found it, and such a packet is no longer sent on (`TestAPacketOnItsLastHopCostsNoRelayItsPlace`).
+  Dropping wide ones too, as we first did, let a spoilt copy stop the real one.
 
 ## Left
 
@@ -77,3 +80,4 @@ The last three are for each message. So healthy traffic is not quite free: one m
 - **A relay that confirms a packet and drops it** still costs a retry. Chasing beats nodes that hang, and not nodes that lie.
 - **Readers are slow to leave a silent member**: p99 to reading was 17 s, before and after.
 - **A wide retry still sends its bodies over every pair of nodes.** It has become rare, not cheap.
+- **One slow or lying hop can put off a relay's detours** by 4 s, since the worst delay counts, and 32 strangers can fill the list of those that a relay answers for one packet. Wide retries go by neither.
