@@ -70,7 +70,7 @@ coefficient of 1. The fixes below, and the signing of links, are the reviewer's 
 | One key for shares, plain signatures and TLS | The challenge has no tag, and hashes 96 bytes that include the joint key. The other hashes are tagged and longer, and so is what TLS signs. No attack found, but **no published proof covers the three uses together**. |
 | Points of small order, or spelled oddly | A secret never multiplies a stranger's point. Keys are hashed as spelled and verified with the cofactor. The proof is for a group of prime order, so this is our argument and not the paper's. The document did not say that a key's small part stays in the sum, where clients could have differed. It does now, and three implementations agree on such vectors. |
 | Timing | Secrets meet only constant-time scalar arithmetic and multiplication of the base point. Read, not measured. |
-| Memory and indexes | Ten nonces for each fellow member, five offers from each. The decoder checks a plan's length. A vote's seat was looked up in the present roster and used in the round's; we found no way to make them differ, and removed the possibility. |
+| Memory and indexes | Ten nonces for each fellow member (since [raised to 69](throughput.md)), five offers from each. The decoder checks a plan's length. A vote's seat was looked up in the present roster and used in the round's; we found no way to make them differ, and removed the possibility. |
 | A voter that spoils its share | **Fixed.** One wrong share made a coordinator give up joint signatures for a minute. No share, no offer or an offer of no point did as much, and the spoiler stayed among the chosen because it was fast. With one spoiler in four, 0 or 1 of 40 rounds were joint in 12 of 15 cases. Now shares are checked when their sum is wrong, and the culprit is passed over for a minute. In all 15, at most 4 rounds are lists. |
 | A voter that signs wrongly | **Fixed.** It counted as fast, so a few could cost every round a hedge. And since a wrong vote is forgotten, sending it again and again put off a lost proposal's repeat for as long as the sender liked. |
 | A voter that plays with time | Repeating an old vote made a silent member look alive: **fixed**. One that is fast now and then, and late otherwise, stays among the chosen: **not fixed**. It costs a round a tenth more time and its joint signature, and three of them can cost it a hedge. Passing over the late would punish honest members just when a section is overloaded. |
