@@ -205,13 +205,13 @@ func (r *Rounds) fail(request *Request, err error) {
 
 // Flush proposes what has been asked for during the turn.
 func (r *Rounds) Flush() {
-	for full := false; len(r.queue) > 0 && r.mayPropose(full); {
+	for full := false; len(r.queue) > 0 && r.mayPropose(full || r.queue[0].long()); {
 		own, serving := r.atlas.Serving()
 		if !serving && (!r.atlas.Witnessing() || !r.queue[0].Witness) {
 			return
 		}
 		wait := r.queue[0].since.Add(r.linger()).Sub(r.env.Now)
-		if wait > 0 && len(r.queue) < peer.MaxItems {
+		if wait > 0 && len(r.queue) < peer.MaxItems && !r.queue[0].long() {
 			r.env.Set(&r.lingering, wait, func() {}) // the turn ends in another Flush
 			return
 		}
@@ -222,9 +222,9 @@ func (r *Rounds) Flush() {
 
 // mayPropose reports whether there is room for another round. A section that is behind gets
 // one at a time from each coordinator, so the slower it is, the larger and fewer they are.
-// What a full round has left over may follow it, since waiting would not make that any cheaper.
-func (r *Rounds) mayPropose(leftOver bool) bool {
-	if r.young > 0 && (r.Strained() || (r.env.Lag() >= lag.Congested && !leftOver)) {
+// A long run, or what a full round has left over, may follow at once, since waiting would not make that any cheaper.
+func (r *Rounds) mayPropose(ample bool) bool {
+	if r.young > 0 && (r.Strained() || (r.env.Lag() >= lag.Congested && !ample)) {
 		return false
 	}
 	return r.young < maxYoung && r.inFlight < maxInFlight

@@ -25,3 +25,10 @@ func linger(late time.Duration) time.Duration {
 }
 
 func (r *Rounds) linger() time.Duration { return max(linger(r.env.Lag()), r.leastLinger) }
+
+// longRun messages of one stream are worth a round by themselves.
+const longRun = 32
+
+// long reports whether a request should not wait for others. A stream has one
+// window in flight, so its rate falls with every wait.
+func (r *Request) long() bool { return r.Position.Number >= r.After+longRun }
