@@ -104,7 +104,8 @@ Over 50 s at 5,200, p99 was 1.7 to 1.9 s in four periods of 10 s, and 4.6 s in t
 so we have no figure. steady.json, in one run of 30 s each, had a p99 of 549 ms at `9dd34f4` and 538 at `022ef34`.
 
 **The linger broke the single stream.** At `022ef34`, `speed-pipeline` fell behind, with a p99 of 5.5 s. A window of 1,024 carries 2,100 a
-second only while a receipt takes under 490 ms, and two lingers can add 300.
+second only while a receipt takes under 490 ms, and two lingers can add 300. So a run of 32 messages or more no longer waits.
+Three runs then had a p99 of 341, 318 and 351 ms, and one of `speed-hot` at 6,500 had 2.54 s, as before.
 
 ## What is left
 
