@@ -124,9 +124,12 @@ func (a *audit) hold(p promise, ok bool, format string, args ...any) bool {
 
 // certified checks a certificate, and counts it.
 func (a *audit) certified(c *certificate, by *key, digest hash) error {
-	if c.Joint {
+	switch {
+	case c.Key != nil:
+		a.counts["certificates: joint, with a stated key"]++
+	case c.Joint:
 		a.counts["certificates: joint"]++
-	} else {
+	default:
 		a.counts["certificates: lists"]++
 	}
 	return c.check(by.Roster, digest)

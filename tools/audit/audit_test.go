@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/ed25519"
 	"math/bits"
 	"slices"
 	"testing"
@@ -93,6 +94,17 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		"forged link": {func(r *record) {
 			forged := r.Steps[0]
 			forged.Link.Birth = forged.Link.Birth.Add(time.Second)
+			r.Steps = append(r.Steps, forged)
+		}, []promise{chained}},
+		"a link signed by a stranger, who states its own key": {func(r *record) {
+			forged, stranger := r.Steps[0], ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+			c, digest := &forged.Link.Certificate, network(r.Network).statement(&forged.Link)
+			c.Joint, c.Key, c.Signatures = true, (*hash)(stranger[32:]), [][64]byte{[64]byte(ed25519.Sign(stranger, digest[:]))}
+			r.Steps = append(r.Steps, forged)
+		}, []promise{chained}},
+		"a genuine link that states a false key": {func(r *record) {
+			forged := r.Steps[slices.IndexFunc(r.Steps, func(s step) bool { return s.Link.Certificate.Key != nil })]
+			forged.Link.Certificate.Key = &r.Roots[0].Roster[0]
 			r.Steps = append(r.Steps, forged)
 		}, []promise{chained}},
 		"trusted key without a chain": {func(r *record) {

@@ -131,11 +131,13 @@ func (c *certificate) check(roster []hash, digest hash) error {
 		return fmt.Errorf("%d of %d are no quorum", len(signers), len(roster))
 	}
 	if c.Joint {
-		joint, err := jointKey(signers)
+		joint, err := c.signingKey(signers)
 		if err != nil {
 			return err
 		}
 		signers = []hash{joint}
+	} else if c.Key != nil {
+		return errors.New("a list states a joint key")
 	}
 	if len(c.Signatures) != len(signers) {
 		return fmt.Errorf("it has %d signatures, not %d", len(c.Signatures), len(signers))
@@ -158,7 +160,28 @@ func seated(roster []hash, seats uint32) (members []hash, ok bool) {
 	return members, len(members) == bits.OnesCount32(seats)
 }
 
-func jointKey(signers []hash) (hash, error) {
+// signingKey returns what a joint signature must verify under. A stated key may be off by a point of small order.
+func (c *certificate) signingKey(signers []hash) (hash, error) {
+	joint, err := jointKey(signers)
+	if err != nil {
+		return hash{}, err
+	}
+	if c.Key == nil {
+		return hash(joint.Bytes()), nil
+	}
+	if stated, err := new(edwards25519.Point).SetBytes(c.Key[:]); err != nil || !near(stated, joint) {
+		return hash{}, errors.New("the stated key is not the signers'")
+	}
+	return *c.Key, nil
+}
+
+// near reports whether 8(p - q) = 0.
+func near(p, q *edwards25519.Point) bool {
+	difference := new(edwards25519.Point).Subtract(p, q)
+	return difference.MultByCofactor(difference).Equal(edwards25519.NewIdentityPoint()) == 1
+}
+
+func jointKey(signers []hash) (*edwards25519.Point, error) {
 	list := []byte("lanternet/1/musig2/list")
 	for _, signer := range signers {
 		list = append(list, signer[:]...)
@@ -169,11 +192,11 @@ func jointKey(signers []hash) (hash, error) {
 	for _, signer := range signers {
 		point, err := new(edwards25519.Point).SetBytes(signer[:])
 		if err != nil {
-			return hash{}, err
+			return nil, err
 		}
 		weights, points = append(weights, scalar([]byte("lanternet/1/musig2/key"), l[:], signer[:])), append(points, point)
 	}
-	return hash(edwards25519.NewIdentityPoint().VarTimeMultiScalarMult(weights, points).Bytes()), nil
+	return edwards25519.NewIdentityPoint().VarTimeMultiScalarMult(weights, points), nil
 }
 
 func scalar(parts ...[]byte) *edwards25519.Scalar {
@@ -190,6 +213,5 @@ func verify(signer, digest hash, signature [64]byte) bool {
 	if errors.Join(errA, errR, errS) != nil {
 		return false
 	}
-	p := new(edwards25519.Point).VarTimeDoubleScalarBaseMult(scalar(signature[:32], signer[:], digest[:]), a.Negate(a), s)
-	return p.MultByCofactor(p.Subtract(p, r)).Equal(edwards25519.NewIdentityPoint()) == 1
+	return near(new(edwards25519.Point).VarTimeDoubleScalarBaseMult(scalar(signature[:32], signer[:], digest[:]), a.Negate(a), s), r)
 }

@@ -64,6 +64,7 @@ type ref struct {
 type certificate struct {
 	Signers    uint32
 	Joint      bool
+	Key        *hash // the joint key, if it is stated
 	Signatures [][64]byte
 }
 
