@@ -33,6 +33,9 @@ const (
 	// muteFor is how long a node is passed over that did not confirm a packet.
 	// It need not be long, since the next one that it is given is chased at once.
 	muteFor = 30 * time.Second
+	// Once a hop has gone mute, one that has not been heard from counts as so much further off.
+	// It may be silent too, or have yet to learn who is further on. This is under busyCost, so work is still shared.
+	unheardCost = 40 * time.Millisecond
 )
 
 // Trip is a packet that started at this node.
@@ -73,16 +76,39 @@ func (r *Relay) question(f *flight, ahead int) {
 	record.questioned = r.env.Now
 	// Each hop that fails makes it likelier that all are just slow.
 	wait := 2*cmp.Or(record.rtt, unknownRTT) + time.Duration(len(f.next))*(leastWait+2*r.peers.lag()) + time.Duration(ahead)*sendTime
-	r.env.Set(&record.deadline, wait, func() {
-		record.mute, r.peers.alarmed = r.env.Now, r.env.Now
-		r.peers.explore()
-		for _, f := range r.waitingOn(node) {
-			if f.chased = true; len(f.next) < maxWays {
-				r.env.Counters.Detours++
-				r.forward(f, f.packet)
-			}
+	record.due = r.env.Now.Add(wait)
+	r.env.Set(&record.deadline, wait, func() { r.passOver(node, record) })
+	// These are the long waits, which a pong can cut short.
+	if len(f.next) > 1 || record.rtt == 0 {
+		r.peers.ping(chain.Contact{Key: node}, record)
+	}
+}
+
+// Pong takes the answer to a ping. If that followed a question, the node has had
+// the question too, however slow the way there, and need not be waited for much longer.
+func (r *Relay) Pong(from quorum.PublicKey, pong *peer.Pong) {
+	record, ok := r.peers.records[from]
+	if !ok || record.pingedAt.IsZero() || record.nonce != pong.Nonce {
+		return
+	}
+	wait := leastWait + 2*r.peers.lag()
+	if record.deadline.Running() && !record.pingedAt.Before(record.questioned) && wait < record.due.Sub(r.env.Now) {
+		record.due = r.env.Now.Add(wait)
+		r.env.Set(&record.deadline, wait, func() { r.passOver(from, record) })
+	}
+	r.peers.pong(from, record)
+}
+
+// passOver sends another way what was waiting on a node that has not confirmed it.
+func (r *Relay) passOver(node quorum.PublicKey, record *record) {
+	record.mute, r.peers.alarmed = r.env.Now, r.env.Now
+	r.peers.explore()
+	for _, f := range r.waitingOn(node) {
+		if f.chased = true; len(f.next) < maxWays {
+			r.env.Counters.Detours++
+			r.forward(f, f.packet)
 		}
-	})
+	}
 }
 
 // Sighting takes a next hop's confirmation.
@@ -143,4 +169,12 @@ func (p *peers) lag() time.Duration {
 func (p *peers) doubts(node quorum.PublicKey) bool {
 	r := p.record(node)
 	return !r.mute.IsZero() || (r.heard.Before(p.alarmed) && p.env.Now.Sub(p.alarmed) < forgiven)
+}
+
+// risk is what it may cost to leave a way that works for a node that is only known to be near.
+func (p *peers) risk(node quorum.PublicKey) time.Duration {
+	if r, ok := p.records[node]; p.env.Now.Sub(p.alarmed) >= forgiven || ok && r.mute.IsZero() && p.env.Now.Sub(r.heard) < forgiven {
+		return 0
+	}
+	return unheardCost
 }

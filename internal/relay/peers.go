@@ -72,6 +72,7 @@ type record struct {
 	heard      time.Time // when it last answered or confirmed a packet
 	questioned time.Time // when it was asked to confirm one, and has not
 	deadline   env.Timer
+	due        time.Time // when that runs out
 	busy       time.Time // when it last lagged badly
 	mute       time.Time // when it missed that deadline, if it has not been heard since
 }
@@ -182,7 +183,7 @@ func (p *peers) best(nodes []chain.Node, avoid func(quorum.PublicKey) bool) []ch
 		if avoid(nodes[i].Key) {
 			continue
 		}
-		if cost := p.cost(&nodes[i]); best < 0 || cost < least {
+		if cost := p.cost(&nodes[i]) + p.risk(nodes[i].Key); best < 0 || cost < least {
 			best, least = i, cost
 		}
 	}
@@ -247,11 +248,7 @@ func (p *peers) ping(to chain.Contact, r *record) {
 	p.env.Send(to, &peer.Ping{Nonce: r.nonce})
 }
 
-func (p *peers) pong(from quorum.PublicKey, pong *peer.Pong) {
-	r, ok := p.records[from]
-	if !ok || r.pingedAt.IsZero() || r.nonce != pong.Nonce {
-		return
-	}
+func (p *peers) pong(from quorum.PublicKey, r *record) {
 	rtt, first := max(p.env.Now.Sub(r.pingedAt), time.Microsecond), r.rtt == 0
 	r.rtt, r.pingedAt, r.lostAt = min(cmp.Or(r.rtt, rtt), rtt), time.Time{}, time.Time{}
 	p.nearest = min(cmp.Or(p.nearest, rtt), rtt)

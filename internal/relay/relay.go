@@ -319,6 +319,3 @@ func (r *Relay) waitingOn(node quorum.PublicKey) (flights []*flight) {
 	}
 	return flights
 }
-
-// Pong takes the answer to a ping.
-func (r *Relay) Pong(from quorum.PublicKey, pong *peer.Pong) { r.peers.pong(from, pong) }
