@@ -57,6 +57,47 @@ it waits longer than it used to. If none has, it goes to the best of those that 
 The last three are for each message. So healthy traffic is not quite free: one message in 600 has a hop chased, for two or three small frames.
 `TestSilentMembersSoonCostLittleOnALongPath` holds the target on a path of 8 sections of 10. Without chasing it fails, at 2 s against 0.5.
 
+## The longest path
+
+At full size (`-long`) that test has 13 sections of 25, and the first 8 seats of each are silent, which is what relays try first. It takes the slowest of 20 messages,
+sent from 10 s after the onset, and allows three times the healthy 0.6 to 0.7 s. With the silent drawn at random it had taken 1.4 to 1.7 s. With the first seats it failed.
+
+| Change | Slowest in s, seeds 1 to 4 | Seed 5 |
+|---|---|---|
+| None (quoted; other runs) | 2.4 to 7.3 | |
+| 1. Try 11 nodes, not 5, and let a sighting clear what a hop owes (quoted) | 2.7, 3.5, 3.9, 10.2 | |
+| 2. And shuffle the order once two have gone mute | 1.5, 2.3, 3.1, 4.3 | 5.7 |
+| 1 and 2, and keep to hops that have been heard | 1.2, 2.2, 3.1, 2.8 | 1.9 |
+| 1 and 2, and let a pong cut the wait short | 0.9, 0.6, 1.7, 0.7 | 1.2 |
+| **All four** | **0.6, 0.7, 0.6, 1.0** | **0.7** |
+
+Seeds 6 to 10, which had no part in the choice, gave 0.6 to 0.8 s.
+
+A trace of every hop after change 2 showed where the time went. Each relay learns alone, one node after another. A silent stranger cost it 640 to 760 ms, and a
+measured node mostly 70 to 350 ms, more with each try. So the first parcels took up to 10 s, and were still on their way when the measuring began. And the learning did not end:
+when a sender changed member, or a relay left a hop that worked for one a few milliseconds nearer, the parcel met relays that knew nothing yet. One such took 4.3 s, with 16 detours.
+
+**A pong cuts the wait short.** A stranger's 600 ms is a guess at its distance, and need not be one. When a relay questions a stranger, or any node after the first, a ping
+follows in the same frame. A node that answers the ping has had the question too, so it gets only 40 ms more, and twice the lag. A slow network delays the pong as much as the
+sighting, which a shorter time-out could not say. Nothing is sent for a packet that is not chased. This is not the stricter ping rejected above: a pong earns no trust.
+
+**Relays keep to what works.** For ten minutes after a hop has gone mute, a node that has not been heard from counts as 40 ms further off. That is less than
+the step to another site, and less than what a busy hop costs. Alone it does not pass. With the pong it took the worst of five seeds from 1.7 to 1.0 s.
+Sending a detour to several nodes at once was rejected by argument, since it would multiply packets on a network that is only slow.
+
+The last two changes together, in `sim measure --nodes 1500 --warm 10s --span 20s`, one run each:
+
+| | Silent | p99 ms, first 10 s | p99 ms, next 20 s | p99.9 ms | Frames | Detours |
+|---|---|---|---|---|---|---|
+| Before | none | 628 | 554 | 674 | 90.2 | 0 |
+| After | none | 611 | 550 | 610 | 89.9 | 0 |
+| Before | 32% | 1,721 | 659 | 2,272 | 84.1 | 0.012 |
+| After | 32% | 1,748 | 609 | 1,447 | 83.5 | 0.011 |
+
+So the first 10 s are no better. On slow networks with nobody silent (8 sections of 10, 40 s, two seeds) they added no traffic to speak of. In thousands of frames, before and after:
+139 and 138 against 139 and 135 with up to 400 ms each way; 89 and 86 against 87 and 86 with half the frames up to 150 ms late; 106 and 113 against 108 and 107 with up to 1 s.
+Those runs drew different loads, of 448 to 548 messages, so they would show only a large effect.
+
 ## What failed
 
 - **Chasing fed an overload.** The first version allowed for the latest delays of the hops, and forgot them within a few answers. On a busy machine most answers are
@@ -73,9 +114,9 @@ The last three are for each message. So healthy traffic is not quite free: one m
 
 - **The first 10 s miss the target.** A message may then pay for the client's discovery, the relays', and that of two coordinators, each of which
   loses 0.3 to 1 s in the first round for which it counts on silent signers.
-- **On a path of 13 sections it matters where the silent sit.** With 8 of 25 drawn at random, the slowest of 20 messages, sent from 10 s on, took 1.4, 1.4 and 1.7 s in three seeds,
-  against 0.6 to 0.7 s healthy. With the first 8 seats of every section silent, which is what relays try first, one direction stayed at 2.4 to 5.3 s, and once 7.3 s. A relay gives up after five nodes,
-  and the one before it then turns to another, which must learn afresh. Trying eleven, and keeping a hop that has confirmed, settled at 0.6 s after two or three more messages in two seeds. That is not merged.
+- **A pong helps only against nodes that answer pings.** One that answers none is never measured, so it is tried late, but then costs the whole 640 ms.
+  The long path has been run only in the simulator.
+- **One slow receipt is remembered for long.** After the silence began a sender's parcels counted as late only after 4.8 s, and a trace still showed 4.6 s at 25 s.
 - **A message whose member falls silent just after accepting it** waits for a resend or a takeover. That took 6 s, and once 20 s, probably because its section felt congested.
 - **A relay that confirms a packet and drops it** still costs a retry. Chasing beats nodes that hang, and not nodes that lie.
 - **Readers are slow to leave a silent member**: p99 to reading was 17 s, before and after.
