@@ -59,7 +59,7 @@ func (m *Membership) consider() {
 		return
 	}
 	wait := m.env.Net.Params.Renewal - m.atlas.Age(t.Key)
-	if wish, wanted := m.wish(); wanted || m.releasable() || len(m.admissible()) > 0 || len(m.silent()) > 0 {
+	if wish, wanted := m.wish(); wanted || m.releasable() || len(m.admissible()) > 0 || m.mustEvict() {
 		if t.wanted.IsZero() {
 			t.wanted = m.env.Now
 		}
@@ -71,6 +71,18 @@ func (m *Membership) consider() {
 	}
 	t.agreement.Wake(m.env.Now)
 	m.stirred = true
+}
+
+// mustEvict reports whether the silent alone are reason enough for a handover. A member or two
+// can be spared for a while. One fault may take that many from every section at the same
+// moment, and the handovers would then fill the machines, so each key waits a different time.
+func (m *Membership) mustEvict() bool {
+	t, silent := m.term, m.silent()
+	if len(silent) > t.Roster.Witnesses()/4 {
+		return true
+	}
+	wait := m.env.Net.Params.Silence * time.Duration(256+3*int(t.Ref.ID[2])) / 256
+	return slices.ContainsFunc(silent, func(node quorum.PublicKey) bool { return m.env.Now.Sub(m.heard[node]) >= wait })
 }
 
 // respite is how long a change that is not urgent waits when the machines are busy. A handover
