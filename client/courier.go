@@ -207,7 +207,11 @@ func (k *courier) known() chain.Known {
 func (k *courier) choose() {
 	passed, since := maps.Clone(k.passed), k.queue[0].queued
 	k.mu.Unlock()
-	k.c.section.queue.wait(k.c.ctx, since)
+	k.c.section.queue.wait(k.c.ctx, since, func() bool {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		return k.accepted > k.delivered.Number
+	})
 	m, err := k.c.section.pick(k.c.ctx, func(m *member) bool { return passed[m] != nil })
 	k.mu.Lock()
 	switch {

@@ -144,3 +144,39 @@ func TestRefusedStreamsAskSeldomAndOldestFirst(t *testing.T) {
 		}
 	})
 }
+
+func TestAReceiptThatIsOwedDoesNotWaitBehindRefusedStreams(t *testing.T) {
+	inWorld(t, func(w *world) {
+		members := w.members(alice())
+		c := w.connected(client.Config{Secret: alice(), Resend: 5 * time.Second})
+		keeping := true
+		w.do(func() {
+			for _, m := range members {
+				m.conduct = func(request call.Request, emit func(call.Event), honest func(call.Request, func(call.Event))) {
+					if send, ok := request.(call.Send); ok && send.Messages[0].Stream.Recipient != mail.AddressOf(bob().Public()) {
+						time.Sleep(100 * time.Millisecond) // so that the youngest is accepted before there is a queue
+						emit(call.Refused{Reason: mail.ErrOverloaded})
+						return
+					}
+					honest(request, func(event call.Event) {
+						var kept bool
+						w.do(func() { kept = keeping })
+						if _, receipt := event.(call.Delivered); !receipt || !kept {
+							emit(event)
+						}
+					})
+				}
+			}
+		})
+		for i := range 20 {
+			if _, err := c.Send(w.Context(), client.IdentityOf(quorum.NewSecret([32]byte{byte(i)})), nil); err != nil {
+				w.Fatal(err)
+			}
+		}
+		time.Sleep(time.Millisecond)
+		s := w.send(c, "owed")
+		time.Sleep(time.Minute)
+		w.do(func() { keeping = false })
+		w.delivered(s, 15*time.Second)
+	})
+}

@@ -12,6 +12,7 @@ const (
 	freeRefusals = 2
 	gapStep      = 10 * time.Millisecond
 	gapSteps     = 14
+	owedWait     = 3 * time.Second
 )
 
 // queue spaces a client's calls while its section refuses them for overload,
@@ -57,13 +58,16 @@ func (q *queue) stir() {
 }
 
 // wait returns when a message that has waited since some time may be offered, or when ctx ends.
-func (q *queue) wait(ctx context.Context, since time.Time) {
+// A stream that is owed a receipt waits no more than owedWait, since asking for that cannot be refused.
+func (q *queue) wait(ctx context.Context, since time.Time, owed func() bool) {
+	look := time.NewTicker(owedWait)
+	defer look.Stop()
 	t := &turn{since, make(chan struct{}, 1)}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	place, _ := slices.BinarySearchFunc(q.waiting, since, func(t *turn, since time.Time) int { return t.since.Compare(since) })
 	q.waiting = slices.Insert(q.waiting, place, t)
-	for ctx.Err() == nil {
+	for urgent := false; !urgent && ctx.Err() == nil; {
 		var due <-chan time.Time
 		if q.waiting[0] == t {
 			steps := time.Duration(max(q.refusals-freeRefusals, 0))
@@ -76,6 +80,8 @@ func (q *queue) wait(ctx context.Context, since time.Time) {
 		q.mu.Unlock()
 		select {
 		case <-due:
+		case <-look.C:
+			urgent = owed()
 		case <-t.wake:
 		case <-ctx.Done():
 		}
