@@ -45,5 +45,6 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 
 - [The simulator](simulator.md)
 - [The workload runner](workload-runner.md)
+- [Fitting the runner to a thousand hosts](many-hosts.md)
 - [Attackers, and what they broke](attackers.md)
 - [Bugs that lost data or gave a wrong answer](bugs.md)

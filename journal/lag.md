@@ -82,6 +82,12 @@ These were read, and not tried:
 - **A dead coordinator's backlog** is taken over at about three streams a second while the lag lasts (calculated), unless its senders resend.
 - **The second try at a joint signature** cannot get two shares from one nonce. It spends fresh offers, a member removes a nonce before using it, and `Share` zeroes it.
 
+## One fault, a hundred handovers
+
+When 4 machines of 100 were lost, seven sections in ten had a dead member, and 30 s later all of them evicted it at once. The lag was calm until then, so
+nothing put it off. The machines filled, and 90 s later still had not caught up. A section of 25 to 30 can spare a member or two, so each key now waits
+its own time for those, from 30 s to 2 minutes. With more gone, or any other reason for a handover, it does not wait. [docs/scale.md](../docs/scale.md) has the runs.
+
 ## Wrong guesses
 
 - That the cold start was the trouble. With no clients, 1,250 nodes on 25 cores were idle 30 s after they started.
