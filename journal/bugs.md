@@ -119,6 +119,9 @@ those of the day. All are in `TestSeeds`, and the tests named are scripts that f
 - **A handover stalled for good.** One member took a forked stream's message under a key that was in its grace. The others had inherited a later key, and
   so called that one retired. With one member dead they needed the holder's report, and could never take it. A stalled handover now fetches the history
   behind the inherited key from its section (1601; `TestAHandoverTakesEvidenceUnderAKeyThatItsMembersSkipped` in `internal/core`).
+- **An evicted anchor lapsed for good.** It drew a place in a section of which it held only an expired key, and moved at once. That gave up the live keys at
+  which a trail could start, and a checkpoint needed its own signature. An anchor now follows its old section until it has proved a fresh key at the new
+  place (484 and 2374; `TestAnEvictedAnchorTakesItsTrustToItsNewPlace`). With the fix both seeds run as before up to the same draw, and then pass.
 - A leaver waited for ever in a section of four with one silent member (3871; `TestALeaverGetsOutOfASmallestSectionWithASilentMember`). See [merging.md](merging.md).
 
 ## Receipts that came 30 s after a heal

@@ -339,3 +339,8 @@ func (a *Atlas) Live(key *chain.Key) bool { return key.Live(a.env.Net, a.env.Now
 
 // Age is how long ago a key was born.
 func (a *Atlas) Age(key *chain.Key) time.Duration { return a.env.Now.Sub(key.Birth) }
+
+// Overdue reports whether a key should have been renewed by now.
+func (a *Atlas) Overdue(key *chain.Key) bool {
+	return a.Age(key) > a.env.Net.Params.Renewal+a.env.Net.Params.Grace
+}

@@ -59,6 +59,9 @@ func (m *Membership) stopJoining() {
 // step finds out how things stand, and then knocks or starts work.
 func (m *Membership) step() {
 	m.env.Set(&m.knock, m.env.Jitter(2*knockEvery), m.step)
+	if m.working != nil {
+		m.scout(m.working)
+	}
 	m.trust.Poll(m.atlas.Home(), func() {
 		own := m.atlas.Own()
 		if (m.Placed && m.atlas.Settled()) || m.working != nil || m.leaving || !m.atlas.Live(own.Key) {
@@ -99,14 +102,39 @@ func (m *Membership) work() {
 			continue
 		}
 		m.env.Log.Info("found an address", "address", place.Prefix(16))
-		m.Placed, m.Address, m.Ticket, m.working, m.knocks = true, place, m.working, nil, 0
-		m.inherited = false
-		m.save()
-		m.atlas.Move(place, chain.Neighbourhood)
-		m.env.Set(&m.knock, 0, m.step)
+		if m.Placed && m.env.Net.AnchorRoster().Has(m.env.Self.Key) {
+			m.env.Set(&m.knock, 0, m.step) // which scouts
+		} else {
+			m.move(place)
+		}
 		return
 	}
 	m.env.Set(&m.knock, time.Millisecond, m.work)
+}
+
+// scout moves an anchor to the place that it has earned, once it holds a fresh key there. Until then it
+// follows its old section, where a trail can start. Any other node can move first and ask for a checkpoint,
+// but that may need this one's signature.
+func (m *Membership) scout(ticket *peer.Join) {
+	place, worked := Place(m.env.Net, ticket)
+	if !worked || m.recent(ticket.Key) != nil {
+		m.working = nil
+		return
+	}
+	m.trust.Poll(place, func() {
+		if m.working == ticket && !m.leaving && !m.atlas.Overdue(m.atlas.Head(place).Key) {
+			m.move(place)
+		}
+	})
+}
+
+// move takes up the place that the work in hand has earned.
+func (m *Membership) move(place address.Address) {
+	m.Placed, m.Address, m.Ticket, m.working, m.knocks = true, place, m.working, nil, 0
+	m.inherited = false
+	m.save()
+	m.atlas.Move(place, chain.Neighbourhood)
+	m.env.Set(&m.knock, 0, m.step)
 }
 
 // candidate is a newcomer that has knocked at this member.

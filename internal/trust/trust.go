@@ -132,8 +132,7 @@ func (t *Trust) Tick() {
 	key := followed[t.turn%len(followed)]
 	section := t.atlas.Section(key)
 	seat := max(t.atlas.Own().Roster.Seat(t.env.Self.Key), 0)
-	overdue := t.atlas.Age(key.Key) > t.env.Net.Params.Renewal+t.env.Net.Params.Grace
-	if place, ok := t.place(key); ok && overdue {
+	if place, ok := t.place(key); ok && t.atlas.Overdue(key.Key) {
 		t.Poll(place, nil) // those we know there may all be gone
 		if to, ok := t.env.Pick(section.Nodes()); ok {
 			t.env.Send(to, t.Greeting(true)) // or a former reserve may be the only way in, and know no way here

@@ -188,6 +188,27 @@ func TestTheOnlyAnchorFindsItsWayBackByANeighboursVouch(t *testing.T) {
 	}
 }
 
+func TestAnEvictedAnchorTakesItsTrustToItsNewPlace(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		setup := network(sim.Small(), 5, "000", "001", "010", "011", "100", "101", "110", "111")
+		setup.Seed += seed
+		setup.Params.Renewal, setup.Params.Lifetime, setup.Params.Grace, setup.Params.Skew = 30*time.Second, 2*time.Minute, 15*time.Second, time.Second
+		w := sim.New(setup)
+		anchor := w.Nodes()[slices.IndexFunc(w.Nodes(), (*sim.Node).Anchor)]
+		w.Run(setup.Params.Lifetime) // the keys that it does not follow expire
+		before, _ := anchor.Status()
+		outage := w.Kill(anchor)
+		w.Await("the eviction", time.Minute, func() bool { return !slices.Contains(w.Members(before.Node.Address), anchor) })
+		outage.For(time.Second)
+		w.Await("the anchor's return", time.Minute, func() bool {
+			status, up := anchor.Status()
+			return up && status.Node.Address != before.Node.Address && status.Stage.Ready() && status.Key.Live(w.Network, w.Now())
+		})
+		finish(t, w)
+	}
+}
+
 func TestANewcomerKeepsItsPlaceWhenItsClockSteps(t *testing.T) {
 	t.Parallel()
 	w := sim.New(network(sim.Small(), 5, "0", "1"))
