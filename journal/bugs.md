@@ -182,3 +182,11 @@ Pebble takes any damage to its manifest for a torn write, and opens the tables t
 run before in its log, found nothing, and started without all that had been synced since, in silence. Review found it, by asking what the new log takes on trust.
 The tests of corruption flipped only bits of values. The store now refuses to open if its log has a block from a later run than its tables
 (`TestRotInTheManifestIsNeverSilent`). Losing a later table was always noticed, or made good from the log.
+
+## A renewal that only one member had made in time
+
+Seed 1135 left a section expired, and checkpoints did not help. It had signed its renewal just as its key ran out, and only the member with the slowest clock moved on.
+A power loss then took the link from the others' memory, and too few were left under the old key to sign it again. They fetched it, but reported a renewal to the operator only
+if they had put the link together or been handed it in answer to a vote, so the new key never had enough witnesses. A member now reports the key that it decided on, however the certified link reached it.
+With that change the seed's frames are the same up to the first revival, which now signs for the new key. Earlier scripts let a key expire for all members at once
+(`TestASectionIsRevivedThoughOneMemberRenewedInTime`).

@@ -177,9 +177,10 @@ func (m *Membership) Stage() call.Stage {
 }
 
 // Renewal returns the key that the section has agreed on but cannot use without a checkpoint.
+// The link may have been fetched: after a restart, too few may be left under the old key to sign it again.
 func (m *Membership) Renewal() *chain.Ref {
 	t := m.term
-	if t.decided == nil || t.link == nil || m.atlas.Live(t.Key) {
+	if t.decided == nil || m.atlas.Live(t.Key) {
 		return nil
 	}
 	digest := t.decided.Digest(m.env.Net)

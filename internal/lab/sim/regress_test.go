@@ -72,6 +72,27 @@ func TestAnOperatorMayComeLate(t *testing.T) {
 	finish(t, w)
 }
 
+func TestASectionIsRevivedThoughOneMemberRenewedInTime(t *testing.T) {
+	t.Parallel()
+	params := sim.Small()
+	params.Renewal, params.Lifetime = time.Minute, 10*time.Minute
+	w := sim.New(network(params, 6, "*"))
+	w.Run(time.Second)
+	old, members := w.Section(first("*")), movable(w, w.Members(first("*")))
+	members[0].Skew(-1900 * time.Millisecond) // for it alone, the key has not quite expired when they return
+	outage := w.Kill(w.Nodes()...)
+	w.Run(old.Expiry(w.Network).Sub(w.Now()))
+	outage.Heal()
+	w.Run(5 * time.Second)
+	if status, _ := members[0].Status(); status.Ref == old.Ref {
+		t.Fatal("the member with the slow clock has not moved on")
+	}
+	members[1].Crash() // the rest are too few to sign the link again
+	w.Kill(w.Nodes()...).Heal()
+	w.Run(2 * params.Lifetime)
+	finish(t, w)
+}
+
 func TestAMemberCatchesUpWhenAllItKnewHaveGone(t *testing.T) {
 	t.Parallel()
 	w := sim.New(network(sim.Small(), 14, "*"))
