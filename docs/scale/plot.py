@@ -128,11 +128,12 @@ def draw(runs, real, model):
     def simulated(figure):
         return [(r["Nodes"], figure(r)) for r in runs]
 
-    def machines(field):
-        return [(r["nodes"], r[field]) for r in real if r.get(field)]
+    def machines(field, lingering=(False, True)):
+        return [(r["nodes"], r[field]) for r in real if r.get(field) and ("linger_ms" in r) in lingering]
 
     plot = Plot("Milliseconds from sending to a verified receipt", [0, 250, 500, 750, 1000], log=False)
-    plot.measured("p99, real machines", green, machines("p99_ms"))
+    plot.measured("p99, real machines", green, machines("p99_ms", [False]))
+    plot.measured("the same, lingering 150 ms", grey, machines("p99_ms", [True]))
     plot.measured("p99, simulated", orange, simulated(lambda r: r["Receipt"]["P99"]))
     plot.calculated("p99, model", orange, model.p99)
     plot.measured("p50, simulated", blue, simulated(lambda r: r["Receipt"]["P50"]))
