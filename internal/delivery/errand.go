@@ -240,7 +240,7 @@ func (d *Desk) receipt(e *errand, outcome *peer.Outcome, answer *peer.Answer) {
 		d.Atlas.KeepTrail(answer.Trail)
 	}
 	d.Trust.Await(outcome.Receipt.Key, trust.Nobody, func() {
-		slow := d.Env.Now.Sub(e.since) > env.Unhurried/2 && !d.congested() // when they are in no hurry to
+		slow := d.Env.Now.Sub(e.since) > env.Unhurried/2 && !d.congested() // under congestion they wait longer
 		if !d.alive(e) || !d.release(release, answer.Path) {
 			return
 		}

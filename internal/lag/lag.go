@@ -20,9 +20,9 @@ const (
 	Calm = 3 * time.Millisecond
 	// Congested is the lag from which a missing answer is more likely queued than lost.
 	Congested = 50 * time.Millisecond
-	// Congestion lasts until the lag is down to calm, or has been below Congested for lingers.
-	calm    = Congested / 4
-	lingers = time.Minute
+	// Congestion lasts until the lag is down to eased, or has been below Congested for easeFor.
+	eased   = Congested / 4
+	easeFor = time.Minute
 	// A sample counts for this long, which covers two heartbeats.
 	fresh = 25 * time.Second
 	// What arrives this soon after a longer silence has waited out an outage, and says nothing of the load.
@@ -35,7 +35,7 @@ const (
 // Gauge follows one section. The zero Gauge has no members, and reads zero.
 type Gauge struct {
 	members map[quorum.PublicKey]*member
-	peaked  time.Time // when it last read Congested, if it has not been calm since
+	peaked  time.Time // when it last read Congested, if it has not eased since
 }
 
 type member struct {
@@ -115,8 +115,8 @@ func (g *Gauge) Congested(now time.Time) bool {
 	switch late := g.Read(now); {
 	case late >= Congested:
 		g.peaked = now
-	case late < calm:
+	case late < eased:
 		g.peaked = time.Time{}
 	}
-	return now.Sub(g.peaked) < lingers
+	return now.Sub(g.peaked) < easeFor
 }

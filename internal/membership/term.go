@@ -25,7 +25,7 @@ const (
 type term struct {
 	atlas.Section
 	began  time.Time
-	wanted time.Time // when a change was first
+	wanted time.Time // when it first had a reason for a successor
 	member bool
 	synced bool // a member has activated, or a reserve has caught up
 	shed   bool // no streams from beyond the section are left
