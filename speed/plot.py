@@ -45,6 +45,7 @@ plot("cpu", "CPU for each message, in ms", [
     ("One bare round (the floor)", floor),
     ("NATS, one group of 5", values("nats", "", "cpu")),
     ("Lanternet, two sections", values(STEADY, "new", "cpu")),
+    ("The same, lingering 150 ms", values(STEADY, "linger 150ms", "cpu")),
     ("Lanternet's baseline", values(STEADY, "baseline", "cpu")),
 ], 4 * statistics.median(floor))
 plot("latency", "p99 from scheduled send to verified receipt, in ms", [
