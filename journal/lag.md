@@ -96,3 +96,9 @@ its own time for those, from 30 s to 2 minutes. With more gone, or any other rea
 - That the slow rise in CPU through every long run, from 28 ms a message to 49 in two minutes, was the store filling. It was lists again. A nonce is named by one byte, and
   an offer that was never spent was still there when its name came round, 256 offers later. The member then made a wrong share, and was barred for it. No nonce was
   used twice, and no short benchmark lasted long enough to show it.
+
+## Left
+
+- A new coordinator has no best times to compare with, so its first votes read as not late at all, and replace what the heartbeats had said. It then acts as if all were calm,
+  just when scattered work has made it a coordinator. A test of the second try showed this, and one trace of an overloaded run agrees. It is not mended.
+- Relays keep a second measure of lag, of their own next hops.

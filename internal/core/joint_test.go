@@ -240,3 +240,38 @@ func TestWrongVotesDoNotPutOffARepeat(t *testing.T) {
 		t.Error("the round is still open")
 	}
 }
+
+func TestOnlyABusySectionTriesTwiceForAJointSignature(t *testing.T) {
+	t.Parallel()
+	for late, lists := range map[time.Duration]uint64{0: 1, 5 * time.Millisecond: 0} {
+		w := newNetwork(t, 0)
+		s := w.writer(0)
+		send := func() (lists uint64) {
+			id := w.call(w.nodes[0], call.Send{Messages: s.write(1, 1)})
+			if w.run(time.Second); w.outcome(id) != nil {
+				t.Fatal(w.outcome(id))
+			}
+			c := w.status(w.nodes[0]).Counters
+			return c.Rounds - c.JointRounds
+		}
+		var before uint64
+		for range 5 {
+			before = send()
+		}
+		spoilt := false
+		w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+			switch m := m.(type) {
+			case *peer.Propose:
+				w.now = w.now.Add(late)
+			case *peer.Vote:
+				if !spoilt && m.Share != nil && from != w.nodes[0] {
+					m.Share, spoilt = nil, true
+				}
+			}
+			return true
+		}
+		if got := send() - before; !spoilt || got != lists {
+			t.Errorf("with each proposal %v late and a share missing, %d rounds were lists", late, got)
+		}
+	}
+}
