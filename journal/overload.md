@@ -96,7 +96,7 @@ The burst here is 300 a second for 20 s, on 4 cores. Each row is one run on a bu
 
 Wrong guesses: that a node could tell from its own timers (idle ones woke 30 ms late while coordinators woke 1.5 s late), and that admission alone would do (the second row).
 
-`make overload` now offers 750 a second, and checks that this is three times what is carried meanwhile, and that no *accepted* message waits 30 s. Its first such run failed that, at 32.6 s.
+`make overload` then offered 750 a second (it is now 1,350), and checks that this is three times what is carried meanwhile, and that no *accepted* message waits 30 s. Its first such run failed that, at 32.6 s.
 We guessed at rationed takeovers, and a resend is now acted on after 10 s whatever the lag. The next run passed, at 14.8 s and 79 MiB, and had drained 60 s after the burst began.
 The guess was wrong. Later runs failed at 30.6, 46 and 53.5 s, and a trace of the worst message in four more showed that the network had delivered it in 2 or 3 s.
 It was the client that had not come back for the receipt: the stream waited in the queue behind older ones that were still being refused. A stream that is owed a receipt now waits there 3 s at most.
