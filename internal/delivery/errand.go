@@ -224,7 +224,7 @@ func (d *Desk) dispatch(e *errand, a *mail.Attestation) {
 
 // lacksTrail reports whether a waiting client needs a proof of a key that this node could not give.
 func (d *Desk) lacksTrail(e *errand, key chain.Ref) bool {
-	if !slices.ContainsFunc(e.sends, func(s *send) bool { return len(s.known.Heads) > 0 && atlas.Lacks(s.known, key) }) {
+	if !slices.ContainsFunc(e.sends, func(s *send) bool { return lacks(s.known, key) }) {
 		return false
 	}
 	_, whole := d.Atlas.Trail(key)
@@ -338,7 +338,7 @@ func (d *Desk) deliver(e *errand, receipt *mail.Attestation, path []peer.Hop) {
 			return false
 		}
 		delivered := call.Delivered{Attestation: *receipt, Path: hops}
-		if !proved && lacks(s.known, receipt) {
+		if !proved && lacks(s.known, receipt.Key) {
 			proved, delivered.Proof = true, d.proof(receipt, s.known)
 		}
 		d.Env.Counters.Delivered += uint64(s.count)
@@ -347,14 +347,14 @@ func (d *Desk) deliver(e *errand, receipt *mail.Attestation, path []peer.Hop) {
 	})
 }
 
-func lacks(known chain.Known, receipt *mail.Attestation) bool {
-	return len(known.Heads) > 0 && atlas.Lacks(known, receipt.Key)
+func lacks(known chain.Known, key chain.Ref) bool {
+	return len(known.Heads) > 0 && atlas.Lacks(known, key)
 }
 
 // proof returns what a client lacks to check a receipt. A long chain is left
 // for it to fetch once, rather than sent with every receipt.
 func (d *Desk) proof(receipt *mail.Attestation, known chain.Known) chain.Proof {
-	if lacks(known, receipt) {
+	if lacks(known, receipt.Key) {
 		if proof, whole := d.Atlas.Proof(d.Atlas.Head(receipt.Stream.Recipient).Ref, known); whole && len(proof.Links) <= atlas.MaxPushed {
 			return proof
 		}
