@@ -88,7 +88,9 @@ func (k *courier) doubt(r *route, f *offer, members []*member) {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if f.heard = best == len(members) && best > 0; best == len(members) || k.route != r || f.last <= max(r.accepted, k.delivered.Number) {
+	unanswered := best == len(members)
+	f.heard = unanswered && len(members) > 0
+	if unanswered || k.route != r || f.last <= max(r.accepted, k.delivered.Number) {
 		return
 	}
 	for _, m := range members[:best] {

@@ -116,10 +116,10 @@ type round struct {
 	timer    env.Timer
 }
 
-// New returns the part. Requests wait at least linger for others to share their round.
-func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, r *repair.Repair, ledger *stream.Ledger, mailboxBytes int64, linger time.Duration) *Rounds {
+// New returns the part. Requests wait at least leastLinger for others to share their round.
+func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, r *repair.Repair, ledger *stream.Ledger, mailboxBytes int64, leastLinger time.Duration) *Rounds {
 	return &Rounds{
-		env: e, atlas: a, trust: t, repair: r, ledger: ledger, mailboxBytes: mailboxBytes, leastLinger: linger,
+		env: e, atlas: a, trust: t, repair: r, ledger: ledger, mailboxBytes: mailboxBytes, leastLinger: leastLinger,
 		queued: map[stream.Slot]*Request{}, rounds: map[uint64]*round{},
 		panel: panel{takes: repeatAfter / 4, members: map[quorum.PublicKey]*panelist{}}, nonces: map[quorum.PublicKey]*nonces{},
 		echoes: map[stream.Slot]echo{},
