@@ -1,14 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/lab/sim"
 )
 
@@ -26,7 +30,8 @@ func measureCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if load.Nodes < 20 || load.Renewal < time.Minute || load.Span <= 0 || load.Warm < 0 || load.History.Links < 0 || load.History.Stale > 1 ||
-				min(load.History.Stale, load.Far, load.Crashed, load.Silent) < 0 || load.Far > 0.9 || load.Crashed+load.Silent >= 1.0/3 {
+				min(load.History.Stale, load.Far, load.Crashed, load.Silent, load.Lost) < 0 || load.Far > 0.9 || load.Crashed+load.Silent+load.Lost >= 1.0/3 ||
+				load.CutBits < 1 || load.CutBits > chain.MaxDepth {
 				return errors.New("it takes 20 nodes, a renewal of a minute, --far of at most 0.9, and faults in under a third")
 			}
 			if verbose {
@@ -55,6 +60,11 @@ func measureCommand() *cobra.Command {
 	flags.Float64Var(&load.Far, "far", 0.4, "the share of messages sent to the opposite address")
 	flags.Float64Var(&load.Crashed, "crashed", 0, "the share of each section that crashes as measuring begins")
 	flags.Float64Var(&load.Silent, "silent", 0, "the share of each section that looks alive but does nothing")
+	flags.Float64Var(&load.Lost, "lost", 0, "the share of all nodes that go dark as measuring begins")
+	flags.DurationVar(&load.Cut, "cut", 0, "how long a part of the network is cut off, as measuring begins")
+	flags.IntVar(&load.CutBits, "cut-bits", 4, "the length of that part's prefix")
+	flags.DurationVar(&load.Linger, "linger", 0, "the least that a message waits for others to share its round")
+	flags.BoolVar(&load.Kinds, "kinds", false, "count the frames of each second by kind")
 	flags.BoolVarP(&verbose, "verbose", "v", false, "show progress")
 	flags.BoolVar(&asJSON, "json", false, "print one JSON object")
 	return cmd
@@ -74,4 +84,30 @@ func printMeasurement(out io.Writer, m *sim.Measurement) {
 		row(fmt.Sprintf("%d sections", crossed), latency)
 	}
 	fmt.Fprintf(out, "for each message: %+v\npeers of a node: median %d, most %d\n", m.PerMessage, m.MedianPeers, m.MostPeers)
+	if len(m.Traffic) > 0 {
+		printTraffic(out, m.Traffic)
+	}
+}
+
+// printTraffic gives the frames a second, in all and of the commonest kinds, for each few seconds and for the whole span.
+func printTraffic(out io.Writer, seconds []map[string]int) {
+	const step, shown = 5, 12
+	row := func(name string, seconds []map[string]int) {
+		sums, frames := map[string]int{}, 0
+		for _, second := range seconds {
+			for kind, n := range second {
+				sums[kind], frames = sums[kind]+n, frames+n
+			}
+		}
+		kinds := slices.SortedFunc(maps.Keys(sums), func(a, b string) int { return cmp.Or(sums[b]-sums[a], cmp.Compare(a, b)) })
+		fmt.Fprintf(out, "%5s %6d frames a second:", name, (frames-sums[sim.Handshake])/len(seconds))
+		for _, kind := range kinds[:min(shown, len(kinds))] {
+			fmt.Fprintf(out, " %s %d", kind, sums[kind]/len(seconds))
+		}
+		fmt.Fprintln(out)
+	}
+	for at := 0; at+step <= len(seconds); at += step {
+		row(fmt.Sprintf("%d s", at), seconds[at:at+step])
+	}
+	row("all", seconds)
 }

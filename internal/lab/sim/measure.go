@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lanternet/lanternet/address"
@@ -38,7 +39,14 @@ type Load struct {
 	Far     float64          // the share of messages that go to the opposite address
 	// These shares of each section crash when Span begins, and are silent from the start.
 	Crashed, Silent float64
-	Progress        io.Writer `json:"-"` // gets a line for each simulated second, unless nil
+	// Lost is a share of all nodes whose machines go dark for good when Span begins.
+	Lost float64 `json:",omitzero"`
+	// For Cut from then, the nodes under a prefix of CutBits ones are cut off.
+	Cut      time.Duration `json:",omitzero"`
+	CutBits  int           `json:",omitzero"`
+	Linger   time.Duration `json:",omitzero"`
+	Kinds    bool          `json:"-"` // count frames by kind
+	Progress io.Writer     `json:"-"` // gets a line for each simulated second, unless nil
 }
 
 func (l Load) plan() *workload.Plan {
@@ -70,6 +78,8 @@ type Measurement struct {
 	PerMessage Costs
 	// Peers are how many others a node has exchanged frames with since it started.
 	MedianPeers, MostPeers int
+	// Traffic has the frames of each second of Span, by kind, if they were counted.
+	Traffic []map[string]int `json:",omitempty"`
 }
 
 // Latency sums up the milliseconds from sending to a verified receipt.
@@ -82,7 +92,7 @@ type Latency struct {
 // Measure runs a load. Every receipt is verified, and held against its signers' disks.
 func Measure(load Load) Measurement {
 	plan := load.plan()
-	w := New(Setup{Seed: load.Seed, Params: plan.Params, Plan: plan, Links: load.History.Links, Sync: 2 * time.Millisecond, Resend: true})
+	w := New(Setup{Seed: load.Seed, Params: plan.Params, Plan: plan, Links: load.History.Links, Sync: 2 * time.Millisecond, Linger: load.Linger, Resend: true})
 	m := Measurement{Load: load, Sections: len(w.ledger.heads)}
 	for _, head := range w.ledger.heads {
 		m.Depth = max(m.Depth, head.Prefix.Len())
@@ -94,7 +104,14 @@ func Measure(load Load) Measurement {
 
 	before, first, handovers := w.spent(), len(w.post.letters), w.figures.Handovers
 	w.eachShare(load.Crashed, (*Node).Crash)
+	w.strike(load)
+	if load.Kinds {
+		w.traffic = &traffic{since: w.now}
+	}
 	w.runShowing(load.Span, load.Progress)
+	if load.Kinds {
+		m.Traffic, w.traffic = w.traffic.seconds, nil
+	}
 	measured := w.post.letters[first:]
 	m.PerMessage, m.Handovers = w.spent().since(before, len(measured)), w.figures.Handovers-handovers
 	m.MedianPeers, m.MostPeers = w.peerCounts()
@@ -110,6 +127,24 @@ func Measure(load Load) Measurement {
 		m.ByCrossed = append(m.ByCrossed, w.latencyOf(letters))
 	}
 	return m
+}
+
+// strike brings on a load's loss of machines, and its partition.
+func (w *World) strike(load Load) {
+	if load.Lost > 0 {
+		mortal := slices.DeleteFunc(shuffled(w.dice, w.Nodes()), (*Node).Anchor)
+		for _, n := range mortal[:int(load.Lost*float64(len(mortal)))] {
+			n.stop(true)
+			n.gone = true
+		}
+	}
+	if load.Cut > 0 {
+		side := Prefix(strings.Repeat("1", load.CutBits))
+		w.Partition(slices.DeleteFunc(w.Nodes(), func(n *Node) bool {
+			status, ok := n.Status()
+			return !ok || !side.Contains(status.Node.Address)
+		})...).For(load.Cut)
+	}
 }
 
 func (w *World) runShowing(d time.Duration, progress io.Writer) {

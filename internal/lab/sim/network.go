@@ -86,6 +86,7 @@ func (w *World) send(from *Node, send core.Send) {
 	}
 	w.figures.Frames++
 	w.figures.Bytes += len(send.Data)
+	w.traffic.frame(w.now, send.Data)
 	if w.weather.Loss > 0 && w.dice.chance(w.weather.Loss) {
 		return
 	}
@@ -141,6 +142,7 @@ func (w *World) connect(from *Node, contact chain.Contact) *conn {
 		return nil
 	}
 	w.figures.Handshakes++
+	w.traffic.count(w.now, Handshake)
 	ready := w.now + took + took/handshake
 	if back := to.conns[from.Contact.Key]; back == nil || back.peer.process != back.process {
 		to.conns[from.Contact.Key] = &conn{from, from.process, ready}

@@ -117,7 +117,7 @@ func (n *Node) Start() {
 	n.log.Info("sim: start")
 	config := core.Config{
 		Network: n.w.Network, Secret: n.secret, Endpoint: n.Contact.Endpoint, API: n.Contact.API,
-		Seeds: n.w.seeds(), Entropy: n.w.dice.seed(), Log: n.log,
+		Seeds: n.w.seeds(), Entropy: n.w.dice.seed(), Log: n.log, Linger: n.w.setup.Linger,
 	}
 	machine, err := core.New(config, n.disk, n.now())
 	if err != nil {

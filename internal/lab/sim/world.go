@@ -44,6 +44,7 @@ type Setup struct {
 	Latency time.Duration
 	Uniform bool
 	Sync    time.Duration // the mean time of a sync
+	Linger  time.Duration // the least that a message waits for others to share its round
 	// Resend makes applications send an accepted message again while it has no receipt.
 	Resend bool
 	Options
@@ -112,6 +113,7 @@ type World struct {
 	enemy     enemy
 
 	figures   Figures
+	traffic   *traffic // nil unless frames are counted by kind
 	trace     uint64
 	violation *Violation
 }
