@@ -242,7 +242,7 @@ func (n *node) serve(ctx context.Context, request call.Request, emit func(call.E
 	case call.Receipt:
 		event = n.receipt(r)
 	case call.Read:
-		n.read(ctx, mail.AddressOf(r.Pass.Holder), emit)
+		n.read(ctx, r, emit)
 		return
 	case call.Prove:
 		n.do(func() { event = n.prove(r) })
@@ -372,8 +372,11 @@ func (n *node) receipt(r call.Receipt) (event call.Event) {
 }
 
 // read serves two messages at a time, attested by just enough members.
-func (n *node) read(ctx context.Context, recipient address.Address, emit func(call.Event)) {
-	served := map[mail.Stream]int{}
+func (n *node) read(ctx context.Context, r call.Read, emit func(call.Event)) {
+	recipient, served := mail.AddressOf(r.Pass.Holder), map[mail.Stream]int{}
+	for _, seen := range r.Seen {
+		served[mail.Stream{Sender: seen.Sender, Recipient: recipient, Nonce: seen.Nonce}] = int(seen.Number)
+	}
 	for caughtUp := false; ctx.Err() == nil; {
 		var batch call.Mail
 		n.mu.Lock()

@@ -8,11 +8,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // Letter is a verified message for this client.
@@ -25,7 +27,10 @@ type Letter struct {
 }
 
 // cursor is how far the client has come in one incoming stream. Only acked outlives it.
-type cursor struct{ yielded, acked mail.Position }
+type cursor struct {
+	yielded, acked mail.Position
+	reminded       bool // a member had not heard of acked, so the others may not have either
+}
 
 // inbox decides which letters are genuine and next, and looks after acknowledgements.
 type inbox struct {
@@ -47,7 +52,7 @@ func openInbox(c *Client) (*inbox, error) {
 		var stream mail.Stream
 		var acked mail.Position
 		err := errors.Join(wire.Decode(key[1:], &stream), wire.Decode(value, &acked))
-		in.cursors[stream] = cursor{acked, acked}
+		in.cursors[stream] = cursor{yielded: acked, acked: acked}
 		return err
 	})
 }
@@ -58,6 +63,18 @@ func (in *inbox) cursor(stream mail.Stream) cursor {
 	return in.cursors[stream]
 }
 
+// seen says how far some streams have been yielded. What it leaves out is served again, and skipped.
+func (in *inbox) seen(streams map[mail.Stream]bool) (seen call.Seen) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for stream := range streams {
+		if at := in.cursors[stream]; !at.reminded && len(seen) < call.MaxSeen {
+			seen = append(seen, call.Cursor{Sender: stream.Sender, Nonce: stream.Nonce, Number: at.yielded.Number})
+		}
+	}
+	return seen
+}
+
 func invalidRun(problem string) error {
 	return fmt.Errorf("%w: a run of mail %s", chain.ErrInvalid, problem)
 }
@@ -65,7 +82,7 @@ func invalidRun(problem string) error {
 // open verifies a run, and returns the letters in it that are new. They follow the
 // cursor, or opened, which the reader has yet to yield, or else mail that the
 // recipient itself acknowledged elsewhere.
-func (in *inbox) open(ctx context.Context, from *member, run *call.Run, opened mail.Position) ([]Letter, error) {
+func (in *inbox) open(ctx context.Context, from *member, run *call.Run, opened mail.Position, checked map[certified]bool) ([]Letter, error) {
 	n, a := in.c.network, &run.Attestation
 	if a.Stream.Recipient != in.c.Identity().Address() {
 		return nil, invalidRun("is for someone else")
@@ -103,7 +120,7 @@ func (in *inbox) open(ctx context.Context, from *member, run *call.Run, opened m
 	if position != a.Position {
 		return nil, invalidRun("does not lead to its attestation")
 	}
-	if err := in.genuine(ctx, from, a); err != nil {
+	if err := in.genuine(ctx, from, a, checked); err != nil {
 		return nil, err
 	}
 	key, err := in.key()
@@ -115,11 +132,25 @@ func (in *inbox) open(ctx context.Context, from *member, run *call.Run, opened m
 
 var errSkipped = errors.New("the node skipped mail that was never acknowledged")
 
-func (in *inbox) genuine(ctx context.Context, from *member, a *mail.Attestation) error {
+// certified is all that the verdict on an attestation depends on, once its certificate is good.
+type certified struct {
+	digest quorum.Hash
+	key    chain.Ref
+	box    mail.Box
+	owner  address.Address
+}
+
+// genuine verifies an attestation, unless one of the same round is among those checked.
+func (in *inbox) genuine(ctx context.Context, from *member, a *mail.Attestation, checked map[certified]bool) error {
+	round := certified{a.Digest(in.c.network), a.Key, a.Box, a.Stream.Owner(a.Box)}
+	if checked[round] {
+		return nil
+	}
 	_, _, err := in.c.trust.keyOf(ctx, from, a, &chain.Proof{})
 	if err == nil {
 		in.c.trust.with(func(v *chain.Verifier) { err = a.VerifyGenuine(in.c.network, v, time.Now()) })
 	}
+	checked[round] = err == nil
 	return err
 }
 
@@ -143,6 +174,11 @@ func (in *inbox) remind(ctx context.Context, m *member, runs []call.Run) {
 		stream := run.Attestation.Stream
 		if acked := in.cursor(stream).acked; len(run.Messages) > 0 && run.Messages[0].Number() <= acked.Number && acked.Number > 0 {
 			acks = append(acks, mail.NewAck(in.c.network, in.c.config.Secret, stream, acked))
+			in.mu.Lock()
+			at := in.cursors[stream]
+			at.reminded = true
+			in.cursors[stream] = at
+			in.mu.Unlock()
 		}
 	}
 	if len(acks) > 0 {

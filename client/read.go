@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"sync"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/call"
@@ -17,6 +18,13 @@ import (
 const (
 	soonestAudit = 2 * time.Second
 	latestAudit  = 16 * time.Second
+)
+
+// A drain is slow if readPatience brings less than leastPace bytes, where each
+// letter counts letterWeight more than its payload. So a trickle cannot hold it to one member.
+const (
+	leastPace    = 32 << 10
+	letterWeight = 1 << 10
 )
 
 var (
@@ -82,7 +90,7 @@ type news struct {
 }
 
 // subscribe reads from the best member that is not ruled out, if there is one.
-func (r *reader) subscribe(ruledOut func(*member) bool) *subscription {
+func (r *reader) subscribe(ruledOut func(*member) bool, seen call.Seen) *subscription {
 	m, err := r.c.section.pick(r.ctx, ruledOut)
 	if err != nil {
 		if r.ctx.Err() == nil && !errors.Is(err, errNoMember) {
@@ -100,13 +108,14 @@ func (r *reader) subscribe(ruledOut func(*member) bool) *subscription {
 			}
 		}
 	}
-	go func() { report(news{err: r.listen(ctx, m, report)}) }()
+	go func() { report(news{err: r.listen(ctx, m, seen, report)}) }()
 	return s
 }
 
-func (r *reader) listen(ctx context.Context, m *member, report func(news)) error {
+func (r *reader) listen(ctx context.Context, m *member, seen call.Seen, report func(news)) error {
 	c, opened := r.c, map[mail.Stream]mail.Position{}
-	for event, err := range m.remote().Read(ctx, mail.NewPass(c.network, c.config.Secret, m.Key, time.Now())) {
+	request := call.Read{Pass: mail.NewPass(c.network, c.config.Secret, m.Key, time.Now()), Seen: seen}
+	for event, err := range m.remote().Read(ctx, request) {
 		if err != nil {
 			return err
 		}
@@ -116,9 +125,10 @@ func (r *reader) listen(ctx context.Context, m *member, report func(news)) error
 			continue
 		}
 		c.inbox.remind(ctx, m, batch.Runs)
+		checked := map[certified]bool{}
 		for _, run := range batch.Runs {
 			stream := run.Attestation.Stream
-			letters, err := c.inbox.open(ctx, m, &run, opened[stream])
+			letters, err := c.inbox.open(ctx, m, &run, opened[stream], checked)
 			if err != nil {
 				return err
 			}
@@ -171,7 +181,7 @@ func (r *reader) drop(s *subscription, err error) {
 func (r *reader) follow() error {
 	for failures := 0; ; {
 		start := time.Now()
-		if s := r.subscribe(nil); s != nil {
+		if s := r.subscribe(nil, nil); s != nil {
 			if err := r.followOne(s); err != nil {
 				return err
 			}
@@ -209,7 +219,7 @@ func (r *reader) followOne(primary *subscription) error {
 				return nil
 			}
 			endAudit()
-			if auditor = r.subscribe(func(m *member) bool { return audited[m] }); auditor != nil {
+			if auditor = r.subscribe(func(m *member) bool { return audited[m] }, nil); auditor != nil {
 				audited[auditor.member] = true
 			} else {
 				audited = map[*member]bool{primary.member: true}
@@ -226,13 +236,13 @@ func (r *reader) followOne(primary *subscription) error {
 	}
 }
 
-// drain reads from enough members at once to include an honest one. It adds
-// another for each that fails, and more whenever those that it has are slow.
+// drain reads from one member, and then has enough of them to include an honest one say whether
+// there is more. It adds another for each that fails, and more whenever those that it has are slow.
 func (r *reader) drain() error {
 	done, asked := map[*member]bool{}, map[*member]bool{}
-	open := map[*subscription]bool{}
+	open, served := map[*subscription]bool{}, map[mail.Stream]bool{}
 	timer := time.NewTimer(readPatience)
-	for spare := 0; ; {
+	for spare, paced := 0, 0; ; {
 		needed := r.c.section.witnesses()
 		for m := range done {
 			if r.c.section.has(m) {
@@ -242,33 +252,46 @@ func (r *reader) drain() error {
 		if needed <= 0 {
 			return nil
 		}
+		if len(done) == 0 {
+			needed = 1
+		}
+		seen := sync.OnceValue(func() call.Seen { return r.c.inbox.seen(served) })
 		for len(open) < needed+spare {
-			s := r.subscribe(func(m *member) bool { return asked[m] })
+			s := r.subscribe(func(m *member) bool { return asked[m] }, seen())
 			if s == nil {
 				break
 			}
 			open[s], asked[s.member] = true, true
-			needed = max(needed, r.c.section.witnesses()-len(done)) // the first pick may have found the section
 		}
 		n, err := r.next(timer)
 		switch {
 		case err != nil:
 			return err
 		case n.from == nil:
-			spare += needed
+			spare += max(needed, len(open))
 			asked = maps.Clone(done)
 			for s := range open {
 				asked[s.member] = true
 			}
 			timer.Reset(readPatience)
-		case len(n.letters) > 0:
-			timer.Reset(readPatience)
 		case n.caughtUp:
+			if len(done) == 0 {
+				timer.Reset(readPatience)
+			}
 			done[n.from.member] = true
 			n.from.hangUp()
 			delete(open, n.from)
 		case n.err != nil:
 			delete(open, n.from)
+		default:
+			served[n.stream] = true
+			for i := range n.letters {
+				paced += letterWeight + len(n.letters[i].Message.Payload)
+			}
+			if paced >= leastPace {
+				paced = 0
+				timer.Reset(readPatience)
+			}
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -143,6 +144,15 @@ func TestBadMembersCannotChangeWhatIsRead(t *testing.T) {
 			claim := mail.Claim{Box: mail.Inbox, Stream: m.Stream, Position: position}
 			*run = call.Run{Messages: []mail.Message{m}, Attestation: w.attest(w.chain.At("11"), 2, claim)}
 		}),
+		"borrows the certificate of a good run": func(w *world, n *node) {
+			n.conduct = altering(func(e call.Mail) call.Event {
+				good := e.Runs[0]
+				after := good.Messages[len(good.Messages)-1].Position(w.chain.Network)
+				m, position := mail.NewMessage(w.chain.Network, alice(), good.Attestation.Stream, after, []byte("rival"))
+				good.Attestation.Position = position
+				return call.Mail{Runs: append(e.Runs, call.Run{Messages: []mail.Message{m}, Attestation: good.Attestation})}
+			})
+		},
 		"serves someone else's mail": runs(func(w *world, run *call.Run) {
 			stream := mail.Stream{Sender: alice().Public(), Recipient: sha256.Sum256(nil)}
 			m, position := mail.NewMessage(w.chain.Network, alice(), stream, mail.Position{}, []byte("not yours"))
@@ -204,6 +214,40 @@ func TestDrainNeedsOnlyMoreThanAThird(t *testing.T) {
 		if err == nil {
 			w.Error("two members, who may both be hostile, ended a drain")
 		}
+	})
+}
+
+func TestADrainIsServedEachLetterOnce(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.post("1", "2", "3", "4", "5")
+		members, reader := w.members(bob()), w.connected(client.Config{Secret: bob()})
+		var served atomic.Int64
+		w.do(func() {
+			for _, m := range members {
+				m.conduct = altering(func(e call.Mail) call.Event {
+					served.Add(int64(len(e.Runs[0].Messages)))
+					return e
+				})
+			}
+		})
+		if w.expect(reader.Drain(w.within(time.Minute)), "1", "2", "3", "4", "5"); served.Load() != 5 {
+			w.Errorf("%d letters were served", served.Load())
+		}
+	})
+}
+
+func TestATrickleDoesNotHoldUpADrain(t *testing.T) {
+	inWorld(t, func(w *world) {
+		texts := slices.Repeat([]string{"letter"}, 40)
+		w.post(texts...)
+		members, reader := w.members(bob()), w.connected(client.Config{Secret: bob()})
+		w.do(func() {
+			members[0].conduct = altering(func(e call.Mail) call.Event {
+				time.Sleep(800 * time.Millisecond)
+				return e
+			})
+		})
+		w.expect(reader.Drain(w.within(5*time.Second)), texts...)
 	})
 }
 

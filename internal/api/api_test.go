@@ -125,7 +125,7 @@ func TestStatusArrivesWhole(t *testing.T) {
 func TestAReaderAsksForMoreAndHangsUp(t *testing.T) {
 	backend := scripted{events: []call.Event{call.Mail{}, call.CaughtUp{}}, endless: true, heard: make(chan call.Request, 3)}
 	remote, _ := serve(t, backend)
-	for event, err := range remote.Read(t.Context(), mail.Pass{}) {
+	for event, err := range remote.Read(t.Context(), call.Read{}) {
 		if _, done := event.(call.CaughtUp); done || err != nil {
 			break
 		}

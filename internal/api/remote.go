@@ -84,8 +84,8 @@ func (r Remote) Receipt(ctx context.Context, request call.Receipt) (call.Deliver
 }
 
 // Read is like Send, for a call.Read.
-func (r Remote) Read(ctx context.Context, pass mail.Pass) iter.Seq2[call.Event, error] {
-	return events(ctx, r.service.Read, &pb.ReadRequest{Pass: wire.Encode(&pass)}, decodeReadResponse)
+func (r Remote) Read(ctx context.Context, request call.Read) iter.Seq2[call.Event, error] {
+	return events(ctx, r.service.Read, &pb.ReadRequest{Pass: wire.Encode(&request.Pass), Seen: wire.Encode(&request.Seen)}, decodeReadResponse)
 }
 
 func events[Q, R any](ctx context.Context, open func(context.Context, *Q) (*connect.ServerStreamForClient[R], error),

@@ -100,7 +100,7 @@ func (s server) Receipt(ctx context.Context, r *pb.ReceiptRequest) (*pb.ReceiptR
 
 func (s server) Read(ctx context.Context, r *pb.ReadRequest, stream *connect.ServerStream[pb.ReadResponse]) error {
 	d := new(decoder)
-	request := call.Read{Pass: decode[mail.Pass](d, r.GetPass())}
+	request := call.Read{Pass: decode[mail.Pass](d, r.GetPass()), Seen: decodeOrZero[call.Seen](d, r.GetSeen())}
 	return s.relay(ctx, d, request, func(event call.Event) error {
 		switch e := event.(type) {
 		case call.Mail:

@@ -5,10 +5,13 @@
 package call
 
 import (
+	"bytes"
+	"cmp"
 	"time"
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -54,6 +57,35 @@ type Receipt struct {
 // from its first unacknowledged message, so a reader must skip what it has seen.
 type Read struct {
 	Pass mail.Pass
+	Seen Seen // is left out of the mail that is waiting
+}
+
+// Seen says how far a reader has come in some of its streams.
+type Seen []Cursor
+
+// MaxSeen keeps a Read within the size of a request.
+const MaxSeen = 1 << 16
+
+// Code implements the canonical encoding.
+func (s *Seen) Code(c *wire.Coder) { wire.List(c, (*[]Cursor)(s), MaxSeen) }
+
+// Cursor is the number of a message in a stream whose recipient goes without saying.
+type Cursor struct {
+	Sender quorum.PublicKey
+	Nonce  [8]byte
+	Number uint64
+}
+
+// Code implements the canonical encoding.
+func (m *Cursor) Code(c *wire.Coder) {
+	m.Sender.Code(c)
+	c.Fixed(m.Nonce[:])
+	c.Uint(&m.Number)
+}
+
+// Compare orders cursors by their streams.
+func (m Cursor) Compare(other Cursor) int {
+	return cmp.Or(bytes.Compare(m.Sender[:], other.Sender[:]), bytes.Compare(m.Nonce[:], other.Nonce[:]))
 }
 
 // More says that the last Mail of the same call has been taken.

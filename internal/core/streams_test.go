@@ -3,6 +3,7 @@ package core_test
 import (
 	"errors"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -216,6 +217,31 @@ func TestAMemberThatIsCutOffDoesNotCallAMailboxEmpty(t *testing.T) {
 	id := w.call(member, call.Read{Pass: mail.NewPass(w.Network, application("recipient", 3), member.Key, w.now)})
 	if w.run(time.Minute); !errors.Is(w.outcome(id), mail.ErrUnavailable) || len(w.events[id]) != 1 {
 		t.Errorf("the reader got %d events, and: %v", len(w.events[id]), w.outcome(id))
+	}
+}
+
+func TestAReaderIsNotServedWhatItHasSeen(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	s, member := w.writer(0), w.nodes[seats]
+	w.call(w.nodes[0], call.Send{Messages: s.write(3, 10)})
+	w.run(time.Second)
+	pass := mail.NewPass(w.Network, application("recipient", 3), member.Key, w.now)
+	for seen, want := range [][]uint64{{1, 2, 3}, {2, 3}, {3}, nil, nil} {
+		other := call.Cursor{Sender: s.stream.Sender, Nonce: [8]byte{0xff}, Number: 9}
+		id := w.call(member, call.Read{Pass: pass, Seen: call.Seen{other, {Sender: s.stream.Sender, Nonce: s.stream.Nonce, Number: uint64(seen)}}})
+		w.run(time.Second)
+		var got []uint64
+		for _, event := range w.events[id] {
+			if served, ok := event.(call.Mail); ok {
+				for _, m := range served.Runs[0].Messages {
+					got = append(got, m.Number())
+				}
+			}
+		}
+		if !slices.Equal(got, want) || len(w.events[id]) == 0 {
+			t.Errorf("having seen %d, the reader got %v in %d events", seen, got, len(w.events[id]))
+		}
 	}
 }
 

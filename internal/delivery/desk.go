@@ -53,6 +53,7 @@ type Desk struct {
 	readers   map[call.ID]*reader
 	mailboxes map[address.Address][]*reader
 	stirred   []*reader
+	serving   int // bytes of the Mail that is on its way to readers
 	earlyAcks int
 }
 

@@ -19,6 +19,10 @@ const (
 	// One Mail event holds at most about this much, so a slow reader costs no more.
 	mailBytes = 512 << 10
 	mailRuns  = peer.MaxItems
+	// Readers share servedBytes, since a Mail is copied thrice on its way out. Each
+	// has leastMailBytes whatever the others hold, so that slow ones hold up nobody.
+	servedBytes    = 2 << 20
+	leastMailBytes = 32 << 10
 	// witnessRetry is the pause after too few members would sign for a run.
 	witnessRetry = time.Second
 	// witnessTries is how often a run may hold up CaughtUp. After that this node is
@@ -38,6 +42,7 @@ type reader struct {
 	backlog   int           // boxes that must be sent before CaughtUp
 
 	busy     bool // a Mail is being prepared, or has not been taken yet
+	bytes    int  // of that Mail
 	caughtUp bool
 	stirred  bool
 	timer    env.Timer
@@ -64,10 +69,18 @@ func (d *Desk) Read(id call.ID, request call.Read) {
 		d.Env.Refuse(id, err)
 		return
 	}
-	r := &reader{id: id, recipient: recipient, boxes: map[stream.Slot]*unread{}, due: d.Ledger.Unread(recipient)}
-	for _, slot := range r.due {
-		r.boxes[slot] = &unread{due: true, backlog: true}
-	}
+	r := &reader{id: id, recipient: recipient, boxes: map[stream.Slot]*unread{}}
+	seen := slices.SortedFunc(slices.Values(request.Seen), call.Cursor.Compare)
+	d.Ledger.Unread(recipient, func(s *stream.Summary) {
+		var sent uint64
+		if i, ok := slices.BinarySearchFunc(seen, call.Cursor{Sender: s.Stream.Sender, Nonce: s.Stream.Nonce}, call.Cursor.Compare); ok {
+			sent = seen[i].Number
+		}
+		if sent < s.Head.Number {
+			slot := s.Slot()
+			r.boxes[slot], r.due = &unread{sent: sent, due: true, backlog: true}, append(r.due, slot)
+		}
+	})
 	r.backlog = len(r.due)
 	d.readers[id], d.mailboxes[recipient] = r, append(d.mailboxes[recipient], r)
 	d.stir(r)
@@ -84,9 +97,15 @@ func (d *Desk) reads(recipient address.Address) error {
 // More says that a reader has taken its last Mail.
 func (d *Desk) More(id call.ID) {
 	if r, ok := d.readers[id]; ok {
-		r.busy = false
+		d.rest(r)
 		d.stir(r)
 	}
+}
+
+// rest notes that a reader has no Mail on its way.
+func (d *Desk) rest(r *reader) {
+	d.serving -= r.bytes
+	r.busy, r.bytes = false, 0
 }
 
 func (d *Desk) announce(slot stream.Slot, recipient address.Address) {
@@ -115,6 +134,7 @@ func (d *Desk) stir(r *reader) {
 
 func (d *Desk) dismiss(r *reader) {
 	d.Env.Stop(&r.timer)
+	d.rest(r)
 	delete(d.readers, r.id)
 	d.mailboxes[r.recipient] = slices.DeleteFunc(d.mailboxes[r.recipient], func(other *reader) bool { return other == r })
 	if len(d.mailboxes[r.recipient]) == 0 {
@@ -168,7 +188,8 @@ func (d *Desk) prepare(r *reader) {
 		}
 	}
 	r.busy = true
-	for size, count := 0, 0; len(r.due) > 0 && size < mailBytes && count < mailRuns; count++ {
+	room := min(max((servedBytes-d.serving)/2, leastMailBytes), mailBytes)
+	for count := 0; len(r.due) > 0 && r.bytes < room && count < mailRuns; count++ {
 		slot := r.due[0]
 		box := r.boxes[slot]
 		r.due, box.due = r.due[1:], false
@@ -177,7 +198,7 @@ func (d *Desk) prepare(r *reader) {
 			r.done(box)
 			continue
 		}
-		run := call.Run{Messages: d.Ledger.First(e, box.sent, e.Head.Number, mailBytes-size)}
+		run := call.Run{Messages: d.Ledger.First(e, box.sent, e.Head.Number, room-r.bytes)}
 		if len(run.Messages) == 0 {
 			continue // the store has failed
 		}
@@ -185,7 +206,8 @@ func (d *Desk) prepare(r *reader) {
 			run.Ack = e.Ack
 		}
 		for i := range run.Messages {
-			size += stream.Size(&run.Messages[i])
+			size := stream.Size(&run.Messages[i])
+			r.bytes, d.serving = r.bytes+size, d.serving+size
 		}
 		end, _ := d.Ledger.Position(e, run.Messages[len(run.Messages)-1].Number())
 		request := &round.Request{Box: mail.Inbox, Stream: e.Stream, After: end.Number, Position: end, Witness: true}
@@ -247,9 +269,10 @@ func (d *Desk) hand(r *reader, runs []call.Run, failed []stream.Slot) {
 			d.stir(r)
 		})
 	}
-	if r.busy = len(runs) > 0; r.busy {
+	if len(runs) > 0 {
 		d.Env.Reply(r.id, call.Mail{Runs: runs}, false)
 	} else {
+		d.rest(r)
 		d.stir(r)
 	}
 }

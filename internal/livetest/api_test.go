@@ -156,7 +156,7 @@ func onlyTheRecipient(l *live) {
 		"made for another node": mail.NewPass(n, bob, members[1].Key, time.Now()),
 		"made long ago":         mail.NewPass(n, bob, node.Key, time.Now().Add(-time.Hour)),
 	} {
-		for event, err := range remote.Read(l.ctx, pass) {
+		for event, err := range remote.Read(l.ctx, call.Read{Pass: pass}) {
 			if !errors.Is(err, mail.ErrSignature) {
 				l.Fatalf("a pass %s got %T, %v", name, event, err)
 			}

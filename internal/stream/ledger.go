@@ -117,18 +117,18 @@ func (l *Ledger) Each(p address.Prefix, visit func(Slot, *Entry) bool) {
 	})
 }
 
-// Unread returns the slots of a recipient's inboxes that hold mail.
-func (l *Ledger) Unread(recipient address.Address) (slots []Slot) {
+// Unread visits a recipient's inboxes that hold mail. Visit must not write, nor keep its argument.
+func (l *Ledger) Unread(recipient address.Address, visit func(*Summary)) {
 	if l.mailboxes[recipient] == 0 {
-		return nil
+		return
 	}
-	l.Each(recipient.Prefix(chain.MaxDepth), func(slot Slot, e *Entry) bool {
-		if e.Box == mail.Inbox && e.Stream.Recipient == recipient && e.Held() > 0 {
-			slots = append(slots, slot)
+	var s Summary
+	l.scan(recipient.Prefix(chain.MaxDepth), func(data []byte) bool {
+		if decode(data, &s); s.Box == mail.Inbox && s.Stream.Recipient == recipient && s.Held() > 0 {
+			visit(&s)
 		}
 		return true
 	})
-	return slots
 }
 
 func (l *Ledger) save(slot Slot, before, after *Entry) {

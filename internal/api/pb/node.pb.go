@@ -714,6 +714,7 @@ func (x *Hop) GetTook() *durationpb.Duration {
 type ReadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pass          []byte                 `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"` // Pass
+	Seen          []byte                 `protobuf:"bytes,2,opt,name=seen,proto3" json:"seen,omitempty"` // Seen: what the reader has had from other members
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -751,6 +752,13 @@ func (*ReadRequest) Descriptor() ([]byte, []int) {
 func (x *ReadRequest) GetPass() []byte {
 	if x != nil {
 		return x.Pass
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetSeen() []byte {
+	if x != nil {
+		return x.Seen
 	}
 	return nil
 }
@@ -1621,9 +1629,10 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\x03Hop\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\fR\x04node\x12-\n" +
-	"\x04took\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04took\"!\n" +
+	"\x04took\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04took\"5\n" +
 	"\vReadRequest\x12\x12\n" +
-	"\x04pass\x18\x01 \x01(\fR\x04pass\"R\n" +
+	"\x04pass\x18\x01 \x01(\fR\x04pass\x12\x12\n" +
+	"\x04seen\x18\x02 \x01(\fR\x04seen\"R\n" +
 	"\fReadResponse\x12%\n" +
 	"\x04runs\x18\x01 \x03(\v2\x11.lanternet.v1.RunR\x04runs\x12\x1b\n" +
 	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp\"k\n" +
