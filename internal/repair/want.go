@@ -38,7 +38,8 @@ type want struct {
 }
 
 type claim struct {
-	stream.Summary
+	// The summary is shared with the want's other claims that say the same, as nearly all do.
+	*stream.Summary
 	session  *session
 	blocking bool // the session waits for it; a mere release is not worth waiting for
 	tried    bool
@@ -57,7 +58,7 @@ func (r *Repair) claim(s *session, slot stream.Slot, summary *stream.Summary) {
 	if r.lapsed(s.goal) && summary.Attested().Number > e.Attested().Number {
 		return
 	}
-	c := &claim{Summary: *summary, session: s, blocking: !r.covers(e, summary)}
+	c := &claim{session: s, blocking: !r.covers(e, summary)}
 	if !c.blocking && (summary.Released.Number <= e.Released.Number || len(s.queue) >= maxClaims) {
 		return
 	}
@@ -69,6 +70,7 @@ func (r *Repair) claim(s *session, slot stream.Slot, summary *stream.Summary) {
 	if slices.ContainsFunc(w.claims, func(old *claim) bool { return old.session == s }) {
 		return // only a liar lists a box twice, and weighing thousands of claims would take minutes
 	}
+	c.Summary = w.share(summary)
 	wasWitnessed := w.witnessed(c.Attested())
 	w.claims = append(w.claims, c)
 	if c.blocking {
@@ -78,6 +80,16 @@ func (r *Repair) claim(s *session, slot stream.Slot, summary *stream.Summary) {
 		w.retry()
 	}
 	r.assign(w)
+}
+
+// share returns a copy of a summary, or the one that an earlier claim has.
+func (w *want) share(summary *stream.Summary) *stream.Summary {
+	for _, c := range w.claims {
+		if *c.Summary == *summary {
+			return c.Summary
+		}
+	}
+	return new(*summary)
 }
 
 // lapsed reports whether neither a goal's roster nor evidence from its time can be
@@ -306,7 +318,7 @@ func (r *Repair) settle(w *want) {
 				return true
 			}
 			if c.blocking {
-				return r.covers(e, &c.Summary)
+				return r.covers(e, c.Summary)
 			}
 			return c.Released.Number <= e.Released.Number || (c.tried && w.source != c.session)
 		})
