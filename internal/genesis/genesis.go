@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternet/lanternet/address"
@@ -56,6 +57,7 @@ type Genesis struct {
 	root    *branch
 	secrets map[quorum.PublicKey]*quorum.Secret
 	heads   []*chain.Key
+	extras  [extras]atomic.Pointer[quorum.Secret] // made when first needed
 }
 
 // Section is one section as it stands at Config.Now.

@@ -98,11 +98,32 @@ func (g *Genesis) history(s *Section) ([]draft, *chain.Key) {
 	return drafts, key
 }
 
+// extras is how many former members all sections draw theirs from, each in its own order. A key for
+// every one would be a quarter of the work of seeding a large network. It is a power of two, so that an odd
+// stride repeats none, and far more than a verifier caches, so that histories are no cheaper to check.
+const extras = 1 << 15
+
+func (g *Genesis) extra(i int) *quorum.Secret {
+	secret := g.extras[i].Load()
+	if secret == nil {
+		secret = quorum.NewSecret(sha256.Sum256(fmt.Appendf(nil, "lanternet/genesis/%x/extra/%d", g.config.Seed, i)))
+		g.extras[i].Store(secret)
+	}
+	return secret
+}
+
 // succession returns a section's first former members, and then its present ones.
 func (g *Genesis) succession(s *Section, former int) []seat {
 	line := make([]seat, 0, former+len(s.Census.Members))
+	draw := g.derive("extras", s, 0)
+	first, stride := int(binary.BigEndian.Uint16(draw[:])), int(binary.BigEndian.Uint16(draw[2:])|1)
 	for i := range former {
-		secret := quorum.NewSecret(g.derive("member", s, i))
+		var secret *quorum.Secret
+		if i < g.config.Params.MaxSeats || i >= extras { // the first sit together with other sections', before the splits
+			secret = quorum.NewSecret(g.derive("member", s, i))
+		} else {
+			secret = g.extra((first + i*stride) % extras)
+		}
 		line = append(line, seat{chain.Node{Contact: chain.Contact{Key: secret.Public()}, Address: s.branch.prefix.First()}, secret})
 	}
 	for _, member := range s.Census.Members {

@@ -90,15 +90,24 @@ func (w *Workload) Plan(params chain.Params) *Plan {
 func (w *Workload) identities(role string, count, end int) []Identity {
 	tree := LopsidedTree(w.Lopsided)
 	ids := make([]Identity, 0, count)
+	var table *keyTable
+	if count >= manyKeys {
+		table = newKeyTable()
+	}
 	for drawn := 0; len(ids) < count; drawn += count {
 		// Only the new ones are sifted, and in place: there may be a million.
 		kept := len(ids)
 		ids = slices.Grow(ids, count)[:kept+count]
-		genesis.Each(count, func(i int) {
-			id := Identity{Seed: w.Derive(role, drawn+i)}
-			id.Key = quorum.NewSecret(id.Seed).Public()
-			id.Address = mail.AddressOf(id.Key)
-			ids[kept+i] = id
+		batches := slices.Collect(slices.Chunk(ids[kept:], keyBatch))
+		genesis.Each(len(batches), func(b int) {
+			batch := batches[b]
+			for i := range batch {
+				batch[i] = Identity{Seed: w.Derive(role, drawn+b*keyBatch+i)}
+			}
+			table.fill(batch)
+			for i := range batch {
+				batch[i].Address = mail.AddressOf(batch[i].Key)
+			}
 		})
 		elsewhere := func(id Identity) bool { return !tree[end*(len(tree)-1)].Contains(id.Address) }
 		ids = ids[:min(count, kept+len(slices.DeleteFunc(ids[kept:], elsewhere)))]
