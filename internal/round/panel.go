@@ -14,6 +14,10 @@ import (
 const (
 	// spares are asked beyond the quorum, so that a slow or dead member or two cost no second trip.
 	spares = 2
+	// They are a tenth of a round's frames and syncs. So from this linger on, when time is being
+	// traded for CPU anyway, they are asked only for sparesFor after a member has stopped answering.
+	leanLinger = 50 * time.Millisecond
+	sparesFor  = 10 * time.Second
 	// Everyone is asked this often, so that those who were slow get another chance.
 	everyoneEvery = 30 * time.Second
 	// And in a node's first rounds, whose votes also pay for handshakes.
@@ -33,7 +37,7 @@ type panelist struct {
 	offers    []peer.Offer
 	voided    time.Time // when it last disowned its offers
 	barred    time.Time // until when
-	straggled time.Time // when it last cost a round its joint signature
+	straggled time.Time // when it last held up a round
 	demoted   time.Time // when it was last put behind those that keep up
 }
 
@@ -46,6 +50,7 @@ type panel struct {
 	usual    time.Duration // how long rounds have really been taking
 	rounds   int           // since the node started
 	everyone time.Time     // when all were last asked
+	missed   time.Time     // when one who was asked was last found gone
 	key      quorum.Hash   // for which the seats below were chosen
 	signers  quorum.Seats
 	asked    quorum.Seats
@@ -82,8 +87,8 @@ func (m *panelist) voted(took time.Duration, offers []peer.Offer) (late time.Dur
 	return took - min(m.fastest[0], m.fastest[1])
 }
 
-// straggled notes that a member has cost a round its joint signature. If it has done so
-// lately too, the signers are drawn again. Once is not enough, since verifiers pay for each new set.
+// straggled notes that a member has held up a round, or cost it its joint signature. If it has done so
+// lately too, the signers are drawn again. Once is not enough, since the next may be farther away.
 func (p *panel) straggled(now time.Time, key quorum.PublicKey) {
 	m := p.member(key)
 	if now.Sub(m.straggled) < everyoneEvery/2 {
@@ -96,16 +101,20 @@ func (p *panel) straggled(now time.Time, key quorum.PublicKey) {
 func (p *panel) finished(took time.Duration) { p.usual += (min(took, repeatAfter) - p.usual) / 4 }
 
 // choose returns the signers, who are a quorum, all who are asked, and how long
-// to wait before asking the rest. A verifier pays for each new set of signers,
-// so the set is kept for as long as it answers.
-func (p *panel) choose(now time.Time, own *atlas.Section) (signers, asked quorum.Seats, patience time.Duration) {
+// to wait before asking the rest. The signers are kept for as long as they answer.
+func (p *panel) choose(now time.Time, own *atlas.Section, lean bool) (signers, asked quorum.Seats, patience time.Duration) {
 	p.rounds++
 	period := now.Sub(p.everyone) >= everyoneEvery
 	gone := func(key quorum.PublicKey) bool { return p.delay(now, key) == unknown }
-	if p.rounds > 1 && (period || p.rounds <= firstRounds || p.signers == 0 || p.key != own.Ref.ID || slices.ContainsFunc(own.Roster.Members(p.asked), gone)) {
+	if p.key == own.Ref.ID && slices.ContainsFunc(own.Roster.Members(p.asked), gone) {
+		p.missed, p.key = now, quorum.Hash{}
+	}
+	if p.rounds > 1 && (period || p.rounds <= firstRounds || p.signers == 0 || p.key != own.Ref.ID) {
 		p.draw(now, own)
 	}
-	asked = p.asked
+	if asked = p.asked; lean && now.Sub(p.missed) >= sparesFor {
+		asked = p.signers
+	}
 	if period || p.signers == 0 || p.rounds < firstRounds {
 		asked = everyone(own)
 	}

@@ -236,7 +236,7 @@ func (r *Rounds) propose(own *atlas.Section) (full bool) {
 	round := &round{id: r.next, section: *own, need: own.Roster.Quorum(), since: r.env.Now}
 	m := &peer.Propose{Key: own.Ref, Round: round.id}
 	var claims []mail.Claim
-	all, size := false, 0
+	all, news, size := false, false, 0
 	for len(r.queue) > 0 && len(claims) < peer.MaxItems && size < batchBytes {
 		request := r.queue[0]
 		if len(claims) > 0 && (request.alone || round.requests[0].alone || request.Witness != round.requests[0].Witness) {
@@ -262,8 +262,10 @@ func (r *Rounds) propose(own *atlas.Section) (full bool) {
 		round.requests, round.items, claims = append(round.requests, request), append(round.items, item), append(claims, item.Claim())
 		size += r.fill(&item, e, request.After)
 		m.Items = append(m.Items, item)
+		all = all || request.Everyone || request.alone
 		// All must hear if the far section is about to learn our key, or they would tell it again.
-		all = all || request.Everyone || request.alone || r.atlas.Untold(r.far(item.Claim()), own.Ref)
+		// They need not vote: in a large network that is nearly every round.
+		news = news || r.atlas.Untold(r.far(item.Claim()), own.Ref)
 		if request.Proof != nil {
 			m.Proofs, request.Proof = append(m.Proofs, *request.Proof), nil
 		}
@@ -280,7 +282,7 @@ func (r *Rounds) propose(own *atlas.Section) (full bool) {
 	r.rounds[round.id] = round
 	r.young, r.inFlight = r.young+1, r.inFlight+len(claims)
 	r.env.Set(&round.timer, repeatAfter, func() { r.repeat(round) })
-	r.open(round, m, all, size > maxHeldProposal)
+	r.open(round, m, all, news, size > maxHeldProposal)
 	return len(claims) == peer.MaxItems || size >= batchBytes
 }
 

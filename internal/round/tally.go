@@ -17,16 +17,18 @@ const (
 	// Each claim has a client and a section that will check the certificate, so a large round waits longer.
 	claimGrace    = 2 * time.Millisecond
 	maxClaimGrace = 150 * time.Millisecond
+	// On busy machines every member is late at times, by up to about this many times the median.
+	stragglerLags = 8
 	// lateRounds is how many finished rounds are remembered, to time the votes that come after.
 	lateRounds = 32
 )
 
 // open sends a round to those who are to vote. The other members get an
 // inbox's messages too, for their readers, but need neither sync nor answer. Of
-// an outbox they need only hear the receipt.
-func (r *Rounds) open(round *round, m *peer.Propose, all, large bool) {
+// an outbox they need only hear the receipt, unless the round is news to them all.
+func (r *Rounds) open(round *round, m *peer.Propose, all, news, large bool) {
 	own, now := &round.section, r.env.Now
-	signers, asked, patience := r.panel.choose(now, own)
+	signers, asked, patience := r.panel.choose(now, own, r.linger() >= leanLinger)
 	if all || round.need != own.Roster.Quorum() {
 		asked = everyone(own)
 	}
@@ -46,9 +48,9 @@ func (r *Rounds) open(round *round, m *peer.Propose, all, large bool) {
 		}
 	}
 	round.asked, round.short = m.Voters, m.Short
-	r.opened[round.id%lateRounds] = opening{id: round.id, roster: own.Roster, voters: m.Voters, short: m.Short}
+	r.opened[round.id%lateRounds] = opening{id: round.id, roster: own.Roster, voters: m.Voters, short: m.Short, lean: asked == signers}
 	audience := m.Voters
-	if slices.ContainsFunc(m.Items, func(item peer.Item) bool { return item.Box == mail.Inbox }) {
+	if news || slices.ContainsFunc(m.Items, func(item peer.Item) bool { return item.Box == mail.Inbox }) {
 		audience = everyone(own)
 	}
 	r.hold(round, m, audience&^self, large || round.need != own.Roster.Quorum())
@@ -66,6 +68,7 @@ type opening struct {
 	roster quorum.Roster
 	voters quorum.Seats // that have yet to answer
 	short  quorum.Seats
+	lean   bool // only the signers were asked
 }
 
 // sent notes that a round's proposal has left for some seats.
@@ -141,7 +144,11 @@ func (r *Rounds) Vote(from quorum.PublicKey, m *peer.Vote) {
 	if seat := o.roster.Seat(from); o.id == m.Round && seat >= 0 && o.voters.Has(seat) && !o.at[seat].IsZero() && r.atlas.Own().Roster.Has(from) {
 		o.voters &^= 1 << seat
 		member := r.panel.member(from)
-		r.env.Gauge.Late(r.env.Now, from, member.voted(r.env.Now.Sub(o.at[seat]), m.Offers))
+		late := member.voted(r.env.Now.Sub(o.at[seat]), m.Offers)
+		if o.lean && late > r.linger()/3+stragglerLags*r.env.Lag() {
+			r.panel.straggled(r.env.Now, from) // there was no spare to show it up
+		}
+		r.env.Gauge.Late(r.env.Now, from, late)
 		if _, able := r.env.Net.Cosigner(); able && o.short.Has(seat) && len(m.Offers) == 0 {
 			member.bar(r.env.Now)
 		}
