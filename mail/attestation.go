@@ -139,12 +139,13 @@ func (a *Attestation) VerifyGenuine(n *chain.Network, v *chain.Verifier, now tim
 	return a.Check(n, key, key.Roster.Witnesses())
 }
 
-// Check verifies a under a key that the caller has reason to trust.
+// Check verifies a under a key that the caller has reason to trust. Under any other,
+// a joint signature does not even show that those it names took part.
 func (a *Attestation) Check(n *chain.Network, key chain.Trusted, signers int) error {
 	if key.Ref != a.Key || !key.Prefix.Contains(a.Stream.Owner(a.Box)) {
 		return fmt.Errorf("%w: section %v does not keep this box", chain.ErrInvalid, key.Prefix)
 	}
-	if err := n.VerifyAtLeast(signers, key.Roster, a.Digest(n), &a.Certificate); err != nil {
+	if err := n.Summed().VerifyAtLeast(signers, key.Roster, a.Digest(n), &a.Certificate); err != nil {
 		return fmt.Errorf("%w: %w", chain.ErrInvalid, err)
 	}
 	return nil

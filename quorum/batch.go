@@ -79,7 +79,7 @@ func (d Domain) StateKey(roster Roster, cert Certificate) Certificate {
 // All of these are added up with random weights z and u of 128 bits. Then no X is
 // ever worked out, and a member costs one multiplication however often it signed.
 // The factor 8 is ZIP-215's, and makes the verdict the same alone and in any company.
-func (curve) VerifyStated(all []Stated) bool {
+func (c curve) VerifyStated(all []Stated) bool {
 	sum := combination{members: make(map[PublicKey]*big.Int, len(all)+MaxSeats)}
 	base, weight := scalar.New(), scalar.New() // of G, and of the joint key of the signers at hand
 	for i := range all {
@@ -90,10 +90,10 @@ func (curve) VerifyStated(all []Stated) bool {
 			return false
 		}
 		base.Sub(base, s.Mul(s, z))
-		c := hashToScalar("", one.Signature[:32], one.Key[:], one.Digest[:])
-		weight.Add(weight, c.Mul(c, z)).Sub(weight, u)
+		challenge := hashToScalar("", one.Signature[:32], one.Key[:], one.Digest[:])
+		weight.Add(weight, challenge.Mul(challenge, z)).Sub(weight, u)
 		if i+1 == len(all) || !slices.Equal(one.Signers, all[i+1].Signers) {
-			sum.addJointKey(weight, one.Signers)
+			sum.addJointKey(weight, c.weigh(one.Signers), one.Signers)
 			weight.Zero()
 		}
 	}
@@ -147,19 +147,18 @@ func (c *combination) add(weight *scalar.Scalar, encoded []byte) bool {
 	return ok
 }
 
-func (c *combination) addJointKey(weight *scalar.Scalar, signers []PublicKey) {
+func (c *combination) addJointKey(weight *scalar.Scalar, coefficients *weighing, signers []PublicKey) {
 	var w, a, term big.Int
 	var encoded [32]byte
 	_ = weight.ToBytes(encoded[:]) // the length is right
 	setLittleEndian(&w, encoded[:])
-	list := listHash(signers)
 	for _, key := range signers {
 		total := c.members[key]
 		if total == nil {
 			total = new(big.Int).SetBits(make([]big.Word, 0, 16))
 			c.members[key] = total
 		}
-		wide := wideCoefficient(&list, key)
+		wide := coefficients.wide(key)
 		total.Add(total, term.Mul(setLittleEndian(&a, wide[:]), &w))
 	}
 }

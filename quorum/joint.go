@@ -28,6 +28,8 @@ import (
 // H_sig is Ed25519's own hash, so (R, sum of s_i) is an ordinary signature
 // under X. The coefficients a_i keep anyone from choosing a key that cancels the others'.
 type Cosigner interface {
+	// Summed returns the same scheme with every a_i set to 1: see Domain.Summed.
+	Summed() Scheme
 	// NewNonce takes a signer's first step.
 	NewNonce(secret *Secret) (*Nonce, Commitment)
 	// Combine adds the signers' commitments.
@@ -98,23 +100,33 @@ func reduce(wide [64]byte) *scalar.Scalar {
 	return s
 }
 
-// listHash stands for L in each coefficient.
-func listHash(keys []PublicKey) (list [64]byte) {
+// weighing gives the coefficients of one list of signers.
+type weighing struct {
+	summed bool
+	list   [64]byte // stands for L
+}
+
+func (c curve) weigh(keys []PublicKey) *weighing {
+	w := &weighing{summed: c.summed}
+	if c.summed {
+		return w
+	}
 	hash := sha512.New()
 	hash.Write([]byte("lanternet/1/musig2/list"))
 	for i := range keys {
 		hash.Write(keys[i][:])
 	}
-	hash.Sum(list[:0])
-	return list
+	hash.Sum(w.list[:0])
+	return w
 }
 
-func coefficient(list *[64]byte, key PublicKey) *scalar.Scalar {
-	return reduce(wideCoefficient(list, key))
-}
+func (w *weighing) coefficient(key PublicKey) *scalar.Scalar { return reduce(w.wide(key)) }
 
-func wideCoefficient(list *[64]byte, key PublicKey) [64]byte {
-	return hashWide("lanternet/1/musig2/key", list[:], key[:])
+func (w *weighing) wide(key PublicKey) [64]byte {
+	if w.summed {
+		return [64]byte{1}
+	}
+	return hashWide("lanternet/1/musig2/key", w.list[:], key[:])
 }
 
 func decodePoint(b []byte) (*edwards.EdwardsPoint, bool) {
@@ -127,9 +139,9 @@ func encodePoint(p *edwards.EdwardsPoint) [32]byte {
 }
 
 const (
-	// cachedSums bounds the joint keys remembered, at about 150 bytes each. A
-	// section keeps to a few sets of signers, and a sum costs four signature checks.
-	cachedSums = 8192
+	// cachedSums bounds the weighted joint keys remembered, at about 150 bytes each.
+	// A section keeps to a few sets of signers, and a sum costs four signature checks.
+	cachedSums = 1024
 	// cachedPoints bounds the signers' and senders' keys kept decoded, at about 200 bytes each.
 	// Tables of their multiples would cost a stranger's certificate more than they save a known one.
 	cachedPoints = 1024
@@ -142,10 +154,15 @@ type memo[V any] struct {
 	values map[[32]byte]V
 }
 
-func (m *memo[V]) get(key [32]byte, compute func() (V, bool)) (V, bool) {
+func (m *memo[V]) peek(key [32]byte) (V, bool) {
 	m.mu.Lock()
+	defer m.mu.Unlock()
 	value, ok := m.values[key]
-	m.mu.Unlock()
+	return value, ok
+}
+
+func (m *memo[V]) get(key [32]byte, compute func() (V, bool)) (V, bool) {
+	value, ok := m.peek(key)
 	if ok {
 		return value, true
 	}
@@ -165,15 +182,18 @@ func (c curve) point(key PublicKey) (*edwards.EdwardsPoint, bool) {
 	return c.points.get(key, func() (*edwards.EdwardsPoint, bool) { return decodePoint(key[:]) })
 }
 
-// jointKey returns X.
-func (c curve) jointKey(list *[64]byte, keys []PublicKey) (PublicKey, bool) {
-	return c.sums.get([32]byte(list[:]), func() (sum PublicKey, ok bool) {
+func (c curve) JointKey(keys []PublicKey) (PublicKey, bool) {
+	if c.summed {
+		return c.plainSum(keys)
+	}
+	w := c.weigh(keys)
+	return c.sums.get([32]byte(w.list[:]), func() (sum PublicKey, ok bool) {
 		scalars, points := make([]*scalar.Scalar, len(keys)), make([]*edwards.EdwardsPoint, len(keys))
 		for i, key := range keys {
 			if points[i], ok = c.point(key); !ok {
 				return sum, false
 			}
-			scalars[i] = coefficient(list, key)
+			scalars[i] = w.coefficient(key)
 		}
 		return encodePoint(edwards.NewEdwardsPoint().MultiscalarMulVartime(scalars, points)), ok
 	})
@@ -224,8 +244,8 @@ func (curve) Combine(commitments []Commitment) (combined Commitment, ok bool) {
 }
 
 // binding returns X, b and R.
-func (c curve) binding(list *[64]byte, s *Session) (key PublicKey, b *scalar.Scalar, r [32]byte, ok bool) {
-	key, ok = c.jointKey(list, s.Signers)
+func (c curve) binding(s *Session) (key PublicKey, b *scalar.Scalar, r [32]byte, ok bool) {
+	key, ok = c.JointKey(s.Signers)
 	r1, ok1 := decodePoint(s.Combined[:32])
 	r2, ok2 := decodePoint(s.Combined[32:])
 	if !ok || !ok1 || !ok2 {
@@ -242,20 +262,18 @@ func (c curve) Share(secret *Secret, nonce *Nonce, s *Session) (share Share, ok 
 	}
 	r := *nonce.r
 	*nonce.r = [2]scalar.Scalar{}
-	list := listHash(s.Signers)
-	key, b, point, ok := c.binding(&list, s)
+	key, b, point, ok := c.binding(s)
 	if !ok || !slices.Contains(s.Signers, secret.Public()) {
 		return share, false
 	}
 	sum := hashToScalar("", point[:], key[:], s.Digest[:])
-	sum.Mul(sum, coefficient(&list, secret.Public())).Mul(sum, secret.private())
+	sum.Mul(sum, c.weigh(s.Signers).coefficient(secret.Public())).Mul(sum, secret.private())
 	sum.Add(sum, &r[0]).Add(sum, b.Mul(b, &r[1]))
 	return share, sum.ToBytes(share[:]) == nil
 }
 
 func (c curve) Join(s *Session, shares []Share) (signature Signature, ok bool) {
-	list := listHash(s.Signers)
-	_, _, point, ok := c.binding(&list, s)
+	_, _, point, ok := c.binding(s)
 	sum := scalar.New()
 	for i := range shares {
 		share, _ := scalar.NewFromBytesModOrder(shares[i][:]) // the length is right
@@ -266,8 +284,7 @@ func (c curve) Join(s *Session, shares []Share) (signature Signature, ok bool) {
 }
 
 func (c curve) VerifyShare(s *Session, key PublicKey, commitment Commitment, share Share) bool {
-	list := listHash(s.Signers)
-	joint, b, point, ok := c.binding(&list, s)
+	joint, b, point, ok := c.binding(s)
 	x, okKey := decodePoint(key[:])
 	r1, ok1 := decodePoint(commitment[:32])
 	r2, ok2 := decodePoint(commitment[32:])
@@ -275,7 +292,7 @@ func (c curve) VerifyShare(s *Session, key PublicKey, commitment Commitment, sha
 		return false
 	}
 	weight := hashToScalar("", point[:], joint[:], s.Digest[:])
-	weight.Mul(weight, coefficient(&list, key))
+	weight.Mul(weight, c.weigh(s.Signers).coefficient(key))
 	answer, _ := scalar.NewFromBytesModOrder(share[:]) // the length is right
 	rest := edwards.NewEdwardsPoint().MultiscalarMulVartime(
 		[]*scalar.Scalar{weight, b, answer.Neg(answer)}, []*edwards.EdwardsPoint{x, r2, edwards.ED25519_BASEPOINT_POINT})
@@ -287,24 +304,22 @@ func (c curve) SignForAll(secrets []*Secret, digest Hash) (signature Signature) 
 	for i, secret := range secrets {
 		keys[i] = secret.Public()
 	}
-	list, x := listHash(keys), scalar.New()
+	w, x := c.weigh(keys), scalar.New()
 	for i, secret := range secrets {
 		term := secret.private()
-		x.Add(x, term.Mul(term, coefficient(&list, keys[i])))
+		x.Add(x, term.Mul(term, w.coefficient(keys[i])))
 	}
 	private, _ := x.MarshalBinary() // it cannot fail
-	r := hashToScalar("lanternet/1/musig2/alone", private, list[:], digest[:])
+	r := hashToScalar("lanternet/1/musig2/alone", private, w.list[:], digest[:])
 	point := times(r)
-	key, _ := c.sums.get([32]byte(list[:]), func() (PublicKey, bool) { return times(x), true })
+	key := PublicKey(times(x))
+	if !c.summed {
+		c.sums.get([32]byte(w.list[:]), func() (PublicKey, bool) { return key, true })
+	}
 	s := hashToScalar("", point[:], key[:], digest[:])
 	copy(signature[:], point[:])
 	_ = s.Mul(s, x).Add(s, r).ToBytes(signature[32:]) // the length is right
 	return signature
-}
-
-func (c curve) JointKey(keys []PublicKey) (PublicKey, bool) {
-	list := listHash(keys)
-	return c.jointKey(&list, keys)
 }
 
 func (c curve) VerifyJoint(digest Hash, keys []PublicKey, signature Signature) bool {

@@ -94,16 +94,19 @@ const cachedKeys = 1024
 // and others refuse.
 func Ed25519() Scheme {
 	return curve{
-		keys:   cache.NewVerifier(cache.NewLRUCache(cachedKeys)),
-		sums:   &memo[PublicKey]{limit: cachedSums},
-		points: &memo[*edwards.EdwardsPoint]{limit: cachedPoints},
+		keys:      cache.NewVerifier(cache.NewLRUCache(cachedKeys)),
+		sums:      &memo[PublicKey]{limit: cachedSums},
+		plainSums: &memo[*plainSum]{limit: cachedPlainSums},
+		points:    &memo[*edwards.EdwardsPoint]{limit: cachedPoints},
 	}
 }
 
 type curve struct {
-	keys   *cache.Verifier
-	sums   *memo[PublicKey]
-	points *memo[*edwards.EdwardsPoint]
+	keys      *cache.Verifier
+	sums      *memo[PublicKey]
+	plainSums *memo[*plainSum]
+	points    *memo[*edwards.EdwardsPoint]
+	summed    bool // joint keys are plain sums
 }
 
 var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}

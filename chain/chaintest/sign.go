@@ -20,11 +20,20 @@ func (b *Builder) Certify(roster quorum.Roster, signers int, digest quorum.Hash)
 
 // CertifyJointly is Certify with one signature for all the signers.
 func (b *Builder) CertifyJointly(roster quorum.Roster, signers int, digest quorum.Hash) quorum.Certificate {
-	secrets := make([]*quorum.Secret, signers)
-	for seat := range secrets {
-		secrets[seat] = b.secrets[roster[seat]]
+	return b.Network.StateKey(roster, b.Network.CertifyFor(b.secretsOf(roster[:signers]), digest))
+}
+
+// CertifySummed is CertifyJointly for an attestation.
+func (b *Builder) CertifySummed(roster quorum.Roster, signers int, digest quorum.Hash) quorum.Certificate {
+	return b.Network.Summed().CertifyFor(b.secretsOf(roster[:signers]), digest)
+}
+
+func (b *Builder) secretsOf(members quorum.Roster) []*quorum.Secret {
+	secrets := make([]*quorum.Secret, len(members))
+	for seat, member := range members {
+		secrets[seat] = b.secrets[member]
 	}
-	return b.Network.StateKey(roster, b.Network.CertifyFor(secrets, digest))
+	return secrets
 }
 
 // Sign has a quorum of key certify any statement, and does not record it.

@@ -61,6 +61,28 @@ func (a *Atlas) Attested(attestation *mail.Attestation, since time.Time) error {
 	return nil
 }
 
+// Hint returns what would spare the other members most of the work of checking
+// an attestation that this node has checked, unless they should not need it.
+func (a *Atlas) Hint(attestation *mail.Attestation) quorum.Hint {
+	return a.env.Net.Hint(a.jointSigners(attestation))
+}
+
+// TakeHint makes ready to check an attestation.
+func (a *Atlas) TakeHint(attestation *mail.Attestation, hint quorum.Hint) {
+	if len(hint) > 0 {
+		a.env.Net.TakeHint(a.jointSigners(attestation), hint)
+	}
+}
+
+func (a *Atlas) jointSigners(attestation *mail.Attestation) quorum.Roster {
+	if attestation != nil && attestation.Certificate.Joint {
+		if key, err := a.Key(a.env.Now, attestation.Key); err == nil {
+			return key.Roster.Members(attestation.Certificate.Signers)
+		}
+	}
+	return nil
+}
+
 // Vouch returns the node's section's vouch for a neighbour's key, if it still counts.
 func (a *Atlas) Vouch(id quorum.Hash) (*chain.Vouch, bool) {
 	vouch, ok := a.vouches[id]

@@ -27,6 +27,11 @@ func newAuditor(t testing.TB) *auditor {
 	return &auditor{scheme, scheme.(quorum.Cosigner), t, map[*quorum.Nonce]quorum.Commitment{}, map[quorum.Commitment]bool{}}
 }
 
+func (a *auditor) Summed() quorum.Scheme {
+	scheme := a.Cosigner.Summed()
+	return &auditor{scheme, scheme.(quorum.Cosigner), a.t, a.offered, a.answered}
+}
+
 func (a *auditor) NewNonce(secret *quorum.Secret) (*quorum.Nonce, quorum.Commitment) {
 	nonce, commitment := a.Cosigner.NewNonce(secret)
 	a.offered[nonce] = commitment

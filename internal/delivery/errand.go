@@ -245,6 +245,7 @@ func (d *Desk) receipt(e *errand, outcome *peer.Outcome, answer *peer.Answer) {
 			return
 		}
 		d.widen()
+		release.Hint = d.Atlas.Hint(outcome.Receipt)
 		// The others are told at once if they would soon take over, or fetch from afar the links that are now here.
 		if slow || news || outcome.Receipt.Full {
 			d.Env.SendAll(d.Atlas.Own().Members, release)
@@ -286,6 +287,7 @@ func (d *Desk) release(m *peer.Release, path []peer.Hop) bool {
 	if !news && !awaited && !changed {
 		return false
 	}
+	d.Atlas.TakeHint(receipt, m.Hint)
 	if err := d.Atlas.Attested(receipt, d.Env.Now); err != nil {
 		d.Env.Reject("receipt", err)
 		return false

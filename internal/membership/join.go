@@ -72,6 +72,7 @@ func (m *Membership) step() {
 		}
 		if m.Ticket == nil || m.recent(m.Ticket.Key) != nil || m.knocks >= maxKnocks {
 			m.working = &peer.Join{Contact: m.env.Self, Key: own.Ref, Nonce: uint64(m.env.Rand.Uint32())}
+			m.working.Possession = m.env.Net.ProvePossession(m.env.Secret)
 			m.env.Set(&m.knock, 0, m.work)
 			return
 		}
@@ -163,6 +164,9 @@ func (m *Membership) Join(from quorum.PublicKey, join *peer.Join) {
 		return
 	}
 	i := slices.IndexFunc(m.candidates, func(c *candidate) bool { return c.Contact.Key == from })
+	if (i < 0 || m.candidates[i].Possession != join.Possession) && !m.env.Net.Possessed(from, join.Possession) {
+		return
+	}
 	if i < 0 {
 		if m.admissible(); len(m.candidates) >= maxCandidates {
 			return

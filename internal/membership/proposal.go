@@ -87,6 +87,9 @@ func (p *Proposal) authentic(n *chain.Network, key chain.Trusted, census *chain.
 		if _, present := census.Find(newcomer); present || seen[newcomer] || !worked || !key.Prefix.Contains(place) {
 			return errors.New("a newcomer has no place here")
 		}
+		if !n.Possessed(newcomer, p.Joins[i].Possession) {
+			return errors.New("a newcomer has not shown that its key is its own")
+		}
 		if !p.recent(key.Roster, p.Joins[i].Key) {
 			return errors.New("too few say that a newcomer's work is recent")
 		}

@@ -72,7 +72,8 @@ func (s *section) welcome(nodes ...int) []peer.Ready {
 
 // join finds a ticket for a node that does or does not work, and that falls under a prefix.
 func (s *section) join(node chain.Node, worked bool, under address.Prefix) peer.Join {
-	for join := (peer.Join{Contact: node.Contact, Key: s.key.Ref}); ; join.Nonce++ {
+	possession := s.Network.ProvePossession(s.Secret(node.Key))
+	for join := (peer.Join{Contact: node.Contact, Key: s.key.Ref, Possession: possession}); ; join.Nonce++ {
 		if place, ok := Place(s.Network, &join); ok == worked && (!ok || under.Contains(place)) {
 			return join
 		}
@@ -131,7 +132,7 @@ func TestWhoSitsAfterAChange(t *testing.T) {
 
 func TestFalseEvidenceIsRefused(t *testing.T) {
 	s, later := newSection("0", 1, quorum.Hash{}), newSection("0", 2, quorum.Hash{})
-	outsider := later.nodes[members+1]
+	outsider := s.NewNode(s.key.Prefix)
 	altered := s.readies(peer.Ready{}, 0)
 	altered[0].Silent = []quorum.PublicKey{s.nodes[1].Key}
 	forced := s.leaves(0)
@@ -140,6 +141,8 @@ func TestFalseEvidenceIsRefused(t *testing.T) {
 	hurried[0].Urgent = true
 	welcome := s.welcome(0, 1, 2)
 	good := s.join(outsider, true, s.key.Prefix)
+	rogue := good
+	rogue.Possession = s.Network.ProvePossession(s.Secret(s.nodes[0].Key))
 	for name, p := range map[string]Proposal{
 		"an altered report":           {Readies: altered},
 		"a report twice":              {Readies: s.readies(peer.Ready{}, 0, 0)},
@@ -151,6 +154,7 @@ func TestFalseEvidenceIsRefused(t *testing.T) {
 		"work that too few vouch for": {Readies: s.welcome(0, 1, members), Joins: []peer.Join{good}},
 		"a newcomer without work":     {Readies: welcome, Joins: []peer.Join{s.join(outsider, false, s.key.Prefix)}},
 		"a newcomer from elsewhere":   {Readies: welcome, Joins: []peer.Join{s.join(outsider, true, s.key.Prefix.Sibling())}},
+		"a key without its proof":     {Readies: welcome, Joins: []peer.Join{rogue}},
 		"a newcomer twice":            {Readies: welcome, Joins: []peer.Join{good, good}},
 		"a member as a newcomer":      {Readies: welcome, Joins: []peer.Join{s.join(s.nodes[0], true, s.key.Prefix)}},
 	} {

@@ -14,6 +14,8 @@ type Join struct {
 	Contact chain.Contact
 	Key     chain.Ref // a recent key of any section, so that the work cannot be stockpiled
 	Nonce   uint64
+	// Possession proves that the newcomer's key is its own, as attestations need: see quorum.Domain.Summed.
+	Possession quorum.Signature
 }
 
 // Code implements the canonical encoding.
@@ -21,6 +23,7 @@ func (m *Join) Code(c *wire.Coder) {
 	m.Contact.Code(c)
 	m.Key.Code(c)
 	c.Uint(&m.Nonce)
+	m.Possession.Code(c)
 }
 
 // Leave gives up a place for good.

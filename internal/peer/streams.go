@@ -67,6 +67,7 @@ type Item struct {
 	stream.Update
 	Position mail.Position
 	Full     bool
+	Hint     quorum.Hint // for the attestation
 }
 
 // Code implements the canonical encoding.
@@ -74,6 +75,7 @@ func (m *Item) Code(c *wire.Coder) {
 	m.Update.Code(c)
 	m.Position.Code(c)
 	c.Bool(&m.Full)
+	m.Hint.Code(c)
 }
 
 // Claim returns what the item asks a member to sign.
@@ -137,7 +139,16 @@ func (m *Objection) Code(c *wire.Coder) {
 
 // Release passes on a receipt or an acknowledgement, so that members may drop bodies.
 // It brings no links, since it may be only the sender that lacked them.
-type Release struct{ stream.Update }
+type Release struct {
+	stream.Update
+	Hint quorum.Hint // for the receipt
+}
+
+// Code implements the canonical encoding.
+func (m *Release) Code(c *wire.Coder) {
+	m.Update.Code(c)
+	m.Hint.Code(c)
+}
 
 // Parcel travels in a Packet, from an outbox to the inbox.
 type Parcel struct {

@@ -40,7 +40,7 @@ func (r *Rounds) cosign(round *round, signers quorum.Seats) (c cosigning) {
 	}
 	var ok bool
 	if ask.Plan, ok = r.env.Net.NewPlan(signers, c.commitments); ok {
-		c.Joint, _ = r.env.Net.NewJoint(round.section.Roster, ask.Plan, round.digest)
+		c.Joint, _ = r.env.Net.Summed().NewJoint(round.section.Roster, ask.Plan, round.digest)
 		c.ask = ask
 		return c
 	}
@@ -151,7 +151,7 @@ func (r *Rounds) vote(coordinator quorum.PublicKey, m *peer.Propose, digest quor
 	offers := 0
 	if c := m.Cosign; c != nil && c.Signers.Has(seat) {
 		nonce := mine.take(c.Nonces[c.Signers.Before(seat)])
-		if joint, ok := r.env.Net.NewJoint(roster, c.Plan, digest); ok && nonce != nil {
+		if joint, ok := r.env.Net.Summed().NewJoint(roster, c.Plan, digest); ok && nonce != nil {
 			vote.Share = joint.Sign(r.env.Secret, nonce)
 		}
 		offers++

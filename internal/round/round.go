@@ -261,6 +261,7 @@ func (r *Rounds) propose(own *atlas.Section) (full bool) {
 		item.Full = e.Box == mail.Inbox && r.ledger.Mailbox(e.Stream.Recipient) >= r.mailboxBytes
 		round.requests, round.items, claims = append(round.requests, request), append(round.items, item), append(claims, item.Claim())
 		size += r.fill(&item, e, request.After)
+		item.Hint = r.atlas.Hint(request.Evidence)
 		m.Items = append(m.Items, item)
 		all = all || request.Everyone || request.alone
 		// All must hear if the far section is about to learn our key, or they would tell it again.

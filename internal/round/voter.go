@@ -39,6 +39,7 @@ func (r *Rounds) Propose(from quorum.PublicKey, m *peer.Propose) {
 	updates := make([]*stream.Update, len(m.Items))
 	for i := range m.Items {
 		updates[i] = &m.Items[i].Update
+		r.atlas.TakeHint(m.Items[i].Attestation, m.Items[i].Hint)
 	}
 	r.ledger.Vet(updates...)
 	// A member that may not sign still takes the messages. Then the handover finds nothing to mend.

@@ -54,16 +54,23 @@ func signStating(keys []quorum.PublicKey, secrets []*quorum.Secret, digest quoru
 		point := pointOf(key)
 		public.Add(public, point.ScalarMult(coefficient, point))
 		if secrets[i] != nil {
-			seed := secrets[i].Seed()
-			expanded := sha512.Sum512(seed[:])
-			x, _ := edwards25519.NewScalar().SetBytesWithClamping(expanded[:32])
-			private.MultiplyAdd(coefficient, x, private)
+			private.MultiplyAdd(coefficient, scalarOf(secrets[i]), private)
 		}
 	}
-	nonce := hashToScalar(private.Bytes(), list[:], digest[:])
+	return signAs(public, private, hashToScalar(private.Bytes(), list[:], digest[:]), digest), quorum.PublicKey(public.Bytes())
+}
+
+func scalarOf(secret *quorum.Secret) *edwards25519.Scalar {
+	seed := secret.Seed()
+	expanded := sha512.Sum512(seed[:])
+	x, _ := edwards25519.NewScalar().SetBytesWithClamping(expanded[:32])
+	return x
+}
+
+func signAs(public *edwards25519.Point, private, nonce *edwards25519.Scalar, digest quorum.Hash) quorum.Signature {
 	r := new(edwards25519.Point).ScalarBaseMult(nonce).Bytes()
 	s := hashToScalar(r, public.Bytes(), digest[:])
-	return quorum.Signature(slices.Concat(r, s.MultiplyAdd(s, private, nonce).Bytes())), quorum.PublicKey(public.Bytes())
+	return quorum.Signature(slices.Concat(r, s.MultiplyAdd(s, private, nonce).Bytes()))
 }
 
 func hashToScalar(parts ...[]byte) *edwards25519.Scalar {
@@ -107,6 +114,53 @@ func TestJointSignatureVectors(t *testing.T) {
 	for _, s := range jointSignatures() {
 		cert := &quorum.Certificate{Signers: 1<<len(s.Keys) - 1, Joint: true, Signatures: []quorum.Signature{quorum.Signature(s.Signature)}}
 		if err := (quorum.Domain{Scheme: quorum.Ed25519()}).Verify(s.Keys, s.Digest, cert); (err == nil) != s.Valid {
+			t.Errorf("%s: got %v, want valid to be %v", s.Name, err, s.Valid)
+		}
+	}
+}
+
+// summedSignatures are under the plain sum of their keys. Only a proof of possession keeps out one that cancels the others.
+func summedSignatures() (all []jointSignature) {
+	alice, bob, node := secretOf("alice"), secretOf("bob"), secretOf("node")
+	for _, s := range jointSignatures() {
+		add := func(name string, valid bool, secrets ...*quorum.Secret) {
+			signature := signSummed(s.Keys, secrets, s.Digest)
+			all = append(all, jointSignature{name, s.Keys, s.Digest, signature[:], valid})
+		}
+		switch s.Name {
+		case "ordinary":
+			add(s.Name, true, alice, bob, node)
+			add("one signer took no part", false, alice, bob)
+			all = append(all, jointSignature{"with MuSig2's coefficients", s.Keys, s.Digest, s.Signature, false})
+		case "a key of small order", "a key that is not canonical":
+			add(s.Name, true, alice, bob)
+		case "a key with a part of small order":
+			add(s.Name, true, alice, bob, node)
+		case "a key that is not on the curve":
+			all = append(all, s)
+		case "a key that cancels the others":
+			add(s.Name, true, node)
+		}
+	}
+	return all
+}
+
+// signSummed, too, shares no code with package quorum.
+func signSummed(keys []quorum.PublicKey, secrets []*quorum.Secret, digest quorum.Hash) quorum.Signature {
+	public, private := edwards25519.NewIdentityPoint(), edwards25519.NewScalar()
+	for _, key := range keys {
+		public.Add(public, pointOf(key))
+	}
+	for _, secret := range secrets {
+		private.Add(private, scalarOf(secret))
+	}
+	return signAs(public, private, hashToScalar(private.Bytes(), public.Bytes(), digest[:]), digest)
+}
+
+func TestSummedSignatureVectors(t *testing.T) {
+	for _, s := range summedSignatures() {
+		cert := &quorum.Certificate{Signers: 1<<len(s.Keys) - 1, Joint: true, Signatures: []quorum.Signature{quorum.Signature(s.Signature)}}
+		if err := (quorum.Domain{Scheme: quorum.Ed25519()}).Summed().Verify(s.Keys, s.Digest, cert); (err == nil) != s.Valid {
 			t.Errorf("%s: got %v, want valid to be %v", s.Name, err, s.Valid)
 		}
 	}
@@ -223,6 +277,7 @@ func jointLinks(s *stage) {
 	try("three that name a seat that is not there", named(good, 0b10111))
 	try("nobody", named(good, 0))
 	try("by the next roster", s.CertifyJointly(next.Roster, 3, digest))
+	try("three, under the plain sum of their keys", s.CertifySummed(old.Roster, 3, digest))
 	s.show("three of four", accepted, links(chain.Link{Statement: statement, Certificate: good}))
 	s.show("the same link as a list is no rival", accepted, links(s.Last()))
 	s.reported()
@@ -247,12 +302,19 @@ func jointMail(s *stage) {
 	stream, position := letter(s)
 	receipt := func(roster quorum.Roster, signers int) *mail.Receipt {
 		a := attest(s.Builder, key, mail.Claim{Box: mail.Inbox, Stream: stream, Position: position}, 0)
-		a.Certificate = s.CertifyJointly(roster, signers, a.Digest(s.Network))
+		a.Certificate = s.CertifySummed(roster, signers, a.Digest(s.Network))
 		return &mail.Receipt{Message: position, Attestation: a}
 	}
 	s.show("a receipt of three", accepted, receipt(key.Roster, 3))
 	s.show("a receipt of two", invalid, receipt(key.Roster, 2))
 	s.show("two are enough for a reader", accepted, &receipt(key.Roster, 2).Attestation)
 	s.show("one is not", invalid, &receipt(key.Roster, 1).Attestation)
+	weighted, stated := receipt(key.Roster, 3), receipt(key.Roster, 3)
+	weighted.Attestation.Certificate = s.CertifyJointly(key.Roster, 3, weighted.Attestation.Digest(s.Network))
+	s.show("a receipt signed as a link would be", invalid, weighted)
+	weighted.Attestation.Certificate.Key = nil
+	s.show("the same, without its key", invalid, weighted)
+	stated.Attestation.Certificate = s.Network.Summed().StateKey(key.Roster, stated.Attestation.Certificate)
+	s.show("a receipt that states its key", accepted, stated)
 	s.show("a receipt by another section", invalid, receipt(s.At("110").Roster, 3))
 }

@@ -123,7 +123,7 @@ func (a *audit) hold(p promise, ok bool, format string, args ...any) bool {
 }
 
 // certified checks a certificate, and counts it.
-func (a *audit) certified(c *certificate, by *key, digest hash) error {
+func (a *audit) certified(c *certificate, by *key, digest hash, jointKey keySum) error {
 	switch {
 	case c.Key != nil:
 		a.counts["certificates: joint, with a stated key"]++
@@ -132,7 +132,7 @@ func (a *audit) certified(c *certificate, by *key, digest hash) error {
 	default:
 		a.counts["certificates: lists"]++
 	}
-	return c.check(by.Roster, digest)
+	return c.check(by.Roster, digest, jointKey)
 }
 
 // broken returns the promises that were not kept, in order.

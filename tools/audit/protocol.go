@@ -122,7 +122,7 @@ func (n network) held(a *attestation) hash {
 var errSignature = errors.New("a signature does not verify")
 
 // check returns why c is not a quorum's certificate for a digest.
-func (c *certificate) check(roster []hash, digest hash) error {
+func (c *certificate) check(roster []hash, digest hash, jointKey keySum) error {
 	signers, ok := seated(roster, c.Signers)
 	if !ok {
 		return errors.New("a signer has no seat")
@@ -131,7 +131,7 @@ func (c *certificate) check(roster []hash, digest hash) error {
 		return fmt.Errorf("%d of %d are no quorum", len(signers), len(roster))
 	}
 	if c.Joint {
-		joint, err := c.signingKey(signers)
+		joint, err := c.signingKey(signers, jointKey)
 		if err != nil {
 			return err
 		}
@@ -161,7 +161,7 @@ func seated(roster []hash, seats uint32) (members []hash, ok bool) {
 }
 
 // signingKey returns what a joint signature must verify under. A stated key may be off by a point of small order.
-func (c *certificate) signingKey(signers []hash) (hash, error) {
+func (c *certificate) signingKey(signers []hash, jointKey keySum) (hash, error) {
 	joint, err := jointKey(signers)
 	if err != nil {
 		return hash{}, err
@@ -181,7 +181,24 @@ func near(p, q *edwards25519.Point) bool {
 	return difference.MultByCofactor(difference).Equal(edwards25519.NewIdentityPoint()) == 1
 }
 
-func jointKey(signers []hash) (*edwards25519.Point, error) {
+// keySum makes a joint key of signers' keys.
+type keySum func(signers []hash) (*edwards25519.Point, error)
+
+// plainSum is the joint key of an attestation.
+func plainSum(signers []hash) (*edwards25519.Point, error) {
+	sum := edwards25519.NewIdentityPoint()
+	for _, signer := range signers {
+		point, err := new(edwards25519.Point).SetBytes(signer[:])
+		if err != nil {
+			return nil, err
+		}
+		sum.Add(sum, point)
+	}
+	return sum, nil
+}
+
+// weightedSum is that of a link.
+func weightedSum(signers []hash) (*edwards25519.Point, error) {
 	list := []byte("lanternet/1/musig2/list")
 	for _, signer := range signers {
 		list = append(list, signer[:]...)

@@ -77,7 +77,7 @@ function verifyAttestation(verifier: Verifier, now: number, attestation: Attesta
   const { box, stream } = attestation.claim;
   const key = verifier.lookup(now, attestation.key);
   must(contains(key.prefix, box === "inbox" ? stream.recipient : addressOf(stream.sender)), `the ${box} belongs to another section`);
-  checkCertificate(attestation.certificate, key.roster, holdDigest(verifier.network.id, attestation), needed(key.roster));
+  checkCertificate(attestation.certificate, key.roster, holdDigest(verifier.network.id, attestation), needed(key.roster), "plain");
 }
 
 /** Verifies that mail is genuine. Witnesses of the inbox are enough, so that it stays readable without a quorum. */

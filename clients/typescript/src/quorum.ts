@@ -61,30 +61,34 @@ export function signedBy(key: Hex, digest: Hex, signature: Hex): boolean {
   return ed25519.verify(hex.decode(signature), hex.decode(digest), hex.decode(key), { zip215: true });
 }
 
-/** MuSig2's sum of keys, or nothing if one of them is not a point. */
-function jointKey(keys: Hex[]): Hex | undefined {
+/** How signers' keys make a joint key: with MuSig2's coefficients, or, for an attestation, without. */
+export type Sum = "weighted" | "plain";
+
+/** The sum of keys, or nothing if one of them is not a point. */
+function jointKey(keys: Hex[], sum: Sum): Hex | undefined {
   const { Point } = ed25519;
   const spelled = keys.map((key) => hex.decode(key));
   if (!spelled.every((key) => ed25519.utils.isValidPublicKey(key, true))) return undefined;
+  const points = spelled.map((key) => Point.fromBytes(key, true));
+  if (sum === "plain") return points.reduce((total, point) => total.add(point), Point.ZERO).toHex();
   const all = sha512(concatBytes(utf8("lanternet/1/musig2/list"), ...spelled));
   const coefficients = spelled.map((key) => Point.Fn.create(bytesToNumberLE(sha512(concatBytes(utf8("lanternet/1/musig2/key"), all, key)))));
-  const points = spelled.map((key) => Point.fromBytes(key, true));
   return mulAddUnsafe(Point, points, coefficients).toHex(); // "unsafe" for secrets, and these are public
 }
 
 /** Checks a signature that all of keys made between them, under the key stated if there is one. */
-export function signedJointly(keys: Hex[], digest: Hex, signature: Hex, stated?: Hex): boolean {
-  const key = jointKey(keys);
+export function signedJointly(keys: Hex[], digest: Hex, signature: Hex, stated?: Hex, sum: Sum = "weighted"): boolean {
+  const key = jointKey(keys, sum);
   if (key === undefined) return false;
   if (stated === undefined) return signedBy(key, digest, signature);
   const pointOf = (spelled: Hex) => ed25519.Point.fromBytes(hex.decode(spelled), true);
   return signedBy(stated, digest, signature) && pointOf(stated).subtract(pointOf(key)).isSmallOrder();
 }
 
-export function checkCertificate({ signers, joint, key, signatures }: Certificate, roster: Hex[], digest: Hex, needed = quorum(roster)): void {
+export function checkCertificate({ signers, joint, key, signatures }: Certificate, roster: Hex[], digest: Hex, needed = quorum(roster), sum: Sum = "weighted"): void {
   must(signers.length >= needed, `${signers.length} signed, and ${needed} are needed`);
   must(signers.every((seat) => seat < roster.length), "a signer has no seat");
   const keys = signers.map((seat) => roster[seat]!);
-  if (joint) must(signedJointly(keys, digest, signatures[0]!, key), "the joint signature is wrong");
+  if (joint) must(signedJointly(keys, digest, signatures[0]!, key, sum), "the joint signature is wrong");
   else keys.forEach((key, i) => must(signedBy(key, digest, signatures[i]!), `the signature of seat ${signers[i]} is wrong`));
 }

@@ -77,6 +77,10 @@ describe("encoding", () => {
   for (const { name, keys, stated, digest, signature, valid } of [...golden.joint_signatures, ...golden.stated_signatures]) {
     test(`joint signature${stated ? ", with its key" : ""}: ${name}`, () => assert.equal(signedJointly(keys, digest, signature, stated), valid));
   }
+
+  for (const { name, keys, digest, signature, valid } of golden.summed_signatures) {
+    test(`signature under a plain sum: ${name}`, () => assert.equal(signedJointly(keys, digest, signature, undefined, "plain"), valid));
+  }
 });
 
 describe("attacks", () => {

@@ -105,14 +105,20 @@ func (r *Record) statement(link *chain.Link) quorum.Hash {
 	return s.sum()
 }
 
+// How the keys of a joint signature add up.
+const (
+	weighted = false // in a link
+	summed   = true  // in an attestation
+)
+
 // certified checks that more than two thirds of k's roster signed a digest.
-func (k *key) certified(digest quorum.Hash, cert *quorum.Certificate) error {
+func (k *key) certified(digest quorum.Hash, cert *quorum.Certificate, plainly bool) error {
 	signers := k.seated(cert.Signers)
 	if 3*len(signers) <= 2*len(k.roster) {
 		return errors.New("too few signed it")
 	}
 	if cert.Joint {
-		signers = k.joint(cert.Signers)
+		signers = k.joint(cert.Signers, plainly)
 	}
 	if uint64(cert.Signers)>>len(k.roster) != 0 || len(signers) != len(cert.Signatures) {
 		return errors.New("its signers do not fit the roster")
@@ -127,7 +133,7 @@ func (k *key) certified(digest quorum.Hash, cert *quorum.Certificate) error {
 
 // joint returns the one key under which some members sign together, or none if
 // one of theirs is not a point. It uses another library's arithmetic than the nodes do.
-func (k *key) joint(seats quorum.Seats) []quorum.PublicKey {
+func (k *key) joint(seats quorum.Seats, plainly bool) []quorum.PublicKey {
 	text := []byte("lanternet/1/musig2/list")
 	for _, member := range k.seated(seats) {
 		text = append(text, member[:]...)
@@ -141,6 +147,9 @@ func (k *key) joint(seats quorum.Seats) []quorum.PublicKey {
 			return nil
 		}
 		hash := sha512.Sum512(slices.Concat([]byte("lanternet/1/musig2/key"), list[:], member[:]))
+		if plainly {
+			hash = [64]byte{1}
+		}
 		weight, _ := new(edwards25519.Scalar).SetUniformBytes(hash[:])
 		weights, points = append(weights, weight), append(points, point)
 	}

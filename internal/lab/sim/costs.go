@@ -72,6 +72,8 @@ func (m metered) Verify(digest quorum.Hash, keys []quorum.PublicKey, signatures 
 	return m.stamps.Verify(digest, keys, signatures)
 }
 
+func (m metered) Summed() quorum.Scheme { return m }
+
 func (m metered) VerifyJoint(digest quorum.Hash, keys []quorum.PublicKey, signature quorum.Signature) bool {
 	m.count(1)
 	return m.stamps.VerifyJoint(digest, keys, signature)

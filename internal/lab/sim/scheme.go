@@ -34,6 +34,8 @@ func (stamps) Verify(digest quorum.Hash, keys []quorum.PublicKey, signatures []q
 
 // A joint stamp is the sum, without carries, of a hash from each signer.
 
+func (s stamps) Summed() quorum.Scheme { return s }
+
 func (stamps) NewNonce(*quorum.Secret) (*quorum.Nonce, quorum.Commitment) {
 	return new(quorum.Nonce), quorum.Commitment{}
 }

@@ -1,0 +1,114 @@
+package quorum
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
+)
+
+func someSigners(n int) (secrets []*Secret, keys Roster) {
+	for i := range n {
+		secrets = append(secrets, NewSecret([32]byte{byte(i)}))
+		keys = append(keys, secrets[i].Public())
+	}
+	return secrets, keys
+}
+
+func TestAHintIsPassedOnOnce(t *testing.T) {
+	secrets, keys := someSigners(5)
+	first, second := Domain{Scheme: Ed25519()}, Domain{Scheme: Ed25519()}
+	cert := first.Summed().CertifyFor(secrets, Hash{1})
+	if err := first.Summed().Verify(keys, Hash{1}, &cert); err != nil {
+		t.Fatal(err)
+	}
+	hint := first.Hint(keys)
+	if len(hint) != 5*coordinateSize || first.Hint(keys) != nil {
+		t.Fatalf("the first hint has %d bytes, or there was a second", len(hint))
+	}
+	second.TakeHint(keys, hint)
+	if err := second.Summed().Verify(keys, Hash{1}, &cert); err != nil || second.Hint(keys) != nil {
+		t.Errorf("the one who was given the hint did the work again, or got %v", err)
+	}
+}
+
+func TestAFalseHintChangesNoVerdict(t *testing.T) {
+	secrets, keys := someSigners(3)
+	cert := Domain{Scheme: Ed25519()}.Summed().CertifyFor(secrets, Hash{1})
+	good, _ := findHint(keys)
+	x, _ := new(field.Element).SetBytes(good[:coordinateSize])
+	hints := []Hint{good[1:], slices.Concat(x.Negate(x).Bytes(), good[coordinateSize:]), make(Hint, len(good))}
+	for i := range good {
+		hints = append(hints, bytes.Clone(good))
+		hints[len(hints)-1][i] ^= 1
+	}
+	for _, hint := range hints {
+		d := Domain{Scheme: Ed25519()}
+		d.TakeHint(keys, hint)
+		if err := d.Summed().Verify(keys, Hash{1}, &cert); err != nil {
+			t.Fatalf("after the hint %x: %v", hint, err)
+		}
+	}
+}
+
+// ZIP-215 takes a y beyond the field's prime, and an x of zero with either sign.
+func TestOddlySpelledKeysAddUpAsTheyDecode(t *testing.T) {
+	for low := range 256 {
+		for _, rest := range []byte{0, 0xff} {
+			for _, sign := range []byte{0, 0x80} {
+				key := PublicKey(bytes.Repeat([]byte{rest}, len(PublicKey{})))
+				key[0], key[31] = byte(low), rest&0x7f|sign
+				sum, ok := Ed25519().(curve).plainSum([]PublicKey{key})
+				if point, decodes := decodePoint(key[:]); ok != decodes || (ok && sum != encodePoint(point)) {
+					t.Errorf("%v adds up to %v, %v", key, sum, ok)
+				}
+			}
+		}
+	}
+}
+
+func TestAKeyThatCancelsOthersHasNoProofOfPossession(t *testing.T) {
+	secrets, keys := someSigners(3)
+	d, rogue := Domain{Scheme: Ed25519()}, edwards25519.NewIdentityPoint()
+	for _, key := range keys {
+		point, _ := new(edwards25519.Point).SetBytes(key[:])
+		if rogue.Subtract(rogue, point); key == keys[0] {
+			rogue.Set(point)
+		}
+	}
+	keys[0] = PublicKey(rogue.Bytes())
+	forged := &Certificate{Signers: 0b111, Joint: true, Signatures: []Signature{d.Sign(secrets[0], Hash{1})}}
+	if d.Summed().Verify(keys, Hash{1}, forged) != nil || d.Verify(keys, Hash{1}, forged) == nil {
+		t.Error("the forgery should pass as a plain sum, and only so")
+	}
+	if d.Possessed(keys[0], d.Sign(secrets[0], d.possession(keys[0]))) || !d.Possessed(keys[1], d.ProvePossession(secrets[1])) {
+		t.Error("the forger's key has a proof, or an honest one has none")
+	}
+}
+
+// BenchmarkStranger checks a certificate of 21 signers, as a node that has never met them.
+func BenchmarkStranger(b *testing.B) {
+	secrets, keys := someSigners(21)
+	hint, _ := findHint(keys)
+	for _, c := range []struct {
+		name   string
+		summed bool
+		hint   Hint
+	}{{"weighted", false, nil}, {"summed", true, nil}, {"hinted", true, hint}} {
+		b.Run(c.name, func(b *testing.B) {
+			d := Domain{Scheme: Ed25519()}
+			if c.summed {
+				d = d.Summed()
+			}
+			cert, scheme := d.CertifyFor(secrets, Hash{1}), d.Scheme.(curve)
+			for b.Loop() {
+				scheme.sums.values, scheme.plainSums.values, scheme.points.values = nil, nil, nil
+				if d.TakeHint(keys, c.hint); d.Verify(keys, Hash{1}, &cert) != nil {
+					b.Fatal("refused")
+				}
+			}
+		})
+	}
+}
