@@ -154,7 +154,7 @@ func (l *ledger) takeLink(who string, parent chain.Trusted, link *chain.Link) {
 		}
 		return
 	}
-	if !w.certified(parent.Roster, digest, &link.Certificate) {
+	if !certified(w.Network.Domain, parent.Roster, digest, &link.Certificate) {
 		w.fail(Genuine, "%s accepted a link from %v that no quorum signed", who, parent.Ref)
 	}
 	l.successor[parent.Ref.ID], l.links = digest, append(l.links, link)
@@ -166,13 +166,13 @@ func (l *ledger) takeLink(who string, parent chain.Trusted, link *chain.Link) {
 }
 
 // certified counts signatures itself, so that a wrong quorum in the code under test shows.
-func (w *World) certified(roster quorum.Roster, digest quorum.Hash, cert *quorum.Certificate) bool {
+func certified(d quorum.Domain, roster quorum.Roster, digest quorum.Hash, cert *quorum.Certificate) bool {
 	signers := roster.Members(cert.Signers)
-	if cosigner, _ := w.Network.Cosigner(); cert.Joint {
+	if cosigner, _ := d.Cosigner(); cert.Joint {
 		return 3*len(signers) > 2*len(roster) && len(cert.Signatures) == 1 && cosigner.VerifyJoint(digest, signers, cert.Signatures[0])
 	}
 	return 3*len(signers) > 2*len(roster) && len(signers) == len(cert.Signatures) &&
-		w.Network.Scheme.Verify(digest, signers, cert.Signatures)
+		d.Scheme.Verify(digest, signers, cert.Signatures)
 }
 
 // countLists sees how many of the links that running nodes keep were never made compact.

@@ -126,7 +126,7 @@ func (w *World) recorded(l *letter) bool {
 // checkAttestation checks what an application has just verified, for letters that it had no such word of before.
 func (w *World) checkAttestation(a *mail.Attestation, letters []*letter) {
 	key := w.ledger.keys[a.Key.ID]
-	if key == nil || !key.Prefix.Contains(a.Stream.Owner(a.Box)) || !w.certified(key.Roster, a.Digest(w.Network), &a.Certificate) {
+	if key == nil || !key.Prefix.Contains(a.Stream.Owner(a.Box)) || !certified(w.Network.Summed(), key.Roster, a.Digest(w.Network), &a.Certificate) {
 		w.fail(Genuine, "an application accepted an attestation that section %v never made", a.Key)
 		return
 	}

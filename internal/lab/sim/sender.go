@@ -268,7 +268,7 @@ func (a *App) Equivocate(to *App, span time.Duration) {
 
 func (s *Stream) sawCertificate(a *mail.Attestation) {
 	w := s.from.w
-	if key := w.ledger.keys[a.Key.ID]; key != nil && !w.expired(key.Key) && a.Stream == s.name && w.certified(key.Roster, a.Digest(w.Network), &a.Certificate) {
+	if key := w.ledger.keys[a.Key.ID]; key != nil && !w.expired(key.Key) && a.Stream == s.name && certified(w.Network.Summed(), key.Roster, a.Digest(w.Network), &a.Certificate) {
 		s.sawThrough(a.Position)
 	}
 }
