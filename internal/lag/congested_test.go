@@ -28,7 +28,8 @@ func TestCongestionIsSlowerToEndThanToBegin(t *testing.T) {
 		for range step.seconds {
 			now = now.Add(time.Second)
 			for _, key := range roster {
-				g.Late(now, key, step.late)
+				g.Took(now, key, lag.Probe, 0) // which keeps its best time
+				g.Took(now, key, lag.Probe, step.late)
 			}
 		}
 		if g.Congested(now) != step.want {

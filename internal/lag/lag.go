@@ -23,13 +23,22 @@ const (
 	// Congestion lasts until the lag is down to eased, or has been below Congested for easeFor.
 	eased   = Congested / 4
 	easeFor = time.Minute
-	// A sample counts for this long, which covers two heartbeats.
-	fresh = 25 * time.Second
-	// What arrives this soon after a longer silence has waited out an outage, and says nothing of the load.
-	backlog = 2 * time.Second
-	maxLag  = 10 * time.Second
-	// A best time is kept for one or two periods of this length, since routes and clocks change.
-	period = time.Minute
+	// A sample counts for this long, which covers a node's laps of its section.
+	fresh = 10 * time.Minute
+	// A trip that takes longer has waited out an outage, and says nothing of the load.
+	maxTrip = 10 * time.Second
+	// A best time is kept for one or two periods, since routes change. A period has at least so many trips.
+	period      = time.Minute
+	periodTrips = 2
+)
+
+// Trip is a kind of round trip. Each has its own best time, since a vote includes a sync.
+type Trip int
+
+// The kinds of trip.
+const (
+	Probe Trip = iota
+	Vote
 )
 
 // Gauge follows one section. The zero Gauge has no members, and reads zero.
@@ -39,13 +48,27 @@ type Gauge struct {
 }
 
 type member struct {
-	late    time.Duration
-	at      time.Time
-	resumed time.Time // when it was first heard after a silence
-	// least is its shortest time one way, in this period and the one before. It
-	// includes the difference between two clocks, which drops out.
+	late time.Duration
+	at   time.Time
+	best [Vote + 1]best
+}
+
+// best is the shortest of some trips, in this period and the one before.
+type best struct {
 	least [2]time.Duration
-	since time.Time
+	since time.Time // zero until the first trip
+	trips int
+}
+
+func (b *best) known() bool { return !b.since.IsZero() }
+
+func (b *best) time() time.Duration { return min(b.least[0], b.least[1]) }
+
+func (b *best) observe(now time.Time, took time.Duration) {
+	if b.trips >= periodTrips && now.Sub(b.since) >= period {
+		*b = best{least: [2]time.Duration{took, b.least[0]}, since: now}
+	}
+	b.least[0], b.trips = min(b.least[0], took), b.trips+1
 }
 
 // Follow sets whose lateness counts.
@@ -61,36 +84,46 @@ func (g *Gauge) Follow(roster quorum.Roster) {
 	}
 }
 
-// Late notes by how much a round trip to a member was longer than its best.
-func (g *Gauge) Late(now time.Time, key quorum.PublicKey, by time.Duration) {
+// Took notes a round trip to a member.
+func (g *Gauge) Took(now time.Time, key quorum.PublicKey, trip Trip, took time.Duration) {
 	m, ok := g.members[key]
-	if !ok {
+	if !ok || took < 0 || took > maxTrip {
 		return
 	}
-	if now.Sub(m.at) >= fresh {
-		m.resumed = now
+	b := &m.best[trip]
+	if b.known() {
+		b.observe(now, took)
+		m.late, m.at = took-b.time(), now
+		return
 	}
-	if m.late, m.at = min(by, maxLag), now; now.Sub(m.resumed) < backlog {
-		m.late = 0
+	// A first trip has nothing to be compared with, and must not pass for a prompt one, now or later.
+	// It is taken to be as late as the section is, though nothing can be quicker than a probe.
+	if probe := &m.best[Probe]; probe.known() {
+		took = min(took, max(took-g.Read(now), probe.time()))
+	}
+	*b = best{least: [2]time.Duration{took, took}, since: now}
+}
+
+// Forget drops the sample of a member that has stopped answering.
+func (g *Gauge) Forget(key quorum.PublicKey) {
+	if m, ok := g.members[key]; ok {
+		m.at = time.Time{}
 	}
 }
 
-// Sent notes that something has just arrived which left a member at a time on its own clock.
-func (g *Gauge) Sent(now time.Time, key quorum.PublicKey, left time.Time) {
+// Surprise is 1 if a member has just been far later than the gauge reads, -1 if it has been far less so, and otherwise 0.
+func (g *Gauge) Surprise(now time.Time, key quorum.PublicKey) int {
 	m, ok := g.members[key]
-	if !ok {
-		return
+	if !ok || !m.at.Equal(now) {
+		return 0
 	}
-	took := now.Sub(left)
-	switch {
-	case now.Sub(m.since) >= 2*period:
-		m.least, m.since = [2]time.Duration{took, took}, now
-	case now.Sub(m.since) >= period:
-		m.least, m.since = [2]time.Duration{took, m.least[0]}, now
+	switch read := g.Read(now); {
+	case m.late > max(2*read, read+Congested/2):
+		return 1
+	case read > max(2*m.late, m.late+eased):
+		return -1
 	}
-	m.least[0] = min(m.least[0], took)
-	by := took - min(m.least[0], m.least[1])
-	g.Late(now, key, 2*min(max(by, 0), maxLag)) // a wild stamp may overflow
+	return 0
 }
 
 // Read returns how much longer than its best a round trip takes to the median member.

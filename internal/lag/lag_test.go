@@ -8,9 +8,12 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-const beat = 10 * time.Second
+const (
+	lap  = 10 * time.Second
+	sync = 2 * time.Millisecond
+)
 
-// section is 30 members whose clocks are minutes apart.
+// section is 30 members at different distances.
 type section struct {
 	lag.Gauge
 	roster quorum.Roster
@@ -23,50 +26,75 @@ func newSection() *section {
 		s.roster = append(s.roster, quorum.PublicKey{byte(seat + 1)})
 	}
 	s.Follow(s.roster)
-	s.hear(0, 30, 0)
-	s.hear(0, 30, 0)
+	s.hear(lag.Probe, 0, 30, 0)
+	s.hear(lag.Probe, 0, 30, 0)
 	return s
 }
 
-// hear lets a beat pass, and has some seats' heartbeats arrive late.
-func (s *section) hear(from, to int, late time.Duration) {
-	s.now = s.now.Add(beat)
+// hear makes a trip to every member, of which those to some seats are late.
+func (s *section) hear(trip lag.Trip, from, to int, late time.Duration) {
+	s.now = s.now.Add(lap)
 	for seat, key := range s.roster {
-		left := s.now.Add(time.Duration(seat-15) * time.Minute)
-		if seat >= from && seat < to {
-			left = left.Add(-late)
+		took := time.Duration(seat) * 7 * time.Millisecond
+		if trip == lag.Vote {
+			took += sync
 		}
-		s.Sent(s.now, key, left)
+		if seat >= from && seat < to {
+			took += late
+		}
+		s.Took(s.now, key, trip, took)
+	}
+}
+
+func (s *section) reads(t *testing.T, when string, want time.Duration) {
+	t.Helper()
+	if got := s.Read(s.now); (got - want).Abs() > sync {
+		t.Errorf("%s it reads %v, not %v", when, got, want)
 	}
 }
 
 func TestAThirdCanNeitherRaiseTheLagNorHideIt(t *testing.T) {
 	s := newSection()
-	if s.hear(0, 10, time.Hour); s.Read(s.now) != 0 {
-		t.Errorf("a third raised it to %v", s.Read(s.now))
+	s.hear(lag.Probe, 0, 10, 9*time.Second)
+	s.reads(t, "with a third late", 0)
+	s.hear(lag.Probe, 10, 30, 80*time.Millisecond)
+	s.reads(t, "with two thirds late", 80*time.Millisecond)
+}
+
+func TestANewCoordinatorsVotesDoNotHideTheLag(t *testing.T) {
+	s := newSection()
+	s.hear(lag.Probe, 0, 30, time.Second)
+	for range 3 {
+		s.hear(lag.Vote, 0, 30, time.Second)
+		s.reads(t, "with votes as late as the probes", time.Second)
 	}
-	if s.hear(10, 30, 40*time.Millisecond); s.Read(s.now) != 80*time.Millisecond {
-		t.Errorf("two thirds are 40 ms late each way, and it reads %v", s.Read(s.now))
-	}
+	s.hear(lag.Vote, 0, 30, 0)
+	s.reads(t, "with prompt votes", 0)
+}
+
+func TestPromptFirstVotesDoNotProlongTheLag(t *testing.T) {
+	s := newSection()
+	s.hear(lag.Probe, 0, 30, time.Second)
+	s.hear(lag.Vote, 0, 30, 0)
+	s.hear(lag.Vote, 0, 30, 0)
+	s.reads(t, "with prompt votes", 0)
 }
 
 func TestAnOutageIsNoLag(t *testing.T) {
 	s := newSection()
-	s.hear(0, 30, time.Second)
-	if s.now = s.now.Add(time.Minute); s.Read(s.now) != 0 {
-		t.Errorf("with nobody heard it reads %v", s.Read(s.now))
+	s.hear(lag.Probe, 0, 30, time.Second)
+	for _, key := range s.roster {
+		s.Forget(key)
 	}
-	if s.hear(0, 30, time.Minute); s.Read(s.now) != 0 {
-		t.Errorf("what waited out the outage raised it to %v", s.Read(s.now))
-	}
+	s.reads(t, "with nobody heard", 0)
+	s.hear(lag.Probe, 0, 30, time.Minute)
+	s.reads(t, "after what waited out the outage", 0)
 }
 
 func TestALongerRouteIsSoonUsual(t *testing.T) {
 	s := newSection()
-	for range 3 * time.Minute / beat {
-		s.hear(0, 30, time.Second)
+	for range 3 * time.Minute / lap {
+		s.hear(lag.Probe, 0, 30, time.Second)
 	}
-	if got := s.Read(s.now); got != 0 {
-		t.Errorf("it still reads %v", got)
-	}
+	s.reads(t, "after three minutes", 0)
 }

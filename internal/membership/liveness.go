@@ -10,36 +10,23 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// liveness is who in the section has been heard from. Votes count, as heartbeats do.
+// liveness is who in the section answers. watch.go finds that out.
 type liveness struct {
-	heard map[quorum.PublicKey]time.Time
-	down  map[quorum.PublicKey]bool // its connection broke, and it has not been heard since
-	deaf  time.Time                 // when this node last failed to hear a quorum
-	beat  env.Timer
+	watch
+	heard time.Time // when any other node of the section last was
+	deaf  time.Time // when this node last failed to hear a quorum
+	chore env.Timer
 	tidy  time.Time
 	// vacant is since when the section has had both free seats and reserves, or zero.
 	vacant time.Time
 }
 
-func (m *Membership) beatEvery() time.Duration { return m.env.Net.Params.Silence / 3 }
+func (m *Membership) tickEvery() time.Duration { return m.env.Net.Params.Silence / 3 }
 
-// quiet is how long a node can go unheard without anything being wrong.
-func (m *Membership) quiet() time.Duration { return 2 * m.beatEvery() }
-
-// roll starts listening for the nodes of a new census, and drops requests that it has met.
+// roll starts watching the nodes of a new census, and drops requests that it has met.
 func (m *Membership) roll(census *chain.Census) {
 	m.env.Gauge.Follow(census.Roster())
-	for node := range m.heard {
-		if _, ok := census.Find(node); !ok {
-			delete(m.heard, node)
-			delete(m.down, node)
-		}
-	}
-	for _, node := range census.Nodes() {
-		if _, ok := m.heard[node.Key]; !ok {
-			m.heard[node.Key] = m.env.Now
-		}
-	}
+	m.watchOver(census)
 	if len(census.Reserves) == 0 || len(census.Members) == m.env.Net.Params.MaxSeats {
 		m.vacant = time.Time{}
 	} else if m.vacant.IsZero() {
@@ -54,65 +41,93 @@ func (m *Membership) roll(census *chain.Census) {
 // Heard notes a message from a peer. Only the section's own business counts: a
 // node that has lost its disk may be busy in a neighbour under the same key.
 func (m *Membership) Heard(node quorum.PublicKey, message peer.Message) {
+	f, ok := m.fellows[node]
+	if !ok {
+		return
+	}
 	switch message := message.(type) {
 	case *peer.Propose, *peer.Vote, *peer.Ballot, *peer.Ready:
 	case *peer.Hello:
 		if !message.Head.Prefix.Overlaps(m.term.Ref.Prefix) {
 			return
 		}
-		if message.Sent != 0 {
-			m.env.Gauge.Sent(m.env.Now, node, time.UnixMicro(message.Sent))
-		}
+		m.greeted(f, message)
 	default:
 		return
 	}
-	if _, ok := m.heard[node]; ok {
-		m.heard[node] = m.env.Now
-		delete(m.down, node)
+	if m.alone() {
+		m.deafened()
 	}
+	m.heard = m.env.Now
+	m.clear(f)
+}
+
+// alone reports whether the node has long heard nobody, as after a pause in which it could not ask.
+func (m *Membership) alone() bool {
+	return len(m.term.Roster) > 1 && !m.heard.IsZero() && m.env.Now.Sub(m.heard) > 2*m.tickEvery()
+}
+
+// deafened notes that the node may have missed some of its section's dealings.
+func (m *Membership) deafened() {
+	m.deaf = m.env.Now
+	m.atlas.Untell()
 }
 
 // Lost notes a broken connection.
 func (m *Membership) Lost(node quorum.PublicKey) {
-	if _, ok := m.heard[node]; ok && !m.down[node] {
-		m.down[node], m.stirred = true, true
+	if f, ok := m.fellows[node]; ok && !f.down {
+		f.down, m.stirred = true, true
+		if !f.retry.Running() {
+			m.env.Set(&f.retry, m.env.Jitter(m.patience()), func() { m.suspect(f) })
+		}
 	}
+}
+
+// unanswered is how long a node has been probed in vain.
+func (m *Membership) unanswered(node quorum.PublicKey) time.Duration {
+	if f, ok := m.fellows[node]; ok && !f.asked.IsZero() {
+		return m.env.Now.Sub(f.asked)
+	}
+	return 0
+}
+
+// overdue reports whether a node has had ample time to answer a probe, and has not.
+func (m *Membership) overdue(node quorum.PublicKey) bool {
+	waited := m.unanswered(node)
+	return waited > 0 && waited >= 2*m.patience()
+}
+
+// absent reports whether a node is not worth waiting for.
+func (m *Membership) absent(node quorum.PublicKey) bool {
+	f, ok := m.fellows[node]
+	return ok && (f.down || m.overdue(node))
 }
 
 // silent returns the nodes that are due for eviction. Silence counts only
 // while this node hears a quorum: otherwise it may be the one that is cut off.
 func (m *Membership) silent() (silent []quorum.PublicKey) {
 	t, now := m.term, m.env.Now
-	m.heard[m.env.Self.Key] = now
-	audible := slices.DeleteFunc(slices.Clone(t.Roster), func(member quorum.PublicKey) bool { return now.Sub(m.heard[member]) > m.quiet() })
-	if len(audible) < t.Roster.Quorum() {
-		m.deaf = now
-		m.atlas.Untell()
+	missed := slices.DeleteFunc(slices.Clone(t.Roster), func(member quorum.PublicKey) bool { return m.unanswered(member) < m.tickEvery() })
+	if m.alone() || len(t.Roster)-len(missed) < t.Roster.Quorum() {
+		m.deafened()
 	}
 	// An eviction costs a handover, which a section that is merely slow can least afford.
 	limit := m.env.Net.Params.Silence + 4*m.env.Lag()
 	for _, node := range t.Nodes() {
-		if now.Sub(m.heard[node.Key]) >= limit && now.Sub(m.deaf) >= limit && len(silent) < peer.MaxSilent {
+		if m.unanswered(node.Key) >= limit && now.Sub(m.deaf) >= limit && len(silent) < peer.MaxSilent {
 			silent = append(silent, node.Key)
 		}
 	}
 	return silent
 }
 
-// tick is the one timer of an idle node.
+// tick does the chores of an idle node.
 func (m *Membership) tick() {
-	m.env.Set(&m.beat, m.beatEvery(), m.tick)
+	m.env.Set(&m.chore, m.tickEvery(), m.tick)
 	t := m.term
 	if !m.Placed || !m.atlas.Settled() {
 		return
 	}
-	audience := t.Members
-	if t.member {
-		audience = t.Nodes()
-	}
-	hello := m.trust.Greeting(false)
-	hello.Serving, hello.Sent = t.member && t.synced, m.env.Now.UnixMicro()
-	m.env.SendAll(audience, hello)
 	m.trust.Tick()
 	m.silent()
 	if !t.synced || m.deaf.Equal(m.env.Now) || !m.atlas.Live(t.Key) {

@@ -93,7 +93,7 @@ type Membership struct {
 // New restores a node's standing.
 func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, r *repair.Repair, ledger *stream.Ledger) *Membership {
 	m := &Membership{env: e, atlas: a, trust: t, repair: r, ledger: ledger, term: new(term)}
-	m.heard, m.down, m.serving = map[quorum.PublicKey]time.Time{}, map[quorum.PublicKey]bool{}, map[quorum.Hash]quorum.Seats{}
+	m.fellows, m.serving = map[quorum.PublicKey]*fellow{}, map[quorum.Hash]quorum.Seats{}
 	kv.Load(e.Store, standingKey, &m.standing)
 	m.inherited = len(m.Held) > 0
 	if m.Placed {
@@ -102,7 +102,8 @@ func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, r *repair.Repair, ledger *s
 		// Any section's key will do to work on.
 		a.Move(address.Address(e.Net.Digest("visit", &e.Self.Key)), chain.Home)
 	}
-	e.Set(&m.beat, e.Jitter(m.beatEvery())/2, m.tick)
+	e.Set(&m.chore, e.Jitter(m.tickEvery())/2, m.tick)
+	e.Set(&m.beat, m.beatEvery()+time.Duration(e.Rand.Int64N(int64(m.beatEvery())+1)), m.patrol)
 	return m
 }
 

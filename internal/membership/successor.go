@@ -82,7 +82,7 @@ func (m *Membership) mustEvict() bool {
 		return true
 	}
 	wait := m.env.Net.Params.Silence * time.Duration(256+3*int(t.Ref.ID[2])) / 256
-	return slices.ContainsFunc(silent, func(node quorum.PublicKey) bool { return m.env.Now.Sub(m.heard[node]) >= wait })
+	return slices.ContainsFunc(silent, func(node quorum.PublicKey) bool { return m.unanswered(node) >= wait })
 }
 
 // respite is how long a change that is not urgent waits when the machines are busy. A handover
@@ -244,9 +244,9 @@ func (m *Membership) propose() {
 	if p.Birth.Before(t.Birth) {
 		p.Birth = t.Birth
 	}
-	waited, silent := m.env.Now.Sub(t.gathering.since), m.silent()
+	waited := m.env.Now.Sub(t.gathering.since)
 	expected := func(node chain.Node) bool {
-		return !p.ready(node.Key, false) && !m.down[node.Key] && !slices.Contains(silent, node.Key)
+		return !p.ready(node.Key, false) && !m.absent(node.Key)
 	}
 	stragglers := slices.ContainsFunc(t.Nodes(), expected)
 	if stragglers && waited < gatherFor {
@@ -336,7 +336,7 @@ func (m *Membership) Flush() {
 	m.stirred = false
 	var absent quorum.Seats
 	for seat, member := range t.Roster {
-		if m.down[member] || m.env.Now.Sub(m.heard[member]) > m.quiet() {
+		if m.absent(member) {
 			absent = absent.With(seat)
 		}
 	}

@@ -13,10 +13,13 @@ import (
 // heartbeat too. Links are never pushed with it: whoever is behind asks.
 type Hello struct {
 	Head    chain.Ref
-	Serving bool  // the sender has activated under Head
-	Forks   int   // how many forks it has evidence of
-	Answer  bool  // it wants a Hello back
-	Sent    int64 // of a heartbeat, in Unix microseconds; otherwise zero
+	Serving bool // the sender has activated under Head
+	Forks   int  // how many forks it has evidence of
+	Answer  bool // it wants a Hello back
+	// Stamp is when a probe left, in Unix microseconds. Its answer repeats that.
+	Stamp int64
+	// Missing are nodes of the section that do not answer the sender. It is only a reason to try them.
+	Missing []quorum.PublicKey
 }
 
 // Code implements the canonical encoding.
@@ -25,7 +28,8 @@ func (m *Hello) Code(c *wire.Coder) {
 	c.Bool(&m.Serving)
 	wire.Small(c, &m.Forks, 1<<20)
 	c.Bool(&m.Answer)
-	wire.Small(c, &m.Sent, math.MaxInt64)
+	wire.Small(c, &m.Stamp, math.MaxInt64)
+	wire.List(c, &m.Missing, MaxSilent)
 }
 
 // Ask requests the newest key that holds an address, directly or in a Packet.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -144,11 +145,11 @@ func (r *Rounds) Vote(from quorum.PublicKey, m *peer.Vote) {
 	if seat := o.roster.Seat(from); o.id == m.Round && seat >= 0 && o.voters.Has(seat) && !o.at[seat].IsZero() && r.atlas.Own().Roster.Has(from) {
 		o.voters &^= 1 << seat
 		member := r.panel.member(from)
-		late := member.voted(r.env.Now.Sub(o.at[seat]), m.Offers)
-		if o.lean && late > r.linger()/3+stragglerLags*r.env.Lag() {
+		took := r.env.Now.Sub(o.at[seat])
+		if late := member.voted(took, m.Offers); o.lean && late > r.linger()/3+stragglerLags*r.env.Lag() {
 			r.panel.straggled(r.env.Now, from) // there was no spare to show it up
 		}
-		r.env.Gauge.Late(r.env.Now, from, late)
+		r.env.Gauge.Took(r.env.Now, from, lag.Vote, took)
 		if _, able := r.env.Net.Cosigner(); able && o.short.Has(seat) && len(m.Offers) == 0 {
 			member.bar(r.env.Now)
 		}

@@ -146,7 +146,11 @@ func (t *Trust) Tick() {
 func (t *Trust) Hello(from quorum.PublicKey, m *peer.Hello) {
 	own := t.atlas.Own()
 	if m.Answer || (m.Head.Prefix.Overlaps(own.Prefix) && m.Head.Generation < own.Generation) {
-		t.env.Send(chain.Contact{Key: from}, t.Greeting(false))
+		reply := t.Greeting(false)
+		if m.Answer {
+			reply.Stamp = m.Stamp
+		}
+		t.env.Send(chain.Contact{Key: from}, reply)
 	}
 	if t.follows(m.Head.Prefix) {
 		t.Await(m.Head, from, func() {})
