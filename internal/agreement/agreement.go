@@ -14,6 +14,10 @@
 // status of each other member. No timeout runs until a quorum has reached the
 // step that it limits, so a minority waits in one round however long it is alone.
 //
+// All that is for when things go wrong. At first, members tell only the leader,
+// whose certificates tell the rest, so a step costs 2n messages and not n squared.
+// A member that has to repeat a vote, or leaves the first round, tells everyone.
+//
 // The package does no I/O, and the same calls always give the same output.
 package agreement
 
@@ -83,6 +87,9 @@ type Agreement struct {
 
 	sends    []Send
 	news     bool // own.Status is yet to be announced
+	hushed   bool // it was announced to the collector at most
+	repeated bool // the collector has once let its time run out
+	open     bool // the first leader is no longer relied on to pass votes on
 	repeatAt time.Time
 	pause    time.Duration // before repeatAt
 }
@@ -116,6 +123,7 @@ func New(config Config, record []byte) (*Agreement, error) {
 		return nil, fmt.Errorf("saved votes are for key %v, not %v", a.own.key, config.Key)
 	}
 	a.activate()
+	a.open = true
 	a.count(a.seat, &a.own.Status)
 	return a, nil
 }
@@ -194,6 +202,12 @@ func (a *Agreement) Decision() ([]byte, bool) {
 		return nil, false
 	}
 	return a.own.value, true
+}
+
+// Collector returns the seat of the first leader, for as long as all goes well enough to tell only that one.
+func (a *Agreement) Collector() (seat int, relied bool) {
+	refused := a.own.Step == Prevote && a.own.Prevote == nil || a.own.Step == Precommit && a.own.Precommit == nil
+	return a.config.Leader(0), !a.open && !refused && a.own.Round == 0 && !a.leaderless()
 }
 
 func (a *Agreement) decided() bool { return a.own.Proof.decides() }

@@ -9,6 +9,9 @@ import (
 const (
 	// firstPause is how long a status stands before it is repeated: more than a round trip.
 	firstPause = 500 * time.Millisecond
+	// A collector has so long to answer a vote, and to propose, which may take it several round trips.
+	votePatience     = time.Second
+	proposalPatience = firstTimeout
 	// maxPause is the most that it takes to notice that a partition has healed.
 	maxPause = 4 * time.Second
 	// serveGap keeps a member's small requests from drawing a flood of large values.
@@ -150,17 +153,29 @@ func (a *Agreement) answer(now time.Time, seat int, m *Message) {
 
 // broadcast announces a new status at once, and an old one ever more rarely.
 func (a *Agreement) broadcast(now time.Time) {
+	_, relied := a.Collector()
 	switch {
 	case a.news:
 		a.announce(false)
-		a.pause = firstPause
-	case !now.Before(a.repeatAt):
+		if a.pause = firstPause; relied {
+			a.repeatAt = now.Add(a.patience() + a.allowance)
+			return
+		}
+	case !now.Before(a.repeatAt), a.hushed && !relied:
+		a.open, a.repeated = a.open || a.own.Step != Waiting, a.repeated || relied
 		a.announce(true)
 		a.pause = min(2*a.pause, maxPause)
 	default:
 		return
 	}
 	a.repeatAt = now.Add(a.pause + a.allowance)
+}
+
+func (a *Agreement) patience() time.Duration {
+	if a.own.Step == Waiting && !a.decided() {
+		return proposalPatience
+	}
+	return votePatience
 }
 
 // announce sends this member's status. A leader adds its proposal for those
@@ -173,6 +188,13 @@ func (a *Agreement) announce(again bool) {
 	}
 	if bare := a.round.bare; bare != nil && !a.decided() {
 		m.Want = &bare.Hash
+	}
+	collector, relied := a.Collector()
+	if a.hushed = relied && !again && collector != a.seat && m.Want == nil; a.hushed {
+		to &= 1 << collector
+		if a.decided() {
+			to = 0 // most likely the decision came from there
+		}
 	}
 	if vote := a.own.Prevote; vote != nil && a.leads() && !a.decided() {
 		waiting := to &^ a.reached(Position{a.own.Round, Prevote})

@@ -16,7 +16,7 @@ func TestEveryRosterSizeDecidesAndFallsSilent(t *testing.T) {
 			t.Fatalf("%d idle members did some work", n)
 		}
 		w.wake(w.members[0])
-		w.settle(gathering + 4*latency)
+		w.settle(gathering + 5*latency) // a proposal, and two steps there and back
 		w.run(time.Minute, nil)
 		for _, m := range w.members {
 			if !m.wakeAt.IsZero() {
@@ -40,7 +40,32 @@ func TestAMinorityWaitsCheaply(t *testing.T) {
 		}
 	}
 	w.wake(w.members[9]) // more than a third, and so the leader joins in
-	w.settle(gathering + 5*latency)
+	w.settle(gathering + 6*latency)
+}
+
+func TestWhenAllGoesWellMembersTellOnlyTheLeader(t *testing.T) {
+	w := newWorld(t, configs(25, hashes{}), 0)
+	w.wake(w.members...)
+	if w.settle(time.Second); w.sent > 8*len(w.members) {
+		t.Errorf("%d messages", w.sent)
+	}
+}
+
+func TestTheOthersFinishWhatALeaderLeavesOff(t *testing.T) {
+	for _, last := range []Step{Prevote, Precommit} {
+		w := newWorld(t, configs(25, hashes{}), 0)
+		w.delays = func(from, to *member, m *Message) []time.Duration {
+			if from.seat == 0 && (m.Step > last || m.Proof.decides()) {
+				from.hostile = true // so nobody waits for it
+				return nil
+			}
+			return prompt(from, to, m)
+		}
+		w.wake(w.members...)
+		if w.settle(gathering + votePatience + 6*latency); w.members[1].own.Round != 0 {
+			t.Errorf("it took another round after step %d", last)
+		}
+	}
 }
 
 func TestSilentLeaders(t *testing.T) {

@@ -145,7 +145,11 @@ func (a *Agreement) expire(now time.Time) bool {
 	need, deadlines := a.config.Roster.Quorum(), &a.round.deadlines
 	for step := range Precommit + 1 {
 		if at := (Position{a.own.Round, step}); deadlines[step].IsZero() && a.reached(at).Len() >= need {
-			deadlines[step] = now.Add(timeout(at) + a.allowance)
+			wait := timeout(at)
+			if at == (Position{}) && a.repeated {
+				wait /= 4 // the first leader has had its time, before anyone else was told
+			}
+			deadlines[step] = now.Add(wait + a.allowance)
 		}
 	}
 	over := func(step Step) bool { return !deadlines[step].IsZero() && !now.Before(deadlines[step]) }

@@ -11,10 +11,10 @@ import (
 // A link is kept for good, and a list of signatures is nine tenths of it. So the
 // members sign it jointly as well, on messages that they send anyway: commitments
 // ride on the Readies, the plan on the proposal, and shares on the LinkVotes.
-// The handover waits for none of this. It goes ahead on the list, which the joint
-// certificate then replaces. If a chosen signer fails, the list stays.
+// The collector waits a moment for the last shares. After that the handover goes ahead
+// on the list, which the joint certificate then replaces. If a chosen signer fails, the list stays.
 
-// compaction gathers the shares for a link. It outlives the term, which ends at the first quorum of votes.
+// compaction gathers the shares for a link. It outlives the term, which may end at the first quorum of votes.
 type compaction struct {
 	key      chain.Ref
 	joint    *quorum.Joint
@@ -83,7 +83,12 @@ func (m *Membership) collect(from quorum.PublicKey, vote *peer.LinkVote) {
 		return
 	}
 	m.compaction = nil
-	if certificate, ok := c.joint.Certificate(); ok {
+	certificate, ok := c.joint.Certificate()
+	switch t := m.term; {
+	case !ok:
+	case t.Ref == c.key && t.link == nil && t.collects:
+		m.certified(t, m.env.Net.StateKey(t.Roster, certificate))
+	default:
 		compact := &peer.Compact{Parent: c.key.ID, Certificate: certificate}
 		m.env.Mention(c.audience, compact)
 		m.trust.Compact(compact)

@@ -17,7 +17,7 @@ import (
 
 const (
 	// maxJoins is how many newcomers one link admits, so that nobody floods a section at a stroke.
-	maxJoins = 4
+	maxJoins = 8
 	// maxReserves leaves room for two full sections to merge.
 	maxReserves = chain.MaxNodes/2 - quorum.MaxSeats
 	// slack is how many ready members beyond a quorum it takes to seat one that is not ready.

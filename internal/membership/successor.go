@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/agreement"
-	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/internal/peer"
@@ -24,7 +23,6 @@ const (
 	// After a renewal that changed nothing, the same wish waits this long, doubling up to maxBackoff.
 	backoff    = 2 * time.Second
 	maxBackoff = 2 * time.Minute
-	resendLink = time.Second
 	// A respite is at most so many times the lag.
 	respiteLags = 1000
 	maxRespite  = 20 * time.Second
@@ -63,7 +61,7 @@ func (m *Membership) consider() {
 		if t.wanted.IsZero() {
 			t.wanted = m.env.Now
 		}
-		wait = min(wait, max(m.pause(wish)-m.env.Now.Sub(t.began), m.respite(wish)-m.env.Now.Sub(t.wanted)))
+		wait = min(wait, max(max(m.pause(wish), m.rest(wish))-m.env.Now.Sub(t.began), m.respite(wish)-m.env.Now.Sub(t.wanted)))
 	}
 	if wait > 0 {
 		m.env.Set(&t.review, wait, m.consider)
@@ -95,6 +93,17 @@ func (m *Membership) respite(wish chain.Kind) time.Duration {
 	}
 	most := min(respiteLags*max(0, m.env.Lag()-lag.Calm), maxRespite)
 	return most/4 + most*3/4*time.Duration(t.Ref.ID[1])/256
+}
+
+// rest is how long a key that has just followed another is left in peace, unless something is urgent.
+// A lone change waits for nothing, but in a wave each link takes in all that came meanwhile.
+func (m *Membership) rest(wish chain.Kind) time.Duration {
+	t, params := m.term, &m.env.Net.Params
+	weak := len(t.Roster) < params.MinSeats || 2*len(m.silent()) >= t.Roster.Witnesses()
+	if !t.follows || m.fruitless > 0 || weak || wish == chain.Commit || wish == chain.Merge || (len(m.leaves) > 0 && m.leaves[0].Urgent) {
+		return 0
+	}
+	return params.Silence / 3
 }
 
 // pause is how long a key is left in peace, after renewals that changed nothing.
@@ -363,103 +372,5 @@ func (m *Membership) Flush() {
 		m.stopGathering()
 	} else if t.gathering == nil {
 		m.gather()
-	}
-}
-
-// seal stops the signing of streams, and then signs the link.
-func (m *Membership) seal(t *term, value []byte) {
-	var p Proposal
-	err := wire.Decode(value, &p)
-	var censuses []*chain.Census
-	if err == nil {
-		t.decided, censuses, err = p.Outcome(m.env.Net, t.Trusted, t.Census)
-	}
-	if err != nil {
-		m.env.Log.Error("a quorum decided on an impossible link", "key", t.Ref, "err", err)
-		return
-	}
-	m.env.Log.Debug("sealed", "key", t.Ref, "kind", p.Kind)
-	m.atlas.Seal()
-	for i := range p.Deferred {
-		m.Leave(&p.Deferred[i]) // or a notice shown only to a hostile leader would force a merge and cost no seat
-	}
-	for _, census := range censuses {
-		atlas.PutCensus(m.env.Net, m.env.Store, census)
-	}
-	digest := t.decided.Digest(m.env.Net)
-	t.tally = m.env.Net.NewTally(t.Roster, digest)
-	share := m.cosign(t, p.Plan, digest, censuses)
-	for _, member := range t.Roster {
-		if vote, ok := t.linkVotes[member]; ok {
-			t.tally.Add(member, vote.Signature)
-			m.collect(member, vote)
-		}
-	}
-	m.press(t, &peer.LinkVote{Key: t.Ref, Signature: m.env.Sign(digest), Share: share})
-}
-
-// press repeats whatever the successor still needs from this node, until the term ends.
-func (m *Membership) press(t *term, vote *peer.LinkVote) {
-	if t.link == nil {
-		m.env.PromiseAll(t.Members, vote)
-	} else if sibling, ok := m.partner(); ok && t.link.Kind == chain.Merge {
-		if to, ok := m.env.Pick(sibling.Members); ok {
-			m.env.Send(to, &peer.Linked{Link: *t.link})
-		}
-	} else {
-		return
-	}
-	m.env.Set(&t.resend, m.env.Jitter(2*resendLink+2*m.env.Lag()), func() {
-		m.press(t, &peer.LinkVote{Key: t.Ref, Signature: vote.Signature, Share: vote.Share, Again: true})
-	})
-}
-
-// LinkVote counts a member's signature, and makes the link once a quorum has signed.
-func (m *Membership) LinkVote(from quorum.PublicKey, vote *peer.LinkVote) {
-	t := m.term
-	m.collect(from, vote)
-	if (vote.Key != t.Ref && !vote.Again) || m.early(from, vote.Key, func() { m.LinkVote(from, vote) }) || !t.Roster.Has(from) {
-		return
-	}
-	switch {
-	case t.link != nil:
-		if vote.Again {
-			m.env.Send(chain.Contact{Key: from}, &peer.Linked{Link: *t.link})
-		}
-		return
-	case t.tally == nil:
-		t.linkVotes[from] = vote
-		return
-	}
-	t.tally.Add(from, vote.Signature)
-	certificate, ok := t.tally.Certificate(t.Roster.Quorum())
-	if !ok {
-		return
-	}
-	t.link = &chain.Link{Statement: *t.decided, Certificate: certificate}
-	if sibling, ok := m.partner(); ok && t.link.Kind == chain.Merge {
-		for i := t.Roster.Seat(m.env.Self.Key); i < len(sibling.Members); i += len(t.Roster) {
-			m.env.Send(sibling.Members[i].Contact, &peer.Linked{Link: *t.link})
-		}
-	}
-	m.atlas.Accept(&chain.Proof{Links: []chain.Link{*t.link}})
-}
-
-// Linked takes a link that has not made a trusted key yet.
-func (m *Membership) Linked(from quorum.PublicKey, linked *peer.Linked) {
-	t := m.term
-	if _, known := m.atlas.Successor(linked.Parent); known {
-		if linked.Kind == chain.Merge && t.Key != nil && !t.Pledged() {
-			m.env.Send(chain.Contact{Key: from}, m.trust.Greeting(false)) // the merge is over
-		}
-		return
-	}
-	m.atlas.Accept(&chain.Proof{Links: []chain.Link{linked.Link}})
-	if t.Key == nil || linked.Parent != t.Ref.ID || t.link != nil || !t.Roster.Has(from) {
-		return
-	}
-	digest := linked.Digest(m.env.Net)
-	if (t.decided == nil || t.decided.Digest(m.env.Net) == digest) && m.env.Net.Verify(t.Roster, digest, &linked.Certificate) == nil {
-		t.link = &linked.Link
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/repair"
+	"github.com/lanternet/lanternet/internal/trust"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -17,6 +18,8 @@ const (
 	// lateAfter is how long a new member tries its parents alone before it also
 	// asks its fellows. They have nothing to add unless the parents have gone.
 	lateAfter = 1500 * time.Millisecond
+	// heralds is how many members tell each reserve of a new key.
+	heralds = 3
 	// strandedAfter is how long a restarted member waits for a quorum before it sets about serving readers without one.
 	strandedAfter = 10 * time.Second
 )
@@ -24,13 +27,14 @@ const (
 // term is the node's time under one key.
 type term struct {
 	atlas.Section
-	began  time.Time
-	wanted time.Time // when it first had a reason for a successor
-	member bool
-	synced bool // a member has activated, or a reserve has caught up
-	shed   bool // no streams from beyond the section are left
-	goals  []*repair.Goal
-	late   env.Timer
+	began   time.Time
+	wanted  time.Time // when it first had a reason for a successor
+	member  bool
+	follows bool // on another that the node has served under
+	synced  bool // a member has activated, or a reserve has caught up
+	shed    bool // no streams from beyond the section are left
+	goals   []*repair.Goal
+	late    env.Timer
 
 	sibling       chain.Ref // whose streams are being synced for a merge
 	siblingGoal   *repair.Goal
@@ -51,6 +55,10 @@ type term struct {
 	tally     *quorum.Tally
 	link      *chain.Link
 	resend    env.Timer
+	voters    quorum.Seats
+	impatient bool      // the link no longer waits for shares
+	collects  bool      // others send their votes to this node alone, and wait for the link
+	shares    env.Timer // for how long the link waits to be joint
 }
 
 // begin ends the last term and starts one under a new key.
@@ -59,7 +67,7 @@ func (m *Membership) begin(own atlas.Section) {
 	for _, g := range append(last.goals, last.siblingGoal) {
 		m.repair.Stop(g)
 	}
-	for _, timer := range []*env.Timer{&last.late, &last.wake, &last.review, &last.resend} {
+	for _, timer := range []*env.Timer{&last.late, &last.wake, &last.review, &last.resend, &last.shares} {
 		m.env.Stop(timer)
 	}
 	m.stopGathering()
@@ -98,6 +106,7 @@ func (m *Membership) succeed(last *term) {
 	if !last.Prefix.Overlaps(t.Prefix) || (!last.member && !last.synced) {
 		return
 	}
+	t.follows = true
 	m.env.Log.Info("new section key", "key", t.Ref, "members", len(t.Roster))
 	counters.Handovers++
 	switch {
@@ -118,7 +127,8 @@ func (m *Membership) succeed(last *term) {
 			m.atlas.Accept(&chain.Proof{Links: []chain.Link{*last.link}})
 		}
 		others := slices.DeleteFunc(slices.Concat(last.Nodes(), t.Nodes()), func(node chain.Node) bool {
-			return last.Roster.Has(node.Key) && last.link.Kind != chain.Merge
+			told := last.Roster.Has(node.Key) && last.link.Kind != chain.Merge
+			return told || trust.Rank(last.Roster, m.env.Self.Key, node.Key) >= heralds
 		})
 		m.env.SendAll(distinct(others), m.trust.Greeting(false))
 	}
@@ -160,6 +170,9 @@ func (m *Membership) sync(t *term) {
 	remaining := len(parents)
 	for _, parent := range parents {
 		g := &repair.Goal{From: m.atlas.Section(parent), Scope: t.Prefix, Sealed: true, Handover: true, Need: parent.Roster.Quorum()}
+		if link, ok := m.atlas.Successor(parent.Ref.ID); ok {
+			g.First = link.Certificate.Signers // they are a quorum, and had sealed a moment ago
+		}
 		if t.Prefix.Covers(parent.Prefix) {
 			g.Scope = parent.Prefix
 		}
@@ -204,18 +217,26 @@ func (m *Membership) activate(t *term) {
 		m.atlas.Activate()
 		m.resumeAgreement(t)
 		m.env.Log.Debug("activated", "key", t.Ref, "took", m.env.Now.Sub(t.began))
-		nodes := t.Nodes()
-		parents, _ := m.atlas.Parents(t.Key)
-		for _, parent := range parents {
-			section := m.atlas.Section(parent)
-			nodes = append(nodes, section.Members...)
-		}
 		// Those who left wait to hear this before they go, so it must be true after a crash too.
 		hello := m.trust.Greeting(false)
 		hello.Serving = true
-		m.env.PromiseAll(distinct(nodes), hello)
+		m.env.PromiseAll(m.departed(t), hello)
 	}
 	m.Changed()
+}
+
+// departed returns those who hold state that they may drop once a quorum has activated: the
+// parents' members who are no longer in the section or, after a split, all of them.
+func (m *Membership) departed(t *term) (nodes []chain.Node) {
+	parents, _ := m.atlas.Parents(t.Key)
+	for _, parent := range parents {
+		for _, node := range m.atlas.Section(parent).Members {
+			if _, stays := t.Find(node.Key); !stays || !t.Prefix.Covers(parent.Prefix) {
+				nodes = append(nodes, node)
+			}
+		}
+	}
+	return nodes
 }
 
 // partner returns the sibling, once both sides have committed to merge.

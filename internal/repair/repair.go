@@ -25,6 +25,8 @@ const (
 	// A session that has made no progress for a beat asks again, and after several starts afresh.
 	beat      = time.Second
 	idleBeats = 8
+	// spares are asked beyond those needed, when nothing is known of who will answer.
+	spares = 2
 	// These bound one session: questions and fetches in flight, boxes
 	// outstanding before it stops asking, and all that it may have on hand.
 	maxAsked    = 64
@@ -49,8 +51,12 @@ type Goal struct {
 	// Handover marks a first activation, which must take everything even if the key has expired.
 	Handover bool
 	Need     int // peers, not counting this node
-	Done     func()
+	// First are enough members who are known to be able. If it is empty, some are drawn.
+	First quorum.Seats
+	Done  func()
 
+	began    time.Time
+	rest     []chain.Contact // who are asked only if those are not done in time
 	sessions []*session
 	synced   int
 	timer    env.Timer
@@ -107,18 +113,38 @@ func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, ledger *stream.Ledger) *Rep
 
 // Start pursues a goal until it is met or stopped. Done is never called from within Start.
 func (r *Repair) Start(g *Goal) {
-	for _, member := range g.From.Members {
-		if member.Key != r.env.Self.Key && g.Need > 0 {
-			s := &session{goal: g, peer: member.Contact}
-			g.sessions = append(g.sessions, s)
-			r.begin(s)
-		}
-	}
 	if g.Need <= 0 {
 		r.env.Set(&g.timer, 0, g.Done)
 		return
 	}
+	g.began = r.env.Now
+	for _, i := range r.env.Rand.Perm(len(g.From.Members)) {
+		switch member := g.From.Members[i].Contact; {
+		case member.Key == r.env.Self.Key:
+		case g.First.Has(g.From.Roster.Seat(member.Key)), g.First == 0 && len(g.sessions) < g.Need+spares:
+			r.open(g, member)
+		default:
+			g.rest = append(g.rest, member)
+		}
+	}
 	r.env.Set(&g.timer, beat, func() { r.beat(g) })
+}
+
+func (r *Repair) open(g *Goal, with chain.Contact) {
+	s := &session{goal: g, peer: with}
+	g.sessions = append(g.sessions, s)
+	r.begin(s)
+}
+
+// widen asks everyone, once the first have had time for a few round trips.
+func (r *Repair) widen(g *Goal) {
+	if r.env.Now.Sub(g.began) < beat/2+min(8*r.env.Lag(), 4*beat) {
+		return
+	}
+	for _, member := range g.rest {
+		r.open(g, member)
+	}
+	g.rest = nil
 }
 
 // Stop abandons a goal, which may be nil. What was taken stays.
@@ -178,6 +204,7 @@ func (r *Repair) beat(g *Goal) {
 			}
 		}
 	}
+	r.widen(g)
 	r.review()
 }
 

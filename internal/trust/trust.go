@@ -6,6 +6,7 @@
 package trust
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -106,12 +107,30 @@ func (t *Trust) place(key chain.Trusted) (address.Address, bool) {
 // when every member of this section does so, all of theirs get it.
 func (t *Trust) toNeighbours(m peer.Message) {
 	own := t.atlas.Own()
-	seat := own.Roster.Seat(t.env.Self.Key)
 	for _, section := range t.atlas.Neighbours() {
-		for i := seat; i >= 0 && i < len(section.Members); i += len(own.Roster) {
-			t.env.Send(section.Members[i].Contact, m)
+		for _, member := range section.Members {
+			if Rank(own.Roster, t.env.Self.Key, member.Key) == 0 {
+				t.env.Send(member.Contact, m)
+			}
 		}
 	}
+}
+
+// Rank says how many of a roster come before one member, in being the one to tell some node things.
+// It does not go by seats, which shift with every departure, since each new pair costs a handshake.
+func Rank(roster quorum.Roster, member, node quorum.PublicKey) (before int) {
+	if !roster.Has(member) {
+		return len(roster)
+	}
+	affinity := func(key quorum.PublicKey) uint64 {
+		return (binary.BigEndian.Uint64(key[:]) | 1) * (binary.BigEndian.Uint64(node[:]) | 1)
+	}
+	for _, other := range roster {
+		if affinity(other) > affinity(member) {
+			before++
+		}
+	}
+	return before
 }
 
 // Greeting returns the node's Hello.

@@ -12,10 +12,10 @@ import (
 type bill struct{ totals, kinds map[string]int }
 
 // billFor runs a network under the target's load, in which something happens in so many sections within seconds.
-func billFor(nodes, sections int, event func(w *World, members []*Node)) bill {
+func billFor(nodes, sections int, silence time.Duration, event func(w *World, members []*Node)) bill {
 	const warm, span = 10 * time.Second, 20 * time.Second
 	plan := Load{Seed: 1, Nodes: nodes, Warm: warm, Span: span, Renewal: time.Hour, Far: 0.4}.plan()
-	plan.Params.Silence = span / 5 // so that an eviction falls within the span
+	plan.Params.Silence = silence
 	w := New(Setup{Seed: 1, Params: plan.Params, Plan: plan, Sync: 2 * time.Millisecond, Resend: true})
 	w.play(plan, settling)
 	w.Run(settling + warm)
@@ -38,19 +38,20 @@ func billFor(nodes, sections int, event func(w *World, members []*Node)) bill {
 func BenchmarkHandover(b *testing.B) {
 	const nodes, events = 1000, 8
 	for _, c := range []struct {
-		name  string
-		event func(*World, []*Node)
+		name    string
+		silence time.Duration
+		event   func(*World, []*Node)
 	}{
-		{"leave", func(_ *World, members []*Node) { members[len(members)-1].Leave() }},
-		{"eviction", func(_ *World, members []*Node) { members[len(members)-1].Crash() }},
-		{"join", func(w *World, _ []*Node) { w.Join() }},
+		{"leave", Full().Silence, func(_ *World, members []*Node) { members[len(members)-1].Leave() }},
+		{"eviction", 4 * time.Second, func(_ *World, members []*Node) { members[len(members)-1].Crash() }}, // so that it falls within the run
+		{"join", Full().Silence, func(w *World, _ []*Node) { w.Join() }},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			var with, without bill
 			for b.Loop() {
 				calm := make(chan bill)
-				go func() { calm <- billFor(nodes, events, func(*World, []*Node) {}) }()
-				with, without = billFor(nodes, events, c.event), <-calm
+				go func() { calm <- billFor(nodes, events, c.silence, func(*World, []*Node) {}) }()
+				with, without = billFor(nodes, events, c.silence, c.event), <-calm
 			}
 			for unit, total := range with.totals {
 				b.ReportMetric(float64(total-without.totals[unit])/events, unit)
