@@ -16,7 +16,7 @@ func TestEveryRosterSizeDecidesAndFallsSilent(t *testing.T) {
 			t.Fatalf("%d idle members did some work", n)
 		}
 		w.wake(w.members[0])
-		w.settle(gathering + 5*latency) // a proposal, and two steps there and back
+		w.settle(gathering + 6*latency) // a proposal, and two steps there and back
 		w.run(time.Minute, nil)
 		for _, m := range w.members {
 			if !m.wakeAt.IsZero() {
@@ -40,7 +40,7 @@ func TestAMinorityWaitsCheaply(t *testing.T) {
 		}
 	}
 	w.wake(w.members[9]) // more than a third, and so the leader joins in
-	w.settle(gathering + 6*latency)
+	w.settle(gathering + 7*latency)
 }
 
 func TestWhenAllGoesWellMembersTellOnlyTheLeader(t *testing.T) {

@@ -122,14 +122,19 @@ func TestMembersThatCannotJudgeANewcomersWorkDoNotHoldUpALink(t *testing.T) {
 		join.Nonce++
 		place, _ = membership.Place(w.Network, join)
 	}
-	for range 90 { // a leader that cannot judge it proposes nothing for it, so it may take several keys
+	outside := func(n *node) bool {
+		census := w.status(n).Census
+		_, admitted := census.Find(join.Contact.Key)
+		return !admitted
+	}
+	// It only knocks, so once admitted it is evicted again.
+	for i := 0; i < 90 && slices.ContainsFunc(section, outside); i++ { // a leader that cannot judge it proposes nothing for it, so it may take several keys
 		for _, n := range section {
 			w.send(join.Contact.Key, n.Key, join)
 		}
 		w.run(time.Second)
 	}
-	census := w.status(section[0]).Census
-	if _, admitted := census.Find(join.Contact.Key); !admitted {
+	if slices.ContainsFunc(section, outside) {
 		t.Error("the newcomer is still at the door")
 	}
 }
