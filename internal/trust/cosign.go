@@ -1,14 +1,20 @@
 package trust
 
 import (
+	"time"
+
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
 
 // A vouch is made once and then checked by much of the network, so it is worth a
-// second exchange to sign it jointly. Nothing waits for that: the list is handed
-// round first, and stays if one of its signers gives no share.
+// second exchange to sign it jointly. The list is handed round only if one of
+// its signers gives no share in time.
+
+// shareWait is a little more than the longest round trip.
+const shareWait = 400 * time.Millisecond
 
 // cosigning is the joint vouches in the making under one key of the node's section.
 type cosigning struct {
@@ -31,6 +37,7 @@ type offer struct {
 type jointVouch struct {
 	*quorum.Joint
 	neighbour chain.Ref
+	list      env.Timer // for handing round the list instead
 }
 
 func (c *cosigning) turnTo(own chain.Ref) {
@@ -50,25 +57,28 @@ func (t *Trust) commit(gatherer quorum.PublicKey, by, neighbour chain.Ref) *quor
 	return &commitment
 }
 
-// planJoint asks the signers of a list to sign again, as one.
-func (t *Trust) planJoint(v *vouching, signers quorum.Seats) {
+// planJoint asks the signers of a list to sign again, as one, and reports whether it could.
+func (t *Trust) planJoint(v *vouching, signers quorum.Seats) bool {
 	own := t.atlas.Own()
 	var commitments []quorum.Commitment
 	for seat := range signers.All() {
 		if v.commitments[seat] == nil {
-			return
+			return false
 		}
 		commitments = append(commitments, *v.commitments[seat])
 	}
 	plan, ok := t.env.Net.NewPlan(signers, commitments)
 	if !ok {
-		return
+		return false
 	}
 	joint, _ := t.env.Net.NewJoint(own.Roster, plan, chain.VouchDigest(t.env.Net, v.by.ID, v.ref)) // the plan fits the roster
-	t.joints[v.ref.ID] = &jointVouch{joint, v.ref}
+	j := &jointVouch{Joint: joint, neighbour: v.ref}
+	t.joints[v.ref.ID] = j
+	t.env.Set(&j.list, shareWait+min(4*t.env.Lag(), firstTurn), func() { t.publish(v.ref) })
 	for _, signer := range own.Roster.Members(signers) {
 		t.env.Send(chain.Contact{Key: signer}, &peer.VouchPlan{For: v.ref.ID, Plan: plan})
 	}
+	return true
 }
 
 // VouchPlan gives this node's share, once.
@@ -99,6 +109,8 @@ func (t *Trust) VouchShare(from quorum.PublicKey, m *peer.VouchShare) {
 	}
 	delete(t.joints, m.For)
 	if certificate, ok := joint.Certificate(); ok {
-		t.publish(joint.neighbour, t.env.Net.StateKey(own.Roster, certificate))
+		t.env.Stop(&joint.list)
+		t.keep(joint.neighbour, t.env.Net.StateKey(own.Roster, certificate))
+		t.publish(joint.neighbour)
 	}
 }

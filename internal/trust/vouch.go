@@ -12,6 +12,8 @@ import (
 const (
 	// vouchTurn is how long each member gives the one before it to gather a vouch.
 	vouchTurn = 500 * time.Millisecond
+	// firstTurn is longer, since it is the one that is expected to work: two exchanges, and a fetch of the key.
+	firstTurn = 1500 * time.Millisecond
 	// vouchRetry is the least time between one member's own tries.
 	vouchRetry = 5 * time.Second
 )
@@ -48,7 +50,7 @@ func (t *Trust) planVouches() {
 		v.tally = t.env.Net.NewTally(own.Roster, chain.VouchDigest(t.env.Net, own.Ref.ID, v.ref))
 		t.vouching[id] = v
 		rank := (own.Roster.Seat(t.env.Self.Key) + int(own.Ref.ID[0])) % len(own.Roster)
-		t.env.Set(&v.timer, time.Duration(rank)*vouchTurn, func() { t.gather(v) })
+		t.env.Set(&v.timer, t.turnOf(rank), func() { t.gather(v) })
 	}
 	for id, v := range t.vouching {
 		if !wanted[id] {
@@ -56,6 +58,14 @@ func (t *Trust) planVouches() {
 			delete(t.vouching, id)
 		}
 	}
+}
+
+// turnOf is how long a member waits for those before it. On busy machines they take longer.
+func (t *Trust) turnOf(rank int) time.Duration {
+	if rank == 0 {
+		return 0
+	}
+	return firstTurn + min(8*t.env.Lag(), vouchRetry) + time.Duration(rank-1)*vouchTurn
 }
 
 func (t *Trust) gather(v *vouching) {
@@ -104,16 +114,22 @@ func (t *Trust) VouchVote(from quorum.PublicKey, m *peer.VouchVote) {
 	v.tally.Add(from, m.Signature)
 	v.commitments[own.Roster.Seat(from)] = m.Commitment
 	if certificate, ok := v.tally.Certificate(own.Roster.Quorum()); ok {
-		t.publish(v.ref, certificate)
-		t.planJoint(v, certificate.Signers)
+		t.keep(v.ref, certificate)
+		if !t.planJoint(v, certificate.Signers) {
+			t.publish(v.ref)
+		}
 	}
 }
 
-func (t *Trust) publish(neighbour chain.Ref, certificate quorum.Certificate) {
-	own := t.atlas.Own()
-	vouch := &chain.Vouch{By: *own.Key, For: neighbour, Certificate: certificate}
-	t.atlas.KeepVouch(vouch)
-	t.env.SendAll(own.Nodes(), &peer.Vouched{Vouch: *vouch})
+func (t *Trust) keep(neighbour chain.Ref, certificate quorum.Certificate) {
+	t.atlas.KeepVouch(&chain.Vouch{By: *t.atlas.Own().Key, For: neighbour, Certificate: certificate})
+}
+
+// publish hands round the best vouch that this node has for a key.
+func (t *Trust) publish(neighbour chain.Ref) {
+	if vouch, ok := t.atlas.Vouch(neighbour.ID); ok {
+		t.env.SendAll(t.atlas.Own().Nodes(), &peer.Vouched{Vouch: *vouch})
+	}
 }
 
 // Vouched keeps a vouch by the node's own section. It is also how reserves,
