@@ -61,6 +61,18 @@ func (b *Batch) Verify() error {
 	return nil
 }
 
+// AsSigned returns the ordinary signature that is good just if a quorum's joint certificate is, for
+// AllSigned. There is none for a list, or for a certificate that is bad on its face.
+func (d Domain) AsSigned(roster Roster, digest Hash, cert *Certificate) (signed Signed, ok bool) {
+	c, ordinary := d.Scheme.(curve)
+	signers := roster.Members(cert.Signers)
+	if !ordinary || !cert.Joint || cert.Key != nil || len(cert.Signatures) != 1 || len(signers) != cert.Signers.Len() || len(signers) < roster.Quorum() {
+		return signed, false
+	}
+	key, ok := c.JointKey(signers)
+	return Signed{key, digest, cert.Signatures[0]}, ok
+}
+
 // StateKey adds the joint key to a certificate that is likely to be checked in a Batch. A list stays as it is.
 func (d Domain) StateKey(roster Roster, cert Certificate) Certificate {
 	if cosigner, able := d.Cosigner(); able && cert.Joint && cert.Key == nil {

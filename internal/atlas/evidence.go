@@ -46,19 +46,51 @@ func (a *Atlas) Attested(attestation *mail.Attestation, since time.Time) error {
 	if err != nil {
 		return err
 	}
-	digest := attestation.Digest(a.env.Net)
-	memo := quorum.Hash(wire.Sum(digest[:], &attestation.Certificate))
+	memo := memoOf(attestation.Digest(a.env.Net), &attestation.Certificate)
 	if a.checked[memo] && key.Prefix.Contains(attestation.Stream.Owner(attestation.Box)) {
 		return nil
 	}
 	if err := attestation.Check(a.env.Net, key, key.Roster.Quorum()); err != nil {
 		return err
 	}
+	a.remember(memo)
+	return nil
+}
+
+// memoOf names a quorum's certificate in a.checked. The digest fixes the key.
+func memoOf(digest quorum.Hash, certificate *quorum.Certificate) quorum.Hash {
+	return wire.Sum(digest[:], certificate)
+}
+
+func (a *Atlas) remember(memo quorum.Hash) {
 	if len(a.checked) == maxChecked {
 		clear(a.checked)
 	}
 	a.checked[memo] = true
-	return nil
+}
+
+// Vet hands the joint signatures of some attestations to be checked in a batch.
+// If they are all good, Attested need not check them again.
+func (a *Atlas) Vet(attestations []*mail.Attestation, good func([]quorum.Signed) bool) {
+	var batch []quorum.Signed
+	var memos []quorum.Hash
+	for _, attestation := range attestations[:min(len(attestations), maxChecked/2)] {
+		key, err := a.Key(a.env.Now, attestation.Key)
+		if err != nil {
+			continue
+		}
+		digest := attestation.Digest(a.env.Net)
+		if memo := memoOf(digest, &attestation.Certificate); !a.checked[memo] && !slices.Contains(memos, memo) {
+			if signed, ok := a.env.Net.Summed().AsSigned(key.Roster, digest, &attestation.Certificate); ok {
+				batch, memos = append(batch, signed), append(memos, memo)
+			}
+		}
+	}
+	if good(batch) {
+		for _, memo := range memos {
+			a.remember(memo)
+		}
+	}
 }
 
 // Hint returns what would spare the other members most of the work of checking

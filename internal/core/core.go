@@ -134,6 +134,7 @@ func (n *node) frame(in Frame) {
 		n.env.Reject("frame", err)
 		return
 	}
+	n.rounds.Vet(in.From, messages)
 	for i, m := range messages {
 		if n.env.Queued(in.From) >= MaxFrame {
 			return

@@ -36,12 +36,9 @@ func (r *Rounds) Propose(from quorum.PublicKey, m *peer.Propose) {
 		r.atlas.Learn(&m.Proofs[i])
 	}
 	m.Proofs = nil
-	updates := make([]*stream.Update, len(m.Items))
-	for i := range m.Items {
-		updates[i] = &m.Items[i].Update
-		r.atlas.TakeHint(m.Items[i].Attestation, m.Items[i].Hint)
-	}
-	r.ledger.Vet(updates...)
+	var v vetting
+	r.noteItems(&v, m.Items)
+	r.vet(&v)
 	// A member that may not sign still takes the messages. Then the handover finds nothing to mend.
 	decline := &peer.Decline{Round: m.Round}
 	claims := make([]mail.Claim, len(m.Items))

@@ -16,8 +16,12 @@ type vetted struct {
 // Vet checks the senders' signatures of all that is new in some updates, at
 // once, which takes half the work. It only saves Check the trouble: if one is
 // wrong, Check finds out which.
-func (l *Ledger) Vet(updates ...*Update) {
+func (l *Ledger) Vet(updates ...*Update) { l.VetWith(nil, updates...) }
+
+// VetWith is Vet with other signatures in the same batch, and reports whether all were good.
+func (l *Ledger) VetWith(others []quorum.Signed, updates ...*Update) bool {
 	var batch []quorum.Signed
+	known := 0
 	var messages []*mail.Message
 	for _, u := range updates {
 		if len(u.Messages) == 0 {
@@ -25,18 +29,24 @@ func (l *Ledger) Vet(updates ...*Update) {
 		}
 		head := l.Get(u.Box, u.Stream).Head.Number
 		for i := range u.Messages {
-			if m := &u.Messages[i]; m.Number() > head && len(m.Payload) <= mail.MaxPayload && len(batch) < MaxRun {
+			if m := &u.Messages[i]; l.vetted[m] != nil {
+				known++
+			} else if m.Number() > head && len(m.Payload) <= mail.MaxPayload && len(batch) < MaxRun {
 				batch = append(batch, quorum.Signed{Key: m.Stream.Sender, Digest: m.Position(l.net).Hash, Signature: m.Signature})
 				messages = append(messages, m)
 			}
 		}
 	}
-	if l.vetted = nil; len(batch) > 0 && l.net.AllSigned(batch) {
-		l.vetted = make(map[*mail.Message]*vetted, len(batch))
-		for i, m := range messages {
-			l.vetted[m] = &vetted{*m, mail.Position{Number: m.Number(), Hash: batch[i].Digest}}
-		}
+	if !l.net.AllSigned(append(batch, others...)) {
+		return false
 	}
+	if len(batch) > 0 && known == 0 { // else it is still at the frame that it vetted last
+		l.vetted = make(map[*mail.Message]*vetted, len(batch))
+	}
+	for i, m := range messages {
+		l.vetted[m] = &vetted{*m, mail.Position{Number: m.Number(), Hash: batch[i].Digest}}
+	}
+	return true
 }
 
 // Check is Message.Check, but for a message that the last Vet found good.
