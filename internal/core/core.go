@@ -81,7 +81,7 @@ func New(config Config, store kv.Store, now time.Time) (Machine, error) {
 			e.Counters.Recorded += after.Head.Number - before.Head.Number
 		}
 		n.desk.Touched(slot, before, after)
-		n.repair.Touched(slot)
+		n.repair.Touched(slot, before)
 	}
 	n.settle()
 	return n, nil

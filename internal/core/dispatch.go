@@ -42,6 +42,16 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 		n.repair.Fetch(from, m)
 	case *peer.Piece:
 		n.repair.Piece(from, m)
+	case *peer.Inventory:
+		n.membership.Inventory(from, m)
+	case *peer.AskLeaves:
+		n.repair.AskLeaves(from, m)
+	case *peer.Leaves:
+		n.repair.Leaves(from, m)
+	case *peer.Excess:
+		n.repair.Excess(from, m)
+	case *peer.Excesses:
+		n.repair.Excesses(from, m)
 
 	case *peer.Hello:
 		n.trust.Hello(from, m)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/agreement"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/wire"
@@ -17,6 +18,18 @@ const (
 	// shareWait is how long the collector holds back a list, for the last shares of a joint certificate.
 	shareWait = 200 * time.Millisecond
 )
+
+// Inventory takes what the first leader holds, if it is from that one.
+func (m *Membership) Inventory(from quorum.PublicKey, inventory *peer.Inventory) {
+	t := m.term
+	if inventory.Key != t.Ref || t.Census == nil || !m.atlas.Settled() {
+		return
+	}
+	config := agreement.Config{Generation: t.Generation, Roster: t.Roster}
+	if leader := t.Members[config.Leader(0)]; leader.Key == from {
+		m.repair.TakeInventory(t.Section, leader.Contact, inventory)
+	}
+}
 
 // seal stops the signing of streams, and then signs the link.
 func (m *Membership) seal(t *term, value []byte) {
@@ -54,6 +67,7 @@ func (m *Membership) seal(t *term, value []byte) {
 		m.press(t, vote)
 		return
 	}
+	m.repair.ReportExcess(t.Ref)
 	m.env.Promise(t.Members[collector].Contact, vote)
 	m.pressLater(t, vote, collectFor+4*m.env.Lag())
 }
@@ -124,6 +138,7 @@ func (m *Membership) list(t *term) {
 func (m *Membership) certified(t *term, certificate quorum.Certificate) {
 	m.hold(t, &chain.Link{Statement: *t.decided, Certificate: certificate})
 	if t.collects {
+		m.repair.PassExcesses(t.Ref)
 		m.env.SendAll(t.Members, &peer.Linked{Link: *t.link})
 	}
 	m.atlas.Accept(&chain.Proof{Links: []chain.Link{*t.link}})

@@ -274,6 +274,9 @@ func (m *Membership) propose() {
 	}
 	best.Plan = m.plan(t, &best)
 	m.stopGathering()
+	if _, relied := t.agreement.Collector(); relied {
+		m.repair.OfferInventory(t.Section)
+	}
 	t.agreement.Propose(m.env.Now, wire.Encode(&best))
 	m.stirred = true
 }

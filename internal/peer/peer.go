@@ -33,6 +33,8 @@ var kinds = []Message{
 	&Chase{}, &Sighting{},
 	// Joint vouches.
 	&VouchPlan{}, &VouchShare{},
+	// Inventories.
+	&Inventory{}, &AskLeaves{}, &Leaves{}, &Excess{}, &Excesses{},
 }
 
 var kindOf = func() map[reflect.Type]uint8 {

@@ -58,7 +58,7 @@ type Goal struct {
 	began    time.Time
 	rest     []chain.Contact // who are asked only if those are not done in time
 	sessions []*session
-	synced   int
+	synced   quorum.Seats
 	timer    env.Timer
 }
 
@@ -76,6 +76,8 @@ type session struct {
 	lately  int // subtrees asked about in this beat
 	idle    int // beats without progress
 	synced  bool
+	// binding claims are an inventory's, on which others' word depends, so the peer cannot take them back.
+	binding bool
 }
 
 // question is a Compare that awaits its answer.
@@ -97,6 +99,7 @@ type Repair struct {
 	sessions map[uint64]*session
 	wants    map[stream.Slot]*want
 	touched  []stream.Slot
+	stock    *stock
 
 	background *Goal
 	lastNudge  time.Time
@@ -118,22 +121,28 @@ func (r *Repair) Start(g *Goal) {
 		return
 	}
 	g.began = r.env.Now
+	r.env.Set(&g.timer, beat, func() { r.beat(g) })
+	reported := r.useExcesses(g)
 	for _, i := range r.env.Rand.Perm(len(g.From.Members)) {
 		switch member := g.From.Members[i].Contact; {
 		case member.Key == r.env.Self.Key:
-		case g.First.Has(g.From.Roster.Seat(member.Key)), g.First == 0 && len(g.sessions) < g.Need+spares:
+		case !reported && (g.First.Has(g.From.Roster.Seat(member.Key)) || g.First == 0 && len(g.sessions) < g.Need+spares):
 			r.open(g, member)
 		default:
 			g.rest = append(g.rest, member)
 		}
 	}
-	r.env.Set(&g.timer, beat, func() { r.beat(g) })
 }
 
+// open starts a session by comparing.
 func (r *Repair) open(g *Goal, with chain.Contact) {
-	s := &session{goal: g, peer: with}
-	g.sessions = append(g.sessions, s)
-	r.begin(s)
+	r.ask(r.enlist(g, with), question{prefix: g.Scope})
+}
+
+func (r *Repair) enlist(g *Goal, with chain.Contact) *session {
+	s := &session{id: r.env.Rand.Uint64(), goal: g, peer: with}
+	g.sessions, r.sessions[s.id] = append(g.sessions, s), s
+	return s
 }
 
 // widen asks everyone, once the first have had time for a few round trips.
@@ -160,12 +169,6 @@ func (r *Repair) Stop(g *Goal) {
 	r.review()
 }
 
-func (r *Repair) begin(s *session) {
-	*s = session{id: r.env.Rand.Uint64(), goal: s.goal, peer: s.peer}
-	r.sessions[s.id] = s
-	r.ask(s, question{prefix: s.goal.Scope})
-}
-
 func (r *Repair) ask(s *session, q question) {
 	s.asked = append(s.asked, q)
 	r.compare(s, q)
@@ -180,7 +183,7 @@ func (r *Repair) compare(s *session, q question) {
 
 func (r *Repair) beat(g *Goal) {
 	r.env.Set(&g.timer, beat, func() { r.beat(g) })
-	for i, s := range g.sessions {
+	for _, s := range slices.Clone(g.sessions) {
 		if len(s.pages) > 0 {
 			r.ask(s, s.pages[0])
 			s.pages = s.pages[1:]
@@ -192,11 +195,11 @@ func (r *Repair) beat(g *Goal) {
 		if s.idle++; s.synced || s.idle < 2 {
 			continue
 		}
-		if s.idle >= idleBeats && s.claims > 0 {
+		if s.idle >= idleBeats && s.claims > 0 && !s.binding {
 			// Its claims may be out of date, and so never be confirmed.
 			delete(r.sessions, s.id)
-			g.sessions[i] = &session{goal: g, peer: s.peer}
-			r.begin(g.sessions[i])
+			g.sessions = slices.DeleteFunc(g.sessions, func(old *session) bool { return old == s })
+			r.open(g, s.peer)
 		} else if s.idle == 2 || s.idle%4 == 0 {
 			// A busy peer has lost nothing, so only a few are repeated, which is enough to find out.
 			for _, q := range s.asked[:min(len(s.asked), maxRepeated)] {
@@ -274,8 +277,8 @@ func (r *Repair) advance(s *session) {
 		return
 	}
 	s.synced = true
-	g := s.goal
-	if g.synced++; g.synced == g.Need {
+	g, before := s.goal, s.goal.synced
+	if g.synced = before.With(g.From.Roster.Seat(s.peer.Key)); g.synced != before && g.synced.Len() == g.Need {
 		// Not at once: the caller may be in the middle of changing the ledger.
 		r.env.Set(&g.timer, 0, func() {
 			r.env.Set(&g.timer, beat, func() { r.Stop(g) }) // releases still on their way are welcome

@@ -238,7 +238,7 @@ func (r *Repair) take(w *want, s *session, m *peer.Piece, e *stream.Entry) (stag
 		}
 	case m.Box == mail.Outbox && r.ledger.Reconcile(e, m.Messages):
 		// Their chain is a dead branch, or the stream is now known to be forked.
-		r.drop(w, func(c *claim) bool { return c.session.peer.Key == s.peer.Key && !c.Forked })
+		r.drop(w, func(c *claim) bool { return c.session.peer.Key == s.peer.Key && !c.Forked && !c.session.binding })
 	}
 	return false
 }
@@ -362,8 +362,9 @@ func (r *Repair) review() {
 	}
 }
 
-// Touched tells the part that a box has changed by other means.
-func (r *Repair) Touched(slot stream.Slot) {
+// Touched tells the part that a box has changed.
+func (r *Repair) Touched(slot stream.Slot, before *stream.Entry) {
+	r.stock.remember(slot, before)
 	if _, ok := r.wants[slot]; ok {
 		r.touched = append(r.touched, slot)
 	}

@@ -29,6 +29,7 @@ type liar struct {
 	boxes      recent[stream.Update]   // invented, with what it will show for them
 	recipients recent[address.Address] // real ones, who would notice an invented message
 	heads      recent[stream.Summary]  // of real boxes, which it says are released
+	inventory  quorum.Hash             // the last that it saw
 }
 
 func (l *liar) hear(from quorum.PublicKey, message peer.Message) peer.Message {
@@ -38,6 +39,8 @@ func (l *liar) hear(from quorum.PublicKey, message peer.Message) peer.Message {
 		for i := range m.Items {
 			l.recipients.add(m.Items[i].Stream.Recipient)
 		}
+	case *peer.Inventory:
+		l.inventory = m.Digest(l.net)
 	case *peer.Compare:
 		contents := &peer.Contents{Session: m.Session, Prefix: m.Mine.Prefix}
 		switch m.Session % ways {
@@ -111,6 +114,8 @@ func (l *liar) say(_ chain.Contact, message peer.Message) peer.Message {
 			box.Released, box.Forked = box.Head, box.Box == mail.Outbox && l.oneIn(4)
 			box.Head.Number += uint64(l.random.IntN(2))
 		}
+	case *peer.Inventory, *peer.Leaves, *peer.Excess, *peer.Excesses:
+		l.misreport(m)
 	case *peer.Piece:
 		return l.spoil(m)
 	case *peer.Table:
@@ -120,6 +125,38 @@ func (l *liar) say(_ chain.Contact, message peer.Message) peer.Message {
 		}
 	}
 	return message
+}
+
+// misreport lies about what it holds beyond an inventory and, as the leader, about what others do.
+func (l *liar) misreport(message peer.Message) {
+	switch m := message.(type) {
+	case *peer.Inventory:
+		if m.Key.ID[0]%2 == 0 {
+			l.count("inventories emptied")
+			m.Leaves = []stream.Subtree{{Prefix: m.Key.Prefix}}
+		}
+		l.inventory = m.Digest(l.net)
+	case *peer.Leaves:
+		if l.oneIn(2) {
+			l.count("leaves emptied")
+			clear(m.Leaves)
+		}
+	case *peer.Excess:
+		if m.Boxes = nil; l.oneIn(4) {
+			l.count("boxes invented")
+			m.Boxes = append(m.Boxes, l.box(l.own().Prefix))
+		} else {
+			l.count("boxes hidden")
+		}
+		m.Signature = l.net.Sign(l.secret, m.Digest(l.net, l.inventory))
+	case *peer.Excesses:
+		if l.oneIn(2) {
+			l.count("excesses emptied")
+			for i := range m.Members {
+				m.Members[i].Boxes = nil
+			}
+		}
+	}
 }
 
 // spoil withholds a piece, or gives it bad evidence or bad messages.
