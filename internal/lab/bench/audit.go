@@ -183,9 +183,10 @@ func (a *audit) note(v *chain.Verifier, parent chain.Trusted) {
 	if !ok {
 		return
 	}
-	key, digest := short(parent.Ref.ID), short(link.Digest(a.genesis.Network))[:4]
+	whole := link.Digest(a.genesis.Network)
+	key, digest := report.ParentOf(parent.Ref.ID), [2]byte(whole[:])
 	a.update(func(s *report.Summary) {
-		if s.Links[key].Digest == digest {
+		if noted, ok := s.Links[key]; ok && noted.Digest == digest {
 			return
 		}
 		a.record.Steps = append(a.record.Steps, chain.Step{Parent: *parent.Key, Link: *link})

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"encoding/json"
 	"maps"
 	"math"
 	"slices"
@@ -15,8 +16,33 @@ const binWidth = 1.01
 // Histogram counts values in bins that are the same everywhere, so that
 // merging histograms gives exactly the histogram of all their values.
 type Histogram struct {
-	Bins map[int]int64 `json:"bins,omitempty"`
-	Max  float64       `json:"max,omitempty"`
+	Bins Bins    `json:"bins,omitempty"`
+	Max  float64 `json:"max,omitempty"`
+}
+
+// Bins holds the count of each bin. It is written as pairs of the step
+// from the bin before and the count, which compress to half of what an object would.
+type Bins map[int]int64
+
+// MarshalJSON implements json.Marshaler.
+func (b Bins) MarshalJSON() ([]byte, error) {
+	pairs, at := make([][2]int64, 0, len(b)), 0
+	for _, bin := range slices.Sorted(maps.Keys(b)) {
+		pairs, at = append(pairs, [2]int64{int64(bin - at), b[bin]}), bin
+	}
+	return json.Marshal(pairs)
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (b *Bins) UnmarshalJSON(data []byte) error {
+	var pairs [][2]int64
+	err, at := json.Unmarshal(data, &pairs), 0
+	*b = Bins{}
+	for _, pair := range pairs {
+		at += int(pair[0])
+		(*b)[at] = pair[1]
+	}
+	return err
 }
 
 // Add counts a value. Those under a thousandth share a bin.
@@ -27,7 +53,7 @@ func (h *Histogram) Add(value float64) {
 
 func (h *Histogram) add(bin int, count int64) {
 	if h.Bins == nil {
-		h.Bins = map[int]int64{}
+		h.Bins = Bins{}
 	}
 	h.Bins[bin] += count
 }

@@ -107,7 +107,7 @@ func (s *Summary) merge(other *Summary) {
 	}
 	for parent, link := range other.Links {
 		if earlier, ok := s.Links[parent]; ok && earlier.Digest != link.Digest {
-			s.Violations.Add(check.Rivals, "honest nodes on different hosts accepted two successors of key %s", parent)
+			s.Violations.Add(check.Rivals, "honest nodes on different hosts accepted two successors of key %010x", parent)
 		}
 		s.Links[parent] = link
 	}

@@ -2,8 +2,10 @@ package report_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"reflect"
 	"testing"
@@ -29,7 +31,7 @@ func TestSummariesMergeExactly(t *testing.T) {
 		for _, s := range []*report.Summary{parts[i%3], whole[0]} {
 			s.Window(i % 7).Receipt.Add(float64(i))
 			s.Window(i%7).Counts.Add(report.Counts{report.Delivered: 1, report.CPU: 2e6}, 1)
-			s.Links[fmt.Sprint(i%5)] = report.Link{Digest: "d", Split: true}
+			s.Links[report.Parent(i%5)] = report.Link{Split: true}
 		}
 	}
 	for i, s := range parts {
@@ -64,7 +66,7 @@ func TestWhatOnlyTheMergeCanSee(t *testing.T) {
 		"a host that stopped": {check.Broken, func(_, b *report.Summary) { b.Unfinished = "reading" }},
 		"another run":         {check.Broken, func(_, b *report.Summary) { b.Run = "other" }},
 		"rival links": {check.Rivals, func(a, b *report.Summary) {
-			a.Links["k"], b.Links["k"] = report.Link{Digest: "a"}, report.Link{Digest: "b"}
+			a.Links[1], b.Links[1] = report.Link{Digest: [2]byte{1}}, report.Link{Digest: [2]byte{2}}
 		}},
 		"an idle attack":  {check.Broken, func(a, _ *report.Summary) { a.Attacks["forge"] = report.Counts{} }},
 		"a silent fork":   {check.Unreported, func(a, _ *report.Summary) { a.ForksOffered["k"] = 1 }},
@@ -95,25 +97,35 @@ func TestStretchesAreReportedApart(t *testing.T) {
 	}
 }
 
-// A host of the stand-in sees six minutes of 12.5 messages a second, and up to 2,500 links.
+// A host of the stand-in sees six minutes of 12.5 messages a second, and up to 4,200 links.
 func TestASummaryIsSmall(t *testing.T) {
-	for links, fits := range map[int]bool{2500: true, 10_000: false} {
+	for links, fits := range map[int]bool{4200: true, 10_000: false} {
 		s, random := hosts(1)[0], rand.New(rand.NewPCG(1, 2))
 		s.Stretches = []report.Stretch{{}, {First: 6}, {First: 15}, {First: 20}, {First: 28}}
 		for i := range 4500 {
 			w, ms := s.Window(i%36), 200+300*random.ExpFloat64()
 			w.Receipt.Add(ms)
 			w.Elsewhere.Add(ms)
-			w.Counts = report.Counts{report.CPU: random.Int64N(1e10), report.PeerBytes: random.Int64N(1e8), report.Frames: random.Int64N(1e5)}
+			w.Counts = report.Counts{report.CPU: random.Int64N(1e10), report.PeerBytes: random.Int64N(1e8), report.RunnerCPU: random.Int64N(1e9)}
+			for other := range 20 {
+				w.Counts[fmt.Sprint("count_", other)] = random.Int64N(1e4)
+			}
 			s.Crossing(i%36, random.IntN(12)).Add(ms)
 		}
 		for range links {
-			s.Links[fmt.Sprintf("%010x", random.Uint64()>>24)] = report.Link{Digest: fmt.Sprintf("%04x", random.Uint32()>>16), Window: random.IntN(36)}
+			digest := [2]byte{byte(random.Uint32()), byte(random.Uint32())}
+			s.Links[report.Parent(random.Uint64()>>24)] = report.Link{Digest: digest, Window: random.IntN(36), Split: random.IntN(50) == 0, Merge: random.IntN(50) == 0}
+		}
+		for range 55 {
+			s.Serving = append(s.Serving, chain.Ref{Generation: 400, ID: sha256.Sum256(fmt.Append(nil, random.Uint64()))})
 		}
 		file := s.File()
 		read, err := report.ReadSummary(bytes.NewReader(file))
-		if err != nil || len(file) > report.MaxBytes || report.Merge([]*report.Summary{read}).Pass != fits {
+		if err != nil || len(file) > report.MaxBytes || (report.Merge([]*report.Summary{read}).ViolationCounts[check.Broken] == 0) != fits {
 			t.Errorf("%d links: %d bytes, %v, %v", links, len(file), read.Violations, err)
+		}
+		if fits && (!maps.Equal(read.Links, s.Links) || !maps.Equal(read.Windows[0].Receipt.Bins, s.Windows[0].Receipt.Bins)) {
+			t.Error("it did not come back as it was")
 		}
 		t.Logf("%d links: %d bytes", links, len(file))
 	}

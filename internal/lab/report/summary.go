@@ -39,8 +39,8 @@ type Summary struct {
 	Startup Counts
 	// Stretches cover all windows, in order. The first has no name.
 	Stretches []Stretch
-	// Links are those that honest nodes accepted, by the start of their parent's ID.
-	Links map[string]Link
+	// Links are those that honest nodes accepted.
+	Links LinkSet
 	// ForksOffered and ForksReported give the first window, by the start of the forked key's ID.
 	ForksOffered, ForksReported map[string]int
 	// Attacks holds each attacker's own counts.
@@ -58,14 +58,6 @@ type Stretch struct {
 	First int
 	// ByCrossed holds the milliseconds to a receipt, by the number of sections on the path.
 	ByCrossed []Histogram
-}
-
-// Link is as much of a link as it takes to count it once, and to notice a rival.
-type Link struct {
-	Digest string `json:"d"`
-	Window int    `json:"w,omitempty"`
-	Split  bool   `json:"s,omitempty"`
-	Merge  bool   `json:"m,omitempty"` // set on one of the two halves
 }
 
 // Window is the messages that were scheduled in one period, and what the nodes did in it.
@@ -158,7 +150,7 @@ func (w *Window) merge(other Window) {
 // NewSummary returns an empty summary.
 func NewSummary(run string, host, hosts int) *Summary {
 	return &Summary{
-		Run: run, Host: host, Hosts: hosts, Links: map[string]Link{}, Stages: Counts{}, Stretches: []Stretch{{}},
+		Run: run, Host: host, Hosts: hosts, Links: LinkSet{}, Stages: Counts{}, Stretches: []Stretch{{}},
 		ForksOffered: map[string]int{}, ForksReported: map[string]int{}, Attacks: map[string]Counts{},
 	}
 }
@@ -176,7 +168,7 @@ func (s *Summary) File() []byte {
 		if file.Len() <= MaxBytes || len(keys) == 0 {
 			return file.Bytes()
 		}
-		keys, short.Links, short.Violations = keys[:len(keys)*3/4], map[string]Link{}, check.Violations{}
+		keys, short.Links, short.Violations = keys[:len(keys)*3/4], LinkSet{}, check.Violations{}
 		for _, key := range keys {
 			short.Links[key] = s.Links[key]
 		}
