@@ -44,7 +44,7 @@ var ErrPending = errors.New("no receipt has come yet")
 
 // AddressOf returns an application's address, which is the hash of its key.
 func AddressOf(key quorum.PublicKey) address.Address {
-	return sha256.Sum256(append([]byte("lanternet/1/address"), key[:]...))
+	return sha256.Sum256(append(append(make([]byte, 0, 64), "lanternet/1/address"...), key[:]...))
 }
 
 // Stream names the messages from one sender to one recipient.

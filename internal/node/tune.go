@@ -9,14 +9,15 @@ import (
 )
 
 const (
-	// A collection costs the same however little it frees. So a small heap may fill
-	// heapBytes first, and only a larger one is held to growing by heapGrowth percent.
-	heapBytes  = 14 << 20
-	heapGrowth = 33
-	// A node that collects more often than every calmGap, by more than a handover's burst
+	// A collection costs the same however little it frees. So the heap may gather garbageBytes
+	// first, as long as that keeps it within heapBytes, and beyond that is held to growing by heapGrowth percent.
+	garbageBytes = 9 << 20
+	heapBytes    = 21 << 20
+	heapGrowth   = 25
+	// A node that collects more often than every calmGap, by more than a newcomer's burst
 	// of collections, is short of CPU rather than memory. Over ramp more it gets the busy figures.
-	calmGap     = 2 * time.Second
-	burst, ramp = 16, 32
+	calmGap     = time.Second
+	burst, ramp = 48, 32
 	busyGrowth  = 100
 	busyBytes   = 32 << 20
 	// The runtime never collects a heap smaller than this, scaled by its percentage.
@@ -55,6 +56,7 @@ func (p *pacer) percent(now time.Time, live, roots int) int {
 	ahead := min(max(p.due.Sub(now), 0), (burst+ramp)*calmGap)
 	p.due = now.Add(ahead + calmGap)
 	busy := max(int(ahead/calmGap)-burst, 0)
-	goal, growth := heapBytes+(busyBytes-heapBytes)/ramp*busy, heapGrowth+(busyGrowth-heapGrowth)*busy/ramp
+	calm := min(live+garbageBytes, heapBytes)
+	goal, growth := calm+(busyBytes-calm)/ramp*busy, heapGrowth+(busyGrowth-heapGrowth)*busy/ramp
 	return max(min((goal-live)/((live+roots)/100+1), goal/(runtimeFloor/100)), growth)
 }

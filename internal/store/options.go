@@ -16,8 +16,10 @@ const (
 	recentBytes = 2 << 20
 	// Every few tables, a compaction rewrites all that they overlap, and a busy mailbox's overlap
 	// everything. So a store that keeps filling one within spillEvery lets it grow, up to busyBytes.
-	spillEvery = 4 * time.Second
-	busyBytes  = 16 << 20
+	// The first burstSpills do not count: a newcomer's sync is not worth the memory.
+	spillEvery  = 4 * time.Second
+	burstSpills = 16
+	busyBytes   = 16 << 20
 	// maxRecentBytes may pile up during a burst before a turn waits for the disk.
 	maxRecentBytes = busyBytes + 3*recentBytes
 	cacheBytes     = 3 << 19

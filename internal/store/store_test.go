@@ -255,9 +255,9 @@ func TestOnlyALastingLoadMakesLargerTables(t *testing.T) {
 	s := open(t, "db", vfs.NewMem())
 	written := 0
 	// most writes two full tables' worth, and returns the most that was held in memory.
-	most := func(calm time.Time) (held int) {
+	most := func(spills int) (held int) {
 		for range 2 * busyBytes >> 18 {
-			s.calm, s.spilled, written = calm, time.Now().Add(time.Hour), written+1
+			s.spills, s.spilled, written = spills, time.Now().Add(time.Hour), written+1
 			s.Put(fmt.Appendf(nil, "a%04d", written), make([]byte, 1<<18))
 			must(t, errors.Join(s.Commit(), s.Sync()))
 			held = max(held, s.recent.bytes)
@@ -265,10 +265,10 @@ func TestOnlyALastingLoadMakesLargerTables(t *testing.T) {
 		}
 		return held
 	}
-	if held := most(time.Now().Add(time.Hour)); held > 2*recentBytes {
+	if held := most(burstSpills - 1); held > 2*recentBytes {
 		t.Errorf("a burst held %d bytes", held)
 	}
-	if held := most(time.Time{}); held < busyBytes || held > busyBytes+recentBytes {
+	if held := most(burstSpills); held < busyBytes || held > busyBytes+recentBytes {
 		t.Errorf("a lasting load held %d bytes", held)
 	}
 	must(t, s.Close())

@@ -47,7 +47,7 @@ type tables struct {
 	later   *writes
 	written chan struct{}
 	spilled time.Time     // when the latest was begun
-	calm    time.Time     // when one last followed a pause
+	spills  int           // since the last pause
 	flushed atomic.Uint64 // the last turn that Pebble has made durable
 }
 
@@ -127,14 +127,13 @@ func (s *Store) due() bool {
 	if s.recent.bytes < recentBytes {
 		return s.flushed.Load() < s.log.awaited.Load()
 	}
-	burst := time.Since(s.calm) < spillEvery // such as a newcomer's sync, which is not worth the memory
-	return burst || s.recent.bytes >= busyBytes || time.Since(s.spilled) >= spillEvery
+	return s.spills < burstSpills || s.recent.bytes >= busyBytes || time.Since(s.spilled) >= spillEvery
 }
 
 // spill starts to write out the recent writes, which end with a whole turn.
 func (s *Store) spill() {
-	if time.Since(s.spilled) >= 2*spillEvery {
-		s.calm = time.Now()
+	if s.spills++; time.Since(s.spilled) >= 2*spillEvery {
+		s.spills = 0
 	}
 	snapshot, turn := s.recent.Clone(), s.committed.Load()
 	s.later, s.written, s.spilled = newWrites(), make(chan struct{}, 1), time.Now()

@@ -8,6 +8,7 @@
 package stream
 
 import (
+	"crypto/sha256"
 	"math"
 
 	"github.com/lanternet/lanternet/address"
@@ -31,7 +32,8 @@ type Slot = address.Address
 
 // SlotOf returns the slot of one box of a stream.
 func SlotOf(box mail.Box, stream mail.Stream) Slot {
-	slot := Slot(wire.Sum([]byte{byte(box)}, &stream))
+	name := append(append(make([]byte, 0, 80), byte(box)), stream.Sender[:]...) // by hand, to leave no garbage
+	slot := Slot(sha256.Sum256(append(append(name, stream.Recipient[:]...), stream.Nonce[:]...)))
 	owner := stream.Owner(box)
 	copy(slot[:ownerBytes], owner[:])
 	return slot

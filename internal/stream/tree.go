@@ -171,7 +171,13 @@ func Unmarked(listed []Summary, salt uint64, marks []Mark) []Summary {
 	if len(listed) > leafBoxes || len(marks) == 0 {
 		return listed // the length of a page says whether there is another
 	}
-	return slices.DeleteFunc(listed, func(s Summary) bool { return slices.Contains(marks, markOf(salt, wire.Encode(&s))) })
+	unmarked := listed[:0]
+	for i := range listed {
+		if !slices.Contains(marks, markOf(salt, wire.Encode(&listed[i]))) {
+			unmarked = append(unmarked, listed[i])
+		}
+	}
+	return unmarked
 }
 
 func (l *Ledger) summaries(p address.Prefix, visit func(summary []byte) bool) {
@@ -200,6 +206,8 @@ func (l *Ledger) scan(p address.Prefix, visit func(summary []byte) bool) {
 func (l *Ledger) Expand(p address.Prefix, skip int) (cut []Subtree, listed []Summary) {
 	root := l.Subtree(p)
 	if root.leaf {
+		few, _ := l.leaf(p)
+		listed = slices.Grow(listed, len(few))
 		l.summaries(p, func(data []byte) bool {
 			if skip--; skip >= 0 {
 				return true

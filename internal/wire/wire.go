@@ -205,6 +205,10 @@ func List[T any, P interface {
 }](c *Coder, list *[]T, limit int) {
 	n := len(*list)
 	Small(c, &n, limit)
+	if c.reading && c.err == nil {
+		const believed = 32 // elements are made room for on the count's word alone
+		*list = slices.Grow(*list, min(n, believed))
+	}
 	for i := 0; i < n && c.err == nil; i++ {
 		if c.reading {
 			*list = append(*list, *new(T))
