@@ -126,7 +126,7 @@ func (c *laggard) build(t testing.TB) {
 	trail := b.Trail(home, c.key.Ref)
 	for i := range trail {
 		if by := &trail[i].By; c.joint {
-			trail[i].Certificate = b.CertifyJointly(by.Roster, by.Roster.Quorum(), chain.VouchDigest(b.Network, by.ID(b.Network), trail[i].For))
+			trail[i].Certificate = b.CertifySummed(by.Roster, by.Roster.Quorum(), chain.VouchDigest(b.Network, by.ID(b.Network), trail[i].For))
 		}
 	}
 	prover := open(t, b, kv.NewMemory(), chain.Home)

@@ -129,7 +129,7 @@ func (v *Verifier) checkVouches(trail []Vouch) error {
 		}
 	}
 	// From the trusted end, so that a forger's own good lists cost nothing.
-	batch := quorum.Batch{Domain: v.network.Domain}
+	batch := quorum.Batch{Domain: v.network.Summed()}
 	var fresh []quorum.Hash
 	for i := range slices.Backward(trail) {
 		if sum := quorum.Hash(sha256.Sum256(wire.Encode(&trail[i]))); !v.goodVouches[sum] {
@@ -156,9 +156,9 @@ func (v *Verifier) checkVouches(trail []Vouch) error {
 const maxGoodVouches = 4096
 
 // Check verifies that a quorum of the signing key vouched for a neighbour. It
-// does not say that the signing key is genuine, or live.
+// does not say that the signing key is genuine, or live, and means nothing unless it is.
 func (v *Vouch) Check(n *Network) error {
-	batch := quorum.Batch{Domain: n.Domain}
+	batch := quorum.Batch{Domain: n.Summed()}
 	if err := v.addTo(&batch, n); err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ func (b *Builder) CertifyJointly(roster quorum.Roster, signers int, digest quoru
 	return b.Network.StateKey(roster, b.Network.CertifyFor(b.secretsOf(roster[:signers]), digest))
 }
 
-// CertifySummed is CertifyJointly for an attestation.
+// CertifySummed is CertifyJointly for a vouch or an attestation.
 func (b *Builder) CertifySummed(roster quorum.Roster, signers int, digest quorum.Hash) quorum.Certificate {
 	return b.Network.Summed().CertifyFor(b.secretsOf(roster[:signers]), digest)
 }

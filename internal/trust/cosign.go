@@ -71,7 +71,7 @@ func (t *Trust) planJoint(v *vouching, signers quorum.Seats) bool {
 	if !ok {
 		return false
 	}
-	joint, _ := t.env.Net.NewJoint(own.Roster, plan, chain.VouchDigest(t.env.Net, v.by.ID, v.ref)) // the plan fits the roster
+	joint, _ := t.env.Net.Summed().NewJoint(own.Roster, plan, chain.VouchDigest(t.env.Net, v.by.ID, v.ref)) // the plan fits the roster
 	j := &jointVouch{Joint: joint, neighbour: v.ref}
 	t.joints[v.ref.ID] = j
 	t.env.Set(&j.list, shareWait+min(4*t.env.Lag(), firstTurn), func() { t.publish(v.ref) })
@@ -90,7 +90,7 @@ func (t *Trust) VouchPlan(from quorum.PublicKey, m *peer.VouchPlan) {
 	if !ok || !serving || own.Ref != t.under || !t.atlas.Counts(offer.neighbour) {
 		return
 	}
-	if joint, ok := t.env.Net.NewJoint(own.Roster, m.Plan, chain.VouchDigest(t.env.Net, own.Ref.ID, offer.neighbour)); ok {
+	if joint, ok := t.env.Net.Summed().NewJoint(own.Roster, m.Plan, chain.VouchDigest(t.env.Net, own.Ref.ID, offer.neighbour)); ok {
 		if share := joint.Sign(t.env.Secret, offer.nonce); share != nil {
 			t.env.Send(chain.Contact{Key: from}, &peer.VouchShare{For: m.For, Share: *share})
 		}
@@ -110,7 +110,7 @@ func (t *Trust) VouchShare(from quorum.PublicKey, m *peer.VouchShare) {
 	delete(t.joints, m.For)
 	if certificate, ok := joint.Certificate(); ok {
 		t.env.Stop(&joint.list)
-		t.keep(joint.neighbour, t.env.Net.StateKey(own.Roster, certificate))
+		t.keep(joint.neighbour, certificate)
 		t.publish(joint.neighbour)
 	}
 }

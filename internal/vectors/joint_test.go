@@ -294,11 +294,14 @@ func jointMail(s *stage) {
 	s.age("100", "110", "111")
 	key := s.At("111")
 	proof := s.proof(key, s.Last())
-	for i, vouch := range proof.Trail {
-		digest := chain.VouchDigest(s.Network, vouch.By.Ref(s.Network).ID, vouch.For)
-		proof.Trail[i].Certificate = s.CertifyJointly(vouch.By.Roster, 3, digest)
+	signed := func(certify func(quorum.Roster, int, quorum.Hash) quorum.Certificate) *chain.Proof {
+		for i, vouch := range proof.Trail {
+			proof.Trail[i].Certificate = certify(vouch.By.Roster, 3, chain.VouchDigest(s.Network, vouch.By.Ref(s.Network).ID, vouch.For))
+		}
+		return proof
 	}
-	s.show("a trail of joint vouches", accepted, proof)
+	s.refuse("a trail of vouches signed as links would be", invalid, signed(s.CertifyJointly))
+	s.show("a trail of joint vouches", accepted, signed(s.CertifySummed))
 	stream, position := letter(s)
 	receipt := func(roster quorum.Roster, signers int) *mail.Receipt {
 		a := attest(s.Builder, key, mail.Claim{Box: mail.Inbox, Stream: stream, Position: position}, 0)

@@ -61,7 +61,7 @@ export function signedBy(key: Hex, digest: Hex, signature: Hex): boolean {
   return ed25519.verify(hex.decode(signature), hex.decode(digest), hex.decode(key), { zip215: true });
 }
 
-/** How signers' keys make a joint key: with MuSig2's coefficients, or, for an attestation, without. */
+/** How signers' keys make a joint key: with MuSig2's coefficients, or, for a vouch or an attestation, without. */
 export type Sum = "weighted" | "plain";
 
 /** The sum of keys, or nothing if one of them is not a point. */

@@ -7,7 +7,7 @@ import {
 import { Graph } from "./graph.js";
 import type { Network } from "./network.js";
 import { contains, distance, neighbours, overlap, type Prefix, sibling } from "./prefix.js";
-import { checkCertificate, validRoster } from "./quorum.js";
+import { checkCertificate, quorum, validRoster } from "./quorum.js";
 import { type Hex, must, zeros } from "./wire.js";
 
 /** A key is not yet provable. Ask for proof. */
@@ -159,7 +159,7 @@ export class Verifier {
       must(neighbours(vouch.by.prefix, vouch.for.prefix), "a vouch is not for a neighbour");
       must(at === 0 || names(vouch.for, signers[at - 1]!), "a trail has a gap");
       must(distance(vouch.for.prefix, target.prefix) < distance(vouch.by.prefix, target.prefix), "a trail strays from its target");
-      checkCertificate(vouch.certificate, vouch.by.roster, vouchDigest(this.network, vouch));
+      checkCertificate(vouch.certificate, vouch.by.roster, vouchDigest(this.network, vouch), quorum(vouch.by.roster), "plain");
     });
     this.graph.confirm(target);
     return true;
