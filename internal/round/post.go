@@ -40,12 +40,16 @@ type posting struct {
 	unsent   quorum.Seats
 }
 
-// hold sends a proposal to some seats, each as late as costs the round nothing.
-func (r *Rounds) hold(round *round, m *peer.Propose, to quorum.Seats, hurry bool) {
+// hold sends a round's proposal to some seats, each as late as costs the round nothing.
+func (r *Rounds) hold(postings []posting, hurry bool) {
 	p, now := &r.post, r.env.Now
 	hurry = hurry || now.Sub(p.last) > lively
 	room := 2 * r.env.Lag()
-	p.held, p.last = append(p.held, posting{round, m, to}), now
+	p.held, p.last = append(p.held, postings...), now
+	round, m, to := postings[0].round, postings[0].proposal, quorum.Seats(0)
+	for _, h := range postings {
+		to |= h.unsent
+	}
 	for seat := range to.All() {
 		due := now
 		switch {

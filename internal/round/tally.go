@@ -26,7 +26,7 @@ const (
 
 // open sends a round to those who are to vote. The other members get an
 // inbox's messages too, for their readers, but need neither sync nor answer. Of
-// an outbox they need only hear the receipt, unless the round is news to them all.
+// an outbox they need only hear the receipt, and of the claim if it is news to the far section.
 func (r *Rounds) open(round *round, m *peer.Propose, all, news, large bool) {
 	own, now := &round.section, r.env.Now
 	signers, asked, patience := r.panel.choose(now, own, r.linger() >= leanLinger)
@@ -50,16 +50,28 @@ func (r *Rounds) open(round *round, m *peer.Propose, all, news, large bool) {
 	}
 	round.asked, round.short = m.Voters, m.Short
 	r.opened[round.id%lateRounds] = opening{id: round.id, roster: own.Roster, voters: m.Voters, short: m.Short, lean: asked == signers}
-	audience := m.Voters
+	postings := []posting{{round, m, m.Voters &^ self}}
 	if news || slices.ContainsFunc(m.Items, func(item peer.Item) bool { return item.Box == mail.Inbox }) {
-		audience = everyone(own)
+		postings = append(postings, posting{round, r.abridge(m), everyone(own) &^ m.Voters})
 	}
-	r.hold(round, m, audience&^self, large || round.need != own.Roster.Quorum())
+	r.hold(postings, large || round.need != own.Roster.Quorum())
 	r.sent(round, self)
 	r.env.Promise(r.env.Self, r.vote(r.env.Self.Key, m, round.digest))
 	if round.asked != everyone(own) {
 		r.env.Set(&round.hedge, patience, func() { r.hedge(round) })
 	}
+}
+
+// abridge returns a proposal as it goes to those who do not vote. They get an outbox's messages only
+// when the section is behind, since a handover would then have much to fetch for them.
+func (r *Rounds) abridge(m *peer.Propose) *peer.Propose {
+	short := &peer.Propose{Key: m.Key, Round: m.Round, Items: slices.Clone(m.Items), Proofs: m.Proofs, Voters: m.Voters}
+	for i := range short.Items {
+		if item := &short.Items[i]; item.Box == mail.Outbox && !r.env.Congested() {
+			item.Messages = nil
+		}
+	}
+	return short
 }
 
 // opening is when a round was proposed, and to whom.

@@ -65,7 +65,7 @@ func (r *Rounds) Propose(from quorum.PublicKey, m *peer.Propose) {
 		if unproved != nil {
 			r.awaitKeys(from, m, decline.Objections, *unproved)
 		}
-		if slices.ContainsFunc(decline.Objections, func(o peer.Objection) bool { return o.Ground == peer.Behind }) {
+		if slices.ContainsFunc(decline.Objections, func(o peer.Objection) bool { return o.Ground == peer.Behind && m.Items[o.Item].Box == mail.Inbox }) {
 			r.repair.Nudge()
 		}
 	case !serving && (!r.atlas.Witnessing() || slices.ContainsFunc(m.Items, beyondReading)):
