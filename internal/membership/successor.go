@@ -337,6 +337,9 @@ func (m *Membership) Ballot(from quorum.PublicKey, b *peer.Ballot) {
 	}
 	m.term.agreement.Receive(m.env.Now, from, &b.Message)
 	m.stirred = true
+	if b.Message.Position == (agreement.Position{}) {
+		m.consider() // the same reason has most likely ripened here, and the sender will not wait for the next tick
+	}
 }
 
 // Flush carries out what the agreement wants done.

@@ -150,14 +150,15 @@ func (t *Trust) Tick() {
 	t.turn++
 	key := followed[t.turn%len(followed)]
 	section := t.atlas.Section(key)
-	seat := max(t.atlas.Own().Roster.Seat(t.env.Self.Key), 0)
+	herald := func(member chain.Node) bool { return Rank(section.Roster, member.Key, t.env.Self.Key) == 0 }
 	if place, ok := t.place(key); ok && t.atlas.Overdue(key.Key) {
 		t.Poll(place, nil) // those we know there may all be gone
 		if to, ok := t.env.Pick(section.Nodes()); ok {
 			t.env.Send(to, t.Greeting(true)) // or a former reserve may be the only way in, and know no way here
 		}
-	} else if n := len(section.Members); n > 0 && !key.Prefix.Overlaps(t.atlas.Own().Prefix) {
-		t.env.Send(section.Members[seat%n].Contact, t.Greeting(true))
+	} else if len(section.Members) > 0 && !key.Prefix.Overlaps(t.atlas.Own().Prefix) {
+		// The one that brings this node its section's news, since the two are connected already.
+		t.env.Send(section.Members[max(slices.IndexFunc(section.Members, herald), 0)].Contact, t.Greeting(true))
 	}
 }
 
