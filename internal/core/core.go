@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/allowance"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/delivery"
 	"github.com/lanternet/lanternet/internal/env"
@@ -66,14 +67,15 @@ func New(config Config, store kv.Store, now time.Time) (Machine, error) {
 		return nil, fmt.Errorf("restoring trusted keys: %w", err)
 	}
 	n.ledger = stream.Open(e.Net, store)
+	book := allowance.New(e.Self.Key)
 	n.relay = relay.New(e, n.atlas)
 	n.trust = trust.New(e, n.atlas, n.relay, config.Seeds)
-	n.repair = repair.New(e, n.atlas, n.trust, n.ledger)
-	n.rounds = round.New(e, n.atlas, n.trust, n.repair, n.ledger, cmp.Or(config.MailboxBytes, defaultMailboxBytes), config.Linger)
+	n.repair = repair.New(e, n.atlas, n.trust, n.ledger, book)
+	n.rounds = round.New(e, n.atlas, n.trust, n.repair, n.ledger, book, cmp.Or(config.MailboxBytes, defaultMailboxBytes), config.Linger)
 	n.membership = membership.New(e, n.atlas, n.trust, n.repair, n.ledger)
 	n.membership.Aim(config.Within)
 	n.desk = delivery.New(delivery.Parts{
-		Env: e, Atlas: n.atlas, Relay: n.relay, Trust: n.trust, Repair: n.repair, Rounds: n.rounds, Ledger: n.ledger,
+		Env: e, Atlas: n.atlas, Relay: n.relay, Trust: n.trust, Repair: n.repair, Rounds: n.rounds, Ledger: n.ledger, Book: book,
 	}, cmp.Or(config.DiskBytes, defaultDiskBytes))
 	n.relay.Arrive, n.repair.Holds = n.arrive, n.membership.Holds
 	n.ledger.Changed = func(slot stream.Slot, before, after *stream.Entry) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/internal/allowance"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/env"
@@ -32,6 +33,7 @@ type Parts struct {
 	Repair *repair.Repair
 	Rounds *round.Rounds
 	Ledger *stream.Ledger
+	Book   *allowance.Book
 }
 
 // Desk is one node's dealings with clients and with other sections' boxes.

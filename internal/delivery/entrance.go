@@ -15,9 +15,6 @@ import (
 
 // What is accepted is never dropped, so every limit is applied here, before that.
 const (
-	// A section holds no more than it can deliver well within 30 s of a heal.
-	maxHeld      = 20_000
-	maxHeldBytes = 128 << 20
 	// maxWaiting requests for a round mean that the section is not keeping up.
 	maxWaiting = 2048
 	// A stream's head stays on disk for good, so opening streams is rationed.
@@ -33,8 +30,6 @@ const (
 
 type entrance struct {
 	diskBytes int64
-	held      int
-	heldBytes int64
 
 	streamDebt time.Time // when the ration of new streams will be whole again
 	early      map[stream.Slot][]*earlySend
@@ -123,7 +118,9 @@ func (d *Desk) admit(id call.ID, request call.Send) {
 		err = d.room(entry, messages[before-messages[0].After.Number:])
 	}
 	if err == nil {
+		old := entry
 		entry, err = d.Ledger.Apply(&stream.Update{Stream: entry.Stream, Messages: messages}, mail.Position{})
+		d.Book.Charge(d.Book.Own(), old, entry)
 	}
 	if err == nil && entry.Forked && last > entry.Released.Number {
 		err = fmt.Errorf("%w, so the stream is closed; open another", mail.ErrConflict)
@@ -202,7 +199,7 @@ func (d *Desk) room(entry *stream.Entry, fresh []mail.Message) error {
 		return mail.ErrWindowFull
 	case d.mailboxFull(entry.Stream.Recipient):
 		return mail.ErrMailboxFull
-	case d.held >= maxHeld || d.heldBytes >= maxHeldBytes || d.Rounds.Waiting() >= maxWaiting:
+	case !d.Book.Open(len(d.Atlas.Own().Roster)) || d.Rounds.Waiting() >= maxWaiting:
 		return fmt.Errorf("%w: too many messages await their receipts", mail.ErrOverloaded)
 	case d.Ledger.Bytes() >= d.diskBytes:
 		return fmt.Errorf("%w: this node's disk allowance is used up", mail.ErrOverloaded)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/allowance"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/env"
@@ -29,8 +30,7 @@ const retryBytes = 32 << 10
 type errand struct {
 	slot   stream.Slot
 	stream mail.Stream
-	held   int // messages that can still be delivered
-	bytes  int64
+	held   int       // messages that can still be delivered
 	since  time.Time // when it last made progress
 	sends  []*send
 
@@ -90,8 +90,8 @@ func (d *Desk) weigh(e *errand, entry *stream.Entry) {
 	if a := e.accepted; entry.Forked && (a == nil || a.Position.Number <= entry.Released.Number || !d.Atlas.Counts(a.Key)) {
 		held, size, e.accepted = 0, 0, nil
 	}
-	d.held, d.heldBytes = d.held+held-e.held, d.heldBytes+size-e.bytes
-	e.held, e.bytes = held, size
+	e.held = held
+	d.Book.Weigh(e.slot, allowance.Load{Messages: held, Bytes: size})
 }
 
 // retire ends an errand that has nothing left to do, and reports whether it has.
@@ -127,7 +127,7 @@ func (d *Desk) adopt(e *errand, entry *stream.Entry, after uint64) {
 // certify has the outbox attest a position, and then, if asked, sends it off.
 func (d *Desk) certify(e *errand, position mail.Position, after uint64, dispatch bool) {
 	e.rounds++
-	d.Rounds.Ask(&round.Request{Stream: e.stream, After: after, Position: position, Everyone: e.attempt > 0 || !e.mine, Done: func(a *mail.Attestation, err error) {
+	d.Rounds.Ask(&round.Request{Stream: e.stream, After: after, Position: position, Everyone: e.attempt > 0 || !e.mine, Takeover: !e.mine, Done: func(a *mail.Attestation, err error) {
 		e.rounds--
 		switch {
 		case !d.alive(e):

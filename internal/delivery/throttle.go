@@ -1,8 +1,10 @@
 package delivery
 
 import (
+	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/allowance"
 	"github.com/lanternet/lanternet/internal/stream"
 )
 
@@ -39,7 +41,13 @@ type throttle struct {
 	scouted, tookOver  time.Time
 
 	own    []*errand // that wait for room, oldest first
-	others []*errand // likewise, to be taken over
+	others []pile    // likewise, to be taken over; none is empty
+}
+
+// pile is the errands of one account.
+type pile struct {
+	payer   allowance.Account
+	errands []*errand
 }
 
 func (d *Desk) setCarrying(e *errand, carrying bool) {
@@ -107,21 +115,29 @@ func (d *Desk) enqueue(e *errand) {
 	case e.mine:
 		t.own = append(t.own, e)
 	default:
-		t.others = append(t.others, e)
+		payer := d.Book.Payer(e.slot)
+		i := slices.IndexFunc(t.others, func(p pile) bool { return p.payer == payer })
+		if i < 0 {
+			i, t.others = len(t.others), append(t.others, pile{payer: payer})
+		}
+		t.others[i].errands = append(t.others[i].errands, e)
 	}
 	e.queued = true
 }
 
 // next takes an errand from the queues. Every member has the same ones to take
-// over, so each draws at random, and few do the same work.
+// over, so each draws at random, and few do the same work. It draws the account
+// first, or what one member has stuffed in would bury what a dead one has left.
 func (d *Desk) next() (e *errand) {
 	t := &d.throttle
 	if len(t.own) > 0 {
 		e, t.own[0], t.own = t.own[0], nil, t.own[1:]
-	} else if last := len(t.others) - 1; last >= 0 && d.mayTakeOver() {
-		i := d.Env.Rand.IntN(last + 1)
-		e, t.others[i] = t.others[i], t.others[last]
-		t.others[last], t.others = nil, t.others[:last]
+	} else if len(t.others) > 0 && d.mayTakeOver() {
+		p := &t.others[d.Env.Rand.IntN(len(t.others))]
+		i, last := d.Env.Rand.IntN(len(p.errands)), len(p.errands)-1
+		e, p.errands[i] = p.errands[i], p.errands[last]
+		p.errands[last], p.errands = nil, p.errands[:last]
+		t.others = slices.DeleteFunc(t.others, func(p pile) bool { return len(p.errands) == 0 })
 	}
 	return e
 }

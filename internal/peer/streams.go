@@ -68,6 +68,8 @@ type Item struct {
 	Position mail.Position
 	Full     bool
 	Hint     quorum.Hint // for the attestation
+	// SecondHand marks an outbox that the coordinator did not take from a client.
+	SecondHand bool
 }
 
 // Code implements the canonical encoding.
@@ -76,6 +78,7 @@ func (m *Item) Code(c *wire.Coder) {
 	m.Position.Code(c)
 	c.Bool(&m.Full)
 	m.Hint.Code(c)
+	c.Bool(&m.SecondHand)
 }
 
 // Claim returns what the item asks a member to sign.

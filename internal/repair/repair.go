@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/allowance"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/peer"
@@ -57,6 +58,7 @@ type Goal struct {
 
 	began    time.Time
 	rest     []chain.Contact // who are asked only if those are not done in time
+	optional bool            // no promise rests on it, so it may leave outboxes behind
 	sessions []*session
 	synced   quorum.Seats
 	timer    env.Timer
@@ -92,6 +94,7 @@ type Repair struct {
 	atlas  *atlas.Atlas
 	trust  *trust.Trust
 	ledger *stream.Ledger
+	book   *allowance.Book
 	// Holds reports whether the node has activated under a key and still has its
 	// state, and if asked, whether it has sealed it.
 	Holds func(key chain.Ref, sealed bool) bool
@@ -108,8 +111,8 @@ type Repair struct {
 }
 
 // New returns the part. Set Holds before use.
-func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, ledger *stream.Ledger) *Repair {
-	r := &Repair{env: e, atlas: a, trust: t, ledger: ledger, sessions: map[uint64]*session{}, wants: map[stream.Slot]*want{}}
+func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, ledger *stream.Ledger, book *allowance.Book) *Repair {
+	r := &Repair{env: e, atlas: a, trust: t, ledger: ledger, book: book, sessions: map[uint64]*session{}, wants: map[stream.Slot]*want{}}
 	r.rest()
 	return r
 }
@@ -329,7 +332,7 @@ func (r *Repair) inBackground(from atlas.Section, need int) {
 		r.background = nil
 		r.rest()
 	}
-	g := &Goal{From: from, Scope: from.Prefix, Need: need, Done: end}
+	g := &Goal{From: from, Scope: from.Prefix, Need: need, Done: end, optional: true}
 	r.background = g
 	limit := backgroundFor
 	if need == 1 {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/allowance"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
@@ -228,8 +229,17 @@ func (r *Repair) take(w *want, s *session, m *peer.Piece, e *stream.Entry) (stag
 	if m.Attested.Number > e.Attested().Number && r.believe(w, s, m) {
 		attested = m.Attested
 	}
-	e, err := r.ledger.Apply(&m.Update, attested)
+	update, before := m.Update, e
+	unwelcome := m.Box == mail.Outbox && s.goal.optional && r.book.Spent(allowance.Account{})
+	if unwelcome {
+		update.Messages = nil
+	}
+	e, err := r.ledger.Apply(&update, attested)
+	r.book.Charge(allowance.Account{}, before, e)
 	switch {
+	case unwelcome:
+		r.ledger.Reconcile(e, m.Messages) // a fork makes room
+		r.drop(w, func(c *claim) bool { return c.session.goal.optional })
 	case err == nil:
 	case m.Box == mail.Inbox && len(m.Messages) > 0:
 		if low := r.ledger.Stage(&m.Update, attested); low != attested {

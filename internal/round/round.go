@@ -15,6 +15,7 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/allowance"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/lag"
@@ -48,6 +49,9 @@ type Request struct {
 	Witness bool
 	// Everyone asks the whole section, because something has already gone wrong.
 	Everyone bool
+	// Takeover marks what no client waits for here. A hostile member may have planted
+	// it to be neither won nor lost, so it shares no round with the rest and holds none back.
+	Takeover bool
 	// Evidence is the outbox's attestation of Position, for an inbox.
 	Evidence *mail.Attestation
 	Proof    *chain.Proof // of Evidence's key, if the members will lack it too
@@ -58,6 +62,11 @@ type Request struct {
 	alone bool      // it has been objected to, and must not hold up others again
 }
 
+// joins reports whether a request may share a round with another.
+func (q *Request) joins(other *Request) bool {
+	return !q.alone && !other.alone && q.Witness == other.Witness && q.Takeover == other.Takeover
+}
+
 // Rounds is one node's part, as coordinator and as voter.
 type Rounds struct {
 	env    *env.Env
@@ -65,6 +74,7 @@ type Rounds struct {
 	trust  *trust.Trust
 	repair *repair.Repair
 	ledger *stream.Ledger
+	book   *allowance.Book
 	// mailboxBytes is the size at which a mailbox is reported full.
 	mailboxBytes int64
 	leastLinger  time.Duration
@@ -110,6 +120,7 @@ type round struct {
 	against  []quorum.Seats // by item: who has objected to it
 	rivals   []quorum.Seats // by item: who holds another message
 	repeats  int
+	young    bool
 	slow     bool
 	heard    quorum.Seats // have voted, rightly or not
 	voted    time.Time    // when the latest vote came
@@ -117,9 +128,9 @@ type round struct {
 }
 
 // New returns the part. Requests wait at least leastLinger for others to share their round.
-func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, r *repair.Repair, ledger *stream.Ledger, mailboxBytes int64, leastLinger time.Duration) *Rounds {
+func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, r *repair.Repair, ledger *stream.Ledger, book *allowance.Book, mailboxBytes int64, leastLinger time.Duration) *Rounds {
 	return &Rounds{
-		env: e, atlas: a, trust: t, repair: r, ledger: ledger, mailboxBytes: mailboxBytes, leastLinger: leastLinger,
+		env: e, atlas: a, trust: t, repair: r, ledger: ledger, book: book, mailboxBytes: mailboxBytes, leastLinger: leastLinger,
 		queued: map[stream.Slot]*Request{}, rounds: map[uint64]*round{},
 		panel: panel{takes: repeatAfter / 4, members: map[quorum.PublicKey]*panelist{}}, nonces: map[quorum.PublicKey]*nonces{},
 		echoes: map[stream.Slot]echo{},
@@ -153,7 +164,7 @@ func (r *Rounds) Ask(request *Request) {
 		second(a, err)
 	}
 	earlier.After, earlier.Position, earlier.Evidence = min(earlier.After, request.After), request.Position, request.Evidence
-	earlier.Everyone = earlier.Everyone || request.Everyone
+	earlier.Everyone, earlier.Takeover = earlier.Everyone || request.Everyone, earlier.Takeover && request.Takeover
 	if request.Proof != nil {
 		earlier.Proof = request.Proof
 	}
@@ -239,7 +250,7 @@ func (r *Rounds) propose(own *atlas.Section) (full bool) {
 	all, news, size := false, false, 0
 	for len(r.queue) > 0 && len(claims) < peer.MaxItems && size < batchBytes {
 		request := r.queue[0]
-		if len(claims) > 0 && (request.alone || round.requests[0].alone || request.Witness != round.requests[0].Witness) {
+		if len(claims) > 0 && !request.joins(round.requests[0]) {
 			break
 		}
 		r.queue[0], r.queue = nil, r.queue[1:]
@@ -258,6 +269,7 @@ func (r *Rounds) propose(own *atlas.Section) (full bool) {
 		}
 		item := peer.Item{Update: stream.Update{Box: e.Box, Stream: e.Stream}, Position: request.Position}
 		item.Attestation = request.Evidence
+		item.SecondHand = e.Box == mail.Outbox && r.book.Payer(e.Slot()) != r.book.Own()
 		item.Full = e.Box == mail.Inbox && r.ledger.Mailbox(e.Stream.Recipient) >= r.mailboxBytes
 		round.requests, round.items, claims = append(round.requests, request), append(round.items, item), append(claims, item.Claim())
 		size += r.fill(&item, e, request.After)
@@ -281,7 +293,9 @@ func (r *Rounds) propose(own *atlas.Section) (full bool) {
 	round.digest, round.paths, round.tally = digest, paths, r.env.Net.NewTally(own.Roster, digest)
 	round.against, round.rivals = make([]quorum.Seats, len(claims)), make([]quorum.Seats, len(claims))
 	r.rounds[round.id] = round
-	r.young, r.inFlight = r.young+1, r.inFlight+len(claims)
+	if r.inFlight += len(claims); !round.requests[0].Takeover {
+		round.young, r.young = true, r.young+1
+	}
 	r.env.Set(&round.timer, repeatAfter, func() { r.repeat(round) })
 	r.open(round, m, all, news, size > maxHeldProposal)
 	return len(claims) == peer.MaxItems || size >= batchBytes
@@ -316,8 +330,13 @@ func (r *Rounds) end(round *round) {
 	if round.slow {
 		r.slow--
 	}
-	if round.repeats == 0 {
-		r.young--
+	r.age(round)
+}
+
+// age stops a round from holding back the next.
+func (r *Rounds) age(round *round) {
+	if round.young {
+		round.young, r.young = false, r.young-1
 	}
 }
 
@@ -393,9 +412,8 @@ func (r *Rounds) breakUp(round *round) {
 }
 
 func (r *Rounds) repeat(round *round) {
-	if round.repeats++; round.repeats == 1 {
-		r.young--
-	}
+	round.repeats++
+	r.age(round)
 	objected := slices.ContainsFunc(round.against, func(seats quorum.Seats) bool { return seats != 0 })
 	if !objected && !round.slow {
 		round.slow, r.slow = true, r.slow+1

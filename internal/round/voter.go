@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/allowance"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
@@ -46,7 +47,7 @@ func (r *Rounds) Propose(from quorum.PublicKey, m *peer.Propose) {
 	for i := range m.Items {
 		item := &m.Items[i]
 		claims[i] = item.Claim()
-		if objection, objects := r.consider(key, item); objects {
+		if objection, objects := r.consider(from, key, item); objects {
 			objection.Item = i
 			decline.Objections = append(decline.Objections, objection)
 			if objection.Ground == peer.Unproved {
@@ -97,7 +98,7 @@ func (r *Rounds) awaitKeys(from quorum.PublicKey, m *peer.Propose, objections []
 }
 
 // consider applies an item, and objects unless its claim is then true.
-func (r *Rounds) consider(key chain.Trusted, item *peer.Item) (o peer.Objection, objects bool) {
+func (r *Rounds) consider(from quorum.PublicKey, key chain.Trusted, item *peer.Item) (o peer.Objection, objects bool) {
 	e := r.ledger.Get(item.Box, item.Stream)
 	if !key.Prefix.Contains(item.Stream.Owner(item.Box)) || item.Position.Number == 0 {
 		return peer.Objection{Ground: peer.Unfit}, true
@@ -114,10 +115,12 @@ func (r *Rounds) consider(key chain.Trusted, item *peer.Item) (o peer.Objection,
 		// The receipt goes first, since it makes room.
 		e, _ = r.ledger.Apply(&stream.Update{Stream: item.Stream, Evidence: item.Evidence}, attested)
 	}
-	if overflows(e, item.Messages) {
+	payer, before := allowance.Account{Member: from, SecondHand: item.SecondHand}, e
+	if r.overflows(e, item.Messages, payer) {
 		return peer.Objection{Ground: peer.Unfit}, true
 	}
 	e, err := r.ledger.Apply(&item.Update, attested)
+	r.book.Charge(payer, before, e)
 	o.Head = e.Head.Number
 	switch {
 	case r.holds(e, item.Position, evidence):
@@ -147,8 +150,8 @@ func (r *Rounds) holds(e *stream.Entry, position mail.Position, evidence *mail.A
 	return r.ledger.Holds(e, position) || (evidence != nil && evidence.Position == position && position.Number <= e.Head.Number)
 }
 
-// overflows reports whether messages would take an outbox past what any member may hold.
-func overflows(e *stream.Entry, messages []mail.Message) bool {
+// overflows reports whether messages would take an outbox past what any member may hold, or come from one that has brought too many.
+func (r *Rounds) overflows(e *stream.Entry, messages []mail.Message, payer allowance.Account) bool {
 	if e.Box != mail.Outbox {
 		return false
 	}
@@ -158,7 +161,7 @@ func overflows(e *stream.Entry, messages []mail.Message) bool {
 			fresh, size = fresh+1, size+int64(stream.Size(&messages[i]))
 		}
 	}
-	return fresh > 0 && (e.Held()+fresh > stream.MaxRun || size > maxHeldBytes)
+	return fresh > 0 && (e.Held()+fresh > stream.MaxRun || size > maxHeldBytes || r.book.Spent(payer))
 }
 
 // plausible allows for members seeing a mailbox at different moments.

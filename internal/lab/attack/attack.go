@@ -41,7 +41,15 @@ const (
 	Usurp      Kind = "usurp"
 )
 
-// Kinds lists the attackers.
+// The stuffers differ in how they fill their section's outboxes.
+const (
+	Stuff       Kind = "stuff"        // proposes to everyone
+	StuffFew    Kind = "stuff_few"    // to fewer than a quorum
+	StuffRivals Kind = "stuff_rivals" // two versions, so that neither can be delivered
+	StuffSync   Kind = "stuff_sync"   // lists them in syncs
+)
+
+// Kinds lists the attackers, but for the stuffers, which are too heavy to draw at random.
 func Kinds() []Kind {
 	return []Kind{Silent, Forge, Equivocate, OldKeyFork, BlackHole, LieInSync, Usurp}
 }
@@ -145,6 +153,8 @@ func (a *agent) adopt(order *Order) tactic {
 		return &liar{agent: a}
 	case Usurp:
 		return &usurper{agent: a}
+	case Stuff, StuffFew, StuffRivals, StuffSync:
+		return newStuffer(a, order.Kind)
 	}
 	panic("attack: no such kind: " + order.Kind)
 }

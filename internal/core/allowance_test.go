@@ -1,0 +1,99 @@
+package core_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// The allowances, in whole windows of messages.
+const (
+	sectionWindows = 20
+	accountWindows = 30
+)
+
+// window proposes a full window of a new stream.
+func (w *network) window(to *node, nonce byte, secondHand bool) *peer.Propose {
+	s := w.writer(nonce)
+	item := peer.Item{Update: stream.Update{Stream: s.stream, Messages: s.write(mail.Window, 0)}, Position: s.at, SecondHand: secondHand}
+	return &peer.Propose{Key: w.status(to).Ref, Items: []peer.Item{item}}
+}
+
+func TestAMemberCanSpendOnlyItsOwnAllowance(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	victim, stuffer, other := w.nodes[0], w.nodes[1], w.nodes[2]
+	takes := func(from *node, m *peer.Propose) bool {
+		before := w.status(victim).Held
+		w.tell(victim, from.Key, m)
+		return w.status(victim).Held > before
+	}
+	for nonce := range byte(accountWindows + 1) {
+		if took := takes(stuffer, w.window(victim, nonce, true)); took != (nonce < accountWindows) {
+			t.Fatalf("window %d was taken: %v", nonce, took)
+		}
+	}
+	if !takes(stuffer, w.window(victim, 100, false)) {
+		t.Error("what a member passed on used up its clients' room")
+	}
+	if !takes(other, w.window(victim, 101, true)) {
+		t.Error("one member used up another's room")
+	}
+	honest := w.writer(200)
+	id := w.call(victim, call.Send{Messages: honest.write(1, 10)})
+	if w.run(time.Second); w.outcome(id) != nil {
+		t.Error(w.outcome(id))
+	}
+}
+
+// Or a stuffer could have honest members spend their clients' room at each other.
+func TestATakeoverIsProposedAsSecondHand(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	victim, stuffed, own := w.nodes[0], w.window(w.nodes[0], 0, false), w.writer(1)
+	secondHand := map[mail.Stream]bool{}
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		if proposal, ok := m.(*peer.Propose); ok && from == victim {
+			for _, item := range proposal.Items {
+				secondHand[item.Stream] = item.SecondHand
+			}
+		}
+		return true
+	}
+	w.tell(victim, w.nodes[1].Key, stuffed)
+	w.call(victim, call.Send{Messages: own.write(1, 10)})
+	w.run(15 * time.Second)
+	if len(secondHand) != 2 || !secondHand[stuffed.Items[0].Stream] || secondHand[own.stream] {
+		t.Errorf("got %v", secondHand)
+	}
+}
+
+// Nothing is delivered here, so the clients of one member take all the section's room.
+func TestOneCoordinatorMayUseTheWholeAllowanceAndAnotherItsShare(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool { return !is[*peer.Packet](m) }
+	nonce := byte(0)
+	fill := func(n *node) (windows int) {
+		for ; windows <= sectionWindows; windows++ {
+			s := w.writer(nonce)
+			nonce++
+			id := w.call(n, call.Send{Messages: s.write(mail.Window, 0)})
+			if w.run(10 * time.Millisecond); errors.Is(w.outcome(id), mail.ErrOverloaded) {
+				break
+			} else if len(w.events[id]) != 1 {
+				t.Fatalf("window %d got %v", windows, w.events[id])
+			}
+		}
+		return windows
+	}
+	if first, second := fill(w.nodes[0]), fill(w.nodes[1]); first != sectionWindows || second != sectionWindows/seats {
+		t.Errorf("the members accepted %d and %d windows", first, second)
+	}
+}

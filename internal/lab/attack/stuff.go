@@ -1,0 +1,130 @@
+package attack
+
+import (
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	// In its first ticks, some of a stuffer's streams are a window long, which comes to more than any account holds.
+	longTicks   = 4
+	longStreams = 8
+	// Until the deadline for real mail is past, it brings short ones, to be taken over ahead of that.
+	stuffTicks = 50
+)
+
+// stuffer is a member that fills its fellows' outboxes with mail that it never
+// carries. Every stream is properly signed, by an identity made for the purpose.
+type stuffer struct {
+	*agent
+	kind  Kind
+	ticks int
+	// What it offers in syncs.
+	listed []stream.Summary
+	pieces map[stream.Slot]stream.Update
+}
+
+func newStuffer(a *agent, kind Kind) *stuffer {
+	return &stuffer{agent: a, kind: kind, pieces: map[stream.Slot]stream.Update{}}
+}
+
+func (s *stuffer) tick() {
+	own := s.own()
+	if !own.Roster.Has(s.self.Key) || s.ticks == stuffTicks {
+		return
+	}
+	s.ticks++
+	var victims []chain.Node
+	for _, member := range own.Members {
+		if s.group[member.Key] == nil {
+			victims = append(victims, member)
+		}
+	}
+	items, rivals := s.outboxes(own.Prefix)
+	switch s.kind {
+	case StuffFew:
+		s.bring("outboxes brought", victims[:own.Roster.Quorum()-1], items)
+	case StuffRivals:
+		// With the group's votes withheld, one rival leaves a round neither won nor lost.
+		s.random.Shuffle(len(victims), func(i, j int) { victims[i], victims[j] = victims[j], victims[i] })
+		s.bring("outboxes brought", victims[1:], items)
+		s.bring("rivals brought", victims[:1], rivals)
+	case StuffSync:
+		for i := range items {
+			if len(s.listed) < stream.MaxListed {
+				s.listed = append(s.listed, stream.Summary{Stream: items[i].Stream, Head: items[i].Position})
+				s.pieces[items[i].Slot()] = items[i].Update
+			}
+		}
+		items[0].Messages = nil // a member that finds itself behind starts a sync
+		s.bring("syncs provoked", victims, items[:1])
+	default:
+		s.bring("outboxes brought", victims, items)
+	}
+}
+
+// bring proposes items with nobody asked to vote. Every other time, it says that it has only taken them over.
+func (s *stuffer) bring(what string, to []chain.Node, items []peer.Item) {
+	for i := range items {
+		items[i].SecondHand = s.ticks%2 == 0
+	}
+	s.sendAll(what, to, &peer.Propose{Key: s.own().Ref, Round: s.random.Uint64(), Items: items})
+}
+
+// outboxes makes one tick's streams, and for StuffRivals another version of each.
+func (s *stuffer) outboxes(under address.Prefix) (items, rivals []peer.Item) {
+	for i := range peer.MaxItems {
+		length := 1
+		if i < longStreams && s.ticks <= longTicks {
+			length = mail.Window
+		}
+		clear(s.senders)
+		name := s.open(under, s.within(under.Shorten(0)))
+		items = append(items, s.outbox(s.sender(under), name, length, 0))
+		if s.kind == StuffRivals {
+			rivals = append(rivals, s.outbox(s.sender(under), name, length, 1))
+		}
+	}
+	return items, rivals
+}
+
+func (s *stuffer) outbox(sender *quorum.Secret, name mail.Stream, length int, version byte) peer.Item {
+	item := peer.Item{Update: stream.Update{Stream: name, Messages: make([]mail.Message, length)}}
+	for i := range item.Messages {
+		item.Messages[i], item.Position = mail.NewMessage(s.net, sender, name, item.Position, []byte{version})
+	}
+	return item
+}
+
+// asked turns senders away, or its own empty outboxes would be their way in.
+func (s *stuffer) asked(id call.ID, request call.Request) call.Request {
+	if _, ok := request.(call.Send); ok {
+		s.reply("senders refused", id, call.Refused{Reason: mail.ErrOverloaded}, true)
+		return nil
+	}
+	return request
+}
+
+func (s *stuffer) hear(from quorum.PublicKey, message peer.Message) peer.Message {
+	switch m := message.(type) {
+	case *peer.Propose:
+		s.count("proposals ignored")
+		return nil
+	case *peer.Compare:
+		if len(s.listed) > 0 {
+			s.send("outboxes listed", chain.Contact{Key: from}, &peer.Contents{Session: m.Session, Prefix: m.Mine.Prefix, Listed: s.listed})
+			return nil
+		}
+	case *peer.Fetch:
+		if box, ok := s.pieces[m.Slot]; ok {
+			s.send("outboxes fetched", chain.Contact{Key: from}, &peer.Piece{Update: box})
+			return nil
+		}
+	}
+	return message
+}
