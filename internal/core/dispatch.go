@@ -20,6 +20,8 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 		n.rounds.Decline(from, m)
 	case *peer.Release:
 		n.desk.Release(from, m)
+	case *peer.Stuck:
+		n.desk.Stuck(from, m)
 
 	case *peer.Packet:
 		n.relay.Packet(from, m)

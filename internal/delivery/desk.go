@@ -44,6 +44,7 @@ type Desk struct {
 	errands     map[stream.Slot]*errand
 	sends       map[call.ID]*errand
 	lanes       map[address.Prefix]*lane
+	outlook     outlook
 	throttle    throttle
 	intake      intake
 	gulled      time.Time // when a parcel last had its slowGrace in vain
@@ -65,6 +66,7 @@ func New(parts Parts, diskBytes int64) *Desk {
 	d := &Desk{
 		Parts: parts, entrance: newEntrance(diskBytes), throttle: throttle{limit: maxCarried},
 		errands: map[stream.Slot]*errand{}, sends: map[call.ID]*errand{}, lanes: map[address.Prefix]*lane{},
+		outlook: outlook{stuck: map[stream.Slot]sighted[*mail.Attestation]{}},
 		readers: map[call.ID]*reader{}, mailboxes: map[address.Address][]*reader{},
 	}
 	d.Ledger.Each(address.Prefix{}, func(slot stream.Slot, e *stream.Entry) bool {

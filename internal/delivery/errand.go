@@ -37,12 +37,14 @@ type errand struct {
 	mine     bool // a client gave it to this node
 	carrying bool // this node is at work on it, rather than watching
 	lane     *lane
+	freed    bool // from a lane, by a receipt for an errand that was stuck there too
 	queued   bool // for the throttle
 	timer    env.Timer
 
 	rounds   int // asked for and not done
 	accepted *mail.Attestation
-	sent     uint64 // the last number put in a parcel since the last retry
+	reported *mail.Attestation // as stuck, by this member or to it
+	sent     uint64            // the last number put in a parcel since the last retry
 	attempt  int
 	trip     relay.Trip // of the latest parcel
 	excused  bool       // it gets no slowGrace: it has just had one, or needed a retry
@@ -66,7 +68,7 @@ func (d *Desk) track(slot stream.Slot, before, after *stream.Entry) {
 	d.weigh(e, after)
 	progress := after.Released != before.Released
 	if progress {
-		e.since = d.Env.Now
+		e.since, e.freed, e.reported = d.Env.Now, false, nil
 		d.intake.cleared++
 	}
 	// A sync or a proposal may bring the receipt, and then no release need follow.
@@ -111,6 +113,11 @@ func (d *Desk) alive(e *errand) bool { return d.errands[e.slot] == e }
 
 // adopt makes this node the coordinator, for messages of which those up to after have been proposed before.
 func (d *Desk) adopt(e *errand, entry *stream.Entry, after uint64) {
+	// A resend needs no round if the coordinator's certificate is here, nor another attempt if its lane is closed.
+	borrowed := !e.mine && !e.carrying && after >= entry.Head.Number && d.borrow(e, entry.Head)
+	if borrowed && d.waitInLane(e) {
+		return
+	}
 	if !e.mine {
 		d.setCarrying(e, false)
 		d.Env.Stop(&e.timer)
@@ -119,6 +126,10 @@ func (d *Desk) adopt(e *errand, entry *stream.Entry, after uint64) {
 	d.setCarrying(e, e.carrying || e.lane == nil) // a parked errand stays parked, and a scout goes on
 	if a := e.accepted; a != nil && a.Position == entry.Head && a.Key == d.Atlas.Own().Ref && (e.timer.Running() || e.lane != nil) {
 		d.accept(e, a) // a resend of what is already under way
+		return
+	}
+	if borrowed {
+		d.carry(e)
 		return
 	}
 	d.certify(e, entry.Head, after, e.attempt == 0)
@@ -135,6 +146,8 @@ func (d *Desk) certify(e *errand, position mail.Position, after uint64, dispatch
 			d.accept(e, a)
 			if dispatch && e.carrying {
 				d.dispatch(e, a)
+			} else if e.lane != nil {
+				d.report(e)
 			}
 		case errors.Is(err, mail.ErrConflict):
 			d.refuseSends(e, err, func(s *send) bool { return !s.accepted || e.held == 0 })
@@ -170,6 +183,7 @@ func (d *Desk) carry(e *errand) {
 		run := d.Ledger.First(entry, 0, entry.Head.Number, retryBytes<<e.stride)
 		target, _ = d.Ledger.Position(entry, entry.Released.Number+uint64(len(run)))
 	}
+	d.borrow(e, target)
 	// A key that has been superseded soon stops counting, so its certificates are made again.
 	if a := e.accepted; a != nil && (a.Position == target || entry.Forked) && (a.Key == d.Atlas.Own().Ref || entry.Forked) {
 		d.dispatch(e, a)
@@ -244,7 +258,7 @@ func (d *Desk) receipt(e *errand, outcome *peer.Outcome, answer *peer.Answer) {
 		d.Atlas.KeepTrail(answer.Trail)
 	}
 	d.Trust.Await(outcome.Receipt.Key, trust.Nobody, func() {
-		slow := d.Env.Now.Sub(e.since) > env.Unhurried/2 && !d.congested() // under congestion they wait longer
+		slow := d.Env.Now.Sub(e.since) > env.Unhurried/2 && !d.congested() && !e.freed // they wait longer under congestion, and after a lane
 		if !d.alive(e) || !d.release(release, answer.Path) {
 			return
 		}
@@ -301,6 +315,10 @@ func (d *Desk) release(m *peer.Release, path []peer.Hop) bool {
 	}
 	d.Atlas.Tell(receipt.Key.Prefix, d.Atlas.Own().Ref)
 	d.noteFullness(receipt)
+	shown := d.lighten(m.Slot(), receipt.Key.Prefix)
+	if e != nil && e.lane != nil && e.carrying && !e.mine && path != nil {
+		shown = neglected
+	}
 	if e != nil {
 		d.deliver(e, receipt, path)
 	}
@@ -308,7 +326,7 @@ func (d *Desk) release(m *peer.Release, path []peer.Hop) bool {
 	if e != nil && !d.retire(e) {
 		d.progress(e, receipt.Position.Number, path != nil)
 	}
-	d.reopen(d.Atlas.Head(m.Stream.Recipient).Prefix, receipt.Key.Prefix)
+	d.reopen(shown, d.Atlas.Head(m.Stream.Recipient).Prefix, receipt.Key.Prefix)
 	return news || changed
 }
 

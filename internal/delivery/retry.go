@@ -1,10 +1,8 @@
 package delivery
 
 import (
-	"slices"
 	"time"
 
-	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/relay"
 )
@@ -30,8 +28,6 @@ const (
 	gulledFor = 5 * time.Minute
 	// A congested section takes on only what it soon clears, so an errand this old may well be lost.
 	lostAfter = 2 * maxPatience
-	// An errand that has failed this often has tried every width, and closes its lane.
-	closeAfter = 3
 )
 
 // pace estimates how long a receipt takes, as TCP does for a segment.
@@ -98,15 +94,6 @@ func (d *Desk) watch(e *errand) {
 	d.Env.Set(&e.timer, takeoverAfter+time.Duration(rank)*takeoverTurn, func() { d.enqueue(e) })
 }
 
-// lane is a destination that has stopped answering. Its errands wait while one
-// at a time scouts, so that an outage costs little however large the backlog.
-type lane struct {
-	prefix  address.Prefix
-	parked  []*errand
-	attempt int
-	timer   env.Timer
-}
-
 func (d *Desk) timeout(e *errand) {
 	if d.retire(e) {
 		return
@@ -127,72 +114,21 @@ func (d *Desk) timeout(e *errand) {
 	if !d.congested() || (d.Env.Congested() && d.lost(e) && d.Relay.Allows(relay.FirstGuarded)) {
 		e.attempt++ // otherwise it is more likely slow than lost, and going wider would make that worse
 	}
-	prefix := d.Atlas.Head(e.stream.Recipient).Prefix
-	l, closed := d.lanes[prefix]
-	switch {
-	case closed:
+	d.report(e)
+	switch l, fresh := d.laneFor(e); {
+	case fresh:
+		d.lead(l, e)
+	case l != nil:
 		d.park(l, e)
 	case e.attempt > closeAfter:
-		l = &lane{prefix: prefix, attempt: e.attempt}
-		d.lanes[prefix] = l
+		l = d.closeLane(d.Atlas.Head(e.stream.Recipient).Prefix, false)
+		l.attempt = e.attempt
 		d.park(l, e)
 		d.scout(l)
 	default:
-		e.lane = nil
+		if e.lane = nil; e.freed && e.attempt == 1 {
+			e.attempt = relay.FirstGuarded // it has waited long enough, and the way may be full of black holes
+		}
 		d.enqueue(e)
-	}
-}
-
-func (d *Desk) park(l *lane, e *errand) {
-	d.Env.Stop(&e.timer)
-	d.setCarrying(e, false)
-	e.lane, l.parked = l, append(l.parked, e)
-}
-
-// scout tries the errand that has waited longest. They take turns, because the
-// fault may lie with one stream, or with one part of a prefix that has since split.
-func (d *Desk) scout(l *lane) {
-	l.parked = slices.DeleteFunc(l.parked, func(e *errand) bool { return !d.alive(e) || e.lane != l || e.carrying })
-	if len(l.parked) == 0 {
-		delete(d.lanes, l.prefix)
-		return
-	}
-	if d.Rounds.Strained() || !d.hasRoom(1) || !d.mayScout() {
-		d.Env.Set(&l.timer, d.Env.Jitter(maxPatience), func() { d.scout(l) })
-		return
-	}
-	e := l.parked[0]
-	l.parked, l.attempt = l.parked[1:], l.attempt+1
-	e.attempt = l.attempt
-	d.Env.Set(&l.timer, d.patience(e)+minPatience, func() { d.scout(l) })
-	d.carry(e)
-}
-
-// reopen lets the backlog go, now that a receipt has come from its destination.
-func (d *Desk) reopen(prefixes ...address.Prefix) {
-	for _, prefix := range prefixes {
-		for p := prefix; len(d.lanes) > 0; p = p.Parent() {
-			if l, closed := d.lanes[p]; closed {
-				d.Env.Stop(&l.timer)
-				delete(d.lanes, p)
-				d.unpark(l)
-			}
-			if p.Len() == 0 {
-				break
-			}
-		}
-	}
-}
-
-func (d *Desk) unpark(l *lane) {
-	for _, e := range l.parked {
-		if !d.alive(e) || e.lane != l || e.carrying {
-			continue
-		}
-		if e.lane, e.attempt = nil, 0; e.mine {
-			d.enqueue(e)
-		} else {
-			d.watch(e)
-		}
 	}
 }

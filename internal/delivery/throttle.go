@@ -144,6 +144,9 @@ func (d *Desk) next() (e *errand) {
 
 // mayScout lets one scout go at a time under congestion, however many lanes are closed.
 func (d *Desk) mayScout() bool {
+	if d.Rounds.Strained() || !d.hasRoom(1) {
+		return false
+	}
 	if t := &d.throttle; d.congested() {
 		if d.Env.Now.Sub(t.scouted) < maxPatience {
 			return false
@@ -170,7 +173,10 @@ func (d *Desk) takeUp() {
 		if e.queued = false; !d.alive(e) || e.carrying || e.lane != nil || d.serves(e.slot) != nil {
 			continue
 		}
-		if l, closed := d.lanes[d.Atlas.Head(e.stream.Recipient).Prefix]; closed {
+		if l, fresh := d.laneFor(e); fresh {
+			d.lead(l, e)
+			continue
+		} else if l != nil {
 			d.park(l, e)
 			continue
 		}

@@ -35,6 +35,8 @@ var kinds = []Message{
 	&VouchPlan{}, &VouchShare{},
 	// Inventories.
 	&Inventory{}, &AskLeaves{}, &Leaves{}, &Excess{}, &Excesses{},
+	// Streams, again.
+	&Stuck{},
 }
 
 var kindOf = func() map[reflect.Type]uint8 {

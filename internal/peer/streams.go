@@ -376,3 +376,7 @@ func (m *Piece) Code(c *wire.Coder) {
 	m.Update.Code(c)
 	m.Attested.Code(c)
 }
+
+// Stuck says that an outbox's receipt is overdue. It gives the certificate of
+// acceptance, so that no other member need run a round for it.
+type Stuck struct{ mail.Attestation }

@@ -102,6 +102,7 @@ func (r *Relay) Pong(from quorum.PublicKey, pong *peer.Pong) {
 // passOver sends another way what was waiting on a node that has not confirmed it.
 func (r *Relay) passOver(node quorum.PublicKey, record *record) {
 	record.mute, r.peers.alarmed = r.env.Now, r.env.Now
+	record.failed, r.peers.failed = r.env.Now, r.env.Now
 	r.peers.explore()
 	for _, f := range r.waitingOn(node) {
 		if f.chased = true; len(f.next) < maxWays {
@@ -137,7 +138,7 @@ func (p *peers) heard(r *record) {
 	if p.env.Stop(&r.deadline); r.mute.Equal(p.alarmed) {
 		p.alarmed = time.Time{} // it was only slow
 	}
-	r.heard, r.questioned, r.mute = p.env.Now, time.Time{}, time.Time{}
+	r.heard, r.alive, r.questioned, r.mute = p.env.Now, p.env.Now, time.Time{}, time.Time{}
 }
 
 // timed notes a round trip to a node under the present load.

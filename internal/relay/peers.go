@@ -50,6 +50,10 @@ const (
 	maxPending = 3
 	// Until this many nodes are measured, the best so far says little about what near is.
 	firstSample = 8
+	// A node that is not in line measures none until it has had so many packets.
+	worthExploring = 8
+	// A section is gone round once so many of its members in a row have failed.
+	cutOffAfter = 3
 	// shunned is how long a node is avoided after its connection broke, and
 	// forgiven how long after it last left a packet unanswered.
 	shunned  = 10 * time.Second
@@ -63,6 +67,8 @@ type record struct {
 	nonce    uint64
 	pingedAt time.Time // of a ping that is still unanswered
 	lostAt   time.Time
+	// When it last gave any sign of life, and when it last broke its connection or went mute.
+	alive, failed time.Time
 
 	proven  bool      // it has brought back an answer
 	owing   time.Time // since when it has had a packet and brought back nothing
@@ -86,6 +92,8 @@ type peers struct {
 	measured int
 	rounds   int       // of measuring, without a break
 	used     time.Time // when it last had a packet to pass on
+	uses     int       // how many it has had since a long break
+	failed   time.Time // when any hop last did
 	timer    env.Timer
 	worst    time.Duration // see lag
 	worstAt  time.Time
@@ -108,24 +116,23 @@ func (p *peers) record(node quorum.PublicKey) *record {
 // choose returns the nodes to which a packet goes next.
 func (p *peers) choose(packet *peer.Packet, avoid func(quorum.PublicKey) bool) []chain.Node {
 	if packet.Attempt == 0 {
-		if p.env.Now.Sub(p.used) >= forgiven {
-			p.explore()
-		}
-		p.used = p.env.Now
-		return p.best(p.order(p.section(packet.To, nil)), avoid)
+		p.use()
+		return p.best(p.order(p.bypass(p.closer(packet.To), packet.To)), avoid)
 	}
-	var detour *rand.Rand
-	if random := rand.New(rand.NewPCG(packet.Salt, ^uint64(packet.Hops))); packet.Attempt >= len(widths) && random.IntN(2) == 0 {
-		detour = random
+	closer, way := p.closer(packet.To), 0
+	// Half the hops of a late attempt take any way, to get round a section that has stalled.
+	random := rand.New(rand.NewPCG(packet.Salt, ^uint64(packet.Hops)))
+	if packet.Attempt >= len(widths) && random.IntN(2) == 0 && !closer[0].Prefix.Contains(packet.To) {
+		way = random.IntN(len(closer))
 	}
-	nodes := draw(p.section(packet.To, detour).Members, packet, packet.Hops)
+	nodes := draw(closer[way].Members, packet, packet.Hops)
 	return slices.DeleteFunc(nodes, func(node chain.Node) bool { return avoid(node.Key) })
 }
 
 // draw returns the members to which a wide packet goes at one hop. All relays
 // of that hop draw the same ones, so the copies do not multiply.
 func draw(members []chain.Node, packet *peer.Packet, hop int) []chain.Node {
-	return shuffled(members, packet.Salt, uint64(hop))[:min(width(packet.Attempt), len(members))]
+	return shuffled(members, packet.Salt>>32, uint64(packet.Attempt)<<32|uint64(hop))[:min(width(packet.Attempt), len(members))]
 }
 
 func shuffled(members []chain.Node, seed1, seed2 uint64) []chain.Node {
@@ -134,27 +141,58 @@ func shuffled(members []chain.Node, seed1, seed2 uint64) []chain.Node {
 	return nodes
 }
 
-// section returns the neighbour closest to an address, or for a detour round a
-// stalled section any that is closer than this one. If there is none, it
-// returns the node's own section, whose other members may know better.
-func (p *peers) section(to address.Address, detour *rand.Rand) *atlas.Section {
+// closer returns the neighbours that are closer to an address, the closest first. If there
+// is none, it returns the node's own section, whose other members may know better.
+func (p *peers) closer(to address.Address) (closer []*atlas.Section) {
 	own, target := p.atlas.Own(), to.Prefix(address.MaxLen)
-	var closer []*atlas.Section
 	for i := range p.atlas.Neighbours() {
 		if s := &p.atlas.Neighbours()[i]; len(s.Members) > 0 && s.Prefix.Distance(target) < own.Prefix.Distance(target) {
 			closer = append(closer, s)
 		}
 	}
 	if len(closer) == 0 {
-		return own
+		return []*atlas.Section{own}
 	}
-	closest := slices.MinFunc(closer, func(a, b *atlas.Section) int {
+	slices.SortStableFunc(closer, func(a, b *atlas.Section) int {
 		return cmp.Or(cmp.Compare(a.Prefix.Distance(target), b.Prefix.Distance(target)), cmp.Compare(b.Generation, a.Generation))
 	})
-	if detour == nil || closest.Prefix.Contains(to) {
-		return closest
+	return closer
+}
+
+// bypass returns the first of some sections that can be reached, unless a packet is for one that cannot.
+func (p *peers) bypass(closer []*atlas.Section, to address.Address) *atlas.Section {
+	if closer[0].Prefix.Contains(to) {
+		return closer[0]
 	}
-	return closer[detour.IntN(len(closer))]
+	return closer[max(0, slices.IndexFunc(closer, func(s *atlas.Section) bool { return !p.cutOff(s) }))]
+}
+
+// cutOff reports whether several of a section's members have failed since any gave a sign of life.
+// The silent answer pings, so they do not make it seem so.
+func (p *peers) cutOff(s *atlas.Section) bool {
+	since := p.env.Now.Add(-muteFor)
+	if p.failed.Before(since) {
+		return false
+	}
+	var failures []time.Time
+	for i := range s.Members {
+		if r, ok := p.records[s.Members[i].Key]; ok {
+			if failures = append(failures, r.failed); r.alive.After(since) {
+				since = r.alive
+			}
+		}
+	}
+	return len(slices.DeleteFunc(failures, since.After)) >= cutOffAfter
+}
+
+// use notes a packet to pass on. A few do not pay for meeting the neighbours: in an outage every member has some.
+func (p *peers) use() {
+	if p.env.Now.Sub(p.used) >= forgiven {
+		p.uses = 0
+	}
+	if p.uses, p.used = p.uses+1, p.env.Now; p.uses == worthExploring {
+		p.explore()
+	}
 }
 
 // near is the round trip up to which nodes count as equally near.
@@ -237,6 +275,7 @@ func (p *peers) lost(node quorum.PublicKey) bool {
 	r, ok := p.records[node]
 	if ok {
 		r.lostAt, r.owing, r.pingedAt, r.questioned = p.env.Now, time.Time{}, time.Time{}, time.Time{}
+		r.failed, p.failed = p.env.Now, p.env.Now
 		p.env.Stop(&r.deadline)
 		p.explore()
 	}
@@ -251,7 +290,7 @@ func (p *peers) ping(to chain.Contact, r *record) {
 func (p *peers) pong(from quorum.PublicKey, r *record) {
 	rtt, first := max(p.env.Now.Sub(r.pingedAt), time.Microsecond), r.rtt == 0
 	r.rtt, r.pingedAt, r.lostAt = min(cmp.Or(r.rtt, rtt), rtt), time.Time{}, time.Time{}
-	p.nearest = min(cmp.Or(p.nearest, rtt), rtt)
+	r.alive, p.nearest = p.env.Now, min(cmp.Or(p.nearest, rtt), rtt)
 	if first {
 		p.measured++
 		p.ping(chain.Contact{Key: from}, r) // the first one paid for the handshakes
@@ -275,7 +314,7 @@ func (p *peers) measure() {
 	p.rounds++
 	own := p.atlas.Own()
 	current := map[quorum.PublicKey]bool{}
-	needed := p.env.Now.Sub(p.used) < forgiven || p.inLine(own)
+	needed := p.uses >= worthExploring && p.env.Now.Sub(p.used) < forgiven || p.inLine(own)
 	for _, section := range p.atlas.Neighbours() {
 		for _, node := range section.Members {
 			current[node.Key] = true

@@ -32,6 +32,8 @@ const (
 	maxAnswers = 2 * quorum.MaxSeats
 	// vouchWait is how long cargo waits for this section to vouch for a key that has just changed.
 	vouchWait = time.Second
+	// drawFor is how long wide packets of one attempt go to the same nodes.
+	drawFor = time.Minute
 	// Under congestion one packet in wideEvery may go wide. Beyond poorLinks it is one in wideSeldom, which must be guarded.
 	wideEvery  = 10 * time.Second
 	wideSeldom = 30 * time.Second
@@ -106,7 +108,7 @@ func New(e *env.Env, a *atlas.Atlas) *Relay {
 func (r *Relay) Send(to address.Address, m peer.Message, subject *chain.Ref, attempt int, due time.Duration, answered func(*peer.Answer)) Trip {
 	packet := &peer.Packet{
 		Cargo: peer.Cargo{Body: peer.Encode(m), Subject: subject},
-		To:    to, Attempt: r.breadth(attempt), Salt: r.env.Rand.Uint64(),
+		To:    to, Attempt: r.breadth(attempt), Salt: r.salt(),
 	}
 	f := r.open(packet.ID(r.env.Net), packet)
 	f.origin = func(answer *peer.Answer) {
@@ -120,6 +122,12 @@ func (r *Relay) Send(to address.Address, m peer.Message, subject *chain.Ref, att
 	}
 	r.route(f, packet)
 	return Trip{f}
+}
+
+// salt returns a packet's. The upper half draws the nodes for a wide one, and is the same for everyone for
+// a while. So the retries of an outage meet the same nodes, and need few handshakes and share their rounds.
+func (r *Relay) salt() uint64 {
+	return uint64(r.env.Now.Unix()/int64(drawFor/time.Second))<<32 | uint64(r.env.Rand.Uint32())
 }
 
 // breadth returns the attempt that a packet goes as. A wide one costs tens of packets
