@@ -19,8 +19,6 @@ const (
 	crowd = 3
 	// The members then take turns to send one wide scout, this far apart.
 	scoutTurn = 1500 * time.Millisecond
-	// A turn's scout goes as one of so many attempts from the first guarded one: all the widths, with and without detours.
-	scoutAttempts = 5
 )
 
 // lane is a part of the network that has stopped answering. Its errands wait while
@@ -101,7 +99,7 @@ func (d *Desk) scout(l *lane) {
 	switch {
 	case !l.crowded:
 	case !l.turn.IsZero() && !d.Env.Now.Before(l.turn):
-		i, attempt = d.anyDestination(l), relay.FirstGuarded+d.Env.Rand.IntN(scoutAttempts)
+		i, attempt = d.anyDestination(l), d.Relay.AnyAttempt()
 	default:
 		// A narrow one costs next to nothing, at the member whose relays know the way.
 		i, attempt = slices.IndexFunc(l.parked, func(e *errand) bool { return e.mine }), 0

@@ -124,6 +124,13 @@ func (r *Relay) Send(to address.Address, m peer.Message, subject *chain.Ref, att
 	return Trip{f}
 }
 
+// AnyAttempt draws an attempt for a sender that cannot know which have been tried.
+// Every width and both kinds of way get a chance, but the widest costs three times the next, and is drawn seldom.
+func (r *Relay) AnyAttempt() int {
+	attempts := [...]int{2, 2, 2, 4, 5, 5, 5, 6}
+	return attempts[r.env.Rand.IntN(len(attempts))]
+}
+
 // salt returns a packet's. The upper half draws the nodes for a wide one, and is the same for everyone for
 // a while. So the retries of an outage meet the same nodes, and need few handshakes and share their rounds.
 func (r *Relay) salt() uint64 {
