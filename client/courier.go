@@ -192,7 +192,7 @@ func (k *courier) check(r *route, now time.Time) time.Time {
 	go func() {
 		ctx, cancel := context.WithTimeout(r.ctx, every+k.c.section.patience(0))
 		defer cancel()
-		if err := r.member.remote().Ping(ctx); err != nil {
+		if _, err := r.member.remote().Ping(ctx); err != nil {
 			k.failed(r, fmt.Errorf("%w: %w", errMute, err))
 		}
 	}()
@@ -212,7 +212,7 @@ func (k *courier) choose() {
 		defer k.mu.Unlock()
 		return k.accepted > k.delivered.Number
 	})
-	m, err := k.c.section.pick(k.c.ctx, func(m *member) bool { return passed[m] != nil })
+	m, err := k.c.section.pickHub(k.c.ctx, func(m *member) bool { return passed[m] != nil })
 	k.mu.Lock()
 	switch {
 	case err == nil:

@@ -55,6 +55,7 @@ type node struct {
 	url           string
 	handler       http.Handler
 	roundTrip     time.Duration
+	pace          call.Pace
 	dead, frozen  bool
 	conduct       conduct
 	sends, proves int
@@ -194,6 +195,12 @@ func (c fakeCall) Next() (call.Event, bool, error) {
 	case <-c.ctx.Done():
 		return nil, false, c.ctx.Err()
 	}
+}
+
+func (n *node) Pace() call.Pace {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.pace
 }
 
 func (n *node) Network() *chain.Network { return n.chain.Network }

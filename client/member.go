@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/api"
+	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/wire"
 )
 
@@ -33,6 +34,7 @@ type member struct {
 	remote func() api.Remote
 
 	roundTrip time.Duration // the shortest seen
+	pace      call.Pace     // as it last said
 	probed    bool
 	strikes   int
 	faulted   time.Time

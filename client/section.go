@@ -24,6 +24,8 @@ const (
 	waveSize = 5
 	waveTime = 3 * near
 	pingTime = 3 * time.Second
+	// A stranger is pinged twice, since the first ping also pays for the connection.
+	firstPings = 2
 	// surveyTime is how long a first message waits for any member to answer.
 	surveyTime = time.Second
 	// hedgeTime is how long one node has to prove the section before the next is asked too.
@@ -50,6 +52,7 @@ type section struct {
 	pings     int
 	measured  signal
 	refreshed time.Time
+	nextLook  time.Time // for the hub
 }
 
 func openSection(c *Client) (*section, error) {
@@ -246,6 +249,17 @@ func (s *section) pick(ctx context.Context, ruledOut func(*member) bool) (*membe
 	}
 }
 
+// pickHub is pick for a sender.
+func (s *section) pickHub(ctx context.Context, ruledOut func(*member) bool) (*member, error) {
+	nearest, err := s.pick(ctx, ruledOut)
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.hub(nearest, ruledOut), nil
+}
+
 func (s *section) best(ruledOut func(*member) bool) (best *member) {
 	now := time.Now()
 	for _, m := range s.members {
@@ -280,9 +294,7 @@ func (s *section) survey() {
 		return
 	}
 	for _, m := range wave {
-		m.probed = true
-		s.pings++
-		go s.measure(m)
+		s.probe(m, firstPings)
 	}
 	s.surveying = true
 	time.AfterFunc(waveTime, func() {
@@ -293,17 +305,23 @@ func (s *section) survey() {
 	})
 }
 
-// measure pings twice, since the first ping also pays for the connection.
-func (s *section) measure(m *member) {
+// probe pings a member so many times, in the background. The caller holds the lock.
+func (s *section) probe(m *member, pings int) {
+	m.probed = true
+	s.pings++
+	go s.measure(m, pings)
+}
+
+func (s *section) measure(m *member, pings int) {
 	ctx, cancel := context.WithTimeout(s.c.ctx, pingTime)
 	defer cancel()
 	remote := api.NewRemote(s.c.config.Transport, m.API) // not m's own, which would be kept
-	for i := range 2 {
+	for i := range pings {
 		start := time.Now()
-		err := remote.Ping(ctx)
+		pace, err := remote.Ping(ctx)
 		s.mu.Lock()
 		if now := time.Now(); err == nil {
-			m.roundTrip = min(m.roundTrip, now.Sub(start))
+			m.roundTrip, m.pace = min(m.roundTrip, now.Sub(start)), pace
 		} else {
 			m.fault(now, err)
 		}

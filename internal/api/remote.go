@@ -50,10 +50,10 @@ type direct struct{ http.RoundTripper }
 
 func (d direct) Do(r *http.Request) (*http.Response, error) { return d.RoundTrip(r) }
 
-// Ping makes an empty round trip.
-func (r Remote) Ping(ctx context.Context) error {
-	_, err := r.service.Ping(ctx, &pb.PingRequest{})
-	return reasonOf(err)
+// Ping makes a round trip that costs the node nothing.
+func (r Remote) Ping(ctx context.Context) (call.Pace, error) {
+	response, err := r.service.Ping(ctx, &pb.PingRequest{})
+	return call.Pace{Lingers: response.GetLingers(), Reach: time.Duration(response.GetReachMs()) * time.Millisecond}, reasonOf(err)
 }
 
 // Network returns the network to which the node says it belongs.

@@ -63,8 +63,9 @@ func unexpected(event call.Event) error {
 	return connect.NewError(connect.CodeInternal, fmt.Errorf("the node answered with %T", event))
 }
 
-func (server) Ping(context.Context, *pb.PingRequest) (*pb.PingResponse, error) {
-	return &pb.PingResponse{}, nil
+func (s server) Ping(context.Context, *pb.PingRequest) (*pb.PingResponse, error) {
+	pace := s.backend.Pace()
+	return &pb.PingResponse{Lingers: pace.Lingers, ReachMs: uint32(pace.Reach.Milliseconds())}, nil
 }
 
 func (s server) Network(context.Context, *pb.NetworkRequest) (*pb.NetworkResponse, error) {

@@ -175,7 +175,7 @@ func (n *node) Flush(now time.Time) Effects {
 		n.desk.Flush()
 		n.rounds.Flush()
 	}
-	effects := Effects{Replies: e.Replies, Probes: e.Probes, Left: n.membership.Left()}
+	effects := Effects{Replies: e.Replies, Probes: e.Probes, Pace: n.rounds.Pace(), Left: n.membership.Left()}
 	e.Replies, e.Probes = nil, nil
 	for _, frame := range e.Frames(e.Now) {
 		if frame.To.Endpoint == "" {

@@ -66,6 +66,7 @@ type Effects struct {
 	// Probes are contacts to dial afresh, to see that the key answers at the endpoint.
 	Probes []chain.Contact
 	WakeAt time.Time // start a turn by then, even without input
+	Pace   call.Pace // to tell applications that ping
 	Left   bool      // the node has handed over, and may exit
 }
 

@@ -16,6 +16,7 @@ type calls struct {
 	stopped chan struct{}
 
 	mu   sync.Mutex
+	pace call.Pace // after the last turn, since a ping must not cost one
 	last call.ID
 	open map[call.ID]*openCall
 }
@@ -45,9 +46,10 @@ func (cs *calls) start(ctx context.Context, request call.Request) *openCall {
 	return c
 }
 
-func (cs *calls) reply(replies []call.Reply) {
+func (cs *calls) reply(replies []call.Reply, pace call.Pace) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
+	cs.pace = pace
 	for _, reply := range replies {
 		c := cs.open[reply.Call]
 		if c == nil {

@@ -102,7 +102,7 @@ func (d *driver) turns(ctx context.Context, alarm *alarm) {
 			return
 		}
 		out.deliver(d.holdDurable(effects.Sends))
-		d.calls.reply(effects.Replies)
+		d.calls.reply(effects.Replies, effects.Pace)
 		for _, contact := range effects.Probes {
 			d.sender.Probe(contact)
 		}

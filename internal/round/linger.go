@@ -3,6 +3,7 @@ package round
 import (
 	"time"
 
+	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/lag"
 )
 
@@ -25,6 +26,16 @@ func linger(late time.Duration) time.Duration {
 }
 
 func (r *Rounds) linger() time.Duration { return max(linger(r.env.Lag()), r.leastLinger) }
+
+// Pace says whether senders should gather at one member, and how well this one would do.
+// Its lag counts, so that a hub whose machine is full loses its farthest senders.
+func (r *Rounds) Pace() call.Pace {
+	pace := call.Pace{Lingers: r.leastLinger > 0}
+	if pace.Lingers && r.panel.reach > 0 {
+		pace.Reach = max(r.panel.reach+r.env.Lag(), time.Millisecond)
+	}
+	return pace
+}
 
 // longRun messages of one stream are worth a round by themselves.
 const longRun = 32

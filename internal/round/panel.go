@@ -47,6 +47,7 @@ type panel struct {
 	members  map[quorum.PublicKey]*panelist
 	farthest time.Duration // the best time of the last member that a quorum needs
 	takes    time.Duration // the same, with some room
+	reach    time.Duration // the best time of nine in ten of those that answer
 	usual    time.Duration // how long rounds have really been taking
 	rounds   int           // since the node started
 	everyone time.Time     // when all were last asked
@@ -137,10 +138,13 @@ func (p *panel) draw(now time.Time, own *atlas.Section) {
 		seats[i], delays[i] = i, p.delay(now, own.Roster[i])
 	}
 	p.key, p.signers, p.asked, p.farthest = own.Ref.ID, 0, 0, 0
-	takes := slices.Sorted(slices.Values(delays))[need-1]
+	sorted := slices.Sorted(slices.Values(delays))
+	takes := sorted[need-1]
 	if takes == unknown {
 		return
 	}
+	answering, _ := slices.BinarySearch(sorted, unknown)
+	p.reach = sorted[answering-1-answering/10]
 	// Of those who are about as fast as the quorum, all coordinators prefer the same
 	// ones: the longest seated, so that the set outlasts most changes of key.
 	p.farthest, p.takes = takes, takes+max(takes/16, minGrace)
