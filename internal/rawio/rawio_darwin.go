@@ -1,6 +1,7 @@
 package rawio
 
 import (
+	"net/netip"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -34,3 +35,22 @@ func Direct(fd uintptr) error {
 
 // ReadCached never reads on macOS, which cannot promise not to wait.
 func ReadCached(uintptr, []byte, int64) bool { return false }
+
+func sendTo(fd uintptr, p []byte, host netip.Addr, port uint16, v4 bool) {
+	var to unix.Sockaddr = &unix.SockaddrInet6{Addr: host.As16(), Port: int(port)}
+	if v4 {
+		to = &unix.SockaddrInet4{Addr: host.As4(), Port: int(port)}
+	}
+	_ = unix.Sendto(int(fd), p, 0, to)
+}
+
+func receiveFrom(fd uintptr, p []byte) (int, uint16, error) {
+	n, from, err := unix.Recvfrom(int(fd), p, 0)
+	switch from := from.(type) {
+	case *unix.SockaddrInet4:
+		return n, uint16(from.Port), err
+	case *unix.SockaddrInet6:
+		return n, uint16(from.Port), err
+	}
+	return 0, 0, err
+}

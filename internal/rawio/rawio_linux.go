@@ -7,6 +7,8 @@
 package rawio
 
 import (
+	"encoding/binary"
+	"net/netip"
 	"syscall"
 	"unsafe"
 
@@ -50,4 +52,27 @@ func ReadCached(fd uintptr, p []byte, offset int64) bool {
 	vector.SetLen(len(p))
 	n, _, errno := syscall.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
 	return errno == 0 && int(n) == len(p)
+}
+
+func sendTo(fd uintptr, p []byte, host netip.Addr, port uint16, v4 bool) {
+	var to [unix.SizeofSockaddrInet6]byte // the family, the port, and then the host
+	binary.BigEndian.PutUint16(to[2:], port)
+	if mapped := host.As16(); v4 {
+		binary.NativeEndian.PutUint16(to[:], unix.AF_INET)
+		copy(to[4:], mapped[12:])
+	} else {
+		binary.NativeEndian.PutUint16(to[:], unix.AF_INET6)
+		copy(to[8:], mapped[:])
+	}
+	_, _, _ = syscall.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), 0, uintptr(unsafe.Pointer(&to)), uintptr(len(to)))
+}
+
+func receiveFrom(fd uintptr, p []byte) (int, uint16, error) {
+	var from [unix.SizeofSockaddrInet6]byte
+	size := uint32(len(from))
+	n, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), 0, uintptr(unsafe.Pointer(&from)), uintptr(unsafe.Pointer(&size)))
+	if errno != 0 {
+		return 0, 0, errno
+	}
+	return int(n), binary.BigEndian.Uint16(from[2:]), nil
 }

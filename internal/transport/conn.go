@@ -10,11 +10,14 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/lane"
 	"github.com/lanternet/lanternet/quorum"
 )
 
 const (
 	headerBytes = 4
+	// resentFlag is set in the length of a datagram that comes on the connection.
+	resentFlag = 1 << 31
 	// chunkBytes is the most that is encrypted ahead of the socket. It fits a message of the largest size.
 	chunkBytes = 96 << 10
 	// recordBytes is the most that goes into one TLS record. The peer keeps a buffer
@@ -36,7 +39,9 @@ type conn struct {
 
 	// These belong to the transport's lock.
 	born time.Time
-	used uint64 // when a frame was last sent on it, by the count of all bytes sent; zero if never
+	used uint64     // when a frame was last sent on it, by the count of all bytes sent; zero if never
+	lane *lane.Lane // nil without UDP
+	port uint16     // the peer's, for UDP
 }
 
 // close makes the reader fail, which does the cleaning up.
@@ -46,19 +51,20 @@ func (c *conn) close() {
 }
 
 // read hands frames to deliver until the connection fails.
-func (c *conn) read(arriving *budget, deliver func(quorum.PublicKey, []byte)) error {
+func (c *conn) read(arriving *budget, deliver func(item)) error {
 	for {
 		if _, err := io.ReadFull(c.tls, c.header[:]); err != nil {
 			return err
 		}
-		size := binary.BigEndian.Uint32(c.header[:])
+		header := binary.BigEndian.Uint32(c.header[:])
+		size := header &^ resentFlag
 		if size > core.MaxFrame {
 			return fmt.Errorf("a frame of %d bytes is too large", size)
 		}
 		c.idle.Store(0)
 		frame, err := c.readFrame(int(size), arriving)
 		if err == nil {
-			deliver(c.peer, frame)
+			deliver(item{frame, header != size})
 		}
 		if size > smallFrame {
 			arriving.release(c)
@@ -92,12 +98,16 @@ func (c *conn) readFrame(size int, arriving *budget) ([]byte, error) {
 
 // encrypt passes frames through TLS into the socket, and flushes only when a chunk is full.
 // So it cannot block on less than a chunk.
-func (c *conn) encrypt(frames [][]byte) error {
+func (c *conn) encrypt(items []item) error {
 	c.idle.Store(0)
 	buf := scratch.Get().(*[]byte)
 	defer release(buf)
-	for _, frame := range frames {
-		*buf = binary.BigEndian.AppendUint32(*buf, uint32(len(frame)))
+	for _, it := range items {
+		frame, header := it.data, uint32(len(it.data))
+		if it.resent {
+			header |= resentFlag
+		}
+		*buf = binary.BigEndian.AppendUint32(*buf, header)
 		for len(*buf)+len(frame) > chunkBytes {
 			n := max(chunkBytes-len(*buf), 0)
 			*buf, frame = append(*buf, frame[:n]...), frame[n:]

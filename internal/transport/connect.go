@@ -153,6 +153,7 @@ func (t *Transport) serve(c *conn) {
 	c.born = time.Now()
 	c.socket.received, c.socket.sent = &t.received, &t.sent
 	t.conns[c] = struct{}{}
+	t.udp.addLane(c)
 	replaced := t.adopt(p, c)
 	t.pump(p)
 	// A fresh goroutine sheds the deep stack that the handshake grew.
@@ -160,7 +161,13 @@ func (t *Transport) serve(c *conn) {
 		if replaced {
 			t.receiver.Lost(c.peer)
 		}
-		t.ended(p, c, c.read(t.arriving, t.receiver.Receive))
+		t.ended(p, c, c.read(t.arriving, func(it item) {
+			if it.resent {
+				t.takeDatagram(it.data, 0, c)
+			} else {
+				t.receiver.Receive(c.peer, it.data)
+			}
+		}))
 	}()
 }
 
@@ -199,6 +206,7 @@ func (t *Transport) ended(p *peer, c *conn, cause error) {
 	c.close()
 	t.mu.Lock()
 	delete(t.conns, c)
+	t.udp.dropLane(c)
 	// Nothing was in flight on a connection that either end closed for idleness.
 	lost := p.conn == c && c.idle.Load() < idleSweeps-2 && t.ctx.Err() == nil
 	switch c {

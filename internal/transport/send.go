@@ -13,13 +13,19 @@ type peer struct {
 	conn    *conn // the one to write to
 	spare   *conn // the loser of a simultaneous dial, still read for a while
 
-	queue   [][]byte
+	queue   []item
 	waiting int // bytes in the queue
 	writing int // bytes taken from it by the one writer, if there is one
 
 	dialling bool
 	backoff  time.Duration
 	retryAt  time.Time
+}
+
+// item is a frame, or a whole datagram that is being sent again.
+type item struct {
+	data   []byte
+	resent bool
 }
 
 // Send implements Sender. If the socket has room, it writes before it returns.
@@ -38,20 +44,22 @@ func (t *Transport) Send(to chain.Contact, frames [][]byte) {
 		p.contact = to
 	}
 	for _, frame := range frames {
-		t.enqueue(p, frame)
+		if !t.tryLane(p, frame) {
+			t.enqueue(p, item{data: frame})
+		}
 	}
 	t.pump(p)
 }
 
-func (t *Transport) enqueue(p *peer, frame []byte) {
-	size := headerBytes + len(frame)
+func (t *Transport) enqueue(p *peer, it item) {
+	size := headerBytes + len(it.data)
 	held := p.waiting + p.writing + size
 	roomy := held <= t.limits.queuePeer && t.queued+size <= t.limits.queueAll
-	if len(frame) > core.MaxFrame || held > t.limits.queueFloor && !roomy {
+	if len(it.data) > core.MaxFrame || held > t.limits.queueFloor && !roomy {
 		t.dropped.Add(1)
 		return
 	}
-	p.queue = append(p.queue, frame)
+	p.queue = append(p.queue, it)
 	p.waiting += size
 	t.queued += size
 }
@@ -84,7 +92,7 @@ func (t *Transport) pump(p *peer) {
 }
 
 // finish does the part of a write that may block.
-func (t *Transport) finish(p *peer, c *conn, frames [][]byte) {
+func (t *Transport) finish(p *peer, c *conn, frames []item) {
 	if c.encrypt(frames) != nil || c.socket.flush() != nil {
 		c.close()
 	}

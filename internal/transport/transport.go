@@ -3,7 +3,8 @@
 // Each side proves its node key in the handshake, and its certificate names
 // its wire version and network. After that a frame is a four-byte big-endian
 // length and as many bytes. A pair of nodes shares one connection, made when
-// either first has something to say, and nothing is sent to keep it alive.
+// either first has something to say, and nothing is sent to keep it alive. While it
+// is busy, its small frames go beside it as UDP datagrams: see package lane.
 //
 // Delivery is best effort. No peer can make Send wait, or make the transport
 // hold more memory than the limits below allow.
@@ -102,6 +103,7 @@ type Transport struct {
 	handshakes []net.Conn // inbound, oldest first
 	dials      int
 	queued     int
+	udp        datagrams
 }
 
 // Stats are a transport's counters and gauges.
@@ -125,6 +127,7 @@ func start(identity *Identity, listener net.Listener, receiver Receiver, log *sl
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	t.ctx, t.stop = ctx, func() { cancel(); _ = listener.Close() }
+	t.listenUDP(listener.Addr())
 	go t.accept(listener)
 	go t.sweep()
 	return t
@@ -133,6 +136,7 @@ func start(identity *Identity, listener net.Listener, receiver Receiver, log *sl
 // Close drops all connections. It does not wait for calls to the Receiver to return.
 func (t *Transport) Close() {
 	t.stop()
+	t.udp.close()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for c := range t.conns {

@@ -1,0 +1,56 @@
+package rawio
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"syscall"
+)
+
+// receiveBuffer holds a few seconds of a busy node's datagrams. The kernel may grant less.
+const receiveBuffer = 1 << 20
+
+// Packets is a UDP socket whose reads and writes are raw.
+type Packets struct {
+	*net.UDPConn
+	raw syscall.RawConn
+	v4  bool // it cannot take IPv6's form of an address
+}
+
+// ListenPackets opens a UDP socket.
+func ListenPackets(address string) (*Packets, error) {
+	c, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	p := &Packets{UDPConn: c.(*net.UDPConn), v4: len(c.LocalAddr().(*net.UDPAddr).IP) == net.IPv4len}
+	p.raw, err = p.SyscallConn()
+	if err := errors.Join(err, p.SetReadBuffer(receiveBuffer)); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return p, nil
+}
+
+// Send sends a datagram if it can at once. One that fails is as good as lost on the way.
+func (p *Packets) Send(datagram []byte, to netip.AddrPort) {
+	if host := to.Addr().Unmap(); host.Is4() || !p.v4 {
+		_ = p.raw.Control(func(fd uintptr) { sendTo(fd, datagram, host, to.Port(), p.v4) })
+	}
+}
+
+// Serve hands over each datagram, cut to a size, with the port that it came from, until the socket is closed.
+func (p *Packets) Serve(size int, take func(datagram []byte, port uint16)) {
+	buf := make([]byte, size)
+	var n int
+	var port uint16
+	var err error
+	read := func(fd uintptr) bool {
+		n, port, err = receiveFrom(fd, buf)
+		return !errors.Is(err, syscall.EAGAIN)
+	}
+	for p.raw.Read(read) == nil {
+		if err == nil {
+			take(buf[:n], port)
+		}
+	}
+}
