@@ -40,7 +40,7 @@ const (
 	unknownRTT  = 300 * time.Millisecond // what a first contact costs, with its handshakes
 	overdue     = 1500 * time.Millisecond
 	lagsOverdue = 32               // and so many times the lag
-	untried     = time.Millisecond // tips a tie towards a node that has served
+	doubted     = time.Millisecond // tips a tie away from a node that has gone mute
 	// Nodes are measured until a section has this many near ones: one to use and one spare.
 	nearNodes    = 2
 	exploreEvery = 250 * time.Millisecond
@@ -261,7 +261,10 @@ func (p *peers) cost(node *chain.Node) time.Duration {
 	if r.proven && r.mute.IsZero() {
 		return cost + time.Duration(max(0, r.strikes-2))*overdue
 	}
-	return cost + untried + time.Duration(r.strikes)*overdue
+	if !r.mute.IsZero() {
+		cost += doubted
+	}
+	return cost + time.Duration(r.strikes)*overdue
 }
 
 func (p *peers) answered(node quorum.PublicKey) {
@@ -358,7 +361,7 @@ func (p *peers) survey(nodes []chain.Node, strangers int) (near, unmeasured int)
 			unknown = append(unknown, node)
 		case r.rtt == 0 && p.env.Now.Sub(r.pingedAt) < overdue:
 			pending++
-		case p.measured >= firstSample && r.rtt != 0 && p.cost(&node) <= p.near()+untried:
+		case p.measured >= firstSample && r.rtt != 0 && p.cost(&node) <= p.near()+doubted:
 			near++
 		case r.rtt != 0 && r.pings < maxPings && r.pingedAt.IsZero():
 			doubtful = append(doubtful, node)
