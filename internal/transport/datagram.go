@@ -30,6 +30,8 @@ type datagrams struct {
 
 // listenUDP takes the port of the same number as the listener's. A node can do without it.
 func (t *Transport) listenUDP(at net.Addr) {
+	t.mu.Lock() // the alarm may ring at once
+	defer t.mu.Unlock()
 	socket, err := rawio.ListenPackets(at.String())
 	if err == nil {
 		if t.udp.alarm, err = rawio.NewAlarm(t.tend); err != nil {
