@@ -57,6 +57,8 @@ type route struct {
 	checked  time.Time
 	inquired time.Time
 	rewound  bool
+	resent   bool
+	slack    time.Duration // is how much longer than usual the member may take
 }
 
 // offer is one call.
@@ -132,7 +134,7 @@ func (k *courier) step(now time.Time) time.Duration {
 	r.offered = max(r.offered, k.delivered.Number)
 	due, reason := k.deadline(r)
 	if reason != nil && !now.Before(due) {
-		k.leave(r, reason)
+		k.overdue(r, reason)
 		return 0
 	}
 	if len(r.offers) > 0 {
@@ -147,6 +149,16 @@ func (k *courier) step(now time.Time) time.Duration {
 		due = earlier(due, next)
 	}
 	return due.Sub(now)
+}
+
+// overdue leaves a route whose time is up. A hub gets the first resend itself, since any other member would start a round for it.
+func (k *courier) overdue(r *route, reason error) {
+	if r.slack == 0 || r.resent || !errors.Is(reason, errWaited) {
+		k.leave(r, reason)
+		return
+	}
+	k.setRoute(r.member)
+	k.route.resent = true
 }
 
 func earlier(a, b time.Time) time.Time {
@@ -171,7 +183,7 @@ func (k *courier) deadline(r *route) (due time.Time, reason error) {
 		if f.heard {
 			patience = mostPatience
 		}
-		due, reason = f.at.Add(patience+upload), errMute
+		due, reason = f.at.Add(patience+upload+r.slack), errMute
 	}
 	if resend := k.c.config.Resend; resend > 0 && len(r.offers) > 0 && r.offers[0].last <= r.accepted {
 		if at := r.offers[0].at.Add(resend); at.Before(due) {
@@ -185,15 +197,17 @@ func (k *courier) deadline(r *route) (due time.Time, reason error) {
 func (k *courier) check(r *route, now time.Time) time.Time {
 	// The longer a message waits, the likelier that the network is slow, and that many others wait too.
 	every := min(max(checkEvery, now.Sub(k.progressed)/2), mostPatience)
-	if due := r.checked.Add(every); now.Before(due) {
+	if due := later(r.checked, k.c.section.heardFrom(r.member)).Add(every); now.Before(due) {
 		return due
 	}
 	r.checked = now
 	go func() {
-		ctx, cancel := context.WithTimeout(r.ctx, every+k.c.section.patience(0))
+		ctx, cancel := context.WithTimeout(r.ctx, every+k.c.section.patience(0)+r.slack)
 		defer cancel()
 		if _, err := r.member.remote().Ping(ctx); err != nil {
 			k.failed(r, fmt.Errorf("%w: %w", errMute, err))
+		} else {
+			k.c.section.hear(r.member)
 		}
 	}()
 	return now.Add(every)
@@ -239,6 +253,9 @@ func (k *courier) setRoute(m *member) {
 	}
 	if k.route = nil; m != nil {
 		k.route = &route{member: m, checked: time.Now()}
+		if k.failures == 0 {
+			k.route.slack = k.c.section.slack(m)
+		}
 		k.route.ctx, k.route.hangUp = context.WithCancel(k.c.ctx)
 	}
 }

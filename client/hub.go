@@ -18,6 +18,8 @@ const (
 	lookEvery = 15 * time.Second
 	// Any member can claim to be central. With this many of those benched, the client stays near.
 	maxFalseHubs = 2
+	// A member that lingers is on a busy machine, so the first that a message is given to gets this much longer.
+	hubSlack = 3 * time.Second
 )
 
 // wait estimates the longest wait for a receipt through m, apart from what all members share.
@@ -45,6 +47,15 @@ func (s *section) hub(nearest *member, ruledOut func(*member) bool) *member {
 		return nearest
 	}
 	return best
+}
+
+func (s *section) slack(m *member) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if m.pace.Lingers {
+		return hubSlack
+	}
+	return 0
 }
 
 // look pings the first member at each distance, and those of the first seats whose distance is unknown.

@@ -18,7 +18,7 @@ func TestSendersGatherAtAHubOnlyWhenItPays(t *testing.T) {
 	}{
 		"a central member":            {near: lingers(220 * ms), far: lingers(150 * ms), want: 2},
 		"none is central":             {near: lingers(150 * ms), far: lingers(150 * ms)},
-		"the hub lags":                {near: lingers(220 * ms), far: lingers(200 * ms)},
+		"hardly central":              {near: lingers(220 * ms), far: lingers(200 * ms)},
 		"the nearest does not linger": {near: call.Pace{Reach: 220 * ms}, far: lingers(ms)},
 		"the hubs fail":               {near: lingers(220 * ms), far: lingers(ms), dead: true},
 	} {

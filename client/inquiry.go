@@ -35,7 +35,7 @@ type word struct {
 func (k *courier) inquire(r *route, now time.Time) time.Time {
 	due := now.Add(time.Hour)
 	if f, upload := r.unaccepted(); f != nil && !f.doubted {
-		if due = f.at.Add(k.c.section.overdue() + upload); !now.Before(due) {
+		if due = f.at.Add(k.c.section.overdue() + upload + r.slack); !now.Before(due) {
 			f.doubted = true
 			go k.doubt(r, f, k.c.section.alternatives(func(m *member) bool { return m == r.member || k.passed[m] != nil }))
 			return k.inquire(r, now)

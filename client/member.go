@@ -35,6 +35,7 @@ type member struct {
 
 	roundTrip time.Duration // the shortest seen
 	pace      call.Pace     // as it last said
+	heard     time.Time
 	probed    bool
 	strikes   int
 	faulted   time.Time

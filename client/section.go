@@ -373,6 +373,7 @@ func (s *section) served(m *member, took time.Duration) {
 	defer s.mu.Unlock()
 	s.accepting.add(took)
 	now, benched := time.Now(), 0
+	m.heard = now
 	m.excuse(benchFailed) // it was slow at worst
 	if took < s.accepting.overdue() && now.Sub(m.faulted) > took {
 		m.strikes = 0
@@ -389,6 +390,19 @@ func (s *section) served(m *member, took time.Duration) {
 			other.strikes = 0
 		}
 	}
+}
+
+// hear notes that a member is not frozen, which spares other streams their pings.
+func (s *section) hear(m *member) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	m.heard = time.Now()
+}
+
+func (s *section) heardFrom(m *member) time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return m.heard
 }
 
 func (s *section) overdue() time.Duration {

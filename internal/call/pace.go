@@ -6,6 +6,6 @@ import "time"
 type Pace struct {
 	// Lingers says that the operator has traded time for CPU.
 	Lingers bool
-	// Reach is its round trip to nearly all of its section, with any lag. It is zero unless the node lingers and has coordinated.
+	// Reach is its round trip to nearly all of its section. It is zero unless the node lingers and has coordinated.
 	Reach time.Duration
 }

@@ -55,7 +55,7 @@ type node struct {
 // is a founder: one that had lost its disk would otherwise fork the first key.
 func New(config Config, store kv.Store, now time.Time) (Machine, error) {
 	e := &env.Env{
-		Net: config.Network, Secret: config.Secret, Store: store,
+		Net: config.Network, Secret: config.Secret, Store: store, Linger: config.Linger,
 		Self: chain.Contact{Key: config.Secret.Public(), Endpoint: config.Endpoint, API: config.API},
 		Rand: rand.New(rand.NewChaCha8(config.Entropy)), Log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 	}
@@ -71,7 +71,7 @@ func New(config Config, store kv.Store, now time.Time) (Machine, error) {
 	n.relay = relay.New(e, n.atlas)
 	n.trust = trust.New(e, n.atlas, n.relay, config.Seeds)
 	n.repair = repair.New(e, n.atlas, n.trust, n.ledger, book)
-	n.rounds = round.New(e, n.atlas, n.trust, n.repair, n.ledger, book, cmp.Or(config.MailboxBytes, defaultMailboxBytes), config.Linger)
+	n.rounds = round.New(e, n.atlas, n.trust, n.repair, n.ledger, book, cmp.Or(config.MailboxBytes, defaultMailboxBytes))
 	n.membership = membership.New(e, n.atlas, n.trust, n.repair, n.ledger)
 	n.membership.Aim(config.Within)
 	n.desk = delivery.New(delivery.Parts{

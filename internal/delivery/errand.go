@@ -258,7 +258,7 @@ func (d *Desk) receipt(e *errand, outcome *peer.Outcome, answer *peer.Answer) {
 		d.Atlas.KeepTrail(answer.Trail)
 	}
 	d.Trust.Await(outcome.Receipt.Key, trust.Nobody, func() {
-		slow := d.Env.Now.Sub(e.since) > env.Unhurried/2 && !d.congested() && !e.freed // they wait longer under congestion, and after a lane
+		slow := d.Env.Now.Sub(e.since) > env.Unhurried/2+d.forbearance() && !d.congested() && !e.freed // they wait longer under congestion, and after a lane
 		if !d.alive(e) || !d.release(release, answer.Path) {
 			return
 		}

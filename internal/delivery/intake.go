@@ -10,6 +10,8 @@ const (
 	// Beyond leastBacklog, it is left to the members that carry this part of
 	// them already. Their rounds have room, and another's would be new ones.
 	leastShare = 8
+	// A hub takes more, since they fit in its next round, and its clients would go on to other members.
+	hubBacklog = 128
 	// The waiting streams are counted this often.
 	countEvery = clearWithin / 8
 )
@@ -32,6 +34,9 @@ func (d *Desk) welcomes() bool {
 	}
 	d.count()
 	in := &d.intake
+	if d.Env.Linger > 0 && in.waiting < hubBacklog && leastShare*d.throttle.carried >= in.waiting {
+		return true
+	}
 	return in.waiting < leastBacklog || (in.waiting < int(in.cleared) && leastShare*d.throttle.carried >= in.waiting)
 }
 

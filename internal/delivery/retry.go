@@ -45,7 +45,7 @@ func (p *pace) observe(took time.Duration) {
 
 // due is when a receipt counts as late.
 func (d *Desk) due() time.Duration {
-	queues := min(lagsOnPath*d.Env.Lag(), maxQueueing)
+	queues := min(lagsOnPath*d.Env.Lag(), maxQueueing) + d.Env.Slack()
 	if d.pace.mean == 0 {
 		return firstDue + queues
 	}
@@ -82,6 +82,9 @@ func (d *Desk) effort(e *errand) int {
 	return 0
 }
 
+// forbearance is how much longer a coordinator is left to its errands, where nodes linger.
+func (d *Desk) forbearance() time.Duration { return 5 * d.Env.Slack() }
+
 // watch waits for this node's turn to take over an errand.
 func (d *Desk) watch(e *errand) {
 	d.setCarrying(e, false)
@@ -91,7 +94,7 @@ func (d *Desk) watch(e *errand) {
 	}
 	roster := d.Atlas.Own().Roster
 	rank := (roster.Seat(d.Env.Self.Key) + int(e.slot[len(e.slot)-1])) % len(roster)
-	d.Env.Set(&e.timer, takeoverAfter+time.Duration(rank)*takeoverTurn, func() { d.enqueue(e) })
+	d.Env.Set(&e.timer, takeoverAfter+d.forbearance()+time.Duration(rank)*takeoverTurn, func() { d.enqueue(e) })
 }
 
 func (d *Desk) timeout(e *errand) {

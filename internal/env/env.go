@@ -27,6 +27,8 @@ type Env struct {
 	Counters call.Counters
 	Now      time.Time
 	Gauge    lag.Gauge
+	// Linger is the least that a request waits for others to share its round.
+	Linger time.Duration
 
 	Replies []call.Reply
 	Probes  []chain.Contact
@@ -40,6 +42,10 @@ type Env struct {
 
 // Lag is how much slower than their best the section's members are at present.
 func (e *Env) Lag() time.Duration { return e.Gauge.Read(e.Now) }
+
+// Slack is how much longer a node waits before it suspects another. An operator who has it linger
+// has little CPU to spare, so stalls are common, and each false alarm scatters work that was sharing rounds.
+func (e *Env) Slack() time.Duration { return 4 * e.Linger }
 
 // Congested reports whether a missing answer is more likely queued than lost.
 func (e *Env) Congested() bool { return e.Gauge.Congested(e.Now) }

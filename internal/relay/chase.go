@@ -75,7 +75,7 @@ func (r *Relay) question(f *flight, ahead int) {
 	}
 	record.questioned = r.env.Now
 	// Each hop that fails makes it likelier that all are just slow.
-	wait := 2*cmp.Or(record.rtt, unknownRTT) + time.Duration(len(f.next))*(leastWait+2*r.peers.lag()) + time.Duration(ahead)*sendTime
+	wait := 2*cmp.Or(record.rtt, unknownRTT) + time.Duration(len(f.next))*(leastWait+2*r.peers.lag()) + time.Duration(ahead)*sendTime + r.env.Slack()
 	record.due = r.env.Now.Add(wait)
 	r.env.Set(&record.deadline, wait, func() { r.passOver(node, record) })
 	// These are the long waits, which a pong can cut short.
@@ -91,7 +91,7 @@ func (r *Relay) Pong(from quorum.PublicKey, pong *peer.Pong) {
 	if !ok || record.pingedAt.IsZero() || record.nonce != pong.Nonce {
 		return
 	}
-	wait := leastWait + 2*r.peers.lag()
+	wait := leastWait + 2*r.peers.lag() + r.env.Slack()
 	if record.deadline.Running() && !record.pingedAt.Before(record.questioned) && wait < record.due.Sub(r.env.Now) {
 		record.due = r.env.Now.Add(wait)
 		r.env.Set(&record.deadline, wait, func() { r.passOver(from, record) })
@@ -150,7 +150,7 @@ func (p *peers) timed(r *record, took time.Duration) {
 	if lag > p.lag() {
 		p.worst, p.worstAt = lag, p.env.Now
 	}
-	if lag > busyLag {
+	if lag > busyLag+2*p.env.Slack() {
 		r.busy = p.env.Now
 	}
 }

@@ -40,7 +40,7 @@ const (
 	unknownRTT  = 300 * time.Millisecond // what a first contact costs, with its handshakes
 	overdue     = 1500 * time.Millisecond
 	lagsOverdue = 32               // and so many times the lag
-	doubted     = time.Millisecond // tips a tie away from a node that has gone mute
+	untried     = time.Millisecond // tips a tie towards a node that has served
 	// Nodes are measured until a section has this many near ones: one to use and one spare.
 	nearNodes    = 2
 	exploreEvery = 250 * time.Millisecond
@@ -74,6 +74,7 @@ type record struct {
 	owing   time.Time // since when it has had a packet and brought back nothing
 	strikes int
 	struck  time.Time
+	pardons int
 
 	heard      time.Time // when it last answered or confirmed a packet
 	questioned time.Time // when it was asked to confirm one, and has not
@@ -97,6 +98,7 @@ type peers struct {
 	timer    env.Timer
 	worst    time.Duration // see lag
 	worstAt  time.Time
+	gathered time.Time
 	alarmed  time.Time // when a hop last went mute
 }
 
@@ -117,6 +119,7 @@ func (p *peers) record(node quorum.PublicKey) *record {
 func (p *peers) choose(packet *peer.Packet, avoid func(quorum.PublicKey) bool) []chain.Node {
 	if packet.Attempt == 0 {
 		p.use()
+		p.gather()
 		return p.best(p.order(p.bypass(p.closer(packet.To), packet.To)), avoid)
 	}
 	closer, way := p.closer(packet.To), 0
@@ -241,7 +244,7 @@ func (p *peers) cost(node *chain.Node) time.Duration {
 		return unknownRTT
 	}
 	now := p.env.Now
-	if !r.owing.IsZero() && now.Sub(r.owing) > overdue && now.Sub(r.owing) > overdue+lagsOverdue*p.env.Lag() {
+	if !r.owing.IsZero() && now.Sub(r.owing) > overdue && now.Sub(r.owing) > overdue+lagsOverdue*p.env.Lag()+4*p.env.Slack() {
 		r.owing, r.strikes, r.struck = time.Time{}, r.strikes+1, now
 		p.ping(node.Contact, r)
 		p.explore()
@@ -261,8 +264,8 @@ func (p *peers) cost(node *chain.Node) time.Duration {
 	if r.proven && r.mute.IsZero() {
 		return cost + time.Duration(max(0, r.strikes-2))*overdue
 	}
-	if !r.mute.IsZero() {
-		cost += doubted
+	if p.env.Linger == 0 || !r.mute.IsZero() { // otherwise it is the hub that is wanted
+		cost += untried
 	}
 	return cost + time.Duration(r.strikes)*overdue
 }
@@ -361,7 +364,7 @@ func (p *peers) survey(nodes []chain.Node, strangers int) (near, unmeasured int)
 			unknown = append(unknown, node)
 		case r.rtt == 0 && p.env.Now.Sub(r.pingedAt) < overdue:
 			pending++
-		case p.measured >= firstSample && r.rtt != 0 && p.cost(&node) <= p.near()+doubted:
+		case p.measured >= firstSample && r.rtt != 0 && p.cost(&node) <= p.near()+untried:
 			near++
 		case r.rtt != 0 && r.pings < maxPings && r.pingedAt.IsZero():
 			doubtful = append(doubtful, node)

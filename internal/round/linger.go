@@ -25,14 +25,13 @@ func linger(late time.Duration) time.Duration {
 	return min(min(steepness*over, busyLinger)+over, maxLinger)
 }
 
-func (r *Rounds) linger() time.Duration { return max(linger(r.env.Lag()), r.leastLinger) }
+func (r *Rounds) linger() time.Duration { return max(linger(r.env.Lag()), r.env.Linger) }
 
 // Pace says whether senders should gather at one member, and how well this one would do.
-// Its lag counts, so that a hub whose machine is full loses its farthest senders.
 func (r *Rounds) Pace() call.Pace {
-	pace := call.Pace{Lingers: r.leastLinger > 0}
+	pace := call.Pace{Lingers: r.env.Linger > 0}
 	if pace.Lingers && r.panel.reach > 0 {
-		pace.Reach = max(r.panel.reach+r.env.Lag(), time.Millisecond)
+		pace.Reach = max(r.panel.reach, time.Millisecond)
 	}
 	return pace
 }

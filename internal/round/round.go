@@ -77,7 +77,6 @@ type Rounds struct {
 	book   *allowance.Book
 	// mailboxBytes is the size at which a mailbox is reported full.
 	mailboxBytes int64
-	leastLinger  time.Duration
 
 	queue     []*Request
 	queued    map[stream.Slot]*Request // those that a later request may still join
@@ -127,10 +126,10 @@ type round struct {
 	timer    env.Timer
 }
 
-// New returns the part. Requests wait at least leastLinger for others to share their round.
-func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, r *repair.Repair, ledger *stream.Ledger, book *allowance.Book, mailboxBytes int64, leastLinger time.Duration) *Rounds {
+// New returns the part.
+func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, r *repair.Repair, ledger *stream.Ledger, book *allowance.Book, mailboxBytes int64) *Rounds {
 	return &Rounds{
-		env: e, atlas: a, trust: t, repair: r, ledger: ledger, book: book, mailboxBytes: mailboxBytes, leastLinger: leastLinger,
+		env: e, atlas: a, trust: t, repair: r, ledger: ledger, book: book, mailboxBytes: mailboxBytes,
 		queued: map[stream.Slot]*Request{}, rounds: map[uint64]*round{},
 		panel: panel{takes: repeatAfter / 4, members: map[quorum.PublicKey]*panelist{}}, nonces: map[quorum.PublicKey]*nonces{},
 		echoes: map[stream.Slot]echo{},
