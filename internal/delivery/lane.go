@@ -116,7 +116,7 @@ func (d *Desk) scout(l *lane) {
 // tooSoon reports whether another member's errand should still be left to that member.
 func (d *Desk) tooSoon(e *errand) bool {
 	age := d.Env.Now.Sub(e.since)
-	return !e.mine && (age < takeoverAfter || d.wary() && age < waryFor)
+	return !e.mine && (age < takeoverAfter+d.forbearance() || d.wary() && age < waryFor)
 }
 
 func (d *Desk) sendScout(l *lane, e *errand, attempt int) {

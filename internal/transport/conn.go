@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/lane"
+	"github.com/lanternet/lanternet/internal/flow"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -40,7 +40,7 @@ type conn struct {
 	// These belong to the transport's lock.
 	born time.Time
 	used uint64     // when a frame was last sent on it, by the count of all bytes sent; zero if never
-	lane *lane.Lane // nil without UDP
+	flow *flow.Flow // nil without UDP
 	port uint16     // the peer's, for UDP
 }
 

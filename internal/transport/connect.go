@@ -153,7 +153,7 @@ func (t *Transport) serve(c *conn) {
 	c.born = time.Now()
 	c.socket.received, c.socket.sent = &t.received, &t.sent
 	t.conns[c] = struct{}{}
-	t.udp.addLane(c)
+	t.udp.addFlow(c)
 	replaced := t.adopt(p, c)
 	t.pump(p)
 	// A fresh goroutine sheds the deep stack that the handshake grew.
@@ -206,7 +206,7 @@ func (t *Transport) ended(p *peer, c *conn, cause error) {
 	c.close()
 	t.mu.Lock()
 	delete(t.conns, c)
-	t.udp.dropLane(c)
+	t.udp.dropFlow(c)
 	// Nothing was in flight on a connection that either end closed for idleness.
 	lost := p.conn == c && c.idle.Load() < idleSweeps-2 && t.ctx.Err() == nil
 	switch c {

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/lanternet/lanternet/internal/lane"
+	"github.com/lanternet/lanternet/internal/flow"
 	"github.com/lanternet/lanternet/internal/rawio"
 )
 
@@ -24,7 +24,7 @@ const (
 type datagrams struct {
 	socket  *rawio.Packets // nil if there is none
 	alarm   *rawio.Alarm
-	lanes   map[lane.ID]*conn
+	flows   map[flow.ID]*conn
 	waiting map[*conn]bool // to be tended
 }
 
@@ -42,7 +42,7 @@ func (t *Transport) listenUDP(at net.Addr) {
 		t.log.Warn("no UDP, so peers will cost more packets", "error", err)
 		return
 	}
-	t.udp.socket, t.udp.lanes, t.udp.waiting = socket, map[lane.ID]*conn{}, map[*conn]bool{}
+	t.udp.socket, t.udp.flows, t.udp.waiting = socket, map[flow.ID]*conn{}, map[*conn]bool{}
 	go socket.Serve(maxDatagram, func(datagram []byte, port uint16) {
 		t.received.Add(uint64(len(datagram)))
 		t.takeDatagram(datagram, port, nil)
@@ -55,34 +55,34 @@ func (d *datagrams) close() {
 	}
 }
 
-// addLane gives a new connection its lane, if it can.
-func (d *datagrams) addLane(c *conn) {
+// addFlow gives a new connection its flow, if it can.
+func (d *datagrams) addFlow(c *conn) {
 	if d.socket == nil {
 		return
 	}
 	state, segment := c.tls.ConnectionState(), 0
-	secret, err := state.ExportKeyingMaterial("EXPORTER-lanternet-lane", nil, lane.SecretBytes)
+	secret, err := state.ExportKeyingMaterial("EXPORTER-lanternet-flow", nil, flow.SecretBytes)
 	if err != nil || c.socket.Control(func(fd int) (err error) {
 		segment, err = unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_MAXSEG)
 		return err
 	}) != nil {
 		return
 	}
-	c.lane = lane.New([lane.SecretBytes]byte(secret), !c.inbound, min(segment, maxDatagram))
-	d.lanes[c.lane.ID()] = c
+	c.flow = flow.New([flow.SecretBytes]byte(secret), !c.inbound, min(segment, maxDatagram))
+	d.flows[c.flow.ID()] = c
 }
 
-func (d *datagrams) dropLane(c *conn) {
-	if c.lane != nil {
-		delete(d.lanes, c.lane.ID())
+func (d *datagrams) dropFlow(c *conn) {
+	if c.flow != nil {
+		delete(d.flows, c.flow.ID())
 		delete(d.waiting, c)
 	}
 }
 
-// tryLane reports whether a frame has gone as a datagram.
-func (t *Transport) tryLane(p *peer, frame []byte) bool {
+// tryFlow reports whether a frame has gone as a datagram.
+func (t *Transport) tryFlow(p *peer, frame []byte) bool {
 	c := p.conn
-	if c == nil || c.lane == nil || p.waiting+p.writing > 0 {
+	if c == nil || c.flow == nil || p.waiting+p.writing > 0 {
 		return false
 	}
 	if c.port == 0 {
@@ -93,7 +93,7 @@ func (t *Transport) tryLane(p *peer, frame []byte) bool {
 		}
 	}
 	now := time.Now()
-	work, taken := c.lane.Send(now, frame)
+	work, taken := c.flow.Send(now, frame)
 	t.do(c, work)
 	if taken {
 		c.idle.Store(0)
@@ -110,8 +110,8 @@ func (d *datagrams) setAlarm(now time.Time) {
 	d.alarm.Set(now.Truncate(tendEvery).Add(tendEvery).Sub(now))
 }
 
-// do carries out a lane's work, and returns the peer if it now needs a pump.
-func (t *Transport) do(c *conn, work lane.Work) *peer {
+// do carries out a flow's work, and returns the peer if it now needs a pump.
+func (t *Transport) do(c *conn, work flow.Work) *peer {
 	if work.Datagram != nil {
 		// Only the port is taken from datagrams, or a peer could aim this node at a third party.
 		host := c.socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
@@ -131,12 +131,12 @@ func (t *Transport) do(c *conn, work lane.Work) *peer {
 // takeDatagram takes one that came from a port, or was resent on a connection.
 func (t *Transport) takeDatagram(datagram []byte, port uint16, on *conn) {
 	t.mu.Lock()
-	c := t.udp.lanes[lane.Of(datagram)]
+	c := t.udp.flows[flow.Of(datagram)]
 	if c == nil || on != nil && on.peer != c.peer {
 		t.mu.Unlock()
 		return
 	}
-	frame, work, ok := c.lane.Receive(time.Now(), datagram, on != nil)
+	frame, work, ok := c.flow.Receive(time.Now(), datagram, on != nil)
 	if ok && on == nil {
 		c.port = port
 	}
@@ -151,16 +151,16 @@ func (t *Transport) takeDatagram(datagram []byte, port uint16, on *conn) {
 	}
 }
 
-// tend looks after the lanes that have datagrams unacknowledged.
+// tend looks after the flows that have datagrams unacknowledged.
 func (t *Transport) tend() {
 	var stirred []*peer
 	now := time.Now()
 	t.mu.Lock()
 	for c := range t.udp.waiting {
-		if p := t.do(c, c.lane.Tend(now)); p != nil {
+		if p := t.do(c, c.flow.Tend(now)); p != nil {
 			stirred = append(stirred, p)
 		}
-		if !c.lane.Waiting() {
+		if !c.flow.Waiting() {
 			delete(t.udp.waiting, c)
 		}
 	}

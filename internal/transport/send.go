@@ -44,7 +44,7 @@ func (t *Transport) Send(to chain.Contact, frames [][]byte) {
 		p.contact = to
 	}
 	for _, frame := range frames {
-		if !t.tryLane(p, frame) {
+		if !t.tryFlow(p, frame) {
 			t.enqueue(p, item{data: frame})
 		}
 	}

@@ -4,7 +4,7 @@
 // its wire version and network. After that a frame is a four-byte big-endian
 // length and as many bytes. A pair of nodes shares one connection, made when
 // either first has something to say, and nothing is sent to keep it alive. While it
-// is busy, its small frames go beside it as UDP datagrams: see package lane.
+// is busy, its small frames go beside it as UDP datagrams: see package flow.
 //
 // Delivery is best effort. No peer can make Send wait, or make the transport
 // hold more memory than the limits below allow.

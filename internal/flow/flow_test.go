@@ -1,4 +1,4 @@
-package lane
+package flow
 
 import (
 	"encoding/binary"
@@ -9,7 +9,7 @@ import (
 
 // pair is two ends, with a path that may drop, repeat and reorder datagrams, and a connection that does not.
 type pair struct {
-	ends     [2]*Lane
+	ends     [2]*Flow
 	now      time.Time
 	fate     func() (copies int, late bool)
 	inFlight []flight
@@ -27,7 +27,7 @@ type flight struct {
 func newPair() *pair {
 	secret := [SecretBytes]byte{1, 2, 3}
 	return &pair{
-		ends: [2]*Lane{New(secret, true, 1200), New(secret, false, 1200)}, now: time.Unix(1e9, 0),
+		ends: [2]*Flow{New(secret, true, 1200), New(secret, false, 1200)}, now: time.Unix(1e9, 0),
 		fate: func() (int, bool) { return 1, false }, got: [2]map[uint64]int{{}, {}},
 	}
 }
