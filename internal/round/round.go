@@ -276,7 +276,7 @@ func (r *Rounds) propose(own *atlas.Section) (full bool) {
 		m.Items = append(m.Items, item)
 		all = all || request.Everyone || request.alone
 		// All must hear if the far section is about to learn our key, or they would tell it again.
-		// They need not vote: in a large network that is nearly every round.
+		// They need not vote: in a large network, for minutes after a handover, that is nearly every round.
 		news = news || r.atlas.Untold(r.far(item.Claim()), own.Ref)
 		if request.Proof != nil {
 			m.Proofs, request.Proof = append(m.Proofs, *request.Proof), nil
