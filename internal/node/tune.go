@@ -17,9 +17,11 @@ const (
 	// A node that collects more often than every calmGap, by more than a newcomer's burst
 	// of collections, is short of CPU rather than memory. Over ramp more it gets the busy figures.
 	calmGap     = time.Second
-	burst, ramp = 48, 32
+	burst, ramp = 96, 64
 	busyGrowth  = 100
 	busyBytes   = 32 << 20
+	// gapBytes allows for the gaps between objects, which count toward the runtime's limit.
+	gapBytes = 4 << 20
 	// The runtime never collects a heap smaller than this, scaled by its percentage.
 	runtimeFloor = 4 << 20
 )
@@ -36,27 +38,40 @@ func Tune() {
 	}
 }
 
-// pacer decides when garbage is collected. The runtime's own limit on memory
+// pacer decides when garbage is collected. A fixed limit on memory
 // would not do: above it, half of the CPU goes to collecting.
 type pacer struct {
 	due time.Time // of the next collection, had all so far been calmGap apart
 }
 
-// pace sets when the next collection comes, and is called again after it.
+// pace sets when the next collection comes, and is called again after it. That may be late, and
+// a burst would meanwhile multiply by the percentage meant for a smaller heap. So there is a limit too.
 func (p *pacer) pace() {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}}
-	metrics.Read(samples)
-	live, roots := samples[0].Value.Uint64(), samples[1].Value.Uint64()+samples[2].Value.Uint64()
-	debug.SetGCPercent(p.percent(time.Now(), int(live), int(roots)))
+	live := measure("/gc/heap/live:bytes")
+	goal := p.goal(time.Now(), live)
+	roots := measure("/gc/scan/stack:bytes") + measure("/gc/scan/globals:bytes")
+	debug.SetGCPercent(min((goal-live)/((live+roots)/100+1), goal/(runtimeFloor/100)))
+	if os.Getenv("GOMEMLIMIT") == "" {
+		besides := measure("/memory/classes/total:bytes")
+		for _, class := range []string{"objects", "unused", "free", "released"} {
+			besides -= measure("/memory/classes/heap/" + class + ":bytes")
+		}
+		debug.SetMemoryLimit(int64(max(goal, heapBytes) + gapBytes + besides))
+	}
 	runtime.AddCleanup(new([32]byte), (*pacer).pace, p)
 }
 
-// percent is by how much, of what was live and the roots, the heap may grow.
-func (p *pacer) percent(now time.Time, live, roots int) int {
+func measure(name string) int {
+	sample := []metrics.Sample{{Name: name}}
+	metrics.Read(sample)
+	return int(sample[0].Value.Uint64())
+}
+
+// goal is the size to which the heap may grow.
+func (p *pacer) goal(now time.Time, live int) int {
 	ahead := min(max(p.due.Sub(now), 0), (burst+ramp)*calmGap)
 	p.due = now.Add(ahead + calmGap)
 	busy := max(int(ahead/calmGap)-burst, 0)
-	calm := min(live+garbageBytes, heapBytes)
-	goal, growth := calm+(busyBytes-calm)/ramp*busy, heapGrowth+(busyGrowth-heapGrowth)*busy/ramp
-	return max(min((goal-live)/((live+roots)/100+1), goal/(runtimeFloor/100)), growth)
+	calm, growth := min(live+garbageBytes, heapBytes), heapGrowth+(busyGrowth-heapGrowth)*busy/ramp
+	return max(calm+(busyBytes-calm)/ramp*busy, live+live/100*growth)
 }

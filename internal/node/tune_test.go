@@ -23,12 +23,12 @@ func TestHeapKeepsToItsBudgetUnlessCollectingIsConstant(t *testing.T) {
 		{1, time.Millisecond, 30, 60},
 		{1, 2 * time.Minute, 5, 14},
 	} {
-		var percent int
+		var goal int
 		for range step.times {
 			now = now.Add(step.gap)
-			percent = p.percent(now, step.live*mib, 0)
+			goal = p.goal(now, step.live*mib)
 		}
-		if got := (step.live*(100+percent) + 50) / 100; got != step.want {
+		if got := (goal + mib/2) / mib; got != step.want {
 			t.Errorf("%+v: the heap may grow to %d MiB", step, got)
 		}
 	}

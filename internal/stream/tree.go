@@ -46,8 +46,8 @@ type tree struct {
 	leaves map[address.Prefix][][]byte
 }
 
-// maxLeaves bounds those to about 2 MB.
-const maxLeaves = 1024
+// maxLeaves bounds those to about 1 MB.
+const maxLeaves = 512
 
 type cached struct {
 	Subtree
