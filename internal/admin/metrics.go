@@ -58,6 +58,7 @@ func (out sink) state(s *call.Status) {
 	out.gauge("forks", "Keys known to have certified two successors.", float64(len(s.Forks)))
 	out.gauge("held_messages", "Messages in outboxes that have no receipt yet.", float64(s.Held))
 	out.gauge("held_oldest_seconds", "Age of the oldest of those.", s.OldestHeld.Seconds())
+	out.gauge("lag_seconds", "How much longer than its best a round trip takes to the median member.", s.Lag.Seconds())
 	out.gauge("stored_bytes", "Size of the messages on disk.", float64(s.Bytes))
 }
 

@@ -218,7 +218,9 @@ type Status struct {
 	Held       int
 	OldestHeld time.Duration
 	Bytes      int64 // of the messages on disk
-	Counters   Counters
+	// Lag is how much slower than their best the section's members are. Only the metrics show it.
+	Lag      time.Duration
+	Counters Counters
 }
 
 // Counters count from the start of the process.

@@ -24,7 +24,7 @@ const (
 	// The first probe of a member pays for a handshake, and the second finds its best time.
 	introductions = 2
 	// Probes that do not wait for the beat are this far apart.
-	hurryEvery = 250 * time.Millisecond
+	hurryEvery = 200 * time.Millisecond
 	// Doubt may cause a lap of them at once, but only one in doubtEvery for long, since it comes when machines are busy.
 	doubtEvery = 2 * time.Second
 	maxDoubt   = 8

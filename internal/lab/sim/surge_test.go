@@ -1,0 +1,52 @@
+package sim_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/lab/attack"
+	"github.com/lanternet/lanternet/internal/lab/sim"
+)
+
+// An eighth is cut off under the target's load. Some mail is for it, and some would have passed through it.
+func TestAPartitionCausesNoSurgeOfFrames(t *testing.T) {
+	t.Parallel()
+	load := sim.Load{Seed: *seed, Nodes: scale(280, 1250), Warm: 10 * time.Second, Span: 15 * time.Second, Renewal: time.Hour, Far: 0.4, Linger: 150 * time.Millisecond}
+	quiet := sim.Measure(load)
+	load.Cut, load.CutBits = 12*time.Second, 3
+	cut := sim.Measure(load)
+	if quiet.Violation != nil || cut.Violation != nil {
+		t.Fatal(quiet.Violation, cut.Violation)
+	}
+	if t.Logf("%.0f frames a message, against %.0f", cut.PerMessage.Frames, quiet.PerMessage.Frames); cut.PerMessage.Frames > 1.6*quiet.PerMessage.Frames {
+		t.Error("that is a surge")
+	}
+}
+
+// The coordinator says that its errands are stuck, so the others put them in a lane, and then it dies.
+// Nobody resends, and after the heal only a wide packet gets past the black holes.
+func TestALaneIsScoutedThoughItsCoordinatorHasGone(t *testing.T) {
+	t.Parallel()
+	const depth = 5
+	setup := network(sim.Full(), scale(13, 25), lopsided(depth)...)
+	setup.Params.MinSeats, setup.Params.SplitSeats = scale(7, 20), scale(9, 22)
+	w := sim.New(setup)
+	turn(w, attack.BlackHole, func(members int) int { return underAThird(members) - 1 })
+	w.Run(30 * time.Second)
+	sender := w.NewApp(sim.Prefix(strings.Repeat("0", depth)))
+	cut := w.Partition(slices.DeleteFunc(w.Nodes(), func(n *sim.Node) bool { return slices.Contains(w.Members(sender.Address), n) })...)
+	for i := range 8 {
+		sender.Open(w.NewApp(sim.Prefix(strings.Repeat("1", depth-i%3)))).Send(1, 100)
+	}
+	w.Run(20 * time.Second)
+	if coordinator := sender.Node(); coordinator != nil && !coordinator.Hostile() && !coordinator.Anchor() {
+		coordinator.Crash()
+	}
+	cut.Heal()
+	start := w.Now()
+	w.Drain()
+	t.Logf("the backlog took %v", w.Now().Sub(start))
+	check(t, w.Result())
+}

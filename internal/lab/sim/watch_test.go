@@ -1,0 +1,75 @@
+package sim_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/lab/attack"
+	"github.com/lanternet/lanternet/internal/lab/sim"
+	"github.com/lanternet/lanternet/internal/lag"
+)
+
+// idle returns two sections of 25 whose members have met.
+func idle() *sim.World {
+	w := sim.New(network(sim.Full(), 25, "0", "1"))
+	w.Run(time.Minute)
+	return w
+}
+
+// framesEach runs a world for a while, and returns the frames a second that each node sent.
+func framesEach(w *sim.World, span time.Duration) float64 {
+	before := w.Result().Frames
+	w.Run(span)
+	return float64(w.Result().Frames-before) / span.Seconds() / float64(len(w.Nodes()))
+}
+
+func TestAnIdleNodeSendsLessThanAFrameASecond(t *testing.T) {
+	t.Parallel()
+	rate := framesEach(idle(), 5*time.Minute)
+	if t.Logf("%.2f frames a second", rate); rate > 0.7 {
+		t.Error("that is too many")
+	}
+}
+
+// Nobody coordinates here, so there are no votes to time.
+func TestAnIdleMemberSoonFeelsCongestionAndItsEnd(t *testing.T) {
+	t.Parallel()
+	w := idle()
+	await := func(what string, feels func(time.Duration) bool) {
+		start := w.Now()
+		w.Await(what, 15*time.Second, func() bool {
+			unaware := slices.DeleteFunc(w.Nodes(), func(n *sim.Node) bool {
+				status, _ := n.Status()
+				return feels(status.Lag)
+			})
+			return len(unaware) <= len(w.Nodes())/10
+		})
+		t.Logf("%s took %v", what, w.Now().Sub(start))
+	}
+	storm := w.Storm(sim.Weather{Reordering: 1, Delay: 300 * time.Millisecond})
+	await("feeling the lag", func(late time.Duration) bool { return late >= lag.Congested })
+	t.Logf("%.2f frames a second meanwhile", framesEach(w, 40*time.Second))
+	storm.Heal()
+	await("feeling its end", func(late time.Duration) bool { return late < lag.Congested/4 })
+	check(t, w.Result())
+}
+
+// The silent report nobody, so every honest member must find out for itself. No connection breaks to tell it.
+func TestAMemberThatHangsIsReportedByAllTheHonest(t *testing.T) {
+	t.Parallel()
+	w := sim.New(network(sim.Full(), 25, "*"))
+	members := movable(w, w.Members(first("*")))
+	w.Attack(attack.Silent, members[:5]...)
+	w.Run(time.Minute)
+	hung, start := members[5:8], w.Now() // too many to be spared, and they leave a bare quorum
+	w.Pause(hung...)
+	w.Await("the eviction", 3*w.Network.Params.Silence, func() bool {
+		return !slices.ContainsFunc(w.Members(first("*")), func(n *sim.Node) bool { return slices.Contains(hung, n) })
+	})
+	took := w.Now().Sub(start)
+	if t.Logf("it took %v", took); took < w.Network.Params.Silence || len(w.Members(first("*"))) != 22 {
+		t.Errorf("%d members are left", len(w.Members(first("*"))))
+	}
+	check(t, w.Result())
+}
