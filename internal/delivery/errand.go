@@ -213,7 +213,7 @@ func (d *Desk) dispatch(e *errand, a *mail.Attestation) {
 	if !e.timer.Running() {
 		d.Env.Set(&e.timer, d.patience(e), func() { d.timeout(e) })
 	}
-	e.trip = d.Relay.Send(e.stream.Recipient, parcel, subject, d.effort(e), d.due(), func(answer *peer.Answer) {
+	e.trip = d.Relay.Send(e.stream.Recipient, parcel, subject, d.effort(e), d.chaseAfter(e), func(answer *peer.Answer) {
 		outcome, ok := peer.DecodeAs[*peer.Outcome](answer.Body)
 		switch {
 		case !ok || !d.alive(e):

@@ -121,7 +121,11 @@ func (d *Desk) tooSoon(e *errand) bool {
 
 func (d *Desk) sendScout(l *lane, e *errand, attempt int) {
 	e.attempt = attempt
-	d.scoutAfter(l, d.patience(e)+minPatience)
+	wait := d.patience(e) + minPatience
+	if l.crowded {
+		wait = max(wait, 2*maxPatience)
+	}
+	d.scoutAfter(l, wait)
 	d.carry(e)
 }
 
@@ -183,8 +187,10 @@ func (d *Desk) unpark(l *lane, shown sign) {
 		}
 		switch e.lane, e.attempt, e.freed = nil, 0, shown != drawnTooWide; {
 		case d.waitInLane(e):
-		case e.mine || shown == neglected:
+		case e.mine:
 			d.enqueue(e)
+		case shown == neglected:
+			d.Env.Set(&e.timer, env.Unhurried, func() { d.enqueue(e) }) // unless they show otherwise
 		default:
 			d.watch(e)
 		}

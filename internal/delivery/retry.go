@@ -52,6 +52,14 @@ func (d *Desk) due() time.Duration {
 	return d.pace.mean*3/2 + leeway + queues
 }
 
+// chaseAfter is when an errand's parcel is chased. A narrow scout is not: it is known where those stop.
+func (d *Desk) chaseAfter(e *errand) time.Duration {
+	if e.lane != nil && e.lane.crowded {
+		return time.Hour
+	}
+	return d.due()
+}
+
 // patience is how long to wait for an errand's receipt before trying again.
 func (d *Desk) patience(e *errand) time.Duration {
 	wait := 2*d.due() + max(minPatience, 4*d.pace.deviation)

@@ -52,8 +52,6 @@ const (
 	firstSample = 8
 	// A node that is not in line measures none until it has had so many packets.
 	worthExploring = 8
-	// A section is gone round once so many of its members in a row have failed.
-	cutOffAfter = 3
 	// shunned is how long a node is avoided after its connection broke, and
 	// forgiven how long after it last left a packet unanswered.
 	shunned  = 10 * time.Second
@@ -120,7 +118,9 @@ func (p *peers) choose(packet *peer.Packet, avoid func(quorum.PublicKey) bool) [
 	if packet.Attempt == 0 {
 		p.use()
 		p.gather()
-		return p.best(p.order(p.bypass(p.closer(packet.To), packet.To)), avoid)
+		s := p.bypass(p.closer(packet.To), packet.To)
+		p.acquit(s)
+		return p.best(p.order(s), avoid)
 	}
 	closer, way := p.closer(packet.To), 0
 	// Half the hops of a late attempt take any way, to get round a section that has stalled.
@@ -160,32 +160,6 @@ func (p *peers) closer(to address.Address) (closer []*atlas.Section) {
 		return cmp.Or(cmp.Compare(a.Prefix.Distance(target), b.Prefix.Distance(target)), cmp.Compare(b.Generation, a.Generation))
 	})
 	return closer
-}
-
-// bypass returns the first of some sections that can be reached, unless a packet is for one that cannot.
-func (p *peers) bypass(closer []*atlas.Section, to address.Address) *atlas.Section {
-	if closer[0].Prefix.Contains(to) {
-		return closer[0]
-	}
-	return closer[max(0, slices.IndexFunc(closer, func(s *atlas.Section) bool { return !p.cutOff(s) }))]
-}
-
-// cutOff reports whether several of a section's members have failed since any gave a sign of life.
-// The silent answer pings, so they do not make it seem so.
-func (p *peers) cutOff(s *atlas.Section) bool {
-	since := p.env.Now.Add(-muteFor)
-	if p.failed.Before(since) {
-		return false
-	}
-	var failures []time.Time
-	for i := range s.Members {
-		if r, ok := p.records[s.Members[i].Key]; ok {
-			if failures = append(failures, r.failed); r.alive.After(since) {
-				since = r.alive
-			}
-		}
-	}
-	return len(slices.DeleteFunc(failures, since.After)) >= cutOffAfter
 }
 
 // use notes a packet to pass on. A few do not pay for meeting the neighbours: in an outage every member has some.

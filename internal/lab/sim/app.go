@@ -124,7 +124,9 @@ func (a *App) prove(target address.Address, done func()) {
 	}
 	if target == a.Address {
 		node := a.node
-		if node == nil {
+		if node == nil && a.w.setup.Plan != nil {
+			node = a.server() // as the real client would; a stranger would have to ask across the network
+		} else if node == nil {
 			node = a.w.anyNode()
 		}
 		a.ask(node, target, a.verifier.Head(target).Prefix, !a.homeLive(), finish)

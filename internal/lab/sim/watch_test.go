@@ -62,9 +62,9 @@ func TestAMemberThatHangsIsReportedByAllTheHonest(t *testing.T) {
 	members := movable(w, w.Members(first("*")))
 	w.Attack(attack.Silent, members[:5]...)
 	w.Run(time.Minute)
-	hung, start := members[5:8], w.Now() // too many to be spared, and they leave a bare quorum
+	hung, start := members[5:8], w.Now() // which leaves a bare quorum; the last to be found may be spared for two minutes
 	w.Pause(hung...)
-	w.Await("the eviction", 3*w.Network.Params.Silence, func() bool {
+	w.Await("the eviction", 6*w.Network.Params.Silence, func() bool {
 		return !slices.ContainsFunc(w.Members(first("*")), func(n *sim.Node) bool { return slices.Contains(hung, n) })
 	})
 	took := w.Now().Sub(start)
