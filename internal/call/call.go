@@ -218,7 +218,7 @@ type Status struct {
 	Held       int
 	OldestHeld time.Duration
 	Bytes      int64 // of the messages on disk
-	// Lag is how much slower than their best the section's members are. Only the metrics show it.
+	// Lag is how much slower than their best the section's members are.
 	Lag      time.Duration
 	Counters Counters
 }

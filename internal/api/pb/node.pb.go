@@ -1294,6 +1294,7 @@ type StatusResponse struct {
 	Neighbours    [][]byte               `protobuf:"bytes,13,rep,name=neighbours,proto3" json:"neighbours,omitempty"` // Ref
 	Renewal       []byte                 `protobuf:"bytes,14,opt,name=renewal,proto3" json:"renewal,omitempty"`       // Ref of a key that awaits a checkpoint
 	Forks         [][]byte               `protobuf:"bytes,15,rep,name=forks,proto3" json:"forks,omitempty"`           // Fork
+	Lag           *durationpb.Duration   `protobuf:"bytes,16,opt,name=lag,proto3" json:"lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1429,6 +1430,13 @@ func (x *StatusResponse) GetRenewal() []byte {
 func (x *StatusResponse) GetForks() [][]byte {
 	if x != nil {
 		return x.Forks
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetLag() *durationpb.Duration {
+	if x != nil {
+		return x.Lag
 	}
 	return nil
 }
@@ -1686,7 +1694,7 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\aContact\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03api\x18\x02 \x01(\tR\x03api\"\x0f\n" +
-	"\rStatusRequest\"\xd4\x04\n" +
+	"\rStatusRequest\"\x81\x05\n" +
 	"\x0eStatusResponse\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12/\n" +
 	"\acontact\x18\x02 \x01(\v2\x15.lanternet.v1.ContactR\acontact\x12/\n" +
@@ -1706,7 +1714,8 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"neighbours\x18\r \x03(\fR\n" +
 	"neighbours\x12\x18\n" +
 	"\arenewal\x18\x0e \x01(\fR\arenewal\x12\x14\n" +
-	"\x05forks\x18\x0f \x03(\fR\x05forks\x1a;\n" +
+	"\x05forks\x18\x0f \x03(\fR\x05forks\x12+\n" +
+	"\x03lag\x18\x10 \x01(\v2\x19.google.protobuf.DurationR\x03lag\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\"\n" +
@@ -1809,31 +1818,32 @@ var file_lanternet_v1_node_proto_depIdxs = []int32{
 	29, // 12: lanternet.v1.StatusResponse.expiry:type_name -> google.protobuf.Timestamp
 	28, // 13: lanternet.v1.StatusResponse.oldest_held:type_name -> google.protobuf.Duration
 	27, // 14: lanternet.v1.StatusResponse.counters:type_name -> lanternet.v1.StatusResponse.CountersEntry
-	2,  // 15: lanternet.v1.NodeService.Ping:input_type -> lanternet.v1.PingRequest
-	4,  // 16: lanternet.v1.NodeService.Network:input_type -> lanternet.v1.NetworkRequest
-	6,  // 17: lanternet.v1.NodeService.Send:input_type -> lanternet.v1.SendRequest
-	7,  // 18: lanternet.v1.NodeService.Receipt:input_type -> lanternet.v1.ReceiptRequest
-	12, // 19: lanternet.v1.NodeService.Read:input_type -> lanternet.v1.ReadRequest
-	15, // 20: lanternet.v1.NodeService.Acknowledge:input_type -> lanternet.v1.AcknowledgeRequest
-	17, // 21: lanternet.v1.NodeService.Prove:input_type -> lanternet.v1.ProveRequest
-	21, // 22: lanternet.v1.NodeService.Status:input_type -> lanternet.v1.StatusRequest
-	23, // 23: lanternet.v1.NodeService.History:input_type -> lanternet.v1.HistoryRequest
-	25, // 24: lanternet.v1.NodeService.Revive:input_type -> lanternet.v1.ReviveRequest
-	3,  // 25: lanternet.v1.NodeService.Ping:output_type -> lanternet.v1.PingResponse
-	5,  // 26: lanternet.v1.NodeService.Network:output_type -> lanternet.v1.NetworkResponse
-	9,  // 27: lanternet.v1.NodeService.Send:output_type -> lanternet.v1.SendResponse
-	8,  // 28: lanternet.v1.NodeService.Receipt:output_type -> lanternet.v1.ReceiptResponse
-	13, // 29: lanternet.v1.NodeService.Read:output_type -> lanternet.v1.ReadResponse
-	16, // 30: lanternet.v1.NodeService.Acknowledge:output_type -> lanternet.v1.AcknowledgeResponse
-	18, // 31: lanternet.v1.NodeService.Prove:output_type -> lanternet.v1.ProveResponse
-	22, // 32: lanternet.v1.NodeService.Status:output_type -> lanternet.v1.StatusResponse
-	24, // 33: lanternet.v1.NodeService.History:output_type -> lanternet.v1.HistoryResponse
-	26, // 34: lanternet.v1.NodeService.Revive:output_type -> lanternet.v1.ReviveResponse
-	25, // [25:35] is the sub-list for method output_type
-	15, // [15:25] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	28, // 15: lanternet.v1.StatusResponse.lag:type_name -> google.protobuf.Duration
+	2,  // 16: lanternet.v1.NodeService.Ping:input_type -> lanternet.v1.PingRequest
+	4,  // 17: lanternet.v1.NodeService.Network:input_type -> lanternet.v1.NetworkRequest
+	6,  // 18: lanternet.v1.NodeService.Send:input_type -> lanternet.v1.SendRequest
+	7,  // 19: lanternet.v1.NodeService.Receipt:input_type -> lanternet.v1.ReceiptRequest
+	12, // 20: lanternet.v1.NodeService.Read:input_type -> lanternet.v1.ReadRequest
+	15, // 21: lanternet.v1.NodeService.Acknowledge:input_type -> lanternet.v1.AcknowledgeRequest
+	17, // 22: lanternet.v1.NodeService.Prove:input_type -> lanternet.v1.ProveRequest
+	21, // 23: lanternet.v1.NodeService.Status:input_type -> lanternet.v1.StatusRequest
+	23, // 24: lanternet.v1.NodeService.History:input_type -> lanternet.v1.HistoryRequest
+	25, // 25: lanternet.v1.NodeService.Revive:input_type -> lanternet.v1.ReviveRequest
+	3,  // 26: lanternet.v1.NodeService.Ping:output_type -> lanternet.v1.PingResponse
+	5,  // 27: lanternet.v1.NodeService.Network:output_type -> lanternet.v1.NetworkResponse
+	9,  // 28: lanternet.v1.NodeService.Send:output_type -> lanternet.v1.SendResponse
+	8,  // 29: lanternet.v1.NodeService.Receipt:output_type -> lanternet.v1.ReceiptResponse
+	13, // 30: lanternet.v1.NodeService.Read:output_type -> lanternet.v1.ReadResponse
+	16, // 31: lanternet.v1.NodeService.Acknowledge:output_type -> lanternet.v1.AcknowledgeResponse
+	18, // 32: lanternet.v1.NodeService.Prove:output_type -> lanternet.v1.ProveResponse
+	22, // 33: lanternet.v1.NodeService.Status:output_type -> lanternet.v1.StatusResponse
+	24, // 34: lanternet.v1.NodeService.History:output_type -> lanternet.v1.HistoryResponse
+	26, // 35: lanternet.v1.NodeService.Revive:output_type -> lanternet.v1.ReviveResponse
+	26, // [26:36] is the sub-list for method output_type
+	16, // [16:26] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_lanternet_v1_node_proto_init() }
