@@ -63,8 +63,8 @@ type Request struct {
 }
 
 // joins reports whether a request may share a round with another.
-func (q *Request) joins(other *Request) bool {
-	return !q.alone && !other.alone && q.Witness == other.Witness && q.Takeover == other.Takeover
+func (r *Request) joins(other *Request) bool {
+	return !r.alone && !other.alone && r.Witness == other.Witness && r.Takeover == other.Takeover
 }
 
 // Rounds is one node's part, as coordinator and as voter.

@@ -46,6 +46,7 @@ const (
 	Stuff       Kind = "stuff"        // proposes to everyone
 	StuffFew    Kind = "stuff_few"    // to fewer than a quorum
 	StuffRivals Kind = "stuff_rivals" // two versions, so that neither can be delivered
+	StuffMany   Kind = "stuff_many"   // more streams than can be taken over in time
 	StuffSync   Kind = "stuff_sync"   // lists them in syncs
 )
 
@@ -153,7 +154,7 @@ func (a *agent) adopt(order *Order) tactic {
 		return &liar{agent: a}
 	case Usurp:
 		return &usurper{agent: a}
-	case Stuff, StuffFew, StuffRivals, StuffSync:
+	case Stuff, StuffFew, StuffRivals, StuffMany, StuffSync:
 		return newStuffer(a, order.Kind)
 	}
 	panic("attack: no such kind: " + order.Kind)

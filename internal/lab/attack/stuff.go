@@ -14,6 +14,8 @@ const (
 	// In its first ticks, some of a stuffer's streams are a window long, which comes to more than any account holds.
 	longTicks   = 4
 	longStreams = 8
+	// StuffMany brings as many messages, one to a stream.
+	manyProposals = longStreams * mail.Window / peer.MaxItems
 	// Until the deadline for real mail is past, it brings short ones, to be taken over ahead of that.
 	stuffTicks = 50
 )
@@ -45,7 +47,11 @@ func (s *stuffer) tick() {
 			victims = append(victims, member)
 		}
 	}
-	items, rivals := s.outboxes(own.Prefix)
+	long := 0
+	if s.ticks <= longTicks {
+		long = longStreams
+	}
+	items, rivals := s.outboxes(own.Prefix, long)
 	switch s.kind {
 	case StuffFew:
 		s.bring("outboxes brought", victims[:own.Roster.Quorum()-1], items)
@@ -61,8 +67,14 @@ func (s *stuffer) tick() {
 				s.pieces[items[i].Slot()] = items[i].Update
 			}
 		}
-		items[0].Messages = nil // a member that finds itself behind starts a sync
-		s.bring("syncs provoked", victims, items[:1])
+		// A member that finds itself behind in an inbox starts a sync.
+		gap := peer.Item{Update: stream.Update{Box: mail.Inbox, Stream: s.open(own.Prefix, s.within(own.Prefix))}, Position: items[0].Position}
+		s.bring("syncs provoked", victims, []peer.Item{gap})
+	case StuffMany:
+		for i := 0; i < manyProposals && s.ticks <= longTicks; i++ {
+			items, _ = s.outboxes(own.Prefix, 0)
+			s.bring("outboxes brought", victims, items)
+		}
 	default:
 		s.bring("outboxes brought", victims, items)
 	}
@@ -76,11 +88,11 @@ func (s *stuffer) bring(what string, to []chain.Node, items []peer.Item) {
 	s.sendAll(what, to, &peer.Propose{Key: s.own().Ref, Round: s.random.Uint64(), Items: items})
 }
 
-// outboxes makes one tick's streams, and for StuffRivals another version of each.
-func (s *stuffer) outboxes(under address.Prefix) (items, rivals []peer.Item) {
+// outboxes makes a proposal's streams, of which some are long, and for StuffRivals another version of each.
+func (s *stuffer) outboxes(under address.Prefix, long int) (items, rivals []peer.Item) {
 	for i := range peer.MaxItems {
 		length := 1
-		if i < longStreams && s.ticks <= longTicks {
+		if i < long {
 			length = mail.Window
 		}
 		clear(s.senders)

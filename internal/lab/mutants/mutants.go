@@ -98,6 +98,18 @@ func mutants() []mutant {
 		"first := c.Generation * golden >> 48", "first := uint64(c.Key[0])",
 		simulated("TestHandoversGoOnWith/usurp"), "liveness at",
 	}, {
+		"one allowance for all members", "internal/allowance/allowance.go",
+		" || b.accounts[b.own].under(sectionMessages/members, sectionBytes/int64(members))", "",
+		simulated("TestStuffedOutboxesClose/stuff$"), "waited .* to be accepted, which is over",
+	}, {
+		"letting takeovers hold up clients' rounds", "internal/delivery/errand.go",
+		"Takeover: !e.mine", "Takeover: false",
+		simulated("TestStuffedOutboxesClose/stuff_rivals"), "waited .* to be accepted, which is over",
+	}, {
+		"taking over without regard to who brought it", "internal/delivery/throttle.go",
+		"d.Book.Payer(e.slot)", "allowance.Account{}",
+		simulated("TestThousandsOfStuffedStreams"), "the mail took .*, which is over",
+	}, {
 		"always attaching the last link", "internal/atlas/told.go",
 		"theirs, ours chain.Ref) []chain.Link {", "theirs, ours chain.Ref) []chain.Link {\nkey, _ := a.Lookup(ours.ID)\nparents, _ := a.Parents(key.Key)\ntheirs = parents[0].Ref",
 		silent, "P5 at",

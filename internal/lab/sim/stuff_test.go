@@ -7,9 +7,10 @@ import (
 
 	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/lab/sim"
+	"github.com/lanternet/lanternet/mail"
 )
 
-// stuffed runs a script against each way of filling the outboxes of section 0.
+// stuffed runs a script against several ways of filling the outboxes of section 0.
 // The stuffers do not vote, and leave it so many honest members beyond a quorum.
 func stuffed(t *testing.T, spare int, script func(t *testing.T, w *sim.World)) {
 	t.Helper()
@@ -49,35 +50,73 @@ func TestStuffedOutboxesCloseNoEntrance(t *testing.T) {
 		for _, s := range streams {
 			slowest = max(slowest, s.Slowest())
 		}
-		if t.Logf("a message waited %v to be accepted", slowest); slowest > limit {
-			t.Errorf("that is over %v", limit)
+		if t.Logf("slowest %v", slowest); slowest > limit {
+			t.Errorf("a message waited %v to be accepted, which is over %v", slowest, limit)
 		}
 	})
 }
 
-// The member that took the mail dies while the destination is cut off, and nobody sends it again.
+// orphan has the member that took some mail die while the destination is cut off,
+// and returns how long that mail then takes. Nobody sends it again.
+func orphan(t *testing.T, w *sim.World) time.Duration {
+	t.Helper()
+	sender := w.NewApp(sim.Prefix("0"))
+	sender.Open(sender).Send(1, 100) // to find its section, for which it may need an anchor
+	w.Run(8 * time.Second)
+	cut := w.Partition(w.Members(first("1"))...)
+	var streams []*sim.Stream
+	for range 200 {
+		s := sender.Open(w.NewApp(sim.Prefix("1")))
+		s.Send(1, 100)
+		streams = append(streams, s)
+	}
+	w.Await("acceptance", sim.Deadline, func() bool {
+		streams = slices.DeleteFunc(streams, func(s *sim.Stream) bool { return s.Slowest() > 0 && s.Pending() > 0 })
+		return len(streams) == 0
+	})
+	check(t, w.Result())
+	sender.Node().Crash()
+	cut.Heal()
+	healed := w.Now()
+	w.Drain()
+	t.Logf("delivered after %v", w.Now().Sub(healed))
+	return w.Now().Sub(healed)
+}
+
 func TestStuffedOutboxesBuryNoAcceptedMail(t *testing.T) {
 	t.Parallel()
-	stuffed(t, 1, func(t *testing.T, w *sim.World) {
-		sender := w.NewApp(sim.Prefix("0"))
-		sender.Open(sender).Send(1, 100) // to find its section, for which it may need an anchor
-		w.Run(8 * time.Second)
-		cut := w.Partition(w.Members(first("1"))...)
-		var streams []*sim.Stream
-		for range 200 {
-			s := sender.Open(w.NewApp(sim.Prefix("1")))
-			s.Send(1, 100)
-			streams = append(streams, s)
+	stuffed(t, 1, func(t *testing.T, w *sim.World) { orphan(t, w) })
+}
+
+// The first takeover comes after 5 s. One stuffer cannot bring enough to miss the deadline, but a third could.
+func TestThousandsOfStuffedStreamsDoNotDelayATakeover(t *testing.T) {
+	t.Parallel()
+	const limit = 12 * time.Second
+	w := sim.New(network(sim.Small(), 7, "0", "1"))
+	w.Attack(attack.StuffMany, movable(w, w.Members(first("0")))[0])
+	if took := orphan(t, w); took > limit {
+		t.Errorf("the mail took %v, which is over %v", took, limit)
+	}
+	check(t, w.Result())
+	fired(t, w.Result(), attack.StuffMany, "outboxes brought")
+}
+
+// Each stuffer offers over 33,000 messages. An account holds 30,000, and the last outbox may go over.
+func TestSyncsInTheBackgroundShareOneAllowance(t *testing.T) {
+	t.Parallel()
+	w := sim.New(network(sim.Small(), 7, "0", "1"))
+	members := movable(w, w.Members(first("0")))
+	w.Run(3 * time.Second) // until the syncs that members start with are over
+	w.Attack(attack.StuffSync, members[:2]...)
+	most := 0
+	for range 15 {
+		w.Run(time.Second)
+		for _, n := range members[2:] {
+			status, _ := n.Status()
+			most = max(most, status.Held)
 		}
-		w.Await("acceptance", sim.Deadline, func() bool {
-			streams = slices.DeleteFunc(streams, func(s *sim.Stream) bool { return s.Slowest() > 0 && s.Pending() > 0 })
-			return len(streams) == 0
-		})
-		check(t, w.Result())
-		sender.Node().Crash()
-		cut.Heal()
-		healed := w.Now()
-		w.Drain()
-		t.Logf("delivered after %v", w.Now().Sub(healed))
-	})
+	}
+	if check(t, w.Result()); most < 30_000 || most > 30_000+mail.Window {
+		t.Errorf("a member came to hold %d messages", most)
+	}
 }
