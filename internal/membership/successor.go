@@ -269,7 +269,9 @@ func (m *Membership) propose() {
 		p.Readies = m.prudent(t, &p)
 	}
 	best := m.feasible(t, p, wish)
-	if best.Kind != wish && waited < gatherMax && (wanted || stragglers || len(knocking) > len(p.Joins)) {
+	// Those who woke this node may know of a newcomer or a leaver that has yet to reach it.
+	needless := m.atlas.Age(t.Key) < m.env.Net.Params.Renewal
+	if best.Kind != wish && waited < gatherMax+2*m.env.Lag() && (wanted || stragglers || needless || len(knocking) > len(p.Joins)) {
 		return
 	}
 	best.Plan = m.plan(t, &best)

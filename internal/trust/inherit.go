@@ -56,10 +56,14 @@ func (t *Trust) beginHeritage(from atlas.Section, blocking bool) {
 // awaitTable reports whether it has put off the search for a distant key, because a table
 // may bring it. Anyone can name such a key, so that is tried only once in a renewal.
 func (t *Trust) awaitTable(ref chain.Ref, again func()) bool {
+	own := t.atlas.Own()
+	if t.heritage != nil && t.heritage.blocking && !ref.Prefix.Overlaps(own.Prefix) {
+		t.env.Wait(&t.heirs, again) // a newcomer would have to fetch the whole chain, a neighbour's too
+		return true
+	}
 	if ref.Generation < t.atlas.Head(ref.Prefix.First()).Generation+farBehind || t.follows(ref.Prefix) {
 		return false
 	}
-	own := t.atlas.Own()
 	if t.heritage == nil && t.env.Now.Sub(t.inherited) > t.env.Net.Params.Renewal && t.atlas.Settled() && t.atlas.Live(own.Key) && len(own.Members) > 1 {
 		t.beginHeritage(*own, false)
 	}
