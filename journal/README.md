@@ -30,6 +30,7 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 - [Asking the fastest quorum first, and how long to batch](quorum-first.md)
 - [A busy section](throughput.md)
 - [Overload, and why it did not end by itself](overload.md)
+- [Whose mail fills the outboxes](allowance.md)
 - [Telling busy from broken](lag.md)
 
 ## The edges

@@ -41,12 +41,11 @@ a liar, or two rare things at once.
 
 These come from reading alone; none has a test.
 
-- Voters limit each outbox but not their number, so one hostile member can fill its section's allowance and close the entrance.
 - An inbox head that a third or fewer hold, whose evidence retired before the present key was born, can be taken by nobody, and its
   holders then never count in a handover. Redelivery normally spreads it first. A sender that forks its stream prevents that.
 - A first activation under a key that has already expired still believes that key's parents, since a network that stopped in
   the middle of a handover could not otherwise be revived.
-- A forked outbox is carried only by the node that holds its certificate, and its bodies stay on disk.
+- A forked outbox is carried only by the node that holds its certificate, and its bodies stay on disk. See [allowance.md](allowance.md#a-forked-outbox).
 
 ## Found by the attackers
 
