@@ -371,7 +371,9 @@ func (k *courier) attested(r *route, f *offer, box mail.Box, answer call.Deliver
 // progress forgets past failures. Members that held the stream up alone were at fault after all.
 func (k *courier) progress() {
 	for m, reason := range k.passed {
-		if k.refusal == nil && !errors.Is(reason, errBenched) {
+		// If others kept it waiting too, it was probably an outage, and a hub must not lose its senders for that.
+		outage := len(k.passed) > 1 && errors.Is(reason, errWaited) && k.c.section.slack(m) > 0
+		if k.refusal == nil && !errors.Is(reason, errBenched) && !outage {
 			k.c.section.bench(m, reason)
 		}
 	}
