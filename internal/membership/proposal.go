@@ -69,12 +69,16 @@ func Place(n *chain.Network, join *peer.Join) (address.Address, bool) {
 // authentic checks the signatures and proofs of work in p.
 func (p *Proposal) authentic(n *chain.Network, key chain.Trusted, census *chain.Census) error {
 	seen := map[quorum.PublicKey]bool{}
+	readies := make([]quorum.Signed, len(p.Readies))
 	for i := range p.Readies {
 		ready := &p.Readies[i]
-		if _, ok := census.Find(ready.Node); !ok || seen[ready.Node] || !n.Signed(ready.Node, ready.Digest(n, key.Ref.ID), ready.Signature) {
-			return errors.New("a statement of readiness is false")
+		if _, ok := census.Find(ready.Node); !ok || seen[ready.Node] {
+			return errors.New("a statement of readiness is a stranger's, or repeated")
 		}
-		seen[ready.Node] = true
+		seen[ready.Node], readies[i] = true, quorum.Signed{Key: ready.Node, Digest: ready.Digest(n, key.Ref.ID), Signature: ready.Signature}
+	}
+	if !n.AllSigned(readies) {
+		return errors.New("a statement of readiness is false")
 	}
 	for _, leave := range slices.Concat(p.Leaves, p.Deferred) {
 		if node, ok := census.Find(leave.Node); !ok || !n.Signed(leave.Node, leave.Digest(n, node.Address), leave.Signature) {

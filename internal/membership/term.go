@@ -162,7 +162,7 @@ func (m *Membership) sync(t *term) {
 			pursue(&repair.Goal{From: t.Section, Scope: t.Prefix, Need: t.Roster.Witnesses(), Done: func() { m.witness(t) }})
 		})
 		return
-	case !t.member || !known || len(parents) == 0:
+	case !known || len(parents) == 0, !t.member && (len(parents) > 1 || !m.repair.Reported(parents[0].Ref)):
 		pursue(fellows)
 		return
 	}
@@ -176,7 +176,9 @@ func (m *Membership) sync(t *term) {
 		if t.Prefix.Covers(parent.Prefix) {
 			g.Scope = parent.Prefix
 		}
-		if parent.Roster.Has(m.env.Self.Key) && m.Holds(parent.Ref, true) {
+		if !t.member {
+			g.Need = parent.Roster.Witnesses() // it signs nothing, and syncs again when it is seated
+		} else if parent.Roster.Has(m.env.Self.Key) && m.Holds(parent.Ref, true) {
 			g.Need--
 		}
 		g.Done = func() {

@@ -199,6 +199,9 @@ func (r *Repair) Excess(from quorum.PublicKey, m *peer.Excess) {
 		slices.ContainsFunc(all.Members, func(old peer.MemberExcess) bool { return old.Seat == member.Seat }) {
 		return
 	}
+	if !r.env.Net.Signed(from, m.Digest(r.env.Net, k.digest), m.Signature) {
+		return // the others check them all at once, and one would spoil the rest
+	}
 	for _, box := range m.Boxes {
 		place, ok := k.places[box]
 		if !ok {
@@ -222,6 +225,11 @@ func (r *Repair) Excesses(from quorum.PublicKey, m *peer.Excesses) {
 	if k := r.stock; k != nil && from == k.leader.Key {
 		k.excesses = *m
 	}
+}
+
+// Reported reports whether the leader has passed on excesses under a key.
+func (r *Repair) Reported(key chain.Ref) bool {
+	return r.stocked(key) && len(r.stock.excesses.Members) > 0
 }
 
 // useExcesses gives a goal a session for each member whose excess is at hand, if those are enough.
@@ -257,9 +265,10 @@ func (r *Repair) useExcesses(g *Goal) bool {
 	return true
 }
 
-// signed returns up to so many other members' excesses, each of which bears that member's signature.
+// signed returns up to so many other members' excesses, or none unless each bears that member's signature.
 func (k *stock) signed(e *env.Env, most int) (members []peer.MemberExcess) {
 	var seen quorum.Seats
+	var signatures []quorum.Signed
 	for _, member := range k.excesses.Members {
 		stray := func(i peer.Index) bool { return int(i) >= len(k.excesses.Boxes) }
 		if len(members) == most || member.Seat >= len(k.section.Members) || seen.Has(member.Seat) || slices.ContainsFunc(member.Boxes, stray) {
@@ -270,9 +279,13 @@ func (k *stock) signed(e *env.Env, most int) (members []peer.MemberExcess) {
 		for n, i := range member.Boxes {
 			excess.Boxes[n] = k.excesses.Boxes[i]
 		}
-		if signer != e.Self.Key && e.Net.Signed(signer, excess.Digest(e.Net, k.digest), member.Signature) {
+		if signer != e.Self.Key {
 			members = append(members, member)
+			signatures = append(signatures, quorum.Signed{Key: signer, Digest: excess.Digest(e.Net, k.digest), Signature: member.Signature})
 		}
+	}
+	if !e.Net.AllSigned(signatures) {
+		return nil
 	}
 	return members
 }

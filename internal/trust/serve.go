@@ -170,7 +170,10 @@ func (t *Trust) vet(ask *peer.Ask, answer *peer.Tell, pass func(*peer.Tell)) {
 	if !answer.Key.Prefix.Contains(ask.Address) {
 		return
 	}
-	t.atlas.Accept(&answer.Proof)
+	// The long past of a key that is trusted already is only the asker's to check.
+	if _, trusted := t.atlas.Lookup(answer.Key.ID); !trusted || len(answer.Proof.Links) <= atlas.MaxPushed {
+		t.atlas.Accept(&answer.Proof)
+	}
 	t.Await(answer.Key, Nobody, func() {
 		head := t.atlas.Head(ask.Address)
 		tell, whole := t.tell(ask, head)
