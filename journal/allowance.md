@@ -42,7 +42,7 @@ The attacker is now shorter with its long streams, and withholds its votes. Each
 
 | | Without | With |
 |---|---|---|
-| The share: longest wait to be accepted | 7.4 s | 0.7 s or less |
+| The share: longest wait to be accepted | 7.4 s | 1.1 s or less |
 | Rounds of their own: the same, under two versions | 11.8 s | 1.1 s or less |
 | Drawing the account: 200 streams of a dead coordinator, among 32,768 stuffed ones | 18.3 s | 6.8 s |
 | The account for syncs: most held, with the first attacker | 101,285 | 30,688 |
