@@ -14,8 +14,8 @@ import (
 const (
 	// spares are asked beyond the quorum, so that a slow or dead member or two cost no second trip.
 	spares = 2
-	// They are a tenth of a round's frames and syncs. So from this linger on, when time is being
-	// traded for CPU anyway, they are asked only for sparesFor after a member has stopped answering.
+	// Each is a twentieth of a round's frames and syncs. So from this linger on, when time is being traded
+	// for CPU anyway, the second is asked only for sparesFor after a member has stopped answering.
 	leanLinger = 50 * time.Millisecond
 	sparesFor  = 10 * time.Second
 	// Everyone is asked this often, so that those who were slow get another chance.
@@ -37,7 +37,7 @@ type panelist struct {
 	offers    []peer.Offer
 	voided    time.Time // when it last disowned its offers
 	barred    time.Time // until when
-	straggled time.Time // when it last held up a round
+	straggled time.Time // when it last cost a round its joint signature
 	demoted   time.Time // when it was last put behind those that keep up
 }
 
@@ -55,6 +55,7 @@ type panel struct {
 	key      quorum.Hash   // for which the seats below were chosen
 	signers  quorum.Seats
 	asked    quorum.Seats
+	fewer    quorum.Seats // the signers and one spare
 }
 
 func (p *panel) member(key quorum.PublicKey) *panelist {
@@ -80,15 +81,14 @@ func (p *panel) slack(now time.Time, key quorum.PublicKey) time.Duration {
 	return max(0, p.farthest-p.delay(now, key)-margin)
 }
 
-// voted returns by how much the member was later than its best.
-func (m *panelist) voted(took time.Duration, offers []peer.Offer) (late time.Duration) {
+// voted notes how long the member took, and keeps its offers.
+func (m *panelist) voted(took time.Duration, offers []peer.Offer) {
 	m.owing, m.fastest[0] = time.Time{}, min(m.fastest[0], took)
 	m.offers = append(m.offers, offers...)
 	m.offers = m.offers[max(0, len(m.offers)-stock):]
-	return took - min(m.fastest[0], m.fastest[1])
 }
 
-// straggled notes that a member has held up a round, or cost it its joint signature. If it has done so
+// straggled notes that a member has cost a round its joint signature. If it has done so
 // lately too, the signers are drawn again. Once is not enough, since the next may be farther away.
 func (p *panel) straggled(now time.Time, key quorum.PublicKey) {
 	m := p.member(key)
@@ -114,7 +114,7 @@ func (p *panel) choose(now time.Time, own *atlas.Section, lean bool) (signers, a
 		p.draw(now, own)
 	}
 	if asked = p.asked; lean && now.Sub(p.missed) >= sparesFor {
-		asked = p.signers
+		asked = p.fewer
 	}
 	if period || p.signers == 0 || p.rounds < firstRounds {
 		asked = everyone(own)
@@ -137,7 +137,7 @@ func (p *panel) draw(now time.Time, own *atlas.Section) {
 	for i := range seats {
 		seats[i], delays[i] = i, p.delay(now, own.Roster[i])
 	}
-	p.key, p.signers, p.asked, p.farthest = own.Ref.ID, 0, 0, 0
+	p.key, p.signers, p.asked, p.fewer, p.farthest = own.Ref.ID, 0, 0, 0, 0
 	sorted := slices.Sorted(slices.Values(delays))
 	takes := sorted[need-1]
 	if takes == unknown {
@@ -160,6 +160,9 @@ func (p *panel) draw(now time.Time, own *atlas.Section) {
 		}
 		if p.asked = p.asked.With(seat); i < need {
 			p.signers = p.asked
+		}
+		if i <= need {
+			p.fewer = p.asked
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-func TestALeanRoundHasSparesOnlyAfterAMemberHasGone(t *testing.T) {
+func TestALeanRoundHasASecondSpareOnlyAfterAMemberHasGone(t *testing.T) {
 	own := &atlas.Section{Trusted: chain.Trusted{Key: new(chain.Key), Ref: chain.Ref{ID: quorum.Hash{1}}}}
 	now := time.Unix(1000, 0)
 	p := panel{members: map[quorum.PublicKey]*panelist{}, rounds: firstRounds, everyone: now}
@@ -26,11 +26,11 @@ func TestALeanRoundHasSparesOnlyAfterAMemberHasGone(t *testing.T) {
 		return asked
 	}
 	expect("in a hurry", false, 21+spares)
-	expect("lean", true, 21)
+	expect("lean", true, 22)
 	p.member(own.Roster[3]).owing, now = now, now.Add(2*time.Second)
 	if expect("with a member gone", true, 21+spares).Has(3) {
 		t.Error("the silent member is still asked")
 	}
 	now = now.Add(sparesFor)
-	expect("later", true, 21)
+	expect("later", true, 22)
 }

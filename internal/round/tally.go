@@ -18,8 +18,6 @@ const (
 	// Each claim has a client and a section that will check the certificate, so a large round waits longer.
 	claimGrace    = 2 * time.Millisecond
 	maxClaimGrace = 150 * time.Millisecond
-	// On busy machines every member is late at times, by up to about this many times the median.
-	stragglerLags = 8
 	// lateRounds is how many finished rounds are remembered, to time the votes that come after.
 	lateRounds = 32
 )
@@ -49,7 +47,7 @@ func (r *Rounds) open(round *round, m *peer.Propose, all, news, large bool) {
 		}
 	}
 	round.asked, round.short = m.Voters, m.Short
-	r.opened[round.id%lateRounds] = opening{id: round.id, roster: own.Roster, voters: m.Voters, short: m.Short, lean: asked == signers}
+	r.opened[round.id%lateRounds] = opening{id: round.id, roster: own.Roster, voters: m.Voters, short: m.Short}
 	postings := []posting{{round, m, m.Voters &^ self}}
 	if news || slices.ContainsFunc(m.Items, func(item peer.Item) bool { return item.Box == mail.Inbox }) {
 		postings = append(postings, posting{round, r.abridge(m), everyone(own) &^ m.Voters})
@@ -81,7 +79,6 @@ type opening struct {
 	roster quorum.Roster
 	voters quorum.Seats // that have yet to answer
 	short  quorum.Seats
-	lean   bool // only the signers were asked
 }
 
 // sent notes that a round's proposal has left for some seats.
@@ -158,9 +155,7 @@ func (r *Rounds) Vote(from quorum.PublicKey, m *peer.Vote) {
 		o.voters &^= 1 << seat
 		member := r.panel.member(from)
 		took := r.env.Now.Sub(o.at[seat])
-		if late := member.voted(took, m.Offers); o.lean && late > r.linger()/3+stragglerLags*r.env.Lag() {
-			r.panel.straggled(r.env.Now, from) // there was no spare to show it up
-		}
+		member.voted(took, m.Offers)
 		r.env.Gauge.Took(r.env.Now, from, lag.Vote, took)
 		if _, able := r.env.Net.Cosigner(); able && o.short.Has(seat) && len(m.Offers) == 0 {
 			member.bar(r.env.Now)

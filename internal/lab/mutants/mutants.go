@@ -126,6 +126,14 @@ func mutants() []mutant {
 		"err := p.batch.Verify(); err != nil", "err := error(nil); err != nil",
 		suite{pkg: "./internal/vectors", tests: "TestAttackVectors"}, "the verdict is (accepted|missing), want invalid",
 	}, {
+		"admitting a key without its proof of possession", "internal/membership/proposal.go",
+		"!n.Possessed(newcomer, p.Joins[i].Possession)", "false",
+		suite{pkg: "./internal/membership", tests: "TestFalseEvidence"}, "a key without its proof was taken",
+	}, {
+		"trusting a frame's certificates though their batch failed", "internal/atlas/evidence.go",
+		"if good(batch) {", "if good(batch) || true {",
+		suite{pkg: "./internal/core", tests: "TestAReceiptInAFrame"}, "of something else: it went from",
+	}, {
 		"believing a stated joint key", "quorum/batch.go",
 		"weight.Zero()\n\t\t}\n\t}\n\treturn sum.vanishes(base)",
 		"}\n}\nreturn !slices.ContainsFunc(all, func(s Stated) bool { return !(curve{}).Verify(s.Digest, []PublicKey{s.Key}, []Signature{s.Signature}) })",
