@@ -20,6 +20,7 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 - [Section size, reserves and admission](sections-and-admission.md)
 - [Agreement on a key's successor](agreement.md)
 - [Handover](handover.md)
+- [Cheap handovers](cheap-handovers.md)
 - [Merging](merging.md)
 
 ## Messages

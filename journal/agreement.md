@@ -34,6 +34,8 @@ Only the first option in each item was built. The others were rejected by argume
 
 ## Measured
 
+These are from before [votes went to one collector](cheap-handovers.md). With no faults that takes two more hops, and under 200 messages.
+
 With 25 members on a simulated network of 20 ms each way, and 100 ms for a leader to gather its value:
 
 | Case | Result |

@@ -29,6 +29,9 @@ subtree, and one busy mailbox still spreads out. A write only forgets the cached
 someone compares. Members that have sealed go on taking messages without signing, so the states are usually equal
 and the first answer ends the sync. [simulator.md](simulator.md) has the measured pause.
 
+Under load they are never equal, and comparing in pairs was a quarter of a handover's frames. It is now the fallback: members first go by
+[the leader's inventory, and what each says that it holds beyond that](cheap-handovers.md#the-inventory).
+
 ## What went wrong
 
 - **"Only activated members seal" deadlocks.** We wrote it so, and the model of `model/` found the run: a key is

@@ -33,7 +33,7 @@ while it hears a quorum itself, so after a three-way split nobody is evicted at 
 
 An address is a hash of the solution to a proof of work over the node's key and a recent section key, so each try at
 a place costs a whole proof, and none can be stockpiled for long. Each member dials the newcomer back before it will
-propose it. A link admits at most four, to the back of the reserves.
+propose it. A link admits at most eight ([at first four](cheap-handovers.md)), to the back of the reserves.
 
 We did not build ageing and relocation, by which MaidSafe made it slow to gather in one section. So an attacker who
 can afford about 8,000 proofs for each node that it wants in a chosen section can gather there, at the pace at which

@@ -8,6 +8,7 @@ func mutants() []mutant {
 		forkers    = simulated("TestStalePartiesMeetARivalBranchFirst")
 		hiders     = simulated("TestMembersThatMissedMail")
 		liars      = simulated("TestHandoversGoOnWith/lie_in_sync")
+		leaders    = suite{pkg: "./internal/core", tests: "TestALeaderCannotHideMail"}
 		twoFaced   = simulated("TestHandoversGoOnWith/equivocate")
 		silent     = simulated("TestMessagesCrossLongPathsWith/silent")
 		blackHoles = simulated("TestMessagesCrossLongPathsWith/black_hole")
@@ -33,6 +34,18 @@ func mutants() []mutant {
 		"activating from too few", "internal/membership/term.go",
 		"Need: parent.Roster.Quorum()", "Need: parent.Roster.Witnesses()",
 		hiders, "P3 at",
+	}, {
+		"counting an excess before its inventory is taken", "internal/repair/inventory.go",
+		"		if !k.taken {\n			s.claims,", "		if false {\n			s.claims,",
+		leaders, "the member is member",
+	}, {
+		"believing the leader about its inventory", "internal/repair/inventory.go",
+		"if !m.Leaves[n].Is(k.Leaves[i]) {", "if len(m.Leaves[n]) > int(i)+99 {",
+		leaders, "the member is member",
+	}, {
+		"believing the leader about the excesses", "internal/repair/inventory.go",
+		"if !e.Net.AllSigned(signatures) {", "if len(signatures) == 0 {",
+		leaders, "the member is member",
 	}, {
 		"forgetting a lock on restart", "internal/agreement/agreement.go",
 		"	a.count(a.seat, &a.own.Status)", "	a.own.lock = nil\na.count(a.seat, &a.own.Status)",
