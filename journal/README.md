@@ -33,6 +33,7 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 - [Overload, and why it did not end by itself](overload.md)
 - [Whose mail fills the outboxes](allowance.md)
 - [Telling busy from broken](lag.md)
+- [Heartbeats](heartbeats.md)
 
 ## The edges
 

@@ -29,7 +29,7 @@ everyone of a late receipt, evictions, the agreement's timeouts, and the client'
 | How late its timers fire, or the machine's load | Not built. A node that sleeps is woken promptly even on a full machine, and the queues were in the tunnels. |
 | The coordinator says that it is busy | Not built. One hostile member could then hold off every takeover. |
 | Ping some members before acting | Not built: 14 frames each time, just when there are too many. |
-| **The median member's lateness** | Votes are timed anyway, and heartbeats got a timestamp. Each is compared with that member's best, so clocks need not agree. |
+| **The median member's lateness** | Votes are timed anyway, and heartbeats got a timestamp. Each is compared with that member's best, so clocks need not agree. Heartbeats have since become [probes](heartbeats.md), timed there and back. |
 
 It costs no packet, every node has it, and a third of the members can neither raise it nor hide it (`internal/lag`). On a machine
 that was 40% busy it read 1 to 4 ms. Within seconds of the cores filling it read 40 to 150 ms, and later seconds.
@@ -76,7 +76,7 @@ the ones before were lost and not queued, and others like it may follow for 15 s
 
 These were read, and not tried:
 
-- **Only an outage of over 25 s is ignored.** What TCP delivers after a shorter one reads as up to 10 s of lag until the next heartbeat, and a clock that steps forward does for a minute or two.
+- **Only an outage of over 25 s was ignored**, until the gauge went by [round trips](heartbeats.md). What TCP delivers after a shorter one reads as up to 10 s of lag until the next heartbeat, and a clock that steps forward does for a minute or two.
   The simulator's partitions drop frames, so it never meets the first. In that time retries, takeovers and a handover's repeats are all slower.
 - **A third can move the median** to about the 70th percentile of the honest members, though never past them.
 - **A dead coordinator's backlog** is taken over at about three streams a second while the lag lasts (calculated), unless its senders resend.
@@ -87,6 +87,55 @@ These were read, and not tried:
 When 4 machines of 100 were lost, seven sections in ten had a dead member, and 30 s later all of them evicted it at once. The lag was calm until then, so
 nothing put it off. The machines filled, and 90 s later still had not caught up. A section of 25 to 30 can spare a member or two, so each key now waits
 its own time for those, from 30 s to 2 minutes. With more gone, or any other reason for a handover, it does not wait. [docs/scale.md](../docs/scale.md) has the runs.
+
+## A new coordinator hid the lag
+
+It had no best times to compare with, so its first votes read as not late at all, and replaced what the heartbeats had said. It then acted as if all were calm, just when scattered work
+had made it a coordinator. To skip the first vote is not enough, since that becomes the best, and the second reads as prompt. Now a first vote is taken to be as late as the section is, though
+never as quicker than a probe. `TestANewCoordinatorsVotesDoNotHideTheLag` reads 0 for 1 s without that.
+
+## A partition's surge
+
+On real machines a partition filled the cores with retries and takeovers. The simulator shows it too: `sim measure --nodes 1250 --linger 150ms --kinds --cut 20s`, one run each.
+These are the frames of the worst 5 s, against the same build's quiet rate of 21,003 or 15,691 a second. The later build has other changes too, to rounds, handovers and relays' patience.
+
+| | Before | After | Aim |
+|---|---|---|---|
+| A sixteenth cut off for 20 s | 4.7 times | 1.35 | 1.25 |
+| The 5 s after it heals | 5.8 | 1.67 | 1.25 |
+| An eighth for 30 s | 5.3 | 1.49 | 1.25 |
+| The 5 s after it heals | 7.9 | 2.5 | 1.25 |
+| 4% go dark (`--lost 0.04`): the evictions' handovers | 1.68 | 1.44 | 1.25 |
+| Handshakes a second when the sixteenth heals | 3,865 | 768 | |
+
+**The aim is missed.** Every message still had its receipt within 4 s of the heal. The loss itself causes no surge, before or after: it is the handovers that do.
+
+Senders go from member to member, and members take over in turn. Each ran a round, met its neighbours, and tried every width, to learn what the first knew already.
+
+- **A coordinator says that an errand is stuck, and hands round its certificate** (`delivery/stuck.go`). Resends and takeovers then need no round.
+- **A lane closes on a region**: the largest from which no receipt has come since the errand stuck. A lane for each section would be no use in a large network, where a node has one errand for each.
+  The members take turns to send one wide scout, 1.5 s apart, in an order that the key shuffles. A report puts off no work for good, since it is what starts the turns.
+- **Relays go round a section** of which three members in a row have failed (`relay/outage.go`). With only the first two changes the peak was still 2.3 times, and 5 at the heal,
+  and most retries were for healthy sections whose path led through the dark ones.
+- **A node that is not in line meets its neighbours only after eight packets**, and wide packets draw the same nodes for a minute. The second took a quarter off the handshakes among 640 nodes.
+
+What is left is mostly rounds. A sender that has gone from member to member no longer shares them with others, and the backlog needs its own at the heal. A client that did not
+bench the members it had passed, if there were several, failed the test in which members keep receipts to themselves, and was dropped.
+
+**It cost some slack.** Sixteen streams crossed up to 8 sections of 13, with 4 of each hostile, in 40 seeds. These are seconds until the last receipt: median, ninth decile and worst.
+
+| | Before | After |
+|---|---|---|
+| Black holes, from cold | 12.4, 12.7, 12.9 | 13.3, 16.3, 22.4 |
+| Black holes, after a partition of 30 s | 4.9, 5.9, 8.0 | 6.0, 7.8, 11.5 |
+| Silent, from cold | 13.7, 21.3, 29.0 | 14.6, 21.9, 31.0 |
+| Silent, after the partition | 8.1, 15.3, 19.1 | 7.8, 15.3, 19.0 |
+
+Over 55 seeds, one run with silent members missed the deadline after the change, and none before. Its application picks members at random, and took 29.6 s to find one that was not silent,
+so the message had only just been accepted. Drawing each wide packet's nodes afresh did not give the slack back.
+
+We also took wide questions about keys for part of the surge, until we saw that the simulated applications asked any node of the network about their own section, which the client never does.
+In a measurement they now ask their own members. Both columns of the first table were measured so, but for the loss.
 
 ## Wrong guesses
 
@@ -99,6 +148,5 @@ its own time for those, from 30 s to 2 minutes. With more gone, or any other rea
 
 ## Left
 
-- A new coordinator has no best times to compare with, so its first votes read as not late at all, and replace what the heartbeats had said. It then acts as if all were calm,
-  just when scattered work has made it a coordinator. A test of the second try showed this, and one trace of an overloaded run agrees. It is not mended.
-- Relays keep a second measure of lag, of their own next hops.
+- Congestion is still read three ways. A slow round also means that there is no quorum, which the median is built not to show, and relays need the worst of their own next hops,
+  which are in other sections. To make them one would change what happens on full machines, and the simulator cannot show that.

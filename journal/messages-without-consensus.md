@@ -42,7 +42,7 @@ some disks and be delivered later. So limits are the coordinator's business, and
 coordinator would send.
 
 **Releases wait for other traffic.** Telling 25 members of each receipt would be half as many packets again. A
-release waits up to 3 s for a frame to ride in, and so do acknowledgements and heartbeats. The first build took 121
+release waits up to 3 s for a frame to ride in, and so do acknowledgements. The first build took 121
 frames a message where two bare rounds of its sections take about 110.
 
 **Reading.** Fresh mail goes with the outbox's certificate, which costs nothing. A backlog may have outlived that key,

@@ -37,6 +37,7 @@ Each of these was added when something went wrong:
 
 **Lanes** were there from the start. In a partition every waiting stream would retry at every width, so an outage would cost in proportion to its backlog.
 Once a stream has tried every width, its destination's lane closes. The streams for it wait while one at a time scouts, and the first receipt lets them all go.
+They have since come to close sooner, and on [whole regions](lag.md#a-partitions-surge).
 
 ## Receipts: back along the path, or directly?
 
