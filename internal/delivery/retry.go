@@ -43,9 +43,13 @@ func (p *pace) observe(took time.Duration) {
 	p.mean += (took - p.mean) / 8
 }
 
-// due is when a receipt counts as late.
-func (d *Desk) due() time.Duration {
-	queues := min(lagsOnPath*d.Env.Lag(), maxQueueing) + d.Env.Slack()
+// due is when an errand's receipt counts as late. Slack is only for one that has been in no
+// trouble. Black holes can make a message need many attempts, and it would be paid at each.
+func (d *Desk) due(e *errand) time.Duration {
+	queues := min(lagsOnPath*d.Env.Lag(), maxQueueing)
+	if e.attempt == 0 && !e.excused && d.Env.Now.Sub(e.since) < maxPatience {
+		queues += d.Env.Slack()
+	}
 	if d.pace.mean == 0 {
 		return firstDue + queues
 	}
@@ -57,15 +61,15 @@ func (d *Desk) chaseAfter(e *errand) time.Duration {
 	if e.lane != nil && e.lane.crowded {
 		return time.Hour
 	}
-	return d.due()
+	return d.due(e)
 }
 
 // patience is how long to wait for an errand's receipt before trying again.
 func (d *Desk) patience(e *errand) time.Duration {
-	wait := 2*d.due() + max(minPatience, 4*d.pace.deviation)
+	wait := 2*d.due(e) + max(minPatience, 4*d.pace.deviation)
 	wait = min(wait+time.Duration(e.attempt)*wait/2, maxPatience)
 	if d.wary() && e.lane == nil {
-		wait = max(2*wait, d.due())
+		wait = max(2*wait, d.due(e))
 	}
 	if e.lane != nil {
 		wait = max(wait, maxPatience/2)

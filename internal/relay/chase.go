@@ -73,9 +73,12 @@ func (r *Relay) question(f *flight, ahead int) {
 	if record.deadline.Running() {
 		return
 	}
-	record.questioned = r.env.Now
+	// Slack is for the first choice alone, or a packet would pay it for every silent member on its way.
+	if record.questioned, record.slack = r.env.Now, 0; len(f.next) == 1 {
+		record.slack = r.env.Slack()
+	}
 	// Each hop that fails makes it likelier that all are just slow.
-	wait := 2*cmp.Or(record.rtt, unknownRTT) + time.Duration(len(f.next))*(leastWait+2*r.peers.lag()) + time.Duration(ahead)*sendTime + r.env.Slack()
+	wait := 2*cmp.Or(record.rtt, unknownRTT) + time.Duration(len(f.next))*(leastWait+2*r.peers.lag()) + time.Duration(ahead)*sendTime + record.slack
 	record.due = r.env.Now.Add(wait)
 	r.env.Set(&record.deadline, wait, func() { r.passOver(node, record) })
 	// These are the long waits, which a pong can cut short.
@@ -91,7 +94,7 @@ func (r *Relay) Pong(from quorum.PublicKey, pong *peer.Pong) {
 	if !ok || record.pingedAt.IsZero() || record.nonce != pong.Nonce {
 		return
 	}
-	wait := leastWait + 2*r.peers.lag() + r.env.Slack()
+	wait := leastWait + 2*r.peers.lag() + record.slack
 	if record.deadline.Running() && !record.pingedAt.Before(record.questioned) && wait < record.due.Sub(r.env.Now) {
 		record.due = r.env.Now.Add(wait)
 		r.env.Set(&record.deadline, wait, func() { r.passOver(from, record) })

@@ -80,6 +80,8 @@ type record struct {
 	due        time.Time // when that runs out
 	busy       time.Time // when it last lagged badly
 	mute       time.Time // when it missed that deadline, if it has not been heard since
+
+	slack time.Duration // is part of that deadline
 }
 
 // peers picks next hops by round trip and track record.
