@@ -189,3 +189,13 @@ A power loss then took the link from the others' memory, and too few were left u
 if they had put the link together or been handed it in answer to a vote, so the new key never had enough witnesses. A member now reports the key that it decided on, however the certified link reached it.
 With that change the seed's frames are the same up to the first revival, which now signs for the new key. Earlier scripts let a key expire for all members at once
 (`TestASectionIsRevivedThoughOneMemberRenewedInTime`).
+
+## Three that a review of the work on scale found
+
+- **One member could put off every takeover for good.** It called mail of its own stuck, which closed the others' lanes, and then showed the receipt, which opened them.
+  Each opening started again the wait of every parked errand, so a message that it had accepted was never delivered. No attacker in the lab sends `Stuck`.
+  An errand that has been let out twice now goes at once, and tries every width before it is parked again (`TestFlappingLanesDoNotPutOffATakeover`).
+- **Slack was paid at every attempt.** With a linger of 150 ms and black holes on a long path, 3 seeds of 15 broke P4. Every scenario had run without a linger.
+  Slack now goes only to a first attempt and a first hop (`TestLingeringLeavesTimeToGetPastAttackers`). Silent members still cost more time with a linger than without.
+- **An inventory was a way round the allowance.** A key's first leader could offer one at any time, and members fetched all its outboxes. They now give it up
+  once the account for syncs is spent, and compare in pairs if there is a handover (`TestALeadersInventoryIsNoWayRoundTheAllowance`).

@@ -2,10 +2,13 @@ package core_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/agreement"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
@@ -49,6 +52,35 @@ func TestAMemberCanSpendOnlyItsOwnAllowance(t *testing.T) {
 	id := w.call(victim, call.Send{Messages: honest.write(1, 10)})
 	if w.run(time.Second); w.outcome(id) != nil {
 		t.Error(w.outcome(id))
+	}
+}
+
+func TestALeadersInventoryIsNoWayRoundTheAllowance(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	status := w.status(w.nodes[0])
+	config := agreement.Config{Generation: status.Key.Generation, Roster: status.Key.Roster}
+	leader := status.Key.Roster[config.Leader(0)]
+	victim := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.Key != leader })]
+	stuffed, pieces := stream.Open(w.Network, kv.NewMemory()), map[stream.Slot]*peer.Piece{}
+	for nonce := range byte(accountWindows + 3) {
+		update := w.window(victim, nonce, false).Items[0].Update
+		if _, err := stuffed.Apply(&update, mail.Position{}); err != nil {
+			t.Fatal(err)
+		}
+		pieces[update.Slot()] = &peer.Piece{Update: update}
+	}
+	leaves, _ := stuffed.Leaves(status.Key.Prefix, peer.MaxInventory)
+	answer := new(peer.Leaves)
+	for _, i := range only[*peer.AskLeaves](w.tell(victim, leader, &peer.Inventory{Key: status.Ref, Leaves: leaves}))[0].Leaves {
+		leaf, _ := stuffed.LeafBefore(leaves[i], nil)
+		answer.Leaves = append(answer.Leaves, leaf)
+	}
+	for _, fetch := range only[*peer.Fetch](w.tell(victim, leader, answer)) {
+		w.tell(victim, leader, pieces[fetch.Slot])
+	}
+	if held := w.status(victim).Held; held != accountWindows*mail.Window {
+		t.Errorf("the member holds %d messages", held)
 	}
 }
 

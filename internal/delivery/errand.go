@@ -38,6 +38,7 @@ type errand struct {
 	carrying bool // this node is at work on it, rather than watching
 	lane     *lane
 	freed    bool // from a lane, by a receipt for an errand that was stuck there too
+	letOut   int  // of lanes, since it last made progress
 	queued   bool // for the throttle
 	timer    env.Timer
 
@@ -68,7 +69,7 @@ func (d *Desk) track(slot stream.Slot, before, after *stream.Entry) {
 	d.weigh(e, after)
 	progress := after.Released != before.Released
 	if progress {
-		e.since, e.freed, e.reported = d.Env.Now, false, nil
+		e.since, e.freed, e.letOut, e.reported = d.Env.Now, false, 0, nil
 		d.intake.cleared++
 	}
 	// A sync or a proposal may bring the receipt, and then no release need follow.

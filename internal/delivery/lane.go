@@ -19,6 +19,9 @@ const (
 	crowd = 3
 	// The members then take turns to send one wide scout, this far apart.
 	scoutTurn = 1500 * time.Millisecond
+	// One member can close and open a lane at will, with mail of its own. So an errand that has
+	// been let out this often waits no more, and is not parked again until it has tried every width.
+	maxLetOut = 2
 )
 
 // lane is a part of the network that has stopped answering. Its errands wait while
@@ -41,6 +44,9 @@ func (d *Desk) closeLane(prefix address.Prefix, crowded bool) *lane {
 
 // laneFor returns the closed lane that an errand should wait in, if any, and whether it has only now been closed.
 func (d *Desk) laneFor(e *errand) (l *lane, fresh bool) {
+	if e.letOut >= maxLetOut && e.attempt <= closeAfter {
+		return nil, false
+	}
 	section := d.Atlas.Head(e.stream.Recipient).Prefix
 	if l, closed := d.lanes[section]; closed || e.freed {
 		return l, false
@@ -185,9 +191,11 @@ func (d *Desk) unpark(l *lane, shown sign) {
 		if !d.alive(e) || e.lane != l || e.carrying {
 			continue
 		}
-		switch e.lane, e.attempt, e.freed = nil, 0, shown != drawnTooWide; {
-		case d.waitInLane(e):
-		case e.mine:
+		if e.lane, e.attempt, e.freed = nil, 0, shown != drawnTooWide; d.waitInLane(e) {
+			continue
+		}
+		switch e.letOut++; {
+		case e.mine || e.letOut >= maxLetOut:
 			d.enqueue(e)
 		case shown == neglected:
 			d.Env.Set(&e.timer, env.Unhurried, func() { d.enqueue(e) }) // unless they show otherwise

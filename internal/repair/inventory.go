@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/allowance"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/peer"
@@ -156,6 +157,14 @@ func (r *Repair) Leaves(from quorum.PublicKey, m *peer.Leaves) {
 		}
 	}
 	r.advance(s)
+}
+
+// curb gives up on an inventory once syncs have brought all the outboxes that they may.
+// A leader can offer one at any time, and would otherwise have a way round the allowance.
+func (r *Repair) curb() {
+	if k := r.stock; k != nil && k.taking != nil && len(k.taking.sessions) > 0 && r.book.Spent(allowance.Account{}) {
+		r.Stop(k.taking)
+	}
 }
 
 func (r *Repair) taken(k *stock) {

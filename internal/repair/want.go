@@ -197,6 +197,7 @@ func (r *Repair) Fetch(from quorum.PublicKey, m *peer.Fetch) {
 
 // Piece takes what a peer sent.
 func (r *Repair) Piece(from quorum.PublicKey, m *peer.Piece) {
+	r.curb()
 	w, ok := r.wants[m.Slot()]
 	if !ok {
 		return
