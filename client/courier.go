@@ -58,6 +58,7 @@ type route struct {
 	inquired time.Time
 	rewound  bool
 	resent   bool
+	ahead    *prefetch     // of the recipient's chain, if that had expired
 	slack    time.Duration // is how much longer than usual the member may take
 }
 
@@ -297,16 +298,23 @@ func (k *courier) offer(r *route, batch []*Sending) {
 	}
 	f.at = time.Now()
 	r.offers, r.offered, r.latest = append(r.offers, f), f.last, f.at
+	if r.ahead == nil {
+		r.ahead = k.c.trust.prefetch(r.ctx, r.member, k.stream.Recipient)
+	}
+	request := call.Send{Messages: messages}
+	if !r.ahead.running() { // or the receipt would bring the same links
+		request.Known = k.known()
+	}
 	go func() {
-		if err := k.carry(r, f, messages); err != nil {
+		if err := k.carry(r, f, request); err != nil {
 			k.failed(r, err)
 		}
 	}()
 }
 
 // carry makes one call, and returns nil only if it ended in a verified receipt.
-func (k *courier) carry(r *route, f *offer, messages []mail.Message) error {
-	for event, err := range r.member.remote().Send(r.ctx, call.Send{Messages: messages, Known: k.known()}) {
+func (k *courier) carry(r *route, f *offer, request call.Send) error {
+	for event, err := range r.member.remote().Send(r.ctx, request) {
 		switch e := event.(type) {
 		case call.Accepted:
 			if err == nil {
@@ -332,11 +340,12 @@ func (k *courier) attested(r *route, f *offer, box mail.Box, answer call.Deliver
 	}
 	if box == mail.Inbox {
 		k.mu.Lock()
-		stale := a.Position.Number <= k.delivered.Number
+		stale, ahead := a.Position.Number <= k.delivered.Number, r.ahead
 		k.mu.Unlock()
 		if stale { // a later call's receipt has covered it, so spare the signatures
 			return nil
 		}
+		ahead.wait()
 	}
 	key, spent, err := k.c.trust.keyOf(r.ctx, r.member, a, &answer.Proof)
 	if err == nil {
@@ -360,6 +369,7 @@ func (k *courier) attested(r *route, f *offer, box mail.Box, answer call.Deliver
 	}
 	if k.accept(a) && box == mail.Inbox {
 		r.rewound = false
+		r.ahead.charge(&spent)
 		k.deliver(Delivery{
 			Receipt: mail.Receipt{Attestation: *a}, Key: key.Key, Path: answer.Path, At: time.Now(),
 			Links: spent.links, ProofBytes: spent.bytes,

@@ -466,3 +466,22 @@ func TestConnectSaysWhenNobodyAnswers(t *testing.T) {
 		w.delivered(w.send(seeded, "needs no anchor"), 5*time.Second)
 	})
 }
+
+func TestAnExpiredChainIsFetchedWhileTheMessageTravels(t *testing.T) {
+	inWorld(t, func(w *world) {
+		members := w.members(alice())
+		c := w.connected(client.Config{Secret: alice()})
+		w.delivered(w.send(c, "catches up"), time.Minute)
+		const links = 10 * 4
+		for range links {
+			time.Sleep(time.Hour / 4)
+			w.grow(func(b *chaintest.Builder) { b.RenewAll() })
+		}
+		time.Sleep(2 * time.Minute) // for it to follow its own section
+		start := time.Now()
+		got := w.delivered(w.send(c, "hello"), time.Minute)
+		if took, want := got.At.Sub(start), members[0].roundTrip+acceptTime+deliverTime; took != want || got.Links != links {
+			w.Errorf("delivered after %v with %d links, want %v and %d", took, got.Links, want, links)
+		}
+	})
+}
