@@ -357,7 +357,10 @@ func (n *node) send(r call.Send, emit func(call.Event)) {
 	time.Sleep(deliverTime)
 	n.do(func() {
 		b.delivered = max(b.delivered, held)
-		proved := n.prove(call.Prove{Address: stream.Recipient, Known: r.Known})
+		var proved call.Proved
+		if len(r.Known.Heads) > 0 {
+			proved = n.prove(call.Prove{Address: stream.Recipient, Known: r.Known})
+		}
 		event = call.Delivered{Attestation: n.attestNow(mail.Inbox, stream, b.positions[b.delivered-1]), Proof: proved.Proof}
 	})
 	emit(event)

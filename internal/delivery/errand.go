@@ -266,7 +266,8 @@ func (d *Desk) receipt(e *errand, outcome *peer.Outcome, answer *peer.Answer) {
 		d.widen()
 		release.Hint = d.Atlas.Hint(outcome.Receipt)
 		// The others are told at once if they would soon take over, or fetch from afar the links that are now here.
-		if slow || news || outcome.Receipt.Full {
+		// A hub's next round is soon enough for that, and it is the only one to propose anything.
+		if slow || (news && d.Env.Linger == 0) || outcome.Receipt.Full {
 			d.Env.SendAll(d.Atlas.Own().Members, release)
 		} else {
 			d.Env.Mention(d.Atlas.Own().Members, release)
