@@ -12,6 +12,7 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 
 - [Certificates, not threshold keys](certificates.md)
 - [Joint certificates](joint-certificates.md)
+- [A stranger's certificate](strangers-certificates.md)
 - [Old keys, and a verifier that they cannot fool](long-range-attacks.md)
 - [How links travel](proofs.md)
 

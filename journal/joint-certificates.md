@@ -54,6 +54,7 @@ recollection that each signer must process every signer's commitments, and that 
 first. We could not get its paper, but a public comparison of the two agrees: signers hash the whole list, and check it for repeats. But
 FROST3 does add up commitments, and has a proof with keys that come with proofs of possession. So such a multisignature
 is probably sound. We found none published, and did not want to be its authors.
+[At scale we changed our minds](strangers-certificates.md), for attestations and vouches.
 
 ## The review
 
