@@ -46,7 +46,7 @@ In two runs the CPU a message rose by a third or more after a minute or two, and
 
 ## The last reading
 
-A mailbox is drained from 11 members, and each has its section witness what it serves. So reading costs rounds, and for 500 mailboxes a host it is most of the end of a run.
+A mailbox was drained from 11 members, and each had its section witness what it served. So reading cost rounds, and for 500 mailboxes a host it was most of the end of a run.
 The guess was that few readers at a time would be gentler. But readers who come together share rounds:
 
 | Mailboxes at a time | Seconds for 500 mailboxes and 773 letters | Nodes' CPU |
@@ -60,10 +60,50 @@ Having each recipient first read from one member and acknowledge, so that the ot
 Reading now starts 5 s after the last send, where it used to wait 35 s for other hosts' receipts; only a mailbox that is short is read again after that. The summary is saved every 10 s, and says how far its host got.
 In the runs above that collapsed, every host still wrote a whole one.
 
+### Once, not eleven times
+
+That still cost a host 35 s of CPU, too much for one core. The suspects were the rounds, the copies, setting up connections, and signatures. A profile of the nodes had 43% in voting on
+witness rounds, 9% in decoding their proposals and 10% in collecting garbage. Each letter was looked up by all 30 members for each of the 11 that served it. Connections were no trouble, since a host's identities share them.
+
+A drain now reads from one member. Then it gives ten others its cursors, and they serve only what lies beyond, which is nearly always nothing, and needs no round. More than a third must still say that
+there is no more, and the client never verified a second copy, so the check of P3 is what it was. The client also checks a round's certificate once, and not for each of its 256 runs.
+
+| Three hosts on five cores, with 500 mailboxes and 3,800 letters each | Seconds | CPU a host |
+|---|---|---|
+| From 11 members | 30 | about 40 s |
+| From one | 7.5 | about 7 s |
+| **The same on later code, with each host held to one core** | **6** | **6.5 s** |
+
+One mailbox of 11,090 letters took 13 s. That is the wait for some 45 rounds in a row, at half a core over all nodes.
+
+- **Acknowledging first had failed** to do the same, above. We guess that the acknowledgements, which travel with the next traffic, had not reached the other ten.
+- **One member could hold up a drain** by serving a letter a second, where before ten others ran beside it. So the drain widens whenever a second brings under 32 KiB.
+- **An old test caught a flaw.** Being served acknowledged mail is how a reader learns that a member swallowed its acknowledgement. With the cursors given, only the swallower was ever reminded. Such a stream's cursor is now left out.
+- Not built: asking only some members to witness. Voting is now about a fifth of the nodes' share.
+
 ## Seeding
 
 One host of 1,000 took 56 s of CPU, and 41 s in a later run. In the first, 23 s went on every section's 400 former keys and 17 s on a million identities' keys, since a host cannot tell which are its own without them.
 Neither was made cheaper, but both now use all cores. The runner peaks at 423 MB before its nodes start, drops the other hosts' identities, and then holds 217 MB.
+
+Later both were. These are seconds of CPU on one core, on a quieter day:
+
+| | In all | Identities' keys | Former members' keys | Hashing the histories |
+|---|---|---|---|---|
+| Before | 31 | 11.6 | 7.3 | 4.2 |
+| Former members from one pool of 32,768, and keys from a table of multiples, with one inversion for 256 | 23 | 7.9 | 1.6 | 4.9 |
+| **and the table's 21 entries fetched before they are added** | **18** | 4.7 | 1.5 | 4.3 |
+
+The table has 14 MB, and at first each addition waited for memory. That is 42% less, not the half that we wanted, and the memory is as it was: 451 MB, and then 197.
+Every host must still hash every section's 400 keys, since the newest commits to them all. Carrying a file of the identities' keys would mean copying 32 MB to each host.
+
+With 1,543 sections' keys a node starts in about 0.1 s of CPU, of which 25 ms go on reading those keys and as much on dialling. It was left so.
+
+## Room for the links
+
+A summary lists every link that the host's nodes accepted, so that rivals on different hosts are noticed, and a host that has no room for them fails the run. Its test allowed for 2,500.
+But the stand-in at 1,000 hosts has 2,000 nodes killed, 650 joins of up to two links each, 570 departures and 200 renewals, and a host may hear of nearly all: up to 4,200 (calculated).
+In that test 2,500 took 41 KB. Links are now sorted and packed, and histograms written as steps, which gives **47 KB for 4,200**, with more of a real summary's counts beside them. At 300 hosts there are under a third as many.
 
 ## Waves that are certain
 

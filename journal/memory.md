@@ -34,12 +34,12 @@ half of the CPU once a heap is over it, which is when a node can least afford th
 |---|---|
 | At 14 MiB, or a third above what is live | Collecting fell to 2% of a calm profile. **But it was 25% of an overloaded hot section's**, and 18% on one saturated core. |
 | Twice what is live, and 32 MiB at least, after 8 quick collections | An overloaded hot section, side by side: 11.0 ms a message against 12.5, for 89 MiB against 81. But a handover seems to have set it off: see the first row below. |
-| **The same by degrees, from 16 quick collections to 48** | Kept. Its CPU in a hot section was not measured again. |
+| The same by degrees, from 16 quick collections to 48 | Kept, until [the stand-in](#in-the-stand-in). Its CPU in a hot section was not measured again. |
 
 A hot section's members made 20 KB of garbage for each message of 512 bytes. Encoding and hashing now borrow their buffers, and a vetted message is
 hashed once, not twice. With the shared frames that gave 7.6 ms against 7.9 there, and 41.3 against 42.2 at the target load: less than we had hoped, and near the noise.
 
-## Where it stands
+## Where it stood
 
 One run each. steady.json itself did not fit in the six cores that we had, so it was scaled to 220 nodes at the same load for each.
 
@@ -51,4 +51,47 @@ One run each. steady.json itself did not fit in the six cores that we had, so it
 | overload.json on four cores, with its messages late | 59 | **75** |
 
 A node that is kept busy takes 60 MiB and more on purpose: a hot section's members had 71 to 110 in earlier runs of the day. Nothing caps the sum. Each queue has its own limit, and
-those add up to some hundreds of MiB. Reading many full mailboxes at once is the largest item left. We guess at the 512 KiB that each reader is given at a time, and its copies.
+those add up to some hundreds of MiB. Reading many full mailboxes at once was the largest item left. We guessed at the 512 KiB that each reader is given at a time, and its copies.
+
+## In the stand-in
+
+On real machines the largest node had 45 to 48 MiB when quiet, 77 in the waves of joins and departures, and 118 once the mailboxes were read (quoted). The target is 60 at 50,000 nodes.
+We ran real nodes on five cores, with a throwaway patch that logged the runtime's figures each second and wrote a heap profile at each new peak. Its own table adds about 1 MiB to every figure below.
+
+| What held the memory | | What was done |
+|---|---|---|
+| Reading: the bodies waiting for their witness round, and other members' proposals for such rounds | 4 and 5 MB, of 19 | Mail is [served once and not eleven times](many-hosts.md#once-not-eleven-times). Readers share 2 MiB, with 32 KiB each at least. |
+| A newcomer's sync: 29 peers' claims about the same boxes | 6 MB, of 15 | Claims that say the same share one summary. That left 1.6. |
+| The collector took a newcomer's burst for an overload | Up to 18 MiB (by its settings) | A burst is now 96 collections under a second apart, where it was 16 under two. |
+| A percentage meant for a small heap was applied to a larger one | A node went from 49 MiB to 61 in a second, we think for this | We learn of a collection only once its sweep gets to our object. So the runtime's limit is now set too, a little above the goal, and moves with it. |
+| The store took a long sync for a lasting load | Up to 14 MiB (by reading; not seen) | It grows after 16 tables in a row, and not after 4 s. |
+
+So the guess about readers was half right. The other half was in the members that vote for them.
+
+### What grows with the network
+
+To see that, another throwaway patch seeded all 50,000 nodes, but ran only the 170 under one prefix of eight bits, with the identities there too. Those nodes hold the keys of all 1,543 sections, and their newcomers inherit them.
+
+- **Trusted keys** take 2.2 MB, or 1.5 KB a section. At 8,000 sections that would be 12 MB (calculated), and rosters should then stay on disk.
+- **Connections** were only about 100. Another 250 would add 4 MiB, at the 17 KiB above (calculated).
+- **Caches** of keys and certificates are bounded, to about 3 MB when all are full (calculated). They were not full here.
+
+The surprise was in CPU. With a fixed goal of 14 MiB, whatever a larger network adds to the live heap comes out of the room for garbage, so **collections grew with the network**. The heap now gets 9 MiB of garbage,
+up to a goal of 21, and a quarter above what is live beyond that. A small network's nodes are as they were. Decoding a list, and working out a slot or an address, also leave less garbage now.
+
+| One run each; the largest node's MiB | Quiet | Waves | Reading | Collections in a quiet minute |
+|---|---|---|---|---|
+| 150 nodes, 75 messages a second, before | 45 | 58 | 73 | |
+| with the new reading and shared claims | 43 | 55 | 55 | |
+| 170 of 50,000, the same | 46 | 61 | 61 | 2,428 |
+| **and with more room, and a longer burst** | **50** | **53** | **53** | **1,259** |
+| The same with a section as hot as the stand-in's hottest, 34 a second | 49 | 62 | 62 | |
+| **and with the limit, on later code that syncs less** | **49** | **54** | **54** | |
+
+The mean node has 23 MiB of its own beside the shared program, where it had 20 when quiet. So fifty take about 1.2 GiB of a machine.
+With the connections and caches that were missing, the largest should have about 58 at 50,000 nodes (calculated). That is little to spare, and **it is no cap**.
+
+- A reserve that was seated 8,500 boxes behind, in a section three times as hot, reached 63. Its peers' answers and the store's batch for one turn were 11 MB. Narrower windows for a sync would cure that, but slow it, and were not tried.
+- Three runs of the hot case shared their cores with other work of higher priority. There the waves put the sections behind, two never caught up, and the largest nodes had 58 to 62. At first we took that for a fault in the handover.
+  With the cores to itself, the run in the last row delivered everything, and its worst p99 in any 10 s was 3.9 s.
+- The later start of the collector's busy figures and of the store's growth was not measured in a section that takes thousands of messages a second.

@@ -84,7 +84,7 @@ kernel writing the file's time of change, which a program cannot turn off.
 
 Pebble's table in memory keeps every version of a key until it is flushed. Most of ours are dead by then: a box's entry
 changes with each message, and an outbox holds a body for half a second. So recent writes now live in a B-tree, and what is left
-of them is written as one finished table, after 2 MiB or when the log needs its other file. Under a lasting load it [may grow to 16 MiB](throughput.md).
+of them is written as one finished table, after 2 MiB or when the log needs its other file. Once 16 have followed each other closely, it [may grow to 16 MiB](throughput.md).
 
 `BenchmarkTurns` gives microseconds of CPU for a message of 700 bytes. Each group of rows ran at the same time, on one processor each.
 

@@ -17,7 +17,7 @@ import (
 )
 
 // atOnce is how many clients connect, or read their mail at the end, at a time.
-// Each member has its section witness what it serves, and readers who come together share those rounds.
+// A member has its section witness what it serves, and readers who come together share those rounds.
 const atOnce = 64
 
 // application is one identity.
