@@ -62,7 +62,7 @@ Our first comparison made it look four times worse than that. Each build had dra
 ## The result
 
 Real processes, on the load above for 40 s, on 7 cores of a machine that others kept busy. The builds took turns, and differ only by what this file describes.
-Vouches were left out, since none are made in such a run. "Strangers" is a build that does a stranger's work for every certificate. All runs passed.
+The change to vouches was left out, since no key changes in such a run. "Strangers" is a build that does a stranger's work for every certificate. All runs passed.
 
 | | CPU ms a message | p99 ms | Frames | KB |
 |---|---|---|---|---|
