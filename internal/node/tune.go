@@ -13,15 +13,15 @@ const (
 	// first, as long as that keeps it within heapBytes, and beyond that is held to growing by heapGrowth percent.
 	garbageBytes = 9 << 20
 	heapBytes    = 21 << 20
-	heapGrowth   = 25
+	heapGrowth   = 33
 	// A node that collects more often than every calmGap, by more than a newcomer's burst
 	// of collections, is short of CPU rather than memory. Over ramp more it gets the busy figures.
-	calmGap     = time.Second
-	burst, ramp = 96, 64
+	calmGap     = 2 * time.Second
+	burst, ramp = 64, 32
 	busyGrowth  = 100
 	busyBytes   = 32 << 20
-	// gapBytes allows for the gaps between objects, which count toward the runtime's limit.
-	gapBytes = 4 << 20
+	// gapShare of the goal, as a divisor, allows for the gaps between objects, which count toward the runtime's limit.
+	gapShare = 4
 	// The runtime never collects a heap smaller than this, scaled by its percentage.
 	runtimeFloor = 4 << 20
 )
@@ -56,7 +56,8 @@ func (p *pacer) pace() {
 		for _, class := range []string{"objects", "unused", "free", "released"} {
 			besides -= measure("/memory/classes/heap/" + class + ":bytes")
 		}
-		debug.SetMemoryLimit(int64(max(goal, heapBytes) + gapBytes + besides))
+		most := max(goal, heapBytes)
+		debug.SetMemoryLimit(int64(most + most/gapShare + besides))
 	}
 	runtime.AddCleanup(new([32]byte), (*pacer).pace, p)
 }

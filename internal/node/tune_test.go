@@ -17,7 +17,7 @@ func TestHeapKeepsToItsBudgetUnlessCollectingIsConstant(t *testing.T) {
 		{100, calmGap, 5, 14},
 		{100, calmGap, 10, 19},
 		{100, calmGap, 15, 21},
-		{100, calmGap, 32, 40},
+		{100, calmGap, 30, 40},
 		{burst - 1, time.Millisecond, 5, 14},
 		{1000, time.Millisecond, 5, 32},
 		{1, time.Millisecond, 30, 60},
