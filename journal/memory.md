@@ -62,7 +62,7 @@ We ran real nodes on five cores, with a throwaway patch that logged the runtime'
 |---|---|---|
 | Reading: the bodies waiting for their witness round, and other members' proposals for such rounds | 4 and 5 MB, of 19 | Mail is [served once and not eleven times](many-hosts.md#once-not-eleven-times). Readers share 2 MiB, with 32 KiB each at least. |
 | A newcomer's sync: 29 peers' claims about the same boxes | 6 MB, of 15 | Claims that say the same share one summary. That left 1.6. |
-| The collector took a newcomer's burst for an overload | Up to 18 MiB (by its settings) | A burst is now 96 collections under a second apart, where it was 16 under two. |
+| The collector took a newcomer's burst for an overload | Up to 18 MiB (by its settings) | A burst is now 64 collections, where it was 16. |
 | A percentage meant for a small heap was applied to a larger one | A node went from 49 MiB to 61 in a second, we think for this | We learn of a collection only once its sweep gets to our object. So the runtime's limit is now set too, a little above the goal, and moves with it. |
 | The store took a long sync for a lasting load | Up to 14 MiB (by reading; not seen) | It grows after 16 tables in a row, and not after 4 s. |
 
@@ -77,7 +77,7 @@ To see that, another throwaway patch seeded all 50,000 nodes, but ran only the 1
 - **Caches** of keys and certificates are bounded, to about 3 MB when all are full (calculated). They were not full here.
 
 The surprise was in CPU. With a fixed goal of 14 MiB, whatever a larger network adds to the live heap comes out of the room for garbage, so **collections grew with the network**. The heap now gets 9 MiB of garbage,
-up to a goal of 21, and a quarter above what is live beyond that. A small network's nodes are as they were. Decoding a list, and working out a slot or an address, also leave less garbage now.
+up to a goal of 21, and a third above what is live beyond that. A small network's nodes are as they were. Decoding a list, and working out a slot or an address, also leave less garbage now.
 
 | One run each; the largest node's MiB | Quiet | Waves | Reading | Collections in a quiet minute |
 |---|---|---|---|---|
@@ -86,12 +86,15 @@ up to a goal of 21, and a quarter above what is live beyond that. A small networ
 | 170 of 50,000, the same | 46 | 61 | 61 | 2,428 |
 | **and with more room, and a longer burst** | **50** | **53** | **53** | **1,259** |
 | The same with a section as hot as the stand-in's hottest, 34 a second | 49 | 62 | 62 | |
-| **and with the limit, on later code that syncs less** | **49** | **54** | **54** | |
+| and with the limit, on later code that syncs less | 49 | 54 | 54 | |
+| **Now, with the collector eased again, and half the cores taken by other work** | **50** | **60** | **62** | |
 
 The mean node has 23 MiB of its own beside the shared program, where it had 20 when quiet. So fifty take about 1.2 GiB of a machine.
-With the connections and caches that were missing, the largest should have about 58 at 50,000 nodes (calculated). That is little to spare, and **it is no cap**.
+In the last run one node of 190 passed 57. The connections and caches that were missing would add up to 5 MiB (calculated), so at 50,000 nodes **a few in the hottest sections will probably miss the target**. Nothing caps the sum.
 
 - A reserve that was seated 8,500 boxes behind, in a section three times as hot, reached 63. Its peers' answers and the store's batch for one turn were 11 MB. Narrower windows for a sync would cure that, but slow it, and were not tried.
-- Three runs of the hot case shared their cores with other work of higher priority. There the waves put the sections behind, two never caught up, and the largest nodes had 58 to 62. At first we took that for a fault in the handover.
-  With the cores to itself, the run in the last row delivered everything, and its worst p99 in any 10 s was 3.9 s.
-- The later start of the collector's busy figures and of the store's growth was not measured in a section that takes thousands of messages a second.
+- Three more runs of the hot case had other work of higher priority on their cores, as we found only after the second. There the waves put the sections behind, two never caught up, and the largest nodes had 58 to 62. At first we took that for a fault in the handover.
+  With the cores to itself, the run that took 54 delivered everything, and its worst p99 in any 10 s was 3.9 s.
+- **We went too far first.** The rows of 53 and 54 let a large heap grow by only a quarter, and counted collections as quick only under a second apart, which a starved node's never are. In an overloaded hot section,
+  twice side by side with the old collector, that delivered half as much. Such runs are erratic, but CPU is scarcer than memory, so both went back. Collecting then took 17% of that section's CPU against the old 18%, for 70 MiB against 81.
+- The later start of the store's growth was not measured at thousands of messages a second.
