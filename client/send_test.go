@@ -472,9 +472,9 @@ func TestAnExpiredChainIsFetchedWhileTheMessageTravels(t *testing.T) {
 		members := w.members(alice())
 		c := w.connected(client.Config{Secret: alice()})
 		w.delivered(w.send(c, "catches up"), time.Minute)
-		const links = 10 * 4
+		const links = chain.PageLinks + 10 // more than a receipt brings
 		for range links {
-			time.Sleep(time.Hour / 4)
+			time.Sleep(10 * time.Hour / links)
 			w.grow(func(b *chaintest.Builder) { b.RenewAll() })
 		}
 		time.Sleep(2 * time.Minute) // for it to follow its own section
