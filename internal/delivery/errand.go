@@ -250,11 +250,7 @@ func (d *Desk) lacksTrail(e *errand, key chain.Ref) bool {
 func (d *Desk) receipt(e *errand, outcome *peer.Outcome, answer *peer.Answer) {
 	release := &peer.Release{Update: stream.Update{Stream: e.stream}}
 	release.Attestation = outcome.Receipt
-	proof := d.Atlas.Arrived(outcome.Links, answer.Trail)
-	news := proof != nil
-	if outcome.First {
-		release.Proof = proof // or each member would ask for it
-	}
+	news := len(outcome.Links) > 0 && d.Atlas.Learn(&chain.Proof{Links: outcome.Links, Trail: answer.Trail})
 	if !news && d.lacksTrail(e, outcome.Receipt.Key) {
 		d.Atlas.KeepTrail(answer.Trail)
 	}
@@ -289,9 +285,6 @@ func (d *Desk) Release(from quorum.PublicKey, m *peer.Release) {
 		return
 	}
 	if m.FromFarEnd() {
-		if m.Proof != nil && d.Atlas.Own().Roster.Has(from) {
-			d.Atlas.Learn(m.Proof)
-		}
 		d.Trust.Await(m.Attestation.Key, from, func() { d.release(m, nil) })
 	}
 }

@@ -75,14 +75,13 @@ func (d *Desk) record(arrival *relay.Arrival, m *peer.Parcel, proof *chain.Proof
 	m.Messages = nil // they are on disk now
 	size := arrival.Size()
 	d.recording += size
-	first := d.Atlas.Untold(a.Key.Prefix, chain.Ref{Generation: m.Knows.Generation + 1}) // before the round notes it
 	request := &round.Request{
 		Box: mail.Inbox, Stream: a.Stream, After: before, Position: a.Position, Evidence: a, Proof: proof,
 		Done: func(receipt *mail.Attestation, err error) {
 			d.recording -= size
 			switch {
 			case err == nil:
-				d.sendReceipt(arrival, m, &peer.Outcome{Receipt: receipt, First: first})
+				d.sendReceipt(arrival, m, receipt)
 			case d.serves(arrival.To) != nil && !errors.Is(err, mail.ErrConflict):
 				d.pass(arrival, m)
 			}
@@ -108,8 +107,8 @@ func (d *Desk) record(arrival *relay.Arrival, m *peer.Parcel, proof *chain.Proof
 	})
 }
 
-func (d *Desk) sendReceipt(arrival *relay.Arrival, m *peer.Parcel, outcome *peer.Outcome) {
-	source, receipt := m.Attestation.Key.Prefix, outcome.Receipt
+func (d *Desk) sendReceipt(arrival *relay.Arrival, m *peer.Parcel, receipt *mail.Attestation) {
+	source, outcome := m.Attestation.Key.Prefix, &peer.Outcome{Receipt: receipt}
 	var subject *chain.Ref
 	if arrival.Attempt == 0 && arrival.Fresh() {
 		if outcome.Links = d.Atlas.LinksSince(source, m.Knows, receipt.Key); len(outcome.Links) > 0 || m.WantsTrail {

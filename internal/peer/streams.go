@@ -141,18 +141,16 @@ func (m *Objection) Code(c *wire.Coder) {
 }
 
 // Release passes on a receipt or an acknowledgement, so that members may drop bodies.
+// It brings no links, since it may be only the sender that lacked them.
 type Release struct {
 	stream.Update
 	Hint quorum.Hint // for the receipt
-	// Proof is for the receipt's key, if its Outcome was the First. Otherwise it may be only the sender that lacked it.
-	Proof *chain.Proof
 }
 
 // Code implements the canonical encoding.
 func (m *Release) Code(c *wire.Coder) {
 	m.Update.Code(c)
 	m.Hint.Code(c)
-	wire.Optional(c, &m.Proof)
 }
 
 // Parcel travels in a Packet, from an outbox to the inbox.
@@ -177,14 +175,12 @@ func (m *Parcel) Code(c *wire.Coder) {
 type Outcome struct {
 	Receipt *mail.Attestation
 	Links   []chain.Link
-	First   bool // no mail has brought any of those links to the parcel's section before
 }
 
 // Code implements the canonical encoding.
 func (m *Outcome) Code(c *wire.Coder) {
 	wire.Optional(c, &m.Receipt)
 	wire.List(c, &m.Links, chain.PageLinks)
-	c.Bool(&m.First)
 }
 
 // MaxHops bounds a path. It allows for hops taken on an old view of the sections.

@@ -77,11 +77,7 @@ func (w *World) checkSent(n *Node, to quorum.PublicKey, message peer.Message) []
 	case *peer.Tell:
 		w.answered(n, askName(m.ID), m.Proof.Links, m)
 	case *peer.Propose:
-		w.checkHanded(n, to, m.Proofs...)
-	case *peer.Release:
-		if m.Proof != nil {
-			w.checkHanded(n, to, *m.Proof)
-		}
+		w.checkHanded(n, to, m)
 	case *peer.Packet:
 		switch body, _ := peer.DecodeAs[peer.Message](m.Body); body := body.(type) {
 		case *peer.Ask:
@@ -153,9 +149,9 @@ func (w *World) checkPushed(n *Node, parcel *peer.Parcel) {
 	}
 }
 
-func (w *World) checkHanded(n *Node, to quorum.PublicKey, proofs ...chain.Proof) {
-	for i := range proofs {
-		for _, parent := range w.ledger.parents(proofs[i].Links) {
+func (w *World) checkHanded(n *Node, to quorum.PublicKey, m *peer.Propose) {
+	for i := range m.Proofs {
+		for _, parent := range w.ledger.parents(m.Proofs[i].Links) {
 			if n.handed[handing{to, parent}] && !n.hostile {
 				w.fail(OnlyNew, "%v handed %v the link from %v twice", n, w.byKey[to], w.ledger.keys[parent].Ref)
 			}

@@ -69,10 +69,6 @@ func (w *World) linksFor(to *Node, message peer.Message) (links []chain.Link) {
 		return m.Proof.Links
 	case *peer.Linked:
 		return []chain.Link{m.Link}
-	case *peer.Release:
-		if m.Proof != nil {
-			return m.Proof.Links
-		}
 	case *peer.Propose:
 		for _, proof := range m.Proofs {
 			links = append(links, proof.Links...)
