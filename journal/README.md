@@ -31,6 +31,7 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 - [A silent third](silence.md)
 - [Asking the fastest quorum first, and how long to batch](quorum-first.md)
 - [A busy section](throughput.md)
+- [One hub for a section](hubs.md)
 - [Overload, and why it did not end by itself](overload.md)
 - [Whose mail fills the outboxes](allowance.md)
 - [Telling busy from broken](lag.md)
@@ -39,6 +40,7 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 ## The edges
 
 - [Transport, and the node's loop](transport.md)
+- [Datagrams beside the connection](datagrams.md)
 - [Storage](storage.md)
 - [Memory, and garbage](memory.md)
 - [The client](client.md)

@@ -65,7 +65,7 @@ The first measurement showed only 7%, because the simulator's applications still
 
 ### One coordinator for a whole section
 
-This was calculated and not built. With all of a section's 16 requests a second at its most central member, 150 ms would gather 3.4 of them where it now gathers 1.7,
+This was calculated and turned down, and [built later](hubs.md). With all of a section's 16 requests a second at its most central member, 150 ms would gather 3.4 of them where it now gathers 1.7,
 and on the three sites of `steady.json` p99 would be no worse. That is about a third of all the CPU of a full machine. But where no site is central it adds a
 round trip to every message, and one node would carry all that three do now. Among 1,000 machines of 50 nodes some would hold six or seven such hubs, and a path crosses
 seven sections, so the fullest machines would set everyone's p99.
