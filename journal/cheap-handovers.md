@@ -68,7 +68,7 @@ session of `repair`, and the rules for taking a box and for activating are uncha
 
 A session's claims could be dropped in two ways, on its peer's showing a dead branch and by starting afresh. Both are harmless when a peer speaks for itself, but other members' word
 rests on the inventory, so its claims are *binding*. For the same reason a leaf may not list a box twice. `TestALeaderCannotHideMailFromAMember` has seven ways of failing a member, and three planted bugs are caught by it.
-The dead branch has no test.
+`TestALeaderCannotCancelItsInventoryWithADeadBranch` has the dead branch: without the rule, the member activates without the message.
 
 The longest extra wait in `BenchmarkHandoverPause` (100 streams, three handovers) fell from 2.9 round trips to 1.0. Over ten handovers the old code once took 42, which we did not look into.
 

@@ -17,7 +17,12 @@ import (
 // the leader too if told so. The victim can compare with nobody, and spoil sees all else that it is sent.
 func missedMail(t *testing.T, leaderHolds bool, spoil func(peer.Message) bool) (w *network, victim *node) {
 	w = newNetwork(t, 0)
-	key, s := w.status(w.nodes[0]).Key, w.writer(0)
+	return w, w.missNext(w.writer(0), leaderHolds, spoil)
+}
+
+// missNext does that with the next message of a stream.
+func (w *network) missNext(s writer, leaderHolds bool, spoil func(peer.Message) bool) (victim *node) {
+	key := w.status(w.nodes[0]).Key
 	config := agreement.Config{Generation: key.Generation, Roster: key.Roster}
 	first := slices.IndexFunc(w.nodes, func(n *node) bool { return n.Key == key.Roster[config.Leader(0)] })
 	leader, victim, holders := w.nodes[first], w.nodes[(first+1)%seats], []*node{w.nodes[(first+2)%seats], w.nodes[(first+3)%seats]}
@@ -32,7 +37,7 @@ func missedMail(t *testing.T, leaderHolds bool, spoil func(peer.Message) bool) (
 		w.tell(n, victim.Key, &peer.Propose{Key: key.Ref(w.Network), Items: []peer.Item{item}})
 	}
 	w.turn(holders[0], core.Leave{})
-	return w, victim
+	return victim
 }
 
 func TestAHandoverNeedsNoComparingInPairs(t *testing.T) {
@@ -97,5 +102,34 @@ func TestALeaderCannotHideMailFromAMember(t *testing.T) {
 				t.Errorf("free to compare, the member is %s", status.Stage)
 			}
 		})
+	}
+}
+
+// A peer that shows a dead branch is excused from its own claim. But the holders' excesses leave out
+// what the inventory lists, so a leader that was excused would take their word away with its own.
+func TestALeaderCannotCancelItsInventoryWithADeadBranch(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0)
+	s := w.writer(0)
+	cheat := s
+	id := w.call(w.nodes[0], call.Send{Messages: s.write(1, 1)})
+	if w.run(5 * time.Second); w.outcome(id) != nil { // and it is released, so that a rival marks no fork
+		t.Fatal(w.outcome(id))
+	}
+	dead, shown := cheat.write(1, 2), false
+	victim := w.missNext(s, true, func(m peer.Message) bool {
+		if piece, ok := m.(*peer.Piece); ok {
+			piece.Messages, shown = dead, true
+		}
+		return true
+	})
+	w.run(15 * time.Second)
+	if status := w.status(victim); !shown || status.Stage != call.CatchingUp {
+		t.Fatalf("the member is %s of %v, with %d bytes (shown the branch: %v)", status.Stage, status.Ref, status.Bytes, shown)
+	}
+	w.pass = nil
+	w.run(10 * time.Second)
+	if status := w.status(victim); status.Stage != call.Member || status.Bytes < 1000 {
+		t.Errorf("free to compare, the member is %s with %d bytes", status.Stage, status.Bytes)
 	}
 }
