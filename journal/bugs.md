@@ -199,3 +199,15 @@ With that change the seed's frames are the same up to the first revival, which n
   Slack now goes only to a first attempt and a first hop (`TestLingeringLeavesTimeToGetPastAttackers`). Silent members still cost more time with a linger than without.
 - **An inventory was a way round the allowance.** A key's first leader could offer one at any time, and members fetched all its outboxes. They now give it up
   once the account for syncs is spent, and compare in pairs if there is a handover (`TestALeadersInventoryIsNoWayRoundTheAllowance`).
+
+## The last node of a network left with the mail
+
+Seed 7391, the only failure of 10,000 at ba76291, ended with a key whose one member had gone. **Delivered mail was lost to the network.** It was still on that node's disk,
+but the node had reported a clean leave, which tells an operator that the disk may go. We suspected the new handover and heartbeats, which had only given the seed another run.
+
+The rule was as old as the protocol: the last node of a whole network left at once, since there was "nobody to hand over to". Here the only anchor was cut off for longer than a key's lifetime, so
+no newcomer could get a checkpoint, and one member after another left while the newcomers waited outside. No script had the last node leave, and seeds seldom do: they ask a node to leave only
+while plenty are running, though they count newcomers among those.
+
+The exception is gone. The last node serves on until a newcomer has been seated and has activated, as any leaver does. If none comes in two minutes, the process exits with an error and keeps its seat.
+In the seed the anchor returns, the newcomers get in, and the node hands over to seven of them (`TestTheLastNodeOfANetworkWaitsForAnHeir`).

@@ -72,7 +72,7 @@ func (a *app) runNode(ctx context.Context, config node.Config, supervised bool) 
 	case errors.Is(err, store.ErrLocked):
 		return fail(exitFailure, err, "stop that node, or give this one another --dir")
 	case errors.Is(err, node.ErrNotLeft):
-		return fail(exitFailure, err, "the section will evict this node once it has a quorum; if it has none, start the node again to help it")
+		return fail(exitFailure, err, "the section will evict this node once it has a quorum; if it has none, or this is the network's last node, start the node again")
 	case errors.Is(err, fs.ErrPermission), errors.Is(err, syscall.ENOSPC):
 		return fail(exitFailure, err, "run `lanternet doctor --dir %s`", config.Dir)
 	default:

@@ -35,7 +35,8 @@ type departure struct {
 // Left reports whether the node has handed over and may exit.
 func (m *Membership) Left() bool { return m.left }
 
-// Depart gives up the node's place for good.
+// Depart gives up the node's place for good. The last node of a network waits for
+// a newcomer to take over, since it has the only copy of the mail and of the chain.
 func (m *Membership) Depart() {
 	if !m.leaving {
 		m.leaving, m.resigned = true, m.env.Now
@@ -44,8 +45,8 @@ func (m *Membership) Depart() {
 	m.env.Set(&m.farewell, leaveEvery, m.Depart)
 	t := m.term
 	switch {
-	case !m.Placed || (t.Census != nil && len(t.Nodes()) == 1 && t.Prefix.Len() == 0 && m.atlas.Settled()):
-		m.left = true // there is nobody to hand over to
+	case !m.Placed:
+		m.left = true // there is nothing to hand over
 	case m.atlas.Settled():
 		leave := &peer.Leave{Node: m.env.Self.Key, Urgent: m.env.Now.Sub(m.resigned) >= urgentAfter}
 		leave.Signature = m.env.Sign(leave.Digest(m.env.Net, m.Address))
