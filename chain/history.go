@@ -185,6 +185,7 @@ func (v *Verifier) Prune(cutoff time.Time) {
 
 // forget drops a key, and its link if it has one.
 func (v *Verifier) forget(key Trusted, link *Link) {
+	v.traced = nil
 	for _, s := range []shelf{keyShelf, linkShelf, supersededShelf} {
 		v.archive.drop(s, key.Ref.ID)
 	}

@@ -12,6 +12,9 @@ import (
 // merge with a sibling, and one more above it, without another round trip.
 const scopeMargin = 2
 
+// maxTraced keys have their parents remembered, which covers two long chains in about 200 KB.
+const maxTraced = 1024
+
 // Known describes what v holds around a prefix. If a prover answers with
 // Proof.Widen, ask again with Known(*Widen).
 func (v *Verifier) Known(around address.Prefix) Known {
@@ -54,11 +57,10 @@ func (v *Verifier) Prove(target Ref, known Known) (Proof, bool) {
 	if slices.Contains(known.Heads, target) || slices.ContainsFunc(known.Heads, ahead) {
 		return Proof{}, true
 	}
-	key, ok := v.Lookup(target.ID)
-	if !ok || key.Ref != target {
+	if key, ok := v.Lookup(target.ID); !ok || key.Ref != target {
 		return Proof{}, false
 	}
-	lacking, scope, complete := v.lacking(key, known)
+	lacking, scope, complete := v.lacking(target, known)
 	if scope != known.Scope {
 		return Proof{Widen: &scope}, true
 	}
@@ -79,33 +81,54 @@ type descent struct {
 
 // lacking walks back from a key to those that the receiver holds, which the
 // first key always is. It also returns the scope that the walk turned out to need.
-func (v *Verifier) lacking(key Trusted, known Known) (lacking []descent, scope address.Prefix, complete bool) {
+func (v *Verifier) lacking(key Ref, known Known) (lacking []descent, scope address.Prefix, complete bool) {
 	seen := make(map[Ref]bool, len(known.Heads)+len(known.Tips))
 	for _, ref := range slices.Concat(known.Heads, known.Tips) {
 		seen[ref] = true
 	}
 	scope, complete = known.Scope, true
-	for stack := []Trusted{key}; len(stack) > 0; {
+	for stack := []Ref{key}; len(stack) > 0; {
 		key, stack = stack[len(stack)-1], stack[:len(stack)-1]
-		if seen[key.Ref] {
+		if seen[key] {
 			continue
 		}
-		seen[key.Ref] = true
+		seen[key] = true
 		if !known.describes(key.Prefix) {
 			for !scope.Overlaps(key.Prefix) {
 				scope = scope.Parent()
 			}
 			continue
 		}
-		parents, ok := v.Parents(key.Key)
+		parents, ok := v.trace(key)
 		complete = complete && ok
-		d := descent{child: key.Ref}
-		for _, parent := range parents {
-			d.parents = append(d.parents, parent.Ref)
-		}
-		lacking, stack = append(lacking, d), append(stack, parents...)
+		lacking, stack = append(lacking, descent{key, parents}), append(stack, parents...)
 	}
 	return lacking, scope, complete
+}
+
+// trace is Parents by reference. Every page of a long chain is found by walking
+// back over all the later ones, so it remembers what it has read.
+func (v *Verifier) trace(child Ref) ([]Ref, bool) {
+	if refs, ok := v.traced[child.ID]; ok {
+		return refs, true
+	}
+	key, ok := v.Lookup(child.ID)
+	if !ok {
+		return nil, false
+	}
+	parents, ok := v.Parents(key.Key)
+	if !ok {
+		return nil, false
+	}
+	refs := make([]Ref, len(parents))
+	for i, parent := range parents {
+		refs[i] = parent.Ref
+	}
+	if v.traced == nil || len(v.traced) == maxTraced {
+		v.traced = map[quorum.Hash][]Ref{}
+	}
+	v.traced[child.ID] = refs
+	return refs, true
 }
 
 // describes reports whether k says what its sender holds under a prefix.

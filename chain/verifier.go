@@ -69,6 +69,8 @@ type Verifier struct {
 	confirmed []Ref // keys known to be genuine whose links are still to come
 
 	goodVouches map[quorum.Hash]bool // by the hash of their whole encoding
+
+	traced map[quorum.Hash][]Ref // the parents of some keys, all of which the archive holds
 }
 
 // NewVerifier restores a verifier from its archive. With an empty one it trusts the first key alone.
