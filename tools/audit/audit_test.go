@@ -31,6 +31,16 @@ func last(r *record) *sent {
 	return &r.Sent[slices.IndexFunc(r.Sent, func(s sent) bool { return s.Receipt == latest.Receipt })]
 }
 
+// loneLink returns a key with one member, and a link from it that is jointly signed under the plain sum, which is that member's key.
+func loneLink(r *record, birth time.Duration) (key, link) {
+	secret := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	k := key{Prefix: "*", Generation: 1 << 20, Birth: r.Roots[0].Birth, Roster: []hash{hash(secret[32:])}}
+	l := link{Parent: network(r.Network).id(&k), Kind: renew, Birth: k.Birth.Add(birth)}
+	digest := network(r.Network).statement(&l)
+	l.Certificate = certificate{Signers: 1, Joint: true, Signatures: [][64]byte{[64]byte(ed25519.Sign(secret, digest[:]))}}
+	return k, l
+}
+
 func TestPlantedFaultsAreCaught(t *testing.T) {
 	for name, c := range map[string]struct {
 		plant func(r *record)
@@ -107,6 +117,15 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 			forged.Link.Certificate.Key = &r.Roots[0].Roster[0]
 			r.Steps = append(r.Steps, forged)
 		}, []promise{chained}},
+		"a link under the plain sum": {func(r *record) {
+			k, l := loneLink(r, time.Second)
+			r.Roots, r.Steps = append(r.Roots, k), append(r.Steps, step{l})
+		}, []promise{chained}},
+		"evidence under the plain sum": {func(r *record) {
+			k, first := loneLink(r, time.Second)
+			_, second := loneLink(r, time.Minute)
+			r.Forks = append(r.Forks, fork{k, [2]link{first, second}})
+		}, []promise{reported}},
 		"trusted key without a chain": {func(r *record) {
 			r.Heads[0].ID[0]++
 		}, []promise{chained}},

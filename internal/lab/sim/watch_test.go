@@ -62,11 +62,14 @@ func TestAMemberThatHangsIsReportedByAllTheHonest(t *testing.T) {
 	members := movable(w, w.Members(first("*")))
 	w.Attack(attack.Silent, members[:5]...)
 	w.Run(time.Minute)
-	hung, start := members[5:8], w.Now() // which leaves a bare quorum; the last to be found may be spared for two minutes
+	hung, start := members[5:8], w.Now() // too many to be spared, and they leave a bare quorum
 	w.Pause(hung...)
-	w.Await("the eviction", 6*w.Network.Params.Silence, func() bool {
-		return !slices.ContainsFunc(w.Members(first("*")), func(n *sim.Node) bool { return slices.Contains(hung, n) })
-	})
+	seated := func() int {
+		return len(slices.DeleteFunc(w.Members(first("*")), func(n *sim.Node) bool { return !slices.Contains(hung, n) }))
+	}
+	w.Await("an eviction", 3*w.Network.Params.Silence, func() bool { return seated() < len(hung) })
+	// One that was found too late for that handover may be spared for two minutes under the next key.
+	w.Await("the last eviction", 6*w.Network.Params.Silence-w.Now().Sub(start), func() bool { return seated() == 0 })
 	took := w.Now().Sub(start)
 	if t.Logf("it took %v", took); took < w.Network.Params.Silence || len(w.Members(first("*"))) != 22 {
 		t.Errorf("%d members are left", len(w.Members(first("*"))))
