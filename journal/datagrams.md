@@ -37,4 +37,5 @@ with [hubs](hubs.md). From the table it should be about 6% of a core there (calc
 - **The stand-in flatters it.** Its links carry packets of 60,000 bytes, so nearly all proposals fit. At 1,500 bytes it is mostly votes and receipts.
 - The last datagram of a burst, if it is lost, waits up to 3 s, where TCP would resend within a few hundred milliseconds. It has not been tried on a lossy network.
 - A stranger can fill the one UDP socket, and so delay frames by up to 5 s in every 35.
+- A node that is bound to a second address of its machine gets none, since datagrams go to where its connections come from. That includes the lab's runs on one machine, which therefore test only the fallback.
 - Frames can now overtake each other, which the protocol always allowed and the simulator always did.

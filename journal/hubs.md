@@ -55,5 +55,13 @@ An expired key cannot sign a receipt, so the fetch now starts with the message. 
 
 ## Left
 
-**One core still collapses.** It carries the quiet stretch at 71 to 77% busy. Once a wave fills it, waits pass the clients' patience, 100 coordinators become 500 within 10 s, and nothing is delivered from then on.
-A lower rate would hardly help, since a hub's rounds are nearly as many at half the load.
+**Full machines still collapse.** One core carries the quiet stretch at 71 to 77% busy. Once a wave fills it, waits pass the clients' patience, 100 coordinators become 500 within 10 s, and nothing is delivered from then on.
+A lower rate would hardly help, since a hub's rounds are nearly as many at half the load. [50,000 nodes](../docs/scale.md#how-50000-nodes-fell) went the same way when their evictions began.
+
+We had expected the partition's heal to be what tipped that run, since it was the peak on 300 machines, and so did nothing more about evictions. And minutes before it we took links out of releases, for the sake of P5,
+having tried that only on 2,270 nodes with no loss of machines. None of these has been tried:
+
+- **Let the question and its answer ride** on the votes and proposals that a hub exchanges anyway. A new key would then cost a section no frames, and P5 would stay exact.
+- **Spread evictions over minutes**, and by how many keys are changing elsewhere, which every hub can see. Sections with three dead members still hurry all at once.
+- **Chase nothing under heavy lag.** In the collapse there were 29 million chases, for 2.5 million detours that could only add to the queues.
+- **A simulator in which computing takes time.** Every collapse so far was found on real machines, at minutes and core-hours for each guess.

@@ -149,13 +149,15 @@ def draw(runs, real, model):
     plot = Plot("Checks a second in the whole network", powers(0, 9))
     plot.measured("signatures, simulated", blue, simulated(lambda r: r["PerMessage"]["Checks"] * RATE * r["Nodes"]))
     plot.calculated("signatures, model", blue, lambda n: model.checks(n) * RATE * n)
+    plot.measured("links, real", orange, machines("links_a_second"))
     plot.calculated("links, model", orange, lambda n: model.links(n) * RATE * n)
     plot.calculated("links, if all were attached", grey, lambda n: EVERY_LINK * RATE * n)
     plot.save("checks.svg")
 
     if machines("cpu_ms"):
         plot = Plot("Milliseconds of CPU for each message, over all nodes", [0, 20, 40, 60, 80], log=False)
-        plot.measured("real machines", green, machines("cpu_ms"))
+        plot.measured("real machines, an early build", green, machines("cpu_ms", [False]))
+        plot.measured("lingering 150 ms, with hubs", grey, machines("cpu_ms", [True]))
         plot.save("cpu.svg")
 
 
