@@ -140,6 +140,16 @@ But its fellows know all those keys, and a newcomer simply inherits them. Now a 
 That is `sim measure --nodes 1500 --links 400 --stale 0.02 --warm 0s --span 20s`, for each message, and links are those that nodes took in. Stale applications still fetch their chains, and so does a section
 in which two thirds are stale. [That has become cheaper](joint-certificates.md#the-target-is-met-narrowly).
 
+## Serving a long chain
+
+`stale.json` failed on 14 cores that it shared with another run: they were full for 160 s, and then it recovered by itself. In 4 s of profile, 36% of the CPU went to building pages of links, and 29% just to
+finding them. For each page the prover walks back from the head to what the asker holds, reading and decoding every key from the store.
+
+Our first guess was the pages that members build for a wide question and then drop. But under congestion few packets go wide, so we left that. Instead the prover now remembers the parents of up to 1,024 keys. The first page of
+400 links took 929 reads every time, and now takes about 130 once the chain has been walked (calculated; its test allows 256). What is sent has not changed.
+
+The next run passed, with the cores full for about 10 s. But it had 18 to itself, so it does not show what the fix was worth. A fetch still asks again after 1.5 to 3.5 s whatever the lag, which probably fed the overload.
+
 ## Tracing the repeats
 
 Nodes count the links that they already had, which came to between 0.06% and 4%, and nothing failed on them. We logged where each had come from the first time.
