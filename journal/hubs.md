@@ -24,14 +24,14 @@ These are the stand-in's quiet stretch on 25 machines, one run each. The machine
 
 | Build | Cores | Requests in a round | Frames a message | p99 ms | CPU ms | |
 |---|---|---|---|---|---|---|
-| Before (24797bc) | 3 | about 1.4 | 67 | 843 | 38 | passed |
+| Before (24797bc) | 3 | | about 67 | 843 | 38 | passed |
 | Hubs | 1 | 2.0 | 56 | 1,100 to 1,600 | 22 to 27 | collapsed at 130 s, with no fault |
 | And patience | 1 | 3.2 | 34 | 1,963 | 29 | collapsed in the waves |
 | The same, nearly (f8d99b0) | 2 | 3.6 | 31 | 843 | 17 | passed |
 
 ## Scatter
 
-The first hubs did a third of what we expected, and a log of who coordinated what showed why: sections had up to ten coordinators. On a machine that is 70% busy a process
+The first hubs did much less than we expected, and a log of who coordinated what showed why: sections had up to ten coordinators. On a machine that is 70% busy a process
 often stalls for 60 ms, and everything was built to suspect a node by then. Relays passed it over, and never came back, since a node that is given nothing cannot show that it is well. Clients asked four members
 about a late message, and left the hub for a minute. Each stray parcel is then a round of its own, which makes the machines busier.
 
@@ -49,16 +49,16 @@ An expired key cannot sign a receipt, so the fetch now starts with the message. 
 ## Wrong guesses
 
 - **That a busy hub should shed its senders.** The first reach included the member's lag. But a hub's work falls as its rounds grow, and what it sheds comes back to its machine as other members' rounds.
-- That relays and clients already agreed on the first near seat. A relay kept whichever node had served it first, so even on an idle machine half the sections had two coordinators. Taking that
+- That relays and clients already agreed on the first near seat. A relay kept whichever node had served it first, so even on an idle machine two sections of four had two coordinators. Taking that
   preference away for all nodes made silent members cost 3.2 times a healthy wait, and failed their test, so it is gone only where nodes linger.
-- That fewer frames would be enough for one core. With half the frames, checks and copies are most of the cost, and no profile entry is over an eighth.
+- That fewer frames would be enough for one core. With half the frames, checks and copies are most of the cost, and no one part is over a seventh.
 
 ## Left
 
 **Full machines still collapse.** One core carries the quiet stretch at 71 to 77% busy. Once a wave fills it, waits pass the clients' patience, 100 coordinators become 500 within 10 s, and nothing is delivered from then on.
 A lower rate would hardly help, since a hub's rounds are nearly as many at half the load. [50,000 nodes](../docs/scale.md#how-50000-nodes-fell) went the same way when their evictions began.
 
-We had expected the partition's heal to be what tipped that run, since it was the peak on 300 machines, and so did nothing more about evictions. And minutes before it we took links out of releases, for the sake of P5,
+We had expected the partition's heal to be what tipped that run, since it was the peak on 300 machines, and so did nothing more about evictions. And shortly before it we took links out of releases, for the sake of P5,
 having tried that only on 2,270 nodes with no loss of machines. None of these has been tried:
 
 - **Let the question and its answer ride** on the votes and proposals that a hub exchanges anyway. A new key would then cost a section no frames, and P5 would stay exact.
