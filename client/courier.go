@@ -254,8 +254,8 @@ func (k *courier) setRoute(m *member) {
 	}
 	if k.route = nil; m != nil {
 		k.route = &route{member: m, checked: time.Now()}
-		if k.failures == 0 {
-			k.route.slack = k.c.section.slack(m)
+		if k.failures == 0 && k.c.section.lingers(m) {
+			k.route.slack = hubSlack
 		}
 		k.route.ctx, k.route.hangUp = context.WithCancel(k.c.ctx)
 	}
@@ -382,7 +382,7 @@ func (k *courier) attested(r *route, f *offer, box mail.Box, answer call.Deliver
 func (k *courier) progress() {
 	for m, reason := range k.passed {
 		// If others kept it waiting too, it was probably an outage, and a hub must not lose its senders for that.
-		outage := len(k.passed) > 1 && errors.Is(reason, errWaited) && k.c.section.slack(m) > 0
+		outage := len(k.passed) > 1 && errors.Is(reason, errWaited) && k.c.section.lingers(m)
 		if k.refusal == nil && !errors.Is(reason, errBenched) && !outage {
 			k.c.section.bench(m, reason)
 		}

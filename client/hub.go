@@ -49,13 +49,10 @@ func (s *section) hub(nearest *member, ruledOut func(*member) bool) *member {
 	return best
 }
 
-func (s *section) slack(m *member) time.Duration {
+func (s *section) lingers(m *member) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if m.pace.Lingers {
-		return hubSlack
-	}
-	return 0
+	return m.pace.Lingers
 }
 
 // look pings the first member at each distance, and those of the first seats whose distance is unknown.

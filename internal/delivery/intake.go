@@ -34,10 +34,11 @@ func (d *Desk) welcomes() bool {
 	}
 	d.count()
 	in := &d.intake
-	if d.Env.Linger > 0 && in.waiting < hubBacklog && leastShare*d.throttle.carried >= in.waiting {
-		return true
+	backlog := int(in.cleared)
+	if d.Env.Linger > 0 {
+		backlog = max(backlog, hubBacklog)
 	}
-	return in.waiting < leastBacklog || (in.waiting < int(in.cleared) && leastShare*d.throttle.carried >= in.waiting)
+	return in.waiting < leastBacklog || (in.waiting < backlog && leastShare*d.throttle.carried >= in.waiting)
 }
 
 func (d *Desk) count() {
