@@ -67,7 +67,11 @@ type Config struct {
 	// Beside is a client whose trusted keys and knowledge of members this one uses, and keeps none of
 	// its own. It must stay open, and the two addresses must agree in more bits than their section will ever have.
 	Beside *Client
-	Log    *slog.Logger
+	// Ended is told of messages that have ended, in order for each recipient, before the client forgets
+	// them. So an application that saves receipts here loses none in a crash, though it may be told
+	// of some again after one. It may run before Open returns, and must not call the client.
+	Ended func([]Outcome)
+	Log   *slog.Logger
 }
 
 // Client acts for one identity. It is safe for concurrent use, and has no goroutine while idle.

@@ -25,6 +25,7 @@ const dossierVersion = 1
 type Dossier struct {
 	Network quorum.Hash
 	Receipt *mail.Receipt
+	Opening *Opening // of the receipt's message; without it, nothing ties the receipt to a payload
 	Fork    *chain.Fork
 	Pages   []chain.Proof
 	Made    time.Time // when the checkpoint's key was live
@@ -42,6 +43,7 @@ type Finding struct {
 func (d *Dossier) code(c *wire.Coder) {
 	c.Time(&d.Made)
 	wire.Optional(c, &d.Receipt)
+	wire.Optional(c, &d.Opening)
 	wire.Optional(c, &d.Fork)
 	c.Require((d.Receipt == nil) != (d.Fork == nil), "want one receipt or one fork")
 	wire.List(c, &d.Pages, math.MaxInt)

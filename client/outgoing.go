@@ -209,6 +209,13 @@ func (o *outgoing) abandon(reason error) {
 
 // release ends the first n messages, and saves that along with the stream's head.
 func (o *outgoing) release(n int, head write) {
+	if ended := o.c.config.Ended; ended != nil {
+		outcomes := make([]Outcome, n)
+		for i, s := range o.queue[:n] {
+			outcomes[i] = Outcome{s.Message, s.delivery, s.err}
+		}
+		ended(outcomes)
+	}
 	writes := []write{head}
 	for _, s := range o.queue[:n] {
 		writes = append(writes, write{key: messageKey(o.stream.Recipient, s.Position.Number)})

@@ -3,10 +3,14 @@ package client
 import (
 	"bytes"
 	"crypto/ecdh"
+	"crypto/hmac"
 	"crypto/hpke"
+	"crypto/sha256"
 	"crypto/sha512"
 	"fmt"
+	"slices"
 
+	circl "github.com/cloudflare/circl/hpke"
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
 	"github.com/lanternet/lanternet/chain"
@@ -45,13 +49,43 @@ func sealInfo(n *chain.Network, stream mail.Stream, after mail.Position) []byte 
 	return digest[:]
 }
 
-func seal(n *chain.Network, to Identity, stream mail.Stream, after mail.Position, plaintext []byte) ([]byte, error) {
-	key, err := sealingKey(to)
+// seal encrypts a message so that its sender can later show what it holds: see Opening.
+func seal(n *chain.Network, sender *quorum.Secret, to Identity, stream mail.Stream, after mail.Position, plaintext []byte) ([]byte, error) {
+	info := sealInfo(n, stream, after)
+	return sealWith(sealSeed(sender, info, plaintext), to, info, plaintext)
+}
+
+// sealSeed stands in for HPKE's randomness. It is secret, and differs for each message and each content.
+func sealSeed(sender *quorum.Secret, info, plaintext []byte) quorum.Hash {
+	key := sender.Seed()
+	mac := hmac.New(sha256.New, key[:])
+	mac.Write([]byte("lanternet/1/seal-seed"))
+	mac.Write(info)
+	mac.Write(plaintext)
+	return quorum.Hash(mac.Sum(nil))
+}
+
+// sealWith derives the ephemeral key from a seed, which the standard library's HPKE does not allow.
+func sealWith(seed quorum.Hash, to Identity, info, plaintext []byte) ([]byte, error) {
+	recipient, err := sealingKey(to)
 	if err != nil {
 		return nil, err
 	}
-	sealed, err := hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES128GCM(), sealInfo(n, stream, after), plaintext)
-	return append([]byte(sealMark), sealed...), err
+	const kem = circl.KEM_X25519_HKDF_SHA256
+	key, err := kem.Scheme().UnmarshalBinaryPublicKey(recipient.Bytes())
+	if err != nil {
+		return nil, err
+	}
+	sender, err := circl.NewSuite(kem, circl.KDF_HKDF_SHA256, circl.AEAD_AES128GCM).NewSender(key, info)
+	if err != nil {
+		return nil, err
+	}
+	encapsulated, sealer, err := sender.Setup(bytes.NewReader(seed[:]))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrIdentity, err)
+	}
+	ciphertext, err := sealer.Seal(plaintext, nil)
+	return slices.Concat([]byte(sealMark), encapsulated, ciphertext), err
 }
 
 // unseal returns m's plaintext, or its payload as it is if that was not encrypted to key.

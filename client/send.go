@@ -51,6 +51,13 @@ type Delivery struct {
 	Links, ProofBytes int
 }
 
+// Outcome is how a message ended: what Sending.Delivered returns for it.
+type Outcome struct {
+	Message  mail.Message
+	Delivery Delivery
+	Err      error
+}
+
 // Send signs a message and queues it behind the earlier ones for the same
 // recipient. It waits only if very many are queued. The message is saved before
 // any node sees it, and Pending and Sent say after a crash whether it was.
@@ -72,7 +79,7 @@ func (c *Client) Send(ctx context.Context, to Identity, payload []byte) (*Sendin
 			if c.config.Raw {
 				return bytes.Clone(payload), nil
 			}
-			return seal(c.network, to, stream, after, payload)
+			return seal(c.network, c.config.Secret, to, stream, after, payload)
 		})
 		if !errors.Is(err, errAbandoned) {
 			return sending, err

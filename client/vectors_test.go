@@ -13,7 +13,7 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// Encryption is random, so these vectors were written once, and are only ever checked.
+// Encryption may be random, so these vectors were written once, and are only ever checked.
 func TestVectors(t *testing.T) {
 	var vectors struct {
 		Network    quorum.Hash `json:"network_id"`

@@ -114,7 +114,11 @@ func (s *sendRun) payload(words []string) ([]byte, error) {
 	if len(words) > 0 {
 		return []byte(strings.Join(words, " ")), nil
 	}
-	return io.ReadAll(io.LimitReader(s.stdin, mail.MaxPayload+1))
+	payload, err := io.ReadAll(io.LimitReader(s.stdin, mail.MaxPayload+1))
+	if len(payload) > mail.MaxPayload { // the rest was not read, so the size is not known
+		return nil, refusal(mail.ErrTooLarge)
+	}
+	return payload, err
 }
 
 func (s *sendRun) eachLine(yield func([]byte, error) bool) {
@@ -135,8 +139,9 @@ func (s *sendRun) eachLine(yield func([]byte, error) bool) {
 // started is a message that was handed to the client, or why it was not.
 type started struct {
 	*client.Sending
-	at  time.Time
-	err error
+	payload []byte // kept for a receipt file only
+	at      time.Time
+	err     error
 }
 
 func (s *sendRun) run(cmd *cobra.Command, args []string, payloads iter.Seq2[[]byte, error], write func(*sendResult, io.Writer)) (err error) {
@@ -201,6 +206,9 @@ func (s *sendRun) feed(ctx context.Context, c *client.Client, to client.Identity
 	}
 	for payload, err := range payloads {
 		next := started{at: time.Now(), err: err}
+		if s.receiptFile != "" {
+			next.payload = payload
+		}
 		if err == nil {
 			next.Sending, next.err = c.Send(ctx, to, payload)
 		}
@@ -251,7 +259,8 @@ func (s *sendRun) await(ctx context.Context, c *client.Client, m started, write 
 	if err = errors.Join(err, s.print(result, func(w io.Writer) { write(result, w) })); err != nil || s.receiptFile == "" {
 		return err
 	}
-	if err := s.saveDossier(ctx, c, &client.Dossier{Receipt: &delivery.Receipt}, s.receiptFile); err != nil {
+	dossier := &client.Dossier{Receipt: &delivery.Receipt, Opening: c.Opening(&m.Message, m.payload)}
+	if err := s.saveDossier(ctx, c, dossier, s.receiptFile); err != nil {
 		return fail(exitFailure, err, "the message was delivered all the same, so do not send it again")
 	}
 	return nil

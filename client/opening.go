@@ -1,0 +1,68 @@
+package client
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// Opening ties a receipt to what the sender wrote. A receipt names only the hash of a message, which
+// covers its place in the stream and its ciphertext. With an Opening, anyone who has the content can
+// encrypt it again and arrive at that hash, which also shows that the recipient's key opens it.
+//
+// It gives away this one message to the nodes that stored it, and to whoever can guess it.
+type Opening struct {
+	After mail.Position // of the message before
+	Seed  *quorum.Hash  // of the encryption; nil if the message was sent raw
+}
+
+// Code implements the canonical encoding.
+func (o *Opening) Code(c *wire.Coder) {
+	o.After.Code(c)
+	wire.Optional(c, &o.Seed)
+}
+
+// NewOpening returns the opening of a message, given its sender's key and what that passed to Send.
+func NewOpening(n *chain.Network, sender *quorum.Secret, m *mail.Message, content []byte) *Opening {
+	if bytes.Equal(m.Payload, content) {
+		return &Opening{After: m.After}
+	}
+	return &Opening{m.After, new(sealSeed(sender, sealInfo(n, m.Stream, m.After), content))}
+}
+
+// Opening is NewOpening for a message of this client.
+func (c *Client) Opening(m *mail.Message, content []byte) *Opening {
+	return NewOpening(c.network, c.config.Secret, m, content)
+}
+
+// IsTo checks that d is a receipt for a message to an identity. It means nothing unless Verify succeeds too.
+func (d *Dossier) IsTo(to Identity) error {
+	if d.Receipt == nil || d.Receipt.Attestation.Stream.Recipient != to.Address() {
+		return fmt.Errorf("%w: it is not a receipt for a message to %v", chain.ErrInvalid, to)
+	}
+	return nil
+}
+
+// Shows checks that d is a receipt for this very content, sent to this very identity.
+// It means nothing unless Verify succeeds too.
+func (d *Dossier) Shows(n *chain.Network, to Identity, content []byte) (err error) {
+	if err := d.IsTo(to); err != nil {
+		return err
+	}
+	if d.Opening == nil {
+		return fmt.Errorf("%w: it does not say what the message held", chain.ErrInvalid)
+	}
+	stream, after, payload := d.Receipt.Attestation.Stream, d.Opening.After, content
+	if seed := d.Opening.Seed; seed != nil {
+		payload, err = sealWith(*seed, to, sealInfo(n, stream, after), content)
+	}
+	if err != nil || after.Next(n, stream, sha256.Sum256(payload)) != d.Receipt.Message {
+		return fmt.Errorf("%w: it is a receipt for other content", chain.ErrInvalid)
+	}
+	return nil
+}

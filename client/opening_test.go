@@ -1,0 +1,59 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+func TestAnOpeningShowsOneContentToOneRecipient(t *testing.T) {
+	n, alice, bob := &chain.Network{}, quorum.GenerateSecret(), quorum.GenerateSecret()
+	to, content := IdentityOf(bob), []byte("I owe you 10")
+	stream, after := mail.Stream{Sender: alice.Public(), Recipient: to.Address()}, mail.Position{Number: 7, Hash: quorum.Hash{7}}
+	sealed, err := seal(n, alice, to, stream, after, content)
+	if err != nil {
+		t.Fatal(err)
+	}
+	key, _ := openingKey(bob)
+	if opened, _ := unseal(n, key, &mail.Message{Stream: stream, After: after, Payload: sealed}); !bytes.Equal(opened, content) {
+		t.Fatalf("the recipient reads %q", opened)
+	}
+	unreadable, _ := seal(n, alice, IdentityOf(alice), stream, after, content)
+	for name, c := range map[string]struct {
+		payload, claimed []byte
+		to               Identity
+		sound            bool
+	}{
+		"encrypted":                {sealed, content, to, true},
+		"raw":                      {content, content, to, true},
+		"other content":            {sealed, []byte("I owe you 11"), to, false},
+		"other raw content":        {content, []byte("I owe you 11"), to, false},
+		"another recipient":        {content, content, IdentityOf(alice), false},
+		"encrypted to another key": {unreadable, content, to, false},
+	} {
+		m := &mail.Message{Stream: stream, After: after, Payload: c.payload}
+		d := Dossier{Receipt: &mail.Receipt{Message: m.Position(n)}, Opening: NewOpening(n, alice, m, content)}
+		d.Receipt.Attestation.Stream = stream
+		if err := d.Shows(n, c.to, c.claimed); (err == nil) != c.sound || (err != nil && !errors.Is(err, chain.ErrInvalid)) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestNoTwoMessagesShareAnEphemeralKey(t *testing.T) {
+	alice, seeds := quorum.GenerateSecret(), map[quorum.Hash]bool{}
+	for _, sender := range []*quorum.Secret{alice, quorum.GenerateSecret()} {
+		for number := range uint64(2) {
+			for _, content := range []string{"yes", "no"} {
+				seeds[sealSeed(sender, sealInfo(&chain.Network{}, mail.Stream{}, mail.Position{Number: number}), []byte(content))] = true
+			}
+		}
+	}
+	if len(seeds) != 8 {
+		t.Errorf("8 messages have %d seeds", len(seeds))
+	}
+}
