@@ -26,6 +26,8 @@ type Node struct {
 	// Stale nodes know sections beyond their own and its neighbours only as
 	// they were before the history.
 	Stale bool
+	// StaleSection is set on all the nodes of a section that is stale as a whole, its agreed state included.
+	StaleSection bool
 }
 
 func (n *Node) public() chain.Node {

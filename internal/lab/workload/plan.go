@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -83,7 +84,32 @@ func (w *Workload) Plan(params chain.Params) *Plan {
 	for _, i := range w.some("stale node", w.History.Stale, w.Nodes) {
 		p.Seeded[i].Stale = true
 	}
+	p.drawStaleSections()
 	return p
+}
+
+// drawStaleSections makes all the nodes and identities of some sections stale.
+func (p *Plan) drawStaleSections() {
+	stale := make([]bool, len(p.groups))
+	for _, i := range p.some("stale section", p.History.StaleSections, len(p.groups)) {
+		stale[i] = true
+	}
+	staleAt := func(a address.Address) bool {
+		return stale[sort.Search(len(p.groups), func(i int) bool {
+			last := p.groups[i].Prefix.Last()
+			return bytes.Compare(a[:], last[:]) <= 0
+		})]
+	}
+	for i := range p.Seeded {
+		n := &p.Seeded[i]
+		n.StaleSection = staleAt(n.Address)
+		n.Stale = n.Stale || n.StaleSection
+	}
+	for _, ids := range [][]Identity{p.SenderIDs, p.RecipientIDs} {
+		for i := range ids {
+			ids[i].Stale = ids[i].Stale || staleAt(ids[i].Address)
+		}
+	}
 }
 
 // identities draws keys until enough lie at one end of the tree, which is everywhere unless it is lopsided.

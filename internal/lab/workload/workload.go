@@ -80,6 +80,8 @@ type Pairing struct {
 type History struct {
 	Links int     `json:"links"`
 	Stale float64 `json:"stale"`
+	// StaleSections is the share of sections that missed it as a whole, with all their nodes and identities.
+	StaleSections float64 `json:"stale_sections,omitempty"`
 }
 
 // Churn gives rates in nodes an hour.
@@ -206,7 +208,7 @@ func (w *Workload) checkLoad(p *problems) {
 	p.require(w.Senders.Count >= 1 && w.Recipients.Count >= 1, "there must be a sender and a recipient")
 	p.require(w.Senders.Zipf >= 0 && w.Recipients.Zipf >= 0, "zipf must not be negative")
 	p.require(w.Pairing.Near >= 0 && w.Pairing.Far >= 0 && w.Pairing.Near+w.Pairing.Far <= 1+rounding, "pairing: near and far are shares of one whole")
-	p.require(share(w.Reading) && share(w.History.Stale), "reading and history.stale must be from 0 to 1")
+	p.require(share(w.Reading) && share(w.History.Stale) && share(w.History.StaleSections), "reading, history.stale and history.stale_sections must be from 0 to 1")
 	for i, b := range w.Bursts {
 		p.require(b.At >= 0 && b.For > 0 && b.Times >= 0, "bursts[%d]: for_s must be positive, and nothing negative", i)
 	}

@@ -205,3 +205,31 @@ func TestALopsidedPlan(t *testing.T) {
 		t.Errorf("%d sections, from %v to %v", len(groups), p.SenderIDs[9].Address, p.RecipientIDs[9].Address)
 	}
 }
+
+func TestASectionIsStaleAsAWhole(t *testing.T) {
+	p := plan(t, `"nodes": 400, "history": {"links": 5, "stale": 0, "stale_sections": 0.5}`)
+	var addresses []address.Address
+	for _, n := range p.Seeded {
+		addresses = append(addresses, n.Address)
+	}
+	sections, stale := genesis.Divide(p.Params, addresses), 0
+	for _, section := range sections {
+		want := p.Seeded[section.Nodes[0]].StaleSection
+		if want {
+			stale++
+		}
+		for _, i := range section.Nodes {
+			if n := p.Seeded[i]; n.Stale != want || n.StaleSection != want {
+				t.Errorf("node %d differs from its section %v", i, section.Prefix)
+			}
+		}
+		for _, id := range slices.Concat(p.SenderIDs, p.RecipientIDs) {
+			if section.Prefix.Contains(id.Address) && id.Stale != want {
+				t.Errorf("an identity differs from its section %v", section.Prefix)
+			}
+		}
+	}
+	if stale != (len(sections)+1)/2 {
+		t.Errorf("%d of %d sections are stale", stale, len(sections))
+	}
+}
