@@ -64,7 +64,10 @@ func (b *Batch) Verify() error {
 // AsSigned returns the ordinary signature that is good just if a quorum's joint certificate is, for
 // AllSigned. There is none for a list, or for a certificate that is bad on its face.
 func (d Domain) AsSigned(roster Roster, digest Hash, cert *Certificate) (signed Signed, ok bool) {
-	c, ordinary := d.Scheme.(curve)
+	c, ordinary := d.Scheme.(interface {
+		Cosigner
+		Shortcuts
+	})
 	signers := roster.Members(cert.Signers)
 	if !ordinary || !cert.Joint || cert.Key != nil || len(cert.Signatures) != 1 || len(signers) != cert.Signers.Len() || len(signers) < roster.Quorum() {
 		return signed, false
@@ -112,9 +115,9 @@ func (c curve) VerifyStated(all []Stated) bool {
 	return sum.vanishes(base)
 }
 
-// verifyRuns is the same test for plain signatures, 8 (R + cK - sG) = 0. The term of a key
+// VerifyAll is the same test for plain signatures, 8 (R + cK - sG) = 0. The term of a key
 // is the larger part of the work, and a run of signatures by one key shares one.
-func (c curve) verifyRuns(all []Signed) bool {
+func (c curve) VerifyAll(all []Signed) bool {
 	var sum combination
 	base, weight := scalar.New(), scalar.New() // of G, and of the key at hand
 	for i := range all {

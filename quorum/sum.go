@@ -56,11 +56,16 @@ func (h *Hint) Code(c *wire.Coder) { c.Bytes((*[]byte)(h), MaxSeats*coordinateSi
 // Hint returns what would spare others the work of adding up some keys, if this node has had
 // to do that work and has not passed it on yet. Otherwise they most likely have the sum already.
 func (d Domain) Hint(signers []PublicKey) Hint {
-	if c, ok := d.Scheme.(curve); ok {
-		if sum, ok := c.plainSums.peek(nameOf(signers)); ok {
-			if hint := sum.hint.Swap(nil); hint != nil {
-				return *hint
-			}
+	if s, ok := d.Scheme.(Shortcuts); ok {
+		return s.Hint(signers)
+	}
+	return nil
+}
+
+func (c curve) Hint(signers []PublicKey) Hint {
+	if sum, ok := c.plainSums.peek(nameOf(signers)); ok {
+		if hint := sum.hint.Swap(nil); hint != nil {
+			return *hint
 		}
 	}
 	return nil
@@ -68,7 +73,13 @@ func (d Domain) Hint(signers []PublicKey) Hint {
 
 // TakeHint adds up some keys, ready for their certificate, unless the hint is wrong.
 func (d Domain) TakeHint(signers []PublicKey, hint Hint) {
-	if c, ok := d.Scheme.(curve); ok && len(hint) == len(signers)*coordinateSize {
+	if s, ok := d.Scheme.(Shortcuts); ok {
+		s.TakeHint(signers, hint)
+	}
+}
+
+func (c curve) TakeHint(signers []PublicKey, hint Hint) {
+	if len(hint) == len(signers)*coordinateSize {
 		c.plainSums.get(nameOf(signers), func() (*plainSum, bool) {
 			key, ok := addKeys(signers, hint)
 			return &plainSum{key: key}, ok

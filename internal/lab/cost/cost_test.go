@@ -1,0 +1,43 @@
+package cost_test
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/lab/cost"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+func TestPricesAreWrittenByName(t *testing.T) {
+	text, err := json.Marshal(cost.Fitted())
+	var table cost.Table
+	if err != nil || json.Unmarshal(text, &table) != nil || table != *cost.Fitted() {
+		t.Errorf("the table came back as %v, from %s: %v", table, text, err)
+	}
+	if json.Unmarshal([]byte(`{"node_ns": {"lunch": 1}}`), &table) == nil {
+		t.Error("an unknown item was given a price")
+	}
+	prices := cost.Prices{cost.Turn: 1000, cost.Byte: 0.5}
+	if took := prices.Of(&cost.Work{cost.Turn: 2, cost.Byte: 2000, cost.Sync: 7}); took != 3*time.Microsecond {
+		t.Errorf("the work took %v", took)
+	}
+}
+
+// A meter that hid the scheme's shortcuts would change the cost that it is there to measure.
+func TestAMeterCountsAndChangesNothing(t *testing.T) {
+	var work cost.Work
+	d := quorum.Domain{Scheme: cost.Meter(quorum.Ed25519(), func(item cost.Item, n int) { work[item] += int64(n) })}.Summed()
+	if _, ok := d.Scheme.(quorum.Shortcuts); !ok {
+		t.Error("the shortcuts are hidden")
+	}
+	secret := quorum.NewSecret([32]byte{1})
+	good := quorum.Signed{Key: secret.Public(), Signature: d.Sign(secret, quorum.Hash{})}
+	bad := quorum.Signed{Key: good.Key, Digest: quorum.Hash{1}, Signature: good.Signature}
+	if !d.AllSigned([]quorum.Signed{good, good}) || d.AllSigned([]quorum.Signed{good, bad}) {
+		t.Error("a verdict is wrong")
+	}
+	if work != (cost.Work{cost.Sign: 1, cost.Check: 4}) {
+		t.Errorf("it counted %v", work)
+	}
+}

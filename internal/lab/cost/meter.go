@@ -1,0 +1,76 @@
+package cost
+
+import "github.com/lanternet/lanternet/quorum"
+
+// Meter returns a scheme that works like another, which must be a
+// quorum.Cosigner, and tells count of each signature that it makes or checks.
+func Meter(scheme quorum.Scheme, count func(item Item, n int)) quorum.Scheme {
+	m := meter{scheme, scheme.(quorum.Cosigner), count}
+	if shortcuts, ok := scheme.(quorum.Shortcuts); ok {
+		return batchMeter{m, shortcuts}
+	}
+	return m
+}
+
+type meter struct {
+	quorum.Scheme
+	quorum.Cosigner
+	count func(Item, int)
+}
+
+func (m meter) Summed() quorum.Scheme { return Meter(m.Cosigner.Summed(), m.count) }
+
+func (m meter) Sign(secret *quorum.Secret, digest quorum.Hash) quorum.Signature {
+	m.count(Sign, 1)
+	return m.Scheme.Sign(secret, digest)
+}
+
+func (m meter) NewNonce(secret *quorum.Secret) (*quorum.Nonce, quorum.Commitment) {
+	m.count(Sign, 1)
+	return m.Cosigner.NewNonce(secret)
+}
+
+func (m meter) Share(secret *quorum.Secret, nonce *quorum.Nonce, session *quorum.Session) (quorum.Share, bool) {
+	m.count(Sign, 1)
+	return m.Cosigner.Share(secret, nonce, session)
+}
+
+func (m meter) Combine(commitments []quorum.Commitment) (quorum.Commitment, bool) {
+	m.count(ListCheck, len(commitments))
+	return m.Cosigner.Combine(commitments)
+}
+
+func (m meter) Verify(digest quorum.Hash, keys []quorum.PublicKey, signatures []quorum.Signature) bool {
+	if len(keys) == 1 {
+		m.count(Check, 1)
+	} else {
+		m.count(ListCheck, len(keys))
+	}
+	return m.Scheme.Verify(digest, keys, signatures)
+}
+
+func (m meter) VerifyShare(session *quorum.Session, key quorum.PublicKey, commitment quorum.Commitment, share quorum.Share) bool {
+	m.count(Check, 1)
+	return m.Cosigner.VerifyShare(session, key, commitment, share)
+}
+
+func (m meter) VerifyJoint(digest quorum.Hash, keys []quorum.PublicKey, signature quorum.Signature) bool {
+	m.count(Check, 1)
+	return m.Cosigner.VerifyJoint(digest, keys, signature)
+}
+
+func (m meter) VerifyStated(all []quorum.Stated) bool {
+	m.count(LinkCheck, len(all))
+	return m.Cosigner.VerifyStated(all)
+}
+
+// batchMeter counts a batch as so many checks, which is what a scheme without batches makes of it.
+type batchMeter struct {
+	meter
+	quorum.Shortcuts
+}
+
+func (m batchMeter) VerifyAll(all []quorum.Signed) bool {
+	m.count(Check, len(all))
+	return m.Shortcuts.VerifyAll(all)
+}
