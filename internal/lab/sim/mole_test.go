@@ -1,0 +1,254 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/agreement"
+	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/membership"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// mole is one hostile member of a network's only section, which a script directs step by step.
+// It has its own node key and its own application key, and no other secret.
+// This file holds all that the scripts of wedge_test.go know of the messages between nodes.
+type mole struct {
+	core.Machine
+	w      *World
+	node   *Node
+	sender *quorum.Secret
+	// swallow sees what the node is sent, and mute what it sends. Each reports whether to drop it.
+	swallow func(from quorum.PublicKey, m peer.Message) bool
+	mute    func(m peer.Message) bool
+}
+
+func newMole(w *World, n *Node) *mole {
+	z := &mole{Machine: n.machine, w: w, node: n, sender: quorum.NewSecret([32]byte{42})}
+	n.machine, n.hostile = z, true
+	return z
+}
+
+func (z *mole) Step(now time.Time, in core.Input) {
+	if frame, ok := in.(core.Frame); ok && z.swallow != nil {
+		messages, _ := peer.Decode(frame.Data)
+		messages = slices.DeleteFunc(messages, func(m peer.Message) bool { return z.swallow(frame.From, m) })
+		if len(messages) == 0 {
+			return
+		}
+		frame.Data = peer.Encode(messages...)
+		in = frame
+	}
+	z.Machine.Step(now, in)
+}
+
+func (z *mole) Flush(now time.Time) core.Effects {
+	effects := z.Machine.Flush(now)
+	if z.mute == nil {
+		return effects
+	}
+	for i := range effects.Sends {
+		messages, _ := peer.Decode(effects.Sends[i].Data)
+		effects.Sends[i].Data = peer.Encode(slices.DeleteFunc(messages, z.mute)...)
+	}
+	effects.Sends = slices.DeleteFunc(effects.Sends, func(s core.Send) bool { return len(s.Data) == 0 })
+	return effects
+}
+
+func (z *mole) say(to *Node, messages ...peer.Message) {
+	if z.node.Up() {
+		z.w.send(z.node, core.Send{To: to.Contact, Data: peer.Encode(messages...)})
+	}
+}
+
+func (z *mole) sayToAll(messages ...peer.Message) {
+	for _, n := range z.fellows() {
+		z.say(n, messages...)
+	}
+}
+
+func (z *mole) key() chain.Trusted { return z.w.Section(address.Address{}) }
+
+func (z *mole) fellows() []*Node {
+	return slices.DeleteFunc(z.w.members(z.key().Key), func(n *Node) bool { return n == z.node })
+}
+
+// firstLeader returns who proposes first under a key, or under a later one with the same roster.
+func (w *World) firstLeader(key chain.Trusted, ahead uint64) *Node {
+	config := agreement.Config{Generation: key.Generation + ahead, Roster: key.Roster}
+	return w.byKey[key.Roster[config.Leader(0)]]
+}
+
+// bait is a stream that the section has certified, and that no outbox will ever carry.
+type bait struct {
+	stream       mail.Stream
+	messages     [3]mail.Message
+	positions    [3]mail.Position
+	attestations [3]*mail.Attestation
+}
+
+// inbox returns one message of the bait, with the evidence on which an inbox takes it.
+func (b *bait) inbox(i int) stream.Update {
+	return stream.Update{Box: mail.Inbox, Stream: b.stream, Messages: b.messages[i : i+1], Evidence: stream.Evidence{Attestation: b.attestations[i]}}
+}
+
+// baits coordinates an ordinary round for so many streams of its own, keeps the
+// certificates to itself, and then forks the streams, so that no outbox carries them.
+func (z *mole) baits(t *testing.T, count int) (baits []*bait) {
+	t.Helper()
+	const round = 1 << 50
+	w, key := z.w, z.key()
+	proposal := &peer.Propose{Key: key.Ref, Round: round, Voters: 1<<len(key.Roster) - 1}
+	forks := &peer.Propose{Key: key.Ref, Round: round + 1}
+	var claims []mail.Claim
+	for i := range count {
+		b := &bait{stream: mail.Stream{Sender: z.sender.Public(), Recipient: address.Address{1, byte(i)}, Nonce: [8]byte{byte(i)}}}
+		var at mail.Position
+		for j := range b.messages {
+			b.messages[j], at = mail.NewMessage(w.Network, z.sender, b.stream, at, []byte("x"))
+			b.positions[j] = at
+			item := peer.Item{Update: stream.Update{Stream: b.stream, Messages: b.messages[j : j+1]}, Position: at}
+			proposal.Items, claims = append(proposal.Items, item), append(claims, item.Claim())
+		}
+		rival, _ := mail.NewMessage(w.Network, z.sender, b.stream, mail.Position{}, []byte("y"))
+		fork := stream.Update{Stream: b.stream, Evidence: stream.Evidence{Rivals: []mail.Message{b.messages[0], rival}}}
+		forks.Items, baits = append(forks.Items, peer.Item{Position: at, Update: fork}), append(baits, b)
+	}
+	digest, paths := mail.Batch(w.Network, key.Ref.ID, claims)
+	tally := w.Network.NewTally(key.Roster, digest)
+	z.swallow = func(from quorum.PublicKey, m peer.Message) bool {
+		if vote, ok := m.(*peer.Vote); ok && vote.Round == round {
+			tally.Add(from, vote.Signature)
+		}
+		return false
+	}
+	z.sayToAll(proposal)
+	w.Run(time.Second)
+	certificate, ok := tally.Certificate(key.Roster.Quorum())
+	if !ok {
+		t.Fatal("the bait got no certificate, so the attack would prove nothing")
+	}
+	for i, claim := range claims {
+		baits[i/3].attestations[i%3] = &mail.Attestation{Claim: claim, Key: key.Ref, Path: paths[i], Certificate: certificate}
+	}
+	z.sayToAll(forks)
+	z.swallow = nil
+	w.Run(time.Second)
+	return baits
+}
+
+// plant gives each of some members the first message of one of the baits, for its inbox.
+func (z *mole) plant(baits []*bait, members []*Node) {
+	for i, n := range members {
+		b := baits[i%len(baits)]
+		z.say(n, &peer.Propose{Key: z.key().Ref, Items: []peer.Item{{Position: b.positions[0], Update: b.inbox(0)}}})
+	}
+}
+
+// inert is a machine that does nothing.
+type inert struct{}
+
+func (inert) Step(time.Time, core.Input)   {}
+func (inert) Flush(time.Time) core.Effects { return core.Effects{} }
+
+// puppet starts a second identity of the mole's. Knocking with it causes a handover.
+func (z *mole) puppet() (n *Node, knock func()) {
+	w, key := z.w, z.key()
+	n = w.addNode(quorum.NewSecret(w.dice.seed()), w.endpoint(len(w.nodes)), kv.NewMemory())
+	n.hostile = true
+	n.Start()
+	n.machine = inert{}
+	join := &peer.Join{Contact: n.Contact, Key: key.Ref, Possession: w.Network.ProvePossession(n.secret)}
+	for _, placed := membership.Place(w.Network, join); !placed; _, placed = membership.Place(w.Network, join) {
+		join.Nonce++
+	}
+	return n, func() {
+		for _, member := range w.members(key.Key) {
+			w.send(n, core.Send{To: member.Contact, Data: peer.Encode(join)})
+		}
+	}
+}
+
+// The rest is how the mole lies in a handover.
+
+// lastPage is the end of a bait's inbox, without the pages before it.
+func (b *bait) lastPage() peer.Message {
+	return &peer.Piece{Attested: b.positions[2], Update: b.inbox(2)}
+}
+
+// report tells the leader of some boxes, in place of the node's true answer to an inventory.
+func (z *mole) report(leader *Node, inventory *peer.Inventory, boxes []stream.Summary) {
+	excess := &peer.Excess{Boxes: boxes}
+	excess.Signature = z.w.Network.Sign(z.node.secret, excess.Digest(z.w.Network, inventory.Digest(z.w.Network)))
+	z.say(leader, excess)
+}
+
+func isReport(m peer.Message) bool {
+	_, ok := m.(*peer.Excess)
+	return ok
+}
+
+// shield keeps members that lack a bait from copying it in the next handover. The mole
+// claims a mere release of it, and so still counts as synced, and answers with its last page.
+func (z *mole) shield(b *bait, leader *Node) {
+	claim := []stream.Summary{{Box: mail.Inbox, Stream: b.stream, Released: b.positions[0]}}
+	z.mute = isReport
+	z.swallow = func(from quorum.PublicKey, message peer.Message) bool {
+		switch m := message.(type) {
+		case *peer.Inventory:
+			z.report(leader, m, claim)
+		case *peer.Fetch:
+			z.say(z.w.byKey[from], b.lastPage())
+			return true
+		case *peer.Piece:
+			return true // or the node's own honest half would become a ninth witness
+		}
+		return false
+	}
+}
+
+// overstate waits for a handover to begin. It then plants the start of each bait, claims to
+// hold all of it, and never gives out the middle. If lastPages is set, it gives everyone the end.
+func (z *mole) overstate(baits []*bait, leader *Node, lastPages bool) (began *bool) {
+	var claims []stream.Summary
+	var pages []peer.Message
+	for _, b := range baits {
+		claims = append(claims, stream.Summary{Box: mail.Inbox, Stream: b.stream, Head: b.positions[2]})
+		if lastPages {
+			pages = append(pages, b.lastPage())
+		}
+	}
+	began = new(bool)
+	z.mute = isReport
+	z.swallow = func(from quorum.PublicKey, message peer.Message) bool {
+		switch m := message.(type) {
+		case *peer.Inventory:
+			if *began {
+				break
+			}
+			*began = true
+			z.plant(baits, z.fellows())
+			z.report(leader, m, claims)
+			for at := time.Duration(0); at < 2*time.Second && lastPages; at += 5 * time.Millisecond {
+				z.w.after(at, func() { z.sayToAll(pages...) })
+			}
+		case *peer.Compare:
+			if *began {
+				contents := &peer.Contents{Session: m.Session, Prefix: m.Mine.Prefix, Listed: claims}
+				z.say(z.w.byKey[from], append([]peer.Message{contents}, pages...)...)
+				return true
+			}
+		case *peer.Fetch:
+			return *began
+		}
+		return false
+	}
+	return began
+}

@@ -1,0 +1,12 @@
+package sim
+
+// Some checks and scenarios demand what the protocol does not do yet. Each is
+// behind one of these switches, which is turned on by the change that it waits for.
+const (
+	// ClosingStateAgreed says that members agree on the state with which a key closes, so
+	// that no state a hostile third can bring about stops a handover, that a merge puts only
+	// the section that asks for it at risk, and that survivors without a quorum serve their mail.
+	ClosingStateAgreed = false
+	// DisksBounded says that a node keeps to its allowance of disk, whoever writes to it.
+	DisksBounded = false
+)
