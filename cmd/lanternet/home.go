@@ -128,22 +128,30 @@ func (h *home) resolve(text string) (client.Identity, error) {
 	return client.IdentityOf(secret), nil
 }
 
-// open returns a client for a named identity. Sending and reading keep their
-// state apart, so that both can run at once. Two of one use take turns.
-func (h *home) open(ctx context.Context, name, use string, config client.Config) (*client.Client, error) {
+// clientConfig completes a config for a named identity. Each use keeps its state apart, so that all can run at once.
+func (h *home) clientConfig(name, use string, config client.Config) (client.Config, error) {
 	network, err := h.network()
 	if err != nil {
-		return nil, err
+		return config, err
 	}
 	secret, made, err := h.secret(name)
 	if err != nil {
-		return nil, err
+		return config, err
 	}
 	if made {
 		h.progress("made the identity %s: %v", name, client.IdentityOf(secret))
 	}
 	config.Network, config.Secret, config.Nodes = network, secret, h.nodes
 	config.Dir = filepath.Join(h.dir, name, fmt.Sprintf("%s-%.8s", use, network.ID))
+	return config, nil
+}
+
+// open returns a client for a named identity. Two of one use take turns.
+func (h *home) open(ctx context.Context, name, use string, config client.Config) (*client.Client, error) {
+	config, err := h.clientConfig(name, use, config)
+	if err != nil {
+		return nil, err
+	}
 	defer h.meanwhile("waiting for another `lanternet %s` as %s to end", use, name)()
 	for {
 		c, err := client.Open(config)

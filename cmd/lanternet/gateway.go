@@ -1,0 +1,103 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/url"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/gateway"
+)
+
+const gatewayHelp = `Send and read as an identity over plain HTTP, for programs in any language. The
+identity is "me" by default, and is made if need be.
+
+A POST with an idempotency key returns the verified receipt, and can be repeated
+without making a second message, even after a crash. Mail goes to a webhook, or
+else to an event stream. The gateway describes its calls at /openapi.yaml.
+
+Whoever can call the gateway acts as the identity, so it listens only on loopback
+unless it is given a token.`
+
+const (
+	gatewayPort = "7423"
+	minToken    = 16
+)
+
+type gatewayRun struct {
+	*home
+	listen, tokenFile, webhook string
+}
+
+func (a *app) gatewayCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "gateway [NAME]", Short: "Send and read over plain HTTP", Long: gatewayHelp, Args: cobra.MaximumNArgs(1),
+		Example: `  lanternet gateway shop --webhook http://127.0.0.1:8000/mail
+  curl -H 'Idempotency-Key: order-17' --data-binary @order.json "127.0.0.1:7423/v1/messages?to=$(lanternet keygen bob)"`,
+	}
+	g := &gatewayRun{home: a.newHome(cmd)}
+	g.nodeFlags(cmd)
+	f := cmd.Flags()
+	f.StringVar(&g.listen, "listen", "127.0.0.1:"+gatewayPort, "`address` to listen on")
+	f.StringVar(&g.tokenFile, "token-file", "", "`file` with the bearer token that every request must give")
+	f.StringVar(&g.webhook, "webhook", "", "`URL` to post each letter to, until it answers with success")
+	cmd.ValidArgsFunction = g.completeName
+	cmd.RunE = func(cmd *cobra.Command, args []string) error { return g.run(cmd, append(args, ownName)[0]) }
+	return cmd
+}
+
+func (g *gatewayRun) config(name string) (config gateway.Config, err error) {
+	if hook, err := url.Parse(g.webhook); g.webhook != "" && (err != nil || !strings.HasPrefix(hook.Scheme, "http")) {
+		return config, fail(exitUsage, errors.New("the webhook is not an HTTP URL"), "give one such as http://127.0.0.1:8000/mail")
+	}
+	config.Webhook = g.webhook
+	if g.tokenFile != "" {
+		token, err := os.ReadFile(g.tokenFile)
+		config.Token = strings.TrimSpace(string(token))
+		if err == nil && len(config.Token) < minToken {
+			err = fmt.Errorf("the token has fewer than %d characters", minToken)
+		}
+		if err != nil {
+			return config, fail(exitUsage, err, "make one with `openssl rand -hex 32 > %s`", g.tokenFile)
+		}
+	}
+	config.Client, err = g.clientConfig(name, "gateway", client.Config{Log: g.logger(slog.LevelInfo)})
+	return config, err
+}
+
+func (g *gatewayRun) run(cmd *cobra.Command, name string) (err error) {
+	config, err := g.config(name)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", g.listen)
+	if err != nil {
+		return fail(exitFailure, err, "choose another address with --listen")
+	}
+	defer listener.Close()
+	if err := config.Permits(listener); err != nil {
+		return fail(exitUsage, err, "give it one with --token-file, and put a proxy with TLS in front of it")
+	}
+	gate, err := gateway.Open(config)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, gate.Close()) }()
+	ctx, stop := interruptible(cmd)
+	defer stop()
+	base := "http://" + listener.Addr().String()
+	err = g.print(map[string]any{"identity": gate.Identity(), "url": base}, func(w io.Writer) {
+		fmt.Fprintf(w, "the gateway of %v is at %s\n", gate.Identity(), base)
+	})
+	if err != nil {
+		return err
+	}
+	return gate.Serve(ctx, listener)
+}

@@ -1,0 +1,190 @@
+// Package gateway lets a program in any language send and read as one identity, over plain HTTP.
+// openapi.yaml describes the calls, and docs/gateway.md shows how to use them.
+//
+// The gateway is an ordinary application of package client, which verifies everything. What it adds is a
+// journal of idempotency keys, so that a caller who has had no answer can ask again and cause no second message.
+//
+// The journal and the client save their states apart, and a crash may fall between the two. They are kept
+// in step by order alone. For each recipient:
+//
+//   - a message enters the journal's queue before the client is given it, and in the same order;
+//   - its outcome enters the journal before the client forgets it (client.Config.Ended).
+//
+// So after a crash, the client's pending messages whose outcomes the journal lacks are exactly the front of
+// the journal's queue. The rest of that queue was never saved by the client, so no node has seen it, and it is sent now.
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/client"
+)
+
+// roomWait is how long a message waits for room in a client that has very many for the same recipient.
+const roomWait = 5 * time.Second
+
+var errBacklog = errors.New("too many messages to this recipient have no receipt yet")
+
+// Config is what a gateway is told.
+type Config struct {
+	// Client needs its Network, Secret, Dir and Log. The gateway keeps all its state under that Dir.
+	Client client.Config
+	// Token must come with every request. Without one, only requests for a loopback address are served.
+	Token string
+	// Webhook is the URL to which mail is posted. Without one, mail is served as an event stream.
+	Webhook string
+}
+
+// Gateway is one identity's gateway.
+type Gateway struct {
+	config  Config
+	log     *slog.Logger
+	journal *journal
+	client  *client.Client
+	mailbox *mailbox
+	// turns, by the first byte of a recipient's address, give the journal and the client the same order.
+	turns    [256]sync.Mutex
+	sendings sync.Map // of *client.Sending by idempotency key, until they end
+}
+
+// Open restores a gateway, which resumes sending whatever had no outcome. It does not wait for the network.
+func Open(config Config) (*Gateway, error) {
+	g := &Gateway{config: config, log: config.Client.Log, mailbox: newMailbox()}
+	inner := config.Client
+	inner.Dir, inner.Ended = filepath.Join(config.Client.Dir, "client"), g.ended
+	_, missing := os.Stat(inner.Dir)
+	var err error
+	if g.journal, err = openJournal(config.Client.Dir, missing == nil); err != nil {
+		return nil, err
+	}
+	if g.client, err = client.Open(inner); err != nil {
+		return nil, errors.Join(err, g.journal.close())
+	}
+	if err := g.resume(); err != nil {
+		return nil, errors.Join(err, g.Close())
+	}
+	return g, nil
+}
+
+// Identity returns whom the gateway acts for.
+func (g *Gateway) Identity() client.Identity { return g.client.Identity() }
+
+// Close stops all work. Messages without an outcome go on when the gateway is next opened.
+func (g *Gateway) Close() error { return errors.Join(g.client.Close(), g.journal.close()) }
+
+// resume gives the client the messages that are in the journal alone.
+func (g *Gateway) resume() error {
+	held := map[address.Address][]*client.Sending{}
+	for _, sending := range g.client.Pending() {
+		to := sending.Message.Stream.Recipient
+		held[to] = append(held[to], sending)
+	}
+	queues, err := g.journal.queues()
+	if err != nil {
+		return err
+	}
+	for to, q := range queues {
+		sendings := held[to]
+		for len(sendings) > 0 && q.lastEnded.covers(&sendings[0].Message) {
+			sendings = sendings[1:]
+		}
+		for i, r := range q.records {
+			if i < len(sendings) {
+				g.watch(r.Key, sendings[i])
+			} else if err := g.hand(r); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// submit sends a message, unless its key has been used already.
+func (g *Gateway) submit(key string, to client.Identity, content []byte) error {
+	turn := &g.turns[to.Address()[0]]
+	turn.Lock()
+	defer turn.Unlock()
+	r := &record{Key: key, To: to, Digest: sha256.Sum256(content), Content: content, State: pending}
+	if fresh, err := g.journal.begin(r); err != nil || !fresh {
+		return err
+	}
+	return g.hand(r)
+}
+
+// hand gives the client a message that is in the journal's queue. If the client will not have it, it is refused.
+func (g *Gateway) hand(r *record) error {
+	ctx, cancel := context.WithTimeoutCause(context.Background(), roomWait, errBacklog)
+	defer cancel()
+	sending, err := g.client.Send(ctx, r.To, r.Content)
+	if err != nil {
+		return g.mustSave(g.journal.refuse(r, err))
+	}
+	g.watch(r.Key, sending)
+	return nil
+}
+
+func (g *Gateway) watch(key string, sending *client.Sending) {
+	g.sendings.Store(key, sending)
+	go func() {
+		_, _ = sending.Delivered(context.Background()) // ended has the outcome
+		g.sendings.CompareAndDelete(key, sending)
+	}()
+}
+
+// ended saves outcomes, before the client forgets their messages.
+func (g *Gateway) ended(outcomes []client.Outcome) {
+	_ = g.mustSave(g.journal.end(outcomes, g.settle)) // once the journal is closed, so is the client's store
+}
+
+// mustSave ends the process if the journal could not follow the client, since a crash is safe and going on is not.
+func (g *Gateway) mustSave(err error) error {
+	if err != nil && !errors.Is(err, errClosed) {
+		panic(fmt.Errorf("the gateway cannot save its journal in %s: %w", g.config.Client.Dir, err))
+	}
+	return err
+}
+
+// settle fills in a record from its outcome. It gives no receipt without checking that it is for this very content.
+func (g *Gateway) settle(r *record, outcome *client.Outcome) {
+	network, delivery := g.config.Client.Network, &outcome.Delivery
+	dossier := client.Dossier{
+		Network: network.ID, Made: delivery.At, Receipt: &delivery.Receipt,
+		Opening: client.NewOpening(network, g.config.Client.Secret, &outcome.Message, r.Content),
+	}
+	err := outcome.Err
+	if err == nil {
+		err = dossier.Shows(network, r.To, r.Content)
+	}
+	if err != nil {
+		r.State, r.Reason = unknown, "outcome unknown: "+err.Error()
+		return
+	}
+	attestation := &delivery.Receipt.Attestation
+	r.State, r.Dossier = delivered, dossier.File()
+	r.Receipt = &receipt{
+		ID: delivery.Receipt.Message.Hash, Number: delivery.Receipt.Message.Number, Verified: delivery.At.UTC(),
+		Key: attestation.Key.String(), Signers: attestation.Certificate.Signers.Len(), Members: len(delivery.Key.Roster),
+	}
+}
+
+// await returns a message's record once it has an outcome, or as it is when ctx ends.
+func (g *Gateway) await(ctx context.Context, key string) (*record, error) {
+	var trouble error
+	if sending, ok := g.sendings.Load(key); ok {
+		_, trouble = sending.(*client.Sending).Delivered(ctx)
+	}
+	r, err := g.journal.get(key)
+	if err == nil && r.State == pending && trouble != nil {
+		r.Reason = trouble.Error()
+	}
+	return r, err
+}

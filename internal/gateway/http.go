@@ -1,0 +1,309 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/subtle"
+	_ "embed" // for the description
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	// defaultWait is the time within which the network promises a receipt.
+	defaultWait = 30 * time.Second
+	maxWait     = time.Hour
+	// keepAlive keeps proxies from closing a quiet event stream.
+	keepAlive   = 15 * time.Second
+	requestTime = 30 * time.Second
+)
+
+var errNoReceiptYet = errors.New("no receipt yet")
+
+//go:embed openapi.yaml
+var description []byte
+
+var validKey = regexp.MustCompile(`^\w[\w.:-]{0,199}$`)
+
+// message is what a caller is told of a message.
+type message struct {
+	Key     string          `json:"key"`
+	To      client.Identity `json:"to"`
+	State   state           `json:"state"`
+	Reason  string          `json:"reason,omitempty"`
+	Receipt *receipt        `json:"receipt,omitempty"`
+}
+
+// receipt is what a verified receipt says.
+type receipt struct {
+	ID       quorum.Hash `json:"id"`
+	Number   uint64      `json:"number"`
+	Key      string      `json:"section_key"`
+	Signers  int         `json:"signers"`
+	Members  int         `json:"members"`
+	Verified time.Time   `json:"verified"`
+}
+
+// problem is an error with its HTTP status.
+type problem struct {
+	error
+	status int
+}
+
+// Permits checks that a listener is on loopback, or that there is a token.
+func (c *Config) Permits(listener net.Listener) error {
+	if c.Token == "" && !isLoopback(listener.Addr().String()) {
+		return errors.New("without a token the gateway listens only on loopback")
+	}
+	return nil
+}
+
+// Serve answers requests and passes mail on, until ctx ends or the client fails.
+func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
+	if err := g.config.Permits(listener); err != nil {
+		return err
+	}
+	group, running := errgroup.WithContext(ctx)
+	server := &http.Server{
+		Handler: g.handler(), ReadHeaderTimeout: requestTime, IdleTimeout: maxWait,
+		BaseContext: func(net.Listener) context.Context { return running },
+	}
+	group.Go(func() error { return server.Serve(listener) })
+	group.Go(func() error { return g.receive(running) })
+	<-running.Done()
+	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), roomWait)
+	defer cancel()
+	_ = server.Shutdown(grace) // callers who get no answer ask again
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+type route func(http.ResponseWriter, *http.Request) error
+
+func (g *Gateway) routes() map[string]route {
+	return map[string]route{
+		"GET /openapi.yaml":              serveDescription,
+		"GET /v1/identity":               g.serveIdentity,
+		"POST /v1/messages":              g.serveSend,
+		"GET /v1/messages/{key}":         g.serveMessage,
+		"DELETE /v1/messages/{key}":      g.serveForget,
+		"GET /v1/messages/{key}/receipt": g.serveReceipt,
+		"GET /v1/mail":                   g.serveMail,
+		"DELETE /v1/mail/{id}":           g.serveAcknowledge,
+	}
+}
+
+func (g *Gateway) handler() http.Handler {
+	mux := http.NewServeMux()
+	for pattern, serve := range g.routes() {
+		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+			err := g.admit(r)
+			if err == nil {
+				err = serve(w, r)
+			}
+			if err != nil {
+				reply(w, statusOf(err), map[string]string{"error": err.Error()})
+			}
+		})
+	}
+	return mux
+}
+
+// admit checks a request's right. Without a token, a web page must not get in by pointing its own name at
+// loopback. Nor can it from its own origin: all that changes anything needs a preflight, which is never granted.
+func (g *Gateway) admit(r *http.Request) error {
+	token, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
+	switch {
+	case g.config.Token == "" && !isLoopback(r.Host):
+		return problem{errors.New("without a token the gateway answers only to a loopback address"), http.StatusForbidden}
+	case g.config.Token != "" && subtle.ConstantTimeCompare([]byte(token), []byte(g.config.Token)) != 1:
+		return problem{errors.New("give the gateway's token, as in Authorization: Bearer TOKEN"), http.StatusUnauthorized}
+	}
+	return nil
+}
+
+func isLoopback(hostAndPort string) bool {
+	host := (&url.URL{Host: hostAndPort}).Hostname()
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+func statusOf(err error) int {
+	if p, ok := errors.AsType[problem](err); ok {
+		return p.status
+	}
+	switch {
+	case errors.Is(err, errNoSuchKey):
+		return http.StatusNotFound
+	case errors.Is(err, errKeyInUse):
+		return http.StatusUnprocessableEntity
+	case errors.Is(err, errPending):
+		return http.StatusConflict
+	}
+	return http.StatusInternalServerError
+}
+
+func reply(w http.ResponseWriter, status int, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(value) // a caller who has gone asks again
+}
+
+// waiting returns a context that ends when the caller wants an answer.
+func waiting(r *http.Request) (context.Context, context.CancelFunc, error) {
+	wait := defaultWait
+	if text := r.URL.Query().Get("wait"); text != "" {
+		seconds, err := strconv.ParseUint(text, 10, 16)
+		if err != nil {
+			return nil, nil, problem{fmt.Errorf("wait is %q, and not a number of seconds", text), http.StatusBadRequest}
+		}
+		wait = min(time.Duration(seconds)*time.Second, maxWait)
+	}
+	ctx, cancel := context.WithTimeoutCause(r.Context(), wait, errNoReceiptYet)
+	return ctx, cancel, nil
+}
+
+func serveDescription(w http.ResponseWriter, _ *http.Request) error {
+	w.Header().Set("Content-Type", "application/yaml")
+	_, _ = w.Write(description)
+	return nil
+}
+
+func (g *Gateway) serveIdentity(w http.ResponseWriter, _ *http.Request) error {
+	reply(w, http.StatusOK, map[string]any{"identity": g.Identity(), "network": g.config.Client.Network.ID})
+	return nil
+}
+
+func (g *Gateway) serveSend(w http.ResponseWriter, r *http.Request) error {
+	ctx, cancel, err := waiting(r)
+	if err != nil {
+		return err
+	}
+	defer cancel()
+	key := strings.Trim(r.Header.Get("Idempotency-Key"), `"`)
+	if !validKey.MatchString(key) {
+		return problem{errors.New("give an Idempotency-Key of up to 200 letters, digits and _ . : - that starts with a letter or digit"), http.StatusBadRequest}
+	}
+	to, err := client.ParseIdentity(r.URL.Query().Get("to"))
+	if err != nil {
+		return problem{fmt.Errorf("to: %w", err), http.StatusBadRequest}
+	}
+	content, err := io.ReadAll(io.LimitReader(r.Body, int64(client.MaxPlaintext)+1))
+	switch {
+	case err != nil:
+		return problem{err, http.StatusBadRequest}
+	case len(content) > client.MaxPlaintext:
+		return problem{fmt.Errorf("a message has at most %d bytes", client.MaxPlaintext), http.StatusRequestEntityTooLarge}
+	}
+	if err := g.submit(key, to, content); err != nil {
+		return err
+	}
+	return g.report(ctx, w, key)
+}
+
+func (g *Gateway) serveMessage(w http.ResponseWriter, r *http.Request) error {
+	ctx, cancel, err := waiting(r)
+	if err != nil {
+		return err
+	}
+	defer cancel()
+	return g.report(ctx, w, r.PathValue("key"))
+}
+
+func (g *Gateway) report(ctx context.Context, w http.ResponseWriter, key string) error {
+	r, err := g.await(ctx, key)
+	if err != nil {
+		return err
+	}
+	statuses := map[state]int{
+		delivered: http.StatusOK, pending: http.StatusAccepted, refused: http.StatusTooManyRequests, unknown: http.StatusGone,
+	}
+	reply(w, statuses[r.State], message{r.Key, r.To, r.State, r.Reason, r.Receipt})
+	return nil
+}
+
+func (g *Gateway) serveForget(w http.ResponseWriter, r *http.Request) error {
+	if err := g.journal.forget(r.PathValue("key")); err != nil {
+		return err
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (g *Gateway) serveReceipt(w http.ResponseWriter, r *http.Request) error {
+	kept, err := g.journal.get(r.PathValue("key"))
+	if err != nil {
+		return err
+	}
+	if kept.State != delivered {
+		return problem{fmt.Errorf("the message is %s, and has no receipt", kept.State), http.StatusConflict}
+	}
+	dossier, err := client.ParseDossier(kept.Dossier)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), defaultWait)
+	defer cancel()
+	if err := g.client.Complete(ctx, dossier); err != nil {
+		return problem{fmt.Errorf("the anchors have not confirmed the receipt's key: %w", err), http.StatusServiceUnavailable}
+	}
+	reply(w, http.StatusOK, json.RawMessage(dossier.File()))
+	return nil
+}
+
+// serveMail writes all unacknowledged mail as server-sent events, and then mail as it arrives.
+func (g *Gateway) serveMail(w http.ResponseWriter, r *http.Request) error {
+	if g.config.Webhook != "" {
+		return problem{errors.New("this gateway's mail goes to its webhook"), http.StatusConflict}
+	}
+	w.Header().Set("Content-Type", "text/event-stream")
+	w.Header().Set("Cache-Control", "no-store")
+	for served := uint64(0); ; {
+		letters, arrived := g.mailbox.after(served)
+		for _, letter := range letters {
+			data, err := encodeLetter(letter.Letter)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(w, "id: %v\ndata: %s\n\n", letter.Position.Hash, data)
+			served = letter.serial
+		}
+		if cmp.Or(http.NewResponseController(w).Flush(), r.Context().Err()) != nil {
+			return nil // the caller has gone
+		}
+		select {
+		case <-arrived:
+		case <-r.Context().Done():
+		case <-time.After(keepAlive):
+			fmt.Fprint(w, ":\n\n")
+		}
+	}
+}
+
+func (g *Gateway) serveAcknowledge(w http.ResponseWriter, r *http.Request) error {
+	letter := g.mailbox.find(r.PathValue("id"))
+	if letter == nil {
+		return problem{errors.New("no letter here has this ID; if it has not been acknowledged, it will come again"), http.StatusNotFound}
+	}
+	if err := g.client.Ack(*letter); err != nil {
+		return err
+	}
+	g.mailbox.drop(letter)
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}

@@ -1,0 +1,172 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	// maxUnacknowledged bounds the mail that is held in memory for the event stream, to some 32 MiB.
+	maxUnacknowledged = 256
+	// A webhook has webhookTime to answer. After a failure the pause doubles from firstPause up to lastPause.
+	webhookTime = 30 * time.Second
+	firstPause  = 100 * time.Millisecond
+	lastPause   = 30 * time.Second
+)
+
+// event is a letter as a program gets it.
+type event struct {
+	ID        quorum.Hash     `json:"id"`
+	From      client.Identity `json:"from"`
+	Stream    string          `json:"stream"`
+	Number    uint64          `json:"number"`
+	Encrypted bool            `json:"encrypted"`
+	Payload   []byte          `json:"payload"`
+	Text      string          `json:"text,omitempty"`
+}
+
+func encodeLetter(letter *client.Letter) ([]byte, error) {
+	e := event{
+		ID: letter.Position.Hash, From: letter.From, Stream: hex.EncodeToString(letter.Message.Stream.Nonce[:]),
+		Number: letter.Position.Number, Encrypted: letter.Encrypted, Payload: append([]byte{}, letter.Payload...),
+	}
+	if utf8.Valid(letter.Payload) {
+		e.Text = string(letter.Payload)
+	}
+	return json.Marshal(e)
+}
+
+// receive passes mail on until ctx ends. Nothing is acknowledged to the network before the program has taken it.
+func (g *Gateway) receive(ctx context.Context) error {
+	pass := g.mailbox.add
+	if g.config.Webhook != "" {
+		pass = g.post
+	}
+	for letter, err := range g.client.Receive(ctx) {
+		if err == nil {
+			err = pass(ctx, &letter)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// post offers a letter to the webhook until it is taken. Later letters wait, which keeps the order.
+func (g *Gateway) post(ctx context.Context, letter *client.Letter) error {
+	for pause := firstPause; ; pause = min(2*pause, lastPause) {
+		err := callWebhook(ctx, g.config.Webhook, letter)
+		if err == nil {
+			return g.client.Ack(*letter)
+		}
+		g.log.Warn("the webhook did not take a letter", "id", letter.Position.Hash, "reason", err, "retry", pause)
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(pause):
+		}
+	}
+}
+
+func callWebhook(ctx context.Context, url string, letter *client.Letter) error {
+	body, err := encodeLetter(letter)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Idempotency-Key", letter.Position.Hash.String())
+	// A redirect would turn the POST into a GET, whose success would lose the letter.
+	web := http.Client{Timeout: webhookTime, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	response, err := web.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	_, _ = io.CopyN(io.Discard, response.Body, 4096) // so that the connection can be used again
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("it answered %s", response.Status)
+	}
+	return nil
+}
+
+// mailbox holds the letters that the client has yielded, which it does only once, until they are acknowledged.
+type mailbox struct {
+	room chan struct{} // has an element for each letter
+
+	mu      sync.Mutex
+	letters []heldLetter
+	count   uint64
+	arrived chan struct{}
+}
+
+type heldLetter struct {
+	*client.Letter
+	serial uint64
+}
+
+func newMailbox() *mailbox {
+	return &mailbox{room: make(chan struct{}, maxUnacknowledged), arrived: make(chan struct{})}
+}
+
+// add waits for room, and adds a letter.
+func (b *mailbox) add(ctx context.Context, letter *client.Letter) error {
+	select {
+	case b.room <- struct{}{}:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.count++
+	b.letters = append(b.letters, heldLetter{letter, b.count})
+	close(b.arrived)
+	b.arrived = make(chan struct{})
+	return nil
+}
+
+// after returns the letters after a serial number, and a channel that is closed when there is another.
+func (b *mailbox) after(serial uint64) ([]heldLetter, <-chan struct{}) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(b.letters), func(l heldLetter) bool { return l.serial <= serial }), b.arrived
+}
+
+// find returns the letter with an ID, or nil.
+func (b *mailbox) find(id string) *client.Letter {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if i := slices.IndexFunc(b.letters, func(l heldLetter) bool { return l.Position.Hash.String() == id }); i >= 0 {
+		return b.letters[i].Letter
+	}
+	return nil
+}
+
+// drop removes a letter, and those before it in its stream.
+func (b *mailbox) drop(last *client.Letter) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	before := len(b.letters)
+	b.letters = slices.DeleteFunc(b.letters, func(l heldLetter) bool {
+		return l.Message.Stream == last.Message.Stream && l.Position.Number <= last.Position.Number
+	})
+	for range before - len(b.letters) {
+		<-b.room
+	}
+}

@@ -1,0 +1,175 @@
+openapi: 3.1.0
+info:
+  title: Lanternet gateway
+  version: "1"
+  description: >-
+    Sends and reads as one identity. The gateway verifies every receipt and every letter itself, and trusts no node.
+    Any call may also answer 401 (the token is wrong), 403 (there is no token, and the host is not loopback) or 500.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - url: http://127.0.0.1:7423
+security:
+  - {}
+  - token: []
+paths:
+  /openapi.yaml:
+    get:
+      operationId: describe
+      summary: This description.
+      responses:
+        "200": {description: The description., content: {application/yaml: {}}}
+  /v1/identity:
+    get:
+      operationId: identity
+      summary: The identity to give to those who should write to this gateway.
+      responses:
+        "200":
+          description: The identity, and the ID of its network.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [identity, network]
+                properties:
+                  identity: {$ref: "#/components/schemas/Identity"}
+                  network: {$ref: "#/components/schemas/Hash"}
+  /v1/messages:
+    post:
+      operationId: send
+      summary: Send a message, and wait for its receipt.
+      description: >-
+        Repeat the call as often as you like, also after an error or no answer: one key makes one message.
+        A message arrives after those to the same recipient for which you already had a 200 or a 202.
+      parameters:
+        - {name: Idempotency-Key, in: header, required: true, schema: {$ref: "#/components/schemas/Key"}}
+        - {name: to, in: query, required: true, schema: {$ref: "#/components/schemas/Identity"}}
+        - $ref: "#/components/parameters/wait"
+      requestBody:
+        description: The content, of up to 65,484 bytes. It is encrypted to the recipient, and its type is not passed on.
+        content: {application/octet-stream: {}}
+      responses:
+        "200": {$ref: "#/components/responses/Delivered"}
+        "202": {$ref: "#/components/responses/Pending"}
+        "400": {$ref: "#/components/responses/Error", description: "The key, the recipient or the wait is malformed."}
+        "410": {$ref: "#/components/responses/Unknown"}
+        "413": {$ref: "#/components/responses/Error", description: The content is too large.}
+        "422": {$ref: "#/components/responses/Error", description: The key was used for another recipient or other content.}
+        "429": {$ref: "#/components/responses/Refused"}
+  /v1/messages/{key}:
+    parameters:
+      - $ref: "#/components/parameters/key"
+    get:
+      operationId: message
+      summary: Wait for a message's outcome.
+      parameters:
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200": {$ref: "#/components/responses/Delivered"}
+        "202": {$ref: "#/components/responses/Pending"}
+        "404": {$ref: "#/components/responses/Error", description: No message has this key.}
+        "410": {$ref: "#/components/responses/Unknown"}
+        "429": {$ref: "#/components/responses/Refused"}
+    delete:
+      operationId: forget
+      summary: Forget a message and its receipt. Its key would then send a new message.
+      responses:
+        "204": {description: It is forgotten.}
+        "404": {$ref: "#/components/responses/Error", description: No message has this key.}
+        "409": {$ref: "#/components/responses/Error", description: "It is pending, and cannot be taken back."}
+  /v1/messages/{key}/receipt:
+    parameters:
+      - $ref: "#/components/parameters/key"
+    get:
+      operationId: receiptFile
+      summary: The receipt file, which a third party checks with `lanternet verify`.
+      responses:
+        "200": {description: The file., content: {application/json: {schema: {type: object}}}}
+        "404": {$ref: "#/components/responses/Error", description: No message has this key.}
+        "409": {$ref: "#/components/responses/Error", description: The message is not delivered.}
+        "503": {$ref: "#/components/responses/Error", description: The anchors did not confirm the key that signed.}
+  /v1/mail:
+    get:
+      operationId: mail
+      summary: Read mail, as server-sent events.
+      description: >-
+        Each connection gets all unacknowledged mail, each stream in order, and then mail as it arrives.
+        No more comes while 256 letters are unacknowledged. An event's data is a Letter, on one line.
+      responses:
+        "200": {description: The events., content: {text/event-stream: {}}}
+        "409": {$ref: "#/components/responses/Error", description: The mail goes to a webhook.}
+  /v1/mail/{id}:
+    delete:
+      operationId: acknowledge
+      summary: Acknowledge a letter, and those before it in its stream. The network then drops them.
+      parameters:
+        - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+      responses:
+        "204": {description: The letter will not come again.}
+        "404": {$ref: "#/components/responses/Error", description: "It was acknowledged before, or else it will come again."}
+webhooks:
+  letter:
+    post:
+      operationId: letter
+      summary: A letter, for a gateway that was started with --webhook.
+      description: Letters come one at a time, and each is repeated until it is taken.
+      parameters:
+        - {name: Idempotency-Key, in: header, required: true, description: The letter's ID., schema: {$ref: "#/components/schemas/Hash"}}
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Letter"}}}
+      responses:
+        2XX: {description: "The letter is taken, and the gateway acknowledges it."}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  parameters:
+    key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Key"}}
+    wait: {name: wait, in: query, description: Seconds to wait for an outcome., schema: {type: integer, minimum: 0, maximum: 3600, default: 30}}
+  responses:
+    Delivered:
+      description: "Delivered: the recipient's section has recorded the message."
+      content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+    Pending:
+      description: "Pending: the gateway has saved the message, and keeps at it through restarts. Ask again."
+      content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+    Refused:
+      description: "Refused: nothing was sent. Post it again later, with the same key."
+      content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+    Unknown:
+      description: "Outcome unknown: the message was signed, but can get no receipt. The gateway will not send it again."
+      content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+    Error:
+      description: The call failed.
+      content: {application/json: {schema: {type: object, required: [error], properties: {error: {type: string}}}}}
+  schemas:
+    Identity: {type: string, pattern: "^lnt1[a-z2-7]{56}$"}
+    Hash: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Key: {type: string, pattern: '^\w[\w.:-]{0,199}$'}
+    Message:
+      type: object
+      required: [key, to, state]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        to: {$ref: "#/components/schemas/Identity"}
+        state: {enum: [delivered, pending, refused, unknown]}
+        reason: {type: string, description: Why it is not delivered.}
+        receipt:
+          type: object
+          required: [id, number, section_key, signers, members, verified]
+          properties:
+            id: {$ref: "#/components/schemas/Hash", description: The ID of the recipient's Letter.}
+            number: {type: integer, description: The message's number in its stream.}
+            section_key: {type: string, description: The key that signed.}
+            signers: {type: integer}
+            members: {type: integer}
+            verified: {type: string, format: date-time, description: When the gateway verified it.}
+    Letter:
+      type: object
+      required: [id, from, stream, number, encrypted, payload]
+      properties:
+        id: {$ref: "#/components/schemas/Hash", description: "The same each time that this letter comes, and no other's."}
+        from: {$ref: "#/components/schemas/Identity"}
+        stream: {type: string, description: "Tells apart the streams of a sender that runs twice, or has lost its state."}
+        number: {type: integer, description: Counts from 1 in each stream.}
+        encrypted: {type: boolean}
+        payload: {type: string, contentEncoding: base64}
+        text: {type: string, description: "The payload again, if it is UTF-8 and not empty."}
