@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -19,6 +20,9 @@ import (
 const verifyHelp = `Check a receipt from "lanternet send --receipt", or the evidence of a fork from
 "lanternet chain --evidence". It needs the network file, and no node.
 
+With --to it also checks that the receipt is for a message to that identity, and
+with --payload that the message held exactly that file.
+
 The exit code is 0 if it is sound, and 5 if it is not.`
 
 type verifyResult struct {
@@ -33,14 +37,23 @@ type verifyResult struct {
 	Hash      quorum.Hash      `json:"hash,omitzero"`
 	Signers   int              `json:"signers,omitempty"`
 	Culprits  quorum.Roster    `json:"culprits,omitempty"`
+	To        *client.Identity `json:"to,omitempty"`      // if that was asked, and is so
+	Payload   string           `json:"payload,omitempty"` // the file's name, likewise
 }
 
 func (a *app) verifyCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "verify FILE", Short: "Check a receipt or the evidence of a fork, offline", Long: verifyHelp, Args: cobra.ExactArgs(1)}
-	h := &home{app: a}
+	cmd.Example = "  lanternet verify receipt.json --payload invoice.pdf --to lnt1..."
+	h := a.newHome(cmd)
 	h.networkFlag(cmd)
+	to := cmd.Flags().String("to", "", "the `identity` that the message must have been sent to")
+	payloadFile := cmd.Flags().String("payload", "", "the `file` that the message must have held; needs --to")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		network, err := h.network()
+		if err != nil {
+			return err
+		}
+		claimed, err := h.readClaim(*to, *payloadFile)
 		if err != nil {
 			return err
 		}
@@ -48,7 +61,7 @@ func (a *app) verifyCommand() *cobra.Command {
 		if err != nil {
 			return fail(exitUsage, err, "make one with `lanternet send --receipt FILE`")
 		}
-		result, err := examine(network, file, time.Now())
+		result, err := examine(network, file, claimed, time.Now())
 		if err != nil {
 			return fail(exitInvalid, fmt.Errorf("%s: %w", args[0], err), "do not rely on it, unless --network names the wrong network")
 		}
@@ -57,9 +70,47 @@ func (a *app) verifyCommand() *cobra.Command {
 	return cmd
 }
 
-func examine(network *chain.Network, file []byte, now time.Time) (*verifyResult, error) {
+// claim is what a receipt is said to show, beyond being genuine.
+type claim struct {
+	to          *client.Identity
+	payloadFile string
+	payload     []byte
+}
+
+func (h *home) readClaim(to, payloadFile string) (claim, error) {
+	c := claim{payloadFile: payloadFile}
+	if payloadFile != "" {
+		var err error
+		if to == "" {
+			return c, fail(exitUsage, errors.New("--payload needs --to"), "a message is encrypted to its recipient, so name that too")
+		} else if c.payload, err = os.ReadFile(payloadFile); err != nil {
+			return c, fail(exitUsage, err, "")
+		}
+	}
+	if to == "" {
+		return c, nil
+	}
+	id, err := h.resolve(to)
+	c.to = &id
+	return c, err
+}
+
+func (c *claim) check(network *chain.Network, dossier *client.Dossier) error {
+	switch {
+	case c.payloadFile != "":
+		return dossier.Shows(network, *c.to, c.payload)
+	case c.to != nil:
+		return dossier.IsTo(*c.to)
+	}
+	return nil
+}
+
+func examine(network *chain.Network, file []byte, claimed claim, now time.Time) (*verifyResult, error) {
 	dossier, err := client.ParseDossier(file)
 	if err != nil {
+		return nil, err
+	}
+	if err := claimed.check(network, dossier); err != nil {
 		return nil, err
 	}
 	finding, err := dossier.Verify(network)
@@ -71,6 +122,7 @@ func examine(network *chain.Network, file []byte, now time.Time) (*verifyResult,
 	r.Expired = !now.Before(r.Expiry)
 	if receipt := dossier.Receipt; receipt != nil {
 		a := &receipt.Attestation
+		r.To, r.Payload = claimed.to, claimed.payloadFile
 		r.Kind, r.Sender, r.Recipient = "receipt", new(client.Identity(a.Stream.Sender)), a.Stream.Recipient
 		r.Number, r.Hash, r.Signers = receipt.Message.Number, receipt.Message.Hash, a.Certificate.Signers.Len()
 	}
@@ -81,6 +133,12 @@ func (r *verifyResult) write(w io.Writer) {
 	if r.Sender != nil {
 		fmt.Fprintf(w, "valid receipt, signed by %d of the %d members of key %s\n", r.Signers, r.Members, r.Key)
 		fmt.Fprintf(w, "  message  %d, with hash %v\n  from     %v\n  to       address %v\n", r.Number, r.Hash, r.Sender, r.Recipient)
+		if r.To != nil {
+			fmt.Fprintf(w, "           which is %v\n", r.To)
+		}
+		if r.Payload != "" {
+			fmt.Fprintf(w, "  content  exactly that of %s\n", r.Payload)
+		}
 	} else {
 		fmt.Fprintf(w, "proven fork: key %s certified two successors, and %d of its %d members signed both\n", r.Key, len(r.Culprits), r.Members)
 		for _, culprit := range r.Culprits {

@@ -114,8 +114,11 @@ func (g *Gateway) submit(key string, to client.Identity, content []byte) error {
 	turn.Lock()
 	defer turn.Unlock()
 	r := &record{Key: key, To: to, Digest: sha256.Sum256(content), Content: content, State: pending}
-	if fresh, err := g.journal.begin(r); err != nil || !fresh {
+	switch fresh, err := g.journal.begin(r); {
+	case errors.Is(err, errKeyInUse):
 		return err
+	case err != nil || !fresh:
+		return g.mustSave(err)
 	}
 	return g.hand(r)
 }
@@ -145,7 +148,7 @@ func (g *Gateway) ended(outcomes []client.Outcome) {
 	_ = g.mustSave(g.journal.end(outcomes, g.settle)) // once the journal is closed, so is the client's store
 }
 
-// mustSave ends the process if the journal could not follow the client, since a crash is safe and going on is not.
+// mustSave ends the process if the journal may be out of step with the client, since a crash is safe and going on is not.
 func (g *Gateway) mustSave(err error) error {
 	if err != nil && !errors.Is(err, errClosed) {
 		panic(fmt.Errorf("the gateway cannot save its journal in %s: %w", g.config.Client.Dir, err))

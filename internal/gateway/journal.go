@@ -15,6 +15,7 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/rawio"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -71,7 +72,9 @@ type mark struct {
 }
 
 // covers reports whether a message is at or before the mark.
-func (k mark) covers(m *mail.Message) bool { return m.Stream.Nonce == k.Nonce && m.Number() <= k.Number }
+func (k mark) covers(m *mail.Message) bool {
+	return m.Stream.Nonce == k.Nonce && m.Number() <= k.Number
+}
 
 // queue is one recipient's pending records, in order.
 type queue struct {
@@ -110,7 +113,7 @@ func openJournal(dir string, hasClient bool) (*journal, error) {
 		}
 		return nil
 	})
-	if err = errors.Join(err, syncDir(dir), syncDir(filepath.Dir(dir))); err != nil {
+	if err = errors.Join(err, rawio.SyncDir(dir), rawio.SyncDir(filepath.Dir(dir))); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return &journal{db}, nil

@@ -62,6 +62,8 @@ func commands(l *live) {
 		}
 	}
 
+	l.check(os.WriteFile(filepath.Join(l.dir, "said"), []byte("hello Bob"), 0o600))
+	l.lanternet(0, "", "verify", "receipt.json", "--to", bob, "--payload", "said")
 	out, _ = l.lanternet(0, "", "verify", "receipt.json")
 	l.contains(out, "valid receipt", "live until")
 	file, err := os.ReadFile(filepath.Join(l.dir, "receipt.json"))

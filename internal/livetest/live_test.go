@@ -57,6 +57,9 @@ func TestLive(t *testing.T) {
 			"pipelined":                 pipelined,
 			"commands":                  commands,
 			"killed sender":             killedSender,
+			"killed gateways":           killedGateways,
+			"restored gateway":          restoredGateway,
+			"python example":            pythonExample,
 			"examples":                  examples,
 		} {
 			t.Run(name, func(t *testing.T) { t.Parallel(); run(t, test) })

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/rawio"
 	"github.com/lanternet/lanternet/internal/store"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -153,9 +154,5 @@ func write(path string, data []byte, mode fs.FileMode, publish func(draft, path 
 	if err := publish(draft.Name(), path); err != nil {
 		return err
 	}
-	parent, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return rawio.SyncDir(dir)
 }

@@ -1,0 +1,190 @@
+package gateway
+
+import (
+	"crypto/sha256"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lanternet/lanternet/chain/chaintest"
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// These tests have no node, so that nothing moves by itself. Package livetest runs the gateway in a network.
+
+var bob = client.IdentityOf(quorum.GenerateSecret())
+
+func offline(t *testing.T) Config {
+	return Config{Client: client.Config{
+		Network: chaintest.New(chaintest.Config{}).Network, Secret: quorum.GenerateSecret(), Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler),
+	}}
+}
+
+func open(t *testing.T, config Config) *Gateway {
+	t.Helper()
+	g, err := Open(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { g.Close() })
+	return g
+}
+
+func (g *Gateway) call(method, target, body string, headers ...string) *httptest.ResponseRecorder {
+	request, response := httptest.NewRequest(method, target, strings.NewReader(body)), httptest.NewRecorder()
+	for pair := range slices.Chunk(headers, 2) {
+		request.Header.Set(pair[0], pair[1])
+	}
+	g.handler().ServeHTTP(response, request)
+	return response
+}
+
+func TestOneKeyMakesOneMessage(t *testing.T) {
+	g := open(t, offline(t))
+	send := "http://localhost/v1/messages?wait=0&to="
+	for i, c := range []struct {
+		method, target, key, body string
+		status                    int
+	}{
+		{"POST", send + bob.String(), "a", "hello", http.StatusAccepted},
+		{"POST", send + bob.String(), `"a"`, "hello", http.StatusAccepted},
+		{"POST", send + bob.String(), "a", "other", http.StatusUnprocessableEntity},
+		{"POST", send + g.Identity().String(), "a", "hello", http.StatusUnprocessableEntity},
+		{"POST", send + bob.String(), "", "hello", http.StatusBadRequest},
+		{"POST", send + "bob", "b", "hello", http.StatusBadRequest},
+		{"POST", send + bob.String(), "b", strings.Repeat("x", client.MaxPlaintext+1), http.StatusRequestEntityTooLarge},
+		{"POST", send + client.Identity{2}.String(), "c", "to no key", http.StatusTooManyRequests},
+		{"GET", "http://localhost/v1/messages/a?wait=0", "", "", http.StatusAccepted},
+		{"GET", "http://localhost/v1/messages/b", "", "", http.StatusNotFound},
+		{"GET", "http://localhost/v1/messages/a/receipt", "", "", http.StatusConflict},
+		{"DELETE", "http://localhost/v1/messages/a", "", "", http.StatusConflict},
+		{"DELETE", "http://localhost/v1/messages/c", "", "", http.StatusNoContent},
+	} {
+		if got := g.call(c.method, c.target, c.body, "Idempotency-Key", c.key); got.Code != c.status {
+			t.Errorf("call %d: got %d, want %d: %s", i, got.Code, c.status, got.Body)
+		}
+	}
+	if sent := len(g.client.Pending()); sent != 1 {
+		t.Errorf("%d messages were sent", sent)
+	}
+}
+
+// The state is that of a crash in which each store is ahead of the other: the client still
+// holds a message whose outcome is in the journal, and the journal one that the client never saw.
+func TestResumingSendsOnlyWhatTheClientLacks(t *testing.T) {
+	config := offline(t)
+	g := open(t, config)
+	for _, key := range []string{"ended", "held"} {
+		if err := g.submit(key, bob, []byte("the same")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	first := []client.Outcome{{Message: g.client.Pending()[0].Message, Err: mail.ErrConflict}}
+	g.ended(first)
+	g.journal.begin(&record{Key: "unseen", To: bob, Digest: sha256.Sum256(nil), State: pending})
+	g.Close()
+
+	g = open(t, config)
+	g.ended(first)
+	if sent := g.client.Sent(bob); sent != 3 {
+		t.Errorf("%d messages were sent, want 3", sent)
+	}
+	for key, want := range map[string]state{"ended": unknown, "held": pending, "unseen": pending} {
+		if r, err := g.journal.get(key); err != nil || r.State != want {
+			t.Errorf("%s: got %+v, %v, want %s", key, r, err, want)
+		}
+	}
+}
+
+func TestAReceiptForOtherContentIsNotGiven(t *testing.T) {
+	g := open(t, offline(t))
+	g.submit("a", bob, []byte("hello"))
+	outcome := client.Outcome{Message: g.client.Pending()[0].Message}
+	outcome.Delivery.Receipt.Attestation.Stream = outcome.Message.Stream
+	g.ended([]client.Outcome{outcome})
+	if r, _ := g.journal.get("a"); r.State != unknown || r.Receipt != nil {
+		t.Errorf("got %+v", r)
+	}
+}
+
+func TestHalfADirectoryIsRefused(t *testing.T) {
+	for _, lost := range []string{"journal.db", "client"} {
+		config := offline(t)
+		g := open(t, config)
+		g.submit("a", bob, nil)
+		g.Close()
+		os.RemoveAll(filepath.Join(config.Client.Dir, lost))
+		if _, err := Open(config); err == nil || !strings.Contains(err.Error(), "unknown") {
+			t.Errorf("without %s: %v", lost, err)
+		}
+	}
+}
+
+func TestWhoMayCall(t *testing.T) {
+	g := open(t, offline(t))
+	for _, c := range []struct {
+		token, host, given string
+		status             int
+	}{
+		{"", "127.0.0.1:7423", "", http.StatusOK},
+		{"", "[::1]:7423", "", http.StatusOK},
+		{"", "rebound.example.org:7423", "", http.StatusForbidden},
+		{"secret", "gateway.example.org", "Bearer secret", http.StatusOK},
+		{"secret", "127.0.0.1:7423", "", http.StatusUnauthorized},
+		{"secret", "127.0.0.1:7423", "Bearer secre", http.StatusUnauthorized},
+	} {
+		g.config.Token = c.token
+		if got := g.call("GET", "http://"+c.host+"/v1/identity", "", "Authorization", c.given); got.Code != c.status {
+			t.Errorf("%+v: got %d", c, got.Code)
+		}
+	}
+	public, err := net.Listen("tcp", ":0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer public.Close()
+	if g.config.Permits(public) != nil || new(Config).Permits(public) == nil {
+		t.Error("a token, and only a token, should permit a public address")
+	}
+}
+
+func TestAWebhookTakesALetterOnlyWithSuccess(t *testing.T) {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/taken", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
+	mux.Handle("/moved", http.RedirectHandler("/taken", http.StatusFound))
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	for path, taken := range map[string]bool{"/taken": true, "/moved": false, "/missing": false} {
+		if err := callWebhook(t.Context(), server.URL+path, new(client.Letter)); (err == nil) != taken {
+			t.Errorf("%s: %v", path, err)
+		}
+	}
+}
+
+func TestTheDescriptionHasEveryCall(t *testing.T) {
+	paths, _, _ := strings.Cut(string(description), "\nwebhooks:")
+	routes, path := new(Gateway).routes(), ""
+	for _, match := range regexp.MustCompile(`(?m)^  (/.*):$|^    (get|post|put|delete):$`).FindAllStringSubmatch(paths, -1) {
+		if match[1] != "" {
+			path = match[1]
+			continue
+		}
+		call := strings.ToUpper(match[2]) + " " + path
+		if routes[call] == nil {
+			t.Errorf("%s is described, but not served", call)
+		}
+		delete(routes, call)
+	}
+	for call := range routes {
+		t.Errorf("%s is served, but not described", call)
+	}
+}
