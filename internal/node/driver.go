@@ -14,12 +14,8 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-const (
-	// maxUnsynced bounds the frames that wait for the disk. Beyond it the node takes no input.
-	maxUnsynced = 16 << 20
-	// lastWords is how long a node that has left gives its last frames to get out.
-	lastWords = 250 * time.Millisecond
-)
+// lastWords is how long a node that has left gives its last frames to get out.
+const lastWords = 250 * time.Millisecond
 
 // driver runs a machine's turns on one goroutine, and waits for the disk on another.
 type driver struct {
@@ -166,7 +162,7 @@ func (d *driver) holdDurable(sends []core.Send) []core.Send {
 	for _, send := range sends {
 		if send.Durable {
 			d.unsynced = append(d.unsynced, send)
-			d.unsyncedBytes += len(send.Data) + frameCost
+			d.unsyncedBytes += len(send.Data) + core.FrameCost
 			signal(d.wantSync)
 		} else {
 			rest = append(rest, send)
@@ -179,7 +175,7 @@ func (d *driver) holdDurable(sends []core.Send) []core.Send {
 func (d *driver) awaitDisk(ctx context.Context) {
 	for ctx.Err() == nil {
 		d.mu.Lock()
-		behind := d.unsyncedBytes > maxUnsynced
+		behind := d.unsyncedBytes > core.MaxUnsynced
 		d.mu.Unlock()
 		if !behind {
 			return

@@ -8,16 +8,6 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-const (
-	// A peer that has put peerShare bytes into a turn waits for the next, so
-	// that a flood gets no more of a turn than a busy honest peer.
-	peerShare = 256 << 10
-	// Once a turn holds turnBytes, every peer waits after each frame.
-	turnBytes = 2 << 20
-	// frameCost is added to each frame's length, since tiny frames are not free.
-	frameCost = 512
-)
-
 // inbox gathers the inputs of the next turn. It is the transport's Receiver.
 type inbox struct {
 	ready chan struct{}
@@ -40,9 +30,9 @@ func (b *inbox) Reached(contact chain.Contact) { b.put(core.Reached{Contact: con
 func (b *inbox) Receive(from quorum.PublicKey, frame []byte) {
 	b.mu.Lock()
 	b.add(core.Frame{From: from, Data: frame})
-	b.shares[from] += len(frame) + frameCost
-	b.bytes += len(frame) + frameCost
-	if b.closed || b.shares[from] < peerShare && b.bytes < turnBytes {
+	b.shares[from] += len(frame) + core.FrameCost
+	b.bytes += len(frame) + core.FrameCost
+	if b.closed || b.shares[from] < core.PeerShare && b.bytes < core.TurnBytes {
 		b.mu.Unlock()
 		return
 	}

@@ -219,7 +219,7 @@ func TestFloodGetsOnlyItsShareOfATurn(t *testing.T) {
 		}()
 		synctest.Wait()
 		b.Receive(quorum.PublicKey{2}, nil)
-		if n := len(b.take(nil)); n != peerShare/frameCost+1 {
+		if n := len(b.take(nil)); n != core.PeerShare/core.FrameCost+1 {
 			t.Errorf("the turn has %d frames", n)
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/rawio"
 )
 
@@ -98,7 +99,7 @@ func (s *socket) flush() error {
 		return nil
 	}
 	defer release(out)
-	if err := s.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+	if err := s.SetWriteDeadline(time.Now().Add(core.WriteTimeout)); err != nil {
 		return err
 	}
 	_, err := s.Conn.Write(*out)

@@ -47,8 +47,7 @@ type Receiver interface {
 
 // limits are fields so that tests can shrink them.
 type limits struct {
-	// A peer's queue may always hold queueFloor bytes, so slow peers cannot
-	// crowd out the others. It may grow to queuePeer while all hold less than queueAll.
+	// These bound the bytes that wait to be sent: see core.QueueFloor.
 	queueFloor, queuePeer, queueAll int
 	// Large frames that are still arriving share arriving bytes. When those
 	// run out, whoever has taken longer than patience over one is cut off.
@@ -62,7 +61,7 @@ type limits struct {
 
 func defaultLimits() limits {
 	return limits{
-		queueFloor: 128 << 10, queuePeer: 2 * core.MaxFrame, queueAll: 64 << 20,
+		queueFloor: core.QueueFloor, queuePeer: core.QueuePeer, queueAll: core.QueueAll,
 		arriving: 2 * core.MaxFrame, patience: 2 * time.Second,
 		inbound: 1024, handshakes: 256, dials: 1024,
 		sweep: time.Minute,
@@ -77,8 +76,6 @@ const (
 	handshakeTimeout = 15 * time.Second
 	// ackTimeout is how long sent bytes may go unacknowledged before the path counts as dead.
 	ackTimeout = 10 * time.Second
-	// writeTimeout is how long a peer may take to make room for one chunk.
-	writeTimeout = 30 * time.Second
 	// Failed dials are repeated, if there is more to send, after a wait that doubles between these.
 	minBackoff, maxBackoff = 50 * time.Millisecond, time.Second
 	// Two connections in opposite directions within crossing of each other are a simultaneous dial.

@@ -49,7 +49,7 @@ func (c *clock) step(limit time.Duration) bool {
 		}
 		c.events[i], c.events[child], i = c.events[child], c.events[i], child
 	}
-	c.now = next.at
+	c.now = max(c.now, next.at) // the world's own events wait for a barrier
 	next.do()
 	return true
 }

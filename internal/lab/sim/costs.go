@@ -58,12 +58,12 @@ func (s spending) since(before spending, messages int) Costs {
 // metered counts the stamps that nodes check, as opposed to applications and the simulator itself.
 type metered struct {
 	stamps
-	w *World
+	lane *lane
 }
 
 func (m metered) count(checks int) {
-	if m.w.running != nil {
-		m.w.figures.Checks += checks
+	if m.lane.running != nil {
+		m.lane.figures.Checks += checks
 	}
 }
 

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"sync"
+
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/wire"
@@ -26,18 +28,18 @@ type disk struct {
 }
 
 // sharedKeys holds one copy of each key for all of a world's nodes, each of which knows every section.
-type sharedKeys map[string]*chain.Key
+type sharedKeys struct{ byEncoding *sync.Map }
 
 // DecodeKey implements chain.KeyDecoder.
 func (s sharedKeys) DecodeKey(encoded []byte) (*chain.Key, error) {
-	if key, ok := s[string(encoded)]; ok {
-		return key, nil
+	if key, ok := s.byEncoding.Load(string(encoded)); ok {
+		return key.(*chain.Key), nil
 	}
 	key := new(chain.Key)
 	if err := wire.Decode(encoded, key); err != nil {
 		return nil, err
 	}
-	s[string(encoded)] = key
+	s.byEncoding.Store(string(encoded), key)
 	return key, nil
 }
 

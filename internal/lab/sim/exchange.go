@@ -20,14 +20,11 @@ type exchange struct {
 	up, down time.Duration // when the last thing sent each way arrives
 	closed   bool          // the application no longer listens
 	hear     func(call.Event)
-	// direct takes the place of all that for the simulator's own questions.
-	direct func(call.Event)
 }
 
 // call starts a call. A broken connection is heard as a refusal; a dark or paused node just says nothing.
 func (a *App) call(node *Node, request call.Request, hear func(call.Event)) *exchange {
-	a.w.calls++
-	x := &exchange{app: a, node: node, process: node.process, id: a.w.calls, hear: hear}
+	x := &exchange{app: a, node: node, process: node.process, id: a.w.newCall(), hear: hear}
 	if node.Up() {
 		node.calls[x.id] = x
 		x.say(request)
@@ -59,10 +56,6 @@ func (x *exchange) hangUp() {
 }
 
 func (x *exchange) answer(event call.Event, last bool) {
-	if x.direct != nil {
-		x.direct(event)
-		return
-	}
 	w := x.app.w
 	x.down = max(x.down, w.now+w.latency(x.node.place, x.app.place))
 	w.at(x.down, func() {
@@ -78,6 +71,6 @@ func (n *Node) reply(reply call.Reply) {
 		if reply.Last {
 			delete(n.calls, reply.Call)
 		}
-		x.answer(reply.Event, reply.Last)
+		n.host.observe(func() { x.answer(reply.Event, reply.Last) })
 	}
 }

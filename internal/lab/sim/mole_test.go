@@ -64,7 +64,7 @@ func (z *mole) Flush(now time.Time) core.Effects {
 
 func (z *mole) say(to *Node, messages ...peer.Message) {
 	if z.node.Up() {
-		z.w.send(z.node, core.Send{To: to.Contact, Data: peer.Encode(messages...)})
+		z.node.send(core.Send{To: to.Contact, Data: peer.Encode(messages...)})
 	}
 }
 
@@ -171,7 +171,7 @@ func (z *mole) puppet() (n *Node, knock func()) {
 	}
 	return n, func() {
 		for _, member := range w.members(key.Key) {
-			w.send(n, core.Send{To: member.Contact, Data: peer.Encode(join)})
+			n.send(core.Send{To: member.Contact, Data: peer.Encode(join)})
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/lab/cost"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -34,7 +35,19 @@ func (w *World) newPlace() place { return place{w.dice.Float64(), w.dice.Float64
 
 func (w *World) site(p place) int { return int(p.x * float64(len(w.setup.Plan.RTT))) }
 
-func (w *World) latency(a, b place) time.Duration {
+// leastLatency is what no frame takes less than.
+func (w *World) leastLatency() time.Duration {
+	switch plan := w.setup.Plan; {
+	case plan != nil && len(plan.RTT) > 0:
+		return time.Duration(slices.Min(slices.Concat(plan.RTT...)) / 2 * float64(time.Millisecond))
+	case w.setup.Uniform:
+		return w.setup.Latency
+	}
+	return w.setup.Latency / 20
+}
+
+func (l *lane) latency(a, b place) time.Duration {
+	w := l.w
 	if plan := w.setup.Plan; plan != nil {
 		return time.Duration(plan.RTT[w.site(a)][w.site(b)] / 2 * float64(time.Millisecond))
 	}
@@ -42,7 +55,7 @@ func (w *World) latency(a, b place) time.Duration {
 		return w.setup.Latency
 	}
 	distance := (math.Abs(a.x-b.x) + math.Abs(a.y-b.y)) / 2
-	return time.Duration(float64(w.setup.Latency) * (0.05 + distance + w.dice.Float64()/10))
+	return time.Duration(float64(w.setup.Latency) * (0.05 + distance + l.dice.Float64()/10))
 }
 
 // conn is one process's end of a connection.
@@ -50,6 +63,10 @@ type conn struct {
 	peer    *Node
 	process *process      // the peer's, when the connection was made
 	clear   time.Duration // when the last frame sent will arrive; the next cannot pass it
+	queued  int           // bytes sent that the peer has left unread
+	// Of what comes in: the bytes that were read for one turn, and the frames that must wait for a later one.
+	turn, share int
+	stall       *stall
 }
 
 // cut stops what one group of nodes sends to all the others, or hears from them.
@@ -69,65 +86,82 @@ func (w *World) blocked(from, to *Node) bool {
 
 // send carries a frame as the transport would: over the open connection to its
 // key, or else over a new one to its endpoint.
-func (w *World) send(from *Node, send core.Send) {
-	key := send.To.Key
-	if len(send.Data) > core.MaxFrame && !from.hostile {
-		w.fail(Liveness, "%v sent a frame of %d bytes", from, len(send.Data))
+func (n *Node) send(send core.Send) {
+	w, h, key, data := n.w, n.host, send.To.Key, send.Data
+	if len(data) > core.MaxFrame && !n.hostile {
+		h.report(Liveness, "%v sent a frame of %d bytes", n, len(data))
 	}
-	if key == from.Contact.Key {
-		from.input(core.Frame{From: key, Data: send.Data})
+	if key == n.Contact.Key {
+		n.input(core.Frame{From: key, Data: data})
 		return
 	}
-	c := from.conns[key]
+	c := n.conns[key]
 	if c == nil {
-		if c = w.connect(from, send.To); c == nil {
+		if c = n.connect(send.To); c == nil {
 			return
 		}
 	}
-	w.figures.Frames++
-	w.figures.Bytes += len(send.Data)
-	w.traffic.frame(w.now, send.Data)
-	if w.weather.Loss > 0 && w.dice.chance(w.weather.Loss) {
+	if !n.roomFor(c, len(data)) {
+		h.figures.Dropped++
 		return
 	}
-	at := max(w.now+w.latency(from.place, c.peer.place), c.clear)
-	c.clear = at
-	if w.dice.chance(w.weather.Reordering) {
-		at += w.dice.between(0, w.weather.Delay)
+	h.figures.Frames++
+	h.figures.Bytes += len(data)
+	h.countFrame(data)
+	if h.dice.chance(w.weather.Loss) {
+		return
 	}
-	p := from.process
-	arrive := func() { w.arrive(from, p, c, send.Data) }
-	w.at(at, arrive)
-	if w.dice.chance(w.weather.Duplication) {
-		w.at(at+w.dice.between(0, w.weather.Delay), arrive)
+	at := max(h.now+h.latency(n.place, c.peer.place), c.clear)
+	c.clear = at
+	if h.dice.chance(w.weather.Reordering) {
+		at += h.dice.between(0, w.weather.Delay)
+	}
+	p := n.process
+	arrive := func() { c.peer.arrive(n, p, c, data) }
+	h.post(c.peer.host, at, arrive)
+	if h.dice.chance(w.weather.Duplication) {
+		h.post(c.peer.host, at+h.dice.between(0, w.weather.Delay), arrive)
 	}
 }
 
-func (w *World) arrive(from *Node, p *process, c *conn, data []byte) {
-	to := c.peer
-	switch {
-	case to.dark || w.blocked(from, to):
-		w.lose(from, p, to.Contact.Key, c, giveUp)
-	case to.process != c.process, to.conns[from.Contact.Key] == nil: // the far end has closed, and resets
-		w.lose(from, p, to.Contact.Key, c, w.latency(to.place, from.place))
-	default:
-		w.record(from.index, to.index, data)
-		w.traceFrame(from, to, data)
-		w.checkFrame(from, to, data)
-		to.input(core.Frame{From: from.Contact.Key, Data: data})
+// arrive takes a frame that another node's process has sent over its end of a connection.
+func (n *Node) arrive(from *Node, p *process, c *conn, data []byte) {
+	w, h := n.w, n.host
+	reset := func(after time.Duration) {
+		at := h.now + after
+		h.reach(from.host, func() { from.lose(p, n.Contact.Key, c, at) })
 	}
+	if n.dark || w.blocked(from, n) {
+		reset(giveUp)
+		return
+	}
+	var in *conn
+	if n.process == c.process {
+		in = n.conns[from.Contact.Key]
+	}
+	if in == nil { // this end has closed
+		reset(h.latency(n.place, from.place))
+		return
+	}
+	h.record(from.index, n.index, data)
+	w.traceFrame(from, n, data)
+	if w.quiet != nil || from.hostile || len(w.enemy.machines) > 0 {
+		h.observe(func() { w.checkFrame(from, n, data) })
+	}
+	n.receive(from, p, c, in, data)
 }
 
 // dial returns the process that proves a contact's key at its endpoint, or else how long it takes to fail.
-func (w *World) dial(from *Node, contact chain.Contact) (*Node, time.Duration) {
+func (n *Node) dial(contact chain.Contact) (*Node, time.Duration) {
+	w := n.w
 	listeners := w.listeners[contact.Endpoint]
 	if len(listeners) == 0 {
 		return nil, turnTime
 	}
-	to := listeners[from.index%len(listeners)] // twins share an endpoint, and each gets some of the callers
-	trip := w.latency(from.place, to.place)
+	to := listeners[n.index%len(listeners)] // twins share an endpoint, and each gets some of the callers
+	trip := n.host.latency(n.place, to.place)
 	switch {
-	case to.dark || w.blocked(from, to) || w.blocked(to, from) || to.Up() && to.paused:
+	case to.dark || w.blocked(n, to) || w.blocked(to, n) || to.Up() && to.paused:
 		return nil, giveUp
 	case !to.Up() || to.Contact.Key != contact.Key:
 		return nil, 2 * trip
@@ -135,46 +169,64 @@ func (w *World) dial(from *Node, contact chain.Contact) (*Node, time.Duration) {
 	return to, handshake * trip
 }
 
-func (w *World) connect(from *Node, contact chain.Contact) *conn {
-	to, took := w.dial(from, contact)
+func (n *Node) connect(contact chain.Contact) *conn {
+	h, p := n.host, n.process
+	to, took := n.dial(contact)
 	if to == nil {
-		w.lose(from, from.process, contact.Key, nil, took)
+		n.lose(p, contact.Key, nil, h.now+took)
 		return nil
 	}
-	w.figures.Handshakes++
-	w.traffic.count(w.now, Handshake)
-	ready := w.now + took + took/handshake
-	if back := to.conns[from.Contact.Key]; back == nil || back.peer.process != back.process {
-		to.conns[from.Contact.Key] = &conn{from, from.process, ready}
-	}
-	from.conns[contact.Key] = &conn{to, to.process, ready}
-	return from.conns[contact.Key]
+	h.figures.Handshakes++
+	h.count(Handshake)
+	c := &conn{peer: to, process: to.process, clear: h.now + took + took/handshake}
+	back := &conn{peer: n, process: p, clear: c.clear}
+	h.reach(to.host, func() { c.process.accept(back) })
+	p.conns[contact.Key] = c
+	p.owed[cost.Handshake]++
+	return c
 }
 
-// lose tells a process, after a while, that a connection broke or, if c is nil, could not be made.
-func (w *World) lose(n *Node, p *process, peer quorum.PublicKey, c *conn, after time.Duration) {
+// accept takes a new connection, unless it has a live one from the same key.
+func (p *process) accept(c *conn) {
+	p.owed[cost.Handshake]++
+	if old := p.conns[c.peer.Contact.Key]; old == nil || old.peer.process != old.process {
+		p.forget(c.peer.Contact.Key)
+		p.conns[c.peer.Contact.Key] = c
+	}
+}
+
+// forget drops a connection, with all that is queued for it.
+func (p *process) forget(peer quorum.PublicKey) {
+	if c := p.conns[peer]; c != nil {
+		p.queued -= c.queued
+		delete(p.conns, peer)
+	}
+}
+
+// lose tells a process, at some time, that a connection broke or, if c is nil, could not be made.
+func (n *Node) lose(p *process, peer quorum.PublicKey, c *conn, at time.Duration) {
 	if n.process != p || p.losing[peer] {
 		return
 	}
 	p.losing[peer] = true
-	w.after(after, func() {
+	n.host.at(at, func() {
 		if n.process != p {
 			return
 		}
 		delete(p.losing, peer)
 		if p.conns[peer] == c {
-			delete(p.conns, peer)
+			p.forget(peer)
 		}
 		n.input(core.Lost{Peer: peer})
 	})
 }
 
-func (w *World) probe(from *Node, contact chain.Contact) {
-	p := from.process
-	if to, took := w.dial(from, contact); to != nil {
-		w.after(took, func() {
-			if from.process == p {
-				from.input(core.Reached{Contact: contact})
+func (n *Node) probe(contact chain.Contact) {
+	p := n.process
+	if to, took := n.dial(contact); to != nil {
+		n.host.after(took, func() {
+			if n.process == p {
+				n.input(core.Reached{Contact: contact})
 			}
 		})
 	}
@@ -188,7 +240,7 @@ func (w *World) hangUp(n *Node, p *process) {
 	byPeer := func(a, b *conn) int { return cmp.Compare(a.peer.index, b.peer.index) }
 	for _, c := range slices.SortedFunc(maps.Values(p.conns), byPeer) {
 		if back := c.process.conns[n.Contact.Key]; back != nil && back.process == p && !w.blocked(n, c.peer) {
-			w.lose(c.peer, c.process, n.Contact.Key, back, w.latency(n.place, c.peer.place))
+			c.peer.lose(c.process, n.Contact.Key, back, w.now+w.latency(n.place, c.peer.place))
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(p.calls)) {

@@ -39,6 +39,7 @@ type Figures struct {
 	Turns, Syncs              int
 	Frames, Bytes             int
 	Handshakes, Checks        int
+	Dropped                   int // frames that met a full queue
 	Messages, Receipts, Reads int
 	Handovers, Splits, Merges int
 	Archived, Lists           int            // the copies that nodes end up with of the run's links, and those of them that are not joint
@@ -53,7 +54,7 @@ func (f *Figures) Add(o Figures) {
 	f.Turns, f.Syncs, f.Frames, f.Bytes = f.Turns+o.Turns, f.Syncs+o.Syncs, f.Frames+o.Frames, f.Bytes+o.Bytes
 	f.Messages, f.Receipts, f.Reads = f.Messages+o.Messages, f.Receipts+o.Receipts, f.Reads+o.Reads
 	f.Handovers, f.Splits, f.Merges = f.Handovers+o.Handovers, f.Splits+o.Splits, f.Merges+o.Merges
-	f.Handshakes, f.Checks = f.Handshakes+o.Handshakes, f.Checks+o.Checks
+	f.Handshakes, f.Checks, f.Dropped = f.Handshakes+o.Handshakes, f.Checks+o.Checks, f.Dropped+o.Dropped
 	f.Archived, f.Lists = f.Archived+o.Archived, f.Lists+o.Lists
 	f.Hops = max(f.Hops, o.Hops)
 	for kind, n := range o.Faults {
@@ -91,5 +92,9 @@ type Result struct {
 // Result returns the outcome so far.
 func (w *World) Result() Result {
 	w.figures.Simulated, w.figures.Attacks = w.now, w.attackCounts()
-	return Result{Seed: w.setup.Seed, Violation: w.violation, Trace: w.trace, Figures: w.figures}
+	trace := w.trace
+	for _, l := range w.lanes {
+		trace = fold(trace, l.trace)
+	}
+	return Result{Seed: w.setup.Seed, Violation: w.violation, Trace: trace, Figures: w.figures}
 }

@@ -10,16 +10,20 @@ import (
 // Handshake is counted beside the kinds of frame.
 const Handshake = "handshake"
 
-// traffic counts frames by kind, second by second. A nil one counts nothing.
+// traffic counts frames by kind, second by second.
 type traffic struct {
 	since   time.Duration
 	seconds []map[string]int
 }
 
-func (t *traffic) count(now time.Duration, kind string) {
-	if t == nil {
-		return
+// count counts something beside the frames.
+func (l *lane) count(kind string) {
+	if t := l.w.traffic; t != nil {
+		l.observe(func() { t.count(l.w.now, kind) })
 	}
+}
+
+func (t *traffic) count(now time.Duration, kind string) {
 	second := int((now - t.since) / time.Second)
 	for len(t.seconds) <= second {
 		t.seconds = append(t.seconds, map[string]int{})
@@ -27,9 +31,9 @@ func (t *traffic) count(now time.Duration, kind string) {
 	t.seconds[second][kind]++
 }
 
-// frame counts a frame under its last message, since those before may only have waited for a ride.
-func (t *traffic) frame(now time.Duration, data []byte) {
-	if t == nil {
+// countFrame counts a frame under its last message, since those before may only have waited for a ride.
+func (l *lane) countFrame(data []byte) {
+	if l.w.traffic == nil {
 		return
 	}
 	kind := "nonsense"
@@ -40,5 +44,5 @@ func (t *traffic) frame(now time.Duration, data []byte) {
 			kind = "WidePacket"
 		}
 	}
-	t.count(now, kind)
+	l.count(kind)
 }

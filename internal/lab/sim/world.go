@@ -8,15 +8,13 @@ package sim
 
 import (
 	"fmt"
-	"hash/crc32"
 	"io"
 	"log/slog"
-	"runtime/debug"
+	"sync"
 	"time"
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/genesis"
 	"github.com/lanternet/lanternet/internal/kv"
@@ -47,6 +45,10 @@ type Setup struct {
 	Linger  time.Duration // the least that a message waits for others to share its round
 	// Resend makes applications send an accepted message again while it has no receipt.
 	Resend bool
+	Hosts  Hosts
+	// Lanes, unless zero, is into how many groups the hosts are divided to run in parallel.
+	// It is part of what the run is, as the seed is. Scripts then run up to a window late.
+	Lanes int
 	Options
 }
 
@@ -55,6 +57,7 @@ type Options struct {
 	Ed25519 bool      // use real signatures
 	Log     io.Writer // nil for none
 	Frames  bool      // log every frame too
+	Threads int       // how many lanes run at once; zero for one on each core
 }
 
 // Section is a prefix and how many nodes start under it.
@@ -81,18 +84,23 @@ func Full() chain.Params {
 type World struct {
 	Network *chain.Network
 
-	clock
+	lane  // of scripts and checks, and in a small world of all hosts too
 	setup Setup
-	dice  dice
 	epoch time.Time
 	log   *slog.Logger
+
+	lanes    []*lane
+	window   time.Duration
+	apart    bool  // the lanes are running
+	speaking *lane // whose time the log shows
+
+	hosts, clientHosts []*host
+	dealt              int // applications, to hosts
 
 	nodes     []*Node
 	byKey     map[quorum.PublicKey]*Node
 	listeners map[string][]*Node
-	running   *Node // whose turn it is
 	keys      sharedKeys
-	calls     call.ID
 	apps      []*App
 
 	allowance int // of nodes that a drawn fault may yet make faulty
@@ -112,22 +120,21 @@ type World struct {
 	questions map[quorum.Hash]question
 	enemy     enemy
 
-	figures   Figures
 	traffic   *traffic // nil unless frames are counted by kind
-	trace     uint64
 	violation *Violation
 }
 
 // New builds a network and starts its nodes.
 func New(setup Setup) *World {
 	w := &World{
-		setup: setup, dice: newDice(setup.Seed, 0), epoch: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC),
-		byKey: map[quorum.PublicKey]*Node{}, listeners: map[string][]*Node{}, keys: sharedKeys{}, questions: map[quorum.Hash]question{},
+		setup: setup, epoch: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC),
+		byKey: map[quorum.PublicKey]*Node{}, listeners: map[string][]*Node{}, keys: sharedKeys{new(sync.Map)}, questions: map[quorum.Hash]question{},
 	}
+	w.lane, w.speaking = lane{w: w, dice: newDice(setup.Seed, 0)}, &w.lane
 	w.log = w.logger("")
 	w.post.w = w
 	defer w.catchPanic()
-	var scheme quorum.Scheme = metered{w: w}
+	var scheme quorum.Scheme = stamps{}
 	if setup.Ed25519 {
 		scheme = quorum.Ed25519()
 	}
@@ -156,6 +163,8 @@ func (w *World) found(scheme quorum.Scheme) {
 		Name: "sim", Params: w.setup.Params, Founded: w.epoch, Threshold: 1,
 		Founders: []chain.Node{{Contact: contact, Address: place}}, Anchors: []chain.Contact{contact},
 	}, scheme))
+	w.openLanes()
+	w.openHosts()
 	if err := core.Settle(w.Network, store, core.Settled{Address: place}); err != nil {
 		panic(err)
 	}
@@ -184,6 +193,8 @@ func (w *World) form(scheme quorum.Scheme) {
 	}
 	g := must(genesis.New(config))
 	w.Network = g.Network
+	w.openLanes()
+	w.openHosts()
 	// A section's disks start as copies of one, and share its memory.
 	type kind struct {
 		section *genesis.Section
@@ -224,22 +235,15 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// Now returns the true time.
-func (w *World) Now() time.Time { return w.epoch.Add(w.now) }
-
 // After schedules part of a script.
 func (w *World) After(d time.Duration, do func()) { w.after(d, do) }
 
 // Run lets time pass. It returns early once a promise is broken.
 func (w *World) Run(d time.Duration) {
-	defer w.catchPanic()
-	second, events := w.now, 0
-	for end := w.now + d; !w.failed() && w.step(end); events++ {
-		if w.now-second > time.Second {
-			second, events = w.now, 0
-		} else if events > stormEvents*(len(w.nodes)+1) {
-			w.fail(Liveness, "a storm of %d events in one second", events)
-		}
+	if len(w.lanes) > 0 {
+		w.runWindows(w.now + d)
+	} else {
+		w.runTo(w.now + d)
 	}
 }
 
@@ -266,20 +270,5 @@ func (w *World) fail(promise Promise, format string, args ...any) {
 	if !w.failed() {
 		w.violation = &Violation{promise, w.now, fmt.Sprintf(format, args...)}
 		w.log.Error("sim: " + w.violation.Error())
-	}
-}
-
-func (w *World) catchPanic() {
-	if cause := recover(); cause != nil {
-		w.fail(Liveness, "panic in the turn of %v: %v\n%s", w.running, cause, debug.Stack())
-	}
-}
-
-// record folds a frame into the hash of the run.
-func (w *World) record(from, to int, data []byte) {
-	const prime = 1099511628211
-	for _, word := range [...]uint64{uint64(w.now), uint64(from<<16 ^ to), uint64(crc32.ChecksumIEEE(data))} {
-		w.trace = (w.trace ^ word) * prime
-		w.trace ^= w.trace >> 32
 	}
 }

@@ -1,0 +1,242 @@
+package sim
+
+import (
+	"fmt"
+	"hash/crc32"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/lab/cost"
+)
+
+// This file runs hosts in parallel, as a conservative discrete-event simulation does.
+//
+// Time advances in windows no longer than the least delay between two hosts, so
+// nothing that one lane does in a window can reach another in the same window.
+// At the barrier after it, one thread runs first the lanes' observations and then
+// the world's own events, and hands each lane what the others have sent it. All of
+// that is in the order of the lanes, so the number of threads changes nothing.
+//
+// Within a window, code that runs on a lane may change only what belongs to that
+// lane's hosts. It may read the rest of the world, which stands still, but not
+// another lane's disks, inboxes or connections. It goes through post or reach to
+// another host, and through observe to the world. The race detector enforces this.
+//
+// A small world has only the world's own lane, where reach and observe act at once.
+
+// leastWindow keeps a network without delays from having a barrier for each event.
+// What crosses between its lanes arrives up to this much late.
+const leastWindow = 250 * time.Microsecond
+
+// lane is some hosts that one thread runs at a time, with a clock and dice of their own.
+type lane struct {
+	clock
+	w     *World
+	index int
+	dice  dice
+	// network is the world's, but counts signatures into work.
+	network *chain.Network
+	work    *cost.Work // of the job that is running, if any
+	running *Node      // whose turn it is
+	calls   call.ID
+
+	figures Figures // a lane hands these to the world at each barrier
+	trace   uint64
+
+	leaving  []crossing
+	arriving []event
+	observed []event
+}
+
+// crossing is an event on its way to another lane.
+type crossing struct {
+	to *lane
+	event
+}
+
+// open gives a lane its metered view of the network.
+func (l *lane) open() {
+	network := *l.w.Network
+	if !l.w.setup.Ed25519 {
+		network.Scheme = metered{lane: l}
+	}
+	network.Scheme = cost.Meter(network.Scheme, func(item cost.Item, n int) {
+		if l.work != nil {
+			l.work[item] += int64(n)
+		}
+	})
+	l.network = &network
+}
+
+// Now returns the true time.
+func (l *lane) Now() time.Time { return l.w.epoch.Add(l.now) }
+
+// newCall returns an ID that no other call in the world has.
+func (l *lane) newCall() call.ID {
+	l.calls++
+	return call.ID(l.index)<<40 | l.calls
+}
+
+// post schedules something on a host.
+func (l *lane) post(to *host, at time.Duration, do func()) {
+	if to.lane == l {
+		l.at(at, do)
+	} else {
+		l.leaving = append(l.leaving, crossing{to.lane, event{at: at, do: do}})
+	}
+}
+
+// reach does something on a host as soon as may be: at once, or at the start of the next window.
+func (l *lane) reach(to *host, do func()) {
+	if to.lane == l {
+		do()
+	} else {
+		l.post(to, l.now, do)
+	}
+}
+
+// observe runs code that changes the world's records, or that looks into other
+// hosts: at once, or at the next barrier. It finds w.now as it was when it was asked for.
+func (l *lane) observe(do func()) {
+	if l.w.apart {
+		l.observed = append(l.observed, event{at: l.now, do: do})
+	} else {
+		do()
+	}
+}
+
+// report fails the run from a lane.
+func (l *lane) report(promise Promise, format string, args ...any) {
+	detail := fmt.Sprintf(format, args...)
+	l.observe(func() { l.w.fail(promise, "%s", detail) })
+}
+
+func (l *lane) catchPanic() {
+	if cause := recover(); cause != nil {
+		l.report(Liveness, "panic in the turn of %v: %v\n%s", l.running, cause, debug.Stack())
+	}
+}
+
+// record folds a frame into the hash of the run.
+func (l *lane) record(from, to int, data []byte) {
+	l.trace = fold(l.trace, uint64(l.now), uint64(from<<16^to), uint64(crc32.ChecksumIEEE(data)))
+}
+
+func fold(hash uint64, words ...uint64) uint64 {
+	const prime = 1099511628211
+	for _, word := range words {
+		hash = (hash ^ word) * prime
+		hash ^= hash >> 32
+	}
+	return hash
+}
+
+// runTo runs the lane's events up to a time, unless a promise is broken first.
+func (l *lane) runTo(end time.Duration) {
+	defer l.catchPanic()
+	for _, e := range l.arriving {
+		l.at(e.at, e.do)
+	}
+	clear(l.arriving)
+	l.arriving = l.arriving[:0]
+	second, events := l.now, 0
+	for ; !l.w.failed() && l.step(end); events++ {
+		if l.now-second > time.Second {
+			second, events = l.now, 0
+		} else if events > stormEvents*(len(l.w.nodes)+1) {
+			l.report(Liveness, "a storm of %d events in one second", events)
+			return
+		}
+	}
+}
+
+// openLanes makes the lanes of a large world, and works out its window.
+func (w *World) openLanes() {
+	w.open()
+	for i := range w.setup.Lanes {
+		l := &lane{w: w, index: 1 + i, dice: newDice(w.setup.Seed, 1<<32|uint64(i))}
+		l.open()
+		w.lanes = append(w.lanes, l)
+	}
+	w.window = max(w.leastLatency(), leastWindow)
+}
+
+// runWindows is Run for a world with lanes.
+func (w *World) runWindows(end time.Duration) {
+	defer w.catchPanic()
+	for w.now < end && !w.failed() {
+		barrier := min(w.now+w.window, end)
+		w.exchange()
+		w.runLanes(barrier)
+		for _, l := range w.lanes {
+			w.takeObservations(l)
+		}
+		for w.now = barrier; !w.failed() && w.step(barrier); {
+		}
+	}
+}
+
+// exchange hands each lane the events that others have posted to it.
+func (w *World) exchange() {
+	hand := func(l *lane) {
+		for _, c := range l.leaving {
+			c.to.arriving = append(c.to.arriving, c.event)
+		}
+		clear(l.leaving)
+		l.leaving = l.leaving[:0]
+	}
+	for _, l := range w.lanes {
+		hand(l)
+	}
+	hand(&w.lane)
+}
+
+func (w *World) runLanes(end time.Duration) {
+	w.apart = true
+	defer func() { w.apart = false }()
+	if w.setup.Log != nil { // so that its lines come in one order
+		for _, w.speaking = range w.lanes {
+			w.speaking.runTo(end)
+		}
+		w.speaking = &w.lane
+		return
+	}
+	inParallel(len(w.lanes), w.setup.Threads, func(i int) { w.lanes[i].runTo(end) })
+}
+
+func (w *World) takeObservations(l *lane) {
+	for _, e := range l.observed {
+		if !w.failed() {
+			w.now = e.at
+			e.do()
+		}
+	}
+	clear(l.observed)
+	l.observed = l.observed[:0]
+	w.figures.Add(l.figures)
+	l.figures = Figures{}
+}
+
+// inParallel calls do for each number below n, on so many threads, or with none given on one for each core.
+func inParallel(n, threads int, do func(i int)) {
+	if threads == 0 {
+		threads = runtime.GOMAXPROCS(0)
+	}
+	var taken atomic.Int64
+	work := func() {
+		for i := int(taken.Add(1)) - 1; i < n; i = int(taken.Add(1)) - 1 {
+			do(i)
+		}
+	}
+	var workers sync.WaitGroup
+	for range min(threads, n) - 1 {
+		workers.Go(work)
+	}
+	work()
+	workers.Wait()
+}

@@ -1,0 +1,241 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/lab/cost"
+)
+
+// This file is the simulator's driver. A node that has input, or a timer that is due, queues for one of
+// its host's cores, and goes on gathering input meanwhile. Its turn's effects leave once it is paid for.
+
+func (n *Node) input(in core.Input) {
+	n.inbox = append(n.inbox, in)
+	n.turnBy(n.host.now + turnTime)
+}
+
+func (n *Node) turnBy(at time.Duration) {
+	p := n.process
+	if at >= p.turnAt {
+		return
+	}
+	p.turnAt = at
+	n.host.at(at, func() {
+		if n.process == p && p.turnAt == at {
+			p.turnAt = never
+			n.queueTurn()
+		}
+	})
+}
+
+// runnable reports whether a process may take a turn.
+func (p *process) runnable() bool { return !p.paused && p.backlog <= core.MaxUnsynced }
+
+func (n *Node) queueTurn() {
+	p := n.process
+	if p.busy || !p.runnable() {
+		return
+	}
+	p.busy = true
+	n.host.submit(job{prices: &n.w.setup.Hosts.Prices.Node, account: &n.used, do: func(work *cost.Work) func() {
+		if n.process != p {
+			return nil
+		}
+		if !p.runnable() {
+			return func() { n.finishTurn(p, nil) }
+		}
+		*work, p.owed = p.owed, cost.Work{}
+		n.countInputs(work)
+		effects, sprung := n.compute(p.inbox)
+		clear(p.inbox)
+		p.inbox = p.inbox[:0]
+		n.readStalled()
+		n.countEffects(work, &effects)
+		p.unpaid = append(p.unpaid, effects)
+		return func() { n.finishTurn(p, sprung) }
+	}})
+}
+
+func (n *Node) countInputs(work *cost.Work) {
+	work[cost.Turn]++
+	for _, in := range n.inbox {
+		switch in := in.(type) {
+		case core.Frame:
+			if in.From != n.Contact.Key {
+				work[cost.FrameReceived]++
+				work[cost.Byte] += int64(len(in.Data))
+			}
+		case core.Call:
+			if _, ends := in.Request.(call.Hangup); !ends {
+				work[cost.Call]++
+			}
+		}
+	}
+}
+
+func (n *Node) countEffects(work *cost.Work, effects *core.Effects) {
+	work[cost.Reply] += int64(len(effects.Replies))
+	for i := range effects.Sends {
+		if effects.Sends[i].To.Key != n.Contact.Key {
+			work[cost.FrameSent]++
+		}
+	}
+}
+
+// compute runs the machine for a turn, and commits its writes. It also returns the trap, if that has sprung.
+func (n *Node) compute(inputs []core.Input) (effects core.Effects, sprung *trap) {
+	h, machine, now := n.host, n.machine, n.now()
+	h.running = n
+	for _, in := range inputs {
+		machine.Step(now, in)
+	}
+	effects = machine.Flush(now)
+	h.running = nil
+	h.figures.Turns++
+
+	if t := n.trap; t != nil && len(n.disk.open) > 0 {
+		if t.writes--; t.writes < 0 {
+			sprung = t
+		}
+	}
+	if sprung != nil && !sprung.commit {
+		return core.Effects{}, sprung
+	}
+	n.checkTurn(n.disk.commit(), effects.Sends)
+	return effects, sprung
+}
+
+// checkTurn shows the checkers what a turn wrote and sent.
+func (n *Node) checkTurn(writes []write, sends []core.Send) {
+	w, p := n.w, n.process
+	n.host.observe(func() {
+		w.post.written(n, writes)
+		w.ledger.watch(n)
+		if n.process == p {
+			w.checkOnlyNew(n, writes, sends)
+		}
+	})
+}
+
+// finishTurn lets out the effects that have now been paid for. If the
+// node has left or a trap has sprung, the process stays busy until it is ended.
+func (n *Node) finishTurn(p *process, sprung *trap) {
+	if n.process != p || p.ending {
+		return
+	}
+	left := false
+	for i := range p.unpaid {
+		n.carryOut(&p.unpaid[i])
+		left = left || p.unpaid[i].Left
+	}
+	clear(p.unpaid)
+	p.unpaid = p.unpaid[:0]
+	if p.busy = left || sprung != nil; p.busy {
+		p.ending = true
+		n.host.observe(func() { n.end(p, left, sprung) })
+	} else if len(p.inbox) > 0 && p.turnAt > n.host.now+turnTime {
+		n.turnBy(n.host.now) // the inputs came while it was busy
+	}
+}
+
+func (n *Node) end(p *process, left bool, sprung *trap) {
+	if left && n.process == p {
+		n.log.Info("sim: left")
+		n.w.post.synced(n, n.disk.sync(n.disk.turns()))
+		n.release()
+		n.stop(false)
+		n.gone, n.left = true, true
+	}
+	if sprung != nil {
+		sprung.spring()
+	}
+}
+
+func (n *Node) carryOut(effects *core.Effects) {
+	for _, send := range effects.Sends {
+		if send.Durable && len(n.disk.unsynced) > 0 {
+			n.waiting = append(n.waiting, durable{send, n.disk.turns()})
+			n.backlog += len(send.Data) + core.FrameCost
+		} else {
+			n.send(send)
+		}
+	}
+	n.startSync()
+	for _, reply := range effects.Replies {
+		n.reply(reply)
+	}
+	for _, contact := range effects.Probes {
+		n.probe(contact)
+	}
+	if !effects.Left && !effects.WakeAt.IsZero() {
+		n.turnBy(n.host.now + max(min(effects.WakeAt.Sub(n.now()), 24*time.Hour), turnTime))
+	}
+}
+
+// startSync syncs all turns so far, as a group, if a frame waits for any of them.
+func (n *Node) startSync() {
+	h, p, turns := n.host, n.process, n.disk.turns()
+	if p.syncing || len(p.waiting) == 0 {
+		return
+	}
+	p.syncing = true
+	h.figures.Syncs++
+	p.owed[cost.Sync]++
+	h.after(n.drag+h.dice.between(n.w.setup.Sync/2, n.w.setup.Sync*3/2), func() {
+		if n.process != p {
+			return
+		}
+		synced := n.disk.sync(turns)
+		h.observe(func() { n.w.post.synced(n, synced) })
+		p.syncing = false
+		n.release()
+	})
+}
+
+// release sends the frames whose writes are synced.
+func (n *Node) release() {
+	if n.paused {
+		return
+	}
+	ready, behind := 0, !n.runnable()
+	for ; ready < len(n.waiting) && n.waiting[ready].turns <= n.disk.synced; ready++ {
+		n.backlog -= len(n.waiting[ready].send.Data) + core.FrameCost
+		n.send(n.waiting[ready].send)
+	}
+	n.waiting = slices.Delete(n.waiting, 0, ready)
+	n.startSync()
+	if behind {
+		n.turnBy(n.host.now)
+	}
+}
+
+// Status asks a node how it is, in a turn of its own that costs nothing. It reports false if the node does not answer at once.
+func (n *Node) Status() (status call.Status, ok bool) {
+	if !n.Up() || n.paused || n.w.failed() {
+		return status, false
+	}
+	p, id := n.process, n.host.newCall()
+	if p.ending {
+		return status, false
+	}
+	defer n.host.catchPanic()
+	var inputs []core.Input
+	if n.host.speed == 0 { // on a priced host they must wait for a core
+		inputs, p.inbox = p.inbox, nil
+		n.readStalled()
+	}
+	effects, sprung := n.compute(append(inputs, core.Call{ID: id, Request: call.Inspect{}}))
+	for _, reply := range effects.Replies {
+		if reply.Call == id {
+			status, ok = reply.Event.(call.Status)
+		}
+	}
+	p.unpaid = append(p.unpaid, effects)
+	if !p.busy || sprung != nil {
+		n.finishTurn(p, sprung)
+	}
+	return status, ok
+}
