@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/pprof"
+	"strconv"
 	"strings"
 	"time"
 
@@ -24,6 +25,7 @@ type runFlags struct {
 	bench.Options
 	record   string
 	lopsided uint8
+	nodeCPUs string
 }
 
 func (f *runFlags) register(cmd *cobra.Command) {
@@ -32,6 +34,7 @@ func (f *runFlags) register(cmd *cobra.Command) {
 	flags.StringVar(&f.record, "record", "", "save all that the clients sent and got back in this `file`")
 	flags.IntVar(&f.Profiles, "profile", 0, "have `N` nodes, and the runner, write cpu.pprof in their directories; needs --dir")
 	flags.BoolVar(&f.Verbose, "verbose", false, "have the nodes log at debug level")
+	flags.StringVar(&f.nodeCPUs, "node-cpus", "", "pin the nodes to this `list` of cores, such as 0-1,4, and keep the load generator off them")
 	flags.DurationVar(&f.Linger, "linger", 0, "give the nodes this setting, which trades time for CPU")
 	flags.BoolVar(&f.MortalAnchors, "mortal-anchors", false, "let churn and faults hit the anchors too")
 	flags.Uint8Var(&f.lopsided, "lopsided", 0, "form a lopsided tree of this `depth`, so that every message crosses one more section than that")
@@ -62,6 +65,9 @@ func (f *runFlags) run(cmd *cobra.Command, path string) (_ *report.Summary, err 
 		return nil, fmt.Errorf("%s is for %d machines; `lanternet-lab scale` makes one for %d", path, w.Machines, len(f.Share.Hosts))
 	}
 	w.Lopsided = int(f.lopsided)
+	if f.NodeCPUs, err = parseCPUs(f.nodeCPUs); err != nil {
+		return nil, err
+	}
 	if f.Progress = cmd.ErrOrStderr(); f.record != "" {
 		record, createErr := os.Create(f.record)
 		if createErr != nil {
@@ -77,6 +83,26 @@ func (f *runFlags) run(cmd *cobra.Command, path string) (_ *report.Summary, err 
 		defer pprof.StopCPUProfile()
 	}
 	return bench.Run(cmd.Context(), w, f.Options)
+}
+
+// parseCPUs reads a list as taskset does.
+func parseCPUs(list string) (cpus []int, err error) {
+	const most = 1024
+	for part := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ',' }) {
+		first, last, isRange := strings.Cut(part, "-")
+		if !isRange {
+			last = first
+		}
+		from, fromErr := strconv.Atoi(first)
+		to, toErr := strconv.Atoi(last)
+		if errors.Join(fromErr, toErr) != nil || to < from || to >= most {
+			return nil, fmt.Errorf("--node-cpus %s: want a list such as 0-1,4", list)
+		}
+		for cpu := from; cpu <= to; cpu++ {
+			cpus = append(cpus, cpu)
+		}
+	}
+	return cpus, nil
 }
 
 // profileSelf profiles the runner, which is mostly the applications.

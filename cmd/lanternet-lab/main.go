@@ -22,7 +22,7 @@ func main() {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(benchCommand(), hostCommand(), mergeCommand(), scaleCommand(), simCommand())
+	root.AddCommand(benchCommand(), fitCommand(), hostCommand(), mergeCommand(), scaleCommand(), simCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()

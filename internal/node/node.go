@@ -9,6 +9,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/http"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -56,6 +57,7 @@ type Seams struct {
 	FS       vfs.FS
 	Sender   func(transport.Sender) transport.Sender
 	Receiver func(transport.Receiver) transport.Receiver
+	API      func(http.Handler) http.Handler
 	// Machine replaces core.New.
 	Machine func(core.Config, kv.Store, time.Time) (core.Machine, error)
 }
@@ -100,7 +102,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer peers.Close()
 	d.sender = config.Seams.Sender(peers)
 	front := &backend{config.Network, d.calls, peers, newGate(config.Bandwidth, peers.Stats, time.Now())}
-	defer serveHTTP(config.API, config.TLS, api.Handler(front), config.Log)()
+	defer serveHTTP(config.API, config.TLS, config.Seams.API(api.Handler(front)), config.Log)()
 	defer serveHTTP(config.Admin, nil, admin.Handler(front), config.Log)()
 	config.Log.Info("node started", "key", secret.Public(), "network", config.Network.Name, "endpoint", config.Endpoint, "api", config.APIURL)
 	return d.run(ctx, config.Leave)
@@ -115,6 +117,9 @@ func (c *Config) setDefaults() {
 	}
 	if c.Seams.Receiver == nil {
 		c.Seams.Receiver = func(r transport.Receiver) transport.Receiver { return r }
+	}
+	if c.Seams.API == nil {
+		c.Seams.API = func(h http.Handler) http.Handler { return h }
 	}
 	if c.Seams.Machine == nil {
 		c.Seams.Machine = core.New

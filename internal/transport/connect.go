@@ -151,6 +151,7 @@ func (t *Transport) serve(c *conn) {
 		t.peers[c.peer] = p
 	}
 	c.born = time.Now()
+	t.handshaken.Add(1)
 	c.socket.received, c.socket.sent = &t.received, &t.sent
 	t.conns[c] = struct{}{}
 	t.udp.addFlow(c)

@@ -92,7 +92,7 @@ type Transport struct {
 	ctx      context.Context
 	stop     context.CancelFunc
 
-	received, sent, dropped atomic.Uint64
+	received, sent, dropped, handshaken atomic.Uint64
 
 	mu         sync.Mutex
 	peers      map[quorum.PublicKey]*peer
@@ -107,6 +107,7 @@ type Transport struct {
 type Stats struct {
 	Received, Sent uint64 // bytes, with TLS's own
 	Dropped        uint64 // frames that met a full queue
+	Handshakes     uint64 // that made a connection, whoever dialled
 	Connections    int
 	Queued         int // bytes
 }
@@ -145,7 +146,7 @@ func (t *Transport) Close() {
 func (t *Transport) Stats() Stats {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return Stats{t.received.Load(), t.sent.Load(), t.dropped.Load(), len(t.conns), t.queued}
+	return Stats{t.received.Load(), t.sent.Load(), t.dropped.Load(), t.handshaken.Load(), len(t.conns), t.queued}
 }
 
 // sweep closes idle connections, and forgets the peers that it has no business with.

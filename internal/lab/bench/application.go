@@ -10,9 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternet/lanternet/address"
-	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/lab/workload"
+	"github.com/lanternet/lanternet/internal/lab/trial"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -22,12 +21,9 @@ const atOnce = 64
 
 // application is one identity.
 type application struct {
-	workload.Identity
-	role           string
-	rank           int
-	correspondents []address.Address
-	guide          *guide // nil if it finds its own way
-	client         *client.Client
+	*trial.Party
+	guide  *guide // nil if it finds its own way
+	client *client.Client
 }
 
 // guide keeps the trusted keys and the members' records for those of a host's identities that are
@@ -39,41 +35,41 @@ type guide struct {
 }
 
 func (l *load) appointGuides() {
-	apps := slices.Collect(maps.Values(l.senders))
+	var apps []*application
+	for _, party := range l.Senders {
+		apps = append(apps, l.senders[party])
+	}
 	for _, r := range l.readers {
 		apps = append(apps, &r.application)
 	}
 	for _, a := range apps {
 		i := slices.IndexFunc(l.guides, func(g *guide) bool {
-			return g.cell.Contains(a.Address) && g.Stale == a.Stale && l.plan.RTT.Site(g.Key) == l.plan.RTT.Site(a.Key)
+			return g.cell.Contains(a.Address) && g.Stale == a.Stale && l.Plan.RTT.Site(g.Key) == l.Plan.RTT.Site(a.Key)
 		})
 		if i < 0 {
-			i, l.guides = len(l.guides), append(l.guides, &guide{application{Identity: a.Identity, role: a.role, rank: a.rank}, l.plan.Cell(a.Address)})
+			party := &trial.Party{Identity: a.Identity, Role: a.Role, Rank: a.Rank}
+			i, l.guides = len(l.guides), append(l.guides, &guide{application{Party: party}, l.Plan.Cell(a.Address)})
 		}
 		a.guide = l.guides[i]
-		a.guide.correspondents, a.correspondents = append(a.guide.correspondents, a.correspondents...), nil
+		a.guide.Correspondents, a.Correspondents = append(a.guide.Correspondents, a.Correspondents...), nil
 	}
 }
 
-// open makes an application's client. It starts from random running nodes; but
-// with a history it knows its own section, since asking a stale node the way
-// would bring that node up to date before time 0.
+// open makes an application's client.
 func (l *load) open(a *application) (err error) {
 	config := client.Config{
-		Network: l.genesis.Network, Secret: quorum.NewSecret(a.Seed), Raw: true, Resend: client.Never, Transport: l.transport(a.Key),
+		Network: l.network, Secret: quorum.NewSecret(a.Seed), Raw: true, Resend: client.Never, Transport: l.transport(a.Key),
 	}
-	if l.plan.Retry > 0 {
-		config.Resend = l.plan.Retry.Duration()
+	if l.Plan.Retry > 0 {
+		config.Resend = l.Plan.Retry.Duration()
 	}
 	if a.guide != nil {
 		config.Beside = a.guide.client
 	} else {
-		config.Keys = l.trust(&a.Identity, a.correspondents)
-		if l.plan.History.Links > 0 {
-			config.Censuses = []*chain.Census{l.genesis.Section(a.Address).Census}
-		}
-		for _, contact := range l.entrances(a.role+"'s entrance", a.rank) {
-			config.Nodes = append(config.Nodes, contact.API)
+		start := l.Start(a.Party)
+		config.Keys, config.Censuses = start.Keys, start.Censuses
+		for _, n := range start.Nodes {
+			config.Nodes = append(config.Nodes, l.share.url(n.Slot))
 		}
 	}
 	a.client, err = client.Open(config)
@@ -87,7 +83,7 @@ func (l *load) early() (apps []*application) {
 	}
 	apps = slices.AppendSeq(apps, maps.Values(l.senders))
 	for _, r := range l.readers {
-		if r.Reads {
+		if r.Reader.Reads {
 			apps = append(apps, &r.application)
 		}
 	}
@@ -115,14 +111,14 @@ func (l *load) connect(ctx context.Context, deadline time.Time) error {
 	for _, a := range apps {
 		group.Go(func() error {
 			if err := a.client.Connect(limited); err != nil {
-				return fmt.Errorf("%s %d cannot connect: %w", a.role, a.rank+1, err)
+				return fmt.Errorf("%s %d cannot connect: %w", a.Role, a.Rank+1, err)
 			}
 			return nil
 		})
 	}
 	err := group.Wait()
 	for _, r := range l.readers {
-		if r.Reads {
+		if r.Reader.Reads {
 			r.subscribe(ctx, l)
 		}
 	}

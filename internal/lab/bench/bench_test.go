@@ -17,8 +17,10 @@ import (
 
 	"github.com/lanternet/lanternet/internal/lab/bench"
 	"github.com/lanternet/lanternet/internal/lab/check"
+	"github.com/lanternet/lanternet/internal/lab/cost"
 	"github.com/lanternet/lanternet/internal/lab/process"
 	"github.com/lanternet/lanternet/internal/lab/report"
+	"github.com/lanternet/lanternet/internal/lab/trial"
 	"github.com/lanternet/lanternet/internal/lab/workload"
 )
 
@@ -57,6 +59,14 @@ func TestSmoke(t *testing.T) {
 	r := run(t, load(t, "smoke"), bench.Options{})
 	if !r.Pass || r.Delivered < 200 || r.Read.Count != r.Delivered || r.Crossed < 2 || r.CPU == 0 || r.Bytes == 0 || r.Syncs == 0 || r.PeakMiB == 0 {
 		t.Error("the run failed, or a figure is missing")
+	}
+	if r.Receipts != r.Delivered || r.ClientPackets < 2 || r.PSSMiB == 0 || r.PSSMiB >= r.PeakMiB {
+		t.Error("the receipts, the clients' packets or the shared memory are miscounted")
+	}
+	for _, item := range []cost.Item{cost.Turn, cost.FrameSent, cost.FrameReceived, cost.Byte, cost.Sync, cost.Call, cost.Reply, cost.Sign, cost.Check} {
+		if r.NodeWork[item.String()] == 0 {
+			t.Errorf("no node counted a %v", item)
+		}
 	}
 }
 
@@ -116,7 +126,7 @@ func TestWorkloads(t *testing.T) {
 		for variant, w := range variants {
 			t.Run(variant, func(t *testing.T) {
 				t.Parallel()
-				if r := run(t, w, bench.Options{MortalAnchors: name == "blackout"}); !r.Pass {
+				if r := run(t, w, bench.Options{Options: trial.Options{MortalAnchors: name == "blackout"}}); !r.Pass {
 					t.Error("it did not pass")
 				} else if also != nil && !also(r) {
 					t.Error("it passed, but missed its point")
@@ -132,7 +142,7 @@ func TestOverload(t *testing.T) {
 		t.Skip("the burst is sized for four cores; run make overload")
 	}
 	var saved bytes.Buffer
-	r := run(t, load(t, "overload"), bench.Options{Patience: 2 * time.Minute, Record: &saved})
+	r := run(t, load(t, "overload"), bench.Options{Options: trial.Options{Patience: 2 * time.Minute}, Record: &saved})
 	before, burst, last := r.Timeline[0], r.Timeline[1:3], r.Timeline[17]
 	offered := burst[0].Sent + burst[1].Sent
 	if carried := offered + before.InFlight - burst[1].InFlight; offered < 3*carried {

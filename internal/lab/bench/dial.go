@@ -17,16 +17,16 @@ const socketBudget = 8000
 // transport returns the connections for an identity. A client tries many
 // members, so thousands of clients must share theirs, with others at the same site.
 func (l *load) transport(key quorum.PublicKey) *http.Transport {
-	sites := max(len(l.plan.RTT), 1)
+	sites := max(len(l.Plan.RTT), 1)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.opened++
-	pool := l.opened%max(socketBudget/(sites*l.plan.Nodes), 1)*sites + l.plan.RTT.Site(key)
+	pool := l.opened%max(socketBudget/(sites*l.Plan.Nodes), 1)*sites + l.Plan.RTT.Site(key)
 	if l.transports[pool] == nil {
 		t := client.NewTransport()
 		t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 			node := l.fleet.keyAt(address)
-			return l.dial(ctx, network, address, l.plan.RTT.OneWay(key, node), l.plan.RTT.OneWay(node, key))
+			return l.dial(ctx, network, address, l.Plan.RTT.OneWay(key, node), l.Plan.RTT.OneWay(node, key))
 		}
 		l.transports[pool] = t
 	}
@@ -37,8 +37,12 @@ func (l *load) transport(key quorum.PublicKey) *http.Transport {
 func (l *load) dial(ctx context.Context, network, address string, out, back time.Duration) (net.Conn, error) {
 	sleepUntil(ctx, l.after(out+back))
 	far, err := (&net.Dialer{Timeout: 5 * time.Second, KeepAlive: -1}).DialContext(ctx, network, address)
-	if err != nil || out+back == 0 {
-		return far, err
+	if err != nil {
+		return nil, err
+	}
+	far = l.packets.Watch(far)
+	if out+back == 0 {
+		return far, nil
 	}
 	outer, inner := net.Pipe()
 	go l.delay(far, inner, out)

@@ -3,24 +3,30 @@ package bench
 import (
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/lab/check"
-	"github.com/lanternet/lanternet/internal/lab/report"
+	"github.com/lanternet/lanternet/internal/lab/trial"
 	"github.com/lanternet/lanternet/internal/lab/workload"
+	"github.com/lanternet/lanternet/quorum"
 )
+
+const surveyTime = 500 * time.Millisecond
 
 // direct carries out the churn and the faults, each at its time.
 func (r *run) direct(ctx context.Context) error {
 	for {
-		at, draws, ok := r.director.Next()
-		if !ok || !sleepUntil(ctx, r.zero.Add(at)) {
+		at, draws, ok := r.Director.Next()
+		if !ok || !sleepUntil(ctx, r.Zero.Add(at)) {
 			return nil
 		}
 		var sections []workload.Section
 		if draws && r.alone() { // hosts that share a run would get different answers
-			sections = r.sections.survey(ctx)
+			sections = r.fleet.survey(ctx)
 		}
 		if err := r.fleet.act(sections); err != nil && r.alone() {
 			return err
@@ -33,8 +39,8 @@ func (r *run) direct(ctx context.Context) error {
 // catchUp books the events that a host has missed. Among several hosts, the
 // choices never depend on what really happened.
 func (r *run) catchUp() {
-	for at, _, ok := r.director.Next(); ok && time.Since(r.zero) > at; at, _, ok = r.director.Next() {
-		r.fleet.place(r.director.Step(nil).Nodes)
+	for at, _, ok := r.Director.Next(); ok && time.Since(r.Zero) > at; at, _, ok = r.Director.Next() {
+		r.fleet.place(r.Director.Step(nil).Nodes)
 	}
 }
 
@@ -42,9 +48,9 @@ func (r *run) catchUp() {
 func (f *fleet) act(sections []workload.Section) error {
 	f.changing.Lock()
 	defer f.changing.Unlock()
-	action := f.director.Step(sections)
+	action := f.Director.Step(sections)
 	f.place(action.Nodes)
-	do, event := f.adjust, check.Event{Do: string(action.Do)}
+	do := f.adjust
 	switch action.Do {
 	case workload.Join:
 		do = f.start
@@ -53,31 +59,23 @@ func (f *fleet) act(sections []workload.Section) error {
 	case workload.Crash, workload.Kill:
 		do = f.cutPower
 	case workload.Restart:
-		disk := f.plan.Faults[action.Fault].Disk
+		disk := f.Plan.Faults[action.Fault].Disk
 		do = func(n *workload.Node) error { return f.restart(n, disk) }
-		event.Do += " " + string(disk)
 	}
+	var done atomic.Int64
 	err := f.each(action.Nodes, func(n *workload.Node) error {
-		f.update(func(s *report.Summary) {
-			event.Nodes++
-			s.Window(report.WindowAt(action.At)).Counts.Add(report.Counts{"nodes_" + string(action.Do): 1}, 1)
-		})
+		done.Add(1)
 		return do(n)
 	})
-	f.update(func(s *report.Summary) {
-		w := s.Window(report.WindowAt(action.At))
-		w.FaultLag = max(w.FaultLag, time.Since(f.zero)-action.At)
-		event.At = time.Now()
-		f.record.Events = append(f.record.Events, event)
-	})
+	f.Enacted(action, int(done.Load()), time.Now())
 	if action.Do == workload.Partition || action.Do == workload.Heal || action.Do == workload.Restart {
-		cuts := f.director.Cuts()
+		cuts := f.Director.Cuts()
 		for _, l := range f.all(func(l *life) bool { return !l.Exited() }) {
 			l.Cut(cuts)
 		}
 	}
 	if action.Do != workload.Join && action.Do != workload.Leave && action.Do != workload.Crash {
-		f.progress("%4.0f s  %s: %d nodes of group %s", action.At.Seconds(), action.Do, len(action.Nodes), f.plan.Faults[action.Fault].Group)
+		f.progress("%4.0f s  %s: %d nodes of group %s", action.At.Seconds(), action.Do, len(action.Nodes), f.Plan.Faults[action.Fault].Group)
 	}
 	return err
 }
@@ -125,15 +123,39 @@ func (f *fleet) adjust(n *workload.Node) error {
 	return nil
 }
 
-// entrances draws a few running nodes, of any host, for a newcomer or an application to start from.
-func (r *run) entrances(purpose string, i int) []chain.Contact {
-	const wanted, tries = 3, 100
-	var contacts []chain.Contact
-	random := r.plan.Random(purpose, i)
-	for try := 0; try < tries && len(contacts) < wanted; try++ {
-		if n := r.director.Nodes[random.IntN(len(r.director.Nodes))]; n.Running() && (purpose != "join" || n.Slot != i) {
-			contacts = append(contacts, chain.Contact{Key: n.Secret.Public(), Endpoint: r.share.endpoint(n.Slot), API: r.share.url(n.Slot)})
-		}
+// arm gives a node the orders of every fault that has made it an attacker. The caller holds f.changing.
+func (f *fleet) arm(l *life, n *workload.Node) {
+	own := func() chain.Ref {
+		f.ask(context.Background(), l)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		return l.status.Ref
 	}
-	return contacts
+	for ; l.armed < len(n.Attacks); l.armed++ {
+		l.Attack(f.Order(f.Plan.Faults[n.Attacks[l.armed]], own, time.Now()))
+	}
+}
+
+// survey returns the sections as they are now, after asking one member of each.
+func (f *fleet) survey(ctx context.Context) []workload.Section {
+	// Where nobody answers in time, the last answer must do, or the events would fall behind.
+	ctx, cancel := context.WithTimeout(ctx, surveyTime)
+	defer cancel()
+	lives := map[quorum.PublicKey]*life{}
+	for _, l := range f.all(serving) {
+		lives[f.Director.Nodes[l.slot].Secret.Public()] = l
+	}
+	var group sync.WaitGroup
+	for _, section := range f.Sections() {
+		group.Go(func() {
+			trial.Canvass(section, func(key quorum.PublicKey) (call.Status, bool) {
+				if lives[key] == nil || ctx.Err() != nil {
+					return call.Status{}, false
+				}
+				return f.ask(ctx, lives[key])
+			})
+		})
+	}
+	group.Wait()
+	return f.Sections()
 }

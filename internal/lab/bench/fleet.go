@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/kv"
@@ -57,7 +58,7 @@ type life struct {
 
 func newFleet(r *run) *fleet {
 	f := &fleet{run: r, current: map[int]*life{}, keys: map[string]quorum.PublicKey{}, disks: map[node.Dir]*workload.Node{}}
-	f.place(r.director.Nodes)
+	f.place(r.Director.Nodes)
 	return f
 }
 
@@ -96,12 +97,12 @@ func (f *fleet) makeDirs() error {
 	if left, _ := filepath.Glob(filepath.Join(f.Dir, "node-*")); f.alone() && len(left) > 0 {
 		return fmt.Errorf("%s holds the nodes of another run", f.Dir)
 	}
-	return f.each(f.director.Nodes, f.makeDir)
+	return f.each(f.Director.Nodes, f.makeDir)
 }
 
 // makeDir makes a node's directory as it is at time 0, unless it has one.
 func (f *fleet) makeDir(n *workload.Node) error {
-	dir, network := f.dir(n), f.genesis.Network
+	dir, network := f.dir(n), f.Genesis.Network
 	f.mu.Lock()
 	f.disks[dir] = n
 	f.mu.Unlock()
@@ -111,14 +112,14 @@ func (f *fleet) makeDir(n *workload.Node) error {
 	if !n.Seeded {
 		return nil // a newcomer fills its own, so the next event need not wait for its disk
 	}
-	return dir.Seed(network, n.Secret, func(store kv.Store) error { return core.Settle(network, store, f.genesis.Settled(n.Slot)) })
+	return dir.Seed(network, n.Secret, func(store kv.Store) error { return core.Settle(network, store, f.Genesis.Settled(n.Slot)) })
 }
 
 // shelve moves a node's directory aside, where it is still examined at the end.
 func (f *fleet) shelve(n *workload.Node) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	old := node.Dir(fmt.Sprintf("%s-until-%.3f", f.dir(n), time.Since(f.zero).Seconds()))
+	old := node.Dir(fmt.Sprintf("%s-until-%.3f", f.dir(n), time.Since(f.Zero).Seconds()))
 	f.disks[old] = n
 	return os.Rename(string(f.dir(n)), string(old))
 }
@@ -128,8 +129,8 @@ func (f *fleet) shelve(n *workload.Node) error {
 func (f *fleet) startAll(ctx context.Context) error {
 	f.changing.Lock()
 	defer f.changing.Unlock()
-	gap := f.share.Warmup / startShare / time.Duration(f.plan.Nodes/len(f.share.Hosts)+1)
-	return f.each(f.director.Nodes, func(n *workload.Node) error {
+	gap := f.share.Warmup / startShare / time.Duration(f.Plan.Nodes/len(f.share.Hosts)+1)
+	return f.each(f.Director.Nodes, func(n *workload.Node) error {
 		_, number := f.share.deal.Node(n.Slot)
 		if n.Down || n.Departed || !sleepUntil(ctx, f.share.Start.Add(time.Duration(number)*gap-f.share.Warmup)) {
 			return nil
@@ -146,10 +147,14 @@ func (f *fleet) start(n *workload.Node) error {
 	endpoint := f.share.endpoint(n.Slot)
 	spec := process.Spec{
 		Dir: f.dir(n), Endpoint: endpoint, API: f.share.url(n.Slot), ListenPeers: listener(endpoint), ListenAPI: listener(f.share.api(n.Slot)),
-		Secret: n.Secret.Seed(), Network: f.genesis.Network.File(), RTT: f.plan.RTT, Cuts: f.director.Cuts(), Verbose: f.Verbose, Linger: f.Linger,
+		Secret: n.Secret.Seed(), Network: f.Genesis.Network.File(), RTT: f.Plan.RTT, Cuts: f.Director.Cuts(), Verbose: f.Verbose, Linger: f.Linger,
+		CPUs: f.NodeCPUs,
 	}
 	if !n.Seeded {
-		spec.Seeds, spec.Within = f.entrances("join", n.Slot), n.Within
+		spec.Within = n.Within
+		for _, seed := range f.Entrances(string(workload.Join), n.Slot) {
+			spec.Seeds = append(spec.Seeds, chain.Contact{Key: seed.Secret.Public(), Endpoint: f.share.endpoint(seed.Slot), API: f.share.url(seed.Slot)})
+		}
 	}
 	p, err := process.Start(spec)
 	if err != nil {
@@ -220,8 +225,7 @@ func (f *fleet) ask(ctx context.Context, l *life) (call.Status, bool) {
 	hostile := l.hostile
 	f.mu.Unlock()
 	if !hostile {
-		f.sections.learn(&status)
-		f.noteForks(status.Forks)
+		f.Learn(&status, time.Now())
 	}
 	return status, true
 }

@@ -4,73 +4,50 @@ import (
 	"context"
 	"crypto/sha256"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/lab/check"
+	"github.com/lanternet/lanternet/internal/lab/process"
 	"github.com/lanternet/lanternet/internal/lab/report"
-	"github.com/lanternet/lanternet/internal/lab/workload"
-	"github.com/lanternet/lanternet/mail"
-	"github.com/lanternet/lanternet/quorum"
+	"github.com/lanternet/lanternet/internal/lab/trial"
 )
 
 // load is this host's applications.
 type load struct {
 	*run
-	senders map[int]*application // by rank; only those that have something to send
-	readers map[int]*reader
-	streams []*stream // in the order of their first messages
+	*trial.Load
+	senders map[*trial.Party]*application
+	readers []*reader
 	guides  []*guide
+	network *chain.Network // whose scheme counts the clients' work
 
+	work                  process.Tally
 	sent, delivered, read atomic.Int64
 	draining              atomic.Bool
-	recent                report.Histogram // of waits for receipts, since the last line of progress; under the run's lock
 
 	mu         sync.Mutex
+	recent     report.Histogram // of waits for receipts, since the last line of progress
 	transports map[int]*http.Transport
 	opened     int
-}
-
-// stream is the messages from one sender to one recipient.
-type stream struct {
-	sender    *application
-	to        quorum.PublicKey
-	elsewhere bool // neither end is in the busiest recipient's section
-	messages  []*message
-}
-
-// message is a send, and what came of it.
-type message struct {
-	workload.Message
-	check.Sent
+	packets    process.Packets
 }
 
 // newLoad picks this host's share out of the plan.
 func newLoad(r *run) *load {
-	l := &load{run: r, senders: map[int]*application{}, readers: map[int]*reader{}, transports: map[int]*http.Transport{}}
+	l := &load{run: r, Load: new(trial.Load), senders: map[*trial.Party]*application{}, transports: map[int]*http.Transport{}}
+	l.network = l.work.Meter(r.Genesis.Network)
 	if r.share.Index >= r.share.LoadHosts {
 		return l
 	}
-	for rank, home := range r.share.deal.Homes(r.plan.RecipientIDs, r.share.LoadHosts) {
-		if int(home) == r.share.Index {
-			l.readers[rank] = &reader{application: application{Identity: r.plan.RecipientIDs[rank], role: "recipient", rank: rank}}
-		}
+	l.Load = r.Trial.Load(r.share.deal.Homes(r.Plan.SenderIDs, r.share.LoadHosts), r.share.deal.Homes(r.Plan.RecipientIDs, r.share.LoadHosts))
+	for _, party := range l.Senders {
+		l.senders[party] = &application{Party: party}
 	}
-	homes, streams := r.share.deal.Homes(r.plan.SenderIDs, r.share.LoadHosts), map[[2]int]*stream{}
-	for m := range r.plan.Messages() {
-		if reader := l.readers[m.Recipient]; reader != nil {
-			from := &r.plan.SenderIDs[m.Sender]
-			reader.expected, reader.correspondents = append(reader.expected, expected{m, from.Key}), append(reader.correspondents, from.Address)
-		}
-		if pair := [2]int{m.Sender, m.Recipient}; int(homes[m.Sender]) == r.share.Index {
-			if streams[pair] == nil {
-				streams[pair] = l.addStream(m)
-			}
-			streams[pair].messages = append(streams[pair].messages, &message{Message: m})
-		}
+	for _, expecting := range l.Readers {
+		l.readers = append(l.readers, &reader{application: application{Party: &expecting.Party}, Reader: expecting})
 	}
 	if !r.alone() {
 		l.appointGuides()
@@ -78,23 +55,10 @@ func newLoad(r *run) *load {
 	return l
 }
 
-func (l *load) addStream(first workload.Message) *stream {
-	sender, to := l.senders[first.Sender], &l.plan.RecipientIDs[first.Recipient]
-	if sender == nil {
-		sender = &application{Identity: l.plan.SenderIDs[first.Sender], role: "sender", rank: first.Sender}
-		l.senders[first.Sender] = sender
-	}
-	sender.correspondents = append(sender.correspondents, to.Address)
-	hot := l.genesis.Section(l.plan.RecipientIDs[0].Address).Key.Prefix
-	s := &stream{sender: sender, to: to.Key, elsewhere: !hot.Contains(sender.Address) && !hot.Contains(to.Address)}
-	l.streams = append(l.streams, s)
-	return s
-}
-
 // abandon drops all applications, and reports whether there were any.
 func (l *load) abandon() bool {
 	had := len(l.senders)+len(l.readers) > 0
-	l.senders, l.readers, l.streams, l.guides = nil, nil, nil, nil
+	l.Load, l.senders, l.readers, l.guides = new(trial.Load), nil, nil, nil
 	return had
 }
 
@@ -105,14 +69,14 @@ func (l *load) send(ctx context.Context, giveUp time.Time) {
 	ctx, cancel := context.WithDeadline(ctx, giveUp)
 	defer cancel()
 	var group sync.WaitGroup
-	for _, s := range l.streams {
-		sleepUntil(ctx, l.zero.Add(s.messages[0].At-notice))
+	for _, s := range l.Streams {
+		sleepUntil(ctx, l.Zero.Add(s.Messages[0].At-notice))
 		group.Go(func() {
-			for _, m := range s.messages {
-				if sending := l.hand(ctx, s, m); sending != nil {
-					group.Go(func() { l.book(s, m, l.await(ctx, m, sending)) })
+			for _, m := range s.Messages {
+				if sending := l.hand(ctx, m); sending != nil {
+					group.Go(func() { l.book(m, l.await(ctx, m, sending)) })
 				} else {
-					l.book(s, m, client.Delivery{})
+					l.book(m, client.Delivery{})
 				}
 			}
 		})
@@ -121,13 +85,13 @@ func (l *load) send(ctx context.Context, giveUp time.Time) {
 }
 
 // hand gives a message to its sender's client, at its time.
-func (l *load) hand(ctx context.Context, s *stream, m *message) *client.Sending {
-	payload := l.plan.Bytes(m.Message)
-	m.Stream, m.Payload, m.Scheduled = mail.Stream{Sender: s.sender.Key, Recipient: mail.AddressOf(s.to)}, sha256.Sum256(payload), l.zero.Add(m.At)
-	sleepUntil(ctx, m.Scheduled)
+func (l *load) hand(ctx context.Context, m *trial.Message) *client.Sending {
+	payload := l.Plan.Bytes(m.Message)
+	m.Payload = sha256.Sum256(payload)
+	sleepUntil(ctx, l.Zero.Add(m.At))
 	m.Started = time.Now()
 	l.sent.Add(1)
-	sending, err := s.sender.client.Send(ctx, client.Identity(s.to), payload)
+	sending, err := l.senders[m.In.Sender].client.Send(ctx, client.Identity(m.In.To), payload)
 	if err != nil {
 		m.Unsent, m.Problem = true, err.Error()
 		return nil
@@ -136,7 +100,7 @@ func (l *load) hand(ctx context.Context, s *stream, m *message) *client.Sending 
 	return sending
 }
 
-func (l *load) await(ctx context.Context, m *message, sending *client.Sending) client.Delivery {
+func (l *load) await(ctx context.Context, m *trial.Message, sending *client.Sending) client.Delivery {
 	delivery, err := sending.Delivered(ctx)
 	if l.Record != nil {
 		// By now there is nothing to wait for.
@@ -153,45 +117,13 @@ func (l *load) await(ctx context.Context, m *message, sending *client.Sending) c
 	return delivery
 }
 
-// book enters a message in the summary, once it has its receipt or never will.
-func (l *load) book(s *stream, m *message, delivery client.Delivery) {
-	// A retry may pass through several nodes of one section.
-	crossed := len(slices.CompactFunc(slices.Clone(delivery.Path), func(a, b client.Hop) bool { return a.Prefix.Overlaps(b.Prefix) }))
-	window, ms := report.WindowAt(m.At), wait(m.Scheduled, m.Delivered)
-	l.update(func(summary *report.Summary) {
-		w := summary.Window(window)
-		w.Counts.Add(report.Counts{report.Sent: 1}, 1)
-		w.Lag, w.Crossed = max(w.Lag, m.Started.Sub(m.Scheduled)), max(w.Crossed, crossed)
-		w.Receipt.Add(ms)
-		if s.elsewhere {
-			w.Elsewhere.Add(ms)
-		}
-		if m.Receipt != nil {
-			w.Counts.Add(report.Counts{report.Delivered: 1, report.ClientLinks: int64(m.Links), report.ClientProofBytes: int64(delivery.ProofBytes)}, 1)
-			summary.Crossing(window, crossed).Add(ms)
-			l.recent.Add(ms)
-		}
-	})
-}
-
-// report enters every message and letter in the record.
-func (l *load) report() {
-	for _, s := range l.streams {
-		for _, m := range s.messages {
-			l.record.Sent = append(l.record.Sent, m.Sent)
-		}
+func (l *load) book(m *trial.Message, delivery client.Delivery) {
+	ms := l.Book(m, delivery.Path, delivery.ProofBytes)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if m.Receipt != nil {
+		l.recent.Add(ms)
 	}
-	for _, r := range l.readers {
-		r.report(l.run)
-	}
-}
-
-// wait returns the milliseconds until something that may never have happened.
-func wait(from, to time.Time) float64 {
-	if to.IsZero() {
-		return report.Infinite
-	}
-	return to.Sub(from).Seconds() * 1000
 }
 
 func (l *load) close() {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/lab/cost"
 	"github.com/lanternet/lanternet/internal/lab/process"
 	"github.com/lanternet/lanternet/internal/lab/report"
+	"github.com/lanternet/lanternet/internal/lab/trial"
 )
 
 // gauges are readings of the clocks that cost the nodes nothing.
@@ -31,8 +33,11 @@ func (g gauges) cores(since gauges) (nodes, runner, host float64) {
 // monitor prints a line of progress in each period, and saves the summary as it stands.
 func (r *run) monitor(ctx context.Context) {
 	for before := r.gauge(); sleepUntil(ctx, before.at.Add(report.Period)); {
-		now, p99 := r.gauge(), 0.0
-		r.update(func(*report.Summary) { p99, r.load.recent = r.load.recent.Spread().P99, report.Histogram{} })
+		now := r.gauge()
+		r.load.mu.Lock()
+		p99 := r.load.recent.Spread().P99
+		r.load.recent = report.Histogram{}
+		r.load.mu.Unlock()
 		nodes, runner, host := now.cores(before)
 		r.progress("sent %d, delivered %d, read %d, p99 %.0f ms; cores: nodes %.2f, runner %.2f, host %.2f",
 			r.load.sent.Load(), r.load.delivered.Load(), r.load.read.Load(), p99, nodes, runner, host)
@@ -43,58 +48,89 @@ func (r *run) monitor(ctx context.Context) {
 
 // sample books what has been used in each period, until the measured part is over.
 func (r *run) sample(ctx context.Context, over <-chan struct{}) {
-	before, _ := r.fleet.totals(ctx)
-	earlier := r.gauge()
-	r.update(func(s *report.Summary) {
-		s.Startup.Add(before, 1)
-		s.Startup.Add(report.Counts{report.RunnerCPU: int64(earlier.runner)}, 1)
-	})
-	for window, last := report.WindowAt(time.Since(r.zero)), false; !last; window++ {
-		end := r.zero.Add(time.Duration(window+1) * report.Period)
+	before, earlier := r.usage(ctx), r.gauge()
+	r.Update(func(s *report.Summary) { s.Startup.Add(before.Counts, 1) })
+	for window, last := report.WindowAt(time.Since(r.Zero)), false; !last; window++ {
+		end := r.Zero.Add(time.Duration(window+1) * report.Period)
 		select {
 		case <-time.After(time.Until(end)):
 		case <-over:
 			last = true
 		}
-		now, peak := r.fleet.totals(ctx)
-		later := r.gauge()
-		r.update(func(s *report.Summary) {
-			w := s.Window(window)
-			w.Counts.Add(now, 1)
-			w.Counts.Add(before, -1)
-			w.Counts.Add(report.Counts{report.RunnerCPU: int64(later.runner - earlier.runner)}, 1)
-			w.PeakBytes, w.InFlight = peak, r.load.sent.Load()-r.load.delivered.Load()
-			if _, _, host := later.cores(earlier); !last {
-				w.Busy.Add(host)
-			}
-		})
+		now, later := r.usage(ctx), r.gauge()
+		r.Used(window, before, now)
+		if _, _, host := later.cores(earlier); !last {
+			r.Update(func(s *report.Summary) { s.Window(window).Busy.Add(host) })
+		}
 		before, earlier = now, later
 	}
 }
 
-// totals adds up all processes so far, and returns the highest peak of memory.
-// What a killed node had counted since it was last asked is lost; its CPU,
-// bytes, frames and syncs are not.
-func (f *fleet) totals(ctx context.Context) (counts report.Counts, peak int64) {
+// usage adds up all processes so far. What a killed node had counted since
+// it was last asked is lost; its CPU, bytes and work are not.
+func (r *run) usage(ctx context.Context) *trial.Usage {
+	f := r.fleet
+	u := &trial.Usage{
+		Counts:   report.Counts{report.RunnerCPU: int64(process.OwnCPU()), report.ClientPackets: r.load.packets.Count()},
+		Memory:   report.Memory{Runner: process.OwnPeakBytes()},
+		InFlight: r.load.sent.Load() - r.load.delivered.Load(),
+	}
 	for _, l := range f.all(func(*life) bool { return true }) {
-		u := l.Usage()
-		peak = max(peak, u.PeakBytes)
-		counts.Add(report.Counts{
-			report.CPU: int64(u.CPU), report.PeerBytes: u.PeerBytes, report.APIBytes: u.APIBytes, report.Frames: u.Frames, report.Syncs: u.Syncs,
-		}, 1)
+		used := l.Usage()
+		u.Counts.Add(report.Counts{report.CPU: int64(used.CPU), report.PeerBytes: used.PeerBytes, report.APIBytes: used.APIBytes}, 1)
+		u.Nodes.Add(&used.Work, 1)
+		u.Memory.Peak = max(u.Memory.Peak, used.PeakBytes)
+	}
+	u.Client = r.load.workFor(&u.Nodes)
+	for _, l := range f.all(func(l *life) bool { return !l.Exited() }) {
+		u.Memory.PSS = max(u.Memory.PSS, l.PSS())
 	}
 	f.askAll(ctx, f.all(awake))
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, l := range f.lives {
-		c := l.status.Counters
-		counts.Add(report.Counts{
-			report.Links: int64(c.Links), report.Repeated: int64(c.RepeatedLinks), report.ProofBytes: int64(c.ProofBytes),
-			"refused": int64(c.Refused), "relayed": int64(c.Relayed), "retries": int64(c.Retries),
-			"rounds": int64(c.Rounds), "joint_rounds": int64(c.JointRounds), "hedges": int64(c.Hedges),
-			"chases": int64(c.Chases), "detours": int64(c.Detours),
-			"takeovers": int64(c.Takeovers), "rejected": int64(c.Rejected),
-		}, 1)
+		trial.Count(&u.Counts, &l.status.Counters)
 	}
-	return counts, peak
+	return u
+}
+
+// workFor returns the applications' work. What has two ends is counted at the nodes' end.
+func (l *load) workFor(nodes *cost.Work) cost.Work {
+	work := l.work.Read()
+	for _, item := range []cost.Item{cost.Dial, cost.Call, cost.Reply} {
+		work[item] = nodes[item]
+	}
+	return work
+}
+
+// sampleWork feeds Options.Samples until the measured part is over.
+func (r *run) sampleWork(over <-chan struct{}) {
+	const every = 2 * time.Second
+	ticker := time.NewTicker(every)
+	defer ticker.Stop()
+	earlier := map[*life]cost.Sample{}
+	var clientsEarlier cost.Sample
+	for first := true; ; first = false {
+		var nodes []cost.Sample
+		var sum cost.Work
+		for _, l := range r.fleet.all(func(*life) bool { return true }) {
+			used := l.Usage()
+			now := cost.Sample{Work: used.Work, CPU: used.CPU}
+			if before, ok := earlier[l]; ok && !l.Exited() {
+				nodes = append(nodes, now.Since(before))
+			}
+			earlier[l] = now
+			sum.Add(&used.Work, 1)
+		}
+		clients := cost.Sample{Work: r.load.workFor(&sum), CPU: process.OwnCPU()}
+		if !first {
+			r.Samples(nodes, clients.Since(clientsEarlier))
+		}
+		clientsEarlier = clients
+		select {
+		case <-ticker.C:
+		case <-over:
+			return
+		}
+	}
 }

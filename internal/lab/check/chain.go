@@ -35,7 +35,7 @@ func (r *Record) ledger(v *Violations) ledger {
 		if parent == nil || earlier == digest {
 			continue
 		}
-		if err := parent.certified(digest, &link.Certificate, weighted); err != nil {
+		if err := r.certified(parent, digest, &link.Certificate, weighted); err != nil {
 			v.Add(Forged, "a node accepted a link from key %d of section %s*, but %v", parent.generation, parent.prefix, err)
 			continue
 		}
@@ -127,5 +127,5 @@ func (r *Record) Fork(fork *chain.Fork) error {
 	if id := r.id(k); first.Parent != id || second.Parent != id || r.statement(first) == r.statement(second) {
 		return errors.New("its links are not rivals")
 	}
-	return errors.Join(k.certified(r.statement(first), &first.Certificate, weighted), k.certified(r.statement(second), &second.Certificate, weighted))
+	return errors.Join(r.certified(k, r.statement(first), &first.Certificate, weighted), r.certified(k, r.statement(second), &second.Certificate, weighted))
 }

@@ -32,6 +32,8 @@ type Record struct {
 	Outages   []Outage // in the order in which they began
 	Sent      []Sent   // in the order of sending, within each stream
 	Mailboxes []Mailbox
+	// Signed, if set, takes the place of Ed25519.
+	Signed Signed `json:"-"`
 
 	// The rest is only for those who audit a saved record.
 	Host, Hosts int
@@ -39,6 +41,10 @@ type Record struct {
 	Leaked      []chain.Ref   // the old keys that attackers were given
 	Forks       []*chain.Fork // the evidence that honest nodes showed
 }
+
+// Signed reports whether some members made the signatures of a certificate. Plainly
+// says that their joint key is the plain sum of theirs.
+type Signed func(signers []quorum.PublicKey, digest quorum.Hash, cert *quorum.Certificate, plainly bool) bool
 
 // Event is a fault or a piece of churn that a host really carried out.
 type Event struct {

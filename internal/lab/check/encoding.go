@@ -112,10 +112,16 @@ const (
 )
 
 // certified checks that more than two thirds of k's roster signed a digest.
-func (k *key) certified(digest quorum.Hash, cert *quorum.Certificate, plainly bool) error {
+func (r *Record) certified(k *key, digest quorum.Hash, cert *quorum.Certificate, plainly bool) error {
 	signers := k.seated(cert.Signers)
 	if 3*len(signers) <= 2*len(k.roster) {
 		return errors.New("too few signed it")
+	}
+	if r.Signed != nil {
+		if !r.Signed(signers, digest, cert, plainly) {
+			return errors.New("a signature is wrong")
+		}
+		return nil
 	}
 	if cert.Joint {
 		signers = k.joint(cert.Signers, plainly)

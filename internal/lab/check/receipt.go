@@ -72,5 +72,5 @@ func (r *Record) checkReceipt(keys ledger, s *Sent, position mail.Position) erro
 			root = r.start("branch").raw(root).raw(branch.Hash).sum()
 		}
 	}
-	return k.certified(r.start("hold").raw(a.Key.ID).raw(root).sum(), &a.Certificate, summed)
+	return r.certified(k, r.start("hold").raw(a.Key.ID).raw(root).sum(), &a.Certificate, summed)
 }

@@ -1,7 +1,10 @@
 package cost_test
 
 import (
+	"cmp"
 	"encoding/json"
+	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -39,5 +42,27 @@ func TestAMeterCountsAndChangesNothing(t *testing.T) {
 	}
 	if work != (cost.Work{cost.Sign: 1, cost.Check: 4}) {
 		t.Errorf("it counted %v", work)
+	}
+}
+
+func TestAFitFindsThePricesBehindNoisySamples(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	truth := cost.Prices{cost.Turn: 10_000, cost.FrameSent: 50_000, cost.Byte: 4, cost.Sign: 30_000}
+	var samples []cost.Sample
+	for range 5000 {
+		// Items come together, as they do in a node, and one of them is free.
+		load := 1 + random.Int64N(500)
+		some := func() int64 { return load + random.Int64N(load) }
+		work := cost.Work{cost.Turn: some(), cost.FrameSent: some(), cost.Byte: 2000 * some(), cost.Sign: some(), cost.Sync: some()}
+		samples = append(samples, cost.Sample{Work: work, CPU: time.Duration(float64(truth.Of(&work)) * (0.98 + 0.04*random.Float64()))})
+	}
+	prices, explained := cost.Fit(samples)
+	for item, price := range prices {
+		if off := math.Abs(price - truth[item]); price < 0 || off > 0.05*cmp.Or(truth[item], 5000) {
+			t.Errorf("a %v costs %v, and not %v", cost.Item(item), price, truth[item])
+		}
+	}
+	if explained < 0.99 || explained >= 1 {
+		t.Errorf("it explains %v", explained)
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/lab/attack"
+	"github.com/lanternet/lanternet/internal/lab/cost"
 	"github.com/lanternet/lanternet/internal/node"
 	"github.com/lanternet/lanternet/internal/rawio"
 	"github.com/lanternet/lanternet/internal/store"
@@ -83,10 +84,12 @@ func runChild() error {
 	c.network.setAlarm = alarm.Set
 	c.within = spec.Within
 	c.network.cut(spec.Cuts)
-	config.Leave, config.API = leave.Done(), meteredListener{config.API, &m.apiBytes}
+	config.Leave, config.API = leave.Done(), meteredListener{config.API, m}
+	config.Network = m.work.Meter(config.Network)
 	config.Seams = node.Seams{
 		FS:       &disk{FS: store.Disk(), meters: m},
 		Machine:  c.start,
+		API:      m.work.counting,
 		Receiver: func(in transport.Receiver) transport.Receiver { c.network.in = in; return c.network },
 		Sender: func(out transport.Sender) transport.Sender {
 			c.network.out = out
@@ -213,5 +216,7 @@ func (c *child) Flush(now time.Time) core.Effects {
 		c.reports <- c.report(effects.Replies[i].Event.(call.Status))
 		effects.Replies = slices.Delete(effects.Replies, i, i+1)
 	}
+	c.network.meters.work.count(cost.Turn, 1)
+	c.network.meters.work.count(cost.Reply, len(effects.Replies))
 	return effects
 }

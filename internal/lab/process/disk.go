@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternet/lanternet/internal/lab/cost"
 )
 
 // disk is the real file system, with real syncs. It notes how much of each
@@ -43,7 +45,7 @@ func (d *disk) track(name string, f vfs.File) (vfs.File, error) {
 		if entry := &d.meters.files[i]; entry.nameLen.Load() == 0 && len(name) <= len(entry.name) {
 			entry.durable.Store(0)
 			entry.nameLen.Store(int32(copy(entry.name[:], name)))
-			return &file{File: f, entry: entry, syncs: &d.meters.syncs}, nil
+			return &file{File: f, entry: entry, syncs: &d.meters.work[cost.Sync]}, nil
 		}
 	}
 	return nil, errors.Join(fmt.Errorf("no room to keep track of %s", name), f.Close())

@@ -4,17 +4,50 @@ import (
 	"errors"
 	"io/fs"
 	"net"
+	"net/http"
 	"os"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/lab/cost"
 )
+
+// Tally is a cost.Work that is safe for concurrent use.
+type Tally [cost.Items]atomic.Int64
+
+func (t *Tally) count(item cost.Item, n int) { t[item].Add(int64(n)) }
+
+// Read returns the work so far.
+func (t *Tally) Read() (work cost.Work) {
+	for i := range t {
+		work[i] = t[i].Load()
+	}
+	return work
+}
+
+// Meter returns a copy of a network that counts the signatures which are made and checked in it.
+func (t *Tally) Meter(network *chain.Network) *chain.Network {
+	metered := *network
+	metered.Scheme = cost.Meter(network.Scheme, t.count)
+	return &metered
+}
+
+// counting counts the calls that a handler serves.
+func (t *Tally) counting(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		t.count(cost.Call, 1)
+		handler.ServeHTTP(w, r)
+	})
+}
 
 // meters is memory that a child shares with its parent. It costs the child no
 // system call to write, and is still there after the child is killed.
 type meters struct {
-	peerBytes, apiBytes, frames, syncs, connections atomic.Int64
-	peakBytes                                       atomic.Int64 // set on the way out
+	work                             Tally
+	peerBytes, apiBytes, connections atomic.Int64
+	peakBytes                        atomic.Int64 // set on the way out
 
 	files [32]openFile // the store writes a handful at a time
 }
@@ -55,10 +88,10 @@ func (m *meters) loseUnsynced() error {
 	return nil
 }
 
-// meteredListener counts the bytes of its connections, both ways.
+// meteredListener counts its connections, and their bytes both ways.
 type meteredListener struct {
 	net.Listener
-	bytes *atomic.Int64
+	meters *meters
 }
 
 func (l meteredListener) Accept() (net.Conn, error) {
@@ -66,7 +99,8 @@ func (l meteredListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return meteredConn{conn, l.bytes}, nil
+	l.meters.work.count(cost.Dial, 1)
+	return meteredConn{conn, &l.meters.apiBytes}, nil
 }
 
 type meteredConn struct {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/lab/cost"
 	"github.com/lanternet/lanternet/internal/lab/workload"
 	"github.com/lanternet/lanternet/internal/transport"
 	"github.com/lanternet/lanternet/quorum"
@@ -74,10 +75,11 @@ func (n *network) Send(to chain.Contact, frames [][]byte) {
 
 func (n *network) send(to chain.Contact, frames [][]byte) {
 	n.out.Send(to, frames)
-	n.meters.frames.Add(int64(len(frames)))
+	n.meters.work.count(cost.FrameSent, len(frames))
 	if t, ok := n.out.(*transport.Transport); ok {
 		stats := t.Stats()
 		n.meters.peerBytes.Store(int64(stats.Sent))
+		n.meters.work[cost.Handshake].Store(int64(stats.Handshakes))
 		n.meters.connections.Store(int64(stats.Connections))
 	}
 }
@@ -141,6 +143,8 @@ func (n *network) Probe(contact chain.Contact) {
 }
 
 func (n *network) Receive(from quorum.PublicKey, frame []byte) {
+	n.meters.work.count(cost.FrameReceived, 1)
+	n.meters.work.count(cost.Byte, len(frame))
 	if len(n.rtt) > 0 {
 		n.mu.Lock()
 		if _, ok := n.open[from]; !ok {

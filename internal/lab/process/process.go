@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -24,6 +25,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/lab/attack"
+	"github.com/lanternet/lanternet/internal/lab/cost"
 	"github.com/lanternet/lanternet/internal/lab/workload"
 	"github.com/lanternet/lanternet/internal/node"
 	"github.com/lanternet/lanternet/internal/wire"
@@ -43,6 +45,7 @@ type Spec struct {
 	Cuts                   [][]quorum.PublicKey
 	Verbose                bool // log at debug level
 	Linger                 time.Duration
+	CPUs                   []int // the only cores to use, if there are any
 }
 
 // order is one instruction to a child.
@@ -125,7 +128,7 @@ func Start(spec Spec) (*Process, error) {
 	p.cmd.Stderr, p.cmd.ExtraFiles, p.cmd.SysProcAttr = log, []*os.File{shared}, childAttributes()
 	in, inErr := p.cmd.StdinPipe()
 	out, outErr := p.cmd.StdoutPipe()
-	if err := errors.Join(inErr, outErr, p.cmd.Start()); err != nil {
+	if err := errors.Join(inErr, outErr, onCPUs(spec.CPUs, p.cmd.Start)); err != nil {
 		return nil, err
 	}
 	go p.write(in)
@@ -288,14 +291,32 @@ func (p *Process) Killed() bool {
 // OwnCPU returns the CPU time of the calling process, without its children's.
 func OwnCPU() time.Duration { return cpuTime(os.Getpid()) }
 
+// OwnPeakBytes returns the most memory that the calling process has had resident.
+func OwnPeakBytes() int64 { return peakBytes(os.Getpid()) }
+
+// PSS returns the memory that a running node has resident, with each page divided among the processes that share it.
+func (p *Process) PSS() int64 { return memory(p.cmd.Process.Pid, "smaps_rollup", "Pss:") }
+
+// peakBytes returns the most memory that a process has had resident, or 0 if it
+// is gone. The figure from wait would include the parent's, at the time of the fork.
+func peakBytes(pid int) int64 { return memory(pid, "status", "VmHWM:") }
+
+// memory returns the bytes on one line of a process's file in /proc, or 0 if there is none.
+func memory(pid int, file, label string) int64 {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, file))
+	_, line, _ := strings.Cut(string(text), label)
+	var kib int64
+	_, _ = fmt.Sscan(line, &kib)
+	return kib << 10
+}
+
 // Usage is what a process has used since it started.
 type Usage struct {
 	CPU         time.Duration // the operating system's figure
 	PeakBytes   int64         // likewise, of resident memory
 	PeerBytes   int64         // sent to other nodes, with TLS's own
 	APIBytes    int64         // to and from applications
-	Frames      int64         // sent
-	Syncs       int64
+	Work        cost.Work
 	Connections int64 // with other nodes, at present
 }
 
@@ -310,7 +331,7 @@ func (p *Process) Usage() Usage {
 		u.CPU, u.PeakBytes = max(u.CPU, cpuTime(p.cmd.Process.Pid)), max(u.PeakBytes, peakBytes(p.cmd.Process.Pid))
 	}
 	u.PeakBytes = max(u.PeakBytes, m.peakBytes.Load())
-	u.PeerBytes, u.APIBytes, u.Frames = m.peerBytes.Load(), m.apiBytes.Load(), m.frames.Load()
-	u.Syncs, u.Connections = m.syncs.Load(), m.connections.Load()
+	u.PeerBytes, u.APIBytes = m.peerBytes.Load(), m.apiBytes.Load()
+	u.Work, u.Connections = m.work.Read(), m.connections.Load()
 	return *u
 }

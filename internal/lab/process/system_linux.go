@@ -1,9 +1,12 @@
 package process
 
 import (
+	"errors"
 	"fmt"
+	"net"
 	"os"
-	"strings"
+	"runtime"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -26,16 +29,6 @@ func cpuTime(pid int) time.Duration {
 	return time.Duration(t.Nano())
 }
 
-// peakBytes returns the most memory that a process has had resident, or 0 if it
-// is gone. The figure from wait would include the parent's, at the time of the fork.
-func peakBytes(pid int) int64 {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	_, line, _ := strings.Cut(string(status), "VmHWM:")
-	var kib int64
-	_, _ = fmt.Sscan(line, &kib)
-	return kib << 10
-}
-
 // HostCPU returns the time for which this machine's cores have been busy, with anything, since it started.
 func HostCPU() time.Duration {
 	const tick = 10 * time.Millisecond
@@ -43,4 +36,66 @@ func HostCPU() time.Duration {
 	var user, nice, system, idle, disk, hard, soft time.Duration
 	_, _ = fmt.Sscanf(string(stat), "cpu %d %d %d %d %d %d %d", &user, &nice, &system, &idle, &disk, &hard, &soft)
 	return (user + nice + system + hard + soft) * tick
+}
+
+// onCPUs calls start, whose child then has only some cores from its first instruction. With none it has the caller's.
+func onCPUs(cpus []int, start func() error) error {
+	if len(cpus) == 0 {
+		return start()
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var own, child unix.CPUSet
+	for _, cpu := range cpus {
+		child.Set(cpu)
+	}
+	if err := errors.Join(unix.SchedGetaffinity(0, &own), unix.SchedSetaffinity(0, &child)); err != nil {
+		return fmt.Errorf("cannot use cores %v: %w", cpus, err)
+	}
+	return errors.Join(start(), unix.SchedSetaffinity(0, &own))
+}
+
+// KeepOff keeps the calling process off some cores, until restore is called.
+func KeepOff(cpus []int) (restore func(), err error) {
+	var before unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &before); err != nil {
+		return nil, err
+	}
+	rest := before
+	for _, cpu := range cpus {
+		rest.Clear(cpu)
+	}
+	if rest.Count() == 0 {
+		return nil, fmt.Errorf("cores %v leave none for the load generator", cpus)
+	}
+	moveThreads(&rest)
+	return func() { moveThreads(&before) }, nil
+}
+
+// moveThreads goes round until it finds none to move, since a thread that was yet to be moved may have started another.
+func moveThreads(to *unix.CPUSet) {
+	for moved := true; moved; {
+		moved = false
+		threads, _ := os.ReadDir("/proc/self/task")
+		for _, thread := range threads {
+			var now unix.CPUSet
+			id, _ := strconv.Atoi(thread.Name())
+			if unix.SchedGetaffinity(id, &now) == nil && now != *to {
+				moved = unix.SchedSetaffinity(id, to) == nil || moved // it fails if the thread has ended
+			}
+		}
+	}
+	runtime.SetDefaultGOMAXPROCS()
+}
+
+// segments returns how many TCP segments a connection has sent and received, bare acknowledgements included.
+func segments(conn *net.TCPConn) (n int64) {
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // it fails if the connection is closed
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				n = int64(info.Segs_in) + int64(info.Segs_out)
+			}
+		})
+	}
+	return n
 }

@@ -3,15 +3,21 @@
 package process
 
 import (
+	"errors"
+	"net"
 	"syscall"
 	"time"
 )
 
 // These let the rest of the lab build elsewhere. Start fails there, for want of /proc.
 
-func childAttributes() *syscall.SysProcAttr { return nil }
-func cpuTime(int) time.Duration             { return 0 }
-func peakBytes(int) int64                   { return 0 }
+func childAttributes() *syscall.SysProcAttr    { return nil }
+func cpuTime(int) time.Duration                { return 0 }
+func segments(*net.TCPConn) int64              { return 0 }
+func onCPUs(_ []int, start func() error) error { return start() }
+
+// KeepOff works only on Linux.
+func KeepOff([]int) (restore func(), err error) { return nil, errors.ErrUnsupported }
 
 // HostCPU is known only on Linux.
 func HostCPU() time.Duration { return 0 }

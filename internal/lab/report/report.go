@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/lab/check"
+	"github.com/lanternet/lanternet/internal/lab/cost"
 )
 
 // Figures describe a whole run, or one period of it. Figures per message are
@@ -15,6 +16,7 @@ import (
 type Figures struct {
 	Sent          int64   `json:"sent"`
 	Delivered     int64   `json:"delivered"`
+	Receipts      int64   `json:"receipts"` // that arrived in the period, whenever their messages were scheduled
 	Receipt       Spread  `json:"receipt_ms"`
 	Elsewhere     Spread  `json:"receipt_ms_elsewhere"`
 	Read          Spread  `json:"read_ms"`
@@ -22,8 +24,11 @@ type Figures struct {
 	Bytes         float64 `json:"bytes_per_message"`
 	ProofBytes    float64 `json:"proof_bytes_per_message"`
 	Frames        float64 `json:"frames_per_message"`
+	ClientPackets float64 `json:"client_packets_per_message"`
 	Syncs         float64 `json:"fsyncs_per_message"`
 	PeakMiB       float64 `json:"peak_node_mib"`
+	PSSMiB        float64 `json:"peak_node_pss_mib"`
+	RunnerMiB     float64 `json:"peak_runner_mib"`
 	Crossed       int     `json:"max_sections_crossed"`
 	Splits        int     `json:"splits"`
 	Merges        int     `json:"merges"`
@@ -57,14 +62,16 @@ type Report struct {
 	ViolationCounts map[check.Kind]int `json:"violation_counts,omitempty"`
 	Notes           []string           `json:"notes,omitempty"`
 	Figures
-	ByCrossed   map[int]Spread    `json:"receipt_ms_by_sections_crossed"`
-	Sections    int               `json:"sections_at_end"`
-	Stages      Counts            `json:"nodes_at_end"`
-	Connections Spread            `json:"connections_per_node"`
-	Attacks     map[string]Counts `json:"attacks,omitempty"`
-	Startup     Counts            `json:"before_time_0,omitempty"`
-	Stretches   []Part            `json:"stretches,omitempty"`
-	Timeline    []Moment          `json:"timeline"`
+	ByCrossed   map[int]Spread     `json:"receipt_ms_by_sections_crossed"`
+	Sections    int                `json:"sections_at_end"`
+	Stages      Counts             `json:"nodes_at_end"`
+	Connections Spread             `json:"connections_per_node"`
+	Attacks     map[string]Counts  `json:"attacks,omitempty"`
+	Startup     Counts             `json:"before_time_0,omitempty"`
+	NodeWork    map[string]float64 `json:"node_work_per_message"`
+	ClientWork  map[string]float64 `json:"client_work_per_message"`
+	Stretches   []Part             `json:"stretches,omitempty"`
+	Timeline    []Moment           `json:"timeline"`
 }
 
 // Merge makes the report from the summaries of all hosts, of which there must be at least one.
@@ -97,6 +104,8 @@ func (s *Summary) merge(other *Summary) {
 		s.Note(note)
 	}
 	s.Startup.Add(other.Startup, 1)
+	s.NodeWork.Add(&other.NodeWork, 1)
+	s.ClientWork.Add(&other.ClientWork, 1)
 	for i, w := range other.Windows {
 		s.Window(i).merge(w)
 	}
@@ -172,6 +181,7 @@ func (s *Summary) report() *Report {
 		r.Timeline = append(r.Timeline, Moment{(time.Duration(i) * Period).Seconds(), w.InFlight, s.figures(i, i+1)})
 	}
 	r.Figures = s.figures(0, len(s.Windows))
+	r.NodeWork, r.ClientWork = perMessage(&s.NodeWork, r.Delivered), perMessage(&s.ClientWork, r.Delivered)
 	var byCrossed []Histogram
 	for i, stretch := range s.Stretches {
 		mergeAll(&byCrossed, stretch.ByCrossed)
@@ -229,10 +239,12 @@ func (s *Summary) figures(first, end int) Figures {
 		return round(n / float64(c[Delivered]))
 	}
 	f := Figures{
-		Sent: c[Sent], Delivered: c[Delivered], Receipt: w.Receipt.Spread(), Elsewhere: w.Elsewhere.Spread(), Read: w.Read.Spread(),
+		Sent: c[Sent], Delivered: c[Delivered], Receipts: w.Receipts,
+		Receipt: w.Receipt.Spread(), Elsewhere: w.Elsewhere.Spread(), Read: w.Read.Spread(),
 		CPU: each(float64(c[CPU]) / 1e6), Bytes: each(float64(c[PeerBytes] + c[APIBytes])),
 		ProofBytes: each(float64(c[ProofBytes] + c[ClientProofBytes])), Frames: each(float64(c[Frames])), Syncs: each(float64(c[Syncs])),
-		PeakMiB: round(float64(w.PeakBytes) / (1 << 20)), Crossed: w.Crossed, Busy: w.Busy.Spread(), Counts: c,
+		ClientPackets: each(float64(c[ClientPackets])), PeakMiB: mib(w.Memory.Peak), PSSMiB: mib(w.Memory.PSS), RunnerMiB: mib(w.Memory.Runner),
+		Crossed: w.Crossed, Busy: w.Busy.Spread(), Counts: c,
 		Lag: round(w.Lag.Seconds() * 1000), FaultLag: round(w.FaultLag.Seconds() * 1000),
 	}
 	for _, link := range s.Links {
@@ -244,6 +256,19 @@ func (s *Summary) figures(first, end int) Figures {
 		f.ForksReported += one(in(window))
 	}
 	return f
+}
+
+func mib(bytes int64) float64 { return round(float64(bytes) / (1 << 20)) }
+
+// perMessage names the items of some work, and divides them among messages.
+func perMessage(work *cost.Work, messages int64) map[string]float64 {
+	named := map[string]float64{}
+	for item, n := range work {
+		if n != 0 && messages != 0 {
+			named[cost.Item(item).String()] = round(float64(n) / float64(messages))
+		}
+	}
+	return named
 }
 
 func one(b bool) int {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/lab/check"
+	"github.com/lanternet/lanternet/internal/lab/cost"
 	"github.com/lanternet/lanternet/internal/lab/workload"
 )
 
@@ -37,6 +38,8 @@ type Summary struct {
 	Windows    []Window
 	// Startup is what was used before time 0.
 	Startup Counts
+	// NodeWork and ClientWork were done in the windows.
+	NodeWork, ClientWork cost.Work
 	// Stretches cover all windows, in order. The first has no name.
 	Stretches []Stretch
 	// Links are those that honest nodes accepted.
@@ -66,11 +69,25 @@ type Window struct {
 	Elsewhere     Histogram // the part of Receipt with neither end in the busiest recipient's section
 	Busy          Histogram // the cores in use on each host, whatever used them
 	Counts        Counts
+	Receipts      int64 // that arrived in it, whenever their messages were scheduled
 	InFlight      int64 // messages sent and without a receipt, at its end
 	// These are maxima.
 	Lag, FaultLag time.Duration
-	PeakBytes     int64
+	Memory        Memory
 	Crossed       int
+}
+
+// Memory is in bytes.
+type Memory struct {
+	Peak int64 // the most that one node has ever had resident
+	// PSS is the most that one node had when it was looked at, with each page divided among the processes that share it.
+	PSS    int64
+	Runner int64 // the most that the process with the applications has ever had resident
+}
+
+// Raise keeps the greater of each figure.
+func (m *Memory) Raise(other Memory) {
+	*m = Memory{max(m.Peak, other.Peak), max(m.PSS, other.PSS), max(m.Runner, other.Runner)}
 }
 
 // Counts are figures that add up.
@@ -92,6 +109,8 @@ const (
 	// ClientProofBytes and ClientLinks came to senders, with or for their receipts.
 	ClientProofBytes = "client_proof_bytes"
 	ClientLinks      = "client_links"
+	// ClientPackets passed between applications and nodes, either way.
+	ClientPackets = "client_packets"
 )
 
 // Add adds other to c, sign times.
@@ -142,9 +161,10 @@ func (w *Window) merge(other Window) {
 	w.Elsewhere.merge(other.Elsewhere)
 	w.Busy.merge(other.Busy)
 	w.Counts.Add(other.Counts, 1)
-	w.InFlight += other.InFlight
+	w.Receipts, w.InFlight = w.Receipts+other.Receipts, w.InFlight+other.InFlight
 	w.Lag, w.FaultLag = max(w.Lag, other.Lag), max(w.FaultLag, other.FaultLag)
-	w.PeakBytes, w.Crossed = max(w.PeakBytes, other.PeakBytes), max(w.Crossed, other.Crossed)
+	w.Memory.Raise(other.Memory)
+	w.Crossed = max(w.Crossed, other.Crossed)
 }
 
 // NewSummary returns an empty summary.

@@ -12,10 +12,10 @@ import (
 func (r *Report) String() string {
 	var b strings.Builder
 	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "at\tsent\tdelivered\tp50 ms\tp99 ms\tmax ms\tCPU ms\tbytes\tproof bytes\tMiB\tcores\tlinks\tsplits\tmerges\t")
+	fmt.Fprintln(table, "at\tsent\tdelivered\treceipts\tp50 ms\tp99 ms\tmax ms\tCPU ms\tbytes\tproof bytes\tMiB\tPSS\tcores\tlinks\tsplits\tmerges\t")
 	row := func(name string, f *Figures) {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\t%s\t%.2f\t%.0f\t%.0f\t%.0f\t%.2f\t%d\t%d\t%d\t\n", name, f.Sent, f.Delivered,
-			wait(f.Receipt.P50), wait(f.Receipt.P99), wait(f.Receipt.Max), f.CPU, f.Bytes, f.ProofBytes, f.PeakMiB, f.Busy.P50, f.Links, f.Splits, f.Merges)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\t%s\t%.2f\t%.0f\t%.0f\t%.0f\t%.0f\t%.2f\t%d\t%d\t%d\t\n", name, f.Sent, f.Delivered, f.Receipts,
+			wait(f.Receipt.P50), wait(f.Receipt.P99), wait(f.Receipt.Max), f.CPU, f.Bytes, f.ProofBytes, f.PeakMiB, f.PSSMiB, f.Busy.P50, f.Links, f.Splits, f.Merges)
 	}
 	for _, moment := range r.Timeline {
 		row(fmt.Sprintf("%.0f s", moment.At), &moment.Figures)
@@ -38,7 +38,8 @@ func (r *Report) String() string {
 		crossings("in the quiet stretch", r.Stretches[i].ByCrossed)
 	}
 	fmt.Fprintf(&b, "before time 0: %v\n", r.Startup)
-	fmt.Fprintf(&b, "a message took %.1f frames and %.1f fsyncs; a send was at most %.1f ms late, and a fault %.1f ms\n", r.Frames, r.Syncs, r.Lag, r.FaultLag)
+	fmt.Fprintf(&b, "a message took %.1f frames, %.1f packets of clients and %.1f fsyncs\n", r.Frames, r.ClientPackets, r.Syncs)
+	fmt.Fprintf(&b, "a send was at most %.1f ms late, and a fault %.1f ms; the runner took %.0f MiB\n", r.Lag, r.FaultLag, r.RunnerMiB)
 	fmt.Fprintf(&b, "counts: %v\n", r.Counts)
 	fmt.Fprintf(&b, "at the end: %d sections, %d forks reported, at most %.0f connections a node; nodes: %v\n", r.Sections, r.ForksReported, r.Connections.Max, r.Stages)
 	for _, name := range slices.Sorted(maps.Keys(r.Attacks)) {

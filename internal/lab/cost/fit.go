@@ -1,0 +1,74 @@
+package cost
+
+import (
+	"math"
+	"time"
+)
+
+// Sample is some work that a real process did, and the CPU time that it took meanwhile.
+type Sample struct {
+	Work Work
+	CPU  time.Duration
+}
+
+// Since returns what came after an earlier reading.
+func (s Sample) Since(earlier Sample) Sample {
+	s.Work.Add(&earlier.Work, -1)
+	s.CPU -= earlier.CPU
+	return s
+}
+
+// Fit returns the prices, none negative, that best explain some samples, and the share of their variance that is explained.
+//
+// It is least squares, with each sample's weight the inverse of its time, since the noise in a sum grows with the sum.
+// Otherwise the few busiest nodes would set the prices for all.
+func Fit(samples []Sample) (prices Prices, explained float64) {
+	// The normal equations, gram × prices = moments.
+	var gram [Items][Items]float64
+	var moments [Items]float64
+	for _, s := range samples {
+		weight := 1 / float64(s.CPU+noise)
+		for i, a := range s.Work {
+			moments[i] += weight * float64(a) * float64(s.CPU)
+			for j, b := range s.Work {
+				gram[i][j] += weight * float64(a) * float64(b)
+			}
+		}
+	}
+	// Coordinate descent, which keeps to the bound by stopping at it.
+	for range sweeps {
+		for i := range prices {
+			if gram[i][i] == 0 {
+				continue
+			}
+			rest := moments[i]
+			for j, price := range prices {
+				rest -= gram[i][j] * price
+			}
+			prices[i] = max(0, prices[i]+rest/gram[i][i])
+		}
+	}
+	for i := range prices {
+		prices[i] = math.Round(prices[i]*100) / 100
+	}
+	return prices, prices.explains(samples)
+}
+
+const (
+	// noise is about what a collection of garbage adds to a sample, however little work is in it.
+	noise = 5 * time.Millisecond
+	// sweeps is enough for items that nearly always come together.
+	sweeps = 200_000
+)
+
+func (p *Prices) explains(samples []Sample) float64 {
+	var mean, variance, residual float64
+	for _, s := range samples {
+		mean += float64(s.CPU) / float64(len(samples))
+	}
+	for _, s := range samples {
+		off, miss := float64(s.CPU)-mean, float64(s.CPU-p.Of(&s.Work))
+		variance, residual = variance+off*off, residual+miss*miss
+	}
+	return 1 - residual/variance
+}

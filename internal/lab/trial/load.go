@@ -1,0 +1,215 @@
+package trial
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/lab/check"
+	"github.com/lanternet/lanternet/internal/lab/report"
+	"github.com/lanternet/lanternet/internal/lab/workload"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// Load is one host's share of the applications.
+type Load struct {
+	Senders []*Party  // only those that have something to send, by rank
+	Readers []*Reader // by rank
+	Streams []*Stream // in the order of their first messages
+}
+
+// Party is one identity.
+type Party struct {
+	workload.Identity
+	Role           string
+	Rank           int
+	Correspondents []address.Address
+}
+
+// Stream is the messages from one sender to one recipient.
+type Stream struct {
+	Sender   *Party
+	To       quorum.PublicKey
+	Messages []*Message
+
+	elsewhere bool // neither end is in the busiest recipient's section
+}
+
+// Message is a send, and what came of it. Whoever sends it fills in the rest of Sent.
+type Message struct {
+	workload.Message
+	check.Sent
+	In *Stream
+}
+
+// Reader is a recipient. What it expects follows from the plan, wherever its senders are.
+type Reader struct {
+	Party
+	Expected []Expected
+	// Mailbox gets what is read.
+	Mailbox check.Mailbox
+}
+
+// Expected is a message that a Reader should get.
+type Expected struct {
+	workload.Message
+	From quorum.PublicKey
+}
+
+// Load picks a host's share out of the plan, given the host of each sender and recipient.
+func (t *Trial) Load(senderHosts, recipientHosts []int32) *Load {
+	plan, host := t.Plan, int32(t.summary.Host)
+	l, readers := new(Load), make([]*Reader, len(plan.RecipientIDs))
+	for rank, id := range plan.RecipientIDs {
+		if recipientHosts[rank] == host {
+			readers[rank] = &Reader{Party: Party{Identity: id, Role: "recipient", Rank: rank}}
+			l.Readers = append(l.Readers, readers[rank])
+		}
+	}
+	hot := t.Genesis.Section(plan.RecipientIDs[0].Address).Key.Prefix
+	senders, streams := map[int]*Party{}, map[[2]int]*Stream{}
+	for m := range plan.Messages() {
+		from, to, pair := &plan.SenderIDs[m.Sender], &plan.RecipientIDs[m.Recipient], [2]int{m.Sender, m.Recipient}
+		if r := readers[m.Recipient]; r != nil {
+			r.Expected, r.Correspondents = append(r.Expected, Expected{m, from.Key}), append(r.Correspondents, from.Address)
+		}
+		if senderHosts[m.Sender] != host {
+			continue
+		}
+		if senders[m.Sender] == nil {
+			senders[m.Sender] = &Party{Identity: *from, Role: "sender", Rank: m.Sender}
+		}
+		s := streams[pair]
+		if s == nil {
+			s = &Stream{Sender: senders[m.Sender], To: to.Key, elsewhere: !hot.Contains(from.Address) && !hot.Contains(to.Address)}
+			s.Sender.Correspondents = append(s.Sender.Correspondents, to.Address)
+			streams[pair], l.Streams = s, append(l.Streams, s)
+		}
+		sent := check.Sent{Stream: mail.Stream{Sender: from.Key, Recipient: to.Address}}
+		s.Messages = append(s.Messages, &Message{Message: m, Sent: sent, In: s})
+	}
+	for _, rank := range slices.Sorted(maps.Keys(senders)) {
+		l.Senders = append(l.Senders, senders[rank])
+	}
+	return l
+}
+
+// Start is what an application knows when it starts.
+type Start struct {
+	Keys     []*chain.Key
+	Censuses []*chain.Census
+	Nodes    []*workload.Node
+}
+
+// Start has an application start from random running nodes. With a history it knows its own
+// section too, since asking a stale node the way would bring that node up to date before time 0.
+func (t *Trial) Start(p *Party) Start {
+	start := Start{Keys: t.trust(p), Nodes: t.Entrances(p.Role+"'s entrance", p.Rank)}
+	if t.Plan.History.Links > 0 {
+		start.Censuses = []*chain.Census{t.Genesis.Section(p.Address).Census}
+	}
+	return start
+}
+
+// trust returns the keys that an identity is seeded with. In a large network
+// that is only those around itself and its correspondents, since a thousand
+// clients cannot each hold a table of thousands.
+func (t *Trial) trust(p *Party) []*chain.Key {
+	const everything = 256
+	keys := t.Genesis.Trust(p.Address, p.Stale)
+	if len(keys) <= everything {
+		return keys
+	}
+	own := t.Genesis.Section(p.Address).Key.Prefix
+	regions := map[address.Prefix]bool{own.Parent().Parent(): true}
+	for _, a := range p.Correspondents {
+		regions[t.Genesis.Section(a).Key.Prefix.Parent().Parent()] = true
+	}
+	var kept []*chain.Key
+	for _, key := range keys {
+		near := key.Prefix.Neighbours(own)
+		for n := 0; n < key.Prefix.Len() && !near; n++ {
+			near = regions[key.Prefix.Shorten(n)]
+		}
+		if near {
+			kept = append(kept, key)
+		}
+	}
+	return kept
+}
+
+// Book enters a message in the summary, once it has its receipt or never will.
+// It returns the milliseconds that it took.
+func (t *Trial) Book(m *Message, path []call.Hop, proofBytes int) float64 {
+	// A retry may pass through several nodes of one section.
+	crossed := len(slices.CompactFunc(slices.Clone(path), func(a, b call.Hop) bool { return a.Prefix.Overlaps(b.Prefix) }))
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	m.Scheduled = t.Zero.Add(m.At)
+	window, ms := report.WindowAt(m.At), wait(m.Scheduled, m.Delivered)
+	w := t.summary.Window(window)
+	w.Counts.Add(report.Counts{report.Sent: 1}, 1)
+	w.Lag, w.Crossed = max(w.Lag, m.Started.Sub(m.Scheduled)), max(w.Crossed, crossed)
+	w.Receipt.Add(ms)
+	if m.In.elsewhere {
+		w.Elsewhere.Add(ms)
+	}
+	if m.Receipt != nil {
+		w.Counts.Add(report.Counts{report.Delivered: 1, report.ClientLinks: int64(m.Links), report.ClientProofBytes: int64(proofBytes)}, 1)
+		t.summary.Crossing(window, crossed).Add(ms)
+		t.summary.Window(t.window(m.Delivered)).Receipts++
+	}
+	return ms
+}
+
+// wait returns the milliseconds until something that may never have happened.
+func wait(from, to time.Time) float64 {
+	if to.IsZero() {
+		return report.Infinite
+	}
+	return to.Sub(from).Seconds() * 1000
+}
+
+// Due returns how many messages should be read during the run.
+func (l *Load) Due() (due int) {
+	for _, r := range l.Readers {
+		if r.Reads {
+			due += len(r.Expected)
+		}
+	}
+	return due
+}
+
+// Enter puts every message and letter in the record. Digest returns the SHA-256 of a message's payload.
+func (t *Trial) Enter(l *Load, digest func(workload.Message) quorum.Hash) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, s := range l.Streams {
+		for _, m := range s.Messages {
+			t.record.Sent = append(t.record.Sent, m.Sent)
+		}
+	}
+	for _, r := range l.Readers {
+		r.Mailbox.Recipient = r.Address
+		times := map[quorum.PublicKey][]time.Time{}
+		for _, letter := range r.Mailbox.Read {
+			times[letter.Sender] = append(times[letter.Sender], letter.At)
+		}
+		for _, m := range r.Expected {
+			letter := check.Letter{Sender: m.From, Payload: digest(m.Message), At: t.Zero.Add(m.At)}
+			r.Mailbox.Expected = append(r.Mailbox.Expected, letter)
+			var read time.Time
+			if from := times[letter.Sender]; len(from) > 0 {
+				read, times[letter.Sender] = from[0], from[1:]
+			}
+			if r.Reads {
+				t.summary.Window(report.WindowAt(m.At)).Read.Add(wait(letter.At, read))
+			}
+		}
+		t.record.Mailboxes = append(t.record.Mailboxes, r.Mailbox)
+	}
+}

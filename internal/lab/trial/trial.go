@@ -1,0 +1,250 @@
+// Package trial is the part of a workload's run that is the same whether the
+// nodes are real processes or simulated ones. It says what is to be sent and
+// done, keeps the record of what came of it, and has package check judge that.
+//
+// It does no I/O and reads no clock. Packages bench and sim carry the plan out,
+// and tell a Trial what they saw. Its methods are safe for concurrent use.
+package trial
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/genesis"
+	"github.com/lanternet/lanternet/internal/lab/attack"
+	"github.com/lanternet/lanternet/internal/lab/check"
+	"github.com/lanternet/lanternet/internal/lab/report"
+	"github.com/lanternet/lanternet/internal/lab/workload"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// Margin lets a receipt that is just late be told from one that never comes.
+const Margin = 5 * time.Second
+
+// Options are the choices that a workload file does not make.
+type Options struct {
+	Linger time.Duration // the nodes' setting
+	// MortalAnchors lets churn and faults hit the anchors too.
+	MortalAnchors bool
+	// Patience is how much longer than the deadline to wait for receipts. They still count as late.
+	Patience time.Duration
+}
+
+// Trial is one host's share of a run.
+type Trial struct {
+	Plan     *workload.Plan
+	Director *workload.Director
+	Genesis  *genesis.Genesis
+	Zero     time.Time // set by Begin
+
+	end      time.Duration
+	patience time.Duration
+
+	mu       sync.Mutex
+	summary  *report.Summary
+	record   check.Record
+	sections sections
+	audit    audit
+}
+
+// Draw makes a workload's plan.
+func Draw(w *workload.Workload, params chain.Params) (*workload.Plan, error) {
+	if least := params.SplitSeats * len(workload.LopsidedTree(w.Lopsided)); w.Lopsided > 0 && w.Nodes < least {
+		return nil, fmt.Errorf("a lopsided tree of depth %d takes %d nodes", w.Lopsided, least)
+	}
+	return w.Plan(params), nil
+}
+
+// New starts the books of a run, in an empty summary. The network must have been formed of the plan's nodes.
+func New(plan *workload.Plan, g *genesis.Genesis, options Options, summary *report.Summary) *Trial {
+	t := &Trial{Plan: plan, Director: plan.Direct(options.MortalAnchors), Genesis: g, patience: options.Patience, summary: summary}
+	for _, s := range plan.Stretches {
+		summary.Stretches = append(summary.Stretches, report.Stretch{Name: s.Name, First: report.WindowAt(s.At.Duration())})
+	}
+	t.record = check.Record{Network: g.Network.ID, Params: g.Network.Params, Host: summary.Host, Hosts: summary.Hosts}
+	t.seedSections()
+	t.seedAudit()
+	return t
+}
+
+// Begin fixes time 0. Besides the plan's outages there may be some that are caused from outside.
+func (t *Trial) Begin(zero time.Time, outside []workload.Outage) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.Zero, t.end = zero, t.Director.End()
+	outages := slices.Concat(t.Plan.Outages(), outside)
+	slices.SortFunc(outages, func(a, b workload.Outage) int { return cmp.Compare(a.From, b.From) })
+	for _, o := range outages {
+		t.end = max(t.end, o.To)
+		t.record.Outages = append(t.record.Outages, check.Outage{From: zero.Add(o.From), To: zero.Add(o.To)})
+	}
+}
+
+// End returns when the sending and all faults are over.
+func (t *Trial) End() time.Time { return t.Zero.Add(t.end) }
+
+// GiveUp returns when no receipt can be in time any more.
+func (t *Trial) GiveUp() time.Time { return t.End().Add(check.Deadline + Margin + t.patience) }
+
+func (t *Trial) window(at time.Time) int { return report.WindowAt(at.Sub(t.Zero)) }
+
+// Update lends out the summary.
+func (t *Trial) Update(change func(*report.Summary)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	change(t.summary)
+}
+
+// Entrances draws a few running nodes, of any host, for the i-th newcomer or application to start from.
+func (t *Trial) Entrances(purpose string, i int) []*workload.Node {
+	const wanted, tries = 3, 100
+	var nodes []*workload.Node
+	random := t.Plan.Random(purpose, i)
+	for try := 0; try < tries && len(nodes) < wanted; try++ {
+		n := t.Director.Nodes[random.IntN(len(t.Director.Nodes))]
+		if n.Running() && (purpose != string(workload.Join) || n.Slot != i) {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// Enacted notes that one of the director's steps has been carried out on so many of this host's nodes.
+func (t *Trial) Enacted(action workload.Action, nodes int, now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	event := check.Event{At: now, Do: string(action.Do), Nodes: nodes}
+	if action.Do == workload.Restart {
+		event.Do += " " + string(t.Plan.Faults[action.Fault].Disk)
+	}
+	w := t.summary.Window(report.WindowAt(action.At))
+	w.Counts.Add(report.Counts{"nodes_" + string(action.Do): int64(nodes)}, 1)
+	w.FaultLag = max(w.FaultLag, now.Sub(t.Zero)-action.At)
+	t.record.Events = append(t.record.Events, event)
+}
+
+// Order returns what a fault tells each of its attackers. Own is asked for the attacker's present key, if that matters.
+func (t *Trial) Order(fault workload.Fault, own func() chain.Ref, now time.Time) attack.Order {
+	order := attack.Order{Kind: attack.Kind(fault.Do)}
+	for _, member := range t.Director.Group(fault.Group) {
+		order.Group = append(order.Group, member.Secret.Seed())
+	}
+	if fault.Do == workload.OldKeyFork {
+		order.OldKey = t.leak(own(), fault.Back, now)
+		order.OldSecrets = attack.Seeds(t.Genesis.Secrets(order.OldKey)...)
+	}
+	return order
+}
+
+// leak returns the key that a section had so many links ago. Only seeded keys
+// can be had, so at the latest it is the last of those that has a successor.
+func (t *Trial) leak(own chain.Ref, back int, now time.Time) *chain.Key {
+	steps := t.Genesis.Section(own.Prefix.First()).Steps()
+	old := &steps[min(max(int(own.Generation)-back, 0), len(steps)-1)].Parent
+	ref := old.Ref(t.Genesis.Network)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if _, ok := t.summary.ForksOffered[short(ref.ID)]; !ok {
+		t.summary.ForksOffered[short(ref.ID)] = t.window(now)
+		t.record.Leaked = append(t.record.Leaked, ref)
+	}
+	return old
+}
+
+// short is enough of a hash to tell apart the keys of one run.
+func short(h quorum.Hash) string { return fmt.Sprintf("%x", h[:5]) }
+
+// Attacked adds what the attacker at a slot has counted in one of its lives.
+func (t *Trial) Attacked(slot int, counted map[attack.Kind]attack.Counts) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	add := func(kind string, counts report.Counts) {
+		sum := t.summary.Attacks[kind]
+		sum.Add(counts, 1)
+		t.summary.Attacks[kind] = sum
+	}
+	for _, fault := range t.Director.Nodes[slot].Attacks {
+		add(string(t.Plan.Faults[fault].Do), nil) // so that one that never fired shows
+	}
+	for kind, counts := range counted {
+		add(string(kind), report.Counts(counts))
+	}
+}
+
+// Learn takes in what an honest node says of its section, and the evidence of forks that it shows.
+func (t *Trial) Learn(status *call.Status, now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.summary.Hosts == 1 { // hosts that share a run would get different answers
+		t.sections.learn(status)
+	}
+	for _, fork := range status.Forks {
+		key := short(fork.Links[0].Parent)
+		if _, ok := t.summary.ForksReported[key]; ok {
+			continue
+		}
+		t.summary.ForksReported[key] = t.window(now)
+		t.record.Forks = append(t.record.Forks, fork)
+		if err := t.record.Fork(fork); err != nil {
+			t.summary.Violations.Add(check.Forged, "a node reports a fork of key %s, but %v", key, err)
+		}
+	}
+}
+
+// Stock is how one node stands at the end.
+type Stock struct {
+	Stage       call.Stage
+	Key         chain.Ref
+	Connections int
+	// Counts is set if the node is honest and means to stay.
+	Counts bool
+}
+
+// TakeStock fills in the summary's view of the end, and reports whether all is at rest.
+func (t *Trial) TakeStock(nodes []Stock) (settled bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s, listed := t.summary, map[chain.Ref]bool{}
+	s.Serving, s.Stages, s.Connections = nil, report.Counts{}, report.Histogram{}
+	for _, n := range nodes {
+		s.Stages[string(n.Stage)]++
+		s.Connections.Add(float64(n.Connections))
+		serves := n.Stage == call.Member || n.Stage == call.Sealed
+		if n.Counts && serves && !listed[n.Key] {
+			s.Serving, listed[n.Key] = append(s.Serving, n.Key), true
+		}
+	}
+	_, violations := check.Owners(s.Serving)
+	return len(violations.Counts) == 0 && len(s.ForksReported) >= len(s.ForksOffered)
+}
+
+// Count adds a node's own counters to a report's.
+func Count(counts *report.Counts, c *call.Counters) {
+	counts.Add(report.Counts{
+		report.Links: int64(c.Links), report.Repeated: int64(c.RepeatedLinks), report.ProofBytes: int64(c.ProofBytes),
+		"refused": int64(c.Refused), "relayed": int64(c.Relayed), "retries": int64(c.Retries),
+		"rounds": int64(c.Rounds), "joint_rounds": int64(c.JointRounds), "hedges": int64(c.Hedges),
+		"chases": int64(c.Chases), "detours": int64(c.Detours),
+		"takeovers": int64(c.Takeovers), "rejected": int64(c.Rejected),
+	}, 1)
+}
+
+// Trusting has the check ask a function whether a certificate's signatures are good, for a network whose are not Ed25519's.
+func (t *Trial) Trusting(signed check.Signed) { t.record.Signed = signed }
+
+// Judge holds all that has been entered against the promises, and returns the record.
+func (t *Trial) Judge() *check.Record {
+	violations := t.record.Check()
+	t.Update(func(s *report.Summary) {
+		s.Violations.Merge(violations)
+		for _, shortfall := range t.Director.Shortfalls {
+			s.Note(shortfall)
+		}
+	})
+	return &t.record
+}
