@@ -31,6 +31,7 @@ type fileParams struct {
 	Grace      duration `json:"grace"`
 	Skew       duration `json:"skew"`
 	Silence    duration `json:"silence"`
+	Batch      duration `json:"batch"`
 	MinSeats   int      `json:"min_seats"`
 	MaxSeats   int      `json:"max_seats"`
 	SplitSeats int      `json:"split_seats"`
@@ -77,7 +78,7 @@ func ParseNetwork(file []byte) (*Network, error) {
 	return NewNetwork(Charter{
 		Name: f.Name, Founded: f.Founded, Founders: f.Founders, Anchors: f.Anchors, Threshold: f.Threshold,
 		Params: Params{
-			p.Lifetime.Duration, p.Renewal.Duration, p.Grace.Duration, p.Skew.Duration, p.Silence.Duration,
+			p.Lifetime.Duration, p.Renewal.Duration, p.Grace.Duration, p.Skew.Duration, p.Silence.Duration, p.Batch.Duration,
 			p.MinSeats, p.MaxSeats, p.SplitSeats, p.Difficulty,
 		},
 	}, quorum.Ed25519())
@@ -89,7 +90,7 @@ func (n *Network) File() []byte {
 	file, err := json.MarshalIndent(networkFile{
 		Version: fileVersion, Name: n.Name, Founded: n.Founded, Threshold: n.Threshold, Anchors: n.Anchors, Founders: n.Founders,
 		Params: fileParams{
-			duration{p.Lifetime}, duration{p.Renewal}, duration{p.Grace}, duration{p.Skew}, duration{p.Silence},
+			duration{p.Lifetime}, duration{p.Renewal}, duration{p.Grace}, duration{p.Skew}, duration{p.Silence}, duration{p.Batch},
 			p.MinSeats, p.MaxSeats, p.SplitSeats, p.Difficulty,
 		},
 	}, "", "  ")

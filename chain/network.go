@@ -18,6 +18,7 @@ type Params struct {
 	Grace      time.Duration // a superseded key counts for this long, for what is in flight
 	Skew       time.Duration // honest clocks differ by at most this
 	Silence    time.Duration // a node that is silent for this long is evicted
+	Batch      time.Duration // a join, or one eviction, may wait this long to share a handover
 	MinSeats   int           // a section that cannot seat this many merges
 	MaxSeats   int           // further nodes wait as reserves
 	SplitSeats int           // a section splits when both halves can seat this many
@@ -28,13 +29,13 @@ type Params struct {
 func DefaultParams() Params {
 	return Params{
 		Lifetime: 6 * time.Hour, Renewal: time.Hour, Grace: 2 * time.Minute, Skew: 5 * time.Minute,
-		Silence: 30 * time.Second, MinSeats: 20, MaxSeats: 30, SplitSeats: 22, Difficulty: 24,
+		Silence: 30 * time.Second, Batch: 10 * time.Minute, MinSeats: 20, MaxSeats: 30, SplitSeats: 22, Difficulty: 24,
 	}
 }
 
 // Code implements the canonical encoding. Durations are in nanoseconds.
 func (p *Params) Code(c *wire.Coder) {
-	for _, d := range []*time.Duration{&p.Lifetime, &p.Renewal, &p.Grace, &p.Skew, &p.Silence} {
+	for _, d := range []*time.Duration{&p.Lifetime, &p.Renewal, &p.Grace, &p.Skew, &p.Silence, &p.Batch} {
 		wire.Small(c, d, math.MaxInt64)
 	}
 	for _, n := range []*int{&p.MinSeats, &p.MaxSeats, &p.SplitSeats, &p.Difficulty} {
@@ -71,6 +72,8 @@ func NewNetwork(charter Charter, scheme quorum.Scheme) (*Network, error) {
 	switch {
 	case p.Renewal <= 0 || p.Lifetime <= p.Renewal || p.Grace < 0 || p.Skew < 0 || p.Silence <= 0:
 		return nil, errors.New("network: durations must be positive, and keys must be renewed before they expire")
+	case p.Batch < 0:
+		return nil, errors.New("network: the wait to share a handover cannot be negative")
 	case p.MinSeats < 1 || p.SplitSeats < p.MinSeats || p.MaxSeats < p.MinSeats || p.MaxSeats > quorum.MaxSeats || p.SplitSeats > 64:
 		return nil, errors.New("network: section sizes are out of order or out of range")
 	case p.Difficulty < 0 || p.Difficulty > 64:

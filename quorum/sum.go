@@ -32,17 +32,11 @@ func (c curve) Summed() Scheme {
 	return c
 }
 
-// ProvePossession returns the signature by which a key shows that it is not made out of others.
-func (d Domain) ProvePossession(secret *Secret) Signature {
-	return d.Sign(secret, d.possession(secret.Public()))
+// Possessed reports whether proof is from somebody who holds the secret of key, which is therefore
+// not made out of others. The digest must name the key, and have a purpose of its own.
+func (d Domain) Possessed(key PublicKey, digest Hash, proof Signature) bool {
+	return d.Signed(key, digest, proof)
 }
-
-// Possessed reports whether proof is from somebody who holds the secret of key.
-func (d Domain) Possessed(key PublicKey, proof Signature) bool {
-	return d.Signed(key, d.possession(key), proof)
-}
-
-func (d Domain) possession(key PublicKey) Hash { return d.Digest("possession", &key) }
 
 // Hint is the x coordinates of some signers' keys, which their encoding leaves out. Finding them is
 // nearly all the work of a plain sum, and checking them is next to none. A hint never changes a verdict.

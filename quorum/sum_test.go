@@ -83,7 +83,7 @@ func TestAKeyThatCancelsOthersHasNoProofOfPossession(t *testing.T) {
 	if d.Summed().Verify(keys, Hash{1}, forged) != nil || d.Verify(keys, Hash{1}, forged) == nil {
 		t.Error("the forgery should pass as a plain sum, and only so")
 	}
-	if d.Possessed(keys[0], d.Sign(secrets[0], d.possession(keys[0]))) || !d.Possessed(keys[1], d.ProvePossession(secrets[1])) {
+	if d.Possessed(keys[0], Hash{1}, d.Sign(secrets[0], Hash{1})) || !d.Possessed(keys[1], Hash{1}, d.Sign(secrets[1], Hash{1})) {
 		t.Error("the forger's key has a proof, or an honest one has none")
 	}
 }

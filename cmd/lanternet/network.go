@@ -60,6 +60,7 @@ func (a *app) networkInitCommand() *cobra.Command {
 	f.IntVar(&charter.Threshold, "threshold", 0, "how many anchors make a checkpoint (default: most of them)")
 	f.DurationVar(&p.Lifetime, "lifetime", p.Lifetime, "how long a section's key is trusted")
 	f.DurationVar(&p.Renewal, "renewal", p.Renewal, "the age at which a section replaces its key")
+	f.DurationVar(&p.Batch, "batch", p.Batch, "how long a join, or one eviction, may wait to share a handover")
 	f.IntVar(&p.Difficulty, "difficulty", p.Difficulty, "`bits` of work that a node does for its address")
 	return cmd
 }

@@ -95,7 +95,9 @@ func TestKnockingFastDoesNotMultiplyProbes(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 0)
 	contact := chain.Contact{Key: secret("stranger").Public(), Endpoint: "victim:80"}
-	knocks := slices.Repeat([]peer.Message{&peer.Join{Contact: contact, Key: w.status(w.nodes[0]).Ref, Possession: w.ProvePossession(secret("stranger"))}}, 100)
+	join := &peer.Join{Contact: contact, Key: w.status(w.nodes[0]).Ref}
+	join.Signature = w.Sign(secret("stranger"), join.Digest(w.Network))
+	knocks := slices.Repeat([]peer.Message{join}, 100)
 	if probes := w.turn(w.nodes[0], core.Frame{From: contact.Key, Data: peer.Encode(knocks...)}).Probes; len(probes) != 1 {
 		t.Errorf("%d probes", len(probes))
 	}
@@ -114,7 +116,6 @@ func TestMembersThatCannotJudgeANewcomersWorkDoNotHoldUpALink(t *testing.T) {
 	w.turn(neighbour[3], core.Leave{})
 	w.run(5 * time.Second)
 	join := &peer.Join{Contact: chain.Contact{Key: secret("newcomer").Public(), Endpoint: "newcomer:1"}, Key: w.status(neighbour[0]).Ref}
-	join.Possession = w.ProvePossession(secret("newcomer"))
 	if slices.Contains(w.status(section[3]).Neighbours, join.Key) {
 		t.Fatal("every member knows the key")
 	}
@@ -122,6 +123,7 @@ func TestMembersThatCannotJudgeANewcomersWorkDoNotHoldUpALink(t *testing.T) {
 		join.Nonce++
 		place, _ = membership.Place(w.Network, join)
 	}
+	join.Signature = w.Sign(secret("newcomer"), join.Digest(w.Network))
 	outside := func(n *node) bool {
 		census := w.status(n).Census
 		_, admitted := census.Find(join.Contact.Key)

@@ -60,6 +60,7 @@ func newNetwork(t testing.TB, depth int) *network { return newAgedNetwork(t, dep
 func newAgedNetwork(t testing.TB, depth, links int, stale ...int) *network {
 	params := chain.DefaultParams()
 	params.MinSeats, params.SplitSeats, params.MaxSeats, params.Difficulty = seats-1, seats, seats+1, 0
+	params.Batch = 0
 	w := &network{TB: t, now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), events: map[call.ID][]call.Event{}}
 	config := genesis.Config{Name: "core", Params: params, Scheme: quorum.Ed25519(), Now: w.now, Links: links}
 	for i := range seats << depth {

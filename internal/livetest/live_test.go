@@ -79,6 +79,7 @@ func build(t testing.TB) (bin string) {
 func start(t *testing.T, bin string) *localnet.Net {
 	config := localnet.Config{Dir: t.TempDir(), Program: filepath.Join(bin, "lanternet"), Nodes: 28, Params: chain.DefaultParams()}
 	config.Params.MinSeats, config.Params.SplitSeats, config.Params.MaxSeats = 4, 6, 8
+	config.Params.Batch = 0
 	config.Params.Silence = time.Hour // so that sections keep the members that a test stops
 	net, err := localnet.Start(config)
 	if err != nil {

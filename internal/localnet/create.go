@@ -47,7 +47,7 @@ func (n *Net) create() (err error) {
 	config := genesis.Config{Name: "local", Params: n.config.Params, Scheme: quorum.Ed25519(), Now: time.Now()}
 	if config.Params == (chain.Params{}) {
 		config.Params = chain.DefaultParams()
-		config.Params.Difficulty = localDifficulty
+		config.Params.Difficulty, config.Params.Batch = localDifficulty, 0
 	}
 	rand.Read(config.Seed[:])
 	for i, member := range n.nodes {

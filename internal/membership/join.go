@@ -14,14 +14,15 @@ import (
 )
 
 const (
-	knockEvery = time.Second
-	// A newcomer that a section answers this often without admitting it, for about two minutes, draws another
-	// place. It does not go by the clock, which may step: the place that it gives up may be granted yet.
+	// A member dials a newcomer back no more often than this.
+	probeEvery = time.Second
+	// stepEvery is how often a node that is in no section finds out how things stand.
+	stepEvery = 2 * time.Second
+	// A newcomer that a section answers this often without admitting it draws another place.
+	// It does not go by the clock, which may step: the place that it gives up may be granted yet.
 	maxKnocks = 60
 	// workSlice hashes are tried in one turn, so that the node goes on answering.
-	workSlice = 1 << 14
-	// A candidate is forgotten unless it keeps knocking.
-	candidateFor  = 10 * time.Second
+	workSlice     = 1 << 14
 	maxCandidates = peer.MaxRecent
 )
 
@@ -33,6 +34,12 @@ type joining struct {
 	knocked time.Time // when it last knocked, until it knows what came of that
 	knock   env.Timer
 }
+
+// knockEvery spreads a newcomer's knocks over the time that it may have to wait for a handover, and two minutes more.
+func (m *Membership) knockEvery() time.Duration { return stepEvery + m.env.Net.Params.Batch/maxKnocks }
+
+// candidateFor is how long a member remembers a newcomer that has stopped knocking.
+func (m *Membership) candidateFor() time.Duration { return 5 * m.knockEvery() }
 
 // recent gives the verdict on the key that a proof of work was done over.
 func (m *Membership) recent(key chain.Ref) error {
@@ -58,7 +65,7 @@ func (m *Membership) stopJoining() {
 
 // step finds out how things stand, and then knocks or starts work.
 func (m *Membership) step() {
-	m.env.Set(&m.knock, m.env.Jitter(2*knockEvery), m.step)
+	m.env.Set(&m.knock, m.env.Jitter(stepEvery), m.step)
 	if m.working != nil {
 		m.scout(m.working)
 	}
@@ -72,20 +79,31 @@ func (m *Membership) step() {
 		}
 		if m.Ticket == nil || m.recent(m.Ticket.Key) != nil || m.knocks >= maxKnocks {
 			m.working = &peer.Join{Contact: m.env.Self, Key: own.Ref, Nonce: uint64(m.env.Rand.Uint32())}
-			m.working.Possession = m.env.Net.ProvePossession(m.env.Secret)
 			m.env.Set(&m.knock, 0, m.work)
 			return
 		}
+		if m.env.Now.Sub(m.knocked) < m.knockEvery()-stepEvery {
+			return
+		}
 		m.Ticket.Contact = m.env.Self
+		m.Ticket.Signature = m.env.Sign(m.Ticket.Digest(m.env.Net))
 		m.knocks, m.knocked = m.knocks+1, m.env.Now
 		m.env.PromiseAll(own.Members, m.Ticket) // after a crash it must come back for this place, not another
 	})
 }
 
+// spendTicket drops the ticket of a node that is listed. If it is evicted, or leaves and comes back, it works for another.
+func (m *Membership) spendTicket() {
+	if m.Ticket != nil {
+		m.Ticket = nil
+		m.save()
+	}
+}
+
 // withdraw makes sure that a leaver is not listed, and that nothing came of its last knock.
 // If it went at once it might be admitted after all, and a section would seat a node that is dead.
 func (m *Membership) withdraw() {
-	if m.env.Now.Sub(m.knocked) <= candidateFor {
+	if m.env.Now.Sub(m.knocked) <= m.candidateFor() {
 		return
 	}
 	m.trust.Poll(m.Address, func() {
@@ -141,6 +159,7 @@ func (m *Membership) move(place address.Address) {
 // candidate is a newcomer that has knocked at this member.
 type candidate struct {
 	peer.Join
+	place   address.Address
 	knocked time.Time
 	probed  time.Time
 	reached bool
@@ -163,19 +182,28 @@ func (m *Membership) Join(from quorum.PublicKey, join *peer.Join) {
 	} else if err != nil {
 		return
 	}
+	m.forgetCandidates()
 	i := slices.IndexFunc(m.candidates, func(c *candidate) bool { return c.Contact.Key == from })
-	if (i < 0 || m.candidates[i].Possession != join.Possession) && !m.env.Net.Possessed(from, join.Possession) {
+	if (i < 0 || m.candidates[i].Join != *join) && !join.Signed(m.env.Net) {
+		return
+	}
+	if i < 0 && len(m.candidates) >= maxCandidates {
+		return
+	}
+	// The knocks come at random times, so allow for the slowest.
+	if m.tickets.present(place, m.env.Now.Add(maxKnocks*(m.knockEvery()+stepEvery))) {
+		m.fruitless = 0
+	}
+	if !m.tickets.good(m.env.Now, place) {
 		return
 	}
 	if i < 0 {
-		if m.admissible(); len(m.candidates) >= maxCandidates {
-			return
-		}
 		i, m.candidates = len(m.candidates), append(m.candidates, new(candidate))
 	}
 	c := m.candidates[i]
-	c.reached, c.Join, c.knocked = c.reached && c.Join == *join, *join, m.env.Now
-	if !c.reached && m.env.Now.Sub(c.probed) >= knockEvery {
+	c.reached = c.reached && c.Join == *join
+	c.Join, c.place, c.knocked = *join, place, m.env.Now
+	if !c.reached && m.env.Now.Sub(c.probed) >= probeEvery {
 		c.probed, m.env.Probes = m.env.Now, append(m.env.Probes, join.Contact)
 	}
 }
@@ -184,33 +212,39 @@ func (m *Membership) Join(from quorum.PublicKey, join *peer.Join) {
 func (m *Membership) Reached(contact chain.Contact) {
 	for _, c := range m.candidates {
 		if c.Contact == contact && !c.reached {
-			c.reached, m.fruitless = true, 0
+			c.reached = true
 			m.consider()
 			return
 		}
 	}
 }
 
-// recentKeys returns the keys that candidates have worked on, if they are still recent.
-func (m *Membership) recentKeys() (keys []quorum.Hash) {
+// recentJoins returns the requests at the door whose tickets are still good.
+func (m *Membership) recentJoins() (joins []quorum.Hash) {
+	m.forgetCandidates()
 	for _, c := range m.candidates {
-		if !slices.Contains(keys, c.Key.ID) && m.recent(c.Key) == nil {
-			keys = append(keys, c.Key.ID)
+		if m.recent(c.Key) == nil {
+			joins = append(joins, c.Digest(m.env.Net))
 		}
 	}
-	return keys
+	return joins
+}
+
+// forgetCandidates drops those who have been admitted, belong elsewhere, have gone away or have run out of time.
+func (m *Membership) forgetCandidates() {
+	t := m.term
+	m.candidates = slices.DeleteFunc(m.candidates, func(c *candidate) bool {
+		_, present := t.Find(c.Contact.Key)
+		stale := m.env.Now.Sub(c.knocked) > m.candidateFor() || !m.tickets.good(m.env.Now, c.place)
+		return present || stale || !t.Prefix.Contains(c.place)
+	})
 }
 
 // admissible forgets stale candidates, and returns those who could be admitted, first come first.
 func (m *Membership) admissible() (joins []peer.Join) {
-	t := m.term
-	m.candidates = slices.DeleteFunc(m.candidates, func(c *candidate) bool {
-		_, present := t.Find(c.Contact.Key)
-		place, _ := Place(m.env.Net, &c.Join)
-		return present || !t.Prefix.Contains(place) || m.env.Now.Sub(c.knocked) > candidateFor
-	})
+	m.forgetCandidates()
 	for _, c := range m.candidates {
-		if c.reached && len(t.Census.Reserves) < maxReserves && m.recent(c.Key) == nil {
+		if c.reached && len(m.term.Census.Reserves) < maxReserves && m.recent(c.Key) == nil {
 			joins = append(joins, c.Join)
 		}
 	}

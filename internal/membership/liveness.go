@@ -27,6 +27,7 @@ func (m *Membership) tickEvery() time.Duration { return m.env.Net.Params.Silence
 func (m *Membership) roll(census *chain.Census) {
 	m.env.Gauge.Follow(census.Roster())
 	m.watchOver(census)
+	m.tickets.spend(m.env.Now, census)
 	if len(census.Reserves) == 0 || len(census.Members) == m.env.Net.Params.MaxSeats {
 		m.vacant = time.Time{}
 	} else if m.vacant.IsZero() {
@@ -129,6 +130,7 @@ func (m *Membership) tick() {
 		return
 	}
 	m.trust.Tick()
+	m.tickets.forget(m.env.Now, &m.env.Net.Params)
 	m.silent()
 	if !t.synced || m.deaf.Equal(m.env.Now) || !m.atlas.Live(t.Key) {
 		m.trust.Poll(m.Address, nil) // the section may have moved on without this node

@@ -80,19 +80,19 @@ type Membership struct {
 	liveness
 	joining
 	departure
+	schedule
 
 	candidates []*candidate
+	tickets    tickets
 	leaves     []peer.Leave // in their turn, the urgent first
 	compaction *compaction
-	// fruitless counts the renewals in a row that came of wanting something else.
-	fruitless int
-	inherited bool
-	stirred   bool // the agreement may have something to do
+	inherited  bool
+	stirred    bool // the agreement may have something to do
 }
 
 // New restores a node's standing.
 func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, r *repair.Repair, ledger *stream.Ledger) *Membership {
-	m := &Membership{env: e, atlas: a, trust: t, repair: r, ledger: ledger, term: new(term)}
+	m := &Membership{env: e, atlas: a, trust: t, repair: r, ledger: ledger, term: new(term), tickets: tickets{}}
 	m.fellows, m.serving = map[quorum.PublicKey]*fellow{}, map[quorum.Hash]quorum.Seats{}
 	kv.Load(e.Store, standingKey, &m.standing)
 	m.inherited = len(m.Held) > 0
@@ -144,6 +144,7 @@ func (m *Membership) Changed() {
 		return
 	}
 	m.stopJoining()
+	m.spendTicket()
 	m.knocked = time.Time{}
 	m.approachSibling()
 	m.answerAskers()

@@ -91,23 +91,23 @@ func (p *Proposal) authentic(n *chain.Network, key chain.Trusted, census *chain.
 		if _, present := census.Find(newcomer); present || seen[newcomer] || !worked || !key.Prefix.Contains(place) {
 			return errors.New("a newcomer has no place here")
 		}
-		if !n.Possessed(newcomer, p.Joins[i].Possession) {
-			return errors.New("a newcomer has not shown that its key is its own")
+		if !p.Joins[i].Signed(n) {
+			return errors.New("a newcomer has not signed its request")
 		}
-		if !p.recent(key.Roster, p.Joins[i].Key) {
-			return errors.New("too few say that a newcomer's work is recent")
+		if !p.recent(key.Roster, p.Joins[i].Digest(n)) {
+			return errors.New("too few say that a newcomer's ticket is recent and unspent")
 		}
 		seen[newcomer] = true
 	}
 	return nil
 }
 
-// recent reports whether more than a third of the members vouch for a key that was worked on.
-// Each cannot be left to judge for itself: one that came later never knew the key, and would refuse.
-func (p *Proposal) recent(roster quorum.Roster, key chain.Ref) bool {
+// recent reports whether more than a third of the members vouch for a newcomer's ticket.
+// Each cannot be left to judge for itself: one that came later never knew the key that was worked on, nor who has been and gone.
+func (p *Proposal) recent(roster quorum.Roster, join quorum.Hash) bool {
 	witnesses := 0
 	for _, ready := range p.Readies {
-		if roster.Has(ready.Node) && slices.Contains(ready.Recent, key.ID) {
+		if roster.Has(ready.Node) && slices.Contains(ready.Recent, join) {
 			witnesses++
 		}
 	}

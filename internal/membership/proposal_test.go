@@ -65,16 +65,21 @@ func (s *section) notice(node int, urgent bool) peer.Leave {
 	return leave
 }
 
-// welcome returns the word of some nodes that the section's key is recent.
-func (s *section) welcome(nodes ...int) []peer.Ready {
-	return s.readies(peer.Ready{Recent: []quorum.Hash{s.key.Ref.ID}}, nodes...)
+// welcome returns the word of some nodes that a ticket is good.
+func (s *section) welcome(join peer.Join, nodes ...int) []peer.Ready {
+	return s.readies(peer.Ready{Recent: []quorum.Hash{join.Digest(s.Network)}}, nodes...)
+}
+
+// admit proposes newcomers on the word of just enough members.
+func (s *section) admit(joins ...peer.Join) Proposal {
+	return Proposal{Readies: s.welcome(joins[0], 0, 1, 2), Joins: joins}
 }
 
 // join finds a ticket for a node that does or does not work, and that falls under a prefix.
 func (s *section) join(node chain.Node, worked bool, under address.Prefix) peer.Join {
-	possession := s.Network.ProvePossession(s.Secret(node.Key))
-	for join := (peer.Join{Contact: node.Contact, Key: s.key.Ref, Possession: possession}); ; join.Nonce++ {
+	for join := (peer.Join{Contact: node.Contact, Key: s.key.Ref}); ; join.Nonce++ {
 		if place, ok := Place(s.Network, &join); ok == worked && (!ok || under.Contains(place)) {
+			join.Signature = s.Network.Sign(s.Secret(node.Key), join.Digest(s.Network))
 			return join
 		}
 	}
@@ -108,7 +113,7 @@ func TestWhoSitsAfterAChange(t *testing.T) {
 		"a quorum evicts":                {Proposal{Readies: accuse(0, 1, 2, 3, 4)}, upTo(6), []int{7, 8, 9}},
 		"one short of it does not":       {Proposal{Readies: slices.Concat(accuse(0, 1, 2, 3), ready(4))}, upTo(7), []int{7, 8, 9}},
 		"nor with a reserve's help":      {Proposal{Readies: slices.Concat(accuse(0, 1, 2, 3, 9), ready(4))}, upTo(7), []int{7, 8, 9}},
-		"a newcomer waits last":          {Proposal{Readies: slices.Concat(s.welcome(0, 1, 2), ready(upTo(10)[3:]...)), Joins: []peer.Join{newcomer}}, upTo(9), []int{9, -1}},
+		"a newcomer waits last":          {Proposal{Readies: slices.Concat(s.welcome(newcomer, 0, 1, 2), ready(upTo(10)[3:]...)), Joins: []peer.Join{newcomer}}, upTo(9), []int{9, -1}},
 	} {
 		c.proposal.Kind, c.proposal.Birth = chain.Change, s.Now
 		if err := c.proposal.authentic(s.Network, s.key, s.census); err != nil {
@@ -139,10 +144,9 @@ func TestFalseEvidenceIsRefused(t *testing.T) {
 	forced[0].Node = s.nodes[1].Key
 	hurried := s.leaves(0)
 	hurried[0].Urgent = true
-	welcome := s.welcome(0, 1, 2)
 	good := s.join(outsider, true, s.key.Prefix)
 	rogue := good
-	rogue.Possession = s.Network.ProvePossession(s.Secret(s.nodes[0].Key))
+	rogue.Signature = s.Network.Sign(s.Secret(s.nodes[0].Key), rogue.Digest(s.Network))
 	for name, p := range map[string]Proposal{
 		"an altered report":           {Readies: altered},
 		"a report twice":              {Readies: s.readies(peer.Ready{}, 0, 0)},
@@ -151,12 +155,12 @@ func TestFalseEvidenceIsRefused(t *testing.T) {
 		"an outsider's notice":        {Leaves: later.leaves(members + 1)},
 		"a false deferred notice":     {Deferred: forced},
 		"a notice made urgent":        {Leaves: hurried},
-		"work that too few vouch for": {Readies: s.welcome(0, 1, members), Joins: []peer.Join{good}},
-		"a newcomer without work":     {Readies: welcome, Joins: []peer.Join{s.join(outsider, false, s.key.Prefix)}},
-		"a newcomer from elsewhere":   {Readies: welcome, Joins: []peer.Join{s.join(outsider, true, s.key.Prefix.Sibling())}},
-		"a key without its proof":     {Readies: welcome, Joins: []peer.Join{rogue}},
-		"a newcomer twice":            {Readies: welcome, Joins: []peer.Join{good, good}},
-		"a member as a newcomer":      {Readies: welcome, Joins: []peer.Join{s.join(s.nodes[0], true, s.key.Prefix)}},
+		"work that too few vouch for": {Readies: s.welcome(good, 0, 1, members), Joins: []peer.Join{good}},
+		"a newcomer without work":     s.admit(s.join(outsider, false, s.key.Prefix)),
+		"a newcomer from elsewhere":   s.admit(s.join(outsider, true, s.key.Prefix.Sibling())),
+		"a key without its proof":     s.admit(rogue),
+		"a newcomer twice":            s.admit(good, good),
+		"a member as a newcomer":      s.admit(s.join(s.nodes[0], true, s.key.Prefix)),
 	} {
 		if p.authentic(s.Network, s.key, s.census) == nil {
 			t.Errorf("%s was taken", name)
@@ -242,6 +246,29 @@ func TestAMergeNeedsAPledgeAndAQuorumThatHasSyncedTheSibling(t *testing.T) {
 			t.Errorf("%s: the error is %v", name, err)
 		} else if c.merges && (!slices.Equal(s.numbers(statement.Half.Ready), c.synced) || statement.Half.Pledges != [2]quorum.Hash{{2}, {1}}) {
 			t.Errorf("%s: the half is %v", name, statement.Half)
+		}
+	}
+}
+
+// The leader has the word of every member for whatever it shows them, so only the signature stands in its way.
+func TestALeaderCannotRewriteANewcomersRequest(t *testing.T) {
+	s := newSection("0", 0, quorum.Hash{})
+	honest := s.join(s.NewNode(address.Prefix{}), true, s.key.Prefix)
+	for name, rewrite := range map[string]func(*peer.Join){
+		"endpoint": func(join *peer.Join) { join.Contact.Endpoint = "mallory:1" },
+		"API":      func(join *peer.Join) { join.Contact.API = "http://mallory" },
+		"place": func(join *peer.Join) {
+			for place, ok := (address.Address{}), false; !ok || !s.key.Prefix.Contains(place); {
+				join.Nonce++
+				place, ok = Place(s.Network, join)
+			}
+		},
+	} {
+		join := honest
+		rewrite(&join)
+		p := Proposal{Kind: chain.Change, Birth: s.Now, Readies: s.welcome(join, upTo(members)...), Joins: []peer.Join{join}}
+		if p.authentic(s.Network, s.key, s.census) == nil {
+			t.Errorf("the members take an honest key with the leader's choice of %s", name)
 		}
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/agreement"
 	"github.com/lanternet/lanternet/internal/env"
-	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
@@ -20,13 +19,7 @@ const (
 	// A leader waits gatherFor for stragglers, and up to gatherMax if it cannot yet do what it wants.
 	gatherFor = 400 * time.Millisecond
 	gatherMax = 1200 * time.Millisecond
-	// After a renewal that changed nothing, the same wish waits this long, doubling up to maxBackoff.
-	backoff    = 2 * time.Second
-	maxBackoff = 2 * time.Minute
-	// A respite is at most so many times the lag.
-	respiteLags = 1000
-	maxRespite  = 20 * time.Second
-	maxJudged   = 64
+	maxJudged = 64
 )
 
 // wish returns the kind of link that the section needs now, beyond joins and departures.
@@ -48,73 +41,6 @@ func (m *Membership) wish() (chain.Kind, bool) {
 		return chain.Split, true
 	}
 	return chain.Change, len(t.Roster) < params.MaxSeats && len(t.Census.Reserves) > 0
-}
-
-// consider starts the agreement if the key needs a successor, or sets a timer for when it will.
-func (m *Membership) consider() {
-	t := m.term
-	if t.agreement == nil || t.decided != nil {
-		return
-	}
-	wait := m.env.Net.Params.Renewal - m.atlas.Age(t.Key)
-	if wish, wanted := m.wish(); wanted || m.releasable() || len(m.admissible()) > 0 || m.mustEvict() {
-		if t.wanted.IsZero() {
-			t.wanted = m.env.Now
-		}
-		wait = min(wait, max(max(m.pause(wish), m.rest(wish))-m.env.Now.Sub(t.began), m.respite(wish)-m.env.Now.Sub(t.wanted)))
-	}
-	if wait > 0 {
-		m.env.Set(&t.review, wait, m.consider)
-		return
-	}
-	t.agreement.Wake(m.env.Now)
-	m.stirred = true
-}
-
-// mustEvict reports whether the silent alone are reason enough for a handover. A member or two
-// can be spared for a while. One fault may take that many from every section at the same
-// moment, and the handovers would then fill the machines, so each key waits a different time.
-func (m *Membership) mustEvict() bool {
-	t, silent := m.term, m.silent()
-	if len(silent) > t.Roster.Witnesses()/4 {
-		return true
-	}
-	wait := m.env.Net.Params.Silence * time.Duration(256+3*int(t.Ref.ID[2])) / 256
-	return slices.ContainsFunc(silent, func(node quorum.PublicKey) bool { return m.unanswered(node) >= wait })
-}
-
-// respite is how long a change that is not urgent waits when the machines are busy. A handover
-// costs as much as fifty messages, and one that waits takes in more joins and departures.
-// It differs from key to key, so that sections struck by one fault do not all act at once.
-func (m *Membership) respite(wish chain.Kind) time.Duration {
-	t := m.term
-	if wish == chain.Commit || wish == chain.Merge || 2*len(m.silent()) >= t.Roster.Witnesses() {
-		return 0
-	}
-	most := min(respiteLags*max(0, m.env.Lag()-lag.Calm), maxRespite)
-	return most/4 + most*3/4*time.Duration(t.Ref.ID[1])/256
-}
-
-// rest is how long a key that has just followed another is left in peace, unless something is urgent.
-// A lone change waits for nothing, but in a wave each link takes in all that came meanwhile.
-func (m *Membership) rest(wish chain.Kind) time.Duration {
-	t, params := m.term, &m.env.Net.Params
-	weak := len(t.Roster) < params.MinSeats || 2*len(m.silent()) >= t.Roster.Witnesses()
-	if !t.follows || m.fruitless > 0 || weak || wish == chain.Commit || wish == chain.Merge || (len(m.leaves) > 0 && m.leaves[0].Urgent) {
-		return 0
-	}
-	return params.Silence / 3
-}
-
-// pause is how long a key is left in peace, after renewals that changed nothing.
-func (m *Membership) pause(wish chain.Kind) time.Duration {
-	switch {
-	case m.fruitless == 0:
-		return 0
-	case wish == chain.Commit || wish == chain.Merge:
-		return backoff // others wait for these, and the sibling may have stopped serving
-	}
-	return min(backoff<<min(m.fruitless-1, 8), maxBackoff)
 }
 
 // savedAgreement reads the votes that this node cast under the term's key before a restart.
@@ -246,7 +172,7 @@ func (m *Membership) propose() {
 	p := Proposal{Birth: chain.Millis(m.env.Now), Readies: t.gathering.readies, Leaves: m.leaves}
 	knocking := m.admissible()
 	for _, join := range knocking {
-		if len(p.Joins) < maxJoins && p.recent(t.Roster, join.Key) {
+		if len(p.Joins) < maxJoins && p.recent(t.Roster, join.Digest(m.env.Net)) {
 			p.Joins = append(p.Joins, join)
 		}
 	}

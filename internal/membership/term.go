@@ -295,7 +295,7 @@ func (m *Membership) answerAskers() {
 	}
 	ready := &peer.Ready{Node: m.env.Self.Key, Sibling: t.siblingSynced}
 	if t.member {
-		ready.Silent, ready.Recent, ready.Commitment = m.silent(), m.recentKeys(), m.commit(t)
+		ready.Silent, ready.Recent, ready.Commitment = m.silent(), m.recentJoins(), m.commit(t)
 	}
 	ready.Signature = m.env.Sign(ready.Digest(m.env.Net, t.Ref.ID))
 	for _, asker := range t.askers {

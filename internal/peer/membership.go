@@ -14,16 +14,28 @@ type Join struct {
 	Contact chain.Contact
 	Key     chain.Ref // a recent key of any section, so that the work cannot be stockpiled
 	Nonce   uint64
-	// Possession proves that the newcomer's key is its own, as attestations need: see quorum.Domain.Summed.
-	Possession quorum.Signature
+	// Signature covers all of the above. It is also the proof of possession that attestations need: see quorum.Domain.Summed.
+	Signature quorum.Signature
+}
+
+func (m *Join) codeSigned(c *wire.Coder) {
+	m.Contact.Code(c)
+	m.Key.Code(c)
+	c.Uint(&m.Nonce)
 }
 
 // Code implements the canonical encoding.
 func (m *Join) Code(c *wire.Coder) {
-	m.Contact.Code(c)
-	m.Key.Code(c)
-	c.Uint(&m.Nonce)
-	m.Possession.Code(c)
+	m.codeSigned(c)
+	m.Signature.Code(c)
+}
+
+// Digest returns what a newcomer signs.
+func (m *Join) Digest(n *chain.Network) quorum.Hash { return n.Digest("join", wire.Func(m.codeSigned)) }
+
+// Signed reports whether the newcomer itself asks for this place, at these endpoints.
+func (m *Join) Signed(n *chain.Network) bool {
+	return n.Possessed(m.Contact.Key, m.Digest(n), m.Signature)
 }
 
 // Leave gives up a place for good.
@@ -40,8 +52,8 @@ func (m *Leave) Code(c *wire.Coder) {
 	m.Signature.Code(c)
 }
 
-// Digest returns what a leaver signs. It names the address, so it cannot
-// be replayed against a node that has joined again.
+// Digest returns what a leaver signs. It names the address, and no ticket admits a node
+// twice, so it cannot be replayed against a node that has joined again.
 func (m *Leave) Digest(n *chain.Network, place address.Address) quorum.Hash {
 	return n.Digest("leave", &place, wire.Func(func(c *wire.Coder) { c.Bool(&m.Urgent) }))
 }
@@ -53,12 +65,12 @@ type Prepare struct{ Key chain.Ref }
 func (m *Prepare) Code(c *wire.Coder) { m.Key.Code(c) }
 
 // Ready is a node's signed word that it is synced and could take a seat. A member
-// also reports who has fallen silent, and whose proofs of work are over recent keys.
+// also reports who has fallen silent, and who is knocking with a good ticket.
 type Ready struct {
 	Node      quorum.PublicKey
 	Sibling   bool // it has synced the sibling's streams too
 	Silent    []quorum.PublicKey
-	Recent    []quorum.Hash // keys that the newcomers at its door have worked on
+	Recent    []quorum.Hash // the digests of the Joins at its door whose tickets are recent and unspent
 	Signature quorum.Signature
 	// Commitment is a member's first step towards signing the link jointly. It is not signed, and only the leader needs it.
 	Commitment *quorum.Commitment

@@ -15,7 +15,7 @@ export type Census = Decoded<typeof Census>;
 
 const small = atMost(64);
 export const Params = struct({
-  lifetime: uint, renewal: uint, grace: uint, skew: uint, silence: uint,
+  lifetime: uint, renewal: uint, grace: uint, skew: uint, silence: uint, batch: uint,
   min_seats: small, max_seats: small, split_seats: small, difficulty: small,
 });
 
@@ -76,7 +76,7 @@ function parseAnchor(value: unknown): { key: Hex; api: string } {
 }
 
 function parseParams(value: unknown): Decoded<typeof Params> {
-  const durations = ["lifetime", "renewal", "grace", "skew", "silence"] as const;
+  const durations = ["lifetime", "renewal", "grace", "skew", "silence", "batch"] as const;
   const params = fields(value, ...durations, "min_seats", "max_seats", "split_seats", "difficulty");
   return { ...params, ...Object.fromEntries(durations.map((name) => [name, nanoseconds(params[name])])) };
 }

@@ -160,7 +160,7 @@ func (r *run) alone() bool { return r.Share == nil }
 // prepare draws the plan and forms the network, in memory.
 func (r *run) prepare(w *workload.Workload) error {
 	params := chain.DefaultParams()
-	params.Difficulty = difficulty
+	params.Difficulty, params.Batch = difficulty, 0
 	plan, err := trial.Draw(w, params)
 	if err != nil {
 		return err

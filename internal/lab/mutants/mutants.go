@@ -140,7 +140,7 @@ func mutants() []mutant {
 		suite{pkg: "./internal/vectors", tests: "TestAttackVectors"}, "the verdict is (accepted|missing), want invalid",
 	}, {
 		"admitting a key without its proof of possession", "internal/membership/proposal.go",
-		"!n.Possessed(newcomer, p.Joins[i].Possession)", "false",
+		"!p.Joins[i].Signed(n)", "false",
 		suite{pkg: "./internal/membership", tests: "TestFalseEvidence"}, "a key without its proof was taken",
 	}, {
 		"trusting a frame's certificates though their batch failed", "internal/atlas/evidence.go",

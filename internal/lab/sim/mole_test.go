@@ -165,10 +165,11 @@ func (z *mole) puppet() (n *Node, knock func()) {
 	n.hostile = true
 	n.Start()
 	n.machine = inert{}
-	join := &peer.Join{Contact: n.Contact, Key: key.Ref, Possession: w.Network.ProvePossession(n.secret)}
+	join := &peer.Join{Contact: n.Contact, Key: key.Ref}
 	for _, placed := membership.Place(w.Network, join); !placed; _, placed = membership.Place(w.Network, join) {
 		join.Nonce++
 	}
+	join.Signature = w.Network.Sign(n.secret, join.Digest(w.Network))
 	return n, func() {
 		for _, member := range w.members(key.Key) {
 			n.send(core.Send{To: member.Contact, Data: peer.Encode(join)})

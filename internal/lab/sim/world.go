@@ -73,10 +73,10 @@ func Small() chain.Params {
 	return p
 }
 
-// Full returns the real rules, but for a proof of work that costs nothing.
+// Full returns the real rules, but for a proof of work that costs nothing, and changes that do not wait to share a handover.
 func Full() chain.Params {
 	p := chain.DefaultParams()
-	p.Difficulty = 2
+	p.Difficulty, p.Batch = 2, 0
 	return p
 }
 

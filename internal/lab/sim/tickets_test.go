@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/membership"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// intruder is a stranger with no seat, who reads the section's public status five times a second.
+type intruder struct {
+	identities int
+	reworks    bool // it does a new proof of work each time that it has left
+	audience   int  // how many members it knocks at; zero is all
+}
+
+// storm has an intruder join and leave "urgently", over and over, for ten minutes of steady mail.
+// It returns how many handovers there were, and how many proofs of work that took.
+func (in intruder) storm(t *testing.T, batch time.Duration) (handovers, proofs int) {
+	params := Full()
+	params.Batch = batch
+	w := New(Setup{Seed: 1, Params: params, Anchors: 1, Latency: 50 * time.Millisecond, Sync: 2 * time.Millisecond, Sections: []Section{{Prefix("*"), 25}}})
+	s := w.NewApp(address.Prefix{}).Open(w.NewApp(address.Prefix{}))
+	w.Run(10 * time.Second)
+	witness, first, lastLeave := w.nodes[0], w.Section(address.Address{}), uint64(0)
+	for range in.identities {
+		n := w.addNode(quorum.NewSecret(w.dice.seed()), w.endpoint(len(w.nodes)), kv.NewMemory())
+		n.hostile = true
+		n.Start()
+		n.machine = inert{}
+		join, leave := &peer.Join{Contact: n.Contact}, &peer.Leave{Node: n.Contact.Key, Urgent: true}
+		work := func(key chain.Ref) {
+			var place address.Address
+			for ok := false; !ok; place, ok = membership.Place(w.Network, join) {
+				join.Key, join.Nonce = key, join.Nonce+1
+			}
+			join.Signature = w.Network.Sign(n.secret, join.Digest(w.Network))
+			leave.Signature = w.Network.Sign(n.secret, leave.Digest(w.Network, place))
+			proofs++
+		}
+		work(first.Ref)
+		var tick func()
+		wasListed := false
+		tick = func() {
+			w.After(200*time.Millisecond, tick)
+			status, _ := witness.Status()
+			_, listed := status.Census.Find(n.Contact.Key)
+			if wasListed && !listed && in.reworks {
+				work(status.Ref)
+			}
+			wasListed = listed
+			var m peer.Message = join
+			if listed {
+				if lastLeave == status.Ref.Generation {
+					return
+				}
+				m, lastLeave = leave, status.Ref.Generation
+			}
+			for i, to := range status.Census.Members {
+				if in.audience == 0 || (i+25-int(status.Ref.Generation+1)%25)%25 < in.audience {
+					n.send(core.Send{To: to.Contact, Data: peer.Encode(m)})
+				}
+			}
+		}
+		tick()
+	}
+	for range 600 {
+		s.Send(1, 100)
+		w.Run(time.Second)
+	}
+	if violation := w.Result().Violation; violation != nil {
+		t.Error(violation)
+	}
+	return int(w.Section(address.Address{}).Generation - first.Generation), proofs
+}
+
+func TestAStrangerPaysForTheHandoversThatItCauses(t *testing.T) {
+	t.Parallel()
+	// One proof of work buys a link that admits, one that seats and one that lets go.
+	const eachProof = 3
+	for name, c := range map[string]struct {
+		intruder
+		batch time.Duration
+		most  int
+	}{
+		"one ticket":   {intruder{identities: 1}, 0, eachProof},
+		"four tickets": {intruder{identities: 4}, 0, 4 * eachProof},
+		// Its ticket lasts four minutes, in which the wait after a handover that changed nothing doubles.
+		"a ticket that leaders never see": {intruder{identities: 1, audience: 12}, 0, 10},
+		// A new key rests for ten seconds. Batches help only so far, since each leaver's handover takes the waiting joins along.
+		"work without end":               {intruder{identities: 4, reworks: true}, 0, 61},
+		"work without end, with batches": {intruder{identities: 4, reworks: true}, 10 * time.Minute, 30},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			handovers, proofs := c.storm(t, c.batch)
+			if t.Logf("%d handovers for %d proofs of work", handovers, proofs); handovers > c.most || handovers == 0 {
+				t.Errorf("want from 1 to %d", c.most)
+			}
+		})
+	}
+}

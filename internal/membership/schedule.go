@@ -1,0 +1,113 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// After a handover that changed nothing, the same need waits for backoff, doubling up to maxBackoff.
+const (
+	backoff    = 2 * time.Second
+	maxBackoff = 2 * time.Minute
+)
+
+// need is how much a section needs its next handover.
+type need uint8
+
+const (
+	// needNone leaves the key in peace until it is due for renewal.
+	needNone need = iota
+	// needShared is for changes that may wait to share a handover: joins, and one eviction.
+	needShared
+	// needSoon is for a leaver, whose process will not wait long, and for as many joins as one link
+	// admits. A stranger can arrange both, so they still leave a new key in peace for some seconds.
+	needSoon
+	// needNow is for a split, a second eviction, and any change to a section that is under strength.
+	needNow
+	// needMerge is for the steps of a merge, for which another section waits too.
+	needMerge
+)
+
+// schedule is what a member remembers of the handovers that it has asked for.
+type schedule struct {
+	// fruitless counts the renewals in a row that came of wanting something else.
+	fruitless int
+	// tried is the need for which it last asked. A greater one does not wait because that one was not met.
+	tried need
+}
+
+// need returns the most pressing reason that this member sees for a handover.
+func (m *Membership) need() need {
+	t := m.term
+	wish, wished := m.wish()
+	silent, joins := m.silent(), len(m.admissible())
+	lost := len(slices.DeleteFunc(slices.Clone(silent), func(node quorum.PublicKey) bool { return !t.Roster.Has(node) }))
+	weak := len(t.Roster)-lost < m.env.Net.Params.MinSeats
+	switch {
+	case wish == chain.Commit || wish == chain.Merge:
+		return needMerge
+	case !wished && !m.releasable() && joins+len(silent) == 0:
+		return needNone
+	case wish == chain.Split || lost > 1 || weak:
+		return needNow
+	case m.releasable() || joins >= maxJoins:
+		return needSoon
+	}
+	return needShared
+}
+
+// due is the one rule for when to hand over. It returns the time at which a need is to be acted on.
+func (m *Membership) due(n need) time.Time {
+	t, params := m.term, &m.env.Net.Params
+	renewal := t.Birth.Add(params.Renewal)
+	if n == needNone {
+		return renewal
+	}
+	at := t.began
+	if n <= needSoon && t.follows {
+		at = at.Add(params.Silence / 3)
+	}
+	if n == needShared {
+		// One fault may strike every section at the same moment, so each key waits a different time.
+		at = later(at, t.wanted.Add(params.Batch/512*time.Duration(256+int(t.Ref.ID[1]))))
+	}
+	if m.fruitless > 0 && n <= m.tried {
+		wait := min(backoff<<min(m.fruitless-1, 8), maxBackoff)
+		if n == needMerge {
+			wait = backoff // the sibling may have stopped serving
+		}
+		at = later(at, t.began.Add(wait))
+	}
+	if at.After(renewal) {
+		return renewal
+	}
+	return at
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// consider starts the agreement if the key is due for a successor, or sets a timer for when it will be.
+func (m *Membership) consider() {
+	t := m.term
+	if t.agreement == nil || t.decided != nil {
+		return
+	}
+	n := m.need()
+	if n != needNone && t.wanted.IsZero() {
+		t.wanted = m.env.Now
+	}
+	if wait := m.due(n).Sub(m.env.Now); wait > 0 {
+		m.env.Set(&t.review, wait, m.consider)
+		return
+	}
+	m.tried, m.stirred = n, true
+	t.agreement.Wake(m.env.Now)
+}
