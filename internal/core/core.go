@@ -10,6 +10,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/allowance"
 	"github.com/lanternet/lanternet/internal/atlas"
+	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/delivery"
 	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/kv"
@@ -20,20 +21,13 @@ import (
 	"github.com/lanternet/lanternet/internal/round"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/internal/trust"
-	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 )
 
 const (
 	defaultMailboxBytes = 256 << 20
 	defaultDiskBytes    = 8 << 30
-	// The clock is saved this often, so a restart can turn it back by no more.
-	clockEvery = 10 * time.Second
-	// A clock that is ahead of the driver's loses one part in slew.
-	slew = 8
 )
-
-var clockKey = kv.Key(kv.Self, []byte("clock"))
 
 // node wires the parts of the protocol together.
 type node struct {
@@ -47,21 +41,27 @@ type node struct {
 	desk       *delivery.Desk
 	membership *membership.Membership
 
-	clockSaved time.Time
-	driverNow  time.Time // the last time that the driver gave
+	clock
 }
 
 // New restores a node from its store. With an empty store it joins, even if it
 // is a founder: one that had lost its disk would otherwise fork the first key.
 func New(config Config, store kv.Store, now time.Time) (Machine, error) {
+	n, err := start(config, store, now)
+	if err != nil {
+		return nil, err
+	}
+	return &supervisor{node: n, config: config, calls: map[call.ID]bool{}}, nil
+}
+
+func start(config Config, store kv.Store, now time.Time) (*node, error) {
 	e := &env.Env{
 		Net: config.Network, Secret: config.Secret, Store: store, Linger: config.Linger,
 		Self: chain.Contact{Key: config.Secret.Public(), Endpoint: config.Endpoint, API: config.API},
 		Rand: rand.New(rand.NewChaCha8(config.Entropy)), Log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 	}
 	n := &node{env: e}
-	kv.Load(store, clockKey, wire.Func(func(c *wire.Coder) { c.Time(&e.Now) }))
-	n.advance(now)
+	n.restoreClock(now)
 	var err error
 	if n.atlas, err = atlas.Open(e); err != nil {
 		return nil, fmt.Errorf("restoring trusted keys: %w", err)
@@ -87,23 +87,6 @@ func New(config Config, store kv.Store, now time.Time) (Machine, error) {
 	}
 	n.settle()
 	return n, nil
-}
-
-// advance moves the node's clock, which never runs backwards: an expired key must stay
-// expired. Nor may it stop, or every timer would. So when the driver's clock has been
-// set back, the node's runs a little slow until the two meet again.
-func (n *node) advance(now time.Time) {
-	// A longer gap between turns is more likely the driver's clock being put right than time passing.
-	if elapsed := min(now.Sub(n.driverNow), clockEvery); elapsed > 0 && !n.driverNow.IsZero() {
-		n.env.Now = n.env.Now.Add(elapsed - elapsed/slew)
-	}
-	if n.driverNow = now; now.After(n.env.Now) {
-		n.env.Now = now
-	}
-	if n.env.Now.Sub(n.clockSaved) >= clockEvery {
-		n.clockSaved = n.env.Now
-		n.env.Store.Put(clockKey, wire.Encode(wire.Func(func(c *wire.Coder) { c.Time(&n.clockSaved) })))
-	}
 }
 
 // Step implements Machine.
@@ -153,6 +136,7 @@ func (n *node) settle() {
 	for n.atlas.Changed() {
 		cause := n.env.Cause
 		n.env.Cause = env.Cause{Since: n.env.Now}
+		n.confirmClock()
 		n.membership.Changed()
 		n.trust.Changed()
 		n.relay.Changed()

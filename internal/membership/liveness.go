@@ -10,6 +10,10 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
+// idleSilences is how many times longer than a silent member one that answers, but cannot sign, keeps its seat.
+// It may be catching up with a large state.
+const idleSilences = 20
+
 // liveness is who in the section answers. watch.go finds that out.
 type liveness struct {
 	watch
@@ -104,6 +108,35 @@ func (m *Membership) absent(node quorum.PublicKey) bool {
 	return ok && (f.down || m.overdue(node))
 }
 
+// idle is how long a member has answered that it cannot sign: its clock is wrong, say, or it never catches up.
+//
+// Only its own word counts, since a hostile coordinator could make anyone seem not to vote. Nor can a hostile
+// third put that word in its mouth. Among a quorum that reports it, over a third of the members are honest and
+// serving, and it calls itself able once it has synced with that many.
+func (m *Membership) idle(node quorum.PublicKey) time.Duration {
+	if f, ok := m.fellows[node]; ok {
+		return f.idle
+	}
+	return 0
+}
+
+// countIdle adds a tick to the time of each member that cannot sign while this one can.
+func (m *Membership) countIdle() {
+	if _, serving := m.atlas.Serving(); !serving {
+		return
+	}
+	for _, f := range m.lap {
+		if !f.unable || !m.term.Roster.Has(f.Key) {
+			continue
+		}
+		f.idle += m.tickEvery()
+		// Hellos are rare, and its last few may all have come in the pauses of handovers.
+		if f.idle >= idleSilences*m.env.Net.Params.Silence/2 && f.asked.IsZero() {
+			m.probe(f)
+		}
+	}
+}
+
 // silent returns the nodes that are due for eviction. Silence counts only
 // while this node hears a quorum: otherwise it may be the one that is cut off.
 func (m *Membership) silent() (silent []quorum.PublicKey) {
@@ -115,7 +148,8 @@ func (m *Membership) silent() (silent []quorum.PublicKey) {
 	// An eviction costs a handover, which a section that is merely slow can least afford.
 	limit := m.env.Net.Params.Silence + 4*m.env.Lag()
 	for _, node := range t.Nodes() {
-		if m.unanswered(node.Key) >= limit && now.Sub(m.deaf) >= limit && len(silent) < peer.MaxSilent {
+		due := m.unanswered(node.Key) >= limit || m.idle(node.Key) >= idleSilences*m.env.Net.Params.Silence
+		if due && now.Sub(m.deaf) >= limit && len(silent) < peer.MaxSilent {
 			silent = append(silent, node.Key)
 		}
 	}
@@ -131,6 +165,7 @@ func (m *Membership) tick() {
 	}
 	m.trust.Tick()
 	m.tickets.forget(m.env.Now, &m.env.Net.Params)
+	m.countIdle()
 	m.silent()
 	if !t.synced || m.deaf.Equal(m.env.Now) || !m.atlas.Live(t.Key) {
 		m.trust.Poll(m.Address, nil) // the section may have moved on without this node

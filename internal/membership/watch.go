@@ -56,6 +56,9 @@ type fellow struct {
 	retry    env.Timer
 
 	timing time.Time // the stamp of the probe whose answer is to be timed
+
+	unable bool          // by its own account, in its last Hello
+	idle   time.Duration // for how long it has said so while this node served
 }
 
 func (m *Membership) beatEvery() time.Duration { return m.env.Net.Params.Silence / 6 }
@@ -163,6 +166,10 @@ func (m *Membership) clear(f *fellow) {
 
 // greeted times the answer to a probe, and tries those whom a member says are missing.
 func (m *Membership) greeted(from *fellow, hello *peer.Hello) {
+	from.unable = !hello.Able || hello.Head.Generation < m.term.Generation
+	if !from.unable {
+		from.idle = 0
+	}
 	// Only the first of a run of probes is timed. A later one may have waited for the end of an outage.
 	if !hello.Answer && !from.timing.IsZero() && hello.Stamp == from.timing.UnixMicro() {
 		m.env.Gauge.Took(m.env.Now, from.Key, lag.Probe, m.env.Now.Sub(from.timing))

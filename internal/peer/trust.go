@@ -14,8 +14,10 @@ import (
 type Hello struct {
 	Head    chain.Ref
 	Serving bool // the sender has activated under Head
-	Forks   int  // how many forks it has evidence of
-	Answer  bool // it wants a Hello back
+	// Able says that the sender serves under Head, or would if enough of the others let it catch up.
+	Able   bool
+	Forks  int  // how many forks it has evidence of
+	Answer bool // it wants a Hello back
 	// Stamp is when a probe left, in Unix microseconds. Its answer repeats that.
 	Stamp int64
 	// Missing are nodes of the section that do not answer the sender. It is only a reason to try them.
@@ -26,6 +28,7 @@ type Hello struct {
 func (m *Hello) Code(c *wire.Coder) {
 	m.Head.Code(c)
 	c.Bool(&m.Serving)
+	c.Bool(&m.Able)
 	wire.Small(c, &m.Forks, 1<<20)
 	c.Bool(&m.Answer)
 	wire.Small(c, &m.Stamp, math.MaxInt64)

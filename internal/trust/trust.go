@@ -136,7 +136,7 @@ func Rank(roster quorum.Roster, member, node quorum.PublicKey) (before int) {
 // Greeting returns the node's Hello.
 func (t *Trust) Greeting(answer bool) *peer.Hello {
 	own, serving := t.atlas.Serving()
-	return &peer.Hello{Head: own.Ref, Serving: serving, Forks: t.atlas.ForkCount(), Answer: answer}
+	return &peer.Hello{Head: own.Ref, Serving: serving, Able: serving || t.atlas.Witnessing(), Forks: t.atlas.ForkCount(), Answer: answer}
 }
 
 // Tick checks on one followed section, so that news lost to a fault is found.

@@ -1,0 +1,153 @@
+package core
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+)
+
+const (
+	// The clock is saved this often, so a restart can turn it back by no more.
+	clockEvery = 10 * time.Second
+	// A clock that is ahead of the driver's loses one part in slew.
+	slew = 8
+)
+
+var clockKey = kv.Key(kv.Self, []byte("clock"))
+
+// clock is how a node's time follows the driver's.
+//
+// The node's time does not run backwards, because an expired key must stay expired. Nor may it stop,
+// or every timer would. So when the driver's clock is set back, the node's runs a little slow until they meet.
+//
+// It follows a jump forward at once, since the machine may have slept. But the jump may also be a mistake, so the
+// node keeps a second time that makes no jumps. If the driver's clock comes back, the node can return as far as that.
+type clock struct {
+	// certain is the time that the node has seen pass, or that its section's keys prove to have passed.
+	certain   time.Time
+	saved     time.Time
+	driverNow time.Time // the last time that the driver gave
+}
+
+func (n *node) clockRecord() wire.Value {
+	return wire.Func(func(c *wire.Coder) {
+		c.Time(&n.env.Now)
+		c.Time(&n.certain)
+	})
+}
+
+func (n *node) restoreClock(now time.Time) {
+	kv.Load(n.env.Store, clockKey, n.clockRecord())
+	if n.driverNow = now; n.misled() {
+		n.env.Log.Warn("the clock has been put right after a jump", "was", n.env.Now, "is", now)
+		n.env.Now = n.certain
+	}
+	n.advance(now)
+}
+
+func (n *node) advance(now time.Time) {
+	// A longer gap between turns is more likely the driver's clock being changed than time passing.
+	elapsed := min(max(now.Sub(n.driverNow), 0), clockEvery)
+	slowed := elapsed - elapsed/slew
+	n.driverNow = now
+	n.env.Now = latest(n.env.Now.Add(slowed), now)
+	n.certain = latest(n.certain.Add(slowed), earliest(n.certain.Add(elapsed), now))
+	if n.env.Now.Sub(n.saved) >= clockEvery {
+		n.saveClock()
+	}
+}
+
+func (n *node) saveClock() {
+	n.saved = n.env.Now
+	n.env.Store.Put(clockKey, wire.Encode(n.clockRecord()))
+}
+
+// confirmClock takes the birth of the section's key as proof of the time, since a quorum checked it against their clocks.
+func (n *node) confirmClock() {
+	proved := n.atlas.Own().Birth.Add(-n.env.Net.Params.Skew)
+	n.certain = latest(n.certain, earliest(proved, n.env.Now))
+}
+
+// misled reports whether the node is further ahead than honest clocks may be, only because of a jump that has been undone.
+func (n *node) misled() bool {
+	return n.env.Now.Sub(latest(n.driverNow, n.certain)) > n.env.Net.Params.Skew
+}
+
+func latest(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+func earliest(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
+}
+
+// supervisor starts a node afresh from its store when its time has to go back. Every part holds
+// timers and times that would then lie in the future, and every part already copes with a restart.
+type supervisor struct {
+	*node
+	config  Config
+	calls   map[call.ID]bool // those that are open
+	leaving bool
+}
+
+// Step implements Machine.
+func (s *supervisor) Step(now time.Time, in Input) {
+	switch in := in.(type) {
+	case Leave:
+		s.leaving = true
+	case Call:
+		switch in.Request.(type) {
+		case call.More:
+		case call.Hangup:
+			delete(s.calls, in.ID)
+		default:
+			s.calls[in.ID] = true
+		}
+	}
+	s.node.Step(now, in)
+}
+
+// Flush implements Machine.
+func (s *supervisor) Flush(now time.Time) Effects {
+	effects := s.node.Flush(now)
+	for _, reply := range effects.Replies {
+		if reply.Last {
+			delete(s.calls, reply.Call)
+		}
+	}
+	if s.misled() {
+		s.restart(now)
+		effects.WakeAt = now
+	}
+	return effects
+}
+
+func (s *supervisor) restart(now time.Time) {
+	old := s.env
+	s.saveClock()
+	for i := range s.config.Entropy {
+		s.config.Entropy[i] = byte(old.Rand.Uint32())
+	}
+	n, err := start(s.config, old.Store, now)
+	if err != nil {
+		panic(err) // the store is our own, and was in use a moment ago
+	}
+	s.node, n.env.Counters = n, old.Counters
+	for _, id := range slices.Sorted(maps.Keys(s.calls)) {
+		n.env.Refuse(id, mail.ErrUnavailable)
+	}
+	if s.leaving {
+		n.Step(now, Leave{})
+	}
+}

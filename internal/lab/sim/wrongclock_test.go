@@ -1,0 +1,87 @@
+package sim_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/lab/sim"
+)
+
+func stageOf(n *sim.Node) call.Stage {
+	status, _ := n.Status()
+	return status.Stage
+}
+
+// Nine members, one after another, each have a clock that is eight hours fast for half a minute.
+func TestAMemberServesAgainOnceItsClockIsPutRight(t *testing.T) {
+	t.Parallel()
+	for name, putRight := range map[string]func(*sim.World, *sim.Node){
+		"while it runs": func(w *sim.World, n *sim.Node) { n.Skew(0) },
+		"before a restart": func(w *sim.World, n *sim.Node) {
+			n.Skew(0)
+			w.Run(time.Minute)
+			w.Kill(n).Heal()
+		},
+		"while it is down": func(w *sim.World, n *sim.Node) {
+			outage := w.Kill(n)
+			n.Skew(0)
+			outage.Heal()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := sim.New(network(sim.Full(), 25, "*"))
+			w.Run(10 * time.Second)
+			for _, n := range movable(w, w.Members(first("*")))[:9] {
+				n.Skew(8 * time.Hour)
+				if w.Run(30 * time.Second); stageOf(n) != call.Expired {
+					t.Fatalf("with the wrong clock it is %v", stageOf(n))
+				}
+				putRight(w, n)
+				if w.Run(10 * time.Second); stageOf(n) != call.Member {
+					t.Fatalf("with the right clock it is %v", stageOf(n))
+				}
+			}
+			w.NewApp(address.Prefix{}).Open(w.NewApp(address.Prefix{})).Send(1, 1)
+			finish(t, w)
+		})
+	}
+}
+
+// The node has watched its key expire, so no clock brings that back.
+func TestSettingAClockBackRevivesNoKey(t *testing.T) {
+	t.Parallel()
+	params := sim.Small()
+	params.Renewal, params.Lifetime, params.Skew = time.Minute, 3*time.Minute, time.Second
+	w := sim.New(network(params, 5, "*"))
+	n := movable(w, w.Members(first("*")))[0]
+	w.Partition(n)
+	w.Run(4 * time.Minute)
+	n.Skew(-4 * time.Minute)
+	w.Run(time.Second)
+	w.Kill(n).Heal()
+	if w.Run(time.Second); stageOf(n) != call.Expired {
+		t.Errorf("it is %v", stageOf(n))
+	}
+}
+
+func TestAMemberThatAnswersButCannotSignIsEvicted(t *testing.T) {
+	t.Parallel()
+	w := sim.New(network(sim.Full(), 25, "*"))
+	w.Run(10 * time.Second)
+	n := movable(w, w.Members(first("*")))[0]
+	n.Skew(8 * time.Hour)
+	seated := func() bool { return slices.Contains(w.Members(first("*")), n) }
+	if w.Run(9 * time.Minute); !seated() {
+		t.Fatal("it had no time to recover")
+	}
+	w.Await("the eviction", 6*time.Minute, func() bool { return !seated() })
+	if len(w.Members(first("*"))) != 24 {
+		t.Errorf("%d members are left", len(w.Members(first("*"))))
+	}
+	n.Skew(0)
+	finish(t, w)
+}
