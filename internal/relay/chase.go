@@ -52,6 +52,7 @@ func (r *Relay) Chase(from quorum.PublicKey, m *peer.Chase) {
 		return
 	}
 	r.env.Send(chain.Contact{Key: from}, &peer.Sighting{Packet: f.id, Arrived: f.arrived})
+	r.peers.chased = r.env.Now
 	r.chase(f)
 }
 
@@ -170,8 +171,12 @@ func (p *peers) lag() time.Duration {
 
 // doubts reports whether a packet for a node should be chased without waiting
 // for it to be late. Once one hop has gone mute, each of the others is asked once.
+// So is one that has never served, while packets are being chased: it may be one of the silent.
 func (p *peers) doubts(node quorum.PublicKey) bool {
 	r := p.record(node)
+	if r.heard.IsZero() && p.env.Now.Sub(p.chased) < muteFor {
+		return true
+	}
 	return !r.mute.IsZero() || (r.heard.Before(p.alarmed) && p.env.Now.Sub(p.alarmed) < forgiven)
 }
 

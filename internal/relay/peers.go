@@ -100,6 +100,7 @@ type peers struct {
 	worstAt  time.Time
 	gathered time.Time
 	alarmed  time.Time // when a hop last went mute
+	chased   time.Time // when this node was last asked after a packet
 }
 
 func newPeers(e *env.Env, a *atlas.Atlas) peers {
