@@ -268,6 +268,9 @@ func (r *run) play(ctx context.Context) error {
 	close(over)
 	sampling.Wait()
 	r.fleet.profile(false)
+	if r.Profiles > 0 {
+		err = errors.Join(err, process.ProfileHeap(r.Dir))
+	}
 	return err
 }
 

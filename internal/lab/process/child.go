@@ -170,7 +170,10 @@ func (c *child) obey(orders *gob.Decoder, log *slog.Logger) {
 func (c *child) profile(name string) error {
 	if name == "" {
 		pprof.StopCPUProfile()
-		return c.profileHeap()
+		if c.profiles == "" {
+			return nil
+		}
+		return ProfileHeap(c.profiles)
 	}
 	file, err := os.Create(name)
 	if err != nil {
@@ -180,11 +183,9 @@ func (c *child) profile(name string) error {
 	return pprof.StartCPUProfile(file)
 }
 
-func (c *child) profileHeap() error {
-	if c.profiles == "" {
-		return nil
-	}
-	file, err := os.Create(filepath.Join(c.profiles, "heap.pprof"))
+// ProfileHeap writes the calling process's heap.pprof in a directory.
+func ProfileHeap(dir string) error {
+	file, err := os.Create(filepath.Join(dir, "heap.pprof"))
 	if err != nil {
 		return err
 	}
