@@ -2,10 +2,12 @@ package api
 
 import (
 	"context"
+	"errors"
 	"io"
 	"iter"
 	"net"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -34,31 +36,49 @@ func NewTransport() *http.Transport {
 
 // Remote is one node, seen from a client. It checks only that answers decode.
 // A refusal comes back as an error that wraps its reason.
-type Remote struct{ service pb.NodeServiceClient }
+type Remote struct {
+	transport http.RoundTripper
+	url       string
+}
 
 // NewRemote returns the node at a base URL. It connects when first used.
 func NewRemote(transport http.RoundTripper, url string) Remote {
 	if !strings.Contains(url, "://") {
 		url = "http://" + url
 	}
-	return Remote{pb.NewNodeServiceClient(direct{transport}, url,
-		connect.WithReadMaxBytes(maxResponse), connect.WithAcceptCompression("gzip", nil, nil))}
+	return Remote{transport, strings.TrimRight(url, "/")}
 }
 
-// direct follows no redirects, by which a node could aim its clients at a third party.
-type direct struct{ http.RoundTripper }
+// service makes the calls of all Remotes, each of which puts itself in the call's
+// context. One for each would take 5 KB, and a client deals with every member of its section.
+var service = pb.NewNodeServiceClient(direct{}, "http://remote",
+	connect.WithReadMaxBytes(maxResponse), connect.WithAcceptCompression("gzip", nil, nil))
 
-func (d direct) Do(r *http.Request) (*http.Response, error) { return d.RoundTrip(r) }
+func (r Remote) in(ctx context.Context) context.Context { return context.WithValue(ctx, direct{}, r) }
+
+// direct sends a request to the Remote in its context. It follows no
+// redirects, by which a node could aim its clients at a third party.
+type direct struct{}
+
+func (direct) Do(request *http.Request) (*http.Response, error) {
+	remote, aimed := request.Context().Value(direct{}).(Remote), *request
+	to, err := url.ParseRequestURI(remote.url + request.URL.Path)
+	if err != nil {
+		return nil, errors.Join(err, request.Body.Close())
+	}
+	aimed.URL, aimed.Host = to, to.Host
+	return remote.transport.RoundTrip(&aimed)
+}
 
 // Ping makes a round trip that costs the node nothing.
 func (r Remote) Ping(ctx context.Context) (call.Pace, error) {
-	response, err := r.service.Ping(ctx, &pb.PingRequest{})
+	response, err := service.Ping(r.in(ctx), &pb.PingRequest{})
 	return call.Pace{Lingers: response.GetLingers(), Reach: time.Duration(response.GetReachMs()) * time.Millisecond}, reasonOf(err)
 }
 
 // Network returns the network to which the node says it belongs.
 func (r Remote) Network(ctx context.Context) (*chain.Network, error) {
-	response, err := r.service.Network(ctx, &pb.NetworkRequest{})
+	response, err := service.Network(r.in(ctx), &pb.NetworkRequest{})
 	if err != nil {
 		return nil, reasonOf(err)
 	}
@@ -67,12 +87,12 @@ func (r Remote) Network(ctx context.Context) (*chain.Network, error) {
 
 // Send yields the events of a call.Send, and then an error, which is io.EOF if the node ended the call well.
 func (r Remote) Send(ctx context.Context, request call.Send) iter.Seq2[call.Event, error] {
-	return events(ctx, r.service.Send, &pb.SendRequest{Messages: encodeAll(request.Messages), Known: wire.Encode(&request.Known)}, decodeSendResponse)
+	return events(r.in(ctx), service.Send, &pb.SendRequest{Messages: encodeAll(request.Messages), Known: wire.Encode(&request.Known)}, decodeSendResponse)
 }
 
 // Receipt makes a call.Receipt.
 func (r Remote) Receipt(ctx context.Context, request call.Receipt) (call.Delivered, error) {
-	response, err := r.service.Receipt(ctx, &pb.ReceiptRequest{
+	response, err := service.Receipt(r.in(ctx), &pb.ReceiptRequest{
 		Stream: wire.Encode(&request.Stream), Number: request.Number, Known: wire.Encode(&request.Known), Pass: wire.Encode(&request.Pass),
 	})
 	if err != nil {
@@ -85,7 +105,7 @@ func (r Remote) Receipt(ctx context.Context, request call.Receipt) (call.Deliver
 
 // Read is like Send, for a call.Read.
 func (r Remote) Read(ctx context.Context, request call.Read) iter.Seq2[call.Event, error] {
-	return events(ctx, r.service.Read, &pb.ReadRequest{Pass: wire.Encode(&request.Pass), Seen: wire.Encode(&request.Seen)}, decodeReadResponse)
+	return events(r.in(ctx), service.Read, &pb.ReadRequest{Pass: wire.Encode(&request.Pass), Seen: wire.Encode(&request.Seen)}, decodeReadResponse)
 }
 
 func events[Q, R any](ctx context.Context, open func(context.Context, *Q) (*connect.ServerStreamForClient[R], error),
@@ -116,7 +136,7 @@ func events[Q, R any](ctx context.Context, open func(context.Context, *Q) (*conn
 // Acknowledge makes a call.Acknowledge, or several if there are very many.
 func (r Remote) Acknowledge(ctx context.Context, acks []mail.Ack) error {
 	for chunk := range slices.Chunk(acks, maxAcks) {
-		if _, err := r.service.Acknowledge(ctx, &pb.AcknowledgeRequest{Acks: encodeAll(chunk)}); err != nil {
+		if _, err := service.Acknowledge(r.in(ctx), &pb.AcknowledgeRequest{Acks: encodeAll(chunk)}); err != nil {
 			return reasonOf(err)
 		}
 	}
@@ -125,7 +145,7 @@ func (r Remote) Acknowledge(ctx context.Context, acks []mail.Ack) error {
 
 // Prove makes a call.Prove.
 func (r Remote) Prove(ctx context.Context, request call.Prove) (call.Proved, error) {
-	response, err := r.service.Prove(ctx, &pb.ProveRequest{Address: request.Address[:], Known: wire.Encode(&request.Known), Checkpoint: request.Checkpoint})
+	response, err := service.Prove(r.in(ctx), &pb.ProveRequest{Address: request.Address[:], Known: wire.Encode(&request.Known), Checkpoint: request.Checkpoint})
 	if err != nil {
 		return call.Proved{}, reasonOf(err)
 	}
@@ -139,7 +159,7 @@ func (r Remote) Prove(ctx context.Context, request call.Prove) (call.Proved, err
 
 // Status makes a call.Inspect.
 func (r Remote) Status(ctx context.Context) (call.Status, error) {
-	response, err := r.service.Status(ctx, &pb.StatusRequest{})
+	response, err := service.Status(r.in(ctx), &pb.StatusRequest{})
 	if err != nil {
 		return call.Status{}, reasonOf(err)
 	}
@@ -150,7 +170,7 @@ func (r Remote) Status(ctx context.Context) (call.Status, error) {
 
 // History makes a call.History.
 func (r Remote) History(ctx context.Context, key chain.Ref) (call.Steps, error) {
-	response, err := r.service.History(ctx, &pb.HistoryRequest{Key: wire.Encode(&key)})
+	response, err := service.History(r.in(ctx), &pb.HistoryRequest{Key: wire.Encode(&key)})
 	if err != nil {
 		return call.Steps{}, reasonOf(err)
 	}
@@ -161,6 +181,6 @@ func (r Remote) History(ctx context.Context, key chain.Ref) (call.Steps, error) 
 
 // Revive makes a call.Revive.
 func (r Remote) Revive(ctx context.Context, checkpoint chain.Checkpoint) error {
-	_, err := r.service.Revive(ctx, &pb.ReviveRequest{Checkpoint: wire.Encode(&checkpoint)})
+	_, err := service.Revive(r.in(ctx), &pb.ReviveRequest{Checkpoint: wire.Encode(&checkpoint)})
 	return reasonOf(err)
 }
