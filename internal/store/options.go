@@ -43,9 +43,7 @@ func options(fs vfs.FS, fail func(error)) *pebble.Options {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { fail(info.Details) },
 		},
 	}
-	// The default scheduler wakes ten times a second to notice a changed limit
-	// on compactions. Ours never changes.
-	o.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	o.Experimental.CompactionScheduler = new(scheduler)
 	o.Experimental.FileCacheShards = 1
 	for i := range o.Levels {
 		o.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
