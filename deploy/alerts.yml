@@ -14,7 +14,16 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: The node has no place or has not caught up. Run lanternet status; a restart only sets it back.
+          summary: The node has no place, has not caught up or hears no quorum. Run lanternet status; a restart only sets it back.
+      - alert: LanternetNoQuorum
+        expr: lanternet_section_members_up < lanternet_section_quorum
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            The section takes nothing new, or the node is cut off from it: {{ $value }} of
+            {{ printf "lanternet_section_members{instance=%q}" $labels.instance | query | first | value }} up,
+            {{ printf "lanternet_section_quorum{instance=%q}" $labels.instance | query | first | value }} needed. Run lanternet doctor.
       - alert: LanternetFork
         expr: lanternet_forks > 0 unless lanternet_forks == lanternet_forks offset 1d
         labels: {severity: critical}

@@ -1,28 +1,39 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lanternet/lanternet/internal/doctor"
+	"github.com/lanternet/lanternet/internal/node"
 )
+
+const doctorHelp = `Check a node's disk and clock, that it answers where its section lists it, and that
+the section has a quorum. Give it the same flags as the node.
+
+Only another machine can tell whether a node is reachable from outside. There, name
+the node with --node, and the network with --network.
+
+The exit code is 7 if a check fails; warnings do not count.`
 
 func (a *app) doctorCommand() *cobra.Command {
 	var s settings
+	var url string
 	cmd := &cobra.Command{
-		Use: "doctor", Short: "Check a node's disk, clock and reachability", Args: cobra.NoArgs,
-		Long: "Check a node's disk, clock and reachability. Give it the same flags as the node.\nThe exit code is 7 if a check fails; warnings do not count.",
+		Use: "doctor", Short: "Check a node's disk, clock, reachability and section", Long: doctorHelp, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			config, err := s.load()
-			if err != nil {
-				return err
+			if local, ok := localNode(); ok && cmd.Flags().NFlag() == 0 && !s.hasNode() {
+				a.progress("this machine has no node of its own, so this is the first node of the network in %s", localDir)
+				url = local.API
 			}
-			findings, err := doctor.Examine(cmd.Context(), config, s.ownAPI())
+			findings, err := a.diagnose(cmd.Context(), &s, url)
 			if err != nil {
 				return err
 			}
@@ -41,7 +52,32 @@ func (a *app) doctorCommand() *cobra.Command {
 		},
 	}
 	s.register(cmd)
+	cmd.Flags().StringVar(&url, "node", "", "API `URL` of a node on another machine, to check it from outside")
 	return cmd
+}
+
+func (a *app) diagnose(ctx context.Context, s *settings, url string) ([]doctor.Finding, error) {
+	if url == "" {
+		config, err := s.load()
+		if err != nil {
+			return nil, err
+		}
+		return doctor.Examine(ctx, config, s.ownAPI())
+	}
+	network, err := (&home{app: a, networkFile: s.network}).network()
+	if err != nil {
+		return nil, err
+	}
+	findings, err := doctor.ExamineFromOutside(ctx, network, url)
+	if err != nil {
+		return nil, fail(exitUnreachable, fmt.Errorf("no node answers at %s: %w", url, err), "if it is running, open or forward that port")
+	}
+	return findings, nil
+}
+
+func (s *settings) hasNode() bool {
+	_, err := os.Stat(node.Dir(s.dir).NetworkFile())
+	return err == nil
 }
 
 // ownAPI returns the URL of the node's API, from its own machine.

@@ -25,7 +25,10 @@ import (
 const ownName = "me"
 
 // localDir is where `lanternet up` keeps its network, and so where the other commands look first.
-const localDir = ".lanternet"
+const (
+	localDir         = ".lanternet"
+	localNetworkFile = localDir + "/network.json"
+)
 
 // home is where the commands that send and read find their identities and their network.
 // Each identity has a directory there, with its key and a client's state for each use.
@@ -52,7 +55,7 @@ func (h *home) nodeFlags(cmd *cobra.Command) {
 
 func (h *home) network() (*chain.Network, error) {
 	const hint = "start a local network with `lanternet up`, or name a network file with --network"
-	paths := []string{filepath.Join(localDir, "network.json"), node.Dir(dataPath("node")).NetworkFile()}
+	paths := []string{localNetworkFile, node.Dir(dataPath("node")).NetworkFile()}
 	if named := cmp.Or(h.networkFile, os.Getenv("LANTERNET_NETWORK")); named != "" {
 		paths = []string{named}
 	}

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -43,7 +45,7 @@ func (a *app) networkInitCommand() *cobra.Command {
 		RunE: func(_ *cobra.Command, args []string) error {
 			charter.Name = args[0]
 			for _, anchor := range anchors {
-				contact, err := parseContact(anchor)
+				contact, err := parseAnchor(anchor)
 				if err != nil {
 					return fail(exitUsage, err, "run `lanternet network contact` on that machine")
 				}
@@ -55,8 +57,7 @@ func (a *app) networkInitCommand() *cobra.Command {
 	dirFlag(cmd, &dir)
 	endpointFlag(cmd, &founder)
 	f, p := cmd.Flags(), &charter.Params
-	f.StringVar(&founder.API, "api-url", "", "`URL` at which applications reach this node (default: port "+apiPort+" of the endpoint's host)")
-	f.StringArrayVar(&anchors, "anchor", nil, "a further anchor, as `key@host:port`; may be repeated")
+	f.StringArrayVar(&anchors, "anchor", nil, "a further anchor, as `key@host:port`, with ,URL unless its API is at port "+apiPort+"; may be repeated")
 	f.IntVar(&charter.Threshold, "threshold", 0, "how many anchors make a checkpoint (default: most of them)")
 	f.DurationVar(&p.Lifetime, "lifetime", p.Lifetime, "how long a section's key is trusted")
 	f.DurationVar(&p.Renewal, "renewal", p.Renewal, "the age at which a section replaces its key")
@@ -68,6 +69,27 @@ func (a *app) networkInitCommand() *cobra.Command {
 func endpointFlag(cmd *cobra.Command, contact *chain.Contact) {
 	cmd.Flags().StringVar(&contact.Endpoint, "endpoint", "", "`host:port` at which other nodes reach this one")
 	_ = cmd.MarkFlagRequired("endpoint") // the flag exists
+	cmd.Flags().StringVar(&contact.API, "api-url", "", "`URL` at which applications reach this node (default: port "+apiPort+" of the endpoint's host)")
+}
+
+func defaultAPI(endpoint string) string {
+	host, _, _ := net.SplitHostPort(endpoint)
+	return "http://" + net.JoinHostPort(host, apiPort)
+}
+
+// parseAnchor gives every anchor an API, since a new client starts from whichever of them answers.
+func parseAnchor(text string) (chain.Contact, error) {
+	text, api, _ := strings.Cut(text, ",")
+	contact, err := parseContact(text)
+	contact.API = cmp.Or(api, defaultAPI(contact.Endpoint))
+	return contact, err
+}
+
+func formatAnchor(contact chain.Contact) string {
+	if contact.API == defaultAPI(contact.Endpoint) {
+		return formatContact(contact)
+	}
+	return formatContact(contact) + "," + contact.API
 }
 
 // identify fills in a contact's key from a directory, making the key if need be.
@@ -76,9 +98,7 @@ func identify(dir node.Dir, contact *chain.Contact) error {
 	if err != nil || host == "" || max(len(contact.Endpoint), len(contact.API)) > chain.MaxEndpoint {
 		return fail(exitUsage, fmt.Errorf("%q is not a host and port", contact.Endpoint), "give one such as node.example.org:%s", peerPort)
 	}
-	if contact.API == "" {
-		contact.API = "http://" + net.JoinHostPort(host, apiPort)
-	}
+	contact.API = cmp.Or(contact.API, defaultAPI(contact.Endpoint))
 	secret, err := dir.Identity()
 	if err == nil {
 		contact.Key = secret.Public()
@@ -124,7 +144,7 @@ func (a *app) networkContactCommand() *cobra.Command {
 			if err := identify(node.Dir(dir), &contact); err != nil {
 				return err
 			}
-			text := formatContact(contact)
+			text := formatAnchor(contact)
 			return a.print(map[string]string{"contact": text}, func(w io.Writer) { fmt.Fprintln(w, text) })
 		},
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -19,7 +20,7 @@ import (
 )
 
 const recvHelp = `Print an identity's mail, and then wait for more until Ctrl-C. The identity is "me"
-by default, and is made if need be.
+by default. It is made if need be, but not with --drain, since a new one has no mail.
 
 Each message is verified, printed, and then acknowledged, after which the network
 drops it. If the command is killed in between, that one message is printed again.`
@@ -71,6 +72,9 @@ func (a *app) recvCommand() *cobra.Command {
 }
 
 func (r *recvRun) run(ctx context.Context, name string) (err error) {
+	if _, err := os.Stat(r.keyFile(name)); r.drain && errors.Is(err, os.ErrNotExist) {
+		return fail(exitUsage, fmt.Errorf("no identity here is called %s", name), "make one with `lanternet keygen %s`", name)
+	}
 	c, err := r.open(ctx, name, "recv", client.Config{})
 	if err != nil {
 		return err

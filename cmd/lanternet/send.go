@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -235,6 +236,14 @@ func refusal(err error) error {
 
 // await takes one message through its stages, and prints how far it came.
 func (s *sendRun) await(ctx context.Context, c *client.Client, m started, write func(*sendResult, io.Writer)) error {
+	whole := ctx
+	// why prefers a count of the members to the client's latest trouble, which is often a healthy node's.
+	why := func(err error) error {
+		if !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+		return cmp.Or(c.Diagnose(whole, m.Message.Stream.Recipient), err)
+	}
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
 	number := m.Position.Number
@@ -243,7 +252,7 @@ func (s *sendRun) await(ctx context.Context, c *client.Client, m started, write 
 	if done(); errors.Is(err, mail.ErrConflict) || errors.Is(err, mail.ErrSignature) {
 		return refusal(err)
 	} else if err != nil {
-		return fail(exitSaved, fmt.Errorf("message %d is saved, but not accepted: %w", number, err), resumeHint, s.as)
+		return fail(exitSaved, fmt.Errorf("message %d is saved, but not accepted: %w", number, why(err)), resumeHint, s.as)
 	}
 	result := newSendResult(m, &acceptance)
 	var delivery client.Delivery
@@ -252,7 +261,7 @@ func (s *sendRun) await(ctx context.Context, c *client.Client, m started, write 
 		if delivery, err = m.Delivered(ctx); err == nil {
 			result.add(&delivery, m.at)
 		} else {
-			err = fail(exitPending, fmt.Errorf("message %d is accepted, but has no receipt yet: %w", number, err), resumeHint, s.as)
+			err = fail(exitPending, fmt.Errorf("message %d is accepted, but has no receipt yet: %w", number, why(err)), resumeHint, s.as)
 		}
 		done()
 	}

@@ -74,7 +74,7 @@ func (s *settings) register(cmd *cobra.Command) {
 	f.StringVar(&s.admin, "admin", "127.0.0.1:"+adminPort, "loopback `address` for metrics and health, or \"off\"")
 	f.StringArrayVar(&s.seeds, "seed", nil, "a node to knock at besides the anchors, as `key@host:port`; may be repeated")
 	f.StringVar(&s.disk, "disk", "", "`size` of stored mail above which new messages are refused, such as 20GB")
-	f.StringVar(&s.mailbox, "mailbox", "", "`size` at which one mailbox counts as full, such as 64MiB")
+	f.StringVar(&s.mailbox, "mailbox", "", "`size` at which one mailbox counts as full (default 256MiB)")
 	f.StringVar(&s.bandwidth, "bandwidth", "", "`rate` of traffic above which new messages are refused, such as 2MB/s or 500GB/month")
 	f.DurationVar(&s.linger, "linger", 0, "least `time` that a message waits for others to share its round, which saves CPU")
 	f.TextVar(&s.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")

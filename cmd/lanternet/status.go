@@ -14,6 +14,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/node"
 )
 
 const (
@@ -36,6 +37,8 @@ type statusReport struct {
 	Generation  uint64        `json:"generation"`
 	Expiry      time.Time     `json:"expiry"`
 	Members     int           `json:"members"`
+	Up          int           `json:"up"`
+	Needed      int           `json:"needed"`
 	Reserves    int           `json:"reserves"`
 	Neighbours  []string      `json:"neighbours"`
 	Forks       int           `json:"forks"`
@@ -54,6 +57,11 @@ func (a *app) statusCommand() *cobra.Command {
 			ctx, cancel := context.WithTimeout(cmd.Context(), askTimeout)
 			defer cancel()
 			status, err := client.NewNode(url, nil).Status(ctx)
+			if local, ok := localNode(); ok && err != nil && !cmd.Flags().Changed("node") {
+				a.progress("no node answers at %s, so this is the first node of the network in %s", url, localDir)
+				url = local.API
+				status, err = client.NewNode(url, nil).Status(ctx)
+			}
 			if err != nil {
 				return fail(exitUnreachable, fmt.Errorf("no node answers at %s: %w", url, err), "start one with `lanternet node`, or name one with --node, as https://HOST:PORT if it uses TLS")
 			}
@@ -69,9 +77,18 @@ func (a *app) statusCommand() *cobra.Command {
 	return cmd
 }
 
+// localNode returns the first anchor of the network that `lanternet up` keeps here, if there is one.
+func localNode() (chain.Contact, bool) {
+	network, err := node.ReadNetwork(localNetworkFile)
+	if err != nil {
+		return chain.Contact{}, false
+	}
+	return network.Anchors[0], true
+}
+
 func describe(s *call.Status, now time.Time) *statusReport {
 	r := &statusReport{
-		Ready: s.Stage.Ready(), Stage: s.Stage, Verdict: verdict(s), Warnings: warnings(s, now),
+		Ready: s.Ready(), Up: s.Headcount().Up, Needed: s.Headcount().Needed, Stage: s.Stage, Verdict: verdict(s), Warnings: warnings(s, now),
 		Contact: formatContact(s.Node.Contact), Address: s.Node.Address.String(),
 		Section: s.Ref.Prefix.String(), Generation: s.Ref.Generation, Expiry: s.Expiry,
 		Members: len(s.Census.Members), Reserves: len(s.Census.Reserves), Neighbours: []string{}, Forks: len(s.Forks),
@@ -85,6 +102,9 @@ func describe(s *call.Status, now time.Time) *statusReport {
 
 func verdict(s *call.Status) string {
 	section := fmt.Sprintf("section %v (%s)", s.Ref.Prefix, count(len(s.Census.Members), "member"))
+	if headcount := s.Headcount(); headcount.Short() && s.Stage != call.Expired {
+		return fmt.Sprintf("section %v has no quorum, or this node is cut off from it: %v", s.Ref.Prefix, headcount)
+	}
 	switch s.Stage {
 	case call.Seeking:
 		return "joining, step 1 of 3: asking the anchors and seeds for a live key; if this lasts, none of them answers"
@@ -114,6 +134,9 @@ func verdict(s *call.Status) string {
 
 func warnings(s *call.Status, now time.Time) []string {
 	list := []string{}
+	if headcount := s.Headcount(); s.Down > 0 && (!headcount.Short() || s.Stage == call.Expired) {
+		list = append(list, "some members do not answer: "+headcount.String())
+	}
 	if s.OldestHeld > heldTooLong {
 		list = append(list, fmt.Sprintf("%s held without a receipt, the oldest for %s", count(s.Held, "message"), span(s.OldestHeld)))
 	}

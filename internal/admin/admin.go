@@ -31,32 +31,39 @@ type Node interface {
 
 // Handler serves /livez, /readyz, /metrics and /debug/pprof/.
 //
-// A node is live if its protocol takes turns, and ready once it has its place
-// and has caught up. Restarting a node that is live but not ready only sets it back.
+// A node is live if its protocol takes turns, and ready once it has its place, has caught
+// up, and hears a quorum of its section. Restarting a node that is live but not ready only sets it back.
 func Handler(node Node) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector{node}, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
 	mux := http.NewServeMux()
-	mux.Handle("GET /livez", health(node, func(call.Stage) bool { return true }))
-	mux.Handle("GET /readyz", health(node, call.Stage.Ready))
+	mux.Handle("GET /livez", health(node, func(*call.Status) bool { return true }))
+	mux.Handle("GET /readyz", health(node, (*call.Status).Ready))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	return mux
 }
 
-func health(node api.Backend, good func(call.Stage) bool) http.HandlerFunc {
+func health(node api.Backend, good func(*call.Status) bool) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		switch status, err := inspect(r.Context(), node); {
 		case err != nil:
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		case !good(status.Stage):
-			http.Error(w, string(status.Stage), http.StatusServiceUnavailable)
+		case !good(&status):
+			http.Error(w, summary(&status), http.StatusServiceUnavailable)
 		default:
-			fmt.Fprintln(w, status.Stage)
+			fmt.Fprintln(w, summary(&status))
 		}
 	}
+}
+
+func summary(s *call.Status) string {
+	if _, placed := s.Census.Find(s.Node.Key); !placed {
+		return string(s.Stage)
+	}
+	return fmt.Sprintf("%s; %v", s.Stage, s.Headcount())
 }
 
 func inspect(ctx context.Context, node api.Backend) (call.Status, error) {

@@ -10,9 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/transport"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 type fake struct {
@@ -40,6 +42,8 @@ func TestLiveIsNotReady(t *testing.T) {
 	}{
 		{fake{status: call.Status{Stage: call.Member}}, 200, 200},
 		{fake{status: call.Status{Stage: call.CatchingUp}}, 200, 503},
+		{fake{status: call.Status{Stage: call.Member, Key: chain.Key{Roster: make(quorum.Roster, 9)}, Down: 2}}, 200, 200},
+		{fake{status: call.Status{Stage: call.Member, Key: chain.Key{Roster: make(quorum.Roster, 9)}, Down: 3}}, 200, 503},
 		{fake{err: context.DeadlineExceeded}, 503, 503},
 	} {
 		if live, ready := get(&test.node, "/livez").Code, get(&test.node, "/readyz").Code; live != test.live || ready != test.ready {

@@ -50,10 +50,12 @@ func (out sink) counter(name, help string, value uint64) {
 func (out sink) state(s *call.Status) {
 	stage := prometheus.NewDesc("lanternet_stage", "1 for the stage that the node is in.", []string{"stage"}, nil)
 	out <- prometheus.MustNewConstMetric(stage, prometheus.GaugeValue, 1, string(s.Stage))
-	out.flag("ready", "1 if the node has its place and has caught up.", s.Stage.Ready())
+	out.flag("ready", "1 if the node has its place, has caught up, and hears a quorum.", s.Ready())
 	out.gauge("key_expiry_seconds", "Time until the section's key expires.", time.Until(s.Expiry).Seconds())
 	out.gauge("key_generation", "Generation of the section's key.", float64(s.Ref.Generation))
 	out.gauge("section_members", "Members of the node's section.", float64(len(s.Census.Members)))
+	out.gauge("section_members_up", "Those that answer the node, itself included.", float64(s.Headcount().Up))
+	out.gauge("section_quorum", "How many of them it takes to sign.", float64(s.Headcount().Needed))
 	out.gauge("section_reserves", "Nodes that wait for a seat in it.", float64(len(s.Census.Reserves)))
 	out.gauge("forks", "Keys known to have certified two successors.", float64(len(s.Forks)))
 	out.gauge("held_messages", "Messages in outboxes that have no receipt yet.", float64(s.Held))

@@ -192,7 +192,7 @@ func encodeStatus(s *call.Status) *pb.StatusResponse {
 	response := &pb.StatusResponse{
 		Stage: string(s.Stage), Contact: describeContact(s.Node.Contact), Section: describeSection(s.Ref, &s.Census),
 		Expiry: timestamppb.New(s.Expiry), Held: uint64(s.Held), OldestHeld: durationpb.New(s.OldestHeld), Lag: durationpb.New(s.Lag),
-		StoredBytes: s.Bytes, Counters: map[string]uint64{},
+		Down: uint32(s.Down), StoredBytes: s.Bytes, Counters: map[string]uint64{},
 		Node: wire.Encode(&s.Node), Key: wire.Encode(&s.Key), Ref: wire.Encode(&s.Ref), Census: wire.Encode(&s.Census),
 		Neighbours: encodeAll(s.Neighbours), Renewal: encodeOptional(s.Renewal),
 	}
@@ -209,7 +209,7 @@ func decodeStatus(d *decoder, response *pb.StatusResponse) call.Status {
 	s := call.Status{
 		Stage: call.Stage(response.GetStage()), Expiry: response.GetExpiry().AsTime(),
 		Held: int(response.GetHeld()), OldestHeld: response.GetOldestHeld().AsDuration(), Bytes: response.GetStoredBytes(),
-		Lag:  response.GetLag().AsDuration(),
+		Lag: response.GetLag().AsDuration(), Down: int(response.GetDown()),
 		Node: decode[chain.Node](d, response.GetNode()), Key: decode[chain.Key](d, response.GetKey()),
 		Ref: decode[chain.Ref](d, response.GetRef()), Census: decode[chain.Census](d, response.GetCensus()),
 		Neighbours: decodeAll[chain.Ref](d, response.GetNeighbours()), Renewal: decodeOptional[chain.Ref](d, response.GetRenewal()),

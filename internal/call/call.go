@@ -209,6 +209,7 @@ type Status struct {
 	Key        chain.Key // the newest trusted key that holds the node's address
 	Ref        chain.Ref
 	Census     chain.Census
+	Down       int // members of that key that do not answer the node
 	Expiry     time.Time
 	Neighbours []chain.Ref
 	// Renewal is a key that the section has agreed on but that counts only once a checkpoint names it.

@@ -165,7 +165,7 @@ func (n *node) status() call.Status {
 	status := call.Status{
 		Node:  chain.Node{Contact: n.env.Self, Address: n.atlas.Home()},
 		Stage: n.membership.Stage(), Renewal: n.membership.Renewal(),
-		Key: *own.Key, Ref: own.Ref, Expiry: own.Expiry(n.env.Net),
+		Key: *own.Key, Ref: own.Ref, Expiry: own.Expiry(n.env.Net), Down: n.membership.Down(own.Roster),
 		Forks: n.atlas.Forks(), Bytes: n.ledger.Bytes(), Lag: n.env.Lag(), Counters: n.env.Counters,
 	}
 	if own.Census != nil {

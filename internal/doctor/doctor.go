@@ -1,11 +1,10 @@
-// Package doctor checks what a node needs from its machine: a disk, a clock, and a network.
+// Package doctor checks what a node needs from its machine: a disk, a clock, a network, and a section with a quorum.
 package doctor
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -16,11 +15,8 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/api"
-	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/node"
 	"github.com/lanternet/lanternet/internal/transport"
-	"github.com/lanternet/lanternet/quorum"
 )
 
 const (
@@ -55,42 +51,47 @@ type Finding struct {
 
 // Examine checks the machine of a node, which may be running with its API at url.
 func Examine(ctx context.Context, config node.Config, url string) ([]Finding, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	stranger, err := transport.NewIdentity(config.Network.ID, quorum.GenerateSecret())
+	c, err := newCaller(config.Network)
 	if err != nil {
 		return nil, err
 	}
-	web := api.NewTransport()
-	defer web.CloseIdleConnections()
-	status, absent := api.NewRemote(web, url).Status(ctx)
+	defer c.web.CloseIdleConnections()
+	absent := c.ask(ctx, url)
 	doors := slices.Concat(config.Network.Anchors, config.Seeds)
 	witnesses := slices.Clone(doors)
-	for _, member := range status.Census.Members {
+	for _, member := range c.status.Census.Members {
 		witnesses = append(witnesses, member.Contact)
 	}
-	witnesses = slices.DeleteFunc(witnesses, func(c chain.Contact) bool { return c.Key == status.Node.Key || c.API == "" })
+	witnesses = slices.DeleteFunc(witnesses, func(w chain.Contact) bool { return w.Key == c.status.Node.Key || w.API == "" })
 
-	checks := []func() Finding{
-		func() Finding { return key(config.Dir) },
-		func() Finding { return space(string(config.Dir), config.DiskBytes-status.Bytes) },
-		func() Finding { return syncs(string(config.Dir)) },
-		func() Finding { return clock(offsets(ctx, web, witnesses), config.Network.Params.Skew) },
-		func() Finding { return outbound(ctx, stranger, doors) },
-		func() Finding {
-			if absent != nil {
-				return Finding{"inbound", Warning, "not checked, as no node answers at " + url, "start the node, and run this again"}
-			}
-			return inbound(ctx, stranger, &status)
+	checks := []check{
+		func(context.Context) Finding { return key(config.Dir) },
+		func(context.Context) Finding { return space(string(config.Dir), config.DiskBytes-c.status.Bytes) },
+		func(context.Context) Finding { return syncs(string(config.Dir)) },
+		func(ctx context.Context) Finding {
+			return clock(offsets(ctx, c.web, witnesses), config.Network.Params.Skew)
 		},
+		func(ctx context.Context) Finding { return outbound(ctx, c.stranger, doors) },
 	}
+	if absent != nil {
+		unchecked := Finding{"inbound", Warning, "not checked, as no node answers at " + url, "start the node, and run this again"}
+		return append(runAll(ctx, checks...), unchecked), nil
+	}
+	return runAll(ctx, append(checks, c.inbound, c.api, c.section)...), nil
+}
+
+type check func(context.Context) Finding
+
+func runAll(ctx context.Context, checks ...check) []Finding {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	findings := make([]Finding, len(checks))
 	var group sync.WaitGroup
 	for i, check := range checks {
-		group.Go(func() { findings[i] = check() })
+		group.Go(func() { findings[i] = check(ctx) })
 	}
 	group.Wait()
-	return findings, nil
+	return findings
 }
 
 func key(dir node.Dir) Finding {
@@ -216,27 +217,6 @@ func outbound(ctx context.Context, stranger *transport.Identity, doors []chain.C
 		return Finding{"outbound", Failed, fmt.Sprintf("%s: %v", detail, failures[0]), "check the network file and the firewall, or add a --seed"}
 	}
 	return Finding{"outbound", Warning, fmt.Sprintf("%s: %v", detail, failures[0]), ""}
-}
-
-// inbound can dial only from this machine. The proof from outside is that a section has admitted the node.
-func inbound(ctx context.Context, stranger *transport.Identity, status *call.Status) Finding {
-	endpoint := status.Node.Endpoint
-	host, port, _ := net.SplitHostPort(endpoint)
-	hint := fmt.Sprintf("open or forward TCP port %s, and set --endpoint to this machine's public address", port)
-	err := stranger.Check(ctx, status.Node.Contact)
-	_, admitted := status.Census.Find(status.Node.Key)
-	ip := net.ParseIP(host)
-	switch {
-	case err != nil && admitted: // many routers cannot be dialled from inside
-		return Finding{"inbound", Warning, fmt.Sprintf("its section lists it at %s, but from here: %v", endpoint, err), hint}
-	case err != nil:
-		return Finding{"inbound", Failed, fmt.Sprintf("the node does not answer at %s: %v", endpoint, err), hint}
-	case admitted:
-		return Finding{"inbound", OK, fmt.Sprintf("the node answers at %s, and its section has admitted it", endpoint), ""}
-	case ip.IsPrivate() || ip.IsLoopback():
-		return Finding{"inbound", Warning, fmt.Sprintf("it is not admitted yet, and %s is a private address", endpoint), hint}
-	}
-	return Finding{"inbound", Warning, fmt.Sprintf("the node answers at %s from here, but no section has admitted it yet", endpoint), hint}
 }
 
 func median(values []time.Duration) time.Duration {

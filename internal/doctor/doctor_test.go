@@ -3,6 +3,7 @@ package doctor
 import (
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,5 +33,23 @@ func TestClockGoesByTheMedian(t *testing.T) {
 func TestCapBeyondTheDisk(t *testing.T) {
 	if got := space(t.TempDir(), 1<<60); got.Verdict == OK {
 		t.Errorf("got %+v", got)
+	}
+}
+
+// A node that has moved answers where it believes that it is, which is not where others look for it.
+func TestInboundDialsWhatTheSectionLists(t *testing.T) {
+	c, err := newCaller(&chain.Network{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	listed := chain.Node{Contact: chain.Contact{Endpoint: "127.0.0.1:1", API: "http://127.0.0.1:1"}}
+	c.status.Census.Members, c.status.Node.Endpoint = []chain.Node{listed}, "127.0.0.1:2"
+	if got := c.inbound(t.Context()); got.Verdict != Failed || !strings.Contains(got.Detail, "lists it at 127.0.0.1:1") {
+		t.Errorf("got %+v", got)
+	}
+	for outside, want := range map[bool]Verdict{false: Warning, true: Failed} {
+		if c.outside = outside; c.api(t.Context()).Verdict != want {
+			t.Errorf("a closed API, from outside %v: got %+v", outside, c.api(t.Context()))
+		}
 	}
 }

@@ -15,6 +15,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -52,8 +53,9 @@ type Gateway struct {
 	client  *client.Client
 	mailbox *mailbox
 	// turns, by the first byte of a recipient's address, give the journal and the client the same order.
-	turns    [256]sync.Mutex
-	sendings sync.Map // of *client.Sending by idempotency key, until they end
+	turns      [256]sync.Mutex
+	sendings   sync.Map // of *client.Sending by idempotency key, until they end
+	diagnosing sync.Mutex
 }
 
 // Open restores a gateway, which resumes sending whatever had no outcome. It does not wait for the network.
@@ -182,12 +184,24 @@ func (g *Gateway) settle(r *record, outcome *client.Outcome) {
 // await returns a message's record once it has an outcome, or as it is when ctx ends.
 func (g *Gateway) await(ctx context.Context, key string) (*record, error) {
 	var trouble error
-	if sending, ok := g.sendings.Load(key); ok {
-		_, trouble = sending.(*client.Sending).Delivered(ctx)
+	if value, ok := g.sendings.Load(key); ok {
+		sending, patient := value.(*client.Sending), ctx.Err() == nil
+		if _, trouble = sending.Delivered(ctx); patient && errors.Is(trouble, errNoReceiptYet) {
+			trouble = cmp.Or(g.diagnose(context.WithoutCancel(ctx), sending), trouble)
+		}
 	}
 	r, err := g.journal.get(key)
 	if err == nil && r.State == pending && trouble != nil {
 		r.Reason = trouble.Error()
 	}
 	return r, err
+}
+
+// diagnose says which section lacks a quorum, if one does. That pings every member, so it is done at most once a second.
+func (g *Gateway) diagnose(ctx context.Context, sending *client.Sending) error {
+	if !g.diagnosing.TryLock() {
+		return nil
+	}
+	defer time.AfterFunc(time.Second, g.diagnosing.Unlock)
+	return g.client.Diagnose(ctx, sending.Message.Stream.Recipient)
 }

@@ -123,7 +123,7 @@ components:
     token: {type: http, scheme: bearer}
   parameters:
     key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Key"}}
-    wait: {name: wait, in: query, description: Seconds to wait for an outcome., schema: {type: integer, minimum: 0, maximum: 3600, default: 30}}
+    wait: {name: wait, in: query, description: "Seconds to wait for an outcome. If there is none, finding out why may take up to 6 more.", schema: {type: integer, minimum: 0, maximum: 3600, default: 30}}
   responses:
     Delivered:
       description: "Delivered: the recipient's section has recorded the message."

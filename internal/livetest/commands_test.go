@@ -124,7 +124,7 @@ func sectionDown(l *live) {
 	l.contains(out, "me: 1\n")
 	l.lanternet(0, "", "send", "bob", "2", "--accepted")
 	_, errs := l.lanternet(exitPending, "", "send", "bob", "3", "--timeout", "10s")
-	l.contains(errs, "accepted, but has no receipt", "--resume")
+	l.contains(errs, "accepted, but has no receipt", "--resume", "the recipient's section has no quorum: 4 of 7 up, 5 needed")
 
 	restartSenders := l.stop(senders[:3])
 	l.lanternet(exitSaved, "", "send", "bob", "4", "--timeout", "5s")

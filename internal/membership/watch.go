@@ -35,6 +35,8 @@ type watch struct {
 	fellows map[quorum.PublicKey]*fellow
 	lap     []*fellow // whose turn is next comes first
 	beat    env.Timer
+	// loggedDown is how many members were down when that was last logged.
+	loggedDown int
 
 	doubt   int       // how many further probes are called for; negative if the lag seems to have fallen
 	doubted time.Time // until when those that were made use up the allowance
@@ -95,6 +97,7 @@ func (m *Membership) watching() bool { return m.Placed && m.atlas.Settled() }
 // patrol probes the next fellow in turn that is not being probed already.
 func (m *Membership) patrol() {
 	m.env.Set(&m.beat, m.beatEvery(), m.patrol)
+	m.logHeadcount()
 	if i := slices.IndexFunc(m.lap, func(f *fellow) bool { return f.asked.IsZero() }); i >= 0 {
 		f := m.lap[i]
 		m.lap = append(slices.Delete(m.lap, i, i+1), f)

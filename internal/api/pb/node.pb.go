@@ -1295,6 +1295,7 @@ type StatusResponse struct {
 	Renewal       []byte                 `protobuf:"bytes,14,opt,name=renewal,proto3" json:"renewal,omitempty"`       // Ref of a key that awaits a checkpoint
 	Forks         [][]byte               `protobuf:"bytes,15,rep,name=forks,proto3" json:"forks,omitempty"`           // Fork
 	Lag           *durationpb.Duration   `protobuf:"bytes,16,opt,name=lag,proto3" json:"lag,omitempty"`
+	Down          uint32                 `protobuf:"varint,17,opt,name=down,proto3" json:"down,omitempty"` // members that do not answer the node
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1439,6 +1440,13 @@ func (x *StatusResponse) GetLag() *durationpb.Duration {
 		return x.Lag
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetDown() uint32 {
+	if x != nil {
+		return x.Down
+	}
+	return 0
 }
 
 type HistoryRequest struct {
@@ -1694,7 +1702,7 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\aContact\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03api\x18\x02 \x01(\tR\x03api\"\x0f\n" +
-	"\rStatusRequest\"\x81\x05\n" +
+	"\rStatusRequest\"\x95\x05\n" +
 	"\x0eStatusResponse\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12/\n" +
 	"\acontact\x18\x02 \x01(\v2\x15.lanternet.v1.ContactR\acontact\x12/\n" +
@@ -1715,7 +1723,8 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"neighbours\x12\x18\n" +
 	"\arenewal\x18\x0e \x01(\fR\arenewal\x12\x14\n" +
 	"\x05forks\x18\x0f \x03(\fR\x05forks\x12+\n" +
-	"\x03lag\x18\x10 \x01(\v2\x19.google.protobuf.DurationR\x03lag\x1a;\n" +
+	"\x03lag\x18\x10 \x01(\v2\x19.google.protobuf.DurationR\x03lag\x12\x12\n" +
+	"\x04down\x18\x11 \x01(\rR\x04down\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\"\n" +

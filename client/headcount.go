@@ -1,0 +1,74 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/api"
+	"github.com/lanternet/lanternet/internal/call"
+)
+
+// countTime is how long a member has to answer before it counts as down.
+const countTime = 2 * time.Second
+
+// Headcount says how many of a section's members answer, and how many it needs in order to sign.
+type Headcount = call.Headcount
+
+// Headcount pings every member of the section that holds an address. A member that offers no API counts as up.
+func (c *Client) Headcount(ctx context.Context, a address.Address) (Headcount, error) {
+	census, err := c.census(ctx, a)
+	if err != nil {
+		return Headcount{}, err
+	}
+	pinging, cancel := context.WithTimeout(ctx, countTime)
+	defer cancel()
+	var group sync.WaitGroup
+	var down atomic.Int32
+	for _, node := range census.Members {
+		group.Go(func() {
+			if _, err := api.NewRemote(c.config.Transport, node.API).Ping(pinging); err != nil && node.API != "" {
+				down.Add(1)
+			}
+		})
+	}
+	group.Wait()
+	members := len(census.Members)
+	return Headcount{Up: members - int(down.Load()), Members: members, Needed: census.Roster().Quorum()}, context.Cause(ctx)
+}
+
+// census returns the verified census of the section that holds an address.
+func (c *Client) census(ctx context.Context, a address.Address) (census *chain.Census, err error) {
+	head, err := c.Section(ctx, a)
+	if err != nil {
+		return nil, err
+	}
+	request := call.Prove{Address: a}
+	c.Verifier(func(v *chain.Verifier) { request.Known = v.Known(head.Prefix) })
+	err = c.section.retry(ctx, func(m *member) error {
+		proved, err := c.trust.page(ctx, m, request)
+		if census = proved.Census; err == nil && (census == nil || census.Hash(c.network) != head.Census) {
+			return errors.New("it gave no census of the newest key")
+		}
+		return err
+	})
+	return census, err
+}
+
+// Diagnose looks for the reason why a message to an address is late. It returns an error that says how many
+// members are up if the sender's or the recipient's section is short of a quorum, and otherwise nil. It takes a few seconds at most.
+func (c *Client) Diagnose(ctx context.Context, to address.Address) error {
+	ctx, cancel := context.WithTimeout(ctx, 3*countTime)
+	defer cancel()
+	for i, a := range []address.Address{c.Identity().Address(), to} {
+		if count, err := c.Headcount(ctx, a); err == nil && count.Short() {
+			return fmt.Errorf("the %s section has no quorum: %v", []string{"sender's", "recipient's"}[i], count)
+		}
+	}
+	return nil
+}

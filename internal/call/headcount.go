@@ -1,0 +1,26 @@
+package call
+
+import "fmt"
+
+// Headcount says how many of a section's members answer, and how many it needs in order to sign.
+type Headcount struct {
+	Up      int `json:"up"`
+	Members int `json:"members"`
+	Needed  int `json:"needed"`
+}
+
+// Short reports whether members are down, and too many for a quorum.
+func (h Headcount) Short() bool { return h.Up < h.Members && h.Up < h.Needed }
+
+func (h Headcount) String() string {
+	return fmt.Sprintf("%d of %d up, %d needed", h.Up, h.Members, h.Needed)
+}
+
+// Headcount counts the node's section, as the node sees it.
+func (s *Status) Headcount() Headcount {
+	roster := s.Key.Roster
+	return Headcount{Up: len(roster) - s.Down, Members: len(roster), Needed: roster.Quorum()}
+}
+
+// Ready reports whether the node has its place, has caught up, and hears a quorum of its section.
+func (s *Status) Ready() bool { return s.Stage.Ready() && !s.Headcount().Short() }

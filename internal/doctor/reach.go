@@ -1,0 +1,147 @@
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/api"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/transport"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// caller dials a running node and its section, as a stranger would.
+type caller struct {
+	stranger *transport.Identity
+	web      *http.Transport
+	status   call.Status
+	// outside says that this is not the node's own machine. Many routers cannot be dialled
+	// from inside, so there a failure to reach an admitted node is only a warning.
+	outside bool
+}
+
+func newCaller(network *chain.Network) (*caller, error) {
+	stranger, err := transport.NewIdentity(network.ID, quorum.GenerateSecret())
+	return &caller{stranger: stranger, web: api.NewTransport()}, err
+}
+
+// ExamineFromOutside checks from another machine that the node with its API at url
+// answers where its section lists it. It fails only if no node answers at url.
+func ExamineFromOutside(ctx context.Context, network *chain.Network, url string) ([]Finding, error) {
+	c, err := newCaller(network)
+	if err != nil {
+		return nil, err
+	}
+	defer c.web.CloseIdleConnections()
+	c.outside = true
+	if err := c.ask(ctx, url); err != nil {
+		return nil, err
+	}
+	return runAll(ctx, c.inbound, c.api, c.section), nil
+}
+
+func (c *caller) ask(ctx context.Context, url string) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	c.status, err = api.NewRemote(c.web, url).Status(ctx)
+	return err
+}
+
+// listed returns the contact that others use: the one in the census, or until there is one, the node's own.
+func (c *caller) listed() (contact chain.Contact, admitted bool) {
+	if node, ok := c.status.Census.Find(c.status.Node.Key); ok {
+		return node.Contact, true
+	}
+	return c.status.Node.Contact, false
+}
+
+func (c *caller) unreachable(check, address string, err error, hint string) Finding {
+	detail := fmt.Sprintf("its section lists it at %s, but from here: %v", address, err)
+	if c.outside {
+		return Finding{check, Failed, detail, hint}
+	}
+	return Finding{check, Warning, detail, "a router may only be refusing calls from inside, so run `lanternet doctor --node URL` on a machine outside; if that fails, " + hint}
+}
+
+func (c *caller) inbound(ctx context.Context) Finding {
+	contact, admitted := c.listed()
+	endpoint := contact.Endpoint
+	host, port, _ := net.SplitHostPort(endpoint)
+	hint := fmt.Sprintf("open or forward TCP port %s, and set --endpoint to the machine's public address", port)
+	err := c.stranger.Check(ctx, contact)
+	ip, own := net.ParseIP(host), c.status.Node.Endpoint
+	switch {
+	case err != nil && own != endpoint:
+		return Finding{"inbound", Failed, fmt.Sprintf("the node calls itself %s, but its section lists it at %s: %v", own, endpoint, err), movedHint}
+	case own != endpoint:
+		return Finding{"inbound", Warning, fmt.Sprintf("the node answers at %s, where its section lists it, but calls itself %s", endpoint, own), movedHint}
+	case err != nil && admitted:
+		return c.unreachable("inbound", endpoint, err, hint)
+	case err != nil:
+		return Finding{"inbound", Failed, fmt.Sprintf("the node does not answer at %s: %v", endpoint, err), hint}
+	case admitted:
+		return Finding{"inbound", OK, fmt.Sprintf("the node answers at %s, where its section lists it", endpoint), ""}
+	case ip.IsPrivate() || ip.IsLoopback():
+		return Finding{"inbound", Warning, fmt.Sprintf("it is not admitted yet, and %s is a private address", endpoint), hint}
+	}
+	return Finding{"inbound", Warning, fmt.Sprintf("the node answers at %s from here, but no section has admitted it yet", endpoint), hint}
+}
+
+const movedHint = "if this lasts, give the node the listed address again, or have it leave (SIGTERM) and join afresh"
+
+func (c *caller) api(ctx context.Context) Finding {
+	contact, _ := c.listed()
+	if contact.API == "" {
+		return Finding{"api", Warning, "its section lists no API for it, so it serves no applications", ""}
+	}
+	status, err := api.NewRemote(c.web, contact.API).Status(ctx)
+	switch {
+	case err != nil:
+		return c.unreachable("api", contact.API, err, "open or forward that port: applications talk to their own section's members")
+	case status.Node.Key != contact.Key:
+		return Finding{"api", Failed, "another node answers at " + contact.API + ", where its section lists it", movedHint}
+	}
+	return Finding{"api", OK, "the node answers at " + contact.API + ", where its section lists it", ""}
+}
+
+// section gives the node's own count of its section, and dials each other member where the census lists it.
+func (c *caller) section(ctx context.Context) Finding {
+	if _, admitted := c.listed(); !admitted {
+		return Finding{"section", Warning, "not checked, as no section has admitted the node yet", ""}
+	}
+	members := c.status.Census.Members
+	silent := make([]string, len(members))
+	var group sync.WaitGroup
+	for i, member := range members {
+		group.Go(func() {
+			if member.Key != c.status.Node.Key && c.stranger.Check(ctx, member.Contact) != nil {
+				silent[i] = member.Endpoint
+			}
+		})
+	}
+	group.Wait()
+	silent = slices.DeleteFunc(silent, func(endpoint string) bool { return endpoint == "" })
+
+	// A member that has moved may still dial out, and so be up for the node and yet not answer here.
+	count := c.status.Headcount()
+	count.Up = min(count.Up, count.Members-len(silent))
+	detail := count.String()
+	if len(silent) > 0 {
+		detail += "; no answer at " + strings.Join(silent, ", ")
+	}
+	switch {
+	case count.Short():
+		return Finding{"section", Failed, detail, "unless this machine is cut off, the section takes nothing new until enough members are back at those addresses"}
+	case count.Up < count.Members:
+		return Finding{"section", Warning, detail, ""}
+	case !c.status.Stage.Ready():
+		return Finding{"section", Warning, fmt.Sprintf("%s, but the node is not ready: %s", detail, c.status.Stage), "see `lanternet status`"}
+	}
+	return Finding{"section", OK, detail, ""}
+}
