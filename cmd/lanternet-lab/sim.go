@@ -51,7 +51,7 @@ func simCommand() *cobra.Command {
 			var total campaign
 			for result := range sim.Campaign(cmd.Context(), seed, last, max(parallel, 1), draw) {
 				total.add(result)
-				if !asJSON && (result.Violation != nil || result.Redrawn != nil || seed == last) {
+				if !asJSON && (!result.Passed() || result.Redrawn != nil || seed == last) {
 					printRun(cmd.OutOrStdout(), result)
 				}
 				if first && len(total.Failed) > 0 {
@@ -79,6 +79,8 @@ func simCommand() *cobra.Command {
 type campaign struct {
 	Passed int
 	Failed []sim.Result
+	// Raised are the seeds in which no check failed, but only because nodes that had crashed for good were brought back.
+	Raised []uint64
 	// Redrawn are the seeds whose faults outran the assumptions, and which were run again with fewer.
 	Redrawn []uint64
 	sim.Figures
@@ -89,9 +91,12 @@ func (c *campaign) add(result sim.Result) {
 	if result.Redrawn != nil {
 		c.Redrawn = append(c.Redrawn, result.Seed)
 	}
-	if result.Violation == nil {
+	switch {
+	case result.Passed():
 		c.Passed++
-	} else {
+	case result.Violation == nil:
+		c.Raised = append(c.Raised, result.Seed)
+	default:
 		c.Failed = append(c.Failed, result)
 	}
 }
@@ -100,6 +105,8 @@ func printRun(out io.Writer, result sim.Result) {
 	verdict := fmt.Sprintf("passed, trace %016x", result.Trace)
 	if result.Violation != nil {
 		verdict = result.Violation.Error()
+	} else if !result.Passed() {
+		verdict = "needed dead nodes raised: " + strings.Join(result.Raised, "; ")
 	}
 	fmt.Fprintf(out, "seed %d: %s\n    %s\n", result.Seed, verdict, result.Mix)
 	for _, reason := range result.Redrawn {
@@ -113,7 +120,7 @@ func (c *campaign) report(out io.Writer, asJSON bool) error {
 			return err
 		}
 	} else {
-		fmt.Fprintf(out, "%d passed, %d failed, %d were drawn again\n", c.Passed, len(c.Failed), len(c.Redrawn))
+		fmt.Fprintf(out, "%d passed, %d failed, %d needed dead nodes raised; %d were drawn again\n", c.Passed, len(c.Failed), len(c.Raised), len(c.Redrawn))
 		fmt.Fprintf(out, "%v simulated: %d messages, %d frames, %d handovers, %d splits, %d merges\nfaults: %v\n",
 			c.Simulated.Round(time.Second), c.Messages, c.Frames, c.Handovers, c.Splits, c.Merges, c.Faults)
 		for _, what := range slices.Sorted(maps.Keys(c.Attacks)) {

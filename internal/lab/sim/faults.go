@@ -58,22 +58,25 @@ func (n *Node) Crash() {
 	n.gone = true
 }
 
-// Outage is a fault that ends. While there is one, delivery may take any time.
+// Outage is a fault that ends. It gives more time to the messages that meet it.
 type Outage struct {
-	w    *World
-	undo func()
+	w     *World
+	nodes []*Node
+	undo  func()
 }
 
-func (w *World) outage(undo func()) *Outage {
-	o := &Outage{w, undo}
+func (w *World) outage(nodes []*Node, undo func()) *Outage {
+	o := &Outage{w, nodes, undo}
 	w.outages = append(w.outages, o)
+	w.disturb(nodes)
 	return o
 }
 
 // Heal ends the outage, if it has not ended.
 func (o *Outage) Heal() {
 	if i := slices.Index(o.w.outages, o); i >= 0 {
-		o.w.outages, o.w.calm = slices.Delete(o.w.outages, i, i+1), o.w.now
+		o.w.outages = slices.Delete(o.w.outages, i, i+1)
+		o.w.disturb(o.nodes)
 		o.undo()
 	}
 }
@@ -85,7 +88,7 @@ func (w *World) stopAll(nodes []*Node, dark bool) *Outage {
 	for _, n := range nodes {
 		n.stop(dark)
 	}
-	return w.outage(func() {
+	return w.outage(nodes, func() {
 		for _, n := range nodes {
 			n.restart()
 		}
@@ -118,7 +121,7 @@ func (w *World) Pause(nodes ...*Node) *Outage {
 			n.paused = true
 		}
 	}
-	return w.outage(func() {
+	return w.outage(nodes, func() {
 		for _, n := range nodes {
 			if n.Up() && n.paused {
 				n.paused = false
@@ -147,7 +150,7 @@ func (w *World) cut(nodes []*Node, mute, deaf bool) *Outage {
 		c.inside[n] = true
 	}
 	w.cuts = append(w.cuts, c)
-	return w.outage(func() {
+	return w.outage(nodes, func() {
 		w.log.Info("sim: heal", "nodes", nodes)
 		w.cuts = slices.DeleteFunc(w.cuts, func(other *cut) bool { return other == c })
 	})
@@ -157,9 +160,9 @@ func (w *World) cut(nodes []*Node, mute, deaf bool) *Outage {
 func (w *World) Storm(weather Weather) *Outage {
 	w.note("bad weather", "weather", weather)
 	w.weather = weather
-	return w.outage(func() {
+	return w.outage(nil, func() {
 		w.log.Info("sim: fair weather")
-		w.weather = Weather{}
+		w.weather, w.stormy = Weather{}, w.now
 	})
 }
 
@@ -167,7 +170,7 @@ func (w *World) Storm(weather Weather) *Outage {
 func (n *Node) SlowDisk(by time.Duration) *Outage {
 	n.w.note("slow disk", "node", n, "by", by)
 	n.drag += by
-	return n.w.outage(func() { n.drag -= by })
+	return n.w.outage([]*Node{n}, func() { n.drag -= by })
 }
 
 // AtWrite calls fail in a later turn of the node's that writes, after letting so many pass.

@@ -30,6 +30,8 @@ type entry struct {
 	parents []*entry
 	seen    time.Duration
 	active  bool // it is known to have taken over from them
+	// troubled is the last moment of an outage that the messages through its section meet.
+	troubled time.Duration
 }
 
 func (l *ledger) open(w *World) {
@@ -197,6 +199,9 @@ func (l *ledger) promote(e *entry) {
 		if head.Prefix.Overlaps(e.Prefix) {
 			w.fail(Shape, "keys %v and %v own the same addresses", head.Ref, e.Ref)
 		}
+	}
+	for _, parent := range e.parents {
+		e.troubled = max(e.troubled, parent.troubled)
 	}
 	l.heads = append(l.heads, e)
 	slices.SortFunc(l.heads, func(a, b *entry) int { return a.Prefix.Compare(b.Prefix) })

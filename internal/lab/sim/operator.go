@@ -12,7 +12,7 @@ import (
 )
 
 // attend does what is left to people when faults have gone further than the
-// network is meant to heal by itself. The deadline of P4 starts again afterwards.
+// network is meant to heal by itself.
 func (w *World) attend() {
 	w.recall()
 	for end := w.now + restLimit; !w.failed(); w.Run(5 * time.Second) {
@@ -21,14 +21,14 @@ func (w *World) attend() {
 				w.fail(Liveness, "%s, though nothing was wrong", l.what)
 			}
 		}
-		problem := w.excused()
+		excused := w.excused()
 		switch {
-		case problem == "":
+		case len(excused) == 0:
 			return
 		case w.now > end:
-			w.fail(Liveness, "%s, and checkpoints do not help", problem)
+			w.fail(Liveness, "%s, and checkpoints do not help", excused[0].what)
 		}
-		w.note("revival", "because", problem)
+		w.note("revival", "because", excused[0].what)
 		w.Revive()
 		w.recall()
 		w.calm, w.healed = w.now, w.now
@@ -37,6 +37,7 @@ func (w *World) attend() {
 
 // recall brings crashed nodes back where a section would otherwise stop for
 // good. Faults are drawn to avoid that, but rosters change after the draw.
+// The run is checked to its end, but does not count as a pass: nobody could do this to a real network.
 func (w *World) recall() {
 	for e := w.stalled(); e != nil && !w.failed(); e = w.stalled() {
 		recalled := false
@@ -47,7 +48,10 @@ func (w *World) recall() {
 				n.Start()
 			}
 		}
-		if w.calm, w.healed = w.now, w.now; !recalled {
+		w.calm, w.healed = w.now, w.now
+		if recalled {
+			w.raised = append(w.raised, fmt.Sprintf("at %.3fs, key %v had no quorum without them", w.now.Seconds(), e.Ref))
+		} else {
 			w.blame(e)
 		}
 	}
@@ -64,15 +68,16 @@ func (w *World) blame(e *entry) {
 
 // lapse is trust that has run out, and that only an operator's checkpoint is sure to restore.
 type lapse struct {
-	what   string
-	expiry time.Time
+	what    string
+	section address.Prefix // whose key it is
+	expiry  time.Time
 }
 
 // lapses finds what has outlasted a key's lifetime: a section's silence or isolation, or an anchor's absence.
 func (w *World) lapses() (found []lapse) {
 	note := func(key *chain.Key, format string, args ...any) {
 		if !key.Live(w.Network, w.Now()) {
-			found = append(found, lapse{fmt.Sprintf(format, args...), key.Expiry(w.Network)})
+			found = append(found, lapse{fmt.Sprintf(format, args...), key.Prefix, key.Expiry(w.Network)})
 		}
 	}
 	for _, head := range w.ledger.heads {
@@ -121,18 +126,13 @@ func (w *World) knownNextDoor(section *entry) (newest *chain.Key) {
 	return newest
 }
 
-// excused returns a lapse that the network need not mend by itself: one that came before the
+// excused returns the lapses that the network need not mend by itself: those that came before the
 // end of an outage too long to heal unaided, or within the time that P4 allows for healing.
-func (w *World) excused() (what string) {
+func (w *World) excused() []lapse {
 	if w.outlasted.IsZero() {
-		return ""
+		return nil
 	}
-	for _, l := range w.lapses() {
-		if !l.expiry.After(w.outlasted.Add(Deadline)) {
-			return l.what
-		}
-	}
-	return ""
+	return slices.DeleteFunc(w.lapses(), func(l lapse) bool { return l.expiry.After(w.outlasted.Add(Deadline)) })
 }
 
 // Revive does what `lanternet checkpoint` does, with the keys of all anchors, and returns how many it signed.

@@ -31,6 +31,8 @@ type letter struct {
 	synced [2]big.Int
 	// attested is the first key that an application saw attest it in each box.
 	attested [2]*entry
+	// delivered is set once a quorum has been seen to have had it safe in the inbox.
+	delivered bool
 }
 
 // post keeps the record of all messages.
@@ -88,16 +90,34 @@ func (p *post) written(n *Node, writes []write) {
 }
 
 // checkWrite checks that an honest node stores no forgery, and trims nothing from
-// an outbox that no inbox has. A trimmed message leaves its hash behind.
+// an outbox that is not delivered. A trimmed message leaves its hash behind.
 func (p *post) checkWrite(n *Node, write *write) {
 	if bytes.Contains(write.value, []byte(attack.Stain)) {
 		p.w.fail(Genuine, "%v stored a forged message", n)
 	}
 	for l := range p.in(write.old) {
-		if bytes.Equal(write.value, l.position.Hash[:]) && l.keys[mail.Inbox] == nil {
-			p.w.fail(Timely, "%v trimmed message %d of %v, which has reached no inbox", n, l.Number(), l.stream)
+		if bytes.Equal(write.value, l.position.Hash[:]) && !p.delivered(l) {
+			p.w.fail(Timely, "%v trimmed message %d of %v, which no quorum has synced to its inbox", n, l.Number(), l.stream)
 		}
 	}
+}
+
+// delivered reports whether a letter's recipient has acknowledged it, or a quorum under some key
+// of that section has had it safe. Liars count, as they do in a receipt, but are too few by themselves.
+func (p *post) delivered(l *letter) bool {
+	w := p.w
+	if l.delivered || l.Number() <= l.stream.acked {
+		return true
+	}
+	safe := func(n *Node) bool { return n.hostile || l.synced[mail.Inbox].Bit(n.index) == 1 }
+	keys := []*entry{w.ledger.keys[w.Section(l.Stream.Recipient).Ref.ID]}
+	for i := 0; i < len(keys) && !l.delivered; i++ {
+		if key := keys[i]; key.Prefix.Contains(l.Stream.Recipient) {
+			l.delivered = 3*w.count(key.Key, safe) > 2*len(key.Roster)
+			keys = append(keys, key.parents...)
+		}
+	}
+	return l.delivered
 }
 
 func (p *post) synced(n *Node, turns [][]write) {
@@ -150,8 +170,10 @@ func (w *World) checkAttestation(a *mail.Attestation, letters []*letter) {
 // lacks reports whether a letter is still needed in a box, and a node has never had it safe there.
 // A member that came later may rightly hold only the head of a stream that was trimmed.
 func (l *letter) lacks(n *Node, box mail.Box) bool {
-	trimmed := box == mail.Outbox && l.keys[mail.Inbox] != nil || l.Number() <= l.stream.acked
-	return !trimmed && l.synced[box].Bit(n.index) == 0
+	if l.synced[box].Bit(n.index) == 1 || l.Number() <= l.stream.acked {
+		return false
+	}
+	return box == mail.Inbox || !n.w.post.delivered(l)
 }
 
 // checkInheritance checks that a member that signs under a key has all that was

@@ -84,10 +84,14 @@ type Result struct {
 	Seed      uint64
 	Mix       string     // what Random drew
 	Redrawn   []string   // how earlier draws outran the assumptions
-	Violation *Violation // nil if the run passed
+	Violation *Violation // nil if no check failed
+	Raised    []string   // why nodes that had crashed for good had to be brought back
 	Trace     uint64     // a hash of every frame and its time
 	Figures
 }
+
+// Passed reports whether the network kept its promises without any help that a real one would lack.
+func (r *Result) Passed() bool { return r.Violation == nil && len(r.Raised) == 0 }
 
 // Result returns the outcome so far.
 func (w *World) Result() Result {
@@ -96,5 +100,5 @@ func (w *World) Result() Result {
 	for _, l := range w.lanes {
 		trace = fold(trace, l.trace)
 	}
-	return Result{Seed: w.setup.Seed, Violation: w.violation, Trace: trace, Figures: w.figures}
+	return Result{Seed: w.setup.Seed, Violation: w.violation, Raised: w.raised, Trace: trace, Figures: w.figures}
 }

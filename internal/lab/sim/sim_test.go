@@ -12,6 +12,9 @@ func check(t testing.TB, result sim.Result) {
 	if result.Violation != nil {
 		t.Fatalf("seed %d (%s): %v", result.Seed, result.Mix, result.Violation)
 	}
+	if !result.Passed() {
+		t.Fatalf("seed %d (%s) needed dead nodes raised: %v", result.Seed, result.Mix, result.Raised)
+	}
 }
 
 func TestTheSameSeedGivesTheSameRun(t *testing.T) {

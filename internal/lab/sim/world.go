@@ -109,10 +109,7 @@ type World struct {
 	cuts    []*cut
 	outages []*Outage
 	healed  time.Duration // when the last outage ended, or the operator last stepped in
-	calm    time.Duration // since when the promise of delivery has held
-	whole   time.Duration // when the audit last found that no fault had been in force for a lull
-	// outlasted is the last moment of an outage that was too long to heal by itself, or zero.
-	outlasted time.Time
+	troubles
 
 	ledger    ledger
 	post      post
@@ -122,6 +119,7 @@ type World struct {
 
 	traffic   *traffic // nil unless frames are counted by kind
 	violation *Violation
+	raised    []string
 }
 
 // New builds a network and starts its nodes.
@@ -132,7 +130,7 @@ func New(setup Setup) *World {
 	}
 	w.lane, w.speaking = lane{w: w, dice: newDice(setup.Seed, 0)}, &w.lane
 	w.log = w.logger("")
-	w.post.w = w
+	w.post.w, w.adrift = w, map[*Stream]time.Duration{}
 	defer w.catchPanic()
 	var scheme quorum.Scheme = stamps{}
 	if setup.Ed25519 {
