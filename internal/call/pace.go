@@ -9,3 +9,9 @@ type Pace struct {
 	// Reach is its round trip to nearly all of its section. It is zero unless the node lingers and has coordinated.
 	Reach time.Duration
 }
+
+// Ping makes a round trip that costs the node no turn, since its driver answers. The event is Pace.
+type Ping struct{}
+
+func (Ping) request() {}
+func (Pace) event()   {}

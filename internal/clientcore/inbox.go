@@ -1,0 +1,219 @@
+package clientcore
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// cursor is how far an identity has come in one incoming stream. Only acked outlives the machine.
+type cursor struct {
+	yielded, acked mail.Position
+	untold         bool // the section is yet to be told of acked
+	reminded       bool // a member had not heard of acked, so the others may not have either
+}
+
+// inbox decides which letters are genuine and next, and looks after acknowledgements.
+type inbox struct {
+	m        *Machine
+	identity *Identity
+	cursors  map[mail.Stream]cursor
+	scope    scope         // of the telling
+	untold   []mail.Stream // whose cursors say so
+	telling  bool
+}
+
+func (m *Machine) inboxOf(id *Identity) *inbox {
+	if id.inbox == nil {
+		id.inbox = &inbox{m: m, identity: id, cursors: map[mail.Stream]cursor{}}
+	}
+	return id.inbox
+}
+
+// Telling reports whether the section is yet to be told of some acknowledgement. If so, Acknowledged will follow.
+func (id *Identity) Telling() bool { return id.inbox != nil && id.inbox.telling }
+
+func (in *inbox) restore(r Record) error {
+	var stream mail.Stream
+	var acked mail.Position
+	err := errors.Join(wire.Decode(r.Key[1:], &stream), wire.Decode(r.Value, &acked))
+	in.cursors[stream] = cursor{yielded: acked, acked: acked}
+	return err
+}
+
+// seen says how far some streams have been yielded. What it leaves out is served again, and skipped.
+func (in *inbox) seen(streams []mail.Stream) (seen call.Seen) {
+	for _, stream := range streams {
+		if at := in.cursors[stream]; !at.reminded && len(seen) < call.MaxSeen {
+			seen = append(seen, call.Cursor{Sender: stream.Sender, Nonce: stream.Nonce, Number: at.yielded.Number})
+		}
+	}
+	return seen
+}
+
+// advance moves the cursor to a verified letter, unless another member's copy came first.
+func (in *inbox) advance(letter *Signed) bool {
+	at := in.cursors[letter.Message.Stream]
+	if letter.Position.Number <= at.yielded.Number {
+		return false
+	}
+	at.yielded = letter.Position
+	in.cursors[letter.Message.Stream] = at
+	return true
+}
+
+var errSkipped = errors.New("the node skipped mail that was never acknowledged")
+
+func invalidRun(problem string) error {
+	return fmt.Errorf("%w: a run of mail %s", chain.ErrInvalid, problem)
+}
+
+// openRun returns the letters of a run that come after a position, if their sender signed them and they lead to the
+// run's attestation. They must follow that position, or else mail that the recipient itself acknowledged elsewhere.
+func openRun(n *chain.Network, recipient address.Address, run *call.Run, position mail.Position) ([]Signed, error) {
+	a, messages := &run.Attestation, run.Messages
+	if a.Stream.Recipient != recipient {
+		return nil, invalidRun("is for someone else")
+	}
+	for len(messages) > 0 && messages[0].Number() <= position.Number {
+		messages = messages[1:]
+	}
+	if len(messages) == 0 {
+		return nil, nil
+	}
+	if start := messages[0].After; start.Number > position.Number {
+		if !excuses(n, run.Ack, a.Stream, start) {
+			return nil, errSkipped
+		}
+		position = start
+	}
+	letters := make([]Signed, len(messages))
+	for i, m := range messages {
+		if m.Stream != a.Stream || m.After != position {
+			return nil, invalidRun("is out of order")
+		}
+		var err error
+		position, err = m.Check(n)
+		if err != nil {
+			return nil, invalidRun("has a message that its sender did not sign")
+		}
+		letters[i] = Signed{m, position}
+	}
+	for _, digest := range run.Later {
+		position = position.Next(n, a.Stream, digest)
+	}
+	if position != a.Position {
+		return nil, invalidRun("does not lead to its attestation")
+	}
+	return letters, nil
+}
+
+// excuses reports whether an acknowledgement lets a run start after a position.
+func excuses(n *chain.Network, ack *mail.Ack, stream mail.Stream, start mail.Position) bool {
+	if ack == nil {
+		return false
+	}
+	return ack.Stream == stream && ack.Position.Number >= start.Number && ack.Check(n) == nil
+}
+
+// certified is all that the verdict on an attestation depends on, once its certificate is good.
+type certified struct {
+	digest quorum.Hash
+	key    chain.Ref
+	box    mail.Box
+	owner  address.Address
+}
+
+// genuine verifies an attestation, unless one of the same round is among those checked.
+func (in *inbox) genuine(sc *scope, from *member, a *mail.Attestation, checked map[certified]bool, then func(error)) {
+	m := in.m
+	round := certified{a.Digest(m.network), a.Key, a.Box, a.Stream.Owner(a.Box)}
+	if checked[round] {
+		m.soon(waiter{scope: sc, then: then})
+		return
+	}
+	m.trust.keyOf(sc, from, a, &chain.Proof{}, new(Cost), func(_ chain.Trusted, err error) {
+		if err == nil {
+			err = a.VerifyGenuine(m.network, m.trust.verifier, m.now)
+		}
+		checked[round] = err == nil
+		m.soon(waiter{sc, then, err})
+	})
+}
+
+// remind repeats the acknowledgements that a member has evidently not seen.
+// If that fails, the same mail will prompt it again.
+func (in *inbox) remind(sc *scope, to *member, runs []call.Run, then func()) {
+	var acks []mail.Ack
+	for i := range runs {
+		stream, messages := runs[i].Attestation.Stream, runs[i].Messages
+		at := in.cursors[stream]
+		if len(messages) > 0 && messages[0].After.Number < at.acked.Number {
+			acks = append(acks, mail.NewAck(in.m.network, in.identity.Secret, stream, at.acked))
+			at.reminded = true
+			in.cursors[stream] = at
+		}
+	}
+	if len(acks) == 0 {
+		then()
+		return
+	}
+	in.acknowledge(sc, to, acks, func(error) { then() })
+}
+
+func (in *inbox) acknowledge(sc *scope, to *member, acks []mail.Ack, then func(error)) {
+	const perAck = time.Millisecond
+	limit := readPatience + in.m.section.accepting.patience(0) + time.Duration(len(acks))*perAck
+	ask(in.m, sc, to, call.Acknowledge{Acks: acks}, limit, func(_ call.Done, err error) {
+		if errors.Is(err, errTimeout) {
+			err = errMute
+		}
+		then(err)
+	})
+}
+
+func (in *inbox) ack(stream mail.Stream, position mail.Position) {
+	at := in.cursors[stream]
+	if position.Number <= at.acked.Number || position.Number > at.yielded.Number {
+		return
+	}
+	if !at.untold {
+		in.untold = append(in.untold, stream)
+	}
+	at.acked, at.untold = position, true
+	in.cursors[stream] = at
+	in.m.save(in.identity, kv.Key(tableCursor, wire.Encode(&stream)), wire.Encode(&position))
+	if !in.telling {
+		in.telling = true
+		in.m.soon(waiter{scope: &in.scope, then: in.tell})
+	}
+}
+
+// tell hands acknowledgements to the section, one call at a time, so that they gather while it is busy.
+// It goes on from the outcome of each call.
+func (in *inbox) tell(failure error) {
+	if failure != nil {
+		return // the same acknowledgements are being tried on another member
+	}
+	if len(in.untold) == 0 {
+		in.telling = false
+		in.m.report(Acknowledged{in.identity})
+		return
+	}
+	acks := make([]mail.Ack, len(in.untold))
+	for i, stream := range in.untold {
+		at := in.cursors[stream]
+		acks[i], at.untold = mail.NewAck(in.m.network, in.identity.Secret, stream, at.acked), false
+		in.cursors[stream] = at
+	}
+	in.untold = nil
+	in.m.section.retry(&in.scope, func(to *member, done func(error)) { in.acknowledge(&in.scope, to, acks, done) }, in.tell)
+}

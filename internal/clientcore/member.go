@@ -1,0 +1,119 @@
+package clientcore
+
+import (
+	"errors"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/wire"
+)
+
+// errMute is the fault of a node that does not do its part in time.
+var errMute = errors.New("the node did not answer in time")
+
+// How long a member is passed over after a first fault, by what it costs to try it again.
+const (
+	benchFailed = 5 * time.Second
+	benchMute   = time.Minute
+	benchLiar   = time.Hour
+	// strikeCost is the distance that each fault adds, until the member serves well again.
+	strikeCost = 20 * time.Millisecond
+	// After forgetAfter, a member that was only slow or busy ranks as before, or an overload would scatter the clients for good.
+	forgetAfter = 15 * time.Second
+	// unmeasured is the distance of a member that has not answered a ping.
+	unmeasured = 10 * time.Second
+)
+
+// member is a node, and what the client has seen of it.
+type member struct {
+	chain.Contact
+
+	roundTrip time.Duration // the shortest seen
+	pace      call.Pace     // as it last said
+	heard     time.Time
+	probed    bool
+	strikes   int
+	faulted   time.Time
+	bench     time.Duration // the gravest of its faults since it was last benched
+}
+
+func newMember(contact chain.Contact) *member {
+	return &member{Contact: contact, roundTrip: unmeasured}
+}
+
+// fault benches m for twice as long as last time. Calls that fail together count once.
+func (m *member) fault(now time.Time, err error) {
+	bench := benchFailed
+	switch {
+	case errors.Is(err, errMute):
+		bench = benchMute
+	case errors.Is(err, wire.ErrMalformed), errors.Is(err, chain.ErrInvalid) && !errors.Is(err, chain.ErrRetired):
+		bench = benchLiar
+	}
+	if !m.benched(now) {
+		m.strikes, m.bench = m.strikes+1, 0
+	}
+	m.faulted, m.bench = now, max(m.bench, bench)
+}
+
+func (m *member) benched(now time.Time) bool {
+	return now.Sub(m.faulted) < m.bench<<min(max(m.strikes-1, 0), 5)
+}
+
+// excuse shortens the bench of a member that has not lied.
+func (m *member) excuse(bench time.Duration) {
+	if m.bench < benchLiar {
+		m.bench = min(m.bench, bench)
+	}
+}
+
+// rank is lower for a better member. The benched come last, and take turns.
+// All near members rank alike, so that the clients of one region go to the same
+// one, the first in seat order, and their messages share its rounds.
+func (m *member) rank(now time.Time) time.Duration {
+	const last = 1000 * time.Hour
+	if m.benched(now) {
+		return last - now.Sub(m.faulted)
+	}
+	if m.bench <= benchFailed && now.Sub(m.faulted) > forgetAfter {
+		return max(m.roundTrip, near)
+	}
+	return max(m.roundTrip, near) + time.Duration(m.strikes)*strikeCost
+}
+
+// estimate tracks how long the section takes to accept, as TCP tracks a round trip.
+type estimate struct{ mean, deviation time.Duration }
+
+const (
+	firstOverdue = 450 * time.Millisecond
+	leastOverdue = 300 * time.Millisecond
+	// inquiryTime is how long other members have to say whether they have heard of an overdue message.
+	inquiryTime = 600 * time.Millisecond
+	// readPatience is how long the members that a mailbox is drained from may all be quiet.
+	readPatience = time.Second
+	mostPatience = 5 * time.Second
+)
+
+func (e *estimate) add(sample time.Duration) {
+	if sample = min(sample, mostPatience); e.mean == 0 {
+		e.mean, e.deviation = sample, sample/4
+	}
+	e.deviation += ((sample - e.mean).Abs() - e.deviation) / 8
+	e.mean += (sample - e.mean) / 8
+}
+
+// overdue is when an acceptance counts as late.
+func (e *estimate) overdue() time.Duration {
+	if e.mean == 0 {
+		return firstOverdue
+	}
+	return max(leastOverdue, 2*e.mean, e.mean+4*e.deviation)
+}
+
+// patience is how long to wait for one member. It grows with each failure in a
+// row, which makes it likelier that the whole section is slow.
+func (e *estimate) patience(failures int) time.Duration {
+	wait := e.overdue() + inquiryTime
+	return min(wait+wait*time.Duration(failures)/4, mostPatience)
+}

@@ -1,0 +1,250 @@
+package clientcore
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/timer"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// reader merges what several members serve into one sequence of letters. Subscriptions queue
+// their news, and the reader takes it in only while the application is waiting for a letter.
+// So the time that the application takes is not held against a member.
+type reader struct {
+	*inbox
+	task   *Task
+	policy readPolicy
+	wanted bool // the application waits for a letter
+	news   []*news
+	alarm  timer.Timer
+	rang   bool // the alarm has, and the policy is yet to be told
+}
+
+// readPolicy decides which members to read from.
+type readPolicy interface {
+	start()
+	hear(*news) // after its letters have been yielded
+	ring()      // the alarm
+}
+
+// news is one thing from a subscription.
+type news struct {
+	from    *subscription
+	kind    newsKind
+	stream  mail.Stream
+	last    uint64   // the number at which the run ends
+	letters []Signed // that are still to be yielded
+	// How many of them no other member had served, and the size of their payloads.
+	fresh, bytes int
+	err          error
+}
+
+type newsKind uint8
+
+const (
+	newsRun      newsKind = iota // a verified run of one stream
+	newsBatchEnd                 // all runs of a batch are through
+	newsCaughtUp
+	newsFailure // which ends the subscription
+)
+
+func (in *inbox) read(t *Task, drain bool) {
+	r := &reader{inbox: in, task: t}
+	t.reader, r.policy = r, &follower{reader: r}
+	if drain {
+		r.policy = newDrainer(r)
+	}
+	r.policy.start()
+}
+
+func (r *reader) next() {
+	r.wanted = true
+	r.work()
+}
+
+func (r *reader) setAlarm(after time.Duration) {
+	r.rang = false
+	r.m.set(&r.alarm, &r.task.scope, after, func() {
+		r.rang = true
+		r.work()
+	})
+}
+
+func (r *reader) stopAlarm() {
+	r.rang = false
+	r.m.timers.Stop(&r.alarm)
+}
+
+// work takes in news until a letter has been yielded, or there is no more.
+func (r *reader) work() {
+	for r.wanted && !r.task.scope.over() {
+		switch {
+		case len(r.news) > 0:
+			r.takeNews()
+		case r.rang:
+			r.rang = false
+			r.policy.ring()
+		default:
+			return
+		}
+	}
+}
+
+// takeNews yields the next letter of the first news, or else is done with that news.
+func (r *reader) takeNews() {
+	n, s := r.news[0], r.news[0].from
+	for len(n.letters) > 0 {
+		letter := n.letters[0]
+		n.letters = n.letters[1:]
+		if r.advance(&letter) {
+			n.fresh, n.bytes, r.wanted = n.fresh+1, n.bytes+len(letter.Message.Payload), false
+			r.task.trouble = nil
+			r.m.report(Arrived{r.task, letter})
+			return
+		}
+	}
+	r.news[0], r.news = nil, r.news[1:]
+	if s.scope.over() {
+		return
+	}
+	switch n.kind {
+	case newsBatchEnd:
+		r.m.resume(s.call)
+		return
+	case newsFailure:
+		r.drop(s, n.err)
+	case newsCaughtUp:
+		r.task.trouble, s.heard = nil, true
+		r.m.resume(s.call)
+	case newsRun:
+		r.task.trouble, s.heard, s.served[n.stream] = nil, true, n.last
+	}
+	r.policy.hear(n)
+}
+
+// drop hangs up on a member that is at fault.
+func (r *reader) drop(s *subscription, err error) {
+	r.m.end(&s.scope)
+	r.task.trouble = fmt.Errorf("%s: %w", s.member.API, err)
+	r.m.section.fault(s.member, err)
+}
+
+// subscription is one Read call.
+type subscription struct {
+	r      *reader
+	member *member
+	scope  scope
+	call   *exchange
+	heard  bool
+	opened map[mail.Stream]mail.Position // how far its runs have been verified
+	served map[mail.Stream]uint64        // and yielded
+}
+
+func (r *reader) subscribe(m *member, seen call.Seen) *subscription {
+	s := &subscription{
+		r: r, member: m, scope: scope{parent: &r.task.scope},
+		opened: map[mail.Stream]mail.Position{}, served: map[mail.Stream]uint64{},
+	}
+	request := call.Read{Pass: mail.NewPass(r.m.network, r.identity.Secret, m.Key, r.m.now), Seen: seen}
+	s.call = r.m.open(&s.scope, m, request, s.hear)
+	return s
+}
+
+func (s *subscription) tell(n *news) {
+	n.from = s
+	s.r.news = append(s.r.news, n)
+	s.r.work()
+}
+
+func (s *subscription) fail(err error) {
+	s.tell(&news{kind: newsFailure, err: s.r.m.judge(s.member, err)})
+}
+
+func (s *subscription) hear(event call.Event, err error) {
+	if err != nil {
+		s.fail(err)
+		return
+	}
+	switch e := event.(type) {
+	case call.Mail:
+		s.r.remind(&s.scope, s.member, e.Runs, func() { s.open(e.Runs) })
+	case call.CaughtUp:
+		s.tell(&news{kind: newsCaughtUp})
+	default:
+		s.fail(errUnexpected)
+	}
+}
+
+// batch is the runs of one Mail, on their way through the checks.
+type batch struct {
+	runs    []call.Run
+	letters [][]Signed // for each run up to the first bad one
+	flaw    error      // of that one
+	checked map[certified]bool
+}
+
+// open has the senders' signatures on a batch checked, and then its attestations.
+func (s *subscription) open(runs []call.Run) {
+	b := &batch{runs: runs, checked: map[certified]bool{}}
+	network, recipient := s.r.m.network, s.r.identity.address()
+	reached := map[mail.Stream]mail.Position{}
+	for i := range runs {
+		stream := runs[i].Attestation.Stream
+		reached[stream] = s.r.cursors[stream].yielded
+		if s.opened[stream].Number > reached[stream].Number {
+			reached[stream] = s.opened[stream]
+		}
+	}
+	verify := func() error {
+		for i := range runs {
+			stream := runs[i].Attestation.Stream
+			letters, err := openRun(network, recipient, &runs[i], reached[stream])
+			if err != nil {
+				return err
+			}
+			b.letters = append(b.letters, letters)
+			if len(letters) > 0 {
+				reached[stream] = letters[len(letters)-1].Position
+			}
+		}
+		return nil
+	}
+	s.r.m.check(&s.scope, verify, func(err error) {
+		b.flaw = err
+		s.pass(b)
+	})
+}
+
+// pass hands the reader the runs of a batch, each once its attestation is verified.
+func (s *subscription) pass(b *batch) {
+	for len(b.letters) > 0 && !s.scope.over() {
+		run, letters := &b.runs[0], b.letters[0]
+		b.runs, b.letters = b.runs[1:], b.letters[1:]
+		if len(run.Messages) == 0 {
+			continue
+		}
+		n := &news{kind: newsRun, stream: run.Attestation.Stream, last: run.Messages[len(run.Messages)-1].Number(), letters: letters}
+		if len(letters) > 0 {
+			s.r.genuine(&s.scope, s.member, &run.Attestation, b.checked, func(err error) {
+				if err != nil {
+					s.fail(err)
+					return
+				}
+				s.opened[n.stream] = letters[len(letters)-1].Position
+				s.tell(n)
+				s.pass(b)
+			})
+			return
+		}
+		if s.r.cursors[n.stream] != (cursor{}) {
+			s.tell(n)
+		}
+	}
+	if b.flaw != nil {
+		s.fail(b.flaw)
+		return
+	}
+	s.tell(&news{kind: newsBatchEnd})
+}

@@ -1,0 +1,93 @@
+package clientcore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/timer"
+)
+
+const (
+	// hedgeTime is how long one node has to prove the section before the next is asked too.
+	hedgeTime = 400 * time.Millisecond
+	// refreshGap spaces the refreshes that faults set off.
+	refreshGap = 500 * time.Millisecond
+)
+
+// ErrUnreachable says that no node led to the client's section.
+var ErrUnreachable = errors.New("no node answers with this identity's section")
+
+// race is a refresh: it learns the section's newest key and its census, from whichever node proves them first.
+type race struct {
+	s       *section
+	scope   scope
+	untried []*member
+	open    int
+	hedge   timer.Timer
+	failure error
+	waiters []waiter
+}
+
+// refresh starts a race, or joins the one that is under way.
+func (s *section) refresh(sc *scope, then func(error)) {
+	w := waiter{scope: sc, then: then}
+	if s.race != nil {
+		s.race.waiters = append(s.race.waiters, w)
+		return
+	}
+	s.race = &race{s: s, untried: s.sources(), failure: errors.New("the network file names no API"), waiters: []waiter{w}}
+	s.race.askNext()
+}
+
+// refreshSoon refreshes in the background, unless that was done just now.
+func (s *section) refreshSoon() {
+	if s.m.now.Sub(s.refreshed) > refreshGap {
+		s.refreshed = s.m.now
+		s.refresh(nil, func(error) {})
+	}
+}
+
+// sources lists whom to ask: the best members, then the seeds in case all members have gone, then the rest.
+func (s *section) sources() []*member {
+	ranked := s.byRank(s.members)
+	best := min(len(ranked), 3)
+	return slices.Concat(ranked[:best], s.byRank(s.seeds), ranked[best:])
+}
+
+func (r *race) askNext() {
+	if len(r.untried) == 0 {
+		if r.open == 0 {
+			r.finish(Mention(ErrUnreachable, r.failure))
+		}
+		return
+	}
+	m, from := r.s.m, r.untried[0]
+	r.untried, r.open = r.untried[1:], r.open+1
+	m.set(&r.hedge, &r.scope, hedgeTime, r.askNext)
+	m.trust.fetch(&r.scope, from, m.trust.home, new(Cost), func(err error) { r.fetched(from, err) })
+}
+
+func (r *race) fetched(from *member, err error) {
+	r.open--
+	switch {
+	case err != nil:
+		r.s.bench(from, err)
+		r.failure = fmt.Errorf("%s: %w", from.API, err)
+	case !r.s.current():
+		r.failure = fmt.Errorf("%s: it gave no census of the newest key", from.API)
+	default:
+		r.finish(nil)
+		return
+	}
+	r.askNext()
+}
+
+func (r *race) finish(err error) {
+	m := r.s.m
+	r.s.race = nil
+	m.timers.Stop(&r.hedge)
+	m.end(&r.scope)
+	m.release(r.waiters, err)
+}

@@ -1,0 +1,290 @@
+package clientcore
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/timer"
+	"github.com/lanternet/lanternet/internal/wire"
+)
+
+const (
+	// near is a round trip short enough to stop looking for a shorter one.
+	near = 25 * time.Millisecond
+	// A survey pings waveSize members at a time, and gives each wave time to connect and answer if near.
+	waveSize = 5
+	waveTime = 3 * near
+	pingTime = 3 * time.Second
+	// A stranger is pinged twice, since the first ping also pays for the connection.
+	firstPings = 2
+	// surveyTime is how long a first message waits for any member to answer.
+	surveyTime = time.Second
+	// upkeepEvery is well within the time for which either end keeps an idle connection.
+	upkeepEvery = 45 * time.Second
+)
+
+// errNoMember says that every member is ruled out.
+var errNoMember = errors.New("no member of the section is left to try")
+
+// section knows the members of the client's own section, and which serve well.
+type section struct {
+	m         *Machine
+	seeds     []*member
+	key       chain.Trusted // whose census this is; zero until one is known
+	members   []*member     // those with an API, in seat order
+	accepting estimate
+
+	race      *race // nil unless a refresh is under way
+	refreshed time.Time
+
+	wave      timer.Timer // runs during a survey
+	pings     int         // first pings that are unanswered
+	unready   []waiter    // for a first answer
+	impatient time.Time   // when those go on without one
+	upkeep    timer.Timer
+}
+
+func (s *section) open(m *Machine, config *Config) error {
+	s.m = m
+	for _, url := range config.Seeds {
+		s.seeds = append(s.seeds, newMember(chain.Contact{API: url}))
+	}
+	for _, i := range m.rand.Perm(len(m.network.Anchors)) {
+		if anchor := m.network.Anchors[i]; anchor.API != "" {
+			s.seeds = append(s.seeds, newMember(anchor))
+		}
+	}
+	for _, census := range config.Censuses {
+		s.adopt(census)
+	}
+	for r := range inTable(config.Saved, tableCensus) {
+		var census chain.Census
+		if err := wire.Decode(r.Value, &census); err != nil {
+			return err
+		}
+		s.adopt(&census)
+	}
+	return nil
+}
+
+// adopt takes a census if it is that of the newest trusted key of the client's section.
+func (s *section) adopt(census *chain.Census) {
+	head := s.m.trust.head()
+	if s.key.Key != nil && s.key.Generation >= head.Generation {
+		return
+	}
+	if census == nil || !slices.Equal(census.Roster(), head.Roster) || census.Hash(s.m.network) != head.Census {
+		return
+	}
+	var members []*member
+	for _, node := range census.Members {
+		contact := node.Contact
+		if i := slices.IndexFunc(s.members, func(m *member) bool { return m.Contact == contact }); i >= 0 {
+			members = append(members, s.members[i])
+		} else if contact.API != "" {
+			members = append(members, newMember(contact))
+		}
+	}
+	s.key, s.members = head, members
+	s.m.save(s.m.home, []byte{tableCensus}, wire.Encode(census))
+}
+
+// current reports whether the census is that of the newest trusted key.
+func (s *section) current() bool { return s.key.Ref == s.m.trust.head().Ref }
+
+// witnesses is the least number of members that includes an honest one.
+func (s *section) witnesses() int { return s.m.trust.head().Roster.Witnesses() }
+
+func (s *section) has(m *member) bool { return slices.Contains(s.members, m) }
+
+func (s *section) byRank(members []*member) []*member {
+	now := s.m.now
+	return slices.SortedStableFunc(slices.Values(members), func(a, b *member) int { return cmp.Compare(a.rank(now), b.rank(now)) })
+}
+
+// best returns the best member that is not ruled out, if there is one.
+func (s *section) best(ruledOut func(*member) bool) (best *member) {
+	now := s.m.now
+	for _, m := range s.members {
+		if ruledOut != nil && ruledOut(m) {
+			continue
+		}
+		if best == nil || m.rank(now) < best.rank(now) {
+			best = m
+		}
+	}
+	return best
+}
+
+// whenReady goes on once best can be asked: the census is of a live key, and some member has answered or none will.
+func (s *section) whenReady(sc *scope, then func(error)) {
+	measure := func(err error) {
+		if err != nil {
+			then(err)
+			return
+		}
+		if len(s.unready) == 0 {
+			s.impatient = s.m.now.Add(surveyTime)
+		}
+		s.unready = append(s.unready, waiter{scope: sc, then: then})
+		s.survey()
+	}
+	if s.key.Key == nil || !s.m.trust.live(s.key) {
+		s.refresh(sc, measure)
+		return
+	}
+	if !s.current() {
+		s.refreshSoon()
+	}
+	measure(nil)
+}
+
+// measured lets those who wait for a first answer go on, if they should.
+func (s *section) measured() {
+	answered := slices.ContainsFunc(s.members, func(m *member) bool { return m.roundTrip != unmeasured })
+	exhausted := !s.wave.Running() && s.pings == 0
+	if answered || exhausted || s.m.now.After(s.impatient) {
+		s.m.release(s.unready, nil)
+		s.unready = nil
+	}
+}
+
+// pick goes on with the best member that is not ruled out.
+func (s *section) pick(sc *scope, ruledOut func(*member) bool, then func(*member, error)) {
+	s.whenReady(sc, func(err error) {
+		best := s.best(ruledOut)
+		if err == nil && best == nil {
+			err = errNoMember
+		}
+		then(best, err)
+	})
+}
+
+// nextWave returns some members to ping, or none if a near one is known.
+func (s *section) nextWave() (wave []*member) {
+	if best := s.best(nil); best == nil || best.rank(s.m.now) <= near {
+		return nil
+	}
+	for _, m := range s.members {
+		if !m.probed && len(wave) < waveSize {
+			wave = append(wave, m)
+		}
+	}
+	return wave
+}
+
+// survey looks for a near member in the background.
+func (s *section) survey() {
+	if !s.wave.Running() {
+		for _, m := range s.nextWave() {
+			s.probe(m, firstPings)
+			s.m.set(&s.wave, nil, waveTime, s.survey)
+		}
+	}
+	if !s.upkeep.Running() {
+		s.m.set(&s.upkeep, nil, s.m.jitter(upkeepEvery), s.keepUp)
+	}
+	s.measured()
+}
+
+// probe pings a member so many times, in the background.
+func (s *section) probe(m *member, pings int) {
+	m.probed = true
+	s.pings++
+	s.ping(m, pings, true)
+}
+
+func (s *section) ping(m *member, times int, first bool) {
+	start := s.m.now
+	ask(s.m, nil, m, call.Ping{}, pingTime, func(pace call.Pace, err error) {
+		if err != nil {
+			m.fault(s.m.now, err)
+		} else {
+			m.roundTrip, m.pace = min(m.roundTrip, s.m.now.Sub(start)), pace
+		}
+		if err == nil && times > 1 {
+			s.ping(m, times-1, false)
+		}
+		if first {
+			s.pings--
+		}
+		s.measured()
+	})
+}
+
+// keepUp keeps the connection warm and the section's key fresh, so that a send waits for neither.
+// It also lets some members be measured again, in case a busy moment made them seem far.
+func (s *section) keepUp() {
+	for range min(waveSize/2, len(s.members)) {
+		s.members[s.m.rand.IntN(len(s.members))].probed = false
+	}
+	s.survey()
+	s.refreshSoon()
+	s.m.trust.prune()
+}
+
+func (s *section) bench(m *member, err error) {
+	s.m.log.Debug("passing over a node", "node", m.API, "reason", err)
+	m.fault(s.m.now, err)
+}
+
+// fault benches a member, and looks whether the section has changed, which would explain it.
+func (s *section) fault(m *member, err error) {
+	s.bench(m, err)
+	s.refreshSoon()
+}
+
+// served notes how long a member took to have a message accepted.
+func (s *section) served(m *member, took time.Duration) {
+	s.accepting.add(took)
+	now, benched := s.m.now, 0
+	m.heard = now
+	m.excuse(benchFailed) // it was slow at worst
+	if took < s.accepting.overdue() && now.Sub(m.faulted) > took {
+		m.strikes = 0
+	}
+	for _, other := range s.members {
+		if other.benched(now) {
+			benched++
+		}
+	}
+	// If most have failed and yet a quorum now signs, the fault was the section's or the client's own.
+	if 2*benched > len(s.members) {
+		for _, other := range s.members {
+			other.excuse(0)
+			other.strikes = 0
+		}
+	}
+}
+
+// retry makes an attempt with one member after another until one succeeds. It tells each outcome.
+func (s *section) retry(sc *scope, attempt func(*member, func(error)), tell func(error)) {
+	var try func()
+	failures := 0
+	settle := func(err error) {
+		if err != nil {
+			failures++
+			s.m.set(new(timer.Timer), sc, s.m.backoff(failures), try)
+		}
+		tell(err)
+	}
+	try = func() {
+		s.pick(sc, nil, func(m *member, err error) {
+			if err != nil {
+				settle(err)
+				return
+			}
+			attempt(m, func(err error) {
+				if err != nil {
+					s.fault(m, err)
+				}
+				settle(err)
+			})
+		})
+	}
+	try()
+}

@@ -1,0 +1,433 @@
+package clientcore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/timer"
+	"github.com/lanternet/lanternet/mail"
+)
+
+const (
+	// spacing is the wait between two calls of a stream, for each one that is open.
+	// An idle stream never waits, and a busy one settles at a few dozen open calls.
+	spacing  = 250 * time.Microsecond
+	maxCalls = 128
+	// uploadTime is allowed for each byte of a call, as on a link of 8 Mbit/s.
+	uploadTime = time.Microsecond
+	// maxLeft bounds the members that were left but may still answer.
+	maxLeft = 3
+	// checkEvery is how often a member that owes a receipt must answer a ping.
+	checkEvery = 2 * time.Second
+	// nothingDue stands for a wait that only an answer or a new message ends.
+	nothingDue = time.Hour
+)
+
+// errWaited is the reason for a resend, which need not be the member's fault.
+var errWaited = errors.New("the receipt is overdue")
+
+// errBenched is the reason for passing over a member whose fault the section has already noted.
+var errBenched = errors.New("the member has failed")
+
+// courierState says what a courier waits for. Without a route it goes from acting through
+// queueing and choosing back to acting, and with one it goes through saving for each call.
+type courierState uint8
+
+const (
+	acting   courierState = iota // for its alarm, or an answer
+	queueing                     // for its turn among the client's streams
+	choosing                     // for the section to be known
+	saving                       // for a batch to reach the disk
+)
+
+// courier gets a stream's queue delivered, through one member at a time. It lives while there is a queue.
+type courier struct {
+	*Stream
+	scope      scope
+	state      courierState
+	alarm      timer.Timer
+	route      *route
+	left       []*route
+	passed     []passing
+	failures   int // since the last progress
+	progressed time.Time
+	resumeAt   time.Time
+	// While it is queueing: when its first message was submitted, and when to ask whether it is owed a receipt.
+	since time.Time
+	owed  timer.Timer
+}
+
+// passing is a member that one stream passes over, and why.
+type passing struct {
+	member *member
+	reason error
+}
+
+// route is the calls made to one member. It starts from the first message that is not settled.
+type route struct {
+	member   *member
+	scope    scope
+	offers   []*offer // that are open, in order
+	offered  uint64
+	accepted uint64
+	latest   time.Time // of the offers
+	checked  time.Time
+	inquired time.Time
+	rewound  bool
+	resent   bool
+	ahead    *prefetch     // of the recipient's chain, if that had expired
+	slack    time.Duration // is how much longer than usual the member may take
+}
+
+// offer is one call.
+type offer struct {
+	last  uint64
+	at    time.Time
+	bytes int
+	// Whether other members have been asked about it, and whether any had heard of it.
+	doubted, heard bool
+}
+
+// unaccepted returns the first offer that is, if any, and the time to allow for sending all such.
+func (r *route) unaccepted() (first *offer, upload time.Duration) {
+	for _, f := range slices.Backward(r.offers) {
+		if f.last > r.accepted {
+			first, upload = f, upload+time.Duration(f.bytes)*uploadTime
+		}
+	}
+	return first, upload
+}
+
+// settled counts the messages that will not be sent again.
+func (k *courier) settled() uint64 {
+	if k.identity.Resend == Once {
+		return k.accepted
+	}
+	return k.delivered.Number
+}
+
+// nudge has the courier look again at what is due, in this turn.
+func (k *courier) nudge() { k.m.set(&k.alarm, &k.scope, 0, k.run) }
+
+func (k *courier) run() {
+	if len(k.queue) == 0 {
+		k.m.sender.stop(k.Stream)
+	} else if k.state == acting {
+		k.m.set(&k.alarm, &k.scope, k.step(k.m.now).Sub(k.m.now), k.run)
+	}
+}
+
+// step does the next thing that is due, and returns when to look again.
+func (k *courier) step(now time.Time) time.Time {
+	r := k.route
+	switch {
+	case r != nil:
+	case k.settled() == k.Tail().Number:
+		return now.Add(nothingDue)
+	case now.Before(k.resumeAt):
+		return k.resumeAt
+	default:
+		k.state = queueing
+		k.m.sender.enqueue(k)
+		return now
+	}
+	r.offers = slices.DeleteFunc(r.offers, func(f *offer) bool { return f.last <= k.delivered.Number })
+	if len(r.offers) == 0 && !r.latest.IsZero() { // its work is done, and the member may have been a stopgap
+		k.setRoute(nil)
+		return now
+	}
+	r.offered = max(r.offered, k.settled())
+	due, reason := k.deadline(r, now)
+	if reason != nil && !now.Before(due) {
+		k.overdue(r, reason)
+		return now
+	}
+	if len(r.offers) > 0 {
+		due = earlier(due, earlier(k.check(r, now), k.inquire(r, now)))
+	}
+	if batch := k.nextBatch(r); len(batch) > 0 && len(r.offers) < maxCalls {
+		next := r.latest.Add(time.Duration(len(r.offers)) * spacing)
+		if !now.Before(next) {
+			k.save(r, batch)
+			return now
+		}
+		due = earlier(due, next)
+	}
+	return due
+}
+
+// overdue leaves a route whose time is up. A hub gets the first resend itself, since any other member would start a round for it.
+func (k *courier) overdue(r *route, reason error) {
+	if r.slack == 0 || r.resent || !errors.Is(reason, errWaited) {
+		k.leave(r, reason)
+		return
+	}
+	k.setRoute(r.member)
+	k.route.resent = true
+}
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
+
+// deadline returns when to leave a route if nothing happens, and why.
+func (k *courier) deadline(r *route, now time.Time) (due time.Time, reason error) {
+	due = now.Add(nothingDue)
+	if f, upload := r.unaccepted(); f != nil {
+		patience := k.m.section.accepting.patience(k.failures)
+		if f.heard {
+			patience = mostPatience
+		}
+		due, reason = f.at.Add(patience+upload+r.slack), errMute
+	}
+	if resend := k.identity.Resend; resend > 0 && len(r.offers) > 0 && r.offers[0].last <= r.accepted {
+		if at := r.offers[0].at.Add(resend); at.Before(due) {
+			due, reason = at, errWaited
+		}
+	}
+	return due, reason
+}
+
+// check pings a member that has been quiet, since a frozen one breaks no connection. It returns when to check next.
+func (k *courier) check(r *route, now time.Time) time.Time {
+	// The longer a message waits, the likelier that the network is slow, and that many others wait too.
+	every := min(max(checkEvery, now.Sub(k.progressed)/2), mostPatience)
+	if due := later(r.checked, r.member.heard).Add(every); now.Before(due) {
+		return due
+	}
+	r.checked = now
+	ask(k.m, &r.scope, r.member, call.Ping{}, every+k.m.section.accepting.patience(0)+r.slack, func(_ call.Pace, err error) {
+		if err != nil {
+			k.failed(r, fmt.Errorf("%w: %w", errMute, err))
+			return
+		}
+		r.member.heard = k.m.now // which spares other streams their pings
+	})
+	return now.Add(every)
+}
+
+func (k *courier) passes(m *member) bool {
+	return slices.ContainsFunc(k.passed, func(p passing) bool { return p.member == m })
+}
+
+func (k *courier) pass(m *member, reason error) {
+	k.passed = append(slices.DeleteFunc(k.passed, func(p passing) bool { return p.member == m }), passing{m, reason})
+}
+
+// choose picks the member for a new route.
+func (k *courier) choose() {
+	k.state = choosing
+	k.m.section.pick(&k.scope, k.passes, func(nearest *member, err error) {
+		switch {
+		case err == nil:
+			k.setRoute(k.m.sender.hub(nearest, k.passes))
+		case errors.Is(err, errNoMember) && len(k.passed) > 0:
+			k.passed = nil // all have had a turn
+		default:
+			k.backOff(err)
+		}
+		k.state = acting
+		k.nudge()
+	})
+}
+
+func (k *courier) backOff(err error) {
+	k.failures++
+	k.trouble, k.resumeAt = err, k.m.now.Add(k.m.backoff(k.failures))
+}
+
+// setRoute starts afresh with a member, or with none. The old route's calls stay open: it may only be slow.
+func (k *courier) setRoute(m *member) {
+	if k.route != nil {
+		k.left = append(k.left, k.route)
+	}
+	if len(k.left) > maxLeft {
+		k.m.end(&k.left[0].scope)
+		k.left = slices.Delete(k.left, 0, 1)
+	}
+	k.route = nil
+	if m == nil {
+		return
+	}
+	k.route = &route{member: m, scope: scope{parent: &k.scope}, checked: k.m.now}
+	if k.failures == 0 && m.pace.Lingers {
+		k.route.slack = hubSlack
+	}
+}
+
+// nextBatch returns the messages that the window has room for. Accepted ones go
+// apart from the rest, so that a refusal cannot keep them from their receipts,
+// and while one stands a single message is enough to ask again.
+func (k *courier) nextBatch(r *route) []queued {
+	last := min(k.Tail().Number, k.settled()+mail.Window)
+	if r.offered < k.accepted {
+		last = min(last, k.accepted)
+	} else if k.refusal != nil {
+		last = min(last, k.accepted+1)
+	}
+	if k.bytes > mail.WindowBytes {
+		size := 0
+		for _, q := range k.between(k.settled(), last) {
+			size += len(q.Message.Payload)
+			if size > mail.WindowBytes {
+				last = q.Position.Number - 1
+				break
+			}
+		}
+	}
+	return k.between(r.offered, last)
+}
+
+// save has a batch reach the disk, and then offers it.
+func (k *courier) save(r *route, batch []queued) {
+	f := &offer{last: batch[len(batch)-1].Position.Number}
+	messages := make([]mail.Message, len(batch))
+	for i := range batch {
+		messages[i] = batch[i].Message
+		f.bytes += len(messages[i].Payload)
+	}
+	k.state = saving
+	k.m.sync(&k.scope, k.identity, func() {
+		if k.route == r {
+			k.offer(r, f, messages)
+		}
+		k.state = acting
+		k.nudge()
+	})
+}
+
+// offer makes a call, which ends well only with a verified receipt.
+func (k *courier) offer(r *route, f *offer, messages []mail.Message) {
+	f.at = k.m.now
+	r.offers, r.offered, r.latest = append(r.offers, f), f.last, f.at
+	if r.ahead == nil {
+		r.ahead = k.m.trust.prefetch(r.member, k.name.Recipient)
+	}
+	request := call.Send{Messages: messages}
+	if !r.ahead.running() { // or the receipt would bring the same links
+		request.Known = k.m.trust.knownOf(k.name.Recipient)
+	}
+	var x *exchange
+	end := func(err error) {
+		k.m.hangUp(x)
+		if err != nil {
+			k.failed(r, err)
+		}
+	}
+	x = k.m.open(&r.scope, r.member, request, func(event call.Event, err error) {
+		if err != nil {
+			end(err)
+			return
+		}
+		switch e := event.(type) {
+		case call.Accepted:
+			k.attested(r, f, mail.Outbox, call.Delivered{Attestation: e.Attestation}, func(err error) {
+				if err != nil {
+					end(err)
+					return
+				}
+				k.m.resume(x)
+			})
+		case call.Delivered:
+			k.attested(r, f, mail.Inbox, e, end)
+		default:
+			end(errUnexpected)
+		}
+	})
+}
+
+// attested verifies the answer of either stage, and records it.
+func (k *courier) attested(r *route, f *offer, box mail.Box, answer call.Delivered, then func(error)) {
+	took, number := k.m.now.Sub(f.at), answer.Attestation.Position.Number
+	k.verify(&r.scope, &claim{r.member, box, f.last, answer, r.ahead}, func(v *verified, err error) {
+		if v == nil {
+			then(err)
+			return
+		}
+		if box == mail.Outbox {
+			k.m.section.served(r.member, took)
+		}
+		r.accepted, r.checked = max(r.accepted, number), k.m.now
+		if number > k.accepted {
+			k.m.sender.accepted()
+		}
+		if box == mail.Inbox || number > k.accepted {
+			k.progress()
+		}
+		delivered := k.record(v)
+		r.rewound = r.rewound && !delivered
+		k.nudge()
+		then(nil)
+	})
+}
+
+// progress forgets past failures. Members that held the stream up alone were at fault after all.
+func (k *courier) progress() {
+	for _, p := range k.passed {
+		// If others kept it waiting too, it was probably an outage, and a hub must not lose its senders for that.
+		outage := len(k.passed) > 1 && errors.Is(p.reason, errWaited) && p.member.pace.Lingers
+		if k.refusal == nil && !errors.Is(p.reason, errBenched) && !outage {
+			k.m.section.bench(p.member, p.reason)
+		}
+	}
+	k.passed, k.failures, k.progressed = nil, 0, k.m.now
+}
+
+func (k *courier) failed(r *route, err error) {
+	if k.route != r {
+		return
+	}
+	if errors.Is(err, mail.ErrGap) && !r.rewound {
+		k.setRoute(r.member)
+		k.route.rewound = true
+	} else {
+		k.leave(r, err)
+	}
+	k.nudge()
+}
+
+// leave gives up on the current route. What may be the whole section's answer
+// counts against the member for this stream only, until the others have spoken.
+func (k *courier) leave(r *route, err error) {
+	k.setRoute(nil)
+	k.backOff(fmt.Errorf("%s: %w", r.member.API, err))
+	temporary := []error{errWaited, mail.ErrMailboxFull, mail.ErrOverloaded, mail.ErrWindowFull}
+	reasons := append(temporary, mail.ErrConflict, mail.ErrSignature, mail.ErrTooLarge)
+	i := slices.IndexFunc(reasons, func(reason error) bool { return errors.Is(err, reason) })
+	if i < 0 {
+		// It has had its turn too. Otherwise, once all the living had refused, only the dead would be asked.
+		k.pass(r.member, errBenched)
+		k.m.section.fault(r.member, err)
+		return
+	}
+	reason, agreed := reasons[i], 0
+	if errors.Is(reason, mail.ErrOverloaded) {
+		k.m.sender.refused()
+	}
+	k.pass(r.member, reason)
+	for _, p := range k.passed {
+		if errors.Is(p.reason, reason) && k.m.section.has(p.member) {
+			agreed++
+		}
+	}
+	switch {
+	case errors.Is(reason, errWaited) || agreed < k.m.section.witnesses():
+	case i < len(temporary):
+		k.refuse(reason)
+	default:
+		k.abandon(reason)
+	}
+}

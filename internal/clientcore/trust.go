@@ -1,0 +1,292 @@
+package clientcore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+)
+
+const (
+	// PageTime is how long a node may take over one page of proof, which it may have to fetch.
+	PageTime = 8 * time.Second
+	// MaxPages bounds what one node can make a client fetch: decades of hourly links.
+	MaxPages = 2048
+)
+
+// ErrEndless is the verdict on a proof of more than MaxPages.
+var ErrEndless = fmt.Errorf("%w: the proof has no end", chain.ErrInvalid)
+
+// trust is the client's verifier, with the means to fetch what it lacks.
+type trust struct {
+	m        *Machine
+	home     address.Address
+	verifier *chain.Verifier
+	pruned   time.Time
+	shared   map[source][]waiter // for each fetch that is under way
+}
+
+// source is a node and the section that it is asked about.
+type source struct {
+	api     string
+	section address.Prefix
+}
+
+// archive keeps the verifier's records in memory, and has each change saved.
+type archive struct {
+	*kv.Memory
+	m *Machine
+}
+
+func (a archive) Put(key, value []byte) {
+	a.Memory.Put(key, value)
+	if value == nil {
+		value = []byte{} // or it would be taken for a deletion
+	}
+	a.m.save(a.m.home, key, value)
+}
+
+func (a archive) Delete(key []byte) {
+	a.Memory.Delete(key)
+	a.m.save(a.m.home, slices.Clone(key), nil)
+}
+
+func (t *trust) open(m *Machine, config *Config) (err error) {
+	t.m, t.home, t.shared = m, m.home.address(), map[source][]waiter{}
+	memory := kv.NewMemory()
+	for r := range inTable(config.Saved, tableChain) {
+		memory.Put(r.Key, r.Value)
+	}
+	t.verifier, err = chain.NewVerifier(m.network, archive{memory, m})
+	if err != nil {
+		return err
+	}
+	t.verifier.Follow(t.home, chain.Home)
+	t.verifier.Inherit(config.Keys)
+	t.prune()
+	return nil
+}
+
+func (t *trust) head() chain.Trusted { return t.verifier.Head(t.home) }
+
+func (t *trust) live(key chain.Trusted) bool { return key.Live(t.m.network, t.m.now) }
+
+// knownOf says what the client knows of the section that holds an address.
+func (t *trust) knownOf(a address.Address) chain.Known {
+	return t.verifier.Known(t.verifier.Head(a).Prefix)
+}
+
+// prune forgets old keys of other sections, about once in a key's lifetime.
+func (t *trust) prune() {
+	now, lifetime := t.m.now, t.m.network.Params.Lifetime
+	if now.Sub(t.pruned) > lifetime {
+		t.pruned = now
+		t.verifier.Prune(now.Add(-lifetime))
+	}
+}
+
+// Cost counts the proof that something took.
+type Cost struct{ Links, Bytes int }
+
+func (c *Cost) count(proof *chain.Proof) {
+	if !proof.Empty() {
+		c.add(Cost{len(proof.Links), len(wire.Encode(proof))})
+	}
+}
+
+func (c *Cost) add(other Cost) { c.Links, c.Bytes = c.Links+other.Links, c.Bytes+other.Bytes }
+
+// offer adds a proof, and returns the verdict on a key. The proof's own verdict matters only if that is "not yet".
+func (t *trust) offer(from *member, proof *chain.Proof, ref chain.Ref) (chain.Trusted, error) {
+	var refused error
+	if !proof.Empty() {
+		_, refused = t.verifier.Add(t.m.now, proof)
+		t.m.report(Judged{from.Contact, proof, refused})
+	}
+	if fork, ok := errors.AsType[*chain.ForkError](refused); ok {
+		t.m.log.Warn("refused a fork", "fork", fork)
+	}
+	key, err := t.verifier.Key(t.m.now, ref)
+	if IsMissing(err) && errors.Is(refused, chain.ErrInvalid) {
+		return key, refused
+	}
+	return key, err
+}
+
+// IsMissing reports whether a verdict is "not yet provable".
+func IsMissing(verdict error) bool {
+	_, missing := errors.AsType[*chain.MissingError](verdict)
+	return missing
+}
+
+// keyOf finds the key of an attestation, once it counts. Whatever proof is lacking must come from
+// the member that gave it, so a failure is that member's alone. If none is lacking, then is called at once.
+func (t *trust) keyOf(sc *scope, from *member, a *mail.Attestation, proof *chain.Proof, spent *Cost, then func(chain.Trusted, error)) {
+	spent.count(proof)
+	owner := a.Stream.Owner(a.Box)
+	if !a.Key.Prefix.Contains(owner) {
+		then(chain.Trusted{}, fmt.Errorf("%w: section %v does not keep this box", chain.ErrInvalid, a.Key.Prefix))
+		return
+	}
+	// A shared fetch may have begun before the key was born, so there is a second try.
+	tries := 2
+	var settle func(chain.Trusted, error)
+	settle = func(key chain.Trusted, err error) {
+		if !IsMissing(err) || tries == 0 {
+			then(key, err)
+			return
+		}
+		tries--
+		t.share(sc, from, a.Key.Prefix, owner, spent, func(err error) {
+			if err != nil {
+				then(chain.Trusted{}, err)
+				return
+			}
+			settle(t.verifier.Key(t.m.now, a.Key))
+		})
+	}
+	key, err := t.offer(from, proof, a.Key)
+	if !IsMissing(err) || !t.startsAhead(proof) {
+		settle(key, err)
+		return
+	}
+	// If this fetch fails, so will the one that follows.
+	t.share(sc, from, t.head().Prefix, t.home, spent, func(error) { settle(t.offer(from, proof, a.Key)) })
+}
+
+// startsAhead reports whether a trail starts at a key of the client's section that it has yet to learn.
+func (t *trust) startsAhead(proof *chain.Proof) bool {
+	head := t.head()
+	return slices.ContainsFunc(proof.Trail, func(vouch chain.Vouch) bool {
+		return vouch.By.Prefix.Contains(t.home) && (vouch.By.Generation > head.Generation || !t.live(head))
+	})
+}
+
+// share fetches once for all who need the same section from the same member. The first is charged.
+func (t *trust) share(sc *scope, from *member, section address.Prefix, target address.Address, spent *Cost, then func(error)) {
+	key := source{from.API, section}
+	t.shared[key] = append(t.shared[key], waiter{scope: sc, then: then})
+	if len(t.shared[key]) > 1 {
+		return
+	}
+	t.fetch(nil, from, target, spent, func(err error) {
+		t.m.release(t.shared[key], err)
+		delete(t.shared, key)
+	})
+}
+
+// fetch is a series of requests to one node for pages of proof.
+type fetch struct {
+	*trust
+	scope   *scope
+	from    *member
+	spent   *Cost
+	then    func(error)
+	request call.Prove
+	section address.Prefix // of which the request says what is known
+	pages   int
+	// homeFetched says that the client's own section has been brought up to date too.
+	homeFetched bool
+}
+
+// fetch asks a node for pages of proof until the newest key that holds target counts.
+func (t *trust) fetch(sc *scope, from *member, target address.Address, spent *Cost, then func(error)) {
+	f := &fetch{trust: t, scope: sc, from: from, spent: spent, then: then, section: t.verifier.Head(target).Prefix, homeFetched: target == t.home}
+	f.request = call.Prove{Address: target, Checkpoint: !t.live(t.head())}
+	f.askPage()
+}
+
+func (f *fetch) askPage() {
+	if f.pages == MaxPages {
+		f.then(ErrEndless)
+		return
+	}
+	f.pages++
+	f.request.Known = f.verifier.Known(f.section)
+	ask(f.m, f.scope, f.from, f.request, PageTime, f.takePage)
+}
+
+func (f *fetch) takePage(page call.Proved, err error) {
+	if err == nil && !page.Key.Prefix.Contains(f.request.Address) {
+		err = fmt.Errorf("%w: the proof is for another section", chain.ErrInvalid)
+	}
+	if err != nil {
+		f.then(err)
+		return
+	}
+	f.spent.count(&page.Proof)
+	_, err = f.offer(f.from, &page.Proof, page.Key)
+	if err == nil {
+		f.m.section.adopt(page.Census)
+	}
+	if !IsMissing(err) {
+		f.then(err)
+		return
+	}
+	if wider := page.Proof.Widen; wider != nil && wider.Covers(f.section) {
+		f.section = *wider
+	}
+	switch {
+	case !sameKnown(f.verifier.Known(f.section), f.request.Known):
+		f.askPage()
+	case !f.homeFetched: // the trail may start at a newer key of the client's own section
+		f.homeFetched = true
+		f.fetch(f.scope, f.from, f.home, f.spent, f.afterHome)
+	case !f.request.Checkpoint:
+		f.request.Checkpoint = true
+		f.askPage()
+	default:
+		f.then(err)
+	}
+}
+
+func (f *fetch) afterHome(err error) {
+	if err != nil {
+		f.then(err)
+		return
+	}
+	f.askPage()
+}
+
+func sameKnown(a, b chain.Known) bool {
+	return a.Scope == b.Scope && slices.Equal(a.Heads, b.Heads) && slices.Equal(a.Tips, b.Tips)
+}
+
+// prefetch is a fetch of the recipient's chain that runs while a message is on its way. A key
+// that has expired cannot sign the receipt, so there is no need to wait and see. It may be nil.
+type prefetch struct {
+	done    bool
+	waiters []waiter
+	spent   Cost
+}
+
+// prefetch starts one if the client has no live key for an address. If it fails, the receipt's own fetch follows.
+func (t *trust) prefetch(from *member, target address.Address) *prefetch {
+	head := t.verifier.Head(target)
+	if t.live(head) {
+		return nil
+	}
+	p := new(prefetch)
+	t.share(nil, from, head.Prefix, target, &p.spent, func(error) {
+		t.m.release(p.waiters, nil)
+		p.done, p.waiters = true, nil
+	})
+	return p
+}
+
+func (p *prefetch) running() bool { return p != nil && !p.done }
+
+// charge moves what a finished prefetch cost to a delivery.
+func (p *prefetch) charge(to *Cost) {
+	if p != nil && p.done {
+		to.add(p.spent)
+		p.spent = Cost{}
+	}
+}
