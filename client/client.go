@@ -10,9 +10,13 @@
 //
 // Reading is a subscription. Mail is kept until it is acknowledged, so a letter
 // that was yielded but not acknowledged comes again after a restart.
+//
+// What to ask of whom, and what to believe, is decided by a state machine that the
+// simulator runs too. This package gives it sockets, a file and a clock.
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +27,7 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/clientcore"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -32,14 +37,10 @@ var (
 	// ErrLocked is returned by Open while another client uses the directory.
 	ErrLocked = errors.New("another client is using this directory")
 	// ErrUnreachable is returned by Connect if no node led to the client's section.
-	ErrUnreachable = errors.New("no node answers with this identity's section")
+	ErrUnreachable = clientcore.ErrUnreachable
 )
 
-const (
-	defaultResend = 5 * time.Second
-	// upkeepEvery is well within the time for which either end keeps an idle connection.
-	upkeepEvery = 45 * time.Second
-)
+const defaultResend = 5 * time.Second
 
 // Never is the Config.Resend that turns resending off.
 const Never time.Duration = -1
@@ -65,7 +66,7 @@ type Config struct {
 	Keys     []*chain.Key
 	Censuses []*chain.Census
 	// Beside is a client whose trusted keys and knowledge of members this one uses, and keeps none of
-	// its own. It must stay open, and the two addresses must agree in more bits than their section will ever have.
+	// its own. It uses that one's Transport too. It must stay open, and the two addresses must agree in more bits than their section will ever have.
 	Beside *Client
 	// Ended is told of messages that have ended, in order for each recipient, before the client forgets
 	// them. So an application that saves receipts here loses none in a crash, though it may be told
@@ -78,18 +79,20 @@ type Config struct {
 type Client struct {
 	config  Config
 	network *chain.Network
-	log     *slog.Logger
 	ctx     context.Context // ends when the client does
 	stop    context.CancelCauseFunc
-
 	store   *store
-	trust   *trust
-	section *section
-	inbox   *inbox
+	driver  *driver // shared with the clients beside it
+	reading sync.Mutex
 
-	mu      sync.Mutex
-	streams map[address.Address]*outgoing // by recipient
+	// The driver's lock guards these.
+	identity clientcore.Identity
+	streams  streams
+	told     signal // when the section has all acknowledgements
 }
+
+// streams are those in use, by recipient.
+type streams map[address.Address]*outgoing
 
 // Open restores a client, which resumes sending whatever had no receipt. It does not wait for the network.
 func Open(config Config) (*Client, error) {
@@ -102,49 +105,46 @@ func Open(config Config) (*Client, error) {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
-	c := &Client{config: config, network: config.Network, log: config.Log, streams: map[address.Address]*outgoing{}}
-	c.ctx, c.stop = context.WithCancelCause(context.Background())
-	if config.Transport == nil {
-		own := NewTransport()
-		c.config.Transport = own
-		context.AfterFunc(c.ctx, own.CloseIdleConnections)
-	}
-	var err error
-	if c.store, c.config.Secret, err = openStore(config.Dir, c.network.ID, config.Secret); err != nil {
+	store, secret, err := openStore(config.Dir, config.Network.ID, config.Secret)
+	if err != nil {
 		return nil, fmt.Errorf("client state in %s: %w", config.Dir, err)
 	}
+	config.Secret = secret
+	c := &Client{config: config, network: config.Network, store: store}
+	c.identity = clientcore.Identity{Secret: secret, Resend: max(config.Resend, clientcore.OnFailure), Durable: config.Dir != "", Owner: c}
+	c.ctx, c.stop = context.WithCancelCause(context.Background())
 	if err := c.restore(); err != nil {
-		return nil, errors.Join(fmt.Errorf("client state in %s: %w", config.Dir, err), c.Close())
-	}
-	if config.Beside == nil {
-		c.scheduleUpkeep()
+		c.stop(err)
+		return nil, errors.Join(fmt.Errorf("client state in %s: %w", config.Dir, err), store.close())
 	}
 	return c, nil
 }
 
-func (c *Client) restore() (err error) {
+func (c *Client) restore() error {
+	saved, err := c.store.load()
+	if err != nil {
+		return err
+	}
 	if other := c.config.Beside; other != nil {
-		c.trust, c.section = other.trust, other.section
-	} else if c.trust, err = openTrust(c); err != nil {
-		return err
-	} else if c.section, err = openSection(c); err != nil {
+		c.driver = other.driver
+	} else {
+		c.driver, err = newDriver(c, saved)
+	}
+	if err != nil {
 		return err
 	}
-	if c.inbox, err = openInbox(c); err != nil {
+	c.config.Keys, c.config.Censuses = nil, nil // the machine has what it needs of them
+	c.driver.mu.Lock()
+	defer c.driver.mu.Unlock()
+	restored, err := c.driver.machine.Restore(&c.identity, saved)
+	if err != nil {
 		return err
 	}
-	return c.restoreStreams()
-}
-
-// scheduleUpkeep keeps the connection warm and the section's key fresh, so that a send waits for neither.
-func (c *Client) scheduleUpkeep() {
-	time.AfterFunc(jitter(upkeepEvery), func() {
-		if c.ctx.Err() == nil {
-			c.section.upkeep()
-			c.trust.prune()
-			c.scheduleUpkeep()
-		}
-	})
+	for _, stream := range restored {
+		c.addStream(stream)
+	}
+	c.driver.turn()
+	return nil
 }
 
 // Identity returns whom the client acts for.
@@ -153,17 +153,45 @@ func (c *Client) Identity() Identity { return IdentityOf(c.config.Secret) }
 // Connect finds the client's section and a near member, so that the first message
 // need not wait for that. It tries each node that it knows of once.
 func (c *Client) Connect(ctx context.Context) error {
-	if err := c.section.refresh(ctx); err != nil {
-		return err
+	t := c.newTask()
+	err := t.run(ctx, clientcore.Connect{Task: &t.Task})
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
-	_, err := c.section.pick(ctx, nil)
 	return err
+}
+
+// Section returns the newest key that holds an address, verified from the network's first key.
+func (c *Client) Section(ctx context.Context, a address.Address) (key chain.Trusted, err error) {
+	t := c.newTask()
+	err = t.run(ctx, clientcore.Lookup{Task: &t.Task, Address: a})
+	c.Verifier(func(v *chain.Verifier) { key = v.Head(a) })
+	return key, err
+}
+
+// Verifier lends out the client's verifier, for reading its chains and forks. Use must not call the client.
+func (c *Client) Verifier(use func(v *chain.Verifier)) {
+	c.driver.mu.Lock()
+	defer c.driver.mu.Unlock()
+	use(c.driver.machine.Verifier())
+	c.driver.turn()
 }
 
 // Close stops all work. Messages without a receipt go on when the directory is next opened.
 func (c *Client) Close() error {
-	c.stop(ErrClosed)
+	c.halt(ErrClosed)
 	return c.store.close()
+}
+
+func (c *Client) halt(reason error) {
+	c.stop(reason)
+	c.driver.mu.Lock()
+	defer c.driver.mu.Unlock()
+	closing := clientcore.Close{Identity: &c.identity}
+	for _, o := range c.streams {
+		closing.Streams = append(closing.Streams, o.stream)
+	}
+	c.driver.turn(closing)
 }
 
 // sync makes all state so far durable. A client that cannot do so stops, since
@@ -171,9 +199,14 @@ func (c *Client) Close() error {
 func (c *Client) sync() error {
 	err := c.store.sync()
 	if err != nil {
-		c.stop(err)
+		c.halt(err)
 	}
 	return err
+}
+
+// ended returns why ctx or the client has ended, if either has.
+func (c *Client) ended(ctx context.Context) error {
+	return cmp.Or(context.Cause(ctx), context.Cause(c.ctx))
 }
 
 // await waits for a signal, unless ctx or the client ends first.
@@ -182,8 +215,7 @@ func (c *Client) await(ctx context.Context, signal <-chan struct{}) error {
 	case <-signal:
 		return nil
 	case <-ctx.Done():
-		return context.Cause(ctx)
 	case <-c.ctx.Done():
-		return context.Cause(c.ctx)
 	}
+	return c.ended(ctx)
 }

@@ -10,7 +10,9 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/clientcore"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
@@ -84,10 +86,10 @@ func (d *Dossier) Verify(n *chain.Network) (Finding, error) {
 	}
 	// This verifier follows no section, so only the checkpoint makes it accept a link, whatever Made says.
 	v, err := chain.NewVerifier(n, kv.NewMemory())
-	for i := 0; i < len(d.Pages) && (err == nil || isMissing(err)); i++ {
+	for i := 0; i < len(d.Pages) && (err == nil || clientcore.IsMissing(err)); i++ {
 		_, err = v.Add(d.Made, &d.Pages[i])
 	}
-	if err != nil && !isMissing(err) {
+	if err != nil && !clientcore.IsMissing(err) {
 		return Finding{}, err
 	}
 	ref, _ := d.subject(n)
@@ -113,8 +115,8 @@ func (d *Dossier) subject(n *chain.Network) (chain.Ref, address.Address) {
 // Complete fetches the proof for a dossier that holds just a receipt or a fork. It needs the anchors to be up.
 func (c *Client) Complete(ctx context.Context, d *Dossier) error {
 	d.Network = c.network.ID
-	return c.section.retry(ctx, func(m *member) error {
-		if err := c.gather(ctx, m, d); err != nil {
+	return c.retry(ctx, func(member api.Remote) error {
+		if err := c.gather(ctx, member, d); err != nil {
 			return err
 		}
 		_, err := d.Verify(c.network)
@@ -123,21 +125,21 @@ func (c *Client) Complete(ctx context.Context, d *Dossier) error {
 }
 
 // gather asks a member for what a verifier that knows nothing would need.
-func (c *Client) gather(ctx context.Context, m *member, d *Dossier) error {
+func (c *Client) gather(ctx context.Context, member api.Remote, d *Dossier) error {
 	v, err := chain.NewVerifier(c.network, kv.NewMemory())
 	if err != nil {
 		return err
 	}
 	_, target := d.subject(c.network)
-	for d.Pages = nil; len(d.Pages) < maxPages; {
-		proved, err := c.trust.page(ctx, m, call.Prove{Address: target, Known: v.Known(address.Prefix{}), Checkpoint: true})
+	for d.Pages = nil; len(d.Pages) < clientcore.MaxPages; {
+		proved, err := askPage(ctx, member, call.Prove{Address: target, Known: v.Known(address.Prefix{}), Checkpoint: true})
 		if err != nil {
 			return err
 		}
 		d.Pages, d.Made = append(d.Pages, proved.Proof), chain.Millis(time.Now())
-		if _, err = v.Add(d.Made, &proved.Proof); !isMissing(err) || len(proved.Proof.Links) == 0 {
+		if _, err = v.Add(d.Made, &proved.Proof); !clientcore.IsMissing(err) || len(proved.Proof.Links) == 0 {
 			return err
 		}
 	}
-	return errEndless
+	return clientcore.ErrEndless
 }

@@ -32,7 +32,7 @@ func (c *Client) Headcount(ctx context.Context, a address.Address) (Headcount, e
 	var down atomic.Int32
 	for _, node := range census.Members {
 		group.Go(func() {
-			if _, err := api.NewRemote(c.config.Transport, node.API).Ping(pinging); err != nil && node.API != "" {
+			if _, err := api.NewRemote(c.driver.transport, node.API).Ping(pinging); err != nil && node.API != "" {
 				down.Add(1)
 			}
 		})
@@ -50,8 +50,8 @@ func (c *Client) census(ctx context.Context, a address.Address) (census *chain.C
 	}
 	request := call.Prove{Address: a}
 	c.Verifier(func(v *chain.Verifier) { request.Known = v.Known(head.Prefix) })
-	err = c.section.retry(ctx, func(m *member) error {
-		proved, err := c.trust.page(ctx, m, request)
+	err = c.retry(ctx, func(member api.Remote) error {
+		proved, err := askPage(ctx, member, request)
 		if census = proved.Census; err == nil && (census == nil || census.Hash(c.network) != head.Census) {
 			return errors.New("it gave no census of the newest key")
 		}

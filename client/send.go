@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
@@ -21,7 +20,6 @@ type Sending struct {
 	Position mail.Position
 
 	stream     *outgoing
-	queued     time.Time
 	digest     quorum.Hash // of the payload
 	accepted   chan struct{}
 	ended      chan struct{}
@@ -89,36 +87,32 @@ func (c *Client) Send(ctx context.Context, to Identity, payload []byte) (*Sendin
 
 func (c *Client) streamTo(to Identity) *outgoing {
 	recipient := to.Address()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	o := c.streams[recipient]
-	if o == nil || o.abandoned.Load() {
-		stream := mail.Stream{Sender: c.config.Secret.Public(), Recipient: recipient}
-		rand.Read(stream.Nonce[:])
-		o = newOutgoing(c, stream, mail.Position{})
-		c.streams[recipient] = o
+	c.driver.mu.Lock()
+	defer c.driver.mu.Unlock()
+	if o := c.streams[recipient]; o != nil && !o.stream.Abandoned() {
+		return o
 	}
-	return o
+	name := mail.Stream{Sender: c.config.Secret.Public(), Recipient: recipient}
+	rand.Read(name.Nonce[:])
+	return c.addStream(c.driver.machine.NewStream(&c.identity, name))
 }
 
 // Sent returns the number of the last message signed for a recipient. After a
 // restart, an application that counts its messages resumes from there.
 func (c *Client) Sent(to Identity) uint64 {
 	o := c.streamTo(to)
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.tail().Number
+	c.driver.mu.Lock()
+	defer c.driver.mu.Unlock()
+	return o.stream.Tail().Number
 }
 
 // Pending returns the messages that have no receipt yet, in order for each
 // recipient. After a restart it may include some that were delivered just before.
 func (c *Client) Pending() (pending []*Sending) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.driver.mu.Lock()
+	defer c.driver.mu.Unlock()
 	for _, o := range c.streams {
-		o.mu.Lock()
-		pending = slices.Concat(pending, o.queue)
-		o.mu.Unlock()
+		pending = append(pending, o.queue...)
 	}
 	return pending
 }
@@ -131,9 +125,9 @@ func (c *Client) Pending() (pending []*Sending) {
 func (s *Sending) Accepted(ctx context.Context) (Acceptance, error) {
 	o := s.stream
 	for {
-		o.mu.Lock()
-		acceptance, failure, refusal, refused := s.acceptance, s.err, o.refusal, o.refused.next()
-		o.mu.Unlock()
+		o.c.driver.mu.Lock()
+		acceptance, failure, refusal, refused := s.acceptance, s.err, o.stream.Refusal(), o.refused.next()
+		o.c.driver.mu.Unlock()
 		switch {
 		case acceptance != nil:
 			return *acceptance, nil

@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -15,18 +14,14 @@ import (
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 
+	"github.com/lanternet/lanternet/internal/clientcore"
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// The tables of a store.
+// The tables that a store keeps beside the machine's.
 const (
-	tableOwner   = 'o' // the format's version, the network and the identity
-	tableSecret  = 'k' // the identity's key, if the client made it
-	tableChain   = 'c' // the verifier's archive
-	tableCensus  = 'h' // the census of the client's section
-	tableStream  = 's' // by recipient: the stream in use, and how far it has receipts
-	tableMessage = 'm' // by recipient and number: the messages after that
-	tableCursor  = 'r' // by incoming stream: how far it is acknowledged
+	tableOwner  = 'o' // the format's version, the network and the identity
+	tableSecret = 'k' // the identity's key, if the client made it
 )
 
 const (
@@ -37,9 +32,6 @@ const (
 	lockWait = time.Second
 )
 
-// write puts a value, or deletes the key if the value is nil.
-type write struct{ key, value []byte }
-
 // store is the durable copy of a client's state. It is read only on opening.
 // Writes gather until someone syncs, so many messages share one flush.
 type store struct {
@@ -49,13 +41,16 @@ type store struct {
 	err     error // sticks, because later writes make no sense without the lost ones
 
 	mu      sync.Mutex
-	pending []write
+	pending []clientcore.Record
 }
 
 // openStore locks a directory's store. It returns the secret too, which it finds or makes if given none.
 func openStore(dir string, network quorum.Hash, secret *quorum.Secret) (*store, *quorum.Secret, error) {
 	if dir == "" {
-		return &store{}, cmp.Or(secret, quorum.GenerateSecret()), nil
+		if secret == nil {
+			secret = quorum.GenerateSecret()
+		}
+		return &store{}, secret, nil
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, nil, err
@@ -112,27 +107,22 @@ func syncDir(path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// load visits a table in order. Visit may keep its arguments.
-func (s *store) load(table byte, visit func(key, value []byte) error) error {
+// load returns all records, in order.
+func (s *store) load() (records []clientcore.Record, err error) {
 	if s.db == nil {
-		return nil
+		return nil, nil
 	}
-	return s.db.View(func(tx *bolt.Tx) error {
-		cursor := tx.Bucket([]byte(stateBucket)).Cursor()
-		for key, value := cursor.Seek([]byte{table}); key != nil && key[0] == table; key, value = cursor.Next() {
-			if err := visit(bytes.Clone(key), append([]byte{}, value...)); err != nil {
-				return err
-			}
-		}
-		return nil
+	err = s.db.View(func(tx *bolt.Tx) error {
+		return tx.Bucket([]byte(stateBucket)).ForEach(func(key, value []byte) error {
+			records = append(records, clientcore.Record{Key: bytes.Clone(key), Value: append([]byte{}, value...)})
+			return nil
+		})
 	})
+	return records, err
 }
 
 // add queues writes that will reach the disk together or not at all.
-func (s *store) add(writes ...write) {
-	if s.db == nil {
-		return
-	}
+func (s *store) add(writes []clientcore.Record) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.pending = append(s.pending, writes...)
@@ -155,12 +145,12 @@ func (s *store) sync() error {
 	return s.err
 }
 
-func apply(bucket *bolt.Bucket, writes []write) (err error) {
+func apply(bucket *bolt.Bucket, writes []clientcore.Record) (err error) {
 	for i := 0; i < len(writes) && err == nil; i++ {
-		if w := writes[i]; w.value == nil {
-			err = bucket.Delete(w.key)
+		if w := writes[i]; w.Value == nil {
+			err = bucket.Delete(w.Key)
 		} else {
-			err = bucket.Put(w.key, w.value)
+			err = bucket.Put(w.Key, w.Value)
 		}
 	}
 	return err

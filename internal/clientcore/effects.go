@@ -8,7 +8,7 @@ import (
 	"github.com/lanternet/lanternet/mail"
 )
 
-// Effects is the work left by one turn, in the order in which to start it.
+// Effects is the work left by one turn. Records come before Syncs, and Calls before Resumes and Hangups.
 type Effects struct {
 	// An identity's records must reach the disk in order, and those of one turn together or not at all.
 	Records []Record

@@ -1,0 +1,226 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/api"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/clientcore"
+)
+
+// maxRemotes is a few sections' worth. Past it the driver forgets them all, and so those that have left.
+const maxRemotes = 128
+
+// driver is the one place where the client's policy meets sockets, disk and clock. Whoever has an input takes
+// a turn under its lock, so it has goroutines only for the calls, checks and syncs that are under way.
+type driver struct {
+	ctx       context.Context // ends when the client that made it does
+	transport http.RoundTripper
+
+	mu      sync.Mutex // guards the machine, and all that its results change
+	machine *clientcore.Machine
+	calls   map[call.ID]*openCall
+	remotes map[string]func() api.Remote
+	alarm   *time.Timer
+	wakeAt  time.Time
+}
+
+type openCall struct {
+	hangUp context.CancelFunc
+	resume chan struct{}
+}
+
+func newDriver(c *Client, saved []clientcore.Record) (*driver, error) {
+	config := &c.config
+	machine, err := clientcore.New(clientcore.Config{
+		Network: config.Network, Home: &c.identity, Saved: saved, Seeds: config.Nodes,
+		Keys: config.Keys, Censuses: config.Censuses, Entropy: rand.Uint64(), Log: config.Log,
+	}, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	d := &driver{ctx: c.ctx, transport: config.Transport, machine: machine, calls: map[call.ID]*openCall{}, remotes: map[string]func() api.Remote{}}
+	if d.transport == nil {
+		own := NewTransport()
+		d.transport = own
+		context.AfterFunc(c.ctx, own.CloseIdleConnections)
+	}
+	return d, nil
+}
+
+// step takes a turn.
+func (d *driver) step(inputs ...clientcore.Input) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.turn(inputs...)
+}
+
+// turn is step for a caller that holds the lock.
+func (d *driver) turn(inputs ...clientcore.Input) {
+	now := time.Now()
+	for _, input := range inputs {
+		d.machine.Step(now, input)
+	}
+	effects := d.machine.Flush(now)
+	for _, result := range effects.Results { // first, since Config.Ended must hear of a message before it is deleted
+		take(result, now)
+	}
+	save(effects.Records)
+	if d.ctx.Err() != nil {
+		d.setAlarm(time.Time{})
+		return
+	}
+	d.setAlarm(effects.WakeAt)
+	for _, s := range effects.Syncs {
+		go d.sync(s)
+	}
+	for _, check := range effects.Checks {
+		go func() {
+			check.Run()
+			d.step(check)
+		}()
+	}
+	for _, c := range effects.Calls {
+		d.start(c)
+	}
+	for _, id := range effects.Resumes {
+		d.calls[id].resume <- struct{}{}
+	}
+	for _, id := range effects.Hangups {
+		d.calls[id].hangUp()
+		delete(d.calls, id)
+	}
+}
+
+// take hands a result to whoever waits for it.
+func take(result clientcore.Result, now time.Time) {
+	switch r := result.(type) {
+	case clientcore.Accepted:
+		r.Stream.Owner.(*outgoing).accept(r.Attestation, now)
+	case clientcore.Delivered:
+		r.Stream.Owner.(*outgoing).deliver(&r, now)
+	case clientcore.Refused:
+		r.Stream.Owner.(*outgoing).refused.broadcast()
+	case clientcore.Abandoned:
+		r.Stream.Owner.(*outgoing).abandon(r.Reason)
+	case clientcore.Acknowledged:
+		r.Identity.Owner.(*Client).told.broadcast()
+	case clientcore.Arrived:
+		r.Task.Owner.(*task).results <- r
+	case clientcore.Attempt:
+		r.Task.Owner.(*task).results <- r
+	case clientcore.Finished:
+		r.Task.Owner.(*task).results <- r
+	}
+}
+
+// save gives each client's store all its records of one turn at once.
+func save(records []clientcore.Record) {
+	byIdentity := map[*clientcore.Identity][]clientcore.Record{}
+	for _, r := range records {
+		byIdentity[r.Identity] = append(byIdentity[r.Identity], r)
+	}
+	for identity, records := range byIdentity {
+		identity.Owner.(*Client).store.add(records)
+	}
+}
+
+func (d *driver) sync(s *clientcore.Sync) {
+	if s.Identity.Owner.(*Client).sync() == nil {
+		d.step(s)
+	}
+}
+
+func (d *driver) setAlarm(at time.Time) {
+	if at.Equal(d.wakeAt) {
+		return
+	}
+	d.wakeAt = at
+	switch {
+	case at.IsZero():
+		d.alarm.Stop()
+	case d.alarm == nil:
+		d.alarm = time.AfterFunc(time.Until(at), func() { d.step() })
+	default:
+		d.alarm.Reset(time.Until(at))
+	}
+}
+
+// start makes a call, in a goroutine that takes a turn with each answer.
+func (d *driver) start(c clientcore.Call) {
+	ctx, hangUp := context.WithCancel(d.ctx)
+	open := &openCall{hangUp, make(chan struct{}, 1)}
+	d.calls[c.ID] = open
+	remote := d.remote(c)
+	go func() {
+		defer hangUp()
+		answer := clientcore.Answer{Call: c.ID}
+		switch request := c.Request.(type) {
+		case call.Send:
+			answer.Err = d.relay(ctx, c.ID, open, remote().Send(ctx, request))
+		case call.Read:
+			answer.Err = d.relay(ctx, c.ID, open, remote().Read(ctx, request))
+		default:
+			answer.Event, answer.Err = askOnce(ctx, remote(), request)
+		}
+		if ctx.Err() == nil {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			delete(d.calls, c.ID)
+			d.turn(answer)
+		}
+	}()
+}
+
+// remote returns the means to make a call. A member that is only ever pinged is not worth their memory.
+func (d *driver) remote(c clientcore.Call) func() api.Remote {
+	url := c.To.API
+	if known := d.remotes[url]; known != nil {
+		return known
+	}
+	remote := sync.OnceValue(func() api.Remote { return api.NewRemote(d.transport, url) })
+	if _, ping := c.Request.(call.Ping); !ping {
+		if len(d.remotes) == maxRemotes {
+			clear(d.remotes)
+		}
+		d.remotes[url] = remote
+	}
+	return remote
+}
+
+// relay hands the machine a call's events, each once it wants another. It returns why the call ended.
+func (d *driver) relay(ctx context.Context, id call.ID, open *openCall, events iter.Seq2[call.Event, error]) error {
+	for event, err := range events {
+		if err != nil {
+			return err
+		}
+		d.step(clientcore.Answer{Call: id, Event: event})
+		select {
+		case <-open.resume:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return errors.New("the call ended without a reason")
+}
+
+func askOnce(ctx context.Context, remote api.Remote, request call.Request) (call.Event, error) {
+	switch r := request.(type) {
+	case call.Ping:
+		return remote.Ping(ctx)
+	case call.Prove:
+		return remote.Prove(ctx, r)
+	case call.Receipt:
+		return remote.Receipt(ctx, r)
+	case call.Acknowledge:
+		return call.Done{}, remote.Acknowledge(ctx, r.Acks)
+	}
+	panic(fmt.Sprintf("client: the policy made a call of type %T", request))
+}

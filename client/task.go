@@ -1,0 +1,97 @@
+package client
+
+import (
+	"context"
+
+	"github.com/lanternet/lanternet/internal/api"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/clientcore"
+)
+
+// task is a request to the machine for whose results a goroutine of the application waits.
+type task struct {
+	clientcore.Task
+	c *Client
+	// results has room for all that a task can be told before it takes its next turn.
+	results chan clientcore.Result
+}
+
+func (c *Client) newTask() *task {
+	t := &task{c: c, results: make(chan clientcore.Result, 1)}
+	t.Owner = t
+	return t
+}
+
+// step gives the machine an input, and returns the task's next result. If ctx or the client
+// ends first it cancels the task, and returns that as Finished.
+func (t *task) step(ctx context.Context, inputs ...clientcore.Input) clientcore.Result {
+	err := t.c.ended(ctx)
+	if err == nil {
+		t.c.driver.step(inputs...)
+		select {
+		case result := <-t.results:
+			return result
+		case <-ctx.Done():
+		case <-t.c.ctx.Done():
+		}
+		err = t.c.ended(ctx)
+	}
+	trouble := t.cancel()
+	select {
+	case result := <-t.results: // it came meanwhile, and if it is a letter it will not come again
+		return result
+	default:
+		return clientcore.Finished{Err: clientcore.Mention(err, trouble)}
+	}
+}
+
+// cancel ends the task, and returns its latest trouble.
+func (t *task) cancel() error {
+	d := t.c.driver
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.turn(clientcore.Cancel{Task: &t.Task})
+	return t.Trouble()
+}
+
+// run sees a task through whose only result is Finished.
+func (t *task) run(ctx context.Context, start clientcore.Input) error {
+	return t.step(ctx, start).(clientcore.Finished).Err
+}
+
+// retry tries one member after another until one succeeds, or ctx or the client ends.
+func (c *Client) retry(ctx context.Context, try func(api.Remote) error) error {
+	t := c.newTask()
+	for input := clientcore.Input(clientcore.Try{Task: &t.Task}); ; {
+		switch result := t.step(ctx, input).(type) {
+		case clientcore.Finished:
+			return result.Err
+		case clientcore.Attempt:
+			input = clientcore.Tried{Task: &t.Task, Err: try(api.NewRemote(c.driver.transport, result.Node.API))}
+		}
+	}
+}
+
+func askPage(ctx context.Context, member api.Remote, request call.Prove) (call.Proved, error) {
+	ctx, cancel := context.WithTimeout(ctx, clientcore.PageTime)
+	defer cancel()
+	return member.Prove(ctx, request)
+}
+
+// signal wakes all who wait for a change. The driver's lock guards it.
+type signal struct{ waiting chan struct{} }
+
+// next returns a channel that the next broadcast closes.
+func (s *signal) next() <-chan struct{} {
+	if s.waiting == nil {
+		s.waiting = make(chan struct{})
+	}
+	return s.waiting
+}
+
+func (s *signal) broadcast() {
+	if s.waiting != nil {
+		close(s.waiting)
+		s.waiting = nil
+	}
+}
