@@ -17,6 +17,9 @@ func (m *Membership) Down(roster quorum.Roster) (down int) {
 
 // logHeadcount tells the operator whenever the number of members that are down has changed.
 func (m *Membership) logHeadcount() {
+	if !m.watching() {
+		return // a newcomer has no section yet
+	}
 	roster := m.term.Roster
 	down := m.Down(roster)
 	if down == m.loggedDown {
