@@ -53,11 +53,14 @@ func Protocols() *http.Protocols {
 	return &protocols
 }
 
+// Handler serves a backend under Path, with a guard of its own.
+func Handler(backend Backend) http.Handler { return NewGuard().Handler(backend) }
+
 // Handler serves a backend under Path. Calls may last for hours, so the server
 // must set no read or write timeout; the handler sets its own.
-func Handler(backend Backend) http.Handler {
+func (g *Guard) Handler(backend Backend) http.Handler {
 	_, handler := pb.NewNodeServiceHandler(server{backend},
-		connect.WithReadMaxBytes(maxRequest),
+		connect.WithReadMaxBytes(maxRequest), codecs(),
 		// Signatures and encrypted payloads do not compress, and inflating is work that a stranger could order.
 		connect.WithCompression("gzip", nil, nil))
 	// Any page may call, because nothing here depends on who is asking but on what they have signed.
@@ -67,5 +70,5 @@ func Handler(backend Backend) http.Handler {
 		ExposedHeaders: []string{"Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin"},
 		MaxAge:         7200,
 	})
-	return browsers.Handler(newLimiter(handler))
+	return browsers.Handler(g.limit(handler))
 }

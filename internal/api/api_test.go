@@ -9,7 +9,9 @@ import (
 	"net/http/httptest"
 	"reflect"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
@@ -167,20 +169,22 @@ func TestBrowsersAndCurlCanCall(t *testing.T) {
 	}
 }
 
-func TestAFloodFromOneHostLeavesRoomForOthers(t *testing.T) {
-	entered, release := make(chan bool), make(chan struct{})
-	l := newLimiter(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+func TestAFloodFromOneHostLeavesRoomForOthers(t *testing.T) { synctest.Test(t, floodFromOneHost) }
+
+func floodFromOneHost(t *testing.T) {
+	entered, release, guard := make(chan bool), make(chan struct{}), NewGuard()
+	l := guard.limit(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		_, err := io.Copy(io.Discard, r.Body)
 		if entered <- err == nil; err == nil {
 			<-release
 		}
 	}))
-	ended := make(chan struct{}, budget/callCost)
+	var calls sync.WaitGroup
 	admitted := func(host string, size int) bool {
 		request := httptest.NewRequest(http.MethodPost, "/", strings.NewReader(strings.Repeat("x", size)))
-		request.RemoteAddr = host + ":1"
+		request.RemoteAddr, request.RequestURI = host+":1", ""
 		over := make(chan struct{})
-		go func() { l.ServeHTTP(httptest.NewRecorder(), request); close(over); ended <- struct{}{} }()
+		calls.Go(func() { l.ServeHTTP(httptest.NewRecorder(), request); close(over) })
 		select {
 		case ok := <-entered:
 			if !ok {
@@ -191,29 +195,27 @@ func TestAFloodFromOneHostLeavesRoomForOthers(t *testing.T) {
 			return false
 		}
 	}
-	calls := 0
+	const mebibyte = (1<<20 - callCost) / copies
 	for _, flood := range []struct {
 		host       string
 		size, want int
 	}{
 		{"192.0.2.1", 0, hostBudget / callCost},
-		{"[2001:db8::1]", 1<<20 - callCost, hostBudget >> 20},
-		{"[2001:db8::2]", 0, 0},
-		{"127.0.0.1", 1<<20 - callCost, (budget - 2*hostBudget) >> 20},
+		{"[2001:db8::1]", mebibyte, hostBudget >> 20},
+		{"[2001:db8:0:ffff::2]", 0, 0},
+		{"127.0.0.1", mebibyte, localBudget >> 20},
 	} {
 		got := 0
 		for got <= flood.want && admitted(flood.host, flood.size) {
 			got++
 		}
-		if calls += got + 1; got != flood.want {
+		if got != flood.want {
 			t.Fatalf("%s got %d calls in, want %d", flood.host, got, flood.want)
 		}
 	}
 	close(release)
-	for range calls {
-		<-ended
-	}
-	if l.total != 0 || len(l.hosts) != 0 {
-		t.Errorf("%d bytes are still charged", l.total)
+	calls.Wait()
+	if held := guard.remote.Used() + guard.local.Used(); held != 0 {
+		t.Errorf("%d bytes are still charged", held)
 	}
 }

@@ -1,126 +1,255 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
-	"net/netip"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/lanternet/lanternet/internal/api/pb"
+	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/mail"
 )
 
 const (
-	// budget bounds the bytes of requests and responses that a node holds for its clients.
-	budget = 64 << 20
-	// hostBudget is one host's share, so that a flood from it leaves room for others.
-	hostBudget = budget / 4
-	// callCost is charged for a call's goroutines and buffers, and so bounds calls to 4,096.
-	callCost = 16 << 10
-	// transferTime is how long a client may take to send a request, or to take a large response.
+	// budget bounds the bytes that a node holds for the clients on all other machines.
+	budget = 24 << 20
+	// hostBudget is the most that one of them gets. It fits the largest request.
+	hostBudget = budget / 2
+	// hostFloor is enough for a few calls, and a host gets it however many others there are.
+	hostFloor = 512 << 10
+	// localBudget is for the node's own machine, which may be a proxy for everyone.
+	localBudget = 96 << 20
+	// callCost and connectionCost are charged for goroutines and buffers.
+	callCost       = 16 << 10
+	connectionCost = 32 << 10
+	// copies of a request or a response are in memory while it is being handled.
+	copies = 2
+	// transferTime is how long a client may take to send a request, or to take a response.
 	transferTime = 30 * time.Second
 )
 
-// limiter bounds the memory that clients can make a node hold.
-type limiter struct {
-	next   http.Handler
-	errors *connect.ErrorWriter
-
-	mu    sync.Mutex
-	total int
-	hosts map[netip.Prefix]int
+// Guard charges each host for the memory and the work that its connections and calls take.
+// A host that has had too much memory loses calls, and one that has had too much work waits.
+type Guard struct {
+	mu            sync.Mutex
+	remote, local *quota.Pool[quota.Host]
+	work          *quota.Meter[quota.Host]
 }
 
-func newLimiter(next http.Handler) *limiter {
-	return &limiter{next: next, errors: connect.NewErrorWriter(), hosts: map[netip.Prefix]int{}}
+// NewGuard returns a guard for one node.
+func NewGuard() *Guard {
+	return &Guard{
+		remote: quota.NewPool[quota.Host](budget, hostBudget, hostFloor),
+		local:  quota.NewPool[quota.Host](localBudget, localBudget, 0),
+		work:   quota.NewWorkMeter[quota.Host](),
+	}
 }
+
+// Charge adds to a host's work, and returns how long the host must now wait.
+func (g *Guard) Charge(host quota.Host, work time.Duration) time.Duration {
+	if host.Local() {
+		return 0
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := time.Now()
+	g.work.Charge(now, host, int64(work))
+	return g.work.Wait(now, host)
+}
+
+// lease is the memory of one call or connection.
+type lease struct {
+	guard *Guard
+	host  quota.Host
+	hold  quota.Hold
+}
+
+func (l *lease) pool() *quota.Pool[quota.Host] {
+	if l.host.Local() {
+		return l.guard.local
+	}
+	return l.guard.remote
+}
+
+func (l *lease) take(n int) bool {
+	l.guard.mu.Lock()
+	defer l.guard.mu.Unlock()
+	return l.pool().Take(l.host, &l.hold, n)
+}
+
+func (l *lease) give(n int) {
+	l.guard.mu.Lock()
+	defer l.guard.mu.Unlock()
+	l.pool().Give(&l.hold, n)
+}
+
+func (l *lease) release() {
+	l.guard.mu.Lock()
+	defer l.guard.mu.Unlock()
+	l.pool().Release(&l.hold)
+}
+
+// pay charges for some work, and waits until the host may have it.
+func (l *lease) pay(ctx context.Context, work time.Duration) error {
+	wait := l.guard.Charge(l.host, work)
+	if wait == 0 {
+		return nil
+	}
+	select {
+	case <-time.After(wait):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+type leaseKey struct{}
+
+// Caller returns the host whose call a context belongs to.
+func Caller(ctx context.Context) quota.Host {
+	if l, ok := ctx.Value(leaseKey{}).(*lease); ok {
+		return l.host
+	}
+	return quota.Host{}
+}
+
+// awaitTurn holds up a call for as long as its host has had too much work.
+func awaitTurn(ctx context.Context) error { return ctx.Value(leaseKey{}).(*lease).pay(ctx, 0) }
 
 func errBusy() error {
-	return refuse(fmt.Errorf("%w: it has too many calls open", mail.ErrUnavailable))
+	return refuse(fmt.Errorf("%w: it has too many calls open from this address", mail.ErrUnavailable))
 }
 
 func errTooLarge() error {
 	return refuse(fmt.Errorf("%w, or the request than 4 MiB", mail.ErrTooLarge))
 }
 
-func (l *limiter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	m := &meter{ResponseWriter: w, body: r.Body, limiter: l, host: hostOf(r), control: http.NewResponseController(w)}
-	if r.ContentLength > maxRequest {
-		_ = l.errors.Write(w, r, errTooLarge()) // nobody is left to tell if this fails
-		return
-	}
-	if !l.charge(m.host, callCost) {
-		_ = l.errors.Write(w, r, errBusy())
-		return
-	}
-	defer func() { l.charge(m.host, -callCost-m.read) }()
-	if r.Method == http.MethodPost {
-		_ = m.control.SetReadDeadline(time.Now().Add(transferTime)) // fails only where there is no socket
-	}
-	r.Body = m
-	l.next.ServeHTTP(m, r)
-}
-
-// hostOf returns the caller's address, or for IPv6 its subnet, which costs as little to own.
-func hostOf(r *http.Request) netip.Prefix {
-	remote, _ := netip.ParseAddrPort(r.RemoteAddr)
-	addr := remote.Addr().Unmap()
-	host, _ := addr.Prefix(min(addr.BitLen(), 64))
-	return host
-}
-
-// charge takes n bytes from the budget, or gives them back if n is negative.
-// Loopback has no share of its own, since it may be a proxy for everyone.
-func (l *limiter) charge(host netip.Prefix, n int) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if n > 0 && (l.total+n > budget || (l.hosts[host]+n > hostBudget && !host.Addr().IsLoopback())) {
-		return false
-	}
-	l.total += n
-	if l.hosts[host] += n; l.hosts[host] == 0 {
-		delete(l.hosts, host)
-	}
-	return true
+// limit puts each call to a handler under the guard.
+func (g *Guard) limit(next http.Handler) http.Handler {
+	errors := connect.NewErrorWriter()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ctx, end := context.WithCancelCause(r.Context())
+		defer end(nil)
+		m := &meter{
+			ResponseWriter: w, control: http.NewResponseController(w), body: r.Body, end: end,
+			lease: lease{guard: g, host: quota.HostOf(r.RemoteAddr)},
+			mail:  r.URL.Path == pb.NodeServiceReadProcedure || r.URL.Path == pb.NodeServiceSendProcedure,
+		}
+		m.hold.Evicted = func() { go m.evict() }
+		defer m.finish()
+		if err := m.admit(ctx, r); err != nil {
+			_ = errors.Write(w, r, err) // nobody is left to tell if this fails
+			return
+		}
+		r = r.WithContext(context.WithValue(ctx, leaseKey{}, &m.lease))
+		r.Body = m
+		next.ServeHTTP(m, r)
+	})
 }
 
 // meter charges one call for its request until it ends, and for each response until it is taken.
 type meter struct {
 	http.ResponseWriter
-	body    io.ReadCloser
-	limiter *limiter
-	host    netip.Prefix
+	lease
 	control *http.ResponseController
+	body    io.ReadCloser
+	end     context.CancelCauseFunc
+	mail    bool // its responses are priced by the protocol, which knows whether they are news
 	read    int
+
+	mu                sync.Mutex
+	evicted, finished bool
+}
+
+func (m *meter) admit(ctx context.Context, r *http.Request) error {
+	if r.ContentLength > maxRequest || !m.take(callCost+copies*headerSize(r)) {
+		m.guard.Charge(m.host, quota.Call)
+		if r.ContentLength > maxRequest {
+			return errTooLarge()
+		}
+		return errBusy()
+	}
+	if m.pay(ctx, quota.Call) != nil {
+		return errBusy()
+	}
+	if r.Method == http.MethodPost {
+		m.deadline(m.control.SetReadDeadline, time.Now().Add(transferTime))
+	}
+	return nil
+}
+
+func headerSize(r *http.Request) int {
+	const perField = 32
+	size := len(r.RequestURI)
+	for name, values := range r.Header {
+		for _, value := range values {
+			size += perField + len(name) + len(value)
+		}
+	}
+	return size
+}
+
+// deadline sets one, unless that would undo an eviction.
+func (m *meter) deadline(set func(time.Time) error, at time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.evicted {
+		_ = set(at) // fails only where there is no socket
+	}
+}
+
+// evict ends the call. One that is stuck on its client has a moment to say why.
+func (m *meter) evict() {
+	const lastWords = 100 * time.Millisecond
+	m.end(errBusy())
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.finished {
+		m.evicted = true
+		_, _ = m.control.SetReadDeadline(time.Now()), m.control.SetWriteDeadline(time.Now().Add(lastWords))
+	}
+}
+
+func (m *meter) finish() {
+	m.mu.Lock()
+	m.finished = true
+	m.mu.Unlock()
+	m.release()
 }
 
 func (m *meter) Read(p []byte) (int, error) {
 	n, err := m.body.Read(p)
-	if m.read+n > maxRequest {
+	m.read += n
+	m.guard.Charge(m.host, quota.Bytes(n))
+	switch {
+	case m.read > maxRequest:
 		return 0, errTooLarge()
-	}
-	if !m.limiter.charge(m.host, n) {
+	case !m.take(copies * n):
 		return 0, errBusy()
 	}
-	m.read += n
 	return n, err
 }
 
 func (m *meter) Close() error { return m.body.Close() }
 
 func (m *meter) Write(p []byte) (int, error) {
-	if len(p) < callCost {
+	if !m.mail {
+		m.guard.Charge(m.host, quota.Bytes(len(p)))
+	}
+	if len(p) < callCost/4 {
 		return m.ResponseWriter.Write(p)
 	}
-	if !m.limiter.charge(m.host, len(p)) {
+	if !m.take(copies * len(p)) {
 		panic(http.ErrAbortHandler) // half a response is out, so there is no way left to say why
 	}
-	defer m.limiter.charge(m.host, -len(p))
-	_ = m.control.SetWriteDeadline(time.Now().Add(transferTime))
-	defer func() { _ = m.control.SetWriteDeadline(time.Time{}) }()
+	defer m.give(copies * len(p))
+	m.deadline(m.control.SetWriteDeadline, time.Now().Add(transferTime))
+	defer m.deadline(m.control.SetWriteDeadline, time.Time{})
 	return m.ResponseWriter.Write(p)
 }
 

@@ -24,13 +24,16 @@ func (s server) relay(ctx context.Context, d *decoder, request call.Request, emi
 	if d.err != nil {
 		return refuse(d.err)
 	}
+	if err := awaitTurn(ctx); err != nil {
+		return err
+	}
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	c := s.backend.Call(ctx, request)
 	for {
 		event, last, err := c.Next()
 		if ctx.Err() != nil {
-			return ctx.Err()
+			return context.Cause(ctx)
 		}
 		if err != nil {
 			return refuse(fmt.Errorf("%w: %w", mail.ErrUnavailable, err))
@@ -41,9 +44,13 @@ func (s server) relay(ctx context.Context, d *decoder, request call.Request, emi
 		if err := emit(event); err != nil || last {
 			return err
 		}
-		if _, ok := event.(call.Mail); ok {
-			c.Tell(call.More{})
+		if _, ok := event.(call.Mail); !ok {
+			continue
 		}
+		if err := awaitTurn(ctx); err != nil {
+			return err
+		}
+		c.Tell(call.More{})
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/membership"
 	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/internal/relay"
 	"github.com/lanternet/lanternet/internal/repair"
 	"github.com/lanternet/lanternet/internal/round"
@@ -42,6 +43,8 @@ type node struct {
 	membership *membership.Membership
 
 	clock
+	work   *quota.Meter[payer]
+	pauses []Pause
 }
 
 // New restores a node from its store. With an empty store it joins, even if it
@@ -60,7 +63,7 @@ func start(config Config, store kv.Store, now time.Time) (*node, error) {
 		Self: chain.Contact{Key: config.Secret.Public(), Endpoint: config.Endpoint, API: config.API},
 		Rand: rand.New(rand.NewChaCha8(config.Entropy)), Log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 	}
-	n := &node{env: e}
+	n := &node{env: e, work: quota.NewWorkMeter[payer]()}
 	n.restoreClock(now)
 	var err error
 	if n.atlas, err = atlas.Open(e); err != nil {
@@ -103,7 +106,10 @@ func (n *node) Step(now time.Time, in Input) {
 	case Reached:
 		n.membership.Reached(in.Contact)
 	case Call:
+		replies := len(n.env.Replies)
+		n.env.Cause.Host = in.Host
 		n.serve(in.ID, in.Request)
+		n.env.Charge(in.Host, callWork(in.Request, len(n.env.Replies) > replies))
 	case Leave:
 		n.membership.Depart()
 	}
@@ -114,19 +120,31 @@ func (n *node) Step(now time.Time, in Input) {
 // forty bytes can ask for megabytes. The rest are lost, as any frame may be.
 func (n *node) frame(in Frame) {
 	n.env.Cause.Peer = in.From
+	b := n.billFor(in)
+	defer n.pay(in.From, &b)
+	if n.barred(&b) {
+		b.work = messageWork + quota.Bytes(len(in.Data))
+		return
+	}
+	if b.stranger {
+		defer func() { b.work += time.Duration(len(in.Data)) * byteInWork }()
+	}
 	messages, sizes, err := peer.DecodeSized(in.Data)
 	if err != nil {
 		n.env.Reject("frame", err)
+		b.work += messageWork + quota.Bytes(len(in.Data))
 		return
 	}
 	n.rounds.Vet(in.From, messages)
 	for i, m := range messages {
-		if n.env.Queued(in.From) >= MaxFrame {
+		queued := n.env.Queued(in.From)
+		if queued >= MaxFrame || b.spent() {
 			return
 		}
 		n.env.Cause = env.Cause{Peer: in.From, Bytes: sizes[i], Since: n.env.Now}
 		n.membership.Heard(in.From, m)
 		n.receive(in.From, m)
+		b.add(m, n.env.Queued(in.From)-queued, n.env.Cause.Wasted)
 		n.settle()
 	}
 }
@@ -160,7 +178,8 @@ func (n *node) Flush(now time.Time) Effects {
 		n.rounds.Flush()
 	}
 	effects := Effects{Replies: e.Replies, Probes: e.Probes, Pace: n.rounds.Pace(), Left: n.membership.Left()}
-	e.Replies, e.Probes = nil, nil
+	effects.Charges, effects.Pauses = e.Charges, n.pauses
+	e.Replies, e.Probes, e.Charges, n.pauses = nil, nil, nil, nil
 	for _, frame := range e.Frames(e.Now) {
 		if frame.To.Endpoint == "" {
 			frame.To = n.contact(frame.To)

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -30,7 +31,8 @@ type Input interface{ input() }
 // Frame is bytes from a peer that has proved its key to the transport, or from the node itself.
 type Frame struct {
 	From quorum.PublicKey
-	Data []byte // the machine may keep it
+	Host quota.Host // where it connects from
+	Data []byte     // the machine may keep it
 }
 
 // Lost says that a connection broke or could not be made, so frames may have been dropped.
@@ -46,6 +48,7 @@ type Reached struct {
 // Call starts or continues a client's call.
 type Call struct {
 	ID      call.ID
+	Host    quota.Host // where the client connects from
 	Request call.Request
 }
 
@@ -65,9 +68,18 @@ type Effects struct {
 	Replies []call.Reply
 	// Probes are contacts to dial afresh, to see that the key answers at the endpoint.
 	Probes []chain.Contact
-	WakeAt time.Time // start a turn by then, even without input
-	Pace   call.Pace // to tell applications that ping
-	Left   bool      // the node has handed over, and may exit
+	// Charges are to be added to what clients pay for their calls, and Pauses are peers to read nothing from for a while.
+	Charges []quota.Charge
+	Pauses  []Pause
+	WakeAt  time.Time // start a turn by then, even without input
+	Pace    call.Pace // to tell applications that ping
+	Left    bool      // the node has handed over, and may exit
+}
+
+// Pause slows down a peer that has had too much of the node's time.
+type Pause struct {
+	Peer quorum.PublicKey
+	For  time.Duration
 }
 
 // Send is a frame for a peer. Frames may be lost, repeated or reordered.

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/env"
+	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/internal/relay"
 	"github.com/lanternet/lanternet/internal/repair"
 	"github.com/lanternet/lanternet/internal/round"
@@ -53,11 +54,10 @@ type Desk struct {
 	servedSince time.Time
 	recording   int // bytes of the parcels that await a receipt from this section
 
-	readers   map[call.ID]*reader
-	mailboxes map[address.Address][]*reader
-	stirred   []*reader
-	serving   int // bytes of the Mail that is on its way to readers
-	earlyAcks int
+	reading
+	hosts     hosts
+	passes    passes
+	earlyAcks *quota.Pool[quorum.PublicKey]
 }
 
 // New returns a desk that has picked up the errands on disk. It refuses new
@@ -67,7 +67,7 @@ func New(parts Parts, diskBytes int64) *Desk {
 		Parts: parts, entrance: newEntrance(diskBytes), throttle: throttle{limit: maxCarried},
 		errands: map[stream.Slot]*errand{}, sends: map[call.ID]*errand{}, lanes: map[address.Prefix]*lane{},
 		outlook: outlook{stuck: map[stream.Slot]sighted[*mail.Attestation]{}},
-		readers: map[call.ID]*reader{}, mailboxes: map[address.Address][]*reader{},
+		reading: newReading(), hosts: newHosts(), passes: newPasses(), earlyAcks: quota.NewPool[quorum.PublicKey](maxAcks, maxAcks, 0),
 	}
 	d.Ledger.Each(address.Prefix{}, func(slot stream.Slot, e *stream.Entry) bool {
 		d.Touched(slot, &stream.Entry{}, e)
@@ -81,7 +81,7 @@ func (d *Desk) Touched(slot stream.Slot, before, after *stream.Entry) {
 	if after.Box == mail.Outbox {
 		d.track(slot, before, after)
 	} else if after.Head.Number > before.Head.Number {
-		d.announce(slot, after.Stream.Recipient)
+		d.announce(slot, after.Stream.Recipient, before.Head.Number)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/internal/relay"
 	"github.com/lanternet/lanternet/internal/round"
 	"github.com/lanternet/lanternet/internal/stream"
@@ -33,6 +34,7 @@ type errand struct {
 	held   int       // messages that can still be delivered
 	since  time.Time // when it last made progress
 	sends  []*send
+	host   quota.Host // of the client that last added to it
 
 	mine     bool // a client gave it to this node
 	carrying bool // this node is at work on it, rather than watching
@@ -104,6 +106,7 @@ func (d *Desk) retire(e *errand) bool {
 	}
 	d.Env.Stop(&e.timer)
 	d.setCarrying(e, false)
+	d.hosts.attribute(e, quota.Host{})
 	if d.errands[e.slot] == e {
 		delete(d.errands, e.slot)
 	}
@@ -281,7 +284,7 @@ func (d *Desk) Release(from quorum.PublicKey, m *peer.Release) {
 	}
 	m.Messages, m.Rivals = nil, nil
 	if m.Box == mail.Inbox {
-		d.acknowledged(m)
+		d.acknowledged(from, m)
 		return
 	}
 	if m.FromFarEnd() {

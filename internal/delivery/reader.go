@@ -10,6 +10,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/internal/round"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
@@ -29,23 +30,60 @@ const (
 	// cut off or out of step, cannot tell which, and sends the reader to another.
 	witnessTries = 3
 	maxReaders   = 1 << 14
-	maxAcks      = 4096
+	// runBytes is counted for a run's attestation, which dwarfs a short message.
+	runBytes = 2 << 10
+	// mailboxReaders may follow one mailbox, since each gets a copy of all its mail. A further one displaces the oldest.
+	mailboxReaders = 8
+	// maxBoxes bounds the boxes that all readers together are owed mail from. The host that is furthest behind makes room.
+	maxBoxes = 1 << 16
+	// maxWitnessing bounds the runs that await a round, so that readers leave the rounds to senders.
+	maxWitnessing = mailRuns
+	// A mailbox is listed pageBoxes at a time. Readers that need another page, or wait for witnesses, go on one in each readerTurn.
+	pageBoxes  = 512
+	readerTurn = 2 * time.Millisecond
+	// The prices of listing a box, of the members witnessing a run, and of a kilobyte of old mail.
+	listWork, witnessWork, kilobyteWork = 2 * time.Microsecond, 100 * time.Microsecond, 5 * time.Microsecond
 )
 
-// reader is a client's subscription to a mailbox.
-type reader struct {
-	id        call.ID
-	recipient address.Address
-	boxes     map[stream.Slot]*unread
-	due       []stream.Slot
-	failed    []stream.Slot // to be tried again when the timer runs out
-	backlog   int           // boxes that must be sent before CaughtUp
+// reading is a node's subscriptions.
+type reading struct {
+	readers   map[call.ID]*reader
+	mailboxes map[address.Address][]*reader // oldest first
+	stirred   []*reader
+	owed      *quota.Pool[quota.Host] // the readers' boxes
 
-	busy     bool // a Mail is being prepared, or has not been taken yet
+	serving    int // bytes of the Mail that is on its way to readers
+	witnessing int // runs that await a round
+	queue      []*reader
+	turn       env.Timer
+}
+
+func newReading() reading {
+	return reading{
+		readers: map[call.ID]*reader{}, mailboxes: map[address.Address][]*reader{},
+		owed: quota.NewPool[quota.Host](maxBoxes, maxBoxes, 0),
+	}
+}
+
+// reader is a client's subscription to a mailbox. It knows only of the boxes that it is owed
+// mail from: any other that its listing has passed has been served up to its head.
+type reader struct {
+	id      call.ID
+	host    quota.Host
+	listing stream.Listing
+	seen    call.Seen // in order, until the listing is done
+	boxes   map[stream.Slot]*unread
+	hold    quota.Hold // of those
+	due     []stream.Slot
+	failed  []stream.Slot // to be tried again when the timer runs out
+	backlog int           // boxes that must be sent before CaughtUp
+
+	busy     bool // it waits for its turn, or a Mail is being prepared or has not been taken yet
 	bytes    int  // of that Mail
 	caughtUp bool
 	stirred  bool
 	timer    env.Timer
+	expiry   env.Timer
 }
 
 type unread struct {
@@ -55,35 +93,81 @@ type unread struct {
 	fails   int
 }
 
-// Read subscribes a client to its mailbox.
+var errBehind = fmt.Errorf("%w: the reader has fallen too far behind", mail.ErrUnavailable)
+
+// Read subscribes a client to its mailbox, until its pass expires.
 func (d *Desk) Read(id call.ID, request call.Read) {
 	recipient := mail.AddressOf(request.Pass.Holder)
-	err := request.Pass.Check(d.Env.Net, d.Env.Self.Key, d.Env.Now)
-	if err == nil {
-		err = d.reads(recipient)
-	}
-	if err == nil && len(d.readers) >= maxReaders {
+	fresh, err := d.showPass(&request.Pass)
+	switch {
+	case err != nil:
+	case !fresh:
+		err = errSpent
+	case len(d.readers) >= maxReaders:
 		err = fmt.Errorf("%w: this node has too many readers", mail.ErrOverloaded)
+	default:
+		err = d.reads(recipient)
 	}
 	if err != nil {
 		d.Env.Refuse(id, err)
 		return
 	}
-	r := &reader{id: id, recipient: recipient, boxes: map[stream.Slot]*unread{}}
-	seen := slices.SortedFunc(slices.Values(request.Seen), call.Cursor.Compare)
-	d.Ledger.Unread(recipient, func(s *stream.Summary) {
-		var sent uint64
-		if i, ok := slices.BinarySearchFunc(seen, call.Cursor{Sender: s.Stream.Sender, Nonce: s.Stream.Nonce}, call.Cursor.Compare); ok {
-			sent = seen[i].Number
-		}
-		if sent < s.Head.Number {
-			slot := s.Slot()
-			r.boxes[slot], r.due = &unread{sent: sent, due: true, backlog: true}, append(r.due, slot)
-		}
+	if others := d.mailboxes[recipient]; len(others) >= mailboxReaders {
+		d.expel(others[0], fmt.Errorf("%w: newer readers of the mailbox have taken this one's place", mail.ErrUnavailable))
+	}
+	r := &reader{id: id, host: d.Env.Cause.Host, listing: stream.Listing{Recipient: recipient}, boxes: map[stream.Slot]*unread{}}
+	r.seen = slices.SortedFunc(slices.Values(request.Seen), call.Cursor.Compare)
+	r.hold.Evicted = func() { d.expel(r, errBehind) }
+	d.Env.Set(&r.expiry, d.expiryOf(&request.Pass).Sub(d.Env.Now), func() {
+		d.expel(r, fmt.Errorf("%w: the pass has expired, so read again with a new one", mail.ErrUnavailable))
 	})
-	r.backlog = len(r.due)
 	d.readers[id], d.mailboxes[recipient] = r, append(d.mailboxes[recipient], r)
 	d.stir(r)
+}
+
+// list looks through a page of a reader's mailbox for up to so many boxes with mail that it has not seen.
+func (d *Desk) list(r *reader, wanted int) {
+	var found []stream.Slot
+	var sent []uint64
+	looked := d.Ledger.Unread(&r.listing, pageBoxes, func(s *stream.Summary) bool {
+		var number uint64
+		if i, ok := slices.BinarySearchFunc(r.seen, call.Cursor{Sender: s.Stream.Sender, Nonce: s.Stream.Nonce}, call.Cursor.Compare); ok {
+			number = r.seen[i].Number
+		}
+		if number < s.Head.Number {
+			found, sent = append(found, s.Slot()), append(sent, number)
+		}
+		return len(found) < wanted
+	})
+	d.Env.Charge(r.host, time.Duration(looked)*listWork)
+	if r.listing.Done() {
+		r.seen = nil
+	}
+	for i, slot := range found {
+		d.owe(r, slot, &unread{sent: sent[i], backlog: true})
+	}
+}
+
+// owe notes a box that a reader is to be sent mail from, or ends the reader if there is no room.
+func (d *Desk) owe(r *reader, slot stream.Slot, box *unread) {
+	if !d.owed.Take(r.host, &r.hold, 1) {
+		d.expel(r, errBehind)
+		return
+	}
+	r.boxes[slot] = box
+	r.mark(slot)
+	if box.backlog {
+		r.backlog++
+	}
+}
+
+// served forgets a box that a reader has had all of.
+func (d *Desk) served(r *reader, slot stream.Slot) {
+	if r.boxes[slot].backlog {
+		r.backlog--
+	}
+	delete(r.boxes, slot)
+	d.owed.Give(&r.hold, 1)
 }
 
 // reads is like serves, for a recipient, whom a section without a quorum can still help.
@@ -108,20 +192,19 @@ func (d *Desk) rest(r *reader) {
 	r.busy, r.bytes = false, 0
 }
 
-func (d *Desk) announce(slot stream.Slot, recipient address.Address) {
-	for _, r := range d.mailboxes[recipient] {
+// announce tells a mailbox's readers that a box has grown from an earlier head.
+func (d *Desk) announce(slot stream.Slot, recipient address.Address, earlier uint64) {
+	for _, r := range slices.Clone(d.mailboxes[recipient]) {
+		if r.boxes[slot] == nil && r.listing.Passed(slot) {
+			d.owe(r, slot, &unread{sent: earlier})
+		}
 		r.mark(slot)
 		d.stir(r)
 	}
 }
 
 func (r *reader) mark(slot stream.Slot) {
-	box, ok := r.boxes[slot]
-	if !ok {
-		box = new(unread)
-		r.boxes[slot] = box
-	}
-	if !box.due {
+	if box, ok := r.boxes[slot]; ok && !box.due {
 		box.due, r.due = true, append(r.due, slot)
 	}
 }
@@ -133,20 +216,31 @@ func (d *Desk) stir(r *reader) {
 }
 
 func (d *Desk) dismiss(r *reader) {
+	recipient := r.listing.Recipient
 	d.Env.Stop(&r.timer)
+	d.Env.Stop(&r.expiry)
 	d.rest(r)
+	d.owed.Release(&r.hold)
 	delete(d.readers, r.id)
-	d.mailboxes[r.recipient] = slices.DeleteFunc(d.mailboxes[r.recipient], func(other *reader) bool { return other == r })
-	if len(d.mailboxes[r.recipient]) == 0 {
-		delete(d.mailboxes, r.recipient)
+	d.queue = slices.DeleteFunc(d.queue, func(other *reader) bool { return other == r })
+	d.mailboxes[recipient] = slices.DeleteFunc(d.mailboxes[recipient], func(other *reader) bool { return other == r })
+	if len(d.mailboxes[recipient]) == 0 {
+		delete(d.mailboxes, recipient)
+	}
+}
+
+// expel ends a subscription, unless it is over, and says why.
+func (d *Desk) expel(r *reader, reason error) {
+	if d.readers[r.id] == r {
+		d.dismiss(r)
+		d.Env.Refuse(r.id, reason)
 	}
 }
 
 func (d *Desk) reviewReaders() {
 	for _, id := range slices.Sorted(maps.Keys(d.readers)) {
-		if err := d.reads(d.readers[id].recipient); err != nil {
-			d.dismiss(d.readers[id])
-			d.Env.Refuse(id, err)
+		if err := d.reads(d.readers[id].listing.Recipient); err != nil {
+			d.expel(d.readers[id], err)
 		}
 	}
 }
@@ -157,28 +251,57 @@ func (d *Desk) Flush() {
 	for len(d.stirred) > 0 {
 		r := d.stirred[0]
 		d.stirred, r.stirred = d.stirred[1:], false
-		if d.readers[r.id] != r || r.busy {
-			continue
-		}
-		if r.backlog == 0 && d.Atlas.Witnessing() {
-			d.dismiss(r)
-			d.Env.Refuse(r.id, fmt.Errorf("%w: too few members are up for it to know that there is no more mail", mail.ErrUnavailable))
-			continue
-		}
-		if r.backlog == 0 && !r.caughtUp {
-			r.caughtUp = true
-			d.Env.Reply(r.id, call.CaughtUp{}, false)
-		}
-		if len(r.due) > 0 {
-			d.prepare(r)
+		if d.readers[r.id] == r && !r.busy {
+			d.attend(r)
 		}
 	}
+}
+
+// attend takes the next step for a reader that has no Mail on its way.
+func (d *Desk) attend(r *reader) {
+	room := min(max((servedBytes-d.serving)/2, leastMailBytes), mailBytes)
+	if !r.listing.Done() && len(r.due) < room/runBytes {
+		d.list(r, room/runBytes-len(r.due))
+	}
+	behind := r.backlog > 0 || !r.listing.Done()
+	if !behind && d.Atlas.Witnessing() {
+		d.expel(r, fmt.Errorf("%w: too few members are up for it to know that there is no more mail", mail.ErrUnavailable))
+	}
+	if d.readers[r.id] != r {
+		return
+	}
+	if !behind && !r.caughtUp {
+		r.caughtUp = true
+		d.Env.Reply(r.id, call.CaughtUp{}, false)
+	}
+	switch {
+	case len(r.due) > 0 && (!behind || d.witnessing < maxWitnessing):
+		d.prepare(r, room)
+	case len(r.due) > 0 || !r.listing.Done():
+		r.busy, d.queue = true, append(d.queue, r)
+		d.nextReader()
+	}
+}
+
+// nextReader sees to it that the first reader in the queue gets its turn, once there is room for witnesses.
+func (d *Desk) nextReader() {
+	if len(d.queue) == 0 || d.turn.Running() || d.witnessing >= maxWitnessing {
+		return
+	}
+	d.Env.Set(&d.turn, readerTurn, func() {
+		if len(d.queue) > 0 {
+			d.rest(d.queue[0])
+			d.stir(d.queue[0])
+			d.queue = slices.Delete(d.queue, 0, 1)
+		}
+		d.nextReader()
+	})
 }
 
 // prepare gathers the next Mail. What has just arrived goes with the outbox's
 // attestation, at no cost. Older mail may have outlived that key, or the
 // reader's way to prove it, so the members witness it afresh, all in one round.
-func (d *Desk) prepare(r *reader) {
+func (d *Desk) prepare(r *reader, room int) {
 	var runs []call.Run
 	var failed []stream.Slot
 	pending := 1
@@ -188,14 +311,13 @@ func (d *Desk) prepare(r *reader) {
 		}
 	}
 	r.busy = true
-	room := min(max((servedBytes-d.serving)/2, leastMailBytes), mailBytes)
 	for count := 0; len(r.due) > 0 && r.bytes < room && count < mailRuns; count++ {
 		slot := r.due[0]
 		box := r.boxes[slot]
 		r.due, box.due = r.due[1:], false
 		e, ok := d.Ledger.At(slot)
 		if !ok || max(box.sent, e.Released.Number) >= e.Head.Number {
-			r.done(box)
+			d.served(r, slot)
 			continue
 		}
 		run := call.Run{Messages: d.Ledger.First(e, box.sent, e.Head.Number, room-r.bytes)}
@@ -205,10 +327,8 @@ func (d *Desk) prepare(r *reader) {
 		if box.sent <= e.Released.Number {
 			run.Ack = e.Ack
 		}
-		for i := range run.Messages {
-			size := stream.Size(&run.Messages[i])
-			r.bytes, d.serving = r.bytes+size, d.serving+size
-		}
+		size := runBytes + sizeOf(run.Messages)
+		r.bytes, d.serving = r.bytes+size, d.serving+size
 		end, _ := d.Ledger.Position(e, run.Messages[len(run.Messages)-1].Number())
 		request := &round.Request{Box: mail.Inbox, Stream: e.Stream, After: end.Number, Position: end, Witness: true}
 		if end == e.Head {
@@ -220,7 +340,11 @@ func (d *Desk) prepare(r *reader) {
 			continue
 		}
 		pending++
+		d.witnessing++
+		d.Env.Charge(r.host, witnessWork+time.Duration(size>>10)*kilobyteWork)
 		request.Done = func(a *mail.Attestation, err error) {
+			d.witnessing--
+			d.nextReader()
 			if err == nil {
 				run.Attestation = *a
 				runs = append(runs, run)
@@ -234,13 +358,6 @@ func (d *Desk) prepare(r *reader) {
 	finish()
 }
 
-func (r *reader) done(box *unread) {
-	if box.backlog {
-		box.backlog = false
-		r.backlog--
-	}
-}
-
 func (d *Desk) hand(r *reader, runs []call.Run, failed []stream.Slot) {
 	for _, run := range runs {
 		slot := stream.SlotOf(mail.Inbox, run.Attestation.Stream)
@@ -249,14 +366,13 @@ func (d *Desk) hand(r *reader, runs []call.Run, failed []stream.Slot) {
 		if e, ok := d.Ledger.At(slot); ok && e.Head.Number > box.sent {
 			r.mark(slot)
 		} else {
-			r.done(box)
+			d.served(r, slot)
 		}
 	}
 	for _, slot := range failed {
 		box := r.boxes[slot]
 		if box.fails++; box.backlog && box.fails >= witnessTries && len(runs) == 0 {
-			d.dismiss(r)
-			d.Env.Refuse(r.id, fmt.Errorf("%w: too few members confirm the mail that it holds", mail.ErrUnavailable))
+			d.expel(r, fmt.Errorf("%w: too few members confirm the mail that it holds", mail.ErrUnavailable))
 			return
 		}
 	}
@@ -275,45 +391,4 @@ func (d *Desk) hand(r *reader, runs []call.Run, failed []stream.Slot) {
 		d.rest(r)
 		d.stir(r)
 	}
-}
-
-// acknowledged drops mail that has been read. A coordinator may still be holding that
-// mail back from this node, so an early acknowledgement gets a second try. After that it is left to repair.
-func (d *Desk) acknowledged(m *peer.Release) {
-	e, _ := d.Ledger.Apply(&m.Update, mail.Position{})
-	if m.Ack == nil || m.Ack.Position.Number <= e.Head.Number || d.earlyAcks >= maxAcks {
-		return
-	}
-	again := &stream.Update{Box: mail.Inbox, Stream: m.Stream, Evidence: stream.Evidence{Ack: new(*m.Ack)}}
-	d.earlyAcks++
-	d.Env.Set(new(env.Timer), 2*earlyFor, func() {
-		if d.earlyAcks--; d.Atlas.Own().Prefix.Contains(again.Slot()) {
-			_, _ = d.Ledger.Apply(again, mail.Position{})
-		}
-	})
-}
-
-// Acknowledge lets the section drop mail. The other members hear with the next traffic.
-func (d *Desk) Acknowledge(id call.ID, request call.Acknowledge) {
-	if len(request.Acks) > maxAcks {
-		d.Env.Refuse(id, fmt.Errorf("%w: more than %d acknowledgements at once", mail.ErrOverloaded, maxAcks))
-		return
-	}
-	for i := range request.Acks {
-		ack := &request.Acks[i]
-		err := ack.Check(d.Env.Net)
-		if err == nil {
-			err = d.reads(ack.Stream.Recipient)
-		}
-		if err != nil {
-			d.Env.Refuse(id, err)
-			return
-		}
-		release := &peer.Release{Update: stream.Update{Box: mail.Inbox, Stream: ack.Stream, Evidence: stream.Evidence{Ack: ack}}}
-		if e := d.Ledger.Get(mail.Inbox, ack.Stream); e.Released.Number < ack.Position.Number {
-			d.Release(d.Env.Self.Key, release)
-			d.Env.Mention(d.Atlas.Own().Members, release)
-		}
-	}
-	d.Env.Reply(id, call.Done{}, true)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -32,6 +33,7 @@ type Env struct {
 
 	Replies []call.Reply
 	Probes  []chain.Contact
+	Charges []quota.Charge
 
 	// Cause is the message being handled, to which anything put on a Waitlist is charged.
 	Cause Cause
@@ -58,9 +60,17 @@ func (e *Env) Reply(id call.ID, event call.Event, last bool) {
 // Refuse ends a client's call.
 func (e *Env) Refuse(id call.ID, reason error) { e.Reply(id, call.Refused{Reason: reason}, true) }
 
+// Charge adds to the work that a client's host has caused.
+func (e *Env) Charge(host quota.Host, work time.Duration) {
+	if !host.Local() && work != 0 {
+		e.Charges = append(e.Charges, quota.Charge{Host: host, Work: work})
+	}
+}
+
 // Reject counts something invalid from a peer.
 func (e *Env) Reject(what string, err error) {
 	e.Counters.Rejected++
+	e.Cause.Wasted += 2 * quota.Signature
 	e.Log.Debug("rejected", "what", what, "from", e.Cause.Peer, "err", err)
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -15,11 +16,14 @@ const (
 	waitOverhead  = 1 << 10  // charged for each waiter, however small its message
 )
 
-// Cause is a message from a peer, as far as accounting goes.
+// Cause is a message from a peer, or a client's call, as far as accounting goes.
 type Cause struct {
+	Host  quota.Host // of a call
 	Peer  quorum.PublicKey
 	Bytes int
 	Since time.Time
+	// Wasted is the work that a message has taken and that no honest peer would have asked for.
+	Wasted time.Duration
 }
 
 // Waitlist holds work that cannot be done yet, in bounded memory.

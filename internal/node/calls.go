@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/mail"
@@ -41,7 +42,7 @@ func (cs *calls) start(ctx context.Context, request call.Request) *openCall {
 	cs.last++
 	c := &openCall{calls: cs, id: cs.last, ctx: ctx, ready: make(chan struct{}, 1)}
 	cs.open[c.id] = c
-	cs.inbox.put(core.Call{ID: c.id, Request: request})
+	cs.inbox.put(core.Call{ID: c.id, Host: api.Caller(ctx), Request: request})
 	c.unwatch = context.AfterFunc(ctx, func() { c.Tell(call.Hangup{}) })
 	return c
 }

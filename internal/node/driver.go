@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/rawio"
 	"github.com/lanternet/lanternet/internal/store"
@@ -23,6 +24,8 @@ type driver struct {
 	machine core.Machine
 	disk    *store.Store
 	sender  transport.Sender
+	peers   *transport.Transport
+	guard   *api.Guard
 	inbox   *inbox
 	calls   *calls
 
@@ -36,7 +39,7 @@ type driver struct {
 func newDriver(self quorum.PublicKey, disk *store.Store) *driver {
 	inbox := newInbox()
 	return &driver{
-		self: self, disk: disk, inbox: inbox, calls: newCalls(inbox),
+		self: self, disk: disk, inbox: inbox, calls: newCalls(inbox), guard: api.NewGuard(),
 		wantSync: make(chan struct{}, 1), tookSync: make(chan struct{}, 1),
 	}
 }
@@ -98,6 +101,7 @@ func (d *driver) turns(ctx context.Context, alarm *alarm) {
 			return
 		}
 		out.deliver(d.holdDurable(effects.Sends))
+		d.charge(effects)
 		d.calls.reply(effects.Replies, effects.Pace)
 		for _, contact := range effects.Probes {
 			d.sender.Probe(contact)
@@ -107,6 +111,16 @@ func (d *driver) turns(ctx context.Context, alarm *alarm) {
 		}
 		alarm.set(effects.WakeAt)
 		d.awaitDisk(ctx)
+	}
+}
+
+// charge passes on what the turn has cost clients, before they hear of it, and slows the peers that have had too much.
+func (d *driver) charge(effects core.Effects) {
+	for _, charge := range effects.Charges {
+		d.guard.Charge(charge.Host, charge.Work)
+	}
+	for _, pause := range effects.Pauses {
+		d.peers.Pause(pause.Peer, pause.For)
 	}
 }
 

@@ -2,15 +2,18 @@ package node
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/transport"
 	"github.com/lanternet/lanternet/quorum"
 )
 
 // inbox gathers the inputs of the next turn. It is the transport's Receiver.
 type inbox struct {
 	ready chan struct{}
+	peers atomic.Pointer[transport.Transport] // which knows their hosts
 
 	mu     sync.Mutex
 	inputs []core.Input
@@ -28,8 +31,12 @@ func (b *inbox) Lost(peer quorum.PublicKey)    { b.put(core.Lost{Peer: peer}) }
 func (b *inbox) Reached(contact chain.Contact) { b.put(core.Reached{Contact: contact}) }
 
 func (b *inbox) Receive(from quorum.PublicKey, frame []byte) {
+	in := core.Frame{From: from, Data: frame}
+	if peers := b.peers.Load(); peers != nil {
+		in.Host = peers.HostOf(from)
+	}
 	b.mu.Lock()
-	b.add(core.Frame{From: from, Data: frame})
+	b.add(in)
 	b.shares[from] += len(frame) + core.FrameCost
 	b.bytes += len(frame) + core.FrameCost
 	if b.closed || b.shares[from] < core.PeerShare && b.bytes < core.TurnBytes {

@@ -16,7 +16,6 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/admin"
-	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/store"
@@ -100,9 +99,12 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	peers := transport.New(identity, config.Peers, config.Seams.Receiver(d.inbox), config.Log)
 	defer peers.Close()
-	d.sender = config.Seams.Sender(peers)
+	d.sender, d.peers = config.Seams.Sender(peers), peers
+	d.inbox.peers.Store(peers)
 	front := &backend{config.Network, d.calls, peers, newGate(config.Bandwidth, peers.Stats, time.Now())}
-	defer serveHTTP(config.API, config.TLS, config.Seams.API(api.Handler(front)), config.Log)()
+	if config.API != nil {
+		defer serveHTTP(d.guard.Listener(config.API), config.TLS, config.Seams.API(d.guard.Handler(front)), config.Log)()
+	}
 	defer serveHTTP(config.Admin, nil, admin.Handler(front), config.Log)()
 	config.Log.Info("node started", "key", secret.Public(), "network", config.Network.Name, "endpoint", config.Endpoint, "api", config.APIURL)
 	return d.run(ctx, config.Leave)

@@ -59,6 +59,8 @@ func serveHTTP(listener net.Listener, secure *tls.Config, handler http.Handler, 
 	server := &http.Server{
 		Handler: handler, TLSConfig: secure, Protocols: api.Protocols(),
 		ReadHeaderTimeout: 15 * time.Second, IdleTimeout: 5 * time.Minute, MaxHeaderBytes: 16 << 10,
+		// The defaults would let each connection, on a header's word alone, have a megabyte.
+		HTTP2:    &http.HTTP2Config{MaxReadFrameSize: 16 << 10, WriteByteTimeout: 30 * time.Second},
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
 	go func() {

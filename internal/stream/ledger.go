@@ -117,20 +117,6 @@ func (l *Ledger) Each(p address.Prefix, visit func(Slot, *Entry) bool) {
 	})
 }
 
-// Unread visits a recipient's inboxes that hold mail. Visit must not write, nor keep its argument.
-func (l *Ledger) Unread(recipient address.Address, visit func(*Summary)) {
-	if l.mailboxes[recipient] == 0 {
-		return
-	}
-	var s Summary
-	l.scan(recipient.Prefix(chain.MaxDepth), func(data []byte) bool {
-		if decode(data, &s); s.Box == mail.Inbox && s.Stream.Recipient == recipient && s.Held() > 0 {
-			visit(&s)
-		}
-		return true
-	})
-}
-
 func (l *Ledger) save(slot Slot, before, after *Entry) {
 	if before.Summary == after.Summary {
 		return

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/flow"
+	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -35,9 +36,11 @@ type conn struct {
 	inbound bool
 	idle    atomic.Int32 // sweeps since the last frame either way
 	closed  atomic.Bool
+	paused  atomic.Pointer[time.Time] // until when nothing is taken from it, if ever
 	header  [headerBytes]byte
 
 	// These belong to the transport's lock.
+	host quota.Host
 	born time.Time
 	used uint64     // when a frame was last sent on it, by the count of all bytes sent; zero if never
 	flow *flow.Flow // nil without UDP
@@ -56,6 +59,7 @@ func (c *conn) read(arriving *budget, deliver func(item)) error {
 		if _, err := io.ReadFull(c.tls, c.header[:]); err != nil {
 			return err
 		}
+		c.sitOut()
 		header := binary.BigEndian.Uint32(c.header[:])
 		size := header &^ resentFlag
 		if size > core.MaxFrame {

@@ -91,6 +91,10 @@ func (t *Transport) accept(listener net.Listener) {
 			t.sleep(maxBackoff)
 			continue
 		}
+		if !t.mayGreet(hostOf(raw)) {
+			_ = raw.Close() // nothing was written
+			continue
+		}
 		t.mu.Lock()
 		// Refusing the newest would let a few silent sockets lock everyone out.
 		if len(t.handshakes) >= t.limits.handshakes {
@@ -119,25 +123,6 @@ func (t *Transport) greet(raw net.Conn) {
 	}
 }
 
-// makeRoom closes, if there are too many, the inbound connection that this node
-// has had least use for. Keys are free, so strangers go first, oldest first.
-func (t *Transport) makeRoom() {
-	var victim *conn
-	inbound := 0
-	for c := range t.conns {
-		if !c.inbound || c.closed.Load() {
-			continue
-		}
-		inbound++
-		if victim == nil || c.used < victim.used || c.used == victim.used && c.born.Before(victim.born) {
-			victim = c
-		}
-	}
-	if inbound >= t.limits.inbound {
-		victim.close()
-	}
-}
-
 // serve takes a new connection into use. It is called with the lock held, and releases it.
 func (t *Transport) serve(c *conn) {
 	if t.ctx.Err() != nil {
@@ -150,7 +135,8 @@ func (t *Transport) serve(c *conn) {
 		p = &peer{contact: chain.Contact{Key: c.peer}}
 		t.peers[c.peer] = p
 	}
-	c.born = time.Now()
+	c.born, c.host = time.Now(), hostOf(c.socket)
+	p.host = c.host
 	t.handshaken.Add(1)
 	c.socket.received, c.socket.sent = &t.received, &t.sent
 	t.conns[c] = struct{}{}

@@ -132,7 +132,7 @@ func (t *Transport) do(c *conn, work flow.Work) *peer {
 func (t *Transport) takeDatagram(datagram []byte, port uint16, on *conn) {
 	t.mu.Lock()
 	c := t.udp.flows[flow.Of(datagram)]
-	if c == nil || on != nil && on.peer != c.peer {
+	if c == nil || !c.takes(on) {
 		t.mu.Unlock()
 		return
 	}

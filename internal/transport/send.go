@@ -5,13 +5,15 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/quota"
 )
 
 // peer is all that the transport knows of another node. It belongs to the transport's lock.
 type peer struct {
 	contact chain.Contact
-	conn    *conn // the one to write to
-	spare   *conn // the loser of a simultaneous dial, still read for a while
+	host    quota.Host // of its latest connection
+	conn    *conn      // the one to write to
+	spare   *conn      // the loser of a simultaneous dial, still read for a while
 
 	queue   []item
 	waiting int // bytes in the queue

@@ -20,6 +20,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -98,6 +99,7 @@ type Transport struct {
 	peers      map[quorum.PublicKey]*peer
 	conns      map[*conn]struct{}
 	handshakes []net.Conn // inbound, oldest first
+	greetings  *quota.Meter[quota.Host]
 	dials      int
 	queued     int
 	udp        datagrams
@@ -122,6 +124,7 @@ func start(identity *Identity, listener net.Listener, receiver Receiver, log *sl
 		identity: identity, receiver: receiver, log: log, limits: limits,
 		arriving: &budget{free: limits.arriving, patience: limits.patience},
 		peers:    map[quorum.PublicKey]*peer{}, conns: map[*conn]struct{}{},
+		greetings: quota.NewMeter[quota.Host](time.Second/handshakesPerSecond, handshakeBurst, 1),
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	t.ctx, t.stop = ctx, func() { cancel(); _ = listener.Close() }

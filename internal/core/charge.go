@@ -1,0 +1,118 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/atlas"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/quota"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// A key costs nothing, so whatever a stranger sends is charged to its host, and is lost
+// while that host has had too much. A node of this section or of a neighbour may rightly take
+// all of this node's time. It pays only for what is of no use, and is then slowed, but still heard.
+
+const (
+	messageWork = 20 * time.Microsecond
+	// Any byte that comes may be part of a signature.
+	byteInWork, byteOutWork = 250 * time.Nanosecond, 100 * time.Nanosecond
+	// questionWork is for a proof from the archive, packetWork for a packet's way through the network, and wideWork for one that goes to many at each hop.
+	questionWork, packetWork, wideWork = 200 * time.Microsecond, 500 * time.Microsecond, 10 * time.Millisecond
+	// frameWork is the most that one frame may waste, or a stranger's take. The rest of it is lost.
+	frameWork = 10 * time.Millisecond
+
+	// statusWork covers counting the mail that is held. networkWork is for a call that sets other nodes to work.
+	statusWork, networkWork = 300 * time.Microsecond, 3 * time.Millisecond
+)
+
+// payer is a stranger's host, or a known node.
+type payer struct {
+	host quota.Host
+	node quorum.PublicKey
+}
+
+// bill is the work that one frame has caused so far.
+type bill struct {
+	payer
+	stranger bool
+	work     time.Duration
+}
+
+func (n *node) billFor(in Frame) bill {
+	switch {
+	case in.Host.Local():
+		return bill{}
+	case n.knows(in.From):
+		return bill{payer: payer{in.Host, in.From}}
+	}
+	return bill{payer: payer{host: in.Host}, stranger: true}
+}
+
+// knows reports whether a node is of this section or a neighbour. One that is out of date cannot tell, and has little to protect.
+func (n *node) knows(key quorum.PublicKey) bool {
+	lists := func(s atlas.Section) bool {
+		_, listed := s.Find(key)
+		return listed || s.Roster.Has(key)
+	}
+	own := n.atlas.Own()
+	return lists(*own) || slices.ContainsFunc(n.atlas.Neighbours(), lists) || !n.atlas.Settled() || !n.atlas.Live(own.Key)
+}
+
+// add puts a message on the bill, with the bytes of its answers.
+func (b *bill) add(m peer.Message, answered int, wasted time.Duration) {
+	b.work += wasted
+	if !b.stranger {
+		return
+	}
+	b.work += messageWork + time.Duration(answered)*byteOutWork
+	switch m := m.(type) {
+	case *peer.Ask:
+		b.work += questionWork
+		if m.Forward {
+			b.work += packetWork
+		}
+	case *peer.AskAnchor, *peer.Join:
+		b.work += questionWork
+	case *peer.Packet:
+		b.work += packetWork
+		if m.Attempt > 0 {
+			b.work += wideWork
+		}
+	}
+}
+
+// spent reports whether the rest of the frame is to be lost.
+func (b *bill) spent() bool { return !b.host.Local() && b.work >= frameWork }
+
+// barred reports whether a frame is to be lost unread.
+func (n *node) barred(b *bill) bool { return b.stranger && n.work.Wait(n.env.Now, b.payer) > 0 }
+
+// pay charges for a frame, and has its connection paused if the payer has had too much.
+func (n *node) pay(from quorum.PublicKey, b *bill) {
+	if b.host.Local() || b.work == 0 {
+		return
+	}
+	n.work.Charge(n.env.Now, b.payer, int64(b.work))
+	if wait := n.work.Wait(n.env.Now, b.payer); wait > 0 {
+		n.pauses = append(n.pauses, Pause{Peer: from, For: wait})
+	}
+}
+
+// callWork is the price of a request beyond that of any call. Delivery charges for its own, as it finds out what they take.
+func callWork(request call.Request, answered bool) time.Duration {
+	switch request.(type) {
+	case call.Inspect, call.History:
+		return statusWork
+	case call.Revive:
+		return networkWork
+	case call.Prove:
+		if !answered {
+			return networkWork
+		}
+		return questionWork
+	}
+	return 0
+}

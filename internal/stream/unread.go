@@ -1,0 +1,49 @@
+package stream
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// Listing is a walk through one recipient's unread mail, in the order of its slots.
+// Anyone can give a mailbox any number of boxes, so it goes a page at a time.
+type Listing struct {
+	Recipient address.Address
+	last      []byte // the key of the last box looked at
+	done      bool
+}
+
+// Done reports whether the walk is over.
+func (w *Listing) Done() bool { return w.done }
+
+// Passed reports whether the walk has gone by a slot.
+func (w *Listing) Passed(slot Slot) bool { return w.done || bytes.Compare(entryKey(slot), w.last) <= 0 }
+
+// Unread goes on with a listing until it has looked at limit boxes or visit returns false, and returns how
+// many it has looked at. It visits the inboxes that hold mail. Visit must not write, nor keep its argument.
+func (l *Ledger) Unread(w *Listing, limit int, visit func(*Summary) bool) (looked int) {
+	if w.done || l.mailboxes[w.Recipient] == 0 {
+		w.done = true
+		return 0
+	}
+	lo, hi := span(kv.Entries, w.Recipient.Prefix(chain.MaxDepth))
+	if w.last != nil {
+		lo = append(bytes.Clone(w.last), 0)
+	}
+	var s Summary
+	w.done = true
+	l.store.Scan(lo, hi, func(key, value []byte) bool {
+		size, n := binary.Uvarint(value)
+		decode(value[n:n+int(size)], &s)
+		w.last, looked = append(w.last[:0], key...), looked+1
+		unread := s.Box == mail.Inbox && s.Stream.Recipient == w.Recipient && s.Held() > 0
+		w.done = (!unread || visit(&s)) && looked < limit
+		return w.done
+	})
+	return looked
+}

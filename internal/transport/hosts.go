@@ -1,0 +1,99 @@
+package transport
+
+import (
+	"cmp"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/quota"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	// A host may make handshakeBurst connections at once, which is more than a machine has nodes. Those beyond that share a steady rate.
+	handshakeBurst, handshakesPerSecond = 128, 50
+	// hostConnections from one host are nothing unusual. When there is no room, a host with more loses one first.
+	hostConnections = 16
+	// A paused connection looks this often at whether it has been closed.
+	pauseCheck = 250 * time.Millisecond
+)
+
+func hostOf(c interface{ RemoteAddr() net.Addr }) quota.Host {
+	return quota.HostOf(c.RemoteAddr().String())
+}
+
+// HostOf returns where a connected peer is.
+func (t *Transport) HostOf(key quorum.PublicKey) (host quota.Host) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p := t.peers[key]; p != nil {
+		return p.host
+	}
+	return host
+}
+
+// Pause takes nothing from a peer for a while, so that TCP slows it down.
+func (t *Transport) Pause(key quorum.PublicKey, d time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p := t.peers[key]; p != nil && p.conn != nil {
+		p.conn.paused.Store(new(time.Now().Add(d)))
+	}
+}
+
+func (c *conn) pause() time.Duration {
+	if until := c.paused.Load(); until != nil {
+		return time.Until(*until)
+	}
+	return 0
+}
+
+// sitOut waits for a pause to end.
+func (c *conn) sitOut() {
+	for c.pause() > 0 && !c.closed.Load() {
+		time.Sleep(min(c.pause(), pauseCheck))
+	}
+}
+
+// takes reports whether a datagram of c's flow is taken, which came by itself or was resent on a connection.
+func (c *conn) takes(on *conn) bool {
+	if on == nil {
+		return c.pause() <= 0
+	}
+	return on.peer == c.peer
+}
+
+// mayGreet charges a host for a handshake, unless it has had too many.
+func (t *Transport) mayGreet(host quota.Host) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := time.Now()
+	if t.greetings.Wait(now, host) > 0 {
+		return false
+	}
+	if !host.Local() {
+		t.greetings.Charge(now, host, 1)
+	}
+	return true
+}
+
+// makeRoom closes an inbound connection, if there are too many. Keys are free, so it is one from the host that has the most,
+// and then the one that this node has had least use for: strangers go first, oldest first.
+func (t *Transport) makeRoom() {
+	var inbound []*conn
+	count := map[quota.Host]int{}
+	for c := range t.conns {
+		if c.inbound && !c.closed.Load() {
+			inbound = append(inbound, c)
+			count[c.host]++
+		}
+	}
+	if len(inbound) < t.limits.inbound {
+		return
+	}
+	crowding := func(c *conn) int { return max(count[c.host], hostConnections) }
+	slices.MinFunc(inbound, func(a, b *conn) int {
+		return cmp.Or(crowding(b)-crowding(a), cmp.Compare(a.used, b.used), a.born.Compare(b.born))
+	}).close()
+}
