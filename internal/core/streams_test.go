@@ -226,8 +226,8 @@ func TestAReaderIsNotServedWhatItHasSeen(t *testing.T) {
 	s, member := w.writer(0), w.nodes[seats]
 	w.call(w.nodes[0], call.Send{Messages: s.write(3, 10)})
 	w.run(time.Second)
-	pass := mail.NewPass(w.Network, application("recipient", 3), member.Key, w.now)
 	for seen, want := range [][]uint64{{1, 2, 3}, {2, 3}, {3}, nil, nil} {
+		pass := mail.NewPass(w.Network, application("recipient", 3), member.Key, w.now)
 		other := call.Cursor{Sender: s.stream.Sender, Nonce: [8]byte{0xff}, Number: 9}
 		id := w.call(member, call.Read{Pass: pass, Seen: call.Seen{other, {Sender: s.stream.Sender, Nonce: s.stream.Nonce, Number: uint64(seen)}}})
 		w.run(time.Second)
@@ -239,7 +239,7 @@ func TestAReaderIsNotServedWhatItHasSeen(t *testing.T) {
 				}
 			}
 		}
-		if !slices.Equal(got, want) || len(w.events[id]) == 0 {
+		if !slices.Equal(got, want) || !slices.Contains(w.events[id], call.Event(call.CaughtUp{})) {
 			t.Errorf("having seen %d, the reader got %v in %d events", seen, got, len(w.events[id]))
 		}
 	}

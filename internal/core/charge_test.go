@@ -1,0 +1,91 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/quota"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// tell gives the node a frame from a remote host, and returns how many messages it then sends to anyone.
+func (v *watched) tell(from quorum.PublicKey, at quota.Host, messages ...peer.Message) (sent int) {
+	for _, send := range v.w.turn(v.node, core.Frame{From: from, Host: at, Data: peer.Encode(messages...)}).Sends {
+		decoded, _ := peer.Decode(send.Data)
+		sent += len(decoded)
+	}
+	v.w.flying = nil
+	return sent
+}
+
+// For a second, one host sends a frame of 100 messages every 10 ms, each under a new key.
+func TestAStrangersHostGetsOnlyItsShareOfANodesTime(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		message func(w *network, salt int) peer.Message
+		most    int
+	}{
+		"questions": {func(w *network, _ int) peer.Message { return &peer.Ask{Address: w.nodes[0].Address, Census: true} }, 700},
+		"packets": {func(w *network, salt int) peer.Message {
+			return &peer.Packet{To: w.nodes[seats].Address, Salt: uint64(salt)}
+		}, 700},
+		"wide packets": {func(w *network, salt int) peer.Message {
+			return &peer.Packet{To: w.nodes[seats].Address, Salt: uint64(salt), Attempt: 6}
+		}, 100},
+	} {
+		w := newNetwork(t, 1)
+		victim, sent := w.watch(w.nodes[0]), 0
+		for i := range 100 {
+			var frame []peer.Message
+			for k := range 100 {
+				frame = append(frame, c.message(w, 100*i+k))
+			}
+			sent += victim.tell(secret("stranger", i).Public(), host(1), frame...)
+			w.run(10 * time.Millisecond)
+		}
+		if sent == 0 || sent > c.most || len(victim.paused) == 0 {
+			t.Errorf("%s: the node sent %d messages for them, and paused %d connections", name, sent, len(victim.paused))
+		}
+		pings := slices.Repeat([]peer.Message{&peer.Ping{}}, 1000)
+		if victim.tell(secret("newcomer").Public(), host(2), pings[0]) == 0 || victim.tell(w.nodes[seats].Key, host(1), pings...) < len(pings) {
+			t.Errorf("%s: a newcomer elsewhere, or a neighbour on the same host, is not heard", name)
+		}
+	}
+}
+
+func TestAMemberThatSendsForgeriesIsSlowedButHeard(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0)
+	victim, hostile, owner := w.watch(w.nodes[0]), w.nodes[1].Key, secret("owner")
+	s := w.fill(owner, 1)[0]
+	forged := mail.NewAck(w.Network, owner, s.stream, s.at)
+	forged.Signature[0]++
+	release := &peer.Release{Update: stream.Update{Box: mail.Inbox, Stream: s.stream, Evidence: stream.Evidence{Ack: &forged}}}
+	const frames = 10
+	for range frames {
+		victim.tell(hostile, host(1), slices.Repeat([]peer.Message{release}, 1000)...)
+	}
+	if checked := w.status(victim.node).Counters.Rejected; checked == 0 || checked > frames*100 || victim.paused[hostile] == 0 {
+		t.Errorf("the node rejected %d forgeries, and paused their sender %d times", checked, victim.paused[hostile])
+	}
+	if victim.tell(hostile, host(1), &peer.Ping{}) == 0 {
+		t.Error("the member is not heard")
+	}
+}
+
+func TestCallsThatSetOtherNodesToWorkCostMore(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 2)
+	member := w.watch(w.nodes[0])
+	member.call(host(1), call.Prove{Address: member.Address})
+	member.call(host(2), call.Prove{Address: w.nodes[3*seats].Address, Checkpoint: true})
+	if near, far := member.charged[host(1)], member.charged[host(2)]; near <= 0 || far < 10*near {
+		t.Errorf("a question about its own section cost %v, and one that it must route %v", near, far)
+	}
+}
