@@ -12,17 +12,19 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternet/lanternet/internal/lab/process"
+	"github.com/lanternet/lanternet/internal/lab/siege"
 )
 
 func main() {
 	process.BecomeChild()
+	siege.BecomeAttacker()
 	root := &cobra.Command{
 		Use:           "lanternet-lab",
 		Short:         "Put Lanternet under load, faults and attack",
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(benchCommand(), fitCommand(), hostCommand(), mergeCommand(), scaleCommand(), simCommand())
+	root.AddCommand(benchCommand(), fitCommand(), hostCommand(), mergeCommand(), scaleCommand(), siegeCommand(), simCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()

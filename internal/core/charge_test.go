@@ -40,7 +40,7 @@ func TestAStrangersHostGetsOnlyItsShareOfANodesTime(t *testing.T) {
 		}, 100},
 	} {
 		w := newNetwork(t, 1)
-		victim, sent := w.watch(w.nodes[0]), 0
+		victim, sent := w.monitor(w.nodes[0]), 0
 		for i := range 100 {
 			var frame []peer.Message
 			for k := range 100 {
@@ -62,7 +62,7 @@ func TestAStrangersHostGetsOnlyItsShareOfANodesTime(t *testing.T) {
 func TestAMemberThatSendsForgeriesIsSlowedButHeard(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 0)
-	victim, hostile, owner := w.watch(w.nodes[0]), w.nodes[1].Key, secret("owner")
+	victim, hostile, owner := w.monitor(w.nodes[0]), w.nodes[1].Key, secret("owner")
 	s := w.fill(owner, 1)[0]
 	forged := mail.NewAck(w.Network, owner, s.stream, s.at)
 	forged.Signature[0]++
@@ -82,7 +82,7 @@ func TestAMemberThatSendsForgeriesIsSlowedButHeard(t *testing.T) {
 func TestCallsThatSetOtherNodesToWorkCostMore(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 2)
-	member := w.watch(w.nodes[0])
+	member := w.monitor(w.nodes[0])
 	member.call(host(1), call.Prove{Address: member.Address})
 	member.call(host(2), call.Prove{Address: w.nodes[3*seats].Address, Checkpoint: true})
 	if near, far := member.charged[host(1)], member.charged[host(2)]; near <= 0 || far < 10*near {

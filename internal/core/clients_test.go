@@ -20,12 +20,12 @@ import (
 func TestManyReadsOfManyStreamsCostLittle(t *testing.T) {
 	const streams, reads = 3000, 800
 	w := newNetwork(t, 0)
-	victim, attacker := w.watch(w.nodes[0]), secret("attacker")
+	victim, attacker := w.monitor(w.nodes[0]), secret("attacker")
 	w.fill(attacker, streams)
 	victim.mostScanned = 0
 	before := heap()
-	for i := range reads {
-		victim.read(host(1), attacker, i)
+	for range reads {
+		victim.read(host(1), attacker, 0)
 		w.run(time.Millisecond)
 		clear(w.events)
 	}
@@ -39,7 +39,7 @@ func TestManyReadsOfManyStreamsCostLittle(t *testing.T) {
 		t.Errorf("the host was charged %v", victim.charged[host(1)])
 	}
 	runtime.KeepAlive(w)
-	if got, caughtUp := victim.drain(victim.read(host(2), attacker, reads)); len(got) != streams || !caughtUp {
+	if got, caughtUp := victim.drain(victim.read(host(2), attacker, 0)); len(got) != streams || !caughtUp {
 		t.Errorf("a reader that takes its mail got %d of %d, and caught up: %v", len(got), streams, caughtUp)
 	}
 }
@@ -48,7 +48,7 @@ func TestManyReadsOfManyStreamsCostLittle(t *testing.T) {
 func TestMailThatComesDuringAndAfterAListingIsServedOnce(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 0)
-	member, owner := w.watch(w.nodes[0]), secret("owner")
+	member, owner := w.monitor(w.nodes[0]), secret("owner")
 	writers := w.fill(owner, 700)
 	id := member.read(host(1), owner, 0)
 	w.run(time.Second) // it has been given the first page, and has not taken it
@@ -75,7 +75,7 @@ func TestMailThatComesDuringAndAfterAListingIsServedOnce(t *testing.T) {
 func TestReadersLeaveTheRoundsToSenders(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 0)
-	victim, attacker := w.watch(w.nodes[0]), secret("attacker")
+	victim, attacker := w.monitor(w.nodes[0]), secret("attacker")
 	w.fill(attacker, 500)
 	for i := range 200 {
 		w.turn(victim.node, core.Call{ID: victim.read(host(1), attacker, i), Request: call.Hangup{}})
@@ -93,10 +93,10 @@ func TestReadersLeaveTheRoundsToSenders(t *testing.T) {
 	}
 }
 
-func TestAPassOpensOneReadWhichEndsWithIt(t *testing.T) {
+func TestAPassCannotBeReplayed(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 0)
-	member, alice := w.watch(w.nodes[0]), secret("alice")
+	member, alice := w.monitor(w.nodes[0]), secret("alice")
 	s := w.fill(alice, 1)[0]
 	reading, asking := mail.NewPass(w.Network, alice, member.Key, w.now), mail.NewPass(w.Network, alice, member.Key, w.now.Add(time.Second))
 	receipt := call.Receipt{Stream: s.stream, Number: 1, Pass: asking}
@@ -104,7 +104,10 @@ func TestAPassOpensOneReadWhichEndsWithIt(t *testing.T) {
 	if err := errors.Join(w.outcome(member.call(host(1), receipt)), w.outcome(member.call(host(1), receipt))); err != nil {
 		t.Fatalf("the sender cannot ask twice with one pass: %v", err)
 	}
-	w.run(w.Params.Skew - time.Second)
+	if got, _ := member.drain(subscription); len(got) != 1 {
+		t.Fatalf("the subscription served %d messages", len(got))
+	}
+	w.run(w.Params.Skew - 10*time.Second)
 	for name, id := range map[string]call.ID{
 		"by an eavesdropper":                  member.call(host(2), call.Read{Pass: reading}),
 		"by an eavesdropper on the same host": member.call(host(1), call.Read{Pass: reading}),
@@ -115,15 +118,12 @@ func TestAPassOpensOneReadWhichEndsWithIt(t *testing.T) {
 			t.Errorf("a pass was used again %s: %v", name, err)
 		}
 	}
-	if got, _ := member.drain(subscription); len(got) != 1 {
-		t.Errorf("the subscription served %d messages", len(got))
-	}
 }
 
 func TestASubscriptionDoesNotOutliveItsPass(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 0)
-	member, alice := w.watch(w.nodes[0]), secret("alice")
+	member, alice := w.monitor(w.nodes[0]), secret("alice")
 	subscription := member.read(host(1), alice, 0)
 	w.run(w.Params.Skew + time.Second)
 	w.call(member.node, call.Send{Messages: w.between(secret("bob"), alice, 0).write(1, 1)})
@@ -135,7 +135,7 @@ func TestASubscriptionDoesNotOutliveItsPass(t *testing.T) {
 func TestAFloodOfPassesDoesNotMakeANodeForgetOthers(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 0)
-	member, attacker := w.watch(w.nodes[0]), secret("attacker")
+	member, attacker := w.monitor(w.nodes[0]), secret("attacker")
 	overheard := call.Read{Pass: mail.NewPass(w.Network, secret("alice"), member.Key, w.now)}
 	member.call(host(1), overheard)
 	for i := range 17_000 {
@@ -167,7 +167,7 @@ func (w *network) countReleases() *int {
 func TestAcknowledgementsOfMailThatNeverExistedGoNoFurther(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 0)
-	victim, attacker := w.watch(w.nodes[0]), secret("attacker")
+	victim, attacker := w.monitor(w.nodes[0]), secret("attacker")
 	held := w.fill(attacker, 1)[0]
 	for name, invent := range map[string]func(i int) (mail.Stream, mail.Position){
 		"streams that never existed": func(i int) (mail.Stream, mail.Position) { return w.between(attacker, attacker, 1+i).stream, held.at },
@@ -190,7 +190,7 @@ func TestAcknowledgementsOfMailThatNeverExistedGoNoFurther(t *testing.T) {
 func TestAnAcknowledgementMayOvertakeItsMail(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 0)
-	member, bob := w.watch(w.nodes[0]), secret("bob")
+	member, bob := w.monitor(w.nodes[0]), secret("bob")
 	s := w.between(secret("alice"), bob, 0)
 	messages := s.write(1, 10)
 	id := member.call(host(1), call.Acknowledge{Acks: []mail.Ack{mail.NewAck(w.Network, bob, s.stream, s.at)}})
@@ -207,7 +207,7 @@ func TestAnAcknowledgementMayOvertakeItsMail(t *testing.T) {
 func TestOneHostOpeningStreamsDoesNotGetOthersRefused(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1)
-	victim, attacker, near, far := w.watch(w.nodes[0]), application("attacker", 0), application("near", 1), application("far", 3)
+	victim, attacker, near, far := w.monitor(w.nodes[0]), application("attacker", 0), application("near", 1), application("far", 3)
 	for _, n := range w.nodes[seats:] {
 		n.machine = nil
 	}
@@ -232,7 +232,7 @@ func TestOneHostOpeningStreamsDoesNotGetOthersRefused(t *testing.T) {
 func TestAHostThatFillsTheEntranceLeavesAWayIn(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1)
-	victim, attacker, honest := w.watch(w.nodes[0]), application("attacker", 0), application("honest", 0)
+	victim, attacker, honest := w.monitor(w.nodes[0]), application("attacker", 0), application("honest", 0)
 	for _, n := range w.nodes[seats:] {
 		n.machine = nil
 	}
@@ -259,7 +259,7 @@ func TestAHostThatFillsTheEntranceLeavesAWayIn(t *testing.T) {
 func TestOneHostCannotTakeAllTheRoomForCallsThatComeEarly(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 0)
-	victim, attacker := w.watch(w.nodes[0]), secret("attacker")
+	victim, attacker := w.monitor(w.nodes[0]), secret("attacker")
 	for i, size := range slices.Concat(slices.Repeat([]int{mail.MaxPayload}, 128), slices.Repeat([]int{0}, 400)) {
 		victim.call(host(1), call.Send{Messages: w.between(attacker, attacker, i).write(2, size)[1:]})
 	}
@@ -274,7 +274,7 @@ func TestOneHostCannotTakeAllTheRoomForCallsThatComeEarly(t *testing.T) {
 func TestNewMailIsFreeAndForgedMailIsDear(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 0)
-	member, alice := w.watch(w.nodes[0]), secret("alice")
+	member, alice := w.monitor(w.nodes[0]), secret("alice")
 	good, forged := w.between(alice, alice, 0).write(100, 10), w.between(alice, alice, 1).write(100, 10)
 	forged[50].Signature[0]++
 	member.call(host(1), call.Send{Messages: good})

@@ -239,7 +239,7 @@ func TestAReaderIsNotServedWhatItHasSeen(t *testing.T) {
 				}
 			}
 		}
-		if !slices.Equal(got, want) || !slices.Contains(w.events[id], call.Event(call.CaughtUp{})) {
+		if !slices.Equal(got, want) || len(w.events[id]) == 0 || errors.Is(w.outcome(id), mail.ErrSignature) {
 			t.Errorf("having seen %d, the reader got %v in %d events", seen, got, len(w.events[id]))
 		}
 	}

@@ -26,8 +26,8 @@ type watched struct {
 	paused               map[quorum.PublicKey]int
 }
 
-// watch restarts a node with counters round its machine and its disk.
-func (w *network) watch(n *node) *watched {
+// monitor restarts a node with counters round its machine and its disk.
+func (w *network) monitor(n *node) *watched {
 	v := &watched{node: n, Store: n.store, w: w, charged: map[quota.Host]time.Duration{}, paused: map[quorum.PublicKey]int{}}
 	var err error
 	config := core.Config{Network: w.Network, Secret: n.secret, Endpoint: n.Endpoint, Entropy: sha256.Sum256(n.Key[:])}

@@ -35,7 +35,7 @@ func NewWorkMeter[K comparable]() *Meter[K] { return NewMeter[K](workShare, int6
 func (m *Meter[K]) Charge(now time.Time, account K, units int64) {
 	m.sweep(now)
 	debt, cost := m.debt(now, account), time.Duration(units)*m.refill
-	if debt > m.burst && m.debtors > m.crowd {
+	if m.greedy(debt) && m.debtors > m.crowd {
 		cost = cost * time.Duration(m.debtors) / time.Duration(m.crowd)
 	}
 	m.full[account] = now.Add(min(debt+cost, m.burst+maxDebt))
@@ -54,14 +54,16 @@ func (m *Meter[K]) debt(now time.Time, account K) time.Duration {
 	return max(full.Sub(now), 0)
 }
 
+// greedy reports whether an account is at its limit. One that takes all it can hovers about that, on either side.
+func (m *Meter[K]) greedy(debt time.Duration) bool { return debt > m.burst*3/4 }
+
 func (m *Meter[K]) sweep(now time.Time) {
 	if now.Sub(m.swept).Abs() < sweepEvery {
 		return
 	}
 	m.swept, m.debtors = now, 0
 	for account, full := range m.full {
-		// One that takes all it can hovers about its limit, on either side.
-		if debt := full.Sub(now); debt > m.burst*3/4 {
+		if debt := full.Sub(now); m.greedy(debt) {
 			m.debtors++
 		} else if debt <= 0 {
 			delete(m.full, account)
