@@ -82,6 +82,8 @@ func NewNetwork(charter Charter, scheme quorum.Scheme) (*Network, error) {
 		return nil, errors.New("network: founders must be distinct and fit one section")
 	case !anchors.Valid() || 2*n.Threshold <= len(anchors) || n.Threshold > len(anchors):
 		return nil, errors.New("network: anchors must be distinct, and a checkpoint must need most of them")
+	case slices.ContainsFunc(slices.Concat(census.Roster(), anchors), func(key quorum.PublicKey) bool { return !key.Sound() }):
+		return nil, errors.New("network: a founder's or an anchor's key is not a sound Ed25519 key")
 	case n.Founded.Year() > 9999 || !utf8.ValidString(n.Name):
 		return nil, errors.New("network: a file cannot hold this name or founding time")
 	case wire.Decode(wire.Encode(census), new(Census)) != nil:

@@ -34,6 +34,8 @@ func TestNetworkFile(t *testing.T) {
 		{`"difficulty": 24`, `"difficulty": -1`, "difficulty"},
 		{`"threshold": 2`, `"threshold": 1`, "most of them"},
 		{founder.Key.String(), n.Founders[1].Key.String(), "founders must be distinct"},
+		{founder.Key.String(), strings.Repeat("0", 64), "not a sound"},
+		{anchor.Key.String(), "01" + strings.Repeat("0", 62), "not a sound"},
 		{founder.Endpoint, strings.Repeat("x", 129), "too long"},
 		{founder.Address.String(), "00", "64 hexadecimal digits"},
 		{"\n}\n", "\n}}", "follows its end"},

@@ -43,9 +43,9 @@ func (b *Batch) add(need int, roster Roster, digest Hash, cert *Certificate) err
 		good = cert.Key == nil && b.Domain.Scheme.Verify(digest, signers, cert.Signatures)
 	case !able:
 	case cert.Key == nil:
-		good = cosigner.VerifyJoint(digest, signers, cert.Signatures[0])
+		good = cosigner.VerifyJoint(b.Domain.JointDigest(signers, digest), signers, cert.Signatures[0])
 	default:
-		good, b.stated = true, append(b.stated, Stated{Signed{*cert.Key, digest, cert.Signatures[0]}, signers})
+		good, b.stated = true, append(b.stated, Stated{Signed{*cert.Key, b.Domain.JointDigest(signers, digest), cert.Signatures[0]}, signers})
 	}
 	if !good {
 		return errSignature
@@ -73,7 +73,7 @@ func (d Domain) AsSigned(roster Roster, digest Hash, cert *Certificate) (signed 
 		return signed, false
 	}
 	key, ok := c.JointKey(signers)
-	return Signed{key, digest, cert.Signatures[0]}, ok
+	return Signed{key, d.JointDigest(signers, digest), cert.Signatures[0]}, ok
 }
 
 // StateKey adds the joint key to a certificate that is likely to be checked in a Batch. A list stays as it is.

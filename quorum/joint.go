@@ -55,8 +55,20 @@ type Cosigner interface {
 // away the private key, so a nonce cannot be encoded: it dies with the process,
 // and no restart or old disk can bring it back. It is not safe for concurrent use.
 type Nonce struct {
-	r *[2]scalar.Scalar // all copies share it, and it is zero once used
+	r     *[2]scalar.Scalar // all copies share it, and it is zero once used
+	spent bool
 }
+
+// Discard wipes a nonce, so that it gives no share.
+func (n *Nonce) Discard() {
+	if n.r != nil {
+		*n.r = [2]scalar.Scalar{}
+	}
+	n.spent = true
+}
+
+// Spent reports whether a nonce has been given to Joint.Sign, or discarded.
+func (n *Nonce) Spent() bool { return n.spent }
 
 // Commitment is two points: one signer's, or the sums of all the signers'.
 type Commitment [64]byte
@@ -215,7 +227,7 @@ func times(s *scalar.Scalar) [32]byte {
 
 // NewNonce hashes the secret in, because one share under a nonce that others can guess gives away the key.
 func (curve) NewNonce(secret *Secret) (*Nonce, Commitment) {
-	nonce := &Nonce{new([2]scalar.Scalar)}
+	nonce := &Nonce{r: new([2]scalar.Scalar)}
 	var commitment Commitment
 	for j := range nonce.r {
 		var random [64]byte
@@ -251,7 +263,11 @@ func (c curve) binding(s *Session) (key PublicKey, b *scalar.Scalar, r [32]byte,
 	if !ok || !ok1 || !ok2 {
 		return key, nil, r, false
 	}
-	b = hashToScalar("lanternet/1/musig2/nonce", key[:], s.Combined[:], s.Digest[:])
+	tag := "lanternet/1/musig2/nonce"
+	if c.summed {
+		tag = "lanternet/1/summed/nonce"
+	}
+	b = hashToScalar(tag, key[:], s.Combined[:], s.Digest[:])
 	sum := edwards.NewEdwardsPoint().DoubleScalarMulBasepointVartime(b, r2, scalar.New())
 	return key, b, encodePoint(sum.Add(sum, r1)), true
 }

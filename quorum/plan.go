@@ -42,13 +42,17 @@ func (d Domain) NewJoint(roster Roster, plan Plan, digest Hash) (*Joint, bool) {
 		return nil, false
 	}
 	return &Joint{
-		cosigner: cosigner, session: Session{keys, plan.Combined, digest},
+		cosigner: cosigner, session: Session{keys, plan.Combined, d.JointDigest(keys, digest)},
 		roster: roster, signers: plan.Signers, shares: make([]Share, len(keys)),
 	}, true
 }
 
 // Sign uses up a nonce, and returns a signer's share, or nil if it can make none.
 func (j *Joint) Sign(secret *Secret, nonce *Nonce) *Share {
+	if nonce.Spent() {
+		return nil
+	}
+	defer nonce.Discard()
 	if share, ok := j.cosigner.Share(secret, nonce, &j.session); ok {
 		return &share
 	}
@@ -94,7 +98,11 @@ func (j *Joint) Wrong(commitments []Commitment) (wrong Seats) {
 func (d Domain) CertifyFor(secrets []*Secret, digest Hash) Certificate {
 	cert := Certificate{Signers: 1<<len(secrets) - 1}
 	if cosigner, ok := d.Cosigner(); ok {
-		cert.Joint, cert.Signatures = true, []Signature{cosigner.SignForAll(secrets, digest)}
+		keys := make([]PublicKey, len(secrets))
+		for i, secret := range secrets {
+			keys[i] = secret.Public()
+		}
+		cert.Joint, cert.Signatures = true, []Signature{cosigner.SignForAll(secrets, d.JointDigest(keys, digest))}
 		return cert
 	}
 	for _, secret := range secrets {

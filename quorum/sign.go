@@ -162,6 +162,7 @@ type Purpose string
 type Domain struct {
 	ID     Hash
 	Scheme Scheme
+	summed bool // see Summed
 }
 
 // Digest hashes "lanternet/1/" and the purpose, as one string, then the

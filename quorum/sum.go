@@ -14,15 +14,17 @@ import (
 // section's own signers and its regular correspondents'. A stranger's cost little with a Hint.
 const cachedPlainSums = 256
 
-// Summed returns the domain in which a joint key is the plain sum of the signers' keys, as in
-// FROST3 (Ruffing and others, CCS 2022) with every signer needed. That is far less work for a
-// verifier that has not met them before.
+// Summed returns the domain in which a joint key is the plain sum of the signers' keys. That is far
+// less work for a verifier that has not met them before.
 //
 // One key could then be chosen to cancel the others. So it is sound only for a roster
 // that is known to be genuine, and whose members were each admitted on a proof of possession.
+//
+// Keys are added as in SpeedyMuSig (Crites, Komlo and Maller, ePrint 2021/1375), and nonces as in MuSig2.
+// No published proof covers that mixture: docs/security.md says exactly how it differs from each.
 func (d Domain) Summed() Domain {
 	if cosigner, ok := d.Cosigner(); ok {
-		d.Scheme = cosigner.Summed()
+		d.Scheme, d.summed = cosigner.Summed(), true
 	}
 	return d
 }
@@ -32,10 +34,32 @@ func (c curve) Summed() Scheme {
 	return c
 }
 
-// Possessed reports whether proof is from somebody who holds the secret of key, which is therefore
+// JointDigest returns what some keys sign jointly, to certify a digest. A plain sum does not fix whose
+// it is, since hostile keys can add up to nothing, so the signers are named in what they sign. That also
+// puts them in the nonces' coefficient b, as FROST3 does. MuSig2's joint key already names them.
+func (d Domain) JointDigest(signers []PublicKey, digest Hash) Hash {
+	if !d.summed {
+		return digest
+	}
+	const tag = "lanternet/1/summed"
+	text := append(make([]byte, 0, len(tag)+(MaxSeats+1)*len(digest)), tag...)
+	for i := range signers {
+		text = append(text, signers[i][:]...)
+	}
+	return sha256.Sum256(append(text, digest[:]...))
+}
+
+// Sound reports whether a key could be an honest node's: a point of the group's prime order, in its one
+// spelling. Anybody can sign for a point of small order, and adding one to a key makes another with the same secret.
+func (k PublicKey) Sound() bool {
+	point, ok := decodePoint(k[:])
+	return ok && encodePoint(point) == k && !point.IsSmallOrder() && point.IsTorsionFree()
+}
+
+// Possessed reports whether proof is from somebody who holds the secret of a sound key, which is therefore
 // not made out of others. The digest must name the key, and have a purpose of its own.
 func (d Domain) Possessed(key PublicKey, digest Hash, proof Signature) bool {
-	return d.Signed(key, digest, proof)
+	return d.Signed(key, digest, proof) && key.Sound()
 }
 
 // Hint is the x coordinates of some signers' keys, which their encoding leaves out. Finding them is

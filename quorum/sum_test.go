@@ -2,11 +2,13 @@ package quorum
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
 func someSigners(n int) (secrets []*Secret, keys Roster) {
@@ -80,11 +82,80 @@ func TestAKeyThatCancelsOthersHasNoProofOfPossession(t *testing.T) {
 	}
 	keys[0] = PublicKey(rogue.Bytes())
 	forged := &Certificate{Signers: 0b111, Joint: true, Signatures: []Signature{d.Sign(secrets[0], Hash{1})}}
-	if d.Summed().Verify(keys, Hash{1}, forged) != nil || d.Verify(keys, Hash{1}, forged) == nil {
+	named := &Certificate{Signers: 0b111, Joint: true, Signatures: []Signature{d.Sign(secrets[0], d.Summed().JointDigest(keys, Hash{1}))}}
+	if d.Summed().Verify(keys, Hash{1}, named) != nil || d.Verify(keys, Hash{1}, forged) == nil {
 		t.Error("the forgery should pass as a plain sum, and only so")
 	}
 	if d.Possessed(keys[0], Hash{1}, d.Sign(secrets[0], Hash{1})) || !d.Possessed(keys[1], Hash{1}, d.Sign(secrets[1], Hash{1})) {
 		t.Error("the forger's key has a proof, or an honest one has none")
+	}
+}
+
+// Nobody holds a secret for a point of small order, and everybody can sign for it.
+func TestKeysOfSmallOrderHaveNoProofOfPossession(t *testing.T) {
+	d := Domain{Scheme: Ed25519()}
+	for _, key := range []PublicKey{{}, {1}} { // of order 4, and the neutral point
+		if !d.Signed(key, Hash{1}, Signature{1}) {
+			t.Fatalf("the constant is no signature by %.8s", key)
+		}
+		if d.Possessed(key, Hash{1}, Signature{1}) {
+			t.Errorf("key %.8s passes with a constant for its proof", key)
+		}
+	}
+}
+
+func TestASummedCertificateCannotBeRelabelled(t *testing.T) {
+	d := Domain{Scheme: Ed25519()}
+	secrets, roster := someSigners(17)
+	for i := range 4 { // the hostile eight: X and -X, each with a true proof of possession
+		x := NewSecret([32]byte{100, byte(i)}).private()
+		for _, x := range []*scalar.Scalar{x, scalar.New().Neg(x)} {
+			key, digest := PublicKey(times(x)), Hash{2}
+			r := hashToScalar("test", key[:])
+			point := times(r)
+			var proof Signature
+			copy(proof[:], point[:])
+			s := hashToScalar("", point[:], key[:], digest[:])
+			if _ = s.Mul(s, x).Add(s, r).ToBytes(proof[32:]); !d.Possessed(key, digest, proof) {
+				t.Fatal("no proof")
+			}
+			roster = append(roster, key)
+		}
+	}
+	cert := d.Summed().CertifyFor(secrets[:9], Hash{1})
+	if err := d.Summed().VerifyAtLeast(9, roster, Hash{1}, &cert); err != nil {
+		t.Fatal(err)
+	}
+	cert.Signers |= 0xff << 17 // anybody can do this, with no secret
+	stated := d.Summed().StateKey(roster, cert)
+	signed, _ := d.Summed().AsSigned(roster, Hash{1}, &cert)
+	if d.Summed().Verify(roster, Hash{1}, &cert) == nil || d.Summed().Verify(roster, Hash{1}, &stated) == nil || d.AllSigned([]Signed{signed}) {
+		t.Error("one signature by 9 is also a quorum's certificate by 17")
+	}
+}
+
+// BenchmarkSigner is one of 17 signers' second step. In SpeedyMuSig proper it would add up all the commitments itself.
+func BenchmarkSigner(b *testing.B) {
+	secrets, keys := someSigners(17)
+	for _, addsUp := range []bool{false, true} {
+		b.Run(fmt.Sprint("adds up=", addsUp), func(b *testing.B) {
+			d := Domain{Scheme: Ed25519()}.Summed()
+			cosigner, _ := d.Cosigner()
+			commitments := make([]Commitment, len(keys))
+			for i, secret := range secrets {
+				_, commitments[i] = cosigner.NewNonce(secret)
+			}
+			plan, _ := d.NewPlan(1<<len(keys)-1, commitments)
+			for b.Loop() {
+				nonce, _ := cosigner.NewNonce(secrets[0])
+				if addsUp {
+					plan, _ = d.NewPlan(plan.Signers, commitments)
+				}
+				if joint, _ := d.NewJoint(keys, plan, Hash{1}); joint.Sign(secrets[0], nonce) == nil {
+					b.Fatal("no share")
+				}
+			}
+		})
 	}
 }
 

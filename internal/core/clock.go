@@ -57,6 +57,7 @@ func (n *node) advance(now time.Time) {
 	n.driverNow = now
 	n.env.Now = latest(n.env.Now.Add(slowed), now)
 	n.certain = latest(n.certain.Add(slowed), earliest(n.certain.Add(elapsed), now))
+	n.env.ExpireNonces()
 	if n.env.Now.Sub(n.saved) >= clockEvery {
 		n.saveClock()
 	}

@@ -38,6 +38,7 @@ type Env struct {
 	// Cause is the message being handled, to which anything put on a Waitlist is charged.
 	Cause Cause
 
+	nonces   nonceBook
 	timers   timerHeap
 	sequence uint64
 }

@@ -22,11 +22,11 @@ type compaction struct {
 }
 
 // commit returns a member's first step. One nonce serves all the leaders of a
-// term, since only the proposal that is decided gets a share.
+// term, since only the proposal that is decided gets a share. It is replaced if it expires first.
 func (m *Membership) commit(t *term) *quorum.Commitment {
-	if cosigner, ok := m.env.Net.Cosigner(); ok && t.nonce == nil {
+	if cosigner, ok := m.env.Net.Cosigner(); ok && (t.nonce == nil || t.nonce.Spent()) {
 		t.commitment = new(quorum.Commitment)
-		t.nonce, *t.commitment = cosigner.NewNonce(m.env.Secret)
+		t.nonce, *t.commitment = m.env.NewNonce(cosigner)
 	}
 	return t.commitment
 }

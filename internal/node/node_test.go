@@ -43,7 +43,7 @@ func next[T any](t testing.TB, c <-chan T) T {
 }
 
 func testNetwork(t testing.TB, name string) *chain.Network {
-	founder := chain.Contact{Key: quorum.PublicKey{1}, Endpoint: "127.0.0.1:1"}
+	founder := chain.Contact{Key: quorum.NewSecret([32]byte{1}).Public(), Endpoint: "127.0.0.1:1"}
 	network, err := chain.NewNetwork(chain.Charter{
 		Name: name, Params: chain.DefaultParams(), Founded: time.UnixMilli(1),
 		Founders: []chain.Node{{Contact: founder}}, Anchors: []chain.Contact{founder}, Threshold: 1,

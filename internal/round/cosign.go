@@ -150,9 +150,11 @@ func (r *Rounds) vote(coordinator quorum.PublicKey, m *peer.Propose, digest quor
 	}
 	offers := 0
 	if c := m.Cosign; c != nil && c.Signers.Has(seat) {
-		nonce := mine.take(c.Nonces[c.Signers.Before(seat)])
-		if joint, ok := r.env.Net.Summed().NewJoint(roster, c.Plan, digest); ok && nonce != nil {
-			vote.Share = joint.Sign(r.env.Secret, nonce)
+		if nonce := mine.take(c.Nonces[c.Signers.Before(seat)]); nonce != nil {
+			if joint, ok := r.env.Net.Summed().NewJoint(roster, c.Plan, digest); ok {
+				vote.Share = joint.Sign(r.env.Secret, nonce)
+			}
+			nonce.Discard()
 		}
 		offers++
 	}
@@ -160,7 +162,7 @@ func (r *Rounds) vote(coordinator quorum.PublicKey, m *peer.Propose, digest quor
 		offers++
 	}
 	for range offers {
-		nonce, commitment := cosigner.NewNonce(r.env.Secret)
+		nonce, commitment := r.env.NewNonce(cosigner)
 		vote.Offers = append(vote.Offers, peer.Offer{Nonce: mine.offer(nonce), Commitment: commitment})
 	}
 	return vote
@@ -169,8 +171,14 @@ func (r *Rounds) vote(coordinator quorum.PublicKey, m *peer.Propose, digest quor
 // offer keeps a nonce, and returns its name.
 func (n *nonces) offer(nonce *quorum.Nonce) uint8 {
 	n.next++
-	n.take(n.next) // names come round again, and one that was never spent would be mistaken for this
-	n.offered = append(n.offered[max(0, len(n.offered)+1-maxNonces):], offered{n.next, nonce})
+	// Names come round again, and one that was never spent would be mistaken for this.
+	if old := n.take(n.next); old != nil {
+		old.Discard()
+	}
+	if len(n.offered) == maxNonces {
+		n.take(n.offered[0].name).Discard()
+	}
+	n.offered = append(n.offered, offered{n.next, nonce})
 	return n.next
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/atlas"
+	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -34,11 +35,27 @@ type panelist struct {
 	// everyoneEvery and the one before. An average would follow the load, not the member.
 	fastest   [2]time.Duration
 	owing     time.Time // when it was sent a proposal, with no vote since
-	offers    []peer.Offer
+	offers    []heldOffer
 	voided    time.Time // when it last disowned its offers
 	barred    time.Time // until when
 	straggled time.Time // when it last cost a round its joint signature
 	demoted   time.Time // when it was last put behind those that keep up
+}
+
+// heldOffer is a member's commitment, and when it came.
+type heldOffer struct {
+	peer.Offer
+	since time.Time
+}
+
+// dropOldOffers forgets the commitments whose nonces may expire before a proposal reaches their member.
+func (p *panel) dropOldOffers(now time.Time, roster quorum.Roster) {
+	for _, key := range roster {
+		m := p.member(key)
+		for len(m.offers) > 0 && now.Sub(m.offers[0].since) > env.NonceLifetime-time.Minute {
+			m.offers = m.offers[1:]
+		}
+	}
 }
 
 // panel picks who votes in a round. Asking the whole section costs a third more
@@ -82,9 +99,11 @@ func (p *panel) slack(now time.Time, key quorum.PublicKey) time.Duration {
 }
 
 // voted notes how long the member took, and keeps its offers.
-func (m *panelist) voted(took time.Duration, offers []peer.Offer) {
+func (m *panelist) voted(now time.Time, took time.Duration, offers []peer.Offer) {
 	m.owing, m.fastest[0] = time.Time{}, min(m.fastest[0], took)
-	m.offers = append(m.offers, offers...)
+	for _, offer := range offers {
+		m.offers = append(m.offers, heldOffer{offer, now})
+	}
 	m.offers = m.offers[max(0, len(m.offers)-stock):]
 }
 

@@ -15,7 +15,7 @@ func TestALeanRoundHasASecondSpareOnlyAfterAMemberHasGone(t *testing.T) {
 	p := panel{members: map[quorum.PublicKey]*panelist{}, rounds: firstRounds, everyone: now}
 	for seat := range 30 {
 		own.Roster = append(own.Roster, quorum.PublicKey{byte(seat)})
-		p.member(own.Roster[seat]).voted(time.Duration(seat)*time.Millisecond, nil)
+		p.member(own.Roster[seat]).voted(time.Time{}, time.Duration(seat)*time.Millisecond, nil)
 	}
 	expect := func(when string, lean bool, want int) quorum.Seats {
 		t.Helper()

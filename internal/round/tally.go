@@ -27,6 +27,7 @@ const (
 // an outbox they need only hear the receipt, and of the claim if it is news to the far section.
 func (r *Rounds) open(round *round, m *peer.Propose, all, news, large bool) {
 	own, now := &round.section, r.env.Now
+	r.panel.dropOldOffers(now, own.Roster)
 	signers, asked, patience := r.panel.choose(now, own, r.linger() >= leanLinger)
 	if all || round.need != own.Roster.Quorum() {
 		asked = everyone(own)
@@ -155,7 +156,7 @@ func (r *Rounds) Vote(from quorum.PublicKey, m *peer.Vote) {
 		o.voters &^= 1 << seat
 		member := r.panel.member(from)
 		took := r.env.Now.Sub(o.at[seat])
-		member.voted(took, m.Offers)
+		member.voted(r.env.Now, took, m.Offers)
 		r.env.Gauge.Took(r.env.Now, from, lag.Vote, took)
 		if _, able := r.env.Net.Cosigner(); able && o.short.Has(seat) && len(m.Offers) == 0 {
 			member.bar(r.env.Now)

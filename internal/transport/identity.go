@@ -116,6 +116,8 @@ func (id *Identity) recognise(certificate *x509.Certificate, want *quorum.Public
 		err = fmt.Errorf("%w: it speaks wire format %.8q, and this node speaks %d", ErrMismatch, name[1], Version)
 	case name[2] != id.network.String():
 		err = fmt.Errorf("%w: it belongs to network %.8q, and this node to %.8q", ErrMismatch, name[2], id.network)
+	case want == nil && !key.Sound():
+		err = fmt.Errorf("%w: its key is not a sound Ed25519 key", ErrMismatch)
 	case want != nil && key != *want:
 		err = fmt.Errorf("%w: its key is %.8s, not %.8s", ErrMismatch, key, *want)
 	}

@@ -51,9 +51,13 @@ func (t *Trust) commit(gatherer quorum.PublicKey, by, neighbour chain.Ref) *quor
 	if !ok {
 		return nil
 	}
-	nonce, commitment := cosigner.NewNonce(t.env.Secret)
+	nonce, commitment := t.env.NewNonce(cosigner)
 	t.cosigning.turnTo(by)
-	t.offers[offerName{gatherer, neighbour.ID}] = offer{neighbour, nonce}
+	name := offerName{gatherer, neighbour.ID}
+	if old, ok := t.offers[name]; ok {
+		old.nonce.Discard()
+	}
+	t.offers[name] = offer{neighbour, nonce}
 	return &commitment
 }
 
@@ -85,9 +89,13 @@ func (t *Trust) planJoint(v *vouching, signers quorum.Seats) bool {
 func (t *Trust) VouchPlan(from quorum.PublicKey, m *peer.VouchPlan) {
 	name := offerName{from, m.For}
 	offer, ok := t.offers[name]
+	if !ok {
+		return
+	}
 	delete(t.offers, name)
+	defer offer.nonce.Discard()
 	own, serving := t.atlas.Serving()
-	if !ok || !serving || own.Ref != t.under || !t.atlas.Counts(offer.neighbour) {
+	if !serving || own.Ref != t.under || !t.atlas.Counts(offer.neighbour) {
 		return
 	}
 	if joint, ok := t.env.Net.Summed().NewJoint(own.Roster, m.Plan, chain.VouchDigest(t.env.Net, own.Ref.ID, offer.neighbour)); ok {

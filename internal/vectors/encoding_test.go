@@ -29,6 +29,7 @@ type encodings struct {
 	Joint      []jointSignature  `json:"joint_signatures"`
 	Stated     []statedSignature `json:"stated_signatures"`
 	Summed     []jointSignature  `json:"summed_signatures"`
+	NodeKeys   []nodeKey         `json:"node_keys"`
 }
 
 type identity struct {
@@ -66,7 +67,7 @@ func secretOf(name string) *quorum.Secret { return quorum.NewSecret(sha256.Sum25
 
 func TestEncodingVectors(t *testing.T) {
 	b := chaintest.New(chaintest.Config{Name: "vectors"})
-	e := &encodings{Network: b.Network.File(), NetworkID: b.Network.ID, Malformed: malformed(), Signatures: signatures(), Joint: jointSignatures(), Stated: statedSignatures(), Summed: summedSignatures()}
+	e := &encodings{Network: b.Network.File(), NetworkID: b.Network.ID, Malformed: malformed(), Signatures: signatures(), Joint: jointSignatures(), Stated: statedSignatures(), Summed: summedSignatures(), NodeKeys: nodeKeys()}
 	for _, name := range []string{"alice", "bob", "node"} {
 		secret := secretOf(name)
 		seed := secret.Seed()

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/sha512"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -124,13 +125,18 @@ func summedSignatures() (all []jointSignature) {
 	alice, bob, node := secretOf("alice"), secretOf("bob"), secretOf("node")
 	for _, s := range jointSignatures() {
 		add := func(name string, valid bool, secrets ...*quorum.Secret) {
-			signature := signSummed(s.Keys, secrets, s.Digest)
+			signature := signSummed(s.Keys, secrets, named(s.Keys, s.Digest))
 			all = append(all, jointSignature{name, s.Keys, s.Digest, signature[:], valid})
 		}
 		switch s.Name {
 		case "ordinary":
 			add(s.Name, true, alice, bob, node)
 			add("one signer took no part", false, alice, bob)
+			bare := signSummed(s.Keys, []*quorum.Secret{alice, bob, node}, s.Digest)
+			all = append(all, jointSignature{"of the digest without the signers' names", s.Keys, s.Digest, bare[:], false})
+			good, hostile := signSummed(s.Keys, []*quorum.Secret{alice, bob, node}, named(s.Keys, s.Digest)), secretOf("mallory").Public()
+			padded := slices.Concat(s.Keys, quorum.Roster{hostile, quorum.PublicKey(new(edwards25519.Point).Negate(pointOf(hostile)).Bytes())})
+			all = append(all, jointSignature{"relabelled with two more keys that add up to nothing", padded, s.Digest, good[:], false})
 			all = append(all, jointSignature{"with MuSig2's coefficients", s.Keys, s.Digest, s.Signature, false})
 		case "a key of small order", "a key that is not canonical":
 			add(s.Name, true, alice, bob)
@@ -143,6 +149,40 @@ func summedSignatures() (all []jointSignature) {
 		}
 	}
 	return all
+}
+
+// named returns what is signed under a plain sum.
+func named(keys []quorum.PublicKey, digest quorum.Hash) quorum.Hash {
+	text := []byte("lanternet/1/summed")
+	for _, key := range keys {
+		text = append(text, key[:]...)
+	}
+	return sha256.Sum256(append(text, digest[:]...))
+}
+
+// nodeKey is a key that a founder, an anchor or a newcomer may or may not have.
+type nodeKey struct {
+	Name  string           `json:"name"`
+	Key   quorum.PublicKey `json:"key"`
+	Sound bool             `json:"sound"`
+}
+
+func nodeKeys() []nodeKey {
+	all := []nodeKey{{"ordinary", secretOf("node").Public(), true}, {"the neutral point", quorum.PublicKey{1}, false}, {"all zeros", quorum.PublicKey{}, false}}
+	for _, s := range jointSignatures() {
+		if strings.HasPrefix(s.Name, "a key ") && s.Name != "a key that cancels the others" {
+			all = append(all, nodeKey{s.Name, s.Keys[2], false})
+		}
+	}
+	return all
+}
+
+func TestNodeKeyVectors(t *testing.T) {
+	for _, k := range nodeKeys() {
+		if k.Key.Sound() != k.Sound {
+			t.Errorf("%s: want sound to be %v", k.Name, k.Sound)
+		}
+	}
 }
 
 // signSummed, too, shares no code with package quorum.

@@ -66,7 +66,7 @@ func (a *audit) lookUp(r ref) *key {
 func (a *audit) take(parent *key, l *link) {
 	digest := a.network.statement(l)
 	made, err := a.children(parent, l, digest)
-	err = errors.Join(err, a.certified(&l.Certificate, parent, digest, weightedSum))
+	err = errors.Join(err, a.certified(&l.Certificate, parent, digest, weighted))
 	if !a.hold(chained, err == nil, "a node accepted a link from key %v: %v", l.Parent, err) {
 		return
 	}
@@ -180,7 +180,7 @@ func (a *audit) checkForks() {
 		id := a.network.id(&f.Key)
 		sound := valid(f.Key.Roster) && a.network.statement(&f.Links[0]) != a.network.statement(&f.Links[1])
 		for _, l := range f.Links {
-			sound = sound && l.Parent == id && a.certified(&l.Certificate, &f.Key, a.network.statement(&l), weightedSum) == nil
+			sound = sound && l.Parent == id && a.certified(&l.Certificate, &f.Key, a.network.statement(&l), weighted) == nil
 		}
 		if a.hold(reported, sound, "a node shows unsound evidence against key %v", id) {
 			proved[id] = true

@@ -80,7 +80,7 @@ func (a *audit) attests(t *attestation, m *message) error {
 	case !m.Started.Before(k.Birth.Add(a.Params.Lifetime)):
 		return fmt.Errorf("its key %v had expired", t.Key)
 	default:
-		return a.certified(&t.Certificate, k, a.network.held(t), plainSum)
+		return a.certified(&t.Certificate, k, a.network.held(t), plain)
 	}
 }
 

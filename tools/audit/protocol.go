@@ -135,7 +135,7 @@ func (c *certificate) check(roster []hash, digest hash, jointKey keySum) error {
 		if err != nil {
 			return err
 		}
-		signers = []hash{joint}
+		signers, digest = []hash{joint}, jointKey.signed(signers, digest)
 	} else if c.Key != nil {
 		return errors.New("a list states a joint key")
 	}
@@ -162,7 +162,7 @@ func seated(roster []hash, seats uint32) (members []hash, ok bool) {
 
 // signingKey returns what a joint signature must verify under. A stated key may be off by a point of small order.
 func (c *certificate) signingKey(signers []hash, jointKey keySum) (hash, error) {
-	joint, err := jointKey(signers)
+	joint, err := jointKey.add(signers)
 	if err != nil {
 		return hash{}, err
 	}
@@ -181,8 +181,32 @@ func near(p, q *edwards25519.Point) bool {
 	return difference.MultByCofactor(difference).Equal(edwards25519.NewIdentityPoint()) == 1
 }
 
-// keySum makes a joint key of signers' keys.
-type keySum func(signers []hash) (*edwards25519.Point, error)
+// keySum says how signers' keys make a joint key.
+type keySum int
+
+const (
+	weighted keySum = iota // for a link
+	plain                  // for an attestation
+)
+
+func (k keySum) add(signers []hash) (*edwards25519.Point, error) {
+	if k == plain {
+		return plainSum(signers)
+	}
+	return weightedSum(signers)
+}
+
+// signed returns what is signed under the joint key. With a plain sum, that names the signers.
+func (k keySum) signed(signers []hash, digest hash) hash {
+	if k != plain {
+		return digest
+	}
+	text := []byte("lanternet/1/summed")
+	for _, signer := range signers {
+		text = append(text, signer[:]...)
+	}
+	return sha256.Sum256(append(text, digest[:]...))
+}
 
 // plainSum is the joint key of an attestation.
 func plainSum(signers []hash) (*edwards25519.Point, error) {

@@ -1,6 +1,6 @@
 // The network file: docs/protocol.md, section 4.
 
-import { Roster, validRoster } from "./quorum.js";
+import { Roster, soundKey, validRoster } from "./quorum.js";
 import { atMost, bytes, type Decoded, digest, Hash, type Hex, list, must, struct, time, uint, utf8, zeros } from "./wire.js";
 
 /** The most nodes that a census or half of a merge may list. */
@@ -48,6 +48,7 @@ export function parseNetwork(text: string): Network {
   const { name, threshold } = file;
   must(validRoster(founders.members.map(({ key }) => key)), "the founders are no valid roster");
   must(validRoster(anchorKeys), "the anchors are no valid roster");
+  must([...founders.members, ...anchors].every(({ key }) => soundKey(key)), "a founder's or an anchor's key is not sound");
   must(2 * threshold > anchors.length && threshold <= anchors.length, "the threshold is no majority of the anchors");
   return {
     id: digest(zeros, "network", Founding, { name: utf8(name), params, founded, founders, anchors: anchorKeys, threshold }),

@@ -3,7 +3,7 @@
 import { mulAddUnsafe } from "@noble/curves/abstract/curve.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE, concatBytes } from "@noble/curves/utils.js";
-import { sha512 } from "@noble/hashes/sha2.js";
+import { sha256, sha512 } from "@noble/hashes/sha2.js";
 import { hex } from "@scure/base";
 import { atMost, type Codec, convert, Hash, type Hex, list, must, Signature, utf8 } from "./wire.js";
 
@@ -61,6 +61,13 @@ export function signedBy(key: Hex, digest: Hex, signature: Hex): boolean {
   return ed25519.verify(hex.decode(signature), hex.decode(digest), hex.decode(key), { zip215: true });
 }
 
+/** Whether a key could be an honest node's: a point of the group's prime order, in its one spelling. */
+export function soundKey(key: Hex): boolean {
+  if (!ed25519.utils.isValidPublicKey(hex.decode(key), true)) return false;
+  const point = ed25519.Point.fromBytes(hex.decode(key), true);
+  return point.toHex() === key && !point.isSmallOrder() && point.isTorsionFree();
+}
+
 /** How signers' keys make a joint key: with MuSig2's coefficients, or, for a vouch or an attestation, without. */
 export type Sum = "weighted" | "plain";
 
@@ -80,9 +87,11 @@ function jointKey(keys: Hex[], sum: Sum): Hex | undefined {
 export function signedJointly(keys: Hex[], digest: Hex, signature: Hex, stated?: Hex, sum: Sum = "weighted"): boolean {
   const key = jointKey(keys, sum);
   if (key === undefined) return false;
-  if (stated === undefined) return signedBy(key, digest, signature);
+  // A plain sum does not fix whose it is, so the signers are named in what they sign.
+  const signed = sum === "plain" ? hex.encode(sha256(concatBytes(utf8("lanternet/1/summed"), ...[...keys, digest].map((part) => hex.decode(part))))) : digest;
+  if (stated === undefined) return signedBy(key, signed, signature);
   const pointOf = (spelled: Hex) => ed25519.Point.fromBytes(hex.decode(spelled), true);
-  return signedBy(stated, digest, signature) && pointOf(stated).subtract(pointOf(key)).isSmallOrder();
+  return signedBy(stated, signed, signature) && pointOf(stated).subtract(pointOf(key)).isSmallOrder();
 }
 
 export function checkCertificate({ signers, joint, key, signatures }: Certificate, roster: Hex[], digest: Hex, needed = quorum(roster), sum: Sum = "weighted"): void {

@@ -7,7 +7,7 @@ import { formatIdentity, Identity, parseIdentity, seal } from "../src/identity.j
 import * as mail from "../src/mail.js";
 import { Census, Params, parseNetwork } from "../src/network.js";
 import { Prefix } from "../src/prefix.js";
-import { Certificate, Roster, signedBy, signedJointly } from "../src/quorum.js";
+import { Certificate, Roster, signedBy, signedJointly, soundKey } from "../src/quorum.js";
 import { ForkError, MissingError, Verifier } from "../src/verifier.js";
 import { type Codec, decode, encode, InvalidError, uint, utf8 } from "../src/wire.js";
 
@@ -76,6 +76,10 @@ describe("encoding", () => {
 
   for (const { name, keys, stated, digest, signature, valid } of [...golden.joint_signatures, ...golden.stated_signatures]) {
     test(`joint signature${stated ? ", with its key" : ""}: ${name}`, () => assert.equal(signedJointly(keys, digest, signature, stated), valid));
+  }
+
+  for (const { name, key, sound } of golden.node_keys) {
+    test(`node key: ${name}`, () => assert.equal(soundKey(key), sound));
   }
 
   for (const { name, keys, digest, signature, valid } of golden.summed_signatures) {

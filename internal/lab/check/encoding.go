@@ -123,6 +123,13 @@ func (r *Record) certified(k *key, digest quorum.Hash, cert *quorum.Certificate,
 		}
 		return nil
 	}
+	if cert.Joint && plainly {
+		text := []byte("lanternet/1/summed")
+		for _, signer := range signers {
+			text = append(text, signer[:]...)
+		}
+		digest = sha256.Sum256(append(text, digest[:]...))
+	}
 	if cert.Joint {
 		signers = k.joint(cert.Signers, plainly)
 	}

@@ -171,7 +171,7 @@ func (l *ledger) takeLink(who string, parent chain.Trusted, link *chain.Link) {
 func certified(d quorum.Domain, roster quorum.Roster, digest quorum.Hash, cert *quorum.Certificate) bool {
 	signers := roster.Members(cert.Signers)
 	if cosigner, _ := d.Cosigner(); cert.Joint {
-		return 3*len(signers) > 2*len(roster) && len(cert.Signatures) == 1 && cosigner.VerifyJoint(digest, signers, cert.Signatures[0])
+		return 3*len(signers) > 2*len(roster) && len(cert.Signatures) == 1 && cosigner.VerifyJoint(d.JointDigest(signers, digest), signers, cert.Signatures[0])
 	}
 	return 3*len(signers) > 2*len(roster) && len(signers) == len(cert.Signatures) &&
 		d.Scheme.Verify(digest, signers, cert.Signatures)

@@ -1,0 +1,44 @@
+package env
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// NonceLifetime is how long a nonce may wait for its share. Two shares from one nonce give away the node's key,
+// and a snapshot of the node's memory holds those that were waiting. They are harmless once the snapshot is this old.
+const NonceLifetime = 10 * time.Minute
+
+// nonceBook holds the nonces that the node has drawn and may not have spent, oldest first.
+type nonceBook struct {
+	drawn   []drawnNonce
+	unspent int // how many were, when they were last counted
+}
+
+type drawnNonce struct {
+	*quorum.Nonce
+	expiry time.Time
+}
+
+// NewNonce takes the first step of a joint signature. Whoever drops the nonce unused should discard it.
+func (e *Env) NewNonce(cosigner quorum.Cosigner) (*quorum.Nonce, quorum.Commitment) {
+	n := &e.nonces
+	if len(n.drawn) > 2*n.unspent {
+		n.drawn = slices.DeleteFunc(n.drawn, drawnNonce.Spent)
+		n.unspent = len(n.drawn)
+	}
+	nonce, commitment := cosigner.NewNonce(e.Secret)
+	n.drawn = append(n.drawn, drawnNonce{nonce, e.Now.Add(NonceLifetime)})
+	return nonce, commitment
+}
+
+// ExpireNonces wipes those that have waited too long. It must run whenever the clock moves, before any input is taken.
+func (e *Env) ExpireNonces() {
+	n := &e.nonces
+	for len(n.drawn) > 0 && !e.Now.Before(n.drawn[0].expiry) {
+		n.drawn[0].Discard()
+		n.drawn = n.drawn[1:]
+	}
+}
