@@ -13,12 +13,14 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 - [Certificates, not threshold keys](certificates.md)
 - [Joint certificates](joint-certificates.md)
 - [A stranger's certificate](strangers-certificates.md)
+- [Which scheme the summed signatures follow](summed-signatures.md)
 - [Old keys, and a verifier that they cannot fool](long-range-attacks.md)
 - [How links travel](proofs.md)
 
 ## Sections
 
 - [Section size, reserves and admission](sections-and-admission.md)
+- [Joins, storms of handovers, and wrong clocks](joins-and-clocks.md)
 - [Agreement on a key's successor](agreement.md)
 - [Handover](handover.md)
 - [Cheap handovers](cheap-handovers.md)

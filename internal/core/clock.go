@@ -7,12 +7,13 @@ import (
 
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 )
 
 const (
-	// The clock is saved this often, so a restart can turn it back by no more.
+	// The clock is saved this often, and synced once in the network's skew, so a crash can turn it back by no more.
 	clockEvery = 10 * time.Second
 	// A clock that is ahead of the driver's loses one part in slew.
 	slew = 8
@@ -31,6 +32,7 @@ type clock struct {
 	// certain is the time that the node has seen pass, or that its section's keys prove to have passed.
 	certain   time.Time
 	saved     time.Time
+	synced    time.Time
 	driverNow time.Time // the last time that the driver gave
 }
 
@@ -47,6 +49,7 @@ func (n *node) restoreClock(now time.Time) {
 		n.env.Log.Warn("the clock has been put right after a jump", "was", n.env.Now, "is", now)
 		n.env.Now = n.certain
 	}
+	n.synced = latest(n.env.Now, now)
 	n.advance(now)
 }
 
@@ -66,6 +69,11 @@ func (n *node) advance(now time.Time) {
 func (n *node) saveClock() {
 	n.saved = n.env.Now
 	n.env.Store.Put(clockKey, wire.Encode(n.clockRecord()))
+	// Only a promise makes the disk sync, and a node that is cut off makes no other.
+	if n.env.Now.Sub(n.synced) >= n.env.Net.Params.Skew {
+		n.synced = n.env.Now
+		n.env.Promise(n.env.Self, new(peer.Pong))
+	}
 }
 
 // confirmClock takes the birth of the section's key as proof of the time, since a quorum checked it against their clocks.

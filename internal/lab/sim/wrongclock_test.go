@@ -56,15 +56,22 @@ func TestSettingAClockBackRevivesNoKey(t *testing.T) {
 	t.Parallel()
 	params := sim.Small()
 	params.Renewal, params.Lifetime, params.Skew = time.Minute, 3*time.Minute, time.Second
-	w := sim.New(network(params, 5, "*"))
-	n := movable(w, w.Members(first("*")))[0]
-	w.Partition(n)
-	w.Run(4 * time.Minute)
-	n.Skew(-4 * time.Minute)
-	w.Run(time.Second)
-	w.Kill(n).Heal()
-	if w.Run(time.Second); stageOf(n) != call.Expired {
-		t.Errorf("it is %v", stageOf(n))
+	for i := range uint64(10) { // a crash loses unsynced writes only at times
+		setup := network(params, 5, "*")
+		setup.Seed += i
+		w := sim.New(setup)
+		n := movable(w, w.Members(first("*")))[0]
+		w.Partition(n)
+		w.Run(4 * time.Minute)
+		outage := w.Kill(n)
+		n.Skew(-4 * time.Minute)
+		outage.Heal()
+		w.Run(time.Second)
+		restarted := stageOf(n)
+		n.Skew(-time.Hour)
+		if w.Run(time.Second); restarted != call.Expired || stageOf(n) != call.Expired {
+			t.Errorf("seed %d: it is %v, and then %v", setup.Seed, restarted, stageOf(n))
+		}
 	}
 }
 

@@ -1,0 +1,84 @@
+# Joins, storms of handovers, and wrong clocks
+
+**A newcomer signs its whole request, and a proof of work admits once. One rule says when to hand over. A node undoes a jump of its clock that nothing has confirmed,
+and a member that says for ten minutes that it cannot sign is evicted.**
+
+## The holes, and why the tests missed them
+
+A review found all four with running code. Each is now a test that fails on bfa52d6.
+
+| Hole | Why 10,000 seeds missed it |
+|---|---|
+| A leader could rewrite a newcomer's endpoints and place. | The forger made up evidence, but never altered a true request. No check compared a listing with what the node had asked for. |
+| A stranger drove 783 handovers in ten minutes, with four proofs of work. | Every attacker started with a seat. A storm breaks no promise, and nothing counted handovers. |
+| A clock that was eight hours fast for 30 s disabled its node for 64 hours (calculated). | Simulated clocks stayed within the skew, since that is the assumption. |
+| That node kept its seat, because it answered probes. Nine of them stopped the section. | Every honest node that could not sign was also down or cut off. |
+
+## The storm
+
+`TestAStrangerPaysForTheHandoversThatItCauses`: handovers in ten minutes, in a section of 25, with `batch` at zero unless it says otherwise.
+
+| The stranger | Before | After |
+|---|---|---|
+| Joins and leaves "urgently" with one ticket | 110 | 2 |
+| With four tickets | 779 | 5 |
+| Knocks at only 12 members, so that most leaders propose a bare renewal | 121 | 5 |
+| Does new work each time, on four identities | 759, for 796 proofs | 57, for 82 |
+| The same, with `batch` at ten minutes | | 17, for 26 |
+
+The third row was not in the review. It needs no admission at all, so spending the ticket would not have stopped it. A member therefore also gives up on a ticket
+four minutes after it first saw it, plus `batch`, by when an honest newcomer has drawn another.
+
+| Option | |
+|---|---|
+| Only make urgent leavers respect a key's ten seconds of rest | Bounds the rate at 60, but for ever, on one proof of work. |
+| List spent tickets in the census | Survives restarts, but every key would carry hours of them. Not built. |
+| **Members remember tickets, and over a third must vouch for each join** | Chosen. They vouched already for the key that was worked on, so a proposal has no new part. |
+
+The price is that an evicted node works again and gets a new place. One that was admitted and evicted without ever learning of it knocks in vain until it draws another, for two minutes plus `batch`.
+
+A notice of leaving names its place, which now never recurs, and that is what stops a replay. Binding it to the section's key would have been simpler to argue,
+but a notice must outlive keys: one that forces a merge has to cost its author a seat.
+
+## One rule for when to hand over
+
+There were four waits: `pause`, `rest`, `respite` and `mustEvict`. `internal/membership/schedule.go` now ranks the section's need, and turns that into a time.
+
+| Need | Waits |
+|---|---|
+| A merge, a split, a second eviction, or any change with under 20 members answering | Not at all |
+| A leaver, urgent or not, or eight newcomers | Until the key is ten seconds old |
+| Other joins, the seating of reserves, and one eviction | From half of `batch` to all of it, by the key's lot |
+
+A need that the last handover failed to meet backs off, as before, but a greater need no longer waits on that account.
+`respite`, which waited up to 20 s under lag, and the 30 to 120 s for which two silent members were spared, are gone, and no test noticed.
+**Lab networks have `batch` at zero, so they now spread no evictions at all.** That has not been run at scale.
+
+A waiting newcomer knocks every 12 s and not every 2. Otherwise its knocks would cost 7,500 frames (calculated), which is twice the handover that they save.
+
+## The clock
+
+A node's time never ran backwards, so that an expired key stayed expired. It cannot refuse a jump forward, since that looks just like waking from sleep.
+
+| Option | |
+|---|---|
+| Give the time back faster | Timers slow down in proportion, and a key revives all the same. |
+| Go back when over a third of the members say so | They are the members of a key that has expired by this node's clock, so all may be hostile. |
+| **Keep a second time that makes no jumps, and go back as far as that** | Chosen. It advances as the node sees time pass, and to its section key's birth, less the skew. |
+
+What is lost is small: a node that slept past its key's expiry, and whose clock is set back before it hears of a newer key, takes the old one for live. So did one whose clock was wrong when it woke.
+
+Going back restarts the machine in place from its store. Moving the timers alone would leave every remembered time in the future.
+
+## Members that cannot sign
+
+Counting missing votes would catch liars too, but coordinators choose who is asked, so a hostile one could frame anyone. Only a member's own word counts.
+A restarted member needs a quorum to catch up, which a hostile third and one more fault can deny it. So it already calls itself able once it has synced with over a third,
+and any quorum that could report it holds that many honest members. A liar keeps its seat, and counts toward the third.
+
+## Wrong guesses
+
+- **That batching would hold a paying stranger to a handover or two.** Each leaver's handover takes the waiting joins along, so it went on for 17. The proofs of work are the bound, and batching only a saving.
+- **That the saved clock survived a crash.** Nothing synced it on a node that was cut off, and on bfa52d6 an expired key came back in 12 runs of 20. It is now synced once in each skew.
+- **That a new network parameter would change no other test.** It changes the network's identity, and so every draw. The test of a silent third then met a relay that left a working hop for a silent one,
+  and took 1.5 s against a limit of 1.2. A relay that has lately been asked after a packet now questions any hop that has never served. The worst of 16 seeds was 1.3 s on bfa52d6, and the worst of 32 is now 1.1.
