@@ -8,6 +8,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/timer"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -49,7 +50,7 @@ func (n *node) restoreClock(now time.Time) {
 		n.env.Log.Warn("the clock has been put right after a jump", "was", n.env.Now, "is", now)
 		n.env.Now = n.certain
 	}
-	n.synced = latest(n.env.Now, now)
+	n.synced = timer.Later(n.env.Now, now)
 	n.advance(now)
 }
 
@@ -58,8 +59,8 @@ func (n *node) advance(now time.Time) {
 	elapsed := min(max(now.Sub(n.driverNow), 0), clockEvery)
 	slowed := elapsed - elapsed/slew
 	n.driverNow = now
-	n.env.Now = latest(n.env.Now.Add(slowed), now)
-	n.certain = latest(n.certain.Add(slowed), earliest(n.certain.Add(elapsed), now))
+	n.env.Now = timer.Later(n.env.Now.Add(slowed), now)
+	n.certain = timer.Later(n.certain.Add(slowed), timer.Earlier(n.certain.Add(elapsed), now))
 	n.env.ExpireNonces()
 	if n.env.Now.Sub(n.saved) >= clockEvery {
 		n.saveClock()
@@ -79,26 +80,12 @@ func (n *node) saveClock() {
 // confirmClock takes the birth of the section's key as proof of the time, since a quorum checked it against their clocks.
 func (n *node) confirmClock() {
 	proved := n.atlas.Own().Birth.Add(-n.env.Net.Params.Skew)
-	n.certain = latest(n.certain, earliest(proved, n.env.Now))
+	n.certain = timer.Later(n.certain, timer.Earlier(proved, n.env.Now))
 }
 
 // misled reports whether the node is further ahead than honest clocks may be, only because of a jump that has been undone.
 func (n *node) misled() bool {
-	return n.env.Now.Sub(latest(n.driverNow, n.certain)) > n.env.Net.Params.Skew
-}
-
-func latest(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
-}
-
-func earliest(a, b time.Time) time.Time {
-	if a.Before(b) {
-		return a
-	}
-	return b
+	return n.env.Now.Sub(timer.Later(n.driverNow, n.certain)) > n.env.Net.Params.Skew
 }
 
 // supervisor starts a node afresh from its store when its time has to go back. Every part holds

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/timer"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -72,26 +73,16 @@ func (m *Membership) due(n need) time.Time {
 	}
 	if n == needShared {
 		// One fault may strike every section at the same moment, so each key waits a different time.
-		at = later(at, t.wanted.Add(params.Batch/512*time.Duration(256+int(t.Ref.ID[1]))))
+		at = timer.Later(at, t.wanted.Add(params.Batch/512*time.Duration(256+int(t.Ref.ID[1]))))
 	}
 	if m.fruitless > 0 && n <= m.tried {
 		wait := min(backoff<<min(m.fruitless-1, 8), maxBackoff)
 		if n == needMerge {
 			wait = backoff // the sibling may have stopped serving
 		}
-		at = later(at, t.began.Add(wait))
+		at = timer.Later(at, t.began.Add(wait))
 	}
-	if at.After(renewal) {
-		return renewal
-	}
-	return at
-}
-
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
+	return timer.Earlier(at, renewal)
 }
 
 // consider starts the agreement if the key is due for a successor, or sets a timer for when it will be.

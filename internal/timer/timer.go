@@ -78,3 +78,19 @@ func (h *timerHeap) Pop() any {
 	(*h)[last], *h, t.place = nil, (*h)[:last], 0
 	return t
 }
+
+// Earlier returns the earlier of two times.
+func Earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+// Later returns the later of two times.
+func Later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
