@@ -1,9 +1,11 @@
 import type { Fork } from "./chain.js";
+import { makeReceiptFile } from "./dossier.js";
 import { type Identity, maxPlaintext, parseIdentity } from "./identity.js";
 import { Inbox, type Mail, type ReceiveOptions } from "./inbox.js";
 import { maxPayload, Place } from "./mail.js";
 import type { Network } from "./network.js";
 import { type Delivery, Outbox, type SendOptions } from "./outbox.js";
+import { backOff } from "./patience.js";
 import { addressOf } from "./prefix.js";
 import { Section } from "./section.js";
 import { memoryStore, recordsOf, type Store } from "./store.js";
@@ -62,6 +64,23 @@ export class Client {
     const recipient = addressOf(key);
     if (!this.outboxes.has(recipient)) this.outboxes.set(recipient, new Outbox(this.section, this.identity, recipient, new Map()));
     return this.outboxes.get(recipient)!.send(key, data, options);
+  }
+
+  /**
+   * Returns the text of a file with which `verifyReceiptFile` or `lanternet verify` convinces a third party.
+   * It needs the anchors to be up, and tries until the client is closed.
+   */
+  async receiptFile({ receipt, opening }: Delivery): Promise<string> {
+    const { network, closed } = this.section.around;
+    for (let failures = 0; ; failures++) {
+      try {
+        return await makeReceiptFile(network, (await this.section.member()).api, receipt, opening, closed);
+      } catch (error) {
+        closed.throwIfAborted();
+        await this.section.recover(error);
+        await backOff(failures, closed);
+      }
+    }
   }
 
   /** Resolves once every message has a receipt, those left in the store by an earlier client too. */

@@ -2,6 +2,7 @@
 
 import { Aes128Gcm, CipherSuite, DhkemX25519HkdfSha256, HkdfSha256 } from "@hpke/core";
 import { ed25519 } from "@noble/curves/ed25519.js";
+import { hmac } from "@noble/hashes/hmac.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes, randomBytes } from "@noble/hashes/utils.js";
 import { base32, hex } from "@scure/base";
@@ -38,9 +39,15 @@ const buffer = (data: Uint8Array) => Uint8Array.from(data).buffer;
 // The place is the one before the message. It binds a ciphertext to one message of one sender.
 const info = (network: Hex, place: Place) => buffer(hex.decode(digest(network, "seal", Place, place)));
 
-export async function seal(network: Hex, place: Place, recipient: Hex, plaintext: Uint8Array): Promise<Uint8Array> {
+function needWebCrypto(): void {
+  if (!globalThis.crypto?.subtle) throw new Error("encryption needs a secure context: serve this page over HTTPS, or from localhost");
+}
+
+/** Encrypts a message. The seed, from Identity.sealSeed, stands in for HPKE's randomness. */
+export async function seal(network: Hex, place: Place, recipient: Hex, plaintext: Uint8Array, seed: Hex): Promise<Uint8Array> {
+  needWebCrypto();
   const recipientPublicKey = await suite.kem.deserializePublicKey(buffer(ed25519.utils.toMontgomery(hex.decode(recipient))));
-  const { enc, ct } = await suite.seal({ recipientPublicKey, info: info(network, place) }, buffer(plaintext));
+  const { enc, ct } = await suite.seal({ recipientPublicKey, info: info(network, place), ekm: buffer(hex.decode(seed)) }, buffer(plaintext));
   return concatBytes(mark, new Uint8Array(enc), new Uint8Array(ct));
 }
 
@@ -72,9 +79,15 @@ export class Identity {
     return hex.encode(ed25519.sign(hex.decode(digest), this.#seed));
   }
 
+  /** A secret that differs for each message and each content, and that this identity can make again for a receipt file. */
+  sealSeed(network: Hex, place: Place, plaintext: Uint8Array): Hex {
+    return hex.encode(hmac(sha256, this.#seed, concatBytes(utf8("lanternet/1/seal-seed"), new Uint8Array(info(network, place)), plaintext)));
+  }
+
   /** Decrypts a payload, or returns undefined if it was not encrypted to this identity at this place. */
   async open(network: Hex, place: Place, payload: Uint8Array): Promise<Uint8Array | undefined> {
     if (!mark.every((byte, at) => payload[at] === byte)) return undefined;
+    needWebCrypto();
     const recipientKey = await suite.kem.deserializePrivateKey(buffer(ed25519.utils.toMontgomerySecret(this.#seed)));
     const enc = buffer(payload.subarray(mark.length, mark.length + encLength));
     const ciphertext = buffer(payload.subarray(mark.length + encLength));

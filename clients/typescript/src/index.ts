@@ -1,6 +1,7 @@
 export { type Hop, RefusedError } from "./api.js";
 export { checkFork, Fork, Proof, Ref } from "./chain.js";
 export { Client, type Options } from "./client.js";
+export { type Claimed, type Finding, verifyReceiptFile } from "./dossier.js";
 export { formatIdentity, Identity, maxPlaintext, parseIdentity } from "./identity.js";
 export type { Mail, ReceiveOptions } from "./inbox.js";
 export { maxPayload, Receipt, verifyReceipt } from "./mail.js";

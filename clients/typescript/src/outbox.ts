@@ -3,6 +3,7 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import * as api from "./api.js";
+import type { Opening } from "./dossier.js";
 import { type Identity, seal } from "./identity.js";
 import { Message, Place, type Position, positionOf, type Receipt, samePosition, start, streamID, verifyForReading, verifyReceipt, windowMessages } from "./mail.js";
 import { backOff, patience, within } from "./patience.js";
@@ -28,6 +29,8 @@ export interface SendOptions {
 export interface Delivery {
   /** The verified proof that the recipient's section has recorded the message. */
   receipt: Receipt;
+  /** What ties the receipt to the content. Client.receiptFile saves both. */
+  opening: Opening;
   path: api.Hop[];
 }
 
@@ -35,7 +38,7 @@ interface Pending {
   message: Message;
   position: Position;
   onAccepted?: () => void;
-  resolve?: (delivery: Delivery) => void;
+  resolve?: (recorded: Omit<Delivery, "opening">) => void;
   reject?: (error: unknown) => void;
 }
 
@@ -63,12 +66,13 @@ export class Outbox {
       this.writing.run(async () => {
         const { stream } = this.delivered;
         const after = this.pending.at(-1)?.position ?? this.delivered.position;
-        const payload = raw ? data : await seal(network.id, { stream, position: after }, recipientKey, data);
+        const seed = raw ? undefined : this.identity.sealSeed(network.id, { stream, position: after }, data);
+        const payload = seed ? await seal(network.id, { stream, position: after }, recipientKey, data, seed) : data;
         const position = positionOf(network.id, { stream, after, payload });
         const message = { stream, after, payload, signature: this.identity.sign(position.hash) };
         if (after.number === 0n) await this.saveDelivered(this.delivered);
         await store.put(recordName(message), encode(Message, message));
-        this.pending.push({ message, position, onAccepted, resolve, reject });
+        this.pending.push({ message, position, onAccepted, resolve: (recorded) => resolve({ ...recorded, opening: { after, seed } }), reject });
         // Should this fail, the messages' own promises say so.
         this.pump().catch(() => {});
       }).catch(reject);

@@ -6,6 +6,9 @@ const maxPatience = 30_000;
 
 export const patience = (failures: number): number => Math.min(firstPatience * (failures + 1), maxPatience);
 
+/** The deadlines that end with each signal. They share one listener, since Node warns of a leak at more than ten. */
+const following = new WeakMap<AbortSignal, Set<Deadline>>();
+
 /** A signal that aborts with any of its parents, or when its time is up. */
 export class Deadline {
   private readonly controller = new AbortController();
@@ -17,8 +20,15 @@ export class Deadline {
     this.timer = setTimeout(() => this.end(new Error("the node took too long")), milliseconds);
     for (const parent of parents) {
       if (parent?.aborted) this.end(parent.reason);
-      parent?.addEventListener("abort", () => this.end(parent.reason), { signal: this.signal });
+      else if (parent && !this.signal.aborted) this.follow(parent);
     }
+  }
+
+  private follow(parent: AbortSignal): void {
+    const deadlines = following.get(parent) ?? new Set<Deadline>();
+    if (!following.has(parent)) parent.addEventListener("abort", () => deadlines.forEach((deadline) => deadline.end(parent.reason)));
+    following.set(parent, deadlines.add(this));
+    this.signal.addEventListener("abort", () => deadlines.delete(this));
   }
 
   end(reason?: unknown): void {

@@ -11,7 +11,7 @@ import { MissingError, Verifier } from "./verifier.js";
 import { decode, encode, type Hex, list, struct, time } from "./wire.js";
 
 /** One node may keep us paging this long: 32,768 links, or years of a section's history. */
-const maxPages = 256;
+export const maxPages = 256;
 
 /** All that is saved besides the links, which have a record each. */
 const Trust = struct({ now: time, forks: list(Fork, Infinity), broken: list(Prefix, Infinity), census: Census });

@@ -29,12 +29,12 @@ export interface Memory {
   broken: Prefix[];
 }
 
-/** A Verifier follows the section of one address, and accepts other keys on proof. It does no I/O. */
+/** A Verifier follows the section of one address, or none, and accepts other keys on proof. It does no I/O. */
 export class Verifier {
   private graph: Graph;
   private now = 0;
 
-  constructor(readonly network: Network, private readonly address: Hex, memory?: Memory) {
+  constructor(readonly network: Network, private readonly address: Hex | undefined, memory?: Memory) {
     this.graph = new Graph(network);
     if (!memory) return;
     this.now = memory.now;
@@ -58,7 +58,7 @@ export class Verifier {
 
   /** The newest accepted key of the verifier's own section. */
   get home(): NamedKey {
-    return this.head(this.address);
+    return this.head(this.address!);
   }
 
   head(address: Hex): NamedKey {
@@ -86,6 +86,11 @@ export class Verifier {
       must(!passed, "the key is not on the accepted chain");
     }
     throw new MissingError(`key ${ref.generation} of section ${ref.prefix || "*"} is not proved yet`);
+  }
+
+  /** Returns a key that has been accepted, though it may since have retired or expired. */
+  accepted(ref: Ref): NamedKey | undefined {
+    return this.isAccepted(ref) ? this.graph.keys.get(ref.id) : undefined;
   }
 
   /** Tells a prover what it need not send. */
@@ -224,6 +229,7 @@ export class Verifier {
   }
 
   private followed(): NamedKey[] {
+    if (this.address === undefined) return [];
     const { home } = this;
     return pledged(home) ? [home, ...this.heads.filter((head) => overlap(head.prefix, sibling(home.prefix)))] : [home];
   }

@@ -1,9 +1,11 @@
 import assert from "node:assert/strict";
+import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test, type TestContext } from "node:test";
 import { base64 } from "@scure/base";
 import { directoryStore } from "../src/directory.js";
-import { Client, Identity, InvalidError, type Mail, maxPlaintext, type Network, type Options, parseIdentity, parseNetwork } from "../src/index.js";
+import { Dossier } from "../src/dossier.js";
+import { Client, decode, encode, Identity, InvalidError, type Mail, maxPlaintext, type Network, type Options, parseIdentity, parseNetwork, verifyReceiptFile } from "../src/index.js";
 import { addressOf, contains } from "../src/prefix.js";
 import { startNetwork } from "./network.js";
 
@@ -97,6 +99,43 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
       assert.deepEqual([mail!.from, text(mail!), mail!.encrypted], [gopher, words, flags.length === 0]);
     }
     await mailbox.return();
+  });
+
+  test("each client reads the other's receipt files", async (t) => {
+    const [gopher, client] = await couple(t, "witness");
+    const [ours, theirs, invoice] = ["ours.json", "theirs.json", "invoice"].map((name) => join(local.dir, name)) as [string, string, string];
+    const [to, payload] = [`${client.identity}`, "invoice 17"];
+    await writeFile(invoice, payload);
+    for (const raw of [false, true]) {
+      await writeFile(ours, await client.receiptFile(await client.send(gopher, payload, { raw })));
+      assert.equal((await local.go("verify", ours, "--to", gopher, "--payload", invoice))[0].sender, to);
+      await assert.rejects(local.go("verify", ours, "--to", gopher, "--payload", ours), /other content/);
+
+      await local.go("send", to, payload, "--as", "witness", "--receipt", theirs, `--raw=${raw}`);
+      const file = await readFile(theirs, "utf8");
+      const { from, expiry } = await verifyReceiptFile(network, file, { to, payload });
+      assert.equal(from, gopher);
+      await assert.rejects(verifyReceiptFile(network, file, { to, payload: "invoice 18" }), /other content/);
+      await assert.rejects(verifyReceiptFile(network, file, { to: gopher }), /another recipient/);
+      await assert.rejects(verifyReceiptFile(network, file, { existedBy: expiry }), /expired/);
+
+      const forged = (change: (dossier: Dossier) => void) => {
+        const outer = JSON.parse(file);
+        const dossier = decode(Dossier, base64.decode(outer.dossier));
+        change(dossier);
+        return verifyReceiptFile(network, JSON.stringify({ ...outer, dossier: base64.encode(encode(Dossier, dossier)) }));
+      };
+      await assert.rejects(forged(({ pages }) => pages.forEach((page) => (page.checkpoint = undefined))), /no checkpoint/);
+      await assert.rejects(forged(({ receipt }) => receipt!.message.number++), /other messages/);
+      await assert.rejects(forged(({ receipt }) => (receipt!.attestation.claim.full = true)), /signature/);
+    }
+  });
+
+  test("writing to many recipients at once gives no warning", async (t) => {
+    const warned = t.mock.method(process, "emitWarning");
+    const alice = await open(t, identityIn("0"));
+    await Promise.all(Array.from({ length: 20 }, () => alice.send(`${new Identity()}`, "hello")));
+    assert.deepEqual(warned.mock.calls.map(({ arguments: [warning] }) => String(warning)), []);
   });
 
   test("mail stays until it is acknowledged", async (t) => {

@@ -143,7 +143,7 @@ describe("identities and encryption", () => {
 
   test("only the recipient opens what was sealed", async () => {
     const place = { stream: decode(mail.Message, hex.decode(golden.messages[0].message)).stream, position: mail.start };
-    const payload = await seal(golden.network_id, place, recipient.key, utf8("secret"));
+    const payload = await seal(golden.network_id, place, recipient.key, utf8("secret"), new Identity().sealSeed(golden.network_id, place, utf8("secret")));
     assert.deepEqual(await recipient.open(golden.network_id, place, payload), utf8("secret"));
     assert.equal(await new Identity().open(golden.network_id, place, payload), undefined);
   });
