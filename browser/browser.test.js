@@ -74,8 +74,28 @@ describe("in Chromium, on 50 real nodes", () => {
     await map.click("#send");
     await see("#trace", /^1 → 0 in .*Receipt verified: \d+ of the 25 members of 0 /);
     await see("#latency rect");
+    assert.ok(await map.isChecked("#traffic"));
+    assert.equal(await map.locator("#events li", { hasText: "split" }).count(), 0);
+    await see('#chain circle.split[data-invented="true"]');
     await screenshot("start");
-    await map.check("#traffic");
+  });
+
+  test("a section without a quorum is shown, and the mail that waits for it", async () => {
+    const dead = (await local.map("look")).sections[1].members.map(({ id }) => id).filter((id) => id !== 0).slice(0, 9);
+    await local.map("kill", dead);
+    await see(".lantern .state", "no quorum");
+    const sent = local.map("send", { from: "0", to: "1" });
+    await see(".lantern .state", /\d+ waiting/);
+    await screenshot("waiting");
+    await Promise.all([sent, local.map("restart", dead)]);
+    await map.locator(".dot.down").first().waitFor({ state: "detached" });
+  });
+
+  test("a node can be chosen from a list", async () => {
+    const { id, api } = (await local.map("look")).sections[0].members[3];
+    await map.getByRole("button", { name: "Section 0" }).click();
+    await map.selectOption("#pick", api);
+    await see("#node", `Node ${id} at`);
   });
 
   test("a node is killed, and restarted", async () => {
@@ -110,14 +130,16 @@ describe("in Chromium, on 50 real nodes", () => {
   });
 
   // Nothing in the production binary can fork a chain, so this one answer is made up. The Go tests check the real one.
-  test("a fork is shown", async () => {
+  test("a fork and overload are shown", async () => {
     await map.route("**/look", async (route) => {
       const view = await (await route.fetch()).json();
       const { id, prefix, generation } = view.chain.at(-4);
+      for (const member of view.sections[0].members) member.overloaded = true;
       await route.fulfill({ json: { ...view, forks: [{ key: id, prefix, generation, culprits: 9 }] } });
     });
     await see("#evidence", "has two successors, and 9 members signed both");
     await see("#chain circle.fork");
+    await see(".lantern .state", "overloaded");
     await screenshot("fork");
     await map.unrouteAll({ behavior: "wait" });
   });

@@ -17,6 +17,7 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/localnet"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -102,6 +103,9 @@ func (r *chainRun) run(ctx context.Context, scope address.Prefix) error {
 		forks = v.Forks()
 		keys = ancestry(network, v, heads, forks)
 	})
+	if network.Name == localnet.Name {
+		r.progress("this is a local network, so the keys from before its first `lanternet up` are invented")
+	}
 	write := writeKeys
 	if r.dot {
 		write = writeDOT

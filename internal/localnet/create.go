@@ -23,6 +23,9 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
+// Name is that of every local network.
+const Name = "local"
+
 const (
 	// Ports are in the chain, so they must be free again next time. These lie
 	// below the range from which the system picks ports for outgoing connections.
@@ -44,7 +47,7 @@ func (n *Net) create() (err error) {
 	if n.nodes, err = n.allot(n.config.Nodes); err != nil {
 		return err
 	}
-	config := genesis.Config{Name: "local", Params: n.config.Params, Scheme: quorum.Ed25519(), Now: time.Now()}
+	config := genesis.Config{Name: Name, Params: n.config.Params, Scheme: quorum.Ed25519(), Now: time.Now()}
 	if config.Params == (chain.Params{}) {
 		config.Params = chain.DefaultParams()
 		config.Params.Difficulty, config.Params.Batch = localDifficulty, 0
@@ -81,7 +84,7 @@ func (n *Net) create() (err error) {
 
 // clear removes what an interrupted create left, and refuses a directory that holds anything else.
 func (n *Net) clear() error {
-	if unfinished, err := node.ReadNetwork(n.NetworkFile()); err == nil && unfinished.Name == "local" {
+	if unfinished, err := node.ReadNetwork(n.NetworkFile()); err == nil && unfinished.Name == Name {
 		return os.RemoveAll(filepath.Join(n.config.Dir, "nodes"))
 	}
 	entries, err := os.ReadDir(n.config.Dir)

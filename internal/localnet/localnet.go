@@ -17,6 +17,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/api"
@@ -132,6 +133,15 @@ func (n *Net) manifest() string { return filepath.Join(n.config.Dir, "nodes.json
 
 // NetworkFile returns the path of the network file.
 func (n *Net) NetworkFile() string { return filepath.Join(n.config.Dir, "network.json") }
+
+// Made returns when the network was made, which is when its file was written. Its chain before then is invented.
+func (n *Net) Made() time.Time {
+	info, err := os.Stat(n.NetworkFile())
+	if err != nil {
+		return time.Time{}
+	}
+	return info.ModTime()
+}
 
 // Dir returns a node's data directory.
 func (n *Net) Dir(id int) node.Dir {

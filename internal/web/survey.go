@@ -13,6 +13,7 @@ import (
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/checkpoint"
+	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/internal/localnet"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -22,6 +23,8 @@ const (
 	freshFor = 300 * time.Millisecond
 	// answerTimeout is how long one slow node may hold up the picture.
 	answerTimeout = 3 * time.Second
+	// lateAfter tells mail that waits from mail that is on its way, or whose receipt some members will hear of in 3 s.
+	lateAfter = 5 * time.Second
 )
 
 // The stages of a node that gives no report.
@@ -34,6 +37,7 @@ const (
 type view struct {
 	MinSeats   int           `json:"min_seats"`
 	SplitSeats int           `json:"split_seats"`
+	Made       time.Time     `json:"made"`     // keys born before this were invented, to give the sections a past
 	Sections   []sectionView `json:"sections"` // in the order of their prefixes
 	Outside    []nodeView    `json:"outside"`  // joining, leaving or evicted
 	Chain      []keyView     `json:"chain"`    // parents first
@@ -52,13 +56,15 @@ type sectionView struct {
 }
 
 type nodeView struct {
-	ID       int              `json:"id"` // -1 if it is in a census, but not one of the local network's
-	API      string           `json:"api"`
-	Key      quorum.PublicKey `json:"key"`
-	Address  address.Address  `json:"address"`
-	Stage    call.Stage       `json:"stage"`
-	Held     int              `json:"held"`
-	Recorded uint64           `json:"recorded"`
+	ID         int              `json:"id"` // -1 if it is in a census, but not one of the local network's
+	API        string           `json:"api"`
+	Key        quorum.PublicKey `json:"key"`
+	Address    address.Address  `json:"address"`
+	Stage      call.Stage       `json:"stage"`
+	Held       int              `json:"held"`
+	Late       bool             `json:"late"`       // some of that mail has waited for long
+	Overloaded bool             `json:"overloaded"` // it finds its section congested
+	Recorded   uint64           `json:"recorded"`
 }
 
 type forkView struct {
@@ -97,7 +103,7 @@ func (s *survey) look(ctx context.Context, _ struct{}) (view, error) {
 	heads, _ := s.tree.cover(address.Prefix{})
 	s.view = describe(s.local.Network, heads, s.local.Nodes(), reports)
 	s.fetchHistory(ctx, heads, reports)
-	s.view.Chain, s.taken = s.history.recent(heads), time.Now()
+	s.view.Chain, s.view.Made, s.taken = s.history.recent(heads), s.local.Made(), time.Now()
 	return s.view, nil
 }
 
@@ -191,6 +197,7 @@ func describeNode(node localnet.Node, reports checkpoint.Reports) nodeView {
 	return nodeView{
 		ID: node.ID, API: node.API, Key: status.Node.Key, Address: status.Node.Address,
 		Stage: status.Stage, Held: status.Held, Recorded: status.Counters.Recorded,
+		Late: status.OldestHeld > lateAfter, Overloaded: status.Lag >= lag.Congested,
 	}
 }
 

@@ -8,7 +8,10 @@ const margin = { left: 10, right: 64, vertical: 12 };
 const maxStretch = 3;
 const maxEvents = 40;
 
-export function drawChain({ chain, sections, forks }) {
+/** `lanternet up` invents a past for its sections, so that they need not grow from one node. */
+const invented = (key, made) => Date.parse(key.birth) <= Date.parse(made);
+
+export function drawChain({ chain, sections, forks, made }) {
   const scroll = $("scroll");
   const following = scroll.scrollLeft + scroll.clientWidth >= scroll.scrollWidth - 8;
   const points = place(chain, scroll.clientWidth - margin.left - margin.right, scroll.clientHeight - 2 * margin.vertical);
@@ -16,7 +19,7 @@ export function drawChain({ chain, sections, forks }) {
   const edge = width - margin.right + 14;
   const parts = [];
   for (const key of chain) {
-    for (const from of key.parents.flatMap((id) => points.get(id) ?? [])) parts.push(svg("path", { class: key.cause, d: bend(from, points.get(key.id)) }));
+    for (const from of key.parents.flatMap((id) => points.get(id) ?? [])) parts.push(svg("path", { class: key.cause, "data-invented": invented(key, made), d: bend(from, points.get(key.id)) }));
   }
   for (const { prefix, key } of sections.filter(({ key }) => points.has(key))) {
     const { x, y } = points.get(key);
@@ -28,8 +31,8 @@ export function drawChain({ chain, sections, forks }) {
   for (const key of chain) {
     const { x, y } = points.get(key.id);
     const look = forks.some((fork) => fork.key === key.id) ? "fork" : (key.cause ?? "change");
-    const about = `Key ${key.generation} of section ${key.prefix}: ${plural(key.members, "member")}, born ${new Date(key.birth).toLocaleString()}`;
-    parts.push(svg("circle", { class: look, cx: x, cy: y, r: look === "change" || look === "renew" ? 3.5 : 5.5 }, svg("title", {}, about)));
+    const about = `Key ${key.generation} of section ${key.prefix}: ${plural(key.members, "member")}, ${invented(key, made) ? "invented when the network was made" : `born ${new Date(key.birth).toLocaleString()}`}`;
+    parts.push(svg("circle", { class: look, "data-invented": look !== "fork" && invented(key, made), cx: x, cy: y, r: look === "change" || look === "renew" ? 3.5 : 5.5 }, svg("title", {}, about)));
   }
   set($("chain"), { width, height: scroll.clientHeight }).replaceChildren(...parts);
   if (following) scroll.scrollLeft = scroll.scrollWidth;
@@ -62,12 +65,13 @@ function bend(from, to) {
 }
 
 /** Tells the newest links in words. */
-export function drawEvents({ chain }) {
-  const events = chain.flatMap((key) => {
+export function drawEvents({ chain, made }) {
+  const events = chain.filter((key) => !invented(key, made)).flatMap((key) => {
     const words = tell(key, chain.find(({ id }) => id === key.parents[0]));
     const time = new Date(key.birth).toLocaleTimeString([], { hourCycle: "h23" });
     return words ? html("li", {}, html("i", { class: key.cause }), html("span", {}, ...words), html("time", {}, time)) : [];
   });
+  $("uneventful").hidden = events.length > 0;
   $("events").replaceChildren(...events.slice(-maxEvents).reverse());
 }
 

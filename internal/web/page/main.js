@@ -2,13 +2,15 @@
 
 import { drawChain, drawEvents } from "./chain.js";
 import { $, allNodes, isDown, nodesOf } from "./dom.js";
-import { drawNode, drawSection, drawSummary, drawTrace, Latency } from "./panels.js";
+import { drawNode, drawPicker, drawSection, drawSummary, drawTrace, Latency } from "./panels.js";
 import { Tree } from "./tree.js";
 
 const lookEvery = 700;
 const sendEvery = 900;
 /** A browser opens only six connections to one host, and messages that wait out an outage must not take them all. */
 const maxSending = 3;
+/** How long the trace of the user's own message stays, before the steady traffic's replace it. */
+const keepTrace = 10_000;
 /** How many nodes join, or leave, at a time. */
 const joiners = 5;
 const leavers = 2;
@@ -21,6 +23,7 @@ let sending = 0;
 /** A button that acts again after each look, until its goal is reached: { button, reached, step, busy }. */
 let errand;
 let drawnChain;
+let traceKeptUntil = 0;
 
 const latency = new Latency();
 const tree = new Tree((prefix = chosen.prefix, api) => {
@@ -52,6 +55,7 @@ function draw() {
   const section = sectionAt(chosen.prefix);
   drawSummary(view);
   drawSection(view, section);
+  drawPicker(section, chosen.api);
   drawNode(chosenNode());
   tree.draw(view, { ...chosen, prefix: section.prefix });
   // Drawing the chain again would close the tooltip that the user is reading.
@@ -75,8 +79,8 @@ async function send(from, to) {
   sending++;
   const trace = await ask("send", { from, to }).finally(() => sending--);
   latency.add(trace);
-  drawTrace(trace);
   tree.fly(trace.path);
+  return trace;
 }
 
 function sendAnywhere() {
@@ -84,7 +88,7 @@ function sendAnywhere() {
   const pick = (sections) => sections[Math.floor(Math.random() * sections.length)];
   const from = pick(view.sections);
   const to = pick(view.sections.filter((section) => section !== from)) ?? from;
-  send(from.prefix, to.prefix).catch(complain);
+  send(from.prefix, to.prefix).then((trace) => Date.now() > traceKeptUntil && drawTrace(trace), complain);
 }
 
 function setErrand(next) {
@@ -139,12 +143,13 @@ function shrink() {
 $("add").onclick = () => addNodes().catch(complain);
 $("grow").onclick = () => setErrand(grow());
 $("shrink").onclick = () => setErrand(shrink());
-$("send").onclick = () => {
-  // The steady traffic would replace this message's trace before it could be read.
-  $("traffic").checked = false;
+$("send").onclick = async () => {
+  traceKeptUntil = Infinity;
   $("trace").textContent = "Waiting for the receipt…";
-  send($("from").value, $("to").value).catch(complain);
+  await send($("from").value, $("to").value).then(drawTrace, complain);
+  traceKeptUntil = Date.now() + keepTrace;
 };
+$("pick").onchange = () => tree.choose(undefined, $("pick").value);
 for (const action of ["kill", "restart", "leave"]) $(action).onclick = () => ask(action, [chosenNode().id]).catch(complain);
 new ResizeObserver(draw).observe($("sky"));
 setInterval(sendAnywhere, sendEvery);

@@ -45,6 +45,15 @@ export function drawSection(view, section) {
   $("shrink").disabled = prefix === "";
 }
 
+/** Lists a section's nodes, since their lights are too small for a finger. */
+export function drawPicker(section, chosen) {
+  const options = [new Option("Choose a node", ""), ...nodesOf(section).toSorted((a, b) => a.id - b.id).map(({ id, api }) => new Option(`Node ${id}`, api))];
+  const values = (list) => String([...list].map(({ value }) => value));
+  if (values($("pick").options) !== values(options)) $("pick").replaceChildren(...options);
+  const value = options.some(({ value }) => value === chosen) ? chosen : "";
+  if ($("pick").value !== value) $("pick").value = value;
+}
+
 export function drawNode(node) {
   $("node-actions").hidden = !node;
   if (!node) return $("node").replaceChildren("Click a lantern to see its section, or a light to stop its node.");

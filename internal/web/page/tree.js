@@ -24,6 +24,7 @@ export class Tree {
     // The paths being replayed would end in mid-air.
     if (this.#places() !== places) $("flights").replaceChildren();
 
+    $("outside").textContent = view.outside.length > 0 ? "in no section" : "";
     reconcile($("branches"), branches(this.#lanterns), newBranch, drawBranch);
     reconcile(
       $("lanterns"),
@@ -139,8 +140,11 @@ function newLantern(choose) {
 function drawLantern(element, { section, x, y, r }, chosen) {
   const [paper, halo, name, count, state] = element.children;
   const stalled = section.members.filter((node) => !isDown(node)).length < section.quorum;
+  const overloaded = 2 * section.members.filter((node) => node.overloaded).length > section.members.length;
+  const waiting = Math.max(0, ...section.members.filter((node) => node.late).map((node) => node.held));
+  const states = [stalled && "no quorum", overloaded && "overloaded", waiting > 0 && `${waiting} waiting`, section.pledged && "committed to merge"];
   const roomy = r >= 52;
-  const classes = ["lantern glides", chosen && "chosen", section.pledged && "pledged", stalled && "stalled"];
+  const classes = ["lantern glides", chosen && "chosen", section.pledged && "pledged", stalled && "stalled", (overloaded || waiting > 0) && "strained"];
   set(element, { class: classes.filter(Boolean).join(" "), "aria-label": `Section ${section.prefix}` });
   moveTo(element, { x, y });
   set(halo, { r: r * 1.9 });
@@ -148,7 +152,7 @@ function drawLantern(element, { section, x, y, r }, chosen) {
   set(name, { y: roomy ? -r * 0.13 : 0 }).textContent = section.prefix;
   name.style.fontSize = `${Math.max(11, r * 0.33)}px`;
   set(count, { y: r * 0.26 }).textContent = roomy ? plural(section.members.length, "member") : "";
-  set(state, { y: r * 1.25 + 12 }).textContent = stalled ? "no quorum" : section.pledged ? "committed to merge" : "";
+  set(state, { y: r * 1.25 + 12 }).textContent = states.filter(Boolean).join(", ");
 }
 
 function drawDot(element, { node, role, x, y, r }, chosen, before) {
