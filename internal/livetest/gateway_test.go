@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // gatewayProcess is `lanternet gateway`, which may be killed and started again.
@@ -113,9 +114,27 @@ func (h *webhook) has(text string) bool {
 // killedGateways kills a sending and a reading gateway again and again, under load. Half of the callers wait for each
 // receipt. The others go on as soon as a message is saved, and never post it again, so only the gateway can keep it.
 func killedGateways(l *live) {
-	const callers, kills = 8, 20
 	l.name("me", "00")
-	bob, hook := client.IdentityOf(l.name("bob", "11")), new(webhook)
+	killGateways(l, l.name("bob", "11"), func() {})
+}
+
+// killedGatewaysAndNodes also kills two members of each section at each turn, and restarts those of the turn before.
+func killedGatewaysAndNodes(l *live) {
+	alice, bob, restart := l.name("me", "00"), l.name("bob", "11"), func() {}
+	senders, recipients := l.members(alice), l.members(bob)
+	killGateways(l, bob, func() {
+		restart()
+		i := rand.IntN(len(senders) - 1)
+		restart = l.stop(slices.Concat(senders[i:i+2], recipients[i:i+2]))
+	})
+	restart()
+	_, err := l.net.Settle(l.ctx, func(int, int) {})
+	l.check(err)
+}
+
+func killGateways(l *live, recipient *quorum.Secret, eachTurn func()) {
+	const callers, kills = 8, 20
+	bob, hook := client.IdentityOf(recipient), new(webhook)
 	server := httptest.NewServer(hook)
 	defer server.Close()
 	sender, reader := l.gateway("me"), l.gateway("bob", "--webhook", server.URL)
@@ -138,6 +157,7 @@ func killedGateways(l *live) {
 		})
 	}
 	for range kills {
+		eachTurn()
 		for _, g := range []*gatewayProcess{sender, reader} {
 			time.Sleep(rand.N(200 * time.Millisecond))
 			g.kill()

@@ -65,6 +65,7 @@ func TestLive(t *testing.T) {
 			t.Run(name, func(t *testing.T) { t.Parallel(); run(t, test) })
 		}
 	})
+	t.Run("killed gateways and nodes", func(t *testing.T) { run(t, killedGatewaysAndNodes) })
 	t.Run("section down", func(t *testing.T) { run(t, sectionDown) })
 }
 
