@@ -7,10 +7,13 @@ FUZZTIME ?= 10s
 CORES ?= 0-3
 SUDO = $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build test lint unit typescript browser model mutants campaign workloads audit overload fuzz bench speed vectors generate clean
+.PHONY: build release test lint unit typescript browser model mutants campaign workloads audit overload fuzz bench speed vectors generate clean
 
 build: ## Build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
+
+release: ## Make an archive for each platform in bin/release, with checksums; VERSION=v1.2.3 names it
+	deploy/release.sh
 
 test: lint unit typescript ## Run the linters and all tests
 

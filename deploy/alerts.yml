@@ -9,6 +9,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The node does not answer, and will have lost its seat. See its log.
+      - alert: LanternetSilent
+        expr: max_over_time(up{job="lanternet"}[1d]) unless up{job="lanternet"}
+        labels: {severity: critical}
+        annotations:
+          summary: No metrics have come from the node's machine for 5 minutes. It, or its agent, is down.
       - alert: LanternetNotReady
         expr: lanternet_ready == 0
         for: 15m

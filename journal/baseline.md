@@ -1,10 +1,10 @@
 # The baseline
 
-The tags `baseline` and `baseline-churn` are both on `98ee0652b6223a369983aa5977d88415d86b1ce2`.
+The baseline, with and without churn, is commit `98ee0652b6223a369983aa5977d88415d86b1ce2`.
 
 It is the first commit that we tried on a quiet machine, and it comes before any work on speed: certificates are
 lists, every member votes in every round, and Pebble syncs its own log. The protocol and its churn were written
-together, so one commit serves for both tags. The protocol came two commits before it, and we did not measure those two.
+together, so one commit serves for both. The protocol came two commits before it, and we did not measure those two.
 It has bugs that [were found later](bugs.md), so it is for measuring against, not for running.
 
 One run of each, on a virtual machine with 32 AMD EPYC cores that ran nothing else. All three passed.
@@ -27,6 +27,6 @@ So latency was near two quorum round trips (490 ms, calculated) from the start, 
 memory, and the pauses under churn. [docs/performance.md](../docs/performance.md) has the comparison.
 
 ```
-git worktree add ../baseline baseline && (cd ../baseline && go build -o bin/ ./cmd/lanternet-lab)
+git worktree add --detach ../baseline 98ee0652b622 && (cd ../baseline && go build -o bin/ ./cmd/lanternet-lab)
 speed/measure.py steady --lab ../baseline/bin/lanternet-lab
 ```
