@@ -221,7 +221,9 @@ func (v *Verifier) supersede(ref Ref, at time.Time) {
 		return
 	}
 	v.archive.save(supersededShelf, ref.ID, timeValue(&at))
-	if h := v.heads.find(ref); h != nil {
+	if h := v.heads.find(ref); h != nil && h.shared {
+		v.heads, v.followed = v.heads.set(h.Prefix, 0, &head{Trusted: h.Trusted, superseded: at}), nil
+	} else if h != nil {
 		h.superseded = at
 	}
 }

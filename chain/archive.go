@@ -3,6 +3,7 @@ package chain
 import (
 	"time"
 
+	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -16,12 +17,6 @@ type Archive interface {
 	// Scan visits the keys from lo up to but not including hi, in order, until
 	// visit returns false. Visit must not write, nor keep its arguments.
 	Scan(lo, hi []byte, visit func(key, value []byte) bool)
-}
-
-// KeyDecoder is an Archive that decodes keys itself. Keys are immutable, so
-// thousands of verifiers in one process, as in a simulation, can then share them.
-type KeyDecoder interface {
-	DecodeKey(encoded []byte) (*Key, error)
 }
 
 // shelf is one kind of record in the archive.
@@ -62,17 +57,12 @@ func (r *records) load(s shelf, id quorum.Hash, into wire.Value) bool {
 }
 
 func (r *records) key(id quorum.Hash) (*Key, bool) {
-	decoder, shared := r.Archive.(KeyDecoder)
-	if !shared {
-		key := new(Key)
-		return key, r.load(keyShelf, id, key)
-	}
 	value, ok := r.Get(keyShelf.at(id))
 	if !ok {
 		return nil, false
 	}
-	key, err := decoder.DecodeKey(value)
-	return key, err == nil
+	key := kv.Shared[Key](r.Archive, value)
+	return key, key != nil
 }
 
 func (r *records) save(s shelf, id quorum.Hash, value wire.Value) {
@@ -81,14 +71,17 @@ func (r *records) save(s shelf, id quorum.Hash, value wire.Value) {
 
 func (r *records) drop(s shelf, id quorum.Hash) { r.Delete(s.at(id)) }
 
-func (r *records) list(s shelf) []quorum.Hash {
-	var ids []quorum.Hash
-	r.Scan([]byte{'c', byte(s)}, []byte{'c', byte(s) + 1}, func(key, _ []byte) bool {
+func (r *records) scan(s shelf, visit func(id quorum.Hash, value []byte)) {
+	r.Scan([]byte{'c', byte(s)}, []byte{'c', byte(s) + 1}, func(key, value []byte) bool {
 		var id quorum.Hash
 		copy(id[:], key[2:])
-		ids = append(ids, id)
+		visit(id, value)
 		return true
 	})
+}
+
+func (r *records) list(s shelf) (ids []quorum.Hash) {
+	r.scan(s, func(id quorum.Hash, _ []byte) { ids = append(ids, id) })
 	return ids
 }
 

@@ -11,6 +11,7 @@ import (
 type head struct {
 	Trusted
 	superseded time.Time // zero unless a newer key has taken part of its prefix
+	shared     bool      // as in table
 }
 
 // table is a binary trie of heads that covers the address space. An address
@@ -23,6 +24,8 @@ type table struct {
 	head  *head
 	below [2]*table
 	split bool // the heads below leave no address to this node or those above
+	// shared marks a node that other verifiers have too, so that it must be copied to be changed.
+	shared bool
 }
 
 func (t *table) covered() bool { return t != nil && (t.head != nil || t.split) }
@@ -32,6 +35,8 @@ func (t *table) covered() bool { return t != nil && (t.head != nil || t.split) }
 func (t *table) set(p address.Prefix, depth int, h *head) *table {
 	if t == nil {
 		t = new(table)
+	} else if t.shared {
+		t = &table{head: t.head, below: t.below, split: t.split}
 	}
 	if depth == p.Len() {
 		t.head = h
@@ -44,6 +49,18 @@ func (t *table) set(p address.Prefix, depth int, h *head) *table {
 		return nil
 	}
 	return t
+}
+
+// share marks a whole trie as shared, with its heads.
+func (t *table) share() {
+	if t == nil {
+		return
+	}
+	if t.shared = true; t.head != nil {
+		t.head.shared = true
+	}
+	t.below[0].share()
+	t.below[1].share()
 }
 
 // node returns the trie under a prefix, or nil.

@@ -64,7 +64,7 @@ func (v *Verifier) starts(now time.Time, ref Ref) bool {
 		return false
 	}
 	key, ok := v.Lookup(ref.ID)
-	return ok && v.counts(now, &head{key, v.archive.superseded(ref.ID)})
+	return ok && v.counts(now, &head{Trusted: key, superseded: v.archive.superseded(ref.ID)})
 }
 
 // onTheWay reports whether a node may start a trail at a distant key that it has already
@@ -114,7 +114,7 @@ func (v *Verifier) mayVouch(now time.Time, key Trusted) bool {
 	if superseded.IsZero() {
 		superseded = v.overtaken(key.Ref)
 	}
-	return v.counts(now, &head{key, superseded})
+	return v.counts(now, &head{Trusted: key, superseded: superseded})
 }
 
 // checkVouches checks all about a trail that depends neither on the time nor on who asks.

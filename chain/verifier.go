@@ -87,15 +87,9 @@ func NewVerifier(n *Network, archive Archive) (*Verifier, error) {
 	if !v.archive.has(keyShelf, first.Ref.ID) {
 		return nil, errors.New("chain: the archive belongs to another network")
 	}
-	for _, id := range ids {
-		key, ok := v.Lookup(id)
-		if !ok || key.ID(n) != id {
-			return nil, fmt.Errorf("chain: the archive has lost key %v", id)
-		}
-		v.heads = v.heads.set(key.Prefix, 0, &head{key, v.archive.superseded(id)})
-	}
-	if !v.heads.covered() {
-		return nil, errors.New("chain: the archive's keys do not cover the address space")
+	var err error
+	if v.heads, err = v.restoreHeads(ids); err != nil {
+		return nil, err
 	}
 	for _, id := range v.archive.list(looseShelf) {
 		if ref := new(Ref); v.archive.load(looseShelf, id, ref) {
@@ -133,7 +127,7 @@ func (v *Verifier) KeySince(since, now time.Time, ref Ref) (Trusted, error) {
 		if !ok {
 			return Trusted{}, v.unknown(now, ref)
 		}
-		h = &head{key, v.archive.superseded(ref.ID)}
+		h = &head{Trusted: key, superseded: v.archive.superseded(ref.ID)}
 	}
 	switch {
 	case h.Ref != ref:

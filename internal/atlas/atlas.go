@@ -154,10 +154,11 @@ func (a *Atlas) CensusOf(key *chain.Key) *chain.Census {
 	if census, ok := a.censuses[key.Census]; ok {
 		return census
 	}
-	census := new(chain.Census)
-	if data, ok := a.env.Store.Get(kv.Key(kv.Censuses, key.Census[:])); ok && wire.Decode(data, census) == nil {
-		a.censuses[key.Census] = census
-		return census
+	if data, ok := a.env.Store.Get(kv.Key(kv.Censuses, key.Census[:])); ok {
+		if census := kv.Shared[chain.Census](a.env.Store, data); census != nil {
+			a.censuses[key.Census] = census
+			return census
+		}
 	}
 	if key.Census == a.env.Net.Genesis().Census {
 		return a.env.Net.GenesisCensus()

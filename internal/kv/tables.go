@@ -17,3 +17,32 @@ func Load(store Store, key []byte, v wire.Value) bool {
 	data, ok := store.Get(key)
 	return ok && wire.Decode(data, v) == nil
 }
+
+// Sharer is a Store that lets thousands of nodes in one process, as in a
+// simulation, keep one copy of the immutable things that they make of their records.
+type Sharer interface {
+	// Share returns what build made when any of them first gave this name.
+	Share(name []byte, build func(name []byte) any) any
+}
+
+// Shared decodes a value of a store's. The caller must not modify the result, which is nil if the value is malformed.
+func Shared[T any, P interface {
+	*T
+	wire.Value
+}](store Store, value []byte) *T {
+	decode := func(value []byte) any {
+		made := new(T)
+		if wire.Decode(value, P(made)) != nil {
+			return nil
+		}
+		return made
+	}
+	var made any
+	if sharer, ok := store.(Sharer); ok {
+		made = sharer.Share(value, decode)
+	} else {
+		made = decode(value)
+	}
+	typed, _ := made.(*T)
+	return typed
+}

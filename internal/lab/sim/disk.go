@@ -1,11 +1,7 @@
 package sim
 
 import (
-	"sync"
-
-	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/kv"
-	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/internal/lab/dedup"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -17,30 +13,13 @@ func shelved(shelf byte, id quorum.Hash) []byte { return append([]byte{chainTabl
 // disk is a kv.Store that can lose what was not synced. It is as harsh as the
 // contract allows: nothing is synced until a durable frame asks for it.
 type disk struct {
-	*kv.Memory
-	sharedKeys
+	*dedup.Memory
 	open     []write   // of the turn in progress
 	unsynced [][]write // of each committed turn since the last sync
 	synced   int       // how many turns came before those
 	// The checker clears these: whether it has yet to see the verifier's archive, and the writes to it since it has.
 	unwatched bool
 	archived  []write
-}
-
-// sharedKeys holds one copy of each key for all of a world's nodes, each of which knows every section.
-type sharedKeys struct{ byEncoding *sync.Map }
-
-// DecodeKey implements chain.KeyDecoder.
-func (s sharedKeys) DecodeKey(encoded []byte) (*chain.Key, error) {
-	if key, ok := s.byEncoding.Load(string(encoded)); ok {
-		return key.(*chain.Key), nil
-	}
-	key := new(chain.Key)
-	if err := wire.Decode(encoded, key); err != nil {
-		return nil, err
-	}
-	s.byEncoding.Store(string(encoded), key)
-	return key, nil
 }
 
 // write is a Put or a Delete, with what it takes to undo it.
@@ -50,20 +29,19 @@ type write struct {
 }
 
 func (d *disk) Put(key, value []byte) {
-	d.note(key, value)
-	d.Memory.Put(key, value)
+	old, existed := d.Swap(key, value)
+	d.note(write{key, value, old, existed})
 }
 
 func (d *disk) Delete(key []byte) {
-	d.note(append([]byte(nil), key...), nil)
+	old, existed := d.Get(key)
+	d.note(write{append([]byte(nil), key...), nil, old, existed})
 	d.Memory.Delete(key)
 }
 
-func (d *disk) note(key, value []byte) {
-	old, existed := d.Get(key)
-	d.open = append(d.open, write{key, value, old, existed})
-	if key[0] == chainTable {
-		d.archived = append(d.archived, write{key: key, value: value})
+func (d *disk) note(w write) {
+	if d.open = append(d.open, w); w.key[0] == chainTable {
+		d.archived = append(d.archived, w)
 	}
 }
 

@@ -3,12 +3,12 @@ package sim
 import (
 	"testing"
 
-	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/lab/dedup"
 )
 
 func TestADiskFallsBackToAnyTurnSinceTheSync(t *testing.T) {
 	for kept, want := range map[int]string{1: "a=1 ", 2: "a=2 b=2 ", 3: "b=3 "} {
-		d := &disk{Memory: kv.NewMemory()}
+		d := &disk{Memory: dedup.NewPool(1).NewMemory()}
 		d.Put([]byte("a"), []byte("1"))
 		d.commit()
 		d.sync(1)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/lab/dedup"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -37,7 +37,7 @@ func (w *World) seeds() []chain.Contact {
 
 // Join starts a newcomer.
 func (w *World) Join() *Node {
-	n := w.addNode(quorum.NewSecret(w.dice.seed()), w.endpoint(len(w.nodes)), kv.NewMemory())
+	n := w.addNode(quorum.NewSecret(w.dice.seed()), w.endpoint(len(w.nodes)), w.pool.NewMemory())
 	w.note("join", "node", n)
 	n.Start()
 	return n
@@ -195,11 +195,11 @@ func (n *Node) Backup() {
 // Wipe gives a stopped node an empty disk, as after the store has found a flipped bit.
 func (n *Node) Wipe() {
 	n.w.note("empty disk", "node", n)
-	n.replaceDisk(kv.NewMemory())
+	n.replaceDisk(n.w.pool.NewMemory())
 }
 
-func (n *Node) replaceDisk(store *kv.Memory) {
-	n.disk, n.forgot = &disk{Memory: store, sharedKeys: n.w.keys}, n.w.now
+func (n *Node) replaceDisk(store *dedup.Memory) {
+	n.disk, n.forgot = &disk{Memory: store}, n.w.now
 }
 
 // Skew sets how far a node's clock is from the true time.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"hash/crc32"
 	"runtime"
@@ -206,7 +207,7 @@ func (w *World) runLanes(end time.Duration) {
 		w.speaking = &w.lane
 		return
 	}
-	inParallel(len(w.lanes), w.setup.Threads, func(i int) { w.lanes[i].runTo(end) })
+	inParallel(len(w.lanes), w.threads(), func(i int) { w.lanes[i].runTo(end) })
 }
 
 func (w *World) takeObservations(l *lane) {
@@ -222,11 +223,16 @@ func (w *World) takeObservations(l *lane) {
 	l.figures = Figures{}
 }
 
-// inParallel calls do for each number below n, on so many threads, or with none given on one for each core.
-func inParallel(n, threads int, do func(i int)) {
-	if threads == 0 {
-		threads = runtime.GOMAXPROCS(0)
+// threads is how many a world may use. A small one is likely to be one of many.
+func (w *World) threads() int {
+	if len(w.lanes) == 0 || w.setup.Log != nil {
+		return 1
 	}
+	return cmp.Or(w.setup.Threads, runtime.GOMAXPROCS(0))
+}
+
+// inParallel calls do for each number below n, on so many threads.
+func inParallel(n, threads int, do func(i int)) {
 	var taken atomic.Int64
 	work := func() {
 		for i := int(taken.Add(1)) - 1; i < n; i = int(taken.Add(1)) - 1 {

@@ -9,7 +9,6 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/agreement"
 	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/membership"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
@@ -161,7 +160,7 @@ func (inert) Flush(time.Time) core.Effects { return core.Effects{} }
 // puppet starts a second identity of the mole's. Knocking with it causes a handover.
 func (z *mole) puppet() (n *Node, knock func()) {
 	w, key := z.w, z.key()
-	n = w.addNode(quorum.NewSecret(w.dice.seed()), w.endpoint(len(w.nodes)), kv.NewMemory())
+	n = w.addNode(quorum.NewSecret(w.dice.seed()), w.endpoint(len(w.nodes)), w.pool.NewMemory())
 	n.hostile = true
 	n.Start()
 	n.machine = inert{}

@@ -7,7 +7,6 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/membership"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
@@ -30,7 +29,7 @@ func (in intruder) storm(t *testing.T, batch time.Duration) (handovers, proofs i
 	w.Run(10 * time.Second)
 	witness, first, lastLeave := w.nodes[0], w.Section(address.Address{}), uint64(0)
 	for range in.identities {
-		n := w.addNode(quorum.NewSecret(w.dice.seed()), w.endpoint(len(w.nodes)), kv.NewMemory())
+		n := w.addNode(quorum.NewSecret(w.dice.seed()), w.endpoint(len(w.nodes)), w.pool.NewMemory())
 		n.hostile = true
 		n.Start()
 		n.machine = inert{}

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/lanternet/lanternet/address"
@@ -18,6 +17,7 @@ import (
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/genesis"
 	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/lab/dedup"
 	"github.com/lanternet/lanternet/internal/lab/workload"
 	"github.com/lanternet/lanternet/internal/membership"
 	"github.com/lanternet/lanternet/quorum"
@@ -100,7 +100,7 @@ type World struct {
 	nodes     []*Node
 	byKey     map[quorum.PublicKey]*Node
 	listeners map[string][]*Node
-	keys      sharedKeys
+	pool      *dedup.Pool // of all that is on the disks
 	apps      []*App
 
 	allowance int // of nodes that a drawn fault may yet make faulty
@@ -126,7 +126,7 @@ type World struct {
 func New(setup Setup) *World {
 	w := &World{
 		setup: setup, epoch: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC),
-		byKey: map[quorum.PublicKey]*Node{}, listeners: map[string][]*Node{}, keys: sharedKeys{new(sync.Map)}, questions: map[quorum.Hash]question{},
+		byKey: map[quorum.PublicKey]*Node{}, listeners: map[string][]*Node{}, pool: dedup.NewPool(setup.Lanes), questions: map[quorum.Hash]question{},
 	}
 	w.lane, w.speaking = lane{w: w, dice: newDice(setup.Seed, 0)}, &w.lane
 	w.log = w.logger("")
@@ -145,9 +145,7 @@ func New(setup Setup) *World {
 	for _, n := range w.nodes {
 		w.ledger.watch(n)
 	}
-	for _, n := range w.nodes {
-		n.Start()
-	}
+	w.start(w.nodes...)
 	w.audit()
 	return w
 }
@@ -155,7 +153,7 @@ func New(setup Setup) *World {
 func (w *World) endpoint(index int) string { return fmt.Sprintf("n%d:1", index) }
 
 func (w *World) found(scheme quorum.Scheme) {
-	secret, store, place := quorum.NewSecret(w.dice.seed()), kv.NewMemory(), address.Address(w.dice.seed())
+	secret, store, place := quorum.NewSecret(w.dice.seed()), w.pool.NewMemory(), address.Address(w.dice.seed())
 	contact := chain.Contact{Key: secret.Public(), Endpoint: w.endpoint(0), API: w.endpoint(0)}
 	w.Network = must(chain.NewNetwork(chain.Charter{
 		Name: "sim", Params: w.setup.Params, Founded: w.epoch, Threshold: 1,
@@ -193,28 +191,36 @@ func (w *World) form(scheme quorum.Scheme) {
 	w.Network = g.Network
 	w.openLanes()
 	w.openHosts()
-	// A section's disks start as copies of one, and share its memory.
-	type kind struct {
-		section *genesis.Section
-		stale   bool
-	}
-	masters := map[kind]*kv.Memory{}
-	for i, node := range config.Nodes {
-		section := g.Section(node.Address)
-		like := kind{section, node.Stale}
-		first := masters[like] == nil
-		if first {
-			masters[like] = kv.NewMemory()
-			if err := core.Settle(w.Network, masters[like], g.Settled(i)); err != nil {
-				panic(err)
-			}
-		}
-		store := masters[like].Clone()
-		membership.Settle(store, node.Address, section.Key.Ref(w.Network))
-		n := w.addNode(node.Secret, node.Endpoint, store)
-		n.anchor, n.disk.unwatched = node.Anchor, first
+	for i, store := range w.settle(g, config.Nodes) {
+		node := config.Nodes[i]
+		n := w.addNode(node.Secret, node.Endpoint, store.Memory)
+		n.anchor, n.disk.unwatched = node.Anchor, store.unwatched
 	}
 	w.ledger.genesis = g
+}
+
+// settle makes the disks of a formed network. Those of a section start as copies of one, and share its memory.
+func (w *World) settle(g *genesis.Genesis, nodes []genesis.Node) []disk {
+	disks := make([]disk, len(nodes))
+	inParallel(len(g.Sections), w.threads(), func(s int) {
+		section, masters := g.Sections[s], map[bool]*dedup.Memory{}
+		for _, i := range section.Nodes {
+			master := masters[nodes[i].Stale]
+			if master == nil {
+				master = w.pool.NewMemory()
+				// Without its Share, or every old key would stay decoded for good.
+				if err := core.Settle(w.Network, struct{ kv.Store }{master}, g.Settled(i)); err != nil {
+					panic(err)
+				}
+				master.Freeze()
+				masters[nodes[i].Stale] = master
+				disks[i].unwatched = len(w.lanes) == 0 // reading every section's table would take a large world minutes
+			}
+			disks[i].Memory = master.Clone()
+			membership.Settle(disks[i].Memory, nodes[i].Address, section.Key.Ref(w.Network))
+		}
+	})
+	return disks
 }
 
 // within moves an address under a prefix.

@@ -1,0 +1,245 @@
+package dedup
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+)
+
+// pageEntries is where a page is split. Longer pages make an insertion dearer, and shorter ones the list of pages.
+const pageEntries = 128
+
+// Memory is a kv.Store whose keys and values are in a pool. It is not safe for concurrent use, but its clones are independent.
+type Memory struct {
+	*Pool
+	frozen layer // shared with its clones
+	own    layer // what differs from that; an entry without a value hides the frozen one
+}
+
+// layer is entries in the order of their keys.
+type layer []page
+
+type page struct {
+	first   entry // of its entries, as they were when it was made
+	entries []entry
+}
+
+type entry struct {
+	start      uint64 // the first bytes of the key, which decide most comparisons
+	key, value handle
+}
+
+// probe is a key that is looked for.
+type probe struct {
+	*Pool
+	start uint64
+	key   []byte
+}
+
+// NewMemory returns an empty store.
+func (p *Pool) NewMemory() *Memory { return &Memory{Pool: p} }
+
+func (p *Pool) probe(key []byte) probe {
+	var start [8]byte
+	copy(start[:], key)
+	return probe{p, binary.BigEndian.Uint64(start[:]), key}
+}
+
+// compare is negative if an entry comes before the key, and positive if after.
+func (k *probe) compare(e *entry) int {
+	switch {
+	case e.start < k.start:
+		return -1
+	case e.start > k.start:
+		return 1
+	}
+	return bytes.Compare(k.bytes(e.key), k.key)
+}
+
+// cursor is a place in a layer.
+type cursor struct {
+	layer
+	page, index int
+}
+
+// seek returns the place of a key, or where it would go, and reports whether it is there.
+func (l layer) seek(k *probe) (c cursor, found bool) {
+	if c.layer = l; len(l) == 0 {
+		return c, false
+	}
+	for end := len(l); end-c.page > 1; {
+		if middle := (c.page + end) / 2; k.compare(&l[middle].first) <= 0 {
+			c.page = middle
+		} else {
+			end = middle
+		}
+	}
+	entries := l[c.page].entries
+	for end := len(entries); c.index < end; {
+		middle := (c.index + end) / 2
+		switch order := k.compare(&entries[middle]); {
+		case order < 0:
+			c.index = middle + 1
+		case order > 0:
+			end = middle
+		default:
+			c.index = middle
+			return c, true
+		}
+	}
+	return c, false
+}
+
+// entry returns the first entry from the cursor on, or nil at the end.
+func (c *cursor) entry() *entry {
+	for ; c.page < len(c.layer); c.page, c.index = c.page+1, 0 {
+		if entries := c.layer[c.page].entries; c.index < len(entries) {
+			return &entries[c.index]
+		}
+	}
+	return nil
+}
+
+func (l layer) value(k *probe) (value handle, found bool) {
+	if c, found := l.seek(k); found {
+		return c.entry().value, true
+	}
+	return 0, false
+}
+
+func (l *layer) insert(c cursor, e entry) {
+	if len(*l) == 0 {
+		*l = append(*l, page{first: e})
+	}
+	p := &(*l)[c.page]
+	if len(p.entries) == cap(p.entries) { // append would double it, and most of a large run's memory is here
+		p.entries = append(make([]entry, 0, len(p.entries)+pageEntries/8), p.entries...)
+	}
+	if p.entries = slices.Insert(p.entries, c.index, e); len(p.entries) == pageEntries {
+		low, high := slices.Clone(p.entries[:pageEntries/2]), slices.Clone(p.entries[pageEntries/2:])
+		p.entries = low
+		*l = slices.Insert(*l, c.page+1, page{high[0], high})
+	}
+}
+
+func (l *layer) remove(c cursor) {
+	p := &(*l)[c.page]
+	if p.entries = slices.Delete(p.entries, c.index, c.index+1); len(p.entries) == 0 {
+		*l = slices.Delete(*l, c.page, c.page+1)
+	}
+}
+
+func (m *Memory) result(value handle) ([]byte, bool) {
+	if value == 0 {
+		return nil, false
+	}
+	return m.bytes(value), true
+}
+
+// Get implements kv.Store.
+func (m *Memory) Get(key []byte) ([]byte, bool) {
+	k := m.probe(key)
+	value, found := m.own.value(&k)
+	if !found {
+		value, _ = m.frozen.value(&k)
+	}
+	return m.result(value)
+}
+
+// Put implements kv.Store.
+func (m *Memory) Put(key, value []byte) { m.Swap(key, value) }
+
+// Swap is Put, and returns the value that was there.
+func (m *Memory) Swap(key, value []byte) (old []byte, ok bool) {
+	k, fresh := m.probe(key), m.intern(value)
+	c, found := m.own.seek(&k)
+	if found {
+		e := c.entry()
+		was := e.value
+		e.value = fresh
+		return m.result(was)
+	}
+	was, _ := m.frozen.value(&k)
+	if was != fresh {
+		m.own.insert(c, entry{k.start, m.intern(key), fresh})
+	}
+	return m.result(was)
+}
+
+// Delete implements kv.Store.
+func (m *Memory) Delete(key []byte) {
+	k := m.probe(key)
+	c, found := m.own.seek(&k)
+	under, hides := m.frozen.seek(&k)
+	switch {
+	case found && hides:
+		c.entry().value = 0
+	case found:
+		m.own.remove(c)
+	case hides:
+		m.own.insert(c, entry{k.start, under.entry().key, 0})
+	}
+}
+
+// Scan implements kv.Store.
+func (m *Memory) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
+	from, to := m.probe(lo), m.probe(hi)
+	own, _ := m.own.seek(&from)
+	frozen, _ := m.frozen.seek(&from)
+	for {
+		e := m.next(&own, &frozen)
+		if e == nil || to.compare(e) >= 0 {
+			return
+		}
+		if e.value != 0 && !visit(m.bytes(e.key), m.bytes(e.value)) {
+			return
+		}
+	}
+}
+
+// next takes the first entry from either of two cursors, and own's if both have its key.
+func (m *Memory) next(own, frozen *cursor) *entry {
+	mine, theirs := own.entry(), frozen.entry()
+	order := -1
+	if mine == nil {
+		order = 1
+	} else if theirs != nil {
+		k := probe{m.Pool, theirs.start, nil}
+		if mine.start == theirs.start {
+			k.key = m.bytes(theirs.key)
+		}
+		order = k.compare(mine)
+	}
+	if order >= 0 {
+		frozen.index++
+	}
+	if order > 0 {
+		return theirs
+	}
+	own.index++
+	return mine
+}
+
+// Clone returns an independent copy. It costs memory only for what was written since Freeze.
+func (m *Memory) Clone() *Memory {
+	clone := &Memory{Pool: m.Pool, frozen: m.frozen, own: slices.Clone(m.own)}
+	for i := range clone.own {
+		clone.own[i].entries = slices.Clone(clone.own[i].entries)
+	}
+	return clone
+}
+
+// Freeze lets later clones share all that the store now holds.
+func (m *Memory) Freeze() {
+	var all []entry
+	own, frozen := cursor{layer: m.own}, cursor{layer: m.frozen}
+	for e := m.next(&own, &frozen); e != nil; e = m.next(&own, &frozen) {
+		if e.value != 0 {
+			all = append(all, *e)
+		}
+	}
+	m.own, m.frozen = nil, nil
+	for entries := range slices.Chunk(slices.Clone(all), pageEntries) {
+		m.frozen = append(m.frozen, page{entries[0], entries})
+	}
+}
