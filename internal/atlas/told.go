@@ -12,21 +12,29 @@ import (
 // there may have met in its mail. Its prefixes do not overlap. It is empty
 // while the node cannot say, because it has missed some of its section's dealings.
 type told struct {
-	notes map[address.Prefix]chain.Ref
-	under uint64 // the generation of the last key under which the node was activated
+	notes map[address.Prefix]*chain.Ref
+	last  *chain.Ref // that was noted; thousands of notes share it
+	under uint64     // the generation of the last key under which the node was activated
 }
 
 // listen is for a node that has been activated. If it has no notes to go on with,
 // it takes every section to know its present key.
 func (t *told) listen(ours chain.Ref) {
 	if len(t.notes) == 0 || ours.Generation > t.under+1 {
-		t.notes = map[address.Prefix]chain.Ref{{}: ours}
+		t.notes = map[address.Prefix]*chain.Ref{{}: t.shared(ours)}
 	}
 	t.under = ours.Generation
 }
 
+func (t *told) shared(ours chain.Ref) *chain.Ref {
+	if t.last == nil || *t.last != ours {
+		t.last = new(ours)
+	}
+	return t.last
+}
+
 // note returns the note on a section, after giving it one of its own.
-func (t *told) note(section address.Prefix) (note chain.Ref) {
+func (t *told) note(section address.Prefix) *chain.Ref {
 	for above := section; ; above = above.Parent() {
 		if note, ok := t.notes[above]; ok {
 			delete(t.notes, above)
@@ -41,7 +49,8 @@ func (t *told) note(section address.Prefix) (note chain.Ref) {
 		}
 	}
 	// It has merged, and has what any of its parts had.
-	maps.DeleteFunc(t.notes, func(part address.Prefix, old chain.Ref) bool {
+	note := new(chain.Ref)
+	maps.DeleteFunc(t.notes, func(part address.Prefix, old *chain.Ref) bool {
 		if section.Covers(part) && old.Generation >= note.Generation {
 			note = old
 		}
@@ -59,8 +68,8 @@ func (t *told) Tell(section address.Prefix, ours chain.Ref) (before chain.Ref, k
 	if len(t.notes) == 0 {
 		return before, false
 	}
-	if before = t.note(section); before.Generation < ours.Generation {
-		t.notes[section] = ours
+	if before = *t.note(section); before.Generation < ours.Generation {
+		t.notes[section] = t.shared(ours)
 	}
 	return before, true
 }

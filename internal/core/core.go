@@ -45,6 +45,7 @@ type node struct {
 	clock
 	work   *quota.Meter[payer]
 	pauses []Pause
+	shedAt time.Time
 }
 
 // New restores a node from its store. With an empty store it joins, even if it
@@ -177,6 +178,7 @@ func (n *node) Flush(now time.Time) Effects {
 		n.desk.Flush()
 		n.rounds.Flush()
 	}
+	n.shed()
 	effects := Effects{Replies: e.Replies, Probes: e.Probes, Pace: n.rounds.Pace(), Left: n.membership.Left()}
 	effects.Charges, effects.Pauses = e.Charges, n.pauses
 	e.Replies, e.Probes, e.Charges, n.pauses = nil, nil, nil, nil
@@ -191,6 +193,18 @@ func (n *node) Flush(now time.Time) Effects {
 		effects.WakeAt = now.Add(wait + wait/(slew-1) + 1)
 	}
 	return effects
+}
+
+// shedEvery keeps caches as small as the load is light. At the target's they would otherwise be most of a node's memory.
+const shedEvery = 10 * time.Second
+
+func (n *node) shed() {
+	if n.env.Now.Sub(n.shedAt) >= shedEvery {
+		n.shedAt = n.env.Now
+		n.ledger.Shed()
+		n.atlas.Shed()
+		n.rounds.Shed()
+	}
 }
 
 // contact fills in where a node of this section listens, in case its connection has gone.

@@ -82,7 +82,7 @@ func (r *Rounds) tryAgain(round *round, voted quorum.Seats) bool {
 	r.next++
 	round.id, round.short, round.excused, round.impatient = r.next, 0, round.excused&^signers, false
 	r.rounds[round.id] = round
-	r.opened[round.id%lateRounds] = opening{id: round.id, roster: roster, voters: signers}
+	r.opened[round.id%lateRounds] = opening{id: round.id, at: make([]time.Time, len(roster)), roster: roster, voters: signers}
 	r.sent(round, signers)
 	m := round.again(signers)
 	r.env.SendAll(round.members(signers), m)

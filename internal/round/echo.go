@@ -1,6 +1,7 @@
 package round
 
 import (
+	"maps"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/stream"
@@ -8,8 +9,12 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// maxEchoes bounds the inboxes whose latest proposals are remembered.
-const maxEchoes = 2048
+const (
+	// maxEchoes bounds the inboxes whose latest proposals are remembered.
+	maxEchoes = 2048
+	// echoFor is longer than the last member of a section waits for its turn.
+	echoFor = quorum.MaxSeats * repeatAfter / 2
+)
 
 // echo is who has lately proposed one position of an inbox.
 type echo struct {
@@ -32,6 +37,11 @@ func (r *Rounds) hear(seat int, claim mail.Claim) {
 	}
 	e.by, e.since = e.by.With(seat), r.env.Now
 	r.echoes[slot] = e
+}
+
+// Shed forgets the proposals that are too old to matter.
+func (r *Rounds) Shed() {
+	maps.DeleteFunc(r.echoes, func(_ stream.Slot, e echo) bool { return r.env.Now.Sub(e.since) > echoFor })
 }
 
 // Proposers counts the other members that have proposed an inbox's position,

@@ -48,7 +48,7 @@ func (r *Rounds) open(round *round, m *peer.Propose, all, news, large bool) {
 		}
 	}
 	round.asked, round.short = m.Voters, m.Short
-	r.opened[round.id%lateRounds] = opening{id: round.id, roster: own.Roster, voters: m.Voters, short: m.Short}
+	r.opened[round.id%lateRounds] = opening{id: round.id, at: make([]time.Time, len(own.Roster)), roster: own.Roster, voters: m.Voters, short: m.Short}
 	postings := []posting{{round, m, m.Voters &^ self}}
 	if news || slices.ContainsFunc(m.Items, func(item peer.Item) bool { return item.Box == mail.Inbox }) {
 		postings = append(postings, posting{round, r.abridge(m), everyone(own) &^ m.Voters})
@@ -76,7 +76,7 @@ func (r *Rounds) abridge(m *peer.Propose) *peer.Propose {
 // opening is when a round was proposed, and to whom.
 type opening struct {
 	id     uint64
-	at     [quorum.MaxSeats]time.Time
+	at     []time.Time // by seat
 	roster quorum.Roster
 	voters quorum.Seats // that have yet to answer
 	short  quorum.Seats

@@ -107,6 +107,9 @@ func (l *Ledger) remember(slot Slot, e *Entry) {
 	l.recent[slot] = e
 }
 
+// Shed forgets the entries that were lately used. Most are not used again after their round.
+func (l *Ledger) Shed() { clear(l.recent) }
+
 // Each visits the boxes under a prefix until visit, which must not write, returns false.
 func (l *Ledger) Each(p address.Prefix, visit func(Slot, *Entry) bool) {
 	lo, hi := span(kv.Entries, p)
