@@ -8,6 +8,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/address"
@@ -56,6 +57,28 @@ type Event struct {
 // Outage is a time in which some nodes were dead, paused or cut off.
 type Outage struct {
 	From, To time.Time
+	// Struck are the sections of those nodes. With none, they may have been anywhere.
+	Struck []address.Prefix `json:",omitempty"`
+}
+
+// meets reports whether an outage struck a section that the messages of a stream may pass, in either direction.
+func (o *Outage) meets(s mail.Stream) bool {
+	from, to := mail.AddressOf(s.Sender), s.Recipient
+	return len(o.Struck) == 0 || slices.ContainsFunc(o.Struck, func(p address.Prefix) bool { return between(p, from, to) || between(p, to, from) })
+}
+
+// between reports whether a section can lie on the way from one address to another, however the network is divided.
+// Each hop puts right the first bit that is wrong. So a prefix on the way starts as the destination does, and goes
+// on as the source does. If it is longer than one before it, the rest is the destination's again.
+func between(p address.Prefix, from, to address.Address) bool {
+	bit := 0
+	for _, a := range []address.Address{to, from, to} {
+		like := a.Prefix(p.Len())
+		for bit < p.Len() && like.Bit(bit) == p.Bit(bit) {
+			bit++
+		}
+	}
+	return bit == p.Len()
 }
 
 // Sent is one message as its sender saw it.
@@ -150,7 +173,7 @@ func (r *Record) Check() Violations {
 	for _, s := range r.Sent {
 		if s.Receipt == nil {
 			v.Add(Undelivered, "%v has no receipt: %s", s, s.Problem)
-		} else if over := s.Delivered.Sub(r.due(s.Scheduled)); over > 0 {
+		} else if over := s.Delivered.Sub(r.due(&s)); over > 0 {
 			v.Add(Late, "%v had its receipt %v after its deadline", s, over.Round(time.Millisecond))
 		}
 	}
@@ -164,12 +187,14 @@ func (s Sent) String() string {
 	return fmt.Sprintf("the message from %.8s to %.8s scheduled at %s", s.Stream.Sender, s.Stream.Recipient, s.Scheduled.UTC().Format("15:04:05.000"))
 }
 
-// due returns a message's deadline. An outage that begins before it runs out
-// restarts the clock when it ends.
-func (r *Record) due(scheduled time.Time) time.Time {
-	due := scheduled.Add(Deadline)
-	for _, o := range r.Outages {
-		if !o.From.After(due) && o.To.Add(Deadline).After(due) {
+// due returns a message's deadline, or an earlier time by which it already had its receipt.
+// An outage that it meets, and that begins before its time runs out, restarts the clock on ending.
+func (r *Record) due(s *Sent) time.Time {
+	due := s.Scheduled.Add(Deadline)
+	for i := 0; i < len(r.Outages) && s.Delivered.After(due); i++ {
+		o := &r.Outages[i]
+		overlaps := !o.From.After(due) && o.To.Add(Deadline).After(due)
+		if overlaps && o.meets(s.Stream) {
 			due = o.To.Add(Deadline)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/internal/lab/check"
@@ -73,8 +74,8 @@ func (r *run) receipt(i int, box mail.Box, key chain.Trusted, signers int) *mail
 	return receipt
 }
 
-func (r *run) outage(from, to time.Duration) {
-	r.Outages = append(r.Outages, check.Outage{From: r.b.Now.Add(from * time.Second), To: r.b.Now.Add(to * time.Second)})
+func (r *run) outage(from, to time.Duration, struck ...address.Prefix) {
+	r.Outages = append(r.Outages, check.Outage{From: r.b.Now.Add(from * time.Second), To: r.b.Now.Add(to * time.Second), Struck: struck})
 }
 
 func (r *run) deliverAt(seconds time.Duration) {
@@ -124,6 +125,31 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 				t.Errorf("want only %q, got %v", c.want, v.Examples)
 			}
 		})
+	}
+}
+
+// In a network of 256 sections, the messages of a stream pass those that routing by prefix takes them through.
+func TestOnlyAnOutageOnItsWayExcusesAMessage(t *testing.T) {
+	r := cleanRun()
+	r.deliverAt(60)
+	from, to := mail.AddressOf(r.stream.Sender)[0], r.stream.Recipient[0]
+	onTheWay := map[byte]bool{}
+	for bit := range 9 {
+		rest := byte(0xff >> bit)
+		onTheWay[to&^rest|from&rest], onTheWay[from&^rest|to&rest] = true, true
+	}
+	excusing := 0
+	for section := range 256 {
+		r.Outages = nil
+		r.outage(5, 50, address.Address{byte(section)}.Prefix(8))
+		if late := r.Check().Counts[check.Late] > 0; !late {
+			excusing++
+		} else if onTheWay[byte(section)] {
+			t.Errorf("section %08b is on the way from %08b to %08b, and its outage was no excuse", section, from, to)
+		}
+	}
+	if excusing > 256/4 {
+		t.Errorf("an outage in any of %d sections is an excuse, where %d are on the way", excusing, len(onTheWay))
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/genesis"
@@ -126,6 +127,21 @@ func (t *Trial) Enacted(action workload.Action, nodes int, now time.Time) {
 	w.Counts.Add(report.Counts{"nodes_" + string(action.Do): int64(nodes)}, 1)
 	w.FaultLag = max(w.FaultLag, now.Sub(t.Zero)-action.At)
 	t.record.Events = append(t.record.Events, event)
+	if action.Outage != nil {
+		t.locate(action.Outage, action.Struck)
+	}
+}
+
+// locate says where one of the planned outages struck, so that it excuses only the messages that met it.
+func (t *Trial) locate(outage *workload.Outage, struck []address.Prefix) {
+	for i := range t.record.Outages {
+		o := &t.record.Outages[i]
+		same := o.From.Equal(t.Zero.Add(outage.From)) && o.To.Equal(t.Zero.Add(outage.To))
+		if same && o.Struck == nil {
+			o.Struck = struck
+			return
+		}
+	}
 }
 
 // Order returns what a fault tells each of its attackers. Own is asked for the attacker's present key, if that matters.

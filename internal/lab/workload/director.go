@@ -41,6 +41,9 @@ type Action struct {
 	Do    Verb
 	Fault int // its index in Workload.Faults, unless it is churn
 	Nodes []*Node
+	// Outage is the one that a fault begins, if any. Struck are its nodes' sections, unless it may matter anywhere.
+	Outage *Outage
+	Struck []address.Prefix
 }
 
 type event struct {
@@ -143,7 +146,11 @@ func (d *Director) Step(sections []Section) Action {
 	case Leave, Crash:
 		action.Nodes = d.depart(e, d.survey(sections, e.at))
 	default:
-		action.Nodes = d.afflict(e, d.survey(sections, e.at))
+		s := d.survey(sections, e.at)
+		action.Nodes = d.afflict(e, s)
+		if end := d.plan.ending(e.fault); end != nil {
+			action.Outage, action.Struck = &Outage{e.at, end.At.Duration()}, s.sectionsOf(action.Nodes)
+		}
 	}
 	return action
 }

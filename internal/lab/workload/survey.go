@@ -64,6 +64,20 @@ func (s *survey) place(n *Node) (place, bool) {
 	return p, placed
 }
 
+// sectionsOf returns the sections of some nodes. It returns none if the place
+// of one is unknown, or if one is an anchor, whom any section's clients may need.
+func (s *survey) sectionsOf(nodes []*Node) (prefixes []address.Prefix) {
+	for _, n := range nodes {
+		p, placed := s.places[n]
+		if !placed || n.Seeded && s.plan.Seeded[n.Slot].Anchor {
+			return nil
+		}
+		prefixes = append(prefixes, p.Prefix)
+	}
+	slices.SortFunc(prefixes, address.Prefix.Compare)
+	return slices.Compact(prefixes)
+}
+
 func (s *survey) selector(where Where) func(*Node) bool {
 	prefix, _ := where.prefix() // Parse has checked it
 	return func(n *Node) bool {
