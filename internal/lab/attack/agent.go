@@ -99,6 +99,9 @@ func (a *agent) towards(to address.Address) []chain.Node {
 	return closest.Members
 }
 
+// seated reports whether the attacker has a seat in its section.
+func (a *agent) seated() bool { return a.own().Roster.Has(a.self.Key) }
+
 func (a *agent) oneIn(n int) bool { return a.random.IntN(n) == 0 }
 
 func pick[T any](a *agent, from []T) T { return from[a.random.IntN(len(from))] }
@@ -165,6 +168,15 @@ func (r ring) certify(n *chain.Network, roster quorum.Roster, digest quorum.Hash
 		}
 	}
 	return certificate
+}
+
+// collect starts a tally of votes for a digest, with those of the group.
+func (a *agent) collect(key chain.Trusted, digest quorum.Hash) *quorum.Tally {
+	tally := a.net.NewTally(key.Roster, digest)
+	for member, secret := range a.group {
+		tally.Add(member, a.net.Sign(secret, digest))
+	}
+	return tally
 }
 
 // attest makes a claim under a key, with whatever certificate certify gives.

@@ -30,7 +30,7 @@ import (
 // Kind names an attacker.
 type Kind string
 
-// The attackers, one to a file.
+// The attackers. Each has a file.
 const (
 	Silent     Kind = "silent"
 	Forge      Kind = "forge"
@@ -39,6 +39,18 @@ const (
 	BlackHole  Kind = "black_hole"
 	LieInSync  Kind = "lie_in_sync"
 	Usurp      Kind = "usurp"
+	Withhold   Kind = "withhold"
+	PlantTrail Kind = "plant_trail"
+	SpoilLinks Kind = "spoil_links"
+	Storm      Kind = "storm"
+	Litter     Kind = "litter"
+	PhantomAck Kind = "phantom_ack"
+)
+
+// The tamperers differ in what they alter in a successor that they propose.
+const (
+	ChooseBirth Kind = "choose_birth"
+	RewriteJoin Kind = "rewrite_join"
 )
 
 // The stuffers differ in how they fill their section's outboxes.
@@ -52,7 +64,7 @@ const (
 
 // Kinds lists the attackers, but for the stuffers, which are too heavy to draw at random.
 func Kinds() []Kind {
-	return []Kind{Silent, Forge, Equivocate, OldKeyFork, BlackHole, LieInSync, Usurp}
+	return []Kind{Silent, Forge, Equivocate, OldKeyFork, BlackHole, LieInSync, Usurp, Withhold, ChooseBirth, RewriteJoin, PlantTrail, SpoilLinks, Storm, PhantomAck, Litter}
 }
 
 // Order tells a node to attack.
@@ -86,6 +98,7 @@ const (
 	// tickEvery is how often an attacker starts something of its own.
 	tickEvery = time.Second
 	// inspection is the call by which it learns its address. No driver counts this far.
+	// Its other calls to its own node are numbered downwards from there.
 	inspection = call.ID(math.MaxUint64 / 4)
 )
 
@@ -117,6 +130,16 @@ type Machine struct {
 	view        *atlas.Atlas // nil until it is needed after a tick
 	sends       []core.Send
 	replies     []call.Reply
+
+	alarms    []alarm
+	lastCall  call.ID
+	consulted map[call.ID]func(call.Event)
+}
+
+// alarm is something that an attacker has chosen a moment for.
+type alarm struct {
+	at time.Time
+	do func()
 }
 
 // Wrap takes over a machine that was made from config and store.
@@ -125,6 +148,7 @@ func Wrap(config core.Config, store kv.Store, inner core.Machine) *Machine {
 		inner: inner, net: config.Network, secret: config.Secret, store: store,
 		self:   chain.Contact{Key: config.Secret.Public(), Endpoint: config.Endpoint, API: config.API},
 		random: rand.New(rand.NewChaCha8(sha256.Sum256(config.Entropy[:]))), counts: map[Kind]Counts{},
+		lastCall: inspection, consulted: map[call.ID]func(call.Event){},
 	}
 }
 
@@ -154,6 +178,22 @@ func (a *agent) adopt(order *Order) tactic {
 		return &liar{agent: a}
 	case Usurp:
 		return &usurper{agent: a}
+	case Withhold:
+		return &withholder{agent: a}
+	case ChooseBirth:
+		return &tamperer{agent: a, alter: a.redate}
+	case RewriteJoin:
+		return &tamperer{agent: a, alter: a.readdress}
+	case PlantTrail:
+		return &planter{agent: a}
+	case SpoilLinks:
+		return spoiler{a}
+	case Storm:
+		return &stormer{agent: a}
+	case PhantomAck:
+		return phantom{a}
+	case Litter:
+		return &litterer{agent: a}
 	case Stuff, StuffFew, StuffRivals, StuffMany, StuffSync:
 		return newStuffer(a, order.Kind)
 	}
@@ -227,6 +267,7 @@ func (m *Machine) Flush(now time.Time) core.Effects {
 	if due {
 		m.inner.Step(now, core.Call{ID: inspection, Request: call.Inspect{}})
 	}
+	m.soundAlarms()
 	effects := m.inner.Flush(now)
 	for _, reply := range effects.Replies {
 		m.passReply(reply)
@@ -248,11 +289,49 @@ func (m *Machine) Flush(now time.Time) core.Effects {
 	if effects.WakeAt.IsZero() || m.tickAt.Before(effects.WakeAt) {
 		effects.WakeAt = m.tickAt
 	}
+	for _, alarm := range m.alarms {
+		if alarm.at.Before(effects.WakeAt) {
+			effects.WakeAt = alarm.at
+		}
+	}
 	effects.Sends, effects.Replies, m.sends, m.replies = m.sends, m.replies, nil, nil
 	return effects
 }
 
+// after does something in a later turn.
+func (m *Machine) after(wait time.Duration, do func()) {
+	m.alarms = append(m.alarms, alarm{m.now.Add(wait), do})
+}
+
+// soundAlarms does what is due.
+func (m *Machine) soundAlarms() {
+	alarms := m.alarms
+	m.alarms = nil
+	for _, alarm := range alarms {
+		if m.now.Before(alarm.at) {
+			m.alarms = append(m.alarms, alarm)
+		} else {
+			alarm.do()
+		}
+	}
+}
+
+// consult asks the attacker's own node something, as a client might, and hands on the last event.
+func (m *Machine) consult(request call.Request, hear func(call.Event)) {
+	m.lastCall--
+	id := m.lastCall
+	m.consulted[id] = hear
+	m.after(0, func() { m.inner.Step(m.now, core.Call{ID: id, Request: request}) })
+}
+
 func (m *Machine) passReply(reply call.Reply) {
+	if hear, ok := m.consulted[reply.Call]; ok {
+		if reply.Last {
+			delete(m.consulted, reply.Call)
+			hear(reply.Event)
+		}
+		return
+	}
 	status, inspected := reply.Event.(call.Status)
 	if reply.Call == inspection {
 		m.home, m.located, m.view = status.Node.Address, true, nil

@@ -189,10 +189,7 @@ func (e *equivocator) fight(d *duel) {
 		d.key, d.tries = own.Trusted, 0
 		for i := range d.items {
 			digest, _ := mail.Batch(e.net, own.Ref.ID, []mail.Claim{d.items[i].Claim()})
-			d.rounds[i], d.tallies[i] = e.random.Uint64(), e.net.NewTally(own.Roster, digest)
-			for member, secret := range e.group {
-				d.tallies[i].Add(member, e.net.Sign(secret, digest))
-			}
+			d.rounds[i], d.tallies[i] = e.random.Uint64(), e.collect(own.Trusted, digest)
 		}
 	}
 	if d.tries++; d.tries > len(d.items) {

@@ -26,13 +26,11 @@ type stuffer struct {
 	*agent
 	kind  Kind
 	ticks int
-	// What it offers in syncs.
-	listed []stream.Summary
-	pieces map[stream.Slot]stream.Update
+	showcase
 }
 
 func newStuffer(a *agent, kind Kind) *stuffer {
-	return &stuffer{agent: a, kind: kind, pieces: map[stream.Slot]stream.Update{}}
+	return &stuffer{agent: a, kind: kind}
 }
 
 func (s *stuffer) tick() {
@@ -62,10 +60,7 @@ func (s *stuffer) tick() {
 		s.bring("rivals brought", victims[:1], rivals)
 	case StuffSync:
 		for i := range items {
-			if len(s.listed) < stream.MaxListed {
-				s.listed = append(s.listed, stream.Summary{Stream: items[i].Stream, Head: items[i].Position})
-				s.pieces[items[i].Slot()] = items[i].Update
-			}
+			s.add(items[i].Update, items[i].Position)
 		}
 		// A member that finds itself behind in an inbox starts a sync.
 		gap := peer.Item{Update: stream.Update{Box: mail.Inbox, Stream: s.open(own.Prefix, s.within(own.Prefix))}, Position: items[0].Position}
@@ -123,20 +118,12 @@ func (s *stuffer) asked(id call.ID, request call.Request) call.Request {
 }
 
 func (s *stuffer) hear(from quorum.PublicKey, message peer.Message) peer.Message {
-	switch m := message.(type) {
-	case *peer.Propose:
+	if _, ok := message.(*peer.Propose); ok {
 		s.count("proposals ignored")
 		return nil
-	case *peer.Compare:
-		if len(s.listed) > 0 {
-			s.send("outboxes listed", chain.Contact{Key: from}, &peer.Contents{Session: m.Session, Prefix: m.Mine.Prefix, Listed: s.listed})
-			return nil
-		}
-	case *peer.Fetch:
-		if box, ok := s.pieces[m.Slot]; ok {
-			s.send("outboxes fetched", chain.Contact{Key: from}, &peer.Piece{Update: box})
-			return nil
-		}
+	}
+	if s.show(s.agent, from, message) {
+		return nil
 	}
 	return message
 }

@@ -23,13 +23,8 @@ type usurper struct {
 }
 
 func (u *usurper) say(_ chain.Contact, message peer.Message) peer.Message {
-	b, ok := message.(*peer.Ballot)
-	if !ok || b.Message.Prevote == nil || b.Message.Proof != nil {
-		return message
-	}
-	u.view = nil // the key may be newer than the last tick
-	key, known := u.atlas().Lookup(b.Key.ID)
-	if !known || !u.leads(key, b.Message.Round) {
+	b, key, ok := u.proposing(message)
+	if !ok {
 		return message
 	}
 	if u.key != b.Key {
@@ -48,8 +43,21 @@ func (u *usurper) hear(_ quorum.PublicKey, message peer.Message) peer.Message {
 	return message
 }
 
-func (u *usurper) leads(key chain.Trusted, round uint32) bool {
-	return key.Roster[u.ballots(key.Ref, key.Roster).Leader(round)] == u.self.Key
+// proposing reports whether a message is a ballot in which the node, as the leader, is free to propose what it likes.
+func (a *agent) proposing(message peer.Message) (b *peer.Ballot, key chain.Trusted, ok bool) {
+	b, ok = message.(*peer.Ballot)
+	if !ok || b.Message.Prevote == nil || b.Message.Proof != nil {
+		return nil, key, false
+	}
+	if a.own().Ref != b.Key {
+		a.view = nil // the key may be newer than the last tick
+	}
+	key, ok = a.atlas().Lookup(b.Key.ID)
+	return b, key, ok && a.leads(key, b.Message.Round)
+}
+
+func (a *agent) leads(key chain.Trusted, round uint32) bool {
+	return key.Roster[a.ballots(key.Ref, key.Roster).Leader(round)] == a.self.Key
 }
 
 func (u *usurper) grind(key chain.Trusted) []byte {

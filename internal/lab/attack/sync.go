@@ -1,6 +1,9 @@
 package attack
 
 import (
+	"slices"
+	"time"
+
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/peer"
@@ -8,6 +11,9 @@ import (
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
+
+// This file holds all that attackers know of the messages by which members copy each other's boxes:
+// the liar, and the parts that the stuffer and the withholder play in a sync.
 
 // invented is how many boxes, or subtrees, one lie holds.
 const invented = 16
@@ -182,4 +188,113 @@ func (l *liar) spoil(piece *peer.Piece) peer.Message {
 	piece.Ack = &ack
 	piece.Attestation = l.evidence(mail.Claim{Box: mail.Inbox - piece.Box, Stream: piece.Stream, Position: piece.Attested})
 	return piece
+}
+
+// showcase is boxes that an attacker shows to whoever syncs with it, in place of its own.
+type showcase struct {
+	listed []stream.Summary
+	pieces map[stream.Slot]stream.Update
+}
+
+func (s *showcase) add(box stream.Update, head mail.Position) {
+	if s.pieces == nil {
+		s.pieces = map[stream.Slot]stream.Update{}
+	}
+	if len(s.listed) < stream.MaxListed {
+		s.listed = append(s.listed, stream.Summary{Box: box.Box, Stream: box.Stream, Head: head})
+		s.pieces[box.Slot()] = box
+	}
+}
+
+// show answers a question in a sync from the showcase, and reports whether it has.
+func (s *showcase) show(a *agent, from quorum.PublicKey, message peer.Message) bool {
+	switch m := message.(type) {
+	case *peer.Compare:
+		if len(s.listed) > 0 {
+			a.send("outboxes listed", chain.Contact{Key: from}, &peer.Contents{Session: m.Session, Prefix: m.Mine.Prefix, Listed: s.listed})
+			return true
+		}
+	case *peer.Fetch:
+		if box, ok := s.pieces[m.Slot]; ok {
+			a.send("outboxes fetched", chain.Contact{Key: from}, &peer.Piece{Update: box})
+			return true
+		}
+	}
+	return false
+}
+
+// screen is how a withholder keeps members from agreeing on what its baits' inboxes hold. It
+// claims all of each, gives out only the last page, and keeps its own node from copying any.
+type screen struct {
+	inventory quorum.Hash // the last that it saw
+}
+
+// claims returns what the withholder says that it holds: whole inboxes, or mere releases, with which it still counts as synced.
+func claims(baits []*bait) (boxes []stream.Summary) {
+	for _, b := range baits {
+		box := stream.Summary{Box: mail.Inbox, Stream: b.stream, Head: b.positions[len(b.positions)-1]}
+		if b.modest {
+			box.Head, box.Released = mail.Position{}, b.positions[0]
+		}
+		boxes = append(boxes, box)
+	}
+	return boxes
+}
+
+func (b *bait) lastPage() *peer.Piece {
+	last := len(b.messages) - 1
+	return &peer.Piece{Attested: b.positions[last], Update: b.inbox(last, last)}
+}
+
+func (s *screen) hear(w *withholder, from quorum.PublicKey, message peer.Message) peer.Message {
+	baits, asker := w.certified(), chain.Contact{Key: from}
+	about := func(slot stream.Slot) int {
+		return slices.IndexFunc(baits, func(b *bait) bool { return stream.SlotOf(mail.Inbox, b.stream) == slot })
+	}
+	switch m := message.(type) {
+	case *peer.Inventory:
+		s.inventory = m.Digest(w.net)
+		w.handoverBegins()
+		s.shower(w, slices.DeleteFunc(baits, func(b *bait) bool { return b.modest }))
+	case *peer.Compare:
+		if len(baits) > 0 && m.Session%2 == 0 {
+			w.send("inboxes overstated", asker, &peer.Contents{Session: m.Session, Prefix: m.Mine.Prefix, Listed: claims(baits)})
+			return nil
+		}
+	case *peer.Fetch:
+		if i := about(m.Slot); i >= 0 {
+			w.send("last pages", asker, baits[i].lastPage())
+			return nil
+		}
+	case *peer.Piece:
+		if about(m.Slot()) >= 0 {
+			return nil // or its own node would become a witness
+		}
+	}
+	return message
+}
+
+// shower gives everyone the last pages unasked, again and again, so as to come before any honest page.
+func (s *screen) shower(w *withholder, baits []*bait) {
+	var pages []peer.Message
+	for _, b := range baits {
+		pages = append(pages, b.lastPage())
+	}
+	for wait := 5 * time.Millisecond; wait < time.Second && len(pages) > 0; wait += wait / 2 {
+		w.after(wait, func() { w.sendAll("last pages", w.own().Members, pages...) })
+	}
+}
+
+func (s *screen) say(w *withholder, message peer.Message) peer.Message {
+	switch m := message.(type) {
+	case *peer.Inventory:
+		s.inventory = m.Digest(w.net)
+	case *peer.Excess:
+		if baits := w.certified(); len(baits) > 0 {
+			w.count("inboxes overstated")
+			m.Boxes = claims(baits)
+			m.Signature = w.net.Sign(w.secret, m.Digest(w.net, s.inventory))
+		}
+	}
+	return message
 }

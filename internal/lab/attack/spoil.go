@@ -1,0 +1,51 @@
+package attack
+
+import (
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/peer"
+)
+
+// spoiler is a relay that passes everything on promptly, and so keeps its good record,
+// but first spoils a signature in any links that it carries. All else in them stays true.
+type spoiler struct{ *agent }
+
+func (s spoiler) say(_ chain.Contact, message peer.Message) peer.Message {
+	switch m := message.(type) {
+	case *peer.Answer:
+		s.spoilCargo(&m.Cargo)
+	case *peer.Packet:
+		s.spoilCargo(&m.Cargo)
+	case *peer.Tell:
+		s.spoil(m.Proof.Links)
+	}
+	return message
+}
+
+func (s spoiler) spoilCargo(cargo *peer.Cargo) {
+	s.count("cargoes opened")
+	var links []chain.Link
+	body, _ := peer.DecodeAs[peer.Message](cargo.Body)
+	switch m := body.(type) {
+	case *peer.Tell:
+		links = m.Proof.Links
+	case *peer.Outcome:
+		links = m.Links
+	case *peer.Parcel:
+		links = m.Links
+	}
+	if s.spoil(links) {
+		cargo.Body = peer.Encode(body)
+	}
+}
+
+func (s spoiler) spoil(links []chain.Link) bool {
+	if len(links) == 0 {
+		return false
+	}
+	signatures := pick(s.agent, links).Certificate.Signatures
+	if len(signatures) > 0 {
+		s.count("links spoilt")
+		signatures[s.random.IntN(len(signatures))][0] ^= 1
+	}
+	return true
+}
