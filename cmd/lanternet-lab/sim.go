@@ -47,11 +47,13 @@ func simCommand() *cobra.Command {
 			if verbose > 0 {
 				draw.Log, draw.Frames, parallel = cmd.ErrOrStderr(), verbose > 1, 1
 			}
-			debug.SetGCPercent(800) // runs are small and make much garbage
+			// Runs make much garbage, and most are small.
+			debug.SetGCPercent(800)
+			debug.SetMemoryLimit(int64(max(parallel, 4)) << 30)
 			var total campaign
 			for result := range sim.Campaign(cmd.Context(), seed, last, max(parallel, 1), draw) {
 				total.add(result)
-				if !asJSON && (!result.Passed() || result.Redrawn != nil || seed == last) {
+				if !asJSON && (notable(&result) || seed == last) {
 					printRun(cmd.OutOrStdout(), result)
 				}
 				if first && len(total.Failed) > 0 {
@@ -65,6 +67,7 @@ func simCommand() *cobra.Command {
 	flags.Uint64Var(&seed, "seed", 1, "the seed to run")
 	flags.StringVar(&seeds, "seeds", "", "a range of seeds to run, such as 1-100")
 	flags.StringSliceVar(&draw.Only, "faults", nil, `use just these faults, or "none", in place of those that the seed draws`)
+	flags.BoolVar(&draw.Plain, "plain", false, "draw as the campaign first did: mostly small sections, few attackers, and anchors that never go")
 	flags.IntVar(&parallel, "parallel", runtime.GOMAXPROCS(0), "how many seeds to run at a time")
 	flags.BoolVar(&draw.Ed25519, "ed25519", false, "use real signatures")
 	flags.BoolVar(&first, "first", false, "stop at the first failure")
@@ -77,8 +80,10 @@ func simCommand() *cobra.Command {
 
 // campaign sums up runs.
 type campaign struct {
-	Passed int
-	Failed []sim.Result
+	Passed   int
+	RealSize int // seeds with sections of 20 to 30
+	Besieged int // seeds in which some section had a full hostile third
+	Failed   []sim.Result
 	// Raised are the seeds in which no check failed, but only because nodes that had crashed for good were brought back.
 	Raised []uint64
 	// Redrawn are the seeds whose faults outran the assumptions, and which were run again with fewer.
@@ -88,6 +93,12 @@ type campaign struct {
 
 func (c *campaign) add(result sim.Result) {
 	c.Figures.Add(result.Figures)
+	if result.RealSize {
+		c.RealSize++
+	}
+	if result.Faults["full hostile third"] > 0 {
+		c.Besieged++
+	}
 	if result.Redrawn != nil {
 		c.Redrawn = append(c.Redrawn, result.Seed)
 	}
@@ -101,8 +112,15 @@ func (c *campaign) add(result sim.Result) {
 	}
 }
 
+// slow is how long a seed may take before it is named. A few such could be most of a campaign's cost.
+const slow = 20 * time.Second
+
+func notable(result *sim.Result) bool {
+	return !result.Passed() || result.Redrawn != nil || result.Took > slow
+}
+
 func printRun(out io.Writer, result sim.Result) {
-	verdict := fmt.Sprintf("passed, trace %016x", result.Trace)
+	verdict := fmt.Sprintf("passed in %v, trace %016x", result.Took.Round(time.Second/10), result.Trace)
 	if result.Violation != nil {
 		verdict = result.Violation.Error()
 	} else if !result.Passed() {
@@ -121,6 +139,8 @@ func (c *campaign) report(out io.Writer, asJSON bool) error {
 		}
 	} else {
 		fmt.Fprintf(out, "%d passed, %d failed, %d needed dead nodes raised; %d were drawn again\n", c.Passed, len(c.Failed), len(c.Raised), len(c.Redrawn))
+		fmt.Fprintf(out, "%d had sections of the real size, and %d a siege; beyond honest mail and links, a node held at most %d KiB in memory and %d KiB on disk\n",
+			c.RealSize, c.Besieged, c.Memory>>10, c.Disk>>10)
 		fmt.Fprintf(out, "%v simulated: %d messages, %d frames, %d handovers, %d splits, %d merges\nfaults: %v\n",
 			c.Simulated.Round(time.Second), c.Messages, c.Frames, c.Handovers, c.Splits, c.Merges, c.Faults)
 		for _, what := range slices.Sorted(maps.Keys(c.Attacks)) {

@@ -15,8 +15,10 @@ import (
 
 // enemy is the record of all attacks in a run.
 type enemy struct {
-	machines []*attack.Machine // one for each life of each attacker
-	forked   []chain.Ref
+	machines  []*attack.Machine // one for each life of each attacker
+	forked    []chain.Ref
+	besieged  bool
+	dismissed time.Duration // when they all went
 	// cargo is what hostile nodes have given to relays, who pass it on unread and are not to blame for it.
 	cargo map[uint32]bool
 }
@@ -62,12 +64,26 @@ func (w *World) measurePaths(frame []byte) {
 	}
 }
 
+// firstAttackers is how many of the kinds a plain draw chooses from.
+const firstAttackers = 7
+
 // attacks returns a fault for each kind of attacker.
 func attacks() (faults []fault) {
 	for _, kind := range attack.Kinds() {
-		faults = append(faults, fault{string(kind), 0.5, 2, func(w *World, _ time.Duration) { w.recruit(kind) }})
+		faults = append(faults, fault{string(kind), attackWeight(kind), 2, func(w *World, _ time.Duration) { w.recruit(kind) }})
 	}
 	return faults
+}
+
+// attackWeight is zero for the attackers that are known to win, which are then used only if asked for by name.
+func attackWeight(kind attack.Kind) float64 {
+	switch {
+	case !ClosingStateAgreed && (kind == attack.Withhold || kind == attack.ChooseBirth):
+		return 0
+	case !DisksBounded && kind == attack.Litter:
+		return 0
+	}
+	return 0.5
 }
 
 // recruit turns as many members of one section as the assumptions allow, or fewer.
@@ -84,26 +100,34 @@ func (w *World) recruit(kind attack.Kind) {
 
 // Attack restarts nodes as attackers for the rest of the run. They pool their keys.
 func (w *World) Attack(kind attack.Kind, group ...*Node) {
-	order := attack.Order{Kind: kind}
 	for _, n := range group {
-		order.Group = append(order.Group, n.secret.Seed())
-	}
-	for _, n := range group {
-		if kind == attack.OldKeyFork {
-			status, _ := n.Status()
-			order.OldKey = w.expiredKey(status.Ref)
-			order.OldSecrets = attack.Seeds(w.ledger.genesis.Secrets(order.OldKey)...)
-			w.enemy.forked = append(w.enemy.forked, order.OldKey.Ref(w.Network))
-		}
-		w.note("attacker "+string(kind), "node", n)
-		n.hostile, n.orders = true, append(n.orders, order)
+		w.order(n, kind, group)
 		n.stop(false)
 		n.Start()
 	}
 }
 
+// order gives a node one more attack, which it begins when it next starts.
+func (w *World) order(n *Node, kind attack.Kind, group []*Node) {
+	order := attack.Order{Kind: kind}
+	for _, fellow := range group {
+		order.Group = append(order.Group, fellow.secret.Seed())
+	}
+	if kind == attack.OldKeyFork {
+		status, _ := n.Status()
+		order.OldKey = w.expiredKey(status.Ref)
+		order.OldSecrets = attack.Seeds(w.ledger.genesis.Secrets(order.OldKey)...)
+		w.enemy.forked = append(w.enemy.forked, order.OldKey.Ref(w.Network))
+	}
+	w.note("attacker "+string(kind), "node", n)
+	n.hostile, n.orders = true, append(n.orders, order)
+}
+
 // Hostile reports whether the node is an attacker or a twin.
 func (n *Node) Hostile() bool { return n.hostile }
+
+// attacking reports whether it still is one.
+func (n *Node) attacking() bool { return n.hostile && !n.relented }
 
 func (n *Node) silent() bool {
 	return slices.ContainsFunc(n.orders, func(order attack.Order) bool { return order.Kind == attack.Silent })
@@ -155,7 +179,7 @@ func (w *World) attackCounts() map[string]int {
 // checkBreaches fails the run if an attacker has seen something of its own get through.
 func (w *World) checkBreaches() {
 	for _, machine := range w.enemy.machines {
-		if kind, ok := machine.Breach(); ok && kind == attack.Equivocate {
+		if kind, ok := machine.Breach(); ok && (kind == attack.Equivocate || kind == attack.Withhold) {
 			w.fail(Durable, "two messages were certified under one number")
 		} else if ok {
 			w.fail(Genuine, "honest members signed for something false from the attacker %s", kind)

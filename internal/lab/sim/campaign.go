@@ -5,6 +5,7 @@ import (
 	"iter"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Campaign runs the seeds from first to last, so many at a time, and yields their results as they come.
@@ -18,8 +19,11 @@ func Campaign(ctx context.Context, first, last uint64, parallel int, draw Draw) 
 		for range parallel {
 			workers.Go(func() {
 				for seed := first + taken.Add(1) - 1; seed <= last && ctx.Err() == nil; seed = first + taken.Add(1) - 1 {
+					began := time.Now()
+					result := Random(seed, draw)
+					result.Took = time.Since(began)
 					select {
-					case results <- Random(seed, draw):
+					case results <- result:
 					case <-ctx.Done():
 					}
 				}

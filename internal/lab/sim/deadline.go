@@ -197,7 +197,7 @@ func (w *World) quorumSide(e *entry, parent bool) (side string, ok bool) {
 		case !n.counts(e, parent):
 		case n.gone:
 			excused++ // it left in good order
-		case n.Up() && !n.paused && n.drag == 0:
+		case n.fit():
 			inside := make([]byte, len(w.cuts))
 			for i, c := range w.cuts {
 				if c.inside[n] {

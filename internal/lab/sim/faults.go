@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/lab/dedup"
@@ -36,8 +37,12 @@ func (w *World) seeds() []chain.Contact {
 }
 
 // Join starts a newcomer.
-func (w *World) Join() *Node {
+func (w *World) Join() *Node { return w.JoinUnder(address.Prefix{}) }
+
+// JoinUnder starts a newcomer that works until its address falls under a prefix.
+func (w *World) JoinUnder(prefix address.Prefix) *Node {
 	n := w.addNode(quorum.NewSecret(w.dice.seed()), w.endpoint(len(w.nodes)), w.pool.NewMemory())
+	n.aim = prefix
 	w.note("join", "node", n)
 	n.Start()
 	return n
@@ -210,6 +215,20 @@ func (n *Node) Skew(by time.Duration) {
 	}
 }
 
+// WrongClock puts a node's clock further out than the network allows, and right again on healing.
+func (n *Node) WrongClock(by time.Duration) *Outage {
+	n.Skew(by)
+	return n.w.outage([]*Node{n}, func() { n.Skew(0) })
+}
+
+// fit reports whether no outage has a hold on a node, other than a cut.
+func (n *Node) fit() bool {
+	if !n.Up() || n.paused {
+		return false
+	}
+	return n.drag == 0 && n.skew.Abs() <= n.w.Network.Params.Skew
+}
+
 // Twin starts a second copy of a node from a copy of its disk. Each runs the
 // honest code and gets some of the peers, so together they equivocate.
 func (n *Node) Twin() {
@@ -225,7 +244,7 @@ func (n *Node) Twin() {
 // faulty reports whether a node counts toward the third that may be hostile.
 // One that lost its disk does until its section has had time to replace or repair it.
 func (n *Node) faulty() bool {
-	return n.hostile || n.forgot >= 0 && (!n.Up() || n.w.now-n.forgot < 2*n.w.Network.Params.Silence)
+	return n.attacking() || n.forgot >= 0 && (!n.Up() || n.w.now-n.forgot < 2*n.w.Network.Params.Silence)
 }
 
 // useless reports whether a section cannot count on a member for progress, even after healing.

@@ -20,9 +20,16 @@ type ledger struct {
 	w         *World
 	genesis   *genesis.Genesis // nil if one node founded the network
 	keys      map[quorum.Hash]*entry
+	places    map[keyPlace]*entry
 	successor map[quorum.Hash]quorum.Hash // from a key to the digest of its statement
 	links     []*chain.Link               // made during the run
 	heads     []*entry                    // in tree order
+}
+
+// keyPlace is where a key stands in the tree of chains. P2 allows one key in each place.
+type keyPlace struct {
+	prefix     address.Prefix
+	generation uint64
 }
 
 type entry struct {
@@ -36,9 +43,10 @@ type entry struct {
 
 func (l *ledger) open(w *World) {
 	l.w, l.keys, l.successor = w, map[quorum.Hash]*entry{}, map[quorum.Hash]quorum.Hash{}
+	l.places = map[keyPlace]*entry{}
 	enter := func(key *chain.Key) *entry {
 		e := &entry{Trusted: chain.Trusted{Key: key, Ref: key.Ref(w.Network)}}
-		l.keys[e.Ref.ID] = e
+		l.enter(e)
 		return e
 	}
 	if first := enter(w.Network.Genesis()); l.genesis == nil {
@@ -54,6 +62,10 @@ func (l *ledger) open(w *World) {
 		}
 		l.heads = append(l.heads, enter(section.Key))
 	}
+}
+
+func (l *ledger) enter(e *entry) {
+	l.keys[e.Ref.ID], l.places[keyPlace{e.Prefix, e.Generation}] = e, e
 }
 
 // watch takes in what a node has accepted since it was last watched.
@@ -143,7 +155,7 @@ func (l *ledger) takeKey(who string, v *chain.Verifier, key chain.Trusted) *entr
 		}
 		l.takeLink(who, parent, link)
 	}
-	l.keys[key.Ref.ID] = e
+	l.enter(e)
 	l.promote(e)
 	return e
 }
@@ -209,6 +221,9 @@ func (l *ledger) promote(e *entry) {
 		w.figures.Merges++
 	}
 	w.log.Info("sim: key", "key", e.Ref, "pledged", e.Pledged(), "members", w.members(e.Key))
+	if w.enemy.besieged {
+		w.ease(e)
+	}
 	if faulty := w.count(e.Key, (*Node).faulty); 3*faulty > len(e.Roster) {
 		w.fail(Assumptions, "%d of the %d members of %v are hostile", faulty, len(e.Roster), e.Ref)
 	}

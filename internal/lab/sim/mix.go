@@ -19,17 +19,17 @@ type fault struct {
 
 // Faults returns the names of all that a seed may draw.
 func Faults() (names []string) {
-	for _, f := range slices.Concat(faults(), strains(), attacks()) {
+	for _, f := range slices.Concat(faults(), strains(), mishaps(), attacks()) {
 		names = append(names, f.name)
 	}
-	return names
+	return append(names, siegeName)
 }
 
 func faults() []fault {
 	return []fault{
 		{"join", 2, 12, func(w *World, _ time.Duration) { w.Join() }},
 		{"grow", 1, 2, (*World).grow},
-		{"leave", 2, 8, func(w *World, _ time.Duration) { w.depart(w.anyNode(), (*Node).Leave) }},
+		{"leave", 2, 8, func(w *World, _ time.Duration) { w.leave(w.anyNode()) }},
 		{"shrink", 2, 3, (*World).shrink},
 		{"crash", 1.5, 4, func(w *World, _ time.Duration) { w.depart(w.anyNode(), (*Node).Crash) }},
 		{"kill", 1, 6, func(w *World, _ time.Duration) { w.Kill(w.victims()...).For(w.spell()) }},
@@ -62,6 +62,45 @@ func strains() []fault {
 	}
 }
 
+// mishaps are left out of a plain draw.
+func mishaps() []fault {
+	return []fault{
+		{"anchor-goes", 1.5, 2, (*World).loseAnchor},
+		{"wrong-clock", 1, 3, func(w *World, _ time.Duration) {
+			w.anyNode().WrongClock(pick(w.dice, []time.Duration{time.Hour, 8 * time.Hour, 1000 * time.Hour})).For(w.spell())
+		}},
+	}
+}
+
+// loseAnchor has an anchor leave or crash for good, if the others can do without it.
+func (w *World) loseAnchor(time.Duration) {
+	n := w.byKey[pick(w.dice, w.Network.Anchors).Key]
+	if w.dice.chance(0.5) {
+		w.leave(n)
+	} else {
+		w.depart(n, (*Node).Crash)
+	}
+	if n.gone || n.leaving {
+		w.note("anchor gone", "node", n)
+	}
+}
+
+// dispensable reports whether enough sound anchors to sign a checkpoint would be left without a node.
+func (w *World) dispensable(n *Node) bool {
+	if !n.anchor || !w.mortalAnchors {
+		return !n.anchor
+	}
+	others := 0
+	for _, anchor := range w.Network.Anchors {
+		other := w.byKey[anchor.Key]
+		lost := other.gone || other.leaving || other.forgot >= 0
+		if other != n && !lost && !other.hostile {
+			others++
+		}
+	}
+	return others >= w.Network.Threshold
+}
+
 // flood sends more than a window or a page holds, in small messages or in large ones.
 func (w *World) flood(time.Duration) {
 	s := pick(w.dice, w.apps).Open(pick(w.dice, w.apps))
@@ -92,7 +131,8 @@ func (w *World) victims() []*Node {
 }
 
 func (w *World) grow(left time.Duration) {
-	for range w.Network.Params.SplitSeats * (1 + w.dice.IntN(3)) {
+	const most = 30 // one wave of these splits a section of the real size, and more would be most of a campaign's cost
+	for range min(w.Network.Params.SplitSeats*(1+w.dice.IntN(3)), most) {
 		w.after(w.dice.between(0, min(left, 10*time.Second)), func() { w.Join() })
 	}
 }
@@ -103,11 +143,20 @@ func (w *World) shrink(left time.Duration) {
 	span := min(left, pick(w.dice, []time.Duration{0, 5 * time.Second, 20 * time.Second}))
 	for _, n := range members[:min(len(members), max(len(members)-w.Network.Params.MinSeats, 0)+1+w.dice.IntN(2))] {
 		w.after(w.dice.between(0, span), func() {
-			if n.Up() && !n.anchor && !n.hostile && !n.leaving && w.plenty() && w.trouble(n) == 0 {
+			if w.mayLeave(n) {
 				n.Leave()
 			}
 		})
 	}
+}
+
+// mayLeave reports whether a node may go in good order, however many others do. In a siege, attackers give way for it.
+func (w *World) mayLeave(n *Node) bool {
+	staying := n.Up() && !n.hostile && !n.leaving
+	if !staying || !w.dispensable(n) || !w.plenty() {
+		return false
+	}
+	return w.enemy.besieged || w.trouble(n) == 0
 }
 
 // plenty reports whether the network would still fill a section with one node fewer.
@@ -134,7 +183,19 @@ func (w *World) tolerance() int {
 
 // spare reports whether the network can bear to lose a node without notice.
 func (w *World) spare(n *Node) bool {
-	return n.Up() && !n.anchor && !n.leaving && !n.useless() && w.plenty() && w.trouble(n) < w.tolerance()
+	if !w.sound(n) || !w.plenty() {
+		return false
+	}
+	if w.enemy.besieged {
+		return w.bearable(n)
+	}
+	return w.trouble(n) < w.tolerance()
+}
+
+func (w *World) leave(n *Node) {
+	if w.spare(n) || w.enemy.besieged && w.mayLeave(n) {
+		n.Leave()
+	}
 }
 
 func (w *World) depart(n *Node, how func(*Node)) {
@@ -195,7 +256,7 @@ func (w *World) powerAtWrite(time.Duration) {
 // powerAtHandover provokes a handover, and cuts the power at some point in it.
 func (w *World) powerAtHandover(left time.Duration) {
 	section := shuffled(w.dice, w.members(pick(w.dice, w.ledger.heads).Key))
-	w.depart(section[0], (*Node).Leave)
+	w.leave(section[0])
 	victims := section[w.dice.IntN(2)*w.dice.IntN(len(section)):]
 	pick(w.dice, victims).AtWrite(w.dice.IntN(12), true, func() { w.PowerOff(victims...).For(w.spell() / 4) })
 }

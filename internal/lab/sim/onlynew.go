@@ -52,6 +52,9 @@ func (w *World) checkOnlyNew(n *Node, writes []write, sends []core.Send) {
 		if len(last) != len(send.Data) || (len(last) > 0 && &last[0] != &send.Data[0]) {
 			last = send.Data
 			messages, _ = peer.Decode(last)
+			for _, m := range messages {
+				w.checkSaid(n, m)
+			}
 		}
 		for _, m := range messages {
 			met = append(met, w.checkSent(n, send.To.Key, m)...)

@@ -42,7 +42,7 @@ func (w *World) recall() {
 	for e := w.stalled(); e != nil && !w.failed(); e = w.stalled() {
 		recalled := false
 		for _, n := range w.members(e.Key) {
-			if n.gone && !n.left {
+			if n.gone && !n.left && !n.attacking() {
 				w.note("recall", "node", n)
 				n.leaving, recalled = false, true
 				n.Start()

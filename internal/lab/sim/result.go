@@ -17,6 +17,7 @@ const (
 	OnlyNew     Promise = "P5"       // proofs carry only new links
 	Shape       Promise = "shape"    // each address has one section, of the right size
 	Liveness    Promise = "liveness" // nodes keep running, and the network comes to rest
+	Bounded     Promise = "bounds"   // nobody can make a node hold more than its limits
 	Assumptions Promise = "assumptions"
 )
 
@@ -44,6 +45,7 @@ type Figures struct {
 	Handovers, Splits, Merges int
 	Archived, Lists           int            // the copies that nodes end up with of the run's links, and those of them that are not joint
 	Hops                      int            // the most sections that one message crossed
+	Memory, Disk              int            // the most that a node held beyond what honest mail and links account for
 	Faults                    map[string]int // by kind
 	Attacks                   map[string]int // what attackers tried and saw, as in "forge: parcels"
 }
@@ -56,7 +58,7 @@ func (f *Figures) Add(o Figures) {
 	f.Handovers, f.Splits, f.Merges = f.Handovers+o.Handovers, f.Splits+o.Splits, f.Merges+o.Merges
 	f.Handshakes, f.Checks, f.Dropped = f.Handshakes+o.Handshakes, f.Checks+o.Checks, f.Dropped+o.Dropped
 	f.Archived, f.Lists = f.Archived+o.Archived, f.Lists+o.Lists
-	f.Hops = max(f.Hops, o.Hops)
+	f.Hops, f.Memory, f.Disk = max(f.Hops, o.Hops), max(f.Memory, o.Memory), max(f.Disk, o.Disk)
 	for kind, n := range o.Faults {
 		f.count(kind, n)
 	}
@@ -82,11 +84,13 @@ func (f *Figures) count(kind string, n int) {
 // Result is the outcome of a run.
 type Result struct {
 	Seed      uint64
-	Mix       string     // what Random drew
-	Redrawn   []string   // how earlier draws outran the assumptions
-	Violation *Violation // nil if no check failed
-	Raised    []string   // why nodes that had crashed for good had to be brought back
-	Trace     uint64     // a hash of every frame and its time
+	Mix       string        // what Random drew
+	RealSize  bool          // whether that had sections of 20 to 30
+	Redrawn   []string      // how earlier draws outran the assumptions
+	Violation *Violation    // nil if no check failed
+	Raised    []string      // why nodes that had crashed for good had to be brought back
+	Trace     uint64        // a hash of every frame and its time
+	Took      time.Duration // by the wall clock, in a campaign
 	Figures
 }
 

@@ -30,7 +30,7 @@ func TestSeeds(t *testing.T) {
 	for _, seed := range slices.Compact(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			check(t, sim.Random(seed, sim.Draw{}))
+			check(t, sim.Random(seed, sim.Draw{Plain: true}))
 		})
 	}
 }
@@ -38,11 +38,11 @@ func TestSeeds(t *testing.T) {
 func TestSeedsThatFailedUnderLongAbsences(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{497, 498, 552} {
-		check(t, sim.Random(seed, sim.Draw{Only: []string{"absence", "shrink", "join", "crash", "power-at-handover"}}))
+		check(t, sim.Random(seed, sim.Draw{Plain: true, Only: []string{"absence", "shrink", "join", "crash", "power-at-handover"}}))
 	}
 }
 
 func TestRealSignatures(t *testing.T) {
 	t.Parallel()
-	check(t, sim.Random(2, sim.Draw{Only: []string{"join", "shrink", "power-at-write"}, Options: sim.Options{Ed25519: true}}))
+	check(t, sim.Random(2, sim.Draw{Plain: true, Only: []string{"join", "shrink", "power-at-write"}, Options: sim.Options{Ed25519: true}}))
 }

@@ -104,18 +104,21 @@ func (n *Node) compute(inputs []core.Input) (effects core.Effects, sprung *trap)
 	if sprung != nil && !sprung.commit {
 		return core.Effects{}, sprung
 	}
-	n.checkTurn(n.disk.commit(), effects.Sends)
+	n.checkTurn(n.disk.commit(), effects.Sends, effects.Replies)
 	return effects, sprung
 }
 
 // checkTurn shows the checkers what a turn wrote and sent.
-func (n *Node) checkTurn(writes []write, sends []core.Send) {
+func (n *Node) checkTurn(writes []write, sends []core.Send, replies []call.Reply) {
 	w, p := n.w, n.process
 	n.host.observe(func() {
 		w.post.written(n, writes)
 		w.ledger.watch(n)
 		if n.process == p {
 			w.checkOnlyNew(n, writes, sends)
+		}
+		for _, reply := range replies {
+			w.checkReply(n, reply.Event)
 		}
 	})
 }

@@ -104,7 +104,8 @@ type World struct {
 	pool      *dedup.Pool // of all that is on the disks
 	apps      []*App
 
-	allowance int // of nodes that a drawn fault may yet make faulty
+	allowance     int // of nodes that a drawn fault may yet make faulty
+	mortalAnchors bool
 
 	weather Weather
 	cuts    []*cut

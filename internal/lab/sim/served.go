@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"fmt"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/peer"
+)
+
+// This file checks that an honest node never gives out as proof what is not so, to a client or to a peer.
+// A client that is handed such a proof takes the node for a liar. Cargo that a relay passes on unread is not its word.
+
+// checkReply takes what an honest node says to a client.
+func (w *World) checkReply(n *Node, event call.Event) {
+	switch event := event.(type) {
+	case call.Proved:
+		w.checkProof(n, &event.Proof, "a client")
+	case call.Delivered:
+		w.checkProof(n, &event.Proof, "a client, with a receipt,")
+	}
+}
+
+// checkSaid takes what an honest node says to a peer.
+func (w *World) checkSaid(n *Node, message peer.Message) {
+	switch m := message.(type) {
+	case *peer.Tell:
+		w.checkProof(n, &m.Proof, "a peer that asked")
+	case *peer.Propose:
+		for i := range m.Proofs {
+			w.checkProof(n, &m.Proofs[i], "its voters")
+		}
+	}
+}
+
+func (w *World) checkProof(n *Node, proof *chain.Proof, whom string) {
+	if n.hostile {
+		return
+	}
+	if err := w.ledger.genuine(proof); err != nil {
+		w.fail(Genuine, "%v served %s %v", n, whom, err)
+	}
+}
+
+// genuine checks every part of a proof against the ledger, and counts the signatures itself.
+func (l *ledger) genuine(proof *chain.Proof) error {
+	network := l.w.Network
+	parents := l.parents(proof.Links)
+	if len(parents) < len(proof.Links) {
+		return fmt.Errorf("%d links of which only %d were ever made", len(proof.Links), len(parents))
+	}
+	for i, id := range parents {
+		if parent := l.keys[id]; !certified(network.Domain, parent.Roster, l.successor[id], &proof.Links[i].Certificate) {
+			return fmt.Errorf("the link from %v with a false certificate", parent.Ref)
+		}
+	}
+	for i := range proof.Trail {
+		vouch := &proof.Trail[i]
+		by := l.signer(&vouch.By)
+		if by == nil || !certified(network.Summed(), by.Roster, chain.VouchDigest(network, by.Ref.ID, vouch.For), &vouch.Certificate) {
+			return fmt.Errorf("a vouch for %v that no section made", vouch.For)
+		}
+	}
+	if point := proof.Checkpoint; point != nil && point.Check(network) != nil {
+		return fmt.Errorf("a checkpoint for %v that the anchors never signed", point.For)
+	}
+	return nil
+}
+
+// signer finds the key that made a vouch. The last of an abridged trail is named only by its prefix and generation.
+func (l *ledger) signer(by *chain.Key) *entry {
+	if len(by.Roster) > 0 {
+		return l.keys[by.ID(l.w.Network)]
+	}
+	return l.places[keyPlace{by.Prefix, by.Generation}]
+}

@@ -1,0 +1,147 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/lab/attack"
+)
+
+// A siege is the most that the assumptions allow: every section has as many hostile members as still leave
+// it an honest quorum. They work together, each with several tricks at once.
+//
+// Churn goes on meanwhile, and any departure, split or merge may tip a section over its third. A real attacker
+// would welcome that, but no promise holds there. So just as many give up as keep the run within the assumptions.
+
+// planSiege draws the attackers' tricks and their moment, and describes them.
+func (w *World) planSiege(d dice, kinds []attack.Kind, span time.Duration) (moment string) {
+	w.enemy.besieged = true
+	begin := func() { w.Besiege(kinds...) }
+	switch d.IntN(4) {
+	case 0:
+		w.after(d.between(0, span/2), begin)
+		return "at some time"
+	case 1:
+		w.when(span/2, func() bool { return len(w.ledger.links) > 0 }, begin)
+		return "in the first handover"
+	case 2:
+		w.when(span/2, func() bool { return w.calm > 0 && len(w.outages) == 0 }, begin)
+		return "as the first outage heals"
+	}
+	w.after(0, begin)
+	return "from the start"
+}
+
+// when does something as soon as a condition holds, or else after a while.
+func (w *World) when(latest time.Duration, holds func() bool, do func()) {
+	const poll = 20 * time.Millisecond
+	if latest <= 0 || holds() {
+		do()
+		return
+	}
+	w.after(poll, func() { w.when(latest-poll, holds, do) })
+}
+
+// Besiege turns as many members of every section as it can bear. Each gets most of the kinds of attack.
+func (w *World) Besiege(kinds ...attack.Kind) {
+	w.enemy.besieged = true
+	for _, head := range slices.Clone(w.ledger.heads) {
+		var group []*Node
+		for _, n := range shuffled(w.dice, w.members(head.Key)) {
+			if w.sound(n) && w.bearable(n) {
+				n.hostile, n.besieging, group = true, true, append(group, n)
+			}
+		}
+		if len(group) == (len(head.Roster)-1)/3 {
+			w.figures.count("full hostile third", 1)
+		}
+		for i, n := range group {
+			for j, kind := range kinds {
+				if gainsByNumbers(kind) && w.dice.chance(0.8) || i == j%len(group) {
+					w.order(n, kind, group)
+				}
+			}
+			n.relaunch()
+		}
+	}
+}
+
+// gainsByNumbers reports whether an attack is the stronger for each member that takes part.
+// The others are left to one member of a section, who has all its group's secrets and would only be repeated.
+func gainsByNumbers(kind attack.Kind) bool {
+	return !slices.Contains([]attack.Kind{attack.Forge, attack.OldKeyFork, attack.Storm, attack.PlantTrail, attack.PhantomAck, attack.Litter, attack.Withhold}, kind)
+}
+
+// sound reports whether a node is running, means to stay, and is not an anchor that the network needs.
+func (w *World) sound(n *Node) bool {
+	return n.Up() && !n.leaving && !n.hostile && !n.useless() && w.dispensable(n)
+}
+
+// bearable reports whether a node may turn faulty or go without notice, as the rosters now stand: its section must
+// keep an honest quorum, and no key that has yet to expire may have over a third of its members faulty.
+func (w *World) bearable(n *Node) bool {
+	for _, e := range w.ledger.keys {
+		if !e.Roster.Has(n.Contact.Key) || w.expired(e.Key) {
+			continue
+		}
+		if 3*(w.count(e.Key, (*Node).tainted)+1) > len(e.Roster) {
+			return false
+		}
+	}
+	for _, head := range w.ledger.heads {
+		for _, e := range append([]*entry{head}, w.awaited(head)...) {
+			if e.Roster.Has(n.Contact.Key) && 3*(w.count(e.Key, (*Node).useless)+1) >= len(e.Roster) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// tainted reports whether a node is faulty, or ever was an attacker.
+func (n *Node) tainted() bool { return n.hostile || n.faulty() }
+
+// ease has attackers give up for as long as a new key would otherwise lack an honest quorum.
+func (w *World) ease(e *entry) {
+	for _, n := range w.members(e.Key) {
+		if 3*w.count(e.Key, (*Node).useless) < len(e.Roster) {
+			return
+		}
+		if n.besieging && !n.gone {
+			w.relent(n)
+		}
+	}
+}
+
+// relent has an attacker run the honest code from now on, and its group forget its secret.
+// Nothing that it holds is checked, since it may have lied under earlier keys.
+func (w *World) relent(n *Node) {
+	w.note("attacker gives up", "node", n)
+	n.orders, n.besieging, n.relented = nil, false, true
+	changed := []*Node{n}
+	for _, other := range w.nodes {
+		for i := range other.orders {
+			order := &other.orders[i]
+			if at := slices.Index(order.Group, n.secret.Seed()); at >= 0 {
+				order.Group, changed = slices.Delete(slices.Clone(order.Group), at, at+1), append(changed, other)
+			}
+		}
+	}
+	// A key may be entered in the middle of any node's turn, and so the restarts wait.
+	w.after(0, func() {
+		for _, other := range slices.Compact(changed) {
+			other.relaunch()
+		}
+		w.disturb([]*Node{n})
+	})
+}
+
+// relaunch restarts a running node, so that it follows its orders.
+func (n *Node) relaunch() {
+	if n.Up() {
+		paused := n.paused
+		n.stop(false)
+		n.Start()
+		n.paused = paused
+	}
+}
