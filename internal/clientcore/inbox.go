@@ -215,5 +215,16 @@ func (in *inbox) tell(failure error) {
 		in.cursors[stream] = at
 	}
 	in.untold = nil
-	in.m.section.retry(&in.scope, func(to *member, done func(error)) { in.acknowledge(&in.scope, to, acks, done) }, in.tell)
+	gaps := 0
+	in.m.section.retry(&in.scope, func(to *member, done func(error)) {
+		in.acknowledge(&in.scope, to, acks, func(err error) {
+			if errors.Is(err, mail.ErrGap) {
+				gaps++
+			}
+			if gaps >= len(in.m.section.members) {
+				err = nil // none of them holds that mail, and one that comes to serve it is reminded
+			}
+			done(err)
+		})
+	}, in.tell)
 }

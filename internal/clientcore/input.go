@@ -10,12 +10,21 @@ import (
 type Input interface{ apply(*Machine) }
 
 // Answer is a node's event for a call, or the error that ended the call. A refusal is such an error.
-// A Send or a Read goes on until an error, and its next answer must wait until Effects.Resumes names it.
+// A call that Streams goes on until an error, and its next answer must wait until Effects.Resumes names it.
 // Any other call has one answer.
 type Answer struct {
 	Call  call.ID
 	Event call.Event
 	Err   error
+}
+
+// Streams reports whether a call may have more than one answer.
+func Streams(request call.Request) bool {
+	switch request.(type) {
+	case call.Send, call.Read:
+		return true
+	}
+	return false
 }
 
 // Submit queues the next message of a stream, which the application has signed.

@@ -74,10 +74,20 @@ type Identity struct {
 	Durable bool
 	Owner   any // for the driver's use
 
-	inbox *inbox // nil until it has read something
+	inbox    *inbox // nil until it has read something
+	lastPass time.Time
 }
 
 func (id *Identity) address() address.Address { return mail.AddressOf(id.Secret.Public()) }
+
+// pass signs a pass for a member. No two of an identity's have the same time, since a node lets each open only one Read.
+func (m *Machine) pass(id *Identity, to *member) mail.Pass {
+	id.lastPass = timer.Later(chain.Millis(m.now), id.lastPass.Add(time.Millisecond))
+	if id.lastPass.Sub(m.now) > m.network.Params.Skew/4 { // the clock was set back, or passes are made faster than it ticks
+		id.lastPass = chain.Millis(m.now)
+	}
+	return mail.NewPass(m.network, id.Secret, to.Key, id.lastPass)
+}
 
 // Machine is the client of one section. It is not safe for concurrent use.
 type Machine struct {

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -14,12 +15,14 @@ import (
 // So the time that the application takes is not held against a member.
 type reader struct {
 	*inbox
-	task   *Task
-	policy readPolicy
-	wanted bool // the application waits for a letter
-	news   []*news
-	alarm  timer.Timer
-	rang   bool // the alarm has, and the policy is yet to be told
+	task    *Task
+	policy  readPolicy
+	wanted  bool // the application waits for a letter
+	news    []*news
+	alarm   timer.Timer
+	rang    bool // the alarm has, and the policy is yet to be told
+	known   map[mail.Stream]bool
+	streams []mail.Stream // the same, in the order in which they were first served
 }
 
 // readPolicy decides which members to read from.
@@ -51,7 +54,7 @@ const (
 )
 
 func (in *inbox) read(t *Task, drain bool) {
-	r := &reader{inbox: in, task: t}
+	r := &reader{inbox: in, task: t, known: map[mail.Stream]bool{}}
 	t.reader, r.policy = r, &follower{reader: r}
 	if drain {
 		r.policy = newDrainer(r)
@@ -120,13 +123,19 @@ func (r *reader) takeNews() {
 		r.m.resume(s.call)
 	case newsRun:
 		r.task.trouble, s.heard, s.served[n.stream] = nil, true, n.last
+		if !r.known[n.stream] {
+			r.known[n.stream], r.streams = true, append(r.streams, n.stream)
+		}
 	}
 	r.policy.hear(n)
 }
 
-// drop hangs up on a member that is at fault.
+// drop ends a subscription that has failed. That is the member's fault, unless the pass may have run out.
 func (r *reader) drop(s *subscription, err error) {
 	r.m.end(&s.scope)
+	if errors.Is(err, mail.ErrUnavailable) && r.m.now.Sub(s.began) > r.m.network.Params.Skew/2 {
+		return
+	}
 	r.task.trouble = fmt.Errorf("%s: %w", s.member.API, err)
 	r.m.section.fault(s.member, err)
 }
@@ -137,6 +146,7 @@ type subscription struct {
 	member *member
 	scope  scope
 	call   *exchange
+	began  time.Time
 	heard  bool
 	opened map[mail.Stream]mail.Position // how far its runs have been verified
 	served map[mail.Stream]uint64        // and yielded
@@ -144,10 +154,10 @@ type subscription struct {
 
 func (r *reader) subscribe(m *member, seen call.Seen) *subscription {
 	s := &subscription{
-		r: r, member: m, scope: scope{parent: &r.task.scope},
+		r: r, member: m, began: r.m.now, scope: scope{parent: &r.task.scope},
 		opened: map[mail.Stream]mail.Position{}, served: map[mail.Stream]uint64{},
 	}
-	request := call.Read{Pass: mail.NewPass(r.m.network, r.identity.Secret, m.Key, r.m.now), Seen: seen}
+	request := call.Read{Pass: r.m.pass(r.identity, m), Seen: seen}
 	s.call = r.m.open(&s.scope, m, request, s.hear)
 	return s
 }

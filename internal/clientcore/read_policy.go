@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/timer"
-	"github.com/lanternet/lanternet/mail"
 )
 
 // A follower asks a second member now and then, to notice a first that withholds
@@ -38,7 +37,7 @@ func (f *follower) start() {
 			f.restart()
 			return
 		}
-		f.primary, f.audited, f.interval, f.owed = f.subscribe(m, nil), []*member{m}, soonestAudit, nil
+		f.primary, f.audited, f.interval, f.owed = f.subscribe(m, f.seen(f.streams)), []*member{m}, soonestAudit, nil
 		f.setAlarm(f.interval)
 	})
 }
@@ -115,12 +114,10 @@ type drainer struct {
 	spare    int // how many more than needed to keep open
 	paced    int // what has come since the alarm was set
 	choosing bool
-	served   map[mail.Stream]bool
-	streams  []mail.Stream // the same, in order
 }
 
 func newDrainer(r *reader) *drainer {
-	return &drainer{reader: r, done: map[*member]bool{}, asked: map[*member]bool{}, served: map[mail.Stream]bool{}}
+	return &drainer{reader: r, done: map[*member]bool{}, asked: map[*member]bool{}}
 }
 
 func (d *drainer) start() {
@@ -181,9 +178,6 @@ func (d *drainer) hear(n *news) {
 	case newsFailure:
 		d.close(n.from)
 	default:
-		if !d.served[n.stream] {
-			d.served[n.stream], d.streams = true, append(d.streams, n.stream)
-		}
 		d.paced += n.fresh*letterWeight + n.bytes
 		if d.paced >= leastPace {
 			d.paced = 0

@@ -146,7 +146,7 @@ func (k *courier) step(now time.Time) time.Time {
 		return now
 	}
 	if len(r.offers) > 0 {
-		due = earlier(due, earlier(k.check(r, now), k.inquire(r, now)))
+		due = timer.Earlier(due, timer.Earlier(k.check(r, now), k.inquire(r, now)))
 	}
 	if batch := k.nextBatch(r); len(batch) > 0 && len(r.offers) < maxCalls {
 		next := r.latest.Add(time.Duration(len(r.offers)) * spacing)
@@ -154,7 +154,7 @@ func (k *courier) step(now time.Time) time.Time {
 			k.save(r, batch)
 			return now
 		}
-		due = earlier(due, next)
+		due = timer.Earlier(due, next)
 	}
 	return due
 }
@@ -167,20 +167,6 @@ func (k *courier) overdue(r *route, reason error) {
 	}
 	k.setRoute(r.member)
 	k.route.resent = true
-}
-
-func earlier(a, b time.Time) time.Time {
-	if b.Before(a) {
-		return b
-	}
-	return a
-}
-
-func later(a, b time.Time) time.Time {
-	if b.After(a) {
-		return b
-	}
-	return a
 }
 
 // deadline returns when to leave a route if nothing happens, and why.
@@ -205,7 +191,7 @@ func (k *courier) deadline(r *route, now time.Time) (due time.Time, reason error
 func (k *courier) check(r *route, now time.Time) time.Time {
 	// The longer a message waits, the likelier that the network is slow, and that many others wait too.
 	every := min(max(checkEvery, now.Sub(k.progressed)/2), mostPatience)
-	if due := later(r.checked, r.member.heard).Add(every); now.Before(due) {
+	if due := timer.Later(r.checked, r.member.heard).Add(every); now.Before(due) {
 		return due
 	}
 	r.checked = now

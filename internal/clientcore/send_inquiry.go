@@ -36,18 +36,18 @@ func (k *courier) inquire(r *route, now time.Time) time.Time {
 		}
 	}
 	if f := r.offers[0]; k.identity.Resend < 0 && f.last <= r.accepted {
-		if now.Sub(later(f.at, r.inquired)) >= inquireEvery {
+		if now.Sub(timer.Later(f.at, r.inquired)) >= inquireEvery {
 			r.inquired = now
 			k.askForReceipt(r, f)
 		}
-		due = earlier(due, later(f.at, r.inquired).Add(inquireEvery))
+		due = timer.Earlier(due, timer.Later(f.at, r.inquired).Add(inquireEvery))
 	}
 	return due
 }
 
 // askAbout asks a member what has become of an offer.
 func (k *courier) askAbout(sc *scope, m *member, f *offer, limit time.Duration, then func(call.Delivered, error)) {
-	pass := mail.NewPass(k.m.network, k.identity.Secret, m.Key, k.m.now)
+	pass := k.m.pass(k.identity, m)
 	ask(k.m, sc, m, call.Receipt{Stream: k.name, Number: f.last, Known: k.m.trust.knownOf(k.name.Recipient), Pass: pass}, limit, then)
 }
 

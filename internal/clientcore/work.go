@@ -115,7 +115,7 @@ type exchange struct {
 // open starts a call. After each event, the hearer must resume it or hang up.
 func (m *Machine) open(sc *scope, to *member, request call.Request, hear func(call.Event, error)) *exchange {
 	m.lastCall++
-	x := &exchange{id: m.lastCall, scope: sc, hear: hear}
+	x := &exchange{id: m.lastCall, scope: sc, single: !Streams(request), hear: hear}
 	m.calls[x.id] = x
 	for ; sc != nil; sc = sc.parent {
 		sc.calls = append(sc.calls, x)
@@ -133,7 +133,6 @@ func ask[E call.Event](m *Machine, sc *scope, to *member, request call.Request, 
 		}
 		then(answer, err)
 	})
-	x.single = true
 	m.set(&x.limit, sc, limit, func() {
 		m.hangUp(x)
 		x.hear(nil, errTimeout)

@@ -365,7 +365,7 @@ func (d *Desk) hand(r *reader, runs []call.Run, failed []stream.Slot) {
 		box.sent, box.fails = run.Attestation.Position.Number, 0
 		if e, ok := d.Ledger.At(slot); ok && e.Head.Number > box.sent {
 			r.mark(slot)
-		} else {
+		} else if !box.due { // or it was announced during the round, and prepare is still to meet it
 			d.served(r, slot)
 		}
 	}

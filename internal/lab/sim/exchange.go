@@ -6,38 +6,97 @@ import (
 
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/lab/cost"
 )
 
 var errDisconnected = errors.New("the connection to the node broke")
 
-// exchange is one call. Applications reach every node whatever the weather
-// and the partitions, and each call keeps its order in both directions.
-type exchange struct {
-	app      *App
-	node     *Node
-	process  *process
-	id       call.ID
-	up, down time.Duration // when the last thing sent each way arrives
-	closed   bool          // the application no longer listens
-	hear     func(call.Event)
+// pausedPoll is how often a ping looks whether its paused node has woken.
+const pausedPoll = 50 * time.Millisecond
+
+// caller is where calls come from: a client, or the simulator itself.
+type caller struct {
+	host  *host
+	place place
 }
 
-// call starts a call. A broken connection is heard as a refusal; a dark or paused node just says nothing.
-func (a *App) call(node *Node, request call.Request, hear func(call.Event)) *exchange {
-	x := &exchange{app: a, node: node, process: node.process, id: a.w.newCall(), hear: hear}
-	if node.Up() {
-		node.calls[x.id] = x
-		x.say(request)
-	} else if !node.dark {
-		x.answer(call.Refused{Reason: errDisconnected}, true)
-	}
+// exchange is one call. Callers reach every node whatever the weather
+// and the partitions, and each call keeps its order in both directions.
+type exchange struct {
+	from    *caller
+	node    *Node
+	process *process // the node's when the call began
+	id      call.ID
+	// The caller's lane owns these.
+	up     time.Duration // when the last thing sent to the node arrives
+	closed bool          // the caller no longer listens
+	hear   func(event call.Event, last bool)
+	// The node's lane owns this.
+	down time.Duration // when the last thing sent back arrives
+}
+
+// call starts a call of the simulator's own, whose events are heard where the world's records may be changed.
+func (c *caller) call(node *Node, request call.Request, hear func(call.Event)) *exchange {
+	return c.dial(node, request, 0, false, func(event call.Event, _ bool) { c.host.observe(func() { hear(event) }) })
+}
+
+// dial starts a call that reaches the node no sooner than some time, and for which the node may have to take
+// a new connection. A broken connection is heard as a refusal; a dark or paused node just says nothing.
+func (c *caller) dial(node *Node, request call.Request, earliest time.Duration, connects bool, hear func(call.Event, bool)) *exchange {
+	x := &exchange{from: c, node: node, process: node.process, id: c.host.newCall(), up: earliest, hear: hear}
+	x.toNode(func() {
+		switch {
+		case x.process != nil && node.process == x.process:
+			node.answerCall(x, request, connects)
+		case !node.dark:
+			x.answer(call.Refused{Reason: errDisconnected}, true)
+		}
+	})
 	return x
 }
 
+func (n *Node) answerCall(x *exchange, request call.Request, connects bool) {
+	n.calls[x.id] = x
+	if connects {
+		n.owed[cost.Dial]++
+	}
+	if _, ping := request.(call.Ping); ping {
+		n.answerPing(x)
+	} else {
+		n.input(core.Call{ID: x.id, Request: request})
+	}
+}
+
+// answerPing takes a core, but no turn.
+func (n *Node) answerPing(x *exchange) {
+	p := x.process
+	if n.process != p || p.calls[x.id] == nil {
+		return
+	}
+	if p.paused {
+		n.host.after(pausedPoll, func() { n.answerPing(x) })
+		return
+	}
+	n.host.submit(job{prices: &n.w.setup.Hosts.Prices.Node, account: &n.used, do: func(work *cost.Work) func() {
+		work[cost.Call], work[cost.Reply] = 1, 1
+		work[cost.Dial], p.owed[cost.Dial] = p.owed[cost.Dial], 0
+		return func() {
+			if n.process == p {
+				n.reply(call.Reply{Call: x.id, Event: p.pace, Last: true})
+			}
+		}
+	}})
+}
+
+func (x *exchange) toNode(arrive func()) {
+	h := x.from.host
+	x.up = max(x.up, h.now+h.latency(x.from.place, x.node.place))
+	h.post(x.node.host, x.up, arrive)
+}
+
+// say continues a call.
 func (x *exchange) say(request call.Request) {
-	w := x.app.w
-	x.up = max(x.up, w.now+w.latency(x.app.place, x.node.place))
-	w.at(x.up, func() {
+	x.toNode(func() {
 		if x.process == nil || x.node.process != x.process || x.process.calls[x.id] == nil {
 			return
 		}
@@ -56,12 +115,12 @@ func (x *exchange) hangUp() {
 }
 
 func (x *exchange) answer(event call.Event, last bool) {
-	w := x.app.w
-	x.down = max(x.down, w.now+w.latency(x.node.place, x.app.place))
-	w.at(x.down, func() {
+	h := x.node.host
+	x.down = max(x.down, h.now+h.latency(x.node.place, x.from.place))
+	h.post(x.from.host, x.down, func() {
 		if !x.closed {
 			x.closed = last
-			x.hear(event)
+			x.hear(event, last)
 		}
 	})
 }
@@ -71,6 +130,6 @@ func (n *Node) reply(reply call.Reply) {
 		if reply.Last {
 			delete(n.calls, reply.Call)
 		}
-		n.host.observe(func() { x.answer(reply.Event, reply.Last) })
+		x.answer(reply.Event, reply.Last)
 	}
 }

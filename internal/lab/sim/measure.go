@@ -12,6 +12,7 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/lab/workload"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 const (
@@ -165,15 +166,32 @@ func (w *World) eachShare(share float64, do func(*Node)) {
 	}
 }
 
-// play schedules a plan's messages. Applications are made when they are first
-// needed, and know the sections that they deal with as those were at the start.
+// play schedules a plan's messages. Applications are made when they are first needed, and know the sections
+// that they deal with as those were at the start. As on real processes, those that are in one half of a
+// section, at one site and equally stale share a client, which has found a near member by the start.
 func (w *World) play(plan *workload.Plan, start time.Duration) {
-	apps, streams := map[address.Address]*App{}, map[[2]int]*Stream{}
+	type group struct {
+		half  address.Prefix
+		site  int
+		stale bool
+	}
+	guides, apps, streams := map[group]*App{}, map[address.Address]*App{}, map[[2]int]*Stream{}
+	guide := func(id *workload.Identity) *App {
+		g := group{id.Address.Prefix(w.ledger.genesis.Section(id.Address).Key.Prefix.Len() + 1), plan.RTT.Site(id.Key), id.Stale}
+		if guides[g] == nil {
+			guides[g] = w.settledApp(quorum.NewSecret(id.Seed), place{x: (float64(g.site) + 0.5) / float64(len(plan.RTT))})
+			w.at(w.dice.between(0, start/2), func() { guides[g].Connect(func(error) {}) })
+		}
+		return guides[g]
+	}
 	app := func(id *workload.Identity) *App {
 		if apps[id.Address] == nil {
-			apps[id.Address] = w.settledApp(id.Seed)
+			apps[id.Address] = w.openApp(appConfig{secret: quorum.NewSecret(id.Seed), resend: w.resend(), beside: guide(id)})
 		}
 		return apps[id.Address]
+	}
+	for i := range plan.SenderIDs {
+		guide(&plan.SenderIDs[i])
 	}
 	for m := range plan.Messages() {
 		w.at(start+m.At, func() {

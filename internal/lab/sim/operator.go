@@ -148,7 +148,7 @@ func (w *World) Revive() int {
 	if err != nil {
 		w.fail(OneChain, "%v", err)
 	}
-	operator := &App{w: w}
+	operator := &caller{host: w.clientHosts[0]}
 	for _, draft := range drafts {
 		for _, anchor := range w.Network.Anchors {
 			if err := draft.Sign(w.Network, w.byKey[anchor.Key].secret); err != nil {

@@ -47,7 +47,7 @@ func (p *post) write(s *Stream, after mail.Position, size int) *letter {
 	payload := binary.BigEndian.AppendUint32([]byte(postmark), uint32(len(p.letters)))
 	payload = append(payload, make([]byte, max(size-len(payload), 0))...)
 	l := &letter{stream: s, posted: p.w.now}
-	l.Message, l.position = mail.NewMessage(p.w.Network, s.from.secret, s.name, after, payload)
+	l.Message, l.position = mail.NewMessage(p.w.Network, s.from.identity.Secret, s.name, after, payload)
 	p.letters = append(p.letters, l)
 	return l
 }

@@ -1,153 +1,110 @@
 package sim
 
 import (
-	"bytes"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/call"
-	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/internal/clientcore"
 )
 
-// reader is the receiving side of an application.
-type reader struct {
-	incoming     []*Stream
-	subscription *subscription
-	acking       bool
+// reading is one run of an application that reads. It starts with no memory of
+// earlier ones, so all that the section has not seen acknowledged comes again.
+type reading struct {
+	app      *App
+	identity clientcore.Identity
+	task     clientcore.Task
+	arrived  map[*Stream]uint64
+	// acknowledges is the share of letters that it acknowledges.
+	acknowledges float64
+	// Either of these may be nil. A reading that drains is done once more than a third have nothing more.
+	letter func(*clientcore.Signed)
+	done   func()
 }
 
-// subscription is one Read call.
-type subscription struct {
-	*exchange
-	served   map[*Stream]uint64
-	caughtUp bool
-}
-
-// Read makes the application read from now on, moving to another node every so
-// often. If acknowledge is set it acknowledges about half of what it gets.
+// Read makes the application read from now on, starting afresh every so often, and in turns
+// following one member and draining many. If acknowledge is set it acknowledges about half of what it gets.
 func (a *App) Read(acknowledge bool, every time.Duration) {
-	a.stopReading()
-	a.acking = acknowledge
-	sub := &subscription{served: map[*Stream]uint64{}}
-	a.subscription = sub
-	again := func(after time.Duration) {
-		a.w.after(after, func() {
-			if a.subscription == sub {
-				a.Read(acknowledge, every)
-			}
-		})
-	}
-	a.prove(a.Address, func() {
-		if a.subscription != sub {
-			return
+	var again func(drain bool)
+	again = func(drain bool) {
+		r := new(reading)
+		if acknowledge {
+			r.acknowledges = 0.5
 		}
-		node := a.server()
-		moveOn := func(reason any) {
-			a.log.Debug("sim: reading ends", "node", node, "reason", reason)
-			a.shun(node)
-			again(backoff)
+		if drain {
+			r.done = func() { again(false) }
 		}
-		a.log.Debug("sim: read", "node", node)
+		a.startReading(r, drain)
 		a.w.after(every, func() {
-			if a.subscription == sub {
-				moveOn("time to move")
+			if a.reading == r && !drain {
+				again(true)
 			}
 		})
-		pass := mail.NewPass(a.w.Network, a.secret, node.Contact.Key, a.w.Now())
-		sub.exchange = a.call(node, call.Read{Pass: pass}, func(event call.Event) {
-			switch event := event.(type) {
-			case call.Mail:
-				a.take(sub, event.Runs, moveOn)
-			case call.CaughtUp:
-				sub.caughtUp = true
-			default:
-				moveOn(event)
-			}
-		})
-	})
-}
-
-func (a *App) stopReading() {
-	if a.subscription != nil {
-		a.subscription.hangUp()
-		a.subscription = nil
 	}
+	again(false)
 }
 
-// take verifies and opens runs one by one, and then asks for more.
-func (a *App) take(sub *subscription, runs []call.Run, moveOn func(any)) {
-	if len(runs) == 0 {
-		sub.say(call.More{})
+// startReading ends the application's present reading, and starts another.
+func (a *App) startReading(r *reading, drain bool) {
+	if old := a.reading; old != nil {
+		a.input(clientcore.Cancel{Task: &old.task}, clientcore.Close{Identity: &old.identity})
+	}
+	a.reading, r.app, r.arrived = r, a, map[*Stream]uint64{}
+	r.identity.Secret, r.task.Owner = a.identity.Secret, r
+	a.input(clientcore.Read{Task: &r.task, Identity: &r.identity, Drain: drain}, clientcore.Next{Task: &r.task})
+}
+
+func (r *reading) hear(result clientcore.Result) {
+	if r.app.reading != r {
 		return
 	}
-	run := &runs[0]
-	a.verify(sub.node, &run.Attestation, run.Attestation.VerifyGenuine, func(ok bool) {
-		switch {
-		case a.subscription != sub:
-		case ok && a.open(sub, run):
-			a.take(sub, runs[1:], moveOn)
-		default:
-			moveOn("a run did not verify")
+	switch result := result.(type) {
+	case clientcore.Arrived:
+		r.take(&result.Signed)
+		r.app.input(clientcore.Next{Task: &r.task})
+	case clientcore.Finished:
+		if r.done != nil {
+			r.done()
 		}
-	})
+	}
 }
 
-// connects reports whether a run's messages lead to its attestation.
-func (a *App) connects(run *call.Run) bool {
-	if len(run.Messages) == 0 || run.Attestation.Stream.Recipient != a.Address {
-		return false
+// take checks a letter that the client has verified against what was really sent.
+func (r *reading) take(letter *clientcore.Signed) {
+	a, w, number := r.app, r.app.w, letter.Position.Number
+	s := w.sentAs(&letter.Message, a.Name)
+	switch {
+	case s == nil:
+		return
+	case s.to != a:
+		w.fail(Genuine, "%v read a message of %v", a, s)
+	case number <= r.arrived[s]:
+		w.fail(Durable, "%v read message %d of %v twice", a, number, s)
+	case number > s.read+1:
+		w.fail(Durable, "%v read message %d of %v, but %d was never read", a, number, s, s.read+1)
+	case number > s.read:
+		s.read = number
+		w.figures.Reads++
 	}
-	position := run.Messages[0].After
-	for i := range run.Messages {
-		m := &run.Messages[i]
-		if m.Stream != run.Attestation.Stream || m.After != position {
-			return false
-		}
-		position = m.Position(a.w.Network)
+	r.arrived[s] = number
+	if r.letter != nil {
+		r.letter(letter)
 	}
-	for _, payload := range run.Later {
-		position = position.Next(a.w.Network, run.Attestation.Stream, payload)
+	if number > s.acked && w.dice.chance(r.acknowledges) {
+		s.acked = number
+		a.input(clientcore.Ack{Identity: &r.identity, Stream: s.name, Position: letter.Position})
 	}
-	return position == run.Attestation.Position
 }
 
-// open checks a verified run against what was really sent, and reports whether to read on.
-func (a *App) open(sub *subscription, run *call.Run) bool {
-	w, node := a.w, sub.node
-	amiss := func(format string, args ...any) bool {
-		if !node.hostile {
-			w.fail(Durable, format, args...)
+// drainAll has the application drain its mailbox, again and again until that has brought all that was sent to it.
+func (a *App) drainAll(done func()) {
+	r := &reading{}
+	r.done = func() {
+		for _, s := range a.incoming {
+			if s.Unread() > 0 {
+				a.w.after(time.Second, func() { a.drainAll(done) })
+				return
+			}
 		}
-		return false
+		done()
 	}
-	if !a.connects(run) {
-		return amiss("%v served %v a run that does not lead to its attestation", node, a)
-	}
-	s := w.post.byName[run.Attestation.Stream]
-	for i := range run.Messages {
-		m := &run.Messages[i]
-		number := m.Number()
-		switch {
-		case s != nil && s.cheat != nil && number == 1:
-			s.sawThrough(m.Position(w.Network))
-			continue
-		case s == nil || number > s.head().Number || !bytes.Equal(m.Payload, s.letters[number-1].Payload):
-			w.fail(Genuine, "%v read from %v a message that was never sent", a, node)
-			return false
-		case number <= sub.served[s]:
-			return amiss("%v served message %d of %v twice in one call", node, number, s)
-		case number > s.read+1:
-			return amiss("%v served message %d of %v, but %d was never read", node, number, s, s.read+1)
-		case number > s.read:
-			s.read = number
-			w.figures.Reads++
-		}
-		sub.served[s] = number
-	}
-	if a.acking && s.read > s.acked && w.dice.chance(0.5) {
-		s.acked = s.read
-		ack := mail.NewAck(w.Network, a.secret, s.name, s.letters[s.acked-1].position)
-		x := a.call(node, call.Acknowledge{Acks: []mail.Ack{ack}}, func(call.Event) {})
-		w.after(patience, x.hangUp)
-	}
-	return true
+	a.startReading(r, true)
 }

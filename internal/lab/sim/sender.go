@@ -1,33 +1,31 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/clientcore"
+	"github.com/lanternet/lanternet/internal/lab/cost"
 	"github.com/lanternet/lanternet/mail"
 )
 
-// Stream is the sending side of one stream, and the record of how far it got.
+// Stream is the record of one stream: what was sent, and how far it got.
 type Stream struct {
 	from, to *App
 	name     mail.Stream
 	letters  []*letter
 	// Each of these counts letters from the first.
-	offered   uint64 // to the present node
 	accepted  uint64
 	delivered uint64 // has a verified receipt
 	arrived   uint64 // is known to be recorded, by any means
 	read      uint64
 	acked     uint64 // an acknowledgement has been signed
 
-	calls    []*exchange
-	progress time.Duration // when there was last any
-	slowest  time.Duration
-	watching bool
-	resting  bool // between a refusal and the next try
+	core    *clientcore.Stream
+	slowest time.Duration
+	// told, unless nil, hears each result once it has been checked and recorded.
+	told func(clientcore.Result)
 	// cheat marks a stream whose sender signs two messages for one number. It is promised no delivery.
 	cheat *cheat
 }
@@ -37,7 +35,9 @@ func (s *Stream) String() string { return fmt.Sprintf("%v>%v#%x", s.from, s.to, 
 // Open starts a stream.
 func (a *App) Open(to *App) *Stream {
 	nonce := a.w.dice.seed()
-	s := &Stream{from: a, to: to, name: mail.Stream{Sender: a.secret.Public(), Recipient: to.Address, Nonce: [8]byte(nonce[:])}}
+	s := &Stream{from: a, to: to, name: mail.Stream{Sender: a.identity.Secret.Public(), Recipient: to.Address, Nonce: [8]byte(nonce[:])}}
+	s.core = a.machine.NewStream(&a.identity, s.name)
+	s.core.Owner = s
 	p := &a.w.post
 	if p.byName == nil {
 		p.byName = map[mail.Stream]*Stream{}
@@ -65,158 +65,58 @@ func (s *Stream) head() mail.Position {
 	return s.letters[len(s.letters)-1].position
 }
 
-// Send signs so many further messages of about size bytes, and sees them through.
+// Send signs so many further messages of about size bytes, which the application's client sees through.
 func (s *Stream) Send(count, size int) {
-	w := s.from.w
-	if s.settled() == s.head().Number {
-		s.progress = w.now
-	}
-	for range count {
-		s.letters = append(s.letters, w.post.write(s, s.head(), size))
-	}
-	w.figures.Messages += count
-	s.offer()
-	s.watch()
-}
-
-// settled counts the letters that the application will not send again.
-func (s *Stream) settled() uint64 {
-	if s.from.w.setup.Resend {
-		return s.delivered
-	}
-	return s.accepted
-}
-
-// offer hands the node as many new letters as half a window holds.
-func (s *Stream) offer() {
-	a := s.from
-	if s.resting || s.offered == s.head().Number {
-		return
-	}
-	if a.census == nil {
-		s.resting = true
-		a.prove(a.Address, s.resume)
-		return
-	}
-	var messages []mail.Message
-	size := 0
-	for _, l := range s.letters[s.settled():] {
-		if size += len(l.Payload); size > mail.WindowBytes/2 || l.Number() > s.settled()+mail.Window/2 {
-			break
-		}
-		if l.Number() > s.offered {
-			messages, s.offered = append(messages, l.Message), l.Number()
-		}
-	}
-	if len(messages) == 0 {
-		return
-	}
-	node, asked, last := a.server(), a.w.now, s.offered
-	a.log.Debug("sim: send", "stream", s, "from", messages[0].Number(), "to", last, "node", node)
-	request := call.Send{Messages: messages, Known: a.verifier.Known(a.verifier.Head(s.to.Address).Prefix)}
-	s.calls = slices.DeleteFunc(s.calls, func(x *exchange) bool { return x.closed })
-	s.calls = append(s.calls, a.call(node, request, func(event call.Event) {
-		switch event := event.(type) {
-		case call.Accepted:
-			s.attested(node, &event.Attestation, mail.Outbox, last)
-		case call.Delivered:
-			_ = a.add(node, &event.Proof, asked) // the attestation gets its own verdict
-			a.w.figures.Hops = max(a.w.figures.Hops, len(event.Path))
-			for _, l := range s.letters[min(s.delivered, last):last] {
-				l.crossed = len(event.Path)
-			}
-			s.attested(node, &event.Attestation, mail.Inbox, last)
-		case call.Refused:
-			s.refused(node, event.Reason)
-		}
-	}))
-}
-
-func (s *Stream) resume() {
-	s.resting, s.progress = false, s.from.w.now
-	s.offer()
-}
-
-func (s *Stream) attested(node *Node, attestation *mail.Attestation, box mail.Box, last uint64) {
 	a, w := s.from, s.from.w
-	a.verify(node, attestation, attestation.Verify, func(ok bool) {
-		if !ok {
-			return
-		}
-		number := attestation.Position.Number
-		if attestation.Box != box || attestation.Stream != s.name || number < last {
-			if !node.hostile {
-				w.fail(Genuine, "%v answered message %d of %v with an attestation for something else", node, last, s)
-			}
-			return
-		}
-		if number > s.head().Number || s.letters[number-1].position != attestation.Position {
-			w.fail(Genuine, "section %v attested a message %d of %v that was never sent", attestation.Key, number, s)
-			return
-		}
-		a.log.Debug("sim: attested", "stream", s, "box", box, "number", number, "key", attestation.Key)
-		before := s.settled()
-		if box == mail.Outbox {
-			w.checkAttestation(attestation, s.letters[min(s.accepted, number):number])
-		} else if number > s.delivered {
-			w.checkAttestation(attestation, s.letters[s.delivered:number])
-			for _, l := range s.letters[s.delivered:number] {
-				l.receipted = w.now
-			}
-			w.figures.Receipts += int(number - s.delivered)
-			s.delivered = number
-		}
-		if number > s.accepted {
-			s.slowest = max(s.slowest, w.now-s.letters[s.accepted].posted)
-		}
-		s.accepted, s.offered = max(s.accepted, number), max(s.offered, s.settled())
-		if s.settled() > before {
-			s.progress = w.now
-		}
-		s.offer()
-	})
+	for range count {
+		l := w.post.write(s, s.head(), size)
+		s.letters = append(s.letters, l)
+		a.input(clientcore.Submit{Stream: s.core, Signed: clientcore.Signed{Message: l.Message, Position: l.position}})
+	}
+	a.owed[cost.Sign] += int64(count)
+	w.figures.Messages += count
 }
 
-func (s *Stream) refused(node *Node, reason error) {
-	for _, never := range []error{mail.ErrTooLarge, mail.ErrSignature, mail.ErrConflict} {
-		if errors.Is(reason, never) && !node.hostile {
-			s.from.w.fail(Liveness, "%v refused a good message of %v: %v", node, s, reason)
-		}
-	}
-	s.retry(node, reason)
-}
-
-// retry starts again, at another node, from the first letter that is not settled.
-func (s *Stream) retry(node *Node, reason any) {
-	s.from.log.Debug("sim: retry", "stream", s, "node", node, "reason", reason)
-	for _, x := range s.calls {
-		x.hangUp()
-	}
-	s.calls, s.offered = nil, s.settled()
-	s.from.shun(node)
-	if !s.resting {
-		s.resting = true
-		s.from.w.after(backoff, s.resume)
-	}
-}
-
-// watch retries whenever a node has been too quiet for too long.
-func (s *Stream) watch() {
+// hear checks and records what the client has verified.
+func (s *Stream) hear(result clientcore.Result) {
 	w := s.from.w
-	if s.watching || s.settled() == s.head().Number {
-		return
-	}
-	s.watching = true
-	w.after(patience/4, func() {
-		if s.watching = false; !s.resting && s.settled() < s.head().Number && w.now-s.progress > patience {
-			node := s.from.node
-			if len(s.calls) > 0 {
-				node = s.calls[len(s.calls)-1].node
-			}
-			s.retry(node, "no progress")
+	switch r := result.(type) {
+	case clientcore.Accepted:
+		fresh := s.covered(r.Attestation, s.accepted)
+		if len(fresh) == 0 {
+			return
 		}
-		s.watch()
-	})
+		if r.Attestation.Box == mail.Outbox {
+			w.checkAttestation(r.Attestation, fresh)
+		}
+		s.slowest, s.accepted = max(s.slowest, w.now-fresh[0].posted), r.Attestation.Position.Number
+	case clientcore.Delivered:
+		fresh := s.covered(r.Attestation, s.delivered)
+		if r.Attestation.Box != mail.Inbox {
+			w.fail(Genuine, "%v took an acceptance for a receipt of %v", s.from, s)
+		}
+		w.checkAttestation(r.Attestation, fresh)
+		for _, l := range fresh {
+			l.receipted, l.crossed = w.now, len(r.Path)
+		}
+		w.figures.Receipts += len(fresh)
+		s.delivered += uint64(len(fresh))
+	case clientcore.Abandoned:
+		w.fail(Genuine, "%v gave up %v, all of whose messages are good: %v", s.from, s, r.Reason)
+	}
+	if s.told != nil {
+		s.told(result)
+	}
+}
+
+// covered returns the letters after a number that an attestation covers. There must be some.
+func (s *Stream) covered(a *mail.Attestation, after uint64) []*letter {
+	number := a.Position.Number
+	if sent := after < number && number <= s.head().Number; !sent || a.Stream != s.name || s.letters[number-1].position != a.Position {
+		s.from.w.fail(Genuine, "%v took section %v's word for a message %d of %v that it was not waiting for", s.from, a.Key, number, s)
+		return nil
+	}
+	return s.letters[after:number]
 }
 
 // overdue returns the first letter that has not arrived. An application that resends must hold a receipt.

@@ -1,0 +1,248 @@
+package sim
+
+import (
+	"io"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/clientcore"
+	"github.com/lanternet/lanternet/internal/lab/cost"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// idleConnection is how long the real client's transport keeps a connection that it does not use.
+const idleConnection = 2 * time.Minute
+
+// client is the simulator's driver of the production clientcore.Machine, as package client is the real
+// one. It runs on its host's lane, and shows the world what it hears and concludes through observe.
+type client struct {
+	caller
+	name    string
+	machine *clientcore.Machine
+	inbox   []clientcore.Input
+	busy    bool // a turn is queued, or not yet paid for
+	wakeAt  time.Duration
+	owed    cost.Work // to be charged with the next turn
+	calls   map[call.ID]*clientCall
+	conns   map[*Node]*clientConn
+	via     *Node // to which it last gave a message
+	// learned is when it was first seen to have the link from each key. It is one of the world's records.
+	learned map[quorum.Hash]time.Duration
+}
+
+// clientCall is a call of the machine's.
+type clientCall struct {
+	*exchange
+	request call.Request
+	asked   time.Duration       // when the machine made the request
+	unread  []clientcore.Answer // that the machine has not yet asked for
+	wanted  bool
+	more    bool               // the node waits to be told that its last Mail was taken
+	served  map[*Stream]uint64 // by a Read. It is one of the world's records.
+}
+
+// clientConn is a client's connection to a process, which all its calls there share.
+type clientConn struct {
+	process     *process
+	ready, used time.Duration
+}
+
+// listener is the Owner of a stream or a task. It hears results where the world's records may be changed.
+type listener interface{ hear(clientcore.Result) }
+
+func (w *World) newClient(name string, from caller, config clientcore.Config) *client {
+	c := &client{caller: from, name: name, wakeAt: never, calls: map[call.ID]*clientCall{}, conns: map[*Node]*clientConn{}}
+	config.Network, config.Entropy, config.Log = from.host.network, w.dice.Uint64(), w.logger(name)
+	c.machine = must(clientcore.New(config, w.Now()))
+	return c
+}
+
+func (c *client) input(inputs ...clientcore.Input) {
+	c.inbox = append(c.inbox, inputs...)
+	c.queueTurn()
+}
+
+func (c *client) queueTurn() {
+	if !c.busy {
+		c.busy = true
+		c.host.after(0, func() { c.host.run(c.turn) })
+	}
+}
+
+// turn runs the machine until it has no check left. The effects follow once that is paid for.
+func (c *client) turn(work *cost.Work) func() {
+	*work, c.owed = c.owed, cost.Work{}
+	var turns []clientcore.Effects
+	began, now := c.host.now, c.host.Now()
+	for len(turns) == 0 || len(c.inbox) > 0 {
+		for _, in := range c.inbox {
+			c.machine.Step(now, in)
+		}
+		effects := c.machine.Flush(now)
+		c.inbox, turns = nil, append(turns, effects)
+		for _, check := range effects.Checks {
+			check.Run()
+			c.inbox = append(c.inbox, check)
+		}
+		work[cost.Call] += int64(len(effects.Calls))
+	}
+	return func() {
+		for i := range turns {
+			c.carryOut(&turns[i], began)
+		}
+		c.wakeBy(turns[len(turns)-1].WakeAt)
+		c.busy = false
+		if len(c.inbox) > 0 {
+			c.queueTurn()
+		}
+	}
+}
+
+func (c *client) wakeBy(t time.Time) {
+	if t.IsZero() {
+		c.wakeAt = never
+		return
+	}
+	at := t.Sub(c.host.w.epoch)
+	if at == c.wakeAt && at > c.host.now {
+		return
+	}
+	c.wakeAt = at
+	c.host.at(at, func() {
+		if c.wakeAt == at {
+			c.queueTurn() // if one is under way, it sets this again
+		}
+	})
+}
+
+func (c *client) carryOut(effects *clientcore.Effects, asked time.Duration) {
+	for _, request := range effects.Calls {
+		c.start(request, asked)
+	}
+	for _, id := range effects.Resumes {
+		if x := c.calls[id]; x != nil {
+			c.resume(x)
+		}
+	}
+	for _, id := range effects.Hangups {
+		if x := c.calls[id]; x != nil {
+			x.hangUp()
+			delete(c.calls, id)
+		}
+	}
+	if results := effects.Results; len(results) > 0 {
+		c.host.observe(func() {
+			for _, result := range results {
+				c.conclude(result)
+			}
+		})
+	}
+}
+
+// conclude hands a result to whoever keeps its record.
+func (c *client) conclude(result clientcore.Result) {
+	var owner any
+	switch r := result.(type) {
+	case clientcore.Accepted:
+		owner = r.Stream.Owner
+	case clientcore.Delivered:
+		owner = r.Stream.Owner
+	case clientcore.Abandoned:
+		owner = r.Stream.Owner
+	case clientcore.Arrived:
+		owner = r.Task.Owner
+	case clientcore.Finished:
+		owner = r.Task.Owner
+	case clientcore.Judged:
+		c.checkVerdict(r)
+	}
+	if l, ok := owner.(listener); ok {
+		l.hear(result)
+	}
+}
+
+// bootstrap is a name that the network's operator keeps pointing at the newest honest node that runs.
+// Without one, an application could not find a network in which every node that it knew had been replaced.
+const bootstrap = "bootstrap"
+
+// nodeAt returns the node that serves an API, if any. Of twins, it is the first.
+func (w *World) nodeAt(api string) *Node {
+	for i := len(w.nodes) - 1; api == bootstrap && i >= 0; i-- {
+		if n := w.nodes[i]; n.Up() && !n.hostile {
+			return n
+		}
+	}
+	if listeners := w.listeners[api]; len(listeners) > 0 {
+		return listeners[0]
+	}
+	return nil
+}
+
+func (c *client) start(request clientcore.Call, asked time.Duration) {
+	node := c.host.w.nodeAt(request.To.API)
+	if node == nil {
+		c.input(clientcore.Answer{Call: request.ID, Err: errDisconnected})
+		return
+	}
+	if _, sends := request.Request.(call.Send); sends {
+		c.via = node
+	}
+	x := &clientCall{request: request.Request, asked: asked, wanted: true}
+	c.calls[request.ID] = x
+	ready, connects := c.connect(node)
+	x.exchange = c.dial(node, x.request, ready, connects, func(event call.Event, last bool) { c.receive(request.ID, x, event, last) })
+}
+
+// connect returns when a call can reach a node at the soonest, and whether it takes a new connection.
+func (c *client) connect(node *Node) (ready time.Duration, connects bool) {
+	now, conn := c.host.now, c.conns[node]
+	connects = conn == nil || conn.process != node.process || now-conn.used > idleConnection
+	if connects {
+		conn = &clientConn{process: node.process, ready: now + 3*c.host.latency(c.place, node.place)}
+		c.conns[node] = conn
+		c.owed[cost.Dial]++
+	}
+	conn.used = now
+	return conn.ready, connects
+}
+
+// receive queues an event as the real transport would give it: a refusal is an error, and so is the end of a stream.
+func (c *client) receive(id call.ID, x *clientCall, event call.Event, last bool) {
+	c.owed[cost.Reply]++
+	if !x.node.hostile {
+		c.host.observe(func() { c.checkAnswer(x, event) })
+	}
+	refused, failed := event.(call.Refused)
+	if failed {
+		x.unread = append(x.unread, clientcore.Answer{Call: id, Err: refused.Reason})
+	} else {
+		x.unread = append(x.unread, clientcore.Answer{Call: id, Event: event})
+	}
+	if last && !failed {
+		x.unread = append(x.unread, clientcore.Answer{Call: id, Err: io.EOF})
+	}
+	c.feed(x)
+}
+
+func (c *client) resume(x *clientCall) {
+	if x.more {
+		x.say(call.More{})
+	}
+	x.wanted = true
+	c.feed(x)
+}
+
+// feed gives the machine a call's next answer, if it wants one.
+func (c *client) feed(x *clientCall) {
+	if !x.wanted || len(x.unread) == 0 {
+		return
+	}
+	answer := x.unread[0]
+	x.unread, x.wanted = x.unread[1:], false
+	_, x.more = answer.Event.(call.Mail)
+	if answer.Err != nil || !clientcore.Streams(x.request) {
+		x.hangUp()
+		delete(c.calls, answer.Call)
+	}
+	c.input(answer)
+}
