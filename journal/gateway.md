@@ -75,7 +75,7 @@ quicker to show but also happen between healthy nodes. A sender does not take a 
 `doctor` dials the addresses in the census, since a member that has moved still dials out, and looks well to the others.
 
 With two of nine killed and two paused, `status` said "5 of 9 up, 7 needed" after 13 s. The alert fired after 93 s, of which 60 are its own wait, in a central
-Prometheus that an agent fed. A node cannot tell a dead section from being cut off, so it names both. A member that answers but is still catching up counts as up.
+Prometheus that an agent fed. (When that agent was killed, the alert for a silent machine took 302 s.) A node cannot tell a dead section from being cut off, so it names both. A member that answers but is still catching up counts as up.
 
 ## Wrong guesses
 

@@ -17,7 +17,8 @@ import (
 	"github.com/lanternet/lanternet/internal/store"
 )
 
-const nodeHelp = `Run a node. The first time, give it a network file; after that its directory is enough.
+const nodeHelp = `Run a node. The first time, give it a network file, which it keeps. It remembers no
+other flag, so give --endpoint at every start, or put it in the settings file.
 
 Each flag but --dir and --check may also be set in DIR/lanternet.toml, as in
 disk = "20GB". A flag overrides the file, and an unknown setting is an error.

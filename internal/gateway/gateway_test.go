@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"crypto/sha256"
 	"log/slog"
 	"net"
@@ -186,5 +187,22 @@ func TestTheDescriptionHasEveryCall(t *testing.T) {
 	}
 	for call := range routes {
 		t.Errorf("%s is served, but not described", call)
+	}
+}
+
+func TestAnAcknowledgementMakesRoomInItsOwnStreamAlone(t *testing.T) {
+	b, letters := newMailbox(), make([]client.Letter, maxUnacknowledged)
+	for i := range letters { // two streams take turns
+		letters[i].Message.Stream.Nonce[0], letters[i].Position = byte(i%2), mail.Position{Number: uint64(i/2 + 1), Hash: quorum.Hash{byte(i)}}
+		b.add(t.Context(), &letters[i])
+	}
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if b.add(ended, new(client.Letter)) == nil {
+		t.Fatal("a full mailbox took a letter")
+	}
+	b.drop(b.find(letters[2].Position.Hash.String()))
+	if left, _ := b.after(0); len(b.room) != len(letters)-2 || left[0].Letter != &letters[1] || left[1].Letter != &letters[3] {
+		t.Errorf("%d letters are left, from %+v", len(b.room), left[0])
 	}
 }
