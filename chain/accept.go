@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -23,7 +24,7 @@ func (v *Verifier) Inherit(keys []*Key) {
 	for _, key := range keys {
 		older := func(h *head) bool { return h.Generation < key.Generation }
 		if slices.ContainsFunc(v.heads.holders(key.Prefix.Overlaps), older) {
-			u.acceptBranch(lead{Trusted: v.network.named(key)})
+			u.inherit(v.network.named(key))
 		}
 	}
 	u.finish(time.Time{})
@@ -65,45 +66,50 @@ func (u *update) newHeads() []Trusted {
 	return keysOf(inTreeOrder(u.crowned))
 }
 
-// acceptBranch accepts a genuine key, with the candidates that it fixes, unless
-// that contradicts an accepted link.
+// acceptBranch accepts a confirmed candidate key, with the candidates that it fixes.
+// One that a head has overtaken would add nothing, and its line cannot be compared with that head's.
 func (u *update) acceptBranch(key lead) {
-	forked := key.forked
-	if forked == (quorum.Hash{}) {
-		forked = u.acceptAncestry(key.Origins...)
-	}
-	if forked == (quorum.Hash{}) {
+	links := u.pool.ancestry(key.Origins...)
+	found, untraced := u.review(links, key)
+	switch found = cmp.Or(key.conflict, found); {
+	case found.found():
+		u.refuse(found)
+	case untraced != nil:
+		u.pool.drop(links, key.Ref)
+	case u.overtaken(key.Ref).IsZero():
+		u.acceptAll(links)
 		u.acceptKey(key.Trusted)
-	} else {
-		u.dispute(key.Ref, forked)
 	}
 }
 
-// acceptAncestry accepts the candidates with these digests, and those behind
-// them. If one has an accepted rival it accepts none, and returns their parent.
-func (u *update) acceptAncestry(origins ...quorum.Hash) (forked quorum.Hash) {
-	var links []*candidate // parents first
-	seen := map[*candidate]bool{}
-	var visit func(origins []quorum.Hash)
-	visit = func(origins []quorum.Hash) {
-		for _, origin := range origins {
-			if c := u.pool.byDigest[origin]; c != nil && !c.accepted && !seen[c] {
-				seen[c] = true
-				visit(c.parent.Origins)
-				links = append(links, c)
-			}
-		}
+// acceptAncestry accepts the candidates that these origins of a genuine key fix,
+// unless they contradict what is accepted, or their line can no longer be traced.
+func (u *update) acceptAncestry(origins ...quorum.Hash) conflict {
+	links := u.pool.ancestry(origins...)
+	found, untraced := u.review(links)
+	if !found.found() && untraced == nil {
+		u.acceptAll(links)
 	}
-	visit(origins)
-	for _, c := range links {
-		if u.archive.has(linkShelf, c.Parent) {
-			return c.Parent
-		}
+	return found
+}
+
+// inherit accepts a key on the caller's word, unless the candidates show it to be a rival.
+func (u *update) inherit(key Trusted) {
+	found := u.pool.keys[key.Ref.ID].conflict
+	if !found.found() {
+		found = u.acceptAncestry(key.Origins...)
 	}
+	if found.found() {
+		u.refuse(found)
+	} else {
+		u.acceptKey(key)
+	}
+}
+
+func (u *update) acceptAll(links []*candidate) {
 	for _, c := range links {
 		u.acceptCandidate(c)
 	}
-	return quorum.Hash{}
 }
 
 // acceptLink is acceptCandidate for a link that did not come through the pool.
@@ -129,8 +135,8 @@ func (u *update) acceptCandidate(c *candidate) {
 	u.noteFork(parent)
 	if link.Kind == Merge {
 		u.archive.save(halfShelf, parent.Pledge, &parent.Ref.ID)
-		if merged, ok := u.mergeWithAccepted(parent, link); ok {
-			u.acceptKey(merged)
+		if merged, ok := u.mergeWithAccepted(c.parent, link); ok {
+			u.acceptKey(merged.Trusted)
 			parents, _ := u.Parents(merged.Key)
 			for _, half := range parents {
 				u.supersede(half.Ref, merged.Birth)

@@ -106,7 +106,7 @@ func (v *Verifier) checkLink(now time.Time, p *page, link *Link) error {
 		p.orphans = true
 		return nil
 	}
-	c := &candidate{Link: link, digest: link.Digest(v.network), parent: parent, forked: parent.forked, seen: now}
+	c := &candidate{Link: link, digest: link.Digest(v.network), parent: parent, seen: now}
 	children, err := link.children(v.network, parent.Trusted, c.digest)
 	if err != nil {
 		return err
@@ -119,7 +119,7 @@ func (v *Verifier) checkLink(now time.Time, p *page, link *Link) error {
 	}
 	if successor, ok := v.Successor(link.Parent); ok {
 		if c.accepted = successor.Digest(v.network) == c.digest; !c.accepted {
-			c.forked = link.Parent
+			c.parent.conflict = conflict{forked: link.Parent}
 		}
 	}
 	if old := v.pool.byDigest[c.digest]; old != nil {
@@ -130,7 +130,7 @@ func (v *Verifier) checkLink(now time.Time, p *page, link *Link) error {
 		}
 	}
 	for _, child := range children {
-		p.last = lead{v.network.named(child), c.forked}
+		p.last = v.descend(v.network.named(child), c.parent)
 		c.children = append(c.children, p.last)
 	}
 	if link.Kind == Merge {
@@ -143,7 +143,7 @@ func (v *Verifier) checkLink(now time.Time, p *page, link *Link) error {
 // lead finds a key among those that are accepted, in the page, or candidates.
 func (v *Verifier) lead(p *page, id quorum.Hash) (lead, bool) {
 	if key, ok := v.Lookup(id); ok {
-		return lead{Trusted: key}, true
+		return root(key), true
 	}
 	key, ok := p.keys[id]
 	if !ok {
@@ -157,8 +157,8 @@ func (v *Verifier) lead(p *page, id quorum.Hash) (lead, bool) {
 // cannot come between them, and n fakes make only n keys.
 func (v *Verifier) mergers(p *page, c *candidate) []lead {
 	var keys []lead
-	if key, ok := v.mergeWithAccepted(c.parent.Trusted, c.Link); ok {
-		keys = append(keys, lead{key, c.forked})
+	if key, ok := v.mergeWithAccepted(c.parent, c.Link); ok {
+		keys = append(keys, key)
 	}
 	other := p.otherHalf(c)
 	if other == nil {
@@ -168,25 +168,25 @@ func (v *Verifier) mergers(p *page, c *candidate) []lead {
 		return keys
 	}
 	if key, ok := v.network.merge(c.parent.Key, c.Link, other.parent.Key, other.Link); ok {
-		forked := c.forked
-		if forked == (quorum.Hash{}) {
-			forked = other.forked
-		}
-		keys = append(keys, lead{key, forked})
+		keys = append(keys, v.descend(key, c.parent, other.parent))
 	}
 	return keys
 }
 
-func (v *Verifier) mergeWithAccepted(parent Trusted, half *Link) (Trusted, bool) {
+func (v *Verifier) mergeWithAccepted(parent lead, half *Link) (lead, bool) {
 	sibling, ok := v.keyVia(halfShelf, half.Half.Pledges[1-Side(parent.Prefix)])
 	if !ok {
-		return Trusted{}, false
+		return lead{}, false
 	}
 	other, ok := v.Successor(sibling.Ref.ID)
 	if !ok {
-		return Trusted{}, false
+		return lead{}, false
 	}
-	return v.network.merge(parent.Key, half, sibling.Key, other)
+	key, ok := v.network.merge(parent.Key, half, sibling.Key, other)
+	if !ok {
+		return lead{}, false
+	}
+	return v.descend(key, parent, root(sibling)), true
 }
 
 // merge is Merged for halves in either order.
@@ -207,6 +207,11 @@ func (u *update) take(now time.Time, p *page) {
 	for _, c := range p.links {
 		if !c.accepted && u.accepted(c.Parent) {
 			u.noteFork(c.parent.Trusted)
+		}
+		for _, child := range c.children {
+			if rival := child.conflict.rival; rival != nil && !c.accepted {
+				u.reportRival(rival)
+			}
 		}
 	}
 	for _, c := range p.links {
@@ -230,7 +235,7 @@ func (u *update) follow(now time.Time) (progress bool) {
 		if len(links) != 1 || !u.counts(now, h) || u.network.early(now, links[0].Birth) {
 			continue
 		}
-		if !u.archive.has(linkShelf, h.Ref.ID) && !u.archive.has(forkShelf, h.Ref.ID) {
+		if found, _ := u.review(links); !found.found() && !u.archive.has(forkShelf, h.Ref.ID) {
 			u.acceptCandidate(links[0])
 			progress = true
 		}

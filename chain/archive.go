@@ -32,7 +32,7 @@ const (
 	headShelf       shelf = 'h' // head's ID -> itself
 	looseShelf      shelf = 'e' // key's ID -> its Ref, if it is no head and has no accepted link
 	forkShelf       shelf = 'f' // key's ID -> Fork
-	disputeShelf    shelf = 'x' // confirmed rival's ID -> dispute
+	rivalShelf      shelf = 'x' // hash of the held key's prefix -> Rival
 )
 
 // records reads and writes an archive in the canonical encoding.

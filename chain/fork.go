@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lanternet/lanternet/address"
-	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -82,38 +80,4 @@ func (u *update) report(key Trusted, a, b *Link) {
 	if u.fork == nil {
 		u.fork = &ForkError{Evidence: evidence}
 	}
-}
-
-// dispute records that a confirmed key descends from the rival of an accepted
-// link. Nothing that overlaps the key counts from then on.
-type dispute struct {
-	prefix   address.Prefix
-	evidence Fork
-}
-
-// Code implements the canonical encoding.
-func (d *dispute) Code(c *wire.Coder) {
-	d.prefix.Code(c)
-	d.evidence.Code(c)
-}
-
-func (u *update) dispute(rival Ref, forked quorum.Hash) {
-	d := dispute{prefix: rival.Prefix}
-	if !u.archive.load(forkShelf, forked, &d.evidence) {
-		return
-	}
-	u.fork = &ForkError{Evidence: &d.evidence, Confirmed: true}
-	if !slices.ContainsFunc(u.disputes, func(old dispute) bool { return old.prefix.Covers(d.prefix) }) {
-		u.archive.save(disputeShelf, rival.ID, &d)
-		u.disputes = append(u.disputes, d)
-	}
-}
-
-func (v *Verifier) disputed(p address.Prefix) error {
-	for i := range v.disputes {
-		if d := &v.disputes[i]; d.prefix.Overlaps(p) {
-			return &ForkError{Evidence: &d.evidence, Confirmed: true}
-		}
-	}
-	return nil
 }

@@ -61,7 +61,7 @@ func TestForkEvidence(t *testing.T) {
 	same(t, add(t, stranger, b.Now, chain.Proof{Links: last(attacker, 1)}, "needs a trail"))
 }
 
-func TestAConfirmedRivalIsHeldForGood(t *testing.T) {
+func TestAConfirmedRivalIsRefusedAndFreezesNothing(t *testing.T) {
 	for _, c := range []struct {
 		name       string
 		length     int
@@ -89,7 +89,8 @@ func TestAConfirmedRivalIsHeldForGood(t *testing.T) {
 			add(t, v, b.Now, chain.Proof{Checkpoint: b.Checkpoint(rival.Ref)}, "confirmed fork")
 			v = open(t, b, archive, chain.Home)
 			same(t, v.Heads(key.Prefix), key)
-			expect(t, v, b.Now, key, "confirmed fork")
+			expect(t, v, b.Now, key, "accepted")
+			expect(t, v, b.Now, rival, "needs links")
 			expect(t, v, b.Now, b.At("001"), "accepted")
 		})
 	}

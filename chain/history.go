@@ -82,7 +82,7 @@ func (v *Verifier) Backfill(steps []Step) error {
 			u.acceptLink(parent, &step.Link)
 		} else if successor.Digest(v.network) != step.Link.Digest(v.network) {
 			u.report(parent, successor, &step.Link)
-			u.dispute(parent.Ref, parent.Ref.ID)
+			u.refuse(conflict{forked: parent.Ref.ID})
 			break
 		}
 	}

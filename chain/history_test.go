@@ -202,7 +202,9 @@ func TestBackfillFindsARivalBehindAnInheritedKey(t *testing.T) {
 	if err := v.Backfill(b.Prover().History(key.Ref)); verdict(err) != "confirmed fork" {
 		t.Fatalf("got %v", err)
 	}
-	expect(t, v, b.Now, key, "confirmed fork")
+	if expect(t, v, b.Now, key, "accepted"); len(v.Forks()) != 1 {
+		t.Errorf("%d forks are stored", len(v.Forks()))
+	}
 }
 
 func TestPrune(t *testing.T) {

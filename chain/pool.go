@@ -21,10 +21,13 @@ const (
 // lead is a key that a certified chain leads to. It may be a fake.
 type lead struct {
 	Trusted
-	// forked is the accepted key at which the chain left the accepted branch,
-	// or zero. It outlasts the links, so that dropping them hides no fork.
-	forked quorum.Hash
+	// These two outlast the links, so that dropping them hides no fork.
+	conflict conflict
+	roots    []quorum.Hash // the accepted keys from which the chain starts
 }
+
+// root returns the lead for an accepted key.
+func root(key Trusted) lead { return lead{Trusted: key, roots: []quorum.Hash{key.Ref.ID}} }
 
 // candidate is a link whose certificate is good.
 type candidate struct {
@@ -32,7 +35,6 @@ type candidate struct {
 	digest   quorum.Hash
 	parent   lead
 	children []lead
-	forked   quorum.Hash // as in its children
 	seen     time.Time
 	accepted bool
 }
@@ -138,6 +140,31 @@ func (p *pool) otherHalf(c *candidate) *candidate {
 		}
 	}
 	return nil
+}
+
+// ancestry returns the candidates with these digests, and those behind them, parents first.
+func (p *pool) ancestry(origins ...quorum.Hash) (links []*candidate) {
+	seen := map[*candidate]bool{}
+	var visit func(origins []quorum.Hash)
+	visit = func(origins []quorum.Hash) {
+		for _, origin := range origins {
+			if c := p.byDigest[origin]; c != nil && !c.accepted && !seen[c] {
+				seen[c] = true
+				visit(c.parent.Origins)
+				links = append(links, c)
+			}
+		}
+	}
+	visit(origins)
+	return links
+}
+
+// drop forgets some links, and the tips that overlap a key, so that its chain is sent again.
+func (p *pool) drop(links []*candidate, key Ref) {
+	p.rebuild(
+		slices.DeleteFunc(p.links, func(c *candidate) bool { return slices.Contains(links, c) }),
+		slices.DeleteFunc(p.tips, func(t tip) bool { return t.Prefix.Overlaps(key.Prefix) }),
+	)
 }
 
 // trim drops what has been accepted, was last seen before stale, or exceeds the limits.

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -77,6 +78,19 @@ func (t *table) find(ref Ref) *head {
 		return at.head
 	}
 	return nil
+}
+
+// first returns the first head, in tree order, that overlaps a prefix and passes a test, or nil.
+func (t *table) first(p address.Prefix, depth int, test func(*head) bool) *head {
+	switch {
+	case t == nil:
+		return nil
+	case t.head != nil && test(t.head):
+		return t.head
+	case depth < p.Len():
+		return t.below[p.Bit(depth)].first(p, depth+1, test)
+	}
+	return cmp.Or(t.below[0].first(p, depth+1, test), t.below[1].first(p, depth+1, test))
 }
 
 // holder returns the head that holds a, and the widest prefix around a of which it holds all.

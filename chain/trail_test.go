@@ -73,7 +73,7 @@ func TestOneMemberInEverySeatSignsNothing(t *testing.T) {
 	}
 }
 
-func TestADisputedKeyNeitherVouchesNorIsFollowed(t *testing.T) {
+func TestAKeyWithARivalStillVouchesAndIsFollowedButItsRivalIsNot(t *testing.T) {
 	b := newBuilder()
 	v, _ := eight(t, b, chain.Neighbourhood)
 	attacker := b.Branch()
@@ -81,10 +81,14 @@ func TestADisputedKeyNeitherVouchesNorIsFollowed(t *testing.T) {
 	add(t, v, b.Now, chain.Proof{Links: last(b, 1)}, "accepted")
 	add(t, v, b.Now, chain.Proof{Links: last(attacker, 1), Checkpoint: b.Checkpoint(rival.Ref)}, "confirmed fork")
 	key := b.Renew(b.At("111"))
-	b.Renew(b.At("110")) // or the trail could start there
-	add(t, v, b.Now, chain.Proof{Links: last(b, 2)[:1], Trail: b.Trail(home, key.Ref)}, "needs a trail")
-	b.Renew(held)
-	add(t, v, b.Now, chain.Proof{Links: last(b, 1)}, "needs a trail")
+	between := b.Renew(b.At("110")) // or the trail could start there
+	byRival := []chain.Vouch{b.Vouch(between, key.Ref), b.Vouch(rival, between.Ref)}
+	add(t, v, b.Now, chain.Proof{Links: last(b, 2)[:1], Trail: byRival}, "needs a trail")
+	same(t, add(t, v, b.Now, chain.Proof{Trail: b.Trail(home, key.Ref)}, "accepted"), key)
+	attacker.Renew(rival)
+	same(t, add(t, v, b.Now, chain.Proof{Links: last(attacker, 1)}, "needs a trail"))
+	next := b.Renew(held)
+	same(t, add(t, v, b.Now, chain.Proof{Links: last(b, 1)}, "accepted"), next)
 }
 
 func TestWhatIsBornInTheFutureWaits(t *testing.T) {

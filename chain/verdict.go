@@ -39,12 +39,21 @@ func (e *MissingError) Error() string {
 
 // ForkError is the verdict "fork".
 type ForkError struct {
+	// Evidence is nil if the verifier does not hold both links.
 	Evidence *Fork
-	// Confirmed is true if a trail confirmed the rival of an accepted branch.
-	// The assumptions are then broken, and that section's messages are held.
+	// Rival is set instead if a branch steps over an accepted key.
+	Rival *Rival
+	// Confirmed is true if a trail or checkpoint confirmed the branch that was
+	// refused. The assumptions are then broken, and either side may be the false one.
 	Confirmed bool
 }
 
 func (e *ForkError) Error() string {
-	return fmt.Sprintf("fork: key %d of section %v certified two successors", e.Evidence.Key.Generation, e.Evidence.Key.Prefix)
+	switch {
+	case e.Evidence != nil:
+		return fmt.Sprintf("fork: key %d of section %v certified two successors", e.Evidence.Key.Generation, e.Evidence.Key.Prefix)
+	case e.Rival != nil:
+		return fmt.Sprintf("fork: the branch of key %v steps over the accepted key %v", e.Rival.Other, e.Rival.Held)
+	}
+	return "fork: a branch contradicts an accepted link"
 }

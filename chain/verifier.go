@@ -15,7 +15,9 @@
 //     vouches from a followed key, or by the anchors' checkpoint. A node may
 //     also start a trail at a young key, on the way, that it has accepted before.
 //
-// Until then a link is a candidate. Every check ends in one of four verdicts:
+// Until then a link is a candidate. A branch that contradicts an accepted link, or
+// steps over an accepted key, is refused and reported whoever confirms it, and
+// what was accepted goes on counting. Every check ends in one of four verdicts:
 // see ErrInvalid, MissingError and ForkError. The package does no I/O, reads no
 // clock, and gives the same answers to the same calls. docs/protocol.md has the
 // formats, and docs/security.md the assumptions.
@@ -54,10 +56,9 @@ func (n *Network) named(key *Key) Trusted { return Trusted{key, key.Ref(n)} }
 
 // Verifier holds the keys that one party trusts. It is not safe for concurrent use.
 type Verifier struct {
-	network  *Network
-	archive  records
-	heads    *table
-	disputes []dispute
+	network *Network
+	archive records
+	heads   *table
 	// loose are the ends of chains that an inherited key has passed over. A later merge may lead back to one.
 	loose []Ref
 
@@ -96,13 +97,6 @@ func NewVerifier(n *Network, archive Archive) (*Verifier, error) {
 			v.loose = append(v.loose, *ref)
 		}
 	}
-	for _, id := range v.archive.list(disputeShelf) {
-		var d dispute
-		if !v.archive.load(disputeShelf, id, &d) {
-			return nil, fmt.Errorf("chain: the archive has lost the dispute over key %v", id)
-		}
-		v.disputes = append(v.disputes, d)
-	}
 	return v, nil
 }
 
@@ -118,9 +112,6 @@ func (v *Verifier) Key(now time.Time, ref Ref) (Trusted, error) { return v.KeySi
 
 // KeySince is like Key, but is content if the key counted at any time from since to now.
 func (v *Verifier) KeySince(since, now time.Time, ref Ref) (Trusted, error) {
-	if err := v.disputed(ref.Prefix); err != nil {
-		return Trusted{}, err
-	}
 	h := v.heads.find(ref)
 	if h == nil {
 		key, ok := v.Lookup(ref.ID)
@@ -149,7 +140,7 @@ func (v *Verifier) pastGrace(now, superseded time.Time) bool {
 }
 
 func (v *Verifier) counts(now time.Time, h *head) bool {
-	return !v.retired(now, h) && !v.network.early(now, h.Birth) && v.disputed(h.Prefix) == nil
+	return !v.retired(now, h) && !v.network.early(now, h.Birth)
 }
 
 // unknown returns the verdict on a key that is not accepted.

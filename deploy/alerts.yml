@@ -34,6 +34,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A section key has certified two successors. Run lanternet status, and keep the evidence.
+      - alert: LanternetRival
+        expr: increase(lanternet_rivals_total[1d]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A certified branch steps over a key that the node has accepted. The log names both keys.
       - alert: LanternetKeyNotRenewed
         expr: lanternet_key_expiry_seconds < 4 * 3600
         for: 15m

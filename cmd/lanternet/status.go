@@ -146,6 +146,9 @@ func warnings(s *call.Status, now time.Time) []string {
 	for _, fork := range s.Forks {
 		list = append(list, fmt.Sprintf("fork: key %d of section %v certified two successors", fork.Key.Generation, fork.Key.Prefix))
 	}
+	if rivals := int(s.Counters.Rivals); rivals > 0 {
+		list = append(list, fmt.Sprintf("fork: refused branches step over the accepted keys of %s; the log names them", count(rivals, "section")))
+	}
 	return list
 }
 

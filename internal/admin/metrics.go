@@ -85,6 +85,7 @@ func (out sink) counters(c *call.Counters) {
 	out.counter("splits", "Splits of the node's section.", c.Splits)
 	out.counter("merges", "Merges of the node's section.", c.Merges)
 	out.counter("rejected", "Invalid things from peers.", c.Rejected)
+	out.counter("rivals", "Prefixes whose accepted key a refused branch has stepped over.", c.Rivals)
 }
 
 func (out sink) traffic(t transport.Stats) {

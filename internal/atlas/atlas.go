@@ -69,6 +69,7 @@ func Open(e *env.Env) (*Atlas, error) {
 		return nil, err
 	}
 	a := &Atlas{Verifier: verifier, env: e, forks: len(verifier.Forks())}
+	e.Counters.Rivals = uint64(len(verifier.Rivals()))
 	a.censuses = map[quorum.Hash]*chain.Census{e.Net.Genesis().Census: e.Net.GenesisCensus()}
 	a.evidence.open(e.Store)
 	return a, nil
@@ -225,10 +226,7 @@ func (a *Atlas) Accept(proof *chain.Proof) (news bool) {
 	var fork *chain.ForkError
 	switch {
 	case errors.As(err, &fork):
-		a.noteFork(fork.Evidence)
-		if fork.Confirmed {
-			a.env.Log.Error("a trail confirms the rival of an accepted link: this section's messages are held", "section", fork.Evidence.Key.Prefix)
-		}
+		a.noteVerdict(fork)
 	case errors.Is(err, chain.ErrInvalid):
 		a.env.Reject("proof", err)
 		return false
@@ -275,6 +273,23 @@ func (a *Atlas) OfferFork(fork *chain.Fork) {
 		a.noteFork(fork)
 	} else if errors.Is(err, chain.ErrInvalid) {
 		a.env.Reject("fork evidence", err)
+	}
+}
+
+// noteVerdict tells the operator of a fork.
+func (a *Atlas) noteVerdict(fork *chain.ForkError) {
+	if fork.Evidence != nil {
+		a.noteFork(fork.Evidence)
+	}
+	if fork.Confirmed {
+		a.env.Log.Error("refused a confirmed rival of an accepted branch: some section or anchor is hostile", "fork", fork)
+	}
+	if fork.Rival == nil {
+		return
+	}
+	if count := uint64(len(a.Rivals())); count > a.env.Counters.Rivals {
+		a.env.Counters.Rivals = count
+		a.env.Log.Warn("fork: a branch steps over an accepted key", "held", fork.Rival.Held, "other", fork.Rival.Other)
 	}
 }
 

@@ -24,6 +24,7 @@ const (
 )
 
 // evidence is what lets a node convince others of the keys that it trusts.
+// It comes in only as chain.Checked, since whoever is handed a bad proof blames this node.
 type evidence struct {
 	vouches     map[quorum.Hash]*chain.Vouch // by this node's section, by the key vouched for
 	checkpoints []chain.Checkpoint           // oldest first
@@ -137,8 +138,9 @@ func (a *Atlas) Improves(vouch *chain.Vouch) bool {
 		(old.By.Generation == vouch.By.Generation && !old.Certificate.Joint && vouch.Certificate.Joint)
 }
 
-// KeepVouch keeps a checked vouch by the node's section.
-func (a *Atlas) KeepVouch(vouch *chain.Vouch) {
+// KeepVouch keeps a vouch by the node's section.
+func (a *Atlas) KeepVouch(checked chain.Checked[chain.Vouch]) {
+	vouch := new(checked.Get())
 	if !a.Improves(vouch) {
 		return
 	}
@@ -152,8 +154,9 @@ func (a *Atlas) KeepVouch(vouch *chain.Vouch) {
 	a.vouches[vouch.For.ID], a.changed = vouch, true
 }
 
-// KeepCheckpoint keeps a checked checkpoint, to pass it on.
-func (a *Atlas) KeepCheckpoint(checkpoint chain.Checkpoint) {
+// KeepCheckpoint keeps a checkpoint, to pass it on.
+func (a *Atlas) KeepCheckpoint(checked chain.Checked[chain.Checkpoint]) {
+	checkpoint := checked.Get()
 	a.checkpoints = slices.DeleteFunc(a.checkpoints, func(old chain.Checkpoint) bool {
 		return checkpoint.For.Prefix.Covers(old.For.Prefix) && old.For.Generation <= checkpoint.For.Generation
 	})
@@ -179,24 +182,31 @@ func warrantKey(p address.Prefix) []byte { return kv.Key(kv.Warrants, wire.Encod
 // message must be able to prove its key to the others at the next handover.
 func (a *Atlas) keepWarrant(heads []chain.Trusted, proof *chain.Proof) {
 	for _, head := range heads {
-		if len(proof.Trail) > 0 && proof.Trail[0].For == head.Ref {
-			a.env.Store.Put(warrantKey(head.Prefix), wire.Encode(&chain.Proof{Trail: proof.Trail}))
-		}
+		a.putWarrant(a.SoundPart(a.env.Now, head.Ref, proof.Trail))
 	}
-	if p := proof.Checkpoint; p != nil && len(heads) > 0 && p.Check(a.env.Net) == nil {
-		a.KeepCheckpoint(*p)
+	if proof.Checkpoint == nil || len(heads) == 0 {
+		return
+	}
+	if checkpoint, err := a.env.Net.CheckCheckpoint(*proof.Checkpoint); err == nil {
+		a.KeepCheckpoint(checkpoint)
+	}
+}
+
+func (a *Atlas) putWarrant(checked chain.Checked[[]chain.Vouch]) {
+	if trail := checked.Get(); len(trail) > 0 {
+		a.env.Store.Put(warrantKey(trail[0].For.Prefix), wire.Encode(&chain.Proof{Trail: trail}))
 	}
 }
 
 // KeepTrail keeps a trail that goes the whole way to a head, for clients. They
 // cannot start one where a node can, so what convinced the node may not do for them.
-func (a *Atlas) KeepTrail(trail []chain.Vouch) {
-	if len(trail) == 0 {
-		return
+// It reports whether the trail was such a one.
+func (a *Atlas) KeepTrail(head chain.Ref, trail []chain.Vouch) bool {
+	if a.Head(head.Prefix.First()).Ref != head || a.CheckTrail(a.env.Now, head, trail) != nil {
+		return false
 	}
-	if head := trail[0].For; a.Head(head.Prefix.First()).Ref == head && a.CheckTrail(a.env.Now, head, trail) == nil {
-		a.env.Store.Put(warrantKey(head.Prefix), wire.Encode(&chain.Proof{Trail: trail}))
-	}
+	a.putWarrant(a.SoundPart(a.env.Now, head, trail))
+	return true
 }
 
 func (a *Atlas) warrant(head chain.Ref) []chain.Vouch {
@@ -210,29 +220,30 @@ func (a *Atlas) warrant(head chain.Ref) []chain.Vouch {
 	return stored.Trail
 }
 
-// Trail returns a trail from the node's own section to a head, if it has one that is still good.
-func (a *Atlas) Trail(head chain.Ref) ([]chain.Vouch, bool) {
+// Trail returns what is still good of the node's trail to a head, and
+// whether that goes the whole way from the node's own section, as a client needs.
+func (a *Atlas) Trail(head chain.Ref) (trail chain.Checked[[]chain.Vouch], whole bool) {
 	if head.Prefix.Overlaps(a.own.Prefix) {
-		return nil, true
+		return trail, true
 	}
-	trail := a.warrant(head)
+	trail = a.SoundPart(a.env.Now, head, a.wayHome(head, a.warrant(head)))
+	vouches := trail.Get()
+	return trail, len(vouches) > 0 && vouches[len(vouches)-1].By.Prefix.Overlaps(a.own.Prefix)
+}
+
+// wayHome ends a trail with the section's own vouch, at the first signer for which it has one.
+func (a *Atlas) wayHome(head chain.Ref, trail []chain.Vouch) []chain.Vouch {
 	for i := range trail {
-		signer := &trail[i].By
-		ref := signer.Ref(a.env.Net)
-		if _, err := a.Key(a.env.Now, ref); !a.Live(signer) || (err != nil && !Missing(err)) {
-			break
-		}
-		way := trail[:i+1]
+		signer := trail[i].By.Ref(a.env.Net)
 		// After a split, the way that the trail came may no longer be the way from here.
-		if vouch, ok := a.Vouch(ref.ID); ok && ref.Prefix.Distance(head.Prefix) < vouch.By.Prefix.Distance(head.Prefix) {
-			way = append(way, *vouch)
-		} else if !signer.Prefix.Overlaps(a.own.Prefix) {
-			continue
+		if vouch, ok := a.Vouch(signer.ID); ok && signer.Prefix.Distance(head.Prefix) < vouch.By.Prefix.Distance(head.Prefix) {
+			return append(trail[:i+1:i+1], *vouch)
 		}
-		// The node itself may have needed, and checked, only the first of it.
-		return way, len(way) == 1 || a.CheckTrail(a.env.Now, head, way) == nil
+		if signer.Prefix.Overlaps(a.own.Prefix) {
+			return trail[:i+1]
+		}
 	}
-	return trail, false
+	return trail
 }
 
 // Lacks reports whether a verifier has yet to accept a key or any later one.
@@ -259,7 +270,7 @@ func (a *Atlas) Proof(head chain.Ref, known chain.Known) (proof chain.Proof, who
 	}
 	trail, ok := a.Trail(head)
 	if LastPage(&proof) {
-		proof.Trail = trail
+		proof.Trail = trail.Get()
 	}
 	return proof, ok
 }
@@ -281,9 +292,21 @@ func (a *Atlas) Arrived(links []chain.Link, trail []chain.Vouch) *chain.Proof {
 	if len(links) == 0 {
 		return nil
 	}
-	_, fresh := a.Sift(links)
+	held, _ := a.Sift(links)
 	if !a.Learn(&chain.Proof{Links: links, Trail: trail}) {
 		return nil
 	}
-	return &chain.Proof{Links: fresh, Trail: a.Abridge(a.env.Now, trail)}
+	// A proof can be news and still hold much that was skipped, so this one is made from the archive.
+	proof := new(chain.Proof)
+	accepted, _ := a.Sift(links)
+	for _, link := range accepted {
+		same := func(other chain.Link) bool { return other.Parent == link.Parent }
+		if own, ok := a.Successor(link.Parent); ok && !slices.ContainsFunc(held, same) {
+			proof.Links, held = append(proof.Links, *own), append(held, link)
+		}
+	}
+	if len(trail) > 0 {
+		proof.Trail = a.Abridge(a.env.Now, a.warrant(trail[0].For))
+	}
+	return proof
 }

@@ -235,6 +235,7 @@ type Counters struct {
 	Links, RepeatedLinks         uint64 // received; and of those, already accepted before
 	Handovers, Splits, Merges    uint64 // of the node's own section
 	Rejected                     uint64 // invalid things from peers
+	Rivals                       uint64 // prefixes whose accepted key a branch has stepped over; it outlasts restarts
 }
 
 func (Send) request()        {}

@@ -67,19 +67,24 @@ func newAgedNetwork(t testing.TB, depth, links int, stale ...int) *network {
 		n := w.add(address.Address{byte(i / seats << (8 - depth)), byte(i)})
 		config.Nodes = append(config.Nodes, genesis.Node{Secret: n.secret, Endpoint: n.Endpoint, Address: n.Address, Anchor: i == 0, Stale: slices.Contains(stale, i)})
 	}
+	w.found(config)
+	return w
+}
+
+// found makes the network's history, and starts its nodes.
+func (w *network) found(config genesis.Config) {
 	var err error
 	if w.genesis, err = genesis.New(config); err != nil {
-		t.Fatal(err)
+		w.Fatal(err)
 	}
 	w.Network = w.genesis.Network
 	for i, n := range w.nodes {
 		if err := core.Settle(w.Network, n.store, w.genesis.Settled(i)); err != nil {
-			t.Fatal(err)
+			w.Fatal(err)
 		}
 		w.start(n)
 	}
 	w.run(3 * time.Second)
-	return w
 }
 
 // add makes a node with an empty disk, and does not start it.

@@ -255,7 +255,7 @@ func (d *Desk) receipt(e *errand, outcome *peer.Outcome, answer *peer.Answer) {
 	release.Attestation = outcome.Receipt
 	news := len(outcome.Links) > 0 && d.Atlas.Learn(&chain.Proof{Links: outcome.Links, Trail: answer.Trail})
 	if !news && d.lacksTrail(e, outcome.Receipt.Key) {
-		d.Atlas.KeepTrail(answer.Trail)
+		d.Atlas.KeepTrail(outcome.Receipt.Key, answer.Trail)
 	}
 	d.Trust.Await(outcome.Receipt.Key, trust.Nobody, func() {
 		slow := d.Env.Now.Sub(e.since) > env.Unhurried/2+d.forbearance() && !d.congested() && !e.freed // they wait longer under congestion, and after a lane

@@ -166,10 +166,17 @@ type Keys struct{ Keys []chain.Key }
 func (m *Keys) Code(c *wire.Coder) { wire.List(c, &m.Keys, MaxKeys) }
 
 // AskHistory asks for the steps that led to a key.
-type AskHistory struct{ Key chain.Ref }
+type AskHistory struct {
+	Key chain.Ref
+	// Since spares a distant asker the steps from keys of a lower generation.
+	Since uint64
+}
 
 // Code implements the canonical encoding.
-func (m *AskHistory) Code(c *wire.Coder) { m.Key.Code(c) }
+func (m *AskHistory) Code(c *wire.Coder) {
+	m.Key.Code(c)
+	c.Uint(&m.Since)
+}
 
 // History answers an AskHistory.
 type History struct{ Steps []chain.Step }

@@ -77,8 +77,12 @@ func (t *Trust) AnchorVote(from quorum.PublicKey, m *peer.AnchorVote) {
 		return
 	}
 	c.tally.Add(from, m.Signature)
-	if certificate, ok := c.tally.Certificate(t.env.Net.Threshold); ok {
-		t.atlas.KeepCheckpoint(chain.Checkpoint{For: c.ref, Certificate: certificate})
+	certificate, ok := c.tally.Certificate(t.env.Net.Threshold)
+	if !ok {
+		return
+	}
+	if checked, err := t.env.Net.CheckCheckpoint(chain.Checkpoint{For: c.ref, Certificate: certificate}); err == nil {
+		t.atlas.KeepCheckpoint(checked)
 		t.finishCheckpoint(c)
 	}
 }
@@ -86,13 +90,13 @@ func (t *Trust) AnchorVote(from quorum.PublicKey, m *peer.AnchorVote) {
 // Revive takes an operator's checkpoint. The other nodes hear of the key in
 // the usual way, and get the checkpoint with its link.
 func (t *Trust) Revive(id call.ID, request call.Revive) {
-	checkpoint := request.Checkpoint
-	if err := checkpoint.Check(t.env.Net); err != nil {
+	checked, err := t.env.Net.CheckCheckpoint(request.Checkpoint)
+	if err != nil {
 		t.env.Refuse(id, fmt.Errorf("%w: %w", mail.ErrSignature, err))
 		return
 	}
-	t.atlas.KeepCheckpoint(checkpoint)
-	t.atlas.Accept(&chain.Proof{Checkpoint: &checkpoint})
+	t.atlas.KeepCheckpoint(checked)
+	t.atlas.Accept(&chain.Proof{Checkpoint: &request.Checkpoint})
 	t.env.SendAll(t.atlas.Own().Nodes(), t.Greeting(false))
 	t.env.Reply(id, call.Done{}, true)
 }

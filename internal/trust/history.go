@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
@@ -103,7 +104,8 @@ func (t *Trust) Recalled(arrival *relay.Arrival, m *peer.AskHistory) {
 	if arrival.Rank() >= longAnswers {
 		return
 	}
-	if steps := t.atlas.History(m.Key); len(steps) > 0 {
+	steps := slices.DeleteFunc(t.atlas.History(m.Key), func(step chain.Step) bool { return step.Parent.Generation < m.Since })
+	if len(steps) > 0 {
 		arrival.Answer(&peer.History{Steps: steps}, nil)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/call"
-	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/relay"
 	"github.com/lanternet/lanternet/mail"
@@ -15,9 +14,6 @@ import (
 
 // longAnswers is how many of the members that get a wide question answer it with a long chain.
 const longAnswers = 3
-
-// forwardAttempts bounds the routing that a node does on another's behalf.
-const forwardAttempts = 4
 
 // Ask answers a peer.
 func (t *Trust) Ask(from quorum.PublicKey, m *peer.Ask) {
@@ -124,81 +120,4 @@ func (t *Trust) tell(ask *peer.Ask, head chain.Trusted) (*peer.Tell, bool) {
 		}
 	}
 	return tell, whole
-}
-
-// forward routes another's question, and passes on the first answer that this node can believe.
-func (t *Trust) forward(ask *peer.Ask, reply func(*peer.Tell)) {
-	if t.forwarding >= maxFetches {
-		reply(nil)
-		return
-	}
-	t.forwarding++
-	var timer env.Timer
-	finish := func(tell *peer.Tell) {
-		if reply != nil {
-			t.forwarding--
-			t.env.Stop(&timer)
-			reply(tell)
-			reply = nil
-		}
-	}
-	var latest int
-	var try func(attempt int)
-	try = func(attempt int) {
-		if latest = attempt; attempt == forwardAttempts {
-			finish(nil)
-			return
-		}
-		t.env.Set(&timer, askTimeout, func() { try(attempt + 1) })
-		t.route(ask, attempt, func(answer *peer.Tell) {
-			if reply != nil {
-				t.vet(ask, answer, finish)
-			}
-			// A bad answer shows a liar on the way, and clients do not wait long.
-			if reply != nil && attempt == latest && attempt < relay.FirstGuarded && atlas.LastPage(&answer.Proof) {
-				try(attempt + 1)
-			}
-		})
-	}
-	try(0)
-}
-
-// vet passes on an answer once this node trusts its key, and never if it is a
-// fake. The asker would see through that too, but only to ask again and be sent
-// the same way. As far as it can, the node answers with what it has checked.
-func (t *Trust) vet(ask *peer.Ask, answer *peer.Tell, pass func(*peer.Tell)) {
-	if !answer.Key.Prefix.Contains(ask.Address) {
-		return
-	}
-	// The long past of a key that is trusted already is only the asker's to check.
-	if _, trusted := t.atlas.Lookup(answer.Key.ID); !trusted || len(answer.Proof.Links) <= atlas.MaxPushed {
-		t.atlas.Accept(&answer.Proof)
-	}
-	t.Await(answer.Key, Nobody, func() {
-		head := t.atlas.Head(ask.Address)
-		tell, whole := t.tell(ask, head)
-		if head.Ref != answer.Key || !t.atlas.Live(head.Key) {
-			if whole && t.suffices(ask, head) {
-				pass(tell) // the search for that key has found a better one
-			}
-			return
-		}
-		if _, archived := t.atlas.Prove(head.Ref, ask.Known); !archived {
-			// The key was inherited without its chain, so only the asker can check these.
-			tell.Proof.Links, tell.Proof.Widen = answer.Proof.Links, answer.Proof.Widen
-		}
-		if atlas.LastPage(&tell.Proof) {
-			if !whole && t.atlas.CheckTrail(t.env.Now, head.Ref, answer.Proof.Trail) == nil {
-				tell.Proof.Trail = answer.Proof.Trail
-				t.atlas.KeepTrail(answer.Proof.Trail)
-			}
-			if checkpoint := answer.Proof.Checkpoint; checkpoint != nil && checkpoint.Check(t.env.Net) == nil {
-				tell.Proof.Checkpoint = checkpoint
-			}
-			if census := answer.Census; census != nil && census.Hash(t.env.Net) == head.Census {
-				tell.Census = census
-			}
-		}
-		pass(tell)
-	})
 }

@@ -36,6 +36,8 @@ type Trust struct {
 	inherited time.Time
 	// forwarding counts the questions being routed for others.
 	forwarding int
+	// backfilled counts the distant links fetched for them since the archive was last pruned.
+	backfilled int
 
 	seen      map[address.Prefix]bool // the followed sections, when last looked at
 	announced quorum.Hash

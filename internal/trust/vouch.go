@@ -122,7 +122,10 @@ func (t *Trust) VouchVote(from quorum.PublicKey, m *peer.VouchVote) {
 }
 
 func (t *Trust) keep(neighbour chain.Ref, certificate quorum.Certificate) {
-	t.atlas.KeepVouch(&chain.Vouch{By: *t.atlas.Own().Key, For: neighbour, Certificate: certificate})
+	vouch := chain.Vouch{By: *t.atlas.Own().Key, For: neighbour, Certificate: certificate}
+	if checked, err := t.atlas.CheckVouch(t.env.Now, vouch); err == nil {
+		t.atlas.KeepVouch(checked)
+	}
 }
 
 // publish hands round the best vouch that this node has for a key.
@@ -143,11 +146,12 @@ func (t *Trust) Vouched(from quorum.PublicKey, m *peer.Vouched) {
 		if !t.atlas.Counts(by) || !t.atlas.Improves(&m.Vouch) {
 			return
 		}
-		if err := m.Check(t.env.Net); err != nil {
+		checked, err := t.atlas.CheckVouch(t.env.Now, m.Vouch)
+		if err != nil {
 			t.env.Reject("vouch", err)
 			return
 		}
-		t.atlas.KeepVouch(&m.Vouch)
+		t.atlas.KeepVouch(checked)
 		t.Await(m.For, from, func() {})
 	})
 }

@@ -2,7 +2,7 @@
 
 import { children, firstKey, type Fork, type Link, linkDigest, merged, type NamedKey, type Ref, type Step } from "./chain.js";
 import type { Network } from "./network.js";
-import { overlap, type Prefix } from "./prefix.js";
+import { overlap } from "./prefix.js";
 import type { Hex } from "./wire.js";
 
 /** Candidates cost their maker nothing, so only this many links, keys and confirmations are kept. */
@@ -28,8 +28,8 @@ export class Graph {
   confirmed = new Map<Hex, Ref>();
   /** One piece of evidence for each accepted key that has two successors. */
   forks = new Map<Hex, Fork>();
-  /** Where the rival of an accepted link was confirmed, so that nothing can be believed. */
-  broken = new Set<Prefix>();
+  /** How many confirmed keys have been refused, because they descend from the rival of an accepted link. */
+  refused = 0;
 
   constructor(readonly network: Network) {
     this.acceptKey(firstKey(network));

@@ -8,5 +8,5 @@ export { maxPayload, Receipt, verifyReceipt } from "./mail.js";
 export { type Network, parseNetwork } from "./network.js";
 export type { Delivery, SendOptions } from "./outbox.js";
 export { memoryStore, type Store } from "./store.js";
-export { ForkError, MissingError, Verifier } from "./verifier.js";
+export { MissingError, Verifier } from "./verifier.js";
 export { decode, encode, InvalidError } from "./wire.js";

@@ -14,7 +14,7 @@ import { decode, encode, type Hex, list, struct, time } from "./wire.js";
 export const maxPages = 256;
 
 /** All that is saved besides the links, which have a record each. */
-const Trust = struct({ now: time, forks: list(Fork, Infinity), broken: list(Prefix, Infinity), census: Census });
+const Trust = struct({ now: time, forks: list(Fork, Infinity), census: Census });
 
 export interface Member {
   key: Hex;
@@ -42,7 +42,7 @@ export class Section {
 
   constructor(readonly around: Surroundings, records: Map<string, Uint8Array>) {
     const saved = records.get("trust");
-    const trust = saved ? decode(Trust, saved) : { now: 0, forks: [], broken: [], census: around.network.founders };
+    const trust = saved ? decode(Trust, saved) : { now: 0, forks: [], census: around.network.founders };
     const links = recordsOf(records, "link").map((record) => decode(Link, record));
     this.verifier = new Verifier(around.network, around.address, { ...trust, links });
     this.census = trust.census;

@@ -15,18 +15,12 @@ export class MissingError extends Error {
   override name = "MissingError";
 }
 
-/** The network has confirmed two rival branches of a section's chain, so nothing from there can be believed. */
-export class ForkError extends Error {
-  override name = "ForkError";
-}
-
 /** What a verifier must remember across restarts. */
 export interface Memory {
   now: number;
   /** The accepted links, oldest first. Later memories only add to them. */
   links: Link[];
   forks: Fork[];
-  broken: Prefix[];
 }
 
 /** A Verifier follows the section of one address, or none, and accepts other keys on proof. It does no I/O. */
@@ -38,7 +32,6 @@ export class Verifier {
     this.graph = new Graph(network);
     if (!memory) return;
     this.now = memory.now;
-    this.graph.broken = new Set(memory.broken);
     for (const fork of memory.forks) this.graph.forks.set(fork.first.statement.parent, fork);
     for (const link of memory.links) {
       const parent = this.graph.keys.get(link.statement.parent);
@@ -48,8 +41,8 @@ export class Verifier {
   }
 
   get memory(): Memory {
-    const { steps, forks, broken } = this.graph;
-    return { now: this.now, links: [...steps.values()].map(({ link }) => link), forks: [...forks.values()], broken: [...broken] };
+    const { steps, forks } = this.graph;
+    return { now: this.now, links: [...steps.values()].map(({ link }) => link), forks: [...forks.values()] };
   }
 
   get heads(): readonly NamedKey[] {
@@ -71,10 +64,9 @@ export class Verifier {
     return !this.followed().some((key) => this.counts(key));
   }
 
-  /** Returns the key if it counts. Otherwise it throws a MissingError, an InvalidError or a ForkError. */
+  /** Returns the key if it counts. Otherwise it throws a MissingError or an InvalidError. */
   lookup(now: number, ref: Ref): NamedKey {
     this.advance(now);
-    if (this.isBroken(ref)) throw new ForkError(`section ${ref.prefix || "*"} has two confirmed branches`);
     const key = this.graph.key(ref.id);
     must(!key || names(ref, key), "a key is named with the wrong prefix or generation");
     must(!key || !this.expired(key), "the key has expired");
@@ -128,7 +120,7 @@ export class Verifier {
       throw error;
     }
     const targets = [proof.trail[0], proof.checkpoint].flatMap((naming) => naming?.for ?? []);
-    if (this.showsFork(before, links) || targets.some((ref) => this.isBroken(ref))) return "fork";
+    if (this.showsFork(before, links)) return "fork";
     const complete = links.every((link) => this.graph.isAccepted(link)) && targets.every((ref) => this.isAccepted(ref));
     return complete ? "accepted" : "missing";
   }
@@ -197,9 +189,9 @@ export class Verifier {
       const ancestry = key && names(ref, key) && this.live(key) && graph.ancestry(key);
       if (!ancestry) continue;
       graph.confirmed.delete(ref.id);
-      // Each key has one successor, so a second link from any parent is a rival.
+      // Each key has one successor, so a second link from any parent is a rival. The accepted branch goes on counting.
       const parents = ancestry.map(({ link }) => link.statement.parent);
-      if (new Set(parents).size < parents.length || parents.some((id) => graph.steps.has(id))) graph.broken.add(ref.prefix);
+      if (new Set(parents).size < parents.length || parents.some((id) => graph.steps.has(id))) graph.refused++;
       else for (const step of ancestry) graph.accept(step);
       return true;
     }
@@ -211,7 +203,7 @@ export class Verifier {
     const { graph } = this;
     const digests = new Set(shown.map((link) => linkDigest(this.network, link)));
     const firsts = new Map<Hex, Link>();
-    let touched = graph.broken.size > before.broken.size;
+    let touched = graph.refused > before.refused;
     for (const [digest, { parent, link }] of graph.candidates) {
       const id = link.statement.parent;
       if (!graph.keys.has(id)) continue;
@@ -241,10 +233,6 @@ export class Verifier {
   private isAccepted(ref: Ref): boolean {
     const key = this.graph.keys.get(ref.id);
     return key !== undefined && names(ref, key);
-  }
-
-  private isBroken(ref: Ref): boolean {
-    return [...this.graph.broken].some((prefix) => overlap(prefix, ref.prefix));
   }
 
   private expired(key: Key): boolean {

@@ -8,7 +8,7 @@ import * as mail from "../src/mail.js";
 import { Census, Params, parseNetwork } from "../src/network.js";
 import { Prefix } from "../src/prefix.js";
 import { Certificate, Roster, signedBy, signedJointly, soundKey } from "../src/quorum.js";
-import { ForkError, MissingError, Verifier } from "../src/verifier.js";
+import { MissingError, Verifier } from "../src/verifier.js";
 import { type Codec, decode, encode, InvalidError, uint, utf8 } from "../src/wire.js";
 
 const vectors = (name: string) => JSON.parse(readFileSync(new URL(`../../../../testdata/vectors/${name}.json`, import.meta.url), "utf8"));
@@ -103,7 +103,6 @@ describe("attacks", () => {
     } catch (error) {
       if (error instanceof InvalidError) return "invalid";
       if (error instanceof MissingError) return "missing";
-      if (error instanceof ForkError) return "fork";
       throw error;
     }
   }

@@ -1,0 +1,145 @@
+package chain
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// The keys that ever held one address form a single line. A verifier that trusts
+// a key without its chain, or has pruned that chain, cannot find the link at which
+// a false branch left the line. It can still see that the branch misses the key.
+
+// Rival reports a certified branch that steps over an accepted key. Some
+// ancestor of the two has forked, but the verifier may not hold the links that show which.
+type Rival struct {
+	Held  Ref // the accepted key, which stays
+	Other Ref // the branch's key that takes its place in the line
+}
+
+// Code implements the canonical encoding.
+func (r *Rival) Code(c *wire.Coder) {
+	r.Held.Code(c)
+	r.Other.Code(c)
+}
+
+// Rivals returns the stored reports: for each prefix, the first about a key that held it.
+func (v *Verifier) Rivals() []Rival {
+	var rivals []Rival
+	for _, id := range v.archive.list(rivalShelf) {
+		var rival Rival
+		if v.archive.load(rivalShelf, id, &rival) {
+			rivals = append(rivals, rival)
+		}
+	}
+	return rivals
+}
+
+// conflict says how a branch contradicts what is accepted. The zero value says that it does not.
+type conflict struct {
+	forked quorum.Hash // an accepted key whose accepted link is not the branch's
+	rival  *Rival
+}
+
+func (c conflict) found() bool { return c != conflict{} }
+
+// stepsOver finds a head that lies between a key and its parent, or in the key's own place.
+func (v *Verifier) stepsOver(parent, key Ref) conflict {
+	h := v.heads.first(key.Prefix, 0, func(h *head) bool {
+		between := parent.Generation < h.Generation && h.Generation <= key.Generation
+		return between && h.Ref != key && h.Prefix.Overlaps(parent.Prefix)
+	})
+	if h == nil {
+		return conflict{}
+	}
+	return conflict{rival: &Rival{h.Ref, key}}
+}
+
+// descend returns the lead for a key that certified links from these parents make.
+func (v *Verifier) descend(key Trusted, parents ...lead) lead {
+	child := lead{Trusted: key, roots: parents[0].roots}
+	for _, parent := range parents {
+		if !child.conflict.found() {
+			child.conflict = cmp.Or(parent.conflict, v.stepsOver(parent.Ref, key.Ref))
+		}
+	}
+	for _, parent := range parents[1:] {
+		others := slices.DeleteFunc(slices.Clone(parent.roots), func(id quorum.Hash) bool { return slices.Contains(child.roots, id) })
+		child.roots = slices.Concat(child.roots, others)
+	}
+	return child
+}
+
+// review compares candidates, parents first, with what is accepted now, which may be
+// more than when they came. It also returns a key whose line it can no longer trace.
+func (v *Verifier) review(links []*candidate, ends ...lead) (found conflict, untraced *lead) {
+	keys := slices.Clone(ends)
+	for _, c := range links {
+		if v.archive.has(linkShelf, c.Parent) {
+			return conflict{forked: c.Parent}, nil
+		}
+		keys = append(keys, c.parent)
+		if c.Kind != Merge {
+			keys = append(keys, c.children...)
+		} else if merged, ok := v.mergeWithAccepted(c.parent, c.Link); ok {
+			keys = append(keys, merged)
+		}
+	}
+	for i, key := range keys {
+		if v.accepted(key.Ref.ID) {
+			continue
+		}
+		parents, whole := v.makers(key.Key)
+		for _, parent := range parents {
+			if found = cmp.Or(key.conflict, v.stepsOver(parent, key.Ref)); found.found() {
+				return found, nil
+			}
+		}
+		if !whole && v.strayed(key) {
+			untraced = &keys[i]
+		}
+	}
+	return conflict{}, untraced
+}
+
+// makers returns the keys whose links, accepted or candidate, made a key, and whether that is all of them.
+func (v *Verifier) makers(key *Key) (parents []Ref, whole bool) {
+	for _, origin := range key.Origins {
+		if c := v.pool.byDigest[origin]; c != nil {
+			parents = append(parents, c.parent.Ref)
+		} else if parent, ok := v.keyVia(originShelf, origin); ok {
+			parents = append(parents, parent.Ref)
+		}
+	}
+	return parents, len(parents) == len(key.Origins)
+}
+
+// strayed reports whether a head that should lie behind a key is not where the key's chain began.
+// It was then accepted later, and only the links that the pool has dropped could say whether they meet it.
+func (v *Verifier) strayed(key lead) bool {
+	return slices.ContainsFunc(v.heads.holders(key.Prefix.Overlaps), func(h *head) bool {
+		return h.Generation <= key.Generation && !slices.Contains(key.roots, h.Ref.ID)
+	})
+}
+
+// refuse reports a branch that a trail, a checkpoint or the caller says is genuine. What is accepted stays, and goes on counting.
+func (u *update) refuse(c conflict) {
+	u.fork = &ForkError{Rival: c.rival, Confirmed: true}
+	if c.rival != nil {
+		u.reportRival(c.rival)
+	} else if evidence := new(Fork); u.archive.load(forkShelf, c.forked, evidence) {
+		u.fork.Evidence = evidence
+	}
+}
+
+func (u *update) reportRival(rival *Rival) {
+	if id := quorum.Hash(sha256.Sum256(wire.Encode(&rival.Held.Prefix))); !u.archive.has(rivalShelf, id) {
+		u.archive.save(rivalShelf, id, rival)
+	}
+	if u.fork == nil {
+		u.fork = &ForkError{Rival: rival}
+	}
+}

@@ -1,0 +1,295 @@
+package core_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/atlas"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/env"
+	"github.com/lanternet/lanternet/internal/genesis"
+	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// These tests are of one rule: whatever it is sent, an honest node hands out only proofs that are good.
+
+var long = flag.Bool("long", false, "also run the tests that take minutes")
+
+// realSeats is the size of a section under the default parameters.
+const realSeats = 25
+
+// newRealNetwork is newAgedNetwork with the default parameters, and sections of their real size.
+func newRealNetwork(t testing.TB, depth, links int) *network {
+	params := chain.DefaultParams()
+	params.Difficulty = 0
+	w := &network{TB: t, now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), events: map[call.ID][]call.Event{}}
+	config := genesis.Config{Name: "core", Params: params, Scheme: quorum.Ed25519(), Now: w.now, Links: links}
+	for i := range realSeats << depth {
+		n := w.add(address.Address{byte(i / realSeats << (8 - depth)), byte(i)})
+		n.API = fmt.Sprint("http://n", i)
+		config.Nodes = append(config.Nodes, genesis.Node{Secret: n.secret, Endpoint: n.Endpoint, API: n.API, Address: n.Address, Anchor: i == 0})
+	}
+	w.found(config)
+	return w
+}
+
+// clientAt returns a client's verifier. A stale one holds only the first keys of other sections.
+func (w *network) clientAt(home address.Address, stale bool) *chain.Verifier {
+	v, _ := chain.NewVerifier(w.Network, kv.NewMemory())
+	v.Follow(home, chain.Home)
+	v.Inherit(w.genesis.Trust(home, stale))
+	return v
+}
+
+// prove asks a node for a proof as a client would, and waits for as long.
+func (w *network) prove(n *node, v *chain.Verifier, section address.Prefix) (call.Proved, bool) {
+	id := w.call(n, call.Prove{Address: section.First(), Known: v.Known(section)})
+	for i := 0; i < 80 && len(w.events[id]) == 0; i++ {
+		w.run(100 * time.Millisecond)
+	}
+	if len(w.events[id]) == 0 {
+		return call.Proved{}, false
+	}
+	proved, ok := w.events[id][0].(call.Proved)
+	return proved, ok
+}
+
+// strangerSends gives a node a parcel that holds nothing but a proof.
+func (w *network) strangerSends(n *node, salt uint64, links []chain.Link, trail []chain.Vouch) {
+	parcel := &peer.Parcel{Links: links}
+	parcel.Attestation.Stream.Recipient = n.Address
+	w.tell(n, secret("stranger").Public(), &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(parcel), Trail: trail}, To: n.Address, Salt: salt})
+}
+
+// publicProof returns the links and the trail from the first of four sections to the last. Any node tells anybody.
+func (w *network) publicProof(old chain.Ref) ([]chain.Link, []chain.Vouch) {
+	size, stranger := len(w.nodes)/4, secret("stranger").Public()
+	home, between, far := w.nodes[0], w.nodes[size], w.nodes[3*size]
+	first := only[*peer.Tell](w.tell(between, stranger, &peer.Ask{Address: far.Address, Known: chain.Known{Scope: old.Prefix, Heads: []chain.Ref{old}}}))[0]
+	second := only[*peer.Tell](w.tell(home, stranger, &peer.Ask{Address: between.Address}))[0]
+	return first.Proof.Links, slices.Concat(first.Proof.Trail, second.Proof.Trail)
+}
+
+// plantTrail has the real trail confirm the last section's new key, so that
+// the unsigned one which then comes with its link is not needed.
+func (w *network) plantTrail(old chain.Ref) {
+	size := len(w.nodes) / 4
+	links, trail := w.publicProof(old)
+	orphan := chain.Link{Statement: chain.Statement{Parent: quorum.Hash{1}, Birth: w.now}}
+	junk := chain.Vouch{By: w.status(w.nodes[0]).Key, For: trail[0].For}
+	for _, n := range w.nodes[:size] {
+		w.strangerSends(n, 1, []chain.Link{orphan}, trail)
+		w.strangerSends(n, 2, links, []chain.Vouch{junk})
+	}
+}
+
+func TestAStrangersTrailDoesNotStopReceipts(t *testing.T) {
+	t.Parallel()
+	w := newRealNetwork(t, 2, 1)
+	far := w.nodes[3*realSeats:]
+	old := w.status(far[0]).Ref
+	w.turn(far[realSeats-1], core.Leave{}) // ordinary churn gives the far section a new key
+	if w.run(10 * time.Second); w.status(far[0]).Ref == old {
+		t.Fatal("no handover")
+	}
+	w.plantTrail(old)
+	s := w.writer(0)
+	message := s.write(1, 1)
+	for _, after := range []time.Duration{0, 2 * time.Minute} {
+		w.run(after)
+		for i, n := range w.nodes[:realSeats] {
+			v := w.clientAt(mail.AddressOf(s.stream.Sender), false)
+			send := w.call(n, call.Send{Messages: message, Known: v.Known(old.Prefix)})
+			w.run(time.Second)
+			proved, _ := w.prove(n, v, old.Prefix)
+			receipt := w.events[send][len(w.events[send])-1].(call.Delivered)
+			_, withReceipt := v.Add(w.now, &receipt.Proof)
+			_, asked := v.Add(w.now, &proved.Proof)
+			if err := errors.Join(withReceipt, asked); errors.Is(err, chain.ErrInvalid) {
+				t.Fatalf("after %v, member %d gives an invalid proof: %v", after, i, err)
+			}
+			if err := receipt.Attestation.Verify(w.Network, v, w.now); err != nil {
+				t.Fatalf("after %v, the receipt from member %d: %v", after, i, err)
+			}
+		}
+	}
+}
+
+// renewedFarSection returns a small network whose last section has just renewed, with its key before that.
+func renewedFarSection(t *testing.T) (w *network, old chain.Ref) {
+	w = newNetwork(t, 2)
+	far := w.nodes[3*seats]
+	for old = w.status(far).Ref; w.status(far).Ref == old; {
+		w.run(10 * time.Second)
+	}
+	w.run(10 * time.Second)
+	return w, old
+}
+
+// provesWell checks that a node convinces a client, which holds their own section's key, of a far one.
+func (w *network) provesWell(n *node, far address.Prefix) {
+	w.Helper()
+	v := w.clientAt(n.Address, false)
+	v.Inherit([]*chain.Key{new(w.status(n).Key)})
+	proved, ok := w.prove(n, v, far)
+	if _, err := v.Add(w.now, &proved.Proof); !ok || err != nil {
+		w.Fatalf("answered %v, with the verdict %v", ok, err)
+	}
+}
+
+func TestAStrangersTrailIsNotServedWhileNoMailFlows(t *testing.T) {
+	t.Parallel()
+	w, old := renewedFarSection(t)
+	w.plantTrail(old)
+	w.provesWell(w.nodes[0], old.Prefix)
+}
+
+// A node needs a trail only as far as its neighbour's vouch. Its clients need the vouch after that.
+func TestTheEndOfATrailIsCheckedThoughTheNodeDoesNotNeedIt(t *testing.T) {
+	t.Parallel()
+	w, old := renewedFarSection(t)
+	victim := w.nodes[0]
+	links, trail := w.publicProof(old)
+	trail[len(trail)-1].Certificate = quorum.Certificate{}
+	w.start(victim) // it forgets its section's own vouches
+	w.strangerSends(victim, 1, links, trail)
+	v := w.clientAt(victim.Address, false)
+	v.Inherit([]*chain.Key{new(w.status(victim).Key)})
+	tell := only[*peer.Tell](w.tell(victim, secret("asker").Public(), &peer.Ask{Address: old.Prefix.First(), Known: v.Known(old.Prefix)}))[0]
+	if _, err := v.Add(w.now, &tell.Proof); errors.Is(err, chain.ErrInvalid) {
+		t.Error(err)
+	}
+}
+
+func TestAProposalCarriesOnlyWhatItsCoordinatorHasChecked(t *testing.T) {
+	t.Parallel()
+	w, old := renewedFarSection(t)
+	links, trail := w.publicProof(old)
+	twin := links[0]
+	twin.Certificate = quorum.Certificate{}
+	orphan := chain.Link{Statement: chain.Statement{Parent: quorum.Hash{1}, Birth: w.now}}
+	a, err := atlas.Open(&env.Env{Net: w.Network, Store: w.nodes[0].store, Now: w.now})
+	if err != nil {
+		t.Fatal(err)
+	}
+	a.Move(w.nodes[0].Address, chain.Neighbourhood)
+	a.Arrived([]chain.Link{orphan}, trail)
+	proof := a.Arrived(append(links, twin, orphan), []chain.Vouch{{By: *a.Own().Key, For: trail[0].For}})
+	if len(proof.Links) != len(links) || len(proof.Trail) > 0 {
+		t.Errorf("it passes on %d links of which %d are good, and %d unsigned vouches", len(proof.Links), len(links), len(proof.Trail))
+	}
+}
+
+// spoil has a relay break one signature of the links in an answer, whichever way they run.
+func spoil(answer *peer.Answer) bool {
+	if tell, ok := peer.DecodeAs[*peer.Tell](answer.Body); ok && len(tell.Proof.Links) > 0 {
+		tell.Proof.Links[0].Certificate.Signatures[0] = quorum.Signature{}
+		answer.Body = peer.Encode(tell)
+		return true
+	}
+	if history, ok := peer.DecodeAs[*peer.History](answer.Body); ok {
+		history.Steps[0].Link.Certificate.Signatures[0] = quorum.Signature{}
+		answer.Body = peer.Encode(history)
+		return true
+	}
+	return false
+}
+
+// staleClientsCatchUp has clients ask each member of the first section, four times, for the last section's chain.
+func (w *network) staleClientsCatchUp(size int) {
+	w.Helper()
+	far := w.genesis.Sections[len(w.genesis.Sections)-1].Key.Prefix
+	for try := range 4 * size {
+		v := w.clientAt(w.nodes[0].Address, true)
+		proved, ok := w.prove(w.nodes[try%size], v, far)
+		if _, err := v.Add(w.now, &proved.Proof); !ok || err != nil {
+			w.Fatalf("try %d: answered %v, with the verdict %v", try, ok, err)
+		}
+	}
+}
+
+// Nearly every node holds a far key without its chain. The clients' own members are all honest.
+func TestAThirdOfTheRelaysCannotSpoilTheLinksThatClientsGet(t *testing.T) {
+	t.Parallel()
+	for _, depth := range []int{2, 4, 6} {
+		t.Run(fmt.Sprint(depth, " hops"), func(t *testing.T) {
+			if t.Parallel(); depth > 4 && !*long {
+				t.Skip("it runs 1,600 nodes; use -long")
+			}
+			w := newRealNetwork(t, depth, 12)
+			random, hostile, spoilt := rand.New(rand.NewPCG(1, 2)), map[*node]bool{}, false
+			for first := realSeats; first < len(w.nodes); first += realSeats {
+				for _, seat := range random.Perm(realSeats)[:8] {
+					hostile[w.nodes[first+seat]] = true
+				}
+			}
+			w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+				if answer, ok := m.(*peer.Answer); ok && hostile[from] {
+					spoilt = spoil(answer) || spoilt
+				}
+				return true
+			}
+			if w.staleClientsCatchUp(realSeats); !spoilt {
+				t.Error("no answer passed a hostile relay")
+			}
+		})
+	}
+}
+
+// There is one hostile node in the whole network: whichever the far section's answers first come through.
+func TestOneRelayCannotKeepASectionsClientsFromAChain(t *testing.T) {
+	t.Parallel()
+	for name, tamper := range map[string]func(*peer.Answer) bool{
+		"by spoiling links":    spoil,
+		"by cutting the trail": func(answer *peer.Answer) bool { answer.Trail, answer.Subject = nil, nil; return true },
+		"by cutting the history": func(answer *peer.Answer) bool {
+			history, ok := peer.DecodeAs[*peer.History](answer.Body)
+			if ok {
+				answer.Body = peer.Encode(&peer.History{Steps: history.Steps[:1]})
+			}
+			return ok
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newRealNetwork(t, 4, 12)
+			var hostile *node
+			w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+				answer, ok := m.(*peer.Answer)
+				if chosen := hostile == nil || hostile == from; ok && chosen && len(answer.Path) > 1 {
+					if tamper(answer) {
+						hostile = from
+					}
+				}
+				return true
+			}
+			if w.staleClientsCatchUp(realSeats); hostile == nil {
+				t.Error("no answer passed a relay")
+			}
+		})
+	}
+}
+
+func TestAClientGetsManyPagesFromANodeThatHeldNoneOfThem(t *testing.T) {
+	t.Parallel()
+	w := newAgedNetwork(t, 2, 3*chain.PageLinks)
+	far, v := w.genesis.Sections[3].Key.Ref(w.Network), w.clientAt(w.nodes[0].Address, true)
+	for range 4 {
+		proved, _ := w.prove(w.nodes[0], v, far.Prefix)
+		v.Add(w.now, &proved.Proof)
+	}
+	if _, err := v.Key(w.now, far); err != nil {
+		t.Error(err)
+	}
+}

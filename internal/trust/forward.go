@@ -1,0 +1,215 @@
+package trust
+
+import (
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/atlas"
+	"github.com/lanternet/lanternet/internal/env"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/relay"
+)
+
+const (
+	// forwardAttempts bounds the routing that a node does on another's behalf.
+	forwardAttempts = 4
+	// maxBackfilled bounds the distant links that are kept only because others asked
+	// for them, to about 64 MB of disk. It is over three years of one section's history.
+	maxBackfilled = 256 * chain.PageLinks
+)
+
+// forwarded is another's question, which this node has routed to the section concerned.
+//
+// The node never passes on what comes back. It learns from that, and answers from its own
+// archive. The asker would see through a lie too, but only to ask again and be sent the same way.
+// First the node needs an answer whose key it can trust. Then, if the asker is behind what the
+// archive holds, it reads the chain backwards from that key, since only so can each page be checked.
+type forwarded struct {
+	ask   *peer.Ask
+	reply func(*peer.Tell) // nil once it has been called
+	timer env.Timer
+
+	question int // counts what has been routed, so that only the latest answer leads to more
+	steps    int // of history, so far
+
+	// These are set once an answer is believed.
+	believed   bool
+	census     *chain.Census
+	checkpoint *chain.Checked[chain.Checkpoint]
+}
+
+// forward routes another's question, and calls reply once, with nil if no answer could be had.
+func (t *Trust) forward(ask *peer.Ask, reply func(*peer.Tell)) {
+	if t.forwarding >= maxFetches {
+		reply(nil)
+		return
+	}
+	t.forwarding++
+	t.press(&forwarded{ask: ask, reply: reply}, 0)
+}
+
+func (t *Trust) finish(f *forwarded, tell *peer.Tell) {
+	reply := f.reply
+	f.reply = nil
+	t.forwarding--
+	t.env.Stop(&f.timer)
+	reply(tell)
+}
+
+// press asks for what is still lacking. Each attempt goes more ways than the one before.
+func (t *Trust) press(f *forwarded, attempt int) {
+	if attempt == forwardAttempts || f.steps >= maxBackfilled {
+		t.finish(f, nil)
+		return
+	}
+	f.question++
+	t.env.Set(&f.timer, askTimeout, func() { t.press(f, attempt+1) })
+	if f.believed {
+		t.askPast(f, attempt)
+	} else {
+		t.askKey(f, attempt)
+	}
+}
+
+// doubt follows an answer that was no use. That shows a liar on the way, and clients do not wait long.
+func (t *Trust) doubt(f *forwarded, question, attempt int) {
+	if f.reply != nil && f.question == question && attempt < relay.FirstGuarded {
+		t.press(f, attempt+1)
+	}
+}
+
+func (t *Trust) askKey(f *forwarded, attempt int) {
+	question := f.question
+	t.route(f.ask, attempt, func(answer *peer.Tell) {
+		if f.reply == nil || f.believed {
+			return
+		}
+		if answer.Key.Prefix.Contains(f.ask.Address) {
+			// The long past of a key that is trusted already cannot be checked forwards.
+			if _, trusted := t.atlas.Lookup(answer.Key.ID); !trusted || len(answer.Proof.Links) <= atlas.MaxPushed {
+				t.atlas.Accept(&answer.Proof)
+			}
+			t.Await(answer.Key, Nobody, func() { t.vet(f, answer) })
+		}
+		if atlas.LastPage(&answer.Proof) {
+			t.doubt(f, question, attempt)
+		}
+	})
+}
+
+// vet takes what is good of an answer, once the verdict on its key is known.
+func (t *Trust) vet(f *forwarded, answer *peer.Tell) {
+	head := t.atlas.Head(f.ask.Address)
+	if f.reply == nil || f.believed {
+		return
+	}
+	if head.Ref != answer.Key || !t.atlas.Live(head.Key) {
+		if tell, whole := t.tell(f.ask, head); whole && t.suffices(f.ask, head) {
+			t.finish(f, tell) // the search for that key has found a better one
+		}
+		return
+	}
+	if t.needsTrail(f.ask, head) && !t.atlas.KeepTrail(head.Ref, answer.Proof.Trail) && t.endsChain(f.ask, head, answer) {
+		return
+	}
+	f.believed, f.census = true, answer.Census
+	if answer.Proof.Checkpoint != nil {
+		if checked, err := t.env.Net.CheckCheckpoint(*answer.Proof.Checkpoint); err == nil {
+			f.checkpoint = &checked
+		}
+	}
+	if !t.answerFromArchive(f) {
+		t.press(f, 0)
+	}
+}
+
+// needsTrail reports whether an asker can come to trust a head only by a trail that this node lacks.
+func (t *Trust) needsTrail(ask *peer.Ask, head chain.Trusted) bool {
+	if ask.Checkpoint || !atlas.Lacks(ask.Known, head.Ref) || t.follows(head.Prefix) {
+		return false
+	}
+	_, whole := t.atlas.Trail(head.Ref)
+	return !whole
+}
+
+// endsChain reports whether the asker is due its last page, which alone bears a trail. The archive knows best.
+func (t *Trust) endsChain(ask *peer.Ask, head chain.Trusted, answer *peer.Tell) bool {
+	if page, archived := t.atlas.Prove(head.Ref, ask.Known); archived {
+		return atlas.LastPage(&page)
+	}
+	return atlas.LastPage(&answer.Proof)
+}
+
+// answerFromArchive replies, and reports whether the archive held the links that it took.
+func (t *Trust) answerFromArchive(f *forwarded) bool {
+	head := t.atlas.Head(f.ask.Address)
+	if _, archived := t.atlas.Prove(head.Ref, f.ask.Known); !archived && atlas.Lacks(f.ask.Known, head.Ref) {
+		return false
+	}
+	tell, _ := t.tell(f.ask, head)
+	if atlas.LastPage(&tell.Proof) {
+		if f.checkpoint != nil {
+			tell.Proof.Checkpoint = new(f.checkpoint.Get())
+		}
+		if f.census != nil && f.census.Hash(t.env.Net) == head.Census {
+			tell.Census = f.census
+		}
+	}
+	t.finish(f, tell)
+	return true
+}
+
+// askPast asks for the page of history before the oldest key that the archive holds.
+func (t *Trust) askPast(f *forwarded, attempt int) {
+	question := f.question
+	gap, _ := t.atlas.Gap(t.atlas.Head(f.ask.Address).Ref)
+	ask := &peer.AskHistory{Key: gap, Since: oldestBefore(f.ask.Known, gap)}
+	t.relay.Send(f.ask.Address, ask, nil, attempt, askTimeout/3, func(answer *peer.Answer) {
+		if f.reply == nil {
+			return
+		}
+		steps := t.takePast(gap, answer)
+		switch {
+		case t.answerFromArchive(f):
+		case steps >= chain.PageLinks/2 && f.question == question: // a relay must not make the chain trickle in
+			f.steps += steps
+			t.press(f, attempt)
+		default:
+			t.doubt(f, question, attempt)
+		}
+	})
+}
+
+// takePast archives an answer's steps, and returns how many there were if they close a gap.
+func (t *Trust) takePast(gap chain.Ref, answer *peer.Answer) int {
+	history, ok := peer.DecodeAs[*peer.History](answer.Body)
+	if !ok {
+		return 0
+	}
+	if t.backfilled >= maxBackfilled {
+		t.backfilled = 0
+		t.atlas.Tidy()
+	}
+	if err := t.atlas.Backfill(history.Steps); err != nil {
+		t.env.Reject("history", err)
+		return 0
+	}
+	t.backfilled += len(history.Steps)
+	before, open := t.atlas.Gap(gap)
+	if !open {
+		return len(history.Steps)
+	}
+	return int(min(gap.Generation-before.Generation, chain.PageLinks))
+}
+
+// oldestBefore returns the lowest generation among an asker's heads that lie behind a key, or zero.
+func oldestBefore(known chain.Known, key chain.Ref) uint64 {
+	oldest := key.Generation
+	for _, head := range known.Heads {
+		if head.Prefix.Overlaps(key.Prefix) {
+			oldest = min(oldest, head.Generation)
+		}
+	}
+	if oldest == key.Generation {
+		return 0
+	}
+	return oldest
+}
