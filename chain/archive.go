@@ -32,6 +32,7 @@ const (
 	headShelf       shelf = 'h' // head's ID -> itself
 	looseShelf      shelf = 'e' // key's ID -> its Ref, if it is no head and has no accepted link
 	forkShelf       shelf = 'f' // key's ID -> Fork
+	clockShelf      shelf = 't' // zero -> the latest time that Clock has saved
 	rivalShelf      shelf = 'x' // hash of the held key's prefix -> Rival
 )
 

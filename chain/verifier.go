@@ -71,6 +71,8 @@ type Verifier struct {
 
 	goodVouches map[quorum.Hash]bool // by the hash of their whole encoding
 
+	latest, saved time.Time // the times that Clock has last returned, and last written
+
 	traced map[quorum.Hash][]Ref // the parents of some keys, all of which the archive holds
 }
 
@@ -98,6 +100,27 @@ func NewVerifier(n *Network, archive Archive) (*Verifier, error) {
 		}
 	}
 	return v, nil
+}
+
+// clockStep is how far the time may run ahead of the one in the archive, so that few calls write.
+const clockStep = time.Minute
+
+// Clock returns now, or the latest time that it has returned if that is later, since a clock
+// that is set back would revive expired keys. After a restart it is at most a minute behind that.
+func (v *Verifier) Clock(now time.Time) time.Time {
+	if v.latest.IsZero() {
+		v.archive.load(clockShelf, quorum.Hash{}, timeValue(&v.saved))
+		v.latest = v.saved
+	}
+	now = now.Round(0) // so as to compare by the wall clock, which is the one that can be set
+	if now.After(v.latest) {
+		v.latest = now
+	}
+	if v.latest.Sub(v.saved) >= clockStep {
+		v.saved = Millis(v.latest)
+		v.archive.save(clockShelf, quorum.Hash{}, timeValue(&v.saved))
+	}
+	return v.latest
 }
 
 // Follow sets whose links are accepted on their certificates alone, and so where trails may start.

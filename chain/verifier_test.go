@@ -230,3 +230,13 @@ func TestKeysThatArriveLateAreAlreadySuperseded(t *testing.T) {
 	expect(t, v, b.Now, sibling[0], "accepted")
 	expect(t, v, b.Now.Add(b.Network.Params.Grace), sibling[0], "retired")
 }
+
+func TestAClockThatIsSetBackRevivesNoKey(t *testing.T) {
+	b, archive := newBuilder(), kv.NewMemory()
+	v, first := open(t, b, archive, chain.Home), b.Genesis()
+	expect(t, v, v.Clock(b.Now), first, "accepted")
+	expect(t, v, v.Clock(first.Expiry(b.Network)), first, "retired")
+	expect(t, v, v.Clock(b.Now), first, "retired")
+	v = open(t, b, archive, chain.Home)
+	expect(t, v, v.Clock(b.Now), first, "retired")
+}

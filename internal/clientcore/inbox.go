@@ -142,7 +142,7 @@ func (in *inbox) genuine(sc *scope, from *member, a *mail.Attestation, checked m
 	}
 	m.trust.keyOf(sc, from, a, &chain.Proof{}, new(Cost), func(_ chain.Trusted, err error) {
 		if err == nil {
-			err = a.VerifyGenuine(m.network, m.trust.verifier, m.now)
+			err = a.VerifyGenuine(m.network, m.trust.verifier, m.trust.now())
 		}
 		checked[round] = err == nil
 		m.soon(waiter{sc, then, err})

@@ -74,9 +74,12 @@ func (t *trust) open(m *Machine, config *Config) (err error) {
 	return nil
 }
 
+// now is the time by which keys are judged. It never runs backwards.
+func (t *trust) now() time.Time { return t.verifier.Clock(t.m.now) }
+
 func (t *trust) head() chain.Trusted { return t.verifier.Head(t.home) }
 
-func (t *trust) live(key chain.Trusted) bool { return key.Live(t.m.network, t.m.now) }
+func (t *trust) live(key chain.Trusted) bool { return key.Live(t.m.network, t.now()) }
 
 // knownOf says what the client knows of the section that holds an address.
 func (t *trust) knownOf(a address.Address) chain.Known {
@@ -107,13 +110,13 @@ func (c *Cost) add(other Cost) { c.Links, c.Bytes = c.Links+other.Links, c.Bytes
 func (t *trust) offer(from *member, proof *chain.Proof, ref chain.Ref) (chain.Trusted, error) {
 	var refused error
 	if !proof.Empty() {
-		_, refused = t.verifier.Add(t.m.now, proof)
+		_, refused = t.verifier.Add(t.now(), proof)
 		t.m.report(Judged{from.Contact, proof, refused})
 	}
 	if fork, ok := errors.AsType[*chain.ForkError](refused); ok {
 		t.m.log.Warn("refused a fork", "fork", fork)
 	}
-	key, err := t.verifier.Key(t.m.now, ref)
+	key, err := t.verifier.Key(t.now(), ref)
 	if IsMissing(err) && errors.Is(refused, chain.ErrInvalid) {
 		return key, refused
 	}
@@ -149,7 +152,7 @@ func (t *trust) keyOf(sc *scope, from *member, a *mail.Attestation, proof *chain
 				then(chain.Trusted{}, err)
 				return
 			}
-			settle(t.verifier.Key(t.m.now, a.Key))
+			settle(t.verifier.Key(t.now(), a.Key))
 		})
 	}
 	key, err := t.offer(from, proof, a.Key)
