@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -9,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -20,12 +22,16 @@ import (
 
 const checkpointHelp = `Revive sections that were stopped for longer than a key's lifetime.
 
-Run this on an anchor's machine once the nodes are back. It asks each --node, and
-the members of that node's section, for the renewal that they have agreed on,
-signs it with the anchor's key, and hands it to them. Name one node of each
-section that is to be revived, and only nodes that you trust: you are telling the
-whole network that their branch is the real one. Nodes that lag behind those
-sections, such as an anchor that was away, get a checkpoint for their present keys.
+Run this on an anchor's machine once the nodes are back. It asks each --node for
+the renewal that its section has agreed on, shows it to you, signs it with the
+anchor's key, and hands it to the members. Name one node of each section that is to
+be revived, and only nodes that you trust: you are telling the whole network that
+their branch is the real one. Nodes that lag behind those sections, such as an
+anchor that was away, get a checkpoint for their present keys.
+
+It signs only what a named node itself reports, and over a third of that node's
+section with it. A node's answer is not signed, so each must be on this machine, at
+the end of an SSH tunnel, or behind HTTPS.
 
 If several anchors must sign, the signatures so far are saved in --file. Take it
 to the next anchor's machine, and run the same command there.`
@@ -34,6 +40,7 @@ type checkpointRun struct {
 	*app
 	dir, network, file string
 	urls, keys         []string
+	yes                bool
 }
 
 // checkpointResult is what became of one section's checkpoint.
@@ -54,6 +61,7 @@ func (a *app) checkpointCommand() *cobra.Command {
 	cmd.Flags().StringArrayVar(&c.urls, "node", []string{ownNode}, "API `URL` of a node that you trust; may be repeated")
 	cmd.Flags().StringArrayVar(&c.keys, "key", nil, "an anchor's key `file`; may be repeated (default: the node's in --dir)")
 	cmd.Flags().StringVar(&c.file, "file", "checkpoint.json", "`file` in which signatures gather")
+	cmd.Flags().BoolVar(&c.yes, "yes", false, "sign without asking")
 	return cmd
 }
 
@@ -61,6 +69,11 @@ func (c *checkpointRun) run(ctx context.Context) error {
 	network, err := node.ReadNetwork(cmp.Or(c.network, node.Dir(c.dir).NetworkFile()))
 	if err != nil {
 		return fail(exitUsage, err, "name an anchor's data directory with --dir")
+	}
+	for _, url := range c.urls {
+		if !checkpoint.Private(url) {
+			return fail(exitUsage, fmt.Errorf("anyone on the way to %s could answer for it", url), "use its https URL, or a tunnel such as `ssh -L`")
+		}
 	}
 	transport := client.NewTransport()
 	defer transport.CloseIdleConnections()
@@ -70,11 +83,14 @@ func (c *checkpointRun) run(ctx context.Context) error {
 	}
 	drafts, err := reports.Agreed(c.urls)
 	if err != nil {
-		return fail(exitInvalid, err, "nothing was signed; try again in a minute, and if it lasts, find out which branch is real")
+		return fail(exitInvalid, err, "nothing was signed; try again in a minute, and if it lasts, find out which branch is real, and name a node that is on it")
 	}
 	if len(drafts) == 0 {
 		return fail(exitUnhealthy, fmt.Errorf("none of %s has a renewal that waits for a checkpoint", count(len(reports), "node")),
 			"an expired section agrees on one once more than two thirds of it are back; see `lanternet status`")
+	}
+	if err := c.confirm(reports, drafts); err != nil {
+		return err
 	}
 	if err := c.sign(network, drafts); err != nil {
 		return err
@@ -104,6 +120,27 @@ func (r checkpointResult) write(w io.Writer) {
 	} else {
 		fmt.Fprintf(w, "key %s: checkpoint taken by %s\n", r.Key, count(r.Taken, "node"))
 	}
+}
+
+// confirm shows the operator each key in full, and who reports it.
+func (c *checkpointRun) confirm(reports checkpoint.Reports, drafts []*checkpoint.Draft) error {
+	for _, draft := range drafts {
+		key, what := draft.Key, "present key"
+		url, renewal := reports.Source(c.urls, key)
+		if renewal {
+			what = "renewal"
+		}
+		fmt.Fprintf(c.stderr, "section %v, generation %d, key %v: the %s that %s reports\n", key.Prefix, key.Generation, key.ID, what, url)
+	}
+	if c.yes {
+		return nil
+	}
+	fmt.Fprint(c.stderr, "Everyone will believe a checkpoint, and it cannot be withdrawn. Sign? [y/N] ")
+	answer, _ := bufio.NewReader(c.stdin).ReadString('\n') // no answer is a no
+	if answer = strings.ToLower(strings.TrimSpace(answer)); answer != "y" && answer != "yes" {
+		return fail(exitUsage, errors.New("nothing was signed"), "answer y, or pass --yes")
+	}
+	return nil
 }
 
 // sign gives the drafts the signatures from the file, and then this machine's.

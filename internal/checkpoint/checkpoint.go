@@ -9,8 +9,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"net/http"
+	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -58,22 +61,41 @@ func Survey(ctx context.Context, transport http.RoundTripper, urls []string) Rep
 	return reports
 }
 
-// Agreed returns a draft for each renewal that more than a third of a section's
-// members report, in the sections of the trusted nodes. It adds their present keys
-// where some node lags behind them: one that was away for longer than a key's lifetime
-// needs a checkpoint too, and may be the anchor that would sign it. Rival renewals are an error.
+// Agreed returns a draft for each renewal that a trusted node reports of its own section. It adds those
+// nodes' present keys where some node lags behind them: one that was away for longer than a key's
+// lifetime needs a checkpoint too, and may be the anchor that would sign it.
+//
+// Nobody else can propose a key. The others are the members of a roster that may have expired, and
+// their reports are not signed. But they can stop one, since a trusted node that was away may be out of date
+// or misled: over a third of its section must report the same key, and it is an error if as many contradict it.
 func (r Reports) Agreed(trusted []string) ([]*Draft, error) {
-	renewals := r.witnessed(trusted, func(report *call.Status) *chain.Ref { return report.Renewal })
-	for i, a := range renewals {
-		for _, b := range renewals[:i] {
-			if a.Prefix.Overlaps(b.Prefix) {
-				return nil, fmt.Errorf("members report rival renewals, %v and %v", a, b)
-			}
+	renewals, present := r.witnessed(trusted, renewalOf), r.witnessed(trusted, keyOf)
+	views := r.only(trusted)
+	held := slices.Clone(present)
+	for _, view := range views {
+		held = append(held, view.Ref)
+	}
+	if a, b, found := overlapping(renewals, func(a, b chain.Ref) bool { return a != b }); found {
+		return nil, fmt.Errorf("members report rival renewals, %v and %v", a, b)
+	}
+	if a, b, found := overlapping(held, func(a, b chain.Ref) bool { return a != b && a.Generation == b.Generation }); found {
+		return nil, fmt.Errorf("members report rival keys, %v and %v", a, b)
+	}
+	var keys []chain.Ref
+	for _, view := range views {
+		if view.Renewal == nil || !slices.Contains(renewals, *view.Renewal) {
+			continue
+		}
+		later := slices.DeleteFunc(slices.Clone(held), func(key chain.Ref) bool { return !outdates(key, &view) })
+		if len(later) == 0 {
+			keys = append(keys, *view.Renewal)
+		} else if !slices.ContainsFunc(later, views.hold) {
+			return nil, fmt.Errorf("a node reports the renewal %v, but its fellows have moved on to %v", view.Renewal, later[0])
 		}
 	}
-	present := r.witnessed(trusted, func(report *call.Status) *chain.Ref { return &report.Ref })
+	slices.SortStableFunc(keys, inTreeOrder)
 	var drafts []*Draft
-	for _, key := range append(renewals, present...) {
+	for _, key := range append(keys, slices.DeleteFunc(present, func(key chain.Ref) bool { return !views.hold(key) })...) {
 		if len(r.Lagging(key)) > 0 && !slices.ContainsFunc(drafts, func(d *Draft) bool { return d.Key == key }) {
 			drafts = append(drafts, &Draft{Key: key, Signatures: map[quorum.PublicKey][]byte{}})
 		}
@@ -81,14 +103,48 @@ func (r Reports) Agreed(trusted []string) ([]*Draft, error) {
 	return drafts, nil
 }
 
+func renewalOf(status *call.Status) *chain.Ref { return status.Renewal }
+func keyOf(status *call.Status) *chain.Ref     { return &status.Ref }
+func inTreeOrder(a, b chain.Ref) int           { return a.Prefix.Compare(b.Prefix) }
+
+// statuses are the reports of the trusted nodes.
+type statuses []call.Status
+
+func (r Reports) only(urls []string) (found statuses) {
+	for _, url := range urls {
+		if status, ok := r[url]; ok {
+			found = append(found, status)
+		}
+	}
+	return found
+}
+
+func (s statuses) hold(key chain.Ref) bool {
+	return slices.ContainsFunc(s, func(status call.Status) bool { return status.Ref == key })
+}
+
+// outdates reports whether a key shows that the one which a node would renew already has another successor.
+func outdates(key chain.Ref, view *call.Status) bool {
+	later := key.Prefix.Overlaps(view.Ref.Prefix) && key.Generation > view.Ref.Generation
+	return later && key.Prefix.Overlaps(view.Renewal.Prefix) && key != *view.Renewal
+}
+
+// overlapping finds two keys that overlap and clash.
+func overlapping(keys []chain.Ref, clash func(a, b chain.Ref) bool) (a, b chain.Ref, found bool) {
+	for i, a := range keys {
+		for _, b := range keys[:i] {
+			if a.Prefix.Overlaps(b.Prefix) && clash(a, b) {
+				return a, b, true
+			}
+		}
+	}
+	return a, b, false
+}
+
 // witnessed returns, in tree order, the keys that more than a third of a section
 // name. Each member speaks only at the URL that a trusted node gives for it.
 func (r Reports) witnessed(trusted []string, named func(*call.Status) *chain.Ref) (keys []chain.Ref) {
-	for _, url := range trusted {
-		view, ok := r[url]
-		if !ok {
-			continue
-		}
+	for _, view := range r.only(trusted) {
 		votes := map[chain.Ref]int{}
 		for _, member := range view.Census.Members {
 			report, ok := r[member.API]
@@ -104,8 +160,27 @@ func (r Reports) witnessed(trusted []string, named func(*call.Status) *chain.Ref
 			}
 		}
 	}
-	slices.SortStableFunc(keys, func(a, b chain.Ref) int { return a.Prefix.Compare(b.Prefix) })
+	slices.SortStableFunc(keys, inTreeOrder)
 	return keys
+}
+
+// Source returns the first trusted node that reports a key, and whether it does so as a renewal.
+func (r Reports) Source(trusted []string, key chain.Ref) (url string, renewal bool) {
+	for _, url := range trusted {
+		if status, ok := r[url]; ok && (status.Ref == key || (status.Renewal != nil && *status.Renewal == key)) {
+			return url, status.Ref != key
+		}
+	}
+	return "", false
+}
+
+// Private reports whether nobody on the way to a node can answer in its stead: it is on this machine, or behind TLS.
+func Private(node string) bool {
+	if !strings.Contains(node, "://") {
+		node = "http://" + node
+	}
+	u, err := url.Parse(node)
+	return err == nil && (u.Scheme == "https" || u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback())
 }
 
 // Lagging returns the nodes that hold something older than a key, for their own section or a neighbour.

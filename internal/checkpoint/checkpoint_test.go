@@ -2,6 +2,8 @@ package checkpoint
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lanternet/lanternet/chain"
@@ -29,6 +31,7 @@ func section(renewals string) Reports {
 func TestOnlyWhatAnHonestMemberReportsIsSigned(t *testing.T) {
 	for renewals, want := range map[string]string{
 		".......": "", "xx.....": "", "aaa....": "a", "xxaaaaa": "a", "aaabbb.": "rivals",
+		".xxx...": "", ".xxxxx.": "", "axxx..a": "",
 	} {
 		drafts, err := section(renewals).Agreed([]string{"0", "6"})
 		got := ""
@@ -53,5 +56,70 @@ func TestAMemberCannotSpeakForOthers(t *testing.T) {
 	}
 	if drafts, _ := reports.Agreed([]string{"0"}); len(drafts) > 0 {
 		t.Error("one member's word was enough")
+	}
+}
+
+// absence returns the reports that an anchor gets after three weeks away. Of its 24 former fellows 15 are
+// honest and have moved on. Whoever answers at the other 9 URLs reports a fake renewal of the anchor's old key.
+func absence() (reports Reports, fake, genuine chain.Ref) {
+	reports = section(strings.Repeat(".", 25))
+	old := chain.Ref{Generation: 3, ID: quorum.Hash{'o'}}
+	fake, genuine = chain.Ref{Generation: 4, ID: quorum.Hash{'x'}}, chain.Ref{Generation: 507, ID: quorum.Hash{'a'}}
+	for i := range 25 {
+		status := reports[fmt.Sprint(i)]
+		switch status.Ref = old; {
+		case i > 9:
+			status.Ref = genuine
+		case i > 0:
+			status.Renewal = &fake
+		}
+		reports[fmt.Sprint(i)] = status
+	}
+	return reports, fake, genuine
+}
+
+func signed(reports Reports, trusted ...string) (keys []chain.Ref) {
+	drafts, _ := reports.Agreed(trusted)
+	for _, draft := range drafts {
+		keys = append(keys, draft.Key)
+	}
+	return keys
+}
+
+func TestNothingIsSignedOnTheWordOfFormerMembers(t *testing.T) {
+	reports, fake, genuine := absence()
+	if keys := signed(reports, "0"); len(keys) > 0 {
+		t.Errorf("it signs %v, which no trusted node reports", keys)
+	}
+	if keys := signed(reports, "0", "24"); !slices.Equal(keys, []chain.Ref{genuine}) {
+		t.Errorf("with a present member named too, it signs %v", keys)
+	}
+	// An expired quorum can also lead the anchor itself to agree on the fake.
+	misled := reports["0"]
+	misled.Renewal = &fake
+	reports["0"] = misled
+	if _, err := reports.Agreed([]string{"0"}); err == nil {
+		t.Error("a renewal passes though most of the section has moved on")
+	}
+	if keys := signed(reports, "0", "24"); !slices.Equal(keys, []chain.Ref{genuine}) {
+		t.Errorf("with the anchor misled, it signs %v", keys)
+	}
+	// One trusted node that has moved on is enough, even if nobody bears it out.
+	for i := 10; i < 24; i++ {
+		delete(reports, fmt.Sprint(i))
+	}
+	if keys := signed(reports, "0", "24"); len(keys) > 0 {
+		t.Errorf("against a trusted node's word, it signs %v", keys)
+	}
+}
+
+func TestOnlyPrivateConnectionsAreTrusted(t *testing.T) {
+	for url, want := range map[string]bool{
+		"127.0.0.1:7401": true, "http://localhost:1": true, "http://[::1]:1": true, "https://a.example": true,
+		"a.example:7401": false, "http://192.0.2.1": false, "http://localhost@a.example": false, "http://localhost.a.example": false,
+	} {
+		if Private(url) != want {
+			t.Errorf("%s: want %v", url, want)
+		}
 	}
 }
