@@ -41,6 +41,7 @@ const (
 	exitUnreachable = 6
 	exitUnhealthy   = 7
 	exitSaved       = 8 // as with exitPending, sending again would make a duplicate
+	exitExpired     = 9 // a receipt may be genuine, but nothing shows it
 )
 
 const rootHelp = `Lanternet is an open network of volunteer nodes that relays signed messages.
@@ -56,7 +57,8 @@ Exit codes:
   5  a receipt, proof or piece of evidence is invalid
   6  no node could be reached
   7  the node is not ready, or a check failed
-  8  signed and saved, but not yet accepted: do not send it again`
+  8  signed and saved, but not yet accepted: do not send it again
+  9  a receipt's key has expired, so it may have been forged since`
 
 // app is what all commands share.
 type app struct {

@@ -23,7 +23,9 @@ const verifyHelp = `Check a receipt from "lanternet send --receipt", or the evid
 With --to it also checks that the receipt is for a message to that identity, and
 with --payload that the message held exactly that file.
 
-The exit code is 0 if it is sound, and 5 if it is not.`
+The exit code is 0 if it is sound, and 5 if it is not. It is 9 for a receipt whose
+key has expired, which it does within hours. The key's former members can sign
+anything, so such a receipt is proof only to someone who had it before then.`
 
 type verifyResult struct {
 	Kind      string           `json:"kind"` // receipt or fork
@@ -39,6 +41,8 @@ type verifyResult struct {
 	Culprits  quorum.Roster    `json:"culprits,omitempty"`
 	To        *client.Identity `json:"to,omitempty"`      // if that was asked, and is so
 	Payload   string           `json:"payload,omitempty"` // the file's name, likewise
+
+	first bool // the key is the network's first, which needs no checkpoint
 }
 
 func (a *app) verifyCommand() *cobra.Command {
@@ -65,7 +69,10 @@ func (a *app) verifyCommand() *cobra.Command {
 		if err != nil {
 			return fail(exitInvalid, fmt.Errorf("%s: %w", args[0], err), "do not rely on it, unless --network names the wrong network")
 		}
-		return a.print(result, result.write)
+		if err := a.print(result, result.write); err != nil || result.Sender == nil || !result.Expired {
+			return err
+		}
+		return fail(exitExpired, fmt.Errorf("%s: its key has expired, and it may have been forged since", args[0]), "rely on it only if you know that it is older than that")
 	}
 	return cmd
 }
@@ -119,7 +126,7 @@ func examine(network *chain.Network, file []byte, claimed claim, now time.Time) 
 	}
 	key := finding.Key
 	r := &verifyResult{Kind: "fork", Key: key.Ref.String(), Members: len(key.Roster), Expiry: key.Expiry(network), Culprits: finding.Culprits}
-	r.Expired = !now.Before(r.Expiry)
+	r.Expired, r.first = !now.Before(r.Expiry), key.Generation == 0
 	if receipt := dossier.Receipt; receipt != nil {
 		a := &receipt.Attestation
 		r.To, r.Payload = claimed.to, claimed.payloadFile
@@ -131,7 +138,11 @@ func examine(network *chain.Network, file []byte, claimed claim, now time.Time) 
 
 func (r *verifyResult) write(w io.Writer) {
 	if r.Sender != nil {
-		fmt.Fprintf(w, "valid receipt, signed by %d of the %d members of key %s\n", r.Signers, r.Members, r.Key)
+		verdict := "valid"
+		if r.Expired {
+			verdict = "unproven"
+		}
+		fmt.Fprintf(w, "%s receipt, signed by %d of the %d members of key %s\n", verdict, r.Signers, r.Members, r.Key)
 		fmt.Fprintf(w, "  message  %d, with hash %v\n  from     %v\n  to       address %v\n", r.Number, r.Hash, r.Sender, r.Recipient)
 		if r.To != nil {
 			fmt.Fprintf(w, "           which is %v\n", r.To)
@@ -146,13 +157,14 @@ func (r *verifyResult) write(w io.Writer) {
 		}
 	}
 	when := r.Expiry.Local().Format("2006-01-02 15:04 MST")
-	switch {
-	case !r.Expired:
-		fmt.Fprintf(w, "The anchors confirm the key, which is live until %s.\n", when)
-	case r.Sender != nil:
-		fmt.Fprintf(w, "The anchors confirm the key, but it expired at %s. Its former members could have\nsigned this since, so rely on it only if you know that it is older than that.\n", when)
-	default:
-		fmt.Fprintf(w, "The anchors confirm the key, which expired at %s.\n", when)
+	source := "The anchors confirm the key"
+	if r.first {
+		source = "The network file names the key"
+	}
+	if r.Expired {
+		fmt.Fprintf(w, "%s, which expired at %s.\n", source, when)
+	} else {
+		fmt.Fprintf(w, "%s, which is live until %s.\n", source, when)
 	}
 }
 
