@@ -42,6 +42,7 @@ model: ## Search the models at larger sizes than `make test` does (needs 5 GB)
 
 campaign: ## Run 10,000 simulator seeds, and the scenarios at full size (about three hours of CPU)
 	go run ./cmd/lanternet-lab sim --seeds 1-10000
+	go test -v ./internal/core -long
 	go test -v -timeout 2h ./internal/lab/sim -long
 
 mutants: ## Plant bugs one at a time, and demand that the tests catch each; ONLY=name picks some

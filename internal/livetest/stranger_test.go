@@ -1,0 +1,93 @@
+package livetest
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/transport"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// deaf is a peer that ignores all that it is sent.
+type deaf struct{}
+
+func (deaf) Receive(quorum.PublicKey, []byte) {}
+func (deaf) Lost(quorum.PublicKey)            {}
+func (deaf) Reached(chain.Contact)            {}
+
+// A stranger, with no seat and no secret, sends each member of a section one frame. It holds
+// the public trail to a far section's new key, and then that key's link with an unsigned vouch.
+func TestAStrangersTrailDoesNotStopReceipts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts 28 processes")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	bin := build(t)
+	l := &live{T: t, net: start(t, bin), bin: bin, ctx: ctx, dir: t.TempDir()}
+	alice, bob := secretIn("00"), secretIn("11")
+	home, between, far := l.members(alice), l.members(secretIn("01")), l.members(bob)
+	old := l.status(far[0]).Ref
+	for _, n := range l.net.Nodes() {
+		if n.API == far[len(far)-1].API {
+			l.check(l.net.Remove(ctx, n.ID)) // ordinary churn
+		}
+	}
+	var first, second call.Proved
+	l.until(func() bool {
+		first, _ = l.remote(between[0].API).Prove(ctx, call.Prove{Address: far[0].Address, Known: chain.Known{Scope: old.Prefix, Heads: []chain.Ref{old}}})
+		second, _ = l.remote(home[0].API).Prove(ctx, call.Prove{Address: between[0].Address})
+		return len(first.Proof.Trail) > 0 && len(second.Proof.Trail) > 0
+	})
+
+	identity, err := transport.NewIdentity(l.net.Network.ID, quorum.GenerateSecret())
+	l.check(err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	l.check(err)
+	stranger := transport.New(identity, listener, deaf{}, slog.New(slog.DiscardHandler))
+	defer stranger.Close()
+	orphan := chain.Link{Statement: chain.Statement{Parent: quorum.Hash{1}, Birth: time.Now()}}
+	for _, n := range home {
+		before := l.status(n)
+		stranger.Send(n.Contact, [][]byte{peer.Encode(
+			proofFor(n, 1, []chain.Link{orphan}, slices.Concat(first.Proof.Trail, second.Proof.Trail)),
+			proofFor(n, 2, first.Proof.Links, []chain.Vouch{{By: before.Key, For: first.Key}}),
+		)})
+		l.until(func() bool { return l.status(n).Counters.Proofs >= before.Counters.Proofs+2 })
+	}
+
+	sending, err := l.open(client.Config{Secret: alice}).Send(ctx, client.IdentityOf(bob), []byte("hello"))
+	l.check(err)
+	_, err = sending.Delivered(ctx)
+	l.check(err)
+}
+
+// proofFor returns a parcel that holds nothing but a proof.
+func proofFor(n chain.Node, salt uint64, links []chain.Link, trail []chain.Vouch) *peer.Packet {
+	parcel := &peer.Parcel{Links: links}
+	parcel.Attestation.Stream.Recipient = n.Address
+	return &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(parcel), Trail: trail}, To: n.Address, Salt: salt}
+}
+
+func (l *live) status(n chain.Node) call.Status {
+	l.Helper()
+	status, err := l.remote(n.API).Status(l.ctx)
+	l.check(err)
+	return status
+}
+
+func (l *live) until(done func() bool) {
+	l.Helper()
+	for !done() {
+		l.check(l.ctx.Err())
+		time.Sleep(20 * time.Millisecond)
+	}
+}
