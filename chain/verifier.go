@@ -99,6 +99,9 @@ func NewVerifier(n *Network, archive Archive) (*Verifier, error) {
 			v.loose = append(v.loose, *ref)
 		}
 	}
+	if len(v.Rivals()) != len(v.archive.list(rivalShelf)) {
+		return nil, errors.New("chain: the archive has lost the report of a rival")
+	}
 	return v, nil
 }
 

@@ -159,17 +159,26 @@ func TestAStrangersTrailIsNotServedWhileNoMailFlows(t *testing.T) {
 func TestTheEndOfATrailIsCheckedThoughTheNodeDoesNotNeedIt(t *testing.T) {
 	t.Parallel()
 	w, old := renewedFarSection(t)
-	victim := w.nodes[0]
 	links, trail := w.publicProof(old)
 	trail[len(trail)-1].Certificate = quorum.Certificate{}
-	w.start(victim) // it forgets its section's own vouches
-	w.strangerSends(victim, 1, links, trail)
-	v := w.clientAt(victim.Address, false)
-	v.Inherit([]*chain.Key{new(w.status(victim).Key)})
-	tell := only[*peer.Tell](w.tell(victim, secret("asker").Public(), &peer.Ask{Address: old.Prefix.First(), Known: v.Known(old.Prefix)}))[0]
-	if _, err := v.Add(w.now, &tell.Proof); errors.Is(err, chain.ErrInvalid) {
-		t.Error(err)
+	a := w.reopen(w.nodes[0]) // it has none of its section's own vouches yet
+	a.Arrived(links, trail)
+	v := w.clientAt(a.Home(), false)
+	v.Inherit([]*chain.Key{a.Own().Key})
+	proof, whole := a.Proof(trail[0].For, v.Known(old.Prefix))
+	if _, err := v.Add(w.now, &proof); whole || len(proof.Trail) != 1 || errors.Is(err, chain.ErrInvalid) {
+		t.Errorf("a trail of %d vouches, said to be whole: %v, gets the verdict %v", len(proof.Trail), whole, err)
 	}
+}
+
+// reopen returns the atlas that a node would have after a restart.
+func (w *network) reopen(n *node) *atlas.Atlas {
+	a, err := atlas.Open(&env.Env{Net: w.Network, Store: n.store, Now: w.now})
+	if err != nil {
+		w.Fatal(err)
+	}
+	a.Move(n.Address, chain.Neighbourhood)
+	return a
 }
 
 func TestAProposalCarriesOnlyWhatItsCoordinatorHasChecked(t *testing.T) {
@@ -179,11 +188,7 @@ func TestAProposalCarriesOnlyWhatItsCoordinatorHasChecked(t *testing.T) {
 	twin := links[0]
 	twin.Certificate = quorum.Certificate{}
 	orphan := chain.Link{Statement: chain.Statement{Parent: quorum.Hash{1}, Birth: w.now}}
-	a, err := atlas.Open(&env.Env{Net: w.Network, Store: w.nodes[0].store, Now: w.now})
-	if err != nil {
-		t.Fatal(err)
-	}
-	a.Move(w.nodes[0].Address, chain.Neighbourhood)
+	a := w.reopen(w.nodes[0])
 	a.Arrived([]chain.Link{orphan}, trail)
 	proof := a.Arrived(append(links, twin, orphan), []chain.Vouch{{By: *a.Own().Key, For: trail[0].For}})
 	if len(proof.Links) != len(links) || len(proof.Trail) > 0 {

@@ -6,7 +6,7 @@ import (
 )
 
 // chainTable starts every key of a verifier's archive. The checker watches these shelves in it.
-const chainTable, keyShelf, linkShelf, headShelf, disputeShelf = 'c', 'k', 'l', 'h', 'x'
+const chainTable, keyShelf, linkShelf, headShelf, rivalShelf = 'c', 'k', 'l', 'h', 'x'
 
 func shelved(shelf byte, id quorum.Hash) []byte { return append([]byte{chainTable, shelf}, id[:]...) }
 

@@ -100,7 +100,7 @@ func (l *ledger) novel(d *disk, w write) bool {
 		_, held := d.Get(shelved(keyShelf, id))
 		return !held || l.novelLink(d, id)
 	}
-	return w.key[1] == disputeShelf
+	return w.key[1] == rivalShelf
 }
 
 // novelLink reports whether a disk holds a successor of a key other than the ledger's.

@@ -19,7 +19,7 @@ func TestTheCheckerSeesDamageToWhatItKnows(t *testing.T) {
 		},
 		"a head without a key": func(d *disk, _, _ *entry, _ []byte) { d.Put(shelved(headShelf, quorum.Hash{1}), []byte{1}) },
 		"a misfiled link":      func(d *disk, head, _ *entry, link []byte) { d.Put(shelved(linkShelf, head.Ref.ID), link) },
-		"a broken dispute":     func(d *disk, head, _ *entry, _ []byte) { d.Put(shelved(disputeShelf, head.Ref.ID), []byte{1}) },
+		"a broken report":      func(d *disk, head, _ *entry, _ []byte) { d.Put(shelved(rivalShelf, head.Ref.ID), []byte{1}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			var root address.Prefix
