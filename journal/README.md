@@ -16,6 +16,7 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 - [Which scheme the summed signatures follow](summed-signatures.md)
 - [Old keys, and a verifier that they cannot fool](long-range-attacks.md)
 - [How links travel](proofs.md)
+- [Proofs that nobody had checked](unchecked-proofs.md)
 
 ## Sections
 

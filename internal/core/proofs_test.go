@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -160,9 +161,8 @@ func TestTheEndOfATrailIsCheckedThoughTheNodeDoesNotNeedIt(t *testing.T) {
 	t.Parallel()
 	w, old := renewedFarSection(t)
 	links, trail := w.publicProof(old)
-	trail[len(trail)-1].Certificate = quorum.Certificate{}
 	a := w.reopen(w.nodes[0]) // it has none of its section's own vouches yet
-	a.Arrived(links, trail)
+	a.Arrived(links, []chain.Vouch{trail[0], {By: *a.Own().Key, For: trail[0].By.Ref(w.Network)}})
 	v := w.clientAt(a.Home(), false)
 	v.Inherit([]*chain.Key{a.Own().Key})
 	proof, whole := a.Proof(trail[0].For, v.Known(old.Prefix))
@@ -173,7 +173,7 @@ func TestTheEndOfATrailIsCheckedThoughTheNodeDoesNotNeedIt(t *testing.T) {
 
 // reopen returns the atlas that a node would have after a restart.
 func (w *network) reopen(n *node) *atlas.Atlas {
-	a, err := atlas.Open(&env.Env{Net: w.Network, Store: n.store, Now: w.now})
+	a, err := atlas.Open(&env.Env{Net: w.Network, Store: n.store, Now: w.now, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		w.Fatal(err)
 	}
