@@ -166,6 +166,9 @@ func (d *Desk) served(r *reader, slot stream.Slot) {
 	if r.boxes[slot].backlog {
 		r.backlog--
 	}
+	if r.boxes[slot].due { // it was marked again while its mail was being witnessed
+		r.due = slices.DeleteFunc(r.due, func(other stream.Slot) bool { return other == slot })
+	}
 	delete(r.boxes, slot)
 	d.owed.Give(&r.hold, 1)
 }
