@@ -15,9 +15,6 @@ import (
 	"github.com/lanternet/lanternet/internal/clientcore"
 )
 
-// maxRemotes is a few sections' worth. Past it the driver forgets them all, and so those that have left.
-const maxRemotes = 128
-
 // driver is the one place where the client's policy meets sockets, disk and clock. Whoever has an input takes
 // a turn under its lock, so it has goroutines only for the calls, checks and syncs that are under way.
 type driver struct {
@@ -27,7 +24,6 @@ type driver struct {
 	mu      sync.Mutex // guards the machine, and all that its results change
 	machine *clientcore.Machine
 	calls   map[call.ID]*openCall
-	remotes map[string]func() api.Remote
 	alarm   *time.Timer
 	wakeAt  time.Time
 }
@@ -46,7 +42,7 @@ func newDriver(c *Client, saved []clientcore.Record) (*driver, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &driver{ctx: c.ctx, transport: config.Transport, machine: machine, calls: map[call.ID]*openCall{}, remotes: map[string]func() api.Remote{}}
+	d := &driver{ctx: c.ctx, transport: config.Transport, machine: machine, calls: map[call.ID]*openCall{}}
 	if d.transport == nil {
 		own := NewTransport()
 		d.transport = own
@@ -158,17 +154,17 @@ func (d *driver) start(c clientcore.Call) {
 	ctx, hangUp := context.WithCancel(d.ctx)
 	open := &openCall{hangUp, make(chan struct{}, 1)}
 	d.calls[c.ID] = open
-	remote := d.remote(c)
+	remote := api.NewRemote(d.transport, c.To.API)
 	go func() {
 		defer hangUp()
 		answer := clientcore.Answer{Call: c.ID}
 		switch request := c.Request.(type) {
 		case call.Send:
-			answer.Err = d.relay(ctx, c.ID, open, remote().Send(ctx, request))
+			answer.Err = d.relay(ctx, c.ID, open, remote.Send(ctx, request))
 		case call.Read:
-			answer.Err = d.relay(ctx, c.ID, open, remote().Read(ctx, request))
+			answer.Err = d.relay(ctx, c.ID, open, remote.Read(ctx, request))
 		default:
-			answer.Event, answer.Err = askOnce(ctx, remote(), request)
+			answer.Event, answer.Err = askOnce(ctx, remote, request)
 		}
 		if ctx.Err() == nil {
 			d.mu.Lock()
@@ -177,22 +173,6 @@ func (d *driver) start(c clientcore.Call) {
 			d.turn(answer)
 		}
 	}()
-}
-
-// remote returns the means to make a call. A member that is only ever pinged is not worth their memory.
-func (d *driver) remote(c clientcore.Call) func() api.Remote {
-	url := c.To.API
-	if known := d.remotes[url]; known != nil {
-		return known
-	}
-	remote := sync.OnceValue(func() api.Remote { return api.NewRemote(d.transport, url) })
-	if _, ping := c.Request.(call.Ping); !ping {
-		if len(d.remotes) == maxRemotes {
-			clear(d.remotes)
-		}
-		d.remotes[url] = remote
-	}
-	return remote
 }
 
 // relay hands the machine a call's events, each once it wants another. It returns why the call ended.

@@ -485,3 +485,28 @@ func TestAnExpiredChainIsFetchedWhileTheMessageTravels(t *testing.T) {
 		}
 	})
 }
+
+func TestALongWalkLeavesOnlyTheRecentKeys(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const links = chain.PageLinks + 10
+		away, first := 3*w.chain.Network.Params.Lifetime, chain.Trusted{}
+		time.Sleep(away)
+		w.grow(func(b *chaintest.Builder) {
+			b.Advance(-away)
+			b.Renew(b.At("11"))
+			first = b.Renew(b.At("11"))
+			for range links {
+				b.Advance(away / links)
+				b.Renew(b.At("11"))
+			}
+			b.RenewAll()
+		})
+		c := w.connected(client.Config{Secret: alice()})
+		w.delivered(w.send(c, "hello"), time.Minute)
+		c.Verifier(func(v *chain.Verifier) {
+			if _, kept := v.Lookup(first.Ref.ID); kept {
+				w.Error("a key that expired long ago was kept")
+			}
+		})
+	})
+}

@@ -224,7 +224,9 @@ func (s *section) keepUp() {
 	}
 	s.survey()
 	s.refreshSoon()
-	s.m.trust.prune()
+	if s.m.now.Sub(s.m.trust.pruned) > s.m.network.Params.Lifetime {
+		s.m.trust.prune()
+	}
 }
 
 func (s *section) bench(m *member, err error) {

@@ -86,13 +86,10 @@ func (t *trust) knownOf(a address.Address) chain.Known {
 	return t.verifier.Known(t.verifier.Head(a).Prefix)
 }
 
-// prune forgets old keys of other sections, about once in a key's lifetime.
+// prune forgets old keys of other sections.
 func (t *trust) prune() {
-	now, lifetime := t.m.now, t.m.network.Params.Lifetime
-	if now.Sub(t.pruned) > lifetime {
-		t.pruned = now
-		t.verifier.Prune(now.Add(-lifetime))
-	}
+	t.pruned = t.m.now
+	t.verifier.Prune(t.m.now.Add(-t.m.network.Params.Lifetime))
 }
 
 // Cost counts the proof that something took.
@@ -182,6 +179,9 @@ func (t *trust) share(sc *scope, from *member, section address.Prefix, target ad
 	t.fetch(nil, from, target, spent, func(err error) {
 		t.m.release(t.shared[key], err)
 		delete(t.shared, key)
+		if spent.Links >= chain.PageLinks { // a long walk leaves over a kilobyte for each link
+			t.prune()
+		}
 	})
 }
 

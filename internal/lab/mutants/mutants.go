@@ -151,5 +151,17 @@ func mutants() []mutant {
 		"weight.Zero()\n\t\t}\n\t}\n\treturn sum.vanishes(base)",
 		"}\n}\nreturn !slices.ContainsFunc(all, func(s Stated) bool { return !(curve{}).Verify(s.Digest, []PublicKey{s.Key}, []Signature{s.Signature}) })",
 		suite{pkg: "./internal/vectors", tests: "TestStatedKeys"}, "a stranger states its own key",
+	}, {
+		"a client that believes any receipt", "internal/clientcore/stream.go",
+		"return a.Check(m.network, key, key.Roster.Quorum())", "return nil",
+		forgers, "P1 at",
+	}, {
+		"a client that reads mail that no section attested", "internal/clientcore/inbox.go",
+		"if checked[round] {", "if true {",
+		suite{pkg: "./client", tests: "TestBadMembersCannotChangeWhatIsRead"}, "--- FAIL",
+	}, {
+		"a client that yields a letter twice", "internal/clientcore/inbox.go",
+		"at.yielded = letter.Position", "_ = letter",
+		simulated("TestSeeds$/^[1-9]$"), "P3 at",
 	}}
 }
