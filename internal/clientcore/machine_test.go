@@ -1,6 +1,7 @@
 package clientcore_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/clientcore"
+	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -140,11 +142,10 @@ func (r *rig) read() (*clientcore.Task, clientcore.Signed) {
 
 func TestAMessageIsOnDiskBeforeAnyNodeSeesIt(t *testing.T) {
 	r := newRig(t, clientcore.Identity{Resend: time.Second, Durable: true}, 1)
-	r.step()
-	before := len(r.records)
-	r.submit(r.stream(0))
-	if r.wait(time.Minute); len(made[call.Send](r)) != 0 || len(r.syncs) != 1 || len(r.records) != before+2 {
-		t.Fatalf("%d records, %d syncs and %d calls", len(r.records)-before, len(r.syncs), len(made[call.Send](r)))
+	signed := r.submit(r.stream(0))
+	saved := slices.ContainsFunc(r.records, func(record clientcore.Record) bool { return bytes.Equal(record.Value, wire.Encode(&signed.Message)) })
+	if r.wait(time.Minute); !saved || len(r.syncs) != 1 || len(made[call.Send](r)) != 0 {
+		t.Fatalf("saved %v, with %d syncs and %d calls", saved, len(r.syncs), len(made[call.Send](r)))
 	}
 	r.step(r.syncs[0])
 	if r.wait(100 * time.Millisecond); len(made[call.Send](r)) != 1 || len(made[call.Receipt](r)) != 0 {

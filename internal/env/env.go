@@ -3,7 +3,6 @@
 package env
 
 import (
-	"container/heap"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/timer"
 	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -39,8 +39,7 @@ type Env struct {
 	Cause Cause
 
 	nonces   nonceBook
-	timers   timerHeap
-	sequence uint64
+	timers timer.Queue
 }
 
 // Lag is how much slower than their best the section's members are at present.
@@ -94,74 +93,31 @@ func (e *Env) Pick(nodes []chain.Node) (chain.Contact, bool) {
 }
 
 // Timer runs a function at a set time. The zero Timer is stopped.
-type Timer struct {
-	at    time.Time
-	order uint64 // breaks ties, so that a replay is exact
-	place int    // in the heap, counted from 1
-	run   func()
-}
-
-// Running reports whether the timer is set.
-func (t *Timer) Running() bool { return t.place != 0 }
+type Timer = timer.Timer
 
 // Set starts a timer, or moves it.
-func (e *Env) Set(t *Timer, after time.Duration, run func()) {
-	e.Stop(t)
-	e.sequence++
-	t.at, t.order, t.run = e.Now.Add(after), e.sequence, run
-	heap.Push(&e.timers, t)
-}
+func (e *Env) Set(t *Timer, after time.Duration, run func()) { e.timers.Set(t, e.Now.Add(after), run) }
 
 // Stop cancels a timer. A cancelled timer costs no wake-up.
-func (e *Env) Stop(t *Timer) {
-	if t.Running() {
-		heap.Remove(&e.timers, t.place-1)
-	}
-}
+func (e *Env) Stop(t *Timer) { e.timers.Stop(t) }
 
 // Due reports whether a timer is.
-func (e *Env) Due() bool { return len(e.timers) > 0 && !e.timers[0].at.After(e.Now) }
+func (e *Env) Due() bool { return e.timers.Due(e.Now) }
 
 // RunTimers runs the timers that are due, and after each of them then.
 func (e *Env) RunTimers(then func()) {
 	for e.Due() {
 		e.Cause = Cause{Since: e.Now}
-		heap.Pop(&e.timers).(*Timer).run()
+		e.timers.RunFirst()
 		then()
 	}
 }
 
 // WakeAt returns when the next timer or unhurried message is due.
 func (e *Env) WakeAt() time.Time {
-	at := e.Port.due
-	if len(e.timers) > 0 && (at.IsZero() || e.timers[0].at.Before(at)) {
-		at = e.timers[0].at
+	due, next := e.Port.due, e.timers.Next()
+	if due.IsZero() || next.IsZero() {
+		return timer.Later(due, next)
 	}
-	return at
-}
-
-type timerHeap []*Timer
-
-func (h timerHeap) Len() int { return len(h) }
-
-func (h timerHeap) Less(i, j int) bool {
-	order := h[i].at.Compare(h[j].at)
-	return order < 0 || (order == 0 && h[i].order < h[j].order)
-}
-
-func (h timerHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].place, h[j].place = i+1, j+1
-}
-
-func (h *timerHeap) Push(x any) {
-	*h = append(*h, x.(*Timer))
-	x.(*Timer).place = len(*h)
-}
-
-func (h *timerHeap) Pop() any {
-	last := len(*h) - 1
-	t := (*h)[last]
-	(*h)[last], *h, t.place = nil, (*h)[:last], 0
-	return t
+	return timer.Earlier(due, next)
 }
