@@ -11,8 +11,8 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/lag"
-	"github.com/lanternet/lanternet/internal/timer"
 	"github.com/lanternet/lanternet/internal/quota"
+	"github.com/lanternet/lanternet/internal/timer"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -38,7 +38,7 @@ type Env struct {
 	// Cause is the message being handled, to which anything put on a Waitlist is charged.
 	Cause Cause
 
-	nonces   nonceBook
+	nonces nonceBook
 	timers timer.Queue
 }
 
