@@ -29,7 +29,10 @@ func (r *run) finish(ctx context.Context) error {
 	memory := r.usage(ctx).Memory
 	r.Update(func(s *report.Summary) { s.Window(max(len(s.Windows)-1, 0)).Memory.Raise(memory) })
 	for _, l := range r.fleet.all(func(l *life) bool { return l.hostile }) {
-		r.Attacked(l.slot, l.Attacks())
+		r.Attacked(l.Attacks())
+	}
+	for _, guide := range r.load.Guides {
+		r.load.client(guide).Verifier(r.Gather) // for the keys of receipts, which this host's nodes may never have met
 	}
 	r.load.close()
 	r.fleet.stop()
@@ -60,11 +63,6 @@ func (r *run) examineDisks(context.Context) error {
 	}
 	if err := group.Wait(); err != nil {
 		r.violate(check.Broken, "a disk cannot be examined: %v", err)
-	}
-	for _, g := range r.load.guides {
-		if g.client != nil {
-			g.client.Verifier(r.Gather) // for the keys of receipts, which this host's nodes may never have met
-		}
 	}
 	return nil
 }

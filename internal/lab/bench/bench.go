@@ -280,7 +280,7 @@ func (r *run) closing() time.Time { return r.End().Add(r.share.Closing + r.Patie
 // read reads every mailbox to its end. One host of many cannot know when the others have
 // their receipts. So it starts early, and reads again, once they must have, what it found short.
 func (r *run) read(ctx context.Context) error {
-	readers := slices.Clone(r.load.readers)
+	readers := r.load.Fullest()
 	if r.alone() {
 		r.load.drain(ctx, readers)
 		return nil

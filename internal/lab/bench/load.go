@@ -19,10 +19,9 @@ import (
 type load struct {
 	*run
 	*trial.Load
-	senders map[*trial.Party]*application
-	readers []*reader
-	guides  []*guide
-	network *chain.Network // whose scheme counts the clients' work
+	clients       sync.Map                 // of those that are open, by *trial.Party
+	subscriptions map[*trial.Reader]func() // each ends one
+	network       *chain.Network           // whose scheme counts the clients' work
 
 	work                  process.Tally
 	sent, delivered, read atomic.Int64
@@ -37,28 +36,21 @@ type load struct {
 
 // newLoad picks this host's share out of the plan.
 func newLoad(r *run) *load {
-	l := &load{run: r, Load: new(trial.Load), senders: map[*trial.Party]*application{}, transports: map[int]*http.Transport{}}
+	l := &load{run: r, Load: new(trial.Load), subscriptions: map[*trial.Reader]func(){}, transports: map[int]*http.Transport{}}
 	l.network = l.work.Meter(r.Genesis.Network)
-	if r.share.Index >= r.share.LoadHosts {
-		return l
-	}
-	l.Load = r.Trial.Load(r.share.deal.Homes(r.Plan.SenderIDs, r.share.LoadHosts), r.share.deal.Homes(r.Plan.RecipientIDs, r.share.LoadHosts))
-	for _, party := range l.Senders {
-		l.senders[party] = &application{Party: party}
-	}
-	for _, expecting := range l.Readers {
-		l.readers = append(l.readers, &reader{application: application{Party: &expecting.Party}, Reader: expecting})
+	if r.share.Index < r.share.LoadHosts {
+		l.Load = r.Trial.Load(r.share.deal, r.share.LoadHosts, r.share.Index)
 	}
 	if !r.alone() {
-		l.appointGuides()
+		r.AppointGuides(l.Load)
 	}
 	return l
 }
 
 // abandon drops all applications, and reports whether there were any.
 func (l *load) abandon() bool {
-	had := len(l.senders)+len(l.readers) > 0
-	l.Load, l.senders, l.readers, l.guides = new(trial.Load), nil, nil, nil
+	had := len(l.Senders)+len(l.Readers) > 0
+	l.Load = new(trial.Load)
 	return had
 }
 
@@ -91,7 +83,7 @@ func (l *load) hand(ctx context.Context, m *trial.Message) *client.Sending {
 	sleepUntil(ctx, l.Zero.Add(m.At))
 	m.Started = time.Now()
 	l.sent.Add(1)
-	sending, err := l.senders[m.In.Sender].client.Send(ctx, client.Identity(m.In.To), payload)
+	sending, err := l.client(m.In.Sender).Send(ctx, client.Identity(m.In.To), payload)
 	if err != nil {
 		m.Unsent, m.Problem = true, err.Error()
 		return nil
@@ -127,14 +119,8 @@ func (l *load) book(m *trial.Message, delivery client.Delivery) {
 }
 
 func (l *load) close() {
-	for _, sender := range l.senders {
-		sender.close()
-	}
-	for _, r := range l.readers {
-		r.close()
-	}
-	for _, g := range l.guides {
-		g.close()
+	for p := range l.clients.Range {
+		l.forget(p.(*trial.Party))
 	}
 	for _, t := range l.transports {
 		t.CloseIdleConnections()

@@ -15,27 +15,20 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// reader is a recipient.
-type reader struct {
-	application
-	*trial.Reader
-	unsubscribe func()
-}
-
 // subscribe reads and acknowledges mail as it comes.
-func (r *reader) subscribe(ctx context.Context, l *load) {
+func (l *load) subscribe(ctx context.Context, r *trial.Reader) {
 	ctx, cancel := context.WithCancel(ctx)
-	done := make(chan struct{})
-	r.unsubscribe = func() { cancel(); <-done }
+	c, done := l.client(&r.Party), make(chan struct{})
+	l.subscriptions[r] = func() { cancel(); <-done }
 	go func() {
 		defer close(done)
-		if err := r.take(l, r.client.Receive(ctx), r.client.Ack); err != nil && ctx.Err() == nil {
+		if err := l.take(r, c.Receive(ctx), c.Ack); err != nil && ctx.Err() == nil {
 			r.Mailbox.Problem = err.Error()
 		}
 	}()
 }
 
-func (r *reader) take(l *load, letters iter.Seq2[client.Letter, error], then func(...client.Letter) error) error {
+func (l *load) take(r *trial.Reader, letters iter.Seq2[client.Letter, error], then func(...client.Letter) error) error {
 	for letter, err := range letters {
 		if err != nil {
 			return err
@@ -63,41 +56,39 @@ func (l *load) awaitReaders(ctx context.Context) {
 }
 
 // drain has some recipients read whatever is left, in one attempt, and returns
-// those that have read less than they should. The fullest mailboxes go first.
-func (l *load) drain(ctx context.Context, readers []*reader) []*reader {
+// those that have read less than they should.
+func (l *load) drain(ctx context.Context, readers []*trial.Reader) []*trial.Reader {
 	l.draining.Store(true)
-	slices.SortFunc(readers, func(a, b *reader) int { return len(b.Expected) - len(a.Expected) })
 	var group errgroup.Group
-	group.SetLimit(atOnce)
-	// A section that cannot be read would otherwise cost a deadline for each of its mailboxes.
+	group.SetLimit(trial.AtOnce)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stalled := time.AfterFunc(2*check.Deadline, cancel)
+	stalled := time.AfterFunc(trial.Stall, cancel)
 	for _, r := range readers {
 		group.Go(func() error {
-			if err := r.drain(ctx, l); err != nil {
+			if err := l.drainOne(ctx, r); err != nil {
 				r.Mailbox.Problem = err.Error()
 			} else {
-				stalled.Reset(2 * check.Deadline)
+				stalled.Reset(trial.Stall)
 			}
 			return nil
 		})
 	}
 	_ = group.Wait() // each problem is in its mailbox
-	return slices.DeleteFunc(readers, func(r *reader) bool { return len(r.Mailbox.Read) >= len(r.Expected) })
+	return slices.DeleteFunc(readers, func(r *trial.Reader) bool { return len(r.Mailbox.Read) >= len(r.Expected) })
 }
 
-func (r *reader) drain(ctx context.Context, l *load) error {
-	if r.unsubscribe != nil {
-		r.unsubscribe()
+func (l *load) drainOne(ctx context.Context, r *trial.Reader) error {
+	if unsubscribe := l.subscriptions[r]; unsubscribe != nil {
+		unsubscribe()
 	}
-	if r.client == nil {
-		if err := l.open(&r.application); err != nil {
+	if l.client(&r.Party) == nil {
+		if err := l.open(&r.Party); err != nil {
 			return err
 		}
 	}
-	if r.guide == nil { // it has a table of keys to itself, and will not be asked twice
-		defer func() { r.close(); r.client = nil }()
+	if r.Guide == nil { // it has a table of keys to itself, and will not be asked twice
+		defer l.forget(&r.Party)
 	}
-	return r.take(l, r.client.Drain(ctx), func(...client.Letter) error { return nil })
+	return l.take(r, l.client(&r.Party).Drain(ctx), func(...client.Letter) error { return nil })
 }

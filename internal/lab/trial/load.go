@@ -15,8 +15,9 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// Load is one host's share of the applications.
+// Load is the applications of one host, or of all.
 type Load struct {
+	Guides  []*Party  // with the identity of the first that each guides
 	Senders []*Party  // only those that have something to send, by rank
 	Readers []*Reader // by rank
 	Streams []*Stream // in the order of their first messages
@@ -27,7 +28,9 @@ type Party struct {
 	workload.Identity
 	Role           string
 	Rank           int
+	Host           int
 	Correspondents []address.Address
+	Guide          *Party // nil if it finds its own way
 }
 
 // Stream is the messages from one sender to one recipient.
@@ -60,16 +63,21 @@ type Expected struct {
 	From quorum.PublicKey
 }
 
-// Load picks a host's share out of the plan, given the host of each sender and recipient.
-func (t *Trial) Load(senderHosts, recipientHosts []int32) *Load {
-	plan, host := t.Plan, int32(t.summary.Host)
+// AllHosts stands for every host at once.
+const AllHosts = -1
+
+// Load deals the applications to the first few hosts, and picks out one host's share.
+func (t *Trial) Load(deal *workload.Deal, hosts, host int) *Load {
+	plan := t.Plan
 	l, readers := new(Load), make([]*Reader, len(plan.RecipientIDs))
-	for rank, id := range plan.RecipientIDs {
-		if recipientHosts[rank] == host {
-			readers[rank] = &Reader{Party: Party{Identity: id, Role: "recipient", Rank: rank}}
+	here := func(home int32) bool { return host == AllHosts || int(home) == host }
+	for rank, home := range deal.Homes(plan.RecipientIDs, hosts) {
+		if here(home) {
+			readers[rank] = &Reader{Party: Party{Identity: plan.RecipientIDs[rank], Role: "recipient", Rank: rank, Host: int(home)}}
 			l.Readers = append(l.Readers, readers[rank])
 		}
 	}
+	homes := deal.Homes(plan.SenderIDs, hosts)
 	hot := t.Genesis.Section(plan.RecipientIDs[0].Address).Key.Prefix
 	senders, streams := map[int]*Party{}, map[[2]int]*Stream{}
 	for m := range plan.Messages() {
@@ -77,11 +85,11 @@ func (t *Trial) Load(senderHosts, recipientHosts []int32) *Load {
 		if r := readers[m.Recipient]; r != nil {
 			r.Expected, r.Correspondents = append(r.Expected, Expected{m, from.Key}), append(r.Correspondents, from.Address)
 		}
-		if senderHosts[m.Sender] != host {
+		if !here(homes[m.Sender]) {
 			continue
 		}
 		if senders[m.Sender] == nil {
-			senders[m.Sender] = &Party{Identity: *from, Role: "sender", Rank: m.Sender}
+			senders[m.Sender] = &Party{Identity: *from, Role: "sender", Rank: m.Sender, Host: int(homes[m.Sender])}
 		}
 		s := streams[pair]
 		if s == nil {
@@ -96,6 +104,42 @@ func (t *Trial) Load(senderHosts, recipientHosts []int32) *Load {
 		l.Senders = append(l.Senders, senders[rank])
 	}
 	return l
+}
+
+// AppointGuides has the identities of a host that are in one cell, at one site, and equally stale share
+// their trusted keys and their records of members. Each would otherwise measure the members and
+// refresh the census for itself, which for a million identities is more calls than they send messages.
+func (t *Trial) AppointGuides(l *Load) {
+	type kind struct {
+		host, site int
+		cell       address.Prefix
+		stale      bool
+	}
+	guides, cell := map[kind]*Party{}, t.Plan.Cells()
+	parties := slices.Clone(l.Senders)
+	for _, r := range l.Readers {
+		parties = append(parties, &r.Party)
+	}
+	for _, p := range parties {
+		like := kind{p.Host, t.Plan.RTT.Site(p.Key), cell(p.Address), p.Stale}
+		if guides[like] == nil {
+			guides[like] = &Party{Identity: p.Identity, Role: p.Role, Rank: p.Rank, Host: p.Host}
+			l.Guides = append(l.Guides, guides[like])
+		}
+		p.Guide = guides[like]
+		p.Guide.Correspondents, p.Correspondents = append(p.Guide.Correspondents, p.Correspondents...), nil
+	}
+}
+
+// Early lists those that start before time 0: the guides, the senders, and the recipients that read during the run.
+func (l *Load) Early() []*Party {
+	parties := slices.Concat(l.Guides, l.Senders)
+	for _, r := range l.Readers {
+		if r.Reads {
+			parties = append(parties, &r.Party)
+		}
+	}
+	return parties
 }
 
 // Start is what an application knows when it starts.
@@ -172,6 +216,11 @@ func wait(from, to time.Time) float64 {
 		return report.Infinite
 	}
 	return to.Sub(from).Seconds() * 1000
+}
+
+// Fullest returns the readers, with the fullest mailboxes first.
+func (l *Load) Fullest() []*Reader {
+	return slices.SortedStableFunc(slices.Values(l.Readers), func(a, b *Reader) int { return len(b.Expected) - len(a.Expected) })
 }
 
 // Due returns how many messages should be read during the run.

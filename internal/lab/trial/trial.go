@@ -24,8 +24,16 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// Margin lets a receipt that is just late be told from one that never comes.
-const Margin = 5 * time.Second
+const (
+	// Margin lets a receipt that is just late be told from one that never comes.
+	Margin = 5 * time.Second
+	// AtOnce is how many clients of a host connect, or read their mail at the end, at a time.
+	// A member has its section witness what it serves, and readers who come together share those rounds.
+	AtOnce = 64
+	// Stall ends the last reading if no mailbox has been read for so long.
+	// A section that cannot be read would otherwise cost a deadline for each of its mailboxes.
+	Stall = 2 * check.Deadline
+)
 
 // Options are the choices that a workload file does not make.
 type Options struct {
@@ -147,6 +155,7 @@ func (t *Trial) locate(outage *workload.Outage, struck []address.Prefix) {
 // Order returns what a fault tells each of its attackers. Own is asked for the attacker's present key, if that matters.
 func (t *Trial) Order(fault workload.Fault, own func() chain.Ref, now time.Time) attack.Order {
 	order := attack.Order{Kind: attack.Kind(fault.Do)}
+	t.Attacked(map[attack.Kind]attack.Counts{order.Kind: nil}) // so that an attack that never fires shows
 	for _, member := range t.Director.Group(fault.Group) {
 		order.Group = append(order.Group, member.Secret.Seed())
 	}
@@ -175,20 +184,14 @@ func (t *Trial) leak(own chain.Ref, back int, now time.Time) *chain.Key {
 // short is enough of a hash to tell apart the keys of one run.
 func short(h quorum.Hash) string { return fmt.Sprintf("%x", h[:5]) }
 
-// Attacked adds what the attacker at a slot has counted in one of its lives.
-func (t *Trial) Attacked(slot int, counted map[attack.Kind]attack.Counts) {
+// Attacked adds what an attacker has counted in one of its lives.
+func (t *Trial) Attacked(counted map[attack.Kind]attack.Counts) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	add := func(kind string, counts report.Counts) {
-		sum := t.summary.Attacks[kind]
-		sum.Add(counts, 1)
-		t.summary.Attacks[kind] = sum
-	}
-	for _, fault := range t.Director.Nodes[slot].Attacks {
-		add(string(t.Plan.Faults[fault].Do), nil) // so that one that never fired shows
-	}
 	for kind, counts := range counted {
-		add(string(kind), report.Counts(counts))
+		sum := t.summary.Attacks[string(kind)]
+		sum.Add(report.Counts(counts), 1)
+		t.summary.Attacks[string(kind)] = sum
 	}
 }
 

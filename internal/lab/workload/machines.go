@@ -79,24 +79,36 @@ func (d *Deal) Homes(ids []Identity, machines int) []int32 {
 	return homes
 }
 
-// Cell returns a prefix of an address that no split will divide. It expects
-// so few nodes, all newcomers included, that both its halves together could not seat a section.
-func (p *Plan) Cell(a address.Address) address.Prefix {
-	for n := 0; ; n++ {
-		cell, nodes := a.Prefix(n), 0.0
-		for i := range p.Seeded {
-			if cell.Contains(p.Seeded[i].Address) {
-				nodes++
-			}
-		}
+// Cells returns a function that gives a prefix of an address which no split will divide. Such a cell
+// expects so few nodes, all newcomers included, that both its halves together could not seat a section.
+func (p *Plan) Cells() func(address.Address) address.Prefix {
+	crowded := map[address.Prefix]bool{}
+	var divide func(cell address.Prefix, seeded []address.Address)
+	divide = func(cell address.Prefix, seeded []address.Address) {
+		seeded = slices.DeleteFunc(slices.Clone(seeded), func(a address.Address) bool { return !cell.Contains(a) })
+		nodes := float64(len(seeded))
 		for _, c := range p.Churn {
 			if land, _ := c.Land.prefix(); land.Overlaps(cell) {
-				nodes += math.Ldexp(float64(p.count(c, c.Joins)), min(land.Len()-n, 0))
+				nodes += math.Ldexp(float64(p.count(c, c.Joins)), min(land.Len()-cell.Len(), 0))
 			}
 		}
-		if nodes < float64(p.Params.MinSeats) {
-			return cell
+		if nodes >= float64(p.Params.MinSeats) {
+			crowded[cell] = true
+			divide(cell.Child(0), seeded)
+			divide(cell.Child(1), seeded)
 		}
+	}
+	var seeded []address.Address
+	for i := range p.Seeded {
+		seeded = append(seeded, p.Seeded[i].Address)
+	}
+	divide(address.Prefix{}, seeded)
+	return func(a address.Address) address.Prefix {
+		n := 0
+		for crowded[a.Prefix(n)] {
+			n++
+		}
+		return a.Prefix(n)
 	}
 }
 

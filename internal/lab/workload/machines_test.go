@@ -133,7 +133,7 @@ func reshaping(p *workload.Plan, actions []workload.Action) (splits, merges int)
 
 func TestNoSplitDividesACell(t *testing.T) {
 	p := plan(t, `"churn": [{"joins": 36000, "land": "01*"}]`)
-	if aimed, other := p.Cell(address.Address{0x40}), p.Cell(address.Address{0xc0}); aimed.Len() != 8 || other.Len() != 4 {
+	if aimed, other := p.Cells()(address.Address{0x40}), p.Cells()(address.Address{0xc0}); aimed.Len() != 8 || other.Len() != 4 {
 		t.Errorf("a thousand joins share cells of %d bits, and 200 nodes cells of %d", aimed.Len(), other.Len())
 	}
 }
