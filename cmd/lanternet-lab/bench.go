@@ -14,9 +14,11 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/lanternet/lanternet/internal/lab/bench"
 	"github.com/lanternet/lanternet/internal/lab/report"
+	"github.com/lanternet/lanternet/internal/lab/trial"
 	"github.com/lanternet/lanternet/internal/lab/workload"
 )
 
@@ -35,10 +37,15 @@ func (f *runFlags) register(cmd *cobra.Command) {
 	flags.IntVar(&f.Profiles, "profile", 0, "have `N` nodes, and the runner, write cpu.pprof in their directories; needs --dir")
 	flags.BoolVar(&f.Verbose, "verbose", false, "have the nodes log at debug level")
 	flags.StringVar(&f.nodeCPUs, "node-cpus", "", "pin the nodes to this `list` of cores, such as 0-1,4, and keep the load generator off them")
-	flags.DurationVar(&f.Linger, "linger", 0, "give the nodes this setting, which trades time for CPU")
-	flags.BoolVar(&f.MortalAnchors, "mortal-anchors", false, "let churn and faults hit the anchors too")
-	flags.Uint8Var(&f.lopsided, "lopsided", 0, "form a lopsided tree of this `depth`, so that every message crosses one more section than that")
-	flags.DurationVar(&f.Patience, "patience", 0, "wait this much beyond the deadline for late receipts")
+	registerTrial(flags, &f.Options.Options, &f.lopsided)
+}
+
+// registerTrial adds the flags that real and simulated runs have in common.
+func registerTrial(flags *pflag.FlagSet, options *trial.Options, lopsided *uint8) {
+	flags.DurationVar(&options.Linger, "linger", 0, "give the nodes this setting, which trades time for CPU")
+	flags.BoolVar(&options.MortalAnchors, "mortal-anchors", false, "let churn and faults hit the anchors too")
+	flags.Uint8Var(lopsided, "lopsided", 0, "form a lopsided tree of this `depth`, so that every message crosses one more section than that")
+	flags.DurationVar(&options.Patience, "patience", 0, "wait this much beyond the deadline for late receipts")
 }
 
 func readWorkload(path string) (*workload.Workload, error) {
@@ -140,10 +147,10 @@ func benchCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			summary, err := flags.run(cmd, args[0])
-			if err != nil {
+			if summary == nil {
 				return err
 			}
-			return printReport(cmd, asJSON, summary)
+			return cmp.Or(err, printReport(cmd, asJSON, summary)) // a run that was cut short still has figures
 		},
 	}
 	flags.register(cmd)

@@ -19,6 +19,7 @@ import (
 func simCommand() *cobra.Command {
 	var (
 		draw          sim.Draw
+		rig           rigFlags
 		seed          uint64
 		seeds         string
 		parallel      int
@@ -26,13 +27,21 @@ func simCommand() *cobra.Command {
 		asJSON, first bool
 	)
 	cmd := &cobra.Command{
-		Use:   "sim",
+		Use:   "sim [FILE]",
 		Short: "Run the protocol on a simulated clock, network and disks, and check the promises",
-		Long: "Each seed draws a network, a workload and a mix of faults, and always gives the same run.\n" +
+		Long: "With a file, it runs that workload as bench does, and prints the same report.\n\n" +
+			"Without one, each seed draws a network, a workload and a mix of faults, and always gives the same run.\n" +
 			"The faults are: " + strings.Join(sim.Faults(), ", ") + ".",
-		Example: "  lanternet-lab sim --seeds 1-1000\n  lanternet-lab sim --seed 7 --faults join,crash -v",
-		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
+		Example: "  lanternet-lab sim workloads/collapse.json --cores 2 --client-cores 1\n  lanternet-lab sim --seeds 1-1000\n  lanternet-lab sim --seed 7 --faults join,crash -v",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := rig.check(cmd, len(args) == 1); err != nil {
+				return err
+			}
+			if len(args) == 1 {
+				rig.Ed25519 = draw.Ed25519
+				return rig.run(cmd, args[0], asJSON)
+			}
 			last := seed
 			if seeds != "" {
 				if _, err := fmt.Sscanf(seeds, "%d-%d", &seed, &last); err != nil || last < seed {
@@ -73,6 +82,7 @@ func simCommand() *cobra.Command {
 	flags.BoolVar(&first, "first", false, "stop at the first failure")
 	flags.CountVarP(&verbose, "verbose", "v", "log what happens; twice for every frame")
 	flags.BoolVar(&asJSON, "json", false, "print one JSON object")
+	rig.register(cmd)
 	cmd.MarkFlagsMutuallyExclusive("seed", "seeds")
 	cmd.AddCommand(measureCommand())
 	return cmd

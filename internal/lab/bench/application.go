@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,7 +21,7 @@ func (l *load) client(p *trial.Party) *client.Client {
 
 // open makes a party's client.
 func (l *load) open(p *trial.Party) error {
-	config := client.Config{Network: l.network, Secret: quorum.NewSecret(p.Seed), Raw: true, Resend: client.Never, Transport: l.transport(p.Key)}
+	config := client.Config{Network: l.network, Secret: quorum.NewSecret(p.Seed), Raw: true, Resend: client.Never, Transport: l.transport(p)}
 	if l.Plan.Retry > 0 {
 		config.Resend = l.Plan.Retry.Duration()
 	}
@@ -54,7 +53,7 @@ func (l *load) openAll() error {
 
 // connect has the early clients find their sections. One that fails will try again when it has to.
 func (l *load) connect(ctx context.Context, deadline time.Time) error {
-	parties := slices.DeleteFunc(l.Early(), func(p *trial.Party) bool { return p.Guide != nil })
+	parties := l.Connecting()
 	l.progress("connecting %d clients", len(parties))
 	limited, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()

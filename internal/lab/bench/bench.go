@@ -34,8 +34,6 @@ import (
 const (
 	// difficulty makes a join cost a thousand hashes. The lab measures the protocol, not the work.
 	difficulty = 10
-	// startTime is how long a lone host waits for its nodes, and then for its clients.
-	startTime = 3 * time.Minute
 	// lightLoad is how many messages a second leave a host's applications well within one core.
 	lightLoad = 50
 )
@@ -219,7 +217,7 @@ func (r *run) start(ctx context.Context) error {
 		return err
 	}
 	if r.alone() {
-		return r.fleet.awaitReady(ctx, time.Now().Add(startTime))
+		return r.fleet.awaitReady(ctx, time.Now().Add(trial.StartTime))
 	}
 	// Until then, clients would measure the start-up and not the distance.
 	sleepUntil(ctx, r.Zero.Add(-r.share.Warmup/3))
@@ -228,7 +226,7 @@ func (r *run) start(ctx context.Context) error {
 
 func (r *run) connect(ctx context.Context) error {
 	if r.alone() {
-		err := r.load.connect(ctx, time.Now().Add(startTime))
+		err := r.load.connect(ctx, time.Now().Add(trial.StartTime))
 		r.Begin(time.Now().Add(time.Second), nil) // for the readers' subscriptions to arrive
 		return err
 	}
@@ -280,6 +278,9 @@ func (r *run) closing() time.Time { return r.End().Add(r.share.Closing + r.Patie
 // read reads every mailbox to its end. One host of many cannot know when the others have
 // their receipts. So it starts early, and reads again, once they must have, what it found short.
 func (r *run) read(ctx context.Context) error {
+	for _, sender := range r.load.Senders {
+		r.load.forget(sender) // those that were given up would keep an overloaded network from being read
+	}
 	readers := r.load.Fullest()
 	if r.alone() {
 		r.load.drain(ctx, readers)

@@ -8,20 +8,14 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/quorum"
+	"github.com/lanternet/lanternet/internal/lab/trial"
 )
 
-// socketBudget keeps one process's connections to nodes well within the usual limit on open files.
-const socketBudget = 8000
-
-// transport returns the connections for an identity. A client tries many
-// members, so thousands of clients must share theirs, with others at the same site.
-func (l *load) transport(key quorum.PublicKey) *http.Transport {
-	sites := max(len(l.Plan.RTT), 1)
+// transport returns the connections for a party.
+func (l *load) transport(p *trial.Party) *http.Transport {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.opened++
-	pool := l.opened%max(socketBudget/(sites*l.Plan.Nodes), 1)*sites + l.Plan.RTT.Site(key)
+	key, pool := p.Key, l.Pool(p)
 	if l.transports[pool] == nil {
 		t := client.NewTransport()
 		t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {

@@ -30,7 +30,6 @@ type load struct {
 	mu         sync.Mutex
 	recent     report.Histogram // of waits for receipts, since the last line of progress
 	transports map[int]*http.Transport
-	opened     int
 	packets    process.Packets
 }
 

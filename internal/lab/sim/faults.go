@@ -128,13 +128,17 @@ func (w *World) Pause(nodes ...*Node) *Outage {
 	}
 	return w.outage(nodes, func() {
 		for _, n := range nodes {
-			if n.Up() && n.paused {
-				n.paused = false
-				n.release()
-				n.turnBy(w.now)
-			}
+			n.resume()
 		}
 	})
+}
+
+func (n *Node) resume() {
+	if n.Up() && n.paused {
+		n.paused = false
+		n.release()
+		n.turnBy(n.w.now)
+	}
 }
 
 // Partition cuts nodes off from all others. Applications still reach both sides.

@@ -182,11 +182,14 @@ func (l *ledger) takeLink(who string, parent chain.Trusted, link *chain.Link) {
 // certified counts signatures itself, so that a wrong quorum in the code under test shows.
 func certified(d quorum.Domain, roster quorum.Roster, digest quorum.Hash, cert *quorum.Certificate) bool {
 	signers := roster.Members(cert.Signers)
+	return 3*len(signers) > 2*len(roster) && signed(d, signers, digest, cert)
+}
+
+func signed(d quorum.Domain, signers []quorum.PublicKey, digest quorum.Hash, cert *quorum.Certificate) bool {
 	if cosigner, _ := d.Cosigner(); cert.Joint {
-		return 3*len(signers) > 2*len(roster) && len(cert.Signatures) == 1 && cosigner.VerifyJoint(d.JointDigest(signers, digest), signers, cert.Signatures[0])
+		return len(cert.Signatures) == 1 && cosigner.VerifyJoint(d.JointDigest(signers, digest), signers, cert.Signatures[0])
 	}
-	return 3*len(signers) > 2*len(roster) && len(signers) == len(cert.Signatures) &&
-		d.Scheme.Verify(digest, signers, cert.Signatures)
+	return len(signers) == len(cert.Signatures) && d.Scheme.Verify(digest, signers, cert.Signatures)
 }
 
 // countLists sees how many of the links that running nodes keep were never made compact.

@@ -179,7 +179,7 @@ func (w *World) play(plan *workload.Plan, start time.Duration) {
 	guide := func(id *workload.Identity) *App {
 		g := group{id.Address.Prefix(w.ledger.genesis.Section(id.Address).Key.Prefix.Len() + 1), plan.RTT.Site(id.Key), id.Stale}
 		if guides[g] == nil {
-			guides[g] = w.settledApp(quorum.NewSecret(id.Seed), place{x: (float64(g.site) + 0.5) / float64(len(plan.RTT))})
+			guides[g] = w.settledApp(quorum.NewSecret(id.Seed), w.placeOf(id.Key))
 			w.at(w.dice.between(0, start/2), func() { guides[g].Connect(func(error) {}) })
 		}
 		return guides[g]

@@ -33,6 +33,14 @@ type place struct{ x, y float64 }
 
 func (w *World) newPlace() place { return place{w.dice.Float64(), w.dice.Float64()} }
 
+// placeOf returns where the holder of a key is: at the site that a plan gives it, or else anywhere.
+func (w *World) placeOf(key quorum.PublicKey) place {
+	if plan := w.setup.Plan; plan != nil {
+		return place{x: (float64(plan.RTT.Site(key)) + 0.5) / float64(max(len(plan.RTT), 1))}
+	}
+	return w.newPlace()
+}
+
 func (w *World) site(p place) int { return int(p.x * float64(len(w.setup.Plan.RTT))) }
 
 // leastLatency is what no frame takes less than.
@@ -48,7 +56,7 @@ func (w *World) leastLatency() time.Duration {
 
 func (l *lane) latency(a, b place) time.Duration {
 	w := l.w
-	if plan := w.setup.Plan; plan != nil {
+	if plan := w.setup.Plan; plan != nil && len(plan.RTT) > 0 {
 		return time.Duration(plan.RTT[w.site(a)][w.site(b)] / 2 * float64(time.Millisecond))
 	}
 	if w.setup.Uniform {

@@ -142,6 +142,20 @@ func (l *Load) Early() []*Party {
 	return parties
 }
 
+// Connecting lists the early parties that find their own way.
+func (l *Load) Connecting() []*Party {
+	return slices.DeleteFunc(l.Early(), func(p *Party) bool { return p.Guide != nil })
+}
+
+// Pool says which of a host's sets of connections a party uses. A client tries many
+// members, so thousands of clients must share theirs, with others at the same site.
+func (t *Trial) Pool(p *Party) int {
+	// socketBudget keeps one process's connections to nodes well within the usual limit on open files.
+	const socketBudget = 8000
+	sites := max(len(t.Plan.RTT), 1)
+	return p.Rank%max(socketBudget/(sites*t.Plan.Nodes), 1)*sites + t.Plan.RTT.Site(p.Key)
+}
+
 // Start is what an application knows when it starts.
 type Start struct {
 	Keys     []*chain.Key

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/lanternet/lanternet/internal/lab/sim"
+)
+
+// rigFlags say what sim runs a workload file on.
+type rigFlags struct {
+	sim.Rig
+	set      pflag.FlagSet
+	prices   string
+	lopsided uint8
+}
+
+func (f *rigFlags) register(cmd *cobra.Command) {
+	flags := &f.set
+	flags.Float64Var(&f.Cores, "cores", 0, "the cores that the nodes of a machine share (default: one for each node)")
+	flags.Float64Var(&f.ClientCores, "client-cores", 0, "the cores of a machine's applications (default: plenty, or the nodes' if the file names its machines)")
+	flags.DurationVar(&f.Sync, "sync", 2*time.Millisecond, "the mean time of a sync")
+	flags.StringVar(&f.prices, "prices", "", "charge the prices in this `file`, which fit wrote")
+	registerTrial(flags, &f.Options, &f.lopsided)
+	cmd.Flags().AddFlagSet(flags)
+}
+
+// check refuses the flags that would have no effect.
+func (f *rigFlags) check(cmd *cobra.Command, hasFile bool) (err error) {
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		switch needsFile := f.set.Lookup(flag.Name) != nil; {
+		case flag.Name == "json", flag.Name == "ed25519", needsFile == hasFile:
+		case needsFile:
+			err = fmt.Errorf("--%s needs a workload file", flag.Name)
+		default:
+			err = fmt.Errorf("--%s does not go with a workload file", flag.Name)
+		}
+	})
+	if min(f.Cores, f.ClientCores, float64(f.Sync)) < 0 {
+		return errors.New("--cores, --client-cores and --sync must not be negative")
+	}
+	return err
+}
+
+func (f *rigFlags) run(cmd *cobra.Command, path string, asJSON bool) error {
+	w, err := readWorkload(path)
+	if err != nil {
+		return err
+	}
+	w.Lopsided, f.Progress = int(f.lopsided), cmd.ErrOrStderr()
+	if f.prices != "" {
+		file, err := os.ReadFile(f.prices)
+		if err == nil {
+			err = json.Unmarshal(file, &f.Prices)
+		}
+		if err != nil {
+			return fmt.Errorf("--prices: %w", err)
+		}
+	}
+	summary, err := sim.RunWorkload(cmd.Context(), w, f.Rig)
+	if err != nil {
+		return err
+	}
+	return printReport(cmd, asJSON, summary)
+}

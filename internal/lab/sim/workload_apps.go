@@ -1,0 +1,224 @@
+package sim
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/clientcore"
+	"github.com/lanternet/lanternet/internal/lab/check"
+	"github.com/lanternet/lanternet/internal/lab/trial"
+	"github.com/lanternet/lanternet/internal/lab/workload"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// applications are those of a workload, on all hosts.
+type applications struct {
+	load     *trial.Load
+	messages []*trial.Message // in time order
+	apps     map[*trial.Party]*App
+	streams  map[*trial.Stream]*Stream
+	// pools are the connections that clients share, as those of a real run do.
+	pools map[pool]map[*Node]*clientConn
+
+	sent, delivered, read int
+	gaveUp                bool
+}
+
+type pool struct {
+	host   *host
+	number int
+}
+
+// app returns a party's application, which it opens when it is first needed.
+func (r *runner) app(p *trial.Party) *App {
+	if a := r.apps[p]; a != nil {
+		return a
+	}
+	w, config := r.w, appConfig{secret: quorum.NewSecret(p.Seed), resend: clientcore.OnFailure}
+	if r.Plan.Retry > 0 {
+		config.resend = r.Plan.Retry.Duration()
+	}
+	if p.Guide != nil {
+		config.beside = r.app(p.Guide)
+		r.apps[p] = w.openApp(config)
+		return r.apps[p]
+	}
+	config.from = caller{w.clientHost(), w.placeOf(p.Key)}
+	if len(w.hosts) > 0 {
+		config.from.host = w.clientHosts[p.Host]
+	}
+	start := r.Start(p)
+	config.keys, config.censuses = start.Keys, start.Censuses
+	for _, n := range start.Nodes {
+		config.entrances = append(config.entrances, w.endpoint(n.Slot))
+	}
+	a, shared := w.openApp(config), pool{config.from.host, r.Pool(p)}
+	if r.pools[shared] == nil {
+		r.pools[shared] = a.conns
+	}
+	a.conns, r.apps[p] = r.pools[shared], a
+	return a
+}
+
+// inTurns does something for each of some parties, for trial.AtOnce of a host at a time. It returns how to tell how many are left.
+func inTurns[T any](items []T, host func(T) int, do func(item T, done func())) (left func() int) {
+	queues, count := map[int][]T{}, len(items)
+	var next func(host int)
+	next = func(host int) {
+		if queue := queues[host]; len(queue) > 0 {
+			queues[host] = queue[1:]
+			do(queue[0], func() {
+				count--
+				next(host)
+			})
+		}
+	}
+	started := map[int]int{}
+	for _, item := range items {
+		h := host(item)
+		queues[h] = append(queues[h], item)
+		if started[h] < trial.AtOnce {
+			started[h]++
+			next(h)
+		}
+	}
+	return func() int { return count }
+}
+
+// connect has the early clients find their sections, and starts those that read during the run.
+func (r *runner) connect() (err error) {
+	r.load = r.Load(r.deal, max(r.Plan.Machines, 1), trial.AllHosts)
+	r.apps, r.streams, r.pools = map[*trial.Party]*App{}, map[*trial.Stream]*Stream{}, map[pool]map[*Node]*clientConn{}
+	if r.Plan.Machines > 1 {
+		r.AppointGuides(r.load)
+	}
+	r.Plan.SenderIDs, r.Plan.RecipientIDs = nil, []workload.Identity{r.Plan.RecipientIDs[0]} // the load has them now
+	left := inTurns(r.load.Connecting(), func(p *trial.Party) int { return p.Host }, func(p *trial.Party, done func()) {
+		r.app(p).Connect(func(problem error) {
+			if problem != nil && err == nil {
+				err = fmt.Errorf("%s %d cannot connect: %w", p.Role, p.Rank+1, problem)
+			}
+			done()
+		})
+	})
+	if !r.until(r.w.Now().Add(trial.StartTime), often, func() bool { return left() == 0 }) {
+		return errors.Join(err, fmt.Errorf("%d clients did not connect in time", left()))
+	}
+	for _, reader := range r.load.Readers {
+		if reader.Reads {
+			r.app(&reader.Party).startReading(&reading{acknowledges: 1, letter: r.into(reader)}, false)
+		}
+	}
+	return err
+}
+
+// send hands over every message at its time, whatever became of the earlier ones.
+func (r *runner) send() {
+	count := 0
+	for _, s := range r.load.Streams {
+		count += len(s.Messages)
+	}
+	r.messages = make([]*trial.Message, count)
+	for _, s := range r.load.Streams {
+		for _, m := range s.Messages {
+			r.messages[m.Index] = m
+		}
+	}
+	var next func()
+	next = func() {
+		for ; r.sent < count && !r.Zero.Add(r.messages[r.sent].At).After(r.w.Now()); r.sent++ {
+			r.hand(r.messages[r.sent])
+		}
+		if r.sent < count {
+			r.w.after(r.Zero.Add(r.messages[r.sent].At).Sub(r.w.Now()), next)
+		}
+	}
+	next()
+}
+
+func (r *runner) hand(m *trial.Message) {
+	s := r.streams[m.In]
+	if s == nil {
+		s = r.app(m.In.Sender).Open(r.app(&r.load.Readers[m.Recipient].Party))
+		s.told, r.streams[m.In] = r.receiver(m.In), s
+	}
+	s.Send(1, m.Size)
+	m.Stream, m.Payload, m.Started = s.name, sha256.Sum256(s.letters[len(s.letters)-1].Payload), r.w.Now()
+}
+
+// receiver returns what books the receipts of a stream.
+func (r *runner) receiver(s *trial.Stream) func(clientcore.Result) {
+	booked := 0
+	return func(result clientcore.Result) {
+		d, ok := result.(clientcore.Delivered)
+		if !ok || r.gaveUp || r.w.failed() {
+			return
+		}
+		fresh := s.Messages[booked:d.Attestation.Position.Number]
+		payloads := make([]quorum.Hash, len(fresh))
+		for i, m := range fresh {
+			payloads[i] = m.Payload
+		}
+		for i, m := range fresh {
+			m.Receipt = &mail.Receipt{Attestation: *d.Attestation, Message: r.streams[s].letters[booked+i].position, Later: payloads[i+1:]}
+			m.Delivered, m.Links = r.w.Now(), d.Cost.Links
+			r.Book(m, d.Path, d.Cost.Bytes)
+			d.Cost = clientcore.Cost{} // of messages that share an attestation, only the first counts it
+		}
+		booked, r.delivered = booked+len(fresh), r.delivered+len(fresh)
+	}
+}
+
+// giveUp books the messages that have no receipt, and stops their senders.
+func (r *runner) giveUp() {
+	r.gaveUp = true
+	for _, m := range r.messages {
+		if m.Receipt != nil {
+			continue
+		}
+		s := r.streams[m.In]
+		if m.Problem = "it was given up"; s.core.Trouble() != nil {
+			m.Problem += ": " + s.core.Trouble().Error()
+		}
+		r.Book(m, nil, 0)
+		if m == m.In.Messages[len(m.In.Messages)-1] {
+			s.from.input(clientcore.Close{Identity: &s.from.identity, Streams: []*clientcore.Stream{s.core}})
+		}
+	}
+}
+
+func (r *runner) digest(m workload.Message) quorum.Hash { return r.messages[m.Index].Payload }
+
+// into returns what enters the letters of one reading in a mailbox. A simulated
+// reading remembers no earlier one, so it passes over what those have entered.
+func (r *runner) into(reader *trial.Reader) func(*clientcore.Signed) {
+	before := map[*Stream]uint64{}
+	for _, s := range r.app(&reader.Party).incoming {
+		before[s] = s.read
+	}
+	return func(letter *clientcore.Signed) {
+		if letter.Position.Number > before[r.w.post.byName[letter.Message.Stream]] {
+			reader.Mailbox.Read = append(reader.Mailbox.Read, check.Letter{Sender: letter.Message.Stream.Sender, Payload: sha256.Sum256(letter.Message.Payload), At: r.w.Now()})
+			r.read++
+		}
+	}
+}
+
+// drain has every recipient read whatever is left, in one attempt.
+func (r *runner) drain() error {
+	w, progress := r.w, r.w.Now()
+	for _, reader := range r.load.Readers {
+		reader.Mailbox.Problem = "it was not read in time"
+	}
+	left := inTurns(r.load.Fullest(), func(reader *trial.Reader) int { return reader.Host }, func(reader *trial.Reader, done func()) {
+		r.app(&reader.Party).startReading(&reading{letter: r.into(reader), done: func() {
+			reader.Mailbox.Problem, progress = "", w.Now()
+			done()
+		}}, true)
+	})
+	r.until(w.Now().Add(24*time.Hour), often, func() bool { return left() == 0 || w.Now().Sub(progress) > trial.Stall })
+	return nil
+}

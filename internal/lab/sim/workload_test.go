@@ -1,0 +1,81 @@
+package sim_test
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	judge "github.com/lanternet/lanternet/internal/lab/check"
+	"github.com/lanternet/lanternet/internal/lab/report"
+	"github.com/lanternet/lanternet/internal/lab/sim"
+	"github.com/lanternet/lanternet/internal/lab/workload"
+)
+
+func shippedWorkload(t *testing.T, name string) *workload.Workload {
+	t.Helper()
+	file, err := os.ReadFile("../../../workloads/" + name + ".json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	w, err := workload.Parse(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+func runWorkload(t *testing.T, w *workload.Workload, rig sim.Rig) *report.Report {
+	t.Helper()
+	rig.Sync = 2 * time.Millisecond
+	summary, err := sim.RunWorkload(t.Context(), w, rig)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := report.Merge([]*report.Summary{summary})
+	t.Log("\n", r)
+	return r
+}
+
+func TestEveryFieldOfAWorkload(t *testing.T) {
+	t.Parallel()
+	r := runWorkload(t, shippedWorkload(t, "every-field"), sim.Rig{Cores: 1})
+	if !r.Pass || r.Delivered < 200 || r.Receipts != r.Delivered || r.Read.Count == 0 || r.CPU == 0 || len(r.Stretches) != 2 {
+		t.Error("the run failed, or a figure is missing")
+	}
+	for _, verb := range []workload.Verb{workload.Join, workload.Leave, workload.Crash, workload.Kill, workload.Restart, workload.Pause, workload.Partition} {
+		if r.Counts["nodes_"+string(verb)] == 0 {
+			t.Errorf("no %s was carried out", verb)
+		}
+	}
+	if r.Links == 0 || r.ForksReported != 1 || len(r.Attacks) != 2 || r.Counts[report.Links] == 0 {
+		t.Error("the churn, an attack or the history had no effect")
+	}
+	if r.Timeline[1].Receipt.Max < 1500 {
+		t.Error("a partition of 2 s held up no message")
+	}
+	if again := runWorkload(t, shippedWorkload(t, "every-field"), sim.Rig{Cores: 1}); again.String() != r.String() {
+		t.Error("a second run differs")
+	}
+}
+
+// A runner that passed everything would pass the test above too.
+func TestAWorkloadWithoutAQuorumFails(t *testing.T) {
+	t.Parallel()
+	w, half := shippedWorkload(t, "smoke"), 0.5
+	w.Rate, w.Senders.Count, w.Recipients.Count = 2, 5, 5
+	w.Faults = []workload.Fault{{At: 5, Do: workload.Kill, Group: "a", Fraction: &half, Where: "hot"}}
+	r := runWorkload(t, w, sim.Rig{})
+	if r.Pass || r.ViolationCounts[judge.Undelivered] == 0 || r.ViolationCounts[judge.Broken] != 0 || r.Receipt.Max != report.Infinite {
+		t.Error("nobody noticed, or the run was cut short")
+	}
+}
+
+func TestFewerCoresMakeAWorkloadSlower(t *testing.T) {
+	t.Parallel()
+	w := shippedWorkload(t, "smoke")
+	w.Duration = 3
+	roomy, tight := runWorkload(t, w, sim.Rig{}), runWorkload(t, w, sim.Rig{Cores: 1})
+	if !roomy.Pass || tight.Receipt.P50 < 2*roomy.Receipt.P50 {
+		t.Errorf("p50 is %.1f ms with a core for each node, and %.1f ms with one for all", roomy.Receipt.P50, tight.Receipt.P50)
+	}
+}
