@@ -137,17 +137,20 @@ type Signed struct {
 // Shortcuts are a Scheme's ways to reach the same verdicts with less work.
 // One that has them makes joint signatures that are ordinary ones.
 type Shortcuts interface {
-	// VerifyAll reports whether every signature is good.
-	VerifyAll(all []Signed) bool
 	// Hint and TakeHint do the work of Domain's methods of those names.
 	Hint(signers []PublicKey) Hint
 	TakeHint(signers []PublicKey, hint Hint)
 }
 
+// batcher is a Scheme that checks many signatures at once.
+type batcher interface {
+	VerifyAll(all []Signed) bool
+}
+
 // AllSigned reports whether every signature is good. Many at once cost half as
 // much each, and less still where neighbours in the list have the same key.
 func (d Domain) AllSigned(all []Signed) bool {
-	c, batches := d.Scheme.(Shortcuts)
+	c, batches := d.Scheme.(batcher)
 	if !batches || len(all) < 2 {
 		return !slices.ContainsFunc(all, func(s Signed) bool { return !d.Signed(s.Key, s.Digest, s.Signature) })
 	}

@@ -40,7 +40,7 @@ func fitCommand() *cobra.Command {
 			}
 			out := json.NewEncoder(cmd.OutOrStdout())
 			out.SetIndent("", "  ")
-			return out.Encode(cost.Table{Node: fit("nodes", nodes), Client: fit("applications", clients)})
+			return out.Encode(cost.Table{Node: fit("nodes", nodes), Client: fit("applications", clients), SyncWait: cost.SyncWait(nodes)})
 		},
 	}
 	flags.register(cmd)

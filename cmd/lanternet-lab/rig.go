@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -25,7 +24,6 @@ func (f *rigFlags) register(cmd *cobra.Command) {
 	flags := &f.set
 	flags.Float64Var(&f.Cores, "cores", 0, "the cores that the nodes of a machine share (default: one for each node)")
 	flags.Float64Var(&f.ClientCores, "client-cores", 0, "the cores of a machine's applications (default: plenty, or the nodes' if the file names its machines)")
-	flags.DurationVar(&f.Sync, "sync", 2*time.Millisecond, "the mean time of a sync")
 	flags.StringVar(&f.prices, "prices", "", "charge the prices in this `file`, which fit wrote")
 	registerTrial(flags, &f.Options, &f.lopsided)
 	cmd.Flags().AddFlagSet(flags)
@@ -42,8 +40,8 @@ func (f *rigFlags) check(cmd *cobra.Command, hasFile bool) (err error) {
 			err = fmt.Errorf("--%s does not go with a workload file", flag.Name)
 		}
 	})
-	if min(f.Cores, f.ClientCores, float64(f.Sync)) < 0 {
-		return errors.New("--cores, --client-cores and --sync must not be negative")
+	if min(f.Cores, f.ClientCores) < 0 {
+		return errors.New("--cores and --client-cores must not be negative")
 	}
 	return err
 }

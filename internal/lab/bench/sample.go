@@ -115,7 +115,7 @@ func (r *run) sampleWork(over <-chan struct{}) {
 		var sum cost.Work
 		for _, l := range r.fleet.all(func(*life) bool { return true }) {
 			used := l.Usage()
-			now := cost.Sample{Work: used.Work, CPU: used.CPU}
+			now := cost.Sample{Work: used.Work, CPU: used.CPU, SyncWait: used.SyncWait}
 			if before, ok := earlier[l]; ok && !l.Exited() {
 				nodes = append(nodes, now.Since(before))
 			}

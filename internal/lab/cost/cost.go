@@ -29,6 +29,7 @@ const (
 	Reply                     // one end of an event that answers a call
 	Sign                      // a signature, a nonce or a share of a joint signature
 	Check                     // of a lone or joint signature, or of a share
+	RunCheck                  // of a signature in a batch, by the same key as the one before
 	ListCheck                 // of one signature on a list, or the adding of one signer's commitment
 	LinkCheck                 // of a joint signature that states its key, as those on links do
 	// Items is how many there are.
@@ -36,7 +37,7 @@ const (
 )
 
 var names = [Items]string{
-	"turn", "frame_sent", "frame_received", "byte", "sync", "handshake", "dial", "call", "reply", "sign", "check", "list_check", "link_check",
+	"turn", "frame_sent", "frame_received", "byte", "sync", "handshake", "dial", "call", "reply", "sign", "check", "run_check", "list_check", "link_check",
 }
 
 func (i Item) String() string { return names[i] }
@@ -94,6 +95,8 @@ func (p *Prices) UnmarshalJSON(text []byte) error {
 type Table struct {
 	Node   Prices `json:"node_ns"`
 	Client Prices `json:"client_ns"`
+	// SyncWait is how long a sync takes, during which the core is free.
+	SyncWait time.Duration `json:"sync_wait_ns"`
 }
 
 //go:embed prices.json

@@ -40,7 +40,7 @@ func TestAMeterCountsAndChangesNothing(t *testing.T) {
 	if !d.AllSigned([]quorum.Signed{good, good}) || d.AllSigned([]quorum.Signed{good, bad}) {
 		t.Error("a verdict is wrong")
 	}
-	if work != (cost.Work{cost.Sign: 1, cost.Check: 4}) {
+	if work != (cost.Work{cost.Sign: 1, cost.Check: 2, cost.RunCheck: 2}) {
 		t.Errorf("it counted %v", work)
 	}
 }

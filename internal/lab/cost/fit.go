@@ -2,20 +2,36 @@ package cost
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
 // Sample is some work that a real process did, and the CPU time that it took meanwhile.
 type Sample struct {
-	Work Work
-	CPU  time.Duration
+	Work     Work
+	CPU      time.Duration
+	SyncWait time.Duration // over all its syncs
 }
 
 // Since returns what came after an earlier reading.
 func (s Sample) Since(earlier Sample) Sample {
 	s.Work.Add(&earlier.Work, -1)
-	s.CPU -= earlier.CPU
+	s.CPU, s.SyncWait = s.CPU-earlier.CPU, s.SyncWait-earlier.SyncWait
 	return s
+}
+
+// SyncWait returns how long a sync usually took. It is a median, since on a busy machine the wait for a core is mixed in.
+func SyncWait(samples []Sample) time.Duration {
+	var waits []time.Duration
+	for _, s := range samples {
+		if syncs := s.Work[Sync]; syncs > 0 {
+			waits = append(waits, s.SyncWait/time.Duration(syncs))
+		}
+	}
+	if slices.Sort(waits); len(waits) == 0 {
+		return 0
+	}
+	return waits[len(waits)/2]
 }
 
 // Fit returns the prices, none negative, that best explain some samples, and the share of their variance that is explained.

@@ -7,7 +7,7 @@ import "github.com/lanternet/lanternet/quorum"
 func Meter(scheme quorum.Scheme, count func(item Item, n int)) quorum.Scheme {
 	m := meter{scheme, scheme.(quorum.Cosigner), count}
 	if shortcuts, ok := scheme.(quorum.Shortcuts); ok {
-		return batchMeter{m, shortcuts}
+		return shortcutMeter{m, shortcuts}
 	}
 	return m
 }
@@ -64,13 +64,19 @@ func (m meter) VerifyStated(all []quorum.Stated) bool {
 	return m.Cosigner.VerifyStated(all)
 }
 
-// batchMeter counts a batch as so many checks, which is what a scheme without batches makes of it.
-type batchMeter struct {
-	meter
-	quorum.Shortcuts
+// VerifyAll counts a batch alike whether or not the scheme has batches.
+func (m meter) VerifyAll(all []quorum.Signed) bool {
+	for i := range all {
+		if i > 0 && all[i].Key == all[i-1].Key {
+			m.count(RunCheck, 1)
+		} else {
+			m.count(Check, 1)
+		}
+	}
+	return quorum.Domain{Scheme: m.Scheme}.AllSigned(all)
 }
 
-func (m batchMeter) VerifyAll(all []quorum.Signed) bool {
-	m.count(Check, len(all))
-	return m.Shortcuts.VerifyAll(all)
+type shortcutMeter struct {
+	meter
+	quorum.Shortcuts
 }

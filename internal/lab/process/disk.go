@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -45,7 +46,7 @@ func (d *disk) track(name string, f vfs.File) (vfs.File, error) {
 		if entry := &d.meters.files[i]; entry.nameLen.Load() == 0 && len(name) <= len(entry.name) {
 			entry.durable.Store(0)
 			entry.nameLen.Store(int32(copy(entry.name[:], name)))
-			return &file{File: f, entry: entry, syncs: &d.meters.work[cost.Sync]}, nil
+			return &file{File: f, entry: entry, meters: d.meters}, nil
 		}
 	}
 	return nil, errors.Join(fmt.Errorf("no room to keep track of %s", name), f.Close())
@@ -54,7 +55,7 @@ func (d *disk) track(name string, f vfs.File) (vfs.File, error) {
 type file struct {
 	vfs.File
 	entry   *openFile
-	syncs   *atomic.Int64
+	meters  *meters
 	written atomic.Int64
 }
 
@@ -75,8 +76,10 @@ func (f *file) SyncTo(length int64) (bool, error) {
 
 func (f *file) sync(sync func() error) error {
 	written := f.written.Load()
-	f.syncs.Add(1)
+	began := time.Now()
 	err := sync()
+	f.meters.work.count(cost.Sync, 1)
+	f.meters.syncWait.Add(int64(time.Since(began)))
 	if err == nil {
 		f.entry.durable.Store(written)
 	}

@@ -45,9 +45,9 @@ func (t *Tally) counting(handler http.Handler) http.Handler {
 // meters is memory that a child shares with its parent. It costs the child no
 // system call to write, and is still there after the child is killed.
 type meters struct {
-	work                             Tally
-	peerBytes, apiBytes, connections atomic.Int64
-	peakBytes                        atomic.Int64 // set on the way out
+	work                                       Tally
+	peerBytes, apiBytes, connections, syncWait atomic.Int64
+	peakBytes                                  atomic.Int64 // set on the way out
 
 	files [32]openFile // the store writes a handful at a time
 }

@@ -317,6 +317,7 @@ type Usage struct {
 	PeerBytes   int64         // sent to other nodes, with TLS's own
 	APIBytes    int64         // to and from applications
 	Work        cost.Work
+	SyncWait    time.Duration
 	Connections int64 // with other nodes, at present
 }
 
@@ -332,6 +333,6 @@ func (p *Process) Usage() Usage {
 	}
 	u.PeakBytes = max(u.PeakBytes, m.peakBytes.Load())
 	u.PeerBytes, u.APIBytes = m.peerBytes.Load(), m.apiBytes.Load()
-	u.Work, u.Connections = m.work.Read(), m.connections.Load()
+	u.Work, u.SyncWait, u.Connections = m.work.Read(), time.Duration(m.syncWait.Load()), m.connections.Load()
 	return *u
 }

@@ -69,7 +69,9 @@ func (n *Node) countInputs(work *cost.Work) {
 				work[cost.Byte] += int64(len(in.Data))
 			}
 		case core.Call:
-			if _, ends := in.Request.(call.Hangup); !ends {
+			switch in.Request.(type) {
+			case call.Hangup, call.More:
+			default:
 				work[cost.Call]++
 			}
 		}

@@ -39,10 +39,9 @@ type Rig struct {
 	// ClientCores is what each has for its applications. With none they have plenty, unless
 	// the workload names its machines: there they share the nodes' cores, as they do on real hosts.
 	ClientCores float64
-	Sync        time.Duration // the mean time of a sync
-	Prices      *cost.Table   // the fitted ones unless given
-	Ed25519     bool          // use real signatures, which changes no price
-	Progress    io.Writer     // may be nil
+	Prices      *cost.Table // the fitted ones unless given
+	Ed25519     bool        // use real signatures, which changes no price
+	Progress    io.Writer   // may be nil
 }
 
 // runner is one run of a workload.
@@ -99,7 +98,7 @@ func RunWorkload(ctx context.Context, load *workload.Workload, rig Rig) (*report
 }
 
 func (r *runner) setup(plan *workload.Plan) Setup {
-	hosts := Hosts{Cores: 1, ClientCores: cmp.Or(r.rig.ClientCores, plenty), Prices: r.rig.Prices}
+	hosts := Hosts{Cores: 1, ClientCores: cmp.Or(r.rig.ClientCores, plenty), Prices: cmp.Or(r.rig.Prices, cost.Fitted())}
 	if r.rig.Cores > 0 {
 		hosts.Count, hosts.Cores = max(plan.Machines, 1), r.rig.Cores
 		hosts.Shared = plan.Machines > 0 && r.rig.ClientCores == 0
@@ -109,7 +108,7 @@ func (r *runner) setup(plan *workload.Plan) Setup {
 		}
 	}
 	setup := Setup{
-		Seed: uint64(plan.Seed), Params: plan.Params, Plan: plan, Links: plan.History.Links, Sync: r.rig.Sync,
+		Seed: uint64(plan.Seed), Params: plan.Params, Plan: plan, Links: plan.History.Links, Sync: hosts.Prices.SyncWait,
 		Linger: r.rig.Linger, Resend: plan.Retry > 0, Hosts: hosts, Options: Options{Ed25519: r.rig.Ed25519}, untimed: true,
 		Latency: loopback, Uniform: true,
 	}

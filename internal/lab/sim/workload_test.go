@@ -3,7 +3,6 @@ package sim_test
 import (
 	"os"
 	"testing"
-	"time"
 
 	judge "github.com/lanternet/lanternet/internal/lab/check"
 	"github.com/lanternet/lanternet/internal/lab/report"
@@ -26,7 +25,6 @@ func shippedWorkload(t *testing.T, name string) *workload.Workload {
 
 func runWorkload(t *testing.T, w *workload.Workload, rig sim.Rig) *report.Report {
 	t.Helper()
-	rig.Sync = 2 * time.Millisecond
 	summary, err := sim.RunWorkload(t.Context(), w, rig)
 	if err != nil {
 		t.Fatal(err)
