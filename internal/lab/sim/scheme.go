@@ -1,8 +1,8 @@
 package sim
 
 import (
-	"crypto/sha256"
 	"crypto/subtle"
+	"encoding/binary"
 	"slices"
 
 	"github.com/lanternet/lanternet/quorum"
@@ -44,9 +44,17 @@ func (stamps) Combine([]quorum.Commitment) (quorum.Commitment, bool) {
 	return quorum.Commitment{}, true
 }
 
-func shareOf(key quorum.PublicKey, digest quorum.Hash) quorum.Share {
-	plain := stamp(key, digest)
-	return sha256.Sum256(plain[:])
+// shareOf need only rule out accidents, and a real hash for each signer is slow.
+func shareOf(key quorum.PublicKey, digest quorum.Hash) (share quorum.Share) {
+	var hash uint64
+	for i := 0; i < len(key); i += 8 {
+		hash = fold(hash, binary.LittleEndian.Uint64(key[i:]), binary.LittleEndian.Uint64(digest[i:]))
+	}
+	for i := 0; i < len(share); i += 8 {
+		hash = fold(hash, 1)
+		binary.LittleEndian.PutUint64(share[i:], hash)
+	}
+	return share
 }
 
 func (stamps) Share(secret *quorum.Secret, _ *quorum.Nonce, session *quorum.Session) (quorum.Share, bool) {
@@ -73,13 +81,12 @@ func (s stamps) SignForAll(secrets []*quorum.Secret, digest quorum.Hash) quorum.
 	return signature
 }
 
-func (s stamps) VerifyJoint(digest quorum.Hash, keys []quorum.PublicKey, signature quorum.Signature) bool {
-	shares := make([]quorum.Share, len(keys))
-	for i, key := range keys {
-		shares[i] = shareOf(key, digest)
+func (stamps) VerifyJoint(digest quorum.Hash, keys []quorum.PublicKey, signature quorum.Signature) bool {
+	for _, key := range keys {
+		share := shareOf(key, digest)
+		subtle.XORBytes(signature[:], signature[:], share[:])
 	}
-	want, _ := s.Join(nil, shares)
-	return signature == want
+	return signature == quorum.Signature{}
 }
 
 func (stamps) JointKey(keys []quorum.PublicKey) (sum quorum.PublicKey, ok bool) {
