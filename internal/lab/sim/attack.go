@@ -52,13 +52,14 @@ func (e *enemy) handled(m peer.Message) bool {
 
 // measurePaths notes how far receipts have come. Under attack the application
 // has often moved on by then, and gets its receipt from a member that saw no path.
-func (w *World) measurePaths(frame []byte) {
+func (l *lane) measurePaths(frame []byte) {
+	w := l.w
 	messages, _ := peer.Decode(frame)
 	for _, m := range messages {
 		if answer, ok := m.(*peer.Answer); ok && len(answer.Path) >= w.figures.Hops {
 			if outcome, ok := peer.DecodeAs[*peer.Outcome](answer.Body); ok && outcome.Receipt != nil && !w.enemy.handled(m) {
 				sections := slices.CompactFunc(answer.Path, func(a, b peer.Hop) bool { return a.Prefix == b.Prefix })
-				w.figures.Hops = max(w.figures.Hops, len(sections)+1) // and the one that it is going to
+				l.figures.Hops = max(l.figures.Hops, len(sections)+1) // and the one that it is going to
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/lanternet/lanternet/address"
@@ -37,8 +38,12 @@ type entry struct {
 	parents []*entry
 	seen    time.Duration
 	active  bool // it is known to have taken over from them
+	// lastChild is the last key that its successor makes. The next link of a proof may leave out that it is from there.
+	lastChild quorum.Hash
 	// troubled is the last moment of an outage that the messages through its section meet.
 	troubled time.Duration
+	// attested are the letters that it was the first to be seen to attest, in each box.
+	attested [2][]*letter
 }
 
 func (l *ledger) open(w *World) {
@@ -55,9 +60,10 @@ func (l *ledger) open(w *World) {
 	}
 	for _, section := range l.genesis.Sections {
 		for _, step := range section.Steps() {
-			l.successor[enter(&step.Parent).Ref.ID] = step.Link.Digest(w.Network)
+			parent := enter(&step.Parent)
+			l.successor[parent.Ref.ID] = step.Link.Digest(w.Network)
 			for _, child := range must(step.Link.Apply(w.Network, &step.Parent)) {
-				enter(child)
+				parent.lastChild = child.ID(w.Network)
 			}
 		}
 		l.heads = append(l.heads, enter(section.Key))
@@ -72,11 +78,19 @@ func (l *ledger) enter(e *entry) {
 func (l *ledger) watch(n *Node) {
 	d := n.disk
 	novel := func(w write) bool { return l.novel(d, w) }
-	if !n.hostile && (d.unwatched || slices.ContainsFunc(d.archived, novel)) {
-		l.take(n.Name, n.verifier())
-	}
-	if d.unwatched || len(d.archived) > 0 {
-		d.unwatched, d.archived, n.followed, n.heads = false, nil, nil, nil
+	news := func() bool { return !n.hostile && (d.unwatched || slices.ContainsFunc(d.archived, novel)) }
+	watched := func() { d.unwatched, d.archived, n.followed, n.heads = false, nil, nil, nil }
+	switch {
+	case !d.unwatched && len(d.archived) == 0:
+	case !news():
+		watched()
+	default:
+		n.host.observe(func() {
+			if len(l.w.lanes) == 0 || news() { // another node may have brought the same in this window
+				l.take(n.Name, n.verifier())
+			}
+			watched()
+		})
 	}
 }
 
@@ -172,6 +186,10 @@ func (l *ledger) takeLink(who string, parent chain.Trusted, link *chain.Link) {
 		w.fail(Genuine, "%s accepted a link from %v that no quorum signed", who, parent.Ref)
 	}
 	l.successor[parent.Ref.ID], l.links = digest, append(l.links, link)
+	children, _ := link.Apply(w.Network, parent.Key)
+	if e := l.keys[parent.Ref.ID]; e != nil && len(children) > 0 {
+		e.lastChild = children[len(children)-1].ID(w.Network)
+	}
 	w.figures.Handovers++
 	if link.Kind == chain.Split {
 		w.figures.Splits++
@@ -243,10 +261,10 @@ func (w *World) Sections() []chain.Trusted {
 
 // Section returns the newest key that holds an address.
 func (w *World) Section(a address.Address) chain.Trusted {
-	for _, head := range w.ledger.heads {
-		if head.Prefix.Contains(a) {
-			return head.Trusted
-		}
+	heads := w.ledger.heads
+	after := sort.Search(len(heads), func(i int) bool { return heads[i].Ref.Prefix.Compare(a.Prefix(address.MaxLen)) > 0 })
+	if after > 0 && heads[after-1].Prefix.Contains(a) {
+		return heads[after-1].Trusted
 	}
 	// Nobody has yet kept the key for this half of a split. Its parent stands in.
 	var newest chain.Trusted

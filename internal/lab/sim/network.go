@@ -153,9 +153,7 @@ func (n *Node) arrive(from *Node, p *process, c *conn, data []byte) {
 	}
 	h.record(from.index, n.index, data)
 	w.traceFrame(from, n, data)
-	if w.quiet != nil || from.hostile || len(w.enemy.machines) > 0 {
-		h.observe(func() { w.checkFrame(from, n, data) })
-	}
+	w.checkFrame(from, n, data)
 	n.receive(from, p, c, in, data)
 }
 

@@ -37,16 +37,44 @@ type handing struct {
 	parent quorum.Hash
 }
 
-// checkOnlyNew takes a turn's writes and frames.
+// maxLearned is how many links a large world remembers the learning of, for each party, before it starts again.
+const maxLearned = 4096
+
+// learning is when a party came to have the link from each key.
+type learning struct {
+	at map[quorum.Hash]time.Duration
+	// by is when it had all others that it has. One that walks every section's history would fill the memory.
+	by time.Duration
+}
+
+func (l *learning) note(h *host, parent quorum.Hash) {
+	if len(h.w.lanes) > 0 && len(l.at) >= maxLearned {
+		l.at, l.by = nil, h.now
+	}
+	if l.at == nil {
+		l.at = map[quorum.Hash]time.Duration{}
+	}
+	l.at[parent] = h.now
+}
+
+// when returns a time by which the party had a link that it has.
+func (l *learning) when(parent quorum.Hash) time.Duration {
+	if at, ok := l.at[parent]; ok {
+		return at
+	}
+	return l.by
+}
+
+// checkOnlyNew takes a turn's writes and frames. It reads them on the lane, and observes only questions and answers.
 func (w *World) checkOnlyNew(n *Node, writes []write, sends []core.Send) {
 	for _, write := range writes {
 		if !write.existed && write.key[0] == chainTable && write.key[1] == linkShelf {
-			n.learned[quorum.Hash(write.key[2:])] = w.now
+			n.learned.note(n.host, quorum.Hash(write.key[2:]))
 		}
 	}
 	var last []byte
 	var messages []peer.Message
-	var met []dealing
+	var steps []step
 	for _, send := range sends {
 		// One frame often goes to many.
 		if len(last) != len(send.Data) || (len(last) > 0 && &last[0] != &send.Data[0]) {
@@ -57,13 +85,28 @@ func (w *World) checkOnlyNew(n *Node, writes []write, sends []core.Send) {
 			}
 		}
 		for _, m := range messages {
-			met = append(met, w.checkSent(n, send.To.Key, m)...)
+			if s := w.checkSent(n, send.To.Key, m); s != nil {
+				steps = append(steps, s)
+			}
 		}
+	}
+	if p := n.process; steps != nil {
+		n.host.observe(func() { w.takeSteps(p, steps) })
+	}
+}
+
+// step is the part of a message's check that needs the world's records.
+type step func(p *process) []dealing
+
+func (w *World) takeSteps(p *process, steps []step) {
+	var met []dealing
+	for _, s := range steps {
+		met = append(met, s(p)...)
 	}
 	// Afterwards, since a turn's frames are not in the order in which they were made.
 	for _, d := range met {
 		at := w.Section(d.far).Prefix.First()
-		n.met[at] = max(n.met[at], d.generation)
+		p.met[at] = max(p.met[at], d.generation)
 	}
 }
 
@@ -73,36 +116,65 @@ type dealing struct {
 	generation uint64
 }
 
-func (w *World) checkSent(n *Node, to quorum.PublicKey, message peer.Message) []dealing {
+func (w *World) checkSent(n *Node, to quorum.PublicKey, message peer.Message) step {
 	switch m := message.(type) {
 	case *peer.Ask:
-		w.asked(n, askName(m.ID))
+		return func(*process) []dealing {
+			w.asked(n, askName(m.ID))
+			return nil
+		}
 	case *peer.Tell:
-		w.answered(n, askName(m.ID), m.Proof.Links, m)
+		parents := w.ledger.parents(m.Proof.Links)
+		return func(*process) []dealing {
+			w.answered(n, askName(m.ID), parents, m)
+			return nil
+		}
 	case *peer.Propose:
 		w.checkHanded(n, to, m)
 	case *peer.Packet:
 		switch body, _ := peer.DecodeAs[peer.Message](m.Body); body := body.(type) {
 		case *peer.Ask:
-			w.checkSent(n, to, body)
+			return w.checkSent(n, to, body)
 		case *peer.Parcel:
-			if (m.Hops == 1 || n.hostile) && w.asked(n, m.ID(w.Network)) {
-				w.checkPushed(n, body)
-				return []dealing{{m.To, body.Attestation.Key.Generation}}
-			}
+			return w.checkParcel(n, m, body)
 		}
 	case *peer.Answer:
 		switch body, _ := peer.DecodeAs[peer.Message](m.Body); body := body.(type) {
 		case *peer.Tell:
-			w.checkSent(n, to, body)
+			return w.checkSent(n, to, body)
 		case *peer.Outcome:
-			own := w.answered(n, m.Packet, body.Links, body) && len(m.Path) == 1
-			if own && body.Receipt != nil {
-				return []dealing{{body.Receipt.Stream.Owner(mail.Outbox), body.Receipt.Key.Generation}}
-			}
+			return w.checkOutcome(n, m, body)
 		}
 	}
 	return nil
+}
+
+func (w *World) checkParcel(n *Node, m *peer.Packet, parcel *peer.Parcel) step {
+	if m.Hops != 1 && !n.hostile {
+		return nil
+	}
+	name := m.ID(w.Network)
+	return func(p *process) []dealing {
+		if !w.asked(n, name) {
+			return nil
+		}
+		w.checkPushed(n, p, parcel)
+		return []dealing{{m.To, parcel.Attestation.Key.Generation}}
+	}
+}
+
+func (w *World) checkOutcome(n *Node, m *peer.Answer, outcome *peer.Outcome) step {
+	own := len(m.Path) == 1 && outcome.Receipt != nil
+	if !own && !n.hostile && len(outcome.Links) == 0 {
+		return nil
+	}
+	parents := w.ledger.parents(outcome.Links)
+	return func(*process) []dealing {
+		if !w.answered(n, m.Packet, parents, outcome) || !own {
+			return nil
+		}
+		return []dealing{{outcome.Receipt.Stream.Owner(mail.Outbox), outcome.Receipt.Key.Generation}}
+	}
 }
 
 func askName(id uint64) (name quorum.Hash) {
@@ -125,7 +197,7 @@ func (w *World) asked(n *Node, name quorum.Hash) bool {
 }
 
 // answered checks an answer, and reports whether no attacker can have had a hand in it.
-func (w *World) answered(n *Node, name quorum.Hash, links []chain.Link, m peer.Message) bool {
+func (w *World) answered(n *Node, name quorum.Hash, parents []quorum.Hash, m peer.Message) bool {
 	if n.hostile {
 		w.questions[name] = question{nil, w.now}
 	}
@@ -133,20 +205,25 @@ func (w *World) answered(n *Node, name quorum.Hash, links []chain.Link, m peer.M
 	if q.asker == nil {
 		return false
 	}
-	for _, parent := range w.ledger.parents(links) {
-		if _, held := q.asker.disk.Get(shelved(linkShelf, parent)); held && q.asker.learned[parent] < q.at {
-			w.fail(OnlyNew, "%v answered %v with the link from %v, which it had when it asked, in %s", n, q.asker, w.ledger.keys[parent].Ref, describe(m))
-		}
+	if len(parents) == 0 {
+		return true
 	}
+	w.reach(q.asker.host, func() {
+		for _, parent := range parents {
+			if _, held := q.asker.disk.Get(shelved(linkShelf, parent)); held && q.asker.learned.when(parent) < q.at {
+				q.asker.host.report(OnlyNew, "%v answered %v with the link from %v, which it had when it asked, in %s", n, q.asker, w.ledger.keys[parent].Ref, describe(m))
+			}
+		}
+	})
 	return true
 }
 
-func (w *World) checkPushed(n *Node, parcel *peer.Parcel) {
+func (w *World) checkPushed(n *Node, p *process, parcel *peer.Parcel) {
 	to := parcel.Attestation.Stream.Recipient
 	// While the node has yet to hear of a split or a merge there, it cannot tell whom it has dealt with.
 	section := w.Section(to).Prefix
 	for _, parent := range w.ledger.parents(parcel.Links) {
-		if key := w.ledger.keys[parent]; section == parcel.Knows.Prefix && key.Generation < n.met[section.First()] {
+		if key := w.ledger.keys[parent]; section == parcel.Knows.Prefix && key.Generation < p.met[section.First()] {
 			w.fail(OnlyNew, "%v sent section %v the link from %v, having dealt with it under a later key", n, section, key.Ref)
 		}
 	}
@@ -156,7 +233,7 @@ func (w *World) checkHanded(n *Node, to quorum.PublicKey, m *peer.Propose) {
 	for i := range m.Proofs {
 		for _, parent := range w.ledger.parents(m.Proofs[i].Links) {
 			if n.handed[handing{to, parent}] && !n.hostile {
-				w.fail(OnlyNew, "%v handed %v the link from %v twice", n, w.byKey[to], w.ledger.keys[parent].Ref)
+				n.host.report(OnlyNew, "%v handed %v the link from %v twice", n, w.byKey[to], w.ledger.keys[parent].Ref)
 			}
 			n.handed[handing{to, parent}] = true
 		}
@@ -173,9 +250,7 @@ func (l *ledger) parents(links []chain.Link) (parents []quorum.Hash) {
 		last = quorum.Hash{}
 		if parent := l.keys[link.Parent]; parent != nil && l.successor[link.Parent] == link.Digest(l.w.Network) {
 			parents = append(parents, link.Parent)
-			for _, child := range must(link.Apply(l.w.Network, parent.Key)) {
-				last = child.ID(l.w.Network)
-			}
+			last = parent.lastChild
 		}
 	}
 	return parents

@@ -2,10 +2,10 @@ package sim
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"iter"
-	"math/big"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/lab/attack"
@@ -28,9 +28,10 @@ type letter struct {
 	// keys are where disks keep it, in each box. It reaches an outbox first.
 	keys [2][]byte
 	// synced are the indexes of the nodes that have ever had it safe in each box.
-	synced [2]big.Int
-	// attested is the first key that an application saw attest it in each box.
-	attested [2]*entry
+	synced [2][]int32
+	mu     sync.Mutex // for lanes to add to those. Nothing reads them but at a barrier.
+	// attested is whether an application has seen it attested in each box.
+	attested [2]bool
 	// delivered is set once a quorum has been seen to have had it safe in the inbox.
 	delivered bool
 }
@@ -41,6 +42,8 @@ type post struct {
 	letters []*letter
 	streams []*Stream
 	byName  map[mail.Stream]*Stream
+	// attesters are the keys that have attested any.
+	attesters []*entry
 }
 
 func (p *post) write(s *Stream, after mail.Position, size int) *letter {
@@ -81,24 +84,39 @@ func (p *post) written(n *Node, writes []write) {
 			p.checkWrite(n, &write)
 		}
 		for l := range p.in(write.value) {
-			if l.keys[mail.Outbox] == nil {
-				l.keys[mail.Outbox] = write.key
+			if key := write.key; !l.keptAt(key) {
+				n.host.observe(func() { l.keepAt(key) })
 			}
-			l.keys[l.box(write.key)] = write.key
 		}
 	}
+}
+
+func (l *letter) keptAt(key []byte) bool {
+	return bytes.Equal(key, l.keys[mail.Outbox]) || bytes.Equal(key, l.keys[mail.Inbox])
+}
+
+func (l *letter) keepAt(key []byte) {
+	if l.keys[mail.Outbox] == nil {
+		l.keys[mail.Outbox] = key
+	}
+	l.keys[l.box(key)] = key
 }
 
 // checkWrite checks that an honest node stores no forgery, and trims nothing from
 // an outbox that is not delivered. A trimmed message leaves its hash behind.
 func (p *post) checkWrite(n *Node, write *write) {
 	if bytes.Contains(write.value, []byte(attack.Stain)) {
-		p.w.fail(Genuine, "%v stored a forged message", n)
+		n.host.report(Genuine, "%v stored a forged message", n)
 	}
 	for l := range p.in(write.old) {
-		if bytes.Equal(write.value, l.position.Hash[:]) && !p.delivered(l) {
-			p.w.fail(Timely, "%v trimmed message %d of %v, which no quorum has synced to its inbox", n, l.Number(), l.stream)
+		if l.delivered || !bytes.Equal(write.value, l.position.Hash[:]) {
+			continue
 		}
+		n.host.observe(func() {
+			if !p.delivered(l) {
+				p.w.fail(Timely, "%v trimmed message %d of %v, which no quorum has synced to its inbox", n, l.Number(), l.stream)
+			}
+		})
 	}
 }
 
@@ -109,7 +127,7 @@ func (p *post) delivered(l *letter) bool {
 	if l.delivered || l.Number() <= l.stream.acked {
 		return true
 	}
-	safe := func(n *Node) bool { return n.hostile || l.synced[mail.Inbox].Bit(n.index) == 1 }
+	safe := func(n *Node) bool { return n.hostile || l.safeAt(n, mail.Inbox) }
 	keys := []*entry{w.ledger.keys[w.Section(l.Stream.Recipient).Ref.ID]}
 	for i := 0; i < len(keys) && !l.delivered; i++ {
 		if key := keys[i]; key.Prefix.Contains(l.Stream.Recipient) {
@@ -124,11 +142,26 @@ func (p *post) synced(n *Node, turns [][]write) {
 	for _, writes := range turns {
 		for _, write := range writes {
 			for l := range p.in(write.value) {
-				holders := &l.synced[l.box(write.key)]
-				holders.SetBit(holders, n.index, 1)
+				if key := write.key; l.keptAt(key) {
+					l.sync(n, key)
+				} else { // it was first written in this window
+					n.host.observe(func() { l.sync(n, key) })
+				}
 			}
 		}
 	}
+}
+
+func (l *letter) sync(n *Node, key []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if box := l.box(key); !l.safeAt(n, box) {
+		l.synced[box] = append(l.synced[box], int32(n.index))
+	}
+}
+
+func (l *letter) safeAt(n *Node, box mail.Box) bool {
+	return slices.Contains(l.synced[box], int32(n.index))
 }
 
 // holds reports whether a node's inbox has a letter now.
@@ -159,7 +192,7 @@ func (w *World) checkAttestation(a *mail.Attestation, letters []*letter) {
 			continue
 		}
 		for _, l := range letters {
-			if l.attested[a.Box] = cmp.Or(l.attested[a.Box], key); l.lacks(n, a.Box) {
+			if w.post.attest(l, a.Box, key); l.lacks(n, a.Box) {
 				w.fail(Durable, "%v signed for message %d of %v in box %d without having synced it", n, l.Number(), l.stream, a.Box)
 			}
 		}
@@ -167,10 +200,21 @@ func (w *World) checkAttestation(a *mail.Attestation, letters []*letter) {
 	}
 }
 
+// attest enters a letter under the first key that is seen to attest it in a box.
+func (p *post) attest(l *letter, box mail.Box, key *entry) {
+	if l.attested[box] {
+		return
+	}
+	if len(key.attested[mail.Outbox])+len(key.attested[mail.Inbox]) == 0 {
+		p.attesters = append(p.attesters, key)
+	}
+	l.attested[box], key.attested[box] = true, append(key.attested[box], l)
+}
+
 // lacks reports whether a letter is still needed in a box, and a node has never had it safe there.
 // A member that came later may rightly hold only the head of a stream that was trimmed.
 func (l *letter) lacks(n *Node, box mail.Box) bool {
-	if l.synced[box].Bit(n.index) == 1 || l.Number() <= l.stream.acked {
+	if l.safeAt(n, box) || l.Number() <= l.stream.acked {
 		return false
 	}
 	return box == mail.Inbox || !n.w.post.delivered(l)
@@ -183,11 +227,15 @@ func (w *World) checkInheritance(n *Node, key *entry) {
 		return
 	}
 	n.heir = key
-	for _, l := range w.post.letters {
+	for _, earlier := range w.post.attesters {
+		if earlier.Ref.Generation >= key.Generation || !earlier.Ref.Prefix.Overlaps(key.Prefix) {
+			continue
+		}
 		for _, box := range []mail.Box{mail.Outbox, mail.Inbox} {
-			earlier := l.attested[box]
-			if earlier != nil && earlier.Generation < key.Generation && l.lacks(n, box) && key.Prefix.Contains(l.Stream.Owner(box)) {
-				w.fail(Durable, "%v signs under %v without message %d of %v, which %v attested in box %d", n, key.Ref, l.Number(), l.stream, earlier.Ref, box)
+			for _, l := range earlier.attested[box] {
+				if l.lacks(n, box) && key.Prefix.Contains(l.Stream.Owner(box)) {
+					w.fail(Durable, "%v signs under %v without message %d of %v, which %v attested in box %d", n, key.Ref, l.Number(), l.stream, earlier.Ref, box)
+				}
 			}
 		}
 	}

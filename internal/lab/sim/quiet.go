@@ -43,12 +43,17 @@ func (w *World) checkQuiet() {
 
 func (w *World) checkFrame(from, to *Node, data []byte) {
 	if from.hostile {
-		w.enemy.handle(data)
+		to.host.observe(func() { w.enemy.handle(data) })
 	} else if len(w.enemy.machines) > 0 {
-		w.measurePaths(data)
+		to.host.measurePaths(data)
 	}
-	q := w.quiet
-	if q == nil || from.hostile || to.hostile || q.known[to] == nil {
+	if q := w.quiet; q != nil && q.known[to] != nil {
+		to.host.observe(func() { w.checkQuietFrame(q, from, to, data) })
+	}
+}
+
+func (w *World) checkQuietFrame(q *quiet, from, to *Node, data []byte) {
+	if from.hostile || to.hostile {
 		return
 	}
 	messages, _ := peer.Decode(data)

@@ -37,9 +37,14 @@ func (w *World) checkProof(n *Node, proof *chain.Proof, whom string) {
 	if n.hostile {
 		return
 	}
-	if err := w.ledger.genuine(proof); err != nil {
-		w.fail(Genuine, "%v served %s %v", n, whom, err)
+	if w.ledger.genuine(proof) == nil {
+		return
 	}
+	n.host.observe(func() { // the ledger may have yet to take in what was made in this window
+		if err := w.ledger.genuine(proof); err != nil {
+			w.fail(Genuine, "%v served %s %v", n, whom, err)
+		}
+	})
 }
 
 // genuine checks every part of a proof against the ledger, and counts the signatures itself.

@@ -110,19 +110,15 @@ func (n *Node) compute(inputs []core.Input) (effects core.Effects, sprung *trap)
 	return effects, sprung
 }
 
-// checkTurn shows the checkers what a turn wrote and sent.
+// checkTurn shows the checkers what a turn wrote and sent. They do what they can on the lane.
 func (n *Node) checkTurn(writes []write, sends []core.Send, replies []call.Reply) {
-	w, p := n.w, n.process
-	n.host.observe(func() {
-		w.post.written(n, writes)
-		w.ledger.watch(n)
-		if n.process == p {
-			w.checkOnlyNew(n, writes, sends)
-		}
-		for _, reply := range replies {
-			w.checkReply(n, reply.Event)
-		}
-	})
+	w := n.w
+	w.post.written(n, writes)
+	w.ledger.watch(n)
+	w.checkOnlyNew(n, writes, sends)
+	for _, reply := range replies {
+		w.checkReply(n, reply.Event)
+	}
 }
 
 // finishTurn lets out the effects that have now been paid for. If the
@@ -194,8 +190,7 @@ func (n *Node) startSync() {
 		if n.process != p {
 			return
 		}
-		synced := n.disk.sync(turns)
-		h.observe(func() { n.w.post.synced(n, synced) })
+		n.w.post.synced(n, n.disk.sync(turns))
 		p.syncing = false
 		n.release()
 	})
