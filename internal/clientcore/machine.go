@@ -35,6 +35,7 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/timer"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -52,6 +53,8 @@ type Config struct {
 	// Keys are trusted without proof, and Censuses may include that of Home's section.
 	Keys     []*chain.Key
 	Censuses []*chain.Census
+	// Memory, unless nil, is where the verifier keeps its records. It may hold some already.
+	Memory kv.Store
 	// Entropy seeds the machine's choices, none of which is secret.
 	Entropy uint64
 	Log     *slog.Logger

@@ -41,12 +41,12 @@ type source struct {
 
 // archive keeps the verifier's records in memory, and has each change saved.
 type archive struct {
-	*kv.Memory
+	kv.Store
 	m *Machine
 }
 
 func (a archive) Put(key, value []byte) {
-	a.Memory.Put(key, value)
+	a.Store.Put(key, value)
 	if value == nil {
 		value = []byte{} // or it would be taken for a deletion
 	}
@@ -54,13 +54,24 @@ func (a archive) Put(key, value []byte) {
 }
 
 func (a archive) Delete(key []byte) {
-	a.Memory.Delete(key)
+	a.Store.Delete(key)
 	a.m.save(a.m.home, slices.Clone(key), nil)
+}
+
+// Share implements kv.Sharer, to any effect only if the memory does.
+func (a archive) Share(name []byte, build func([]byte) any) any {
+	if sharer, ok := a.Store.(kv.Sharer); ok {
+		return sharer.Share(name, build)
+	}
+	return build(name)
 }
 
 func (t *trust) open(m *Machine, config *Config) (err error) {
 	t.m, t.home, t.shared = m, m.home.address(), map[source][]waiter{}
-	memory := kv.NewMemory()
+	memory := config.Memory
+	if memory == nil {
+		memory = kv.NewMemory()
+	}
 	for r := range inTable(config.Saved, tableChain) {
 		memory.Put(r.Key, r.Value)
 	}

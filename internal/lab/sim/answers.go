@@ -3,17 +3,15 @@ package sim
 import (
 	"bytes"
 	"errors"
-	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/clientcore"
 	"github.com/lanternet/lanternet/mail"
-	"github.com/lanternet/lanternet/quorum"
 )
 
 // A client gets round a node that answers badly, which would hide that node's bug.
-// So this file checks all that honest nodes tell clients, whatever the clients make of it.
+// So this file checks all that honest nodes tell clients, whatever the clients make of it. It runs on their lanes.
 
 // checkAnswer checks an honest node's event as it arrives.
 func (c *client) checkAnswer(x *clientCall, event call.Event) {
@@ -22,11 +20,11 @@ func (c *client) checkAnswer(x *clientCall, event call.Event) {
 	case call.Proved:
 		c.checkOnlyNew(x, &e.Proof)
 	case call.Accepted:
-		w.checkAttests(x, &e.Attestation, mail.Outbox)
+		c.checkAttests(x, &e.Attestation, mail.Outbox)
 	case call.Delivered:
 		c.checkOnlyNew(x, &e.Proof)
-		w.checkAttests(x, &e.Attestation, mail.Inbox)
-		w.figures.Hops = max(w.figures.Hops, len(e.Path))
+		c.checkAttests(x, &e.Attestation, mail.Inbox)
+		c.host.figures.Hops = max(c.host.figures.Hops, len(e.Path))
 	case call.Mail:
 		for i := range e.Runs {
 			c.checkRun(x, &e.Runs[i])
@@ -35,7 +33,7 @@ func (c *client) checkAnswer(x *clientCall, event call.Event) {
 		send, sent := x.request.(call.Send)
 		for _, never := range []error{mail.ErrTooLarge, mail.ErrSignature, mail.ErrConflict} {
 			if sent && errors.Is(e.Reason, never) {
-				w.fail(Liveness, "%v refused a good message of %v: %v", x.node, w.post.byName[send.Messages[0].Stream], e.Reason)
+				c.host.report(Liveness, "%v refused a good message of %v: %v", x.node, w.post.byName[send.Messages[0].Stream], e.Reason)
 			}
 		}
 	}
@@ -45,14 +43,15 @@ func (c *client) checkAnswer(x *clientCall, event call.Event) {
 func (c *client) checkOnlyNew(x *clientCall, proof *chain.Proof) {
 	w := c.host.w
 	for _, parent := range w.ledger.parents(proof.Links) {
-		if at, ok := c.learned[parent]; ok && at < x.asked {
-			w.fail(OnlyNew, "%v sent %s the link from %v, which it had said it knew", x.node, c.name, w.ledger.keys[parent].Ref)
+		if at, ok := c.learned.at[parent]; ok && at < x.asked {
+			c.host.report(OnlyNew, "%v sent %s the link from %v, which it had said it knew", x.node, c.name, w.ledger.keys[parent].Ref)
 		}
 	}
 }
 
 // checkAttests checks that an attestation is for what was asked, and that its section made it.
-func (w *World) checkAttests(x *clientCall, a *mail.Attestation, box mail.Box) {
+func (c *client) checkAttests(x *clientCall, a *mail.Attestation, box mail.Box) {
+	w := c.host.w
 	var name mail.Stream
 	var number uint64
 	switch r := x.request.(type) {
@@ -65,11 +64,11 @@ func (w *World) checkAttests(x *clientCall, a *mail.Attestation, box mail.Box) {
 	s, key := w.post.byName[name], w.ledger.keys[a.Key.ID]
 	switch {
 	case a.Box != box || a.Stream != name || a.Position.Number < number:
-		w.fail(Genuine, "%v answered message %d of %v with an attestation for something else", x.node, number, s)
+		c.host.report(Genuine, "%v answered message %d of %v with an attestation for something else", x.node, number, s)
 	case a.Position.Number > s.head().Number || s.letters[a.Position.Number-1].position != a.Position:
-		w.fail(Genuine, "section %v attested a message %d of %v that was never sent", a.Key, a.Position.Number, s)
+		c.host.report(Genuine, "section %v attested a message %d of %v that was never sent", a.Key, a.Position.Number, s)
 	case key != nil && !certified(w.Network.Summed(), key.Roster, a.Digest(w.Network), &a.Certificate):
-		w.fail(Genuine, "%v passed on an attestation for %v that section %v never made", x.node, s, a.Key)
+		c.host.report(Genuine, "%v passed on an attestation for %v that section %v never made", x.node, s, a.Key)
 	}
 }
 
@@ -77,25 +76,25 @@ func (w *World) checkAttests(x *clientCall, a *mail.Attestation, box mail.Box) {
 func (c *client) checkRun(x *clientCall, run *call.Run) {
 	w, node := c.host.w, x.node
 	if !w.connects(run) || run.Attestation.Stream.Recipient != mail.AddressOf(x.request.(call.Read).Pass.Holder) {
-		w.fail(Durable, "%v served %s a run that does not lead to its attestation", node, c.name)
+		c.host.report(Durable, "%v served %s a run that does not lead to its attestation", node, c.name)
 		return
 	}
 	if key := w.ledger.keys[run.Attestation.Key.ID]; key != nil && !w.witnessed(key, &run.Attestation) {
-		w.fail(Genuine, "%v served %s a run that section %v never attested", node, c.name, key.Ref)
+		c.host.report(Genuine, "%v served %s a run that section %v never attested", node, c.name, key.Ref)
 	}
 	if x.served == nil {
 		x.served = map[*Stream]uint64{}
 	}
 	for i := range run.Messages {
 		m := &run.Messages[i]
-		s, number := w.sentAs(m, node.Name), m.Number()
+		s, number := c.host.sentAs(m, node.Name), m.Number()
 		switch {
 		case s == nil:
 			continue
 		case number <= x.served[s]:
-			w.fail(Durable, "%v served message %d of %v twice in one call", node, number, s)
+			c.host.report(Durable, "%v served message %d of %v twice in one call", node, number, s)
 		case number > max(s.read, x.served[s])+1:
-			w.fail(Durable, "%v served message %d of %v, but %d was never read", node, number, s, s.read+1)
+			c.host.report(Durable, "%v served message %d of %v, but %d was never read", node, number, s, s.read+1)
 		}
 		x.served[s] = number
 	}
@@ -130,21 +129,21 @@ func (w *World) connects(run *call.Run) bool {
 }
 
 // sentAs checks that a message in someone's hands is one that was sent. It returns its stream, unless that is a cheat's.
-func (w *World) sentAs(m *mail.Message, holder string) *Stream {
+func (l *lane) sentAs(m *mail.Message, holder string) *Stream {
+	w := l.w
 	s, number := w.post.byName[m.Stream], m.Number()
 	switch {
 	case s != nil && s.cheat != nil && number == 1:
-		s.sawThrough(m.Position(w.Network))
+		l.observe(func() { s.sawThrough(m.Position(w.Network)) })
 		return nil
 	case s == nil || number > s.head().Number || !bytes.Equal(m.Payload, s.letters[number-1].Payload):
-		w.fail(Genuine, "%s has a message to be read that was never sent", holder)
+		l.report(Genuine, "%s has a message to be read that was never sent", holder)
 		return nil
 	}
 	return s
 }
 
 // checkVerdict fails the run if an honest node has sent something that can never be valid.
-// After a proof, it holds the keys that the client now trusts against everyone else's.
 func (c *client) checkVerdict(judged clientcore.Judged) {
 	w, what := c.host.w, "an attestation"
 	if judged.Proof != nil {
@@ -154,20 +153,15 @@ func (c *client) checkVerdict(judged clientcore.Judged) {
 	from, verdict := w.nodeAt(judged.Node.API), judged.Verdict
 	hostile := from != nil && from.hostile
 	if errors.Is(verdict, chain.ErrInvalid) && !errors.Is(verdict, chain.ErrRetired) && !hostile {
-		w.fail(Genuine, "%v sent %s %s that is %v", from, c.name, what, verdict)
+		c.host.report(Genuine, "%v sent %s %s that is %v", from, c.name, what, verdict)
 	}
 }
 
 func (c *client) takeLinks(proof *chain.Proof) {
-	w, verifier := c.host.w, c.machine.Verifier()
-	w.ledger.take(c.name, verifier)
-	if c.learned == nil {
-		c.learned = map[quorum.Hash]time.Duration{}
-	}
-	for _, parent := range w.ledger.parents(proof.Links) {
-		_, known := c.learned[parent]
-		if _, accepted := verifier.Successor(parent); accepted && !known {
-			c.learned[parent] = c.host.now // which is when the verifier was as it is now
+	for _, parent := range c.host.w.ledger.parents(proof.Links) {
+		_, known := c.learned.at[parent]
+		if _, accepted := c.memory.Get(shelved(linkShelf, parent)); accepted && !known {
+			c.learned.note(c.host, parent)
 		}
 	}
 }

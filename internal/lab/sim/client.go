@@ -7,7 +7,6 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/clientcore"
 	"github.com/lanternet/lanternet/internal/lab/cost"
-	"github.com/lanternet/lanternet/quorum"
 )
 
 // idleConnection is how long the real client's transport keeps a connection that it does not use.
@@ -26,8 +25,8 @@ type client struct {
 	calls   map[call.ID]*clientCall
 	conns   map[*Node]*clientConn
 	via     *Node // to which it last gave a message
-	// learned is when it was first seen to have the link from each key. It is one of the world's records.
-	learned map[quorum.Hash]time.Duration
+	memory  disk  // of its verifier
+	learned learning
 }
 
 // clientCall is a call of the machine's.
@@ -38,7 +37,7 @@ type clientCall struct {
 	unread  []clientcore.Answer // that the machine has not yet asked for
 	wanted  bool
 	more    bool               // the node waits to be told that its last Mail was taken
-	served  map[*Stream]uint64 // by a Read. It is one of the world's records.
+	served  map[*Stream]uint64 // by a Read
 }
 
 // clientConn is a client's connection to a process, which all its calls there share.
@@ -53,6 +52,8 @@ type listener interface{ hear(clientcore.Result) }
 func (w *World) newClient(name string, from caller, config clientcore.Config) *client {
 	c := &client{caller: from, name: name, wakeAt: never, calls: map[call.ID]*clientCall{}, conns: map[*Node]*clientConn{}}
 	config.Network, config.Entropy, config.Log = from.host.network, w.dice.Uint64(), w.logger(name)
+	c.memory.Memory = w.pool.NewMemory()
+	config.Memory = &c.memory
 	c.machine = must(clientcore.New(config, w.Now()))
 	return c
 }
@@ -86,6 +87,8 @@ func (c *client) turn(work *cost.Work) func() {
 		}
 		work[cost.Call] += int64(len(effects.Calls))
 	}
+	c.memory.open = nil // nothing is ever undone
+	c.host.w.ledger.watchDisk(c.host, c.name, &c.memory, c.machine.Verifier)
 	return func() {
 		for i := range turns {
 			c.carryOut(&turns[i], began)
@@ -130,12 +133,8 @@ func (c *client) carryOut(effects *clientcore.Effects, asked time.Duration) {
 			delete(c.calls, id)
 		}
 	}
-	if results := effects.Results; len(results) > 0 {
-		c.host.observe(func() {
-			for _, result := range results {
-				c.conclude(result)
-			}
-		})
+	for _, result := range effects.Results {
+		c.conclude(result)
 	}
 }
 
@@ -157,7 +156,7 @@ func (c *client) conclude(result clientcore.Result) {
 		c.checkVerdict(r)
 	}
 	if l, ok := owner.(listener); ok {
-		l.hear(result)
+		c.host.observe(func() { l.hear(result) })
 	}
 }
 
@@ -210,7 +209,7 @@ func (c *client) connect(node *Node) (ready time.Duration, connects bool) {
 func (c *client) receive(id call.ID, x *clientCall, event call.Event, last bool) {
 	c.owed[cost.Reply]++
 	if !x.node.hostile {
-		c.host.observe(func() { c.checkAnswer(x, event) })
+		c.checkAnswer(x, event)
 	}
 	refused, failed := event.(call.Refused)
 	if failed {

@@ -77,21 +77,31 @@ func (l *ledger) enter(e *entry) {
 // watch takes in what a node has accepted since it was last watched.
 func (l *ledger) watch(n *Node) {
 	d := n.disk
-	novel := func(w write) bool { return l.novel(d, w) }
-	news := func() bool { return !n.hostile && (d.unwatched || slices.ContainsFunc(d.archived, novel)) }
-	watched := func() { d.unwatched, d.archived, n.followed, n.heads = false, nil, nil, nil }
-	switch {
-	case !d.unwatched && len(d.archived) == 0:
-	case !news():
-		watched()
-	default:
-		n.host.observe(func() {
-			if len(l.w.lanes) == 0 || news() { // another node may have brought the same in this window
-				l.take(n.Name, n.verifier())
-			}
-			watched()
-		})
+	if !d.unwatched && len(d.archived) == 0 {
+		return
 	}
+	if n.followed, n.heads = nil, nil; n.hostile {
+		d.unwatched, d.archived = false, nil
+	} else {
+		l.watchDisk(n.host, n.Name, d, n.verifier)
+	}
+}
+
+// watchDisk reads a party's whole table at the barrier, if what it has written since the last time calls for that.
+func (l *ledger) watchDisk(h *host, who string, d *disk, verifier func() *chain.Verifier) {
+	news := func() bool {
+		return d.unwatched || slices.ContainsFunc(d.archived, func(w write) bool { return l.novel(d, w) })
+	}
+	if !news() {
+		d.archived = nil
+		return
+	}
+	h.observe(func() {
+		if len(l.w.lanes) == 0 || news() { // another party may have brought the same in this window
+			l.take(who, verifier())
+		}
+		d.unwatched, d.archived = false, nil
+	})
 }
 
 // novel reports whether a write may change what reading the whole table would find, be it news or damage.
