@@ -54,8 +54,8 @@ func TestAStoreAndItsClonesBehaveLikePlainOnes(t *testing.T) {
 			s.plain.Delete(key)
 		default:
 			value := word(2)
-			old, had := s.shared.Swap(key, value)
-			if want, ok := s.plain.Swap(key, value); had != ok || !bytes.Equal(old, want) {
+			kept, old := s.shared.Replace(key, value)
+			if want, ok := s.plain.Swap(key, value); (old != nil) != ok || !bytes.Equal(old, want) || !bytes.Equal(kept, value) {
 				t.Fatalf("step %d: %x held %x, and not %x", step, key, old, want)
 			}
 		}

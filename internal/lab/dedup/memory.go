@@ -160,27 +160,31 @@ func (m *Memory) Get(key []byte) ([]byte, bool) {
 }
 
 // Put implements kv.Store.
-func (m *Memory) Put(key, value []byte) { m.Swap(key, value) }
+func (m *Memory) Put(key, value []byte) { m.Replace(key, value) }
 
-// Swap is Put, and returns the value that was there.
-func (m *Memory) Swap(key, value []byte) (old []byte, ok bool) {
+// Replace is Put, and returns the pool's copy of the value, and the value that was there, or else nil.
+func (m *Memory) Replace(key, value []byte) (kept, old []byte) {
 	k, fresh := m.probe(key), m.intern(value)
-	c, found := m.own.seek(&k)
+	old, _ = m.result(m.replace(&k, fresh))
+	return m.bytes(fresh), old
+}
+
+func (m *Memory) replace(k *probe, fresh handle) (was handle) {
+	c, found := m.own.seek(k)
 	if found {
 		e := c.entry()
-		was := e.value
-		e.value = fresh
-		return m.result(was)
+		was, e.value = e.value, fresh
+		return was
 	}
-	was, frozen := m.frozen.value(&k)
+	was, frozen := m.frozen.value(k)
 	picked := false
 	if !frozen {
-		was, picked = m.pick(&k, fresh)
+		was, picked = m.pick(k, fresh)
 	}
 	if was != fresh && !picked {
-		m.own.insert(c, entry{k.start, m.intern(key), fresh})
+		m.own.insert(c, entry{k.start, m.intern(k.key), fresh})
 	}
-	return m.result(was)
+	return was
 }
 
 // Delete implements kv.Store.

@@ -29,8 +29,8 @@ type write struct {
 }
 
 func (d *disk) Put(key, value []byte) {
-	old, existed := d.Swap(key, value)
-	d.note(write{key, value, old, existed})
+	kept, old := d.Replace(key, value)
+	d.note(write{key, kept, old, old != nil})
 }
 
 func (d *disk) Delete(key []byte) {
