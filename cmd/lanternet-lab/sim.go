@@ -48,8 +48,12 @@ func simCommand() *cobra.Command {
 					return fmt.Errorf("--seeds %s: want a range such as 1-100", seeds)
 				}
 			}
+			known := sim.Faults()
+			if draw.Overload {
+				known = sim.Triggers()
+			}
 			for _, name := range draw.Only {
-				if name != "none" && !slices.Contains(sim.Faults(), name) {
+				if name != "none" && !slices.Contains(known, name) {
 					return fmt.Errorf("--faults: there is no fault %q; see --help", name)
 				}
 			}
@@ -77,6 +81,7 @@ func simCommand() *cobra.Command {
 	flags.StringVar(&seeds, "seeds", "", "a range of seeds to run, such as 1-100")
 	flags.StringSliceVar(&draw.Only, "faults", nil, `use just these faults, or "none", in place of those that the seed draws`)
 	flags.BoolVar(&draw.Plain, "plain", false, "draw as the campaign first did: mostly small sections, few attackers, and anchors that never go")
+	flags.BoolVar(&draw.Overload, "overload", false, "overload shared hosts by "+strings.Join(sim.Triggers(), ", ")+", and demand that the network drains afterwards")
 	flags.IntVar(&parallel, "parallel", runtime.GOMAXPROCS(0), "how many seeds to run at a time")
 	flags.BoolVar(&draw.Ed25519, "ed25519", false, "use real signatures")
 	flags.BoolVar(&first, "first", false, "stop at the first failure")

@@ -41,11 +41,12 @@ func (u *Usage) add(other *Usage) {
 // host is a machine: some cores, and the jobs that take turns on them.
 type host struct {
 	*lane
-	cores   int
-	speed   float64 // of each core; zero if computing is free
-	busy    int     // cores
-	queue   []*job
-	clients Usage // by the applications here
+	cores    int
+	speed    float64 // of each core; zero if computing is free
+	busy     int     // cores
+	queue    []*job
+	clients  Usage         // by the applications here
+	computed time.Duration // by all
 }
 
 // job is work for one core. It is done all at once when it first gets one, but its
@@ -128,6 +129,7 @@ func (h *host) compute(j *job) {
 	h.work, used.CPU = outer, j.prices.Of(&used.Work)
 	j.left = used.CPU
 	j.account.add(used)
+	h.computed += used.CPU
 }
 
 func (j *job) finish() {

@@ -53,7 +53,11 @@ type Load struct {
 func (l Load) plan() *workload.Plan {
 	params := Full()
 	params.Renewal, params.Lifetime = l.Renewal, max(params.Lifetime*(l.Renewal/time.Second)/3600, l.Renewal+time.Hour)
-	w := &workload.Workload{
+	return l.workload().Plan(params)
+}
+
+func (l Load) workload() *workload.Workload {
+	return &workload.Workload{
 		Seed: int64(l.Seed), Nodes: l.Nodes, Duration: workload.Seconds((l.Warm + l.Span).Seconds()), Rate: messagesPerSecond * float64(l.Nodes),
 		Senders:    workload.Population{Count: identitiesPerNode * l.Nodes, Zipf: 0.8},
 		Recipients: workload.Population{Count: identitiesPerNode * l.Nodes, Zipf: 0.9},
@@ -62,7 +66,6 @@ func (l Load) plan() *workload.Plan {
 		Payload:    [][]float64{{loadPayload, 1}},
 		RTT:        workload.RoundTrips{{10, 80, 150}, {80, 10, 220}, {150, 220, 10}},
 	}
-	return w.Plan(params)
 }
 
 // Measurement is what a Load cost. A simulated node computes in no time, so

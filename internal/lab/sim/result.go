@@ -18,6 +18,7 @@ const (
 	Shape       Promise = "shape"    // each address has one section, of the right size
 	Liveness    Promise = "liveness" // nodes keep running, and the network comes to rest
 	Bounded     Promise = "bounds"   // nobody can make a node hold more than its limits
+	Drains      Promise = "drain"    // a backlog goes once the overload that made it has
 	Assumptions Promise = "assumptions"
 )
 
