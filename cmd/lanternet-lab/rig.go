@@ -18,6 +18,7 @@ type rigFlags struct {
 	set      pflag.FlagSet
 	prices   string
 	lopsided uint8
+	memory   uint
 }
 
 func (f *rigFlags) register(cmd *cobra.Command) {
@@ -25,6 +26,7 @@ func (f *rigFlags) register(cmd *cobra.Command) {
 	flags.Float64Var(&f.Cores, "cores", 0, "the cores that the nodes of a machine share (default: one for each node)")
 	flags.Float64Var(&f.ClientCores, "client-cores", 0, "the cores of a machine's applications (default: plenty, or the nodes' if the file names its machines)")
 	flags.StringVar(&f.prices, "prices", "", "charge the prices in this `file`, which fit wrote")
+	flags.UintVar(&f.memory, "memory", 0, "use so many `GiB`, which makes a large run faster; it must be well over what the run needs")
 	registerTrial(flags, &f.Options, &f.lopsided)
 	cmd.Flags().AddFlagSet(flags)
 }
@@ -60,6 +62,9 @@ func (f *rigFlags) run(cmd *cobra.Command, path string, asJSON bool) error {
 		if err != nil {
 			return fmt.Errorf("--prices: %w", err)
 		}
+	}
+	if f.memory > 0 {
+		sim.UseMemory(int64(f.memory) << 30)
 	}
 	summary, err := sim.RunWorkload(cmd.Context(), w, f.Rig)
 	if err != nil {
