@@ -1,4 +1,4 @@
-# `make test` is all that CI runs. It needs Go and Node 20, and installs the rest into bin/.
+# `make test` is all that CI runs. It needs Go, a C compiler and Node 20, and installs the rest into bin/.
 
 GOLANGCI_VERSION := v2.12.2
 GOLANGCI := bin/golangci-lint-$(GOLANGCI_VERSION)
@@ -7,7 +7,7 @@ FUZZTIME ?= 10s
 CORES ?= 0-3
 SUDO = $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build release test lint unit typescript browser model mutants campaign workloads audit overload fuzz bench speed vectors generate clean
+.PHONY: build release test lint unit race typescript browser model mutants campaign workloads audit overload fuzz bench speed vectors generate clean
 
 build: ## Build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -15,7 +15,7 @@ build: ## Build the programs into bin/
 release: ## Make an archive for each platform in bin/release, with checksums; VERSION=v1.2.3 names it
 	deploy/release.sh
 
-test: lint unit typescript ## Run the linters and all tests
+test: lint unit race typescript ## Run the linters and all tests
 
 # A cache shared with another checkout would report findings under that one's paths.
 lint: $(GOLANGCI)
@@ -24,6 +24,13 @@ lint: $(GOLANGCI)
 
 unit:
 	go test -timeout 30m ./...
+
+# The packages that start goroutines or share state between them. The protocol does neither, and the simulator only in its lanes.
+CONCURRENT := ./client ./quorum $(addprefix ./internal/,admin api checkpoint doctor flow gateway genesis localnet node quota rawio store transport web lab/dedup lab/process)
+
+race: ## Run the tests of concurrent code under the race detector, which needs a C compiler
+	go test -race -timeout 30m $(CONCURRENT)
+	go test -race -run Lanes ./internal/lab/sim
 
 typescript: build clients/typescript/node_modules
 	cd clients/typescript && npm test
@@ -40,7 +47,7 @@ browser: build clients/typescript/node_modules browser/node_modules ## Test the 
 model: ## Search the models at larger sizes than `make test` does (needs 5 GB)
 	go test -v -timeout 30m ./model -large
 
-campaign: ## Run 10,000 simulator seeds, and the scenarios at full size (about three hours of CPU)
+campaign: ## Run 10,000 simulator seeds, and the scenarios at full size (about ten hours of CPU)
 	go run ./cmd/lanternet-lab sim --seeds 1-10000
 	go test -v ./internal/core -long
 	go test -v -timeout 2h ./internal/lab/sim -long
