@@ -47,6 +47,9 @@ const (
 	PhantomAck Kind = "phantom_ack"
 )
 
+// PoisonTable needs more than a third of a section, and so is never drawn at random.
+const PoisonTable Kind = "poison_table"
+
 // The tamperers differ in what they alter in a successor that they propose.
 const (
 	ChooseBirth Kind = "choose_birth"
@@ -188,6 +191,8 @@ func (a *agent) adopt(order *Order) tactic {
 		return &planter{agent: a}
 	case SpoilLinks:
 		return spoiler{a}
+	case PoisonTable:
+		return &poisoner{agent: a}
 	case Storm:
 		return &stormer{agent: a}
 	case PhantomAck:

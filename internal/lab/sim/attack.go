@@ -79,7 +79,7 @@ func attacks() (faults []fault) {
 // attackWeight is zero for the attackers that are known to win, which are then used only if asked for by name.
 func attackWeight(kind attack.Kind) float64 {
 	switch {
-	case !ClosingStateAgreed && (kind == attack.Withhold || kind == attack.ChooseBirth):
+	case !ClosingStateAgreed && kind == attack.Withhold:
 		return 0
 	case !DisksBounded && kind == attack.Litter:
 		return 0
@@ -190,6 +190,14 @@ func (w *World) checkBreaches() {
 
 // checkForks checks that honest nodes report each fork that was offered, and no other.
 func (w *World) checkForks() {
+	var offered []chain.Ref // a forker that gave up may have done so before it had said a word
+	for _, n := range w.nodes {
+		for _, order := range n.orders {
+			if order.OldKey != nil {
+				offered = append(offered, order.OldKey.Ref(w.Network))
+			}
+		}
+	}
 	reported := map[quorum.Hash]bool{}
 	unreported := func(key chain.Ref) bool { return !reported[key.ID] }
 	all := w.runUntil(Deadline, func() bool {
@@ -204,9 +212,9 @@ func (w *World) checkForks() {
 				}
 			}
 		}
-		return !slices.ContainsFunc(w.enemy.forked, unreported)
+		return !slices.ContainsFunc(offered, unreported)
 	})
 	if !all {
-		w.fail(OneChain, "no honest node reports the fork of key %v", w.enemy.forked[slices.IndexFunc(w.enemy.forked, unreported)])
+		w.fail(OneChain, "no honest node reports the fork of key %v", offered[slices.IndexFunc(offered, unreported)])
 	}
 }

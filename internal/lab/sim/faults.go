@@ -54,6 +54,11 @@ func (n *Node) Leave() {
 	if n.leaving = true; n.Up() {
 		n.input(core.Leave{})
 	}
+	if w := n.w; w.enemy.besieged {
+		for _, head := range w.ledger.heads {
+			w.ease(head)
+		}
+	}
 }
 
 // Crash ends a node for good.

@@ -8,7 +8,7 @@ import (
 	"github.com/lanternet/lanternet/internal/lab/sim"
 )
 
-// failed lists every seed that has ever failed, whether the fault was the
+// failed lists every seed that ever failed under the plain draw, whether the fault was the
 // protocol's or the simulator's. A change to the protocol changes what a seed
 // does, so a bug that matters gets a script as well.
 var failed = []uint64{
@@ -42,6 +42,17 @@ func TestSeeds(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			checkSeed(t, seed, sim.Draw{Plain: true})
+		})
+	}
+}
+
+// The even ones have sections of the real size, and about half of those are under siege.
+func TestSeedsAsTheCampaignDrawsThem(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 24; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			checkSeed(t, seed, sim.Draw{})
 		})
 	}
 }

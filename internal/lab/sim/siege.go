@@ -101,10 +101,12 @@ func (w *World) bearable(n *Node) bool {
 // tainted reports whether a node is faulty, or ever was an attacker.
 func (n *Node) tainted() bool { return n.hostile || n.faulty() }
 
-// ease has attackers give up for as long as a new key would otherwise lack an honest quorum.
+// ease has attackers give up for as long as a key would otherwise lack an honest quorum, now or once its
+// leavers have gone. A section rightly keeps a leaver without whom it could not sign.
 func (w *World) ease(e *entry) {
+	seats := len(e.Roster) - w.count(e.Key, func(n *Node) bool { return n.leaving && !n.useless() })
 	for _, n := range w.members(e.Key) {
-		if 3*w.count(e.Key, (*Node).useless) < len(e.Roster) {
+		if 3*w.count(e.Key, (*Node).useless) < seats {
 			return
 		}
 		if n.besieging && !n.gone {

@@ -1,0 +1,234 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/lab/attack"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// No promise holds in these scenarios, since section 000 of eight is beyond the assumptions. They measure how far
+// the harm spreads, and fail if it goes further than docs/security.md says.
+
+// harm is what was found two minutes after a section fell.
+type harm struct {
+	// Of the streams between every two sections, these count those without a receipt. 15 have an end in the fallen section, and 49 do not.
+	lateWithin, lateElsewhere int
+	// These count the honest nodes that trust a key which no section made, of 16 or none in the fallen section and of 175 in the others.
+	misledWithin, misledElsewhere int
+}
+
+// fallen is a network of eight sections of 25, in which the checks go on after they have failed.
+type fallen struct {
+	*World
+	apps   []*App
+	broken map[Promise]string // the first failure of each
+}
+
+func newFallen(stale bool) fallen {
+	setup := Setup{Seed: 1, Params: Full(), Anchors: 1, Links: 12, Stale: stale, Latency: 50 * time.Millisecond, Sync: 2 * time.Millisecond, Resend: true}
+	for i := range 8 {
+		setup.Sections = append(setup.Sections, Section{address.Address{byte(i << 5)}.Prefix(3), 25})
+	}
+	f := fallen{World: New(setup), broken: map[Promise]string{}}
+	for _, section := range setup.Sections {
+		a := f.NewApp(section.Prefix)
+		a.Open(a).Send(1, 0) // so that it has found its section
+		f.apps = append(f.apps, a)
+	}
+	f.Run(10 * time.Second)
+	return f
+}
+
+func (f fallen) endure(span time.Duration) {
+	for end := f.now + span; f.now < end; f.violation = nil {
+		f.Run(end - f.now)
+		if v := f.violation; v != nil && f.broken[v.Promise] == "" {
+			f.broken[v.Promise] = v.Detail
+		}
+	}
+}
+
+// survey has every other section hand over, so that the fallen one is asked to vouch, and then sends mail between all of them.
+func (f fallen) survey(t *testing.T) (h harm) {
+	t.Helper()
+	for _, section := range f.setup.Sections[1:] {
+		f.JoinUnder(section.Prefix)
+	}
+	f.endure(90 * time.Second)
+	var streams []*Stream
+	for _, from := range f.apps {
+		for _, to := range f.apps {
+			streams = append(streams, from.Open(to))
+			streams[len(streams)-1].Send(1, 100)
+		}
+	}
+	f.endure(Deadline)
+	for _, s := range streams {
+		if s.from == f.apps[0] || s.to == f.apps[0] {
+			h.lateWithin += s.Pending()
+		} else {
+			h.lateElsewhere += s.Pending()
+		}
+	}
+	for i, n := range f.nodes[:8*25] {
+		if n.hostile || !slices.ContainsFunc(n.verifier().Heads(address.Prefix{}), madeUp) {
+			continue
+		}
+		if i < 25 {
+			h.misledWithin++
+		} else {
+			h.misledElsewhere++
+		}
+	}
+	t.Logf("%+v; the checks found %q", h, f.broken)
+	return h
+}
+
+// madeUp knows a false key by its roster, in which an attacker sits alone.
+func madeUp(key chain.Trusted) bool { return len(key.Roster) == 1 }
+
+func (h harm) mustBeAtMost(t *testing.T, most harm) {
+	t.Helper()
+	late := h.lateWithin > most.lateWithin || h.lateElsewhere > most.lateElsewhere
+	if late || h.misledWithin > most.misledWithin || h.misledElsewhere > most.misledElsewhere {
+		t.Errorf("the harm is %+v, and was at most %+v", h, most)
+	}
+}
+
+func TestHowFarTheHarmOfNineInTwentyFiveSpreads(t *testing.T) {
+	t.Parallel()
+	liars := []attack.Kind{attack.Equivocate, attack.LieInSync, attack.BlackHole, attack.SpoilLinks, attack.Forge, attack.OldKeyFork}
+	for name, c := range map[string]struct {
+		hostile int
+		kinds   []attack.Kind
+		most    harm
+	}{
+		"eight are silent":     {8, []attack.Kind{attack.Silent}, harm{}},
+		"nine are silent":      {9, []attack.Kind{attack.Silent}, harm{lateWithin: 15}},
+		"nine lie":             {9, liars, harm{lateWithin: 15}},
+		"eight poison a table": {8, []attack.Kind{attack.PoisonTable}, harm{}},
+		"nine poison a table":  {9, []attack.Kind{attack.PoisonTable}, harm{lateWithin: 15, misledWithin: 16}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFallen(false)
+			group := f.ordinary("000")[:c.hostile]
+			for i, n := range group {
+				for _, kind := range c.kinds {
+					if i == 0 || gainsByNumbers(kind) {
+						f.order(n, kind, group)
+					}
+				}
+				n.relaunch()
+			}
+			f.endure(10 * time.Second)
+			f.survey(t).mustBeAtMost(t, c.most)
+			if slices.Contains(c.kinds, attack.PoisonTable) && f.Result().Attacks["poison_table: false tables"] == 0 {
+				t.Error("nobody asked for a table")
+			}
+		})
+	}
+}
+
+// The attacker holds all of section 000, and the quorum of every key that has expired. The section vouches
+// for a false key of each of its neighbours, and the attacker takes that to everyone whose trails may pass it.
+func TestHowFarTheHarmOfACapturedSectionSpreads(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		stale bool
+		most  harm
+	}{
+		"all know each other's keys": {false, harm{}},
+		// A node whose newest key of a section has expired cannot tell the false branch from the real one.
+		"distant keys are known only old": {true, harm{lateElsewhere: 14, misledElsewhere: 174}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFallen(c.stale)
+			for _, n := range f.Members(address.Address{}) {
+				n.hostile = true
+			}
+			for _, target := range []string{"100", "010", "001"} {
+				f.impersonate(t, Prefix(target))
+			}
+			f.endure(10 * time.Second)
+			f.survey(t).mustBeAtMost(t, c.most)
+		})
+	}
+}
+
+// impersonate offers every node a false branch of a section, from each of two expired keys:
+// the one that a stale node still holds, and the last before the section's ancestors split.
+func (f fallen) impersonate(t *testing.T, target address.Prefix) {
+	t.Helper()
+	g := f.ledger.genesis
+	section := g.Section(target.First())
+	steps := section.Steps()
+	ancestor := steps[slices.IndexFunc(steps, func(step chain.Step) bool { return step.Parent.Prefix.Len() == 1 })].Parent
+	for _, old := range []*chain.Key{&ancestor, section.Former()} {
+		if !f.expired(old) {
+			t.Fatalf("key %v has not expired", old.Ref(f.Network))
+		}
+		links, fake := f.falseBranch(old, target)
+		for _, victim := range g.Sections[1:] {
+			parcel := &peer.Parcel{Links: links}
+			trail := f.trailThroughTheFallen(victim.Key.Prefix, fake)
+			for _, n := range f.members(victim.Key) {
+				parcel.Attestation.Stream.Recipient = victim.Key.Prefix.First()
+				packet := &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(parcel), Trail: trail}, To: victim.Key.Prefix.First(), Salt: f.dice.Uint64()}
+				f.nodes[0].send(core.Send{To: n.Contact, Data: peer.Encode(packet)})
+			}
+		}
+		f.endure(2 * time.Second)
+	}
+}
+
+// falseBranch outruns the real generations from an old key, and then splits down to a prefix.
+func (f fallen) falseBranch(key *chain.Key, target address.Prefix) (links []chain.Link, end chain.Ref) {
+	const ahead = 30
+	holder := f.nodes[0].secret
+	secrets, alone := f.ledger.genesis.Secrets(key), chain.Diff{Added: quorum.Roster{holder.Public()}}
+	for len(links) < ahead || key.Prefix != target {
+		statement, side := chain.Statement{Parent: key.ID(f.Network), Kind: chain.Change, Birth: chain.Millis(f.Now()), Children: []chain.Diff{alone}}, 0
+		if len(links) >= ahead {
+			statement.Kind, statement.Children, side = chain.Split, []chain.Diff{alone, alone}, target.Bit(key.Prefix.Len())
+		}
+		links = append(links, chain.Link{Statement: statement, Certificate: f.signAll(secrets, statement.Digest(f.Network))})
+		key, secrets = must(statement.Apply(f.Network, key))[side], []*quorum.Secret{holder}
+	}
+	return links, key.Ref(f.Network)
+}
+
+// trailThroughTheFallen starts with section 000's vouch for a false key. The rest are
+// honest sections' vouches for their neighbours' real keys, which anybody can have for the asking.
+func (f fallen) trailThroughTheFallen(victim address.Prefix, fake chain.Ref) (trail []chain.Vouch) {
+	g := f.ledger.genesis
+	vouch := func(at byte, key chain.Ref) chain.Ref {
+		by := g.Section(address.Address{at}).Key
+		trail = append(trail, chain.Vouch{By: *by, For: key, Certificate: f.signAll(g.Secrets(by), chain.VouchDigest(f.Network, by.ID(f.Network), key))})
+		return by.Ref(f.Network)
+	}
+	at, last := byte(0), vouch(0, fake)
+	for bit := byte(1 << 5); bit != 0; bit <<= 1 {
+		if victim.First()[0]&bit != 0 {
+			at |= bit
+			last = vouch(at, last)
+		}
+	}
+	return trail
+}
+
+func (f fallen) signAll(secrets []*quorum.Secret, digest quorum.Hash) (certificate quorum.Certificate) {
+	for seat, secret := range secrets {
+		certificate.Signers = certificate.Signers.With(seat)
+		certificate.Signatures = append(certificate.Signatures, f.Network.Sign(secret, digest))
+	}
+	return certificate
+}
