@@ -172,7 +172,18 @@ func TestStalePartiesMeetARivalBranchFirst(t *testing.T) {
 // them say so in a sync, and the member that took it from the client dies.
 func TestAFalseReceiptReleasesNothing(t *testing.T) {
 	t.Parallel()
-	w := sim.New(network(sim.Full(), 25, "0", "1"))
+	result := falseReceipt(t, *seed)
+	fired(t, result, attack.Forge, "receipts to members")
+	fired(t, result, attack.LieInSync, "boxes overstated", "pieces spoilt")
+	for more := range uint64(3) { // a node that believes a liar in a sync is caught in only about half of the seeds
+		falseReceipt(t, *seed+1+more)
+	}
+}
+
+func falseReceipt(t *testing.T, seed uint64) sim.Result {
+	setup := network(sim.Full(), 25, "0", "1")
+	setup.Seed = seed
+	w := sim.New(setup)
 	hostile := movable(w, w.Members(first("0")))[:6]
 	w.Attack(attack.Forge, hostile[:3]...)
 	w.Attack(attack.LieInSync, hostile[3:]...)
@@ -187,9 +198,7 @@ func TestAFalseReceiptReleasesNothing(t *testing.T) {
 	}
 	every(w, 8*time.Second, 30*time.Second, func() { movable(w, slices.DeleteFunc(w.Members(first("0")), (*sim.Node).Hostile))[0].Leave() })
 	w.Run(40 * time.Second)
-	result := finish(t, w)
-	fired(t, result, attack.Forge, "receipts to members")
-	fired(t, result, attack.LieInSync, "boxes overstated", "pieces spoilt")
+	return finish(t, w)
 }
 
 // Mail is certified by the barest quorum, in which liars take part. Those who
