@@ -70,7 +70,7 @@ type Config struct {
 	Beside *Client
 	// Ended is told of messages that have ended, in order for each recipient, before the client forgets
 	// them. So an application that saves receipts here loses none in a crash, though it may be told
-	// of some again after one. It may run before Open returns, and must not call the client.
+	// of some again after one. It may run before Open returns, and must not call the client, all of whose work waits for it.
 	Ended func([]Outcome)
 	Log   *slog.Logger
 }

@@ -47,6 +47,7 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 - [Storage](storage.md)
 - [Memory, and garbage](memory.md)
 - [The client](client.md)
+- [The client's policy as a state machine](client-state-machine.md)
 - [A second client, from the documents alone](second-client.md)
 - [The gateway, receipt files and honest health](gateway.md)
 - [The map](map.md)

@@ -86,7 +86,7 @@ The burst here is 300 a second for 20 s, on 4 cores. Each row is one run on a bu
 | The section's median lag in place of that window, with little refused | 72 s | | 5,328 | 6,053 | 4,108 |
 | **That, and an intake for the whole section** | 36 s | 6.0 s | 19 | 348 | 9,550 |
 
-- **The client has one queue** (`client/queue.go`). Each refused stream used to ask by itself, so the asking grew with the backlog, and it fell on the busiest member.
+- **The client has one queue** (`internal/clientcore/send_queue.go`). Each refused stream used to ask by itself, so the asking grew with the backlog, and it fell on the busiest member.
   Now refusals space all of a client's calls, up to 2 s apart, and its oldest message goes first. Between clients it is still chance.
 - **The intake** (`internal/delivery/intake.go`). A limit for each member is no limit, since a refused client goes to the next. While the lag says congested, a section
   takes a stream only if fewer wait than it clears in 2 s, and only at a member that already carries a share. The window on round times was dropped, to have one signal of congestion and not two.

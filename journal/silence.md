@@ -30,7 +30,7 @@ Only the last was built; the others were rejected by argument.
 and each relay passes the question on. One that hears nothing within two measured round trips sends the packet another way, still chased. After one such
 find a node asks each of its other hops once, without waiting. If instead the question reaches the destination, the parcel is only slow, and its retry waits 3 s more.
 
-**Clients inquire** (`client/inquiry.go`). When an acceptance is late, the client asks a few near members whether they have heard of the message. If one has,
+**Clients inquire** (`internal/clientcore/send_inquiry.go`). When an acceptance is late, the client asks a few near members whether they have heard of the message. If one has,
 it waits longer than it used to. If none has, it goes to the best of those that answered, which cannot be silent, however many before it were.
 
 ## Measured

@@ -21,7 +21,7 @@ Only the first option in each item was built. The others were rejected by argume
 - **The checks ask the nodes as little as possible.** Every payload starts with a mark and a serial number, so the
   simulator sees what reaches a disk, and when it is synced, by looking at the bytes. It reads each node's chain from that
   node's disk, and counts a certificate's signers itself. A wrong quorum or a lying status cannot fool it.
-- **Applications are models**, not the real client, which has goroutines and sockets. Each has its own verifier.
+- **Applications were models** at first, since the real client had goroutines and sockets. They now [run its policy](client-state-machine.md).
 - **The mix is drawn first, and the faults from the mix.** A seed uses a tenth to three fifths of the kinds, weighted.
   With all kinds in every run, the network would be down most of the time and few handovers would happen.
 - **Every run ends the same way**: heal; require delivery within 30 s; wait for the membership to come to rest; see
