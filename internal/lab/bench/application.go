@@ -58,7 +58,7 @@ func (l *load) connect(ctx context.Context, deadline time.Time) error {
 	limited, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	var group errgroup.Group
-	group.SetLimit(trial.AtOnce)
+	group.SetLimit(trial.AtOnce(len(parties)))
 	for _, p := range parties {
 		group.Go(func() error {
 			if err := l.client(p).Connect(limited); err != nil {

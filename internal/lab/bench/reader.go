@@ -60,7 +60,7 @@ func (l *load) awaitReaders(ctx context.Context) {
 func (l *load) drain(ctx context.Context, readers []*trial.Reader) []*trial.Reader {
 	l.draining.Store(true)
 	var group errgroup.Group
-	group.SetLimit(trial.AtOnce)
+	group.SetLimit(trial.AtOnce(len(readers)))
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stalled := time.AfterFunc(trial.Stall, cancel)

@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/clientcore"
@@ -76,12 +78,11 @@ func inTurns[T any](items []T, host func(T) int, do func(item T, done func())) (
 			})
 		}
 	}
-	started := map[int]int{}
 	for _, item := range items {
-		h := host(item)
-		queues[h] = append(queues[h], item)
-		if started[h] < trial.AtOnce {
-			started[h]++
+		queues[host(item)] = append(queues[host(item)], item)
+	}
+	for _, h := range slices.Sorted(maps.Keys(queues)) {
+		for range trial.AtOnce(len(queues[h])) {
 			next(h)
 		}
 	}
@@ -104,7 +105,7 @@ func (r *runner) connect() (err error) {
 			done()
 		})
 	})
-	if !r.until(r.w.Now().Add(trial.StartTime), often, func() bool { return left() == 0 }) {
+	if !r.until(r.w.Now().Add(trial.ConnectTime(left())), often, func() bool { return left() == 0 }) {
 		return errors.Join(err, fmt.Errorf("%d clients did not connect in time", left()))
 	}
 	for _, reader := range r.load.Readers {

@@ -147,6 +147,18 @@ func (l *Load) Connecting() []*Party {
 	return slices.DeleteFunc(l.Early(), func(p *Party) bool { return p.Guide != nil })
 }
 
+// AtOnce returns how many of a host's clients connect, or read their mail at the end, at a time. A member
+// has its section witness what it serves, and readers who come together share those rounds.
+func AtOnce(clients int) int {
+	const least, mostTurns = 64, 100
+	return max(least, clients/mostTurns)
+}
+
+// ConnectTime returns how long a lone host waits for so many clients. Each takes about 20 ms of CPU, both ends together.
+func ConnectTime(clients int) time.Duration {
+	return StartTime + time.Duration(clients)*5*time.Millisecond
+}
+
 // Pool says which of a host's sets of connections a party uses. A client tries many
 // members, so thousands of clients must share theirs, with others at the same site.
 func (t *Trial) Pool(p *Party) int {

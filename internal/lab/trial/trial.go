@@ -27,11 +27,8 @@ import (
 const (
 	// Margin lets a receipt that is just late be told from one that never comes.
 	Margin = 5 * time.Second
-	// StartTime is how long a lone host waits for its nodes, and then for its clients.
+	// StartTime is how long a lone host waits for its nodes.
 	StartTime = 3 * time.Minute
-	// AtOnce is how many clients of a host connect, or read their mail at the end, at a time.
-	// A member has its section witness what it serves, and readers who come together share those rounds.
-	AtOnce = 64
 	// Stall ends the last reading if no mailbox has been read for so long.
 	// A section that cannot be read would otherwise cost a deadline for each of its mailboxes.
 	Stall = 2 * check.Deadline
