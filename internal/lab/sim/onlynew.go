@@ -105,9 +105,19 @@ func (w *World) takeSteps(p *process, steps []step) {
 	}
 	// Afterwards, since a turn's frames are not in the order in which they were made.
 	for _, d := range met {
-		at := w.Section(d.far).Prefix.First()
+		at := w.dealtWith(d.far).First()
 		p.met[at] = max(p.met[at], d.generation)
 	}
+}
+
+// dealtWith returns the section that a node has dealt with, by mail for an address.
+// Just after a merge that is only the address's half, since the node need not have heard of the other.
+func (w *World) dealtWith(far address.Address) address.Prefix {
+	section := w.ledger.keys[w.Section(far).Ref.ID]
+	if len(section.parents) == 2 && w.now-section.seen < time.Second {
+		return far.Prefix(section.Prefix.Len() + 1)
+	}
+	return section.Prefix
 }
 
 // dealing is mail under one of a node's keys, with the section at an address.
