@@ -174,11 +174,9 @@ func (w *World) runWindows(end time.Duration) {
 		barrier := min(w.now+w.window, end)
 		w.exchange()
 		w.runLanes(barrier)
-		for _, l := range w.lanes {
-			w.takeObservations(l)
-		}
-		for w.now = barrier; !w.failed() && w.step(barrier); {
-		}
+		w.now = barrier
+		w.takeObservations()
+		w.lane.runTo(barrier)
 	}
 }
 
@@ -210,17 +208,37 @@ func (w *World) runLanes(end time.Duration) {
 	inParallel(len(w.lanes), w.threads(), func(i int) { w.lanes[i].runTo(end) })
 }
 
-func (w *World) takeObservations(l *lane) {
-	for _, e := range l.observed {
-		if !w.failed() {
-			w.now = e.at
-			e.do()
-		}
+// eachNode does something for every node, between two windows, on the nodes' lanes and under their rules.
+func (w *World) eachNode(do func(*Node)) {
+	byLane := make([][]*Node, 1+len(w.lanes))
+	for _, n := range w.nodes {
+		byLane[n.host.index] = append(byLane[n.host.index], n)
 	}
-	clear(l.observed)
-	l.observed = l.observed[:0]
-	w.figures.Add(l.figures)
-	l.figures = Figures{}
+	w.apart = len(w.lanes) > 0
+	inParallel(len(byLane), w.threads(), func(i int) {
+		for _, n := range byLane[i] {
+			do(n)
+		}
+	})
+	w.apart = false
+	w.takeObservations()
+}
+
+func (w *World) takeObservations() {
+	barrier := w.now
+	for _, l := range w.lanes {
+		for _, e := range l.observed {
+			if !w.failed() {
+				w.now = e.at
+				e.do()
+			}
+		}
+		clear(l.observed)
+		l.observed = l.observed[:0]
+		w.figures.Add(l.figures)
+		l.figures = Figures{}
+	}
+	w.now = barrier
 }
 
 // threads is how many a world may use. A small one is likely to be one of many.

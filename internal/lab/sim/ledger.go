@@ -37,7 +37,8 @@ type entry struct {
 	chain.Trusted
 	parents []*entry
 	seen    time.Duration
-	active  bool // it is known to have taken over from them
+	active  bool    // it is known to have taken over from them
+	seats   []*Node // its members, once they have been looked up
 	// lastChild is the last key that its successor makes. The next link of a proof may leave out that it is from there.
 	lastChild quorum.Hash
 	// troubled is the last moment of an outage that the messages through its section meet.
@@ -137,11 +138,14 @@ func (l *ledger) novelLink(d *disk, parent quorum.Hash) bool {
 // replaced reports whether a head that was just written holds all the addresses of one that was dropped.
 func (l *ledger) replaced(d *disk, dropped *entry) bool {
 	return slices.ContainsFunc(d.archived, func(w write) bool {
-		if _, held := d.Get(w.key); !held || w.key[1] != headShelf {
+		if w.key[1] != headShelf {
 			return false
 		}
-		heir := l.keys[quorum.Hash(w.key[2:])]
-		return heir != nil && heir.Prefix.Covers(dropped.Prefix)
+		if heir := l.keys[quorum.Hash(w.key[2:])]; heir == nil || !heir.Prefix.Covers(dropped.Prefix) {
+			return false
+		}
+		_, held := d.Get(w.key)
+		return held
 	})
 }
 
@@ -288,6 +292,16 @@ func (w *World) Section(a address.Address) chain.Trusted {
 
 // Members returns the nodes that have seats in the section that holds an address.
 func (w *World) Members(a address.Address) []*Node { return w.members(w.Section(a).Key) }
+
+// seated returns the node in each seat of a key, or nil for one that went before the run.
+func (w *World) seated(e *entry) []*Node {
+	if e.seats == nil {
+		for _, member := range e.Roster {
+			e.seats = append(e.seats, w.byKey[member])
+		}
+	}
+	return e.seats
+}
 
 func (w *World) members(key *chain.Key) []*Node {
 	var nodes []*Node

@@ -84,8 +84,8 @@ func (p *post) written(n *Node, writes []write) {
 			p.checkWrite(n, &write)
 		}
 		for l := range p.in(write.value) {
-			if key := write.key; !l.keptAt(key) {
-				n.host.observe(func() { l.keepAt(key) })
+			if key, value := write.key, write.value; !l.keptAt(key) {
+				n.host.observe(func() { l.keepAt(key, value) })
 			}
 		}
 	}
@@ -95,9 +95,13 @@ func (l *letter) keptAt(key []byte) bool {
 	return bytes.Equal(key, l.keys[mail.Outbox]) || bytes.Equal(key, l.keys[mail.Inbox])
 }
 
-func (l *letter) keepAt(key []byte) {
+// keepAt notes where disks keep a letter. Their copy of its payload, which never changes, then does for the record's too.
+func (l *letter) keepAt(key, value []byte) {
 	if l.keys[mail.Outbox] == nil {
 		l.keys[mail.Outbox] = key
+		if at := bytes.Index(value, l.Payload); at >= 0 {
+			l.Payload = slices.Clip(value[at : at+len(l.Payload)])
+		}
 	}
 	l.keys[l.box(key)] = key
 }
@@ -127,11 +131,16 @@ func (p *post) delivered(l *letter) bool {
 	if l.delivered || l.Number() <= l.stream.acked {
 		return true
 	}
-	safe := func(n *Node) bool { return n.hostile || l.safeAt(n, mail.Inbox) }
 	keys := []*entry{w.ledger.keys[w.Section(l.Stream.Recipient).Ref.ID]}
 	for i := 0; i < len(keys) && !l.delivered; i++ {
 		if key := keys[i]; key.Prefix.Contains(l.Stream.Recipient) {
-			l.delivered = 3*w.count(key.Key, safe) > 2*len(key.Roster)
+			holders := 0
+			for _, n := range w.seated(key) {
+				if n != nil && (l.safeAt(n, mail.Inbox) || n.hostile) {
+					holders++
+				}
+			}
+			l.delivered = 3*holders > 2*len(key.Roster)
 			keys = append(keys, key.parents...)
 		}
 	}
@@ -186,8 +195,8 @@ func (w *World) checkAttestation(a *mail.Attestation, letters []*letter) {
 	if w.expired(key.Key) {
 		w.fail(Genuine, "an application accepted an attestation under key %v, which has expired", a.Key)
 	}
-	for _, signer := range key.Roster.Members(a.Certificate.Signers) {
-		n := w.byKey[signer]
+	for seat := range a.Certificate.Signers.All() {
+		n := w.seated(key)[seat]
 		if n.hostile {
 			continue
 		}

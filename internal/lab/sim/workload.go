@@ -139,12 +139,28 @@ func (r *runner) ask(n *Node) (call.Status, bool) {
 	p := n.process
 	status, ok := n.Status()
 	if ok {
-		r.counters[p] = status.Counters
-	}
-	if ok && !n.hostile {
-		r.Learn(&status, r.w.Now())
+		r.learn(n, p, &status)
 	}
 	return status, ok
+}
+
+// askAll is ask for every node, in parallel. It visits those that answer.
+func (r *runner) askAll(visit func(*Node, *call.Status)) {
+	r.w.eachNode(func(n *Node) {
+		p := n.process
+		if status, ok := n.Status(); ok {
+			n.host.observe(func() {
+				r.learn(n, p, &status)
+				visit(n, &status)
+			})
+		}
+	})
+}
+
+func (r *runner) learn(n *Node, p *process, status *call.Status) {
+	if r.counters[p] = status.Counters; !n.hostile {
+		r.Learn(status, r.w.Now())
+	}
 }
 
 // awaitReady waits until every node is a signing member or a reserve.
@@ -215,8 +231,8 @@ func (r *runner) gauge() *meters {
 	g := &meters{hosts: make([]time.Duration, max(r.Plan.Machines, 1))}
 	g.Nodes, g.Client, g.InFlight = nodes.Work, clients.Work, int64(r.sent-r.delivered)
 	g.Counts = report.Counts{report.CPU: int64(nodes.CPU), report.RunnerCPU: int64(clients.CPU), report.PeerBytes: int64(w.figures.Bytes)}
+	r.askAll(func(*Node, *call.Status) {})
 	for i, n := range w.nodes {
-		r.ask(n)
 		machine, _ := r.deal.Node(r.slots[i])
 		g.hosts[machine] += n.used.CPU
 	}
@@ -233,11 +249,11 @@ func (r *runner) gauge() *meters {
 func (r *runner) finish() error {
 	r.until(r.w.Now().Add(check.Deadline), time.Second, func() bool {
 		var nodes []trial.Stock
-		for _, n := range r.w.nodes {
-			if status, ok := r.ask(n); ok && n.Up() {
+		r.askAll(func(n *Node, status *call.Status) {
+			if n.Up() {
 				nodes = append(nodes, trial.Stock{Stage: status.Stage, Key: status.Ref, Connections: len(n.conns), Counts: !n.hostile && !n.leaving})
 			}
-		}
+		})
 		return r.TakeStock(nodes)
 	})
 	for _, attacker := range r.w.enemy.machines {
