@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+
 	"github.com/lanternet/lanternet/internal/lab/dedup"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -60,7 +62,7 @@ func (d *disk) turns() int { return d.synced + len(d.unsynced) }
 // sync makes so many turns from the first safe, and returns those that were not yet.
 func (d *disk) sync(turns int) [][]write {
 	fresh := d.unsynced[:turns-d.synced]
-	d.unsynced, d.synced = d.unsynced[len(fresh):], turns
+	d.unsynced, d.synced = slices.Clone(d.unsynced[len(fresh):]), turns // a copy, so that the fresh ones can be freed
 	return fresh
 }
 

@@ -177,10 +177,15 @@ func (n *Node) carryOut(effects *core.Effects) {
 	}
 }
 
+// longestUnsynced is how many turns a disk of a large world leaves unsynced.
+// A reserve promises nothing, so what it takes to undo its writes would grow without end.
+const longestUnsynced = 64
+
 // startSync syncs all turns so far, as a group, if a frame waits for any of them.
 func (n *Node) startSync() {
 	h, p, turns := n.host, n.process, n.disk.turns()
-	if p.syncing || len(p.waiting) == 0 {
+	overdue := len(n.w.lanes) > 0 && len(n.disk.unsynced) > longestUnsynced
+	if p.syncing || len(p.waiting) == 0 && !overdue {
 		return
 	}
 	p.syncing = true
