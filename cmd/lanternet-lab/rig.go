@@ -26,7 +26,7 @@ func (f *rigFlags) register(cmd *cobra.Command) {
 	flags.Float64Var(&f.Cores, "cores", 0, "the cores that the nodes of a machine share (default: one for each node)")
 	flags.Float64Var(&f.ClientCores, "client-cores", 0, "the cores of a machine's applications (default: plenty, or the nodes' if the file names its machines)")
 	flags.StringVar(&f.prices, "prices", "", "charge the prices in this `file`, which fit wrote")
-	flags.UintVar(&f.memory, "memory", 0, "use so many `GiB`, which makes a large run faster; it must be well over what the run needs")
+	flags.UintVar(&f.memory, "memory", 0, "keep within so many `GiB` if it can, and ask for huge pages, which makes a large run faster")
 	registerTrial(flags, &f.Options, &f.lopsided)
 	cmd.Flags().AddFlagSet(flags)
 }
