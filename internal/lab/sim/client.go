@@ -54,8 +54,22 @@ func (w *World) newClient(name string, from caller, config clientcore.Config) *c
 	config.Network, config.Entropy, config.Log = from.host.network, w.dice.Uint64(), w.logger(name)
 	c.memory.Memory = w.pool.NewMemory()
 	config.Memory = &c.memory
-	c.machine = must(clientcore.New(config, w.Now()))
+	build := func() { c.machine = must(clientcore.New(config, w.Now())) }
+	if w.unbuilt != nil {
+		w.unbuilt = append(w.unbuilt, build)
+	} else {
+		build()
+	}
 	return c
+}
+
+// together makes the machines of all the clients that open makes, afterwards and in parallel.
+func (w *World) together(open func()) {
+	w.unbuilt = []func(){}
+	open()
+	builds := w.unbuilt
+	w.unbuilt = nil
+	inParallel(len(builds), w.threads(), func(i int) { builds[i]() })
 }
 
 func (c *client) input(inputs ...clientcore.Input) {

@@ -39,6 +39,24 @@ func (r *runner) app(p *trial.Party) *App {
 	if a := r.apps[p]; a != nil {
 		return a
 	}
+	if p.Guide != nil {
+		return r.open(p, trial.Start{})
+	}
+	return r.open(p, r.Start(p))
+}
+
+// openAll opens the applications of parties that find their own way. Each takes in hundreds of keys, so that is done in parallel.
+func (r *runner) openAll(parties []*trial.Party) {
+	starts := make([]trial.Start, len(parties))
+	inParallel(len(parties), r.w.threads(), func(i int) { starts[i] = r.Start(parties[i]) })
+	r.w.together(func() {
+		for i, p := range parties {
+			r.open(p, starts[i])
+		}
+	})
+}
+
+func (r *runner) open(p *trial.Party, start trial.Start) *App {
 	w, config := r.w, appConfig{secret: quorum.NewSecret(p.Seed), resend: clientcore.OnFailure}
 	if r.Plan.Retry > 0 {
 		config.resend = r.Plan.Retry.Duration()
@@ -52,7 +70,6 @@ func (r *runner) app(p *trial.Party) *App {
 	if len(w.hosts) > 0 {
 		config.from.host = w.clientHosts[p.Host]
 	}
-	start := r.Start(p)
 	config.keys, config.censuses = start.Keys, start.Censuses
 	for _, n := range start.Nodes {
 		config.entrances = append(config.entrances, w.endpoint(n.Slot))
@@ -97,7 +114,9 @@ func (r *runner) connect() (err error) {
 		r.AppointGuides(r.load)
 	}
 	r.Plan.SenderIDs, r.Plan.RecipientIDs = nil, []workload.Identity{r.Plan.RecipientIDs[0]} // the load has them now
-	left := inTurns(r.load.Connecting(), func(p *trial.Party) int { return p.Host }, func(p *trial.Party, done func()) {
+	connecting := r.load.Connecting()
+	r.openAll(connecting)
+	left := inTurns(connecting, func(p *trial.Party) int { return p.Host }, func(p *trial.Party, done func()) {
 		r.app(p).Connect(func(problem error) {
 			if problem != nil && err == nil {
 				err = fmt.Errorf("%s %d cannot connect: %w", p.Role, p.Rank+1, problem)

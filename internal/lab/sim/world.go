@@ -98,7 +98,8 @@ type World struct {
 	speaking *lane // whose time the log shows
 
 	hosts, clientHosts []*host
-	dealt              int // applications, to hosts
+	dealt              int      // applications, to hosts
+	unbuilt            []func() // the machines of clients, within together
 
 	nodes     []*Node
 	byKey     map[quorum.PublicKey]*Node
