@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"unsafe"
 )
 
 // pageEntries is where a page is split. Longer pages make an insertion dearer, and shorter ones the list of pages.
@@ -278,4 +279,12 @@ func paged(all []entry) (l layer) {
 		l = append(l, page{entries[0], entries})
 	}
 	return l
+}
+
+// Bytes returns how much memory the store takes beside its pool, and beside what it shares with its clones.
+func (m *Memory) Bytes() (size int) {
+	for _, p := range m.own {
+		size += int(unsafe.Sizeof(p)) + cap(p.entries)*int(unsafe.Sizeof(entry{}))
+	}
+	return size + len(m.picked)*pageEntries/8
 }

@@ -132,7 +132,7 @@ func mutants() []mutant {
 		simulated("TestLinksRideAlongOnce"), "P5 at.* when it asked",
 	}, {
 		"not noting what a section has been sent", "internal/atlas/told.go",
-		"		t.notes[section] = ours\n", "",
+		"		t.notes[section] = t.shared(ours)\n", "",
 		simulated("TestLinksRideAlongOnce"), "P5 at.* having dealt with it",
 	}, {
 		"putting off the check of a page for ever", "chain/add.go",

@@ -172,15 +172,18 @@ func (w *World) eachShare(share float64, do func(*Node)) {
 // play schedules a plan's messages. Applications are made when they are first needed, and know the sections
 // that they deal with as those were at the start. As on real processes, those that are in one half of a
 // section, at one site and equally stale share a client, which has found a near member by the start.
-func (w *World) play(plan *workload.Plan, start time.Duration) {
+func (w *World) play(plan *workload.Plan, start time.Duration) { w.playBy(plan, start, 1) }
+
+// playBy is play with applications that share a client only if they have so many bits in common beyond their section's.
+func (w *World) playBy(plan *workload.Plan, start time.Duration, bits int) {
 	type group struct {
-		half  address.Prefix
+		cell  address.Prefix
 		site  int
 		stale bool
 	}
 	guides, apps, streams := map[group]*App{}, map[address.Address]*App{}, map[[2]int]*Stream{}
 	guide := func(id *workload.Identity) *App {
-		g := group{id.Address.Prefix(w.ledger.genesis.Section(id.Address).Key.Prefix.Len() + 1), plan.RTT.Site(id.Key), id.Stale}
+		g := group{id.Address.Prefix(w.ledger.genesis.Section(id.Address).Key.Prefix.Len() + bits), plan.RTT.Site(id.Key), id.Stale}
 		if guides[g] == nil {
 			guides[g] = w.settledApp(quorum.NewSecret(id.Seed), w.placeOf(id.Key))
 			w.at(w.dice.between(0, start/2), func() { guides[g].Connect(func(error) {}) })

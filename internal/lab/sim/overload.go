@@ -43,6 +43,7 @@ type overload struct {
 	nodes, hosts int
 	shared       bool // the applications run on the nodes' hosts
 	linger       time.Duration
+	apart        int     // as in playBy; with many, each application has a client of its own
 	rate         float64 // of messages
 	busy         float64 // the share of its capacity that this takes of the network
 	triggers     []string
@@ -60,6 +61,7 @@ func drawOverload(d dice, only []string) overload {
 	}
 	o.hosts = max(o.nodes/pick(d, []int{5, 25, 50, o.nodes}), 1)
 	o.rate = o.busy * float64(o.nodes) * (0.25 + 0.25*d.Float64())
+	o.apart = pick(d, []int{1, 32, 32})
 	if only != nil {
 		o.triggers = only
 	}
@@ -69,8 +71,8 @@ func drawOverload(d dice, only []string) overload {
 func (o *overload) capacity() float64 { return o.rate / o.busy }
 
 func (o *overload) String() string {
-	return fmt.Sprintf("%d nodes on %d hosts, shared with clients %v, linger %v, %.0f messages a second of %.0f, %v of [%s]",
-		o.nodes, o.hosts, o.shared, o.linger, o.rate, o.capacity(), o.span.Round(time.Second), strings.Join(o.triggers, ","))
+	return fmt.Sprintf("%d nodes on %d hosts, shared with clients %v, a client for each application %v, linger %v, %.0f messages a second of %.0f, %v of [%s]",
+		o.nodes, o.hosts, o.shared, o.apart > 1, o.linger, o.rate, o.capacity(), o.span.Round(time.Second), strings.Join(o.triggers, ","))
 }
 
 func (o *overload) plan(seed uint64) *workload.Plan {
@@ -101,7 +103,7 @@ func (o *overload) start(seed uint64, options Options) *World {
 		Hosts: Hosts{Count: o.hosts, Cores: ampleCores, ClientCores: ampleCores, Shared: o.shared}, untimed: true,
 	})
 	w.log.Info("sim: " + o.String())
-	w.play(plan, settling)
+	w.playBy(plan, settling, o.apart)
 	w.Run(settling + warming)
 	w.squeeze(o.busy)
 	w.Run(squeezed)
