@@ -81,7 +81,9 @@ func (t *trust) open(m *Machine, config *Config) (err error) {
 	}
 	t.verifier.Follow(t.home, chain.Home)
 	t.verifier.Inherit(config.Keys)
-	t.prune()
+	if t.pruned = m.now; len(config.Saved) > 0 {
+		t.prune()
+	}
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/clientcore"
+	"github.com/lanternet/lanternet/internal/lab/dedup"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -46,6 +47,7 @@ type appConfig struct {
 	entrances []string
 	keys      []*chain.Key
 	censuses  []*chain.Census
+	table     func() *dedup.Memory // unless nil, what its verifier starts with a copy of
 }
 
 func (w *World) openApp(config appConfig) *App {
@@ -56,7 +58,7 @@ func (w *World) openApp(config appConfig) *App {
 	if config.beside != nil {
 		a.client = config.beside.client
 	} else {
-		a.client = w.newClient(a.Name, config.from, clientcore.Config{Home: &a.identity, Seeds: config.entrances, Keys: config.keys, Censuses: config.censuses})
+		a.client = w.newClient(a.Name, config.from, config.table, clientcore.Config{Home: &a.identity, Seeds: config.entrances, Keys: config.keys, Censuses: config.censuses})
 	}
 	w.log.Info("sim: new application", "name", a.Name, "address", a.Address.Prefix(16))
 	w.apps = append(w.apps, a)

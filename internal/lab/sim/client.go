@@ -7,6 +7,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/clientcore"
 	"github.com/lanternet/lanternet/internal/lab/cost"
+	"github.com/lanternet/lanternet/internal/lab/dedup"
 )
 
 // idleConnection is how long the real client's transport keeps a connection that it does not use.
@@ -49,12 +50,17 @@ type clientConn struct {
 // listener is the Owner of a stream or a task. It hears results where the world's records may be changed.
 type listener interface{ hear(clientcore.Result) }
 
-func (w *World) newClient(name string, from caller, config clientcore.Config) *client {
+func (w *World) newClient(name string, from caller, table func() *dedup.Memory, config clientcore.Config) *client {
 	c := &client{caller: from, name: name, wakeAt: never, calls: map[call.ID]*clientCall{}, conns: map[*Node]*clientConn{}}
 	config.Network, config.Entropy, config.Log = from.host.network, w.dice.Uint64(), w.logger(name)
 	c.memory.Memory = w.pool.NewMemory()
 	config.Memory = &c.memory
-	build := func() { c.machine = must(clientcore.New(config, w.Now())) }
+	build := func() {
+		if table != nil {
+			c.memory.Memory = table().Clone()
+		}
+		c.machine = must(clientcore.New(config, w.Now()))
+	}
 	if w.unbuilt != nil {
 		w.unbuilt = append(w.unbuilt, build)
 	} else {

@@ -38,7 +38,7 @@ type handing struct {
 }
 
 // maxLearned is how many links a large world remembers the learning of, for each party, before it starts again.
-const maxLearned = 4096
+const maxLearned = 1024
 
 // learning is when a party came to have the link from each key.
 type learning struct {

@@ -6,10 +6,14 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/clientcore"
+	"github.com/lanternet/lanternet/internal/genesis"
 	"github.com/lanternet/lanternet/internal/lab/check"
+	"github.com/lanternet/lanternet/internal/lab/dedup"
 	"github.com/lanternet/lanternet/internal/lab/trial"
 	"github.com/lanternet/lanternet/internal/lab/workload"
 	"github.com/lanternet/lanternet/mail"
@@ -22,6 +26,7 @@ type applications struct {
 	messages []*trial.Message // in time order
 	apps     map[*trial.Party]*App
 	streams  map[*trial.Stream]*Stream
+	tables   map[*genesis.Section]func() *dedup.Memory
 	// pools are the connections that clients share, as those of a real run do.
 	pools map[pool]map[*Node]*clientConn
 
@@ -39,24 +44,6 @@ func (r *runner) app(p *trial.Party) *App {
 	if a := r.apps[p]; a != nil {
 		return a
 	}
-	if p.Guide != nil {
-		return r.open(p, trial.Start{})
-	}
-	return r.open(p, r.Start(p))
-}
-
-// openAll opens the applications of parties that find their own way. Each takes in hundreds of keys, so that is done in parallel.
-func (r *runner) openAll(parties []*trial.Party) {
-	starts := make([]trial.Start, len(parties))
-	inParallel(len(parties), r.w.threads(), func(i int) { starts[i] = r.Start(parties[i]) })
-	r.w.together(func() {
-		for i, p := range parties {
-			r.open(p, starts[i])
-		}
-	})
-}
-
-func (r *runner) open(p *trial.Party, start trial.Start) *App {
 	w, config := r.w, appConfig{secret: quorum.NewSecret(p.Seed), resend: clientcore.OnFailure}
 	if r.Plan.Retry > 0 {
 		config.resend = r.Plan.Retry.Duration()
@@ -70,7 +57,8 @@ func (r *runner) open(p *trial.Party, start trial.Start) *App {
 	if len(w.hosts) > 0 {
 		config.from.host = w.clientHosts[p.Host]
 	}
-	config.keys, config.censuses = start.Keys, start.Censuses
+	start := r.Way(p)
+	config.table, config.censuses = r.table(p), start.Censuses
 	for _, n := range start.Nodes {
 		config.entrances = append(config.entrances, w.endpoint(n.Slot))
 	}
@@ -80,6 +68,24 @@ func (r *runner) open(p *trial.Party, start trial.Start) *App {
 	}
 	a.conns, r.apps[p] = r.pools[shared], a
 	return a
+}
+
+// table returns what makes the store of the keys that a party starts with. It has every section's,
+// of which a real run gives it only those that it will need, since here that lets all share one.
+func (r *runner) table(p *trial.Party) func() *dedup.Memory {
+	var stale *genesis.Section // those of one section have missed the same
+	if p.Stale {
+		stale = r.Genesis.Section(p.Address)
+	}
+	if r.tables[stale] == nil {
+		r.tables[stale] = sync.OnceValue(func() *dedup.Memory {
+			table := r.w.pool.NewMemory()
+			must(chain.NewVerifier(r.w.Network, table)).Inherit(r.Genesis.Trust(p.Address, p.Stale))
+			table.Freeze()
+			return table
+		})
+	}
+	return r.tables[stale]
 }
 
 // inTurns does something for each of some parties, for trial.AtOnce of a host at a time. It returns how to tell how many are left.
@@ -110,12 +116,17 @@ func inTurns[T any](items []T, host func(T) int, do func(item T, done func())) (
 func (r *runner) connect() (err error) {
 	r.load = r.Load(r.deal, max(r.Plan.Machines, 1), trial.AllHosts)
 	r.apps, r.streams, r.pools = map[*trial.Party]*App{}, map[*trial.Stream]*Stream{}, map[pool]map[*Node]*clientConn{}
+	r.tables = map[*genesis.Section]func() *dedup.Memory{}
 	if r.Plan.Machines > 1 {
 		r.AppointGuides(r.load)
 	}
 	r.Plan.SenderIDs, r.Plan.RecipientIDs = nil, []workload.Identity{r.Plan.RecipientIDs[0]} // the load has them now
 	connecting := r.load.Connecting()
-	r.openAll(connecting)
+	r.w.together(func() {
+		for _, p := range connecting {
+			r.app(p)
+		}
+	})
 	left := inTurns(connecting, func(p *trial.Party) int { return p.Host }, func(p *trial.Party, done func()) {
 		r.app(p).Connect(func(problem error) {
 			if problem != nil && err == nil {

@@ -175,10 +175,17 @@ type Start struct {
 	Nodes    []*workload.Node
 }
 
-// Start has an application start from random running nodes. With a history it knows its own
-// section too, since asking a stale node the way would bring that node up to date before time 0.
+// Start is Way, with the keys that the application trusts.
 func (t *Trial) Start(p *Party) Start {
-	start := Start{Keys: t.trust(p), Nodes: t.Entrances(p.Role+"'s entrance", p.Rank)}
+	start := t.Way(p)
+	start.Keys = t.trust(p)
+	return start
+}
+
+// Way has an application start from random running nodes. With a history it knows its own
+// section too, since asking a stale node the way would bring that node up to date before time 0.
+func (t *Trial) Way(p *Party) Start {
+	start := Start{Nodes: t.Entrances(p.Role+"'s entrance", p.Rank)}
 	if t.Plan.History.Links > 0 {
 		start.Censuses = []*chain.Census{t.Genesis.Section(p.Address).Census}
 	}
