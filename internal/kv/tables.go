@@ -7,6 +7,8 @@ import "github.com/lanternet/lanternet/internal/wire"
 const (
 	Entries  = 's' // each box's marks and evidence, by slot
 	Bodies   = 'b' // messages, by slot and number
+	Kept     = 'k' // messages and attestations that only some version of the state names, by slot and position
+	Nodes    = 't' // of the Merkle trees of those versions, by hash
 	Censuses = 'n' // by hash
 	Warrants = 'w' // the trail or checkpoint that confirmed a head, by prefix
 	Self     = 'm' // the node's address, clock, votes and standing, by name
