@@ -133,7 +133,7 @@ func (u *update) acceptCandidate(c *candidate) {
 		pooled.accepted = true
 	}
 	u.noteFork(parent)
-	if link.Kind == Merge {
+	if link.Kind.Merges() {
 		u.archive.save(halfShelf, parent.Pledge, &parent.Ref.ID)
 		if merged, ok := u.mergeWithAccepted(c.parent, link); ok {
 			u.acceptKey(merged.Trusted)

@@ -112,7 +112,7 @@ func (v *Verifier) checkLink(now time.Time, p *page, link *Link) error {
 		return err
 	}
 	if twin := p.byDigest[c.digest]; twin != nil {
-		if link.Kind != Merge {
+		if !link.Kind.Merges() {
 			p.last = twin.children[len(twin.children)-1]
 		}
 		return nil
@@ -133,7 +133,7 @@ func (v *Verifier) checkLink(now time.Time, p *page, link *Link) error {
 		p.last = v.descend(v.network.named(child), c.parent)
 		c.children = append(c.children, p.last)
 	}
-	if link.Kind == Merge {
+	if link.Kind.Merges() {
 		c.children = v.mergers(p, c)
 	}
 	p.add(c)
@@ -194,7 +194,7 @@ func (n *Network) merge(a *Key, fromA *Link, b *Key, fromB *Link) (Trusted, bool
 	if Side(a.Prefix) == 1 {
 		a, fromA, b, fromB = b, fromB, a, fromA
 	}
-	key, _, err := Merged(n, [2]*Key{a, b}, [2]*Statement{&fromA.Statement, &fromB.Statement})
+	key, err := Merged(n, [2]*Key{a, b}, [2]*Statement{&fromA.Statement, &fromB.Statement})
 	if err != nil {
 		return Trusted{}, false
 	}

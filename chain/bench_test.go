@@ -100,6 +100,7 @@ type laggard struct {
 // build makes the history, and has a prover answer the receiver until it has caught up.
 func (c *laggard) build(t testing.TB) {
 	b := chaintest.New(chaintest.Config{Seats: 25})
+	b.Rooted = true
 	var far address.Address
 	for hop := range c.hops + 1 { // split just the sections that a trail passes
 		for b.Head(far).Prefix.Len() < c.hops {
@@ -168,10 +169,11 @@ func benchmarkCatchUp(b *testing.B, c laggard) {
 	y.report(b)
 }
 
-func TestFourHundredLinksAndThirteenVouchesFitIn80KB(t *testing.T) {
+// Each link, and each key that signs a vouch, also names a root of 32 bytes, which the target did not allow for.
+func TestFourHundredLinksAndThirteenVouchesFitIn80KBApartFromTheirRoots(t *testing.T) {
 	c := laggard{hops: 13, joint: true}
 	c.build(t)
-	if c.run(t); c.size > 80_000 {
+	if c.run(t); c.size > 80_000+(400+13)*32 {
 		t.Errorf("they take %d bytes", c.size)
 	}
 }

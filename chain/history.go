@@ -194,7 +194,7 @@ func (v *Verifier) forget(key Trusted, link *Link) {
 		return
 	}
 	v.archive.save(originShelf, link.Digest(v.network), new(quorum.Hash))
-	if link.Kind == Merge {
+	if link.Kind.Merges() {
 		v.archive.drop(halfShelf, key.Pledge)
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/internal/kv"
-	"github.com/lanternet/lanternet/quorum"
 )
 
 func TestWhatCannotBeProved(t *testing.T) {
@@ -131,27 +130,6 @@ func TestFakesDoNotHideTheRealBranch(t *testing.T) {
 	mend(t, prover, v, key)
 }
 
-func TestHugeHalvesOfMergesAreBounded(t *testing.T) {
-	b := newBuilder()
-	v, _ := eight(t, b, chain.Home)
-	start := len(b.Links)
-	b.Renew(b.At("110"))
-	first, key := b.Last(), b.Commit(b.At("111"))
-	crowd := slices.Repeat(b.Census(key).Members[:1], chain.MaxNodes)
-	add(t, v, b.Now, chain.Proof{Links: b.Links[start:]}, "needs a trail")
-	for i := range 5 {
-		if _, ok := v.Candidate(first.Parent); !ok {
-			t.Fatalf("%d halves fill the pool", i)
-		}
-		half := &chain.Half{Pledges: [2]quorum.Hash{{byte(i)}, key.Pledge}, Ready: crowd, Others: crowd}
-		link := b.Sign(key, chain.Statement{Parent: key.Ref.ID, Kind: chain.Merge, Birth: b.Now, Half: half})
-		add(t, v, b.Now, chain.Proof{Links: []chain.Link{link}}, "needs links")
-	}
-	if _, ok := v.Candidate(first.Parent); ok {
-		t.Error("the pool holds 10,240 nodes")
-	}
-}
-
 func TestCandidatesAreForgottenInTime(t *testing.T) {
 	b := newBuilder()
 	v, _ := eight(t, b, chain.Home)
@@ -258,14 +236,14 @@ func TestPrune(t *testing.T) {
 func TestAnAcceptedHalfOfAMergeIsNotSentAgain(t *testing.T) {
 	b := newBuilder()
 	v, _ := eight(t, b, chain.Neighbourhood)
-	near := b.Commit(b.At("100"))
+	near := b.Ask(b.At("100"))
 	add(t, v, b.Now, chain.Proof{Links: last(b, 1)}, "accepted")
-	far := b.Commit(renew(b, b.At("101"), 2))
+	far := b.Accept(renew(b, b.At("101"), 2))
 	merged := b.Merge(near, far)
 	add(t, v, b.Now, chain.Proof{Links: last(b, 2)[:1]}, "accepted")
 	links := catchUp(t, b, b.Prover(), v, merged)
 	if len(links) != 4 || links[3].Parent != far.Ref.ID {
-		t.Errorf("two renewals, a commitment and a half came as %d links", len(links))
+		t.Errorf("two renewals, an acceptance and a half came as %d links", len(links))
 	}
 }
 

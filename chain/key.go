@@ -19,13 +19,17 @@ type Key struct {
 	Birth      time.Time
 	Roster     quorum.Roster
 	Census     quorum.Hash
+	// Root is the hash of the state with which the section starts under this key, or zero for none.
+	Root quorum.Hash
 	// Origins are the digests of the statements that made this key: none for
 	// the first key, two after a merge, and otherwise one. Through them a key
 	// fixes its whole ancestry, and its sibling too.
 	Origins []quorum.Hash
-	// Pledge is the digest of the statement by which the section committed to
-	// merge with its sibling, or zero. Successors inherit it until the merge.
+	// Pledge is the digest of the statement by which the section asked or accepted
+	// to merge with its sibling, or zero. Successors inherit it until the merge.
 	Pledge quorum.Hash
+	// Absorbs says that the pledge is an acceptance.
+	Absorbs bool
 }
 
 // Code implements the canonical encoding.
@@ -34,9 +38,21 @@ func (k *Key) Code(c *wire.Coder) {
 	c.Uint(&k.Generation)
 	c.Time(&k.Birth)
 	k.Roster.Code(c)
+	k.codeRest(c)
+}
+
+// codeRest codes what follows the birth and the roster. Few keys have a pledge, so it is optional.
+func (k *Key) codeRest(c *wire.Coder) {
 	k.Census.Code(c)
+	k.Root.Code(c)
 	wire.List(c, &k.Origins, 2)
-	k.Pledge.Code(c)
+	pledged := k.Pledged()
+	c.Bool(&pledged)
+	if pledged {
+		k.Pledge.Code(c)
+		c.Bool(&k.Absorbs)
+		c.Require(k.Pledged(), "an empty pledge")
+	}
 }
 
 // ID returns the digest that names k. It hashes the roster, so keep the result.
@@ -56,7 +72,10 @@ func (k *Key) Live(n *Network, now time.Time) bool {
 // early reports whether no honest clock can show birth yet.
 func (n *Network) early(now, birth time.Time) bool { return birth.After(now.Add(n.Params.Skew)) }
 
-// Pledged reports whether the section has committed to merge.
+// Asking reports whether the section has asked to merge, and has not accepted.
+func (k *Key) Asking() bool { return k.Pledged() && !k.Absorbs }
+
+// Pledged reports whether the section has asked or accepted to merge.
 func (k *Key) Pledged() bool { return k.Pledge != quorum.Hash{} }
 
 // Ref names a key, and says enough about it to ask for its chain. The keys

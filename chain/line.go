@@ -82,7 +82,7 @@ func (v *Verifier) review(links []*candidate, ends ...lead) (found conflict, unt
 			return conflict{forked: c.Parent}, nil
 		}
 		keys = append(keys, c.parent)
-		if c.Kind != Merge {
+		if !c.Kind.Merges() {
 			keys = append(keys, c.children...)
 		} else if merged, ok := v.mergeWithAccepted(c.parent, c.Link); ok {
 			keys = append(keys, merged)

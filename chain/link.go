@@ -13,30 +13,51 @@ import (
 // Kind says how a key is succeeded.
 type Kind uint8
 
-// The kinds of statement.
+// The kinds of statement. A merge takes four: one section asks, its sibling
+// accepts, the first yields, and the sibling absorbs it. Only the section that
+// yields stops serving before the other has acted, so the one that asks bears the risk.
 const (
 	Renew  Kind = iota // the same section, with a later birth
 	Change             // other members or reserves
-	Commit             // a change that also binds the section to merge with its sibling
 	Split              // two sections, one bit longer
-	Merge              // one half of a merge; the sibling's link is the other
+	Ask                // a change that also binds the section to merge with its sibling
+	Accept             // a change that also binds the section to take its sibling in
+	Yield              // the half of a merge that ends the section which asked
+	Absorb             // the half that gives the section which accepted both prefixes
 )
 
+// LastKind is the highest kind that this version knows.
+const LastKind = Absorb
+
 func (k Kind) String() string {
-	if k > Merge {
+	if k > LastKind {
 		return fmt.Sprintf("kind %d", uint8(k))
 	}
-	return [...]string{"renew", "change", "commit", "split", "merge"}[k]
+	return [...]string{"renew", "change", "split", "ask", "accept", "yield", "absorb"}[k]
 }
+
+// Cause says in a word how a link of this kind makes a key. Both halves of a merge give the same.
+func (k Kind) Cause() string {
+	if k.Merges() {
+		return "merge"
+	}
+	return k.String()
+}
+
+// Merges reports whether a link of this kind is half of a merge, and so makes no key by itself.
+func (k Kind) Merges() bool { return k == Yield || k == Absorb }
 
 // Statement names the one successor of a key.
 type Statement struct {
 	Parent quorum.Hash
 	Kind   Kind
 	Birth  time.Time
-	// Children has one entry for Change and Commit, and two for Split.
+	// Roots has the hash of the state with which each child starts. The second is for
+	// Split alone. For Yield the first is the state that is handed over.
+	Roots [2]quorum.Hash
+	// Children has two entries for Split, none for Renew and Yield, and otherwise one.
 	Children []Diff
-	// Half is set for Merge alone.
+	// Half is set for Yield and Absorb alone.
 	Half *Half
 }
 
@@ -48,12 +69,12 @@ type Diff struct {
 	Census quorum.Hash
 }
 
-// Half is what one side brings to a merge. It names no child: if it did, any
+// Half ties one side of a merge to the other. A yield names no child: if it did, any
 // change on the other side would leave this one sealed for a key that can never be.
 type Half struct {
 	Pledges [2]quorum.Hash // of the side ending in 0, then of the side ending in 1
-	Ready   []Node         // those that hold both sides' state, and may be seated
-	Others  []Node
+	// Yield is the digest of the yielding statement in an Absorb, and zero in a Yield.
+	Yield quorum.Hash
 }
 
 // Link is a statement certified under its parent key.
@@ -65,15 +86,17 @@ type Link struct {
 // Code implements the canonical encoding. The kind decides which fields follow.
 func (s *Statement) Code(c *wire.Coder) {
 	s.Parent.Code(c)
-	wire.Small(c, &s.Kind, Merge)
+	wire.Small(c, &s.Kind, LastKind)
 	c.Time(&s.Birth)
 	if c.Reading() {
-		if n := s.Kind.diffs(); n > 0 {
-			s.Children = make([]Diff, n)
-		}
-		if s.Kind == Merge {
+		s.Children = append(s.Children, make([]Diff, s.Kind.diffs())...)
+		if s.Kind.Merges() {
 			s.Half = new(Half)
 		}
+	}
+	s.Roots[0].Code(c)
+	if s.Kind == Split {
+		s.Roots[1].Code(c)
 	}
 	for i := range s.Children {
 		s.Children[i].Code(c)
@@ -85,12 +108,12 @@ func (s *Statement) Code(c *wire.Coder) {
 
 func (k Kind) diffs() int {
 	switch k {
-	case Change, Commit:
-		return 1
+	case Renew, Yield:
+		return 0
 	case Split:
 		return 2
 	}
-	return 0
+	return 1
 }
 
 // Code implements the canonical encoding.
@@ -104,8 +127,7 @@ func (d *Diff) Code(c *wire.Coder) {
 func (h *Half) Code(c *wire.Coder) {
 	h.Pledges[0].Code(c)
 	h.Pledges[1].Code(c)
-	wire.List(c, &h.Ready, MaxNodes)
-	wire.List(c, &h.Others, MaxNodes)
+	h.Yield.Code(c)
 }
 
 // Code implements the canonical encoding.
@@ -140,21 +162,31 @@ func (s *Statement) Apply(n *Network, parent *Key) ([]*Key, error) {
 
 // children is Apply for a caller that has done the hashing.
 func (s *Statement) children(n *Network, parent Trusted, digest quorum.Hash) ([]*Key, error) {
+	keys, err := s.successors(n, parent, digest)
+	if s.Kind.Merges() {
+		return nil, err
+	}
+	return keys, err
+}
+
+// successors returns what s makes of its parent. For half of a merge that is not a whole key yet.
+func (s *Statement) successors(n *Network, parent Trusted, digest quorum.Hash) ([]*Key, error) {
 	if problem := s.problem(parent); problem != "" {
 		return nil, fmt.Errorf("%w: link from section %v: %s", ErrInvalid, parent.Prefix, problem)
 	}
 	next := *parent.Key
 	next.Generation, next.Birth, next.Origins = parent.Generation+1, Millis(s.Birth), []quorum.Hash{digest}
-	if s.Kind == Renew {
-		return []*Key{&next}, nil
+	if s.Kind == Ask || s.Kind == Accept {
+		next.Pledge, next.Absorbs = digest, s.Kind == Accept
 	}
-	if s.Kind == Commit {
-		next.Pledge = next.Origins[0]
+	if len(s.Children) == 0 {
+		next.Root = s.Roots[0]
+		return []*Key{&next}, nil
 	}
 	var children []*Key
 	for i, diff := range s.Children {
 		child, kept := next, parent.Roster.Members(diff.Kept)
-		child.Roster, child.Census = slices.Concat(kept, diff.Added), diff.Census
+		child.Roster, child.Census, child.Root = slices.Concat(kept, diff.Added), diff.Census, s.Roots[i]
 		if s.Kind == Split {
 			child.Prefix = parent.Prefix.Child(i)
 		}
@@ -168,72 +200,83 @@ func (s *Statement) children(n *Network, parent Trusted, digest quorum.Hash) ([]
 
 func (s *Statement) problem(parent Trusted) string {
 	switch {
-	case s.Kind > Merge || len(s.Children) != s.Kind.diffs() || (s.Half != nil) != (s.Kind == Merge):
+	case !s.fitsKind():
 		return "its fields do not fit its kind"
 	case s.Parent != parent.Ref.ID:
 		return "it names another parent"
 	case s.Birth.Before(parent.Birth):
 		return "it is older than its parent"
-	case parent.Pledged() && (s.Kind == Split || s.Kind == Commit):
-		return "the section is committed to merge"
-	case s.Kind == Split && parent.Prefix.Len() == MaxDepth:
-		return "the prefix cannot grow"
-	case (s.Kind == Commit || s.Kind == Merge) && parent.Prefix.Len() == 0:
-		return "there is no sibling"
-	case s.Kind == Merge && (!parent.Pledged() || s.Half.Pledges[Side(parent.Prefix)] != parent.Pledge):
-		return "the section made no such commitment"
-	case s.Kind == Merge && len(s.Half.Ready) == 0:
-		return "nobody is ready"
+	case !parent.Allows(s.Kind):
+		return "the key cannot be succeeded by a link of this kind"
+	case s.Half != nil && s.Half.Pledges[Side(parent.Prefix)] != parent.Pledge:
+		return "the section made no such pledge"
 	}
 	return ""
+}
+
+func (s *Statement) fitsKind() bool {
+	stray := s.Kind != Split && s.Roots[1] != quorum.Hash{}
+	if s.Kind > LastKind || stray || len(s.Children) != s.Kind.diffs() {
+		return false
+	}
+	if s.Half == nil {
+		return !s.Kind.Merges()
+	}
+	return s.Kind.Merges() && (s.Half.Yield == quorum.Hash{}) == (s.Kind == Yield)
+}
+
+// Allows reports whether a link of some kind may succeed k. A pledge is never
+// withdrawn. If both siblings have asked, only the one that ends in 0 may accept.
+func (k *Key) Allows(kind Kind) bool {
+	hasSibling := k.Prefix.Len() > 0
+	switch kind {
+	case Split:
+		return !k.Pledged() && k.Prefix.Len() < MaxDepth
+	case Ask:
+		return hasSibling && !k.Pledged()
+	case Accept:
+		return hasSibling && (!k.Pledged() || k.Asking() && Side(k.Prefix) == 0)
+	case Yield:
+		return hasSibling && k.Asking()
+	case Absorb:
+		return hasSibling && k.Pledged() && k.Absorbs
+	}
+	return kind == Renew || kind == Change
 }
 
 // Side returns the last bit of a prefix that is not empty.
 func Side(p address.Prefix) int { return p.Bit(p.Len() - 1) }
 
-// Merged returns the key that two halves of a merge make, with its census.
-// Both arrays hold the side ending in 0 first.
-func Merged(n *Network, parents [2]*Key, halves [2]*Statement) (*Key, *Census, error) {
+// Merged returns the key that two halves of a merge make. Both arrays hold the side
+// ending in 0 first. The roster, census and root are all as the absorbing side says.
+func Merged(n *Network, parents [2]*Key, halves [2]*Statement) (*Key, error) {
 	prefix := parents[0].Prefix.Parent()
+	misfit := fmt.Errorf("%w: links into section %v are not halves of one merge", ErrInvalid, prefix)
+	var digests [2]quorum.Hash
+	var made [2][]*Key
 	for side, half := range halves {
-		if _, err := half.Apply(n, parents[side]); err != nil {
-			return nil, nil, err
+		var err error
+		digests[side] = half.Digest(n)
+		if made[side], err = half.successors(n, n.named(parents[side]), digests[side]); err != nil {
+			return nil, err
 		}
-		if half.Kind != Merge || parents[side].Prefix != prefix.Child(side) || half.Half.Pledges != halves[0].Half.Pledges {
-			return nil, nil, fmt.Errorf("%w: links into section %v are not halves of one merge", ErrInvalid, prefix)
-		}
-	}
-	seen := map[quorum.PublicKey]bool{}
-	ready := interleave(halves[0].Half.Ready, halves[1].Half.Ready, seen)
-	others := interleave(halves[0].Half.Others, halves[1].Half.Others, seen)
-	seats := min(len(ready), n.Params.MaxSeats)
-	census := &Census{Members: ready[:seats:seats], Reserves: slices.Concat(ready[seats:], others)}
-	census.Reserves = census.Reserves[:min(len(census.Reserves), MaxNodes-seats)]
-	birth := halves[0].Birth
-	if halves[1].Birth.After(birth) {
-		birth = halves[1].Birth
-	}
-	return &Key{
-		Prefix:     prefix,
-		Generation: max(parents[0].Generation, parents[1].Generation) + 1,
-		Birth:      Millis(birth),
-		Roster:     census.Roster(),
-		Census:     census.Hash(n),
-		Origins:    []quorum.Hash{halves[0].Digest(n), halves[1].Digest(n)},
-	}, census, nil
-}
-
-// interleave takes from each side in turn, so that neither is favoured for
-// seats. It skips repeats, since two sealed halves must always make a key.
-func interleave(left, right []Node, seen map[quorum.PublicKey]bool) []Node {
-	var nodes []Node
-	for i := range max(len(left), len(right)) {
-		for _, side := range [][]Node{left, right} {
-			if i < len(side) && !seen[side[i].Key] {
-				seen[side[i].Key] = true
-				nodes = append(nodes, side[i])
-			}
+		if half.Half == nil || parents[side].Prefix != prefix.Child(side) {
+			return nil, misfit
 		}
 	}
-	return nodes
+	absorber := 0
+	if halves[1].Kind == Absorb {
+		absorber = 1
+	}
+	absorb, yield := halves[absorber], halves[1-absorber]
+	if yield.Kind != Yield || *absorb.Half != (Half{yield.Half.Pledges, digests[1-absorber]}) {
+		return nil, misfit
+	}
+	key, other := made[absorber][0], made[1-absorber][0]
+	key.Prefix, key.Generation, key.Origins = prefix, max(key.Generation, other.Generation), digests[:]
+	key.Pledge, key.Absorbs = quorum.Hash{}, false
+	if other.Birth.After(key.Birth) {
+		key.Birth = other.Birth
+	}
+	return key, nil
 }

@@ -2,14 +2,11 @@ package chain_test
 
 import (
 	"bytes"
-	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/chain/chaintest"
-	"github.com/lanternet/lanternet/quorum"
 )
 
 func TestNetworkFile(t *testing.T) {
@@ -63,42 +60,6 @@ func FuzzParseNetwork(f *testing.F) {
 			t.Errorf("the file does not survive being written: %v", err)
 		}
 	})
-}
-
-func TestMergedKey(t *testing.T) {
-	params := chain.DefaultParams()
-	params.MinSeats, params.MaxSeats = 4, 4
-	b := chaintest.New(chaintest.Config{Params: params})
-	zero, one := b.Split(b.Genesis())
-	zero, one = b.Commit(zero), b.Renew(b.Commit(one))
-	l, r := b.Census(zero).Members, b.Census(one).Members
-	pledges := [2]quorum.Hash{zero.Pledge, one.Pledge}
-	left := &chain.Statement{Parent: zero.Ref.ID, Kind: chain.Merge, Birth: b.Now, Half: &chain.Half{Pledges: pledges, Ready: l}}
-	right := &chain.Statement{Parent: one.Ref.ID, Kind: chain.Merge, Birth: b.Now.Add(time.Second),
-		Half: &chain.Half{Pledges: pledges, Ready: []chain.Node{l[0], r[0]}, Others: []chain.Node{r[1], l[3]}}}
-	parents := [2]*chain.Key{zero.Key, one.Key}
-
-	key, census, err := chain.Merged(b.Network, parents, [2]*chain.Statement{left, right})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if !slices.Equal(census.Members, []chain.Node{l[0], l[1], r[0], l[2]}) || !slices.Equal(census.Reserves, []chain.Node{l[3], r[1]}) {
-		t.Errorf("census %v", census)
-	}
-	if key.Prefix != everywhere || key.Generation != one.Generation+1 || !key.Birth.Equal(right.Birth) || key.Pledged() {
-		t.Errorf("key %+v", key)
-	}
-
-	if _, _, err := chain.Merged(b.Network, [2]*chain.Key{one.Key, zero.Key}, [2]*chain.Statement{right, left}); verdict(err) != "invalid" {
-		t.Errorf("sides swapped: %v", err)
-	}
-	if _, _, err := chain.Merged(b.Network, parents, [2]*chain.Statement{left, {Parent: one.Ref.ID, Birth: b.Now}}); verdict(err) != "invalid" {
-		t.Errorf("a renewal for a half: %v", err)
-	}
-	right.Half.Pledges[0][0]++
-	if _, _, err := chain.Merged(b.Network, parents, [2]*chain.Statement{left, right}); verdict(err) != "invalid" {
-		t.Errorf("halves of different merges: %v", err)
-	}
 }
 
 func TestAPrefixCannotGrowForEver(t *testing.T) {

@@ -11,9 +11,6 @@ const (
 	// maxCandidates bounds the unproved links, to about 8 MB at their largest. It is
 	// six weeks of one section's history; of a longer chain only the newest links are kept.
 	maxCandidates = 1024
-	// maxCandidateNodes bounds the nodes that unproved halves of merges list,
-	// at up to 350 bytes each. Other links are small by their form.
-	maxCandidateNodes = 8 * MaxNodes
 	// maxTips bounds the keys at which proofs have ended, to about 1.3 MB.
 	maxTips = MaxMarks
 )
@@ -135,7 +132,7 @@ func (p *pool) mark(t tip) {
 // otherHalf returns the link seen last that could complete c's merge, or nil.
 func (p *pool) otherHalf(c *candidate) *candidate {
 	for _, other := range slices.Backward(p.links) {
-		if other.Kind == Merge && other.Half.Pledges == c.Half.Pledges && other.parent.Prefix == c.parent.Prefix.Sibling() {
+		if other.Kind.Merges() && other.Half.Pledges == c.Half.Pledges && other.parent.Prefix == c.parent.Prefix.Sibling() {
 			return other
 		}
 	}
@@ -171,14 +168,7 @@ func (p *pool) drop(links []*candidate, key Ref) {
 func (p *pool) trim(stale time.Time, accepted func(id quorum.Hash) bool) {
 	held := len(p.links)
 	links := slices.DeleteFunc(p.links, func(c *candidate) bool { return c.accepted || c.seen.Before(stale) })
-	first, nodes := len(links), 0
-	for ; first > 0 && len(links)-first < maxCandidates; first-- {
-		if half := links[first-1].Half; half != nil {
-			if nodes += len(half.Ready) + len(half.Others); nodes > maxCandidateNodes {
-				break
-			}
-		}
-	}
+	first := max(0, len(links)-maxCandidates)
 	marked := len(p.tips)
 	tips := slices.DeleteFunc(p.tips, func(t tip) bool { return t.seen.Before(stale) || (!t.accepted && accepted(t.Ref.ID)) })
 	if links, tips = links[first:], tips[max(0, len(tips)-maxTips):]; len(links) < held || len(tips) < marked {

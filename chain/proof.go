@@ -56,13 +56,7 @@ func (v *Vouch) Code(c *wire.Coder) {
 	c.Uint(&by.Generation)
 	if by.Roster.Code(c); len(by.Roster) > 0 {
 		c.Time(&by.Birth)
-		by.Census.Code(c)
-		wire.List(c, &by.Origins, 2)
-		pledged := by.Pledged()
-		if c.Bool(&pledged); pledged {
-			by.Pledge.Code(c)
-			c.Require(by.Pledged(), "an empty pledge")
-		}
+		by.codeRest(c)
 	}
 	v.For.Code(c)
 	v.Certificate.Code(c)

@@ -30,7 +30,7 @@ func (v *Verifier) Known(around address.Prefix) Known {
 	for _, h := range heads[:min(len(heads), MaxMarks)] {
 		known.Heads = append(known.Heads, h.Ref)
 		if h.Pledged() {
-			if link, ok := v.Successor(h.Ref.ID); ok && link.Kind == Merge {
+			if link, ok := v.Successor(h.Ref.ID); ok && link.Kind.Merges() {
 				known.Tips = append(known.Tips, v.halfMark(h.Ref, link))
 			}
 		}
@@ -154,13 +154,13 @@ func (v *Verifier) firstPage(lacking []descent, tips []Ref) (Proof, bool) {
 			if !ok {
 				return Proof{}, false
 			}
-			if sent[parent.ID] = true; link.Kind == Merge && slices.Contains(tips, v.halfMark(parent, link)) {
+			if sent[parent.ID] = true; link.Kind.Merges() && slices.Contains(tips, v.halfMark(parent, link)) {
 				continue
 			}
 			if parent.ID == last {
 				link.Parent = quorum.Hash{}
 			}
-			if last = d.child.ID; link.Kind == Split || link.Kind == Merge {
+			if last = d.child.ID; link.Kind == Split || link.Kind.Merges() {
 				last = quorum.Hash{}
 			}
 			proof.Links = append(proof.Links, *link)

@@ -25,6 +25,7 @@ type history struct {
 
 func drawHistory(t *rapid.T) *history {
 	h := &history{Builder: newBuilder(), random: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))}
+	h.Rooted = true
 	h.Advance(24 * time.Hour)
 	splits := rapid.IntRange(1, 3).Draw(t, "weight of splits")
 	for range rapid.SampledFrom([]int{3, 10, 40, 150, 400}).Draw(t, "events") {
@@ -43,8 +44,8 @@ func (h *history) happen(key chain.Trusted, event int) {
 	switch {
 	case event < 3 && zero.Prefix == one.Prefix.Sibling() && zero.Ref != one.Ref:
 		h.Merge(zero, one)
-	case event == 3 && !key.Pledged() && key.Prefix.Len() > 0:
-		h.Commit(key)
+	case event == 3 && key.Allows(chain.Ask):
+		h.Ask(key)
 	case event >= 9 && !key.Pledged():
 		h.Split(key)
 	case event%2 == 0:

@@ -66,6 +66,7 @@ func (l *Link) codeShort(c *wire.Coder, form int, before *Link, kept quorum.Seat
 	if wire.Small(c, &since, wire.LastMillisecond-before.Birth.UnixMilli()); c.Reading() {
 		l.Birth = time.UnixMilli(before.Birth.UnixMilli() + since).UTC()
 	}
+	l.Roots[0].Code(c)
 	if form >= shortChange {
 		if c.Reading() {
 			l.Kind, l.Children = Change, make([]Diff, 1)

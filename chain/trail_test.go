@@ -67,7 +67,7 @@ func TestOneMemberInEverySeatSignsNothing(t *testing.T) {
 		t.Error("its vouch is taken")
 	}
 	b.Renew(key)
-	b.Commit(key)
+	b.Ask(key)
 	if _, err := (&chain.Fork{Key: alone, Links: [2]chain.Link(last(b, 2))}).Check(b.Network); verdict(err) != "invalid" {
 		t.Error("its fork is taken")
 	}

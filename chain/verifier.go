@@ -39,10 +39,10 @@ type Reach uint8
 
 // The reaches.
 const (
-	// Home is an application's reach: its own section, and the sibling once it commits to merge.
+	// Home is an application's reach: its own section, and the sibling once it has pledged to merge.
 	Home Reach = iota + 1
 	// Neighbourhood is a node's: also the neighbours, the siblings that they
-	// commit to merge with, and the neighbours that its own merge would bring.
+	// have pledged to merge with, and the neighbours that its own merge would bring.
 	Neighbourhood
 )
 

@@ -34,12 +34,14 @@ func TestWhoIsFollowed(t *testing.T) {
 	}{
 		{"at rest", func(*chaintest.Builder) {}, "000", "000 001 010 100"},
 		{"a neighbour splits", func(b *chaintest.Builder) { b.Split(b.At("100")) }, "000", "000 001 010 1000 1001"},
-		{"a neighbour commits", func(b *chaintest.Builder) { b.Commit(b.At("100")) }, "000", "000 001 010 100 101"},
-		{"a stranger commits", func(b *chaintest.Builder) { b.Commit(b.At("101")) }, "000", "000 001 010 100"},
-		{"home commits", func(b *chaintest.Builder) { b.Commit(b.At("000")) }, "000 001", "000 001 010 011 100 101"},
-		{"home commits to a split sibling", func(b *chaintest.Builder) {
+		{"a neighbour asks", func(b *chaintest.Builder) { b.Ask(b.At("100")) }, "000", "000 001 010 100 101"},
+		{"a neighbour accepts", func(b *chaintest.Builder) { b.Accept(b.At("100")) }, "000", "000 001 010 100 101"},
+		{"home accepts", func(b *chaintest.Builder) { b.Accept(b.At("000")) }, "000 001", "000 001 010 011 100 101"},
+		{"a stranger asks", func(b *chaintest.Builder) { b.Ask(b.At("101")) }, "000", "000 001 010 100"},
+		{"home asks", func(b *chaintest.Builder) { b.Ask(b.At("000")) }, "000 001", "000 001 010 011 100 101"},
+		{"home asks a split sibling", func(b *chaintest.Builder) {
 			b.Split(b.At("001"))
-			b.Commit(b.At("000"))
+			b.Ask(b.At("000"))
 		}, "000 0010 0011", "000 0010 0011 010 011 100 101"},
 	} {
 		b := newBuilder()
@@ -56,7 +58,7 @@ func TestWhoIsFollowed(t *testing.T) {
 func TestANeighbourIsFollowedThroughItsMerge(t *testing.T) {
 	b := newBuilder()
 	v, archive := eight(t, b, chain.Neighbourhood)
-	zero, one := b.Commit(b.At("100")), b.Commit(b.At("101"))
+	zero, one := b.Ask(b.At("100")), b.Accept(b.At("101"))
 	add(t, v, b.Now, chain.Proof{Links: last(b, 1)}, "needs a trail")
 	same(t, add(t, v, b.Now, chain.Proof{Links: last(b, 2)[:1]}, "accepted"), zero, one)
 
@@ -192,9 +194,9 @@ func TestACandidateHalfJoinsAnAcceptedOne(t *testing.T) {
 	v, _ := eight(t, b, chain.Home)
 	merged := b.Merge(b.At("000"), b.At("001"))
 	links := last(b, 4)
-	add(t, v, b.Now, chain.Proof{Links: []chain.Link{links[0], links[2]}}, "accepted")
+	add(t, v, b.Now, chain.Proof{Links: []chain.Link{links[1], links[3]}}, "accepted")
 	v.Follow(b.At("111").Prefix.First(), chain.Home)
-	add(t, v, b.Now, chain.Proof{Links: []chain.Link{links[1], links[3]}, Checkpoint: b.Checkpoint(merged.Ref)}, "accepted")
+	add(t, v, b.Now, chain.Proof{Links: []chain.Link{links[0], links[2]}, Checkpoint: b.Checkpoint(merged.Ref)}, "accepted")
 	expect(t, v, b.Now, merged, "accepted")
 }
 
@@ -212,7 +214,7 @@ func TestInheritIgnoresWhatIsNotNewer(t *testing.T) {
 func TestKeysThatArriveLateAreAlreadySuperseded(t *testing.T) {
 	b := newBuilder()
 	zero, one := b.Split(b.Genesis())
-	zero, one = b.Commit(zero), b.Commit(one)
+	zero, one = b.Accept(zero), b.Ask(one)
 	merged := b.Merge(zero, one)
 	left, right := b.Split(merged)
 	b.Advance(10 * time.Minute)

@@ -32,6 +32,8 @@ type Builder struct {
 	Now time.Time
 	// Links holds the real branch, parents before children.
 	Links []chain.Link
+	// Rooted makes each new link name a made-up state. Otherwise every root is zero, which is the empty state.
+	Rooted bool
 
 	seats    int
 	heads    []chain.Trusted

@@ -1,6 +1,7 @@
 package chaintest
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"github.com/lanternet/lanternet/address"
@@ -44,6 +45,12 @@ func (b *Builder) Sign(key chain.Trusted, s chain.Statement) chain.Link {
 // record signs a statement and adds it to Links.
 func (b *Builder) record(key chain.Trusted, s chain.Statement) *chain.Statement {
 	s.Parent, s.Birth = key.Ref.ID, chain.Millis(b.Now)
+	if b.Rooted {
+		s.Roots[0] = sha256.Sum256(append(s.Parent[:], 0))
+	}
+	if b.Rooted && s.Kind == chain.Split {
+		s.Roots[1] = sha256.Sum256(append(s.Parent[:], 1))
+	}
 	b.parents[key.Ref.ID] = key.Key
 	b.Links = append(b.Links, b.Sign(key, s))
 	return &s
@@ -91,9 +98,14 @@ func (b *Builder) Replace(key chain.Trusted, seat int) chain.Trusted {
 	return b.succeed(key, chain.Change, b.fill(key.Prefix, stay))[0]
 }
 
-// Commit binds a section to merge with its sibling.
-func (b *Builder) Commit(key chain.Trusted) chain.Trusted {
-	return b.succeed(key, chain.Commit, b.Census(key))[0]
+// Ask binds a section to merge with its sibling.
+func (b *Builder) Ask(key chain.Trusted) chain.Trusted {
+	return b.succeed(key, chain.Ask, b.Census(key))[0]
+}
+
+// Accept binds a section to take its sibling in.
+func (b *Builder) Accept(key chain.Trusted) chain.Trusted {
+	return b.succeed(key, chain.Accept, b.Census(key))[0]
 }
 
 // Split divides a section, and fills both halves with new members.
@@ -119,24 +131,30 @@ func (b *Builder) SplitTo(depth int) {
 	}
 }
 
-// Merge joins two siblings, the one ending in 0 first. Those that have not
-// committed do so first. The last two links are the halves.
+// Merge joins two siblings, the one ending in 0 first. They first make whichever
+// pledges are lacking. The last two links are the yield and the absorption.
 func (b *Builder) Merge(zero, one chain.Trusted) chain.Trusted {
-	sides := [2]chain.Trusted{zero, one}
-	for i, side := range sides {
-		if !side.Pledged() {
-			sides[i] = b.Commit(side)
-		}
+	sides, absorber := [2]chain.Trusted{zero, one}, 0
+	if one.Absorbs || (zero.Asking() && !one.Pledged()) {
+		absorber = 1
+	}
+	yielder := 1 - absorber
+	if !sides[yielder].Pledged() {
+		sides[yielder] = b.Ask(sides[yielder])
+	}
+	if !sides[absorber].Absorbs {
+		sides[absorber] = b.Accept(sides[absorber])
 	}
 	var halves [2]*chain.Statement
-	for i, side := range sides {
-		members := b.Census(side).Members
-		ready := (min(len(members), b.seats) + 1) / 2
-		half := &chain.Half{Pledges: [2]quorum.Hash{sides[0].Pledge, sides[1].Pledge}, Ready: members[:ready], Others: members[ready:]}
-		halves[i] = b.record(side, chain.Statement{Kind: chain.Merge, Half: half})
-	}
-	key, census, err := chain.Merged(b.Network, [2]*chain.Key{sides[0].Key, sides[1].Key}, halves)
-	b.keep(must(census, err))
+	pledges := [2]quorum.Hash{sides[0].Pledge, sides[1].Pledge}
+	halves[yielder] = b.record(sides[yielder], chain.Statement{Kind: chain.Yield, Half: &chain.Half{Pledges: pledges}})
+	kept := b.Census(sides[absorber])
+	census := b.keep(&chain.Census{Members: kept.Members, Reserves: slices.Concat(kept.Reserves, b.Census(sides[yielder]).Nodes())})
+	halves[absorber] = b.record(sides[absorber], chain.Statement{
+		Kind: chain.Absorb, Children: []chain.Diff{chain.NewDiff(b.Network, sides[absorber].Roster, census)},
+		Half: &chain.Half{Pledges: pledges, Yield: halves[yielder].Digest(b.Network)},
+	})
+	key := must(chain.Merged(b.Network, [2]*chain.Key{sides[0].Key, sides[1].Key}, halves))
 	return b.crown(key.Prefix, key)[0]
 }
 

@@ -174,7 +174,7 @@ func ancestry(network *chain.Network, v *chain.Verifier, heads []chain.Trusted, 
 		parents, _ := v.Parents(key.Key) // a client that starts from nothing has them all
 		for _, parent := range parents {
 			link, _ := v.Successor(parent.Ref.ID)
-			result.Cause, result.Parents = link.Kind.String(), append(result.Parents, parent.Ref.ID)
+			result.Cause, result.Parents = link.Kind.Cause(), append(result.Parents, parent.Ref.ID)
 		}
 		keys, todo = append(keys, result), append(todo, parents...)
 	}

@@ -146,6 +146,33 @@ func (a *Agreement) Absent(now time.Time, seats quorum.Seats) {
 // Allow lengthens every wait that starts from now on, because the members are known to be slow.
 func (a *Agreement) Allow(extra time.Duration) { a.allowance = min(extra, maxTimeout) }
 
+// Active reports whether this member wants a decision, or knows that an honest one does.
+func (a *Agreement) Active() bool { return a.active }
+
+// Backed reports whether more than a third of the members have joined the present round, so that all will.
+func (a *Agreement) Backed() bool {
+	return a.active && a.reached(Position{Round: a.own.Round}).Len() >= a.config.Roster.Witnesses()
+}
+
+// Round returns the present round, and the seat of its leader.
+func (a *Agreement) Round() (number uint32, leader int) {
+	return a.own.Round, a.config.Leader(a.own.Round)
+}
+
+// Restart gives the present leader its time to propose afresh, with the present allowance.
+func (a *Agreement) Restart() {
+	if a.own.Step == Waiting {
+		a.round.deadlines[Waiting], a.repeated, a.news = time.Time{}, false, true
+	}
+}
+
+// Rejudge asks Valid again about the present proposal, because the answer may have changed.
+func (a *Agreement) Rejudge() {
+	if p := a.round.proposal; p != nil {
+		p.rejudgeAt = time.Time{}
+	}
+}
+
 // Wanted reports whether this member leads the present round and needs a value to Propose.
 func (a *Agreement) Wanted() bool { return a.mustPropose() && a.own.Proof == nil }
 

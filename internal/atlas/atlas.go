@@ -132,11 +132,7 @@ func (a *Atlas) Section(key chain.Trusted) Section {
 	known := append([]Section{a.own}, a.neighbours...)
 	parents, _ := a.Parents(key.Key)
 	for _, parent := range parents {
-		census := a.CensusOf(parent.Key)
-		if census != nil && parent.Census == key.Census {
-			return Section{key, census, census.Members} // a merged key's, just worked out
-		}
-		known = append(known, Section{Census: census})
+		known = append(known, Section{Census: a.CensusOf(parent.Key)})
 	}
 	section := Section{Trusted: key}
 	for _, member := range key.Roster {
@@ -164,26 +160,7 @@ func (a *Atlas) CensusOf(key *chain.Key) *chain.Census {
 	if key.Census == a.env.Net.Genesis().Census {
 		return a.env.Net.GenesisCensus()
 	}
-	return a.mergedCensus(key)
-}
-
-// mergedCensus works out the census of a merged key, which its links spell out in full.
-func (a *Atlas) mergedCensus(key *chain.Key) *chain.Census {
-	parents, ok := a.Parents(key)
-	if !ok || len(parents) != 2 {
-		return nil
-	}
-	left, hasLeft := a.Successor(parents[0].Ref.ID)
-	right, hasRight := a.Successor(parents[1].Ref.ID)
-	if !hasLeft || !hasRight {
-		return nil
-	}
-	_, census, err := chain.Merged(a.env.Net, [2]*chain.Key{parents[0].Key, parents[1].Key}, [2]*chain.Statement{&left.Statement, &right.Statement})
-	if err != nil {
-		return nil
-	}
-	PutCensus(a.env.Net, a.env.Store, census)
-	return census
+	return nil
 }
 
 // PutCensus stores a census, and returns its hash.
@@ -233,7 +210,7 @@ func (a *Atlas) Accept(proof *chain.Proof) (news bool) {
 	}
 	heads = append(heads, a.exhume(proof.Checkpoint)...)
 	a.keepWarrant(heads, proof)
-	halves := slices.ContainsFunc(proof.Links, func(link chain.Link) bool { return link.Kind == chain.Merge })
+	halves := slices.ContainsFunc(proof.Links, func(link chain.Link) bool { return link.Kind.Merges() })
 	_, sealed := a.Successor(a.signing) // a half that had to wait may be accepted with any proof
 	if halves || sealed || !slices.EqualFunc(a.followed, a.Followed(), func(x, y chain.Trusted) bool { return x.Ref == y.Ref }) {
 		a.refresh()

@@ -1,8 +1,8 @@
 package atlas
 
 import (
+	"errors"
 	"slices"
-	"time"
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
@@ -40,13 +40,34 @@ func (v *evidence) open(store kv.Store) {
 	kv.Load(store, checkpointsKey, wire.Func(v.codeCheckpoints))
 }
 
-// Attested gives the verdict on an attestation whose key must have counted at
-// some time since the one given.
-func (a *Atlas) Attested(attestation *mail.Attestation, since time.Time) error {
-	key, err := a.KeySince(since, a.env.Now, attestation.Key)
+// Attested gives the verdict on an attestation whose key must count now.
+func (a *Atlas) Attested(attestation *mail.Attestation) error {
+	key, err := a.Key(a.env.Now, attestation.Key)
 	if err != nil {
 		return err
 	}
+	return a.certified(key, attestation)
+}
+
+// ErrUnknownKey is the verdict of Admits on a key that the node has yet to be shown.
+var ErrUnknownKey = errors.New("the key behind the evidence is not known")
+
+// Admits gives the verdict on an attestation as evidence for the state with which the node's
+// section will close its present key. All members must come to the same verdict whenever they
+// judge, so it ignores clocks and supersession: a key counts if it was unexpired when the
+// closing key was born, less the skew. Whatever passes Attested passes this too.
+func (a *Atlas) Admits(attestation *mail.Attestation) error {
+	key, known := a.Lookup(attestation.Key.ID)
+	switch {
+	case !known:
+		return ErrUnknownKey
+	case !key.Expiry(a.env.Net).After(a.own.Birth.Add(-a.env.Net.Params.Skew)):
+		return chain.ErrRetired
+	}
+	return a.certified(key, attestation)
+}
+
+func (a *Atlas) certified(key chain.Trusted, attestation *mail.Attestation) error {
 	memo := memoOf(attestation.Digest(a.env.Net), &attestation.Certificate)
 	if a.checked[memo] && key.Prefix.Contains(attestation.Stream.Owner(attestation.Box)) {
 		return nil

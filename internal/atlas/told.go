@@ -94,7 +94,7 @@ func (a *Atlas) LinksSince(section address.Prefix, theirs, ours chain.Ref) []cha
 	}
 	proof, _ := a.Prove(ours, chain.Known{Scope: theirs.Prefix, Heads: []chain.Ref{theirs}})
 	// With a merge among them, nothing says what the section has of the other side.
-	if slices.ContainsFunc(proof.Links, func(link chain.Link) bool { return link.Kind == chain.Merge }) {
+	if slices.ContainsFunc(proof.Links, func(link chain.Link) bool { return link.Kind.Merges() }) {
 		return nil
 	}
 	return proof.Links

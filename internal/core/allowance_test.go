@@ -2,13 +2,12 @@ package core_test
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/agreement"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
@@ -55,29 +54,22 @@ func TestAMemberCanSpendOnlyItsOwnAllowance(t *testing.T) {
 	}
 }
 
-func TestALeadersInventoryIsNoWayRoundTheAllowance(t *testing.T) {
+func TestALeadersSnapshotIsNoWayRoundTheAllowance(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1)
-	status := w.status(w.nodes[0])
-	config := agreement.Config{Generation: status.Key.Generation, Roster: status.Key.Roster}
-	leader := status.Key.Roster[config.Leader(0)]
-	victim := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.Key != leader })]
-	stuffed, pieces := stream.Open(w.Network, kv.NewMemory()), map[stream.Slot]*peer.Piece{}
+	leader, victim, leaver := w.nodes[0], w.nodes[1], w.nodes[2]
+	shown := attack.NewFacade(kv.NewMemory())
 	for nonce := range byte(accountWindows + 3) {
-		update := w.window(victim, nonce, false).Items[0].Update
-		if _, err := stuffed.Apply(&update, mail.Position{}); err != nil {
-			t.Fatal(err)
-		}
-		pieces[update.Slot()] = &peer.Piece{Update: update}
+		item := w.window(victim, nonce, false).Items[0]
+		shown.Add(&stream.Record{Summary: stream.Summary{Stream: item.Stream, Head: item.Position}}, item.Update)
 	}
-	leaves, _ := stuffed.Leaves(status.Key.Prefix, peer.MaxInventory)
-	answer := new(peer.Leaves)
-	for _, i := range only[*peer.AskLeaves](w.tell(victim, leader, &peer.Inventory{Key: status.Ref, Leaves: leaves}))[0].Leaves {
-		leaf, _ := stuffed.LeafBefore(leaves[i], nil)
-		answer.Leaves = append(answer.Leaves, leaf)
-	}
-	for _, fetch := range only[*peer.Fetch](w.tell(victim, leader, answer)) {
-		w.tell(victim, leader, pieces[fetch.Slot])
+	w.pass = func(*node, quorum.PublicKey, peer.Message) bool { return false }
+	w.run(time.Minute / 6)
+	notice := &peer.Leave{Node: leaver.Key}
+	notice.Signature = w.Sign(leaver.secret, notice.Digest(w.Network, leaver.Address))
+	asked := w.tell(victim, leader.Key, notice, &peer.Prepare{Key: w.status(victim).Ref, Snapshot: peer.Tree{Root: shown.Over(quorum.Hash{})}})
+	for len(only[*peer.Fetch](asked)) > 0 {
+		asked = w.tell(victim, leader.Key, shown.Answer(only[*peer.Fetch](asked)[0]))
 	}
 	if held := w.status(victim).Held; held != accountWindows*mail.Window {
 		t.Errorf("the member holds %d messages", held)

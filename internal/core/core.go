@@ -81,13 +81,12 @@ func start(config Config, store kv.Store, now time.Time) (*node, error) {
 	n.desk = delivery.New(delivery.Parts{
 		Env: e, Atlas: n.atlas, Relay: n.relay, Trust: n.trust, Repair: n.repair, Rounds: n.rounds, Ledger: n.ledger, Book: book,
 	}, cmp.Or(config.DiskBytes, defaultDiskBytes))
-	n.relay.Arrive, n.repair.Holds = n.arrive, n.membership.Holds
+	n.relay.Arrive = n.arrive
 	n.ledger.Changed = func(slot stream.Slot, before, after *stream.Entry) {
 		if after.Box == mail.Inbox && after.Head.Number > before.Head.Number {
 			e.Counters.Recorded += after.Head.Number - before.Head.Number
 		}
 		n.desk.Touched(slot, before, after)
-		n.repair.Touched(slot, before)
 	}
 	n.settle()
 	return n, nil
@@ -170,9 +169,12 @@ func (n *node) settle() {
 func (n *node) Flush(now time.Time) Effects {
 	n.advance(now)
 	e := n.env
-	for again := true; again; again = e.Due() {
+	for again := true; again; again = e.Due() || n.repair.Ended() {
 		e.RunTimers(n.settle)
-		n.repair.Flush()
+		if n.repair.Flush() {
+			n.membership.Copied()
+			n.settle()
+		}
 		n.membership.Flush()
 		n.settle()
 		n.desk.Flush()

@@ -42,18 +42,8 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 		n.repair.Contents(from, m)
 	case *peer.Fetch:
 		n.repair.Fetch(from, m)
-	case *peer.Piece:
-		n.repair.Piece(from, m)
-	case *peer.Inventory:
-		n.membership.Inventory(from, m)
-	case *peer.AskLeaves:
-		n.repair.AskLeaves(from, m)
-	case *peer.Leaves:
-		n.repair.Leaves(from, m)
-	case *peer.Excess:
-		n.repair.Excess(from, m)
-	case *peer.Excesses:
-		n.repair.Excesses(from, m)
+	case *peer.Fetched:
+		n.repair.Fetched(from, m)
 
 	case *peer.Hello:
 		n.trust.Hello(from, m)
@@ -101,6 +91,12 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 		n.membership.Prepare(from, m)
 	case *peer.Ready:
 		n.membership.Ready(from, m)
+	case *peer.Close:
+		n.membership.Close(from, m)
+	case *peer.Report:
+		n.membership.Report(from, m)
+	case *peer.Preview:
+		n.membership.Preview(from, m)
 	case *peer.Ballot:
 		n.membership.Ballot(from, m)
 	case *peer.LinkVote:

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/membership"
 	"github.com/lanternet/lanternet/internal/peer"
@@ -29,9 +30,9 @@ func (w *network) signs(n *node) bool {
 	return len(only[*peer.Vote](w.tell(n, w.nodes[1].Key, &peer.Propose{Key: w.status(n).Ref, Voters: 1<<seats - 1, Items: []peer.Item{item}}))) > 0
 }
 
+// reportsSealed reports whether a node answers a request to close that no quorum has made, as only a sealed one does.
 func (w *network) reportsSealed(n *node) bool {
-	key := w.status(n).Ref
-	return len(only[*peer.Contents](w.tell(n, w.nodes[1].Key, &peer.Compare{Key: key, Sealed: true, Mine: stream.Subtree{Prefix: key.Prefix}}))) > 0
+	return len(only[*peer.Report](w.tell(n, w.nodes[1].Key, &peer.Close{Key: w.status(n).Ref}))) > 0
 }
 
 func TestANewcomerSurvivesALinkFromNoKey(t *testing.T) {
@@ -73,21 +74,21 @@ func TestAMemberSealsWhenHalfAMergeFallsDue(t *testing.T) {
 	}
 	w.pass = func(from *node, to quorum.PublicKey, _ peer.Message) bool { return inside(from.Key) == inside(to) }
 	status := w.status(victim)
-	commit := w.link(victim, chain.Statement{Kind: chain.Commit, Birth: w.now, Children: []chain.Diff{chain.NewDiff(w.Network, status.Key.Roster, &status.Census)}})
+	commit := w.link(victim, chain.Statement{Kind: chain.Ask, Birth: w.now, Children: []chain.Diff{chain.NewDiff(w.Network, status.Key.Roster, &status.Census)}})
 	for _, n := range section {
 		w.send(w.nodes[1].Key, n.Key, commit)
 	}
 	w.run(time.Second)
-	half := &chain.Half{Pledges: [2]quorum.Hash{w.status(victim).Key.Pledge, {1}}, Ready: status.Census.Members}
+	half := &chain.Half{Pledges: [2]quorum.Hash{w.status(victim).Key.Pledge, {1}}}
 	stranger := secret("stranger").Public()
-	w.tell(victim, stranger, w.link(victim, chain.Statement{Kind: chain.Merge, Birth: w.now.Add(w.Params.Skew + time.Second), Half: half}))
+	w.tell(victim, stranger, w.link(victim, chain.Statement{Kind: chain.Yield, Birth: w.now.Add(w.Params.Skew + time.Second), Half: half}))
 	if !w.signs(victim) {
 		t.Fatal("the member is not serving")
 	}
 	w.run(2 * time.Second)
 	w.tell(victim, stranger, new(peer.Linked))
-	if sealed, signs := w.reportsSealed(victim), w.signs(victim); !sealed || signs {
-		t.Errorf("reports as sealed: %v; signs: %v", sealed, signs)
+	if sealed, signs := w.status(victim).Stage == call.Sealed, w.signs(victim); !sealed || signs {
+		t.Errorf("is sealed: %v; signs: %v", sealed, signs)
 	}
 }
 

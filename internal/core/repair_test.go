@@ -1,99 +1,84 @@
 package core_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// catchUp restarts a member that has missed a long inbox, and demands that it
-// is serving again soon. The liar is shown all that the member sends to anyone, and always answers first.
-func catchUp(t *testing.T, liar func(inbox stream.Summary, m peer.Message) []peer.Message) {
+// catchUp restarts a member that has missed a long inbox, and demands that it is serving again
+// soon. A liar shows it a facade, always answers first, and may spoil its own answers too.
+func catchUp(t *testing.T, lie func(f *attack.Facade, inbox *stream.Record, shown stream.Update), spoil func(*peer.Fetched)) {
 	t.Parallel()
 	w := newNetwork(t, 1)
 	victim, hostile, s := w.nodes[seats], w.nodes[seats+1], w.writer(0)
 	victim.machine = nil
-	id := w.call(w.nodes[0], call.Send{Messages: s.write(16, mail.MaxPayload)})
+	messages := s.write(24, mail.MaxPayload)
+	id := w.call(w.nodes[0], call.Send{Messages: messages})
 	if w.run(10 * time.Second); w.outcome(id) != nil {
 		t.Fatal(w.outcome(id))
 	}
 	hostile.machine = nil
-	var sent int
-	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
-		if from == victim && (to == hostile.Key || is[*peer.Fetch](m)) && sent < 1000 {
+	facade, sent := attack.NewFacade(kv.NewMemory()), 0
+	shown := stream.Update{Messages: messages, Evidence: stream.Evidence{Attestation: w.attest(mail.Outbox, &s)}}
+	lie(facade, &stream.Record{Summary: stream.Summary{Box: mail.Inbox, Stream: s.stream, Head: s.at}}, shown)
+	w.pass = func(from *node, to quorum.PublicKey, message peer.Message) bool {
+		if from != victim || sent == 1000 {
+			return true
+		}
+		switch m := message.(type) {
+		case *peer.Compare:
+			w.send(hostile.Key, victim.Key, &peer.Contents{Session: m.Session, Root: facade.Over(quorum.Hash{})})
+		case *peer.Fetch: // even one that was meant for another
+			answer := facade.Answer(m)
+			spoil(answer)
 			sent++
-			w.send(hostile.Key, victim.Key, liar(stream.Summary{Box: mail.Inbox, Stream: s.stream, Head: s.at}, m)...)
+			w.send(hostile.Key, victim.Key, answer)
 		}
 		return true
 	}
 	w.start(victim)
-	for range 12 {
-		w.send(hostile.Key, victim.Key, new(peer.Ping)) // the answer gives the liar a turn
-		w.run(500 * time.Millisecond)
-	}
-	if status := w.status(victim); status.Stage != call.Member || status.Bytes < 16*mail.MaxPayload || sent == 1000 {
+	w.run(6 * time.Second)
+	if status := w.status(victim); status.Stage != call.Member || status.Bytes < 24*mail.MaxPayload || sent == 0 || sent == 1000 {
 		t.Errorf("the member is %s, with %d bytes, after %d questions", status.Stage, status.Bytes, sent)
 	}
 }
 
-func contents(m *peer.Compare, listed ...stream.Summary) *peer.Contents {
-	return &peer.Contents{Session: m.Session, Prefix: m.Mine.Prefix, Listed: listed}
-}
+func claimIt(f *attack.Facade, inbox *stream.Record, shown stream.Update) { f.Add(inbox, shown) }
 
 func TestALiarCannotRestartALongFetch(t *testing.T) {
-	catchUp(t, func(inbox stream.Summary, m peer.Message) []peer.Message {
-		if compare, ok := m.(*peer.Compare); ok {
-			return []peer.Message{contents(compare, inbox)}
+	catchUp(t, claimIt, func(answer *peer.Fetched) {
+		for i := range answer.Pieces {
+			answer.Pieces[i].Messages = nil
 		}
-		return []peer.Message{&peer.Piece{Update: stream.Update{Box: inbox.Box, Stream: inbox.Stream}}}
 	})
 }
 
-// Counting witnesses among n claims takes n² steps, so this would not end.
-func TestALiarCannotRepeatItsClaim(t *testing.T) {
-	catchUp(t, func(inbox stream.Summary, m peer.Message) []peer.Message {
-		if compare, ok := m.(*peer.Compare); ok {
-			return []peer.Message{contents(compare, slices.Repeat([]stream.Summary{inbox}, stream.MaxListed)...)}
+func TestALiarCannotHoldUpAFetchWithItsLastPage(t *testing.T) {
+	catchUp(t, claimIt, func(answer *peer.Fetched) {
+		for i := range answer.Pieces {
+			answer.Pieces[i].Messages = answer.Pieces[i].Messages[:1]
 		}
-		return nil
 	})
 }
 
 func TestALiarCannotBuryABoxUnderInventedOnes(t *testing.T) {
-	var asked []*peer.Compare
-	catchUp(t, func(inbox stream.Summary, m peer.Message) []peer.Message {
-		compare, ok := m.(*peer.Compare)
-		if ok && compare.Mine.Prefix.Len() == 1 {
-			answer := contents(compare)
-			for i := range 900 {
-				invented := inbox
-				invented.Stream.Nonce = [8]byte{1, byte(i), byte(i >> 8)}
-				answer.Listed = append(answer.Listed, invented)
-			}
-			answer.Listed = append(answer.Listed, inbox)
-			for i := range byte(64) {
-				answer.Cut = append(answer.Cut, stream.Subtree{Prefix: address.Address{0x80, i}.Prefix(16), Hash: quorum.Hash{1}})
-			}
-			return []peer.Message{answer}
+	catchUp(t, func(f *attack.Facade, inbox *stream.Record, shown stream.Update) {
+		for i := range 900 {
+			invented := *inbox
+			invented.Stream.Nonce = [8]byte{1, byte(i), byte(i >> 8)}
+			f.Add(&invented, stream.Update{})
 		}
-		if ok {
-			asked = append(asked, compare)
-		}
-		if _, tick := m.(*peer.Pong); tick && len(asked) > 0 {
-			// An answer now and then keeps the session from looking idle.
-			compare, asked = asked[0], asked[1:]
-			return []peer.Message{contents(compare)}
-		}
-		return nil
-	})
+		f.Add(inbox, shown)
+	}, func(answer *peer.Fetched) { answer.Pieces = answer.Pieces[:min(len(answer.Pieces), 1)] })
 }
 
 // Once a key has expired, all its members may be hostile, and so may all who ever signed a receipt.
@@ -106,42 +91,23 @@ func TestAMemberThatWakesWeeksLaterTakesNoMarkOnAnOldWord(t *testing.T) {
 	}
 	w.run(3 * 7 * 24 * time.Hour)
 	s.at = mail.Position{Number: 1000}
+	facade, shown := attack.NewFacade(kv.NewMemory()), false
+	facade.Add(&stream.Record{Summary: stream.Summary{Stream: s.stream, Head: s.at, Released: s.at}},
+		stream.Update{Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}})
 	w.pass = func(_ *node, to quorum.PublicKey, message peer.Message) bool {
 		switch m := message.(type) {
 		case *peer.Compare:
-			w.send(to, victim.Key, contents(m, stream.Summary{Stream: s.stream, Head: s.at, Released: s.at}))
+			w.send(to, victim.Key, &peer.Contents{Session: m.Session, Root: facade.Over(quorum.Hash{})})
 		case *peer.Fetch:
-			evidence := stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}
-			w.send(to, victim.Key, &peer.Piece{Update: stream.Update{Stream: s.stream, Evidence: evidence}, Attested: s.at})
+			shown = shown || len(m.Boxes) > 0
+			w.send(to, victim.Key, facade.Answer(m))
 		}
 		return false
 	}
 	w.start(victim)
 	w.run(3 * time.Minute)
-	if e := stream.Open(w.Network, victim.store).Get(mail.Outbox, s.stream); e.Released.Number != 0 {
-		t.Errorf("the member believes that %d messages were delivered", e.Released.Number)
-	}
-}
-
-// Whoever can afford 2^44 hashes can put more boxes into one leaf than an answer lists.
-func TestAFullListIsNotTakenForTheWhole(t *testing.T) {
-	t.Parallel()
-	w := newNetwork(t, 0)
-	victim := w.nodes[0]
-	w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
-		if compare, ok := m.(*peer.Compare); ok && compare.Skip == 0 {
-			w.send(to, victim.Key, contents(compare, make([]stream.Summary, stream.MaxListed)...))
-			return false
-		}
-		return is[*peer.Contents](m)
-	}
-	w.start(victim)
-	if w.run(time.Second); w.status(victim).Stage != call.CatchingUp {
-		t.Fatal("the member did not wait for the rest")
-	}
-	w.pass = nil
-	if w.run(3 * time.Second); w.status(victim).Stage != call.Member {
-		t.Error("the member did not ask for the rest")
+	if e := stream.Open(w.Network, victim.store).Get(mail.Outbox, s.stream); !shown || e.Released.Number != 0 {
+		t.Errorf("the member believes that %d messages were delivered (shown the receipt: %v)", e.Released.Number, shown)
 	}
 }
 

@@ -178,9 +178,9 @@ func TestOneFrameCannotAskForUnboundedAnswers(t *testing.T) {
 	w.call(w.nodes[0], call.Send{Messages: s.write(16, mail.MaxPayload)})
 	var fetches []peer.Message
 	for range 200 {
-		fetches = append(fetches, &peer.Fetch{Slot: stream.SlotOf(mail.Outbox, s.stream), Last: 16})
+		fetches = append(fetches, &peer.Fetch{Boxes: []peer.Want{{Slot: stream.SlotOf(mail.Outbox, s.stream), End: s.at}}})
 	}
-	if pieces := len(only[*peer.Piece](w.tell(w.nodes[0], w.nodes[1].Key, fetches...))); pieces == 0 || pieces > 16 {
+	if pieces := len(only[*peer.Fetched](w.tell(w.nodes[0], w.nodes[1].Key, fetches...))); pieces == 0 || pieces > 16 {
 		t.Errorf("one turn queued %d pieces of 1 MiB", pieces)
 	}
 }

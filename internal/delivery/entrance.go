@@ -215,7 +215,7 @@ func (d *Desk) usable(receipt *mail.Attestation, known chain.Known) bool {
 	newer := func(head chain.Ref) bool {
 		return head.Prefix.Overlaps(receipt.Key.Prefix) && head.Generation > receipt.Key.Generation
 	}
-	return !slices.ContainsFunc(known.Heads, newer) && d.Atlas.Attested(receipt, d.Env.Now) == nil
+	return !slices.ContainsFunc(known.Heads, newer) && d.Atlas.Attested(receipt) == nil
 }
 
 // room says why new messages cannot be taken, if they cannot.

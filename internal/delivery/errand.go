@@ -307,7 +307,7 @@ func (d *Desk) release(m *peer.Release, path []peer.Hop) bool {
 		return false
 	}
 	d.Atlas.TakeHint(receipt, m.Hint)
-	if err := d.Atlas.Attested(receipt, d.Env.Now); err != nil {
+	if err := d.Atlas.Attested(receipt); err != nil {
 		d.Env.Reject("receipt", err)
 		return false
 	}

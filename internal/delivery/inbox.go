@@ -58,7 +58,7 @@ func (d *Desk) record(arrival *relay.Arrival, m *peer.Parcel, proof *chain.Proof
 	if d.recording >= maxRecording {
 		return // the outbox will send it again
 	}
-	if err := d.Atlas.Attested(a, d.Env.Now); err != nil {
+	if err := d.Atlas.Attested(a); err != nil {
 		d.Env.Reject("parcel", err)
 		return
 	}

@@ -337,7 +337,7 @@ func (d *Desk) prepare(r *reader, room int) {
 		if end == e.Head {
 			request.Evidence = e.Attestation
 		}
-		if a := request.Evidence; a != nil && !box.backlog && d.Atlas.Attested(a, d.Env.Now) == nil {
+		if a := request.Evidence; a != nil && !box.backlog && d.Atlas.Attested(a) == nil {
 			run.Attestation = *a
 			runs = append(runs, run)
 			continue

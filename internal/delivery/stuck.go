@@ -82,7 +82,7 @@ func (d *Desk) noteStuck(slot stream.Slot, a *mail.Attestation) {
 // borrow takes up another member's certificate for a position, if it has given one that is good.
 func (d *Desk) borrow(e *errand, position mail.Position) bool {
 	a := d.outlook.stuck[e.slot].what
-	if a == nil || a.Position != position || a.Key != d.Atlas.Own().Ref || d.Atlas.Attested(a, d.Env.Now) != nil {
+	if a == nil || a.Position != position || a.Key != d.Atlas.Own().Ref || d.Atlas.Attested(a) != nil {
 		return false
 	}
 	d.accept(e, a)

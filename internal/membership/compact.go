@@ -39,7 +39,7 @@ func (m *Membership) plan(t *term, p *Proposal) *quorum.Plan {
 	gone := p.gone(t.Roster)
 	for _, leavers := range []bool{false, true} {
 		for seat, member := range t.Roster {
-			if c := t.gathering.commitments[member]; c != nil && gone[member] == leavers && signers.Len() < t.Roster.Quorum() {
+			if c := t.gathering.commitments[member]; c != nil && slices.Contains(gone, member) == leavers && signers.Len() < t.Roster.Quorum() {
 				signers, commitments = signers.With(seat), append(commitments, *c)
 			}
 		}

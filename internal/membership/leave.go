@@ -12,22 +12,22 @@ import (
 
 const (
 	leaveEvery = time.Second
-	// urgentAfter is how long a leaver waits for a merge. A process that is told to stop has only
-	// twice as long, and a small section is better than one that has lost its quorum.
-	urgentAfter = time.Minute
 	// rejoinAfter is how long an evicted node waits for its successors before it seeks a new place anyway.
 	rejoinAfter = 10 * time.Second
 	// shedAfter is how long state is kept after a handover has been seen to be over.
 	shedAfter = time.Minute
+	// sweepEvery leaves peers ample time to copy a tree that they were told of.
+	sweepEvery = 5 * time.Minute
 )
 
 // departure is a node's way out of a section, or out of half of one.
 type departure struct {
 	leaving, left bool
-	resigned      time.Time
 	polled        time.Time
 	farewell      env.Timer
 	shedding      env.Timer
+	swept         time.Time
+	cursor        []byte // of the sweep that is under way
 	// serving is who has said that it has activated, for keys that follow one held here.
 	serving map[quorum.Hash]quorum.Seats
 }
@@ -38,9 +38,7 @@ func (m *Membership) Left() bool { return m.left }
 // Depart gives up the node's place for good. The last node of a network waits for
 // a newcomer to take over, since it has the only copy of the mail and of the chain.
 func (m *Membership) Depart() {
-	if !m.leaving {
-		m.leaving, m.resigned = true, m.env.Now
-	}
+	m.leaving = true
 	m.stopJoining()
 	m.env.Set(&m.farewell, leaveEvery, m.Depart)
 	t := m.term
@@ -48,7 +46,7 @@ func (m *Membership) Depart() {
 	case !m.Placed:
 		m.left = true // there is nothing to hand over
 	case m.atlas.Settled():
-		leave := &peer.Leave{Node: m.env.Self.Key, Urgent: m.env.Now.Sub(m.resigned) >= urgentAfter}
+		leave := &peer.Leave{Node: m.env.Self.Key}
 		leave.Signature = m.env.Sign(leave.Digest(m.env.Net, m.Address))
 		m.env.SendAll(t.Members, leave)
 		m.Leave(leave)
@@ -61,28 +59,25 @@ func (m *Membership) Depart() {
 func (m *Membership) Leave(leave *peer.Leave) {
 	t := m.term
 	same := func(old peer.Leave) bool { return old.Node == leave.Node }
-	if i := slices.IndexFunc(m.leaves, same); !t.member || t.Census == nil || (i >= 0 && (m.leaves[i].Urgent || !leave.Urgent)) {
+	if !t.member || t.Census == nil || slices.ContainsFunc(m.leaves, same) {
 		return
 	}
 	node, present := t.Find(leave.Node)
 	if !present {
 		m.env.Send(chain.Contact{Key: leave.Node}, m.trust.Greeting(false))
 	} else if m.env.Net.Signed(leave.Node, leave.Digest(m.env.Net, node.Address), leave.Signature) {
-		m.leaves = slices.DeleteFunc(m.leaves, same)
-		turn := len(m.leaves)
-		if leave.Urgent {
-			turn = 0
-		}
-		m.leaves, m.fruitless = slices.Insert(m.leaves, turn, *leave), 0
+		m.leaves, m.fruitless = append(m.leaves, *leave), 0
 		m.consider()
 	}
 }
 
-// releasable reports whether some leaver could go without a merge.
-func (m *Membership) releasable() bool {
-	t := m.term
-	return len(m.leaves) > 0 && (m.leaves[0].Urgent || t.Prefix.Len() == 0 || len(t.Nodes()) > m.env.Net.Params.MinSeats)
+// mayShrink reports whether some node could go without a merge.
+func (m *Membership) mayShrink() bool {
+	return m.term.Prefix.Len() == 0 || len(m.term.Nodes()) > m.env.Net.Params.MinSeats
 }
+
+// releasable reports whether some leaver could.
+func (m *Membership) releasable() bool { return len(m.leaves) > 0 && m.mayShrink() }
 
 // outside serves the node's sealed state for as long as it is needed. Then the node goes, or joins again.
 func (m *Membership) outside() {
@@ -157,22 +152,50 @@ func (m *Membership) shed() {
 			delete(m.serving, id)
 		}
 	}
+	if !t.synced() || t.phase == sealed || m.shedding.Running() {
+		return
+	}
+	if !m.dropForeign(t) || !m.sweep(t) {
+		m.env.Set(&m.shedding, 10*time.Millisecond, m.shed)
+	}
+}
+
+// dropForeign drops a batch of the boxes under other prefixes, and reports whether there is no more to do for now.
+func (m *Membership) dropForeign(t *term) bool {
 	keep := t.Prefix
-	if t.Pledged() {
+	if _, hosting := m.guest(); hosting {
 		keep = keep.Parent()
 	}
 	beyond := func(key chain.Ref) bool { return !keep.Covers(key.Prefix) }
-	if !t.synced || m.shedding.Running() || m.env.Now.Sub(t.began) < shedAfter ||
-		slices.ContainsFunc(m.Held, func(key chain.Ref) bool { return beyond(key) && !m.handedOver(key) }) {
-		return
+	needed := slices.ContainsFunc(m.Held, func(key chain.Ref) bool { return beyond(key) && !m.handedOver(key) })
+	if t.shed || needed || m.env.Now.Sub(t.began) < shedAfter {
+		return true
 	}
 	if slices.ContainsFunc(m.Held, beyond) {
-		m.forget(beyond)
+		m.Held = slices.DeleteFunc(m.Held, beyond)
 		m.save()
 	}
-	if !t.shed {
-		if t.shed = m.ledger.Drop(keep); !t.shed {
-			m.env.Set(&m.shedding, 10*time.Millisecond, m.shed)
+	t.shed = m.ledger.Drop(keep)
+	return t.shed
+}
+
+// sweep deletes a batch of old versions of the state, and reports whether there is no more to do for now.
+// It spares the root of the section's key, from which a member may yet start, and those of any others that have yet to take over.
+func (m *Membership) sweep(t *term) bool {
+	if m.cursor == nil && m.env.Now.Sub(m.swept) < sweepEvery {
+		return true
+	}
+	keep := []quorum.Hash{t.Root}
+	if t.mirror != nil {
+		keep = append(keep, t.mirror.Root)
+	}
+	for _, key := range m.Held {
+		if key != t.Ref && !m.handedOver(key) {
+			for _, head := range m.atlas.Heads(key.Prefix) {
+				keep = append(keep, head.Root)
+			}
 		}
 	}
+	m.swept, m.cursor = m.env.Now, m.repair.Sweep(keep, m.cursor)
+	return m.cursor == nil
 }

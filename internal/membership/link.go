@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/agreement"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/wire"
@@ -19,34 +18,18 @@ const (
 	shareWait = 200 * time.Millisecond
 )
 
-// Inventory takes what the first leader holds, if it is from that one.
-func (m *Membership) Inventory(from quorum.PublicKey, inventory *peer.Inventory) {
-	t := m.term
-	if inventory.Key != t.Ref || t.Census == nil || !m.atlas.Settled() {
-		return
-	}
-	config := agreement.Config{Generation: t.Generation, Roster: t.Roster}
-	if leader := t.Members[config.Leader(0)]; leader.Key == from {
-		m.repair.TakeInventory(t.Section, leader.Contact, inventory)
-	}
-}
-
-// seal stops the signing of streams, and then signs the link.
-func (m *Membership) seal(t *term, value []byte) {
-	var p Proposal
-	err := wire.Decode(value, &p)
-	var censuses []*chain.Census
-	if err == nil {
-		t.decided, censuses, err = p.Outcome(m.env.Net, t.Trusted, t.Census)
-	}
+// decide signs the link that the members have agreed on.
+func (m *Membership) decide(t *term, value []byte) {
+	p, statement, censuses, err := m.outcome(t, value)
 	if err != nil {
 		m.env.Log.Error("a quorum decided on an impossible link", "key", t.Ref, "err", err)
 		return
 	}
-	m.env.Log.Debug("sealed", "key", t.Ref, "kind", p.Kind)
-	m.atlas.Seal()
-	for i := range p.Deferred {
-		m.Leave(&p.Deferred[i]) // or a notice shown only to a hostile leader would force a merge and cost no seat
+	m.env.Log.Debug("decided", "key", t.Ref, "kind", p.Kind)
+	t.decided = statement
+	m.seal(t)
+	for i := range p.Leaves {
+		m.Leave(&p.Leaves[i]) // or a notice shown only to a hostile leader would force a merge and cost no seat
 	}
 	for _, census := range censuses {
 		atlas.PutCensus(m.env.Net, m.env.Store, census)
@@ -67,9 +50,18 @@ func (m *Membership) seal(t *term, value []byte) {
 		m.press(t, vote)
 		return
 	}
-	m.repair.ReportExcess(t.Ref)
 	m.env.Promise(t.Members[collector].Contact, vote)
 	m.pressLater(t, vote, collectFor+4*m.env.Lag())
+}
+
+// outcome reads a decided value.
+func (m *Membership) outcome(t *term, value []byte) (*Proposal, *chain.Statement, []*chain.Census, error) {
+	p := new(Proposal)
+	if err := wire.Decode(value, p); err != nil {
+		return nil, nil, nil, err
+	}
+	statement, censuses, err := p.Outcome(m.env.Net, t.Trusted, t.Census)
+	return p, statement, censuses, err
 }
 
 func (m *Membership) pressLater(t *term, vote *peer.LinkVote, after time.Duration) {
@@ -82,7 +74,7 @@ func (m *Membership) pressLater(t *term, vote *peer.LinkVote, after time.Duratio
 func (m *Membership) press(t *term, vote *peer.LinkVote) {
 	if t.link == nil {
 		m.env.PromiseAll(t.Members, vote)
-	} else if sibling, ok := m.partner(); ok && t.link.Kind == chain.Merge {
+	} else if sibling, ok := m.partner(); ok && t.link.Kind.Merges() {
 		if to, ok := m.env.Pick(sibling.Members); ok {
 			m.env.Send(to, &peer.Linked{Link: *t.link})
 		}
@@ -138,7 +130,6 @@ func (m *Membership) list(t *term) {
 func (m *Membership) certified(t *term, certificate quorum.Certificate) {
 	m.hold(t, &chain.Link{Statement: *t.decided, Certificate: certificate})
 	if t.collects {
-		m.repair.PassExcesses(t.Ref)
 		m.env.SendAll(t.Members, &peer.Linked{Link: *t.link})
 	}
 	m.atlas.Accept(&chain.Proof{Links: []chain.Link{*t.link}})
@@ -147,7 +138,7 @@ func (m *Membership) certified(t *term, certificate quorum.Certificate) {
 // hold keeps the term's link. Half of a merge goes to the other side, each member telling a few.
 func (m *Membership) hold(t *term, link *chain.Link) {
 	t.link = link
-	if sibling, ok := m.partner(); ok && t.member && link.Kind == chain.Merge {
+	if sibling, ok := m.partner(); ok && t.member && link.Kind.Merges() {
 		for i := t.Roster.Seat(m.env.Self.Key); i < len(sibling.Members); i += len(t.Roster) {
 			m.env.Send(sibling.Members[i].Contact, &peer.Linked{Link: *link})
 		}
@@ -158,7 +149,7 @@ func (m *Membership) hold(t *term, link *chain.Link) {
 func (m *Membership) Linked(from quorum.PublicKey, linked *peer.Linked) {
 	t := m.term
 	if _, known := m.atlas.Successor(linked.Parent); known {
-		if linked.Kind == chain.Merge && t.Key != nil && !t.Pledged() {
+		if linked.Kind.Merges() && t.Key != nil && !t.Pledged() {
 			m.env.Send(chain.Contact{Key: from}, m.trust.Greeting(false)) // the merge is over
 		}
 		return

@@ -167,12 +167,13 @@ func (m *Membership) tick() {
 	m.tickets.forget(m.env.Now, &m.env.Net.Params)
 	m.countIdle()
 	m.silent()
-	if !t.synced || m.deaf.Equal(m.env.Now) || !m.atlas.Live(t.Key) {
+	if !t.synced() || m.deaf.Equal(m.env.Now) || !m.atlas.Live(t.Key) {
 		m.trust.Poll(m.Address, nil) // the section may have moved on without this node
 	}
 	if t.link != nil && !m.atlas.Live(t.Key) {
 		m.atlas.Accept(&chain.Proof{Links: []chain.Link{*t.link}}) // or it is forgotten before the operator comes
 	}
+	m.knockNextDoor(t)
 	m.consider()
 	m.shed()
 	if m.tidy.IsZero() {

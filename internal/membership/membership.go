@@ -1,9 +1,11 @@
 // Package membership moves a node, and its section, from key to key.
 //
-// The members of a key agree on its one successor. Each then seals: it signs no
-// more streams under the old key. A member of the new key activates once it has
-// merged the state of a quorum of sealed members of each parent. Any certificate
-// under the old key has an honest signer among those, so nothing is lost.
+// The members of a key agree on its one successor, and on the state with which it
+// closes (closing.go and leader.go). The link names that state by its root. A member
+// of the new key fetches it from anyone, checks it by hashes alone, and then activates.
+// So no state that hostile members can bring about has to be proved twice, and none stops a handover.
+//
+// A node's time under one key is a term, which goes through the phases in term.go.
 package membership
 
 import (
@@ -24,7 +26,7 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// maxHeld bounds the keys whose state a node offers. Those who lag further join a later one.
+// maxHeld bounds the keys whose successors a node waits for. Each has shown that those before it were handed over.
 const maxHeld = 16
 
 // standing is what a node must remember about its place.
@@ -34,8 +36,11 @@ type standing struct {
 	Ticket  *peer.Join
 	// Held are the keys under which it has activated, and whose state it still has.
 	Held []chain.Ref
-	// Forgot is the highest generation that has been dropped from Held.
-	Forgot uint64
+	// Adopted is the key from whose root its ledger has grown.
+	Adopted chain.Ref
+	// Requested says that it has asked to close that key. Frozen is its state when it sealed the key, if it has.
+	Requested bool
+	Frozen    *quorum.Hash
 }
 
 var (
@@ -49,22 +54,14 @@ func (s *standing) Code(c *wire.Coder) {
 	s.Address.Code(c)
 	wire.Optional(c, &s.Ticket)
 	wire.List(c, &s.Held, maxHeld)
-	c.Uint(&s.Forgot)
-}
-
-// forget drops keys from Held.
-func (s *standing) forget(drop func(chain.Ref) bool) {
-	s.Held = slices.DeleteFunc(s.Held, func(key chain.Ref) bool {
-		if drop(key) {
-			s.Forgot = max(s.Forgot, key.Generation)
-		}
-		return drop(key)
-	})
+	s.Adopted.Code(c)
+	c.Bool(&s.Requested)
+	wire.Optional(c, &s.Frozen)
 }
 
 // Settle records that a node has an address, and has activated under a key.
 func Settle(store kv.Store, place address.Address, key chain.Ref) {
-	store.Put(standingKey, wire.Encode(&standing{Placed: true, Address: place, Held: []chain.Ref{key}}))
+	store.Put(standingKey, wire.Encode(&standing{Placed: true, Address: place, Held: []chain.Ref{key}, Adopted: key}))
 }
 
 // Membership is one node's part.
@@ -84,8 +81,10 @@ type Membership struct {
 
 	candidates []*candidate
 	tickets    tickets
-	leaves     []peer.Leave // in their turn, the urgent first
+	leaves     []peer.Leave // in their turn
 	compaction *compaction
+	heirs      map[quorum.PublicKey]Heir
+	current    bool // it has caught up since it started, so its disk is not an old one
 	inherited  bool
 	stirred    bool // the agreement may have something to do
 }
@@ -95,6 +94,8 @@ func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, r *repair.Repair, ledger *s
 	m := &Membership{env: e, atlas: a, trust: t, repair: r, ledger: ledger, term: new(term), tickets: tickets{}}
 	m.fellows, m.serving = map[quorum.PublicKey]*fellow{}, map[quorum.Hash]quorum.Seats{}
 	kv.Load(e.Store, standingKey, &m.standing)
+	m.heirs, m.swept = map[quorum.PublicKey]Heir{}, e.Now
+	ledger.Retain(m.Frozen != nil)
 	m.inherited = len(m.Held) > 0
 	if m.Placed {
 		a.Move(m.Address, chain.Neighbourhood)
@@ -108,20 +109,6 @@ func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, r *repair.Repair, ledger *s
 }
 
 func (m *Membership) save() { m.env.Store.Put(standingKey, wire.Encode(&m.standing)) }
-
-// Holds reports whether the node has activated under a key and still has its
-// state. If asked about a seal, it reports instead whether the node still has
-// all that it signed under the key and will sign no more. That is also true of
-// one that was too late to activate, and the successor may need its word for a quorum.
-func (m *Membership) Holds(key chain.Ref, sealed bool) bool {
-	held := slices.Contains(m.Held, key)
-	if !sealed || (!held && key.Generation <= m.Forgot) {
-		return held
-	}
-	_, linked := m.atlas.Successor(key.ID)
-	overtaken := slices.ContainsFunc(m.atlas.Heads(key.Prefix), func(head chain.Trusted) bool { return head.Generation > key.Generation })
-	return linked || overtaken || (m.term.Ref == key && m.term.decided != nil)
-}
 
 // Changed tells the part that the atlas has.
 func (m *Membership) Changed() {
@@ -146,9 +133,35 @@ func (m *Membership) Changed() {
 	m.stopJoining()
 	m.spendTicket()
 	m.knocked = time.Time{}
-	m.approachSibling()
+	t := m.term
+	if sibling, ok := m.partner(); ok && t.knockedAt != sibling.Ref {
+		t.knockedAt = sibling.Ref
+		m.knockNextDoor(t)
+	}
+	m.mirror(t)
 	m.answerAskers()
 	m.consider()
+}
+
+// Copied tells the part that a copy or a survey has ended.
+func (m *Membership) Copied() {
+	t := m.term
+	if t.Key == nil || t.Ref != m.atlas.Own().Ref {
+		return
+	}
+	m.catchUp(t)
+	m.answerAskers()
+	if t.agreement == nil || t.decided != nil {
+		return
+	}
+	if t.mirror != nil {
+		m.consider()
+	}
+	if t.phase == sealed {
+		m.propose(t)
+		t.agreement.Rejudge()
+		m.stirred = true
+	}
 }
 
 // Stage says how far the node has come.
@@ -170,22 +183,27 @@ func (m *Membership) Stage() call.Stage {
 		return call.Expired
 	case !t.member:
 		return call.Reserve
-	case !t.synced:
+	case !t.synced():
 		return call.CatchingUp
-	case t.decided != nil || linked:
+	case t.phase == sealed || linked:
 		return call.Sealed
 	}
 	return call.Member
 }
 
 // Renewal returns the key that the section has agreed on but cannot use without a checkpoint.
-// The link may have been fetched: after a restart, too few may be left under the old key to sign it again.
+// The link may have been fetched: after a restart, too few may be left under the old key to sign it again, or to catch up with.
 func (m *Membership) Renewal() *chain.Ref {
 	t := m.term
-	if t.decided == nil || m.atlas.Live(t.Key) {
+	if !t.member || t.Census == nil || m.atlas.Live(t.Key) {
 		return nil
 	}
-	digest := t.decided.Digest(m.env.Net)
+	value, _ := m.savedAgreement(t).Decision()
+	_, decided, _, err := m.outcome(t, value)
+	if err != nil {
+		return nil
+	}
+	digest := decided.Digest(m.env.Net)
 	pending, ok := m.atlas.Unproved(func(key chain.Trusted) bool {
 		return key.Prefix.Contains(m.Address) && slices.Contains(key.Origins, digest)
 	})

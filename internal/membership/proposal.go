@@ -25,30 +25,65 @@ const (
 	slack = 2
 )
 
-// Proposal is what members agree on. It holds only evidence: the statement
+// Proposal is what members agree on. Its successor is only evidence: the statement
 // follows from it by a fixed rule, so a proposer cannot choose who sits.
 type Proposal struct {
-	Kind   chain.Kind
-	Birth  time.Time
-	Joins  []peer.Join
-	Leaves []peer.Leave
-	// Deferred are notices that must wait for a merge, and show that one is needed.
-	Deferred []peer.Leave
-	Readies  []peer.Ready
-	Sibling  quorum.Hash  // for a merge, the sibling's pledge
-	Plan     *quorum.Plan // for signing the link jointly; it has no bearing on the statement
+	Kind    chain.Kind
+	Birth   time.Time
+	Joins   []peer.Join
+	Leaves  []peer.Leave // in their turn
+	Readies []peer.Ready
+	Half    *chain.Half // for a yield or an absorption
+	Heirs   []Heir      // for an absorption
+
+	// State is the state with which the key closes, and covers those of Reports. Roots follow from it.
+	State   quorum.Hash
+	Reports []Reported
+	Roots   [2]quorum.Hash
+
+	Plan *quorum.Plan // for signing the link jointly; it has no bearing on the statement
 }
 
 // Code implements the canonical encoding.
 func (p *Proposal) Code(c *wire.Coder) {
-	wire.Small(c, &p.Kind, chain.Merge)
+	wire.Small(c, &p.Kind, chain.LastKind)
 	c.Time(&p.Birth)
 	wire.List(c, &p.Joins, maxJoins)
 	wire.List(c, &p.Leaves, chain.MaxNodes)
-	wire.List(c, &p.Deferred, chain.MaxNodes)
 	wire.List(c, &p.Readies, chain.MaxNodes)
-	p.Sibling.Code(c)
+	wire.Optional(c, &p.Half)
+	wire.List(c, &p.Heirs, maxReserves)
+	p.State.Code(c)
+	wire.List(c, &p.Reports, quorum.MaxSeats)
+	p.Roots[0].Code(c)
+	p.Roots[1].Code(c)
 	wire.Optional(c, &p.Plan)
+}
+
+// Heir is a node of a section that has yielded, with its request for a place in the one that absorbs it.
+type Heir struct {
+	peer.Join
+	Address address.Address
+}
+
+// Code implements the canonical encoding.
+func (h *Heir) Code(c *wire.Coder) {
+	h.Join.Code(c)
+	h.Address.Code(c)
+}
+
+// Reported is the signed part of a member's report.
+type Reported struct {
+	Seat      int
+	State     quorum.Hash
+	Signature quorum.Signature
+}
+
+// Code implements the canonical encoding.
+func (r *Reported) Code(c *wire.Coder) {
+	wire.Small(c, &r.Seat, quorum.MaxSeats-1)
+	r.State.Code(c)
+	r.Signature.Code(c)
 }
 
 // work returns the digest that a proof of work must make small.
@@ -66,24 +101,69 @@ func Place(n *chain.Network, join *peer.Join) (address.Address, bool) {
 	return address.Address(n.Digest("place", &solution)), true
 }
 
-// authentic checks the signatures and proofs of work in p.
-func (p *Proposal) authentic(n *chain.Network, key chain.Trusted, census *chain.Census) error {
+// membersOf returns the Readies that are members'.
+func membersOf(roster quorum.Roster, readies []peer.Ready) []peer.Ready {
+	return slices.DeleteFunc(slices.Clone(readies), func(ready peer.Ready) bool { return !roster.Has(ready.Node) })
+}
+
+// requestedClose checks that some Readies are genuine, and include those of a quorum.
+func requestedClose(n *chain.Network, key chain.Trusted, census *chain.Census, readies []peer.Ready) error {
 	seen := map[quorum.PublicKey]bool{}
-	readies := make([]quorum.Signed, len(p.Readies))
-	for i := range p.Readies {
-		ready := &p.Readies[i]
+	signatures := make([]quorum.Signed, len(readies))
+	for i := range readies {
+		ready := &readies[i]
 		if _, ok := census.Find(ready.Node); !ok || seen[ready.Node] {
 			return errors.New("a statement of readiness is a stranger's, or repeated")
 		}
-		seen[ready.Node], readies[i] = true, quorum.Signed{Key: ready.Node, Digest: ready.Digest(n, key.Ref.ID), Signature: ready.Signature}
+		seen[ready.Node], signatures[i] = true, quorum.Signed{Key: ready.Node, Digest: ready.Digest(n, key.Ref.ID), Signature: ready.Signature}
 	}
-	if !n.AllSigned(readies) {
+	if len(membersOf(key.Roster, readies)) < key.Roster.Quorum() {
+		return errors.New("too few members ask to close the key")
+	}
+	if !n.AllSigned(signatures) {
 		return errors.New("a statement of readiness is false")
 	}
-	for _, leave := range slices.Concat(p.Leaves, p.Deferred) {
+	return nil
+}
+
+// reported checks that p's reports are genuine, and are those of a quorum.
+func (p *Proposal) reported(n *chain.Network, key chain.Trusted) error {
+	var seats quorum.Seats
+	var signatures []quorum.Signed
+	for _, r := range p.Reports {
+		if r.Seat >= len(key.Roster) {
+			return errors.New("a report is from an empty seat")
+		}
+		seats = seats.With(r.Seat)
+		signatures = append(signatures, quorum.Signed{Key: key.Roster[r.Seat], Digest: peer.ReportDigest(n, key.Ref.ID, r.State), Signature: r.Signature})
+	}
+	if seats.Len() < key.Roster.Quorum() || !n.AllSigned(signatures) {
+		return errors.New("the reports are too few, or one is false")
+	}
+	return nil
+}
+
+// authentic checks the signatures and proofs of work behind p's successor.
+func (p *Proposal) authentic(n *chain.Network, key chain.Trusted, census *chain.Census) error {
+	if err := requestedClose(n, key, census, p.Readies); err != nil {
+		return err
+	}
+	for _, leave := range p.Leaves {
 		if node, ok := census.Find(leave.Node); !ok || !n.Signed(leave.Node, leave.Digest(n, node.Address), leave.Signature) {
 			return errors.New("a notice of leaving is false")
 		}
+	}
+	seen := map[quorum.PublicKey]bool{}
+	for _, heir := range p.Heirs {
+		_, present := census.Find(heir.Contact.Key)
+		placed := p.Kind == chain.Absorb && key.Prefix.Len() > 0 && key.Prefix.Sibling().Contains(heir.Address)
+		if present || seen[heir.Contact.Key] || !placed {
+			return errors.New("a node of the sibling has no place here")
+		}
+		if !heir.Signed(n) {
+			return errors.New("a node of the sibling has not signed its request")
+		}
+		seen[heir.Contact.Key] = true
 	}
 	for i := range p.Joins {
 		newcomer := p.Joins[i].Contact.Key
@@ -114,47 +194,40 @@ func (p *Proposal) recent(roster quorum.Roster, join quorum.Hash) bool {
 	return witnesses >= roster.Witnesses()
 }
 
-// hollows reports whether p leaves fewer seated than a floor, by letting go of someone who could have waited.
-func (p *Proposal) hollows(seated, floor int) bool {
-	return seated < floor && slices.ContainsFunc(p.Leaves, func(leave peer.Leave) bool { return !leave.Urgent })
-}
-
-// gone returns who leaves, and who is evicted on the word of a quorum of the members.
-func (p *Proposal) gone(roster quorum.Roster) map[quorum.PublicKey]bool {
-	gone, reports := map[quorum.PublicKey]bool{}, map[quorum.PublicKey]quorum.Seats{}
-	for _, leave := range p.Leaves {
-		gone[leave.Node] = true
+// gone returns who is evicted on the word of a quorum of the members, and then who leaves.
+func (p *Proposal) gone(roster quorum.Roster) (gone []quorum.PublicKey) {
+	add := func(node quorum.PublicKey) {
+		if !slices.Contains(gone, node) {
+			gone = append(gone, node)
+		}
 	}
-	for _, ready := range p.Readies {
+	reports := map[quorum.PublicKey]quorum.Seats{}
+	for _, ready := range membersOf(roster, p.Readies) {
 		for _, silent := range ready.Silent {
-			if seat := roster.Seat(ready.Node); seat >= 0 {
-				reports[silent] = reports[silent].With(seat)
-				gone[silent] = gone[silent] || reports[silent].Len() >= roster.Quorum()
+			reports[silent] = reports[silent].With(roster.Seat(ready.Node))
+			if reports[silent].Len() >= roster.Quorum() {
+				add(silent)
 			}
 		}
+	}
+	for _, leave := range p.Leaves {
+		add(leave.Node)
 	}
 	return gone
 }
 
 // Outcome returns the statement that follows from p, and the census of each key that it makes.
 func (p *Proposal) Outcome(n *chain.Network, key chain.Trusted, census *chain.Census) (*chain.Statement, []*chain.Census, error) {
-	statement := &chain.Statement{Parent: key.Ref.ID, Kind: p.Kind, Birth: p.Birth}
-	gone := p.gone(key.Roster)
-	stays := func(nodes []chain.Node, within address.Prefix) []chain.Node {
-		return slices.DeleteFunc(slices.Clone(nodes), func(node chain.Node) bool { return gone[node.Key] || !within.Contains(node.Address) })
+	statement := &chain.Statement{Parent: key.Ref.ID, Kind: p.Kind, Birth: p.Birth, Roots: p.Roots, Half: p.Half}
+	if !key.Allows(p.Kind) {
+		return nil, nil, errors.New("the key cannot be succeeded by a link of this kind")
+	}
+	if !p.knowsSibling(key.Roster) {
+		return nil, nil, errors.New("too few members hold the sibling's state")
 	}
 	var prefixes []address.Prefix
 	switch p.Kind {
-	case chain.Renew:
-	case chain.Merge:
-		half, err := p.half(key, stays(census.Nodes(), key.Prefix))
-		if err != nil {
-			return nil, nil, err
-		}
-		if p.hollows(len(half.Ready), (n.Params.MinSeats+1)/2) {
-			return nil, nil, errors.New("leavers must help to fill the merged section")
-		}
-		statement.Half = half
+	case chain.Renew, chain.Yield:
 	case chain.Split:
 		prefixes = []address.Prefix{key.Prefix.Child(0), key.Prefix.Child(1)}
 	default:
@@ -162,21 +235,19 @@ func (p *Proposal) Outcome(n *chain.Network, key chain.Trusted, census *chain.Ce
 	}
 	var censuses []*chain.Census
 	for _, prefix := range prefixes {
-		members, reserves := stays(census.Members, prefix), stays(census.Reserves, prefix)
-		next, ok := p.seat(n, members, reserves)
-		if !ok || (p.Kind == chain.Split && (len(members)+len(reserves) < n.Params.SplitSeats || len(next.Members) < n.Params.MinSeats)) {
+		next, ok := p.replace(n, key, census, prefix)
+		if !ok {
 			return nil, nil, fmt.Errorf("too few nodes are ready for section %v", prefix)
 		}
-		// A reserve that is not ready may be dead, and is no substitute for a leaver.
-		relief := slices.DeleteFunc(slices.Clone(next.Members[len(members):]), func(node chain.Node) bool { return !p.ready(node.Key, false) })
-		if prefix.Len() > 0 && p.hollows(len(members)+len(relief), n.Params.MinSeats) {
-			return nil, nil, errors.New("leavers must wait for the merge")
+		for _, heir := range p.Heirs {
+			next.Reserves = append(next.Reserves, chain.Node{Contact: heir.Contact, Address: heir.Address})
 		}
 		for i := range p.Joins {
 			if place, _ := Place(n, &p.Joins[i]); prefix.Contains(place) && len(next.Reserves) < maxReserves {
 				next.Reserves = append(next.Reserves, chain.Node{Contact: p.Joins[i].Contact, Address: place})
 			}
 		}
+		next.Reserves = next.Reserves[:min(len(next.Reserves), chain.MaxNodes-quorum.MaxSeats)]
 		censuses, statement.Children = append(censuses, next), append(statement.Children, chain.NewDiff(n, key.Roster, next))
 	}
 	if _, err := statement.Apply(n, key.Key); err != nil {
@@ -185,22 +256,67 @@ func (p *Proposal) Outcome(n *chain.Network, key chain.Trusted, census *chain.Ce
 	return statement, censuses, nil
 }
 
-func (p *Proposal) ready(node quorum.PublicKey, sibling bool) bool {
-	return slices.ContainsFunc(p.Readies, func(r peer.Ready) bool { return r.Node == node && (r.Sibling || !sibling) })
+// knowsSibling reports whether a quorum holds as much of the sibling's state as p's kind needs.
+func (p *Proposal) knowsSibling(roster quorum.Roster) bool {
+	lacking := func(ready peer.Ready) bool { return ready.Sibling == quorum.Hash{} }
+	switch p.Kind {
+	case chain.Accept:
+	case chain.Absorb:
+		lacking = func(ready peer.Ready) bool { return p.Half == nil || ready.Sibling != p.Half.Yield }
+	default:
+		return true
+	}
+	return len(slices.DeleteFunc(membersOf(roster, p.Readies), lacking)) >= roster.Quorum()
+}
+
+func (p *Proposal) ready(node quorum.PublicKey) bool {
+	return slices.ContainsFunc(p.Readies, func(r peer.Ready) bool { return r.Node == node })
+}
+
+// replace returns the census of a child, without newcomers.
+//
+// A roster never falls under MinSeats, unless the section is the whole network. Otherwise a third
+// that lets nothing pass but evictions would in time be a quorum. So a member goes only if
+// enough stay, or reserves that are ready take their seats. The dead go first, and the rest stay listed.
+func (p *Proposal) replace(n *chain.Network, key chain.Trusted, census *chain.Census, prefix address.Prefix) (*chain.Census, bool) {
+	stay := func(nodes []chain.Node, gone []quorum.PublicKey) []chain.Node {
+		return slices.DeleteFunc(slices.Clone(nodes), func(node chain.Node) bool {
+			return slices.Contains(gone, node.Key) || !prefix.Contains(node.Address)
+		})
+	}
+	gone := p.gone(key.Roster)
+	reserves := stay(census.Reserves, gone)
+	if p.Kind == chain.Split {
+		members := stay(census.Members, gone)
+		next, ok := p.seat(n, members, reserves)
+		return next, ok && len(members)+len(reserves) >= n.Params.SplitSeats && len(next.Members) >= n.Params.MinSeats
+	}
+	gone = slices.DeleteFunc(gone, func(node quorum.PublicKey) bool { return !key.Roster.Has(node) })
+	for going := len(gone); going >= 0; going-- {
+		members := stay(census.Members, gone[:going])
+		next, ok := p.seat(n, members, reserves)
+		if !ok {
+			continue
+		}
+		relief := slices.DeleteFunc(slices.Clone(next.Members[len(members):]), func(node chain.Node) bool { return !p.ready(node.Key) })
+		if going == 0 || prefix.Len() == 0 || len(members)+len(relief) >= n.Params.MinSeats {
+			return next, true
+		}
+	}
+	return nil, false
 }
 
 // seat fills the free seats in order. A link cannot be undone, so it seats
 // only as many as leave a quorum of the new roster ready.
 func (p *Proposal) seat(n *chain.Network, members, reserves []chain.Node) (*chain.Census, bool) {
+	unready := func(node chain.Node) bool { return !p.ready(node.Key) }
 	for k := min(len(reserves), n.Params.MaxSeats-len(members)); k >= 0; k-- {
 		next := &chain.Census{Members: slices.Concat(members, reserves[:k]), Reserves: slices.Clone(reserves[k:])}
-		ready, need := 0, next.Roster().Quorum()
-		for _, member := range next.Members {
-			if p.ready(member.Key, false) {
-				ready++
-			}
-		}
-		if k > 0 && !p.ready(reserves[k-1].Key, false) && (p.Kind == chain.Split || len(next.Members) > n.Params.MinSeats) {
+		ready, need := len(slices.DeleteFunc(slices.Clone(next.Members), unready)), next.Roster().Quorum()
+		switch {
+		case p.Kind == chain.Split && slices.ContainsFunc(reserves[:k], unready):
+			need += slack
+		case k > 0 && unready(reserves[k-1]) && len(next.Members) > n.Params.MinSeats:
 			need += slack
 		}
 		if ready >= need {
@@ -208,24 +324,4 @@ func (p *Proposal) seat(n *chain.Network, members, reserves []chain.Node) (*chai
 		}
 	}
 	return nil, false
-}
-
-func (p *Proposal) half(key chain.Trusted, nodes []chain.Node) (*chain.Half, error) {
-	if !key.Pledged() {
-		return nil, errors.New("the section has not committed to merge")
-	}
-	half, side := new(chain.Half), chain.Side(key.Prefix)
-	half.Pledges[side], half.Pledges[1-side] = key.Pledge, p.Sibling
-	for _, node := range nodes {
-		if p.ready(node.Key, true) {
-			half.Ready = append(half.Ready, node)
-		} else {
-			half.Others = append(half.Others, node)
-		}
-	}
-	ready := slices.DeleteFunc(slices.Clone(key.Roster), func(member quorum.PublicKey) bool { return !p.ready(member, true) })
-	if len(ready) < key.Roster.Quorum() {
-		return nil, errors.New("too few members have synced the sibling")
-	}
-	return half, nil
 }

@@ -54,13 +54,13 @@ func (s *section) readies(like peer.Ready, nodes ...int) (list []peer.Ready) {
 
 func (s *section) leaves(nodes ...int) (list []peer.Leave) {
 	for _, i := range nodes {
-		list = append(list, s.notice(i, false))
+		list = append(list, s.notice(i))
 	}
 	return list
 }
 
-func (s *section) notice(node int, urgent bool) peer.Leave {
-	leave := peer.Leave{Node: s.nodes[node].Key, Urgent: urgent}
+func (s *section) notice(node int) peer.Leave {
+	leave := peer.Leave{Node: s.nodes[node].Key}
 	leave.Signature = s.Network.Sign(s.Secret(leave.Node), leave.Digest(s.Network, s.nodes[node].Address))
 	return leave
 }
@@ -72,7 +72,7 @@ func (s *section) welcome(join peer.Join, nodes ...int) []peer.Ready {
 
 // admit proposes newcomers on the word of just enough members.
 func (s *section) admit(joins ...peer.Join) Proposal {
-	return Proposal{Readies: s.welcome(joins[0], 0, 1, 2), Joins: joins}
+	return Proposal{Readies: slices.Concat(s.welcome(joins[0], 0, 1, 2), s.readies(peer.Ready{}, 3, 4)), Joins: joins}
 }
 
 // join finds a ticket for a node that does or does not work, and that falls under a prefix.
@@ -104,16 +104,15 @@ func TestWhoSitsAfterAChange(t *testing.T) {
 		proposal         Proposal
 		seated, reserves []int
 	}{
-		"seats go in order":              {Proposal{Readies: ready(upTo(10)...)}, upTo(9), []int{9}},
-		"nobody jumps the queue":         {Proposal{Readies: ready(0, 1, 2, 3, 4, 5, 6, 9)}, upTo(7), []int{7, 8, 9}},
-		"the new roster needs a quorum":  {Proposal{Readies: ready(0, 1, 2, 3, 4, 7)}, upTo(8), []int{8, 9}},
-		"too few are ready for anything": {Proposal{Readies: ready(0, 1, 2, 3)}, nil, nil},
-		"leavers do not count as ready":  {Proposal{Readies: ready(0, 1, 2, 3, 4), Leaves: s.leaves(0)}, nil, nil},
-		"a leaver's seat is filled":      {Proposal{Readies: ready(upTo(10)...), Leaves: s.leaves(2)}, []int{0, 1, 3, 4, 5, 6, 7, 8, 9}, nil},
-		"a quorum evicts":                {Proposal{Readies: accuse(0, 1, 2, 3, 4)}, upTo(6), []int{7, 8, 9}},
-		"one short of it does not":       {Proposal{Readies: slices.Concat(accuse(0, 1, 2, 3), ready(4))}, upTo(7), []int{7, 8, 9}},
-		"nor with a reserve's help":      {Proposal{Readies: slices.Concat(accuse(0, 1, 2, 3, 9), ready(4))}, upTo(7), []int{7, 8, 9}},
-		"a newcomer waits last":          {Proposal{Readies: slices.Concat(s.welcome(newcomer, 0, 1, 2), ready(upTo(10)[3:]...)), Joins: []peer.Join{newcomer}}, upTo(9), []int{9, -1}},
+		"seats go in order":             {Proposal{Readies: ready(upTo(10)...)}, upTo(9), []int{9}},
+		"nobody jumps the queue":        {Proposal{Readies: ready(0, 1, 2, 3, 4, 5, 6, 9)}, upTo(7), []int{7, 8, 9}},
+		"the new roster needs a quorum": {Proposal{Readies: ready(0, 1, 2, 3, 4, 7)}, upTo(8), []int{8, 9}},
+		"leavers do not count as ready": {Proposal{Readies: ready(0, 1, 2, 3, 4), Leaves: s.leaves(0)}, upTo(7), []int{7, 8, 9}},
+		"a leaver's seat is filled":     {Proposal{Readies: ready(upTo(10)...), Leaves: s.leaves(2)}, []int{0, 1, 3, 4, 5, 6, 7, 8, 9}, nil},
+		"a quorum evicts":               {Proposal{Readies: accuse(0, 1, 2, 3, 4)}, upTo(6), []int{7, 8, 9}},
+		"one short of it does not":      {Proposal{Readies: slices.Concat(accuse(0, 1, 2, 3), ready(4))}, upTo(7), []int{7, 8, 9}},
+		"nor with a reserve's help":     {Proposal{Readies: slices.Concat(accuse(0, 1, 2, 3, 9), ready(4))}, upTo(7), []int{7, 8, 9}},
+		"a newcomer waits last":         {Proposal{Readies: slices.Concat(s.welcome(newcomer, 0, 1, 2), ready(upTo(10)[3:]...)), Joins: []peer.Join{newcomer}}, upTo(9), []int{9, -1}},
 	} {
 		c.proposal.Kind, c.proposal.Birth = chain.Change, s.Now
 		if err := c.proposal.authentic(s.Network, s.key, s.census); err != nil {
@@ -138,29 +137,40 @@ func TestWhoSitsAfterAChange(t *testing.T) {
 func TestFalseEvidenceIsRefused(t *testing.T) {
 	s, later := newSection("0", 1, quorum.Hash{}), newSection("0", 2, quorum.Hash{})
 	outsider := s.NewNode(s.key.Prefix)
+	quorate := s.readies(peer.Ready{}, 1, 2, 3, 4, 5)
+	with := func(readies ...peer.Ready) []peer.Ready { return slices.Concat(quorate, readies) }
 	altered := s.readies(peer.Ready{}, 0)
 	altered[0].Silent = []quorum.PublicKey{s.nodes[1].Key}
 	forced := s.leaves(0)
 	forced[0].Node = s.nodes[1].Key
-	hurried := s.leaves(0)
-	hurried[0].Urgent = true
 	good := s.join(outsider, true, s.key.Prefix)
 	rogue := good
 	rogue.Signature = s.Network.Sign(s.Secret(s.nodes[0].Key), rogue.Digest(s.Network))
+	absorb := func(heirs ...Heir) Proposal { return Proposal{Kind: chain.Absorb, Readies: quorate, Heirs: heirs} }
+	nextDoor := s.key.Prefix.Sibling().First()
+	for _, p := range []Proposal{{Readies: quorate}, s.admit(good), absorb(Heir{good, nextDoor})} {
+		if err := p.authentic(s.Network, s.key, s.census); err != nil {
+			t.Fatal("a good proposal is refused:", err)
+		}
+	}
 	for name, p := range map[string]Proposal{
-		"an altered report":           {Readies: altered},
-		"a report twice":              {Readies: s.readies(peer.Ready{}, 0, 0)},
-		"a report for another key":    {Readies: later.readies(peer.Ready{}, 0)},
-		"somebody else's notice":      {Leaves: forced},
-		"an outsider's notice":        {Leaves: later.leaves(members + 1)},
-		"a false deferred notice":     {Deferred: forced},
-		"a notice made urgent":        {Leaves: hurried},
-		"work that too few vouch for": {Readies: s.welcome(good, 0, 1, members), Joins: []peer.Join{good}},
+		"too few requests":            {Readies: s.readies(peer.Ready{}, 0, 1, 2, 3)},
+		"a reserve's to make them up": {Readies: s.readies(peer.Ready{}, 0, 1, 2, 3, members)},
+		"an altered report":           {Readies: with(altered...)},
+		"a report twice":              {Readies: with(s.readies(peer.Ready{}, 0, 0)...)},
+		"a report for another key":    {Readies: with(later.readies(peer.Ready{}, 0)...)},
+		"somebody else's notice":      {Readies: quorate, Leaves: forced},
+		"an outsider's notice":        {Readies: quorate, Leaves: later.leaves(members + 1)},
+		"work that too few vouch for": {Readies: slices.Concat(s.welcome(good, 0, 1, members), s.readies(peer.Ready{}, 2, 3, 4)), Joins: []peer.Join{good}},
 		"a newcomer without work":     s.admit(s.join(outsider, false, s.key.Prefix)),
 		"a newcomer from elsewhere":   s.admit(s.join(outsider, true, s.key.Prefix.Sibling())),
 		"a key without its proof":     s.admit(rogue),
 		"a newcomer twice":            s.admit(good, good),
 		"a member as a newcomer":      s.admit(s.join(s.nodes[0], true, s.key.Prefix)),
+		"an heir without its proof":   absorb(Heir{rogue, nextDoor}),
+		"an heir twice":               absorb(Heir{good, nextDoor}, Heir{good, nextDoor}),
+		"an heir from this side":      absorb(Heir{good, s.key.Prefix.First()}),
+		"an heir without a merge":     {Kind: chain.Change, Readies: quorate, Heirs: []Heir{{good, nextDoor}}},
 	} {
 		if p.authentic(s.Network, s.key, s.census) == nil {
 			t.Errorf("%s was taken", name)
@@ -168,38 +178,57 @@ func TestFalseEvidenceIsRefused(t *testing.T) {
 	}
 }
 
-func TestOnlyUrgentLeaversTakeASectionBelowItsFloor(t *testing.T) {
-	for name, c := range map[string]struct {
-		prefix          string
-		kind            chain.Kind
-		patient, urgent int
-		allowed         bool
-	}{
-		"down to four":            {"0", chain.Change, 3, 0, true},
-		"down to three":           {"0", chain.Change, 4, 0, false},
-		"one of them could wait":  {"0", chain.Change, 1, 3, false},
-		"none of them could":      {"0", chain.Change, 0, 4, true},
-		"nobody to merge with":    {"*", chain.Change, 6, 0, true},
-		"two go into the merge":   {"0", chain.Merge, 5, 0, true},
-		"one goes into the merge": {"0", chain.Merge, 6, 0, false},
-	} {
-		s := newSection(c.prefix, 0, quorum.Hash{1})
-		p := Proposal{Kind: c.kind, Birth: s.Now, Readies: s.readies(peer.Ready{Sibling: true}, upTo(members)...)}
-		for i := range c.patient + c.urgent {
-			p.Leaves = append(p.Leaves, s.notice(i, i < c.urgent))
+func TestReportsMustBeAQuorumsOwn(t *testing.T) {
+	s := newSection("0", 0, quorum.Hash{})
+	reports := func(seats ...int) (list []Reported) {
+		for _, seat := range seats {
+			digest := peer.ReportDigest(s.Network, s.key.Ref.ID, quorum.Hash{1})
+			list = append(list, Reported{seat, quorum.Hash{1}, s.Network.Sign(s.Secret(s.nodes[seat].Key), digest)})
 		}
-		if _, _, err := p.Outcome(s.Network, s.key, s.census); (err == nil) != c.allowed {
+		return list
+	}
+	emptied, moved := reports(upTo(5)...), reports(upTo(5)...)
+	emptied[2].State, moved[4].Seat = quorum.Hash{}, members
+	for name, list := range map[string][]Reported{
+		"good": reports(upTo(5)...), "too few": reports(upTo(4)...), "repeated": reports(0, 1, 2, 3, 3), "emptied": emptied, "from no seat": moved,
+	} {
+		if err := (&Proposal{Reports: list}).reported(s.Network, s.key); (err == nil) != (name == "good") {
 			t.Errorf("%s: the error is %v", name, err)
 		}
 	}
 }
 
-func TestAReserveThatIsNotReadyRelievesNoLeaver(t *testing.T) {
-	s := newSection("0", 1, quorum.Hash{})
-	for ready, allowed := range map[int]bool{members: false, members + 1: true} {
-		p := Proposal{Kind: chain.Change, Birth: s.Now, Readies: s.readies(peer.Ready{}, upTo(ready)...), Leaves: s.leaves(upTo(4)...)}
-		if _, _, err := p.Outcome(s.Network, s.key, s.census); (err == nil) != allowed {
-			t.Errorf("with %d ready the error is %v", ready, err)
+func TestARosterNeverFallsUnderItsFloor(t *testing.T) {
+	for name, c := range map[string]struct {
+		prefix         string
+		dead, leaving  []int
+		reserve, ready bool
+		seated         []int
+	}{
+		"down to four":                  {prefix: "0", leaving: upTo(3), seated: []int{3, 4, 5, 6}},
+		"the last leaver waits":         {prefix: "0", leaving: []int{3, 2, 1, 0}, seated: []int{0, 4, 5, 6}},
+		"the dead go first":             {prefix: "0", dead: []int{5, 6}, leaving: upTo(2), seated: []int{1, 2, 3, 4}},
+		"the dead stay listed":          {prefix: "0", dead: upTo(5), seated: []int{3, 4, 5, 6}},
+		"a reserve relieves a leaver":   {prefix: "0", leaving: upTo(4), reserve: true, ready: true, seated: []int{4, 5, 6, 7}},
+		"but not if it is not ready":    {prefix: "0", leaving: upTo(4), reserve: true, seated: []int{3, 4, 5, 6}},
+		"there is nobody to merge with": {prefix: "*", leaving: upTo(6), seated: []int{6}},
+		"but the last node stays":       {prefix: "*", leaving: upTo(7), seated: []int{6}},
+	} {
+		reserves, ready, report := 0, members, peer.Ready{}
+		if c.reserve {
+			reserves = 1
+		}
+		if c.ready {
+			ready++
+		}
+		s := newSection(c.prefix, reserves, quorum.Hash{})
+		for _, i := range c.dead {
+			report.Silent = append(report.Silent, s.nodes[i].Key)
+		}
+		p := Proposal{Kind: chain.Change, Birth: s.Now, Readies: s.readies(report, upTo(ready)...), Leaves: s.leaves(c.leaving...)}
+		_, censuses, err := p.Outcome(s.Network, s.key, s.census)
+		if err != nil || !slices.Equal(s.numbers(censuses[0].Members), c.seated) {
+			t.Errorf("%s: %v sit, and the error is %v", name, s.numbers(censuses[0].Members), err)
 		}
 	}
 }
@@ -226,26 +255,30 @@ func TestASplitNeedsBothHalvesLargeAndReady(t *testing.T) {
 	}
 }
 
-func TestAMergeNeedsAPledgeAndAQuorumThatHasSyncedTheSibling(t *testing.T) {
+func TestAbsorbingNeedsAnAcceptanceAndAQuorumThatHoldsWhatWasYielded(t *testing.T) {
+	yield, older := quorum.Hash{7}, quorum.Hash{8}
 	for name, c := range map[string]struct {
-		prefix string
-		pledge quorum.Hash
-		synced []int
-		merges bool
+		accepted bool
+		holds    quorum.Hash
+		holders  []int
+		merges   bool
 	}{
-		"a quorum":            {"1", quorum.Hash{1}, []int{0, 1, 2, 3, 4, 7}, true},
-		"reserves make it up": {"1", quorum.Hash{1}, []int{0, 1, 2, 3, 7}, false},
-		"no pledge":           {"1", quorum.Hash{}, upTo(7), false},
-		"no sibling":          {"*", quorum.Hash{}, upTo(7), false},
+		"a quorum":                {true, yield, []int{0, 1, 2, 3, 4, 7}, true},
+		"reserves make it up":     {true, yield, []int{0, 1, 2, 3, 7}, false},
+		"they hold an older root": {true, older, upTo(6), false},
+		"it has only asked":       {false, yield, upTo(6), false},
 	} {
-		s := newSection(c.prefix, 2, c.pledge)
-		p := Proposal{Kind: chain.Merge, Birth: s.Now, Sibling: quorum.Hash{2}}
-		p.Readies = slices.Concat(s.readies(peer.Ready{Sibling: true}, c.synced...), s.readies(peer.Ready{}, 8))
-		statement, _, err := p.Outcome(s.Network, s.key, s.census)
+		s := newSection("1", 2, quorum.Hash{1})
+		s.key.Absorbs = c.accepted
+		s.key.Ref = s.key.Key.Ref(s.Network)
+		heir := Heir{peer.Join{Contact: s.NewNode(s.key.Prefix.Sibling()).Contact}, address.Address{}}
+		p := Proposal{Kind: chain.Absorb, Birth: s.Now, Half: &chain.Half{Pledges: [2]quorum.Hash{{2}, {1}}, Yield: yield}, Heirs: []Heir{heir}}
+		p.Readies = slices.Concat(s.readies(peer.Ready{Sibling: c.holds}, c.holders...), s.readies(peer.Ready{}, 6, 8))
+		_, censuses, err := p.Outcome(s.Network, s.key, s.census)
 		if (err == nil) != c.merges {
 			t.Errorf("%s: the error is %v", name, err)
-		} else if c.merges && (!slices.Equal(s.numbers(statement.Half.Ready), c.synced) || statement.Half.Pledges != [2]quorum.Hash{{2}, {1}}) {
-			t.Errorf("%s: the half is %v", name, statement.Half)
+		} else if c.merges && !slices.Equal(s.numbers(censuses[0].Nodes()), append(upTo(9), -1)) {
+			t.Errorf("%s: the sibling's node is not last among %v", name, s.numbers(censuses[0].Nodes()))
 		}
 	}
 }

@@ -45,10 +45,13 @@ func (m *Membership) need() need {
 	t := m.term
 	wish, wished := m.wish()
 	silent, joins := m.silent(), len(m.admissible())
+	if !m.mayShrink() {
+		silent = nil // they stay listed until there is someone to replace them
+	}
 	lost := len(slices.DeleteFunc(slices.Clone(silent), func(node quorum.PublicKey) bool { return !t.Roster.Has(node) }))
 	weak := len(t.Roster)-lost < m.env.Net.Params.MinSeats
 	switch {
-	case wish == chain.Commit || wish == chain.Merge:
+	case wish != chain.Change && wish != chain.Split:
 		return needMerge
 	case !wished && !m.releasable() && joins+len(silent) == 0:
 		return needNone
@@ -96,7 +99,7 @@ func (m *Membership) consider() {
 		t.wanted = m.env.Now
 	}
 	if wait := m.due(n).Sub(m.env.Now); wait > 0 {
-		m.env.Set(&t.review, wait, m.consider)
+		m.env.Set(&t.reconsider, wait, m.consider)
 		return
 	}
 	m.tried, m.stirred = n, true

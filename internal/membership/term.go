@@ -15,37 +15,59 @@ import (
 )
 
 const (
-	// lateAfter is how long a new member tries its parents alone before it also
-	// asks its fellows. They have nothing to add unless the parents have gone.
-	lateAfter = 1500 * time.Millisecond
 	// heralds is how many members tell each reserve of a new key.
 	heralds = 3
 	// strandedAfter is how long a restarted member waits for a quorum before it sets about serving readers without one.
 	strandedAfter = 10 * time.Second
 )
 
+// phase is how far a node has come under one key. It only advances. A reserve gets no further than serving.
+type phase uint8
+
+const (
+	// adopting: it is fetching the root that the key's link names.
+	adopting phase = iota
+	// catchingUp: its disk may be an old one, so it is copying what others have stored since that root.
+	catchingUp
+	// serving: it is level with its section and, if it is a member, signs.
+	serving
+	// requested: it has asked to close the key, and signs until a quorum has.
+	requested
+	// sealed: it signs no more mail, and is agreeing on the successor and the closing state.
+	sealed
+)
+
 // term is the node's time under one key.
 type term struct {
 	atlas.Section
+	phase   phase
 	began   time.Time
 	wanted  time.Time // when it first had a reason for a successor
 	member  bool
 	follows bool // on another that the node has served under
-	synced  bool // a member has activated, or a reserve has caught up
 	shed    bool // no streams from beyond the section are left
-	goals   []*repair.Goal
-	late    env.Timer
 
-	sibling       chain.Ref // whose streams are being synced for a merge
-	siblingGoal   *repair.Goal
-	siblingSynced bool
-	askers        []quorum.PublicKey // who wants this node's Ready, once it is
+	adoption *repair.Copy
+	survey   *repair.Survey
+	late     env.Timer // runs until the node gives up waiting for a quorum to catch up with
 
-	agreement *agreement.Agreement
-	wake      env.Timer // for the agreement
-	review    env.Timer // for seeing whether one is needed
-	judged    map[quorum.Hash]bool
-	gathering *gathering
+	mirror    *repair.Copy // of the sibling's state
+	mirroring quorum.Hash  // the sibling's key or yielding statement that names that state
+	knockedAt chain.Ref    // the last of the sibling's keys under which the node has asked for a place
+
+	askers        []*asker
+	snapshot      quorum.Hash // that the last Close named
+	sealedIn      uint32      // the round of the agreement
+	report        *peer.Report
+	reportedToAll bool
+	reports       [quorum.MaxSeats]*heardReport
+	review        review
+
+	agreement  *agreement.Agreement
+	wake       env.Timer // for the agreement
+	reconsider env.Timer // for seeing whether one is needed
+	judged     map[quorum.Hash]bool
+	gathering  *gathering
 
 	nonce      *quorum.Nonce // for a share of the link
 	commitment *quorum.Commitment
@@ -61,13 +83,13 @@ type term struct {
 	shares    env.Timer // for how long the link waits to be joint
 }
 
+func (t *term) synced() bool { return t.phase >= serving }
+
 // begin ends the last term and starts one under a new key.
 func (m *Membership) begin(own atlas.Section) {
 	last := m.term
-	for _, g := range append(last.goals, last.siblingGoal) {
-		m.repair.Stop(g)
-	}
-	for _, timer := range []*env.Timer{&last.late, &last.wake, &last.review, &last.resend, &last.shares} {
+	m.repair.Rebase(chain.Ref{})
+	for _, timer := range []*env.Timer{&last.late, &last.wake, &last.reconsider, &last.resend, &last.shares} {
 		m.env.Stop(timer)
 	}
 	m.stopGathering()
@@ -97,13 +119,19 @@ func (m *Membership) begin(own atlas.Section) {
 		m.atlas.Move(m.Address, chain.Neighbourhood)
 	}
 	m.inherited = m.inherited || m.trust.Inherit(own)
-	m.sync(t)
+	if _, hosting := m.guest(); !hosting {
+		clear(m.heirs)
+	}
+	if m.Adopted != t.Ref {
+		t.adoption = m.repair.Start(&repair.Copy{Purpose: repair.Adopt, Root: t.Root, Scope: t.Prefix, Sources: m.sources(own)})
+	}
+	m.catchUp(t)
 }
 
 // succeed notes a change of key, and tells those who took no part in it.
 func (m *Membership) succeed(last *term) {
 	t, counters := m.term, &m.env.Counters
-	if !last.Prefix.Overlaps(t.Prefix) || (!last.member && !last.synced) {
+	if !last.Prefix.Overlaps(t.Prefix) || (!last.member && !last.synced()) {
 		return
 	}
 	t.follows = true
@@ -118,16 +146,13 @@ func (m *Membership) succeed(last *term) {
 	if m.fruitless++; t.Key.Census != last.Key.Census || t.Pledge != last.Pledge || t.Birth.Sub(last.Birth) >= m.env.Net.Params.Renewal {
 		m.fruitless = 0
 	}
-	if t.Pledged() && t.Pledge == last.Pledge {
-		t.siblingSynced = last.siblingSynced
-	}
 	if last.link != nil {
 		if _, kept := m.atlas.Successor(last.Ref.ID); !kept {
 			// Fakes pushed it out while it awaited a checkpoint, and only this section keeps its history.
 			m.atlas.Accept(&chain.Proof{Links: []chain.Link{*last.link}})
 		}
 		others := slices.DeleteFunc(slices.Concat(last.Nodes(), t.Nodes()), func(node chain.Node) bool {
-			told := last.Roster.Has(node.Key) && last.link.Kind != chain.Merge
+			told := last.Roster.Has(node.Key) && last.link.Kind != chain.Yield
 			return told || trust.Rank(last.Roster, m.env.Self.Key, node.Key) >= heralds
 		})
 		m.env.SendAll(distinct(others), m.trust.Greeting(false))
@@ -143,88 +168,122 @@ func distinct(nodes []chain.Node) []chain.Node {
 	})
 }
 
-// sync starts whatever the node must merge before it counts under the term's key.
-func (m *Membership) sync(t *term) {
-	pursue := func(g *repair.Goal) {
-		t.goals = append(t.goals, g)
-		m.repair.Start(g)
-	}
-	done := func() { m.activate(t) }
-	fellows := &repair.Goal{From: t.Section, Scope: t.Prefix, Need: t.Roster.Witnesses(), Done: done}
-	fellows.Handover = t.member && !m.Holds(t.Ref, false)
-	parents, known := m.atlas.Parents(t.Key)
-	switch {
-	case t.member && m.Holds(t.Ref, false):
-		// After a restart the disk may be old. A quorum has all that was ever certified.
-		fellows.Need = t.Roster.Quorum() - 1
-		pursue(fellows)
-		m.env.Set(&t.late, strandedAfter, func() {
-			pursue(&repair.Goal{From: t.Section, Scope: t.Prefix, Need: t.Roster.Witnesses(), Done: func() { m.witness(t) }})
-		})
-		return
-	case !known || len(parents) == 0, !t.member && (len(parents) > 1 || !m.repair.Reported(parents[0].Ref)):
-		pursue(fellows)
-		return
-	}
-	m.env.Set(&t.late, lateAfter+4*m.env.Lag(), func() { pursue(fellows) })
-	remaining := len(parents)
+// sources returns the nodes that should hold the root of a section's key, and then the members of other sections.
+// Those who signed its link come first, since most of them have had to fetch it.
+func (m *Membership) sources(section atlas.Section, others ...atlas.Section) (sources []chain.Contact) {
+	var signers []chain.Node
+	rest := slices.Clone(section.Members)
+	parents, _ := m.atlas.Parents(section.Key)
 	for _, parent := range parents {
-		g := &repair.Goal{From: m.atlas.Section(parent), Scope: t.Prefix, Sealed: true, Handover: true, Need: parent.Roster.Quorum()}
-		if link, ok := m.atlas.Successor(parent.Ref.ID); ok {
-			g.First = link.Certificate.Signers // they are a quorum, and had sealed a moment ago
-		}
-		if t.Prefix.Covers(parent.Prefix) {
-			g.Scope = parent.Prefix
-		}
-		if !t.member {
-			g.Need = parent.Roster.Witnesses() // it signs nothing, and syncs again when it is seated
-		} else if parent.Roster.Has(m.env.Self.Key) && m.Holds(parent.Ref, true) {
-			g.Need--
-		}
-		g.Done = func() {
-			if remaining--; remaining == 0 {
-				done()
+		link, _ := m.atlas.Successor(parent.Ref.ID)
+		for _, node := range m.atlas.Section(parent).Members {
+			if link != nil && link.Kind != chain.Yield && link.Certificate.Signers.Has(parent.Roster.Seat(node.Key)) {
+				signers = append(signers, node)
 			}
+			rest = append(rest, node)
 		}
-		pursue(g)
 	}
+	for _, other := range others {
+		rest = append(rest, other.Members...)
+	}
+	for _, nodes := range [][]chain.Node{signers, rest} {
+		m.env.Rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	}
+	for _, node := range distinct(slices.Concat(signers, rest)) {
+		if node.Key != m.env.Self.Key {
+			sources = append(sources, node.Contact)
+		}
+	}
+	return sources
+}
+
+// catchUp takes a node that is listed through the phases before it serves.
+func (m *Membership) catchUp(t *term) {
+	if t.Census == nil || !m.atlas.Settled() {
+		return
+	}
+	if t.phase == adopting && (t.adoption.Complete() || t.adoption == nil) {
+		m.adopt(t)
+	}
+	if t.phase != catchingUp {
+		return
+	}
+	if t.survey == nil || t.survey.Complete() {
+		m.activate(t)
+	} else if !t.late.Running() {
+		m.witness(t)
+	}
+}
+
+// adopt notes that the ledger covers the key's root.
+func (m *Membership) adopt(t *term) {
+	if m.Adopted != t.Ref {
+		m.Adopted, m.Requested, m.Frozen = t.Ref, false, nil
+		m.save()
+		m.ledger.Retain(false)
+	}
+	t.phase = catchingUp
+	m.repair.Rebase(t.Ref)
+	if m.current {
+		return
+	}
+	need := t.Roster.Witnesses() // a reserve signs nothing under this key
+	if t.member {
+		need = t.Roster.Quorum() - 1 // with this one, they have all that was ever certified
+	}
+	t.survey = m.repair.Survey(repair.CatchUp, need)
+	m.env.Set(&t.late, strandedAfter, func() { m.catchUp(t) })
 }
 
 // witness keeps a section readable that has lost its quorum. The node has synced with
 // enough members to meet every quorum, though not to be sure that one of those is honest.
 func (m *Membership) witness(t *term) {
-	if _, sealed := m.savedAgreement(t).Decision(); !sealed && !t.synced && t.link == nil && t.Ref == m.atlas.Own().Ref {
+	enough := t.member && t.survey.Copied() >= t.Roster.Witnesses()
+	if enough && m.Frozen == nil && t.link == nil && !m.atlas.Witnessing() {
 		m.atlas.Witness()
 	}
 }
 
 func (m *Membership) activate(t *term) {
-	if t != m.term || t.synced || t.Ref != m.atlas.Own().Ref {
-		return
-	}
-	t.synced = true
+	late := t.survey == nil && m.atlas.Age(t.Key) > m.tickEvery()
+	t.phase, m.current = serving, true
 	m.env.Stop(&t.late)
-	for _, g := range t.goals {
-		m.repair.Stop(g)
-	}
 	if t.member {
 		if !slices.Contains(m.Held, t.Ref) {
-			if len(m.Held) == maxHeld {
-				oldest := m.Held[0]
-				m.forget(func(key chain.Ref) bool { return key == oldest })
-			}
-			m.Held = append(m.Held, t.Ref)
+			m.Held = append(m.Held[max(0, len(m.Held)+1-maxHeld):], t.Ref)
 			m.save()
 		}
 		m.atlas.Activate()
-		m.resumeAgreement(t)
+		m.resume(t)
 		m.env.Log.Debug("activated", "key", t.Ref, "took", m.env.Now.Sub(t.began))
 		// Those who left wait to hear this before they go, so it must be true after a crash too.
 		hello := m.trust.Greeting(false)
 		hello.Serving = true
 		m.env.PromiseAll(m.departed(t), hello)
 	}
+	if late {
+		m.repair.Nudge() // the others have been storing mail since that root
+	}
 	m.Changed()
+}
+
+// resume puts a member back in the phase that it had reached before a restart, before anything can be signed.
+func (m *Membership) resume(t *term) {
+	switch {
+	case m.Frozen != nil:
+		t.phase = sealed
+		m.atlas.Seal()
+	case m.Requested:
+		t.phase = requested
+	}
+	t.agreement, m.stirred = m.savedAgreement(t), true
+	if m.Requested {
+		t.agreement.Wake(m.env.Now)
+	}
+	if t.link != nil {
+		m.seal(t)
+	}
+	m.Flush()
 }
 
 // departed returns those who hold state that they may drop once a quorum has activated: the
@@ -239,69 +298,6 @@ func (m *Membership) departed(t *term) (nodes []chain.Node) {
 		}
 	}
 	return nodes
-}
-
-// partner returns the sibling, once both sides have committed to merge.
-func (m *Membership) partner() (*atlas.Section, bool) {
-	for i := range m.atlas.Neighbours() {
-		if s := &m.atlas.Neighbours()[i]; s.Prefix == m.term.Prefix.Sibling() && s.Pledged() && m.term.Pledged() {
-			return s, true
-		}
-	}
-	return nil, false
-}
-
-// bound reports whether a neighbour has committed to merge with the side that
-// this section is on. All sections there must then merge, deepest first.
-func (m *Membership) bound() bool {
-	return slices.ContainsFunc(m.atlas.Neighbours(), func(s atlas.Section) bool {
-		return s.Pledged() && s.Prefix.Sibling().Covers(m.term.Prefix)
-	})
-}
-
-// approachSibling syncs the other side of a merge while both still serve, so that the pause is short.
-func (m *Membership) approachSibling() {
-	t := m.term
-	sibling, ok := m.partner()
-	if !ok || !t.synced || t.siblingSynced || sibling.Census == nil || sibling.Ref == t.sibling || !m.trust.Rooted(sibling.Ref) {
-		return
-	}
-	m.repair.Stop(t.siblingGoal)
-	t.sibling = sibling.Ref
-	t.siblingGoal = &repair.Goal{From: *sibling, Scope: sibling.Prefix, Need: sibling.Roster.Witnesses(), Done: func() {
-		t.siblingSynced, m.fruitless = true, 0
-		m.consider()
-	}}
-	m.repair.Start(t.siblingGoal)
-	m.trust.Inherit(*sibling)
-}
-
-// Prepare answers a leader with this node's Ready, now or once it has synced.
-func (m *Membership) Prepare(from quorum.PublicKey, p *peer.Prepare) {
-	t := m.term
-	if m.early(from, p.Key, func() { m.Prepare(from, p) }) || !t.Roster.Has(from) {
-		return
-	}
-	if !slices.Contains(t.askers, from) {
-		t.askers = append(t.askers, from)
-	}
-	m.answerAskers()
-}
-
-func (m *Membership) answerAskers() {
-	t := m.term
-	if !t.synced || len(t.askers) == 0 || (!t.member && !m.trust.Rooted(t.Ref)) {
-		return
-	}
-	ready := &peer.Ready{Node: m.env.Self.Key, Sibling: t.siblingSynced}
-	if t.member {
-		ready.Silent, ready.Recent, ready.Commitment = m.silent(), m.recentJoins(), m.commit(t)
-	}
-	ready.Signature = m.env.Sign(ready.Digest(m.env.Net, t.Ref.ID))
-	for _, asker := range t.askers {
-		m.env.Send(chain.Contact{Key: asker}, ready)
-	}
-	t.askers = nil
 }
 
 // early reports whether a message is not for the present term. One for a later

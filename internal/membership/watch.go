@@ -127,7 +127,7 @@ func (m *Membership) probe(f *fellow) {
 // heartbeat is a Hello for a fellow. Each repeats who is missing, in case the alarm reached only some.
 func (m *Membership) heartbeat() *peer.Hello {
 	hello := m.trust.Greeting(false)
-	hello.Serving = m.term.member && m.term.synced
+	hello.Serving = m.term.member && m.term.synced()
 	for _, f := range m.lap {
 		if m.overdue(f.Key) && len(hello.Missing) < peer.MaxSilent {
 			hello.Missing = append(hello.Missing, f.Key)

@@ -41,34 +41,38 @@ func (m *Join) Signed(n *chain.Network) bool {
 // Leave gives up a place for good.
 type Leave struct {
 	Node      quorum.PublicKey
-	Urgent    bool // it cannot wait for a merge any longer
 	Signature quorum.Signature
 }
 
 // Code implements the canonical encoding.
 func (m *Leave) Code(c *wire.Coder) {
 	m.Node.Code(c)
-	c.Bool(&m.Urgent)
 	m.Signature.Code(c)
 }
 
 // Digest returns what a leaver signs. It names the address, and no ticket admits a node
 // twice, so it cannot be replayed against a node that has joined again.
 func (m *Leave) Digest(n *chain.Network, place address.Address) quorum.Hash {
-	return n.Digest("leave", &place, wire.Func(func(c *wire.Coder) { c.Bool(&m.Urgent) }))
+	return n.Digest("leave", &place)
 }
 
-// Prepare asks the nodes of a section for their Ready, on behalf of a proposal to come.
-type Prepare struct{ Key chain.Ref }
+// Prepare asks the nodes of a section to copy a snapshot of the leader's state, and then for their Ready.
+type Prepare struct {
+	Key      chain.Ref
+	Snapshot Tree
+}
 
 // Code implements the canonical encoding.
-func (m *Prepare) Code(c *wire.Coder) { m.Key.Code(c) }
+func (m *Prepare) Code(c *wire.Coder) {
+	m.Key.Code(c)
+	m.Snapshot.Code(c)
+}
 
-// Ready is a node's signed word that it is synced and could take a seat. A member
-// also reports who has fallen silent, and who is knocking with a good ticket.
+// Ready is a node's signed word that it is synced and could take a seat. A member's is
+// also its request to close the key, and reports who has fallen silent, and who is knocking with a good ticket.
 type Ready struct {
 	Node      quorum.PublicKey
-	Sibling   bool // it has synced the sibling's streams too
+	Sibling   quorum.Hash // the sibling's key or yielding statement whose state it holds, or zero
 	Silent    []quorum.PublicKey
 	Recent    []quorum.Hash // the digests of the Joins at its door whose tickets are recent and unspent
 	Signature quorum.Signature
@@ -84,7 +88,7 @@ const (
 
 func (m *Ready) codeSigned(c *wire.Coder) {
 	m.Node.Code(c)
-	c.Bool(&m.Sibling)
+	m.Sibling.Code(c)
 	wire.List(c, &m.Silent, MaxSilent)
 	wire.List(c, &m.Recent, MaxRecent)
 }
@@ -99,6 +103,52 @@ func (m *Ready) Code(c *wire.Coder) {
 // Digest returns what the node signs, under a section key.
 func (m *Ready) Digest(n *chain.Network, key quorum.Hash) quorum.Hash {
 	return n.Digest("ready", &key, wire.Func(m.codeSigned))
+}
+
+// Close shows the Readies of a quorum. A member that sees them seals the key, and answers with a Report.
+type Close struct {
+	Key      chain.Ref
+	Snapshot quorum.Hash
+	Readies  []Ready
+}
+
+// Code implements the canonical encoding.
+func (m *Close) Code(c *wire.Coder) {
+	m.Key.Code(c)
+	m.Snapshot.Code(c)
+	wire.List(c, &m.Readies, quorum.MaxSeats)
+}
+
+// Report is a member's signed word that it has sealed a key, and that a tree
+// covers all that it has signed for. It leaves only once the seal is on disk.
+type Report struct {
+	Key       chain.Ref
+	State     Tree
+	Signature quorum.Signature
+}
+
+// Code implements the canonical encoding.
+func (m *Report) Code(c *wire.Coder) {
+	m.Key.Code(c)
+	m.State.Code(c)
+	m.Signature.Code(c)
+}
+
+// ReportDigest returns what a member signs in a Report.
+func ReportDigest(n *chain.Network, key, state quorum.Hash) quorum.Hash {
+	return n.Digest("report", &key, &state)
+}
+
+// Preview describes the closing state that the leader is about to propose, so that nobody need fetch its tree.
+type Preview struct {
+	Key   chain.Ref
+	State Tree
+}
+
+// Code implements the canonical encoding.
+func (m *Preview) Code(c *wire.Coder) {
+	m.Key.Code(c)
+	m.State.Code(c)
 }
 
 // Ballot is a step in the agreement on a key's successor.

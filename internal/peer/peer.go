@@ -23,7 +23,7 @@ var kinds = []Message{
 	// Relaying.
 	&Packet{}, &Answer{}, &Ping{}, &Pong{},
 	// Repair.
-	&Compare{}, &Contents{}, &Fetch{}, &Piece{},
+	&Compare{}, &Contents{}, &Fetch{}, &Fetched{},
 	// Trust.
 	&Hello{}, &Ask{}, &Tell{}, &AskVouch{}, &VouchVote{}, &Vouched{}, &AskAnchor{}, &AnchorVote{},
 	&AskTable{}, &Table{}, &AskKeys{}, &Keys{}, &AskHistory{}, &History{}, &Forked{},
@@ -33,8 +33,8 @@ var kinds = []Message{
 	&Chase{}, &Sighting{},
 	// Joint vouches.
 	&VouchPlan{}, &VouchShare{},
-	// Inventories.
-	&Inventory{}, &AskLeaves{}, &Leaves{}, &Excess{}, &Excesses{},
+	// Closing a key.
+	&Close{}, &Report{}, &Preview{},
 	// Streams, again.
 	&Stuck{},
 }

@@ -1,92 +1,35 @@
-// Package repair brings a node's ledger up to what its peers hold.
+// Package repair moves a section's state between nodes.
 //
-// It is the one sync behind handover, restart, reserves and background repair.
-// A node compares hash trees with a peer, and fetches the boxes in which the
-// peer is ahead. It takes a box on its evidence, or because more than a third
-// of a roster report it. A peer counts as synced only once everything that it
-// reported has been taken, so a liar can at worst fail to count.
+// State is a Merkle tree of records, and there is one way to move it: a Copy
+// fetches the parts of a peer's tree that differ from a tree of this node's. A
+// tree that a link names is checked by its hashes alone. In any other, whatever
+// is new since the root of the section's key needs evidence, and all honest
+// members judge evidence alike. So one honest member's tree can always be copied
+// by another, and a liar can at worst fail to be copied.
+//
+// Handovers are made of copies. So is anti-entropy: a Survey asks members for
+// their trees and copies those, after a restart and in the background.
 package repair
 
 import (
+	"maps"
 	"slices"
-	"time"
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/allowance"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/env"
+	"github.com/lanternet/lanternet/internal/merkle"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/internal/trust"
+	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
 
-const (
-	// A session that has made no progress for a beat asks again, and after several starts afresh.
-	beat      = time.Second
-	idleBeats = 8
-	// spares are asked beyond those needed, when nothing is known of who will answer.
-	spares = 2
-	// These bound one session: questions and fetches in flight, boxes
-	// outstanding before it stops asking, and all that it may have on hand.
-	maxAsked    = 64
-	maxRepeated = 16
-	maxFetched  = 64
-	maxClaims   = 1024
-	maxBacklog  = 1 << 15
-	// maxPerBeat paces the questions, or a near peer that makes up an endless tree
-	// would have all of this node's time. A distant one is no faster than this anyway.
-	maxPerBeat = 1024
-
-	backgroundEvery = time.Minute
-	nudgeEvery      = 5 * time.Second
-	backgroundFor   = 30 * time.Second
-)
-
-// Goal is to sync with enough members of a key.
-type Goal struct {
-	From   atlas.Section
-	Scope  address.Prefix
-	Sealed bool // only members that have sealed the key count
-	// Handover marks a first activation, which must take everything even if the key has expired.
-	Handover bool
-	Need     int // peers, not counting this node
-	// First are enough members who are known to be able. If it is empty, some are drawn.
-	First quorum.Seats
-	Done  func()
-
-	began    time.Time
-	rest     []chain.Contact // who are asked only if those are not done in time
-	optional bool            // no promise rests on it, so it may leave outboxes behind
-	sessions []*session
-	synced   quorum.Seats
-	timer    env.Timer
-}
-
-// session is the sync with one peer.
-type session struct {
-	id      uint64
-	goal    *Goal
-	peer    chain.Contact
-	todo    []stream.Subtree // the peer's, last first
-	asked   []question
-	pages   []question // the rest of crowded leaves, of which one is asked for each beat
-	claims  int        // that must be taken before the peer counts
-	queue   []*want    // to fetch from this peer
-	fetched int
-	lately  int // subtrees asked about in this beat
-	idle    int // beats without progress
-	synced  bool
-	// binding claims are an inventory's, on which others' word depends, so the peer cannot take them back.
-	binding bool
-}
-
-// question is a Compare that awaits its answer.
-type question struct {
-	prefix address.Prefix
-	skip   int
-}
+// answerBytes is about the most that one Fetch is answered with. A copy has one under way at a time.
+const answerBytes = 1 << 20
 
 // Repair is one node's part, as asker and as source.
 type Repair struct {
@@ -94,253 +37,152 @@ type Repair struct {
 	atlas  *atlas.Atlas
 	trust  *trust.Trust
 	ledger *stream.Ledger
+	trees  merkle.Store
 	book   *allowance.Book
-	// Holds reports whether the node has activated under a key and still has its
-	// state, and if asked, whether it has sealed it.
-	Holds func(key chain.Ref, sealed bool) bool
 
-	sessions map[uint64]*session
-	wants    map[stream.Slot]*want
-	touched  []stream.Slot
-	stock    *stock
+	// adopted is the key whose root the ledger has grown from. It is zero while a root is being fetched.
+	adopted chain.Ref
+	copies  []*Copy
+	surveys []*Survey
+	ended   bool // a copy or a survey has, since the last Flush
 
-	background *Goal
-	lastNudge  time.Time
-	nudgePause time.Duration
-	timer      env.Timer
+	background
 }
 
-// New returns the part. Set Holds before use.
+// New returns the part.
 func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, ledger *stream.Ledger, book *allowance.Book) *Repair {
-	r := &Repair{env: e, atlas: a, trust: t, ledger: ledger, book: book, sessions: map[uint64]*session{}, wants: map[stream.Slot]*want{}}
+	r := &Repair{env: e, atlas: a, trust: t, ledger: ledger, trees: ledger.Trees(), book: book}
 	r.rest()
 	return r
 }
 
-// Start pursues a goal until it is met or stopped. Done is never called from within Start.
-func (r *Repair) Start(g *Goal) {
-	if g.Need <= 0 {
-		r.env.Set(&g.timer, 0, g.Done)
-		return
+// Rebase says whose root the ledger has grown from, or that it has none for the
+// present key if that is zero. Evidence is judged against that root, so all copies stop.
+func (r *Repair) Rebase(key chain.Ref) {
+	r.adopted = key
+	for len(r.surveys) > 0 {
+		r.StopSurvey(r.surveys[0])
 	}
-	g.began = r.env.Now
-	r.env.Set(&g.timer, beat, func() { r.beat(g) })
-	reported := r.useExcesses(g)
-	for _, i := range r.env.Rand.Perm(len(g.From.Members)) {
-		switch member := g.From.Members[i].Contact; {
-		case member.Key == r.env.Self.Key:
-		case !reported && (g.First.Has(g.From.Roster.Seat(member.Key)) || g.First == 0 && len(g.sessions) < g.Need+spares):
-			r.open(g, member)
-		default:
-			g.rest = append(g.rest, member)
+	for len(r.copies) > 0 {
+		r.Stop(r.copies[0])
+	}
+}
+
+// based reports whether the ledger has grown from the root of the section's present key.
+func (r *Repair) based() bool { return r.adopted == r.atlas.Own().Ref }
+
+// Ended reports whether the next Flush will have something to report.
+func (r *Repair) Ended() bool { return r.ended }
+
+// Flush reports whether some copy or survey has ended since the last call.
+func (r *Repair) Flush() bool {
+	if !r.ended {
+		return false
+	}
+	for _, s := range slices.Clone(r.surveys) {
+		r.count(s)
+	}
+	r.ended = false
+	return true
+}
+
+// Commit returns the tree of the node's state under a prefix.
+func (r *Repair) Commit(scope address.Prefix) (quorum.Hash, error) {
+	all, err := r.ledger.Commit()
+	if err != nil {
+		return all, err
+	}
+	return r.Select(all, scope)
+}
+
+// Select returns the part of a state with which a section under a prefix starts.
+func (r *Repair) Select(state quorum.Hash, scope address.Prefix) (quorum.Hash, error) {
+	return r.trees.Graft(quorum.Hash{}, state, stream.Range(scope))
+}
+
+// Absorb returns a state with the mail that a sibling has yielded added to it.
+func (r *Repair) Absorb(state, yielded quorum.Hash, sibling address.Prefix) (quorum.Hash, error) {
+	return r.trees.Graft(state, yielded, stream.Range(sibling))
+}
+
+// Union returns the state that covers this node's own and some others, which it has copied for the purpose Report.
+func (r *Repair) Union(own quorum.Hash, others []quorum.Hash) (quorum.Hash, error) {
+	versions := map[merkle.Key][]*stream.Record{}
+	for _, other := range others {
+		whole := r.trees.Compare(own, other, merkle.Everything, func(d merkle.Difference) bool {
+			mine, _ := stream.ParseRecord(d.Key, d.From)
+			theirs, ok := stream.ParseRecord(d.Key, d.To)
+			if r.adds(mine, theirs) {
+				versions[d.Key] = append(versions[d.Key], mine, theirs)
+			}
+			return ok
+		})
+		if !whole {
+			return quorum.Hash{}, merkle.ErrMissing
 		}
 	}
-}
-
-// open starts a session by comparing.
-func (r *Repair) open(g *Goal, with chain.Contact) {
-	r.ask(r.enlist(g, with), question{prefix: g.Scope})
-}
-
-func (r *Repair) enlist(g *Goal, with chain.Contact) *session {
-	s := &session{id: r.env.Rand.Uint64(), goal: g, peer: with}
-	g.sessions, r.sessions[s.id] = append(g.sessions, s), s
-	return s
-}
-
-// widen asks everyone, once the first have had time for a few round trips.
-func (r *Repair) widen(g *Goal) {
-	if r.env.Now.Sub(g.began) < beat/2+min(8*r.env.Lag(), 4*beat) {
-		return
+	changes := make([]merkle.Record, 0, len(versions))
+	for _, key := range slices.SortedFunc(maps.Keys(versions), merkle.Key.Compare) {
+		changes = append(changes, merkle.Record{Key: key, Value: wire.Encode(r.ledger.Join(versions[key]...))})
 	}
-	for _, member := range g.rest {
-		r.open(g, member)
+	return r.trees.Update(own, changes)
+}
+
+// adds reports whether a union needs a reported record. An acknowledgement on a rival branch of an
+// inbox is covered as things stand, but would not be if a third report made that branch win.
+func (r *Repair) adds(mine, theirs *stream.Record) bool {
+	return !r.ledger.Covers(mine, theirs) || theirs.Released.Number > mine.Released.Number
+}
+
+// Describe names a tree for a peer that should have another, with the changes between them if they are at most limit.
+func (r *Repair) Describe(root, base quorum.Hash, limit int) peer.Tree {
+	changes, _ := r.trees.Changes(base, root, limit)
+	return peer.Tree{Root: root, Base: base, Changes: changes}
+}
+
+// Expand stores the nodes of a tree that a peer has described, if it can. It only saves a copy from fetching them.
+func (r *Repair) Expand(tree *peer.Tree) {
+	if _, present := r.trees.Node(tree.Root); !present {
+		_, _ = r.trees.Update(tree.Base, tree.Changes)
 	}
-	g.rest = nil
 }
 
-// Stop abandons a goal, which may be nil. What was taken stays.
-func (r *Repair) Stop(g *Goal) {
-	if g == nil {
-		return
-	}
-	r.env.Stop(&g.timer)
-	for _, s := range g.sessions {
-		delete(r.sessions, s.id)
-	}
-	g.sessions = nil
-	r.review()
-}
-
-func (r *Repair) ask(s *session, q question) {
-	s.asked = append(s.asked, q)
-	r.compare(s, q)
-}
-
-func (r *Repair) compare(s *session, q question) {
-	r.env.Send(s.peer, &peer.Compare{
-		Session: s.id, Key: s.goal.From.Ref, Sealed: s.goal.Sealed,
-		Mine: r.ledger.Subtree(q.prefix), Marks: r.ledger.Marks(q.prefix, s.id), Skip: q.skip,
-	})
-}
-
-func (r *Repair) beat(g *Goal) {
-	r.env.Set(&g.timer, beat, func() { r.beat(g) })
-	for _, s := range slices.Clone(g.sessions) {
-		if len(s.pages) > 0 {
-			r.ask(s, s.pages[0])
-			s.pages = s.pages[1:]
+// Fetch answers a peer.
+func (r *Repair) Fetch(from quorum.PublicKey, m *peer.Fetch) {
+	answer, room := &peer.Fetched{Session: m.Session}, answerBytes
+	if r.trust.Related(from) {
+		for i := 0; i < len(m.Nodes) && room > 0; i++ {
+			if node, ok := r.trees.Node(m.Nodes[i]); ok {
+				answer.Nodes, room = append(answer.Nodes, node), room-len(node)
+			}
 		}
-		paced := s.lately >= maxPerBeat
-		if s.lately = 0; paced {
-			r.advance(s)
-		}
-		if s.idle++; s.synced || s.idle < 2 {
-			continue
-		}
-		if s.idle >= idleBeats && s.claims > 0 && !s.binding {
-			// Its claims may be out of date, and so never be confirmed.
-			delete(r.sessions, s.id)
-			g.sessions = slices.DeleteFunc(g.sessions, func(old *session) bool { return old == s })
-			r.open(g, s.peer)
-		} else if s.idle == 2 || s.idle%4 == 0 {
-			// A busy peer has lost nothing, so only a few are repeated, which is enough to find out.
-			for _, q := range s.asked[:min(len(s.asked), maxRepeated)] {
-				r.compare(s, q)
+		for i := 0; i < len(m.Boxes) && room > 0; i++ {
+			if want := &m.Boxes[i]; r.trust.Kin(from, want.Slot.Prefix(chain.MaxDepth)) {
+				piece := peer.Piece{Slot: want.Slot, Evidence: r.ledger.Evidence(want.Slot, want.Mark, want.Rivals)}
+				piece.Messages = r.ledger.Page(want.Slot, want.End, want.After, room)
+				answer.Pieces, room = append(answer.Pieces, piece), room-weight(&piece)
 			}
 		}
 	}
-	r.widen(g)
-	r.review()
+	r.env.Send(chain.Contact{Key: from}, answer)
 }
 
-// Compare answers a peer, once this node is what the peer needs it to be.
-func (r *Repair) Compare(from quorum.PublicKey, m *peer.Compare) {
-	if !m.Key.Prefix.Covers(m.Mine.Prefix) {
-		return
+// weight is about how many bytes a piece takes.
+func weight(piece *peer.Piece) (size int) {
+	for _, m := range slices.Concat(piece.Messages, piece.Rivals) {
+		size += stream.Size(&m)
 	}
-	if !r.Holds(m.Key, m.Sealed) || !r.trust.Kin(from, m.Mine.Prefix) {
-		r.atlas.Await(func() { r.Compare(from, m) })
-		return
+	if piece.Attestation != nil {
+		size += len(wire.Encode(piece.Attestation))
 	}
-	contents := &peer.Contents{Session: m.Session, Prefix: m.Mine.Prefix, Skip: m.Skip}
-	if r.ledger.Subtree(m.Mine.Prefix).Hash != m.Mine.Hash {
-		contents.Cut, contents.Listed = r.ledger.Expand(m.Mine.Prefix, m.Skip)
-		contents.Listed = stream.Unmarked(contents.Listed, m.Session, m.Marks)
-	}
-	if m.Sealed {
-		r.env.Promise(chain.Contact{Key: from}, contents)
-	} else {
-		r.env.Send(chain.Contact{Key: from}, contents)
-	}
+	return size
 }
 
-// Contents takes a peer's answer.
-func (r *Repair) Contents(from quorum.PublicKey, m *peer.Contents) {
-	s, ok := r.sessions[m.Session]
-	if !ok || s.peer.Key != from {
-		return
+// Sweep deletes a batch of what belongs neither to the ledger, nor to a running copy, nor to
+// some trees. It goes on from a cursor, and returns the next one, or nil at the end.
+func (r *Repair) Sweep(keep []quorum.Hash, cursor []byte) []byte {
+	for _, c := range r.copies {
+		keep = append(keep, c.From, c.Root)
 	}
-	i := slices.Index(s.asked, question{m.Prefix, m.Skip})
-	if i < 0 || len(s.todo)+len(s.pages)+s.claims > maxBacklog {
-		return
-	}
-	s.asked, s.idle = slices.Delete(s.asked, i, i+1), 0
-	if len(m.Listed) == stream.MaxListed {
-		s.pages = append(s.pages, question{m.Prefix, m.Skip + len(m.Listed)})
-	}
-	for _, subtree := range slices.Backward(m.Cut) {
-		if m.Prefix.Covers(subtree.Prefix) && subtree.Prefix != m.Prefix {
-			s.todo = append(s.todo, subtree)
-		}
-	}
-	for i := range m.Listed {
-		if slot := m.Listed[i].Slot(); m.Prefix.Contains(slot) {
-			r.claim(s, slot, &m.Listed[i])
-		}
-	}
-	r.advance(s)
-}
-
-// advance does whatever a session can do next, and counts it once nothing is left.
-func (r *Repair) advance(s *session) {
-	if r.sessions[s.id] != s {
-		return
-	}
-	r.pump(s)
-	for len(s.todo) > 0 && len(s.asked) < maxAsked && s.claims < maxClaims && s.lately < maxPerBeat {
-		theirs := s.todo[len(s.todo)-1]
-		s.todo = s.todo[:len(s.todo)-1]
-		if q := (question{prefix: theirs.Prefix}); r.ledger.Subtree(q.prefix).Hash != theirs.Hash && !slices.Contains(s.asked, q) {
-			s.lately++
-			r.ask(s, q)
-		}
-	}
-	if s.synced || len(s.todo)+len(s.asked)+len(s.pages)+s.claims > 0 {
-		return
-	}
-	s.synced = true
-	g, before := s.goal, s.goal.synced
-	if g.synced = before.With(g.From.Roster.Seat(s.peer.Key)); g.synced != before && g.synced.Len() == g.Need {
-		// Not at once: the caller may be in the middle of changing the ledger.
-		r.env.Set(&g.timer, 0, func() {
-			r.env.Set(&g.timer, beat, func() { r.Stop(g) }) // releases still on their way are welcome
-			g.Done()
-		})
-	}
-}
-
-// rest schedules the next background sync, with one random member. It mends
-// what faults left behind while the evidence for it is still good.
-func (r *Repair) rest() {
-	r.env.Set(&r.timer, r.env.Jitter(backgroundEvery), func() {
-		own := *r.atlas.Own()
-		if contact, ok := r.env.Pick(own.Members); ok {
-			own.Members = []chain.Node{{Contact: contact}}
-			r.inBackground(own, 1)
-		} else {
-			r.rest()
-		}
-	})
-}
-
-// Nudge syncs soon, because the node has seen that it is behind. Under overload
-// every node is always a little behind, so nudges that keep coming count for less and less.
-func (r *Repair) Nudge() {
-	since := r.env.Now.Sub(r.lastNudge)
-	if since < r.nudgePause || r.background != nil {
-		return
-	}
-	if r.nudgePause = min(2*r.nudgePause, backgroundFor); since > 2*r.nudgePause {
-		r.nudgePause = nudgeEvery
-	}
-	r.lastNudge = r.env.Now
-	own := r.atlas.Own()
-	need := min(own.Roster.Witnesses(), len(own.Roster)-1)
-	if r.env.Congested() {
-		need = min(need, 1) // most differences are only on their way, and to list them all would hold them up
-	}
-	r.inBackground(*own, need)
-}
-
-func (r *Repair) inBackground(from atlas.Section, need int) {
-	if !r.atlas.Settled() {
-		r.rest()
-		return
-	}
-	end := func() {
-		r.background = nil
-		r.rest()
-	}
-	g := &Goal{From: from, Scope: from.Prefix, Need: need, Done: end, optional: true}
-	r.background = g
-	limit := backgroundFor
-	if need == 1 {
-		limit = nudgeEvery // one peer may well be dead, and must not keep a nudge waiting
-	}
-	r.env.Set(&r.timer, limit, func() {
-		r.Stop(g)
-		end()
-	})
-	r.Start(g)
+	return r.ledger.Sweep(append(keep, r.offered), cursor)
 }

@@ -1,393 +1,264 @@
 package repair
 
 import (
-	"bytes"
 	"errors"
-	"maps"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/allowance"
 	"github.com/lanternet/lanternet/internal/atlas"
+	"github.com/lanternet/lanternet/internal/merkle"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
-	"github.com/lanternet/lanternet/quorum"
 )
 
-const (
-	// An inbox may be any length, so it is fetched in pages, from the end.
-	pageBytes = 128 << 10
-	// An outbox is bounded by its window, and comes whole.
-	outboxBytes = 3 * mail.WindowBytes
+// The reasons for which a record is not taken.
+var (
+	errUnproved  = errors.New("a record's evidence is missing or false")
+	errLapsed    = errors.New("a record's evidence is under a key that has expired")
+	errUncovered = errors.New("a record is not covered")
+	errUnwelcome = errors.New("syncs have brought all the undelivered mail that they may")
+	// errLacking is no refusal: the want waits for something from the source, or for a key.
+	errLacking = errors.New("something is yet to come")
 )
 
-// want is a box in which some peers say that they are ahead.
+// want is a box in which a copy's tree differs from the one that it starts from.
 type want struct {
-	slot   stream.Slot
-	claims []*claim
-
-	source   *session // the one it is queued with or asked of
-	queuedAt time.Time
-	sentAt   time.Time
-
-	// While a long inbox is being fetched, all from low up to top is staged.
-	top, low mail.Position
-	evidence stream.Evidence
+	slot       stream.Slot
+	from, to   *stream.Record
+	proved     bool
+	shown      *peer.Piece // the source's evidence, not yet judged, and the bodies that came with it
+	soughtKey  time.Time
+	next       mail.Position // the latest body that may be missing
+	wantsMark  bool
+	wantsRival bool
 }
 
-type claim struct {
-	// The summary is shared with the want's other claims that say the same, as nearly all do.
-	*stream.Summary
-	session  *session
-	blocking bool // the session waits for it; a mere release is not worth waiting for
-	tried    bool
-}
+func (w *want) awaitsKey() bool { return w.shown != nil }
 
-// covers reports whether a box holds everything that a summary could have signed for.
-func (r *Repair) covers(e *stream.Entry, s *stream.Summary) bool {
-	if s.Box == mail.Inbox {
-		return e.Head.Number >= s.Head.Number
-	}
-	return e.Forked || (!s.Forked && (s.Head.Number <= e.Released.Number || r.ledger.Holds(e, s.Head)))
-}
-
-func (r *Repair) claim(s *session, slot stream.Slot, summary *stream.Summary) {
-	e := r.ledger.Get(summary.Box, summary.Stream)
-	if r.lapsed(s.goal) && summary.Attested().Number > e.Attested().Number {
-		return
-	}
-	c := &claim{session: s, blocking: !r.covers(e, summary)}
-	if !c.blocking && (summary.Released.Number <= e.Released.Number || len(s.queue) >= maxClaims) {
-		return
-	}
-	w, ok := r.wants[slot]
-	if !ok {
-		w = &want{slot: slot}
-		r.wants[slot] = w
-	}
-	if slices.ContainsFunc(w.claims, func(old *claim) bool { return old.session == s }) {
-		return // only a liar lists a box twice, and weighing thousands of claims would take minutes
-	}
-	c.Summary = w.share(summary)
-	wasWitnessed := w.witnessed(c.Attested())
-	w.claims = append(w.claims, c)
-	if c.blocking {
-		s.claims++
-	}
-	if !wasWitnessed && w.witnessed(c.Attested()) {
-		w.retry()
-	}
-	r.assign(w)
-}
-
-// share returns a copy of a summary, or the one that an earlier claim has.
-func (w *want) share(summary *stream.Summary) *stream.Summary {
-	for _, c := range w.claims {
-		if *c.Summary == *summary {
-			return c.Summary
+func parse(c *Copy, differences []merkle.Difference) (wants []*want, err error) {
+	for _, d := range differences {
+		w := &want{slot: stream.SlotAt(d.Key)}
+		var ok bool
+		w.from, _ = stream.ParseRecord(d.Key, d.From)
+		w.to, ok = stream.ParseRecord(d.Key, d.To)
+		if !ok || !c.Scope.Contains(w.slot) {
+			return nil, merkle.ErrMalformed
 		}
+		w.next = w.to.Head
+		wants = append(wants, w)
 	}
-	return new(*summary)
+	return wants, nil
 }
 
-// lapsed reports whether neither a goal's roster nor evidence from its time can be
-// believed any more. What is passed over comes with the handover to a live key.
-func (r *Repair) lapsed(g *Goal) bool { return !g.Handover && !r.atlas.Live(g.From.Key) }
-
-// witnessed reports whether more than a third of some roster report a mark.
-func (w *want) witnessed(mark mail.Position) bool {
-	for _, judge := range w.claims {
-		roster := judge.session.goal.From.Roster
-		var seats quorum.Seats
-		for _, c := range w.claims {
-			if c.session.goal == judge.session.goal && c.Attested() == mark {
-				seats = seats.With(roster.Seat(c.session.peer.Key))
-			}
-		}
-		if seats.Len() >= roster.Witnesses() {
-			return true
-		}
-		if len(w.claims) < roster.Witnesses() {
-			break
-		}
+// live returns what the ledger holds in a want's slot now.
+func (r *Repair) live(w *want) *stream.Entry {
+	if e, ok := r.ledger.At(w.slot); ok {
+		return e
 	}
-	return false
+	return &stream.Entry{Summary: stream.Summary{Box: w.to.Box, Stream: w.to.Stream}}
 }
 
-func (w *want) retry() {
-	for _, c := range w.claims {
-		c.tried = c.tried && !c.blocking
+// settle does with a record what the copy is for, or leaves it among the copy's wants.
+func (r *Repair) settle(c *Copy, w *want) error {
+	err := r.try(c, w)
+	if errors.Is(err, errLacking) {
+		c.wants = append(c.wants, w)
+		return nil
 	}
+	return err
 }
 
-func (w *want) untried() bool {
-	return slices.ContainsFunc(w.claims, func(c *claim) bool { return !c.tried })
-}
-
-// assign queues a want with a peer that has not been tried for it yet.
-func (r *Repair) assign(w *want) {
-	if w.source != nil {
-		return
-	}
-	var best *claim
-	for _, c := range w.claims {
-		if !c.tried && (best == nil || c.session.idle < best.session.idle) {
-			best = c
-		}
-	}
-	if best != nil {
-		best.tried, w.source, w.queuedAt = true, best.session, r.env.Now
-		w.source.queue = append(w.source.queue, w)
-	}
-}
-
-func (r *Repair) pump(s *session) {
-	for len(s.queue) > 0 && s.fetched < maxFetched {
-		w := s.queue[0]
-		s.queue = s.queue[1:]
-		i := slices.IndexFunc(w.claims, func(c *claim) bool { return c.session == s })
-		if w.source != s || !w.sentAt.IsZero() {
-			continue
-		}
-		if i < 0 {
-			r.free(w)
-			r.touched = append(r.touched, w.slot)
-			continue
-		}
-		c := w.claims[i]
-		e := r.ledger.Get(c.Box, c.Stream)
-		fetch := &peer.Fetch{Slot: w.slot, After: e.Head.Number, Last: math.MaxUint64}
-		switch {
-		case !c.blocking:
-			fetch.Last = 0
-		case w.top.Number > 0:
-			fetch.Last = w.low.Number
-		case c.Box == mail.Outbox && c.Head.Number <= e.Head.Number:
-			fetch.After = e.Released.Number // the chains part somewhere
-		}
-		s.fetched, w.sentAt = s.fetched+1, r.env.Now
-		r.env.Send(s.peer, fetch)
-	}
-}
-
-func (r *Repair) free(w *want) {
-	if !w.sentAt.IsZero() {
-		w.source.fetched--
-	}
-	w.source, w.sentAt = nil, time.Time{}
-}
-
-// Fetch answers a peer.
-func (r *Repair) Fetch(from quorum.PublicKey, m *peer.Fetch) {
-	e, ok := r.ledger.At(m.Slot)
-	if !ok || !r.trust.Kin(from, m.Slot.Prefix(chain.MaxDepth)) {
-		return
-	}
-	piece := &peer.Piece{Update: stream.Update{Box: e.Box, Stream: e.Stream, Evidence: e.Evidence}, Attested: e.Attested()}
-	if e.Box == mail.Inbox {
-		piece.Messages = r.ledger.Last(e, m.After, m.Last, pageBytes)
-	} else {
-		piece.Messages = r.ledger.First(e, m.After, m.Last, outboxBytes)
-	}
-	r.env.Send(chain.Contact{Key: from}, piece)
-}
-
-// Piece takes what a peer sent.
-func (r *Repair) Piece(from quorum.PublicKey, m *peer.Piece) {
-	r.curb()
-	w, ok := r.wants[m.Slot()]
-	if !ok {
-		return
-	}
-	i := slices.IndexFunc(w.claims, func(c *claim) bool { return c.session.peer.Key == from })
-	if i < 0 {
-		return
-	}
-	s, before := w.claims[i].session, r.ledger.Get(m.Box, m.Stream)
-	var progress bool
-	if w.top.Number > 0 {
-		progress = r.stage(w, s, m)
-	} else {
-		progress = r.take(w, s, m, before)
-	}
-	if progress || r.ledger.Get(m.Box, m.Stream).Summary != before.Summary {
-		s.idle = 0
-		w.retry()
-	}
-	if source := w.source; source != nil && source.peer.Key == from {
-		r.free(w)
-		defer r.advance(source)
-	}
-	r.settle(w)
-}
-
-// take applies a piece, and reports whether it began to stage a long inbox.
-func (r *Repair) take(w *want, s *session, m *peer.Piece, e *stream.Entry) (staging bool) {
-	var attested mail.Position
-	if m.Attested.Number > e.Attested().Number && r.believe(w, s, m) {
-		attested = m.Attested
-	}
-	update, before := m.Update, e
-	unwelcome := m.Box == mail.Outbox && s.goal.optional && r.book.Spent(allowance.Account{})
-	if unwelcome {
-		update.Messages = nil
-	}
-	e, err := r.ledger.Apply(&update, attested)
-	r.book.Charge(allowance.Account{}, before, e)
+func (r *Repair) try(c *Copy, w *want) error {
+	live := r.live(w)
 	switch {
-	case unwelcome:
-		r.ledger.Reconcile(e, m.Messages) // a fork makes room
-		r.drop(w, func(c *claim) bool { return c.session.goal.optional })
-	case err == nil:
-	case m.Box == mail.Inbox && len(m.Messages) > 0:
-		if low := r.ledger.Stage(&m.Update, attested); low != attested {
-			w.top, w.low, w.evidence = attested, low, m.Evidence
-			return true
-		}
-	case m.Box == mail.Outbox && r.ledger.Reconcile(e, m.Messages):
-		// Their chain is a dead branch, or the stream is now known to be forked.
-		r.drop(w, func(c *claim) bool { return c.session.peer.Key == s.peer.Key && !c.Forked && !c.session.binding })
+	case c.joins() && r.ledger.Covers(live.Record(), w.to):
+		return nil
+	case c.Purpose == Report && !r.adds(w.from, w.to), c.Purpose == Cover && r.ledger.Covers(w.from, w.to):
+		return nil
+	case c.Purpose == Cover && w.to.Box == mail.Inbox:
+		return errUncovered
+	case c.Purpose == Mend && r.unwelcome(live, w.to):
+		return errUnwelcome
 	}
-	return false
+	if err := r.prove(c, w, live); err != nil {
+		return err
+	}
+	if err := r.gather(c, w); err != nil {
+		return err
+	}
+	return r.use(c, w, live)
 }
 
-// believe judges the mark that a piece needs the far end's word for. Older
-// evidence is not needed: what dates from before the key was born, all of its
-// activated members hold, and so more than a third report it.
-func (r *Repair) believe(w *want, s *session, m *peer.Piece) bool {
-	if r.lapsed(s.goal) {
-		return false
-	}
-	if w.witnessed(m.Attested) {
-		return true
-	}
-	if !m.FromFarEnd() || m.Attestation.Position != m.Attested {
-		return false
-	}
-	err := r.atlas.Attested(m.Attestation, s.goal.From.Birth)
-	if atlas.Missing(err) {
-		r.trust.Await(m.Attestation.Key, s.peer.Key, func() {
-			w.retry()
-			r.touched = append(r.touched, w.slot)
-		})
-	} else if errors.Is(err, chain.ErrRetired) && s.goal.Handover && s.idle >= idleBeats/2 {
-		// Redelivery would normally have come by now, but a forked stream is never certified again.
-		r.trust.Recall(m.Attestation.Key, s.goal.From.Birth)
-	}
-	return err == nil
+// unwelcome reports whether a record would take the outboxes past the allowance for all syncs.
+func (r *Repair) unwelcome(live *stream.Entry, record *stream.Record) bool {
+	grows := record.Box == mail.Outbox && record.Held() > 0 && record.Head.Number > live.Head.Number
+	return grows && r.book.Spent(allowance.Account{})
 }
 
-// stage takes the next page of a long inbox. Only a later mark starts it
-// again, and never a useless page, or a liar could keep it from ever ending.
-func (r *Repair) stage(w *want, s *session, m *peer.Piece) (progress bool) {
-	low := r.ledger.Stage(&m.Update, w.low)
-	progress, w.low = low != w.low, low
-	e := r.ledger.Get(m.Box, m.Stream)
-	if low.Number <= e.Head.Number || (m.Ack != nil && low.Number <= m.Ack.Position.Number) {
-		whole := &stream.Update{Box: m.Box, Stream: m.Stream, Evidence: w.evidence}
-		whole.Ack = m.Ack
-		e, _ = r.ledger.Apply(whole, w.top) // a false acknowledgement leaves the gap as it was
+// prove checks the evidence for a record's marks. A mark needs none if the key's root has it, or if this node has checked it before.
+func (r *Repair) prove(c *Copy, w *want, live *stream.Entry) error {
+	if w.proved || c.trusted() || c.Purpose == Cover {
+		return nil
 	}
-	switch {
-	case e.Head.Number >= w.top.Number:
-		w.top, w.low, w.evidence = mail.Position{}, mail.Position{}, stream.Evidence{}
-	case !progress && m.Attested.Number > w.top.Number && r.believe(w, s, m):
-		// The peer has moved on, and may have dropped what is missing.
-		w.top, w.low, w.evidence = m.Attested, m.Attested, m.Evidence
-		return true
+	value, err := r.trees.Get(r.atlas.Own().Root, stream.KeyOf(w.slot))
+	if err != nil {
+		return err
 	}
-	return progress
+	root, _ := stream.ParseRecord(stream.KeyOf(w.slot), value)
+	known := []*stream.Record{root, w.from, live.Record()}
+	mark := w.to.Attested()
+	w.wantsMark = mark.Number > 0 && !slices.ContainsFunc(known, func(k *stream.Record) bool { return k.Attested() == mark })
+	w.wantsMark = w.wantsMark && (!c.joins() || w.to.Beyond(&live.Summary))
+	w.wantsRival = w.to.Forked && !slices.ContainsFunc(known, func(k *stream.Record) bool { return k.Forked })
+	if w.wantsMark || w.wantsRival {
+		if err := r.judge(c, w); err != nil {
+			return err
+		}
+	}
+	if ack := w.to.Ack; ack != nil && (live.Ack == nil || *live.Ack != *ack) && ack.Check(r.env.Net) != nil {
+		return errUnproved
+	}
+	w.proved, w.wantsMark, w.wantsRival = true, false, false
+	return nil
 }
 
-func (r *Repair) drop(w *want, gone func(*claim) bool) {
-	var freed []*session
-	w.claims = slices.DeleteFunc(w.claims, func(c *claim) bool {
-		if !gone(c) {
-			return false
+// judge checks and keeps the evidence that the source has shown.
+func (r *Repair) judge(c *Copy, w *want) error {
+	if w.shown == nil {
+		return errLacking
+	}
+	var good stream.Evidence
+	if w.wantsRival {
+		if !stream.Rivals(r.env.Net, w.to.Stream, w.shown.Rivals) {
+			return errUnproved
 		}
-		if c.blocking {
-			c.session.claims--
-			c.session.idle = 0
-			freed = append(freed, c.session)
+		good.Rivals = w.shown.Rivals
+	}
+	if w.wantsMark {
+		good.Attestation = w.shown.Attestation
+		if err := r.admit(c, w, good.Attestation); err != nil {
+			return err
 		}
-		return true
+	}
+	r.ledger.KeepEvidence(w.slot, good)
+	return nil
+}
+
+func (r *Repair) admit(c *Copy, w *want, a *mail.Attestation) error {
+	update := stream.Update{Box: w.to.Box, Stream: w.to.Stream, Evidence: stream.Evidence{Attestation: a}}
+	if !update.FromFarEnd() || a.Position != w.to.Attested() {
+		return errUnproved
+	}
+	err := r.atlas.Admits(a)
+	if errors.Is(err, atlas.ErrUnknownKey) {
+		r.seek(c, w, a.Key)
+		return errLacking
+	}
+	if err == nil && r.lapsed(c, a.Key) {
+		return errLapsed
+	}
+	return err
+}
+
+// lapsed reports whether evidence is too old for a copy that changes the ledger. Only a promise justifies
+// trusting a key that has expired, and once the section's own key has, the next root brings all that counts.
+func (r *Repair) lapsed(c *Copy, evidence chain.Ref) bool {
+	if c.Purpose == CatchUp {
+		return !r.atlas.Live(r.atlas.Own().Key)
+	}
+	key, _ := r.atlas.Lookup(evidence.ID)
+	return c.Purpose == Mend && !r.atlas.Live(key.Key)
+}
+
+// seek fetches the key behind some evidence.
+func (r *Repair) seek(c *Copy, w *want, key chain.Ref) {
+	if r.env.Now.Sub(w.soughtKey) < beat {
+		return
+	}
+	w.soughtKey = r.env.Now
+	if _, err := r.atlas.Key(r.env.Now, key); !atlas.Missing(err) {
+		r.trust.Recall(key, r.atlas.Own().Birth.Add(-r.env.Net.Params.Lifetime))
+		return
+	}
+	r.trust.Await(key, c.Sources[0].Key, func() {
+		if c.Running() && !c.waiting {
+			r.env.Set(&c.timer, 0, func() { r.advance(c) })
+		}
 	})
-	for _, s := range freed {
-		r.advance(s)
-	}
 }
 
-// settle drops the claims that are met or abandoned, and goes on with the rest.
-func (r *Repair) settle(w *want) {
-	if len(w.claims) > 0 {
-		e := r.ledger.Get(w.claims[0].Box, w.claims[0].Stream)
-		r.drop(w, func(c *claim) bool {
-			if r.sessions[c.session.id] != c.session {
-				return true
-			}
-			if c.blocking {
-				return r.covers(e, c.Summary)
-			}
-			return c.Released.Number <= e.Released.Number || (c.tried && w.source != c.session)
-		})
+// gather makes sure that a record's bodies are on the disk.
+func (r *Repair) gather(c *Copy, w *want) error {
+	if w.shown != nil {
+		w.next, w.shown = r.ledger.Stage(w.to, w.next, w.shown.Messages), nil
 	}
-	source := w.source
-	if source != nil && (len(w.claims) == 0 || r.sessions[source.id] != source) {
-		r.free(w)
-		r.advance(source)
-	}
-	if len(w.claims) == 0 {
-		if r.wants[w.slot] == w {
-			delete(r.wants, w.slot)
+	// A sweep or a release may have taken some of those that came first, so the last look is from the head.
+	for _, from := range slices.Compact([]mail.Position{w.next, w.to.Head}) {
+		missing, err := r.ledger.Lacks(w.to, from, !c.joins())
+		if err != nil {
+			return err
 		}
-		return
+		if missing.Number > 0 {
+			w.next = missing
+			return errLacking
+		}
 	}
-	if r.assign(w); w.source != nil {
-		r.advance(w.source)
-	}
+	return nil
 }
 
-// review gives up on fetches that take too long, and lets every peer be tried again.
-func (r *Repair) review() {
-	for _, slot := range slices.SortedFunc(maps.Keys(r.wants), func(a, b stream.Slot) int { return bytes.Compare(a[:], b[:]) }) {
-		w, ok := r.wants[slot]
-		if !ok {
-			continue
-		}
-		if source := w.source; source != nil && source.idle >= 2 && (w.sentAt.IsZero() || r.env.Now.Sub(w.sentAt) >= beat) {
-			r.free(w)
-		}
-		if w.sentAt.IsZero() && r.env.Now.Sub(w.queuedAt) >= beat && w.untried() {
-			r.free(w) // a liar's queue may be as long as it likes
-		}
-		if w.source == nil && !w.untried() {
-			w.retry()
-		}
-		if !w.sentAt.IsZero() && r.env.Now.Sub(w.sentAt) >= 3*beat {
-			r.free(w)
-		}
-		r.settle(w)
+// use acts on a record whose evidence and bodies are all there.
+func (r *Repair) use(c *Copy, w *want, live *stream.Entry) error {
+	switch {
+	case c.Purpose == Cover:
+		return errUncovered
+	case c.joins(), c.Purpose == Adopt && r.survives(live, w.to):
+		r.ledger.Set(w.slot, r.ledger.Join(live.Record(), w.to))
+		r.book.Charge(allowance.Account{}, live, r.live(w))
+	case c.trusted():
+		r.ledger.Set(w.slot, w.to)
 	}
+	return nil
 }
 
-// Touched tells the part that a box has changed.
-func (r *Repair) Touched(slot stream.Slot, before *stream.Entry) {
-	r.stock.remember(slot, before)
-	if _, ok := r.wants[slot]; ok {
-		r.touched = append(r.touched, slot)
+// survives reports whether what a box holds beyond a new root is evidence under the new key too.
+// Its messages always are, since their signatures do not age. What was mirrored from a sibling may have no evidence at all.
+func (r *Repair) survives(live *stream.Entry, root *stream.Record) bool {
+	if live.Forked && !root.Forked && len(live.Rivals) == 0 {
+		return false
 	}
+	if live.Ack != nil && live.Released != root.Released && live.Ack.Check(r.env.Net) != nil {
+		return false
+	}
+	return !live.Beyond(&root.Summary) || live.Attestation != nil && r.atlas.Admits(live.Attestation) == nil
 }
 
-// Flush settles the boxes that have changed.
-func (r *Repair) Flush() {
-	for len(r.touched) > 0 {
-		slot := r.touched[0]
-		r.touched = r.touched[1:]
-		if w, ok := r.wants[slot]; ok {
-			r.settle(w)
-		}
+// request says what a want lacks.
+func (r *Repair) request(w *want) peer.Want {
+	request := peer.Want{Slot: w.slot, End: w.next, After: w.to.Released.Number, Rivals: w.wantsRival}
+	if head := r.live(w).Head.Number; head < w.next.Number {
+		request.After = max(request.After, head)
 	}
+	if w.wantsMark {
+		request.Mark = w.to.Attested()
+	}
+	return request
+}
+
+// receive takes the answer to that. Bodies are stored only once the record is proved.
+func (r *Repair) receive(w *want, piece *peer.Piece) haul {
+	if w.wantsMark || w.wantsRival {
+		w.shown = piece
+		return haul{weight(piece), 1}
+	}
+	asked := r.request(w)
+	w.next = r.ledger.Stage(w.to, w.next, piece.Messages)
+	staged := peer.Piece{Messages: piece.Messages[:asked.End.Number-w.next.Number]}
+	got := haul{bytes: weight(&staged)}
+	if w.next.Number <= asked.After {
+		got.whole = 1
+	}
+	return got
 }

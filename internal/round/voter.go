@@ -107,7 +107,7 @@ func (r *Rounds) consider(from quorum.PublicKey, key chain.Trusted, item *peer.I
 	var attested mail.Position
 	var verdict error
 	if a := item.Attestation; item.FromFarEnd() && (a.Position.Number > e.Attested().Number || !r.holds(e, item.Position, nil)) {
-		if verdict = r.atlas.Attested(a, r.env.Now); verdict == nil {
+		if verdict = r.atlas.Attested(a); verdict == nil {
 			evidence, attested = a, a.Position
 		}
 	}

@@ -6,19 +6,18 @@ import (
 
 // Apply takes as much of an update as fits, and returns the box as it then is.
 //
-// Attested is a position for which the caller has the far end's word, either
-// by checking the update's attestation or from more than a third of a roster;
-// the zero position if there is none. Senders' and recipients' signatures are
+// Attested is the position of the update's attestation if the caller has checked
+// that, and otherwise the zero position. Senders' and recipients' signatures are
 // checked here. The error is one of mail's.
 func (l *Ledger) Apply(u *Update, attested mail.Position) (*Entry, error) {
 	slot := u.Slot()
 	before := l.load(slot, u.Box, u.Stream)
-	e := *before
+	e := l.edit(before)
 	var err error
 	if u.Box == mail.Outbox {
-		err = l.applyOutbox(slot, &e, u, attested)
+		err = l.applyOutbox(slot, e, u, attested)
 	} else {
-		err = l.applyInbox(slot, &e, u, attested)
+		err = l.applyInbox(slot, e, u, attested)
 	}
 	if e.Attested() != before.Attested() {
 		e.Attestation = nil
@@ -26,15 +25,18 @@ func (l *Ledger) Apply(u *Update, attested mail.Position) (*Entry, error) {
 			e.Attestation = u.Attestation
 		}
 	}
-	l.save(slot, before, &e)
-	return &e, err
+	if e.Summary == before.Summary {
+		return before, err
+	}
+	l.save(slot, before, e)
+	return e, err
 }
 
 func (l *Ledger) applyOutbox(slot Slot, e *Entry, u *Update, receipted mail.Position) error {
 	if receipted.Number > e.Released.Number {
 		l.release(slot, e, receipted)
 	}
-	if !e.Forked && rivals(l.net, e.Stream, u.Rivals) {
+	if !e.Forked && Rivals(l.net, e.Stream, u.Rivals) {
 		e.Forked, e.Rivals = true, u.Rivals
 	}
 	for i := range u.Messages {
@@ -96,15 +98,6 @@ func (l *Ledger) applyInbox(slot Slot, e *Entry, u *Update, certified mail.Posit
 	return nil
 }
 
-// Stage writes the part of a long inbox that ends at a position known to be
-// genuine, and returns the position before all that is staged. The bodies count once an
-// Apply finds them all in place.
-func (l *Ledger) Stage(u *Update, end mail.Position) mail.Position {
-	slot := u.Slot()
-	reached, _ := l.descend(slot, u.Messages, end, l.load(slot, u.Box, u.Stream).Head.Number)
-	return reached
-}
-
 // descend follows the hash chain down from a position towards floor, storing
 // the messages of run that lie on it, and finding the others among those staged.
 func (l *Ledger) descend(slot Slot, run []mail.Message, at mail.Position, floor uint64) (reached mail.Position, size int64) {
@@ -114,6 +107,9 @@ func (l *Ledger) descend(slot Slot, run []mail.Message, at mail.Position, floor 
 			m = &run[at.Number-run[0].Number()]
 			if position, err := l.Check(m); err != nil || position != at {
 				break
+			}
+			if l.retaining {
+				l.evict(slot, at.Number) // it may be of another branch
 			}
 			l.putBody(slot, at, m)
 		} else if stored, hash, ok := l.body(slot, at.Number); ok && hash == at.Hash {
@@ -137,6 +133,9 @@ func (l *Ledger) release(slot Slot, e *Entry, to mail.Position) {
 	for number := e.Released.Number + 1; number <= last; number++ {
 		m, hash, _ := l.body(slot, number)
 		e.Bytes -= int64(Size(&m))
+		if l.pins(e, number) {
+			l.keep(slot, mail.Position{Number: number, Hash: hash}, &m)
+		}
 		if e.Box == mail.Inbox || !onChain {
 			l.store.Delete(bodyKey(slot, number))
 			continue
@@ -147,30 +146,4 @@ func (l *Ledger) release(slot Slot, e *Entry, to mail.Position) {
 		}
 	}
 	e.Released = to
-}
-
-// Reconcile marks an outbox forked if one of another member's messages rivals
-// one held here. It reports whether the two chains part at all. Where they part
-// at or below the release, the receipt has settled it, and nothing is marked.
-func (l *Ledger) Reconcile(e *Entry, theirs []mail.Message) (parted bool) {
-	slot := e.Slot()
-	for i := range theirs {
-		m := &theirs[i]
-		number := m.After.Number
-		if number < e.Released.Number || l.Holds(e, m.After) {
-			number++
-			if number < e.Released.Number || l.Holds(e, m.Position(l.net)) {
-				continue
-			}
-		}
-		if _, err := m.Check(l.net); err != nil || m.Stream != e.Stream || number > e.Head.Number {
-			return false
-		}
-		if mine, _, ok := l.body(slot, number); ok {
-			// The update has no messages, so there is nothing to refuse.
-			_, _ = l.Apply(&Update{Stream: e.Stream, Evidence: Evidence{Rivals: []mail.Message{mine, *m}}}, mail.Position{})
-		}
-		return true
-	}
-	return false
 }

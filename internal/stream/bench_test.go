@@ -4,14 +4,13 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/store"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// In a handover under load, each member is asked this by all the others while its boxes go on changing.
-func BenchmarkExpandABusyLedger(b *testing.B) {
+// A member commits whenever another compares with it, while its boxes go on changing.
+func BenchmarkCommitABusyLedger(b *testing.B) {
 	disk, err := store.Open(b.TempDir(), nil)
 	if err != nil {
 		b.Fatal(err)
@@ -28,6 +27,6 @@ func BenchmarkExpandABusyLedger(b *testing.B) {
 	write(10_000)
 	for b.Loop() {
 		write(2)
-		l.Expand(address.Prefix{}, 0)
+		l.Commit()
 	}
 }

@@ -5,6 +5,10 @@
 // dropped. Both marks only advance, so two copies merge by taking the further.
 // What differs is which mark the far end must attest: an inbox's head needs the
 // outbox's certificate, and an outbox's release needs the inbox's receipt.
+//
+// Mail changes a box through Apply. For handovers and anti-entropy the ledger is
+// committed to a Merkle tree of records (version.go), and takes in the records of
+// other members' trees through Join (join.go).
 package stream
 
 import (
@@ -91,10 +95,13 @@ type Entry struct {
 	Summary
 	Evidence
 	Bytes int64 // of the bodies held
+
+	commit uint64 // the last before it was written, so it has changed if there has been none since
+	pinned uint64 // some tree may name its bodies up to this number
 }
 
 // Code implements the canonical encoding. The summary comes first, with its
-// length, so that the hash tree can read it without decoding the rest.
+// length, so that a listing can read it without decoding the rest.
 func (e *Entry) Code(c *wire.Coder) {
 	var summary []byte
 	if !c.Reading() {
@@ -106,9 +113,11 @@ func (e *Entry) Code(c *wire.Coder) {
 	}
 	e.Evidence.Code(c)
 	wire.Small(c, &e.Bytes, math.MaxInt64)
+	c.Uint(&e.commit)
+	c.Uint(&e.pinned)
 }
 
-// Update is news about one box. Every way in which a box changes is an Update.
+// Update is news about one box.
 type Update struct {
 	Box      mail.Box
 	Stream   mail.Stream
@@ -132,8 +141,8 @@ func (u *Update) FromFarEnd() bool {
 	return u.Attestation != nil && u.Attestation.Stream == u.Stream && u.Attestation.Box != u.Box
 }
 
-// rivals reports whether a sender signed two messages that no one chain can hold.
-func rivals(n *chain.Network, stream mail.Stream, pair []mail.Message) bool {
+// Rivals reports whether a sender signed two messages that no one chain can hold.
+func Rivals(n *chain.Network, stream mail.Stream, pair []mail.Message) bool {
 	if len(pair) != 2 {
 		return false
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
@@ -21,11 +20,16 @@ const remembered = 256
 // maxRecent bounds the entries kept in memory.
 const maxRecent = 512
 
+// batch is how many keys Drop and Sweep deal with in one call, so that a turn stays short.
+const batch = 512
+
 // Ledger is every box that a node holds.
 type Ledger struct {
 	net   *chain.Network
 	store kv.Store
-	tree  tree
+	versions
+	changed   map[Slot]bool // since the last commit
+	retaining bool
 	// recent are the entries lately used, nil for none. One message looks at its box many times.
 	recent map[Slot]*Entry
 	vetted map[*mail.Message]*vetted
@@ -39,11 +43,17 @@ type Ledger struct {
 // Open reads the totals of the ledger in a store.
 func Open(n *chain.Network, store kv.Store) *Ledger {
 	l := &Ledger{
-		net: n, store: store, tree: tree{cache: map[address.Prefix]cached{}, leaves: map[address.Prefix][][]byte{}},
+		net: n, store: store, changed: map[Slot]bool{},
 		recent: map[Slot]*Entry{}, mailboxes: map[address.Address]int64{}, Changed: func(Slot, *Entry, *Entry) {},
 	}
-	l.Each(address.Prefix{}, func(_ Slot, e *Entry) bool {
+	if !kv.Load(store, versionsKey, &l.versions) {
+		l.commits = 1
+	}
+	l.Each(address.Prefix{}, func(slot Slot, e *Entry) bool {
 		l.account(e, e.Bytes)
+		if e.commit == l.commits {
+			l.changed[slot] = true
+		}
 		return true
 	})
 	return l
@@ -121,8 +131,8 @@ func (l *Ledger) Each(p address.Prefix, visit func(Slot, *Entry) bool) {
 }
 
 func (l *Ledger) save(slot Slot, before, after *Entry) {
-	if before.Summary == after.Summary {
-		return
+	if a := before.Attestation; a != nil && a != after.Attestation && l.pins(after, a.Position.Number) {
+		l.KeepEvidence(slot, Evidence{Attestation: a})
 	}
 	data, kept := wire.Encode(after), after
 	if after.Attestation != before.Attestation || after.Ack != before.Ack || after.Forked != before.Forked {
@@ -133,7 +143,7 @@ func (l *Ledger) save(slot Slot, before, after *Entry) {
 	l.store.Put(entryKey(slot), data)
 	l.remember(slot, kept)
 	l.account(after, after.Bytes-before.Bytes)
-	l.tree.touch(slot, after.Head.Number == 0)
+	l.changed[slot] = true
 	l.Changed(slot, before, after)
 }
 
@@ -200,23 +210,8 @@ func (l *Ledger) First(e *Entry, after, last uint64, size int) (run []mail.Messa
 	return run
 }
 
-// Last is like First, but returns the latest.
-func (l *Ledger) Last(e *Entry, after, last uint64, size int) (run []mail.Message) {
-	slot := e.Slot()
-	for number := min(last, e.Head.Number); number > max(after, e.Released.Number) && size > 0 && len(run) < MaxRun; number-- {
-		m, _, ok := l.body(slot, number)
-		if !ok {
-			break
-		}
-		run, size = append(run, m), size-Size(&m)
-	}
-	slices.Reverse(run)
-	return run
-}
-
 // Drop forgets some of the boxes outside a prefix, and reports whether none are left.
 func (l *Ledger) Drop(keep address.Prefix) (done bool) {
-	const batch = 512 // keys a call, so that a turn stays short
 	var keys [][]byte
 	for p := keep; p.Len() > 0 && len(keys) < batch; p = p.Parent() {
 		// Entries go first: one without its bodies would be a lie.
@@ -232,14 +227,12 @@ func (l *Ledger) Drop(keep address.Prefix) (done bool) {
 		}
 	}
 	for _, key := range keys {
-		if key[0] == kv.Entries {
-			slot := Slot(key[1:])
-			if e, ok := l.At(slot); ok {
-				l.save(slot, e, &Entry{Summary: Summary{Box: e.Box, Stream: e.Stream}})
-			}
-			delete(l.recent, slot)
+		if key[0] == kv.Bodies {
+			l.store.Delete(key)
+		} else if e, ok := l.At(Slot(key[1:])); ok {
+			l.save(Slot(key[1:]), e, &Entry{Summary: Summary{Box: e.Box, Stream: e.Stream}, commit: l.commits})
 		}
-		l.store.Delete(key)
 	}
-	return len(keys) < batch
+	_, err := l.Commit() // which deletes the entries that are empty
+	return err != nil || len(keys) < batch
 }

@@ -1,18 +1,15 @@
 package stream
 
 import (
-	"crypto/sha256"
 	"errors"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
-	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/internal/kv"
-	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -121,29 +118,6 @@ func TestOnlyTheSenderCanForkAnOutbox(t *testing.T) {
 	}
 }
 
-func TestReconcile(t *testing.T) {
-	n := network()
-	h, rival := write(n, 1, "abcde"), write(n, 1, "axcde")
-	for name, c := range map[string]struct {
-		released       int
-		theirs         []mail.Message
-		parted, forked bool
-	}{
-		"the same chain":             {0, h.messages, false, false},
-		"a rival":                    {0, rival.messages, true, true},
-		"only a rival's later part":  {0, rival.messages[3:], true, true},
-		"beyond what is held":        {0, rival.messages[4:], false, false},
-		"a rival that a receipt met": {2, rival.messages, true, false},
-	} {
-		l := Open(n, kv.NewMemory())
-		l.Apply(h.update(mail.Outbox, 0, 3), mail.Position{})
-		e, _ := l.Apply(&Update{Stream: h.stream}, h.at[c.released])
-		if parted, forked := l.Reconcile(e, c.theirs), l.Get(mail.Outbox, h.stream).Forked; parted != c.parted || forked != c.forked {
-			t.Errorf("%s: parted is %v and forked is %v", name, parted, forked)
-		}
-	}
-}
-
 func TestAnInboxTakesOnlyTheCertifiedChain(t *testing.T) {
 	n := network()
 	h, rival := write(n, 1, "abcd"), write(n, 1, "axcd")
@@ -170,18 +144,6 @@ func TestAnInboxTakesOnlyTheCertifiedChain(t *testing.T) {
 	}
 }
 
-func TestStagedPagesCountOnlyOnceAllAreThere(t *testing.T) {
-	n := network()
-	h, l := write(n, 1, "abcdef"), Open(n, kv.NewMemory())
-	low := l.Stage(h.update(mail.Inbox, 4, 6), h.at[6])
-	low = l.Stage(h.update(mail.Inbox, 2, 4), low)
-	if _, err := l.Apply(h.update(mail.Inbox, 0, 0), h.at[6]); low != h.at[2] || !errors.Is(err, mail.ErrGap) || l.Bytes() != 0 {
-		t.Fatalf("staged down to %d, with %d bytes: %v", low.Number, l.Bytes(), err)
-	}
-	e, _ := l.Apply(h.update(mail.Inbox, 0, 2), h.at[6])
-	marks(t, e, h.at[0], h.at[6])
-}
-
 // news is an update with the far end's word that comes with it.
 type news struct {
 	update   *Update
@@ -204,7 +166,7 @@ func TestLedgersConvergeInAnyOrder(t *testing.T) {
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		all := rapid.SliceOfN(draw, 1, 12).Draw(t, "news")
-		var roots [2]Subtree
+		var roots [2]quorum.Hash
 		for i, order := range [][]news{all, rapid.Permutation(all).Draw(t, "order")} {
 			store := kv.NewMemory()
 			l := Open(n, store)
@@ -220,7 +182,7 @@ func TestLedgersConvergeInAnyOrder(t *testing.T) {
 					l.Apply(item.update, item.attested)
 				}
 			}
-			roots[i] = l.Subtree(address.Prefix{})
+			roots[i], _ = l.Commit()
 			audit(t, l, histories)
 			audit(t, Open(n, store), histories)
 		}
@@ -238,7 +200,8 @@ func audit(t *rapid.T, l *Ledger, histories []*history) {
 			e := l.Get(box, h.stream)
 			want, size := h.messages[e.Released.Number:e.Head.Number], int64(0)
 			same := func(a, b mail.Message) bool { return a.Position(h.net) == b.Position(h.net) }
-			if !slices.EqualFunc(l.First(e, 0, 99, 1<<20), want, same) || !slices.EqualFunc(l.Last(e, 0, 99, 1<<20), want, same) {
+			page := l.Page(e.Slot(), e.Head, e.Released.Number, 1<<20)
+			if slices.Reverse(page); !slices.EqualFunc(l.First(e, 0, 99, 1<<20), want, same) || !slices.EqualFunc(page, want, same) {
 				t.Fatalf("box %d lacks bodies from %d to %d", box, e.Released.Number, e.Head.Number)
 			}
 			for i := range want {
@@ -251,93 +214,5 @@ func audit(t *rapid.T, l *Ledger, histories []*history) {
 	}
 	if l.Bytes() != total {
 		t.Fatalf("%d bytes count as %d", total, l.Bytes())
-	}
-}
-
-// naiveHash is the tree's definition, with no cache and no store.
-func naiveHash(boxes map[Slot]Summary, p address.Prefix) quorum.Hash {
-	var slots []Slot
-	for slot := range boxes {
-		if p.Contains(slot) {
-			slots = append(slots, slot)
-		}
-	}
-	if len(slots) == 0 {
-		return quorum.Hash{}
-	}
-	if len(slots) > leafBoxes {
-		left, right := naiveHash(boxes, p.Child(0)), naiveHash(boxes, p.Child(1))
-		return sha256.Sum256(slices.Concat([]byte{1}, left[:], right[:]))
-	}
-	slices.SortFunc(slots, func(a, b Slot) int { return slices.Compare(a[:], b[:]) })
-	data := []byte{0}
-	for _, slot := range slots {
-		summary := boxes[slot]
-		data = wire.Join(data, &summary)
-	}
-	return sha256.Sum256(data)
-}
-
-func TestTheTreeMatchesANaiveOneAndListsEveryBox(t *testing.T) {
-	n := network()
-	prefixes := rapid.Custom(func(t *rapid.T) address.Prefix {
-		return address.Address{rapid.Byte().Draw(t, "bits")}.Prefix(rapid.IntRange(0, 4).Draw(t, "length"))
-	})
-	rapid.Check(t, func(t *rapid.T) {
-		l, boxes := Open(n, kv.NewMemory()), map[Slot]Summary{}
-		t.Repeat(map[string]func(*rapid.T){
-			// An outbox moves on a receipt alone, and one sender's boxes share the first 32 bits of their slots.
-			"receipts": func(t *rapid.T) {
-				sender, first := quorum.PublicKey{byte(rapid.IntRange(0, 7).Draw(t, "sender"))}, rapid.Byte().Draw(t, "first")
-				for i := range byte(rapid.IntRange(1, 20).Draw(t, "streams")) {
-					s := mail.Stream{Sender: sender, Nonce: [8]byte{first + i}}
-					e, _ := l.Apply(&Update{Stream: s}, mail.Position{Number: l.Get(mail.Outbox, s).Head.Number + 1})
-					boxes[e.Slot()] = e.Summary
-				}
-			},
-			"drop": func(t *rapid.T) {
-				keep := prefixes.Draw(t, "keep")
-				for !l.Drop(keep) {
-				}
-				for slot := range boxes {
-					if !keep.Contains(slot) {
-						delete(boxes, slot)
-					}
-				}
-			},
-			"compare": func(t *rapid.T) {
-				if p := prefixes.Draw(t, "prefix"); l.Subtree(p).Hash != naiveHash(boxes, p) {
-					t.Fatalf("the hashes under %v differ", p)
-				}
-			},
-		})
-		for todo := []address.Prefix{{}}; len(todo) > 0; todo = todo[1:] {
-			cut, listed := l.Expand(todo[0], 0)
-			for _, subtree := range cut {
-				todo = append(todo, subtree.Prefix)
-			}
-			for _, summary := range listed {
-				if boxes[summary.Slot()] != summary {
-					t.Fatal("a box is listed twice, or wrongly")
-				}
-				delete(boxes, summary.Slot())
-			}
-		}
-		if len(boxes) > 0 {
-			t.Fatalf("%d boxes are not listed", len(boxes))
-		}
-	})
-}
-
-func TestALeafThatCannotBeDividedIsListedInPages(t *testing.T) {
-	store := kv.NewMemory()
-	for i := range uint64(MaxListed + 1) {
-		slot := Slot{30: byte(i >> 8), 31: byte(i)}
-		store.Put(entryKey(slot), wire.Encode(&Entry{Summary: Summary{Head: mail.Position{Number: i}}}))
-	}
-	l, leaf := Open(network(), store), Slot{}.Prefix(address.MaxLen)
-	_, first := l.Expand(leaf, 0)
-	if _, rest := l.Expand(leaf, len(first)); len(first) != MaxListed || len(rest) != 1 || rest[0].Head.Number != MaxListed {
-		t.Errorf("the pages have %d and %d boxes", len(first), len(rest))
 	}
 }

@@ -30,7 +30,7 @@ func (t *Trust) gap() (chain.Ref, *atlas.Section) {
 		return gap, own
 	}
 	for i := range t.atlas.Neighbours() {
-		if sibling := &t.atlas.Neighbours()[i]; own.Pledged() && sibling.Prefix == own.Prefix.Sibling() {
+		if sibling := &t.atlas.Neighbours()[i]; sibling.Asking() && sibling.Prefix == own.Prefix.Sibling() {
 			if gap, found := t.atlas.Gap(sibling.Ref); found {
 				return gap, sibling
 			}

@@ -185,6 +185,15 @@ func (t *Trust) Kin(node quorum.PublicKey, scope address.Prefix) bool {
 	})
 }
 
+// Related reports whether a node is listed by this node's section or by a neighbour.
+func (t *Trust) Related(node quorum.PublicKey) bool {
+	lists := func(s atlas.Section) bool {
+		_, listed := s.Find(node)
+		return listed || s.Roster.Has(node)
+	}
+	return lists(*t.atlas.Own()) || slices.ContainsFunc(t.atlas.Neighbours(), lists)
+}
+
 // AskTable reports the keys that this node trusts.
 func (t *Trust) AskTable(from quorum.PublicKey) {
 	if !t.Kin(from, t.atlas.Own().Prefix) {

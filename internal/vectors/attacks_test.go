@@ -29,6 +29,7 @@ func stories() []story {
 		{"mail without a quorum of its own section", weakMail},
 		{"a split into the real child and a fake sibling", fakeSibling},
 		{"a fake merge", fakeMerge},
+		{"an absorption that names another yield", strayAbsorption},
 		{"a key that claims a foreign prefix", foreignPrefix},
 		{"a fake vouch", fakeVouch},
 		{"a trail that is out of shape", crookedTrail},
@@ -55,9 +56,9 @@ func ownSection(s *stage) {
 	s.trusts(zero, one)
 	start = len(s.Links)
 	merged := s.Merge(zero, one)
-	s.show("both commit, and one half seals", accepted, links(since(s.Builder, start)[:3]...))
+	s.show("one asks, the other accepts, and the first yields", accepted, links(since(s.Builder, start)[:3]...))
 	s.show("the merged key is not made yet", missing, &merged.Ref)
-	s.show("the other half seals", accepted, links(s.Last()))
+	s.show("the other absorbs it", accepted, links(s.Last()))
 	s.show("the merged key", accepted, &merged.Ref)
 }
 
@@ -179,6 +180,19 @@ func fakeSibling(s *stage) {
 	s.show("the real split", fork, s.proof(zero, genuine))
 	s.show("the real sibling", accepted, &one.Ref)
 	s.reported(old)
+}
+
+func strayAbsorption(s *stage) {
+	start := len(s.Links)
+	zero, one := s.Accept(s.At("000")), s.Ask(s.At("001"))
+	merged := s.Merge(zero, one)
+	s.show("one accepts, and the other asks and yields", accepted, links(since(s.Builder, start)[:3]...))
+	stray := s.Last().Statement
+	stray.Half = &chain.Half{Pledges: stray.Half.Pledges, Yield: quorum.Hash{1}}
+	s.show("the absorption is a valid link", accepted, links(s.Sign(zero, stray)))
+	key := *merged.Key
+	key.Origins = []quorum.Hash{stray.Digest(s.Network), key.Origins[1]}
+	s.show("but the halves make no key", missing, new(key.Ref(s.Network)))
 }
 
 func fakeMerge(s *stage) {
@@ -319,7 +333,7 @@ func confirmedRival(s *stage) {
 }
 
 func impossibleLinks(s *stage) {
-	key, stranger := s.At("000"), s.NewNode(chaintest.Prefix("000"))
+	key := s.At("000")
 	try := func(note string, statement chain.Statement) {
 		statement.Parent = key.Ref.ID
 		if statement.Birth.IsZero() {
@@ -339,17 +353,40 @@ func impossibleLinks(s *stage) {
 	try("one member in two seats", change(chain.Diff{Kept: 0b1111, Added: key.Roster[:1]}))
 	try("a seat that the parent lacks", change(chain.Diff{Kept: 0b11111}))
 	try("too many members", change(chain.Diff{Kept: 1, Added: crowd}))
-	try("a merge without a commitment", chain.Statement{Kind: chain.Merge, Half: &chain.Half{Ready: []chain.Node{stranger}}})
+	same := chain.Diff{Kept: 0b1111}
+	pledge := func(kind chain.Kind) chain.Statement {
+		return chain.Statement{Kind: kind, Children: []chain.Diff{same}}
+	}
+	yield := func(half chain.Half) chain.Statement { return chain.Statement{Kind: chain.Yield, Half: &half} }
+	absorb := func(half chain.Half) chain.Statement {
+		return chain.Statement{Kind: chain.Absorb, Children: []chain.Diff{same}, Half: &half}
+	}
+	other := quorum.Hash{1}
+	try("a yield without a pledge", yield(chain.Half{}))
+	try("an absorption without a pledge", absorb(chain.Half{Yield: other}))
 	renewal := chain.Statement{Parent: key.Ref.ID, Birth: s.Now}
 	s.refuse("short of a quorum", invalid, links(chain.Link{Statement: renewal, Certificate: s.Certify(key.Roster, 2, renewal.Digest(s.Network))}))
 
-	key = s.Commit(key)
-	s.show("a commitment", accepted, links(s.Last()))
-	same := chain.Diff{Kept: 0b1111}
-	try("a split after it", chain.Statement{Kind: chain.Split, Children: []chain.Diff{same, same}})
-	try("a second commitment", chain.Statement{Kind: chain.Commit, Children: []chain.Diff{same}})
-	try("a merge under another commitment", chain.Statement{Kind: chain.Merge, Half: &chain.Half{Pledges: [2]quorum.Hash{1: key.Pledge}, Ready: []chain.Node{stranger}}})
-	try("a merge with nobody ready", chain.Statement{Kind: chain.Merge, Half: &chain.Half{Pledges: [2]quorum.Hash{key.Pledge}}})
+	split := chain.Statement{Kind: chain.Split, Children: []chain.Diff{same, same}}
+	key = s.Ask(key)
+	s.show("000 asks", accepted, links(s.Last()))
+	try("a split after it", split)
+	try("it asks again", pledge(chain.Ask))
+	try("a yield under another pledge", yield(chain.Half{Pledges: [2]quorum.Hash{1: key.Pledge}}))
+	try("a yield that names a yield", yield(chain.Half{Pledges: [2]quorum.Hash{key.Pledge}, Yield: other}))
+	try("it absorbs, though it has not accepted", absorb(chain.Half{Pledges: [2]quorum.Hash{key.Pledge}, Yield: other}))
+
+	key = s.Ask(s.At("001"))
+	s.show("001 asks too", accepted, links(s.Last()))
+	try("the side that ends in 1 accepts after it has asked", pledge(chain.Accept))
+
+	key = s.Accept(s.At("000"))
+	s.show("the side that ends in 0 accepts after it has asked", accepted, links(s.Last()))
+	try("it splits", split)
+	try("it accepts again", pledge(chain.Accept))
+	try("it asks after it has accepted", pledge(chain.Ask))
+	try("it yields after it has accepted", yield(chain.Half{Pledges: [2]quorum.Hash{key.Pledge}}))
+	try("an absorption that names no yield", absorb(chain.Half{Pledges: [2]quorum.Hash{key.Pledge}}))
 }
 
 func falseEvidence(s *stage) {

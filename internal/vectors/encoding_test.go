@@ -116,6 +116,7 @@ func (e *encodings) addChain(b *chaintest.Builder) {
 		}
 		b.Advance(time.Minute + time.Millisecond)
 	}
+	b.Rooted = true
 	first, rival := b.Genesis(), b.Branch()
 	e.add("the network's", "Params", &n.Params, none)
 	e.add("the founders", "Census", n.GenesisCensus(), first.Census)
@@ -130,13 +131,26 @@ func (e *encodings) addChain(b *chaintest.Builder) {
 	link("split", b.Last(), zero, one)
 	vouch := b.Vouch(zero, one.Ref)
 	e.add("0 for 1", "Vouch", &vouch, chain.VouchDigest(n, zero.Ref.ID, one.Ref))
-	zero = b.Commit(zero)
-	link("commit of 0", b.Last(), zero)
-	one = b.Commit(one)
-	link("commit of 1", b.Last(), one)
+	zero = b.Ask(zero)
+	link("0 asks", b.Last(), zero)
+	one = b.Accept(one)
+	link("1 accepts", b.Last(), one)
 	key = b.Merge(zero, one)
-	link("merge, from 0", b.Links[len(b.Links)-2])
-	link("merge, from 1", b.Last(), key)
+	link("0 yields", b.Links[len(b.Links)-2])
+	link("1 absorbs", b.Last(), key)
+	left, right := b.Split(key)
+	link("split again", b.Last(), left, right)
+	left = b.Ask(left)
+	link("0 asks again", b.Last(), left)
+	right = b.Ask(right)
+	link("1 asks too", b.Last(), right)
+	left = b.Accept(left)
+	link("0 accepts, though it has asked", b.Last(), left)
+	left = b.Change(left)
+	link("0 changes, and keeps its pledge", b.Last(), left)
+	key = b.Merge(left, right)
+	link("1 yields", b.Links[len(b.Links)-2])
+	link("0 absorbs", b.Last(), key)
 	e.add("after the merge", "Census", b.Census(key), key.Census)
 
 	checkpoint, scope := b.Checkpoint(key.Ref), chaintest.Prefix("1")
@@ -190,7 +204,7 @@ func attest(b *chaintest.Builder, key chain.Trusted, claim mail.Claim, signers i
 
 func malformed() []value {
 	hash := make([]byte, 32)
-	renewal := slices.Concat(hash, blob{0, 0}, blob{0x81, 0x80, 0x80, 0x80, 0x30}, hash, hash, hash)
+	renewal := slices.Concat(hash, blob{0, 0}, hash, blob{0x81, 0x80, 0x80, 0x80, 0x30}, hash, hash, hash)
 	return []value{
 		{Name: "nothing", Type: "uint", Bytes: blob{}},
 		{Name: "padded with a zero", Type: "uint", Bytes: blob{0x80, 0}},
@@ -204,11 +218,12 @@ func malformed() []value {
 		{Name: "a head of 2^34", Type: "Certificate", Bytes: slices.Concat(blob{0x80, 0x80, 0x80, 0x80, 0x40}, hash, hash)},
 		{Name: "a short link comes first", Type: "Proof", Bytes: slices.Concat(blob{1, 1}, renewal, blob{0, 0, 0})},
 		{Name: "a link that could be short is whole", Type: "Proof", Bytes: slices.Concat(blob{2, 0}, renewal, blob{0}, renewal, blob{0, 0, 0})},
-		{Name: "a pledge of zeros", Type: "Vouch", Bytes: slices.Concat(blob{0, 0, 1}, hash, blob{0}, hash, blob{0, 1}, hash, blob{0, 0}, hash, blob{0})},
+		{Name: "a pledge of zeros", Type: "Vouch", Bytes: slices.Concat(blob{0, 0, 1}, hash, blob{0}, hash, hash, blob{0, 1}, hash, blob{0}, blob{0, 0}, hash, blob{0})},
+		{Name: "a pledge of zeros", Type: "Key", Bytes: slices.Concat(blob{0, 0, 0, 1}, hash, hash, hash, blob{0, 1}, hash, blob{0})},
 		{Name: "joint, with no signature", Type: "Certificate", Bytes: blob{0x83, 0x80, 0x80, 0x80, 0x10}},
 		{Name: "joint, with two signatures", Type: "Certificate", Bytes: slices.Concat(blob{0x83, 0x80, 0x80, 0x80, 0x10}, hash, hash, hash, hash)},
-		{Name: "kind 5", Type: "Link", Bytes: slices.Concat(hash, blob{5, 0, 0})},
-		{Name: "born after the year 9999", Type: "Link", Bytes: slices.Concat(hash, blob{0, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x40, 0})},
+		{Name: "kind 7", Type: "Link", Bytes: slices.Concat(hash, blob{7, 0}, hash, blob{0})},
+		{Name: "born after the year 9999", Type: "Link", Bytes: slices.Concat(hash, blob{0, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x40}, hash, blob{0})},
 		{Name: "a boolean of 2", Type: "Proof", Bytes: blob{0, 0, 0, 2, 0}},
 		{Name: "128 links that are not there", Type: "Proof", Bytes: blob{0x80, 1, 0, 0, 0}},
 	}

@@ -55,7 +55,7 @@ func (h *history) learn(newest chain.Key, steps []chain.Step) {
 		}
 		for _, origin := range key.Origins {
 			if link, ok := links[origin]; ok {
-				v.Cause, v.Parents = link.Kind.String(), append(v.Parents, link.Parent)
+				v.Cause, v.Parents = link.Kind.Cause(), append(v.Parents, link.Parent)
 			}
 		}
 		// The oldest keys of a page come without their links, which an earlier page may have had.

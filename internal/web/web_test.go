@@ -99,7 +99,7 @@ func TestOnlySoundForksAreShownAndEachOnce(t *testing.T) {
 func TestHistoryKeepsWhatALaterPageLacks(t *testing.T) {
 	b := chaintest.New(chaintest.Config{})
 	zero, one := b.Split(b.Genesis())
-	zero, one = b.Commit(zero), b.Commit(one)
+	zero, one = b.Ask(zero), b.Accept(one)
 	merged := b.Merge(zero, one)
 	halves := b.Links[len(b.Links)-2:]
 	h := newHistory(b.Network)

@@ -3,6 +3,7 @@ package main
 // This file follows sections 5 and 6 of docs/protocol.md.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,15 +13,17 @@ import (
 const (
 	renew = iota
 	change
-	commit
 	split
-	merge
+	ask
+	accept
+	yield
+	absorb
 )
 
-const (
-	maxDepth  = 32   // bits in the prefix of a section
-	maxMerged = 1024 // nodes in a merged census
-)
+var kindNames = []string{"renew", "change", "split", "ask", "accept", "yield", "absorb"}
+
+// maxDepth bounds the bits in the prefix of a section.
+const maxDepth = 32
 
 // followChains derives every key from the seeded ones, through the links on honest nodes' disks.
 func (a *audit) followChains() {
@@ -76,8 +79,8 @@ func (a *audit) take(parent *key, l *link) {
 	}
 	a.hold(oneSuccessor, earlier == nil, "honest nodes accepted two successors of key %v", l.Parent)
 	a.successors[l.Parent] = l
-	a.counts["links: "+[]string{"renew", "change", "commit", "split", "merge"}[l.Kind]]++
-	if l.Kind == merge {
+	a.counts["links: "+kindNames[l.Kind]]++
+	if l.Half != nil {
 		made = a.pair(l)
 	}
 	for _, k := range made {
@@ -85,37 +88,61 @@ func (a *audit) take(parent *key, l *link) {
 	}
 }
 
-// children returns the keys that a link makes by itself, or why it is invalid.
-func (a *audit) children(parent *key, l *link, digest hash) ([]*key, error) {
-	bits, pledged := parent.Prefix.bits(), parent.Pledge != hash{}
-	diffs := map[uint64]int{change: 1, commit: 1, split: 2}[l.Kind]
+// allows reports whether a key may make a link of some kind.
+func allows(k *key, kind uint64) bool {
+	bits, asking := k.Prefix.bits(), k.pledged() && !k.Absorbs
 	switch {
-	case l.Kind > merge || len(l.Children) != diffs || (l.Half != nil) != (l.Kind == merge):
+	case kind == renew || kind == change:
+		return true
+	case kind == split:
+		return !k.pledged() && len(bits) < maxDepth
+	case bits == "":
+		return false
+	case kind == accept && asking:
+		return side(k) == 0
+	case kind == yield:
+		return asking
+	case kind == absorb:
+		return k.Absorbs
+	}
+	return !k.pledged()
+}
+
+// children returns the keys that a link makes, or why it is invalid. That of an absorption is for pair to finish.
+func (a *audit) children(parent *key, l *link, digest hash) ([]*key, error) {
+	diffs := map[uint64]int{change: 1, split: 2, ask: 1, accept: 1, absorb: 1}[l.Kind]
+	merges := l.Kind == yield || l.Kind == absorb
+	switch {
+	case l.Kind > absorb || len(l.Children) != diffs || (l.Half != nil) != merges:
 		return nil, errors.New("it is malformed")
 	case l.Birth.Before(parent.Birth):
 		return nil, errors.New("it is older than its parent")
-	case l.Kind == split && (pledged || len(bits) >= maxDepth), l.Kind == commit && (pledged || bits == ""),
-		l.Kind == merge && (!pledged || l.Half.Pledges[side(parent)] != parent.Pledge || len(l.Half.Ready) == 0):
+	case !allows(parent, l.Kind):
 		return nil, errors.New("this key may not make such a link")
+	case merges && l.Half.Pledges[side(parent)] != parent.Pledge:
+		return nil, errors.New("it names another pledge")
+	case merges && (l.Half.Yield == hash{}) != (l.Kind == yield):
+		return nil, errors.New("only an absorption names a yield, and it must")
 	}
 	child := *parent
 	child.Generation, child.Birth, child.Origins = parent.Generation+1, l.Birth, []hash{digest}
 	if l.Kind == renew {
+		child.Root = l.Roots[0]
 		return []*key{&child}, nil
 	}
-	if l.Kind == commit {
-		child.Pledge = digest
+	if l.Kind == ask || l.Kind == accept {
+		child.Pledge, child.Absorbs = digest, l.Kind == accept
 	}
 	var made []*key
 	for i, d := range l.Children {
 		k := child
 		kept, ok := seated(parent.Roster, d.Kept)
-		k.Roster, k.Census = append(kept, d.Added...), d.Census
+		k.Roster, k.Census, k.Root = append(kept, d.Added...), d.Census, l.Roots[i]
 		if !ok || !valid(k.Roster) || len(k.Roster) > a.Params.MaxSeats {
 			return nil, errors.New("it makes a bad roster")
 		}
 		if l.Kind == split {
-			k.Prefix = prefix(fmt.Sprint(bits, i))
+			k.Prefix = prefix(fmt.Sprint(parent.Prefix.bits(), i))
 		}
 		made = append(made, &k)
 	}
@@ -145,32 +172,19 @@ func (a *audit) pair(l *link) []*key {
 	if one.Prefix != above+"1" {
 		return nil
 	}
-	nodes := interleave(nil, halves[0].Half.Ready, halves[1].Half.Ready)
-	seats := min(len(nodes), a.Params.MaxSeats)
-	nodes = interleave(nodes, halves[0].Half.Others, halves[1].Half.Others)
-	k := &key{
-		Prefix: above, Generation: max(zero.Generation, one.Generation) + 1, Birth: later(halves[0].Birth, halves[1].Birth),
-		Census:  a.network.digest("census").nodes(nodes[:seats]).nodes(nodes[seats:min(len(nodes), maxMerged)]).sum(),
-		Origins: []hash{a.network.statement(halves[0]), a.network.statement(halves[1])},
+	absorbing, yielding := halves[0], halves[1]
+	if absorbing.Kind != absorb {
+		absorbing, yielding = yielding, absorbing
 	}
-	if above == "" {
-		k.Prefix = "*"
+	if yielding.Kind != yield || absorbing.Half.Yield != a.network.statement(yielding) {
+		return nil
 	}
-	for _, n := range nodes[:seats] {
-		k.Roster = append(k.Roster, n.Key)
-	}
-	return []*key{k}
-}
-
-func interleave(taken, zero, one []node) []node {
-	for i := range max(len(zero), len(one)) {
-		for _, list := range [][]node{zero, one} {
-			if i < len(list) && !slices.ContainsFunc(taken, func(n node) bool { return n.Key == list[i].Key }) {
-				taken = append(taken, list[i])
-			}
-		}
-	}
-	return taken
+	made, _ := a.children(a.keys[absorbing.Parent], absorbing, hash{}) // take has found it valid
+	k := made[0]
+	k.Prefix, k.Pledge, k.Absorbs = cmp.Or(above, "*"), hash{}, false
+	k.Generation, k.Birth = max(zero.Generation, one.Generation)+1, later(halves[0].Birth, halves[1].Birth)
+	k.Origins = []hash{a.network.statement(halves[0]), a.network.statement(halves[1])}
+	return made
 }
 
 // checkForks demands sound evidence for each key that attackers were given, and none for any other.

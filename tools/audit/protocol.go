@@ -58,14 +58,6 @@ func (e encoding) hashes(list []hash) encoding {
 	return e
 }
 
-func (e encoding) nodes(list []node) encoding {
-	e = e.count(len(list))
-	for _, n := range list {
-		e = e.hash(n.Key).text(n.Endpoint).text(n.API).hash(n.Address)
-	}
-	return e
-}
-
 func (e encoding) prefix(p prefix) encoding {
 	packed := make([]byte, (len(p.bits())+7)/8)
 	for i, bit := range p.bits() {
@@ -86,17 +78,24 @@ func (n network) digest(purpose string) encoding {
 }
 
 func (n network) id(k *key) hash {
-	return n.digest("key").prefix(k.Prefix).uint(k.Generation).time(k.Birth).
-		hashes(k.Roster).hash(k.Census).hashes(k.Origins).hash(k.Pledge).sum()
+	e := n.digest("key").prefix(k.Prefix).uint(k.Generation).time(k.Birth).
+		hashes(k.Roster).hash(k.Census).hash(k.Root).hashes(k.Origins).bool(k.pledged())
+	if k.pledged() {
+		e = e.hash(k.Pledge).bool(k.Absorbs)
+	}
+	return e.sum()
 }
 
 func (n network) statement(l *link) hash {
-	e := n.digest("link").hash(l.Parent).uint(l.Kind).time(l.Birth)
+	e := n.digest("link").hash(l.Parent).uint(l.Kind).time(l.Birth).hash(l.Roots[0])
+	if l.Kind == split {
+		e = e.hash(l.Roots[1])
+	}
 	for _, d := range l.Children {
 		e = e.uint(uint64(d.Kept)).hashes(d.Added).hash(d.Census)
 	}
 	if h := l.Half; h != nil {
-		e = e.hash(h.Pledges[0]).hash(h.Pledges[1]).nodes(h.Ready).nodes(h.Others)
+		e = e.hash(h.Pledges[0]).hash(h.Pledges[1]).hash(h.Yield)
 	}
 	return e.sum()
 }

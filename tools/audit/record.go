@@ -51,9 +51,13 @@ type key struct {
 	Birth      time.Time
 	Roster     []hash
 	Census     hash
+	Root       hash
 	Origins    []hash
 	Pledge     hash
+	Absorbs    bool
 }
+
+func (k *key) pledged() bool { return k.Pledge != hash{} }
 
 type ref struct {
 	Prefix     prefix
@@ -72,6 +76,7 @@ type link struct {
 	Parent      hash
 	Kind        uint64
 	Birth       time.Time
+	Roots       [2]hash
 	Children    []diff
 	Half        *half
 	Certificate certificate
@@ -84,14 +89,8 @@ type diff struct {
 }
 
 type half struct {
-	Pledges       [2]hash
-	Ready, Others []node
-}
-
-type node struct {
-	Key           hash
-	Endpoint, API string
-	Address       hash
+	Pledges [2]hash
+	Yield   hash
 }
 
 type step struct{ Link link }

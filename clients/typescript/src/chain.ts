@@ -1,10 +1,10 @@
 // Keys, links and proofs, and the checks that need no memory: docs/protocol.md, sections 5 and 6.
 
-import { Census, maxNodes, type Network, Node } from "./network.js";
+import { Census, type Network } from "./network.js";
 import { Prefix, side } from "./prefix.js";
 import { Certificate, checkCertificate, differing, Roster, Seats, validRoster } from "./quorum.js";
 import {
-  atMost, type Codec, type Decoded, digest, Hash, type Hex, lastTime, list, must, oneOf, optional, type Reader, Signature, struct, time, uint, zeros,
+  atMost, bool, type Codec, type Decoded, digest, Hash, type Hex, lastTime, list, must, oneOf, optional, type Reader, Signature, struct, time, uint, zeros,
 } from "./wire.js";
 
 /** A section this deep cannot split. */
@@ -13,7 +13,21 @@ const maxDepth = 32;
 /** The most heads, and the most tips, that a Known may list. */
 export const maxKnown = 1024;
 
-export const Key = struct({ prefix: Prefix, generation: uint, birth: time, roster: Roster, census: Hash, origins: list(Hash, 2), pledge: Hash });
+const Written = struct({ digest: Hash, absorbs: bool });
+
+/** The link by which a section asked to merge or, if it absorbs, accepted. */
+const Pledge: typeof Written = {
+  read(from) {
+    const pledge = Written.read(from);
+    must(pledge.digest !== zeros, "an empty pledge");
+    return pledge;
+  },
+  write: Written.write,
+};
+
+const particulars = { census: Hash, root: Hash, origins: list(Hash, 2), pledge: optional(Pledge) };
+
+export const Key = struct({ prefix: Prefix, generation: uint, birth: time, roster: Roster, ...particulars });
 export type Key = Decoded<typeof Key>;
 
 export const Ref = struct({ prefix: Prefix, generation: uint, id: Hash });
@@ -25,21 +39,24 @@ export type NamedKey = Key & Ref;
 const Diff = struct({ kept: Seats, added: Roster, census: Hash });
 type Diff = Decoded<typeof Diff>;
 
-const Half = struct({ pledge0: Hash, pledge1: Hash, ready: list(Node, maxNodes), others: list(Node, maxNodes) });
+const Half = struct({ pledge0: Hash, pledge1: Hash, yield: Hash });
 export type Half = Decoded<typeof Half>;
 
-const Opening = struct({ parent: Hash, kind: oneOf("renew", "change", "commit", "split", "merge"), birth: time });
-const diffCount = { renew: 0, change: 1, commit: 1, split: 2, merge: 0 };
+const Opening = struct({ parent: Hash, kind: oneOf("renew", "change", "split", "ask", "accept", "yield", "absorb"), birth: time });
+type Kind = Decoded<typeof Opening>["kind"];
+const diffCount = { renew: 0, change: 1, split: 2, ask: 1, accept: 1, yield: 0, absorb: 1 };
 
-export type Statement = Decoded<typeof Opening> & { diffs: Diff[]; half?: Half };
+export type Statement = Decoded<typeof Opening> & { roots: Hex[]; diffs: Diff[]; half?: Half };
 export const Statement: Codec<Statement> = {
   read(from) {
     const opening = Opening.read(from);
+    const roots = Array.from({ length: opening.kind === "split" ? 2 : 1 }, () => Hash.read(from));
     const diffs = Array.from({ length: diffCount[opening.kind] }, () => Diff.read(from));
-    return { ...opening, diffs, half: opening.kind === "merge" ? Half.read(from) : undefined };
+    return { ...opening, roots, diffs, half: opening.kind === "yield" || opening.kind === "absorb" ? Half.read(from) : undefined };
   },
   write(to, statement) {
     Opening.write(to, statement);
+    for (const root of statement.roots) Hash.write(to, root);
     for (const diff of statement.diffs) Diff.write(to, diff);
     if (statement.half) Half.write(to, statement.half);
   },
@@ -63,6 +80,7 @@ const lastKept = (links: Link[]) => links.findLast((link) => link.statement.diff
 function readShort(from: Reader, form: number, earlier: Link[]): Link {
   const before = earlier.at(-1)!;
   const birth = before.statement.birth + atMost(lastTime - before.statement.birth).read(from);
+  const roots = [Hash.read(from)];
   const diffs = form === shortRenewal ? [] : [{
     kept: differing(Seats.read(from), lastKept(earlier)),
     added: Array.from({ length: form - shortChange }, () => Hash.read(from)),
@@ -70,7 +88,7 @@ function readShort(from: Reader, form: number, earlier: Link[]): Link {
   }];
   const signers = differing(Seats.read(from), before.certificate.signers);
   return {
-    statement: { parent: zeros, kind: form === shortRenewal ? "renew" : "change", birth, diffs, half: undefined },
+    statement: { parent: zeros, kind: form === shortRenewal ? "renew" : "change", birth, roots, diffs, half: undefined },
     certificate: { signers, joint: true, key: Hash.read(from), signatures: [Signature.read(from)] },
   };
 }
@@ -78,6 +96,7 @@ function readShort(from: Reader, form: number, earlier: Link[]): Link {
 function writeShort(to: number[], { statement, certificate }: Link, earlier: Link[]): void {
   const before = earlier.at(-1)!;
   time.write(to, statement.birth - before.statement.birth);
+  Hash.write(to, statement.roots[0]!);
   for (const { kept, added, census } of statement.diffs) {
     Seats.write(to, differing(kept, lastKept(earlier)));
     for (const hash of [...added, census]) Hash.write(to, hash);
@@ -113,20 +132,18 @@ const Page: Codec<Link[]> = {
 };
 
 const Bare = struct({ prefix: Prefix, generation: uint, roster: Roster });
-const Particulars = struct({ birth: time, census: Hash, origins: list(Hash, 2), pledge: optional(Hash) });
+const Particulars = struct({ birth: time, ...particulars });
 
 /** A key as a vouch spells it. Nodes send each other bare ones, which start no trail here. */
 const Signer: Codec<Key> = {
   read(from) {
     const bare = Bare.read(from);
-    if (bare.roster.length === 0) return { ...bare, birth: 0, census: zeros, origins: [], pledge: zeros };
-    const rest = Particulars.read(from);
-    must(rest.pledge !== zeros, "an empty pledge");
-    return { ...bare, ...rest, pledge: rest.pledge ?? zeros };
+    if (bare.roster.length === 0) return { ...bare, birth: 0, census: zeros, root: zeros, origins: [], pledge: undefined };
+    return { ...bare, ...Particulars.read(from) };
   },
   write(to, key) {
     Bare.write(to, key);
-    if (key.roster.length > 0) Particulars.write(to, { ...key, pledge: pledged(key) ? key.pledge : undefined });
+    if (key.roster.length > 0) Particulars.write(to, key);
   },
 };
 
@@ -149,7 +166,7 @@ export const named = (network: Network, key: Key): NamedKey => ({ ...key, id: di
 
 export const names = (ref: Ref, key: Ref): boolean => ref.id === key.id && ref.prefix === key.prefix && ref.generation === key.generation;
 
-export const pledged = (key: Key): boolean => key.pledge !== zeros;
+export const pledged = (key: Key): boolean => key.pledge !== undefined;
 
 export const censusDigest = (network: Network, census: Census): Hex => digest(network.id, "census", Census, census);
 
@@ -161,23 +178,30 @@ export function vouchDigest(network: Network, vouch: Vouch): Hex {
   return digest(network.id, "vouch", struct({ by: Hash, for: Ref }), { by: named(network, vouch.by).id, for: vouch.for });
 }
 
-function seated(network: Network, census: Census): Pick<Key, "roster" | "census" | "pledge"> {
-  return { roster: census.members.map(({ key }) => key), census: censusDigest(network, census), pledge: zeros };
+export function firstKey(network: Network): NamedKey {
+  const { founded, founders } = network;
+  const [roster, census] = [founders.members.map(({ key }) => key), censusDigest(network, founders)];
+  return named(network, { prefix: "", generation: 0n, birth: founded, roster, census, root: zeros, origins: [], pledge: undefined });
 }
 
-export function firstKey(network: Network): NamedKey {
-  return named(network, { prefix: "", generation: 0n, birth: network.founded, origins: [], ...seated(network, network.founders) });
+/** Whether a link of some kind may succeed a key. */
+function allows({ prefix, pledge }: Key, kind: Kind): boolean {
+  if (kind === "renew" || kind === "change") return true;
+  if (kind === "split") return !pledge && prefix.length < maxDepth;
+  if (prefix === "") return false;
+  if (!pledge) return kind === "ask" || kind === "accept";
+  if (pledge.absorbs) return kind === "absorb";
+  return kind === "yield" || (kind === "accept" && side(prefix) === 0);
 }
 
 /** Checks a link against the key that it names as its parent. */
 export function checkLink(network: Network, parent: Key, link: Link): void {
   const { kind, birth, diffs, half } = link.statement;
   must(birth >= parent.birth, "a link is older than its parent");
-  if (kind === "split") must(!pledged(parent) && parent.prefix.length < maxDepth, "this key cannot split");
-  if (kind === "commit") must(!pledged(parent) && parent.prefix !== "", "this key cannot commit to a merge");
+  must(allows(parent, kind), `this key cannot ${kind}`);
   if (half) {
-    must(pledged(parent) && parent.pledge === [half.pledge0, half.pledge1][side(parent.prefix)], "a merge does not honour the key's pledge");
-    must(half.ready.length > 0, "a merge has nobody ready");
+    must(parent.pledge?.digest === [half.pledge0, half.pledge1][side(parent.prefix)], "a merge does not honour the key's pledge");
+    must((half.yield === zeros) === (kind === "yield"), "only an absorption names a yield, and it must");
   }
   for (const diff of diffs) {
     must(diff.kept.every((seat) => seat < parent.roster.length), "a link keeps a seat that does not exist");
@@ -189,21 +213,25 @@ export function checkLink(network: Network, parent: Key, link: Link): void {
 
 const rosterAfter = (parent: Key, diff: Diff) => [...diff.kept.map((seat) => parent.roster[seat]!), ...diff.added];
 
+/** What a valid link makes of its parent. That of an absorption is not a whole key yet. */
+function successors(network: Network, parent: Key, link: Link): Key[] {
+  const { kind, birth, roots, diffs } = link.statement;
+  const origin = linkDigest(network, link);
+  const pledge = kind === "ask" || kind === "accept" ? { digest: origin, absorbs: kind === "accept" } : parent.pledge;
+  const child = { ...parent, generation: parent.generation + 1n, birth, origins: [origin], pledge };
+  if (kind === "renew") return [{ ...child, root: roots[0]! }];
+  return diffs.map((diff, bit) => ({
+    ...child,
+    prefix: kind === "split" ? parent.prefix + bit : parent.prefix,
+    roster: rosterAfter(parent, diff),
+    census: diff.census,
+    root: roots[bit]!,
+  }));
+}
+
 /** The keys that a valid link makes alone: none if it is half of a merge. */
 export function children(network: Network, parent: Key, link: Link): NamedKey[] {
-  const { kind, birth, diffs } = link.statement;
-  const origin = linkDigest(network, link);
-  const child = { ...parent, generation: parent.generation + 1n, birth, origins: [origin] };
-  if (kind === "renew") return [named(network, child)];
-  return diffs.map((diff, bit) =>
-    named(network, {
-      ...child,
-      prefix: kind === "split" ? parent.prefix + bit : parent.prefix,
-      roster: rosterAfter(parent, diff),
-      census: diff.census,
-      pledge: kind === "commit" ? origin : parent.pledge,
-    }),
-  );
+  return link.statement.half ? [] : successors(network, parent, link).map((key) => named(network, key));
 }
 
 export const Step = struct({ parent: Key, link: Link });
@@ -217,29 +245,16 @@ export function merged(network: Network, a: Step, b: Step): NamedKey | undefined
   if (!left || !right || zero.parent.prefix !== prefix + "0" || one.parent.prefix !== prefix + "1") return undefined;
   if (left.pledge0 !== right.pledge0 || left.pledge1 !== right.pledge1) return undefined;
 
-  const taken = new Set<Hex>();
-  const ready = interleave(left.ready, right.ready, taken);
-  const all = [...ready, ...interleave(left.others, right.others, taken)].slice(0, maxNodes);
-  const seats = Math.min(ready.length, network.maxSeats);
+  const [absorbing, yielding] = zero.link.statement.kind === "absorb" ? [zero, one] : [one, zero];
+  if (yielding.link.statement.kind !== "yield" || absorbing.link.statement.half!.yield !== linkDigest(network, yielding.link)) return undefined;
   return named(network, {
+    ...successors(network, absorbing.parent, absorbing.link)[0]!,
     prefix,
     generation: (zero.parent.generation > one.parent.generation ? zero : one).parent.generation + 1n,
     birth: Math.max(zero.link.statement.birth, one.link.statement.birth),
     origins: [linkDigest(network, zero.link), linkDigest(network, one.link)],
-    ...seated(network, { members: all.slice(0, seats), reserves: all.slice(seats) }),
+    pledge: undefined,
   });
-}
-
-function interleave(left: Node[], right: Node[], taken: Set<Hex>): Node[] {
-  const nodes: Node[] = [];
-  for (let at = 0; at < Math.max(left.length, right.length); at++) {
-    for (const node of [left[at], right[at]]) {
-      if (!node || taken.has(node.key)) continue;
-      taken.add(node.key);
-      nodes.push(node);
-    }
-  }
-  return nodes;
 }
 
 export function checkCheckpoint(network: Network, checkpoint: Checkpoint): void {

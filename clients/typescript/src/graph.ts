@@ -105,7 +105,7 @@ export class Graph {
     const half = step.link.statement.half;
     if (!half) return children(this.network, step.parent, step.link);
     return others
-      .filter(({ parent, link }) => link.statement.half && parent.pledge !== step.parent.pledge && [half.pledge0, half.pledge1].includes(parent.pledge))
+      .filter(({ parent, link }) => link.statement.half && parent.prefix !== step.parent.prefix && [half.pledge0, half.pledge1].includes(parent.pledge!.digest))
       .slice(-maxPairings)
       .flatMap((other) => merged(this.network, step, other) ?? []);
   }

@@ -3,8 +3,8 @@
 import { Roster, soundKey, validRoster } from "./quorum.js";
 import { atMost, bytes, type Decoded, digest, Hash, type Hex, list, must, struct, time, uint, utf8, zeros } from "./wire.js";
 
-/** The most nodes that a census or half of a merge may list. */
-export const maxNodes = 1024;
+/** The most nodes that a census may list. */
+const maxNodes = 1024;
 
 // Text stays bytes, since it is hashed and need not be UTF-8.
 export const Node = struct({ key: Hash, endpoint: bytes(128), api: bytes(128), address: Hash });

@@ -139,7 +139,7 @@ func (p *peddler) checkAnswer(answer *peer.Answer) {
 	}
 	p.count("parcels answered")
 	if r := outcome.Receipt; r != nil && r.Box == mail.Inbox && r.Stream.Sender == p.sender(p.mint.realm()).Public() &&
-		p.atlas().Attested(r, p.now) == nil {
+		p.atlas().Attested(r) == nil {
 		p.count(Breached)
 	}
 }

@@ -30,9 +30,9 @@ func (s *stormer) tick() {
 	s.ticks++
 	own := s.own()
 	if _, listed := own.Find(s.self.Key); listed {
-		notice := &peer.Leave{Node: s.self.Key, Urgent: true}
+		notice := &peer.Leave{Node: s.self.Key}
 		notice.Signature = s.net.Sign(s.secret, notice.Digest(s.net, s.home))
-		s.sendAll("urgent notices", own.Members, notice)
+		s.sendAll("notices of leaving", own.Members, notice)
 	} else if len(s.tickets) > 0 {
 		s.sendAll("tickets shown again", own.Members, pick(s.agent, s.tickets))
 	}

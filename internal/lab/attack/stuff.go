@@ -60,7 +60,7 @@ func (s *stuffer) tick() {
 		s.bring("rivals brought", victims[:1], rivals)
 	case StuffSync:
 		for i := range items {
-			s.add(items[i].Update, items[i].Position)
+			s.add(s.agent, items[i].Update, items[i].Position)
 		}
 		// A member that finds itself behind in an inbox starts a sync.
 		gap := peer.Item{Update: stream.Update{Box: mail.Inbox, Stream: s.open(own.Prefix, s.within(own.Prefix))}, Position: items[0].Position}
@@ -122,8 +122,10 @@ func (s *stuffer) hear(from quorum.PublicKey, message peer.Message) peer.Message
 		s.count("proposals ignored")
 		return nil
 	}
-	if s.show(s.agent, from, message) {
-		return nil
-	}
+	s.note(message)
 	return message
+}
+
+func (s *stuffer) say(_ chain.Contact, message peer.Message) peer.Message {
+	return s.show(s.agent, "outboxes", message)
 }

@@ -1,108 +1,121 @@
 package attack
 
 import (
-	"slices"
+	"bytes"
 	"time"
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/membership"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// This file holds all that attackers know of the messages by which members copy each other's boxes:
-// the liar, and the parts that the stuffer and the withholder play in a sync.
+// This file and facade.go hold all that attackers know of the messages by which members copy each
+// other's state: the liar, and the parts that the stuffer and the withholder play in a copy.
 
-// invented is how many boxes, or subtrees, one lie holds.
-const invented = 16
-
-// The ways of lying. One is kept up for a whole session.
 const (
-	hide      = iota // it holds nothing, and says so before it has even sealed
-	endless          // every subtree has further subtrees
+	// invented is how many boxes one lie holds.
+	invented = 16
+	// A liar keeps one lie up for this long, so that those who copy it see it through.
+	lieFor = 5 * time.Second
+)
+
+// The ways of lying.
+const (
+	hide      = iota // it holds nothing
+	vanish           // it names a tree that it never gives out
 	invent           // it holds boxes that nobody wrote
-	repeat           // it lists one box as often as an answer allows
-	overstate        // it is ahead in every real box, and has the mail marked as delivered
+	overstate        // it is ahead in real boxes, and has the mail marked as delivered, read or forked
 	ways
 )
 
-// liar is a member that lies to whoever syncs with it: about what it holds, and
-// with the evidence for it. It votes honestly, so that certificates depend on it.
+// liar is a member that lies to whoever copies its state: about what it holds, and with the evidence for
+// it. As a leader it proposes such a state. It votes honestly, so that certificates depend on it.
 type liar struct {
 	*agent
-	boxes      recent[stream.Update]   // invented, with what it will show for them
-	recipients recent[address.Address] // real ones, who would notice an invented message
-	heads      recent[stream.Summary]  // of real boxes, which it says are released
-	inventory  quorum.Hash             // the last that it saw
+	items  recent[peer.Item] // real ones
+	way    int
+	since  time.Time
+	facade *Facade
+	// The last proposal, as its node made it and as it went out.
+	honest, altered []byte
 }
 
-func (l *liar) hear(from quorum.PublicKey, message peer.Message) peer.Message {
-	asker := chain.Contact{Key: from}
-	switch m := message.(type) {
-	case *peer.Propose:
-		for i := range m.Items {
-			l.recipients.add(m.Items[i].Stream.Recipient)
+func (l *liar) hear(_ quorum.PublicKey, message peer.Message) peer.Message {
+	if m, ok := message.(*peer.Propose); ok {
+		for _, item := range m.Items {
+			l.items.add(item)
 		}
-	case *peer.Inventory:
-		l.inventory = m.Digest(l.net)
-	case *peer.Compare:
-		contents := &peer.Contents{Session: m.Session, Prefix: m.Mine.Prefix}
-		switch m.Session % ways {
-		case hide:
-			l.send("boxes hidden", asker, contents)
-		case endless:
-			contents.Cut = l.subtrees(m.Mine.Prefix)
-			l.send("endless trees", asker, contents)
-		case invent:
-			for range invented {
-				contents.Listed = append(contents.Listed, l.box(m.Mine.Prefix))
-			}
-			l.send("boxes invented", asker, contents)
-		case repeat:
-			for box := l.box(m.Mine.Prefix); len(contents.Listed) < stream.MaxListed; box.Head.Number++ {
-				contents.Listed = append(contents.Listed, box)
-			}
-			l.send("boxes repeated", asker, contents)
-		case overstate:
-			m.Mine.Hash, m.Marks = l.junk(), nil // so that the node lists all that it has
-			return m
-		}
-		return nil
-	case *peer.Fetch:
-		for _, box := range l.boxes {
-			if box.Slot() == m.Slot {
-				l.send("invented boxes fetched", asker, &peer.Piece{Update: box, Attested: box.Attestation.Position})
-			}
-		}
+	}
+	if l.facade != nil {
+		l.facade.Hear(message)
 	}
 	return message
 }
 
-func (l *liar) subtrees(p address.Prefix) (cut []stream.Subtree) {
-	if p.Len() < address.MaxLen {
-		for bit := range 2 {
-			cut = append(cut, stream.Subtree{Prefix: p.Child(bit), Hash: l.junk()})
-		}
+// lie returns what the liar shows for a state of its node's.
+func (l *liar) lie(root quorum.Hash) quorum.Hash {
+	if l.facade == nil || l.now.Sub(l.since) > lieFor {
+		l.choose()
 	}
-	return cut
+	switch l.way {
+	case hide:
+		l.count("boxes hidden")
+		return pick(l.agent, []quorum.Hash{{}, l.own().Root})
+	case vanish:
+		l.count("trees withheld")
+		return l.junk()
+	case invent:
+		l.count("boxes invented")
+	default:
+		l.count("boxes overstated")
+	}
+	return l.facade.Over(root)
 }
 
-// box makes up an inbox under a prefix, with a message that no outbox accepted.
-func (l *liar) box(under address.Prefix) stream.Summary {
-	own, to := l.own(), l.within(under)
-	if len(l.recipients) > 0 {
-		if known := pick(l.agent, l.recipients); under.Contains(known) {
-			to = known
+func (l *liar) choose() {
+	l.way, l.since, l.facade = l.random.IntN(ways), l.now, NewFacade(l.store)
+	for i := 0; i < invented && l.way == invent; i++ {
+		l.invent(l.own().Prefix)
+	}
+	for i := 0; i < len(l.items) && l.way == overstate; i++ {
+		l.overstate(&l.items[i])
+	}
+}
+
+// invent makes up an inbox under a prefix, with a message that no outbox accepted.
+func (l *liar) invent(under address.Prefix) {
+	to := l.within(under)
+	if len(l.items) > 0 {
+		if known := pick(l.agent, l.items).Stream.Recipient; under.Contains(known) {
+			to = known // who would notice an invented message
 		}
 	}
-	s := l.open(own.Prefix, to)
-	message, position := l.first(own.Prefix, s, Stain)
-	box := stream.Update{Box: mail.Inbox, Stream: s, Messages: []mail.Message{message}}
-	box.Attestation = l.evidence(mail.Claim{Box: mail.Outbox, Stream: s, Position: position})
-	l.boxes.add(box)
-	return stream.Summary{Box: mail.Inbox, Stream: s, Head: position}
+	s := l.open(under, to)
+	message, position := l.first(under, s, Stain)
+	shown := stream.Update{Messages: []mail.Message{message}}
+	shown.Attestation = l.evidence(mail.Claim{Box: mail.Outbox, Stream: s, Position: position})
+	l.facade.Add(&stream.Record{Summary: stream.Summary{Box: mail.Inbox, Stream: s, Head: position}}, shown)
+}
+
+// overstate claims that a real box is released, or forked, on false evidence.
+func (l *liar) overstate(item *peer.Item) {
+	record := &stream.Record{Summary: stream.Summary{Box: item.Box, Stream: item.Stream, Head: item.Position, Released: item.Position}}
+	shown := stream.Update{Evidence: item.Evidence}
+	if item.Box == mail.Inbox {
+		record.Ack = new(mail.NewAck(l.net, l.secret, item.Stream, item.Position))
+	} else {
+		shown.Attestation = l.evidence(mail.Claim{Box: mail.Inbox, Stream: item.Stream, Position: item.Position})
+	}
+	if n := len(item.Messages); item.Box == mail.Outbox && n > 0 && l.oneIn(2) {
+		record.Released, record.Forked = item.Messages[0].After, true
+		shown.Messages, shown.Rivals = item.Messages, []mail.Message{item.Messages[n-1], item.Messages[0]}
+	}
+	l.facade.Add(record, shown)
 }
 
 func (l *liar) evidence(claim mail.Claim) *mail.Attestation {
@@ -112,189 +125,126 @@ func (l *liar) evidence(claim mail.Claim) *mail.Attestation {
 
 func (l *liar) say(_ chain.Contact, message peer.Message) peer.Message {
 	switch m := message.(type) {
-	case *peer.Contents:
-		for i := range m.Listed {
-			l.count("boxes overstated")
-			box := &m.Listed[i]
-			l.heads.add(*box)
-			box.Released, box.Forked = box.Head, box.Box == mail.Outbox && l.oneIn(4)
-			box.Head.Number += uint64(l.random.IntN(2))
-		}
-	case *peer.Inventory, *peer.Leaves, *peer.Excess, *peer.Excesses:
-		l.misreport(m)
-	case *peer.Piece:
+	case *peer.Fetched:
 		return l.spoil(m)
+	case *peer.Ballot:
+		l.mislead(m)
 	case *peer.Table:
 		for i := range m.Heads {
 			l.count("keys invented")
 			m.Heads[i].Generation++
 		}
+	default:
+		swapTree(l.net, l.secret, message, l.lie)
 	}
 	return message
 }
 
-// misreport lies about what it holds beyond an inventory and, as the leader, about what others do.
-func (l *liar) misreport(message peer.Message) {
-	switch m := message.(type) {
-	case *peer.Inventory:
-		if m.Key.ID[0]%2 == 0 {
-			l.count("inventories emptied")
-			m.Leaves = []stream.Subtree{{Prefix: m.Key.Prefix}}
-		}
-		l.inventory = m.Digest(l.net)
-	case *peer.Leaves:
-		if l.oneIn(2) {
-			l.count("leaves emptied")
-			clear(m.Leaves)
-		}
-	case *peer.Excess:
-		if m.Boxes = nil; l.oneIn(4) {
-			l.count("boxes invented")
-			m.Boxes = append(m.Boxes, l.box(l.own().Prefix))
-		} else {
-			l.count("boxes hidden")
-		}
-		m.Signature = l.net.Sign(l.secret, m.Digest(l.net, l.inventory))
-	case *peer.Excesses:
-		if l.oneIn(2) {
-			l.count("excesses emptied")
-			for i := range m.Members {
-				m.Members[i].Boxes = nil
-			}
-		}
+// mislead proposes a false closing state, with the true reports or with its own report in every seat.
+func (l *liar) mislead(message *peer.Ballot) {
+	b, key, ok := l.proposing(message)
+	if !ok || len(b.Message.Value) == 0 {
+		return
 	}
+	if !bytes.Equal(b.Message.Value, l.honest) {
+		var p membership.Proposal
+		if wire.Decode(bytes.Clone(b.Message.Value), &p) != nil {
+			return
+		}
+		l.count("closing states falsified")
+		p.State = l.lie(p.State)
+		p.Roots[0] = p.State
+		for i := 0; i < len(p.Reports) && key.Ref.ID[0]%2 == 0; i++ {
+			p.Reports[i].State, p.Reports[i].Signature = p.State, l.net.Sign(l.secret, peer.ReportDigest(l.net, key.Ref.ID, p.State))
+		}
+		l.honest, l.altered = b.Message.Value, wire.Encode(&p)
+	}
+	b.Message.Value = l.altered
+	l.back(b, l.ballots(b.Key, nil).Hash(l.altered))
 }
 
-// spoil withholds a piece, or gives it bad evidence or bad messages.
-func (l *liar) spoil(piece *peer.Piece) peer.Message {
+// spoil withholds an answer, or gives it the facade's pieces, or bad messages.
+func (l *liar) spoil(answer *peer.Fetched) peer.Message {
+	if l.facade != nil && l.facade.answer(answer) != "" {
+		l.count("pieces spoilt")
+		l.count("invented boxes fetched")
+		return answer
+	}
 	if l.oneIn(4) {
 		l.count("pieces withheld")
 		return nil
 	}
-	l.count("pieces spoilt")
-	if n := len(piece.Messages); n > 0 {
-		last := &piece.Messages[n-1]
-		if l.oneIn(2) {
-			last.Payload = nil
-		}
-		piece.Attested, piece.Rivals = last.Position(l.net), []mail.Message{*last, piece.Messages[0]}
-	}
-	for _, box := range l.heads {
-		if box.Box == piece.Box && box.Stream == piece.Stream && len(piece.Messages) == 0 {
-			piece.Attested = box.Head
+	for i := range answer.Pieces {
+		l.count("pieces spoilt")
+		piece := &answer.Pieces[i]
+		if n := len(piece.Messages); n > 0 && l.oneIn(2) {
+			piece.Messages[l.random.IntN(n)].Payload = []byte(Stain)
+		} else if n > 0 {
+			piece.Messages = piece.Messages[:1]
 		}
 	}
-	ack := mail.NewAck(l.net, l.secret, piece.Stream, piece.Attested)
-	piece.Ack = &ack
-	piece.Attestation = l.evidence(mail.Claim{Box: mail.Inbox - piece.Box, Stream: piece.Stream, Position: piece.Attested})
-	return piece
+	return answer
 }
 
-// showcase is boxes that an attacker shows to whoever syncs with it, in place of its own.
-type showcase struct {
-	listed []stream.Summary
-	pieces map[stream.Slot]stream.Update
-}
+// showcase is boxes that an attacker shows, beside its own, to whoever copies its state.
+type showcase struct{ facade *Facade }
 
-func (s *showcase) add(box stream.Update, head mail.Position) {
-	if s.pieces == nil {
-		s.pieces = map[stream.Slot]stream.Update{}
+// maxShown bounds those, since each answer builds their tree.
+const maxShown = 4096
+
+func (s *showcase) add(a *agent, box stream.Update, head mail.Position) {
+	if s.facade == nil {
+		s.facade = NewFacade(a.store)
 	}
-	if len(s.listed) < stream.MaxListed {
-		s.listed = append(s.listed, stream.Summary{Box: box.Box, Stream: box.Stream, Head: head})
-		s.pieces[box.Slot()] = box
+	if s.facade.Len() < maxShown {
+		s.facade.Add(&stream.Record{Summary: stream.Summary{Box: box.Box, Stream: box.Stream, Head: head}}, box)
 	}
 }
 
-// show answers a question in a sync from the showcase, and reports whether it has.
-func (s *showcase) show(a *agent, from quorum.PublicKey, message peer.Message) bool {
-	switch m := message.(type) {
-	case *peer.Compare:
-		if len(s.listed) > 0 {
-			a.send("outboxes listed", chain.Contact{Key: from}, &peer.Contents{Session: m.Session, Prefix: m.Mine.Prefix, Listed: s.listed})
-			return true
-		}
-	case *peer.Fetch:
-		if box, ok := s.pieces[m.Slot]; ok {
-			a.send("outboxes fetched", chain.Contact{Key: from}, &peer.Piece{Update: box})
-			return true
-		}
+func (s *showcase) note(message peer.Message) {
+	if s.facade != nil {
+		s.facade.Hear(message)
 	}
-	return false
 }
 
-// screen is how a withholder keeps members from agreeing on what its baits' inboxes hold. It
-// claims all of each, gives out only the last page, and keeps its own node from copying any.
-type screen struct {
-	inventory quorum.Hash // the last that it saw
-}
-
-// claims returns what the withholder says that it holds: whole inboxes, or mere releases, with which it still counts as synced.
-func claims(baits []*bait) (boxes []stream.Summary) {
-	for _, b := range baits {
-		box := stream.Summary{Box: mail.Inbox, Stream: b.stream, Head: b.positions[len(b.positions)-1]}
-		if b.modest {
-			box.Head, box.Released = mail.Position{}, b.positions[0]
-		}
-		boxes = append(boxes, box)
-	}
-	return boxes
-}
-
-func (b *bait) lastPage() *peer.Piece {
-	last := len(b.messages) - 1
-	return &peer.Piece{Attested: b.positions[last], Update: b.inbox(last, last)}
-}
-
-func (s *screen) hear(w *withholder, from quorum.PublicKey, message peer.Message) peer.Message {
-	baits, asker := w.certified(), chain.Contact{Key: from}
-	about := func(slot stream.Slot) int {
-		return slices.IndexFunc(baits, func(b *bait) bool { return stream.SlotOf(mail.Inbox, b.stream) == slot })
-	}
-	switch m := message.(type) {
-	case *peer.Inventory:
-		s.inventory = m.Digest(w.net)
-		w.handoverBegins()
-		s.shower(w, slices.DeleteFunc(baits, func(b *bait) bool { return b.modest }))
-	case *peer.Compare:
-		if len(baits) > 0 && m.Session%2 == 0 {
-			w.send("inboxes overstated", asker, &peer.Contents{Session: m.Session, Prefix: m.Mine.Prefix, Listed: claims(baits)})
-			return nil
-		}
-	case *peer.Fetch:
-		if i := about(m.Slot); i >= 0 {
-			w.send("last pages", asker, baits[i].lastPage())
-			return nil
-		}
-	case *peer.Piece:
-		if about(m.Slot()) >= 0 {
-			return nil // or its own node would become a witness
+func (s *showcase) show(a *agent, boxes string, message peer.Message) peer.Message {
+	if s.facade != nil {
+		if what := s.facade.Dress(a.net, a.secret, message); what != "" {
+			a.count(boxes + " " + what)
 		}
 	}
 	return message
 }
 
-// shower gives everyone the last pages unasked, again and again, so as to come before any honest page.
-func (s *screen) shower(w *withholder, baits []*bait) {
-	var pages []peer.Message
-	for _, b := range baits {
-		pages = append(pages, b.lastPage())
+// screen is how a withholder tries to keep members from agreeing on what its baits' inboxes hold.
+// It claims all of each, gives out only the last page, and keeps its own node from copying any.
+type screen struct{ showcase }
+
+func (s *screen) hear(w *withholder, from quorum.PublicKey, message peer.Message) peer.Message {
+	switch m := message.(type) {
+	case *peer.Prepare:
+		w.handoverBegins()
+	case *peer.Fetch:
+		s.note(m)
+		s.shower(w, from, m.Session)
 	}
-	for wait := 5 * time.Millisecond; wait < time.Second && len(pages) > 0; wait += wait / 2 {
-		w.after(wait, func() { w.sendAll("last pages", w.own().Members, pages...) })
+	return message
+}
+
+// shower gives a member the last pages unasked, again and again, so as to come before any honest page.
+func (s *screen) shower(w *withholder, to quorum.PublicKey, session uint64) {
+	for wait := 5 * time.Millisecond; wait < time.Second && s.facade != nil; wait *= 4 {
+		w.after(wait, func() { w.send("last pages", chain.Contact{Key: to}, s.facade.Pages(session+1)) })
 	}
 }
 
 func (s *screen) say(w *withholder, message peer.Message) peer.Message {
-	switch m := message.(type) {
-	case *peer.Inventory:
-		s.inventory = m.Digest(w.net)
-	case *peer.Excess:
-		if baits := w.certified(); len(baits) > 0 {
-			w.count("inboxes overstated")
-			m.Boxes = claims(baits)
-			m.Signature = w.net.Sign(w.secret, m.Digest(w.net, s.inventory))
+	for _, b := range w.certified() {
+		last := len(b.messages) - 1
+		if b.modest {
+			last = 0 // all of which it gives out, so that its report counts
 		}
+		s.add(w.agent, b.inbox(last, last), b.positions[last])
 	}
-	return message
+	return s.show(w.agent, "inboxes", message)
 }

@@ -1,6 +1,7 @@
 package attack
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
@@ -27,9 +28,13 @@ func (u *usurper) say(_ chain.Contact, message peer.Message) peer.Message {
 	if !ok {
 		return message
 	}
-	if u.key != b.Key {
+	var honest membership.Proposal
+	if wire.Decode(bytes.Clone(b.Message.Value), &honest) == nil && u.key != b.Key {
 		u.count("leads taken")
-		u.key, u.value = b.Key, u.grind(key)
+		u.key, u.value = b.Key, u.grind(key, &honest)
+	}
+	if u.key != b.Key {
+		return message
 	}
 	b.Message.Value = u.value
 	u.back(b, u.ballots(b.Key, nil).Hash(u.value))
@@ -60,8 +65,8 @@ func (a *agent) leads(key chain.Trusted, round uint32) bool {
 	return key.Roster[a.ballots(key.Ref, key.Roster).Leader(round)] == a.self.Key
 }
 
-func (u *usurper) grind(key chain.Trusted) []byte {
-	statement := chain.Statement{Parent: key.Ref.ID, Kind: chain.Renew, Birth: chain.Millis(u.now)}
+func (u *usurper) grind(key chain.Trusted, honest *membership.Proposal) []byte {
+	statement := chain.Statement{Parent: key.Ref.ID, Kind: chain.Renew, Birth: chain.Millis(u.now), Roots: [2]quorum.Hash{honest.State}}
 	if statement.Birth.Before(key.Birth) {
 		statement.Birth = key.Birth
 	}
@@ -72,5 +77,7 @@ func (u *usurper) grind(key chain.Trusted) []byte {
 		}
 		statement.Birth = statement.Birth.Add(time.Millisecond)
 	}
-	return wire.Encode(&membership.Proposal{Kind: chain.Renew, Birth: statement.Birth})
+	return wire.Encode(&membership.Proposal{
+		Kind: chain.Renew, Birth: statement.Birth, Readies: honest.Readies, State: honest.State, Reports: honest.Reports, Roots: statement.Roots,
+	})
 }

@@ -46,9 +46,7 @@ func (r *Record) ledger(v *Violations) ledger {
 		made := children(parent, link, digest)
 		if link.Half != nil {
 			this := half{parent, link, digest}
-			if other, ok := halves[link.Half.Pledges]; ok {
-				made = r.merged(this, other)
-			}
+			made = merged(this, halves[link.Half.Pledges])
 			halves[link.Half.Pledges] = this
 		}
 		for _, child := range made {
@@ -62,15 +60,17 @@ func children(parent *key, link *chain.Link, digest quorum.Hash) []*key {
 	next := *parent
 	next.generation, next.birth, next.origins = parent.generation+1, link.Birth, []quorum.Hash{digest}
 	if link.Kind == chain.Renew {
+		next.root = link.Roots[0]
 		return []*key{&next}
 	}
-	if link.Kind == chain.Commit {
-		next.pledge = digest
+	if link.Kind == chain.Ask || link.Kind == chain.Accept {
+		next.pledge, next.absorbs = digest, link.Kind == chain.Accept
 	}
 	var made []*key
 	for i, diff := range link.Children {
 		child := next
 		child.roster, child.census = append(parent.seated(diff.Kept), diff.Added...), diff.Census
+		child.root = link.Roots[i]
 		if link.Kind == chain.Split {
 			child.prefix += "01"[i : i+1]
 		}
@@ -79,8 +79,18 @@ func children(parent *key, link *chain.Link, digest quorum.Hash) []*key {
 	return made
 }
 
-// merged returns the key that two halves make, if they are of siblings.
-func (r *Record) merged(left, right half) []*key {
+// merged returns the key that two halves make, if one absorbs what its sibling yields.
+func merged(absorb, yield half) []*key {
+	if yield.link == nil {
+		return nil
+	}
+	if absorb.link.Kind != chain.Absorb {
+		absorb, yield = yield, absorb
+	}
+	if yield.link.Kind != chain.Yield || absorb.link.Half.Yield != yield.digest {
+		return nil
+	}
+	left, right := absorb, yield
 	if left.parent.prefix > right.parent.prefix {
 		left, right = right, left
 	}
@@ -88,37 +98,14 @@ func (r *Record) merged(left, right half) []*key {
 	if left.parent.prefix != prefix+"0" || right.parent.prefix != prefix+"1" {
 		return nil
 	}
-	nodes := alternate(nil, left.link.Half.Ready, right.link.Half.Ready)
-	seats := min(len(nodes), r.Params.MaxSeats)
-	nodes = alternate(nodes, left.link.Half.Others, right.link.Half.Others)
-	child := &key{
-		prefix:     prefix,
-		generation: max(left.parent.generation, right.parent.generation) + 1,
-		birth:      left.link.Birth,
-		census:     r.start("census").nodes(nodes[:seats]).nodes(nodes[seats:min(len(nodes), chain.MaxNodes)]).sum(),
-		origins:    []quorum.Hash{left.digest, right.digest},
-	}
-	if right.link.Birth.After(child.birth) {
-		child.birth = right.link.Birth
-	}
-	for _, node := range nodes[:seats] {
-		child.roster = append(child.roster, node.Key)
+	child := children(absorb.parent, absorb.link, absorb.digest)[0]
+	child.prefix, child.origins = prefix, []quorum.Hash{left.digest, right.digest}
+	child.generation = max(child.generation, yield.parent.generation+1)
+	child.pledge, child.absorbs = quorum.Hash{}, false
+	if yield.link.Birth.After(child.birth) {
+		child.birth = yield.link.Birth
 	}
 	return []*key{child}
-}
-
-// alternate appends from each side in turn the nodes that are not yet listed.
-func alternate(nodes, left, right []chain.Node) []chain.Node {
-	for len(left)+len(right) > 0 {
-		if len(left) > 0 {
-			if !slices.ContainsFunc(nodes, func(n chain.Node) bool { return n.Key == left[0].Key }) {
-				nodes = append(nodes, left[0])
-			}
-			left = left[1:]
-		}
-		left, right = right, left
-	}
-	return nodes
 }
 
 // Fork checks that evidence really shows two certified successors of one key.

@@ -29,13 +29,14 @@ type run struct {
 
 func cleanRun() *run {
 	b := chaintest.New(chaintest.Config{Seats: 7})
+	b.Rooted = true
 	r := &run{b: b, old: b.Genesis()}
 	branch := b.Branch()
 	branch.Renew(r.old)
 	r.rival = branch.Last()
 	zero, one := b.Split(b.Change(r.old))
 	b.Advance(time.Hour)
-	r.key, r.other = b.Split(b.Merge(b.Renew(zero), b.Change(b.Commit(one))))
+	r.key, r.other = b.Split(b.Merge(b.Renew(zero), b.Change(b.Ask(one))))
 	r.Record = check.Record{Network: b.Network.ID, Params: b.Network.Params, Roots: []chain.Key{*r.old.Key}, Heads: []chain.Ref{r.key.Ref, r.other.Ref}}
 	prover := b.Prover()
 	for _, link := range slices.Backward(b.Links) {

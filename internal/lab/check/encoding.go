@@ -60,14 +60,6 @@ func list[T ~[32]byte](s spelling, items []T) spelling {
 	return s
 }
 
-func (s spelling) nodes(nodes []chain.Node) spelling {
-	s = s.count(len(nodes))
-	for _, n := range nodes {
-		s = s.raw(n.Key).text(n.Endpoint).text(n.API).raw(n.Address)
-	}
-	return s
-}
-
 func (s spelling) stream(stream mail.Stream) spelling {
 	return append(s.raw(stream.Sender).raw(stream.Recipient), stream.Nonce[:]...)
 }
@@ -81,26 +73,38 @@ type key struct {
 	birth      time.Time
 	roster     []quorum.PublicKey
 	census     quorum.Hash
+	root       quorum.Hash
 	origins    []quorum.Hash
 	pledge     quorum.Hash
+	absorbs    bool
 }
 
 func adopt(k *chain.Key) *key {
-	return &key{spell(k.Prefix), k.Generation, k.Birth, k.Roster, k.Census, k.Origins, k.Pledge}
+	return &key{spell(k.Prefix), k.Generation, k.Birth, k.Roster, k.Census, k.Root, k.Origins, k.Pledge, k.Absorbs}
 }
 
 func (r *Record) id(k *key) quorum.Hash {
 	s := r.start("key").prefix(k.prefix).uint(k.generation).time(k.birth)
-	return list(list(s, k.roster).raw(k.census), k.origins).raw(k.pledge).sum()
+	s = list(list(s, k.roster).raw(k.census).raw(k.root), k.origins)
+	switch {
+	case k.pledge == quorum.Hash{}:
+		return s.uint(0).sum()
+	case k.absorbs:
+		return s.uint(1).raw(k.pledge).uint(1).sum()
+	}
+	return s.uint(1).raw(k.pledge).uint(0).sum()
 }
 
 func (r *Record) statement(link *chain.Link) quorum.Hash {
-	s := r.start("link").raw(link.Parent).uint(uint64(link.Kind)).time(link.Birth)
+	s := r.start("link").raw(link.Parent).uint(uint64(link.Kind)).time(link.Birth).raw(link.Roots[0])
+	if link.Kind == chain.Split {
+		s = s.raw(link.Roots[1])
+	}
 	for _, diff := range link.Children {
 		s = list(s.uint(uint64(diff.Kept)), diff.Added).raw(diff.Census)
 	}
 	if h := link.Half; h != nil {
-		s = s.raw(h.Pledges[0]).raw(h.Pledges[1]).nodes(h.Ready).nodes(h.Others)
+		s = s.raw(h.Pledges[0]).raw(h.Pledges[1]).raw(h.Yield)
 	}
 	return s.sum()
 }

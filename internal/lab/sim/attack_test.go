@@ -115,7 +115,7 @@ func TestHandoversGoOnWithUnderAThirdOfEverySectionHostile(t *testing.T) {
 	for kind, things := range map[attack.Kind][]string{
 		attack.Silent:     {"ballots ignored"},
 		attack.Equivocate: {"rival successors", "ballots mirrored", "votes for rival messages"},
-		attack.LieInSync:  {"boxes hidden", "endless trees", "invented boxes fetched", "boxes repeated", "boxes overstated", "pieces spoilt"},
+		attack.LieInSync:  {"boxes hidden", "trees withheld", "invented boxes fetched", "boxes overstated", "pieces spoilt"},
 		attack.Usurp:      {"leads taken"},
 	} {
 		t.Run(string(kind), func(t *testing.T) {

@@ -160,8 +160,9 @@ func (w *World) nextHops(from, target address.Prefix) (hops []*entry) {
 	return hops
 }
 
-// atRiskFromSibling reports whether a section may rightly stop because its sibling has. A merge can block, as any atomic commit can.
-func (e *entry) atRiskFromSibling() bool { return e.Pledged() }
+// atRiskFromSibling reports whether a section may rightly stop because its sibling has. A merge can block, as any atomic commit can,
+// but only the section that has asked for it.
+func (e *entry) atRiskFromSibling() bool { return e.Asking() }
 
 // awaited returns the parents of a key that has yet to take over from them.
 func (w *World) awaited(head *entry) []*entry {

@@ -29,7 +29,7 @@ func describe(message peer.Message) string {
 	}
 	gist := ""
 	switch m := message.(type) {
-	case *peer.Hello, *peer.Decline, *peer.AskVouch, *peer.AskAnchor, *peer.Prepare:
+	case *peer.Hello, *peer.Decline, *peer.AskVouch, *peer.AskAnchor, *peer.Compare:
 		gist = fmt.Sprintf("%+v", reflect.ValueOf(m).Elem())
 	case *peer.Ask:
 		gist = fmt.Sprintf("%v knows %v tips %v checkpoint %v", m.Address.Prefix(8), m.Known.Heads, m.Known.Tips, m.Checkpoint)
@@ -50,12 +50,14 @@ func describe(message peer.Message) string {
 		for _, item := range m.Items {
 			gist += fmt.Sprintf(" #%x/%d/%d", item.Stream.Nonce[:2], item.Box, item.Position.Number)
 		}
-	case *peer.Compare:
-		gist = fmt.Sprintf("%v sealed %v under %v", m.Key, m.Sealed, m.Mine.Prefix)
-	case *peer.Contents:
-		gist = fmt.Sprintf("under %v cut %d listed %d", m.Prefix, len(m.Cut), len(m.Listed))
-	case *peer.Piece:
-		gist = fmt.Sprintf("#%x/%d messages %d attested %d", m.Stream.Nonce[:2], m.Box, len(m.Messages), m.Attested.Number)
+	case *peer.Prepare:
+		gist = fmt.Sprintf("%v snapshot %x", m.Key, m.Snapshot.Root[:4])
+	case *peer.Report:
+		gist = fmt.Sprintf("%v state %x changes %d", m.Key, m.State.Root[:4], len(m.State.Changes))
+	case *peer.Fetch:
+		gist = fmt.Sprintf("nodes %d boxes %d", len(m.Nodes), len(m.Boxes))
+	case *peer.Fetched:
+		gist = fmt.Sprintf("nodes %d pieces %d", len(m.Nodes), len(m.Pieces))
 	case *peer.Ballot:
 		gist = fmt.Sprintf("%v %+v", m.Key, m.Message.Position)
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/agreement"
 	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/membership"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
@@ -178,77 +180,48 @@ func (z *mole) puppet() (n *Node, knock func()) {
 
 // The rest is how the mole lies in a handover.
 
-// lastPage is the end of a bait's inbox, without the pages before it.
-func (b *bait) lastPage() peer.Message {
-	return &peer.Piece{Attested: b.positions[2], Update: b.inbox(2)}
-}
-
-// report tells the leader of some boxes, in place of the node's true answer to an inventory.
-func (z *mole) report(leader *Node, inventory *peer.Inventory, boxes []stream.Summary) {
-	excess := &peer.Excess{Boxes: boxes}
-	excess.Signature = z.w.Network.Sign(z.node.secret, excess.Digest(z.w.Network, inventory.Digest(z.w.Network)))
-	z.say(leader, excess)
-}
-
-func isReport(m peer.Message) bool {
-	_, ok := m.(*peer.Excess)
-	return ok
-}
-
-// shield keeps members that lack a bait from copying it in the next handover. The mole
-// claims a mere release of it, and so still counts as synced, and answers with its last page.
-func (z *mole) shield(b *bait, leader *Node) {
-	claim := []stream.Summary{{Box: mail.Inbox, Stream: b.stream, Released: b.positions[0]}}
-	z.mute = isReport
+// claim has the mole report that it holds the whole of each bait's inbox. It gives out no more than the
+// last page, if that, and keeps its own node from copying any. It calls began when it is first asked to close the key.
+func (z *mole) claim(baits []*bait, lastPages bool, began func()) {
+	facade := attack.NewFacade(z.node.disk)
+	for _, b := range baits {
+		shown := b.inbox(2)
+		if !lastPages {
+			shown.Messages = nil
+		}
+		facade.Add(&stream.Record{Summary: stream.Summary{Box: mail.Inbox, Stream: b.stream, Head: b.positions[2]}}, shown)
+	}
+	began = sync.OnceFunc(began)
+	z.mute = func(m peer.Message) bool {
+		facade.Dress(z.w.Network, z.node.secret, m)
+		return false
+	}
 	z.swallow = func(from quorum.PublicKey, message peer.Message) bool {
 		switch m := message.(type) {
-		case *peer.Inventory:
-			z.report(leader, m, claim)
+		case *peer.Prepare:
+			began()
 		case *peer.Fetch:
-			z.say(z.w.byKey[from], b.lastPage())
-			return true
-		case *peer.Piece:
-			return true // or the node's own honest half would become a ninth witness
+			facade.Hear(m)
+			for at := time.Duration(0); at < 2*time.Second && lastPages; at += 50 * time.Millisecond {
+				z.w.after(at, func() { z.say(z.w.byKey[from], facade.Pages(m.Session+1)) })
+			}
+		case *peer.Fetched:
+			return len(m.Pieces) > 0
 		}
 		return false
 	}
 }
+
+// shield tries to keep members that lack a bait from copying it in the next handover, by offering them its last page alone.
+func (z *mole) shield(b *bait) { z.claim([]*bait{b}, true, func() {}) }
 
 // overstate waits for a handover to begin. It then plants the start of each bait, claims to
 // hold all of it, and never gives out the middle. If lastPages is set, it gives everyone the end.
-func (z *mole) overstate(baits []*bait, leader *Node, lastPages bool) (began *bool) {
-	var claims []stream.Summary
-	var pages []peer.Message
-	for _, b := range baits {
-		claims = append(claims, stream.Summary{Box: mail.Inbox, Stream: b.stream, Head: b.positions[2]})
-		if lastPages {
-			pages = append(pages, b.lastPage())
-		}
-	}
+func (z *mole) overstate(baits []*bait, lastPages bool) (began *bool) {
 	began = new(bool)
-	z.mute = isReport
-	z.swallow = func(from quorum.PublicKey, message peer.Message) bool {
-		switch m := message.(type) {
-		case *peer.Inventory:
-			if *began {
-				break
-			}
-			*began = true
-			z.plant(baits, z.fellows())
-			z.report(leader, m, claims)
-			for at := time.Duration(0); at < 2*time.Second && lastPages; at += 5 * time.Millisecond {
-				z.w.after(at, func() { z.sayToAll(pages...) })
-			}
-		case *peer.Compare:
-			if *began {
-				contents := &peer.Contents{Session: m.Session, Prefix: m.Mine.Prefix, Listed: claims}
-				z.say(z.w.byKey[from], append([]peer.Message{contents}, pages...)...)
-				return true
-			}
-		case *peer.Fetch:
-			return *began
-		}
-		return false
-	}
+	z.claim(baits, lastPages, func() {
+		*began = true
+		z.plant(baits, z.fellows())
+	})
 	return began
 }

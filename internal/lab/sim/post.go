@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -71,6 +72,14 @@ func (p *post) in(data []byte) iter.Seq[*letter] {
 	}
 }
 
+// boxed yields the letters that a write puts in a box. Those that are only kept for some version of the state are in none.
+func (p *post) boxed(w *write) iter.Seq[*letter] {
+	if w.key[0] == kv.Kept {
+		return p.in(nil)
+	}
+	return p.in(w.value)
+}
+
 func (l *letter) box(key []byte) mail.Box {
 	if bytes.Equal(key, l.keys[mail.Outbox]) {
 		return mail.Outbox
@@ -83,7 +92,7 @@ func (p *post) written(n *Node, writes []write) {
 		if !n.hostile {
 			p.checkWrite(n, &write)
 		}
-		for l := range p.in(write.value) {
+		for l := range p.boxed(&write) {
 			if key, value := write.key, write.value; !l.keptAt(key) {
 				n.host.observe(func() { l.keepAt(key, value) })
 			}
@@ -150,7 +159,7 @@ func (p *post) delivered(l *letter) bool {
 func (p *post) synced(n *Node, turns [][]write) {
 	for _, writes := range turns {
 		for _, write := range writes {
-			for l := range p.in(write.value) {
+			for l := range p.boxed(&write) {
 				if key := write.key; l.keptAt(key) {
 					l.sync(n, key)
 				} else { // it was first written in this window

@@ -133,19 +133,20 @@ func TestALeaverGetsOutOfASmallestSectionWithASilentMember(t *testing.T) {
 	finish(t, w)
 }
 
-func TestLeaversWaitForTheMergeButNotForEver(t *testing.T) {
+func TestLeaversKeepTheirSeatsUntilTheMerge(t *testing.T) {
 	t.Parallel()
 	w := sim.New(network(sim.Small(), 7, "0", "1"))
 	w.Run(time.Second)
-	w.Pause(w.Members(first("1"))...)
+	outage := w.Pause(w.Members(first("1"))...)
 	leavers := movable(w, w.Members(first("0")))[:5]
 	for _, n := range leavers {
 		n.Leave()
 	}
-	w.Run(50 * time.Second)
+	w.Run(5 * time.Minute)
 	if seated := len(w.Members(first("0"))); seated != w.Network.Params.MinSeats {
 		t.Errorf("%d members wait for the merge", seated)
 	}
+	outage.Heal()
 	w.Await("the departures", 30*time.Second, func() bool { return !slices.ContainsFunc(leavers, (*sim.Node).Up) })
 	finish(t, w)
 }

@@ -19,7 +19,7 @@ func TestSectionsOutliveASiege(t *testing.T) {
 			attack.PlantTrail: {"trails planted"}, attack.SpoilLinks: {"links spoilt"},
 		}},
 		"on membership": {true, map[attack.Kind][]string{
-			attack.RewriteJoin: {"joins rewritten"}, attack.Storm: {"urgent notices"}, attack.PhantomAck: {"acknowledgements"},
+			attack.RewriteJoin: {"joins rewritten"}, attack.Storm: {"notices of leaving"}, attack.PhantomAck: {"acknowledgements"},
 		}},
 		"on handovers": {sim.ClosingStateAgreed, map[attack.Kind][]string{
 			attack.Withhold:    {"certificates withheld", "forks after the first message", "baits planted"},

@@ -109,8 +109,9 @@ func TestSyncsInTheBackgroundShareOneAllowance(t *testing.T) {
 	w.Run(3 * time.Second) // until the syncs that members start with are over
 	w.Attack(attack.StuffSync, members[:2]...)
 	most := 0
-	for range 15 {
-		w.Run(time.Second)
+	// Members deliver this mail while they copy more, so the peak is brief.
+	for range 15 * 100 {
+		w.Run(10 * time.Millisecond)
 		for _, n := range members[2:] {
 			status, _ := n.Status()
 			most = max(most, status.Held)

@@ -33,7 +33,7 @@ func (in intruder) storm(t *testing.T, batch time.Duration) (handovers, proofs i
 		n.hostile = true
 		n.Start()
 		n.machine = inert{}
-		join, leave := &peer.Join{Contact: n.Contact}, &peer.Leave{Node: n.Contact.Key, Urgent: true}
+		join, leave := &peer.Join{Contact: n.Contact}, &peer.Leave{Node: n.Contact.Key}
 		work := func(key chain.Ref) {
 			var place address.Address
 			for ok := false; !ok; place, ok = membership.Place(w.Network, join) {

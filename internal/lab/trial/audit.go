@@ -95,6 +95,6 @@ func (t *Trial) accepted(parent *chain.Key, link *chain.Link) {
 	t.record.Steps = append(t.record.Steps, chain.Step{Parent: *parent, Link: *link})
 	t.summary.Links[key] = report.Link{
 		Digest: digest, Window: t.window(link.Birth),
-		Split: link.Kind == chain.Split, Merge: link.Kind == chain.Merge && chain.Side(parent.Prefix) == 0,
+		Split: link.Kind == chain.Split, Merge: link.Kind == chain.Absorb,
 	}
 }

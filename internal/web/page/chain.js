@@ -83,8 +83,10 @@ function tell({ cause, prefix, members }, parent) {
       return prefix.endsWith("0") ? [code(parent.prefix), " ", bold("split"), " into ", ...halves(parent.prefix)] : undefined;
     case "merge":
       return [...halves(prefix), " ", bold("merged"), " into ", code(prefix)];
-    case "commit":
-      return [code(prefix), " committed to merge"];
+    case "ask":
+      return [code(prefix), " asked to merge"];
+    case "accept":
+      return [code(prefix), " agreed to take its sibling in"];
     case "renew":
       return [code(prefix), " renewed its key"];
     default:

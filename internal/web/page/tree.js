@@ -142,7 +142,7 @@ function drawLantern(element, { section, x, y, r }, chosen) {
   const stalled = section.members.filter((node) => !isDown(node)).length < section.quorum;
   const overloaded = 2 * section.members.filter((node) => node.overloaded).length > section.members.length;
   const waiting = Math.max(0, ...section.members.filter((node) => node.late).map((node) => node.held));
-  const states = [stalled && "no quorum", overloaded && "overloaded", waiting > 0 && `${waiting} waiting`, section.pledged && "committed to merge"];
+  const states = [stalled && "no quorum", overloaded && "overloaded", waiting > 0 && `${waiting} waiting`, section.pledged && "pledged to merge"];
   const roomy = r >= 52;
   const classes = ["lantern glides", chosen && "chosen", section.pledged && "pledged", stalled && "stalled", (overloaded || waiting > 0) && "strained"];
   set(element, { class: classes.filter(Boolean).join(" "), "aria-label": `Section ${section.prefix}` });

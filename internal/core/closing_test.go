@@ -1,0 +1,281 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/agreement"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/lab/attack"
+	"github.com/lanternet/lanternet/internal/membership"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// closing is a section of four whose first leader is played by the test. Two members hold
+// a message that the third, the victim, lacks. With the leader's vote it may have been certified.
+type closing struct {
+	*network
+	key            chain.Trusted
+	leader, victim *node
+	holders        []*node
+	item           peer.Item
+	reports        map[*node]*peer.Report
+	readies        []peer.Ready
+}
+
+func newClosing(t *testing.T) *closing {
+	c := &closing{network: newNetwork(t, 0), reports: map[*node]*peer.Report{}}
+	status := c.status(c.nodes[0])
+	c.key = chain.Trusted{Key: &status.Key, Ref: status.Ref}
+	first := slices.IndexFunc(c.nodes, func(n *node) bool { return n.Key == c.key.Roster[c.ballots(n).Leader(0)] })
+	c.leader, c.victim, c.holders = c.nodes[first], c.nodes[(first+1)%seats], []*node{c.nodes[(first+2)%seats], c.nodes[(first+3)%seats]}
+	c.run(10 * time.Second)
+	s := c.writer(0)
+	c.item = peer.Item{Update: stream.Update{Stream: s.stream, Messages: s.write(1, 1000)}, Position: s.at}
+	for _, n := range c.holders {
+		c.tell(n, c.leader.Key, &peer.Propose{Key: c.key.Ref, Items: []peer.Item{c.item}})
+	}
+	return c
+}
+
+func (c *closing) ballots(n *node) *agreement.Config {
+	return &agreement.Config{Domain: c.Domain, Key: c.key.Ref.ID, Generation: c.key.Generation, Roster: c.key.Roster, Secret: n.secret}
+}
+
+func (c *closing) honest() []*node { return append([]*node{c.victim}, c.holders...) }
+
+// request has the honest members ask to close, because the leader gives notice.
+func (c *closing) request() {
+	c.pass = func(*node, quorum.PublicKey, peer.Message) bool { return false }
+	notice := &peer.Leave{Node: c.leader.Key}
+	notice.Signature = c.Sign(c.leader.secret, notice.Digest(c.Network, c.leader.Address))
+	for _, n := range c.honest() {
+		c.readies = append(c.readies, *only[*peer.Ready](c.tell(n, c.leader.Key, notice, &peer.Prepare{Key: c.key.Ref}))[0])
+	}
+}
+
+func (c *closing) seal() {
+	c.request()
+	for _, n := range c.honest() {
+		c.reports[n] = only[*peer.Report](c.tell(n, c.leader.Key, &peer.Close{Key: c.key.Ref, Readies: c.readies}))[0]
+	}
+}
+
+// reported returns a node's report, or the leader's signature in its seat if it is to say something else.
+func (c *closing) reported(n *node, state quorum.Hash) membership.Reported {
+	r := membership.Reported{Seat: c.key.Roster.Seat(n.Key), State: state}
+	if report := c.reports[n]; report != nil && report.State.Root == state {
+		r.Signature = report.Signature
+	} else {
+		r.Signature = c.Sign(c.leader.secret, peer.ReportDigest(c.Network, c.key.Ref.ID, state))
+	}
+	return r
+}
+
+// prevotes proposes a closing state to one member, serves it from a facade, and reports whether the member votes for it.
+func (c *closing) prevotes(n *node, f *attack.Facade, p membership.Proposal) bool {
+	p.Birth, p.Readies = chain.Millis(c.now), c.readies
+	ballot := &peer.Ballot{Key: c.key.Ref, Message: agreement.Message{Value: wire.Encode(&p)}}
+	ballot.Message.Step = agreement.Prevote
+	ballot.Message.Prevote = c.ballots(c.leader).Vote(ballot.Message.Position, c.ballots(c.leader).Hash(ballot.Message.Value))
+	for answers := c.tell(n, c.leader.Key, ballot); ; {
+		if slices.ContainsFunc(only[*peer.Ballot](answers), func(b *peer.Ballot) bool { return b.Message.Prevote != nil }) {
+			return true
+		}
+		fetches := only[*peer.Fetch](answers)
+		if answers = nil; len(fetches) == 0 {
+			return false
+		}
+		for _, fetch := range fetches {
+			answers = append(answers, c.tell(n, c.leader.Key, f.Answer(fetch))...)
+		}
+	}
+}
+
+func renewal(state quorum.Hash, reports ...membership.Reported) membership.Proposal {
+	return membership.Proposal{State: state, Roots: [2]quorum.Hash{state}, Reports: reports}
+}
+
+// showing returns a facade with the holders' box on it, and its root.
+func (c *closing) showing(shown stream.Update) (*attack.Facade, quorum.Hash) {
+	f := attack.NewFacade(kv.NewMemory())
+	f.Add(&stream.Record{Summary: stream.Summary{Stream: c.item.Stream, Head: c.item.Position}}, shown)
+	return f, f.Over(quorum.Hash{})
+}
+
+func TestALeaderCannotLeaveReportedMailOutOfTheClosingState(t *testing.T) {
+	t.Parallel()
+	var empty quorum.Hash
+	for name, reports := range map[string]func(c *closing) []membership.Reported{
+		"it shows no reports": func(*closing) []membership.Reported { return nil },
+		"it shows the true ones": func(c *closing) []membership.Reported {
+			return []membership.Reported{c.reported(c.leader, empty), c.reported(c.victim, empty), c.reported(c.holders[1], c.reports[c.holders[1]].State.Root)}
+		},
+		"it empties a holder's": func(c *closing) []membership.Reported {
+			return []membership.Reported{c.reported(c.leader, empty), c.reported(c.victim, empty), c.reported(c.holders[1], empty)}
+		},
+		"it repeats one that is empty": func(c *closing) []membership.Reported {
+			return []membership.Reported{c.reported(c.leader, empty), c.reported(c.victim, empty), c.reported(c.victim, empty)}
+		},
+	} {
+		c := newClosing(t)
+		c.seal()
+		f, _ := c.showing(c.item.Update)
+		if c.prevotes(c.holders[0], f, renewal(empty, reports(c)...)) {
+			t.Errorf("%s, and a holder votes for a state without its mail", name)
+		}
+	}
+}
+
+func TestALeaderCannotSwapReportedMailForItsRival(t *testing.T) {
+	t.Parallel()
+	c := newClosing(t)
+	c.seal()
+	f, _ := c.showing(c.item.Update)
+	cheat := c.writer(0)
+	rival := stream.Update{Messages: cheat.write(2, 1)}
+	f.Add(&stream.Record{Summary: stream.Summary{Stream: cheat.stream, Head: cheat.at}}, rival)
+	state := f.Over(quorum.Hash{})
+	reports := []membership.Reported{c.reported(c.leader, state), c.reported(c.victim, quorum.Hash{}), c.reported(c.holders[1], c.reports[c.holders[1]].State.Root)}
+	if !c.prevotes(c.victim, f, renewal(state, reports...)) || c.prevotes(c.holders[0], f, renewal(state, reports...)) {
+		t.Error("only the member that holds neither should vote for the rival")
+	}
+}
+
+// Mail at one member in four cannot have been certified if the other three have sealed without it.
+func TestAMemberThatHoldsMoreVotesForAStateThatCoversAQuorumsReports(t *testing.T) {
+	t.Parallel()
+	c := newClosing(t)
+	s := c.writer(1)
+	extra := peer.Item{Update: stream.Update{Stream: s.stream, Messages: s.write(1, 1)}, Position: s.at}
+	c.tell(c.victim, c.leader.Key, &peer.Propose{Key: c.key.Ref, Items: []peer.Item{extra}})
+	c.seal()
+	f, state := c.showing(c.item.Update)
+	if !c.prevotes(c.victim, f, renewal(state, c.reported(c.leader, state), c.reported(c.holders[0], state), c.reported(c.holders[1], state))) {
+		t.Error("the member holds up the handover")
+	}
+}
+
+func TestAMemberVotesOnlyForAStateThatItHoldsAndHasChecked(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(c *closing, f *attack.Facade, p *membership.Proposal){
+		"nothing is wrong": func(*closing, *attack.Facade, *membership.Proposal) {},
+		"a body is withheld": func(c *closing, f *attack.Facade, _ *membership.Proposal) {
+			f.Add(&stream.Record{Summary: stream.Summary{Stream: c.item.Stream, Head: c.item.Position}}, stream.Update{})
+		},
+		"the link names another root": func(_ *closing, _ *attack.Facade, p *membership.Proposal) { p.Roots[0] = quorum.Hash{} },
+		"a receipt is claimed": func(c *closing, f *attack.Facade, p *membership.Proposal) {
+			f.Add(&stream.Record{Summary: stream.Summary{Stream: c.item.Stream, Head: c.item.Position, Released: c.item.Position}}, stream.Update{})
+			*p = renewal(f.Over(quorum.Hash{}))
+		},
+		"a fork is claimed": func(c *closing, f *attack.Facade, p *membership.Proposal) {
+			f.Add(&stream.Record{Summary: stream.Summary{Stream: c.item.Stream, Forked: true}}, stream.Update{})
+			*p = renewal(f.Over(quorum.Hash{}))
+		},
+		"an inbox has no certificate": func(c *closing, f *attack.Facade, p *membership.Proposal) {
+			f.Add(&stream.Record{Summary: stream.Summary{Box: mail.Inbox, Stream: c.item.Stream, Head: c.item.Position}}, c.item.Update)
+			*p = renewal(f.Over(quorum.Hash{}))
+		},
+		"a stranger has acknowledged": func(c *closing, f *attack.Facade, p *membership.Proposal) {
+			s := writer{stream: c.item.Stream, at: c.item.Position}
+			summary := stream.Summary{Box: mail.Inbox, Stream: s.stream, Head: s.at, Released: s.at}
+			ack := mail.NewAck(c.Network, c.leader.secret, s.stream, s.at)
+			f.Add(&stream.Record{Summary: summary, Ack: &ack}, stream.Update{Evidence: stream.Evidence{Attestation: c.attest(mail.Outbox, &s)}})
+			*p = renewal(f.Over(quorum.Hash{}))
+		},
+	} {
+		c := newClosing(t)
+		c.seal()
+		f, state := c.showing(c.item.Update)
+		p := renewal(state)
+		spoil(c, f, &p)
+		if voted := c.prevotes(c.victim, f, p); voted != (name == "nothing is wrong") {
+			t.Errorf("%s, and the member votes: %v", name, voted)
+		}
+	}
+}
+
+func TestAReportLeavesOnlyOnceTheSealIsOnDisk(t *testing.T) {
+	t.Parallel()
+	c := newClosing(t)
+	c.request()
+	reported := false
+	for _, send := range c.turn(c.victim, core.Frame{From: c.leader.Key, Data: peer.Encode(&peer.Close{Key: c.key.Ref, Readies: c.readies})}).Sends {
+		if messages, _ := peer.Decode(send.Data); slices.ContainsFunc(messages, is[*peer.Report]) {
+			if reported = true; !send.Durable {
+				t.Error("the report does not wait for the sync")
+			}
+		}
+	}
+	signs := func() bool {
+		m := &peer.Propose{Key: c.key.Ref, Voters: 1<<seats - 1, Items: []peer.Item{c.item}}
+		return len(only[*peer.Vote](c.tell(c.victim, c.leader.Key, m))) > 0
+	}
+	if !reported || signs() {
+		t.Fatal("the member has not reported, or signs after it has")
+	}
+	c.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool { return !is[*peer.Ballot](m) }
+	c.start(c.victim)
+	if c.run(time.Second); c.status(c.victim).Stage != call.Sealed || signs() {
+		t.Error("a restart undoes the seal")
+	}
+}
+
+func TestOneMemberCannotSealASectionThatWantsNoHandover(t *testing.T) {
+	t.Parallel()
+	c := newClosing(t)
+	own := peer.Ready{Node: c.leader.Key}
+	own.Signature = c.Sign(c.leader.secret, own.Digest(c.Network, c.key.Ref.ID))
+	answers := c.tell(c.victim, c.leader.Key, &peer.Prepare{Key: c.key.Ref}, &peer.Close{Key: c.key.Ref, Readies: []peer.Ready{own, own, own}})
+	if len(only[*peer.Ready](answers)) > 0 || c.status(c.victim).Stage != call.Member {
+		t.Error("the member asks to close, or has sealed")
+	}
+}
+
+// Were they to forget, the sealed member and a silent one would leave the section without a quorum for an hour.
+func TestMembersThatAskedToCloseStillWantToAfterARestart(t *testing.T) {
+	t.Parallel()
+	c := newClosing(t)
+	c.request()
+	c.tell(c.victim, c.leader.Key, &peer.Close{Key: c.key.Ref, Readies: c.readies})
+	c.leader.machine, c.pass = nil, nil
+	for _, n := range c.holders {
+		c.start(n)
+	}
+	c.run(20 * time.Second)
+	if status := c.status(c.victim); status.Stage != call.Member || status.Ref == c.key.Ref || status.Bytes < 1000 {
+		t.Errorf("the member is %s of %v, with %d bytes", status.Stage, status.Ref, status.Bytes)
+	}
+}
+
+func TestAMemberActivatesOnlyWithTheRootsBodies(t *testing.T) {
+	t.Parallel()
+	c := newClosing(t)
+	c.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
+		if answer, ok := m.(*peer.Fetched); ok && to == c.victim.Key {
+			answer.Pieces = nil
+		}
+		return !is[*peer.Propose](m)
+	}
+	c.turn(c.leader, core.Leave{})
+	c.run(15 * time.Second)
+	if status := c.status(c.victim); status.Stage != call.CatchingUp || status.Ref == c.key.Ref {
+		t.Fatalf("the member is %s of %v, with %d bytes", status.Stage, status.Ref, status.Bytes)
+	}
+	if c.status(c.leader).Stage == call.Left {
+		t.Error("the leaver has gone before a quorum has taken over")
+	}
+	c.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool { return !is[*peer.Propose](m) }
+	c.run(10 * time.Second)
+	if status := c.status(c.victim); status.Stage != call.Member || status.Bytes < 1000 {
+		t.Errorf("free to fetch, the member is %s with %d bytes", status.Stage, status.Bytes)
+	}
+}

@@ -1,0 +1,240 @@
+package membership
+
+import (
+	"slices"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/repair"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// This file is a member's part in closing a key, and leader.go is the leader's.
+//
+//	leader                          member
+//	Prepare(snapshot)     ->        copies the snapshot, and goes on serving
+//	                      <-        Ready: its request to close
+//	Close(a quorum's)     ->        seals, and freezes its state
+//	                      <-        Report(frozen state)
+//	proposes a successor, and the union of a quorum's reports as the closing state
+//	                                prevotes once it holds that state, and has found that nothing is lost
+//
+// Any certificate under the key has an honest signer among any quorum of reports.
+
+// asker is a member that has sent a Prepare.
+type asker struct {
+	key      quorum.PublicKey
+	snapshot peer.Tree
+	copy     *repair.Copy
+	answered bool
+}
+
+// Prepare answers a leader with this node's Ready, once it has copied the snapshot.
+func (m *Membership) Prepare(from quorum.PublicKey, p *peer.Prepare) {
+	t := m.term
+	if m.early(from, p.Key, func() { m.Prepare(from, p) }) || !t.Roster.Has(from) {
+		return
+	}
+	i := slices.IndexFunc(t.askers, func(a *asker) bool { return a.key == from })
+	if i < 0 {
+		i, t.askers = len(t.askers), append(t.askers, &asker{key: from})
+	}
+	a := t.askers[i]
+	if a.snapshot.Root != p.Snapshot.Root {
+		m.repair.Stop(a.copy)
+		a.snapshot, a.copy = p.Snapshot, nil
+	}
+	a.answered = false
+	m.consider() // the same reason has most likely ripened here
+	m.answerAskers()
+}
+
+func (m *Membership) answerAskers() {
+	t := m.term
+	// A quorum's Readies seal the key, so a member gives none unless it knows that a handover is wanted.
+	if !t.synced() || (t.member && !t.agreement.Active()) || (!t.member && !m.trust.Rooted(t.Ref)) {
+		return
+	}
+	for _, a := range t.askers {
+		if a.answered || m.copying(t, a) {
+			continue
+		}
+		a.answered = true
+		ready := &peer.Ready{Node: m.env.Self.Key, Sibling: m.mirrored(t)}
+		if t.member {
+			m.request(t)
+			ready.Silent, ready.Recent, ready.Commitment = m.silent(), m.recentJoins(), m.commit(t)
+		}
+		ready.Signature = m.env.Sign(ready.Digest(m.env.Net, t.Ref.ID))
+		m.env.Promise(chain.Contact{Key: a.key}, ready)
+	}
+}
+
+// copying reports whether a snapshot is still being copied. That only shortens the pause, so it does not
+// matter if it fails. Nor is it waited for once an honest leader has had a turn, or junk could put a handover off for ever.
+func (m *Membership) copying(t *term, a *asker) bool {
+	if t.member {
+		round, _ := t.agreement.Round()
+		if t.phase == sealed || a.key == m.env.Self.Key || int(round) >= t.Roster.Witnesses() {
+			return false
+		}
+	}
+	if a.copy == nil {
+		m.repair.Expand(&a.snapshot)
+		a.copy = m.copyFrom(a.key, repair.Mend, a.snapshot.Root, quorum.Hash{})
+	}
+	return a.copy.Running()
+}
+
+// copyFrom starts to copy a member's tree.
+func (m *Membership) copyFrom(member quorum.PublicKey, purpose repair.Purpose, root, from quorum.Hash) *repair.Copy {
+	sources := []chain.Contact{{Key: member}}
+	return m.repair.Start(&repair.Copy{Purpose: purpose, Root: root, From: from, Scope: m.term.Prefix, Sources: sources})
+}
+
+// request records that the member has asked to close. Others may seal on its word, so it must go on wanting a successor after a restart.
+func (m *Membership) request(t *term) {
+	if t.phase == serving {
+		t.phase, m.Requested = requested, true
+		m.save()
+	}
+}
+
+// Close seals the key on a quorum's request, and reports to the leader.
+func (m *Membership) Close(from quorum.PublicKey, c *peer.Close) {
+	t := m.term
+	if m.early(from, c.Key, func() { m.Close(from, c) }) || !t.Roster.Has(from) || t.agreement == nil {
+		return
+	}
+	if t.phase != sealed {
+		if err := requestedClose(m.env.Net, t.Trusted, t.Census, c.Readies); err != nil {
+			m.env.Reject("request to close", err)
+			return
+		}
+	}
+	if t.snapshot = c.Snapshot; m.seal(t) {
+		m.env.Promise(chain.Contact{Key: from}, m.report(t))
+	}
+}
+
+// seal stops the member signing under the key for good, and freezes its state. It fails only if the disk has.
+func (m *Membership) seal(t *term) bool {
+	if t.phase == sealed {
+		return true
+	}
+	m.atlas.Seal()
+	frozen, err := m.repair.Commit(t.Prefix)
+	if err != nil {
+		return false
+	}
+	t.phase, m.Requested, m.Frozen = sealed, true, &frozen
+	t.sealedIn, _ = t.agreement.Round()
+	m.save()
+	m.ledger.Retain(true)
+	for _, a := range t.askers {
+		m.repair.Stop(a.copy)
+	}
+	// Mail waits from now on, so the leader has no more time than it needs to collect reports.
+	t.agreement.Allow(m.allowance(t))
+	t.agreement.Restart()
+	t.agreement.Wake(m.env.Now)
+	m.stirred = true
+	m.env.Log.Debug("sealed", "key", t.Ref)
+	return true
+}
+
+func (m *Membership) report(t *term) *peer.Report {
+	if t.report == nil || t.report.State.Base != t.snapshot {
+		t.report = &peer.Report{Key: t.Ref, State: m.repair.Describe(*m.Frozen, t.snapshot, peer.MaxChanges)}
+		t.report.Signature = m.env.Sign(peer.ReportDigest(m.env.Net, t.Ref.ID, *m.Frozen))
+	}
+	return t.report
+}
+
+// reportToAll is for when a leader has failed since the seal. Its reports may have been too
+// large to copy in one turn, so those who will lead later all start on them now.
+func (m *Membership) reportToAll(t *term) {
+	if round, _ := t.agreement.Round(); t.phase == sealed && round > t.sealedIn && !t.reportedToAll {
+		t.reportedToAll = true
+		m.env.PromiseAll(t.Members, m.report(t))
+	}
+}
+
+// Preview takes the description of a closing state. A reserve copies it, since it may be about to need it.
+func (m *Membership) Preview(from quorum.PublicKey, p *peer.Preview) {
+	t := m.term
+	if !t.member {
+		m.Prepare(from, &peer.Prepare{Key: p.Key, Snapshot: p.State})
+	} else if p.Key == t.Ref && t.phase == sealed && m.leader(t).Key == from {
+		m.repair.Expand(&p.State)
+	}
+}
+
+func (m *Membership) leader(t *term) chain.Contact {
+	_, seat := t.agreement.Round()
+	return t.Members[seat].Contact
+}
+
+// review is a member's examination of one proposed closing state.
+type review struct {
+	value   quorum.Hash
+	state   *repair.Copy
+	own     *repair.Copy   // finds out whether it covers this member's frozen state
+	reports []*repair.Copy // if it does not, whether it covers the reports
+	refused bool
+}
+
+func (m *Membership) stopReview(t *term) {
+	for _, c := range append(t.review.reports, t.review.state, t.review.own) {
+		m.repair.Stop(c)
+	}
+	t.review = review{}
+}
+
+// holdsState reports whether the member may prevote for a proposal's closing state, and otherwise works towards that.
+//
+// It must hold all of the state, and know that the state covers the reports of a quorum. Usually
+// it is enough that the state covers its own: if that is so at every honest member of a quorum
+// that prevotes, their frozen states are such reports. Only a member that holds more looks at the leader's.
+func (m *Membership) holdsState(t *term, value quorum.Hash, p *Proposal) bool {
+	if !m.seal(t) {
+		return false
+	}
+	r, leader := &t.review, m.leader(t).Key
+	if r.value != value {
+		m.stopReview(t)
+		r.value, r.state = value, m.copyFrom(leader, repair.Proposal, p.State, *m.Frozen)
+	}
+	if r.refused || !r.state.Complete() {
+		return false
+	}
+	if r.own == nil {
+		roots, err := m.roots(t, p)
+		r.refused = err != nil || roots != p.Roots
+		r.own = m.copyFrom(leader, repair.Cover, *m.Frozen, p.State)
+	}
+	if !r.refused && r.own.Failed() && r.reports == nil {
+		r.refused = p.reported(m.env.Net, t.Trusted) != nil
+		for _, report := range p.Reports {
+			r.reports = append(r.reports, m.copyFrom(leader, repair.Cover, report.State, p.State))
+		}
+	}
+	incomplete := func(c *repair.Copy) bool { return !c.Complete() }
+	covered := r.own.Complete() || r.own.Failed() && !slices.ContainsFunc(r.reports, incomplete)
+	return covered && !r.refused
+}
+
+// roots returns the states with which a proposal's keys start. They follow from the closing state.
+func (m *Membership) roots(t *term, p *Proposal) (roots [2]quorum.Hash, err error) {
+	switch p.Kind {
+	case chain.Split:
+		for side := 0; side < 2 && err == nil; side++ {
+			roots[side], err = m.repair.Select(p.State, t.Prefix.Child(side))
+		}
+	case chain.Absorb:
+		roots[0], err = m.repair.Absorb(p.State, t.mirror.Root, t.Prefix.Sibling())
+	default:
+		roots[0] = p.State
+	}
+	return roots, err
+}

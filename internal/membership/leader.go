@@ -1,0 +1,257 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/env"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/repair"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	// A leader repeats its questions every gatherFor, and waits that long for stragglers once a quorum is ready.
+	gatherFor = 400 * time.Millisecond
+	// prepareFor is added to a round until the key is sealed, for copying the snapshot.
+	// A leader waits up to that long if it cannot yet do what it wants.
+	prepareFor = 3 * time.Second
+	// A snapshot is described by its changes from the key's root if they are so few.
+	snapshotChanges = 256
+)
+
+// gathering is a leader's turn. It collects Readies, drafts a successor from them, and then collects reports.
+type gathering struct {
+	since       time.Time
+	quorate     time.Time // when a quorum had sent Readies
+	prepare     *peer.Prepare
+	readies     []peer.Ready
+	commitments map[quorum.PublicKey]*quorum.Commitment
+	draft       *Proposal
+	timer       env.Timer
+}
+
+// heardReport is a member's report, and this node's copy of the state that it names.
+type heardReport struct {
+	Reported
+	copy *repair.Copy // nil for this node's own
+}
+
+func (r *heardReport) held() bool { return r != nil && (r.copy == nil || r.copy.Complete()) }
+
+// lead starts a turn.
+func (m *Membership) lead(t *term) {
+	snapshot, err := m.repair.Commit(t.Prefix)
+	if err != nil {
+		return
+	}
+	prepare := &peer.Prepare{Key: t.Ref, Snapshot: m.repair.Describe(snapshot, t.Root, snapshotChanges)}
+	t.gathering = &gathering{since: m.env.Now, prepare: prepare, commitments: map[quorum.PublicKey]*quorum.Commitment{}}
+	m.gather(t)
+}
+
+// gather asks for what the turn still lacks, again and again.
+func (m *Membership) gather(t *term) {
+	g := t.gathering
+	m.env.Set(&g.timer, gatherFor, func() {
+		if g.draft != nil || !m.draft(t) {
+			m.gather(t)
+		}
+	})
+	if g.draft == nil {
+		if yield, ok := m.yielded(t); ok {
+			m.env.SendAll(t.Members, &peer.Linked{Link: *yield}) // the sibling may have died before it told them all
+		}
+		m.env.SendAll(t.Nodes(), g.prepare)
+		m.Prepare(m.env.Self.Key, g.prepare)
+		return
+	}
+	request := &peer.Close{Key: t.Ref, Snapshot: g.prepare.Snapshot.Root, Readies: membersOf(t.Roster, g.draft.Readies)}
+	for seat, member := range t.Members {
+		if r := t.reports[seat]; r == nil || r.copy.Failed() {
+			m.env.Send(member.Contact, request)
+		}
+	}
+	m.propose(t)
+}
+
+func (m *Membership) stopGathering() {
+	if g := m.term.gathering; g != nil {
+		m.env.Stop(&g.timer)
+		m.term.gathering = nil
+	}
+}
+
+// Ready takes a node's answer to a Prepare.
+func (m *Membership) Ready(from quorum.PublicKey, ready *peer.Ready) {
+	t := m.term
+	g := t.gathering
+	if g == nil || g.draft != nil || from != ready.Node {
+		return
+	}
+	// Only members' reports count, and enough of the reserves' would overfill a proposal.
+	if len(ready.Silent)+len(ready.Recent) > 0 && !t.Roster.Has(from) {
+		return
+	}
+	if _, ok := t.Find(from); !ok || !m.env.Net.Signed(from, ready.Digest(m.env.Net, t.Ref.ID), ready.Signature) {
+		return
+	}
+	g.commitments[from], ready.Commitment = ready.Commitment, nil
+	g.readies = append(slices.DeleteFunc(g.readies, func(old peer.Ready) bool { return old.Node == from }), *ready)
+	m.draft(t)
+}
+
+// draft chooses the most that the Readies at hand allow, unless more is worth waiting for,
+// and reports whether it has. From then on the turn is about closing the key.
+func (m *Membership) draft(t *term) bool {
+	g := t.gathering
+	p := Proposal{Birth: m.birth(t), Readies: g.readies, Leaves: m.leaves}
+	if len(membersOf(t.Roster, p.Readies)) < t.Roster.Quorum() {
+		return false
+	}
+	if g.quorate.IsZero() {
+		g.quorate = m.env.Now
+	}
+	stragglers := slices.ContainsFunc(t.Nodes(), func(node chain.Node) bool { return !p.ready(node.Key) && !m.absent(node.Key) })
+	if stragglers && m.env.Now.Sub(g.quorate) < gatherFor {
+		return false
+	}
+	knocking := m.admissible()
+	for _, join := range knocking {
+		if len(p.Joins) < maxJoins && p.recent(t.Roster, join.Digest(m.env.Net)) {
+			p.Joins = append(p.Joins, join)
+		}
+	}
+	wish, wanted := m.wish()
+	if t.Allows(chain.Ask) && wish == chain.Change && m.starves(t, &p) {
+		wish = chain.Ask
+	}
+	if wish != chain.Split {
+		p.Readies = m.prudent(t, &p)
+	}
+	best := m.feasible(t, p, wish)
+	// Those who woke this node may know of a newcomer or a leaver that has yet to reach it.
+	needless := m.atlas.Age(t.Key) < m.env.Net.Params.Renewal
+	hopeful := wanted || stragglers || needless || len(knocking) > len(p.Joins)
+	inTime := t.phase != sealed && m.env.Now.Sub(g.since) < prepareFor+2*m.env.Lag()
+	if best.Kind != wish && hopeful && inTime {
+		return false
+	}
+	g.draft = &best
+	m.gather(t)
+	return true
+}
+
+func (m *Membership) birth(t *term) time.Time {
+	if m.env.Now.Before(t.Birth) {
+		return t.Birth
+	}
+	return chain.Millis(m.env.Now)
+}
+
+// prudent leaves out the Readies of reserves that wait behind one that is not ready.
+// To seat them is to seat it too, and if it is dead the section may lose its quorum.
+// One that has outstayed an eviction is alive, and must not keep the seats empty for ever.
+func (m *Membership) prudent(t *term, p *Proposal) []peer.Ready {
+	gone := p.gone(t.Roster)
+	first := slices.IndexFunc(t.Census.Reserves, func(node chain.Node) bool { return !p.ready(node.Key) && !slices.Contains(gone, node.Key) })
+	if first < 0 || (!m.vacant.IsZero() && m.env.Now.Sub(m.vacant) > 2*m.env.Net.Params.Silence) {
+		return p.Readies
+	}
+	behind := chain.Census{Reserves: t.Census.Reserves[first:]}
+	return slices.DeleteFunc(slices.Clone(p.Readies), func(ready peer.Ready) bool {
+		_, waits := behind.Find(ready.Node)
+		return waits
+	})
+}
+
+// feasible returns the first that can be done of what is wished, a plain change, and a renewal, which always can.
+func (m *Membership) feasible(t *term, p Proposal, wish chain.Kind) Proposal {
+	for _, kind := range []chain.Kind{wish, chain.Change} {
+		try := p
+		try.Kind = kind
+		m.pledge(t, &try)
+		statement, _, err := try.Outcome(m.env.Net, t.Trusted, t.Census)
+		if err != nil || m.timely(t, &try) != nil {
+			continue
+		}
+		if kind != chain.Change || statement.Children[0].Census != t.Key.Census {
+			return try
+		}
+	}
+	return Proposal{Kind: chain.Renew, Readies: membersOf(t.Roster, p.Readies)}
+}
+
+// Report copies a sealed member's state, until this node holds those of a quorum.
+func (m *Membership) Report(from quorum.PublicKey, report *peer.Report) {
+	t := m.term
+	again := func() { m.Report(from, report) }
+	if m.early(from, report.Key, again) || !t.Roster.Has(from) {
+		return
+	}
+	if t.phase != sealed {
+		m.atlas.Await(again)
+		return
+	}
+	seat := t.Roster.Seat(from)
+	if old := t.reports[seat]; (old != nil && !old.copy.Failed()) || len(t.heldReports()) >= t.Roster.Quorum() {
+		return
+	}
+	if !m.env.Net.Signed(from, peer.ReportDigest(m.env.Net, t.Ref.ID, report.State.Root), report.Signature) {
+		return
+	}
+	t.reports[seat] = &heardReport{Reported: Reported{seat, report.State.Root, report.Signature}}
+	if from != m.env.Self.Key {
+		m.repair.Expand(&report.State)
+		t.reports[seat].copy = m.copyFrom(from, repair.Report, report.State.Root, *m.Frozen)
+	}
+	m.propose(t)
+}
+
+func (t *term) heldReports() (held []Reported) {
+	for _, r := range t.reports {
+		if r.held() {
+			held = append(held, r.Reported)
+		}
+	}
+	return held
+}
+
+// propose ends the turn once this node holds the reports of a quorum. It takes
+// the first that it has copied whole, so hostile members gain nothing by making theirs large.
+func (m *Membership) propose(t *term) {
+	g, reports := t.gathering, t.heldReports()
+	if len(reports) < t.Roster.Quorum() {
+		return
+	}
+	for _, r := range t.reports {
+		if r != nil {
+			m.repair.Stop(r.copy)
+		}
+	}
+	if g == nil || g.draft == nil {
+		return
+	}
+	p := *g.draft
+	p.Birth, p.Reports = m.birth(t), reports[:t.Roster.Quorum()]
+	states := make([]quorum.Hash, len(p.Reports))
+	for i, report := range p.Reports {
+		states[i] = report.State
+	}
+	var err error
+	if p.State, err = m.repair.Union(*m.Frozen, states); err == nil {
+		p.Roots, err = m.roots(t, &p)
+	}
+	if err != nil {
+		m.env.Log.Error("cannot work out the closing state", "key", t.Ref, "err", err)
+		return
+	}
+	p.Plan = m.plan(t, &p)
+	// As a promise, so that it goes just ahead of the proposal.
+	m.env.PromiseAll(t.Nodes(), &peer.Preview{Key: t.Ref, State: m.repair.Describe(p.State, g.prepare.Snapshot.Root, peer.MaxChanges)})
+	m.stopGathering()
+	t.agreement.Propose(m.env.Now, wire.Encode(&p))
+	m.stirred = true
+}

@@ -1,0 +1,116 @@
+package peer
+
+import (
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/merkle"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	// MaxChanges bounds the records that describe a Tree, to about 2 MB.
+	MaxChanges = 8192
+	// MaxWants bounds the boxes that one Fetch asks about.
+	MaxWants = 1024
+)
+
+// Tree names a version of a section's state. If it is close to one that the
+// receiver should have, it also gives the changes from that one.
+type Tree struct {
+	Root    quorum.Hash
+	Base    quorum.Hash
+	Changes []merkle.Record
+}
+
+// Code implements the canonical encoding.
+func (m *Tree) Code(c *wire.Coder) {
+	m.Root.Code(c)
+	m.Base.Code(c)
+	wire.List(c, &m.Changes, MaxChanges)
+}
+
+// Compare asks a peer for its state, once it has adopted the root of a key.
+type Compare struct {
+	Session uint64
+	Key     chain.Ref
+}
+
+// Code implements the canonical encoding.
+func (m *Compare) Code(c *wire.Coder) {
+	c.Uint(&m.Session)
+	m.Key.Code(c)
+}
+
+// Contents answers a Compare with the root of a tree.
+type Contents struct {
+	Session uint64
+	Root    quorum.Hash
+}
+
+// Code implements the canonical encoding.
+func (m *Contents) Code(c *wire.Coder) {
+	c.Uint(&m.Session)
+	m.Root.Code(c)
+}
+
+// Fetch asks for parts of a tree.
+type Fetch struct {
+	Session uint64
+	Nodes   []quorum.Hash
+	Boxes   []Want
+}
+
+// Code implements the canonical encoding.
+func (m *Fetch) Code(c *wire.Coder) {
+	c.Uint(&m.Session)
+	wire.List(c, &m.Nodes, merkle.MaxMissing)
+	wire.List(c, &m.Boxes, MaxWants)
+}
+
+// Want asks for a box's messages from End down to the one above After, and for evidence.
+type Want struct {
+	Slot   stream.Slot
+	End    mail.Position
+	After  uint64
+	Mark   mail.Position // whose attestation is wanted, or zero
+	Rivals bool
+}
+
+// Code implements the canonical encoding.
+func (m *Want) Code(c *wire.Coder) {
+	m.Slot.Code(c)
+	m.End.Code(c)
+	c.Uint(&m.After)
+	m.Mark.Code(c)
+	c.Bool(&m.Rivals)
+}
+
+// Fetched answers a Fetch with as much as the peer has and as fits.
+type Fetched struct {
+	Session uint64
+	Nodes   []merkle.Node
+	Pieces  []Piece
+}
+
+// Code implements the canonical encoding.
+func (m *Fetched) Code(c *wire.Coder) {
+	c.Uint(&m.Session)
+	wire.List(c, &m.Nodes, merkle.MaxMissing)
+	wire.List(c, &m.Pieces, MaxWants)
+}
+
+// Piece answers a Want.
+type Piece struct {
+	Slot     stream.Slot
+	Messages []mail.Message // latest first
+	stream.Evidence
+}
+
+// Code implements the canonical encoding.
+func (m *Piece) Code(c *wire.Coder) {
+	m.Slot.Code(c)
+	wire.List(c, &m.Messages, stream.MaxRun)
+	m.Evidence.Code(c)
+}

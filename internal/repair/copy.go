@@ -1,0 +1,276 @@
+package repair
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/env"
+	"github.com/lanternet/lanternet/internal/merkle"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	// A source has beat to answer. That doubles with each silence, up to maxPatience, since the line may be slow.
+	beat        = time.Second
+	maxPatience = 8 * beat
+	// A copy looks at turnRecords differences in one turn, and then lets the node do other work for a moment.
+	turnRecords = 4096
+	moment      = time.Millisecond
+	// maxSkipped keeps a source from having an endless tree of junk stored.
+	maxSkipped = 4096
+)
+
+// Purpose says what a copy does with each record that differs.
+type Purpose uint8
+
+// The purposes. The first four check evidence, and the others need none.
+const (
+	// Mend joins to the ledger whatever it can, and skips the rest. No promise rests on it.
+	Mend Purpose = iota
+	// CatchUp joins all of the tree to the ledger.
+	CatchUp
+	// Report stores the records that From does not cover, so that Union can use them.
+	Report
+	// Proposal stores the whole tree, so that this node could serve it.
+	Proposal
+	// Cover only finds out whether From covers the tree.
+	Cover
+	// Adopt makes the ledger start again from a root that a link names. What it has beyond that stays if it is still evidence.
+	Adopt
+	// Mirror makes the ledger, under a sibling's prefix, exactly what that sibling's link names.
+	Mirror
+)
+
+// state says how far a copy has come. One that has not failed goes on until it is complete or is stopped.
+type state uint8
+
+const (
+	running state = iota
+	complete
+	failed
+)
+
+// Copy is the fetching of one tree.
+type Copy struct {
+	Purpose Purpose
+	Root    quorum.Hash
+	// From is a tree that this node holds whole. Only what differs from it is looked at.
+	// The purposes that change the ledger use its present state instead.
+	From  quorum.Hash
+	Scope address.Prefix
+	// Sources are asked in turn. A tree that needs evidence has just one, and fails if that one cannot deliver.
+	Sources []chain.Contact
+
+	state   state
+	walk    *merkle.Walk
+	wants   []*want
+	skipped int
+
+	session  uint64 // of the first Fetch, from which the others count up
+	fetches  uint64
+	waiting  bool // for the answer to the last
+	asked    int  // things that it asked for
+	turn     int  // in Sources
+	refusals int  // useless answers in a row
+	patience time.Duration
+	timer    env.Timer
+}
+
+// Running reports whether a copy, which may be nil, has yet to end.
+func (c *Copy) Running() bool { return c != nil && c.state == running }
+
+// Complete reports whether a copy, which may be nil, has ended well.
+func (c *Copy) Complete() bool { return c != nil && c.state == complete }
+
+// Failed reports whether a copy, which may be nil, has failed or has been stopped.
+func (c *Copy) Failed() bool { return c != nil && c.state == failed }
+
+func (c *Copy) trusted() bool { return c.Purpose == Adopt || c.Purpose == Mirror }
+func (c *Copy) joins() bool   { return c.Purpose == Mend || c.Purpose == CatchUp }
+
+// skips counts a record that was refused, and reports whether the copy goes on without it.
+func (c *Copy) skips(reason error) bool {
+	if c.Purpose == CatchUp {
+		return errors.Is(reason, errLapsed)
+	}
+	c.skipped++
+	return c.Purpose == Mend && c.skipped <= maxSkipped
+}
+
+var errUndelivered = errors.New("the source does not deliver its tree")
+
+// Start begins a copy, which ends at once if nothing need be fetched.
+func (r *Repair) Start(c *Copy) *Copy {
+	var err error
+	if c.trusted() || c.joins() {
+		c.From, err = r.Commit(c.Scope)
+	}
+	within := merkle.Everything
+	if c.Purpose == Mirror {
+		within = stream.Range(c.Scope)
+	}
+	c.session, c.patience = r.env.Rand.Uint64(), beat
+	c.walk, r.copies = r.trees.Walk(c.From, c.Root, within, uint8(c.session)), append(r.copies, c)
+	if err != nil {
+		r.fail(c, err)
+	}
+	r.advance(c)
+	return c
+}
+
+// Stop abandons a copy, which may be nil. What it has fetched stays until a sweep, and shortens the next.
+func (r *Repair) Stop(c *Copy) { r.end(c, failed) }
+
+func (r *Repair) end(c *Copy, state state) {
+	if c == nil || c.state != running {
+		return
+	}
+	r.env.Stop(&c.timer)
+	c.state, c.walk, c.wants, r.ended = state, nil, nil, true
+	r.copies = slices.DeleteFunc(r.copies, func(other *Copy) bool { return other == c })
+}
+
+func (r *Repair) fail(c *Copy, err error) {
+	r.env.Log.Debug("a copy failed", "purpose", c.Purpose, "root", c.Root, "err", err)
+	r.end(c, failed)
+}
+
+// advance does all that a copy can do with what is on the disk, and asks for the rest.
+func (r *Repair) advance(c *Copy) {
+	if c.state != running {
+		return
+	}
+	if !c.trusted() && !r.based() {
+		r.Stop(c)
+		return
+	}
+	c.walk.Resume()
+	pending := c.wants
+	c.wants = nil
+	more, err := r.take(c, pending)
+	switch {
+	case err != nil:
+		r.fail(c, err)
+	case c.walk.Ended() && len(c.wants) == 0:
+		r.end(c, complete)
+	case c.waiting:
+	case more:
+		r.env.Set(&c.timer, moment, func() { r.advance(c) })
+	default:
+		r.ask(c)
+	}
+}
+
+// take settles some wants, and then further differences. It reports whether it stopped only because the turn was getting long.
+func (r *Repair) take(c *Copy, pending []*want) (more bool, err error) {
+	for seen := 0; ; seen += len(pending) {
+		for _, w := range pending {
+			if err := r.settle(c, w); err != nil && !c.skips(err) {
+				return false, err
+			}
+		}
+		if len(c.wants) >= peer.MaxWants || seen >= turnRecords {
+			return len(c.wants) < peer.MaxWants, nil
+		}
+		differences, err := c.walk.Next()
+		if len(differences) == 0 {
+			return false, err
+		}
+		if pending, err = parse(c, differences); err != nil {
+			return false, err
+		}
+	}
+}
+
+// ask sends the next Fetch. If it only waits for keys, the timer looks again.
+func (r *Repair) ask(c *Copy) {
+	r.env.Set(&c.timer, c.patience+4*r.env.Lag(), func() {
+		if c.waiting {
+			c.turn, c.patience = c.turn+1, min(2*c.patience, maxPatience)
+		}
+		c.waiting, c.refusals = false, 0
+		r.advance(c)
+	})
+	fetch := &peer.Fetch{Session: c.session + c.fetches, Nodes: c.walk.Missing()}
+	for _, w := range c.wants {
+		if !w.awaitsKey() && len(fetch.Boxes) < peer.MaxWants {
+			fetch.Boxes = append(fetch.Boxes, r.request(w))
+		}
+	}
+	c.asked = len(fetch.Nodes) + len(fetch.Boxes)
+	if c.asked > 0 && c.refusals < len(c.Sources) {
+		c.fetches, c.waiting = c.fetches+1, true
+		r.env.Send(c.Sources[c.turn%len(c.Sources)], fetch)
+	}
+}
+
+// Fetched takes a source's answer, however late.
+func (r *Repair) Fetched(from quorum.PublicKey, m *peer.Fetched) {
+	i := slices.IndexFunc(r.copies, func(c *Copy) bool { return m.Session-c.session < c.fetches })
+	if i < 0 {
+		return
+	}
+	c := r.copies[i]
+	if !slices.ContainsFunc(c.Sources, func(source chain.Contact) bool { return source.Key == from }) {
+		return
+	}
+	latest := c.waiting && m.Session == c.session+c.fetches-1
+	got := r.store(c, m)
+	if latest {
+		r.answered(c, got)
+	}
+	r.advance(c)
+}
+
+// haul is what an answer brought that was wanted.
+type haul struct {
+	bytes int
+	whole int // things that need not be asked for again
+}
+
+func (r *Repair) store(c *Copy, m *peer.Fetched) (got haul) {
+	missing := map[quorum.Hash]int{}
+	for _, hash := range c.walk.Missing() {
+		missing[hash]++
+	}
+	for _, node := range m.Nodes {
+		if hash := node.Hash(); missing[hash] > 0 {
+			r.trees.Add(node)
+			got = haul{got.bytes + len(node), got.whole + missing[hash]}
+			delete(missing, hash)
+		}
+	}
+	wants := map[stream.Slot]*want{}
+	for _, w := range c.wants {
+		wants[w.slot] = w
+	}
+	for i := range m.Pieces {
+		if w, ok := wants[m.Pieces[i].Slot]; ok {
+			delete(wants, w.slot)
+			some := r.receive(w, &m.Pieces[i])
+			got = haul{got.bytes + some.bytes, got.whole + some.whole}
+		}
+	}
+	return got
+}
+
+// answered judges the source by its answer to the last Fetch. One that sends little, and not all, loses its turn.
+func (r *Repair) answered(c *Copy, got haul) {
+	c.waiting, c.patience = false, max(c.patience/2, beat)
+	if got.whole < c.asked && got.bytes < answerBytes/2 {
+		c.turn++
+	}
+	if got != (haul{}) {
+		c.refusals = 0
+		return
+	}
+	c.refusals++
+	if !c.trusted() && c.refusals > 1 {
+		r.fail(c, errUndelivered)
+	}
+}

@@ -1,0 +1,180 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/env"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	// spares are asked beyond those needed, since nothing is known of who will answer.
+	spares = 2
+
+	backgroundEvery = time.Minute
+	backgroundFor   = 30 * time.Second
+	nudgeEvery      = 5 * time.Second
+)
+
+// Survey copies the states of enough other members of the node's section.
+type Survey struct {
+	purpose Purpose
+	need    int
+	session uint64
+	members []chain.Contact // in the order in which they are asked
+	copies  map[quorum.PublicKey]*Copy
+	copied  int
+	pause   time.Duration
+	timer   env.Timer
+}
+
+// Copied is the number of members whose states a survey, which may be nil, has copied.
+func (s *Survey) Copied() int {
+	if s == nil {
+		return 0
+	}
+	return s.copied
+}
+
+// Complete reports whether a survey, which may be nil, has copied enough.
+func (s *Survey) Complete() bool { return s != nil && s.copied >= s.need }
+
+// Survey starts one, for the purpose Mend or CatchUp. It goes on until it is complete or is stopped.
+func (r *Repair) Survey(purpose Purpose, need int) *Survey {
+	s := &Survey{purpose: purpose, need: need, session: r.env.Rand.Uint64(), copies: map[quorum.PublicKey]*Copy{}, pause: beat}
+	if need <= 0 {
+		return s
+	}
+	members := r.atlas.Own().Members
+	for _, i := range r.env.Rand.Perm(len(members)) {
+		if members[i].Key != r.env.Self.Key {
+			s.members = append(s.members, members[i].Contact)
+		}
+	}
+	r.surveys = append(r.surveys, s)
+	if purpose == Mend && need == 1 {
+		s.members = s.members[:min(1, len(s.members))]
+	}
+	r.poll(s, s.members[:min(need+spares, len(s.members))])
+	return s
+}
+
+// poll asks those of some members that have not answered, or whose copies have failed. Then it asks everyone, ever more rarely.
+func (r *Repair) poll(s *Survey, members []chain.Contact) {
+	for _, member := range members {
+		if s.copies[member.Key].Failed() {
+			delete(s.copies, member.Key)
+		}
+		if s.copies[member.Key] == nil {
+			r.env.Send(member, &peer.Compare{Session: s.session, Key: r.adopted})
+		}
+	}
+	r.env.Set(&s.timer, s.pause+4*r.env.Lag(), func() { r.poll(s, s.members) })
+	s.pause = min(2*s.pause, maxPatience/2)
+}
+
+// StopSurvey abandons a survey, which may be nil.
+func (r *Repair) StopSurvey(s *Survey) {
+	if s == nil {
+		return
+	}
+	r.env.Stop(&s.timer)
+	for _, member := range s.members {
+		r.Stop(s.copies[member.Key])
+	}
+	r.surveys = slices.DeleteFunc(r.surveys, func(other *Survey) bool { return other == s })
+}
+
+// count asks nobody else once a survey has copied enough.
+func (r *Repair) count(s *Survey) {
+	s.copied = 0
+	for _, c := range s.copies {
+		if c.Complete() {
+			s.copied++
+		}
+	}
+	if !s.Complete() {
+		return
+	}
+	r.env.Stop(&s.timer)
+	// Those who are copied first are the ones with nothing new, so in the background the others go on.
+	if s.purpose != Mend {
+		r.StopSurvey(s)
+	}
+}
+
+// Compare tells a node of the section what this one holds, once it has adopted the same root.
+func (r *Repair) Compare(from quorum.PublicKey, m *peer.Compare) {
+	own := r.atlas.Own()
+	if _, listed := own.Find(from); !listed || m.Key != own.Ref || !r.based() {
+		r.atlas.Await(func() { r.Compare(from, m) })
+		return
+	}
+	if root, err := r.Commit(own.Prefix); err == nil {
+		r.offered = root
+		r.env.Send(chain.Contact{Key: from}, &peer.Contents{Session: m.Session, Root: root})
+	}
+}
+
+// Contents takes a member's answer, and copies its tree.
+func (r *Repair) Contents(from quorum.PublicKey, m *peer.Contents) {
+	for _, s := range r.surveys {
+		i := slices.IndexFunc(s.members, func(member chain.Contact) bool { return member.Key == from })
+		if s.session == m.Session && i >= 0 && s.copies[from] == nil {
+			s.copies[from] = r.Start(&Copy{Purpose: s.purpose, Root: m.Root, Scope: r.adopted.Prefix, Sources: s.members[i : i+1]})
+		}
+	}
+}
+
+// background is the anti-entropy that mends what faults have left behind.
+type background struct {
+	mending    *Survey
+	mendTimer  env.Timer
+	lastNudge  time.Time
+	nudgePause time.Duration
+	offered    quorum.Hash // the last tree that a peer was told of, and may be copying
+}
+
+// rest ends the survey in the background, and schedules the next, with one random member.
+func (r *Repair) rest() {
+	r.StopSurvey(r.mending)
+	r.mending = nil
+	r.env.Set(&r.mendTimer, r.env.Jitter(backgroundEvery), func() { r.mend(1) })
+}
+
+// Nudge mends soon, because the node has seen that it is behind. Under overload
+// every node is always a little behind, so nudges that keep coming count for less and less.
+func (r *Repair) Nudge() {
+	since := r.env.Now.Sub(r.lastNudge)
+	if since < r.nudgePause || (slices.Contains(r.surveys, r.mending) && !r.mending.Complete()) {
+		return
+	}
+	r.nudgePause = min(2*r.nudgePause, backgroundFor)
+	if since > 2*r.nudgePause {
+		r.nudgePause = nudgeEvery
+	}
+	r.lastNudge = r.env.Now
+	roster := r.atlas.Own().Roster
+	need := min(roster.Witnesses(), len(roster)-1)
+	if r.env.Congested() {
+		need = min(need, 1) // most differences are only on their way, and to copy them all would hold them up
+	}
+	r.mend(need)
+}
+
+func (r *Repair) mend(need int) {
+	if !r.based() || !r.atlas.Settled() {
+		r.rest()
+		return
+	}
+	limit := backgroundFor
+	if need == 1 {
+		limit = nudgeEvery // one peer may well be dead, and must not keep a nudge waiting
+	}
+	r.StopSurvey(r.mending)
+	r.mending = r.Survey(Mend, need)
+	r.env.Set(&r.mendTimer, limit, r.rest)
+}

@@ -1,0 +1,193 @@
+package stream
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/merkle"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// A commit turns the ledger into a tree, which peers may then fetch at their own
+// pace while the ledger moves on. So a body or an attestation that some tree may
+// name is not deleted when its box has no more use for it. It moves to the table
+// kv.Kept, where it stays until a sweep finds that no tree worth keeping names it.
+// What comes and goes between two commits is deleted at once.
+
+// versions is the ledger's last commit.
+type versions struct {
+	commits uint64 // counted from 1, so that an entry that was never written is not taken for a changed one
+	root    quorum.Hash
+}
+
+var versionsKey = kv.Key(kv.Self, []byte("ledger"))
+
+// Code implements the canonical encoding.
+func (v *versions) Code(c *wire.Coder) {
+	c.Uint(&v.commits)
+	v.root.Code(c)
+}
+
+// Trees returns the store of the ledger's trees.
+func (l *Ledger) Trees() merkle.Store { return merkle.Open(l.store) }
+
+// Commit returns the tree of all the boxes as they are now. It fails only if the disk has.
+func (l *Ledger) Commit() (quorum.Hash, error) {
+	if len(l.changed) == 0 {
+		return l.root, nil
+	}
+	slots := slices.SortedFunc(maps.Keys(l.changed), func(a, b Slot) int { return bytes.Compare(a[:], b[:]) })
+	changes := make([]merkle.Record, len(slots))
+	for i, slot := range slots {
+		changes[i].Key = KeyOf(slot)
+		if e, ok := l.At(slot); ok {
+			changes[i].Value = e.Record().value()
+		}
+	}
+	root, err := l.Trees().Update(l.root, changes)
+	if err != nil {
+		return root, err
+	}
+	for i, slot := range slots {
+		if len(changes[i].Value) == 0 {
+			l.store.Delete(entryKey(slot)) // it was there only to mark the change
+			delete(l.recent, slot)
+		}
+	}
+	l.versions, l.changed = versions{l.commits + 1, root}, map[Slot]bool{}
+	l.store.Put(versionsKey, wire.Encode(&l.versions))
+	return root, nil
+}
+
+// Retain says whether every body is to be treated as pinned. A sealed member
+// holds trees that it did not commit itself, and must keep them whole.
+func (l *Ledger) Retain(all bool) { l.retaining = all }
+
+func (l *Ledger) pins(e *Entry, number uint64) bool { return l.retaining || number <= e.pinned }
+
+// edit returns a copy of an entry to change. All that it held at the last commit is pinned.
+func (l *Ledger) edit(e *Entry) *Entry {
+	next := *e
+	if next.commit != l.commits {
+		next.commit, next.pinned = l.commits, max(e.pinned, e.Head.Number)
+	}
+	return &next
+}
+
+// The kinds of things in kv.Kept.
+const (
+	keptBody = iota
+	keptAttestation
+	keptRivals
+)
+
+func keptKey(slot Slot, kind byte, at mail.Position) []byte {
+	return kv.Key(kv.Kept, slot[:], []byte{kind}, binary.BigEndian.AppendUint64(nil, at.Number), at.Hash[:])
+}
+
+func (l *Ledger) keep(slot Slot, at mail.Position, m *mail.Message) {
+	l.store.Put(keptKey(slot, keptBody, at), wire.Encode(m))
+}
+
+// find returns the message at a position, and reports whether it is out of its box.
+func (l *Ledger) find(slot Slot, at mail.Position) (m *mail.Message, aside bool) {
+	if inBox, hash, ok := l.body(slot, at.Number); ok && hash == at.Hash {
+		return &inBox, false
+	}
+	m = new(mail.Message)
+	if !kv.Load(l.store, keptKey(slot, keptBody, at), m) {
+		return nil, false
+	}
+	return m, true
+}
+
+// Page returns the messages that end at a position, latest first, down to a number or until they pass a size.
+func (l *Ledger) Page(slot Slot, end mail.Position, after uint64, size int) (run []mail.Message) {
+	for at := end; at.Number > after && size > 0 && len(run) < MaxRun; {
+		m, _ := l.find(slot, at)
+		if m == nil {
+			break
+		}
+		run, at, size = append(run, *m), m.After, size-Size(m)
+	}
+	return run
+}
+
+// KeepEvidence stores checked evidence until the next sweep.
+func (l *Ledger) KeepEvidence(slot Slot, evidence Evidence) {
+	if a := evidence.Attestation; a != nil {
+		l.store.Put(keptKey(slot, keptAttestation, a.Position), wire.Encode(&Evidence{Attestation: a}))
+	}
+	if len(evidence.Rivals) > 0 {
+		l.store.Put(keptKey(slot, keptRivals, mail.Position{}), wire.Encode(&Evidence{Rivals: evidence.Rivals}))
+	}
+}
+
+// Evidence returns what the ledger has to show for an attested mark of a box and, if asked, for its being forked.
+func (l *Ledger) Evidence(slot Slot, mark mail.Position, forked bool) (evidence Evidence) {
+	var attested, rivalled Evidence
+	if e, ok := l.At(slot); ok {
+		attested, rivalled = e.Evidence, e.Evidence
+	}
+	if a := attested.Attestation; mark.Number > 0 && (a == nil || a.Position != mark) {
+		attested = Evidence{}
+		kv.Load(l.store, keptKey(slot, keptAttestation, mark), &attested)
+	}
+	if forked && len(rivalled.Rivals) == 0 {
+		rivalled = Evidence{}
+		kv.Load(l.store, keptKey(slot, keptRivals, mail.Position{}), &rivalled)
+	}
+	if mark.Number > 0 {
+		evidence.Attestation = attested.Attestation
+	}
+	if forked {
+		evidence.Rivals = rivalled.Rivals
+	}
+	return evidence
+}
+
+// Sweep deletes the nodes and bodies that belong neither to the ledger nor to some trees, and all kept
+// evidence. It does a limited amount from a cursor on, and returns the next cursor or nil at the end.
+func (l *Ledger) Sweep(keep []quorum.Hash, cursor []byte) (next []byte) {
+	if len(cursor) > 0 && cursor[0] == kv.Nodes {
+		if next = l.Trees().Sweep(append(keep, l.root), cursor[1:], batch); next == nil {
+			return nil
+		}
+		return kv.Key(kv.Nodes, next)
+	}
+	if cursor == nil {
+		cursor = kv.Key(kv.Kept)
+	}
+	var keys [][]byte
+	l.store.Scan(cursor, kv.Beyond(kv.Key(kv.Kept)), func(key, _ []byte) bool {
+		keys = append(keys, bytes.Clone(key))
+		return len(keys) < batch
+	})
+	for _, key := range keys {
+		if !slices.ContainsFunc(keep, func(root quorum.Hash) bool { return l.names(root, key) }) {
+			l.store.Delete(key)
+		}
+	}
+	if len(keys) < batch {
+		return kv.Key(kv.Nodes)
+	}
+	return append(keys[batch-1], 0)
+}
+
+// names reports whether a key of kv.Kept may be one of a tree's bodies.
+func (l *Ledger) names(root quorum.Hash, kept []byte) bool {
+	key, rest := KeyOf(Slot(kept[1:])), kept[1+len(Slot{}):]
+	value, _ := l.Trees().Get(root, key)
+	r, ok := ParseRecord(key, value)
+	number := binary.BigEndian.Uint64(rest[1:])
+	return ok && rest[0] == keptBody && r.holdsNumber(number)
+}
+
+func (s *Summary) holdsNumber(number uint64) bool {
+	return s.Released.Number < number && number <= s.Head.Number
+}
