@@ -55,6 +55,7 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 ## Finding out whether it works
 
 - [The simulator](simulator.md)
+- [Modelling the handover](handover-model.md)
 - [The workload runner](workload-runner.md)
 - [Fitting the runner to a thousand hosts](many-hosts.md)
 - [Attackers, and what they broke](attackers.md)

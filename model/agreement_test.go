@@ -64,9 +64,9 @@ type ballots struct {
 	Ahead  bool
 }
 
-// agreement models internal/agreement. Any proposal may come at any time, as if
+// voting models internal/agreement. Any proposal may come at any time, as if
 // every leader were hostile, and so may any timeout or jump to a later round.
-type agreement struct {
+type voting struct {
 	rounds uint8
 	// batched lets a member take several steps before it syncs. Without it each
 	// step is synced at once, which leaves room for more rounds.
@@ -103,7 +103,7 @@ func support(members *[honest]voter, v votes) (n int) {
 }
 
 // decided returns the values that at least need honest members precommitted in one round.
-func (a agreement) decided(s ballots, need int) (set values) {
+func (a voting) decided(s ballots, need int) (set values) {
 	for round := range a.rounds {
 		for v := x; v <= y; v++ {
 			if support(&s.Saved, vote(round, precommitted, v)) >= need {
@@ -114,17 +114,17 @@ func (a agreement) decided(s ballots, need int) (set values) {
 	return set
 }
 
-func (a agreement) Broken(s ballots) string {
+func (a voting) Broken(s ballots) string {
 	if a.decided(s, a.need()) == x|y {
 		return twoDecisions
 	}
 	return ""
 }
 
-func (a agreement) Finished(s ballots) bool { return a.decided(s, roster().Quorum()) != 0 }
+func (a voting) Finished(s ballots) bool { return a.decided(s, roster().Quorum()) != 0 }
 
 // Owes promises that, whatever has happened, one more round can decide without the liar.
-func (a agreement) Owes(s ballots) promise {
+func (a voting) Owes(s ballots) promise {
 	for _, v := range append(s.Saved[:], s.Memory) {
 		if v.round == a.rounds-1 && v.step != waiting {
 			return nothing
@@ -151,7 +151,7 @@ func (s ballots) synced() ballots {
 	return ballots{Saved: s.Saved}.sorted()
 }
 
-func (a agreement) Moves(s ballots, move mover[ballots]) {
+func (a voting) Moves(s ballots, move mover[ballots]) {
 	if s.Ahead {
 		a.steps(s, move)
 		move("sync and send", true, s.synced())
@@ -165,7 +165,7 @@ func (a agreement) Moves(s ballots, move mover[ballots]) {
 	}
 }
 
-func (a agreement) restart(s ballots) ballots {
+func (a voting) restart(s ballots) ballots {
 	switch disk := &s.Saved[0]; a.flaw {
 	case forgetsLock:
 		disk.lock, disk.lockRound = 0, 0
@@ -176,7 +176,7 @@ func (a agreement) restart(s ballots) ballots {
 }
 
 // steps lists what the member that is ahead may do in memory.
-func (a agreement) steps(s ballots, move mover[ballots]) {
+func (a voting) steps(s ballots, move mover[ballots]) {
 	me, heard := s.Memory, s.Saved
 	heard[0] = me // its own votes count at once
 	take := func(name string, fair bool, next voter) {
@@ -210,7 +210,7 @@ func (a agreement) steps(s ballots, move mover[ballots]) {
 }
 
 // polka counts the honest prevotes on which a member might precommit v.
-func (a agreement) polka(me voter, heard *[honest]voter, v values) int {
+func (a voting) polka(me voter, heard *[honest]voter, v values) int {
 	n := support(heard, vote(me.round, prevoted, v))
 	if a.flaw == locksOldPolkas && me.round > 0 {
 		n = max(n, support(heard, vote(me.round-1, prevoted, v)))
@@ -220,7 +220,7 @@ func (a agreement) polka(me voter, heard *[honest]voter, v values) int {
 
 // mayPrevote is the locking rule. A polka that only the liar may have seen
 // can open a lock, but only an honest member's is sure to be shown.
-func (a agreement) mayPrevote(me voter, heard *[honest]voter, v values) (may, shown bool) {
+func (a voting) mayPrevote(me voter, heard *[honest]voter, v values) (may, shown bool) {
 	if me.lock == 0 || me.lock == v {
 		return true, true
 	}
@@ -239,16 +239,19 @@ func (a agreement) mayPrevote(me voter, heard *[honest]voter, v values) (may, sh
 }
 
 func TestAgreement(t *testing.T) {
-	check(t, "two rounds with crashes", agreement{2, true, sound}, "")
-	check(t, "three rounds", agreement{3, false, sound}, "")
+	if !*large { // whose search needs the memory to itself
+		t.Parallel()
+	}
+	check(t, "two rounds with crashes", voting{2, true, sound}, "")
+	check(t, "three rounds", voting{3, false, sound}, "")
 	if *large {
-		check(t, "three rounds with crashes", agreement{3, true, sound}, "")
+		check(t, "three rounds with crashes", voting{3, true, sound}, "")
 	}
 	for _, f := range []flaw{smallQuorum, forgetsLock, sendsUnsynced} {
-		check(t, string(f), agreement{2, true, f}, twoDecisions)
+		check(t, string(f), voting{2, true, f}, twoDecisions)
 	}
 	for _, f := range []flaw{anyPolkaOpens, locksOldPolkas} {
-		check(t, string(f), agreement{3, false, f}, twoDecisions)
+		check(t, string(f), voting{3, false, f}, twoDecisions)
 	}
-	check(t, string(neverUnlocks), agreement{3, false, neverUnlocks}, stuck)
+	check(t, string(neverUnlocks), voting{3, false, neverUnlocks}, stuck)
 }

@@ -1,318 +1,505 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
-	"math/bits"
+	"hash/maphash"
+	"slices"
+	"strings"
 	"testing"
 )
 
-const maxKeys, maxNodes = 3, 6
+const maxKeys, maxNodes = 4, 6
 
-// nodes is a set of honest nodes, named from a.
-type nodes uint8
-
-func named(names string) (set nodes) {
-	for _, name := range names {
-		set |= 1 << (name - 'a')
-	}
-	return set
-}
-
-func (n nodes) len() int          { return bits.OnesCount8(uint8(n)) }
-func (n nodes) has(node int) bool { return n>>node&1 == 1 }
-
-func (n nodes) String() (names string) {
-	for node := range maxNodes {
-		if n.has(node) {
-			names += string(rune('a' + node))
-		}
-	}
-	return "{" + names + "}"
-}
-
-// key is a section key. One without parents is active from the start.
-type key struct {
-	roster  nodes // and the liar
-	parents []int
-	foreign bool // the stream's address is not under its prefix
-}
-
-// tenure is what the honest have done under one key. All of it is on disk.
-type tenure struct {
-	activated, sealed nodes
-	signed            [y]nodes // by value, less one
-}
-
-func (t tenure) String() string {
-	return fmt.Sprintf("(activated %v sealed %v signed x%v y%v)", t.activated, t.sealed, t.signed[0], t.signed[1])
-}
-
-// custody is the state of one number in one stream, for which the sender has signed both x and y.
-type custody struct {
-	Holds [maxNodes]values
-	Keys  [maxKeys]tenure
-}
-
-// handover models seal and activate. The liar has signed both values under
-// every key, claims to be sealed and activated, and reports what it likes.
+// handover follows one box of a section through several keys. Seen from one box, a split
+// is a handover in which the other child's members leave.
+//
+// Only honest members have state. The liar signs everything, knows every body and piece of evidence,
+// and sends any report or proposal. So a certificate exists, perhaps withheld, once two honest members have signed.
 type handover struct {
-	keys []key // parents first
-	laggard
+	inbox bool
+	// sent has the messages that the sender has signed and, for an inbox, that its section has certified.
+	sent messages
+	// replaced says, for each handover, how many honest members make way for newcomers.
+	replaced []int
+	// yields makes the first link a yield. Key 1 is then the sibling's, which does not serve the box.
+	yields bool
+	// expiry, unless it is 0, is the first own key to be born after the far end's old key has expired.
+	expiry int
+	// rotates gives the far end a new key.
+	rotates bool
 	flaw
 }
 
-// laggard is the rule for a member that sees its key succeeded before it has
-// activated under it. The successor's members may need its report to make a
-// sealed quorum, so it must give one, in either of two ways.
-type laggard string
-
+// Flaws in closing a key.
 const (
-	finishes laggard = "a laggard activates and only then seals"
-	skips    laggard = "a laggard seals and reports at once"
+	sealInMemory     flaw = "a restart lifts the seal"
+	prevotesUnsealed flaw = "prevoting without sealing"
+	coversNothing    flaw = "prevoting for a root that covers nothing"
+	fewReports       flaw = "one report too few"
+	unsignedReports  flaw = "taking the leader's word for the reports"
+	ownReportOnly    flaw = "prevoting only for a root that covers one's own report"
+	coversHeads      flaw = "a root need not cover releases"
+	coversMail       flaw = "a root need not cover the table"
+	coversNoYield    flaw = "an absorption need not cover the yielded root"
+	prevotesBlind    flaw = "prevoting without the bodies"
+	sweepsSealed     flaw = "sweeping while sealed"
+	proposesBlind    flaw = "a leader uses a report without its bodies"
+	usesUnproved     flaw = "a leader uses a report that fails the check"
+	joinsInTurn      flaw = "a leader joins the reports one by one"
+	skipsCovered     flaw = "a leader leaves out the reports that its own covers"
+	picksRival       flaw = "an outbox picks one of two rivals"
 )
 
+// Flaws in checking evidence.
 const (
-	fewSealed        flaw = "activating from too few sealed"
-	fewActivated     flaw = "activating from a third activated"
-	oneParent        flaw = "activating from one parent of two"
-	votesUnactivated flaw = "voting without having activated"
-	signsUnactivated flaw = "signing without having activated"
-	signsSealed      flaw = "signing after sealing"
-	hidesRival       flaw = "reporting only one of two rivals"
-	signsRival       flaw = "signing while holding two rivals"
-	onlyFromParents  flaw = "never activating from the activated"
-	skipsKey         flaw = "skipping a key without reporting for it"
-
-	twoCertificates = "one number has two certificates"
-	lostMessage     = "an activated member lacks a certified message"
+	noEvidence     flaw = "no evidence is needed"
+	storesUnproved flaw = "storing what the check would refuse"
+	byTheClock     flaw = "judging expiry by the clock"
+	liveTable      flaw = "judging by the member's own table"
+	expiredSigns   flaw = "an expired entry's attestation counts"
+	expiredLinks   flaw = "links from an expired entry count"
+	inheritsKeys   flaw = "an entry needs no certificate"
+	anyCertificate flaw = "a certificate under an earlier key counts"
 )
 
-func (h handover) activated(s *custody, k int) nodes {
-	if len(h.keys[k].parents) == 0 {
-		return h.keys[k].roster
-	}
-	return s.Keys[k].activated
+// Flaws in adopting a root.
+const (
+	keepsAll       flaw = "keeping all that the root lacks"
+	activatesBlind flaw = "activating without the bodies"
+	dropsTree      flaw = "updating the root's tree in place"
+	dropsBodies    flaw = "deleting the root's bodies once they are released"
+	leavesEarly    flaw = "leaving as soon as there is a link"
+)
+
+// What may go wrong, apart from getting stuck.
+const (
+	lost         = "a root lacks certified mail"
+	goesBack     = "a root has gone back"
+	forgery      = "a forgery is certified, or in a root"
+	twoCertified = "rival messages are both certified"
+	fewCopies    = "certified mail has too few copies"
+	refused      = "a member refuses an honest leader's proposal"
+)
+
+// member is an honest node. All of it is on disk. One that has gone has no seats.
+type member struct {
+	seats        keys
+	key          int8 // that it has activated, or -1
+	sealed       bool
+	live, frozen record
+	bodies       messages
+	// prevoted says that it holds the tree of the root that the link from its key names.
+	prevoted bool
+	signed   [maxKeys - 1]messages
 }
 
-// certified returns the values that have a certificate under the keys before k.
-func (h handover) certified(s *custody, k int) (set values) {
-	for _, under := range s.Keys[:k] {
-		for v := x; v <= y; v++ {
-			if under.signed[v-1].len() >= h.need() {
-				set |= v
-			}
+// tenure is the state of a section.
+type tenure struct {
+	members   [maxNodes]member
+	key       int8 // the newest that a link has made
+	roots     [maxKeys]record
+	certified [maxKeys]messages // accepted by the outbox, or receipted by the inbox, under each key
+	released  messages          // for which an honest member has seen a release
+	late      bool              // the far end's old key has expired by the clock; only one flaw looks
+}
+
+func (s tenure) String() string {
+	parts := []string{fmt.Sprintf("key %d root %v certified %v:", s.key, s.roots[s.key], s.certifiedBefore(maxKeys))}
+	for _, m := range s.members {
+		switch {
+		case m.sealed:
+			parts = append(parts, fmt.Sprintf("(%d %v frozen %v)", m.key, m.live, m.frozen))
+		case m.seats != 0 && m.key >= 0:
+			parts = append(parts, fmt.Sprintf("(%d %v)", m.key, m.live))
 		}
 	}
-	return set
+	return strings.Join(parts, " ")
 }
 
-// linked reports whether k has a link, which takes the signatures of a sealed quorum.
-func (h handover) linked(s *custody, k int) bool { return s.Keys[k].sealed.len() >= h.need() }
-
-func (h handover) Broken(s custody) string {
-	if h.certified(&s, len(h.keys)) == x|y {
-		return twoCertificates
-	}
-	for k := range h.keys {
-		owed := h.certified(&s, k)
-		for node, holds := range s.Holds {
-			if s.Keys[k].activated.has(node) && holds&owed != owed {
-				return lostMessage
-			}
+func (s *tenure) count(is func(*member) bool) (n int) {
+	for i := range s.members {
+		if m := &s.members[i]; m.seats != 0 && is(m) {
+			n++
 		}
 	}
-	return ""
+	return n
 }
 
-func (h handover) Finished(s custody) bool {
-	last := len(h.keys) - 1
-	return s.Keys[last].activated == h.keys[last].roster
+func (s *tenure) certifiedBefore(key int8) (all messages) {
+	for _, c := range s.certified[:key] {
+		all |= c
+	}
+	return all
 }
 
-// Owes promises that every handover completes, though the liar falls silent at any point.
-func (handover) Owes(custody) promise { return everyRun }
+func (h *handover) last() int8           { return int8(len(h.replaced)) }
+func (h *handover) expired(key int) bool { return h.expiry > 0 && key >= h.expiry }
 
-// reduced forgets who signed a value under a key, once it is settled whether that makes a certificate.
-func (h handover) reduced(s custody) custody {
-	for k, key := range h.keys {
-		for i, signed := range s.Keys[k].signed {
-			if signed.len() >= h.need() {
-				s.Keys[k].signed[i] = key.roster
-			} else if (signed|key.roster&^s.Keys[k].sealed).len() < h.need() && h.flaw != signsSealed {
-				s.Keys[k].signed[i] = 0
-			}
+// absorbs reports whether a key is that of the sibling which takes the box in.
+func (h *handover) absorbs(key int8) bool { return h.yields && key == 1 }
+
+// start seats the honest members of every key, the oldest leaving first.
+func (h *handover) start() (s tenure) {
+	oldest := 0
+	for key := range h.last() + 1 {
+		if key > 0 {
+			oldest += h.replaced[key-1]
 		}
+		for i := oldest; i < oldest+honest; i++ {
+			s.members[i].seats |= 1 << key
+			s.members[i].key = -1
+		}
+	}
+	s.roots[0].table.signer = oldKey
+	for i := range honest {
+		s.members[i].key, s.members[i].live = 0, s.roots[0]
 	}
 	return s
 }
 
-func (h handover) Moves(s custody, report mover[custody]) {
-	move := func(name string, fair bool, next custody) { report(name, fair, h.reduced(next)) }
-	certified := h.certified(&s, len(h.keys))
-	for node := range maxNodes {
-		// Until a node is active nobody reads its state, so what it learns before might as well come after.
-		active := false
-		for k, key := range h.keys {
-			if key.roster.has(node) {
-				active = active || h.signer(&s, k, node)
-				h.sign(s, k, node, move)
-				h.seal(s, k, node, move)
-				h.activate(s, k, node, move)
-			}
-		}
-		for v := x; active && v <= y; v++ {
-			// From the sender, the liar, background repair, or a sync that a crash cut short.
-			next := s
-			next.Holds[node] |= v
-			move("learn of a message", false, next)
-			if next.Holds[node] = v; certified == v {
-				move("see a certificate", false, next)
-			}
-		}
-	}
-}
-
-// signer reports whether a member of k has ever been free to sign the stream under it.
-func (h handover) signer(s *custody, k, node int) bool {
-	return !h.keys[k].foreign && (h.activated(s, k).has(node) || h.flaw == signsUnactivated)
-}
-
-func (h handover) sign(s custody, k, node int, move mover[custody]) {
-	if !h.signer(&s, k, node) || s.Keys[k].sealed.has(node) && h.flaw != signsSealed {
+func (h *handover) Moves(s tenure, move mover[tenure]) {
+	if s == (tenure{}) {
+		move("found", true, h.start())
 		return
 	}
-	for v := x; v <= y; v++ {
-		first := !s.Keys[k].signed[2-v].has(node)
-		if next := s; s.Holds[node] == v || h.flaw == signsRival && s.Holds[node] == x|y && first {
-			next.Keys[k].signed[v-1] |= 1 << node
-			move("sign", false, next)
-		}
-	}
+	sorted := func(name string, fair bool, next tenure) { move(name, fair, next.sorted()) }
+	h.memberMoves(&s, sorted)
+	h.agree(&s, sorted)
 }
 
-// seal follows a decision, for which a quorum of activated members voted.
-func (h handover) seal(s custody, k, node int, move mover[custody]) {
-	voters := h.activated(&s, k)
-	if h.flaw == votesUnactivated && voters != 0 {
-		voters = h.keys[k].roster
-	}
-	if k == len(h.keys)-1 || voters.len() < h.need() || !voters.has(node) && h.laggard == finishes {
-		return
-	}
-	// Once one honest member has the decision it tells the rest.
-	fair := voters.len() >= roster().Quorum() || s.Keys[k].sealed != 0
-	s.Keys[k].sealed |= 1 << node
-	move("seal", fair, s)
-}
+var seed = maphash.MakeSeed()
 
-func (h handover) activate(s custody, k, node int, move mover[custody]) {
-	if !h.syncing(&s, k, node) {
-		return
-	}
-	from := func(name string, fair bool, sources nodes) {
-		next := s
-		next.Keys[k].activated |= 1 << node
-		for source, holds := range s.Holds {
-			if holds == x|y && h.flaw == hidesRival {
-				holds = x
-			}
-			if sources.has(source) {
-				next.Holds[node] |= holds
+// sorted forgets which member is which, and the signatures that can no longer add up.
+func (s tenure) sorted() tenure {
+	for key := range s.key {
+		open := s.count(func(m *member) bool { return m.seats.has(int(key)) && (m.key < key || m.key == key && !m.sealed) })
+		for i := range s.members {
+			if open == 0 {
+				s.members[i].signed[key] = 0
 			}
 		}
-		move(name, fair, next)
 	}
-	for sources := range nodes(1 << maxNodes) {
-		if enough, alone := h.sealedQuorums(&s, k, sources); enough {
-			from("activate from sealed", alone && sources&^h.serving(&s, k)&^(1<<node) == 0, sources)
+	slices.SortFunc(s.members[:], func(a, b member) int {
+		if a.seats != b.seats || a == b {
+			return cmp.Compare(b.seats, a.seats)
 		}
-		if enough, alone := h.witnesses(&s, k, sources); enough {
-			from("activate from peers", alone, sources)
+		return cmp.Compare(maphash.Comparable(seed, a), maphash.Comparable(seed, b))
+	})
+	return s
+}
+
+// memberMoves offers all that can happen outside the agreement.
+func (h *handover) memberMoves(s *tenure, move mover[tenure]) {
+	boxes, tables := h.boxes(s), h.tables(s)
+	for i := range s.members {
+		m := &s.members[i]
+		if m.seats == 0 {
+			continue
+		}
+		if m.key >= 0 && m.key < h.last() {
+			h.serve(s, i, boxes, tables, move)
+			h.seal(s, i, move)
+		}
+		h.activate(s, i, move)
+		h.leave(s, i, move)
+	}
+	if h.flaw == byTheClock && h.expired(int(s.key)+1) {
+		next := *s
+		next.late = true
+		move("the old key expires", false, next)
+	}
+}
+
+// serve lets a member take whatever passes its check, from a round or from a copy of anyone's tree, even once
+// it is sealed. None of it is fair: a handover may not depend on new mail or on retransmission.
+func (h *handover) serve(s *tenure, i int, boxes []record, tables []evidence, move mover[tenure]) {
+	m := &s.members[i]
+	if h.absorbs(m.key) || m.sealed && m.key < s.key {
+		return
+	}
+	take := func(r record) {
+		unchecked := h.flaw == storesUnproved && r.attested.signer == oldKey && r.head.within(h.sent)
+		if (unchecked || h.passes(s, m, r)) && h.join(m.live, r) != m.live {
+			next := *s
+			h.store(&next, i, r)
+			move("store", false, next)
+		}
+	}
+	for _, r := range boxes {
+		take(r)
+	}
+	for _, entry := range tables {
+		take(record{table: entry})
+	}
+}
+
+// store joins a record and its bodies to a member's state. Unless it is sealed, it then signs all that it holds, and sweeps.
+func (h *handover) store(s *tenure, i int, r record) {
+	m := &s.members[i]
+	m.live, m.bodies = h.join(m.live, r), m.bodies|r.bodies()
+	s.released |= m.live.released
+	if !m.sealed {
+		h.sign(s, m)
+		h.sweep(s, m)
+	}
+}
+
+func (h *handover) sign(s *tenure, m *member) {
+	if m.live.forked || m.key == h.last() || h.absorbs(m.key) {
+		return
+	}
+	m.signed[m.key] |= m.live.head
+	for message := a1; message <= a2; message <<= 1 {
+		signers := 0
+		for i := range s.members {
+			if s.members[i].signed[m.key]&message != 0 {
+				signers++
+			}
+		}
+		if signers >= sound.need() {
+			s.certified[m.key] |= message
 		}
 	}
 }
 
-// syncing reports whether a node is trying to activate under k. It has seen the
-// links, and so has sealed.
-func (h handover) syncing(s *custody, k, node int) bool {
-	for _, parent := range h.keys[k].parents {
-		if !h.linked(s, parent) || (h.activated(s, parent) &^ s.Keys[parent].sealed).has(node) {
-			return false
-		}
+func (h *handover) sweep(s *tenure, m *member) {
+	kept := m.live.bodies() | m.frozen.bodies()
+	if h.flaw != dropsBodies {
+		kept |= s.roots[m.key].bodies()
 	}
+	m.bodies &= kept
+}
+
+// seal has a member freeze its state and report it, which takes a quorum's request.
+func (h *handover) seal(s *tenure, i int, move mover[tenure]) {
+	m, next := &s.members[i], *s
+	n := &next.members[i]
+	active := s.count(func(o *member) bool { return o.key == s.key })
 	switch {
-	case h.laggard == skips && h.linked(s, k):
-		return false
-	case h.flaw == skipsKey && s.Keys[len(h.keys)-1].activated.has(node):
-		return false
+	case m.sealed && h.flaw == sealInMemory:
+		n.sealed, n.frozen = false, record{}
+		move("restart", false, next)
+	case m.sealed && h.flaw == sweepsSealed:
+		h.sweep(&next, n)
+		n.prevoted = false
+		move("sweep", false, next)
+	case !m.sealed && m.key == s.key && active >= sound.need():
+		n.sealed, n.frozen = true, m.live
+		move("seal", active == honest, next)
 	}
-	return !h.activated(s, k).has(node)
 }
 
-// sealedQuorums reports whether sources are enough sealed members of k's
-// parents with the liar's help, and whether they are without it.
-func (h handover) sealedQuorums(s *custody, k int, sources nodes) (enough, alone bool) {
-	parents, least, sealed := h.keys[k].parents, honest, nodes(0)
-	if h.flaw == oneParent {
-		parents = parents[len(parents)-1:]
+// supplies reports whether honest members have all of a record's bodies between them.
+func (s *tenure) supplies(r record) bool {
+	missing := r.bodies()
+	for i := range s.members {
+		missing &^= s.members[i].bodies
 	}
-	for _, parent := range parents {
-		sealed |= s.Keys[parent].sealed
-		least = min(least, (sources & s.Keys[parent].sealed).len())
-	}
-	if h.flaw == fewSealed {
-		least++
-	}
-	enough = sources&^sealed == 0 && least >= h.need()
-	return enough, enough && least >= roster().Quorum()
+	return missing == 0
 }
 
-// witnesses is like sealedQuorums for members that have activated under k itself.
-func (h handover) witnesses(s *custody, k int, sources nodes) (enough, alone bool) {
-	n := sources.len()
-	if h.flaw == fewActivated {
-		n++
+// available reports whether honest members can supply the tree and the bodies of a key's root.
+func (h *handover) available(s *tenure, key int8) bool {
+	holds := func(m *member) bool {
+		intact := h.flaw != dropsTree || m.live.bare() == s.roots[key]
+		if m.key == key {
+			return intact && !h.absorbs(key)
+		}
+		return m.key == key-1 && m.prevoted
 	}
-	enough = sources&^s.Keys[k].activated == 0 && n+liars >= roster().Witnesses() && h.flaw != onlyFromParents
-	return enough, enough && n >= roster().Witnesses()
+	return s.count(holds) > 0 && s.supplies(s.roots[key])
 }
 
-// serving returns those sure to answer for k's parents: departing members
-// leave once a quorum says that it has activated.
-func (h handover) serving(s *custody, k int) nodes {
-	if s.Keys[k].activated.len() >= h.need() {
-		return h.keys[k].roster
+// activate lets a member adopt the root of any later key under which it has a seat. The liar may supply it.
+func (h *handover) activate(s *tenure, i int, move mover[tenure]) {
+	m := &s.members[i]
+	for key := m.key + 1; key <= s.key; key++ {
+		if !m.seats.has(int(key)) {
+			continue
+		}
+		next, root := *s, s.roots[key]
+		if h.absorbs(key) {
+			root = s.roots[0] // the sibling has been serving all along, without this box
+		}
+		n := &next.members[i]
+		n.key, n.sealed, n.prevoted, n.live, n.frozen = key, false, false, root, record{}
+		if h.flaw != activatesBlind {
+			n.bodies |= root.bodies()
+		}
+		h.keep(&next, n, m.live)
+		h.sign(&next, n)
+		h.sweep(&next, n)
+		move("activate", key == s.key && (h.absorbs(key) || h.available(s, key)), next)
 	}
-	return 1<<maxNodes - 1
 }
 
-// line returns keys that each succeed the one before.
-func line(rosters ...string) (keys []key) {
-	for i, names := range rosters {
-		keys = append(keys, key{roster: named(names)})
-		if i > 0 {
-			keys[i].parents = []int{i - 1}
+// keep adds to a root that has just been adopted what its member held before, if that passes the check under the new key.
+func (h *handover) keep(s *tenure, m *member, held record) {
+	box, table := held, record{table: held.table}
+	box.table = evidence{}
+	for _, r := range []record{box, table} {
+		if h.flaw == keepsAll || h.passes(s, m, r) {
+			m.live = h.join(m.live, r)
 		}
 	}
-	return keys
+}
+
+// leave lets a member that has no later seat delete its state, once a quorum that serves the box claims to have activated.
+func (h *handover) leave(s *tenure, i int, move mover[tenure]) {
+	m := &s.members[i]
+	if m.seats>>s.key != 0 {
+		return
+	}
+	activated := s.count(func(o *member) bool { return o.key > 0 && m.seats>>o.key == 0 && !h.absorbs(o.key) })
+	if activated >= sound.need() || h.flaw == leavesEarly {
+		next := *s
+		next.members[i] = member{signed: m.signed}
+		move("leave", false, next)
+	}
+}
+
+func (h *handover) Broken(s tenure) string {
+	if root := s.roots[s.key]; !(root.head | s.certifiedBefore(maxKeys)).within(h.sent) || root.table.signer == fakeKey {
+		return forgery
+	}
+	if h.refuses(&s) {
+		return refused
+	}
+	// A captured source can have two branches delivered, and the loser's mail goes. It must still stop nothing.
+	if h.inbox && h.sent.rivals() && h.flaw != capturedSource {
+		return ""
+	}
+	if s.certifiedBefore(maxKeys).rivals() && !h.inbox {
+		return twoCertified
+	}
+	for key := int8(1); key <= s.key; key++ {
+		root, before := s.roots[key], s.roots[key-1]
+		if !root.forked && !s.certifiedBefore(key).within(root.head) {
+			return lost
+		}
+		if !before.released.within(root.released) || root.table.signer < before.table.signer {
+			return goesBack
+		}
+	}
+	if !s.roots[s.key].forked && !s.copied(s.certifiedBefore(maxKeys)&^s.released) {
+		return fewCopies
+	}
+	return ""
+}
+
+// capturedSource is no flaw of the rules. It makes the usual claims of mail from a section that certifies rivals.
+const capturedSource flaw = "counting on mail from a captured section"
+
+// copied reports whether each message is with enough members of one roster to outlast any minority of it that includes the liar.
+func (s *tenure) copied(owed messages) bool {
+	for message := a1; message <= a2; message <<= 1 {
+		for key := range int(s.key) + 1 {
+			if s.count(func(m *member) bool { return m.seats.has(key) && m.bodies&message != 0 }) >= sound.need() {
+				owed &^= message
+			}
+		}
+	}
+	return owed == 0
+}
+
+// Finished reports whether every honest member of the last roster serves.
+func (h *handover) Finished(s tenure) bool {
+	return s.count(func(m *member) bool { return m.key == h.last() }) == honest
+}
+
+// Owes promises that honest members can finish by themselves, whatever the liar has done.
+func (*handover) Owes(tenure) promise { return someRun }
+
+var (
+	once     = []int{0}
+	twice    = []int{0, 0}
+	churn    = []int{1, 1}
+	splitOff = []int{2}
+	merging  = []int{3, 0}
+)
+
+type namedHandover struct {
+	name string
+	handover
+}
+
+var smallHandovers = []namedHandover{
+	{"an outbox", handover{sent: a1 | a2, replaced: twice}},
+	{"a sender that signs rivals", handover{sent: a1 | b1, replaced: once}},
+	{"an inbox", handover{inbox: true, sent: a1 | a2, replaced: once}},
+	{"a captured source", handover{inbox: true, sent: a1 | b1, replaced: once}},
+	{"the far key expires", handover{inbox: true, sent: a1, replaced: twice, expiry: 1}},
+	{"the far key is succeeded", handover{inbox: true, sent: a1, replaced: once, rotates: true}},
+	{"the table alone", handover{inbox: true, replaced: []int{0, 0, 0}, rotates: true, expiry: 1}},
+	{"members come and go", handover{inbox: true, sent: a1, replaced: churn}},
+	{"a split", handover{inbox: true, sent: a1, replaced: splitOff}},
+	{"a merge", handover{inbox: true, sent: a1, replaced: merging, yields: true}},
+}
+
+var largeHandovers = []namedHandover{
+	{"a sender that signs rivals, twice", handover{sent: a1 | b1, replaced: twice}},
+	{"a sender with three messages", handover{sent: a1 | b1 | a2, replaced: once}},
+	{"an inbox, twice", handover{inbox: true, sent: a1 | a2, replaced: twice}},
+	{"a captured source with three messages", handover{inbox: true, sent: a1 | b1 | a2, replaced: once}},
+	{"the far key is succeeded and expires", handover{inbox: true, sent: a1, replaced: twice, rotates: true, expiry: 1}},
+	{"the same, for an outbox", handover{sent: a1, replaced: twice, rotates: true, expiry: 1}},
 }
 
 func TestHandover(t *testing.T) {
-	renewals, changes := line("abc", "abc", "abc"), line("abc", "bcd", "cde")
-	merge := []key{{roster: named("abc")}, {roster: named("def"), foreign: true}, {roster: named("ade"), parents: []int{0, 1}}}
-	for _, rule := range []laggard{finishes, skips} {
-		check(t, "two renewals where "+string(rule), handover{renewals, rule, sound}, "")
-		check(t, "two changes where "+string(rule), handover{changes, rule, sound}, "")
+	t.Parallel()
+	cases := smallHandovers
+	if *large {
+		cases = slices.Concat(cases, largeHandovers)
 	}
-	check(t, "a merge", handover{merge, finishes, sound}, "")
-	check(t, string(oneParent), handover{merge, finishes, oneParent}, lostMessage)
-	for _, f := range []flaw{smallQuorum, fewSealed, fewActivated, signsSealed, hidesRival} {
-		check(t, string(f), handover{changes, finishes, f}, lostMessage)
+	for _, c := range cases {
+		check(t, c.name, &c.handover, "")
 	}
-	check(t, string(votesUnactivated), handover{changes, skips, votesUnactivated}, lostMessage)
-	for _, f := range []flaw{signsUnactivated, signsRival} {
-		check(t, string(f), handover{changes, finishes, f}, twoCertificates)
+}
+
+// flaws has a case for each rule of the handover, with what goes wrong without it.
+var flaws = []struct {
+	handover
+	want string
+}{
+	{handover{flaw: smallQuorum, sent: a1, replaced: once}, lost},
+	{handover{flaw: sealInMemory, sent: a1, replaced: once}, lost},
+	{handover{flaw: prevotesUnsealed, sent: a1, replaced: once}, lost},
+	{handover{flaw: coversNothing, sent: a1, replaced: once}, lost},
+	{handover{flaw: fewReports, sent: a1, replaced: once}, lost},
+	{handover{flaw: unsignedReports, sent: a1, replaced: once}, lost},
+	{handover{flaw: ownReportOnly, sent: a1, replaced: once}, refused},
+	{handover{flaw: coversHeads, inbox: true, sent: a1, replaced: twice}, goesBack},
+	{handover{flaw: coversMail, inbox: true, replaced: twice, rotates: true}, goesBack},
+	{handover{flaw: coversNoYield, inbox: true, sent: a1, replaced: merging, yields: true}, goesBack},
+	{handover{flaw: prevotesBlind, sent: a1, replaced: once}, stuck},
+	{handover{flaw: sweepsSealed, sent: a1, replaced: once}, stuck},
+	{handover{flaw: proposesBlind, sent: a1, replaced: once}, refused},
+	{handover{flaw: usesUnproved, sent: a1, replaced: once}, refused},
+	{handover{flaw: joinsInTurn, inbox: true, sent: a1 | b1 | a2, replaced: once}, refused},
+	{handover{flaw: skipsCovered, inbox: true, sent: a1 | b1 | a2, replaced: once}, refused},
+	{handover{flaw: picksRival, sent: a1 | b1, replaced: once}, fewCopies},
+	{handover{flaw: capturedSource, inbox: true, sent: a1 | b1, replaced: once}, fewCopies},
+
+	{handover{flaw: noEvidence, inbox: true, sent: a1, replaced: once}, forgery},
+	{handover{flaw: storesUnproved, inbox: true, sent: a1, replaced: twice, expiry: 1}, stuck},
+	{handover{flaw: byTheClock, inbox: true, sent: a1, replaced: once, expiry: 1}, stuck},
+	{handover{flaw: liveTable, inbox: true, sent: a1, replaced: once, rotates: true}, refused},
+	{handover{flaw: expiredSigns, inbox: true, replaced: twice, expiry: 1}, forgery},
+	{handover{flaw: expiredLinks, inbox: true, replaced: twice, expiry: 1, rotates: true}, forgery},
+	{handover{flaw: inheritsKeys, inbox: true, replaced: once, rotates: true}, forgery},
+	{handover{flaw: anyCertificate, inbox: true, replaced: twice, rotates: true}, forgery},
+
+	{handover{flaw: keepsAll, inbox: true, sent: a1, replaced: twice, expiry: 1}, stuck},
+	{handover{flaw: activatesBlind, inbox: true, sent: a1, replaced: splitOff}, fewCopies},
+	{handover{flaw: dropsTree, sent: a1, replaced: twice}, stuck},
+	{handover{flaw: dropsBodies, inbox: true, sent: a1, replaced: twice}, stuck},
+	{handover{flaw: leavesEarly, inbox: true, sent: a1, replaced: splitOff}, fewCopies},
+}
+
+func TestEachRuleOfTheHandoverIsNeeded(t *testing.T) {
+	t.Parallel()
+	for _, c := range flaws {
+		check(t, string(c.flaw), &c.handover, c.want)
 	}
-	check(t, string(onlyFromParents), handover{changes[:2], finishes, onlyFromParents}, stuck)
-	check(t, string(skipsKey), handover{renewals, finishes, skipsKey}, stuck)
 }

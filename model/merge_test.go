@@ -382,6 +382,7 @@ func (c cascade) absorb(t tree, p prefix, move mover[tree]) {
 }
 
 func TestMergeCascade(t *testing.T) {
+	t.Parallel()
 	check(t, "up to four sections, any of them short", newCascade(3, 4, 4, sound), "")
 	if *large {
 		check(t, "up to five sections, two of them short", newCascade(4, 5, 2, sound), "")
