@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -13,30 +12,29 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/node"
 	"github.com/lanternet/lanternet/quorum"
 )
 
-const networkInitHelp = `Start a new network, whose one founder is this node, and write its network file.
+const networkInitHelp = `Start a new network, with this node as a founder, and write its network file.
 
-The founder is also an anchor: its node key signs the checkpoints that newcomers
+This node is also an anchor: its node key signs the checkpoints that newcomers
 start from, so keep a copy of it. The anchors are fixed for the network's life.
-To have several, run "lanternet network contact" on each of the others first.`
+To have several anchors or founders, run "lanternet network contact" on each of
+the others first.`
 
 func (a *app) networkCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "network", Short: "Start a new network", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }, // or a mistyped subcommand would succeed
 	}
-	cmd.AddCommand(a.networkInitCommand(), a.networkContactCommand())
+	cmd.AddCommand(a.networkInitCommand(), a.networkFoundCommand(), a.networkContactCommand())
 	return cmd
 }
 
 func (a *app) networkInitCommand() *cobra.Command {
 	var dir string
-	var anchors []string
+	var anchors, founders []string
 	var founder chain.Contact
 	charter := chain.Charter{Params: chain.DefaultParams()}
 	cmd := &cobra.Command{
@@ -51,6 +49,13 @@ func (a *app) networkInitCommand() *cobra.Command {
 				}
 				charter.Anchors = append(charter.Anchors, contact)
 			}
+			for _, text := range founders {
+				contact, err := parseAnchor(text)
+				if err != nil {
+					return fail(exitUsage, err, "run `lanternet network contact` on that machine")
+				}
+				charter.Founders = append(charter.Founders, founderAt(contact))
+			}
 			return a.found(node.Dir(dir), founder, charter)
 		},
 	}
@@ -58,6 +63,7 @@ func (a *app) networkInitCommand() *cobra.Command {
 	endpointFlag(cmd, &founder)
 	f, p := cmd.Flags(), &charter.Params
 	f.StringArrayVar(&anchors, "anchor", nil, "a further anchor, as `key@host:port`, with ,URL unless its API is at port "+apiPort+"; may be repeated")
+	f.StringArrayVar(&founders, "founder", nil, "a further founder, as `key@host:port`, written like an anchor; may be repeated")
 	f.IntVar(&charter.Threshold, "threshold", 0, "how many anchors make a checkpoint (default: most of them)")
 	f.DurationVar(&p.Lifetime, "lifetime", p.Lifetime, "how long a section's key is trusted")
 	f.DurationVar(&p.Renewal, "renewal", p.Renewal, "the age at which a section replaces its key")
@@ -106,15 +112,16 @@ func identify(dir node.Dir, contact *chain.Contact) error {
 	return err
 }
 
+func founderAt(contact chain.Contact) chain.Node {
+	return chain.Node{Contact: contact, Address: address.Address(contact.Key)}
+}
+
 func (a *app) found(dir node.Dir, founder chain.Contact, charter chain.Charter) error {
-	if _, err := dir.Network(); err == nil {
-		return fail(exitFailure, errors.New(string(dir)+" already belongs to a network"), "give another --dir")
-	}
 	if err := identify(dir, &founder); err != nil {
 		return err
 	}
 	charter.Founded = chain.Millis(time.Now())
-	charter.Founders = []chain.Node{{Contact: founder, Address: address.Address(founder.Key)}}
+	charter.Founders = append([]chain.Node{founderAt(founder)}, charter.Founders...)
 	charter.Anchors = append([]chain.Contact{founder}, charter.Anchors...)
 	if charter.Threshold == 0 {
 		charter.Threshold = len(charter.Anchors)/2 + 1
@@ -123,14 +130,15 @@ func (a *app) found(dir node.Dir, founder chain.Contact, charter chain.Charter) 
 	if err != nil {
 		return fail(exitUsage, err, "see `lanternet network init --help`")
 	}
-	if err := dir.Settle(network, func(store kv.Store) error {
-		return core.Settle(network, store, core.Settled{Address: charter.Founders[0].Address})
-	}); err != nil {
+	if err := seatFounder(dir, network); err != nil {
 		return err
 	}
 	return a.print(map[string]any{"network": network.ID, "file": dir.NetworkFile()}, func(w io.Writer) {
 		fmt.Fprintf(w, "founded network %q (%.8s)\n\n", network.Name, network.ID)
 		fmt.Fprintf(w, "Start this node within %s:\n  lanternet node --dir %s\n", span(network.Params.Lifetime), dir)
+		if len(network.Founders) > 1 {
+			fmt.Fprintln(w, "Each other founder must, before its first start, run:\n  lanternet network found network.json")
+		}
 		fmt.Fprintf(w, "Give %s to others, who join with:\n  lanternet node --network network.json\n", dir.NetworkFile())
 	})
 }

@@ -83,6 +83,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
+	config.warnFounder(secret.Public())
 	if err := config.Dir.SaveNetwork(config.Network); err != nil {
 		return err
 	}
@@ -125,6 +126,16 @@ func (c *Config) setDefaults() {
 	}
 	if c.Seams.Machine == nil {
 		c.Seams.Machine = core.New
+	}
+}
+
+// warnFounder speaks up if a founder of a young network starts with no state. It will wait to
+// catch up with the others, as one that has lost its disk must, and if all do so they wait for ever.
+func (c *Config) warnFounder(self quorum.PublicKey) {
+	first := c.Network.Genesis()
+	if _, err := c.Dir.Network(); err != nil && first.Roster.Has(self) && time.Now().Before(first.Expiry(c.Network)) {
+		c.Log.Warn("this founder has no state, so it acts as if it had lost its disk; if it has never run before, " +
+			"stop it, remove all but node.key from its directory, and run `lanternet network found`")
 	}
 }
 
