@@ -195,13 +195,13 @@ func floodFromOneHost(t *testing.T) {
 			return false
 		}
 	}
-	const mebibyte = (1<<20 - callCost) / copies
+	const mebibyte = 1<<20 - callCost
 	for _, flood := range []struct {
 		host       string
 		size, want int
 	}{
 		{"192.0.2.1", 0, hostBudget / callCost},
-		{"[2001:db8::1]", mebibyte, hostBudget >> 20},
+		{"[2001:db8::1]", mebibyte / 2, hostBudget >> 20},
 		{"[2001:db8:0:ffff::2]", 0, 0},
 		{"127.0.0.1", mebibyte, localBudget >> 20},
 	} {

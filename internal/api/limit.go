@@ -23,12 +23,10 @@ const (
 	// hostFloor is enough for a few calls, and a host gets it however many others there are.
 	hostFloor = 512 << 10
 	// localBudget is for the node's own machine, which may be a proxy for everyone.
-	localBudget = 96 << 20
+	localBudget = 64 << 20
 	// callCost and connectionCost are charged for goroutines and buffers.
 	callCost       = 16 << 10
 	connectionCost = 32 << 10
-	// copies of a request or a response are in memory while it is being handled.
-	copies = 2
 	// transferTime is how long a client may take to send a request, or to take a response.
 	transferTime = 30 * time.Second
 )
@@ -74,6 +72,14 @@ func (l *lease) pool() *quota.Pool[quota.Host] {
 		return l.guard.local
 	}
 	return l.guard.remote
+}
+
+// cost is what some bytes of a request or a response count for. They are held twice, as they travel and decoded.
+func (l *lease) cost(bytes int) int {
+	if l.host.Local() {
+		return bytes
+	}
+	return 2 * bytes
 }
 
 func (l *lease) take(n int) bool {
@@ -167,7 +173,7 @@ type meter struct {
 }
 
 func (m *meter) admit(ctx context.Context, r *http.Request) error {
-	if r.ContentLength > maxRequest || !m.take(callCost+copies*headerSize(r)) {
+	if r.ContentLength > maxRequest || !m.take(callCost+m.cost(headerSize(r))) {
 		m.guard.Charge(m.host, quota.Call)
 		if r.ContentLength > maxRequest {
 			return errTooLarge()
@@ -229,7 +235,7 @@ func (m *meter) Read(p []byte) (int, error) {
 	switch {
 	case m.read > maxRequest:
 		return 0, errTooLarge()
-	case !m.take(copies * n):
+	case !m.take(m.cost(n)):
 		return 0, errBusy()
 	}
 	return n, err
@@ -244,10 +250,10 @@ func (m *meter) Write(p []byte) (int, error) {
 	if len(p) < callCost/4 {
 		return m.ResponseWriter.Write(p)
 	}
-	if !m.take(copies * len(p)) {
+	if !m.take(m.cost(len(p))) {
 		panic(http.ErrAbortHandler) // half a response is out, so there is no way left to say why
 	}
-	defer m.give(copies * len(p))
+	defer m.give(m.cost(len(p)))
 	m.deadline(m.control.SetWriteDeadline, time.Now().Add(transferTime))
 	defer m.deadline(m.control.SetWriteDeadline, time.Time{})
 	return m.ResponseWriter.Write(p)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/quorum"
@@ -21,6 +22,10 @@ const (
 	byteInWork, byteOutWork = 250 * time.Nanosecond, 100 * time.Nanosecond
 	// questionWork is for a proof from the archive, packetWork for a packet's way through the network, and wideWork for one that goes to many at each hop.
 	questionWork, packetWork, wideWork = 200 * time.Microsecond, 500 * time.Microsecond, 10 * time.Millisecond
+	// waitWork is for a message that must be kept, and that may set off the search for a key.
+	waitWork = time.Millisecond
+	// strangerFrame fits any page of proof. Only a long parcel is larger, and its outbox sends that again.
+	strangerFrame = 1 << 20
 	// frameWork is the most that one frame may waste, or a stranger's take. The rest of it is lost.
 	frameWork = 10 * time.Millisecond
 
@@ -62,12 +67,12 @@ func (n *node) knows(key quorum.PublicKey) bool {
 }
 
 // add puts a message on the bill, with the bytes of its answers.
-func (b *bill) add(m peer.Message, answered int, wasted time.Duration) {
-	b.work += wasted
+func (b *bill) add(m peer.Message, answered int, cause env.Cause) {
+	b.work += cause.Wasted
 	if !b.stranger {
 		return
 	}
-	b.work += messageWork + time.Duration(answered)*byteOutWork
+	b.work += messageWork + time.Duration(answered)*byteOutWork + time.Duration(cause.Waits)*waitWork
 	switch m := m.(type) {
 	case *peer.Ask:
 		b.work += questionWork
@@ -88,7 +93,9 @@ func (b *bill) add(m peer.Message, answered int, wasted time.Duration) {
 func (b *bill) spent() bool { return !b.host.Local() && b.work >= frameWork }
 
 // barred reports whether a frame is to be lost unread.
-func (n *node) barred(b *bill) bool { return b.stranger && n.work.Wait(n.env.Now, b.payer) > 0 }
+func (n *node) barred(b *bill, size int) bool {
+	return b.stranger && (size > strangerFrame || n.work.Wait(n.env.Now, b.payer) > 0)
+}
 
 // pay charges for a frame, and has its connection paused if the payer has had too much.
 func (n *node) pay(from quorum.PublicKey, b *bill) {

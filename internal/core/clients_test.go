@@ -138,7 +138,7 @@ func TestAFloodOfPassesDoesNotMakeANodeForgetOthers(t *testing.T) {
 	member, attacker := w.monitor(w.nodes[0]), secret("attacker")
 	overheard := call.Read{Pass: mail.NewPass(w.Network, secret("alice"), member.Key, w.now)}
 	member.call(host(1), overheard)
-	for i := range 17_000 {
+	for i := range 33_000 {
 		member.read(host(2), attacker, i)
 	}
 	if err := w.outcome(w.calls); !errors.Is(err, mail.ErrOverloaded) {
@@ -211,12 +211,12 @@ func TestOneHostOpeningStreamsDoesNotGetOthersRefused(t *testing.T) {
 	for _, n := range w.nodes[seats:] {
 		n.machine = nil
 	}
-	const seconds, perSecond = 10, 150
+	const seconds, perSecond = 16, 150
 	opened := 0
 	for second := range seconds {
 		var ids []call.ID
 		for i := range perSecond {
-			ids = append(ids, victim.call(host(1), call.Send{Messages: w.between(attacker, far, second*perSecond+i).write(1, 1)}))
+			ids = append(ids, victim.call(host(1), call.Send{Messages: w.between(attacker, far, second*perSecond+i).write(1, mail.MaxPayload)}))
 		}
 		honest := victim.call(host(2), call.Send{Messages: w.between(application("honest", 0), near, second).write(1, 1)})
 		if w.run(time.Second); w.outcome(honest) != nil {

@@ -122,7 +122,7 @@ func (n *node) frame(in Frame) {
 	n.env.Cause.Peer = in.From
 	b := n.billFor(in)
 	defer n.pay(in.From, &b)
-	if n.barred(&b) {
+	if n.barred(&b, len(in.Data)) {
 		b.work = messageWork + quota.Bytes(len(in.Data))
 		return
 	}
@@ -144,7 +144,7 @@ func (n *node) frame(in Frame) {
 		n.env.Cause = env.Cause{Peer: in.From, Bytes: sizes[i], Since: n.env.Now}
 		n.membership.Heard(in.From, m)
 		n.receive(in.From, m)
-		b.add(m, n.env.Queued(in.From)-queued, n.env.Cause.Wasted)
+		b.add(m, n.env.Queued(in.From)-queued, n.env.Cause)
 		n.settle()
 	}
 }

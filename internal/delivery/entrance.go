@@ -168,7 +168,7 @@ func (d *Desk) Receipt(id call.ID, request call.Receipt) {
 	if err == nil && request.Pass.Holder != request.Stream.Sender {
 		err = fmt.Errorf("%w: the pass is not the sender's", mail.ErrSignature)
 	} else if err == nil {
-		_, err = d.showPass(&request.Pass)
+		err = d.showPass(&request.Pass)
 	}
 	if err != nil {
 		d.Env.Refuse(id, err)

@@ -73,7 +73,8 @@ type reader struct {
 	listing stream.Listing
 	seen    call.Seen // in order, until the listing is done
 	boxes   map[stream.Slot]*unread
-	hold    quota.Hold // of those
+	places  int        // the most of those since there were none, since a map does not shrink
+	hold    quota.Hold // for the places
 	due     []stream.Slot
 	failed  []stream.Slot // to be tried again when the timer runs out
 	backlog int           // boxes that must be sent before CaughtUp
@@ -98,15 +99,12 @@ var errBehind = fmt.Errorf("%w: the reader has fallen too far behind", mail.ErrU
 // Read subscribes a client to its mailbox, until its pass expires.
 func (d *Desk) Read(id call.ID, request call.Read) {
 	recipient := mail.AddressOf(request.Pass.Holder)
-	fresh, err := d.showPass(&request.Pass)
-	switch {
-	case err != nil:
-	case !fresh:
-		err = errSpent
-	case len(d.readers) >= maxReaders:
-		err = fmt.Errorf("%w: this node has too many readers", mail.ErrOverloaded)
-	default:
+	err := d.spendPass(&request.Pass)
+	if err == nil {
 		err = d.reads(recipient)
+	}
+	if err == nil && len(d.readers) >= maxReaders {
+		err = fmt.Errorf("%w: this node has too many readers", mail.ErrOverloaded)
 	}
 	if err != nil {
 		d.Env.Refuse(id, err)
@@ -150,11 +148,12 @@ func (d *Desk) list(r *reader, wanted int) {
 
 // owe notes a box that a reader is to be sent mail from, or ends the reader if there is no room.
 func (d *Desk) owe(r *reader, slot stream.Slot, box *unread) {
-	if !d.owed.Take(r.host, &r.hold, 1) {
+	more := max(len(r.boxes)+1-r.places, 0)
+	if !d.owed.Take(r.host, &r.hold, more) {
 		d.expel(r, errBehind)
 		return
 	}
-	r.boxes[slot] = box
+	r.boxes[slot], r.places = box, r.places+more
 	r.mark(slot)
 	if box.backlog {
 		r.backlog++
@@ -170,7 +169,10 @@ func (d *Desk) served(r *reader, slot stream.Slot) {
 		r.due = slices.DeleteFunc(r.due, func(other stream.Slot) bool { return other == slot })
 	}
 	delete(r.boxes, slot)
-	d.owed.Give(&r.hold, 1)
+	if len(r.boxes) == 0 {
+		d.owed.Give(&r.hold, r.places)
+		r.boxes, r.due, r.places = map[stream.Slot]*unread{}, nil, 0
+	}
 }
 
 // reads is like serves, for a recipient, whom a section without a quorum can still help.

@@ -24,6 +24,8 @@ type Cause struct {
 	Since time.Time
 	// Wasted is the work that a message has taken and that no honest peer would have asked for.
 	Wasted time.Duration
+	// Waits counts the lists that it has been put on.
+	Waits int
 }
 
 // Waitlist holds work that cannot be done yet, in bounded memory.
@@ -46,6 +48,7 @@ func (w *Waitlist) Bytes() int { return w.bytes }
 
 // Wait puts work on a list. When the list is full, the peer with the most on it loses its oldest.
 func (e *Env) Wait(w *Waitlist, resume func()) {
+	e.Cause.Waits++
 	cause := e.Cause
 	if cause.Since.IsZero() {
 		cause.Since = e.Now

@@ -3,8 +3,11 @@ package peer
 import (
 	"bytes"
 	"reflect"
+	"runtime"
 	"slices"
 	"testing"
+
+	"github.com/lanternet/lanternet/chain"
 )
 
 // filled sets every field of a value that can be set, so that seeds reach into lists and optional parts.
@@ -73,4 +76,17 @@ func FuzzDecode(f *testing.F) {
 			t.Errorf("%x has another spelling", frame)
 		}
 	})
+}
+
+// An empty proof takes four bytes to send, and many times that to hold.
+func TestAFrameOfEmptyElementsIsRefusedEarly(t *testing.T) {
+	proposal := Encode(&Propose{Proofs: make([]chain.Proof, MaxItems)})
+	frame := bytes.Repeat(proposal, 8<<20/len(proposal))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := Decode(frame)
+	runtime.ReadMemStats(&after)
+	if used := after.TotalAlloc - before.TotalAlloc; err == nil || used > 8*uint64(len(frame)) {
+		t.Errorf("decoding took %d MiB, and gave: %v", used>>20, err)
+	}
 }

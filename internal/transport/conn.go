@@ -53,18 +53,18 @@ func (c *conn) close() {
 	_ = c.socket.Close() // it may be closed already
 }
 
-// read hands frames to deliver until the connection fails.
-func (c *conn) read(arriving *budget, deliver func(item)) error {
+// read hands frames to deliver until the connection fails. Await may hold up a frame of some size before it is read.
+func (c *conn) read(arriving *budget, await func(c *conn, size int), deliver func(item)) error {
 	for {
 		if _, err := io.ReadFull(c.tls, c.header[:]); err != nil {
 			return err
 		}
-		c.sitOut()
 		header := binary.BigEndian.Uint32(c.header[:])
 		size := header &^ resentFlag
 		if size > core.MaxFrame {
 			return fmt.Errorf("a frame of %d bytes is too large", size)
 		}
+		await(c, int(size))
 		c.idle.Store(0)
 		frame, err := c.readFrame(int(size), arriving)
 		if err == nil {

@@ -148,7 +148,7 @@ func (t *Transport) serve(c *conn) {
 		if replaced {
 			t.receiver.Lost(c.peer)
 		}
-		t.ended(p, c, c.read(t.arriving, func(it item) {
+		t.ended(p, c, c.read(t.arriving, t.await, func(it item) {
 			if it.resent {
 				t.takeDatagram(it.data, 0, c)
 			} else {

@@ -13,6 +13,8 @@ import (
 const (
 	// A host may make handshakeBurst connections at once, which is more than a machine has nodes. Those beyond that share a steady rate.
 	handshakeBurst, handshakesPerSecond = 128, 50
+	// Likewise for the bytes of large frames from peers that the node would not dial.
+	bulkBurst, bulkPerSecond = 4 << 20, 20 << 20
 	// hostConnections from one host are nothing unusual. When there is no room, a host with more loses one first.
 	hostConnections = 16
 	// A paused connection looks this often at whether it has been closed.
@@ -49,11 +51,34 @@ func (c *conn) pause() time.Duration {
 	return 0
 }
 
-// sitOut waits for a pause to end.
-func (c *conn) sitOut() {
-	for c.pause() > 0 && !c.closed.Load() {
-		time.Sleep(min(c.pause(), pauseCheck))
+// await holds up a frame while its connection is paused, and a large one until its host may send it.
+func (t *Transport) await(c *conn, size int) {
+	for !c.closed.Load() {
+		wait := min(c.pause(), pauseCheck)
+		if wait <= 0 && size > smallFrame {
+			wait = t.admit(c, size)
+		}
+		if wait <= 0 {
+			return
+		}
+		time.Sleep(wait)
 	}
+}
+
+// admit charges for a large frame, or says when to ask again. A peer that this node has never had reason
+// to dial pays in advance, or it could have a frame read under each of many keys before any was paused.
+func (t *Transport) admit(c *conn, size int) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p := t.peers[c.peer]; c.host.Local() || (p != nil && p.contact.Endpoint != "") {
+		return 0
+	}
+	now := time.Now()
+	wait := t.bulk.Wait(now, c.host)
+	if wait == 0 {
+		t.bulk.Charge(now, c.host, int64(size))
+	}
+	return min(wait, 4*pauseCheck)
 }
 
 // takes reports whether a datagram of c's flow is taken, which came by itself or was resent on a connection.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"encoding/binary"
 	"net"
 	"testing"
 	"time"
@@ -10,14 +11,20 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// rogueAt connects to p with a fresh key, from a loopback address that counts as another machine.
-func rogueAt(t *testing.T, p *party, host byte) (quorum.PublicKey, error) {
-	secret, dialer := quorum.GenerateSecret(), net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, host)}}
+// dialFrom connects to p from a loopback address that counts as another machine.
+func dialFrom(t *testing.T, p *party, secret *quorum.Secret, host byte) (*conn, error) {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, host)}}
 	raw, err := dialer.Dial("tcp", p.contact.Endpoint)
 	must(t, err)
-	c, err := identityOf(t, secret).handshake(t.Context(), raw, &p.contact.Key, forFrames)
+	t.Cleanup(func() { raw.Close() })
+	return identityOf(t, secret).handshake(t.Context(), raw, &p.contact.Key, forFrames)
+}
+
+// rogueAt connects with a fresh key, and sends an empty frame.
+func rogueAt(t *testing.T, p *party, host byte) (quorum.PublicKey, error) {
+	secret := quorum.GenerateSecret()
+	c, err := dialFrom(t, p, secret, host)
 	if err == nil {
-		t.Cleanup(c.close)
 		_, err = c.tls.Write(make([]byte, headerBytes))
 	}
 	return secret.Public(), err
@@ -71,5 +78,28 @@ func TestAPausedPeerIsNotHeardUntilItsPauseIsOver(t *testing.T) {
 	a.Pause(slowed.contact.Key, 0)
 	if got := next(t, a.frames); string(got.frame) != "late" {
 		t.Errorf("got %q", got.frame)
+	}
+}
+
+func TestAHostsLargeFramesAreRationedAcrossItsKeys(t *testing.T) {
+	a := newParty(t, nil)
+	a.mu.Lock()
+	a.bulk = quota.NewMeter[quota.Host](time.Second, 1, 1)
+	a.mu.Unlock()
+	send := func(host byte, size int) {
+		c, err := dialFrom(t, a, quorum.GenerateSecret(), host)
+		must(t, err)
+		_, err = c.tls.Write(append(binary.BigEndian.AppendUint32(nil, uint32(size)), make([]byte, size)...))
+		must(t, err)
+	}
+	send(1, smallFrame+1)
+	next(t, a.frames)
+	for range 10 {
+		send(1, smallFrame+2)
+	}
+	for host, size := range []int{smallFrame + 3, smallFrame} {
+		if send(byte(2-host), size); len(next(t, a.frames).frame) != size {
+			t.Fatal("a host had a second large frame read")
+		}
 	}
 }

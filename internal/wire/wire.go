@@ -13,6 +13,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -20,6 +21,13 @@ import (
 
 // ErrMalformed is wrapped by every decoding error.
 var ErrMalformed = errors.New("malformed encoding")
+
+// An element may take a few bytes to send and a hundred to hold. So the lists that are read
+// may take only maxGrowth times their input, and freeGrowth more. Nothing honest comes near that.
+const (
+	maxGrowth  = 3
+	freeGrowth = 1 << 20
+)
 
 // Value is anything with a canonical encoding.
 type Value interface {
@@ -32,6 +40,7 @@ type Value interface {
 type Coder struct {
 	buf     []byte
 	size    int // of all that is being read
+	made    int // bytes of the lists read so far
 	reading bool
 	err     error
 }
@@ -211,6 +220,8 @@ func List[T any, P interface {
 	}
 	for i := 0; i < n && c.err == nil; i++ {
 		if c.reading {
+			c.made += int(reflect.TypeFor[T]().Size())
+			c.Require(c.made <= maxGrowth*c.size+freeGrowth, "too many empty elements")
 			*list = append(*list, *new(T))
 		}
 		P(&(*list)[i]).Code(c)

@@ -22,6 +22,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/transport"
 	"github.com/lanternet/lanternet/mail"
@@ -47,8 +48,10 @@ func Attacks() []Attack {
 		{"new-streams", "one host opens 150 streams a second", false, (*attacker).newStreams},
 		{"connections", "five hosts open 15,000 connections, and say little on them", false, (*attacker).connections},
 		{"large-requests", "five hosts send requests of 4 MiB that hold two million empty messages", false, (*attacker).largeRequests},
+		{"slow-requests", "five hosts each send ten requests of nearly 4 MiB, and never finish them", false, (*attacker).slowRequests},
 		{"questions", "five hosts ask for proofs, history and status as fast as they are answered", false, (*attacker).questions},
 		{"strangers", "five hosts connect as nodes, under 100 keys, and send frames of 1,000 questions", false, (*attacker).strangers},
+		{"large-frames", "five hosts connect as nodes, under 1,200 keys, and send frames of 8 MiB that hold two million empty proofs", false, (*attacker).largeFrames},
 	}
 }
 
@@ -186,13 +189,26 @@ func (a *attacker) connections() {
 
 func (a *attacker) largeRequests() {
 	body := bytes.Repeat([]byte{0x0a, 0}, 2<<20) // each pair is an empty element of the first field
-	a.swarm(a.targets, hosts, 3, 0, func(c caller) error {
-		response, err := (&http.Client{Transport: c.transport}).Post(c.member.API+api.Path+"Acknowledge", "application/proto", bytes.NewReader(body))
-		if err != nil {
-			return err
-		}
-		return response.Body.Close()
+	a.swarm(a.targets, hosts, 3, 0, func(c caller) error { return c.post(bytes.NewReader(body)) })
+}
+
+func (a *attacker) slowRequests() {
+	body := make([]byte, 4<<20-1)
+	a.swarm(a.targets, hosts, 10, 0, func(c caller) error {
+		never, _ := io.Pipe()
+		return c.post(struct {
+			io.Reader
+			io.Closer
+		}{io.MultiReader(bytes.NewReader(body), never), never})
 	})
+}
+
+func (c caller) post(body io.Reader) error {
+	response, err := (&http.Client{Transport: c.transport}).Post(c.member.API+api.Path+"Acknowledge", "application/proto", body)
+	if err != nil {
+		return err
+	}
+	return errors.Join(errors.New(response.Status), response.Body.Close()) // no such request is ever good
 }
 
 func (a *attacker) questions() {
@@ -205,9 +221,19 @@ func (a *attacker) questions() {
 }
 
 func (a *attacker) strangers() {
-	questions := peer.Encode(slices.Repeat([]peer.Message{&peer.Ask{Census: true}}, 1000)...)
-	frame := append(binary.BigEndian.AppendUint32(nil, uint32(len(questions))), questions...)
-	a.swarm(a.targets, hosts, 20, time.Second, func(c caller) error {
+	a.frames(20, slices.Repeat([]peer.Message{&peer.Ask{Census: true}}, 1000))
+}
+
+func (a *attacker) largeFrames() {
+	proposal := &peer.Propose{Proofs: make([]chain.Proof, peer.MaxItems)}
+	a.frames(240, slices.Repeat([]peer.Message{proposal}, core.MaxFrame/len(peer.Encode(proposal))))
+}
+
+// frames has each host send one frame again and again, under so many keys.
+func (a *attacker) frames(keys int, messages []peer.Message) {
+	data := peer.Encode(messages...)
+	frame := append(binary.BigEndian.AppendUint32(nil, uint32(len(data))), data...)
+	a.swarm(a.targets, hosts, keys, time.Second, func(c caller) error {
 		conn, err := a.dialAsNode(c)
 		if err != nil {
 			return err
