@@ -201,7 +201,7 @@ func floodFromOneHost(t *testing.T) {
 		size, want int
 	}{
 		{"192.0.2.1", 0, hostBudget / callCost},
-		{"[2001:db8::1]", mebibyte / 2, hostBudget >> 20},
+		{"[2001:db8::1]", mebibyte / 3, budget >> 21},
 		{"[2001:db8:0:ffff::2]", 0, 0},
 		{"127.0.0.1", mebibyte, localBudget >> 20},
 	} {

@@ -19,7 +19,7 @@ const (
 	// budget bounds the bytes that a node holds for the clients on all other machines.
 	budget = 24 << 20
 	// hostBudget is the most that one of them gets. It fits the largest request.
-	hostBudget = budget / 2
+	hostBudget = 13 << 20
 	// hostFloor is enough for a few calls, and a host gets it however many others there are.
 	hostFloor = 512 << 10
 	// localBudget is for the node's own machine, which may be a proxy for everyone.
@@ -36,7 +36,7 @@ const (
 type Guard struct {
 	mu            sync.Mutex
 	remote, local *quota.Pool[quota.Host]
-	work          *quota.Meter[quota.Host]
+	work          quota.Work[quota.Host]
 }
 
 // NewGuard returns a guard for one node.
@@ -44,7 +44,7 @@ func NewGuard() *Guard {
 	return &Guard{
 		remote: quota.NewPool[quota.Host](budget, hostBudget, hostFloor),
 		local:  quota.NewPool[quota.Host](localBudget, localBudget, 0),
-		work:   quota.NewWorkMeter[quota.Host](),
+		work:   quota.NewWork[quota.Host](),
 	}
 }
 
@@ -56,7 +56,7 @@ func (g *Guard) Charge(host quota.Host, work time.Duration) time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := time.Now()
-	g.work.Charge(now, host, int64(work))
+	g.work.Charge(now, host, work)
 	return g.work.Wait(now, host)
 }
 
@@ -74,12 +74,12 @@ func (l *lease) pool() *quota.Pool[quota.Host] {
 	return l.guard.remote
 }
 
-// cost is what some bytes of a request or a response count for. They are held twice, as they travel and decoded.
+// cost is what some bytes of a request or a response count for. They are held in a buffer that doubles as it grows, and decoded too.
 func (l *lease) cost(bytes int) int {
 	if l.host.Local() {
 		return bytes
 	}
-	return 2 * bytes
+	return 3 * bytes
 }
 
 func (l *lease) take(n int) bool {

@@ -94,7 +94,7 @@ func (b *bill) spent() bool { return !b.host.Local() && b.work >= frameWork }
 
 // barred reports whether a frame is to be lost unread.
 func (n *node) barred(b *bill, size int) bool {
-	return b.stranger && (size > strangerFrame || n.work.Wait(n.env.Now, b.payer) > 0)
+	return b.stranger && (size > strangerFrame || n.work.Spent(n.env.Now, b.payer))
 }
 
 // pay charges for a frame, and has its connection paused if the payer has had too much.
@@ -102,7 +102,7 @@ func (n *node) pay(from quorum.PublicKey, b *bill) {
 	if b.host.Local() || b.work == 0 {
 		return
 	}
-	n.work.Charge(n.env.Now, b.payer, int64(b.work))
+	n.work.Charge(n.env.Now, b.payer, b.work)
 	if wait := n.work.Wait(n.env.Now, b.payer); wait > 0 {
 		n.pauses = append(n.pauses, Pause{Peer: from, For: wait})
 	}

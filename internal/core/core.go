@@ -43,7 +43,7 @@ type node struct {
 	membership *membership.Membership
 
 	clock
-	work   *quota.Meter[payer]
+	work   quota.Work[payer]
 	pauses []Pause
 	shedAt time.Time
 }
@@ -64,7 +64,7 @@ func start(config Config, store kv.Store, now time.Time) (*node, error) {
 		Self: chain.Contact{Key: config.Secret.Public(), Endpoint: config.Endpoint, API: config.API},
 		Rand: rand.New(rand.NewChaCha8(config.Entropy)), Log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 	}
-	n := &node{env: e, work: quota.NewWorkMeter[payer]()}
+	n := &node{env: e, work: quota.NewWork[payer]()}
 	n.restoreClock(now)
 	var err error
 	if n.atlas, err = atlas.Open(e); err != nil {

@@ -12,7 +12,7 @@ import (
 
 const (
 	// A stream's head stays on disk for good, so opening streams is rationed: for each
-	// remote host, and for all clients together. The hosts that are over their burst share half of the latter.
+	// remote host, and for all clients together. Remote hosts share half of the latter.
 	hostStreamsPerSecond, hostStreamBurst = 5, 100
 	streamsPerSecond, streamBurst         = 500, 10_000
 

@@ -26,27 +26,50 @@ func TestWhatCountsAsOneHost(t *testing.T) {
 	}
 }
 
-func TestGreedyAccountsShareOneRateAndDelayNoOthers(t *testing.T) {
-	for _, greedy := range []int{1, 5, 50} {
-		m, now, done := NewWorkMeter[int](), time.Unix(0, 0), time.Duration(0)
-		const span = time.Minute
-		for range span / time.Millisecond {
+// Some take all that they can. Others keep just under a tenth each, so as never to seem greedy.
+func TestBusyAccountsShareOneRateAndDelayNoOthers(t *testing.T) {
+	const span, honest = time.Minute, -1
+	for _, c := range []struct {
+		busy  int
+		every time.Duration
+	}{{1, 0}, {5, 0}, {50, 0}, {9, 11 * Call}} {
+		w, now, done, next := NewWork[int](), time.Unix(0, 0), time.Duration(0), make([]time.Time, c.busy)
+		for tick := range span / time.Millisecond {
 			now = now.Add(time.Millisecond)
-			for account := range greedy {
-				for ; m.Wait(now, account) == 0; done += Call {
-					m.Charge(now, account, int64(Call))
+			for account := range c.busy {
+				for ; w.Wait(now, account) == 0 && !next[account].After(now); done += Call {
+					w.Charge(now, account, Call)
+					next[account] = now.Add(c.every)
 				}
 			}
+			if tick%1000 != 0 {
+				continue
+			}
+			if w.Charge(now, honest, 5*Call); w.Wait(now, honest) != 0 {
+				t.Fatalf("beside %d, five calls a second must wait", c.busy)
+			}
 		}
-		if beyond := done - time.Duration(greedy)*workBurst; beyond > span/workShare*3/2 || beyond < span/workShare/2 {
-			t.Errorf("%d accounts had %v of work beyond their bursts, in %v", greedy, beyond, span)
+		if beyond := done - time.Duration(c.busy)*workBurst; beyond > span/workShare*11/10 || beyond < span/workShare*9/10 {
+			t.Errorf("%d accounts had %v of work beyond their bursts, in %v", c.busy, beyond, span)
 		}
-		if m.Charge(now, -1, int64(workBurst)); m.Wait(now, -1) != 0 {
-			t.Errorf("beside %d, a newcomer must wait", greedy)
+		if w.Wait(now.Add(time.Minute), honest); len(w.steady.buckets)+len(w.peak.buckets) != 0 {
+			t.Errorf("%d accounts are still remembered", len(w.steady.buckets))
 		}
-		if m.Charge(now.Add(2*maxDebt), -1, 1); len(m.full) != 1 {
-			t.Errorf("%d accounts are still remembered", len(m.full))
+	}
+}
+
+func TestBurstsThatComeTogetherAreSpreadOut(t *testing.T) {
+	const hosts, span = 5, 200 * time.Millisecond
+	w, done := NewWork[int](), time.Duration(0)
+	for passed := time.Duration(0); passed < span; passed += time.Millisecond {
+		for host := range hosts {
+			for now := time.Unix(0, 0).Add(passed); w.Wait(now, host) == 0; done += Call {
+				w.Charge(now, host, Call)
+			}
 		}
+	}
+	if done > span/2 {
+		t.Errorf("they had %v of the first %v", done, span)
 	}
 }
 

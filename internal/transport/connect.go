@@ -91,7 +91,8 @@ func (t *Transport) accept(listener net.Listener) {
 			t.sleep(maxBackoff)
 			continue
 		}
-		if !t.mayGreet(hostOf(raw)) {
+		after, ok := t.mayGreet(hostOf(raw))
+		if !ok {
 			_ = raw.Close() // nothing was written
 			continue
 		}
@@ -103,7 +104,7 @@ func (t *Transport) accept(listener net.Listener) {
 		}
 		t.handshakes = append(t.handshakes, raw)
 		t.mu.Unlock()
-		go t.greet(raw)
+		time.AfterFunc(after, func() { t.greet(raw) })
 	}
 }
 

@@ -13,7 +13,9 @@ import (
 const (
 	// A host may make handshakeBurst connections at once, which is more than a machine has nodes. Those beyond that share a steady rate.
 	handshakeBurst, handshakesPerSecond = 128, 50
-	// Likewise for the bytes of large frames from peers that the node would not dial.
+	// Even within the burst they are spread out, or a few hosts could hold up the node for half a second.
+	handshakeSpacing = 4 * time.Millisecond
+	// There is a burst and a shared rate, too, for the bytes of large frames from peers that the node would not dial.
 	bulkBurst, bulkPerSecond = 4 << 20, 20 << 20
 	// hostConnections from one host are nothing unusual. When there is no room, a host with more loses one first.
 	hostConnections = 16
@@ -89,18 +91,18 @@ func (c *conn) takes(on *conn) bool {
 	return on.peer == c.peer
 }
 
-// mayGreet charges a host for a handshake, unless it has had too many.
-func (t *Transport) mayGreet(host quota.Host) bool {
+// mayGreet charges a host for a handshake and says when to begin it, unless the host has had too many.
+func (t *Transport) mayGreet(host quota.Host) (after time.Duration, ok bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := time.Now()
-	if t.greetings.Wait(now, host) > 0 {
-		return false
+	if host.Local() || t.greetings.Wait(now, host) > 0 {
+		return 0, host.Local()
 	}
-	if !host.Local() {
-		t.greetings.Charge(now, host, 1)
-	}
-	return true
+	after = t.spacing.Wait(now, host)
+	t.greetings.Charge(now, host, 1)
+	t.spacing.Charge(now, host, 1)
+	return after, true
 }
 
 // makeRoom closes an inbound connection, if there are too many. Keys are free, so it is one from the host that has the most,

@@ -100,6 +100,7 @@ type Transport struct {
 	conns      map[*conn]struct{}
 	handshakes []net.Conn // inbound, oldest first
 	greetings  *quota.Meter[quota.Host]
+	spacing    *quota.Meter[quota.Host]
 	bulk       *quota.Meter[quota.Host]
 	dials      int
 	queued     int
@@ -126,6 +127,7 @@ func start(identity *Identity, listener net.Listener, receiver Receiver, log *sl
 		arriving: &budget{free: limits.arriving, patience: limits.patience},
 		peers:    map[quorum.PublicKey]*peer{}, conns: map[*conn]struct{}{},
 		greetings: quota.NewMeter[quota.Host](time.Second/handshakesPerSecond, handshakeBurst, 1),
+		spacing:   quota.NewMeter[quota.Host](handshakeSpacing, 2, 1),
 		bulk:      quota.NewMeter[quota.Host](time.Second/bulkPerSecond, bulkBurst, 1),
 	}
 	ctx, cancel := context.WithCancel(context.Background())
