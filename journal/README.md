@@ -37,6 +37,7 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 - [One hub for a section](hubs.md)
 - [Overload, and why it did not end by itself](overload.md)
 - [Whose mail fills the outboxes](allowance.md)
+- [Charging clients and strangers](quotas.md)
 - [Telling busy from broken](lag.md)
 - [Heartbeats](heartbeats.md)
 
