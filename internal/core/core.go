@@ -122,12 +122,11 @@ func (n *node) frame(in Frame) {
 	n.env.Cause.Peer = in.From
 	b := n.billFor(in)
 	defer n.pay(in.From, &b)
-	if n.barred(&b, len(in.Data)) {
-		b.work = messageWork + quota.Bytes(len(in.Data))
-		return
-	}
 	if b.stranger {
-		defer func() { b.work += time.Duration(len(in.Data)) * byteInWork }()
+		defer func() { b.work += messageWork + time.Duration(len(in.Data))*byteInWork }()
+	}
+	if n.barred(&b, len(in.Data)) {
+		return
 	}
 	messages, sizes, err := peer.DecodeSized(in.Data)
 	if err != nil {

@@ -37,12 +37,20 @@ func (t *Transport) HostOf(key quorum.PublicKey) (host quota.Host) {
 	return host
 }
 
-// Pause takes nothing from a peer for a while, so that TCP slows it down.
+// Pause takes nothing from a peer for a while, so that TCP slows it down. If this node
+// would not dial the peer, then large frames wait under its host's other keys as well.
 func (t *Transport) Pause(key quorum.PublicKey, d time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if p := t.peers[key]; p != nil && p.conn != nil {
-		p.conn.paused.Store(new(time.Now().Add(d)))
+	p, now := t.peers[key], time.Now()
+	if p == nil {
+		return
+	}
+	if p.conn != nil {
+		p.conn.paused.Store(new(now.Add(d)))
+	}
+	if more := d - t.bulk.Wait(now, p.host); more > 0 && p.contact.Endpoint == "" {
+		t.bulk.Charge(now, p.host, int64(more.Seconds()*bulkPerSecond))
 	}
 }
 
