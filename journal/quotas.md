@@ -1,1 +1,64 @@
 # Charging clients and strangers
+
+**Decision.** Whatever a client or a stranger makes a node hold or do is charged to its IP address. Memory comes from pools in which the largest
+holder makes room. Work is counted from a list of prices and shared as in fair queueing, and a host that has had too much is made to wait, not refused.
+New mail is free, since the entrance governs it. The code is `internal/quota`, and the limits are in [api.md](../docs/api.md#10-limits).
+
+## The problem, and how we knew
+
+Reviewers attacked the first version with plain clients, and we then went through every call and every message from a peer. The figures are from the tests
+that now guard each hole, run on that version, or are the reviewers' (marked R).
+
+| Hole | What it cost | Now |
+|---|---|---|
+| Each `Read` kept a map of all unread streams. | 800 Reads of 20,000 streams took a node to 4.1 GiB (R); of 3,000 streams, to 292 MiB. | A mailbox is listed a page at a time, a reader forgets what it has served, and a mailbox has eight readers. |
+| Readers that hung up left their runs to be witnessed. | 200 of them got a sender refused. | At most 256 old runs wait for a round. |
+| Acknowledgements of any stream were passed on. | 61,440 cost a section 94 s of CPU, and p99 went from 13 ms to 3.6 s (R). | They are refused at the entrance unless the mail is held, before their signatures are checked. |
+| A host had a quarter of the API's memory. | Five hosts shut it, even to `Status`. | The largest holder loses its newest calls. |
+| A pass worked again and again, and its subscription for ever. | Whoever overheard one could follow the mailbox. | One `Read` for each pass, which ends when the pass expires. |
+| The entrance closed for all alike. | One host opening 150 streams a second got others refused 255 times (R). | A ration of streams for each host, and a way in for hosts with little under way. |
+| Only one founder was ever given its seat. | A network with several never started. | `network found`. |
+| Connections to the API were not counted. | 5,000 stayed open, and more would have. | Each is charged 32 KiB. |
+| Empty list elements were decoded before they were counted. | A request of 4 MiB allocated 255 MiB. Frames from peers had the same flaw. | Requests' elements are counted first, and lists may take only thrice their input. |
+| Calls and strangers' frames cost their senders nothing. | One host had a node answer 10,000 questions, or send 40,000 packets, in a second. | Prices, and a shared tenth of the node's time. |
+| One host could take all the room for early calls, or all inbound connections. | Honest calls were refused, and a quiet member was cut off. | The host with the most makes room. |
+
+**Why the tests missed them.** The simulator's attackers are all members, and its clients are honest or cheat only by forking. It has no API and no addresses,
+and it weighed no memory. The one test of the API's limit used three remote hosts, two of them in one subnet, and so never reached the fifth. Each limit was tested against the flood that its
+author had in mind, and none against a product of two quantities, such as readers and streams. Real processes were only ever called from 127.0.0.1, which is exempt.
+Every network with several founders was made by the lab, which writes their disks itself.
+
+## The options
+
+**Whom to charge.** Keys are free, so only addresses will do. An IPv6 host was a /64, of which one subscriber commonly has 65,536, and is now a /48.
+
+**Memory.** A smaller fixed share only changes the number of hosts that it takes: a sixteenth needs 17, and no longer fits the largest request. Eviction by size has no such number.
+A host that needs under 512 KiB may displace even smaller ones, or 768 hosts with a connection each would be enough.
+
+**Work: a clock or a price list.** Timing each step would cover every message without a list. But on a busy machine a step can take 150 ms through no fault of its sender's, as we saw while measuring,
+and a test could not count it. So there are prices, and whatever is not listed pays by its bytes.
+
+**Work: refuse or wait.** A refusal costs nearly as much as a call, and invites the next at once. Not reading the socket costs nothing, and also covers what never becomes a call.
+
+**Mail.** No fixed rate both stops a flood and lets a busy sender fill a section, which is 5,200 messages a second. So a call that brings new mail gets its price back.
+
+**Readers.** An index of unread streams on disk would cost two more writes for every message. Charging a reader for its whole map would leave a large mailbox unreadable.
+Paging costs neither, because a reader needs no record of a stream that it has served: the next news of it says where the head was.
+
+**Acknowledgements.** Dropping false ones silently would hide an honest one that came early. So the call waits a second and is then refused. The rule is the entrance's alone:
+a sync must take an acknowledgement past the head, or mail that was rightly dropped would block a handover.
+
+**Passes.** A challenge from the node would survive restarts and need no memory, but costs a round trip and a new signed format. Remembering passes costs about 10 MB at worst (calculated), and changes no format.
+
+**Order.** The documents promised it for each sender and recipient, but the protocol orders a stream, and a sender can have several. The documents now say so.
+
+## What failed, and wrong guesses
+
+- **Multiplying prices by the number of greedy hosts.** The first meter did that (the commit "Charge what clients and strangers make a node hold and do to their hosts"). Hosts that kept just under
+  their limit never counted as greedy, so nine could have had four fifths of a node. Dividing the refill among all who owe anything has no such threshold.
+- **One burst.** Five hosts that spend 50 ms each at the same moment stop a node for a quarter of a second. A second, faster bucket spreads that out.
+- **Pausing a connection.** It came after the frame had been read, so a host with 240 keys had 240 frames of 8 MiB read. Large frames from strangers now pay in advance.
+- **Counting a request's bytes twice.** Requests that were never finished took a node to 138 MiB, since buffers double and evicted ones linger. Counted thrice, they take it to 79.
+- We took a box that was due to be always still known to its reader. A retry can mark it while it is being served, and the random campaign found the panic.
+- In the new meter, steps shorter than a nanosecond for each sharer served nobody, and a test with a simulated clock never ended.
+
