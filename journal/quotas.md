@@ -62,3 +62,24 @@ a sync must take an acknowledgement past the head, or mail that was rightly drop
 - We took a box that was due to be always still known to its reader. A retry can mark it while it is being served, and the random campaign found the panic.
 - In the new meter, steps shorter than a nanosecond for each sharer served nobody, and a test with a simulated clock never ended.
 
+## Measured
+
+`lanternet-lab siege`, with its defaults, on 32 cores. Each cell is in peace and then under attack, from one run of 1,000 messages each way.
+Four or five sieges ran side by side on one disk, whose syncs set the p99 of peace, so these times are generous. Memory is the largest node's peak.
+
+| Attack | First version: p99, ms | MiB | Lost; turned away of 100 | Now: p99, ms | MiB |
+|---|---|---|---|---|---|
+| none | 188, 70 | 42, 44 | | 189, 88 | 44, 46 |
+| held-reads | not finished in 115 s | | | 226, 273 | 67, 68 |
+| rereads | not finished in 115 s | | | 310, 315 | 69, 69 |
+| false-acks | 206, 2,714 | 42, 288 | 0; 81 | 233, 297 | 44, 51 |
+| idle-reads | 139, over 30,000 | 42, 124 | 342; 21 | 198, 277 | 44, 72 |
+| new-streams | 166, 399 | 42, 52 | | 179, 92 | 44, 46 |
+| connections | 88, 608 | 42, 411 | | 222, 323 | 43, 52 |
+| large-requests | 120, 4,711 | 42, 1,552 | | 250, 276 | 44, 77 |
+| slow-requests | 253, 295 | 42, 385 | | 202, 309 | 43, 75 |
+| questions | 178, 489 | 42, 67 | | 216, 299 | 44, 48 |
+| strangers | 151, 3,591 | 42, 852 | 0; 99 | 161, 182 | 43, 49 |
+| large-frames | 195, 382 | 42, 387 | 0; 58 | 183, 272 | 43, 77 |
+
+No honest message was lost or turned away in the present version.
