@@ -70,8 +70,8 @@ Four or five sieges ran side by side on one disk, whose syncs set the p99 of pea
 | Attack | First version: p99, ms | MiB | Lost; turned away of 100 | Now: p99, ms | MiB |
 |---|---|---|---|---|---|
 | none | 188, 70 | 42, 44 | | 189, 88 | 44, 46 |
-| held-reads | not finished in 115 s | | | 226, 273 | 67, 68 |
-| rereads | not finished in 115 s | | | 310, 315 | 69, 69 |
+| held-reads | no result within our limit of 115 s | | | 226, 273 | 67, 68 |
+| rereads | no result within our limit of 115 s | | | 310, 315 | 69, 69 |
 | false-acks | 206, 2,714 | 42, 288 | 0; 81 | 233, 297 | 44, 51 |
 | idle-reads | 139, over 30,000 | 42, 124 | 342; 21 | 198, 277 | 44, 72 |
 | new-streams | 166, 399 | 42, 52 | | 179, 92 | 44, 46 |
@@ -83,3 +83,25 @@ Four or five sieges ran side by side on one disk, whose syncs set the p99 of pea
 | large-frames | 195, 382 | 42, 387 | 0; 58 | 183, 272 | 43, 77 |
 
 No honest message was lost or turned away in the present version.
+
+**With a fast disk the aim that p99 at most doubles is missed.** The same sieges with the nodes' directories in memory (`TMPDIR=/dev/shm`), three or four side by side:
+
+| Attack | Median, ms | p99, ms | MiB | |
+|---|---|---|---|---|
+| none | 6.7, 6.6 | 12, 20 | 44, 46 | |
+| new-streams | 7.0, 6.9 | 14, 26 | 43, 46 | |
+| false-acks | 8.0, 7.2 | 88, 150 | 43, 50 | Another siege was filling its mailbox meanwhile, so this too is generous. |
+| large-requests | 7.7, 7.5 | 73, 105 | 43, 74 | Likewise. |
+| slow-requests | 7.4, 6.8 | 46, 46 | 43, 80 | Likewise. |
+| questions | 7.0, 7.1 | 39, 61 | 43, 47 | Likewise. |
+| strangers | 6.9, 6.5 | 16, 104 | 43, 48 | **Missed** |
+| connections | 7.2, 7.8 | 16, 193 | 44, 55 | **Missed** |
+| large-frames | 7.0, 7.3 | 14, 181 | 43, 76 | **Missed** |
+| idle-reads | 6.7, 20 | 12, 265 | 43, 71 | **Missed** |
+| false-acks `--everyone` | 7.2, 29 | 15, 284 | 43, 52 | **Missed** |
+| new-streams `--everyone` | 6.9, 13 | 15, 185 | 44, 50 | **Missed.** Spread over 25 members, 150 streams a second are nearly within the ration. |
+
+Nothing was lost or turned away here either. The two sieges that need a full mailbox were cut off by a limit of 90 s, and gave no result.
+
+We have not found out where those tails come from. In the first three misses the median does not move, so we suspect a few stalls: accepting and closing a connection is paid for only afterwards, and a node has one
+processor for both its protocol and its edges. In the last three, several cores' worth of attack shared the machine with the nodes.
