@@ -1,5 +1,7 @@
 # The simulator
 
+This is the simulator as it was first built. [Its draw and its checks have since been made harsher](stronger-tests.md).
+
 ## The problem
 
 MaidSafe's network forked with no attacker present, and its merges never worked. Bugs of that kind need several
