@@ -21,7 +21,7 @@ func mutants() []mutant {
 	}, {
 		"signing before the sync", "internal/round/voter.go",
 		"r.env.Promise(chain.Contact{Key: from},", "r.env.Send(chain.Contact{Key: from},",
-		twoFaced, "P3 at",
+		twoFaced, "without having synced it|which no quorum has synced",
 	}, {
 		"no expiry", "chain/key.go",
 		"k.Birth.Add(n.Params.Lifetime)", "k.Birth.AddDate(100, 0, 0)",

@@ -65,11 +65,43 @@ func TestMailGoesOnWhenEveryAnchorHasGone(t *testing.T) {
 	streams := both(w, "0", "1")
 	chat(w, streams, 2*time.Second, 3*time.Minute)
 	w.Run(10 * time.Second)
+	crashAnchors(w)
+	w.Run(3 * time.Minute)
+	finish(t, w)
+}
+
+// An application sleeps through its section's merge, and wakes while the key that it holds is still live.
+// After a history of ten links its key of the sibling has expired, and the merged section has no vouch for that half.
+func TestAnApplicationFollowsAMergeWithoutTheAnchors(t *testing.T) {
+	t.Parallel()
+	for name, links := range map[string]int{"with a live key of the sibling": 0, "with an expired one": 10} {
+		t.Run(name, func(t *testing.T) {
+			if links > 0 && !sim.ClosingStateAgreed {
+				t.Skip("known to fail until an accepted half of a merge stands for the other's trail: see ClosingStateAgreed in pending.go")
+			}
+			setup := network(sim.Small(), 5, "00", "01", "1")
+			setup.Links, setup.Resend = links, true
+			w := sim.New(setup)
+			app := w.NewApp(sim.Prefix("00"))
+			s := app.Open(app)
+			s.Send(1, 100)
+			w.Run(10 * time.Second)
+			crashAnchors(w)
+			w.Run(2 * time.Minute)
+			starve(w, "00")
+			w.Await("the merge", 2*time.Minute, func() bool { return layout(w) == "0 1" })
+			w.Run(2 * setup.Params.Grace)
+			s.Send(1, 100)
+			w.Drain()
+			check(t, w.Result())
+		})
+	}
+}
+
+func crashAnchors(w *sim.World) {
 	for _, n := range w.Nodes() {
 		if n.Anchor() {
 			n.Crash()
 		}
 	}
-	w.Run(3 * time.Minute)
-	finish(t, w)
 }
