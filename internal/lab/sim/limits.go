@@ -18,8 +18,8 @@ const (
 	// A letter may be in an outbox and in an inbox, each with its evidence. In memory it may be in several frames besides.
 	letterOverhead           = 1 << 10
 	diskCopies, memoryCopies = 2, 4
-	// A link comes with a key and a census.
-	linkOverhead = 8 << 10
+	// Every key of the network may be kept with its link. One that was made in the run comes with censuses and trails too.
+	keyOverhead, linkOverhead = 2 << 10, 6 << 10
 	// Measuring every node all the time would be most of a run's work.
 	sampleEvery, sampled = 5 * time.Second, 2
 )
@@ -52,7 +52,7 @@ func (w *World) checkHoldings(n *Node) {
 	for _, l := range w.post.letters {
 		mail += len(l.Payload) + letterOverhead
 	}
-	links := len(w.ledger.keys) * linkOverhead
+	links := len(w.ledger.keys)*keyOverhead + len(w.ledger.links)*linkOverhead
 	stored, held := n.disk.size()-diskCopies*mail-links, footprint(n.machine)-memoryCopies*mail-links
 	w.figures.Disk, w.figures.Memory = max(w.figures.Disk, stored), max(w.figures.Memory, held)
 	if stored > fixedDisk {

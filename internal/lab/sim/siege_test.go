@@ -1,6 +1,8 @@
 package sim_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -8,52 +10,58 @@ import (
 	"github.com/lanternet/lanternet/internal/lab/sim"
 )
 
+// outlive runs a siege by some attackers, each of which must have done some things.
 // Keys change every few seconds and are soon retired, and everyone starts behind on distant sections.
-func TestSectionsOutliveASiege(t *testing.T) {
+func outlive(t *testing.T, seed uint64, things map[attack.Kind][]string) {
+	t.Helper()
+	setup := network(sim.Full(), scale(10, 25), "00", "01", "10", "11")
+	setup.Params.MinSeats, setup.Params.SplitSeats = scale(7, 20), scale(8, 22)
+	setup.Params.Renewal, setup.Params.Grace, setup.Params.Lifetime, setup.Params.Skew = 20*time.Second, 10*time.Second, 5*time.Minute, 25*time.Second
+	setup.Seed, setup.Links, setup.Stale, setup.Resend = seed, 10, true, true
+	w := sim.New(setup)
+	w.Besiege(slices.Sorted(maps.Keys(things))...)
+	w.Load(8, 3, time.Minute)
+	every(w, 5*time.Second, time.Minute, func() { w.Join() })
+	w.Run(time.Minute)
+	result := w.Outlive()
+	check(t, result)
+	for kind, done := range things {
+		fired(t, result, kind, done...)
+	}
+}
+
+func TestSectionsOutliveASiegeOfTheirProofs(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		ready  bool
-		things map[attack.Kind][]string
-	}{
-		"on proofs": {true, map[attack.Kind][]string{
-			attack.PlantTrail: {"trails planted"}, attack.SpoilLinks: {"links spoilt"},
-		}},
-		"on membership": {true, map[attack.Kind][]string{
-			attack.RewriteJoin: {"joins rewritten"}, attack.Storm: {"notices of leaving"}, attack.PhantomAck: {"acknowledgements"},
-		}},
-		"on handovers": {sim.ClosingStateAgreed, map[attack.Kind][]string{
+	outlive(t, *seed, map[attack.Kind][]string{attack.PlantTrail: {"trails planted"}, attack.SpoilLinks: {"links spoilt"}})
+}
+
+func TestSectionsOutliveASiegeOfTheirRosters(t *testing.T) {
+	t.Parallel()
+	outlive(t, *seed, map[attack.Kind][]string{
+		attack.RewriteJoin: {"joins rewritten"}, attack.Storm: {"notices of leaving"}, attack.PhantomAck: {"acknowledgements"},
+	})
+}
+
+// The withholder needs some luck, so it gets several tries.
+func TestSectionsOutliveASiegeOfTheirHandovers(t *testing.T) {
+	if !sim.ClosingStateAgreed {
+		t.Skip("known to fail until a handover agrees on the closing state: see ClosingStateAgreed in pending.go")
+	}
+	t.Parallel()
+	for try := range uint64(4) {
+		outlive(t, *seed+try, map[attack.Kind][]string{
 			attack.Withhold:    {"certificates withheld", "forks after the first message", "baits planted"},
 			attack.ChooseBirth: {"births chosen"},
-		}},
-		"on disks": {sim.DisksBounded, map[attack.Kind][]string{attack.Litter: {"forks"}, attack.Silent: {"proposals ignored"}}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			if !c.ready {
-				t.Skip("known to fail until its switch in pending.go is turned on")
-			}
-			t.Parallel()
-			setup := network(sim.Full(), scale(10, 25), "00", "01", "10", "11")
-			setup.Params.MinSeats, setup.Params.SplitSeats = scale(7, 20), scale(8, 22)
-			setup.Params.Renewal, setup.Params.Grace = 20*time.Second, 10*time.Second
-			setup.Links, setup.Stale, setup.Resend = 10, true, true
-			w := sim.New(setup)
-			var kinds []attack.Kind
-			for _, kind := range attack.Kinds() {
-				if c.things[kind] != nil {
-					kinds = append(kinds, kind)
-				}
-			}
-			w.Besiege(kinds...)
-			w.Load(8, 3, time.Minute)
-			every(w, 5*time.Second, time.Minute, func() { w.Join() })
-			w.Run(time.Minute)
-			result := w.Outlive()
-			check(t, result)
-			for kind, things := range c.things {
-				fired(t, result, kind, things...)
-			}
 		})
 	}
+}
+
+func TestSectionsOutliveASiegeOfTheirDisks(t *testing.T) {
+	if !sim.DisksBounded {
+		t.Skip("known to fail until evidence of forks is bounded: see DisksBounded in pending.go")
+	}
+	t.Parallel()
+	outlive(t, *seed, map[attack.Kind][]string{attack.Litter: {"forks"}, attack.Silent: {"proposals ignored"}})
 }
 
 // Applications that have found their sections need no anchor, and neither do members.
