@@ -9,6 +9,8 @@ const (
 	ClosingStateAgreed = true
 	// SurvivorsServeMail says that members without a quorum serve their mail after a seal, and after their key has expired.
 	SurvivorsServeMail = false
+	// MergesNeedNoAnchors says that a verifier which has accepted one half of a merge needs no trail or checkpoint for the other.
+	MergesNeedNoAnchors = false
 	// DisksBounded says that a node keeps to its allowance of disk, whoever writes to it.
 	DisksBounded = false
 )
