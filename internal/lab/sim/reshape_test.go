@@ -1,13 +1,11 @@
 package sim_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/lab/sim"
 )
 
@@ -174,46 +172,4 @@ func TestACheckpointRevivesANetworkAfterWeeks(t *testing.T) {
 	chat(w, streams, time.Second, 5*time.Second)
 	w.Run(5 * time.Second)
 	finish(t, w)
-}
-
-// BenchmarkHandoverPause reports how much longer than usual a message may wait
-// to be accepted during a handover. Every frame takes the same time and syncs take none.
-func BenchmarkHandoverPause(b *testing.B) {
-	const roundTrip = 100 * time.Millisecond
-	for _, streams := range []int{100, 100_000} {
-		b.Run(fmt.Sprint(streams, " streams"), func(b *testing.B) {
-			setup := network(sim.Small(), 9, "*")
-			setup.Latency, setup.Uniform, setup.Sync = roundTrip/2, true, 0
-			w := sim.New(setup)
-			apps := make([]*sim.App, 100)
-			for i := range apps {
-				apps[i] = w.NewApp(address.Prefix{})
-			}
-			for i := range streams {
-				apps[i%100].Open(apps[i/100%100]).Send(1, 0)
-				if i%100 == 99 {
-					w.Run(time.Second)
-				}
-			}
-			w.Drain()
-			probe, worst := apps[0].Open(apps[1]), time.Duration(0)
-			slowest := func() time.Duration {
-				every(w, roundTrip/10, 5*time.Second, func() { probe.Send(1, 0) })
-				w.Run(10 * time.Second)
-				return probe.Slowest()
-			}
-			for b.Loop() {
-				w.Join()
-				w.Rest()
-				slowest()
-				usual := slowest()
-				leavers := slices.DeleteFunc(movable(w, w.Members(first("*"))), func(n *sim.Node) bool { return n == apps[0].Node() })
-				leavers[0].Leave()
-				worst = max(worst, slowest()-usual)
-			}
-			check(b, w.Result())
-			b.ReportMetric(float64(worst)/float64(roundTrip), "round-trips")
-			b.ReportMetric(0, "ns/op")
-		})
-	}
 }

@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/agreement"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const pauseRoundTrip = 100 * time.Millisecond
+
+// BenchmarkHandoverPause reports the longest time for which no key of the first address has a quorum that signs.
+// Sections have the real size, each node has one core, and every frame takes the same time.
+func BenchmarkHandoverPause(b *testing.B) {
+	type scenario struct {
+		name     string
+		sections []Section
+		streams  int
+		begin    func(w *World)
+	}
+	whole := []Section{{Prefix("*"), 26}}
+	halves := []Section{{Prefix("0"), 20}, {Prefix("1"), 25}}
+	leave := func(w *World) { w.followers()[0].Leave() }
+	for _, s := range []scenario{
+		{"100 streams", whole, 100, leave},
+		{"100,000 streams", whole, 100_000, leave},
+		{"a newcomer, 100 streams", whole, 100, func(w *World) { w.Join() }},
+		{"a newcomer, 10,000 streams", whole, 10_000, func(w *World) { w.Join() }},
+		{"one bad leader", whole, 100, func(w *World) { w.stallLeaders(1); leave(w) }},
+		{"two bad leaders", whole, 100, func(w *World) { w.stallLeaders(2); leave(w) }},
+		{"four bad leaders", whole, 100, func(w *World) { w.stallLeaders(4); leave(w) }},
+		{"junk, 16 messages each", whole, 100, func(w *World) { w.plantJunk(16); leave(w) }},
+		{"junk, 256 messages each", whole, 100, func(w *World) { w.plantJunk(256); leave(w) }},
+		{"the side that yields", halves, 100, leave},
+		{"the side that yields, 10,000 streams", halves, 10_000, leave},
+		{"the side that absorbs", []Section{{Prefix("0"), 25}, {Prefix("1"), 20}}, 100, func(w *World) { w.ordinary("1")[0].Leave() }},
+	} {
+		b.Run(s.name, func(b *testing.B) {
+			var worst time.Duration
+			for seed := uint64(1); b.Loop(); seed++ {
+				w := New(Setup{
+					Seed: seed, Params: Full(), Sections: s.sections, Anchors: 1,
+					Latency: pauseRoundTrip / 2, Uniform: true, Sync: 2 * time.Millisecond, Hosts: Hosts{Cores: 1},
+				})
+				probe := w.fill(s.streams)
+				for at := time.Duration(0); at < time.Minute; at += pauseRoundTrip / 2 {
+					w.After(at, func() { probe.Send(1, 0) })
+				}
+				s.begin(w)
+				worst = max(worst, w.longestPause(time.Minute))
+				if w.failed() || worst == 0 {
+					b.Fatalf("the pause was %v, and the checks say %v", worst, w.violation)
+				}
+			}
+			b.ReportMetric(float64(worst)/float64(pauseRoundTrip), "round-trips")
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}
+
+// fill delivers one message on each of so many streams within the first section, and returns another stream there.
+func (w *World) fill(streams int) *Stream {
+	apps := make([]*App, 100)
+	for i := range apps {
+		apps[i] = w.NewApp(w.Section(address.Address{}).Prefix)
+	}
+	for i := range streams {
+		if apps[i%100].Open(apps[i/100%100]).Send(1, 0); i%100 == 99 {
+			w.Run(time.Second / 2)
+		}
+	}
+	w.Drain()
+	return apps[0].Open(apps[1])
+}
+
+func (w *World) longestPause(span time.Duration) (longest time.Duration) {
+	signed := w.now
+	for end := w.now + span; w.now < end && !w.failed(); w.Run(pauseRoundTrip / 20) {
+		signing := map[chain.Ref]int{}
+		for _, n := range w.nodes {
+			status, _ := n.Status()
+			if status.Stage != call.Member || !status.Ref.Prefix.Contains(address.Address{}) {
+				continue
+			}
+			if signing[status.Ref]++; signing[status.Ref] == status.Key.Roster.Quorum() {
+				signed = w.now
+			}
+		}
+		longest = max(longest, w.now-signed)
+	}
+	return longest
+}
+
+// leaders returns those who lead the first rounds under the first section's key.
+func (w *World) leaders(rounds int) (nodes []*Node) {
+	key := w.Section(address.Address{})
+	config := agreement.Config{Generation: key.Generation, Roster: key.Roster}
+	for round := range rounds {
+		nodes = append(nodes, w.byKey[key.Roster[config.Leader(uint32(round))]])
+	}
+	return nodes
+}
+
+func (w *World) followers() []*Node {
+	return w.ordinary(w.Section(address.Address{}).Prefix.String(), w.leaders(8)...)
+}
+
+// stallLeaders has the first leaders seal the key, and then propose nothing.
+func (w *World) stallLeaders(count int) {
+	key := w.Section(address.Address{}).Ref
+	for _, n := range w.leaders(count) {
+		newMole(w, n).mute = func(m peer.Message) bool {
+			ballot, ok := m.(*peer.Ballot)
+			return ok && ballot.Key == key && len(ballot.Message.Value) > 0
+		}
+	}
+}
+
+// plantJunk has a third of the members give each of the others its own messages of 1 KB, as soon as
+// a handover begins. That is too late for the snapshot. They report nothing, so that all of it must be copied.
+func (w *World) plantJunk(messages int) {
+	followers := w.followers()
+	hostile := followers[len(followers)-8:]
+	for _, n := range hostile {
+		z := newMole(w, n)
+		z.mute = func(m peer.Message) bool { _, ok := m.(*peer.Report); return ok }
+		z.swallow = func(_ quorum.PublicKey, m peer.Message) bool {
+			if _, ok := m.(*peer.Prepare); ok {
+				z.swallow = nil
+				for _, victim := range slices.DeleteFunc(z.fellows(), func(n *Node) bool { return slices.Contains(hostile, n) }) {
+					z.say(victim, z.junk(victim, messages))
+				}
+			}
+			return false
+		}
+	}
+}
+
+// junk returns a proposal of one stream that is meant for one member alone.
+func (z *mole) junk(victim *Node, messages int) *peer.Propose {
+	item := peer.Item{Update: stream.Update{Messages: make([]mail.Message, messages)}}
+	item.Stream = mail.Stream{Sender: z.sender.Public(), Recipient: address.Address(z.node.Contact.Key)}
+	copy(item.Stream.Nonce[:], victim.Contact.Key[:])
+	for i := range item.Messages {
+		item.Messages[i], item.Position = mail.NewMessage(z.w.Network, z.sender, item.Stream, item.Position, fmt.Appendf(nil, "%1024d", i))
+	}
+	return &peer.Propose{Key: z.key().Ref, Items: []peer.Item{item}}
+}
