@@ -112,7 +112,8 @@ func (r *Repair) Union(own quorum.Hash, others []quorum.Hash) (quorum.Hash, erro
 		whole := r.trees.Compare(own, other, merkle.Everything, func(d merkle.Difference) bool {
 			mine, _ := stream.ParseRecord(d.Key, d.From)
 			theirs, ok := stream.ParseRecord(d.Key, d.To)
-			if r.adds(mine, theirs) {
+			// An acknowledgement on a rival branch is covered as things stand, but not if another report makes that branch win.
+			if r.ledger.Adds(mine, theirs) || theirs.Ack != nil {
 				versions[d.Key] = append(versions[d.Key], mine, theirs)
 			}
 			return ok
@@ -126,12 +127,6 @@ func (r *Repair) Union(own quorum.Hash, others []quorum.Hash) (quorum.Hash, erro
 		changes = append(changes, merkle.Record{Key: key, Value: wire.Encode(r.ledger.Join(versions[key]...))})
 	}
 	return r.trees.Update(own, changes)
-}
-
-// adds reports whether a union needs a reported record. An acknowledgement on a rival branch of an
-// inbox is covered as things stand, but would not be if a third report made that branch win.
-func (r *Repair) adds(mine, theirs *stream.Record) bool {
-	return !r.ledger.Covers(mine, theirs) || theirs.Released.Number > mine.Released.Number
 }
 
 // Describe names a tree for a peer that should have another, with the changes between them if they are at most limit.

@@ -76,8 +76,10 @@ func (r *Repair) try(c *Copy, w *want) error {
 	switch {
 	case c.joins() && r.ledger.Covers(live.Record(), w.to):
 		return nil
-	case c.Purpose == Report && !r.adds(w.from, w.to), c.Purpose == Cover && r.ledger.Covers(w.from, w.to):
+	case c.Purpose == Cover && r.ledger.Covers(w.from, w.to):
 		return nil
+	case c.Purpose == Report && !r.ledger.Adds(w.from, w.to):
+		return r.checkAck(w, live) // which is all that a union may take from it
 	case c.Purpose == Cover && w.to.Box == mail.Inbox:
 		return errUncovered
 	case c.Purpose == Mend && r.unwelcome(live, w.to):
@@ -103,11 +105,10 @@ func (r *Repair) prove(c *Copy, w *want, live *stream.Entry) error {
 	if w.proved || c.trusted() || c.Purpose == Cover {
 		return nil
 	}
-	value, err := r.trees.Get(r.atlas.Own().Root, stream.KeyOf(w.slot))
+	root, err := r.rooted(w)
 	if err != nil {
 		return err
 	}
-	root, _ := stream.ParseRecord(stream.KeyOf(w.slot), value)
 	known := []*stream.Record{root, w.from, live.Record()}
 	mark := w.to.Attested()
 	w.wantsMark = mark.Number > 0 && !slices.ContainsFunc(known, func(k *stream.Record) bool { return k.Attested() == mark })
@@ -118,12 +119,32 @@ func (r *Repair) prove(c *Copy, w *want, live *stream.Entry) error {
 			return err
 		}
 	}
-	if ack := w.to.Ack; ack != nil && (live.Ack == nil || *live.Ack != *ack) && ack.Check(r.env.Net) != nil {
-		return errUnproved
+	if err := r.checkAck(w, live); err != nil {
+		return err
 	}
 	w.proved, w.wantsMark, w.wantsRival = true, false, false
 	return nil
 }
+
+// rooted returns what the root of the section's key has in a want's slot.
+func (r *Repair) rooted(w *want) (*stream.Record, error) {
+	value, err := r.trees.Get(r.atlas.Own().Root, stream.KeyOf(w.slot))
+	root, _ := stream.ParseRecord(stream.KeyOf(w.slot), value)
+	return root, err
+}
+
+// checkAck checks a record's acknowledgement. One that the root has counts even if a captured sibling forged it.
+func (r *Repair) checkAck(w *want, live *stream.Entry) error {
+	if ack := w.to.Ack; ack == nil || sameAck(ack, live.Ack) || ack.Check(r.env.Net) == nil {
+		return nil
+	}
+	if root, _ := r.rooted(w); !sameAck(w.to.Ack, root.Ack) {
+		return errUnproved
+	}
+	return nil
+}
+
+func sameAck(a, b *mail.Ack) bool { return a != nil && b != nil && *a == *b }
 
 // judge checks and keeps the evidence that the source has shown.
 func (r *Repair) judge(c *Copy, w *want) error {
@@ -229,7 +250,7 @@ func (r *Repair) survives(live *stream.Entry, root *stream.Record) bool {
 	if live.Forked && !root.Forked && len(live.Rivals) == 0 {
 		return false
 	}
-	if live.Ack != nil && live.Released != root.Released && live.Ack.Check(r.env.Net) != nil {
+	if live.Ack != nil && !sameAck(live.Ack, root.Ack) && live.Ack.Check(r.env.Net) != nil {
 		return false
 	}
 	return !live.Beyond(&root.Summary) || live.Attestation != nil && r.atlas.Admits(live.Attestation) == nil

@@ -208,6 +208,16 @@ func (l *Ledger) Covers(r, old *Record) bool {
 	return old.Head.Number <= r.Released.Number || l.passes(r, old.Head) || l.misses(old, r.Released)
 }
 
+// Adds reports whether a join with r, and perhaps others, may need other's head. Covering is not enough
+// to say no: an outbox's branch that r shows to be dead may have a later receipt in a third record.
+func (l *Ledger) Adds(r, other *Record) bool {
+	if !l.Covers(r, other) {
+		return true
+	}
+	beyond := other.Box == mail.Outbox && other.Head.Number > r.Released.Number
+	return beyond && !r.Forked && !l.passes(r, other.Head)
+}
+
 // passes reports whether r's chain is known to pass through a position.
 func (l *Ledger) passes(r *Record, p mail.Position) bool {
 	at, ok := l.along(r, p.Number)
