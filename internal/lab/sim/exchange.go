@@ -77,7 +77,7 @@ func (n *Node) answerPing(x *exchange) {
 		n.host.after(pausedPoll, func() { n.answerPing(x) })
 		return
 	}
-	n.host.submit(job{prices: &n.w.setup.Hosts.Prices.Node, account: &n.used, do: func(work *cost.Work) func() {
+	n.run(func(work *cost.Work) func() {
 		work[cost.Call], work[cost.Reply] = 1, 1
 		work[cost.Dial], p.owed[cost.Dial] = p.owed[cost.Dial], 0
 		return func() {
@@ -85,7 +85,7 @@ func (n *Node) answerPing(x *exchange) {
 				n.reply(call.Reply{Call: x.id, Event: p.pace, Last: true})
 			}
 		}
-	}})
+	})
 }
 
 func (x *exchange) toNode(arrive func()) {

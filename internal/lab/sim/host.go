@@ -57,6 +57,25 @@ type job struct {
 	account *Usage
 	effects func()
 	left    time.Duration
+	thread  *thread // nil if it may run beside any other
+}
+
+// thread is the jobs of a process that uses one core at a time, as a node does. They run in order, and share
+// its time slices. So a node that many call gets no more of a busy host than any other, and is slow to answer a ping.
+type thread struct {
+	active  bool // one of its jobs is queued or running
+	waiting []*job
+}
+
+// next returns the job that follows one that is done, if there is any.
+func (t *thread) next() (j *job) {
+	if t == nil {
+		return nil
+	}
+	if t.active = len(t.waiting) > 0; t.active {
+		j, t.waiting[0], t.waiting = t.waiting[0], nil, t.waiting[1:]
+	}
+	return j
 }
 
 func (w *World) newHost(number int, cores float64) *host {
@@ -111,13 +130,26 @@ func (h *host) run(do func(work *cost.Work) (effects func())) {
 	h.submit(job{do: do, prices: &h.w.setup.Hosts.Prices.Client, account: &h.clients})
 }
 
+// run queues a job of the node's process.
+func (n *Node) run(do func(work *cost.Work) (effects func())) {
+	n.host.submit(job{do: do, prices: &n.w.setup.Hosts.Prices.Node, account: &n.used, thread: &n.thread})
+}
+
 func (h *host) submit(j job) {
-	if h.speed == 0 && len(h.queue) == 0 {
+	behind := j.thread != nil && j.thread.active
+	if h.speed == 0 && len(h.queue) == 0 && !behind {
 		h.compute(&j)
 		j.finish()
 		return
 	}
 	queued := j
+	if behind {
+		j.thread.waiting = append(j.thread.waiting, &queued)
+		return
+	}
+	if j.thread != nil {
+		j.thread.active = true
+	}
 	h.queue = append(h.queue, &queued)
 	h.dispatch()
 }
@@ -144,25 +176,35 @@ func (h *host) dispatch() {
 		j := h.queue[0]
 		h.queue[0], h.queue = nil, h.queue[1:]
 		h.busy++
-		if j.do != nil {
-			h.compute(j)
-		}
-		took := time.Duration(0)
-		if spent := min(j.left, timeSlice); h.speed == 0 {
-			j.left = 0
-		} else {
-			j.left, took = j.left-spent, time.Duration(float64(spent)/h.speed)
-		}
-		h.after(took, func() { h.yield(j) })
+		h.spend(j, timeSlice)
 	}
 }
 
-func (h *host) yield(j *job) {
-	h.busy--
-	if j.left > 0 {
-		h.queue = append(h.queue, j)
+// spend keeps a core on a job until that is paid for, or what is left of a time slice runs out.
+func (h *host) spend(j *job, slice time.Duration) {
+	if j.do != nil {
+		h.compute(j)
+	}
+	spent, took := min(j.left, slice), time.Duration(0)
+	if h.speed == 0 {
+		j.left = 0
 	} else {
+		j.left, took = j.left-spent, time.Duration(float64(spent)/h.speed)
+	}
+	h.after(took, func() { h.yield(j, slice-spent) })
+}
+
+func (h *host) yield(j *job, slice time.Duration) {
+	if j.left == 0 {
 		j.finish()
+		j = j.thread.next()
+	}
+	if j != nil && slice > 0 {
+		h.spend(j, slice)
+		return
+	}
+	if h.busy--; j != nil {
+		h.queue = append(h.queue, j)
 	}
 	h.dispatch()
 }

@@ -40,7 +40,7 @@ func (n *Node) queueTurn() {
 		return
 	}
 	p.busy = true
-	n.host.submit(job{prices: &n.w.setup.Hosts.Prices.Node, account: &n.used, do: func(work *cost.Work) func() {
+	n.run(func(work *cost.Work) func() {
 		if n.process != p {
 			return nil
 		}
@@ -56,7 +56,7 @@ func (n *Node) queueTurn() {
 		n.countEffects(work, &effects)
 		p.unpaid = append(p.unpaid, effects)
 		return func() { n.finishTurn(p, sprung) }
-	}})
+	})
 }
 
 func (n *Node) countInputs(work *cost.Work) {
@@ -190,14 +190,21 @@ func (n *Node) startSync() {
 	}
 	p.syncing = true
 	h.figures.Syncs++
-	p.owed[cost.Sync]++
+	synced := func() {
+		if n.process == p {
+			n.w.post.synced(n, n.disk.sync(turns))
+			p.syncing = false
+			n.release()
+		}
+	}
 	h.after(n.drag+h.dice.between(n.w.setup.Sync/2, n.w.setup.Sync*3/2), func() {
 		if n.process != p {
 			return
 		}
-		n.w.post.synced(n, n.disk.sync(turns))
-		p.syncing = false
-		n.release()
+		n.run(func(work *cost.Work) func() { // what waited for the disk now waits for a core
+			work[cost.Sync]++
+			return synced
+		})
 	})
 }
 
