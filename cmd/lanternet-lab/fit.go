@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternet/lanternet/internal/lab/cost"
-	"github.com/lanternet/lanternet/internal/lab/report"
 )
 
 const fitHelp = `Run workloads on real node processes, and print the prices that best explain
@@ -20,18 +19,16 @@ func fitCommand() *cobra.Command {
 	var flags runFlags
 	cmd := &cobra.Command{
 		Use: "fit FILE...", Short: "Fit the simulator's prices to real runs", Long: fitHelp, Args: cobra.MinimumNArgs(1),
-		Example: "  lanternet-lab fit workloads/fit.json --node-cpus 0-3 > prices.json",
+		Example: "  lanternet-lab fit workloads/fit*.json --node-cpus 0-6 > prices.json",
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			var nodes, clients []cost.Sample
 			flags.Samples = func(ofNodes []cost.Sample, ofClients cost.Sample) {
 				nodes, clients = append(nodes, ofNodes...), append(clients, ofClients)
 			}
 			for _, path := range paths {
-				summary, err := flags.run(cmd, path)
-				if err != nil {
+				if _, err := flags.run(cmd, path); err != nil {
 					return err
 				}
-				cmd.PrintErr(report.Merge([]*report.Summary{summary}))
 			}
 			fit := func(whose string, samples []cost.Sample) cost.Prices {
 				prices, explained := cost.Fit(samples)

@@ -53,6 +53,7 @@ type Options struct {
 	Profiles int
 	Verbose  bool // nodes log at debug level
 	// Samples, if set, is given the work and the CPU time of each node and of the applications, every few seconds.
+	// The run is then only for that: it ends with its measured part, and is not judged.
 	Samples func(nodes []cost.Sample, clients cost.Sample)
 	// Save, if set, is given the summary as it stands every 10 s, and at the end, even after an error.
 	Save func(file []byte) error
@@ -137,6 +138,9 @@ func (r *run) perform(ctx context.Context) error {
 		r.Update(func(s *report.Summary) { s.Unfinished = phase.name })
 		if err := errors.Join(phase.do(ctx), context.Cause(ctx)); err != nil {
 			return err
+		}
+		if r.Samples != nil && phase.name == "sending" {
+			break
 		}
 	}
 	return nil

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/lab/cost"
@@ -75,16 +76,21 @@ func (r *run) usage(ctx context.Context) *trial.Usage {
 		Memory:   report.Memory{Runner: process.OwnPeakBytes()},
 		InFlight: r.load.sent.Load() - r.load.delivered.Load(),
 	}
+	// All at once, since each reading may have to wait its turn behind an overloaded runner's applications.
+	var group sync.WaitGroup
+	var mu sync.Mutex
 	for _, l := range f.all(func(*life) bool { return true }) {
-		used := l.Usage()
-		u.Counts.Add(report.Counts{report.CPU: int64(used.CPU), report.PeerBytes: used.PeerBytes, report.APIBytes: used.APIBytes}, 1)
-		u.Nodes.Add(&used.Work, 1)
-		u.Memory.Peak = max(u.Memory.Peak, used.PeakBytes)
+		group.Go(func() {
+			used, pss := l.Usage(), l.PSS()
+			mu.Lock()
+			defer mu.Unlock()
+			u.Counts.Add(report.Counts{report.CPU: int64(used.CPU), report.PeerBytes: used.PeerBytes, report.APIBytes: used.APIBytes}, 1)
+			u.Nodes.Add(&used.Work, 1)
+			u.Memory.Raise(report.Memory{Peak: used.PeakBytes, PSS: pss})
+		})
 	}
+	group.Wait()
 	u.Client = r.load.workFor(&u.Nodes)
-	for _, l := range f.all(func(l *life) bool { return !l.Exited() }) {
-		u.Memory.PSS = max(u.Memory.PSS, l.PSS())
-	}
 	f.askAll(ctx, f.all(awake))
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -114,13 +120,12 @@ func (r *run) sampleWork(over <-chan struct{}) {
 		var nodes []cost.Sample
 		var sum cost.Work
 		for _, l := range r.fleet.all(func(*life) bool { return true }) {
-			used := l.Usage()
-			now := cost.Sample{Work: used.Work, CPU: used.CPU, SyncWait: used.SyncWait}
-			if before, ok := earlier[l]; ok && !l.Exited() {
+			now := l.Sample()
+			if before, ok := earlier[l]; ok && now.CPU > 0 && !l.Exited() {
 				nodes = append(nodes, now.Since(before))
 			}
 			earlier[l] = now
-			sum.Add(&used.Work, 1)
+			sum.Add(&now.Work, 1)
 		}
 		clients := cost.Sample{Work: r.load.workFor(&sum), CPU: process.OwnCPU()}
 		if !first {

@@ -295,7 +295,12 @@ func OwnCPU() time.Duration { return cpuTime(os.Getpid()) }
 func OwnPeakBytes() int64 { return peakBytes(os.Getpid()) }
 
 // PSS returns the memory that a running node has resident, with each page divided among the processes that share it.
-func (p *Process) PSS() int64 { return memory(p.cmd.Process.Pid, "smaps_rollup", "Pss:") }
+func (p *Process) PSS() int64 {
+	if p.Exited() {
+		return 0
+	}
+	return memory(p.cmd.Process.Pid, "smaps_rollup", "Pss:")
+}
 
 // peakBytes returns the most memory that a process has had resident, or 0 if it
 // is gone. The figure from wait would include the parent's, at the time of the fork.
@@ -310,6 +315,11 @@ func memory(pid int, file, label string) int64 {
 	return kib << 10
 }
 
+// Sample returns the work of a running node so far, with what that took.
+func (p *Process) Sample() cost.Sample {
+	return cost.Sample{Work: p.meters.work.Read(), CPU: cpuTime(p.cmd.Process.Pid), SyncWait: time.Duration(p.meters.syncWait.Load())}
+}
+
 // Usage is what a process has used since it started.
 type Usage struct {
 	CPU         time.Duration // the operating system's figure
@@ -317,7 +327,6 @@ type Usage struct {
 	PeerBytes   int64         // sent to other nodes, with TLS's own
 	APIBytes    int64         // to and from applications
 	Work        cost.Work
-	SyncWait    time.Duration
 	Connections int64 // with other nodes, at present
 }
 
@@ -333,6 +342,6 @@ func (p *Process) Usage() Usage {
 	}
 	u.PeakBytes = max(u.PeakBytes, m.peakBytes.Load())
 	u.PeerBytes, u.APIBytes = m.peerBytes.Load(), m.apiBytes.Load()
-	u.Work, u.SyncWait, u.Connections = m.work.Read(), time.Duration(m.syncWait.Load()), m.connections.Load()
+	u.Work, u.Connections = m.work.Read(), m.connections.Load()
 	return *u
 }
