@@ -247,6 +247,27 @@ func TestAnAcceptedHalfOfAMergeIsNotSentAgain(t *testing.T) {
 	}
 }
 
+// Anybody can give a verifier candidates, and so more tips than it can name.
+func TestFakesDoNotHideAnAcceptedHalfOfAMerge(t *testing.T) {
+	b := newBuilder()
+	v, _ := eight(t, b, chain.Neighbourhood)
+	near := b.Ask(b.At("100"))
+	add(t, v, b.Now, chain.Proof{Links: last(b, 1)}, "accepted")
+	b.Merge(near, b.Accept(b.At("101")))
+	add(t, v, b.Now, chain.Proof{Links: last(b, 2)[:1]}, "accepted")
+	half := v.Known(everywhere).Tips[0]
+
+	attacker := b.Branch()
+	for range chain.MaxMarks {
+		attacker.Advance(time.Millisecond)
+		attacker.Renew(b.At("111"))
+		v.Add(b.Now, &chain.Proof{Links: last(attacker, 1)})
+	}
+	if tips := v.Known(everywhere).Tips; len(tips) != chain.MaxMarks || !slices.Contains(tips, half) {
+		t.Errorf("it names %d tips, and the half among them: %v", len(tips), slices.Contains(tips, half))
+	}
+}
+
 // Seeds 12066 and 13559 found the whole chain sent again, from the first key.
 func TestAChainThatAnInheritedKeyPassedOverIsNotSentAgain(t *testing.T) {
 	b := newBuilder()

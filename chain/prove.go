@@ -40,12 +40,16 @@ func (v *Verifier) Known(around address.Prefix) Known {
 			known.Tips = append(known.Tips, end)
 		}
 	}
+	// Candidates get only the room that is left, since anybody can make them.
+	known.Tips = known.Tips[:min(len(known.Tips), MaxMarks)]
+	var candidates []Ref
 	for _, t := range v.pool.tips {
 		if known.describes(t.Prefix) {
-			known.Tips = append(known.Tips, t.Ref)
+			candidates = append(candidates, t.Ref)
 		}
 	}
-	known.Tips = known.Tips[max(0, len(known.Tips)-MaxMarks):]
+	room := MaxMarks - len(known.Tips)
+	known.Tips = append(known.Tips, candidates[max(0, len(candidates)-room):]...)
 	return known
 }
 

@@ -96,7 +96,7 @@ export class Verifier {
       const link = this.graph.steps.get(id)?.link;
       return link?.statement.half ? [{ prefix, generation: generation + 1n, id: linkDigest(this.network, link) }] : [];
     });
-    return { scope, heads: heads.slice(0, maxKnown), tips: [...halves, ...tips].slice(-maxKnown) };
+    return { scope, heads: heads.slice(0, maxKnown), tips: [...halves, ...tips.slice(Math.max(0, halves.length + tips.length - maxKnown))].slice(0, maxKnown) };
   }
 
   /** Learns what it can from a proof. An invalid one throws an InvalidError, and changes nothing. */
