@@ -13,6 +13,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/table"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -45,7 +46,9 @@ func (s *Section) Find(key quorum.PublicKey) (chain.Node, bool) {
 // Atlas is one node's knowledge.
 type Atlas struct {
 	*chain.Verifier
-	env *env.Env
+	// Table is the keys that the node's section has agreed on.
+	Table *table.Table
+	env   *env.Env
 
 	home       address.Address
 	own        Section
@@ -58,6 +61,7 @@ type Atlas struct {
 	told
 
 	changed bool
+	listed  bool
 	forks   int
 	news    []*chain.Fork
 }
@@ -68,7 +72,7 @@ func Open(e *env.Env) (*Atlas, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Atlas{Verifier: verifier, env: e, forks: len(verifier.Forks())}
+	a := &Atlas{Verifier: verifier, Table: table.Open(e.Net, e.Store, verifier), env: e, forks: len(verifier.Forks())}
 	e.Counters.Rivals = uint64(len(verifier.Rivals()))
 	a.censuses = map[quorum.Hash]*chain.Census{e.Net.Genesis().Census: e.Net.GenesisCensus()}
 	a.evidence.open(e.Store)
@@ -107,6 +111,7 @@ func (a *Atlas) Changed() bool {
 func (a *Atlas) refresh() {
 	a.followed = a.Followed()
 	a.own = a.Section(a.Head(a.home))
+	a.Table.TurnTo(a.own.Trusted)
 	if _, sealed := a.Successor(a.own.Ref.ID); sealed || a.signing != a.own.Ref.ID {
 		a.signing = quorum.Hash{}
 	}
@@ -232,12 +237,6 @@ func (a *Atlas) exhume(checkpoint *chain.Checkpoint) []chain.Trusted {
 	return []chain.Trusted{key}
 }
 
-// Inherit trusts keys that more than a third of a roster has reported.
-func (a *Atlas) Inherit(keys []*chain.Key) {
-	a.Verifier.Inherit(keys)
-	a.refresh()
-}
-
 // Backfill mends a gap in the archive.
 func (a *Atlas) Backfill(steps []chain.Step) error {
 	defer a.refresh()
@@ -290,7 +289,7 @@ func (a *Atlas) NewForks() []*chain.Fork {
 
 // Tidy drops the distant links and old censuses that nobody will ask for again.
 func (a *Atlas) Tidy() {
-	a.Prune(a.env.Now.Add(-a.env.Net.Params.Lifetime))
+	a.Table.Prune(a.env.Now)
 	keep := map[quorum.Hash]bool{}
 	for _, key := range a.followed {
 		keep[key.Census] = true
@@ -303,8 +302,8 @@ func (a *Atlas) Tidy() {
 		return // the census of a decided key may be waiting for that key
 	}
 	var stale [][]byte
-	table := kv.Key(kv.Censuses)
-	a.env.Store.Scan(table, kv.Beyond(table), func(key, _ []byte) bool {
+	first := kv.Key(kv.Censuses)
+	a.env.Store.Scan(first, kv.Beyond(first), func(key, _ []byte) bool {
 		if !keep[quorum.Hash(key[1:])] {
 			stale = append(stale, bytes.Clone(key))
 		}
@@ -324,7 +323,7 @@ func (a *Atlas) Counts(ref chain.Ref) bool {
 // Missing reports whether a verdict is "not yet provable".
 func Missing(verdict error) bool {
 	var missing *chain.MissingError
-	return errors.As(verdict, &missing)
+	return errors.As(verdict, &missing) || errors.Is(verdict, table.ErrUnlisted)
 }
 
 // Live reports whether a key has not expired.

@@ -1,7 +1,6 @@
 package atlas
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/lanternet/lanternet/address"
@@ -49,24 +48,6 @@ func (a *Atlas) Attested(attestation *mail.Attestation) error {
 	return a.certified(key, attestation)
 }
 
-// ErrUnknownKey is the verdict of Admits on a key that the node has yet to be shown.
-var ErrUnknownKey = errors.New("the key behind the evidence is not known")
-
-// Admits gives the verdict on an attestation as evidence for the state with which the node's
-// section will close its present key. All members must come to the same verdict whenever they
-// judge, so it ignores clocks and supersession: a key counts if it was unexpired when the
-// closing key was born, less the skew. Whatever passes Attested passes this too.
-func (a *Atlas) Admits(attestation *mail.Attestation) error {
-	key, known := a.Lookup(attestation.Key.ID)
-	switch {
-	case !known:
-		return ErrUnknownKey
-	case !key.Expiry(a.env.Net).After(a.own.Birth.Add(-a.env.Net.Params.Skew)):
-		return chain.ErrRetired
-	}
-	return a.certified(key, attestation)
-}
-
 func (a *Atlas) certified(key chain.Trusted, attestation *mail.Attestation) error {
 	memo := memoOf(attestation.Digest(a.env.Net), &attestation.Certificate)
 	if a.checked[memo] && key.Prefix.Contains(attestation.Stream.Owner(attestation.Box)) {
@@ -92,7 +73,10 @@ func (a *Atlas) remember(memo quorum.Hash) {
 }
 
 // Shed forgets which certificates have been checked. Most are not seen again after their round.
-func (a *Atlas) Shed() { clear(a.checked) }
+func (a *Atlas) Shed() {
+	clear(a.checked)
+	a.Table.Shed()
+}
 
 // Vet hands the joint signatures of some attestations to be checked in a batch.
 // If they are all good, Attested need not check them again.
@@ -199,8 +183,8 @@ func (a *Atlas) Checkpoint(key chain.Ref) *chain.Checkpoint {
 
 func warrantKey(p address.Prefix) []byte { return kv.Key(kv.Warrants, wire.Encode(&p)) }
 
-// keepWarrant keeps what confirmed new heads. A member that alone holds a
-// message must be able to prove its key to the others at the next handover.
+// keepWarrant keeps what confirmed new heads. A member that alone has
+// accepted a key must be able to prove it to the others, who are to sign for its mail.
 func (a *Atlas) keepWarrant(heads []chain.Trusted, proof *chain.Proof) {
 	for _, head := range heads {
 		a.putWarrant(a.SoundPart(a.env.Now, head.Ref, proof.Trail))

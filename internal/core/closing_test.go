@@ -9,7 +9,6 @@ import (
 	"github.com/lanternet/lanternet/internal/agreement"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/membership"
 	"github.com/lanternet/lanternet/internal/peer"
@@ -27,6 +26,7 @@ type closing struct {
 	leader, victim *node
 	holders        []*node
 	item           peer.Item
+	empty          quorum.Hash // the state without mail
 	reports        map[*node]*peer.Report
 	readies        []peer.Ready
 }
@@ -38,6 +38,7 @@ func newClosing(t *testing.T) *closing {
 	first := slices.IndexFunc(c.nodes, func(n *node) bool { return n.Key == c.key.Roster[c.ballots(n).Leader(0)] })
 	c.leader, c.victim, c.holders = c.nodes[first], c.nodes[(first+1)%seats], []*node{c.nodes[(first+2)%seats], c.nodes[(first+3)%seats]}
 	c.run(10 * time.Second)
+	c.empty = c.reopen(c.victim).Table.Live().Root
 	s := c.writer(0)
 	c.item = peer.Item{Update: stream.Update{Stream: s.stream, Messages: s.write(1, 1000)}, Position: s.at}
 	for _, n := range c.holders {
@@ -106,30 +107,29 @@ func renewal(state quorum.Hash, reports ...membership.Reported) membership.Propo
 
 // showing returns a facade with the holders' box on it, and its root.
 func (c *closing) showing(shown stream.Update) (*attack.Facade, quorum.Hash) {
-	f := attack.NewFacade(kv.NewMemory())
+	f := attack.NewFacade(c.victim.store)
 	f.Add(&stream.Record{Summary: stream.Summary{Stream: c.item.Stream, Head: c.item.Position}}, shown)
-	return f, f.Over(quorum.Hash{})
+	return f, f.Over(c.empty)
 }
 
 func TestALeaderCannotLeaveReportedMailOutOfTheClosingState(t *testing.T) {
 	t.Parallel()
-	var empty quorum.Hash
 	for name, reports := range map[string]func(c *closing) []membership.Reported{
 		"it shows no reports": func(*closing) []membership.Reported { return nil },
 		"it shows the true ones": func(c *closing) []membership.Reported {
-			return []membership.Reported{c.reported(c.leader, empty), c.reported(c.victim, empty), c.reported(c.holders[1], c.reports[c.holders[1]].State.Root)}
+			return []membership.Reported{c.reported(c.leader, c.empty), c.reported(c.victim, c.empty), c.reported(c.holders[1], c.reports[c.holders[1]].State.Root)}
 		},
 		"it empties a holder's": func(c *closing) []membership.Reported {
-			return []membership.Reported{c.reported(c.leader, empty), c.reported(c.victim, empty), c.reported(c.holders[1], empty)}
+			return []membership.Reported{c.reported(c.leader, c.empty), c.reported(c.victim, c.empty), c.reported(c.holders[1], c.empty)}
 		},
 		"it repeats one that is empty": func(c *closing) []membership.Reported {
-			return []membership.Reported{c.reported(c.leader, empty), c.reported(c.victim, empty), c.reported(c.victim, empty)}
+			return []membership.Reported{c.reported(c.leader, c.empty), c.reported(c.victim, c.empty), c.reported(c.victim, c.empty)}
 		},
 	} {
 		c := newClosing(t)
 		c.seal()
 		f, _ := c.showing(c.item.Update)
-		if c.prevotes(c.holders[0], f, renewal(empty, reports(c)...)) {
+		if c.prevotes(c.holders[0], f, renewal(c.empty, reports(c)...)) {
 			t.Errorf("%s, and a holder votes for a state without its mail", name)
 		}
 	}
@@ -143,8 +143,8 @@ func TestALeaderCannotSwapReportedMailForItsRival(t *testing.T) {
 	cheat := c.writer(0)
 	rival := stream.Update{Messages: cheat.write(2, 1)}
 	f.Add(&stream.Record{Summary: stream.Summary{Stream: cheat.stream, Head: cheat.at}}, rival)
-	state := f.Over(quorum.Hash{})
-	reports := []membership.Reported{c.reported(c.leader, state), c.reported(c.victim, quorum.Hash{}), c.reported(c.holders[1], c.reports[c.holders[1]].State.Root)}
+	state := f.Over(c.empty)
+	reports := []membership.Reported{c.reported(c.leader, state), c.reported(c.victim, c.empty), c.reported(c.holders[1], c.reports[c.holders[1]].State.Root)}
 	if !c.prevotes(c.victim, f, renewal(state, reports...)) || c.prevotes(c.holders[0], f, renewal(state, reports...)) {
 		t.Error("only the member that holds neither should vote for the rival")
 	}
@@ -172,24 +172,30 @@ func TestAMemberVotesOnlyForAStateThatItHoldsAndHasChecked(t *testing.T) {
 			f.Add(&stream.Record{Summary: stream.Summary{Stream: c.item.Stream, Head: c.item.Position}}, stream.Update{})
 		},
 		"the link names another root": func(_ *closing, _ *attack.Facade, p *membership.Proposal) { p.Roots[0] = quorum.Hash{} },
+		"the table is left out":       func(_ *closing, f *attack.Facade, p *membership.Proposal) { *p = renewal(f.Over(quorum.Hash{})) },
+		"a key is listed on a third's word": func(c *closing, f *attack.Facade, p *membership.Proposal) {
+			fake := chain.Key{Prefix: c.key.Prefix.Child(1), Birth: chain.Millis(c.now), Roster: c.key.Roster}
+			f.List(c.listed(c.key.Ref, c.genesis.Secrets(c.key.Key)[:2], fake).Proof)
+			*p = renewal(f.Over(c.empty))
+		},
 		"a receipt is claimed": func(c *closing, f *attack.Facade, p *membership.Proposal) {
 			f.Add(&stream.Record{Summary: stream.Summary{Stream: c.item.Stream, Head: c.item.Position, Released: c.item.Position}}, stream.Update{})
-			*p = renewal(f.Over(quorum.Hash{}))
+			*p = renewal(f.Over(c.empty))
 		},
 		"a fork is claimed": func(c *closing, f *attack.Facade, p *membership.Proposal) {
 			f.Add(&stream.Record{Summary: stream.Summary{Stream: c.item.Stream, Forked: true}}, stream.Update{})
-			*p = renewal(f.Over(quorum.Hash{}))
+			*p = renewal(f.Over(c.empty))
 		},
 		"an inbox has no certificate": func(c *closing, f *attack.Facade, p *membership.Proposal) {
 			f.Add(&stream.Record{Summary: stream.Summary{Box: mail.Inbox, Stream: c.item.Stream, Head: c.item.Position}}, c.item.Update)
-			*p = renewal(f.Over(quorum.Hash{}))
+			*p = renewal(f.Over(c.empty))
 		},
 		"a stranger has acknowledged": func(c *closing, f *attack.Facade, p *membership.Proposal) {
 			s := writer{stream: c.item.Stream, at: c.item.Position}
 			summary := stream.Summary{Box: mail.Inbox, Stream: s.stream, Head: s.at, Released: s.at}
 			ack := mail.NewAck(c.Network, c.leader.secret, s.stream, s.at)
 			f.Add(&stream.Record{Summary: summary, Ack: &ack}, stream.Update{Evidence: stream.Evidence{Attestation: c.attest(mail.Outbox, &s)}})
-			*p = renewal(f.Over(quorum.Hash{}))
+			*p = renewal(f.Over(c.empty))
 		},
 	} {
 		c := newClosing(t)

@@ -66,14 +66,12 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 		n.trust.AskAnchor(from, m)
 	case *peer.AnchorVote:
 		n.trust.AnchorVote(from, m)
-	case *peer.AskTable:
-		n.trust.AskTable(from)
-	case *peer.Table:
-		n.trust.Table(from, m)
-	case *peer.AskKeys:
-		n.trust.AskKeys(from, m)
-	case *peer.Keys:
-		n.trust.Keys(m)
+	case *peer.AskEntries:
+		n.trust.AskEntries(from, m)
+	case *peer.AskListed:
+		n.trust.AskListed(from, m)
+	case *peer.Listed:
+		n.trust.Listed(from, m)
 	case *peer.AskHistory:
 		n.trust.AskHistory(from, m)
 	case *peer.History:

@@ -31,7 +31,7 @@ var long = flag.Bool("long", false, "also run the tests that take minutes")
 const realSeats = 25
 
 // newRealNetwork is newAgedNetwork with the default parameters, and sections of their real size.
-func newRealNetwork(t testing.TB, depth, links int) *network {
+func newRealNetwork(t testing.TB, depth, links int, stale ...int) *network {
 	params := chain.DefaultParams()
 	params.Difficulty = 0
 	w := &network{TB: t, now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), events: map[call.ID][]call.Event{}}
@@ -39,7 +39,7 @@ func newRealNetwork(t testing.TB, depth, links int) *network {
 	for i := range realSeats << depth {
 		n := w.add(address.Address{byte(i / realSeats << (8 - depth)), byte(i)})
 		n.API = fmt.Sprint("http://n", i)
-		config.Nodes = append(config.Nodes, genesis.Node{Secret: n.secret, Endpoint: n.Endpoint, API: n.API, Address: n.Address, Anchor: i == 0})
+		config.Nodes = append(config.Nodes, genesis.Node{Secret: n.secret, Endpoint: n.Endpoint, API: n.API, Address: n.Address, Anchor: i == 0, Stale: slices.Contains(stale, i)})
 	}
 	w.found(config)
 	return w

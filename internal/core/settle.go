@@ -8,6 +8,8 @@ import (
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/membership"
+	"github.com/lanternet/lanternet/internal/merkle"
+	"github.com/lanternet/lanternet/internal/table"
 )
 
 // Settled is the state of a node that is already part of a network. A founder's is just its address.
@@ -15,8 +17,10 @@ type Settled struct {
 	Address address.Address
 	// Links is the chain from the first key to the node's own, parents before children.
 	Links []chain.Link
-	// Keys are the newest keys that the node knows of all sections, its own included.
-	Keys []*chain.Key
+	// Table has a key of every section. If it is not what the root of the node's key has, the node fetches that when it starts.
+	Table []chain.Trusted
+	// Since are the links that the node has from those keys, but for its own section's.
+	Since []chain.Link
 	// Censuses are those of its own key and its neighbours'.
 	Censuses []*chain.Census
 }
@@ -30,10 +34,31 @@ func Settle(n *chain.Network, store kv.Store, state Settled) error {
 	if err := verifier.Adopt(state.Links); err != nil {
 		return fmt.Errorf("settling a chain: %w", err)
 	}
-	verifier.Inherit(state.Keys)
+	if err := settleTable(n, store, verifier, state); err != nil {
+		return fmt.Errorf("settling a table: %w", err)
+	}
 	for _, census := range state.Censuses {
 		atlas.PutCensus(n, store, census)
 	}
 	membership.Settle(store, state.Address, verifier.Head(state.Address).Ref)
 	return nil
+}
+
+func settleTable(n *chain.Network, store kv.Store, verifier *chain.Verifier, state Settled) error {
+	keys := make([]*chain.Key, len(state.Table))
+	for i := range keys {
+		keys[i] = state.Table[i].Key
+	}
+	verifier.Inherit(keys)
+	if err := verifier.Adopt(state.Since); err != nil {
+		return err
+	}
+	own := verifier.Head(state.Address)
+	tree, err := table.Build(merkle.Open(store), state.Table)
+	if err != nil || tree.Root != own.Root {
+		return err
+	}
+	agreed := table.Open(n, store, verifier)
+	agreed.TurnTo(own)
+	return agreed.Rebase(false)
 }

@@ -37,7 +37,7 @@ func TestAnEndlessFakeBranchDoesNotKeepAFetch(t *testing.T) {
 	}
 }
 
-func TestNothingIsInheritedFromAnExpiredRoster(t *testing.T) {
+func TestNoKeyIsTakenFromAnExpiredRoster(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1)
 	var reserve *node
@@ -55,8 +55,13 @@ func TestNothingIsInheritedFromAnExpiredRoster(t *testing.T) {
 	w.start(reserve)
 	status := w.status(reserve)
 	fake := chain.Key{Prefix: status.Key.Prefix.Sibling(), Generation: 1 << 20, Birth: w.now, Roster: status.Key.Roster}
+	secrets := make([]*quorum.Secret, len(status.Key.Roster))
+	for seat, former := range status.Key.Roster {
+		secrets[seat] = w.node(former).secret
+	}
+	listed := w.listed(status.Ref, secrets, fake)
 	for _, former := range status.Key.Roster {
-		w.tell(reserve, former, &peer.Table{Heads: []chain.Ref{fake.Ref(w.Network)}}, &peer.Keys{Keys: []chain.Key{fake}})
+		w.tell(reserve, former, listed)
 	}
 	if slices.Contains(w.status(reserve).Neighbours, fake.Ref(w.Network)) {
 		t.Error("former members planted a key")
@@ -95,16 +100,17 @@ func (w *network) mailFarSection(n *node) uint64 {
 	return counters.Links
 }
 
-func TestAMemberFarBehindInheritsWhatMoreThanAThirdKnow(t *testing.T) {
+func TestAMemberFarBehindTakesItsSectionsTable(t *testing.T) {
 	t.Parallel()
 	const links, last = 40, 4*seats - 1
-	w := newAgedNetwork(t, 2, links, last)
-	if got := w.mailFarSection(w.nodes[last]); got != 0 {
-		t.Errorf("it fetched %d links, though its fellows had the key", got)
+	// The table is a link behind.
+	w := newAgedNetwork(t, 2, links, last, last-1, last-2)
+	if got := w.mailFarSection(w.nodes[last]); got > 1 {
+		t.Errorf("it fetched %d links, though its section had the key", got)
 	}
-	w = newAgedNetwork(t, 2, links, last, last-1, last-2)
-	if got := w.mailFarSection(w.nodes[last]); got < links {
-		t.Errorf("it took the word of one member in four, and %d links", got)
+	w = newAgedNetwork(t, 2, links, last, last-1, last-2, last-3)
+	if got := w.mailFarSection(w.nodes[last]); got != links {
+		t.Errorf("in a stale section it took in %d links", got)
 	}
 }
 

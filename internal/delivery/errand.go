@@ -257,7 +257,7 @@ func (d *Desk) receipt(e *errand, outcome *peer.Outcome, answer *peer.Answer) {
 	if !news && d.lacksTrail(e, outcome.Receipt.Key) {
 		d.Atlas.KeepTrail(outcome.Receipt.Key, answer.Trail)
 	}
-	d.Trust.Await(outcome.Receipt.Key, trust.Nobody, func() {
+	d.Trust.Admit(outcome.Receipt.Key, trust.Nobody, func() {
 		slow := d.Env.Now.Sub(e.since) > env.Unhurried/2+d.forbearance() && !d.congested() && !e.freed // they wait longer under congestion, and after a lane
 		if !d.alive(e) || !d.release(release, answer.Path) {
 			return
@@ -288,7 +288,7 @@ func (d *Desk) Release(from quorum.PublicKey, m *peer.Release) {
 		return
 	}
 	if m.FromFarEnd() {
-		d.Trust.Await(m.Attestation.Key, from, func() { d.release(m, nil) })
+		d.Trust.Admit(m.Attestation.Key, from, func() { d.release(m, nil) })
 	}
 }
 
@@ -307,7 +307,7 @@ func (d *Desk) release(m *peer.Release, path []peer.Hop) bool {
 		return false
 	}
 	d.Atlas.TakeHint(receipt, m.Hint)
-	if err := d.Atlas.Attested(receipt); err != nil {
+	if err := d.Atlas.Storable(receipt); err != nil {
 		d.Env.Reject("receipt", err)
 		return false
 	}

@@ -35,7 +35,7 @@ func (d *Desk) Parcel(arrival *relay.Arrival, m *peer.Parcel) {
 	news := d.Atlas.Arrived(m.Links, arrival.Trail)
 	m.Links = nil
 	// All the members that are known here of a neighbour may have gone, and then only the sender can prove its key.
-	d.Trust.Await(a.Key, arrival.Sender(), func() { d.record(arrival, m, news) })
+	d.Trust.Admit(a.Key, arrival.Sender(), func() { d.record(arrival, m, news) })
 }
 
 // pass gets rid of a parcel that this node cannot serve. One that has been
@@ -58,7 +58,7 @@ func (d *Desk) record(arrival *relay.Arrival, m *peer.Parcel, proof *chain.Proof
 	if d.recording >= maxRecording {
 		return // the outbox will send it again
 	}
-	if err := d.Atlas.Attested(a); err != nil {
+	if err := d.Atlas.Storable(a); err != nil {
 		d.Env.Reject("parcel", err)
 		return
 	}

@@ -24,9 +24,10 @@ type Node struct {
 	Address       address.Address // taken as given, with no proof of work
 	Anchor        bool            // at least one node must be; most of them make a checkpoint
 	// Stale nodes know sections beyond their own and its neighbours only as
-	// they were before the history.
+	// they were before the history. They catch up from their section's table when they start.
 	Stale bool
 	// StaleSection is set on all the nodes of a section that is stale as a whole, its agreed state included.
+	// So is a section whose members are all Stale.
 	StaleSection bool
 }
 
@@ -70,6 +71,11 @@ type Section struct {
 
 	branch *branch
 	steps  func() []chain.Step
+
+	stale            bool
+	former, previous chain.Trusted // its keys before the history, and before the last link
+	lastLink         func() chain.Link
+	root             quorum.Hash
 }
 
 // Steps returns the chain from the first key to s.Key, oldest first. Keys
@@ -110,12 +116,17 @@ func New(config Config) (*Genesis, error) {
 		return nil, err
 	}
 	g.found()
-	Each(len(g.Sections), func(i int) { _, g.Sections[i].Key = g.history(g.Sections[i]) })
+	last := make([]draft, len(g.Sections))
+	Each(len(g.Sections), func(i int) {
+		drafts := g.history(g.Sections[i])
+		last[i] = drafts[len(drafts)-1]
+		last[i].seats = slices.Clone(last[i].seats) // or the whole succession would stay in memory
+	})
+	g.conclude(last)
 	for _, s := range g.Sections {
 		g.heads = append(g.heads, s.Key)
 		s.steps = sync.OnceValue(func() []chain.Step {
-			own, _ := g.history(s)
-			return slices.Concat(s.branch.steps(), g.sign(own))
+			return slices.Concat(s.branch.steps(), g.sign(g.history(s)))
 		})
 	}
 	return g, nil
@@ -146,20 +157,24 @@ func (g *Genesis) Trust(home address.Address, stale bool) []*chain.Key {
 }
 
 func follows(own, other *Section) bool {
-	return own == other || own.Key.Prefix.Neighbours(other.Key.Prefix)
+	return own == other || own.branch.prefix.Neighbours(other.branch.prefix)
 }
 
 // Settled returns the state of the node at an index of Config.Nodes.
 func (g *Genesis) Settled(index int) core.Settled {
 	node := g.config.Nodes[index]
 	own := g.Section(node.Address)
-	state := core.Settled{Address: node.Address, Keys: g.Trust(node.Address, node.Stale)}
+	stale := own.stale || node.Stale && g.config.Links > 0
+	state := core.Settled{Address: node.Address, Table: g.table(own, stale)}
 	for _, step := range own.Steps() {
 		state.Links = append(state.Links, step.Link)
 	}
 	for _, s := range g.Sections {
 		if follows(own, s) {
 			state.Censuses = append(state.Censuses, s.Census)
+		}
+		if s != own && (!stale || follows(own, s)) {
+			state.Since = append(state.Since, s.lastLink())
 		}
 	}
 	return state

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/genesis"
+	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -86,10 +88,11 @@ func TestStaleNodesKnowDistantSectionsAsTheyWere(t *testing.T) {
 	g := form(t, c)
 	for i, node := range c.Nodes[:4] {
 		own, behind := g.Section(node.Address).Key.Prefix, 0
-		for j, key := range g.Settled(i).Keys {
-			now := g.Sections[j].Key
+		verifier := settle(t, g, i)
+		for _, section := range g.Sections {
+			now, key := section.Key, verifier.Head(section.Key.Prefix.First()).Key
 			if !node.Stale || key.Prefix == own || key.Prefix.Neighbours(own) {
-				if key != now {
+				if key.ID(g.Network) != now.ID(g.Network) {
 					t.Errorf("node %d is behind on section %v", i, key.Prefix)
 				}
 				continue
@@ -103,6 +106,18 @@ func TestStaleNodesKnowDistantSectionsAsTheyWere(t *testing.T) {
 			t.Errorf("stale node %d is behind on nothing", i)
 		}
 	}
+}
+
+func settle(t *testing.T, g *genesis.Genesis, node int) *chain.Verifier {
+	store := kv.NewMemory()
+	if err := core.Settle(g.Network, store, g.Settled(node)); err != nil {
+		t.Fatal(err)
+	}
+	verifier, err := chain.NewVerifier(g.Network, store)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return verifier
 }
 
 func TestTheSameConfigGivesTheSameNetwork(t *testing.T) {

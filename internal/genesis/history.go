@@ -78,9 +78,9 @@ func (g *Genesis) split(b *branch) {
 	}
 }
 
-// history drafts a section's own links, and returns its newest key too. Each
-// link retires the oldest member and seats the next in the succession.
-func (g *Genesis) history(s *Section) ([]draft, *chain.Key) {
+// history drafts a section's own links. Each
+// retires the oldest member and seats the next in the succession.
+func (g *Genesis) history(s *Section) []draft {
 	line, n := g.succession(s, g.config.Links), len(s.Census.Members)
 	drafts, key := make([]draft, max(g.config.Links, 1)), s.branch.key
 	// Sections are at all stages of the renewal interval, as in a network that has run for long.
@@ -95,7 +95,8 @@ func (g *Genesis) history(s *Section) ([]draft, *chain.Key) {
 		drafts[i], keys = g.follow(key, line[i:i+n], chain.Millis(g.ago(len(drafts)-1-i).Add(-age)), next)
 		key = keys[0]
 	}
-	return drafts, key
+	drafts[len(drafts)-1].statement.Roots[0] = s.root
+	return drafts
 }
 
 // extras is how many former members all sections draw theirs from, each in its own order. A key for

@@ -11,6 +11,8 @@ const (
 	Nodes    = 't' // of the Merkle trees of those versions, by hash
 	Censuses = 'n' // by hash
 	Warrants = 'w' // the trail or checkpoint that confirmed a head, by prefix
+	Grounds  = 'g' // the certificates and links on which keys count as evidence, by the closing key
+	Aside    = 'a' // keys that the table names or admits, and that the chain's archive lacks, by ID
 	Self     = 'm' // the node's address, clock, votes and standing, by name
 )
 

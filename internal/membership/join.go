@@ -150,7 +150,6 @@ func (m *Membership) scout(ticket *peer.Join) {
 // move takes up the place that the work in hand has earned.
 func (m *Membership) move(place address.Address) {
 	m.Placed, m.Address, m.Ticket, m.working, m.knocks = true, place, m.working, nil, 0
-	m.inherited = false
 	m.save()
 	m.atlas.Move(place, chain.Neighbourhood)
 	m.env.Set(&m.knock, 0, m.step)

@@ -85,7 +85,6 @@ type Membership struct {
 	compaction *compaction
 	heirs      map[quorum.PublicKey]Heir
 	current    bool // it has caught up since it started, so its disk is not an old one
-	inherited  bool
 	stirred    bool // the agreement may have something to do
 }
 
@@ -96,7 +95,6 @@ func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, r *repair.Repair, ledger *s
 	kv.Load(e.Store, standingKey, &m.standing)
 	m.heirs, m.swept = map[quorum.PublicKey]Heir{}, e.Now
 	ledger.Retain(m.Frozen != nil)
-	m.inherited = len(m.Held) > 0
 	if m.Placed {
 		a.Move(m.Address, chain.Neighbourhood)
 	} else {

@@ -118,11 +118,10 @@ func (m *Membership) begin(own atlas.Section) {
 		m.save()
 		m.atlas.Move(m.Address, chain.Neighbourhood)
 	}
-	m.inherited = m.inherited || m.trust.Inherit(own)
 	if _, hosting := m.guest(); !hosting {
 		clear(m.heirs)
 	}
-	if m.Adopted != t.Ref {
+	if m.Adopted != t.Ref || !m.atlas.Table.Based() {
 		t.adoption = m.repair.Start(&repair.Copy{Purpose: repair.Adopt, Root: t.Root, Scope: t.Prefix, Sources: m.sources(own)})
 	}
 	m.catchUp(t)

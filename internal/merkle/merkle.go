@@ -102,6 +102,26 @@ func (s Store) Get(root quorum.Hash, key Key) ([]byte, error) {
 	return nil, nil
 }
 
+// Find returns the records that a tree has for some keys, which must be in order. It reads each node once.
+func (s Store) Find(root quorum.Hash, keys []Key) (found []Record, err error) {
+	if root == (quorum.Hash{}) {
+		return nil, nil
+	}
+	n, err := s.load(root)
+	for start, end := 0, 0; start < len(keys) && err == nil; start = end {
+		child := n.toward(keys[start])
+		for ; end < len(keys) && n.toward(keys[end]) == child; end++ {
+			if i, ok := find(n.records, keys[end]); ok {
+				found = append(found, n.records[i])
+			}
+		}
+		var below []Record
+		below, err = s.Find(child, keys[start:end])
+		found = append(found, below...)
+	}
+	return found, err
+}
+
 // Update returns the tree that results from some changes, which must be in order.
 func (s Store) Update(root quorum.Hash, changes []Record) (quorum.Hash, error) {
 	if !ascending(changes) {

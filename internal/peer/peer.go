@@ -26,7 +26,7 @@ var kinds = []Message{
 	&Compare{}, &Contents{}, &Fetch{}, &Fetched{},
 	// Trust.
 	&Hello{}, &Ask{}, &Tell{}, &AskVouch{}, &VouchVote{}, &Vouched{}, &AskAnchor{}, &AnchorVote{},
-	&AskTable{}, &Table{}, &AskKeys{}, &Keys{}, &AskHistory{}, &History{}, &Forked{},
+	&AskEntries{}, &AskListed{}, &Listed{}, &AskHistory{}, &History{}, &Forked{},
 	// Membership.
 	&Join{}, &Leave{}, &Prepare{}, &Ready{}, &Ballot{}, &LinkVote{}, &Linked{}, &Compact{},
 	// Relaying, again.

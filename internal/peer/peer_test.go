@@ -62,7 +62,7 @@ func TestEveryKindDecodesAndNoFrameCutShortDoes(t *testing.T) {
 }
 
 func TestAFrameOfTooManyMessagesIsRefused(t *testing.T) {
-	if _, err := Decode(slices.Repeat(Encode(new(AskTable)), maxMessages+1)); err == nil {
+	if _, err := Decode(slices.Repeat(Encode(new(AskListed)), maxMessages+1)); err == nil {
 		t.Error("it decodes")
 	}
 }

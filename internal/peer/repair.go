@@ -4,6 +4,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/merkle"
 	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/internal/table"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -60,6 +61,7 @@ type Fetch struct {
 	Session uint64
 	Nodes   []quorum.Hash
 	Boxes   []Want
+	Keys    []quorum.Hash // that the table names, or that are behind some evidence
 }
 
 // Code implements the canonical encoding.
@@ -67,6 +69,7 @@ func (m *Fetch) Code(c *wire.Coder) {
 	c.Uint(&m.Session)
 	wire.List(c, &m.Nodes, merkle.MaxMissing)
 	wire.List(c, &m.Boxes, MaxWants)
+	wire.List(c, &m.Keys, table.MaxKeys)
 }
 
 // Want asks for a box's messages from End down to the one above After, and for evidence.
@@ -92,6 +95,7 @@ type Fetched struct {
 	Session uint64
 	Nodes   []merkle.Node
 	Pieces  []Piece
+	Keys    table.Proof
 }
 
 // Code implements the canonical encoding.
@@ -99,6 +103,7 @@ func (m *Fetched) Code(c *wire.Coder) {
 	c.Uint(&m.Session)
 	wire.List(c, &m.Nodes, merkle.MaxMissing)
 	wire.List(c, &m.Pieces, MaxWants)
+	m.Keys.Code(c)
 }
 
 // Piece answers a Want.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/table"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -43,7 +44,7 @@ type Ask struct {
 	Census     bool // the asker wants the key's census too
 	Checkpoint bool // the asker cannot use a trail
 	Forward    bool // the asker has no route of its own, so the peer should use its
-	Brief      bool // the asker is a fellow member, and will try an abridged trail
+	Brief      bool // the asker is a fellow member, and will try an abridged trail and a key from the table
 }
 
 // Code implements the canonical encoding.
@@ -135,35 +136,35 @@ func (m *AskAnchor) Code(c *wire.Coder) { m.For.Code(c) }
 // AnchorVote answers an AskAnchor.
 type AnchorVote struct{ VouchVote }
 
-// MaxTable bounds a Table, at four times the target's sections.
-const MaxTable = 1 << 15
-
-// AskTable asks which keys a member trusts.
-type AskTable struct{}
-
-// Code implements the canonical encoding.
-func (*AskTable) Code(*wire.Coder) {}
-
-// Table answers an AskTable.
-type Table struct{ Heads []chain.Ref }
+// AskEntries asks the members of key By to sign a table certificate. They answer with a VouchVote for its digest.
+type AskEntries struct {
+	By      chain.Ref
+	Entries []chain.TableEntry
+}
 
 // Code implements the canonical encoding.
-func (m *Table) Code(c *wire.Coder) { wire.List(c, &m.Heads, MaxTable) }
+func (m *AskEntries) Code(c *wire.Coder) {
+	m.By.Code(c)
+	wire.List(c, &m.Entries, chain.MaxTableEntries)
+}
 
-// MaxKeys bounds an AskKeys.
-const MaxKeys = 256
-
-// AskKeys asks for keys by their digests.
-type AskKeys struct{ IDs []quorum.Hash }
-
-// Code implements the canonical encoding.
-func (m *AskKeys) Code(c *wire.Coder) { wire.List(c, &m.IDs, MaxKeys) }
-
-// Keys answers an AskKeys.
-type Keys struct{ Keys []chain.Key }
+// AskListed asks a fellow how some keys follow from the section's table.
+type AskListed struct{ IDs []quorum.Hash }
 
 // Code implements the canonical encoding.
-func (m *Keys) Code(c *wire.Coder) { wire.List(c, &m.Keys, MaxKeys) }
+func (m *AskListed) Code(c *wire.Coder) { wire.List(c, &m.IDs, table.MaxKeys) }
+
+// Listed answers an AskListed, or hands a finished table certificate to the whole section.
+type Listed struct {
+	By    chain.Ref
+	Proof table.Proof
+}
+
+// Code implements the canonical encoding.
+func (m *Listed) Code(c *wire.Coder) {
+	m.By.Code(c)
+	m.Proof.Code(c)
+}
 
 // AskHistory asks for the steps that led to a key.
 type AskHistory struct {

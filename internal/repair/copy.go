@@ -11,6 +11,7 @@ import (
 	"github.com/lanternet/lanternet/internal/merkle"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/internal/table"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -187,7 +188,7 @@ func (r *Repair) take(c *Copy, pending []*want) (more bool, err error) {
 	}
 }
 
-// ask sends the next Fetch. If it only waits for keys, the timer looks again.
+// ask sends the next Fetch.
 func (r *Repair) ask(c *Copy) {
 	r.env.Set(&c.timer, c.patience+4*r.env.Lag(), func() {
 		if c.waiting {
@@ -202,7 +203,9 @@ func (r *Repair) ask(c *Copy) {
 			fetch.Boxes = append(fetch.Boxes, r.request(w))
 		}
 	}
-	c.asked = len(fetch.Nodes) + len(fetch.Boxes)
+	fetch.Keys = r.lackedKeys(c)
+	fetch.Keys = fetch.Keys[:min(len(fetch.Keys), table.MaxKeys)]
+	c.asked = len(fetch.Nodes) + len(fetch.Boxes) + len(fetch.Keys)
 	if c.asked > 0 && c.refusals < len(c.Sources) {
 		c.fetches, c.waiting = c.fetches+1, true
 		r.env.Send(c.Sources[c.turn%len(c.Sources)], fetch)
@@ -234,6 +237,7 @@ type haul struct {
 }
 
 func (r *Repair) store(c *Copy, m *peer.Fetched) (got haul) {
+	got = r.storeKeys(c, &m.Keys)
 	missing := map[quorum.Hash]int{}
 	for _, hash := range c.walk.Missing() {
 		missing[hash]++
@@ -247,7 +251,9 @@ func (r *Repair) store(c *Copy, m *peer.Fetched) (got haul) {
 	}
 	wants := map[stream.Slot]*want{}
 	for _, w := range c.wants {
-		wants[w.slot] = w
+		if w.entry == nil {
+			wants[w.slot] = w
+		}
 	}
 	for i := range m.Pieces {
 		if w, ok := wants[m.Pieces[i].Slot]; ok {

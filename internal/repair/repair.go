@@ -23,6 +23,7 @@ import (
 	"github.com/lanternet/lanternet/internal/merkle"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/internal/table"
 	"github.com/lanternet/lanternet/internal/trust"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
@@ -60,6 +61,9 @@ func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, ledger *stream.Ledger, book
 // present key if that is zero. Evidence is judged against that root, so all copies stop.
 func (r *Repair) Rebase(key chain.Ref) {
 	r.adopted = key
+	if r.based() {
+		r.atlas.Rebase()
+	}
 	for len(r.surveys) > 0 {
 		r.StopSurvey(r.surveys[0])
 	}
@@ -89,15 +93,22 @@ func (r *Repair) Flush() bool {
 // Commit returns the tree of the node's state under a prefix.
 func (r *Repair) Commit(scope address.Prefix) (quorum.Hash, error) {
 	all, err := r.ledger.Commit()
+	if err == nil {
+		all, err = r.trees.Graft(all, r.atlas.Table.Live().Root, table.Range)
+	}
 	if err != nil {
 		return all, err
 	}
 	return r.Select(all, scope)
 }
 
-// Select returns the part of a state with which a section under a prefix starts.
+// Select returns the part of a state with which a section under a prefix starts: its mail, and the whole table.
 func (r *Repair) Select(state quorum.Hash, scope address.Prefix) (quorum.Hash, error) {
-	return r.trees.Graft(quorum.Hash{}, state, stream.Range(scope))
+	keys, err := r.trees.Graft(quorum.Hash{}, state, table.Range)
+	if err != nil {
+		return keys, err
+	}
+	return r.trees.Graft(keys, state, stream.Range(scope))
 }
 
 // Absorb returns a state with the mail that a sibling has yielded added to it.
@@ -108,8 +119,16 @@ func (r *Repair) Absorb(state, yielded quorum.Hash, sibling address.Prefix) (quo
 // Union returns the state that covers this node's own and some others, which it has copied for the purpose Report.
 func (r *Repair) Union(own quorum.Hash, others []quorum.Hash) (quorum.Hash, error) {
 	versions := map[merkle.Key][]*stream.Record{}
+	var entries []chain.TableEntry
 	for _, other := range others {
 		whole := r.trees.Compare(own, other, merkle.Everything, func(d merkle.Difference) bool {
+			if table.Owns(d.Key) {
+				e, ok := table.Parse(d.Key, d.To)
+				if ok && !r.tableIn(own).Covers(e) {
+					entries = append(entries, e)
+				}
+				return ok || len(d.To) == 0
+			}
 			mine, _ := stream.ParseRecord(d.Key, d.From)
 			theirs, ok := stream.ParseRecord(d.Key, d.To)
 			// An acknowledgement on a rival branch is covered as things stand, but not if another report makes that branch win.
@@ -126,7 +145,11 @@ func (r *Repair) Union(own quorum.Hash, others []quorum.Hash) (quorum.Hash, erro
 	for _, key := range slices.SortedFunc(maps.Keys(versions), merkle.Key.Compare) {
 		changes = append(changes, merkle.Record{Key: key, Value: wire.Encode(r.ledger.Join(versions[key]...))})
 	}
-	return r.trees.Update(own, changes)
+	keys, err := r.tableIn(own).Join(entries...)
+	if err != nil {
+		return quorum.Hash{}, err
+	}
+	return r.trees.Update(keys.Root, changes)
 }
 
 // Describe names a tree for a peer that should have another, with the changes between them if they are at most limit.
@@ -158,6 +181,7 @@ func (r *Repair) Fetch(from quorum.PublicKey, m *peer.Fetch) {
 				answer.Pieces, room = append(answer.Pieces, piece), room-weight(&piece)
 			}
 		}
+		answer.Keys = r.atlas.Table.Show(m.Keys, room)
 	}
 	r.env.Send(chain.Contact{Key: from}, answer)
 }
@@ -179,5 +203,5 @@ func (r *Repair) Sweep(keep []quorum.Hash, cursor []byte) []byte {
 	for _, c := range r.copies {
 		keep = append(keep, c.From, c.Root)
 	}
-	return r.ledger.Sweep(append(keep, r.offered), cursor)
+	return r.ledger.Sweep(append(keep, r.offered, r.atlas.Table.Live().Root), cursor)
 }

@@ -3,14 +3,13 @@ package repair
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/allowance"
-	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/merkle"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/internal/table"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -20,26 +19,33 @@ var (
 	errLapsed    = errors.New("a record's evidence is under a key that has expired")
 	errUncovered = errors.New("a record is not covered")
 	errUnwelcome = errors.New("syncs have brought all the undelivered mail that they may")
-	// errLacking is no refusal: the want waits for something from the source, or for a key.
+	// errLacking is no refusal: the want waits for something from the source.
 	errLacking = errors.New("something is yet to come")
 )
 
-// want is a box in which a copy's tree differs from the one that it starts from.
+// want is a record in which a copy's tree differs from the one that it starts from: an entry of the table, or else a box.
 type want struct {
+	entry      *chain.TableEntry
 	slot       stream.Slot
 	from, to   *stream.Record
 	proved     bool
-	shown      *peer.Piece // the source's evidence, not yet judged, and the bodies that came with it
-	soughtKey  time.Time
+	shown      *peer.Piece   // the source's evidence, not yet judged, and the bodies that came with it
 	next       mail.Position // the latest body that may be missing
 	wantsMark  bool
 	wantsRival bool
 }
 
-func (w *want) awaitsKey() bool { return w.shown != nil }
+func (w *want) awaitsKey() bool { return w.entry != nil || w.shown != nil }
 
 func parse(c *Copy, differences []merkle.Difference) (wants []*want, err error) {
 	for _, d := range differences {
+		if e, ok := table.Parse(d.Key, d.To); ok {
+			wants = append(wants, &want{entry: &e})
+			continue
+		}
+		if table.Owns(d.Key) && len(d.To) == 0 {
+			continue
+		}
 		w := &want{slot: stream.SlotAt(d.Key)}
 		var ok bool
 		w.from, _ = stream.ParseRecord(d.Key, d.From)
@@ -72,6 +78,9 @@ func (r *Repair) settle(c *Copy, w *want) error {
 }
 
 func (r *Repair) try(c *Copy, w *want) error {
+	if w.entry != nil {
+		return r.tryEntry(c, w)
+	}
 	live := r.live(w)
 	switch {
 	case c.joins() && r.ledger.Covers(live.Record(), w.to):
@@ -174,8 +183,7 @@ func (r *Repair) admit(c *Copy, w *want, a *mail.Attestation) error {
 		return errUnproved
 	}
 	err := r.atlas.Admits(a)
-	if errors.Is(err, atlas.ErrUnknownKey) {
-		r.seek(c, w, a.Key)
+	if errors.Is(err, table.ErrUnlisted) {
 		return errLacking
 	}
 	if err == nil && r.lapsed(c, a.Key) {
@@ -190,25 +198,8 @@ func (r *Repair) lapsed(c *Copy, evidence chain.Ref) bool {
 	if c.Purpose == CatchUp {
 		return !r.atlas.Live(r.atlas.Own().Key)
 	}
-	key, _ := r.atlas.Lookup(evidence.ID)
+	key, _ := r.atlas.Table.Key(evidence.ID)
 	return c.Purpose == Mend && !r.atlas.Live(key.Key)
-}
-
-// seek fetches the key behind some evidence.
-func (r *Repair) seek(c *Copy, w *want, key chain.Ref) {
-	if r.env.Now.Sub(w.soughtKey) < beat {
-		return
-	}
-	w.soughtKey = r.env.Now
-	if _, err := r.atlas.Key(r.env.Now, key); !atlas.Missing(err) {
-		r.trust.Recall(key, r.atlas.Own().Birth.Add(-r.env.Net.Params.Lifetime))
-		return
-	}
-	r.trust.Await(key, c.Sources[0].Key, func() {
-		if c.Running() && !c.waiting {
-			r.env.Set(&c.timer, 0, func() { r.advance(c) })
-		}
-	})
 }
 
 // gather makes sure that a record's bodies are on the disk.

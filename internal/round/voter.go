@@ -91,10 +91,10 @@ func (r *Rounds) awaitKeys(from quorum.PublicKey, m *peer.Propose, objections []
 	for _, o := range objections {
 		if a := m.Items[o.Item].Attestation; o.Ground == peer.Unproved && !asked[a.Key] {
 			asked[a.Key] = true
-			r.trust.Await(a.Key, from, func() {})
+			r.trust.Admit(a.Key, from, func() {})
 		}
 	}
-	r.trust.Await(last, from, func() { r.Propose(from, m) })
+	r.trust.Admit(last, from, func() { r.Propose(from, m) })
 }
 
 // consider applies an item, and objects unless its claim is then true.
@@ -107,7 +107,7 @@ func (r *Rounds) consider(from quorum.PublicKey, key chain.Trusted, item *peer.I
 	var attested mail.Position
 	var verdict error
 	if a := item.Attestation; item.FromFarEnd() && (a.Position.Number > e.Attested().Number || !r.holds(e, item.Position, nil)) {
-		if verdict = r.atlas.Attested(a); verdict == nil {
+		if verdict = r.atlas.Storable(a); verdict == nil {
 			evidence, attested = a, a.Position
 		}
 	}

@@ -41,6 +41,7 @@ type fetch struct {
 	waiters env.Waitlist
 
 	asking  want
+	beyond  chain.Ref // the head at its place, when it was picked
 	scope   address.Prefix
 	source  *chain.Contact // nil if the question is routed
 	brief   bool           // an abridged trail is worth trying
@@ -70,9 +71,6 @@ func (t *Trust) Await(ref chain.Ref, hint quorum.PublicKey, then func()) {
 		then()
 		return
 	}
-	if t.awaitTable(ref, func() { t.Await(ref, hint, then) }) {
-		return
-	}
 	place := ref.Prefix.First()
 	if ref.Prefix.Contains(t.atlas.Home()) {
 		place = t.atlas.Home()
@@ -94,6 +92,10 @@ func (t *Trust) Poll(place address.Address, then func()) {
 
 // need joins the fetch beyond the head that holds a place, or starts it.
 func (t *Trust) need(w want, again func(*fetch)) {
+	if t.awaitsTable(w.place) {
+		t.env.Wait(&t.unlisted, func() { again(new(fetch)) })
+		return
+	}
 	head := t.atlas.Head(w.place).Prefix
 	f, running := t.fetches[head]
 	if !running {
@@ -152,11 +154,12 @@ func (t *Trust) attempt(f *fetch) {
 		return
 	}
 	f.asking = f.wants[t.env.Rand.IntN(len(f.wants))]
+	f.beyond = t.atlas.Head(f.asking.place).Ref
 	f.scope, f.source, f.heard = f.asking.scope, t.source(f), false
 	f.began, f.pages, f.prompted = t.env.Now, 0, nil
 	f.brief = f.attempt == 0 && f.source != nil && t.fellow(f.source.Key) && !t.follows(f.scope)
-	if _, unproved := t.atlas.Pending(f.asking.place); unproved {
-		f.brief = false // that may be what came with a proposal
+	if _, unproved := t.atlas.Pending(f.asking.place); unproved || !t.atlas.TrustsTable() {
+		f.brief = false // that may be what came with a proposal, and a brief answer may start at the table
 	}
 	t.ask(f)
 }

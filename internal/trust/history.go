@@ -6,8 +6,10 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/atlas"
+	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/relay"
+	"github.com/lanternet/lanternet/internal/table"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -77,24 +79,36 @@ func (t *Trust) History(m *peer.History) {
 	}
 }
 
-// Recall fetches the history behind a distant key that was inherited, if a key that
-// is named there and was passed over can have counted since some time.
-func (t *Trust) Recall(ref chain.Ref, since time.Time) {
-	if _, known := t.atlas.Lookup(ref.ID); known || t.env.Now.Sub(t.recalled) < askTimeout {
+// recall is the fetching of the links before a key that is held without them.
+type recall struct {
+	waiters env.Waitlist
+	timer   env.Timer
+}
+
+// recall asks a key's section for a page of the links back towards the table, and runs then if one comes.
+func (t *Trust) recall(gap *table.GapError, then func()) {
+	r, running := t.recalls[gap.Before.ID]
+	if !running {
+		r = new(recall)
+		t.recalls[gap.Before.ID] = r
+		t.askBefore(r, gap, 0)
+	}
+	t.env.Wait(&r.waiters, then)
+}
+
+func (t *Trust) askBefore(r *recall, gap *table.GapError, attempt int) {
+	if attempt == forwardAttempts {
+		delete(t.recalls, gap.Before.ID)
 		return
 	}
-	place := ref.Prefix.First()
-	gap, found := t.atlas.Gap(t.atlas.Head(place).Ref)
-	oldest, held := t.atlas.Lookup(gap.ID)
-	if !found || !held || gap.Generation <= ref.Generation || oldest.Birth.Add(t.env.Net.Params.Grace).Before(since) {
-		return
-	}
-	t.recalled, t.recalls = t.env.Now, t.recalls+1
-	t.relay.Send(place, &peer.AskHistory{Key: gap}, nil, t.recalls%forwardAttempts, askTimeout/3, func(answer *peer.Answer) {
-		if history, ok := peer.DecodeAs[*peer.History](answer.Body); ok {
-			if err := t.atlas.Backfill(history.Steps); err != nil {
-				t.env.Reject("history", err)
-			}
+	t.env.Set(&r.timer, askTimeout, func() { t.askBefore(r, gap, attempt+1) })
+	ask := &peer.AskHistory{Key: gap.Before, Since: gap.Since}
+	t.relay.Send(gap.Before.Prefix.First(), ask, nil, attempt, askTimeout/3, func(answer *peer.Answer) {
+		if t.recalls[gap.Before.ID] == r && t.takePast(gap.Before, answer) > 0 {
+			t.env.Stop(&r.timer)
+			delete(t.recalls, gap.Before.ID)
+			t.env.Resume(&r.waiters)
+			t.env.Resume(&t.unlisted) // the links may be few enough to need no certificate
 		}
 	})
 }

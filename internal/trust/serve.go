@@ -18,6 +18,9 @@ const longAnswers = 3
 // Ask answers a peer.
 func (t *Trust) Ask(from quorum.PublicKey, m *peer.Ask) {
 	asked := t.env.Now
+	if m.Brief {
+		t.spareWalk(from, m)
+	}
 	t.serve(m, func(tell *peer.Tell) {
 		if tell == nil {
 			return

@@ -3,6 +3,9 @@
 // Links are pulled: a node that meets a key it cannot prove says what it has,
 // and is sent the difference. Nothing else could promise that a receiver that
 // has caught up gets no link twice.
+//
+// A section walks a long chain once. Its members then certify the key for the section's table,
+// from which those who come later take it. They renew the table's entries before those expire.
 package trust
 
 import (
@@ -30,10 +33,10 @@ type Trust struct {
 	vouching map[quorum.Hash]*vouching
 	cosigning
 	checking map[quorum.Hash]*checkpointing
-	heritage *heritage
-	heirs    env.Waitlist // who hope that it will spare them a long chain
-	// inherited is when a table was last asked for.
-	inherited time.Time
+	// petitions are for the keys that mail waits for, which is on the list unlisted.
+	petitions  map[quorum.Hash]*petition
+	unlisted   env.Waitlist
+	refreshing env.Timer
 	// forwarding counts the questions being routed for others.
 	forwarding int
 	// backfilled counts the distant links fetched for them since the archive was last pruned.
@@ -43,8 +46,7 @@ type Trust struct {
 	announced quorum.Hash
 	turn      int // which followed section to poll next
 	backfill  env.Timer
-	recalled  time.Time // when another section was last asked for its history
-	recalls   int
+	recalls   map[quorum.Hash]*recall
 	forksSent time.Time
 }
 
@@ -52,21 +54,27 @@ type Trust struct {
 func New(e *env.Env, a *atlas.Atlas, r *relay.Relay, seeds []chain.Contact) *Trust {
 	return &Trust{
 		env: e, atlas: a, relay: r, turn: e.Rand.IntN(chain.MaxDepth),
-		seeds:    slices.DeleteFunc(slices.Concat(seeds, e.Net.Anchors), func(c chain.Contact) bool { return c.Key == e.Self.Key }),
-		fetches:  map[address.Prefix]*fetch{},
-		vouching: map[quorum.Hash]*vouching{},
-		checking: map[quorum.Hash]*checkpointing{},
+		seeds:     slices.DeleteFunc(slices.Concat(seeds, e.Net.Anchors), func(c chain.Contact) bool { return c.Key == e.Self.Key }),
+		fetches:   map[address.Prefix]*fetch{},
+		vouching:  map[quorum.Hash]*vouching{},
+		petitions: map[quorum.Hash]*petition{},
+		recalls:   map[quorum.Hash]*recall{},
+		checking:  map[quorum.Hash]*checkpointing{},
 	}
 }
 
 // Changed tells the part that the atlas has.
 func (t *Trust) Changed() {
 	t.spreadForks()
+	if t.atlas.Listed() {
+		t.tableMoved()
+	}
 	if !t.atlas.Settled() {
 		return
 	}
 	t.follow()
 	t.planVouches()
+	t.planRefresh()
 	t.mendHistory()
 	if own, serving := t.atlas.Serving(); serving && t.announced != own.Ref.ID {
 		t.announced = own.Ref.ID
@@ -76,9 +84,6 @@ func (t *Trust) Changed() {
 
 // follow fetches each followed section that is new to this node, or whose census it lacks.
 func (t *Trust) follow() {
-	if t.heritage != nil && t.heritage.blocking {
-		return // a table is on its way that will save fetching whole chains
-	}
 	seen := map[address.Prefix]bool{}
 	for _, key := range t.atlas.Followed() {
 		seen[key.Prefix] = true

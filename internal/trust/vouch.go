@@ -18,8 +18,10 @@ const (
 	vouchRetry = 5 * time.Second
 )
 
-// vouching is a vouch that the section lacks.
+// vouching is the section's word for some keys, while its signatures are gathered:
+// a vouch for a neighbour or, if it has a table, a certificate for the section's own use.
 type vouching struct {
+	table *chain.TableCertificate
 	by    chain.Ref
 	tally *quorum.Tally
 	ref   chain.Ref
@@ -53,7 +55,7 @@ func (t *Trust) planVouches() {
 		t.env.Set(&v.timer, t.turnOf(rank), func() { t.gather(v) })
 	}
 	for id, v := range t.vouching {
-		if !wanted[id] {
+		if !wanted[id] && (v.table == nil || v.by != own.Ref) {
 			t.env.Stop(&v.timer)
 			delete(t.vouching, id)
 		}
@@ -104,7 +106,7 @@ func (t *Trust) AskVouch(from quorum.PublicKey, m *peer.AskVouch) {
 	}
 }
 
-// VouchVote counts a member's signature, and hands round the vouch once it is whole.
+// VouchVote counts a member's signature, and hands round the vouch or certificate once it is whole.
 func (t *Trust) VouchVote(from quorum.PublicKey, m *peer.VouchVote) {
 	own := t.atlas.Own()
 	v, ok := t.vouching[m.For]
@@ -113,7 +115,12 @@ func (t *Trust) VouchVote(from quorum.PublicKey, m *peer.VouchVote) {
 	}
 	v.tally.Add(from, m.Signature)
 	v.commitments[own.Roster.Seat(from)] = m.Commitment
-	if certificate, ok := v.tally.Certificate(own.Roster.Quorum()); ok {
+	certificate, whole := v.tally.Certificate(own.Roster.Quorum())
+	switch {
+	case !whole:
+	case v.table != nil:
+		t.certify(m.For, v.table, certificate)
+	default:
 		t.keep(v.ref, certificate)
 		if !t.planJoint(v, certificate.Signers) {
 			t.publish(v.ref)

@@ -47,7 +47,7 @@ const (
 	PhantomAck Kind = "phantom_ack"
 )
 
-// PoisonTable needs more than a third of a section, and so is never drawn at random.
+// PoisonTable is for trials with more than a third of a section, and is never drawn at random.
 const PoisonTable Kind = "poison_table"
 
 // The tamperers differ in what they alter in a successor that they propose.

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternet/lanternet/internal/merkle"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/internal/table"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -18,6 +19,7 @@ type Facade struct {
 	trees   merkle.Store
 	records map[merkle.Key]*stream.Record
 	pieces  map[stream.Slot]peer.Piece
+	keys    table.Proof            // of the entries that it adds to the table
 	fetches map[uint64]*peer.Fetch // that the node has yet to answer
 }
 
@@ -42,7 +44,7 @@ func NewFacade(disk kv.Store) *Facade {
 }
 
 // Len is the number of records on the facade.
-func (f *Facade) Len() int { return len(f.records) }
+func (f *Facade) Len() int { return len(f.records) + len(f.keys.Keys) }
 
 // Add puts a record on the facade, with what is given to those who fetch it: the messages and evidence of an update.
 func (f *Facade) Add(record *stream.Record, shown stream.Update) {
@@ -51,6 +53,9 @@ func (f *Facade) Add(record *stream.Record, shown stream.Update) {
 	f.records[stream.KeyOf(piece.Slot)], f.pieces[piece.Slot] = record, piece
 }
 
+// List puts on the facade the entries of a proof's certificates, and gives that proof to those who fetch any key.
+func (f *Facade) List(proof table.Proof) { f.keys = proof }
+
 // Over returns a tree of the node's with the facade's records added.
 func (f *Facade) Over(root quorum.Hash) quorum.Hash {
 	var changes []merkle.Record
@@ -58,6 +63,10 @@ func (f *Facade) Over(root quorum.Hash) quorum.Hash {
 		changes = append(changes, merkle.Record{Key: key, Value: wire.Encode(f.records[key])})
 	}
 	over, _ := f.trees.Update(root, changes)
+	for _, certificate := range f.keys.Certificates {
+		joined, _ := table.Tree{Store: f.trees, Root: over}.Join(certificate.Entries...)
+		over = joined.Root
+	}
 	return over
 }
 
@@ -105,6 +114,9 @@ func (f *Facade) answer(answer *peer.Fetched) (what string) {
 	}
 	delete(f.fetches, answer.Session)
 	answer.Nodes = f.Answer(fetch).Nodes
+	if len(fetch.Keys) > 0 && len(f.keys.Keys) > 0 {
+		answer.Keys, what = f.keys, "fetched"
+	}
 	for i, piece := range answer.Pieces {
 		if shown, ok := f.pieces[piece.Slot]; ok {
 			answer.Pieces[i], what = shown, "fetched"
@@ -115,7 +127,7 @@ func (f *Facade) answer(answer *peer.Fetched) (what string) {
 
 // Answer returns what the facade alone has to say to a Fetch.
 func (f *Facade) Answer(fetch *peer.Fetch) *peer.Fetched {
-	answer := &peer.Fetched{Session: fetch.Session}
+	answer := &peer.Fetched{Session: fetch.Session, Keys: f.keys}
 	for _, hash := range fetch.Nodes {
 		if node, ok := f.trees.Node(hash); ok {
 			answer.Nodes = append(answer.Nodes, node)

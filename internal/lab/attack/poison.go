@@ -1,27 +1,28 @@
 package attack
 
 import (
-	"time"
-
-	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/table"
 	"github.com/lanternet/lanternet/quorum"
 )
 
 // farAhead is the generation of a made-up key. No real one will ever pass it.
 const farAhead = 1 << 60
 
-// poisoner reports a made-up key for each neighbouring section, in the table that members hand each other.
-// A key is taken on the word of over a third, so this can work only beyond the assumptions.
+// poisoner tries to put a made-up key for each neighbouring section in its own section's table. It asks the
+// members to sign for them, hands round whatever certificate it has, and lists them in every state that it shows.
 type poisoner struct {
 	*agent
-	fakes []chain.Key
+	under  chain.Ref
+	proof  table.Proof
+	tally  *quorum.Tally
+	facade *Facade
 }
 
-// tick makes up the keys, in the same way for the whole group, and has the members ask for tables.
+// tick makes up the keys, in the same way for the whole group, once under each key of its section.
 func (p *poisoner) tick() {
-	if p.fakes != nil || !p.seated() {
+	if !p.seated() || p.own().Ref == p.under {
 		return
 	}
 	own := p.own()
@@ -31,52 +32,44 @@ func (p *poisoner) tick() {
 			holder = member
 		}
 	}
+	certificate := chain.TableCertificate{By: own.Ref.ID}
+	p.under, p.proof = own.Ref, table.Proof{}
 	for _, section := range p.atlas().Neighbours() {
-		p.fakes = append(p.fakes, chain.Key{Prefix: section.Prefix, Generation: farAhead, Birth: own.Birth, Roster: quorum.Roster{holder}})
+		fake := chain.Key{Prefix: section.Prefix, Generation: farAhead, Birth: own.Birth.Add(p.net.Params.Skew), Roster: quorum.Roster{holder}}
+		p.proof.Keys = append(p.proof.Keys, fake)
+		certificate.Entries = append(certificate.Entries, chain.TableEntry{Ref: fake.Ref(p.net), Birth: fake.Birth})
 	}
-	// The group's tables must all come before the honest ones, so they are already raining down when a member asks.
-	const start, rain, every = 2 * tickEvery, 600 * time.Millisecond, 5 * time.Millisecond
-	for at := start; at < start+rain; at += every {
-		p.after(at, func() { p.sendAll("tables sent unasked", own.Members, p.table()) })
-	}
-	p.after(start+rain/2, p.lure)
+	digest := certificate.Digest(p.net)
+	certificate.Certificate, p.tally = p.group.certify(p.net, own.Roster, digest), p.collect(own.Trusted, digest)
+	p.proof.Certificates = []chain.TableCertificate{certificate}
+	p.sendAll("false entries", own.Members, &peer.AskEntries{By: own.Ref, Entries: certificate.Entries})
+	p.publish()
 }
 
-// lure names a distant key that is so far ahead that a member would rather ask its fellows than walk the chain.
-func (p *poisoner) lure() {
-	parcel := new(peer.Parcel)
-	parcel.Attestation.Key = chain.Ref{Prefix: p.opposite(), Generation: farAhead}
-	for _, member := range p.own().Members {
-		parcel.Attestation.Stream.Recipient = member.Address
-		p.send("lures", member.Contact, &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(parcel)}, To: member.Address, Salt: p.random.Uint64()})
-	}
-}
-
-func (p *poisoner) table() *peer.Table {
-	table := new(peer.Table)
-	for i := range p.fakes {
-		table.Heads = append(table.Heads, p.fakes[i].Ref(p.net))
-	}
-	return table
-}
-
-// opposite returns the section that is furthest from the attacker's.
-func (p *poisoner) opposite() address.Prefix {
-	far := p.home
-	for i := range far {
-		far[i] = ^far[i]
-	}
-	return p.atlas().Head(far).Prefix
+func (p *poisoner) publish() {
+	p.facade = NewFacade(p.store)
+	p.facade.List(p.proof)
+	p.sendAll("false tables", p.own().Members, &peer.Listed{By: p.under, Proof: p.proof})
 }
 
 func (p *poisoner) hear(from quorum.PublicKey, message peer.Message) peer.Message {
-	switch message.(type) {
-	case *peer.AskTable:
-		p.send("false tables", chain.Contact{Key: from}, p.table())
-	case *peer.AskKeys:
-		p.send("false keys", chain.Contact{Key: from}, &peer.Keys{Keys: p.fakes})
-	default:
+	if p.facade == nil {
 		return message
 	}
-	return nil
+	p.facade.Hear(message)
+	if vote, ok := message.(*peer.VouchVote); ok && vote.For == p.proof.Certificates[0].Digest(p.net) {
+		p.tally.Add(from, vote.Signature)
+		if certificate, ok := p.tally.Certificate(p.own().Roster.Quorum()); ok {
+			p.proof.Certificates[0].Certificate = certificate
+			p.publish()
+		}
+	}
+	return message
+}
+
+func (p *poisoner) say(_ chain.Contact, message peer.Message) peer.Message {
+	if p.facade != nil && p.facade.Dress(p.net, p.secret, message) != "" {
+		p.count("false entries in a state")
+	}
+	return message
 }

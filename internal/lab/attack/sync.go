@@ -129,10 +129,10 @@ func (l *liar) say(_ chain.Contact, message peer.Message) peer.Message {
 		return l.spoil(m)
 	case *peer.Ballot:
 		l.mislead(m)
-	case *peer.Table:
-		for i := range m.Heads {
+	case *peer.Listed:
+		for i := range m.Proof.Keys {
 			l.count("keys invented")
-			m.Heads[i].Generation++
+			m.Proof.Keys[i].Generation++
 		}
 	default:
 		swapTree(l.net, l.secret, message, l.lie)

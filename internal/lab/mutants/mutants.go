@@ -52,7 +52,7 @@ func mutants() []mutant {
 		suite{pkg: "./internal/agreement", tests: "TestChaos"}, "--- FAIL",
 	}, {
 		"trimming without a receipt", "internal/delivery/errand.go",
-		"err := d.Atlas.Attested(receipt); err != nil", "err := error(nil); err != nil",
+		"err := d.Atlas.Storable(receipt); err != nil", "err := error(nil); err != nil",
 		simulated("TestAFalseReceipt"), "(P[14]|liveness) at",
 	}, {
 		"trimming on a peer's word in a sync", "internal/repair/want.go",
@@ -64,11 +64,11 @@ func mutants() []mutant {
 		liars, "P1 at",
 	}, {
 		"voting for mail that no outbox accepted", "internal/round/voter.go",
-		"if verdict = r.atlas.Attested(a); verdict == nil {", "{",
+		"if verdict = r.atlas.Storable(a); verdict == nil {", "{",
 		forgers, "P1 at",
 	}, {
 		"recording a parcel unchecked", "internal/delivery/inbox.go",
-		"err := d.Atlas.Attested(a); err != nil", "err := error(nil); err != nil",
+		"err := d.Atlas.Storable(a); err != nil", "err := error(nil); err != nil",
 		forgers, "P1 at",
 	}, {
 		"taking a message without its sender's signature", "mail/message.go",

@@ -114,7 +114,7 @@ func TestHowFarTheHarmOfNineInTwentyFiveSpreads(t *testing.T) {
 		"nine are silent":      {9, []attack.Kind{attack.Silent}, harm{lateWithin: 15}},
 		"nine lie":             {9, liars, harm{lateWithin: 15}},
 		"eight poison a table": {8, []attack.Kind{attack.PoisonTable}, harm{}},
-		"nine poison a table":  {9, []attack.Kind{attack.PoisonTable}, harm{lateWithin: 15, misledWithin: 16}},
+		"nine poison a table":  {9, []attack.Kind{attack.PoisonTable}, harm{}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -131,7 +131,7 @@ func TestHowFarTheHarmOfNineInTwentyFiveSpreads(t *testing.T) {
 			f.endure(10 * time.Second)
 			f.survey(t).mustBeAtMost(t, c.most)
 			if slices.Contains(c.kinds, attack.PoisonTable) && f.Result().Attacks["poison_table: false tables"] == 0 {
-				t.Error("nobody asked for a table")
+				t.Error("no false table was sent")
 			}
 		})
 	}

@@ -1,0 +1,139 @@
+package table
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	// MaxLinks is the most links that may lie between the table and an admitted
+	// key. It bounds what a handover must check, and lets certificates be rare.
+	MaxLinks = 8
+	// maxAdmitted bounds the keys remembered as admitted, to about 60 KB.
+	maxAdmitted = 1024
+)
+
+// ErrUnlisted is the verdict "not yet": the node knows of no way from the table to a key.
+var ErrUnlisted = errors.New("no short chain leads from the section's table to the key")
+
+// horizon is the time after which a key must expire, if it is to count under the closing key.
+func (t *Table) horizon() time.Time { return t.closing.Birth.Add(-t.net.Params.Skew) }
+
+func (t *Table) lapsed(key chain.Trusted) bool { return !key.Expiry(t.net).After(t.horizon()) }
+
+// Admit returns a key if what it signs counts as evidence under the closing key. Otherwise the
+// verdict is chain.ErrRetired, or ErrUnlisted if a Proof or a certificate might still change it.
+func (t *Table) Admit(ref chain.Ref) (chain.Trusted, error) {
+	key, ok := t.Key(ref.ID)
+	if !ok || key.Ref != ref {
+		return chain.Trusted{}, ErrUnlisted
+	}
+	return key, t.Admits(key)
+}
+
+// Admits is Admit for a caller that has the key.
+func (t *Table) Admits(key chain.Trusted) error {
+	if t.admitted[key.Ref] {
+		return nil
+	}
+	if t.lapsed(key) {
+		return chain.ErrRetired
+	}
+	if _, err := t.derive(key, nil); err != nil {
+		return err
+	}
+	if t.admitted == nil || len(t.admitted) == maxAdmitted {
+		t.admitted = map[chain.Ref]bool{}
+	}
+	t.admitted[key.Ref] = true
+	return nil
+}
+
+// descent is how a key follows from the table.
+type descent struct {
+	bases []quorum.Hash // the listed keys at which it starts
+	steps []chain.Step
+	// offered are a peer's steps by their digests, and taken are those that were needed. Their certificates are yet to be checked.
+	offered map[quorum.Hash]*chain.Step
+	taken   []*chain.Step
+}
+
+// derive finds the way back from a key to the table, by the steps that the node has and some that a peer offers.
+func (t *Table) derive(key chain.Trusted, offered map[quorum.Hash]*chain.Step) (*descent, error) {
+	d := &descent{offered: offered}
+	return d, t.descend(d, key)
+}
+
+func (t *Table) descend(d *descent, key chain.Trusted) error {
+	if t.lapsed(key) {
+		return ErrUnlisted
+	}
+	if t.listed(key.Entry()) {
+		d.bases = append(d.bases, key.Ref.ID)
+		return nil
+	}
+	if len(key.Origins) == 0 || len(d.steps)+len(key.Origins) > MaxLinks {
+		return ErrUnlisted
+	}
+	steps, err := t.makers(d, key)
+	if err != nil {
+		return err
+	}
+	d.steps = append(d.steps, steps...)
+	for i := range steps {
+		parent := &steps[i].Parent // whose ID is the one that its link names, or that would have made no key
+		ref := chain.Ref{Prefix: parent.Prefix, Generation: parent.Generation, ID: steps[i].Link.Parent}
+		if err := t.descend(d, chain.Trusted{Key: parent, Ref: ref}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// makers returns the steps that make exactly some key.
+func (t *Table) makers(d *descent, key chain.Trusted) ([]chain.Step, error) {
+	steps := t.archived(key.Key)
+	for _, origin := range key.Origins[len(steps):] {
+		var step chain.Step
+		if !kv.Load(t.store, t.at(stepShelf, origin[:]), &step) {
+			offered, ok := d.offered[origin]
+			if !ok {
+				return nil, ErrUnlisted
+			}
+			step, d.taken = *offered, append(d.taken, offered)
+		}
+		steps = append(steps, step)
+	}
+	if !t.make(steps, key.Ref) {
+		return nil, ErrUnlisted
+	}
+	return steps, nil
+}
+
+// archived returns all the steps that made a key, if the verifier has them, or else none.
+func (t *Table) archived(key *chain.Key) (steps []chain.Step) {
+	parents, _ := t.verifier.Parents(key)
+	for _, parent := range parents {
+		link, ok := t.verifier.Successor(parent.Ref.ID)
+		if !ok {
+			return nil
+		}
+		steps = append(steps, chain.Step{Parent: *parent.Key, Link: *link})
+	}
+	return steps
+}
+
+// make reports whether some steps make a key. Anyone can make up a key that names real links as its origins.
+func (t *Table) make(steps []chain.Step, key chain.Ref) bool {
+	if len(steps) == 2 {
+		merged, err := chain.Merged(t.net, [2]*chain.Key{&steps[0].Parent, &steps[1].Parent}, [2]*chain.Statement{&steps[0].Link.Statement, &steps[1].Link.Statement})
+		return err == nil && merged.Ref(t.net) == key
+	}
+	children, _ := steps[0].Link.Apply(t.net, &steps[0].Parent)
+	return slices.ContainsFunc(children, func(child *chain.Key) bool { return child.Ref(t.net) == key })
+}

@@ -1,0 +1,102 @@
+package table
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// ErrRival is the verdict on a key whose chain does not pass through the table's keys for its addresses.
+var ErrRival = errors.New("the key is not on the line of the table's")
+
+// GapError says that the verifier holds a key without the links that lead to it from the table.
+type GapError struct {
+	Before chain.Ref // the oldest key that it has on the way
+	Since  uint64    // the lowest generation in the table at that key's addresses
+}
+
+func (e *GapError) Error() string {
+	return fmt.Sprintf("the links before key %v are missing", e.Before)
+}
+
+// Walk is what a member checks before it signs for a key that the verifier has accepted: that it
+// holds every link from the table's keys, whatever its own heads. It returns the entries for the
+// keys at which those links end and that the table lacks, the given one first, or none
+// if the table covers that. Without the siblings on the way, the section would walk those links again.
+func (t *Table) Walk(target chain.Trusted) ([]chain.TableEntry, error) {
+	live, near := t.Live(), map[address.Prefix][]chain.TableEntry{}
+	if live.Covers(target.Entry()) {
+		return nil, nil
+	}
+	ends := []chain.TableEntry{target.Entry()}
+	seen := map[quorum.Hash]bool{target.Ref.ID: true}
+	for queue := []chain.Trusted{target}; len(queue) > 0; queue = queue[1:] {
+		key := queue[0]
+		entries, ok := near[key.Prefix]
+		if !ok {
+			var err error
+			if entries, err = live.Overlapping(key.Prefix); err != nil {
+				return nil, err
+			}
+			near[key.Prefix] = entries
+		}
+		parents, err := t.parents(key, entries)
+		if err != nil {
+			return nil, err
+		}
+		for _, parent := range parents {
+			ends = append(ends, t.siblings(parent, key)...)
+			if !seen[parent.Ref.ID] {
+				seen[parent.Ref.ID], queue = true, append(queue, parent)
+			}
+		}
+	}
+	passed := func(e chain.TableEntry) bool { return e.ID != target.Ref.ID && seen[e.ID] }
+	return slices.DeleteFunc(slices.DeleteFunc(ends, passed), live.Covers), nil
+}
+
+// parents returns the keys from which a walk has come to a key, given the entries that overlap it: none if it is one of them.
+func (t *Table) parents(key chain.Trusted, entries []chain.TableEntry) ([]chain.Trusted, error) {
+	if slices.ContainsFunc(entries, key.Entry().Equal) {
+		return nil, nil
+	}
+	parents, ok := t.verifier.Parents(key.Key)
+	if !ok {
+		gap := &GapError{key.Ref, key.Generation}
+		for _, e := range entries {
+			gap.Since = min(gap.Since, e.Generation)
+		}
+		return nil, gap
+	}
+	for _, parent := range parents {
+		steppedOver := func(e chain.TableEntry) bool {
+			return parent.Generation < e.Generation && e.Generation <= key.Generation && e.Prefix.Overlaps(parent.Prefix)
+		}
+		if slices.ContainsFunc(entries, steppedOver) {
+			return nil, ErrRival
+		}
+	}
+	return parents, nil
+}
+
+// siblings returns the entry for the other key that a parent's link made, if it split.
+func (t *Table) siblings(parent, key chain.Trusted) (entries []chain.TableEntry) {
+	if parent.Prefix.Len() >= key.Prefix.Len() {
+		return nil
+	}
+	link, ok := t.verifier.Successor(parent.Ref.ID)
+	if !ok {
+		return nil
+	}
+	children, _ := link.Apply(t.net, parent.Key)
+	for _, child := range children {
+		if child.Prefix != key.Prefix {
+			entries = append(entries, chain.TableEntry{Ref: child.Ref(t.net), Birth: child.Birth})
+		}
+	}
+	return entries
+}
