@@ -236,16 +236,6 @@ func (w *network) deliver(nonce byte) {
 	}
 }
 
-// renew has a node's section hand over to a new key.
-func (w *network) renew(n *node) {
-	w.Helper()
-	before := w.status(n)
-	w.run(before.Key.Birth.Add(w.Params.Renewal + time.Minute).Sub(w.now))
-	if w.status(n).Ref == before.Ref {
-		w.Fatal("there was no handover")
-	}
-}
-
 func TestAfterThreeWeeksASectionWalksAChainOnceWithNoAnchor(t *testing.T) {
 	t.Parallel()
 	const links = 3 * 7 * 24
