@@ -374,3 +374,35 @@ func TestNewcomersAndBothHalvesOfASplitGetTheTableWithoutWalking(t *testing.T) {
 		}
 	}
 }
+
+func TestASectionTakesNoKeyFromTheSiblingThatItAbsorbs(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 2)
+	captured, absorbers := w.nodes[seats:2*seats], w.nodes[:seats]
+	status := w.status(captured[0])
+	fake := chain.Key{Prefix: w.genesis.Sections[3].Key.Prefix, Generation: 1 << 20, Birth: chain.Millis(w.now), Roster: status.Key.Roster}
+	listed := w.listed(status.Ref, w.genesis.Secrets(&status.Key), fake)
+	for _, n := range captured {
+		w.tell(n, captured[0].Key, listed)
+	}
+	ask := chain.Statement{Kind: chain.Ask, Birth: chain.Millis(w.now), Children: []chain.Diff{chain.NewDiff(w.Network, status.Key.Roster, &status.Census)}}
+	ask.Roots[0] = w.reopen(captured[0]).Table.Live().Root
+	link := w.link(captured[0], ask)
+	for _, n := range captured {
+		w.send(captured[0].Key, n.Key, link)
+	}
+	w.run(time.Minute)
+	if _, held := w.reopen(captured[0]).Table.Key(fake.ID(w.Network)); !held || w.status(absorbers[0]).Counters.Merges == 0 {
+		t.Fatal("the captured section has not planted its key and merged")
+	}
+	for _, n := range slices.Concat(absorbers, captured) {
+		if e, _ := w.reopen(n).Table.At(fake.Prefix.First()); e.Generation == fake.Generation {
+			t.Fatal("the merged section's table has the key")
+		}
+	}
+	for _, n := range absorbers {
+		if _, held := w.reopen(n).Table.Key(fake.ID(w.Network)); held {
+			t.Fatal("a member that absorbed it holds the key")
+		}
+	}
+}

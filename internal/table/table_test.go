@@ -274,6 +274,22 @@ func TestAWalkRefusesABranchThatStepsOverTheTablesKey(t *testing.T) {
 	}
 }
 
+// A member that comes from a captured section holds whatever that section's table said.
+func TestAWalkRefusesAKeyThatNoLinkMade(t *testing.T) {
+	w := newWorld(t)
+	from := len(w.Links)
+	made := w.renew("11", 1)
+	for _, origins := range [][]quorum.Hash{nil, made.Origins} {
+		m, fake := w.member(), *made.Key
+		w.follow(m, from)
+		fake.Generation, fake.Origins = 1<<20, origins
+		m.verifier.Inherit([]*chain.Key{&fake})
+		if _, err := m.Walk(m.verifier.Head(fake.Prefix.First())); !errors.Is(err, table.ErrRival) {
+			t.Errorf("the walk to a made-up key gave %v", err)
+		}
+	}
+}
+
 func TestKeysCertifiedByAnExpiredKeyAreTrustedOnlyOnceARootNamesThem(t *testing.T) {
 	w := newWorld(t)
 	m, key := w.member(), w.renew("11", 1)

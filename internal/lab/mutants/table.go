@@ -1,0 +1,92 @@
+package main
+
+// tableMutants each break one rule of the table of keys.
+func tableMutants() []mutant {
+	rules := suite{pkg: "./internal/table", tests: "Test"}
+	nodes := func(tests string) suite { return suite{pkg: "./internal/core", tests: tests} }
+	return []mutant{{
+		"a table that takes a certificate by too few", "chain/entry.go",
+		"n.certified(by.Roster, t.Digest(n), &t.Certificate)", "n.VerifyAtLeast(by.Roster.Witnesses(), by.Roster, t.Digest(n), &t.Certificate)",
+		nodes("TestNineOf25Replace"), "an honest member holds a fake",
+	}, {
+		"a table that takes a certificate under any key", "internal/table/proof.go",
+		"	if c.By != t.closing.Ref.ID {\n", "if by, ok := t.Key(c.By); ok && c.By != t.closing.Ref.ID {\nown := t.closing\ndefer func() { t.closing = own }()\nt.closing = by\n} else if c.By != t.closing.Ref.ID {\n",
+		rules, "a key is listed on the word of",
+	}, {
+		"a table whose certificates outlast their key", "internal/table/table.go",
+		"kv.Key(kv.Grounds, t.closing.Ref.ID[:], []byte{byte(s)}, id)", "kv.Key('G', []byte{byte(s)}, id)",
+		rules, "--- FAIL: TestCertificatesUnderTheLastKey",
+	}, {
+		"a table ordered by generation", "chain/entry.go",
+		"e.Birth.Compare(other.Birth), ", "",
+		rules, "--- FAIL: TestTheLaterBorn",
+	}, {
+		"a table whose keys never expire", "internal/table/admit.go",
+		"return !key.Expiry(t.net).After(t.horizon())", "return false",
+		rules, "--- FAIL: TestAKeyCountsIf",
+	}, {
+		"a table that admits a key by unchecked links", "internal/table/proof.go",
+		"err := t.net.Verify(step.Parent.Roster, digest, &step.Link.Certificate)", "err := error(nil)",
+		rules, "a link by too few",
+	}, {
+		"a table that trusts the keys that it admits", "internal/table/proof.go",
+		"	t.putAside(key)\n", "t.hold([]chain.Trusted{key}, true)\n",
+		rules, "only evidence is trusted",
+	}, {
+		"a table certificate without the siblings", "internal/table/walk.go",
+		"if child.Prefix != key.Prefix {", "if child == nil {",
+		rules, "the walk ends at",
+	}, {
+		"a table certificate for a rival", "internal/table/walk.go",
+		"if slices.ContainsFunc(entries, steppedOver) {", "if steppedOver == nil {",
+		rules, "the walk gave",
+	}, {
+		"a table certificate for a key that no link made", "internal/table/walk.go",
+		"len(steps) == 0 || !t.make(steps, key.Ref)", "len(steps) < 0",
+		rules, "the walk to a made-up key",
+	}, {
+		"a table certificate signed without a walk", "internal/trust/table.go",
+		" || len(t.walk(key, again)) == 0", "",
+		nodes("TestMembersWhoseHeadsHavePassed"), "without the links",
+	}, {
+		"a table whose links are fetched only beyond the head", "internal/trust/table.go",
+		"t.recall(gap, again)", "_ = again",
+		nodes("TestMembersWhoseHeadsHavePassed"), "no answer",
+	}, {
+		"a table certificate signed after the seal", "internal/trust/table.go",
+		"case m.By != own.Ref || !serving:", "case m.By != own.Ref && serving:",
+		nodes("TestASealedMemberSignsNoTable"), "it signs",
+	}, {
+		"a table trusted on the word of an expired key", "internal/atlas/table.go",
+		"a.Live(a.own.Key) && ", "",
+		nodes("TestNoKeyIsTakenFromAnExpired"), "planted a key",
+	}, {
+		"mail stored under a key that the table does not admit", "internal/atlas/table.go",
+		"err = a.Table.Admits(key)", "_ = key",
+		nodes("TestMailUnderAKeyFarFromTheTable"), "could not show",
+	}, {
+		"a background sync that takes all that the table admits", "internal/repair/want.go",
+		"return c.Purpose == Mend && !r.atlas.Live(key.Key)", "return key.Key == nil",
+		nodes("TestASyncTakesNoReceipt"), "dropped an accepted",
+	}, {
+		"a closing state without the table", "internal/repair/table.go",
+		"		return errUncovered\n", "return nil\n",
+		nodes("TestAMemberVotesOnlyForAState"), "the table is left out",
+	}, {
+		"a closing state whose table needs no evidence", "internal/repair/table.go",
+		"	case r.lacksKey(w):", "case r.lacksKey(w) && c.trusted():",
+		nodes("TestAMemberVotesOnlyForAState"), "on a third's word",
+	}, {
+		"a table that takes a sibling's entries in a merge", "internal/repair/repair.go",
+		"	return r.trees.Graft(state, yielded, stream.Range(sibling))", "return r.trees.Graft(state, yielded, merkle.Everything)",
+		nodes("TestASectionTakesNoKeyFromTheSibling"), "--- FAIL",
+	}, {
+		"a table that is never refreshed", "internal/trust/trust.go",
+		"	t.planRefresh()\n", "",
+		nodes("TestWithoutMailEntriesAreRenewed"), "the root's table is",
+	}, {
+		"a member that walks what its table has", "internal/trust/serve.go",
+		"t.spareWalk(from, m)", "_ = from",
+		nodes("TestAMemberThatMissedACertificate"), "it took in",
+	}}
+}
