@@ -250,8 +250,11 @@ func (r *Repair) survives(live *stream.Entry, root *stream.Record) bool {
 // request says what a want lacks.
 func (r *Repair) request(w *want) peer.Want {
 	request := peer.Want{Slot: w.slot, End: w.next, After: w.to.Released.Number, Rivals: w.wantsRival}
-	if head := r.live(w).Head.Number; head < w.next.Number {
-		request.After = max(request.After, head)
+	switch live := r.live(w); {
+	case live.Head.Number < w.next.Number:
+		request.After = max(request.After, live.Head.Number)
+	case w.next.Number > live.Released.Number && r.ledger.Holds(live, w.next) && !w.proved:
+		request.After = w.next.Number // only the evidence is lacking
 	}
 	if w.wantsMark {
 		request.Mark = w.to.Attested()

@@ -28,7 +28,14 @@ func BenchmarkHandoverPause(b *testing.B) {
 		begin    func(w *World)
 	}
 	whole := []Section{{Prefix("*"), 26}}
-	halves := []Section{{Prefix("0"), 20}, {Prefix("1"), 25}}
+	halves := []Section{{Prefix("0"), 25}, {Prefix("1"), 25}}
+	shrink := func(prefix string) func(*World) {
+		return func(w *World) {
+			for _, n := range w.ordinary(prefix)[:6] {
+				n.Leave()
+			}
+		}
+	}
 	leave := func(w *World) { w.followers()[0].Leave() }
 	for _, s := range []scenario{
 		{"100 streams", whole, 100, leave},
@@ -40,9 +47,9 @@ func BenchmarkHandoverPause(b *testing.B) {
 		{"four bad leaders", whole, 100, func(w *World) { w.stallLeaders(4); leave(w) }},
 		{"junk, 16 messages each", whole, 100, func(w *World) { w.plantJunk(16); leave(w) }},
 		{"junk, 256 messages each", whole, 100, func(w *World) { w.plantJunk(256); leave(w) }},
-		{"the side that yields", halves, 100, leave},
-		{"the side that yields, 10,000 streams", halves, 10_000, leave},
-		{"the side that absorbs", []Section{{Prefix("0"), 25}, {Prefix("1"), 20}}, 100, func(w *World) { w.ordinary("1")[0].Leave() }},
+		{"the side that yields", halves, 100, shrink("0")},
+		{"the side that yields, 10,000 streams", halves, 10_000, shrink("0")},
+		{"the side that absorbs", halves, 100, shrink("1")},
 	} {
 		b.Run(s.name, func(b *testing.B) {
 			var worst time.Duration
@@ -57,8 +64,8 @@ func BenchmarkHandoverPause(b *testing.B) {
 				}
 				s.begin(w)
 				worst = max(worst, w.longestPause(time.Minute))
-				if w.failed() || worst == 0 {
-					b.Fatalf("the pause was %v, and the checks say %v", worst, w.violation)
+				if w.failed() || worst == 0 || len(w.Sections()) > 1 {
+					b.Fatalf("the pause was %v, there are %d sections, and the checks say %v", worst, len(w.Sections()), w.violation)
 				}
 			}
 			b.ReportMetric(float64(worst)/float64(pauseRoundTrip), "round-trips")
