@@ -1,0 +1,115 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/lab/attack"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// In these tests a hostile member is the source of a copy. It then goes, and the other three must all be fit to go on.
+
+// mustGoOn demands that some nodes are serving under a later key than one, and take a message.
+func (w *network) mustGoOn(nodes []*node, generation uint64) {
+	w.Helper()
+	for _, n := range nodes {
+		if status := w.status(n); status.Stage != call.Member || status.Ref.Generation <= generation {
+			w.Errorf("%s is %s at %v", n.Endpoint, status.Stage, status.Ref)
+		}
+	}
+	s := w.writer(0xff)
+	id := w.call(nodes[0], call.Send{Messages: s.write(1, 1)})
+	if w.run(30 * time.Second); w.outcome(id) != nil {
+		w.Errorf("a message is not delivered: %v", w.outcome(id))
+	}
+}
+
+// A member that had a fork and not its evidence could never have its report copied.
+func TestASourceCannotHaveItsEvidenceSweptBeforeItsBodiesCome(t *testing.T) {
+	t.Parallel()
+	for name, delay := range map[string]time.Duration{"at once": 0, "after a sweep": 20 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, 0)
+			victim, hostile := w.nodes[1], w.nodes[3]
+			w.run(5*time.Minute - 8*time.Second) // the first sweep is due after five minutes
+
+			s, cheat := w.writer(0), w.writer(0)
+			messages := s.write(1, 1)
+			rivals := stream.Evidence{Rivals: slices.Concat(messages, cheat.write(1, 2))}
+			facade, opens, shown := attack.NewFacade(hostile.store), w.now.Add(delay), false
+			facade.Add(&stream.Record{Summary: stream.Summary{Stream: s.stream, Head: s.at, Forked: true}}, stream.Update{Messages: messages, Evidence: rivals})
+			w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+				if from == victim && to == hostile.Key {
+					facade.Hear(m)
+				}
+				if from != hostile || to != victim.Key || facade.Dress(w.Network, hostile.secret, m) != "fetched" || !w.now.Before(opens) {
+					return true
+				}
+				first := !shown
+				m.(*peer.Fetched).Pieces[0].Messages, shown = nil, true
+				return first
+			}
+			// A proposal that the victim cannot follow has it compare itself with others.
+			behind := peer.Item{Update: stream.Update{Box: mail.Inbox, Stream: s.stream}, Position: s.at}
+			before := w.status(victim).Ref
+			w.tell(victim, hostile.Key, &peer.Propose{Key: before, Items: []peer.Item{behind}})
+			w.run(30 * time.Second)
+			if !stream.Open(w.Network, victim.store).Get(mail.Outbox, s.stream).Forked && delay == 0 {
+				t.Fatal("the victim has not copied the fork, so the attack would prove nothing")
+			}
+			hostile.machine = nil
+			w.run(3 * time.Minute)
+			w.mustGoOn(w.nodes[:3], before.Generation)
+		})
+	}
+}
+
+// The message below the release is genuine, and the page leads down to it, but the root does not name it.
+func TestASourceCannotEndAnAdoptionWithAPageThatIsTooLong(t *testing.T) {
+	t.Parallel()
+	for name, length := range map[string]int{"the right page": 1, "one more message": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newClosing(t)
+			s := c.writer(1)
+			messages := s.write(1, 1)
+			ack := mail.NewAck(c.Network, application("recipient", 3), s.stream, s.at)
+			messages = append(messages, s.write(1, 1)...)
+			evidence := stream.Evidence{Attestation: c.attest(mail.Outbox, &s), Ack: &ack}
+			item := peer.Item{Update: stream.Update{Box: mail.Inbox, Stream: s.stream, Messages: messages, Evidence: evidence}, Position: s.at}
+			for _, n := range c.holders {
+				c.tell(n, c.leader.Key, &peer.Propose{Key: c.key.Ref, Items: []peer.Item{item}})
+			}
+			// The victim gets no bodies until it has the new key, and the hostile member's are then the first.
+			lied := false
+			c.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+				answer, ok := m.(*peer.Fetched)
+				if !ok || to != c.victim.Key || lied {
+					return !is[*peer.Propose](m) || lied
+				}
+				i := slices.IndexFunc(answer.Pieces, func(p peer.Piece) bool { return p.Slot == item.Slot() })
+				if lied = i >= 0 && from == c.leader && c.status(c.victim).Ref != c.key.Ref; lied {
+					answer.Pieces[i].Messages = []mail.Message{messages[1], messages[0]}[:length]
+				} else {
+					answer.Pieces = nil
+				}
+				return true
+			}
+			c.turn(c.leader, core.Leave{})
+			if c.run(30 * time.Second); !lied {
+				t.Fatal("the hostile member was never asked, so the attack would prove nothing")
+			}
+			c.leader.machine = nil
+			c.run(3 * time.Minute)
+			c.mustGoOn(c.honest(), c.key.Generation)
+		})
+	}
+}
