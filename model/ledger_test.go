@@ -23,7 +23,9 @@ func newRealBox(box mail.Box) *realBox {
 	b := &realBox{stream.Open(network, kv.NewMemory()), box, mail.Stream{Sender: sender.Public()}, map[messages]mail.Position{}}
 	write := func(after mail.Position, payload byte) mail.Position {
 		message, at := mail.NewMessage(network, sender, b.stream, after, []byte{payload})
-		b.Stage(b.record(record{}), at, []mail.Message{message})
+		whole := b.record(record{})
+		whole.Head = at
+		b.Stage(whole, at, []mail.Message{message})
 		return at
 	}
 	b.at[a1], b.at[b1] = write(mail.Position{}, 1), write(mail.Position{}, 2)

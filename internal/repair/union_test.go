@@ -22,7 +22,9 @@ func branches(box mail.Box) (*stream.Ledger, []*stream.Record) {
 		positions := []mail.Position{{}}
 		for number := range 3 {
 			message, head := mail.NewMessage(network, owner, empty.Stream, positions[number], []byte{branch})
-			ledger.Stage(&stream.Record{Summary: empty}, head, []mail.Message{message})
+			whole := &stream.Record{Summary: empty}
+			whole.Head = head
+			ledger.Stage(whole, head, []mail.Message{message})
 			positions = append(positions, head)
 			for _, released := range positions {
 				r := &stream.Record{Summary: empty}

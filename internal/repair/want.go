@@ -25,14 +25,14 @@ var (
 
 // want is a record in which a copy's tree differs from the one that it starts from: an entry of the table, or else a box.
 type want struct {
-	entry      *chain.TableEntry
-	slot       stream.Slot
-	from, to   *stream.Record
-	proved     bool
-	shown      *peer.Piece   // the source's evidence, not yet judged, and the bodies that came with it
-	next       mail.Position // the latest body that may be missing
-	wantsMark  bool
-	wantsRival bool
+	entry       *chain.TableEntry
+	slot        stream.Slot
+	from, to    *stream.Record
+	proved      bool
+	shown       *peer.Piece   // the source's evidence, not yet judged, and the bodies that came with it
+	next        mail.Position // the latest body that may be missing
+	needsMark   bool
+	needsRivals bool
 }
 
 func (w *want) awaitsKey() bool { return w.entry != nil || w.shown != nil }
@@ -111,7 +111,13 @@ func (r *Repair) unwelcome(live *stream.Entry, record *stream.Record) bool {
 
 // prove checks the evidence for a record's marks. A mark needs none if the key's root has it, or if this node has checked it before.
 func (r *Repair) prove(c *Copy, w *want, live *stream.Entry) error {
-	if w.proved || c.trusted() || c.Purpose == Cover {
+	if c.trusted() || c.Purpose == Cover {
+		w.proved = true
+		return nil
+	}
+	// A source can hold back the bodies until a sweep has taken the evidence, and a mark without that could not be copied from here.
+	w.proved = w.proved && r.hasEvidence(w)
+	if w.proved {
 		return nil
 	}
 	root, err := r.rooted(w)
@@ -120,10 +126,10 @@ func (r *Repair) prove(c *Copy, w *want, live *stream.Entry) error {
 	}
 	known := []*stream.Record{root, w.from, live.Record()}
 	mark := w.to.Attested()
-	w.wantsMark = mark.Number > 0 && !slices.ContainsFunc(known, func(k *stream.Record) bool { return k.Attested() == mark })
-	w.wantsMark = w.wantsMark && (!c.joins() || w.to.Beyond(&live.Summary))
-	w.wantsRival = w.to.Forked && !slices.ContainsFunc(known, func(k *stream.Record) bool { return k.Forked })
-	if w.wantsMark || w.wantsRival {
+	w.needsMark = mark.Number > 0 && !slices.ContainsFunc(known, func(k *stream.Record) bool { return k.Attested() == mark })
+	w.needsMark = w.needsMark && (!c.joins() || w.to.Beyond(&live.Summary))
+	w.needsRivals = w.to.Forked && !slices.ContainsFunc(known, func(k *stream.Record) bool { return k.Forked })
+	if w.needsMark || w.needsRivals {
 		if err := r.judge(c, w); err != nil {
 			return err
 		}
@@ -131,8 +137,17 @@ func (r *Repair) prove(c *Copy, w *want, live *stream.Entry) error {
 	if err := r.checkAck(w, live); err != nil {
 		return err
 	}
-	w.proved, w.wantsMark, w.wantsRival = true, false, false
+	w.proved = true
 	return nil
+}
+
+// hasEvidence reports whether the ledger has all the evidence that a want needs.
+func (r *Repair) hasEvidence(w *want) bool {
+	if !w.needsMark && !w.needsRivals {
+		return true
+	}
+	kept := r.ledger.Evidence(w.slot, w.to.Attested(), w.to.Forked)
+	return (kept.Attestation != nil || !w.needsMark) && (len(kept.Rivals) > 0 || !w.needsRivals)
 }
 
 // rooted returns what the root of the section's key has in a want's slot.
@@ -161,13 +176,13 @@ func (r *Repair) judge(c *Copy, w *want) error {
 		return errLacking
 	}
 	var good stream.Evidence
-	if w.wantsRival {
+	if w.needsRivals {
 		if !stream.Rivals(r.env.Net, w.to.Stream, w.shown.Rivals) {
 			return errUnproved
 		}
 		good.Rivals = w.shown.Rivals
 	}
-	if w.wantsMark {
+	if w.needsMark {
 		good.Attestation = w.shown.Attestation
 		if err := r.admit(c, w, good.Attestation); err != nil {
 			return err
@@ -249,14 +264,14 @@ func (r *Repair) survives(live *stream.Entry, root *stream.Record) bool {
 
 // request says what a want lacks.
 func (r *Repair) request(w *want) peer.Want {
-	request := peer.Want{Slot: w.slot, End: w.next, After: w.to.Released.Number, Rivals: w.wantsRival}
+	request := peer.Want{Slot: w.slot, End: w.next, After: w.to.Released.Number, Rivals: w.needsRivals && !w.proved}
 	switch live := r.live(w); {
 	case live.Head.Number < w.next.Number:
 		request.After = max(request.After, live.Head.Number)
 	case w.next.Number > live.Released.Number && r.ledger.Holds(live, w.next) && !w.proved:
 		request.After = w.next.Number // only the evidence is lacking
 	}
-	if w.wantsMark {
+	if w.needsMark && !w.proved {
 		request.Mark = w.to.Attested()
 	}
 	return request
@@ -264,7 +279,7 @@ func (r *Repair) request(w *want) peer.Want {
 
 // receive takes the answer to that. Bodies are stored only once the record is proved.
 func (r *Repair) receive(w *want, piece *peer.Piece) haul {
-	if w.wantsMark || w.wantsRival {
+	if !w.proved {
 		w.shown = piece
 		return haul{weight(piece), 1}
 	}

@@ -130,7 +130,8 @@ func (l *Ledger) release(slot Slot, e *Entry, to mail.Position) {
 	if !onChain {
 		last, e.Head = e.Head.Number, to
 	}
-	for number := e.Released.Number + 1; number <= last; number++ {
+	for before := e.Released.Number; before < last; before++ {
+		number := before + 1
 		m, hash, _ := l.body(slot, number)
 		e.Bytes -= int64(Size(&m))
 		if l.pins(e, number) {

@@ -68,8 +68,10 @@ func (l *Ledger) Stage(r *Record, at mail.Position, run []mail.Message) mail.Pos
 	l.Vet(&Update{Box: r.Box, Stream: r.Stream, Messages: run})
 	for i := range run {
 		m := &run[i]
-		position, err := l.Check(m)
-		if err != nil || position != at || m.Stream != r.Stream {
+		if !r.holdsNumber(at.Number) || m.Stream != r.Stream {
+			break
+		}
+		if position, err := l.Check(m); err != nil || position != at {
 			break
 		}
 		// An inbox may be very long, so its bodies go straight to where they will be needed, if that is free.
