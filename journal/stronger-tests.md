@@ -12,7 +12,7 @@ The checker flagged each of them once it was scripted. So the fault was in what 
 | Hole | Why no seed found it | What finds it now |
 |---|---|---|
 | Mail that can no longer be proved, a key dated ahead, or a last page without the rest stops a handover | Every attacker invented things that were *false*, and those were refused. None withheld something *true*, or chose a moment. And the harm shows only at a later handover. | `withhold`, `choose_birth`, `Outlive`, and the scripts of `wedge_test.go` |
-| A dead section stops its sibling | While any section lacked a quorum, P4 was off for all: 45% of the time. Then the dead were raised, and the seed passed. | A script. P4 for each message finds it once only the section that asks to merge is excused. |
+| A dead section stops its sibling | While any section lacked a quorum, P4 was off for all: 45% of the time. Then the dead were raised, and the seed passed. | A script, and P4 for each message, which excuses only the section that asked to merge |
 | Mail unreadable with 12 of 25 gone | The one test waited 30 s, and never struck in a handover. | Two scripts |
 | A stranger's trail, or a relay's links, served as proof | No attacker sent real links with a false trail, or real statements with false signatures. Only what an application happened to fetch was judged. | `plant_trail`, `spoil_links`, and a check of every proof that is served |
 | A leader rewrites a newcomer's contact | No attacker altered a proposal, and nothing compared a listing with the node. | `rewrite_join`, and that comparison |
@@ -70,7 +70,8 @@ from a machine, by reflection. It cannot see into closures, where waiting work i
 - **A panic** in any newcomer that waited five seconds, and another in the paged reader.
 - **An application may need the anchors after its section merges**, though its own key is live. Its key of the sibling has expired, and the merged section has no vouch for that half. The old rule would have
   excused it, since two anchors were paused. `TestAnApplicationFollowsAMergeWithoutTheAnchors` has it.
-- **Splits seat the dead.** A split takes no account of who has crashed, so one half may start without a quorum. Such seeds used to pass.
+- **Fakes could hide an accepted half of a merge.** A verifier names at most 1,024 tips, and dropped the accepted ones first. An endless false branch filled the list, and the half was sent again, against P5.
+- **Splits seated the dead**, so that one half could start without a quorum. For that and the like, about one small seed in 250 needed the dead raised, and such seeds used to pass. None has with the new handover, in 640.
 - **A captured section misleads nearly everyone whose keys are stale**: see [how far the harm spreads](../docs/security.md#how-far-the-harm-spreads).
 
 ## Wrong guesses
@@ -86,4 +87,9 @@ from a machine, by reflection. It cannot see into closures, where waiting work i
 | Seeds | Passed | Needed the dead raised | Failed |
 |---|---|---|---|
 | 1 to 1,300, before changes were drawn to wait | 1,294 | 3 | 3: the application after a merge, and the two wrong checks above |
-| 2,001 to 2,700 | 698 | 1 | 1: seed 2592, on P5 |
+| 2,001 to 2,700 | 698 | 1 | 1: the hidden half of a merge, since fixed |
+| 3,001 to 3,600, with the handover that agrees on a closing state | 600 | 0 | 0 |
+| 4,001 to 4,677, the same | 675 | 0 | 2, which are [open](../docs/testing.md#open-failures) |
+| 1 to 40 under a siege by `withhold` and `choose_birth`, the same | 40 | 0 | 0, where the first handover failed 11 |
+
+Of seeds 3,001 to 3,600, 306 had sections of the real size and 221 a siege. They took 3.3 s each, which makes 9.2 hours for 10,000. That many have not been run.
