@@ -31,7 +31,7 @@ func fitCommand() *cobra.Command {
 				}
 			}
 			fit := func(whose string, samples []cost.Sample) cost.Prices {
-				prices, explained := cost.Fit(samples)
+				prices, explained := cost.Fit(samples, cost.Floor())
 				cmd.PrintErrf("%s: the prices explain %.0f%% of the variance of %d samples\n", whose, 100*explained, len(samples))
 				return prices
 			}

@@ -68,9 +68,11 @@ func (l *load) connect(ctx context.Context, deadline time.Time) error {
 		})
 	}
 	err := group.Wait()
+	next := time.Now()
 	for _, r := range l.Readers {
-		if r.Reads {
+		if r.Reads && sleepUntil(ctx, next) {
 			l.subscribe(ctx, r)
+			next = next.Add(trial.ReaderGap)
 		}
 	}
 	return err

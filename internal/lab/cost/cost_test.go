@@ -56,7 +56,7 @@ func TestAFitFindsThePricesBehindNoisySamples(t *testing.T) {
 		work := cost.Work{cost.Turn: some(), cost.FrameSent: some(), cost.Byte: 2000 * some(), cost.Sign: some(), cost.Sync: some()}
 		samples = append(samples, cost.Sample{Work: work, CPU: time.Duration(float64(truth.Of(&work)) * (0.98 + 0.04*random.Float64()))})
 	}
-	prices, explained := cost.Fit(samples)
+	prices, explained := cost.Fit(samples, cost.Prices{})
 	for item, price := range prices {
 		if off := math.Abs(price - truth[item]); price < 0 || off > 0.05*cmp.Or(truth[item], 5000) {
 			t.Errorf("a %v costs %v, and not %v", cost.Item(item), price, truth[item])
@@ -64,5 +64,8 @@ func TestAFitFindsThePricesBehindNoisySamples(t *testing.T) {
 	}
 	if explained < 0.99 || explained >= 1 {
 		t.Errorf("it explains %v", explained)
+	}
+	if prices, _ = cost.Fit(samples, cost.Prices{cost.Sync: 7000}); prices[cost.Sync] != 7000 || prices[cost.Turn] >= truth[cost.Turn] {
+		t.Errorf("a floor under one price was not kept, or not taken from the others: %v", prices)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // Sample is some work that a real process did, and the CPU time that it took meanwhile.
@@ -34,11 +36,12 @@ func SyncWait(samples []Sample) time.Duration {
 	return waits[len(waits)/2]
 }
 
-// Fit returns the prices, none negative, that best explain some samples, and the share of their variance that is explained.
+// Fit returns the prices, none below a floor, that best explain some samples, and the share of their variance that is explained.
 //
 // It is least squares, with each sample's weight the inverse of its time, since the noise in a sum grows with the sum.
 // Otherwise the few busiest nodes would set the prices for all.
-func Fit(samples []Sample) (prices Prices, explained float64) {
+func Fit(samples []Sample, floor Prices) (prices Prices, explained float64) {
+	prices = floor
 	// The normal equations, gram × prices = moments.
 	var gram [Items][Items]float64
 	var moments [Items]float64
@@ -61,7 +64,7 @@ func Fit(samples []Sample) (prices Prices, explained float64) {
 			for j, price := range prices {
 				rest -= gram[i][j] * price
 			}
-			prices[i] = max(0, prices[i]+rest/gram[i][i])
+			prices[i] = max(floor[i], prices[i]+rest/gram[i][i])
 		}
 	}
 	for i := range prices {
@@ -87,4 +90,31 @@ func (p *Prices) explains(samples []Sample) float64 {
 		variance, residual = variance+off*off, residual+miss*miss
 	}
 	return 1 - residual/variance
+}
+
+// Floor times signatures on this machine, with warm caches. They come with frames and syncs in
+// nearly fixed proportions, so samples alone may put their whole cost on those, and call them free.
+func Floor() (floor Prices) {
+	const batch = 32
+	d, secret := quorum.Domain{Scheme: quorum.Ed25519()}, quorum.GenerateSecret()
+	run := make([]quorum.Signed, batch)
+	for i := range run {
+		run[i] = quorum.Signed{Key: secret.Public(), Digest: quorum.Hash{byte(i)}}
+		run[i].Signature = d.Sign(secret, run[i].Digest)
+	}
+	floor[Sign] = quickest(func() { d.Sign(secret, quorum.Hash{}) })
+	floor[Check] = quickest(func() { d.Signed(run[0].Key, run[0].Digest, run[0].Signature) })
+	floor[RunCheck] = quickest(func() { d.AllSigned(run) }) / batch
+	return floor
+}
+
+// quickest returns the nanoseconds of the quickest of many tries, which nothing will have interrupted.
+func quickest(do func()) float64 {
+	least := time.Hour
+	for range 200 {
+		began := time.Now()
+		do()
+		least = min(least, time.Since(began))
+	}
+	return float64(least)
 }

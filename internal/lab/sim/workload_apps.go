@@ -138,11 +138,15 @@ func (r *runner) connect() (err error) {
 	if !r.until(r.w.Now().Add(trial.ConnectTime(left())), often, func() bool { return left() == 0 }) {
 		return errors.Join(err, fmt.Errorf("%d clients did not connect in time", left()))
 	}
+	next, last := map[int]time.Duration{}, time.Duration(0)
 	for _, reader := range r.load.Readers {
 		if reader.Reads {
-			r.app(&reader.Party).startReading(&reading{acknowledges: 1, letter: r.into(reader)}, false)
+			r.w.after(next[reader.Host], func() { r.app(&reader.Party).startReading(&reading{acknowledges: 1, letter: r.into(reader)}, false) })
+			next[reader.Host] += trial.ReaderGap
+			last = max(last, next[reader.Host])
 		}
 	}
+	r.w.Run(last)
 	return err
 }
 

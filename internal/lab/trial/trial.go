@@ -29,6 +29,8 @@ const (
 	Margin = 5 * time.Second
 	// StartTime is how long a lone host waits for its nodes.
 	StartTime = 3 * time.Minute
+	// ReaderGap spaces the subscriptions of a host's readers. Tens of thousands at once would be a collapse before time 0.
+	ReaderGap = time.Millisecond
 	// Stall ends the last reading if no mailbox has been read for so long.
 	// A section that cannot be read would otherwise cost a deadline for each of its mailboxes.
 	Stall = 2 * check.Deadline
