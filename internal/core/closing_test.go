@@ -5,12 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/agreement"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/membership"
+	"github.com/lanternet/lanternet/internal/merkle"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/internal/wire"
@@ -31,8 +33,10 @@ type closing struct {
 	readies        []peer.Ready
 }
 
-func newClosing(t *testing.T) *closing {
-	c := &closing{network: newNetwork(t, 0), reports: map[*node]*peer.Report{}}
+func newClosing(t *testing.T) *closing { return closingIn(newNetwork(t, 0)) }
+
+func closingIn(w *network) *closing {
+	c := &closing{network: w, reports: map[*node]*peer.Report{}}
 	status := c.status(c.nodes[0])
 	c.key = chain.Trusted{Key: &status.Key, Ref: status.Ref}
 	first := slices.IndexFunc(c.nodes, func(n *node) bool { return n.Key == c.key.Roster[c.ballots(n).Leader(0)] })
@@ -283,5 +287,96 @@ func TestAMemberActivatesOnlyWithTheRootsBodies(t *testing.T) {
 	c.run(10 * time.Second)
 	if status := c.status(c.victim); status.Stage != call.Member || status.Bytes < 1000 {
 		t.Errorf("free to fetch, the member is %s with %d bytes", status.Stage, status.Bytes)
+	}
+}
+
+// whole reports whether a node could serve all of a tree's mail.
+func (w *network) whole(n *node, root quorum.Hash) bool {
+	ledger := stream.Open(w.Network, n.store)
+	return ledger.Trees().Compare(quorum.Hash{}, root, stream.Range(address.Prefix{}), func(d merkle.Difference) bool {
+		record, _ := stream.ParseRecord(d.Key, d.To)
+		missing, err := ledger.Lacks(record, record.Head, true)
+		return err == nil && missing.Number == 0
+	})
+}
+
+// A quorum of prevotes may be withheld for any time, and the state may then be decided with no hostile member to serve it.
+func TestASealedMemberKeepsWhatItHasReportedOrPrevotedFor(t *testing.T) {
+	t.Parallel()
+	c := newClosing(t)
+	c.seal()
+	f, state := c.showing(c.item.Update)
+	if !c.prevotes(c.victim, f, renewal(state)) {
+		t.Fatal("the member does not vote")
+	}
+	receipted := c.item
+	receipted.Messages, receipted.Attestation = nil, c.attest(mail.Inbox, &writer{stream: c.item.Stream, at: c.item.Position})
+	for _, n := range c.honest() {
+		c.tell(n, c.leader.Key, &peer.Propose{Key: c.key.Ref, Items: []peer.Item{receipted}})
+		if stream.Open(c.Network, n.store).Get(mail.Outbox, c.item.Stream).Released != c.item.Position {
+			t.Fatal("the message has not been released, so the test would prove nothing")
+		}
+	}
+	c.run(11 * time.Minute)
+	for _, n := range c.honest() {
+		if !c.whole(n, state) {
+			t.Errorf("%s has lost part of the state", n.Endpoint)
+		}
+	}
+}
+
+func TestTheRootOfAKeyStaysWholeForMembersThatComeLate(t *testing.T) {
+	t.Parallel()
+	c := newClosing(t)
+	c.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool { return !is[*peer.Propose](m) }
+	c.turn(c.leader, core.Leave{})
+	c.run(15 * time.Second)
+	before := c.status(c.victim)
+	c.pass = nil
+	c.run(11 * time.Minute)
+	if c.status(c.victim).Ref != before.Ref || stream.Open(c.Network, c.victim.store).Get(mail.Outbox, c.item.Stream).Held() > 0 {
+		t.Fatal("the message was not delivered under one key, so the test would prove nothing")
+	}
+	if before.Key.Root == c.key.Root || !c.whole(c.victim, before.Key.Root) {
+		t.Error("the root is not whole")
+	}
+}
+
+// Nobody can copy from the victim for three handovers, by when the table no longer leads to the key of its evidence.
+func TestWhatANewKeyWouldNotAdmitIsRolledBack(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0)
+	victim, s := w.nodes[1], w.writer(0)
+	item := peer.Item{Update: stream.Update{Box: mail.Inbox, Stream: s.stream, Messages: s.write(1, 1)}, Position: s.at}
+	item.Attestation = w.attest(mail.Outbox, &s)
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		return from != victim || !is[*peer.Fetched](m)
+	}
+	w.tell(victim, w.nodes[0].Key, &peer.Propose{Key: w.status(victim).Ref, Items: []peer.Item{item}})
+	if w.status(victim).Held == 0 && w.status(victim).Bytes == 0 {
+		t.Fatal("the member has not taken the message, so the test would prove nothing")
+	}
+	w.run(3*w.Params.Renewal + 10*time.Minute)
+	before := w.status(victim).Ref
+	w.pass, w.nodes[3].machine = nil, nil
+	w.run(3 * time.Minute)
+	w.mustGoOn(w.nodes[:3], before.Generation)
+}
+
+func TestAMemberWithAnOldDiskSignsNothingUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0)
+	victim, s := w.nodes[1], w.writer(1)
+	victim.machine = nil
+	w.call(w.nodes[0], call.Send{Messages: s.write(1, 1000)})
+	w.run(5 * time.Second)
+	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool { return !is[*peer.Fetched](m) }
+	w.start(victim)
+	if w.run(5 * time.Second); w.signs(victim) {
+		t.Error("the member signs without the section's mail")
+	}
+	w.pass = nil
+	if w.run(10 * time.Second); w.status(victim).Bytes < 1000 || !w.signs(victim) {
+		t.Error("the member has not caught up")
 	}
 }

@@ -76,9 +76,11 @@ func (l *Ledger) Stage(r *Record, at mail.Position, run []mail.Message) mail.Pos
 		}
 		// An inbox may be very long, so its bodies go straight to where they will be needed, if that is free.
 		ahead := r.Box == mail.Inbox && at.Number > e.Head.Number
-		if _, _, taken := l.body(slot, at.Number); ahead && !taken && !l.retaining {
+		switch _, hash, taken := l.body(slot, at.Number); {
+		case taken && hash == at.Hash: // another copy has brought it
+		case ahead && !taken && !l.retaining:
 			l.putBody(slot, at, m)
-		} else {
+		default:
 			l.keep(slot, at, m)
 		}
 		at = m.After

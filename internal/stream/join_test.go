@@ -183,3 +183,14 @@ func TestDroppedBoxesLeaveTheTree(t *testing.T) {
 		t.Error("the tree is not that of the boxes which were kept")
 	}
 }
+
+func TestTwoCopiesOfAnInboxStoreItsBodiesOnce(t *testing.T) {
+	n, store := network(), kv.NewMemory()
+	h, l := write(n, 1, "a"), Open(n, store)
+	for range 2 {
+		l.Stage(h.record(mail.Inbox, 0, 1), h.at[1], h.messages)
+	}
+	if _, twice := store.Get(keptKey(SlotOf(mail.Inbox, h.stream), keptBody, h.at[1])); twice {
+		t.Error("the second copy has kept a body aside")
+	}
+}

@@ -6,9 +6,7 @@ func mutants() []mutant {
 	var (
 		forgers    = simulated("TestNothingForged")
 		forkers    = simulated("TestStalePartiesMeetARivalBranchFirst")
-		hiders     = simulated("TestMembersThatMissedMail")
 		liars      = simulated("TestHandoversGoOnWith/lie_in_sync")
-		leaders    = suite{pkg: "./internal/core", tests: "TestALeaderCannotHideMail"}
 		twoFaced   = simulated("TestHandoversGoOnWith/equivocate")
 		silent     = simulated("TestMessagesCrossLongPathsWith/silent")
 		blackHoles = simulated("TestMessagesCrossLongPathsWith/black_hole")
@@ -31,22 +29,6 @@ func mutants() []mutant {
 		"	for _, ref := range p.confirmed {", "	for _, end := range p.ends() {\nu.remember(end.Ref)\n}\nfor _, ref := range p.confirmed {",
 		forkers, "P2 at",
 	}, {
-		"activating from too few", "internal/membership/term.go",
-		"Need: parent.Roster.Quorum()", "Need: parent.Roster.Witnesses()",
-		hiders, "P3 at",
-	}, {
-		"counting an excess before its inventory is taken", "internal/repair/inventory.go",
-		"		if !k.taken {\n			s.claims,", "		if false {\n			s.claims,",
-		leaders, "the member is member",
-	}, {
-		"believing the leader about its inventory", "internal/repair/inventory.go",
-		"if !m.Leaves[n].Is(k.Leaves[i]) {", "if len(m.Leaves[n]) > int(i)+99 {",
-		leaders, "the member is member",
-	}, {
-		"believing the leader about the excesses", "internal/repair/inventory.go",
-		"if !e.Net.AllSigned(signatures) {", "if len(signatures) == 0 {",
-		leaders, "the member is member",
-	}, {
 		"forgetting a lock on restart", "internal/agreement/agreement.go",
 		"	a.count(a.seat, &a.own.Status)", "	a.own.lock = nil\na.count(a.seat, &a.own.Status)",
 		suite{pkg: "./internal/agreement", tests: "TestChaos"}, "--- FAIL",
@@ -54,14 +36,6 @@ func mutants() []mutant {
 		"trimming without a receipt", "internal/delivery/errand.go",
 		"err := d.Atlas.Storable(receipt); err != nil", "err := error(nil); err != nil",
 		simulated("TestAFalseReceipt"), "(P[14]|liveness) at",
-	}, {
-		"trimming on a peer's word in a sync", "internal/repair/want.go",
-		"if w.witnessed(m.Attested) {", "if m.Box == mail.Outbox || w.witnessed(m.Attested) {",
-		simulated("TestAFalseReceipt"), "P[14] at",
-	}, {
-		"taking an inbox on a peer's word in a sync", "internal/repair/want.go",
-		"if w.witnessed(m.Attested) {", "if m.Box == mail.Inbox || w.witnessed(m.Attested) {",
-		liars, "P1 at",
 	}, {
 		"voting for mail that no outbox accepted", "internal/round/voter.go",
 		"if verdict = r.atlas.Storable(a); verdict == nil {", "{",

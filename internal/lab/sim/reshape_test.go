@@ -44,6 +44,31 @@ func TestMergesWithASiblingThatHasSplit(t *testing.T) {
 	}
 }
 
+// Were 10 to split, the merge that 0 needs would have further to go, and might never catch up.
+func TestASectionDoesNotSplitWhileANeighbourWaitsToMerge(t *testing.T) {
+	t.Parallel()
+	params := sim.Small()
+	w := sim.New(network(params, params.SplitSeats, "0", "10", "11"))
+	outage := w.Pause(w.Members(first("11"))...)
+	starve(w, "0")
+	w.Await("the request to merge", time.Minute, func() bool { return w.Section(first("0")).Asking() })
+	for range params.SplitSeats {
+		w.JoinUnder(sim.Prefix("100"))
+		w.JoinUnder(sim.Prefix("101"))
+	}
+	w.Run(2 * time.Minute)
+	status, _ := w.Members(first("10"))[0].Status()
+	var halves [2]int
+	for _, node := range status.Census.Nodes() {
+		halves[node.Address.Prefix(3).Bit(2)]++
+	}
+	if layout(w) != "0 10 11" || min(halves[0], halves[1]) < params.SplitSeats {
+		t.Errorf("the sections are %s, and the second has halves of %v nodes", layout(w), halves)
+	}
+	outage.Heal()
+	finish(t, w)
+}
+
 func TestFiveThousandMessagesCrossASplitAndAMerge(t *testing.T) {
 	t.Parallel()
 	params := scale(sim.Small(), sim.Full())

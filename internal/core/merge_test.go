@@ -1,0 +1,67 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// A merge is held up at its first step, by losing some of what passes between the siblings. Both must go on serving.
+func TestMergeStopsNeitherSideWhileItWaits(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(m peer.Message) (arrives bool){
+		"for the sibling to accept": func(peer.Message) bool { return false },
+		"for the asker's mail": func(m peer.Message) bool {
+			if answer, ok := m.(*peer.Fetched); ok {
+				answer.Pieces = nil
+			}
+			return true
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, 1)
+			sibling, asker, s := w.nodes[:seats], w.nodes[seats:], w.writer(1)
+			w.call(sibling[0], call.Send{Messages: s.write(1, 1000)})
+			w.run(5 * time.Second)
+			asks := func(key quorum.PublicKey) bool {
+				return slices.ContainsFunc(asker, func(n *node) bool { return n.Key == key })
+			}
+			w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+				return asks(from.Key) == asks(to) || spoil(m)
+			}
+			w.turn(asker[2], core.Leave{})
+			w.turn(asker[3], core.Leave{})
+			w.run(time.Minute)
+			for _, n := range []*node{asker[0], sibling[0]} {
+				if status := w.status(n); status.Stage != call.Member || status.Key.Asking() != asks(n.Key) || status.Key.Absorbs {
+					t.Errorf("%s is %s at %v, which has asked: %v, and accepted: %v", n.Endpoint, status.Stage, status.Ref, status.Key.Asking(), status.Key.Absorbs)
+				}
+			}
+			w.pass = nil
+			w.run(3 * time.Minute)
+			if status := w.status(sibling[0]); status.Ref.Prefix.Len() > 0 || status.Stage != call.Member || status.Bytes < 1000 {
+				t.Errorf("in the end the sibling's member is %s at %v, with %d bytes", status.Stage, status.Ref, status.Bytes)
+			}
+		})
+	}
+}
+
+func TestMergeCannotBeAskedForWithoutNeed(t *testing.T) {
+	t.Parallel()
+	for kind, allowed := range map[chain.Kind]bool{chain.Renew: true, chain.Ask: false} {
+		c := closingIn(newNetwork(t, 1))
+		c.seal()
+		f, state := c.showing(c.item.Update)
+		p := renewal(state)
+		if p.Kind = kind; c.prevotes(c.victim, f, p) != allowed {
+			t.Errorf("the member votes for a link of the kind %v: %v", kind, !allowed)
+		}
+	}
+}

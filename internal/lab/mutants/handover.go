@@ -1,0 +1,193 @@
+package main
+
+const failure = "--- FAIL"
+
+func machines(tests string) suite { return suite{pkg: "./internal/core", tests: tests} }
+
+// handoverMutants each break one rule of the closing state.
+func handoverMutants() []mutant {
+	var (
+		sealing  = machines("TestAReportLeavesOnlyOnceTheSealIsOnDisk")
+		leaving  = machines("TestALeaderCannotLeaveReportedMail")
+		checking = machines("TestAMemberVotesOnlyForAStateThatItHolds")
+		keeping  = machines("TestASealedMemberKeeps")
+		late     = machines("TestTheRootOfAKeyStaysWhole")
+		adopting = machines("TestAMemberActivatesOnlyWithTheRootsBodies")
+		joining  = suite{pkg: "./internal/stream", tests: "Test"}
+		union    = suite{pkg: "./internal/repair", tests: "TestAUnion"}
+	)
+	const closing, leader, term = "internal/membership/closing.go", "internal/membership/leader.go", "internal/membership/term.go"
+	const leave, want = "internal/membership/leave.go", "internal/repair/want.go"
+	return []mutant{{
+		"reporting as sealed without sealing", closing,
+		"	m.atlas.Seal()\n", "",
+		sealing, "signs after it has",
+	}, {
+		"reporting as sealed before the sync", closing,
+		"m.env.Promise(chain.Contact{Key: from}, m.report(t))", "m.env.Send(chain.Contact{Key: from}, m.report(t))",
+		sealing, "does not wait for the sync",
+	}, {
+		"forgetting the seal on restart", term,
+		"case m.Frozen != nil:", "case false:",
+		sealing, "a restart undoes the seal",
+	}, {
+		"sealing at one member's request", closing,
+		"c.Readies); err != nil", "c.Readies); false",
+		machines("TestOneMemberCannotSeal"), "has sealed",
+	}, {
+		"forgetting a request to close on restart", term,
+		"	if m.Requested {\n", "	if false {\n",
+		machines("TestMembersThatAskedToClose"), "the member is",
+	}, {
+		"a closing state from too few reports", "internal/membership/proposal.go",
+		"seats.Len() < key.Roster.Quorum() || ", "",
+		leaving, "without its mail",
+	}, {
+		"believing the leader about the reports", "internal/membership/proposal.go",
+		"key.Roster.Quorum() || !n.AllSigned(signatures) {\n\t\treturn errors.New(\"the reports", "key.Roster.Quorum() {\n\t\treturn errors.New(\"the reports",
+		leaving, "without its mail",
+	}, {
+		"a closing state that leaves out what only one has reported", closing,
+		"r.own.Failed() && !slices.ContainsFunc(r.reports, incomplete)", "r.own.Failed() && (incomplete != nil)",
+		leaving, "without its mail",
+	}, {
+		"a union that leaves out what only one has reported", "internal/repair/repair.go",
+		"r.ledger.Adds(mine, theirs) || theirs.Ack != nil", "theirs.Ack != nil",
+		union, "leave a report uncovered",
+	}, {
+		"a union without acknowledgements on other branches", "internal/repair/repair.go",
+		"r.ledger.Adds(mine, theirs) || theirs.Ack != nil", "r.ledger.Adds(mine, theirs)",
+		union, "leave a report uncovered",
+	}, {
+		"picking one of two rivals", "internal/stream/join.go",
+		"		joined.Forked = true\n", "",
+		joining, "forked is false",
+	}, {
+		"a leader that uses reports which it does not hold", leader,
+		"r != nil && (r.copy == nil || r.copy.Complete())", "r != nil",
+		simulated("TestHandoversGoOnWith/lie_in_sync"), "(P4|liveness) at",
+	}, {
+		"prevoting without the state's bodies", closing,
+		"r.refused || !r.state.Complete()", "r.refused",
+		checking, "the member votes: true",
+	}, {
+		"prevoting for roots that do not follow from the state", closing,
+		"err != nil || roots != p.Roots", "err != nil || roots != roots",
+		checking, "another root, and the member votes: true",
+	}, {
+		"trimming on a peer's word in a copy", want,
+		"w.needsMark = mark.Number > 0 &&", "w.needsMark = w.to.Box == mail.Inbox && mark.Number > 0 &&",
+		checking, "a receipt is claimed, and the member votes: true",
+	}, {
+		"taking an inbox on a peer's word in a copy", want,
+		"w.needsMark = mark.Number > 0 &&", "w.needsMark = w.to.Box == mail.Outbox && mark.Number > 0 &&",
+		checking, "no certificate, and the member votes: true",
+	}, {
+		"closing a stream on a peer's word in a copy", want,
+		"w.needsRivals = w.to.Forked &&", "w.needsRivals = false &&",
+		checking, "a fork is claimed, and the member votes: true",
+	}, {
+		"taking an acknowledgement on a peer's word in a copy", want,
+		"ack.Check(r.env.Net) == nil {", "true {",
+		checking, "acknowledged, and the member votes: true",
+	}, {
+		"storing a mark whose evidence has been swept", want,
+		"w.proved && r.hasEvidence(w)", "w.proved || false",
+		machines("TestASourceCannotHaveItsEvidenceSwept"), failure,
+	}, {
+		"sweeping while sealed", leave,
+		" || t.phase == sealed || ", " || ",
+		keeping, "has lost part of the state",
+	}, {
+		"deleting released bodies that a tree names", "internal/stream/apply.go",
+		"if l.pins(e, number) {", "if false {",
+		keeping, "has lost part of the state",
+	}, {
+		"sweeping away the root of the key", leave,
+		"keep := []quorum.Hash{t.Root}", "var keep []quorum.Hash",
+		late, "the root is not whole",
+	}, {
+		"sweeping away the root's bodies", "internal/stream/version.go",
+		"return ok && rest[0] == keptBody &&", "return ok && false &&",
+		late, "the root is not whole",
+	}, {
+		"activating without the root's bodies", term,
+		"(t.adoption.Complete() || t.adoption == nil)", "true",
+		adopting, "the member is member",
+	}, {
+		"leaving before a quorum has taken over", leave,
+		"m.serving[head.Ref.ID].Len() < head.Roster.Quorum()", "false",
+		adopting, "the leaver has gone",
+	}, {
+		"keeping what is no evidence under the new key", want,
+		"return !live.Beyond(&root.Summary) ||", "return true ||",
+		machines("TestWhatANewKeyWouldNotAdmitIsRolledBack"), failure,
+	}, {
+		"voting after a restart without catching up", term,
+		"need = t.Roster.Quorum() - 1", "need = 0",
+		machines("TestAMemberWithAnOldDisk"), failure,
+	}}
+}
+
+// mergeMutants each break one rule of a merge.
+func mergeMutants() []mutant {
+	var (
+		links  = suite{pkg: "./chain", tests: "TestWhichLinksMay|TestAMergedKey|TestHalvesThatMakeNoKey"}
+		seats  = suite{pkg: "./internal/membership", tests: "Test"}
+		merges = machines("TestMerge")
+	)
+	const link, merge, successor = "chain/link.go", "internal/membership/merge.go", "internal/membership/successor.go"
+	return []mutant{{
+		"yielding without having asked", link,
+		"return hasSibling && k.Asking()", "return hasSibling && k.Pledged()",
+		links, failure,
+	}, {
+		"both siblings accepting when both have asked", link,
+		"k.Asking() && Side(k.Prefix) == 0", "k.Asking()",
+		links, failure,
+	}, {
+		"neither sibling accepting when both have asked", link,
+		"k.Asking() && Side(k.Prefix) == 0", "false",
+		links, failure,
+	}, {
+		"asking after having accepted", link,
+		"return hasSibling && !k.Pledged()", "return hasSibling && !k.Asking()",
+		links, failure,
+	}, {
+		"a merged key without the yielding link", link,
+		"yield.Kind != Yield || *absorb.Half != (Half{yield.Half.Pledges, digests[1-absorber]})", "yield.Half == nil || absorb.Half == nil",
+		links, failure,
+	}, {
+		"a merged key that keeps its pledge", link,
+		"	key.Pledge, key.Absorbs = quorum.Hash{}, false\n", "",
+		links, failure,
+	}, {
+		"yielding before the sibling has accepted", merge,
+		"t.Asking() && sibling.Absorbs ||", "t.Asking() ||",
+		merges, failure,
+	}, {
+		"absorbing without the yielded state", merge,
+		"ok && t.mirror.Complete() &&", "ok &&",
+		merges, failure,
+	}, {
+		"absorbing on too few members' word", "internal/membership/proposal.go",
+		"	if !p.knowsSibling(key.Roster) {", "	if false {",
+		seats, failure,
+	}, {
+		"splitting while a neighbour waits to merge", merge,
+		"bound, split = true, split ||", "bound, split = false, split ||",
+		simulated("TestASectionDoesNotSplitWhile"), failure,
+	}, {
+		"not merging for a neighbour whose sibling has split", merge,
+		"return split && chain.Side(m.term.Prefix) == 1", "return split && false",
+		simulated("TestMergesWithASiblingThatHasSplit"), failure,
+	}, {
+		"asking without need", successor,
+		"case p.Kind == chain.Ask && !m.mustAsk()", "case false && !m.mustAsk()",
+		merges, failure,
+	}, {
+		"a roster that falls under its floor", "internal/membership/proposal.go",
+		"len(members)+len(relief) >= n.Params.MinSeats", "len(relief) >= 0",
+		seats, failure,
+	}}
+}
