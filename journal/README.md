@@ -23,7 +23,8 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 - [Section size, reserves and admission](sections-and-admission.md)
 - [Joins, storms of handovers, and wrong clocks](joins-and-clocks.md)
 - [Agreement on a key's successor](agreement.md)
-- [Handover](handover.md)
+- [The closing state](closing-state.md)
+- [The first handover](handover.md)
 - [Cheap handovers](cheap-handovers.md)
 - [Merging](merging.md)
 

@@ -1,5 +1,7 @@
 # Cheap handovers
 
+The collector described here remains. The inventory has given way to [an agreed closing state](closing-state.md).
+
 ## The problem
 
 Every failure of the stand-in began with dozens of handovers at once ([lag.md](lag.md)). So we counted what one costs.

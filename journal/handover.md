@@ -1,4 +1,6 @@
-# Handover
+# The first handover
+
+[An agreed closing state](closing-state.md) has replaced this design, because one member could bring about the stall that the last section below thought remote.
 
 ## The problem
 

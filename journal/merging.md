@@ -1,12 +1,39 @@
 # Merging
 
-## The problem
+**Decision.** The section that is short *asks*, its sibling *accepts*, the first *yields* its closing state, and the sibling *absorbs* it. Each step is a link.
+Only the side that asked ever waits with its key sealed. A roster never falls under 20: leavers and the dead stay listed until they are replaced.
+
+## Why the first design went
+
+In the first design, described below, both sides sealed and each waited for the other's half. A section that is short is just the one that is likely to die, and when it
+died at that moment it stopped a healthy sibling for good (`TestASectionThatDiesInAMergeLeavesItsSiblingWorking`). We had written that we saw no way round that.
+It is true that an atomic commit can block, but we had missed that one may choose *who* blocks.
+
+| Option | A dying asker | A captured asker | Cost |
+|---|---|---|---|
+| Both seal, and the merged key is a function of both halves | Stops the sibling | Brings its whole roster into the merged one | One handover's pause on each side |
+| The smaller side seals first | Stops nobody else | The same | Both can believe that they are the smaller, and equal sizes never merge |
+| **Ask, accept, yield, absorb** | Stops nobody else | Its nodes become reserves behind the sibling's roster, if each signs a request | One more link. The side that yields pauses for 19 to 22 round trips, and the other for 6.35. |
+
+The sibling copies the asker's root before it accepts, and the yielded root before it seals, so it never waits for the asker while sealed.
+[The model](../model/README.md) calls the real rules of links, and finds each of 14 planted flaws.
+
+Leavers used to sign an urgent notice after one minute, and their processes exited after two. Both timers are gone. Without a floor, a blocking third could pass only evictions
+until it was a quorum. With a floor and an exit, ten leavers of twenty would take the quorum with them. So a leaver now serves until it is released, and its operator can still interrupt it.
+
+What is left:
+
+- A section that has accepted a sibling which then dies goes on serving, but cannot split or ask until the sibling returns.
+- Nothing bounds the size of a captured asker's state but the sibling's disk.
+- Nodes of a captured asker are seated in their turn, like any reserves, and may in time be a third of the merged section.
+
+## The problem, as we first saw it
 
 A merge needs two sections to agree, each by its own quorum, while both go on changing. MaidSafe never made it work.
 The traps were known before we began: one side seals while the other splits; a link names a child that a change on
 the other side makes impossible; the sibling has already split.
 
-## What we built
+## What we built first
 
 1. A section that cannot seat 20 **commits**, by an ordinary link, and goes on serving. Its successors inherit the
    pledge, and a pledged key cannot split.
@@ -35,7 +62,7 @@ merges and none failed. The trouble was in what a merge does to *knowledge*.
 - **Nodes were stranded.** One that slept through a merge could know nobody who still answered for its address.
   The simulator found that too.
 
-## Leavers wait for the merge
+## How leavers first waited for the merge
 
 A section used to let its leavers go first, and commit when it found itself short. That went wrong in two ways, and the
 simulator found both. Several leavers at once could take a section down to one or two members, of whom one hostile one is
@@ -49,8 +76,3 @@ size, so that the merged key starts no smaller than a section at rest.
 A floor alone would do harm. The sibling may be down, and a process that is told to stop exits after two minutes whatever
 its section says: ten of twenty would take the quorum with them. So after one minute a leaver signs an *urgent* notice, to
 which the floor does not apply. We chose that over a timer in each member because it keeps validity a matter of evidence.
-
-## What is left
-
-A side that has sealed its half waits for the other. If the sibling loses its quorum at just that moment, both are
-stopped until it returns. Nothing may lower a quorum, so we see no way round that.

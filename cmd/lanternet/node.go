@@ -26,7 +26,8 @@ disk = "20GB". A flag overrides the file, and an unknown setting is an error.
 Signals:
   SIGINT, SIGHUP  stop at once, to restart or upgrade. The node keeps its
                   seat if it is back within about half a minute.
-  SIGTERM         leave for good: hand over the seat, then exit.`
+  SIGTERM         leave for good: hand over the seat, then exit. That can take
+                  minutes if the section has to merge. SIGINT ends the wait.`
 
 func (a *app) nodeCommand() *cobra.Command {
 	var s settings
@@ -72,8 +73,6 @@ func (a *app) runNode(ctx context.Context, config node.Config, supervised bool) 
 	switch err := node.Run(ctx, config); {
 	case errors.Is(err, store.ErrLocked):
 		return fail(exitFailure, err, "stop that node, or give this one another --dir")
-	case errors.Is(err, node.ErrNotLeft):
-		return fail(exitFailure, err, "the section will evict this node once it has a quorum; if it has none, or this is the network's last node, start the node again")
 	case errors.Is(err, fs.ErrPermission), errors.Is(err, syscall.ENOSPC):
 		return fail(exitFailure, err, "run `lanternet doctor --dir %s`", config.Dir)
 	default:

@@ -64,15 +64,11 @@ func (d *driver) run(ctx context.Context, leave <-chan struct{}) (err error) {
 		defer close(done)
 		d.syncs()
 	}()
-	var tooLate <-chan time.Time
 	for {
 		select {
 		case <-leave:
 			d.inbox.put(core.Leave{})
-			leave, tooLate = nil, time.After(leaveTimeout)
-		case <-tooLate:
-			err = ErrNotLeft
-			cancel()
+			leave = nil
 		case <-d.disk.Failed():
 			return d.disk.Err()
 		case <-done:

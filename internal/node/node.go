@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -60,13 +59,6 @@ type Seams struct {
 	// Machine replaces core.New.
 	Machine func(core.Config, kv.Store, time.Time) (core.Machine, error)
 }
-
-// leaveTimeout is how long a node waits for its section to let it go. After
-// that the section is probably stalled, and will evict the node when it can.
-const leaveTimeout = 2 * time.Minute
-
-// ErrNotLeft says that a node stopped before it could hand over its place.
-var ErrNotLeft = errors.New("the section did not confirm the leave in time")
 
 // Run runs a node until ctx ends, which is a plain stop, or it has left, or its disk fails.
 func Run(ctx context.Context, config Config) (err error) {

@@ -67,9 +67,9 @@ func handoverMutants() []mutant {
 		"r != nil && (r.copy == nil || r.copy.Complete())", "r != nil",
 		simulated("TestHandoversGoOnWith/lie_in_sync"), "(P4|liveness) at",
 	}, {
-		"prevoting without the state's bodies", closing,
-		"r.refused || !r.state.Complete()", "r.refused",
-		checking, "the member votes: true",
+		"prevoting without the state's bodies", want,
+		"r.gather(c, w); err != nil {", "r.gather(c, w); err != nil && c.Purpose != Proposal {",
+		checking, "withheld, and the member votes: true",
 	}, {
 		"prevoting for roots that do not follow from the state", closing,
 		"err != nil || roots != p.Roots", "err != nil || roots != roots",

@@ -45,7 +45,7 @@ func BecomeChild() {
 	if len(os.Args) < 2 || os.Args[1] != childArgument {
 		return
 	}
-	if err := runChild(); err != nil && !errors.Is(err, node.ErrNotLeft) {
+	if err := runChild(); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}

@@ -1,0 +1,75 @@
+# The closing state
+
+**Decision.** When a key closes, its members agree on one state as well as on the successor, and the link names that state by its Merkle root.
+Whoever sits under the new key fetches that root from anyone, and checks nothing but hashes. This replaced [the first handover](handover.md), in
+which each new member gathered a quorum's states for itself, and [the inventories](cheap-handovers.md#the-inventory) that had been added to make that cheap.
+
+## The problem
+
+One member could stop a section for good. It had the section certify a message, kept the certificate, and gave the message to eight inboxes just
+before the certifying key retired. From then on those eight reported an entry that nobody else could verify, and they were too few to be
+believed without proof. Their reports never counted, and without them there was no quorum. The first journal entry had seen this stall and
+called it remote, because it assumed that only accidents put a member in that state. `wedge_test.go` in the simulator has this attack and two more.
+
+The cause was that members judged evidence by their own clocks and by the keys that each happened to hold. So what one honest member had stored, another could refuse.
+
+## How it works
+
+1. The leader of a round of the agreement sends a snapshot. Members copy it while they go on serving, and then ask to close the key.
+2. On a quorum's requests each member seals, syncs that to disk, and signs a report of its state's root.
+3. The leader copies the first quorum of reports that it can, and proposes their union with the successor.
+4. A member prevotes once it holds that whole state, and has found that it covers its own report or else those of a quorum.
+
+A record needs evidence only if it is new since the last root. Whether evidence counts depends on the closing key and its table alone, so honest members can always copy each other.
+One operation, the copy of a tree, serves the snapshot, the reports, the proposal, newcomers, merges, restarts and the repair in the background.
+
+## Options
+
+| Question | Option | For | Against |
+|---|---|---|---|
+| How many agreements? | One for the successor, then one for the state | Each value is small | Twice the pause, and a second set of rounds and locks |
+| | **One for both** | The seal needs only a quorum's request, which need not be unique | A failed leader's turn now falls inside the pause |
+| What shows that nothing is lost? | Unsigned reports. A prevote means only "this covers my own state". | No signatures, and less to send | Hostile members can give each new leader fresh junk, and a leader cannot tell which reports it may leave out. We designed this first, and gave it up before it ran. |
+| | Signed reports, from which every member computes the union again | Simple to state | Every member copies 17 trees, where one is nearly always enough |
+| | **Signed reports, looked at only by a member whose own state is not covered** | The usual case copies one tree | Two paths to test |
+| Where is the root? | Inside the census's hash | No bytes in a link | Every handover would change the census, and a renewal could no longer leave it out |
+| | **A field of its own** | A client can check a key of the table against it | 32 bytes a link. With the other changes, 400 links and 13 vouches grew from 79.3 to 92.1 KB, which misses the goal of 80. |
+| What of mail beyond the root? | Roll all of it back | Simple | It is stored again at once, and a member that was late loses what the others have since accepted |
+| | **Keep what is still evidence under the new key** | No refetching | One more rule |
+| Two certified branches of an inbox | Keep both | A captured source section cannot unsend mail | A record is no longer one chain, for readers or for copies |
+| | **The higher number, or else hash, wins** | Any two records have a join | A captured source can replace its own senders' mail. That is beyond the assumptions, and [security.md](../docs/security.md#when-the-assumptions-fail) says so. |
+
+Only the chosen options were built, so the others have reasons and no measurements.
+
+## The pause
+
+`BenchmarkHandoverPause` in the simulator measures the longest time for which no key has a quorum that signs. The section has 26 members with one priced core each, a round
+trip takes 100 ms, a sync 2 ms, and a stream sends 20 messages a second throughout. Each figure is the worst of three seeds, or of one where there are 10,000 streams or more.
+
+| Case | Round trips | Target |
+|---|---|---|
+| A leave, with 100 streams or with 100,000 | 6.35, 6.3 | 6: **missed** |
+| A newcomer, with 100 streams or with 10,000 | 6.35, 6.3 | 6: **missed** |
+| One, two and four leaders that seal the key and propose nothing | 31, 53, 102 | 3 s for each: met, at 2.4 s |
+| Eight members give each of the other 18 its own 16 messages of 1 KB | 9.6 | 5 s: met |
+| The same with 256 messages, which is 36 MB in all | 39.5 | 5 s: met |
+| The side that absorbs in a merge | 6.35 | |
+| The side that yields, with 100 streams or with 10,000 | 19, 22 | |
+
+Four and a half round trips are the reports, the agreement and the link. The leader then needs one more to fetch the evidence for mail that was in flight, and the
+members one more to fetch that from the leader. Sending evidence along with reports and proposals would save both. We left that until the message path is rebuilt, since that changes what the evidence is.
+
+**The pause grows with junk, and nothing yet keeps junk small.** A coordinator may bring each member 30,000 messages that no other has, and any of them may have been
+certified, so the union must take them. The larger junk costs about 90 µs a message. At that limit it would be 45 s for one member's and six minutes for a third's (calculated). The cure is
+an allowance for *uncertified* mail, and today a voter does not learn which of its messages were certified.
+
+## What went wrong
+
+- **Covering is not transitive.** The leader left out reports that its own state covered. With rival branches from a captured section, a third report could then make the union
+  miss one, and honest members refused an honest leader. [The model](handover-model.md) found it, and our first cure was wrong too: a test of all 11,664 triples of records found 34 that still failed.
+- **Evidence could be swept before its bodies came.** A source that held the bodies back for 20 s left a member with a mark that it could never prove, which was the old wedge again by another door.
+- **A page that was one message too long ended an adoption for good**, since a copy of a trusted root was assumed never to fail.
+- **A loop over message numbers never ended at the last number**, which a captured section can name in a receipt.
+  An attack with running code, by someone who had not written the handover, found these three within ten minutes. 800 random seeds had passed.
+- **A request for evidence brought the whole inbox with it**, from each of 24 members. We blamed a timer for the 350 ms that this added to the pause, until the trace showed the leader checking signatures.
+- **We expected the snapshot to make the reports equal.** Under any load they never are, and the two fetches above are the price.
