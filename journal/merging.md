@@ -18,6 +18,9 @@ It is true that an atomic commit can block, but we had missed that one may choos
 The sibling copies the asker's root before it accepts, and the yielded root before it seals, so it never waits for the asker while sealed.
 [The model](../model/README.md) calls the real rules of links, and finds each of 14 planted flaws.
 
+Each member that yields tells every member of the sibling. At first each told one, to save frames. In seed 4609 the sibling's leader was the one that a silent member should have
+told, so it renewed its key instead, and the side that had yielded stood still for 15 s where it now takes 1.4. We first blamed slow copies from silent sources. A change to those made the seed pass, but only by luck.
+
 Leavers used to sign an urgent notice after one minute, and their processes exited after two. Both timers are gone. Without a floor, a blocking third could pass only evictions
 until it was a quorum. With a floor and an exit, ten leavers of twenty would take the quorum with them. So a leaver now serves until it is released, and its operator can still interrupt it.
 

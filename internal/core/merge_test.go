@@ -65,3 +65,26 @@ func TestMergeCannotBeAskedForWithoutNeed(t *testing.T) {
 		}
 	}
 }
+
+// The side that has yielded is stopped until its sibling's leader knows (seed 4609).
+func TestEachMemberThatYieldsTellsAllOfTheSibling(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	sibling, asker := w.nodes[:seats], w.nodes[seats:]
+	told := map[quorum.PublicKey]bool{}
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		linked, ok := m.(*peer.Linked)
+		if ok && linked.Kind == chain.Yield && from == asker[0] && w.now.Equal(linked.Birth) {
+			told[to] = true
+		}
+		return true
+	}
+	w.turn(asker[2], core.Leave{})
+	w.turn(asker[3], core.Leave{})
+	w.run(time.Minute)
+	for _, n := range sibling {
+		if !told[n.Key] {
+			t.Errorf("%s was not told", n.Endpoint)
+		}
+	}
+}

@@ -135,13 +135,11 @@ func (m *Membership) certified(t *term, certificate quorum.Certificate) {
 	m.atlas.Accept(&chain.Proof{Links: []chain.Link{*t.link}})
 }
 
-// hold keeps the term's link. Half of a merge goes to the other side, each member telling a few.
+// hold keeps the term's link. Half of a merge goes to all of the other side, whose leader may otherwise be the one that a silent member should have told.
 func (m *Membership) hold(t *term, link *chain.Link) {
 	t.link = link
 	if sibling, ok := m.partner(); ok && t.member && link.Kind.Merges() {
-		for i := t.Roster.Seat(m.env.Self.Key); i < len(sibling.Members); i += len(t.Roster) {
-			m.env.Send(sibling.Members[i].Contact, &peer.Linked{Link: *link})
-		}
+		m.env.SendAll(sibling.Members, &peer.Linked{Link: *link})
 	}
 }
 
