@@ -56,6 +56,9 @@ type Config struct {
 	Dir string
 	// Raw sends payloads as they are, not encrypted, so that all of mail.MaxPayload is usable.
 	Raw bool
+	// Salvage has Receive and Drain fall back on whatever nodes still hold, when too few members of the section
+	// serve the mailbox, as after it has lost its quorum. Set it only if the application looks at Letter.Proof.
+	Salvage bool
 	// Resend is how long an accepted message waits for its receipt before it is
 	// sent again through another node. Zero means 5 s. With Never, it is sent again only if its
 	// node fails, or keeps the receipt until its key has retired. Other nodes are just asked whether it has come.

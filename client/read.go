@@ -12,9 +12,24 @@ import (
 // ErrReading is yielded if Receive or Drain is already running on the same client.
 var ErrReading = errors.New("the client is already reading")
 
+// ErrIncomplete ends a Drain that has salvaged what it could find. There may be more mail.
+var ErrIncomplete = clientcore.ErrIncomplete
+
+// Proof says how much is proved of a letter.
+type Proof = clientcore.Proof
+
+const (
+	// BySection says that a section attests the letter under a live key. It comes once, and no other has its number.
+	BySection = clientcore.BySection
+	// BySender says only that its sender signed it, for this recipient and at this place in its stream.
+	// It may never have been accepted, and it may come again. There are none without Config.Salvage.
+	BySender = clientcore.BySender
+)
+
 // Letter is a verified message for this client.
 type Letter struct {
 	From      Identity
+	Proof     Proof
 	Payload   []byte // decrypted, if Encrypted
 	Encrypted bool
 	Message   mail.Message // as signed
@@ -22,7 +37,7 @@ type Letter struct {
 }
 
 // Receive yields unacknowledged mail, and then mail as it arrives, until ctx ends.
-// An error is the last thing yielded. A Client never yields a letter twice.
+// An error is the last thing yielded. A Client never yields a letter twice with the same Proof.
 func (c *Client) Receive(ctx context.Context) iter.Seq2[Letter, error] { return c.read(ctx, false) }
 
 // Drain is like Receive, but ends once more than a third of the section has nothing more.
@@ -48,12 +63,12 @@ func (c *Client) eachLetter(ctx context.Context, drain bool, yield func(Letter) 
 	t := c.newTask()
 	defer func() { _ = t.cancel() }()
 	next := clientcore.Next{Task: &t.Task}
-	for result := t.step(ctx, clientcore.Read{Task: &t.Task, Identity: &c.identity, Drain: drain}, next); ; result = t.step(ctx, next) {
+	for result := t.step(ctx, clientcore.Read{Task: &t.Task, Identity: &c.identity, Drain: drain, Salvage: c.config.Salvage}, next); ; result = t.step(ctx, next) {
 		arrived, ok := result.(clientcore.Arrived)
 		if !ok {
 			return result.(clientcore.Finished).Err
 		}
-		letter := Letter{From: Identity(arrived.Message.Stream.Sender), Message: arrived.Message, Position: arrived.Position}
+		letter := Letter{From: Identity(arrived.Message.Stream.Sender), Proof: arrived.Proof, Message: arrived.Message, Position: arrived.Position}
 		letter.Payload, letter.Encrypted = unseal(c.network, key, &letter.Message)
 		if !yield(letter) {
 			return nil
@@ -63,10 +78,11 @@ func (c *Client) eachLetter(ctx context.Context, drain bool, yield func(Letter) 
 
 // Ack says that the letters, and all before them from the same streams, are needed no longer.
 // It returns once that is saved locally, and tells the section in the background.
+// It does nothing for a letter that is proved only BySender, which must not displace the one that was recorded.
 func (c *Client) Ack(letters ...Letter) error {
 	acks := make([]clientcore.Input, len(letters))
 	for i, letter := range letters {
-		acks[i] = clientcore.Ack{Identity: &c.identity, Stream: letter.Message.Stream, Position: letter.Position}
+		acks[i] = clientcore.Ack{Identity: &c.identity, Stream: letter.Message.Stream, Position: letter.Position, Proof: letter.Proof}
 	}
 	c.driver.step(acks...)
 	return c.sync()

@@ -8,6 +8,7 @@ package mail
 import (
 	"crypto/sha256"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/lanternet/lanternet/address"
@@ -175,6 +176,12 @@ func NewPass(n *chain.Network, holder *quorum.Secret, node quorum.PublicKey, now
 	p := Pass{Holder: holder.Public(), Time: chain.Millis(now)}
 	p.Signature = n.Sign(holder, p.digest(n, node))
 	return p
+}
+
+// SalvageAt returns what stands for the node in a pass for a salvage. Such a reader has nobody's proof of
+// which key is at which URL, so a pass for a key could be taken by a liar and shown to that key's node.
+func SalvageAt(n *chain.Network, api string) quorum.PublicKey {
+	return quorum.PublicKey(n.Digest("salvage", wire.Func(func(c *wire.Coder) { c.String(&api, math.MaxInt) })))
 }
 
 func (p *Pass) digest(n *chain.Network, node quorum.PublicKey) quorum.Hash {

@@ -34,6 +34,7 @@ const (
 type gatewayRun struct {
 	*home
 	listen, tokenFile, webhook string
+	salvage                    bool
 }
 
 func (a *app) gatewayCommand() *cobra.Command {
@@ -48,6 +49,7 @@ func (a *app) gatewayCommand() *cobra.Command {
 	f.StringVar(&g.listen, "listen", "127.0.0.1:"+gatewayPort, "`address` to listen on")
 	f.StringVar(&g.tokenFile, "token-file", "", "`file` with the bearer token that every request must give")
 	f.StringVar(&g.webhook, "webhook", "", "`URL` to post each letter to, until it answers with success")
+	f.BoolVar(&g.salvage, "salvage", false, "if the section has no quorum, pass on mail that only its sender's signature proves")
 	cmd.ValidArgsFunction = g.completeName
 	cmd.RunE = func(cmd *cobra.Command, args []string) error { return g.run(cmd, append(args, ownName)[0]) }
 	return cmd
@@ -68,7 +70,7 @@ func (g *gatewayRun) config(name string) (config gateway.Config, err error) {
 			return config, fail(exitUsage, err, "make one with `openssl rand -hex 32 > %s`", g.tokenFile)
 		}
 	}
-	config.Client, err = g.clientConfig(name, "gateway", client.Config{Log: g.logger(slog.LevelInfo)})
+	config.Client, err = g.clientConfig(name, "gateway", client.Config{Salvage: g.salvage, Log: g.logger(slog.LevelInfo)})
 	return config, err
 }
 

@@ -23,7 +23,12 @@ const recvHelp = `Print an identity's mail, and then wait for more until Ctrl-C.
 by default. It is made if need be, but not with --drain, since a new one has no mail.
 
 Each message is verified, printed, and then acknowledged, after which the network
-drops it. If the command is killed in between, that one message is printed again.`
+drops it. If the command is killed in between, that one message is printed again.
+
+If the identity's section has lost its quorum, mail may have to be salvaged from the
+nodes that are left. Such mail is marked, since only its sender's signature proves
+it. It is never acknowledged, so it is printed again each time. With --json or
+--bare, or if the section cannot be found at all, that takes --salvage.`
 
 // flushTime is how long recv stays on to pass acknowledgements on. Those that are left go next time.
 const flushTime = 3 * time.Second
@@ -31,6 +36,7 @@ const flushTime = 3 * time.Second
 type recvRun struct {
 	*home
 	drain, keep, bare bool
+	salvage           bool
 	count             int
 	timeout           time.Duration
 	names             map[client.Identity]string
@@ -38,6 +44,7 @@ type recvRun struct {
 
 type letterResult struct {
 	From      client.Identity `json:"from"`
+	Proof     string          `json:"proof"`
 	Stream    string          `json:"stream"`
 	Number    uint64          `json:"number"`
 	Encrypted bool            `json:"encrypted"`
@@ -58,6 +65,7 @@ func (a *app) recvCommand() *cobra.Command {
 	f.DurationVar(&r.timeout, "timeout", 0, "stop after this long; a failure if --drain or --count is not done")
 	f.BoolVar(&r.keep, "keep", false, "acknowledge nothing, so that the mail stays")
 	f.BoolVar(&r.bare, "bare", false, "write the payloads alone, byte for byte")
+	f.BoolVar(&r.salvage, "salvage", false, "if the section has no quorum, take mail that only its sender's signature proves")
 	cmd.ValidArgsFunction = r.completeName
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx, stop := interruptible(cmd)
@@ -75,12 +83,14 @@ func (r *recvRun) run(ctx context.Context, name string) (err error) {
 	if _, err := os.Stat(r.keyFile(name)); r.drain && errors.Is(err, os.ErrNotExist) {
 		return fail(exitUsage, fmt.Errorf("no identity here is called %s", name), "make one with `lanternet keygen %s`", name)
 	}
-	c, err := r.open(ctx, name, "recv", client.Config{})
+	forPerson := !r.json && !r.bare // who will see the mark
+	c, err := r.open(ctx, name, "recv", client.Config{Salvage: r.salvage || forPerson})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, c.Close()) }()
-	if err := r.connect(ctx, c); err != nil {
+	if err := r.connect(ctx, c); err != nil && !r.salvage {
+		r.progress("if the network is up but this identity's section has lost its quorum, try --salvage")
 		return err
 	}
 	defer func() {
@@ -116,8 +126,12 @@ func (r *recvRun) run(ctx context.Context, name string) (err error) {
 
 func (r *recvRun) ended(ctx context.Context, err error) error {
 	switch {
+	case errors.Is(err, client.ErrIncomplete):
+		return fail(exitUnreachable, err, "run it again once more than two thirds of the section are up")
 	case ctx.Err() == nil:
 		return err
+	case r.drain && !r.salvage:
+		return fail(exitFailure, fmt.Errorf("stopped early: %w", err), "run it again to go on from here; if the section has no quorum, add --salvage and allow two minutes")
 	case r.drain || r.count > 0:
 		return fail(exitFailure, fmt.Errorf("stopped early: %w", err), "run it again to go on from here")
 	}
@@ -130,7 +144,7 @@ func (r *recvRun) show(letter *client.Letter) error {
 		return err
 	}
 	result := letterResult{
-		From: letter.From, Stream: hex.EncodeToString(letter.Message.Stream.Nonce[:]), Number: letter.Position.Number,
+		From: letter.From, Proof: letter.Proof.String(), Stream: hex.EncodeToString(letter.Message.Stream.Nonce[:]), Number: letter.Position.Number,
 		Encrypted: letter.Encrypted, Payload: append([]byte{}, letter.Payload...),
 	}
 	if utf8.Valid(letter.Payload) {
@@ -139,6 +153,9 @@ func (r *recvRun) show(letter *client.Letter) error {
 	from := cmp.Or(r.names[letter.From], letter.From.String())
 	if !letter.Encrypted {
 		from += " (not encrypted)"
+	}
+	if letter.Proof == client.BySender {
+		from += " (salvaged: no section confirms it)"
 	}
 	// A letter is acknowledged next, so one that could not be written must be an error.
 	var failed error

@@ -145,17 +145,38 @@ func decodeDelivered(d *decoder, attested *pb.Attested) call.Delivered {
 func encodeMail(e call.Mail) *pb.ReadResponse {
 	response := &pb.ReadResponse{}
 	for _, run := range e.Runs {
-		response.Runs = append(response.Runs, &pb.Run{
-			Messages: encodeAll(run.Messages), Later: encodeAll(run.Later),
-			Attestation: wire.Encode(&run.Attestation), Ack: encodeOptional(run.Ack),
-		})
+		encoded := &pb.Run{Messages: encodeAll(run.Messages), Later: encodeAll(run.Later), Ack: encodeOptional(run.Ack)}
+		if run.Attestation.Claim != (mail.Claim{}) {
+			encoded.Attestation = wire.Encode(&run.Attestation)
+		}
+		response.Runs = append(response.Runs, encoded)
 	}
 	return response
+}
+
+func encodeHolders(e call.Holders) *pb.ReadResponse {
+	response := &pb.ReadResponse{}
+	for _, api := range e.APIs {
+		response.Holders = append(response.Holders, []byte(api))
+	}
+	return response
+}
+
+func decodeHolders(apis [][]byte) (e call.Holders) {
+	for _, api := range apis[:min(len(apis), call.MaxHolders)] {
+		if len(api) <= chain.MaxEndpoint {
+			e.APIs = append(e.APIs, string(api))
+		}
+	}
+	return e
 }
 
 func decodeReadResponse(d *decoder, response *pb.ReadResponse) call.Event {
 	if response.GetCaughtUp() {
 		return call.CaughtUp{}
+	}
+	if apis := response.GetHolders(); len(apis) > 0 {
+		return decodeHolders(apis)
 	}
 	var e call.Mail
 	for _, run := range response.GetRuns() {
@@ -164,7 +185,7 @@ func decodeReadResponse(d *decoder, response *pb.ReadResponse) call.Event {
 		}
 		e.Runs = append(e.Runs, call.Run{
 			Messages: decodeAll[mail.Message](d, run.GetMessages()), Later: decodeAll[quorum.Hash](d, run.GetLater()),
-			Attestation: decode[mail.Attestation](d, run.GetAttestation()), Ack: decodeOptional[mail.Ack](d, run.GetAck()),
+			Attestation: decodeOrZero[mail.Attestation](d, run.GetAttestation()), Ack: decodeOptional[mail.Ack](d, run.GetAck()),
 		})
 	}
 	return e

@@ -105,7 +105,8 @@ func (r Remote) Receipt(ctx context.Context, request call.Receipt) (call.Deliver
 
 // Read is like Send, for a call.Read.
 func (r Remote) Read(ctx context.Context, request call.Read) iter.Seq2[call.Event, error] {
-	return events(r.in(ctx), service.Read, &pb.ReadRequest{Pass: wire.Encode(&request.Pass), Seen: wire.Encode(&request.Seen)}, decodeReadResponse)
+	encoded := &pb.ReadRequest{Pass: wire.Encode(&request.Pass), Seen: wire.Encode(&request.Seen), Salvage: request.Salvage}
+	return events(r.in(ctx), service.Read, encoded, decodeReadResponse)
 }
 
 func events[Q, R any](ctx context.Context, open func(context.Context, *Q) (*connect.ServerStreamForClient[R], error),

@@ -108,13 +108,15 @@ func (s server) Receipt(ctx context.Context, r *pb.ReceiptRequest) (*pb.ReceiptR
 
 func (s server) Read(ctx context.Context, r *pb.ReadRequest, stream *connect.ServerStream[pb.ReadResponse]) error {
 	d := new(decoder)
-	request := call.Read{Pass: decode[mail.Pass](d, r.GetPass()), Seen: decodeOrZero[call.Seen](d, r.GetSeen())}
+	request := call.Read{Pass: decode[mail.Pass](d, r.GetPass()), Seen: decodeOrZero[call.Seen](d, r.GetSeen()), Salvage: r.GetSalvage()}
 	return s.relay(ctx, d, request, func(event call.Event) error {
 		switch e := event.(type) {
 		case call.Mail:
 			return stream.Send(encodeMail(e))
 		case call.CaughtUp:
 			return stream.Send(&pb.ReadResponse{CaughtUp: true})
+		case call.Holders:
+			return stream.Send(encodeHolders(e))
 		}
 		return unexpected(event)
 	})

@@ -58,6 +58,9 @@ type Receipt struct {
 type Read struct {
 	Pass mail.Pass
 	Seen Seen // is left out of the mail that is waiting
+	// Salvage asks a node, whatever its standing, for what it happens to hold. The pass must be for
+	// mail.SalvageAt its API. The events are Holders, Mail without attestations, and Refused; never CaughtUp.
+	Salvage bool
 }
 
 // Seen says how far a reader has come in some of its streams.
@@ -153,7 +156,7 @@ type Mail struct {
 
 // Run is consecutive messages of one stream. The attestation passes
 // VerifyGenuine, and is for the last of them, or for a later position that
-// Later, the SHA-256 of each payload in between, leads to.
+// Later, the SHA-256 of each payload in between, leads to. In a salvage it is zero.
 type Run struct {
 	Messages    []mail.Message
 	Later       []quorum.Hash
@@ -165,6 +168,14 @@ type Run struct {
 
 // CaughtUp says, once, that all that the node held when the call began has been sent.
 type CaughtUp struct{}
+
+// Holders names, on one node's word, the APIs of nodes that may hold a mailbox or lie nearer to it.
+type Holders struct {
+	APIs []string
+}
+
+// MaxHolders has room for the members of a merged key and of both its parents, and for some reserves.
+const MaxHolders = 128
 
 // Proved is a page of proof. While Key is not accepted and pages bring links, ask again.
 type Proved struct {
@@ -254,6 +265,7 @@ func (Delivered) event() {}
 func (Refused) event()   {}
 func (Mail) event()      {}
 func (CaughtUp) event()  {}
+func (Holders) event()   {}
 func (Proved) event()    {}
 func (Steps) event()     {}
 func (Done) event()      {}

@@ -86,6 +86,7 @@ type Abandoned struct {
 type Arrived struct {
 	Task *Task
 	Signed
+	Proof Proof
 }
 
 // Acknowledged says that the section has been told of all of an identity's acknowledgements.

@@ -26,6 +26,8 @@ type inbox struct {
 	m        *Machine
 	identity *Identity
 	cursors  map[mail.Stream]cursor
+	// salvaged is how far each stream has been yielded on its sender's word. No cursor follows from that.
+	salvaged map[mail.Stream]mail.Position
 	scope    scope         // of the telling
 	untold   []mail.Stream // whose cursors say so
 	telling  bool
@@ -33,7 +35,7 @@ type inbox struct {
 
 func (m *Machine) inboxOf(id *Identity) *inbox {
 	if id.inbox == nil {
-		id.inbox = &inbox{m: m, identity: id, cursors: map[mail.Stream]cursor{}}
+		id.inbox = &inbox{m: m, identity: id, cursors: map[mail.Stream]cursor{}, salvaged: map[mail.Stream]mail.Position{}}
 	}
 	return id.inbox
 }
@@ -76,11 +78,28 @@ func invalidRun(problem string) error {
 	return fmt.Errorf("%w: a run of mail %s", chain.ErrInvalid, problem)
 }
 
-// openRun returns the letters of a run that come after a position, if their sender signed them and they lead to the
-// run's attestation. They must follow that position, or else mail that the recipient itself acknowledged elsewhere.
+// openRun returns the letters of a run that come after a position, if their sender signed them and they lead to the run's attestation.
 func openRun(n *chain.Network, recipient address.Address, run *call.Run, position mail.Position) ([]Signed, error) {
-	a, messages := &run.Attestation, run.Messages
-	if a.Stream.Recipient != recipient {
+	a := &run.Attestation
+	letters, err := signedAfter(n, recipient, a.Stream, run, position)
+	if len(letters) == 0 {
+		return nil, err
+	}
+	position = letters[len(letters)-1].Position
+	for _, digest := range run.Later {
+		position = position.Next(n, a.Stream, digest)
+	}
+	if position != a.Position {
+		return nil, invalidRun("does not lead to its attestation")
+	}
+	return letters, nil
+}
+
+// signedAfter returns the letters of a run that come after a position in a stream, if their sender signed
+// them. They must follow that position, or else mail that the recipient itself acknowledged elsewhere.
+func signedAfter(n *chain.Network, recipient address.Address, stream mail.Stream, run *call.Run, position mail.Position) ([]Signed, error) {
+	messages := run.Messages
+	if stream.Recipient != recipient {
 		return nil, invalidRun("is for someone else")
 	}
 	for len(messages) > 0 && messages[0].Number() <= position.Number {
@@ -90,14 +109,14 @@ func openRun(n *chain.Network, recipient address.Address, run *call.Run, positio
 		return nil, nil
 	}
 	if start := messages[0].After; start.Number > position.Number {
-		if !excuses(n, run.Ack, a.Stream, start) {
+		if !excuses(n, run.Ack, stream, start) {
 			return nil, errSkipped
 		}
 		position = start
 	}
 	letters := make([]Signed, len(messages))
 	for i, m := range messages {
-		if m.Stream != a.Stream || m.After != position {
+		if m.Stream != stream || m.After != position {
 			return nil, invalidRun("is out of order")
 		}
 		var err error
@@ -106,12 +125,6 @@ func openRun(n *chain.Network, recipient address.Address, run *call.Run, positio
 			return nil, invalidRun("has a message that its sender did not sign")
 		}
 		letters[i] = Signed{m, position}
-	}
-	for _, digest := range run.Later {
-		position = position.Next(n, a.Stream, digest)
-	}
-	if position != a.Position {
-		return nil, invalidRun("does not lead to its attestation")
 	}
 	return letters, nil
 }

@@ -34,10 +34,12 @@ type Submit struct {
 }
 
 // Ack says that a letter that has arrived, and all before it from the same stream, are needed no longer.
+// It does nothing for a letter that only its sender has signed.
 type Ack struct {
 	Identity *Identity
 	Stream   mail.Stream
 	Position mail.Position
+	Proof    Proof
 }
 
 // Close stops the work for an identity and for its streams. Its records stay as they are.
@@ -84,6 +86,9 @@ type Read struct {
 	Task     *Task
 	Identity *Identity
 	Drain    bool
+	// Salvage also yields mail that no section attests, if too few members serve the
+	// mailbox. A drain is then finished with ErrIncomplete, once all who may hold it have been asked.
+	Salvage bool
 }
 
 // Next asks a Read for one letter. So an application that is slow holds the nodes back.
@@ -94,7 +99,11 @@ type Cancel struct{ Task *Task }
 
 func (in Submit) apply(*Machine) { in.Stream.submit(in.Signed) }
 
-func (in Ack) apply(m *Machine) { m.inboxOf(in.Identity).ack(in.Stream, in.Position) }
+func (in Ack) apply(m *Machine) {
+	if in.Proof == BySection {
+		m.inboxOf(in.Identity).ack(in.Stream, in.Position)
+	}
+}
 
 func (in Close) apply(m *Machine) {
 	for _, s := range in.Streams {
@@ -131,7 +140,7 @@ func (in Try) apply(m *Machine) {
 
 func (in Tried) apply(m *Machine) { m.soon(waiter{&in.Task.scope, in.Task.tried, in.Err}) }
 
-func (in Read) apply(m *Machine) { m.inboxOf(in.Identity).read(in.Task, in.Drain) }
+func (in Read) apply(m *Machine) { m.inboxOf(in.Identity).read(in) }
 
 func (in Next) apply(*Machine) { in.Task.reader.next() }
 

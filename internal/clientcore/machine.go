@@ -83,13 +83,13 @@ type Identity struct {
 
 func (id *Identity) address() address.Address { return mail.AddressOf(id.Secret.Public()) }
 
-// pass signs a pass for a member. No two of an identity's have the same time, since a node lets each open only one Read.
-func (m *Machine) pass(id *Identity, to *member) mail.Pass {
+// pass signs a pass for a node. No two of an identity's have the same time, since a node lets each open only one Read.
+func (m *Machine) pass(id *Identity, node quorum.PublicKey) mail.Pass {
 	id.lastPass = timer.Later(chain.Millis(m.now), id.lastPass.Add(time.Millisecond))
 	if id.lastPass.Sub(m.now) > m.network.Params.Skew/4 { // the clock was set back, or passes are made faster than it ticks
 		id.lastPass = chain.Millis(m.now)
 	}
-	return mail.NewPass(m.network, id.Secret, to.Key, id.lastPass)
+	return mail.NewPass(m.network, id.Secret, node, id.lastPass)
 }
 
 // Machine is the client of one section. It is not safe for concurrent use.

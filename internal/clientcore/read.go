@@ -15,14 +15,16 @@ import (
 // So the time that the application takes is not held against a member.
 type reader struct {
 	*inbox
-	task    *Task
-	policy  readPolicy
-	wanted  bool // the application waits for a letter
-	news    []*news
-	alarm   timer.Timer
-	rang    bool // the alarm has, and the policy is yet to be told
-	known   map[mail.Stream]bool
-	streams []mail.Stream // the same, in the order in which they were first served
+	task     *Task
+	drain    bool
+	policy   readPolicy
+	salvager *salvager // nil unless the application takes mail on its sender's word
+	wanted   bool      // the application waits for a letter
+	news     []*news
+	alarm    timer.Timer
+	rang     bool // the alarm has, and the policy is yet to be told
+	known    map[mail.Stream]bool
+	streams  []mail.Stream // the same, in the order in which they were first served
 }
 
 // readPolicy decides which members to read from.
@@ -53,13 +55,22 @@ const (
 	newsFailure // which ends the subscription
 )
 
-func (in *inbox) read(t *Task, drain bool) {
-	r := &reader{inbox: in, task: t, known: map[mail.Stream]bool{}}
-	t.reader, r.policy = r, &follower{reader: r}
-	if drain {
-		r.policy = newDrainer(r)
+func (in *inbox) read(request Read) {
+	r := &reader{inbox: in, task: request.Task, drain: request.Drain, known: map[mail.Stream]bool{}}
+	r.task.reader = r
+	if request.Salvage {
+		r.salvager = &salvager{reader: r}
 	}
-	r.policy.start()
+	if request.Drain || request.Salvage {
+		r.adopt(newDrainer(r)) // only a drain can tell that the section does not serve
+	} else {
+		r.adopt(&follower{reader: r})
+	}
+}
+
+func (r *reader) adopt(policy readPolicy) {
+	r.policy = policy
+	policy.start()
 }
 
 func (r *reader) next() {
@@ -86,6 +97,8 @@ func (r *reader) work() {
 		switch {
 		case len(r.news) > 0:
 			r.takeNews()
+		case r.salvager != nil && len(r.salvager.finds) > 0:
+			r.salvager.takeFind()
 		case r.rang:
 			r.rang = false
 			r.policy.ring()
@@ -104,7 +117,7 @@ func (r *reader) takeNews() {
 		if r.advance(&letter) {
 			n.fresh, n.bytes, r.wanted = n.fresh+1, n.bytes+len(letter.Message.Payload), false
 			r.task.trouble = nil
-			r.m.report(Arrived{r.task, letter})
+			r.m.report(Arrived{r.task, letter, BySection})
 			return
 		}
 	}
@@ -157,7 +170,7 @@ func (r *reader) subscribe(m *member, seen call.Seen) *subscription {
 		r: r, member: m, began: r.m.now, scope: scope{parent: &r.task.scope},
 		opened: map[mail.Stream]mail.Position{}, served: map[mail.Stream]uint64{},
 	}
-	request := call.Read{Pass: r.m.pass(r.identity, m), Seen: seen}
+	request := call.Read{Pass: r.m.pass(r.identity, m.Key), Seen: seen}
 	s.call = r.m.open(&s.scope, m, request, s.hear)
 	return s
 }

@@ -51,7 +51,13 @@ func (f *follower) restart() {
 	if f.m.now.Sub(f.began) > soonestAudit {
 		f.failures = 1
 	}
-	f.m.set(new(timer.Timer), &f.task.scope, f.m.backoff(f.failures), f.start)
+	f.m.set(new(timer.Timer), &f.task.scope, f.m.backoff(f.failures), func() {
+		if f.salvager != nil {
+			f.adopt(newDrainer(f.reader))
+		} else {
+			f.start()
+		}
+	})
 }
 
 func (f *follower) endAudit() {
@@ -114,10 +120,13 @@ type drainer struct {
 	spare    int // how many more than needed to keep open
 	paced    int // what has come since the alarm was set
 	choosing bool
+	choice   scope
+	lost     bool // the last search for the section failed
+	letters  int  // that were new, since the alarm last rang
 }
 
 func newDrainer(r *reader) *drainer {
-	return &drainer{reader: r, done: map[*member]bool{}, asked: map[*member]bool{}}
+	return &drainer{reader: r, choice: scope{parent: &r.task.scope}, done: map[*member]bool{}, asked: map[*member]bool{}}
 }
 
 func (d *drainer) start() {
@@ -142,16 +151,15 @@ func (d *drainer) needed() int {
 // fill finishes the drain, or opens the subscriptions that it is short of.
 func (d *drainer) fill() {
 	if d.needed() == 0 {
-		d.stopAlarm()
-		d.m.finish(d.task, nil)
+		d.finish()
 		return
 	}
 	if d.choosing || len(d.open) >= d.needed()+d.spare {
 		return
 	}
 	d.choosing = true
-	d.m.section.whenReady(&d.task.scope, func(err error) {
-		d.choosing = false
+	d.m.section.whenReady(&d.choice, func(err error) {
+		d.choosing, d.lost = false, err != nil
 		if err != nil {
 			d.task.trouble = err
 			return
@@ -167,6 +175,21 @@ func (d *drainer) fill() {
 	})
 }
 
+// finish ends the reading or, if the drain was only to see that the section serves, goes on to follow.
+func (d *drainer) finish() {
+	d.stopAlarm()
+	if d.drain {
+		d.m.finish(d.task, nil)
+		return
+	}
+	for len(d.open) > 0 {
+		d.close(d.open[0])
+	}
+	d.m.end(&d.choice)
+	d.salvager.stop()
+	d.adopt(&follower{reader: d.reader})
+}
+
 func (d *drainer) hear(n *news) {
 	switch n.kind {
 	case newsCaughtUp:
@@ -178,6 +201,7 @@ func (d *drainer) hear(n *news) {
 	case newsFailure:
 		d.close(n.from)
 	default:
+		d.letters += n.fresh
 		d.paced += n.fresh*letterWeight + n.bytes
 		if d.paced >= leastPace {
 			d.paced = 0
@@ -193,6 +217,11 @@ func (d *drainer) close(s *subscription) {
 }
 
 func (d *drainer) ring() {
+	searching := d.choosing && !d.lost
+	if d.salvager != nil && d.letters == 0 && !searching {
+		d.salvager.stalled()
+	}
+	d.letters = 0
 	if !d.choosing { // or it is not the members that are slow
 		d.spare += max(d.needed(), len(d.open))
 	}

@@ -47,7 +47,7 @@ func (k *courier) inquire(r *route, now time.Time) time.Time {
 
 // askAbout asks a member what has become of an offer.
 func (k *courier) askAbout(sc *scope, m *member, f *offer, limit time.Duration, then func(call.Delivered, error)) {
-	pass := k.m.pass(k.identity, m)
+	pass := k.m.pass(k.identity, m.Key)
 	ask(k.m, sc, m, call.Receipt{Stream: k.name, Number: f.last, Known: k.m.trust.knownOf(k.name.Recipient), Pass: pass}, limit, then)
 }
 

@@ -50,16 +50,16 @@ func newPasses() passes {
 
 func (d *Desk) expiryOf(pass *mail.Pass) time.Time { return pass.Time.Add(d.Env.Net.Params.Skew) }
 
-// checkPass checks a pass, and returns the record of it if it has been shown before.
-func (d *Desk) checkPass(pass *mail.Pass) (*shownPass, error) {
+// checkPass checks a pass for one of this node's names, and returns the record of it if it has been shown before.
+func (d *Desk) checkPass(pass *mail.Pass, name quorum.PublicKey) (*shownPass, error) {
 	d.Env.Charge(d.Env.Cause.Host, quota.Signature)
 	d.passes.sweep(d.Env.Now)
-	return d.passes.shown[nameOf(pass)], pass.Check(d.Env.Net, d.Env.Self.Key, d.Env.Now)
+	return d.passes.shown[nameOf(pass)], pass.Check(d.Env.Net, name, d.Env.Now)
 }
 
 // spendPass takes a pass for reading, which must be new.
-func (d *Desk) spendPass(pass *mail.Pass) error {
-	before, err := d.checkPass(pass)
+func (d *Desk) spendPass(pass *mail.Pass, name quorum.PublicKey) error {
+	before, err := d.checkPass(pass, name)
 	switch {
 	case err != nil:
 		return err
@@ -74,7 +74,7 @@ func (d *Desk) spendPass(pass *mail.Pass) error {
 // showPass takes a pass for asking after a message, which the same host may do again. Senders ask most
 // when their section is slow, and must not be refused then. So a host that has used up its room goes without protection.
 func (d *Desk) showPass(pass *mail.Pass) error {
-	before, err := d.checkPass(pass)
+	before, err := d.checkPass(pass, d.Env.Self.Key)
 	switch {
 	case err != nil:
 		return err

@@ -70,6 +70,7 @@ func newReading() reading {
 type reader struct {
 	id      call.ID
 	host    quota.Host
+	salvage bool // it takes what the node holds, without attestations
 	listing stream.Listing
 	seen    call.Seen // in order, until the listing is done
 	boxes   map[stream.Slot]*unread
@@ -94,15 +95,15 @@ type unread struct {
 	fails   int
 }
 
-var errBehind = fmt.Errorf("%w: the reader has fallen too far behind", mail.ErrUnavailable)
+var (
+	errBehind = fmt.Errorf("%w: the reader has fallen too far behind", mail.ErrUnavailable)
+	errUnsure = fmt.Errorf("%w: it has served what it holds, and cannot know that there is no more mail", mail.ErrUnavailable)
+)
 
 // Read subscribes a client to its mailbox, until its pass expires.
 func (d *Desk) Read(id call.ID, request call.Read) {
 	recipient := mail.AddressOf(request.Pass.Holder)
-	err := d.spendPass(&request.Pass)
-	if err == nil {
-		err = d.reads(recipient)
-	}
+	err := d.admitReader(id, &request)
 	if err == nil && len(d.readers) >= maxReaders {
 		err = fmt.Errorf("%w: this node has too many readers", mail.ErrOverloaded)
 	}
@@ -113,7 +114,7 @@ func (d *Desk) Read(id call.ID, request call.Read) {
 	if others := d.mailboxes[recipient]; len(others) >= mailboxReaders {
 		d.expel(others[0], fmt.Errorf("%w: newer readers of the mailbox have taken this one's place", mail.ErrUnavailable))
 	}
-	r := &reader{id: id, host: d.Env.Cause.Host, listing: stream.Listing{Recipient: recipient}, boxes: map[stream.Slot]*unread{}}
+	r := &reader{id: id, host: d.Env.Cause.Host, salvage: request.Salvage, listing: stream.Listing{Recipient: recipient}, boxes: map[stream.Slot]*unread{}}
 	r.seen = slices.SortedFunc(slices.Values(request.Seen), call.Cursor.Compare)
 	r.hold.Evicted = func() { d.expel(r, errBehind) }
 	d.Env.Set(&r.expiry, d.expiryOf(&request.Pass).Sub(d.Env.Now), func() {
@@ -121,6 +122,19 @@ func (d *Desk) Read(id call.ID, request call.Read) {
 	})
 	d.readers[id], d.mailboxes[recipient] = r, append(d.mailboxes[recipient], r)
 	d.stir(r)
+}
+
+// admitReader returns nil if a reader may be served here.
+func (d *Desk) admitReader(id call.ID, request *call.Read) error {
+	recipient := mail.AddressOf(request.Pass.Holder)
+	if request.Salvage {
+		d.refer(id, recipient) // first, since the client may know this node by another URL
+		return d.spendPass(&request.Pass, mail.SalvageAt(d.Env.Net, d.Env.Self.API))
+	}
+	if err := d.spendPass(&request.Pass, d.Env.Self.Key); err != nil {
+		return err
+	}
+	return d.reads(recipient)
 }
 
 // list looks through a page of a reader's mailbox for up to so many boxes with mail that it has not seen.
@@ -244,8 +258,9 @@ func (d *Desk) expel(r *reader, reason error) {
 
 func (d *Desk) reviewReaders() {
 	for _, id := range slices.Sorted(maps.Keys(d.readers)) {
-		if err := d.reads(d.readers[id].listing.Recipient); err != nil {
-			d.expel(d.readers[id], err)
+		r := d.readers[id]
+		if err := d.reads(r.listing.Recipient); err != nil && !r.salvage {
+			d.expel(r, err)
 		}
 	}
 }
@@ -269,8 +284,8 @@ func (d *Desk) attend(r *reader) {
 		d.list(r, room/runBytes-len(r.due))
 	}
 	behind := r.backlog > 0 || !r.listing.Done()
-	if !behind && d.Atlas.Witnessing() {
-		d.expel(r, fmt.Errorf("%w: too few members are up for it to know that there is no more mail", mail.ErrUnavailable))
+	if !behind && (r.salvage || d.Atlas.Witnessing()) {
+		d.expel(r, errUnsure)
 	}
 	if d.readers[r.id] != r {
 		return
@@ -280,12 +295,23 @@ func (d *Desk) attend(r *reader) {
 		d.Env.Reply(r.id, call.CaughtUp{}, false)
 	}
 	switch {
-	case len(r.due) > 0 && (!behind || d.witnessing < maxWitnessing):
+	case len(r.due) > 0 && (!behind || r.salvage || d.witnessing < maxWitnessing):
 		d.prepare(r, room)
 	case len(r.due) > 0 || !r.listing.Done():
-		r.busy, d.queue = true, append(d.queue, r)
-		d.nextReader()
+		d.enqueue(r)
 	}
+}
+
+// enqueue has a reader wait for its turn. In a section without a quorum the queue
+// may never move, since no round ends. So a salvage, which needs none, keeps out of it.
+func (d *Desk) enqueue(r *reader) {
+	r.busy = true
+	if r.salvage {
+		d.Env.Set(&r.timer, readerTurn*time.Duration(len(d.readers)), func() { d.More(r.id) })
+		return
+	}
+	d.queue = append(d.queue, r)
+	d.nextReader()
 }
 
 // nextReader sees to it that the first reader in the queue gets its turn, once there is room for witnesses.
@@ -334,6 +360,11 @@ func (d *Desk) prepare(r *reader, room int) {
 		}
 		size := runBytes + sizeOf(run.Messages)
 		r.bytes, d.serving = r.bytes+size, d.serving+size
+		if r.salvage {
+			d.Env.Charge(r.host, time.Duration(size>>10)*kilobyteWork)
+			runs = append(runs, run)
+			continue
+		}
 		end, _ := d.Ledger.Position(e, run.Messages[len(run.Messages)-1].Number())
 		request := &round.Request{Box: mail.Inbox, Stream: e.Stream, After: end.Number, Position: end, Witness: true}
 		if end == e.Head {
@@ -365,9 +396,10 @@ func (d *Desk) prepare(r *reader, room int) {
 
 func (d *Desk) hand(r *reader, runs []call.Run, failed []stream.Slot) {
 	for _, run := range runs {
-		slot := stream.SlotOf(mail.Inbox, run.Attestation.Stream)
+		last := &run.Messages[len(run.Messages)-1]
+		slot := stream.SlotOf(mail.Inbox, last.Stream)
 		box := r.boxes[slot]
-		box.sent, box.fails = run.Attestation.Position.Number, 0
+		box.sent, box.fails = last.Number(), 0
 		if e, ok := d.Ledger.At(slot); ok && e.Head.Number > box.sent {
 			r.mark(slot)
 		} else if !box.due { // or it was announced during the round, and prepare is still to meet it

@@ -30,6 +30,7 @@ const (
 type event struct {
 	ID        quorum.Hash     `json:"id"`
 	From      client.Identity `json:"from"`
+	Proof     string          `json:"proof"`
 	Stream    string          `json:"stream"`
 	Number    uint64          `json:"number"`
 	Encrypted bool            `json:"encrypted"`
@@ -39,7 +40,7 @@ type event struct {
 
 func encodeLetter(letter *client.Letter) ([]byte, error) {
 	e := event{
-		ID: letter.Position.Hash, From: letter.From, Stream: hex.EncodeToString(letter.Message.Stream.Nonce[:]),
+		ID: letter.Position.Hash, From: letter.From, Proof: letter.Proof.String(), Stream: hex.EncodeToString(letter.Message.Stream.Nonce[:]),
 		Number: letter.Position.Number, Encrypted: letter.Encrypted, Payload: append([]byte{}, letter.Payload...),
 	}
 	if utf8.Valid(letter.Payload) {
@@ -148,23 +149,26 @@ func (b *mailbox) after(serial uint64) ([]heldLetter, <-chan struct{}) {
 	return slices.DeleteFunc(slices.Clone(b.letters), func(l heldLetter) bool { return l.serial <= serial }), b.arrived
 }
 
-// find returns the letter with an ID, or nil.
+// find returns the letter with an ID, or nil. If one that was salvaged has come again with its section's proof, it returns that.
 func (b *mailbox) find(id string) *client.Letter {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if i := slices.IndexFunc(b.letters, func(l heldLetter) bool { return l.Position.Hash.String() == id }); i >= 0 {
-		return b.letters[i].Letter
+	for _, l := range slices.Backward(b.letters) {
+		if l.Position.Hash.String() == id {
+			return l.Letter
+		}
 	}
 	return nil
 }
 
-// drop removes a letter, and those before it in its stream.
+// drop removes a letter, and those before it in its stream. A salvaged letter stands for no others but salvaged ones.
 func (b *mailbox) drop(last *client.Letter) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	before := len(b.letters)
 	b.letters = slices.DeleteFunc(b.letters, func(l heldLetter) bool {
-		return l.Message.Stream == last.Message.Stream && l.Position.Number <= last.Position.Number
+		earlier := l.Message.Stream == last.Message.Stream && l.Position.Number <= last.Position.Number
+		return earlier && (last.Proof == client.BySection || l.Proof == client.BySender)
 	})
 	for range before - len(b.letters) {
 		<-b.room

@@ -730,9 +730,11 @@ func (x *Hop) GetTook() *durationpb.Duration {
 }
 
 type ReadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pass          []byte                 `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"` // Pass
-	Seen          []byte                 `protobuf:"bytes,2,opt,name=seen,proto3" json:"seen,omitempty"` // Seen: what the reader has had from other members
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pass  []byte                 `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"` // Pass
+	Seen  []byte                 `protobuf:"bytes,2,opt,name=seen,proto3" json:"seen,omitempty"` // Seen: what the reader has had from other members
+	// Asks any node for what it holds, without attestations. The pass is then for the node's URL.
+	Salvage       bool `protobuf:"varint,3,opt,name=salvage,proto3" json:"salvage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -781,11 +783,20 @@ func (x *ReadRequest) GetSeen() []byte {
 	return nil
 }
 
+func (x *ReadRequest) GetSalvage() bool {
+	if x != nil {
+		return x.Salvage
+	}
+	return false
+}
+
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Runs  []*Run                 `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
 	// Set once, when all that the node held at the start has been sent.
-	CaughtUp      bool `protobuf:"varint,2,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	CaughtUp bool `protobuf:"varint,2,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	// In the first response to a salvage: the URLs of nodes that may hold the mailbox, or lie nearer to it.
+	Holders       [][]byte `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -834,12 +845,19 @@ func (x *ReadResponse) GetCaughtUp() bool {
 	return false
 }
 
+func (x *ReadResponse) GetHolders() [][]byte {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
 // Run is consecutive messages of one stream.
 type Run struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Messages      [][]byte               `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`       // Message
 	Later         [][]byte               `protobuf:"bytes,2,rep,name=later,proto3" json:"later,omitempty"`             // the SHA-256 of each payload from there to the attested position
-	Attestation   []byte                 `protobuf:"bytes,3,opt,name=attestation,proto3" json:"attestation,omitempty"` // Attestation
+	Attestation   []byte                 `protobuf:"bytes,3,opt,name=attestation,proto3" json:"attestation,omitempty"` // Attestation; left out in a salvage
 	Ack           []byte                 `protobuf:"bytes,4,opt,name=ack,proto3" json:"ack,omitempty"`                 // Ack: the recipient's own, if the run starts after acknowledged mail
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1665,13 +1683,15 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\x03Hop\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\fR\x04node\x12-\n" +
-	"\x04took\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04took\"5\n" +
+	"\x04took\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04took\"O\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04pass\x18\x01 \x01(\fR\x04pass\x12\x12\n" +
-	"\x04seen\x18\x02 \x01(\fR\x04seen\"R\n" +
+	"\x04seen\x18\x02 \x01(\fR\x04seen\x12\x18\n" +
+	"\asalvage\x18\x03 \x01(\bR\asalvage\"l\n" +
 	"\fReadResponse\x12%\n" +
 	"\x04runs\x18\x01 \x03(\v2\x11.lanternet.v1.RunR\x04runs\x12\x1b\n" +
-	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp\"k\n" +
+	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp\x12\x18\n" +
+	"\aholders\x18\x03 \x03(\fR\aholders\"k\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bmessages\x18\x01 \x03(\fR\bmessages\x12\x14\n" +
 	"\x05later\x18\x02 \x03(\fR\x05later\x12 \n" +

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/clientcore"
@@ -28,6 +29,10 @@ func (c *client) checkAnswer(x *clientCall, event call.Event) {
 	case call.Mail:
 		for i := range e.Runs {
 			c.checkRun(x, &e.Runs[i])
+		}
+	case call.CaughtUp:
+		if x.request.(call.Read).Salvage {
+			c.host.report(Durable, "%v told %s in a salvage that there was no more mail", x.node, c.name)
 		}
 	case call.Refused:
 		send, sent := x.request.(call.Send)
@@ -75,7 +80,13 @@ func (c *client) checkAttests(x *clientCall, a *mail.Attestation, box mail.Box) 
 // checkRun checks a run against what was really sent, and against what the reader has had.
 func (c *client) checkRun(x *clientCall, run *call.Run) {
 	w, node := c.host.w, x.node
-	if !w.connects(run) || run.Attestation.Stream.Recipient != mail.AddressOf(x.request.(call.Read).Pass.Holder) {
+	request := x.request.(call.Read)
+	recipient := mail.AddressOf(request.Pass.Holder)
+	if request.Salvage {
+		c.checkSalvaged(x, run, recipient)
+		return
+	}
+	if !w.connects(run) || run.Attestation.Stream.Recipient != recipient {
 		c.host.report(Durable, "%v served %s a run that does not lead to its attestation", node, c.name)
 		return
 	}
@@ -97,6 +108,15 @@ func (c *client) checkRun(x *clientCall, run *call.Run) {
 			c.host.report(Durable, "%v served message %d of %v, but %d was never read", node, number, s, s.read+1)
 		}
 		x.served[s] = number
+	}
+}
+
+// checkSalvaged checks that a run without an attestation is of mail that was sent to its reader.
+func (c *client) checkSalvaged(x *clientCall, run *call.Run, recipient address.Address) {
+	for i := range run.Messages {
+		if m := &run.Messages[i]; c.host.sentAs(m, x.node.Name) != nil && m.Stream.Recipient != recipient {
+			c.host.report(Genuine, "%v served %s someone else's mail", x.node, c.name)
+		}
 	}
 }
 

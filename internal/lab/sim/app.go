@@ -27,6 +27,8 @@ const (
 type App struct {
 	Name    string
 	Address address.Address
+	// Salvage makes Read take mail on its sender's word, as the real client's setting does.
+	Salvage bool
 
 	*client
 	w        *World

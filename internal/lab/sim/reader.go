@@ -13,6 +13,8 @@ type reading struct {
 	identity clientcore.Identity
 	task     clientcore.Task
 	arrived  map[*Stream]uint64
+	salvage  bool
+	salvaged map[*Stream]uint64
 	// acknowledges is the share of letters that it acknowledges.
 	acknowledges float64
 	// Either of these may be nil. A reading that drains is done once more than a third have nothing more.
@@ -25,7 +27,7 @@ type reading struct {
 func (a *App) Read(acknowledge bool, every time.Duration) {
 	var again func(drain bool)
 	again = func(drain bool) {
-		r := new(reading)
+		r := &reading{salvage: a.Salvage}
 		if acknowledge {
 			r.acknowledges = 0.5
 		}
@@ -48,8 +50,9 @@ func (a *App) startReading(r *reading, drain bool) {
 		a.input(clientcore.Cancel{Task: &old.task}, clientcore.Close{Identity: &old.identity})
 	}
 	a.reading, r.app, r.arrived = r, a, map[*Stream]uint64{}
+	r.salvaged = map[*Stream]uint64{}
 	r.identity.Secret, r.task.Owner = a.identity.Secret, r
-	a.input(clientcore.Read{Task: &r.task, Identity: &r.identity, Drain: drain}, clientcore.Next{Task: &r.task})
+	a.input(clientcore.Read{Task: &r.task, Identity: &r.identity, Drain: drain, Salvage: r.salvage}, clientcore.Next{Task: &r.task})
 }
 
 func (r *reading) hear(result clientcore.Result) {
@@ -58,7 +61,11 @@ func (r *reading) hear(result clientcore.Result) {
 	}
 	switch result := result.(type) {
 	case clientcore.Arrived:
-		r.take(&result.Signed)
+		if result.Proof == clientcore.BySection {
+			r.take(&result.Signed)
+		} else {
+			r.takeSalvaged(&result)
+		}
 		r.app.input(clientcore.Next{Task: &r.task})
 	case clientcore.Finished:
 		if r.done != nil {
@@ -91,6 +98,26 @@ func (r *reading) take(letter *clientcore.Signed) {
 	if number > s.acked && w.dice.chance(r.acknowledges) {
 		s.acked = number
 		a.input(clientcore.Ack{Identity: &r.identity, Stream: s.name, Position: letter.Position})
+	}
+}
+
+// takeSalvaged is like take, for a letter that no section attests. It does not count as read.
+func (r *reading) takeSalvaged(letter *clientcore.Arrived) {
+	a, w, number := r.app, r.app.w, letter.Position.Number
+	s := w.sentAs(&letter.Message, a.Name)
+	switch {
+	case s == nil:
+		return
+	case s.to != a || !r.salvage:
+		w.fail(Genuine, "%v was given a message of %v that no section attests", a, s)
+	case number <= max(r.arrived[s], r.salvaged[s]):
+		w.fail(Durable, "%v salvaged message %d of %v, which it had had", a, number, s)
+	case number > max(s.read, r.salvaged[s])+1:
+		w.fail(Durable, "%v salvaged message %d of %v out of order", a, number, s)
+	}
+	r.salvaged[s], s.salvaged = number, max(s.salvaged, number)
+	if w.dice.chance(r.acknowledges) { // which must release nothing
+		a.input(clientcore.Ack{Identity: &r.identity, Stream: s.name, Position: letter.Position, Proof: letter.Proof})
 	}
 }
 

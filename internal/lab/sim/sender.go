@@ -20,6 +20,7 @@ type Stream struct {
 	delivered uint64 // has a verified receipt
 	arrived   uint64 // is known to be recorded, by any means
 	read      uint64
+	salvaged  uint64 // has been had on its sender's word
 	acked     uint64 // an acknowledgement has been signed
 
 	core    *clientcore.Stream

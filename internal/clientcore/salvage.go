@@ -1,0 +1,227 @@
+package clientcore
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/timer"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// Proof says how much is proved of a letter.
+type Proof uint8
+
+const (
+	// BySection is for a letter that a section attests, under a key that counts.
+	BySection Proof = iota
+	// BySender is for one that has only its sender's signature, and its place in the hash chain.
+	BySender
+)
+
+func (p Proof) String() string {
+	if p == BySection {
+		return "section"
+	}
+	return "sender"
+}
+
+// ErrIncomplete finishes a drain that has had to salvage.
+var ErrIncomplete = errors.New("too few members of the section serve the mailbox to tell that there is no more mail")
+
+const (
+	// stalls is how many times a drain waits readPatience in vain before a salvage. After a few it
+	// has asked every member, and the rest outlast a handover in which a third of them lead badly.
+	stalls = 30
+	// maxSalvaged bounds the nodes that one salvage asks, since anyone may name more.
+	maxSalvaged = 1024
+)
+
+// salvager reads a mailbox whose section cannot attest it. It asks the nodes that the client knows,
+// and then those that they name, for whatever they hold. It trusts none of them, and needs no section's key.
+//
+// It starts only once a drain has stalled. A section with an honest quorum finishes every drain, so its
+// hostile members cannot bring a salvage about. The drain goes on meanwhile, and what it yields is not yielded here.
+type salvager struct {
+	*reader
+	waited int // stalls, since the last salvage
+
+	search  *scope // nil between salvages
+	named   map[string]bool
+	untried []string
+	open    int
+	hedge   timer.Timer
+	finds   []*find
+	seen    []mail.Stream // of which it has yielded something
+}
+
+// find is what one node has served, on its way to the application.
+type find struct {
+	runs [][]Signed
+	then func() // once they are through
+}
+
+// stalled notes that the drain has waited in vain.
+func (s *salvager) stalled() {
+	if s.search != nil {
+		return
+	}
+	s.waited++
+	if s.waited < stalls {
+		return
+	}
+	s.search, s.named = &scope{parent: &s.task.scope}, map[string]bool{}
+	for _, source := range s.m.section.sources() {
+		s.name(source.API)
+	}
+	s.askNext()
+}
+
+// stop ends the salvage, if there is one.
+func (s *salvager) stop() {
+	if s.search != nil {
+		s.m.end(s.search)
+	}
+	s.m.timers.Stop(&s.hedge)
+	*s = salvager{reader: s.reader, seen: s.seen}
+}
+
+func (s *salvager) name(apis ...string) {
+	for _, api := range apis {
+		if !s.named[api] && len(s.named) < maxSalvaged {
+			s.named[api], s.untried = true, append(s.untried, api)
+		}
+	}
+}
+
+// askNext turns to one more node. It runs when one has ended, and whenever hedgeTime has passed, so that none can hold up the rest.
+func (s *salvager) askNext() {
+	if len(s.untried) == 0 && s.open == 0 {
+		s.m.timers.Stop(&s.hedge)
+		s.m.soon(waiter{scope: s.search, then: func(error) { s.offer(&find{then: s.conclude}) }})
+		return
+	}
+	s.m.set(&s.hedge, s.search, hedgeTime, s.askNext)
+	if len(s.untried) > 0 {
+		api := s.untried[0]
+		s.untried, s.open = s.untried[1:], s.open+1
+		s.visit(api)
+	}
+}
+
+// conclude ends a salvage that has asked everyone. A reader that follows starts another if its drain stays stalled.
+func (s *salvager) conclude() {
+	s.stop()
+	if s.drain {
+		s.m.finish(s.task, ErrIncomplete)
+	}
+}
+
+// offer keeps a find until the application waits for a letter.
+func (s *salvager) offer(f *find) {
+	s.finds = append(s.finds, f)
+	s.work()
+}
+
+// visit is a salvage's call to one node.
+type visit struct {
+	*salvager
+	call *exchange
+}
+
+func (s *salvager) visit(api string) {
+	request := call.Read{Pass: s.m.pass(s.identity, mail.SalvageAt(s.m.network, api)), Salvage: true}
+	for _, stream := range s.seen[:min(len(s.seen), call.MaxSeen)] {
+		request.Seen = append(request.Seen, call.Cursor{Sender: stream.Sender, Nonce: stream.Nonce, Number: s.reached(stream).Number})
+	}
+	v := &visit{salvager: s}
+	v.call = s.m.open(s.search, newMember(chain.Contact{API: api}), request, v.hear)
+	v.await()
+}
+
+func (v *visit) await() { v.m.set(&v.call.limit, v.search, PageTime, v.leave) }
+
+func (v *visit) resume() {
+	v.await()
+	v.m.resume(v.call)
+}
+
+func (v *visit) leave() {
+	v.m.hangUp(v.call)
+	v.open--
+	v.askNext()
+}
+
+func (v *visit) hear(event call.Event, _ error) {
+	v.m.timers.Stop(&v.call.limit)
+	switch e := event.(type) {
+	case call.Holders:
+		v.name(e.APIs...)
+		v.resume()
+	case call.Mail:
+		v.verify(slices.DeleteFunc(slices.Clone(e.Runs), func(run call.Run) bool { return len(run.Messages) == 0 }))
+	default:
+		v.leave()
+	}
+}
+
+// verify has the senders' signatures checked. A run that fails is left out, but not the node's others:
+// it may be of a stream that its sender has forked, and of which another node served the other branch.
+func (v *visit) verify(runs []call.Run) {
+	network, recipient := v.m.network, v.identity.address()
+	after := make([]mail.Position, len(runs))
+	for i := range runs {
+		after[i] = v.reached(runs[i].Messages[0].Stream)
+	}
+	f := &find{then: v.resume}
+	v.m.check(v.search, func() error {
+		for i := range runs {
+			letters, _ := signedAfter(network, recipient, runs[i].Messages[0].Stream, &runs[i], after[i])
+			f.runs = append(f.runs, letters)
+		}
+		return nil
+	}, func(error) { v.offer(f) })
+}
+
+// reached returns how far a stream has been yielded, with either proof.
+func (in *inbox) reached(stream mail.Stream) mail.Position {
+	if at := in.salvaged[stream]; at.Number > in.cursors[stream].yielded.Number {
+		return at
+	}
+	return in.cursors[stream].yielded
+}
+
+// takeFind yields the next letter of the first find, or else is done with that find.
+func (s *salvager) takeFind() {
+	f := s.finds[0]
+	for ; len(f.runs) > 0; f.runs = f.runs[1:] {
+		letters := s.fresh(f.runs[0])
+		if len(letters) == 0 {
+			continue
+		}
+		letter, stream := letters[0], letters[0].Message.Stream
+		if _, known := s.salvaged[stream]; !known {
+			s.seen = append(s.seen, stream)
+		}
+		f.runs[0], s.salvaged[stream], s.wanted = letters[1:], letter.Position, false
+		s.m.report(Arrived{s.task, letter, BySender})
+		return
+	}
+	s.finds[0], s.finds = nil, s.finds[1:]
+	f.then()
+}
+
+// fresh returns those of a run's letters that go on from what has been yielded since they were checked.
+func (s *salvager) fresh(letters []Signed) []Signed {
+	for i := range letters {
+		after, at := letters[i].Message.After, s.reached(letters[i].Message.Stream)
+		if after == at || after.Number > at.Number { // over a gap that the recipient has acknowledged
+			return letters[i:]
+		}
+		if after.Number == at.Number {
+			break // they are of another branch
+		}
+	}
+	return nil
+}

@@ -1,0 +1,52 @@
+package delivery
+
+import (
+	"slices"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
+)
+
+// A section that has lost its quorum may be unable to attest anything: its members have sealed, or their key
+// has expired, or too few of them are left. Then a reader can still salvage its mail. Any node serves what it
+// holds, in any state, and claims nothing about it. Nor can anyone prove who the members are, so nodes only suggest them.
+
+// leads is how many members of the next section on the way a reader is told of.
+const leads = 4
+
+// refer tells a salvaging reader whom else to ask.
+func (d *Desk) refer(id call.ID, recipient address.Address) {
+	var holders call.Holders
+	for _, node := range slices.Concat(d.nearer(recipient), d.holders(recipient)) {
+		if node.API != "" && len(holders.APIs) < call.MaxHolders && !slices.Contains(holders.APIs, node.API) {
+			holders.APIs = append(holders.APIs, node.API)
+		}
+	}
+	d.Env.Reply(id, holders, false)
+}
+
+// holders returns the nodes that this one knows of at an address. In a handover that was
+// never finished, only the members of the key before may hold the mail, even those that went to the other half of a split.
+func (d *Desk) holders(at address.Address) []chain.Node {
+	section := d.Atlas.Section(d.Atlas.Head(at))
+	nodes := slices.Clone(section.Members)
+	parents, _ := d.Atlas.Parents(section.Key)
+	for _, parent := range parents {
+		nodes = append(nodes, d.Atlas.Section(parent).Members...)
+	}
+	return append(nodes, section.Nodes()...)
+}
+
+// nearer returns a few members of the neighbour that is nearest to an address, unless the node's own section is as near.
+func (d *Desk) nearer(at address.Address) (nodes []chain.Node) {
+	target := at.Prefix(chain.MaxDepth)
+	best := d.Atlas.Own().Prefix.Distance(target)
+	for _, neighbour := range d.Atlas.Neighbours() {
+		if distance := neighbour.Prefix.Distance(target); distance < best {
+			best, nodes = distance, slices.Clone(neighbour.Members)
+		}
+	}
+	d.Env.Rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes[:min(len(nodes), leads)]
+}
