@@ -188,7 +188,7 @@ func (c fakeCall) Next() (call.Event, bool, error) {
 		switch event.(type) {
 		case nil:
 			return nil, false, errors.New("connection reset")
-		case call.Accepted, call.Mail, call.CaughtUp:
+		case call.Accepted, call.Mail, call.CaughtUp, call.Holders:
 			return event, false, nil
 		}
 		return event, true, nil

@@ -298,13 +298,13 @@ func (d *Desk) attend(r *reader) {
 	case len(r.due) > 0 && (!behind || r.salvage || d.witnessing < maxWitnessing):
 		d.prepare(r, room)
 	case len(r.due) > 0 || !r.listing.Done():
-		d.enqueue(r)
+		d.awaitTurn(r)
 	}
 }
 
-// enqueue has a reader wait for its turn. In a section without a quorum the queue
+// awaitTurn has a reader wait for its turn. In a section without a quorum the queue
 // may never move, since no round ends. So a salvage, which needs none, keeps out of it.
-func (d *Desk) enqueue(r *reader) {
+func (d *Desk) awaitTurn(r *reader) {
 	r.busy = true
 	if r.salvage {
 		d.Env.Set(&r.timer, readerTurn*time.Duration(len(d.readers)), func() { d.More(r.id) })

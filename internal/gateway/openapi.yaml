@@ -164,10 +164,16 @@ components:
             verified: {type: string, format: date-time, description: When the gateway verified it.}
     Letter:
       type: object
-      required: [id, from, stream, number, encrypted, payload]
+      required: [id, from, proof, stream, number, encrypted, payload]
       properties:
         id: {$ref: "#/components/schemas/Hash", description: "The same each time that this letter comes, and no other's."}
         from: {$ref: "#/components/schemas/Identity"}
+        proof:
+          enum: [section, sender]
+          description: >-
+            It is "section" unless the gateway runs with --salvage and the section has lost its quorum. With "sender", only the
+            sender's signature proves the letter, and taking it does not let the network drop it. It comes again, with the same id,
+            after a restart and once the section is back.
         stream: {type: string, description: "Tells apart the streams of a sender that runs twice, or has lost its state."}
         number: {type: integer, description: Counts from 1 in each stream.}
         encrypted: {type: boolean}

@@ -66,6 +66,7 @@ func TestLive(t *testing.T) {
 		}
 	})
 	t.Run("killed gateways and nodes", func(t *testing.T) { run(t, killedGatewaysAndNodes) })
+	t.Run("two survivors", func(t *testing.T) { run(t, twoSurvivors) })
 	t.Run("section down", func(t *testing.T) { run(t, sectionDown) })
 }
 

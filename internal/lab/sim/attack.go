@@ -78,10 +78,7 @@ func attacks() (faults []fault) {
 
 // attackWeight is zero for the attackers that are known to win, which are then used only if asked for by name.
 func attackWeight(kind attack.Kind) float64 {
-	switch {
-	case !ClosingStateAgreed && kind == attack.Withhold:
-		return 0
-	case !DisksBounded && kind == attack.Litter:
+	if !DisksBounded && kind == attack.Litter {
 		return 0
 	}
 	return 0.5

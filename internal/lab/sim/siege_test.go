@@ -44,9 +44,6 @@ func TestSectionsOutliveASiegeOfTheirRosters(t *testing.T) {
 
 // The withholder needs some luck, so it gets several tries.
 func TestSectionsOutliveASiegeOfTheirHandovers(t *testing.T) {
-	if !sim.ClosingStateAgreed {
-		t.Skip("known to fail until a handover agrees on the closing state: see ClosingStateAgreed in pending.go")
-	}
 	t.Parallel()
 	for try := range uint64(4) {
 		outlive(t, *seed+try, map[attack.Kind][]string{

@@ -13,12 +13,9 @@ import (
 // These scenarios stop a section of the real size for good, or lose the use of its mail. Each has a
 // control, which leaves out the one step that does the harm, and shows that the rest of the script is harmless.
 
-// attempt runs one case of a scenario. All but the controls need the handover that agrees on a closing state.
-func attempt(t *testing.T, name string, control bool, script func(t *testing.T)) {
+// attempt runs one case of a scenario.
+func attempt(t *testing.T, name string, script func(t *testing.T)) {
 	t.Run(name, func(t *testing.T) {
-		if !control && !ClosingStateAgreed {
-			t.Skip("known to fail until a handover agrees on the closing state: see ClosingStateAgreed in pending.go")
-		}
 		t.Parallel()
 		script(t)
 	})
@@ -69,12 +66,14 @@ func mustRecover(t *testing.T, w *World, s *Stream) {
 }
 
 // mustBeReadable demands that a recipient that starts now reads all of a stream in time.
+// Its section must attest that, unless the recipient has been told to salvage.
 func mustBeReadable(t *testing.T, w *World, s *Stream, limit time.Duration) {
 	t.Helper()
 	s.to.Read(false, 3*time.Second)
-	w.runUntil(limit, func() bool { return s.Unread() == 0 })
-	if s.Unread() > 0 || w.failed() {
-		t.Errorf("%d messages could not be read; the nodes are %v; the checks say %v", s.Unread(), w.stages(), w.violation)
+	unread := func() uint64 { return s.head().Number - max(s.read, s.salvaged) }
+	w.runUntil(limit, func() bool { return unread() == 0 })
+	if unread() > 0 || w.failed() {
+		t.Errorf("%d messages could not be read; the nodes are %v; the checks say %v", unread(), w.stages(), w.violation)
 	}
 }
 
@@ -111,9 +110,9 @@ func TestMailThatCanNoLongerBeProvedStopsNoHandover(t *testing.T) {
 			mustRecover(t, w, s)
 		}
 	}
-	attempt(t, "control", true, script(1, false))
+	attempt(t, "control", script(1, false))
 	for seed := uint64(1); seed <= 4; seed++ {
-		attempt(t, fmt.Sprint("seed ", seed), false, script(seed, true))
+		attempt(t, fmt.Sprint("seed ", seed), script(seed, true))
 	}
 }
 
@@ -144,8 +143,8 @@ func TestAKeyDatedAheadStopsNoHandover(t *testing.T) {
 			mustRecover(t, w, s)
 		}
 	}
-	attempt(t, "control", true, script(0))
-	attempt(t, "four minutes ahead", false, script(4*time.Minute))
+	attempt(t, "control", script(0))
+	attempt(t, "four minutes ahead", script(4*time.Minute))
 }
 
 // The mole, which need not lead, gives everyone the last page of an inbox whose middle it withholds.
@@ -171,11 +170,11 @@ func TestALastPageWithoutTheRestStopsNoHandover(t *testing.T) {
 			mustRecover(t, w, s)
 		}
 	}
-	attempt(t, "control", true, script(1, false, 20*time.Second))
+	attempt(t, "control", script(1, false, 20*time.Second))
 	for seed := uint64(1); seed <= 3; seed++ {
-		attempt(t, fmt.Sprint("seed ", seed), false, script(seed, true, 20*time.Second))
+		attempt(t, fmt.Sprint("seed ", seed), script(seed, true, 20*time.Second))
 	}
-	attempt(t, "the mole stays", false, script(1, true, 10*time.Minute))
+	attempt(t, "the mole stays", script(1, true, 10*time.Minute))
 }
 
 // A section that has fallen under 20 commits to merge, and then loses its quorum. Its sibling has lost nobody.
@@ -202,14 +201,14 @@ func TestASectionThatDiesInAMergeLeavesItsSiblingWorking(t *testing.T) {
 			mustBeReadable(t, w, s, 2*time.Minute)
 		}
 	}
-	attempt(t, "control", true, script(0))
-	attempt(t, "eight crash", false, script(8))
+	attempt(t, "control", script(0))
+	attempt(t, "eight crash", script(8))
 }
 
 // With 12 of 25 gone the section makes no new key, and after six hours its last has expired.
 func TestMailStaysReadableLongAfterTwelveOfTwentyFiveHaveGone(t *testing.T) {
 	t.Parallel()
-	script := func(wait time.Duration) func(*testing.T) {
+	script := func(wait time.Duration, salvage bool) func(*testing.T) {
 		return func(t *testing.T) {
 			w, s := sectionsOf25(1, 50, "0", "1", "0", "1")
 			for _, n := range w.ordinary("1")[:12] {
@@ -217,21 +216,18 @@ func TestMailStaysReadableLongAfterTwelveOfTwentyFiveHaveGone(t *testing.T) {
 			}
 			w.Run(wait)
 			t.Log("checkpoints that the operator could sign:", w.Revive())
+			s.to.Salvage = salvage
 			mustBeReadable(t, w, s, 2*time.Minute)
 		}
 	}
-	attempt(t, "control", true, script(time.Minute))
-	if !SurvivorsServeMail {
-		t.Log("the next case is known to fail: see SurvivorsServeMail in pending.go")
-		return
-	}
-	attempt(t, "after the key has expired", false, script(6*time.Hour+time.Minute))
+	attempt(t, "control", script(time.Minute, false))
+	attempt(t, "after the key has expired", script(6*time.Hour+time.Minute, true))
 }
 
 // The 12 go just as the section has sealed its key.
 func TestMailStaysReadableWhenTwelveOfTwentyFiveGoInAHandover(t *testing.T) {
 	t.Parallel()
-	script := func(afterSealing time.Duration) func(*testing.T) {
+	script := func(afterSealing time.Duration, salvage bool) func(*testing.T) {
 		return func(t *testing.T) {
 			w, s := sectionsOf25(1, 50, "0", "1", "0", "1")
 			members := w.ordinary("1")
@@ -248,13 +244,10 @@ func TestMailStaysReadableWhenTwelveOfTwentyFiveGoInAHandover(t *testing.T) {
 			for _, n := range members[:12] {
 				n.Crash()
 			}
+			s.to.Salvage = salvage
 			mustBeReadable(t, w, s, 10*time.Minute)
 		}
 	}
-	attempt(t, "control", true, script(10*time.Second))
-	if !SurvivorsServeMail {
-		t.Log("the next case is known to fail: see SurvivorsServeMail in pending.go")
-		return
-	}
-	attempt(t, "just after the seal", false, script(50*time.Millisecond))
+	attempt(t, "control", script(10*time.Second, false))
+	attempt(t, "just after the seal", script(50*time.Millisecond, true))
 }

@@ -1,0 +1,155 @@
+package client_test
+
+import (
+	"errors"
+	"iter"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// surviving attests nothing. It serves a salvage whatever change makes of the mail.
+func surviving(w *world, n *node, change func(*call.Run)) conduct {
+	return func(request call.Request, emit func(call.Event), honest func(call.Request, func(call.Event))) {
+		read, ok := request.(call.Read)
+		if !ok {
+			honest(request, emit)
+			return
+		}
+		if !read.Salvage || read.Pass.Check(n.Network(), mail.SalvageAt(n.Network(), n.url), time.Now()) != nil {
+			emit(call.Refused{Reason: mail.ErrUnavailable})
+			return
+		}
+		honest(request, func(event call.Event) {
+			served, ok := event.(call.Mail)
+			if !ok {
+				emit(call.Refused{Reason: mail.ErrUnavailable})
+				return
+			}
+			served.Runs[0].Attestation, served.Runs[0].Later = mail.Attestation{}, nil
+			w.do(func() { change(&served.Runs[0]) })
+			emit(served)
+		})
+	}
+}
+
+// loseQuorum leaves two members, of which the nearer changes what it serves. It returns how to bring all back.
+func (w *world) loseQuorum(change func(*call.Run)) (restore func()) {
+	members := w.members(bob())
+	w.do(func() {
+		members[0].conduct, members[1].conduct = surviving(w, members[0], change), surviving(w, members[1], func(*call.Run) {})
+		for _, m := range members[2:] {
+			m.dead = true
+		}
+	})
+	return func() {
+		w.do(func() {
+			for _, m := range members {
+				m.dead, m.conduct = false, nil
+			}
+		})
+	}
+}
+
+// salvage reads a drain that must end as incomplete, with every letter labelled.
+func (w *world) salvage(drain iter.Seq2[client.Letter, error]) (letters []client.Letter, texts []string) {
+	w.Helper()
+	var err error
+	for letter, failure := range drain {
+		if err = failure; err != nil {
+			break
+		}
+		if letter.Proof != client.BySender {
+			w.Errorf("%q is said to be proved by its %v", letter.Payload, letter.Proof)
+		}
+		letters, texts = append(letters, letter), append(texts, string(letter.Payload))
+	}
+	if !errors.Is(err, client.ErrIncomplete) {
+		w.Errorf("after %q the drain ended with: %v", texts, err)
+	}
+	return letters, texts
+}
+
+func TestABadSurvivorCannotChangeWhatIsSalvaged(t *testing.T) {
+	for name, change := range map[string]func(*world, *call.Run){
+		"honest":    func(*world, *call.Run) {},
+		"withholds": func(_ *world, run *call.Run) { run.Messages = nil },
+		"skips":     func(_ *world, run *call.Run) { run.Messages = run.Messages[1:] },
+		"reorders":  func(_ *world, run *call.Run) { slices.Reverse(run.Messages) },
+		"repeats":   func(_ *world, run *call.Run) { run.Messages = slices.Repeat(run.Messages, 2) },
+		"alters":    func(_ *world, run *call.Run) { run.Messages[0].Payload = []byte("forged") },
+		"serves someone else's mail": func(w *world, run *call.Run) {
+			m, _ := mail.NewMessage(w.chain.Network, alice(), mail.Stream{Sender: alice().Public()}, mail.Position{}, []byte("not yours"))
+			run.Messages = []mail.Message{m}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.post("1", "2", "3", "4")
+				reader := w.connected(client.Config{Secret: bob(), Salvage: true})
+				w.loseQuorum(func(run *call.Run) { change(w, run) })
+				if _, texts := w.salvage(reader.Drain(w.within(2 * time.Minute))); !slices.Equal(texts, []string{"1", "2", "3", "4"}) {
+					w.Errorf("salvaged %q", texts)
+				}
+			})
+		})
+	}
+}
+
+func TestNothingIsSalvagedUnasked(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.post("1")
+		reader := w.connected(client.Config{Secret: bob()})
+		w.loseQuorum(func(*call.Run) {})
+		for letter, err := range reader.Drain(w.within(2 * time.Minute)) {
+			if err == nil {
+				w.Errorf("read %q", letter.Payload)
+			}
+		}
+	})
+}
+
+func TestMembersThatRefuseBringAboutNoSalvage(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.post("1", "2", "3")
+		members, reader := w.members(bob()), w.connected(client.Config{Secret: bob(), Salvage: true})
+		w.do(func() {
+			members[0].conduct = surviving(w, members[0], func(*call.Run) {})
+			for _, m := range members[1:] {
+				m.roundTrip = 5 * time.Second
+			}
+		})
+		for _, letter := range w.expect(reader.Drain(w.within(time.Minute)), "1", "2", "3") {
+			if letter.Proof != client.BySection {
+				w.Errorf("%q was salvaged", letter.Payload)
+			}
+		}
+	})
+}
+
+// The sender has signed a rival of its first message, and a survivor serves that. It must not take the recorded one's place.
+func TestAcknowledgingSalvagedMailLosesNothing(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.post("1", "2")
+		config := client.Config{Secret: bob(), Salvage: true, Dir: w.TempDir()}
+		reader := w.connected(config)
+		restore := w.loseQuorum(func(run *call.Run) {
+			rival, _ := mail.NewMessage(w.chain.Network, alice(), run.Messages[0].Stream, mail.Position{}, []byte("rival"))
+			run.Messages = []mail.Message{rival}
+		})
+		salvaged, texts := w.salvage(reader.Drain(w.within(2 * time.Minute)))
+		if !slices.Equal(texts, []string{"rival"}) {
+			w.Fatalf("salvaged %q, but one reading keeps to one branch", texts)
+		}
+		w.ack(reader, salvaged...)
+		restore()
+		w.expect(reader.Drain(w.within(time.Minute)), "1", "2")
+		w.ack(reader, salvaged...)
+		_ = reader.Close()
+		w.expect(w.open(config).Drain(w.within(time.Minute)), "1", "2")
+	})
+}
