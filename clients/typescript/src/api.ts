@@ -3,12 +3,14 @@
 import { concatBytes } from "@noble/hashes/utils.js";
 import { base64, base64nopad, hex } from "@scure/base";
 import { Known, Proof, Ref } from "./chain.js";
-import { Ack, Attestation, Message, Pass } from "./mail.js";
+import { Ack, Attestation, Message, Pass, Seen } from "./mail.js";
 import { Census } from "./network.js";
 import { type Codec, decode, encode, Hash, type Hex, must, utf8 } from "./wire.js";
 
 /** The most that a node can make us hold for one response. */
 const maxResponse = 16 << 20;
+
+const maxHolders = 128;
 
 const reasons = ["too large", "signature", "conflict", "gap", "window full", "mailbox full", "overloaded", "elsewhere", "unavailable", "malformed", "pending"] as const;
 
@@ -32,11 +34,14 @@ export interface Attested {
   path: Hop[];
 }
 
-export interface Run {
+export interface BareRun {
   messages: Message[];
+  ack?: Ack;
+}
+
+export interface Run extends BareRun {
   later: Hex[];
   attestation: Attestation;
-  ack?: Ack;
 }
 
 const pack = <T>(codec: Codec<T>, value: T) => base64.encode(encode(codec, value));
@@ -71,6 +76,16 @@ export async function* read(api: string, pass: Pass, signal: AbortSignal): Async
       };
     }
     if (caughtUp) yield "caught up";
+  }
+}
+
+/** Asks any node for what it holds. It always ends with a refusal. */
+export async function* salvage(api: string, pass: Pass, seen: Seen, signal: AbortSignal): AsyncGenerator<{ holders: string[]; runs: BareRun[] }> {
+  for await (const { holders = [], runs = [] } of streaming(api, "Read", { pass: pack(Pass, pass), seen: pack(Seen, seen), salvage: true }, signal)) {
+    yield {
+      holders: holders.slice(0, maxHolders).map((url: string) => new TextDecoder().decode(base64.decode(url))),
+      runs: runs.map(({ messages = [], ack }: any) => ({ messages: messages.map((text: string) => unpack(Message, text)), ack: unpackAny(Ack, ack) })),
+    };
   }
 }
 

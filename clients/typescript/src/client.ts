@@ -18,6 +18,11 @@ export interface Options {
   store?: Store;
   /** API URLs of nodes to start from, besides the anchors. */
   nodes?: string[];
+  /**
+   * Has `receive` fall back on whatever nodes still hold, when too few members of the section serve the mailbox.
+   * The client then opens even if its section cannot be found. Set it only if the application looks at `Mail.proof`.
+   */
+  salvage?: boolean;
   /** Hears of each failure that the client works around, and of forks. */
   onTrouble?: (error: unknown) => void;
 }
@@ -28,21 +33,21 @@ export class Client {
   private readonly outboxes = new Map<Hex, Outbox>();
 
   /** Finds the identity's section, and goes on sending whatever in the store has no receipt. */
-  static async open({ network, identity, store = memoryStore(), nodes = [], onTrouble = () => {} }: Options): Promise<Client> {
+  static async open({ network, identity, store = memoryStore(), nodes = [], salvage = false, onTrouble = () => {} }: Options): Promise<Client> {
     const records = await store.load();
     const owner = network.id + identity.key;
     if (!records.has("owner")) await store.put("owner", utf8(owner));
     else must(new TextDecoder().decode(records.get("owner")) === owner, "the store belongs to another identity or network");
     const closer = new AbortController();
     const section = new Section({ network, address: identity.address, store, nodes, onTrouble, closed: closer.signal }, records);
-    await section.find();
-    const client = new Client(identity, section, closer, records);
+    await (salvage ? section.find().catch(onTrouble) : section.find());
+    const client = new Client(identity, section, closer, records, salvage);
     client.flush().catch(onTrouble);
     return client;
   }
 
-  private constructor(readonly identity: Identity, private readonly section: Section, private readonly closer: AbortController, records: Map<string, Uint8Array>) {
-    this.inbox = new Inbox(section, identity, records);
+  private constructor(readonly identity: Identity, private readonly section: Section, private readonly closer: AbortController, records: Map<string, Uint8Array>, salvage: boolean) {
+    this.inbox = new Inbox(section, identity, records, salvage);
     for (const record of recordsOf(records, "stream")) {
       const { recipient } = decode(Place, record).stream;
       this.outboxes.set(recipient, new Outbox(section, identity, recipient, records));

@@ -3,7 +3,7 @@ export { checkFork, Fork, Proof, Ref } from "./chain.js";
 export { Client, type Options } from "./client.js";
 export { type Claimed, type Finding, verifyReceiptFile } from "./dossier.js";
 export { formatIdentity, Identity, maxPlaintext, parseIdentity } from "./identity.js";
-export type { Mail, ReceiveOptions } from "./inbox.js";
+export { IncompleteError, type Mail, type ReceiveOptions } from "./inbox.js";
 export { maxPayload, Receipt, verifyReceipt } from "./mail.js";
 export { type Network, parseNetwork } from "./network.js";
 export type { Delivery, SendOptions } from "./outbox.js";

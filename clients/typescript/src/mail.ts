@@ -4,7 +4,7 @@ import { Ref } from "./chain.js";
 import { addressOf, contains } from "./prefix.js";
 import { Certificate, checkCertificate, quorum, signedBy, witnesses } from "./quorum.js";
 import type { Verifier } from "./verifier.js";
-import { bool, bytes, type Decoded, digest, fixed, Hash, hash, type Hex, list, must, oneOf, Signature, struct, time, uint, zeros } from "./wire.js";
+import { bool, bytes, type Decoded, digest, fixed, Hash, hash, type Hex, list, must, oneOf, Signature, struct, time, uint, utf8, zeros } from "./wire.js";
 
 export const maxPayload = 65536;
 
@@ -39,6 +39,10 @@ export type Ack = Decoded<typeof Ack>;
 export const Pass = struct({ holder: Hash, time, signature: Signature });
 export type Pass = Decoded<typeof Pass>;
 
+export const maxSeen = 65536;
+export const Seen = list(struct({ sender: Hash, nonce: fixed(8), number: uint }), maxSeen);
+export type Seen = Decoded<typeof Seen>;
+
 export const start: Position = { number: 0n, hash: zeros };
 
 export const streamID = ({ sender, recipient, nonce }: Stream): Hex => sender + recipient + nonce;
@@ -58,6 +62,9 @@ export function positionOf(network: Hex, message: Omit<Message, "signature">): P
 export const ackDigest = (network: Hex, place: Place): Hex => digest(network, "ack", Place, place);
 
 export const passDigest = (network: Hex, node: Hex, at: number): Hex => digest(network, "pass", struct({ node: Hash, time }), { node, time: at });
+
+/** What stands for the node in a pass for a salvage. */
+export const salvageAt = (network: Hex, api: string): Hex => digest(network, "salvage", bytes(Infinity), utf8(api));
 
 export const claimDigest = (network: Hex, claim: Claim): Hex => digest(network, "claim", Claim, claim);
 

@@ -86,7 +86,8 @@ export class Section {
     check(this.verifier, Date.now());
   }
 
-  private members(): Member[] {
+  /** The members in the last census, which may be out of date. */
+  members(): Member[] {
     return this.census.members.map(({ key, api }) => ({ key, api: new TextDecoder().decode(api) })).filter(({ api }) => api !== "");
   }
 

@@ -5,7 +5,7 @@ import { after, before, describe, test, type TestContext } from "node:test";
 import { base64 } from "@scure/base";
 import { directoryStore } from "../src/directory.js";
 import { Dossier } from "../src/dossier.js";
-import { Client, decode, encode, Identity, InvalidError, type Mail, maxPlaintext, type Network, type Options, parseIdentity, parseNetwork, verifyReceiptFile } from "../src/index.js";
+import { Client, decode, encode, Identity, IncompleteError, InvalidError, type Mail, maxPlaintext, type Network, type Options, parseIdentity, parseNetwork, verifyReceiptFile } from "../src/index.js";
 import { addressOf, contains } from "../src/prefix.js";
 import { startNetwork } from "./network.js";
 
@@ -179,6 +179,28 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
       assert.deepEqual((await drain(bob)).map(text), ["genuine"]);
     }
     assert.deepEqual(troubles, ["a message is not signed by its sender"]);
+  });
+
+  test("mail is salvaged from three restarted survivors, and attested once the rest are back", async (t) => {
+    const identity = identityIn("1");
+    const alice = await open(t, identityIn("0"));
+    for (const words of ["1", "2", "3"]) await alice.send(`${identity}`, words);
+    const members = (await local.map("look")).sections[1].members.map(({ id }: any) => id).filter((id: number) => id !== 0);
+    const bob = await open(t, identity, { salvage: true });
+    assert.deepEqual((await drain(bob)).map(({ proof }) => proof), ["section", "section", "section"]);
+    await local.map("kill", members);
+    await local.map("restart", members.slice(0, 3));
+
+    const salvaged: Mail[] = [];
+    const newcomer = await open(t, identity, { salvage: true });
+    await assert.rejects(async () => {
+      for await (const mail of newcomer.receive({ untilEmpty: true })) salvaged.push(mail);
+    }, IncompleteError);
+    assert.deepEqual(salvaged.map((mail) => `${text(mail)} by ${mail.proof}`), ["1 by sender", "2 by sender", "3 by sender"]);
+    await salvaged[2]!.acknowledge();
+
+    await local.map("restart", members.slice(3));
+    assert.deepEqual((await drain(newcomer)).map((mail) => `${text(mail)} by ${mail.proof}`), ["1 by section", "2 by section", "3 by section"]);
   });
 
   // This reshapes the network, so it comes last.
