@@ -189,6 +189,8 @@ func (e *encodings) addMail(b *chaintest.Builder) {
 	e.add("bob's, of both", "Ack", &ack, n.Digest("ack", &stream, &second))
 	pass := mail.NewPass(n, bob, node, b.Now)
 	e.add("bob's, for node", "Pass", &pass, n.Digest("pass", &node, wire.Func(func(c *wire.Coder) { c.Time(&pass.Time) })))
+	api := url("https://node.example:7422")
+	e.add("of a node, as a pass for a salvage names it", "URL", &api, quorum.Hash(mail.SalvageAt(n, string(api))))
 	claim := mail.Claim{Box: mail.Inbox, Stream: stream, Position: second}
 	e.add("of the inbox", "Claim", &claim, n.Digest("claim", &claim))
 	receipt := mail.Receipt{Message: first, Later: []quorum.Hash{sha256.Sum256(nil)}, Attestation: attest(b, b.At("*"), claim, 3)}

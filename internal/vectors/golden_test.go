@@ -63,6 +63,10 @@ type number uint64
 
 func (n *number) Code(c *wire.Coder) { c.Uint((*uint64)(n)) }
 
+type url string
+
+func (u *url) Code(c *wire.Coder) { c.String((*string)(u), chain.MaxEndpoint) }
+
 // decoders has every type that the public packages read from strangers.
 func decoders() map[string]func() wire.Value {
 	return map[string]func() wire.Value{
@@ -71,7 +75,7 @@ func decoders() map[string]func() wire.Value {
 		"Link": zero[chain.Link], "Vouch": zero[chain.Vouch], "Checkpoint": zero[chain.Checkpoint], "Proof": zero[chain.Proof],
 		"Known": zero[chain.Known], "Fork": zero[chain.Fork], "Step": zero[chain.Step],
 		"Stream": zero[mail.Stream], "Message": zero[mail.Message], "Ack": zero[mail.Ack], "Pass": zero[mail.Pass],
-		"Claim": zero[mail.Claim], "Attestation": zero[mail.Attestation], "Receipt": zero[mail.Receipt],
+		"Claim": zero[mail.Claim], "Attestation": zero[mail.Attestation], "Receipt": zero[mail.Receipt], "URL": zero[url],
 	}
 }
 

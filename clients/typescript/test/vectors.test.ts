@@ -9,11 +9,11 @@ import { Census, Params, parseNetwork } from "../src/network.js";
 import { Prefix } from "../src/prefix.js";
 import { Certificate, Roster, signedBy, signedJointly, soundKey } from "../src/quorum.js";
 import { MissingError, Verifier } from "../src/verifier.js";
-import { type Codec, decode, encode, InvalidError, uint, utf8 } from "../src/wire.js";
+import { bytes, type Codec, decode, encode, InvalidError, uint, utf8 } from "../src/wire.js";
 
 const vectors = (name: string) => JSON.parse(readFileSync(new URL(`../../../../testdata/vectors/${name}.json`, import.meta.url), "utf8"));
 
-const codecs = { ...chain, ...mail, uint, Prefix, Params, Census, Roster, Certificate } as unknown as Record<string, Codec<any>>;
+const codecs = { ...chain, ...mail, uint, Prefix, Params, Census, Roster, Certificate, URL: bytes(Infinity) } as unknown as Record<string, Codec<any>>;
 const read = ({ type, bytes }: { type: string; bytes: string }) => decode(codecs[type]!, hex.decode(bytes));
 
 describe("encoding", () => {
@@ -28,6 +28,7 @@ describe("encoding", () => {
     Message: (message) => mail.positionOf(network.id, message).hash,
     Ack: (ack) => mail.ackDigest(network.id, ack),
     Pass: (pass) => mail.passDigest(network.id, golden.identities[2].key, pass.time),
+    URL: (url) => mail.salvageAt(network.id, new TextDecoder().decode(url)),
     Claim: (claim) => mail.claimDigest(network.id, claim),
     Attestation: (attestation) => mail.holdDigest(network.id, attestation),
   };

@@ -137,5 +137,41 @@ func mutants() []mutant {
 		"a client that yields a letter twice", "internal/clientcore/inbox.go",
 		"at.yielded = letter.Position", "_ = letter",
 		simulated("TestSeeds$/^[1-9]$"), "P3 at",
+	}, {
+		"acknowledging salvaged mail", "internal/clientcore/input.go",
+		"if in.Proof == BySection {", "if true {",
+		suite{pkg: "./client", tests: "TestAcknowledgingSalvagedMailLosesNothing"}, "--- FAIL",
+	}, {
+		"salvaged mail labelled as attested", "internal/clientcore/salvage.go",
+		"Arrived{s.task, letter, BySender}", "Arrived{s.task, letter, BySection}",
+		suite{pkg: "./client", tests: "TestABadSurvivor"}, "is said to be proved by its section",
+	}, {
+		"salvaging for an application that has not asked", "client/read.go",
+		"Salvage: c.config.Salvage}", "Salvage: true}",
+		suite{pkg: "./client", tests: "TestNothingIsSalvagedUnasked"}, "--- FAIL",
+	}, {
+		"salvaging as soon as a member is slow", "internal/clientcore/salvage.go",
+		"if s.waited < stalls {", "if false {",
+		suite{pkg: "./client", tests: "TestMembersThatRefuseBringAboutNoSalvage"}, "--- FAIL",
+	}, {
+		"a salvage that ends a drain as complete", "internal/clientcore/salvage.go",
+		"s.m.finish(s.task, ErrIncomplete)", "s.m.finish(s.task, nil)",
+		suite{pkg: "./client", tests: "TestABadSurvivor"}, "the drain ended with",
+	}, {
+		"a survivor that says there is no more mail", "internal/delivery/reader.go",
+		"(r.salvage || d.Atlas.Witnessing())", "d.Atlas.Witnessing()",
+		simulated("TestSurvivorsServeTheirMail/five_left,_restarted"), "that there was no more mail",
+	}, {
+		"a salvage that takes a pass for a node's key", "internal/delivery/reader.go",
+		"mail.SalvageAt(d.Env.Net, d.Env.Self.API)", "d.Env.Self.Key",
+		simulated("TestSurvivorsServeTheirMail/five_left,_restarted"), "could not be read",
+	}, {
+		"naming no node on the way to a mailbox", "internal/delivery/salvage.go",
+		"slices.Concat(d.nearer(recipient), d.holders(recipient))", "d.holders(recipient)",
+		simulated("TestASalvageFindsItsWay"), "could not be read",
+	}, {
+		"naming no member of the key before", "internal/delivery/salvage.go",
+		"range parents {", "range parents[:0] {",
+		simulated("TestSurvivorsServeTheirMail/split_but_not_adopted,_running"), "could not be read",
 	}}
 }
