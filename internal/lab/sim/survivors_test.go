@@ -111,6 +111,12 @@ var fates = map[string]func(*World, []*Node){
 	},
 }
 
+// startAt gives an application a new client, which knows only the network file and one node.
+func (a *App) startAt(entrance *Node) {
+	from := caller{a.w.clientHost(), a.w.newPlace()}
+	a.client = a.w.openApp(appConfig{secret: a.identity.Secret, from: from, entrances: []string{entrance.Contact.API}}).client
+}
+
 func TestSurvivorsServeTheirMail(t *testing.T) {
 	t.Parallel()
 	for lossName, lose := range losses {
@@ -118,6 +124,8 @@ func TestSurvivorsServeTheirMail(t *testing.T) {
 			attempt(t, fmt.Sprint(lossName, ", ", fateName), func(t *testing.T) {
 				w, s := lose(t)
 				befall(w, w.Nodes())
+				senders := w.Members(s.from.Address)
+				s.to.startAt(senders[slices.IndexFunc(senders, (*Node).Up)])
 
 				// A reader that does not salvage may get nothing, but must not be told that there is nothing.
 				s.to.startReading(&reading{done: func() {
@@ -148,9 +156,7 @@ func TestASalvageFindsItsWayAcrossAnExpiredNetwork(t *testing.T) {
 	s.Send(5, 100)
 	w.Await("the receipts", Deadline, func() bool { return s.Pending() == 0 })
 	fates["expired and power cut"](w, w.Nodes())
-	s.to.client = w.openApp(appConfig{
-		secret: s.to.identity.Secret, from: caller{w.clientHost(), w.newPlace()}, entrances: []string{w.ordinary("0000")[0].Contact.API},
-	}).client
+	s.to.startAt(w.ordinary("0000")[0])
 	s.to.Salvage = true
 	mustBeReadable(t, w, s, 2*time.Minute)
 }
