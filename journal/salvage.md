@@ -19,12 +19,12 @@ the survivors can still attest their mail. The other 22 had no reader.
 | Option | Cases read | Why not |
 |---|---|---|
 | Let sealed members witness, under a digest of their own, which cannot be made into a receipt | 15 at most (counted, not built) | It helps neither 5 copies nor an expired key, and changes what every client verifies. |
-| Count signatures under an expired key | 24 at most (counted, not built), with the above | Once a key has expired all its members may be hostile, so this would prove nothing and look as if it did. |
+| Count signatures under an expired key | 20 at most (counted, not built), with the above | Once a key has expired all its members may be hostile, so this would prove nothing and look as if it did. |
 | Serve the outbox's stored certificate | Not built | Its key retires within about an hour, at the sender's section's next renewal. After that it proves no more than the sender's signature. |
 | Have the sender's section certify the mail afresh | Not built | It has dropped the bodies, and keeps only the last 256 hashes of a stream. The reader would need proof of its key, which comes by way of the dead section. |
 | **Salvage, on the sender's signature and hash chain** | **28** | It proves less, and has to say so. |
 
-A salvage needs no section's key, so it has no case in which a key is missing, expired or sealed. In the simulator it brought all 50 messages in 33 to 42 s, of which 30 are the wait described below.
+A salvage needs no section's key, so it has no case in which a key is missing, expired or sealed. In the simulator it brought all 50 messages in 33 to 47 s, of which 30 are the wait described below.
 
 **We hoped to delete the witnessing of restarted members,** with its timer, since a salvage covers that case too. We turned it off and ran the tests. Four of the 6 attested cases fell to the sender's word, and
 `TestMailStaysReadableWithTwelveOfTwentyFiveGone` failed, since its reader does not salvage. A power cut in a section that is short of members is the likeliest of all these cases, and

@@ -86,7 +86,12 @@ var losses = map[string]func(*testing.T) (*World, *Stream){
 			w.JoinUnder(Prefix("1").Child(i % 2))
 		}
 		w.catch(t, "the split", func() bool { return w.Section(s.to.Address).Prefix.Len() == 2 })
-		crashAll(w.ordinary("10")) // so that only the other half holds the mail
+		// Its reserves go too, so that only the other half holds the mail, and so does the anchor, which every client would ask.
+		crashAll(slices.DeleteFunc(w.Nodes(), func(n *Node) bool {
+			status, _ := n.Status()
+			return !n.anchor && !Prefix("10").Contains(status.Node.Address)
+		}))
+		w.Run(time.Second) // for the other half to learn of the link
 		return w, s
 	},
 	"yielded to a sibling that died": func(t *testing.T) (*World, *Stream) {
@@ -159,6 +164,32 @@ func TestASalvageFindsItsWayAcrossAnExpiredNetwork(t *testing.T) {
 	s.to.startAt(w.ordinary("0000")[0])
 	s.to.Salvage = true
 	mustBeReadable(t, w, s, 2*time.Minute)
+}
+
+// It has more streams than a node lists at once, and one that takes several answers.
+func TestALargeMailboxIsSalvagedWhole(t *testing.T) {
+	t.Parallel()
+	w := New(Setup{Seed: 1, Params: Small(), Anchors: 1, Sections: []Section{{Prefix("*"), 7}}, Latency: 50 * time.Millisecond})
+	recipient := w.NewApp(Prefix("*"))
+	for range 30 {
+		sender := w.NewApp(Prefix("*"))
+		for range 20 {
+			sender.Open(recipient).Send(1, 100)
+		}
+		w.Run(time.Second)
+	}
+	recipient.incoming[0].Send(30, 60_000)
+	w.Await("the receipts", Deadline, func() bool {
+		return !slices.ContainsFunc(recipient.incoming, func(s *Stream) bool { return s.Pending() > 0 })
+	})
+	crashAll(w.ordinary("*")[:5])
+	done := false
+	recipient.startReading(&reading{salvage: true, done: func() { done = true }}, true)
+	w.Await("the end of the drain", time.Minute, func() bool { return done })
+	missing := slices.ContainsFunc(recipient.incoming, func(s *Stream) bool { return s.salvaged < s.head().Number })
+	if missing || w.failed() {
+		t.Errorf("some mail is missing: %v; the checks say %v", missing, w.violation)
+	}
 }
 
 func TestSalvagedMailIsAttestedOnceTheSectionIsBack(t *testing.T) {
