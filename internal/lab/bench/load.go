@@ -19,9 +19,9 @@ import (
 type load struct {
 	*run
 	*trial.Load
-	clients       sync.Map                 // of those that are open, by *trial.Party
-	subscriptions map[*trial.Reader]func() // each ends one
-	network       *chain.Network           // whose scheme counts the clients' work
+	clients       sync.Map       // of those that are open, by *trial.Party
+	subscriptions []func()       // each ends one
+	network       *chain.Network // whose scheme counts the clients' work
 
 	work                  process.Tally
 	sent, delivered, read atomic.Int64
@@ -35,7 +35,7 @@ type load struct {
 
 // newLoad picks this host's share out of the plan.
 func newLoad(r *run) *load {
-	l := &load{run: r, Load: new(trial.Load), subscriptions: map[*trial.Reader]func(){}, transports: map[int]*http.Transport{}}
+	l := &load{run: r, Load: new(trial.Load), transports: map[int]*http.Transport{}}
 	l.network = l.work.Meter(r.Genesis.Network)
 	if r.share.Index < r.share.LoadHosts {
 		l.Load = r.Trial.Load(r.share.deal, r.share.LoadHosts, r.share.Index)

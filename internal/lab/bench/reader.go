@@ -19,7 +19,7 @@ import (
 func (l *load) subscribe(ctx context.Context, r *trial.Reader) {
 	ctx, cancel := context.WithCancel(ctx)
 	c, done := l.client(&r.Party), make(chan struct{})
-	l.subscriptions[r] = func() { cancel(); <-done }
+	l.subscriptions = append(l.subscriptions, func() { cancel(); <-done })
 	go func() {
 		defer close(done)
 		if err := l.take(r, c.Receive(ctx), c.Ack); err != nil && ctx.Err() == nil {
@@ -59,8 +59,11 @@ func (l *load) awaitReaders(ctx context.Context) {
 // those that have read less than they should.
 func (l *load) drain(ctx context.Context, readers []*trial.Reader) []*trial.Reader {
 	l.draining.Store(true)
+	for _, unsubscribe := range l.subscriptions {
+		unsubscribe()
+	}
 	var group errgroup.Group
-	group.SetLimit(trial.AtOnce(len(readers)))
+	group.SetLimit(trial.Few) // with no delay to hide, more would only queue
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stalled := time.AfterFunc(trial.Stall, cancel)
@@ -79,9 +82,6 @@ func (l *load) drain(ctx context.Context, readers []*trial.Reader) []*trial.Read
 }
 
 func (l *load) drainOne(ctx context.Context, r *trial.Reader) error {
-	if unsubscribe := l.subscriptions[r]; unsubscribe != nil {
-		unsubscribe()
-	}
 	if l.client(&r.Party) == nil {
 		if err := l.open(&r.Party); err != nil {
 			return err

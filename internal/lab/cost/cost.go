@@ -32,12 +32,13 @@ const (
 	RunCheck                  // of a signature in a batch, by the same key as the one before
 	ListCheck                 // of one signature on a list, or the adding of one signer's commitment
 	LinkCheck                 // of a joint signature that states its key, as those on links do
+	LinkBatch                 // of those, whose signers' keys are decoded once for all of it
 	// Items is how many there are.
 	Items
 )
 
 var names = [Items]string{
-	"turn", "frame_sent", "frame_received", "byte", "sync", "handshake", "dial", "call", "reply", "sign", "check", "run_check", "list_check", "link_check",
+	"turn", "frame_sent", "frame_received", "byte", "sync", "handshake", "dial", "call", "reply", "sign", "check", "run_check", "list_check", "link_check", "link_batch",
 }
 
 func (i Item) String() string { return names[i] }

@@ -60,6 +60,7 @@ func (m meter) VerifyJoint(digest quorum.Hash, keys []quorum.PublicKey, signatur
 }
 
 func (m meter) VerifyStated(all []quorum.Stated) bool {
+	m.count(LinkBatch, 1)
 	m.count(LinkCheck, len(all))
 	return m.Cosigner.VerifyStated(all)
 }

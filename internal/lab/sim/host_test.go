@@ -46,11 +46,18 @@ func TestJobsShareCoresByTimeSlices(t *testing.T) {
 	}
 }
 
+// fixedPrices do not change with each fit.
+var fixedPrices = cost.Table{Node: cost.Prices{
+	cost.Turn: 20e3, cost.FrameSent: 35e3, cost.FrameReceived: 20e3, cost.Byte: 5, cost.Sync: 30e3, cost.Handshake: 463e3, cost.Dial: 150e3,
+	cost.Call: 180e3, cost.Reply: 30e3, cost.Sign: 45e3, cost.Check: 60e3, cost.RunCheck: 20e3, cost.ListCheck: 20e3, cost.LinkCheck: 60e3,
+}}
+
 // burst returns how long a network takes over many messages at once, and what its nodes computed meanwhile.
 func burst(t *testing.T, hosts Hosts) (time.Duration, Usage) {
 	t.Helper()
 	setup := smallSetup("0", "1")
 	setup.Hosts = hosts
+	setup.Hosts.Prices = &fixedPrices
 	w := New(setup)
 	w.Run(2 * time.Second)
 	for range 100 {

@@ -147,11 +147,14 @@ func (l *Load) Connecting() []*Party {
 	return slices.DeleteFunc(l.Early(), func(p *Party) bool { return p.Guide != nil })
 }
 
-// AtOnce returns how many of a host's clients connect, or read their mail at the end, at a time. A member
-// has its section witness what it serves, and readers who come together share those rounds.
+// Few is the least number of a host's clients that connect, or read their mail at the end, at a time.
+// A member has its section witness what it serves, and readers who come together share those rounds.
+const Few = 64
+
+// AtOnce returns how many of some clients go at a time, if each must wait for round trips.
 func AtOnce(clients int) int {
-	const least, mostTurns = 64, 100
-	return max(least, clients/mostTurns)
+	const mostTurns = 100
+	return max(Few, clients/mostTurns)
 }
 
 // ConnectTime returns how long a lone host waits for so many clients. Each takes about 20 ms of CPU, both ends together.
