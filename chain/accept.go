@@ -18,16 +18,20 @@ type update struct {
 }
 
 // Inherit trusts keys without their chains. The caller must know by other means
-// that they are genuine. Keys no newer than what v holds are ignored.
+// that they are genuine. Keys born no later than what v holds are ignored.
 func (v *Verifier) Inherit(keys []*Key) {
 	u := update{Verifier: v}
 	for _, key := range keys {
-		older := func(h *head) bool { return h.Generation < key.Generation }
-		if slices.ContainsFunc(v.heads.holders(key.Prefix.Overlaps), older) {
+		if v.advances(Trusted{Key: key}) {
 			u.inherit(v.network.named(key))
 		}
 	}
 	u.finish(time.Time{})
+}
+
+// advances reports whether a key is later than some head that it overlaps.
+func (v *Verifier) advances(key Trusted) bool {
+	return slices.ContainsFunc(v.heads.holders(key.Prefix.Overlaps), func(h *head) bool { return h.Before(key.Key) })
 }
 
 // Adopt trusts a chain without checking its certificates, for a caller that made
@@ -93,17 +97,33 @@ func (u *update) acceptAncestry(origins ...quorum.Hash) conflict {
 	return found
 }
 
-// inherit accepts a key on the caller's word, unless the candidates show it to be a rival.
+// inherit accepts a key on the caller's word. If it is a rival of what is accepted, that
+// is reported, and it takes the place only of heads that had expired before it was born.
 func (u *update) inherit(key Trusted) {
-	found := u.pool.keys[key.Ref.ID].conflict
+	found := cmp.Or(u.pool.keys[key.Ref.ID].conflict, u.disordered(key))
 	if !found.found() {
 		found = u.acceptAncestry(key.Origins...)
 	}
-	if found.found() {
-		u.refuse(found)
-	} else {
+	if !found.found() {
 		u.acceptKey(key)
+		return
 	}
+	u.refuse(found)
+	heads := u.heads.holders(key.Prefix.Overlaps)
+	if !slices.ContainsFunc(heads, func(h *head) bool { return key.Birth.Before(h.Expiry(u.network)) }) {
+		u.replace(key, heads)
+	}
+}
+
+// replace gives a key the addresses of its expired rivals, whatever their generations.
+func (u *update) replace(key Trusted, rivals []*head) {
+	u.fork.Replaced = true
+	u.reportReplaced(&Rival{rivals[0].Ref, key.Ref, true})
+	u.store(key)
+	u.archive.drop(supersededShelf, key.Ref.ID)
+	u.tie(key.Ref)
+	u.place(key, rivals)
+	u.pool.drop(nil, key.Ref) // those tips remember a conflict that is now over
 }
 
 func (u *update) acceptAll(links []*candidate) {
@@ -159,6 +179,14 @@ func (u *update) acceptKey(key Trusted) {
 	u.noteFork(key)
 	older := slices.DeleteFunc(u.heads.holders(key.Prefix.Overlaps), func(h *head) bool { return h.Generation >= key.Generation })
 	overtaken := u.overtaken(key.Ref)
+	u.place(key, older)
+	if !overtaken.IsZero() {
+		u.supersede(key.Ref, overtaken)
+	}
+}
+
+// place gives a key the addresses that some heads hold.
+func (u *update) place(key Trusted, older []*head) {
 	for _, h := range older {
 		u.supersede(h.Ref, key.Birth)
 		if key.Prefix.Covers(h.Prefix) {
@@ -174,9 +202,6 @@ func (u *update) acceptKey(key Trusted) {
 		if !key.Prefix.Covers(h.Prefix) && u.heads.node(h.Prefix).split {
 			u.depose(h)
 		}
-	}
-	if !overtaken.IsZero() {
-		u.supersede(key.Ref, overtaken)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -16,11 +17,12 @@ const maxConfirmed = 256
 type page struct {
 	pool
 	batch     quorum.Batch
-	last      lead    // the last key that the link before made, if any
-	orphans   bool    // some link's parent is unknown
-	targets   []Ref   // what the trail and the checkpoint are for, unless accepted
-	trail     []Vouch // as much of the trail as may be needed
-	confirmed []Ref   // by the checkpoint
+	bases     []Trusted // those that are warranted
+	last      lead      // the last key that the link before made, if any
+	orphans   bool      // some link's parent is unknown
+	targets   []Ref     // what the trail and the checkpoint are for, unless accepted
+	trail     []Vouch   // as much of the trail as may be needed
+	confirmed []Ref     // by the checkpoint
 }
 
 // full reports whether the prover may have had more to send.
@@ -28,7 +30,7 @@ func (p *page) full() bool { return len(p.links) >= PageLinks-1 }
 
 // news reports whether p could change what a verifier holds.
 func (p *page) news() bool {
-	return p.full() || len(p.trail) > 0 || len(p.confirmed) > 0 ||
+	return p.full() || len(p.trail)+len(p.confirmed)+len(p.bases) > 0 ||
 		slices.ContainsFunc(p.links, func(c *candidate) bool { return !c.accepted })
 }
 
@@ -40,7 +42,15 @@ func (p *page) news() bool {
 // The trail or checkpoint may come before, with or after the links. A link
 // born in the future stays a candidate until some later Add finds it due.
 func (v *Verifier) Add(now time.Time, proof *Proof) ([]Trusted, error) {
-	p, err := v.check(now, proof)
+	if v.reach == Home {
+		return v.add(now, proof, &v.home)
+	}
+	return v.add(now, proof, nil)
+}
+
+// add is Add. If start is set, the anchors' word will do for the key at that address.
+func (v *Verifier) add(now time.Time, proof *Proof, start *address.Address) ([]Trusted, error) {
+	p, err := v.check(now, proof, start)
 	if err != nil {
 		return nil, err
 	}
@@ -48,8 +58,10 @@ func (v *Verifier) Add(now time.Time, proof *Proof) ([]Trusted, error) {
 	if !p.news() && !u.follow(now) && !u.acceptConfirmed(now) {
 		return nil, v.lacks(now, p) // the common case, whose cost must not depend on the pool
 	}
-	u.take(now, p)
-	u.markTips(now, p)
+	if u.takeBases(p) {
+		u.take(now, p)
+		u.markTips(now, p)
+	}
 	u.finish(now.Add(-v.network.Params.Lifetime))
 	if u.fork != nil {
 		return u.newHeads(), u.fork
@@ -58,11 +70,14 @@ func (v *Verifier) Add(now time.Time, proof *Proof) ([]Trusted, error) {
 }
 
 // check does all that can find a proof invalid, and changes nothing.
-func (v *Verifier) check(now time.Time, proof *Proof) (*page, error) {
-	if len(proof.Links) > PageLinks || len(proof.Trail) > MaxDepth {
+func (v *Verifier) check(now time.Time, proof *Proof, start *address.Address) (*page, error) {
+	if len(proof.Links) > PageLinks || len(proof.Trail) > MaxDepth || len(proof.Bases) > MaxBases {
 		return nil, fmt.Errorf("%w: the proof is longer than a page", ErrInvalid)
 	}
 	p := &page{batch: quorum.Batch{Domain: v.network.Domain}}
+	if err := v.checkBases(now, p, proof, start); err != nil {
+		return nil, err
+	}
 	for _, link := range proof.Links {
 		if err := v.checkLink(now, p, &link); err != nil {
 			return nil, err
@@ -143,7 +158,9 @@ func (v *Verifier) checkLink(now time.Time, p *page, link *Link) error {
 // lead finds a key among those that are accepted, in the page, or candidates.
 func (v *Verifier) lead(p *page, id quorum.Hash) (lead, bool) {
 	if key, ok := v.Lookup(id); ok {
-		return root(key), true
+		accepted := root(key)
+		accepted.conflict = v.replaced(key)
+		return accepted, true
 	}
 	key, ok := p.keys[id]
 	if !ok {
@@ -230,7 +247,7 @@ func (u *update) take(now time.Time, p *page) {
 // follow accepts one link from each followed key that counts. If there are two
 // it accepts neither, and only a trail or a checkpoint can tell them apart.
 func (u *update) follow(now time.Time) (progress bool) {
-	for _, h := range u.following() {
+	for _, h := range u.advancing() {
 		links := u.pool.from[h.Ref.ID]
 		if len(links) != 1 || !u.counts(now, h) || u.network.early(now, links[0].Birth) {
 			continue
@@ -241,6 +258,19 @@ func (u *update) follow(now time.Time) (progress bool) {
 		}
 	}
 	return progress
+}
+
+// advancing returns heads among which are all that follow could move on.
+func (v *Verifier) advancing() (heads []*head) {
+	if !v.everywhere {
+		return v.following()
+	}
+	for _, c := range v.pool.links {
+		if h := v.heads.find(c.parent.Ref); h != nil && !c.accepted {
+			heads = append(heads, h)
+		}
+	}
+	return heads
 }
 
 func (u *update) useTrail(now time.Time, p *page) bool {

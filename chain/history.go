@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -20,26 +21,60 @@ func ancestry(keys []Trusted, visit func(key Trusted) []Trusted) {
 	}
 }
 
-// Gap returns an ancestor of head, or head itself, whose parents the archive lacks.
+// maxFrontiers bounds the keys for which Gap remembers how far it has got.
+const maxFrontiers = 16
+
+// Gap returns the latest ancestor of head, or head itself, whose parents the archive lacks.
+// It is asked again after every page, so it goes on from where it stopped.
 func (v *Verifier) Gap(head Ref) (gap Ref, found bool) {
-	key, ok := v.Lookup(head.ID)
-	if !ok {
-		return head, true
-	}
-	ancestry([]Trusted{key}, func(key Trusted) []Trusted {
-		if found || v.archive.has(rootedShelf, key.Ref.ID) {
-			return nil
-		}
-		parents, ok := v.Parents(key.Key)
+	open := []Ref{head} // in order of generation, so that both sides of a split meet there
+	for len(open) > 0 {
+		last := len(open) - 1
+		earlier, ok := v.behind(open[last])
 		if !ok {
-			gap, found = key.Ref, true
+			break
 		}
-		return parents
-	})
-	if !found && !v.archive.has(rootedShelf, head.ID) {
-		v.archive.save(rootedShelf, head.ID, &head.ID)
+		open = append(open[:last], earlier...)
+		slices.SortFunc(open, func(a, b Ref) int { return cmp.Or(cmp.Compare(a.Generation, b.Generation), a.Prefix.Compare(b.Prefix)) })
+		open = slices.Compact(open)
 	}
-	return gap, found
+	delete(v.frontiers, head.ID)
+	if len(open) == 0 {
+		if !v.archive.has(rootedShelf, head.ID) {
+			v.archive.save(rootedShelf, head.ID, &head.ID)
+		}
+		return Ref{}, false
+	}
+	if v.frontiers == nil || len(v.frontiers) == maxFrontiers {
+		v.frontiers = map[quorum.Hash][]Ref{}
+	}
+	if gap = open[len(open)-1]; gap != head {
+		v.frontiers[head.ID] = open
+	}
+	return gap, true
+}
+
+// behind returns the keys whose ancestry completes that of a key, if the archive can tell.
+func (v *Verifier) behind(ref Ref) ([]Ref, bool) {
+	if v.archive.has(rootedShelf, ref.ID) {
+		return nil, true
+	}
+	if frontier, ok := v.frontiers[ref.ID]; ok {
+		return frontier, true
+	}
+	return v.parentRefs(ref)
+}
+
+func (v *Verifier) parentRefs(child Ref) (refs []Ref, ok bool) {
+	key, ok := v.Lookup(child.ID)
+	if !ok {
+		return nil, false
+	}
+	parents, ok := v.Parents(key.Key)
+	for _, parent := range parents {
+		refs = append(refs, parent.Ref)
+	}
+	return refs, ok
 }
 
 // History returns a page of the steps that led to an accepted key, newest first.
@@ -100,7 +135,7 @@ func (v *Verifier) checkSteps(steps []Step) ([]*Step, error) {
 		return nil, fmt.Errorf("%w: the history is longer than a page", ErrInvalid)
 	}
 	var fresh []*Step
-	fixed := map[quorum.Hash]bool{}
+	fixed, batch := map[quorum.Hash]bool{}, quorum.Batch{Domain: v.network.Domain}
 	for _, step := range steps {
 		digest := step.Link.Digest(v.network)
 		if _, held := v.keyVia(originShelf, digest); held {
@@ -112,13 +147,16 @@ func (v *Verifier) checkSteps(steps []Step) ([]*Step, error) {
 		if _, err := step.Link.Apply(v.network, &step.Parent); err != nil {
 			return nil, err
 		}
-		if err := v.network.certified(step.Parent.Roster, digest, &step.Link.Certificate); err != nil {
-			return nil, fmt.Errorf("step from section %v: %w", step.Parent.Prefix, err)
+		if err := batch.Add(step.Parent.Roster, digest, &step.Link.Certificate); err != nil {
+			return nil, fmt.Errorf("step from section %v: %w", step.Parent.Prefix, invalid(err))
 		}
 		for _, origin := range step.Parent.Origins {
 			fixed[origin] = true
 		}
 		fresh = append(fresh, &step)
+	}
+	if err := batch.Verify(); err != nil {
+		return nil, fmt.Errorf("steps: %w", invalid(err))
 	}
 	return fresh, nil
 }
@@ -185,7 +223,7 @@ func (v *Verifier) Prune(cutoff time.Time) {
 
 // forget drops a key, and its link if it has one.
 func (v *Verifier) forget(key Trusted, link *Link) {
-	v.traced = nil
+	v.traced, v.frontiers = nil, nil
 	for _, s := range []shelf{keyShelf, linkShelf, supersededShelf} {
 		v.archive.drop(s, key.Ref.ID)
 	}

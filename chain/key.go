@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -67,6 +68,12 @@ func (k *Key) Expiry(n *Network) time.Time { return k.Birth.Add(n.Params.Lifetim
 // Live reports whether k has not expired, and is not from the future.
 func (k *Key) Live(n *Network, now time.Time) bool {
 	return now.Before(k.Expiry(n)) && !n.early(now, k.Birth)
+}
+
+// Before orders the keys of one address by birth, and then by generation. Along one line
+// the two agree. A forger can reach any generation, but no birth beyond the skew.
+func (k *Key) Before(other *Key) bool {
+	return cmp.Or(k.Birth.Compare(other.Birth), cmp.Compare(k.Generation, other.Generation)) < 0
 }
 
 // early reports whether no honest clock can show birth yet.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -16,17 +17,20 @@ import (
 // Rival reports a certified branch that steps over an accepted key. Some
 // ancestor of the two has forked, but the verifier may not hold the links that show which.
 type Rival struct {
-	Held  Ref // the accepted key, which stays
+	Held  Ref // the accepted key
 	Other Ref // the branch's key that takes its place in the line
+	// Replaced says that Held had expired, and has given way to Other. Otherwise it stays.
+	Replaced bool
 }
 
 // Code implements the canonical encoding.
 func (r *Rival) Code(c *wire.Coder) {
 	r.Held.Code(c)
 	r.Other.Code(c)
+	c.Bool(&r.Replaced)
 }
 
-// Rivals returns the stored reports: for each prefix, the first about a key that held it.
+// Rivals returns the stored reports: for each prefix, the first about a key that held it, and the last replacement.
 func (v *Verifier) Rivals() []Rival {
 	var rivals []Rival
 	for _, id := range v.archive.list(rivalShelf) {
@@ -50,12 +54,44 @@ func (c conflict) found() bool { return c != conflict{} }
 func (v *Verifier) stepsOver(parent, key Ref) conflict {
 	h := v.heads.first(key.Prefix, 0, func(h *head) bool {
 		between := parent.Generation < h.Generation && h.Generation <= key.Generation
-		return between && h.Ref != key && h.Prefix.Overlaps(parent.Prefix)
+		if !between || h.Ref == key || !h.Prefix.Overlaps(parent.Prefix) {
+			return false
+		}
+		return slices.Contains(v.heads.holders(key.Prefix.Overlaps), h) // or it has been replaced there
 	})
+	return rivalOf(h, key)
+}
+
+// rivalOf returns the conflict between a key and a head, or none if that is nil.
+func rivalOf(h *head, key Ref) conflict {
 	if h == nil {
 		return conflict{}
 	}
-	return conflict{rival: &Rival{h.Ref, key}}
+	return conflict{rival: &Rival{Held: h.Ref, Other: key}}
+}
+
+// holder returns the first head that holds part of a prefix and passes a test, or nil.
+func (v *Verifier) holder(p address.Prefix, test func(*head) bool) *head {
+	heads := v.heads.holders(p.Overlaps)
+	if i := slices.IndexFunc(heads, test); i >= 0 {
+		return heads[i]
+	}
+	return nil
+}
+
+// disordered finds a head that cannot be on one line with a key, since their births and generations disagree.
+func (v *Verifier) disordered(key Trusted) conflict {
+	return rivalOf(v.holder(key.Prefix, func(h *head) bool {
+		if h.Generation == key.Generation {
+			return h.Ref != key.Ref
+		}
+		return h.Before(key.Key) != (h.Generation < key.Generation)
+	}), key.Ref)
+}
+
+// replaced finds the head that has taken an accepted key's place without descending from it.
+func (v *Verifier) replaced(key Trusted) conflict {
+	return rivalOf(v.holder(key.Prefix, func(h *head) bool { return h.Generation <= key.Generation && h.Ref != key.Ref }), key.Ref)
 }
 
 // descend returns the lead for a key that certified links from these parents make.
@@ -133,6 +169,10 @@ func (u *update) refuse(c conflict) {
 	} else if evidence := new(Fork); u.archive.load(forkShelf, c.forked, evidence) {
 		u.fork.Evidence = evidence
 	}
+}
+
+func (u *update) reportReplaced(rival *Rival) {
+	u.archive.save(rivalShelf, wire.Sum([]byte("replaced"), &rival.Held.Prefix), rival)
 }
 
 func (u *update) reportRival(rival *Rival) {

@@ -25,6 +25,8 @@ type Proof struct {
 	// Widen is set when the chain runs through a merge with sections about
 	// which the receiver said nothing. It should ask again with this scope.
 	Widen *address.Prefix
+	// Bases are keys from which the links start, for a receiver that would otherwise have far to walk.
+	Bases []Base
 }
 
 // Code implements the canonical encoding.
@@ -33,11 +35,12 @@ func (p *Proof) Code(c *wire.Coder) {
 	wire.List(c, &p.Trail, MaxDepth)
 	wire.Optional(c, &p.Checkpoint)
 	wire.Optional(c, &p.Widen)
+	wire.List(c, &p.Bases, MaxBases)
 }
 
 // Empty reports whether p says nothing.
 func (p *Proof) Empty() bool {
-	return len(p.Links) == 0 && len(p.Trail) == 0 && p.Checkpoint == nil && p.Widen == nil
+	return len(p.Links)+len(p.Trail)+len(p.Bases) == 0 && p.Checkpoint == nil && p.Widen == nil
 }
 
 // Vouch is a section's certificate that a neighbour's key is genuine. It

@@ -116,17 +116,9 @@ func (v *Verifier) trace(child Ref) ([]Ref, bool) {
 	if refs, ok := v.traced[child.ID]; ok {
 		return refs, true
 	}
-	key, ok := v.Lookup(child.ID)
+	refs, ok := v.parentRefs(child)
 	if !ok {
 		return nil, false
-	}
-	parents, ok := v.Parents(key.Key)
-	if !ok {
-		return nil, false
-	}
-	refs := make([]Ref, len(parents))
-	for i, parent := range parents {
-		refs[i] = parent.Ref
 	}
 	if v.traced == nil || len(v.traced) == maxTraced {
 		v.traced = map[quorum.Hash][]Ref{}

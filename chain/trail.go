@@ -111,8 +111,8 @@ func (v *Verifier) Restore(trail []Vouch) []Vouch {
 // mayVouch reports whether a key inside a trail is live and not known to have retired.
 func (v *Verifier) mayVouch(now time.Time, key Trusted) bool {
 	superseded := v.archive.superseded(key.Ref.ID)
-	if superseded.IsZero() {
-		superseded = v.overtaken(key.Ref)
+	if at := v.overtaken(key.Ref); superseded.IsZero() && !at.Before(key.Birth) { // a head born earlier has only outrun it
+		superseded = at
 	}
 	return v.counts(now, &head{Trusted: key, superseded: superseded})
 }

@@ -46,10 +46,14 @@ type ForkError struct {
 	// Confirmed is true if a trail or checkpoint confirmed the branch that was
 	// refused. The assumptions are then broken, and either side may be the false one.
 	Confirmed bool
+	// Replaced is true if the accepted side had expired, and has given way.
+	Replaced bool
 }
 
 func (e *ForkError) Error() string {
 	switch {
+	case e.Replaced:
+		return "fork: a confirmed key has replaced its expired rival"
 	case e.Evidence != nil:
 		return fmt.Sprintf("fork: key %d of section %v certified two successors", e.Evidence.Key.Generation, e.Evidence.Key.Prefix)
 	case e.Rival != nil:

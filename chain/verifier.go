@@ -66,14 +66,16 @@ type Verifier struct {
 	reach    Reach
 	followed []*head // nil when it must be worked out again
 
-	pool      pool
-	confirmed []Ref // keys known to be genuine whose links are still to come
+	everywhere bool // it follows the links of every head
+	pool       pool
+	confirmed  []Ref // keys known to be genuine whose links are still to come
 
 	goodVouches map[quorum.Hash]bool // by the hash of their whole encoding
 
 	latest, saved time.Time // the times that Clock has last returned, and last written
 
-	traced map[quorum.Hash][]Ref // the parents of some keys, all of which the archive holds
+	traced    map[quorum.Hash][]Ref // the parents of some keys, all of which the archive holds
+	frontiers map[quorum.Hash][]Ref // where the ancestry of some keys breaks off
 }
 
 // NewVerifier restores a verifier from its archive. With an empty one it trusts the first key alone.
@@ -130,6 +132,10 @@ func (v *Verifier) Clock(now time.Time) time.Time {
 func (v *Verifier) Follow(home address.Address, reach Reach) {
 	v.home, v.reach, v.followed = home, reach, nil
 }
+
+// FollowAll makes v accept any head's link on its certificate while that head is
+// live, as an anchor must. Trails still start only where Follow says.
+func (v *Verifier) FollowAll() { v.everywhere = true }
 
 // Key returns the key if what it signs counts now, and otherwise a verdict.
 // An unknown key that is no newer than a head it overlaps gets ErrRetired:

@@ -76,6 +76,9 @@ func Open(e *env.Env) (*Atlas, error) {
 	e.Counters.Rivals = uint64(len(verifier.Rivals()))
 	a.censuses = map[quorum.Hash]*chain.Census{e.Net.Genesis().Census: e.Net.GenesisCensus()}
 	a.evidence.open(e.Store)
+	if a.Anchor() {
+		a.FollowAll()
+	}
 	return a, nil
 }
 
@@ -204,7 +207,7 @@ func (a *Atlas) Learn(proof *chain.Proof) (news bool) {
 // Accept is Learn for a proof that was not sent to this node as one.
 func (a *Atlas) Accept(proof *chain.Proof) (news bool) {
 	proof.Trail = a.Restore(proof.Trail) // for keepWarrant
-	heads, err := a.Add(a.env.Now, proof)
+	heads, err := a.add(proof)
 	var fork *chain.ForkError
 	switch {
 	case errors.As(err, &fork):
@@ -257,15 +260,18 @@ func (a *Atlas) noteVerdict(fork *chain.ForkError) {
 	if fork.Evidence != nil {
 		a.noteFork(fork.Evidence)
 	}
-	if fork.Confirmed {
+	switch {
+	case fork.Replaced:
+		a.env.Log.Error("replaced an expired key with its confirmed rival: some section or anchor has been hostile", "fork", fork)
+	case fork.Confirmed:
 		a.env.Log.Error("refused a confirmed rival of an accepted branch: some section or anchor is hostile", "fork", fork)
 	}
-	if fork.Rival == nil {
+	if fork.Rival == nil && !fork.Replaced {
 		return
 	}
 	if count := uint64(len(a.Rivals())); count > a.env.Counters.Rivals {
 		a.env.Counters.Rivals = count
-		a.env.Log.Warn("fork: a branch steps over an accepted key", "held", fork.Rival.Held, "other", fork.Rival.Other)
+		a.env.Log.Warn("fork: a branch steps over an accepted key", "fork", fork)
 	}
 }
 

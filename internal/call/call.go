@@ -106,6 +106,8 @@ type Prove struct {
 	Known   chain.Known
 	// Checkpoint asks for one in place of a trail. A trail starts at the node's own section.
 	Checkpoint bool
+	// Start, with Checkpoint, says that the caller's key there has expired, and that it would start at the checkpoint.
+	Start bool
 }
 
 // Inspect asks how the node is. The event is Status.

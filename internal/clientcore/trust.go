@@ -215,7 +215,12 @@ type fetch struct {
 // fetch asks a node for pages of proof until the newest key that holds target counts.
 func (t *trust) fetch(sc *scope, from *member, target address.Address, spent *Cost, then func(error)) {
 	f := &fetch{trust: t, scope: sc, from: from, spent: spent, then: then, section: t.verifier.Head(target).Prefix, homeFetched: target == t.home}
-	f.request = call.Prove{Address: target, Checkpoint: !t.live(t.head())}
+	lapsed := !t.live(t.head())
+	f.request = call.Prove{Address: target, Checkpoint: lapsed && f.homeFetched}
+	if lapsed && !f.homeFetched {
+		f.fetchHome()
+		return
+	}
 	f.askPage()
 }
 
@@ -226,6 +231,7 @@ func (f *fetch) askPage() {
 	}
 	f.pages++
 	f.request.Known = f.verifier.Known(f.section)
+	f.request.Start = f.request.Address == f.home && !f.live(f.head())
 	ask(f.m, f.scope, f.from, f.request, PageTime, f.takePage)
 }
 
@@ -252,9 +258,8 @@ func (f *fetch) takePage(page call.Proved, err error) {
 	switch {
 	case !sameKnown(f.verifier.Known(f.section), f.request.Known):
 		f.askPage()
-	case !f.homeFetched: // the trail may start at a newer key of the client's own section
-		f.homeFetched = true
-		f.fetch(f.scope, f.from, f.home, f.spent, f.afterHome)
+	case !f.homeFetched:
+		f.fetchHome()
 	case !f.request.Checkpoint:
 		f.request.Checkpoint = true
 		f.askPage()
@@ -263,12 +268,16 @@ func (f *fetch) takePage(page call.Proved, err error) {
 	}
 }
 
-func (f *fetch) afterHome(err error) {
-	if err != nil {
-		f.then(err)
-		return
-	}
-	f.askPage()
+// fetchHome brings the client's own section up to date first, since a proof of any other rests on its newest key.
+func (f *fetch) fetchHome() {
+	f.homeFetched = true
+	f.fetch(f.scope, f.from, f.home, f.spent, func(err error) {
+		if err != nil {
+			f.then(err)
+			return
+		}
+		f.askPage()
+	})
 }
 
 func sameKnown(a, b chain.Known) bool {

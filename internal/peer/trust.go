@@ -43,6 +43,7 @@ type Ask struct {
 	Known      chain.Known
 	Census     bool // the asker wants the key's census too
 	Checkpoint bool // the asker cannot use a trail
+	Start      bool // and would start at the checkpoint, without the chain
 	Forward    bool // the asker has no route of its own, so the peer should use its
 	Brief      bool // the asker is a fellow member, and will try an abridged trail and a key from the table
 }
@@ -54,6 +55,7 @@ func (m *Ask) Code(c *wire.Coder) {
 	m.Known.Code(c)
 	c.Bool(&m.Census)
 	c.Bool(&m.Checkpoint)
+	c.Bool(&m.Start)
 	c.Bool(&m.Forward)
 	c.Bool(&m.Brief)
 }

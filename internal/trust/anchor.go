@@ -2,8 +2,10 @@ package trust
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/env"
@@ -17,6 +19,8 @@ const (
 	anchorTimeout = 3 * time.Second
 	// maxAskers bounds those who wait for one checkpoint. The rest are answered without it.
 	maxAskers = 1024
+	// maxPatrol bounds the sections that an anchor polls in one tick. At the target size about 25 fall due in each.
+	maxPatrol = 64
 )
 
 // checkpointing is a checkpoint that has been asked of the anchors.
@@ -53,13 +57,27 @@ func (t *Trust) finishCheckpoint(c *checkpointing) {
 	}
 }
 
-// AskAnchor signs a checkpoint, if this node is an anchor and holds the key live.
-func (t *Trust) AskAnchor(from quorum.PublicKey, m *peer.AskAnchor) {
-	if !t.env.Net.AnchorRoster().Has(t.env.Self.Key) {
+// patrol keeps an anchor's key of every section live. It can then take each link on its certificate,
+// and no vouch can mislead it. It looks at a random few of the keys that should have been renewed.
+func (t *Trust) patrol() {
+	if !t.atlas.Anchor() {
 		return
 	}
-	hint := Nobody // a distant key needs a trail, and so the way through the sections
-	if t.follows(m.For.Prefix) {
+	due := slices.DeleteFunc(t.atlas.Heads(address.Prefix{}), func(key chain.Trusted) bool { return !t.atlas.Overdue(key.Key) })
+	for _, i := range t.env.Rand.Perm(len(due))[:min(len(due), maxPatrol)] {
+		if place, ok := t.place(due[i]); ok && !t.follows(due[i].Prefix) {
+			t.Poll(place, nil)
+		}
+	}
+}
+
+// AskAnchor signs a checkpoint, if this node is an anchor and holds the key live.
+func (t *Trust) AskAnchor(from quorum.PublicKey, m *peer.AskAnchor) {
+	if !t.atlas.Anchor() {
+		return
+	}
+	hint := Nobody // a distant key that has lapsed needs a trail, and so the way through the sections
+	if t.follows(m.For.Prefix) || t.atlas.Live(t.atlas.Head(m.For.Prefix.First()).Key) {
 		hint = from
 	}
 	t.Await(m.For, hint, func() {

@@ -248,6 +248,7 @@ func (t *Trust) ask(f *fetch) {
 	ask := t.question(f, f.asking.place, f.scope)
 	ask.Brief, ask.Forward = f.brief, f.asking.hint == Nobody || f.attempt > 0
 	ask.Checkpoint = ask.Census && t.adrift(f, t.atlas.Head(f.asking.place))
+	ask.Start = ask.Checkpoint && t.mayStart(ask.Address)
 	t.env.Set(&f.timer, askTimeout+time.Duration(min(f.attempt, 4))*askTimeout/3, func() { t.conclude(f) })
 	if f.source != nil {
 		t.env.Send(*f.source, ask)

@@ -82,7 +82,11 @@ func (t *Trust) askKey(f *forwarded, attempt int) {
 		if f.reply == nil || f.believed {
 			return
 		}
-		if answer.Key.Prefix.Contains(f.ask.Address) {
+		if f.ask.Start && len(answer.Proof.Bases) > 0 && t.passStart(f, answer) {
+			return
+		}
+		startless := f.ask.Start && (answer.Proof.Empty() || len(answer.Proof.Bases) > 0)
+		if answer.Key.Prefix.Contains(f.ask.Address) && !startless {
 			// The long past of a key that is trusted already cannot be checked forwards.
 			if _, trusted := t.atlas.Lookup(answer.Key.ID); !trusted || len(answer.Proof.Links) <= atlas.MaxPushed {
 				t.atlas.Accept(&answer.Proof)

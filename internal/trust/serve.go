@@ -58,24 +58,33 @@ func (t *Trust) Arrived(arrival *relay.Arrival, m *peer.Ask) {
 func (t *Trust) Prove(id call.ID, request call.Prove) {
 	ask := &peer.Ask{
 		Address: request.Address, Known: request.Known, Checkpoint: request.Checkpoint, Forward: true,
-		Census: true,
+		Census: true, Start: request.Start && request.Checkpoint,
 	}
 	if !t.atlas.Settled() {
 		t.env.Refuse(id, mail.ErrUnavailable)
 		return
 	}
-	t.serve(ask, func(tell *peer.Tell) {
+	reply := func(tell *peer.Tell) {
 		if tell == nil {
 			t.env.Refuse(id, fmt.Errorf("%w: the section at that address does not answer", mail.ErrUnavailable))
 			return
 		}
 		t.env.Reply(id, call.Proved{Key: tell.Key, Proof: tell.Proof, Census: tell.Census}, true)
-	})
+	}
+	if tell, ok := t.shortcut(ask); ok {
+		reply(tell)
+		return
+	}
+	t.serve(ask, reply)
 }
 
 // serve calls reply once, with nil if no answer could be had.
 func (t *Trust) serve(ask *peer.Ask, reply func(*peer.Tell)) {
 	head := t.atlas.Head(ask.Address)
+	if t.starts(ask, head) {
+		t.start(ask, head, reply)
+		return
+	}
 	ours := head.Ref == t.atlas.Own().Ref
 	tell, whole := t.tell(ask, head)
 	switch {

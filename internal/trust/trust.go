@@ -153,6 +153,7 @@ func (t *Trust) Tick() {
 		return
 	}
 	t.follow()
+	t.patrol()
 	followed := t.atlas.Followed()
 	t.turn++
 	key := followed[t.turn%len(followed)]

@@ -1006,6 +1006,7 @@ type ProveRequest struct {
 	Address       []byte                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`        // Address
 	Known         []byte                 `protobuf:"bytes,2,opt,name=known,proto3" json:"known,omitempty"`            // Known; may be left out
 	Checkpoint    bool                   `protobuf:"varint,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // asks for one in place of a trail
+	Start         bool                   `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`           // with checkpoint: the caller would start at its key, without the chain
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1057,6 +1058,13 @@ func (x *ProveRequest) GetKnown() []byte {
 func (x *ProveRequest) GetCheckpoint() bool {
 	if x != nil {
 		return x.Checkpoint
+	}
+	return false
+}
+
+func (x *ProveRequest) GetStart() bool {
+	if x != nil {
+		return x.Start
 	}
 	return false
 }
@@ -1699,13 +1707,14 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\x03ack\x18\x04 \x01(\fR\x03ack\"(\n" +
 	"\x12AcknowledgeRequest\x12\x12\n" +
 	"\x04acks\x18\x01 \x03(\fR\x04acks\"\x15\n" +
-	"\x13AcknowledgeResponse\"^\n" +
+	"\x13AcknowledgeResponse\"t\n" +
 	"\fProveRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x14\n" +
 	"\x05known\x18\x02 \x01(\fR\x05known\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\bR\n" +
-	"checkpoint\"\x80\x01\n" +
+	"checkpoint\x12\x14\n" +
+	"\x05start\x18\x04 \x01(\bR\x05start\"\x80\x01\n" +
 	"\rProveResponse\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12\x16\n" +

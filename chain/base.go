@@ -1,0 +1,165 @@
+package chain
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// MaxBases bounds the bases in one proof. It takes one for each section that has merged into the one in question.
+const MaxBases = 16
+
+// OnePage is the most links that are sure to come in a page that is known to be the last.
+const OnePage = PageLinks - 2
+
+// Warrant says why a base is to be believed.
+type Warrant uint8
+
+// The warrants.
+const (
+	// ByAnchors is for a verifier whose key at an address has expired. The proof's checkpoint names the base.
+	ByAnchors Warrant = iota
+	// ByPledge is for a client whose section has merged. Its own half of the merge
+	// names the sibling's pledge, which is a link in the proof, and that names the base.
+	ByPledge
+)
+
+// Base is a key that a proof gives without its chain, so that the cost of
+// coming to trust a section does not grow with the network's age.
+type Base struct {
+	Key     Key
+	Warrant Warrant
+}
+
+// Code implements the canonical encoding.
+func (b *Base) Code(c *wire.Coder) {
+	b.Key.Code(c)
+	wire.Small(c, &b.Warrant, ByPledge)
+}
+
+// Start is Add for a node that is willing to trust the anchors alone for the
+// key at an address. A client always is, for its own, and Add then does the same.
+func (v *Verifier) Start(now time.Time, at address.Address, proof *Proof) ([]Trusted, error) {
+	return v.add(now, proof, &at)
+}
+
+// checkBases notes in p the bases that are warranted. One that v cannot judge yet, or does not need, is passed over.
+func (v *Verifier) checkBases(now time.Time, p *page, proof *Proof, start *address.Address) error {
+	for i := range proof.Bases {
+		base := &proof.Bases[i]
+		key := v.network.named(new(base.Key))
+		if !key.Roster.Valid() || key.Prefix.Len() > MaxDepth {
+			return fmt.Errorf("%w: base %v is no possible key", ErrInvalid, key.Ref)
+		}
+		if !v.advances(key) || v.network.early(now, key.Birth) {
+			continue
+		}
+		var warranted bool
+		var err error
+		switch {
+		case base.Warrant == ByAnchors && start != nil:
+			warranted, err = v.anchored(now, key, proof.Checkpoint, *start)
+		case base.Warrant == ByPledge && v.reach == Home:
+			warranted = v.pledgedTo(key, proof.Links)
+		}
+		if err != nil {
+			return err
+		}
+		if warranted {
+			p.bases = append(p.bases, key)
+			p.index(root(key))
+		}
+	}
+	return nil
+}
+
+// takeBases reports whether it has accepted all of a page's bases. If one is a rival, so are the links from it.
+func (u *update) takeBases(p *page) bool {
+	for _, key := range p.bases {
+		u.inherit(key)
+	}
+	return !slices.ContainsFunc(p.bases, func(key Trusted) bool { return !u.accepted(key.Ref.ID) })
+}
+
+// anchored reports whether a checkpoint lets v start at a key. Whoever holds a live
+// key at that address can follow its links, and has no need to take the anchors' word.
+func (v *Verifier) anchored(now time.Time, key Trusted, checkpoint *Checkpoint, at address.Address) (bool, error) {
+	if checkpoint == nil || checkpoint.For != key.Ref {
+		return false, fmt.Errorf("%w: no checkpoint names base %v", ErrInvalid, key.Ref)
+	}
+	if err := checkpoint.Check(v.network); err != nil {
+		return false, err
+	}
+	lapsed := !now.Before(v.Head(at).Expiry(v.network))
+	return lapsed && key.Prefix.Contains(at) && key.Live(v.network, now), nil
+}
+
+// pledgedTo reports whether v's section has made its half of a merge with the section that one of some links pledges, from a key.
+func (v *Verifier) pledgedTo(key Trusted, links []Link) bool {
+	own := v.Head(v.home)
+	half, ok := v.Successor(own.Ref.ID)
+	if !ok || half.Half == nil || key.Prefix != own.Prefix.Sibling() {
+		return false
+	}
+	return slices.ContainsFunc(links, func(link Link) bool {
+		return link.Parent == key.Ref.ID && link.Digest(v.network) == half.Half.Pledges[Side(key.Prefix)]
+	})
+}
+
+// StartFrom returns the proof of an accepted key for a receiver that will start at a checkpoint
+// for it or for a recent ancestor. It reports false if that has expired, or does not lead there alone.
+func (v *Verifier) StartFrom(now time.Time, checkpoint *Checkpoint, target Ref) (Proof, bool) {
+	base, ok := v.Lookup(checkpoint.For.ID)
+	if !ok || !base.Live(v.network, now) {
+		return Proof{}, false
+	}
+	known := Known{Heads: []Ref{base.Ref}}
+	if _, near := v.Bases(target, known, OnePage, nil); !near {
+		return Proof{}, false
+	}
+	proof, ok := v.Prove(target, known)
+	proof.Checkpoint, proof.Bases = checkpoint, []Base{{Key: *base.Key, Warrant: ByAnchors}}
+	return proof, ok
+}
+
+// Bases walks back from an accepted key until it meets what a receiver holds, or keys
+// that pass a test, and returns the latter. It reports false if that takes more than
+// limit keys or MaxBases bases, or if the archive has a gap there. The test may be nil.
+func (v *Verifier) Bases(target Ref, known Known, limit int, test func(Trusted) bool) (bases []Trusted, ok bool) {
+	key, ok := v.Lookup(target.ID)
+	if !ok {
+		return nil, false
+	}
+	held := map[quorum.Hash]bool{}
+	for _, ref := range slices.Concat(known.Heads, known.Tips) {
+		held[ref.ID] = true
+	}
+	ancestry([]Trusted{key}, func(key Trusted) (parents []Trusted) {
+		switch {
+		case !ok || held[key.Ref.ID]:
+		case test != nil && test(key):
+			bases = append(bases, key)
+		default:
+			limit--
+			parents, ok = v.Parents(key.Key)
+			ok = ok && limit >= 0
+		}
+		return parents
+	})
+	return bases, ok && len(bases) <= MaxBases
+}
+
+// With returns what k's sender will hold once it has taken some bases.
+func (k Known) With(bases []Trusted) Known {
+	k.Heads = slices.Clone(k.Heads)
+	for _, base := range bases {
+		// A head that claims to be later than a base may be a rival, which must not keep the links from coming.
+		k.Heads = slices.DeleteFunc(k.Heads, func(h Ref) bool { return h.Prefix.Overlaps(base.Prefix) && h.Generation >= base.Generation })
+		k.Heads = append(k.Heads, base.Ref)
+	}
+	return k
+}

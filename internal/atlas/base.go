@@ -1,0 +1,80 @@
+package atlas
+
+import (
+	"slices"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/kv"
+)
+
+// Anchor reports whether the node is one of the network's anchors.
+func (a *Atlas) Anchor() bool {
+	return slices.ContainsFunc(a.env.Net.Anchors, func(c chain.Contact) bool { return c.Key == a.env.Self.Key })
+}
+
+// Newcomer reports whether the node may start at a checkpoint, and so trust the anchors alone.
+// One that a key lists walks from that key, however old, and an anchor takes nobody's word.
+func (a *Atlas) Newcomer() bool { return !a.Settled() && !a.Anchor() }
+
+// add gives a proof to the verifier.
+func (a *Atlas) add(proof *chain.Proof) ([]chain.Trusted, error) {
+	if len(proof.Bases) > 0 && a.Newcomer() {
+		return a.Start(a.env.Now, a.home, proof)
+	}
+	return a.Add(a.env.Now, proof)
+}
+
+// Near reports whether the archive can bring a verifier to a head with so many links.
+func (a *Atlas) Near(head chain.Ref, known chain.Known, links int) bool {
+	_, near := a.Bases(head, known, links, nil)
+	return near
+}
+
+// Stranger reports whether a verifier has no key for an address but the network's first.
+func Stranger(known chain.Known, at address.Address) bool {
+	return !slices.ContainsFunc(known.Heads, func(h chain.Ref) bool { return h.Generation > 0 && h.Prefix.Contains(at) })
+}
+
+// StartProof returns what lets a verifier start at the newest checkpoint that leads to a head.
+func (a *Atlas) StartProof(head chain.Ref) (chain.Proof, bool) {
+	checkpoint := a.Checkpoint(head)
+	if checkpoint == nil {
+		return chain.Proof{}, false
+	}
+	return a.StartFrom(a.env.Now, checkpoint, head)
+}
+
+// CheckStart does with another section's proof what a newcomer would, and returns just the part that convinced it.
+// The node itself learns nothing from that, since it does not take the anchors' word.
+func (a *Atlas) CheckStart(at address.Address, head chain.Ref, proof *chain.Proof) (chain.Trusted, chain.Proof, bool) {
+	newcomer, err := chain.NewVerifier(a.env.Net, kv.NewMemory())
+	if err != nil || proof.Checkpoint == nil {
+		return chain.Trusted{}, chain.Proof{}, false
+	}
+	newcomer.Follow(at, chain.Home)
+	_, err = newcomer.Add(a.env.Now, proof)
+	key := newcomer.Head(at)
+	if err != nil || key.Ref != head {
+		return chain.Trusted{}, chain.Proof{}, false
+	}
+	checked, ok := newcomer.StartFrom(a.env.Now, proof.Checkpoint, head)
+	return key, checked, ok && proof.Checkpoint.Check(a.env.Net) == nil
+}
+
+// MergeProof proves the node's own key to a client that has followed one side of a merge, and
+// is far behind on the other. It gives that side from its pledge on. It reports false if that does not help.
+func (a *Atlas) MergeProof(client address.Address, known chain.Known) (chain.Proof, bool) {
+	bases, ok := a.Bases(a.own.Ref, known, chain.OnePage, func(key chain.Trusted) bool {
+		link, linked := a.Successor(key.Ref.ID)
+		return linked && link.Kind == chain.Commit && !key.Prefix.Contains(client)
+	})
+	if !ok || len(bases) == 0 {
+		return chain.Proof{}, false
+	}
+	proof, ok := a.Prove(a.own.Ref, known.With(bases))
+	for _, base := range bases {
+		proof.Bases = append(proof.Bases, chain.Base{Key: *base.Key, Warrant: chain.ByPledge})
+	}
+	return proof, ok
+}
