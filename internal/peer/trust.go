@@ -17,6 +17,7 @@ type Hello struct {
 	Serving bool // the sender has activated under Head
 	// Able says that the sender serves under Head, or would if enough of the others let it catch up.
 	Able   bool
+	Rooted bool // it holds Head's whole ancestry
 	Forks  int  // how many forks it has evidence of
 	Answer bool // it wants a Hello back
 	// Stamp is when a probe left, in Unix microseconds. Its answer repeats that.
@@ -30,6 +31,7 @@ func (m *Hello) Code(c *wire.Coder) {
 	m.Head.Code(c)
 	c.Bool(&m.Serving)
 	c.Bool(&m.Able)
+	c.Bool(&m.Rooted)
 	wire.Small(c, &m.Forks, 1<<20)
 	c.Bool(&m.Answer)
 	wire.Small(c, &m.Stamp, math.MaxInt64)

@@ -13,15 +13,56 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// historyRetry is how long one member has to send a page of history before another is asked.
-const historyRetry = time.Second
+// Every node keeps its own section's ancestry for good, since stale sections walk it and nobody else
+// need have it. A newcomer copies it in the background, and may be seated meanwhile. So it is the
+// leavers who see to it that it survives: one that holds it stays until a quorum of the section does.
 
-// Rooted reports whether the archive holds a key's whole ancestry. A newcomer
-// anywhere may need all of it and only the section keeps it, so no node is
-// ready to take a section over without it: those who have it may all be leaving.
+const (
+	// historyRetry is how long one node has to send a page of history before another is asked.
+	historyRetry = time.Second
+	// historyPace spaces the pages, so that a year's history takes a hundred seconds and a small share of one core.
+	historyPace = 500 * time.Millisecond
+)
+
+// ancestry is what a node knows of who holds its section's history.
+type ancestry struct {
+	backfill env.Timer
+	// unanswered counts the questions that have brought nothing.
+	unanswered int
+	// keeper is the last node outside the roster to say that it holds the history, such as a leaver.
+	keeper quorum.PublicKey
+	// keepers are the members who have said so under one key.
+	keepers   quorum.Seats
+	keepersOf quorum.Hash
+}
+
+// Rooted reports whether the archive holds a key's whole ancestry.
 func (t *Trust) Rooted(key chain.Ref) bool {
 	_, found := t.atlas.Gap(key)
 	return !found
+}
+
+// Needed reports whether this node holds its section's ancestry, and has yet to hear that a quorum of the members do.
+func (t *Trust) Needed() bool {
+	own := t.atlas.Own()
+	kept := t.keepersOf == own.Ref.ID && t.keepers.Len() >= own.Roster.Quorum()
+	return !kept && t.Rooted(own.Ref)
+}
+
+// noteKeeper takes a greeting from a node that says it holds its key's ancestry.
+func (t *Trust) noteKeeper(from quorum.PublicKey, head chain.Ref) {
+	own := t.atlas.Own()
+	if head != own.Ref {
+		return
+	}
+	if t.keepersOf != own.Ref.ID {
+		t.keepers, t.keepersOf = 0, own.Ref.ID
+	}
+	if seat := own.Roster.Seat(from); seat >= 0 {
+		t.keepers = t.keepers.With(seat)
+	} else {
+		t.keeper = from
+	}
 }
 
 // gap returns where the ancestry of the node's section, or of the sibling that
@@ -50,10 +91,23 @@ func (t *Trust) mendHistory() {
 	if keepers == nil {
 		return
 	}
-	if to, ok := t.env.Pick(keepers.Members); ok {
+	if to, ok := t.env.Pick(t.historians(keepers)); ok {
 		t.env.Send(to, &peer.AskHistory{Key: gap})
 	}
 	t.env.Set(&t.backfill, t.env.Jitter(historyRetry), t.mendHistory)
+}
+
+// historians returns whom to ask for a section's history. Its members may all be as new as this node,
+// so after each failure it turns between them and those who were there before: a leaver, or the parents' members.
+func (t *Trust) historians(section *atlas.Section) []chain.Node {
+	former := t.makers(section.Trusted)
+	if t.keeper != Nobody && t.env.Rand.IntN(2) == 0 {
+		former = []chain.Node{{Contact: chain.Contact{Key: t.keeper}}}
+	}
+	if t.unanswered++; t.unanswered%2 == 0 && len(former) > 0 {
+		return former
+	}
+	return section.Members
 }
 
 // AskHistory answers a node that has a gap.
@@ -75,7 +129,8 @@ func (t *Trust) History(m *peer.History) {
 	if err := t.atlas.Backfill(m.Steps); err != nil {
 		t.env.Reject("history", err)
 	} else if after, _ := t.gap(); after != before {
-		t.env.Set(&t.backfill, 0, t.mendHistory)
+		t.unanswered--
+		t.env.Set(&t.backfill, historyPace, t.mendHistory)
 	}
 }
 

@@ -32,6 +32,7 @@ type Trust struct {
 	fetches  map[address.Prefix]*fetch
 	vouching map[quorum.Hash]*vouching
 	cosigning
+	ancestry
 	checking map[quorum.Hash]*checkpointing
 	// petitions are for the keys that mail waits for, which is on the list unlisted.
 	petitions  map[quorum.Hash]*petition
@@ -45,7 +46,6 @@ type Trust struct {
 	seen      map[address.Prefix]bool // the followed sections, when last looked at
 	announced quorum.Hash
 	turn      int // which followed section to poll next
-	backfill  env.Timer
 	recalls   map[quorum.Hash]*recall
 	forksSent time.Time
 }
@@ -143,7 +143,10 @@ func Rank(roster quorum.Roster, member, node quorum.PublicKey) (before int) {
 // Greeting returns the node's Hello.
 func (t *Trust) Greeting(answer bool) *peer.Hello {
 	own, serving := t.atlas.Serving()
-	return &peer.Hello{Head: own.Ref, Serving: serving, Able: serving || t.atlas.Witnessing(), Forks: t.atlas.ForkCount(), Answer: answer}
+	return &peer.Hello{
+		Head: own.Ref, Serving: serving, Able: serving || t.atlas.Witnessing(), Rooted: t.Rooted(own.Ref),
+		Forks: t.atlas.ForkCount(), Answer: answer,
+	}
 }
 
 // Tick checks on one followed section, so that news lost to a fault is found.
@@ -181,7 +184,11 @@ func (t *Trust) Hello(from quorum.PublicKey, m *peer.Hello) {
 		t.env.Send(chain.Contact{Key: from}, reply)
 	}
 	if t.follows(m.Head.Prefix) {
-		t.Await(m.Head, from, func() {})
+		t.Await(m.Head, from, func() {
+			if m.Rooted {
+				t.noteKeeper(from, m.Head)
+			}
+		})
 	}
 	// A node that was away has missed evidence. Telling it is cheap, but not on every beat.
 	if _, ours := own.Find(from); ours && m.Forks < t.atlas.ForkCount() && t.env.Now.Sub(t.forksSent) > time.Minute {

@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/atlas"
+	"github.com/lanternet/lanternet/internal/call"
+)
+
+// aged makes four sections of five, each with a history of so many links.
+func aged(links int) *World {
+	setup := Setup{Seed: 1, Params: Small(), Anchors: 1, Latency: 50 * time.Millisecond, Sync: 2 * time.Millisecond, Links: links}
+	for _, prefix := range []string{"00", "01", "10", "11"} {
+		setup.Sections = append(setup.Sections, Section{Prefix(prefix), 5})
+	}
+	w := New(setup)
+	w.Run(3 * time.Second)
+	return w
+}
+
+// anchor returns the first anchor, and the section farthest from its own.
+func (w *World) anchor() (*Node, address.Prefix) {
+	n := w.nodes[slices.IndexFunc(w.nodes, (*Node).Anchor)]
+	status, _ := n.Status()
+	return n, status.Ref.Prefix.Parent().Sibling().Child(1 - chain.Side(status.Ref.Prefix))
+}
+
+// archived restores what a node has accepted from its disk.
+func (w *World) archived(n *Node) *chain.Verifier {
+	return must(chain.NewVerifier(w.Network, n.disk))
+}
+
+// rooted reports whether a node holds the whole ancestry of its newest key under a prefix.
+func (w *World) rooted(n *Node, section address.Prefix) bool {
+	v := w.archived(n)
+	_, near := v.Bases(v.Head(section.First()).Ref, chain.Known{}, 1<<20, nil)
+	return near
+}
+
+func (w *World) mustPass(t *testing.T) {
+	t.Helper()
+	if result := w.Finish(); !result.Passed() {
+		t.Fatal(result.Violation)
+	}
+}
+
+func TestANewClientWalksNoChain(t *testing.T) {
+	t.Parallel()
+	for _, links := range []int{10, 600} {
+		t.Run(fmt.Sprint(links, " links"), func(t *testing.T) {
+			w := aged(links)
+			sender := w.NewApp(Prefix("00"))
+			s := sender.Open(w.NewApp(Prefix("00")))
+			s.Send(1, 100)
+			w.Await("the receipt", Deadline, func() bool { return s.Pending() == 0 })
+			if walked := len(sender.learned.at); walked > atlas.MaxPushed {
+				t.Errorf("the client took %d links", walked)
+			}
+			w.mustPass(t)
+		})
+	}
+}
+
+func TestANewcomerIsSeatedBeforeItHasTheAncestry(t *testing.T) {
+	t.Parallel()
+	w := aged(4000)
+	_, far := w.anchor()
+	n := w.JoinUnder(far)
+	w.Await("a seat", time.Minute, func() bool {
+		status, _ := n.Status()
+		return status.Stage == call.Member
+	})
+	if status, _ := n.Status(); status.Counters.Links > chain.PageLinks || w.rooted(n, far) {
+		t.Errorf("it walked %d links, or waited for the ancestry", status.Counters.Links)
+	}
+	w.Run(30 * time.Second)
+	if !w.rooted(n, far) {
+		t.Error("it has not copied the ancestry")
+	}
+	w.mustPass(t)
+}
+
+// Only a section keeps its own ancestry, so it would be lost if all who have it could leave at once.
+func TestLeaversStayUntilTheAncestryHasBeenCopied(t *testing.T) {
+	t.Parallel()
+	w := aged(4000)
+	_, far := w.anchor()
+	old := w.Members(far.First())
+	var fresh []*Node
+	for range w.Network.Params.MinSeats {
+		fresh = append(fresh, w.JoinUnder(far))
+	}
+	w.Await("the newcomers", time.Minute, func() bool {
+		return !slices.ContainsFunc(fresh, func(n *Node) bool {
+			status, _ := n.Status()
+			return status.Stage != call.Member && status.Stage != call.Reserve
+		})
+	})
+	for _, n := range old {
+		n.Leave()
+	}
+	w.Await("the leavers to go", 2*time.Minute, func() bool { return !slices.ContainsFunc(old, (*Node).Up) })
+	w.Run(time.Minute)
+	for _, n := range fresh {
+		if !w.rooted(n, far) {
+			t.Errorf("%v lacks the ancestry", n)
+		}
+	}
+	w.mustPass(t)
+}
+
+// No mail passes and nobody asks for a checkpoint, so the anchor has no other reason to look.
+func TestAnAnchorKeepsEverySectionsKeyLive(t *testing.T) {
+	t.Parallel()
+	w := aged(1)
+	anchor, far := w.anchor()
+	w.Run(3 * w.Network.Params.Renewal)
+	if age := w.Now().Sub(w.archived(anchor).Head(far.First()).Birth); age > w.Network.Params.Renewal+2*w.Network.Params.Grace {
+		t.Errorf("its key of section %v is %v old", far, age)
+	}
+	w.mustPass(t)
+}
