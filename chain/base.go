@@ -1,11 +1,13 @@
 package chain
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/internal/merkle"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -26,6 +28,10 @@ const (
 	// ByPledge is for a client whose section has merged. Its own half of the merge
 	// names the sibling's pledge, which is a link in the proof, and that names the base.
 	ByPledge
+	// ByRoot is for a client too. The base is in the table with which a key of its own section started.
+	ByRoot
+	// ByCertificate is the same for a base that the section has added to its table since.
+	ByCertificate
 )
 
 // Base is a key that a proof gives without its chain, so that the cost of
@@ -33,12 +39,24 @@ const (
 type Base struct {
 	Key     Key
 	Warrant Warrant
+	// Under is the ID of the key in whose root Path starts. Both are for ByRoot alone.
+	Under quorum.Hash
+	Path  merkle.Path
+	// Certificate is for ByCertificate alone.
+	Certificate TableCertificate
 }
 
 // Code implements the canonical encoding.
 func (b *Base) Code(c *wire.Coder) {
 	b.Key.Code(c)
-	wire.Small(c, &b.Warrant, ByPledge)
+	wire.Small(c, &b.Warrant, ByCertificate)
+	if b.Warrant == ByRoot {
+		b.Under.Code(c)
+		b.Path.Code(c)
+	}
+	if b.Warrant == ByCertificate {
+		b.Certificate.Code(c)
+	}
 }
 
 // Start is Add for a node that is willing to trust the anchors alone for the
@@ -55,26 +73,65 @@ func (v *Verifier) checkBases(now time.Time, p *page, proof *Proof, start *addre
 		if !key.Roster.Valid() || key.Prefix.Len() > MaxDepth {
 			return fmt.Errorf("%w: base %v is no possible key", ErrInvalid, key.Ref)
 		}
-		if !v.advances(key) || v.network.early(now, key.Birth) {
+		if !v.advances(key) {
 			continue
 		}
-		var warranted bool
-		var err error
-		switch {
-		case base.Warrant == ByAnchors && start != nil:
-			warranted, err = v.anchored(now, key, proof.Checkpoint, *start)
-		case base.Warrant == ByPledge && v.reach == Home:
-			warranted = v.pledgedTo(key, proof.Links)
-		}
+		warranted, err := v.warrants(now, key, base, proof, start)
 		if err != nil {
 			return err
 		}
-		if warranted {
+		p.targets = append(p.targets, key.Ref)
+		if warranted && !v.network.early(now, key.Birth) {
 			p.bases = append(p.bases, key)
 			p.index(root(key))
 		}
 	}
 	return nil
+}
+
+// warrants reports whether v may believe a base, whose key is given.
+func (v *Verifier) warrants(now time.Time, key Trusted, base *Base, proof *Proof, start *address.Address) (bool, error) {
+	switch {
+	case base.Warrant == ByAnchors && start != nil:
+		return v.anchored(now, key, proof.Checkpoint, *start)
+	case base.Warrant == ByAnchors, v.reach != Home:
+		return false, nil
+	case base.Warrant == ByPledge:
+		return v.pledgedTo(key, proof.Links), nil
+	}
+	return v.tabled(now, key, base)
+}
+
+// tabled reports whether v's own section has a key in its table. Any other section
+// could name whatever it liked there, and so could the holders of a key that has retired.
+func (v *Verifier) tabled(now time.Time, key Trusted, base *Base) (bool, error) {
+	id := base.Under
+	if base.Warrant == ByCertificate {
+		id = base.Certificate.By
+	}
+	own, ok := v.Lookup(id)
+	if !ok || !own.Prefix.Contains(v.home) {
+		return false, nil
+	}
+	if !v.counts(now, &head{Trusted: own, superseded: v.archive.superseded(id)}) {
+		return false, nil
+	}
+	if !base.lists(own.Root, key.Entry()) {
+		return false, fmt.Errorf("%w: base %v is not in the table of key %v", ErrInvalid, key.Ref, own.Ref)
+	}
+	if base.Warrant == ByCertificate {
+		return true, base.Certificate.Check(v.network, own)
+	}
+	return true, nil
+}
+
+// lists reports whether b's certificate has an entry, or its path shows one under a root.
+func (b *Base) lists(root quorum.Hash, entry TableEntry) bool {
+	if b.Warrant == ByCertificate {
+		return slices.ContainsFunc(b.Certificate.Entries, entry.Equal)
+	}
+	value, ok := merkle.Check(root, TablePlace(entry.Prefix), b.Path)
+	return ok && bytes.Equal(value, wire.Encode(&entry))
 }
 
 // takeBases reports whether it has accepted all of a page's bases. If one is a rival, so are the links from it.

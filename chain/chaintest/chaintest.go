@@ -13,6 +13,7 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/merkle"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -34,7 +35,10 @@ type Builder struct {
 	Links []chain.Link
 	// Rooted makes each new link name a made-up state. Otherwise every root is zero, which is the empty state.
 	Rooted bool
+	// Table, unless nil, is the table in the root of the next key.
+	Table []chain.Trusted
 
+	trees    merkle.Store
 	seats    int
 	heads    []chain.Trusted
 	secrets  map[quorum.PublicKey]*quorum.Secret
@@ -57,7 +61,7 @@ func New(config Config) *Builder {
 		config.Founded = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	}
 	b := &Builder{
-		Now: config.Founded, seats: config.Seats,
+		Now: config.Founded, seats: config.Seats, trees: merkle.Open(kv.NewMemory()),
 		secrets: map[quorum.PublicKey]*quorum.Secret{}, censuses: map[quorum.Hash]*chain.Census{},
 		parents: map[quorum.Hash]*chain.Key{},
 	}

@@ -48,6 +48,9 @@ func (b *Builder) record(key chain.Trusted, s chain.Statement) *chain.Statement 
 	if b.Rooted {
 		s.Roots[0] = sha256.Sum256(append(s.Parent[:], 0))
 	}
+	if b.Table != nil {
+		s.Roots[0] = b.plant()
+	}
 	if b.Rooted && s.Kind == chain.Split {
 		s.Roots[1] = sha256.Sum256(append(s.Parent[:], 1))
 	}

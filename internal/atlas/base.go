@@ -67,7 +67,8 @@ func (a *Atlas) CheckStart(at address.Address, head chain.Ref, proof *chain.Proo
 func (a *Atlas) MergeProof(client address.Address, known chain.Known) (chain.Proof, bool) {
 	bases, ok := a.Bases(a.own.Ref, known, chain.OnePage, func(key chain.Trusted) bool {
 		link, linked := a.Successor(key.Ref.ID)
-		return linked && link.Kind == chain.Commit && !key.Prefix.Contains(client)
+		pledges := linked && (link.Kind == chain.Ask || link.Kind == chain.Accept)
+		return pledges && !key.Prefix.Contains(client)
 	})
 	if !ok || len(bases) == 0 {
 		return chain.Proof{}, false

@@ -170,6 +170,13 @@ func (e *encodings) addChain(b *chaintest.Builder) {
 	e.add("with short links, a pledged signer and a bare one", "Proof", &chain.Proof{Links: append(short[:1:1], short...), Trail: []chain.Vouch{pledged, bare}}, none)
 	e.add("empty", "Proof", &chain.Proof{}, none)
 	e.add("with every field", "Proof", &chain.Proof{Links: b.Links[:2], Trail: []chain.Vouch{vouch}, Checkpoint: checkpoint, Widen: &scope}, none)
+	b.Table = []chain.Trusted{one}
+	tabled := b.Branch().Renew(key)
+	b.Table = nil
+	certified := b.Certified(key, key.Roster.Quorum(), one)
+	e.add("for one key", "TableCertificate", &certified.Certificate, certified.Certificate.Digest(n))
+	every := []chain.Base{{Key: *key.Key}, {Key: *zero.Key, Warrant: chain.ByPledge}, b.InRoot(tabled, one), certified}
+	e.add("with a base of each kind", "Proof", &chain.Proof{Checkpoint: checkpoint, Bases: every}, none)
 	e.add("with a tip", "Known", &chain.Known{Scope: scope, Heads: []chain.Ref{first.Ref}, Tips: []chain.Ref{one.Ref}}, none)
 	e.add("from the first key", "Step", &chain.Step{Parent: *first.Key, Link: b.Links[0]}, none)
 	rival.Change(first)

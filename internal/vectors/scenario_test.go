@@ -200,15 +200,18 @@ func since(b *chaintest.Builder, n int) []chain.Link { return b.Links[n:] }
 func TestAttackVectors(t *testing.T) {
 	start := newStage(t, chain.Home)
 	file := scenarios{Network: start.Network.File(), Home: home, Setup: start.steps}
-	for _, story := range stories() {
+	all := slices.Concat(stories(), clientStories())
+	for i, story := range all {
 		t.Run(story.name, func(t *testing.T) {
-			story.tell(newStage(t, chain.Neighbourhood))
+			if i < len(stories()) {
+				story.tell(newStage(t, chain.Neighbourhood))
+			}
 			s := newStage(t, chain.Home)
 			story.tell(s)
 			file.Scenarios = append(file.Scenarios, scenario{story.name, s.steps[len(file.Setup):]})
 		})
 	}
-	if len(file.Scenarios) == len(stories()) {
+	if len(file.Scenarios) == len(all) {
 		golden(t, "attacks.json", file)
 	}
 }

@@ -1,10 +1,12 @@
 // Keys, links and proofs, and the checks that need no memory: docs/protocol.md, sections 5 and 6.
 
+import { hex } from "@scure/base";
 import { Census, type Network } from "./network.js";
-import { Prefix, side } from "./prefix.js";
+import { addressUnder, Prefix, side } from "./prefix.js";
 import { Certificate, checkCertificate, differing, Roster, Seats, validRoster } from "./quorum.js";
+import { Path, valueAt } from "./tree.js";
 import {
-  atMost, bool, type Codec, type Decoded, digest, Hash, type Hex, lastTime, list, must, oneOf, optional, type Reader, Signature, struct, time, uint, zeros,
+  atMost, bool, type Codec, type Decoded, digest, encode, Hash, type Hex, lastTime, list, must, oneOf, optional, type Reader, Signature, struct, time, uint, zeros,
 } from "./wire.js";
 
 /** A section this deep cannot split. */
@@ -69,8 +71,8 @@ const [wholeLink, shortRenewal, shortChange] = [0, 1, 2];
 const Form = atMost(shortChange + 32);
 
 /** How a link of a proof is written after another. */
-function formOf({ statement: { parent, kind, birth, diffs }, certificate }: Link, before?: Link): number {
-  if (!before || parent !== zeros || birth < before.statement.birth || !certificate.key) return wholeLink;
+function formOf({ statement: { parent, kind, birth, diffs }, certificate }: Link, previous?: Link): number {
+  if (!previous || parent !== zeros || birth < previous.statement.birth || !certificate.key) return wholeLink;
   return kind === "renew" ? shortRenewal : kind === "change" ? shortChange + diffs[0]!.added.length : wholeLink;
 }
 
@@ -78,15 +80,15 @@ function formOf({ statement: { parent, kind, birth, diffs }, certificate }: Link
 const lastKept = (links: Link[]) => links.findLast((link) => link.statement.diffs.length > 0)?.statement.diffs[0]!.kept ?? [];
 
 function readShort(from: Reader, form: number, earlier: Link[]): Link {
-  const before = earlier.at(-1)!;
-  const birth = before.statement.birth + atMost(lastTime - before.statement.birth).read(from);
+  const previous = earlier.at(-1)!;
+  const birth = previous.statement.birth + atMost(lastTime - previous.statement.birth).read(from);
   const roots = [Hash.read(from)];
   const diffs = form === shortRenewal ? [] : [{
     kept: differing(Seats.read(from), lastKept(earlier)),
     added: Array.from({ length: form - shortChange }, () => Hash.read(from)),
     census: Hash.read(from),
   }];
-  const signers = differing(Seats.read(from), before.certificate.signers);
+  const signers = differing(Seats.read(from), previous.certificate.signers);
   return {
     statement: { parent: zeros, kind: form === shortRenewal ? "renew" : "change", birth, roots, diffs, half: undefined },
     certificate: { signers, joint: true, key: Hash.read(from), signatures: [Signature.read(from)] },
@@ -94,14 +96,14 @@ function readShort(from: Reader, form: number, earlier: Link[]): Link {
 }
 
 function writeShort(to: number[], { statement, certificate }: Link, earlier: Link[]): void {
-  const before = earlier.at(-1)!;
-  time.write(to, statement.birth - before.statement.birth);
+  const previous = earlier.at(-1)!;
+  time.write(to, statement.birth - previous.statement.birth);
   Hash.write(to, statement.roots[0]!);
   for (const { kept, added, census } of statement.diffs) {
     Seats.write(to, differing(kept, lastKept(earlier)));
     for (const hash of [...added, census]) Hash.write(to, hash);
   }
-  Seats.write(to, differing(certificate.signers, before.certificate.signers));
+  Seats.write(to, differing(certificate.signers, previous.certificate.signers));
   Hash.write(to, certificate.key!);
   Signature.write(to, certificate.signatures[0]!);
 }
@@ -153,7 +155,38 @@ export type Vouch = Decoded<typeof Vouch>;
 export const Checkpoint = struct({ for: Ref, certificate: Certificate });
 export type Checkpoint = Decoded<typeof Checkpoint>;
 
-export const Proof = struct({ links: Page, trail: list(Vouch, 32), checkpoint: optional(Checkpoint), widen: optional(Prefix) });
+/** What a section's table says of a key. */
+export const TableEntry = struct({ prefix: Prefix, generation: uint, id: Hash, birth: time });
+
+const tableStatement = { by: Hash, entries: list(TableEntry, 128) };
+export const TableCertificate = struct({ ...tableStatement, certificate: Certificate });
+export type TableCertificate = Decoded<typeof TableCertificate>;
+
+const Warrant = oneOf("anchors", "pledge", "root", "certificate");
+const InRoot = struct({ under: Hash, path: Path });
+
+/** A key that a proof gives without its chain. */
+export interface Base {
+  key: Key;
+  warrant: Decoded<typeof Warrant>;
+  inRoot?: Decoded<typeof InRoot>;
+  certified?: TableCertificate;
+}
+
+const Base: Codec<Base> = {
+  read(from) {
+    const [key, warrant] = [Key.read(from), Warrant.read(from)];
+    return { key, warrant, inRoot: warrant === "root" ? InRoot.read(from) : undefined, certified: warrant === "certificate" ? TableCertificate.read(from) : undefined };
+  },
+  write(to, { key, warrant, inRoot, certified }) {
+    Key.write(to, key);
+    Warrant.write(to, warrant);
+    if (inRoot) InRoot.write(to, inRoot);
+    if (certified) TableCertificate.write(to, certified);
+  },
+};
+
+export const Proof = struct({ links: Page, trail: list(Vouch, 32), checkpoint: optional(Checkpoint), widen: optional(Prefix), bases: list(Base, 16) });
 export type Proof = Decoded<typeof Proof>;
 
 export const Known = struct({ scope: Prefix, heads: list(Ref, maxKnown), tips: list(Ref, maxKnown) });
@@ -161,6 +194,13 @@ export type Known = Decoded<typeof Known>;
 
 export const Fork = struct({ key: Key, first: Link, second: Link });
 export type Fork = Decoded<typeof Fork>;
+
+/** The report of a key that is not on one line with an accepted one. It convinces nobody else. */
+export const Rival = struct({ held: Ref, other: Ref, replaced: bool });
+export type Rival = Decoded<typeof Rival>;
+
+/** Orders the keys of one address. A forger can reach any generation, but no birth beyond the skew. */
+export const before = (a: Key, b: Key): boolean => (a.birth === b.birth ? a.generation < b.generation : a.birth < b.birth);
 
 export const named = (network: Network, key: Key): NamedKey => ({ ...key, id: digest(network.id, "key", Key, key) });
 
@@ -173,6 +213,8 @@ export const censusDigest = (network: Network, census: Census): Hex => digest(ne
 export const linkDigest = (network: Network, link: Link): Hex => digest(network.id, "link", Statement, link.statement);
 
 export const checkpointDigest = (network: Network, checkpoint: Checkpoint): Hex => digest(network.id, "checkpoint", Ref, checkpoint.for);
+
+export const tableDigest = (network: Network, table: TableCertificate): Hex => digest(network.id, "table", struct(tableStatement), table);
 
 export function vouchDigest(network: Network, vouch: Vouch): Hex {
   return digest(network.id, "vouch", struct({ by: Hash, for: Ref }), { by: named(network, vouch.by).id, for: vouch.for });
@@ -260,6 +302,17 @@ export function merged(network: Network, a: Step, b: Step): NamedKey | undefined
 export function checkCheckpoint(network: Network, checkpoint: Checkpoint): void {
   const anchors = network.anchors.map(({ key }) => key);
   checkCertificate(checkpoint.certificate, anchors, checkpointDigest(network, checkpoint), network.threshold);
+}
+
+/** Checks that a base is in the table of another key: in its root, or in a certificate under it. */
+export function checkTabled(network: Network, own: Key, key: NamedKey, { inRoot, certified }: Base): void {
+  if (certified) {
+    must(certified.entries.some((entry) => names(entry, key) && entry.birth === key.birth), "a table certificate does not list its base");
+    checkCertificate(certified.certificate, own.roster, tableDigest(network, certified));
+  } else {
+    const place = "01" + addressUnder(key.prefix).slice(0, 8) + key.prefix.length.toString(16).padStart(2, "0") + "00".repeat(27);
+    must(valueAt(own.root, place, inRoot!.path) === hex.encode(encode(TableEntry, key)), "a base is not in the section's root");
+  }
 }
 
 /** Checks evidence of a fork, and returns the members who signed both links. */

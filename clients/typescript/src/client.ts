@@ -1,4 +1,4 @@
-import type { Fork } from "./chain.js";
+import type { Fork, Rival } from "./chain.js";
 import { makeReceiptFile } from "./dossier.js";
 import { type Identity, maxPlaintext, parseIdentity } from "./identity.js";
 import { Inbox, type Mail, type ReceiveOptions } from "./inbox.js";
@@ -102,6 +102,11 @@ export class Client {
   /** The evidence of every fork that this client has seen. */
   get forks(): Fork[] {
     return this.section.verifier.memory.forks;
+  }
+
+  /** The reports of keys that were not on one line with those that this client had accepted. */
+  get rivals(): Rival[] {
+    return this.section.verifier.memory.rivals;
   }
 
   /** Ends all sending and reading. Once this resolves, another client may have the store. */

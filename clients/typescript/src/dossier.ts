@@ -92,7 +92,7 @@ export async function makeReceiptFile(network: Network, source: string, receipt:
   const verifier = new Verifier(network, undefined);
   const { recipient } = receipt.attestation.claim.stream;
   while (dossier.pages.length < maxPages) {
-    const { proof } = await within(patience(1), closed, (signal) => api.prove(source, recipient, verifier.known(""), true, signal));
+    const { proof } = await within(patience(1), closed, (signal) => api.prove(source, recipient, verifier.known(""), { checkpoint: true }, signal));
     if (!proof) break;
     dossier.made = Date.now();
     dossier.pages.push(proof);

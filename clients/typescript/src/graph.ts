@@ -1,9 +1,13 @@
 // What a verifier remembers. The rules by which it changes are in verifier.ts.
 
-import { children, firstKey, type Fork, type Link, linkDigest, merged, type NamedKey, type Ref, type Step } from "./chain.js";
+import { before, children, firstKey, type Fork, Key, Link, linkDigest, merged, type NamedKey, type Ref, type Rival, type Step } from "./chain.js";
 import type { Network } from "./network.js";
-import { overlap } from "./prefix.js";
-import type { Hex } from "./wire.js";
+import { overlap, type Prefix } from "./prefix.js";
+import { type Decoded, type Hex, optional, struct } from "./wire.js";
+
+/** One thing that a verifier has accepted: a link, or a key without its chain. */
+export const Learned = struct({ link: optional(Link), base: optional(Key) });
+export type Learned = Decoded<typeof Learned>;
 
 /** Candidates cost their maker nothing, so only this many links, keys and confirmations are kept. */
 const maxCandidates = 16384;
@@ -16,7 +20,9 @@ export class Graph {
   keys = new Map<Hex, NamedKey>();
   /** Accepted links in the order of their acceptance, by the ID of their parent. */
   steps = new Map<Hex, Step>();
-  /** The newest accepted keys, which cover the address space once, in the order of their prefixes. */
+  /** All that has been accepted, in order. */
+  learned: Learned[] = [];
+  /** The newest accepted keys, in the order of their prefixes. An address belongs to the deepest that contains it. */
   heads: NamedKey[] = [];
   /** Links that are valid but not accepted, by digest, the least lately seen first. */
   candidates = new Map<Hex, Step>();
@@ -28,22 +34,59 @@ export class Graph {
   confirmed = new Map<Hex, Ref>();
   /** One piece of evidence for each accepted key that has two successors. */
   forks = new Map<Hex, Fork>();
-  /** How many confirmed keys have been refused, because they descend from the rival of an accepted link. */
+  /** For each prefix, the first report of a rival, and the last of a replacement. */
+  rivals = new Map<string, Rival>();
+  /** The candidate keys that are on rival branches, by ID. */
+  strays = new Map<Hex, true>();
+  /** How many times a key on a rival branch has been met. */
   refused = 0;
 
   constructor(readonly network: Network) {
-    this.acceptKey(firstKey(network));
+    const first = firstKey(network);
+    this.keys.set(first.id, first);
+    this.heads = [first];
   }
 
   /** A copy on which to try a proof, so that an invalid one changes nothing. */
   draft(): Graph {
-    const copy = (part: unknown) => (part instanceof Map ? new Map(part) : part instanceof Set ? new Set(part) : part);
+    const copy = (part: unknown) => (part instanceof Map ? new Map(part) : part instanceof Set ? new Set(part) : Array.isArray(part) ? [...part] : part);
     return Object.assign(Object.create(Graph.prototype), Object.fromEntries(Object.entries(this).map(([name, part]) => [name, copy(part)])));
   }
 
   /** An accepted or candidate key. */
   key(id: Hex): NamedKey | undefined {
     return this.keys.get(id) ?? this.candidateKeys.get(id);
+  }
+
+  /** The heads that hold some address under a prefix. */
+  holders(prefix: Prefix): NamedKey[] {
+    const around = this.heads.filter((head) => overlap(head.prefix, prefix));
+    return around.filter((head) => {
+      const deeper = around.map((other) => other.prefix).filter((other) => other.length > head.prefix.length);
+      return !covered(head.prefix.length > prefix.length ? head.prefix : prefix, deeper);
+    });
+  }
+
+  /** Reports a key that is not on one line with a head. */
+  report(held: Ref, other: Ref, replaced = false): void {
+    this.refused++;
+    const ref = ({ prefix, generation, id }: Ref) => ({ prefix, generation, id });
+    const name = `${held.prefix} ${replaced}`;
+    if (replaced || !this.rivals.has(name)) this.rivals.set(name, { held: ref(held), other: ref(other), replaced });
+  }
+
+  /** The head that a link steps over on its way to a key, or that has replaced its parent. */
+  obstacle({ parent, link }: Step, key: NamedKey): NamedKey | undefined {
+    const parentID = link.statement.parent;
+    const replaces = (head: NamedKey) => this.keys.has(parentID) && head.generation <= parent.generation && head.id !== parentID;
+    const between = (head: NamedKey) => parent.generation < head.generation && head.generation <= key.generation && head.id !== key.id;
+    return this.holders(parent.prefix).find((head) => replaces(head) || (between(head) && overlap(head.prefix, key.prefix)));
+  }
+
+  /** Accepts a key without its chain. It takes the place of all earlier heads, whatever their generations. */
+  acceptBase(key: NamedKey): void {
+    this.learned.push({ link: undefined, base: key });
+    this.acceptKey(key, (head) => before(head, key));
   }
 
   /** The digests of the candidates from a key. */
@@ -60,7 +103,13 @@ export class Graph {
   propose(step: Step): NamedKey[] {
     const made = this.keysMadeBy(step, [...this.steps.values(), ...this.candidates.values()]);
     refresh(this.candidates, linkDigest(this.network, step.link), step);
-    for (const key of made) refresh(this.candidateKeys, key.id, key);
+    const parentID = step.link.statement.parent;
+    for (const key of made) {
+      refresh(this.candidateKeys, key.id, key);
+      const obstacle = this.obstacle(step, key);
+      if (obstacle) this.report(obstacle, key);
+      if (obstacle || this.strays.has(parentID) || this.steps.has(parentID)) refresh(this.strays, key.id, true);
+    }
     return made;
   }
 
@@ -73,7 +122,8 @@ export class Graph {
     const made = this.keysMadeBy(step, [...this.steps.values()]);
     this.candidates.delete(linkDigest(this.network, step.link));
     this.steps.set(step.link.statement.parent, step);
-    for (const key of made) this.acceptKey(key);
+    this.learned.push({ link: step.link, base: undefined });
+    for (const key of made) if (!this.keys.has(key.id)) this.acceptKey(key, (head) => head.generation < key.generation);
   }
 
   /**
@@ -101,7 +151,8 @@ export class Graph {
     return [...this.steps.values()].find(({ link }) => link.statement.half && linkDigest(this.network, link) === digest);
   }
 
-  private keysMadeBy(step: Step, others: Step[]): NamedKey[] {
+  /** The keys that a link makes, alone or with some others. */
+  keysMadeBy(step: Step, others: Step[]): NamedKey[] {
     const half = step.link.statement.half;
     if (!half) return children(this.network, step.parent, step.link);
     return others
@@ -110,11 +161,21 @@ export class Graph {
       .flatMap((other) => merged(this.network, step, other) ?? []);
   }
 
-  private acceptKey(key: NamedKey): void {
+  private acceptKey(key: NamedKey, givesWay: (head: NamedKey) => boolean): void {
     this.keys.set(key.id, key);
-    for (const pending of [this.candidateKeys, this.tips, this.confirmed]) pending.delete(key.id);
-    this.heads = [...this.heads.filter((head) => !overlap(head.prefix, key.prefix)), key].sort((a, b) => (a.prefix < b.prefix ? -1 : 1));
+    for (const pending of [this.candidateKeys, this.tips, this.confirmed, this.strays]) pending.delete(key.id);
+    const older = this.holders(key.prefix).filter(givesWay);
+    if (older.length === 0) return;
+    const staying = this.heads.filter((head) => !older.includes(head) || !head.prefix.startsWith(key.prefix));
+    this.heads = [...staying, key].sort((a, b) => (a.prefix < b.prefix ? -1 : 1));
+    this.heads = this.heads.filter((head) => !older.includes(head) || this.holders(head.prefix).includes(head));
   }
+}
+
+/** Whether every address under a prefix is under one of some others. */
+function covered(prefix: Prefix, others: Prefix[]): boolean {
+  const near = others.filter((other) => overlap(other, prefix));
+  return near.some((other) => other.length <= prefix.length) || (near.length > 0 && covered(prefix + "0", near) && covered(prefix + "1", near));
 }
 
 /** Makes an entry the newest, and forgets the oldest if there are too many. */

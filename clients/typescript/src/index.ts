@@ -1,5 +1,5 @@
 export { type Hop, RefusedError } from "./api.js";
-export { checkFork, Fork, Proof, Ref } from "./chain.js";
+export { checkFork, Fork, Proof, Ref, Rival } from "./chain.js";
 export { Client, type Options } from "./client.js";
 export { type Claimed, type Finding, verifyReceiptFile } from "./dossier.js";
 export { formatIdentity, Identity, maxPlaintext, parseIdentity } from "./identity.js";

@@ -46,3 +46,8 @@ export function neighbours(a: Prefix, b: Prefix): boolean {
 export const side = (prefix: Prefix): 0 | 1 => (prefix.endsWith("1") ? 1 : 0);
 
 export const sibling = (prefix: Prefix): Prefix => prefix.slice(0, -1) + (1 - side(prefix));
+
+/** The first address under a prefix. */
+export function addressUnder(prefix: Prefix): Hex {
+  return hex.encode(Uint8Array.from(prefix.padEnd(256, "0").match(/.{8}/g)!, (bits) => parseInt(bits, 2)));
+}

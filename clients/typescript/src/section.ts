@@ -1,11 +1,11 @@
 // Finding the client's own section, and having keys proved: docs/api.md, section 3.
 
-import { hex } from "@scure/base";
 import * as api from "./api.js";
-import { censusDigest, Fork, Link, type Proof, type Ref } from "./chain.js";
+import { censusDigest, Fork, type Proof, type Ref, Rival } from "./chain.js";
+import { Learned } from "./graph.js";
 import { Census, type Network } from "./network.js";
 import { patience, within } from "./patience.js";
-import { overlap, Prefix } from "./prefix.js";
+import { addressUnder, overlap } from "./prefix.js";
 import { Queue, recordsOf, sortable, type Store } from "./store.js";
 import { MissingError, Verifier } from "./verifier.js";
 import { decode, encode, type Hex, list, struct, time } from "./wire.js";
@@ -13,8 +13,8 @@ import { decode, encode, type Hex, list, struct, time } from "./wire.js";
 /** One node may keep us paging this long: 32,768 links, or years of a section's history. */
 export const maxPages = 256;
 
-/** All that is saved besides the links, which have a record each. */
-const Trust = struct({ now: time, forks: list(Fork, Infinity), census: Census });
+/** All that is saved besides the links and bases, which have a record each. */
+const Trust = struct({ now: time, forks: list(Fork, Infinity), rivals: list(Rival, Infinity), census: Census });
 
 export interface Member {
   key: Hex;
@@ -34,7 +34,7 @@ export interface Surroundings {
 export class Section {
   readonly verifier: Verifier;
   private census: Census;
-  private savedLinks: number;
+  private savedLearned: number;
   private readonly saving = new Queue();
   private finding?: Promise<void>;
   /** Which member is in use. It starts anywhere, so that clients spread out. */
@@ -42,11 +42,11 @@ export class Section {
 
   constructor(readonly around: Surroundings, records: Map<string, Uint8Array>) {
     const saved = records.get("trust");
-    const trust = saved ? decode(Trust, saved) : { now: 0, forks: [], census: around.network.founders };
-    const links = recordsOf(records, "link").map((record) => decode(Link, record));
-    this.verifier = new Verifier(around.network, around.address, { ...trust, links });
+    const trust = saved ? decode(Trust, saved) : { now: 0, forks: [], rivals: [], census: around.network.founders };
+    const learned = recordsOf(records, "learned").map((record) => decode(Learned, record));
+    this.verifier = new Verifier(around.network, around.address, { ...trust, learned });
     this.census = trust.census;
-    this.savedLinks = links.length;
+    this.savedLearned = learned.length;
   }
 
   /** The member to talk to. */
@@ -80,9 +80,12 @@ export class Section {
   async verify(member: Member, key: Ref, proof: Proof | undefined, check: (verifier: Verifier, now: number) => void): Promise<void> {
     if (proof) await this.take(proof);
     const own = overlap(key.prefix, this.verifier.home.prefix);
-    if (!own && this.missing(key)) await this.prove(member.api, addressUnder(key.prefix));
+    if (!own && this.verifier.stranded(Date.now())) await this.find(); // a proof of any other section rests on this one's key
+    // An expired head may be a fake that has outrun the real chain, and would make the key seem old.
+    const lapsed = this.verifier.lapsed(Date.now(), addressUnder(key.prefix));
+    if (!own && (lapsed || this.missing(key))) await this.prove(member.api, addressUnder(key.prefix));
     if (this.missing(key)) await this.find();
-    if (!own && this.missing(key)) await this.prove((await this.member()).api, addressUnder(key.prefix));
+    if (!own && this.missing(key)) await this.prove((await this.member()).api, addressUnder(key.prefix), true);
     check(this.verifier, Date.now());
   }
 
@@ -110,7 +113,7 @@ export class Section {
     const members = this.members().map((_, at, all) => all[(this.turn + at) % all.length]!.api);
     const entrances = [...nodes, ...network.anchors.map(({ api }) => api)];
     // The founders may be long gone, so a newcomer starts elsewhere.
-    const sources = this.savedLinks === 0 ? [...entrances, ...members] : [...members, ...entrances];
+    const sources = this.savedLearned === 0 ? [...entrances, ...members] : [...members, ...entrances];
     let cause: unknown;
     for (const source of new Set(sources.filter(Boolean))) {
       closed.throwIfAborted();
@@ -124,14 +127,15 @@ export class Section {
   }
 
   /** Pages through one node's proof of the newest key for an address, and says whether it came to count. */
-  private async prove(source: string, address: Hex): Promise<boolean> {
+  private async prove(source: string, address: Hex, lastResort = false): Promise<boolean> {
     const { verifier } = this;
     let scope = verifier.head(address).prefix.slice(0, -2);
     let checkpoint = verifier.stranded(Date.now());
     const state = () => JSON.stringify([verifier.known(scope), checkpoint], (_, value) => (typeof value === "bigint" ? String(value) : value));
     for (let pages = 0; pages < maxPages; pages++) {
       const asked = state();
-      const page = await within(patience(0), this.around.closed, (signal) => api.prove(source, address, verifier.known(scope), checkpoint, signal));
+      const start = address === this.around.address && verifier.lapsed(Date.now(), address);
+      const page = await within(patience(0), this.around.closed, (signal) => api.prove(source, address, verifier.known(scope), { checkpoint, start }, signal));
       if (page.proof) await this.take(page.proof);
       if (page.census && censusDigest(this.around.network, page.census) === verifier.home.census) {
         this.census = page.census;
@@ -140,28 +144,25 @@ export class Section {
       if (!this.missing(page.key)) return true;
       scope = page.proof?.widen ?? scope;
       if (state() !== asked) continue;
-      if (checkpoint) break;
+      // Another section's key may rest on one of this section's that is still to be learned.
+      if (checkpoint || (address !== this.around.address && !lastResort)) break;
       checkpoint = true;
     }
     return false;
   }
 
   private async take(proof: Proof): Promise<void> {
-    if (this.verifier.take(Date.now(), proof) === "fork") this.around.onTrouble(new Error("a section has forked: the evidence is in Client.forks"));
+    if (this.verifier.take(Date.now(), proof) === "fork") this.around.onTrouble(new Error("a section has forked: see Client.forks and Client.rivals"));
     await this.save();
   }
 
   private save(): Promise<void> {
     return this.saving.run(async () => {
-      const { links, ...memory } = this.verifier.memory;
-      for (; this.savedLinks < links.length; this.savedLinks++) {
-        await this.around.store.put(`link-${sortable(this.savedLinks)}`, encode(Link, links[this.savedLinks]!));
+      const { learned, ...memory } = this.verifier.memory;
+      for (; this.savedLearned < learned.length; this.savedLearned++) {
+        await this.around.store.put(`learned-${sortable(this.savedLearned)}`, encode(Learned, learned[this.savedLearned]!));
       }
       await this.around.store.put("trust", encode(Trust, { ...memory, census: this.census }));
     });
   }
-}
-
-function addressUnder(prefix: Prefix): Hex {
-  return hex.encode(Uint8Array.from(prefix.padEnd(256, "0").match(/.{8}/g)!, (bits) => parseInt(bits, 2)));
 }

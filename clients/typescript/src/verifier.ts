@@ -1,12 +1,12 @@
 // Which keys to believe: docs/protocol.md, section 7.
 
 import {
-  checkCheckpoint, checkLink, children, type Fork, type Key, type Known, type Link, linkDigest, maxKnown,
-  named, type NamedKey, names, pledged, type Proof, type Ref, type Vouch, vouchDigest,
+  type Base, before, checkCheckpoint, checkLink, checkTabled, children, type Fork, type Key, type Known, type Link, linkDigest, maxKnown,
+  named, type NamedKey, names, pledged, type Proof, type Ref, type Rival, type Step, type Vouch, vouchDigest,
 } from "./chain.js";
-import { Graph } from "./graph.js";
+import { Graph, type Learned } from "./graph.js";
 import type { Network } from "./network.js";
-import { contains, distance, neighbours, overlap, type Prefix, sibling } from "./prefix.js";
+import { contains, distance, neighbours, overlap, type Prefix, sibling, side } from "./prefix.js";
 import { checkCertificate, quorum, validRoster } from "./quorum.js";
 import { type Hex, must, zeros } from "./wire.js";
 
@@ -18,9 +18,10 @@ export class MissingError extends Error {
 /** What a verifier must remember across restarts. */
 export interface Memory {
   now: number;
-  /** The accepted links, oldest first. Later memories only add to them. */
-  links: Link[];
+  /** The accepted links and bases, oldest first. Later memories only add to them. */
+  learned: Learned[];
   forks: Fork[];
+  rivals: Rival[];
 }
 
 /** A Verifier follows the section of one address, or none, and accepts other keys on proof. It does no I/O. */
@@ -33,7 +34,10 @@ export class Verifier {
     if (!memory) return;
     this.now = memory.now;
     for (const fork of memory.forks) this.graph.forks.set(fork.first.statement.parent, fork);
-    for (const link of memory.links) {
+    for (const { held, other, replaced } of memory.rivals) this.graph.report(held, other, replaced);
+    for (const { link, base } of memory.learned) {
+      if (base) this.graph.acceptBase(named(network, base));
+      if (!link) continue;
       const parent = this.graph.keys.get(link.statement.parent);
       must(parent, "a remembered link is not of this network");
       this.graph.accept({ parent, link });
@@ -41,8 +45,8 @@ export class Verifier {
   }
 
   get memory(): Memory {
-    const { steps, forks } = this.graph;
-    return { now: this.now, links: [...steps.values()].map(({ link }) => link), forks: [...forks.values()] };
+    const { learned, forks, rivals } = this.graph;
+    return { now: this.now, learned: [...learned], forks: [...forks.values()], rivals: [...rivals.values()] };
   }
 
   get heads(): readonly NamedKey[] {
@@ -55,13 +59,19 @@ export class Verifier {
   }
 
   head(address: Hex): NamedKey {
-    return this.graph.heads.find(({ prefix }) => contains(prefix, address))!;
+    return this.graph.heads.findLast(({ prefix }) => contains(prefix, address))!;
   }
 
   /** Whether only a checkpoint can help, because no followed key counts. */
   stranded(now: number): boolean {
     this.advance(now);
     return !this.followed().some((key) => this.counts(key));
+  }
+
+  /** Whether the newest accepted key at an address has expired. */
+  lapsed(now: number, address: Hex): boolean {
+    this.advance(now);
+    return this.expired(this.head(address));
   }
 
   /** Returns the key if it counts. Otherwise it throws a MissingError or an InvalidError. */
@@ -74,7 +84,7 @@ export class Verifier {
       must(!this.retired(key), "the key has retired");
       if (this.live(key)) return key;
     } else {
-      const passed = this.heads.some((head) => overlap(head.prefix, ref.prefix) && head.generation >= ref.generation);
+      const passed = this.overtaken(ref);
       must(!passed, "the key is not on the accepted chain");
     }
     throw new MissingError(`key ${ref.generation} of section ${ref.prefix || "*"} is not proved yet`);
@@ -87,7 +97,7 @@ export class Verifier {
 
   /** Tells a prover what it need not send. */
   known(scope: Prefix): Known {
-    const heads = this.heads.filter((head) => overlap(head.prefix, scope));
+    const heads = this.graph.holders(scope);
     const tips = [...this.graph.tips]
       .flatMap((id) => this.graph.candidateKeys.get(id) ?? [])
       .filter((tip) => overlap(tip.prefix, scope) || heads.some((head) => tip.prefix.startsWith(head.prefix)));
@@ -102,10 +112,14 @@ export class Verifier {
   /** Learns what it can from a proof. An invalid one throws an InvalidError, and changes nothing. */
   take(now: number, proof: Proof): "accepted" | "missing" | "fork" {
     this.advance(now);
-    const before = this.graph;
-    this.graph = before.draft();
+    const earlier = this.graph;
+    this.graph = earlier.draft();
     let links: Link[];
+    const bases = proof.bases.map((base) => ({ base, key: named(this.network, base.key) })).filter(({ key }) => this.advances(key));
     try {
+      must(proof.bases.every(({ key }) => validRoster(key.roster) && key.prefix.length <= 32), "a base is no possible key");
+      const warranted = bases.filter(({ base, key }) => this.warrants(base, key, proof) && !this.early(key));
+      if (warranted.map(({ key }) => this.takeBase(key)).includes(false)) return "fork";
       links = this.takeLinks(proof.links);
       if (proof.checkpoint && !this.isAccepted(proof.checkpoint.for)) {
         checkCheckpoint(this.network, proof.checkpoint);
@@ -116,13 +130,64 @@ export class Verifier {
       // The trail's start may be a key that was accepted only now.
       if (!trailStarted && this.takeTrail(proof.trail)) this.settle();
     } catch (error) {
-      this.graph = before;
+      this.graph = earlier;
       throw error;
     }
-    const targets = [proof.trail[0], proof.checkpoint].flatMap((naming) => naming?.for ?? []);
-    if (this.showsFork(before, links)) return "fork";
+    const targets = [proof.trail[0], proof.checkpoint].flatMap((naming) => naming?.for ?? []).concat(bases.map(({ key }) => key));
+    if (this.showsFork(earlier, links)) return "fork";
     const complete = links.every((link) => this.graph.isAccepted(link)) && targets.every((ref) => this.isAccepted(ref));
     return complete ? "accepted" : "missing";
+  }
+
+  private advances(key: Key): boolean {
+    return this.graph.holders(key.prefix).some((head) => before(head, key));
+  }
+
+  private overtaken(ref: Ref): boolean {
+    return this.graph.holders(ref.prefix).some((head) => head.generation >= ref.generation);
+  }
+
+  /** Whether a base may be believed. It throws if its warrant is false. */
+  private warrants(base: Base, key: NamedKey, { checkpoint, links }: Proof): boolean {
+    if (this.address === undefined) return false;
+    const { home, network } = this;
+    if (base.warrant === "anchors") {
+      must(checkpoint && names(checkpoint.for, key), "no checkpoint names a base");
+      checkCheckpoint(network, checkpoint);
+      return this.expired(home) && contains(key.prefix, this.address) && this.live(key);
+    }
+    if (base.warrant === "pledge") {
+      const half = this.graph.steps.get(home.id)?.link.statement.half;
+      if (!half || key.prefix !== sibling(home.prefix)) return false;
+      const pledge = [half.pledge0, half.pledge1][side(key.prefix)];
+      return links.some((link) => link.statement.parent === key.id && linkDigest(network, link) === pledge);
+    }
+    const own = this.graph.keys.get(base.inRoot?.under ?? base.certified!.by);
+    if (!own || !contains(own.prefix, this.address) || !this.counts(own)) return false;
+    checkTabled(network, own, key, base);
+    return true;
+  }
+
+  /** Accepts a base, and says whether it did. A rival takes the place only of heads that had expired before it was born. */
+  private takeBase(key: NamedKey): boolean {
+    const { graph } = this;
+    const heads = graph.holders(key.prefix);
+    const disagrees = (head: NamedKey) => (head.generation === key.generation ? head.id !== key.id : before(head, key) !== head.generation < key.generation);
+    const rival = heads.find(disagrees) ?? (graph.strays.has(key.id) ? heads[0] : undefined);
+    if (rival) {
+      const replaced = heads.every((head) => head.birth + this.network.lifetime <= key.birth);
+      graph.report(rival, key, replaced);
+      if (!replaced) return false;
+    }
+    graph.acceptBase(key);
+    return true;
+  }
+
+  /** Whether some candidates lead to a rival of what is accepted now, which may be more than when they came. */
+  private strays(steps: Step[]): boolean {
+    const { graph } = this;
+    const others = [...graph.steps.values(), ...steps];
+    return steps.some((step) => graph.keysMadeBy(step, others).some((key) => graph.strays.has(key.id) || graph.obstacle(step, key)));
   }
 
   /** Returns the links with their parents filled in. */
@@ -175,7 +240,7 @@ export class Verifier {
     for (const key of this.followed()) {
       if (!this.counts(key) || graph.steps.has(key.id) || graph.forks.has(key.id)) continue;
       const [only, rival] = graph.candidatesFrom(key.id).map((digest) => graph.candidates.get(digest)!);
-      if (!only || rival || only.link.statement.birth > this.now + this.network.skew) continue;
+      if (!only || rival || only.link.statement.birth > this.now + this.network.skew || this.strays([only])) continue;
       graph.accept(only);
       return true;
     }
@@ -191,19 +256,19 @@ export class Verifier {
       graph.confirmed.delete(ref.id);
       // Each key has one successor, so a second link from any parent is a rival. The accepted branch goes on counting.
       const parents = ancestry.map(({ link }) => link.statement.parent);
-      if (new Set(parents).size < parents.length || parents.some((id) => graph.steps.has(id))) graph.refused++;
-      else for (const step of ancestry) graph.accept(step);
+      if (new Set(parents).size < parents.length || parents.some((id) => graph.steps.has(id)) || this.strays(ancestry)) graph.refused++;
+      else if (!this.overtaken(key)) for (const step of ancestry) graph.accept(step);
       return true;
     }
     return false;
   }
 
   /** Keeps the evidence of every fork of an accepted key, and says whether the last proof touched one. */
-  private showsFork(before: Graph, shown: Link[]): boolean {
+  private showsFork(earlier: Graph, shown: Link[]): boolean {
     const { graph } = this;
     const digests = new Set(shown.map((link) => linkDigest(this.network, link)));
     const firsts = new Map<Hex, Link>();
-    let touched = graph.refused > before.refused;
+    let touched = graph.refused > earlier.refused;
     for (const [digest, { parent, link }] of graph.candidates) {
       const id = link.statement.parent;
       if (!graph.keys.has(id)) continue;
@@ -213,7 +278,7 @@ export class Verifier {
       } else if (!graph.forks.has(id)) {
         graph.forks.set(id, { key: parent, first, second: link });
         touched = true;
-      } else if (graph.steps.has(id) && (digests.has(digest) || !before.steps.has(id))) {
+      } else if (graph.steps.has(id) && (digests.has(digest) || !earlier.steps.has(id))) {
         touched = true;
       }
     }
@@ -223,7 +288,7 @@ export class Verifier {
   private followed(): NamedKey[] {
     if (this.address === undefined) return [];
     const { home } = this;
-    return pledged(home) ? [home, ...this.heads.filter((head) => overlap(head.prefix, sibling(home.prefix)))] : [home];
+    return pledged(home) ? [home, ...this.graph.holders(sibling(home.prefix))] : [home];
   }
 
   private advance(now: number): void {
@@ -240,12 +305,16 @@ export class Verifier {
   }
 
   private live(key: Key): boolean {
-    return !this.expired(key) && key.birth <= this.now + this.network.skew;
+    return !this.expired(key) && !this.early(key);
+  }
+
+  private early(key: Key): boolean {
+    return key.birth > this.now + this.network.skew;
   }
 
   /** Whether a key was superseded the grace or longer ago. */
   private retired(key: Key): boolean {
-    const later = (other: Key) => other.generation > key.generation && overlap(other.prefix, key.prefix);
+    const later = (other: Key) => other.generation > key.generation && before(key, other) && overlap(other.prefix, key.prefix);
     return this.heads.some(later) && [...this.graph.keys.values()].some((other) => later(other) && this.now >= other.birth + this.network.grace);
   }
 

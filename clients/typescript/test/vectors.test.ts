@@ -25,6 +25,7 @@ describe("encoding", () => {
     Link: (link) => chain.linkDigest(network, link),
     Vouch: (vouch) => chain.vouchDigest(network, vouch),
     Checkpoint: (checkpoint) => chain.checkpointDigest(network, checkpoint),
+    TableCertificate: (table) => chain.tableDigest(network, table),
     Message: (message) => mail.positionOf(network.id, message).hash,
     Ack: (ack) => mail.ackDigest(network.id, ack),
     Pass: (pass) => mail.passDigest(network.id, golden.identities[2].key, pass.time),
