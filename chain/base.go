@@ -139,6 +139,12 @@ func (u *update) takeBases(p *page) bool {
 	for _, key := range p.bases {
 		u.inherit(key)
 	}
+	for _, c := range p.links {
+		if len(p.bases) > 0 && !c.accepted { // a base brings with it the candidates that it descends from
+			link, ok := u.Successor(c.Parent)
+			c.accepted = ok && link.Digest(u.network) == c.digest
+		}
+	}
 	return !slices.ContainsFunc(p.bases, func(key Trusted) bool { return !u.accepted(key.Ref.ID) })
 }
 
@@ -185,7 +191,7 @@ func (v *Verifier) StartFrom(now time.Time, checkpoint *Checkpoint, target Ref) 
 
 // Bases walks back from an accepted key until it meets what a receiver holds, or keys
 // that pass a test, and returns the latter. It reports false if that takes more than
-// limit keys or MaxBases bases, or if the archive has a gap there. The test may be nil.
+// limit keys or MaxBases bases, or if the archive ends first. The test may be nil.
 func (v *Verifier) Bases(target Ref, known Known, limit int, test func(Trusted) bool) (bases []Trusted, ok bool) {
 	key, ok := v.Lookup(target.ID)
 	if !ok {
@@ -202,8 +208,8 @@ func (v *Verifier) Bases(target Ref, known Known, limit int, test func(Trusted) 
 			bases = append(bases, key)
 		default:
 			limit--
-			parents, ok = v.Parents(key.Key)
-			ok = ok && limit >= 0
+			parents, _ = v.Parents(key.Key)
+			ok = len(parents) > 0 && limit >= 0
 		}
 		return parents
 	})

@@ -10,6 +10,7 @@ import (
 func clientStories() []story {
 	return []story{
 		{"a start at a checkpoint", startAtCheckpoint},
+		{"a start at a key whose links came before", startAfterLinks},
 		{"starts that are not warranted", unwarrantedStarts},
 		{"a start replaces a rival only once that has expired", startReplacesRival},
 		{"distant keys from the own section's table", ownTable},
@@ -58,6 +59,14 @@ func startAtCheckpoint(s *stage) {
 	zero, _ := s.Split(base)
 	s.show("the checkpoint's key, and a link after it", accepted, s.Start(base, s.Last()))
 	s.showKey("the newest key", accepted, zero)
+}
+
+func startAfterLinks(s *stage) {
+	known := len(s.Links)
+	base := s.pass("000", 8)
+	s.refuse("links that nothing confirms", missing, links(since(s.Builder, known)...))
+	s.show("the same again, with a start at their end", accepted, s.Start(base, since(s.Builder, known)...))
+	s.reported()
 }
 
 func unwarrantedStarts(s *stage) {

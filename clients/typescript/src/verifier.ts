@@ -179,7 +179,9 @@ export class Verifier {
       graph.report(rival, key, replaced);
       if (!replaced) return false;
     }
-    graph.acceptBase(key);
+    const ancestry = rival ? undefined : graph.ancestry(key);
+    if (ancestry && !this.strays(ancestry)) for (const step of ancestry) graph.accept(step);
+    if (this.advances(key)) graph.acceptBase(key);
     return true;
   }
 

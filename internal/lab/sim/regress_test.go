@@ -355,8 +355,8 @@ func TestANewcomerGoesBackToItsSeedsWhenAllItKnowsHaveGone(t *testing.T) {
 			w.Run(time.Millisecond)
 			status, _ = newcomer.Status()
 		}
-		visited := w.Members(status.Key.Prefix.Sibling().First())
-		if len(status.Census.Members) > 0 || slices.ContainsFunc(visited, (*sim.Node).Anchor) {
+		visited := w.Members(w.Section(status.Node.Address).Prefix.Sibling().First())
+		if (status.Key.Generation > 0 && len(status.Census.Members) > 0) || slices.ContainsFunc(visited, (*sim.Node).Anchor) {
 			continue
 		}
 		tried++

@@ -38,7 +38,7 @@ func (w *World) archived(n *Node) *chain.Verifier {
 // rooted reports whether a node holds the whole ancestry of its newest key under a prefix.
 func (w *World) rooted(n *Node, section address.Prefix) bool {
 	v := w.archived(n)
-	_, near := v.Bases(v.Head(section.First()).Ref, chain.Known{}, 1<<20, nil)
+	_, near := v.Bases(v.Head(section.First()).Ref, chain.Known{Heads: []chain.Ref{w.Network.Genesis().Ref(w.Network)}}, 1<<20, nil)
 	return near
 }
 
