@@ -146,7 +146,9 @@ func (r Remote) Acknowledge(ctx context.Context, acks []mail.Ack) error {
 
 // Prove makes a call.Prove.
 func (r Remote) Prove(ctx context.Context, request call.Prove) (call.Proved, error) {
-	response, err := service.Prove(r.in(ctx), &pb.ProveRequest{Address: request.Address[:], Known: wire.Encode(&request.Known), Checkpoint: request.Checkpoint, Start: request.Start})
+	response, err := service.Prove(r.in(ctx), &pb.ProveRequest{
+		Address: request.Address[:], Known: wire.Encode(&request.Known), Checkpoint: request.Checkpoint, Start: request.Start, Table: request.Table,
+	})
 	if err != nil {
 		return call.Proved{}, reasonOf(err)
 	}

@@ -137,7 +137,7 @@ func (s server) Prove(ctx context.Context, r *pb.ProveRequest) (*pb.ProveRespons
 	d := new(decoder)
 	proved, err := answer[call.Proved](ctx, s, d, call.Prove{
 		Address: decode[address.Address](d, r.GetAddress()), Known: decodeOrZero[chain.Known](d, r.GetKnown()), Checkpoint: r.GetCheckpoint(),
-		Start: r.GetStart(),
+		Start: r.GetStart(), Table: r.GetTable(),
 	})
 	if err != nil {
 		return nil, err

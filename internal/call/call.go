@@ -106,8 +106,10 @@ type Prove struct {
 	Known   chain.Known
 	// Checkpoint asks for one in place of a trail. A trail starts at the node's own section.
 	Checkpoint bool
-	// Start, with Checkpoint, says that the caller's key there has expired, and that it would start at the checkpoint.
+	// Start says that the caller's key there has expired, and that it would start again from the checkpoint or the table.
 	Start bool
+	// Table says that the caller belongs to the node's section, and takes keys from its table.
+	Table bool
 }
 
 // Inspect asks how the node is. The event is Status.

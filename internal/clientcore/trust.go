@@ -231,7 +231,9 @@ func (f *fetch) askPage() {
 	}
 	f.pages++
 	f.request.Known = f.verifier.Known(f.section)
-	f.request.Start = f.request.Address == f.home && !f.live(f.head())
+	own := f.request.Address == f.home
+	f.request.Table = !own && !f.request.Checkpoint
+	f.request.Start = (own || f.request.Table) && !f.live(f.verifier.Head(f.request.Address))
 	ask(f.m, f.scope, f.from, f.request, PageTime, f.takePage)
 }
 
@@ -260,6 +262,8 @@ func (f *fetch) takePage(page call.Proved, err error) {
 		f.askPage()
 	case !f.homeFetched:
 		f.fetchHome()
+	case f.request.Table && len(page.Proof.Bases) > 0: // it is another section's table, and a checkpoint would bring the whole chain
+		f.then(err)
 	case !f.request.Checkpoint:
 		f.request.Checkpoint = true
 		f.askPage()

@@ -48,7 +48,7 @@ const pack = <T>(codec: Codec<T>, value: T) => base64.encode(encode(codec, value
 const unpack = <T>(codec: Codec<T>, text = "") => decode(codec, base64.decode(text));
 const unpackAny = <T>(codec: Codec<T>, text?: string) => (text ? unpack(codec, text) : undefined);
 
-export async function prove(api: string, address: Hex, known: Known, wish: { checkpoint: boolean; start?: boolean }, signal: AbortSignal) {
+export async function prove(api: string, address: Hex, known: Known, wish: { checkpoint: boolean; start?: boolean; table?: boolean }, signal: AbortSignal) {
   const page = await unary(api, "Prove", { address: base64.encode(hex.decode(address)), known: pack(Known, known), ...wish }, signal);
   return { key: unpack(Ref, page.key), proof: unpackAny(Proof, page.proof), census: unpackAny(Census, page.census) };
 }

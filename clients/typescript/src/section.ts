@@ -134,8 +134,10 @@ export class Section {
     const state = () => JSON.stringify([verifier.known(scope), checkpoint], (_, value) => (typeof value === "bigint" ? String(value) : value));
     for (let pages = 0; pages < maxPages; pages++) {
       const asked = state();
-      const start = address === this.around.address && verifier.lapsed(Date.now(), address);
-      const page = await within(patience(0), this.around.closed, (signal) => api.prove(source, address, verifier.known(scope), { checkpoint, start }, signal));
+      const own = address === this.around.address;
+      const table = !own && !checkpoint;
+      const start = (own || table) && verifier.lapsed(Date.now(), address);
+      const page = await within(patience(0), this.around.closed, (signal) => api.prove(source, address, verifier.known(scope), { checkpoint, start, table }, signal));
       if (page.proof) await this.take(page.proof);
       if (page.census && censusDigest(this.around.network, page.census) === verifier.home.census) {
         this.census = page.census;
@@ -144,8 +146,9 @@ export class Section {
       if (!this.missing(page.key)) return true;
       scope = page.proof?.widen ?? scope;
       if (state() !== asked) continue;
-      // Another section's key may rest on one of this section's that is still to be learned.
-      if (checkpoint || (address !== this.around.address && !lastResort)) break;
+      // Another section's key may rest on one of this section's that is still to be learned. And if
+      // the node offers a table that does not count, a checkpoint would bring the whole chain.
+      if (checkpoint || (table && (!lastResort || page.proof?.bases.length))) break;
       checkpoint = true;
     }
     return false;

@@ -1006,7 +1006,8 @@ type ProveRequest struct {
 	Address       []byte                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`        // Address
 	Known         []byte                 `protobuf:"bytes,2,opt,name=known,proto3" json:"known,omitempty"`            // Known; may be left out
 	Checkpoint    bool                   `protobuf:"varint,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // asks for one in place of a trail
-	Start         bool                   `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`           // with checkpoint: the caller would start at its key, without the chain
+	Start         bool                   `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`           // the caller's key at the address has expired, and it would start again from a base
+	Table         bool                   `protobuf:"varint,5,opt,name=table,proto3" json:"table,omitempty"`           // the caller belongs to this node's section, and takes keys from its table
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1065,6 +1066,13 @@ func (x *ProveRequest) GetCheckpoint() bool {
 func (x *ProveRequest) GetStart() bool {
 	if x != nil {
 		return x.Start
+	}
+	return false
+}
+
+func (x *ProveRequest) GetTable() bool {
+	if x != nil {
+		return x.Table
 	}
 	return false
 }
@@ -1707,14 +1715,15 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\x03ack\x18\x04 \x01(\fR\x03ack\"(\n" +
 	"\x12AcknowledgeRequest\x12\x12\n" +
 	"\x04acks\x18\x01 \x03(\fR\x04acks\"\x15\n" +
-	"\x13AcknowledgeResponse\"t\n" +
+	"\x13AcknowledgeResponse\"\x8a\x01\n" +
 	"\fProveRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x14\n" +
 	"\x05known\x18\x02 \x01(\fR\x05known\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\bR\n" +
 	"checkpoint\x12\x14\n" +
-	"\x05start\x18\x04 \x01(\bR\x05start\"\x80\x01\n" +
+	"\x05start\x18\x04 \x01(\bR\x05start\x12\x14\n" +
+	"\x05table\x18\x05 \x01(\bR\x05table\"\x80\x01\n" +
 	"\rProveResponse\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12\x16\n" +
