@@ -240,7 +240,7 @@ func (u *update) take(now time.Time, p *page) {
 		u.remember(ref)
 	}
 	// Following comes first, since it may show that the trail's start has retired.
-	for u.follow(now) || u.acceptConfirmed(now) || u.useTrail(now, p) {
+	for u.follow(now) || u.acceptConfirmed(now) || u.useTrail(now, p) || u.acceptOtherSide(now) {
 	}
 }
 
@@ -271,6 +271,41 @@ func (v *Verifier) advancing() (heads []*head) {
 		}
 	}
 	return heads
+}
+
+// acceptOtherSide accepts the sibling's links that the own section's half of a merge names, and
+// those behind them. No vouch for a section outlives it, so the half stands in for a trail.
+func (u *update) acceptOtherSide(now time.Time) bool {
+	own, half := u.ownHalf()
+	if half == nil {
+		return false
+	}
+	for _, digest := range []quorum.Hash{half.Yield, half.Pledges[1-Side(own.Prefix)]} {
+		c := u.pool.byDigest[digest]
+		if c == nil || c.accepted {
+			continue
+		}
+		if c.parent.Prefix == own.Prefix.Sibling() && !u.network.early(now, c.Birth) {
+			u.acceptAncestry(digest)
+		}
+		if c.accepted {
+			return true
+		}
+	}
+	return false
+}
+
+// ownHalf returns the key of the verifier's own section, and its half of a merge if that is accepted.
+func (v *Verifier) ownHalf() (Trusted, *Half) {
+	own := v.Head(v.home)
+	if v.reach == 0 || !own.Pledged() {
+		return own, nil
+	}
+	link, ok := v.Successor(own.Ref.ID)
+	if !ok {
+		return own, nil
+	}
+	return own, link.Half
 }
 
 func (u *update) useTrail(now time.Time, p *page) bool {

@@ -163,13 +163,12 @@ func (v *Verifier) anchored(now time.Time, key Trusted, checkpoint *Checkpoint, 
 
 // pledgedTo reports whether v's section has made its half of a merge with the section that one of some links pledges, from a key.
 func (v *Verifier) pledgedTo(key Trusted, links []Link) bool {
-	own := v.Head(v.home)
-	half, ok := v.Successor(own.Ref.ID)
-	if !ok || half.Half == nil || key.Prefix != own.Prefix.Sibling() {
+	own, half := v.ownHalf()
+	if half == nil || key.Prefix != own.Prefix.Sibling() {
 		return false
 	}
 	return slices.ContainsFunc(links, func(link Link) bool {
-		return link.Parent == key.Ref.ID && link.Digest(v.network) == half.Half.Pledges[Side(key.Prefix)]
+		return link.Parent == key.Ref.ID && link.Digest(v.network) == half.Pledges[Side(key.Prefix)]
 	})
 }
 
@@ -220,6 +219,9 @@ func (v *Verifier) Bases(target Ref, known Known, limit int, test func(Trusted) 
 func (k Known) With(bases []Trusted) Known {
 	k.Heads = slices.Clone(k.Heads)
 	for _, base := range bases {
+		if !k.describes(base.Prefix) {
+			continue // its sender may hold later keys there, so it must be asked
+		}
 		// A head that claims to be later than a base may be a rival, which must not keep the links from coming.
 		k.Heads = slices.DeleteFunc(k.Heads, func(h Ref) bool { return h.Prefix.Overlaps(base.Prefix) && h.Generation >= base.Generation })
 		k.Heads = append(k.Heads, base.Ref)

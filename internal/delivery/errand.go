@@ -379,8 +379,9 @@ func lacks(known chain.Known, key chain.Ref) bool {
 // proof returns what a client lacks to check a receipt. A long chain is left
 // for it to fetch once, rather than sent with every receipt.
 func (d *Desk) proof(receipt *mail.Attestation, known chain.Known) chain.Proof {
-	if lacks(known, receipt.Key) {
-		if proof, whole := d.Atlas.Proof(d.Atlas.Head(receipt.Stream.Recipient).Ref, known); whole && len(proof.Links) <= atlas.MaxPushed {
+	head := d.Atlas.Head(receipt.Stream.Recipient).Ref
+	if lacks(known, receipt.Key) && d.Atlas.Near(head, known, atlas.MaxPushed) {
+		if proof, whole := d.Atlas.Proof(head, known); whole && len(proof.Links) <= atlas.MaxPushed {
 			return proof
 		}
 	}

@@ -81,7 +81,7 @@ func (m *Membership) releasable() bool { return len(m.leaves) > 0 && m.mayShrink
 
 // outside serves the node's sealed state for as long as it is needed. Then the node goes, or joins again.
 func (m *Membership) outside() {
-	over := !slices.ContainsFunc(m.Held, func(key chain.Ref) bool { return !m.handedOver(key) })
+	over := !slices.ContainsFunc(m.Held, func(key chain.Ref) bool { return !m.handedOver(key) }) && !m.keepsAncestry()
 	switch {
 	case m.leaving && over && (!m.knocked.IsZero() || m.atlas.Own().Census == nil):
 		m.withdraw()
@@ -100,9 +100,12 @@ func (m *Membership) outside() {
 	}
 }
 
+// keepsAncestry reports whether a leaver must stay until those who follow it have copied the section's ancestry.
+func (m *Membership) keepsAncestry() bool { return m.leaving && len(m.Held) > 0 && m.trust.Needed() }
+
 func (m *Membership) askSuccessors() {
 	for _, key := range m.Held {
-		if m.handedOver(key) {
+		if m.handedOver(key) && !m.keepsAncestry() {
 			continue
 		}
 		for _, head := range m.atlas.Heads(key.Prefix) {

@@ -97,10 +97,15 @@ func (t *Trust) mendHistory() {
 	t.env.Set(&t.backfill, t.env.Jitter(historyRetry), t.mendHistory)
 }
 
-// historians returns whom to ask for a section's history. Its members may all be as new as this node,
-// so after each failure it turns between them and those who were there before: a leaver, or the parents' members.
+// historians returns whom to ask for a section's history. Its members may all be as new as this node, so after each failure
+// it turns between them and those who were there before: a leaver, the parents' members, or the other side of a split.
 func (t *Trust) historians(section *atlas.Section) []chain.Node {
 	former := t.makers(section.Trusted)
+	for _, neighbour := range t.atlas.Neighbours() {
+		if section.Prefix.Len() > 0 && section.Prefix.Sibling().Covers(neighbour.Prefix) {
+			former = append(former, neighbour.Members...)
+		}
+	}
 	if t.keeper != Nobody && t.env.Rand.IntN(2) == 0 {
 		former = []chain.Node{{Contact: chain.Contact{Key: t.keeper}}}
 	}

@@ -1,6 +1,7 @@
 package vectors
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
@@ -20,6 +21,8 @@ func clientStories() []story {
 		{"a branch that steps over a base", stepOverBase},
 		{"an entry replaces a fake that has outrun the real chain", entryReplacesRival},
 		{"the other side of a merge, from its pledge on", mergeFromPledge},
+		{"the own section's absorption confirms the other side", mergeWithLapsedSibling(true)},
+		{"and so does its yield", mergeWithLapsedSibling(false)},
 	}
 }
 
@@ -211,6 +214,26 @@ func entryReplacesRival(s *stage) {
 	s.Renew(s.At("110"))
 	next := s.Renew(key)
 	s.show("the real chain goes on", accepted, s.proof(next, s.Last()))
+}
+
+// mergeWithLapsedSibling has no trail for the other side, whose key here has expired.
+func mergeWithLapsedSibling(absorbs bool) func(s *stage) {
+	return func(s *stage) {
+		s.age()
+		known, attacker := len(s.Links), s.Branch()
+		own, other := s.At("000"), s.Renew(s.At("001"))
+		if absorbs {
+			other = s.Ask(other)
+		} else {
+			own = s.Ask(own)
+		}
+		merged := s.Merge(own, other)
+		attacker.Merge(attacker.At("000"), attacker.Change(attacker.At("001")))
+		fakes := slices.DeleteFunc(since(attacker, known), func(link chain.Link) bool { return link.Kind == chain.Accept || link.Kind == chain.Absorb })
+		s.refuse("a fake of the other side", missing, links(fakes...))
+		s.show("the links of both sides", fork, links(since(s.Builder, known)...))
+		s.showKey("the merged key", accepted, merged)
+	}
 }
 
 func mergeFromPledge(s *stage) {

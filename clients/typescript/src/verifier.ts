@@ -234,7 +234,7 @@ export class Verifier {
   }
 
   private settle(): void {
-    while (this.followOne() || this.confirmOne());
+    while (this.followOne() || this.confirmOne() || this.acceptOtherSide());
   }
 
   private followOne(): boolean {
@@ -260,6 +260,23 @@ export class Verifier {
       const parents = ancestry.map(({ link }) => link.statement.parent);
       if (new Set(parents).size < parents.length || parents.some((id) => graph.steps.has(id)) || this.strays(ancestry)) graph.refused++;
       else if (!this.overtaken(key)) for (const step of ancestry) graph.accept(step);
+      return true;
+    }
+    return false;
+  }
+
+  /** Accepts the sibling's links that the own section's half of a merge names, and those behind them. */
+  private acceptOtherSide(): boolean {
+    const { graph } = this;
+    const half = this.address === undefined ? undefined : graph.steps.get(this.home.id)?.link.statement.half;
+    if (!half) return false;
+    const other = sibling(this.home.prefix);
+    for (const digest of [half.yield, [half.pledge0, half.pledge1][side(other)]!]) {
+      const step = graph.candidates.get(digest);
+      if (!step || step.parent.prefix !== other || step.link.statement.birth > this.now + this.network.skew) continue;
+      const behind = graph.ancestry(named(this.network, step.parent));
+      if (!behind || this.strays([...behind, step])) continue;
+      for (const each of [...behind, step]) graph.accept(each);
       return true;
     }
     return false;

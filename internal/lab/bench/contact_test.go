@@ -117,7 +117,7 @@ func (c countedConn) Read(p []byte) (int, error) {
 func (r *run) watchNewcomers(ctx context.Context) (seconds []float64) {
 	seated := map[*life]bool{}
 	for time.Now().Before(r.End()) && sleepUntil(ctx, time.Now().Add(time.Second/4)) {
-		for _, l := range r.fleet.all(func(l *life) bool { return l.slot >= r.Plan.Nodes && !seated[l] }) {
+		for _, l := range r.fleet.all(func(l *life) bool { return l.slot >= len(r.Plan.Seeded) && !seated[l] }) {
 			if status, ok := r.fleet.ask(ctx, l); ok && status.Stage == call.Member {
 				seated[l], seconds = true, append(seconds, l.Usage().CPU.Seconds())
 			}
