@@ -280,3 +280,21 @@ func TestAChainThatAnInheritedKeyPassedOverIsNotSentAgain(t *testing.T) {
 		t.Errorf("it lacked %d links, and was sent %d", lacked, len(links))
 	}
 }
+
+func TestGapGoesOnFromWhereItStopped(t *testing.T) {
+	b := newBuilder()
+	key := renew(b, b.Genesis(), 10*chain.PageLinks)
+	archive, prover := &reads{Memory: kv.NewMemory()}, b.Prover()
+	v, asked := open(t, b, archive, chain.Home), 0
+	v.Inherit([]*chain.Key{key.Key})
+	for gap, open := v.Gap(key.Ref); open; asked += archive.n {
+		if err := v.Backfill(prover.History(gap)); err != nil {
+			t.Fatal(err)
+		}
+		archive.n = 0
+		gap, open = v.Gap(key.Ref)
+	}
+	if asked > 5*len(b.Links) {
+		t.Errorf("finding the gaps behind %d links took %d reads", len(b.Links), asked)
+	}
+}

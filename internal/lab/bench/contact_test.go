@@ -37,7 +37,8 @@ func BenchmarkFirstContact(b *testing.B) {
 	}
 	for unit, values := range map[string][]float64{"s/receipt": took, "KB/receipt": received, "cpu-s/seat": <-seated} {
 		if slices.Sort(values); len(values) == 0 {
-			b.Fatal("there is no figure in", unit)
+			b.Error("there is no figure in", unit)
+			continue
 		}
 		b.Logf("%s: %.2f", unit, values)
 		b.ReportMetric(values[len(values)/2], "median-"+unit)
@@ -59,7 +60,7 @@ func agedRun(b *testing.B) *run {
 	}
 	w.Nodes, w.Rate, w.Duration, w.History.Links = w.Nodes/4, w.Rate/4, 60, *age
 	w.Senders.Count, w.Recipients.Count = w.Senders.Count/4, w.Recipients.Count/4
-	w.Churn = []workload.Churn{{Joins: 360, For: new(workload.Seconds(30))}}
+	w.Churn = []workload.Churn{{Joins: 960, For: new(workload.Seconds(30))}}
 	r := &run{Options: Options{Dir: b.TempDir()}}
 	if err := r.prepare(w); err != nil {
 		b.Fatal(err)

@@ -88,7 +88,7 @@ func TestANewcomerIsSeatedBeforeItHasTheAncestry(t *testing.T) {
 // Only a section keeps its own ancestry, so it would be lost if all who have it could leave at once.
 func TestLeaversStayUntilTheAncestryHasBeenCopied(t *testing.T) {
 	t.Parallel()
-	w := aged(4000)
+	w := aged(9000)
 	_, far := w.anchor()
 	old := w.Members(far.First())
 	var fresh []*Node
@@ -103,6 +103,10 @@ func TestLeaversStayUntilTheAncestryHasBeenCopied(t *testing.T) {
 	})
 	for _, n := range old {
 		n.Leave()
+	}
+	w.Await("their replacement", time.Minute, func() bool { return len(w.ordinary(far.String(), fresh...)) == 0 })
+	if w.rooted(fresh[0], far) {
+		t.Fatal("the ancestry was copied too soon for this test")
 	}
 	w.Await("the leavers to go", 2*time.Minute, func() bool { return !slices.ContainsFunc(old, (*Node).Up) })
 	w.Run(time.Minute)

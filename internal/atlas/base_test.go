@@ -1,0 +1,127 @@
+package atlas_test
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/chain/chaintest"
+	"github.com/lanternet/lanternet/internal/atlas"
+	"github.com/lanternet/lanternet/internal/env"
+	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+var home address.Address
+
+// open returns the atlas, at some time, of a node in the first section that has accepted all of b's links.
+func open(t *testing.T, b *chaintest.Builder, self quorum.PublicKey, now time.Time) *atlas.Atlas {
+	t.Helper()
+	a, err := atlas.Open(&env.Env{Net: b.Network, Store: kv.NewMemory(), Now: now, Self: chain.Contact{Key: self}, Log: slog.New(slog.DiscardHandler)})
+	if err == nil {
+		err = a.Adopt(b.Links)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	a.Move(home, chain.Neighbourhood)
+	return a
+}
+
+func fourSections() *chaintest.Builder {
+	b := chaintest.New(chaintest.Config{})
+	b.SplitTo(2)
+	return b
+}
+
+func TestOnlyANewcomerTakesTheAnchorsWordAlone(t *testing.T) {
+	b := fourSections()
+	later := b.Branch()
+	later.Advance(7 * time.Hour)
+	key := later.Change(later.Change(later.At("00")))
+	for name, self := range map[string]quorum.PublicKey{"newcomer": {1}, "member": b.At("00").Roster[0], "anchor": b.Network.Anchors[0].Key} {
+		a := open(t, b, self, later.Now)
+		a.Learn(later.Start(key))
+		if started := a.Own().Ref == key.Ref; started != (name == "newcomer") {
+			t.Errorf("whether the %s has started at a checkpoint: %v", name, started)
+		}
+	}
+}
+
+func TestOnlyAnAnchorFollowsADistantSectionAndOnlyWhileItsKeyIsLive(t *testing.T) {
+	b := fourSections()
+	later := b.Branch()
+	later.Advance(5 * time.Hour)
+	key, anchor := later.Renew(later.At("11")), b.Network.Anchors[0].Key
+	follows := func(self quorum.PublicKey, now time.Time) bool {
+		a := open(t, b, self, now)
+		a.Learn(&chain.Proof{Links: []chain.Link{later.Last()}})
+		return a.Counts(key.Ref)
+	}
+	if !follows(anchor, later.Now) {
+		t.Error("the anchor does not follow")
+	}
+	if follows(quorum.PublicKey{1}, later.Now) || follows(anchor, later.Now.Add(time.Hour)) {
+		t.Error("a link was taken on its certificate alone")
+	}
+}
+
+// The other side's whole chain would come with a start at one side.
+func TestACheckpointFromBeforeAMergeIsNoStart(t *testing.T) {
+	b := fourSections()
+	side := b.Renew(b.At("00"))
+	merged := b.Merge(side, b.At("01"))
+	next := b.Renew(merged)
+	a := open(t, b, quorum.PublicKey{1}, b.Now)
+	if _, ok := a.StartFrom(b.Now, b.Checkpoint(side.Ref), next.Ref); ok {
+		t.Error("it starts at one side")
+	}
+	if proof, ok := a.StartFrom(b.Now, b.Checkpoint(merged.Ref), next.Ref); !ok || len(proof.Links) != 1 {
+		t.Errorf("a start at the merged key has %d links", len(proof.Links))
+	}
+}
+
+func TestAStartIsPassedOnOnlyAsFarAsItWasChecked(t *testing.T) {
+	b := fourSections()
+	b.Advance(7 * time.Hour)
+	base := b.Renew(b.At("11"))
+	key, at := b.Renew(base), base.Prefix.First()
+	a := open(t, b, quorum.PublicKey{1}, b.Now)
+	padded := b.Start(base, b.Last())
+	padded.Trail = []chain.Vouch{{By: *b.At("10").Key, For: key.Ref}}
+	if _, proof, ok := a.CheckStart(at, key.Ref, padded); !ok || len(proof.Trail) > 0 || len(proof.Links) != 1 {
+		t.Errorf("a good start with an unsigned vouch becomes %d links and %d vouches", len(proof.Links), len(proof.Trail))
+	}
+	unsigned := b.Start(base, b.Last())
+	unsigned.Checkpoint.Certificate = b.Checkpoint(key.Ref).Certificate
+	for _, proof := range []*chain.Proof{unsigned, b.Start(base), b.Start(b.Renew(b.At("10")))} {
+		if _, _, ok := a.CheckStart(at, key.Ref, proof); ok {
+			t.Error("a start that does not prove the key is passed on")
+		}
+	}
+}
+
+func TestAClientIsNotSentTheChainOfASiblingThatItsSectionMergesWith(t *testing.T) {
+	b := fourSections()
+	client := b.Verifier(home, chain.Home)
+	for range 200 {
+		b.Renew(b.At("01"))
+	}
+	merged := b.Merge(b.At("00"), b.At("01"))
+	a, sent := open(t, b, quorum.PublicKey{1}, b.Now), 0
+	for range 2 {
+		proof, _ := a.MergeProof(home, client.Known(client.Head(home).Prefix))
+		client.Add(b.Now, &proof)
+		sent += len(proof.Links)
+	}
+	if client.Head(home).Ref != merged.Ref || sent > atlas.MaxPushed {
+		t.Errorf("after %d links the client is at %v", sent, client.Head(home).Ref)
+	}
+	// A client that has said nothing of the sibling may hold those links.
+	own := chain.Known{Scope: chaintest.Prefix("00"), Heads: []chain.Ref{fourSections().At("00").Ref}}
+	if proof, _ := a.MergeProof(home, own); proof.Widen == nil || len(proof.Links) > 0 {
+		t.Error("it is not asked what it holds")
+	}
+}

@@ -1,0 +1,89 @@
+package main
+
+// firstContact returns the bugs that break a rule of starting at a checkpoint, or of taking keys from a table.
+func firstContact() []mutant {
+	const base = "chain/base.go"
+	story := func(name string) suite { return suite{pkg: "./internal/vectors", tests: "TestAttackVectors/" + name} }
+	atlas := func(tests string) suite { return suite{pkg: "./internal/atlas", tests: tests} }
+	return []mutant{{
+		"base: a start over a live key", base,
+		"return lapsed && key.Prefix", "return (lapsed || true) && key.Prefix",
+		story("not_warranted"), "while the own key is live: the verdict",
+	}, {
+		"base: a start for any section", base,
+		"lapsed && key.Prefix.Contains(at) &&", "lapsed &&",
+		story("not_warranted"), "for another section: the verdict",
+	}, {
+		"base: a start at an expired key", base,
+		" && key.Live(v.network, now), nil", ", nil",
+		story("not_warranted"), "has expired: the verdict",
+	}, {
+		"base: a start with another key's checkpoint", base,
+		"checkpoint == nil || checkpoint.For != key.Ref", "checkpoint == nil",
+		story("not_warranted"), "with another key's: the verdict",
+	}, {
+		"base: a start for a node that has a key of its own", "internal/atlas/base.go",
+		"return !a.Settled() && !a.Anchor()", "return !a.Anchor()",
+		atlas("TestOnlyANewcomer"), "the member has started",
+	}, {
+		"base: a start for an anchor", "internal/atlas/base.go",
+		"return !a.Settled() && !a.Anchor()", "return !a.Settled()",
+		atlas("TestOnlyANewcomer"), "the anchor has started",
+	}, {
+		"base: no start for a newcomer", "internal/trust/fetch.go",
+		"ask.Start = ask.Checkpoint && t.mayStart(ask.Address)", "",
+		simulated("TestANewcomerIsSeated"), "it walked",
+	}, {
+		"base: an anchor that needs trails", "internal/atlas/atlas.go",
+		"a.FollowAll()", "",
+		atlas("TestOnlyAnAnchor"), "the anchor does not follow",
+	}, {
+		"base: an anchor that lets distant keys lapse", "internal/trust/trust.go",
+		"	t.patrol()\n", "",
+		simulated("TestAnAnchorKeeps"), "its key of section",
+	}, {
+		"base: leavers that take the ancestry with them", "internal/membership/leave.go",
+		" && m.trust.Needed()", " && false",
+		simulated("TestLeaversStay"), "lacks the ancestry",
+	}, {
+		"base: any section's table", base,
+		"!ok || !own.Prefix.Contains(v.home)", "!ok",
+		story("tables_that_do_not_count"), "a key in its root: the verdict",
+	}, {
+		"base: a retired key's table", base,
+		"!v.counts(now, &head{Trusted: own, superseded: v.archive.superseded(id)})", "false",
+		story("tables_that_do_not_count"), "has retired: the verdict",
+	}, {
+		"base: any key with a listed prefix", base,
+		"return ok && bytes.Equal(value, wire.Encode(&entry))", "return ok || bytes.Equal(value, nil) && false",
+		story("does_not_have"), "the path to another key.*: the verdict",
+	}, {
+		"base: a table certificate without a quorum", base,
+		"return true, base.Certificate.Check(v.network, own)", "return true, nil",
+		story("does_not_have"), "by too few: the verdict",
+	}, {
+		"base: a pledge that the own half does not name", base,
+		" && link.Digest(v.network) == half.Pledges[Side(key.Prefix)]", "",
+		story("from_its_pledge"), "another key and its pledge",
+	}, {
+		"base: a half of a merge that does not confirm the other", "chain/add.go",
+		" || u.acceptOtherSide(now)", "",
+		story("confirms_the_other_side"), "both sides: the verdict|the merged key: the verdict",
+	}, {
+		"base: keys ordered by generation", "chain/key.go",
+		"k.Birth.Compare(other.Birth), ", "",
+		story("has_outrun"), "the verdict is accepted, want fork",
+	}, {
+		"base: replacing a live rival", "chain/accept.go",
+		"return key.Birth.Before(h.Expiry(u.network))", "return false",
+		story("only_once_that_has_expired"), "while it was live: the heads moved",
+	}, {
+		"base: never replacing a rival", "chain/accept.go",
+		"return key.Birth.Before(h.Expiry(u.network))", "return true",
+		story("only_once_that_has_expired"), "the real key: the verdict",
+	}, {
+		"base: following a branch that was replaced", "chain/add.go",
+		"accepted.conflict = v.replaced(key)", "",
+		story("only_once_that_has_expired"), "the replaced branch goes on",
+	}}
+}
