@@ -4,7 +4,7 @@ package sim
 // behind one of these switches, which is turned on by the change that it waits for.
 const (
 	// MergesNeedNoAnchors says that a verifier which has accepted one half of a merge needs no trail or checkpoint for the other.
-	MergesNeedNoAnchors = false
+	MergesNeedNoAnchors = true
 	// DisksBounded says that a node keeps to its allowance of disk, whoever writes to it.
 	DisksBounded = false
 )
