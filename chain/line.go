@@ -42,6 +42,12 @@ func (v *Verifier) Rivals() []Rival {
 	return rivals
 }
 
+// Contests reports whether a key that is not accepted could count only by replacing some
+// that are: candidates show it to be a rival, or a head has already reached its generation.
+func (v *Verifier) Contests(key Ref) bool {
+	return !v.accepted(key.ID) && (v.pool.keys[key.ID].conflict.found() || !v.overtaken(key).IsZero())
+}
+
 // conflict says how a branch contradicts what is accepted. The zero value says that it does not.
 type conflict struct {
 	forked quorum.Hash // an accepted key whose accepted link is not the branch's
@@ -172,7 +178,7 @@ func (u *update) refuse(c conflict) {
 }
 
 func (u *update) reportReplaced(rival *Rival) {
-	u.archive.save(rivalShelf, wire.Sum([]byte("replaced"), &rival.Held.Prefix), rival)
+	u.archive.save(rivalShelf, wire.Sum([]byte("replaced"), &rival.Other.Prefix), rival)
 }
 
 func (u *update) reportRival(rival *Rival) {

@@ -6,6 +6,7 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/table"
 )
 
 // Anchor reports whether the node is one of the network's anchors.
@@ -19,10 +20,25 @@ func (a *Atlas) Newcomer() bool { return !a.Settled() && !a.Anchor() }
 
 // add gives a proof to the verifier.
 func (a *Atlas) add(proof *chain.Proof) ([]chain.Trusted, error) {
-	if len(proof.Bases) > 0 && a.Newcomer() {
+	if len(proof.Bases) == 0 {
+		return a.Add(a.env.Now, proof)
+	}
+	switch base := proof.Bases[0].Key.Ref(a.env.Net); {
+	case a.Newcomer():
 		return a.Start(a.env.Now, a.home, proof)
+	case a.Contested(base) && len(proof.Bases) == 1:
+		return a.Start(a.env.Now, base.Prefix.First(), proof)
 	}
 	return a.Add(a.env.Now, proof)
+}
+
+// Contested reports whether another section's key is the rival of one that has expired here. No chain
+// can then show which is the real one, so the node would take the anchors' word, and report it.
+func (a *Atlas) Contested(key chain.Ref) bool {
+	if a.Anchor() || key.Prefix.Contains(a.home) {
+		return false
+	}
+	return a.Contests(key) && !a.Live(a.Head(key.Prefix.First()).Key)
 }
 
 // Near reports whether the archive can bring a verifier to a head with so many links.
@@ -78,4 +94,17 @@ func (a *Atlas) MergeProof(client address.Address, known chain.Known) (chain.Pro
 		proof.Bases = append(proof.Bases, chain.Base{Key: *base.Key, Warrant: chain.ByPledge})
 	}
 	return proof, ok
+}
+
+// TableBases returns the keys of the section's table that lead to a head which the table admits, and
+// that a client lacks, with their warrants. It reports false if the node cannot show those, or the links since.
+func (a *Atlas) TableBases(head chain.Ref, known chain.Known) (keys []chain.Trusted, bases []chain.Base, ok bool) {
+	keys, ok = a.Bases(head, known, table.MaxLinks, func(key chain.Trusted) bool {
+		base, listed := a.Table.Base(key)
+		if listed {
+			bases = append(bases, base)
+		}
+		return listed
+	})
+	return keys, bases, ok
 }

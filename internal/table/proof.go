@@ -177,3 +177,19 @@ func (t *Table) takeDescent(key chain.Trusted, offered map[quorum.Hash]*chain.St
 	t.putAside(key)
 	return nil
 }
+
+// Base returns a key with what shows a client of the section that the table lists it. It reports false if it does not.
+func (t *Table) Base(key chain.Trusted) (chain.Base, bool) {
+	base := chain.Base{Key: *key.Key}
+	if slices.ContainsFunc(t.rooted(key.Prefix), key.Entry().Equal) {
+		path, err := t.root().Store.Prove(t.closing.Root, chain.TablePlace(key.Prefix))
+		base.Warrant, base.Under, base.Path = chain.ByRoot, t.closing.Ref.ID, path
+		return base, err == nil
+	}
+	certificate := t.Certificate(key.Ref.ID)
+	if certificate == nil {
+		return base, false
+	}
+	base.Warrant, base.Certificate = chain.ByCertificate, *certificate
+	return base, true
+}

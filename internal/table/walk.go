@@ -34,6 +34,7 @@ func (t *Table) Walk(target chain.Trusted) ([]chain.TableEntry, error) {
 	}
 	ends := []chain.TableEntry{target.Entry()}
 	seen := map[quorum.Hash]bool{target.Ref.ID: true}
+	rivals := t.verifier.Rivals()
 	for queue := []chain.Trusted{target}; len(queue) > 0; queue = queue[1:] {
 		key := queue[0]
 		entries, ok := near[key.Prefix]
@@ -43,6 +44,9 @@ func (t *Table) Walk(target chain.Trusted) ([]chain.TableEntry, error) {
 				return nil, err
 			}
 			near[key.Prefix] = entries
+		}
+		if t.replaces(key, entries, rivals) {
+			continue
 		}
 		parents, err := t.parents(key, entries)
 		if err != nil {
@@ -57,6 +61,13 @@ func (t *Table) Walk(target chain.Trusted) ([]chain.TableEntry, error) {
 	}
 	passed := func(e chain.TableEntry) bool { return e.ID != target.Ref.ID && seen[e.ID] }
 	return slices.DeleteFunc(slices.DeleteFunc(ends, passed), live.Covers), nil
+}
+
+// replaces reports whether a key has replaced a rival, and was born after the entries that overlap it had
+// expired. It may not descend from those, so the anchors' word, on which the verifier took it, stands for the links.
+func (t *Table) replaces(key chain.Trusted, entries []chain.TableEntry, rivals []chain.Rival) bool {
+	replaced := slices.ContainsFunc(rivals, func(r chain.Rival) bool { return r.Replaced && r.Other == key.Ref })
+	return replaced && !slices.ContainsFunc(entries, func(e chain.TableEntry) bool { return key.Birth.Before(e.Birth.Add(t.net.Params.Lifetime)) })
 }
 
 // parents returns the keys from which a walk has come to a key, given the entries that overlap it: none if it is one of them.

@@ -40,17 +40,19 @@ type fetch struct {
 	wants   []want
 	waiters env.Waitlist
 
-	asking  want
-	beyond  chain.Ref // the head at its place, when it was picked
-	scope   address.Prefix
-	source  *chain.Contact // nil if the question is routed
-	brief   bool           // an abridged trail is worth trying
-	attempt int
-	unheard int       // attempts in a row that brought no answer to believe
-	began   time.Time // the last attempt
-	pages   int       // asked for since the last attempt began
-	heard   bool      // an answer has come since the last attempt began
-	timer   env.Timer
+	asking want
+	beyond chain.Ref // the head at its place, when it was picked
+	scope  address.Prefix
+	source *chain.Contact // nil if the question is routed
+	brief  bool           // an abridged trail is worth trying
+	// contested says that the answer was a rival of an expired head, so that only the anchors can help.
+	contested bool
+	attempt   int
+	unheard   int       // attempts in a row that brought no answer to believe
+	began     time.Time // the last attempt
+	pages     int       // asked for since the last attempt began
+	heard     bool      // an answer has come since the last attempt began
+	timer     env.Timer
 
 	// A made-up key keeps a fetch going, and slowly, for as long as its maker likes.
 	// So when there is reason to expect a real one, it does not wait for the next attempt.
@@ -156,7 +158,7 @@ func (t *Trust) attempt(f *fetch) {
 	f.asking = f.wants[t.env.Rand.IntN(len(f.wants))]
 	f.beyond = t.atlas.Head(f.asking.place).Ref
 	f.scope, f.source, f.heard = f.asking.scope, t.source(f), false
-	f.began, f.pages, f.prompted = t.env.Now, 0, nil
+	f.began, f.pages, f.prompted, f.contested = t.env.Now, 0, nil, false
 	f.brief = f.attempt == 0 && f.source != nil && t.fellow(f.source.Key) && !t.follows(f.scope)
 	if _, unproved := t.atlas.Pending(f.asking.place); unproved || !t.atlas.TrustsTable() {
 		f.brief = false // that may be what came with a proposal, and a brief answer may start at the table
@@ -249,6 +251,9 @@ func (t *Trust) ask(f *fetch) {
 	ask.Brief, ask.Forward = f.brief, f.asking.hint == Nobody || f.attempt > 0
 	ask.Checkpoint = ask.Census && t.adrift(f, t.atlas.Head(f.asking.place))
 	ask.Start = ask.Checkpoint && t.mayStart(ask.Address)
+	if f.contested {
+		ask.Checkpoint, ask.Start, ask.Known.Tips = true, true, nil
+	}
 	t.env.Set(&f.timer, askTimeout+time.Duration(min(f.attempt, 4))*askTimeout/3, func() { t.conclude(f) })
 	if f.source != nil {
 		t.env.Send(*f.source, ask)
@@ -328,6 +333,9 @@ func (t *Trust) told(f *fetch, m *peer.Tell) {
 		} else {
 			t.resume(f) // a source with nothing new must not make the fetch spin
 		}
+	case !f.contested && t.atlas.Contested(m.Key):
+		f.contested = true
+		t.ask(f)
 	case f.brief && len(m.Proof.Trail) > 0:
 		f.brief = false
 		t.ask(f)

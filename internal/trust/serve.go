@@ -1,14 +1,10 @@
 package trust
 
 import (
-	"fmt"
-
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/atlas"
-	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/relay"
-	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -52,30 +48,6 @@ func (t *Trust) Arrived(arrival *relay.Arrival, m *peer.Ask) {
 		}
 		arrival.Answer(tell, subject)
 	})
-}
-
-// Prove answers a client.
-func (t *Trust) Prove(id call.ID, request call.Prove) {
-	ask := &peer.Ask{
-		Address: request.Address, Known: request.Known, Checkpoint: request.Checkpoint, Forward: true,
-		Census: true, Start: request.Start && request.Checkpoint,
-	}
-	if !t.atlas.Settled() {
-		t.env.Refuse(id, mail.ErrUnavailable)
-		return
-	}
-	reply := func(tell *peer.Tell) {
-		if tell == nil {
-			t.env.Refuse(id, fmt.Errorf("%w: the section at that address does not answer", mail.ErrUnavailable))
-			return
-		}
-		t.env.Reply(id, call.Proved{Key: tell.Key, Proof: tell.Proof, Census: tell.Census}, true)
-	}
-	if tell, ok := t.shortcut(ask); ok {
-		reply(tell)
-		return
-	}
-	t.serve(ask, reply)
 }
 
 // serve calls reply once, with nil if no answer could be had.

@@ -61,13 +61,3 @@ func (t *Trust) passStart(f *forwarded, answer *peer.Tell) bool {
 	t.finish(f, &peer.Tell{ID: f.ask.ID, Key: key.Ref, Proof: proof, Census: answer.Census})
 	return true
 }
-
-// shortcut proves a key to a client from bases that the client's own section warrants, if the client is far behind.
-func (t *Trust) shortcut(ask *peer.Ask) (*peer.Tell, bool) {
-	head := t.atlas.Head(ask.Address)
-	if ask.Checkpoint || head.Ref != t.atlas.Own().Ref || t.atlas.Near(head.Ref, ask.Known, atlas.MaxPushed) {
-		return nil, false
-	}
-	proof, ok := t.atlas.MergeProof(ask.Address, ask.Known)
-	return &peer.Tell{Key: head.Ref, Proof: proof, Census: t.atlas.CensusOf(head.Key)}, ok
-}

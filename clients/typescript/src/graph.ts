@@ -71,7 +71,7 @@ export class Graph {
   report(held: Ref, other: Ref, replaced = false): void {
     this.refused++;
     const ref = ({ prefix, generation, id }: Ref) => ({ prefix, generation, id });
-    const name = `${held.prefix} ${replaced}`;
+    const name = `${(replaced ? other : held).prefix} ${replaced}`;
     if (replaced || !this.rivals.has(name)) this.rivals.set(name, { held: ref(held), other: ref(other), replaced });
   }
 

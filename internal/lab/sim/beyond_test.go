@@ -32,9 +32,15 @@ type fallen struct {
 }
 
 func newFallen(stale bool) fallen {
-	setup := Setup{Seed: 1, Params: Full(), Anchors: 1, Links: 12, Stale: stale, Latency: 50 * time.Millisecond, Sync: 2 * time.Millisecond, Resend: true}
+	f := newFallenOf(Full(), 25, stale)
+	f.Run(10 * time.Second)
+	return f
+}
+
+func newFallenOf(params chain.Params, seats int, stale bool) fallen {
+	setup := Setup{Seed: 1, Params: params, Anchors: 1, Links: 12, Stale: stale, Latency: 50 * time.Millisecond, Sync: 2 * time.Millisecond, Resend: true}
 	for i := range 8 {
-		setup.Sections = append(setup.Sections, Section{address.Address{byte(i << 5)}.Prefix(3), 25})
+		setup.Sections = append(setup.Sections, Section{address.Address{byte(i << 5)}.Prefix(3), seats})
 	}
 	f := fallen{World: New(setup), broken: map[Promise]string{}}
 	for _, section := range setup.Sections {
@@ -42,7 +48,6 @@ func newFallen(stale bool) fallen {
 		a.Open(a).Send(1, 0) // so that it has found its section
 		f.apps = append(f.apps, a)
 	}
-	f.Run(10 * time.Second)
 	return f
 }
 
@@ -161,6 +166,44 @@ func TestHowFarTheHarmOfACapturedSectionSpreads(t *testing.T) {
 			f.endure(10 * time.Second)
 			f.survey(t).mustBeAtMost(t, c.most)
 		})
+	}
+}
+
+// The false keys are born now and far ahead in generation, so nothing but their expiry and the anchors can undo them.
+func TestFalseKeysAreReplacedOnceTheyHaveExpired(t *testing.T) {
+	t.Parallel()
+	params := Small()
+	params.Renewal, params.Lifetime, params.Grace, params.Skew = time.Minute, 5*time.Minute, 20*time.Second, 20*time.Second
+	f := newFallenOf(params, 5, true)
+	f.Run(time.Second)
+	misled := func() (count int) {
+		for _, n := range f.nodes[5:] {
+			if slices.ContainsFunc(n.verifier().Heads(address.Prefix{}), madeUp) {
+				count++
+			}
+		}
+		return count
+	}
+	f.impersonate(t, Prefix("100"))
+	before := misled()
+	f.endure(params.Lifetime + 4*params.Renewal)
+	var streams []*Stream
+	for _, a := range f.apps[1:] {
+		streams = append(streams, a.Open(f.apps[4]), f.apps[4].Open(a))
+	}
+	for _, s := range streams {
+		s.Send(1, 100)
+	}
+	f.endure(Deadline)
+	late := len(slices.DeleteFunc(streams, func(s *Stream) bool { return s.Pending() == 0 }))
+	if after := misled(); before == 0 || after > 0 || late > 0 {
+		t.Errorf("%d nodes were misled, %d still are, and %d streams have no receipt", before, after, late)
+	}
+	reports := func(n *Node) bool {
+		return slices.ContainsFunc(n.verifier().Rivals(), func(r chain.Rival) bool { return r.Replaced })
+	}
+	if reported := len(slices.DeleteFunc(slices.Clone(f.nodes[5:]), func(n *Node) bool { return !reports(n) })); reported < before {
+		t.Errorf("%d nodes were misled, and only %d report the replacement", before, reported)
 	}
 }
 

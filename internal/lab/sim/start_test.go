@@ -55,7 +55,7 @@ func TestANewClientWalksNoChain(t *testing.T) {
 		t.Run(fmt.Sprint(links, " links"), func(t *testing.T) {
 			w := aged(links)
 			sender := w.NewApp(Prefix("00"))
-			s := sender.Open(w.NewApp(Prefix("00")))
+			s := sender.Open(w.NewApp(Prefix("11")))
 			s.Send(1, 100)
 			w.Await("the receipt", Deadline, func() bool { return s.Pending() == 0 })
 			if walked := len(sender.learned.at); walked > atlas.MaxPushed {
