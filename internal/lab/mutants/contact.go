@@ -30,6 +30,10 @@ func firstContact() []mutant {
 		"return !a.Settled() && !a.Anchor()", "return !a.Settled()",
 		atlas("TestOnlyANewcomer"), "the anchor has started",
 	}, {
+		"base: no start for a client", "internal/clientcore/trust.go",
+		"(own || f.request.Table) &&", "f.request.Table &&",
+		simulated("TestANewClientWalks"), "the client took",
+	}, {
 		"base: no start for a newcomer", "internal/trust/fetch.go",
 		"ask.Start = ask.Checkpoint && t.mayStart(ask.Address)", "",
 		simulated("TestANewcomerIsSeated"), "it walked",
@@ -81,6 +85,22 @@ func firstContact() []mutant {
 		"base: never replacing a rival", "chain/accept.go",
 		"return key.Birth.Before(h.Expiry(u.network))", "return true",
 		story("only_once_that_has_expired"), "the real key: the verdict",
+	}, {
+		"base: a node that never asks about a rival", "internal/trust/fetch.go",
+		"!f.contested && t.atlas.Contested(m.Key)", "false",
+		simulated("TestFalseKeysAreReplaced"), "[1-9][0-9]* still are",
+	}, {
+		"base: a table that keeps an expired rival", "internal/table/walk.go",
+		"if t.replaces(key, entries, rivals) {", "if len(rivals) < 0 {",
+		simulated("TestFalseKeysAreReplaced"), "[1-9][0-9]* streams have no receipt",
+	}, {
+		"base: a client that repeats its section's walk", "internal/trust/client.go",
+		"case request.Table && t.farBehind(request, head):", "case false:",
+		simulated("TestANewClientWalks"), "the client took",
+	}, {
+		"base: a client that takes only the root, and no certificate", "internal/table/proof.go",
+		"base.Certificate = chain.ByCertificate, *certificate\n\treturn base, true", "base.Certificate = chain.ByCertificate, *certificate\n\treturn base, false",
+		simulated("TestANewClientWalks"), "the client took",
 	}, {
 		"base: following a branch that was replaced", "chain/add.go",
 		"accepted.conflict = v.replaced(key)", "",

@@ -10,11 +10,12 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/clientcore"
 )
 
 // aged makes four sections of five, each with a history of so many links.
-func aged(links int) *World {
-	setup := Setup{Seed: 1, Params: Small(), Anchors: 1, Latency: 50 * time.Millisecond, Sync: 2 * time.Millisecond, Links: links}
+func aged(links int, stale bool) *World {
+	setup := Setup{Seed: 1, Params: Small(), Anchors: 1, Latency: 50 * time.Millisecond, Sync: 2 * time.Millisecond, Links: links, Stale: stale}
 	for _, prefix := range []string{"00", "01", "10", "11"} {
 		setup.Sections = append(setup.Sections, Section{Prefix(prefix), 5})
 	}
@@ -51,14 +52,20 @@ func (w *World) mustPass(t *testing.T) {
 
 func TestANewClientWalksNoChain(t *testing.T) {
 	t.Parallel()
-	for _, links := range []int{10, 600} {
-		t.Run(fmt.Sprint(links, " links"), func(t *testing.T) {
-			w := aged(links)
+	for _, stale := range []bool{false, true} {
+		t.Run(fmt.Sprint("its section is stale: ", stale), func(t *testing.T) {
+			w := aged(600, stale)
 			sender := w.NewApp(Prefix("00"))
 			s := sender.Open(w.NewApp(Prefix("11")))
+			var distant clientcore.Cost // which it prunes as soon as it has walked them
+			s.told = func(result clientcore.Result) {
+				if delivered, ok := result.(clientcore.Delivered); ok {
+					distant = delivered.Cost
+				}
+			}
 			s.Send(1, 100)
 			w.Await("the receipt", Deadline, func() bool { return s.Pending() == 0 })
-			if walked := len(sender.learned.at); walked > atlas.MaxPushed {
+			if walked := len(sender.learned.at) + distant.Links; walked > atlas.MaxPushed {
 				t.Errorf("the client took %d links", walked)
 			}
 			w.mustPass(t)
@@ -68,7 +75,7 @@ func TestANewClientWalksNoChain(t *testing.T) {
 
 func TestANewcomerIsSeatedBeforeItHasTheAncestry(t *testing.T) {
 	t.Parallel()
-	w := aged(4000)
+	w := aged(4000, false)
 	_, far := w.anchor()
 	n := w.JoinUnder(far)
 	w.Await("a seat", time.Minute, func() bool {
@@ -88,7 +95,7 @@ func TestANewcomerIsSeatedBeforeItHasTheAncestry(t *testing.T) {
 // Only a section keeps its own ancestry, so it would be lost if all who have it could leave at once.
 func TestLeaversStayUntilTheAncestryHasBeenCopied(t *testing.T) {
 	t.Parallel()
-	w := aged(9000)
+	w := aged(9000, false)
 	_, far := w.anchor()
 	old := w.Members(far.First())
 	var fresh []*Node
@@ -121,7 +128,7 @@ func TestLeaversStayUntilTheAncestryHasBeenCopied(t *testing.T) {
 // No mail passes and nobody asks for a checkpoint, so the anchor has no other reason to look.
 func TestAnAnchorKeepsEverySectionsKeyLive(t *testing.T) {
 	t.Parallel()
-	w := aged(1)
+	w := aged(1, false)
 	anchor, far := w.anchor()
 	w.Run(3 * w.Network.Params.Renewal)
 	if age := w.Now().Sub(w.archived(anchor).Head(far.First()).Birth); age > w.Network.Params.Renewal+2*w.Network.Params.Grace {
