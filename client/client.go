@@ -65,6 +65,9 @@ type Config struct {
 	Resend time.Duration
 	// Transport carries all calls, and may be shared. Nil means NewTransport().
 	Transport http.RoundTripper
+	// Walk makes the client check every link of every chain that it needs, which takes a minute for each year. It then
+	// takes no key on the word of the anchors alone, or of its own section.
+	Walk bool
 	// Keys are trusted without proof, and Censuses may include that of the client's own section.
 	Keys     []*chain.Key
 	Censuses []*chain.Census

@@ -36,7 +36,7 @@ type openCall struct {
 func newDriver(c *Client, saved []clientcore.Record) (*driver, error) {
 	config := &c.config
 	machine, err := clientcore.New(clientcore.Config{
-		Network: config.Network, Home: &c.identity, Saved: saved, Seeds: config.Nodes,
+		Network: config.Network, Home: &c.identity, Saved: saved, Seeds: config.Nodes, Walk: config.Walk,
 		Keys: config.Keys, Censuses: config.Censuses, Entropy: rand.Uint64(), Log: config.Log,
 	}, time.Now())
 	if err != nil {

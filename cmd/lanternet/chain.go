@@ -81,7 +81,7 @@ func (r *chainRun) run(ctx context.Context, scope address.Prefix) error {
 	if err != nil {
 		return err
 	}
-	c, err := client.Open(client.Config{Network: network, Nodes: r.nodes})
+	c, err := client.Open(client.Config{Network: network, Nodes: r.nodes, Walk: true})
 	if err != nil {
 		return err
 	}

@@ -50,6 +50,8 @@ type Config struct {
 	Saved []Record
 	// Seeds are the base URLs of nodes to start from, besides the anchors.
 	Seeds []string
+	// Walk makes it check every link, and take no base.
+	Walk bool
 	// Keys are trusted without proof, and Censuses may include that of Home's section.
 	Keys     []*chain.Key
 	Censuses []*chain.Census

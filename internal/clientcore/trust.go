@@ -24,11 +24,14 @@ const (
 // ErrEndless is the verdict on a proof of more than MaxPages.
 var ErrEndless = fmt.Errorf("%w: the proof has no end", chain.ErrInvalid)
 
+var errUnaskedBase = errors.New("the proof leaves out part of the chain")
+
 // trust is the client's verifier, with the means to fetch what it lacks.
 type trust struct {
 	m        *Machine
 	home     address.Address
 	verifier *chain.Verifier
+	walks    bool // it takes no base
 	pruned   time.Time
 	shared   map[source][]waiter // for each fetch that is under way
 }
@@ -79,6 +82,7 @@ func (t *trust) open(m *Machine, config *Config) (err error) {
 	if err != nil {
 		return err
 	}
+	t.walks = config.Walk
 	t.verifier.Follow(t.home, chain.Home)
 	t.verifier.Inherit(config.Keys)
 	if t.pruned = m.now; len(config.Saved) > 0 {
@@ -118,6 +122,9 @@ func (c *Cost) add(other Cost) { c.Links, c.Bytes = c.Links+other.Links, c.Bytes
 
 // offer adds a proof, and returns the verdict on a key. The proof's own verdict matters only if that is "not yet".
 func (t *trust) offer(from *member, proof *chain.Proof, ref chain.Ref) (chain.Trusted, error) {
+	if t.walks && len(proof.Bases) > 0 {
+		return chain.Trusted{}, errUnaskedBase
+	}
 	var refused error
 	if !proof.Empty() {
 		_, refused = t.verifier.Add(t.now(), proof)
@@ -216,7 +223,8 @@ type fetch struct {
 func (t *trust) fetch(sc *scope, from *member, target address.Address, spent *Cost, then func(error)) {
 	f := &fetch{trust: t, scope: sc, from: from, spent: spent, then: then, section: t.verifier.Head(target).Prefix, homeFetched: target == t.home}
 	lapsed := !t.live(t.head())
-	f.request = call.Prove{Address: target, Checkpoint: lapsed && f.homeFetched}
+	// A checkpoint is what keeps a node from leaving out the other side of a merge.
+	f.request = call.Prove{Address: target, Checkpoint: (lapsed || t.walks) && f.homeFetched}
 	if lapsed && !f.homeFetched {
 		f.fetchHome()
 		return
@@ -232,8 +240,10 @@ func (f *fetch) askPage() {
 	f.pages++
 	f.request.Known = f.verifier.Known(f.section)
 	own := f.request.Address == f.home
-	f.request.Table = !own && !f.request.Checkpoint
-	f.request.Start = (own || f.request.Table) && !f.live(f.verifier.Head(f.request.Address))
+	if !f.walks {
+		f.request.Table = !own && !f.request.Checkpoint
+		f.request.Start = (own || f.request.Table) && !f.live(f.verifier.Head(f.request.Address))
+	}
 	ask(f.m, f.scope, f.from, f.request, PageTime, f.takePage)
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/lab/trial"
 	"github.com/lanternet/lanternet/internal/lab/workload"
 	"github.com/lanternet/lanternet/quorum"
@@ -113,12 +114,12 @@ func (c countedConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// watchNewcomers returns the seconds of CPU that each newcomer has used by the time that it can be seated.
+// watchNewcomers returns the seconds of CPU that each newcomer has used by the time that it is a member.
 func (r *run) watchNewcomers(ctx context.Context) (seconds []float64) {
 	seated := map[*life]bool{}
 	for time.Now().Before(r.End()) && sleepUntil(ctx, time.Now().Add(time.Second/4)) {
 		for _, l := range r.fleet.all(func(l *life) bool { return l.slot >= len(r.Plan.Seeded) && !seated[l] }) {
-			if status, ok := r.fleet.ask(ctx, l); ok && status.Stage.Ready() {
+			if status, ok := r.fleet.ask(ctx, l); ok && status.Stage == call.Member {
 				seated[l], seconds = true, append(seconds, l.Usage().CPU.Seconds())
 			}
 		}
