@@ -219,7 +219,7 @@ func (k *courier) choose() {
 	k.m.section.pick(&k.scope, k.passes, func(nearest *member, err error) {
 		switch {
 		case err == nil:
-			k.setRoute(k.m.sender.hub(nearest, k.passes))
+			k.setRoute(k.m.sender.hub(k.m.section.warm(nearest, k.passes), k.passes))
 		case errors.Is(err, errNoMember) && len(k.passed) > 0:
 			k.passed = nil // all have had a turn
 		default:
