@@ -71,7 +71,7 @@ oldest links have been dropped and a head has appeared among them, the chain is 
 
 Freezing protected mail for a section that had really forked, at the price of letting one false vouch stop any section for good. Now the first branch wins at each verifier, and the other is reported.
 **A verifier that was misled first stays misled.** A checkpoint might replace a rival that has expired. That is not built: a fake can outrun the real generations, so
-the real key would never be asked for unless keys were ordered by birth, and anchors that do not follow every section can be misled themselves.
+the real key would never be asked for unless keys were ordered by birth, and anchors that do not follow every section can be misled themselves. [All three came later](first-contact.md).
 
 A captured section can still plant a key where the victim's *newest* key has expired and the attacker has its quorum. Only keeping the whole table live will end that. The siblings on such a branch, though older than the real heads,
 also count until the grace after those heads' births.

@@ -18,17 +18,18 @@ func (a *Atlas) Anchor() bool {
 // One that a key lists walks from that key, however old, and an anchor takes nobody's word.
 func (a *Atlas) Newcomer() bool { return !a.Settled() && !a.Anchor() }
 
-// add gives a proof to the verifier.
+// add gives a proof to the verifier, with a base only if that is a start which the node may take.
+// Until it has a place, its verifier is a client's, and would believe the table of the section that it visits.
 func (a *Atlas) add(proof *chain.Proof) ([]chain.Trusted, error) {
-	if len(proof.Bases) == 0 {
-		return a.Add(a.env.Now, proof)
+	if len(proof.Bases) == 1 && proof.Bases[0].Warrant == chain.ByAnchors {
+		switch base := proof.Bases[0].Key.Ref(a.env.Net); {
+		case a.Newcomer():
+			return a.Start(a.env.Now, a.home, proof)
+		case a.Contested(base):
+			return a.Start(a.env.Now, base.Prefix.First(), proof)
+		}
 	}
-	switch base := proof.Bases[0].Key.Ref(a.env.Net); {
-	case a.Newcomer():
-		return a.Start(a.env.Now, a.home, proof)
-	case a.Contested(base) && len(proof.Bases) == 1:
-		return a.Start(a.env.Now, base.Prefix.First(), proof)
-	}
+	proof.Bases = nil
 	return a.Add(a.env.Now, proof)
 }
 

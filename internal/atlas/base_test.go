@@ -50,6 +50,16 @@ func TestOnlyANewcomerTakesTheAnchorsWordAlone(t *testing.T) {
 	}
 }
 
+func TestANodeWithoutAPlaceTakesNothingFromTheTableOfTheSectionThatItVisits(t *testing.T) {
+	b := fourSections()
+	a, visited := open(t, b, quorum.PublicKey{1}, b.Now), b.At("00")
+	a.Move(home, chain.Home)
+	fake := b.Change(b.At("11"))
+	if a.Learn(&chain.Proof{Bases: []chain.Base{b.Certified(visited, visited.Roster.Quorum(), fake)}}) {
+		t.Error("it trusts a key on that section's word")
+	}
+}
+
 func TestOnlyAnAnchorFollowsADistantSectionAndOnlyWhileItsKeyIsLive(t *testing.T) {
 	b := fourSections()
 	later := b.Branch()

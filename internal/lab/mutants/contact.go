@@ -30,6 +30,10 @@ func firstContact() []mutant {
 		"return !a.Settled() && !a.Anchor()", "return !a.Settled()",
 		atlas("TestOnlyANewcomer"), "the anchor has started",
 	}, {
+		"base: a visited section's table", "internal/atlas/base.go",
+		"	proof.Bases = nil\n", "",
+		atlas("TestANodeWithoutAPlace"), "on that section's word",
+	}, {
 		"base: no start for a client", "internal/clientcore/trust.go",
 		"(own || f.request.Table) &&", "f.request.Table &&",
 		simulated("TestANewClientWalks"), "the client took",
