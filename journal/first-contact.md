@@ -24,7 +24,11 @@ Each client also repeated its section's walk to every section that it wrote to. 
 one message to a random address. The time runs from opening the client to its verified receipt. The bytes are all that it is sent, of which proofs are only a part.
 The target was 1.5 s, 30 KB of proof, and 1 s of CPU.
 
-RESULTS
+| Links | First receipt: median, worst | Bytes: median, most | A newcomer's CPU until it is a member |
+|---|---|---|---|
+| 25,000 | 1.03 s, 2.57 s | 14 KB, 30 KB | 0.63 s |
+
+The machine was shared, with over twice as much work as it has cores, so the times are noisy.
 
 With 25 seats, a start takes 1,078 bytes, and its census 2,488. A base takes 2,721 bytes with its path in a table of 8,192 sections, and 2,080 with a certificate for it alone.
 
