@@ -1,7 +1,10 @@
 package livetest
 
 import (
+	"encoding/json"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
@@ -28,6 +31,16 @@ func twoSurvivors(l *live) {
 	restart := l.stop(members[:5])
 	l.stop(members[5:])()
 
+	hooked := make(chan string, 3)
+	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var letter struct{ Text, Proof string }
+		_ = json.NewDecoder(r.Body).Decode(&letter)
+		hooked <- letter.Text + " by " + letter.Proof
+	}))
+	defer hook.Close()
+	gateway := l.gateway("bob", "--salvage", "--webhook", hook.URL)
+
+	want := []string{"1 by sender", "2 by sender", "3 by sender"}
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() {
@@ -38,7 +51,7 @@ func twoSurvivors(l *live) {
 				texts = append(texts, string(letter.Payload)+" by "+letter.Proof.String())
 			}
 		}
-		if !slices.Equal(texts, []string{"1 by sender", "2 by sender", "3 by sender"}) || !errors.Is(last, client.ErrIncomplete) {
+		if !slices.Equal(texts, want) || !errors.Is(last, client.ErrIncomplete) {
 			l.Errorf("a new client read %q, and then: %v", texts, last)
 		}
 	})
@@ -47,6 +60,15 @@ func twoSurvivors(l *live) {
 	l.contains(out, mark+"1\n"+mark+"2\n"+mark+"3\n")
 	l.contains(errs, "too few members")
 	group.Wait()
+	for _, letter := range want {
+		select {
+		case got := <-hooked:
+			l.contains(got, letter)
+		case <-l.ctx.Done():
+			l.Fatalf("the webhook never got %q", letter)
+		}
+	}
+	gateway.kill()
 
 	restart()
 	out, _ = l.lanternet(0, "", "recv", "bob", "--drain", "--json")
