@@ -22,6 +22,9 @@ const (
 	hostBudget = 13 << 20
 	// hostFloor is enough for a few calls, and a host gets it however many others there are.
 	hostFloor = 512 << 10
+	// streamBudget and hostStreamBudget bound the open streams of HTTP/2. Those are mostly the same memory as
+	// their calls', and these are larger, so that a client which takes its responses is refused before it is cut off.
+	streamBudget, hostStreamBudget = 32 << 20, 16 << 20
 	// localBudget is for the node's own machine, which may be a proxy for everyone.
 	localBudget = 64 << 20
 	// callCost and connectionCost are charged for goroutines and buffers.
@@ -36,15 +39,17 @@ const (
 type Guard struct {
 	mu            sync.Mutex
 	remote, local *quota.Pool[quota.Host]
+	streams       *quota.Pool[quota.Host]
 	work          quota.Work[quota.Host]
 }
 
 // NewGuard returns a guard for one node.
 func NewGuard() *Guard {
 	return &Guard{
-		remote: quota.NewPool[quota.Host](budget, hostBudget, hostFloor),
-		local:  quota.NewPool[quota.Host](localBudget, localBudget, 0),
-		work:   quota.NewWork[quota.Host](),
+		remote:  quota.NewPool[quota.Host](budget, hostBudget, hostFloor),
+		local:   quota.NewPool[quota.Host](localBudget, localBudget, 0),
+		streams: quota.NewPool[quota.Host](streamBudget, hostStreamBudget, hostFloor),
+		work:    quota.NewWork[quota.Host](),
 	}
 }
 

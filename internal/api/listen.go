@@ -13,10 +13,14 @@ const (
 	connectionWork = time.Millisecond
 	// A connection that is made to wait looks again this often, since work may be given back.
 	recheckEvery = 100 * time.Millisecond
+	// quietTime is how long a connection may carry nothing. The server must have no idle timeout of its own: that timer
+	// is started again when an HTTP/2 connection closes with a stream open, and keeps all its buffers until it runs out.
+	quietTime = 10 * time.Minute
 )
 
 // Listener puts a listener's connections under the guard. While a host must wait, nothing is read
 // from it. So TCP slows it down, and it pays even for what never becomes a call, such as pings and resets.
+// TLS must be the inner listener's business, since the guard has to see the frames of HTTP/2.
 func (g *Guard) Listener(inner net.Listener) net.Listener { return listener{inner, g} }
 
 type listener struct {
@@ -36,11 +40,13 @@ func (l listener) Accept() (net.Conn, error) {
 		}
 		c := &conn{Conn: raw, lease: lease{guard: l.guard, host: host}}
 		c.hold.Evicted = func() { go c.Close() }
+		c.quiet = time.AfterFunc(quietTime, func() { _ = raw.Close() }) // which ends the server's read, and so it closes c
+		c.streamsHold.Evicted = c.hold.Evicted
 		l.guard.Charge(host, connectionWork)
 		if c.take(connectionCost) {
 			return c, nil
 		}
-		_ = raw.Close() // nothing was written
+		_ = c.Close() // nothing was written
 	}
 }
 
@@ -48,17 +54,62 @@ type conn struct {
 	net.Conn
 	lease
 	closed atomic.Bool
+	quiet  *time.Timer
+
+	// These are under the guard's lock.
+	streams     streams
+	streamsHold quota.Hold
 }
 
 func (c *conn) Read(p []byte) (int, error) {
 	for wait := c.guard.Charge(c.host, quota.Lookup); wait > 0 && !c.closed.Load(); wait = c.guard.Charge(c.host, 0) {
 		time.Sleep(min(wait, recheckEvery))
 	}
-	return c.Conn.Read(p)
+	n, err := c.Conn.Read(p)
+	c.carried(n)
+	if !c.received(p[:n]) {
+		_ = c.Close() // the error that matters is the next
+		return 0, net.ErrClosed
+	}
+	return n, err
+}
+
+// received charges for the streams that some bytes open or add to, and reports whether there is room.
+func (c *conn) received(data []byte) bool {
+	c.guard.mu.Lock()
+	defer c.guard.mu.Unlock()
+	before := c.streams.held
+	c.streams.received(data)
+	if more := c.streams.held - before; more > 0 {
+		return c.guard.streams.Take(c.host, &c.streamsHold, more)
+	}
+	c.guard.streams.Give(&c.streamsHold, before-c.streams.held)
+	return true
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	c.guard.mu.Lock()
+	before := c.streams.held
+	c.streams.sent(p)
+	c.guard.streams.Give(&c.streamsHold, before-c.streams.held)
+	c.guard.mu.Unlock()
+	n, err := c.Conn.Write(p)
+	c.carried(n)
+	return n, err
+}
+
+func (c *conn) carried(bytes int) {
+	if bytes > 0 {
+		c.quiet.Reset(quietTime)
+	}
 }
 
 func (c *conn) Close() error {
 	c.closed.Store(true)
+	c.quiet.Stop()
 	c.release()
+	c.guard.mu.Lock()
+	c.guard.streams.Release(&c.streamsHold)
+	c.guard.mu.Unlock()
 	return c.Conn.Close()
 }

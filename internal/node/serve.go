@@ -51,26 +51,31 @@ type refusal struct{ reason error }
 func (r refusal) Next() (call.Event, bool, error) { return call.Refused{Reason: r.reason}, true, nil }
 func (refusal) Tell(call.Request)                 {}
 
+// secured puts a listener behind TLS, if that is configured. The server cannot see that through
+// the guard, and so knows HTTP/2 by its preface, which clients send with TLS as they do without.
+func secured(listener net.Listener, config *tls.Config) net.Listener {
+	if config == nil {
+		return listener
+	}
+	config = config.Clone()
+	config.NextProtos = []string{"h2", "http/1.1"}
+	return tls.NewListener(listener, config)
+}
+
 // serveHTTP serves on a listener, if there is one, until stop is called.
-func serveHTTP(listener net.Listener, secure *tls.Config, handler http.Handler, log *slog.Logger) (stop func()) {
+func serveHTTP(listener net.Listener, handler http.Handler, log *slog.Logger) (stop func()) {
 	if listener == nil {
 		return func() {}
 	}
 	server := &http.Server{
-		Handler: handler, TLSConfig: secure, Protocols: api.Protocols(),
-		ReadHeaderTimeout: 15 * time.Second, IdleTimeout: 5 * time.Minute, MaxHeaderBytes: 16 << 10,
+		Handler: handler, Protocols: api.Protocols(),
+		ReadHeaderTimeout: 15 * time.Second, MaxHeaderBytes: 16 << 10, // and no IdleTimeout: see api.Guard.Listener
 		// The defaults would let each connection, on a header's word alone, have a megabyte.
 		HTTP2:    &http.HTTP2Config{MaxReadFrameSize: 16 << 10, WriteByteTimeout: 30 * time.Second},
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
 	go func() {
-		var err error
-		if secure != nil {
-			err = server.ServeTLS(listener, "", "")
-		} else {
-			err = server.Serve(listener)
-		}
-		if !errors.Is(err, http.ErrServerClosed) {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			log.Error("stopped serving", "address", listener.Addr(), "error", err)
 		}
 	}()
