@@ -87,6 +87,9 @@ func (r Reports) Agreed(trusted []string) ([]*Draft, error) {
 			continue
 		}
 		later := slices.DeleteFunc(slices.Clone(held), func(key chain.Ref) bool { return !outdates(key, &view) })
+		if ahead := r.ahead(&view); len(ahead) >= view.Census.Roster().Witnesses() {
+			later = append(later, ahead...)
+		}
 		if len(later) == 0 {
 			keys = append(keys, *view.Renewal)
 		} else if !slices.ContainsFunc(later, views.hold) {
@@ -127,6 +130,16 @@ func (s statuses) hold(key chain.Ref) bool {
 func outdates(key chain.Ref, view *call.Status) bool {
 	later := key.Prefix.Overlaps(view.Ref.Prefix) && key.Generation > view.Ref.Generation
 	return later && key.Prefix.Overlaps(view.Renewal.Prefix) && key != *view.Renewal
+}
+
+// ahead returns the keys, one for each fellow, that outdate a node's renewal. They need not be the same, since the section may have split.
+func (r Reports) ahead(view *call.Status) (keys []chain.Ref) {
+	for _, member := range view.Census.Members {
+		if report, ok := r[member.API]; ok && report.Node.Key == member.Key && outdates(report.Ref, view) {
+			keys = append(keys, report.Ref)
+		}
+	}
+	return keys
 }
 
 // overlapping finds two keys that overlap and clash.

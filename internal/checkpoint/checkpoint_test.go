@@ -123,3 +123,19 @@ func TestOnlyPrivateConnectionsAreTrusted(t *testing.T) {
 		}
 	}
 }
+
+// In three weeks a section may have split more than once, so no third of the old roster need hold the same key.
+func TestFellowsWhoHaveMovedOnNeedNotAgreeToStopARenewal(t *testing.T) {
+	reports, fake, genuine := absence()
+	misled := reports["0"]
+	misled.Renewal = &fake
+	reports["0"] = misled
+	for i := 10; i < 25; i++ {
+		status := reports[fmt.Sprint(i)]
+		status.Ref = chain.Ref{Prefix: genuine.Prefix.Child(i % 2), Generation: genuine.Generation, ID: quorum.Hash{byte(i % 2)}}
+		reports[fmt.Sprint(i)] = status
+	}
+	if keys := signed(reports, "0"); len(keys) > 0 {
+		t.Errorf("it signs %v, against 15 honest reports", keys)
+	}
+}
