@@ -298,3 +298,29 @@ func TestAClientGetsManyPagesFromANodeThatHeldNoneOfThem(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A receipt file needs the anchors' checkpoint for the recipient's section, and one relay takes it off every answer.
+func TestOneRelayCannotKeepASectionsClientsFromACheckpoint(t *testing.T) {
+	t.Parallel()
+	w := newRealNetwork(t, 3, 12)
+	var hostile *node
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		answer, ok := m.(*peer.Answer)
+		if chosen := hostile == nil || hostile == from; ok && chosen && len(answer.Path) > 1 {
+			if tell, ok := peer.DecodeAs[*peer.Tell](answer.Body); ok && tell.Proof.Checkpoint != nil {
+				tell.Proof.Checkpoint = nil
+				answer.Body, hostile = peer.Encode(tell), from
+			}
+		}
+		return true
+	}
+	for i, n := range w.nodes[:realSeats] {
+		v, _ := chain.NewVerifier(w.Network, kv.NewMemory())
+		id := w.call(n, call.Prove{Address: w.nodes[len(w.nodes)-1].Address, Known: v.Known(address.Prefix{}), Checkpoint: true})
+		w.run(8 * time.Second)
+		proved, ok := w.events[id][0].(call.Proved)
+		if _, err := v.Add(w.now, &proved.Proof); !ok || err != nil || hostile == nil {
+			t.Fatalf("member %d: answered %v, with the verdict %v; a relay has cheated: %v", i, ok, err, hostile != nil)
+		}
+	}
+}

@@ -71,7 +71,28 @@ func (t *Trust) serve(ask *peer.Ask, reply func(*peer.Tell)) {
 	case ours || !ask.Forward || !t.atlas.Settled(), whole && t.suffices(ask, head) && (tell.Census != nil || !ask.Census):
 		reply(tell)
 	default:
-		t.forward(ask, reply)
+		t.forward(ask, func(tell *peer.Tell) { t.addCheckpoint(ask, tell, reply) })
+	}
+}
+
+// addCheckpoint gives a routed answer the checkpoint that was asked for, if it came without. Any
+// relay could have taken that off, and the anchors can be asked without one.
+func (t *Trust) addCheckpoint(ask *peer.Ask, tell *peer.Tell, reply func(*peer.Tell)) {
+	if tell == nil || !ask.Checkpoint || !atlas.LastPage(&tell.Proof) {
+		reply(tell)
+		return
+	}
+	names := func(checkpoint *chain.Checkpoint) bool { return checkpoint != nil && checkpoint.For == tell.Key }
+	finish := func() {
+		if own := t.atlas.Checkpoint(tell.Key); names(own) {
+			tell.Proof.Checkpoint = own
+		}
+		reply(tell)
+	}
+	if names(tell.Proof.Checkpoint) || names(t.atlas.Checkpoint(tell.Key)) || !atlas.Lacks(ask.Known, tell.Key) {
+		finish()
+	} else {
+		t.checkpoint(tell.Key, finish)
 	}
 }
 
