@@ -59,6 +59,7 @@ type fellow struct {
 
 	timing time.Time // the stamp of the probe whose answer is to be timed
 
+	astray bool          // its last probe was stamped further from this node's clock than the skew, so it refuses honest births
 	unable bool          // by its own account, in its last Hello
 	idle   time.Duration // for how long it has said so while this node served
 }
@@ -169,7 +170,10 @@ func (m *Membership) clear(f *fellow) {
 
 // greeted times the answer to a probe, and tries those whom a member says are missing.
 func (m *Membership) greeted(from *fellow, hello *peer.Hello) {
-	from.unable = !hello.Able || hello.Head.Generation < m.term.Generation
+	if hello.Answer && hello.Stamp != 0 {
+		from.astray = m.env.Now.Sub(time.UnixMicro(hello.Stamp)).Abs() > m.env.Net.Params.Skew
+	}
+	from.unable = !hello.Able || from.astray || hello.Head.Generation < m.term.Generation
 	if !from.unable {
 		from.idle = 0
 	}

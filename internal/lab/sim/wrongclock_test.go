@@ -92,3 +92,19 @@ func TestAMemberThatAnswersButCannotSignIsEvicted(t *testing.T) {
 	n.Skew(0)
 	finish(t, w)
 }
+
+// Its key is live by its own clock, so it says that it can sign. But it refuses the birth of every successor, and nine such would stop the section.
+func TestAMemberWhoseClockIsOnlyALittleWrongIsEvicted(t *testing.T) {
+	t.Parallel()
+	w := sim.New(network(sim.Full(), 25, "*"))
+	w.Run(10 * time.Second)
+	members := movable(w, w.Members(first("*")))
+	fast, tolerated := members[0], members[1]
+	fast.Skew(20 * time.Minute)
+	tolerated.Skew(w.Network.Params.Skew - time.Minute)
+	seated := func(n *sim.Node) bool { return slices.Contains(w.Members(first("*")), n) }
+	w.Await("the eviction", 15*time.Minute, func() bool { return !seated(fast) })
+	if !seated(tolerated) {
+		t.Error("a member whose clock is within the skew was evicted")
+	}
+}
