@@ -39,6 +39,15 @@ const (
 // records reads and writes an archive in the canonical encoding.
 type records struct {
 	Archive
+	reads int
+}
+
+// Reads counts the records that v has looked up, in the archive or in memory. A short question can make it walk a long chain.
+func (v *Verifier) Reads() int { return v.archive.reads }
+
+func (r *records) get(key []byte) ([]byte, bool) {
+	r.reads++
+	return r.Get(key)
 }
 
 func (s shelf) at(id quorum.Hash) []byte {
@@ -46,19 +55,19 @@ func (s shelf) at(id quorum.Hash) []byte {
 }
 
 func (r *records) has(s shelf, id quorum.Hash) bool {
-	_, ok := r.Get(s.at(id))
+	_, ok := r.get(s.at(id))
 	return ok
 }
 
 // load takes a record that does not decode for a missing one. Noticing damage
 // is the archive's job, and a verifier that knows less is still safe.
 func (r *records) load(s shelf, id quorum.Hash, into wire.Value) bool {
-	value, ok := r.Get(s.at(id))
+	value, ok := r.get(s.at(id))
 	return ok && wire.Decode(value, into) == nil
 }
 
 func (r *records) key(id quorum.Hash) (*Key, bool) {
-	value, ok := r.Get(keyShelf.at(id))
+	value, ok := r.get(keyShelf.at(id))
 	if !ok {
 		return nil, false
 	}

@@ -114,6 +114,7 @@ func (v *Verifier) lacking(key Ref, known Known) (lacking []descent, scope addre
 // back over all the later ones, so it remembers what it has read.
 func (v *Verifier) trace(child Ref) ([]Ref, bool) {
 	if refs, ok := v.traced[child.ID]; ok {
+		v.archive.reads++
 		return refs, true
 	}
 	refs, ok := v.parentRefs(child)

@@ -14,7 +14,7 @@ import (
 
 // A key costs nothing, so whatever a stranger sends is charged to its host, and is lost
 // while that host has had too much. A node of this section or of a neighbour may rightly take
-// all of this node's time. It pays only for what is of no use, and is then slowed, but still heard.
+// all of this node's time. It pays only for what is of no use and for its questions, and is then slowed, but still heard.
 
 const (
 	messageWork = 20 * time.Microsecond
@@ -22,6 +22,8 @@ const (
 	byteInWork, byteOutWork = 250 * time.Nanosecond, 100 * time.Nanosecond
 	// questionWork is for a proof from the archive, packetWork for a packet's way through the network, and wideWork for one that goes to many at each hop.
 	questionWork, packetWork, wideWork = 200 * time.Microsecond, 500 * time.Microsecond, 10 * time.Millisecond
+	// The prices of a question and of a call cover shortReads of the archive, which is a few links. Further ones are counted.
+	shortReads = 128
 	// waitWork is for a message that must be kept, and that may set off the search for a key.
 	waitWork = time.Millisecond
 	// strangerFrame fits any page of proof. Only a long parcel is larger, and its outbox sends that again.
@@ -66,16 +68,24 @@ func (n *node) knows(key quorum.PublicKey) bool {
 	return lists(*own) || slices.ContainsFunc(n.atlas.Neighbours(), lists) || !n.atlas.Settled() || !n.atlas.Live(own.Key)
 }
 
-// add puts a message on the bill, with the bytes of its answers.
-func (b *bill) add(m peer.Message, answered int, cause env.Cause) {
+// readingSince is the price of what has been read from the archive of keys since it had been read so often.
+func (n *node) readingSince(reads int) time.Duration {
+	return time.Duration(max(n.atlas.Reads()-reads-shortReads, 0)) * quota.Lookup
+}
+
+// add puts a message on the bill, with the bytes of its answers and the reading that they took.
+func (b *bill) add(m peer.Message, answered int, reading time.Duration, cause env.Cause) {
 	b.work += cause.Wasted
+	switch m.(type) {
+	case *peer.Ask, *peer.AskHistory:
+		b.work += questionWork + reading
+	}
 	if !b.stranger {
 		return
 	}
 	b.work += messageWork + time.Duration(answered)*byteOutWork + time.Duration(cause.Waits)*waitWork
 	switch m := m.(type) {
 	case *peer.Ask:
-		b.work += questionWork
 		if m.Forward {
 			b.work += packetWork
 		}

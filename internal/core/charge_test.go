@@ -89,3 +89,23 @@ func TestCallsThatSetOtherNodesToWorkCostMore(t *testing.T) {
 		t.Errorf("a question about its own section cost %v, and one that it must route %v", near, far)
 	}
 }
+
+// The first page of a chain is found by walking back over all of it, and the question takes a few bytes.
+func TestAQuestionCostsAsMuchAsTheChainThatItMakesANodeRead(t *testing.T) {
+	t.Parallel()
+	const links = 1500
+	w := newAgedNetwork(t, 0, links)
+	member := w.monitor(w.nodes[0])
+	for range 2 {
+		clear(member.charged)
+		if member.call(host(1), call.Prove{Address: member.Address}); member.charged[host(1)] < links*quota.Lookup {
+			t.Errorf("a client paid %v", member.charged[host(1)])
+		}
+	}
+	questions := slices.Repeat([]peer.Message{&peer.Ask{Address: member.Address}}, 100)
+	for name, from := range map[string]quorum.PublicKey{"stranger": secret("stranger").Public(), "member": w.nodes[1].Key} {
+		if answers := member.tell(from, host(2), questions...); answers != 1 || member.paused[from] == 0 {
+			t.Errorf("a %s got %d answers for one frame, and was paused %d times", name, answers, member.paused[from])
+		}
+	}
+}

@@ -106,10 +106,10 @@ func (n *node) Step(now time.Time, in Input) {
 	case Reached:
 		n.membership.Reached(in.Contact)
 	case Call:
-		replies := len(n.env.Replies)
+		replies, reads := len(n.env.Replies), n.atlas.Reads()
 		n.env.Cause.Host = in.Host
 		n.serve(in.ID, in.Request)
-		n.env.Charge(in.Host, callWork(in.Request, len(n.env.Replies) > replies))
+		n.env.Charge(in.Host, callWork(in.Request, len(n.env.Replies) > replies)+n.readingSince(reads))
 	case Leave:
 		n.membership.Depart()
 	}
@@ -136,14 +136,14 @@ func (n *node) frame(in Frame) {
 	}
 	n.rounds.Vet(in.From, messages)
 	for i, m := range messages {
-		queued := n.env.Queued(in.From)
+		queued, reads := n.env.Queued(in.From), n.atlas.Reads()
 		if queued >= MaxFrame || b.spent() {
 			return
 		}
 		n.env.Cause = env.Cause{Peer: in.From, Bytes: sizes[i], Since: n.env.Now}
 		n.membership.Heard(in.From, m)
 		n.receive(in.From, m)
-		b.add(m, n.env.Queued(in.From)-queued, n.env.Cause)
+		b.add(m, n.env.Queued(in.From)-queued, n.readingSince(reads), n.env.Cause)
 		n.settle()
 	}
 }
