@@ -46,6 +46,24 @@ func TestJobsShareCoresByTimeSlices(t *testing.T) {
 	}
 }
 
+func TestANodeUsesOneCoreAtATime(t *testing.T) {
+	t.Parallel()
+	const ms = time.Millisecond
+	setup := smallSetup("*")
+	setup.Hosts = Hosts{Count: 1, Cores: 4, Prices: &cost.Table{Node: cost.Prices{cost.Dial: float64(ms)}}}
+	w := New(setup)
+	var ended []time.Duration
+	for _, n := range []*Node{w.nodes[0], w.nodes[0], w.nodes[1]} {
+		n.run(func(work *cost.Work) func() {
+			work[cost.Dial] = 5
+			return func() { ended = append(ended, w.now) }
+		})
+	}
+	if w.Run(time.Second); !slices.Equal(ended, []time.Duration{5 * ms, 5 * ms, 10 * ms}) {
+		t.Errorf("two jobs of one node and one of another ended at %v", ended)
+	}
+}
+
 // fixedPrices do not change with each fit.
 var fixedPrices = cost.Table{Node: cost.Prices{
 	cost.Turn: 20e3, cost.FrameSent: 35e3, cost.FrameReceived: 20e3, cost.Byte: 5, cost.Sync: 30e3, cost.Handshake: 463e3, cost.Dial: 150e3,
