@@ -22,6 +22,7 @@ import (
 	"github.com/lanternet/lanternet/internal/lab/report"
 	"github.com/lanternet/lanternet/internal/lab/trial"
 	"github.com/lanternet/lanternet/internal/lab/workload"
+	"github.com/lanternet/lanternet/internal/lab/workload/workloadtest"
 )
 
 var long = flag.Bool("workloads", false, "run all the workloads, for minutes each")
@@ -29,19 +30,6 @@ var long = flag.Bool("workloads", false, "run all the workloads, for minutes eac
 func TestMain(m *testing.M) {
 	process.BecomeChild()
 	os.Exit(m.Run())
-}
-
-func load(t *testing.T, name string) *workload.Workload {
-	t.Helper()
-	file, err := os.ReadFile("../../../workloads/" + name + ".json")
-	if err != nil {
-		t.Fatal(err)
-	}
-	w, err := workload.Parse(file)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return w
 }
 
 func run(t *testing.T, w *workload.Workload, options bench.Options) *report.Report {
@@ -56,7 +44,7 @@ func run(t *testing.T, w *workload.Workload, options bench.Options) *report.Repo
 }
 
 func TestSmoke(t *testing.T) {
-	r := run(t, load(t, "smoke"), bench.Options{})
+	r := run(t, workloadtest.Shipped(t, "smoke"), bench.Options{})
 	if !r.Pass || r.Delivered < 200 || r.Read.Count != r.Delivered || r.Crossed < 2 || r.CPU == 0 || r.Bytes == 0 || r.Syncs == 0 || r.PeakMiB == 0 {
 		t.Error("the run failed, or a figure is missing")
 	}
@@ -76,7 +64,7 @@ func TestASectionWithoutAQuorumFailsTheRun(t *testing.T) {
 		t.Skip("it waits out the deadline; run make workloads")
 	}
 	t.Parallel()
-	w, half := load(t, "smoke"), 0.5
+	w, half := workloadtest.Shipped(t, "smoke"), 0.5
 	w.Faults = []workload.Fault{{At: 5, Do: workload.Kill, Group: "a", Fraction: &half, Where: "hot"}}
 	if r := run(t, w, bench.Options{}); r.Pass || r.ViolationCounts[check.Undelivered] == 0 || r.Receipt.Max != report.Infinite {
 		t.Error("nobody noticed")
@@ -112,14 +100,14 @@ func TestWorkloads(t *testing.T) {
 		"harsh-churn":         reshaped, "harsh-outages": nil, "harsh-attack": attacked,
 		"sly": nil,
 	} {
-		variants := map[string]*workload.Workload{name: load(t, name)}
+		variants := map[string]*workload.Workload{name: workloadtest.Shipped(t, name)}
 		if strings.HasPrefix(name, "harsh") {
-			variants[name+"-without-resends"] = load(t, name)
+			variants[name+"-without-resends"] = workloadtest.Shipped(t, name)
 			variants[name+"-without-resends"].Retry = 0
 		}
 		if name == "sly" {
 			for _, verb := range []workload.Verb{workload.LieInSync, workload.Usurp} {
-				w := load(t, name)
+				w := workloadtest.Shipped(t, name)
 				w.Faults[0].Do, variants[name+"-"+string(verb)] = verb, w
 			}
 		}
@@ -142,7 +130,7 @@ func TestOverload(t *testing.T) {
 		t.Skip("the burst is sized for four cores; run make overload")
 	}
 	var saved bytes.Buffer
-	r := run(t, load(t, "overload"), bench.Options{Options: trial.Options{Patience: 2 * time.Minute}, Record: &saved})
+	r := run(t, workloadtest.Shipped(t, "overload"), bench.Options{Options: trial.Options{Patience: 2 * time.Minute}, Record: &saved})
 	before, burst, last := r.Timeline[0], r.Timeline[1:3], r.Timeline[17]
 	offered := burst[0].Sent + burst[1].Sent
 	if carried := offered + before.InFlight - burst[1].InFlight; offered < 3*carried {
@@ -180,7 +168,7 @@ func TestThreeHostsWithNoController(t *testing.T) {
 		t.Skip("hosts keep to a fixed timetable of minutes; run make workloads")
 	}
 	t.Parallel()
-	w, fifth := load(t, "smoke"), 0.2
+	w, fifth := workloadtest.Shipped(t, "smoke"), 0.2
 	w.Duration, w.Churn = 40, []workload.Churn{{Joins: 900, Leaves: 900}}
 	w.Faults = []workload.Fault{{At: 5, Do: workload.Partition, Group: "a", Fraction: &fifth}, {At: 15, Do: workload.Heal, Group: "a"}}
 	share := bench.Share{LoadHosts: 2, Start: time.Now().Add(40 * time.Second), Warmup: 30 * time.Second, Closing: time.Minute}

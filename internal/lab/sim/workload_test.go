@@ -1,27 +1,14 @@
 package sim_test
 
 import (
-	"os"
 	"testing"
 
 	judge "github.com/lanternet/lanternet/internal/lab/check"
 	"github.com/lanternet/lanternet/internal/lab/report"
 	"github.com/lanternet/lanternet/internal/lab/sim"
 	"github.com/lanternet/lanternet/internal/lab/workload"
+	"github.com/lanternet/lanternet/internal/lab/workload/workloadtest"
 )
-
-func shippedWorkload(t *testing.T, name string) *workload.Workload {
-	t.Helper()
-	file, err := os.ReadFile("../../../workloads/" + name + ".json")
-	if err != nil {
-		t.Fatal(err)
-	}
-	w, err := workload.Parse(file)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return w
-}
 
 func runWorkload(t *testing.T, w *workload.Workload, rig sim.Rig) *report.Report {
 	t.Helper()
@@ -36,7 +23,7 @@ func runWorkload(t *testing.T, w *workload.Workload, rig sim.Rig) *report.Report
 
 func TestEveryFieldOfAWorkload(t *testing.T) {
 	t.Parallel()
-	r := runWorkload(t, shippedWorkload(t, "every-field"), sim.Rig{Cores: 1})
+	r := runWorkload(t, workloadtest.Shipped(t, "every-field"), sim.Rig{Cores: 1})
 	if !r.Pass || r.Delivered < 200 || r.Receipts != r.Delivered || r.Read.Count == 0 || r.CPU == 0 || len(r.Stretches) != 2 {
 		t.Error("the run failed, or a figure is missing")
 	}
@@ -51,7 +38,7 @@ func TestEveryFieldOfAWorkload(t *testing.T) {
 	if r.Timeline[1].Receipt.Max < 1500 {
 		t.Error("a partition of 2 s held up no message")
 	}
-	if again := runWorkload(t, shippedWorkload(t, "every-field"), sim.Rig{Cores: 1}); again.String() != r.String() {
+	if again := runWorkload(t, workloadtest.Shipped(t, "every-field"), sim.Rig{Cores: 1}); again.String() != r.String() {
 		t.Error("a second run differs")
 	}
 }
@@ -59,7 +46,7 @@ func TestEveryFieldOfAWorkload(t *testing.T) {
 // A runner that passed everything would pass the test above too.
 func TestAWorkloadWithoutAQuorumFails(t *testing.T) {
 	t.Parallel()
-	w, half := shippedWorkload(t, "smoke"), 0.5
+	w, half := workloadtest.Shipped(t, "smoke"), 0.5
 	w.Rate, w.Senders.Count, w.Recipients.Count = 2, 5, 5
 	w.Faults = []workload.Fault{{At: 5, Do: workload.Kill, Group: "a", Fraction: &half, Where: "hot"}}
 	r := runWorkload(t, w, sim.Rig{})
@@ -70,7 +57,7 @@ func TestAWorkloadWithoutAQuorumFails(t *testing.T) {
 
 func TestFewerCoresMakeAWorkloadSlower(t *testing.T) {
 	t.Parallel()
-	w := shippedWorkload(t, "smoke")
+	w := workloadtest.Shipped(t, "smoke")
 	w.Duration = 3
 	roomy, tight := runWorkload(t, w, sim.Rig{}), runWorkload(t, w, sim.Rig{Cores: 1})
 	if !roomy.Pass || tight.Receipt.P50 < 2*roomy.Receipt.P50 {
