@@ -1,0 +1,105 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// In these tests the first section asks to merge, and then cheats. Its sibling is the second.
+
+func among(nodes []*node, key quorum.PublicKey) bool {
+	return slices.ContainsFunc(nodes, func(n *node) bool { return n.Key == key })
+}
+
+// mustRest demands that a section makes few links in ten minutes.
+func (w *network) mustRest(n *node) {
+	w.Helper()
+	before := w.status(n).Ref
+	w.run(10 * time.Minute)
+	if after := w.status(n).Ref; after.Generation > before.Generation+12 {
+		w.Errorf("in ten minutes the section went from %v to %v", before, after)
+	}
+}
+
+// accepted has the first section ask and its sibling accept, and then stops the first section's machines.
+// It returns the means to have that section certify successors of its last key.
+func (w *network) accepted() (yield func(after time.Duration) *peer.Linked, renewal *peer.Linked) {
+	asker, sibling := w.nodes[:seats], w.nodes[seats:2*seats]
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool { return !among(asker, from.Key) || !is[*peer.Ballot](m) }
+	status := w.status(asker[0])
+	ask := w.link(asker[0], chain.Statement{Kind: chain.Ask, Birth: w.now, Children: []chain.Diff{chain.NewDiff(w.Network, status.Key.Roster, &status.Census)}})
+	for _, n := range w.nodes {
+		w.send(asker[0].Key, n.Key, ask)
+	}
+	if w.run(10 * time.Second); !w.status(sibling[0]).Key.Absorbs {
+		w.Fatal("the sibling has not accepted, so the attack would prove nothing")
+	}
+	half := &chain.Half{Pledges: [2]quorum.Hash{w.status(asker[0]).Key.Pledge, w.status(sibling[0]).Key.Pledge}}
+	yield = func(after time.Duration) *peer.Linked {
+		return w.link(asker[0], chain.Statement{Kind: chain.Yield, Birth: w.now.Add(after), Half: half})
+	}
+	return yield, w.link(asker[0], chain.Statement{Birth: w.now})
+}
+
+func (w *network) show(nodes []*node, link *peer.Linked) {
+	for _, n := range nodes {
+		w.tell(n, w.nodes[0].Key, link)
+	}
+}
+
+func stop(nodes []*node) {
+	for _, n := range nodes {
+		n.machine = nil
+	}
+}
+
+func TestACapturedAskerThatYieldsTwiceCausesNoStormOfHandovers(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	yield, _ := w.accepted()
+	first, second := yield(0), yield(time.Millisecond)
+	stop(w.nodes[:seats])
+	w.show(w.nodes[seats:seats+2], first)
+	w.show(w.nodes[seats+2:], second)
+	w.mustRest(w.nodes[seats])
+}
+
+// The asker shows its sibling a yield, and some others a renewal of the same key.
+func TestACapturedAskerThatForksCutsNobodyOffFromItsSibling(t *testing.T) {
+	t.Parallel()
+	for name, misled := range map[string]func(w *network) []*node{
+		"nobody":                  func(*network) []*node { return nil },
+		"a member of the sibling": func(w *network) []*node { return w.nodes[seats : seats+1] },
+		"the other sections":      func(w *network) []*node { return w.nodes[2*seats:] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, 2)
+			sibling := w.nodes[seats : 2*seats]
+			yield, renewal := w.accepted()
+			link := yield(0)
+			stop(w.nodes[:seats])
+			w.show(misled(w), renewal)
+			w.show(sibling, link)
+			w.run(10 * time.Minute)
+			for _, n := range sibling {
+				if status := w.status(n); status.Stage != call.Member || status.Ref != w.status(sibling[3]).Ref {
+					t.Errorf("%s is %s at %v", n.Endpoint, status.Stage, status.Ref)
+				}
+			}
+			sender := application("sender", 2)
+			s := writer{net: w.Network, secret: sender, stream: mail.Stream{Sender: sender.Public(), Recipient: mail.AddressOf(application("recipient", 1).Public())}}
+			id := w.call(w.nodes[2*seats], call.Send{Messages: s.write(1, 1)})
+			if w.run(2 * time.Minute); w.outcome(id) != nil {
+				t.Errorf("a message from a third section to the sibling, now at %v, is not delivered: %v", w.status(sibling[3]).Ref, w.outcome(id))
+			}
+		})
+	}
+}
