@@ -1,0 +1,135 @@
+package core_test
+
+import (
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/lab/attack"
+	"github.com/lanternet/lanternet/internal/merkle"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// In these tests one member tries to make another do or hold far more than it has been sent.
+
+// metered counts what is done to a store.
+type metered struct {
+	kv.Store
+	reads, written int
+}
+
+func (m *metered) Get(key []byte) ([]byte, bool) {
+	m.reads++
+	return m.Store.Get(key)
+}
+
+func (m *metered) Put(key, value []byte) {
+	m.written += len(key) + len(value)
+	m.Store.Put(key, value)
+}
+
+// meter restarts a node on a metered store.
+func (w *network) meter(n *node) *metered {
+	store := &metered{Store: n.store}
+	var err error
+	if n.machine, err = core.New(core.Config{Network: w.Network, Secret: n.secret, Endpoint: n.Endpoint}, store, w.now); err != nil {
+		w.Fatal(err)
+	}
+	w.turn(n)
+	w.run(10 * time.Second)
+	return store
+}
+
+// lure has a victim copy a tree of invented inboxes from a hostile member, until it asks for the evidence for them all.
+func (w *network) lure(victim, hostile *node, count int) (boxes []*stream.Record, session uint64) {
+	facade, s := attack.NewFacade(kv.NewMemory()), w.writer(0)
+	for i := range count {
+		s.stream.Nonce = [8]byte{byte(i), byte(i >> 8)}
+		boxes = append(boxes, &stream.Record{Summary: stream.Summary{Box: mail.Inbox, Stream: s.stream, Head: mail.Position{Number: 1}}})
+		facade.Add(boxes[i], stream.Update{})
+	}
+	behind := peer.Item{Update: stream.Update{Box: mail.Inbox, Stream: s.stream}, Position: boxes[0].Head}
+	compare := only[*peer.Compare](w.tell(victim, hostile.Key, &peer.Propose{Key: w.status(victim).Ref, Items: []peer.Item{behind}}))[0]
+	var answer peer.Message = &peer.Contents{Session: compare.Session, Root: facade.Over(quorum.Hash{})}
+	for {
+		fetch := only[*peer.Fetch](w.tell(victim, hostile.Key, answer))[0]
+		if len(fetch.Nodes) == 0 {
+			return boxes, fetch.Session
+		}
+		answer = &peer.Fetched{Session: fetch.Session, Nodes: facade.Answer(fetch).Nodes}
+	}
+}
+
+func TestAnswersThatBringNothingCostNothing(t *testing.T) {
+	t.Parallel()
+	const answers = 100
+	w := newNetwork(t, 0)
+	victim, hostile := w.nodes[1], w.nodes[3]
+	store := w.meter(victim)
+	_, session := w.lure(victim, hostile, 1000)
+	late := slices.Repeat([]peer.Message{&peer.Fetched{Session: session - 1}}, answers)
+	store.reads = 0
+	began := time.Now()
+	w.tell(victim, hostile.Key, late...)
+	if store.reads > 100*answers {
+		t.Errorf("a frame of %d bytes caused %d reads of the disk, and a turn of %v", len(peer.Encode(late...)), store.reads, time.Since(began))
+	}
+}
+
+// The evidence is under a key that the source never shows, so the copy waits. It is not parallel, since it measures the heap.
+func TestACopyThatWaitsForKeysHoldsLittle(t *testing.T) {
+	heap := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	w := newNetwork(t, 0)
+	victim, hostile, s := w.nodes[1], w.nodes[3], w.writer(0)
+	w.run(10 * time.Second)
+	boxes, session := w.lure(victim, hostile, 100)
+	ballast, before := s.write(32, mail.MaxPayload), heap()
+	for _, box := range boxes {
+		claim := mail.Claim{Box: mail.Outbox, Stream: box.Stream, Position: box.Head}
+		evidence := stream.Evidence{Attestation: &mail.Attestation{Claim: claim, Key: chain.Ref{ID: quorum.Hash{1}}, Certificate: w.attest(mail.Outbox, &s).Certificate}}
+		w.tell(victim, hostile.Key, &peer.Fetched{Session: session, Pieces: []peer.Piece{{Slot: box.Slot(), Messages: ballast, Evidence: evidence}}})
+	}
+	if grown := heap() - before; grown > 32<<20 {
+		t.Errorf("%d answers have left %d MiB in memory", len(boxes), grown>>20)
+	}
+	runtime.KeepAlive(w)
+}
+
+// A leaf is written again for each change to it, and the sender chooses how large the leaves of the base are.
+func TestDescriptionsOfTreesFillNoDisk(t *testing.T) {
+	t.Parallel()
+	c := newClosing(t)
+	store := c.meter(c.victim)
+	c.request()
+	changes := func(value []byte, each int) (records []merkle.Record) {
+		for leaf := range 512 {
+			for i := range each {
+				records = append(records, merkle.Record{Key: merkle.Key{0, byte(leaf >> 8), byte(leaf), byte(i)}, Value: value})
+			}
+		}
+		return records
+	}
+	junk := changes(make([]byte, merkle.MaxValue), 8)
+	base, _ := merkle.Open(kv.NewMemory()).Update(quorum.Hash{}, junk)
+	prepares := []peer.Message{&peer.Prepare{Key: c.key.Ref, Snapshot: peer.Tree{Root: base, Changes: junk}}}
+	for i := range byte(100) {
+		prepares = append(prepares, &peer.Prepare{Key: c.key.Ref, Snapshot: peer.Tree{Root: quorum.Hash{1, i}, Base: base, Changes: changes([]byte{i}, 1)}})
+	}
+	store.written = 0
+	c.tell(c.victim, c.leader.Key, prepares...)
+	if sent := len(peer.Encode(prepares...)); store.written > 4*sent {
+		t.Errorf("a frame of %d KiB put %d KiB on the disk", sent>>10, store.written>>10)
+	}
+}
