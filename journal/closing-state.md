@@ -71,5 +71,7 @@ an allowance for *uncertified* mail, and today a voter does not learn which of i
 - **A page that was one message too long ended an adoption for good**, since a copy of a trusted root was assumed never to fail.
 - **A loop over message numbers never ended at the last number**, which a captured section can name in a receipt.
   An attack with running code, by someone who had not written the handover, found these three within ten minutes. 800 random seeds had passed.
+- **We had bounded the bytes of a copy, and not its work.** The same attack turned one frame of empty answers into a turn of 20 minutes (calculated from 0.26 s for 1.6 KB), made a copy that waited for keys
+  hold 198 MiB of frames, and wrote 380 MB with 6 MB of described changes. Now a Fetch is answered once, a source that sends little is dropped, and descriptions must parse and are rationed.
 - **A request for evidence brought the whole inbox with it**, from each of 24 members. We blamed a timer for the 350 ms that this added to the pause, until the trace showed the leader checking signatures.
 - **We expected the snapshot to make the reports equal.** Under any load they never are, and the two fetches above are the price.

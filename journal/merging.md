@@ -21,12 +21,16 @@ The sibling copies the asker's root before it accepts, and the yielded root befo
 Each member that yields tells every member of the sibling. At first each told one, to save frames. In seed 4609 the sibling's leader was the one that a silent member should have
 told, so it renewed its key instead, and the side that had yielded stood still for 15 s where it now takes 1.4. We first blamed slow copies from silent sources. A change to those made the seed pass, but only by luck.
 
+An attack with running code found a storm that crashes alone could cause. The asker died when 13 of its sibling's 25 had its state. Each fruitless renewal restarted the other 12 at the
+dead end of their list of sources, so there was a link every 7 s for ever. Fellow members are now asked as readily as the asker's, and merge steps back off once bad leaders cannot be the reason.
+
 Leavers used to sign an urgent notice after one minute, and their processes exited after two. Both timers are gone. Without a floor, a blocking third could pass only evictions
 until it was a quorum. With a floor and an exit, ten leavers of twenty would take the quorum with them. So a leaver now serves until it is released, and its operator can still interrupt it.
 
 What is left:
 
 - A section that has accepted a sibling which then dies goes on serving, but cannot split or ask until the sibling returns.
+- A captured asker that shows one link to its sibling and another to everyone else cuts the merged section off from them. A verifier would have to follow the absorbing half alone, and we have not designed that.
 - Nothing bounds the size of a captured asker's state but the sibling's disk.
 - Nodes of a captured asker are seated in their turn, like any reserves, and may in time be a third of the merged section.
 

@@ -32,7 +32,9 @@ func (w *network) mustRest(n *node) {
 // It returns the means to have that section certify successors of its last key.
 func (w *network) accepted() (yield func(after time.Duration) *peer.Linked, renewal *peer.Linked) {
 	asker, sibling := w.nodes[:seats], w.nodes[seats:2*seats]
-	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool { return !among(asker, from.Key) || !is[*peer.Ballot](m) }
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		return !among(asker, from.Key) || !is[*peer.Ballot](m)
+	}
 	status := w.status(asker[0])
 	ask := w.link(asker[0], chain.Statement{Kind: chain.Ask, Birth: w.now, Children: []chain.Diff{chain.NewDiff(w.Network, status.Key.Roster, &status.Census)}})
 	for _, n := range w.nodes {
@@ -71,8 +73,9 @@ func TestACapturedAskerThatYieldsTwiceCausesNoStormOfHandovers(t *testing.T) {
 	w.mustRest(w.nodes[seats])
 }
 
-// The asker shows its sibling a yield, and some others a renewal of the same key.
-func TestACapturedAskerThatForksCutsNobodyOffFromItsSibling(t *testing.T) {
+// The asker shows its sibling a yield, and some others a renewal of the same key. Those can never accept
+// the merged key. This is beyond the assumptions, and the test pins what docs/security.md says of it.
+func TestWhomACapturedAskerThatForksCutsOffFromItsSibling(t *testing.T) {
 	t.Parallel()
 	for name, misled := range map[string]func(w *network) []*node{
 		"nobody":                  func(*network) []*node { return nil },
@@ -90,15 +93,17 @@ func TestACapturedAskerThatForksCutsNobodyOffFromItsSibling(t *testing.T) {
 			w.show(sibling, link)
 			w.run(10 * time.Minute)
 			for _, n := range sibling {
-				if status := w.status(n); status.Stage != call.Member || status.Ref != w.status(sibling[3]).Ref {
+				status := w.status(n)
+				if serves := status.Stage == call.Member && status.Ref.Prefix.Len() == 1; serves == slices.Contains(misled(w), n) {
 					t.Errorf("%s is %s at %v", n.Endpoint, status.Stage, status.Ref)
 				}
 			}
 			sender := application("sender", 2)
 			s := writer{net: w.Network, secret: sender, stream: mail.Stream{Sender: sender.Public(), Recipient: mail.AddressOf(application("recipient", 1).Public())}}
 			id := w.call(w.nodes[2*seats], call.Send{Messages: s.write(1, 1)})
-			if w.run(2 * time.Minute); w.outcome(id) != nil {
-				t.Errorf("a message from a third section to the sibling, now at %v, is not delivered: %v", w.status(sibling[3]).Ref, w.outcome(id))
+			w.run(2 * time.Minute)
+			if delivered := w.outcome(id) == nil; delivered == slices.Contains(misled(w), w.nodes[2*seats]) {
+				t.Errorf("a message from a third section to the sibling, now at %v, ends in %v", w.status(sibling[3]).Ref, w.outcome(id))
 			}
 		})
 	}

@@ -47,8 +47,10 @@ func (w *network) meter(n *node) *metered {
 	return store
 }
 
-// lure has a victim copy a tree of invented inboxes from a hostile member, until it asks for the evidence for them all.
-func (w *network) lure(victim, hostile *node, count int) (boxes []*stream.Record, session uint64) {
+// lure has a victim copy a tree of invented inboxes from a hostile member, until it asks for no more nodes.
+// It returns that Fetch. Until then each answer has what pieces makes of the question.
+func (w *network) lure(victim, hostile *node, count int, pieces func(*peer.Fetch) []peer.Piece) *peer.Fetch {
+	var boxes []*stream.Record
 	facade, s := attack.NewFacade(kv.NewMemory()), w.writer(0)
 	for i := range count {
 		s.stream.Nonce = [8]byte{byte(i), byte(i >> 8)}
@@ -61,9 +63,9 @@ func (w *network) lure(victim, hostile *node, count int) (boxes []*stream.Record
 	for {
 		fetch := only[*peer.Fetch](w.tell(victim, hostile.Key, answer))[0]
 		if len(fetch.Nodes) == 0 {
-			return boxes, fetch.Session
+			return fetch
 		}
-		answer = &peer.Fetched{Session: fetch.Session, Nodes: facade.Answer(fetch).Nodes}
+		answer = &peer.Fetched{Session: fetch.Session, Nodes: facade.Answer(fetch).Nodes, Pieces: pieces(fetch)}
 	}
 }
 
@@ -73,7 +75,14 @@ func TestAnswersThatBringNothingCostNothing(t *testing.T) {
 	w := newNetwork(t, 0)
 	victim, hostile := w.nodes[1], w.nodes[3]
 	store := w.meter(victim)
-	_, session := w.lure(victim, hostile, 1000)
+	s := w.writer(0)
+	ballast := s.write(16, mail.MaxPayload) // so that the victim does not give up on the source
+	session := w.lure(victim, hostile, 1000, func(fetch *peer.Fetch) (pieces []peer.Piece) {
+		for _, want := range fetch.Boxes[:min(1, len(fetch.Boxes))] {
+			pieces = append(pieces, peer.Piece{Slot: want.Slot, Messages: ballast})
+		}
+		return pieces
+	}).Session
 	late := slices.Repeat([]peer.Message{&peer.Fetched{Session: session - 1}}, answers)
 	store.reads = 0
 	began := time.Now()
@@ -94,15 +103,27 @@ func TestACopyThatWaitsForKeysHoldsLittle(t *testing.T) {
 	w := newNetwork(t, 0)
 	victim, hostile, s := w.nodes[1], w.nodes[3], w.writer(0)
 	w.run(10 * time.Second)
-	boxes, session := w.lure(victim, hostile, 100)
-	ballast, before := s.write(32, mail.MaxPayload), heap()
-	for _, box := range boxes {
-		claim := mail.Claim{Box: mail.Outbox, Stream: box.Stream, Position: box.Head}
-		evidence := stream.Evidence{Attestation: &mail.Attestation{Claim: claim, Key: chain.Ref{ID: quorum.Hash{1}}, Certificate: w.attest(mail.Outbox, &s).Certificate}}
-		w.tell(victim, hostile.Key, &peer.Fetched{Session: session, Pieces: []peer.Piece{{Slot: box.Slot(), Messages: ballast, Evidence: evidence}}})
+	ballast, before, answers := s.write(32, mail.MaxPayload), heap(), 0
+	streams := map[stream.Slot]mail.Stream{}
+	for i := range 100 {
+		s.stream.Nonce = [8]byte{byte(i)}
+		streams[stream.SlotOf(mail.Inbox, s.stream)] = s.stream
 	}
-	if grown := heap() - before; grown > 32<<20 {
-		t.Errorf("%d answers have left %d MiB in memory", len(boxes), grown>>20)
+	first := func(fetch *peer.Fetch) []peer.Piece {
+		if len(fetch.Boxes) == 0 {
+			return nil
+		}
+		answers++
+		want := fetch.Boxes[0]
+		claim := mail.Claim{Box: mail.Outbox, Stream: streams[want.Slot], Position: want.Mark}
+		evidence := stream.Evidence{Attestation: &mail.Attestation{Claim: claim, Key: chain.Ref{ID: quorum.Hash{1}}, Certificate: w.attest(mail.Outbox, &s).Certificate}}
+		return []peer.Piece{{Slot: want.Slot, Messages: ballast, Evidence: evidence}}
+	}
+	for fetch := w.lure(victim, hostile, len(streams), first); len(fetch.Boxes) > 0; {
+		fetch = only[*peer.Fetch](w.tell(victim, hostile.Key, &peer.Fetched{Session: fetch.Session, Pieces: first(fetch)}))[0]
+	}
+	if grown := heap() - before; grown > 32<<20 || answers != len(streams) {
+		t.Errorf("%d answers have left %d MiB in memory", answers, grown>>20)
 	}
 	runtime.KeepAlive(w)
 }

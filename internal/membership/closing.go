@@ -80,10 +80,19 @@ func (m *Membership) copying(t *term, a *asker) bool {
 		}
 	}
 	if a.copy == nil {
-		m.repair.Expand(&a.snapshot)
+		m.expand(a.key, &a.snapshot)
 		a.copy = m.copyFrom(a.key, repair.Mend, a.snapshot.Root, quorum.Hash{})
 	}
 	return a.copy.Running()
+}
+
+// expand stores a tree that a member has described. A change writes about ten times its size, so each member has a ration for the term.
+func (m *Membership) expand(member quorum.PublicKey, tree *peer.Tree) {
+	described := &m.term.described[m.term.Roster.Seat(member)]
+	*described += len(tree.Changes)
+	if *described <= 2*peer.MaxChanges {
+		m.repair.Expand(tree)
+	}
 }
 
 // copyFrom starts to copy a member's tree.
@@ -166,7 +175,7 @@ func (m *Membership) Preview(from quorum.PublicKey, p *peer.Preview) {
 	if !t.member {
 		m.Prepare(from, &peer.Prepare{Key: p.Key, Snapshot: p.State})
 	} else if p.Key == t.Ref && t.phase == sealed && m.leader(t).Key == from {
-		m.repair.Expand(&p.State)
+		m.expand(from, &p.State)
 	}
 }
 

@@ -204,7 +204,7 @@ func (m *Membership) Report(from quorum.PublicKey, report *peer.Report) {
 	}
 	t.reports[seat] = &heardReport{Reported: Reported{seat, report.State.Root, report.Signature}}
 	if from != m.env.Self.Key {
-		m.repair.Expand(&report.State)
+		m.expand(from, &report.State)
 		t.reports[seat].copy = m.copyFrom(from, repair.Report, report.State.Root, *m.Frozen)
 	}
 	m.propose(t)

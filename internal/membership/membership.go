@@ -26,7 +26,7 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// maxHeld bounds the keys whose successors a node waits for. Each has shown that those before it were handed over.
+// maxHeld bounds the keys whose successors a node waits for. A key stands for all earlier ones whose prefixes it covers, so it takes a split to add one.
 const maxHeld = 16
 
 // standing is what a node must remember about its place.

@@ -92,7 +92,9 @@ func (m *Membership) mirror(t *term) {
 		return
 	}
 	m.repair.Stop(t.mirror)
-	sources := m.sources(*sibling, t.Section) // fellow members too, in case the sibling dies when only some have it
+	// Fellow members are asked as readily, since the sibling may die when only some of them have its state.
+	sources := slices.Concat(m.sources(*sibling), m.sources(t.Section))
+	m.env.Rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
 	t.mirroring, t.mirror = name, m.repair.Start(&repair.Copy{Purpose: repair.Mirror, Root: root, Scope: sibling.Prefix, Sources: sources})
 }
 

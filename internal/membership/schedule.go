@@ -79,10 +79,12 @@ func (m *Membership) due(n need) time.Time {
 		at = timer.Later(at, t.wanted.Add(params.Batch/512*time.Duration(256+int(t.Ref.ID[1]))))
 	}
 	if m.fruitless > 0 && n <= m.tried {
-		wait := min(backoff<<min(m.fruitless-1, 8), maxBackoff)
+		doublings := m.fruitless - 1
 		if n == needMerge {
-			wait = backoff // the sibling may have stopped serving
+			// The sibling may have stopped serving, so it backs off only once bad leaders cannot be the reason.
+			doublings = max(0, doublings-t.Roster.Witnesses())
 		}
+		wait := min(backoff<<min(doublings, 8), maxBackoff)
 		at = timer.Later(at, t.began.Add(wait))
 	}
 	return timer.Earlier(at, renewal)

@@ -62,6 +62,7 @@ type term struct {
 	reportedToAll bool
 	reports       [quorum.MaxSeats]*heardReport
 	review        review
+	described     [quorum.MaxSeats]int // changes to trees that each member has sent
 
 	agreement  *agreement.Agreement
 	wake       env.Timer // for the agreement
@@ -167,9 +168,9 @@ func distinct(nodes []chain.Node) []chain.Node {
 	})
 }
 
-// sources returns the nodes that should hold the root of a section's key, and then the members of other sections.
+// sources returns the nodes that should hold the root of a section's key.
 // Those who signed its link come first, since most of them have had to fetch it.
-func (m *Membership) sources(section atlas.Section, others ...atlas.Section) (sources []chain.Contact) {
+func (m *Membership) sources(section atlas.Section) (sources []chain.Contact) {
 	var signers []chain.Node
 	rest := slices.Clone(section.Members)
 	parents, _ := m.atlas.Parents(section.Key)
@@ -181,9 +182,6 @@ func (m *Membership) sources(section atlas.Section, others ...atlas.Section) (so
 			}
 			rest = append(rest, node)
 		}
-	}
-	for _, other := range others {
-		rest = append(rest, other.Members...)
 	}
 	for _, nodes := range [][]chain.Node{signers, rest} {
 		m.env.Rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
@@ -249,6 +247,7 @@ func (m *Membership) activate(t *term) {
 	m.env.Stop(&t.late)
 	if t.member {
 		if !slices.Contains(m.Held, t.Ref) {
+			m.Held = slices.DeleteFunc(m.Held, func(key chain.Ref) bool { return t.Prefix.Covers(key.Prefix) })
 			m.Held = append(m.Held[max(0, len(m.Held)+1-maxHeld):], t.Ref)
 			m.save()
 		}

@@ -74,10 +74,11 @@ type Copy struct {
 
 	session  uint64 // of the first Fetch, from which the others count up
 	fetches  uint64
-	waiting  bool // for the answer to the last
-	asked    int  // things that it asked for
-	turn     int  // in Sources
-	refusals int  // useless answers in a row
+	owed     map[quorum.PublicKey]int // Fetches that each source has yet to answer
+	waiting  bool                     // for the answer to the last
+	asked    int                      // things that it asked for
+	turn     int                      // in Sources
+	refusals int                      // meagre answers in a row
 	patience time.Duration
 	timer    env.Timer
 }
@@ -115,7 +116,7 @@ func (r *Repair) Start(c *Copy) *Copy {
 	if c.Purpose == Mirror {
 		within = stream.Range(c.Scope)
 	}
-	c.session, c.patience = r.env.Rand.Uint64(), beat
+	c.session, c.patience, c.owed = r.env.Rand.Uint64(), beat, map[quorum.PublicKey]int{}
 	c.walk, r.copies = r.trees.Walk(c.From, c.Root, within, uint8(c.session)), append(r.copies, c)
 	if err != nil {
 		r.fail(c, err)
@@ -208,32 +209,39 @@ func (r *Repair) ask(c *Copy) {
 	c.asked = len(fetch.Nodes) + len(fetch.Boxes) + len(fetch.Keys)
 	if c.asked > 0 && c.refusals < len(c.Sources) {
 		c.fetches, c.waiting = c.fetches+1, true
-		r.env.Send(c.Sources[c.turn%len(c.Sources)], fetch)
+		c.owed[c.source().Key]++
+		r.env.Send(c.source(), fetch)
 	}
 }
 
-// Fetched takes a source's answer, however late.
+func (c *Copy) source() chain.Contact { return c.Sources[c.turn%len(c.Sources)] }
+
+// Fetched takes a source's answer, however late, but only one for each Fetch.
 func (r *Repair) Fetched(from quorum.PublicKey, m *peer.Fetched) {
 	i := slices.IndexFunc(r.copies, func(c *Copy) bool { return m.Session-c.session < c.fetches })
 	if i < 0 {
 		return
 	}
 	c := r.copies[i]
-	if !slices.ContainsFunc(c.Sources, func(source chain.Contact) bool { return source.Key == from }) {
+	if c.owed[from] == 0 {
 		return
 	}
-	latest := c.waiting && m.Session == c.session+c.fetches-1
+	c.owed[from]--
+	latest := c.waiting && m.Session == c.session+c.fetches-1 && from == c.source().Key
 	got := r.store(c, m)
 	if latest {
 		r.answered(c, got)
 	}
-	r.advance(c)
+	if latest || got != (haul{}) {
+		r.advance(c)
+	}
 }
 
 // haul is what an answer brought that was wanted.
 type haul struct {
 	bytes int
-	whole int // things that need not be asked for again
+	whole int // things that are as complete as one answer can make them
+	keys  int // of those
 }
 
 func (r *Repair) store(c *Copy, m *peer.Fetched) (got haul) {
@@ -245,7 +253,7 @@ func (r *Repair) store(c *Copy, m *peer.Fetched) (got haul) {
 	for _, node := range m.Nodes {
 		if hash := node.Hash(); missing[hash] > 0 {
 			r.trees.Add(node)
-			got = haul{got.bytes + len(node), got.whole + missing[hash]}
+			got.bytes, got.whole = got.bytes+len(node), got.whole+missing[hash]
 			delete(missing, hash)
 		}
 	}
@@ -259,19 +267,22 @@ func (r *Repair) store(c *Copy, m *peer.Fetched) (got haul) {
 		if w, ok := wants[m.Pieces[i].Slot]; ok {
 			delete(wants, w.slot)
 			some := r.receive(w, &m.Pieces[i])
-			got = haul{got.bytes + some.bytes, got.whole + some.whole}
+			got.bytes, got.whole = got.bytes+some.bytes, got.whole+some.whole
 		}
 	}
 	return got
 }
 
-// answered judges the source by its answer to the last Fetch. One that sends little, and not all, loses its turn.
+// answered judges the source by its answer to the last Fetch. One that sends little, and not all, loses
+// its turn. An only source may not do so twice running, since each answer has all the wants looked at again.
 func (r *Repair) answered(c *Copy, got haul) {
 	c.waiting, c.patience = false, max(c.patience/2, beat)
-	if got.whole < c.asked && got.bytes < answerBytes/2 {
+	meagre := got.whole < c.asked && got.bytes < answerBytes/2
+	if meagre {
 		c.turn++
 	}
-	if got != (haul{}) {
+	// A proof of keys has limits of its own, and nobody can make up keys to draw a copy out.
+	if !meagre || got.keys > 0 {
 		c.refusals = 0
 		return
 	}

@@ -160,9 +160,15 @@ func (r *Repair) Describe(root, base quorum.Hash, limit int) peer.Tree {
 
 // Expand stores the nodes of a tree that a peer has described, if it can. It only saves a copy from fetching them.
 func (r *Repair) Expand(tree *peer.Tree) {
-	if _, present := r.trees.Node(tree.Root); !present {
+	if _, present := r.trees.Node(tree.Root); !present && !slices.ContainsFunc(tree.Changes, malformed) {
 		_, _ = r.trees.Update(tree.Base, tree.Changes)
 	}
+}
+
+func malformed(change merkle.Record) bool {
+	_, box := stream.ParseRecord(change.Key, change.Value)
+	_, entry := table.Parse(change.Key, change.Value)
+	return !box && !entry && len(change.Value) > 0
 }
 
 // Fetch answers a peer.

@@ -58,7 +58,7 @@ func (r *Repair) storeKeys(c *Copy, proof *table.Proof) (got haul) {
 	before := len(r.lackedKeys(c))
 	r.atlas.TakeListed(proof)
 	got.whole = before - len(r.lackedKeys(c))
-	got.bytes = got.whole * keyBytes
+	got.keys, got.bytes = got.whole, got.whole*keyBytes
 	return got
 }
 

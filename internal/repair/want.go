@@ -175,20 +175,21 @@ func (r *Repair) judge(c *Copy, w *want) error {
 	if w.shown == nil {
 		return errLacking
 	}
-	var good stream.Evidence
-	if w.needsRivals {
+	if w.needsRivals && len(r.ledger.Evidence(w.slot, mail.Position{}, true).Rivals) == 0 {
 		if !stream.Rivals(r.env.Net, w.to.Stream, w.shown.Rivals) {
 			return errUnproved
 		}
-		good.Rivals = w.shown.Rivals
+		r.ledger.KeepEvidence(w.slot, stream.Evidence{Rivals: w.shown.Rivals})
 	}
-	if w.needsMark {
-		good.Attestation = w.shown.Attestation
-		if err := r.admit(c, w, good.Attestation); err != nil {
-			return err
-		}
+	if !w.needsMark {
+		return nil
 	}
-	r.ledger.KeepEvidence(w.slot, good)
+	evidence := stream.Evidence{Attestation: w.shown.Attestation}
+	if err := r.admit(c, w, evidence.Attestation); err != nil {
+		w.shown = &peer.Piece{Evidence: evidence} // it may wait long for a key, and its messages would keep their whole frame in memory
+		return err
+	}
+	r.ledger.KeepEvidence(w.slot, evidence)
 	return nil
 }
 
@@ -281,13 +282,13 @@ func (r *Repair) request(w *want) peer.Want {
 func (r *Repair) receive(w *want, piece *peer.Piece) haul {
 	if !w.proved {
 		w.shown = piece
-		return haul{weight(piece), 1}
+		return haul{bytes: weight(piece), whole: 1}
 	}
 	asked := r.request(w)
 	w.next = r.ledger.Stage(w.to, w.next, piece.Messages)
 	staged := peer.Piece{Messages: piece.Messages[:asked.End.Number-w.next.Number]}
 	got := haul{bytes: weight(&staged)}
-	if w.next.Number <= asked.After {
+	if w.next.Number <= asked.After || len(staged.Messages) == stream.MaxRun {
 		got.whole = 1
 	}
 	return got
