@@ -101,7 +101,11 @@ func (m *Membership) outside() {
 }
 
 // keepsAncestry reports whether a leaver must stay until those who follow it have copied the section's ancestry.
-func (m *Membership) keepsAncestry() bool { return m.leaving && len(m.Held) > 0 && m.trust.Needed() }
+// One that has been evicted and has moved owes nothing to a section in which it never sat.
+func (m *Membership) keepsAncestry() bool {
+	sat := slices.ContainsFunc(m.Held, func(key chain.Ref) bool { return key.Prefix.Contains(m.Address) })
+	return m.leaving && sat && m.trust.Needed()
+}
 
 func (m *Membership) askSuccessors() {
 	for _, key := range m.Held {
