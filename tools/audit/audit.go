@@ -27,6 +27,7 @@ const (
 	answered     promise = "12  P4  every message gets a receipt"
 	inTime       promise = "13  P4  within 30 s of healing"
 	onlyNew      promise = "14  P5  senders get only new links"
+	floor        promise = "40      rosters keep their least size"
 )
 
 // maxExamples of each broken promise are enough to start on.
@@ -53,7 +54,7 @@ type audit struct {
 	counts   map[string]int
 	waits    []time.Duration
 	held     time.Duration // the longest from an acceptance to its receipt
-	calmest  time.Duration // the most that any message waited outside outages, in all
+	calmest  time.Duration // the most that any message waited outside the outages that it met, in all
 }
 
 // examine holds the records of a run, one from each host, against every promise.

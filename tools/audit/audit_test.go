@@ -31,6 +31,26 @@ func last(r *record) *sent {
 	return &r.Sent[slices.IndexFunc(r.Sent, func(s sent) bool { return s.Receipt == latest.Receipt })]
 }
 
+// delayByOutage holds the last message up for an outage of a minute, in its recipient's section or in one that is off its way.
+func delayByOutage(r *record, onItsWay bool) {
+	s := last(r)
+	struck := []byte(bitsOf(s.Stream.Recipient))
+	for bit := 0; bit < len(struck) && !onItsWay; bit += 2 {
+		struck[bit] ^= 1
+	}
+	r.Outages = append(r.Outages, outage{s.Scheduled, s.Scheduled.Add(time.Minute), []prefix{prefix(struck)}})
+	s.Delivered = s.Scheduled.Add(time.Minute)
+}
+
+func TestWhichSectionsRelay(t *testing.T) {
+	from, to := hash{0b0000 << 4}, hash{0b1011 << 4}
+	for p, want := range map[prefix]bool{"*": true, "0000": true, "1000": true, "1010": true, "1011": true, "001": true, "01": false, "11": false, "0100": false} {
+		if relays(p, from, to) != want {
+			t.Errorf("%s: want %v", p, want)
+		}
+	}
+}
+
 // loneLink returns a key with one member, and a link from it that is jointly signed under the plain sum, which is that member's key.
 func loneLink(r *record, birth time.Duration) (key, link) {
 	secret := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
@@ -130,9 +150,9 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 			r.Heads[0].ID[0]++
 		}, []promise{chained}},
 		"fork": {func(r *record) {
-			f := r.Forks[0] // its links are really certified
+			f := r.Forks[0] // its links are really certified, and the false one seats only the attacker
 			r.Roots, r.Steps = append(r.Roots, f.Key), append(r.Steps, step{f.Links[0]}, step{f.Links[1]})
-		}, []promise{oneSuccessor}},
+		}, []promise{oneSuccessor, floor}},
 		"fork of a key that nobody leaked": {func(r *record) { r.Leaked = nil }, []promise{oneSuccessor}},
 		"unreported fork":                  {func(r *record) { r.Forks = nil }, []promise{reported}},
 		"late delivery": {func(r *record) {
@@ -141,14 +161,17 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		}, []promise{inTime}},
 		"late after an outage": {func(r *record) {
 			s := last(r)
-			r.Outages = append(r.Outages, outage{s.Scheduled.Add(time.Second), s.Scheduled.Add(time.Minute)})
+			r.Outages = append(r.Outages, outage{From: s.Scheduled.Add(time.Second), To: s.Scheduled.Add(time.Minute)})
 			s.Delivered = s.Scheduled.Add(time.Minute + deadline + time.Millisecond)
 		}, []promise{inTime}},
 		"just in time after an outage": {func(r *record) {
 			s := last(r)
-			r.Outages = append(r.Outages, outage{s.Scheduled.Add(time.Second), s.Scheduled.Add(time.Minute)})
+			r.Outages = append(r.Outages, outage{From: s.Scheduled.Add(time.Second), To: s.Scheduled.Add(time.Minute)})
 			s.Delivered = s.Scheduled.Add(time.Minute + deadline)
 		}, nil},
+		"late, with an outage elsewhere":  {func(r *record) { delayByOutage(r, false) }, []promise{inTime}},
+		"late, with an outage on its way": {func(r *record) { delayByOutage(r, true) }, nil},
+		"rosters under their floor":       {func(r *record) { r.Params.MinSeats = r.Params.MaxSeats + 1 }, []promise{floor}},
 		"old links": {func(r *record) {
 			for i := range r.Sent {
 				r.Sent[i].Links = 1
@@ -182,7 +205,7 @@ func TestHostsAreJudgedTogether(t *testing.T) {
 	for i, r := range []*record{senders, readers} {
 		r.Roots, r.Steps = append(r.Roots, f.Key), append(r.Steps, step{f.Links[i]})
 	}
-	if broken := examine([]*record{senders, readers}).broken(); !slices.Equal(broken, []promise{oneSuccessor}) {
+	if broken := examine([]*record{senders, readers}).broken(); !slices.Equal(broken, []promise{oneSuccessor, floor}) {
 		t.Errorf("with a fork between the hosts, broken: %q", broken)
 	}
 }

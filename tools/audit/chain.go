@@ -84,6 +84,8 @@ func (a *audit) take(parent *key, l *link) {
 		made = a.pair(l)
 	}
 	for _, k := range made {
+		enough := k.Prefix.bits() == "" || len(k.Roster) >= a.Params.MinSeats
+		a.hold(floor, enough, "key %d of section %s has %d members", k.Generation, k.Prefix, len(k.Roster))
 		a.keys[a.network.id(k)] = k
 	}
 }

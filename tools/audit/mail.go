@@ -178,7 +178,28 @@ func (a *audit) source(l *letter, recipient hash) *message {
 	return a.at(s.Stream, p)
 }
 
-// checkTimes gives a message 30 s without an outage, from when it was due to be sent.
+// meets reports whether an outage struck a section that a stream's messages or receipts may pass.
+func (o *outage) meets(s stream) bool {
+	sender := addressOf(s.Sender)
+	onTheWay := func(p prefix) bool { return relays(p, sender, s.Recipient) || relays(p, s.Recipient, sender) }
+	return len(o.Struck) == 0 || slices.ContainsFunc(o.Struck, onTheWay)
+}
+
+// relays reports whether a section may lie on the way between two addresses. A hop puts right the first wrong bit
+// and keeps the later ones. If the next section has more bits than the last, those are the destination's.
+func relays(p prefix, from, to hash) bool {
+	bits, source, target := p.bits(), bitsOf(from), bitsOf(to)
+	for right := range len(bits) + 1 {
+		for kept := right; kept <= len(bits); kept++ {
+			if bits == target[:right]+source[right:kept]+target[kept:len(bits)] {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// checkTimes gives a message 30 s without an outage on its way, from when it was due to be sent.
 func (a *audit) checkTimes() {
 	slices.SortFunc(a.Outages, func(o, p outage) int { return o.From.Compare(p.From) })
 	for _, m := range a.messages {
@@ -186,13 +207,17 @@ func (a *audit) checkTimes() {
 			continue
 		}
 		from, calm, longest := m.Scheduled, time.Duration(0), time.Duration(0)
-		for _, o := range append(slices.Clip(a.Outages), outage{From: m.Delivered}) {
+		met := slices.DeleteFunc(slices.Clone(a.Outages), func(o outage) bool { return !o.meets(m.Stream) })
+		for _, o := range append(met, outage{From: m.Delivered}) {
 			if stretch := min(o.From.Sub(from), m.Delivered.Sub(from)); stretch > 0 {
 				calm, longest = calm+stretch, max(longest, stretch)
 			}
 			from = later(from, o.To)
 		}
-		a.hold(inTime, longest <= deadline, "%v waited %v with no outage", m, longest)
+		a.hold(inTime, longest <= deadline, "%v waited %v with no outage on its way", m, longest)
+		if longest <= deadline && m.Delivered.Sub(m.Scheduled) > deadline {
+			a.counts["messages that needed an outage's excuse"]++
+		}
 		a.waits, a.calmest = append(a.waits, m.Delivered.Sub(m.Scheduled)), max(a.calmest, calm)
 		if !m.Accepted.IsZero() {
 			a.held = max(a.held, m.Delivered.Sub(m.Accepted))

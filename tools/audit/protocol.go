@@ -25,9 +25,10 @@ func (p prefix) overlaps(q prefix) bool {
 	return strings.HasPrefix(p.bits(), q.bits()) || strings.HasPrefix(q.bits(), p.bits())
 }
 
-func (p prefix) contains(address hash) bool {
-	return strings.HasPrefix(fmt.Sprintf("%064b", binary.BigEndian.Uint64(address[:])), p.bits())
-}
+func (p prefix) contains(address hash) bool { return strings.HasPrefix(bitsOf(address), p.bits()) }
+
+// bitsOf returns more of an address's first bits than any prefix has.
+func bitsOf(address hash) string { return fmt.Sprintf("%064b", binary.BigEndian.Uint64(address[:])) }
 
 func addressOf(publicKey hash) hash {
 	return sha256.Sum256(append([]byte("lanternet/1/address"), publicKey[:]...))

@@ -42,7 +42,7 @@ func (h *hash) UnmarshalText(text []byte) error {
 
 type params struct {
 	Lifetime, Grace, Skew time.Duration
-	MaxSeats              int
+	MinSeats, MaxSeats    int
 }
 
 type key struct {
@@ -100,7 +100,10 @@ type fork struct {
 	Links [2]link
 }
 
-type outage struct{ From, To time.Time }
+type outage struct {
+	From, To time.Time
+	Struck   []prefix // the sections of its nodes, unless it may matter anywhere
+}
 
 type event struct {
 	Do    string

@@ -274,9 +274,10 @@ type Outage struct {
 // Outages returns those that end, in the order in which they begin.
 func (w *Workload) Outages() []Outage {
 	var outages []Outage
+	ends := map[*Fault]bool{} // a restart that ends an outage is not another
 	for i, f := range w.Faults {
-		if end := w.ending(i); end != nil {
-			outages = append(outages, Outage{f.At.Duration(), end.At.Duration()})
+		if end := w.ending(i); end != nil && !ends[&w.Faults[i]] {
+			outages, ends[end] = append(outages, Outage{f.At.Duration(), end.At.Duration()}), true
 		}
 	}
 	return outages
