@@ -92,6 +92,9 @@ func TestAConfirmedRivalIsRefusedAndFreezesNothing(t *testing.T) {
 			expect(t, v, b.Now, key, "accepted")
 			expect(t, v, b.Now, rival, "needs links")
 			expect(t, v, b.Now, b.At("001"), "accepted")
+			if len(v.Forks())+len(v.Rivals()) == 0 {
+				t.Error("the restart has lost the report")
+			}
 		})
 	}
 }

@@ -169,8 +169,9 @@ func must[T any](value T, err error) T {
 // cascade models splits and merges. A section moves as one, since agreement
 // gives each key one link. It hears its neighbours ask at any later time.
 type cascade struct {
-	depth, sections int // at most
-	short           int // how many may be short at once
+	depth, sections int  // at most
+	short           int  // how many may be short at once
+	calm            bool // no section dies or is captured, which leaves room for more sections
 	rules           map[link]traits
 	flaw
 }
@@ -197,7 +198,7 @@ const (
 )
 
 func newCascade(depth, sections, short int, f flaw) cascade {
-	c := cascade{depth, sections, short, linkRules(), f}
+	c := cascade{depth: depth, sections: sections, short: short, rules: linkRules(), flaw: f}
 	for side := range 2 {
 		switch f {
 		case bothAccept:
@@ -285,10 +286,13 @@ func (c cascade) befall(t tree, p prefix, move mover[tree]) {
 			move(name, false, next)
 		}
 	}
-	try("die", dead, 1)
 	if !t[p].is(yielded) {
 		try("run short", short, c.short)
 	}
+	if c.calm {
+		return
+	}
+	try("die", dead, 1)
 	if next := t; t[p].traits == exists && t.count(whole, captured) == 0 && p != whole {
 		next[p] = section{traits: exists | captured}
 		move("be captured", false, next)
@@ -381,9 +385,17 @@ func (c cascade) absorb(t tree, p prefix, move mover[tree]) {
 	move("absorb", !sibling.is(dead|captured), next)
 }
 
+func calmCascade(depth, sections int) cascade {
+	c := newCascade(depth, sections, sections, sound)
+	c.calm = true
+	return c
+}
+
 func TestMergeCascade(t *testing.T) {
 	t.Parallel()
 	check(t, "up to four sections, any of them short", newCascade(3, 4, 4, sound), "")
+	check(t, "three bits deep, if none falls", calmCascade(3, 8), "")
+	check(t, "four bits deep with up to five sections, if none falls", calmCascade(4, 5), "")
 	if *large {
 		check(t, "up to five sections, two of them short", newCascade(4, 5, 2, sound), "")
 	}

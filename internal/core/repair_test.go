@@ -81,6 +81,42 @@ func TestALiarCannotBuryABoxUnderInventedOnes(t *testing.T) {
 	}, func(answer *peer.Fetched) { answer.Pieces = answer.Pieces[:min(len(answer.Pieces), 1)] })
 }
 
+// A tree is named by its hash, so it cannot be endless. But it can be as large as a liar cares to make it.
+func TestASyncInTheBackgroundGivesUpAHugeTreeOfJunk(t *testing.T) {
+	t.Parallel()
+	const invented = 20_000
+	w := newNetwork(t, 0)
+	victim, hostile, s := w.nodes[1], w.nodes[3], w.writer(0)
+	s.write(1, 1)
+	facade, asked := attack.NewFacade(kv.NewMemory()), 0
+	for i := range invented {
+		record := &stream.Record{Summary: stream.Summary{Box: mail.Inbox, Stream: s.stream, Head: s.at}}
+		record.Stream.Nonce = [8]byte{1, byte(i), byte(i >> 8)}
+		facade.Add(record, stream.Update{Evidence: stream.Evidence{Attestation: w.attest(mail.Outbox, &s)}})
+	}
+	root := facade.Over(quorum.Hash{})
+	hostile.machine = nil
+	w.pass = func(from *node, to quorum.PublicKey, message peer.Message) bool {
+		if from != victim || to != hostile.Key {
+			return true
+		}
+		switch m := message.(type) {
+		case *peer.Compare:
+			w.send(to, victim.Key, &peer.Contents{Session: m.Session, Root: root})
+		case *peer.Fetch:
+			asked += len(m.Boxes)
+			w.send(to, victim.Key, facade.Answer(m))
+		}
+		return false
+	}
+	// A proposal that the victim cannot follow has it compare itself with others.
+	behind := peer.Item{Update: stream.Update{Box: mail.Inbox, Stream: s.stream}, Position: s.at}
+	w.tell(victim, hostile.Key, &peer.Propose{Key: w.status(victim).Ref, Items: []peer.Item{behind}})
+	if w.run(4 * time.Second); asked == 0 || asked > invented/4 {
+		t.Errorf("the member asked for %d invented boxes", asked)
+	}
+}
+
 // Once a key has expired, all its members may be hostile, and so may all who ever signed a receipt.
 func TestAMemberThatWakesWeeksLaterTakesNoMarkOnAnOldWord(t *testing.T) {
 	t.Parallel()

@@ -146,6 +146,8 @@ func TestAMalformedTreeIsRefused(t *testing.T) {
 		"a false count":              func(top *node) { top.children[2].count++ },
 		"a branch with one child":    func(top *node) { top.children = [radix]ref{top.children[0]} },
 		"a leaf out of order":        func(top *node) { top.records = []Record{{Key{2}, []byte("x")}, {Key{1}, []byte("x")}} },
+		"a key twice":                func(top *node) { top.records = []Record{{Key{1}, []byte("x")}, {Key{1}, []byte("y")}} },
+		"a branch below itself":      func(top *node) { top.children[0] = ref{honest.tree(t, Open(kv.NewMemory())), len(honest)} },
 	} {
 		theirs := Open(kv.NewMemory())
 		top, _ := theirs.load(honest.tree(t, theirs))

@@ -167,7 +167,9 @@ func (l *liar) mislead(message *peer.Ballot) {
 func (l *liar) spoil(answer *peer.Fetched) peer.Message {
 	if l.facade != nil && l.facade.answer(answer) != "" {
 		l.count("pieces spoilt")
-		l.count("invented boxes fetched")
+		if l.way == invent {
+			l.count("invented boxes fetched")
+		}
 		return answer
 	}
 	if l.oneIn(4) {

@@ -95,6 +95,10 @@ func handoverMutants() []mutant {
 		"w.proved && r.hasEvidence(w)", "w.proved || false",
 		machines("TestASourceCannotHaveItsEvidenceSwept"), failure,
 	}, {
+		"copying a tree of junk to its end", "internal/repair/copy.go",
+		" && c.skipped <= maxSkipped", "",
+		suite{pkg: "./internal/core", tests: "TestASyncInTheBackgroundGivesUp"}, "invented boxes",
+	}, {
 		"sweeping while sealed", leave,
 		" || t.phase == sealed || ", " || ",
 		keeping, "has lost part of the state",

@@ -74,6 +74,17 @@ func (c *client) checkAttests(x *clientCall, a *mail.Attestation, box mail.Box) 
 		c.host.report(Genuine, "section %v attested a message %d of %v that was never sent", a.Key, a.Position.Number, s)
 	case key != nil && !certified(w.Network.Summed(), key.Roster, a.Digest(w.Network), &a.Certificate):
 		c.host.report(Genuine, "%v passed on an attestation for %v that section %v never made", x.node, s, a.Key)
+	case key != nil && len(w.lanes) == 0: // a large world checks only the signers of what its clients take
+		w.checkHeirs(key, a)
+	}
+}
+
+// checkHeirs checks the honest signers of an attestation, even one that tells its client nothing new.
+func (w *World) checkHeirs(key *entry, a *mail.Attestation) {
+	for seat := range a.Certificate.Signers.All() {
+		if n := w.seated(key)[seat]; !n.hostile {
+			w.checkInheritance(n, key)
+		}
 	}
 }
 

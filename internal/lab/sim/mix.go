@@ -132,7 +132,11 @@ func (w *World) victims() []*Node {
 
 func (w *World) grow(left time.Duration) {
 	const most = 30 // one wave of these splits a section of the real size, and more would be most of a campaign's cost
-	for range min(w.Network.Params.SplitSeats*(1+w.dice.IntN(3)), most) {
+	joins := w.Network.Params.SplitSeats * (1 + w.dice.IntN(3))
+	if !w.plain {
+		joins = min(joins, most)
+	}
+	for range joins {
 		w.after(w.dice.between(0, min(left, 10*time.Second)), func() { w.Join() })
 	}
 }

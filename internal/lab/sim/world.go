@@ -109,6 +109,7 @@ type World struct {
 
 	allowance     int // of nodes that a drawn fault may yet make faulty
 	mortalAnchors bool
+	plain         bool // as in Draw
 
 	weather Weather
 	cuts    []*cut
