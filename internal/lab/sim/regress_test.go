@@ -372,6 +372,36 @@ func TestANewcomerGoesBackToItsSeedsWhenAllItKnowsHaveGone(t *testing.T) {
 	}
 }
 
+// It has learnt who is in its section, and sleeps while all of them are replaced.
+func TestANewcomerGoesBackToItsSeedsWhenItsSectionHasBeenReplaced(t *testing.T) {
+	t.Parallel()
+	w := sim.New(network(sim.Small(), 5, "0", "1"))
+	w.Run(time.Second)
+	prefix := "1"
+	if slices.ContainsFunc(w.Members(first(prefix)), (*sim.Node).Anchor) {
+		prefix = "0"
+	}
+	members, newcomer := w.Members(first(prefix)), w.JoinUnder(sim.Prefix(prefix))
+	var status call.Status
+	for status.Stage != call.Knocking || status.Key.Generation == 0 || len(status.Census.Members) == 0 {
+		w.Run(time.Millisecond)
+		check(t, w.Result())
+		status, _ = newcomer.Status()
+	}
+	asleep := w.Pause(newcomer)
+	for _, n := range members {
+		w.JoinUnder(sim.Prefix(prefix))
+		n.Leave()
+	}
+	w.Await("the departures", 5*time.Minute, func() bool { return !slices.ContainsFunc(members, (*sim.Node).Up) })
+	asleep.Heal()
+	w.Await("admission", 2*time.Minute, func() bool {
+		status, _ = newcomer.Status()
+		return status.Stage.Ready()
+	})
+	check(t, w.Result())
+}
+
 // Otherwise it may be admitted once it has gone, and seated dead.
 func TestANewcomerThatLeavesSeesItsKnockThrough(t *testing.T) {
 	t.Parallel()
