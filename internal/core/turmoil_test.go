@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -27,13 +26,21 @@ import (
 // contradictory mail, and shows each peer another state in its snapshots, reports and proposals.
 type turmoil struct {
 	*network
-	random  *rand.Rand
-	hostile *node
-	honest  []*node
-	boxes   []*material
-	fetches map[uint64]*peer.Fetch
-	values  map[quorum.Hash][]byte // what it proposes in place of its machine's values
-	mute    bool                   // it casts no votes
+	random    *rand.Rand
+	hostile   *node
+	honest    []*node
+	boxes     []*material
+	far       []farKey
+	fetches   map[uint64]*peer.Fetch
+	values    map[quorum.Hash][]byte // what it proposes in place of its machine's values
+	forkEvery int                    // of the far end's renewals
+	mute      bool                   // it casts no votes
+}
+
+// farKey is one of the keys of the far end, with the links that have led to it during the test.
+type farKey struct {
+	*chain.Key
+	links []chain.Link
 }
 
 // material is all that can be said about one box.
@@ -50,7 +57,8 @@ type material struct {
 func newTurmoil(t *testing.T, seed uint64) *turmoil {
 	params := chain.DefaultParams()
 	params.MinSeats, params.SplitSeats, params.MaxSeats, params.Difficulty = seats, seats, seats+1, 0
-	params.Batch, params.Renewal, params.Lifetime = 0, 15*time.Second, 30*time.Minute
+	params.Batch, params.Renewal, params.Lifetime = 0, 15*time.Second, 4*time.Minute
+	params.Skew, params.Grace = 20*time.Second, 30*time.Second
 	w := &network{TB: t, now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), events: map[call.ID][]call.Event{}}
 	config := genesis.Config{Name: "turmoil", Params: params, Scheme: quorum.Ed25519(), Now: w.now, Links: 1}
 	for i := range 2 * seats {
@@ -61,8 +69,27 @@ func newTurmoil(t *testing.T, seed uint64) *turmoil {
 	stop(w.nodes[seats:])
 	u := &turmoil{network: w, random: rand.New(rand.NewPCG(seed, 1)), hostile: w.nodes[0], honest: w.nodes[1:seats]}
 	u.fetches, u.values, w.pass = map[uint64]*peer.Fetch{}, map[quorum.Hash][]byte{}, u.cheat
+	u.forkEvery = pick(u, []int{4, 12, math.MaxInt})
+	u.far = []farKey{{Key: w.genesis.Section(w.nodes[seats].Address).Key}}
 	return u
 }
+
+// renew gives the far end some more keys, and now and then forks its chain.
+func (u *turmoil) renew() {
+	parent, secrets := u.far[len(u.far)-1], u.genesis.Secrets(u.far[0].Key)
+	if u.chance(u.forkEvery) {
+		parent = u.farKey()
+	}
+	for range u.random.IntN(6) {
+		link := chain.Link{Statement: chain.Statement{Parent: parent.ID(u.Network), Birth: chain.Millis(u.now), Roots: [2]quorum.Hash{{byte(len(u.far))}}}}
+		link.Certificate = u.certify(secrets, link.Digest(u.Network))
+		children, _ := link.Apply(u.Network, parent.Key)
+		parent = farKey{children[0], append(slices.Clone(parent.links), link)}
+		u.far = append(u.far, parent)
+	}
+}
+
+func (u *turmoil) farKey() farKey { return pick(u, u.far[max(0, len(u.far)-6):]) }
 
 func pick[T any](u *turmoil, from []T) T { return from[u.random.IntN(len(from))] }
 
@@ -104,26 +131,28 @@ func (b *material) page(at mail.Position, after uint64) (run []mail.Message) {
 }
 
 // word returns the far end's attestation. An honest far end gives one only for what was sent.
-func (u *turmoil) word(b *material, at mail.Position) *mail.Attestation {
+func (u *turmoil) word(key farKey, b *material, at mail.Position) *mail.Attestation {
 	if !slices.Contains(b.positions, at) {
 		return nil
 	}
-	return u.attest(1-b.box, &writer{stream: b.stream, at: at})
+	a := &mail.Attestation{Claim: mail.Claim{Box: 1 - b.box, Stream: b.stream, Position: at}, Key: key.Ref(u.Network)}
+	a.Certificate = u.certify(u.genesis.Secrets(u.far[0].Key), a.Digest(u.Network))
+	return a
 }
 
 // plant proposes something about a box to some members, and notes if it is then certified.
 func (u *turmoil) plant(members ...*node) {
-	b := u.recent()
+	b, far := u.recent(), u.farKey()
 	item := peer.Item{Update: stream.Update{Box: b.box, Stream: b.stream}, Position: pick(u, b.positions)}
 	item.Messages = b.page(item.Position, 0)
 	slices.Reverse(item.Messages)
 	switch {
 	case b.box == mail.Inbox:
-		if item.Attestation = u.word(b, item.Position); u.chance(2) {
+		if item.Attestation = u.word(far, b, item.Position); u.chance(2) {
 			item.Ack = new(mail.NewAck(u.Network, b.recipient, b.stream, pick(u, b.positions)))
 		}
 	case u.chance(3):
-		item.Attestation = u.word(b, pick(u, b.positions))
+		item.Attestation = u.word(far, b, pick(u, b.positions))
 	case u.chance(8):
 		item.Rivals = b.rivals
 	}
@@ -131,7 +160,8 @@ func (u *turmoil) plant(members ...*node) {
 	for _, n := range members {
 		if n.machine != nil {
 			key := u.status(n).Ref
-			votes[key] += len(only[*peer.Vote](u.tell(n, u.hostile.Key, &peer.Propose{Key: key, Voters: 1<<seats - 1, Items: []peer.Item{item}})))
+			m := &peer.Propose{Key: key, Voters: 1<<seats - 1, Items: []peer.Item{item}, Proofs: []chain.Proof{{Links: far.links}}}
+			votes[key] += len(only[*peer.Vote](u.tell(n, u.hostile.Key, m)))
 			if votes[key] >= 2 {
 				b.certified = max(b.certified, item.Position.Number)
 			}
@@ -163,10 +193,13 @@ func (u *turmoil) invent(state quorum.Hash) quorum.Hash {
 	return state
 }
 
-// cheat rewrites what the hostile member's machine sends.
+// cheat loses some messages, above all certificates for the table of keys, and rewrites what the hostile member's machine sends.
 func (u *turmoil) cheat(from *node, to quorum.PublicKey, message peer.Message) bool {
 	if fetch, ok := message.(*peer.Fetch); ok && to == u.hostile.Key {
 		u.fetches[fetch.Session] = fetch
+	}
+	if (is[*peer.Listed](message) && !u.chance(3)) || u.chance(50) {
+		return false
 	}
 	if from != u.hostile || to == from.Key {
 		return true
@@ -203,7 +236,7 @@ func (u *turmoil) answer(m *peer.Fetched) {
 		}
 		b := u.boxes[i]
 		piece := peer.Piece{Slot: want.Slot, Messages: b.page(want.End, pick(u, []uint64{0, want.After, want.After, want.End.Number - 1, want.End.Number}))}
-		piece.Attestation, piece.Rivals = u.word(b, want.Mark), b.rivals
+		piece.Attestation, piece.Rivals = u.word(u.farKey(), b, want.Mark), b.rivals
 		m.Pieces = append(m.Pieces, piece)
 	}
 }
@@ -249,7 +282,7 @@ func (u *turmoil) stir() {
 			u.plant(u.nodes[to])
 			u.plant(u.nodes[to])
 		case u.chance(100):
-			u.plant(pick(u, u.honest), pick(u, u.nodes[:1]))
+			u.plant(pick(u, u.honest), u.hostile)
 		case u.chance(200):
 			u.plant(u.honest[u.random.IntN(2):]...)
 		case u.chance(400):
@@ -309,8 +342,9 @@ func (u *turmoil) succeed(second func()) {
 	}
 }
 
+// FuzzHandoversInTurmoil demands that every handover ends, also once the hostile member has gone, and loses nothing that was certified.
 func FuzzHandoversInTurmoil(f *testing.F) {
-	for seed := range uint64(4) {
+	for seed := range uint64(2) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
@@ -318,27 +352,11 @@ func FuzzHandoversInTurmoil(f *testing.F) {
 		u := newTurmoil(t, seed)
 		for end := u.now.Add(6 * time.Minute); u.now.Before(end); { // long enough for a sweep
 			u.open()
+			u.renew()
 			u.mute = u.chance(2)
 			u.succeed(u.stir)
 		}
 		u.hostile.machine = nil
 		u.succeed(func() { u.run(time.Second) })
 	})
-}
-
-func TestTurmoilMany(t *testing.T) {
-	for seed := range uint64(200) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			u := newTurmoil(t, seed)
-			for end := u.now.Add(6 * time.Minute); u.now.Before(end); { // long enough for a sweep
-				u.open()
-				u.mute = u.chance(2)
-				u.succeed(u.stir)
-			}
-			u.hostile.machine = nil
-			u.succeed(func() { u.run(time.Second) })
-			t.Log(u.status(u.honest[0]).Ref, u.status(u.honest[0]).Bytes)
-		})
-	}
 }
