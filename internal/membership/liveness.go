@@ -21,27 +21,18 @@ type liveness struct {
 	deaf  time.Time // when this node last failed to hear a quorum
 	chore env.Timer
 	tidy  time.Time
-	// vacant is since when the section has had reserves and either free seats or the nodes to split, or zero.
+	// vacant is since when the section has had both free seats and reserves, or zero.
 	vacant time.Time
 }
 
 func (m *Membership) tickEvery() time.Duration { return m.env.Net.Params.Silence / 3 }
-
-// seatless reports whether a section has no seat for a reserve, and could make none by splitting.
-func (m *Membership) seatless(census *chain.Census) bool {
-	var sides [2]int
-	for _, node := range census.Nodes() {
-		sides[chain.Side(node.Address.Prefix(m.term.Prefix.Len()+1))]++
-	}
-	return len(census.Members) == m.env.Net.Params.MaxSeats && min(sides[0], sides[1]) < m.env.Net.Params.SplitSeats
-}
 
 // roll starts watching the nodes of a new census, and drops requests that it has met.
 func (m *Membership) roll(census *chain.Census) {
 	m.env.Gauge.Follow(census.Roster())
 	m.watchOver(census)
 	m.tickets.spend(m.env.Now, census)
-	if len(census.Reserves) == 0 || m.seatless(census) {
+	if len(census.Reserves) == 0 || len(census.Members) == m.env.Net.Params.MaxSeats {
 		m.vacant = time.Time{}
 	} else if m.vacant.IsZero() {
 		m.vacant = m.env.Now
