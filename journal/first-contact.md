@@ -24,11 +24,17 @@ Each client also repeated its section's walk to every section that it wrote to. 
 one message to a random address. The time runs from opening the client to its verified receipt. The bytes are all that it is sent, of which proofs are only a part.
 The target was 1.5 s, 30 KB of proof, and 1 s of CPU.
 
-| Links | First receipt: median, worst | Bytes: median, most | A newcomer's CPU until it is a member |
-|---|---|---|---|
-| 25,000 | 1.03 s, 2.57 s | 14 KB, 30 KB | 0.63 s |
+    go test ./internal/lab/bench -run '^$' -bench FirstContact -benchtime 1x -links 25000
 
-The machine was shared, with over twice as much work as it has cores, so the times are noisy.
+| Links | Clients | First receipt: median, worst | Within 1.5 s | Bytes: median, most | A newcomer's CPU until it is a member |
+|---|---|---|---|---|---|
+| 1 | 45 | 1.00 s, 3.58 s | 40 | 12 KB, 31 KB | 0.18 to 0.28 s, for seven |
+| 25,000 | 46 | 1.03 s, 2.57 s | 43 | 14 KB, 30 KB | 0.63 s, for one |
+| 25,000, again | 40 | 1.16 s, 3.21 s | 36 | 13 KB, 33 KB | 0.53 to 1.39 s, for six |
+
+Age no longer matters to a client. **The median meets the target, and the worst case misses it.** The machine was shared, with three times as much work as it has cores, so the times are noisy.
+Eight nodes join in half a minute, which is what steady.json has in an hour, and three of the four late receipts in the last run came at their handovers.
+A newcomer *needs* about a quarter of a second. The rest is the ancestry, which it copies while it waits for a seat, at about 45 ms a second. So one that waited half a minute had used over a second.
 
 With 25 seats, a start takes 1,078 bytes, and its census 2,488. A base takes 2,721 bytes with its path in a table of 8,192 sections, and 2,080 with a certificate for it alone.
 
@@ -83,5 +89,8 @@ Healing the verifiers is not enough: with the table's false entry left in place,
 - **Ordering by birth everywhere is wrong.** A false branch's siblings are born now, and would depose live keys. Links are still judged by generation, and only a key that comes without them by birth.
 - **A node without a place verifies as a client does**, and so would have believed the table of whichever section it visited. Nothing but reading found that. A node now takes no base but a start.
 - **The first test of a client's walk could hardly fail.** It counted the links in the client's archive, which is pruned right after a walk: 11, where 619 had come.
-- **Other changes of timing showed two faults elsewhere.** One reserve that never said it was ready kept a full section from splitting. And a client moved to a slightly nearer member
-  that had yet to learn which relays were silent, which cost one message 3.1 s.
+- **One seed failed and was not mended.** A section was revived after an outage while an old quorum flooded it with false links. A member accepted the real key, whose
+  link the flood had pushed out of its pool, and the simulator took that for a key without a chain. Later changes gave that seed another course.
+- **A change of timing showed a fault elsewhere.** A client moved to a slightly nearer member that had yet to learn which relays were silent, which cost one message 3.1 s. It now stays while members are silent.
+- **We mended the wrong thing.** In two seeds a reserve that never said it was ready kept a section from splitting. We changed a rule, the seeds passed, and a direct test then showed that the rule
+  has no part in splits. It is taken back. To seat such a reserve takes a quorum and two more, which seven seats cannot hold. With the real sizes the section splits, and the small ones remain so.
