@@ -304,9 +304,10 @@ func (u *turmoil) audit(n *node, certified []uint64) {
 		u.Fatalf("%s lacks some of the root of %v", n.Endpoint, status.Ref)
 	}
 	for i, number := range certified {
-		b := u.boxes[i]
-		if e := ledger.Get(b.box, b.stream); b.rivals == nil && (e.Head.Number < number || e.Forked) {
-			u.Fatalf("at %v, %s has lost message %d of box %d", status.Ref, n.Endpoint, number, i)
+		key := stream.KeyOf(stream.SlotOf(u.boxes[i].box, u.boxes[i].stream))
+		value, _ := ledger.Trees().Get(status.Key.Root, key)
+		if r, _ := stream.ParseRecord(key, value); u.boxes[i].rivals == nil && (r.Head.Number < number || r.Forked) {
+			u.Fatalf("the root of %v has lost message %d of box %d", status.Ref, number, i)
 		}
 	}
 	ledger.Each(address.Prefix{}, func(_ stream.Slot, e *stream.Entry) bool {
@@ -344,7 +345,7 @@ func (u *turmoil) succeed(second func()) {
 
 // FuzzHandoversInTurmoil demands that every handover ends, also once the hostile member has gone, and loses nothing that was certified.
 func FuzzHandoversInTurmoil(f *testing.F) {
-	for seed := range uint64(2) {
+	for seed := range uint64(4) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
