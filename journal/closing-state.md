@@ -74,4 +74,8 @@ an allowance for *uncertified* mail, and today a voter does not learn which of i
 - **We had bounded the bytes of a copy, and not its work.** The same attack turned one frame of empty answers into a turn of 20 minutes (calculated from 0.26 s for 1.6 KB), made a copy that waited for keys
   hold 198 MiB of frames, and wrote 380 MB with 6 MB of described changes. Now a Fetch is answered once, a source that sends little is dropped, and descriptions must parse and are rationed.
 - **A request for evidence brought the whole inbox with it**, from each of 24 members. We blamed a timer for the 350 ms that this added to the pause, until the trace showed the leader checking signatures.
+- **Our bad leader was too polite.** It sealed everyone and fell silent, which cost 2.4 s. One that sealed only nine cost 5.4 s for each leader after it, since the rest did not know that mail was waiting.
+  One that showed its proposal to a few made every timeout run, at 4.2 s. Eight of either broke P4, and members that join together led one after another. Now a sealed member passes the request to close on when
+  its leader is slow, timeouts grow only once an honest leader has failed, the waits for votes are half as long, and leaders are shuffled. Eight in a row take 17, 19 and 24 s in the three ways.
+- **A member remembered only its last 16 keys.** So after a split, 16 handovers of one half made it delete the state that the other half, cut off by a partition, had yet to take over. That lost receipted mail with no attacker at all.
 - **We expected the snapshot to make the reports equal.** Under any load they never are, and the two fetches above are the price.

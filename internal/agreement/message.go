@@ -2,6 +2,7 @@ package agreement
 
 import (
 	"math"
+	"math/rand/v2"
 
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
@@ -131,8 +132,20 @@ func (c *Config) Vote(at Position, hash quorum.Hash) *Vote {
 // Leader returns the seat that proposes in a round. The first changes from key
 // to key, so that one bad member does not delay every handover. It must not
 // depend on anything that the last leader chose, or that one could keep the lead.
+//
+// The others follow in an order that changes too, since members that joined together sit side by side.
 func (c *Config) Leader(round uint32) int {
 	const golden = 0x9e3779b97f4a7c15 // scatters generations, so that neighbouring seats do not follow each other
-	first := c.Generation * golden >> 48
-	return int((first + uint64(round)) % uint64(len(c.Roster)))
+	size := uint64(len(c.Roster))
+	first, turn := c.Generation*golden>>48, uint64(round)%size
+	var offsets [quorum.MaxSeats]uint64
+	for i := range size {
+		offsets[i] = i
+	}
+	random := rand.NewPCG(c.Generation, golden)
+	for i := uint64(1); i <= turn; i++ {
+		j := i + random.Uint64()%(size-i)
+		offsets[i], offsets[j] = offsets[j], offsets[i]
+	}
+	return int((first + offsets[turn]) % size)
 }

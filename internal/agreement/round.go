@@ -10,8 +10,8 @@ import (
 const (
 	// firstTimeout gives a leader a few round trips to gather a value.
 	firstTimeout = 2 * time.Second
-	// timeoutGrowth is added each round, in case the network is slower than
-	// that. It is small because most rounds fail for want of a leader.
+	// timeoutGrowth is added each round once an honest leader has surely
+	// failed, in case the network is slower than that.
 	timeoutGrowth = 125 * time.Millisecond
 	// maxTimeout keeps a long run of failed rounds from slowing the recovery.
 	maxTimeout = 5 * time.Second
@@ -22,9 +22,10 @@ const (
 // timeout is how long a member stays at a position once a quorum has reached
 // it. The last step outlasts the one before, so that the next leader hears of
 // a lock taken at the last moment.
-func timeout(at Position) time.Duration {
-	full := min(firstTimeout+time.Duration(at.Round)*timeoutGrowth, maxTimeout)
-	return [...]time.Duration{Waiting: full, Prevote: full / 4, Precommit: full / 2}[at.Step]
+func (c *Config) timeout(at Position) time.Duration {
+	slow := max(0, time.Duration(at.Round)+1-time.Duration(c.Roster.Witnesses()))
+	full := min(firstTimeout+slow*timeoutGrowth, maxTimeout)
+	return [...]time.Duration{Waiting: full, Prevote: full / 8, Precommit: full / 4}[at.Step]
 }
 
 // round is what a member has gathered in its present round. A crash may lose it.
@@ -145,7 +146,7 @@ func (a *Agreement) expire(now time.Time) bool {
 	need, deadlines := a.config.Roster.Quorum(), &a.round.deadlines
 	for step := range Precommit + 1 {
 		if at := (Position{a.own.Round, step}); deadlines[step].IsZero() && a.reached(at).Len() >= need {
-			wait := timeout(at)
+			wait := a.config.timeout(at)
 			if at == (Position{}) && a.repeated {
 				wait /= 4 // the first leader has had its time, before anyone else was told
 			}

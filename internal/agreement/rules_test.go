@@ -25,6 +25,12 @@ type script struct {
 
 func newScript(t *testing.T) *script {
 	s := &script{T: t, all: configs(4, quorum.Ed25519()), now: time.Unix(1e9, 0), valid: true}
+	// The scripts are written for a generation in which the seats lead in their own order.
+	for c := &s.all[0]; c.Leader(0) != 0 || c.Leader(1) != 1 || c.Leader(2) != 2; {
+		for i := range s.all {
+			s.all[i].Generation++
+		}
+	}
 	s.all[3].Valid = func(time.Time, []byte) bool { s.asked++; return s.valid }
 	s.restart()
 	return s
@@ -337,4 +343,23 @@ func FuzzMessage(f *testing.F) {
 			t.Fatalf("it came to %+v", a.own)
 		}
 	})
+}
+
+func TestEverySeatLeadsOnceAndNeighboursSeldomInARow(t *testing.T) {
+	config, runs := configs(25, quorum.Ed25519())[0], 0
+	for config.Generation = range 1000 {
+		var led quorum.Seats
+		for round := range uint32(25) {
+			led = led.With(config.Leader(round))
+		}
+		if led.Len() != 25 {
+			t.Fatalf("only %d seats lead in generation %d", led.Len(), config.Generation)
+		}
+		if max(config.Leader(0), config.Leader(1), config.Leader(2), config.Leader(3)) < 8 {
+			runs++
+		}
+	}
+	if runs > 20 {
+		t.Errorf("the first eight seats have the first four turns in %d generations of 1,000", runs)
+	}
 }

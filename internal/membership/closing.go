@@ -120,8 +120,10 @@ func (m *Membership) Close(from quorum.PublicKey, c *peer.Close) {
 			m.env.Reject("request to close", err)
 			return
 		}
+		t.readies = c.Readies
 	}
-	if t.snapshot = c.Snapshot; m.seal(t) {
+	t.snapshot = c.Snapshot
+	if m.seal(t) {
 		m.env.Promise(chain.Contact{Key: from}, m.report(t))
 	}
 }
@@ -160,13 +162,17 @@ func (m *Membership) report(t *term) *peer.Report {
 	return t.report
 }
 
-// reportToAll is for when a leader has failed since the seal. Its reports may have been too
-// large to copy in one turn, so those who will lead later all start on them now.
-func (m *Membership) reportToAll(t *term) {
-	if round, _ := t.agreement.Round(); t.phase == sealed && round > t.sealedIn && !t.reportedToAll {
-		t.reportedToAll = true
-		m.env.PromiseAll(t.Members, m.report(t))
+// closeAll is for when the leader has been slow since the seal. It may have had only some members seal, and the rest do not know
+// that mail waits. Or its reports were too large to copy in one turn, so those who will lead later all start on them now.
+func (m *Membership) closeAll(t *term, repeating bool) {
+	round, _ := t.agreement.Round()
+	if late := repeating || round > t.sealedIn; t.phase != sealed || t.closedAll || !late {
+		return
 	}
+	t.closedAll = true
+	request := &peer.Close{Key: t.Ref, Snapshot: t.snapshot, Readies: t.readies}
+	m.env.SendAll(t.Members, request)
+	m.Close(m.env.Self.Key, request)
 }
 
 // Preview takes the description of a closing state. A reserve copies it, since it may be about to need it.
@@ -206,6 +212,7 @@ func (m *Membership) stopReview(t *term) {
 // it is enough that the state covers its own: if that is so at every honest member of a quorum
 // that prevotes, their frozen states are such reports. Only a member that holds more looks at the leader's.
 func (m *Membership) holdsState(t *term, value quorum.Hash, p *Proposal) bool {
+	t.readies = membersOf(t.Roster, p.Readies)
 	if !m.seal(t) {
 		return false
 	}

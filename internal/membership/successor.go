@@ -176,7 +176,7 @@ func (m *Membership) drive(t *term) {
 	if value, decided := t.agreement.Decision(); decided && t.decided == nil {
 		m.decide(t, value)
 	}
-	m.reportToAll(t)
+	m.closeAll(t, slices.ContainsFunc(out.Sends, func(send agreement.Send) bool { return send.Message.Again }))
 	m.answerAskers()
 	if !t.agreement.Wanted() {
 		m.stopGathering()

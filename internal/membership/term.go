@@ -55,14 +55,15 @@ type term struct {
 	mirroring quorum.Hash  // the sibling's key or yielding statement that names that state
 	knockedAt chain.Ref    // the last of the sibling's keys under which the node has asked for a place
 
-	askers        []*asker
-	snapshot      quorum.Hash // that the last Close named
-	sealedIn      uint32      // the round of the agreement
-	report        *peer.Report
-	reportedToAll bool
-	reports       [quorum.MaxSeats]*heardReport
-	review        review
-	described     [quorum.MaxSeats]int // changes to trees that each member has sent
+	askers    []*asker
+	snapshot  quorum.Hash  // that the last Close named
+	readies   []peer.Ready // on which it sealed
+	sealedIn  uint32       // the round of the agreement
+	report    *peer.Report
+	closedAll bool
+	reports   [quorum.MaxSeats]*heardReport
+	review    review
+	described [quorum.MaxSeats]int // changes to trees that each member has sent
 
 	agreement  *agreement.Agreement
 	wake       env.Timer // for the agreement
