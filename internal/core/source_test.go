@@ -34,12 +34,15 @@ func (w *network) mustGoOn(nodes []*node, generation uint64) {
 // A member that had a fork and not its evidence could never have its report copied.
 func TestASourceCannotHaveItsEvidenceSweptBeforeItsBodiesCome(t *testing.T) {
 	t.Parallel()
-	for name, delay := range map[string]time.Duration{"at once": 0, "after a sweep": 20 * time.Second} {
-		t.Run(name, func(t *testing.T) {
+	// The first sweep is due after about five minutes, so one of the delays spans it. The first case has none.
+	const first = 200 * time.Second
+	for start := first; start < 400*time.Second; start += 10 * time.Second {
+		delay := min(2*(start-first), 20*time.Second)
+		t.Run(start.String(), func(t *testing.T) {
 			t.Parallel()
 			w := newNetwork(t, 0)
 			victim, hostile := w.nodes[1], w.nodes[3]
-			w.run(5*time.Minute - 8*time.Second) // the first sweep is due after five minutes
+			w.run(start)
 
 			s, cheat := w.writer(0), w.writer(0)
 			messages := s.write(1, 1)

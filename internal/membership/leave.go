@@ -16,7 +16,8 @@ const (
 	rejoinAfter = 10 * time.Second
 	// shedAfter is how long state is kept after a handover has been seen to be over.
 	shedAfter = time.Minute
-	// sweepEvery leaves peers ample time to copy a tree that they were told of.
+	// sweepEvery leaves peers ample time to copy a tree that they were told of. It is
+	// jittered, since nodes that started together would otherwise fill their machine at the same moment.
 	sweepEvery = 5 * time.Minute
 )
 
@@ -26,7 +27,7 @@ type departure struct {
 	polled        time.Time
 	farewell      env.Timer
 	shedding      env.Timer
-	swept         time.Time
+	sweepAt       time.Time
 	cursor        []byte // of the sweep that is under way
 	// serving is who has said that it has activated, for keys that follow one held here.
 	serving map[quorum.Hash]quorum.Seats
@@ -189,7 +190,7 @@ func (m *Membership) dropForeign(t *term) bool {
 // sweep deletes a batch of old versions of the state, and reports whether there is no more to do for now.
 // It spares the root of the section's key, from which a member may yet start, and those of any others that have yet to take over.
 func (m *Membership) sweep(t *term) bool {
-	if m.cursor == nil && m.env.Now.Sub(m.swept) < sweepEvery {
+	if m.cursor == nil && m.env.Now.Before(m.sweepAt) {
 		return true
 	}
 	keep := []quorum.Hash{t.Root}
@@ -203,6 +204,6 @@ func (m *Membership) sweep(t *term) bool {
 			}
 		}
 	}
-	m.swept, m.cursor = m.env.Now, m.repair.Sweep(keep, m.cursor)
+	m.sweepAt, m.cursor = m.env.Now.Add(m.env.Jitter(sweepEvery)), m.repair.Sweep(keep, m.cursor)
 	return m.cursor == nil
 }

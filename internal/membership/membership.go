@@ -93,7 +93,7 @@ func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, r *repair.Repair, ledger *s
 	m := &Membership{env: e, atlas: a, trust: t, repair: r, ledger: ledger, term: new(term), tickets: tickets{}}
 	m.fellows, m.serving = map[quorum.PublicKey]*fellow{}, map[quorum.Hash]quorum.Seats{}
 	kv.Load(e.Store, standingKey, &m.standing)
-	m.heirs, m.swept = map[quorum.PublicKey]Heir{}, e.Now
+	m.heirs, m.sweepAt = map[quorum.PublicKey]Heir{}, e.Now.Add(e.Jitter(sweepEvery))
 	ledger.Retain(m.Frozen != nil)
 	if m.Placed {
 		a.Move(m.Address, chain.Neighbourhood)

@@ -208,19 +208,24 @@ func (s Store) Sweep(keep []quorum.Hash, cursor []byte, limit int) (next []byte)
 		hashes, keys = append(hashes, quorum.Hash(name[1:])), append(keys, n.first())
 		return true
 	})
+	loaded := map[quorum.Hash]*node{}
 	for i, hash := range hashes {
-		if !slices.ContainsFunc(keep, func(root quorum.Hash) bool { return s.passes(root, keys[i], hash) }) {
+		if !slices.ContainsFunc(keep, func(root quorum.Hash) bool { return s.passes(root, keys[i], hash, loaded) }) {
 			s.disk.Delete(nodeKey(hash))
 		}
 	}
 	return next
 }
 
-// passes reports whether a node lies on the way from a root to a key.
-func (s Store) passes(root quorum.Hash, key Key, wanted quorum.Hash) bool {
+// passes reports whether a node lies on the way from a root to a key. Ways have their upper nodes in common, so it reads each once.
+func (s Store) passes(root quorum.Hash, key Key, wanted quorum.Hash, loaded map[quorum.Hash]*node) bool {
 	for hash := root; hash != wanted; {
-		n, err := s.load(hash)
-		if err != nil {
+		n, known := loaded[hash]
+		if !known {
+			n, _ = s.load(hash)
+			loaded[hash] = n
+		}
+		if n == nil {
 			return false
 		}
 		hash = n.toward(key)
