@@ -57,24 +57,51 @@ func (v *Verifier) Known(around address.Prefix) Known {
 // accepted key, and nothing if it lacks none. If target is a head with half of a
 // merge accepted, that link is not included. It reports false if the archive has a gap there.
 func (v *Verifier) Prove(target Ref, known Known) (Proof, bool) {
+	lacking, widen, ok := v.descents(target, known)
+	if widen != nil || !ok {
+		return Proof{Widen: widen}, ok
+	}
+	proof, _, ok := v.firstPage(lacking, known.Tips)
+	return proof, ok
+}
+
+// FullPages returns up to limit of the pages that Prove would give one after another, short
+// of the last, and what the receiver will say of itself once it has them. That saves it a round trip for each.
+func (v *Verifier) FullPages(target Ref, known Known, limit int) (pages []Proof, then Known) {
+	lacking, _, _ := v.descents(target, known)
+	for known.Tips = slices.Clip(known.Tips); len(pages) < limit; {
+		page, used, ok := v.firstPage(lacking, known.Tips)
+		if !ok || used == len(lacking) {
+			break
+		}
+		for _, d := range lacking[:used] {
+			known.Tips = append(known.Tips, d.child)
+		}
+		pages, lacking = append(pages, page), lacking[used:]
+	}
+	return pages, known
+}
+
+// descents returns the keys that a receiver lacks to reach one, parents first, unless it must describe a wider scope.
+func (v *Verifier) descents(target Ref, known Known) (lacking []descent, widen *address.Prefix, ok bool) {
 	ahead := func(h Ref) bool { return h.Prefix.Overlaps(target.Prefix) && h.Generation > target.Generation }
 	if slices.Contains(known.Heads, target) || slices.ContainsFunc(known.Heads, ahead) {
-		return Proof{}, true
+		return nil, nil, true
 	}
 	if key, ok := v.Lookup(target.ID); !ok || key.Ref != target {
-		return Proof{}, false
+		return nil, nil, false
 	}
 	lacking, scope, complete := v.lacking(target, known)
 	if scope != known.Scope {
-		return Proof{Widen: &scope}, true
+		return nil, &scope, true
 	}
 	if !complete {
-		return Proof{}, false
+		return nil, nil, false
 	}
 	slices.SortFunc(lacking, func(a, b descent) int {
 		return cmp.Or(cmp.Compare(a.child.Generation, b.child.Generation), a.child.Prefix.Compare(b.child.Prefix))
 	})
-	return v.firstPage(lacking, known.Tips)
+	return lacking, nil, true
 }
 
 // descent is a key with the keys whose links made it.
@@ -134,22 +161,22 @@ func (k *Known) describes(p address.Prefix) bool {
 }
 
 // firstPage never parts the halves of a merge, since a lone half moves no tip,
-// unless the receiver has accepted the other.
-func (v *Verifier) firstPage(lacking []descent, tips []Ref) (Proof, bool) {
-	var proof Proof
+// unless the receiver has accepted the other. It also returns how many keys the page makes.
+func (v *Verifier) firstPage(lacking []descent, tips []Ref) (proof Proof, used int, ok bool) {
 	var last quorum.Hash // the key that the last link made, if it made just one
 	sent := map[quorum.Hash]bool{}
 	for _, d := range lacking {
 		if len(proof.Links)+len(d.parents) > PageLinks {
 			break
 		}
+		used++
 		for _, parent := range d.parents {
 			if sent[parent.ID] {
 				continue
 			}
 			link, ok := v.Successor(parent.ID)
 			if !ok {
-				return Proof{}, false
+				return Proof{}, 0, false
 			}
 			if sent[parent.ID] = true; link.Kind.Merges() && slices.Contains(tips, v.halfMark(parent, link)) {
 				continue
@@ -163,7 +190,7 @@ func (v *Verifier) firstPage(lacking []descent, tips []Ref) (Proof, bool) {
 			proof.Links = append(proof.Links, *link)
 		}
 	}
-	return proof, true
+	return proof, used, true
 }
 
 // halfMark is the tip that stands for an accepted half of a merge, which has made no key yet.

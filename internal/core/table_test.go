@@ -9,7 +9,6 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
@@ -186,13 +185,6 @@ func TestASyncTakesNoReceiptUnderAnExpiredKey(t *testing.T) {
 	old, home := w.genesis.Sections[3].Former(), w.nodes[:realSeats]
 	for _, n := range w.nodes[realSeats:] {
 		n.machine = nil
-	}
-	for i, n := range home { // as it was before it could poll the others
-		n.store = kv.NewMemory()
-		if err := core.Settle(w.Network, n.store, w.genesis.Settled(i)); err != nil {
-			t.Fatal(err)
-		}
-		w.start(n)
 	}
 	w.run(old.Expiry(w.Network).Add(-time.Minute).Sub(w.now))
 	w.turn(home[realSeats-2], core.Leave{}) // so that its own key is born just before the far one expires

@@ -47,6 +47,7 @@ type Ask struct {
 	Checkpoint bool // the asker cannot use a trail
 	Start      bool // and would start at the checkpoint, without the chain
 	Forward    bool // the asker has no route of its own, so the peer should use its
+	Long       bool // the asker would have several pages at once
 	Brief      bool // the asker is a fellow member, and will try an abridged trail and a key from the table
 }
 
@@ -59,25 +60,39 @@ func (m *Ask) Code(c *wire.Coder) {
 	c.Bool(&m.Checkpoint)
 	c.Bool(&m.Start)
 	c.Bool(&m.Forward)
+	c.Bool(&m.Long)
 	c.Bool(&m.Brief)
 }
 
+// MaxEarlier makes a Tell no longer than the chain that a verifier can hold unproved, which is six weeks of a section's history.
+const MaxEarlier = 7
+
 // Tell answers an Ask with a page of proof.
 type Tell struct {
-	ID     uint64
-	Key    chain.Ref
-	Proof  chain.Proof
-	Census *chain.Census
-	Late   bool // so the links are left out: ask again for those that are still lacking
+	ID      uint64
+	Key     chain.Ref
+	Earlier []chain.Proof // the pages before Proof, if the Ask was Long
+	Proof   chain.Proof
+	Census  *chain.Census
+	Late    bool // so the links are left out: ask again for those that are still lacking
 }
 
 // Code implements the canonical encoding.
 func (m *Tell) Code(c *wire.Coder) {
 	c.Uint(&m.ID)
 	m.Key.Code(c)
+	wire.List(c, &m.Earlier, MaxEarlier)
 	m.Proof.Code(c)
 	wire.Optional(c, &m.Census)
 	c.Bool(&m.Late)
+}
+
+// Links returns the links of all the pages.
+func (m *Tell) Links() (links []chain.Link) {
+	for i := range m.Earlier {
+		links = append(links, m.Earlier[i].Links...)
+	}
+	return append(links, m.Proof.Links...)
 }
 
 // AskVouch asks the members of key By to vouch for a neighbour.

@@ -243,7 +243,7 @@ func (t *Trust) makers(key chain.Trusted) (nodes []chain.Node) {
 
 func (t *Trust) question(f *fetch, place address.Address, scope address.Prefix) *peer.Ask {
 	f.asked++
-	return &peer.Ask{ID: f.id + f.asked - 1, Address: place, Known: t.atlas.Known(scope), Census: t.follows(t.atlas.Head(place).Prefix)}
+	return &peer.Ask{ID: f.id + f.asked - 1, Address: place, Known: t.atlas.Known(scope), Long: true, Census: t.follows(t.atlas.Head(place).Prefix)}
 }
 
 func (t *Trust) ask(f *fetch) {
@@ -312,7 +312,7 @@ func (t *Trust) told(f *fetch, m *peer.Tell) {
 		return
 	}
 	before := t.atlas.Known(f.scope)
-	news := t.atlas.Learn(&m.Proof)
+	news := t.learn(m)
 	if m.Census != nil {
 		news = t.atlas.OfferCensus(m.Census) || news
 	}
@@ -324,7 +324,7 @@ func (t *Trust) told(f *fetch, m *peer.Tell) {
 		f.scope = *widen
 		t.ask(f)
 	case moved && !reached && !atlas.LastPage(&m.Proof) && f.pages < maxPages && t.env.Now.Sub(f.began) < pagesFor:
-		f.pages, f.unheard = f.pages+1, 0
+		f.pages, f.unheard = f.pages+1+len(m.Earlier), 0
 		t.ask(f)
 	case reached && (news || !f.heard):
 		f.heard = true
@@ -342,6 +342,14 @@ func (t *Trust) told(f *fetch, m *peer.Tell) {
 	case f.attempt == 0, f.source == nil && f.attempt < relay.FirstGuarded && !reached && atlas.LastPage(&m.Proof):
 		t.conclude(f)
 	}
+}
+
+// learn takes the pages of an answer, and reports whether they made any key trusted.
+func (t *Trust) learn(m *peer.Tell) (news bool) {
+	for i := range m.Earlier {
+		news = t.atlas.Learn(&m.Earlier[i]) || news
+	}
+	return t.atlas.Learn(&m.Proof) || news
 }
 
 // resume lets the waiters go on. Those that still lack something join again.

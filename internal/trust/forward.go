@@ -78,7 +78,9 @@ func (t *Trust) doubt(f *forwarded, question, attempt int) {
 
 func (t *Trust) askKey(f *forwarded, attempt int) {
 	question := f.question
-	t.route(f.ask, attempt, func(answer *peer.Tell) {
+	ask := *f.ask
+	ask.Long = false // this node asks for itself if it needs the rest
+	t.route(&ask, attempt, func(answer *peer.Tell) {
 		if f.reply == nil || f.believed {
 			return
 		}

@@ -31,7 +31,11 @@ func (t *Trust) planRefresh() {
 	cycle := turn * time.Duration(len(own.Roster))
 	// By its key's birth and not by the hour, so that the sections do not all poll at once.
 	start := own.Birth.Add(turn * time.Duration(1+(own.Roster.Seat(t.env.Self.Key)+int(own.Ref.ID[0]))%len(own.Roster)))
-	t.env.Set(&t.refreshing, cycle-(t.env.Now.Sub(start)%cycle+cycle)%cycle, t.refresh)
+	wait := cycle - (t.env.Now.Sub(start)%cycle+cycle)%cycle
+	if t.env.Now.Add(wait).Sub(t.started) < cycle {
+		wait += cycle // a section that comes back from an outage has mail to deliver first
+	}
+	t.env.Set(&t.refreshing, wait, t.refresh)
 }
 
 // due reports whether an entry will soon expire, or soon be too many links behind its section.

@@ -24,7 +24,7 @@ func (t *Trust) Ask(from quorum.PublicKey, m *peer.Ask) {
 		// By now the peer has asked others, so what it said it lacked may no longer be so.
 		if t.env.Now.Sub(asked) > askTimeout && len(tell.Proof.Links) > 0 {
 			if _, archived := t.atlas.Prove(tell.Key, m.Known); archived {
-				tell.Proof.Links, tell.Late = nil, true
+				tell.Earlier, tell.Proof.Links, tell.Late = nil, nil, true
 			}
 		}
 		t.env.Send(chain.Contact{Key: from}, tell)
@@ -39,7 +39,7 @@ func (t *Trust) Arrived(arrival *relay.Arrival, m *peer.Ask) {
 	m.Forward, m.Brief = false, false
 	t.serve(m, func(tell *peer.Tell) {
 		// Every relay passes on every author's answer, and a page of links is large.
-		if len(tell.Proof.Links) > atlas.MaxPushed && arrival.Rank() >= longAnswers {
+		if len(tell.Links()) > atlas.MaxPushed && arrival.Rank() >= longAnswers {
 			return
 		}
 		var subject *chain.Ref
@@ -103,15 +103,16 @@ func (t *Trust) suffices(ask *peer.Ask, head chain.Trusted) bool {
 
 // tell answers from what the node has, and reports whether that is all it takes.
 func (t *Trust) tell(ask *peer.Ask, head chain.Trusted) (*peer.Tell, bool) {
-	var proof chain.Proof
-	var whole bool
-	if ask.Brief {
-		proof = t.atlas.Brief(head.Ref, ask.Known)
-	} else {
-		proof, whole = t.atlas.Proof(head.Ref, ask.Known)
+	tell, known, whole := &peer.Tell{ID: ask.ID, Key: head.Ref}, ask.Known, false
+	if ask.Long {
+		tell.Earlier, known = t.atlas.FullPages(head.Ref, known, peer.MaxEarlier)
 	}
-	tell := &peer.Tell{ID: ask.ID, Key: head.Ref, Proof: proof}
-	if !atlas.LastPage(&proof) {
+	if ask.Brief {
+		tell.Proof = t.atlas.Brief(head.Ref, known)
+	} else {
+		tell.Proof, whole = t.atlas.Proof(head.Ref, known)
+	}
+	if !atlas.LastPage(&tell.Proof) {
 		return tell, whole
 	}
 	if ask.Census {

@@ -38,6 +38,7 @@ type Trust struct {
 	petitions  map[quorum.Hash]*petition
 	unlisted   env.Waitlist
 	refreshing env.Timer
+	started    time.Time
 	// forwarding counts the questions being routed for others.
 	forwarding int
 	// backfilled counts the distant links fetched for them since the archive was last pruned.
@@ -53,7 +54,7 @@ type Trust struct {
 // New returns the part. Seeds are asked, with the anchors, when no section's nodes answer.
 func New(e *env.Env, a *atlas.Atlas, r *relay.Relay, seeds []chain.Contact) *Trust {
 	return &Trust{
-		env: e, atlas: a, relay: r, turn: e.Rand.IntN(chain.MaxDepth),
+		env: e, atlas: a, relay: r, started: e.Now, turn: e.Rand.IntN(chain.MaxDepth),
 		seeds:     slices.DeleteFunc(slices.Concat(seeds, e.Net.Anchors), func(c chain.Contact) bool { return c.Key == e.Self.Key }),
 		fetches:   map[address.Prefix]*fetch{},
 		vouching:  map[quorum.Hash]*vouching{},

@@ -16,7 +16,7 @@ func (s spoiler) say(_ chain.Contact, message peer.Message) peer.Message {
 	case *peer.Packet:
 		s.spoilCargo(&m.Cargo)
 	case *peer.Tell:
-		s.spoil(m.Proof.Links)
+		s.spoil(m.Links())
 	}
 	return message
 }
@@ -27,7 +27,7 @@ func (s spoiler) spoilCargo(cargo *peer.Cargo) {
 	body, _ := peer.DecodeAs[peer.Message](cargo.Body)
 	switch m := body.(type) {
 	case *peer.Tell:
-		links = m.Proof.Links
+		links = m.Links()
 	case *peer.Outcome:
 		links = m.Links
 	case *peer.Parcel:

@@ -134,7 +134,7 @@ func (w *World) checkSent(n *Node, to quorum.PublicKey, message peer.Message) st
 			return nil
 		}
 	case *peer.Tell:
-		parents := w.ledger.parents(m.Proof.Links)
+		parents := w.ledger.parents(m.Links())
 		return func(*process) []dealing {
 			w.answered(n, askName(m.ID), parents, m)
 			return nil

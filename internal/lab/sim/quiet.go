@@ -71,7 +71,7 @@ func (w *World) checkQuietFrame(q *quiet, from, to *Node, data []byte) {
 func (w *World) linksFor(to *Node, message peer.Message) (links []chain.Link) {
 	switch m := message.(type) {
 	case *peer.Tell:
-		return m.Proof.Links
+		return m.Links()
 	case *peer.Linked:
 		return []chain.Link{m.Link}
 	case *peer.Propose:

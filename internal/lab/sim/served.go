@@ -25,6 +25,9 @@ func (w *World) checkReply(n *Node, event call.Event) {
 func (w *World) checkSaid(n *Node, message peer.Message) {
 	switch m := message.(type) {
 	case *peer.Tell:
+		for i := range m.Earlier {
+			w.checkProof(n, &m.Earlier[i], "a peer that asked")
+		}
 		w.checkProof(n, &m.Proof, "a peer that asked")
 	case *peer.Propose:
 		for i := range m.Proofs {
