@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/internal/kv"
@@ -296,5 +297,30 @@ func TestGapGoesOnFromWhereItStopped(t *testing.T) {
 	}
 	if asked > 5*len(b.Links) {
 		t.Errorf("finding the gaps behind %d links took %d reads", len(b.Links), asked)
+	}
+}
+
+func TestFullPagesAndTheLastTakeAVerifierAllTheWayWithoutAskingAgain(t *testing.T) {
+	for _, links := range []int{1, chain.PageLinks, chain.PageLinks + 1, 3*chain.PageLinks - 3} {
+		b := chaintest.New(chaintest.Config{})
+		b.SplitTo(2)
+		v := b.Verifier(address.Address{}, chain.Home)
+		for i := range links {
+			if key := b.Renew(b.At("11")); i == chain.PageLinks-4 {
+				b.Merge(b.Split(key))
+			}
+		}
+		prover, target := b.Prover(), b.At("11").Ref
+		pages, known := prover.FullPages(target, v.Known(target.Prefix), 7)
+		last, _ := prover.Prove(target, known)
+		last.Checkpoint = b.Checkpoint(target)
+		sent := 0
+		for _, page := range append(pages, last) {
+			sent += len(page.Links)
+			_, _ = v.Add(b.Now, &page)
+		}
+		if _, err := v.Key(b.Now, target); err != nil || sent != len(b.Links)-3 {
+			t.Errorf("after %d of %d links in %d pages the verdict is %v", sent, len(b.Links)-3, len(pages)+1, err)
+		}
 	}
 }

@@ -191,7 +191,8 @@ func (a *Atlas) OfferCensus(census *chain.Census) (news bool) {
 	return false
 }
 
-// Learn takes a proof from a peer, and reports whether it made any key trusted.
+// Learn takes a proof from a peer, and reports whether it made any key trusted. All
+// its bytes are counted, but of its links only those that are worth checking.
 func (a *Atlas) Learn(proof *chain.Proof) (news bool) {
 	if proof.Empty() {
 		return false
@@ -199,6 +200,7 @@ func (a *Atlas) Learn(proof *chain.Proof) (news bool) {
 	counters := &a.env.Counters
 	counters.Proofs++
 	counters.ProofBytes += uint64(len(wire.Encode(proof)))
+	proof = a.Trim(a.env.Now, proof)
 	repeated, _ := a.Sift(proof.Links)
 	counters.Links, counters.RepeatedLinks = counters.Links+uint64(len(proof.Links)), counters.RepeatedLinks+uint64(len(repeated))
 	return a.Accept(proof)

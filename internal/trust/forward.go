@@ -91,7 +91,7 @@ func (t *Trust) askKey(f *forwarded, attempt int) {
 		if answer.Key.Prefix.Contains(f.ask.Address) && !startless {
 			// The long past of a key that is trusted already cannot be checked forwards.
 			if _, trusted := t.atlas.Lookup(answer.Key.ID); !trusted || len(answer.Proof.Links) <= atlas.MaxPushed {
-				t.atlas.Accept(&answer.Proof)
+				t.atlas.Accept(t.atlas.Trim(t.env.Now, &answer.Proof))
 			}
 			t.Await(answer.Key, Nobody, func() { t.vet(f, answer) })
 		}

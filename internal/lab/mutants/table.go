@@ -85,6 +85,10 @@ func tableMutants() []mutant {
 		"	t.planRefresh()\n", "",
 		nodes("TestWithoutMailEntriesAreRenewed"), "the root's table is",
 	}, {
+		"checking a branch that starts behind the table's live key", "internal/atlas/atlas.go",
+		"	proof = a.Trim(a.env.Now, proof)\n", "",
+		simulated("TestAnOldKeyForkAddsLittle"), "over a tenth more",
+	}, {
 		"a member that walks what its table has", "internal/trust/serve.go",
 		"t.spareWalk(from, m)", "_ = from",
 		nodes("TestAMemberThatMissedACertificate"), "it took in",

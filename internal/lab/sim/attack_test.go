@@ -248,3 +248,31 @@ func TestBlackHolesDoNotHideBehindLag(t *testing.T) {
 	})
 	check(t, w.Result())
 }
+
+// The forker sits in a section whose table is live, and offers a branch from a key of long ago to all who will listen.
+func TestAnOldKeyForkAddsLittleToTheLinksThatHonestNodesTakeIn(t *testing.T) {
+	t.Parallel()
+	takenIn := func(attacked bool) (links uint64) {
+		setup := network(sim.Small(), 7, "00", "01", "10", "11")
+		setup.Links, setup.Resend = 200, true
+		w := sim.New(setup)
+		if attacked {
+			w.Attack(attack.OldKeyFork, movable(w, w.Members(first("01")))[0])
+		}
+		w.Load(40, 5, 30*time.Second)
+		every(w, 3*time.Second, 24*time.Second, func() { w.Join() })
+		w.Run(30 * time.Second)
+		for _, n := range slices.DeleteFunc(w.Nodes(), (*sim.Node).Hostile) {
+			status, _ := n.Status()
+			links += status.Counters.Links
+		}
+		if result := finish(t, w); attacked {
+			fired(t, result, attack.OldKeyFork, "proofs", "parcels", "proposals declined", "heard itself reported")
+		}
+		return links
+	}
+	calm, attacked := takenIn(false), takenIn(true)
+	if t.Logf("%d links, and %d with the fork", calm, attacked); attacked > calm+calm/10 {
+		t.Error("that is over a tenth more")
+	}
+}
