@@ -200,13 +200,27 @@ func TestASyncTakesNoReceiptUnderAnExpiredKey(t *testing.T) {
 	if err := w.reopen(home[0]).Admits(forged); err != nil {
 		t.Fatalf("not even a handover would take the receipt: %v", err)
 	}
+	// The same again under a successor that the old quorum has just made, and which has not expired.
+	other := w.writer(1)
+	w.call(home[0], call.Send{Messages: other.write(1, 1)})
+	w.run(2 * time.Second)
+	renewal := chain.Statement{Parent: forged.Key.ID, Birth: chain.Millis(w.now)}
+	fresh, _ := renewal.Apply(w.Network, old)
+	link := chain.Link{Statement: renewal, Certificate: w.certify(w.genesis.Secrets(old), renewal.Digest(w.Network))}
+	w.reopen(hostile).TakeListed(&table.Proof{Keys: []chain.Key{*fresh[0]}, Steps: []chain.Step{{Parent: *old, Link: link}}})
+	later := &mail.Attestation{Claim: mail.Claim{Box: mail.Inbox, Stream: other.stream, Position: other.at}, Key: fresh[0].Ref(w.Network)}
+	later.Certificate = w.certify(w.genesis.Secrets(old), later.Digest(w.Network))
 	// The hostile member runs the ordinary code on a ledger that it has doctored.
-	_, _ = stream.Open(w.Network, hostile.store).Apply(&stream.Update{Stream: s.stream, Evidence: stream.Evidence{Attestation: forged}}, s.at)
+	for _, a := range []*mail.Attestation{forged, later} {
+		_, _ = stream.Open(w.Network, hostile.store).Apply(&stream.Update{Stream: a.Stream, Evidence: stream.Evidence{Attestation: a}}, a.Position)
+	}
 	w.start(hostile)
 	w.run(10 * time.Minute)
 	for _, n := range home[:realSeats-2] {
-		if stream.Open(w.Network, n.store).Get(mail.Outbox, s.stream).Released.Number == 1 {
-			t.Fatal("an honest member dropped an accepted, undelivered message")
+		for _, a := range []*mail.Attestation{forged, later} {
+			if stream.Open(w.Network, n.store).Get(mail.Outbox, a.Stream).Released.Number == 1 {
+				t.Fatalf("an honest member dropped an accepted, undelivered message on the word of %v", a.Key)
+			}
 		}
 	}
 }

@@ -214,8 +214,7 @@ func (r *Repair) lapsed(c *Copy, evidence chain.Ref) bool {
 	if c.Purpose == CatchUp {
 		return !r.atlas.Live(r.atlas.Own().Key)
 	}
-	key, _ := r.atlas.Table.Key(evidence.ID)
-	return c.Purpose == Mend && !r.atlas.Live(key.Key)
+	return c.Purpose == Mend && !r.atlas.Table.Fresh(evidence, r.env.Now)
 }
 
 // gather makes sure that a record's bodies are on the disk.

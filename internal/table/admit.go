@@ -54,6 +54,20 @@ func (t *Table) Admits(key chain.Trusted) error {
 	return nil
 }
 
+// Fresh reports whether an admitted key needs no trust in any key that has expired by now. Either the
+// verifier has accepted it, or the keys from which it descends are still live, and so could not have forked.
+func (t *Table) Fresh(ref chain.Ref, now time.Time) bool {
+	key, err := t.Admit(ref)
+	if err != nil || !key.Live(t.net, now) {
+		return false
+	}
+	if _, accepted := t.verifier.Lookup(ref.ID); accepted {
+		return true
+	}
+	d, _ := t.derive(key, nil)
+	return !slices.ContainsFunc(d.steps, func(step chain.Step) bool { return !step.Parent.Live(t.net, now) })
+}
+
 // descent is how a key follows from the table.
 type descent struct {
 	bases []quorum.Hash // the listed keys at which it starts

@@ -66,7 +66,11 @@ func tableMutants() []mutant {
 		nodes("TestMailUnderAKeyFarFromTheTable"), "could not show",
 	}, {
 		"a background sync that takes all that the table admits", "internal/repair/want.go",
-		"return c.Purpose == Mend && !r.atlas.Live(key.Key)", "return key.Key == nil",
+		"!r.atlas.Table.Fresh(evidence, r.env.Now)", "evidence.Generation == 0",
+		nodes("TestASyncTakesNoReceipt"), "dropped an accepted",
+	}, {
+		"a background sync that takes a new branch from an expired key of the table", "internal/table/admit.go",
+		"return !step.Parent.Live(t.net, now)", "return false",
 		nodes("TestASyncTakesNoReceipt"), "dropped an accepted",
 	}, {
 		"a closing state without the table", "internal/repair/table.go",
