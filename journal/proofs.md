@@ -129,6 +129,8 @@ Two things came with it.
 
 ## A cold start
 
+[The table of keys](table-of-keys.md) has since replaced inheritance.
+
 A node that is 400 links behind caught up with every section that its own dealt with. At 50,000 nodes that is some 15 new sections a second, at about 0.1 s each (calculated), on one node of every machine.
 But its fellows know all those keys, and a newcomer simply inherits them. Now a node that is far behind does too.
 

@@ -1,0 +1,77 @@
+# The table of keys, and who walks a chain
+
+**Decision.** A section agrees on the keys that it trusts, as records in the state that each of its links names. A chain is walked once, by the members who
+sign the certificate that puts its end in the table. Members who missed that, newcomers and clients take the key from the table. Evidence in a closing state is
+judged by the table alone. Inheritance is gone. The code is `internal/table`, `trust/table.go` and `trust/refresh.go`, and [security.md](../docs/security.md#the-table-of-keys) says what is trusted.
+
+## The problem, and how we knew
+
+Reviewers of the first version showed three faults, which have one cause: what a section trusted was each member's private affair.
+
+| Fault | What it cost (quoted) | The test that now guards it |
+|---|---|---|
+| A key that over a third of the members reported replaced any other. | Nine of 25 made all 16 honest members take a made-up key. With one expired quorum, so did 150 of 175 nodes elsewhere. | `TestNineOf25ReplaceNoOtherSectionsKey`, `TestNineSeatsAndAnOldQuorumTakeNoSection` |
+| Whether evidence counted depended on what its judge had accepted, and on its clock. | One stored receipt could stop every handover. A sync took a receipt forged 39 minutes after its key had expired. | `internal/table`, `TestASyncTakesNoReceiptUnderAnExpiredKey` |
+| Every stale member and client walked every chain. | With half of 400 nodes stale, p99 was 6 s, and 18 s with an old-key fork on offer. | `TestAfterThreeWeeksASectionWalksAChainOnceWithNoAnchor`, `stale-storm.json` |
+
+## Who walks
+
+| Option | For | Against |
+|---|---|---|
+| Everybody, for itself | It trusts nobody. | In a model of three weeks, members checked 6.6 times as many links as with a table, and clients 87 times (quoted). A handover needs every member to reach every key. |
+| Inherit on a third's word, but as a second-class key | It is a small change. | Nine members still mislead their own section, and evidence still has no common judge. |
+| The leader walks, and the others believe it | One walk. | One member plants keys. |
+| A member signs if its own head is as new | Few walks. | A third planted false keys in 39 of 39 schedules of the model (quoted). |
+| **Each signer walks from the table's key** | A quorum has checked every link, once. | A stale section's first mail waits for about 20 walks side by side, and a certificate. |
+
+## How often to certify
+
+At the target a quarter of all messages bring a new key. A certificate is a list of 17 signatures, which costs a section about 10 ms (calculated), so one for each key would add 2.5 ms to a message, and a round trip to its wait.
+So a key counts as evidence if it is **within 8 links of a live entry**, and entries are renewed 64 at a time, when they are 4 hours old or more than 4 links behind.
+That is about 40 certificates an hour for 8,000 sections (calculated). Ordinary mail never waits for one.
+
+The price is that a member must find those links before it stores an attestation. For a key that is three links on, in a table of 4,096, that took 50 to 90 µs on a loaded machine
+(`BenchmarkAdmitAKeyThreeLinksOn`). It is remembered for 10 s, which covers small networks. At the target nearly every message would pay it at some 50 members, or about 3 ms (calculated). A mark on disk would spare two thirds of that, and is not built.
+
+Certificates use the collector of vouches, without its second exchange: only the section and its clients check them, so a joint signature would cost more than it saves.
+
+## A stale section's first mail
+
+These are `stale-sections.json` in the simulator, with a core for each of 400 nodes. Every section is 400 links behind every distant one.
+
+| | p99 in the first 10 s | The slowest |
+|---|---|---|
+| One page of 128 links for each question | OV1 |
+| The whole chain in one answer, but the sender's section walks only when the receipt has come | OV2 |
+| **The whole chain in one answer, and the sender's section walks while its mail is on the way** | 859 ms | 1,494 ms |
+
+After the first 10 s, p99 was between 502 and 549 ms. Nodes took in 970,000 links, which is 400 for each member and distant section, and clients none.
+BIG
+A node takes no turn at renewing entries until it has run for one cycle of turns, which is about 12 minutes. Mail comes first after an outage. Without that rule these sections would also have caught up before the workload began, and the run would have shown nothing.
+
+## An old-key fork on offer
+
+In `stale-storm.json` two nodes hold the quorum of a key 400 links back. Stale nodes take their section's table when they start, so p99 is 538 ms over the whole run, and 748 in its worst 10 s.
+
+| | Links that honest nodes took in |
+|---|---|
+| Without the fork | 1,837 |
+| With it, checking whatever is offered | 272,495 |
+| **With it, checking no branch that starts behind a live key**, but for the link that shows the fork | 1,860 |
+
+The fork is reported either way, by the nodes that hold the real link. A node that holds only a later key no longer reports a rival that nothing confirms. The bytes still arrive: 42 MB of proofs, against 2.7.
+
+## What failed, and wrong guesses
+
+- **That a walk need only find the parents.** A made-up key with no origins has all its parents, since it has none. Honest nodes that came from a captured section, through a merge and a split, certified that section's false key.
+  A walk now checks that each link makes its key (`TestASectionTakesNoKeyFromTheSiblingThatItAbsorbs`).
+- **That a background sync was safe if it refused expired keys.** The old quorum signs one renewal, and the new key is both live and within 8 links. Now the keys on the way must be live too, unless a trail has confirmed the branch.
+- **That any entry as new as a key on the way shows a rival.** A certificate that omits a sibling would then have kept that sibling out for good. The test is the verifier's: the link must step over the entry.
+- **That a formed network could start with one certificate in each section.** Every node would delete a record for each section at its first handover. Roots name each section's last key but one instead, so all fresh sections share one tree.
+
+## What is left
+
+- Handovers trust a key for longer than its lifetime: see assumption 1 in [security.md](../docs/security.md#the-assumptions).
+- A signer checks the links from the table's key, but does not ask again for a trail to a key that it has already accepted.
+- Walked links are stored until the archive is next pruned, and provers encode each page afresh.
+- A voter that lacks links asks its coordinator for them. They ride in the proposal only when they were news to the coordinator too.
