@@ -37,14 +37,14 @@ func (a *Atlas) TrustsTable() bool {
 
 // TakeListed takes a fellow's proof of some keys, and returns those that it lists without giving them.
 func (a *Atlas) TakeListed(proof *table.Proof) (lacking []quorum.Hash) {
-	if len(proof.Certificates)+len(proof.Keys) == 0 {
-		return nil
-	}
+	before := a.Table.Gains()
 	lacking, err := a.Table.Take(proof, a.TrustsTable())
 	if err != nil {
 		a.env.Reject("proof from the table", err)
 	}
-	a.tableMoved()
+	if a.Table.Gains() > before {
+		a.tableMoved()
+	}
 	return lacking
 }
 

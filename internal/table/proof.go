@@ -98,8 +98,11 @@ func (t *Table) Take(p *Proof, trusting bool) (lacking []quorum.Hash, err error)
 	}
 	var listed []chain.Trusted
 	for _, key := range keys {
+		if t.Holds(key.Entry()) {
+			continue
+		}
 		if t.listed(key.Entry()) {
-			listed = append(listed, key)
+			listed, t.gains = append(listed, key), t.gains+1
 		} else if err := t.takeDescent(key, offered); err != nil {
 			return nil, err
 		}
@@ -141,6 +144,7 @@ func (t *Table) list(c *chain.TableCertificate, keys []chain.Trusted) error {
 	if len(keys) == 0 {
 		return nil
 	}
+	t.gains++
 	digest := c.Digest(t.net)
 	t.store.Put(t.at(certificateShelf, digest[:]), wire.Encode(c))
 	entries := make([]chain.TableEntry, len(keys))
@@ -173,6 +177,7 @@ func (t *Table) takeDescent(key chain.Trusted, offered map[quorum.Hash]*chain.St
 			return fmt.Errorf("%w: link to key %v: %w", chain.ErrInvalid, key.Ref, err)
 		}
 		t.store.Put(t.at(stepShelf, digest[:]), wire.Encode(step))
+		t.gains++
 	}
 	t.putAside(key)
 	return nil

@@ -35,6 +35,7 @@ type Table struct {
 	verifier *chain.Verifier
 
 	closing chain.Trusted
+	gains   uint64
 	live    version
 
 	admitted   map[chain.Ref]bool // lately, under the closing key
@@ -97,6 +98,9 @@ func (t *Table) TurnTo(closing chain.Trusted) {
 
 // Shed drops what is kept in memory only to save work.
 func (t *Table) Shed() { t.admitted, t.lastRooted = nil, nil }
+
+// Gains counts the times that the node has come to hold a key, a certificate or a link that it lacked.
+func (t *Table) Gains() uint64 { return t.gains }
 
 // Based reports whether the table has grown from the root of the closing key.
 func (t *Table) Based() bool { return t.live.under == t.closing.Ref.ID }
@@ -213,6 +217,7 @@ func (t *Table) putAside(key chain.Trusted) {
 		t.store.Delete(name)
 	case !archived && !aside:
 		t.store.Put(name, wire.Encode(key.Key))
+		t.gains++
 	}
 }
 

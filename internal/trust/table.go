@@ -23,6 +23,8 @@ const (
 	petitionFor = 15 * time.Second
 	// listedBytes is about the most that one AskListed is answered with.
 	listedBytes = 256 << 10
+	// maxWalked bounds the keys whose walks are remembered, to about 200 KB.
+	maxWalked = 4096
 )
 
 // petition is this node's wish to have some keys in the table.
@@ -156,7 +158,7 @@ func (t *Trust) AskEntries(from quorum.PublicKey, m *peer.AskEntries) {
 	}
 	for _, e := range news {
 		key, accepted := t.atlas.Lookup(e.ID)
-		if !accepted || !key.Entry().Equal(e) || len(t.walk(key, again)) == 0 {
+		if !accepted || !key.Entry().Equal(e) || !t.checked(key, again) {
 			return
 		}
 	}
@@ -165,6 +167,19 @@ func (t *Trust) AskEntries(from quorum.PublicKey, m *peer.AskEntries) {
 	}
 	digest := (&chain.TableCertificate{By: m.By.ID, Entries: m.Entries}).Digest(t.env.Net)
 	t.env.Send(chain.Contact{Key: from}, &peer.VouchVote{For: digest, Signature: t.env.Sign(digest)})
+}
+
+// checked reports whether the walk to a key is good. That is remembered
+// until the table moves, since a few bytes can ask for a long walk again.
+func (t *Trust) checked(key chain.Trusted, again func()) bool {
+	if !t.walked[key.Ref.ID] && len(t.walk(key, again)) == 0 {
+		return false
+	}
+	if t.walked == nil || len(t.walked) == maxWalked {
+		t.walked = map[quorum.Hash]bool{}
+	}
+	t.walked[key.Ref.ID] = true
+	return true
 }
 
 // awaitEntries fetches, side by side, the live keys that are not accepted yet, and reports whether
@@ -252,6 +267,7 @@ func (t *Trust) awaitsTable(place address.Address) bool {
 
 // tableMoved lets all that waits for keys look again.
 func (t *Trust) tableMoved() {
+	t.walked = nil
 	t.env.Resume(&t.unlisted)
 	for _, head := range slices.SortedFunc(maps.Keys(t.fetches), address.Prefix.Compare) {
 		if f, running := t.fetches[head]; running && t.atlas.Head(f.asking.place).Ref != f.beyond {

@@ -37,6 +37,7 @@ type Trust struct {
 	// petitions are for the keys that mail waits for, which is on the list unlisted.
 	petitions  map[quorum.Hash]*petition
 	unlisted   env.Waitlist
+	walked     map[quorum.Hash]bool
 	refreshing env.Timer
 	started    time.Time
 	// forwarding counts the questions being routed for others.
