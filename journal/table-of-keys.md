@@ -41,9 +41,11 @@ These are `stale-sections.json` in the simulator, with a core for each of 400 no
 
 | | p99 in the first 10 s | The slowest |
 |---|---|---|
-| One page of 128 links for each question | OV1 |
-| The whole chain in one answer, but the sender's section walks only when the receipt has come | OV2 |
-| **The whole chain in one answer, and the sender's section walks while its mail is on the way** | 859 ms | 1,494 ms |
+| One page of 128 links for each question | 1,759 ms | 3,078 ms |
+| **Up to eight pages in one answer** | 859 ms | 1,494 ms |
+| The same, and the sender's section starts to walk as soon as it takes the mail | 859 ms | 1,494 ms |
+
+The last was built in "Send a long chain in one answer, and walk to a recipient's key while its mail is on the way", and removed, since it gained nothing.
 
 After the first 10 s, p99 was between 502 and 549 ms. Nodes took in 970,000 links, which is 400 for each member and distant section, and clients none.
 BIG
@@ -67,6 +69,7 @@ The fork is reported either way, by the nodes that hold the real link. A node th
   A walk now checks that each link makes its key (`TestASectionTakesNoKeyFromTheSiblingThatItAbsorbs`).
 - **That a background sync was safe if it refused expired keys.** The old quorum signs one renewal, and the new key is both live and within 8 links. Now the keys on the way must be live too, unless a trail has confirmed the branch.
 - **That any entry as new as a key on the way shows a rival.** A certificate that omits a sibling would then have kept that sibling out for good. The test is the verifier's: the link must step over the entry.
+- **That the sender's section would hold the receipt up by a second walk.** See the last row above.
 - **That a formed network could start with one certificate in each section.** Every node would delete a record for each section at its first handover. Roots name each section's last key but one instead, so all fresh sections share one tree.
 
 ## What is left

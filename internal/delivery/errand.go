@@ -136,7 +136,6 @@ func (d *Desk) adopt(e *errand, entry *stream.Entry, after uint64) {
 		d.carry(e)
 		return
 	}
-	d.Trust.Expect(e.stream.Recipient)
 	d.certify(e, entry.Head, after, e.attempt == 0)
 }
 

@@ -58,14 +58,6 @@ func (t *Trust) Admit(ref chain.Ref, hint quorum.PublicKey, then func()) {
 	})
 }
 
-// Expect is for a member that is about to send mail to an address. If it has no live key there, the
-// receipt will need a walk and a certificate, and those can be done while the mail is on its way.
-func (t *Trust) Expect(a address.Address) {
-	if !t.atlas.Live(t.atlas.Head(a).Key) {
-		t.Poll(a, func() { t.Admit(t.atlas.Head(a).Ref, Nobody, func() {}) })
-	}
-}
-
 // petition returns the petition for a key. A new one is pressed after some time, if it is wanted by then.
 func (t *Trust) petition(key chain.Trusted, after time.Duration) *petition {
 	p, ok := t.petitions[key.Ref.ID]
