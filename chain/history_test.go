@@ -324,3 +324,21 @@ func TestFullPagesAndTheLastTakeAVerifierAllTheWayWithoutAskingAgain(t *testing.
 		}
 	}
 }
+
+// A wide head may have newer ones nested in it, which a Known lists only within its scope.
+func TestAProverDoesNotTakeAWideHeadForAllThatItsReceiverHolds(t *testing.T) {
+	b := chaintest.New(chaintest.Config{})
+	b.SplitTo(5)
+	v, err := chain.NewVerifier(b.Network, kv.NewMemory())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, parent := range []string{"0000", "0001", "0010", "0011", "000", "001"} {
+		b.Merge(b.At(parent+"0"), b.At(parent+"1"))
+	}
+	v.Inherit([]*chain.Key{b.At("001").Key})
+	target := b.Merge(b.At("000"), b.At("001")).Ref
+	if proof, _ := b.Prover().Prove(target, v.Known(chaintest.Prefix("00000"))); proof.Widen == nil {
+		t.Errorf("it sends %d links, without asking about the other half", len(proof.Links))
+	}
+}

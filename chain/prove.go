@@ -124,7 +124,7 @@ func (v *Verifier) lacking(key Ref, known Known) (lacking []descent, scope addre
 			continue
 		}
 		seen[key] = true
-		if !known.describes(key.Prefix) {
+		if !known.Scope.Overlaps(key.Prefix) {
 			for !scope.Overlaps(key.Prefix) {
 				scope = scope.Parent()
 			}
