@@ -80,6 +80,9 @@ func (d *Desk) track(slot stream.Slot, before, after *stream.Entry) {
 	}) {
 		d.deliver(e, receipt, nil)
 	}
+	if after.Head.Number < before.Head.Number { // a handover has rolled back mail that was never accepted
+		d.refuseSends(e, mail.ErrUnavailable, func(s *send) bool { return s.last > after.Head.Number })
+	}
 	if progress && e.queued {
 		e.attempt = 0
 	}
