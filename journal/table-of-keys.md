@@ -48,7 +48,13 @@ These are `stale-sections.json` in the simulator, with a core for each of 400 no
 The last was built in "Send a long chain in one answer, and walk to a recipient's key while its mail is on the way", and removed, since it gained nothing.
 
 After the first 10 s, p99 was between 502 and 549 ms. Nodes took in 970,000 links, which is 400 for each member and distant section, and clients none.
-BIG
+
+**With 1,200 nodes on 32 cores it fails.** At 300 messages a second, with half the sections stale, only 556 of the first 5,998 messages had been delivered after 20 s, and we stopped the run there.
+Some 20 sections each have all their members walk some 30 chains at once, which is at least 15 s of every core (calculated), and overload does not end by itself. We did not find out how much of it is repeated work.
+Asking only a quorum and two spares to sign would save about a quarter.
+
+On real processes, 120 nodes in four stale sections had a p99 of 2.0 s in the first 10 s and 1.1 to 1.2 s afterwards, on a machine with three times more work than cores. The full size has not been run there.
+
 A node takes no turn at renewing entries until it has run for one cycle of turns, which is about 12 minutes. Mail comes first after an outage. Without that rule these sections would also have caught up before the workload began, and the run would have shown nothing.
 
 ## An old-key fork on offer

@@ -260,8 +260,10 @@ func TestAnOldKeyForkAddsLittleToTheLinksThatHonestNodesTakeIn(t *testing.T) {
 			w.Attack(attack.OldKeyFork, movable(w, w.Members(first("01")))[0])
 		}
 		w.Load(40, 5, 30*time.Second)
-		every(w, 3*time.Second, 24*time.Second, func() { w.Join() })
-		w.Run(30 * time.Second)
+		for _, prefix := range []string{"00", "01", "10", "11", "00", "10", "11"} { // so that both runs make the same number of real links
+			movable(w, slices.DeleteFunc(w.Members(first(prefix)), (*sim.Node).Hostile))[0].Leave()
+			w.Run(5 * time.Second)
+		}
 		for _, n := range slices.DeleteFunc(w.Nodes(), (*sim.Node).Hostile) {
 			status, _ := n.Status()
 			links += status.Counters.Links
