@@ -62,6 +62,7 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 - [The simulator](simulator.md)
 - [Modelling the handover](handover-model.md)
 - [Why 10,000 seeds missed the holes, and what was done about it](stronger-tests.md)
+- [What computing costs in the simulator](cost-model.md)
 - [The workload runner](workload-runner.md)
 - [Fitting the runner to a thousand hosts](many-hosts.md)
 - [Attackers, and what they broke](attackers.md)

@@ -76,7 +76,7 @@ func RunWorkload(ctx context.Context, load *workload.Workload, rig Rig) (*report
 	summary := report.NewSummary("sim", 0, 1)
 	r.Trial, r.bySlot = trial.New(plan, r.w.ledger.genesis, rig.Options, summary), append(r.bySlot, r.w.nodes...)
 	if !rig.Ed25519 {
-		r.Trusting(r.w.stamped)
+		r.VerifyWith(r.w.stamped)
 	}
 	for _, phase := range []struct {
 		name string

@@ -254,8 +254,8 @@ func Count(counts *report.Counts, c *call.Counters) {
 	}, 1)
 }
 
-// Trusting has the check ask a function whether a certificate's signatures are good, for a network whose are not Ed25519's.
-func (t *Trial) Trusting(signed check.Signed) { t.record.Signed = signed }
+// VerifyWith gives the check another way to verify certificates, for a network that does not sign with Ed25519.
+func (t *Trial) VerifyWith(signed check.Signed) { t.record.Signed = signed }
 
 // Judge holds all that has been entered against the promises, and returns the record.
 func (t *Trial) Judge() *check.Record {
