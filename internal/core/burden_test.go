@@ -154,3 +154,54 @@ func TestDescriptionsOfTreesFillNoDisk(t *testing.T) {
 		t.Errorf("a frame of %d KiB put %d KiB on the disk", sent>>10, store.written>>10)
 	}
 }
+
+// Each of these messages names a tree, and has the victim compare that with its own large state.
+func TestNamingTreesAgainAndAgainCostsLittle(t *testing.T) {
+	t.Parallel()
+	const messages = 100
+	for name, naming := range map[string]func(c *closing, tree quorum.Hash) peer.Message{
+		"snapshots": func(c *closing, tree quorum.Hash) peer.Message {
+			return &peer.Prepare{Key: c.key.Ref, Snapshot: peer.Tree{Root: tree}}
+		},
+		"requests to close": func(c *closing, tree quorum.Hash) peer.Message {
+			readies := c.readies
+			c.readies = nil // a sealed member asks for none
+			return &peer.Close{Key: c.key.Ref, Snapshot: tree, Readies: readies}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newClosing(t)
+			ledger := stream.Open(c.Network, c.victim.store)
+			for i := range peer.MaxChanges + 1 {
+				s := c.writer(0)
+				s.stream.Nonce = [8]byte{1, byte(i), byte(i >> 8)}
+				r := &stream.Record{Summary: stream.Summary{Stream: s.stream, Head: c.item.Position, Released: c.item.Position}}
+				ledger.Set(r.Slot(), r)
+			}
+			store := c.meter(c.victim)
+			notice := &peer.Leave{Node: c.leader.Key}
+			notice.Signature = c.Sign(c.leader.secret, notice.Digest(c.Network, c.leader.Address))
+			c.tell(c.victim, c.leader.Key, notice)
+			for _, n := range c.honest() {
+				ready := peer.Ready{Node: n.Key}
+				ready.Signature = c.Sign(n.secret, ready.Digest(c.Network, c.key.Ref.ID))
+				c.readies = append(c.readies, ready)
+			}
+			cost := func(count int) int {
+				var frame []peer.Message
+				for i := range count {
+					frame = append(frame, naming(c, []quorum.Hash{{}, c.key.Root}[i%2]))
+				}
+				store.reads = 0
+				began := time.Now()
+				c.tell(c.victim, c.leader.Key, frame...)
+				t.Logf("%d bytes caused %d reads of the disk, and a turn of %v", len(peer.Encode(frame...)), store.reads, time.Since(began))
+				return store.reads
+			}
+			if two, many := cost(2), cost(messages); many > 10*two {
+				t.Errorf("%d of them cost %d times as much as two", messages, many/two)
+			}
+		})
+	}
+}
