@@ -50,9 +50,9 @@ trip takes 100 ms, a sync 2 ms, and a stream sends 20 messages a second througho
 |---|---|---|
 | A leave, with 100 streams or with 100,000 | 6.35, 6.3 | 6: **missed** |
 | A newcomer, with 100 streams or with 10,000 | 6.35, 6.3 | 6: **missed** |
-| One, two and four leaders that seal the key and propose nothing | 31, 53, 102 | 3 s for each: met, at 2.4 s |
+| One, two and four leaders that seal the key and propose nothing | 34, 55, 97 | 3 s for each: met |
 | Eight members give each of the other 18 its own 16 messages of 1 KB | 9.6 | 5 s: met |
-| The same with 256 messages, which is 36 MB in all | 39.5 | 5 s: met |
+| The same with 256 messages, which is 36 MB in all | 48.8 | 5 s: met, barely |
 | The side that absorbs in a merge | 6.35 | |
 | The side that yields, with 100 streams or with 10,000 | 19, 22 | |
 
@@ -60,7 +60,7 @@ Four and a half round trips are the reports, the agreement and the link. The lea
 members one more to fetch that from the leader. Sending evidence along with reports and proposals would save both. We left that until the message path is rebuilt, since that changes what the evidence is.
 
 **The pause grows with junk, and nothing yet keeps junk small.** A coordinator may bring each member 30,000 messages that no other has, and any of them may have been
-certified, so the union must take them. The larger junk costs about 90 µs a message. At that limit it would be 45 s for one member's and six minutes for a third's (calculated). The cure is
+certified, so the union must take them. The larger junk costs about 115 µs a message. At that limit it would be a minute for one member's and eight for a third's (calculated). The cure is
 an allowance for *uncertified* mail, and today a voter does not learn which of its messages were certified.
 
 ## What went wrong
@@ -72,10 +72,12 @@ an allowance for *uncertified* mail, and today a voter does not learn which of i
 - **A loop over message numbers never ended at the last number**, which a captured section can name in a receipt.
   An attack with running code, by someone who had not written the handover, found these three within ten minutes. 800 random seeds had passed.
 - **We had bounded the bytes of a copy, and not its work.** The same attack turned one frame of empty answers into a turn of 20 minutes (calculated from 0.26 s for 1.6 KB), made a copy that waited for keys
-  hold 198 MiB of frames, and wrote 380 MB with 6 MB of described changes. Now a Fetch is answered once, a source that sends little is dropped, and descriptions must parse and are rationed.
+  hold 198 MiB of frames, and wrote 380 MB with 6 MB of described changes. Now a Fetch is answered once, a source that sends little is dropped, and descriptions must parse.
+  The attack then came back through Prepares and Closes that named one tree after another, so each member has a ration for all such work.
 - **A request for evidence brought the whole inbox with it**, from each of 24 members. We blamed a timer for the 350 ms that this added to the pause, until the trace showed the leader checking signatures.
 - **Our bad leader was too polite.** It sealed everyone and fell silent, which cost 2.4 s. One that sealed only nine cost 5.4 s for each leader after it, since the rest did not know that mail was waiting.
   One that showed its proposal to a few made every timeout run, at 4.2 s. Eight of either broke P4, and members that join together led one after another. Now a sealed member passes the request to close on when
   its leader is slow, timeouts grow only once an honest leader has failed, the waits for votes are half as long, and leaders are shuffled. Eight in a row take 17, 19 and 24 s in the three ways.
 - **A member remembered only its last 16 keys.** So after a split, 16 handovers of one half made it delete the state that the other half, cut off by a partition, had yet to take over. That lost receipted mail with no attacker at all.
+- **A rollback made a good message look like a rival.** Its coordinator no longer held it, and told the sender CONFLICT, which closes a stream. Seed 7142 found that. Nothing else in the code had ever lowered a head.
 - **We expected the snapshot to make the reports equal.** Under any load they never are, and the two fetches above are the price.

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -378,5 +379,23 @@ func TestAMemberWithAnOldDiskSignsNothingUntilItHasCaughtUp(t *testing.T) {
 	w.pass = nil
 	if w.run(10 * time.Second); w.status(victim).Bytes < 1000 || !w.signs(victim) {
 		t.Error("the member has not caught up")
+	}
+}
+
+// The member has a receipt that the next key does not admit, so the handover rolls back the whole outbox (seed 7142).
+func TestAMessageThatAHandoverRollsBackIsNotCalledAConflict(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0)
+	n, s := w.nodes[1], w.writer(0)
+	s.write(1, 1)
+	receipted := &stream.Record{Summary: stream.Summary{Stream: s.stream, Head: s.at, Released: s.at}}
+	stream.Open(w.Network, n.store).Set(receipted.Slot(), receipted)
+	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool { return !is[*peer.Propose](m) }
+	w.start(n)
+	w.run(10 * time.Second)
+	id := w.call(n, call.Send{Messages: s.write(1, 1)})
+	w.turn(w.nodes[3], core.Leave{})
+	if w.run(20 * time.Second); !errors.Is(w.outcome(id), mail.ErrUnavailable) {
+		t.Errorf("the sender is told %v", w.outcome(id))
 	}
 }

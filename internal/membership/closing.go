@@ -79,18 +79,30 @@ func (m *Membership) copying(t *term, a *asker) bool {
 			return false
 		}
 	}
-	if a.copy == nil {
+	if a.copy == nil && t.afford(a.key, comparison) {
 		m.expand(a.key, &a.snapshot)
 		a.copy = m.copyFrom(a.key, repair.Mend, a.snapshot.Root, quorum.Hash{})
 	}
 	return a.copy.Running()
 }
 
-// expand stores a tree that a member has described. A change writes about ten times its size, so each member has a ration for the term.
+// Naming a tree takes a few bytes, and comparing or storing it far more, so each member has a ration for
+// the term. It is counted in changes. Beyond it the member gets no shortcuts, which costs only time.
+const (
+	ration     = 2 * peer.MaxChanges
+	comparison = 1024
+)
+
+// afford charges a member, and reports whether it is within its ration.
+func (t *term) afford(member quorum.PublicKey, cost int) bool {
+	spent := &t.spent[t.Roster.Seat(member)]
+	*spent += cost
+	return *spent <= ration
+}
+
+// expand stores a tree that a member has described.
 func (m *Membership) expand(member quorum.PublicKey, tree *peer.Tree) {
-	described := &m.term.described[m.term.Roster.Seat(member)]
-	*described += len(tree.Changes)
-	if *described <= 2*peer.MaxChanges {
+	if m.term.afford(member, len(tree.Changes)) {
 		m.repair.Expand(tree)
 	}
 }
@@ -122,7 +134,9 @@ func (m *Membership) Close(from quorum.PublicKey, c *peer.Close) {
 		}
 		t.readies = c.Readies
 	}
-	t.snapshot = c.Snapshot
+	if c.Snapshot != t.snapshot && t.afford(from, comparison) {
+		t.snapshot = c.Snapshot
+	}
 	if m.seal(t) {
 		m.env.Promise(chain.Contact{Key: from}, m.report(t))
 	}

@@ -71,6 +71,7 @@ func (m *Membership) gather(t *term) {
 	request := &peer.Close{Key: t.Ref, Snapshot: g.prepare.Snapshot.Root, Readies: membersOf(t.Roster, g.draft.Readies)}
 	for seat, member := range t.Members {
 		if r := t.reports[seat]; r == nil || r.copy.Failed() {
+			t.reports[seat] = nil
 			m.env.Send(member.Contact, request)
 		}
 	}
@@ -196,7 +197,7 @@ func (m *Membership) Report(from quorum.PublicKey, report *peer.Report) {
 		return
 	}
 	seat := t.Roster.Seat(from)
-	if old := t.reports[seat]; (old != nil && !old.copy.Failed()) || len(t.heldReports()) >= t.Roster.Quorum() {
+	if t.reports[seat] != nil || len(t.heldReports()) >= t.Roster.Quorum() {
 		return
 	}
 	if !m.env.Net.Signed(from, peer.ReportDigest(m.env.Net, t.Ref.ID, report.State.Root), report.Signature) {

@@ -315,7 +315,7 @@ func (p *Proposal) seat(n *chain.Network, members, reserves []chain.Node) (*chai
 		ready, need := len(slices.DeleteFunc(slices.Clone(next.Members), unready)), next.Roster().Quorum()
 		switch {
 		case p.Kind == chain.Split && slices.ContainsFunc(reserves[:k], unready):
-			need += slack
+			need = min(need+slack, max(need, n.Params.MaxSeats-1)) // or under small rules one silent reserve would forbid a split
 		case k > 0 && unready(reserves[k-1]) && len(next.Members) > n.Params.MinSeats:
 			need += slack
 		}

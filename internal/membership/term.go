@@ -63,7 +63,7 @@ type term struct {
 	closedAll bool
 	reports   [quorum.MaxSeats]*heardReport
 	review    review
-	described [quorum.MaxSeats]int // changes to trees that each member has sent
+	spent     [quorum.MaxSeats]int // of each member's ration
 
 	agreement  *agreement.Agreement
 	wake       env.Timer // for the agreement

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/lab/sim"
 )
 
@@ -196,5 +197,19 @@ func TestACheckpointRevivesANetworkAfterWeeks(t *testing.T) {
 	w.Run(time.Second)
 	chat(w, streams, time.Second, 5*time.Second)
 	w.Run(5 * time.Second)
+	finish(t, w)
+}
+
+func TestOneSilentReserveDoesNotKeepASectionFromSplitting(t *testing.T) {
+	t.Parallel()
+	w := sim.New(network(sim.Small(), 7, "*"))
+	silent := w.Join()
+	w.Rest()
+	w.Attack(attack.Silent, silent)
+	for range 5 {
+		w.JoinUnder(sim.Prefix("0"))
+		w.JoinUnder(sim.Prefix("1"))
+	}
+	w.Await("the split", 3*time.Minute, func() bool { return len(w.Sections()) > 1 })
 	finish(t, w)
 }
