@@ -48,9 +48,10 @@ These are `stale-sections.json` in the simulator, with a core for each of 400 no
 The last was built in "Send a long chain in one answer, and walk to a recipient's key while its mail is on the way", and removed, since it gained nothing.
 
 After the first 10 s, p99 was between 502 and 549 ms. Nodes took in 970,000 links, which is 400 for each member and distant section, and clients none.
+The simulator's prices were fitted again after these three runs. At the new ones the choice has 988 ms in the first 10 s, and 583 over the whole run.
 
 **With 1,200 nodes on 32 cores it fails.** At 300 messages a second, with half the sections stale, only 556 of the first 5,998 messages had been delivered after 20 s, and we stopped the run there.
-Some 20 sections each have all their members walk some 30 chains at once, which is at least 15 s of every core (calculated), and overload does not end by itself. We did not find out how much of it is repeated work.
+Some 16 sections each have all their members walk some 27 chains at once, which is at least 10 s of every core (calculated), and overload does not end by itself. We did not find out how much of it is repeated work.
 Asking only a quorum and two spares to sign would save about a quarter.
 
 On real processes, 120 nodes in four stale sections had a p99 of 2.0 s in the first 10 s and 1.1 to 1.2 s afterwards, on a machine with three times more work than cores. The full size has not been run there.
@@ -59,7 +60,8 @@ A node takes no turn at renewing entries until it has run for one cycle of turns
 
 ## An old-key fork on offer
 
-In `stale-storm.json` two nodes hold the quorum of a key 400 links back. Stale nodes take their section's table when they start, so p99 is 538 ms over the whole run, and 748 in its worst 10 s.
+In `stale-storm.json` two nodes hold the quorum of a key 400 links back. Stale nodes take their section's table when they start, so p99 is 538 ms over the whole run, and 740 in its first 10 s.
+With 1,200 nodes on 32 cores and three times the rate, those figures are 755 and 1,577 ms.
 
 | | Links that honest nodes took in |
 |---|---|
