@@ -196,13 +196,13 @@ func (v *Verifier) Bases(target Ref, known Known, limit int, test func(Trusted) 
 	if !ok {
 		return nil, false
 	}
-	held := map[quorum.Hash]bool{}
+	held := map[Ref]bool{} // whole, as in Prove, which would otherwise walk on where this has stopped
 	for _, ref := range slices.Concat(known.Heads, known.Tips) {
-		held[ref.ID] = true
+		held[ref] = true
 	}
 	ancestry([]Trusted{key}, func(key Trusted) (parents []Trusted) {
 		switch {
-		case !ok || held[key.Ref.ID]:
+		case !ok || held[key.Ref]:
 		case test != nil && test(key):
 			bases = append(bases, key)
 		default:

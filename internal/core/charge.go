@@ -4,11 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/quota"
+	"github.com/lanternet/lanternet/internal/relay"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -116,6 +118,20 @@ func (n *node) pay(from quorum.PublicKey, b *bill) {
 	if wait := n.work.Wait(n.env.Now, b.payer); wait > 0 {
 		n.pauses = append(n.pauses, Pause{Peer: from, For: wait})
 	}
+}
+
+// answerRouted answers a question that came through relays. Its author is unknown, and the last relay is not to
+// blame for it. So all such questions share one account, and while that is spent, those for over a page of links are lost.
+func (n *node) answerRouted(arrival *relay.Arrival, ask *peer.Ask) {
+	var anybody payer
+	head := n.atlas.Head(ask.Address).Ref
+	long := !ask.Start && atlas.Lacks(ask.Known, head) && !n.atlas.Near(head, ask.Known, chain.OnePage)
+	if long && n.work.Spent(n.env.Now, anybody) {
+		return
+	}
+	reads := n.atlas.Reads()
+	n.trust.Arrived(arrival, ask)
+	n.work.Charge(n.env.Now, anybody, n.readingSince(reads))
 }
 
 // callWork is the price of a request beyond that of any call. Delivery charges for its own, as it finds out what they take.

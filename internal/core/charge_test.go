@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/peer"
@@ -107,5 +108,31 @@ func TestAQuestionCostsAsMuchAsTheChainThatItMakesANodeRead(t *testing.T) {
 		if answers := member.tell(from, host(2), questions...); answers != 1 || member.paused[from] == 0 {
 			t.Errorf("a %s got %d answers for one frame, and was paused %d times", name, answers, member.paused[from])
 		}
+	}
+}
+
+// A stranger pays only for the packet, and at another node. Here an honest member hands on 200 in a second.
+func TestRoutedQuestionsForALongChainShareATenthOfANodesTime(t *testing.T) {
+	t.Parallel()
+	w := newAgedNetwork(t, 0, 1500)
+	member, relay := w.monitor(w.nodes[0]), w.nodes[1].Key
+	route := func(salt int, known chain.Known) int {
+		ask := &peer.Ask{Address: member.Address, Known: known}
+		return member.tell(relay, host(1), &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(ask)}, To: member.Address, Salt: uint64(salt)})
+	}
+	parent := w.events[w.call(member.node, call.History{})][0].(call.Steps).Steps[0].Parent.Ref(w.Network)
+	// The second has the ID of a key that is near, which must not pass for that key.
+	for i, heads := range [][]chain.Ref{nil, {{ID: parent.ID}}} {
+		answers := 0
+		for salt := range 200 {
+			answers += route(200*i+salt, chain.Known{Heads: heads})
+			w.run(5 * time.Millisecond)
+		}
+		if answers == 0 || answers > 10 || len(member.paused) > 0 {
+			t.Errorf("from %v, the node walked its chain %d times, and paused %d connections", heads, answers, len(member.paused))
+		}
+	}
+	if route(400, chain.Known{Heads: []chain.Ref{parent}}) == 0 {
+		t.Error("a question for one link is not answered meanwhile")
 	}
 }

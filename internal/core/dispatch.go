@@ -111,7 +111,7 @@ func (n *node) arrive(arrival *relay.Arrival) {
 	case *peer.Parcel:
 		n.desk.Parcel(arrival, m)
 	case *peer.Ask:
-		n.trust.Arrived(arrival, m)
+		n.answerRouted(arrival, m)
 	case *peer.AskHistory:
 		n.trust.Recalled(arrival, m)
 	}
