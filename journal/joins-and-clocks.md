@@ -82,3 +82,15 @@ and any quorum that could report it holds that many honest members. A liar keeps
 - **That the saved clock survived a crash.** Nothing synced it on a node that was cut off, and on bfa52d6 an expired key came back in 12 runs of 20. It is now synced once in each skew.
 - **That a new network parameter would change no other test.** It changes the network's identity, and so every draw. The test of a silent third then met a relay that left a working hop for a silent one,
   and took 1.5 s against a limit of 1.2. A relay that has lately been asked after a packet now questions any hop that has never served. The worst of 16 seeds was 1.3 s on bfa52d6, and the worst of 32 is now 1.1.
+
+## What got round the fixes
+
+Somebody who wrote none of them then attacked each with running code.
+
+- **A clock that is only 20 minutes fast.** The member's key is live, so it says that it can sign, but it refuses the birth of every successor. Nine such kept their seats.
+  A probe already bears its sender's time, so that now counts as the member's own word too.
+- **The simulator's silent attacker did not lie about being able**, so it was evicted after ten minutes and no long run had a silent third. It lies now.
+  Eight such members of 25 do not slow a section for long: the slowest receipt took 1.3 s at first and then 0.14 s, against 0.16 s without them. But they use up all its slack.
+  An honest member could not leave, a restart of 20 s held mail for 21, and one crash stopped the section for good. That is open.
+- **Sixty-four tickets fill a section's door**, though their endpoints never answer. A newcomer waited four minutes, until they ran out, where it had waited none. That is open too, and costs only the work.
+- A spent ticket admitted once more after two members of four had restarted, and not after one had. Two members who ignored 12 of their fellows caused at most 10 handovers in ten minutes.

@@ -105,3 +105,28 @@ Nothing was lost or turned away here either. The two sieges that need a full mai
 
 We have not found out where those tails come from. In the first three misses the median does not move, so we suspect a few stalls: accepting and closing a connection is paid for only afterwards, and a node has one
 processor for both its protocol and its edges. In the last three, several cores' worth of attack shared the machine with the nodes.
+
+## What got round the limits
+
+Somebody who wrote none of them then attacked each with running code. Memory is that of one real node, and times are from a busy machine.
+
+| Attack | Before | After |
+|---|---|---|
+| One host gives the server no window in which to answer, and opens streams of HTTP/2. | 344 MiB after 60 s, and growing | |
+| The same with a malformed request, which the server answers without calling our handler. | 445 MiB after 8 s | 52 MiB, and 75 with 40 hosts |
+| The same with a megabyte on each stream that nobody reads. | 465 MiB | 51 MiB, and 98 with 40 hosts |
+| One host closes each connection while a stream is open. | 288 MiB after 50 s, and growing | As in the row above |
+| A question that makes a node walk back over 4,000 links for their first page. | 34 ms, for a price of 0.2 ms | The price counts the records read. |
+| A neighbour sends 500 of those in one frame of 21 KB, at 2,000 links. | A turn of 8 s | Questions are charged to known nodes too. |
+| The same question through relays, so that its author is unknown. | 200 walks in a second, of 200 | At most 10. They share one account. |
+
+The first three share a cause: a call was charged for as long as its handler ran, and the server keeps a stream for longer. Flushing the response before the handler returns
+cured the first and the third, at a packet for each call, and did nothing for the second. A write timeout for the whole server would also bound the TLS handshake. So a connection now follows
+the headers of its own frames, and TLS has moved under the guard so that it can see them.
+
+The fourth showed only in the measurement of that fix. Go's server starts its idle timer again when it closes such a connection, and the timer keeps the buffers. The guard now closes quiet connections itself.
+
+The check for whether a question is a long one compared keys by their IDs, and the walk by their whole references, so a true ID with a false generation passed the one and not the other.
+
+**Still uncharged** is reading a distant chain backwards for somebody else. One question for a chain of 4,000 links cost the network 1.5 s, and its author 3 ms. Making such questions wait would let an
+attacker hold all the places for routed questions, and refusing them would keep honest clients from their receipt files.

@@ -84,3 +84,18 @@ If the operator names only such a node and every honest member is out of reach, 
 
 `verify` could demand a checkpoint for the first key, but anyone can get one for a later key, which confirms all its ancestors. An old receipt and a fresh forgery are the same bytes.
 So every receipt under an expired key exits with 9, genuine or not.
+
+## What got round the fixes
+
+Somebody who wrote none of them then attacked each with running code.
+
+| Attack | What it did | Now |
+|---|---|---|
+| One relay takes the checkpoint off an answer. | No member could give a receipt file its proof: 0 of 100. The fix had made sure that what is passed on is good, and not that it is all there. | The node asks the anchors itself, which needs no relay: 100 of 100. |
+| An expired quorum misleads an anchor whose old section has since split. | `checkpoint` signed the fake against 15 honest reports, because a veto needed over a third to report the *same* key. | Any later keys count together. |
+| A client's clock is 1,000 hours fast for 30 s. | The client saved that time, and two days later still took every key for expired. This is the fault that nodes [were cured of](joins-and-clocks.md#the-clock), and the fix above brought it to the Go client. | **Open.** A client is mostly not running, so it cannot tell a jump from an absence. It could save the birth of its section's newest key in place of its own time. |
+| A relay marks an answer as a first page, and takes the trail off. | Each member's first answer had links and no trail. | Unchanged. The client's next question gets the trail. |
+
+The rule of one line held. In 1,500 random histories, branches from expired keys, with splits and merges and a false vouch from any section, moved no live head of a
+verifier that held the heads without their chains. The Go and TypeScript verifiers accepted the same keys in 61 random histories with rival branches. In 10 of those
+they gave different reasons for a refusal, mostly "fork" against "missing". They agreed on all of 2,509 altered receipt files, and passed no false one.
