@@ -32,7 +32,7 @@ func (s silent) say(_ chain.Contact, m peer.Message) peer.Message {
 	switch m := m.(type) {
 	case *peer.Hello:
 		s.count("greetings")
-		m.Serving = true
+		m.Serving, m.Able = true, true
 		return m
 	case *peer.Ask, *peer.Pong, *peer.Join:
 		return m
