@@ -88,7 +88,8 @@ and any quorum that could report it holds that many honest members. A liar keeps
 Somebody who wrote none of them then attacked each with running code.
 
 - **A clock that is only 20 minutes fast.** The member's key is live, so it says that it can sign, but it refuses the birth of every successor. Nine such kept their seats.
-  A probe already bears its sender's time, so that now counts as the member's own word too.
+  A probe already bears its sender's time, so that now counts as the member's own word too. That alone was not enough: the node worked for a new place, and was seated again 21 s later.
+  A knock now comes with the newcomer's time as well.
 - **The simulator's silent attacker did not lie about being able**, so it was evicted after ten minutes and no long run had a silent third. It lies now.
   Eight such members of 25 do not slow a section for long: the slowest receipt took 1.3 s at first and then 0.14 s, against 0.16 s without them. But they use up all its slack.
   An honest member could not leave, a restart of 20 s held mail for 21, and one crash stopped the section for good. That is open.

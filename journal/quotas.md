@@ -112,7 +112,7 @@ Somebody who wrote none of them then attacked each with running code. Memory is 
 
 | Attack | Before | After |
 |---|---|---|
-| One host gives the server no window in which to answer, and opens streams of HTTP/2. | 344 MiB after 60 s, and growing | |
+| One host gives the server no window in which to answer, and opens streams of HTTP/2. | 344 MiB after 60 s, and growing | 48 MiB |
 | The same with a malformed request, which the server answers without calling our handler. | 445 MiB after 8 s | 52 MiB, and 75 with 40 hosts |
 | The same with a megabyte on each stream that nobody reads. | 465 MiB | 51 MiB, and 98 with 40 hosts |
 | One host closes each connection while a stream is open. | 288 MiB after 50 s, and growing | As in the row above |

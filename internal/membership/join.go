@@ -89,6 +89,9 @@ func (m *Membership) step() {
 		m.Ticket.Signature = m.env.Sign(m.Ticket.Digest(m.env.Net))
 		m.knocks, m.knocked = m.knocks+1, m.env.Now
 		m.env.PromiseAll(own.Members, m.Ticket) // after a crash it must come back for this place, not another
+		hello := m.trust.Greeting(false)
+		hello.Stamp = m.env.Now.UnixMicro()
+		m.env.PromiseAll(own.Members, hello) // in the same frame
 	})
 }
 
@@ -162,6 +165,7 @@ type candidate struct {
 	knocked time.Time
 	probed  time.Time
 	reached bool
+	astray  bool // as for a fellow, which would only be evicted
 }
 
 // Join takes a newcomer's knock, and checks that it can be dialled.
@@ -211,6 +215,14 @@ func (m *Membership) Join(from quorum.PublicKey, join *peer.Join) {
 	}
 }
 
+// timeCandidate notes whether a newcomer's clock is right, from the greeting that follows each knock.
+func (m *Membership) timeCandidate(from quorum.PublicKey, hello *peer.Hello) {
+	i := slices.IndexFunc(m.candidates, func(c *candidate) bool { return c.Contact.Key == from })
+	if i >= 0 && hello.Stamp != 0 {
+		m.candidates[i].astray = m.astray(hello)
+	}
+}
+
 // Reached notes that a candidate answers where it said it would.
 func (m *Membership) Reached(contact chain.Contact) {
 	for _, c := range m.candidates {
@@ -247,6 +259,9 @@ func (m *Membership) forgetCandidates() {
 func (m *Membership) admissible() (joins []peer.Join) {
 	m.forgetCandidates()
 	for _, c := range m.candidates {
+		if c.astray {
+			continue
+		}
 		if c.reached && len(m.term.Census.Reserves) < maxReserves && m.recent(c.Key) == nil {
 			joins = append(joins, c.Join)
 		}

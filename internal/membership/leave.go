@@ -120,8 +120,9 @@ func (m *Membership) askSuccessors() {
 	}
 }
 
-// Hello notes who has activated under a key that succeeds one held here.
+// Hello notes a newcomer's time, and who has activated under a key that succeeds one held here.
 func (m *Membership) Hello(from quorum.PublicKey, hello *peer.Hello) {
+	m.timeCandidate(from, hello)
 	follows := func(key chain.Ref) bool {
 		return key.Prefix.Overlaps(hello.Head.Prefix) && key.Generation < hello.Head.Generation
 	}

@@ -171,7 +171,7 @@ func (m *Membership) clear(f *fellow) {
 // greeted times the answer to a probe, and tries those whom a member says are missing.
 func (m *Membership) greeted(from *fellow, hello *peer.Hello) {
 	if hello.Answer && hello.Stamp != 0 {
-		from.astray = m.env.Now.Sub(time.UnixMicro(hello.Stamp)).Abs() > m.env.Net.Params.Skew
+		from.astray = m.astray(hello)
 	}
 	from.unable = !hello.Able || from.astray || hello.Head.Generation < m.term.Generation
 	if !from.unable {
@@ -192,6 +192,11 @@ func (m *Membership) greeted(from *fellow, hello *peer.Hello) {
 			m.suspect(f)
 		}
 	}
+}
+
+// astray reports whether the sender's time in a greeting is further from this node's than honest clocks may be.
+func (m *Membership) astray(hello *peer.Hello) bool {
+	return m.env.Now.Sub(time.UnixMicro(hello.Stamp)).Abs() > m.env.Net.Params.Skew
 }
 
 // wonder calls for two more probes after a surprise. Surprises in opposite ways cancel.

@@ -20,7 +20,7 @@ type Hello struct {
 	Rooted bool // it holds Head's whole ancestry
 	Forks  int  // how many forks it has evidence of
 	Answer bool // it wants a Hello back
-	// Stamp is when a probe left, in Unix microseconds. Its answer repeats that.
+	// Stamp is when a probe or a knock left, in Unix microseconds. Its answer repeats that.
 	Stamp int64
 	// Missing are nodes of the section that do not answer the sender. It is only a reason to try them.
 	Missing []quorum.PublicKey

@@ -103,8 +103,13 @@ func TestAMemberWhoseClockIsOnlyALittleWrongIsEvicted(t *testing.T) {
 	fast.Skew(20 * time.Minute)
 	tolerated.Skew(w.Network.Params.Skew - time.Minute)
 	seated := func(n *sim.Node) bool { return slices.Contains(w.Members(first("*")), n) }
-	w.Await("the eviction", 15*time.Minute, func() bool { return !seated(fast) })
-	if !seated(tolerated) {
-		t.Error("a member whose clock is within the skew was evicted")
+	if w.Run(15 * time.Minute); seated(fast) || !seated(tolerated) {
+		t.Errorf("the member beyond the skew is seated: %v, and the one within it: %v", seated(fast), seated(tolerated))
 	}
+	// It goes on knocking, and is let in once its clock is right.
+	fast.Skew(0)
+	if w.Run(5 * time.Minute); !seated(fast) {
+		t.Error("it has no seat with the right clock")
+	}
+	finish(t, w)
 }
