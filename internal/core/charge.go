@@ -125,8 +125,8 @@ func (n *node) pay(from quorum.PublicKey, b *bill) {
 func (n *node) answerRouted(arrival *relay.Arrival, ask *peer.Ask) {
 	var anybody payer
 	head := n.atlas.Head(ask.Address).Ref
-	long := !ask.Start && atlas.Lacks(ask.Known, head) && !n.atlas.Near(head, ask.Known, chain.OnePage)
-	if long && n.work.Spent(n.env.Now, anybody) {
+	walks := !ask.Start && (ask.Long || atlas.Lacks(ask.Known, head))
+	if walks && n.work.Spent(n.env.Now, anybody) && !n.atlas.Near(head, ask.Known, chain.OnePage) {
 		return
 	}
 	reads := n.atlas.Reads()

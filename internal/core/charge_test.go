@@ -117,12 +117,12 @@ func TestRoutedQuestionsForALongChainShareATenthOfANodesTime(t *testing.T) {
 	w := newAgedNetwork(t, 0, 1500)
 	member, relay := w.monitor(w.nodes[0]), w.nodes[1].Key
 	route := func(salt int, known chain.Known) int {
-		ask := &peer.Ask{Address: member.Address, Known: known}
+		ask := &peer.Ask{Address: member.Address, Known: known, Long: true}
 		return member.tell(relay, host(1), &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(ask)}, To: member.Address, Salt: uint64(salt)})
 	}
 	parent := w.events[w.call(member.node, call.History{})][0].(call.Steps).Steps[0].Parent.Ref(w.Network)
-	// The second has the ID of a key that is near, which must not pass for that key.
-	for i, heads := range [][]chain.Ref{nil, {{ID: parent.ID}}} {
+	// The second has the ID of a key that is near, which must not pass for that key, and the third only the newest generation.
+	for i, heads := range [][]chain.Ref{nil, {{ID: parent.ID}}, {{Generation: parent.Generation + 1}}} {
 		answers := 0
 		for salt := range 200 {
 			answers += route(200*i+salt, chain.Known{Heads: heads})
@@ -132,7 +132,7 @@ func TestRoutedQuestionsForALongChainShareATenthOfANodesTime(t *testing.T) {
 			t.Errorf("from %v, the node walked its chain %d times, and paused %d connections", heads, answers, len(member.paused))
 		}
 	}
-	if route(400, chain.Known{Heads: []chain.Ref{parent}}) == 0 {
+	if route(600, chain.Known{Heads: []chain.Ref{parent}}) == 0 {
 		t.Error("a question for one link is not answered meanwhile")
 	}
 }
