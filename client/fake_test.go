@@ -416,7 +416,7 @@ func (n *node) read(ctx context.Context, r call.Read, emit func(call.Event)) {
 			emit(batch)
 		case !caughtUp:
 			caughtUp = true
-			emit(call.CaughtUp{})
+			emit(call.CaughtUp{Serving: key.Ref})
 		default:
 			select {
 			case <-changed:

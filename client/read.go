@@ -12,7 +12,7 @@ import (
 // ErrReading is yielded if Receive or Drain is already running on the same client.
 var ErrReading = errors.New("the client is already reading")
 
-// ErrIncomplete ends a Drain that has salvaged what it could find. There may be more mail.
+// ErrIncomplete ends a Drain that has yielded what it could find, in a section of which no quorum answers. There may be more mail.
 var ErrIncomplete = clientcore.ErrIncomplete
 
 // Proof says how much is proved of a letter.
@@ -40,7 +40,8 @@ type Letter struct {
 // An error is the last thing yielded. A Client never yields a letter twice with the same Proof.
 func (c *Client) Receive(ctx context.Context) iter.Seq2[Letter, error] { return c.read(ctx, false) }
 
-// Drain is like Receive, but ends once more than a third of the section has nothing more.
+// Drain is like Receive, but ends once a quorum of the section has nothing more. No unacknowledged letter whose receipt
+// was signed before it began is then missing. If 30 s bring neither that nor a letter, it ends with ErrIncomplete.
 func (c *Client) Drain(ctx context.Context) iter.Seq2[Letter, error] { return c.read(ctx, true) }
 
 func (c *Client) read(ctx context.Context, drain bool) iter.Seq2[Letter, error] {

@@ -199,24 +199,6 @@ func TestAReaderLeavesAMemberThatWithholds(t *testing.T) {
 	})
 }
 
-func TestDrainNeedsOnlyMoreThanAThird(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.post("1", "2", "3")
-		members := w.members(bob())
-		w.do(func() {
-			members[0].dead, members[1].frozen, members[2].dead, members[3].frozen = true, true, true, true
-		})
-		w.expect(w.open(client.Config{Secret: bob()}).Drain(w.within(10*time.Second)), "1", "2", "3")
-		w.do(func() { members[4].dead = true })
-		var err error
-		for _, err = range w.open(client.Config{Secret: bob()}).Drain(w.within(time.Minute)) {
-		}
-		if err == nil {
-			w.Error("two members, who may both be hostile, ended a drain")
-		}
-	})
-}
-
 func TestADrainIsServedEachLetterOnce(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.post("1", "2", "3", "4", "5")

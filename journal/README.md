@@ -34,6 +34,7 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 
 - [Messages without consensus](messages-without-consensus.md)
 - [Reading without a quorum](salvage.md)
+- [When a drain is complete](drain.md)
 - [Relaying, and what to do when it fails](relaying.md)
 - [A silent third](silence.md)
 - [Asking the fastest quorum first, and how long to batch](quorum-first.md)

@@ -66,7 +66,7 @@ That still cost a host 35 s of CPU, too much for one core. The suspects were the
 witness rounds, 9% in decoding their proposals and 10% in collecting garbage. Each letter was looked up by all 30 members for each of the 11 that served it. Connections were no trouble, since a host's identities share them.
 
 A drain now reads from one member. Then it gives ten others its cursors, and they serve only what lies beyond, which is nearly always nothing, and needs no round. More than a third must still say that
-there is no more, and the client never verified a second copy, so the check of P3 is what it was. The client also checks a round's certificate once, and not for each of its 256 runs.
+there is no more, and the client never verified a second copy, so the check of P3 is what it was. The client also checks a round's certificate once, and not for each of its 256 runs. (That proved too few, and a drain now [takes a quorum](drain.md).)
 
 | Three hosts on five cores, with 500 mailboxes and 3,800 letters each | Seconds | CPU a host |
 |---|---|---|

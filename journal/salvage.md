@@ -45,8 +45,8 @@ it was refused, and has since sent it again in another stream. A program that pl
 
 ## When to salvage, and from whom
 
-With 5 survivors, no set of members that must include an honest one can say that the quorum is gone. So the reader goes by what does not happen. While a section has a quorum, more than a third
-of it finishes any drain, whatever the hostile do. A reader salvages only after its drain has waited 30 s in vain. Our first guess was 10 s, but eight bad leaders in a row may pause a handover for 24 s.
+With 5 survivors, no set of members that must include an honest one can say that the quorum is gone. So the reader goes by what does not happen. While a section has an honest quorum, that
+finishes any drain, whatever the hostile do. A reader salvages only after its drain has waited 30 s in vain. Our first guess was 10 s, but eight bad leaders in a row may pause a handover for 24 s.
 
 A new client cannot prove who the members of an expired section are, and the network's relays vouch only for live keys. So each node names the nodes that it knows of at the address, and four on the way there,
 and the client asks them all. It names the members of the key before too, since after a split that was never finished only the other half may hold the mail.
@@ -56,4 +56,4 @@ a pass for a salvage names the URL, which is all that the client knows.
 
 ## What remains
 
-[security.md](../docs/security.md#mail-without-a-quorum) lists it: hostile nodes can delay a salvage, and a drain still believes more than a third of the members, eight of whom may honestly lack a message.
+[security.md](../docs/security.md#mail-without-a-quorum) lists it: hostile nodes can delay a salvage. A drain also believed more than a third of the members, eight of whom may honestly lack a message, until it [took a quorum](drain.md).

@@ -60,7 +60,7 @@ func (a *app) recvCommand() *cobra.Command {
 	r := &recvRun{home: a.newHome(cmd), names: map[client.Identity]string{}}
 	r.nodeFlags(cmd)
 	f := cmd.Flags()
-	f.BoolVar(&r.drain, "drain", false, "stop once the mailbox is empty")
+	f.BoolVar(&r.drain, "drain", false, "stop once a quorum of the section says that the mailbox is empty")
 	f.IntVar(&r.count, "count", 0, "stop after this many messages")
 	f.DurationVar(&r.timeout, "timeout", 0, "stop after this long; a failure if --drain or --count is not done")
 	f.BoolVar(&r.keep, "keep", false, "acknowledge nothing, so that the mail stays")
@@ -83,8 +83,7 @@ func (r *recvRun) run(ctx context.Context, name string) (err error) {
 	if _, err := os.Stat(r.keyFile(name)); r.drain && errors.Is(err, os.ErrNotExist) {
 		return fail(exitUsage, fmt.Errorf("no identity here is called %s", name), "make one with `lanternet keygen %s`", name)
 	}
-	forPerson := !r.json && !r.bare // who will see the mark
-	c, err := r.open(ctx, name, "recv", client.Config{Salvage: r.salvage || forPerson})
+	c, err := r.open(ctx, name, "recv", client.Config{Salvage: r.salvages()})
 	if err != nil {
 		return err
 	}
@@ -124,8 +123,13 @@ func (r *recvRun) run(ctx context.Context, name string) (err error) {
 	return nil
 }
 
+// salvages reports whether salvaged mail was asked for, or is printed for a person, who will see the mark.
+func (r *recvRun) salvages() bool { return r.salvage || (!r.json && !r.bare) }
+
 func (r *recvRun) ended(ctx context.Context, err error) error {
 	switch {
+	case errors.Is(err, client.ErrIncomplete) && !r.salvages():
+		return fail(exitUnreachable, err, "run it again once more than two thirds of the section are up, or add --salvage")
 	case errors.Is(err, client.ErrIncomplete):
 		return fail(exitUnreachable, err, "run it again once more than two thirds of the section are up")
 	case ctx.Err() == nil:

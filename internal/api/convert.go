@@ -154,6 +154,14 @@ func encodeMail(e call.Mail) *pb.ReadResponse {
 	return response
 }
 
+func encodeCaughtUp(e call.CaughtUp) *pb.ReadResponse {
+	response := &pb.ReadResponse{CaughtUp: true}
+	if e.Serving != (chain.Ref{}) {
+		response.Serving = wire.Encode(&e.Serving)
+	}
+	return response
+}
+
 func encodeHolders(e call.Holders) *pb.ReadResponse {
 	response := &pb.ReadResponse{}
 	for _, api := range e.APIs {
@@ -173,7 +181,7 @@ func decodeHolders(apis [][]byte) (e call.Holders) {
 
 func decodeReadResponse(d *decoder, response *pb.ReadResponse) call.Event {
 	if response.GetCaughtUp() {
-		return call.CaughtUp{}
+		return call.CaughtUp{Serving: decodeOrZero[chain.Ref](d, response.GetServing())}
 	}
 	if apis := response.GetHolders(); len(apis) > 0 {
 		return decodeHolders(apis)

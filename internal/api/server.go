@@ -114,7 +114,7 @@ func (s server) Read(ctx context.Context, r *pb.ReadRequest, stream *connect.Ser
 		case call.Mail:
 			return stream.Send(encodeMail(e))
 		case call.CaughtUp:
-			return stream.Send(&pb.ReadResponse{CaughtUp: true})
+			return stream.Send(encodeCaughtUp(e))
 		case call.Holders:
 			return stream.Send(encodeHolders(e))
 		}

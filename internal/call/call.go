@@ -171,7 +171,11 @@ type Run struct {
 }
 
 // CaughtUp says, once, that all that the node held when the call began has been sent.
-type CaughtUp struct{}
+type CaughtUp struct {
+	// Serving is the key under which the node was serving then, so that it held that key's root and all
+	// that it had signed since. It is zero if a handover had paused the node, which may then lack any mail.
+	Serving chain.Ref
+}
 
 // Holders names, on one node's word, the APIs of nodes that may hold a mailbox or lie nearer to it.
 type Holders struct {

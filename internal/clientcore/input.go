@@ -81,13 +81,13 @@ type Tried struct {
 }
 
 // Read starts to read an identity's mail, which only one task may do at a time. With Drain it is
-// finished once more than a third of the section has nothing more, and otherwise it never is.
+// finished once a quorum of the section has nothing more, or with ErrIncomplete once it has stalled. Otherwise it never is.
 type Read struct {
 	Task     *Task
 	Identity *Identity
 	Drain    bool
 	// Salvage also yields mail that no section attests, if too few members serve the
-	// mailbox. A drain is then finished with ErrIncomplete, once all who may hold it have been asked.
+	// mailbox. A drain that has stalled then first asks all who may hold it.
 	Salvage bool
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/timer"
 	"github.com/lanternet/lanternet/mail"
@@ -43,6 +44,7 @@ type news struct {
 	letters []Signed // that are still to be yielded
 	// How many of them no other member had served, and the size of their payloads.
 	fresh, bytes int
+	serving      chain.Ref // as a member that has nothing more says
 	err          error
 }
 
@@ -194,7 +196,7 @@ func (s *subscription) hear(event call.Event, err error) {
 	case call.Mail:
 		s.r.remind(&s.scope, s.member, e.Runs, func() { s.open(e.Runs) })
 	case call.CaughtUp:
-		s.tell(&news{kind: newsCaughtUp})
+		s.tell(&news{kind: newsCaughtUp, serving: e.Serving})
 	default:
 		s.fail(errUnexpected)
 	}

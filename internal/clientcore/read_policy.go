@@ -2,10 +2,10 @@ package clientcore
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/timer"
 )
 
@@ -110,11 +110,21 @@ const (
 	letterWeight = 1 << 10
 )
 
-// drainer reads from one member, and then has enough of them to include an honest one say whether
-// there is more. It adds another for each that fails, and more whenever those that it has are slow.
+// stalls is how many times in a row a drain waits readPatience in vain before it gives up. After a few it
+// has asked every member, and the rest outlast a handover in which a third of them lead badly.
+const stalls = 30
+
+// ErrIncomplete finishes a drain that has yielded what it could, but that no quorum has told that there is no more.
+var ErrIncomplete = errors.New("too few members of the section serve the mailbox to tell that there is no more mail")
+
+// drainer reads from one member, and then has others say whether there is more.
+// It adds another for each that fails, and more whenever those that it has are slow.
+//
+// A drain is complete once a quorum that serves under one key has nothing more. It shares an honest member with the signers
+// of any receipt under that key, and earlier receipts are in the key's root. There was no later key, or a quorum would have sealed.
 type drainer struct {
 	*reader
-	done     map[*member]bool // have said that they have nothing more
+	done     map[*member]chain.Ref // have nothing more, and were serving under this key
 	asked    map[*member]bool
 	open     []*subscription
 	spare    int // how many more than needed to keep open
@@ -123,10 +133,11 @@ type drainer struct {
 	choice   scope
 	lost     bool // the last search for the section failed
 	letters  int  // that were new, since the alarm last rang
+	waited   int  // stalls, since the last such letter
 }
 
 func newDrainer(r *reader) *drainer {
-	return &drainer{reader: r, choice: scope{parent: &r.task.scope}, done: map[*member]bool{}, asked: map[*member]bool{}}
+	return &drainer{reader: r, choice: scope{parent: &r.task.scope}, done: map[*member]chain.Ref{}, asked: map[*member]bool{}}
 }
 
 func (d *drainer) start() {
@@ -139,13 +150,22 @@ func (d *drainer) needed() int {
 	if len(d.done) == 0 {
 		return 1
 	}
-	needed := d.m.section.witnesses()
+	needed := d.m.section.key.Roster.Quorum()
+	if !d.drain { // it claims nothing, and only looks whether an honest member serves
+		needed = d.m.section.witnesses()
+	}
 	for _, m := range d.m.section.members {
-		if d.done[m] {
+		if d.counts(m) {
 			needed--
 		}
 	}
 	return max(needed, 0)
+}
+
+// counts reports whether a member has given the answer that is needed.
+func (d *drainer) counts(m *member) bool {
+	serving, done := d.done[m]
+	return done && (!d.drain || serving == d.m.section.key.Ref)
 }
 
 // fill finishes the drain, or opens the subscriptions that it is short of.
@@ -196,8 +216,8 @@ func (d *drainer) hear(n *news) {
 		if len(d.done) == 0 {
 			d.setAlarm(readPatience)
 		}
-		d.done[n.from.member] = true
-		d.close(n.from)
+		d.done[n.from.member] = n.serving
+		d.dismiss(n.from, n.serving)
 	case newsFailure:
 		d.close(n.from)
 	default:
@@ -211,6 +231,23 @@ func (d *drainer) hear(n *news) {
 	d.fill()
 }
 
+// dismiss ends the subscription of a member that has nothing more. If that serves
+// under a newer key, it is first asked to prove it, since others might keep the key back.
+func (d *drainer) dismiss(s *subscription, serving chain.Ref) {
+	if !d.drain || serving.Generation <= d.m.section.key.Generation {
+		d.close(s)
+		return
+	}
+	d.m.hangUp(s.call)
+	d.m.trust.fetch(&s.scope, s.member, d.m.trust.home, new(Cost), func(err error) {
+		if err != nil {
+			d.drop(s, err)
+		}
+		d.close(s)
+		d.fill()
+	})
+}
+
 func (d *drainer) close(s *subscription) {
 	d.m.end(&s.scope)
 	d.open = slices.DeleteFunc(d.open, func(other *subscription) bool { return other == s })
@@ -218,14 +255,27 @@ func (d *drainer) close(s *subscription) {
 
 func (d *drainer) ring() {
 	searching := d.choosing && !d.lost
-	if d.salvager != nil && d.letters == 0 && !searching {
-		d.salvager.stalled()
+	if d.letters > 0 {
+		d.letters, d.waited = 0, 0
+	} else if !searching {
+		d.waited++
 	}
-	d.letters = 0
+	if d.waited == stalls {
+		if d.salvager == nil {
+			d.stopAlarm()
+			d.m.finish(d.task, Mention(ErrIncomplete, d.task.trouble))
+			return
+		}
+		d.waited = 0
+		d.salvager.start()
+	}
 	if !d.choosing { // or it is not the members that are slow
 		d.spare += max(d.needed(), len(d.open))
 	}
-	d.asked = maps.Clone(d.done)
+	clear(d.asked)
+	for m := range d.done {
+		d.asked[m] = d.counts(m)
+	}
 	for _, s := range d.open {
 		d.asked[s.member] = true
 	}

@@ -1,7 +1,6 @@
 package clientcore
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/lanternet/lanternet/chain"
@@ -27,16 +26,8 @@ func (p Proof) String() string {
 	return "sender"
 }
 
-// ErrIncomplete finishes a drain that has had to salvage.
-var ErrIncomplete = errors.New("too few members of the section serve the mailbox to tell that there is no more mail")
-
-const (
-	// stalls is how many times a drain waits readPatience in vain before a salvage. After a few it
-	// has asked every member, and the rest outlast a handover in which a third of them lead badly.
-	stalls = 30
-	// maxSalvaged bounds the nodes that one salvage asks, since anyone may name more.
-	maxSalvaged = 1024
-)
+// maxSalvaged bounds the nodes that one salvage asks, since anyone may name more.
+const maxSalvaged = 1024
 
 // salvager reads a mailbox whose section cannot attest it. It asks the nodes that the client knows,
 // and then those that they name, for whatever they hold. It trusts none of them, and needs no section's key.
@@ -45,7 +36,6 @@ const (
 // hostile members cannot bring a salvage about. The drain goes on meanwhile, and what it yields is not yielded here.
 type salvager struct {
 	*reader
-	waited int // stalls, since the last salvage
 
 	search  *scope // nil between salvages
 	named   map[string]bool
@@ -62,13 +52,9 @@ type find struct {
 	then func() // once they are through
 }
 
-// stalled notes that the drain has waited in vain.
-func (s *salvager) stalled() {
+// start begins a salvage, unless one is under way.
+func (s *salvager) start() {
 	if s.search != nil {
-		return
-	}
-	s.waited++
-	if s.waited < stalls {
 		return
 	}
 	s.search, s.named = &scope{parent: &s.task.scope}, map[string]bool{}

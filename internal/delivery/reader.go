@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/peer"
@@ -70,7 +71,8 @@ func newReading() reading {
 type reader struct {
 	id      call.ID
 	host    quota.Host
-	salvage bool // it takes what the node holds, without attestations
+	salvage bool      // it takes what the node holds, without attestations
+	serving chain.Ref // the node's key before the listing began, unless a handover had paused it
 	listing stream.Listing
 	seen    call.Seen // in order, until the listing is done
 	boxes   map[stream.Slot]*unread
@@ -115,6 +117,9 @@ func (d *Desk) Read(id call.ID, request call.Read) {
 		d.expel(others[0], fmt.Errorf("%w: newer readers of the mailbox have taken this one's place", mail.ErrUnavailable))
 	}
 	r := &reader{id: id, host: d.Env.Cause.Host, salvage: request.Salvage, listing: stream.Listing{Recipient: recipient}, boxes: map[stream.Slot]*unread{}}
+	if own, serving := d.Atlas.Serving(); serving {
+		r.serving = own.Ref
+	}
 	r.seen = slices.SortedFunc(slices.Values(request.Seen), call.Cursor.Compare)
 	r.hold.Evicted = func() { d.expel(r, errBehind) }
 	d.Env.Set(&r.expiry, d.expiryOf(&request.Pass).Sub(d.Env.Now), func() {
@@ -292,7 +297,7 @@ func (d *Desk) attend(r *reader) {
 	}
 	if !behind && !r.caughtUp {
 		r.caughtUp = true
-		d.Env.Reply(r.id, call.CaughtUp{}, false)
+		d.Env.Reply(r.id, call.CaughtUp{Serving: r.serving}, false)
 	}
 	switch {
 	case len(r.due) > 0 && (!behind || r.salvage || d.witnessing < maxWitnessing):

@@ -65,8 +65,13 @@ export async function* send(api: string, messages: Message[], known: Known, sign
   }
 }
 
-export async function* read(api: string, pass: Pass, signal: AbortSignal): AsyncGenerator<Run | "caught up"> {
-  for await (const { runs = [], caughtUp } of streaming(api, "Read", { pass: pack(Pass, pass) }, signal)) {
+/** Says that a member has nothing more, and under which key it was serving, unless a handover had paused it. */
+export interface CaughtUp {
+  serving: Ref | undefined;
+}
+
+export async function* read(api: string, pass: Pass, signal: AbortSignal, seen: Seen = []): AsyncGenerator<Run | CaughtUp> {
+  for await (const { runs = [], caughtUp, serving } of streaming(api, "Read", { pass: pack(Pass, pass), seen: pack(Seen, seen) }, signal)) {
     for (const { messages = [], later = [], attestation, ack } of runs) {
       yield {
         messages: messages.map((text: string) => unpack(Message, text)),
@@ -75,7 +80,7 @@ export async function* read(api: string, pass: Pass, signal: AbortSignal): Async
         ack: unpackAny(Ack, ack),
       };
     }
-    if (caughtUp) yield "caught up";
+    if (caughtUp) yield { serving: unpackAny(Ref, serving) };
   }
 }
 

@@ -2,9 +2,9 @@
 
 import * as api from "./api.js";
 import { formatIdentity, type Identity } from "./identity.js";
-import { ackDigest, checkAck, checkLeadsTo, maxSeen, type Message, passDigest, Place, type Position, positionOf, salvageAt, samePosition, start, type Stream, streamID, verifyForReading } from "./mail.js";
-import { backOff, Deadline, patience, within } from "./patience.js";
-import { signedBy, witnesses } from "./quorum.js";
+import { ackDigest, checkAck, checkLeadsTo, maxSeen, type Message, passDigest, Place, type Position, positionOf, salvageAt, samePosition, type Seen, start, type Stream, streamID, verifyForReading } from "./mail.js";
+import { backOff, Deadline, patience, sleep, within } from "./patience.js";
+import { quorum, signedBy, witnesses } from "./quorum.js";
 import type { Member, Section } from "./section.js";
 import { Queue, recordsOf } from "./store.js";
 import { decode, encode, type Hex, must } from "./wire.js";
@@ -15,10 +15,14 @@ const visit = 30_000;
 /** A section that has served nothing for this long is taken to have no quorum. A hostile third cannot pause one for so long. */
 const stall = 30_000;
 
+/** A drain asks every member again after each round that brings fewer than leastPace messages. */
+const drainRound = 1_000;
+const leastPace = 32;
+
 /** The most nodes that one salvage asks, since anyone may name more. */
 const maxSalvaged = 1024;
 
-/** Ends a reading `untilEmpty` that has salvaged what it could find. There may be more mail. */
+/** Ends a reading `untilEmpty` that has yielded what it could find, in a section of which no quorum answers. There may be more mail. */
 export class IncompleteError extends Error {
   override name = "IncompleteError";
 }
@@ -42,10 +46,33 @@ export interface Mail {
 }
 
 export interface ReceiveOptions {
-  /** Ends the reading once more than a third of the members have nothing more. */
+  /** Ends the reading once a quorum of the section has nothing more, or with an IncompleteError if 30 s bring neither that nor a message. */
   untilEmpty?: boolean;
   /** Ends the reading. */
   signal?: AbortSignal;
+}
+
+/** A member's answers to a drain, read one ahead so that several members can be waited for at once. */
+class Subscription {
+  /** Resolves once `take` need not wait. */
+  ready!: Promise<Subscription>;
+  private next!: Promise<IteratorResult<api.Run | api.CaughtUp>>;
+
+  constructor(readonly member: Member, private readonly events: AsyncGenerator<api.Run | api.CaughtUp>, readonly deadline: Deadline) {
+    this.readAhead();
+  }
+
+  async take(): Promise<api.Run | api.CaughtUp> {
+    const { done, value } = await this.next;
+    must(!done, "the member stopped serving the mailbox");
+    this.readAhead();
+    return value;
+  }
+
+  private readAhead(): void {
+    this.next = this.events.next();
+    this.ready = this.next.then(() => this, () => this);
+  }
 }
 
 export class Inbox {
@@ -64,40 +91,104 @@ export class Inbox {
     const { section } = this;
     const { closed } = section.around;
     const handedOut = new Map(this.cursors);
-    const emptied = new Set<Hex>();
     const salvaged = new Map<Hex, Place>();
     const over = () => closed.aborted || signal?.aborted;
+    if (untilEmpty) {
+      if (yield* this.drain(handedOut, signal)) return;
+      if (this.salvaging) yield* this.salvage(handedOut, salvaged, signal);
+      if (!over()) throw new IncompleteError("too few members of the section serve the mailbox to tell that there is no more mail");
+    }
     for (let failures = 0, doubtful = true; !over(); ) {
       if (this.salvaging && doubtful && !(await this.served(signal))) {
         yield* this.salvage(handedOut, salvaged, signal);
-        if (untilEmpty && !over()) throw new IncompleteError("too few members of the section serve the mailbox to tell that there is no more mail");
         continue;
       }
       doubtful = true;
-      const deadline = new Deadline(untilEmpty ? patience(failures) : visit, closed, signal);
+      const deadline = new Deadline(visit, closed, signal);
       try {
         const member = await section.member();
         for await (const run of api.read(member.api, this.pass(member.key), deadline.signal)) {
-          if (run !== "caught up") {
+          if ("messages" in run) {
             yield* this.unpack(member, run, handedOut);
             continue;
           }
           failures = 0;
           doubtful = false;
-          emptied.add(member.key);
-          if (untilEmpty) break;
         }
-        must(untilEmpty && emptied.has(member.key), "the member stopped serving the mailbox");
-        const { roster } = section.verifier.home;
-        if (roster.filter((key) => emptied.has(key)).length >= witnesses(roster)) return;
-        section.rotate();
+        must(false, "the member stopped serving the mailbox");
       } catch (error) {
-        if (deadline.signal.aborted && !untilEmpty) section.rotate();
+        if (deadline.signal.aborted) section.rotate();
         else if (!signal?.aborted) await section.recover(error);
         await backOff(failures++, closed, signal);
       } finally {
         deadline.end();
       }
+    }
+  }
+
+  /** Reads from one member and then from all, and says whether a quorum that serves under one key has nothing more. */
+  private async *drain(handedOut: Map<Hex, Position>, signal?: AbortSignal): AsyncGenerator<Mail, boolean> {
+    const { section } = this;
+    const { closed, onTrouble } = section.around;
+    const seen = new Map<Hex, Place>();
+    const emptied = new Map<Hex, Hex | undefined>(); // the key under which each member was serving
+    const counts = (member: Hex) => emptied.get(member) === section.verifier.home.id;
+    const complete = () => section.verifier.home.roster.filter(counts).length >= quorum(section.verifier.home.roster);
+    const open = new Map<Hex, Subscription>();
+    const asked = new Set<Hex>(); // in this round
+    const ask = (member: Member) => {
+      if (asked.has(member.key) || open.has(member.key) || counts(member.key)) return;
+      const deadline = new Deadline(visit, closed, signal);
+      const events = this.backlog(member, seenOf(seen), deadline.signal);
+      asked.add(member.key);
+      open.set(member.key, new Subscription(member, events, deadline));
+    };
+    const askAll = () => section.current() && section.members().forEach(ask);
+    const newRound = () => sleep(drainRound, closed, signal);
+
+    await section.member().then(ask, onTrouble); // a first search may be long, and is no stall
+    try {
+      for (let round = newRound(), fresh = 0, waited = 0; !complete(); ) {
+        const from = await Promise.race([round, ...[...open.values()].map(({ ready }) => ready)]);
+        if (closed.aborted || signal?.aborted) return false;
+        if (!from) {
+          waited = fresh > 0 ? 0 : waited + drainRound;
+          if (waited >= stall) return false;
+          asked.clear();
+          if (fresh < leastPace) askAll();
+          if (fresh === 0) section.find().catch(() => {});
+          [round, fresh] = [newRound(), 0];
+          continue;
+        }
+        try {
+          const event = await from.take();
+          if ("messages" in event) {
+            for await (const mail of this.unpack(from.member, event, handedOut)) {
+              seen.set(streamID(mail.place.stream), mail.place);
+              fresh++;
+              yield mail;
+            }
+            continue;
+          }
+          emptied.set(from.member.key, event.serving?.id);
+        } catch (error) {
+          onTrouble(error);
+        }
+        from.deadline.end();
+        open.delete(from.member.key);
+        askAll();
+      }
+      return true;
+    } finally {
+      for (const { deadline } of open.values()) deadline.end();
+    }
+  }
+
+  /** Yields a member's runs, and then its word that there are no more, once the key that it names is known. */
+  private async *backlog(member: Member, seen: Seen, signal: AbortSignal): AsyncGenerator<api.Run | api.CaughtUp> {
+    for await (const event of api.read(member.api, this.pass(member.key), signal, seen)) {
+      if ("serving" in event && event.serving) await this.section.follow(member, event.serving);
+      yield event;
     }
   }
 
@@ -135,7 +226,7 @@ export class Inbox {
     const untried = [...named];
     for (let url; (url = untried.shift()) && !closed.aborted && !signal?.aborted; ) {
       const deadline = new Deadline(patience(1), closed, signal);
-      const seen = [...salvaged.values()].slice(0, maxSeen).map(({ stream, position }) => ({ ...stream, number: position.number }));
+      const seen = seenOf(salvaged);
       let fresh = false;
       try {
         for await (const { holders, runs } of api.salvage(url, this.pass(salvageAt(network.id, url)), seen, deadline.signal)) {
@@ -223,6 +314,8 @@ export class Inbox {
     await within(patience(0), closed, async (signal) => api.acknowledge((await this.section.member()).api, ack, signal)).catch((error) => this.section.recover(error));
   }
 }
+
+const seenOf = (places: Map<Hex, Place>): Seen => [...places.values()].slice(0, maxSeen).map(({ stream, position }) => ({ ...stream, number: position.number }));
 
 /** Checks that a run is the sender's, goes on from the cursor and leads to its attestation, and returns its messages' positions. */
 export function checkRun(network: Hex, run: api.Run, cursor: Position): Position[] {

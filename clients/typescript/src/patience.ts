@@ -43,7 +43,9 @@ export async function within<T>(milliseconds: number, parent: AbortSignal, task:
 }
 
 /** Pauses after a failure: hardly at all after the first, since another node will probably do, and at most 2 s. */
-export async function backOff(failures: number, ...parents: (AbortSignal | undefined)[]): Promise<void> {
-  const { signal } = new Deadline(Math.min(10 * 2 ** failures, 2_000), ...parents);
+export const backOff = (failures: number, ...parents: (AbortSignal | undefined)[]): Promise<void> => sleep(Math.min(10 * 2 ** failures, 2_000), ...parents);
+
+export async function sleep(milliseconds: number, ...parents: (AbortSignal | undefined)[]): Promise<void> {
+  const { signal } = new Deadline(milliseconds, ...parents);
   if (!signal.aborted) await new Promise((resolve) => signal.addEventListener("abort", resolve));
 }

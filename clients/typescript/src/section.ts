@@ -94,7 +94,13 @@ export class Section {
     return this.census.members.map(({ key, api }) => ({ key, api: new TextDecoder().decode(api) })).filter(({ api }) => api !== "");
   }
 
-  private current(): boolean {
+  /** Has a member prove a key that it has named, if that is newer than the section's. Others might keep it back. */
+  async follow(member: Member, key: Ref): Promise<void> {
+    if (key.generation > this.verifier.home.generation) await this.prove(member.api, this.around.address);
+  }
+
+  /** Says whether the members are those of a live key, the newest that is known. */
+  current(): boolean {
     return !this.verifier.stranded(Date.now()) && censusDigest(this.around.network, this.census) === this.verifier.home.census;
   }
 

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { base64 } from "@scure/base";
 import { directoryStore } from "../src/directory.js";
 import { Dossier } from "../src/dossier.js";
@@ -179,6 +180,23 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
       assert.deepEqual((await drain(bob)).map(text), ["genuine"]);
     }
     assert.deepEqual(troubles, ["a message is not signed by its sender"]);
+  });
+
+  test("members that lack mail cannot end a drain while they are short of a quorum", async (t) => {
+    const [alice, bob] = [await open(t, identityIn("0")), await open(t, identityIn("1"))];
+    await alice.send(`${bob.identity}`, "held by few");
+    const seats = (await local.map("look")).sections[1].members.length;
+    const lacking = new Set<string>();
+    const honest = globalThis.fetch;
+    t.mock.method(globalThis, "fetch", async (url: string, request: RequestInit) => {
+      if (!url.endsWith("Read")) return honest(url, request);
+      if (lacking.size < Math.floor((2 * seats) / 3)) lacking.add(url);
+      if (!lacking.has(url)) return sleep(2_000).then(() => honest(url, request));
+      // A field of the same length that the client does not know, so that the frames stay whole.
+      const hide = (chunk: Uint8Array) => Buffer.from(Buffer.from(chunk).toString("latin1").replaceAll('"runs"', '"gone"'), "latin1");
+      return new Response((await honest(url, request)).body!.pipeThrough(new TransformStream({ transform: (chunk, out) => out.enqueue(hide(chunk)) })));
+    });
+    assert.deepEqual((await drain(bob)).map(text), ["held by few"]);
   });
 
   test("mail is salvaged from three restarted survivors, and attested once the rest are back", async (t) => {

@@ -796,7 +796,9 @@ type ReadResponse struct {
 	// Set once, when all that the node held at the start has been sent.
 	CaughtUp bool `protobuf:"varint,2,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	// In the first response to a salvage: the URLs of nodes that may hold the mailbox, or lie nearer to it.
-	Holders       [][]byte `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
+	Holders [][]byte `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
+	// With caught_up: the Ref of the key under which the node was serving at the start. Left out during a handover.
+	Serving       []byte `protobuf:"bytes,4,opt,name=serving,proto3" json:"serving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -848,6 +850,13 @@ func (x *ReadResponse) GetCaughtUp() bool {
 func (x *ReadResponse) GetHolders() [][]byte {
 	if x != nil {
 		return x.Holders
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetServing() []byte {
+	if x != nil {
+		return x.Serving
 	}
 	return nil
 }
@@ -1703,11 +1712,12 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04pass\x18\x01 \x01(\fR\x04pass\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\fR\x04seen\x12\x18\n" +
-	"\asalvage\x18\x03 \x01(\bR\asalvage\"l\n" +
+	"\asalvage\x18\x03 \x01(\bR\asalvage\"\x86\x01\n" +
 	"\fReadResponse\x12%\n" +
 	"\x04runs\x18\x01 \x03(\v2\x11.lanternet.v1.RunR\x04runs\x12\x1b\n" +
 	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp\x12\x18\n" +
-	"\aholders\x18\x03 \x03(\fR\aholders\"k\n" +
+	"\aholders\x18\x03 \x03(\fR\aholders\x12\x18\n" +
+	"\aserving\x18\x04 \x01(\fR\aserving\"k\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bmessages\x18\x01 \x03(\fR\bmessages\x12\x14\n" +
 	"\x05later\x18\x02 \x03(\fR\x05later\x12 \n" +

@@ -216,7 +216,7 @@ func (p *peddler) asked(id call.ID, request call.Request) call.Request {
 	case call.Read:
 		update, _, _ := p.invent(mail.AddressOf(r.Pass.Holder))
 		p.reply("mail to clients", id, call.Mail{Runs: []call.Run{{Messages: update.Messages, Attestation: *update.Attestation}}}, false)
-		p.reply("mail withheld", id, call.CaughtUp{}, false)
+		p.reply("mail withheld", id, call.CaughtUp{Serving: p.own().Ref}, false)
 		return nil
 	case call.Prove:
 		if tell, ok := p.mint.prove(r.Address, r.Known); ok {

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"iter"
 	"slices"
 	"time"
@@ -90,5 +91,10 @@ func (l *load) drainOne(ctx context.Context, r *trial.Reader) error {
 	if r.Guide == nil { // it has a table of keys to itself, and will not be asked twice
 		defer l.forget(&r.Party)
 	}
-	return l.take(r, l.client(&r.Party).Drain(ctx), func(...client.Letter) error { return nil })
+	for { // trial.Stall says how long a section may take, and not the client's own patience
+		err := l.take(r, l.client(&r.Party).Drain(ctx), func(...client.Letter) error { return nil })
+		if !errors.Is(err, client.ErrIncomplete) {
+			return err
+		}
+	}
 }

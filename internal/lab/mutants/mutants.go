@@ -150,9 +150,21 @@ func mutants() []mutant {
 		"Salvage: c.config.Salvage}", "Salvage: true}",
 		suite{pkg: "./client", tests: "TestNothingIsSalvagedUnasked"}, "--- FAIL",
 	}, {
-		"salvaging as soon as a member is slow", "internal/clientcore/salvage.go",
-		"if s.waited < stalls {", "if false {",
+		"salvaging as soon as a member is slow", "internal/clientcore/read_policy.go",
+		"if d.waited == stalls {", "if d.waited > 0 {",
 		suite{pkg: "./client", tests: "TestMembersThatRefuseBringAboutNoSalvage"}, "--- FAIL",
+	}, {
+		"a drain that believes more than a third", "internal/clientcore/read_policy.go",
+		"d.m.section.key.Roster.Quorum()", "d.m.section.key.Roster.Witnesses()",
+		suite{pkg: "./client", tests: "TestMembersThatLackMailCannotCompleteADrain"}, "read [], want",
+	}, {
+		"a drain that counts members of any key", "internal/clientcore/read_policy.go",
+		"done && (!d.drain || serving == d.m.section.key.Ref)", "done && serving.Prefix.Len() >= 0",
+		suite{pkg: "./client", tests: "TestOnlyMembersThatServeUnderOneKeyCompleteADrain"}, "the drain ended with",
+	}, {
+		"a sealed member that says that it serves", "internal/delivery/reader.go",
+		"d.Atlas.Serving(); serving {", "d.Atlas.Serving(); serving || true {",
+		suite{pkg: "./internal/lab/sim", tests: "TestSealedMembersCannotCompleteADrain"}, "the drain ended with",
 	}, {
 		"a salvage that ends a drain as complete", "internal/clientcore/salvage.go",
 		"s.m.finish(s.task, ErrIncomplete)", "s.m.finish(s.task, nil)",

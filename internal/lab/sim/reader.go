@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/clientcore"
@@ -13,13 +14,14 @@ type reading struct {
 	identity clientcore.Identity
 	task     clientcore.Task
 	arrived  map[*Stream]uint64
+	owed     []uint64 // how much of each incoming stream had receipts when it began
 	salvage  bool
 	salvaged map[*Stream]uint64
 	// acknowledges is the share of letters that it acknowledges.
 	acknowledges float64
-	// Either of these may be nil. A reading that drains is done once more than a third have nothing more.
+	// Either of these may be nil. A reading that drains is done once it is complete, or has given up with an error.
 	letter func(*clientcore.Signed)
-	done   func()
+	done   func(error)
 }
 
 // Read makes the application read from now on, starting afresh every so often, and in turns
@@ -32,7 +34,7 @@ func (a *App) Read(acknowledge bool, every time.Duration) {
 			r.acknowledges = 0.5
 		}
 		if drain {
-			r.done = func() { again(false) }
+			r.done = func(error) { again(false) }
 		}
 		a.startReading(r, drain)
 		a.w.after(every, func() {
@@ -51,6 +53,9 @@ func (a *App) startReading(r *reading, drain bool) {
 	}
 	a.reading, r.app, r.arrived = r, a, map[*Stream]uint64{}
 	r.salvaged = map[*Stream]uint64{}
+	for _, s := range a.incoming {
+		r.owed = append(r.owed, s.delivered)
+	}
 	r.identity.Secret, r.task.Owner = a.identity.Secret, r
 	a.input(clientcore.Read{Task: &r.task, Identity: &r.identity, Drain: drain, Salvage: r.salvage}, clientcore.Next{Task: &r.task})
 }
@@ -68,8 +73,20 @@ func (r *reading) hear(result clientcore.Result) {
 		}
 		r.app.input(clientcore.Next{Task: &r.task})
 	case clientcore.Finished:
+		if result.Err == nil {
+			r.checkComplete()
+		}
 		if r.done != nil {
-			r.done()
+			r.done(result.Err)
+		}
+	}
+}
+
+// checkComplete checks that a complete drain has brought all that had a receipt when it began, and is not acknowledged.
+func (r *reading) checkComplete() {
+	for i, owed := range r.owed {
+		if s := r.app.incoming[i]; max(r.arrived[s], s.acked) < owed {
+			r.app.w.fail(Durable, "a drain was complete without message %d of %v, which had a receipt", owed, s)
 		}
 	}
 }
@@ -121,15 +138,13 @@ func (r *reading) takeSalvaged(letter *clientcore.Arrived) {
 	}
 }
 
-// drainAll has the application drain its mailbox, again and again until that has brought all that was sent to it.
+// drainAll has the application drain its mailbox, again and again until that is complete and has brought all that was sent to it.
 func (a *App) drainAll(done func()) {
 	r := &reading{}
-	r.done = func() {
-		for _, s := range a.incoming {
-			if s.Unread() > 0 {
-				a.w.after(time.Second, func() { a.drainAll(done) })
-				return
-			}
+	r.done = func(err error) {
+		if err != nil || slices.ContainsFunc(a.incoming, func(s *Stream) bool { return s.Unread() > 0 }) {
+			a.w.after(time.Second, func() { a.drainAll(done) })
+			return
 		}
 		done()
 	}

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/clientcore"
 	"github.com/lanternet/lanternet/internal/lab/attack"
 )
 
@@ -133,12 +135,15 @@ func TestSurvivorsServeTheirMail(t *testing.T) {
 				s.to.startAt(senders[slices.IndexFunc(senders, (*Node).Up)])
 
 				// A reader that does not salvage may get nothing, but must not be told that there is nothing.
-				s.to.startReading(&reading{done: func() {
-					if s.Unread() > 0 {
-						t.Errorf("a drain ended with %d messages unread", s.Unread())
+				ended := false
+				s.to.startReading(&reading{done: func(err error) {
+					if ended = true; err == nil && s.Unread() > 0 {
+						t.Errorf("a drain was complete with %d messages unread", s.Unread())
 					}
 				}}, true)
-				w.Run(time.Minute)
+				if w.Run(time.Minute); !ended {
+					t.Error("a drain never ended")
+				}
 
 				s.to.Salvage = true
 				began := w.now
@@ -184,7 +189,7 @@ func TestALargeMailboxIsSalvagedWhole(t *testing.T) {
 	})
 	crashAll(w.ordinary("*")[:5])
 	done := false
-	recipient.startReading(&reading{salvage: true, done: func() { done = true }}, true)
+	recipient.startReading(&reading{salvage: true, done: func(error) { done = true }}, true)
 	w.Await("the end of the drain", time.Minute, func() bool { return done })
 	missing := slices.ContainsFunc(recipient.incoming, func(s *Stream) bool { return s.salvaged < s.head().Number })
 	if missing || w.failed() {
@@ -219,6 +224,55 @@ func TestAHostileThirdBringsAboutNoSalvage(t *testing.T) {
 			w.Run(2 * time.Minute)
 			if s.salvaged > 0 || s.Unread() > 0 || w.failed() {
 				t.Errorf("%d messages were salvaged and %d attested; the checks say %v", s.salvaged, s.read, w.violation)
+			}
+		})
+	}
+}
+
+// drainOnce returns how a drain ends, and how long it takes.
+func (a *App) drainOnce() (verdict error, took time.Duration) {
+	began := a.w.now
+	verdict = errors.New("it never ended")
+	a.startReading(&reading{done: func(err error) { verdict, took = err, a.w.now-began }}, true)
+	a.w.runUntil(time.Minute, func() bool { return took > 0 })
+	return verdict, took
+}
+
+// A quorum is up but cut off from each other, each at its seal. None of them can know that no successor has taken mail since.
+func TestSealedMembersCannotCompleteADrain(t *testing.T) {
+	t.Parallel()
+	w, s := sectionsOf25(4, 0, "0", "1", "0", "1")
+	members := w.ordinary("1")
+	members[20].Leave()
+	w.catch(t, "the seal", func() bool {
+		return !slices.ContainsFunc(members[:17], func(n *Node) bool { return !inStage(n, call.Sealed) })
+	})
+	for _, n := range members {
+		w.Partition(n)
+	}
+	s.to.startAt(members[0])
+	if err, _ := s.to.drainOnce(); !errors.Is(err, clientcore.ErrIncomplete) {
+		t.Errorf("the drain ended with: %v; the nodes are %v", err, w.stages())
+	}
+}
+
+func TestAHostileThirdDoesNotHoldUpADrain(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(*World, []*Node){
+		"none":    func(*World, []*Node) {},
+		"crashed": func(_ *World, third []*Node) { crashAll(third) },
+		"silent":  func(w *World, third []*Node) { w.Attack(attack.Silent, third...) },
+		"forging": func(w *World, third []*Node) { w.Attack(attack.Forge, third...) },
+		"behind":  func(w *World, third []*Node) { w.Partition(third...) },
+	} {
+		attempt(t, name, func(t *testing.T) {
+			w, s := sectionsOf25(1, 0, "0", "1", "0", "1")
+			spoil(w, w.ordinary("1")[:8])
+			s.Send(50, 100)
+			w.Await("the receipts", Deadline, func() bool { return s.Pending() == 0 })
+			err, took := s.to.drainOnce()
+			if t.Log(took); err != nil || s.Unread() > 0 || took > 10*time.Second {
+				t.Errorf("after %v and with %d unread, the drain ended with: %v", took, s.Unread(), err)
 			}
 		})
 	}

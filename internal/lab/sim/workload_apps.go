@@ -248,12 +248,18 @@ func (r *runner) drain() error {
 	for _, reader := range r.load.Readers {
 		reader.Mailbox.Problem = "it was not read in time"
 	}
-	left := inTurns(r.load.Fullest(), func(reader *trial.Reader) int { return reader.Host }, func(reader *trial.Reader, done func()) {
-		r.app(&reader.Party).startReading(&reading{letter: r.into(reader), done: func() {
+	var read func(*trial.Reader, func())
+	read = func(reader *trial.Reader, done func()) {
+		r.app(&reader.Party).startReading(&reading{letter: r.into(reader), done: func(err error) {
+			if err != nil { // trial.Stall says how long a section may take, and not the client's own patience
+				read(reader, done)
+				return
+			}
 			reader.Mailbox.Problem, progress = "", w.Now()
 			done()
 		}}, true)
-	})
+	}
+	left := inTurns(r.load.Fullest(), func(reader *trial.Reader) int { return reader.Host }, read)
 	r.until(w.Now().Add(24*time.Hour), often, func() bool { return left() == 0 || w.Now().Sub(progress) > trial.Stall })
 	return nil
 }

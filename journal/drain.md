@@ -1,0 +1,36 @@
+# When a drain is complete
+
+**A drain is complete once a quorum of members, all serving under one key, have nothing more.** Otherwise it yields what it can, and ends as incomplete.
+
+## The problem
+
+A drain used to believe more than a third of the members, since one of those is honest. But an honest member need not have the mail. A receipt takes 17 signers of 25,
+so the other 8 and one hostile member could end a drain without a letter whose receipt its sender held. We saw this while building [the salvage](salvage.md).
+`TestMembersThatLackMailCannotCompleteADrain` showed it: with the holders 3 s away, the drain read nothing and reported success.
+
+## Options
+
+| Who must have nothing more | Members asked, of 25 | Can it miss mail that has a receipt? |
+|---|---|---|
+| More than a third | 9 | Yes, as above. |
+| A quorum of the roster that the reader knows | 17 | Yes, around a handover. |
+| A quorum that serves under one key | 17 | No. |
+
+Our first guess was the second, which changes only the client. We expected it to survive a handover, since members hold a key's root before they serve under it. But a member answers readers while a handover
+has paused it, too. After a merge it may not yet have the other half's mail. And members that have sealed an old key know nothing of what its successor has taken, while a reader of an empty mailbox meets
+no attestation that would show it that successor. We found this by reading, and did not build the second option.
+
+So `caughtUp` now names the key under which the member was serving when the call began, or none. A quorum that names one key shares an honest member with the signers of any receipt under it.
+Earlier receipts are in its root. And it had no successor when the drain began, since that takes a quorum's seals. A paused member still says `caughtUp`, or a reader that follows it would take it for mute.
+
+## What it costs
+
+A drain makes 17 calls where it made 9, still in two steps, and each letter is still served once. It waits for the 17th nearest member, and for the end of a handover.
+FIGURES
+
+A drain without a quorum used to succeed with 9 members, and to wait for ever with fewer. Both now end as incomplete after the 30 s that a salvage already waited, so there is no new timer.
+Those 30 s now count from the last new letter, or a large mailbox on a slow section would be given up half read.
+
+The TypeScript client asked one member after another, and gave each 5 s or more. It could not have got past a silent third in time, so it now asks one, and then all the rest at once.
+
+A reader that follows its mailbox still looks only for more than a third before it does so. It claims nothing about what is missing, and a higher bar would let the hostile push it into a salvage with one honest member down.
