@@ -26,10 +26,13 @@ Earlier receipts are in its root. And it had no successor when the drain began, 
 ## What it costs
 
 A drain makes 17 calls where it made 9, still in two steps, and each letter is still served once. It waits for the 17th nearest member, and for the end of a handover.
-FIGURES
+In the simulator, with 25 members and 50 letters, a reader that has just started takes 0.5 s. With 8 members crashed it takes 1.5 s, and with 8 silent 2.2 s.
+Members that have turned their API off count as not answering, so a section with a third of those completes no drain.
 
 A drain without a quorum used to succeed with 9 members, and to wait for ever with fewer. Both now end as incomplete after the 30 s that a salvage already waited, so there is no new timer.
 Those 30 s now count from the last new letter, or a large mailbox on a slow section would be given up half read.
+
+The workload `kill-12` had passed by taking 13 members' word that a mailbox was empty. The runner now demands all the mail there, and a drain that says it is incomplete. Everywhere else it demands a complete one.
 
 The TypeScript client asked one member after another, and gave each 5 s or more. It could not have got past a silent third in time, so it now asks one, and then all the rest at once.
 

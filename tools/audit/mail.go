@@ -143,6 +143,7 @@ func (a *audit) newer(k *key, by time.Time) (count int) {
 func (a *audit) checkMailboxes() {
 	for _, box := range a.Mailboxes {
 		a.hold(kept, box.Problem == "", "the mail of %v could not be read: %s", box.Recipient, box.Problem)
+		a.hold(kept, box.Incomplete == box.Stranded, "the drain of %v gave the wrong verdict on whether it was complete", box.Recipient)
 		last := map[hash]int{}
 		for _, l := range box.Read {
 			m := a.source(&l, box.Recipient)

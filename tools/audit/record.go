@@ -159,6 +159,8 @@ type mailbox struct {
 	Recipient      hash
 	Expected, Read []letter
 	Problem        string
+	// Whether its drain ended as incomplete, and whether its section had lost its quorum for good.
+	Incomplete, Stranded bool
 }
 
 type letter struct {

@@ -56,7 +56,7 @@ func (l *load) awaitReaders(ctx context.Context) {
 	}
 }
 
-// drain has some recipients read whatever is left, in one attempt, and returns
+// drain has some recipients read whatever is left, and returns
 // those that have read less than they should.
 func (l *load) drain(ctx context.Context, readers []*trial.Reader) []*trial.Reader {
 	l.draining.Store(true)
@@ -91,10 +91,13 @@ func (l *load) drainOne(ctx context.Context, r *trial.Reader) error {
 	if r.Guide == nil { // it has a table of keys to itself, and will not be asked twice
 		defer l.forget(&r.Party)
 	}
-	for { // trial.Stall says how long a section may take, and not the client's own patience
+	for {
 		err := l.take(r, l.client(&r.Party).Drain(ctx), func(...client.Letter) error { return nil })
-		if !errors.Is(err, client.ErrIncomplete) {
+		if err != nil && !errors.Is(err, client.ErrIncomplete) {
 			return err
+		}
+		if l.Drained(r, err == nil) {
+			return nil
 		}
 	}
 }

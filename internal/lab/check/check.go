@@ -101,6 +101,9 @@ type Mailbox struct {
 	Expected  []Letter // in the order of sending
 	Read      []Letter // in the order of reading
 	Problem   string   `json:",omitempty"`
+	// Incomplete says that the last drain ended so. It must if, and only if, the recipient
+	// is Stranded in a section that has lost its quorum for good. All mail must be read either way.
+	Incomplete, Stranded bool `json:",omitempty"`
 }
 
 // Letter is a message in a mailbox.
@@ -204,6 +207,8 @@ func (r *Record) due(s *Sent) time.Time {
 func (m *Mailbox) check(v *Violations) {
 	if m.Problem != "" {
 		v.Add(Unreadable, "the mail of %.8s: %s", m.Recipient, m.Problem)
+	} else if m.Incomplete != m.Stranded {
+		v.Add(Unreadable, "the drain of %.8s was complete: %v, and its section had a quorum: %v", m.Recipient, !m.Incomplete, !m.Stranded)
 	}
 	type content struct {
 		sender  quorum.PublicKey

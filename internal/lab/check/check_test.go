@@ -94,6 +94,8 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		{"a duplicate", check.Duplicate, func(_ *run, m *check.Mailbox) { m.Read = append(m.Read, m.Read[0]) }},
 		{"a reordering", check.Reordered, func(_ *run, m *check.Mailbox) { m.Read[1], m.Read[2] = m.Read[2], m.Read[1] }},
 		{"a stray message", check.Foreign, func(_ *run, m *check.Mailbox) { m.Read = append(m.Read, check.Letter{}) }},
+		{"an incomplete drain with a quorum", check.Unreadable, func(_ *run, m *check.Mailbox) { m.Incomplete = true }},
+		{"a complete drain without one", check.Unreadable, func(_ *run, m *check.Mailbox) { m.Stranded = true }},
 		{"a failed reading", check.Unreadable, func(_ *run, m *check.Mailbox) { m.Problem = "no" }},
 		{"a missing receipt", check.Undelivered, func(r *run, _ *check.Mailbox) { r.Sent[1].Receipt = nil }},
 

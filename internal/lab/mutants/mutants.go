@@ -156,7 +156,7 @@ func mutants() []mutant {
 	}, {
 		"a drain that believes more than a third", "internal/clientcore/read_policy.go",
 		"d.m.section.key.Roster.Quorum()", "d.m.section.key.Roster.Witnesses()",
-		suite{pkg: "./client", tests: "TestMembersThatLackMailCannotCompleteADrain"}, "read [], want",
+		suite{pkg: "./client", tests: "TestMembersThatLackMailCannotCompleteADrain"}, `read \[\], want`,
 	}, {
 		"a drain that counts members of any key", "internal/clientcore/read_policy.go",
 		"done && (!d.drain || serving == d.m.section.key.Ref)", "done && serving.Prefix.Len() >= 0",

@@ -229,13 +229,13 @@ func TestAHostileThirdBringsAboutNoSalvage(t *testing.T) {
 	}
 }
 
-// drainOnce returns how a drain ends, and how long it takes.
-func (a *App) drainOnce() (verdict error, took time.Duration) {
+// drainOnce returns how long a drain takes, and how it ends.
+func (a *App) drainOnce() (took time.Duration, verdict error) {
 	began := a.w.now
 	verdict = errors.New("it never ended")
 	a.startReading(&reading{done: func(err error) { verdict, took = err, a.w.now-began }}, true)
 	a.w.runUntil(time.Minute, func() bool { return took > 0 })
-	return verdict, took
+	return took, verdict
 }
 
 // A quorum is up but cut off from each other, each at its seal. None of them can know that no successor has taken mail since.
@@ -251,7 +251,7 @@ func TestSealedMembersCannotCompleteADrain(t *testing.T) {
 		w.Partition(n)
 	}
 	s.to.startAt(members[0])
-	if err, _ := s.to.drainOnce(); !errors.Is(err, clientcore.ErrIncomplete) {
+	if _, err := s.to.drainOnce(); !errors.Is(err, clientcore.ErrIncomplete) {
 		t.Errorf("the drain ended with: %v; the nodes are %v", err, w.stages())
 	}
 }
@@ -270,7 +270,7 @@ func TestAHostileThirdDoesNotHoldUpADrain(t *testing.T) {
 			spoil(w, w.ordinary("1")[:8])
 			s.Send(50, 100)
 			w.Await("the receipts", Deadline, func() bool { return s.Pending() == 0 })
-			err, took := s.to.drainOnce()
+			took, err := s.to.drainOnce()
 			if t.Log(took); err != nil || s.Unread() > 0 || took > 10*time.Second {
 				t.Errorf("after %v and with %d unread, the drain ended with: %v", took, s.Unread(), err)
 			}

@@ -242,7 +242,7 @@ func (r *runner) into(reader *trial.Reader) func(*clientcore.Signed) {
 	}
 }
 
-// drain has every recipient read whatever is left, in one attempt.
+// drain has every recipient read whatever is left.
 func (r *runner) drain() error {
 	w, progress := r.w, r.w.Now()
 	for _, reader := range r.load.Readers {
@@ -251,7 +251,7 @@ func (r *runner) drain() error {
 	var read func(*trial.Reader, func())
 	read = func(reader *trial.Reader, done func()) {
 		r.app(&reader.Party).startReading(&reading{letter: r.into(reader), done: func(err error) {
-			if err != nil { // trial.Stall says how long a section may take, and not the client's own patience
+			if !r.Drained(reader, err == nil) {
 				read(reader, done)
 				return
 			}

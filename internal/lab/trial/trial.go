@@ -216,6 +216,13 @@ func (t *Trial) Learn(status *call.Status, now time.Time) {
 	}
 }
 
+// Drained notes how a recipient's drain has ended, and reports whether that is the last word.
+// An incomplete one is to be made again while its section may recover, since Stall says how long that may take.
+func (t *Trial) Drained(r *Reader, complete bool) bool {
+	r.Mailbox.Incomplete, r.Mailbox.Stranded = !complete, t.Director.Stranded(r.Address)
+	return complete || r.Mailbox.Stranded
+}
+
 // Stock is how one node stands at the end.
 type Stock struct {
 	Stage       call.Stage

@@ -60,14 +60,15 @@ type Director struct {
 	// Shortfalls says where the rules left too few nodes to choose from.
 	Shortfalls []string
 
-	plan   *Plan
-	random *rand.Rand
-	events []event // yet to come, in time order
-	end    time.Duration
-	byKey  map[quorum.PublicKey]*Node
-	groups map[string][]*Node
-	cut    map[string]bool // by group
-	minted int
+	plan     *Plan
+	random   *rand.Rand
+	events   []event // yet to come, in time order
+	end      time.Duration
+	byKey    map[quorum.PublicKey]*Node
+	stranded []address.Prefix
+	groups   map[string][]*Node
+	cut      map[string]bool // by group
+	minted   int
 
 	assumed *survey
 }
@@ -193,7 +194,15 @@ func (d *Director) afflict(e event, s *survey) []*Node {
 	if f.Do == Partition || f.Do == Heal {
 		d.cut[f.Group] = f.Do == Partition
 	}
+	if f.Do == Kill && d.plan.dooms(f.Group) {
+		d.stranded = append(d.stranded, s.stranded(nodes)...)
+	}
 	return nodes
+}
+
+// Stranded reports whether a fault has killed so many of the section at an address, for good, that no quorum is left.
+func (d *Director) Stranded(a address.Address) bool {
+	return slices.ContainsFunc(d.stranded, func(p address.Prefix) bool { return p.Contains(a) })
 }
 
 // fill draws a group, passing over the nodes that the rules protect.

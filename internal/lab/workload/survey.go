@@ -118,6 +118,26 @@ func (s *survey) keepsQuorum(n *Node) bool {
 	return 3*lost < seats
 }
 
+// stranded returns those sections of some nodes in which a third or more of the members are dead for good.
+func (s *survey) stranded(nodes []*Node) (prefixes []address.Prefix) {
+	for _, n := range nodes {
+		p, placed := s.place(n)
+		if !placed || slices.Contains(prefixes, p.Prefix) {
+			continue
+		}
+		dead := 0
+		for _, member := range p.Census.Members {
+			if m := s.byKey[member.Key]; m != nil && m.Down && m.doomed {
+				dead++
+			}
+		}
+		if 3*dead >= len(p.Census.Members) {
+			prefixes = append(prefixes, p.Prefix)
+		}
+	}
+	return prefixes
+}
+
 // mostlyHonest reports whether attackers have less than a third of n's section,
 // even if those among its reserves are seated, or it splits.
 func (s *survey) mostlyHonest(n *Node) bool {
