@@ -120,10 +120,13 @@ func sectionDown(l *live) {
 	l.lanternet(0, "", "send", "bob", "1")
 
 	restartRecipients := l.stop(recipients[:3])
-	out, _ := l.lanternet(0, "", "recv", "bob", "--drain", "--keep")
-	l.contains(out, "me: 1\n")
+	out, errs := l.lanternet(exitUnreachable, "", "recv", "bob", "--drain", "--keep")
+	l.contains(errs, "too few members")
+	if out != "me: 1\n" {
+		l.Errorf("four members of seven served:\n%s", out)
+	}
 	l.lanternet(0, "", "send", "bob", "2", "--accepted")
-	_, errs := l.lanternet(exitPending, "", "send", "bob", "3", "--timeout", "10s")
+	_, errs = l.lanternet(exitPending, "", "send", "bob", "3", "--timeout", "10s")
 	l.contains(errs, "accepted, but has no receipt", "--resume", "the recipient's section has no quorum: 4 of 7 up, 5 needed")
 
 	restartSenders := l.stop(senders[:3])
