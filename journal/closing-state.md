@@ -79,5 +79,6 @@ an allowance for *uncertified* mail, and today a voter does not learn which of i
   One that showed its proposal to a few made every timeout run, at 4.2 s. Eight of either broke P4, and members that join together led one after another. Now a sealed member passes the request to close on when
   its leader is slow, timeouts grow only once an honest leader has failed, the waits for votes are half as long, and leaders are shuffled. Eight in a row take 17, 19 and 24 s in the three ways.
 - **A member remembered only its last 16 keys.** So after a split, 16 handovers of one half made it delete the state that the other half, cut off by a partition, had yet to take over. That lost receipted mail with no attacker at all.
-- **A rollback made a good message look like a rival.** Its coordinator no longer held it, and told the sender CONFLICT, which closes a stream. Seed 7142 found that. Nothing else in the code had ever lowered a head.
+- **A rollback made a good message look like a rival.** Its coordinator no longer held it, and told the sender CONFLICT, which closes a stream. Seed 7142 found that. Nothing else in the code had ever lowered a head, and seed 8865 served a reader one message twice for the same reason.
+- **A copy from a source that had lost its tree never failed**, because its pause also cleared its count of refusals. A restarted member that needed that source caught up for ever (seed 6063).
 - **We expected the snapshot to make the reports equal.** Under any load they never are, and the two fetches above are the price.

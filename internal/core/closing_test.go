@@ -3,6 +3,7 @@ package core_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -397,5 +398,25 @@ func TestAMessageThatAHandoverRollsBackIsNotCalledAConflict(t *testing.T) {
 	w.turn(w.nodes[3], core.Leave{})
 	if w.run(20 * time.Second); !errors.Is(w.outcome(id), mail.ErrUnavailable) {
 		t.Errorf("the sender is told %v", w.outcome(id))
+	}
+}
+
+// As above, but it is an inbox, which may well grow again (seed 8865).
+func TestAReadEndsWhenAHandoverRollsItsMailBack(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0)
+	n, s := w.nodes[1], w.writer(0)
+	messages := s.write(1, 1)
+	unproved := &stream.Record{Summary: stream.Summary{Box: mail.Inbox, Stream: s.stream, Head: s.at}}
+	ledger := stream.Open(w.Network, n.store)
+	ledger.Stage(unproved, s.at, messages)
+	ledger.Set(unproved.Slot(), unproved)
+	w.start(n)
+	w.run(10 * time.Second)
+	id := w.call(n, call.Read{Pass: mail.NewPass(w.Network, application("recipient", 3), n.Key, w.now)})
+	w.turn(w.nodes[3], core.Leave{})
+	w.run(15 * time.Second)
+	if err := w.outcome(id); err == nil || !strings.Contains(err.Error(), "rolled back") {
+		t.Errorf("the reader is told %v", err)
 	}
 }

@@ -116,3 +116,21 @@ func TestASourceCannotEndAnAdoptionWithAPageThatIsTooLong(t *testing.T) {
 		})
 	}
 }
+
+// The source has lost the tree that it named, in a power cut, and the member needs that very source for its quorum (seed 6063).
+func TestAMemberAsksAgainWhenASourceHasLostTheTreeThatItNamed(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0)
+	victim, lost := w.nodes[1], false
+	w.nodes[3].machine = nil
+	w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
+		if contents, ok := m.(*peer.Contents); ok && to == victim.Key && !lost {
+			contents.Root, lost = quorum.Hash{1}, true
+		}
+		return true
+	}
+	w.start(victim)
+	if w.run(15 * time.Second); w.status(victim).Stage != call.Member || !lost {
+		t.Errorf("the member is %s", w.status(victim).Stage)
+	}
+}

@@ -8,6 +8,8 @@
 package delivery
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/address"
@@ -78,10 +80,16 @@ func New(parts Parts, diskBytes int64) *Desk {
 
 // Touched tells the desk that a box has changed.
 func (d *Desk) Touched(slot stream.Slot, before, after *stream.Entry) {
-	if after.Box == mail.Outbox {
+	switch {
+	case after.Box == mail.Outbox:
 		d.track(slot, before, after)
-	} else if after.Head.Number > before.Head.Number {
+	case after.Head.Number > before.Head.Number:
 		d.announce(slot, after.Stream.Recipient, before.Head.Number)
+	case after.Head.Number < before.Head.Number:
+		// Nothing records how far each reader was served, so it would get the messages twice when they return.
+		for _, r := range slices.Clone(d.mailboxes[before.Stream.Recipient]) {
+			d.expel(r, fmt.Errorf("%w: a handover has rolled back mail that had no receipt, so read again", mail.ErrUnavailable))
+		}
 	}
 }
 

@@ -79,6 +79,7 @@ type Copy struct {
 	asked    int                      // things that it asked for
 	turn     int                      // in Sources
 	refusals int                      // meagre answers in a row
+	rested   int                      // how many of those came before the last pause
 	patience time.Duration
 	timer    env.Timer
 }
@@ -195,7 +196,7 @@ func (r *Repair) ask(c *Copy) {
 		if c.waiting {
 			c.turn, c.patience = c.turn+1, min(2*c.patience, maxPatience)
 		}
-		c.waiting, c.refusals = false, 0
+		c.waiting, c.rested = false, c.refusals
 		r.advance(c)
 	})
 	fetch := &peer.Fetch{Session: c.session + c.fetches, Nodes: c.walk.Missing()}
@@ -207,7 +208,7 @@ func (r *Repair) ask(c *Copy) {
 	fetch.Keys = r.lackedKeys(c)
 	fetch.Keys = fetch.Keys[:min(len(fetch.Keys), table.MaxKeys)]
 	c.asked = len(fetch.Nodes) + len(fetch.Boxes) + len(fetch.Keys)
-	if c.asked > 0 && c.refusals < len(c.Sources) {
+	if c.asked > 0 && c.refusals-c.rested < len(c.Sources) {
 		c.fetches, c.waiting = c.fetches+1, true
 		c.owed[c.source().Key]++
 		r.env.Send(c.source(), fetch)
@@ -283,7 +284,7 @@ func (r *Repair) answered(c *Copy, got haul) {
 	}
 	// A proof of keys has limits of its own, and nobody can make up keys to draw a copy out.
 	if !meagre || got.keys > 0 {
-		c.refusals = 0
+		c.refusals, c.rested = 0, 0
 		return
 	}
 	c.refusals++
