@@ -1,0 +1,83 @@
+# The simulator at scale
+
+**Decision.** Simulated nodes pay for their turns on hosts with cores. Hosts run in parallel, in windows as long as the least delay between them, and
+a seed gives one result on any number of threads. All disks keep their records in one pool, so a record that 25 members hold is there once.
+A small world takes the same code with one lane, and is as quick as it was.
+
+## The problem
+
+Every collapse had been found on real machines, because computing was free in the simulator. [The cost model](cost-model.md) gives it a price. But what ended the real run of
+50,000 nodes probably needs that size, and the simulator could not get there.
+
+- It had one thread. 15 s of 30,000 nodes had taken 41 minutes, and the stand-in lasts 330 s.
+- With the stand-in's payloads, the heap grew by 115 KB a message. The stand-in has 3.9 million.
+- Each node had its own table of heads, at 161 bytes a section. For 200,000 nodes that alone is over 200 GB.
+
+## Hosts
+
+A node with input queues for one of its host's cores, and goes on gathering input meanwhile, so load buys batching as it does on real machines. The turn is computed when it gets the
+core, and its frames leave once the core has spent the price. Jobs take turns in slices of 3 ms, or one stale node's walk of 400 links would stop 49 others.
+
+What waits between two nodes is bounded by the daemon's own constants (`internal/core/queues.go`). A receiver stops reading from a peer that has had its share of a turn. What it leaves unread counts
+against the sender's queue, which drops frames when it is full, and a connection that makes no progress for 30 s breaks. Bandwidth, the sockets' own buffers, and the limits on connections and
+handshakes are left out. So is the wait of a handshake for a core: it is charged to the next turn.
+
+## Running in parallel
+
+| Option | |
+|---|---|
+| Optimistic, with rollback | Not built. A `core.Machine` cannot be copied. |
+| A lane for each section | Not built. It would use the cache better, but a host's run queue ties together nodes of many sections, with no delay between them. |
+| **A lane for each host, or few hosts, and a barrier after each window** | Chosen. With the stand-in's sites a window is 5 ms. |
+
+Each lane has its own clock and dice. What it sends to another is handed over at the barrier, in the order of the lanes. So the number of lanes is part of what a run is, like the seed, and the
+number of threads is not. `TestLanesGiveOneResultOnAnyNumberOfThreads` compares whole results, and under the race detector it also finds any code that reaches across.
+
+Scripts, faults and sends run at the barriers, up to a window late. The alternative, a window that ends at each of them, would have made 12,500 barriers a second.
+
+**The checks were the hard part.** At first each turn left its writes and frames for the barrier, where the old checks ran unchanged. That took 1.05 ms a message on one thread,
+which for the stand-in is over an hour. Now a check reads the world's records on its lane, where they stand still, and goes to the barrier only to change them, or to repeat a verdict that
+something made in the same window might reverse. That leaves 0.13 ms, with the sending. No check was dropped, but a large world is gentler in three ways.
+
+- It remembers when a party learned its last thousand links, and not all. An answer to an older question than those is not held against P5.
+- A disk syncs by itself after 64 turns. A reserve promises nothing, so its undo log grew by 1.1 KB a message.
+- The tables that nodes start with are not read back before the run.
+
+## Sharing
+
+| For the disks | Memory for a message | |
+|---|---|---|
+| A B-tree for each node | 115 KB | What there was. |
+| The same, with values shared | At least 7 KB for the trees alone, all of it pointers | Reckoned: 100 entries of 48 bytes, in nodes two thirds full. |
+| Equal pages shared, as in a prolly tree | Unknown | Not built. Who holds a message's outbox stub depends on who coordinated it, so we expected few pages to be equal. |
+| **A pool of strings, and 16 bytes an entry** (`internal/lab/dedup`) | **5.2 KB**, of which 1.9 is the payload | Chosen. The collector has nothing to scan. |
+
+The pool never frees anything. That costs an outbox's first entry and little else, since its body is the inbox's too. It knows nothing of what the records mean, so it outlasts changes of format.
+
+A node's store lies over its section's, which is frozen. Keys, censuses and whole tables of heads are decoded once (`kv.Sharer`), and a verifier copies only the path that it changes.
+
+A stale node walks and stores 400 links for each section that it meets. For the stand-in's 1,000 we reckoned 40 GB of entries. So they get a catalogue of all sections' ancestry, in which a record costs one bit.
+
+With the disks out of the way, most of a node was caches that had filled up with what it would never use again: checked certificates, decoded boxes, and who had proposed what. They are now shed
+every 10 s, in real nodes too. On 14 seeds that changed no frame, and added under 0.5% to the checks of signatures.
+
+**The whole heap still grows by 13 KB a message, and not 6.** The rest is each member's own cache of its hash tree (3.7 KB), and the records of the checks and of the report.
+
+A large world misses the processor's cache at almost every step. Its profile is flat, and a message takes 7 to 10 ms of CPU. Huge pages (`--memory`) took 18% off, with 3,000 nodes.
+
+RESULTS
+
+## Overloads
+
+`lanternet-lab sim --overload` draws 100 to 220 nodes on shared hosts, and measures what each host uses under a steady load. It then gives each so few cores that the load is 10 to 50% of its capacity. Measuring, and not
+assuming, keeps the draw as harsh when the protocol gets cheaper. Then come one or two of a burst, slow hosts, and an absence that builds a backlog. Once they have gone, and with the load going on,
+the backlog must drain at four fifths of the spare capacity, with 30 s to spare.
+
+OVERLOADS
+
+## Wrong guesses
+
+- **That mail was the memory.** It was the largest part, and the easiest. Stale nodes' walks, the nodes' caches, and the checks' own records were each too large as well. One check kept a bit for every node with every letter.
+- **That a check which is cheap at 100 nodes stays so.** One searched all letters whenever a member first signed under a key. Another read the disk for every pair of writes in a turn, and was 18% of a run with stale nodes.
+- **That clients should get just the keys that they need,** as real ones do to save memory. At 50,000 nodes that was 27 million keys, taken in on one thread for over five minutes. Giving each the whole table lets all share one.
+- **That a busy machine only makes a run slower in proportion.** A barrier waits for the thread that the system has put aside. With two to three times as many runnable threads as cores, a run got 3 to 5 cores of its 14 to 24.
