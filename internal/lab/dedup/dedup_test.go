@@ -41,10 +41,6 @@ func TestAStoreAndItsClonesBehaveLikePlainOnes(t *testing.T) {
 			stores = append(stores, twins{s.shared.Clone(), s.plain.Clone()})
 		case step%9000 == 6000:
 			s.shared.Freeze()
-		case step%9000 == 7000:
-			fresh := twins{s.shared.NewMemory(), kv.NewMemory()}
-			fresh.shared.Expect(s.shared.Catalogue([]*Memory{s.shared, stores[0].shared}))
-			stores = append(stores, fresh)
 		case roll == 0:
 			if hi := word(12); !slices.Equal(scanned(s.shared, key, hi, 20), scanned(s.plain, key, hi, 20)) {
 				t.Fatalf("step %d: the scans from %x to %x differ", step, key, hi)
@@ -69,22 +65,6 @@ func TestAStoreAndItsClonesBehaveLikePlainOnes(t *testing.T) {
 		if !slices.Equal(scanned(s.shared, nil, []byte{2}, 1<<20), scanned(s.plain, nil, []byte{2}, 1<<20)) {
 			t.Errorf("store %d ends up different", i)
 		}
-	}
-}
-
-func TestWhatACatalogueListsTakesNoEntry(t *testing.T) {
-	pool := NewPool(1)
-	source, store := pool.NewMemory(), pool.NewMemory()
-	for i := range 1000 {
-		source.Put(fmt.Append(nil, i), []byte("listed"))
-	}
-	source.Freeze()
-	store.Expect(pool.Catalogue([]*Memory{source}))
-	for i := range 1000 {
-		store.Put(fmt.Append(nil, i), []byte("listed"))
-	}
-	if got := scanned(store, nil, []byte("a"), 2000); len(got) != 1000 || len(store.own) != 0 {
-		t.Errorf("%d entries take %d pages", len(got), len(store.own))
 	}
 }
 

@@ -2,7 +2,6 @@ package dedup
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"slices"
 	"unsafe"
@@ -16,9 +15,6 @@ type Memory struct {
 	*Pool
 	frozen layer // shared with its clones
 	own    layer // what differs from that; an entry without a value hides the frozen one
-	// picked are the entries of a catalogue that it holds, if it has one. Neither other layer has their keys.
-	catalogue layer
-	picked    picks
 }
 
 // layer is entries in the order of their keys.
@@ -65,7 +61,6 @@ func (k *probe) compare(e *entry) int {
 type cursor struct {
 	layer
 	page, index int
-	only        picks // unless nil, it passes over the other entries
 }
 
 // seek returns the place of a key, or where it would go, and reports whether it is there.
@@ -99,9 +94,6 @@ func (l layer) seek(k *probe) (c cursor, found bool) {
 // entry returns the first entry from the cursor on, or nil at the end.
 func (c *cursor) entry() *entry {
 	for ; c.page < len(c.layer); c.page, c.index = c.page+1, 0 {
-		if c.only != nil {
-			c.index = c.only.next(c.page, c.index)
-		}
 		if entries := c.layer[c.page].entries; c.index < len(entries) {
 			return &entries[c.index]
 		}
@@ -150,12 +142,7 @@ func (m *Memory) Get(key []byte) ([]byte, bool) {
 	k := m.probe(key)
 	value, found := m.own.value(&k)
 	if !found {
-		value, found = m.frozen.value(&k)
-	}
-	if !found && m.picked != nil {
-		if c, listed := m.catalogue.seek(&k); listed && m.picked.has(c) {
-			value = c.entry().value
-		}
+		value, _ = m.frozen.value(&k)
 	}
 	return m.result(value)
 }
@@ -177,12 +164,8 @@ func (m *Memory) replace(k *probe, fresh handle) (was handle) {
 		was, e.value = e.value, fresh
 		return was
 	}
-	was, frozen := m.frozen.value(k)
-	picked := false
-	if !frozen {
-		was, picked = m.pick(k, fresh)
-	}
-	if was != fresh && !picked {
+	was, _ = m.frozen.value(k)
+	if was != fresh {
 		m.own.insert(c, entry{k.start, m.intern(k.key), fresh})
 	}
 	return was
@@ -200,60 +183,51 @@ func (m *Memory) Delete(key []byte) {
 		m.own.remove(c)
 	case hides:
 		m.own.insert(c, entry{k.start, under.entry().key, 0})
-	default:
-		m.pick(&k, 0)
 	}
 }
 
 // Scan implements kv.Store.
 func (m *Memory) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
 	from, to := m.probe(lo), m.probe(hi)
-	var cursors [3]cursor
-	for i, l := range m.layers() {
-		cursors[i], _ = l.seek(&from)
-	}
-	cursors[2].only = m.picked
-	for e := m.next(&cursors); e != nil && to.compare(e) < 0; e = m.next(&cursors) {
+	own, _ := m.own.seek(&from)
+	frozen, _ := m.frozen.seek(&from)
+	for {
+		e := m.next(&own, &frozen)
+		if e == nil || to.compare(e) >= 0 {
+			return
+		}
 		if e.value != 0 && !visit(m.bytes(e.key), m.bytes(e.value)) {
 			return
 		}
 	}
 }
 
-func (m *Memory) layers() [3]layer {
-	if m.picked == nil {
-		return [3]layer{m.own, m.frozen}
-	}
-	return [3]layer{m.own, m.frozen, m.catalogue}
-}
-
-// next takes the least key from any of the layers, with the entry of the first that has it.
-func (m *Memory) next(cursors *[3]cursor) (least *entry) {
-	var heads [3]*entry
-	for i := range cursors {
-		heads[i] = cursors[i].entry()
-		if heads[i] != nil && (least == nil || m.order(*heads[i], *least) < 0) {
-			least = heads[i]
+// next takes the first entry from either of two cursors, and own's if both have its key.
+func (m *Memory) next(own, frozen *cursor) *entry {
+	mine, theirs := own.entry(), frozen.entry()
+	order := -1
+	if mine == nil {
+		order = 1
+	} else if theirs != nil {
+		k := probe{m.Pool, theirs.start, nil}
+		if mine.start == theirs.start {
+			k.key = m.bytes(theirs.key)
 		}
+		order = k.compare(mine)
 	}
-	for i, head := range heads {
-		if head != nil && head.key == least.key {
-			cursors[i].index++
-		}
+	if order >= 0 {
+		frozen.index++
 	}
-	return least
-}
-
-func (p *Pool) order(a, b entry) int {
-	if a.start != b.start {
-		return cmp.Compare(a.start, b.start)
+	if order > 0 {
+		return theirs
 	}
-	return bytes.Compare(p.bytes(a.key), p.bytes(b.key))
+	own.index++
+	return mine
 }
 
 // Clone returns an independent copy. It costs memory only for what was written since Freeze.
 func (m *Memory) Clone() *Memory {
-	clone := &Memory{Pool: m.Pool, frozen: m.frozen, own: slices.Clone(m.own), catalogue: m.catalogue, picked: slices.Clone(m.picked)}
+	clone := &Memory{Pool: m.Pool, frozen: m.frozen, own: slices.Clone(m.own)}
 	for i := range clone.own {
 		clone.own[i].entries = slices.Clone(clone.own[i].entries)
 	}
@@ -263,22 +237,16 @@ func (m *Memory) Clone() *Memory {
 // Freeze lets later clones share all that the store now holds.
 func (m *Memory) Freeze() {
 	var all []entry
-	layers := m.layers()
-	cursors := [3]cursor{{layer: layers[0]}, {layer: layers[1]}, {layer: layers[2], only: m.picked}}
-	for e := m.next(&cursors); e != nil; e = m.next(&cursors) {
+	own, frozen := cursor{layer: m.own}, cursor{layer: m.frozen}
+	for e := m.next(&own, &frozen); e != nil; e = m.next(&own, &frozen) {
 		if e.value != 0 {
 			all = append(all, *e)
 		}
 	}
-	m.own, m.frozen, m.picked = nil, paged(all), nil
-}
-
-// paged makes a layer that will never change of some sorted entries.
-func paged(all []entry) (l layer) {
+	m.own, m.frozen = nil, nil
 	for entries := range slices.Chunk(slices.Clone(all), pageEntries) {
-		l = append(l, page{entries[0], entries})
+		m.frozen = append(m.frozen, page{entries[0], entries})
 	}
-	return l
 }
 
 // Bytes returns how much memory the store takes beside its pool, and beside what it shares with its clones.
@@ -286,5 +254,5 @@ func (m *Memory) Bytes() (size int) {
 	for _, p := range m.own {
 		size += int(unsafe.Sizeof(p)) + cap(p.entries)*int(unsafe.Sizeof(entry{}))
 	}
-	return size + len(m.picked)*pageEntries/8
+	return size
 }

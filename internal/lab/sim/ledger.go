@@ -91,7 +91,8 @@ func (l *ledger) watch(n *Node) {
 // watchDisk reads a party's whole table at the barrier, if what it has written since the last time calls for that.
 func (l *ledger) watchDisk(h *host, who string, d *disk, verifier func() *chain.Verifier) {
 	news := func() bool {
-		return d.unwatched || slices.ContainsFunc(d.archived, func(w write) bool { return l.novel(d, w) })
+		heirs := l.heirs(d)
+		return d.unwatched || slices.ContainsFunc(d.archived, func(w write) bool { return l.novel(d, w, heirs) })
 	}
 	if !news() {
 		d.archived = nil
@@ -107,7 +108,7 @@ func (l *ledger) watchDisk(h *host, who string, d *disk, verifier func() *chain.
 
 // novel reports whether a write may change what reading the whole table would find, be it news or damage.
 // Reading it after every write would be most of a large run's work.
-func (l *ledger) novel(d *disk, w write) bool {
+func (l *ledger) novel(d *disk, w write, heirs map[address.Prefix]bool) bool {
 	id := quorum.Hash(w.key[2:])
 	known := l.keys[id]
 	switch w.key[1] {
@@ -120,7 +121,7 @@ func (l *ledger) novel(d *disk, w write) bool {
 			return true
 		}
 		if w.value == nil {
-			return !l.replaced(d, known)
+			return !replaced(known.Prefix, heirs)
 		}
 		_, held := d.Get(shelved(keyShelf, id))
 		return !held || l.novelLink(d, id)
@@ -135,18 +136,28 @@ func (l *ledger) novelLink(d *disk, parent quorum.Hash) bool {
 	return held && (wire.Decode(value, &link) != nil || l.successor[parent] != link.Digest(l.w.Network))
 }
 
-// replaced reports whether a head that was just written holds all the addresses of one that was dropped.
-func (l *ledger) replaced(d *disk, dropped *entry) bool {
-	return slices.ContainsFunc(d.archived, func(w write) bool {
+// heirs returns the prefixes of the known heads that were just written, and are still there.
+func (l *ledger) heirs(d *disk) map[address.Prefix]bool {
+	heirs := map[address.Prefix]bool{}
+	for _, w := range d.archived {
 		if w.key[1] != headShelf {
-			return false
+			continue
 		}
-		if heir := l.keys[quorum.Hash(w.key[2:])]; heir == nil || !heir.Prefix.Covers(dropped.Prefix) {
-			return false
+		if _, held := d.Get(w.key); held && l.keys[quorum.Hash(w.key[2:])] != nil {
+			heirs[l.keys[quorum.Hash(w.key[2:])].Prefix] = true
 		}
-		_, held := d.Get(w.key)
-		return held
-	})
+	}
+	return heirs
+}
+
+// replaced reports whether one of those holds all the addresses of a head that was dropped.
+func replaced(dropped address.Prefix, heirs map[address.Prefix]bool) bool {
+	for n := range dropped.Len() + 1 {
+		if heirs[dropped.Shorten(n)] {
+			return true
+		}
+	}
+	return false
 }
 
 // verifier reads a node's trust from its disk, as a restart would.

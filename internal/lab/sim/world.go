@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/lanternet/lanternet/address"
@@ -209,7 +208,7 @@ func (w *World) form(scheme quorum.Scheme) {
 
 // settle makes the disks of a formed network. Those of a section start as copies of one, and share its memory.
 func (w *World) settle(g *genesis.Genesis, nodes []genesis.Node) []disk {
-	disks, ancestries := make([]disk, len(nodes)), make([]*dedup.Memory, len(g.Sections))
+	disks := make([]disk, len(nodes))
 	inParallel(len(g.Sections), w.threads(), func(s int) {
 		section, masters := g.Sections[s], map[bool]*dedup.Memory{}
 		for _, i := range section.Nodes {
@@ -221,20 +220,13 @@ func (w *World) settle(g *genesis.Genesis, nodes []genesis.Node) []disk {
 					panic(err)
 				}
 				master.Freeze()
-				masters[nodes[i].Stale], ancestries[s] = master, master
+				masters[nodes[i].Stale] = master
 				disks[i].unwatched = len(w.lanes) == 0 // reading every section's table would take a large world minutes
 			}
 			disks[i].Memory = master.Clone()
 			membership.Settle(disks[i].Memory, nodes[i].Address, section.Key.Ref(w.Network))
 		}
 	})
-	// A stale node comes to hold the ancestry of every section that it deals with.
-	catalogue := sync.OnceValue(func() dedup.Catalogue { return w.pool.Catalogue(ancestries) })
-	for i := range nodes {
-		if nodes[i].Stale {
-			disks[i].Expect(catalogue())
-		}
-	}
 	return disks
 }
 
