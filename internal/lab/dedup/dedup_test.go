@@ -11,6 +11,33 @@ import (
 	"github.com/lanternet/lanternet/internal/kv"
 )
 
+func serially(n int, do func(int)) {
+	for i := range n {
+		do(i)
+	}
+}
+
+func TestWhatNoStoreHoldsIsFreed(t *testing.T) {
+	const size, kept = 1000, 100
+	pool := NewPool(2)
+	store, builds := pool.NewMemory(), 0
+	share := func() { pool.Share([]byte("name"), func([]byte) any { builds++; return nil }) }
+	value := func(i int) []byte { return fmt.Appendf(nil, "%*d", size, i) }
+	share()
+	store.Put([]byte("first"), value(-1))
+	lent, _ := store.Get([]byte("first"))
+	for i := range 4 * leastCollected / size {
+		store.Put([]byte{'f', byte(i % kept)}, value(i))
+		if pool.Collect(serially); pool.Bytes() > leastCollected+chunkSize {
+			t.Fatalf("after %d values it takes %d bytes", i, pool.Bytes())
+		}
+	}
+	share()
+	if now, _ := store.Get([]byte("first")); !bytes.Equal(now, value(-1)) || !bytes.Equal(lent, now) || builds != 1 {
+		t.Errorf("the first value is now %q and was %q, and a name was built %d times", now, lent, builds)
+	}
+}
+
 func scanned(store kv.Store, lo, hi []byte, most int) (found []string) {
 	store.Scan(lo, hi, func(key, value []byte) bool {
 		found = append(found, fmt.Sprintf("%x=%x", key, value))
@@ -41,6 +68,8 @@ func TestAStoreAndItsClonesBehaveLikePlainOnes(t *testing.T) {
 			stores = append(stores, twins{s.shared.Clone(), s.plain.Clone()})
 		case step%9000 == 6000:
 			s.shared.Freeze()
+		case step%5000 == 1:
+			s.shared.collect(serially)
 		case roll == 0:
 			if hi := word(12); !slices.Equal(scanned(s.shared, key, hi, 20), scanned(s.plain, key, hi, 20)) {
 				t.Fatalf("step %d: the scans from %x to %x differ", step, key, hi)
@@ -49,7 +78,7 @@ func TestAStoreAndItsClonesBehaveLikePlainOnes(t *testing.T) {
 			s.shared.Delete(key)
 			s.plain.Delete(key)
 		default:
-			value := word(2)
+			value := bytes.Repeat(word(1+random.IntN(14)), 8)
 			kept, old := s.shared.Replace(key, value)
 			if want, ok := s.plain.Swap(key, value); (old != nil) != ok || !bytes.Equal(old, want) || !bytes.Equal(kept, value) {
 				t.Fatalf("step %d: %x held %x, and not %x", step, key, old, want)
@@ -90,7 +119,7 @@ func TestEqualValuesAreKeptOnceWhoeverWritesThem(t *testing.T) {
 	for i := range values {
 		total += len(value(i))
 	}
-	if pool.Bytes() > total+5*chunkSize {
+	if pool.Bytes() > total*5/4+40*chunkSize {
 		t.Errorf("%d bytes take %d", total, pool.Bytes())
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"unsafe"
+	"weak"
 )
 
 // pageEntries is where a page is split. Longer pages make an insertion dearer, and shorter ones the list of pages.
@@ -38,7 +39,20 @@ type probe struct {
 }
 
 // NewMemory returns an empty store.
-func (p *Pool) NewMemory() *Memory { return &Memory{Pool: p} }
+func (p *Pool) NewMemory() *Memory {
+	m := &Memory{Pool: p}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.stores = append(p.stores, weak.Make(m))
+	return m
+}
+
+func tableOf(key []byte) byte {
+	if len(key) == 0 {
+		return 0
+	}
+	return key[0]
+}
 
 func (p *Pool) probe(key []byte) probe {
 	var start [8]byte
@@ -152,7 +166,7 @@ func (m *Memory) Put(key, value []byte) { m.Replace(key, value) }
 
 // Replace is Put, and returns the pool's copy of the value, and the value that was there, or else nil.
 func (m *Memory) Replace(key, value []byte) (kept, old []byte) {
-	k, fresh := m.probe(key), m.intern(value)
+	k, fresh := m.probe(key), m.intern(value, tableOf(key))
 	old, _ = m.result(m.replace(&k, fresh))
 	return m.bytes(fresh), old
 }
@@ -166,7 +180,7 @@ func (m *Memory) replace(k *probe, fresh handle) (was handle) {
 	}
 	was, _ = m.frozen.value(k)
 	if was != fresh {
-		m.own.insert(c, entry{k.start, m.intern(k.key), fresh})
+		m.own.insert(c, entry{k.start, m.intern(k.key, tableOf(k.key)), fresh})
 	}
 	return was
 }
@@ -227,7 +241,8 @@ func (m *Memory) next(own, frozen *cursor) *entry {
 
 // Clone returns an independent copy. It costs memory only for what was written since Freeze.
 func (m *Memory) Clone() *Memory {
-	clone := &Memory{Pool: m.Pool, frozen: m.frozen, own: slices.Clone(m.own)}
+	clone := m.NewMemory()
+	clone.frozen, clone.own = m.frozen, slices.Clone(m.own)
 	for i := range clone.own {
 		clone.own[i].entries = slices.Clone(clone.own[i].entries)
 	}

@@ -171,6 +171,7 @@ func (w *World) openLanes() {
 func (w *World) runWindows(end time.Duration) {
 	defer w.catchPanic()
 	for w.now < end && !w.failed() {
+		w.collect()
 		barrier := min(w.now+w.window, end)
 		w.exchange()
 		w.runLanes(barrier)
@@ -239,6 +240,11 @@ func (w *World) takeObservations() {
 		l.figures = Figures{}
 	}
 	w.now = barrier
+}
+
+// collect frees what is on no disk any more, when that is worth while.
+func (w *World) collect() {
+	w.pool.Collect(func(n int, do func(int)) { inParallel(n, w.threads(), do) })
 }
 
 // threads is how many a world may use. A small one is likely to be one of many.

@@ -254,6 +254,7 @@ func (w *World) Run(d time.Duration) {
 	if len(w.lanes) > 0 {
 		w.runWindows(w.now + d)
 	} else {
+		w.collect()
 		w.runTo(w.now + d)
 	}
 }
