@@ -61,6 +61,7 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 ## Finding out whether it works
 
 - [The simulator](simulator.md)
+- [The simulator at scale: hosts, lanes and shared disks](simulator-at-scale.md)
 - [Modelling the handover](handover-model.md)
 - [Why 10,000 seeds missed the holes, and what was done about it](stronger-tests.md)
 - [What computing costs in the simulator](cost-model.md)

@@ -52,20 +52,20 @@ something made in the same window might reverse. That leaves 0.13 ms, with the s
 | Equal pages shared, as in a prolly tree | Unknown | Not built. Who holds a message's outbox stub depends on who coordinated it, so we expected few pages to be equal. |
 | **A pool of strings, and 16 bytes an entry** (`internal/lab/dedup`) | **5.2 KB**, of which 1.9 is the payload | Chosen. The collector has nothing to scan. |
 
-The pool never frees anything. That costs an outbox's first entry and little else, since its body is the inbox's too. It knows nothing of what the records mean, so it outlasts changes of format.
+The pool knows nothing of what the records mean, so it outlasts changes of format. At first it never freed anything, which cost little more than an outbox's first entry. Then members began to keep
+Merkle trees, each with passing versions of its own, and the pool grew by 11 to 19 KB a message. So it now has a collector, which runs between windows and empties the chunks that are mostly garbage.
+Each table fills chunks of its own, so the bodies, which stay, are not moved.
 
 A node's store lies over its section's, which is frozen. Keys, censuses and whole tables of heads are decoded once (`kv.Sharer`), and a verifier copies only the path that it changes.
-
-A stale node walks and stores 400 links for each section that it meets. For the stand-in's 1,000 we reckoned 40 GB of entries. So they get a catalogue of all sections' ancestry, in which a record costs one bit.
 
 With the disks out of the way, most of a node was caches that had filled up with what it would never use again: checked certificates, decoded boxes, and who had proposed what. They are now shed
 every 10 s, in real nodes too. On 14 seeds that changed no frame, and added under 0.5% to the checks of signatures.
 
-**The whole heap still grows by 13 KB a message, and not 6.** The rest is each member's own cache of its hash tree (3.7 KB), and the records of the checks and of the report.
+**That is the disks alone. The whole heap grew by 13 KB a message, and not 6,** before the Merkle trees. The rest was each member's own cache of its hash tree (3.7 KB), and the records of the checks and of the report.
 
 A large world misses the processor's cache at almost every step. Its profile is flat, and a message takes 7 to 10 ms of CPU. Huge pages (`--memory`) took 18% off, with 3,000 nodes.
 
-RESULTS
+[scale.md](../docs/scale.md#large-simulations) has the large runs.
 
 ## Overloads
 
@@ -73,11 +73,15 @@ RESULTS
 assuming, keeps the draw as harsh when the protocol gets cheaper. Then come one or two of a burst, slow hosts, and an absence that builds a backlog. Once they have gone, and with the load going on,
 the backlog must drain at four fifths of the spare capacity, with 30 s to spare.
 
-OVERLOADS
+**Today's code fails this,** so it is not in `make test`; `go test ./internal/lab/sim -run Drains -overload` runs 12 seeds. Of seeds 1 to 24, three failed before handovers agreed on a closing state, and eight
+after that and the table of keys (8, 10, 12, 17, 18, 19, 20 and 23). The prices have been fitted again since, which redraws every run. In seed 8 a backlog of 951 had grown to 2,191 after 95 s, under less than half of the capacity.
+All three of the first, and six of the eight, had a linger.
 
 ## Wrong guesses
 
-- **That mail was the memory.** It was the largest part, and the easiest. Stale nodes' walks, the nodes' caches, and the checks' own records were each too large as well. One check kept a bit for every node with every letter.
-- **That a check which is cheap at 100 nodes stays so.** One searched all letters whenever a member first signed under a key. Another read the disk for every pair of writes in a turn, and was 18% of a run with stale nodes.
+- **That mail was the memory.** It was the largest part, and the easiest. The nodes' caches and the checks' own records were each too large as well. One check kept a bit for every node with every letter.
+- **That stale nodes would store every section's history,** which we reckoned at 40 GB. We built a catalogue of all ancestry, in which a record cost a node one bit ("Let a stale simulated node hold others' ancestry at a bit an entry...").
+  Then we counted: 20,000 nodes, 400 of them stale, took in 11,000 links in their first 11 s, since a stale node gets its section's table instead. The catalogue is gone.
+- **That a check which is cheap at 100 nodes stays so.** One searched all letters whenever a member first signed under a key. Another read the disk for every pair of writes in a turn, and was a quarter of the first 10 s at 50,000 nodes.
 - **That clients should get just the keys that they need,** as real ones do to save memory. At 50,000 nodes that was 27 million keys, taken in on one thread for over five minutes. Giving each the whole table lets all share one.
-- **That a busy machine only makes a run slower in proportion.** A barrier waits for the thread that the system has put aside. With two to three times as many runnable threads as cores, a run got 3 to 5 cores of its 14 to 24.
+- **That a busy machine only makes a run slower in proportion.** A barrier waits for the thread that the system has put aside. With two to three times as many runnable threads as cores, a run got 3 to 7 cores of its 14 to 32.
