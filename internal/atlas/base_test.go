@@ -2,6 +2,7 @@ package atlas_test
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -133,5 +134,40 @@ func TestAClientIsNotSentTheChainOfASiblingThatItsSectionMergesWith(t *testing.T
 	own := chain.Known{Scope: chaintest.Prefix("00"), Heads: []chain.Ref{fourSections().At("00").Ref}}
 	if proof, _ := a.MergeProof(home, own); proof.Widen == nil || len(proof.Links) > 0 {
 		t.Error("it is not asked what it holds")
+	}
+}
+
+// A client that started at a checkpoint still has the network's first key as a head. That
+// covers every address, but says nothing of what the client holds outside the scope that it describes.
+func TestAClientThatStartedIsNotSentAPledgeThatItHolds(t *testing.T) {
+	b := fourSections()
+	b.Split(b.At("00"))
+	client, err := chain.NewVerifier(b.Network, kv.NewMemory())
+	if err != nil {
+		t.Fatal(err)
+	}
+	client.Follow(home, chain.Home)
+	client.Inherit([]*chain.Key{b.At("000").Key})
+	b.Merge(b.At("000"), b.At("001"))
+	b.Merge(b.At("00"), b.At("01"))
+	far, from := b.Merge(b.At("10"), b.At("11")), len(b.Links)
+	merged := b.Merge(b.At("0"), far)
+	client.Inherit([]*chain.Key{far.Key})
+	pledge := from + slices.IndexFunc(b.Links[from:], func(link chain.Link) bool { return link.Parent == far.Ref.ID })
+	if err := client.Adopt(b.Links[pledge : pledge+1]); err != nil {
+		t.Fatal(err)
+	}
+	a, section := open(t, b, quorum.PublicKey{1}, b.Now), client.Head(home).Prefix
+	for range 4 { // once to widen the scope, and once for each merge
+		proof, _ := a.MergeProof(home, client.Known(section))
+		if slices.ContainsFunc(proof.Links, func(link chain.Link) bool { return link.Parent == far.Ref.ID }) {
+			t.Fatal("it is sent the far side's pledge again")
+		}
+		if client.Add(b.Now, &proof); proof.Widen != nil {
+			section = *proof.Widen
+		}
+	}
+	if client.Head(home).Ref != merged.Ref {
+		t.Errorf("the client is at %v", client.Head(home).Ref)
 	}
 }
