@@ -332,6 +332,12 @@ func (u *update) acceptConfirmed(now time.Time) bool {
 			u.acceptBranch(key)
 			return true
 		}
+		// A yield makes no key until it is absorbed, so if its parent has expired by then, a checkpoint names the link itself.
+		if c := u.pool.byDigest[ref.ID]; c != nil && c.Kind == Yield && !c.accepted && !u.network.early(now, c.Birth) {
+			u.confirmed = slices.Delete(u.confirmed, i, i+1)
+			u.acceptAncestry(ref.ID)
+			return true
+		}
 	}
 	return false
 }

@@ -24,6 +24,9 @@ told, so it renewed its key instead, and the side that had yielded stood still f
 An attack with running code found a storm that crashes alone could cause. The asker died when 13 of its sibling's 25 had its state. Each fruitless renewal restarted the other 12 at the
 dead end of their list of sources, so there was a link every 7 s for ever. Fellow members are now asked as readily as the asker's, and merge steps back off once bad leaders cannot be the reason.
 
+A yield makes no key, so when an outage let the asker's key expire before its sibling had seen the yield, there was nothing for a checkpoint to name, and the asker stayed stopped
+for good (seed 178). A checkpoint may now name the yield itself. The sibling cannot do without one, since anyone with the expired key's quorum could make up a yield.
+
 Leavers used to sign an urgent notice after one minute, and their processes exited after two. Both timers are gone. Without a floor, a blocking third could pass only evictions
 until it was a quorum. With a floor and an exit, ten leavers of twenty would take the quorum with them. So a leaver now serves until it is released, and its operator can still interrupt it.
 

@@ -76,7 +76,7 @@ func (m *Membership) press(t *term, vote *peer.LinkVote) {
 		m.env.PromiseAll(t.Members, vote)
 	} else if sibling, ok := m.partner(); ok && t.link.Kind.Merges() {
 		if to, ok := m.env.Pick(sibling.Members); ok {
-			m.env.Send(to, &peer.Linked{Link: *t.link})
+			m.env.Send(to, &peer.Linked{Link: *t.link, Checkpoint: m.atlas.Checkpoint(m.yieldRef(t, &t.link.Statement))})
 		}
 	} else {
 		return
@@ -159,5 +159,5 @@ func (m *Membership) Linked(from quorum.PublicKey, linked *peer.Linked) {
 			m.hold(t, &linked.Link)
 		}
 	}
-	m.atlas.Accept(&chain.Proof{Links: []chain.Link{linked.Link}})
+	m.atlas.Accept(&chain.Proof{Links: []chain.Link{linked.Link}, Checkpoint: linked.Checkpoint})
 }

@@ -205,8 +205,16 @@ func (m *Membership) Renewal() *chain.Ref {
 	pending, ok := m.atlas.Unproved(func(key chain.Trusted) bool {
 		return key.Prefix.Contains(m.Address) && slices.Contains(key.Origins, digest)
 	})
-	if !ok {
-		return nil
+	switch {
+	case ok:
+		return &pending.Ref
+	case decided.Kind == chain.Yield:
+		return new(m.yieldRef(t, decided))
 	}
-	return &pending.Ref
+	return nil
+}
+
+// yieldRef is what a checkpoint calls a yield. A sibling that has not seen the link while its key was live needs one to believe it.
+func (m *Membership) yieldRef(t *term, yield *chain.Statement) chain.Ref {
+	return chain.Ref{Prefix: t.Prefix, Generation: t.Generation + 1, ID: yield.Digest(m.env.Net)}
 }

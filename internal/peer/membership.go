@@ -181,7 +181,16 @@ func (m *LinkVote) Code(c *wire.Coder) {
 
 // Linked hands over a link that no Hello can announce, because it has not made
 // a trusted key yet: half of a merge, or a renewal that awaits a checkpoint.
-type Linked struct{ chain.Link }
+type Linked struct {
+	chain.Link
+	Checkpoint *chain.Checkpoint // for a yield whose key has expired
+}
+
+// Code implements the canonical encoding.
+func (m *Linked) Code(c *wire.Coder) {
+	m.Link.Code(c)
+	wire.Optional(c, &m.Checkpoint)
+}
 
 // Compact is a joint certificate for a link that may have gone round with a list.
 type Compact struct {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -51,5 +52,34 @@ func TestAnAskerThatDiesWhenHalfOfItsSiblingHasItsState(t *testing.T) {
 				t.Error("the sibling has not absorbed what was yielded, though 13 of its members hold that")
 			}
 		})
+	}
+}
+
+// The sibling is cut off from just before the yield until the keys of both have expired (seed 178).
+func TestAYieldThatOutlivesItsKeyIsAbsorbedAfterACheckpoint(t *testing.T) {
+	t.Parallel()
+	params := Small()
+	params.Renewal, params.Lifetime, params.Grace, params.Skew = 30*time.Second, 2*time.Minute, 15*time.Second, 4*time.Second
+	w := New(Setup{Seed: 1, Params: params, Sections: []Section{{Prefix("0"), 5}, {Prefix("1"), 5}}, Anchors: 1, Latency: 50 * time.Millisecond})
+	s := w.NewApp(Prefix("0")).Open(w.NewApp(Prefix("0")))
+	s.Send(5, 100)
+	w.Drain()
+	asker := w.Members(Prefix("0").First())
+	for _, n := range w.ordinary("0")[:2] {
+		n.Leave()
+	}
+	for end := w.now + time.Minute; w.now < end; w.Run(5 * time.Millisecond) {
+		if status, _ := asker[len(asker)-1].Status(); status.Key.Asking() && status.Stage == call.Sealed {
+			break
+		}
+	}
+	outage := w.Partition(asker...)
+	w.Run(5 * time.Minute)
+	if status, _ := asker[len(asker)-1].Status(); !status.Key.Asking() || len(w.Sections()) != 2 {
+		t.Fatalf("the nodes are %v, so the test would prove nothing", w.stages())
+	}
+	outage.Heal()
+	if mustRecover(t, w, s); len(w.Sections()) != 1 {
+		t.Errorf("the nodes are %v", w.stages())
 	}
 }
