@@ -147,6 +147,9 @@ func (a *Agreement) expire(now time.Time) bool {
 	for step := range Precommit + 1 {
 		if at := (Position{a.own.Round, step}); deadlines[step].IsZero() && a.reached(at).Len() >= need {
 			wait := a.config.timeout(at)
+			if a.own.Proof != nil && a.own.Prevote != nil && a.round.refused.Len() <= len(a.peers)-need {
+				wait = max(wait, firstTimeout) // a polka has come too late before, and hostile refusals may again have outrun a slow member
+			}
 			if at == (Position{}) && a.repeated {
 				wait /= 4 // the first leader has had its time, before anyone else was told
 			}
