@@ -78,6 +78,11 @@ an allowance for *uncertified* mail, and today a voter does not learn which of i
 - **Our bad leader was too polite.** It sealed everyone and fell silent, which cost 2.4 s. One that sealed only nine cost 5.4 s for each leader after it, since the rest did not know that mail was waiting.
   One that showed its proposal to a few made every timeout run, at 4.2 s. Eight of either broke P4, and members that join together led one after another. Now a sealed member passes the request to close on when
   its leader is slow, timeouts grow only once an honest leader has failed, the waits for votes are half as long, and leaders are shuffled. Eight in a row take 17, 19 and 24 s in the three ways.
+- **The shorter waits for votes had a price.** Eight hostile members that refuse at once start the wait before one slow honest member has voted, so honest leaders' rounds failed. With a disk
+  that syncs in 150 ms the pause went from 0.5 s to 11. Members now wait longer once a polka has come too late, which makes it 2.6 s. Letting a member precommit for a late polka made it 0.5 s in a trial
+  and is simpler, but it changes a rule of the agreement that neither its model nor its tests allow yet.
+- **All nodes swept their old trees in the same second.** The simulator charges nothing for reading the disk, so only real processes showed it: `steady.json` collapsed exactly five minutes after its nodes had started.
+  Sweeps are now jittered, and read each node once.
 - **A member remembered only its last 16 keys.** So after a split, 16 handovers of one half made it delete the state that the other half, cut off by a partition, had yet to take over. That lost receipted mail with no attacker at all.
 - **A rollback made a good message look like a rival.** Its coordinator no longer held it, and told the sender CONFLICT, which closes a stream. Seed 7142 found that. Nothing else in the code had ever lowered a head, and seed 8865 served a reader one message twice for the same reason.
 - **A copy from a source that had lost its tree never failed**, because its pause also cleared its count of refusals. A restarted member that needed that source caught up for ever (seed 6063).

@@ -3,8 +3,6 @@ package sim
 // Some checks and scenarios demand what the protocol does not do yet. Each is
 // behind one of these switches, which is turned on by the change that it waits for.
 const (
-	// MergesNeedNoAnchors says that a verifier which has accepted one half of a merge needs no trail or checkpoint for the other.
-	MergesNeedNoAnchors = true
 	// DisksBounded says that a node keeps to its allowance of disk, whoever writes to it.
 	DisksBounded = false
 )

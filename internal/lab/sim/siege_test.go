@@ -81,9 +81,6 @@ func TestAnApplicationFollowsAMergeWithoutTheAnchors(t *testing.T) {
 	t.Parallel()
 	for name, links := range map[string]int{"with a live key of the sibling": 0, "with an expired one": 10} {
 		t.Run(name, func(t *testing.T) {
-			if links > 0 && !sim.MergesNeedNoAnchors {
-				t.Skip("known to fail until an accepted half of a merge stands for the other's trail: see MergesNeedNoAnchors in pending.go")
-			}
 			setup := network(sim.Small(), 5, "00", "01", "1")
 			setup.Links, setup.Resend = links, true
 			w := sim.New(setup)
