@@ -2,7 +2,7 @@
 
 **Decision.** Simulated nodes pay for their turns on hosts with cores. Hosts run in parallel, in windows as long as the least delay between them, and
 a seed gives one result on any number of threads. All disks keep their records in one pool, so a record that 25 members hold is there once.
-A small world takes the same code with one lane, and is as quick as it was.
+A small world takes the same code with one lane, and is as quick as it was. That runs 200,000 nodes, but not yet the whole stand-in at 50,000.
 
 ## The problem
 
@@ -65,7 +65,12 @@ every 10 s, in real nodes too. On 14 seeds that changed no frame, and added unde
 
 A large world misses the processor's cache at almost every step. Its profile is flat, and a message takes 7 to 10 ms of CPU. Huge pages (`--memory`) took 18% off, with 3,000 nodes.
 
-[scale.md](../docs/scale.md#large-simulations) has the large runs.
+## What it reached
+
+[scale.md](../docs/scale.md#large-simulations) has the runs. 200,000 nodes ran for a minute at a light load. **The stand-in at 50,000 nodes misses its 45 minutes and, by all signs, its 100 GB:** a quarter of it took 14 minutes.
+
+That is about 20 ms of CPU a message, where 2,000 to 10,000 nodes had taken 7 to 11. We do not know how much of it is the size, and how much the table of keys, which each node had just begun to keep as a Merkle tree.
+Profile that first. Then look at why half of the cores were idle: the barrier's 0.13 ms a message explains a tenth of the time, and the rest is likely to be windows that wait for one long turn.
 
 ## Overloads
 
@@ -84,4 +89,5 @@ All three of the first, and six of the eight, had a linger.
   Then we counted: 20,000 nodes, 400 of them stale, took in 11,000 links in their first 11 s, since a stale node gets its section's table instead. The catalogue is gone.
 - **That a check which is cheap at 100 nodes stays so.** One searched all letters whenever a member first signed under a key. Another read the disk for every pair of writes in a turn, and was a quarter of the first 10 s at 50,000 nodes.
 - **That clients should get just the keys that they need,** as real ones do to save memory. At 50,000 nodes that was 27 million keys, taken in on one thread for over five minutes. Giving each the whole table lets all share one.
+- **That small runs would tell us the cost of a large one.** From them we expected about 35 minutes for the stand-in.
 - **That a busy machine only makes a run slower in proportion.** A barrier waits for the thread that the system has put aside. With two to three times as many runnable threads as cores, a run got 3 to 7 cores of its 14 to 32.
