@@ -112,6 +112,7 @@ const clockStep = time.Minute
 
 // Clock returns now, or the latest time that it has returned if that is later, since a clock
 // that is set back would revive expired keys. After a restart it is at most a minute behind that.
+// Only Rewind lowers it.
 func (v *Verifier) Clock(now time.Time) time.Time {
 	if v.latest.IsZero() {
 		v.archive.load(clockShelf, quorum.Hash{}, timeValue(&v.saved))
@@ -122,10 +123,55 @@ func (v *Verifier) Clock(now time.Time) time.Time {
 		v.latest = now
 	}
 	if v.latest.Sub(v.saved) >= clockStep {
-		v.saved = Millis(v.latest)
-		v.archive.save(clockShelf, quorum.Hash{}, timeValue(&v.saved))
+		v.saveClock()
 	}
 	return v.latest
+}
+
+func (v *Verifier) saveClock() {
+	v.saved = Millis(v.latest)
+	v.archive.save(clockShelf, quorum.Hash{}, timeValue(&v.saved))
+}
+
+// Rewind sets Clock back to now, and reports whether it did. It undoes a jump of the machine's
+// clock, on the evidence that would start a new client: the anchors' checkpoint for a key of its own
+// section that is live at now. No accepted key may show now to be in the past. Call it
+// after Add, so that the proof's links are held, and if it reports true add the proof again.
+func (v *Verifier) Rewind(now time.Time, proof *Proof) bool {
+	if proof.Checkpoint == nil || v.Clock(now).Sub(now) <= v.network.Params.Skew {
+		return false
+	}
+	ref := proof.Checkpoint.For
+	if !ref.Prefix.Contains(v.home) || ref.Generation < v.Head(v.home).Generation {
+		return false
+	}
+	key, ok := v.held(ref, proof.Bases)
+	if !ok || !key.Live(v.network, now) {
+		return false
+	}
+	early := func(head Trusted) bool { return v.network.early(now, head.Birth) }
+	if slices.ContainsFunc(v.Heads(address.Prefix{}), early) || proof.Checkpoint.Check(v.network) != nil {
+		return false
+	}
+	v.latest = now.Round(0)
+	v.saveClock()
+	return true
+}
+
+// held finds a key among those that are accepted, the candidates and some bases.
+func (v *Verifier) held(ref Ref, bases []Base) (Trusted, bool) {
+	if key, ok := v.Lookup(ref.ID); ok {
+		return key, key.Ref == ref
+	}
+	if candidate, ok := v.pool.keys[ref.ID]; ok {
+		return candidate.Trusted, candidate.Ref == ref
+	}
+	for i := range bases {
+		if key := v.network.named(&bases[i].Key); key.Ref == ref {
+			return key, true
+		}
+	}
+	return Trusted{}, false
 }
 
 // Follow sets whose links are accepted on their certificates alone, and so where trails may start.

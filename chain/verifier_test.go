@@ -242,3 +242,38 @@ func TestAClockThatIsSetBackRevivesNoKey(t *testing.T) {
 	v = open(t, b, archive, chain.Home)
 	expect(t, v, v.Clock(b.Now), first, "retired")
 }
+
+func TestOnlyWhatWouldStartANewClientRewindsTheClock(t *testing.T) {
+	b, archive := newBuilder(), kv.NewMemory()
+	v := open(t, b, archive, chain.Home)
+	old, far := b.Split(b.Genesis())
+	b.Advance(time.Minute)
+	own, then := b.Renew(old), b.Now
+	far = renew(b, far, 1)
+	catchUp(t, b, b.Prover(), v, own)
+	catchUp(t, b, b.Prover(), v, far)
+	now, ahead := b.Now, v.Clock(b.Now.Add(1000*time.Hour))
+	next := renew(b, own, 1)
+	forged := b.Start(own)
+	forged.Checkpoint.Certificate = b.Certify(own.Roster, own.Roster.Quorum(), chain.CheckpointDigest(b.Network, own.Ref))
+	for name, try := range map[string]struct {
+		now   time.Time
+		proof *chain.Proof
+	}{
+		"no checkpoint":                 {now, &chain.Proof{}},
+		"the members' signatures":       {now, forged},
+		"an earlier key":                {now, b.Start(old)},
+		"another section's key":         {now, b.Start(far)},
+		"a key that is not given":       {now, &chain.Proof{Checkpoint: b.Checkpoint(next.Ref)}},
+		"a key that is not yet born":    {now, b.Start(next)},
+		"a key that has expired":        {own.Expiry(b.Network), b.Start(own)},
+		"a time before an accepted key": {then, b.Start(own)},
+	} {
+		if v.Rewind(try.now, try.proof) || !v.Clock(try.now).Equal(ahead) {
+			t.Fatalf("the clock went back on %s", name)
+		}
+	}
+	if !v.Rewind(b.Now, b.Start(next)) || !open(t, b, archive, chain.Home).Clock(b.Now).Equal(b.Now) {
+		t.Error("the clock is still ahead")
+	}
+}

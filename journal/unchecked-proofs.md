@@ -93,9 +93,24 @@ Somebody who wrote none of them then attacked each with running code.
 |---|---|---|
 | One relay takes the checkpoint off an answer. | No member could give a receipt file its proof: 0 of 100. The fix had made sure that what is passed on is good, and not that it is all there. | The node asks the anchors itself, which needs no relay: 100 of 100. |
 | An expired quorum misleads an anchor whose old section has since split. | `checkpoint` signed the fake against 15 honest reports, because a veto needed over a third to report the *same* key. | Any later keys count together. |
-| A client's clock is 1,000 hours fast for 30 s. | The client saved that time, and two days later still took every key for expired. This is the fault that nodes [were cured of](joins-and-clocks.md#the-clock), and the fix above brought it to the Go client. | **Open.** A client is mostly not running, so it cannot tell a jump from an absence. It could save the birth of its section's newest key in place of its own time. |
+| A client's clock is 1,000 hours fast for 30 s. | The client saved that time, and two days later still took every key for expired. This is the fault that nodes [were cured of](joins-and-clocks.md#the-clock), and the fix above brought it to the Go client. | [A checkpoint undoes the jump](#a-clients-clock). |
 | A relay marks an answer as a first page, and takes the trail off. | Each member's first answer had links and no trail. | Unchanged. The client's next question gets the trail. |
 
 The rule of one line held. In 1,500 random histories, branches from expired keys, with splits and merges and a false vouch from any section, moved no live head of a
 verifier that held the heads without their chains. The Go and TypeScript verifiers accepted the same keys in 61 random histories with rival branches. In 10 of those
 they gave different reasons for a refusal, mostly "fork" against "missing". They agreed on all of 2,509 altered receipt files, and passed no false one.
+
+## A client's clock
+
+A client is mostly not running, so it cannot tell a jump from an absence as a node does. It now takes its time back on the evidence that would start a new client:
+the anchors' checkpoint for its newest key or a later one, live by the machine's clock. It asks for one already, since its key seems to have expired, so no message is new.
+In `TestAClientRecoversFromAClockThatWasFarAhead` a receipt comes within 3 s, where none came before.
+
+| Option | Verdict |
+|---|---|
+| Keep refusing every key that it has seen expire | During the jump it saw the live keys expire, so it would wait up to an hour for their renewal. Not built. |
+| Save only the newest key's birth | Smaller, but a clock that is set back would revive the last key with nobody's word for it. Not built. |
+| **Go back on a checkpoint, and never past an accepted key's birth** | Chosen. A key that expired more than the skew before that birth stays refused. |
+
+The price is that a checkpoint bears no date. Whoever kept the quorum of a client's newest key, and a checkpoint for it, and can set the client's clock back into that key's life, is believed,
+as by a new client. And a jump of five to six hours may expire another section's key but not the client's own. It then asks for no checkpoint, and waits for that section's renewal.

@@ -91,7 +91,7 @@ func (t *trust) open(m *Machine, config *Config) (err error) {
 	return nil
 }
 
-// now is the time by which keys are judged. It never runs backwards.
+// now is the time by which keys are judged. It runs backwards only on a checkpoint: see chain.Verifier.Rewind.
 func (t *trust) now() time.Time { return t.verifier.Clock(t.m.now) }
 
 func (t *trust) head() chain.Trusted { return t.verifier.Head(t.home) }
@@ -128,6 +128,10 @@ func (t *trust) offer(from *member, proof *chain.Proof, ref chain.Ref) (chain.Tr
 	var refused error
 	if !proof.Empty() {
 		_, refused = t.verifier.Add(t.now(), proof)
+		if t.verifier.Rewind(t.m.now, proof) {
+			t.m.log.Warn("the clock was ahead and has been set back")
+			_, refused = t.verifier.Add(t.now(), proof)
+		}
 		t.m.report(Judged{from.Contact, proof, refused})
 	}
 	if fork, ok := errors.AsType[*chain.ForkError](refused); ok {

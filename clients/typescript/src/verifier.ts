@@ -139,6 +139,22 @@ export class Verifier {
     return complete ? "accepted" : "missing";
   }
 
+  /**
+   * Undoes a jump of the machine's clock, on the checkpoint that would start a new client, and says whether it did.
+   * Call it after take, so that the proof's links are held, and if it did, take the proof again.
+   */
+  rewind(now: number, { checkpoint, bases }: Proof): boolean {
+    const { network, address } = this;
+    if (!checkpoint || address === undefined || this.now - now <= network.skew) return false;
+    const key = this.graph.key(checkpoint.for.id) ?? bases.map((base) => named(network, base.key)).find(({ id }) => id === checkpoint.for.id);
+    if (!key || !names(checkpoint.for, key) || !contains(key.prefix, address)) return false;
+    if (key.generation < this.home.generation || now >= key.birth + network.lifetime) return false;
+    if ([key, ...this.heads].some(({ birth }) => birth > now + network.skew)) return false;
+    checkCheckpoint(network, checkpoint);
+    this.now = now;
+    return true;
+  }
+
   private advances(key: Key): boolean {
     return this.graph.holders(key.prefix).some((head) => before(head, key));
   }

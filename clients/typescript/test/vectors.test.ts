@@ -93,6 +93,26 @@ describe("attacks", () => {
   const attacks = vectors("attacks");
   const network = parseNetwork(JSON.stringify(attacks.network));
 
+  test("only the anchors' checkpoint undoes a jump of the clock", () => {
+    const step = attacks.scenarios.find(({ name }: any) => name === "a start at a checkpoint").steps[0];
+    const proof: chain.Proof = read(step);
+    const verifier = new Verifier(network, attacks.home);
+    for (const each of attacks.setup) verdict(verifier, each);
+    verifier.stranded(step.now + 1000 * 3_600_000);
+    assert.equal(verifier.take(step.now, proof), "missing");
+
+    const forged = { ...proof.checkpoint!, certificate: proof.links[0]!.certificate };
+    assert.throws(() => verifier.rewind(step.now, { ...proof, checkpoint: forged }), InvalidError);
+    assert.ok(!verifier.rewind(step.now, { ...proof, checkpoint: undefined }));
+    assert.ok(!verifier.rewind(step.now + network.lifetime, proof), "the key has expired");
+    assert.ok(!verifier.rewind(step.now - network.lifetime, proof), "the key is not yet born");
+    assert.ok(verifier.rewind(step.now, proof));
+    assert.equal(verifier.take(step.now, proof), "accepted");
+
+    verifier.stranded(step.now + 1000 * 3_600_000);
+    assert.ok(!verifier.rewind(step.now, proof), "a later key has been accepted");
+  });
+
   function verdict(verifier: Verifier, step: any): string {
     try {
       const value = read(step);
