@@ -51,7 +51,8 @@ func afterAJump(t *testing.T, known bool, test func(w *world, c *client.Client))
 		if known && look(w) != nil {
 			w.Fatal("the client did not find its section")
 		}
-		if time.Sleep(1000 * time.Hour); look(w) == nil {
+		time.Sleep(1000 * time.Hour)
+		if look(w) == nil {
 			w.Fatal("an expired key counts")
 		}
 	})

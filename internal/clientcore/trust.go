@@ -128,7 +128,8 @@ func (t *trust) offer(from *member, proof *chain.Proof, ref chain.Ref) (chain.Tr
 	var refused error
 	if !proof.Empty() {
 		_, refused = t.verifier.Add(t.now(), proof)
-		if t.verifier.Rewind(t.m.now, proof) {
+		rewound := t.verifier.Rewind(t.m.now, proof)
+		if rewound {
 			t.m.log.Warn("the clock was ahead and has been set back")
 			_, refused = t.verifier.Add(t.now(), proof)
 		}

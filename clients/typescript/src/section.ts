@@ -162,7 +162,8 @@ export class Section {
 
   private async take(proof: Proof): Promise<void> {
     const verdicts = [this.verifier.take(Date.now(), proof)];
-    if (this.verifier.rewind(Date.now(), proof)) verdicts.push(this.verifier.take(Date.now(), proof));
+    const rewound = this.verifier.rewind(Date.now(), proof);
+    if (rewound) verdicts.push(this.verifier.take(Date.now(), proof));
     if (verdicts.includes("fork")) this.around.onTrouble(new Error("a section has forked: see Client.forks and Client.rivals"));
     await this.save();
   }

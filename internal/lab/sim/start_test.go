@@ -136,3 +136,18 @@ func TestAnAnchorKeepsEverySectionsKeyLive(t *testing.T) {
 	}
 	w.mustPass(t)
 }
+
+// Nodes must give a checkpoint even to a client that holds their newest key.
+func TestAClientWhoseClockWasFarAheadStartsAgain(t *testing.T) {
+	t.Parallel()
+	w := aged(600, false)
+	sender := w.NewApp(Prefix("00"))
+	s := sender.Open(w.NewApp(Prefix("11")))
+	for range 2 { // first as a new client, and then with the live keys
+		sender.machine.Verifier().Clock(w.Now().Add(1000 * time.Hour))
+		s.Send(1, 100)
+		w.Await("the receipt", 5*time.Second, func() bool { return s.Pending() == 0 })
+		w.Run(30 * time.Second)
+	}
+	w.mustPass(t)
+}
