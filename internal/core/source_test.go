@@ -134,3 +134,36 @@ func TestAMemberAsksAgainWhenASourceHasLostTheTreeThatItNamed(t *testing.T) {
 		t.Errorf("the member is %s", w.status(victim).Stage)
 	}
 }
+
+// Each answer comes after its question has been repeated, so the answer to the repetition brings nothing new.
+func TestASlowSourceIsNotTakenForOneThatDoesNotDeliver(t *testing.T) {
+	t.Parallel()
+	const tick, delay = 100 * time.Millisecond, 1500 * time.Millisecond
+	w := newNetwork(t, 0)
+	victim, s := w.nodes[1], w.writer(1)
+	victim.machine = nil
+	for range 8 {
+		w.call(w.nodes[0], call.Send{Messages: s.write(8, mail.MaxPayload)})
+		w.run(time.Second)
+	}
+	w.nodes[3].machine = nil
+	late, restarts := map[time.Time][]frame{}, map[quorum.PublicKey]int{}
+	began := w.now
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		if is[*peer.Contents](m) && to == victim.Key {
+			restarts[from.Key]++
+		}
+		if !is[*peer.Fetched](m) || to != victim.Key {
+			return true
+		}
+		due := began.Add(w.now.Add(delay).Sub(began).Truncate(tick))
+		late[due] = append(late[due], frame{from.Key, to, peer.Encode(m)})
+		return false
+	}
+	for w.start(victim); w.status(victim).Stage != call.Member && w.now.Sub(began) < time.Minute; w.run(tick) {
+		w.flying = append(w.flying, late[w.now]...)
+	}
+	if w.status(victim).Stage != call.Member || restarts[w.nodes[0].Key] != 1 {
+		t.Errorf("the member is %s, having begun to copy a source %d times", w.status(victim).Stage, restarts[w.nodes[0].Key])
+	}
+}

@@ -228,14 +228,17 @@ func (r *Repair) Fetched(from quorum.PublicKey, m *peer.Fetched) {
 		return
 	}
 	c.owed[from]--
-	latest := c.waiting && m.Session == c.session+c.fetches-1 && from == c.source().Key
-	got := r.store(c, m)
+	latest, got := m.Session == c.session+c.fetches-1, r.store(c, m)
+	if !latest && got == (haul{}) {
+		return // most likely it repeats an answer that came late
+	}
 	if latest {
+		c.patience = max(c.patience/2, beat)
+	}
+	if c.waiting && from == c.source().Key {
 		r.answered(c, got)
 	}
-	if latest || got != (haul{}) {
-		r.advance(c)
-	}
+	r.advance(c)
 }
 
 // haul is what an answer brought that was wanted.
@@ -274,10 +277,10 @@ func (r *Repair) store(c *Copy, m *peer.Fetched) (got haul) {
 	return got
 }
 
-// answered judges the source by its answer to the last Fetch. One that sends little, and not all, loses
+// answered judges the source whose turn it is by its answer. One that sends little, and not all, loses
 // its turn. An only source may not do so twice running, since each answer has all the wants looked at again.
 func (r *Repair) answered(c *Copy, got haul) {
-	c.waiting, c.patience = false, max(c.patience/2, beat)
+	c.waiting = false
 	meagre := got.whole < c.asked && got.bytes < answerBytes/2
 	if meagre {
 		c.turn++
