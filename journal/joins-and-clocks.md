@@ -94,4 +94,7 @@ Somebody who wrote none of them then attacked each with running code.
   Eight such members of 25 do not slow a section for long: the slowest receipt took 1.3 s at first and then 0.14 s, against 0.16 s without them. But they use up all its slack.
   An honest member could not leave, a restart of 20 s held mail for 21, and one crash stopped the section for good. That is open.
 - **Sixty-four tickets fill a section's door**, though their endpoints never answer. A newcomer waited four minutes, until they ran out, where it had waited none. That is open too, and costs only the work.
+- **An old Join passed for an heir's.** A leader could list a node of the absorbed section at the endpoints of any Join that it had ever signed, which somebody else may have by now.
+  An heir's request needs no work, so its nonce now holds the first 64 bits of its section's pledge. The reverse replay failed, since members vouch for the digest of the request at their door.
+- Keys of small or mixed order, and every second spelling of a point, were refused alike in Go and TypeScript. A key's negative is sound, and a summed signature names its signers for that reason.
 - A spent ticket admitted once more after two members of four had restarted, and not after one had. Two members who ignored 12 of their fellows caused at most 10 handovers in ten minutes.

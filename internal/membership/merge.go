@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -145,18 +146,32 @@ func (m *Membership) fitsSibling(t *term, p *Proposal) error {
 		return errors.New("this node does not hold what the sibling has yielded")
 	}
 	for _, heir := range p.Heirs {
-		if node, listed := sibling.Find(heir.Contact.Key); !listed || node.Address != heir.Address {
-			return errors.New("the sibling does not list a node that it is said to bring")
+		if !brings(sibling, &heir) {
+			return errors.New("the sibling does not list a node that it is said to bring, or that node has not asked in this merge")
 		}
 	}
 	return nil
+}
+
+// heirsJoin returns the unsigned request of a node whose section has asked to merge. It needs no work, so its nonce
+// names the pledge instead. Otherwise a leader could list the node at the endpoints of any Join that it had ever signed.
+func heirsJoin(self chain.Contact, pledge quorum.Hash) peer.Join {
+	return peer.Join{Contact: self, Nonce: binary.BigEndian.Uint64(pledge[:])}
+}
+
+// brings reports whether the sibling lists an heir, whose request is for this merge. It does not check the signature.
+func brings(sibling *atlas.Section, heir *Heir) bool {
+	node, listed := sibling.Find(heir.Contact.Key)
+	wanted := heirsJoin(heir.Contact, sibling.Pledge)
+	wanted.Signature = heir.Signature
+	return listed && node.Address == heir.Address && heir.Join == wanted
 }
 
 // knockNextDoor asks for a place in the section that is to absorb this node's. A
 // section can list any key, so each of its nodes must show that it holds its own.
 func (m *Membership) knockNextDoor(t *term) {
 	if sibling, ok := m.partner(); ok && t.Asking() && !m.leaving {
-		join := &peer.Join{Contact: m.env.Self}
+		join := new(heirsJoin(m.env.Self, t.Pledge))
 		join.Signature = m.env.Sign(join.Digest(m.env.Net))
 		m.env.SendAll(sibling.Members, join)
 	}
@@ -168,9 +183,9 @@ func (m *Membership) welcome(from quorum.PublicKey, join *peer.Join) {
 	if !ok || from != join.Contact.Key {
 		return
 	}
-	node, listed := sibling.Find(from)
+	node, _ := sibling.Find(from)
 	heir := Heir{*join, node.Address}
-	if listed && m.heirs[from] != heir && join.Signed(m.env.Net) {
+	if brings(sibling, &heir) && m.heirs[from] != heir && join.Signed(m.env.Net) {
 		m.heirs[from] = heir
 	}
 }
@@ -180,7 +195,7 @@ func (m *Membership) heirsOf(t *term, sibling *atlas.Section) (heirs []Heir) {
 	for _, node := range sibling.Nodes() {
 		heir, asked := m.heirs[node.Key]
 		_, present := t.Find(node.Key)
-		fits := asked && heir.Address == node.Address && sibling.Prefix.Contains(node.Address)
+		fits := asked && brings(sibling, &heir) && sibling.Prefix.Contains(node.Address)
 		if fits && !present && !slices.Contains(heirs, heir) {
 			heirs = append(heirs, heir)
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/chain/chaintest"
+	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -302,6 +303,44 @@ func TestALeaderCannotRewriteANewcomersRequest(t *testing.T) {
 		p := Proposal{Kind: chain.Change, Birth: s.Now, Readies: s.welcome(join, upTo(members)...), Joins: []peer.Join{join}}
 		if p.authentic(s.Network, s.key, s.census) == nil {
 			t.Errorf("the members take an honest key with the leader's choice of %s", name)
+		}
+	}
+}
+
+// All of these are truly signed by the node, so the leader forges nothing.
+func TestALeaderCannotReplayAnOldRequestAsAnHeirs(t *testing.T) {
+	s := newSection("0", 0, quorum.Hash{1})
+	sibling, node := &atlas.Section{Trusted: s.key, Census: s.census, Members: s.census.Members}, s.nodes[0]
+	earlier := node
+	earlier.Endpoint, earlier.API = "given-up:1", "http://given-up"
+	for name, join := range map[string]peer.Join{
+		"this merge's request":       heirsJoin(node.Contact, s.key.Pledge),
+		"an earlier merge's request": heirsJoin(earlier.Contact, quorum.Hash{2}),
+		"the ticket that it came by": s.join(earlier, true, s.key.Prefix),
+	} {
+		join.Signature = s.Network.Sign(s.Secret(node.Key), join.Digest(s.Network))
+		if taken := join.Signed(s.Network) && brings(sibling, &Heir{join, node.Address}); taken != (join.Contact == node.Contact) {
+			t.Errorf("%s: taken is %v", name, taken)
+		}
+	}
+}
+
+// The members vouch for the digest of the request at their door, so their word does not stretch to the node's others.
+func TestALeaderCannotReplayAnotherRequestAsANewcomers(t *testing.T) {
+	s := newSection("0", 0, quorum.Hash{})
+	node := s.NewNode(address.Prefix{})
+	honest := s.join(node, true, s.key.Prefix)
+	node.Endpoint = "given-up:1"
+	heirs := heirsJoin(node.Contact, quorum.Hash{})
+	for place, ok := (address.Address{}), false; !ok || !s.key.Prefix.Contains(place); { // as if it had happened to be work
+		heirs.Nonce++
+		place, ok = Place(s.Network, &heirs)
+	}
+	heirs.Signature = s.Network.Sign(s.Secret(node.Key), heirs.Digest(s.Network))
+	for name, join := range map[string]peer.Join{"the same ticket at an old endpoint": s.join(node, true, s.key.Prefix), "an heir's request": heirs} {
+		p := Proposal{Readies: slices.Concat(s.welcome(join, 0, 1), s.welcome(honest, 2, 3, 4, 5, 6)), Joins: []peer.Join{join}}
+		if p.authentic(s.Network, s.key, s.census) == nil {
+			t.Errorf("%s was taken on the word of two hostile members", name)
 		}
 	}
 }
