@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"crypto/sha512"
+	"encoding/hex"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"filippo.io/edwards25519"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -174,7 +177,50 @@ func nodeKeys() []nodeKey {
 			all = append(all, nodeKey{s.Name, s.Keys[2], false})
 		}
 	}
+	return append(all, oddKeys()...)
+}
+
+// oddKeys are the negative of an ordinary key, each point of small order alone and added to that key, and
+// every second spelling that ZIP-215 takes: a y beyond the field's prime, and an x of zero with a sign.
+func oddKeys() []nodeKey {
+	ordinary := secretOf("node").Public()
+	point, _ := new(edwards25519.Point).SetBytes(ordinary[:])
+	all := []nodeKey{{"the negative of the ordinary one", quorum.PublicKey(new(edwards25519.Point).Negate(point).Bytes()), true}}
+	spelled, _ := hex.DecodeString("c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a") // of order 8
+	eighth, _ := new(edwards25519.Point).SetBytes(spelled)
+	small := edwards25519.NewIdentityPoint()
+	for i := 1; i < 8; i++ {
+		small.Add(small, eighth)
+		all = append(all, nodeKey{fmt.Sprint("small order, ", i), quorum.PublicKey(small.Bytes()), false},
+			nodeKey{fmt.Sprint("mixed order, ", i), quorum.PublicKey(new(edwards25519.Point).Add(point, small).Bytes()), false})
+	}
+	all = append(all, nodeKey{"the neutral point with a sign", quorum.PublicKey{0: 1, 31: 0x80}, false})
+	for low := 0xec; low <= 0xff; low++ { // y is from p-1 up
+		for _, high := range []byte{0x7f, 0xff} {
+			key := quorum.PublicKey(bytes.Repeat([]byte{0xff}, len(ordinary)))
+			key[0], key[31] = byte(low), high
+			if decoded, err := new(edwards25519.Point).SetBytes(key[:]); err == nil && quorum.PublicKey(decoded.Bytes()) != key {
+				all = append(all, nodeKey{fmt.Sprintf("a second spelling, %x to %x", low, high), key, false})
+			}
+		}
+	}
 	return all
+}
+
+func TestNoUnsoundKeyFoundsANetwork(t *testing.T) {
+	for _, k := range nodeKeys() {
+		for _, founder := range []bool{true, false} {
+			charter := chaintest.New(chaintest.Config{}).Network.Charter
+			if founder {
+				charter.Founders[0].Key = k.Key
+			} else {
+				charter.Anchors[0].Key = k.Key
+			}
+			if _, err := chain.NewNetwork(charter, quorum.Ed25519()); (err == nil) != k.Sound {
+				t.Errorf("%s, as a founder %v: %v", k.Name, founder, err)
+			}
+		}
+	}
 }
 
 func TestNodeKeyVectors(t *testing.T) {
