@@ -116,6 +116,7 @@ Somebody who wrote none of them then attacked each with running code. Memory is 
 | The same with a malformed request, which the server answers without calling our handler. | 445 MiB after 8 s | 52 MiB, and 75 with 40 hosts |
 | The same with a megabyte on each stream that nobody reads. | 465 MiB | 51 MiB, and 98 with 40 hosts |
 | One host closes each connection while a stream is open. | 288 MiB after 50 s, and growing | As in the row above |
+| Two hosts leave no room for the first answer to each of 1,400 salvaging Reads of one mailbox (`stalled-reads`). | 318 MiB after 25 s | 57 MiB |
 | A question that makes a node walk back over 4,000 links for their first page. | 34 ms, for a price of 0.2 ms | The price counts the records read. |
 | A neighbour sends 500 of those in one frame of 21 KB, at 2,000 links. | A turn of 8 s | Questions are charged to known nodes too. |
 | The same question through relays, so that its author is unknown. | 200 walks in a second, of 200 | At most 10. They share one account. |
@@ -125,6 +126,9 @@ cured the first and the third, at a packet for each call, and did nothing for th
 the headers of its own frames, and TLS has moved under the guard so that it can see them.
 
 The fourth showed only in the measurement of that fix. Go's server starts its idle timer again when it closes such a connection, and the timer keeps the buffers. The guard now closes quiet connections itself.
+
+The fifth fell between two accounts. The protocol counts a reader's mail until the reader is displaced, and the API counted it from when it began to write it. Mail that waited behind
+a short answer was in neither. It is now charged to its call as it is queued. Dropping a displaced reader's mail would not have been enough, since each of many mailboxes may have its own readers.
 
 The check for whether a question is a long one compared keys by their IDs, and the walk by their whole references, so a true ID with a false generation passed the one and not the other.
 

@@ -123,14 +123,29 @@ type leaseKey struct{}
 
 // Caller returns the host whose call a context belongs to.
 func Caller(ctx context.Context) quota.Host {
-	if l, ok := ctx.Value(leaseKey{}).(*lease); ok {
+	if l, ok := ctx.Value(leaseKey{}).(*meter); ok {
 		return l.host
 	}
 	return quota.Host{}
 }
 
+// Queue charges a call for an event that waits for it, perhaps behind one that its client never takes.
+// If there is no room it ends the call, and returns nil. Otherwise it returns what gives the room back.
+func Queue(ctx context.Context, bytes int) (taken func()) {
+	m, guarded := ctx.Value(leaseKey{}).(*meter)
+	if !guarded {
+		return func() {}
+	}
+	if !m.take(m.cost(bytes)) {
+		m.end(errBusy())
+		go m.evict()
+		return nil
+	}
+	return func() { m.give(m.cost(bytes)) }
+}
+
 // awaitTurn holds up a call for as long as its host has had too much work.
-func awaitTurn(ctx context.Context) error { return ctx.Value(leaseKey{}).(*lease).pay(ctx, 0) }
+func awaitTurn(ctx context.Context) error { return ctx.Value(leaseKey{}).(*meter).pay(ctx, 0) }
 
 func errBusy() error {
 	return refuse(fmt.Errorf("%w: it has too many calls open from this address", mail.ErrUnavailable))
@@ -157,7 +172,7 @@ func (g *Guard) limit(next http.Handler) http.Handler {
 			_ = errors.Write(w, r, err) // nobody is left to tell if this fails
 			return
 		}
-		r = r.WithContext(context.WithValue(ctx, leaseKey{}, &m.lease))
+		r = r.WithContext(context.WithValue(ctx, leaseKey{}, m))
 		r.Body = m
 		next.ServeHTTP(m, r)
 	})

@@ -7,11 +7,12 @@ import (
 	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
 )
 
-// calls are the clients' open calls. Replies queue without limit, so that the
-// loop never waits for a client; the protocol sends few for each request.
+// calls are the clients' open calls. Replies queue, so that the loop never waits for
+// a client. The protocol sends few for each request, and Mail, which is large, is charged to its call.
 type calls struct {
 	inbox   *inbox
 	stopped chan struct{}
@@ -28,7 +29,34 @@ type openCall struct {
 	ctx     context.Context
 	unwatch func() bool
 	ready   chan struct{}
-	replies []call.Reply
+	replies []queued
+}
+
+type queued struct {
+	call.Reply
+	taken func()
+}
+
+// queue keeps a reply for Next, unless it is Mail that the client's host has no room for. Then the call ends.
+func (c *openCall) queue(reply call.Reply) {
+	taken := func() {}
+	if m, ok := reply.Event.(call.Mail); ok {
+		taken = api.Queue(c.ctx, sizeOf(m))
+	}
+	if taken != nil {
+		c.replies = append(c.replies, queued{reply, taken})
+		signal(c.ready)
+	}
+}
+
+// sizeOf is about the length of a Mail's encoding.
+func sizeOf(m call.Mail) (size int) {
+	for _, run := range m.Runs {
+		for i := range run.Messages {
+			size += stream.Size(&run.Messages[i])
+		}
+	}
+	return size
 }
 
 func newCalls(inbox *inbox) *calls {
@@ -56,8 +84,7 @@ func (cs *calls) reply(replies []call.Reply, pace call.Pace) {
 		if c == nil {
 			continue
 		}
-		c.replies = append(c.replies, reply)
-		signal(c.ready)
+		c.queue(reply)
 		if reply.Last {
 			delete(cs.open, c.id)
 			c.unwatch()
@@ -86,8 +113,9 @@ func (c *openCall) Next() (event call.Event, last bool, err error) {
 		c.mu.Lock()
 		if len(c.replies) > 0 {
 			reply := c.replies[0]
-			c.replies[0], c.replies = call.Reply{}, c.replies[1:]
+			c.replies[0], c.replies = queued{}, c.replies[1:]
 			c.mu.Unlock()
+			reply.taken()
 			return reply.Event, reply.Last, nil
 		}
 		c.mu.Unlock()

@@ -43,6 +43,7 @@ func Attacks() []Attack {
 		{"none", "nothing, which shows how far the figures move by themselves", false, func(*attacker) {}},
 		{"held-reads", "one host keeps 800 Reads open on a mailbox of many streams, and takes nothing from them", true, (*attacker).heldReads},
 		{"rereads", "one host reads that mailbox again and again, eight times at once", true, (*attacker).rereads},
+		{"stalled-reads", "two hosts each keep 700 salvaging Reads open on a mailbox of large messages, and leave no room even for their first answers", false, (*attacker).stalledReads},
 		{"false-acks", "one host acknowledges streams that never existed, 1,024 at a time", false, (*attacker).falseAcks},
 		{"idle-reads", "five hosts each open 840 Reads of empty mailboxes at every member", false, (*attacker).idleReads},
 		{"new-streams", "one host opens 150 streams a second", false, (*attacker).newStreams},
@@ -129,6 +130,43 @@ func (a *attacker) rereads() {
 			return more
 		})
 	})
+}
+
+// stalledReads has each call stuck on the short answer that comes first, so that its mail waits behind that.
+func (a *attacker) stalledReads() {
+	const messages = 16
+	owner, serial := attackerKey(1), new(atomic.Int64)
+	for i := range messages {
+		m, _ := mail.NewMessage(a.network, owner, ownStream(owner, i), mail.Position{}, make([]byte, mail.MaxPayload))
+		for _, err := range api.NewRemote(transportAt(attackerGroup, 0), a.targets[0].API).Send(forever, call.Send{Messages: []mail.Message{m}}) {
+			a.count(err)
+		}
+	}
+	var deaf [2]stalled // more would open so many streams that their connections were closed
+	for host := range deaf {
+		deaf[host].Transport = transportAt(attackerGroup, host)
+		deaf[host].HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 1}
+	}
+	pace := time.Tick(3 * time.Millisecond) // or most would be displaced before they had any mail
+	a.swarm(a.targets, len(deaf), 700, time.Second, func(c caller) error {
+		<-pace
+		at := time.Now().Add(time.Duration(serial.Add(1)%60_000) * time.Millisecond)
+		pass := mail.NewPass(a.network, owner, mail.SalvageAt(a.network, c.member.API), at)
+		for _, err := range api.NewRemote(deaf[c.host], c.member.API).Read(forever, call.Read{Pass: pass, Salvage: true}) {
+			return err
+		}
+		return nil
+	})
+}
+
+// stalled makes requests, and never reads what comes of one that is taken.
+type stalled struct{ *http.Transport }
+
+func (s stalled) RoundTrip(r *http.Request) (*http.Response, error) {
+	if _, err := s.Transport.RoundTrip(r); err != nil {
+		return nil, err
+	}
+	select {}
 }
 
 func (a *attacker) falseAcks() {

@@ -24,3 +24,15 @@ func TestASiegeIsMeasured(t *testing.T) {
 		t.Errorf("%+v", result)
 	}
 }
+
+// Mail that waits behind an answer which its reader never takes is memory too, even after newer readers have displaced that one.
+func TestStalledReadersHoldLittle(t *testing.T) {
+	result, err := Run(t.Context(), Options{Attack: "stalled-reads", Members: 1, Span: 6 * time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	const most = 48 << 20 // twice what the API may hold for its clients
+	if f := result.Attack; f.Lost > 0 || f.PeakBytes-result.Peace.PeakBytes > most || result.Served == 0 {
+		t.Errorf("%+v", result)
+	}
+}
