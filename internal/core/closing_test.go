@@ -253,18 +253,21 @@ func TestOneMemberCannotSealASectionThatWantsNoHandover(t *testing.T) {
 }
 
 // Were they to forget, the sealed member and a silent one would leave the section without a quorum for an hour.
+// It could pass the request on to them, unless it has restarted too.
 func TestMembersThatAskedToCloseStillWantToAfterARestart(t *testing.T) {
 	t.Parallel()
-	c := newClosing(t)
-	c.request()
-	c.tell(c.victim, c.leader.Key, &peer.Close{Key: c.key.Ref, Readies: c.readies})
-	c.leader.machine, c.pass = nil, nil
-	for _, n := range c.holders {
-		c.start(n)
-	}
-	c.run(20 * time.Second)
-	if status := c.status(c.victim); status.Stage != call.Member || status.Ref == c.key.Ref || status.Bytes < 1000 {
-		t.Errorf("the member is %s of %v, with %d bytes", status.Stage, status.Ref, status.Bytes)
+	for _, restarted := range []func(*closing) []*node{func(c *closing) []*node { return c.holders }, (*closing).honest} {
+		c := newClosing(t)
+		c.request()
+		c.tell(c.victim, c.leader.Key, &peer.Close{Key: c.key.Ref, Readies: c.readies})
+		c.leader.machine, c.pass = nil, nil
+		for _, n := range restarted(c) {
+			c.start(n)
+		}
+		c.run(20 * time.Second)
+		if status := c.status(c.victim); status.Stage != call.Member || status.Ref == c.key.Ref || status.Bytes < 1000 {
+			t.Errorf("the member is %s of %v, with %d bytes", status.Stage, status.Ref, status.Bytes)
+		}
 	}
 }
 

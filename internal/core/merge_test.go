@@ -88,3 +88,22 @@ func TestEachMemberThatYieldsTellsAllOfTheSibling(t *testing.T) {
 		}
 	}
 }
+
+func TestMergeListsTheAskersNodesThatStayInTheLinkThatAbsorbsThem(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	asker := w.nodes[seats:]
+	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
+		// Once the merge is over, they could also get in as newcomers.
+		return !is[*peer.Join](m) || w.status(w.nodes[0]).Ref.Prefix.Len() > 0
+	}
+	w.turn(asker[2], core.Leave{})
+	w.turn(asker[3], core.Leave{})
+	w.run(time.Minute)
+	status := w.status(w.nodes[0])
+	for i, n := range asker {
+		if _, listed := status.Census.Find(n.Key); listed != (i < 2) || status.Ref.Prefix.Len() > 0 {
+			t.Errorf("%v lists %s: %v", status.Ref, n.Endpoint, listed)
+		}
+	}
+}

@@ -186,6 +186,10 @@ func mergeMutants() []mutant {
 		"return split && chain.Side(m.term.Prefix) == 1", "return split && false",
 		simulated("TestMergesWithASiblingThatHasSplit"), failure,
 	}, {
+		"absorbing without the asker's nodes", merge,
+		"p.Heirs = m.heirsOf(t, sibling)", "",
+		merges, failure,
+	}, {
 		"asking without need", successor,
 		"case p.Kind == chain.Ask && !m.mustAsk()", "case false && !m.mustAsk()",
 		merges, failure,

@@ -82,7 +82,7 @@ func mutants() []mutant {
 		blackHoles, "P4 at",
 	}, {
 		"letting a leader choose the next", "internal/agreement/message.go",
-		"first := c.Generation * golden >> 48", "first := uint64(c.Key[0])",
+		"c.Generation*golden>>48,", "uint64(c.Key[0]),",
 		simulated("TestHandoversGoOnWith/usurp"), "liveness at",
 	}, {
 		"one allowance for all members", "internal/allowance/allowance.go",
