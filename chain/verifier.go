@@ -135,8 +135,8 @@ func (v *Verifier) saveClock() {
 
 // Rewind sets Clock back to now, and reports whether it did. It undoes a jump of the machine's
 // clock, on the evidence that would start a new client: the anchors' checkpoint for a key of its own
-// section that is live at now. No accepted key may show now to be in the past. Call it
-// after Add, so that the proof's links are held, and if it reports true add the proof again.
+// section that is live at now, and has expired by Clock. No accepted key may show now to be in the past.
+// Call it after Add, so that the proof's links are held, and if it reports true add the proof again.
 func (v *Verifier) Rewind(now time.Time, proof *Proof) bool {
 	if proof.Checkpoint == nil || v.Clock(now).Sub(now) <= v.network.Params.Skew {
 		return false
@@ -146,7 +146,7 @@ func (v *Verifier) Rewind(now time.Time, proof *Proof) bool {
 		return false
 	}
 	key, ok := v.held(ref, proof.Bases)
-	if !ok || !key.Live(v.network, now) {
+	if !ok || !key.Live(v.network, now) || key.Live(v.network, v.latest) {
 		return false
 	}
 	early := func(head Trusted) bool { return v.network.early(now, head.Birth) }

@@ -277,3 +277,20 @@ func TestOnlyWhatWouldStartANewClientRewindsTheClock(t *testing.T) {
 		t.Error("the clock is still ahead")
 	}
 }
+
+// Anyone can get a checkpoint, and attach it unasked. A verifier whose own key is live has no jump to undo.
+func TestACheckpointForALiveKeyRevivesNoOther(t *testing.T) {
+	b := newBuilder()
+	v := open(t, b, kv.NewMemory(), chain.Home)
+	own, far := b.Split(b.Genesis())
+	catchUp(t, b, b.Prover(), v, own)
+	catchUp(t, b, b.Prover(), v, far)
+	b.Now = far.Expiry(b.Network).Add(-time.Hour)
+	own = b.Renew(own)
+	catchUp(t, b, b.Prover(), v, own)
+	setBack := b.Now
+	expect(t, v, v.Clock(b.Now.Add(2*time.Hour)), far, "retired")
+
+	v.Rewind(setBack, &chain.Proof{Checkpoint: b.Checkpoint(own.Ref)})
+	expect(t, v, v.Clock(setBack), far, "retired")
+}

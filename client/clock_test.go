@@ -79,7 +79,7 @@ func TestAClientRecoversFromAClockThatWasFarAhead(t *testing.T) {
 }
 
 // The client cannot tell this from its key's real expiry, and a clock that was then set back.
-func TestAKeysHoldersCannotSetAClientsTimeBack(t *testing.T) {
+func TestAKeysHoldersCannotSetAClientsTimeBackWithoutACheckpoint(t *testing.T) {
 	t.Parallel()
 	afterAJump(t, true, func(w *world, c *client.Client) {
 		forge := altering(func(page call.Proved) call.Event {

@@ -113,4 +113,7 @@ In `TestAClientRecoversFromAClockThatWasFarAhead` a receipt comes within 3 s, wh
 | **Go back on a checkpoint, and never past an accepted key's birth** | Chosen. A key that expired more than the skew before that birth stays refused. |
 
 The price is that a checkpoint bears no date. Whoever kept the quorum of a client's newest key, and a checkpoint for it, and can set the client's clock back into that key's life, is believed,
-as by a new client. And a jump of five to six hours may expire another section's key but not the client's own. It then asks for no checkpoint, and waits for that section's renewal.
+as by a new client. And a jump of five to six hours may expire another section's key but not the client's own. It then takes no time back, and waits for that section's renewal.
+
+At first the checkpoint's key did not have to have expired. But anyone can get a checkpoint and attach it unasked, so a client that was up to date could be taken back
+as far as its key's birth, and another section's expired key then counted again, in both clients. `TestACheckpointForALiveKeyRevivesNoOther` has that attack.

@@ -148,7 +148,7 @@ export class Verifier {
     if (!checkpoint || address === undefined || this.now - now <= network.skew) return false;
     const key = this.graph.key(checkpoint.for.id) ?? bases.map((base) => named(network, base.key)).find(({ id }) => id === checkpoint.for.id);
     if (!key || !names(checkpoint.for, key) || !contains(key.prefix, address)) return false;
-    if (key.generation < this.home.generation || now >= key.birth + network.lifetime) return false;
+    if (key.generation < this.home.generation || now >= key.birth + network.lifetime || !this.expired(key)) return false;
     if ([key, ...this.heads].some(({ birth }) => birth > now + network.skew)) return false;
     checkCheckpoint(network, checkpoint);
     this.now = now;

@@ -113,6 +113,15 @@ describe("attacks", () => {
     assert.ok(!verifier.rewind(step.now, proof), "a later key has been accepted");
   });
 
+  test("a checkpoint for a key that has not expired sets no clock back", () => {
+    const step = attacks.scenarios.find(({ name }: any) => name === "a start at a checkpoint").steps[0];
+    const proof: chain.Proof = { ...read(step), links: [] };
+    const verifier = new Verifier(network, attacks.home);
+    for (const each of attacks.setup) verdict(verifier, each);
+    assert.equal(verifier.take(step.now + 2 * network.skew, proof), "accepted");
+    assert.ok(!verifier.rewind(step.now, proof));
+  });
+
   function verdict(verifier: Verifier, step: any): string {
     try {
       const value = read(step);
