@@ -22,7 +22,7 @@ A review found all four with running code. Each is now a test that fails on bfa5
 |---|---|---|
 | Joins and leaves "urgently" with one ticket | 110 | 2 |
 | With four tickets | 779 | 5 |
-| Knocks at only 12 members, so that most leaders propose a bare renewal | 121 | 5 |
+| Knocks at only 12 members, so that most leaders propose a bare renewal | 121 | 5, or 7 if those are the last in line to lead |
 | Does new work each time, on four identities | 759, for 796 proofs | 57, for 82 |
 | The same, with `batch` at ten minutes | | 17, for 26 |
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ type intruder struct {
 	identities int
 	reworks    bool // it does a new proof of work each time that it has left
 	audience   int  // how many members it knocks at; zero is all
+	aims       bool // those are the last in line to lead
 }
 
 // storm has an intruder join and leave "urgently", over and over, for ten minutes of steady mail.
@@ -61,8 +63,13 @@ func (in intruder) storm(t *testing.T, batch time.Duration) (handovers, proofs i
 				}
 				m, lastLeave = leave, status.Ref.Generation
 			}
+			last := w.leaders(25)[25-in.audience:]
 			for i, to := range status.Census.Members {
-				if in.audience == 0 || (i+25-int(status.Ref.Generation+1)%25)%25 < in.audience {
+				heard := in.audience == 0 || (i+25-int(status.Ref.Generation+1)%25)%25 < in.audience
+				if in.aims {
+					heard = slices.Contains(last, w.byKey[to.Key])
+				}
+				if heard {
 					n.send(core.Send{To: to.Contact, Data: peer.Encode(m)})
 				}
 			}
@@ -91,7 +98,8 @@ func TestAStrangerPaysForTheHandoversThatItCauses(t *testing.T) {
 		"one ticket":   {intruder{identities: 1}, 0, eachProof},
 		"four tickets": {intruder{identities: 4}, 0, 4 * eachProof},
 		// Its ticket lasts four minutes, in which the wait after a handover that changed nothing doubles.
-		"a ticket that leaders never see": {intruder{identities: 1, audience: 12}, 0, 10},
+		"a ticket that half of the members see": {intruder{identities: 1, audience: 12}, 0, 10},
+		"a ticket that leaders never see":       {intruder{identities: 1, audience: 12, aims: true}, 0, 10},
 		// A new key rests for ten seconds. Batches help only so far, since each leaver's handover takes the waiting joins along.
 		"work without end":               {intruder{identities: 4, reworks: true}, 0, 61},
 		"work without end, with batches": {intruder{identities: 4, reworks: true}, 10 * time.Minute, 30},
