@@ -21,7 +21,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"sync"
 	"time"
 
@@ -64,7 +63,7 @@ type Config struct {
 	// node fails, or keeps the receipt until its key has retired. Other nodes are just asked whether it has come.
 	Resend time.Duration
 	// Transport carries all calls, and may be shared. Nil means NewTransport().
-	Transport http.RoundTripper
+	Transport *Transport
 	// Walk makes the client check every link of every chain that it needs, which takes a minute for each year. It then
 	// takes no key on the word of the anchors alone, or of its own section.
 	Walk bool

@@ -10,7 +10,7 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/api"
+	"github.com/lanternet/lanternet/internal/api/remote"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/clientcore"
 	"github.com/lanternet/lanternet/internal/kv"
@@ -115,7 +115,7 @@ func (d *Dossier) subject(n *chain.Network) (chain.Ref, address.Address) {
 // Complete fetches the proof for a dossier that holds just a receipt or a fork. It needs the anchors to be up.
 func (c *Client) Complete(ctx context.Context, d *Dossier) error {
 	d.Network = c.network.ID
-	return c.retry(ctx, func(member api.Remote) error {
+	return c.retry(ctx, func(member remote.Node) error {
 		if err := c.gather(ctx, member, d); err != nil {
 			return err
 		}
@@ -125,7 +125,7 @@ func (c *Client) Complete(ctx context.Context, d *Dossier) error {
 }
 
 // gather asks a member for what a verifier that knows nothing would need.
-func (c *Client) gather(ctx context.Context, member api.Remote, d *Dossier) error {
+func (c *Client) gather(ctx context.Context, member remote.Node, d *Dossier) error {
 	v, err := chain.NewVerifier(c.network, kv.NewMemory())
 	if err != nil {
 		return err

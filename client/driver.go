@@ -6,11 +6,10 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
-	"net/http"
 	"sync"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/api"
+	"github.com/lanternet/lanternet/internal/api/remote"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/clientcore"
 )
@@ -19,7 +18,7 @@ import (
 // a turn under its lock, so it has goroutines only for the calls, checks and syncs that are under way.
 type driver struct {
 	ctx       context.Context // ends when the client that made it does
-	transport http.RoundTripper
+	transport *Transport
 
 	mu      sync.Mutex // guards the machine, and all that its results change
 	machine *clientcore.Machine
@@ -154,17 +153,17 @@ func (d *driver) start(c clientcore.Call) {
 	ctx, hangUp := context.WithCancel(d.ctx)
 	open := &openCall{hangUp, make(chan struct{}, 1)}
 	d.calls[c.ID] = open
-	remote := api.NewRemote(d.transport, c.To.API)
+	node := d.transport.node(c.To.API)
 	go func() {
 		defer hangUp()
 		answer := clientcore.Answer{Call: c.ID}
 		switch request := c.Request.(type) {
 		case call.Send:
-			answer.Err = d.relay(ctx, c.ID, open, remote.Send(ctx, request))
+			answer.Err = d.relay(ctx, c.ID, open, node.Send(ctx, request))
 		case call.Read:
-			answer.Err = d.relay(ctx, c.ID, open, remote.Read(ctx, request))
+			answer.Err = d.relay(ctx, c.ID, open, node.Read(ctx, request))
 		default:
-			answer.Event, answer.Err = askOnce(ctx, remote, request)
+			answer.Event, answer.Err = askOnce(ctx, node, request)
 		}
 		if ctx.Err() == nil {
 			d.mu.Lock()
@@ -191,16 +190,16 @@ func (d *driver) relay(ctx context.Context, id call.ID, open *openCall, events i
 	return errors.New("the call ended without a reason")
 }
 
-func askOnce(ctx context.Context, remote api.Remote, request call.Request) (call.Event, error) {
+func askOnce(ctx context.Context, node remote.Node, request call.Request) (call.Event, error) {
 	switch r := request.(type) {
 	case call.Ping:
-		return remote.Ping(ctx)
+		return node.Ping(ctx)
 	case call.Prove:
-		return remote.Prove(ctx, r)
+		return node.Prove(ctx, r)
 	case call.Receipt:
-		return remote.Receipt(ctx, r)
+		return node.Receipt(ctx, r)
 	case call.Acknowledge:
-		return call.Done{}, remote.Acknowledge(ctx, r.Acks)
+		return call.Done{}, node.Acknowledge(ctx, r.Acks)
 	}
 	panic(fmt.Sprintf("client: the policy made a call of type %T", request))
 }

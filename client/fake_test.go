@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"io"
+	"iter"
+	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -17,6 +19,7 @@ import (
 	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/api"
+	"github.com/lanternet/lanternet/internal/api/mux"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -39,6 +42,7 @@ type world struct {
 	boxes   map[mail.Stream]*box
 	changed chan struct{}
 	nodes   map[string]*node
+	pool    mux.Pool
 	refusal error // of every new message
 }
 
@@ -71,7 +75,12 @@ func inWorld(t *testing.T, test func(w *world)) {
 		w := &world{T: t, boxes: map[mail.Stream]*box{}, changed: make(chan struct{}), nodes: map[string]*node{}}
 		w.chain = chaintest.New(chaintest.Config{Seats: seats, Founded: time.Now()})
 		w.grow(func(b *chaintest.Builder) { b.SplitTo(2) })
-		t.Cleanup(func() { time.Sleep(time.Minute) }) // after the clients close, for calls to end
+		w.pool.Dial = w.dial
+		t.Cleanup(func() { // after the clients close, for calls to end
+			time.Sleep(time.Minute)
+			w.pool.CloseIdle()
+			time.Sleep(time.Minute)
+		})
 		test(w)
 	})
 }
@@ -122,7 +131,7 @@ func secretIn(prefix string) *quorum.Secret {
 
 func (w *world) open(config client.Config) *client.Client {
 	w.Helper()
-	config.Network, config.Transport = w.chain.Network, w
+	config.Network, config.Transport = w.chain.Network, client.TransportOver(w)
 	c, err := client.Open(config)
 	if err != nil {
 		w.Fatal(err)
@@ -131,48 +140,45 @@ func (w *world) open(config client.Config) *client.Client {
 	return c
 }
 
-// RoundTrip serves a request in memory, after the node's round trip.
-func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
+// Call passes a call to a multiplexed connection in memory, after the node's round trip.
+func (w *world) Call(ctx context.Context, url, method string, request []byte) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		w.mu.Lock()
+		n := w.node(url)
+		delay, dead, frozen := n.roundTrip, n.dead, n.frozen
+		w.mu.Unlock()
+		switch time.Sleep(delay); {
+		case dead:
+			yield(nil, errors.New("connection refused"))
+		case frozen:
+			<-ctx.Done()
+			yield(nil, ctx.Err())
+		default:
+			w.pool.Call(ctx, url, method, request)(yield)
+		}
+	}
+}
+
+func (w *world) dial(_ context.Context, _, address string) (net.Conn, error) {
 	w.mu.Lock()
-	n := w.node("http://" + r.URL.Host)
-	delay, dead, frozen := n.roundTrip, n.dead, n.frozen
-	w.mu.Unlock()
-	if time.Sleep(delay); dead {
-		return nil, errors.New("connection refused")
-	}
-	if frozen {
-		<-r.Context().Done()
-		return nil, r.Context().Err()
-	}
-	body, sink := io.Pipe()
-	response := &pipedResponse{PipeWriter: sink, header: http.Header{}, status: make(chan int, 1)}
-	context.AfterFunc(r.Context(), func() { sink.CloseWithError(r.Context().Err()) })
-	go func() {
-		n.handler.ServeHTTP(response, r.Clone(r.Context()))
-		response.WriteHeader(http.StatusOK)
-		_ = sink.Close()
-	}()
-	return &http.Response{StatusCode: <-response.status, Header: response.sent, Body: body, ProtoMajor: 2}, nil
+	defer w.mu.Unlock()
+	near, far := net.Pipe()
+	n := w.node("http://" + strings.TrimSuffix(address, ":80"))
+	go http.Serve(&single{far}, n.handler)
+	return near, nil
 }
 
-type pipedResponse struct {
-	*io.PipeWriter
-	header, sent http.Header
-	status       chan int
-}
+// single is a listener that has one connection.
+type single struct{ conn net.Conn }
 
-func (p *pipedResponse) Header() http.Header { return p.header }
+func (s *single) Addr() net.Addr { return &net.TCPAddr{} }
+func (s *single) Close() error   { return nil }
 
-func (p *pipedResponse) WriteHeader(status int) {
-	if p.sent == nil {
-		p.sent = p.header.Clone()
-		p.status <- status
+func (s *single) Accept() (conn net.Conn, err error) {
+	if conn, s.conn = s.conn, nil; conn == nil {
+		return nil, net.ErrClosed
 	}
-}
-
-func (p *pipedResponse) Write(data []byte) (int, error) {
-	p.WriteHeader(http.StatusOK)
-	return p.PipeWriter.Write(data)
+	return conn, nil
 }
 
 type fakeCall struct {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/api"
+	"github.com/lanternet/lanternet/internal/api/remote"
 	"github.com/lanternet/lanternet/internal/call"
 )
 
@@ -32,7 +32,7 @@ func (c *Client) Headcount(ctx context.Context, a address.Address) (Headcount, e
 	var down atomic.Int32
 	for _, node := range census.Members {
 		group.Go(func() {
-			if _, err := api.NewRemote(c.driver.transport, node.API).Ping(pinging); err != nil && node.API != "" {
+			if _, err := c.driver.transport.node(node.API).Ping(pinging); err != nil && node.API != "" {
 				down.Add(1)
 			}
 		})
@@ -50,7 +50,7 @@ func (c *Client) census(ctx context.Context, a address.Address) (census *chain.C
 	}
 	request := call.Prove{Address: a}
 	c.Verifier(func(v *chain.Verifier) { request.Known = v.Known(head.Prefix) })
-	err = c.retry(ctx, func(member api.Remote) error {
+	err = c.retry(ctx, func(member remote.Node) error {
 		proved, err := askPage(ctx, member, request)
 		if census = proved.Census; err == nil && (census == nil || census.Hash(c.network) != head.Census) {
 			return errors.New("it gave no census of the newest key")

@@ -2,10 +2,9 @@ package client
 
 import (
 	"context"
-	"net/http"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/api"
+	"github.com/lanternet/lanternet/internal/api/remote"
 	"github.com/lanternet/lanternet/internal/call"
 )
 
@@ -13,18 +12,14 @@ import (
 type Status = call.Status
 
 // Node is one node, for its operator. Unlike a Client, it believes what it is told.
-type Node struct{ remote api.Remote }
-
-// NewTransport returns what a Client or a Node uses unless given another. To
-// change how connections are made, set its DialContext or TLSClientConfig.
-func NewTransport() *http.Transport { return api.NewTransport() }
+type Node struct{ remote remote.Node }
 
 // NewNode returns the node at a base URL. The transport may be nil.
-func NewNode(url string, transport http.RoundTripper) *Node {
+func NewNode(url string, transport *Transport) *Node {
 	if transport == nil {
 		transport = NewTransport()
 	}
-	return &Node{api.NewRemote(transport, url)}
+	return &Node{transport.node(url)}
 }
 
 // Status asks how the node is.

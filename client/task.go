@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"github.com/lanternet/lanternet/internal/api"
+	"github.com/lanternet/lanternet/internal/api/remote"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/clientcore"
 )
@@ -60,19 +60,19 @@ func (t *task) run(ctx context.Context, start clientcore.Input) error {
 }
 
 // retry tries one member after another until one succeeds, or ctx or the client ends.
-func (c *Client) retry(ctx context.Context, try func(api.Remote) error) error {
+func (c *Client) retry(ctx context.Context, try func(remote.Node) error) error {
 	t := c.newTask()
 	for input := clientcore.Input(clientcore.Try{Task: &t.Task}); ; {
 		switch result := t.step(ctx, input).(type) {
 		case clientcore.Finished:
 			return result.Err
 		case clientcore.Attempt:
-			input = clientcore.Tried{Task: &t.Task, Err: try(api.NewRemote(c.driver.transport, result.Node.API))}
+			input = clientcore.Tried{Task: &t.Task, Err: try(c.driver.transport.node(result.Node.API))}
 		}
 	}
 }
 
-func askPage(ctx context.Context, member api.Remote, request call.Prove) (call.Proved, error) {
+func askPage(ctx context.Context, member remote.Node, request call.Prove) (call.Proved, error) {
 	ctx, cancel := context.WithTimeout(ctx, clientcore.PageTime)
 	defer cancel()
 	return member.Prove(ctx, request)

@@ -5,4 +5,4 @@ plugins:
     opt: module=github.com/lanternet/lanternet
   - local: protoc-gen-connect-go
     out: ..
-    opt: [module=github.com/lanternet/lanternet, package_suffix, simple]
+    opt: [module=github.com/lanternet/lanternet, simple]

@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/checkpoint"
 	"github.com/lanternet/lanternet/internal/node"
 )
@@ -75,7 +75,7 @@ func (c *checkpointRun) run(ctx context.Context) error {
 			return fail(exitUsage, fmt.Errorf("anyone on the way to %s could answer for it", url), "use its https URL, or a tunnel such as `ssh -L`")
 		}
 	}
-	transport := client.NewTransport()
+	transport := api.NewTransport()
 	defer transport.CloseIdleConnections()
 	reports := checkpoint.Survey(ctx, transport, c.urls)
 	if len(reports) == 0 {

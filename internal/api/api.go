@@ -1,8 +1,9 @@
 // Package api carries the calls of package call over HTTP, as the Connect
-// service in proto/. Handler is the node's end and Remote the client's.
+// service in proto/. Handler is the node's end, and package remote the client's.
 //
 // Every method is unary or streams from the server, so browsers and curl can
-// use them all.
+// use them all. A client that makes many calls upgrades its connection instead,
+// and sends them as the frames of package mux, which take far fewer packets.
 package api
 
 import (
@@ -13,16 +14,13 @@ import (
 	"github.com/rs/cors"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/api/pb"
+	"github.com/lanternet/lanternet/internal/api/convert"
+	"github.com/lanternet/lanternet/internal/api/mux"
+	"github.com/lanternet/lanternet/internal/api/pb/pbconnect"
 	"github.com/lanternet/lanternet/internal/call"
 )
 
-const (
-	// maxRequest fits a whole window of messages, even as JSON.
-	maxRequest = 4 << 20
-	// maxResponse fits whatever one node may send another.
-	maxResponse = 8 << 20
-)
+const maxRequest, maxResponse = convert.MaxRequest, convert.MaxResponse
 
 // Backend is a node, as the API sees it.
 type Backend interface {
@@ -41,7 +39,7 @@ type Call interface {
 }
 
 // Path is the prefix of all that Handler serves.
-const Path = "/" + pb.NodeServiceName + "/"
+const Path = "/" + pbconnect.NodeServiceName + "/"
 
 // Protocols returns what a server of Handler should speak: HTTP/1.1 for
 // browsers and curl, and HTTP/2, with or without TLS, for everyone else.
@@ -58,8 +56,9 @@ func Handler(backend Backend) http.Handler { return NewGuard().Handler(backend) 
 
 // Handler serves a backend under Path. Calls may last for hours, so the server
 // must set no read or write timeout; the handler sets its own.
+// A server forgets a connection that is upgraded, so it ends those through its BaseContext.
 func (g *Guard) Handler(backend Backend) http.Handler {
-	_, handler := pb.NewNodeServiceHandler(server{backend},
+	_, handler := pbconnect.NewNodeServiceHandler(server{backend},
 		connect.WithReadMaxBytes(maxRequest), codecs(),
 		// Signatures and encrypted payloads do not compress, and inflating is work that a stranger could order.
 		connect.WithCompression("gzip", nil, nil))
@@ -70,5 +69,12 @@ func (g *Guard) Handler(backend Backend) http.Handler {
 		ExposedHeaders: []string{"Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin"},
 		MaxAge:         7200,
 	})
-	return browsers.Handler(g.limit(handler))
+	plain, multiplexed := browsers.Handler(g.limit(handler)), g.multiplex(server{backend}.methods())
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == mux.Path {
+			multiplexed(w, r)
+		} else {
+			plain.ServeHTTP(w, r)
+		}
+	})
 }

@@ -16,6 +16,9 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/chain/chaintest"
+	"github.com/lanternet/lanternet/internal/api/convert"
+	"github.com/lanternet/lanternet/internal/api/mux"
+	"github.com/lanternet/lanternet/internal/api/remote"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -60,13 +63,26 @@ func (c *scriptedCall) Next() (call.Event, bool, error) {
 	return event, len(c.events) == 0 && !c.endless, nil
 }
 
-func serve(t *testing.T, backend scripted) (Remote, string) {
+// bothWays runs a test with plain calls, and again with multiplexed ones.
+func bothWays(t *testing.T, test func(t *testing.T, connect func(scripted) Remote)) {
+	t.Run("plain", func(t *testing.T) {
+		transport := NewTransport()
+		defer transport.CloseIdleConnections()
+		test(t, func(backend scripted) Remote { return NewRemote(transport, serve(t, backend)) })
+	})
+	t.Run("multiplexed", func(t *testing.T) {
+		pool := new(mux.Pool)
+		defer pool.CloseIdle()
+		test(t, func(backend scripted) Remote { return remote.New(pool, serve(t, backend)) })
+	})
+}
+
+func serve(t *testing.T, backend scripted) (url string) {
 	server := httptest.NewUnstartedServer(Handler(backend))
 	server.Config.Protocols = Protocols()
 	server.Start()
-	transport := NewTransport()
-	t.Cleanup(func() { transport.CloseIdleConnections(); server.Close() })
-	return NewRemote(transport, server.URL), server.URL
+	t.Cleanup(server.Close)
+	return server.URL
 }
 
 func sendOne(t *testing.T, remote Remote, payload int) (err error) {
@@ -75,13 +91,15 @@ func sendOne(t *testing.T, remote Remote, payload int) (err error) {
 	return err
 }
 
-func TestEachRefusalArrivesAsItselfAlone(t *testing.T) {
-	for _, sent := range refusals() {
-		reason := fmt.Errorf("%w: in detail", sent.err)
-		remote, _ := serve(t, scripted{events: []call.Event{call.Refused{Reason: reason}}})
+func TestEachRefusalArrivesAsItselfAlone(t *testing.T) { bothWays(t, eachRefusalArrivesAsItselfAlone) }
+
+func eachRefusalArrivesAsItselfAlone(t *testing.T, connect func(scripted) Remote) {
+	for _, sent := range convert.Refusals() {
+		reason := fmt.Errorf("%w: in detail", sent.Err)
+		remote := connect(scripted{events: []call.Event{call.Refused{Reason: reason}}})
 		for _, err := range []error{sendOne(t, remote, 1), remote.Acknowledge(t.Context(), []mail.Ack{{}})} {
-			for _, other := range refusals() {
-				if errors.Is(err, other.err) != (other == sent) || err.Error() != reason.Error() {
+			for _, other := range convert.Refusals() {
+				if errors.Is(err, other.Err) != (other == sent) || err.Error() != reason.Error() {
 					t.Fatalf("%q arrived as %q", reason, err)
 				}
 			}
@@ -90,8 +108,12 @@ func TestEachRefusalArrivesAsItselfAlone(t *testing.T) {
 }
 
 func TestAnOversizedPayloadNeverReachesTheNode(t *testing.T) {
+	bothWays(t, anOversizedPayloadNeverReachesTheNode)
+}
+
+func anOversizedPayloadNeverReachesTheNode(t *testing.T, connect func(scripted) Remote) {
 	backend := scripted{events: []call.Event{call.Delivered{}}, heard: make(chan call.Request, 1)}
-	remote, _ := serve(t, backend)
+	remote := connect(backend)
 	for _, size := range []int{mail.MaxPayload + 1, 1 << 20, 2 * maxRequest} {
 		if err := sendOne(t, remote, size); !errors.Is(err, mail.ErrTooLarge) || len(backend.heard) > 0 {
 			t.Errorf("%d bytes: %v", size, err)
@@ -103,7 +125,9 @@ func TestAnOversizedPayloadNeverReachesTheNode(t *testing.T) {
 }
 
 // A field added to Status must be added here, and so to the API.
-func TestStatusArrivesWhole(t *testing.T) {
+func TestStatusArrivesWhole(t *testing.T) { bothWays(t, statusArrivesWhole) }
+
+func statusArrivesWhole(t *testing.T, connect func(scripted) Remote) {
 	b := chaintest.New(chaintest.Config{})
 	first := b.Genesis()
 	rival := b.Branch()
@@ -119,15 +143,17 @@ func TestStatusArrivesWhole(t *testing.T) {
 			t.Errorf("%s is not tested", field.Name)
 		}
 	}
-	remote, _ := serve(t, scripted{events: []call.Event{want}})
+	remote := connect(scripted{events: []call.Event{want}})
 	if got, err := remote.Status(t.Context()); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v\nwant %+v", got, err, want)
 	}
 }
 
-func TestAReaderAsksForMoreAndHangsUp(t *testing.T) {
+func TestAReaderAsksForMoreAndHangsUp(t *testing.T) { bothWays(t, aReaderAsksForMoreAndHangsUp) }
+
+func aReaderAsksForMoreAndHangsUp(t *testing.T, connect func(scripted) Remote) {
 	backend := scripted{events: []call.Event{call.Mail{}, call.CaughtUp{}}, endless: true, heard: make(chan call.Request, 3)}
-	remote, _ := serve(t, backend)
+	remote := connect(backend)
 	for event, err := range remote.Read(t.Context(), call.Read{}) {
 		if _, done := event.(call.CaughtUp); done || err != nil {
 			break
@@ -140,7 +166,7 @@ func TestAReaderAsksForMoreAndHangsUp(t *testing.T) {
 
 func TestBrowsersAndCurlCanCall(t *testing.T) {
 	network := chaintest.New(chaintest.Config{}).Network
-	_, url := serve(t, scripted{network: network})
+	url := serve(t, scripted{network: network})
 	for _, c := range []struct {
 		method, path, body string
 		status             int

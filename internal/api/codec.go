@@ -24,10 +24,12 @@ type codec struct {
 	unmarshal func([]byte, proto.Message) error
 }
 
+var binaryCodec = codec{"proto", countFields, proto.Marshal, proto.Unmarshal}
+
 func codecs() connect.HandlerOption {
 	fromJSON := protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal
 	return connect.WithHandlerOptions(
-		connect.WithCodec(codec{"proto", countFields, proto.Marshal, proto.Unmarshal}),
+		connect.WithCodec(binaryCodec),
 		connect.WithCodec(codec{"json", countCommas, protojson.Marshal, fromJSON}),
 		connect.WithCodec(codec{"json; charset=utf-8", countCommas, protojson.Marshal, fromJSON}))
 }

@@ -25,6 +25,7 @@ import (
 // lab is a guarded server whose clients connect through pipes, from any address. It belongs in a
 // bubble of package synctest, where time passes only when all wait, so what a host gets can be counted exactly.
 type lab struct {
+	guard    *Guard
 	incoming chan net.Conn
 	ctx      context.Context
 	open     atomic.Int64 // calls that the node has been given and that are not over
@@ -38,10 +39,12 @@ type piped struct {
 
 func (p piped) RemoteAddr() net.Addr { return p.from }
 
-func newLab(t *testing.T) *lab {
-	l, guard := &lab{incoming: make(chan net.Conn), ctx: t.Context()}, NewGuard()
-	server := &http.Server{Handler: guard.Handler(idle{l: l}), Protocols: Protocols()}
-	go server.Serve(guard.Listener(l))
+func newLab(t *testing.T) *lab { return labOf(t, func(l *lab) Backend { return idle{l: l} }) }
+
+func labOf(t *testing.T, backend func(*lab) Backend) *lab {
+	l := &lab{guard: NewGuard(), incoming: make(chan net.Conn), ctx: t.Context()}
+	server := &http.Server{Handler: l.guard.Handler(backend(l)), Protocols: Protocols(), BaseContext: func(net.Listener) context.Context { return l.ctx }}
+	go server.Serve(l.guard.Listener(l))
 	t.Cleanup(func() { server.Close(); time.Sleep(time.Hour) })
 	return l
 }

@@ -10,7 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/lanternet/lanternet/internal/api/pb"
+	"github.com/lanternet/lanternet/internal/api/pb/pbconnect"
 	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -32,11 +32,18 @@ const (
 	connectionCost = 32 << 10
 	// transferTime is how long a client may take to send a request, or to take a response.
 	transferTime = 30 * time.Second
+	// lastWords is how long an evicted call has to say why it ends.
+	lastWords = 100 * time.Millisecond
+	// A response under smallResponse is covered by callCost.
+	smallResponse = callCost / 4
 )
 
 // Guard charges each host for the memory and the work that its connections and calls take.
 // A host that has had too much memory loses calls, and one that has had too much work waits.
 type Guard struct {
+	// Called is told of each call, for those who count them. It may be replaced before the guard is used.
+	Called func()
+
 	mu            sync.Mutex
 	remote, local *quota.Pool[quota.Host]
 	streams       *quota.Pool[quota.Host]
@@ -46,6 +53,7 @@ type Guard struct {
 // NewGuard returns a guard for one node.
 func NewGuard() *Guard {
 	return &Guard{
+		Called:  func() {},
 		remote:  quota.NewPool[quota.Host](budget, hostBudget, hostFloor),
 		local:   quota.NewPool[quota.Host](localBudget, localBudget, 0),
 		streams: quota.NewPool[quota.Host](streamBudget, hostStreamBudget, hostFloor),
@@ -71,6 +79,16 @@ type lease struct {
 	host  quota.Host
 	hold  quota.Hold
 }
+
+func (g *Guard) leaseFor(r *http.Request) lease {
+	return lease{guard: g, host: quota.HostOf(r.RemoteAddr)}
+}
+
+// another returns an empty lease on the same account.
+func (l *lease) another() lease { return lease{guard: l.guard, host: l.host} }
+
+// charge adds to the work of the lease's host, and returns how long it must now wait.
+func (l *lease) charge(work time.Duration) time.Duration { return l.guard.Charge(l.host, work) }
 
 func (l *lease) pool() *quota.Pool[quota.Host] {
 	if l.host.Local() {
@@ -107,7 +125,7 @@ func (l *lease) release() {
 
 // pay charges for some work, and waits until the host may have it.
 func (l *lease) pay(ctx context.Context, work time.Duration) error {
-	wait := l.guard.Charge(l.host, work)
+	wait := l.charge(work)
 	if wait == 0 {
 		return nil
 	}
@@ -123,7 +141,7 @@ type leaseKey struct{}
 
 // Caller returns the host whose call a context belongs to.
 func Caller(ctx context.Context) quota.Host {
-	if l, ok := ctx.Value(leaseKey{}).(*meter); ok {
+	if l, ok := ctx.Value(leaseKey{}).(*lease); ok {
 		return l.host
 	}
 	return quota.Host{}
@@ -132,20 +150,19 @@ func Caller(ctx context.Context) quota.Host {
 // Queue charges a call for an event that waits for it, perhaps behind one that its client never takes.
 // If there is no room it ends the call, and returns nil. Otherwise it returns what gives the room back.
 func Queue(ctx context.Context, bytes int) (taken func()) {
-	m, guarded := ctx.Value(leaseKey{}).(*meter)
+	l, guarded := ctx.Value(leaseKey{}).(*lease)
 	if !guarded {
 		return func() {}
 	}
-	if !m.take(m.cost(bytes)) {
-		m.end(errBusy())
-		go m.evict()
+	if !l.take(l.cost(bytes)) {
+		l.hold.Evicted()
 		return nil
 	}
-	return func() { m.give(m.cost(bytes)) }
+	return func() { l.give(l.cost(bytes)) }
 }
 
 // awaitTurn holds up a call for as long as its host has had too much work.
-func awaitTurn(ctx context.Context) error { return ctx.Value(leaseKey{}).(*meter).pay(ctx, 0) }
+func awaitTurn(ctx context.Context) error { return ctx.Value(leaseKey{}).(*lease).pay(ctx, 0) }
 
 func errBusy() error {
 	return refuse(fmt.Errorf("%w: it has too many calls open from this address", mail.ErrUnavailable))
@@ -155,6 +172,11 @@ func errTooLarge() error {
 	return refuse(fmt.Errorf("%w, or the request than 4 MiB", mail.ErrTooLarge))
 }
 
+// carriesMail reports whether a method's responses are priced by the protocol, which knows whether they are news.
+func carriesMail(path string) bool {
+	return path == pbconnect.NodeServiceReadProcedure || path == pbconnect.NodeServiceSendProcedure
+}
+
 // limit puts each call to a handler under the guard.
 func (g *Guard) limit(next http.Handler) http.Handler {
 	errors := connect.NewErrorWriter()
@@ -162,17 +184,20 @@ func (g *Guard) limit(next http.Handler) http.Handler {
 		ctx, end := context.WithCancelCause(r.Context())
 		defer end(nil)
 		m := &meter{
-			ResponseWriter: w, control: http.NewResponseController(w), body: r.Body, end: end,
-			lease: lease{guard: g, host: quota.HostOf(r.RemoteAddr)},
-			mail:  r.URL.Path == pb.NodeServiceReadProcedure || r.URL.Path == pb.NodeServiceSendProcedure,
+			ResponseWriter: w, control: http.NewResponseController(w), body: r.Body,
+			lease: g.leaseFor(r), mail: carriesMail(r.URL.Path),
 		}
-		m.hold.Evicted = func() { go m.evict() }
+		m.hold.Evicted = func() {
+			end(errBusy())
+			go m.evict()
+		}
+		g.Called()
 		defer m.finish()
 		if err := m.admit(ctx, r); err != nil {
 			_ = errors.Write(w, r, err) // nobody is left to tell if this fails
 			return
 		}
-		r = r.WithContext(context.WithValue(ctx, leaseKey{}, m))
+		r = r.WithContext(context.WithValue(ctx, leaseKey{}, &m.lease))
 		r.Body = m
 		next.ServeHTTP(m, r)
 	})
@@ -184,8 +209,7 @@ type meter struct {
 	lease
 	control *http.ResponseController
 	body    io.ReadCloser
-	end     context.CancelCauseFunc
-	mail    bool // its responses are priced by the protocol, which knows whether they are news
+	mail    bool
 	read    int
 
 	mu                sync.Mutex
@@ -194,7 +218,7 @@ type meter struct {
 
 func (m *meter) admit(ctx context.Context, r *http.Request) error {
 	if r.ContentLength > maxRequest || !m.take(callCost+m.cost(headerSize(r))) {
-		m.guard.Charge(m.host, quota.Call)
+		m.charge(quota.Call)
 		if r.ContentLength > maxRequest {
 			return errTooLarge()
 		}
@@ -229,10 +253,8 @@ func (m *meter) deadline(set func(time.Time) error, at time.Time) {
 	}
 }
 
-// evict ends the call. One that is stuck on its client has a moment to say why.
+// evict frees a call that is stuck on its client, after a moment in which to say why it ends.
 func (m *meter) evict() {
-	const lastWords = 100 * time.Millisecond
-	m.end(errBusy())
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if !m.finished {
@@ -251,7 +273,7 @@ func (m *meter) finish() {
 func (m *meter) Read(p []byte) (int, error) {
 	n, err := m.body.Read(p)
 	m.read += n
-	m.guard.Charge(m.host, quota.Bytes(n))
+	m.charge(quota.Bytes(n))
 	switch {
 	case m.read > maxRequest:
 		return 0, errTooLarge()
@@ -265,9 +287,9 @@ func (m *meter) Close() error { return m.body.Close() }
 
 func (m *meter) Write(p []byte) (int, error) {
 	if !m.mail {
-		m.guard.Charge(m.host, quota.Bytes(len(p)))
+		m.charge(quota.Bytes(len(p)))
 	}
-	if len(p) < callCost/4 {
+	if len(p) < smallResponse {
 		return m.ResponseWriter.Write(p)
 	}
 	if !m.take(m.cost(len(p))) {

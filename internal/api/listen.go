@@ -62,7 +62,7 @@ type conn struct {
 }
 
 func (c *conn) Read(p []byte) (int, error) {
-	for wait := c.guard.Charge(c.host, quota.Lookup); wait > 0 && !c.closed.Load(); wait = c.guard.Charge(c.host, 0) {
+	for wait := c.charge(quota.Lookup); wait > 0 && !c.closed.Load(); wait = c.charge(0) {
 		time.Sleep(min(wait, recheckEvery))
 	}
 	n, err := c.Conn.Read(p)

@@ -5,24 +5,55 @@ import (
 	"fmt"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/api/convert"
 	"github.com/lanternet/lanternet/internal/api/pb"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 )
 
-// maxAcks bounds the signatures that one request can have a node check.
-const maxAcks = 1024
-
+// server has the methods of the service, for plain calls and for multiplexed ones alike.
 type server struct{ backend Backend }
 
+// method serves one method on a multiplexed connection. If it returns without a last response, its error ends the call.
+type method func(ctx context.Context, request []byte, respond func(response proto.Message, last bool) error) error
+
+func (s server) methods() map[string]method {
+	return map[string]method{
+		"Ping": unary(s.Ping), "Network": unary(s.Network), "Send": streaming(s.send), "Receipt": unary(s.Receipt),
+		"Read": streaming(s.read), "Acknowledge": unary(s.Acknowledge), "Prove": unary(s.Prove),
+		"Status": unary(s.Status), "History": unary(s.History), "Revive": unary(s.Revive),
+	}
+}
+
+func streaming[Q any, R proto.Message](serve func(context.Context, *Q, func(R, bool) error) error) method {
+	return func(ctx context.Context, data []byte, respond func(proto.Message, bool) error) error {
+		request := new(Q)
+		if err := binaryCodec.Unmarshal(data, request); err != nil {
+			return refuse(fmt.Errorf("%w: %w", wire.ErrMalformed, err))
+		}
+		return serve(ctx, request, func(response R, last bool) error { return respond(response, last) })
+	}
+}
+
+func unary[Q any, R proto.Message](serve func(context.Context, *Q) (R, error)) method {
+	return streaming(func(ctx context.Context, request *Q, respond func(R, bool) error) error {
+		response, err := serve(ctx, request)
+		if err != nil {
+			return err
+		}
+		return respond(response, true)
+	})
+}
+
 // relay makes a call, unless decoding it failed, and hands each event to emit.
-func (s server) relay(ctx context.Context, d *decoder, request call.Request, emit func(call.Event) error) error {
-	if d.err != nil {
-		return refuse(d.err)
+func (s server) relay(ctx context.Context, d *convert.Decoder, request call.Request, emit func(event call.Event, last bool) error) error {
+	if d.Err != nil {
+		return refuse(d.Err)
 	}
 	if err := awaitTurn(ctx); err != nil {
 		return err
@@ -41,7 +72,7 @@ func (s server) relay(ctx context.Context, d *decoder, request call.Request, emi
 		if refused, ok := event.(call.Refused); ok {
 			return refuse(refused.Reason)
 		}
-		if err := emit(event); err != nil || last {
+		if err := emit(event, last); err != nil || last {
 			return err
 		}
 		if _, ok := event.(call.Mail); !ok {
@@ -55,8 +86,8 @@ func (s server) relay(ctx context.Context, d *decoder, request call.Request, emi
 }
 
 // answer makes a call that has one event.
-func answer[E call.Event](ctx context.Context, s server, d *decoder, request call.Request) (result E, err error) {
-	err = s.relay(ctx, d, request, func(event call.Event) error {
+func answer[E call.Event](ctx context.Context, s server, d *convert.Decoder, request call.Request) (result E, err error) {
+	err = s.relay(ctx, d, request, func(event call.Event, _ bool) error {
 		var ok bool
 		if result, ok = event.(E); !ok {
 			return unexpected(event)
@@ -81,93 +112,101 @@ func (s server) Network(context.Context, *pb.NetworkRequest) (*pb.NetworkRespons
 }
 
 func (s server) Send(ctx context.Context, r *pb.SendRequest, stream *connect.ServerStream[pb.SendResponse]) error {
-	d := new(decoder)
-	request := call.Send{Messages: decodeMessages(d, r.GetMessages()), Known: decodeOrZero[chain.Known](d, r.GetKnown())}
-	return s.relay(ctx, d, request, func(event call.Event) error {
+	return s.send(ctx, r, func(response *pb.SendResponse, _ bool) error { return stream.Send(response) })
+}
+
+func (s server) send(ctx context.Context, r *pb.SendRequest, respond func(response *pb.SendResponse, last bool) error) error {
+	d := new(convert.Decoder)
+	request := call.Send{Messages: convert.DecodeMessages(d, r.GetMessages()), Known: convert.DecodeOrZero[chain.Known](d, r.GetKnown())}
+	return s.relay(ctx, d, request, func(event call.Event, last bool) error {
 		switch e := event.(type) {
 		case call.Accepted:
-			return stream.Send(&pb.SendResponse{Stage: &pb.SendResponse_Accepted{Accepted: encodeAttested(&e.Attestation)}})
+			return respond(&pb.SendResponse{Stage: &pb.SendResponse_Accepted{Accepted: convert.EncodeAttested(&e.Attestation)}}, last)
 		case call.Delivered:
-			return stream.Send(&pb.SendResponse{Stage: &pb.SendResponse_Delivered{Delivered: encodeDelivered(&e)}})
+			return respond(&pb.SendResponse{Stage: &pb.SendResponse_Delivered{Delivered: convert.EncodeDelivered(&e)}}, last)
 		}
 		return unexpected(event)
 	})
 }
 
 func (s server) Receipt(ctx context.Context, r *pb.ReceiptRequest) (*pb.ReceiptResponse, error) {
-	d := new(decoder)
+	d := new(convert.Decoder)
 	delivered, err := answer[call.Delivered](ctx, s, d, call.Receipt{
-		Stream: decode[mail.Stream](d, r.GetStream()), Number: r.GetNumber(),
-		Known: decodeOrZero[chain.Known](d, r.GetKnown()), Pass: decode[mail.Pass](d, r.GetPass()),
+		Stream: convert.Decode[mail.Stream](d, r.GetStream()), Number: r.GetNumber(),
+		Known: convert.DecodeOrZero[chain.Known](d, r.GetKnown()), Pass: convert.Decode[mail.Pass](d, r.GetPass()),
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &pb.ReceiptResponse{Delivered: encodeDelivered(&delivered)}, nil
+	return &pb.ReceiptResponse{Delivered: convert.EncodeDelivered(&delivered)}, nil
 }
 
 func (s server) Read(ctx context.Context, r *pb.ReadRequest, stream *connect.ServerStream[pb.ReadResponse]) error {
-	d := new(decoder)
-	request := call.Read{Pass: decode[mail.Pass](d, r.GetPass()), Seen: decodeOrZero[call.Seen](d, r.GetSeen()), Salvage: r.GetSalvage()}
-	return s.relay(ctx, d, request, func(event call.Event) error {
+	return s.read(ctx, r, func(response *pb.ReadResponse, _ bool) error { return stream.Send(response) })
+}
+
+func (s server) read(ctx context.Context, r *pb.ReadRequest, respond func(response *pb.ReadResponse, last bool) error) error {
+	d := new(convert.Decoder)
+	request := call.Read{Pass: convert.Decode[mail.Pass](d, r.GetPass()), Seen: convert.DecodeOrZero[call.Seen](d, r.GetSeen()), Salvage: r.GetSalvage()}
+	return s.relay(ctx, d, request, func(event call.Event, last bool) error {
 		switch e := event.(type) {
 		case call.Mail:
-			return stream.Send(encodeMail(e))
+			return respond(convert.EncodeMail(e), last)
 		case call.CaughtUp:
-			return stream.Send(encodeCaughtUp(e))
+			return respond(convert.EncodeCaughtUp(e), last)
 		case call.Holders:
-			return stream.Send(encodeHolders(e))
+			return respond(convert.EncodeHolders(e), last)
 		}
 		return unexpected(event)
 	})
 }
 
 func (s server) Acknowledge(ctx context.Context, r *pb.AcknowledgeRequest) (*pb.AcknowledgeResponse, error) {
-	d := new(decoder)
-	if n := len(r.GetAcks()); n == 0 || n > maxAcks {
-		d.fail(fmt.Errorf("%w: want from 1 to %d acknowledgements", wire.ErrMalformed, maxAcks))
+	d := new(convert.Decoder)
+	if n := len(r.GetAcks()); n == 0 || n > convert.MaxAcks {
+		d.Fail(fmt.Errorf("%w: want from 1 to %d acknowledgements", wire.ErrMalformed, convert.MaxAcks))
 	}
-	if _, err := answer[call.Done](ctx, s, d, call.Acknowledge{Acks: decodeAll[mail.Ack](d, r.GetAcks())}); err != nil {
+	if _, err := answer[call.Done](ctx, s, d, call.Acknowledge{Acks: convert.DecodeAll[mail.Ack](d, r.GetAcks())}); err != nil {
 		return nil, err
 	}
 	return &pb.AcknowledgeResponse{}, nil
 }
 
 func (s server) Prove(ctx context.Context, r *pb.ProveRequest) (*pb.ProveResponse, error) {
-	d := new(decoder)
+	d := new(convert.Decoder)
 	proved, err := answer[call.Proved](ctx, s, d, call.Prove{
-		Address: decode[address.Address](d, r.GetAddress()), Known: decodeOrZero[chain.Known](d, r.GetKnown()), Checkpoint: r.GetCheckpoint(),
+		Address: convert.Decode[address.Address](d, r.GetAddress()), Known: convert.DecodeOrZero[chain.Known](d, r.GetKnown()), Checkpoint: r.GetCheckpoint(),
 		Start: r.GetStart(), Table: r.GetTable(),
 	})
 	if err != nil {
 		return nil, err
 	}
 	return &pb.ProveResponse{
-		Key: wire.Encode(&proved.Key), Proof: wire.Encode(&proved.Proof), Census: encodeOptional(proved.Census),
-		Section: describeSection(proved.Key, proved.Census),
+		Key: wire.Encode(&proved.Key), Proof: wire.Encode(&proved.Proof), Census: convert.EncodeOptional(proved.Census),
+		Section: convert.DescribeSection(proved.Key, proved.Census),
 	}, nil
 }
 
 func (s server) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
-	status, err := answer[call.Status](ctx, s, new(decoder), call.Inspect{})
+	status, err := answer[call.Status](ctx, s, new(convert.Decoder), call.Inspect{})
 	if err != nil {
 		return nil, err
 	}
-	return encodeStatus(&status), nil
+	return convert.EncodeStatus(&status), nil
 }
 
 func (s server) History(ctx context.Context, r *pb.HistoryRequest) (*pb.HistoryResponse, error) {
-	d := new(decoder)
-	steps, err := answer[call.Steps](ctx, s, d, call.History{Key: decodeOrZero[chain.Ref](d, r.GetKey())})
+	d := new(convert.Decoder)
+	steps, err := answer[call.Steps](ctx, s, d, call.History{Key: convert.DecodeOrZero[chain.Ref](d, r.GetKey())})
 	if err != nil {
 		return nil, err
 	}
-	return &pb.HistoryResponse{Key: wire.Encode(&steps.Key), Steps: encodeAll(steps.Steps)}, nil
+	return &pb.HistoryResponse{Key: wire.Encode(&steps.Key), Steps: convert.EncodeAll(steps.Steps)}, nil
 }
 
 func (s server) Revive(ctx context.Context, r *pb.ReviveRequest) (*pb.ReviveResponse, error) {
-	d := new(decoder)
-	if _, err := answer[call.Done](ctx, s, d, call.Revive{Checkpoint: decode[chain.Checkpoint](d, r.GetCheckpoint())}); err != nil {
+	d := new(convert.Decoder)
+	if _, err := answer[call.Done](ctx, s, d, call.Revive{Checkpoint: convert.Decode[chain.Checkpoint](d, r.GetCheckpoint())}); err != nil {
 		return nil, err
 	}
 	return &pb.ReviveResponse{}, nil

@@ -1,19 +1,21 @@
 package livetest
 
 import (
-	"bytes"
-	"encoding/binary"
+	"bufio"
+	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/api/mux"
 	"github.com/lanternet/lanternet/internal/api/pb"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -42,38 +44,50 @@ func onlyTheSender(l *live) {
 	}
 }
 
-// keeper makes every member keep the receipts of what it is sent, while it goes on answering pings.
-type keeper struct{ http.RoundTripper }
+// keep makes a member keep the receipts of what it is sent, while it goes on answering all else.
+func keep(ctx context.Context, network, address string) (net.Conn, error) {
+	far, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	outer, inner := net.Pipe()
+	go func() { _, _ = io.Copy(far, inner); _ = far.Close() }()
+	go func() { _ = withhold(inner, bufio.NewReader(far)); _ = inner.Close() }()
+	return outer, nil
+}
 
-func (k keeper) RoundTrip(r *http.Request) (*http.Response, error) {
-	response, err := k.RoundTripper.RoundTrip(r)
-	if err != nil || !strings.HasSuffix(r.URL.Path, "/Send") {
-		return response, err
+func withhold(out io.Writer, in *bufio.Reader) error {
+	upgraded, err := http.ReadResponse(in, nil) //nolint:bodyclose // it has none
+	if err != nil {
+		return err
 	}
-	defer response.Body.Close()
-	// Connect frames an event as a byte of flags, a length and the protobuf.
-	var head [5]byte
-	if _, err := io.ReadFull(response.Body, head[:]); err != nil {
-		return nil, err
+	err = upgraded.Write(out)
+	for accepted := map[uint64]bool{}; err == nil; {
+		var frame pb.NodeFrame
+		var event pb.SendResponse
+		length, broken := mux.ReadLength(in, 8<<20)
+		if broken != nil || mux.ReadFrame(in, length, &frame) != nil {
+			return io.ErrUnexpectedEOF
+		}
+		if accepted[frame.GetCall()] {
+			continue
+		}
+		// Of all responses, only those to Send have an outbox's attestation there, or an inbox's in the second field.
+		var attestation mail.Attestation
+		if proto.Unmarshal(frame.GetResponse(), &event) == nil && wire.Decode(event.GetAccepted().GetAttestation(), &attestation) == nil {
+			accepted[frame.GetCall()] = attestation.Box == mail.Outbox
+		} else if wire.Decode(event.GetDelivered().GetAttestation(), &attestation) == nil {
+			frame = pb.NodeFrame{Call: frame.GetCall(), End: true, Error: "this member would give the receipt at once"}
+		}
+		_, err = out.Write(mux.Append(nil, &frame))
 	}
-	data := make([]byte, binary.BigEndian.Uint32(head[1:]))
-	if _, err := io.ReadFull(response.Body, data); err != nil {
-		return nil, err
-	}
-	var event pb.SendResponse
-	if head[0] == 0 && proto.Unmarshal(data, &event) == nil && event.GetDelivered() != nil {
-		return nil, errors.New("this member would give the receipt at once")
-	}
-	silence, end := io.Pipe()
-	go func() { <-r.Context().Done(); _ = end.Close() }()
-	response.Body = io.NopCloser(io.MultiReader(bytes.NewReader(append(head[:], data...)), silence))
-	return response, nil
+	return err
 }
 
 func keptReceipt(l *live) {
-	transport, bob := client.NewTransport(), secretIn("00")
+	transport, bob := &client.Transport{DialContext: keep}, secretIn("00")
 	l.Cleanup(transport.CloseIdleConnections)
-	sender := l.open(client.Config{Secret: secretIn("11"), Resend: client.Never, Transport: keeper{transport}})
+	sender := l.open(client.Config{Secret: secretIn("11"), Resend: client.Never, Transport: transport})
 	sending, err := sender.Send(l.ctx, client.IdentityOf(bob), []byte("kept"))
 	l.check(err)
 	delivery, err := sending.Delivered(l.ctx)

@@ -8,7 +8,6 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
-	"net/http"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -55,7 +54,7 @@ type Seams struct {
 	FS       vfs.FS
 	Sender   func(transport.Sender) transport.Sender
 	Receiver func(transport.Receiver) transport.Receiver
-	API      func(http.Handler) http.Handler
+	Called   func() // for each call to the API
 	// Machine replaces core.New.
 	Machine func(core.Config, kv.Store, time.Time) (core.Machine, error)
 }
@@ -87,6 +86,7 @@ func Run(ctx context.Context, config Config) (err error) {
 
 	d := newDriver(secret.Public(), disk)
 	defer d.inbox.close()
+	d.guard.Called = config.Seams.Called
 	if d.machine, err = config.Seams.Machine(config.core(secret), disk, now()); err != nil {
 		return err
 	}
@@ -96,7 +96,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	d.inbox.peers.Store(peers)
 	front := &backend{config.Network, d.calls, peers, newGate(config.Bandwidth, peers.Stats, time.Now())}
 	if config.API != nil {
-		defer serveHTTP(d.guard.Listener(secured(config.API, config.TLS)), config.Seams.API(d.guard.Handler(front)), config.Log)()
+		defer serveHTTP(d.guard.Listener(secured(config.API, config.TLS)), d.guard.Handler(front), config.Log)()
 	}
 	defer serveHTTP(config.Admin, admin.Handler(front), config.Log)()
 	config.Log.Info("node started", "key", secret.Public(), "network", config.Network.Name, "endpoint", config.Endpoint, "api", config.APIURL)
@@ -113,8 +113,8 @@ func (c *Config) setDefaults() {
 	if c.Seams.Receiver == nil {
 		c.Seams.Receiver = func(r transport.Receiver) transport.Receiver { return r }
 	}
-	if c.Seams.API == nil {
-		c.Seams.API = func(h http.Handler) http.Handler { return h }
+	if c.Seams.Called == nil {
+		c.Seams.Called = func() {}
 	}
 	if c.Seams.Machine == nil {
 		c.Seams.Machine = core.New

@@ -67,8 +67,9 @@ func serveHTTP(listener net.Listener, handler http.Handler, log *slog.Logger) (s
 	if listener == nil {
 		return func() {}
 	}
+	ctx, endUpgraded := context.WithCancel(context.Background())
 	server := &http.Server{
-		Handler: handler, Protocols: api.Protocols(),
+		Handler: handler, Protocols: api.Protocols(), BaseContext: func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: 15 * time.Second, MaxHeaderBytes: 16 << 10, // and no IdleTimeout: see api.Guard.Listener
 		// The defaults would let each connection, on a header's word alone, have a megabyte.
 		HTTP2:    &http.HTTP2Config{MaxReadFrameSize: 16 << 10, WriteByteTimeout: 30 * time.Second},
@@ -79,5 +80,8 @@ func serveHTTP(listener net.Listener, handler http.Handler, log *slog.Logger) (s
 			log.Error("stopped serving", "address", listener.Addr(), "error", err)
 		}
 	}()
-	return func() { _ = server.Close() }
+	return func() {
+		_ = server.Close()
+		endUpgraded()
+	}
 }

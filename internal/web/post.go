@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"sync"
 	"time"
 
@@ -44,7 +43,7 @@ type hopView struct {
 // made when a section that has none is first asked for.
 type post struct {
 	local     *localnet.Net
-	transport http.RoundTripper
+	transport *client.Transport
 
 	mu        sync.Mutex
 	residents []*client.Client

@@ -3,7 +3,6 @@ package web
 import (
 	"context"
 	"maps"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -77,7 +76,7 @@ type forkView struct {
 // survey puts the nodes' reports together.
 type survey struct {
 	local     *localnet.Net
-	transport http.RoundTripper
+	transport *client.Transport
 
 	mu      sync.Mutex
 	tree    tree
@@ -86,7 +85,7 @@ type survey struct {
 	taken   time.Time
 }
 
-func newSurvey(local *localnet.Net, transport http.RoundTripper) *survey {
+func newSurvey(local *localnet.Net, transport *client.Transport) *survey {
 	return &survey{local: local, transport: transport, tree: tree{}, history: newHistory(local.Network)}
 }
 

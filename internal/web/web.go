@@ -38,7 +38,7 @@ type Map struct {
 	URL string
 
 	server    *http.Server
-	transport *http.Transport
+	transport *client.Transport
 	post      *post
 }
 

@@ -105,6 +105,161 @@ func (Reason) EnumDescriptor() ([]byte, []int) {
 	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{0}
 }
 
+// ClientFrame is what a client sends on a multiplexed connection, which carries calls to all the methods above.
+type ClientFrame struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Call          uint64                 `protobuf:"varint,1,opt,name=call,proto3" json:"call,omitempty"`      // chosen by the client, and never used twice on a connection
+	Method        string                 `protobuf:"bytes,2,opt,name=method,proto3" json:"method,omitempty"`   // opens the call, as in "Send"
+	Request       []byte                 `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"` // with the method: its request message
+	Cancel        bool                   `protobuf:"varint,4,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	Taken         uint32                 `protobuf:"varint,5,opt,name=taken,proto3" json:"taken,omitempty"` // gives back so much of the call's window
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClientFrame) Reset() {
+	*x = ClientFrame{}
+	mi := &file_lanternet_v1_node_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientFrame) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientFrame) ProtoMessage() {}
+
+func (x *ClientFrame) ProtoReflect() protoreflect.Message {
+	mi := &file_lanternet_v1_node_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientFrame.ProtoReflect.Descriptor instead.
+func (*ClientFrame) Descriptor() ([]byte, []int) {
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ClientFrame) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
+func (x *ClientFrame) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *ClientFrame) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *ClientFrame) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
+func (x *ClientFrame) GetTaken() uint32 {
+	if x != nil {
+		return x.Taken
+	}
+	return 0
+}
+
+// NodeFrame is what a node sends there.
+type NodeFrame struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Call     uint64                 `protobuf:"varint,1,opt,name=call,proto3" json:"call,omitempty"`
+	Response []byte                 `protobuf:"bytes,2,opt,name=response,proto3,oneof" json:"response,omitempty"` // a response message of the call's method
+	End      bool                   `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	// With the end: the call has failed if this is not empty.
+	Error         string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	Reason        Reason `protobuf:"varint,5,opt,name=reason,proto3,enum=lanternet.v1.Reason" json:"reason,omitempty"` // of that error, if it is a refusal
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeFrame) Reset() {
+	*x = NodeFrame{}
+	mi := &file_lanternet_v1_node_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeFrame) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeFrame) ProtoMessage() {}
+
+func (x *NodeFrame) ProtoReflect() protoreflect.Message {
+	mi := &file_lanternet_v1_node_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeFrame.ProtoReflect.Descriptor instead.
+func (*NodeFrame) Descriptor() ([]byte, []int) {
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NodeFrame) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
+func (x *NodeFrame) GetResponse() []byte {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *NodeFrame) GetEnd() bool {
+	if x != nil {
+		return x.End
+	}
+	return false
+}
+
+func (x *NodeFrame) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *NodeFrame) GetReason() Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return Reason_REASON_UNSPECIFIED
+}
+
 // Refusal is the detail of an error with which a node turns a request down.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -115,7 +270,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[0]
+	mi := &file_lanternet_v1_node_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -127,7 +282,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[0]
+	mi := &file_lanternet_v1_node_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -140,7 +295,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{0}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -158,7 +313,7 @@ type PingRequest struct {
 
 func (x *PingRequest) Reset() {
 	*x = PingRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[1]
+	mi := &file_lanternet_v1_node_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -170,7 +325,7 @@ func (x *PingRequest) String() string {
 func (*PingRequest) ProtoMessage() {}
 
 func (x *PingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[1]
+	mi := &file_lanternet_v1_node_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -183,7 +338,7 @@ func (x *PingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingRequest.ProtoReflect.Descriptor instead.
 func (*PingRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{1}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{3}
 }
 
 type PingResponse struct {
@@ -198,7 +353,7 @@ type PingResponse struct {
 
 func (x *PingResponse) Reset() {
 	*x = PingResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[2]
+	mi := &file_lanternet_v1_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -210,7 +365,7 @@ func (x *PingResponse) String() string {
 func (*PingResponse) ProtoMessage() {}
 
 func (x *PingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[2]
+	mi := &file_lanternet_v1_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -223,7 +378,7 @@ func (x *PingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingResponse.ProtoReflect.Descriptor instead.
 func (*PingResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{2}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PingResponse) GetLingers() bool {
@@ -248,7 +403,7 @@ type NetworkRequest struct {
 
 func (x *NetworkRequest) Reset() {
 	*x = NetworkRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[3]
+	mi := &file_lanternet_v1_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -260,7 +415,7 @@ func (x *NetworkRequest) String() string {
 func (*NetworkRequest) ProtoMessage() {}
 
 func (x *NetworkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[3]
+	mi := &file_lanternet_v1_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -273,7 +428,7 @@ func (x *NetworkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkRequest.ProtoReflect.Descriptor instead.
 func (*NetworkRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{3}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{5}
 }
 
 type NetworkResponse struct {
@@ -287,7 +442,7 @@ type NetworkResponse struct {
 
 func (x *NetworkResponse) Reset() {
 	*x = NetworkResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[4]
+	mi := &file_lanternet_v1_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +454,7 @@ func (x *NetworkResponse) String() string {
 func (*NetworkResponse) ProtoMessage() {}
 
 func (x *NetworkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[4]
+	mi := &file_lanternet_v1_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +467,7 @@ func (x *NetworkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkResponse.ProtoReflect.Descriptor instead.
 func (*NetworkResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{4}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NetworkResponse) GetName() string {
@@ -346,7 +501,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[5]
+	mi := &file_lanternet_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +513,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[5]
+	mi := &file_lanternet_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +526,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{5}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SendRequest) GetMessages() [][]byte {
@@ -400,7 +555,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[6]
+	mi := &file_lanternet_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +567,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[6]
+	mi := &file_lanternet_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +580,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReceiptRequest) GetStream() []byte {
@@ -465,7 +620,7 @@ type ReceiptResponse struct {
 
 func (x *ReceiptResponse) Reset() {
 	*x = ReceiptResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[7]
+	mi := &file_lanternet_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +632,7 @@ func (x *ReceiptResponse) String() string {
 func (*ReceiptResponse) ProtoMessage() {}
 
 func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[7]
+	mi := &file_lanternet_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +645,7 @@ func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptResponse.ProtoReflect.Descriptor instead.
 func (*ReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReceiptResponse) GetDelivered() *Attested {
@@ -513,7 +668,7 @@ type SendResponse struct {
 
 func (x *SendResponse) Reset() {
 	*x = SendResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[8]
+	mi := &file_lanternet_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +680,7 @@ func (x *SendResponse) String() string {
 func (*SendResponse) ProtoMessage() {}
 
 func (x *SendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[8]
+	mi := &file_lanternet_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +693,7 @@ func (x *SendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendResponse.ProtoReflect.Descriptor instead.
 func (*SendResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SendResponse) GetStage() isSendResponse_Stage {
@@ -598,7 +753,7 @@ type Attested struct {
 
 func (x *Attested) Reset() {
 	*x = Attested{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[9]
+	mi := &file_lanternet_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +765,7 @@ func (x *Attested) String() string {
 func (*Attested) ProtoMessage() {}
 
 func (x *Attested) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[9]
+	mi := &file_lanternet_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +778,7 @@ func (x *Attested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attested.ProtoReflect.Descriptor instead.
 func (*Attested) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Attested) GetAttestation() []byte {
@@ -680,7 +835,7 @@ type Hop struct {
 
 func (x *Hop) Reset() {
 	*x = Hop{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[10]
+	mi := &file_lanternet_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +847,7 @@ func (x *Hop) String() string {
 func (*Hop) ProtoMessage() {}
 
 func (x *Hop) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[10]
+	mi := &file_lanternet_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +860,7 @@ func (x *Hop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hop.ProtoReflect.Descriptor instead.
 func (*Hop) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Hop) GetPrefix() string {
@@ -741,7 +896,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[11]
+	mi := &file_lanternet_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +908,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[11]
+	mi := &file_lanternet_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +921,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadRequest) GetPass() []byte {
@@ -805,7 +960,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[12]
+	mi := &file_lanternet_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +972,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[12]
+	mi := &file_lanternet_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +985,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadResponse) GetRuns() []*Run {
@@ -874,7 +1029,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[13]
+	mi := &file_lanternet_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +1041,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[13]
+	mi := &file_lanternet_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1054,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Run) GetMessages() [][]byte {
@@ -939,7 +1094,7 @@ type AcknowledgeRequest struct {
 
 func (x *AcknowledgeRequest) Reset() {
 	*x = AcknowledgeRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[14]
+	mi := &file_lanternet_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1106,7 @@ func (x *AcknowledgeRequest) String() string {
 func (*AcknowledgeRequest) ProtoMessage() {}
 
 func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[14]
+	mi := &file_lanternet_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1119,7 @@ func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AcknowledgeRequest) GetAcks() [][]byte {
@@ -982,7 +1137,7 @@ type AcknowledgeResponse struct {
 
 func (x *AcknowledgeResponse) Reset() {
 	*x = AcknowledgeResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[15]
+	mi := &file_lanternet_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1149,7 @@ func (x *AcknowledgeResponse) String() string {
 func (*AcknowledgeResponse) ProtoMessage() {}
 
 func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[15]
+	mi := &file_lanternet_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1162,7 @@ func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 type ProveRequest struct {
@@ -1023,7 +1178,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[16]
+	mi := &file_lanternet_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1190,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[16]
+	mi := &file_lanternet_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1203,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProveRequest) GetAddress() []byte {
@@ -1098,7 +1253,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[17]
+	mi := &file_lanternet_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1265,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[17]
+	mi := &file_lanternet_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1278,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProveResponse) GetKey() []byte {
@@ -1168,7 +1323,7 @@ type Section struct {
 
 func (x *Section) Reset() {
 	*x = Section{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[18]
+	mi := &file_lanternet_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1335,7 @@ func (x *Section) String() string {
 func (*Section) ProtoMessage() {}
 
 func (x *Section) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[18]
+	mi := &file_lanternet_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1348,7 @@ func (x *Section) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Section.ProtoReflect.Descriptor instead.
 func (*Section) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Section) GetPrefix() string {
@@ -1242,7 +1397,7 @@ type Contact struct {
 
 func (x *Contact) Reset() {
 	*x = Contact{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[19]
+	mi := &file_lanternet_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1409,7 @@ func (x *Contact) String() string {
 func (*Contact) ProtoMessage() {}
 
 func (x *Contact) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[19]
+	mi := &file_lanternet_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1422,7 @@ func (x *Contact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contact.ProtoReflect.Descriptor instead.
 func (*Contact) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Contact) GetKey() string {
@@ -1292,7 +1447,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[20]
+	mi := &file_lanternet_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1459,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[20]
+	mi := &file_lanternet_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1472,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 type StatusResponse struct {
@@ -1345,7 +1500,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[21]
+	mi := &file_lanternet_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1512,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[21]
+	mi := &file_lanternet_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1525,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StatusResponse) GetStage() string {
@@ -1501,7 +1656,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[22]
+	mi := &file_lanternet_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1668,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[22]
+	mi := &file_lanternet_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1681,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HistoryRequest) GetKey() []byte {
@@ -1546,7 +1701,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[23]
+	mi := &file_lanternet_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1713,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[23]
+	mi := &file_lanternet_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1726,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HistoryResponse) GetKey() []byte {
@@ -1597,7 +1752,7 @@ type ReviveRequest struct {
 
 func (x *ReviveRequest) Reset() {
 	*x = ReviveRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[24]
+	mi := &file_lanternet_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1764,7 @@ func (x *ReviveRequest) String() string {
 func (*ReviveRequest) ProtoMessage() {}
 
 func (x *ReviveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[24]
+	mi := &file_lanternet_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1777,7 @@ func (x *ReviveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReviveRequest.ProtoReflect.Descriptor instead.
 func (*ReviveRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReviveRequest) GetCheckpoint() []byte {
@@ -1640,7 +1795,7 @@ type ReviveResponse struct {
 
 func (x *ReviveResponse) Reset() {
 	*x = ReviveResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[25]
+	mi := &file_lanternet_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1807,7 @@ func (x *ReviveResponse) String() string {
 func (*ReviveResponse) ProtoMessage() {}
 
 func (x *ReviveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[25]
+	mi := &file_lanternet_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,14 +1820,27 @@ func (x *ReviveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReviveResponse.ProtoReflect.Descriptor instead.
 func (*ReviveResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 var File_lanternet_v1_node_proto protoreflect.FileDescriptor
 
 const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x17lanternet/v1/node.proto\x12\flanternet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"7\n" +
+	"\x17lanternet/v1/node.proto\x12\flanternet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x81\x01\n" +
+	"\vClientFrame\x12\x12\n" +
+	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x16\n" +
+	"\x06method\x18\x02 \x01(\tR\x06method\x12\x18\n" +
+	"\arequest\x18\x03 \x01(\fR\arequest\x12\x16\n" +
+	"\x06cancel\x18\x04 \x01(\bR\x06cancel\x12\x14\n" +
+	"\x05taken\x18\x05 \x01(\rR\x05taken\"\xa3\x01\n" +
+	"\tNodeFrame\x12\x12\n" +
+	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x1f\n" +
+	"\bresponse\x18\x02 \x01(\fH\x00R\bresponse\x88\x01\x01\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\bR\x03end\x12\x14\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\x12,\n" +
+	"\x06reason\x18\x05 \x01(\x0e2\x14.lanternet.v1.ReasonR\x06reasonB\v\n" +
+	"\t_response\"7\n" +
 	"\aRefusal\x12,\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x14.lanternet.v1.ReasonR\x06reason\"\r\n" +
 	"\vPingRequest\"C\n" +
@@ -1826,81 +1994,84 @@ func file_lanternet_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_lanternet_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_lanternet_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_lanternet_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_lanternet_v1_node_proto_goTypes = []any{
 	(Reason)(0),                   // 0: lanternet.v1.Reason
-	(*Refusal)(nil),               // 1: lanternet.v1.Refusal
-	(*PingRequest)(nil),           // 2: lanternet.v1.PingRequest
-	(*PingResponse)(nil),          // 3: lanternet.v1.PingResponse
-	(*NetworkRequest)(nil),        // 4: lanternet.v1.NetworkRequest
-	(*NetworkResponse)(nil),       // 5: lanternet.v1.NetworkResponse
-	(*SendRequest)(nil),           // 6: lanternet.v1.SendRequest
-	(*ReceiptRequest)(nil),        // 7: lanternet.v1.ReceiptRequest
-	(*ReceiptResponse)(nil),       // 8: lanternet.v1.ReceiptResponse
-	(*SendResponse)(nil),          // 9: lanternet.v1.SendResponse
-	(*Attested)(nil),              // 10: lanternet.v1.Attested
-	(*Hop)(nil),                   // 11: lanternet.v1.Hop
-	(*ReadRequest)(nil),           // 12: lanternet.v1.ReadRequest
-	(*ReadResponse)(nil),          // 13: lanternet.v1.ReadResponse
-	(*Run)(nil),                   // 14: lanternet.v1.Run
-	(*AcknowledgeRequest)(nil),    // 15: lanternet.v1.AcknowledgeRequest
-	(*AcknowledgeResponse)(nil),   // 16: lanternet.v1.AcknowledgeResponse
-	(*ProveRequest)(nil),          // 17: lanternet.v1.ProveRequest
-	(*ProveResponse)(nil),         // 18: lanternet.v1.ProveResponse
-	(*Section)(nil),               // 19: lanternet.v1.Section
-	(*Contact)(nil),               // 20: lanternet.v1.Contact
-	(*StatusRequest)(nil),         // 21: lanternet.v1.StatusRequest
-	(*StatusResponse)(nil),        // 22: lanternet.v1.StatusResponse
-	(*HistoryRequest)(nil),        // 23: lanternet.v1.HistoryRequest
-	(*HistoryResponse)(nil),       // 24: lanternet.v1.HistoryResponse
-	(*ReviveRequest)(nil),         // 25: lanternet.v1.ReviveRequest
-	(*ReviveResponse)(nil),        // 26: lanternet.v1.ReviveResponse
-	nil,                           // 27: lanternet.v1.StatusResponse.CountersEntry
-	(*durationpb.Duration)(nil),   // 28: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 29: google.protobuf.Timestamp
+	(*ClientFrame)(nil),           // 1: lanternet.v1.ClientFrame
+	(*NodeFrame)(nil),             // 2: lanternet.v1.NodeFrame
+	(*Refusal)(nil),               // 3: lanternet.v1.Refusal
+	(*PingRequest)(nil),           // 4: lanternet.v1.PingRequest
+	(*PingResponse)(nil),          // 5: lanternet.v1.PingResponse
+	(*NetworkRequest)(nil),        // 6: lanternet.v1.NetworkRequest
+	(*NetworkResponse)(nil),       // 7: lanternet.v1.NetworkResponse
+	(*SendRequest)(nil),           // 8: lanternet.v1.SendRequest
+	(*ReceiptRequest)(nil),        // 9: lanternet.v1.ReceiptRequest
+	(*ReceiptResponse)(nil),       // 10: lanternet.v1.ReceiptResponse
+	(*SendResponse)(nil),          // 11: lanternet.v1.SendResponse
+	(*Attested)(nil),              // 12: lanternet.v1.Attested
+	(*Hop)(nil),                   // 13: lanternet.v1.Hop
+	(*ReadRequest)(nil),           // 14: lanternet.v1.ReadRequest
+	(*ReadResponse)(nil),          // 15: lanternet.v1.ReadResponse
+	(*Run)(nil),                   // 16: lanternet.v1.Run
+	(*AcknowledgeRequest)(nil),    // 17: lanternet.v1.AcknowledgeRequest
+	(*AcknowledgeResponse)(nil),   // 18: lanternet.v1.AcknowledgeResponse
+	(*ProveRequest)(nil),          // 19: lanternet.v1.ProveRequest
+	(*ProveResponse)(nil),         // 20: lanternet.v1.ProveResponse
+	(*Section)(nil),               // 21: lanternet.v1.Section
+	(*Contact)(nil),               // 22: lanternet.v1.Contact
+	(*StatusRequest)(nil),         // 23: lanternet.v1.StatusRequest
+	(*StatusResponse)(nil),        // 24: lanternet.v1.StatusResponse
+	(*HistoryRequest)(nil),        // 25: lanternet.v1.HistoryRequest
+	(*HistoryResponse)(nil),       // 26: lanternet.v1.HistoryResponse
+	(*ReviveRequest)(nil),         // 27: lanternet.v1.ReviveRequest
+	(*ReviveResponse)(nil),        // 28: lanternet.v1.ReviveResponse
+	nil,                           // 29: lanternet.v1.StatusResponse.CountersEntry
+	(*durationpb.Duration)(nil),   // 30: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 31: google.protobuf.Timestamp
 }
 var file_lanternet_v1_node_proto_depIdxs = []int32{
-	0,  // 0: lanternet.v1.Refusal.reason:type_name -> lanternet.v1.Reason
-	10, // 1: lanternet.v1.ReceiptResponse.delivered:type_name -> lanternet.v1.Attested
-	10, // 2: lanternet.v1.SendResponse.accepted:type_name -> lanternet.v1.Attested
-	10, // 3: lanternet.v1.SendResponse.delivered:type_name -> lanternet.v1.Attested
-	11, // 4: lanternet.v1.Attested.path:type_name -> lanternet.v1.Hop
-	28, // 5: lanternet.v1.Hop.took:type_name -> google.protobuf.Duration
-	14, // 6: lanternet.v1.ReadResponse.runs:type_name -> lanternet.v1.Run
-	19, // 7: lanternet.v1.ProveResponse.section:type_name -> lanternet.v1.Section
-	20, // 8: lanternet.v1.Section.members:type_name -> lanternet.v1.Contact
-	20, // 9: lanternet.v1.Section.reserves:type_name -> lanternet.v1.Contact
-	20, // 10: lanternet.v1.StatusResponse.contact:type_name -> lanternet.v1.Contact
-	19, // 11: lanternet.v1.StatusResponse.section:type_name -> lanternet.v1.Section
-	29, // 12: lanternet.v1.StatusResponse.expiry:type_name -> google.protobuf.Timestamp
-	28, // 13: lanternet.v1.StatusResponse.oldest_held:type_name -> google.protobuf.Duration
-	27, // 14: lanternet.v1.StatusResponse.counters:type_name -> lanternet.v1.StatusResponse.CountersEntry
-	28, // 15: lanternet.v1.StatusResponse.lag:type_name -> google.protobuf.Duration
-	2,  // 16: lanternet.v1.NodeService.Ping:input_type -> lanternet.v1.PingRequest
-	4,  // 17: lanternet.v1.NodeService.Network:input_type -> lanternet.v1.NetworkRequest
-	6,  // 18: lanternet.v1.NodeService.Send:input_type -> lanternet.v1.SendRequest
-	7,  // 19: lanternet.v1.NodeService.Receipt:input_type -> lanternet.v1.ReceiptRequest
-	12, // 20: lanternet.v1.NodeService.Read:input_type -> lanternet.v1.ReadRequest
-	15, // 21: lanternet.v1.NodeService.Acknowledge:input_type -> lanternet.v1.AcknowledgeRequest
-	17, // 22: lanternet.v1.NodeService.Prove:input_type -> lanternet.v1.ProveRequest
-	21, // 23: lanternet.v1.NodeService.Status:input_type -> lanternet.v1.StatusRequest
-	23, // 24: lanternet.v1.NodeService.History:input_type -> lanternet.v1.HistoryRequest
-	25, // 25: lanternet.v1.NodeService.Revive:input_type -> lanternet.v1.ReviveRequest
-	3,  // 26: lanternet.v1.NodeService.Ping:output_type -> lanternet.v1.PingResponse
-	5,  // 27: lanternet.v1.NodeService.Network:output_type -> lanternet.v1.NetworkResponse
-	9,  // 28: lanternet.v1.NodeService.Send:output_type -> lanternet.v1.SendResponse
-	8,  // 29: lanternet.v1.NodeService.Receipt:output_type -> lanternet.v1.ReceiptResponse
-	13, // 30: lanternet.v1.NodeService.Read:output_type -> lanternet.v1.ReadResponse
-	16, // 31: lanternet.v1.NodeService.Acknowledge:output_type -> lanternet.v1.AcknowledgeResponse
-	18, // 32: lanternet.v1.NodeService.Prove:output_type -> lanternet.v1.ProveResponse
-	22, // 33: lanternet.v1.NodeService.Status:output_type -> lanternet.v1.StatusResponse
-	24, // 34: lanternet.v1.NodeService.History:output_type -> lanternet.v1.HistoryResponse
-	26, // 35: lanternet.v1.NodeService.Revive:output_type -> lanternet.v1.ReviveResponse
-	26, // [26:36] is the sub-list for method output_type
-	16, // [16:26] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	0,  // 0: lanternet.v1.NodeFrame.reason:type_name -> lanternet.v1.Reason
+	0,  // 1: lanternet.v1.Refusal.reason:type_name -> lanternet.v1.Reason
+	12, // 2: lanternet.v1.ReceiptResponse.delivered:type_name -> lanternet.v1.Attested
+	12, // 3: lanternet.v1.SendResponse.accepted:type_name -> lanternet.v1.Attested
+	12, // 4: lanternet.v1.SendResponse.delivered:type_name -> lanternet.v1.Attested
+	13, // 5: lanternet.v1.Attested.path:type_name -> lanternet.v1.Hop
+	30, // 6: lanternet.v1.Hop.took:type_name -> google.protobuf.Duration
+	16, // 7: lanternet.v1.ReadResponse.runs:type_name -> lanternet.v1.Run
+	21, // 8: lanternet.v1.ProveResponse.section:type_name -> lanternet.v1.Section
+	22, // 9: lanternet.v1.Section.members:type_name -> lanternet.v1.Contact
+	22, // 10: lanternet.v1.Section.reserves:type_name -> lanternet.v1.Contact
+	22, // 11: lanternet.v1.StatusResponse.contact:type_name -> lanternet.v1.Contact
+	21, // 12: lanternet.v1.StatusResponse.section:type_name -> lanternet.v1.Section
+	31, // 13: lanternet.v1.StatusResponse.expiry:type_name -> google.protobuf.Timestamp
+	30, // 14: lanternet.v1.StatusResponse.oldest_held:type_name -> google.protobuf.Duration
+	29, // 15: lanternet.v1.StatusResponse.counters:type_name -> lanternet.v1.StatusResponse.CountersEntry
+	30, // 16: lanternet.v1.StatusResponse.lag:type_name -> google.protobuf.Duration
+	4,  // 17: lanternet.v1.NodeService.Ping:input_type -> lanternet.v1.PingRequest
+	6,  // 18: lanternet.v1.NodeService.Network:input_type -> lanternet.v1.NetworkRequest
+	8,  // 19: lanternet.v1.NodeService.Send:input_type -> lanternet.v1.SendRequest
+	9,  // 20: lanternet.v1.NodeService.Receipt:input_type -> lanternet.v1.ReceiptRequest
+	14, // 21: lanternet.v1.NodeService.Read:input_type -> lanternet.v1.ReadRequest
+	17, // 22: lanternet.v1.NodeService.Acknowledge:input_type -> lanternet.v1.AcknowledgeRequest
+	19, // 23: lanternet.v1.NodeService.Prove:input_type -> lanternet.v1.ProveRequest
+	23, // 24: lanternet.v1.NodeService.Status:input_type -> lanternet.v1.StatusRequest
+	25, // 25: lanternet.v1.NodeService.History:input_type -> lanternet.v1.HistoryRequest
+	27, // 26: lanternet.v1.NodeService.Revive:input_type -> lanternet.v1.ReviveRequest
+	5,  // 27: lanternet.v1.NodeService.Ping:output_type -> lanternet.v1.PingResponse
+	7,  // 28: lanternet.v1.NodeService.Network:output_type -> lanternet.v1.NetworkResponse
+	11, // 29: lanternet.v1.NodeService.Send:output_type -> lanternet.v1.SendResponse
+	10, // 30: lanternet.v1.NodeService.Receipt:output_type -> lanternet.v1.ReceiptResponse
+	15, // 31: lanternet.v1.NodeService.Read:output_type -> lanternet.v1.ReadResponse
+	18, // 32: lanternet.v1.NodeService.Acknowledge:output_type -> lanternet.v1.AcknowledgeResponse
+	20, // 33: lanternet.v1.NodeService.Prove:output_type -> lanternet.v1.ProveResponse
+	24, // 34: lanternet.v1.NodeService.Status:output_type -> lanternet.v1.StatusResponse
+	26, // 35: lanternet.v1.NodeService.History:output_type -> lanternet.v1.HistoryResponse
+	28, // 36: lanternet.v1.NodeService.Revive:output_type -> lanternet.v1.ReviveResponse
+	27, // [27:37] is the sub-list for method output_type
+	17, // [17:27] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_lanternet_v1_node_proto_init() }
@@ -1908,7 +2079,8 @@ func file_lanternet_v1_node_proto_init() {
 	if File_lanternet_v1_node_proto != nil {
 		return
 	}
-	file_lanternet_v1_node_proto_msgTypes[8].OneofWrappers = []any{
+	file_lanternet_v1_node_proto_msgTypes[1].OneofWrappers = []any{}
+	file_lanternet_v1_node_proto_msgTypes[10].OneofWrappers = []any{
 		(*SendResponse_Accepted)(nil),
 		(*SendResponse_Delivered)(nil),
 	}
@@ -1918,7 +2090,7 @@ func file_lanternet_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lanternet_v1_node_proto_rawDesc), len(file_lanternet_v1_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -80,9 +80,9 @@ func agedRun(b *testing.B) *run {
 func (r *run) firstReceipt(b *testing.B, number int) (seconds float64, bytes int64) {
 	secret := quorum.NewSecret(r.Plan.Derive("stranger", number))
 	var received atomic.Int64
-	transport := r.load.transport(&trial.Party{Identity: workload.Identity{Key: secret.Public()}}).Clone()
+	transport := client.NewTransport()
 	defer transport.CloseIdleConnections()
-	dial := transport.DialContext
+	dial := r.load.transport(&trial.Party{Identity: workload.Identity{Key: secret.Public()}}).DialContext
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
 		return countedConn{conn, &received}, err

@@ -4,25 +4,19 @@ import (
 	"bytes"
 	"context"
 	"net"
-	"net/http"
 	"time"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/lab/trial"
 )
 
-// maxConns bounds a pool's connections to one node, each of which carries 250 calls. Without it every call
-// that finds none free dials its own, and thousands of clients that call together take all files and memory.
-const maxConns = 4
-
 // transport returns the connections for a party.
-func (l *load) transport(p *trial.Party) *http.Transport {
+func (l *load) transport(p *trial.Party) *client.Transport {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	key, pool := p.Key, l.Pool(p)
 	if l.transports[pool] == nil {
 		t := client.NewTransport()
-		t.MaxConnsPerHost = maxConns
 		t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 			node := l.fleet.keyAt(address)
 			return l.dial(ctx, network, address, l.Plan.RTT.OneWay(key, node), l.Plan.RTT.OneWay(node, key))

@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"crypto/sha256"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,13 +28,13 @@ type load struct {
 
 	mu         sync.Mutex
 	recent     report.Histogram // of waits for receipts, since the last line of progress
-	transports map[int]*http.Transport
+	transports map[int]*client.Transport
 	packets    process.Packets
 }
 
 // newLoad picks this host's share out of the plan.
 func newLoad(r *run) *load {
-	l := &load{run: r, Load: new(trial.Load), transports: map[int]*http.Transport{}}
+	l := &load{run: r, Load: new(trial.Load), transports: map[int]*client.Transport{}}
 	l.network = l.work.Meter(r.Genesis.Network)
 	if r.share.Index < r.share.LoadHosts {
 		l.Load = r.Trial.Load(r.share.deal, r.share.LoadHosts, r.share.Index)

@@ -89,7 +89,7 @@ func runChild() error {
 	config.Seams = node.Seams{
 		FS:       &disk{FS: store.Disk(), meters: m},
 		Machine:  c.start,
-		API:      m.work.counting,
+		Called:   m.work.called,
 		Receiver: func(in transport.Receiver) transport.Receiver { c.network.in = in; return c.network },
 		Sender: func(out transport.Sender) transport.Sender {
 			c.network.out = out

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"net"
-	"net/http"
 	"os"
 	"sync/atomic"
 	"syscall"
@@ -34,13 +33,8 @@ func (t *Tally) Meter(network *chain.Network) *chain.Network {
 	return &metered
 }
 
-// counting counts the calls that a handler serves.
-func (t *Tally) counting(handler http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		t.count(cost.Call, 1)
-		handler.ServeHTTP(w, r)
-	})
-}
+// called counts a call.
+func (t *Tally) called() { t.count(cost.Call, 1) }
 
 // meters is memory that a child shares with its parent. It costs the child no
 // system call to write, and is still there after the child is killed.

@@ -29,6 +29,7 @@ type orders struct {
 type attacker struct {
 	network          *chain.Network
 	members, targets []chain.Contact
+	multiplexed      bool // its calls are not plain ones
 	tried, served    atomic.Int64
 }
 

@@ -21,6 +21,8 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/api"
+	"github.com/lanternet/lanternet/internal/api/mux"
+	"github.com/lanternet/lanternet/internal/api/remote"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/peer"
@@ -51,6 +53,12 @@ func Attacks() []Attack {
 		{"large-requests", "five hosts send requests of 4 MiB that hold two million empty messages", false, (*attacker).largeRequests},
 		{"slow-requests", "five hosts each send ten requests of nearly 4 MiB, and never finish them", false, (*attacker).slowRequests},
 		{"questions", "five hosts ask for proofs, history and status as fast as they are answered", false, (*attacker).questions},
+		{"mux-idle-reads", "idle-reads, on one multiplexed connection from each host to each member", false, multiplexed((*attacker).idleReads)},
+		{"mux-false-acks", "false-acks, likewise", false, multiplexed((*attacker).falseAcks)},
+		{"mux-questions", "questions, likewise", false, multiplexed((*attacker).questions)},
+		{"mux-deaf", "five hosts each open 20 multiplexed connections with 100 salvaging Reads of large messages, and read nothing", false, (*attacker).deafConnections},
+		{"mux-churn", "five hosts open calls and cancel them at once, among empty frames, as fast as they are read", false, (*attacker).churn},
+		{"mux-large", "five hosts send frames of 4 MiB that hold two million empty messages, and others that they never finish", false, (*attacker).largeCalls},
 		{"strangers", "five hosts connect as nodes, under 100 keys, and send frames of 1,000 questions", false, (*attacker).strangers},
 		{"large-frames", "five hosts connect as nodes, under 1,200 keys, and send frames of 8 MiB that hold two million empty proofs", false, (*attacker).largeFrames},
 	}
@@ -80,9 +88,13 @@ type caller struct {
 func (a *attacker) swarm(members []chain.Contact, hosts, copies int, pause time.Duration, work func(caller) error) {
 	var callers []caller
 	for host := range hosts {
-		transport := transportAt(attackerGroup, host)
+		transport, pool := transportAt(attackerGroup, host), &mux.Pool{Dial: dialerAt(attackerGroup, 1+host).DialContext}
 		for _, member := range members {
-			callers = append(callers, caller{api.NewRemote(transport, member.API), member, host, transport})
+			node := api.NewRemote(transport, member.API)
+			if a.multiplexed {
+				node = remote.New(pool, member.API)
+			}
+			callers = append(callers, caller{node, member, host, transport})
 		}
 	}
 	for range copies {
@@ -132,8 +144,8 @@ func (a *attacker) rereads() {
 	})
 }
 
-// stalledReads has each call stuck on the short answer that comes first, so that its mail waits behind that.
-func (a *attacker) stalledReads() {
+// largeMailbox fills a mailbox with large messages, and returns a maker of passes for its salvage.
+func (a *attacker) largeMailbox() func(member chain.Contact) mail.Pass {
 	const messages = 16
 	owner, serial := attackerKey(1), new(atomic.Int64)
 	for i := range messages {
@@ -142,6 +154,15 @@ func (a *attacker) stalledReads() {
 			a.count(err)
 		}
 	}
+	return func(member chain.Contact) mail.Pass {
+		at := time.Now().Add(time.Duration(serial.Add(1)%60_000) * time.Millisecond)
+		return mail.NewPass(a.network, owner, mail.SalvageAt(a.network, member.API), at)
+	}
+}
+
+// stalledReads has each call stuck on the short answer that comes first, so that its mail waits behind that.
+func (a *attacker) stalledReads() {
+	passFor := a.largeMailbox()
 	var deaf [2]stalled // more would open so many streams that their connections were closed
 	for host := range deaf {
 		deaf[host].Transport = transportAt(attackerGroup, host)
@@ -150,9 +171,7 @@ func (a *attacker) stalledReads() {
 	pace := time.Tick(3 * time.Millisecond) // or most would be displaced before they had any mail
 	a.swarm(a.targets, len(deaf), 700, time.Second, func(c caller) error {
 		<-pace
-		at := time.Now().Add(time.Duration(serial.Add(1)%60_000) * time.Millisecond)
-		pass := mail.NewPass(a.network, owner, mail.SalvageAt(a.network, c.member.API), at)
-		for _, err := range api.NewRemote(deaf[c.host], c.member.API).Read(forever, call.Read{Pass: pass, Salvage: true}) {
+		for _, err := range api.NewRemote(deaf[c.host], c.member.API).Read(forever, call.Read{Pass: passFor(c.member), Salvage: true}) {
 			return err
 		}
 		return nil

@@ -242,7 +242,7 @@ func (s *section) fill(ctx context.Context, streams int) error {
 // connect opens the honest clients, and lets them find their way before anything is measured.
 func (s *section) connect(ctx context.Context) error {
 	for i := range honestClients {
-		c, err := client.Open(client.Config{Network: s.network, Raw: true, Transport: transportAt(honestGroup, i)})
+		c, err := client.Open(client.Config{Network: s.network, Raw: true, Transport: &client.Transport{DialContext: dialerAt(honestGroup, 1+i).DialContext}})
 		if err != nil {
 			return err
 		}

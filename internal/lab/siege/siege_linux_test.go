@@ -36,3 +36,14 @@ func TestStalledReadersHoldLittle(t *testing.T) {
 		t.Errorf("%+v", result)
 	}
 }
+
+func TestDeafMultiplexedConnectionsHoldLittle(t *testing.T) {
+	result, err := Run(t.Context(), Options{Attack: "mux-deaf", Members: 1, Span: 6 * time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	const most = 48 << 20 // as above
+	if f := result.Attack; f.Lost > 0 || f.PeakBytes-result.Peace.PeakBytes > most || result.Served == 0 {
+		t.Errorf("%+v", result)
+	}
+}

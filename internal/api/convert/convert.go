@@ -1,4 +1,5 @@
-package api
+// Package convert turns the calls and events of package call into the protobuf messages of the API, and back.
+package convert
 
 import (
 	"fmt"
@@ -17,13 +18,23 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
+const (
+	// MaxRequest fits a whole window of messages, even as JSON.
+	MaxRequest = 4 << 20
+	// MaxResponse fits whatever one node may send another.
+	MaxResponse = 8 << 20
+	// MaxAcks bounds the signatures that one request can have a node check.
+	MaxAcks = 1024
+)
+
 // pointer is satisfied by *T if T has a canonical encoding.
 type pointer[T any] interface {
 	*T
 	wire.Value
 }
 
-func encodeAll[T any, P pointer[T]](values []T) [][]byte {
+// EncodeAll returns the canonical encoding of each value.
+func EncodeAll[T any, P pointer[T]](values []T) [][]byte {
 	encoded := make([][]byte, len(values))
 	for i := range values {
 		encoded[i] = wire.Encode(P(&values[i]))
@@ -31,64 +42,70 @@ func encodeAll[T any, P pointer[T]](values []T) [][]byte {
 	return encoded
 }
 
-func encodeOptional[T any, P pointer[T]](value *T) []byte {
+// EncodeOptional returns nil for nil.
+func EncodeOptional[T any, P pointer[T]](value *T) []byte {
 	if value == nil {
 		return nil
 	}
 	return wire.Encode(P(value))
 }
 
-// decoder keeps the first error of several decodings.
-type decoder struct{ err error }
+// Decoder keeps the first error of several decodings.
+type Decoder struct{ Err error }
 
-func (d *decoder) fail(err error) {
-	if d.err == nil {
-		d.err = err
+// Fail notes an error, unless there already is one.
+func (d *Decoder) Fail(err error) {
+	if d.Err == nil {
+		d.Err = err
 	}
 }
 
-func decode[T any, P pointer[T]](d *decoder, data []byte) (value T) {
+// Decode reads a canonical encoding.
+func Decode[T any, P pointer[T]](d *Decoder, data []byte) (value T) {
 	if err := wire.Decode(data, P(&value)); err != nil {
-		d.fail(fmt.Errorf("%T: %w", value, err))
+		d.Fail(fmt.Errorf("%T: %w", value, err))
 	}
 	return value
 }
 
-func decodeOptional[T any, P pointer[T]](d *decoder, data []byte) *T {
+// DecodeOptional returns nil for a field that was left out.
+func DecodeOptional[T any, P pointer[T]](d *Decoder, data []byte) *T {
 	if len(data) == 0 {
 		return nil
 	}
-	return new(decode[T, P](d, data))
+	return new(Decode[T, P](d, data))
 }
 
-func decodeOrZero[T any, P pointer[T]](d *decoder, data []byte) (value T) {
+// DecodeOrZero returns the zero value for a field that was left out.
+func DecodeOrZero[T any, P pointer[T]](d *Decoder, data []byte) (value T) {
 	if len(data) == 0 {
 		return value
 	}
-	return decode[T, P](d, data)
+	return Decode[T, P](d, data)
 }
 
-func decodeAll[T any, P pointer[T]](d *decoder, data [][]byte) (values []T) {
-	for i := 0; i < len(data) && d.err == nil; i++ {
-		values = append(values, decode[T, P](d, data[i]))
+// DecodeAll undoes EncodeAll.
+func DecodeAll[T any, P pointer[T]](d *Decoder, data [][]byte) (values []T) {
+	for i := 0; i < len(data) && d.Err == nil; i++ {
+		values = append(values, Decode[T, P](d, data[i]))
 	}
 	return values
 }
 
-// decodeMessages tells an oversized payload apart from other bytes that do not decode.
-func decodeMessages(d *decoder, data [][]byte) []mail.Message {
+// DecodeMessages tells an oversized payload apart from other bytes that do not decode.
+func DecodeMessages(d *Decoder, data [][]byte) []mail.Message {
 	switch {
 	case len(data) == 0:
-		d.fail(fmt.Errorf("%w: there are no messages", wire.ErrMalformed))
+		d.Fail(fmt.Errorf("%w: there are no messages", wire.ErrMalformed))
 	case len(data) > mail.Window:
-		d.fail(mail.ErrWindowFull)
+		d.Fail(mail.ErrWindowFull)
 	}
 	for _, encoded := range data {
 		if len(encoded) > mail.MaxPayload && statedPayload(encoded) > mail.MaxPayload {
-			d.fail(mail.ErrTooLarge)
+			d.Fail(mail.ErrTooLarge)
 		}
 	}
-	return decodeAll[mail.Message](d, data)
+	return DecodeAll[mail.Message](d, data)
 }
 
 func statedPayload(message []byte) (length uint64) {
@@ -100,15 +117,17 @@ func statedPayload(message []byte) (length uint64) {
 	return length
 }
 
-func encodeAttested(a *mail.Attestation) *pb.Attested {
+// EncodeAttested returns an attestation with its readable fields.
+func EncodeAttested(a *mail.Attestation) *pb.Attested {
 	return &pb.Attested{
 		Attestation: wire.Encode(a),
 		Number:      a.Position.Number, Key: a.Key.String(), Signers: uint32(a.Certificate.Signers.Len()),
 	}
 }
 
-func encodeDelivered(e *call.Delivered) *pb.Attested {
-	attested := encodeAttested(&e.Attestation)
+// EncodeDelivered adds the proof and the path.
+func EncodeDelivered(e *call.Delivered) *pb.Attested {
+	attested := EncodeAttested(&e.Attestation)
 	if !e.Proof.Empty() {
 		attested.Proof = wire.Encode(&e.Proof)
 	}
@@ -118,34 +137,37 @@ func encodeDelivered(e *call.Delivered) *pb.Attested {
 	return attested
 }
 
-func decodeSendResponse(d *decoder, response *pb.SendResponse) call.Event {
+// DecodeSendResponse returns an event of a call.Send.
+func DecodeSendResponse(d *Decoder, response *pb.SendResponse) call.Event {
 	if accepted := response.GetAccepted(); accepted != nil {
-		return call.Accepted{Attestation: decode[mail.Attestation](d, accepted.GetAttestation())}
+		return call.Accepted{Attestation: Decode[mail.Attestation](d, accepted.GetAttestation())}
 	}
-	return decodeDelivered(d, response.GetDelivered())
+	return DecodeDelivered(d, response.GetDelivered())
 }
 
-func decodeDelivered(d *decoder, attested *pb.Attested) call.Delivered {
+// DecodeDelivered undoes EncodeDelivered.
+func DecodeDelivered(d *Decoder, attested *pb.Attested) call.Delivered {
 	delivered := call.Delivered{
-		Attestation: decode[mail.Attestation](d, attested.GetAttestation()),
-		Proof:       decodeOrZero[chain.Proof](d, attested.GetProof()),
+		Attestation: Decode[mail.Attestation](d, attested.GetAttestation()),
+		Proof:       DecodeOrZero[chain.Proof](d, attested.GetProof()),
 	}
 	for _, hop := range attested.GetPath() {
 		prefix, err := address.ParsePrefix(hop.GetPrefix())
 		if err != nil {
-			d.fail(fmt.Errorf("%w: a prefix on the path", wire.ErrMalformed))
+			d.Fail(fmt.Errorf("%w: a prefix on the path", wire.ErrMalformed))
 		}
 		delivered.Path = append(delivered.Path, call.Hop{
-			Prefix: prefix, Node: decode[quorum.PublicKey](d, hop.GetNode()), Took: hop.GetTook().AsDuration(),
+			Prefix: prefix, Node: Decode[quorum.PublicKey](d, hop.GetNode()), Took: hop.GetTook().AsDuration(),
 		})
 	}
 	return delivered
 }
 
-func encodeMail(e call.Mail) *pb.ReadResponse {
+// EncodeMail returns a response with runs.
+func EncodeMail(e call.Mail) *pb.ReadResponse {
 	response := &pb.ReadResponse{}
 	for _, run := range e.Runs {
-		encoded := &pb.Run{Messages: encodeAll(run.Messages), Later: encodeAll(run.Later), Ack: encodeOptional(run.Ack)}
+		encoded := &pb.Run{Messages: EncodeAll(run.Messages), Later: EncodeAll(run.Later), Ack: EncodeOptional(run.Ack)}
 		if run.Attestation.Claim != (mail.Claim{}) {
 			encoded.Attestation = wire.Encode(&run.Attestation)
 		}
@@ -154,7 +176,8 @@ func encodeMail(e call.Mail) *pb.ReadResponse {
 	return response
 }
 
-func encodeCaughtUp(e call.CaughtUp) *pb.ReadResponse {
+// EncodeCaughtUp returns the response that says so.
+func EncodeCaughtUp(e call.CaughtUp) *pb.ReadResponse {
 	response := &pb.ReadResponse{CaughtUp: true}
 	if e.Serving != (chain.Ref{}) {
 		response.Serving = wire.Encode(&e.Serving)
@@ -162,7 +185,8 @@ func encodeCaughtUp(e call.CaughtUp) *pb.ReadResponse {
 	return response
 }
 
-func encodeHolders(e call.Holders) *pb.ReadResponse {
+// EncodeHolders returns the first response to a salvage.
+func EncodeHolders(e call.Holders) *pb.ReadResponse {
 	response := &pb.ReadResponse{}
 	for _, api := range e.APIs {
 		response.Holders = append(response.Holders, []byte(api))
@@ -179,21 +203,22 @@ func decodeHolders(apis [][]byte) (e call.Holders) {
 	return e
 }
 
-func decodeReadResponse(d *decoder, response *pb.ReadResponse) call.Event {
+// DecodeReadResponse returns an event of a call.Read.
+func DecodeReadResponse(d *Decoder, response *pb.ReadResponse) call.Event {
 	if response.GetCaughtUp() {
-		return call.CaughtUp{Serving: decodeOrZero[chain.Ref](d, response.GetServing())}
+		return call.CaughtUp{Serving: DecodeOrZero[chain.Ref](d, response.GetServing())}
 	}
 	if apis := response.GetHolders(); len(apis) > 0 {
 		return decodeHolders(apis)
 	}
 	var e call.Mail
 	for _, run := range response.GetRuns() {
-		if d.err != nil {
+		if d.Err != nil {
 			break
 		}
 		e.Runs = append(e.Runs, call.Run{
-			Messages: decodeAll[mail.Message](d, run.GetMessages()), Later: decodeAll[quorum.Hash](d, run.GetLater()),
-			Attestation: decodeOrZero[mail.Attestation](d, run.GetAttestation()), Ack: decodeOptional[mail.Ack](d, run.GetAck()),
+			Messages: DecodeAll[mail.Message](d, run.GetMessages()), Later: DecodeAll[quorum.Hash](d, run.GetLater()),
+			Attestation: DecodeOrZero[mail.Attestation](d, run.GetAttestation()), Ack: DecodeOptional[mail.Ack](d, run.GetAck()),
 		})
 	}
 	return e
@@ -203,7 +228,8 @@ func describeContact(contact chain.Contact) *pb.Contact {
 	return &pb.Contact{Key: contact.Key.String(), Api: strings.ToValidUTF8(contact.API, "?")}
 }
 
-func describeSection(key chain.Ref, census *chain.Census) *pb.Section {
+// DescribeSection returns the readable form of a key and its census, which may be nil.
+func DescribeSection(key chain.Ref, census *chain.Census) *pb.Section {
 	section := &pb.Section{Prefix: key.Prefix.String(), Generation: key.Generation, Id: key.ID.String()}
 	if census == nil {
 		return section
@@ -217,13 +243,14 @@ func describeSection(key chain.Ref, census *chain.Census) *pb.Section {
 	return section
 }
 
-func encodeStatus(s *call.Status) *pb.StatusResponse {
+// EncodeStatus returns a status, both canonical and readable.
+func EncodeStatus(s *call.Status) *pb.StatusResponse {
 	response := &pb.StatusResponse{
-		Stage: string(s.Stage), Contact: describeContact(s.Node.Contact), Section: describeSection(s.Ref, &s.Census),
+		Stage: string(s.Stage), Contact: describeContact(s.Node.Contact), Section: DescribeSection(s.Ref, &s.Census),
 		Expiry: timestamppb.New(s.Expiry), Held: uint64(s.Held), OldestHeld: durationpb.New(s.OldestHeld), Lag: durationpb.New(s.Lag),
 		Down: uint32(s.Down), StoredBytes: s.Bytes, Counters: map[string]uint64{},
 		Node: wire.Encode(&s.Node), Key: wire.Encode(&s.Key), Ref: wire.Encode(&s.Ref), Census: wire.Encode(&s.Census),
-		Neighbours: encodeAll(s.Neighbours), Renewal: encodeOptional(s.Renewal),
+		Neighbours: EncodeAll(s.Neighbours), Renewal: EncodeOptional(s.Renewal),
 	}
 	for _, fork := range s.Forks {
 		response.Forks = append(response.Forks, wire.Encode(fork))
@@ -234,16 +261,17 @@ func encodeStatus(s *call.Status) *pb.StatusResponse {
 	return response
 }
 
-func decodeStatus(d *decoder, response *pb.StatusResponse) call.Status {
+// DecodeStatus undoes EncodeStatus.
+func DecodeStatus(d *Decoder, response *pb.StatusResponse) call.Status {
 	s := call.Status{
 		Stage: call.Stage(response.GetStage()), Expiry: response.GetExpiry().AsTime(),
 		Held: int(response.GetHeld()), OldestHeld: response.GetOldestHeld().AsDuration(), Bytes: response.GetStoredBytes(),
 		Lag: response.GetLag().AsDuration(), Down: int(response.GetDown()),
-		Node: decode[chain.Node](d, response.GetNode()), Key: decode[chain.Key](d, response.GetKey()),
-		Ref: decode[chain.Ref](d, response.GetRef()), Census: decode[chain.Census](d, response.GetCensus()),
-		Neighbours: decodeAll[chain.Ref](d, response.GetNeighbours()), Renewal: decodeOptional[chain.Ref](d, response.GetRenewal()),
+		Node: Decode[chain.Node](d, response.GetNode()), Key: Decode[chain.Key](d, response.GetKey()),
+		Ref: Decode[chain.Ref](d, response.GetRef()), Census: Decode[chain.Census](d, response.GetCensus()),
+		Neighbours: DecodeAll[chain.Ref](d, response.GetNeighbours()), Renewal: DecodeOptional[chain.Ref](d, response.GetRenewal()),
 	}
-	for _, fork := range decodeAll[chain.Fork](d, response.GetForks()) {
+	for _, fork := range DecodeAll[chain.Fork](d, response.GetForks()) {
 		s.Forks = append(s.Forks, &fork)
 	}
 	for field, value := range reflect.ValueOf(&s.Counters).Elem().Fields() {

@@ -8,12 +8,13 @@
 //
 // Source: lanternet/v1/node.proto
 
-package pb
+package pbconnect
 
 import (
 	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
+	pb "github.com/lanternet/lanternet/internal/api/pb"
 	http "net/http"
 	strings "strings"
 )
@@ -63,30 +64,30 @@ const (
 // NodeServiceClient is a client for the lanternet.v1.NodeService service.
 type NodeServiceClient interface {
 	// Ping costs the node nothing, so it measures the round trip.
-	Ping(context.Context, *PingRequest) (*PingResponse, error)
+	Ping(context.Context, *pb.PingRequest) (*pb.PingResponse, error)
 	// Network returns the network file, which is the root of all trust. Take it
 	// only from a node that is yours, or compare its identity with one you know.
-	Network(context.Context, *NetworkRequest) (*NetworkResponse, error)
+	Network(context.Context, *pb.NetworkRequest) (*pb.NetworkResponse, error)
 	// Send hands consecutive messages of one stream to a member of the sender's
 	// section. It answers accepted, which may be skipped, and then delivered.
 	// Sending the same messages again, to any member, makes no second copy.
-	Send(context.Context, *SendRequest) (*connect.ServerStreamForClient[SendResponse], error)
+	Send(context.Context, *pb.SendRequest) (*connect.ServerStreamForClient[pb.SendResponse], error)
 	// Receipt asks a member of the sender's section what has become of a message.
 	// It does nothing to get it delivered. Without a receipt it refuses, as PENDING
 	// if the member holds the message and as GAP if not.
-	Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error)
+	Receipt(context.Context, *pb.ReceiptRequest) (*pb.ReceiptResponse, error)
 	// Read subscribes to a mailbox at a member of the recipient's section.
-	Read(context.Context, *ReadRequest) (*connect.ServerStreamForClient[ReadResponse], error)
+	Read(context.Context, *pb.ReadRequest) (*connect.ServerStreamForClient[pb.ReadResponse], error)
 	// Acknowledge lets the recipient's section drop mail.
-	Acknowledge(context.Context, *AcknowledgeRequest) (*AcknowledgeResponse, error)
+	Acknowledge(context.Context, *pb.AcknowledgeRequest) (*pb.AcknowledgeResponse, error)
 	// Prove returns a page of proof for the newest key that holds an address.
-	Prove(context.Context, *ProveRequest) (*ProveResponse, error)
+	Prove(context.Context, *pb.ProveRequest) (*pb.ProveResponse, error)
 	// Status says how the node is.
-	Status(context.Context, *StatusRequest) (*StatusResponse, error)
+	Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error)
 	// History returns a page of the steps that led to a key, newest first.
-	History(context.Context, *HistoryRequest) (*HistoryResponse, error)
+	History(context.Context, *pb.HistoryRequest) (*pb.HistoryResponse, error)
 	// Revive hands over a checkpoint that the anchors have signed.
-	Revive(context.Context, *ReviveRequest) (*ReviveResponse, error)
+	Revive(context.Context, *pb.ReviveRequest) (*pb.ReviveResponse, error)
 }
 
 // NewNodeServiceClient constructs a client for the lanternet.v1.NodeService service. By default, it
@@ -98,68 +99,68 @@ type NodeServiceClient interface {
 // http://api.acme.com or https://acme.com/grpc).
 func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) NodeServiceClient {
 	baseURL = strings.TrimRight(baseURL, "/")
-	nodeServiceMethods := File_lanternet_v1_node_proto.Services().ByName("NodeService").Methods()
+	nodeServiceMethods := pb.File_lanternet_v1_node_proto.Services().ByName("NodeService").Methods()
 	return &nodeServiceClient{
-		ping: connect.NewClient[PingRequest, PingResponse](
+		ping: connect.NewClient[pb.PingRequest, pb.PingResponse](
 			httpClient,
 			baseURL+NodeServicePingProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("Ping")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
-		network: connect.NewClient[NetworkRequest, NetworkResponse](
+		network: connect.NewClient[pb.NetworkRequest, pb.NetworkResponse](
 			httpClient,
 			baseURL+NodeServiceNetworkProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("Network")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
-		send: connect.NewClient[SendRequest, SendResponse](
+		send: connect.NewClient[pb.SendRequest, pb.SendResponse](
 			httpClient,
 			baseURL+NodeServiceSendProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("Send")),
 			connect.WithClientOptions(opts...),
 		),
-		receipt: connect.NewClient[ReceiptRequest, ReceiptResponse](
+		receipt: connect.NewClient[pb.ReceiptRequest, pb.ReceiptResponse](
 			httpClient,
 			baseURL+NodeServiceReceiptProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("Receipt")),
 			connect.WithClientOptions(opts...),
 		),
-		read: connect.NewClient[ReadRequest, ReadResponse](
+		read: connect.NewClient[pb.ReadRequest, pb.ReadResponse](
 			httpClient,
 			baseURL+NodeServiceReadProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("Read")),
 			connect.WithClientOptions(opts...),
 		),
-		acknowledge: connect.NewClient[AcknowledgeRequest, AcknowledgeResponse](
+		acknowledge: connect.NewClient[pb.AcknowledgeRequest, pb.AcknowledgeResponse](
 			httpClient,
 			baseURL+NodeServiceAcknowledgeProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("Acknowledge")),
 			connect.WithClientOptions(opts...),
 		),
-		prove: connect.NewClient[ProveRequest, ProveResponse](
+		prove: connect.NewClient[pb.ProveRequest, pb.ProveResponse](
 			httpClient,
 			baseURL+NodeServiceProveProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("Prove")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
-		status: connect.NewClient[StatusRequest, StatusResponse](
+		status: connect.NewClient[pb.StatusRequest, pb.StatusResponse](
 			httpClient,
 			baseURL+NodeServiceStatusProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("Status")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
-		history: connect.NewClient[HistoryRequest, HistoryResponse](
+		history: connect.NewClient[pb.HistoryRequest, pb.HistoryResponse](
 			httpClient,
 			baseURL+NodeServiceHistoryProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("History")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
-		revive: connect.NewClient[ReviveRequest, ReviveResponse](
+		revive: connect.NewClient[pb.ReviveRequest, pb.ReviveResponse](
 			httpClient,
 			baseURL+NodeServiceReviveProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("Revive")),
@@ -170,20 +171,20 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 
 // nodeServiceClient implements NodeServiceClient.
 type nodeServiceClient struct {
-	ping        *connect.Client[PingRequest, PingResponse]
-	network     *connect.Client[NetworkRequest, NetworkResponse]
-	send        *connect.Client[SendRequest, SendResponse]
-	receipt     *connect.Client[ReceiptRequest, ReceiptResponse]
-	read        *connect.Client[ReadRequest, ReadResponse]
-	acknowledge *connect.Client[AcknowledgeRequest, AcknowledgeResponse]
-	prove       *connect.Client[ProveRequest, ProveResponse]
-	status      *connect.Client[StatusRequest, StatusResponse]
-	history     *connect.Client[HistoryRequest, HistoryResponse]
-	revive      *connect.Client[ReviveRequest, ReviveResponse]
+	ping        *connect.Client[pb.PingRequest, pb.PingResponse]
+	network     *connect.Client[pb.NetworkRequest, pb.NetworkResponse]
+	send        *connect.Client[pb.SendRequest, pb.SendResponse]
+	receipt     *connect.Client[pb.ReceiptRequest, pb.ReceiptResponse]
+	read        *connect.Client[pb.ReadRequest, pb.ReadResponse]
+	acknowledge *connect.Client[pb.AcknowledgeRequest, pb.AcknowledgeResponse]
+	prove       *connect.Client[pb.ProveRequest, pb.ProveResponse]
+	status      *connect.Client[pb.StatusRequest, pb.StatusResponse]
+	history     *connect.Client[pb.HistoryRequest, pb.HistoryResponse]
+	revive      *connect.Client[pb.ReviveRequest, pb.ReviveResponse]
 }
 
 // Ping calls lanternet.v1.NodeService.Ping.
-func (c *nodeServiceClient) Ping(ctx context.Context, req *PingRequest) (*PingResponse, error) {
+func (c *nodeServiceClient) Ping(ctx context.Context, req *pb.PingRequest) (*pb.PingResponse, error) {
 	response, err := c.ping.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
@@ -192,7 +193,7 @@ func (c *nodeServiceClient) Ping(ctx context.Context, req *PingRequest) (*PingRe
 }
 
 // Network calls lanternet.v1.NodeService.Network.
-func (c *nodeServiceClient) Network(ctx context.Context, req *NetworkRequest) (*NetworkResponse, error) {
+func (c *nodeServiceClient) Network(ctx context.Context, req *pb.NetworkRequest) (*pb.NetworkResponse, error) {
 	response, err := c.network.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
@@ -201,12 +202,12 @@ func (c *nodeServiceClient) Network(ctx context.Context, req *NetworkRequest) (*
 }
 
 // Send calls lanternet.v1.NodeService.Send.
-func (c *nodeServiceClient) Send(ctx context.Context, req *SendRequest) (*connect.ServerStreamForClient[SendResponse], error) {
+func (c *nodeServiceClient) Send(ctx context.Context, req *pb.SendRequest) (*connect.ServerStreamForClient[pb.SendResponse], error) {
 	return c.send.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // Receipt calls lanternet.v1.NodeService.Receipt.
-func (c *nodeServiceClient) Receipt(ctx context.Context, req *ReceiptRequest) (*ReceiptResponse, error) {
+func (c *nodeServiceClient) Receipt(ctx context.Context, req *pb.ReceiptRequest) (*pb.ReceiptResponse, error) {
 	response, err := c.receipt.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
@@ -215,12 +216,12 @@ func (c *nodeServiceClient) Receipt(ctx context.Context, req *ReceiptRequest) (*
 }
 
 // Read calls lanternet.v1.NodeService.Read.
-func (c *nodeServiceClient) Read(ctx context.Context, req *ReadRequest) (*connect.ServerStreamForClient[ReadResponse], error) {
+func (c *nodeServiceClient) Read(ctx context.Context, req *pb.ReadRequest) (*connect.ServerStreamForClient[pb.ReadResponse], error) {
 	return c.read.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // Acknowledge calls lanternet.v1.NodeService.Acknowledge.
-func (c *nodeServiceClient) Acknowledge(ctx context.Context, req *AcknowledgeRequest) (*AcknowledgeResponse, error) {
+func (c *nodeServiceClient) Acknowledge(ctx context.Context, req *pb.AcknowledgeRequest) (*pb.AcknowledgeResponse, error) {
 	response, err := c.acknowledge.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
@@ -229,7 +230,7 @@ func (c *nodeServiceClient) Acknowledge(ctx context.Context, req *AcknowledgeReq
 }
 
 // Prove calls lanternet.v1.NodeService.Prove.
-func (c *nodeServiceClient) Prove(ctx context.Context, req *ProveRequest) (*ProveResponse, error) {
+func (c *nodeServiceClient) Prove(ctx context.Context, req *pb.ProveRequest) (*pb.ProveResponse, error) {
 	response, err := c.prove.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
@@ -238,7 +239,7 @@ func (c *nodeServiceClient) Prove(ctx context.Context, req *ProveRequest) (*Prov
 }
 
 // Status calls lanternet.v1.NodeService.Status.
-func (c *nodeServiceClient) Status(ctx context.Context, req *StatusRequest) (*StatusResponse, error) {
+func (c *nodeServiceClient) Status(ctx context.Context, req *pb.StatusRequest) (*pb.StatusResponse, error) {
 	response, err := c.status.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
@@ -247,7 +248,7 @@ func (c *nodeServiceClient) Status(ctx context.Context, req *StatusRequest) (*St
 }
 
 // History calls lanternet.v1.NodeService.History.
-func (c *nodeServiceClient) History(ctx context.Context, req *HistoryRequest) (*HistoryResponse, error) {
+func (c *nodeServiceClient) History(ctx context.Context, req *pb.HistoryRequest) (*pb.HistoryResponse, error) {
 	response, err := c.history.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
@@ -256,7 +257,7 @@ func (c *nodeServiceClient) History(ctx context.Context, req *HistoryRequest) (*
 }
 
 // Revive calls lanternet.v1.NodeService.Revive.
-func (c *nodeServiceClient) Revive(ctx context.Context, req *ReviveRequest) (*ReviveResponse, error) {
+func (c *nodeServiceClient) Revive(ctx context.Context, req *pb.ReviveRequest) (*pb.ReviveResponse, error) {
 	response, err := c.revive.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
@@ -267,30 +268,30 @@ func (c *nodeServiceClient) Revive(ctx context.Context, req *ReviveRequest) (*Re
 // NodeServiceHandler is an implementation of the lanternet.v1.NodeService service.
 type NodeServiceHandler interface {
 	// Ping costs the node nothing, so it measures the round trip.
-	Ping(context.Context, *PingRequest) (*PingResponse, error)
+	Ping(context.Context, *pb.PingRequest) (*pb.PingResponse, error)
 	// Network returns the network file, which is the root of all trust. Take it
 	// only from a node that is yours, or compare its identity with one you know.
-	Network(context.Context, *NetworkRequest) (*NetworkResponse, error)
+	Network(context.Context, *pb.NetworkRequest) (*pb.NetworkResponse, error)
 	// Send hands consecutive messages of one stream to a member of the sender's
 	// section. It answers accepted, which may be skipped, and then delivered.
 	// Sending the same messages again, to any member, makes no second copy.
-	Send(context.Context, *SendRequest, *connect.ServerStream[SendResponse]) error
+	Send(context.Context, *pb.SendRequest, *connect.ServerStream[pb.SendResponse]) error
 	// Receipt asks a member of the sender's section what has become of a message.
 	// It does nothing to get it delivered. Without a receipt it refuses, as PENDING
 	// if the member holds the message and as GAP if not.
-	Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error)
+	Receipt(context.Context, *pb.ReceiptRequest) (*pb.ReceiptResponse, error)
 	// Read subscribes to a mailbox at a member of the recipient's section.
-	Read(context.Context, *ReadRequest, *connect.ServerStream[ReadResponse]) error
+	Read(context.Context, *pb.ReadRequest, *connect.ServerStream[pb.ReadResponse]) error
 	// Acknowledge lets the recipient's section drop mail.
-	Acknowledge(context.Context, *AcknowledgeRequest) (*AcknowledgeResponse, error)
+	Acknowledge(context.Context, *pb.AcknowledgeRequest) (*pb.AcknowledgeResponse, error)
 	// Prove returns a page of proof for the newest key that holds an address.
-	Prove(context.Context, *ProveRequest) (*ProveResponse, error)
+	Prove(context.Context, *pb.ProveRequest) (*pb.ProveResponse, error)
 	// Status says how the node is.
-	Status(context.Context, *StatusRequest) (*StatusResponse, error)
+	Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error)
 	// History returns a page of the steps that led to a key, newest first.
-	History(context.Context, *HistoryRequest) (*HistoryResponse, error)
+	History(context.Context, *pb.HistoryRequest) (*pb.HistoryResponse, error)
 	// Revive hands over a checkpoint that the anchors have signed.
-	Revive(context.Context, *ReviveRequest) (*ReviveResponse, error)
+	Revive(context.Context, *pb.ReviveRequest) (*pb.ReviveResponse, error)
 }
 
 // NewNodeServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -299,7 +300,7 @@ type NodeServiceHandler interface {
 // By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
 // and JSON codecs. They also support gzip compression.
 func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
-	nodeServiceMethods := File_lanternet_v1_node_proto.Services().ByName("NodeService").Methods()
+	nodeServiceMethods := pb.File_lanternet_v1_node_proto.Services().ByName("NodeService").Methods()
 	nodeServicePingHandler := connect.NewUnaryHandlerSimple(
 		NodeServicePingProcedure,
 		svc.Ping,
@@ -396,42 +397,42 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 // UnimplementedNodeServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedNodeServiceHandler struct{}
 
-func (UnimplementedNodeServiceHandler) Ping(context.Context, *PingRequest) (*PingResponse, error) {
+func (UnimplementedNodeServiceHandler) Ping(context.Context, *pb.PingRequest) (*pb.PingResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lanternet.v1.NodeService.Ping is not implemented"))
 }
 
-func (UnimplementedNodeServiceHandler) Network(context.Context, *NetworkRequest) (*NetworkResponse, error) {
+func (UnimplementedNodeServiceHandler) Network(context.Context, *pb.NetworkRequest) (*pb.NetworkResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lanternet.v1.NodeService.Network is not implemented"))
 }
 
-func (UnimplementedNodeServiceHandler) Send(context.Context, *SendRequest, *connect.ServerStream[SendResponse]) error {
+func (UnimplementedNodeServiceHandler) Send(context.Context, *pb.SendRequest, *connect.ServerStream[pb.SendResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("lanternet.v1.NodeService.Send is not implemented"))
 }
 
-func (UnimplementedNodeServiceHandler) Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error) {
+func (UnimplementedNodeServiceHandler) Receipt(context.Context, *pb.ReceiptRequest) (*pb.ReceiptResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lanternet.v1.NodeService.Receipt is not implemented"))
 }
 
-func (UnimplementedNodeServiceHandler) Read(context.Context, *ReadRequest, *connect.ServerStream[ReadResponse]) error {
+func (UnimplementedNodeServiceHandler) Read(context.Context, *pb.ReadRequest, *connect.ServerStream[pb.ReadResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("lanternet.v1.NodeService.Read is not implemented"))
 }
 
-func (UnimplementedNodeServiceHandler) Acknowledge(context.Context, *AcknowledgeRequest) (*AcknowledgeResponse, error) {
+func (UnimplementedNodeServiceHandler) Acknowledge(context.Context, *pb.AcknowledgeRequest) (*pb.AcknowledgeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lanternet.v1.NodeService.Acknowledge is not implemented"))
 }
 
-func (UnimplementedNodeServiceHandler) Prove(context.Context, *ProveRequest) (*ProveResponse, error) {
+func (UnimplementedNodeServiceHandler) Prove(context.Context, *pb.ProveRequest) (*pb.ProveResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lanternet.v1.NodeService.Prove is not implemented"))
 }
 
-func (UnimplementedNodeServiceHandler) Status(context.Context, *StatusRequest) (*StatusResponse, error) {
+func (UnimplementedNodeServiceHandler) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lanternet.v1.NodeService.Status is not implemented"))
 }
 
-func (UnimplementedNodeServiceHandler) History(context.Context, *HistoryRequest) (*HistoryResponse, error) {
+func (UnimplementedNodeServiceHandler) History(context.Context, *pb.HistoryRequest) (*pb.HistoryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lanternet.v1.NodeService.History is not implemented"))
 }
 
-func (UnimplementedNodeServiceHandler) Revive(context.Context, *ReviveRequest) (*ReviveResponse, error) {
+func (UnimplementedNodeServiceHandler) Revive(context.Context, *pb.ReviveRequest) (*pb.ReviveResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lanternet.v1.NodeService.Revive is not implemented"))
 }

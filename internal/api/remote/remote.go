@@ -1,0 +1,186 @@
+// Package remote makes typed calls to one node. How they travel is up to a Carrier.
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/api/convert"
+	"github.com/lanternet/lanternet/internal/api/pb"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// Carrier takes calls to nodes, as encoded protobuf messages.
+type Carrier interface {
+	// Call yields each response, and then an error, which is io.EOF if the node ended the call well.
+	Call(ctx context.Context, url, method string, request []byte) iter.Seq2[[]byte, error]
+}
+
+// Node is one node, seen from a client. It checks only that answers decode.
+// A refusal comes back as an error that wraps its reason.
+type Node struct {
+	carrier Carrier
+	url     string
+}
+
+// New returns the node at a base URL. It connects when first used.
+func New(carrier Carrier, url string) Node { return Node{carrier, BaseURL(url)} }
+
+// BaseURL gives a URL its scheme, if it has none, and takes off any final slash.
+func BaseURL(url string) string {
+	if !strings.Contains(url, "://") {
+		url = "http://" + url
+	}
+	return strings.TrimRight(url, "/")
+}
+
+// responses makes a call whose responses are of type R.
+func responses[R any](ctx context.Context, r Node, method string, request proto.Message) iter.Seq2[*R, error] {
+	return func(yield func(*R, error) bool) {
+		encoded, err := proto.Marshal(request)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		for data, err := range r.carrier.Call(ctx, r.url, method, encoded) {
+			response := new(R)
+			if err == nil && proto.Unmarshal(data, any(response).(proto.Message)) != nil {
+				err = fmt.Errorf("%w: the response to %s", wire.ErrMalformed, method)
+			}
+			if !yield(response, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// once makes a call that has one response.
+func once[R any](ctx context.Context, r Node, method string, request proto.Message) (response *R, err error) {
+	for response, err = range responses[R](ctx, r, method, request) {
+		break
+	}
+	if errors.Is(err, io.EOF) {
+		return nil, errors.New("the node ended the call without a response")
+	}
+	return response, err
+}
+
+// events makes a call that has several.
+func events[R any](ctx context.Context, r Node, method string, request proto.Message, decode func(*convert.Decoder, *R) call.Event) iter.Seq2[call.Event, error] {
+	return func(yield func(call.Event, error) bool) {
+		d := new(convert.Decoder)
+		for response, err := range responses[R](ctx, r, method, request) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if event := decode(d, response); !yield(event, d.Err) || d.Err != nil {
+				return
+			}
+		}
+	}
+}
+
+// Ping makes a round trip that costs the node nothing.
+func (r Node) Ping(ctx context.Context) (call.Pace, error) {
+	response, err := once[pb.PingResponse](ctx, r, "Ping", &pb.PingRequest{})
+	return call.Pace{Lingers: response.GetLingers(), Reach: time.Duration(response.GetReachMs()) * time.Millisecond}, err
+}
+
+// Network returns the network to which the node says it belongs.
+func (r Node) Network(ctx context.Context) (*chain.Network, error) {
+	response, err := once[pb.NetworkResponse](ctx, r, "Network", &pb.NetworkRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return chain.ParseNetwork([]byte(response.GetFile()))
+}
+
+// Send yields the events of a call.Send, and then an error, which is io.EOF if the node ended the call well.
+func (r Node) Send(ctx context.Context, request call.Send) iter.Seq2[call.Event, error] {
+	return events(ctx, r, "Send", &pb.SendRequest{Messages: convert.EncodeAll(request.Messages), Known: wire.Encode(&request.Known)}, convert.DecodeSendResponse)
+}
+
+// Receipt makes a call.Receipt.
+func (r Node) Receipt(ctx context.Context, request call.Receipt) (call.Delivered, error) {
+	response, err := once[pb.ReceiptResponse](ctx, r, "Receipt", &pb.ReceiptRequest{
+		Stream: wire.Encode(&request.Stream), Number: request.Number, Known: wire.Encode(&request.Known), Pass: wire.Encode(&request.Pass),
+	})
+	if err != nil {
+		return call.Delivered{}, err
+	}
+	d := new(convert.Decoder)
+	delivered := convert.DecodeDelivered(d, response.GetDelivered())
+	return delivered, d.Err
+}
+
+// Read is like Send, for a call.Read.
+func (r Node) Read(ctx context.Context, request call.Read) iter.Seq2[call.Event, error] {
+	encoded := &pb.ReadRequest{Pass: wire.Encode(&request.Pass), Seen: wire.Encode(&request.Seen), Salvage: request.Salvage}
+	return events(ctx, r, "Read", encoded, convert.DecodeReadResponse)
+}
+
+// Acknowledge makes a call.Acknowledge, or several if there are very many.
+func (r Node) Acknowledge(ctx context.Context, acks []mail.Ack) error {
+	for chunk := range slices.Chunk(acks, convert.MaxAcks) {
+		if _, err := once[pb.AcknowledgeResponse](ctx, r, "Acknowledge", &pb.AcknowledgeRequest{Acks: convert.EncodeAll(chunk)}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Prove makes a call.Prove.
+func (r Node) Prove(ctx context.Context, request call.Prove) (call.Proved, error) {
+	response, err := once[pb.ProveResponse](ctx, r, "Prove", &pb.ProveRequest{
+		Address: request.Address[:], Known: wire.Encode(&request.Known), Checkpoint: request.Checkpoint, Start: request.Start, Table: request.Table,
+	})
+	if err != nil {
+		return call.Proved{}, err
+	}
+	d := new(convert.Decoder)
+	proved := call.Proved{
+		Key: convert.Decode[chain.Ref](d, response.GetKey()), Proof: convert.Decode[chain.Proof](d, response.GetProof()),
+		Census: convert.DecodeOptional[chain.Census](d, response.GetCensus()),
+	}
+	return proved, d.Err
+}
+
+// Status makes a call.Inspect.
+func (r Node) Status(ctx context.Context) (call.Status, error) {
+	response, err := once[pb.StatusResponse](ctx, r, "Status", &pb.StatusRequest{})
+	if err != nil {
+		return call.Status{}, err
+	}
+	d := new(convert.Decoder)
+	status := convert.DecodeStatus(d, response)
+	return status, d.Err
+}
+
+// History makes a call.History.
+func (r Node) History(ctx context.Context, key chain.Ref) (call.Steps, error) {
+	response, err := once[pb.HistoryResponse](ctx, r, "History", &pb.HistoryRequest{Key: wire.Encode(&key)})
+	if err != nil {
+		return call.Steps{}, err
+	}
+	d := new(convert.Decoder)
+	steps := call.Steps{Key: convert.Decode[chain.Key](d, response.GetKey()), Steps: convert.DecodeAll[chain.Step](d, response.GetSteps())}
+	return steps, d.Err
+}
+
+// Revive makes a call.Revive.
+func (r Node) Revive(ctx context.Context, checkpoint chain.Checkpoint) error {
+	_, err := once[pb.ReviveResponse](ctx, r, "Revive", &pb.ReviveRequest{Checkpoint: wire.Encode(&checkpoint)})
+	return err
+}
