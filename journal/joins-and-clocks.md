@@ -68,6 +68,9 @@ A node's time never ran backwards, so that an expired key stayed expired. It can
 
 What is lost is small: a node that slept past its key's expiry, and whose clock is set back before it hears of a newer key, takes the old one for live. So did one whose clock was wrong when it woke.
 
+At first a gap between two turns counted as time seen to pass, up to 10 s of it. So each jump that was undone left the node up to 10 s ahead, which it took 80 s to give back.
+That is nothing against a skew of five minutes, but the simulator also draws 4 s, and there two such members stopped a besieged section (seed 2734). A gap that is longer than a node ever sleeps now counts for nothing, as a downtime does.
+
 Going back restarts the machine in place from its store. Moving the timers alone would leave every remembered time in the future.
 
 ## Members that cannot sign

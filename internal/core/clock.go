@@ -55,8 +55,12 @@ func (n *node) restoreClock(now time.Time) {
 }
 
 func (n *node) advance(now time.Time) {
-	// A longer gap between turns is more likely the driver's clock being changed than time passing.
-	elapsed := min(max(now.Sub(n.driverNow), 0), clockEvery)
+	// A node has chores every third of the silence. A longer gap between turns may be the driver's clock being
+	// changed, and then none of it has passed: whatever was counted would stay when that clock is put right.
+	elapsed := now.Sub(n.driverNow)
+	if elapsed < 0 || elapsed > max(n.env.Net.Params.Silence/3, clockEvery) {
+		elapsed = 0
+	}
 	slowed := elapsed - elapsed/slew
 	n.driverNow = now
 	n.env.Now = timer.Later(n.env.Now.Add(slowed), now)

@@ -113,3 +113,24 @@ func TestAMemberWhoseClockIsOnlyALittleWrongIsEvicted(t *testing.T) {
 	}
 	finish(t, w)
 }
+
+// One member is down, so the section needs all the others, and one of those has a clock that keeps jumping and coming back.
+func TestJumpsThatAreUndoneLeaveAClockNoFurtherAhead(t *testing.T) {
+	t.Parallel()
+	params := sim.Small()
+	params.Renewal, params.Skew = 30*time.Second, 4*time.Second
+	w := sim.New(network(params, 4, "*"))
+	w.Run(time.Minute) // for a new key, whose birth proves nearly all the time that has passed
+	members := movable(w, w.Members(first("*")))
+	w.Kill(members[0])
+	for range 10 {
+		outage := members[1].WrongClock(time.Hour)
+		w.Run(time.Second)
+		outage.Heal()
+		w.Run(time.Second)
+	}
+	before := w.Section(first("*")).Ref
+	if w.Run(time.Minute); w.Section(first("*")).Ref == before {
+		t.Error("the section cannot hand over")
+	}
+}
