@@ -83,6 +83,10 @@ an allowance for *uncertified* mail, and today a voter does not learn which of i
   and is simpler, but it changes a rule of the agreement that neither its model nor its tests allow yet.
 - **All nodes swept their old trees in the same second.** The simulator charges nothing for reading the disk, so only real processes showed it: `steady.json` collapsed exactly five minutes after its nodes had started.
   Sweeps are now jittered, and read each node once.
+- **Sweeping by the clock let old trees pile up.** Every answer to a peer that catches up leaves a version behind, and a restart put the sweep off again. Nodes held 1 MB of versions of a tree of 150 boxes (seeds 898 and 4804).
+  A sweep is now also due once about eight versions' worth have been written, which keeps its cost in proportion to the writing. The two seeds now peak under 400 KiB.
+- **A body could be stored twice.** A sealed member keeps the bodies of reports aside, and when the same mail then reached its inbox the copy stayed, for as long as the mail was unread (seeds 4616 and 7653).
+  The inbox now looks for such a copy, which costs one read for each message.
 - **A member remembered only its last 16 keys.** So after a split, 16 handovers of one half made it delete the state that the other half, cut off by a partition, had yet to take over. That lost receipted mail with no attacker at all.
 - **A rollback made a good message look like a rival.** Its coordinator no longer held it, and told the sender CONFLICT, which closes a stream. Seed 7142 found that. Nothing else in the code had ever lowered a head, and seed 8865 served a reader one message twice for the same reason.
 - **A copy from a source that had lost its tree never failed**, because its pause also cleared its count of refusals. A restarted member that needed that source caught up for ever (seed 6063).

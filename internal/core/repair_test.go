@@ -185,3 +185,26 @@ func TestAHandoverTakesEvidenceUnderAKeyThatItsMembersSkipped(t *testing.T) {
 		t.Errorf("after the eviction a member is %s at %v, with %d bytes", status.Stage, status.Ref, status.Bytes)
 	}
 }
+
+// Each answer to a Compare leaves a version of the state behind, and restarts put off the sweep that goes by the clock.
+func TestOldVersionsDoNotPileUpAtANodeThatKeepsRestarting(t *testing.T) {
+	w := newNetwork(t, 0)
+	n, fellow, key, s := w.nodes[0], w.nodes[1], w.status(w.nodes[0]).Ref, w.writer(0)
+	for range 8 {
+		for range 200 {
+			item := peer.Item{Update: stream.Update{Stream: s.stream, Messages: s.write(1, 0)}, Position: s.at}
+			item.Attestation = w.attest(mail.Inbox, &s)
+			w.tell(n, fellow.Key, &peer.Propose{Key: key, Items: []peer.Item{item}}, &peer.Compare{Key: key})
+		}
+		w.start(n)
+		w.run(20 * time.Second)
+	}
+	stored := 0
+	n.store.Scan(kv.Key(kv.Nodes), kv.Beyond(kv.Key(kv.Nodes)), func(_, _ []byte) bool {
+		stored++
+		return true
+	})
+	if stored > 800 {
+		t.Errorf("it stores %d nodes of trees for a few boxes", stored)
+	}
+}

@@ -18,6 +18,7 @@ const (
 	shedAfter = time.Minute
 	// sweepEvery leaves peers ample time to copy a tree that they were told of. It is
 	// jittered, since nodes that started together would otherwise fill their machine at the same moment.
+	// A ledger that is littered does not wait for it.
 	sweepEvery = 5 * time.Minute
 )
 
@@ -191,7 +192,7 @@ func (m *Membership) dropForeign(t *term) bool {
 // sweep deletes a batch of old versions of the state, and reports whether there is no more to do for now.
 // It spares the root of the section's key, from which a member may yet start, and those of any others that have yet to take over.
 func (m *Membership) sweep(t *term) bool {
-	if m.cursor == nil && m.env.Now.Before(m.sweepAt) {
+	if m.cursor == nil && m.env.Now.Before(m.sweepAt) && !m.ledger.Littered() {
 		return true
 	}
 	keep := []quorum.Hash{t.Root}

@@ -87,6 +87,15 @@ func (s Store) Node(hash quorum.Hash) (Node, bool) { return s.disk.Get(nodeKey(h
 // Add stores a node from a peer.
 func (s Store) Add(encoded Node) { s.disk.Put(nodeKey(encoded.Hash()), encoded) }
 
+// Count returns the number of records in a tree, or zero if its root is unusable.
+func (s Store) Count(root quorum.Hash) int {
+	n, err := s.load(root)
+	if err != nil {
+		return 0
+	}
+	return n.count()
+}
+
 // Get returns the value of a key in a tree, which is empty if the tree lacks the key.
 func (s Store) Get(root quorum.Hash, key Key) ([]byte, error) {
 	for hash := root; hash != (quorum.Hash{}); {

@@ -111,7 +111,7 @@ func (l *Ledger) descend(slot Slot, run []mail.Message, at mail.Position, floor 
 			if l.retaining {
 				l.evict(slot, at.Number) // it may be of another branch
 			}
-			l.putBody(slot, at, m)
+			l.restore(slot, at, m)
 		} else if stored, hash, ok := l.body(slot, at.Number); ok && hash == at.Hash {
 			m = &stored
 		} else {

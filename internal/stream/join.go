@@ -79,7 +79,7 @@ func (l *Ledger) Stage(r *Record, at mail.Position, run []mail.Message) mail.Pos
 		switch _, hash, taken := l.body(slot, at.Number); {
 		case taken && hash == at.Hash: // another copy has brought it
 		case ahead && !taken && !l.retaining:
-			l.putBody(slot, at, m)
+			l.restore(slot, at, m)
 		default:
 			l.keep(slot, at, m)
 		}
@@ -166,8 +166,7 @@ func (l *Ledger) extend(slot Slot, e *Entry, head mail.Position) {
 		}
 		if aside {
 			l.evict(slot, at.Number)
-			l.putBody(slot, at, m)
-			l.store.Delete(keptKey(slot, keptBody, at))
+			l.restore(slot, at, m)
 		}
 		at, e.Bytes = m.After, e.Bytes+int64(Size(m))
 	}

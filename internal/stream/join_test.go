@@ -194,3 +194,19 @@ func TestTwoCopiesOfAnInboxStoreItsBodiesOnce(t *testing.T) {
 		t.Error("the second copy has kept a body aside")
 	}
 }
+
+// A sealed member stages the bodies of a report, and the same mail then arrives in the usual way.
+func TestABodyThatWasKeptAsideIsStoredOnceWhenItArrives(t *testing.T) {
+	for _, sealed := range []bool{true, false} {
+		n, store := network(), kv.NewMemory()
+		h, l := write(n, 1, "a"), Open(n, store)
+		slot := SlotOf(mail.Inbox, h.stream)
+		l.Retain(true)
+		h.stage(t, l, h.record(mail.Inbox, 0, 1))
+		l.Retain(sealed)
+		l.Apply(h.update(mail.Inbox, 0, 1), h.at[1])
+		if _, twice := store.Get(keptKey(slot, keptBody, h.at[1])); twice || len(l.Page(slot, h.at[1], 0, 1)) != 1 {
+			t.Errorf("sealed %v: it is not stored exactly once", sealed)
+		}
+	}
+}

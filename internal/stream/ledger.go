@@ -28,6 +28,7 @@ type Ledger struct {
 	net   *chain.Network
 	store kv.Store
 	versions
+	litter    litter
 	changed   map[Slot]bool // since the last commit
 	retaining bool
 	// recent are the entries lately used, nil for none. One message looks at its box many times.
@@ -49,6 +50,7 @@ func Open(n *chain.Network, store kv.Store) *Ledger {
 	if !kv.Load(store, versionsKey, &l.versions) {
 		l.commits = 1
 	}
+	kv.Load(store, litterKey, &l.litter)
 	l.Each(address.Prefix{}, func(slot Slot, e *Entry) bool {
 		l.account(e, e.Bytes)
 		if e.commit == l.commits {

@@ -34,7 +34,32 @@ func (v *versions) Code(c *wire.Coder) {
 }
 
 // Trees returns the store of the ledger's trees.
-func (l *Ledger) Trees() merkle.Store { return merkle.Open(l.store) }
+func (l *Ledger) Trees() merkle.Store { return merkle.Open(littering{l.store, &l.litter}) }
+
+// litter counts the nodes of trees that have been written since the last sweep. It is saved, or a node that keeps restarting would never sweep.
+type litter uint64
+
+var litterKey = kv.Key(kv.Self, []byte("litter"))
+
+// Code implements the canonical encoding.
+func (n *litter) Code(c *wire.Coder) { c.Uint((*uint64)(n)) }
+
+// littering is a store that counts what is put in it.
+type littering struct {
+	kv.Store
+	count *litter
+}
+
+func (s littering) Put(key, value []byte) {
+	*s.count++
+	s.Store.Put(key, value)
+}
+
+// Littered reports whether old versions take up several times the room of the ledger's tree, which has
+// about one node for every four boxes. A sweep then costs little beside the writing, however large the ledger is.
+func (l *Ledger) Littered() bool {
+	return l.litter > batch && int(l.litter) > batch+2*l.Trees().Count(l.root)
+}
 
 // Commit returns the tree of all the boxes as they are now. It fails only if the disk has.
 func (l *Ledger) Commit() (quorum.Hash, error) {
@@ -61,6 +86,7 @@ func (l *Ledger) Commit() (quorum.Hash, error) {
 	}
 	l.versions, l.changed = versions{l.commits + 1, root}, map[Slot]bool{}
 	l.store.Put(versionsKey, wire.Encode(&l.versions))
+	l.store.Put(litterKey, wire.Encode(&l.litter))
 	return root, nil
 }
 
@@ -92,6 +118,15 @@ func keptKey(slot Slot, kind byte, at mail.Position) []byte {
 
 func (l *Ledger) keep(slot Slot, at mail.Position, m *mail.Message) {
 	l.store.Put(keptKey(slot, keptBody, at), wire.Encode(m))
+}
+
+// restore puts a body in its box, and drops the copy that may have been kept aside. No sweep would, while a tree names it.
+func (l *Ledger) restore(slot Slot, at mail.Position, m *mail.Message) {
+	l.putBody(slot, at, m)
+	kept := keptKey(slot, keptBody, at)
+	if _, aside := l.store.Get(kept); aside {
+		l.store.Delete(kept)
+	}
 }
 
 // find returns the message at a position, and reports whether it is out of its box.
@@ -156,6 +191,8 @@ func (l *Ledger) Evidence(slot Slot, mark mail.Position, forked bool) (evidence 
 func (l *Ledger) Sweep(keep []quorum.Hash, cursor []byte) (next []byte) {
 	if len(cursor) > 0 && cursor[0] == kv.Nodes {
 		if next = l.Trees().Sweep(append(keep, l.root), cursor[1:], batch); next == nil {
+			l.litter = 0
+			l.store.Delete(litterKey)
 			return nil
 		}
 		return kv.Key(kv.Nodes, next)
