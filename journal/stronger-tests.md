@@ -74,6 +74,12 @@ from a machine, by reflection. It cannot see into closures, where waiting work i
 - **Splits seated the dead**, so that one half could start without a quorum. For that and the like, about one small seed in 250 needed the dead raised, and such seeds used to pass. None has with the new handover, in 640.
 - **A captured section misleads nearly everyone whose keys are stale**: see [how far the harm spreads](../docs/security.md#how-far-the-harm-spreads).
 
+Two failures of the campaign were the simulator's own.
+
+- **Seed 4403.** The attackers were dismissed while a link that seated one more of them was on its way, so the new key had lost over a third. One of them now gives up and comes back, as it would have a moment earlier.
+- **Seed 4487.** We took this for a leaver that could not prove its section's link, and wrote a fix that changed nothing. Its section had been without a quorum for 91 s, where 90 must heal unaided, and renewed its key
+  with under two seconds to spare. Of all its neighbours' members, two heard of that in time. A checkpoint was due, but the simulated operator stayed away as long as *any* node next door had a live key. It now asks whether a neighbour could vouch for one.
+
 ## Wrong guesses
 
 - **That a leaver must always get away.** In a section of ten with three silent, the protocol kept a leaver for good, and was right: nine would have had no quorum. Attackers now give way for leavers too.

@@ -21,6 +21,7 @@ func (w *World) dismiss() {
 	for _, n := range w.nodes {
 		if n.attacking() && !n.gone {
 			n.Crash()
+			n.dismissed = true
 		}
 	}
 	w.enemy.dismissed = w.now

@@ -103,24 +103,41 @@ func (w *World) lapses() (found []lapse) {
 	return found
 }
 
-// knownNextDoor returns a key of a section that an honest neighbour could vouch for, or else the last to have expired.
+// knownNextDoor returns a key of a section that a neighbour could vouch for, or else the last to have expired.
+// A vouch takes a quorum, so a neighbour can give none for a key that a blocking number of its honest members lack.
 func (w *World) knownNextDoor(section *entry) (newest *chain.Key) {
 	for _, other := range w.ledger.heads {
 		if !other.Prefix.Neighbours(section.Prefix) {
 			continue
 		}
+		var held []*chain.Key
 		for _, n := range slices.DeleteFunc(w.members(other.Key), (*Node).Hostile) {
-			if n.heads == nil {
-				n.heads = n.verifier().Heads(address.Prefix{})
+			if key := n.newestOf(section.Prefix); key != nil {
+				held = append(held, key)
 			}
-			for _, key := range n.heads {
-				if key.Prefix.Overlaps(section.Prefix) && (newest == nil || key.Birth.After(newest.Birth)) {
-					newest = key.Key
-				}
-			}
-			if newest != nil && newest.Live(w.Network, w.Now()) {
-				return newest
-			}
+		}
+		if len(held) == 0 {
+			continue
+		}
+		slices.SortFunc(held, func(a, b *chain.Key) int { return a.Birth.Compare(b.Birth) })
+		if key := held[min(len(other.Roster)-other.Roster.Quorum(), len(held)-1)]; newest == nil || key.Birth.After(newest.Birth) {
+			newest = key
+		}
+		if newest.Live(w.Network, w.Now()) {
+			break
+		}
+	}
+	return newest
+}
+
+// newestOf returns the youngest key that a node trusts under a prefix.
+func (n *Node) newestOf(prefix address.Prefix) (newest *chain.Key) {
+	if n.heads == nil {
+		n.heads = n.verifier().Heads(address.Prefix{})
+	}
+	for _, key := range n.heads {
+		if key.Prefix.Overlaps(prefix) && (newest == nil || key.Birth.After(newest.Birth)) {
+			newest = key.Key
 		}
 	}
 	return newest

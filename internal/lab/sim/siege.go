@@ -109,7 +109,8 @@ func (w *World) ease(e *entry) {
 		if 3*w.count(e.Key, (*Node).useless) < seats {
 			return
 		}
-		if n.besieging && !n.gone {
+		// A link that was on its way when the attackers were dismissed may seat one more of them than a section can lose.
+		if n.besieging && (!n.gone || n.dismissed) {
 			w.relent(n)
 		}
 	}
@@ -120,6 +121,7 @@ func (w *World) ease(e *entry) {
 func (w *World) relent(n *Node) {
 	w.note("attacker gives up", "node", n)
 	n.orders, n.besieging, n.relented = nil, false, true
+	n.gone = false
 	changed := []*Node{n}
 	for _, other := range w.nodes {
 		for i := range other.orders {
@@ -133,6 +135,9 @@ func (w *World) relent(n *Node) {
 	w.after(0, func() {
 		for _, other := range slices.Compact(changed) {
 			other.relaunch()
+		}
+		if n.dismissed {
+			n.Start()
 		}
 		w.disturb([]*Node{n})
 	})

@@ -107,3 +107,48 @@ func crashAnchors(w *sim.World) {
 		}
 	}
 }
+
+// Its section's key is old, after an outage, and expires while it is cut off. Only a neighbour's vouch can prove the next one.
+func TestALeaverThatMissesItsLinkExitsWithoutTheAnchors(t *testing.T) {
+	t.Parallel()
+	setup := network(sim.Small(), 6, "0", "1")
+	setup.Params.Renewal, setup.Params.Lifetime, setup.Params.Grace, setup.Params.Skew = 30*time.Second, 2*time.Minute, 15*time.Second, 4*time.Second
+	w := sim.New(setup)
+	crashAnchors(w)
+	w.Run(time.Minute)
+	members := w.Members(first("1"))
+	leaver, outage := members[0], w.Pause(members[1:]...)
+	w.Run(70 * time.Second)
+	cut := w.Partition(leaver)
+	leaver.Leave()
+	outage.Heal()
+	w.Run(55 * time.Second)
+	cut.Heal()
+	w.Await("the exit", time.Minute, func() bool { return !leaver.Up() })
+	check(t, w.Result())
+}
+
+// After an outage that was too long to heal by itself, a section renews its key in the last seconds of its life, and only one member of
+// its neighbour hears of that in time. One cannot vouch, so the operator must come although some node next door has a live key.
+func TestACheckpointHealsARenewalThatMostOfTheNeighbourMissed(t *testing.T) {
+	t.Parallel()
+	setup := network(sim.Small(), 6, "0", "1")
+	setup.Params.Renewal, setup.Params.Lifetime, setup.Params.Grace, setup.Params.Skew = 30*time.Second, 2*time.Minute, 15*time.Second, 4*time.Second
+	w := sim.New(setup)
+	streams := both(w, "0", "1")
+	chat(w, streams, time.Second, 5*time.Second)
+	w.Run(10 * time.Second)
+	crashAnchors(w)
+	w.Run(time.Minute)
+	outage := w.Pause(w.Members(first("1"))...)
+	w.Run(w.Section(first("1")).Expiry(w.Network).Sub(w.Now()) - 10*time.Second)
+	hearer := movable(w, w.Members(first("0")))[0]
+	cut := w.Partition(append(w.Members(first("1")), hearer)...)
+	outage.Heal()
+	w.Run(20 * time.Second)
+	cut.Heal()
+	chat(w, streams, time.Second, 5*time.Second)
+	if result := finish(t, w); result.Faults["revival"] == 0 {
+		t.Error("no operator came")
+	}
+}
