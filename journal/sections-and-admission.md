@@ -29,6 +29,23 @@ reports from two different partitions could add up to a quorum against a node th
 quorum. Gathered fresh by the leader they cannot, and they cost no traffic of their own. A member counts silence only
 while it hears a quorum itself, so after a three-way split nobody is evicted at the moment of healing.
 
+## Reserves that never say that they are ready
+
+**A quorum may evict a reserve that answers probes but gives no Ready.** Seats go in order, and only with a quorum ready, so a few such reserves at the head of
+the queue kept a section from splitting or from filling its seats, for good (seeds 187, 6331 and 8945). The section then renewed its key in vain every two minutes.
+
+| Option | |
+|---|---|
+| Split without the two to spare | It would have let those three seeds split, into halves with no slack at all. Three silent reserves of seven would still block. |
+| Pass over a reserve whose Ready the proposal lacks | A hostile leader leaves out the honest ones, and so chooses who sits. |
+| Send it to the back of the queue on a quorum's word | It pays nothing, and still counts among the nodes that keep a section from merging. |
+| **Each member asks for the Ready itself, and reports silence as usual** | Chosen. No message or signed byte is new, and nothing is sent until a handover has lacked a Ready that it wanted. |
+
+That alone would be easy to get round, by answering every member but the leader. So a member passes on the Ready that it was given. Under an honest leader a reserve is then
+either seated, or reported by every honest member, and those are a quorum. A reserve that says that it is still catching up gets the ten minutes that a member gets.
+
+An attacker can still win time by answering only under keys whose first leader is its friend. It gains a delay, since it must find such a key every ten minutes, and keys that achieve nothing last two.
+
 ## Admission
 
 An address is a hash of the solution to a proof of work over the node's key and a recent section key, so each try at

@@ -13,6 +13,7 @@ type seat struct {
 	caughtUp bool        // it has activated since it last started or lost its seat
 	// witnessing is the key under which it may confirm mail to readers, for want of a quorum to catch up with.
 	witnessing quorum.Hash
+	standing   quorum.Hash // the key under which it is a reserve that has caught up
 	waiting    env.Waitlist
 }
 
@@ -44,6 +45,12 @@ func (a *Atlas) Activate() {
 	a.listen(a.own.Ref)
 	a.refresh()
 }
+
+// StandBy notes that the node is a reserve, and has caught up with its section's key.
+func (a *Atlas) StandBy() { a.standing = a.own.Ref.ID }
+
+// StandingBy reports whether it still is.
+func (a *Atlas) StandingBy() bool { return a.standing == a.own.Ref.ID }
 
 // Seal stops the node signing.
 func (a *Atlas) Seal() { a.signing, a.changed = quorum.Hash{}, true }

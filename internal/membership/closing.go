@@ -63,6 +63,7 @@ func (m *Membership) answerAskers() {
 		ready := &peer.Ready{Node: m.env.Self.Key, Sibling: m.mirrored(t)}
 		if t.member {
 			m.request(t)
+			m.passOnAnswers(t, chain.Contact{Key: a.key})
 			ready.Silent, ready.Recent, ready.Commitment = m.silent(), m.recentJoins(), m.commit(t)
 		}
 		ready.Signature = m.env.Sign(ready.Digest(m.env.Net, t.Ref.ID))

@@ -85,22 +85,28 @@ func (m *Membership) stopGathering() {
 	}
 }
 
-// Ready takes a node's answer to a Prepare.
+// Ready takes a node's answer to a Prepare. A reserve's may also be passed on by a member.
 func (m *Membership) Ready(from quorum.PublicKey, ready *peer.Ready) {
-	t := m.term
-	g := t.gathering
-	if g == nil || g.draft != nil || from != ready.Node {
+	t, node := m.term, ready.Node
+	g, f := t.gathering, m.fellows[node]
+	drafting := g != nil && g.draft == nil
+	awaited := from == node && (drafting || f != nil && f.called)
+	passedOn := drafting && t.Roster.Has(from) && !t.Roster.Has(node) && !hasReady(g.readies, node)
+	if !awaited && !passedOn {
 		return
 	}
 	// Only members' reports count, and enough of the reserves' would overfill a proposal.
-	if len(ready.Silent)+len(ready.Recent) > 0 && !t.Roster.Has(from) {
+	if len(ready.Silent)+len(ready.Recent) > 0 && !t.Roster.Has(node) {
 		return
 	}
-	if _, ok := t.Find(from); !ok || !m.env.Net.Signed(from, ready.Digest(m.env.Net, t.Ref.ID), ready.Signature) {
+	if _, ok := t.Find(node); !ok || !m.env.Net.Signed(node, ready.Digest(m.env.Net, t.Ref.ID), ready.Signature) {
 		return
 	}
-	g.commitments[from], ready.Commitment = ready.Commitment, nil
-	g.readies = append(slices.DeleteFunc(g.readies, func(old peer.Ready) bool { return old.Node == from }), *ready)
+	if m.noteAnswer(t, ready); !drafting {
+		return
+	}
+	g.commitments[node], ready.Commitment = ready.Commitment, nil
+	g.readies = append(slices.DeleteFunc(g.readies, func(old peer.Ready) bool { return old.Node == node }), *ready)
 	m.draft(t)
 }
 

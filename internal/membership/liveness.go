@@ -148,7 +148,7 @@ func (m *Membership) silent() (silent []quorum.PublicKey) {
 	// An eviction costs a handover, which a section that is merely slow can least afford.
 	limit := m.env.Net.Params.Silence + 4*m.env.Lag()
 	for _, node := range t.Nodes() {
-		due := m.unanswered(node.Key) >= limit || m.idle(node.Key) >= idleSilences*m.env.Net.Params.Silence
+		due := m.unanswered(node.Key) >= limit || m.idle(node.Key) >= idleSilences*m.env.Net.Params.Silence || m.unready(node.Key) > limit
 		if due && now.Sub(m.deaf) >= limit && len(silent) < peer.MaxSilent {
 			silent = append(silent, node.Key)
 		}
@@ -166,6 +166,7 @@ func (m *Membership) tick() {
 	m.trust.Tick()
 	m.tickets.forget(m.env.Now, &m.env.Net.Params)
 	m.countIdle()
+	m.callRoll(t)
 	m.silent()
 	if !t.synced() || m.deaf.Equal(m.env.Now) || !m.atlas.Live(t.Key) {
 		m.trust.Poll(m.Address, nil) // the section may have moved on without this node

@@ -269,8 +269,10 @@ func (p *Proposal) knowsSibling(roster quorum.Roster) bool {
 	return len(slices.DeleteFunc(membersOf(roster, p.Readies), lacking)) >= roster.Quorum()
 }
 
-func (p *Proposal) ready(node quorum.PublicKey) bool {
-	return slices.ContainsFunc(p.Readies, func(r peer.Ready) bool { return r.Node == node })
+func (p *Proposal) ready(node quorum.PublicKey) bool { return hasReady(p.Readies, node) }
+
+func hasReady(readies []peer.Ready, node quorum.PublicKey) bool {
+	return slices.ContainsFunc(readies, func(r peer.Ready) bool { return r.Node == node })
 }
 
 // replace returns the census of a child, without newcomers.

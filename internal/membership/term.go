@@ -55,6 +55,8 @@ type term struct {
 	mirroring quorum.Hash  // the sibling's key or yielding statement that names that state
 	knockedAt chain.Ref    // the last of the sibling's keys under which the node has asked for a place
 
+	answers map[quorum.PublicKey]*peer.Ready // of reserves, to this member's roll call
+
 	askers    []*asker
 	snapshot  quorum.Hash  // that the last Close named
 	readies   []peer.Ready // on which it sealed
@@ -97,7 +99,7 @@ func (m *Membership) begin(own atlas.Section) {
 	m.stopGathering()
 	t := &term{
 		Section: own, began: m.env.Now, member: own.Roster.Has(m.env.Self.Key),
-		judged: map[quorum.Hash]bool{}, linkVotes: map[quorum.PublicKey]*peer.LinkVote{},
+		judged: map[quorum.Hash]bool{}, linkVotes: map[quorum.PublicKey]*peer.LinkVote{}, answers: map[quorum.PublicKey]*peer.Ready{},
 	}
 	m.term = t
 	if last.Key != nil && last.Ref != own.Ref {
@@ -259,6 +261,8 @@ func (m *Membership) activate(t *term) {
 		hello := m.trust.Greeting(false)
 		hello.Serving = true
 		m.env.PromiseAll(m.departed(t), hello)
+	} else {
+		m.atlas.StandBy()
 	}
 	if late {
 		m.repair.Nudge() // the others have been storing mail since that root

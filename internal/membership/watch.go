@@ -62,6 +62,9 @@ type fellow struct {
 	astray bool          // its last probe was stamped further from this node's clock than the skew, so it refuses honest births
 	unable bool          // by its own account, in its last Hello
 	idle   time.Duration // for how long it has said so while this node served
+
+	called  bool          // it is a reserve whose Ready the last handover wanted, and lacked
+	unready time.Duration // for how long this member has since asked it for one in vain
 }
 
 func (m *Membership) beatEvery() time.Duration { return m.env.Net.Params.Silence / 6 }
@@ -83,6 +86,9 @@ func (m *Membership) watchOver(census *chain.Census) {
 		}
 		if f, ok := m.fellows[node.Key]; ok {
 			f.Contact = node.Contact
+			if m.term.Roster.Has(node.Key) {
+				f.called, f.unready = false, 0
+			}
 		}
 	}
 	for key, f := range left {

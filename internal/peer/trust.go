@@ -15,7 +15,7 @@ import (
 type Hello struct {
 	Head    chain.Ref
 	Serving bool // the sender has activated under Head
-	// Able says that the sender serves under Head, or would if enough of the others let it catch up.
+	// Able says that the sender serves under Head, or would if enough of the others let it catch up. From a reserve, it says that it has caught up.
 	Able   bool
 	Rooted bool // it holds Head's whole ancestry
 	Forks  int  // how many forks it has evidence of

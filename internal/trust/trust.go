@@ -146,7 +146,7 @@ func Rank(roster quorum.Roster, member, node quorum.PublicKey) (before int) {
 func (t *Trust) Greeting(answer bool) *peer.Hello {
 	own, serving := t.atlas.Serving()
 	return &peer.Hello{
-		Head: own.Ref, Serving: serving, Able: serving || t.atlas.Witnessing(), Rooted: t.Rooted(own.Ref),
+		Head: own.Ref, Serving: serving, Able: serving || t.atlas.Witnessing() || t.atlas.StandingBy(), Rooted: t.Rooted(own.Ref),
 		Forks: t.atlas.ForkCount(), Answer: answer,
 	}
 }

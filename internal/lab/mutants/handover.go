@@ -4,6 +4,8 @@ const failure = "--- FAIL"
 
 func machines(tests string) suite { return suite{pkg: "./internal/core", tests: tests} }
 
+func reserves(tests string) suite { return suite{pkg: "./internal/lab/sim", tests: tests} }
+
 // handoverMutants each break one rule of the closing state.
 func handoverMutants() []mutant {
 	var (
@@ -197,5 +199,17 @@ func mergeMutants() []mutant {
 		"a roster that falls under its floor", "internal/membership/proposal.go",
 		"len(members)+len(relief) >= n.Params.MinSeats", "len(relief) >= 0",
 		seats, failure,
+	}, {
+		"keeping reserves that give no Ready", "internal/membership/liveness.go",
+		" || m.unready(node.Key) > limit", "",
+		reserves("TestSilentReserves"), "has not split",
+	}, {
+		"keeping a reserve's Ready from the leader", "internal/membership/closing.go",
+		"			m.passOnAnswers(t, chain.Contact{Key: a.key})\n", "",
+		reserves("TestReservesThatAnswerAllButLeaders"), "has not split",
+	}, {
+		"evicting a reserve that is catching up", "internal/membership/rollcall.go",
+		"m.tickEvery() / idleSilences", "m.tickEvery()",
+		reserves("TestAReserveThatIsCatchingUp"), "no time to catch up",
 	}}
 }

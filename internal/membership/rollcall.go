@@ -1,0 +1,73 @@
+package membership
+
+import (
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// Seats go in order, so reserves that answer probes but give no leader a Ready can keep those behind them out for good.
+// A leader's word is not enough to evict them. So when a handover has gone without a reserve's Ready, and seats still
+// wait, each member asks for one itself. It then either passes that on to the leader, or reports the reserve as silent.
+
+// noteUnready notes the reserves whose Readies a decided proposal lacks.
+func (m *Membership) noteUnready(t *term, p *Proposal) {
+	wanted := m.wantsSeats()
+	for _, node := range t.Census.Reserves {
+		f := m.fellows[node.Key]
+		if f.called = wanted && !p.ready(node.Key); !f.called {
+			f.unready = 0
+		}
+	}
+}
+
+// wantsSeats reports whether the section has seats to fill, or would split.
+func (m *Membership) wantsSeats() bool {
+	wish, wanted := m.wish()
+	return wanted && (wish == chain.Change || wish == chain.Split)
+}
+
+// callRoll asks those reserves again, once a tick. One that says that it is still catching up gets as long as a member would.
+func (m *Membership) callRoll(t *term) {
+	if !t.member || !t.synced() || t.gathering != nil || !m.wantsSeats() {
+		return
+	}
+	for _, node := range t.Census.Reserves {
+		f := m.fellows[node.Key]
+		if !f.called || t.answers[node.Key] != nil {
+			continue
+		}
+		if f.unable {
+			f.unready += m.tickEvery() / idleSilences
+		} else {
+			f.unready += m.tickEvery()
+		}
+		m.env.Send(node.Contact, &peer.Prepare{Key: t.Ref, Snapshot: peer.Tree{Root: t.Root}})
+	}
+}
+
+// unready is how long a reserve has been asked in vain.
+func (m *Membership) unready(node quorum.PublicKey) time.Duration {
+	if f, ok := m.fellows[node]; ok {
+		return f.unready
+	}
+	return 0
+}
+
+// noteAnswer keeps a genuine Ready if it is one that this member has called for.
+func (m *Membership) noteAnswer(t *term, ready *peer.Ready) {
+	if f, ok := m.fellows[ready.Node]; ok && f.called {
+		f.unready, t.answers[ready.Node] = 0, ready
+	}
+}
+
+// passOnAnswers gives them to a leader, so that a reserve gains nothing by answering only the others.
+func (m *Membership) passOnAnswers(t *term, leader chain.Contact) {
+	for _, node := range t.Census.Reserves {
+		if ready := t.answers[node.Key]; ready != nil && !m.absent(node.Key) {
+			m.env.Send(leader, ready)
+		}
+	}
+}
