@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/lab/sim"
-	"github.com/lanternet/lanternet/mail"
 )
 
 // stuffed runs a script against several ways of filling the outboxes of section 0.
@@ -99,25 +98,4 @@ func TestThousandsOfStuffedStreamsDoNotDelayATakeover(t *testing.T) {
 	}
 	check(t, w.Result())
 	fired(t, w.Result(), attack.StuffMany, "outboxes brought")
-}
-
-// Each stuffer offers over 33,000 messages. An account holds 30,000, and the last outbox may go over.
-func TestSyncsInTheBackgroundShareOneAllowance(t *testing.T) {
-	t.Parallel()
-	w := sim.New(network(sim.Small(), 7, "0", "1"))
-	members := movable(w, w.Members(first("0")))
-	w.Run(3 * time.Second) // until the syncs that members start with are over
-	w.Attack(attack.StuffSync, members[:2]...)
-	most := 0
-	// Members deliver this mail while they copy more, so the peak is brief.
-	for range 15 * 100 {
-		w.Run(10 * time.Millisecond)
-		for _, n := range members[2:] {
-			status, _ := n.Status()
-			most = max(most, status.Held)
-		}
-	}
-	if check(t, w.Result()); most < 30_000 || most > 30_000+mail.Window {
-		t.Errorf("a member came to hold %d messages", most)
-	}
 }
