@@ -44,6 +44,7 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 - [Whose mail fills the outboxes](allowance.md)
 - [Charging clients and strangers](quotas.md)
 - [Telling busy from broken](lag.md)
+- [How long a frame waited for the CPU](waiting.md)
 - [Heartbeats](heartbeats.md)
 
 ## The edges

@@ -33,6 +33,9 @@ type Frame struct {
 	From quorum.PublicKey
 	Host quota.Host // where it connects from
 	Data []byte     // the machine may keep it
+	// Waited is how long it had been on this machine when the turn began, counted from its last byte.
+	// It leaves out the time for which the node chose not to read, and is zero for the node's own frames.
+	Waited time.Duration
 }
 
 // Lost says that a connection broke or could not be made, so frames may have been dropped.

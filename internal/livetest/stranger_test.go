@@ -19,9 +19,9 @@ import (
 // deaf is a peer that ignores all that it is sent.
 type deaf struct{}
 
-func (deaf) Receive(quorum.PublicKey, []byte) {}
-func (deaf) Lost(quorum.PublicKey)            {}
-func (deaf) Reached(chain.Contact)            {}
+func (deaf) Receive(quorum.PublicKey, []byte, time.Time) bool { return false }
+func (deaf) Lost(quorum.PublicKey)                            {}
+func (deaf) Reached(chain.Contact)                            {}
 
 // A stranger, with no seat and no secret, sends each member of a section one frame. It holds
 // the public trail to a far section's new key, and then that key's link with an unsigned vouch.

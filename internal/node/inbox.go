@@ -3,6 +3,7 @@ package node
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/core"
@@ -17,10 +18,17 @@ type inbox struct {
 
 	mu     sync.Mutex
 	inputs []core.Input
+	frames []arrival // the inputs that came from peers
 	shares map[quorum.PublicKey]int
 	bytes  int
 	taken  chan struct{} // made when somebody waits for the next take
 	closed bool
+}
+
+// arrival is when the frame at some index of the inputs reached this machine.
+type arrival struct {
+	index int
+	at    time.Time
 }
 
 func newInbox() *inbox {
@@ -30,18 +38,21 @@ func newInbox() *inbox {
 func (b *inbox) Lost(peer quorum.PublicKey)    { b.put(core.Lost{Peer: peer}) }
 func (b *inbox) Reached(contact chain.Contact) { b.put(core.Reached{Contact: contact}) }
 
-func (b *inbox) Receive(from quorum.PublicKey, frame []byte) {
+func (b *inbox) Receive(from quorum.PublicKey, frame []byte, arrived time.Time) (held bool) {
 	in := core.Frame{From: from, Data: frame}
 	if peers := b.peers.Load(); peers != nil {
 		in.Host = peers.HostOf(from)
 	}
 	b.mu.Lock()
+	if !b.closed {
+		b.frames = append(b.frames, arrival{len(b.inputs), arrived})
+	}
 	b.add(in)
 	b.shares[from] += len(frame) + core.FrameCost
 	b.bytes += len(frame) + core.FrameCost
 	if b.closed || b.shares[from] < core.PeerShare && b.bytes < core.TurnBytes {
 		b.mu.Unlock()
-		return
+		return false
 	}
 	if b.taken == nil {
 		b.taken = make(chan struct{})
@@ -49,6 +60,7 @@ func (b *inbox) Receive(from quorum.PublicKey, frame []byte) {
 	taken := b.taken
 	b.mu.Unlock()
 	<-taken
+	return true
 }
 
 // put adds an input without waiting.
@@ -65,7 +77,7 @@ func (b *inbox) add(in core.Input) {
 	}
 }
 
-// take swaps the gathered inputs for the slice of an earlier take.
+// take swaps the gathered inputs for the slice of an earlier take. The turn begins with it.
 func (b *inbox) take(spent []core.Input) []core.Input {
 	clear(spent)
 	b.mu.Lock()
@@ -75,7 +87,13 @@ func (b *inbox) take(spent []core.Input) []core.Input {
 	default:
 	}
 	inputs := b.inputs
-	b.inputs, b.bytes = spent[:0], 0
+	began := time.Now()
+	for _, arrival := range b.frames {
+		frame := inputs[arrival.index].(core.Frame)
+		frame.Waited = began.Sub(arrival.at)
+		inputs[arrival.index] = frame
+	}
+	b.inputs, b.frames, b.bytes = spent[:0], b.frames[:0], 0
 	clear(b.shares)
 	if b.taken != nil {
 		close(b.taken)

@@ -136,7 +136,7 @@ func startRig(t *testing.T) *rig {
 	return r
 }
 
-func (r *rig) say(text string) { r.in.Receive(quorum.PublicKey{9}, []byte(text)) }
+func (r *rig) say(text string) { r.in.Receive(quorum.PublicKey{9}, []byte(text), time.Now()) }
 
 func (r *rig) expect(t *testing.T, want ...string) {
 	t.Helper()
@@ -214,11 +214,11 @@ func TestFloodGetsOnlyItsShareOfATurn(t *testing.T) {
 		defer b.close()
 		go func() {
 			for range 100_000 {
-				b.Receive(quorum.PublicKey{1}, nil)
+				b.Receive(quorum.PublicKey{1}, nil, time.Now())
 			}
 		}()
 		synctest.Wait()
-		b.Receive(quorum.PublicKey{2}, nil)
+		b.Receive(quorum.PublicKey{2}, nil, time.Now())
 		if n := len(b.take(nil)); n != core.PeerShare/core.FrameCost+1 {
 			t.Errorf("the turn has %d frames", n)
 		}
@@ -284,4 +284,19 @@ func TestDirKeepsItsKeyAndItsNetwork(t *testing.T) {
 	if d.SaveNetwork(testNetwork(t, "two")) == nil {
 		t.Error("the network was replaced")
 	}
+}
+
+func TestAPeersFrameWaitsFromItsArrivalUntilTheTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newInbox()
+		for range 2 {
+			b.put(core.Frame{})
+			b.Receive(quorum.PublicKey{1}, nil, time.Now().Add(-time.Second))
+			time.Sleep(time.Minute)
+			inputs := b.take(nil)
+			if own, peers := inputs[0].(core.Frame).Waited, inputs[1].(core.Frame).Waited; own != 0 || peers != time.Minute+time.Second {
+				t.Errorf("the node's own frame waited %v, and the peer's %v", own, peers)
+			}
+		}
+	})
 }

@@ -13,7 +13,8 @@ import (
 // the kernel: waiting is left to Go's poller, as usual, and deadlines apply.
 type Conn struct {
 	net.Conn
-	raw syscall.RawConn
+	raw      syscall.RawConn
+	arrivals *Arrivals // nil unless asked for
 }
 
 // NewConn wraps a connection. It closes it on failure.
@@ -22,7 +23,7 @@ func NewConn(c *net.TCPConn) (*Conn, error) {
 	if err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
-	return &Conn{c, raw}, nil
+	return &Conn{Conn: c, raw: raw}, nil
 }
 
 // Control runs f on the socket's descriptor.
@@ -30,6 +31,12 @@ func (c *Conn) Control(f func(fd int) error) error {
 	var failed error
 	err := c.raw.Control(func(fd uintptr) { failed = f(int(fd)) })
 	return errors.Join(err, failed)
+}
+
+// TimeArrivals makes reads keep the time at which their bytes arrived. Call it before the first.
+func (c *Conn) TimeArrivals() (*Arrivals, error) {
+	c.arrivals = new(Arrivals)
+	return c.arrivals, c.raw.Control(c.arrivals.start)
 }
 
 // outcome keeps a call's results together, so that they cost one allocation.
@@ -41,7 +48,7 @@ type outcome struct {
 func (c *Conn) Read(p []byte) (int, error) {
 	var o outcome
 	if err := c.raw.Read(func(fd uintptr) bool {
-		o.n, o.err = Read(fd, p)
+		o.n, o.err = c.read(fd, p)
 		return !errors.Is(o.err, syscall.EAGAIN)
 	}); err != nil {
 		return 0, err
@@ -50,6 +57,17 @@ func (c *Conn) Read(p []byte) (int, error) {
 		return 0, io.EOF
 	}
 	return o.n, o.err
+}
+
+func (c *Conn) read(fd uintptr, p []byte) (int, error) {
+	if c.arrivals == nil {
+		return Read(fd, p)
+	}
+	n, _, stamp, err := receive(fd, p)
+	if n > 0 {
+		c.arrivals.note(stamp)
+	}
+	return n, err
 }
 
 func (c *Conn) Write(p []byte) (int, error) { return c.write(p, true) }

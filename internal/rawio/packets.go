@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
+	"time"
 )
 
 // receiveBuffer holds a few seconds of a busy node's datagrams. The kernel may grant less.
@@ -13,8 +14,9 @@ const receiveBuffer = 1 << 20
 // Packets is a UDP socket whose reads and writes are raw.
 type Packets struct {
 	*net.UDPConn
-	raw syscall.RawConn
-	v4  bool // it cannot take IPv6's form of an address
+	Arrivals Arrivals // of the datagram that Serve is handing over
+	raw      syscall.RawConn
+	v4       bool // it cannot take IPv6's form of an address
 }
 
 // ListenPackets opens a UDP socket.
@@ -24,7 +26,9 @@ func ListenPackets(address string) (*Packets, error) {
 		return nil, err
 	}
 	p := &Packets{UDPConn: c.(*net.UDPConn), v4: len(c.LocalAddr().(*net.UDPAddr).IP) == net.IPv4len}
-	p.raw, err = p.SyscallConn()
+	if p.raw, err = p.SyscallConn(); err == nil {
+		err = p.raw.Control(p.Arrivals.start)
+	}
 	if err := errors.Join(err, p.SetReadBuffer(receiveBuffer)); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
@@ -43,13 +47,15 @@ func (p *Packets) Serve(size int, take func(datagram []byte, port uint16)) {
 	buf := make([]byte, size)
 	var n int
 	var port uint16
+	var stamp time.Time
 	var err error
 	read := func(fd uintptr) bool {
-		n, port, err = receiveFrom(fd, buf)
+		n, port, stamp, err = receive(fd, buf)
 		return !errors.Is(err, syscall.EAGAIN)
 	}
 	for p.raw.Read(read) == nil {
 		if err == nil {
+			p.Arrivals.note(stamp)
 			take(buf[:n], port)
 		}
 	}

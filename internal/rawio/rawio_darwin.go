@@ -3,6 +3,7 @@ package rawio
 import (
 	"net/netip"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -44,13 +45,18 @@ func sendTo(fd uintptr, p []byte, host netip.Addr, port uint16, v4 bool) {
 	_ = unix.Sendto(int(fd), p, 0, to)
 }
 
-func receiveFrom(fd uintptr, p []byte) (int, uint16, error) {
-	n, from, err := unix.Recvfrom(int(fd), p, 0)
-	switch from := from.(type) {
-	case *unix.SockaddrInet4:
-		return n, uint16(from.Port), err
-	case *unix.SockaddrInet6:
-		return n, uint16(from.Port), err
-	}
-	return 0, 0, err
+func askForStamps(uintptr) {}
+
+func receive(fd uintptr, p []byte) (n int, port uint16, stamp time.Time, err error) {
+	n, err = transfer(func(fd int, p []byte) (int, error) {
+		n, from, err := unix.Recvfrom(fd, p, 0)
+		switch from := from.(type) {
+		case *unix.SockaddrInet4:
+			port = uint16(from.Port)
+		case *unix.SockaddrInet6:
+			port = uint16(from.Port)
+		}
+		return n, err
+	}, fd, p)
+	return n, port, stamp, err
 }

@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -67,12 +68,32 @@ func sendTo(fd uintptr, p []byte, host netip.Addr, port uint16, v4 bool) {
 	_, _, _ = syscall.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), 0, uintptr(unsafe.Pointer(&to)), uintptr(len(to)))
 }
 
-func receiveFrom(fd uintptr, p []byte) (int, uint16, error) {
+// askForStamps may fail, and then reads bring no timestamp.
+func askForStamps(fd uintptr) {
+	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+}
+
+// receive reads from a socket. It returns the port that a datagram came from, and when the last packet that it read from arrived.
+func receive(fd uintptr, p []byte) (n int, port uint16, stamp time.Time, err error) {
 	var from [unix.SizeofSockaddrInet6]byte
-	size := uint32(len(from))
-	n, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), 0, uintptr(unsafe.Pointer(&from)), uintptr(unsafe.Pointer(&size)))
-	if errno != 0 {
-		return 0, 0, errno
+	var control struct {
+		header unix.Cmsghdr
+		stamp  unix.Timespec
 	}
-	return int(n), binary.BigEndian.Uint16(from[2:]), nil
+	vector := unix.Iovec{Base: unsafe.SliceData(p)}
+	vector.SetLen(len(p))
+	message := unix.Msghdr{Name: &from[0], Namelen: uint32(len(from)), Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
+	message.SetControllen(int(unsafe.Sizeof(control)))
+	for {
+		n, _, errno := syscall.RawSyscall(unix.SYS_RECVMSG, fd, uintptr(unsafe.Pointer(&message)), 0)
+		if errno == syscall.EINTR {
+			continue
+		} else if errno != 0 {
+			return 0, 0, stamp, errno
+		}
+		if control.header.Level == unix.SOL_SOCKET && control.header.Type == unix.SCM_TIMESTAMPNS {
+			stamp = time.Unix(control.stamp.Unix())
+		}
+		return int(n), binary.BigEndian.Uint16(from[2:]), stamp, nil
+	}
 }

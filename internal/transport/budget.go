@@ -36,6 +36,7 @@ func (b *budget) take(c *conn, n int) bool {
 			return false
 		}
 		time.Sleep(budgetPoll)
+		c.socket.arrivals.Resume()
 	}
 	return true
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/rawio"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // Probe implements Sender.
@@ -151,12 +153,20 @@ func (t *Transport) serve(c *conn) {
 		}
 		t.ended(p, c, c.read(t.arriving, t.await, func(it item) {
 			if it.resent {
-				t.takeDatagram(it.data, 0, c)
+				t.takeDatagram(it.data, 0, c, c.socket.arrivals)
 			} else {
-				t.receiver.Receive(c.peer, it.data)
+				t.deliver(c.peer, it.data, c.socket.arrivals)
 			}
 		}))
 	}()
+}
+
+// deliver hands over a frame that has just been read from a socket. What the
+// receiver holds up behind it has not waited for the CPU, or a flood could pass for overload.
+func (t *Transport) deliver(from quorum.PublicKey, frame []byte, arrivals *rawio.Arrivals) {
+	if held := t.receiver.Receive(from, frame, arrivals.Latest()); held {
+		arrivals.Resume()
+	}
 }
 
 // adopt chooses between c and the peer's present connection, and reports whether that cost frames.

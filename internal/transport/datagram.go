@@ -45,7 +45,7 @@ func (t *Transport) listenUDP(at net.Addr) {
 	t.udp.socket, t.udp.flows, t.udp.waiting = socket, map[flow.ID]*conn{}, map[*conn]bool{}
 	go socket.Serve(maxDatagram, func(datagram []byte, port uint16) {
 		t.received.Add(uint64(len(datagram)))
-		t.takeDatagram(datagram, port, nil)
+		t.takeDatagram(datagram, port, nil, &socket.Arrivals)
 	})
 }
 
@@ -129,7 +129,7 @@ func (t *Transport) do(c *conn, work flow.Work) *peer {
 }
 
 // takeDatagram takes one that came from a port, or was resent on a connection.
-func (t *Transport) takeDatagram(datagram []byte, port uint16, on *conn) {
+func (t *Transport) takeDatagram(datagram []byte, port uint16, on *conn, arrivals *rawio.Arrivals) {
 	t.mu.Lock()
 	c := t.udp.flows[flow.Of(datagram)]
 	if c == nil || !c.takes(on) {
@@ -147,7 +147,7 @@ func (t *Transport) takeDatagram(datagram []byte, port uint16, on *conn) {
 	}
 	if frame != nil {
 		c.idle.Store(0)
-		t.receiver.Receive(c.peer, frame)
+		t.deliver(c.peer, frame, arrivals)
 	}
 }
 

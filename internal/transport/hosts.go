@@ -65,6 +65,9 @@ func (c *conn) pause() time.Duration {
 func (t *Transport) await(c *conn, size int) {
 	for !c.closed.Load() {
 		wait := min(c.pause(), pauseCheck)
+		if until := c.paused.Load(); until != nil && time.Until(*until) <= 0 {
+			c.socket.arrivals.NotBefore(*until) // the pause may have ended before the reader saw it
+		}
 		if wait <= 0 && size > smallFrame {
 			wait = t.admit(c, size)
 		}
@@ -72,6 +75,7 @@ func (t *Transport) await(c *conn, size int) {
 			return
 		}
 		time.Sleep(wait)
+		c.socket.arrivals.Resume()
 	}
 }
 

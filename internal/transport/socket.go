@@ -16,6 +16,7 @@ import (
 // writes, so that encrypting never blocks and many records take one system call.
 type socket struct {
 	*rawio.Conn
+	arrivals       *rawio.Arrivals
 	received, sent *atomic.Uint64 // set when the handshake is over
 
 	mu  sync.Mutex // TLS also writes while reading, to answer a key update
@@ -42,7 +43,8 @@ func newSocket(c net.Conn) (*socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &socket{Conn: raw}, errors.Join(tcp.SetKeepAlive(false), raw.Control(setAckTimeout))
+	arrivals, err := raw.TimeArrivals()
+	return &socket{Conn: raw, arrivals: arrivals}, errors.Join(err, tcp.SetKeepAlive(false), raw.Control(setAckTimeout))
 }
 
 func (s *socket) Read(p []byte) (int, error) {

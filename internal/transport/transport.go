@@ -37,9 +37,10 @@ type Sender interface {
 
 // Receiver is the way in. Its methods are called from many goroutines.
 type Receiver interface {
-	// Receive takes a frame from a peer that has proved its key. It may keep
-	// the frame, and may block to slow that peer down.
-	Receive(from quorum.PublicKey, frame []byte)
+	// Receive takes a frame from a peer that has proved its key. It may keep the frame, and may
+	// block to slow that peer down, in which case it reports that it has held the reader. The frame
+	// arrived when its last byte reached this machine or, if that is later, when reading was last resumed.
+	Receive(from quorum.PublicKey, frame []byte, arrived time.Time) (held bool)
 	// Lost says that frames for a peer may have been dropped.
 	Lost(peer quorum.PublicKey)
 	// Reached says that a probe succeeded.

@@ -21,8 +21,9 @@ import (
 const patience = time.Minute
 
 type received struct {
-	from  quorum.PublicKey
-	frame []byte
+	from    quorum.PublicKey
+	frame   []byte
+	arrived time.Time
 }
 
 // party is a transport with a receiver that passes everything to the test.
@@ -37,11 +38,12 @@ type party struct {
 	gone     <-chan struct{}
 }
 
-func (p *party) Receive(from quorum.PublicKey, frame []byte) {
+func (p *party) Receive(from quorum.PublicKey, frame []byte, arrived time.Time) (held bool) {
 	select {
-	case p.frames <- received{from, frame}:
+	case p.frames <- received{from, frame, arrived}:
 	case <-p.gone:
 	}
+	return true
 }
 func (p *party) Lost(peer quorum.PublicKey)    { p.lost <- peer }
 func (p *party) Reached(contact chain.Contact) { p.reached <- contact }

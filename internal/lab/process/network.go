@@ -142,7 +142,7 @@ func (n *network) Probe(contact chain.Contact) {
 	}
 }
 
-func (n *network) Receive(from quorum.PublicKey, frame []byte) {
+func (n *network) Receive(from quorum.PublicKey, frame []byte, arrived time.Time) (held bool) {
 	n.meters.work.count(cost.FrameReceived, 1)
 	n.meters.work.count(cost.Byte, len(frame))
 	if len(n.rtt) > 0 {
@@ -152,7 +152,7 @@ func (n *network) Receive(from quorum.PublicKey, frame []byte) {
 		}
 		n.mu.Unlock()
 	}
-	n.in.Receive(from, frame)
+	return n.in.Receive(from, frame, arrived)
 }
 
 func (n *network) Lost(peer quorum.PublicKey) {

@@ -161,3 +161,35 @@ func TestLanesGiveOneResultOnAnyNumberOfThreads(t *testing.T) {
 		}
 	}
 }
+
+// stopwatch notes the longest that a frame has waited.
+type stopwatch struct {
+	core.Machine
+	longest time.Duration
+}
+
+func (s *stopwatch) Step(now time.Time, in core.Input) {
+	if frame, ok := in.(core.Frame); ok {
+		s.longest = max(s.longest, frame.Waited)
+	}
+	s.Machine.Step(now, in)
+}
+
+func TestAFrameWaitsOnlyForACore(t *testing.T) {
+	t.Parallel()
+	const job = time.Second
+	for cores, want := range map[float64]time.Duration{0: 0, 1: job - turnTime} {
+		setup := smallSetup("*")
+		setup.Hosts = Hosts{Cores: cores, Prices: &cost.Table{Node: cost.Prices{cost.Dial: float64(job)}}}
+		w := New(setup)
+		w.Run(5 * time.Second)
+		n := w.nodes[0]
+		watch := &stopwatch{Machine: n.machine}
+		n.machine = watch
+		n.run(func(work *cost.Work) func() { work[cost.Dial]++; return nil })
+		n.input(core.Frame{From: w.nodes[1].Contact.Key})
+		if w.Run(5 * time.Second); watch.longest != want {
+			t.Errorf("on %v cores a frame waited %v", cores, watch.longest)
+		}
+	}
+}

@@ -14,7 +14,20 @@ import (
 
 func (n *Node) input(in core.Input) {
 	n.inbox = append(n.inbox, in)
+	n.arrived = append(n.arrived, n.host.now)
 	n.turnBy(n.host.now + turnTime)
+}
+
+// stampWaits tells the peers' frames how long they have waited for the turn that now begins, beyond the time to gather.
+func (n *Node) stampWaits() {
+	for i, at := range n.arrived {
+		waited := n.host.now - at - turnTime
+		if frame, ok := n.inbox[i].(core.Frame); ok && waited > 0 && frame.From != n.Contact.Key {
+			frame.Waited = waited
+			n.inbox[i] = frame
+		}
+	}
+	n.arrived = n.arrived[:0]
 }
 
 func (n *Node) turnBy(at time.Duration) {
@@ -49,6 +62,7 @@ func (n *Node) queueTurn() {
 		}
 		*work, p.owed = p.owed, cost.Work{}
 		n.countInputs(work)
+		n.stampWaits()
 		effects, sprung := n.compute(p.inbox)
 		clear(p.inbox)
 		p.inbox = p.inbox[:0]
@@ -237,6 +251,7 @@ func (n *Node) Status() (status call.Status, ok bool) {
 	defer n.host.catchPanic()
 	var inputs []core.Input
 	if n.host.speed == 0 { // on a priced host they must wait for a core
+		n.stampWaits()
 		inputs, p.inbox = p.inbox, nil
 		n.readStalled()
 	}
