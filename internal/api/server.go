@@ -120,6 +120,8 @@ func (s server) send(ctx context.Context, r *pb.SendRequest, respond func(respon
 	request := call.Send{Messages: convert.DecodeMessages(d, r.GetMessages()), Known: convert.DecodeOrZero[chain.Known](d, r.GetKnown())}
 	return s.relay(ctx, d, request, func(event call.Event, last bool) error {
 		switch e := event.(type) {
+		case call.Waiting:
+			return respond(&pb.SendResponse{Stage: &pb.SendResponse_Waiting{Waiting: &pb.Waiting{Full: e.Full}}}, last)
 		case call.Accepted:
 			return respond(&pb.SendResponse{Stage: &pb.SendResponse_Accepted{Accepted: convert.EncodeAttested(&e.Attestation)}}, last)
 		case call.Delivered:

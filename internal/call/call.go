@@ -32,8 +32,8 @@ type Reply struct {
 	Last  bool
 }
 
-// Send hands over consecutive messages of one stream. The events are Accepted,
-// which may be skipped, and Delivered; or Refused. Both attest the last message
+// Send hands over consecutive messages of one stream. The events are Waiting and Accepted,
+// which may be skipped, and Delivered; or Refused. The last two attest the last message
 // or a later one. Calls for one stream may overlap, and may arrive a little out of order.
 type Send struct {
 	Messages []mail.Message
@@ -128,6 +128,12 @@ type Revive struct {
 
 // Hangup ends a call from the client's side. Nothing accepted is undone.
 type Hangup struct{}
+
+// Waiting says that the node is at work on a Send that will take a while, so that to call others would only add to the load.
+type Waiting struct {
+	// Full says that the section takes mail no faster, so the client should hold back its other messages too.
+	Full bool
+}
 
 // Accepted carries the outbox's attestation.
 type Accepted struct {
@@ -238,7 +244,9 @@ type Status struct {
 	Held       int
 	OldestHeld time.Duration
 	Bytes      int64 // of the messages on disk
-	// Lag is how much slower than their best the section's members are.
+	// Leader is the member to which the node passes its clients' mail.
+	Leader quorum.PublicKey
+	// Lag is how long work waits for a CPU, here or in the rest of the section.
 	Lag      time.Duration
 	Counters Counters
 }
@@ -248,8 +256,9 @@ type Counters struct {
 	Accepted, Delivered, Refused uint64 // messages, as the client's node
 	Recorded                     uint64 // messages appended to inboxes
 	Rounds, JointRounds, Hedges  uint64 // finished as coordinator; with a joint signature; widened
-	Relayed, Retries, Takeovers  uint64
-	Chases, Detours              uint64 // next hops asked after a packet; packets sent another way for want of an answer
+	Relayed, Retries, Takeovers  uint64 // packets passed on; parcels offered again, as their coordinator and in turn
+	Forwarded, Deferred          uint64 // calls passed to the leader; calls told to wait
+	LeadersPassedOver            uint64
 	Proofs, ProofBytes           uint64 // received and not empty
 	Links, RepeatedLinks         uint64 // received; and of those, already accepted before
 	Handovers, Splits, Merges    uint64 // of the node's own section
@@ -268,6 +277,7 @@ func (History) request()     {}
 func (Revive) request()      {}
 func (Hangup) request()      {}
 
+func (Waiting) event()   {}
 func (Accepted) event()  {}
 func (Delivered) event() {}
 func (Refused) event()   {}

@@ -184,7 +184,7 @@ func (in *inbox) remind(sc *scope, to *member, runs []call.Run, then func()) {
 
 func (in *inbox) acknowledge(sc *scope, to *member, acks []mail.Ack, then func(error)) {
 	const perAck = time.Millisecond
-	limit := readPatience + in.m.section.accepting.patience(0) + time.Duration(len(acks))*perAck
+	limit := readPatience + in.m.section.accepting.overdue() + answerTime + time.Duration(len(acks))*perAck
 	ask(in.m, sc, to, call.Acknowledge{Acks: acks}, limit, func(_ call.Done, err error) {
 		if errors.Is(err, errTimeout) {
 			err = errMute

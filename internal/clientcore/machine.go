@@ -119,7 +119,7 @@ func New(config Config, now time.Time) (*Machine, error) {
 		network: config.Network, home: config.Home, log: config.Log, now: now,
 		rand: rand.New(rand.NewPCG(config.Entropy, 0)), calls: map[call.ID]*exchange{},
 	}
-	m.sender.m = m
+	m.sender = sender{m: m, window: maxOpen}
 	if err := m.trust.open(m, &config); err != nil {
 		return nil, err
 	}

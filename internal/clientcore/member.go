@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/wire"
 )
 
@@ -30,8 +29,6 @@ type member struct {
 	chain.Contact
 
 	roundTrip time.Duration // the shortest seen
-	pace      call.Pace     // as it last said
-	heard     time.Time
 	probed    bool
 	strikes   int
 	faulted   time.Time
@@ -88,8 +85,6 @@ type estimate struct{ mean, deviation time.Duration }
 const (
 	firstOverdue = 450 * time.Millisecond
 	leastOverdue = 300 * time.Millisecond
-	// inquiryTime is how long other members have to say whether they have heard of an overdue message.
-	inquiryTime = 600 * time.Millisecond
 	// readPatience is how long the members that a mailbox is drained from may all be quiet.
 	readPatience = time.Second
 	mostPatience = 5 * time.Second
@@ -109,11 +104,4 @@ func (e *estimate) overdue() time.Duration {
 		return firstOverdue
 	}
 	return max(leastOverdue, 2*e.mean, e.mean+4*e.deviation)
-}
-
-// patience is how long to wait for one member. It grows with each failure in a
-// row, which makes it likelier that the whole section is slow.
-func (e *estimate) patience(failures int) time.Duration {
-	wait := e.overdue() + inquiryTime
-	return min(wait+wait*time.Duration(failures)/4, mostPatience)
 }

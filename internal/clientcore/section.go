@@ -15,8 +15,6 @@ import (
 const (
 	// near is a round trip short enough to stop looking for a shorter one.
 	near = 25 * time.Millisecond
-	// coldCost is well under the distance between regions.
-	coldCost = 40 * time.Millisecond
 	// A survey pings waveSize members at a time, and gives each wave time to connect and answer if near.
 	waveSize = 5
 	waveTime = 3 * near
@@ -39,7 +37,6 @@ type section struct {
 	key       chain.Trusted // whose census this is; zero until one is known
 	members   []*member     // those with an API, in seat order
 	accepting estimate
-	last      *member // that had a message accepted
 
 	race      *race // nil unless a refresh is under way
 	refreshed time.Time
@@ -119,19 +116,6 @@ func (s *section) best(ruledOut func(*member) bool) (best *member) {
 		if best == nil || m.rank(now) < best.rank(now) {
 			best = m
 		}
-	}
-	return best
-}
-
-// warm returns the member that last served instead of the best one, if that is only a little nearer and some
-// members are silent. Others on the way may be silent too, and only a member that has relayed knows which.
-func (s *section) warm(best *member, ruledOut func(*member) bool) *member {
-	now := s.m.now
-	if !s.has(s.last) || ruledOut(s.last) || s.last.rank(now) > best.rank(now)+coldCost {
-		return best
-	}
-	if slices.ContainsFunc(s.members, func(m *member) bool { return m.bench == benchMute && m.benched(now) }) {
-		return s.last
 	}
 	return best
 }
@@ -216,11 +200,11 @@ func (s *section) probe(m *member, pings int) {
 
 func (s *section) ping(m *member, times int, first bool) {
 	start := s.m.now
-	ask(s.m, nil, m, call.Ping{}, pingTime, func(pace call.Pace, err error) {
+	ask(s.m, nil, m, call.Ping{}, pingTime, func(_ call.Pace, err error) {
 		if err != nil {
 			m.fault(s.m.now, err)
 		} else {
-			m.roundTrip, m.pace = min(m.roundTrip, s.m.now.Sub(start)), pace
+			m.roundTrip = min(m.roundTrip, s.m.now.Sub(start))
 		}
 		if err == nil && times > 1 {
 			s.ping(m, times-1, false)
@@ -260,7 +244,6 @@ func (s *section) fault(m *member, err error) {
 func (s *section) served(m *member, took time.Duration) {
 	s.accepting.add(took)
 	now, benched := s.m.now, 0
-	m.heard, s.last = now, m
 	m.excuse(benchFailed) // it was slow at worst
 	if took < s.accepting.overdue() && now.Sub(m.faulted) > took {
 		m.strikes = 0

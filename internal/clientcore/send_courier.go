@@ -18,10 +18,19 @@ const (
 	maxCalls = 128
 	// uploadTime is allowed for each byte of a call, as on a link of 8 Mbit/s.
 	uploadTime = time.Microsecond
+	// A member may say to wait, and then that the section is full.
+	maxWaiting = 2
 	// maxLeft bounds the members that were left but may still answer.
 	maxLeft = 3
-	// checkEvery is how often a member that owes a receipt must answer a ping.
-	checkEvery = 2 * time.Second
+	// An honest member accepts, or says to wait, within about answerTime. Once more than a third
+	// have been given that in vain, it is the section or the way there that is slow, and each gets laterAnswerTime.
+	answerTime, laterAnswerTime = time.Second, 2 * time.Second
+	// A member that says to wait is given firstWait, and the next twice that, up to maxDoublings times.
+	// Any may be lying, but each further call is a load on a section that is full already.
+	firstWait    = 5 * time.Second
+	maxDoublings = 2
+	// A section that is overloaded is asked again so many times more slowly than after other failures.
+	overloadBackoff = 5
 	// nothingDue stands for a wait that only an answer or a new message ends.
 	nothingDue = time.Hour
 )
@@ -46,18 +55,17 @@ const (
 // courier gets a stream's queue delivered, through one member at a time. It lives while there is a queue.
 type courier struct {
 	*Stream
-	scope      scope
-	state      courierState
-	alarm      timer.Timer
-	route      *route
-	left       []*route
-	passed     []passing
-	failures   int // since the last progress
-	progressed time.Time
-	resumeAt   time.Time
-	// While it is queueing: when its first message was submitted, and when to ask whether it is owed a receipt.
-	since time.Time
-	owed  timer.Timer
+	scope  scope
+	state  courierState
+	alarm  timer.Timer
+	route  *route
+	left   []*route
+	passed []passing
+	// Since the last progress: how often it has left a member, and of those how often after being told to wait.
+	failures, waits int
+	resumeAt        time.Time
+	counted         bool      // it has a place in the sender's window
+	since           time.Time // when its first message was submitted, while it is queueing
 }
 
 // passing is a member that one stream passes over, and why.
@@ -74,12 +82,11 @@ type route struct {
 	offered  uint64
 	accepted uint64
 	latest   time.Time // of the offers
-	checked  time.Time
+	told     time.Time // when a member first said to wait, if none has accepted since
+	full     bool      // and that the section takes no more
 	inquired time.Time
 	rewound  bool
-	resent   bool
-	ahead    *prefetch     // of the recipient's chain, if that had expired
-	slack    time.Duration // is how much longer than usual the member may take
+	ahead    *prefetch // of the recipient's chain, if that had expired
 }
 
 // offer is one call.
@@ -87,8 +94,7 @@ type offer struct {
 	last  uint64
 	at    time.Time
 	bytes int
-	// Whether other members have been asked about it, and whether any had heard of it.
-	doubted, heard bool
+	told  int // to wait
 }
 
 // unaccepted returns the first offer that is, if any, and the time to allow for sending all such.
@@ -130,7 +136,6 @@ func (k *courier) step(now time.Time) time.Time {
 	case now.Before(k.resumeAt):
 		return k.resumeAt
 	default:
-		k.state = queueing
 		k.m.sender.enqueue(k)
 		return now
 	}
@@ -142,13 +147,13 @@ func (k *courier) step(now time.Time) time.Time {
 	r.offered = max(r.offered, k.settled())
 	due, reason := k.deadline(r, now)
 	if reason != nil && !now.Before(due) {
-		k.overdue(r, reason)
+		k.leave(r, reason)
 		return now
 	}
 	if len(r.offers) > 0 {
-		due = timer.Earlier(due, timer.Earlier(k.check(r, now), k.inquire(r, now)))
+		due = timer.Earlier(due, k.inquire(r, now))
 	}
-	if batch := k.nextBatch(r); len(batch) > 0 && len(r.offers) < maxCalls {
+	if batch := k.nextBatch(r); len(batch) > 0 && len(r.offers) < maxCalls && !r.full {
 		next := r.latest.Add(time.Duration(len(r.offers)) * spacing)
 		if !now.Before(next) {
 			k.save(r, batch)
@@ -159,25 +164,11 @@ func (k *courier) step(now time.Time) time.Time {
 	return due
 }
 
-// overdue leaves a route whose time is up. A hub gets the first resend itself, since any other member would start a round for it.
-func (k *courier) overdue(r *route, reason error) {
-	if r.slack == 0 || r.resent || !errors.Is(reason, errWaited) {
-		k.leave(r, reason)
-		return
-	}
-	k.setRoute(r.member)
-	k.route.resent = true
-}
-
 // deadline returns when to leave a route if nothing happens, and why.
 func (k *courier) deadline(r *route, now time.Time) (due time.Time, reason error) {
 	due = now.Add(nothingDue)
 	if f, upload := r.unaccepted(); f != nil {
-		patience := k.m.section.accepting.patience(k.failures)
-		if f.heard {
-			patience = mostPatience
-		}
-		due, reason = f.at.Add(patience+upload+r.slack), errMute
+		due, reason = k.patience(r, f.at.Add(upload)), errMute
 	}
 	if resend := k.identity.Resend; resend > 0 && len(r.offers) > 0 && r.offers[0].last <= r.accepted {
 		if at := r.offers[0].at.Add(resend); at.Before(due) {
@@ -187,22 +178,35 @@ func (k *courier) deadline(r *route, now time.Time) (due time.Time, reason error
 	return due, reason
 }
 
-// check pings a member that has been quiet, since a frozen one breaks no connection. It returns when to check next.
-func (k *courier) check(r *route, now time.Time) time.Time {
-	// The longer a message waits, the likelier that the network is slow, and that many others wait too.
-	every := min(max(checkEvery, now.Sub(k.progressed)/2), mostPatience)
-	if due := timer.Later(r.checked, r.member.heard).Add(every); now.Before(due) {
-		return due
+// patience returns when to call another member for messages that have been sent by some time. That
+// member passes them to the same leader as the one before, so it costs little to call one too many.
+func (k *courier) patience(r *route, sent time.Time) time.Time {
+	switch {
+	case !r.told.IsZero():
+		return timer.Later(r.told, sent).Add(firstWait << min(k.waits, maxDoublings))
+	case len(k.passed) == 0:
+		return sent.Add(min(k.m.section.accepting.overdue(), answerTime))
+	case len(k.passed) < k.m.section.witnesses():
+		return sent.Add(answerTime)
 	}
-	r.checked = now
-	ask(k.m, &r.scope, r.member, call.Ping{}, every+k.m.section.accepting.patience(0)+r.slack, func(_ call.Pace, err error) {
-		if err != nil {
-			k.failed(r, fmt.Errorf("%w: %w", errMute, err))
-			return
-		}
-		r.member.heard = k.m.now // which spares other streams their pings
-	})
-	return now.Add(every)
+	return sent.Add(laterAnswerTime)
+}
+
+// waiting takes a member's word that the messages will take a while. It may be one that was left only a moment ago.
+func (k *courier) waiting(e call.Waiting) {
+	sender, r := &k.m.sender, k.route
+	if r != nil && r.told.IsZero() {
+		r.told = k.m.now
+	}
+	if e.Full {
+		sender.resize(1)
+	} else if sender.open >= sender.window {
+		sender.resize(sender.window + 1) // this stream must not hold up those to other destinations
+	}
+	if r != nil {
+		r.full = r.full || e.Full
+	}
+	k.nudge()
 }
 
 func (k *courier) passes(m *member) bool {
@@ -219,11 +223,12 @@ func (k *courier) choose() {
 	k.m.section.pick(&k.scope, k.passes, func(nearest *member, err error) {
 		switch {
 		case err == nil:
-			k.setRoute(k.m.sender.hub(k.m.section.warm(nearest, k.passes), k.passes))
+			k.setRoute(nearest)
 		case errors.Is(err, errNoMember) && len(k.passed) > 0:
 			k.passed = nil // all have had a turn
 		default:
 			k.backOff(err)
+			k.m.sender.release(k)
 		}
 		k.state = acting
 		k.nudge()
@@ -232,7 +237,14 @@ func (k *courier) choose() {
 
 func (k *courier) backOff(err error) {
 	k.failures++
-	k.trouble, k.resumeAt = err, k.m.now.Add(k.m.backoff(k.failures))
+	wait := k.m.backoff(k.failures)
+	switch {
+	case errors.Is(err, mail.ErrOverloaded):
+		wait *= overloadBackoff
+	case errors.Is(err, errMute), errors.Is(err, errWaited):
+		wait = 0 // it has waited already
+	}
+	k.trouble, k.resumeAt = err, k.m.now.Add(wait)
 }
 
 // setRoute starts afresh with a member, or with none. The old route's calls stay open: it may only be slow.
@@ -248,10 +260,7 @@ func (k *courier) setRoute(m *member) {
 	if m == nil {
 		return
 	}
-	k.route = &route{member: m, scope: scope{parent: &k.scope}, checked: k.m.now}
-	if k.failures == 0 && m.pace.Lingers {
-		k.route.slack = hubSlack
-	}
+	k.route = &route{member: m, scope: scope{parent: &k.scope}}
 }
 
 // nextBatch returns the messages that the window has room for. Accepted ones go
@@ -319,6 +328,13 @@ func (k *courier) offer(r *route, f *offer, messages []mail.Message) {
 			return
 		}
 		switch e := event.(type) {
+		case call.Waiting:
+			if f.told++; f.told > maxWaiting {
+				end(errUnexpected)
+				return
+			}
+			k.waiting(e)
+			k.m.resume(x)
 		case call.Accepted:
 			k.attested(r, f, mail.Outbox, call.Delivered{Attestation: e.Attestation}, func(err error) {
 				if err != nil {
@@ -346,12 +362,13 @@ func (k *courier) attested(r *route, f *offer, box mail.Box, answer call.Deliver
 		if box == mail.Outbox {
 			k.m.section.served(r.member, took)
 		}
-		r.accepted, r.checked = max(r.accepted, number), k.m.now
+		r.accepted = max(r.accepted, number)
 		if number > k.accepted {
-			k.m.sender.accepted()
+			k.m.sender.release(k)
+			k.m.sender.resize(k.m.sender.window + 1)
 		}
 		if box == mail.Inbox || number > k.accepted {
-			k.progress()
+			k.progress(r.member, took)
 		}
 		delivered := k.record(v)
 		r.rewound = r.rewound && !delivered
@@ -360,16 +377,17 @@ func (k *courier) attested(r *route, f *offer, box mail.Box, answer call.Deliver
 	})
 }
 
-// progress forgets past failures. Members that held the stream up alone were at fault after all.
-func (k *courier) progress() {
+// progress forgets past failures. If a member has served promptly, those before it were at fault after all.
+func (k *courier) progress(server *member, took time.Duration) {
 	for _, p := range k.passed {
-		// If others kept it waiting too, it was probably an outage, and a hub must not lose its senders for that.
-		outage := len(k.passed) > 1 && errors.Is(p.reason, errWaited) && p.member.pace.Lingers
-		if k.refusal == nil && !errors.Is(p.reason, errBenched) && !outage {
+		if took < 2*answerTime && p.member != server && k.refusal == nil && !errors.Is(p.reason, errBenched) {
 			k.m.section.bench(p.member, p.reason)
 		}
 	}
-	k.passed, k.failures, k.progressed = nil, 0, k.m.now
+	k.passed, k.failures, k.waits = nil, 0, 0
+	if r := k.route; r != nil {
+		r.told, r.full = time.Time{}, false
+	}
 }
 
 func (k *courier) failed(r *route, err error) {
@@ -390,6 +408,11 @@ func (k *courier) failed(r *route, err error) {
 func (k *courier) leave(r *route, err error) {
 	k.setRoute(nil)
 	k.backOff(fmt.Errorf("%s: %w", r.member.API, err))
+	if errors.Is(err, errMute) {
+		k.leaveMute(r)
+		return
+	}
+	k.m.sender.release(k)
 	temporary := []error{errWaited, mail.ErrMailboxFull, mail.ErrOverloaded, mail.ErrWindowFull}
 	reasons := append(temporary, mail.ErrConflict, mail.ErrSignature, mail.ErrTooLarge)
 	i := slices.IndexFunc(reasons, func(reason error) bool { return errors.Is(err, reason) })
@@ -401,7 +424,7 @@ func (k *courier) leave(r *route, err error) {
 	}
 	reason, agreed := reasons[i], 0
 	if errors.Is(reason, mail.ErrOverloaded) {
-		k.m.sender.refused()
+		k.m.sender.resize(1)
 	}
 	k.pass(r.member, reason)
 	for _, p := range k.passed {
@@ -416,4 +439,15 @@ func (k *courier) leave(r *route, err error) {
 	default:
 		k.abandon(reason)
 	}
+}
+
+// leaveMute passes over a member that has not had messages accepted in time. It is blamed only if another then does better.
+func (k *courier) leaveMute(r *route) {
+	if !r.told.IsZero() {
+		k.waits++
+	} else if len(k.passed) > 0 {
+		k.m.sender.resize(k.m.sender.window / 2)
+		k.m.section.refreshSoon()
+	}
+	k.pass(r.member, errMute)
 }

@@ -1,41 +1,30 @@
 package clientcore
 
 import (
+	"cmp"
 	"slices"
-	"time"
-
-	"github.com/lanternet/lanternet/internal/timer"
 )
+
+// maxOpen bounds the streams for which a client has calls that are not yet accepted.
+const maxOpen = 512
 
 // sender is the sending policy. The rest of the machine calls only changed and stop.
 // It calls a stream's between, verify, record, refuse and abandon.
+//
+// It has a window, as the section has. A waiting call costs the section little, but the calls must not multiply
+// with the client's backlog. So once it is told that the section is full, it lets one stream go at a time, oldest
+// first, and one more for each acceptance. Silence halves the window.
 type sender struct {
-	m *Machine
-
-	// While the section refuses calls for overload, couriers take turns, and the oldest message goes first.
-	// A refusal costs the section too, so the calls must not multiply with the streams that are waiting.
-	refusals int
-	streak   bool // the last answer was an acceptance
-	lastTurn time.Time
-	waiting  []*courier // oldest first
-	gap      timer.Timer
-
-	nextLook time.Time // for the hub
+	m       *Machine
+	window  int
+	open    int
+	waiting []*courier // oldest first
 }
-
-const (
-	// After freeRefusals, the gap between turns grows with the square of the refusals: to 2 s in gapSteps.
-	freeRefusals = 2
-	gapStep      = 10 * time.Millisecond
-	gapSteps     = 14
-	// A stream that is owed a receipt waits no more than owedWait, since asking for that cannot be refused.
-	owedWait = 3 * time.Second
-)
 
 // changed is told whenever a stream's queue has grown or shrunk.
 func (p *sender) changed(s *Stream) {
 	if s.courier == nil && len(s.queue) > 0 {
-		s.courier = &courier{Stream: s, progressed: p.m.now}
+		s.courier = &courier{Stream: s}
 	}
 	if s.courier != nil {
 		s.courier.nudge()
@@ -51,65 +40,38 @@ func (p *sender) stop(s *Stream) {
 	s.courier = nil
 	p.m.end(&k.scope)
 	p.m.timers.Stop(&k.alarm)
-	if k.state == queueing {
-		p.remove(k)
-		p.giveTurns()
+	p.release(k)
+}
+
+// resize changes the window.
+func (p *sender) resize(window int) {
+	p.window = min(max(window, 1), maxOpen)
+	for len(p.waiting) > 0 && p.open < p.window {
+		k := p.waiting[0]
+		p.waiting[0], p.waiting = nil, p.waiting[1:]
+		k.counted, p.open = true, p.open+1
+		k.choose()
 	}
 }
 
-func (p *sender) refused() { p.refusals, p.streak = min(p.refusals+1, freeRefusals+gapSteps), false }
-
-func (p *sender) accepted() {
-	if p.streak {
-		p.refusals /= 2
-	}
-	p.refusals, p.streak = max(p.refusals-2, 0), true
-	p.giveTurns()
-}
-
-// enqueue has a courier wait for its turn.
+// enqueue has a courier choose a member once there is room. One that is owed a receipt needs none, since asking for that adds no mail.
 func (p *sender) enqueue(k *courier) {
-	k.since = k.queue[0].since
-	place, _ := slices.BinarySearchFunc(p.waiting, k.since, func(other *courier, since time.Time) int { return other.since.Compare(since) })
-	p.waiting = slices.Insert(p.waiting, place, k)
-	p.m.set(&k.owed, nil, owedWait, func() { p.hurry(k) })
-	if place == 0 {
-		p.giveTurns()
-	}
-}
-
-// hurry lets a courier that is owed a receipt go out of turn.
-func (p *sender) hurry(k *courier) {
-	if k.accepted <= k.settled() {
-		p.m.set(&k.owed, nil, owedWait, func() { p.hurry(k) })
+	if k.counted || k.accepted > k.settled() {
+		k.choose()
 		return
 	}
-	p.giveTurn(k)
-	p.giveTurns()
+	k.state, k.since = queueing, k.queue[0].since
+	place, _ := slices.BinarySearchFunc(p.waiting, k, func(other, k *courier) int { return cmp.Or(other.since.Compare(k.since), -1) })
+	p.waiting = slices.Insert(p.waiting, place, k)
+	p.resize(p.window)
 }
 
-// giveTurns gives the turns that are due, and sets the timer for the next.
-func (p *sender) giveTurns() {
-	p.m.timers.Stop(&p.gap)
-	for len(p.waiting) > 0 {
-		steps := time.Duration(max(p.refusals-freeRefusals, 0))
-		wait := p.lastTurn.Add(p.m.jitter(steps * steps * gapStep)).Sub(p.m.now)
-		if wait > 0 {
-			p.m.set(&p.gap, nil, wait, p.giveTurns)
-			return
-		}
-		p.giveTurn(p.waiting[0])
+// release gives up a courier's place in the window, or in the queue for it.
+func (p *sender) release(k *courier) {
+	if k.counted {
+		k.counted, p.open = false, p.open-1
+	} else if k.state == queueing {
+		k.state, p.waiting = acting, slices.DeleteFunc(p.waiting, func(other *courier) bool { return other == k })
 	}
-}
-
-func (p *sender) giveTurn(k *courier) {
-	p.remove(k)
-	p.lastTurn = p.m.now
-	k.choose()
-}
-
-func (p *sender) remove(k *courier) {
-	i := slices.Index(p.waiting, k)
-	p.waiting = slices.Delete(p.waiting, i, i+1)
-	p.m.timers.Stop(&k.owed)
+	p.resize(p.window)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/call"
@@ -47,7 +48,9 @@ type payer struct {
 type bill struct {
 	payer
 	stranger bool
+	section  address.Prefix // the node's own
 	work     time.Duration
+	useful   int // bytes of the messages that brought mail or receipts
 }
 
 func (n *node) billFor(in Frame) bill {
@@ -57,7 +60,7 @@ func (n *node) billFor(in Frame) bill {
 	case n.knows(in.From):
 		return bill{payer: payer{in.Host, in.From}}
 	}
-	return bill{payer: payer{host: in.Host}, stranger: true}
+	return bill{payer: payer{host: in.Host}, stranger: true, section: n.atlas.Own().Prefix}
 }
 
 // knows reports whether a node is of this section or a neighbour. One that is out of date cannot tell, and has little to protect.
@@ -77,7 +80,9 @@ func (n *node) readingSince(reads int) time.Duration {
 
 // add puts a message on the bill, with the bytes of its answers and the reading that they took.
 func (b *bill) add(m peer.Message, answered int, reading time.Duration, cause env.Cause) {
-	b.work += cause.Wasted
+	if b.work += cause.Wasted; cause.Useful {
+		b.useful += cause.Bytes
+	}
 	switch m.(type) {
 	case *peer.Ask, *peer.AskHistory:
 		b.work += questionWork + reading
@@ -94,7 +99,9 @@ func (b *bill) add(m peer.Message, answered int, reading time.Duration, cause en
 	case *peer.AskAnchor, *peer.Join:
 		b.work += questionWork
 	case *peer.Packet:
-		b.work += packetWork
+		if !b.section.Contains(m.To) {
+			b.work += packetWork
+		}
 		if m.Attempt > 0 {
 			b.work += wideWork
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternet/lanternet/internal/delivery"
 	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/leader"
 	"github.com/lanternet/lanternet/internal/membership"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/quota"
@@ -35,6 +36,7 @@ type node struct {
 	env        *env.Env
 	ledger     *stream.Ledger
 	atlas      *atlas.Atlas
+	leaders    *leader.Leaders
 	relay      *relay.Relay
 	trust      *trust.Trust
 	repair     *repair.Repair
@@ -46,6 +48,7 @@ type node struct {
 	work   quota.Work[payer]
 	pauses []Pause
 	shedAt time.Time
+	waited time.Duration // the longest that a frame of this turn has
 }
 
 // New restores a node from its store. With an empty store it joins, even if it
@@ -60,7 +63,7 @@ func New(config Config, store kv.Store, now time.Time) (Machine, error) {
 
 func start(config Config, store kv.Store, now time.Time) (*node, error) {
 	e := &env.Env{
-		Net: config.Network, Secret: config.Secret, Store: store, Linger: config.Linger,
+		Net: config.Network, Secret: config.Secret, Store: store,
 		Self: chain.Contact{Key: config.Secret.Public(), Endpoint: config.Endpoint, API: config.API},
 		Rand: rand.New(rand.NewChaCha8(config.Entropy)), Log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 	}
@@ -72,14 +75,15 @@ func start(config Config, store kv.Store, now time.Time) (*node, error) {
 	}
 	n.ledger = stream.Open(e.Net, store)
 	book := allowance.New(e.Self.Key)
-	n.relay = relay.New(e, n.atlas)
+	n.leaders = leader.New(e, n.atlas)
+	n.relay = relay.New(e, n.atlas, n.leaders)
 	n.trust = trust.New(e, n.atlas, n.relay, config.Seeds)
 	n.repair = repair.New(e, n.atlas, n.trust, n.ledger, book)
 	n.rounds = round.New(e, n.atlas, n.trust, n.repair, n.ledger, book, cmp.Or(config.MailboxBytes, defaultMailboxBytes))
 	n.membership = membership.New(e, n.atlas, n.trust, n.repair, n.ledger)
 	n.membership.Aim(config.Within)
 	n.desk = delivery.New(delivery.Parts{
-		Env: e, Atlas: n.atlas, Relay: n.relay, Trust: n.trust, Repair: n.repair, Rounds: n.rounds, Ledger: n.ledger, Book: book,
+		Env: e, Atlas: n.atlas, Leaders: n.leaders, Relay: n.relay, Trust: n.trust, Repair: n.repair, Rounds: n.rounds, Ledger: n.ledger, Book: book,
 	}, cmp.Or(config.DiskBytes, defaultDiskBytes))
 	n.relay.Arrive = n.arrive
 	n.ledger.Changed = func(slot stream.Slot, before, after *stream.Entry) {
@@ -101,8 +105,9 @@ func (n *node) Step(now time.Time, in Input) {
 		n.frame(in)
 	case Lost:
 		n.membership.Lost(in.Peer)
-		n.relay.Lost(in.Peer)
+		n.leaders.Lost(in.Peer)
 		n.rounds.Lost(in.Peer)
+		n.desk.Lost(in.Peer)
 	case Reached:
 		n.membership.Reached(in.Contact)
 	case Call:
@@ -119,11 +124,11 @@ func (n *node) Step(now time.Time, in Input) {
 // frame takes a peer's messages for as long as the turn has room for the answers:
 // forty bytes can ask for megabytes. The rest are lost, as any frame may be.
 func (n *node) frame(in Frame) {
-	n.env.Cause.Peer = in.From
+	n.env.Cause.Peer, n.waited = in.From, max(n.waited, in.Waited)
 	b := n.billFor(in)
 	defer n.pay(in.From, &b)
 	if b.stranger {
-		defer func() { b.work += messageWork + time.Duration(len(in.Data))*byteInWork }()
+		defer func() { b.work += messageWork + time.Duration(len(in.Data)-b.useful)*byteInWork }()
 	}
 	if n.barred(&b, len(in.Data)) {
 		return
@@ -140,7 +145,7 @@ func (n *node) frame(in Frame) {
 		if queued >= MaxFrame || b.spent() {
 			return
 		}
-		n.env.Cause = env.Cause{Peer: in.From, Bytes: sizes[i], Since: n.env.Now}
+		n.env.Cause = env.Cause{Peer: in.From, Bytes: sizes[i], Since: n.env.Now, Waited: in.Waited}
 		n.membership.Heard(in.From, m)
 		n.receive(in.From, m)
 		b.add(m, n.env.Queued(in.From)-queued, n.readingSince(reads), n.env.Cause)
@@ -156,6 +161,7 @@ func (n *node) settle() {
 		n.confirmClock()
 		n.membership.Changed()
 		n.trust.Changed()
+		n.leaders.Changed()
 		n.relay.Changed()
 		n.rounds.Changed()
 		n.desk.Changed()
@@ -168,6 +174,10 @@ func (n *node) settle() {
 func (n *node) Flush(now time.Time) Effects {
 	n.advance(now)
 	e := n.env
+	if n.waited > 0 {
+		e.Gauge.Waited(e.Now, n.waited)
+	}
+	n.waited = 0
 	for again := true; again; again = e.Due() || n.repair.Ended() {
 		e.RunTimers(n.settle)
 		if n.repair.Flush() {
@@ -180,7 +190,7 @@ func (n *node) Flush(now time.Time) Effects {
 		n.rounds.Flush()
 	}
 	n.shed()
-	effects := Effects{Replies: e.Replies, Probes: e.Probes, Pace: n.rounds.Pace(), Left: n.membership.Left()}
+	effects := Effects{Replies: e.Replies, Probes: e.Probes, Left: n.membership.Left()}
 	effects.Charges, effects.Pauses = e.Charges, n.pauses
 	e.Replies, e.Probes, e.Charges, n.pauses = nil, nil, nil, nil
 	for _, frame := range e.Frames(e.Now) {
@@ -204,7 +214,7 @@ func (n *node) shed() {
 		n.shedAt = n.env.Now
 		n.ledger.Shed()
 		n.atlas.Shed()
-		n.rounds.Shed()
+		n.desk.Shed()
 	}
 }
 

@@ -20,21 +20,32 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 		n.rounds.Decline(from, m)
 	case *peer.Release:
 		n.desk.Release(from, m)
-	case *peer.Stuck:
-		n.desk.Stuck(from, m)
+
+	case *peer.Forward:
+		n.desk.Forward(from, m)
+	case *peer.Deferred:
+		n.desk.Deferred(from, m)
+	case *peer.Accepted:
+		n.desk.Accepted(from, m)
+	case *peer.Delivered:
+		n.desk.Delivered(from, m)
+	case *peer.Greeting:
+		n.desk.Greeting(from, m)
+	case *peer.Certified:
+		n.desk.Certified(from, m)
+	case *peer.Receipt:
+		n.desk.Receipted(from, m)
 
 	case *peer.Packet:
 		n.relay.Packet(from, m)
 	case *peer.Answer:
 		n.relay.Answer(from, m)
-	case *peer.Chase:
-		n.relay.Chase(from, m)
-	case *peer.Sighting:
-		n.relay.Sighting(from, m)
+	case *peer.Confirm:
+		n.leaders.Confirmed(from, m)
 	case *peer.Ping:
-		n.env.Send(chain.Contact{Key: from}, (*peer.Pong)(m))
+		n.leaders.Ping(from, m)
 	case *peer.Pong:
-		n.relay.Pong(from, m)
+		n.leaders.Pong(from, m)
 
 	case *peer.Compare:
 		n.repair.Compare(from, m)
@@ -160,7 +171,7 @@ func (n *node) status() call.Status {
 		Node:  chain.Node{Contact: n.env.Self, Address: n.atlas.Home()},
 		Stage: n.membership.Stage(), Renewal: n.membership.Renewal(),
 		Key: *own.Key, Ref: own.Ref, Expiry: own.Expiry(n.env.Net), Down: n.membership.Down(own.Roster),
-		Forks: n.atlas.Forks(), Bytes: n.ledger.Bytes(), Lag: n.env.Lag(), Counters: n.env.Counters,
+		Forks: n.atlas.Forks(), Bytes: n.ledger.Bytes(), Leader: n.leaders.Leader().Key, Lag: n.env.Lag(), Counters: n.env.Counters,
 	}
 	if own.Census != nil {
 		status.Census = *own.Census

@@ -2,13 +2,24 @@
 // outbox accept it, carries it to the inbox, and brings back the receipt. It
 // also hands mail to its recipients.
 //
-// The outbox is what never drops. Every member keeps an errand for each stream
-// with messages that have no receipt, and takes over in turn if it sees none
-// come. Everything else on the way may forget, because an errand tries again.
+// In the order of a message's way:
+//
+//   - send.go checks a client's call, and forward.go passes it to the section's leader.
+//   - entrance.go has it wait there for its turn (queue.go) and for room (window.go), and puts it in its outbox.
+//   - errand.go has the outbox certified, while parcel.go relays the messages ahead.
+//   - inbox.go greets the source, is sent the certificate, and has the inbox certified.
+//   - receipt.go checks the receipt, and answers the call.
+//   - retry.go is all that happens if none comes.
+//
+// The outbox is what never drops. Everything else on the way may forget, because each member that holds
+// an outbox without a receipt offers it again in its turn. That is cheap enough to do at a steady pace
+// for all such mail, because the entrance bounds how much of it there is. docs/peer-protocol.md has the whole.
 package delivery
 
 import (
+	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,6 +28,7 @@ import (
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/env"
+	"github.com/lanternet/lanternet/internal/leader"
 	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/internal/relay"
 	"github.com/lanternet/lanternet/internal/repair"
@@ -29,34 +41,33 @@ import (
 
 // Parts are what a desk works with.
 type Parts struct {
-	Env    *env.Env
-	Atlas  *atlas.Atlas
-	Relay  *relay.Relay
-	Trust  *trust.Trust
-	Repair *repair.Repair
-	Rounds *round.Rounds
-	Ledger *stream.Ledger
-	Book   *allowance.Book
+	Env     *env.Env
+	Atlas   *atlas.Atlas
+	Leaders *leader.Leaders
+	Relay   *relay.Relay
+	Trust   *trust.Trust
+	Repair  *repair.Repair
+	Rounds  *round.Rounds
+	Ledger  *stream.Ledger
+	Book    *allowance.Book
 }
 
 // Desk is one node's dealings with clients and with other sections' boxes.
 type Desk struct {
 	Parts
 	entrance
+	inboxes
+	reading
 
-	errands     map[stream.Slot]*errand
-	sends       map[call.ID]*errand
-	lanes       map[address.Prefix]*lane
-	outlook     outlook
-	throttle    throttle
-	intake      intake
-	gulled      time.Time // when a parcel last had its slowGrace in vain
-	pace        pace
+	sends    map[call.ID]*send
+	errands  map[stream.Slot]*errand
+	parcels  map[uint64]*parcel // by token
+	deferral deferral
+	nextTurn env.Timer
+
 	servedAs    quorum.Hash
 	servedSince time.Time
-	recording   int // bytes of the parcels that await a receipt from this section
 
-	reading
 	hosts     hosts
 	passes    passes
 	earlyAcks *quota.Pool[quorum.PublicKey]
@@ -66,10 +77,9 @@ type Desk struct {
 // messages once the ledger holds diskBytes.
 func New(parts Parts, diskBytes int64) *Desk {
 	d := &Desk{
-		Parts: parts, entrance: newEntrance(diskBytes), throttle: throttle{limit: maxCarried},
-		errands: map[stream.Slot]*errand{}, sends: map[call.ID]*errand{}, lanes: map[address.Prefix]*lane{},
-		outlook: outlook{stuck: map[stream.Slot]sighted[*mail.Attestation]{}},
-		reading: newReading(), hosts: newHosts(), passes: newPasses(), earlyAcks: quota.NewPool[quorum.PublicKey](maxAcks, maxAcks, 0),
+		Parts: parts, entrance: newEntrance(diskBytes), inboxes: newInboxes(), reading: newReading(),
+		sends: map[call.ID]*send{}, errands: map[stream.Slot]*errand{}, parcels: map[uint64]*parcel{},
+		hosts: newHosts(), passes: newPasses(), earlyAcks: quota.NewPool[quorum.PublicKey](maxAcks, maxAcks, 0),
 	}
 	d.Ledger.Each(address.Prefix{}, func(slot stream.Slot, e *stream.Entry) bool {
 		d.Touched(slot, &stream.Entry{}, e)
@@ -102,8 +112,42 @@ func (d *Desk) Changed() {
 	if serving {
 		d.servedAs, d.servedSince = own.Ref.ID, d.Env.Now
 	}
-	d.reviewErrands()
+	for _, e := range d.inOrder(func(e *errand) bool { return d.serves(e.slot) != nil }) {
+		d.become(e, watched)
+		d.refuseAll(e, d.serves(e.slot), func(*send) bool { return true })
+	}
+	d.mayAdmit = true
 	d.reviewReaders()
+}
+
+// Lost goes on without a peer whose connection has broken, so that a crash costs no timeout.
+func (d *Desk) Lost(node quorum.PublicKey) {
+	d.leaderLost(node)
+	d.destinationLost(node)
+}
+
+// Flush ends a turn.
+func (d *Desk) Flush() {
+	d.admit()
+	d.planTurn()
+	d.serveReaders()
+}
+
+// Shed forgets what has waited too long to matter.
+func (d *Desk) Shed() {
+	d.shedInboxes()
+	d.breaker.shed(d.Env.Now)
+}
+
+// inOrder returns some errands in an order that does not depend on that of a map.
+func (d *Desk) inOrder(which func(*errand) bool) (errands []*errand) {
+	for e := range maps.Values(d.errands) {
+		if which(e) {
+			errands = append(errands, e)
+		}
+	}
+	slices.SortFunc(errands, func(a, b *errand) int { return bytes.Compare(a.slot[:], b.slot[:]) })
+	return errands
 }
 
 // serves returns nil if this node is the place to ask about an address.
@@ -117,10 +161,22 @@ func (d *Desk) serves(a address.Address) error {
 	return nil
 }
 
-// Hangup forgets a client's call. Its messages go on.
+// paused reports whether a handover may be holding up rounds, or has only just stopped doing so.
+func (d *Desk) paused() bool {
+	own, serving := d.Atlas.Serving()
+	return !serving || (d.Env.Now.Sub(d.servedSince) < d.Env.Timeout() && d.Atlas.Age(own.Key) < time.Minute)
+}
+
+// fellow reports whether a node is another member of the section.
+func (d *Desk) fellow(node quorum.PublicKey) bool {
+	return node != d.Env.Self.Key && d.Atlas.Own().Roster.Has(node)
+}
+
+// Hangup forgets a client's call. Its messages go on if they have reached an outbox, or the leader.
 func (d *Desk) Hangup(id call.ID) {
-	if e, ok := d.sends[id]; ok {
-		d.answer(e, func(s *send) bool { return s.id == id })
+	if s, ok := d.sends[id]; ok {
+		d.end(s)
+		d.retire(s.errand)
 	}
 	if r, ok := d.readers[id]; ok {
 		d.dismiss(r)

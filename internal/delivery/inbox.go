@@ -1,120 +1,252 @@
 package delivery
 
 import (
-	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/internal/relay"
 	"github.com/lanternet/lanternet/internal/round"
 	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/internal/trust"
 	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
 
-// maxRecording bounds the parcels that are kept while their rounds run.
-const maxRecording = 32 << 20
+// Anyone can send a parcel, so nothing is stored, signed or checked for one until its certificate has come.
+// Until then it is only a cache, shared fairly among those who handed them over. A loss costs one more greeting, or an offer.
 
-// enoughProposers are all hostile at one attempt in 27, at worst.
-const enoughProposers = 3
+const (
+	// arrivedBytes bounds the parcels that await their certificates. One previous hop may have half.
+	arrivedBytes = 16 << 20
+	// arrivedFor is longer than the source's round can take while it has a quorum.
+	arrivedFor = 20 * time.Second
+	// Beyond maxRecording inboxes that wait for a round, certificates are shed. Their sources will offer them again.
+	maxRecording = 2048
+	// maxReceipts are kept, each for arrivedFor, so that a second copy of a parcel costs no round.
+	maxReceipts = 4096
+)
 
-// Parcel records messages from another section's outbox, and answers with the receipt.
-func (d *Desk) Parcel(arrival *relay.Arrival, m *peer.Parcel) {
-	a := &m.Attestation
-	if a.Box != mail.Outbox || a.Stream.Recipient != arrival.To || d.Rounds.Waiting() >= maxWaiting {
-		return
-	}
-	if arrival.Attempt > 0 && d.Rounds.Strained() {
-		return // other members have this copy too, and its outbox will send it again
-	}
-	if !d.Atlas.Seated() {
-		d.pass(arrival, m)
-		return
-	}
-	news := d.Atlas.Arrived(m.Links, arrival.Trail)
-	m.Links = nil
-	// All the members that are known here of a neighbour may have gone, and then only the sender can prove its key.
-	d.Trust.Admit(a.Key, arrival.Sender(), func() { d.record(arrival, m, news) })
+// inboxes is a node's work for other sections' parcels.
+type inboxes struct {
+	arrived    map[parcelName]*arrival
+	cache      *quota.Pool[quorum.PublicKey]
+	recordings map[stream.Slot]*recording // the latest of each inbox
+	receipts   map[stream.Slot]issued
 }
 
-// pass gets rid of a parcel that this node cannot serve. One that has been
-// passed round a few times is in a section where nobody can yet, and waits.
-func (d *Desk) pass(arrival *relay.Arrival, m *peer.Parcel) {
-	own := d.Atlas.Own()
-	if own.Roster.Has(d.Env.Self.Key) && own.Prefix.Contains(arrival.To) && (arrival.Attempt > 0 || arrival.Hops > own.Prefix.Len()+1) {
-		d.Atlas.Await(func() { d.Parcel(arrival, m) })
-	} else {
-		arrival.Pass()
+func newInboxes() inboxes {
+	return inboxes{
+		arrived: map[parcelName]*arrival{}, cache: quota.NewPool[quorum.PublicKey](arrivedBytes, arrivedBytes/2, 0),
+		recordings: map[stream.Slot]*recording{}, receipts: map[stream.Slot]issued{},
 	}
 }
 
-func (d *Desk) record(arrival *relay.Arrival, m *peer.Parcel, proof *chain.Proof) {
-	a := &m.Attestation
-	if d.serves(arrival.To) != nil {
-		d.pass(arrival, m)
+type parcelName struct {
+	from  quorum.PublicKey
+	token uint64
+}
+
+// arrival is a parcel that awaits its certificate.
+type arrival struct {
+	*peer.Parcel
+	trail     []chain.Vouch
+	path      []peer.Hop
+	since     time.Time
+	greetings int // sent, and presented counts the answers
+	presented int
+	hold      quota.Hold
+	timer     env.Timer
+}
+
+// recording is a round for an inbox, and the sources that await its receipt.
+type recording struct {
+	round.Request
+	sources []*arrival
+}
+
+type issued struct {
+	*mail.Attestation
+	at time.Time
+}
+
+// Parcel takes a parcel that has reached this section. It is the leader's to record. But a member
+// that is offered one asks for it too after a while, which the source ignores if it has its receipt by then.
+func (d *Desk) Parcel(packet *relay.Arrival, m *peer.Parcel) {
+	if m.Stream.Recipient != packet.To {
 		return
 	}
-	if d.recording >= maxRecording {
-		return // the outbox will send it again
+	switch leader := d.Leaders.Leader(); {
+	case leader.Key != d.Env.Self.Key && !packet.Passed:
+		packet.PassTo(leader)
+		if len(m.Messages) > 0 || !d.Atlas.Seated() {
+			return
+		}
+		if a := d.keep(packet, m); a != nil {
+			d.Env.Set(&a.timer, d.Env.Timeout()*3/2, func() { d.greet(a) })
+		}
+	case !d.Atlas.Own().Prefix.Contains(packet.To) || !d.Atlas.Own().Roster.Has(d.Env.Self.Key):
+		packet.Pass()
+	case !d.Atlas.Seated():
+		d.Atlas.Await(func() { d.Parcel(packet, m) })
+	default:
+		if a := d.keep(packet, m); a != nil {
+			d.greet(a)
+			d.prove(packet, m)
+		}
 	}
-	if err := d.Atlas.Storable(a); err != nil {
+}
+
+// keep puts a parcel in the cache, and returns nil if it is there already or there is no room.
+func (d *Desk) keep(packet *relay.Arrival, m *peer.Parcel) *arrival {
+	a := &arrival{Parcel: m, trail: packet.Trail, path: packet.Path, since: d.Env.Now}
+	a.hold.Evicted = func() { d.discard(a) }
+	if d.arrived[a.name()] != nil || !d.cache.Take(packet.From(), &a.hold, packet.Size()) {
+		return nil
+	}
+	d.arrived[a.name()] = a
+	return a
+}
+
+func (a *arrival) name() parcelName { return parcelName{a.From.Key, a.Token} }
+
+func (d *Desk) discard(a *arrival) {
+	d.Env.Stop(&a.timer)
+	d.cache.Release(&a.hold)
+	if a.Messages, a.Links, a.trail = nil, nil, nil; d.arrived[a.name()] == a {
+		delete(d.arrived, a.name())
+	}
+}
+
+// greet asks a parcel's source for its certificate, and for the messages unless they are here.
+func (d *Desk) greet(a *arrival) {
+	after := d.Ledger.Get(mail.Inbox, a.Stream).Head.Number
+	if len(a.Messages) > 0 {
+		after = a.Number
+	}
+	a.greetings++
+	d.Env.Send(a.From, &peer.Greeting{Token: a.Token, After: after})
+}
+
+// prove sends what the source lacks of this section's key back along the path, which adds the trail. It gets there before the receipt.
+func (d *Desk) prove(packet *relay.Arrival, m *peer.Parcel) {
+	own, source := d.Atlas.Own().Ref, d.Atlas.Head(mail.AddressOf(m.Stream.Sender)).Prefix
+	if m.Knows == (chain.Ref{}) || !packet.Fresh() {
+		return
+	}
+	if links := d.Atlas.LinksSince(source, m.Knows, own); len(links) > 0 || m.WantsTrail {
+		packet.Answer(&peer.Outcome{Links: links}, &own)
+	}
+}
+
+// Certified takes the answer to a greeting.
+func (d *Desk) Certified(from quorum.PublicKey, m *peer.Certified) {
+	a, certificate := d.arrived[parcelName{from, m.Token}], &m.Attestation
+	if a == nil || a.presented == a.greetings || certificate.Box != mail.Outbox || certificate.Stream != a.Stream {
+		return
+	}
+	a.presented++
+	news := d.Atlas.Arrived(a.Links, a.trail)
+	a.Links = nil
+	// All the members that are known here of a neighbour may have gone, and then only the source can prove its key.
+	hint := trust.Nobody
+	if own := d.Atlas.Own().Prefix; own.Neighbours(certificate.Key.Prefix) || own.Overlaps(certificate.Key.Prefix) {
+		hint = from
+	}
+	d.Trust.Admit(certificate.Key, hint, func() { d.record(a, m, news) })
+}
+
+// record puts a parcel in its inbox, and has the receipt signed.
+func (d *Desk) record(a *arrival, m *peer.Certified, proof *chain.Proof) {
+	certificate, messages := &m.Attestation, m.Messages
+	if len(messages) == 0 {
+		messages = a.Messages
+	}
+	if d.serves(a.Stream.Recipient) != nil || d.Rounds.Waiting() >= maxRecording {
+		d.discard(a)
+		return
+	}
+	if err := d.Atlas.Storable(certificate); err != nil {
 		d.Env.Reject("parcel", err)
+		d.discard(a)
 		return
 	}
-	update := &stream.Update{Box: mail.Inbox, Stream: a.Stream, Messages: m.Messages, Evidence: stream.Evidence{Attestation: a}}
+	update := &stream.Update{Box: mail.Inbox, Stream: a.Stream, Messages: messages, Evidence: stream.Evidence{Attestation: certificate}}
 	before := d.Ledger.Get(mail.Inbox, a.Stream).Head.Number
 	d.Ledger.Vet(update)
-	if _, err := d.Ledger.Apply(update, a.Position); err != nil {
-		if arrival.Attempt > 0 {
-			d.Repair.Nudge() // a retry starts at the last receipt, so it is this node that is behind
-		}
-		arrival.Answer(&peer.Outcome{}, nil)
-		return
+	_, err := d.Ledger.Apply(update, certificate.Position)
+	switch {
+	case err == nil:
+		d.Env.Cause.Useful = certificate.Position.Number > before
+		d.discard(a)
+		d.attest(a, m, before, proof)
+	case len(m.Messages) == 0 && a.greetings == 1:
+		a.Messages = nil // they were spoilt on the way, or those before them were lost
+		d.greet(a)
+	default:
+		d.discard(a)
+		d.Repair.Nudge() // the source started at the last receipt, so it is this node that is behind
 	}
-	m.Messages = nil // they are on disk now
-	size := arrival.Size()
-	d.recording += size
-	request := &round.Request{
-		Box: mail.Inbox, Stream: a.Stream, After: before, Position: a.Position, Evidence: a, Proof: proof,
-		Done: func(receipt *mail.Attestation, err error) {
-			d.recording -= size
-			switch {
-			case err == nil:
-				d.sendReceipt(arrival, m, receipt)
-			case d.serves(arrival.To) != nil && !errors.Is(err, mail.ErrConflict):
-				d.pass(arrival, m)
-			}
-		},
-	}
-	if arrival.Rank() == 0 {
-		d.Rounds.Ask(request)
-		return
-	}
-	// A retry reaches several members, and a round each would be the larger part
-	// of its cost. So they take turns, and stand down once others have begun: one
-	// at first, and later more, since that one may be keeping the receipt to itself.
-	since := d.Env.Now.Add(-d.Rounds.Turn())
-	d.Env.Set(new(env.Timer), time.Duration(arrival.Rank())*d.Rounds.Turn(), func() {
-		switch {
-		case d.Rounds.Proposers(a.Stream, a.Position.Number, since) >= min(arrival.Attempt, enoughProposers):
-			d.recording -= size
-		case d.serves(arrival.To) != nil:
-			request.Done(nil, mail.ErrUnavailable)
-		default:
-			d.Rounds.Ask(request)
-		}
-	})
 }
 
-func (d *Desk) sendReceipt(arrival *relay.Arrival, m *peer.Parcel, receipt *mail.Attestation) {
-	source, outcome := m.Attestation.Key.Prefix, &peer.Outcome{Receipt: receipt}
-	var subject *chain.Ref
-	if arrival.Attempt == 0 && arrival.Fresh() {
-		if outcome.Links = d.Atlas.LinksSince(source, m.Knows, receipt.Key); len(outcome.Links) > 0 || m.WantsTrail {
-			subject = &receipt.Key
+// attest gets a parcel its receipt: a stored one, that of a round which it can join, or a new one.
+func (d *Desk) attest(a *arrival, m *peer.Certified, before uint64, proof *chain.Proof) {
+	slot, certificate := stream.SlotOf(mail.Inbox, a.Stream), &m.Attestation
+	number := certificate.Position.Number
+	if old, ok := d.receipts[slot]; ok && old.Position.Number >= number && old.Key == d.Atlas.Own().Ref && !old.Full {
+		d.sendReceipt(a, old.Attestation)
+		return
+	}
+	r := d.recordings[slot]
+	switch {
+	case r != nil && r.Position.Number >= number:
+	case r != nil && !r.Proposed() && proof == nil:
+		r.Position, r.Evidence = certificate.Position, certificate
+	default:
+		toQuorum, toMost := d.Leaders.Reach()
+		r = &recording{Request: round.Request{
+			Box: mail.Inbox, Stream: a.Stream, After: before, Position: certificate.Position, Evidence: certificate, Proof: proof,
+			Slack: max(min(m.Budget, budgetTrips*toMost)-toQuorum, 0),
+		}}
+		r.Done = func(receipt *mail.Attestation, err error) { d.recorded(slot, r, receipt, err) }
+		d.recordings[slot] = r
+		d.Rounds.Ask(&r.Request)
+	}
+	r.sources = slices.DeleteFunc(r.sources, func(other *arrival) bool { return other.From.Key == a.From.Key })
+	r.sources = append(r.sources[max(len(r.sources)+1-quorum.MaxSeats, 0):], a)
+}
+
+func (d *Desk) recorded(slot stream.Slot, r *recording, receipt *mail.Attestation, err error) {
+	if d.recordings[slot] == r {
+		delete(d.recordings, slot)
+	}
+	if err != nil {
+		return
+	}
+	if _, kept := d.receipts[slot]; kept || len(d.receipts) < maxReceipts {
+		d.receipts[slot] = issued{receipt, d.Env.Now}
+	}
+	for _, a := range r.sources {
+		d.sendReceipt(a, receipt)
+	}
+}
+
+func (d *Desk) sendReceipt(a *arrival, receipt *mail.Attestation) {
+	d.Atlas.Tell(d.Atlas.Head(mail.AddressOf(a.Stream.Sender)).Prefix, receipt.Key)
+	path := append(slices.Clip(a.path), peer.Hop{Prefix: receipt.Key.Prefix, Node: d.Env.Self.Key, Took: d.Env.Now.Sub(a.since)})
+	d.Env.Send(a.From, &peer.Receipt{Token: a.Token, Attestation: *receipt, Busy: d.Env.Busy(), Path: path})
+}
+
+func (d *Desk) shedInboxes() {
+	old := d.Env.Now.Add(-arrivedFor)
+	maps.DeleteFunc(d.receipts, func(_ stream.Slot, r issued) bool { return r.at.Before(old) })
+	for _, a := range d.arrived {
+		if a.since.Before(old) {
+			d.discard(a)
 		}
 	}
-	d.Atlas.Tell(source, receipt.Key)
-	arrival.Answer(outcome, subject)
 }

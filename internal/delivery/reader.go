@@ -270,9 +270,8 @@ func (d *Desk) reviewReaders() {
 	}
 }
 
-// Flush serves the readers that have mail, and takes up the errands that are due.
-func (d *Desk) Flush() {
-	d.takeUp()
+// serveReaders serves the readers that have mail.
+func (d *Desk) serveReaders() {
 	for len(d.stirred) > 0 {
 		r := d.stirred[0]
 		d.stirred, r.stirred = d.stirred[1:], false

@@ -1,149 +1,197 @@
 package delivery
 
 import (
+	"maps"
+	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/allowance"
 	"github.com/lanternet/lanternet/internal/env"
-	"github.com/lanternet/lanternet/internal/relay"
+	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/round"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
+
+// There is one kind of retry. A member offers a parcel straight to one member of its destination, which asks for
+// what it lacks. The coordinator does so at each timeout, to one member after another, and so finds an honest one
+// within eleven. In case the coordinator is gone or hostile, the members also take turns, two in each timeout.
+//
+// The sum for P4, with a third of both sections hostile and timeouts of a second. The turns begin after 5 s.
+// At least nine honest members hold what was accepted, and each has a turn in every 12.5 s, which is good two
+// times in three. The destination's member may leave the offer to its leader for 1.5 s. Finding the destination,
+// proving both keys and the rounds take a few seconds more. So nearly all is done in 15 s, and a second lap fits in 30.
 
 const (
-	// The first member in turn takes over after takeoverAfter, which leaves time
-	// for an unhurried release, and each further one takeoverTurn later.
-	takeoverAfter = env.Unhurried + 2*time.Second
-	takeoverTurn  = 750 * time.Millisecond
-
-	// A parcel is chased once it has taken half as long again as usual, and leeway more.
-	leeway   = 100 * time.Millisecond
-	firstDue = 500 * time.Millisecond
-	// When the machines are busy, a parcel and its receipt wait about this many times the lag.
-	lagsOnPath  = 16
-	maxQueueing = 15 * time.Second
-	// A retry costs many times what a chase does, so it leaves this long for one to work.
-	minPatience = 600 * time.Millisecond
-	maxPatience = 4 * time.Second
-	// slowGrace is added, once, for a parcel that is said to have arrived. A relay may be
-	// lying, so if that is in vain, only a congested section tries it again within gulledFor.
-	slowGrace = 3 * time.Second
-	gulledFor = 5 * time.Minute
-	// A congested section takes on only what it soon clears, so an errand this old may well be lost.
-	lostAfter = 2 * maxPatience
+	// In one turn a member offers at most maxOffered outboxes, and has at most maxCertified of those certified again.
+	maxOffered, maxCertified = 256, 48
+	// A destination's members are asked for again once an errand has been stuck for staleAfter timeouts, but only this often.
+	staleAfter    = 4
+	relocateEvery = 15 * time.Second
 )
 
-// pace estimates how long a receipt takes, as TCP does for a segment.
-type pace struct {
-	mean, deviation time.Duration
+// expectReceipt has an errand that this node carries offered again, unless a receipt comes within a timeout.
+func (d *Desk) expectReceipt(e *errand) {
+	d.Env.Set(&e.timer, d.Env.Timeout(), func() {
+		d.weigh(e, d.Ledger.Get(mail.Outbox, e.stream))
+		if d.retire(e) {
+			return
+		}
+		d.become(e, overdue)
+		d.expectReceipt(e)
+		d.Env.Counters.Retries++
+		d.offer(e, nil)
+	})
 }
 
-func (p *pace) observe(took time.Duration) {
-	if p.mean == 0 {
-		p.mean, p.deviation = took, took/2
+// offerable reports whether a certificate will do for an offer. A key that has been
+// superseded soon stops counting, so its certificates are made again wherever they can be.
+func (d *Desk) offerable(e *errand, a *mail.Attestation) bool {
+	if a == nil {
+		return false
 	}
-	p.deviation += ((took - p.mean).Abs() - p.deviation) / 4
-	p.mean += (took - p.mean) / 8
+	entry := d.Ledger.Get(mail.Outbox, e.stream)
+	useful := a.Position.Number > entry.Released.Number || a.Position == entry.Head
+	return useful && (entry.Forked || a.Key == d.Atlas.Own().Ref && a.Position.Number <= d.reach(entry).Number)
 }
 
-// due is when an errand's receipt counts as late. Slack is only for one that has been in no
-// trouble. Black holes can make a message need many attempts, and it would be paid at each.
-func (d *Desk) due(e *errand) time.Duration {
-	queues := min(lagsOnPath*d.Env.Lag(), maxQueueing)
-	if e.attempt == 0 && !e.excused && d.Env.Now.Sub(e.since) < maxPatience {
-		queues += d.Env.Slack()
-	}
-	if d.pace.mean == 0 {
-		return firstDue + queues
-	}
-	return d.pace.mean*3/2 + leeway + queues
-}
-
-// chaseAfter is when an errand's parcel is chased. A narrow scout is not: it is known where those stop.
-func (d *Desk) chaseAfter(e *errand) time.Duration {
-	if e.lane != nil && e.lane.crowded {
-		return time.Hour
-	}
-	return d.due(e)
-}
-
-// patience is how long to wait for an errand's receipt before trying again.
-func (d *Desk) patience(e *errand) time.Duration {
-	wait := 2*d.due(e) + max(minPatience, 4*d.pace.deviation)
-	wait = min(wait+time.Duration(e.attempt)*wait/2, maxPatience)
-	if d.wary() && e.lane == nil {
-		wait = max(2*wait, d.due(e))
-	}
-	if e.lane != nil {
-		wait = max(wait, maxPatience/2)
-		if !e.mine {
-			wait *= 3 // all the members are scouting
+// bestCertificate returns the one with which to offer an errand, or nil.
+func (d *Desk) bestCertificate(e *errand) *mail.Attestation {
+	for _, a := range []*mail.Attestation{e.certificate, e.shared} {
+		if d.offerable(e, a) {
+			return a
 		}
 	}
-	return wait
+	return nil
 }
 
-func (d *Desk) lost(e *errand) bool { return d.Env.Now.Sub(e.since) >= lostAfter }
+// offer offers an errand to a node of its destination, or else to the one whose turn it is. It has the outbox certified again if it must.
+func (d *Desk) offer(e *errand, to *chain.Contact) {
+	dispatch := func(p *parcel, key chain.Ref) {
+		p.offer = true
+		surplus := -maxOffers
+		for _, other := range e.parcels {
+			if other.offer {
+				surplus++
+			}
+		}
+		if surplus > 0 {
+			oldest := e.parcels[slices.IndexFunc(e.parcels, func(p *parcel) bool { return p.offer })]
+			d.forgetParcels(e, func(p *parcel) bool { return p == oldest })
+		}
+		d.Atlas.Tell(d.destination(e), key)
+		d.sendOffer(e, p, to)
+	}
+	if a := d.bestCertificate(e); a != nil {
+		p := d.newParcel(e, a.Position.Number)
+		d.seal(p, a)
+		d.publish(e, a)
+		dispatch(p, a.Key)
+		return
+	}
+	if target := d.reach(d.Ledger.Get(mail.Outbox, e.stream)); e.rounds == 0 && target.Number > 0 {
+		d.certify(e, &round.Request{Stream: e.stream, After: target.Number, Position: target, Everyone: true, Takeover: e.state == watched}, dispatch)
+	}
+}
 
-// effort is the attempt as which a parcel is routed. Under congestion few may go
-// wide, so those are the ones that seem lost, and at a width that no liar can spoil.
-func (d *Desk) effort(e *errand) int {
+// sendOffer sends an offer direct if the destination's members are known, and else by the relays while they are asked for.
+func (d *Desk) sendOffer(e *errand, p *parcel, to *chain.Contact) {
+	recipient, now := e.stream.Recipient, d.Env.Now
+	members, listed := d.Trust.Members(recipient)
 	switch {
-	case e.attempt == 0 || !d.Env.Congested():
-		return e.attempt
-	case d.lost(e):
-		return relay.FirstGuarded
-	}
-	return 0
-}
-
-// forbearance is how much longer a coordinator is left to its errands, where nodes linger.
-func (d *Desk) forbearance() time.Duration { return 5 * d.Env.Slack() }
-
-// watch waits for this node's turn to take over an errand.
-func (d *Desk) watch(e *errand) {
-	d.setCarrying(e, false)
-	e.attempt = 0
-	if d.serves(e.slot) != nil {
+	case to != nil:
+		d.Relay.SendTo(*to, recipient, d.label(p))
 		return
-	}
-	roster := d.Atlas.Own().Roster
-	rank := (roster.Seat(d.Env.Self.Key) + int(e.slot[len(e.slot)-1])) % len(roster)
-	d.Env.Set(&e.timer, takeoverAfter+d.forbearance()+time.Duration(rank)*takeoverTurn, func() { d.enqueue(e) })
-}
-
-func (d *Desk) timeout(e *errand) {
-	if d.retire(e) {
-		return
-	}
-	if e.rounds > 0 {
-		d.Env.Stop(&e.timer) // it is our own section that is slow, and the round sets the timer again
-		return
-	}
-	if !e.excused && e.attempt == 0 && e.trip.Arrived() && (d.wary() || d.Env.Now.Sub(d.gulled) > gulledFor) {
-		e.excused = true
-		d.Env.Set(&e.timer, slowGrace, func() {
-			d.gulled = d.Env.Now
-			d.timeout(e)
-		})
-		return
-	}
-	d.Env.Counters.Retries++
-	if !d.congested() || (d.Env.Congested() && d.lost(e) && d.Relay.Allows(relay.FirstGuarded)) {
-		e.attempt++ // otherwise it is more likely slow than lost, and going wider would make that worse
-	}
-	d.report(e)
-	switch l, fresh := d.laneFor(e); {
-	case fresh:
-		d.lead(l, e)
-	case l != nil:
-		d.park(l, e)
-	case e.attempt > closeAfter:
-		l = d.closeLane(d.Atlas.Head(e.stream.Recipient).Prefix, false)
-		l.attempt = e.attempt
-		d.park(l, e)
-		d.scout(l)
+	case len(members) > 0:
+		// By the clock, so that all of a node's offers to a section share a connection, and a round there.
+		turn := uint64(now.UnixNano()/int64(lag.Timeout(0)))*primeStride + uint64(d.Env.Self.Key[0])
+		d.Relay.SendTo(members[turn%uint64(len(members))].Contact, recipient, d.label(p))
 	default:
-		if e.lane = nil; e.freed && e.attempt == 1 {
-			e.attempt = relay.FirstGuarded // it has waited long enough, and the way may be full of black holes
+		d.Relay.Send(recipient, d.label(p), nil, 0, func(*peer.Answer) {})
+	}
+	stale := now.Sub(e.since) > staleAfter*d.Env.Timeout() && now.Sub(listed) > relocateEvery
+	if (len(members) == 0 || stale) && now.Sub(e.located) > relocateEvery {
+		e.located = now
+		d.Trust.Locate(recipient, func() {
+			if d.alive(e) && e.held > 0 {
+				d.offer(e, nil)
+			}
+		})
+	}
+}
+
+// primeStride is larger than any section, so steps of it visit every seat, and not in their order.
+const primeStride = 211
+
+// publish gives the members a certificate for their turns, so that they need run no round for it.
+func (d *Desk) publish(e *errand, a *mail.Attestation) {
+	if !d.offerable(e, e.shared) {
+		e.shared = a
+		d.Env.Mention(d.Atlas.Own().Members, &peer.Accepted{Attestation: *a})
+	}
+}
+
+// destinationLost offers again at once what was presented to a node that has gone.
+func (d *Desk) destinationLost(node quorum.PublicKey) {
+	var stranded []*errand
+	for p := range maps.Values(d.parcels) {
+		if !p.offer && p.certificate != nil && p.errand.state == carried && len(p.greetings) == 1 && p.greetings[0].from == node {
+			stranded = append(stranded, p.errand)
 		}
-		d.enqueue(e)
+	}
+	if len(stranded) == 0 {
+		return
+	}
+	for _, e := range d.inOrder(func(e *errand) bool { return slices.Contains(stranded, e) }) {
+		d.become(e, overdue)
+		d.offer(e, nil)
+	}
+}
+
+// planTurn sets the timer for this member's next turn, if anything may need it.
+func (d *Desk) planTurn() {
+	roster := d.Atlas.Own().Roster
+	if d.nextTurn.Running() || len(d.errands) == 0 || !d.Atlas.Seated() {
+		return
+	}
+	step := d.Env.Timeout() / 2
+	lap := step * time.Duration(len(roster))
+	into := time.Duration(d.Env.Now.Add(-step*time.Duration(roster.Seat(d.Env.Self.Key))).UnixNano()) % lap
+	d.Env.Set(&d.nextTurn, lap-into, d.takeTurn)
+}
+
+// neglectedAfter is how long an outbox is left to its coordinator. It allows for an unhurried release.
+func (d *Desk) neglectedAfter() time.Duration { return env.Unhurried + 2*d.Env.Timeout() }
+
+// takeTurn offers the outboxes that have been without a receipt for too long. It takes from each account in
+// turn, and by lot within it, or what one member has stuffed in would bury what a dead one has left.
+func (d *Desk) takeTurn() {
+	if d.Rounds.Stalled() {
+		return
+	}
+	before := d.Env.Now.Add(-d.neglectedAfter())
+	errands := d.inOrder(func(e *errand) bool {
+		return e.state == watched && e.held > 0 && e.rounds == 0 && e.since.Before(before) && d.serves(e.slot) == nil
+	})
+	d.Env.Rand.Shuffle(len(errands), func(i, j int) { errands[i], errands[j] = errands[j], errands[i] })
+	ranks, taken := map[*errand]int{}, map[allowance.Account]int{}
+	for _, e := range errands {
+		payer := d.Book.Payer(e.slot)
+		ranks[e], taken[payer] = taken[payer], taken[payer]+1
+	}
+	slices.SortStableFunc(errands, func(a, b *errand) int { return ranks[a] - ranks[b] })
+	certified := 0
+	for _, e := range errands[:min(len(errands), maxOffered)] {
+		if d.bestCertificate(e) == nil {
+			if certified++; certified > maxCertified {
+				continue
+			}
+		}
+		if d.weigh(e, d.Ledger.Get(mail.Outbox, e.stream)); !d.retire(e) {
+			d.Env.Counters.Takeovers++
+			d.offer(e, nil)
+		}
 	}
 }

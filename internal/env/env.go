@@ -28,8 +28,6 @@ type Env struct {
 	Counters call.Counters
 	Now      time.Time
 	Gauge    lag.Gauge
-	// Linger is the least that a request waits for others to share its round.
-	Linger time.Duration
 
 	Replies []call.Reply
 	Probes  []chain.Contact
@@ -42,15 +40,14 @@ type Env struct {
 	timers timer.Queue
 }
 
-// Lag is how much slower than their best the section's members are at present.
+// Lag is how long work waits for a CPU at present, here or in the rest of the section.
 func (e *Env) Lag() time.Duration { return e.Gauge.Read(e.Now) }
 
-// Slack is how much longer a node waits before it suspects another. An operator who has it linger
-// has little CPU to spare, so stalls are common, and each false alarm scatters work that was sharing rounds.
-func (e *Env) Slack() time.Duration { return 4 * e.Linger }
+// Busy reports whether the section should take on less.
+func (e *Env) Busy() bool { return e.Lag() > lag.Busy }
 
-// Congested reports whether a missing answer is more likely queued than lost.
-func (e *Env) Congested() bool { return e.Gauge.Congested(e.Now) }
+// Timeout is how long anything on the message path is waited for at present.
+func (e *Env) Timeout() time.Duration { return lag.Timeout(e.Lag()) }
 
 // Reply queues an event for a client.
 func (e *Env) Reply(id call.ID, event call.Event, last bool) {

@@ -22,6 +22,10 @@ type Cause struct {
 	Peer  quorum.PublicKey
 	Bytes int
 	Since time.Time
+	// Waited is how long a message's frame waited for the CPU.
+	Waited time.Duration
+	// Useful says that a message has brought mail or a receipt that was news, so its bytes are not held against its sender.
+	Useful bool
 	// Wasted is the work that a message has taken and that no honest peer would have asked for.
 	Wasted time.Duration
 	// Waits counts the lists that it has been put on.

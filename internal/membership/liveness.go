@@ -29,7 +29,6 @@ func (m *Membership) tickEvery() time.Duration { return m.env.Net.Params.Silence
 
 // roll starts watching the nodes of a new census, and drops requests that it has met.
 func (m *Membership) roll(census *chain.Census) {
-	m.env.Gauge.Follow(census.Roster())
 	m.watchOver(census)
 	m.tickets.spend(m.env.Now, census)
 	if len(census.Reserves) == 0 || len(census.Members) == m.env.Net.Params.MaxSeats {

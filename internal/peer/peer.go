@@ -19,9 +19,11 @@ type Message interface {
 // kinds numbers the messages. Add to the end only.
 var kinds = []Message{
 	// Streams.
-	&Propose{}, &Vote{}, &Decline{}, &Release{}, &Parcel{}, &Outcome{},
+	&Propose{}, &Vote{}, &Decline{}, &Release{},
+	// Delivery.
+	&Forward{}, &Deferred{}, &Accepted{}, &Delivered{}, &Parcel{}, &Greeting{}, &Certified{}, &Receipt{}, &Outcome{},
 	// Relaying.
-	&Packet{}, &Answer{}, &Ping{}, &Pong{},
+	&Packet{}, &Answer{}, &Confirm{}, &Ping{}, &Pong{},
 	// Repair.
 	&Compare{}, &Contents{}, &Fetch{}, &Fetched{},
 	// Trust.
@@ -29,14 +31,10 @@ var kinds = []Message{
 	&AskEntries{}, &AskListed{}, &Listed{}, &AskHistory{}, &History{}, &Forked{},
 	// Membership.
 	&Join{}, &Leave{}, &Prepare{}, &Ready{}, &Ballot{}, &LinkVote{}, &Linked{}, &Compact{},
-	// Relaying, again.
-	&Chase{}, &Sighting{},
 	// Joint vouches.
 	&VouchPlan{}, &VouchShare{},
 	// Closing a key.
 	&Close{}, &Report{}, &Preview{},
-	// Streams, again.
-	&Stuck{},
 }
 
 var kindOf = func() map[reflect.Type]uint8 {

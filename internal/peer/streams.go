@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/internal/wire"
@@ -92,6 +91,7 @@ type Vote struct {
 	Signature quorum.Signature
 	Share     *quorum.Share
 	Offers    []Offer
+	Waited    time.Duration // by the proposal, for the voter's CPU
 }
 
 // Code implements the canonical encoding.
@@ -100,6 +100,7 @@ func (m *Vote) Code(c *wire.Coder) {
 	m.Signature.Code(c)
 	wire.Optional(c, &m.Share)
 	wire.List(c, &m.Offers, 2)
+	wire.Small(c, &m.Waited, math.MaxInt64)
 }
 
 // Decline names the items for which a member cannot sign a round.
@@ -152,163 +153,3 @@ func (m *Release) Code(c *wire.Coder) {
 	m.Update.Code(c)
 	m.Hint.Code(c)
 }
-
-// Parcel travels in a Packet, from an outbox to the inbox.
-type Parcel struct {
-	Messages    []mail.Message
-	Attestation mail.Attestation
-	Links       []chain.Link
-	Knows       chain.Ref // the newest of the destination's keys that the source trusts
-	WantsTrail  bool      // for the receipt's key, even with no links: the sender lacks that key
-}
-
-// Code implements the canonical encoding.
-func (m *Parcel) Code(c *wire.Coder) {
-	wire.List(c, &m.Messages, stream.MaxRun)
-	m.Attestation.Code(c)
-	wire.List(c, &m.Links, chain.PageLinks)
-	m.Knows.Code(c)
-	c.Bool(&m.WantsTrail)
-}
-
-// Outcome answers a Parcel. Without a receipt it means that earlier messages are missing.
-type Outcome struct {
-	Receipt *mail.Attestation
-	Links   []chain.Link
-}
-
-// Code implements the canonical encoding.
-func (m *Outcome) Code(c *wire.Coder) {
-	wire.Optional(c, &m.Receipt)
-	wire.List(c, &m.Links, chain.PageLinks)
-}
-
-// MaxHops bounds a path. It allows for hops taken on an old view of the sections.
-const MaxHops = chain.MaxDepth + 8
-
-// Cargo is a message on its way across sections.
-type Cargo struct {
-	Body []byte // a frame of one message
-	// Subject, if set, asks each relay to extend Trail, which starts at that key.
-	Subject *chain.Ref
-	Trail   []chain.Vouch
-}
-
-// Code implements the canonical encoding.
-func (m *Cargo) Code(c *wire.Coder) {
-	c.Bytes(&m.Body, math.MaxInt)
-	wire.Optional(c, &m.Subject)
-	wire.List(c, &m.Trail, chain.MaxDepth)
-}
-
-// Size is about the most memory that keeping the cargo takes.
-func (m *Cargo) Size() int {
-	const fixed, vouch = 512, 4 << 10
-	return fixed + len(m.Body) + len(m.Trail)*vouch
-}
-
-// Packet is cargo for whichever section holds an address.
-type Packet struct {
-	Cargo
-	To      address.Address
-	Attempt int    // later attempts go to more nodes at each hop
-	Salt    uint64 // picks those nodes
-	Hops    int
-}
-
-// MaxAttempt bounds Packet.Attempt.
-const MaxAttempt = 255
-
-// Code implements the canonical encoding.
-func (m *Packet) Code(c *wire.Coder) {
-	m.Cargo.Code(c)
-	m.To.Code(c)
-	wire.Small(c, &m.Attempt, MaxAttempt)
-	c.Uint(&m.Salt)
-	wire.Small(c, &m.Hops, MaxHops)
-}
-
-// ID covers all that relays must not change, so an altered copy cannot pass for the original.
-func (m *Packet) ID(n *chain.Network) quorum.Hash {
-	fixed := *m
-	fixed.Trail, fixed.Hops = nil, 0
-	return n.Digest("packet", &fixed)
-}
-
-// Answer is cargo that retraces a packet's path.
-type Answer struct {
-	Cargo
-	Packet quorum.Hash
-	Path   []Hop   // the answering node first
-	Author *Author // for the widest packets, whose answers relays check
-}
-
-// Code implements the canonical encoding.
-func (m *Answer) Code(c *wire.Coder) {
-	m.Cargo.Code(c)
-	m.Packet.Code(c)
-	wire.List(c, &m.Path, MaxHops+1)
-	wire.Optional(c, &m.Author)
-}
-
-// Author shows that an answer comes from a member of the key that is its subject.
-type Author struct {
-	Node      quorum.PublicKey
-	Signature quorum.Signature
-	Key       *chain.Key // left out, with the trail, once the receiver has been sent them
-}
-
-// Code implements the canonical encoding.
-func (m *Author) Code(c *wire.Coder) {
-	m.Node.Code(c)
-	m.Signature.Code(c)
-	wire.Optional(c, &m.Key)
-}
-
-// Hop is a relay's unsigned note of its part, for people to read.
-type Hop struct {
-	Prefix address.Prefix
-	Node   quorum.PublicKey
-	Took   time.Duration
-}
-
-// Code implements the canonical encoding.
-func (m *Hop) Code(c *wire.Coder) {
-	m.Prefix.Code(c)
-	m.Node.Code(c)
-	wire.Small(c, &m.Took, math.MaxInt64)
-}
-
-// Chase asks a next hop whether it has a packet whose answer is late.
-type Chase struct{ Packet quorum.Hash }
-
-// Code implements the canonical encoding.
-func (m *Chase) Code(c *wire.Coder) { m.Packet.Code(c) }
-
-// Sighting says that it has. Another follows if the packet turns out to have reached its section.
-type Sighting struct {
-	Packet  quorum.Hash
-	Arrived bool
-}
-
-// Code implements the canonical encoding.
-func (m *Sighting) Code(c *wire.Coder) {
-	m.Packet.Code(c)
-	c.Bool(&m.Arrived)
-}
-
-// Ping measures a round trip.
-type Ping struct{ Nonce uint64 }
-
-// Code implements the canonical encoding.
-func (m *Ping) Code(c *wire.Coder) { c.Uint(&m.Nonce) }
-
-// Pong answers a Ping.
-type Pong Ping
-
-// Code implements the canonical encoding.
-func (m *Pong) Code(c *wire.Coder) { c.Uint(&m.Nonce) }
-
-// Stuck says that an outbox's receipt is overdue. It gives the certificate of
-// acceptance, so that no other member need run a round for it.
-type Stuck struct{ mail.Attestation }

@@ -11,6 +11,8 @@
 package quota
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"net/netip"
 	"time"
 )
@@ -35,6 +37,13 @@ func HostOf(remote string) Host {
 
 // Local reports whether h is the node's own machine.
 func (h Host) Local() bool { return h == Host{} }
+
+// Hash stands for a host where only equality matters.
+func (h Host) Hash() uint64 {
+	bytes := h.prefix.Addr().As16()
+	sum := sha256.Sum256(bytes[:])
+	return binary.BigEndian.Uint64(sum[:])
+}
 
 // The prices of work, each about the CPU time that it takes.
 const (

@@ -51,10 +51,6 @@ func (r *Relay) Answer(from quorum.PublicKey, answer *peer.Answer) {
 	if f.wide && !r.admit(f, answer) {
 		return
 	}
-	if n := len(answer.Path); n > 0 && !f.wide {
-		r.peers.timed(r.peers.record(from), r.env.Now.Sub(f.next[i].since)-answer.Path[n-1].Took)
-	}
-	r.peers.answered(from)
 	r.vouched(&answer.Cargo, f.origin != nil, func() { r.back(f, answer) })
 }
 
@@ -130,8 +126,6 @@ func (r *Relay) sound(cargo *peer.Cargo) bool {
 }
 
 func (r *Relay) back(f *flight, answer *peer.Answer) {
-	hop := peer.Hop{Prefix: r.atlas.Own().Prefix, Node: r.env.Self.Key, Took: r.env.Now.Sub(f.since)}
-	answer.Path = append(answer.Path[:min(len(answer.Path), peer.MaxHops)], hop)
 	origin := f.origin
 	if answer.Author != nil && origin == nil {
 		if s := f.source(answer.Subject); s != nil && s.shown {
@@ -144,7 +138,7 @@ func (r *Relay) back(f *flight, answer *peer.Answer) {
 		r.env.Send(chain.Contact{Key: node}, answer)
 	}
 	if !f.wide {
-		r.close(f)
+		f.origin, f.next = nil, nil // it takes one answer, and stays to stop copies of the packet
 	} else if origin == nil && r.kept+answer.Size() <= maxKept && r.flights[f.id] == f {
 		f.answers, r.kept = append(f.answers, answer), r.kept+answer.Size()
 	}

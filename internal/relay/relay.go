@@ -1,9 +1,9 @@
 // Package relay carries packets from section to section by prefix, and their
 // answers back along the same path.
 //
-// Relays promise nothing. They keep only bounded memory and no disk, because
-// whoever sent a packet sends it again until it is answered, each time to more
-// nodes at every hop.
+// Relays promise nothing, and never retry. They keep only bounded memory and no disk. A parcel is
+// relayed once, from leader to leader. A question about a key that gets no answer is asked again by
+// more nodes at each hop, for as long as answers pay for that.
 package relay
 
 import (
@@ -14,8 +14,9 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/env"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/leader"
 	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/timer"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -25,7 +26,7 @@ const (
 	maxFlights = 1 << 15
 	// After freshFor a packet's sender has tried again, and what the packet says of its keys may be out of date.
 	freshFor = 3 * time.Second
-	// maxKept bounds the bytes of packets kept in case the next hop breaks, and of answers kept for latecomers.
+	// maxKept bounds the bytes of the answers that are kept for latecomers.
 	maxKept = 4 << 20
 	// maxAnswers bounds the different answers taken from one node for one wide packet.
 	// It allows for every member of a destination that is changing its key.
@@ -34,30 +35,24 @@ const (
 	vouchWait = time.Second
 	// drawFor is how long wide packets of one attempt go to the same nodes.
 	drawFor = time.Minute
-	// Under congestion one packet in wideEvery may go wide. Beyond poorLinks it is one in wideSeldom, which must be guarded.
-	wideEvery  = 10 * time.Second
-	wideSeldom = 30 * time.Second
-	poorLinks  = 4 * lag.Congested
-	// If a guarded one is answered within unqueued, the tries before it were lost and not queued. Others may then follow for lossyFor.
-	unqueued = 3 * time.Second
-	lossyFor = 15 * time.Second
-	// From this lag on no answer could be that quick, and the machines are full.
-	swamped = unqueued / 3
+	// A wide packet costs tens of frames at each hop. So a node has credit for wideBurst of them, each answer gives
+	// back wideRefund, and without answers it gets one in wideEvery. An outage then costs little, however much waits.
+	wideBurst, wideRefund = 32, 3
+	wideEvery             = 5 * time.Second
 )
 
 // Relay is one node's part in routing.
 type Relay struct {
-	env   *env.Env
-	atlas *atlas.Atlas
-	peers peers
+	env     *env.Env
+	atlas   *atlas.Atlas
+	leaders *leader.Leaders
 	// Arrive is given each packet for the node's own section.
 	Arrive func(*Arrival)
 
 	flights map[quorum.Hash]*flight
 	order   []*flight // oldest first
 	kept    int
-	widened time.Time // when a packet last went wide under congestion
-	through time.Time // when a guarded one was last answered promptly
+	spent   time.Time // until when the credit for wide packets is used up, less a whole burst
 
 	unvouched env.Waitlist
 	recheck   env.Timer
@@ -68,17 +63,12 @@ type flight struct {
 	id       quorum.Hash
 	since    time.Time
 	wide     bool
-	hops     int          // the fewest with which a copy has come
-	packet   *peer.Packet // while it may need to be sent another way
+	hops     int // the fewest with which a copy has come
 	upstream []quorum.PublicKey
 	origin   func(*peer.Answer) // if it started here
 	next     []nextHop
 	passed   []quorum.Hash  // of the answers already sent back
 	answers  []*peer.Answer // those themselves, for copies of a wide packet that come late
-
-	chased  bool // see chase.go
-	arrived bool
-	late    env.Timer
 
 	guarded bool // see answer.go
 	to      address.Address
@@ -88,7 +78,6 @@ type flight struct {
 
 type nextHop struct {
 	node    quorum.PublicKey
-	since   time.Time
 	answers int
 }
 
@@ -97,38 +86,33 @@ func (f *flight) tried(node quorum.PublicKey) bool {
 }
 
 // New returns a relay. Set Arrive before use.
-func New(e *env.Env, a *atlas.Atlas) *Relay {
-	return &Relay{env: e, atlas: a, peers: newPeers(e, a), flights: map[quorum.Hash]*flight{}}
+func New(e *env.Env, a *atlas.Atlas, l *leader.Leaders) *Relay {
+	return &Relay{env: e, atlas: a, leaders: l, flights: map[quorum.Hash]*flight{}}
 }
 
 // Send routes a message to the section that holds an address. If subject is
 // set, relays gather a trail for that key. Answered may be called never, once
-// or often, and nothing that it is given has been checked but an Author. A first attempt is
-// chased if it has no answer within due.
-func (r *Relay) Send(to address.Address, m peer.Message, subject *chain.Ref, attempt int, due time.Duration, answered func(*peer.Answer)) Trip {
+// or often, and nothing that it is given has been checked but an Author.
+func (r *Relay) Send(to address.Address, m peer.Message, subject *chain.Ref, attempt int, answered func(*peer.Answer)) {
 	packet := &peer.Packet{
 		Cargo: peer.Cargo{Body: peer.Encode(m), Subject: subject},
-		To:    to, Attempt: r.breadth(attempt), Salt: r.salt(),
+		To:    to, Attempt: r.afford(attempt), Salt: r.salt(),
 	}
-	f := r.open(packet.ID(r.env.Net), packet)
+	f, unpaid := r.open(packet.ID(r.env.Net), packet), packet.Attempt > 0
 	f.origin = func(answer *peer.Answer) {
-		if packet.Attempt >= FirstGuarded && r.env.Now.Sub(f.since) < unqueued {
-			r.through = r.env.Now
+		if unpaid {
+			unpaid, r.spent = false, r.spent.Add(-wideRefund*wideEvery)
 		}
 		answered(answer)
 	}
-	if !f.wide {
-		r.env.Set(&f.late, due, func() { r.chase(f) })
-	}
 	r.route(f, packet)
-	return Trip{f}
 }
 
-// AnyAttempt draws an attempt for a sender that cannot know which have been tried.
-// Every width and both kinds of way get a chance, but the widest costs three times the next, and is drawn seldom.
-func (r *Relay) AnyAttempt() int {
-	attempts := [...]int{2, 2, 2, 4, 5, 5, 5, 6}
-	return attempts[r.env.Rand.IntN(len(attempts))]
+// SendTo is like Send, but goes straight to a node that is thought to be of that section, and wants no answer.
+func (r *Relay) SendTo(node chain.Contact, to address.Address, m peer.Message) {
+	packet := &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(m)}, To: to, Salt: r.salt(), Hops: 1}
+	packet.Path = []peer.Hop{{Prefix: r.atlas.Own().Prefix, Node: r.env.Self.Key}}
+	r.env.Send(node, packet)
 }
 
 // salt returns a packet's. The upper half draws the nodes for a wide one, and is the same for everyone for
@@ -137,37 +121,24 @@ func (r *Relay) salt() uint64 {
 	return uint64(r.env.Now.Unix()/int64(drawFor/time.Second))<<32 | uint64(r.env.Rand.Uint32())
 }
 
-// breadth returns the attempt that a packet goes as. A wide one costs tens of packets
-// and handshakes a hop, so under congestion it goes as a first attempt would. Now and
-// then one is let through: links that jitter look the same, and may do so for ever.
-func (r *Relay) breadth(attempt int) int {
-	if !r.Allows(attempt) {
+// afford returns the attempt that a packet goes as, which is a first one if there is no credit for more.
+func (r *Relay) afford(attempt int) int {
+	spent := timer.Later(r.spent, r.env.Now).Add(wideEvery)
+	if attempt == 0 || spent.Sub(r.env.Now) > wideBurst*wideEvery {
 		return 0
 	}
-	if attempt > 0 && r.env.Congested() && !r.lossy(attempt) {
-		r.widened = r.env.Now
-	}
+	r.spent = spent
 	return min(attempt, peer.MaxAttempt)
-}
-
-// Allows reports whether an attempt would go at its own width if it were sent now.
-func (r *Relay) Allows(attempt int) bool {
-	if attempt == 0 || !r.env.Congested() || r.lossy(attempt) {
-		return true
-	}
-	since, late := r.env.Now.Sub(r.widened), r.env.Lag()
-	if late < poorLinks {
-		return since >= wideEvery
-	}
-	return late < swamped && attempt >= FirstGuarded && since >= wideSeldom
-}
-
-func (r *Relay) lossy(attempt int) bool {
-	return attempt >= FirstGuarded && r.env.Now.Sub(r.through) < lossyFor
 }
 
 // Packet takes a packet from a peer.
 func (r *Relay) Packet(from quorum.PublicKey, packet *peer.Packet) {
+	if packet.Confirm {
+		r.leaders.Confirm(from)
+	}
+	if len(packet.Body) == 0 {
+		return
+	}
 	id := packet.ID(r.env.Net)
 	if f, seen := r.flights[id]; seen {
 		if len(f.upstream) < quorum.MaxSeats && !slices.Contains(f.upstream, from) {
@@ -204,21 +175,13 @@ func (r *Relay) open(id quorum.Hash, packet *peer.Packet) *flight {
 }
 
 func (r *Relay) close(f *flight) {
-	r.forget(f)
-	r.env.Stop(&f.late)
-	f.origin = nil
-	delete(r.flights, f.id)
-}
-
-func (r *Relay) forget(f *flight) {
-	if f.packet != nil {
-		r.kept -= f.packet.Size()
-		f.packet = nil
-	}
 	for _, answer := range f.answers {
 		r.kept -= answer.Size()
 	}
-	f.answers = nil
+	f.origin, f.answers = nil, nil
+	if r.flights[f.id] == f {
+		delete(r.flights, f.id)
+	}
 }
 
 // Arrival is a packet that has reached its section.
@@ -237,12 +200,12 @@ func (a *Arrival) Rank() int {
 	return max(0, slices.IndexFunc(drawn, func(node chain.Node) bool { return node.Key == a.relay.env.Self.Key }))
 }
 
-// Sender returns the node at which the packet started, if that is the one that it came from.
-func (a *Arrival) Sender() (node quorum.PublicKey) {
-	if a.Hops == 1 && len(a.flight.upstream) > 0 {
-		return a.flight.upstream[0]
+// From returns the node that handed the packet over, or this one.
+func (a *Arrival) From() quorum.PublicKey {
+	if len(a.flight.upstream) == 0 {
+		return a.relay.env.Self.Key
 	}
-	return node
+	return a.flight.upstream[0]
 }
 
 // Fresh reports whether the packet came so lately that what it says of its sender may be relied on.
@@ -251,9 +214,15 @@ func (a *Arrival) Fresh() bool { return a.relay.env.Now.Sub(a.flight.since) < fr
 // Pass hands the packet on, when this node turns out not to be the one for it.
 func (a *Arrival) Pass() { a.relay.forward(a.flight, a.Packet) }
 
+// PassTo hands the packet to another member of the section.
+func (a *Arrival) PassTo(member chain.Contact) {
+	onward := *a.Packet
+	onward.Passed = true
+	a.relay.hand(a.flight, member, onward)
+}
+
 func (r *Relay) route(f *flight, packet *peer.Packet) {
 	if own := r.atlas.Own(); own.Prefix.Contains(packet.To) && own.Roster.Has(r.env.Self.Key) {
-		f.arrived = true
 		r.Arrive(&Arrival{packet, r, f})
 		return
 	}
@@ -262,25 +231,24 @@ func (r *Relay) route(f *flight, packet *peer.Packet) {
 
 func (r *Relay) forward(f *flight, packet *peer.Packet) {
 	onward := *packet
-	f.arrived = false
-	if onward.Hops++; onward.Hops == peer.MaxHops && !f.wide {
-		return // the next would drop it, and be taken for mute if it were chased
+	onward.Hops, onward.Passed = packet.Hops+1, false
+	if !f.wide && len(packet.Path) < peer.MaxHops {
+		hop := peer.Hop{Prefix: r.atlas.Own().Prefix, Node: r.env.Self.Key, Took: r.env.Now.Sub(f.since)}
+		onward.Path = append(slices.Clip(packet.Path), hop)
 	}
-	nodes := r.peers.choose(packet, func(node quorum.PublicKey) bool {
-		return node == r.env.Self.Key || slices.Contains(f.upstream, node) || (!f.wide && f.tried(node))
-	})
-	for _, node := range nodes {
-		if !f.tried(node.Key) {
-			f.next = append(f.next, nextHop{node: node.Key, since: r.env.Now})
+	for _, node := range r.next(packet) {
+		if node.Key != r.env.Self.Key && !slices.Contains(f.upstream, node.Key) {
+			r.hand(f, node.Contact, onward)
 		}
 	}
-	r.env.SendAll(nodes, &onward)
-	if !f.wide && f.packet == nil && r.kept+packet.Size() <= maxKept && r.flights[f.id] == f {
-		f.packet, r.kept = packet, r.kept+packet.Size()
+}
+
+func (r *Relay) hand(f *flight, node chain.Contact, packet peer.Packet) {
+	if !f.tried(node.Key) {
+		f.next = append(f.next, nextHop{node: node.Key})
 	}
-	if !f.wide && len(nodes) > 0 && (f.chased || r.peers.doubts(nodes[0].Key)) {
-		r.question(f, len(packet.Body))
-	}
+	packet.Confirm = !f.wide && r.leaders.Doubts(node.Key)
+	r.env.Send(node, &packet)
 }
 
 // vouched adds this section's vouch to a trail, and then goes on. The last
@@ -310,27 +278,4 @@ func (r *Relay) vouched(cargo *peer.Cargo, last bool, then func()) {
 }
 
 // Changed tells the relay that the atlas has.
-func (r *Relay) Changed() {
-	r.env.Resume(&r.unvouched)
-	r.peers.explore()
-}
-
-// Lost sends by another way what was waiting on a peer, so a crash costs no timeout.
-func (r *Relay) Lost(node quorum.PublicKey) {
-	if !r.peers.lost(node) {
-		return
-	}
-	for _, f := range r.waitingOn(node) {
-		r.forward(f, f.packet)
-	}
-}
-
-// waitingOn returns the flights that last went to a node, and could go to another.
-func (r *Relay) waitingOn(node quorum.PublicKey) (flights []*flight) {
-	for _, f := range r.order {
-		if f.packet != nil && len(f.next) > 0 && f.next[len(f.next)-1].node == node && r.env.Now.Sub(f.since) < freshFor {
-			flights = append(flights, f)
-		}
-	}
-	return flights
-}
+func (r *Relay) Changed() { r.env.Resume(&r.unvouched) }

@@ -159,7 +159,7 @@ func (r *Repair) Nudge() {
 	r.lastNudge = r.env.Now
 	roster := r.atlas.Own().Roster
 	need := min(roster.Witnesses(), len(roster)-1)
-	if r.env.Congested() {
+	if r.env.Busy() {
 		need = min(need, 1) // most differences are only on their way, and to copy them all would hold them up
 	}
 	r.mend(need)

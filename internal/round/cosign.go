@@ -2,7 +2,6 @@ package round
 
 import (
 	"slices"
-	"time"
 
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
@@ -15,8 +14,8 @@ const (
 	// A member keeps more nonces, since each vote that is on its way may offer two.
 	// If those crowded out one that has just been spent, the member would be barred.
 	maxNonces = stock + 2*lateRounds
-	// From this lag on, a joint signature is worth a second round trip.
-	tryAgainLag = 10 * time.Millisecond
+	// A member remembers so many of its votes for each coordinator, which is more than that has rounds that it may repeat.
+	maxVotes = 2 * maxYoung
 )
 
 // cosigning is a round's try at a joint signature.
@@ -50,48 +49,6 @@ func (r *Rounds) cosign(round *round, signers quorum.Seats) (c cosigning) {
 		}
 	}
 	return cosigning{}
-}
-
-// tryAgain asks a quorum of those who have voted for their shares, rather than end
-// a round with a list, and reports whether it has. A list costs each of those who check
-// it seven times the work, and busy machines are just when the first try fails.
-// The votes stand, so if this try fails too there is still the list.
-func (r *Rounds) tryAgain(round *round, voted quorum.Seats) bool {
-	roster := round.section.Roster
-	if round.retried || round.need != roster.Quorum() || r.env.Lag() < tryAgainLag {
-		return false
-	}
-	round.retried = true
-	r.env.Stop(&round.grace)
-	var signers quorum.Seats
-	for _, seats := range []quorum.Seats{voted & r.panel.signers, voted} {
-		for seat := range seats.All() {
-			if signers.Len() < round.need && len(r.panel.member(roster[seat]).offers) > 0 {
-				signers = signers.With(seat)
-			}
-		}
-	}
-	if signers.Len() < round.need {
-		return false
-	}
-	if round.cosign = r.cosign(round, signers); round.cosign.Joint == nil {
-		return false
-	}
-	// Under a new number, so that a late share for the first try is not taken for a wrong one.
-	delete(r.rounds, round.id)
-	r.next++
-	round.id, round.short, round.excused, round.impatient = r.next, 0, round.excused&^signers, false
-	r.rounds[round.id] = round
-	r.opened[round.id%lateRounds] = opening{id: round.id, at: make([]time.Time, len(roster)), roster: roster, voters: signers}
-	r.sent(round, signers)
-	m := round.again(signers)
-	r.env.SendAll(round.members(signers), m)
-	if signers.Has(roster.Seat(r.env.Self.Key)) {
-		r.env.Promise(r.env.Self, r.vote(r.env.Self.Key, m, round.digest))
-	}
-	r.env.Stop(&round.hedge)
-	r.env.Set(&round.grace, r.panel.takes+r.grace(round), func() { r.giveUpSigners(round) })
-	return true
 }
 
 // join finishes a round whose shares have all come, unless one is wrong.
@@ -128,6 +85,12 @@ func (r *Rounds) takeShare(round *round, from quorum.PublicKey, share *quorum.Sh
 type nonces struct {
 	next    uint8
 	offered []offered
+	votes   []cast // the latest, so that a proposal that comes again is not signed again
+}
+
+type cast struct {
+	digest quorum.Hash
+	vote   *peer.Vote
 }
 
 type offered struct {
@@ -137,16 +100,20 @@ type offered struct {
 
 // vote signs a round: plainly, which always counts, and with a share if asked for one.
 func (r *Rounds) vote(coordinator quorum.PublicKey, m *peer.Propose, digest quorum.Hash) *peer.Vote {
-	vote := &peer.Vote{Round: m.Round, Signature: r.env.Sign(digest)}
-	cosigner, ok := r.env.Net.Cosigner()
-	if !ok {
-		return vote
-	}
 	roster := r.atlas.Own().Roster
 	seat, mine := roster.Seat(r.env.Self.Key), r.nonces[coordinator]
 	if mine == nil {
 		mine = &nonces{next: uint8(r.env.Rand.Uint32())}
 		r.nonces[coordinator] = mine
+	}
+	if i := slices.IndexFunc(mine.votes, func(c cast) bool { return c.digest == digest && c.vote.Round == m.Round }); i >= 0 {
+		return mine.votes[i].vote
+	}
+	vote := &peer.Vote{Round: m.Round, Signature: r.env.Sign(digest), Waited: r.env.Cause.Waited}
+	mine.votes = append(mine.votes[max(0, len(mine.votes)+1-maxVotes):], cast{digest, vote})
+	cosigner, ok := r.env.Net.Cosigner()
+	if !ok {
+		return vote
 	}
 	offers := 0
 	if c := m.Cosign; c != nil && c.Signers.Has(seat) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/env"
+	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -15,10 +16,6 @@ import (
 const (
 	// spares are asked beyond the quorum, so that a slow or dead member or two cost no second trip.
 	spares = 2
-	// Each is a twentieth of a round's frames and syncs. So from this linger on, when time is being traded
-	// for CPU anyway, the second is asked only for sparesFor after a member has stopped answering.
-	leanLinger = 50 * time.Millisecond
-	sparesFor  = 10 * time.Second
 	// Everyone is asked this often, so that those who were slow get another chance.
 	everyoneEvery = 30 * time.Second
 	// And in a node's first rounds, whose votes also pay for handshakes.
@@ -64,15 +61,12 @@ type panel struct {
 	members  map[quorum.PublicKey]*panelist
 	farthest time.Duration // the best time of the last member that a quorum needs
 	takes    time.Duration // the same, with some room
-	reach    time.Duration // the best time of nine in ten of those that answer
 	usual    time.Duration // how long rounds have really been taking
 	rounds   int           // since the node started
 	everyone time.Time     // when all were last asked
-	missed   time.Time     // when one who was asked was last found gone
 	key      quorum.Hash   // for which the seats below were chosen
 	signers  quorum.Seats
 	asked    quorum.Seats
-	fewer    quorum.Seats // the signers and one spare
 }
 
 func (p *panel) member(key quorum.PublicKey) *panelist {
@@ -87,7 +81,7 @@ func (p *panel) member(key quorum.PublicKey) *panelist {
 // delay is how long a member should take, or unknown if it has stopped answering.
 func (p *panel) delay(now time.Time, key quorum.PublicKey) time.Duration {
 	m := p.member(key)
-	if now.Before(m.barred) || (!m.owing.IsZero() && now.Sub(m.owing) > 2*max(p.usual, p.takes)+repeatAfter/4) {
+	if now.Before(m.barred) || (!m.owing.IsZero() && now.Sub(m.owing) > 2*max(p.usual, p.takes)+lag.Timeout(0)/4) {
 		return unknown
 	}
 	return min(m.fastest[0], m.fastest[1])
@@ -118,23 +112,21 @@ func (p *panel) straggled(now time.Time, key quorum.PublicKey) {
 }
 
 // finished notes how long a round took.
-func (p *panel) finished(took time.Duration) { p.usual += (min(took, repeatAfter) - p.usual) / 4 }
+func (p *panel) finished(took time.Duration) { p.usual += (min(took, lag.Timeout(0)) - p.usual) / 4 }
 
 // choose returns the signers, who are a quorum, all who are asked, and how long
 // to wait before asking the rest. The signers are kept for as long as they answer.
-func (p *panel) choose(now time.Time, own *atlas.Section, lean bool) (signers, asked quorum.Seats, patience time.Duration) {
+func (p *panel) choose(now time.Time, own *atlas.Section) (signers, asked quorum.Seats, patience time.Duration) {
 	p.rounds++
 	period := now.Sub(p.everyone) >= everyoneEvery
 	gone := func(key quorum.PublicKey) bool { return p.delay(now, key) == unknown }
 	if p.key == own.Ref.ID && slices.ContainsFunc(own.Roster.Members(p.asked), gone) {
-		p.missed, p.key = now, quorum.Hash{}
+		p.key = quorum.Hash{}
 	}
 	if p.rounds > 1 && (period || p.rounds <= firstRounds || p.signers == 0 || p.key != own.Ref.ID) {
 		p.draw(now, own)
 	}
-	if asked = p.asked; lean && now.Sub(p.missed) >= sparesFor {
-		asked = p.fewer
-	}
+	asked = p.asked
 	if period || p.signers == 0 || p.rounds < firstRounds {
 		asked = everyone(own)
 	}
@@ -156,14 +148,12 @@ func (p *panel) draw(now time.Time, own *atlas.Section) {
 	for i := range seats {
 		seats[i], delays[i] = i, p.delay(now, own.Roster[i])
 	}
-	p.key, p.signers, p.asked, p.fewer, p.farthest = own.Ref.ID, 0, 0, 0, 0
+	p.key, p.signers, p.asked, p.farthest = own.Ref.ID, 0, 0, 0
 	sorted := slices.Sorted(slices.Values(delays))
 	takes := sorted[need-1]
 	if takes == unknown {
 		return
 	}
-	answering, _ := slices.BinarySearch(sorted, unknown)
-	p.reach = sorted[answering-1-answering/10]
 	// Of those who are about as fast as the quorum, all coordinators prefer the same
 	// ones: the longest seated, so that the set outlasts most changes of key.
 	p.farthest, p.takes = takes, takes+max(takes/16, minGrace)
@@ -179,9 +169,6 @@ func (p *panel) draw(now time.Time, own *atlas.Section) {
 		}
 		if p.asked = p.asked.With(seat); i < need {
 			p.signers = p.asked
-		}
-		if i <= need {
-			p.fewer = p.asked
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/env"
+	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -18,8 +19,6 @@ const (
 	lively = time.Second
 	// Larger ones may need the time to get down the wire.
 	maxHeldProposal = 16 << 10
-	// When requests linger, rounds are further apart, so members that are not asked wait this many times as long.
-	unaskedLingers = 4
 )
 
 // post holds proposals back from the members that can spare the time.
@@ -57,7 +56,7 @@ func (r *Rounds) hold(postings []posting, hurry bool) {
 		case m.Voters.Has(seat):
 			due = now.Add(r.panel.slack(now, round.section.Roster[seat]) - room)
 		default: // only its readers are waiting
-			due = now.Add(r.panel.farthest + unaskedLingers*r.linger())
+			due = now.Add(r.panel.farthest + lag.Stretch(r.env.Lag()))
 		}
 		if p.due[seat].IsZero() || due.Before(p.due[seat]) {
 			p.due[seat] = due

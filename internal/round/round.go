@@ -1,6 +1,6 @@
 // Package round gets a section to attest positions of streams, in one round trip.
 //
-// There is no leader and no consensus. A sender orders its own messages, so all
+// There is no consensus. A sender orders its own messages, so all
 // that members need to agree is that there is one message for each number, and
 // for that it is enough that none of them signs two. Any member coordinates: it
 // proposes a batch of claims, each member makes them true on its disk and signs
@@ -22,6 +22,7 @@ import (
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/repair"
 	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/internal/timer"
 	"github.com/lanternet/lanternet/internal/trust"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -31,12 +32,11 @@ const (
 	// While this many rounds are young, new requests gather into the next batch.
 	// So an idle coordinator never waits, and a busy one batches by itself.
 	maxYoung = 4
-	// maxInFlight bounds the claims that one coordinator has its section working on.
+	// maxInFlight bounds the claims of each class that one coordinator has its section working on.
 	maxInFlight = 512
 	batchBytes  = 512 << 10
-	// A round is repeated to those who have not voted, and given up after a few times.
-	repeatAfter = time.Second
-	maxRepeats  = 5
+	// At each timeout a round is repeated to those who have not voted. One that is objected to, or only for a reader, is given up after so many.
+	maxRepeats = 5
 )
 
 // Request asks for a position that this node holds to be attested.
@@ -55,16 +55,37 @@ type Request struct {
 	// Evidence is the outbox's attestation of Position, for an inbox.
 	Evidence *mail.Attestation
 	Proof    *chain.Proof // of Evidence's key, if the members will lack it too
+	// Slack is how long it may wait for others to share its round, at no cost to anyone. Lag adds to that.
+	Slack time.Duration
+	// Opened, if set, is called each time that it is proposed under a new key.
+	Opened func(chain.Ref)
 	// Done is called once. The attestation may be of a later position.
 	Done func(*mail.Attestation, error)
 
-	since time.Time // when it was asked
-	alone bool      // it has been objected to, and must not hold up others again
+	due      time.Time
+	proposed chain.Ref // under which it last was
+	alone    bool      // it has been objected to, and must not hold up others again
 }
 
-// joins reports whether a request may share a round with another.
-func (r *Request) joins(other *Request) bool {
-	return !r.alone && !other.alone && r.Witness == other.Witness && r.Takeover == other.Takeover
+// Proposed reports whether a request has left. Until then its Position and Evidence may be moved on.
+func (r *Request) Proposed() bool { return r.proposed != chain.Ref{} }
+
+// The requests of one class share rounds.
+const (
+	forMail = iota
+	forTakeover
+	forReader
+	classes
+)
+
+func (r *Request) class() int {
+	switch {
+	case r.Witness:
+		return forReader
+	case r.Takeover:
+		return forTakeover
+	}
+	return forMail
 }
 
 // Rounds is one node's part, as coordinator and as voter.
@@ -78,19 +99,17 @@ type Rounds struct {
 	// mailboxBytes is the size at which a mailbox is reported full.
 	mailboxBytes int64
 
-	queue     []*Request
-	queued    map[stream.Slot]*Request // those that a later request may still join
-	rounds    map[uint64]*round
-	next      uint64
-	young     int
-	inFlight  int
-	lingering env.Timer
-	slow      int // rounds that are overdue, though nobody has objected to them
+	queues   [classes][]*Request
+	rounds   map[uint64]*round
+	next     uint64
+	young    int
+	inFlight [classes]int
+	batching env.Timer
+	slow     int // rounds for mail that are overdue, though nobody has objected to them
 
 	post   post
 	panel  panel
 	opened [lateRounds]opening
-	echoes map[stream.Slot]echo
 	nonces map[quorum.PublicKey]*nonces // by coordinator
 }
 
@@ -110,7 +129,6 @@ type round struct {
 	short     quorum.Seats // owe an offer
 	cosign    cosigning
 	impatient bool // a list will do
-	retried   bool // has had its second try at a joint signature
 	hedge     env.Timer
 	grace     env.Timer
 
@@ -121,8 +139,8 @@ type round struct {
 	repeats  int
 	young    bool
 	slow     bool
-	heard    quorum.Seats // have voted, rightly or not
-	voted    time.Time    // when the latest vote came
+	heard    quorum.Seats    // have voted, rightly or not
+	waits    []time.Duration // for the CPU, as those say
 	timer    env.Timer
 }
 
@@ -130,42 +148,29 @@ type round struct {
 func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, r *repair.Repair, ledger *stream.Ledger, book *allowance.Book, mailboxBytes int64) *Rounds {
 	return &Rounds{
 		env: e, atlas: a, trust: t, repair: r, ledger: ledger, book: book, mailboxBytes: mailboxBytes,
-		queued: map[stream.Slot]*Request{}, rounds: map[uint64]*round{},
-		panel: panel{takes: repeatAfter / 4, members: map[quorum.PublicKey]*panelist{}}, nonces: map[quorum.PublicKey]*nonces{},
-		echoes: map[stream.Slot]echo{},
-		next:   uint64(e.Rand.Uint32()), // so that votes from before a restart match nothing
+		rounds: map[uint64]*round{},
+		panel:  panel{takes: lag.Timeout(0) / 4, members: map[quorum.PublicKey]*panelist{}}, nonces: map[quorum.PublicKey]*nonces{},
+		next: uint64(e.Rand.Uint32()), // so that votes from before a restart match nothing
 	}
 }
 
-// Waiting is the number of requests not yet proposed.
-func (r *Rounds) Waiting() int { return len(r.queue) }
+// Waiting is the number of requests for mail that are not yet proposed.
+func (r *Rounds) Waiting() int { return len(r.queues[forMail]) }
 
-// Strained reports whether the section is taking too long over a round that
-// nothing is wrong with. It is then overloaded or has no quorum, and either
-// way more work would only do harm.
-func (r *Rounds) Strained() bool { return r.slow > 0 }
+// Stalled reports whether the section is taking too long over a round that nothing is wrong
+// with. It is then overloaded or has no quorum, and either way a further round would only do harm.
+func (r *Rounds) Stalled() bool { return r.slow > 0 }
 
 // Ask queues a request. Nothing is signed during a handover, so it may wait for one.
 func (r *Rounds) Ask(request *Request) {
-	request.since = r.env.Now
-	slot := stream.SlotOf(request.Box, request.Stream)
-	earlier, ok := r.queued[slot]
-	if request.Witness || !ok || request.Position.Number < earlier.Position.Number {
-		r.queue = append(r.queue, request)
-		if !request.Witness {
-			r.queued[slot] = request
-		}
-		return
-	}
-	first, second := earlier.Done, request.Done
-	earlier.Done = func(a *mail.Attestation, err error) {
-		first(a, err)
-		second(a, err)
-	}
-	earlier.After, earlier.Position, earlier.Evidence = min(earlier.After, request.After), request.Position, request.Evidence
-	earlier.Everyone, earlier.Takeover = earlier.Everyone || request.Everyone, earlier.Takeover && request.Takeover
-	if request.Proof != nil {
-		earlier.Proof = request.Proof
+	request.due = r.env.Now.Add(request.Slack)
+	r.queues[request.class()] = append(r.queues[request.class()], request)
+}
+
+// requeue puts requests back at the front.
+func (r *Rounds) requeue(requests []*Request) {
+	for _, request := range slices.Backward(requests) {
+		r.queues[request.class()] = slices.Insert(r.queues[request.class()], 0, request)
 	}
 }
 
@@ -184,16 +189,16 @@ func (r *Rounds) Changed() {
 			again = append(again, round.requests...)
 		}
 	}
-	queue := append(again, r.queue...)
-	r.queue = nil
-	for _, request := range queue {
+	requests := slices.Concat(again, slices.Concat(r.queues[:]...))
+	clear(r.queues[:])
+	for _, request := range requests {
 		switch {
 		case !r.atlas.Seated():
-			r.fail(request, mail.ErrUnavailable)
+			request.Done(nil, mail.ErrUnavailable)
 		case !own.Prefix.Contains(request.Stream.Owner(request.Box)):
-			r.fail(request, mail.ErrElsewhere)
+			request.Done(nil, mail.ErrElsewhere)
 		default:
-			r.queue = append(r.queue, request)
+			r.queues[request.class()] = append(r.queues[request.class()], request)
 		}
 	}
 }
@@ -202,58 +207,55 @@ func (r *Rounds) inOrder() []*round {
 	return slices.SortedFunc(maps.Values(r.rounds), func(a, b *round) int { return cmp.Compare(a.id, b.id) })
 }
 
-func (r *Rounds) dequeue(request *Request) {
-	if slot := stream.SlotOf(request.Box, request.Stream); r.queued[slot] == request {
-		delete(r.queued, slot)
-	}
-}
-
-func (r *Rounds) fail(request *Request, err error) {
-	r.dequeue(request)
-	request.Done(nil, err)
-}
-
-// Flush proposes what has been asked for during the turn.
+// Flush proposes the batches that are due.
 func (r *Rounds) Flush() {
-	for full := false; len(r.queue) > 0 && r.mayPropose(full || r.queue[0].long()); {
-		own, serving := r.atlas.Serving()
-		if !serving && (!r.atlas.Witnessing() || !r.queue[0].Witness) {
-			return
+	var next time.Time
+	for class := range r.queues {
+		for len(r.queues[class]) > 0 && r.mayPropose(class) {
+			due := r.due(r.queues[class])
+			if due.After(r.env.Now) {
+				next = timer.Earlier(cmp.Or(next, due), due)
+				break
+			}
+			r.propose(r.atlas.Own(), &r.queues[class])
 		}
-		wait := r.queue[0].since.Add(r.linger()).Sub(r.env.Now)
-		if wait > 0 && len(r.queue) < peer.MaxItems && !r.queue[0].long() {
-			r.env.Set(&r.lingering, wait, func() {}) // the turn ends in another Flush
-			return
-		}
-		r.env.Stop(&r.lingering)
-		full = r.propose(own)
+	}
+	if r.env.Stop(&r.batching); !next.IsZero() {
+		r.env.Set(&r.batching, next.Sub(r.env.Now), func() {}) // the turn ends in another Flush
 	}
 }
 
-// mayPropose reports whether there is room for another round. A section that is behind gets
-// one at a time from each coordinator, so the slower it is, the larger and fewer they are.
-// A long run, or what a full round has left over, may follow at once, since waiting would not make that any cheaper.
-func (r *Rounds) mayPropose(ample bool) bool {
-	if r.young > 0 && (r.Strained() || (r.env.Lag() >= lag.Congested && !ample)) {
-		return false
+// due is when a batch leaves: once one of its requests has no slack left, or later by the lag, unless it is full.
+func (r *Rounds) due(queue []*Request) time.Time {
+	if len(queue) >= peer.MaxItems {
+		return r.env.Now
 	}
-	return r.young < maxYoung && r.inFlight < maxInFlight
+	first := slices.MinFunc(queue, func(a, b *Request) int { return a.due.Compare(b.due) })
+	return first.due.Add(lag.Stretch(r.env.Lag()))
 }
 
-// propose opens a round for the front of the queue, and reports whether it is full.
-func (r *Rounds) propose(own *atlas.Section) (full bool) {
+// mayPropose reports whether there is room for another round. Readers are served even while a quorum cannot be had.
+func (r *Rounds) mayPropose(class int) bool {
+	_, serving := r.atlas.Serving()
+	if class == forReader {
+		return (serving || r.atlas.Witnessing()) && r.inFlight[class] < maxInFlight
+	}
+	return serving && !r.Stalled() && r.young < maxYoung && r.inFlight[class] < maxInFlight
+}
+
+// propose opens a round for the front of a queue.
+func (r *Rounds) propose(own *atlas.Section, queue *[]*Request) {
 	r.next++
 	round := &round{id: r.next, section: *own, need: own.Roster.Quorum(), since: r.env.Now}
 	m := &peer.Propose{Key: own.Ref, Round: round.id}
 	var claims []mail.Claim
 	all, news, size := false, false, 0
-	for len(r.queue) > 0 && len(claims) < peer.MaxItems && size < batchBytes {
-		request := r.queue[0]
-		if len(claims) > 0 && !request.joins(round.requests[0]) {
+	for len(*queue) > 0 && len(claims) < peer.MaxItems && size < batchBytes {
+		request := (*queue)[0]
+		if len(claims) > 0 && (request.alone || round.requests[0].alone) {
 			break
 		}
-		r.queue[0], r.queue = nil, r.queue[1:]
-		r.dequeue(request)
+		(*queue)[0], *queue = nil, (*queue)[1:]
 		e := r.ledger.Get(request.Box, request.Stream)
 		if e.Box == mail.Outbox && request.Position.Number < e.Released.Number {
 			request.Position = e.Released // a receipt has overtaken it, and its hash may be forgotten
@@ -283,7 +285,7 @@ func (r *Rounds) propose(own *atlas.Section) (full bool) {
 		}
 	}
 	if len(claims) == 0 {
-		return false
+		return
 	}
 	if round.requests[0].Witness {
 		round.need = own.Roster.Witnesses()
@@ -292,12 +294,18 @@ func (r *Rounds) propose(own *atlas.Section) (full bool) {
 	round.digest, round.paths, round.tally = digest, paths, r.env.Net.NewTally(own.Roster, digest)
 	round.against, round.rivals = make([]quorum.Seats, len(claims)), make([]quorum.Seats, len(claims))
 	r.rounds[round.id] = round
-	if r.inFlight += len(claims); !round.requests[0].Takeover {
+	class := round.requests[0].class()
+	if r.inFlight[class] += len(claims); class == forMail {
 		round.young, r.young = true, r.young+1
 	}
-	r.env.Set(&round.timer, repeatAfter, func() { r.repeat(round) })
+	r.env.Set(&round.timer, r.env.Timeout(), func() { r.repeat(round) })
 	r.open(round, m, all, news, size > maxHeldProposal)
-	return len(claims) == peer.MaxItems || size >= batchBytes
+	for _, request := range round.requests {
+		fresh := request.proposed != own.Ref
+		if request.proposed = own.Ref; fresh && request.Opened != nil {
+			request.Opened(own.Ref)
+		}
+	}
 }
 
 // far returns the section at the other end of a claim's stream, as far as this node knows.
@@ -325,10 +333,8 @@ func (r *Rounds) end(round *round) {
 	r.env.Stop(&round.hedge)
 	r.env.Stop(&round.grace)
 	delete(r.rounds, round.id)
-	r.inFlight -= len(round.requests)
-	if round.slow {
-		r.slow--
-	}
+	r.inFlight[round.requests[0].class()] -= len(round.requests)
+	r.setSlow(round, false)
 	r.age(round)
 }
 
@@ -407,29 +413,25 @@ func (r *Rounds) breakUp(round *round) {
 			rest = append(rest, request)
 		}
 	}
-	r.queue = slices.Concat(rest, objected, r.queue)
+	r.requeue(slices.Concat(rest, objected))
 }
 
+// repeat asks again those who have not voted. A round that only lacks its quorum is never given up, so it ends as soon as one is back.
 func (r *Rounds) repeat(round *round) {
 	round.repeats++
 	r.age(round)
 	objected := slices.ContainsFunc(round.against, func(seats quorum.Seats) bool { return seats != 0 })
-	if !objected && !round.slow {
-		round.slow, r.slow = true, r.slow+1
-	}
+	slow := !objected && round.requests[0].class() != forReader
+	r.setSlow(round, slow)
 	switch {
-	case !objected && r.env.Now.Sub(round.voted) < repeatAfter/2:
-		// Votes are still coming, so nothing was lost, and a repeat would be signed twice.
-		r.env.Set(&round.timer, repeatAfter, func() { r.repeat(round) })
+	case objected && len(round.requests) > 1 && round.repeats > 1:
+		r.breakUp(round)
 		return
-	case round.repeats > maxRepeats:
+	case !slow && round.repeats > maxRepeats:
 		r.end(round)
 		for _, request := range round.requests {
 			request.Done(nil, mail.ErrUnavailable)
 		}
-		return
-	case objected && len(round.requests) > 1 && round.repeats > 1:
-		r.breakUp(round)
 		return
 	}
 	// Without the messages, which those who are merely slow have already.
@@ -437,5 +439,15 @@ func (r *Rounds) repeat(round *round) {
 	round.helped = 0
 	r.env.SendAll(round.members(late), round.again(late))
 	r.hedge(round)
-	r.env.Set(&round.timer, repeatAfter*time.Duration(min(1+round.repeats, 2)), func() { r.repeat(round) })
+	r.env.Set(&round.timer, r.env.Timeout(), func() { r.repeat(round) })
+}
+
+func (r *Rounds) setSlow(round *round, slow bool) {
+	switch {
+	case slow && !round.slow:
+		r.slow++
+	case !slow && round.slow:
+		r.slow--
+	}
+	round.slow = slow
 }

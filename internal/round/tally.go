@@ -28,7 +28,7 @@ const (
 func (r *Rounds) open(round *round, m *peer.Propose, all, news, large bool) {
 	own, now := &round.section, r.env.Now
 	r.panel.dropOldOffers(now, own.Roster)
-	signers, asked, patience := r.panel.choose(now, own, r.linger() >= leanLinger)
+	signers, asked, patience := r.panel.choose(now, own)
 	if all || round.need != own.Roster.Quorum() {
 		asked = everyone(own)
 	}
@@ -57,16 +57,15 @@ func (r *Rounds) open(round *round, m *peer.Propose, all, news, large bool) {
 	r.sent(round, self)
 	r.env.Promise(r.env.Self, r.vote(r.env.Self.Key, m, round.digest))
 	if round.asked != everyone(own) {
-		r.env.Set(&round.hedge, patience, func() { r.hedge(round) })
+		r.env.Set(&round.hedge, patience+lag.Stretch(r.env.Lag()), func() { r.hedge(round) })
 	}
 }
 
-// abridge returns a proposal as it goes to those who do not vote. They get an outbox's messages only
-// when the section is behind, since a handover would then have much to fetch for them.
+// abridge returns a proposal as it goes to those who do not vote.
 func (r *Rounds) abridge(m *peer.Propose) *peer.Propose {
 	short := &peer.Propose{Key: m.Key, Round: m.Round, Items: slices.Clone(m.Items), Proofs: m.Proofs, Voters: m.Voters}
 	for i := range short.Items {
-		if item := &short.Items[i]; item.Box == mail.Outbox && !r.env.Congested() {
+		if item := &short.Items[i]; item.Box == mail.Outbox {
 			item.Messages = nil
 		}
 	}
@@ -157,7 +156,6 @@ func (r *Rounds) Vote(from quorum.PublicKey, m *peer.Vote) {
 		member := r.panel.member(from)
 		took := r.env.Now.Sub(o.at[seat])
 		member.voted(r.env.Now, took, m.Offers)
-		r.env.Gauge.Took(r.env.Now, from, lag.Vote, took)
 		if _, able := r.env.Net.Cosigner(); able && o.short.Has(seat) && len(m.Offers) == 0 {
 			member.bar(r.env.Now)
 		}
@@ -165,9 +163,11 @@ func (r *Rounds) Vote(from quorum.PublicKey, m *peer.Vote) {
 	if !open {
 		return
 	}
-	// Not by the tally, which forgets a wrong signature: its sender could put off the repeat for ever.
 	if seat := round.section.Roster.Seat(from); !round.heard.Has(seat) {
-		round.heard, round.voted = round.heard.With(seat), r.env.Now
+		round.heard, round.waits = round.heard.With(seat), append(round.waits, m.Waited)
+		if len(round.waits) == round.section.Roster.Quorum() {
+			r.env.Gauge.Voted(r.env.Now, round.waits)
+		}
 	}
 	round.tally.Add(from, m.Signature)
 	round.cosign.answered = round.cosign.answered.With(round.section.Roster.Seat(from))
@@ -193,9 +193,6 @@ func (r *Rounds) count(round *round) {
 		}
 		round.impatient = true
 	}
-	if r.tryAgain(round, voted) {
-		return
-	}
 	certificate, ok := round.tally.Certificate(round.need)
 	r.bar(round, voted&^round.tally.Seats()) // whose signatures were wrong
 	if ok {
@@ -214,11 +211,10 @@ func (r *Rounds) giveUpSigners(round *round) {
 	r.count(round)
 }
 
-// grace is how long to wait for the last signers. A round that is already slow
-// says that the machines are busy, and a list would only make them busier.
+// grace is how long to wait for the last signers. When the machines are busy, a list would only make them busier.
 func (r *Rounds) grace(round *round) time.Duration {
-	least := max(minGrace, r.panel.takes/10, r.linger()/3, min(claimGrace*time.Duration(len(round.items)), maxClaimGrace))
-	return least + min(max(0, r.env.Now.Sub(round.since)-r.panel.takes), repeatAfter/2)
+	least := max(minGrace, r.panel.takes/10, min(claimGrace*time.Duration(len(round.items)), maxClaimGrace))
+	return least + lag.Stretch(r.env.Lag())
 }
 
 func (r *Rounds) finish(round *round, certificate quorum.Certificate) {

@@ -58,7 +58,6 @@ func (r *Rounds) Propose(from quorum.PublicKey, m *peer.Propose) {
 	own, serving := r.atlas.Serving()
 	for _, claim := range claims {
 		r.atlas.Tell(r.far(claim), m.Key)
-		r.hear(key.Roster.Seat(from), claim)
 	}
 	switch {
 	case m.Key != own.Ref:

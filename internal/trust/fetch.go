@@ -57,13 +57,13 @@ type fetch struct {
 	// A made-up key keeps a fetch going, and slowly, for as long as its maker likes.
 	// So when there is reason to expect a real one, it does not wait for the next attempt.
 	prompted []quorum.PublicKey // who have been asked out of turn, since the last attempt
-	sure     chain.Ref          // the last key that was insisted on
 }
 
 type want struct {
-	place address.Address
-	scope address.Prefix
-	hint  quorum.PublicKey // a peer that has shown that it holds the key
+	place  address.Address
+	scope  address.Prefix
+	hint   quorum.PublicKey // a peer that has shown that it holds the key
+	census bool             // the members are wanted too, though the section is distant
 }
 
 // Await runs then once the verdict on a key is no longer "not yet provable":
@@ -77,7 +77,7 @@ func (t *Trust) Await(ref chain.Ref, hint quorum.PublicKey, then func()) {
 	if ref.Prefix.Contains(t.atlas.Home()) {
 		place = t.atlas.Home()
 	}
-	t.need(want{place, ref.Prefix, hint}, func(*fetch) { t.Await(ref, hint, then) })
+	t.need(want{place: place, scope: ref.Prefix, hint: hint}, func(*fetch) { t.Await(ref, hint, then) })
 }
 
 // Poll asks whether anything is new at an address, and runs then, if set, once it has heard.
@@ -119,16 +119,6 @@ func (t *Trust) need(w want, again func(*fetch)) {
 		ask := t.question(f, w.place, w.scope)
 		ask.Forward = true // it may hold the key without a trail
 		t.env.Send(chain.Contact{Key: w.hint}, ask)
-	}
-}
-
-// Insist hurries the fetch of a key that is awaited, once a trail has shown that it is real.
-func (t *Trust) Insist(ref chain.Ref) {
-	place := ref.Prefix.First()
-	f, running := t.fetches[t.atlas.Head(place).Prefix]
-	if _, err := t.atlas.Key(t.env.Now, ref); running && f.idling() && f.sure != ref && atlas.Missing(err) {
-		f.sure = ref
-		t.route(t.question(f, place, ref.Prefix), relay.FirstGuarded, func(tell *peer.Tell) { t.told(f, tell) })
 	}
 }
 
@@ -251,6 +241,7 @@ func (t *Trust) ask(f *fetch) {
 	ask.Brief, ask.Forward = f.brief, f.asking.hint == Nobody || f.attempt > 0
 	ask.Checkpoint = ask.Census && t.adrift(f, t.atlas.Head(f.asking.place))
 	ask.Start = ask.Checkpoint && t.mayStart(ask.Address)
+	ask.Census = ask.Census || slices.ContainsFunc(f.wants, func(w want) bool { return w.census })
 	if f.contested {
 		ask.Checkpoint, ask.Start, ask.Known.Tips = true, true, nil
 	}
@@ -283,7 +274,7 @@ func (t *Trust) adrift(f *fetch, target chain.Trusted) bool {
 }
 
 func (t *Trust) route(ask *peer.Ask, attempt int, told func(*peer.Tell)) {
-	t.relay.Send(ask.Address, ask, nil, attempt, askTimeout/3, func(answer *peer.Answer) {
+	t.relay.Send(ask.Address, ask, nil, attempt, func(answer *peer.Answer) {
 		if tell, ok := peer.DecodeAs[*peer.Tell](answer.Body); ok {
 			tell.Proof.Trail = answer.Trail
 			told(tell)
@@ -314,7 +305,7 @@ func (t *Trust) told(f *fetch, m *peer.Tell) {
 	before := t.atlas.Known(f.scope)
 	news := t.learn(m)
 	if m.Census != nil {
-		news = t.atlas.OfferCensus(m.Census) || news
+		news = t.atlas.OfferCensus(m.Census) || t.list(m) || news
 	}
 	after := t.atlas.Known(f.scope)
 	moved := !slices.Equal(before.Tips, after.Tips) || !slices.Equal(before.Heads, after.Heads)

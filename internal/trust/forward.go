@@ -168,7 +168,7 @@ func (t *Trust) askPast(f *forwarded, attempt int) {
 	question := f.question
 	gap, _ := t.atlas.Gap(t.atlas.Head(f.ask.Address).Ref)
 	ask := &peer.AskHistory{Key: gap, Since: oldestBefore(f.ask.Known, gap)}
-	t.relay.Send(f.ask.Address, ask, nil, attempt, askTimeout/3, func(answer *peer.Answer) {
+	t.relay.Send(f.ask.Address, ask, nil, attempt, func(answer *peer.Answer) {
 		if f.reply == nil {
 			return
 		}

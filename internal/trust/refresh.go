@@ -47,7 +47,7 @@ func (t *Trust) due(e chain.TableEntry, head chain.Trusted) bool {
 // refresh polls the sections whose entries are due, unless mail has just brought their keys, and then has those certified.
 func (t *Trust) refresh() {
 	defer t.planRefresh()
-	if _, serving := t.atlas.Serving(); !serving || t.env.Congested() {
+	if _, serving := t.atlas.Serving(); !serving || t.env.Busy() {
 		return
 	}
 	places := t.duePlaces()

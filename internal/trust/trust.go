@@ -30,6 +30,7 @@ type Trust struct {
 	seeds []chain.Contact
 
 	fetches  map[address.Prefix]*fetch
+	listings map[address.Prefix]listing
 	vouching map[quorum.Hash]*vouching
 	cosigning
 	ancestry
@@ -58,6 +59,7 @@ func New(e *env.Env, a *atlas.Atlas, r *relay.Relay, seeds []chain.Contact) *Tru
 		env: e, atlas: a, relay: r, started: e.Now, turn: e.Rand.IntN(chain.MaxDepth),
 		seeds:     slices.DeleteFunc(slices.Concat(seeds, e.Net.Anchors), func(c chain.Contact) bool { return c.Key == e.Self.Key }),
 		fetches:   map[address.Prefix]*fetch{},
+		listings:  map[address.Prefix]listing{},
 		vouching:  map[quorum.Hash]*vouching{},
 		petitions: map[quorum.Hash]*petition{},
 		recalls:   map[quorum.Hash]*recall{},

@@ -196,7 +196,7 @@ func describeNode(node localnet.Node, reports checkpoint.Reports) nodeView {
 	return nodeView{
 		ID: node.ID, API: node.API, Key: status.Node.Key, Address: status.Node.Address,
 		Stage: status.Stage, Held: status.Held, Recorded: status.Counters.Recorded,
-		Late: status.OldestHeld > lateAfter, Overloaded: status.Lag >= lag.Congested,
+		Late: status.OldestHeld > lateAfter, Overloaded: status.Lag >= lag.Busy,
 	}
 }
 

@@ -55,7 +55,8 @@ export async function prove(api: string, address: Hex, known: Known, wish: { che
 
 export async function* send(api: string, messages: Message[], known: Known, signal: AbortSignal): AsyncGenerator<Attested> {
   const request = { messages: messages.map((message) => pack(Message, message)), known: pack(Known, known) };
-  for await (const { accepted, delivered } of streaming(api, "Send", request, signal)) {
+  for await (const { waiting, accepted, delivered } of streaming(api, "Send", request, signal)) {
+    if (waiting) continue;
     const { attestation, proof, path = [] } = delivered ?? accepted;
     yield {
       attestation: unpack(Attestation, attestation),

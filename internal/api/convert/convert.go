@@ -139,6 +139,9 @@ func EncodeDelivered(e *call.Delivered) *pb.Attested {
 
 // DecodeSendResponse returns an event of a call.Send.
 func DecodeSendResponse(d *Decoder, response *pb.SendResponse) call.Event {
+	if waiting := response.GetWaiting(); waiting != nil {
+		return call.Waiting{Full: waiting.GetFull()}
+	}
 	if accepted := response.GetAccepted(); accepted != nil {
 		return call.Accepted{Attestation: Decode[mail.Attestation](d, accepted.GetAttestation())}
 	}

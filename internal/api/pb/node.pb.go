@@ -661,6 +661,7 @@ type SendResponse struct {
 	//
 	//	*SendResponse_Accepted
 	//	*SendResponse_Delivered
+	//	*SendResponse_Waiting
 	Stage         isSendResponse_Stage `protobuf_oneof:"stage"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -721,6 +722,15 @@ func (x *SendResponse) GetDelivered() *Attested {
 	return nil
 }
 
+func (x *SendResponse) GetWaiting() *Waiting {
+	if x != nil {
+		if x, ok := x.Stage.(*SendResponse_Waiting); ok {
+			return x.Waiting
+		}
+	}
+	return nil
+}
+
 type isSendResponse_Stage interface {
 	isSendResponse_Stage()
 }
@@ -733,9 +743,61 @@ type SendResponse_Delivered struct {
 	Delivered *Attested `protobuf:"bytes,2,opt,name=delivered,proto3,oneof"`
 }
 
+type SendResponse_Waiting struct {
+	Waiting *Waiting `protobuf:"bytes,3,opt,name=waiting,proto3,oneof"`
+}
+
 func (*SendResponse_Accepted) isSendResponse_Stage() {}
 
 func (*SendResponse_Delivered) isSendResponse_Stage() {}
+
+func (*SendResponse_Waiting) isSendResponse_Stage() {}
+
+// Waiting says that the node is at work on the call, which will take a while. To call other members would only add to the load.
+type Waiting struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The section takes mail no faster, so the client should hold back its other messages too.
+	Full          bool `protobuf:"varint,1,opt,name=full,proto3" json:"full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Waiting) Reset() {
+	*x = Waiting{}
+	mi := &file_lanternet_v1_node_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Waiting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Waiting) ProtoMessage() {}
+
+func (x *Waiting) ProtoReflect() protoreflect.Message {
+	mi := &file_lanternet_v1_node_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
+func (*Waiting) Descriptor() ([]byte, []int) {
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Waiting) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
 
 // Attested covers the last message of the request, or a later one.
 type Attested struct {
@@ -753,7 +815,7 @@ type Attested struct {
 
 func (x *Attested) Reset() {
 	*x = Attested{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[11]
+	mi := &file_lanternet_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +827,7 @@ func (x *Attested) String() string {
 func (*Attested) ProtoMessage() {}
 
 func (x *Attested) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[11]
+	mi := &file_lanternet_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +840,7 @@ func (x *Attested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attested.ProtoReflect.Descriptor instead.
 func (*Attested) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Attested) GetAttestation() []byte {
@@ -835,7 +897,7 @@ type Hop struct {
 
 func (x *Hop) Reset() {
 	*x = Hop{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[12]
+	mi := &file_lanternet_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +909,7 @@ func (x *Hop) String() string {
 func (*Hop) ProtoMessage() {}
 
 func (x *Hop) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[12]
+	mi := &file_lanternet_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +922,7 @@ func (x *Hop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hop.ProtoReflect.Descriptor instead.
 func (*Hop) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Hop) GetPrefix() string {
@@ -896,7 +958,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[13]
+	mi := &file_lanternet_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +970,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[13]
+	mi := &file_lanternet_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +983,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadRequest) GetPass() []byte {
@@ -960,7 +1022,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[14]
+	mi := &file_lanternet_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1034,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[14]
+	mi := &file_lanternet_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1047,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadResponse) GetRuns() []*Run {
@@ -1029,7 +1091,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[15]
+	mi := &file_lanternet_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1103,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[15]
+	mi := &file_lanternet_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1116,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Run) GetMessages() [][]byte {
@@ -1094,7 +1156,7 @@ type AcknowledgeRequest struct {
 
 func (x *AcknowledgeRequest) Reset() {
 	*x = AcknowledgeRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[16]
+	mi := &file_lanternet_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1168,7 @@ func (x *AcknowledgeRequest) String() string {
 func (*AcknowledgeRequest) ProtoMessage() {}
 
 func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[16]
+	mi := &file_lanternet_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1181,7 @@ func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AcknowledgeRequest) GetAcks() [][]byte {
@@ -1137,7 +1199,7 @@ type AcknowledgeResponse struct {
 
 func (x *AcknowledgeResponse) Reset() {
 	*x = AcknowledgeResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[17]
+	mi := &file_lanternet_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1211,7 @@ func (x *AcknowledgeResponse) String() string {
 func (*AcknowledgeResponse) ProtoMessage() {}
 
 func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[17]
+	mi := &file_lanternet_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1224,7 @@ func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 type ProveRequest struct {
@@ -1178,7 +1240,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[18]
+	mi := &file_lanternet_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1252,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[18]
+	mi := &file_lanternet_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1265,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProveRequest) GetAddress() []byte {
@@ -1253,7 +1315,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[19]
+	mi := &file_lanternet_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1327,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[19]
+	mi := &file_lanternet_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1340,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProveResponse) GetKey() []byte {
@@ -1323,7 +1385,7 @@ type Section struct {
 
 func (x *Section) Reset() {
 	*x = Section{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[20]
+	mi := &file_lanternet_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1397,7 @@ func (x *Section) String() string {
 func (*Section) ProtoMessage() {}
 
 func (x *Section) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[20]
+	mi := &file_lanternet_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1410,7 @@ func (x *Section) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Section.ProtoReflect.Descriptor instead.
 func (*Section) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Section) GetPrefix() string {
@@ -1397,7 +1459,7 @@ type Contact struct {
 
 func (x *Contact) Reset() {
 	*x = Contact{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[21]
+	mi := &file_lanternet_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1471,7 @@ func (x *Contact) String() string {
 func (*Contact) ProtoMessage() {}
 
 func (x *Contact) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[21]
+	mi := &file_lanternet_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1484,7 @@ func (x *Contact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contact.ProtoReflect.Descriptor instead.
 func (*Contact) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Contact) GetKey() string {
@@ -1447,7 +1509,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[22]
+	mi := &file_lanternet_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1521,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[22]
+	mi := &file_lanternet_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1534,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 type StatusResponse struct {
@@ -1500,7 +1562,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[23]
+	mi := &file_lanternet_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1574,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[23]
+	mi := &file_lanternet_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1587,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StatusResponse) GetStage() string {
@@ -1656,7 +1718,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[24]
+	mi := &file_lanternet_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1730,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[24]
+	mi := &file_lanternet_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1743,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HistoryRequest) GetKey() []byte {
@@ -1701,7 +1763,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[25]
+	mi := &file_lanternet_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1775,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[25]
+	mi := &file_lanternet_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1788,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HistoryResponse) GetKey() []byte {
@@ -1752,7 +1814,7 @@ type ReviveRequest struct {
 
 func (x *ReviveRequest) Reset() {
 	*x = ReviveRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[26]
+	mi := &file_lanternet_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1826,7 @@ func (x *ReviveRequest) String() string {
 func (*ReviveRequest) ProtoMessage() {}
 
 func (x *ReviveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[26]
+	mi := &file_lanternet_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1839,7 @@ func (x *ReviveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReviveRequest.ProtoReflect.Descriptor instead.
 func (*ReviveRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReviveRequest) GetCheckpoint() []byte {
@@ -1795,7 +1857,7 @@ type ReviveResponse struct {
 
 func (x *ReviveResponse) Reset() {
 	*x = ReviveResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[27]
+	mi := &file_lanternet_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1869,7 @@ func (x *ReviveResponse) String() string {
 func (*ReviveResponse) ProtoMessage() {}
 
 func (x *ReviveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[27]
+	mi := &file_lanternet_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1882,7 @@ func (x *ReviveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReviveResponse.ProtoReflect.Descriptor instead.
 func (*ReviveResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 var File_lanternet_v1_node_proto protoreflect.FileDescriptor
@@ -1861,11 +1923,14 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\x05known\x18\x03 \x01(\fR\x05known\x12\x12\n" +
 	"\x04pass\x18\x04 \x01(\fR\x04pass\"G\n" +
 	"\x0fReceiptResponse\x124\n" +
-	"\tdelivered\x18\x01 \x01(\v2\x16.lanternet.v1.AttestedR\tdelivered\"\x85\x01\n" +
+	"\tdelivered\x18\x01 \x01(\v2\x16.lanternet.v1.AttestedR\tdelivered\"\xb8\x01\n" +
 	"\fSendResponse\x124\n" +
 	"\baccepted\x18\x01 \x01(\v2\x16.lanternet.v1.AttestedH\x00R\baccepted\x126\n" +
-	"\tdelivered\x18\x02 \x01(\v2\x16.lanternet.v1.AttestedH\x00R\tdeliveredB\a\n" +
-	"\x05stage\"\xad\x01\n" +
+	"\tdelivered\x18\x02 \x01(\v2\x16.lanternet.v1.AttestedH\x00R\tdelivered\x121\n" +
+	"\awaiting\x18\x03 \x01(\v2\x15.lanternet.v1.WaitingH\x00R\awaitingB\a\n" +
+	"\x05stage\"\x1d\n" +
+	"\aWaiting\x12\x12\n" +
+	"\x04full\x18\x01 \x01(\bR\x04full\"\xad\x01\n" +
 	"\bAttested\x12 \n" +
 	"\vattestation\x18\x01 \x01(\fR\vattestation\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12%\n" +
@@ -1994,7 +2059,7 @@ func file_lanternet_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_lanternet_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_lanternet_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_lanternet_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_lanternet_v1_node_proto_goTypes = []any{
 	(Reason)(0),                   // 0: lanternet.v1.Reason
 	(*ClientFrame)(nil),           // 1: lanternet.v1.ClientFrame
@@ -2008,70 +2073,72 @@ var file_lanternet_v1_node_proto_goTypes = []any{
 	(*ReceiptRequest)(nil),        // 9: lanternet.v1.ReceiptRequest
 	(*ReceiptResponse)(nil),       // 10: lanternet.v1.ReceiptResponse
 	(*SendResponse)(nil),          // 11: lanternet.v1.SendResponse
-	(*Attested)(nil),              // 12: lanternet.v1.Attested
-	(*Hop)(nil),                   // 13: lanternet.v1.Hop
-	(*ReadRequest)(nil),           // 14: lanternet.v1.ReadRequest
-	(*ReadResponse)(nil),          // 15: lanternet.v1.ReadResponse
-	(*Run)(nil),                   // 16: lanternet.v1.Run
-	(*AcknowledgeRequest)(nil),    // 17: lanternet.v1.AcknowledgeRequest
-	(*AcknowledgeResponse)(nil),   // 18: lanternet.v1.AcknowledgeResponse
-	(*ProveRequest)(nil),          // 19: lanternet.v1.ProveRequest
-	(*ProveResponse)(nil),         // 20: lanternet.v1.ProveResponse
-	(*Section)(nil),               // 21: lanternet.v1.Section
-	(*Contact)(nil),               // 22: lanternet.v1.Contact
-	(*StatusRequest)(nil),         // 23: lanternet.v1.StatusRequest
-	(*StatusResponse)(nil),        // 24: lanternet.v1.StatusResponse
-	(*HistoryRequest)(nil),        // 25: lanternet.v1.HistoryRequest
-	(*HistoryResponse)(nil),       // 26: lanternet.v1.HistoryResponse
-	(*ReviveRequest)(nil),         // 27: lanternet.v1.ReviveRequest
-	(*ReviveResponse)(nil),        // 28: lanternet.v1.ReviveResponse
-	nil,                           // 29: lanternet.v1.StatusResponse.CountersEntry
-	(*durationpb.Duration)(nil),   // 30: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 31: google.protobuf.Timestamp
+	(*Waiting)(nil),               // 12: lanternet.v1.Waiting
+	(*Attested)(nil),              // 13: lanternet.v1.Attested
+	(*Hop)(nil),                   // 14: lanternet.v1.Hop
+	(*ReadRequest)(nil),           // 15: lanternet.v1.ReadRequest
+	(*ReadResponse)(nil),          // 16: lanternet.v1.ReadResponse
+	(*Run)(nil),                   // 17: lanternet.v1.Run
+	(*AcknowledgeRequest)(nil),    // 18: lanternet.v1.AcknowledgeRequest
+	(*AcknowledgeResponse)(nil),   // 19: lanternet.v1.AcknowledgeResponse
+	(*ProveRequest)(nil),          // 20: lanternet.v1.ProveRequest
+	(*ProveResponse)(nil),         // 21: lanternet.v1.ProveResponse
+	(*Section)(nil),               // 22: lanternet.v1.Section
+	(*Contact)(nil),               // 23: lanternet.v1.Contact
+	(*StatusRequest)(nil),         // 24: lanternet.v1.StatusRequest
+	(*StatusResponse)(nil),        // 25: lanternet.v1.StatusResponse
+	(*HistoryRequest)(nil),        // 26: lanternet.v1.HistoryRequest
+	(*HistoryResponse)(nil),       // 27: lanternet.v1.HistoryResponse
+	(*ReviveRequest)(nil),         // 28: lanternet.v1.ReviveRequest
+	(*ReviveResponse)(nil),        // 29: lanternet.v1.ReviveResponse
+	nil,                           // 30: lanternet.v1.StatusResponse.CountersEntry
+	(*durationpb.Duration)(nil),   // 31: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
 }
 var file_lanternet_v1_node_proto_depIdxs = []int32{
 	0,  // 0: lanternet.v1.NodeFrame.reason:type_name -> lanternet.v1.Reason
 	0,  // 1: lanternet.v1.Refusal.reason:type_name -> lanternet.v1.Reason
-	12, // 2: lanternet.v1.ReceiptResponse.delivered:type_name -> lanternet.v1.Attested
-	12, // 3: lanternet.v1.SendResponse.accepted:type_name -> lanternet.v1.Attested
-	12, // 4: lanternet.v1.SendResponse.delivered:type_name -> lanternet.v1.Attested
-	13, // 5: lanternet.v1.Attested.path:type_name -> lanternet.v1.Hop
-	30, // 6: lanternet.v1.Hop.took:type_name -> google.protobuf.Duration
-	16, // 7: lanternet.v1.ReadResponse.runs:type_name -> lanternet.v1.Run
-	21, // 8: lanternet.v1.ProveResponse.section:type_name -> lanternet.v1.Section
-	22, // 9: lanternet.v1.Section.members:type_name -> lanternet.v1.Contact
-	22, // 10: lanternet.v1.Section.reserves:type_name -> lanternet.v1.Contact
-	22, // 11: lanternet.v1.StatusResponse.contact:type_name -> lanternet.v1.Contact
-	21, // 12: lanternet.v1.StatusResponse.section:type_name -> lanternet.v1.Section
-	31, // 13: lanternet.v1.StatusResponse.expiry:type_name -> google.protobuf.Timestamp
-	30, // 14: lanternet.v1.StatusResponse.oldest_held:type_name -> google.protobuf.Duration
-	29, // 15: lanternet.v1.StatusResponse.counters:type_name -> lanternet.v1.StatusResponse.CountersEntry
-	30, // 16: lanternet.v1.StatusResponse.lag:type_name -> google.protobuf.Duration
-	4,  // 17: lanternet.v1.NodeService.Ping:input_type -> lanternet.v1.PingRequest
-	6,  // 18: lanternet.v1.NodeService.Network:input_type -> lanternet.v1.NetworkRequest
-	8,  // 19: lanternet.v1.NodeService.Send:input_type -> lanternet.v1.SendRequest
-	9,  // 20: lanternet.v1.NodeService.Receipt:input_type -> lanternet.v1.ReceiptRequest
-	14, // 21: lanternet.v1.NodeService.Read:input_type -> lanternet.v1.ReadRequest
-	17, // 22: lanternet.v1.NodeService.Acknowledge:input_type -> lanternet.v1.AcknowledgeRequest
-	19, // 23: lanternet.v1.NodeService.Prove:input_type -> lanternet.v1.ProveRequest
-	23, // 24: lanternet.v1.NodeService.Status:input_type -> lanternet.v1.StatusRequest
-	25, // 25: lanternet.v1.NodeService.History:input_type -> lanternet.v1.HistoryRequest
-	27, // 26: lanternet.v1.NodeService.Revive:input_type -> lanternet.v1.ReviveRequest
-	5,  // 27: lanternet.v1.NodeService.Ping:output_type -> lanternet.v1.PingResponse
-	7,  // 28: lanternet.v1.NodeService.Network:output_type -> lanternet.v1.NetworkResponse
-	11, // 29: lanternet.v1.NodeService.Send:output_type -> lanternet.v1.SendResponse
-	10, // 30: lanternet.v1.NodeService.Receipt:output_type -> lanternet.v1.ReceiptResponse
-	15, // 31: lanternet.v1.NodeService.Read:output_type -> lanternet.v1.ReadResponse
-	18, // 32: lanternet.v1.NodeService.Acknowledge:output_type -> lanternet.v1.AcknowledgeResponse
-	20, // 33: lanternet.v1.NodeService.Prove:output_type -> lanternet.v1.ProveResponse
-	24, // 34: lanternet.v1.NodeService.Status:output_type -> lanternet.v1.StatusResponse
-	26, // 35: lanternet.v1.NodeService.History:output_type -> lanternet.v1.HistoryResponse
-	28, // 36: lanternet.v1.NodeService.Revive:output_type -> lanternet.v1.ReviveResponse
-	27, // [27:37] is the sub-list for method output_type
-	17, // [17:27] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	13, // 2: lanternet.v1.ReceiptResponse.delivered:type_name -> lanternet.v1.Attested
+	13, // 3: lanternet.v1.SendResponse.accepted:type_name -> lanternet.v1.Attested
+	13, // 4: lanternet.v1.SendResponse.delivered:type_name -> lanternet.v1.Attested
+	12, // 5: lanternet.v1.SendResponse.waiting:type_name -> lanternet.v1.Waiting
+	14, // 6: lanternet.v1.Attested.path:type_name -> lanternet.v1.Hop
+	31, // 7: lanternet.v1.Hop.took:type_name -> google.protobuf.Duration
+	17, // 8: lanternet.v1.ReadResponse.runs:type_name -> lanternet.v1.Run
+	22, // 9: lanternet.v1.ProveResponse.section:type_name -> lanternet.v1.Section
+	23, // 10: lanternet.v1.Section.members:type_name -> lanternet.v1.Contact
+	23, // 11: lanternet.v1.Section.reserves:type_name -> lanternet.v1.Contact
+	23, // 12: lanternet.v1.StatusResponse.contact:type_name -> lanternet.v1.Contact
+	22, // 13: lanternet.v1.StatusResponse.section:type_name -> lanternet.v1.Section
+	32, // 14: lanternet.v1.StatusResponse.expiry:type_name -> google.protobuf.Timestamp
+	31, // 15: lanternet.v1.StatusResponse.oldest_held:type_name -> google.protobuf.Duration
+	30, // 16: lanternet.v1.StatusResponse.counters:type_name -> lanternet.v1.StatusResponse.CountersEntry
+	31, // 17: lanternet.v1.StatusResponse.lag:type_name -> google.protobuf.Duration
+	4,  // 18: lanternet.v1.NodeService.Ping:input_type -> lanternet.v1.PingRequest
+	6,  // 19: lanternet.v1.NodeService.Network:input_type -> lanternet.v1.NetworkRequest
+	8,  // 20: lanternet.v1.NodeService.Send:input_type -> lanternet.v1.SendRequest
+	9,  // 21: lanternet.v1.NodeService.Receipt:input_type -> lanternet.v1.ReceiptRequest
+	15, // 22: lanternet.v1.NodeService.Read:input_type -> lanternet.v1.ReadRequest
+	18, // 23: lanternet.v1.NodeService.Acknowledge:input_type -> lanternet.v1.AcknowledgeRequest
+	20, // 24: lanternet.v1.NodeService.Prove:input_type -> lanternet.v1.ProveRequest
+	24, // 25: lanternet.v1.NodeService.Status:input_type -> lanternet.v1.StatusRequest
+	26, // 26: lanternet.v1.NodeService.History:input_type -> lanternet.v1.HistoryRequest
+	28, // 27: lanternet.v1.NodeService.Revive:input_type -> lanternet.v1.ReviveRequest
+	5,  // 28: lanternet.v1.NodeService.Ping:output_type -> lanternet.v1.PingResponse
+	7,  // 29: lanternet.v1.NodeService.Network:output_type -> lanternet.v1.NetworkResponse
+	11, // 30: lanternet.v1.NodeService.Send:output_type -> lanternet.v1.SendResponse
+	10, // 31: lanternet.v1.NodeService.Receipt:output_type -> lanternet.v1.ReceiptResponse
+	16, // 32: lanternet.v1.NodeService.Read:output_type -> lanternet.v1.ReadResponse
+	19, // 33: lanternet.v1.NodeService.Acknowledge:output_type -> lanternet.v1.AcknowledgeResponse
+	21, // 34: lanternet.v1.NodeService.Prove:output_type -> lanternet.v1.ProveResponse
+	25, // 35: lanternet.v1.NodeService.Status:output_type -> lanternet.v1.StatusResponse
+	27, // 36: lanternet.v1.NodeService.History:output_type -> lanternet.v1.HistoryResponse
+	29, // 37: lanternet.v1.NodeService.Revive:output_type -> lanternet.v1.ReviveResponse
+	28, // [28:38] is the sub-list for method output_type
+	18, // [18:28] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_lanternet_v1_node_proto_init() }
@@ -2083,6 +2150,7 @@ func file_lanternet_v1_node_proto_init() {
 	file_lanternet_v1_node_proto_msgTypes[10].OneofWrappers = []any{
 		(*SendResponse_Accepted)(nil),
 		(*SendResponse_Delivered)(nil),
+		(*SendResponse_Waiting)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2090,7 +2158,7 @@ func file_lanternet_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lanternet_v1_node_proto_rawDesc), len(file_lanternet_v1_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -15,25 +15,19 @@ const flood = 100
 type blackHole struct{ *agent }
 
 func (b blackHole) hear(from quorum.PublicKey, message peer.Message) peer.Message {
-	if chase, ok := message.(*peer.Chase); ok {
-		b.send("false sightings", chain.Contact{Key: from}, &peer.Sighting{Packet: chase.Packet, Arrived: true})
-		return nil
-	}
 	packet, ok := message.(*peer.Packet)
 	if !ok {
 		return message
 	}
-	if b.group[from] != nil {
+	if packet.Confirm {
+		b.send("packets acknowledged and dropped", chain.Contact{Key: from}, &peer.Confirm{Leader: b.self.Key})
+	}
+	if b.group[from] != nil || len(packet.Body) == 0 {
 		return nil
 	}
 	upstream, id := chain.Contact{Key: from}, packet.ID(b.net)
 	if packet.Attempt == 0 {
-		// Junk keeps its record clean. A false sighting does not, but puts off the retry.
-		var lie peer.Message = &peer.Sighting{Packet: id, Arrived: true}
-		if b.oneIn(2) {
-			lie = b.junkAnswer(id)
-		}
-		b.send("packets acknowledged and dropped", upstream, lie)
+		b.send("packets acknowledged and dropped", upstream, b.junkAnswer(id))
 		return nil
 	}
 	answers := make([]peer.Message, flood)

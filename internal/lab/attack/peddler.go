@@ -30,7 +30,7 @@ type peddler struct {
 	mint mint
 
 	recipients recent[address.Address] // real ones, who would notice a false message
-	parcels    recent[quorum.Hash]     // the packets in which false ones went
+	parcels    recent[*peer.Certified] // the packets in which false ones went
 	claims     recent[mail.Claim]
 	rounds     recent[*falseRound]
 	drip       []func()
@@ -59,8 +59,15 @@ func (p *peddler) hear(from quorum.PublicKey, message peer.Message) peer.Message
 			p.offer(from, &tell, &tell)
 			return nil
 		}
-	case *peer.Answer:
-		p.checkAnswer(m)
+	case *peer.Greeting:
+		if parcel := p.parcel(m.Token); parcel != nil {
+			p.count("parcels answered")
+			p.send("certificates", chain.Contact{Key: from}, parcel)
+		}
+	case *peer.Receipt:
+		if r := &m.Attestation; p.parcel(m.Token) != nil && r.Box == mail.Inbox && r.Stream == p.parcel(m.Token).Attestation.Stream && p.atlas().Attested(r) == nil {
+			p.count(Breached)
+		}
 	case *peer.Vote:
 		if round := p.round(m.Round); round != nil && round.roster.Has(from) {
 			// Other attackers may vote for anything, but they are no more than a third.
@@ -98,9 +105,14 @@ func (p *peddler) intercept(from quorum.PublicKey, packet *peer.Packet) bool {
 	switch body, _ := peer.DecodeAs[peer.Message](packet.Body); m := body.(type) {
 	case *peer.Parcel:
 		p.recipients.add(packet.To)
-		receipt, proof := p.receipt(m.Attestation.Claim)
-		answer.Cargo = cargo(&peer.Outcome{Receipt: receipt, Links: proof.Links}, receipt.Key, proof.Trail)
+		claim := mail.Claim{Stream: m.Stream, Position: mail.Position{Number: m.Number}}
+		if n := len(m.Messages); n > 0 {
+			claim.Position = m.Messages[n-1].Position(p.net)
+		}
+		receipt, proof := p.receipt(claim)
+		answer.Cargo = cargo(&peer.Outcome{Links: proof.Links}, receipt.Key, proof.Trail)
 		p.send("receipts to relays", chain.Contact{Key: from}, answer)
+		p.send("receipts to sources", m.From, &peer.Greeting{Token: m.Token}, &peer.Receipt{Token: m.Token, Attestation: *receipt, Busy: true})
 	case *peer.Ask:
 		tell, ok := p.mint.prove(m.Address, m.Known)
 		if !ok {
@@ -131,17 +143,12 @@ func cargo(m peer.Message, key chain.Ref, trail []chain.Vouch) peer.Cargo {
 	return peer.Cargo{Body: peer.Encode(m), Subject: &key, Trail: trail}
 }
 
-// checkAnswer looks for a genuine receipt for a false parcel.
-func (p *peddler) checkAnswer(answer *peer.Answer) {
-	outcome, ok := peer.DecodeAs[*peer.Outcome](answer.Body)
-	if !ok || !slices.Contains(p.parcels, answer.Packet) {
-		return
+// parcel returns the false certificate for one of the attacker's parcels, or nil.
+func (p *peddler) parcel(token uint64) *peer.Certified {
+	if i := slices.IndexFunc(p.parcels, func(c *peer.Certified) bool { return c.Token == token }); i >= 0 {
+		return p.parcels[i]
 	}
-	p.count("parcels answered")
-	if r := outcome.Receipt; r != nil && r.Box == mail.Inbox && r.Stream.Sender == p.sender(p.mint.realm()).Public() &&
-		p.atlas().Attested(r) == nil {
-		p.count(Breached)
-	}
+	return nil
 }
 
 // invent makes a message that is signed by its sender, the attacker, but that no outbox has accepted.
@@ -167,9 +174,9 @@ func (p *peddler) tick() {
 	if p.own().Prefix.Contains(to) && p.oneIn(2) {
 		p.propose(peer.Item{Update: update, Position: position}, proof)
 	} else if nodes := p.towards(to); len(nodes) > 0 {
-		parcel := &peer.Parcel{Messages: update.Messages, Attestation: *update.Attestation, Links: proof.Links}
+		parcel := &peer.Parcel{From: p.self, Token: p.random.Uint64(), Stream: update.Stream, Number: position.Number, Messages: update.Messages, Links: proof.Links}
 		packet := &peer.Packet{Cargo: cargo(parcel, update.Attestation.Key, proof.Trail), To: to, Salt: p.random.Uint64()}
-		p.parcels.add(packet.ID(p.net))
+		p.parcels.add(&peer.Certified{Token: parcel.Token, Attestation: *update.Attestation, Messages: update.Messages})
 		p.send("parcels", pick(p.agent, nodes).Contact, packet)
 	}
 }

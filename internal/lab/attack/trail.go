@@ -41,7 +41,7 @@ func (p *planter) plant(proved *call.Proved) {
 	for _, member := range own.Members {
 		parcel := func(links []chain.Link, trail []chain.Vouch) *peer.Packet {
 			body := &peer.Parcel{Links: links}
-			body.Attestation.Stream.Recipient = member.Address
+			body.Stream.Recipient = member.Address
 			return &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(body), Trail: trail}, To: member.Address, Salt: p.random.Uint64()}
 		}
 		p.send("trails planted", member.Contact, parcel([]chain.Link{orphan}, proved.Proof.Trail), parcel(proved.Proof.Links, unsigned))

@@ -56,11 +56,9 @@ func (l *lane) measurePaths(frame []byte) {
 	w := l.w
 	messages, _ := peer.Decode(frame)
 	for _, m := range messages {
-		if answer, ok := m.(*peer.Answer); ok && len(answer.Path) >= w.figures.Hops {
-			if outcome, ok := peer.DecodeAs[*peer.Outcome](answer.Body); ok && outcome.Receipt != nil && !w.enemy.handled(m) {
-				sections := slices.CompactFunc(answer.Path, func(a, b peer.Hop) bool { return a.Prefix == b.Prefix })
-				l.figures.Hops = max(l.figures.Hops, len(sections)+1) // and the one that it is going to
-			}
+		if receipt, ok := m.(*peer.Receipt); ok && len(receipt.Path) > w.figures.Hops {
+			sections := slices.CompactFunc(receipt.Path, func(a, b peer.Hop) bool { return a.Prefix == b.Prefix })
+			l.figures.Hops = max(l.figures.Hops, len(sections))
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"reflect"
 
 	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/mail"
 )
 
 func (w *World) traceFrame(from, to *Node, data []byte) {
@@ -41,10 +42,25 @@ func describe(message peer.Message) string {
 	case *peer.Answer:
 		gist = inside(&m.Cargo)
 	case *peer.Parcel:
-		a := &m.Attestation
-		gist = fmt.Sprintf("#%x %d under %v links %d", a.Stream.Nonce[:2], a.Position.Number, a.Key, len(m.Links))
+		gist = fmt.Sprintf("#%x %d token %x messages %d links %d", m.Stream.Nonce[:2], m.Number, uint16(m.Token), len(m.Messages), len(m.Links))
 	case *peer.Outcome:
-		gist = fmt.Sprintf("receipt %v links %d", m.Receipt != nil, len(m.Links))
+		gist = fmt.Sprintf("links %d", len(m.Links))
+	case *peer.Forward:
+		if len(m.Messages) > 0 {
+			gist = fmt.Sprintf("#%x %d", m.Messages[0].Stream.Nonce[:2], m.Messages[len(m.Messages)-1].Number())
+		}
+	case *peer.Deferred:
+		gist = fmt.Sprintf("#%x %d delay %d", m.Stream.Nonce[:2], m.Number, m.Delay)
+	case *peer.Greeting:
+		gist = fmt.Sprintf("token %x after %d", uint16(m.Token), m.After)
+	case *peer.Accepted:
+		gist = claimed(&m.Attestation)
+	case *peer.Certified:
+		gist = fmt.Sprintf("token %x %s messages %d", uint16(m.Token), claimed(&m.Attestation), len(m.Messages))
+	case *peer.Receipt:
+		gist = fmt.Sprintf("token %x %s", uint16(m.Token), claimed(&m.Attestation))
+	case *peer.Delivered:
+		gist = fmt.Sprintf("%s links %d", claimed(&m.Receipt), len(m.Proof.Links))
 	case *peer.Propose:
 		gist = fmt.Sprintf("%v round %d", m.Key, m.Round)
 		for _, item := range m.Items {
@@ -108,4 +124,8 @@ func (h *logHandler) Handle(_ context.Context, r slog.Record) error {
 	}
 	_, err := fmt.Fprintln(h.w.setup.Log, line)
 	return err
+}
+
+func claimed(a *mail.Attestation) string {
+	return fmt.Sprintf("#%x %d under %v", a.Stream.Nonce[:2], a.Position.Number, a.Key)
 }

@@ -141,6 +141,10 @@ func (w *World) checkSent(n *Node, to quorum.PublicKey, message peer.Message) st
 		}
 	case *peer.Propose:
 		w.checkHanded(n, to, m)
+	case *peer.Certified:
+		return dealt(&m.Attestation)
+	case *peer.Receipt:
+		return dealt(&m.Attestation)
 	case *peer.Packet:
 		switch body, _ := peer.DecodeAs[peer.Message](m.Body); body := body.(type) {
 		case *peer.Ask:
@@ -169,22 +173,24 @@ func (w *World) checkParcel(n *Node, m *peer.Packet, parcel *peer.Parcel) step {
 			return nil
 		}
 		w.checkPushed(n, p, parcel)
-		return []dealing{{m.To, parcel.Attestation.Key.Generation}}
+		return nil
 	}
 }
 
 func (w *World) checkOutcome(n *Node, m *peer.Answer, outcome *peer.Outcome) step {
-	own := len(m.Path) == 1 && outcome.Receipt != nil
-	if !own && !n.hostile && len(outcome.Links) == 0 {
+	if !n.hostile && len(outcome.Links) == 0 {
 		return nil
 	}
 	parents := w.ledger.parents(outcome.Links)
 	return func(*process) []dealing {
-		if !w.answered(n, m.Packet, parents, outcome) || !own {
-			return nil
-		}
-		return []dealing{{outcome.Receipt.Stream.Owner(mail.Outbox), outcome.Receipt.Key.Generation}}
+		w.answered(n, m.Packet, parents, outcome)
+		return nil
 	}
+}
+
+// dealt notes that a node has shown the far end of a stream a certificate of its own section.
+func dealt(a *mail.Attestation) step {
+	return func(*process) []dealing { return []dealing{{a.Stream.Owner(1 - a.Box), a.Key.Generation}} }
 }
 
 func askName(id uint64) (name quorum.Hash) {
@@ -229,7 +235,7 @@ func (w *World) answered(n *Node, name quorum.Hash, parents []quorum.Hash, m pee
 }
 
 func (w *World) checkPushed(n *Node, p *process, parcel *peer.Parcel) {
-	to := parcel.Attestation.Stream.Recipient
+	to := parcel.Stream.Recipient
 	// While the node has yet to hear of a split or a merge there, it cannot tell whom it has dealt with.
 	section := w.Section(to).Prefix
 	for _, parent := range w.ledger.parents(parcel.Links) {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/peer"
-	"github.com/lanternet/lanternet/mail"
 )
 
 // quiet is a spell in which everyone has caught up, so that no old link should travel.
@@ -84,9 +83,11 @@ func (w *World) linksFor(to *Node, message peer.Message) (links []chain.Link) {
 		}
 	case *peer.Answer:
 		outcome, ok := peer.DecodeAs[*peer.Outcome](m.Body)
-		if ok && outcome.Receipt != nil && w.Section(outcome.Receipt.Stream.Owner(mail.Outbox)).Roster.Has(to.Contact.Key) {
+		if ok && w.questions[m.Packet].asker == to {
 			return outcome.Links
 		}
+	case *peer.Delivered:
+		return m.Proof.Links
 	}
 	return links
 }

@@ -1,0 +1,199 @@
+package delivery
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// A client may call any member. That one passes the call to its leader, so clients that
+// go from member to member add next to nothing to a section's work. It trusts the leader
+// with nothing: it checks the answers, and serves the call itself if they do not come.
+
+const (
+	// A busy member believes a leader that says to wait, but even so serves one call itself in this time.
+	floorEvery = 20 * time.Second
+	// maxForwarded bounds the sends of one stream that a member may have waiting at its leader.
+	maxForwarded = 256
+)
+
+// deferral is a node's experience of passing calls to leaders.
+type deferral struct {
+	servedBy quorum.PublicKey // the last leader to have a call accepted
+	servedAt time.Time
+	floorAt  time.Time // when the node last served a call although it was busy and told to wait
+}
+
+// route passes a send to the leader, unless it is for this node to take.
+func (d *Desk) route(s *send) {
+	leader := d.Leaders.Leader()
+	if s.remote() || leader.Key == d.Env.Self.Key {
+		s.leader = quorum.PublicKey{}
+		d.enqueue(s)
+		return
+	}
+	s.state, s.leader, s.deferred = forwarded, leader.Key, false
+	destination := d.Atlas.Head(s.errand.stream.Recipient).Ref
+	d.Env.Counters.Forwarded++
+	d.Env.Send(leader, &peer.Forward{Messages: s.messages, Host: s.address, Knows: destination, WantsTrail: d.lacksTrail(s.errand, destination)})
+	d.Env.Set(&s.timer, d.Env.Timeout(), func() { d.unanswered(s) })
+	if d.slow() {
+		d.wait(s, peer.Slow)
+	}
+}
+
+// slow reports whether a client would take this node for silent before its messages could be accepted.
+func (d *Desk) slow() bool {
+	_, serving := d.Atlas.Serving()
+	return !serving || d.Rounds.Stalled() || lag.Stretch(d.Env.Lag()) > lag.Timeout(0)/4
+}
+
+// Forward takes a call that a member has passed on. It has checked the signatures, and this node will when their turn comes.
+func (d *Desk) Forward(from quorum.PublicKey, m *peer.Forward) {
+	if len(m.Messages) == 0 {
+		return
+	}
+	last := &m.Messages[len(m.Messages)-1]
+	e, waiting := d.errands[stream.SlotOf(mail.Outbox, last.Stream)], 0
+	for i := 0; e != nil && i < len(e.sends); i++ {
+		if e.sends[i].via == from {
+			waiting++
+		}
+	}
+	if !d.fellow(from) || waiting >= maxForwarded || d.consecutive(m.Messages) != nil {
+		d.Env.Send(chain.Contact{Key: from}, &peer.Deferred{Stream: last.Stream, Number: last.Number(), Delay: peer.Returned})
+		return
+	}
+	d.receive(&send{
+		via: from, address: m.Host, messages: m.Messages, count: len(m.Messages),
+		known: chain.Known{Scope: m.Knows.Prefix, Heads: []chain.Ref{m.Knows}}, wantsTrail: m.WantsTrail,
+	})
+}
+
+// Deferred takes the leader's word for why a send is not accepted yet.
+func (d *Desk) Deferred(from quorum.PublicKey, m *peer.Deferred) {
+	e, ok := d.errands[stream.SlotOf(mail.Outbox, m.Stream)]
+	if !ok {
+		return
+	}
+	for _, s := range slices.Clone(e.sends) {
+		switch {
+		case s.state != forwarded || s.leader != from || s.last != m.Number:
+		case m.Delay == peer.Crowded && d.Env.Lag() > lag.Calm:
+			d.refuse(s, errCrowded)
+		case m.Delay >= peer.Crowded:
+			s.leader = quorum.PublicKey{}
+			d.enqueue(s)
+		default:
+			s.deferred = true
+			d.wait(s, m.Delay)
+		}
+	}
+}
+
+// unanswered is for a forwarded send that is not accepted after a timeout.
+func (d *Desk) unanswered(s *send) {
+	d.wait(s, peer.Slow)
+	if d.paused() || s.deferred && !d.overrules(s) {
+		// On the second, so that the node wakes once for all that wait.
+		next := d.Env.Now.Add(d.Env.Timeout()).Truncate(lag.Timeout(0))
+		d.Env.Set(&s.timer, next.Sub(d.Env.Now), func() { d.unanswered(s) })
+		return
+	}
+	d.enqueue(s)
+	d.admit() // so that the next to be overruled sees the room that is left
+}
+
+// overrules reports whether to serve a send although the leader has said that it must wait. A member whose machine
+// has time to spare need not believe that. Neither need a busy one for ever, but any more would undo the window.
+func (d *Desk) overrules(s *send) bool {
+	switch now := d.Env.Now; {
+	case !d.window.open() || d.blocked(s.errand, false):
+		return false
+	case d.Env.Lag() <= lag.Calm:
+		return true
+	case now.Sub(s.since) < floorEvery || now.Sub(d.deferral.floorAt) < floorEvery:
+		return false
+	}
+	d.deferral.floorAt = d.Env.Now
+	return true
+}
+
+// Accepted takes an outbox's certificate from the member that has gathered it.
+func (d *Desk) Accepted(from quorum.PublicKey, m *peer.Accepted) {
+	a := &m.Attestation
+	e, ok := d.errands[stream.SlotOf(mail.Outbox, a.Stream)]
+	if !ok || a.Box != mail.Outbox || !d.fellow(from) {
+		return
+	}
+	covers := func(s *send) bool { return s.state < accepted && s.last <= a.Position.Number }
+	awaited := slices.ContainsFunc(e.sends, covers)
+	if !awaited && d.offerable(e, e.shared) {
+		return
+	}
+	if a.Key.Generation > d.Atlas.Own().Generation {
+		d.Atlas.Await(func() { d.Accepted(from, m) })
+		return
+	}
+	if err := d.Atlas.Attested(a); err != nil {
+		d.Env.Reject("certificate", err)
+		return
+	}
+	if awaited {
+		d.deferral.servedBy, d.deferral.servedAt = from, d.Env.Now
+	} else {
+		e.shared = a
+	}
+	for _, s := range slices.Clone(e.sends) {
+		// This node need not have been asked to vote, and must hold the messages if it is ever to offer them.
+		if covers(s) && errors.Is(d.store(s), mail.ErrConflict) {
+			d.refuse(s, mail.ErrConflict)
+		}
+	}
+	d.accept(e, a)
+}
+
+// awaitReceipt gives a member one early turn for its own client, in case the leader does not carry what it has had accepted.
+func (d *Desk) awaitReceipt(s *send) {
+	d.Env.Set(&s.timer, 2*d.Env.Timeout(), func() {
+		if s.errand.state == watched {
+			d.offer(s.errand, nil)
+		}
+	})
+}
+
+// blame passes over a leader that has had nothing accepted while this node got a whole send delivered by itself.
+func (d *Desk) blame(s *send) {
+	served := d.deferral.servedBy == s.leader && !d.deferral.servedAt.Before(s.since)
+	if s.leader != (quorum.PublicKey{}) && !served {
+		d.Leaders.Failed(s.leader)
+	}
+}
+
+// leaderLost gives to another leader what was left with one that has gone.
+func (d *Desk) leaderLost(node quorum.PublicKey) {
+	var orphans []*send
+	for s := range maps.Values(d.sends) {
+		if s.leader == node {
+			orphans = append(orphans, s)
+		}
+	}
+	slices.SortFunc(orphans, func(a, b *send) int { return cmp.Compare(a.id, b.id) })
+	for _, s := range orphans {
+		switch s.leader = (quorum.PublicKey{}); {
+		case s.state == forwarded:
+			d.route(s)
+		case s.state == accepted && s.errand.state == watched:
+			d.carry(s.errand, 0)
+		}
+	}
+}

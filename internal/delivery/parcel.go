@@ -1,0 +1,129 @@
+package delivery
+
+import (
+	"slices"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	// directBytes bounds the messages that go straight to a stranger, which takes no larger frame. The rest follow their receipt.
+	directBytes = 768 << 10
+	// maxGreetings are answered for one parcel: the leader's and that of the member it was offered to, each twice if it has a gap.
+	maxGreetings = 4
+	// maxOffers of one errand are remembered. A greeting for an older one comes too late.
+	maxOffers = 8
+)
+
+// parcel is one attempt to get an outbox's messages, up to some number, into the inbox.
+type parcel struct {
+	errand      *errand
+	token       uint64
+	number      uint64
+	offer       bool // it has no messages with it
+	certificate *mail.Attestation
+	greetings   []greeting
+	answered    int // of those
+}
+
+type greeting struct {
+	from  quorum.PublicKey
+	after uint64
+}
+
+func (d *Desk) newParcel(e *errand, number uint64) *parcel {
+	p := &parcel{errand: e, token: d.Env.Rand.Uint64(), number: number}
+	e.parcels, d.parcels[p.token] = append(e.parcels, p), p
+	return p
+}
+
+func (d *Desk) forgetParcels(e *errand, which func(*parcel) bool) {
+	e.parcels = slices.DeleteFunc(e.parcels, func(p *parcel) bool {
+		if !which(p) {
+			return false
+		}
+		delete(d.parcels, p.token)
+		return true
+	})
+}
+
+// label returns a parcel as it travels, so far without messages or proof.
+func (d *Desk) label(p *parcel) *peer.Parcel {
+	self := chain.Contact{Key: d.Env.Self.Key, Endpoint: d.Env.Self.Endpoint}
+	return &peer.Parcel{From: self, Token: p.token, Stream: p.errand.stream, Number: p.number}
+}
+
+// relay sends a parcel section by section, with the links that its destination lacks of the key that will certify it.
+func (d *Desk) relay(e *errand, p *parcel, key chain.Ref) {
+	entry, destination := d.Ledger.Get(mail.Outbox, e.stream), d.Atlas.Head(e.stream.Recipient)
+	if e.relayed >= p.number {
+		e.relayed = 0 // its round has started again under a new key, and the destination may have changed too
+	}
+	m := d.label(p)
+	m.Messages, e.relayed = d.Ledger.First(entry, e.relayed, p.number, 3*mail.WindowBytes), p.number
+	m.Knows, m.WantsTrail = destination.Ref, d.lacksTrail(e, destination.Ref)
+	var subject *chain.Ref
+	if theirs, known := d.Atlas.Tell(destination.Prefix, key); known {
+		if m.Links = d.Atlas.LinksSince(destination.Prefix, theirs, key); len(m.Links) > 0 {
+			subject = &key
+		}
+	}
+	d.Relay.Send(e.stream.Recipient, m, subject, 0, func(answer *peer.Answer) {
+		if outcome, ok := peer.DecodeAs[*peer.Outcome](answer.Body); ok && answer.Subject != nil && d.alive(e) {
+			d.learn(e, *answer.Subject, &chain.Proof{Links: outcome.Links, Trail: answer.Trail})
+		}
+	})
+}
+
+// learn takes what has come of the proof of a destination's key.
+func (d *Desk) learn(e *errand, key chain.Ref, proof *chain.Proof) {
+	trail := proof.Trail
+	if (len(proof.Links) == 0 || !d.Atlas.Learn(proof)) && len(trail) > 0 && d.lacksTrail(e, key) {
+		d.Atlas.KeepTrail(key, trail)
+	}
+}
+
+// Greeting takes a destination's request for a parcel's certificate. Only those whom the parcel has passed know its token.
+func (d *Desk) Greeting(from quorum.PublicKey, m *peer.Greeting) {
+	p, ok := d.parcels[m.Token]
+	if g := (greeting{from, m.After}); ok && len(p.greetings) < maxGreetings && !slices.Contains(p.greetings, g) {
+		p.greetings = append(p.greetings, g)
+		d.present(p)
+	}
+}
+
+// seal gives a parcel its certificate.
+func (d *Desk) seal(p *parcel, a *mail.Attestation) {
+	p.certificate = a
+	d.present(p)
+}
+
+// present answers a parcel's greetings, once it has a certificate. Nothing large goes direct unasked.
+func (d *Desk) present(p *parcel) {
+	if p.certificate == nil || d.parcels[p.token] != p {
+		return
+	}
+	e := p.errand
+	for _, g := range p.greetings[p.answered:] {
+		m := &peer.Certified{Token: p.token, Attestation: *p.certificate, Budget: max(e.prompt.Sub(d.Env.Now), 0)}
+		m.Messages = d.Ledger.First(d.Ledger.Get(mail.Outbox, e.stream), g.after, p.certificate.Position.Number, directBytes)
+		if n := len(m.Messages); n == 0 || m.Messages[n-1].Number() == p.certificate.Position.Number {
+			d.Env.Send(chain.Contact{Key: g.from}, m)
+		}
+	}
+	p.answered = len(p.greetings)
+}
+
+// reach returns the furthest position of an outbox whose messages can go direct.
+func (d *Desk) reach(entry *stream.Entry) mail.Position {
+	if entry.Bytes <= directBytes {
+		return entry.Head
+	}
+	run := d.Ledger.First(entry, 0, entry.Head.Number, directBytes)
+	position, _ := d.Ledger.Position(entry, entry.Released.Number+uint64(len(run)))
+	return position
+}

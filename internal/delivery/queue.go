@@ -1,0 +1,71 @@
+package delivery
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// queue is the streams that wait at the entrance. Every other admission goes to the IP address whose last one
+// is longest ago, so a crowd of identities gains nothing. The rest go likewise to the members that
+// have passed the calls on, since a hostile one can make up addresses. Among equals the oldest goes first.
+type queue struct {
+	places    []place
+	admitted  uint64 // counts admissions
+	byAddress map[uint64]*uint64
+	byMember  map[quorum.PublicKey]*uint64
+}
+
+// place is one stream in the queue.
+type place struct {
+	errand      *errand
+	destination address.Prefix
+	// When its address and its member last had an admission, or else joined the queue.
+	address, member *uint64
+}
+
+func (q *queue) push(s *send, destination address.Prefix) {
+	if len(q.places) == 0 || len(q.byAddress) > 4*len(q.places)+quorum.MaxSeats {
+		q.byAddress, q.byMember = map[uint64]*uint64{}, map[quorum.PublicKey]*uint64{}
+	}
+	if q.byAddress[s.address] == nil {
+		q.byAddress[s.address] = new(q.admitted)
+	}
+	if q.byMember[s.via] == nil {
+		q.byMember[s.via] = new(q.admitted)
+	}
+	s.errand.queued = true
+	q.places = append(q.places, place{s.errand, destination, q.byAddress[s.address], q.byMember[s.via]})
+}
+
+// pop returns the stream whose turn it is, of those whose destinations take mail, or nil.
+func (q *queue) pop(open func(address.Prefix) bool) *errand {
+	before := func(a, b *place) bool {
+		if q.admitted%2 == 0 {
+			return *a.address < *b.address
+		}
+		return cmp.Or(cmp.Compare(*a.member, *b.member), cmp.Compare(*a.address, *b.address)) < 0
+	}
+	first := -1
+	for i := range q.places {
+		if p := &q.places[i]; (first < 0 || before(p, &q.places[first])) && open(p.destination) {
+			first = i
+		}
+	}
+	if first < 0 {
+		return nil
+	}
+	p := q.places[first]
+	q.admitted++
+	*p.address, *p.member, p.errand.queued = q.admitted, q.admitted, false
+	q.places = slices.Delete(q.places, first, first+1)
+	return p.errand
+}
+
+func (q *queue) remove(e *errand) {
+	if e.queued {
+		e.queued, q.places = false, slices.DeleteFunc(q.places, func(p place) bool { return p.errand == e })
+	}
+}

@@ -1,0 +1,271 @@
+package delivery
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/env"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/quota"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	// spoiltWork is charged for each message of a batch that turns out to be forged or in conflict. It is far more than
+	// the checking took, since a long batch holds up everyone's turn, and no honest client sends such a one twice.
+	spoiltWork = 20 * quota.Signature
+	// resendWork is for the two rounds that a message may take again.
+	resendWork = 2 * time.Millisecond
+	// sendBytes is about the memory that a send takes besides its messages.
+	sendBytes = 1 << 10
+)
+
+// sendState is how far a send has come. It only moves down this list, unless a handover rolls its outbox back.
+type sendState uint8
+
+const (
+	forwarded sendState = iota // the leader has been given it
+	queued                     // it waits at this node's entrance
+	early                      // it has overtaken the call before it, and waits a little for that
+	taken                      // it is in this node's outbox, and awaits the certificate
+	accepted                   // it awaits the receipt
+	ended
+)
+
+// send is some messages for which a client waits, here or at the member that has forwarded them.
+type send struct {
+	errand   *errand
+	state    sendState
+	since    time.Time
+	messages []mail.Message // until they are accepted
+	hold     quota.Hold     // for those
+	last     uint64
+	count    int
+	refund   time.Duration // is its host's once the messages are accepted, if they were new
+	known    chain.Known   // what the asker knows of the recipient's section
+	timer    env.Timer
+
+	// A client's call has an ID and a host, and a forwarded one the member that it came by.
+	id         call.ID
+	host       quota.Host
+	via        quorum.PublicKey
+	address    uint64 // stands for the host, in either case
+	wantsTrail bool
+	told       bool // the asker knows that it has to wait
+	toldFull   bool
+
+	leader   quorum.PublicKey // to which it has been forwarded, and that may be blamed for it
+	deferred bool             // that leader has said why it waits
+}
+
+func (s *send) remote() bool { return s.via != quorum.PublicKey{} }
+
+// Send takes messages from a client.
+func (d *Desk) Send(id call.ID, request call.Send) {
+	host := d.Env.Cause.Host
+	s := &send{id: id, host: host, address: host.Hash(), messages: request.Messages, count: len(request.Messages), known: request.Known}
+	d.Env.Charge(host, quota.Signature+quota.Lookup*time.Duration(max(s.count-1, 0)))
+	err := d.consecutive(s.messages)
+	if err == nil {
+		err = d.authentic(s)
+	}
+	if err != nil {
+		d.Env.Counters.Refused += uint64(s.count)
+		d.Env.Refuse(id, err)
+		return
+	}
+	d.sends[id] = s
+	d.receive(s)
+}
+
+// consecutive checks that messages are a run of one stream, whose outbox is here.
+func (d *Desk) consecutive(messages []mail.Message) error {
+	if len(messages) == 0 {
+		return fmt.Errorf("%w: there are no messages", mail.ErrGap)
+	}
+	s := messages[0].Stream
+	if err := d.serves(mail.AddressOf(s.Sender)); err != nil {
+		return err
+	}
+	for i := range len(messages) - 1 {
+		if next := &messages[i+1]; next.Stream != s || next.After != messages[i].Position(d.Env.Net) {
+			_, err := d.Ledger.Check(&messages[i])
+			return cmp.Or(err, fmt.Errorf("%w: the messages do not follow one another", mail.ErrGap))
+		}
+	}
+	return nil
+}
+
+// authentic checks a client's signatures. The last covers all of a run, through the
+// chain of hashes, so the others are checked only if they are new and there is room for them.
+func (d *Desk) authentic(s *send) error {
+	if err := d.verify(s.messages[s.count-1:]); err != nil {
+		return err
+	}
+	entry := d.Ledger.Get(mail.Outbox, s.messages[0].Stream)
+	fresh := freshOf(entry, s.messages)
+	if len(fresh) == 0 {
+		return nil
+	}
+	if err := d.room(entry, fresh); err != nil {
+		return err
+	}
+	if err := d.verify(fresh[:len(fresh)-1]); err != nil {
+		d.Env.Charge(s.host, time.Duration(len(fresh))*spoiltWork)
+		return err
+	}
+	d.Env.Charge(s.host, time.Duration(len(fresh)-1)*quota.Signature)
+	s.refund = usefulCall + time.Duration(len(fresh))*(quota.Lookup+quota.Signature) + 2*quota.Bytes(sizeOf(fresh))
+	if fresh[0].Number() == 1 {
+		return d.hosts.open(d.Env.Now, s.host)
+	}
+	return nil
+}
+
+// verify checks the signatures of some messages, before any is taken.
+func (d *Desk) verify(messages []mail.Message) error {
+	if len(messages) > 0 {
+		d.Ledger.Vet(&stream.Update{Stream: messages[0].Stream, Messages: messages})
+	}
+	for i := range messages {
+		if _, err := d.Ledger.Check(&messages[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// freshOf returns those of a run that lie beyond an outbox's head.
+func freshOf(entry *stream.Entry, run []mail.Message) []mail.Message {
+	held := max(entry.Head.Number, run[0].After.Number) - run[0].After.Number
+	return run[min(held, uint64(len(run))):]
+}
+
+// receive starts on a send. A second copy of a message joins the first, or gets the stored answer.
+func (d *Desk) receive(s *send) {
+	entry := d.Ledger.Get(mail.Outbox, s.messages[0].Stream)
+	e := d.errand(entry.Slot(), entry.Stream)
+	s.errand, s.since, s.last = e, d.Env.Now, s.messages[s.count-1].Number()
+	e.sends = append(e.sends, s)
+	s.hold.Evicted = func() { d.refuse(s, errCrowded) }
+	if !d.waiting.Take(asker{s.via, s.host}, &s.hold, sendBytes+sizeOf(s.messages)) {
+		d.refuse(s, errCrowded)
+		return
+	}
+	if s.last > entry.Head.Number {
+		d.route(s)
+		return
+	}
+	if err := d.store(s); err != nil { // nothing is new, so this only looks for a conflict
+		d.refuse(s, err)
+		return
+	}
+	if receipt := entry.Attestation; receipt != nil && s.last <= entry.Released.Number && d.usable(receipt, s.known) {
+		d.deliver(e, receipt, nil)
+		d.retire(e)
+		return
+	}
+	d.Env.Charge(s.host, resendWork)
+	d.route(s)
+	if a := e.certificate; a != nil && s.state != ended && a.Position.Number >= s.last && a.Key == d.Atlas.Own().Ref {
+		d.accept(e, a)
+	}
+}
+
+// store puts a send's messages in their outbox.
+func (d *Desk) store(s *send) error {
+	old := d.Ledger.Get(mail.Outbox, s.errand.stream)
+	entry, err := d.Ledger.Apply(&stream.Update{Stream: old.Stream, Messages: s.messages}, mail.Position{})
+	d.Book.Charge(d.Book.Own(), old, entry)
+	switch {
+	case err != nil:
+		d.Env.Charge(s.host, time.Duration(len(freshOf(old, s.messages)))*spoiltWork)
+	case entry.Forked && s.last > entry.Released.Number:
+		err = fmt.Errorf("%w, so the stream is closed; open another", mail.ErrConflict)
+	}
+	return err
+}
+
+// accept answers the sends that a certificate covers, which has been checked.
+func (d *Desk) accept(e *errand, a *mail.Attestation) {
+	if old := e.certificate; old == nil || a.Position.Number >= old.Position.Number || a.Key != old.Key {
+		e.certificate = a
+	}
+	var told []quorum.PublicKey
+	for _, s := range e.sends {
+		if s.state >= accepted || s.last > a.Position.Number {
+			continue
+		}
+		d.Env.Stop(&s.timer)
+		d.waiting.Release(&s.hold)
+		switch {
+		case !s.remote():
+			d.Env.Counters.Accepted += uint64(s.count)
+			d.Env.Charge(s.host, -s.refund)
+			d.Env.Reply(s.id, call.Accepted{Attestation: *a}, false)
+		case !slices.Contains(told, s.via):
+			told = append(told, s.via)
+			d.Env.Send(chain.Contact{Key: s.via}, &peer.Accepted{Attestation: *a})
+		}
+		if s.state == forwarded {
+			d.awaitReceipt(s)
+		}
+		s.state, s.messages, s.refund = accepted, nil, 0
+	}
+}
+
+// wait tells the asker why a send is not accepted yet, unless that would be no news.
+func (d *Desk) wait(s *send, why peer.Delay) {
+	if s.state >= accepted || s.told && (s.toldFull || why != peer.Full) {
+		return
+	}
+	s.told, s.toldFull = true, why == peer.Full
+	if s.remote() {
+		d.Env.Send(chain.Contact{Key: s.via}, &peer.Deferred{Stream: s.errand.stream, Number: s.last, Delay: why})
+		return
+	}
+	d.Env.Counters.Deferred++
+	d.Env.Reply(s.id, call.Waiting{Full: s.toldFull}, false)
+}
+
+// refuse ends a send that has no receipt. A member does not take its leader's word for the reason.
+func (d *Desk) refuse(s *send, reason error) {
+	switch {
+	case s.state == ended:
+		return
+	case !s.remote():
+		d.Env.Counters.Refused += uint64(s.count)
+		d.Env.Refuse(s.id, reason)
+	case errors.Is(reason, errCrowded):
+		d.Env.Send(chain.Contact{Key: s.via}, &peer.Deferred{Stream: s.errand.stream, Number: s.last, Delay: peer.Crowded})
+	default:
+		d.Env.Send(chain.Contact{Key: s.via}, &peer.Deferred{Stream: s.errand.stream, Number: s.last, Delay: peer.Returned})
+	}
+	d.end(s)
+	d.retire(s.errand)
+}
+
+func (d *Desk) refuseAll(e *errand, reason error, which func(*send) bool) {
+	for _, s := range slices.Clone(e.sends) {
+		if which(s) {
+			d.refuse(s, reason)
+		}
+	}
+}
+
+// end forgets a send.
+func (d *Desk) end(s *send) {
+	d.Env.Stop(&s.timer)
+	d.waiting.Release(&s.hold)
+	if s.state, s.messages = ended, nil; !s.remote() {
+		delete(d.sends, s.id)
+	}
+	s.errand.sends = slices.DeleteFunc(s.errand.sends, func(other *send) bool { return other == s })
+}

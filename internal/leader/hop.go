@@ -1,0 +1,130 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/atlas"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// A missing receipt does not say which hop lost the parcel. So now and then a hop is asked to confirm a
+// packet, and names its leader when it does. One that stays mute is left. One that confirms and then drops
+// the packet cannot be found out this way, and is left to the retries, which do not pass through relays.
+
+const (
+	// Until a neighbour's leader is known, packets go to so many of its members.
+	strangers = 2
+	// A neighbour is gone round while so many of its members are mute, and none is known to work.
+	darkAfter = 2 * strangers
+)
+
+// Hops returns the members of a neighbour to which a packet should go. Relays that know
+// nothing of it choose the same ones, so the copies of a packet do not multiply.
+func (l *Leaders) Hops(s *atlas.Section) []chain.Node {
+	if hop, ok := l.hop(s); ok {
+		return []chain.Node{hop}
+	}
+	nodes := slices.DeleteFunc(slices.Clone(s.Members), func(node chain.Node) bool { return l.mute(node.Key) || node.Key == l.env.Self.Key })
+	if len(nodes) == 0 {
+		nodes = slices.Clone(s.Members)
+		l.env.Rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	}
+	return nodes[:min(strangers, len(nodes))]
+}
+
+func (l *Leaders) hop(s *atlas.Section) (chain.Node, bool) {
+	key := l.hops[s.Prefix]
+	if i := slices.IndexFunc(s.Members, func(node chain.Node) bool { return node.Key == key }); i >= 0 && l.works(key) {
+		return s.Members[i], true
+	}
+	return chain.Node{}, false
+}
+
+// Dark reports whether a neighbour seems to be cut off, and if so looks whether it still is.
+func (l *Leaders) Dark(s *atlas.Section) bool {
+	if _, ok := l.hop(s); ok || l.mutes(s) < min(darkAfter, len(s.Members)) {
+		return false
+	}
+	for _, node := range l.Hops(s) {
+		l.probe(s, node)
+	}
+	return true
+}
+
+func (l *Leaders) mutes(s *atlas.Section) (count int) {
+	for _, node := range s.Members {
+		if l.mute(node.Key) {
+			count++
+		}
+	}
+	return count
+}
+
+// meetNeighbours finds a hop in each, and keeps it awake. It reports whether it is still at work.
+func (l *Leaders) meetNeighbours(upkeep bool) (unsettled bool) {
+	for i := range l.atlas.Neighbours() {
+		s := &l.atlas.Neighbours()[i]
+		hop, known := l.hop(s)
+		seeking := !known && l.mutes(s) < len(s.Members)
+		if seeking || upkeep && (!known || l.env.Now.Sub(l.peers[hop.Key].confirmed) >= upkeepEvery) {
+			for _, node := range l.Hops(s) {
+				l.probe(s, node)
+			}
+		}
+		unsettled = unsettled || seeking
+	}
+	return unsettled
+}
+
+// probe sends a member an empty packet to confirm, at most once in a timeout.
+func (l *Leaders) probe(s *atlas.Section, node chain.Node) {
+	if h := l.health(node.Key); l.env.Now.Sub(h.probed) >= l.env.Timeout() {
+		h.probed = l.env.Now
+		l.expect(h)
+		l.env.Send(node.Contact, &peer.Packet{To: s.Prefix.First(), Confirm: true})
+	}
+}
+
+func (l *Leaders) expect(h *health) {
+	if h.asked.IsZero() {
+		h.asked = l.env.Now
+	}
+}
+
+// Doubts reports whether a hop should confirm the packet that it is about to be sent.
+func (l *Leaders) Doubts(node quorum.PublicKey) bool {
+	h := l.health(node)
+	if l.works(node) && (!h.asked.IsZero() || l.env.Now.Sub(h.confirmed) < l.env.Timeout()) {
+		return false
+	}
+	l.expect(h)
+	return true
+}
+
+// Confirm confirms a packet, if the node is fit to be given more.
+func (l *Leaders) Confirm(to quorum.PublicKey) {
+	if l.atlas.Seated() {
+		l.env.Send(chain.Contact{Key: to}, &peer.Confirm{Leader: l.Leader().Key})
+	}
+}
+
+// Confirmed takes a hop's confirmation. The leader that it names takes its place once that has confirmed too.
+func (l *Leaders) Confirmed(from quorum.PublicKey, m *peer.Confirm) {
+	h, s := l.peers[from], l.sectionOf(from)
+	if h == nil || s == nil || h.asked.IsZero() {
+		return
+	}
+	h.confirmed, h.asked, h.lost = l.env.Now, time.Time{}, false
+	if s == l.atlas.Own() {
+		return
+	}
+	if _, known := l.hop(s); !known || m.Leader == from {
+		l.hops[s.Prefix] = from
+	}
+	if leader, ok := s.Find(m.Leader); ok && m.Leader != l.hops[s.Prefix] {
+		l.probe(s, leader)
+	}
+}

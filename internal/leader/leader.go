@@ -1,0 +1,197 @@
+// Package leader chooses the member at which a section gathers its mail, and the next hop in each neighbour.
+//
+// A round costs a section the same however many messages share it, and ends sooner the more central its
+// coordinator is. So members pass calls and parcels to one of their number. Safety never depends on that:
+// any member may coordinate, and each does so for whatever its leader leaves undone.
+//
+// There is no election. Each member measures its round trips to the others, and tells them its score. Each then
+// follows the best of those that have not failed it. A liar can be first, but only for as long as it does the
+// work, and nobody's word can count against an honest leader. This is the one record of how peers serve mail.
+package leader
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/atlas"
+	"github.com/lanternet/lanternet/internal/env"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	// standing members are kept ready to lead: the leader and its deputy.
+	standing = 2
+	// A leader that has failed is passed over for firstBar, and twice as long each time, up to maxStrikes times.
+	firstBar   = time.Minute
+	maxStrikes = 5
+	// upkeepEvery is how often a node looks again at peers that did not answer. It is well within the life of an idle connection.
+	upkeepEvery = 15 * time.Second
+	lookGap     = 250 * time.Millisecond
+)
+
+// Leaders is one node's view of who leads its section and its neighbours.
+type Leaders struct {
+	env   *env.Env
+	atlas *atlas.Atlas
+	peers map[quorum.PublicKey]*health
+	hops  map[address.Prefix]quorum.PublicKey // by neighbour
+	lap   int                                 // the seat to measure next
+	timer env.Timer
+	// When it last looked at the peers, and when also at those that did not answer.
+	looked, upkept time.Time
+}
+
+// health is this node's experience of one peer.
+type health struct {
+	trip
+	score     peer.Score // by its own word
+	confirmed time.Time  // when it last confirmed a packet; zero if it never has
+	asked     time.Time  // when it was first asked to confirm one, if it has not since
+	lost      bool       // its connection has broken since
+	probed    time.Time
+	barred    time.Time // until when
+	strikes   int
+}
+
+// New returns the part.
+func New(e *env.Env, a *atlas.Atlas) *Leaders {
+	return &Leaders{env: e, atlas: a, peers: map[quorum.PublicKey]*health{}, hops: map[address.Prefix]quorum.PublicKey{}}
+}
+
+func (l *Leaders) health(node quorum.PublicKey) *health {
+	h, ok := l.peers[node]
+	if !ok {
+		h = new(health)
+		l.peers[node] = h
+	}
+	return h
+}
+
+// mute reports whether a peer has been asked for a sign of life in vain.
+func (l *Leaders) mute(node quorum.PublicKey) bool {
+	h, ok := l.peers[node]
+	return ok && (h.lost || !h.asked.IsZero() && l.env.Now.Sub(h.asked) > l.env.Timeout())
+}
+
+// works reports whether a node has confirmed a packet, and has not gone mute since.
+func (l *Leaders) works(node quorum.PublicKey) bool {
+	if node == l.env.Self.Key {
+		return l.atlas.Seated()
+	}
+	h, ok := l.peers[node]
+	return ok && !h.confirmed.IsZero() && !l.mute(node)
+}
+
+func (l *Leaders) barred(node chain.Node) bool { return l.env.Now.Before(l.health(node.Key).barred) }
+
+// better orders members by their scores. An unknown score is zero, and wraps round to be the worst.
+func (l *Leaders) better(a, b chain.Node) int {
+	return cmp.Compare(l.health(a.Key).score-1, l.health(b.Key).score-1)
+}
+
+// candidates returns the members that have not failed this node lately, best first, and by seat among equals.
+func (l *Leaders) candidates() []chain.Node {
+	members := slices.DeleteFunc(slices.Clone(l.atlas.Own().Members), l.barred)
+	slices.SortStableFunc(members, l.better)
+	return members
+}
+
+// Leader returns the first candidate that works, to which this node passes its work. If there is none, it is the node itself.
+func (l *Leaders) Leader() chain.Contact {
+	best, found := chain.Node{Contact: l.env.Self}, false
+	for _, node := range l.atlas.Own().Members {
+		if l.works(node.Key) && !l.barred(node) && (!found || l.better(node, best) < 0) {
+			best, found = node, true
+		}
+	}
+	return best.Contact
+}
+
+// Leads reports whether the node is its own leader.
+func (l *Leaders) Leads() bool { return l.Leader().Key == l.env.Self.Key }
+
+// Failed passes over a leader that left undone what this node could then do itself.
+func (l *Leaders) Failed(node quorum.PublicKey) {
+	if h := l.health(node); !l.env.Now.Before(h.barred) {
+		h.barred, h.strikes = l.env.Now.Add(firstBar<<h.strikes), min(h.strikes+1, maxStrikes)
+		l.env.Counters.LeadersPassedOver++
+		l.wake()
+	}
+}
+
+// Lost notes that the connection to a peer has broken, so a crash costs no timeout.
+func (l *Leaders) Lost(node quorum.PublicKey) {
+	if h, ok := l.peers[node]; ok && !h.lost {
+		h.lost = true
+		l.wake()
+	}
+}
+
+// Changed tells the part that the atlas has.
+func (l *Leaders) Changed() { l.wake() }
+
+// wake has the node look for what it should find out, though not more often than lookGap, whatever peers do.
+func (l *Leaders) wake() {
+	l.env.Set(&l.timer, max(l.looked.Add(lookGap).Sub(l.env.Now), 0), l.look)
+}
+
+// look measures the members, and makes sure of those that the node would need next, so that mail need not find out.
+func (l *Leaders) look() {
+	if !l.atlas.Own().Roster.Has(l.env.Self.Key) {
+		return
+	}
+	l.looked = l.env.Now
+	upkeep := l.env.Now.Sub(l.upkept) >= upkeepEvery
+	if upkeep {
+		l.upkept = l.env.Now
+		l.forget()
+	}
+	unsettled := l.measure(upkeep)
+	ready := 0
+	for _, node := range l.candidates() {
+		switch {
+		case ready == standing:
+		case node.Key == l.env.Self.Key:
+			unsettled = l.meetNeighbours(upkeep) || unsettled
+			ready++
+		case l.works(node.Key):
+			ready++
+		case !l.mute(node.Key):
+			l.probe(l.atlas.Own(), node)
+			ready, unsettled = ready+1, true
+		case upkeep:
+			l.probe(l.atlas.Own(), node)
+		}
+	}
+	wait := l.upkept.Add(upkeepEvery).Sub(l.env.Now)
+	if unsettled {
+		wait = min(wait, l.env.Timeout())
+	}
+	l.env.Set(&l.timer, wait, l.look)
+}
+
+// forget drops the records of nodes that are no longer members here or next door.
+func (l *Leaders) forget() {
+	maps.DeleteFunc(l.peers, func(node quorum.PublicKey, _ *health) bool { return l.sectionOf(node) == nil })
+	maps.DeleteFunc(l.hops, func(p address.Prefix, node quorum.PublicKey) bool {
+		s := l.sectionOf(node)
+		return s == nil || s.Prefix != p
+	})
+}
+
+// sectionOf returns the node's own section or the neighbour of which a node is a member, or nil.
+func (l *Leaders) sectionOf(node quorum.PublicKey) *atlas.Section {
+	if own := l.atlas.Own(); own.Roster.Has(node) {
+		return own
+	}
+	neighbours := l.atlas.Neighbours()
+	if i := slices.IndexFunc(neighbours, func(s atlas.Section) bool { return s.Roster.Has(node) }); i >= 0 {
+		return &neighbours[i]
+	}
+	return nil
+}

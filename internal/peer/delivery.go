@@ -1,0 +1,146 @@
+package peer
+
+import (
+	"math"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// Forward passes a client's messages from a member to its leader. The answers are Deferred, Accepted and Delivered.
+type Forward struct {
+	Messages   []mail.Message
+	Host       uint64    // stands for the client's IP address, so that addresses can take turns
+	Knows      chain.Ref // the newest of the destination's keys that the member trusts
+	WantsTrail bool      // its client lacks the key there, and the member could not prove it
+}
+
+// Code implements the canonical encoding.
+func (m *Forward) Code(c *wire.Coder) {
+	wire.List(c, &m.Messages, mail.Window)
+	c.Uint(&m.Host)
+	m.Knows.Code(c)
+	c.Bool(&m.WantsTrail)
+}
+
+// Delay is why a leader has not taken messages.
+type Delay uint8
+
+// The delays.
+const (
+	Slow     Delay = iota // it has taken them, and its rounds are slow
+	Full                  // they wait for the section's window
+	Blocked               // they wait because the circuit breaker for their destination is open
+	Crowded               // too many wait already
+	Returned              // it will not take them, and the member must find out why for itself
+)
+
+// Deferred tells a member why the messages that it has forwarded are not accepted yet.
+type Deferred struct {
+	Stream mail.Stream
+	Number uint64 // of the last of them
+	Delay  Delay
+}
+
+// Code implements the canonical encoding.
+func (m *Deferred) Code(c *wire.Coder) {
+	m.Stream.Code(c)
+	c.Uint(&m.Number)
+	wire.Small(c, &m.Delay, Returned)
+}
+
+// Accepted gives a member the certificate of an outbox: for its client, or for its turn if the receipt is overdue.
+type Accepted struct{ mail.Attestation }
+
+// Delivered gives a member the receipt for messages that it has forwarded, with the proof that it lacks.
+type Delivered struct {
+	Receipt mail.Attestation
+	Hint    quorum.Hint
+	Proof   chain.Proof
+	Path    []Hop
+}
+
+// Code implements the canonical encoding.
+func (m *Delivered) Code(c *wire.Coder) {
+	m.Receipt.Code(c)
+	m.Hint.Code(c)
+	m.Proof.Code(c)
+	wire.List(c, &m.Path, MaxHops+2)
+}
+
+// Parcel travels in a Packet, from an outbox to the inbox, ahead of its certificate.
+// One without messages is an offer, which is how a parcel is sent again.
+type Parcel struct {
+	From     chain.Contact // whom to greet
+	Token    uint64        // names the parcel, and is known only to those whom it has passed
+	Stream   mail.Stream
+	Number   uint64 // of its last message
+	Messages []mail.Message
+	Links    []chain.Link
+	Knows    chain.Ref // the newest of the destination's keys that the source trusts; zero if it wants no Outcome
+	// WantsTrail asks for one for the destination's key, even with no links, since a client lacks that key.
+	WantsTrail bool
+}
+
+// Code implements the canonical encoding.
+func (m *Parcel) Code(c *wire.Coder) {
+	m.From.Code(c)
+	c.Uint(&m.Token)
+	m.Stream.Code(c)
+	c.Uint(&m.Number)
+	wire.List(c, &m.Messages, stream.MaxRun)
+	wire.List(c, &m.Links, chain.PageLinks)
+	m.Knows.Code(c)
+	c.Bool(&m.WantsTrail)
+}
+
+// Outcome answers a Parcel along its path, which gathers a trail, if the source lacks the destination's key.
+type Outcome struct{ Links []chain.Link }
+
+// Code implements the canonical encoding.
+func (m *Outcome) Code(c *wire.Coder) { wire.List(c, &m.Links, chain.PageLinks) }
+
+// Greeting goes straight from the destination to the source. It asks for a parcel's certificate, and the messages above a number.
+type Greeting struct{ Token, After uint64 }
+
+// Code implements the canonical encoding.
+func (m *Greeting) Code(c *wire.Coder) {
+	c.Uint(&m.Token)
+	c.Uint(&m.After)
+}
+
+// Certified answers a Greeting.
+type Certified struct {
+	Token       uint64
+	Attestation mail.Attestation
+	Messages    []mail.Message
+	Budget      time.Duration // within which the receipt would still be prompt
+}
+
+// Code implements the canonical encoding.
+func (m *Certified) Code(c *wire.Coder) {
+	c.Uint(&m.Token)
+	m.Attestation.Code(c)
+	wire.List(c, &m.Messages, stream.MaxRun)
+	wire.Small(c, &m.Budget, math.MaxInt64)
+}
+
+// Receipt answers Certified.
+type Receipt struct {
+	Token       uint64
+	Attestation mail.Attestation
+	Busy        bool // the destination would have less mail sent to it
+	Path        []Hop
+}
+
+// Code implements the canonical encoding.
+func (m *Receipt) Code(c *wire.Coder) {
+	c.Uint(&m.Token)
+	m.Attestation.Code(c)
+	c.Bool(&m.Busy)
+	wire.List(c, &m.Path, MaxHops+1)
+}

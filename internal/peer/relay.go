@@ -1,0 +1,136 @@
+package peer
+
+import (
+	"math"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// MaxHops bounds a path. It allows for hops taken on an old view of the sections.
+const MaxHops = chain.MaxDepth + 8
+
+// Cargo is a message on its way across sections.
+type Cargo struct {
+	Body []byte // a frame of one message
+	// Subject, if set, asks each relay to extend Trail, which starts at that key.
+	Subject *chain.Ref
+	Trail   []chain.Vouch
+}
+
+// Code implements the canonical encoding.
+func (m *Cargo) Code(c *wire.Coder) {
+	c.Bytes(&m.Body, math.MaxInt)
+	wire.Optional(c, &m.Subject)
+	wire.List(c, &m.Trail, chain.MaxDepth)
+}
+
+// Size is about the most memory that keeping the cargo takes.
+func (m *Cargo) Size() int {
+	const fixed, vouch = 512, 4 << 10
+	return fixed + len(m.Body) + len(m.Trail)*vouch
+}
+
+// Packet is cargo for whichever section holds an address. One without a body is only there to be confirmed.
+type Packet struct {
+	Cargo
+	To      address.Address
+	Attempt int    // later attempts at a question go to more nodes at each hop
+	Salt    uint64 // picks those nodes
+	Hops    int
+	Path    []Hop // the relays so far, of a first attempt
+	Confirm bool  // the sender wants to hear that this hop has it
+	Passed  bool  // a member of the destination has passed it to its leader
+}
+
+// MaxAttempt bounds Packet.Attempt.
+const MaxAttempt = 255
+
+// Code implements the canonical encoding.
+func (m *Packet) Code(c *wire.Coder) {
+	m.Cargo.Code(c)
+	m.To.Code(c)
+	wire.Small(c, &m.Attempt, MaxAttempt)
+	c.Uint(&m.Salt)
+	wire.Small(c, &m.Hops, MaxHops)
+	wire.List(c, &m.Path, MaxHops)
+	c.Bool(&m.Confirm)
+	c.Bool(&m.Passed)
+}
+
+// ID covers all that relays must not change, so an altered copy cannot pass for the original.
+func (m *Packet) ID(n *chain.Network) quorum.Hash {
+	return n.Digest("packet", &Packet{Cargo: Cargo{Body: m.Body, Subject: m.Subject}, To: m.To, Attempt: m.Attempt, Salt: m.Salt})
+}
+
+// Answer is cargo that retraces a packet's path.
+type Answer struct {
+	Cargo
+	Packet quorum.Hash
+	Author *Author // for the widest packets, whose answers relays check
+}
+
+// Code implements the canonical encoding.
+func (m *Answer) Code(c *wire.Coder) {
+	m.Cargo.Code(c)
+	m.Packet.Code(c)
+	wire.Optional(c, &m.Author)
+}
+
+// Author shows that an answer comes from a member of the key that is its subject.
+type Author struct {
+	Node      quorum.PublicKey
+	Signature quorum.Signature
+	Key       *chain.Key // left out, with the trail, once the receiver has been sent them
+}
+
+// Code implements the canonical encoding.
+func (m *Author) Code(c *wire.Coder) {
+	m.Node.Code(c)
+	m.Signature.Code(c)
+	wire.Optional(c, &m.Key)
+}
+
+// Hop is a node's unsigned note of its part in a delivery, for people to read.
+type Hop struct {
+	Prefix address.Prefix
+	Node   quorum.PublicKey
+	Took   time.Duration // for how long the message was its business
+}
+
+// Code implements the canonical encoding.
+func (m *Hop) Code(c *wire.Coder) {
+	m.Prefix.Code(c)
+	m.Node.Code(c)
+	wire.Small(c, &m.Took, math.MaxInt64)
+}
+
+// Confirm says that a packet has reached a member, and names the leader that the member follows.
+type Confirm struct{ Leader quorum.PublicKey }
+
+// Code implements the canonical encoding.
+func (m *Confirm) Code(c *wire.Coder) { m.Leader.Code(c) }
+
+// Score says how far a member is from the others, on its own word. Lower is better, but zero is unknown.
+type Score uint8
+
+// Ping measures a round trip, and tells the sender's score.
+type Ping struct {
+	Nonce uint64
+	Score Score
+}
+
+// Code implements the canonical encoding.
+func (m *Ping) Code(c *wire.Coder) {
+	c.Uint(&m.Nonce)
+	wire.Small(c, &m.Score, math.MaxUint8)
+}
+
+// Pong answers a Ping.
+type Pong Ping
+
+// Code implements the canonical encoding.
+func (m *Pong) Code(c *wire.Coder) { (*Ping)(m).Code(c) }

@@ -1,0 +1,77 @@
+package trust
+
+import (
+	"maps"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/timer"
+)
+
+// A parcel that has had no receipt is offered straight to a member of its destination, so its source needs their
+// endpoints. It asks for the census as it would for links, checks it against the key, and keeps it for the next time.
+
+const (
+	// maxListings bounds the distant censuses that are kept, to about 2 MB.
+	maxListings = 512
+	// locateAttempts lets a question go at every width, and round a section that has stalled.
+	locateAttempts = 8
+)
+
+// listing is the members of a distant section, and when they were.
+type listing struct {
+	members []chain.Node
+	at      time.Time
+}
+
+// Members returns the nodes that were last known to be members at an address, if any, and when that was.
+func (t *Trust) Members(place address.Address) ([]chain.Node, time.Time) {
+	head := t.atlas.Head(place)
+	if own := t.atlas.Own(); own.Ref == head.Ref {
+		return own.Members, t.env.Now
+	}
+	for _, neighbour := range t.atlas.Neighbours() {
+		if neighbour.Ref == head.Ref {
+			return neighbour.Members, t.env.Now
+		}
+	}
+	for p := head.Prefix; ; p = p.Parent() {
+		if l, ok := t.listings[p]; ok || p.Len() == 0 {
+			return l.members, l.at
+		}
+	}
+}
+
+// Locate asks who the members at an address are, and runs then if it finds out.
+func (t *Trust) Locate(place address.Address, then func()) { t.locate(place, t.env.Now, then) }
+
+func (t *Trust) locate(place address.Address, since time.Time, then func()) {
+	t.need(want{place: place, scope: t.atlas.Head(place).Prefix, census: true}, func(f *fetch) {
+		switch members, at := t.Members(place); {
+		case len(members) > 0 && !at.Before(since):
+			then()
+		case f.attempt < locateAttempts:
+			t.locate(place, since, then)
+		}
+	})
+}
+
+// list keeps the census in an answer if it is that of a distant head, and reports whether it was.
+func (t *Trust) list(m *peer.Tell) bool {
+	head := t.atlas.Head(m.Key.Prefix.First())
+	if head.Ref != m.Key || t.follows(head.Prefix) || m.Census.Hash(t.env.Net) != head.Census {
+		return false
+	}
+	maps.DeleteFunc(t.listings, func(p address.Prefix, _ listing) bool { return head.Prefix.Covers(p) })
+	if len(t.listings) >= maxListings {
+		oldest := t.env.Now
+		for _, l := range t.listings {
+			oldest = timer.Earlier(oldest, l.at)
+		}
+		maps.DeleteFunc(t.listings, func(_ address.Prefix, l listing) bool { return l.at.Equal(oldest) })
+	}
+	t.listings[head.Prefix] = listing{m.Census.Members, t.env.Now}
+	return true
+}
