@@ -42,7 +42,6 @@ func (f *runFlags) register(cmd *cobra.Command) {
 
 // registerTrial adds the flags that real and simulated runs have in common.
 func registerTrial(flags *pflag.FlagSet, options *trial.Options, lopsided *uint8) {
-	flags.DurationVar(&options.Linger, "linger", 0, "give the nodes this setting, which trades time for CPU")
 	flags.BoolVar(&options.MortalAnchors, "mortal-anchors", false, "let churn and faults hit the anchors too")
 	flags.Uint8Var(lopsided, "lopsided", 0, "form a lopsided tree of this `depth`, so that every message crosses one more section than that")
 	flags.DurationVar(&options.Patience, "patience", 0, "wait this much beyond the deadline for late receipts")

@@ -63,7 +63,6 @@ func measureCommand() *cobra.Command {
 	flags.Float64Var(&load.Lost, "lost", 0, "the share of all nodes that go dark as measuring begins")
 	flags.DurationVar(&load.Cut, "cut", 0, "how long a part of the network is cut off, as measuring begins")
 	flags.IntVar(&load.CutBits, "cut-bits", 4, "the length of that part's prefix")
-	flags.DurationVar(&load.Linger, "linger", 0, "the least that a message waits for others to share its round")
 	flags.BoolVar(&load.Kinds, "kinds", false, "count the frames of each second by kind")
 	flags.BoolVarP(&verbose, "verbose", "v", false, "show progress")
 	flags.BoolVar(&asJSON, "json", false, "print one JSON object")

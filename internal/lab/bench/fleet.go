@@ -147,7 +147,7 @@ func (f *fleet) start(n *workload.Node) error {
 	endpoint := f.share.endpoint(n.Slot)
 	spec := process.Spec{
 		Dir: f.dir(n), Endpoint: endpoint, API: f.share.url(n.Slot), ListenPeers: listener(endpoint), ListenAPI: listener(f.share.api(n.Slot)),
-		Secret: n.Secret.Seed(), Network: f.Genesis.Network.File(), RTT: f.Plan.RTT, Cuts: f.Director.Cuts(), Verbose: f.Verbose, Linger: f.Linger,
+		Secret: n.Secret.Seed(), Network: f.Genesis.Network.File(), RTT: f.Plan.RTT, Cuts: f.Director.Cuts(), Verbose: f.Verbose,
 		CPUs: f.NodeCPUs,
 	}
 	if !n.Seeded {

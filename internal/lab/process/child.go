@@ -106,7 +106,7 @@ func (s *Spec) config() (config node.Config, err error) {
 		level = slog.LevelDebug
 	}
 	config = node.Config{
-		Dir: s.Dir, Endpoint: s.Endpoint, APIURL: s.API, Seeds: s.Seeds, Linger: s.Linger,
+		Dir: s.Dir, Endpoint: s.Endpoint, APIURL: s.API, Seeds: s.Seeds,
 		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})),
 	}
 	if config.Network, err = chain.ParseNetwork(s.Network); err != nil {

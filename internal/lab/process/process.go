@@ -43,8 +43,7 @@ type Spec struct {
 	Within                 address.Prefix // where a newcomer is to land
 	RTT                    workload.RoundTrips
 	Cuts                   [][]quorum.PublicKey
-	Verbose                bool // log at debug level
-	Linger                 time.Duration
+	Verbose                bool  // log at debug level
 	CPUs                   []int // the only cores to use, if there are any
 }
 

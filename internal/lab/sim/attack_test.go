@@ -63,26 +63,6 @@ func TestMessagesCrossLongPathsWithUnderAThirdOfEverySectionHostile(t *testing.T
 	}
 }
 
-// Nodes that linger are slower to suspect each other, and that once added up to more than P4 allows.
-func TestLingeringLeavesTimeToGetPastAttackers(t *testing.T) {
-	t.Parallel()
-	for _, kind := range []attack.Kind{attack.Silent, attack.BlackHole} {
-		t.Run(string(kind), func(t *testing.T) {
-			t.Parallel()
-			depth := scale(7, 12)
-			setup := network(sim.Full(), scale(10, 25), lopsided(depth)...)
-			setup.Params.MinSeats, setup.Params.SplitSeats = scale(7, 20), scale(8, 22)
-			setup.Links, setup.Stale, setup.Resend, setup.Linger = 10, true, true, 150*time.Millisecond
-			w := sim.New(setup)
-			turn(w, kind, underAThird)
-			w.Run(15 * time.Second)
-			chat(w, both(w, strings.Repeat("0", depth), strings.Repeat("1", depth)), time.Second, 40*time.Second)
-			w.Run(40 * time.Second)
-			finish(t, w)
-		})
-	}
-}
-
 // The times are simulated, and so the same on any machine.
 func TestSilentMembersSoonCostLittleOnALongPath(t *testing.T) {
 	t.Parallel()

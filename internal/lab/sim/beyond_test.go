@@ -224,7 +224,7 @@ func (f fallen) impersonate(t *testing.T, target address.Prefix) {
 			parcel := &peer.Parcel{Links: links}
 			trail := f.trailThroughTheFallen(victim.Key.Prefix, fake)
 			for _, n := range f.members(victim.Key) {
-				parcel.Attestation.Stream.Recipient = victim.Key.Prefix.First()
+				parcel.Stream.Recipient = victim.Key.Prefix.First()
 				packet := &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(parcel), Trail: trail}, To: victim.Key.Prefix.First(), Salt: f.dice.Uint64()}
 				f.nodes[0].send(core.Send{To: n.Contact, Data: peer.Encode(packet)})
 			}

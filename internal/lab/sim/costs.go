@@ -14,7 +14,7 @@ type Costs struct {
 	Checks float64
 	// These count what nodes took in for themselves, and not what relays passed on.
 	ProofBytes, Links, RepeatedLinks float64
-	Retries, Forwarded, Deferred         float64
+	Retries, Forwarded, Deferred     float64
 }
 
 // spending is a reading of all meters. A node's own end with its process.
@@ -50,8 +50,8 @@ func (s spending) since(before spending, messages int) Costs {
 		Links:         counted(func(c call.Counters) uint64 { return c.Links }),
 		RepeatedLinks: counted(func(c call.Counters) uint64 { return c.RepeatedLinks }),
 		Retries:       counted(func(c call.Counters) uint64 { return c.Retries }),
-		Forwarded:        counted(func(c call.Counters) uint64 { return c.Forwarded }),
-		Deferred:       counted(func(c call.Counters) uint64 { return c.Deferred }),
+		Forwarded:     counted(func(c call.Counters) uint64 { return c.Forwarded }),
+		Deferred:      counted(func(c call.Counters) uint64 { return c.Deferred }),
 	}
 }
 

@@ -45,7 +45,6 @@ type Load struct {
 	// For Cut from then, the nodes under a prefix of CutBits ones are cut off.
 	Cut      time.Duration `json:",omitzero"`
 	CutBits  int           `json:",omitzero"`
-	Linger   time.Duration `json:",omitzero"`
 	Kinds    bool          `json:"-"` // count frames by kind
 	Progress io.Writer     `json:"-"` // gets a line for each simulated second, unless nil
 }
@@ -96,7 +95,7 @@ type Latency struct {
 // Measure runs a load. Every receipt is verified, and held against its signers' disks.
 func Measure(load Load) Measurement {
 	plan := load.plan()
-	w := New(Setup{Seed: load.Seed, Params: plan.Params, Plan: plan, Links: load.History.Links, Sync: 2 * time.Millisecond, Linger: load.Linger, Resend: true})
+	w := New(Setup{Seed: load.Seed, Params: plan.Params, Plan: plan, Links: load.History.Links, Sync: 2 * time.Millisecond, Resend: true})
 	m := Measurement{Load: load, Sections: len(w.ledger.heads)}
 	for _, head := range w.ledger.heads {
 		m.Depth = max(m.Depth, head.Prefix.Len())

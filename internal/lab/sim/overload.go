@@ -41,8 +41,7 @@ func Triggers() []string { return []string{burstName, slowName, backlogName} }
 // overload is what a seed has drawn.
 type overload struct {
 	nodes, hosts int
-	shared       bool // the applications run on the nodes' hosts
-	linger       time.Duration
+	shared       bool    // the applications run on the nodes' hosts
 	apart        int     // as in playBy; with many, each application has a client of its own
 	rate         float64 // of messages
 	busy         float64 // the share of its capacity that this takes of the network
@@ -54,8 +53,10 @@ type overload struct {
 }
 
 func drawOverload(d dice, only []string) overload {
+	nodes, shared := 100+d.IntN(120), d.chance(0.3)
+	d.IntN(3) // unused, but without this draw the seeds that the documents name would give other runs
 	o := overload{
-		nodes: 100 + d.IntN(120), shared: d.chance(0.3), linger: pick(d, []time.Duration{0, 0, 150 * time.Millisecond}),
+		nodes: nodes, shared: shared,
 		busy: 0.1 + 0.4*d.Float64(), triggers: shuffled(d, Triggers())[:1+d.IntN(2)], span: d.between(10*time.Second, 25*time.Second),
 		burst: 2 + 2*d.Float64(), share: 0.4 + 0.6*d.Float64(), slowdown: pick(d, []float64{4, 10, 30}),
 	}
@@ -71,8 +72,8 @@ func drawOverload(d dice, only []string) overload {
 func (o *overload) capacity() float64 { return o.rate / o.busy }
 
 func (o *overload) String() string {
-	return fmt.Sprintf("%d nodes on %d hosts, shared with clients %v, a client for each application %v, linger %v, %.0f messages a second of %.0f, %v of [%s]",
-		o.nodes, o.hosts, o.shared, o.apart > 1, o.linger, o.rate, o.capacity(), o.span.Round(time.Second), strings.Join(o.triggers, ","))
+	return fmt.Sprintf("%d nodes on %d hosts, shared with clients %v, a client for each application %v, %.0f messages a second of %.0f, %v of [%s]",
+		o.nodes, o.hosts, o.shared, o.apart > 1, o.rate, o.capacity(), o.span.Round(time.Second), strings.Join(o.triggers, ","))
 }
 
 func (o *overload) plan(seed uint64) *workload.Plan {
@@ -99,7 +100,7 @@ func (o *overload) run(seed uint64, options Options) Result {
 func (o *overload) start(seed uint64, options Options) *World {
 	plan := o.plan(seed)
 	w := New(Setup{
-		Seed: seed, Params: plan.Params, Plan: plan, Sync: 2 * time.Millisecond, Linger: o.linger, Resend: true, Options: options,
+		Seed: seed, Params: plan.Params, Plan: plan, Sync: 2 * time.Millisecond, Resend: true, Options: options,
 		Hosts: Hosts{Count: o.hosts, Cores: ampleCores, ClientCores: ampleCores, Shared: o.shared}, untimed: true,
 	})
 	w.log.Info("sim: " + o.String())

@@ -13,7 +13,7 @@ import (
 // An eighth is cut off under the target's load. Some mail is for it, and some would have passed through it.
 func TestAPartitionCausesNoSurgeOfFrames(t *testing.T) {
 	t.Parallel()
-	load := sim.Load{Seed: *seed, Nodes: scale(280, 1250), Warm: 10 * time.Second, Span: 15 * time.Second, Renewal: time.Hour, Far: 0.4, Linger: 150 * time.Millisecond}
+	load := sim.Load{Seed: *seed, Nodes: scale(280, 1250), Warm: 10 * time.Second, Span: 15 * time.Second, Renewal: time.Hour, Far: 0.4}
 	quiet := sim.Measure(load)
 	load.Cut, load.CutBits = 12*time.Second, 3
 	cut := sim.Measure(load)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/lab/sim"
-	"github.com/lanternet/lanternet/internal/lag"
 )
 
 // idle returns two sections of 25 whose members have met.
@@ -30,29 +29,6 @@ func TestAnIdleNodeSendsLessThanAFrameASecond(t *testing.T) {
 	if t.Logf("%.2f frames a second", rate); rate > 0.7 {
 		t.Error("that is too many")
 	}
-}
-
-// Nobody coordinates here, so there are no votes to time.
-func TestAnIdleMemberSoonFeelsCongestionAndItsEnd(t *testing.T) {
-	t.Parallel()
-	w := idle()
-	await := func(what string, feels func(time.Duration) bool) {
-		start := w.Now()
-		w.Await(what, 15*time.Second, func() bool {
-			unaware := slices.DeleteFunc(w.Nodes(), func(n *sim.Node) bool {
-				status, _ := n.Status()
-				return feels(status.Lag)
-			})
-			return len(unaware) <= len(w.Nodes())/10
-		})
-		t.Logf("%s took %v", what, w.Now().Sub(start))
-	}
-	storm := w.Storm(sim.Weather{Reordering: 1, Delay: 300 * time.Millisecond})
-	await("feeling the lag", func(late time.Duration) bool { return late >= lag.Congested })
-	t.Logf("%.2f frames a second meanwhile", framesEach(w, 40*time.Second))
-	storm.Heal()
-	await("feeling its end", func(late time.Duration) bool { return late < lag.Congested/4 })
-	check(t, w.Result())
 }
 
 // The silent report nobody, so every honest member must find out for itself. No connection breaks to tell it.

@@ -109,7 +109,7 @@ func (r *runner) setup(plan *workload.Plan) Setup {
 	}
 	setup := Setup{
 		Seed: uint64(plan.Seed), Params: plan.Params, Plan: plan, Links: plan.History.Links, Sync: hosts.Prices.SyncWait,
-		Linger: r.rig.Linger, Resend: plan.Retry > 0, Hosts: hosts, Options: Options{Ed25519: r.rig.Ed25519}, untimed: true,
+		Resend: plan.Retry > 0, Hosts: hosts, Options: Options{Ed25519: r.rig.Ed25519}, untimed: true,
 		Latency: loopback, Uniform: true,
 	}
 	if plan.Nodes > fewNodes && hosts.Count != 1 {

@@ -42,7 +42,6 @@ type Setup struct {
 	Latency time.Duration
 	Uniform bool
 	Sync    time.Duration // the mean time of a sync
-	Linger  time.Duration // the least that a message waits for others to share its round
 	// Resend makes applications send an accepted message again while it has no receipt.
 	Resend bool
 	Hosts  Hosts

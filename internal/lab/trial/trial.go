@@ -38,7 +38,6 @@ const (
 
 // Options are the choices that a workload file does not make.
 type Options struct {
-	Linger time.Duration // the nodes' setting
 	// MortalAnchors lets churn and faults hit the anchors too.
 	MortalAnchors bool
 	// Patience is how much longer than the deadline to wait for receipts. They still count as late.
