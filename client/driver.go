@@ -193,7 +193,7 @@ func (d *driver) relay(ctx context.Context, id call.ID, open *openCall, events i
 func askOnce(ctx context.Context, node remote.Node, request call.Request) (call.Event, error) {
 	switch r := request.(type) {
 	case call.Ping:
-		return node.Ping(ctx)
+		return call.Done{}, node.Ping(ctx)
 	case call.Prove:
 		return node.Prove(ctx, r)
 	case call.Receipt:

@@ -59,7 +59,6 @@ type node struct {
 	url           string
 	handler       http.Handler
 	roundTrip     time.Duration
-	pace          call.Pace
 	dead, frozen  bool
 	conduct       conduct
 	sends, proves int
@@ -194,19 +193,13 @@ func (c fakeCall) Next() (call.Event, bool, error) {
 		switch event.(type) {
 		case nil:
 			return nil, false, errors.New("connection reset")
-		case call.Accepted, call.Mail, call.CaughtUp, call.Holders:
+		case call.Waiting, call.Accepted, call.Mail, call.CaughtUp, call.Holders:
 			return event, false, nil
 		}
 		return event, true, nil
 	case <-c.ctx.Done():
 		return nil, false, c.ctx.Err()
 	}
-}
-
-func (n *node) Pace() call.Pace {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.pace
 }
 
 func (n *node) Network() *chain.Network { return n.chain.Network }

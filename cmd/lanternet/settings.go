@@ -44,7 +44,6 @@ type settings struct {
 	seeds             []string
 	disk, mailbox     string
 	bandwidth         string
-	linger            time.Duration
 	logLevel          slog.Level
 }
 
@@ -76,7 +75,6 @@ func (s *settings) register(cmd *cobra.Command) {
 	f.StringVar(&s.disk, "disk", "", "`size` of stored mail above which new messages are refused, such as 20GB")
 	f.StringVar(&s.mailbox, "mailbox", "", "`size` at which one mailbox counts as full (default 256MiB)")
 	f.StringVar(&s.bandwidth, "bandwidth", "", "`rate` of traffic above which new messages are refused, such as 2MB/s or 500GB/month")
-	f.DurationVar(&s.linger, "linger", 0, "least `time` that a message waits for others to share its round, which saves CPU")
 	f.TextVar(&s.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	s.flags = f
 	cmd.Flags().AddFlagSet(f)
@@ -135,10 +133,7 @@ func (s *settings) readFile(path string) error {
 }
 
 func (s *settings) parse() (config node.Config, err error) {
-	config = node.Config{Dir: node.Dir(s.dir), Endpoint: s.endpoint, APIURL: s.apiURL, Linger: s.linger}
-	if s.linger < 0 || s.linger > node.MaxLinger {
-		return config, fmt.Errorf("linger: it must be from 0 to %v", node.MaxLinger)
-	}
+	config = node.Config{Dir: node.Dir(s.dir), Endpoint: s.endpoint, APIURL: s.apiURL}
 	if config.DiskBytes, err = parseSize(s.disk); err != nil {
 		return config, fmt.Errorf("disk: %w", err)
 	}

@@ -25,7 +25,6 @@ const maxRequest, maxResponse = convert.MaxRequest, convert.MaxResponse
 // Backend is a node, as the API sees it.
 type Backend interface {
 	Network() *chain.Network
-	Pace() call.Pace
 	// Call starts a call. Cancelling ctx hangs up.
 	Call(ctx context.Context, request call.Request) Call
 }

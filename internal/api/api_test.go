@@ -36,7 +36,6 @@ type scriptedCall struct {
 	ctx context.Context
 }
 
-func (scripted) Pace() call.Pace           { return call.Pace{} }
 func (s scripted) Network() *chain.Network { return s.network }
 
 func (s scripted) Call(ctx context.Context, request call.Request) Call {

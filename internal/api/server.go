@@ -102,8 +102,7 @@ func unexpected(event call.Event) error {
 }
 
 func (s server) Ping(context.Context, *pb.PingRequest) (*pb.PingResponse, error) {
-	pace := s.backend.Pace()
-	return &pb.PingResponse{Lingers: pace.Lingers, ReachMs: uint32(pace.Reach.Milliseconds())}, nil
+	return &pb.PingResponse{}, nil
 }
 
 func (s server) Network(context.Context, *pb.NetworkRequest) (*pb.NetworkResponse, error) {

@@ -204,6 +204,9 @@ type Steps struct {
 	Steps []chain.Step
 }
 
+// Ping makes a round trip that costs the node no turn, since its driver answers. The event is Done.
+type Ping struct{}
+
 // Done ends a call that has nothing to say.
 type Done struct{}
 
@@ -266,6 +269,7 @@ type Counters struct {
 	Rivals                       uint64 // prefixes whose accepted key a branch has stepped over; it outlasts restarts
 }
 
+func (Ping) request()        {}
 func (Send) request()        {}
 func (Receipt) request()     {}
 func (Read) request()        {}

@@ -72,7 +72,7 @@ func (r *rig) step(inputs ...clientcore.Input) {
 		for _, c := range effects.Calls {
 			r.trace = append(r.trace, fmt.Sprintf("%v %T %s", r.now, c.Request, c.To.API))
 			if _, ping := c.Request.(call.Ping); ping {
-				inputs = append(inputs, clientcore.Answer{Call: c.ID, Event: call.Pace{}})
+				inputs = append(inputs, clientcore.Answer{Call: c.ID, Event: call.Done{}})
 				continue
 			}
 			r.calls = append(r.calls, c)

@@ -200,7 +200,7 @@ func (s *section) probe(m *member, pings int) {
 
 func (s *section) ping(m *member, times int, first bool) {
 	start := s.m.now
-	ask(s.m, nil, m, call.Ping{}, pingTime, func(_ call.Pace, err error) {
+	ask(s.m, nil, m, call.Ping{}, pingTime, func(_ call.Done, err error) {
 		if err != nil {
 			m.fault(s.m.now, err)
 		} else {

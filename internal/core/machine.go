@@ -75,7 +75,6 @@ type Effects struct {
 	Charges []quota.Charge
 	Pauses  []Pause
 	WakeAt  time.Time // start a turn by then, even without input
-	Pace    call.Pace // to tell applications that ping
 	Left    bool      // the node has handed over, and may exit
 }
 
@@ -107,8 +106,6 @@ type Config struct {
 	Within address.Prefix
 	// MailboxBytes and DiskBytes are where the entrance starts to refuse. Zero means the default.
 	MailboxBytes, DiskBytes int64
-	// Linger is the least that a message waits for others to share its round. It trades time for CPU.
-	Linger time.Duration
 	// Entropy seeds every random choice, and must differ from one start to the next.
 	Entropy [32]byte
 	Log     *slog.Logger

@@ -18,7 +18,6 @@ type calls struct {
 	stopped chan struct{}
 
 	mu   sync.Mutex
-	pace call.Pace // after the last turn, since a ping must not cost one
 	last call.ID
 	open map[call.ID]*openCall
 }
@@ -75,10 +74,9 @@ func (cs *calls) start(ctx context.Context, request call.Request) *openCall {
 	return c
 }
 
-func (cs *calls) reply(replies []call.Reply, pace call.Pace) {
+func (cs *calls) reply(replies []call.Reply) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	cs.pace = pace
 	for _, reply := range replies {
 		c := cs.open[reply.Call]
 		if c == nil {

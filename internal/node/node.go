@@ -21,9 +21,6 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// MaxLinger bounds Config.Linger. Beyond it, clients would take the node for a silent one.
-const MaxLinger = 200 * time.Millisecond
-
 // Config is what Run needs.
 type Config struct {
 	Dir     Dir
@@ -39,8 +36,6 @@ type Config struct {
 	Seeds []chain.Contact
 	// MailboxBytes and DiskBytes are where the entrance starts to refuse. Zero means the default.
 	MailboxBytes, DiskBytes int64
-	// Linger is the least that a message waits for others to share its round. It trades time for CPU.
-	Linger time.Duration
 	// Bandwidth is the traffic with peers above which the node refuses new messages from applications.
 	Bandwidth Rate
 	// Leave, when closed, makes the node hand over its place for good; Run then returns.
@@ -134,7 +129,7 @@ func (c *Config) warnFounder(self quorum.PublicKey) {
 func (c *Config) core(secret *quorum.Secret) core.Config {
 	config := core.Config{
 		Network: c.Network, Secret: secret, Endpoint: c.Endpoint, API: c.APIURL, Seeds: c.Seeds,
-		MailboxBytes: c.MailboxBytes, DiskBytes: c.DiskBytes, Linger: c.Linger, Log: c.Log,
+		MailboxBytes: c.MailboxBytes, DiskBytes: c.DiskBytes, Log: c.Log,
 	}
 	rand.Read(config.Entropy[:])
 	return config

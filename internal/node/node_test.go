@@ -230,7 +230,7 @@ func TestCalls(t *testing.T) {
 		cs := newCalls(newInbox())
 		ctx, hangUp := context.WithCancel(t.Context())
 		finished, abandoned, waiting := cs.start(ctx, call.Inspect{}), cs.start(ctx, call.Read{}), cs.start(t.Context(), call.Read{})
-		cs.reply([]call.Reply{{Call: finished.id, Event: call.CaughtUp{}}, {Call: finished.id, Event: call.Done{}, Last: true}}, call.Pace{})
+		cs.reply([]call.Reply{{Call: finished.id, Event: call.CaughtUp{}}, {Call: finished.id, Event: call.Done{}, Last: true}})
 		for _, want := range []bool{false, true} {
 			if _, last, err := finished.Next(); last != want || err != nil {
 				t.Errorf("last %v, error %v", last, err)

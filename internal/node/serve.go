@@ -29,12 +29,6 @@ func (b *backend) Network() *chain.Network  { return b.network }
 func (b *backend) Traffic() transport.Stats { return b.peers.Stats() }
 func (b *backend) OverBandwidth() bool      { return !b.gate.open(time.Now()) }
 
-func (b *backend) Pace() call.Pace {
-	b.calls.mu.Lock()
-	defer b.calls.mu.Unlock()
-	return b.calls.pace
-}
-
 func (b *backend) Call(ctx context.Context, request call.Request) api.Call {
 	switch request.(type) {
 	case call.Send, call.Receipt:

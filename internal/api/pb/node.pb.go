@@ -342,11 +342,7 @@ func (*PingRequest) Descriptor() ([]byte, []int) {
 }
 
 type PingResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The node holds messages back so that they share rounds, and would have senders gather at one member.
-	Lingers bool `protobuf:"varint,1,opt,name=lingers,proto3" json:"lingers,omitempty"`
-	// If it lingers: its round trip to nine in ten of its section, in milliseconds, or 0 if it does not know.
-	ReachMs       uint32 `protobuf:"varint,2,opt,name=reach_ms,json=reachMs,proto3" json:"reach_ms,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,20 +375,6 @@ func (x *PingResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use PingResponse.ProtoReflect.Descriptor instead.
 func (*PingResponse) Descriptor() ([]byte, []int) {
 	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *PingResponse) GetLingers() bool {
-	if x != nil {
-		return x.Lingers
-	}
-	return false
-}
-
-func (x *PingResponse) GetReachMs() uint32 {
-	if x != nil {
-		return x.ReachMs
-	}
-	return 0
 }
 
 type NetworkRequest struct {
@@ -1905,10 +1887,8 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\t_response\"7\n" +
 	"\aRefusal\x12,\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x14.lanternet.v1.ReasonR\x06reason\"\r\n" +
-	"\vPingRequest\"C\n" +
-	"\fPingResponse\x12\x18\n" +
-	"\alingers\x18\x01 \x01(\bR\alingers\x12\x19\n" +
-	"\breach_ms\x18\x02 \x01(\rR\areachMs\"\x10\n" +
+	"\vPingRequest\"\x1a\n" +
+	"\fPingResponseJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x10\n" +
 	"\x0eNetworkRequest\"I\n" +
 	"\x0fNetworkResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +

@@ -9,7 +9,6 @@ import (
 	"iter"
 	"slices"
 	"strings"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -93,9 +92,9 @@ func events[R any](ctx context.Context, r Node, method string, request proto.Mes
 }
 
 // Ping makes a round trip that costs the node nothing.
-func (r Node) Ping(ctx context.Context) (call.Pace, error) {
-	response, err := once[pb.PingResponse](ctx, r, "Ping", &pb.PingRequest{})
-	return call.Pace{Lingers: response.GetLingers(), Reach: time.Duration(response.GetReachMs()) * time.Millisecond}, err
+func (r Node) Ping(ctx context.Context) error {
+	_, err := once[pb.PingResponse](ctx, r, "Ping", &pb.PingRequest{})
+	return err
 }
 
 // Network returns the network to which the node says it belongs.

@@ -179,7 +179,6 @@ func (n *Node) carryOut(effects *core.Effects) {
 		}
 	}
 	n.startSync()
-	n.pace = effects.Pace
 	for _, reply := range effects.Replies {
 		n.reply(reply)
 	}
