@@ -412,7 +412,13 @@ func (k *courier) leave(r *route, err error) {
 		k.leaveMute(r)
 		return
 	}
-	k.m.sender.release(k)
+	if errors.Is(err, mail.ErrOverloaded) {
+		k.m.sender.resize(1)
+	}
+	// The last to be refused for overload keeps its place while it backs off, or all the others would ask in turn.
+	if !errors.Is(err, mail.ErrOverloaded) || k.m.sender.open > 1 {
+		k.m.sender.release(k)
+	}
 	temporary := []error{errWaited, mail.ErrMailboxFull, mail.ErrOverloaded, mail.ErrWindowFull}
 	reasons := append(temporary, mail.ErrConflict, mail.ErrSignature, mail.ErrTooLarge)
 	i := slices.IndexFunc(reasons, func(reason error) bool { return errors.Is(err, reason) })
@@ -423,9 +429,6 @@ func (k *courier) leave(r *route, err error) {
 		return
 	}
 	reason, agreed := reasons[i], 0
-	if errors.Is(reason, mail.ErrOverloaded) {
-		k.m.sender.resize(1)
-	}
 	k.pass(r.member, reason)
 	for _, p := range k.passed {
 		if errors.Is(p.reason, reason) && k.m.section.has(p.member) {

@@ -28,6 +28,11 @@ func (k *courier) inquire(r *route, now time.Time) time.Time {
 	if now.Sub(timer.Later(f.at, r.inquired)) >= inquireEvery {
 		r.inquired = now
 		k.askForReceipt(r, f)
+		ask(k.m, &r.scope, r.member, call.Ping{}, pingTime, func(_ call.Done, err error) { // a frozen member breaks no connection
+			if err != nil {
+				k.failed(r, err)
+			}
+		})
 	}
 	return timer.Later(f.at, r.inquired).Add(inquireEvery)
 }
