@@ -253,7 +253,7 @@ func EncodeStatus(s *call.Status) *pb.StatusResponse {
 		Expiry: timestamppb.New(s.Expiry), Held: uint64(s.Held), OldestHeld: durationpb.New(s.OldestHeld), Lag: durationpb.New(s.Lag),
 		Down: uint32(s.Down), StoredBytes: s.Bytes, Counters: map[string]uint64{},
 		Node: wire.Encode(&s.Node), Key: wire.Encode(&s.Key), Ref: wire.Encode(&s.Ref), Census: wire.Encode(&s.Census),
-		Neighbours: EncodeAll(s.Neighbours), Renewal: EncodeOptional(s.Renewal),
+		Neighbours: EncodeAll(s.Neighbours), Renewal: EncodeOptional(s.Renewal), Leader: s.Leader[:],
 	}
 	for _, fork := range s.Forks {
 		response.Forks = append(response.Forks, wire.Encode(fork))
@@ -269,7 +269,7 @@ func DecodeStatus(d *Decoder, response *pb.StatusResponse) call.Status {
 	s := call.Status{
 		Stage: call.Stage(response.GetStage()), Expiry: response.GetExpiry().AsTime(),
 		Held: int(response.GetHeld()), OldestHeld: response.GetOldestHeld().AsDuration(), Bytes: response.GetStoredBytes(),
-		Lag: response.GetLag().AsDuration(), Down: int(response.GetDown()),
+		Lag: response.GetLag().AsDuration(), Down: int(response.GetDown()), Leader: DecodeOrZero[quorum.PublicKey](d, response.GetLeader()),
 		Node: Decode[chain.Node](d, response.GetNode()), Key: Decode[chain.Key](d, response.GetKey()),
 		Ref: Decode[chain.Ref](d, response.GetRef()), Census: Decode[chain.Census](d, response.GetCensus()),
 		Neighbours: DecodeAll[chain.Ref](d, response.GetNeighbours()), Renewal: DecodeOptional[chain.Ref](d, response.GetRenewal()),

@@ -1537,7 +1537,8 @@ type StatusResponse struct {
 	Renewal       []byte                 `protobuf:"bytes,14,opt,name=renewal,proto3" json:"renewal,omitempty"`       // Ref of a key that awaits a checkpoint
 	Forks         [][]byte               `protobuf:"bytes,15,rep,name=forks,proto3" json:"forks,omitempty"`           // Fork
 	Lag           *durationpb.Duration   `protobuf:"bytes,16,opt,name=lag,proto3" json:"lag,omitempty"`
-	Down          uint32                 `protobuf:"varint,17,opt,name=down,proto3" json:"down,omitempty"` // members that do not answer the node
+	Down          uint32                 `protobuf:"varint,17,opt,name=down,proto3" json:"down,omitempty"`    // members that do not answer the node
+	Leader        []byte                 `protobuf:"bytes,30,opt,name=leader,proto3" json:"leader,omitempty"` // PublicKey of the member to which the node passes its clients' mail
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1689,6 +1690,13 @@ func (x *StatusResponse) GetDown() uint32 {
 		return x.Down
 	}
 	return 0
+}
+
+func (x *StatusResponse) GetLeader() []byte {
+	if x != nil {
+		return x.Leader
+	}
+	return nil
 }
 
 type HistoryRequest struct {
@@ -1963,7 +1971,7 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\aContact\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03api\x18\x02 \x01(\tR\x03api\"\x0f\n" +
-	"\rStatusRequest\"\x95\x05\n" +
+	"\rStatusRequest\"\xad\x05\n" +
 	"\x0eStatusResponse\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12/\n" +
 	"\acontact\x18\x02 \x01(\v2\x15.lanternet.v1.ContactR\acontact\x12/\n" +
@@ -1985,7 +1993,8 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\arenewal\x18\x0e \x01(\fR\arenewal\x12\x14\n" +
 	"\x05forks\x18\x0f \x03(\fR\x05forks\x12+\n" +
 	"\x03lag\x18\x10 \x01(\v2\x19.google.protobuf.DurationR\x03lag\x12\x12\n" +
-	"\x04down\x18\x11 \x01(\rR\x04down\x1a;\n" +
+	"\x04down\x18\x11 \x01(\rR\x04down\x12\x16\n" +
+	"\x06leader\x18\x1e \x01(\fR\x06leader\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\"\n" +

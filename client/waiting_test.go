@@ -42,12 +42,39 @@ func TestASlowSectionIsNotSentTheMessageAgain(t *testing.T) {
 		members := w.members(alice())
 		c := w.connected(client.Config{Secret: alice()})
 		w.do(func() {
-			members[0].conduct = altering(func(e call.Accepted) call.Event { time.Sleep(1500 * time.Millisecond); return e })
+			slow := altering(func(e call.Accepted) call.Event { time.Sleep(1500 * time.Millisecond); return e })
+			members[0].conduct = func(request call.Request, emit func(call.Event), honest func(call.Request, func(call.Event))) {
+				if _, ok := request.(call.Send); ok {
+					emit(call.Waiting{}) // as the members of a slow section do
+				}
+				slow(request, emit, honest)
+			}
 		})
 		if w.delivered(w.send(c, "hello"), 2*time.Second); w.sendsTo(members...) != 1 {
 			w.Errorf("it was sent %d times", w.sendsTo(members...))
 		}
 	})
+}
+
+func TestAMemberThatLiesWithWaitCostsFiveSecondsOnce(t *testing.T) {
+	for name, lie := range map[string]call.Waiting{"slow": {}, "full": {Full: true}} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				members := w.members(alice())
+				c := w.connected(client.Config{Secret: alice()})
+				w.do(func() { members[0].conduct = answering[call.Send](lie) })
+				honest := members[1].roundTrip + acceptTime + deliverTime + time.Millisecond
+				w.delivered(w.send(c, "meets the liar"), members[0].roundTrip+5*time.Second+honest)
+				for range 30 {
+					w.delivered(w.send(c, "does not"), honest)
+					time.Sleep(10 * time.Second)
+				}
+				if calls := w.sendsTo(members[0]); calls != 1 {
+					w.Errorf("the liar was called %d times", calls)
+				}
+			})
+		})
+	}
 }
 
 func TestAKeptReceiptIsAskedForEveryThreeSeconds(t *testing.T) {

@@ -1,0 +1,111 @@
+package clientcore_test
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/clientcore"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// backlog submits a message on each of some new streams, a millisecond apart.
+func (r *rig) backlog(from, streams int) (all []clientcore.Signed) {
+	name := r.stream(0).Name()
+	for i := range streams {
+		binary.BigEndian.PutUint64(name.Nonce[:], uint64(from+i))
+		all = append(all, r.submit(r.machine.NewStream(r.id, name)))
+		r.wait(time.Millisecond)
+	}
+	return all
+}
+
+// offered returns the streams of the Sends so far, by their place in the backlog.
+func (r *rig) offered() (streams []int) {
+	for _, c := range made[call.Send](r) {
+		streams = append(streams, int(binary.BigEndian.Uint64(c.Request.(call.Send).Messages[0].Stream.Nonce[:])))
+	}
+	return streams
+}
+
+// answer gives an event to the n-th Send.
+func (r *rig) answer(n int, event call.Event) {
+	r.step(clientcore.Answer{Call: made[call.Send](r)[n].ID, Event: event})
+}
+
+func TestAClientThatIsToldToWaitCallsNoOtherMemberForFiveSeconds(t *testing.T) {
+	r := newRig(t, clientcore.Identity{Resend: time.Second}, 1)
+	r.backlog(0, 1)
+	for n, patience := range []time.Duration{5 * time.Second, 10 * time.Second, 20 * time.Second, 20 * time.Second} {
+		r.answer(n, call.Waiting{})
+		if r.wait(patience - time.Millisecond); len(r.offered()) != n+1 || len(made[call.Receipt](r)) > 0 {
+			t.Fatalf("member %d was not given %v: %v", n+1, patience, r.trace)
+		}
+		r.wait(2 * time.Millisecond)
+		if sends := made[call.Send](r); len(sends) != n+2 || sends[n+1].To == sends[n].To {
+			t.Fatalf("no other member was called after %v: %v", patience, r.trace)
+		}
+	}
+}
+
+func TestAFullSectionHoldsBackTheOtherStreamsOldestFirst(t *testing.T) {
+	r := newRig(t, clientcore.Identity{Resend: time.Minute}, 1)
+	all := r.backlog(0, 1)
+	r.answer(0, call.Waiting{Full: true})
+	all = append(all, r.backlog(1, 9)...)
+	if r.wait(4 * time.Second); len(r.offered()) != 1 {
+		t.Fatalf("it offered streams %v to a full section", r.offered())
+	}
+	// Each acceptance frees a place, and adds one.
+	for n, want := range [][]int{{0, 1, 2}, {0, 1, 2, 3, 4}, {0, 1, 2, 3, 4, 5, 6}} {
+		if r.answer(n, call.Accepted{Attestation: r.attest(mail.Outbox, all[n])}); !slices.Equal(r.offered(), want) {
+			t.Fatalf("after %d acceptances it had offered streams %v, want %v", n+1, r.offered(), want)
+		}
+	}
+}
+
+func TestAStreamThatWaitsForItsDestinationHoldsBackNoOther(t *testing.T) {
+	r := newRig(t, clientcore.Identity{Resend: time.Minute}, 1)
+	const streams = 4
+	r.backlog(0, 1)
+	r.answer(0, call.Waiting{Full: true})
+	r.backlog(1, streams)
+	for n := range streams {
+		if r.answer(n, call.Waiting{}); len(r.offered()) != n+2 {
+			t.Fatalf("with %d streams waiting it had offered %v", n+1, r.offered())
+		}
+	}
+}
+
+func TestWithAllRepliesFrozenTheBacklogChangesNothingThatIsSent(t *testing.T) {
+	sent := func(streams int) []int {
+		r := newRig(t, clientcore.Identity{Resend: time.Second}, 1)
+		name, all := r.stream(0).Name(), []clientcore.Input{}
+		for i := range streams {
+			binary.BigEndian.PutUint64(name.Nonce[:], uint64(i))
+			// Nothing is answered, so nothing needs a signature.
+			signed := clientcore.Signed{Message: mail.Message{Stream: name}, Position: mail.Position{Number: 1}}
+			all = append(all, clientcore.Submit{Stream: r.machine.NewStream(r.id, name), Signed: signed})
+		}
+		r.step(all...)
+		r.wait(time.Minute)
+		return r.offered()
+	}
+	few, many := sent(1000), sent(10_000)
+	if t.Logf("%d calls in a minute", len(few)); len(few) == 0 || !slices.Equal(few, many) {
+		t.Errorf("it made %d calls for 1,000 streams, and %d for 10,000", len(few), len(many))
+	}
+}
+
+func TestAMemberThatSaysToWaitTooOftenIsLeftAtOnce(t *testing.T) {
+	r := newRig(t, clientcore.Identity{Resend: time.Second}, 1)
+	r.backlog(0, 1)
+	for range 3 {
+		r.answer(0, call.Waiting{})
+	}
+	if r.wait(10 * time.Millisecond); len(r.offered()) != 2 {
+		t.Errorf("the calls are %v", r.trace)
+	}
+}
