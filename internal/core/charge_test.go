@@ -34,10 +34,10 @@ func TestAStrangersHostGetsOnlyItsShareOfANodesTime(t *testing.T) {
 	}{
 		"questions": {func(w *network, _ int) peer.Message { return &peer.Ask{Address: w.nodes[0].Address, Census: true} }, 700},
 		"packets": {func(w *network, salt int) peer.Message {
-			return &peer.Packet{To: w.nodes[seats].Address, Salt: uint64(salt)}
+			return &peer.Packet{Cargo: peer.Cargo{Body: []byte{1}}, To: w.nodes[seats].Address, Salt: uint64(salt)}
 		}, 700},
 		"wide packets": {func(w *network, salt int) peer.Message {
-			return &peer.Packet{To: w.nodes[seats].Address, Salt: uint64(salt), Attempt: 6}
+			return &peer.Packet{Cargo: peer.Cargo{Body: []byte{1}}, To: w.nodes[seats].Address, Salt: uint64(salt), Attempt: 6}
 		}, 100},
 	} {
 		w := newNetwork(t, 1)

@@ -68,9 +68,12 @@ func (w *network) prove(n *node, v *chain.Verifier, section address.Prefix) (cal
 
 // strangerSends gives a node a parcel that holds nothing but a proof.
 func (w *network) strangerSends(n *node, salt uint64, links []chain.Link, trail []chain.Vouch) {
-	parcel := &peer.Parcel{Links: links}
-	parcel.Attestation.Stream.Recipient = n.Address
-	w.tell(n, secret("stranger").Public(), &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(parcel), Trail: trail}, To: n.Address, Salt: salt})
+	var a mail.Attestation
+	a.Stream.Recipient = n.Address
+	stranger, before := secret("stranger").Public(), w.status(n).Counters.Proofs
+	if w.tell(n, stranger, certified(stranger, salt, peer.Parcel{Links: links}, trail, a)...); w.status(n).Counters.Proofs == before {
+		w.Fatal("the node has not looked at the proof")
+	}
 }
 
 // publicProof returns the links and the trail from the first of four sections to the last. Any node tells anybody.
@@ -252,6 +255,19 @@ func TestAThirdOfTheRelaysCannotSpoilTheLinksThatClientsGet(t *testing.T) {
 	}
 }
 
+// handedAnswers is, for each packet, the nodes that have been handed an answer to it.
+type handedAnswers map[quorum.Hash][]quorum.PublicKey
+
+// relayed returns a message if it is an answer that its sender only passes on.
+func (h handedAnswers) relayed(from *node, to quorum.PublicKey, m peer.Message) (*peer.Answer, bool) {
+	answer, ok := m.(*peer.Answer)
+	if !ok {
+		return nil, false
+	}
+	h[answer.Packet] = append(h[answer.Packet], to)
+	return answer, slices.Contains(h[answer.Packet], from.Key)
+}
+
 // There is one hostile node in the whole network: whichever the far section's answers first come through.
 func TestOneRelayCannotKeepASectionsClientsFromAChain(t *testing.T) {
 	t.Parallel()
@@ -270,9 +286,10 @@ func TestOneRelayCannotKeepASectionsClientsFromAChain(t *testing.T) {
 			t.Parallel()
 			w := newRealNetwork(t, 4, 12)
 			var hostile *node
-			w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
-				answer, ok := m.(*peer.Answer)
-				if chosen := hostile == nil || hostile == from; ok && chosen && len(answer.Path) > 1 {
+			handed := handedAnswers{}
+			w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+				answer, ok := handed.relayed(from, to, m)
+				if chosen := hostile == nil || hostile == from; ok && chosen {
 					if tamper(answer) {
 						hostile = from
 					}
@@ -304,9 +321,10 @@ func TestOneRelayCannotKeepASectionsClientsFromACheckpoint(t *testing.T) {
 	t.Parallel()
 	w := newRealNetwork(t, 3, 12)
 	var hostile *node
-	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
-		answer, ok := m.(*peer.Answer)
-		if chosen := hostile == nil || hostile == from; ok && chosen && len(answer.Path) > 1 {
+	handed := handedAnswers{}
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		answer, ok := handed.relayed(from, to, m)
+		if chosen := hostile == nil || hostile == from; ok && chosen {
 			if tell, ok := peer.DecodeAs[*peer.Tell](answer.Body); ok && tell.Proof.Checkpoint != nil {
 				tell.Proof.Checkpoint = nil
 				answer.Body, hostile = peer.Encode(tell), from

@@ -133,7 +133,7 @@ func TestFloodsCostBoundedMemory(t *testing.T) {
 				trail[i].By.Roster = make(quorum.Roster, quorum.MaxSeats)
 			}
 			for k := range 20 {
-				frame = append(frame, &peer.Packet{Cargo: peer.Cargo{Trail: trail}, To: w.nodes[seats].Address, Salt: uint64(i<<8 | k)})
+				frame = append(frame, &peer.Packet{Cargo: peer.Cargo{Body: []byte{1}, Trail: trail}, To: w.nodes[seats].Address, Salt: uint64(i<<8 | k)})
 			}
 			return frame
 		},
@@ -153,9 +153,14 @@ func TestFloodsCostBoundedMemory(t *testing.T) {
 		"one good parcel, again and again": func(w *network, victim *node, i int) []peer.Message {
 			s := w.writer(0)
 			s.stream.Recipient = victim.Address
-			parcel := &peer.Parcel{Messages: s.write(16, mail.MaxPayload)}
-			parcel.Attestation = *w.attest(mail.Outbox, &s)
-			return []peer.Message{&peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(parcel)}, To: victim.Address, Salt: uint64(i)}}
+			parcel := peer.Parcel{Messages: s.write(16, mail.MaxPayload)}
+			return certified(secret("stranger").Public(), uint64(i), parcel, nil, *w.attest(mail.Outbox, &s))
+		},
+		"parcels whose certificates never come": func(w *network, victim *node, i int) []peer.Message {
+			s := w.writer(0)
+			s.stream.Recipient = victim.Address
+			parcel := peer.Parcel{Messages: s.write(16, mail.MaxPayload)}
+			return certified(secret("stranger", i).Public(), uint64(i), parcel, nil, *w.attest(mail.Outbox, &s))[:1]
 		},
 	} {
 		w := newNetwork(t, 1)
@@ -196,7 +201,7 @@ func TestASpentCopyDoesNotSuppressAPacket(t *testing.T) {
 		}
 		return false
 	}
-	packet := peer.Packet{To: w.nodes[seats].Address, Attempt: 1, Hops: peer.MaxHops - 1}
+	packet := peer.Packet{Cargo: peer.Cargo{Body: []byte{1}}, To: w.nodes[seats].Address, Attempt: 1, Hops: peer.MaxHops - 1}
 	w.tell(w.nodes[0], secret("hostile").Public(), &packet)
 	hops, packet.Hops = nil, 1
 	w.tell(w.nodes[0], secret("honest").Public(), &packet)

@@ -58,10 +58,10 @@ func (w *network) poison(hostile int, fakes ...chain.Key) (honest []*node) {
 		}
 		return true
 	}
-	parcel := &peer.Parcel{Attestation: mail.Attestation{Key: fakes[len(fakes)-1].Ref(w.Network)}}
+	bait, stranger := mail.Attestation{Key: fakes[len(fakes)-1].Ref(w.Network)}, secret("stranger").Public()
 	for _, n := range honest {
-		parcel.Attestation.Stream.Recipient = n.Address
-		w.send(secret("stranger").Public(), n.Key, &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(parcel)}, To: n.Address, Salt: 1})
+		bait.Stream.Recipient = n.Address
+		w.send(stranger, n.Key, certified(stranger, 1, peer.Parcel{}, nil, bait)...)
 		w.send(liars[0].Key, n.Key, &peer.AskEntries{By: own.Ref, Entries: c.Entries})
 	}
 	w.run(10 * time.Second)

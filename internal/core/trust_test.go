@@ -74,11 +74,11 @@ func TestParcelsUnderUnknownKeysOfManySectionsCostBoundedMemory(t *testing.T) {
 	w := newNetwork(t, depth)
 	victim, s := w.nodes[0], w.writer(0)
 	s.stream.Recipient = victim.Address
-	parcel, before := &peer.Parcel{Messages: s.write(16, mail.MaxPayload)}, heap()
-	parcel.Attestation.Stream = s.stream
+	parcel, stranger, before := peer.Parcel{Messages: s.write(16, mail.MaxPayload)}, secret("stranger").Public(), heap()
+	a := mail.Attestation{Claim: mail.Claim{Stream: s.stream, Position: s.at}}
 	for i := range 5 << depth {
-		parcel.Attestation.Key = chain.Ref{Prefix: address.Address{byte(i << (8 - depth))}.Prefix(depth), Generation: 1 << 20}
-		w.tell(victim, secret("stranger").Public(), &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(parcel)}, To: victim.Address, Salt: uint64(i)})
+		a.Key = chain.Ref{Prefix: address.Address{byte(i << (8 - depth))}.Prefix(depth), Generation: 1 << 20}
+		w.tell(victim, stranger, certified(stranger, uint64(i), parcel, nil, a)...)
 	}
 	if grown := heap() - before; grown > 96<<20 {
 		t.Errorf("the node keeps %d MiB", grown>>20)

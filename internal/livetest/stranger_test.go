@@ -48,7 +48,8 @@ func TestAStrangersTrailDoesNotStopReceipts(t *testing.T) {
 		return len(first.Proof.Trail) > 0 && len(second.Proof.Trail) > 0
 	})
 
-	identity, err := transport.NewIdentity(l.net.Network.ID, quorum.GenerateSecret())
+	secret := quorum.GenerateSecret()
+	identity, err := transport.NewIdentity(l.net.Network.ID, secret)
 	l.check(err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	l.check(err)
@@ -57,10 +58,10 @@ func TestAStrangersTrailDoesNotStopReceipts(t *testing.T) {
 	orphan := chain.Link{Statement: chain.Statement{Parent: quorum.Hash{1}, Birth: time.Now()}}
 	for _, n := range home {
 		before := l.status(n)
-		stranger.Send(n.Contact, [][]byte{peer.Encode(
-			proofFor(n, 1, []chain.Link{orphan}, slices.Concat(first.Proof.Trail, second.Proof.Trail)),
-			proofFor(n, 2, first.Proof.Links, []chain.Vouch{{By: before.Key, For: first.Key}}),
-		)})
+		stranger.Send(n.Contact, [][]byte{peer.Encode(slices.Concat(
+			proofFor(n, secret.Public(), 1, []chain.Link{orphan}, slices.Concat(first.Proof.Trail, second.Proof.Trail)),
+			proofFor(n, secret.Public(), 2, first.Proof.Links, []chain.Vouch{{By: before.Key, For: first.Key}}),
+		)...)})
 		l.until(func() bool { return l.status(n).Counters.Proofs >= before.Counters.Proofs+2 })
 	}
 
@@ -70,11 +71,12 @@ func TestAStrangersTrailDoesNotStopReceipts(t *testing.T) {
 	l.check(err)
 }
 
-// proofFor returns a parcel that holds nothing but a proof.
-func proofFor(n chain.Node, salt uint64, links []chain.Link, trail []chain.Vouch) *peer.Packet {
-	parcel := &peer.Parcel{Links: links}
-	parcel.Attestation.Stream.Recipient = n.Address
-	return &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(parcel), Trail: trail}, To: n.Address, Salt: salt}
+// proofFor returns a parcel that holds nothing but a proof, and an unsigned certificate, which has the node look at that.
+// The packet says that it has been passed on already, so that a member that does not lead opens it too.
+func proofFor(n chain.Node, from quorum.PublicKey, salt uint64, links []chain.Link, trail []chain.Vouch) []peer.Message {
+	parcel, certificate := &peer.Parcel{Token: salt, Links: links}, &peer.Certified{Token: salt}
+	parcel.From.Key, parcel.Stream.Recipient, certificate.Attestation.Stream.Recipient = from, n.Address, n.Address
+	return []peer.Message{&peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(parcel), Trail: trail}, To: n.Address, Salt: salt, Passed: true}, certificate}
 }
 
 func (l *live) status(n chain.Node) call.Status {

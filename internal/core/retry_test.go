@@ -10,9 +10,9 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// A coordinator accepts a message and sits on it. With mail of its own, which it calls stuck and
-// then delivers, it keeps closing and opening the others' lanes. Each time used to put off their takeover.
-func TestFlappingLanesDoNotPutOffATakeover(t *testing.T) {
+// A coordinator accepts a message and sits on it. All the while it
+// publishes certificates and receipts for mail of its own, as if it were hard at work.
+func TestNothingThatAMemberSaysPutsOffTheOthersTurns(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1)
 	liar, honest, key := w.nodes[0], w.nodes[1:seats], w.status(w.nodes[0]).Ref
@@ -35,7 +35,7 @@ func TestFlappingLanesDoNotPutOffATakeover(t *testing.T) {
 	var opening []peer.Message
 	for nonce := range byte(100) {
 		bait := propose(1 + nonce)
-		tell(append(opening, &peer.Stuck{Attestation: *w.attest(mail.Outbox, bait)})...)
+		tell(append(opening, &peer.Accepted{Attestation: *w.attest(mail.Outbox, bait)})...)
 		opening = []peer.Message{&peer.Release{Update: stream.Update{Stream: bait.stream, Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, bait)}}}}
 		w.run(300 * time.Millisecond)
 	}

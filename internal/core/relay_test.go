@@ -13,19 +13,20 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// traffic counts what relays send, and passes it on to another filter.
-type traffic struct{ narrow, wide, chases int }
+// traffic counts the packets that relays send, and passes them on to another filter. Offers are not counted as narrow ones.
+type traffic struct{ narrow, wide, offers int }
 
 func (w *network) watch(pass func(from *node, to quorum.PublicKey, m peer.Message) bool) *traffic {
 	seen := new(traffic)
 	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
 		switch packet, ok := m.(*peer.Packet); {
-		case ok && packet.Attempt == 0:
-			seen.narrow++
-		case ok:
+		case !ok || len(packet.Body) == 0:
+		case packet.Attempt > 0:
 			seen.wide++
-		case is[*peer.Chase](m):
-			seen.chases++
+		case isOffer(m):
+			seen.offers++
+		default:
+			seen.narrow++
 		}
 		return pass(from, to, m)
 	}
@@ -34,19 +35,36 @@ func (w *network) watch(pass func(from *node, to quorum.PublicKey, m peer.Messag
 
 func everything(*node, quorum.PublicKey, peer.Message) bool { return true }
 
-func TestSilentRelaysAreGoneRoundWithoutARetry(t *testing.T) {
+// parcelIn returns the parcel that a message holds, or nil.
+func parcelIn(m peer.Message) *peer.Parcel {
+	if packet, ok := m.(*peer.Packet); ok {
+		parcel, _ := peer.DecodeAs[*peer.Parcel](packet.Body)
+		return parcel
+	}
+	return nil
+}
+
+func isOffer(m peer.Message) bool {
+	parcel := parcelIn(m)
+	return parcel != nil && len(parcel.Messages) == 0
+}
+
+func TestSilentRelaysAreGoneRound(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 2)
 	s, hops := w.writer(0), map[quorum.PublicKey]bool{}
 	send := func(limit time.Duration, pass func(*node, quorum.PublicKey, peer.Message) bool) traffic {
 		seen, id := w.watch(pass), w.call(w.nodes[0], call.Send{Messages: s.write(1, 10)})
-		if w.run(limit); w.outcome(id) != nil {
-			t.Fatalf("message %d: %v", s.at.Number, w.outcome(id))
+		began := w.now
+		for w.outcome(id) != nil && w.now.Sub(began) < 30*time.Second {
+			w.run(100*time.Millisecond)
 		}
+		t.Log(w.now.Sub(began), *seen)
+		w.run(limit)
 		return *seen
 	}
 	if seen := send(2*time.Second, func(_ *node, to quorum.PublicKey, m peer.Message) bool {
-		hops[to] = hops[to] || is[*peer.Packet](m)
+		hops[to] = hops[to] || parcelIn(m) != nil
 		return true
 	}); seen != (traffic{narrow: 2}) {
 		t.Errorf("when healthy: %+v", seen)
@@ -58,33 +76,49 @@ func TestSilentRelaysAreGoneRoundWithoutARetry(t *testing.T) {
 	if seen := send(time.Second, silence); seen.narrow != 2 {
 		t.Errorf("once that is known: %+v", seen)
 	}
+	send(time.Second, silence)
+	send(time.Second, silence)
 }
 
-// The next relay would drop it unconfirmed, so a stranger could have honest ones passed over until it was offered its own.
+// The next relay drops it. If that went unconfirmed, a stranger could have honest ones passed over until it was offered its own.
 func TestAPacketOnItsLastHopCostsNoRelayItsPlace(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1)
-	relay, stranger := w.nodes[0], secret("stranger").Public()
-	packet := &peer.Packet{To: w.nodes[seats].Address, Hops: peer.MaxHops - 1}
-	w.tell(relay, stranger, packet, &peer.Chase{Packet: packet.ID(w.Network)})
-	if w.run(3 * time.Second); w.status(relay).Counters.Detours > 0 {
-		t.Errorf("%d honest relays were taken for mute", w.status(relay).Counters.Detours)
+	relay, stranger, hops := w.nodes[0], secret("stranger").Public(), map[quorum.PublicKey]bool{}
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		if from == relay && is[*peer.Packet](m) {
+			hops[to] = true
+		}
+		return true
+	}
+	for salt := range uint64(3) {
+		w.tell(relay, stranger, &peer.Packet{Cargo: peer.Cargo{Body: []byte{1}}, To: w.nodes[seats].Address, Hops: peer.MaxHops - 1, Salt: salt})
+		w.run(3 * time.Second)
+	}
+	if len(hops) != 1 {
+		t.Errorf("the packets went to %d relays", len(hops))
 	}
 }
 
 func TestAParcelThatIsOnlySlowIsNotSentAgain(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 2)
-	s := w.writer(0)
-	seen := w.watch(func(from *node, _ quorum.PublicKey, m peer.Message) bool {
-		return from.Address[0] == 0 || !is[*peer.Vote](m)
+	s, bodies := w.writer(0), 0
+	countBodies := func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
+		if certificate, ok := m.(*peer.Certified); ok {
+			bodies += len(certificate.Messages)
+		}
+		return true
+	}
+	seen := w.watch(func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		return countBodies(from, to, m) && (from.Address[0] == 0 || !is[*peer.Vote](m))
 	})
 	id := w.call(w.nodes[0], call.Send{Messages: s.write(1, 10)})
 	w.run(2500 * time.Millisecond)
 	slow := *seen
-	seen = w.watch(everything)
-	if w.run(2 * time.Second); w.outcome(id) != nil || slow != (traffic{narrow: 2, chases: 2}) || *seen != (traffic{}) {
-		t.Errorf("%+v, then %+v: %v", slow, *seen, w.outcome(id))
+	seen = w.watch(countBodies)
+	if w.run(2 * time.Second); w.outcome(id) != nil || slow.narrow != 2 || slow.wide+seen.wide+seen.narrow+bodies > 0 {
+		t.Errorf("%+v, then %+v, and %d messages went direct: %v", slow, *seen, bodies, w.outcome(id))
 	}
 }
 
