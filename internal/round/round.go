@@ -163,7 +163,7 @@ func (r *Rounds) Stalled() bool { return r.slow > 0 }
 
 // Ask queues a request. Nothing is signed during a handover, so it may wait for one.
 func (r *Rounds) Ask(request *Request) {
-	request.due = r.env.Now.Add(request.Slack)
+	request.due = r.env.Now.Add(request.Slack.Truncate(time.Millisecond)) // less is not worth a wake-up
 	r.queues[request.class()] = append(r.queues[request.class()], request)
 }
 
