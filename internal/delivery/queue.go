@@ -27,7 +27,7 @@ type place struct {
 }
 
 func (q *queue) push(s *send, destination address.Prefix) {
-	if len(q.places) == 0 || len(q.byAddress) > 4*len(q.places)+quorum.MaxSeats {
+	if q.byAddress == nil || len(q.byAddress) > 4*len(q.places)+quorum.MaxSeats {
 		q.byAddress, q.byMember = map[uint64]*uint64{}, map[quorum.PublicKey]*uint64{}
 	}
 	if q.byAddress[s.address] == nil {
@@ -59,7 +59,7 @@ func (q *queue) pop(open func(address.Prefix) bool) *errand {
 	}
 	p := q.places[first]
 	q.admitted++
-	*p.address, *p.member, p.errand.queued = q.admitted, q.admitted, false
+	*p.address, *p.member, p.errand.queued = q.admitted+1, q.admitted+1, false // behind whoever joins next
 	q.places = slices.Delete(q.places, first, first+1)
 	return p.errand
 }
