@@ -104,11 +104,13 @@ func (l *Leaders) Doubts(node quorum.PublicKey) bool {
 	return true
 }
 
-// Confirm confirms a packet, if the node is fit to be given more.
+// Confirm confirms a packet, once the node is fit to be given more.
 func (l *Leaders) Confirm(to quorum.PublicKey) {
-	if l.atlas.Seated() {
-		l.env.Send(chain.Contact{Key: to}, &peer.Confirm{Leader: l.Leader().Key})
+	if !l.atlas.Seated() {
+		l.atlas.Await(func() { l.Confirm(to) })
+		return
 	}
+	l.env.Send(chain.Contact{Key: to}, &peer.Confirm{Leader: l.Leader().Key})
 }
 
 // Confirmed takes a hop's confirmation. The leader that it names takes its place once that has confirmed too.
