@@ -117,6 +117,9 @@ func (d *Desk) track(slot stream.Slot, before, after *stream.Entry) {
 		d.progress(e, after)
 	}
 	d.become(e, state)
+	if after.Forked && !before.Forked {
+		d.refuseAll(e, mail.ErrConflict, func(s *send) bool { return s.state == taken && s.last > after.Released.Number })
+	}
 	d.retire(e)
 }
 
