@@ -98,26 +98,22 @@ func TestATakeoverIsProposedAsSecondHand(t *testing.T) {
 	}
 }
 
-// Nothing is delivered here, so the clients of one member take all the section's room.
+// Nothing is delivered here. Mail that finds room but cannot go yet waits, and only mail that finds none is refused.
 func TestOneCoordinatorMayUseTheWholeAllowanceAndAnotherItsShare(t *testing.T) {
 	t.Parallel()
-	w := newNetwork(t, 1)
-	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool { return !is[*peer.Packet](m) }
-	nonce := byte(0)
-	fill := func(n *node) (windows int) {
-		for ; windows <= sectionWindows; windows++ {
-			s := w.writer(nonce)
-			nonce++
-			id := w.call(n, call.Send{Messages: s.write(mail.Window, 0)})
-			if w.run(10 * time.Millisecond); errors.Is(w.outcome(id), mail.ErrOverloaded) {
-				break
-			} else if len(w.events[id]) != 1 {
-				t.Fatalf("window %d got %v", windows, w.events[id])
-			}
+	for brought, refused := range map[byte]bool{sectionWindows - 2: false, sectionWindows: true} {
+		w := newRealNetwork(t, 1, 1)
+		member := w.nodes[0]
+		w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool { return !is[*peer.Packet](m) }
+		for nonce := range brought {
+			w.tell(member, w.nodes[1].Key, w.window(member, nonce, false))
 		}
-		return windows
-	}
-	if first, second := fill(w.nodes[0]), fill(w.nodes[1]); first != sectionWindows || second != sectionWindows/seats {
-		t.Errorf("the members accepted %d and %d windows", first, second)
+		s, next := w.writer(100), w.writer(101)
+		share := w.call(member, call.Send{Messages: s.write(sectionWindows*mail.Window/realSeats, 0)})
+		w.run(10 * time.Millisecond)
+		beyond := w.call(member, call.Send{Messages: next.write(1, 0)})
+		if !has[call.Accepted](w, share) || errors.Is(w.outcome(beyond), mail.ErrOverloaded) != refused {
+			t.Errorf("after another's %d windows, the member's share got %v, and one message more: %v", brought, w.events[share], w.outcome(beyond))
+		}
 	}
 }

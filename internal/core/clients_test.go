@@ -251,7 +251,10 @@ func TestAHostThatFillsTheEntranceLeavesAWayIn(t *testing.T) {
 			t.Fatalf("another host got: %v", err)
 		}
 	}
-	if err := send(host(1), 5); !errors.Is(err, mail.ErrOverloaded) {
+	for i := range 4 { // three of its calls have left the queue, and no more can
+		last = victim.call(host(1), call.Send{Messages: w.between(attacker, application("far", 3), 100+i).write(32, mail.MaxPayload)})
+	}
+	if err := w.outcome(last); !errors.Is(err, mail.ErrOverloaded) {
 		t.Errorf("the host that filled it got: %v", err)
 	}
 }
@@ -284,7 +287,7 @@ func TestNewMailIsFreeAndForgedMailIsDear(t *testing.T) {
 	if held := w.status(member.node).Held; held != len(good) {
 		t.Errorf("%d messages are held", held)
 	}
-	if member.charged[host(1)]+quota.Call > 0 || member.charged[host(2)] < 100*quota.Signature {
+	if w.run(0); member.charged[host(1)]+quota.Call > 0 || member.charged[host(2)] < 100*quota.Signature {
 		t.Errorf("the charges were %v and %v", member.charged[host(1)], member.charged[host(2)])
 	}
 }

@@ -399,7 +399,7 @@ func TestAMessageThatAHandoverRollsBackIsNotCalledAConflict(t *testing.T) {
 	w.run(10 * time.Second)
 	id := w.call(n, call.Send{Messages: s.write(1, 1)})
 	w.turn(w.nodes[3], core.Leave{})
-	if w.run(20 * time.Second); !errors.Is(w.outcome(id), mail.ErrUnavailable) {
+	if w.run(20 * time.Second); !errors.Is(w.outcome(id), mail.ErrGap) {
 		t.Errorf("the sender is told %v", w.outcome(id))
 	}
 }

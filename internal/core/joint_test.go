@@ -73,12 +73,14 @@ func (a *auditor) milk(w *network) {
 		}
 		return true
 	}
+	round := uint64(0) // a member answers a round that it knows from memory
 	propose := func() peer.Message {
+		round++
 		offer := offers[max(0, len(offers)-1-random.IntN(12))]
 		_, other := a.Cosigner.NewNonce(hostile.secret)
 		plan, _ := w.NewPlan(1<<seats-1, []quorum.Commitment{offer.Commitment, other})
 		cosign := &peer.Cosign{Plan: plan, Nonces: slices.Repeat([]byte{offer.Nonce}, seats)}
-		return &peer.Propose{Key: key, Items: []peer.Item{item}, Voters: plan.Signers, Short: plan.Signers, Cosign: cosign}
+		return &peer.Propose{Key: key, Round: round, Items: []peer.Item{item}, Voters: plan.Signers, Short: plan.Signers, Cosign: cosign}
 	}
 	for life, proposals := range []int{20, 20, 20, 20, 20, 150} { // in the last, the names come round
 		if life%2 == 1 {
@@ -212,6 +214,7 @@ func TestANonceOutlastsTheOffersOfVotesOnTheirWay(t *testing.T) {
 	m := &peer.Propose{Key: w.status(member).Ref, Items: []peer.Item{item}, Voters: 1<<seats - 1, Short: 1<<seats - 1}
 	for range 20 {
 		w.tell(member, coordinator.Key, m)
+		m.Round++
 	}
 	w.run(time.Second)
 	first := votes[0].Offers[0]
@@ -246,37 +249,30 @@ func TestWrongVotesDoNotPutOffARepeat(t *testing.T) {
 	}
 }
 
-func TestOnlyABusySectionTriesTwiceForAJointSignature(t *testing.T) {
+func TestAMissingShareCostsOneList(t *testing.T) {
 	t.Parallel()
-	for late, lists := range map[time.Duration]uint64{0: 1, 5 * time.Millisecond: 0} {
-		w := newNetwork(t, 0)
-		s := w.writer(0)
-		send := func() (lists uint64) {
-			id := w.call(w.nodes[0], call.Send{Messages: s.write(1, 1)})
-			if w.run(time.Second); w.outcome(id) != nil {
-				t.Fatal(w.outcome(id))
-			}
-			c := w.status(w.nodes[0]).Counters
-			return c.Rounds - c.JointRounds
+	w := newNetwork(t, 0)
+	s := w.writer(0)
+	send := func() (lists uint64) {
+		id := w.call(w.nodes[0], call.Send{Messages: s.write(1, 1)})
+		if w.run(time.Second); w.outcome(id) != nil {
+			t.Fatal(w.outcome(id))
 		}
-		var before uint64
-		for range 5 {
-			before = send()
+		c := w.status(w.nodes[0]).Counters
+		return c.Rounds - c.JointRounds
+	}
+	var before uint64
+	for range 5 {
+		before = send()
+	}
+	spoilt := false
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		if vote, ok := m.(*peer.Vote); ok && !spoilt && vote.Share != nil && from != w.nodes[0] {
+			vote.Share, spoilt = nil, true
 		}
-		spoilt := false
-		w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
-			switch m := m.(type) {
-			case *peer.Propose:
-				w.now = w.now.Add(late)
-			case *peer.Vote:
-				if !spoilt && m.Share != nil && from != w.nodes[0] {
-					m.Share, spoilt = nil, true
-				}
-			}
-			return true
-		}
-		if got := send() - before; !spoilt || got != lists {
-			t.Errorf("with each proposal %v late and a share missing, %d rounds were lists", late, got)
-		}
+		return true
+	}
+	if got := send() - before; !spoilt || got != 1 {
+		t.Errorf("with a share missing, %d rounds were lists", got)
 	}
 }

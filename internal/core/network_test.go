@@ -202,6 +202,14 @@ func (w *network) outcome(id call.ID) error {
 	return fmt.Errorf("no answer after %d events", len(w.events[id]))
 }
 
+// has reports whether a call has had an event of some type.
+func has[E call.Event](w *network, id call.ID) bool {
+	return slices.ContainsFunc(w.events[id], func(event call.Event) bool {
+		_, ok := event.(E)
+		return ok
+	})
+}
+
 // writer signs the messages of a stream from the first section to the last. A copy of one can equivocate.
 type writer struct {
 	net    *chain.Network
@@ -232,6 +240,18 @@ func (s *writer) write(count, size int) (messages []mail.Message) {
 		messages = append(messages, m)
 	}
 	return messages
+}
+
+// warm sends a few messages from the first section to the last, after which each hop on their way is a leader.
+func (w *network) warm() *network {
+	s := w.writer(255)
+	for range 3 {
+		id := w.call(w.nodes[0], call.Send{Messages: s.write(1, 1)})
+		if w.run(4 * time.Second); w.outcome(id) != nil {
+			w.Fatal(w.outcome(id))
+		}
+	}
+	return w
 }
 
 // attest has a whole section sign for where a writer stands.

@@ -22,7 +22,7 @@ func TestAnOldNonceGivesNoShare(t *testing.T) {
 		offer := only[*peer.Vote](w.tell(victim, hostile.Key, m))[0].Offers[0]
 		plan, _ := w.NewPlan(m.Voters, []quorum.Commitment{offer.Commitment})
 		m.Cosign = &peer.Cosign{Plan: plan, Nonces: slices.Repeat([]byte{offer.Nonce}, seats)}
-		w.now = w.now.Add(age)
+		m.Round, w.now = 1, w.now.Add(age)
 		if vote := only[*peer.Vote](w.tell(victim, hostile.Key, m))[0]; (vote.Share != nil) != shares {
 			t.Errorf("after %v, the share is %v", age, vote.Share)
 		}

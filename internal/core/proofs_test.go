@@ -70,8 +70,9 @@ func (w *network) prove(n *node, v *chain.Verifier, section address.Prefix) (cal
 func (w *network) strangerSends(n *node, salt uint64, links []chain.Link, trail []chain.Vouch) {
 	var a mail.Attestation
 	a.Stream.Recipient = n.Address
-	stranger, before := secret("stranger").Public(), w.status(n).Counters.Proofs
-	if w.tell(n, stranger, certified(stranger, salt, peer.Parcel{Links: links}, trail, a)...); w.status(n).Counters.Proofs == before {
+	stranger, before := secret("stranger").Public(), w.status(n)
+	w.tell(n, stranger, certified(stranger, salt, peer.Parcel{Links: links}, trail, a)...)
+	if before.Stage == call.Member && w.status(n).Counters.Proofs == before.Counters.Proofs {
 		w.Fatal("the node has not looked at the proof")
 	}
 }

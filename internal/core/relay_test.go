@@ -13,20 +13,16 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// traffic counts the packets that relays send, and passes them on to another filter. Offers are not counted as narrow ones.
-type traffic struct{ narrow, wide, offers int }
+// traffic counts the parcels that relays send, with their messages and without, and passes them on to another filter.
+type traffic struct{ parcels, offers int }
 
 func (w *network) watch(pass func(from *node, to quorum.PublicKey, m peer.Message) bool) *traffic {
 	seen := new(traffic)
 	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
-		switch packet, ok := m.(*peer.Packet); {
-		case !ok || len(packet.Body) == 0:
-		case packet.Attempt > 0:
-			seen.wide++
-		case isOffer(m):
+		if isOffer(m) {
 			seen.offers++
-		default:
-			seen.narrow++
+		} else if parcelIn(m) != nil {
+			seen.parcels++
 		}
 		return pass(from, to, m)
 	}
@@ -51,42 +47,39 @@ func isOffer(m peer.Message) bool {
 
 func TestSilentRelaysAreGoneRound(t *testing.T) {
 	t.Parallel()
-	w := newNetwork(t, 2)
+	w := newNetwork(t, 2).warm()
 	s, hops := w.writer(0), map[quorum.PublicKey]bool{}
 	send := func(limit time.Duration, pass func(*node, quorum.PublicKey, peer.Message) bool) traffic {
 		seen, id := w.watch(pass), w.call(w.nodes[0], call.Send{Messages: s.write(1, 10)})
-		began := w.now
-		for w.outcome(id) != nil && w.now.Sub(began) < 30*time.Second {
-			w.run(100*time.Millisecond)
+		if w.run(limit); w.outcome(id) != nil {
+			t.Fatalf("message %d: %v", s.at.Number, w.outcome(id))
 		}
-		t.Log(w.now.Sub(began), *seen)
-		w.run(limit)
 		return *seen
 	}
 	if seen := send(2*time.Second, func(_ *node, to quorum.PublicKey, m peer.Message) bool {
 		hops[to] = hops[to] || parcelIn(m) != nil
 		return true
-	}); seen != (traffic{narrow: 2}) {
+	}); seen != (traffic{parcels: 2}) {
 		t.Errorf("when healthy: %+v", seen)
 	}
+	// The parcel is offered after 1 s. Finding a member of the destination takes 1.5 s, and it leaves the offer to its leader for as long.
 	silence := func(_ *node, to quorum.PublicKey, m peer.Message) bool { return !hops[to] || is[*peer.Ping](m) }
-	if seen := send(time.Second, silence); seen.wide > 0 {
+	if seen := send(4*time.Second, silence); seen.parcels != 1 {
 		t.Errorf("with both hops silent: %+v", seen)
 	}
-	if seen := send(time.Second, silence); seen.narrow != 2 {
+	w.run(15 * time.Second) // in which each member looks at its hops
+	if seen := send(time.Second, silence); seen.offers > 0 {
 		t.Errorf("once that is known: %+v", seen)
 	}
-	send(time.Second, silence)
-	send(time.Second, silence)
 }
 
 // The next relay drops it. If that went unconfirmed, a stranger could have honest ones passed over until it was offered its own.
 func TestAPacketOnItsLastHopCostsNoRelayItsPlace(t *testing.T) {
 	t.Parallel()
-	w := newNetwork(t, 1)
+	w := newNetwork(t, 1).warm()
 	relay, stranger, hops := w.nodes[0], secret("stranger").Public(), map[quorum.PublicKey]bool{}
 	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
-		if from == relay && is[*peer.Packet](m) {
+		if packet, ok := m.(*peer.Packet); ok && from == relay && len(packet.Body) > 0 {
 			hops[to] = true
 		}
 		return true
@@ -102,7 +95,7 @@ func TestAPacketOnItsLastHopCostsNoRelayItsPlace(t *testing.T) {
 
 func TestAParcelThatIsOnlySlowIsNotSentAgain(t *testing.T) {
 	t.Parallel()
-	w := newNetwork(t, 2)
+	w := newNetwork(t, 2).warm()
 	s, bodies := w.writer(0), 0
 	countBodies := func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
 		if certificate, ok := m.(*peer.Certified); ok {
@@ -117,7 +110,7 @@ func TestAParcelThatIsOnlySlowIsNotSentAgain(t *testing.T) {
 	w.run(2500 * time.Millisecond)
 	slow := *seen
 	seen = w.watch(countBodies)
-	if w.run(2 * time.Second); w.outcome(id) != nil || slow.narrow != 2 || slow.wide+seen.wide+seen.narrow+bodies > 0 {
+	if w.run(2 * time.Second); w.outcome(id) != nil || slow.parcels != 2 || seen.parcels+bodies > 0 {
 		t.Errorf("%+v, then %+v, and %d messages went direct: %v", slow, *seen, bodies, w.outcome(id))
 	}
 }

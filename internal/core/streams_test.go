@@ -254,9 +254,9 @@ func TestAReaderIsNotServedWhatItHasSeen(t *testing.T) {
 func TestAFullWindowGetsPastABlackHoleInTime(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1)
-	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
+	w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
 		packet, ok := m.(*peer.Packet)
-		return !ok || packet.Attempt > 0
+		return !ok || packet.Attempt > 0 || isOffer(m) && to != w.nodes[seats].Key
 	}
 	const size = 20 << 10
 	s := w.writer(0)

@@ -202,20 +202,20 @@ func TestALateAnswerBringsNoLinksUntilAskedAgain(t *testing.T) {
 }
 
 // In seed 1797 a relay sent a parcel on after 16 s, and its receipt brought links that had long since come.
-func TestAnOldPacketIsNotSentAnotherWay(t *testing.T) {
+func TestAPacketIsNotSentAnotherWay(t *testing.T) {
 	t.Parallel()
-	for waited, want := range map[time.Duration]int{time.Second: 2, 10 * time.Second: 1} {
+	for _, waited := range []time.Duration{time.Second, 10 * time.Second} {
 		w := newNetwork(t, 1)
 		var hops []quorum.PublicKey
 		w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
-			if is[*peer.Packet](m) {
+			if packet, ok := m.(*peer.Packet); ok && len(packet.Body) > 0 {
 				hops = append(hops, to)
 			}
 			return !is[*peer.Packet](m)
 		}
 		w.tell(w.nodes[0], secret("upstream").Public(), &peer.Packet{Cargo: peer.Cargo{Body: []byte{0}}, To: address.Address{0xff}})
 		w.run(waited)
-		if w.turn(w.nodes[0], core.Lost{Peer: hops[0]}); len(hops) != want {
+		if w.turn(w.nodes[0], core.Lost{Peer: hops[0]}); len(hops) != 1 {
 			t.Errorf("with its hop lost after %v, the packet was sent %d times", waited, len(hops))
 		}
 	}

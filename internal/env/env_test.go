@@ -53,7 +53,7 @@ func TestPromisesNeverShareAFrameWithWhatLeavesAtOnce(t *testing.T) {
 	e.Send(to, &peer.Ping{Nonce: 1})
 	e.Promise(to, &peer.Ping{Nonce: 2})
 	e.Send(to, &peer.Ping{Nonce: 3})
-	if e.Queued(to.Key) != 6 {
+	if e.Queued(to.Key) != 3*len(peer.Encode(&peer.Ping{Nonce: 1})) {
 		t.Errorf("%d bytes are queued", e.Queued(to.Key))
 	}
 	frames := e.Frames(e.Now)
