@@ -27,6 +27,10 @@ dead end of their list of sources, so there was a link every 7 s for ever. Fello
 A yield makes no key, so when an outage let the asker's key expire before its sibling had seen the yield, there was nothing for a checkpoint to name, and the asker stayed stopped
 for good (seed 178). A checkpoint may now name the yield itself. The sibling cannot do without one, since anyone with the expired key's quorum could make up a yield.
 
+A partition just after a yield stranded the asker's clients (seed 1364). The sibling absorbed the section, but the members that a client knew were cut off from that news, and went on
+proving a key that was still live. Asking the anchors would do only if they were on the right side. A census of the sibling with its proof would need a vouch, which a section that has yielded can no longer sign.
+So a section that has asked gives its clients the sibling's APIs, unproved, and they ask three of those whenever they refresh. Whatever those answer is verified as usual.
+
 Leavers used to sign an urgent notice after one minute, and their processes exited after two. Both timers are gone. Without a floor, a blocking third could pass only evictions
 until it was a quorum. With a floor and an exit, ten leavers of twenty would take the quorum with them. So a leaver now serves until it is released, and its operator can still interrupt it.
 

@@ -183,7 +183,7 @@ func (s server) Prove(ctx context.Context, r *pb.ProveRequest) (*pb.ProveRespons
 	}
 	return &pb.ProveResponse{
 		Key: wire.Encode(&proved.Key), Proof: wire.Encode(&proved.Proof), Census: convert.EncodeOptional(proved.Census),
-		Section: convert.DescribeSection(proved.Key, proved.Census),
+		Section: convert.DescribeSection(proved.Key, proved.Census), Sibling: proved.Sibling,
 	}, nil
 }
 

@@ -190,6 +190,8 @@ type Proved struct {
 	Key    chain.Ref
 	Proof  chain.Proof
 	Census *chain.Census // of Key, with the last page, if the node has it
+	// Sibling is the APIs of the sibling's members, if Key is the node's own and has asked to merge. Nothing proves them.
+	Sibling []string
 }
 
 // Steps is a page of history.

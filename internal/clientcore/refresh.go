@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/timer"
 )
 
@@ -14,6 +15,9 @@ const (
 	hedgeTime = 400 * time.Millisecond
 	// refreshGap spaces the refreshes that faults set off.
 	refreshGap = 500 * time.Millisecond
+	// While the section is asking to merge, so many of the sibling's members are asked too, at most once in acrossGap.
+	across    = 3
+	acrossGap = 2 * time.Second
 )
 
 // ErrUnreachable says that no node led to the client's section.
@@ -54,6 +58,21 @@ func (s *section) sources() []*member {
 	ranked := s.byRank(s.members)
 	best := min(len(ranked), 3)
 	return slices.Concat(ranked[:best], s.byRank(s.seeds), ranked[best:])
+}
+
+// lookAcross asks some of the sibling's members about a section that has asked to merge. If that has yielded and is then
+// cut off, its members go on proving a live key, and cannot know that the sibling has absorbed it.
+func (s *section) lookAcross(apis []string) {
+	m := s.m
+	if len(apis) == 0 || !m.trust.head().Asking() || m.now.Sub(s.looked) < acrossGap {
+		return
+	}
+	s.looked = m.now
+	first := m.rand.IntN(len(apis))
+	for i := range min(across, len(apis)) {
+		from := newMember(chain.Contact{API: apis[(first+i)%len(apis)]})
+		m.trust.fetch(nil, from, m.trust.home, new(Cost), func(error) {})
+	}
 }
 
 func (r *race) askNext() {

@@ -43,6 +43,7 @@ type section struct {
 
 	race      *race // nil unless a refresh is under way
 	refreshed time.Time
+	looked    time.Time // when the sibling was last asked
 
 	wave      timer.Timer // runs during a survey
 	pings     int         // first pings that are unanswered

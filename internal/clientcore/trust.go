@@ -264,6 +264,7 @@ func (f *fetch) takePage(page call.Proved, err error) {
 	_, err = f.offer(f.from, &page.Proof, page.Key)
 	if err == nil {
 		f.m.section.adopt(page.Census)
+		f.m.section.lookAcross(page.Sibling)
 	}
 	if !IsMissing(err) {
 		f.then(err)

@@ -32,7 +32,7 @@ func (t *Trust) Prove(id call.ID, request call.Prove) {
 			t.env.Refuse(id, fmt.Errorf("%w: the section at that address does not answer", mail.ErrUnavailable))
 			return
 		}
-		t.env.Reply(id, call.Proved{Key: tell.Key, Proof: tell.Proof, Census: tell.Census}, true)
+		t.env.Reply(id, call.Proved{Key: tell.Key, Proof: tell.Proof, Census: tell.Census, Sibling: t.absorbers(tell.Key)}, true)
 	}
 	head := t.atlas.Head(request.Address)
 	switch {
@@ -45,6 +45,23 @@ func (t *Trust) Prove(id call.ID, request call.Prove) {
 	default:
 		t.serve(ask, reply)
 	}
+}
+
+// absorbers returns the APIs of the members that may absorb a key, if it is this node's own. Should the
+// section be cut off once it has yielded, they alone can tell its clients that the merge has been made.
+func (t *Trust) absorbers(key chain.Ref) (apis []string) {
+	own := t.atlas.Own()
+	if key != own.Ref || !own.Asking() {
+		return nil
+	}
+	for _, neighbour := range t.atlas.Neighbours() {
+		for _, member := range neighbour.Members {
+			if neighbour.Prefix == own.Prefix.Sibling() && member.API != "" {
+				apis = append(apis, member.API)
+			}
+		}
+	}
+	return apis
 }
 
 // serveOwn proves the section's own key, without the chain of any sibling that it has merged with.

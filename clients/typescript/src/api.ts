@@ -50,7 +50,7 @@ const unpackAny = <T>(codec: Codec<T>, text?: string) => (text ? unpack(codec, t
 
 export async function prove(api: string, address: Hex, known: Known, wish: { checkpoint: boolean; start?: boolean; table?: boolean }, signal: AbortSignal) {
   const page = await unary(api, "Prove", { address: base64.encode(hex.decode(address)), known: pack(Known, known), ...wish }, signal);
-  return { key: unpack(Ref, page.key), proof: unpackAny(Proof, page.proof), census: unpackAny(Census, page.census) };
+  return { key: unpack(Ref, page.key), proof: unpackAny(Proof, page.proof), census: unpackAny(Census, page.census), sibling: (page.sibling ?? []) as string[] };
 }
 
 export async function* send(api: string, messages: Message[], known: Known, signal: AbortSignal): AsyncGenerator<Attested> {

@@ -37,6 +37,8 @@ export class Section {
   private savedLearned: number;
   private readonly saving = new Queue();
   private finding?: Promise<void>;
+  /** The sibling's APIs, as the last answer about this section gave them. */
+  private sibling: string[] = [];
   /** Which member is in use. It starts anywhere, so that clients spread out. */
   private turn = Math.floor(Math.random() * 1e6);
 
@@ -124,12 +126,21 @@ export class Section {
     for (const source of new Set(sources.filter(Boolean))) {
       closed.throwIfAborted();
       try {
-        if ((await this.prove(source, address)) && this.current()) return;
+        if ((await this.prove(source, address)) && this.current()) return await this.lookAcross();
       } catch (error) {
         cause = error;
       }
     }
     throw new Error("no node could prove which section holds this identity", { cause });
+  }
+
+  /** Asks a few of the sibling's members too. A section that has yielded and is cut off cannot know that it has been absorbed. */
+  private async lookAcross(): Promise<void> {
+    const { pledge } = this.verifier.home;
+    if (!pledge || pledge.absorbs) return;
+    const first = Math.floor(Math.random() * this.sibling.length);
+    const few = [...this.sibling.slice(first), ...this.sibling.slice(0, first)].slice(0, 3);
+    await Promise.allSettled(few.map((source) => this.prove(source, this.around.address)));
   }
 
   /** Pages through one node's proof of the newest key for an address, and says whether it came to count. */
@@ -145,6 +156,7 @@ export class Section {
       const start = (own || table) && verifier.lapsed(Date.now(), address);
       const page = await within(patience(0), this.around.closed, (signal) => api.prove(source, address, verifier.known(scope), { checkpoint, start, table }, signal));
       if (page.proof) await this.take(page.proof);
+      if (own) this.sibling = page.sibling;
       if (page.census && censusDigest(this.around.network, page.census) === verifier.home.census) {
         this.census = page.census;
         await this.save();

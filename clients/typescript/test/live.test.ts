@@ -8,6 +8,8 @@ import { directoryStore } from "../src/directory.js";
 import { Dossier } from "../src/dossier.js";
 import { Client, decode, encode, Identity, IncompleteError, InvalidError, type Mail, maxPlaintext, type Network, type Options, parseIdentity, parseNetwork, verifyReceiptFile } from "../src/index.js";
 import { addressOf, contains } from "../src/prefix.js";
+import { Section } from "../src/section.js";
+import { memoryStore } from "../src/store.js";
 import { startNetwork } from "./network.js";
 
 const text = (mail: Mail) => new TextDecoder().decode(mail.data);
@@ -180,6 +182,23 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
       assert.deepEqual((await drain(bob)).map(text), ["genuine"]);
     }
     assert.deepEqual(troubles, ["a message is not signed by its sender"]);
+  });
+
+  test("the sibling is asked too, but only once the section has asked to merge", async (t) => {
+    const [honest, sibling] = [globalThis.fetch, "http://sibling.invalid"];
+    let asked = 0;
+    t.mock.method(globalThis, "fetch", async (url: string, request: RequestInit) => {
+      if (url.startsWith(sibling)) throw new Error(`asked ${++asked} times`);
+      return Response.json({ ...((await (await honest(url, request)).json()) as object), sibling: [sibling] });
+    });
+    const { address } = identityIn("0");
+    const section = new Section({ network, address, store: memoryStore(), nodes: [], onTrouble() {}, closed: t.signal }, new Map());
+    await section.find();
+    assert.equal(asked, 0);
+    const asking = { ...section.verifier.home, pledge: { digest: address, absorbs: false } };
+    t.mock.getter(section.verifier, "home", () => asking);
+    await section.find();
+    assert.equal(asked, 1);
   });
 
   test("members that lack mail cannot end a drain while they are short of a quorum", async (t) => {

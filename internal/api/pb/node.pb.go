@@ -1247,6 +1247,7 @@ type ProveResponse struct {
 	Proof         []byte                 `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`   // Proof
 	Census        []byte                 `protobuf:"bytes,3,opt,name=census,proto3" json:"census,omitempty"` // Census of the key, with the last page, if the node has it
 	Section       *Section               `protobuf:"bytes,4,opt,name=section,proto3" json:"section,omitempty"`
+	Sibling       []string               `protobuf:"bytes,5,rep,name=sibling,proto3" json:"sibling,omitempty"` // the APIs of the sibling's members, unproved, while the node's own section is asking to merge
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1305,6 +1306,13 @@ func (x *ProveResponse) GetCensus() []byte {
 func (x *ProveResponse) GetSection() *Section {
 	if x != nil {
 		return x.Section
+	}
+	return nil
+}
+
+func (x *ProveResponse) GetSibling() []string {
+	if x != nil {
+		return x.Sibling
 	}
 	return nil
 }
@@ -1901,12 +1909,13 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"checkpoint\x18\x03 \x01(\bR\n" +
 	"checkpoint\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\bR\x05start\x12\x14\n" +
-	"\x05table\x18\x05 \x01(\bR\x05table\"\x80\x01\n" +
+	"\x05table\x18\x05 \x01(\bR\x05table\"\x9a\x01\n" +
 	"\rProveResponse\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12\x16\n" +
 	"\x06census\x18\x03 \x01(\fR\x06census\x12/\n" +
-	"\asection\x18\x04 \x01(\v2\x15.lanternet.v1.SectionR\asection\"\xb5\x01\n" +
+	"\asection\x18\x04 \x01(\v2\x15.lanternet.v1.SectionR\asection\x12\x18\n" +
+	"\asibling\x18\x05 \x03(\tR\asibling\"\xb5\x01\n" +
 	"\aSection\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1e\n" +
 	"\n" +

@@ -152,7 +152,7 @@ func (r Node) Prove(ctx context.Context, request call.Prove) (call.Proved, error
 	d := new(convert.Decoder)
 	proved := call.Proved{
 		Key: convert.Decode[chain.Ref](d, response.GetKey()), Proof: convert.Decode[chain.Proof](d, response.GetProof()),
-		Census: convert.DecodeOptional[chain.Census](d, response.GetCensus()),
+		Census: convert.DecodeOptional[chain.Census](d, response.GetCensus()), Sibling: response.GetSibling(),
 	}
 	return proved, d.Err
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/lab/sim"
 )
@@ -212,4 +213,31 @@ func TestOneSilentReserveDoesNotKeepASectionFromSplitting(t *testing.T) {
 	}
 	w.Await("the split", 3*time.Minute, func() bool { return len(w.Sections()) > 1 })
 	finish(t, w)
+}
+
+// The members that the application knows still answer it, with a key that is live. Only the sibling knows better.
+func TestAnApplicationFindsTheSiblingThatHasAbsorbedItsSectionBehindAPartition(t *testing.T) {
+	t.Parallel()
+	setup := network(sim.Small(), 5, "0", "1")
+	setup.Resend = true
+	w := sim.New(setup)
+	app := w.NewApp(sim.Prefix("0"))
+	s := app.Open(app)
+	s.Send(1, 100)
+	w.Drain()
+	asker, absorber := w.Members(first("0")), w.Members(first("1"))[0]
+	starve(w, "0")
+	for end := w.Now().Add(time.Minute); w.Now().Before(end); w.Run(5 * time.Millisecond) {
+		if status, _ := absorber.Status(); status.Key.Absorbs && status.Stage == call.Sealed {
+			break
+		}
+	}
+	w.Partition(asker...)
+	w.Run(10 * time.Second)
+	if status, _ := asker[len(asker)-1].Status(); layout(w) != "*" || !status.Key.Asking() {
+		t.Fatalf("the sections are %s, and the asker is at %v, so the test would prove nothing", layout(w), status.Ref)
+	}
+	s.Send(1, 100)
+	w.Drain()
+	check(t, w.Result())
 }
