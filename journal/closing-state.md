@@ -58,6 +58,7 @@ trip takes 100 ms, a sync 2 ms, and a stream sends 20 messages a second througho
 
 Four and a half round trips are the reports, the agreement and the link. The leader then needs one more to fetch the evidence for mail that was in flight, and the
 members one more to fetch that from the leader. Sending evidence along with reports and proposals would save both. We left that until the message path is rebuilt, since that changes what the evidence is.
+A later run of the first case gave 6.45. Those steps are six round trips exactly, and the rest is syncs and signatures, so no tuning will do: a step has to go.
 
 **The pause grows with junk, and nothing yet keeps junk small.** A coordinator may bring each member 30,000 messages that no other has, and any of them may have been
 certified, so the union must take them. The larger junk costs about 115 µs a message. At that limit it would be a minute for one member's and eight for a third's (calculated). The cure is

@@ -95,7 +95,8 @@ Two failures of the campaign were the simulator's own.
 | 1 to 1,300, before changes were drawn to wait | 1,294 | 3 | 3: the application after a merge, and the two wrong checks above |
 | 2,001 to 2,700 | 698 | 1 | 1: the hidden half of a merge, since fixed |
 | 3,001 to 3,600, with the handover that agrees on a closing state | 600 | 0 | 0 |
-| 4,001 to 4,677, the same | 675 | 0 | 2, which are [open](../docs/testing.md#open-failures) |
+| 4,001 to 4,677, the same | 675 | 0 | 2, which were open then |
 | 1 to 40 under a siege by `withhold` and `choose_birth`, the same | 40 | 0 | 0, where the first handover failed 11 |
+| 20,001 to 20,300, once silent reserves were evicted and littered ledgers swept | 300 | 0 | 0 |
 
 Of seeds 3,001 to 3,600, 306 had sections of the real size and 221 a siege. They took 3.3 s each, which makes 9.2 hours for 10,000. That many have not been run.
