@@ -34,6 +34,14 @@ type network struct {
 	events  map[call.ID][]call.Event
 	// pass sees each message that a machine sends, and says whether it arrives.
 	pass func(from *node, to quorum.PublicKey, m peer.Message) bool
+	// delays, if set, says after how long each copy of a frame arrives.
+	delays  func(from *node, to quorum.PublicKey) []time.Duration
+	delayed []delayedFrame // the earliest first
+}
+
+type delayedFrame struct {
+	frame
+	due time.Time
 }
 
 type node struct {
@@ -42,6 +50,7 @@ type node struct {
 	store   *kv.Memory
 	machine core.Machine // nil while it is down
 	wakeAt  time.Time
+	waited  time.Duration // how long each frame waits for its CPU, as far as the machine is told
 }
 
 type frame struct {
@@ -124,13 +133,33 @@ func (w *network) turn(n *node, inputs ...core.Input) core.Effects {
 			data = peer.Encode(slices.DeleteFunc(messages, func(m peer.Message) bool { return !w.pass(n, send.To.Key, m) })...)
 		}
 		if len(data) > 0 {
-			w.flying = append(w.flying, frame{n.Key, send.To.Key, data})
+			w.launch(n, send.To.Key, data)
 		}
 	}
 	for _, contact := range effects.Probes {
 		w.turn(n, core.Reached{Contact: contact})
 	}
 	return effects
+}
+
+func (w *network) launch(from *node, to quorum.PublicKey, data []byte) {
+	if w.delays == nil || to == from.Key {
+		w.flying = append(w.flying, frame{from.Key, to, data})
+		return
+	}
+	for _, delay := range w.delays(from, to) {
+		w.delayed = append(w.delayed, delayedFrame{frame{from.Key, to, slices.Clone(data)}, w.now.Add(delay)})
+	}
+	slices.SortStableFunc(w.delayed, func(a, b delayedFrame) int { return a.due.Compare(b.due) })
+}
+
+// land takes the first delayed frame on to its recipient, if it is due by some time, and reports whether it was.
+func (w *network) land(by time.Time) bool {
+	if len(w.delayed) == 0 || w.delayed[0].due.After(by) {
+		return false
+	}
+	w.now, w.flying, w.delayed = w.delayed[0].due, append(w.flying, w.delayed[0].frame), w.delayed[1:]
+	return true
 }
 
 // send puts a frame on its way, in anybody's name.
@@ -158,7 +187,7 @@ func (w *network) run(d time.Duration) {
 			f := w.flying[0]
 			w.flying = w.flying[1:]
 			if i := slices.IndexFunc(w.nodes, func(n *node) bool { return n.Key == f.to && n.machine != nil }); i >= 0 {
-				w.turn(w.nodes[i], core.Frame{From: f.from, Data: f.data})
+				w.turn(w.nodes[i], core.Frame{From: f.from, Data: f.data, Waited: w.nodes[i].waited})
 			}
 			continue
 		}
@@ -167,6 +196,9 @@ func (w *network) run(d time.Duration) {
 			if n.machine != nil && !n.wakeAt.IsZero() && !n.wakeAt.After(end) && (next == nil || n.wakeAt.Before(next.wakeAt)) {
 				next = n
 			}
+		}
+		if next == nil && w.land(end) || next != nil && w.land(next.wakeAt) {
+			continue
 		}
 		if next == nil {
 			w.now = end

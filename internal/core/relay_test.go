@@ -29,8 +29,6 @@ func (w *network) watch(pass func(from *node, to quorum.PublicKey, m peer.Messag
 	return seen
 }
 
-func everything(*node, quorum.PublicKey, peer.Message) bool { return true }
-
 // parcelIn returns the parcel that a message holds, or nil.
 func parcelIn(m peer.Message) *peer.Parcel {
 	if packet, ok := m.(*peer.Packet); ok {

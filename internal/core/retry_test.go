@@ -1,14 +1,125 @@
 package core_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
+
+// relayed reports whether a message is a parcel on its first way, with its messages.
+func relayed(m peer.Message) bool { return parcelIn(m) != nil && !isOffer(m) }
+
+// Only one member of the destination hears from the source or from its own leader, which is as if the others were hostile.
+func TestACoordinatorOffersALostParcelToOneMemberAfterAnother(t *testing.T) {
+	t.Parallel()
+	for seat := range seats {
+		w := newNetwork(t, 1)
+		coordinator, honest := w.nodes[0], w.nodes[seats+seat]
+		w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+			return parcelIn(m) == nil || isOffer(m) && from == coordinator && to == honest.Key
+		}
+		id := w.post(coordinator)
+		if w.run(seats*timeout + 3*timeout/2); w.outcome(id) != nil {
+			t.Errorf("with only seat %d there to take it: %v", seat, w.outcome(id))
+		}
+	}
+}
+
+func TestADestinationThatCrashesCostsNoTimeout(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	source, destination := w.nodes[0], w.nodes[seats]
+	w.pass = dropping[*peer.Certified]()
+	id := w.post(source)
+	w.run(0)
+	destination.machine, w.pass = nil, nil
+	for _, n := range slices.Concat(w.nodes[seats+1:], []*node{source}) {
+		w.turn(n, core.Lost{Peer: destination.Key})
+	}
+	if w.run(timeout / 2); w.outcome(id) != nil {
+		t.Error(w.outcome(id))
+	}
+}
+
+// A stranger takes no frame of over 1 MiB, and a window is 2 MiB.
+func TestAnOfferOfAFullWindowGoesInPartsThatFollowTheirReceipts(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
+		return !relayed(m) && (!is[*peer.Certified](m) || len(peer.Encode(m)) <= 1<<20)
+	}
+	s := w.writer(0)
+	id := w.call(w.nodes[0], call.Send{Messages: s.write(mail.WindowBytes/mail.MaxPayload, mail.MaxPayload)})
+	if w.run(timeout); w.outcome(id) != nil {
+		t.Error(w.outcome(id))
+	}
+}
+
+func TestTheMembersTakeTurnsAtWhatACoordinatorHasLeft(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	coordinator, destination := w.nodes[0], w.nodes[seats]
+	w.pass = dropping[*peer.Packet]()
+	const count = 20
+	w.burst(coordinator, count, 3)
+	w.run(0)
+	coordinator.machine, w.pass = nil, nil
+	recorded := w.status(destination).Counters.Recorded
+	if w.run(5 * timeout); w.status(destination).Counters.Recorded > recorded {
+		t.Error("the members did not leave it to the coordinator for long enough")
+	}
+	w.run(2 * timeout) // one lap
+	var takeovers uint64
+	for _, n := range w.nodes[1:seats] {
+		takeovers += w.status(n).Counters.Takeovers
+	}
+	if got := w.status(destination).Counters.Recorded - recorded; got != count || takeovers != count {
+		t.Errorf("%d of %d messages were recorded, after %d takeovers", got, count, takeovers)
+	}
+}
+
+func TestTheMembersOfferWhatIsOverdueWithItsCoordinatorsCertificate(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	w.down(1)
+	w.post(w.nodes[0])
+	w.run(20 * time.Second)
+	for i, n := range w.nodes[1:seats] {
+		if c := w.status(n).Counters; c.Takeovers == 0 || c.Rounds > 0 {
+			t.Errorf("member %d took %d turns, and ran %d rounds for them", 1+i, c.Takeovers, c.Rounds)
+		}
+	}
+}
+
+// The relays pass on questions, but no parcels. In the second case one of them also makes up the destination's members.
+func TestASourceFindsADistantSectionsMembersAndOffersToThemDirect(t *testing.T) {
+	t.Parallel()
+	for _, lie := range []bool{false, true} {
+		w := newNetwork(t, 2)
+		source := w.nodes[0]
+		w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+			if answer, ok := m.(*peer.Answer); ok && to == source.Key && lie {
+				if tell, ok := peer.DecodeAs[*peer.Tell](answer.Body); ok && tell.Census != nil {
+					tell.Census.Members, lie = tell.Census.Members[:1], false
+					tell.Census.Members[0] = from.Node
+					answer.Body = peer.Encode(tell)
+				}
+			}
+			return parcelIn(m) == nil || slices.Index(w.nodes, w.node(to))/seats == 3 && slices.Index(w.nodes, from)/seats%3 == 0
+		}
+		id := w.post(source)
+		if w.run(3 * timeout); w.outcome(id) != nil || lie {
+			t.Errorf("the call got %v, and a relay has yet to lie: %v", w.outcome(id), lie)
+		}
+	}
+}
 
 // A coordinator accepts a message and sits on it. All the while it
 // publishes certificates and receipts for mail of its own, as if it were hard at work.

@@ -1,0 +1,195 @@
+package core_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+func TestAMemberPassesItsCallsToItsLeader(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	member := w.nodes[2]
+	id := w.post(member)
+	if w.run(0); !has[call.Accepted](w, id) || w.outcome(id) != nil {
+		t.Errorf("the call got %v", w.events[id])
+	}
+	if w.run(time.Minute); w.status(member).Counters.Rounds > 0 {
+		t.Error("the member ran a round")
+	}
+}
+
+func TestAMemberServesACallThatItsLeaderIgnoresAndThenPassesItOver(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	leader, member := w.nodes[0], w.nodes[2]
+	w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
+		return to != leader.Key || !is[*peer.Forward](m)
+	}
+	first := w.post(member)
+	if w.run(timeout - time.Millisecond); has[call.Accepted](w, first) {
+		t.Error("the member did not wait for its leader")
+	}
+	if w.run(time.Millisecond); w.outcome(first) != nil {
+		t.Fatalf("after a timeout: %v", w.outcome(first))
+	}
+	second := w.post(member)
+	if w.run(0); w.outcome(second) != nil || w.status(member).Leader != w.nodes[1].Key {
+		t.Errorf("the next call did not go to the deputy: %v", w.outcome(second))
+	}
+}
+
+func TestALeaderThatServesAMembersOtherCallsIsNotPassedOver(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	member := w.nodes[2]
+	w.pass = dropping[*peer.Forward]()
+	lost := w.post(member)
+	w.pass = nil
+	w.post(member)
+	if w.run(2 * timeout); w.outcome(lost) != nil || w.status(member).Leader != w.nodes[0].Key {
+		t.Errorf("one lost frame cost the leader its place, or its call: %v", w.outcome(lost))
+	}
+}
+
+func TestALeaderThatCrashesCostsNoTimeout(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(peer.Message) bool{"before its round": is[*peer.Forward], "after it": is[*peer.Packet]} {
+		w := newNetwork(t, 1)
+		leader, member := w.nodes[0], w.nodes[2]
+		w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool { return !lose(m) }
+		id := w.post(member)
+		w.run(0)
+		leader.machine, w.pass = nil, nil
+		w.turn(member, core.Lost{Peer: leader.Key})
+		if w.run(timeout / 2); w.outcome(id) != nil {
+			t.Errorf("%s: %v", name, w.outcome(id))
+		}
+	}
+}
+
+func TestAMemberCarriesWhatItsLeaderAcceptsAndNeverRelays(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	leader, member := w.nodes[0], w.nodes[3]
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		return from != leader || !is[*peer.Packet](m) && (to != member.Key || !is[*peer.Propose](m))
+	}
+	id := w.post(member)
+	if w.run(2 * timeout); w.outcome(id) != nil {
+		t.Errorf("after two timeouts: %v", w.outcome(id))
+	}
+}
+
+func TestAMemberTakesNoCertificateOnItsLeadersWord(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	leader, member, s := w.nodes[0], w.nodes[2], w.writer(0)
+	w.pass = dropping[*peer.Forward]()
+	id := w.call(member, call.Send{Messages: s.write(1, 1)})
+	alone := func(box mail.Box) mail.Attestation {
+		a := w.attest(box, &s)
+		a.Certificate = w.certify(w.genesis.Secrets(w.genesis.Section(s.stream.Owner(box)).Key)[:1], a.Digest(w.Network))
+		return *a
+	}
+	if w.tell(member, leader.Key, &peer.Accepted{Attestation: alone(mail.Outbox)}, &peer.Delivered{Receipt: alone(mail.Inbox)}); len(w.events[id]) > 0 {
+		t.Errorf("the client is told %T", w.events[id][0])
+	}
+}
+
+// stall has every leader answer forwarded calls with a reason to wait, and do nothing more.
+func (w *network) stall(why peer.Delay) {
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		forward, ok := m.(*peer.Forward)
+		if ok {
+			last := forward.Messages[len(forward.Messages)-1]
+			w.send(to, from.Key, &peer.Deferred{Stream: last.Stream, Number: last.Number(), Delay: why})
+		}
+		return !ok
+	}
+}
+
+func TestACalmMemberOverrulesALeaderThatSaysToWait(t *testing.T) {
+	t.Parallel()
+	for why, within := range map[peer.Delay]time.Duration{peer.Slow: timeout, peer.Full: timeout, peer.Blocked: timeout, peer.Crowded: 0, peer.Returned: 0} {
+		w := newNetwork(t, 1)
+		w.stall(why)
+		ids := w.burst(w.nodes[2], 10, 3)
+		if w.run(within); having[call.Delivered](w, ids) != len(ids) {
+			t.Errorf("told to wait for reason %d, the member had %d calls served in %v", why, having[call.Delivered](w, ids), within)
+		}
+	}
+}
+
+func TestABusyMemberBelievesItsLeaderButForOneCallIn20Seconds(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	member := w.nodes[2]
+	w.stall(peer.Full)
+	w.runBusy(member, 2*time.Second)
+	ids := w.burst(member, 10, 3)
+	for want, step := range []time.Duration{19 * time.Second, 20 * time.Second, 20 * time.Second} {
+		if w.runBusy(member, step); having[call.Accepted](w, ids) != want {
+			t.Fatalf("it has served %d calls, want %d", having[call.Accepted](w, ids), want)
+		}
+	}
+	for _, id := range ids {
+		if !slices.Contains(w.events[id], call.Event(call.Waiting{Full: true})) {
+			t.Fatalf("a client was told only %v", w.events[id])
+		}
+	}
+}
+
+func TestABusyMemberTakesNothingThatItsLeaderHasNoRoomFor(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	member := w.nodes[2]
+	w.stall(peer.Crowded)
+	w.runBusy(member, 2*time.Second)
+	id := w.post(member)
+	if w.run(0); !errors.Is(w.outcome(id), mail.ErrOverloaded) {
+		t.Errorf("the call got: %v", w.outcome(id))
+	}
+}
+
+// Eight of 25 say that their machines are overloaded, answer forwarded calls in the leader's stead, and name one of
+// their own as the leader. In the second case they withhold their votes as well.
+func TestAThirdCannotDriveOutAnHonestLeader(t *testing.T) {
+	t.Parallel()
+	for _, vote := range []bool{true, false} {
+		w := newRealNetwork(t, 0, 1)
+		leader, hostile, honest := w.nodes[0], w.nodes[1:9], w.nodes[9:]
+		w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+			switch m := m.(type) {
+			case *peer.Vote:
+				if slices.Contains(hostile, from) {
+					m.Waited = time.Hour
+					return vote
+				}
+			case *peer.Forward:
+				for _, liar := range hostile {
+					w.send(liar.Key, from.Key, &peer.Confirm{Leader: hostile[0].Key}, &peer.Deferred{Stream: m.Messages[0].Stream, Number: 1, Delay: peer.Returned})
+				}
+			}
+			return true
+		}
+		for _, n := range honest {
+			id := w.post(n)
+			if w.run(2 * timeout); w.outcome(id) != nil {
+				t.Fatalf("with their votes %v: %v", vote, w.outcome(id))
+			}
+		}
+		for _, n := range honest {
+			if status := w.status(n); status.Leader != leader.Key || status.Counters.Rounds > 0 {
+				t.Fatalf("with their votes %v, a member has left the leader, or run %d rounds", vote, status.Counters.Rounds)
+			}
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+func TestAParcelIsRelayedWhileItsRoundRuns(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 2)
+	w.pass = dropping[*peer.Vote]()
+	greetings, presented := record[*peer.Greeting](w, w.nodes[3*seats]), record[*peer.Certified](w, w.nodes[0])
+	w.post(w.nodes[0])
+	if w.run(0); len(*greetings) != 1 || len(*presented) > 0 {
+		t.Errorf("before any vote there were %d greetings, and %d answers", len(*greetings), len(*presented))
+	}
+}
+
+func TestNothingIsStoredSignedOrCheckedForAParcelWithoutItsCertificate(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	member, stranger, s := w.nodes[seats], secret("stranger").Public(), w.writer(0)
+	parcel := peer.Parcel{Messages: s.write(1, 1000), Links: []chain.Link{{Statement: chain.Statement{Parent: quorum.Hash{1}, Birth: w.now}}}}
+	good := *w.attest(mail.Outbox, &s)
+	forged := good
+	forged.Certificate = w.certify(w.genesis.Secrets(w.genesis.Sections[0].Key)[:2], good.Digest(w.Network))
+	before, signatures := w.status(member), w.countSignatures()
+	frame := certified(stranger, 1, parcel, nil, forged)
+	answers := w.tell(member, stranger, frame[0])
+	if w.run(5 * time.Second); len(answers) != 1 || !is[*peer.Greeting](answers[0]) || w.status(member).Counters.Proofs > before.Counters.Proofs {
+		t.Errorf("the parcel alone was answered with %v, or its links were checked", answers)
+	}
+	w.tell(member, stranger, frame[1])
+	if w.run(5 * time.Second); w.status(member).Bytes > before.Bytes || *signatures > 0 {
+		t.Errorf("without a quorum's certificate, %d bytes were stored and %d signatures made", w.status(member).Bytes-before.Bytes, *signatures)
+	}
+	receipts := record[*peer.Receipt](w, member)
+	w.tell(member, stranger, certified(stranger, 2, parcel, nil, good)...)
+	if w.run(0); len(*receipts) != 1 {
+		t.Errorf("with one, there were %d receipts", len(*receipts))
+	}
+}
+
+func TestMessagesThatAreLostOrSpoiltOnTheWayAreAskedForAtOnce(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	leader, s := w.nodes[0], w.writer(0)
+	for name, tamper := range map[string]func(*peer.Parcel){
+		"spoilt":      func(p *peer.Parcel) { p.Messages[0].Payload[0]++ },
+		"after a gap": func(p *peer.Parcel) { p.Messages = p.Messages[1:] },
+	} {
+		w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
+			if parcel := parcelIn(m); parcel != nil && len(parcel.Messages) > 1 {
+				tamper(parcel)
+				m.(*peer.Packet).Body = peer.Encode(parcel)
+			}
+			return true
+		}
+		id := w.call(leader, call.Send{Messages: s.write(2, 10)})
+		if w.run(0); w.outcome(id) != nil {
+			t.Errorf("%s: %v", name, w.outcome(id))
+		}
+	}
+}
+
+func TestOnlyAFewGreetingsAreAnsweredAndOnlyWithTheToken(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	source := w.nodes[0]
+	w.pass = dropping[*peer.Packet]()
+	packets := record[*peer.Packet](w, source)
+	w.post(source)
+	w.run(0)
+	answered := func(stranger int, token, after uint64) int {
+		return len(only[*peer.Certified](w.tell(source, secret("stranger", stranger).Public(), &peer.Greeting{Token: token, After: after})))
+	}
+	for guess := range uint64(1000) {
+		if answered(0, guess, 0) > 0 {
+			t.Fatalf("the token was guessed to be %d", guess)
+		}
+	}
+	token := parcelIn((*packets)[0]).Token
+	if first, again := answered(0, token, 0), answered(0, token, 0); first != 1 || again != 0 {
+		t.Errorf("a greeting got %d answers, and its copy %d", first, again)
+	}
+	total := 1
+	for i := range 100 {
+		total += answered(i%50, token, uint64(i/50))
+	}
+	if total > 4 {
+		t.Errorf("one parcel's greetings got %d answers", total)
+	}
+}
+
+func TestADestinationTakesOneCertificateForEachGreeting(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	leader, member, stranger, s := w.nodes[seats], w.nodes[seats+1], secret("stranger").Public(), w.writer(0)
+	messages := s.write(1, 1)
+	offer := certified(stranger, 1, peer.Parcel{}, nil, *w.attest(mail.Outbox, &s))
+	offer[0].(*peer.Packet).Passed, offer[1].(*peer.Certified).Messages = false, messages
+	if w.tell(member, stranger, offer...); w.status(member).Counters.Recorded > 0 {
+		t.Error("a member that had left an offer to its leader took a certificate unasked")
+	}
+	if w.run(0); len(w.tell(leader, secret("another").Public(), offer[1])) > 0 || w.status(leader).Counters.Recorded > 0 {
+		t.Error("the leader took a certificate from a node that it had not greeted")
+	}
+}
+
+func TestASecondCopyOfAParcelJoinsItsRoundOrGetsItsReceipt(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	leader, s := w.nodes[seats], w.writer(0)
+	parcel := peer.Parcel{Messages: s.write(1, 10)}
+	receipts := record[*peer.Receipt](w, leader)
+	for i, when := range []string{"during the round", "after it"} {
+		for k := range 2 {
+			source := w.nodes[2*i+k].Key
+			w.tell(leader, source, certified(source, uint64(2*i+k), parcel, nil, *w.attest(mail.Outbox, &s))...)
+		}
+		if w.run(timeout); len(*receipts) != 2*i+2 || w.status(leader).Counters.Rounds != 1 {
+			t.Fatalf("with copies %s, there were %d receipts from %d rounds", when, len(*receipts), w.status(leader).Counters.Rounds)
+		}
+	}
+}
+
+func TestAReceiptAtTheDestinationIsItsLeadersToMake(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	leader, member, source, s := w.nodes[seats], w.nodes[seats+2], w.nodes[0].Key, w.writer(0)
+	frame := certified(source, 1, peer.Parcel{Messages: s.write(1, 10)}, nil, *w.attest(mail.Outbox, &s))
+	frame[0].(*peer.Packet).Passed = false
+	byLeader, byMember := record[*peer.Greeting](w, leader), record[*peer.Greeting](w, member)
+	w.tell(member, source, frame[0])
+	if w.run(5 * time.Second); len(*byLeader) != 1 || len(*byMember) > 0 {
+		t.Errorf("the leader sent %d greetings, and the member %d", len(*byLeader), len(*byMember))
+	}
+}

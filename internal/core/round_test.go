@@ -1,0 +1,100 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+func TestAProposalThatComesAgainGetsTheStoredVote(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0)
+	member, s := w.nodes[1], w.writer(0)
+	item := peer.Item{Update: stream.Update{Stream: s.stream, Messages: s.write(1, 1)}, Position: s.at}
+	m, signatures := &peer.Propose{Key: w.status(member).Ref, Items: []peer.Item{item}, Voters: 1<<seats - 1}, w.countSignatures()
+	if votes := only[*peer.Vote](w.tell(member, w.nodes[0].Key, m, m, m)); len(votes) != 3 || *signatures != 1 {
+		t.Errorf("three copies got %d votes, for %d signatures", len(votes), *signatures)
+	}
+}
+
+// rounds counts the different rounds among some proposals.
+func rounds(proposals []*peer.Propose) int {
+	seen := map[uint64]bool{}
+	for _, m := range proposals {
+		seen[m.Round] = true
+	}
+	return len(seen)
+}
+
+func TestNoRoundStartsWhileOneIsOverdueAndAllEndOnceAQuorumIsBack(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	leader := w.nodes[0]
+	w.pass = dropping[*peer.Vote]()
+	proposals, ids := record[*peer.Propose](w, leader), []call.ID{}
+	for range 15 {
+		ids = append(ids, w.post(leader))
+		w.run(2 * timeout)
+	}
+	if rounds(*proposals) != 1 || having[call.Waiting](w, ids[1:]) != len(ids)-1 {
+		t.Errorf("the leader opened %d rounds, and told %d later clients to wait", rounds(*proposals), having[call.Waiting](w, ids[1:]))
+	}
+	w.pass = nil
+	if w.run(3 * timeout); having[call.Delivered](w, ids) != len(ids) {
+		t.Errorf("with the quorum back, %d calls were served", having[call.Delivered](w, ids))
+	}
+}
+
+func TestABatchWaitsLongerWhileTheVotersAreLoaded(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	leader := w.nodes[0]
+	for _, n := range w.nodes[1:seats] {
+		n.waited = 30 * time.Millisecond
+	}
+	w.warm()
+	for range 3 {
+		w.post(leader)
+		w.run(timeout)
+	}
+	proposals := record[*peer.Propose](w, leader)
+	for range 10 {
+		w.post(leader)
+		w.run(10 * time.Millisecond)
+	}
+	if w.run(timeout); rounds(*proposals) != 1 {
+		t.Errorf("ten calls in a tenth of a second took %d rounds", rounds(*proposals))
+	}
+}
+
+// One member of each section is ten times as far away as the rest. A message is prompt within three round trips to it.
+func TestABatchWaitsForAsLongAsItsReceiptWouldStillBePrompt(t *testing.T) {
+	t.Parallel()
+	const near, far = 5 * time.Millisecond, 50 * time.Millisecond
+	w := newNetwork(t, 1)
+	w.delays = func(from *node, to quorum.PublicKey) []time.Duration {
+		if slices.ContainsFunc([]*node{w.nodes[seats-1], w.nodes[2*seats-1]}, func(n *node) bool { return n == from || n.Key == to }) {
+			return []time.Duration{far}
+		}
+		return []time.Duration{near}
+	}
+	for _, n := range w.nodes {
+		w.start(n) // so that it measures the others again
+	}
+	w.run(20 * time.Second)
+	leader := w.node(w.status(w.warm().nodes[0]).Leader)
+	proposals, first := record[*peer.Propose](w, leader), w.post(leader)
+	for range 10 {
+		w.run(10 * time.Millisecond)
+		w.post(leader)
+	}
+	// Besides the budget, the certificate and the receipt must cross.
+	if w.run(3*2*far - 100*time.Millisecond + 2*near); rounds(*proposals) != 1 || w.outcome(first) != nil {
+		t.Errorf("the calls took %d rounds, and the first got: %v", rounds(*proposals), w.outcome(first))
+	}
+}

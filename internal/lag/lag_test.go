@@ -1,0 +1,68 @@
+package lag
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+var start = time.Unix(1000, 0)
+
+// votes returns the waits of a quorum of 17, of which 8 are hostile.
+func votes(honest, hostile time.Duration) []time.Duration {
+	return slices.Concat(slices.Repeat([]time.Duration{hostile}, 8), slices.Repeat([]time.Duration{honest}, 9))
+}
+
+func TestAThirdCanNeitherRaiseNorHideTheLag(t *testing.T) {
+	for honest, hostile := range map[time.Duration]time.Duration{time.Millisecond: time.Hour, 2 * Busy: 0} {
+		var g Gauge
+		for range 10 {
+			g.Voted(start, votes(honest, hostile))
+		}
+		if got := g.Read(start); got != honest {
+			t.Errorf("the honest wait %v and the others say %v, and the lag is %v", honest, hostile, got)
+		}
+	}
+}
+
+func TestTheLagRisesInTwoRoundsAndFallsSlowly(t *testing.T) {
+	const ms = time.Millisecond
+	var g Gauge
+	for i, round := range []struct{ waited, want time.Duration }{{80 * ms, 0}, {80 * ms, 80 * ms}, {0, 80 * ms}, {0, 60 * ms}, {0, 45 * ms}} {
+		if g.Voted(start, votes(round.waited, round.waited)); g.Read(start) != round.want {
+			t.Errorf("after round %d the lag is %v, want %v", i, g.Read(start), round.want)
+		}
+	}
+}
+
+func TestOnePauseDoesNotMakeANodeBusyAndSteadyWaitingDoes(t *testing.T) {
+	var g Gauge
+	if g.Waited(start, time.Minute); g.Read(start) > Busy {
+		t.Errorf("after one pause the lag is %v", g.Read(start))
+	}
+	for range 20 {
+		g.Waited(start, 2*Busy)
+	}
+	if g.Read(start) <= Busy {
+		t.Errorf("after 20 late turns the lag is %v", g.Read(start))
+	}
+}
+
+func TestALagThatNothingRenewsFades(t *testing.T) {
+	var g Gauge
+	for range 100 {
+		g.Waited(start, time.Hour)
+		g.Voted(start, votes(time.Hour, time.Hour))
+	}
+	if soon, later := g.Read(start.Add(time.Second)), g.Read(start.Add(time.Minute)); soon <= Busy || later > Calm {
+		t.Errorf("the lag is %v after a second, and %v after a minute", soon, later)
+	}
+}
+
+func TestTheTimeoutFollowsTheLagWithinBounds(t *testing.T) {
+	for lag, want := range map[time.Duration]time.Duration{0: time.Second, Calm: time.Second, Busy: 3200 * time.Millisecond, time.Hour: 5600 * time.Millisecond} {
+		if got := Timeout(lag); got != want {
+			t.Errorf("at a lag of %v the timeout is %v, want %v", lag, got, want)
+		}
+	}
+}

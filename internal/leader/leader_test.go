@@ -1,0 +1,245 @@
+package leader_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/atlas"
+	"github.com/lanternet/lanternet/internal/atlas/atlastest"
+	"github.com/lanternet/lanternet/internal/leader"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// There are two sections, whose members stand in a line by seat. Each step along it takes a tick.
+const (
+	seats, middle = 7, 3
+	tick          = 10 * time.Millisecond
+)
+
+type member struct {
+	atlastest.Node
+	*leader.Leaders
+	deaf bool
+}
+
+type world struct {
+	*testing.T
+	members []*member
+	flying  []letter
+}
+
+type letter struct {
+	from, to int
+	due      time.Time
+	message  peer.Message
+}
+
+func newWorld(t *testing.T) *world {
+	t.Parallel()
+	w := &world{T: t}
+	for _, n := range atlastest.Nodes(t, 1, seats) {
+		m := &member{Node: n, Leaders: leader.New(n.Env, n.Atlas)}
+		m.Changed()
+		w.members = append(w.members, m)
+	}
+	return w
+}
+
+func (w *world) settled() *world {
+	w.run(40 * time.Second)
+	return w
+}
+
+func (w *world) key(i int) quorum.PublicKey { return w.members[i].Self.Key }
+
+func (w *world) index(key quorum.PublicKey) int {
+	return slices.IndexFunc(w.members, func(m *member) bool { return m.Self.Key == key })
+}
+
+func (w *world) leaderOf(i int) int { return w.index(w.members[i].Leader().Key) }
+
+func (w *world) run(d time.Duration) {
+	for range d / tick {
+		for _, m := range w.members {
+			m.Now = m.Now.Add(tick)
+		}
+		w.flying = slices.DeleteFunc(w.flying, w.deliver)
+		for from, m := range w.members {
+			for _, sent := range m.Flush(w) {
+				to := w.index(sent.To)
+				steps := max(from%seats-to%seats, to%seats-from%seats)
+				w.flying = append(w.flying, letter{from, to, m.Now.Add(time.Duration(steps) * tick), sent.Message})
+			}
+		}
+	}
+}
+
+// deliver hands over a letter, and reports whether it was due.
+func (w *world) deliver(l letter) bool {
+	m, from := w.members[l.to], w.key(l.from)
+	if due := !l.due.After(m.Now); !due || m.deaf {
+		return due
+	}
+	switch message := l.message.(type) {
+	case *peer.Ping:
+		m.Ping(from, message)
+	case *peer.Pong:
+		m.Pong(from, message)
+	case *peer.Packet:
+		m.Confirm(from)
+	case *peer.Confirm:
+		m.Confirmed(from, message)
+	}
+	return true
+}
+
+func (m *member) neighbour() *atlas.Section { return &m.Atlas.Neighbours()[0] }
+
+// relay sends a packet from a member to its neighbour as a relay would, and returns where it went.
+func (w *world) relay(from int) (hops []int) {
+	m := w.members[from]
+	for _, hop := range m.Hops(m.neighbour()) {
+		if hops = append(hops, w.index(hop.Key)); m.Doubts(hop.Key) {
+			m.Send(hop.Contact, &peer.Packet{Confirm: true})
+		}
+	}
+	return hops
+}
+
+func TestAllFollowTheCentralMember(t *testing.T) {
+	w := newWorld(t)
+	w.run(5 * time.Second)
+	for i := range w.members {
+		if got := w.leaderOf(i); got != i/seats*seats+middle {
+			t.Errorf("member %d follows %d", i, got)
+		}
+	}
+	if toQuorum, toMost := w.members[middle].Reach(); toQuorum != 4*tick || toMost != 6*tick {
+		t.Errorf("the leader reaches a quorum in %v, and most in %v", toQuorum, toMost)
+	}
+}
+
+func TestMembersThatStartTogetherAgreeOnceTheyHaveCaughtUp(t *testing.T) {
+	w := newWorld(t)
+	late := w.members[middle]
+	late.Atlas.Unseat()
+	if w.run(6 * time.Second); w.leaderOf(0) == middle {
+		t.Error("a member that has not caught up leads")
+	}
+	late.Atlas.Activate()
+	late.Atlas.Resume()
+	if w.run(time.Second); w.leaderOf(0) != middle {
+		t.Errorf("member 0 follows %d", w.leaderOf(0))
+	}
+}
+
+func TestTheDeputyTakesOverAtOnceFromALeaderThatCrashes(t *testing.T) {
+	w := newWorld(t).settled()
+	w.members[middle].deaf = true
+	for _, i := range []int{0, 1, 2, 4, 5, 6} {
+		if w.members[i].Lost(w.key(middle)); w.leaderOf(i) != middle-1 {
+			t.Errorf("member %d follows %d", i, w.leaderOf(i))
+		}
+	}
+	w.run(time.Minute)
+	w.members[middle].deaf = false
+	if w.run(16 * time.Second); w.leaderOf(0) != middle {
+		t.Errorf("with the leader back, member 0 follows %d", w.leaderOf(0))
+	}
+}
+
+func TestALeaderThatFailsIsPassedOverForTwiceAsLongEachTime(t *testing.T) {
+	w := newWorld(t).settled()
+	for _, bar := range []time.Duration{time.Minute, 2 * time.Minute, 4 * time.Minute} {
+		w.members[0].Failed(w.key(middle))
+		w.members[0].Failed(w.key(middle)) // for a second call that it left undone at the same time
+		w.run(bar - time.Second)
+		during, others := w.leaderOf(0), w.leaderOf(1)
+		if w.run(2 * time.Second); during != middle-1 || others != middle || w.leaderOf(0) != middle {
+			t.Errorf("for %v the member followed %d and the others %d, and then it followed %d", bar, during, others, w.leaderOf(0))
+		}
+	}
+}
+
+func TestABoastIsNotEnoughToLead(t *testing.T) {
+	w := newWorld(t).settled()
+	m, liar := w.members[0], seats-1
+	w.members[liar].deaf = true
+	m.Confirmed(w.key(liar), &peer.Confirm{Leader: w.key(liar)}) // unasked
+	m.Ping(w.key(liar), &peer.Ping{Score: 1})
+	if w.run(5 * time.Second); w.leaderOf(0) != middle {
+		t.Errorf("the member follows %d", w.leaderOf(0))
+	}
+}
+
+func TestAMemberCannotSeemNearByAnsweringPingsInAdvance(t *testing.T) {
+	w := newWorld(t)
+	m, far := w.members[0], w.key(seats-1)
+	for range 300 {
+		m.Pong(far, &peer.Pong{})
+		w.run(tick)
+	}
+	if got := m.Trip(far); got != 2*(seats-1)*tick {
+		t.Errorf("the round trip is %v", got)
+	}
+}
+
+func TestPacketsGoToTheNeighboursLeader(t *testing.T) {
+	w := newWorld(t)
+	if first, second := w.relay(0), w.relay(1); len(first) != 2 || !slices.Equal(first, second) {
+		t.Errorf("knowing nobody there, two relays chose %v and %v", first, second)
+	}
+	if hops := w.settled().relay(middle); !slices.Equal(hops, []int{seats + middle}) {
+		t.Errorf("the leader's packets go to %v", hops)
+	}
+}
+
+func TestAHopConfirmsOnePacketInATimeout(t *testing.T) {
+	w := newWorld(t).settled()
+	m, confirmations := w.members[middle], 0
+	for range 1000 {
+		if hop := w.key(seats + middle); m.Doubts(hop) {
+			confirmations++
+			m.Send(chain.Contact{Key: hop}, &peer.Packet{Confirm: true})
+		}
+		w.run(tick)
+	}
+	if confirmations < 9 || confirmations > 10 {
+		t.Errorf("%d packets were confirmed in 10 s", confirmations)
+	}
+}
+
+func TestAHopThatConfirmsNothingIsLeft(t *testing.T) {
+	w := newWorld(t).settled()
+	w.members[seats+middle].deaf = true
+	var hops []int
+	for range 15 {
+		hops = w.relay(middle)
+		w.run(100 * time.Millisecond)
+	}
+	if len(hops) != 1 || hops[0] == seats+middle {
+		t.Errorf("after 1.5 s packets go to %v", hops)
+	}
+}
+
+func TestANeighbourIsDarkOnlyWhileNobodyThereAnswers(t *testing.T) {
+	w := newWorld(t).settled()
+	m := w.members[middle]
+	for _, deaf := range []bool{true, false} {
+		for _, other := range w.members[seats:] {
+			other.deaf = deaf
+		}
+		for range 50 {
+			if !m.Dark(m.neighbour()) {
+				w.relay(middle)
+			}
+			w.run(100 * time.Millisecond)
+		}
+		if m.Dark(m.neighbour()) != deaf {
+			t.Errorf("the neighbour is cut off: %v, but dark: %v", deaf, !deaf)
+		}
+	}
+}
