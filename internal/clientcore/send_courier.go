@@ -64,6 +64,7 @@ type courier struct {
 	// Since the last progress: how often it has left a member, and of those how often after being told to wait.
 	failures, waits int
 	resumeAt        time.Time
+	paired          bool      // the member before was silent, so the next is called along with this one
 	counted         bool      // it has a place in the sender's window
 	since           time.Time // when its first message was submitted, while it is queueing
 }
@@ -184,6 +185,8 @@ func (k *courier) patience(r *route, sent time.Time) time.Time {
 	switch {
 	case !r.told.IsZero():
 		return timer.Later(r.told, sent).Add(firstWait << min(k.waits, maxDoublings))
+	case k.paired:
+		return sent
 	case len(k.passed) == 0:
 		return sent.Add(min(k.m.section.accepting.overdue(), answerTime))
 	case len(k.passed) < k.m.section.witnesses():
@@ -384,7 +387,7 @@ func (k *courier) progress(server *member, took time.Duration) {
 			k.m.section.bench(p.member, p.reason)
 		}
 	}
-	k.passed, k.failures, k.waits = nil, 0, 0
+	k.passed, k.failures, k.waits, k.paired = nil, 0, 0, false
 	if r := k.route; r != nil {
 		r.told, r.full = time.Time{}, false
 	}
@@ -412,7 +415,7 @@ func (k *courier) leave(r *route, err error) {
 		k.leaveMute(r)
 		return
 	}
-	if errors.Is(err, mail.ErrOverloaded) {
+	if k.paired = false; errors.Is(err, mail.ErrOverloaded) {
 		k.m.sender.resize(1)
 	}
 	// The last to be refused for overload keeps its place while it backs off, or all the others would ask in turn.
@@ -446,11 +449,15 @@ func (k *courier) leave(r *route, err error) {
 
 // leaveMute passes over a member that has not had messages accepted in time. It is blamed only if another then does better.
 func (k *courier) leaveMute(r *route) {
+	silent := r.told.IsZero() && !k.paired
 	if !r.told.IsZero() {
 		k.waits++
-	} else if len(k.passed) > 0 {
+	} else if silent && len(k.passed) > 0 {
 		k.m.sender.resize(k.m.sender.window / 2)
 		k.m.section.refreshSoon()
 	}
 	k.pass(r.member, errMute)
+	if k.paired = silent; silent && len(k.passed) >= k.m.section.witnesses() {
+		k.m.sender.release(k) // so that it must fit in the window as that is now
+	}
 }

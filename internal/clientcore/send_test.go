@@ -97,6 +97,10 @@ func TestWithAllRepliesFrozenTheBacklogChangesNothingThatIsSent(t *testing.T) {
 	if t.Logf("%d calls in a minute", len(few)); len(few) == 0 || !slices.Equal(few, many) {
 		t.Errorf("it made %d calls for 1,000 streams, and %d for 10,000", len(few), len(many))
 	}
+	// The 512 streams that fit in the window call three members each, and then the window has shrunk.
+	if len(few) > 4*512 {
+		t.Errorf("silence did not narrow the window: it made %d calls", len(few))
+	}
 }
 
 func TestAMemberThatSaysToWaitTooOftenIsLeftAtOnce(t *testing.T) {
