@@ -34,6 +34,11 @@ export interface Attested {
   path: Hop[];
 }
 
+/** The member is at work on a call that will take a while. With `full`, the section takes mail no faster. */
+export interface Waiting {
+  full: boolean;
+}
+
 export interface BareRun {
   messages: Message[];
   ack?: Ack;
@@ -53,10 +58,13 @@ export async function prove(api: string, address: Hex, known: Known, wish: { che
   return { key: unpack(Ref, page.key), proof: unpackAny(Proof, page.proof), census: unpackAny(Census, page.census), sibling: (page.sibling ?? []) as string[] };
 }
 
-export async function* send(api: string, messages: Message[], known: Known, signal: AbortSignal): AsyncGenerator<Attested> {
+export async function* send(api: string, messages: Message[], known: Known, signal: AbortSignal): AsyncGenerator<Waiting | Attested> {
   const request = { messages: messages.map((message) => pack(Message, message)), known: pack(Known, known) };
   for await (const { waiting, accepted, delivered } of streaming(api, "Send", request, signal)) {
-    if (waiting) continue;
+    if (waiting) {
+      yield { full: waiting.full === true };
+      continue;
+    }
     const { attestation, proof, path = [] } = delivered ?? accepted;
     yield {
       attestation: unpack(Attestation, attestation),

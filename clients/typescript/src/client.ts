@@ -9,6 +9,7 @@ import { backOff } from "./patience.js";
 import { addressOf } from "./prefix.js";
 import { Section } from "./section.js";
 import { memoryStore, recordsOf, type Store } from "./store.js";
+import { Window } from "./window.js";
 import { decode, type Hex, must, utf8 } from "./wire.js";
 
 export interface Options {
@@ -31,6 +32,7 @@ export interface Options {
 export class Client {
   private readonly inbox: Inbox;
   private readonly outboxes = new Map<Hex, Outbox>();
+  private readonly window = new Window();
 
   /** Finds the identity's section, and goes on sending whatever in the store has no receipt. */
   static async open({ network, identity, store = memoryStore(), nodes = [], salvage = false, onTrouble = () => {} }: Options): Promise<Client> {
@@ -50,7 +52,7 @@ export class Client {
     this.inbox = new Inbox(section, identity, records, salvage);
     for (const record of recordsOf(records, "stream")) {
       const { recipient } = decode(Place, record).stream;
-      this.outboxes.set(recipient, new Outbox(section, identity, recipient, records));
+      this.outboxes.set(recipient, new Outbox(section, this.window, identity, recipient, records));
     }
   }
 
@@ -67,7 +69,7 @@ export class Client {
     must(data.length <= limit, `a message of ${data.length} bytes is over the limit of ${limit}`);
     const key = parseIdentity(to);
     const recipient = addressOf(key);
-    if (!this.outboxes.has(recipient)) this.outboxes.set(recipient, new Outbox(this.section, this.identity, recipient, new Map()));
+    if (!this.outboxes.has(recipient)) this.outboxes.set(recipient, new Outbox(this.section, this.window, this.identity, recipient, new Map()));
     return this.outboxes.get(recipient)!.send(key, data, options);
   }
 

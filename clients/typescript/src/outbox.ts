@@ -6,15 +6,19 @@ import * as api from "./api.js";
 import type { Opening } from "./dossier.js";
 import { type Identity, seal } from "./identity.js";
 import { Message, Place, type Position, positionOf, type Receipt, samePosition, start, streamID, verifyForReading, verifyReceipt, windowMessages } from "./mail.js";
-import { backOff, patience, within } from "./patience.js";
+import { backOff, Deadline, LateError, patience, patienceWhenTold } from "./patience.js";
 import { witnesses } from "./quorum.js";
 import type { Member, Section } from "./section.js";
 import { Queue, recordsOf, sortable } from "./store.js";
+import type { Window } from "./window.js";
 import { decode, encode, hash, type Hex, must } from "./wire.js";
 
 /** The bytes of one stream that may await a receipt, and what each message counts besides its payload. */
 const windowBytes = 2 << 20;
 const overhead = 200;
+
+/** A member may say to wait, and then that the section is full. */
+const maxWaitings = 2;
 
 /** The refusals that no retry will change. */
 const final = ["conflict", "signature", "too large", "malformed"];
@@ -37,9 +41,21 @@ export interface Delivery {
 interface Pending {
   message: Message;
   position: Position;
+  /** When it was sent, or 0 if that was by an earlier client. */
+  since: number;
   onAccepted?: () => void;
   resolve?: (recorded: Omit<Delivery, "opening">) => void;
   reject?: (error: unknown) => void;
+}
+
+/** What has happened since a stream last had a receipt. */
+interface Effort {
+  failures: number;
+  /** How many members have said to wait, and whether the latest has. */
+  waits: number;
+  told: boolean;
+  /** On one member's word. It decides only when to call again. */
+  accepted: boolean;
 }
 
 /** The stream to one recipient. One call is under way at a time, and takes along all that is waiting. */
@@ -50,13 +66,13 @@ export class Outbox {
   private readonly writing = new Queue();
   private pumping?: Promise<void>;
 
-  constructor(private readonly section: Section, private readonly identity: Identity, private readonly recipient: Hex, records: Map<string, Uint8Array>) {
+  constructor(private readonly section: Section, private readonly window: Window, private readonly identity: Identity, private readonly recipient: Hex, records: Map<string, Uint8Array>) {
     const saved = records.get(`stream-${recipient}`);
     this.delivered = saved ? decode(Place, saved) : this.newStream();
     for (const record of recordsOf(records, `message-${recipient}${this.delivered.stream.nonce}`)) {
       const message = decode(Message, record);
       const position = positionOf(section.around.network.id, message);
-      if (position.number > this.delivered.position.number) this.pending.push({ message, position });
+      if (position.number > this.delivered.position.number) this.pending.push({ message, position, since: 0 });
     }
   }
 
@@ -72,7 +88,7 @@ export class Outbox {
         const message = { stream, after, payload, signature: this.identity.sign(position.hash) };
         if (after.number === 0n) await this.saveDelivered(this.delivered);
         await store.put(recordName(message), encode(Message, message));
-        this.pending.push({ message, position, onAccepted, resolve: (recorded) => resolve({ ...recorded, opening: { after, seed } }), reject });
+        this.pending.push({ message, position, since: performance.now(), onAccepted, resolve: (recorded) => resolve({ ...recorded, opening: { after, seed } }), reject });
         // Should this fail, the messages' own promises say so.
         this.pump().catch(() => {});
       }).catch(reject);
@@ -96,6 +112,7 @@ export class Outbox {
       while (this.pending.length > 0);
     } finally {
       this.pumping = undefined;
+      this.window.leave(this);
     }
   }
 
@@ -103,11 +120,15 @@ export class Outbox {
   private async deliverSome(): Promise<void> {
     const { closed } = this.section.around;
     const refusers = new Set<Hex>();
-    for (let failures = 0; ; failures++) {
+    for (const effort: Effort = { failures: 0, waits: 0, told: false, accepted: false }; ; effort.failures++) {
+      // A stream that is owed a receipt needs no place, since asking for that adds no mail.
+      if (!effort.accepted) await this.window.enter(this, this.pending[0]!.since);
       let member: Member | undefined;
       try {
+        effort.told = false;
         member = await this.section.member();
-        return await within(patience(failures), closed, (signal) => this.hand(member!, signal));
+        const deadline = new Deadline(patience(effort.failures), closed);
+        return await this.hand(member, deadline, effort).finally(() => deadline.end());
       } catch (error) {
         if (closed.aborted) {
           for (const { reject } of this.pending) reject?.(closed.reason);
@@ -116,21 +137,48 @@ export class Outbox {
         if (member && error instanceof api.RefusedError && final.includes(error.reason)) refusers.add(member.key);
         const { roster } = this.section.verifier.home;
         if (roster.filter((key) => refusers.has(key)).length >= witnesses(roster)) return this.abandon(error);
-        await this.section.recover(error);
-        await backOff(failures, closed);
+        await this.moveOn(member, error, effort);
       }
     }
   }
 
-  private async hand(member: Member, signal: AbortSignal): Promise<void> {
-    const { section } = this;
-    let size = 0;
+  /** Leaves a member, and pauses before the next is called. */
+  private async moveOn(member: Member | undefined, error: unknown, { failures, told }: Effort): Promise<void> {
+    const { section, window } = this;
+    const late = error instanceof LateError;
+    const overloaded = error instanceof api.RefusedError && error.reason === "overloaded";
+    section.around.onTrouble(error);
+    if (member) section.leave(member);
+    if (overloaded) window.full();
+    else if (!late) window.leave(this);
+    else if (!told && failures > 0) window.silent();
+    // A member that has spoken of its section's load is still in it.
+    if (!overloaded && !(late && told)) await section.find().catch(section.around.onTrouble);
+    if (!late) await backOff(failures, section.around.closed);
+  }
+
+  private async hand(member: Member, deadline: Deadline, effort: Effort): Promise<void> {
+    const { section, window } = this;
+    let [size, waitings, accepted] = [0, 0, false];
     const batch = this.pending.slice(0, windowMessages).filter(({ message }) => (size += message.payload.length + overhead) <= windowBytes);
     const known = section.verifier.known(section.verifier.head(this.recipient).prefix.slice(0, -2));
-    for await (const { attestation, proof, path } of api.send(member.api, batch.map(({ message }) => message), known, signal)) {
+    for await (const response of api.send(member.api, batch.map(({ message }) => message), known, deadline.signal)) {
+      if ("full" in response) {
+        must(++waitings <= maxWaitings, "a member says to wait too often");
+        if (accepted) continue;
+        if (!effort.told) deadline.restart(patienceWhenTold(effort.waits++));
+        effort.told = true;
+        if (response.full) window.full();
+        else window.held();
+        continue;
+      }
+      const { attestation, proof, path } = response;
       const { box, stream, position } = attestation.claim;
       const covered = this.pending.slice(0, this.pending.findIndex((pending) => samePosition(pending.position, position)) + 1);
       must(streamID(stream) === streamID(this.delivered.stream) && covered.length > 0, "an attestation is for other messages");
+      if (!accepted) deadline.restart(patience(effort.failures));
+      accepted = effort.accepted = true;
+      window.accepted(this);
       if (box === "inbox") {
         await section.verify(member, attestation.key, proof, (verifier, now) => verifyReceipt(verifier, now, { message: position, later: [], attestation }));
         return this.settle(covered, attestation, path);

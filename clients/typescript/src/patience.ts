@@ -6,22 +6,34 @@ const maxPatience = 30_000;
 
 export const patience = (failures: number): number => Math.min(firstPatience * (failures + 1), maxPatience);
 
+/** How long a member that says to wait is given. Any may be lying, but each further call is a load on a section that is full already. */
+export const patienceWhenTold = (waits: number): number => firstPatience * 2 ** Math.min(waits, 2);
+
+/** A deadline has passed. */
+export class LateError extends Error {}
+
 /** The deadlines that end with each signal. They share one listener, since Node warns of a leak at more than ten. */
 const following = new WeakMap<AbortSignal, Set<Deadline>>();
 
 /** A signal that aborts with any of its parents, or when its time is up. */
 export class Deadline {
   private readonly controller = new AbortController();
-  private readonly timer: ReturnType<typeof setTimeout>;
+  private timer?: ReturnType<typeof setTimeout>;
   readonly signal = this.controller.signal;
 
   // AbortSignal.any would do, but in Node 20 it leaks, and can lose a timeout to the garbage collector.
   constructor(milliseconds: number, ...parents: (AbortSignal | undefined)[]) {
-    this.timer = setTimeout(() => this.end(new Error("the node took too long")), milliseconds);
+    this.restart(milliseconds);
     for (const parent of parents) {
       if (parent?.aborted) this.end(parent.reason);
       else if (parent && !this.signal.aborted) this.follow(parent);
     }
+  }
+
+  /** Gives it so long from now. */
+  restart(milliseconds: number): void {
+    clearTimeout(this.timer);
+    if (!this.signal.aborted) this.timer = setTimeout(() => this.end(new LateError("the node took too long")), milliseconds);
   }
 
   private follow(parent: AbortSignal): void {

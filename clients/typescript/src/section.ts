@@ -65,6 +65,12 @@ export class Section {
     this.turn++;
   }
 
+  /** Moves on from a member, unless another stream has done so already. */
+  leave(member: Member): void {
+    const members = this.members();
+    if (members[this.turn % members.length]?.key === member.key) this.rotate();
+  }
+
   /** Moves on from a member that failed us, perhaps because the section has changed. */
   async recover(error: unknown): Promise<void> {
     if (this.around.closed.aborted) return;

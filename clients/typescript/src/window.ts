@@ -1,0 +1,63 @@
+// Flow control: docs/api.md, section 4.
+
+/** The most streams that may have messages on offer which are not yet accepted. */
+export const maxOpen = 512;
+
+interface Waiter {
+  stream: object;
+  since: number;
+  go: () => void;
+}
+
+/**
+ * Keeps a client's calls from multiplying with its backlog. Once it is told that the section is full,
+ * it lets one stream go at a time, oldest first, and one more for each acceptance. Silence halves it.
+ */
+export class Window {
+  private size = maxOpen;
+  private readonly open = new Set<object>();
+  /** Oldest first. */
+  private readonly waiting: Waiter[] = [];
+
+  /** Resolves once a stream has a place. One that has a place already keeps it, unless the window has shrunk. */
+  async enter(stream: object, since: number): Promise<void> {
+    if (this.open.has(stream) && this.open.size <= this.size) return;
+    let at = this.waiting.length;
+    while (at > 0 && this.waiting[at - 1]!.since > since) at--;
+    await new Promise<void>((go) => {
+      this.waiting.splice(at, 0, { stream, since, go });
+      this.leave(stream);
+    });
+  }
+
+  leave(stream: object): void {
+    this.open.delete(stream);
+    this.resize(this.size);
+  }
+
+  accepted(stream: object): void {
+    if (this.open.delete(stream)) this.resize(this.size + 1);
+  }
+
+  /** The section takes mail no faster. */
+  full(): void {
+    this.resize(1);
+  }
+
+  /** A stream waits for a reason of its own, and must not hold up those to other destinations. */
+  held(): void {
+    if (this.open.size >= this.size) this.resize(this.size + 1);
+  }
+
+  silent(): void {
+    this.resize(Math.floor(this.size / 2));
+  }
+
+  private resize(size: number): void {
+    this.size = Math.min(Math.max(size, 1), maxOpen);
+    for (const { stream, go } of this.waiting.splice(0, Math.max(this.size - this.open.size, 0))) {
+      this.open.add(stream);
+      go();
+    }
+  }
+}

@@ -1,0 +1,182 @@
+// Flow control, against members that do as each test says, on a fake clock. Nothing is signed or verified here.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { base64, base64nopad } from "@scure/base";
+import type { Identity } from "../src/identity.js";
+import { Attestation, Message, positionOf } from "../src/mail.js";
+import { Outbox } from "../src/outbox.js";
+import { Section } from "../src/section.js";
+import { memoryStore } from "../src/store.js";
+import { maxOpen, Window } from "../src/window.js";
+import { decode, encode, utf8, zeros } from "../src/wire.js";
+
+const signature = zeros + zeros;
+const settle = () => new Promise((resolve) => setImmediate(resolve));
+
+/** One Send, which stays open until the test answers it. */
+class Call {
+  private controller!: ReadableStreamDefaultController<Uint8Array>;
+  readonly body = new ReadableStream<Uint8Array>({ start: (controller) => void (this.controller = controller) });
+
+  constructor(readonly member: string, readonly message: Message, signal: AbortSignal) {
+    signal.addEventListener("abort", () => this.controller.error(signal.reason));
+  }
+
+  async say(response: object, flags = 0): Promise<void> {
+    const json = utf8(JSON.stringify(response));
+    this.controller.enqueue(Uint8Array.of(flags, 0, 0, json.length >> 8, json.length & 255, ...json));
+    await settle();
+  }
+
+  attest(box: "outbox" | "inbox"): Promise<void> {
+    const claim = { box, stream: this.message.stream, position: positionOf(zeros, this.message), full: false };
+    const attestation = encode(Attestation, { claim, key: { prefix: "", generation: 0n, id: zeros }, path: [], certificate: { signers: [0], joint: false, signatures: [signature] } });
+    return this.say({ [box === "outbox" ? "accepted" : "delivered"]: { attestation: base64.encode(attestation) } });
+  }
+
+  refuseAsOverloaded(): Promise<void> {
+    return this.say({ error: { code: "resource_exhausted", details: [{ type: "lanternet.v1.Refusal", value: base64nopad.encode(Uint8Array.of(8, 7)) }] } }, 2);
+  }
+}
+
+function rig(t: TestContext) {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const calls: Call[] = [];
+  t.mock.method(globalThis, "fetch", async (url: string, { body, signal }: { body: Uint8Array; signal: AbortSignal }) => {
+    signal.throwIfAborted();
+    const { messages } = JSON.parse(new TextDecoder().decode(body.subarray(5)));
+    calls.push(new Call(new URL(url).host, decode(Message, base64.decode(messages[0])), signal));
+    return new Response(calls.at(-1)!.body);
+  });
+  const closer = new AbortController();
+  t.after(() => closer.abort());
+  const section: Section = Object.assign(Object.create(Section.prototype), {
+    around: { network: { id: zeros }, store: memoryStore(), onTrouble() {}, closed: closer.signal },
+    verifier: { home: { roster: [zeros] }, head: () => ({ prefix: "" }), known: () => ({ scope: "", heads: [], tips: [] }) },
+    turn: 0,
+    current: () => true,
+    members: () => [...Array(7).keys()].map((seat) => ({ key: `${seat}`, api: `http://member${seat}` })),
+    find: async () => {},
+    verify: async () => {},
+  });
+  const identity = { key: zeros, sign: () => signature } as unknown as Identity;
+  const window = new Window();
+  let streams = 0;
+  return {
+    calls,
+    /** The streams of the calls so far, by their place in the backlog. */
+    offered: () => calls.map(({ message }) => parseInt(message.stream.recipient, 16)),
+    /** Sends a message on each of some new streams. */
+    async backlog(count: number): Promise<void> {
+      for (; count > 0; count--) {
+        const outbox = new Outbox(section, window, identity, (streams++).toString(16).padStart(64, "0"), new Map());
+        outbox.send(zeros, new Uint8Array(), { raw: true }).catch(() => {});
+      }
+      await settle();
+    },
+    async wait(milliseconds: number): Promise<void> {
+      for (; milliseconds > 0; milliseconds -= 100) {
+        t.mock.timers.tick(100);
+        await settle();
+      }
+    },
+  };
+}
+
+test("a client that is told to wait calls no other member for 5 s, then 10 s, and then 20 s", async (t) => {
+  const { calls, backlog, wait } = rig(t);
+  await backlog(1);
+  for (const [n, patience] of [5_000, 10_000, 20_000, 20_000].entries()) {
+    await wait(1_000);
+    await calls[n]!.say({ waiting: {} });
+    await wait(patience - 100);
+    assert.equal(calls.length, n + 1);
+    await wait(300);
+    assert.equal(calls.length, n + 2);
+    assert.notEqual(calls[n + 1]!.member, calls[n]!.member);
+  }
+});
+
+test("a late acceptance starts the wait for the receipt afresh", async (t) => {
+  const { calls, backlog, wait } = rig(t);
+  await backlog(1);
+  await calls[0]!.say({ waiting: {} });
+  await wait(4_900);
+  await calls[0]!.attest("outbox");
+  await wait(4_900);
+  assert.equal(calls.length, 1);
+});
+
+test("a full section holds back the other streams, oldest first", async (t) => {
+  const { calls, offered, backlog, wait } = rig(t);
+  await backlog(1);
+  await calls[0]!.say({ waiting: { full: true } });
+  await backlog(9);
+  await wait(4_000);
+  assert.deepEqual(offered(), [0]);
+  // Each acceptance frees a place, and adds one.
+  await calls[0]!.attest("outbox");
+  assert.deepEqual(offered(), [0, 1, 2]);
+  await calls[1]!.attest("inbox");
+  assert.deepEqual(offered(), [0, 1, 2, 3, 4]);
+});
+
+test("a stream that waits for its destination holds back no other", async (t) => {
+  const { calls, offered, backlog } = rig(t);
+  await backlog(1);
+  await calls[0]!.say({ waiting: { full: true } });
+  await backlog(3);
+  await calls[0]!.say({ waiting: {} });
+  assert.deepEqual(offered(), [0, 1]);
+});
+
+test("only the oldest stream asks an overloaded section again", async (t) => {
+  const { calls, offered, backlog, wait } = rig(t);
+  await backlog(1);
+  for (let refused = 0, ticks = 0; ticks < 300; ticks++) {
+    while (refused < calls.length) await calls[refused++]!.refuseAsOverloaded();
+    await backlog(1);
+    await wait(100);
+  }
+  assert.ok(calls.length > 10 && calls.length < 30, `${calls.length} calls in 30 s`);
+  assert.deepEqual(new Set(offered()), new Set([0]));
+});
+
+test("with all replies frozen, a backlog of 10,000 streams sends the same as one of 1,000", async (t) => {
+  const sent: number[][] = [];
+  for (const streams of [1_000, 10_000]) {
+    await t.test(`${streams} streams`, async (t) => {
+      const { offered, backlog, wait } = rig(t);
+      await backlog(streams);
+      await wait(60_000);
+      sent.push(offered());
+    });
+  }
+  assert.ok(sent[0]!.length > maxOpen);
+  assert.deepEqual(sent[1], sent[0]);
+});
+
+test("a member that lies with wait costs 5 s, once", async (t) => {
+  const { calls, backlog, wait } = rig(t);
+  await backlog(7); // as many as there are members, so that a step for each would lead back to the liar
+  await Promise.all(calls.map((call) => call.say({ waiting: {} })));
+  await wait(4_000);
+  await Promise.all(calls.map((call) => call.say({ waiting: {} })));
+  await wait(1_200);
+  assert.equal(calls.length, 14);
+  await Promise.all(calls.slice(7).map((call) => call.attest("inbox")));
+  await backlog(1);
+  assert.deepEqual(calls.slice(7).map(({ member }) => member), Array(8).fill("member1"));
+});
+
+test("a member that repeats an acceptance gains no time", async (t) => {
+  const { calls, backlog, wait } = rig(t);
+  await backlog(1);
+  await calls[0]!.attest("outbox");
+  await wait(4_000);
+  await calls[0]!.attest("outbox");
+  await calls[0]!.say({ waiting: {} });
+  await wait(1_200);
+  assert.equal(calls.length, 2);
+});
