@@ -178,6 +178,11 @@ func (h *home) connect(ctx context.Context, c *client.Client) error {
 
 // meanwhile says every few seconds what is taking so long, until done is called.
 func (a *app) meanwhile(format string, args ...any) (done func()) {
+	return nowAndThen(func(waited time.Duration) { a.progress("%s (%s)", fmt.Sprintf(format, args...), span(waited)) })
+}
+
+// nowAndThen reports on a wait, once that has become noticeable, until done is called.
+func nowAndThen(report func(waited time.Duration)) (done func()) {
 	const first, every = 2 * time.Second, 5 * time.Second
 	start, stop := time.Now(), make(chan struct{})
 	go func() {
@@ -186,7 +191,7 @@ func (a *app) meanwhile(format string, args ...any) (done func()) {
 			case <-stop:
 				return
 			case <-time.After(wait):
-				a.progress("%s (%s)", fmt.Sprintf(format, args...), span(time.Since(start)))
+				report(time.Since(start))
 			}
 		}
 	}()

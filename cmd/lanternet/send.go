@@ -34,6 +34,7 @@ type sendRun struct {
 	as, receiptFile           string
 	timeout                   time.Duration
 	lines, raw, resume, hurry bool
+	tracing                   bool
 }
 
 // sendResult is what became of one message.
@@ -55,7 +56,7 @@ type sendResult struct {
 type hopResult struct {
 	Section string  `json:"section"`
 	Node    string  `json:"node"`
-	MS      float64 `json:"ms"` // from the message reaching the node to the receipt leaving it
+	MS      float64 `json:"ms"` // for how long the message was that node's business
 }
 
 func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
@@ -242,12 +243,15 @@ func (s *sendRun) await(ctx context.Context, c *client.Client, m started, write 
 		if !errors.Is(err, context.DeadlineExceeded) {
 			return err
 		}
+		if s.tracing {
+			s.progress("message %d, at the end of the wait:%s", m.Position.Number, whereabouts(whole, m))
+		}
 		return cmp.Or(c.Diagnose(whole, m.Message.Stream.Recipient), err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
 	number := m.Position.Number
-	done := s.meanwhile("waiting for message %d to be accepted", number)
+	done := s.waitingFor(ctx, m, "waiting for message %d to be accepted")
 	acceptance, err := m.Accepted(ctx)
 	if done(); errors.Is(err, mail.ErrConflict) || errors.Is(err, mail.ErrSignature) {
 		return refusal(err)
@@ -257,7 +261,7 @@ func (s *sendRun) await(ctx context.Context, c *client.Client, m started, write 
 	result := newSendResult(m, &acceptance)
 	var delivery client.Delivery
 	if !s.hurry {
-		done = s.meanwhile("message %d is accepted; waiting for its receipt", number)
+		done = s.waitingFor(ctx, m, "message %d is accepted; waiting for its receipt")
 		if delivery, err = m.Delivered(ctx); err == nil {
 			result.add(&delivery, m.at)
 		} else {
@@ -273,6 +277,36 @@ func (s *sendRun) await(ctx context.Context, c *client.Client, m started, write 
 		return fail(exitFailure, err, "the message was delivered all the same, so do not send it again")
 	}
 	return nil
+}
+
+// waitingFor is meanwhile for a message. A trace also says where that is.
+func (s *sendRun) waitingFor(ctx context.Context, m started, format string) (done func()) {
+	if !s.tracing {
+		return s.meanwhile(format, m.Position.Number)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	stop := nowAndThen(func(waited time.Duration) {
+		if where := whereabouts(ctx, m); ctx.Err() == nil {
+			s.progress(format+" (%s)%s", m.Position.Number, span(waited), where)
+		}
+	})
+	return func() {
+		cancel()
+		stop()
+	}
+}
+
+// whereabouts has a line for each member that is asked about a message.
+func whereabouts(ctx context.Context, m started) string {
+	var lines strings.Builder
+	explanations, err := m.Explain(ctx)
+	for _, x := range explanations {
+		fmt.Fprintf(&lines, "\n  member %.8s says %s: %s", x.Member, x.Step, x.Text)
+	}
+	if err != nil {
+		fmt.Fprintf(&lines, "\n  %v", err)
+	}
+	return lines.String()
 }
 
 func newSendResult(m started, acceptance *client.Acceptance) *sendResult {
@@ -303,14 +337,17 @@ func (r *sendResult) write(w io.Writer) {
 
 func (a *app) traceCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "trace RECIPIENT", Short: "Show the sections that a message crosses", Args: cobra.ExactArgs(1),
+		Use: "trace [RECIPIENT]", Short: "Show the sections that a message crosses, or where it waits", Args: cobra.MaximumNArgs(1),
 		Long: `Send an empty message, which "lanternet recv" does not show, and print each section
-that it crossed and the proof that its receipt needed. The path and its times are
-the relays' word; the receipt is verified.`,
+that it crossed and the proof that its receipt needed. While it waits, say where
+it is and why. Without a recipient, send nothing new, but do the same for the
+messages that have no receipt yet. Only the receipt is verified: the path, its
+times and the reasons are the nodes' word.`,
 	}
 	s := a.newSendRun(cmd)
-	s.raw = true
+	s.raw, s.tracing = true, true
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		s.resume = len(args) == 0
 		return s.run(cmd, args, func(yield func([]byte, error) bool) { yield(nil, nil) }, (*sendResult).writeTrace)
 	}
 	return cmd
@@ -322,7 +359,14 @@ func (r *sendResult) writeTrace(w io.Writer) {
 		return
 	}
 	for i, hop := range r.Path {
-		fmt.Fprintf(w, "%3d  section %-14s node %.8s  %7.1f ms to the receipt\n", i+1, hop.Section, hop.Node, hop.MS)
+		until := "to pass it on"
+		switch i {
+		case 0:
+			until = "until the receipt came back"
+		case len(r.Path) - 1:
+			until = "to have it recorded"
+		}
+		fmt.Fprintf(w, "%3d  section %-14s node %.8s  %7.1f ms %s\n", i+1, hop.Section, hop.Node, hop.MS, until)
 	}
 	fmt.Fprintf(w, "proof: %s attached, %s\n", count(r.Links, "link"), count(r.ProofBytes, "byte"))
 	r.write(w)

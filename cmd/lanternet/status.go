@@ -39,6 +39,7 @@ type statusReport struct {
 	Members     int           `json:"members"`
 	Up          int           `json:"up"`
 	Needed      int           `json:"needed"`
+	Leader      string        `json:"leader,omitempty"`
 	Reserves    int           `json:"reserves"`
 	Neighbours  []string      `json:"neighbours"`
 	Forks       int           `json:"forks"`
@@ -93,6 +94,9 @@ func describe(s *call.Status, now time.Time) *statusReport {
 		Section: s.Ref.Prefix.String(), Generation: s.Ref.Generation, Expiry: s.Expiry,
 		Members: len(s.Census.Members), Reserves: len(s.Census.Reserves), Neighbours: []string{}, Forks: len(s.Forks),
 		Held: s.Held, OldestHeld: s.OldestHeld.Seconds(), StoredBytes: s.Bytes, Counters: s.Counters,
+	}
+	if i := slices.IndexFunc(s.Census.Members, func(n chain.Node) bool { return n.Key == s.Leader }); i >= 0 {
+		r.Leader = formatContact(s.Census.Members[i].Contact)
 	}
 	for _, neighbour := range s.Neighbours {
 		r.Neighbours = append(r.Neighbours, neighbour.Prefix.String())
@@ -159,6 +163,11 @@ func (r *statusReport) write(w io.Writer, now time.Time) {
 	}
 	if left := r.Expiry.Sub(now); left > 0 {
 		fmt.Fprintf(w, "  trust       lasts another %s, unless renewed\n", span(left))
+	}
+	if r.Leader == r.Contact {
+		fmt.Fprintln(w, "  leader      this node")
+	} else if r.Leader != "" {
+		fmt.Fprintf(w, "  leader      %s\n", r.Leader)
 	}
 	if len(r.Neighbours) > 0 {
 		fmt.Fprintf(w, "  neighbours  %s\n", strings.Join(r.Neighbours, " "))

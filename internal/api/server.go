@@ -27,6 +27,7 @@ func (s server) methods() map[string]method {
 		"Ping": unary(s.Ping), "Network": unary(s.Network), "Send": streaming(s.send), "Receipt": unary(s.Receipt),
 		"Read": streaming(s.read), "Acknowledge": unary(s.Acknowledge), "Prove": unary(s.Prove),
 		"Status": unary(s.Status), "History": unary(s.History), "Revive": unary(s.Revive),
+		"Explain": unary(s.Explain),
 	}
 }
 
@@ -140,6 +141,17 @@ func (s server) Receipt(ctx context.Context, r *pb.ReceiptRequest) (*pb.ReceiptR
 		return nil, err
 	}
 	return &pb.ReceiptResponse{Delivered: convert.EncodeDelivered(&delivered)}, nil
+}
+
+func (s server) Explain(ctx context.Context, r *pb.ExplainRequest) (*pb.ExplainResponse, error) {
+	d := new(convert.Decoder)
+	explanation, err := answer[call.Explanation](ctx, s, d, call.Explain{
+		Stream: convert.Decode[mail.Stream](d, r.GetStream()), Number: r.GetNumber(), Pass: convert.Decode[mail.Pass](d, r.GetPass()),
+	})
+	if err != nil {
+		return nil, err
+	}
+	return convert.EncodeExplanation(&explanation), nil
 }
 
 func (s server) Read(ctx context.Context, r *pb.ReadRequest, stream *connect.ServerStream[pb.ReadResponse]) error {

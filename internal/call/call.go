@@ -151,7 +151,7 @@ type Delivered struct {
 type Hop struct {
 	Prefix address.Prefix
 	Node   quorum.PublicKey
-	Took   time.Duration // from the message reaching this node to the receipt leaving it
+	Took   time.Duration // for how long the message was that node's business
 }
 
 // Refused ends a call. Reason wraps one of the errors of package mail.

@@ -133,6 +133,8 @@ func (n *node) serve(id call.ID, request call.Request) {
 	switch r := request.(type) {
 	case call.Receipt:
 		n.desk.Receipt(id, r)
+	case call.Explain:
+		n.desk.Explain(id, r)
 	case call.Send:
 		n.desk.Send(id, r)
 	case call.Read:

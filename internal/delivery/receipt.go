@@ -146,13 +146,7 @@ func (d *Desk) deliver(e *errand, receipt *mail.Attestation, path []peer.Hop) {
 // Receipt tells a sender what has become of a message. It sets off no work, so a
 // receipt is served as it is, even if only a resend could get one that still counts.
 func (d *Desk) Receipt(id call.ID, request call.Receipt) {
-	err := d.serves(request.Stream.Owner(mail.Outbox))
-	if err == nil && request.Pass.Holder != request.Stream.Sender {
-		err = fmt.Errorf("%w: the pass is not the sender's", mail.ErrSignature)
-	} else if err == nil {
-		err = d.showPass(&request.Pass)
-	}
-	if err != nil {
+	if err := d.askedBySender(request.Stream, &request.Pass); err != nil {
 		d.Env.Refuse(id, err)
 		return
 	}
@@ -164,6 +158,17 @@ func (d *Desk) Receipt(id call.ID, request call.Receipt) {
 	default:
 		d.Env.Reply(id, call.Delivered{Attestation: *entry.Attestation, Proof: d.proof(entry.Attestation, request.Known)}, true)
 	}
+}
+
+// askedBySender returns nil if a question about an outbox has come to the right place, with its sender's pass.
+func (d *Desk) askedBySender(name mail.Stream, pass *mail.Pass) error {
+	if err := d.serves(name.Owner(mail.Outbox)); err != nil {
+		return err
+	}
+	if pass.Holder != name.Sender {
+		return fmt.Errorf("%w: the pass is not the sender's", mail.ErrSignature)
+	}
+	return d.showPass(pass)
 }
 
 // usable reports whether a receipt from before would still satisfy an asker.

@@ -637,6 +637,127 @@ func (x *ReceiptResponse) GetDelivered() *Attested {
 	return nil
 }
 
+type ExplainRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stream        []byte                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"` // Stream
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Pass          []byte                 `protobuf:"bytes,3,opt,name=pass,proto3" json:"pass,omitempty"` // Pass, of the sender
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExplainRequest) Reset() {
+	*x = ExplainRequest{}
+	mi := &file_lanternet_v1_node_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExplainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExplainRequest) ProtoMessage() {}
+
+func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lanternet_v1_node_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
+func (*ExplainRequest) Descriptor() ([]byte, []int) {
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ExplainRequest) GetStream() []byte {
+	if x != nil {
+		return x.Stream
+	}
+	return nil
+}
+
+func (x *ExplainRequest) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ExplainRequest) GetPass() []byte {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+// ExplainResponse is the member's word, and proves nothing.
+type ExplainResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Step          string                 `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`     // such as "queued"; docs/api.md lists them
+	Text          string                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`     // for people
+	Leader        []byte                 `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"` // PublicKey of the member that knows more, if there is one
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExplainResponse) Reset() {
+	*x = ExplainResponse{}
+	mi := &file_lanternet_v1_node_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExplainResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExplainResponse) ProtoMessage() {}
+
+func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lanternet_v1_node_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
+func (*ExplainResponse) Descriptor() ([]byte, []int) {
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ExplainResponse) GetStep() string {
+	if x != nil {
+		return x.Step
+	}
+	return ""
+}
+
+func (x *ExplainResponse) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *ExplainResponse) GetLeader() []byte {
+	if x != nil {
+		return x.Leader
+	}
+	return nil
+}
+
 type SendResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Stage:
@@ -651,7 +772,7 @@ type SendResponse struct {
 
 func (x *SendResponse) Reset() {
 	*x = SendResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[10]
+	mi := &file_lanternet_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +784,7 @@ func (x *SendResponse) String() string {
 func (*SendResponse) ProtoMessage() {}
 
 func (x *SendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[10]
+	mi := &file_lanternet_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +797,7 @@ func (x *SendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendResponse.ProtoReflect.Descriptor instead.
 func (*SendResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SendResponse) GetStage() isSendResponse_Stage {
@@ -746,7 +867,7 @@ type Waiting struct {
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[11]
+	mi := &file_lanternet_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +879,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[11]
+	mi := &file_lanternet_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +892,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Waiting) GetFull() bool {
@@ -797,7 +918,7 @@ type Attested struct {
 
 func (x *Attested) Reset() {
 	*x = Attested{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[12]
+	mi := &file_lanternet_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +930,7 @@ func (x *Attested) String() string {
 func (*Attested) ProtoMessage() {}
 
 func (x *Attested) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[12]
+	mi := &file_lanternet_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +943,7 @@ func (x *Attested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attested.ProtoReflect.Descriptor instead.
 func (*Attested) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Attested) GetAttestation() []byte {
@@ -869,17 +990,19 @@ func (x *Attested) GetSigners() uint32 {
 
 // Hop is one section on a message's path, on the relays' word.
 type Hop struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	Node          []byte                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"` // PublicKey
-	Took          *durationpb.Duration   `protobuf:"bytes,3,opt,name=took,proto3" json:"took,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Node   []byte                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"` // PublicKey
+	// For how long the message was that node's business. At the first hop that is until the receipt came back,
+	// at a relay until it passed the message on, and at the last until it sent the receipt.
+	Took          *durationpb.Duration `protobuf:"bytes,3,opt,name=took,proto3" json:"took,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hop) Reset() {
 	*x = Hop{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[13]
+	mi := &file_lanternet_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +1014,7 @@ func (x *Hop) String() string {
 func (*Hop) ProtoMessage() {}
 
 func (x *Hop) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[13]
+	mi := &file_lanternet_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +1027,7 @@ func (x *Hop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hop.ProtoReflect.Descriptor instead.
 func (*Hop) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Hop) GetPrefix() string {
@@ -940,7 +1063,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[14]
+	mi := &file_lanternet_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1075,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[14]
+	mi := &file_lanternet_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1088,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadRequest) GetPass() []byte {
@@ -1004,7 +1127,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[15]
+	mi := &file_lanternet_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1139,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[15]
+	mi := &file_lanternet_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1152,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadResponse) GetRuns() []*Run {
@@ -1073,7 +1196,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[16]
+	mi := &file_lanternet_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1208,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[16]
+	mi := &file_lanternet_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1221,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Run) GetMessages() [][]byte {
@@ -1138,7 +1261,7 @@ type AcknowledgeRequest struct {
 
 func (x *AcknowledgeRequest) Reset() {
 	*x = AcknowledgeRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[17]
+	mi := &file_lanternet_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1273,7 @@ func (x *AcknowledgeRequest) String() string {
 func (*AcknowledgeRequest) ProtoMessage() {}
 
 func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[17]
+	mi := &file_lanternet_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1286,7 @@ func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AcknowledgeRequest) GetAcks() [][]byte {
@@ -1181,7 +1304,7 @@ type AcknowledgeResponse struct {
 
 func (x *AcknowledgeResponse) Reset() {
 	*x = AcknowledgeResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[18]
+	mi := &file_lanternet_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1316,7 @@ func (x *AcknowledgeResponse) String() string {
 func (*AcknowledgeResponse) ProtoMessage() {}
 
 func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[18]
+	mi := &file_lanternet_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1329,7 @@ func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 type ProveRequest struct {
@@ -1222,7 +1345,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[19]
+	mi := &file_lanternet_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1357,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[19]
+	mi := &file_lanternet_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1370,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ProveRequest) GetAddress() []byte {
@@ -1298,7 +1421,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[20]
+	mi := &file_lanternet_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1433,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[20]
+	mi := &file_lanternet_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1446,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ProveResponse) GetKey() []byte {
@@ -1375,7 +1498,7 @@ type Section struct {
 
 func (x *Section) Reset() {
 	*x = Section{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[21]
+	mi := &file_lanternet_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1510,7 @@ func (x *Section) String() string {
 func (*Section) ProtoMessage() {}
 
 func (x *Section) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[21]
+	mi := &file_lanternet_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1523,7 @@ func (x *Section) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Section.ProtoReflect.Descriptor instead.
 func (*Section) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Section) GetPrefix() string {
@@ -1449,7 +1572,7 @@ type Contact struct {
 
 func (x *Contact) Reset() {
 	*x = Contact{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[22]
+	mi := &file_lanternet_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1584,7 @@ func (x *Contact) String() string {
 func (*Contact) ProtoMessage() {}
 
 func (x *Contact) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[22]
+	mi := &file_lanternet_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1597,7 @@ func (x *Contact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contact.ProtoReflect.Descriptor instead.
 func (*Contact) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Contact) GetKey() string {
@@ -1499,7 +1622,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[23]
+	mi := &file_lanternet_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1634,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[23]
+	mi := &file_lanternet_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1647,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 type StatusResponse struct {
@@ -1553,7 +1676,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[24]
+	mi := &file_lanternet_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1688,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[24]
+	mi := &file_lanternet_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1701,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StatusResponse) GetStage() string {
@@ -1716,7 +1839,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[25]
+	mi := &file_lanternet_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1851,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[25]
+	mi := &file_lanternet_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1864,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HistoryRequest) GetKey() []byte {
@@ -1761,7 +1884,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[26]
+	mi := &file_lanternet_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1896,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[26]
+	mi := &file_lanternet_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1909,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HistoryResponse) GetKey() []byte {
@@ -1812,7 +1935,7 @@ type ReviveRequest struct {
 
 func (x *ReviveRequest) Reset() {
 	*x = ReviveRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[27]
+	mi := &file_lanternet_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1947,7 @@ func (x *ReviveRequest) String() string {
 func (*ReviveRequest) ProtoMessage() {}
 
 func (x *ReviveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[27]
+	mi := &file_lanternet_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1960,7 @@ func (x *ReviveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReviveRequest.ProtoReflect.Descriptor instead.
 func (*ReviveRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReviveRequest) GetCheckpoint() []byte {
@@ -1855,7 +1978,7 @@ type ReviveResponse struct {
 
 func (x *ReviveResponse) Reset() {
 	*x = ReviveResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[28]
+	mi := &file_lanternet_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1990,7 @@ func (x *ReviveResponse) String() string {
 func (*ReviveResponse) ProtoMessage() {}
 
 func (x *ReviveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[28]
+	mi := &file_lanternet_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +2003,7 @@ func (x *ReviveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReviveResponse.ProtoReflect.Descriptor instead.
 func (*ReviveResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 var File_lanternet_v1_node_proto protoreflect.FileDescriptor
@@ -1919,7 +2042,15 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\x05known\x18\x03 \x01(\fR\x05known\x12\x12\n" +
 	"\x04pass\x18\x04 \x01(\fR\x04pass\"G\n" +
 	"\x0fReceiptResponse\x124\n" +
-	"\tdelivered\x18\x01 \x01(\v2\x16.lanternet.v1.AttestedR\tdelivered\"\xb8\x01\n" +
+	"\tdelivered\x18\x01 \x01(\v2\x16.lanternet.v1.AttestedR\tdelivered\"T\n" +
+	"\x0eExplainRequest\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\fR\x06stream\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04pass\x18\x03 \x01(\fR\x04pass\"Q\n" +
+	"\x0fExplainResponse\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\tR\x04step\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\x12\x16\n" +
+	"\x06leader\x18\x03 \x01(\fR\x06leader\"\xb8\x01\n" +
 	"\fSendResponse\x124\n" +
 	"\baccepted\x18\x01 \x01(\v2\x16.lanternet.v1.AttestedH\x00R\baccepted\x126\n" +
 	"\tdelivered\x18\x02 \x01(\v2\x16.lanternet.v1.AttestedH\x00R\tdelivered\x121\n" +
@@ -2031,12 +2162,13 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\x12REASON_UNAVAILABLE\x10\t\x12\x14\n" +
 	"\x10REASON_MALFORMED\x10\n" +
 	"\x12\x12\n" +
-	"\x0eREASON_PENDING\x10\v2\xdf\x05\n" +
+	"\x0eREASON_PENDING\x10\v2\xa7\x06\n" +
 	"\vNodeService\x12B\n" +
 	"\x04Ping\x12\x19.lanternet.v1.PingRequest\x1a\x1a.lanternet.v1.PingResponse\"\x03\x90\x02\x01\x12K\n" +
 	"\aNetwork\x12\x1c.lanternet.v1.NetworkRequest\x1a\x1d.lanternet.v1.NetworkResponse\"\x03\x90\x02\x01\x12?\n" +
 	"\x04Send\x12\x19.lanternet.v1.SendRequest\x1a\x1a.lanternet.v1.SendResponse0\x01\x12F\n" +
-	"\aReceipt\x12\x1c.lanternet.v1.ReceiptRequest\x1a\x1d.lanternet.v1.ReceiptResponse\x12?\n" +
+	"\aReceipt\x12\x1c.lanternet.v1.ReceiptRequest\x1a\x1d.lanternet.v1.ReceiptResponse\x12F\n" +
+	"\aExplain\x12\x1c.lanternet.v1.ExplainRequest\x1a\x1d.lanternet.v1.ExplainResponse\x12?\n" +
 	"\x04Read\x12\x19.lanternet.v1.ReadRequest\x1a\x1a.lanternet.v1.ReadResponse0\x01\x12R\n" +
 	"\vAcknowledge\x12 .lanternet.v1.AcknowledgeRequest\x1a!.lanternet.v1.AcknowledgeResponse\x12E\n" +
 	"\x05Prove\x12\x1a.lanternet.v1.ProveRequest\x1a\x1b.lanternet.v1.ProveResponse\"\x03\x90\x02\x01\x12H\n" +
@@ -2057,7 +2189,7 @@ func file_lanternet_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_lanternet_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_lanternet_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_lanternet_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_lanternet_v1_node_proto_goTypes = []any{
 	(Reason)(0),                   // 0: lanternet.v1.Reason
 	(*ClientFrame)(nil),           // 1: lanternet.v1.ClientFrame
@@ -2070,70 +2202,74 @@ var file_lanternet_v1_node_proto_goTypes = []any{
 	(*SendRequest)(nil),           // 8: lanternet.v1.SendRequest
 	(*ReceiptRequest)(nil),        // 9: lanternet.v1.ReceiptRequest
 	(*ReceiptResponse)(nil),       // 10: lanternet.v1.ReceiptResponse
-	(*SendResponse)(nil),          // 11: lanternet.v1.SendResponse
-	(*Waiting)(nil),               // 12: lanternet.v1.Waiting
-	(*Attested)(nil),              // 13: lanternet.v1.Attested
-	(*Hop)(nil),                   // 14: lanternet.v1.Hop
-	(*ReadRequest)(nil),           // 15: lanternet.v1.ReadRequest
-	(*ReadResponse)(nil),          // 16: lanternet.v1.ReadResponse
-	(*Run)(nil),                   // 17: lanternet.v1.Run
-	(*AcknowledgeRequest)(nil),    // 18: lanternet.v1.AcknowledgeRequest
-	(*AcknowledgeResponse)(nil),   // 19: lanternet.v1.AcknowledgeResponse
-	(*ProveRequest)(nil),          // 20: lanternet.v1.ProveRequest
-	(*ProveResponse)(nil),         // 21: lanternet.v1.ProveResponse
-	(*Section)(nil),               // 22: lanternet.v1.Section
-	(*Contact)(nil),               // 23: lanternet.v1.Contact
-	(*StatusRequest)(nil),         // 24: lanternet.v1.StatusRequest
-	(*StatusResponse)(nil),        // 25: lanternet.v1.StatusResponse
-	(*HistoryRequest)(nil),        // 26: lanternet.v1.HistoryRequest
-	(*HistoryResponse)(nil),       // 27: lanternet.v1.HistoryResponse
-	(*ReviveRequest)(nil),         // 28: lanternet.v1.ReviveRequest
-	(*ReviveResponse)(nil),        // 29: lanternet.v1.ReviveResponse
-	nil,                           // 30: lanternet.v1.StatusResponse.CountersEntry
-	(*durationpb.Duration)(nil),   // 31: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
+	(*ExplainRequest)(nil),        // 11: lanternet.v1.ExplainRequest
+	(*ExplainResponse)(nil),       // 12: lanternet.v1.ExplainResponse
+	(*SendResponse)(nil),          // 13: lanternet.v1.SendResponse
+	(*Waiting)(nil),               // 14: lanternet.v1.Waiting
+	(*Attested)(nil),              // 15: lanternet.v1.Attested
+	(*Hop)(nil),                   // 16: lanternet.v1.Hop
+	(*ReadRequest)(nil),           // 17: lanternet.v1.ReadRequest
+	(*ReadResponse)(nil),          // 18: lanternet.v1.ReadResponse
+	(*Run)(nil),                   // 19: lanternet.v1.Run
+	(*AcknowledgeRequest)(nil),    // 20: lanternet.v1.AcknowledgeRequest
+	(*AcknowledgeResponse)(nil),   // 21: lanternet.v1.AcknowledgeResponse
+	(*ProveRequest)(nil),          // 22: lanternet.v1.ProveRequest
+	(*ProveResponse)(nil),         // 23: lanternet.v1.ProveResponse
+	(*Section)(nil),               // 24: lanternet.v1.Section
+	(*Contact)(nil),               // 25: lanternet.v1.Contact
+	(*StatusRequest)(nil),         // 26: lanternet.v1.StatusRequest
+	(*StatusResponse)(nil),        // 27: lanternet.v1.StatusResponse
+	(*HistoryRequest)(nil),        // 28: lanternet.v1.HistoryRequest
+	(*HistoryResponse)(nil),       // 29: lanternet.v1.HistoryResponse
+	(*ReviveRequest)(nil),         // 30: lanternet.v1.ReviveRequest
+	(*ReviveResponse)(nil),        // 31: lanternet.v1.ReviveResponse
+	nil,                           // 32: lanternet.v1.StatusResponse.CountersEntry
+	(*durationpb.Duration)(nil),   // 33: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 34: google.protobuf.Timestamp
 }
 var file_lanternet_v1_node_proto_depIdxs = []int32{
 	0,  // 0: lanternet.v1.NodeFrame.reason:type_name -> lanternet.v1.Reason
 	0,  // 1: lanternet.v1.Refusal.reason:type_name -> lanternet.v1.Reason
-	13, // 2: lanternet.v1.ReceiptResponse.delivered:type_name -> lanternet.v1.Attested
-	13, // 3: lanternet.v1.SendResponse.accepted:type_name -> lanternet.v1.Attested
-	13, // 4: lanternet.v1.SendResponse.delivered:type_name -> lanternet.v1.Attested
-	12, // 5: lanternet.v1.SendResponse.waiting:type_name -> lanternet.v1.Waiting
-	14, // 6: lanternet.v1.Attested.path:type_name -> lanternet.v1.Hop
-	31, // 7: lanternet.v1.Hop.took:type_name -> google.protobuf.Duration
-	17, // 8: lanternet.v1.ReadResponse.runs:type_name -> lanternet.v1.Run
-	22, // 9: lanternet.v1.ProveResponse.section:type_name -> lanternet.v1.Section
-	23, // 10: lanternet.v1.Section.members:type_name -> lanternet.v1.Contact
-	23, // 11: lanternet.v1.Section.reserves:type_name -> lanternet.v1.Contact
-	23, // 12: lanternet.v1.StatusResponse.contact:type_name -> lanternet.v1.Contact
-	22, // 13: lanternet.v1.StatusResponse.section:type_name -> lanternet.v1.Section
-	32, // 14: lanternet.v1.StatusResponse.expiry:type_name -> google.protobuf.Timestamp
-	31, // 15: lanternet.v1.StatusResponse.oldest_held:type_name -> google.protobuf.Duration
-	30, // 16: lanternet.v1.StatusResponse.counters:type_name -> lanternet.v1.StatusResponse.CountersEntry
-	31, // 17: lanternet.v1.StatusResponse.lag:type_name -> google.protobuf.Duration
+	15, // 2: lanternet.v1.ReceiptResponse.delivered:type_name -> lanternet.v1.Attested
+	15, // 3: lanternet.v1.SendResponse.accepted:type_name -> lanternet.v1.Attested
+	15, // 4: lanternet.v1.SendResponse.delivered:type_name -> lanternet.v1.Attested
+	14, // 5: lanternet.v1.SendResponse.waiting:type_name -> lanternet.v1.Waiting
+	16, // 6: lanternet.v1.Attested.path:type_name -> lanternet.v1.Hop
+	33, // 7: lanternet.v1.Hop.took:type_name -> google.protobuf.Duration
+	19, // 8: lanternet.v1.ReadResponse.runs:type_name -> lanternet.v1.Run
+	24, // 9: lanternet.v1.ProveResponse.section:type_name -> lanternet.v1.Section
+	25, // 10: lanternet.v1.Section.members:type_name -> lanternet.v1.Contact
+	25, // 11: lanternet.v1.Section.reserves:type_name -> lanternet.v1.Contact
+	25, // 12: lanternet.v1.StatusResponse.contact:type_name -> lanternet.v1.Contact
+	24, // 13: lanternet.v1.StatusResponse.section:type_name -> lanternet.v1.Section
+	34, // 14: lanternet.v1.StatusResponse.expiry:type_name -> google.protobuf.Timestamp
+	33, // 15: lanternet.v1.StatusResponse.oldest_held:type_name -> google.protobuf.Duration
+	32, // 16: lanternet.v1.StatusResponse.counters:type_name -> lanternet.v1.StatusResponse.CountersEntry
+	33, // 17: lanternet.v1.StatusResponse.lag:type_name -> google.protobuf.Duration
 	4,  // 18: lanternet.v1.NodeService.Ping:input_type -> lanternet.v1.PingRequest
 	6,  // 19: lanternet.v1.NodeService.Network:input_type -> lanternet.v1.NetworkRequest
 	8,  // 20: lanternet.v1.NodeService.Send:input_type -> lanternet.v1.SendRequest
 	9,  // 21: lanternet.v1.NodeService.Receipt:input_type -> lanternet.v1.ReceiptRequest
-	15, // 22: lanternet.v1.NodeService.Read:input_type -> lanternet.v1.ReadRequest
-	18, // 23: lanternet.v1.NodeService.Acknowledge:input_type -> lanternet.v1.AcknowledgeRequest
-	20, // 24: lanternet.v1.NodeService.Prove:input_type -> lanternet.v1.ProveRequest
-	24, // 25: lanternet.v1.NodeService.Status:input_type -> lanternet.v1.StatusRequest
-	26, // 26: lanternet.v1.NodeService.History:input_type -> lanternet.v1.HistoryRequest
-	28, // 27: lanternet.v1.NodeService.Revive:input_type -> lanternet.v1.ReviveRequest
-	5,  // 28: lanternet.v1.NodeService.Ping:output_type -> lanternet.v1.PingResponse
-	7,  // 29: lanternet.v1.NodeService.Network:output_type -> lanternet.v1.NetworkResponse
-	11, // 30: lanternet.v1.NodeService.Send:output_type -> lanternet.v1.SendResponse
-	10, // 31: lanternet.v1.NodeService.Receipt:output_type -> lanternet.v1.ReceiptResponse
-	16, // 32: lanternet.v1.NodeService.Read:output_type -> lanternet.v1.ReadResponse
-	19, // 33: lanternet.v1.NodeService.Acknowledge:output_type -> lanternet.v1.AcknowledgeResponse
-	21, // 34: lanternet.v1.NodeService.Prove:output_type -> lanternet.v1.ProveResponse
-	25, // 35: lanternet.v1.NodeService.Status:output_type -> lanternet.v1.StatusResponse
-	27, // 36: lanternet.v1.NodeService.History:output_type -> lanternet.v1.HistoryResponse
-	29, // 37: lanternet.v1.NodeService.Revive:output_type -> lanternet.v1.ReviveResponse
-	28, // [28:38] is the sub-list for method output_type
-	18, // [18:28] is the sub-list for method input_type
+	11, // 22: lanternet.v1.NodeService.Explain:input_type -> lanternet.v1.ExplainRequest
+	17, // 23: lanternet.v1.NodeService.Read:input_type -> lanternet.v1.ReadRequest
+	20, // 24: lanternet.v1.NodeService.Acknowledge:input_type -> lanternet.v1.AcknowledgeRequest
+	22, // 25: lanternet.v1.NodeService.Prove:input_type -> lanternet.v1.ProveRequest
+	26, // 26: lanternet.v1.NodeService.Status:input_type -> lanternet.v1.StatusRequest
+	28, // 27: lanternet.v1.NodeService.History:input_type -> lanternet.v1.HistoryRequest
+	30, // 28: lanternet.v1.NodeService.Revive:input_type -> lanternet.v1.ReviveRequest
+	5,  // 29: lanternet.v1.NodeService.Ping:output_type -> lanternet.v1.PingResponse
+	7,  // 30: lanternet.v1.NodeService.Network:output_type -> lanternet.v1.NetworkResponse
+	13, // 31: lanternet.v1.NodeService.Send:output_type -> lanternet.v1.SendResponse
+	10, // 32: lanternet.v1.NodeService.Receipt:output_type -> lanternet.v1.ReceiptResponse
+	12, // 33: lanternet.v1.NodeService.Explain:output_type -> lanternet.v1.ExplainResponse
+	18, // 34: lanternet.v1.NodeService.Read:output_type -> lanternet.v1.ReadResponse
+	21, // 35: lanternet.v1.NodeService.Acknowledge:output_type -> lanternet.v1.AcknowledgeResponse
+	23, // 36: lanternet.v1.NodeService.Prove:output_type -> lanternet.v1.ProveResponse
+	27, // 37: lanternet.v1.NodeService.Status:output_type -> lanternet.v1.StatusResponse
+	29, // 38: lanternet.v1.NodeService.History:output_type -> lanternet.v1.HistoryResponse
+	31, // 39: lanternet.v1.NodeService.Revive:output_type -> lanternet.v1.ReviveResponse
+	29, // [29:40] is the sub-list for method output_type
+	18, // [18:29] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -2145,7 +2281,7 @@ func file_lanternet_v1_node_proto_init() {
 		return
 	}
 	file_lanternet_v1_node_proto_msgTypes[1].OneofWrappers = []any{}
-	file_lanternet_v1_node_proto_msgTypes[10].OneofWrappers = []any{
+	file_lanternet_v1_node_proto_msgTypes[12].OneofWrappers = []any{
 		(*SendResponse_Accepted)(nil),
 		(*SendResponse_Delivered)(nil),
 		(*SendResponse_Waiting)(nil),
@@ -2156,7 +2292,7 @@ func file_lanternet_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lanternet_v1_node_proto_rawDesc), len(file_lanternet_v1_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -124,6 +124,19 @@ func (r Node) Receipt(ctx context.Context, request call.Receipt) (call.Delivered
 	return delivered, d.Err
 }
 
+// Explain makes a call.Explain.
+func (r Node) Explain(ctx context.Context, request call.Explain) (call.Explanation, error) {
+	response, err := once[pb.ExplainResponse](ctx, r, "Explain", &pb.ExplainRequest{
+		Stream: wire.Encode(&request.Stream), Number: request.Number, Pass: wire.Encode(&request.Pass),
+	})
+	if err != nil {
+		return call.Explanation{}, err
+	}
+	d := new(convert.Decoder)
+	explanation := convert.DecodeExplanation(d, response)
+	return explanation, d.Err
+}
+
 // Read is like Send, for a call.Read.
 func (r Node) Read(ctx context.Context, request call.Read) iter.Seq2[call.Event, error] {
 	encoded := &pb.ReadRequest{Pass: wire.Encode(&request.Pass), Seen: wire.Encode(&request.Seen), Salvage: request.Salvage}

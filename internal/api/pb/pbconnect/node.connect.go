@@ -47,6 +47,8 @@ const (
 	NodeServiceSendProcedure = "/lanternet.v1.NodeService/Send"
 	// NodeServiceReceiptProcedure is the fully-qualified name of the NodeService's Receipt RPC.
 	NodeServiceReceiptProcedure = "/lanternet.v1.NodeService/Receipt"
+	// NodeServiceExplainProcedure is the fully-qualified name of the NodeService's Explain RPC.
+	NodeServiceExplainProcedure = "/lanternet.v1.NodeService/Explain"
 	// NodeServiceReadProcedure is the fully-qualified name of the NodeService's Read RPC.
 	NodeServiceReadProcedure = "/lanternet.v1.NodeService/Read"
 	// NodeServiceAcknowledgeProcedure is the fully-qualified name of the NodeService's Acknowledge RPC.
@@ -76,6 +78,8 @@ type NodeServiceClient interface {
 	// It does nothing to get it delivered. Without a receipt it refuses, as PENDING
 	// if the member holds the message and as GAP if not.
 	Receipt(context.Context, *pb.ReceiptRequest) (*pb.ReceiptResponse, error)
+	// Explain asks a member of the sender's section where it has a message, and what that waits for. It changes nothing.
+	Explain(context.Context, *pb.ExplainRequest) (*pb.ExplainResponse, error)
 	// Read subscribes to a mailbox at a member of the recipient's section.
 	Read(context.Context, *pb.ReadRequest) (*connect.ServerStreamForClient[pb.ReadResponse], error)
 	// Acknowledge lets the recipient's section drop mail.
@@ -127,6 +131,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("Receipt")),
 			connect.WithClientOptions(opts...),
 		),
+		explain: connect.NewClient[pb.ExplainRequest, pb.ExplainResponse](
+			httpClient,
+			baseURL+NodeServiceExplainProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("Explain")),
+			connect.WithClientOptions(opts...),
+		),
 		read: connect.NewClient[pb.ReadRequest, pb.ReadResponse](
 			httpClient,
 			baseURL+NodeServiceReadProcedure,
@@ -175,6 +185,7 @@ type nodeServiceClient struct {
 	network     *connect.Client[pb.NetworkRequest, pb.NetworkResponse]
 	send        *connect.Client[pb.SendRequest, pb.SendResponse]
 	receipt     *connect.Client[pb.ReceiptRequest, pb.ReceiptResponse]
+	explain     *connect.Client[pb.ExplainRequest, pb.ExplainResponse]
 	read        *connect.Client[pb.ReadRequest, pb.ReadResponse]
 	acknowledge *connect.Client[pb.AcknowledgeRequest, pb.AcknowledgeResponse]
 	prove       *connect.Client[pb.ProveRequest, pb.ProveResponse]
@@ -209,6 +220,15 @@ func (c *nodeServiceClient) Send(ctx context.Context, req *pb.SendRequest) (*con
 // Receipt calls lanternet.v1.NodeService.Receipt.
 func (c *nodeServiceClient) Receipt(ctx context.Context, req *pb.ReceiptRequest) (*pb.ReceiptResponse, error) {
 	response, err := c.receipt.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Explain calls lanternet.v1.NodeService.Explain.
+func (c *nodeServiceClient) Explain(ctx context.Context, req *pb.ExplainRequest) (*pb.ExplainResponse, error) {
+	response, err := c.explain.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -280,6 +300,8 @@ type NodeServiceHandler interface {
 	// It does nothing to get it delivered. Without a receipt it refuses, as PENDING
 	// if the member holds the message and as GAP if not.
 	Receipt(context.Context, *pb.ReceiptRequest) (*pb.ReceiptResponse, error)
+	// Explain asks a member of the sender's section where it has a message, and what that waits for. It changes nothing.
+	Explain(context.Context, *pb.ExplainRequest) (*pb.ExplainResponse, error)
 	// Read subscribes to a mailbox at a member of the recipient's section.
 	Read(context.Context, *pb.ReadRequest, *connect.ServerStream[pb.ReadResponse]) error
 	// Acknowledge lets the recipient's section drop mail.
@@ -325,6 +347,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		NodeServiceReceiptProcedure,
 		svc.Receipt,
 		connect.WithSchema(nodeServiceMethods.ByName("Receipt")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceExplainHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceExplainProcedure,
+		svc.Explain,
+		connect.WithSchema(nodeServiceMethods.ByName("Explain")),
 		connect.WithHandlerOptions(opts...),
 	)
 	nodeServiceReadHandler := connect.NewServerStreamHandlerSimple(
@@ -376,6 +404,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceSendHandler.ServeHTTP(w, r)
 		case NodeServiceReceiptProcedure:
 			nodeServiceReceiptHandler.ServeHTTP(w, r)
+		case NodeServiceExplainProcedure:
+			nodeServiceExplainHandler.ServeHTTP(w, r)
 		case NodeServiceReadProcedure:
 			nodeServiceReadHandler.ServeHTTP(w, r)
 		case NodeServiceAcknowledgeProcedure:
@@ -411,6 +441,10 @@ func (UnimplementedNodeServiceHandler) Send(context.Context, *pb.SendRequest, *c
 
 func (UnimplementedNodeServiceHandler) Receipt(context.Context, *pb.ReceiptRequest) (*pb.ReceiptResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lanternet.v1.NodeService.Receipt is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) Explain(context.Context, *pb.ExplainRequest) (*pb.ExplainResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lanternet.v1.NodeService.Explain is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) Read(context.Context, *pb.ReadRequest, *connect.ServerStream[pb.ReadResponse]) error {

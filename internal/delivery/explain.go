@@ -1,0 +1,121 @@
+package delivery
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// Explain tells a sender where this node has one of its messages, and what that waits for. It changes nothing.
+func (d *Desk) Explain(id call.ID, request call.Explain) {
+	if err := d.askedBySender(request.Stream, &request.Pass); err != nil {
+		d.Env.Refuse(id, err)
+		return
+	}
+	d.Env.Reply(id, d.explain(request.Stream, request.Number), true)
+}
+
+func explanation(step call.Step, format string, args ...any) call.Explanation {
+	return call.Explanation{Step: step, Text: fmt.Sprintf(format, args...)}
+}
+
+func (d *Desk) explain(name mail.Stream, number uint64) call.Explanation {
+	entry := d.Ledger.Get(mail.Outbox, name)
+	e, waits := d.errands[entry.Slot()]
+	if number <= entry.Released.Number {
+		return explanation(call.Receipted, "it has its receipt")
+	}
+	if waits && number <= entry.Head.Number {
+		return d.explainErrand(e, number)
+	}
+	if waits {
+		if i := slices.IndexFunc(e.sends, func(s *send) bool { return s.last >= number }); i >= 0 {
+			return d.explainSend(e.sends[i])
+		}
+	}
+	return explanation(call.Absent, "this member has no such message on its way")
+}
+
+func (d *Desk) age(since time.Time) time.Duration {
+	return d.Env.Now.Sub(since).Round(time.Millisecond)
+}
+
+// explainSend is for messages that are not yet in this node's outbox.
+func (d *Desk) explainSend(s *send) (x call.Explanation) {
+	_, serving := d.Atlas.Serving()
+	switch section := d.destination(s.errand); {
+	case s.state == forwarded && s.deferred:
+		x = explanation(call.Forwarded, "it went to the leader, %.8s, which has said that it must wait", s.leader)
+		x.Leader = s.leader
+	case s.state == forwarded:
+		x = explanation(call.Forwarded, "it went to the leader, %.8s, which has not answered yet", s.leader)
+		x.Leader = s.leader
+	case s.state == early:
+		x = explanation(call.Early, "it waits for an earlier message of its stream")
+	case !serving:
+		x = explanation(call.Paused, "it is queued until the section's handover is over")
+	case d.blocked(s.errand, d.Leaders.Leads()):
+		x = explanation(call.Blocked, "it is queued behind the circuit breaker, since too much mail for section %v or those near it is overdue", section)
+	default:
+		x = explanation(call.Queued, "it is queued for the window, which has %d of %.0f in flight (streams in the queue: %d)",
+			d.window.inFlight, d.window.size, len(d.line.places))
+	}
+	x.Text += fmt.Sprintf("; it came %v ago", d.age(s.since))
+	return x
+}
+
+// explainErrand is for a message that is in the outbox.
+func (d *Desk) explainErrand(e *errand, number uint64) (x call.Explanation) {
+	certified := e.certificate != nil && e.certificate.Position.Number >= number
+	greeter, greeted := e.greeter(number)
+	_, serving := d.Atlas.Serving()
+	switch section := d.destination(e); {
+	case e.state == watched && e.rounds == 0:
+		x = explanation(call.Held, "it is in the outbox and left to its coordinator, but this member offers it in its turn (offers: %s)", e.offers())
+		if !d.Leaders.Leads() {
+			x.Leader = d.Leaders.Leader().Key
+		}
+	case !certified && !serving:
+		x = explanation(call.Paused, "its round waits until the section's handover is over")
+	case !certified && d.Rounds.Stalled():
+		x = explanation(call.Certifying, "it awaits its round, and rounds are stalled: the section is overloaded, or has no quorum")
+	case !certified:
+		x = explanation(call.Certifying, "it awaits the round in which the section accepts it")
+	case e.state != carried:
+		x = explanation(call.Overdue, "it is accepted and overdue, and is offered to one member of section %v after another (offers: %s)", section, e.offers())
+	case greeted:
+		x = explanation(call.Greeted, "it is accepted, and node %.8s of section %v has been sent its certificate and owes the receipt", greeter, section)
+	default:
+		x = explanation(call.Relayed, "it is accepted, and relayed towards section %v, from which no node has greeted this one yet", section)
+	}
+	x.Text += fmt.Sprintf("; its stream has made no progress for %v", d.age(e.since))
+	return x
+}
+
+// greeter returns a node that has asked for the certificate of a message.
+func (e *errand) greeter(number uint64) (quorum.PublicKey, bool) {
+	for _, p := range slices.Backward(e.parcels) {
+		if p.number >= number && len(p.greetings) > 0 {
+			return p.greetings[0].from, true
+		}
+	}
+	return quorum.PublicKey{}, false
+}
+
+// offers says how often this node has offered an errand, as far as it remembers.
+func (e *errand) offers() string {
+	count := 0
+	for _, p := range e.parcels {
+		if p.offer {
+			count++
+		}
+	}
+	if count == maxOffers {
+		return fmt.Sprintf("%d or more", count)
+	}
+	return fmt.Sprint(count)
+}
