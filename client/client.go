@@ -51,6 +51,9 @@ type Config struct {
 	Secret *quorum.Secret
 	// Nodes are the base URLs of nodes to start from, besides the anchors. Any node will do.
 	Nodes []string
+	// Via is the base URL of a node that forwards all calls, for a client that cannot reach the members of its section. Any node will do.
+	// It sees who writes to whom, and can hold everything up, but it can forge nothing. A salvage is not forwarded.
+	Via string
 	// Dir is where the client keeps its state. With none it keeps it in memory, and opens fresh streams.
 	Dir string
 	// Raw sends payloads as they are, not encrypted, so that all of mail.MaxPayload is usable.
@@ -71,7 +74,7 @@ type Config struct {
 	Keys     []*chain.Key
 	Censuses []*chain.Census
 	// Beside is a client whose trusted keys and knowledge of members this one uses, and keeps none of
-	// its own. It uses that one's Transport too. It must stay open, and the two addresses must agree in more bits than their section will ever have.
+	// its own. It uses that one's Transport and Via too. It must stay open, and the two addresses must agree in more bits than their section will ever have.
 	Beside *Client
 	// Ended is told of messages that have ended, in order for each recipient, before the client forgets
 	// them. So an application that saves receipts here loses none in a crash, though it may be told

@@ -9,9 +9,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/api/remote"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/clientcore"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // driver is the one place where the client's policy meets sockets, disk and clock. Whoever has an input takes
@@ -19,6 +22,9 @@ import (
 type driver struct {
 	ctx       context.Context // ends when the client that made it does
 	transport *Transport
+	network   *chain.Network
+	via       string
+	home      address.Address
 
 	mu      sync.Mutex // guards the machine, and all that its results change
 	machine *clientcore.Machine
@@ -34,20 +40,33 @@ type openCall struct {
 
 func newDriver(c *Client, saved []clientcore.Record) (*driver, error) {
 	config := &c.config
+	seeds := config.Nodes
+	if config.Via != "" {
+		seeds = append([]string{config.Via}, seeds...)
+	}
 	machine, err := clientcore.New(clientcore.Config{
-		Network: config.Network, Home: &c.identity, Saved: saved, Seeds: config.Nodes, Walk: config.Walk,
+		Network: config.Network, Home: &c.identity, Saved: saved, Seeds: seeds, Walk: config.Walk,
 		Keys: config.Keys, Censuses: config.Censuses, Entropy: rand.Uint64(), Log: config.Log,
 	}, time.Now())
 	if err != nil {
 		return nil, err
 	}
 	d := &driver{ctx: c.ctx, transport: config.Transport, machine: machine, calls: map[call.ID]*openCall{}}
+	d.network, d.via, d.home = config.Network, config.Via, c.Identity().Address()
 	if d.transport == nil {
 		own := NewTransport()
 		d.transport = own
 		context.AfterFunc(c.ctx, own.CloseIdleConnections)
 	}
 	return d, nil
+}
+
+// reach returns a node, which is a member of the section at an address unless only its API is known.
+func (d *driver) reach(section address.Address, node chain.Contact) remote.Node {
+	if d.via == "" || node.Key == (quorum.PublicKey{}) {
+		return d.transport.node(node.API)
+	}
+	return d.transport.node(d.via).Via(d.network, section, node.Key)
 }
 
 // step takes a turn.
@@ -153,7 +172,7 @@ func (d *driver) start(c clientcore.Call) {
 	ctx, hangUp := context.WithCancel(d.ctx)
 	open := &openCall{hangUp, make(chan struct{}, 1)}
 	d.calls[c.ID] = open
-	node := d.transport.node(c.To.API)
+	node := d.reach(d.home, c.To)
 	go func() {
 		defer hangUp()
 		answer := clientcore.Answer{Call: c.ID}

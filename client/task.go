@@ -67,7 +67,7 @@ func (c *Client) retry(ctx context.Context, try func(remote.Node) error) error {
 		case clientcore.Finished:
 			return result.Err
 		case clientcore.Attempt:
-			input = clientcore.Tried{Task: &t.Task, Err: try(c.driver.transport.node(result.Node.API))}
+			input = clientcore.Tried{Task: &t.Task, Err: try(c.driver.reach(c.driver.home, result.Node))}
 		}
 	}
 }

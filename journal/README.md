@@ -53,6 +53,8 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 - [Datagrams beside the connection](datagrams.md)
 - [Storage](storage.md)
 - [Memory, and garbage](memory.md)
+- [One connection for all of a client's calls](multiplexing.md)
+- [Forwarding a client's calls](forwarding.md)
 - [The client](client.md)
 - [The client's policy as a state machine](client-state-machine.md)
 - [A second client, from the documents alone](second-client.md)

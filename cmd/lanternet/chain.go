@@ -81,7 +81,7 @@ func (r *chainRun) run(ctx context.Context, scope address.Prefix) error {
 	if err != nil {
 		return err
 	}
-	c, err := client.Open(client.Config{Network: network, Nodes: r.nodes, Walk: true})
+	c, err := client.Open(client.Config{Network: network, Nodes: r.nodes, Via: r.via, Walk: true})
 	if err != nil {
 		return err
 	}
@@ -145,6 +145,9 @@ func (r *chainRun) reportedForks(ctx context.Context, network *chain.Network) (f
 	const patience = 3 * time.Second
 	urls, transport := slices.Clone(r.nodes), client.NewTransport()
 	defer transport.CloseIdleConnections()
+	if r.via != "" {
+		urls = append(urls, r.via)
+	}
 	for _, anchor := range network.Anchors {
 		urls = append(urls, anchor.API)
 	}

@@ -36,6 +36,7 @@ type home struct {
 	*app
 	dir, networkFile string
 	nodes            []string
+	via              string
 }
 
 func (a *app) newHome(cmd *cobra.Command) *home {
@@ -51,6 +52,7 @@ func (h *home) networkFlag(cmd *cobra.Command) {
 func (h *home) nodeFlags(cmd *cobra.Command) {
 	h.networkFlag(cmd)
 	cmd.Flags().StringArrayVar(&h.nodes, "node", nil, "API `URL` of a node to start from, besides the anchors; may be repeated")
+	cmd.Flags().StringVar(&h.via, "via", "", "API `URL` of a node that forwards all calls, if others cannot be reached")
 }
 
 func (h *home) network() (*chain.Network, error) {
@@ -144,7 +146,7 @@ func (h *home) clientConfig(name, use string, config client.Config) (client.Conf
 	if made {
 		h.progress("made the identity %s: %v", name, client.IdentityOf(secret))
 	}
-	config.Network, config.Secret, config.Nodes = network, secret, h.nodes
+	config.Network, config.Secret, config.Nodes, config.Via = network, secret, h.nodes, h.via
 	config.Dir = filepath.Join(h.dir, name, fmt.Sprintf("%s-%.8s", use, network.ID))
 	return config, nil
 }

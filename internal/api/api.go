@@ -57,24 +57,29 @@ func Handler(backend Backend) http.Handler { return NewGuard().Handler(backend) 
 // Handler serves a backend under Path. Calls may last for hours, so the server
 // must set no read or write timeout; the handler sets its own.
 // A server forgets a connection that is upgraded, so it ends those through its BaseContext.
-func (g *Guard) Handler(backend Backend) http.Handler {
-	_, handler := pbconnect.NewNodeServiceHandler(server{backend},
+func (g *Guard) Handler(backend Backend) http.Handler { return g.handler(server{backend: backend}) }
+
+func (g *Guard) handler(s server) http.Handler {
+	_, handler := pbconnect.NewNodeServiceHandler(s,
 		connect.WithReadMaxBytes(maxRequest), codecs(),
 		// Signatures and encrypted payloads do not compress, and inflating is work that a stranger could order.
 		connect.WithCompression("gzip", nil, nil))
-	// Any page may call, because nothing here depends on who is asking but on what they have signed.
-	browsers := cors.New(cors.Options{
-		AllowedMethods: []string{http.MethodGet, http.MethodPost},
-		AllowedHeaders: []string{"*"},
-		ExposedHeaders: []string{"Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin"},
-		MaxAge:         7200,
-	})
-	plain, multiplexed := browsers.Handler(g.limit(handler)), g.multiplex(server{backend}.methods())
+	plain, multiplexed := browsers().Handler(g.limit(handler)), g.multiplex(s.methods())
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == mux.Path {
 			multiplexed(w, r)
 		} else {
 			plain.ServeHTTP(w, r)
 		}
+	})
+}
+
+// browsers lets any page call, because nothing here depends on who is asking but on what they have signed.
+func browsers() *cors.Cors {
+	return cors.New(cors.Options{
+		AllowedMethods: []string{http.MethodGet, http.MethodPost},
+		AllowedHeaders: []string{"*"},
+		ExposedHeaders: []string{"Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin"},
+		MaxAge:         7200,
 	})
 }

@@ -42,8 +42,12 @@ func (p piped) RemoteAddr() net.Addr { return p.from }
 func newLab(t *testing.T) *lab { return labOf(t, func(l *lab) Backend { return idle{l: l} }) }
 
 func labOf(t *testing.T, backend func(*lab) Backend) *lab {
-	l := &lab{guard: NewGuard(), incoming: make(chan net.Conn), ctx: t.Context()}
-	server := &http.Server{Handler: l.guard.Handler(backend(l)), Protocols: Protocols(), BaseContext: func(net.Listener) context.Context { return l.ctx }}
+	return labWith(t, NewGuard(), func(l *lab) http.Handler { return l.guard.Handler(backend(l)) })
+}
+
+func labWith(t *testing.T, guard *Guard, handler func(*lab) http.Handler) *lab {
+	l := &lab{guard: guard, incoming: make(chan net.Conn), ctx: t.Context()}
+	server := &http.Server{Handler: handler(l), Protocols: Protocols(), BaseContext: func(net.Listener) context.Context { return l.ctx }}
 	go server.Serve(l.guard.Listener(l))
 	t.Cleanup(func() { server.Close(); time.Sleep(time.Hour) })
 	return l
@@ -61,9 +65,15 @@ func (l *lab) Accept() (net.Conn, error) {
 	}
 }
 
+const ownMachine = -1
+
 func (l *lab) dial(host int) net.Conn {
 	near, far := net.Pipe()
-	l.incoming <- piped{far, &net.TCPAddr{IP: net.IPv4(10, 0, byte(host>>8), byte(host)), Port: 1}}
+	from := net.IPv4(10, 0, byte(host>>8), byte(host))
+	if host == ownMachine {
+		from = net.IPv4(127, 0, 0, 1)
+	}
+	l.incoming <- piped{far, &net.TCPAddr{IP: from, Port: 1}}
 	return near
 }
 

@@ -48,6 +48,7 @@ type Guard struct {
 	remote, local *quota.Pool[quota.Host]
 	streams       *quota.Pool[quota.Host]
 	work          quota.Work[quota.Host]
+	shares        shares
 }
 
 // NewGuard returns a guard for one node.
@@ -58,6 +59,7 @@ func NewGuard() *Guard {
 		local:   quota.NewPool[quota.Host](localBudget, localBudget, 0),
 		streams: quota.NewPool[quota.Host](streamBudget, hostStreamBudget, hostFloor),
 		work:    quota.NewWork[quota.Host](),
+		shares:  shares{named: map[shareName]*share{}, room: quota.NewPool[quota.Host](maxShares, maxShares/2, 2)},
 	}
 }
 
@@ -78,17 +80,27 @@ type lease struct {
 	guard *Guard
 	host  quota.Host
 	hold  quota.Hold
+	parts []part // of a forwarded call
 }
 
 func (g *Guard) leaseFor(r *http.Request) lease {
-	return lease{guard: g, host: quota.HostOf(r.RemoteAddr)}
+	parts, _ := r.Context().Value(partsKey{}).([]part)
+	return (&lease{guard: g, host: quota.HostOf(r.RemoteAddr), parts: parts}).another()
 }
 
-// another returns an empty lease on the same account.
-func (l *lease) another() lease { return lease{guard: l.guard, host: l.host} }
+// another returns an empty lease on the same accounts.
+func (l *lease) another() lease {
+	other := lease{guard: l.guard, host: l.host}
+	for i := range l.parts {
+		other.parts = append(other.parts, part{share: l.parts[i].share, account: l.parts[i].account})
+	}
+	return other
+}
 
 // charge adds to the work of the lease's host, and returns how long it must now wait.
-func (l *lease) charge(work time.Duration) time.Duration { return l.guard.Charge(l.host, work) }
+func (l *lease) charge(work time.Duration) time.Duration {
+	return max(l.guard.Charge(l.host, work), l.chargeShares(work))
+}
 
 func (l *lease) pool() *quota.Pool[quota.Host] {
 	if l.host.Local() {
@@ -108,24 +120,38 @@ func (l *lease) cost(bytes int) int {
 func (l *lease) take(n int) bool {
 	l.guard.mu.Lock()
 	defer l.guard.mu.Unlock()
-	return l.pool().Take(l.host, &l.hold, n)
+	if !l.takeShares(n) {
+		return false
+	}
+	if !l.pool().Take(l.host, &l.hold, n) {
+		giveShares(l.parts, n)
+		return false
+	}
+	return true
 }
 
 func (l *lease) give(n int) {
 	l.guard.mu.Lock()
 	defer l.guard.mu.Unlock()
 	l.pool().Give(&l.hold, n)
+	giveShares(l.parts, n)
 }
 
 func (l *lease) release() {
 	l.guard.mu.Lock()
 	defer l.guard.mu.Unlock()
 	l.pool().Release(&l.hold)
+	for i := range l.parts {
+		l.parts[i].memory.Release(&l.parts[i].hold)
+	}
 }
 
 // pay charges for some work, and waits until the host may have it.
 func (l *lease) pay(ctx context.Context, work time.Duration) error {
-	wait := l.charge(work)
+	return sleep(ctx, l.charge(work))
+}
+
+func sleep(ctx context.Context, wait time.Duration) error {
 	if wait == 0 {
 		return nil
 	}
@@ -217,7 +243,7 @@ type meter struct {
 }
 
 func (m *meter) admit(ctx context.Context, r *http.Request) error {
-	if r.ContentLength > maxRequest || !m.take(callCost+m.cost(headerSize(r))) {
+	if r.ContentLength > maxRequest || !m.take(callCost+m.cost(headerSize(r))) || !m.takeConnection() {
 		m.charge(quota.Call)
 		if r.ContentLength > maxRequest {
 			return errTooLarge()

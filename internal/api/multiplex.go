@@ -54,6 +54,8 @@ type framedCall struct {
 	writing bool
 }
 
+const switching = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + mux.Protocol + "\r\n\r\n"
+
 var errCancelled = errors.New("the client has cancelled the call")
 
 // multiplex upgrades a request's connection, and serves it until it ends.
@@ -71,7 +73,7 @@ func (g *Guard) multiplex(methods map[string]method) http.HandlerFunc {
 			return
 		}
 		early := int(r.ContentLength)
-		if !c.take(callCost + c.cost(headerSize(r)) + early) {
+		if !c.take(callCost+c.cost(headerSize(r))+early) || !c.takeConnection() {
 			w.Header().Set("Connection", "close")
 			http.Error(w, "there are too many calls open from this address", http.StatusServiceUnavailable)
 			return
@@ -98,14 +100,13 @@ func upgrades(r *http.Request) bool {
 
 // accept answers the upgrade, and returns the client's frames. It takes the request's body first, since a proxy may not be done with that.
 func (c *multiplexed) accept(in io.Reader, early int) (io.Reader, error) {
-	const answer = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + mux.Protocol + "\r\n\r\n"
 	c.charge(quota.Bytes(early))
 	_ = c.conn.SetDeadline(time.Now().Add(transferTime)) // if this fails, so does the reading
 	body := make([]byte, early)
 	if _, err := io.ReadFull(in, body); err != nil {
 		return nil, err
 	}
-	if _, err := io.WriteString(c.conn, answer); err != nil {
+	if _, err := io.WriteString(c.conn, switching); err != nil {
 		return nil, err
 	}
 	c.writer.Start(c.conn)

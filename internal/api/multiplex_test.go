@@ -196,28 +196,23 @@ func TestASlowReaderHoldsUpOnlyItsOwnCall(t *testing.T) {
 	})
 }
 
-// What is charged is no measure here, since an evicted call is charged nothing. So this counts the responses that open connections hold.
+// An evicted call is charged nothing, so its response must go, and only closing its connection does that.
 func TestResponsesThatNoClientTakesAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		backend := endless{served: new(atomic.Int64)}
-		l, held := labOf(t, func(*lab) Backend { return backend }), 0
+		l := labOf(t, func(*lab) Backend { return endless{served: new(atomic.Int64)} })
+		const hosts, each = 3, 50 // two fit
 		var conns []net.Conn
-		const hosts, each = 30, 50
 		for host := range hosts {
-			conn := l.upgraded(t, host)
-			conns = append(conns, conn)
+			conns = append(conns, l.upgraded(t, host))
 			for i := range each {
-				conn.Write(mux.Append(nil, readFrame(i)))
-			}
-			time.Sleep(time.Second / 2)
-		}
-		for _, conn := range conns {
-			if conn.SetDeadline(time.Time{}) == nil { // so it is open
-				held++
+				conns[host].Write(mux.Append(nil, readFrame(i)))
+				time.Sleep(10 * time.Millisecond)
 			}
 		}
-		if err := l.status(99); err != nil || held*3*mail.MaxPayload > budget || held > hosts*2/3 {
-			t.Errorf("%d connections hold mail, and another host got: %v", held, err)
+		time.Sleep(time.Second)
+		open := slices.DeleteFunc(conns, func(conn net.Conn) bool { return conn.SetDeadline(time.Time{}) != nil })
+		if err := l.status(99); err != nil || len(open) == hosts || len(open) == 0 {
+			t.Errorf("the node still holds the mail of %d connections, and another host got: %v", len(open), err)
 		}
 		if time.Sleep(2 * mux.WriteTime); l.held() > 0 {
 			t.Errorf("%d bytes are still charged", l.held())

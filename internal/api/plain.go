@@ -48,7 +48,7 @@ func (p plain) Call(ctx context.Context, url, method string, request []byte) ite
 	return func(yield func([]byte, error) bool) {
 		client := connect.NewClient[[]byte, []byte](p, url+Path+method,
 			connect.WithCodec(encoded{}), connect.WithReadMaxBytes(maxResponse), connect.WithAcceptCompression("gzip", nil, nil))
-		if !service().Methods().ByName(protoreflect.Name(method)).IsStreamingServer() {
+		if !describe(method).IsStreamingServer() {
 			if response, err := client.CallUnary(ctx, connect.NewRequest(&request)); err != nil {
 				yield(nil, reasonOf(err))
 			} else if yield(*response.Msg, nil) {
@@ -75,6 +75,11 @@ func (p plain) Call(ctx context.Context, url, method string, request []byte) ite
 		}
 		yield(nil, reasonOf(err))
 	}
+}
+
+// describe returns nil if there is no such method.
+func describe(method string) protoreflect.MethodDescriptor {
+	return service().Methods().ByName(protoreflect.Name(method))
 }
 
 func service() protoreflect.ServiceDescriptor {

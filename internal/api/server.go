@@ -14,10 +14,14 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // server has the methods of the service, for plain calls and for multiplexed ones alike.
-type server struct{ backend Backend }
+type server struct {
+	backend Backend
+	secret  *quorum.Secret // set if the calls are forwarded, and some answers must be signed
+}
 
 // method serves one method on a multiplexed connection. If it returns without a last response, its error ends the call.
 type method func(ctx context.Context, request []byte, respond func(response proto.Message, last bool) error) error
@@ -118,7 +122,12 @@ func (s server) Send(ctx context.Context, r *pb.SendRequest, stream *connect.Ser
 func (s server) send(ctx context.Context, r *pb.SendRequest, respond func(response *pb.SendResponse, last bool) error) error {
 	d := new(convert.Decoder)
 	request := call.Send{Messages: convert.DecodeMessages(d, r.GetMessages()), Known: convert.DecodeOrZero[chain.Known](d, r.GetKnown())}
-	return s.relay(ctx, d, request, func(event call.Event, last bool) error {
+	if d.Err == nil && request.Messages[0].After.Number == 0 {
+		if err := awaitStream(ctx); err != nil {
+			return err
+		}
+	}
+	err := s.relay(ctx, d, request, func(event call.Event, last bool) error {
 		switch e := event.(type) {
 		case call.Accepted:
 			return respond(&pb.SendResponse{Stage: &pb.SendResponse_Accepted{Accepted: convert.EncodeAttested(&e.Attestation)}}, last)
@@ -127,6 +136,7 @@ func (s server) send(ctx context.Context, r *pb.SendRequest, respond func(respon
 		}
 		return unexpected(event)
 	})
+	return s.signRefusal(r, err, respond)
 }
 
 func (s server) Receipt(ctx context.Context, r *pb.ReceiptRequest) (*pb.ReceiptResponse, error) {
@@ -148,6 +158,7 @@ func (s server) Read(ctx context.Context, r *pb.ReadRequest, stream *connect.Ser
 func (s server) read(ctx context.Context, r *pb.ReadRequest, respond func(response *pb.ReadResponse, last bool) error) error {
 	d := new(convert.Decoder)
 	request := call.Read{Pass: convert.Decode[mail.Pass](d, r.GetPass()), Seen: convert.DecodeOrZero[call.Seen](d, r.GetSeen()), Salvage: r.GetSalvage()}
+	respond = s.signCaughtUp(r, respond)
 	return s.relay(ctx, d, request, func(event call.Event, last bool) error {
 		switch e := event.(type) {
 		case call.Mail:

@@ -110,6 +110,8 @@ type Prove struct {
 	Start bool
 	// Table says that the caller belongs to the node's section, and takes keys from its table.
 	Table bool
+	// Current says that the caller is the node itself, which wants the census and has no need of links. It is not in the API.
+	Current bool
 }
 
 // Inspect asks how the node is. The event is Status.

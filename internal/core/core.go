@@ -107,7 +107,7 @@ func (n *node) Step(now time.Time, in Input) {
 		n.membership.Reached(in.Contact)
 	case Call:
 		replies, reads := len(n.env.Replies), n.atlas.Reads()
-		n.env.Cause.Host = in.Host
+		n.env.Cause.Host, n.env.Cause.Call = in.Host, in.ID
 		n.serve(in.ID, in.Request)
 		n.env.Charge(in.Host, callWork(in.Request, len(n.env.Replies) > replies)+n.readingSince(reads))
 	case Leave:

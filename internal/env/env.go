@@ -63,7 +63,7 @@ func (e *Env) Refuse(id call.ID, reason error) { e.Reply(id, call.Refused{Reason
 // Charge adds to the work that a client's host has caused.
 func (e *Env) Charge(host quota.Host, work time.Duration) {
 	if !host.Local() && work != 0 {
-		e.Charges = append(e.Charges, quota.Charge{Host: host, Work: work})
+		e.Charges = append(e.Charges, quota.Charge{Host: host, Work: work, Call: uint64(e.Cause.Call)})
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -19,6 +20,7 @@ const (
 // Cause is a message from a peer, or a client's call, as far as accounting goes.
 type Cause struct {
 	Host  quota.Host // of a call
+	Call  call.ID
 	Peer  quorum.PublicKey
 	Bytes int
 	Since time.Time

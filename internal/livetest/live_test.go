@@ -54,6 +54,7 @@ func TestLive(t *testing.T) {
 			"only the recipient":        onlyTheRecipient,
 			"only the sender":           onlyTheSender,
 			"kept receipt":              keptReceipt,
+			"forwarded":                 forwarded,
 			"pipelined":                 pipelined,
 			"commands":                  commands,
 			"killed sender":             killedSender,
@@ -66,6 +67,7 @@ func TestLive(t *testing.T) {
 		}
 	})
 	t.Run("killed gateways and nodes", func(t *testing.T) { run(t, killedGatewaysAndNodes) })
+	t.Run("killed forwarder", func(t *testing.T) { run(t, killedForwarder) })
 	t.Run("two survivors", func(t *testing.T) { run(t, twoSurvivors) })
 	t.Run("section down", func(t *testing.T) { run(t, sectionDown) })
 }

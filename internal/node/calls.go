@@ -7,6 +7,7 @@ import (
 	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -28,6 +29,7 @@ type openCall struct {
 	id      call.ID
 	ctx     context.Context
 	unwatch func() bool
+	hungUp  bool // it stays open until the protocol has heard that, so that its last charges find it
 	ready   chan struct{}
 	replies []queued
 }
@@ -81,7 +83,7 @@ func (cs *calls) reply(replies []call.Reply, pace call.Pace) {
 	cs.pace = pace
 	for _, reply := range replies {
 		c := cs.open[reply.Call]
-		if c == nil {
+		if c == nil || c.hungUp {
 			continue
 		}
 		c.queue(reply)
@@ -92,18 +94,34 @@ func (cs *calls) reply(replies []call.Reply, pace call.Pace) {
 	}
 }
 
+// attribute tells calls of the work that a turn's inputs have caused, and then forgets those that the inputs hung up.
+func (cs *calls) attribute(inputs []core.Input, charges []quota.Charge) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	for _, charge := range charges {
+		if c := cs.open[call.ID(charge.Call)]; c != nil && api.Caller(c.ctx) == charge.Host {
+			api.Attribute(c.ctx, charge.Work)
+		}
+	}
+	for _, in := range inputs {
+		if c, ok := in.(core.Call); ok {
+			if _, over := c.Request.(call.Hangup); over {
+				delete(cs.open, c.ID)
+			}
+		}
+	}
+}
+
 func (cs *calls) close() { close(cs.stopped) }
 
 // Tell continues the call, unless it is over.
 func (c *openCall) Tell(request call.Request) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.open[c.id] == nil {
+	if c.open[c.id] == nil || c.hungUp {
 		return
 	}
-	if _, ok := request.(call.Hangup); ok {
-		delete(c.open, c.id)
-	}
+	_, c.hungUp = request.(call.Hangup)
 	c.inbox.put(core.Call{ID: c.id, Request: request})
 }
 

@@ -98,6 +98,7 @@ func (d *driver) turns(ctx context.Context, alarm *alarm) {
 		}
 		out.deliver(d.holdDurable(effects.Sends))
 		d.charge(effects)
+		d.calls.attribute(inputs, effects.Charges)
 		d.calls.reply(effects.Replies, effects.Pace)
 		for _, contact := range effects.Probes {
 			d.sender.Probe(contact)

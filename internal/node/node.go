@@ -96,7 +96,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	d.inbox.peers.Store(peers)
 	front := &backend{config.Network, d.calls, peers, newGate(config.Bandwidth, peers.Stats, time.Now())}
 	if config.API != nil {
-		defer serveHTTP(d.guard.Listener(secured(config.API, config.TLS)), d.guard.Handler(front), config.Log)()
+		defer serveHTTP(d.guard.Listener(secured(config.API, config.TLS)), d.guard.Forwarding(front, secret, front), config.Log)()
+		defer serveHTTP(d.guard.Listener(peers.Tunnels()), d.guard.Forwarded(front, secret), config.Log)()
 	}
 	defer serveHTTP(config.Admin, admin.Handler(front), config.Log)()
 	config.Log.Info("node started", "key", secret.Public(), "network", config.Network.Name, "endpoint", config.Endpoint, "api", config.APIURL)

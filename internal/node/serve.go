@@ -29,6 +29,10 @@ func (b *backend) Network() *chain.Network  { return b.network }
 func (b *backend) Traffic() transport.Stats { return b.peers.Stats() }
 func (b *backend) OverBandwidth() bool      { return !b.gate.open(time.Now()) }
 
+func (b *backend) Tunnel(ctx context.Context, to chain.Contact) (net.Conn, error) {
+	return b.peers.Tunnel(ctx, to)
+}
+
 func (b *backend) Pace() call.Pace {
 	b.calls.mu.Lock()
 	defer b.calls.mu.Unlock()

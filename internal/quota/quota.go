@@ -33,6 +33,14 @@ func HostOf(remote string) Host {
 	return Host{netip.PrefixFrom(addr, min(addr.BitLen(), siteBits)).Masked()}
 }
 
+// Address returns a remote address whose host is h.
+func (h Host) Address() string {
+	if h.Local() {
+		return "127.0.0.1:0"
+	}
+	return netip.AddrPortFrom(h.prefix.Addr(), 0).String()
+}
+
 // Local reports whether h is the node's own machine.
 func (h Host) Local() bool { return h == Host{} }
 
@@ -51,4 +59,5 @@ func Bytes(n int) time.Duration { return time.Duration(n) * Byte }
 type Charge struct {
 	Host Host
 	Work time.Duration
+	Call uint64 // the ID of the call whose turn it was, if any
 }

@@ -111,7 +111,7 @@ func (t *Transport) accept(listener net.Listener) {
 }
 
 func (t *Transport) greet(raw net.Conn) {
-	c, err := t.identity.handshake(t.ctx, raw, nil, forFrames, forProbe)
+	c, err := t.identity.handshake(t.ctx, raw, nil, forFrames, forProbe, forCalls)
 	t.mu.Lock()
 	t.handshakes = slices.DeleteFunc(t.handshakes, func(other net.Conn) bool { return other == raw })
 	if err == nil && c.tls.ConnectionState().NegotiatedProtocol == forFrames {
@@ -120,6 +120,9 @@ func (t *Transport) greet(raw net.Conn) {
 		return
 	}
 	t.mu.Unlock()
+	if err == nil && c.tls.ConnectionState().NegotiatedProtocol == forCalls && t.handOver(c) {
+		return
+	}
 	_ = raw.Close()
 	if err != nil {
 		t.log.Debug("handshake failed", "from", raw.RemoteAddr(), "error", err)

@@ -25,6 +25,7 @@ var ErrMismatch = errors.New("wrong peer")
 const (
 	forFrames = "lanternet"
 	forProbe  = "lanternet-probe" // closed after the handshake
+	forCalls  = "lanternet-calls" // HTTP, for one client of a forwarder
 )
 
 // Identity is what a node shows its peers.

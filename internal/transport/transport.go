@@ -95,6 +95,7 @@ type Transport struct {
 	stop     context.CancelFunc
 
 	received, sent, dropped, handshaken atomic.Uint64
+	tunnels                             atomic.Pointer[tunnels]
 
 	mu         sync.Mutex
 	peers      map[quorum.PublicKey]*peer

@@ -23,6 +23,9 @@ func (t *Trust) Prove(id call.ID, request call.Prove) {
 		t.env.Refuse(id, mail.ErrUnavailable)
 		return
 	}
+	if request.Current {
+		request.Known = t.atlas.Known(t.atlas.Head(request.Address).Prefix)
+	}
 	ask := &peer.Ask{
 		Address: request.Address, Known: request.Known, Checkpoint: request.Checkpoint, Forward: true,
 		Census: !request.Table, Start: request.Start && request.Checkpoint,

@@ -5,7 +5,8 @@ import { base64, base64nopad, hex } from "@scure/base";
 import { Known, Proof, Ref } from "./chain.js";
 import { Ack, Attestation, Message, Pass, Seen } from "./mail.js";
 import { Census } from "./network.js";
-import { type Codec, decode, encode, Hash, type Hex, must, utf8 } from "./wire.js";
+import { signedBy } from "./quorum.js";
+import { type Codec, decode, digest, encode, Hash, hash, type Hex, must, struct, uint, utf8, zeros } from "./wire.js";
 
 /** The most that a node can make us hold for one response. */
 const maxResponse = 16 << 20;
@@ -44,6 +45,26 @@ export interface Run extends BareRun {
   attestation: Attestation;
 }
 
+/** Where calls go. If `api` leads through a forwarder, the member's own word counts only with its signature. */
+export interface Target {
+  api: string;
+  forwarded?: { network: Hex; key: Hex };
+}
+
+/** Returns a member of the section at an address, as it is reached through a forwarder. */
+export const via = (forwarder: string, network: Hex, address: Hex, key: Hex): Target => ({
+  api: `${forwarder.replace(/\/$/, "")}/via/${address}/${key}`,
+  forwarded: { network, key },
+});
+
+/** Adds fields, as they travel, to the running hash of a forwarded call. */
+const transcribe = (sum: Hex, fields: string[]): Hex => fields.reduce((before, field) => hash(concatBytes(hex.decode(before), base64.decode(field))), sum);
+
+function mustBeSigned(key: Hex, statement: Hex, signature = ""): void {
+  const data = base64.decode(signature);
+  must(data.length === 64 && signedBy(key, statement, hex.encode(data)), "the forwarder gave an answer that the member has not signed");
+}
+
 const pack = <T>(codec: Codec<T>, value: T) => base64.encode(encode(codec, value));
 const unpack = <T>(codec: Codec<T>, text = "") => decode(codec, base64.decode(text));
 const unpackAny = <T>(codec: Codec<T>, text?: string) => (text ? unpack(codec, text) : undefined);
@@ -53,9 +74,9 @@ export async function prove(api: string, address: Hex, known: Known, wish: { che
   return { key: unpack(Ref, page.key), proof: unpackAny(Proof, page.proof), census: unpackAny(Census, page.census), sibling: (page.sibling ?? []) as string[] };
 }
 
-export async function* send(api: string, messages: Message[], known: Known, signal: AbortSignal): AsyncGenerator<Attested> {
+export async function* send(to: Target, messages: Message[], known: Known, signal: AbortSignal): AsyncGenerator<Attested> {
   const request = { messages: messages.map((message) => pack(Message, message)), known: pack(Known, known) };
-  for await (const { accepted, delivered } of streaming(api, "Send", request, signal)) {
+  for await (const { accepted, delivered } of signedRefusals(to, request, streaming(to.api, "Send", request, signal))) {
     const { attestation, proof, path = [] } = delivered ?? accepted;
     yield {
       attestation: unpack(Attestation, attestation),
@@ -65,14 +86,35 @@ export async function* send(api: string, messages: Message[], known: Known, sign
   }
 }
 
+async function* signedRefusals({ forwarded }: Target, request: { messages: string[]; known: string }, responses: AsyncGenerator<any>): AsyncGenerator<any> {
+  if (!forwarded) return yield* responses;
+  let refused;
+  try {
+    for await (const response of responses) {
+      if ((refused = response.refused)) break;
+      yield response;
+    }
+  } catch (error) {
+    throw error instanceof RefusedError ? new RefusedError("unavailable", `the forwarder says: ${error.message}`) : error;
+  }
+  if (!refused) return;
+  const number = 1 + reasons.findIndex((reason) => refused.reason === `REASON_${reason.toUpperCase().replace(" ", "_")}`);
+  const statement = { sum: transcribe(zeros, [request.known, ...request.messages]), reason: BigInt(number) };
+  mustBeSigned(forwarded.key, digest(forwarded.network, "refused", struct({ sum: Hash, reason: uint }), statement), refused.signature);
+  throw new RefusedError(reasons[number - 1]!, `the member refused: ${reasons[number - 1]}`);
+}
+
 /** Says that a member has nothing more, and under which key it was serving, unless a handover had paused it. */
 export interface CaughtUp {
   serving: Ref | undefined;
 }
 
-export async function* read(api: string, pass: Pass, signal: AbortSignal, seen: Seen = []): AsyncGenerator<Run | CaughtUp> {
-  for await (const { runs = [], caughtUp, serving } of streaming(api, "Read", { pass: pack(Pass, pass), seen: pack(Seen, seen) }, signal)) {
+export async function* read({ api, forwarded }: Target, pass: Pass, signal: AbortSignal, seen: Seen = []): AsyncGenerator<Run | CaughtUp> {
+  const request = { pass: pack(Pass, pass), seen: pack(Seen, seen) };
+  let sum = forwarded ? transcribe(zeros, [request.pass, request.seen]) : zeros;
+  for await (const { runs = [], caughtUp, serving = "", signature } of streaming(api, "Read", request, signal)) {
     for (const { messages = [], later = [], attestation, ack } of runs) {
+      if (forwarded) sum = transcribe(sum, messages);
       yield {
         messages: messages.map((text: string) => unpack(Message, text)),
         later: later.map((text: string) => unpack(Hash, text)),
@@ -80,6 +122,7 @@ export async function* read(api: string, pass: Pass, signal: AbortSignal, seen: 
         ack: unpackAny(Ack, ack),
       };
     }
+    if (caughtUp && forwarded) mustBeSigned(forwarded.key, digest(forwarded.network, "caught-up", Hash, (sum = transcribe(sum, [serving]))), signature);
     if (caughtUp) yield { serving: unpackAny(Ref, serving) };
   }
 }

@@ -19,6 +19,11 @@ export interface Options {
   /** API URLs of nodes to start from, besides the anchors. */
   nodes?: string[];
   /**
+   * The API URL of a node that forwards all calls, as a page from an HTTPS origin needs. Any node will do. It sees
+   * who writes to whom, and can hold everything up, but it can forge nothing. A salvage is not forwarded.
+   */
+  via?: string;
+  /**
    * Has `receive` fall back on whatever nodes still hold, when too few members of the section serve the mailbox.
    * The client then opens even if its section cannot be found. Set it only if the application looks at `Mail.proof`.
    */
@@ -33,13 +38,13 @@ export class Client {
   private readonly outboxes = new Map<Hex, Outbox>();
 
   /** Finds the identity's section, and goes on sending whatever in the store has no receipt. */
-  static async open({ network, identity, store = memoryStore(), nodes = [], salvage = false, onTrouble = () => {} }: Options): Promise<Client> {
+  static async open({ network, identity, store = memoryStore(), nodes = [], via, salvage = false, onTrouble = () => {} }: Options): Promise<Client> {
     const records = await store.load();
     const owner = network.id + identity.key;
     if (!records.has("owner")) await store.put("owner", utf8(owner));
     else must(new TextDecoder().decode(records.get("owner")) === owner, "the store belongs to another identity or network");
     const closer = new AbortController();
-    const section = new Section({ network, address: identity.address, store, nodes, onTrouble, closed: closer.signal }, records);
+    const section = new Section({ network, address: identity.address, store, nodes: via ? [via, ...nodes] : nodes, via, onTrouble, closed: closer.signal }, records);
     await (salvage ? section.find().catch(onTrouble) : section.find());
     const client = new Client(identity, section, closer, records, salvage);
     client.flush().catch(onTrouble);

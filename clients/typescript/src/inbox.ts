@@ -107,7 +107,7 @@ export class Inbox {
       const deadline = new Deadline(visit, closed, signal);
       try {
         const member = await section.member();
-        for await (const run of api.read(member.api, this.pass(member.key), deadline.signal)) {
+        for await (const run of api.read(member, this.pass(member.key), deadline.signal)) {
           if ("messages" in run) {
             yield* this.unpack(member, run, handedOut);
             continue;
@@ -186,7 +186,7 @@ export class Inbox {
 
   /** Yields a member's runs, and then its word that there are no more, once the key that it names is known. */
   private async *backlog(member: Member, seen: Seen, signal: AbortSignal): AsyncGenerator<api.Run | api.CaughtUp> {
-    for await (const event of api.read(member.api, this.pass(member.key), signal, seen)) {
+    for await (const event of api.read(member, this.pass(member.key), signal, seen)) {
       if ("serving" in event && event.serving) await this.section.follow(member, event.serving);
       yield event;
     }
@@ -200,7 +200,7 @@ export class Inbox {
     const serving = new Set<Hex>();
     const enough = () => serving.size >= witnesses(section.verifier.home.roster);
     const ask = async (member: Member) => {
-      for await (const _ of api.read(member.api, this.pass(member.key), deadline.signal)) {
+      for await (const _ of api.read(member, this.pass(member.key), deadline.signal)) {
         serving.add(member.key);
         if (enough()) deadline.end();
         break;
@@ -222,7 +222,7 @@ export class Inbox {
   /** Hands out what any nodes hold, on its senders' word: those that the client knows, and then those that they name. */
   private async *salvage(handedOut: Map<Hex, Position>, salvaged: Map<Hex, Place>, signal?: AbortSignal): AsyncGenerator<Mail> {
     const { network, nodes, closed, onTrouble } = this.section.around;
-    const named = new Set([...nodes, ...[...network.anchors, ...this.section.members()].map(({ api }) => api)].filter(Boolean));
+    const named = new Set([...nodes, ...[...network.anchors, ...this.section.listed()].map(({ api }) => api)].filter(Boolean));
     const untried = [...named];
     for (let url; (url = untried.shift()) && !closed.aborted && !signal?.aborted; ) {
       const deadline = new Deadline(patience(1), closed, signal);

@@ -127,7 +127,7 @@ export class Outbox {
     let size = 0;
     const batch = this.pending.slice(0, windowMessages).filter(({ message }) => (size += message.payload.length + overhead) <= windowBytes);
     const known = section.verifier.known(section.verifier.head(this.recipient).prefix.slice(0, -2));
-    for await (const { attestation, proof, path } of api.send(member.api, batch.map(({ message }) => message), known, signal)) {
+    for await (const { attestation, proof, path } of api.send(member, batch.map(({ message }) => message), known, signal)) {
       const { box, stream, position } = attestation.claim;
       const covered = this.pending.slice(0, this.pending.findIndex((pending) => samePosition(pending.position, position)) + 1);
       must(streamID(stream) === streamID(this.delivered.stream) && covered.length > 0, "an attestation is for other messages");

@@ -16,9 +16,8 @@ export const maxPages = 256;
 /** All that is saved besides the links and bases, which have a record each. */
 const Trust = struct({ now: time, forks: list(Fork, Infinity), rivals: list(Rival, Infinity), census: Census });
 
-export interface Member {
+export interface Member extends api.Target {
   key: Hex;
-  api: string;
 }
 
 export interface Surroundings {
@@ -26,6 +25,7 @@ export interface Surroundings {
   address: Hex;
   store: Store;
   nodes: string[];
+  via?: string | undefined;
   onTrouble: (error: unknown) => void;
   /** Aborts when the client is closed. */
   closed: AbortSignal;
@@ -91,8 +91,14 @@ export class Section {
     check(this.verifier, Date.now());
   }
 
-  /** The members in the last census, which may be out of date. */
+  /** The members in the last census, which may be out of date, as the client reaches them. */
   members(): Member[] {
+    const { via, network, address } = this.around;
+    return this.listed().map((member) => (via ? { key: member.key, ...api.via(via, network.id, address, member.key) } : member));
+  }
+
+  /** The same, as the census lists them. */
+  listed(): Member[] {
     return this.census.members.map(({ key, api }) => ({ key, api: new TextDecoder().decode(api) })).filter(({ api }) => api !== "");
   }
 
@@ -117,9 +123,9 @@ export class Section {
   }
 
   private async search(): Promise<void> {
-    const { network, address, nodes, closed } = this.around;
+    const { network, address, nodes, via, closed } = this.around;
     const members = this.members().map((_, at, all) => all[(this.turn + at) % all.length]!.api);
-    const entrances = [...nodes, ...network.anchors.map(({ api }) => api)];
+    const entrances = via ? nodes : [...nodes, ...network.anchors.map(({ api }) => api)];
     // The founders may be long gone, so a newcomer starts elsewhere.
     const sources = this.savedLearned === 0 ? [...entrances, ...members] : [...members, ...entrances];
     let cause: unknown;

@@ -4,6 +4,7 @@ import { join } from "node:path";
 import { after, before, describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { base64 } from "@scure/base";
+import * as api from "../src/api.js";
 import { directoryStore } from "../src/directory.js";
 import { Dossier } from "../src/dossier.js";
 import { Client, decode, encode, Identity, IncompleteError, InvalidError, type Mail, maxPlaintext, type Network, type Options, parseIdentity, parseNetwork, verifyReceiptFile } from "../src/index.js";
@@ -58,6 +59,28 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     network = parseNetwork(local.file);
   });
   after(() => local.stop());
+
+  test("through a forwarder, a member's own word counts only if it is signed", async (t) => {
+    const [alice, bob] = [identityIn("0"), identityIn("1")];
+    const via = local.up.nodes[3];
+    const troubles: string[] = [];
+    const onTrouble = (error: unknown) => troubles.push(String(error));
+    const [sender, reader] = [await open(t, alice, { via }), await open(t, bob, { via, onTrouble })];
+    await sender.send(bob.toString(), "forwarded");
+    lieOnce(t, "Read", "signature");
+    assert.deepEqual((await drain(reader)).map(text), ["forwarded"]);
+    assert.match(troubles.join(), /has not signed/);
+
+    // This message is signed by nobody, so every member refuses it.
+    const { section } = (await (await fetch(`${via}/lanternet.v1.NodeService/Status?encoding=json&message={}`)).json()) as any;
+    const owner = identityIn(section.prefix);
+    const member = api.via(local.up.nodes[4], network.id, owner.address, section.members[0].key);
+    const message = { stream: { sender: owner.key, recipient: bob.address, nonce: "00".repeat(8) }, after: { number: 0n, hash: "00".repeat(32) }, payload: new Uint8Array(1), signature: "00".repeat(64) };
+    const hand = () => api.send(member, [message], { scope: "", heads: [], tips: [] }, t.signal).next();
+    await assert.rejects(hand(), { reason: "signature" });
+    lieOnce(t, "Send", "signature");
+    await assert.rejects(hand(), /has not signed/);
+  });
 
   async function open(t: TestContext, identity: Identity, options: Partial<Options> = {}): Promise<Client> {
     // A client never gives up, so if it and the honest nodes disagree on the protocol, the test has to.

@@ -264,6 +264,7 @@ func (x *NodeFrame) GetReason() Reason {
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reason        Reason                 `protobuf:"varint,1,opt,name=reason,proto3,enum=lanternet.v1.Reason" json:"reason,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"` // only in a SendResponse
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +304,13 @@ func (x *Refusal) GetReason() Reason {
 		return x.Reason
 	}
 	return Reason_REASON_UNSPECIFIED
+}
+
+func (x *Refusal) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
 }
 
 type PingRequest struct {
@@ -661,6 +669,7 @@ type SendResponse struct {
 	//
 	//	*SendResponse_Accepted
 	//	*SendResponse_Delivered
+	//	*SendResponse_Refused
 	Stage         isSendResponse_Stage `protobuf_oneof:"stage"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -721,6 +730,15 @@ func (x *SendResponse) GetDelivered() *Attested {
 	return nil
 }
 
+func (x *SendResponse) GetRefused() *Refusal {
+	if x != nil {
+		if x, ok := x.Stage.(*SendResponse_Refused); ok {
+			return x.Refused
+		}
+	}
+	return nil
+}
+
 type isSendResponse_Stage interface {
 	isSendResponse_Stage()
 }
@@ -733,9 +751,16 @@ type SendResponse_Delivered struct {
 	Delivered *Attested `protobuf:"bytes,2,opt,name=delivered,proto3,oneof"`
 }
 
+type SendResponse_Refused struct {
+	// In a forwarded call, this comes before the error, and is signed by the member.
+	Refused *Refusal `protobuf:"bytes,15,opt,name=refused,proto3,oneof"`
+}
+
 func (*SendResponse_Accepted) isSendResponse_Stage() {}
 
 func (*SendResponse_Delivered) isSendResponse_Stage() {}
+
+func (*SendResponse_Refused) isSendResponse_Stage() {}
 
 // Attested covers the last message of the request, or a later one.
 type Attested struct {
@@ -953,7 +978,9 @@ type ReadResponse struct {
 	// In the first response to a salvage: the URLs of nodes that may hold the mailbox, or lie nearer to it.
 	Holders [][]byte `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
 	// With caught_up: the Ref of the key under which the node was serving at the start. Left out during a handover.
-	Serving       []byte `protobuf:"bytes,4,opt,name=serving,proto3" json:"serving,omitempty"`
+	Serving []byte `protobuf:"bytes,4,opt,name=serving,proto3" json:"serving,omitempty"`
+	// With caught_up, in a forwarded call: the member's Signature.
+	Signature     []byte `protobuf:"bytes,15,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1012,6 +1039,13 @@ func (x *ReadResponse) GetHolders() [][]byte {
 func (x *ReadResponse) GetServing() []byte {
 	if x != nil {
 		return x.Serving
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
 	}
 	return nil
 }
@@ -1848,9 +1882,10 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\x03end\x18\x03 \x01(\bR\x03end\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12,\n" +
 	"\x06reason\x18\x05 \x01(\x0e2\x14.lanternet.v1.ReasonR\x06reasonB\v\n" +
-	"\t_response\"7\n" +
+	"\t_response\"U\n" +
 	"\aRefusal\x12,\n" +
-	"\x06reason\x18\x01 \x01(\x0e2\x14.lanternet.v1.ReasonR\x06reason\"\r\n" +
+	"\x06reason\x18\x01 \x01(\x0e2\x14.lanternet.v1.ReasonR\x06reason\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\r\n" +
 	"\vPingRequest\"C\n" +
 	"\fPingResponse\x12\x18\n" +
 	"\alingers\x18\x01 \x01(\bR\alingers\x12\x19\n" +
@@ -1869,10 +1904,11 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\x05known\x18\x03 \x01(\fR\x05known\x12\x12\n" +
 	"\x04pass\x18\x04 \x01(\fR\x04pass\"G\n" +
 	"\x0fReceiptResponse\x124\n" +
-	"\tdelivered\x18\x01 \x01(\v2\x16.lanternet.v1.AttestedR\tdelivered\"\x85\x01\n" +
+	"\tdelivered\x18\x01 \x01(\v2\x16.lanternet.v1.AttestedR\tdelivered\"\xb8\x01\n" +
 	"\fSendResponse\x124\n" +
 	"\baccepted\x18\x01 \x01(\v2\x16.lanternet.v1.AttestedH\x00R\baccepted\x126\n" +
-	"\tdelivered\x18\x02 \x01(\v2\x16.lanternet.v1.AttestedH\x00R\tdeliveredB\a\n" +
+	"\tdelivered\x18\x02 \x01(\v2\x16.lanternet.v1.AttestedH\x00R\tdelivered\x121\n" +
+	"\arefused\x18\x0f \x01(\v2\x15.lanternet.v1.RefusalH\x00R\arefusedB\a\n" +
 	"\x05stage\"\xad\x01\n" +
 	"\bAttested\x12 \n" +
 	"\vattestation\x18\x01 \x01(\fR\vattestation\x12\x14\n" +
@@ -1888,12 +1924,13 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04pass\x18\x01 \x01(\fR\x04pass\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\fR\x04seen\x12\x18\n" +
-	"\asalvage\x18\x03 \x01(\bR\asalvage\"\x86\x01\n" +
+	"\asalvage\x18\x03 \x01(\bR\asalvage\"\xa4\x01\n" +
 	"\fReadResponse\x12%\n" +
 	"\x04runs\x18\x01 \x03(\v2\x11.lanternet.v1.RunR\x04runs\x12\x1b\n" +
 	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp\x12\x18\n" +
 	"\aholders\x18\x03 \x03(\fR\aholders\x12\x18\n" +
-	"\aserving\x18\x04 \x01(\fR\aserving\"k\n" +
+	"\aserving\x18\x04 \x01(\fR\aserving\x12\x1c\n" +
+	"\tsignature\x18\x0f \x01(\fR\tsignature\"k\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bmessages\x18\x01 \x03(\fR\bmessages\x12\x14\n" +
 	"\x05later\x18\x02 \x03(\fR\x05later\x12 \n" +
@@ -2044,43 +2081,44 @@ var file_lanternet_v1_node_proto_depIdxs = []int32{
 	12, // 2: lanternet.v1.ReceiptResponse.delivered:type_name -> lanternet.v1.Attested
 	12, // 3: lanternet.v1.SendResponse.accepted:type_name -> lanternet.v1.Attested
 	12, // 4: lanternet.v1.SendResponse.delivered:type_name -> lanternet.v1.Attested
-	13, // 5: lanternet.v1.Attested.path:type_name -> lanternet.v1.Hop
-	30, // 6: lanternet.v1.Hop.took:type_name -> google.protobuf.Duration
-	16, // 7: lanternet.v1.ReadResponse.runs:type_name -> lanternet.v1.Run
-	21, // 8: lanternet.v1.ProveResponse.section:type_name -> lanternet.v1.Section
-	22, // 9: lanternet.v1.Section.members:type_name -> lanternet.v1.Contact
-	22, // 10: lanternet.v1.Section.reserves:type_name -> lanternet.v1.Contact
-	22, // 11: lanternet.v1.StatusResponse.contact:type_name -> lanternet.v1.Contact
-	21, // 12: lanternet.v1.StatusResponse.section:type_name -> lanternet.v1.Section
-	31, // 13: lanternet.v1.StatusResponse.expiry:type_name -> google.protobuf.Timestamp
-	30, // 14: lanternet.v1.StatusResponse.oldest_held:type_name -> google.protobuf.Duration
-	29, // 15: lanternet.v1.StatusResponse.counters:type_name -> lanternet.v1.StatusResponse.CountersEntry
-	30, // 16: lanternet.v1.StatusResponse.lag:type_name -> google.protobuf.Duration
-	4,  // 17: lanternet.v1.NodeService.Ping:input_type -> lanternet.v1.PingRequest
-	6,  // 18: lanternet.v1.NodeService.Network:input_type -> lanternet.v1.NetworkRequest
-	8,  // 19: lanternet.v1.NodeService.Send:input_type -> lanternet.v1.SendRequest
-	9,  // 20: lanternet.v1.NodeService.Receipt:input_type -> lanternet.v1.ReceiptRequest
-	14, // 21: lanternet.v1.NodeService.Read:input_type -> lanternet.v1.ReadRequest
-	17, // 22: lanternet.v1.NodeService.Acknowledge:input_type -> lanternet.v1.AcknowledgeRequest
-	19, // 23: lanternet.v1.NodeService.Prove:input_type -> lanternet.v1.ProveRequest
-	23, // 24: lanternet.v1.NodeService.Status:input_type -> lanternet.v1.StatusRequest
-	25, // 25: lanternet.v1.NodeService.History:input_type -> lanternet.v1.HistoryRequest
-	27, // 26: lanternet.v1.NodeService.Revive:input_type -> lanternet.v1.ReviveRequest
-	5,  // 27: lanternet.v1.NodeService.Ping:output_type -> lanternet.v1.PingResponse
-	7,  // 28: lanternet.v1.NodeService.Network:output_type -> lanternet.v1.NetworkResponse
-	11, // 29: lanternet.v1.NodeService.Send:output_type -> lanternet.v1.SendResponse
-	10, // 30: lanternet.v1.NodeService.Receipt:output_type -> lanternet.v1.ReceiptResponse
-	15, // 31: lanternet.v1.NodeService.Read:output_type -> lanternet.v1.ReadResponse
-	18, // 32: lanternet.v1.NodeService.Acknowledge:output_type -> lanternet.v1.AcknowledgeResponse
-	20, // 33: lanternet.v1.NodeService.Prove:output_type -> lanternet.v1.ProveResponse
-	24, // 34: lanternet.v1.NodeService.Status:output_type -> lanternet.v1.StatusResponse
-	26, // 35: lanternet.v1.NodeService.History:output_type -> lanternet.v1.HistoryResponse
-	28, // 36: lanternet.v1.NodeService.Revive:output_type -> lanternet.v1.ReviveResponse
-	27, // [27:37] is the sub-list for method output_type
-	17, // [17:27] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	3,  // 5: lanternet.v1.SendResponse.refused:type_name -> lanternet.v1.Refusal
+	13, // 6: lanternet.v1.Attested.path:type_name -> lanternet.v1.Hop
+	30, // 7: lanternet.v1.Hop.took:type_name -> google.protobuf.Duration
+	16, // 8: lanternet.v1.ReadResponse.runs:type_name -> lanternet.v1.Run
+	21, // 9: lanternet.v1.ProveResponse.section:type_name -> lanternet.v1.Section
+	22, // 10: lanternet.v1.Section.members:type_name -> lanternet.v1.Contact
+	22, // 11: lanternet.v1.Section.reserves:type_name -> lanternet.v1.Contact
+	22, // 12: lanternet.v1.StatusResponse.contact:type_name -> lanternet.v1.Contact
+	21, // 13: lanternet.v1.StatusResponse.section:type_name -> lanternet.v1.Section
+	31, // 14: lanternet.v1.StatusResponse.expiry:type_name -> google.protobuf.Timestamp
+	30, // 15: lanternet.v1.StatusResponse.oldest_held:type_name -> google.protobuf.Duration
+	29, // 16: lanternet.v1.StatusResponse.counters:type_name -> lanternet.v1.StatusResponse.CountersEntry
+	30, // 17: lanternet.v1.StatusResponse.lag:type_name -> google.protobuf.Duration
+	4,  // 18: lanternet.v1.NodeService.Ping:input_type -> lanternet.v1.PingRequest
+	6,  // 19: lanternet.v1.NodeService.Network:input_type -> lanternet.v1.NetworkRequest
+	8,  // 20: lanternet.v1.NodeService.Send:input_type -> lanternet.v1.SendRequest
+	9,  // 21: lanternet.v1.NodeService.Receipt:input_type -> lanternet.v1.ReceiptRequest
+	14, // 22: lanternet.v1.NodeService.Read:input_type -> lanternet.v1.ReadRequest
+	17, // 23: lanternet.v1.NodeService.Acknowledge:input_type -> lanternet.v1.AcknowledgeRequest
+	19, // 24: lanternet.v1.NodeService.Prove:input_type -> lanternet.v1.ProveRequest
+	23, // 25: lanternet.v1.NodeService.Status:input_type -> lanternet.v1.StatusRequest
+	25, // 26: lanternet.v1.NodeService.History:input_type -> lanternet.v1.HistoryRequest
+	27, // 27: lanternet.v1.NodeService.Revive:input_type -> lanternet.v1.ReviveRequest
+	5,  // 28: lanternet.v1.NodeService.Ping:output_type -> lanternet.v1.PingResponse
+	7,  // 29: lanternet.v1.NodeService.Network:output_type -> lanternet.v1.NetworkResponse
+	11, // 30: lanternet.v1.NodeService.Send:output_type -> lanternet.v1.SendResponse
+	10, // 31: lanternet.v1.NodeService.Receipt:output_type -> lanternet.v1.ReceiptResponse
+	15, // 32: lanternet.v1.NodeService.Read:output_type -> lanternet.v1.ReadResponse
+	18, // 33: lanternet.v1.NodeService.Acknowledge:output_type -> lanternet.v1.AcknowledgeResponse
+	20, // 34: lanternet.v1.NodeService.Prove:output_type -> lanternet.v1.ProveResponse
+	24, // 35: lanternet.v1.NodeService.Status:output_type -> lanternet.v1.StatusResponse
+	26, // 36: lanternet.v1.NodeService.History:output_type -> lanternet.v1.HistoryResponse
+	28, // 37: lanternet.v1.NodeService.Revive:output_type -> lanternet.v1.ReviveResponse
+	28, // [28:38] is the sub-list for method output_type
+	18, // [18:28] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_lanternet_v1_node_proto_init() }
@@ -2092,6 +2130,7 @@ func file_lanternet_v1_node_proto_init() {
 	file_lanternet_v1_node_proto_msgTypes[10].OneofWrappers = []any{
 		(*SendResponse_Accepted)(nil),
 		(*SendResponse_Delivered)(nil),
+		(*SendResponse_Refused)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/api/mux"
@@ -59,6 +60,8 @@ func Attacks() []Attack {
 		{"mux-deaf", "five hosts each open 20 multiplexed connections with 100 salvaging Reads of large messages, and read nothing", false, (*attacker).deafConnections},
 		{"mux-churn", "five hosts open calls and cancel them at once, among empty frames, as fast as they are read", false, (*attacker).churn},
 		{"mux-large", "five hosts send frames of 4 MiB that hold two million empty messages, and others that they never finish", false, (*attacker).largeCalls},
+		{"via-questions", "five hosts ask the first member those questions through every other member", false, (*attacker).forwardedQuestions},
+		{"via-reads", "five hosts each have the first member forward 840 plain Reads of empty mailboxes to another", false, (*attacker).forwardedReads},
 		{"strangers", "five hosts connect as nodes, under 100 keys, and send frames of 1,000 questions", false, (*attacker).strangers},
 		{"large-frames", "five hosts connect as nodes, under 1,200 keys, and send frames of 8 MiB that hold two million empty proofs", false, (*attacker).largeFrames},
 	}
@@ -269,11 +272,31 @@ func (c caller) post(body io.Reader) error {
 }
 
 func (a *attacker) questions() {
-	a.swarm(a.targets, hosts, 32, 0, func(c caller) error {
-		_, unproved := c.Prove(forever, call.Prove{Checkpoint: true})
-		_, untold := c.History(forever, chain.Ref{})
-		_, unknown := c.Status(forever)
-		return errors.Join(unproved, untold, unknown)
+	a.swarm(a.targets, hosts, 32, 0, func(c caller) error { return question(c.Remote) })
+}
+
+func question(node api.Remote) error {
+	_, unproved := node.Prove(forever, call.Prove{Checkpoint: true})
+	_, untold := node.History(forever, chain.Ref{})
+	_, unknown := node.Status(forever)
+	return errors.Join(unproved, untold, unknown)
+}
+
+func (a *attacker) forwardedQuestions() {
+	a.multiplexed = true
+	a.swarm(a.members[1:], hosts, 4, 0, func(c caller) error { return question(c.Via(a.network, address.Address{}, a.members[0].Key)) })
+}
+
+func (a *attacker) forwardedReads() {
+	serial := new(atomic.Int64)
+	a.swarm(a.targets, hosts, 840, time.Second, func(c caller) error {
+		i := serial.Add(1)
+		c.member = a.members[len(a.members)-1]
+		c.Remote = c.Via(a.network, address.Address{}, c.member.Key)
+		return a.subscribe(c, attackerKey(1+int(i)%4200), i, func(call.Event) bool {
+			a.served.Add(1)
+			return true
+		})
 	})
 }
 
