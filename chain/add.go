@@ -86,8 +86,8 @@ func (v *Verifier) check(now time.Time, proof *Proof, start *address.Address) (*
 	if err := p.batch.Verify(); err != nil {
 		return nil, fmt.Errorf("links: %w", invalid(err))
 	}
-	if checkpoint := proof.Checkpoint; checkpoint != nil && v.needs(p, checkpoint.For) {
-		if err := checkpoint.Check(v.network); err != nil {
+	if checkpoint := proof.Checkpoint; checkpoint != nil && v.needs(p, checkpoint.For) && !checkpoint.Stale(v.network, now) {
+		if err := checkpoint.Check(v.network, now); err != nil {
 			return nil, err
 		}
 		p.confirmed = append(p.confirmed, checkpoint.For)

@@ -34,6 +34,9 @@ const (
 	forkShelf       shelf = 'f' // key's ID -> Fork
 	clockShelf      shelf = 't' // zero -> the latest time that Clock has saved
 	rivalShelf      shelf = 'x' // hash of the held key's prefix -> Rival
+
+	revisionShelf      shelf = 'v' // number -> the accepted Revision
+	rivalRevisionShelf shelf = 'w' // number -> the first Revision that was refused as its rival
 )
 
 // records reads and writes an archive in the canonical encoding.

@@ -154,7 +154,10 @@ func (v *Verifier) anchored(now time.Time, key Trusted, checkpoint *Checkpoint, 
 	if checkpoint == nil || checkpoint.For != key.Ref {
 		return false, fmt.Errorf("%w: no checkpoint names base %v", ErrInvalid, key.Ref)
 	}
-	if err := checkpoint.Check(v.network); err != nil {
+	if checkpoint.Stale(v.network, now) {
+		return false, nil
+	}
+	if err := checkpoint.Check(v.network, now); err != nil {
 		return false, err
 	}
 	lapsed := !now.Before(v.Head(at).Expiry(v.network))

@@ -14,8 +14,8 @@ type Checked[T any] struct{ value T }
 func (c Checked[T]) Get() T { return c.value }
 
 // CheckCheckpoint is Checkpoint.Check for one that is to be kept.
-func (n *Network) CheckCheckpoint(p Checkpoint) (Checked[Checkpoint], error) {
-	if err := p.Check(n); err != nil {
+func (n *Network) CheckCheckpoint(now time.Time, p Checkpoint) (Checked[Checkpoint], error) {
+	if err := p.Check(n, now); err != nil {
 		return Checked[Checkpoint]{}, err
 	}
 	return Checked[Checkpoint]{p}, nil

@@ -115,7 +115,7 @@ func FuzzAdd(f *testing.F) {
 	trail := b.Trail(home, key.Ref)
 	f.Add(wire.Encode(&chain.Proof{Links: links[:4]}), wire.Encode(&chain.Proof{Links: links[4:], Trail: trail}))
 	f.Add(wire.Encode(&chain.Proof{Checkpoint: b.Checkpoint(key.Ref)}), wire.Encode(&chain.Proof{Links: links}))
-	b.Network.Scheme = gullible{b.Network.Scheme.(*counter), slices.Concat(b.At("000").Roster, b.Network.AnchorRoster())}
+	b.Network.Scheme = gullible{b.Network.Scheme.(*counter), slices.Concat(b.At("000").Roster, b.Network.Latest().Signers())}
 	before := open(f, b, archive, chain.Home).Heads(everywhere)
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		copied := archive.Clone()

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"bytes"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,18 +13,79 @@ import (
 )
 
 // fileVersion is the version of the network file's format.
-const fileVersion = 1
+const fileVersion = 2
 
-// networkFile is a Charter as people read it.
+// networkFile is a Network as people read it.
 type networkFile struct {
 	Version   int        `json:"version"`
 	Name      string     `json:"name"`
 	Founded   time.Time  `json:"founded"`
 	Params    fileParams `json:"params"`
-	Threshold int        `json:"threshold"`
-	Anchors   []Contact  `json:"anchors"`
 	Founders  []Node     `json:"founders"`
+	Revisions []Revision `json:"revisions"`
 }
+
+type fileRevision struct {
+	Number           uint64          `json:"number"`
+	Expires          time.Time       `json:"expires"`
+	Retires          time.Time       `json:"retires"`
+	Threshold        int             `json:"threshold"`
+	Anchors          []Anchor        `json:"anchors"`
+	OfflineThreshold int             `json:"offline_threshold"`
+	Offline          quorum.Roster   `json:"offline"`
+	LeastWire        int             `json:"least_wire"`
+	Admission        hexBytes        `json:"admission,omitempty"`
+	Signatures       []fileSignature `json:"signatures,omitempty"`
+}
+
+type fileSignature struct {
+	Key       quorum.PublicKey `json:"key"`
+	Signature hexBytes         `json:"signature"`
+}
+
+type hexBytes []byte
+
+// MarshalText implements encoding.TextMarshaler.
+func (b hexBytes) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, b), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (b *hexBytes) UnmarshalText(text []byte) (err error) {
+	*b, err = hex.AppendDecode(nil, text)
+	return err
+}
+
+// MarshalJSON writes a revision as the network file has it.
+func (r Revision) MarshalJSON() ([]byte, error) {
+	f := fileRevision{r.Number, asEncoded(r.Expires), asEncoded(r.Retires), r.Threshold, r.Anchors, r.OfflineThreshold, r.Offline, r.LeastWire, r.Admission, nil}
+	for _, e := range r.Signatures {
+		f.Signatures = append(f.Signatures, fileSignature{e.Key, e.Signature[:]})
+	}
+	return json.Marshal(f)
+}
+
+// UnmarshalJSON implements json.Unmarshaler, and refuses unknown fields.
+func (r *Revision) UnmarshalJSON(text []byte) error {
+	var f fileRevision
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&f); err != nil {
+		return err
+	}
+	if f.Expires.UnixMilli() < 0 || f.Retires.UnixMilli() < 0 || len(f.Signatures) > maxEndorsements {
+		return fmt.Errorf("revision %d lacks one of its times, or has too many signatures", f.Number)
+	}
+	*r = Revision{Terms: Terms{f.Number, Millis(f.Expires), Millis(f.Retires), f.Anchors, f.Threshold, f.Offline, f.OfflineThreshold, f.LeastWire, f.Admission}}
+	for _, s := range f.Signatures {
+		if len(s.Signature) != len(quorum.Signature{}) {
+			return errors.New("a signature must have 128 hexadecimal digits")
+		}
+		r.Signatures = append(r.Signatures, Endorsement{s.Key, quorum.Signature(s.Signature)})
+	}
+	return nil
+}
+
+// asEncoded returns the time that the canonical encoding has for t.
+func asEncoded(t time.Time) time.Time { return time.UnixMilli(max(t.UnixMilli(), 0)).UTC() }
 
 type fileParams struct {
 	Lifetime   duration `json:"lifetime"`
@@ -74,21 +136,36 @@ func ParseNetwork(file []byte) (*Network, error) {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return nil, errors.New("network file: something follows its end")
 	}
+	if len(f.Revisions) == 0 || len(f.Revisions[0].Signatures) > 0 {
+		return nil, errors.New("network file: it must have a first revision, without signatures")
+	}
 	p := f.Params
-	return NewNetwork(Charter{
-		Name: f.Name, Founded: f.Founded, Founders: f.Founders, Anchors: f.Anchors, Threshold: f.Threshold,
+	n, err := NewNetwork(Charter{
+		Name: f.Name, Founded: f.Founded, Founders: f.Founders, First: f.Revisions[0].Terms,
 		Params: Params{
 			p.Lifetime.Duration, p.Renewal.Duration, p.Grace.Duration, p.Skew.Duration, p.Silence.Duration, p.Batch.Duration,
 			p.MinSeats, p.MaxSeats, p.SplitSeats, p.Difficulty,
 		},
 	}, quorum.Ed25519())
+	if err != nil {
+		return nil, err
+	}
+	for i := 1; i < len(f.Revisions); i++ {
+		if f.Revisions[i].Number != uint64(i+1) {
+			return nil, errors.New("network file: its revisions must be numbered in order")
+		}
+		if n, err = n.Revise(&f.Revisions[i]); err != nil {
+			return nil, fmt.Errorf("network file: %w", err)
+		}
+	}
+	return n, nil
 }
 
 // File returns the network file that ParseNetwork reads.
 func (n *Network) File() []byte {
 	p := n.Params
 	file, err := json.MarshalIndent(networkFile{
-		Version: fileVersion, Name: n.Name, Founded: n.Founded, Threshold: n.Threshold, Anchors: n.Anchors, Founders: n.Founders,
+		Version: fileVersion, Name: n.Name, Founded: n.Founded, Founders: n.Founders, Revisions: n.revisions,
 		Params: fileParams{
 			duration{p.Lifetime}, duration{p.Renewal}, duration{p.Grace}, duration{p.Skew}, duration{p.Silence}, duration{p.Batch},
 			p.MinSeats, p.MaxSeats, p.SplitSeats, p.Difficulty,

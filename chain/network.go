@@ -2,6 +2,7 @@ package chain
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -43,8 +44,7 @@ func (p *Params) Code(c *wire.Coder) {
 	}
 }
 
-// Charter is what a network file says. All of it but the anchors' endpoints
-// makes up the network's identity.
+// Charter is what a network is founded with. All of it makes up the network's identity.
 type Charter struct {
 	Name    string
 	Params  Params
@@ -52,23 +52,24 @@ type Charter struct {
 	// Founders are the members of the first key. Their addresses are given,
 	// since there is no section key yet to work on.
 	Founders []Node
-	// Anchors sign checkpoints, and are where a newcomer knocks first.
-	Anchors   []Contact
-	Threshold int // how many anchors make a checkpoint
+	// First is the first revision. Network.Latest says what holds now.
+	First Terms
 }
 
-// Network is a checked Charter with all that follows from it. It is immutable.
+// Network is a checked Charter with the revisions since. It is immutable.
 type Network struct {
 	Charter
 	quorum.Domain
-	genesis *Key
+	genesis     *Key
+	revisions   []Revision
+	revisionIDs []quorum.Hash
 }
 
 // NewNetwork checks a charter. The scheme is quorum.Ed25519 outside simulations.
 func NewNetwork(charter Charter, scheme quorum.Scheme) (*Network, error) {
 	n := &Network{Charter: charter, Domain: quorum.Domain{Scheme: scheme}}
-	n.Founded, n.Founders, n.Anchors = Millis(n.Founded), slices.Clone(n.Founders), slices.Clone(n.Anchors)
-	p, anchors, census := &n.Params, n.AnchorRoster(), n.GenesisCensus()
+	n.Founded, n.Founders = Millis(n.Founded), slices.Clone(n.Founders)
+	p, census := &n.Params, n.GenesisCensus()
 	switch {
 	case p.Renewal <= 0 || p.Lifetime <= p.Renewal || p.Grace < 0 || p.Skew < 0 || p.Silence <= 0:
 		return nil, errors.New("network: durations must be positive, and keys must be renewed before they expire")
@@ -80,23 +81,26 @@ func NewNetwork(charter Charter, scheme quorum.Scheme) (*Network, error) {
 		return nil, errors.New("network: difficulty must be from 0 to 64")
 	case !census.Roster().Valid() || len(n.Founders) > p.MaxSeats:
 		return nil, errors.New("network: founders must be distinct and fit one section")
-	case !anchors.Valid() || 2*n.Threshold <= len(anchors) || n.Threshold > len(anchors):
-		return nil, errors.New("network: anchors must be distinct, and a checkpoint must need most of them")
-	case slices.ContainsFunc(slices.Concat(census.Roster(), anchors), func(key quorum.PublicKey) bool { return !key.Sound() }):
-		return nil, errors.New("network: a founder's or an anchor's key is not a sound Ed25519 key")
+	case n.First.Number != 1:
+		return nil, errors.New("network: the first revision must have the number 1")
+	case slices.ContainsFunc(census.Roster(), func(key quorum.PublicKey) bool { return !key.Sound() }):
+		return nil, errors.New("network: a founder's key is not a sound Ed25519 key")
 	case n.Founded.Year() > 9999 || !utf8.ValidString(n.Name):
 		return nil, errors.New("network: a file cannot hold this name or founding time")
 	case wire.Decode(wire.Encode(census), new(Census)) != nil:
 		return nil, errors.New("network: a founder's endpoint or API is too long")
+	}
+	if err := n.First.check(census.Roster()); err != nil {
+		return nil, fmt.Errorf("network: %w", err)
 	}
 	n.ID = n.Digest("network", wire.Func(func(c *wire.Coder) {
 		c.String(&n.Name, math.MaxInt)
 		p.Code(c)
 		c.Time(&n.Founded)
 		census.Code(c)
-		anchors.Code(c)
-		wire.Small(c, &n.Threshold, quorum.MaxSeats)
+		n.First.Code(c)
 	}))
+	n.revisions, n.revisionIDs = []Revision{{Terms: n.First}}, []quorum.Hash{n.First.ID(n)}
 	n.genesis = &Key{Birth: n.Founded, Roster: census.Roster(), Census: census.Hash(n)}
 	return n, nil
 }
@@ -106,15 +110,6 @@ func (n *Network) Genesis() *Key { return n.genesis }
 
 // GenesisCensus returns the census of the first key.
 func (n *Network) GenesisCensus() *Census { return &Census{Members: n.Founders} }
-
-// AnchorRoster returns the anchors' keys, in the order that checkpoints use.
-func (n *Network) AnchorRoster() quorum.Roster {
-	roster := make(quorum.Roster, len(n.Anchors))
-	for i, anchor := range n.Anchors {
-		roster[i] = anchor.Key
-	}
-	return roster
-}
 
 // Millis cuts t to what the encoding keeps of it.
 func Millis(t time.Time) time.Time { return time.UnixMilli(t.UnixMilli()).UTC() }

@@ -12,10 +12,10 @@ import (
 func TestNetworkFile(t *testing.T) {
 	n := chaintest.New(chaintest.Config{Name: "test"}).Network
 	file := string(n.File())
-	anchor, founder := n.Anchors[0], n.Founders[0]
+	anchor, founder := n.Latest().Anchors[0], n.Founders[0]
 	for _, c := range []struct{ old, new, want string }{
 		{`"6h"`, `"360m"`, "the same"},
-		{anchor.Endpoint, "elsewhere:1", "the same"},
+		{anchor.Endpoint, "elsewhere:1", "another"},
 		{`"test"`, `"other"`, "another"},
 		{`"2m"`, `"1m30.5s"`, "another"},
 		{`"threshold": 2`, `"threshold": 3`, "another"},
@@ -23,8 +23,8 @@ func TestNetworkFile(t *testing.T) {
 		{founder.Endpoint, "elsewhere:1", "another"},
 		{`"2030-`, `"2031-`, "another"},
 		{`"grace"`, `"grase"`, `unknown field "grase"`},
-		{`"version": 1`, `"version": 2, "novelty": 1`, "version is 2"},
-		{`"version": 1,`, ``, "version is 0"},
+		{`"version": 2`, `"version": 3, "novelty": 1`, "version is 3"},
+		{`"version": 2,`, ``, "version is 0"},
 		{`"6h"`, `6`, "lifetime"},
 		{`"6h"`, `"1h"`, "renewed before they expire"},
 		{`"max_seats": 30`, `"max_seats": 33`, "section sizes"},
@@ -33,6 +33,9 @@ func TestNetworkFile(t *testing.T) {
 		{founder.Key.String(), n.Founders[1].Key.String(), "founders must be distinct"},
 		{founder.Key.String(), strings.Repeat("0", 64), "not a sound"},
 		{anchor.Key.String(), "01" + strings.Repeat("0", 62), "not a sound"},
+		{anchor.Signer.String(), founder.Key.String(), "must all differ"},
+		{anchor.Signer.String(), anchor.Key.String(), "must all differ"},
+		{n.First.Offline[0].String(), anchor.Signer.String(), "must all differ"},
 		{founder.Endpoint, strings.Repeat("x", 129), "too long"},
 		{founder.Address.String(), "00", "64 hexadecimal digits"},
 		{"\n}\n", "\n}}", "follows its end"},

@@ -73,13 +73,17 @@ func VouchDigest(n *Network, by quorum.Hash, neighbour Ref) quorum.Hash {
 // Checkpoint is the anchors' certificate that a key is genuine. It counts as
 // a whole trail.
 type Checkpoint struct {
-	For         Ref
+	For Ref
+	// Under is the ID of the revision whose anchors the seats stand for. It is not
+	// signed, so an anchor need not have heard of the revision that names it.
+	Under       quorum.Hash
 	Certificate quorum.Certificate
 }
 
 // Code implements the canonical encoding.
 func (p *Checkpoint) Code(c *wire.Coder) {
 	p.For.Code(c)
+	p.Under.Code(c)
 	p.Certificate.Code(c)
 }
 

@@ -175,9 +175,19 @@ func (v *Vouch) addTo(batch *quorum.Batch, n *Network) error {
 	return nil
 }
 
-// Check verifies that enough anchors signed p.
-func (p *Checkpoint) Check(n *Network) error {
-	if err := n.VerifyAtLeast(n.Threshold, n.AnchorRoster(), CheckpointDigest(n, p.For), &p.Certificate); err != nil {
+// Stale reports whether p's revision is not in force. Such a checkpoint confirms nothing, but an honest node may have sent it.
+func (p *Checkpoint) Stale(n *Network, now time.Time) bool {
+	_, inForce := n.InForce(now, p.Under)
+	return !inForce
+}
+
+// Check verifies that enough anchors of a revision that is in force signed p.
+func (p *Checkpoint) Check(n *Network, now time.Time) error {
+	terms, inForce := n.InForce(now, p.Under)
+	if !inForce {
+		return fmt.Errorf("%w: checkpoint for key %v: its revision of the network file is unknown, has expired or is retired", ErrInvalid, p.For)
+	}
+	if err := n.VerifyAtLeast(terms.Threshold, terms.Signers(), CheckpointDigest(n, p.For), &p.Certificate); err != nil {
 		return fmt.Errorf("checkpoint for key %v: %w", p.For, invalid(err))
 	}
 	return nil

@@ -87,6 +87,7 @@ func NewVerifier(n *Network, archive Archive) (*Verifier, error) {
 		u.store(first)
 		u.crown(&head{Trusted: first})
 		u.finish(time.Time{})
+		v.restoreRevisions()
 		return v, nil
 	}
 	if !v.archive.has(keyShelf, first.Ref.ID) {
@@ -104,6 +105,7 @@ func NewVerifier(n *Network, archive Archive) (*Verifier, error) {
 	if len(v.Rivals()) != len(v.archive.list(rivalShelf)) {
 		return nil, errors.New("chain: the archive has lost the report of a rival")
 	}
+	v.restoreRevisions()
 	return v, nil
 }
 
@@ -150,7 +152,7 @@ func (v *Verifier) Rewind(now time.Time, proof *Proof) bool {
 		return false
 	}
 	early := func(head Trusted) bool { return v.network.early(now, head.Birth) }
-	if slices.ContainsFunc(v.Heads(address.Prefix{}), early) || proof.Checkpoint.Check(v.network) != nil {
+	if slices.ContainsFunc(v.Heads(address.Prefix{}), early) || proof.Checkpoint.Check(v.network, now) != nil {
 		return false
 	}
 	v.latest = now.Round(0)

@@ -85,12 +85,12 @@ func TestAKeysHoldersCannotSetAClientsTimeBackWithoutACheckpoint(t *testing.T) {
 		forge := altering(func(page call.Proved) call.Event {
 			key, _ := w.prover.Lookup(page.Key.ID)
 			signed := w.chain.Certify(key.Roster, key.Roster.Quorum(), chain.CheckpointDigest(w.chain.Network, key.Ref))
-			page.Proof.Checkpoint = &chain.Checkpoint{For: key.Ref, Certificate: signed}
+			page.Proof.Checkpoint = &chain.Checkpoint{For: key.Ref, Under: w.chain.Network.LatestID(), Certificate: signed}
 			return page
 		})
 		members := w.members(alice())
 		w.do(func() {
-			for _, anchor := range w.chain.Network.Anchors {
+			for _, anchor := range w.chain.Network.Latest().Anchors {
 				members = append(members, w.node(anchor.API))
 			}
 			for _, n := range members {

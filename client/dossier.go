@@ -19,7 +19,7 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-const dossierVersion = 1
+const dossierVersion = 2
 
 // Dossier is a receipt or the evidence of a fork, with all that a stranger needs
 // to check it offline: the chain from the first key, and the anchors' checkpoint
@@ -29,8 +29,10 @@ type Dossier struct {
 	Receipt *mail.Receipt
 	Opening *Opening // of the receipt's message; without it, nothing ties the receipt to a payload
 	Fork    *chain.Fork
-	Pages   []chain.Proof
-	Made    time.Time // when the checkpoint's key was live
+	// Revisions lead from any copy of the network file to the anchors that signed.
+	Revisions []chain.Revision
+	Pages     []chain.Proof
+	Made      time.Time // when the checkpoint's key was live
 }
 
 // Finding is what a sound dossier shows.
@@ -48,6 +50,7 @@ func (d *Dossier) code(c *wire.Coder) {
 	wire.Optional(c, &d.Opening)
 	wire.Optional(c, &d.Fork)
 	c.Require((d.Receipt == nil) != (d.Fork == nil), "want one receipt or one fork")
+	wire.List(c, &d.Revisions, math.MaxInt)
 	wire.List(c, &d.Pages, math.MaxInt)
 }
 
@@ -86,6 +89,9 @@ func (d *Dossier) Verify(n *chain.Network) (Finding, error) {
 	}
 	// This verifier follows no section, so only the checkpoint makes it accept a link, whatever Made says.
 	v, err := chain.NewVerifier(n, kv.NewMemory())
+	if err == nil {
+		_ = v.Revise(d.Revisions) // a checkpoint that rests on one that is refused confirms nothing
+	}
 	for i := 0; i < len(d.Pages) && (err == nil || clientcore.IsMissing(err)); i++ {
 		_, err = v.Add(d.Made, &d.Pages[i])
 	}
@@ -132,11 +138,12 @@ func (c *Client) gather(ctx context.Context, member remote.Node, d *Dossier) err
 	}
 	_, target := d.subject(c.network)
 	for d.Pages = nil; len(d.Pages) < clientcore.MaxPages; {
-		proved, err := askPage(ctx, member, call.Prove{Address: target, Known: v.Known(address.Prefix{}), Checkpoint: true})
+		proved, err := askPage(ctx, member, call.Prove{Address: target, Known: v.Known(address.Prefix{}), Revision: v.Network().LatestID(), Checkpoint: true})
 		if err != nil {
 			return err
 		}
-		d.Pages, d.Made = append(d.Pages, proved.Proof), chain.Millis(time.Now())
+		_ = v.Revise(proved.Revisions) // as in Verify
+		d.Revisions, d.Pages, d.Made = v.Network().Revisions(), append(d.Pages, proved.Proof), chain.Millis(time.Now())
 		if _, err = v.Add(d.Made, &proved.Proof); !clientcore.IsMissing(err) || len(proved.Proof.Links) == 0 {
 			return err
 		}

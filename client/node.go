@@ -31,3 +31,11 @@ func (n *Node) History(ctx context.Context, key chain.Ref) (chain.Key, []chain.S
 	page, err := n.remote.History(ctx, key)
 	return page.Key, page.Steps, err
 }
+
+// Network returns the network file as the node has it, with its revisions checked. Compare its ID with one that you know.
+func (n *Node) Network(ctx context.Context) (*chain.Network, error) { return n.remote.Network(ctx) }
+
+// Revise hands the node a network's revisions, which it passes on to all the others.
+func (n *Node) Revise(ctx context.Context, network *chain.Network) error {
+	return n.remote.Revise(ctx, network.Revisions())
+}

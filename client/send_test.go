@@ -455,7 +455,7 @@ func TestAFalseStartIsNotBelieved(t *testing.T) {
 
 func TestConnectSaysWhenNobodyAnswers(t *testing.T) {
 	inWorld(t, func(w *world) {
-		for _, anchor := range w.chain.Network.Anchors {
+		for _, anchor := range w.chain.Network.Latest().Anchors {
 			w.node(anchor.API).dead = true
 		}
 		if err := w.open(client.Config{Secret: alice()}).Connect(w.Context()); !errors.Is(err, client.ErrUnreachable) {

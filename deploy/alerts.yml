@@ -39,6 +39,21 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A certified branch steps over a key that the node has accepted. The log names both keys.
+      - alert: LanternetRivalRevision
+        expr: lanternet_rival_revisions > 0 unless lanternet_rival_revisions == lanternet_rival_revisions offset 1d
+        labels: {severity: critical}
+        annotations:
+          summary: The offline keys have signed two revisions of the network file with one number. Tell their holders.
+      - alert: LanternetNetworkFileExpiring
+        expr: lanternet_revision_expiry_seconds < 90 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The network file expires within 90 days, after which nobody can join. The holders of its offline keys must sign a revision.
+      - alert: LanternetTooOld
+        expr: lanternet_too_old == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The program is too old to join the network, so the node could not come back if it lost its place. Upgrade it.
       - alert: LanternetKeyNotRenewed
         expr: lanternet_key_expiry_seconds < 4 * 3600
         for: 15m

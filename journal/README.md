@@ -19,6 +19,7 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 - [The table of keys, and who walks a chain](table-of-keys.md)
 - [Proofs that nobody had checked](unchecked-proofs.md)
 - [First contact, and what the anchors and a client's own section are trusted for](first-contact.md)
+- [Succession of the network file](succession.md)
 
 ## Sections
 

@@ -5,6 +5,7 @@
 package chaintest
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -38,15 +39,16 @@ type Builder struct {
 	// Table, unless nil, is the table in the root of the next key.
 	Table []chain.Trusted
 
-	trees    merkle.Store
-	seats    int
-	heads    []chain.Trusted
-	secrets  map[quorum.PublicKey]*quorum.Secret
-	censuses map[quorum.Hash]*chain.Census
-	parents  map[quorum.Hash]*chain.Key
+	trees     merkle.Store
+	seats     int
+	heads     []chain.Trusted
+	secrets   map[quorum.PublicKey]*quorum.Secret
+	authority map[quorum.PublicKey]*quorum.Secret // the anchors' and the offline keys
+	censuses  map[quorum.Hash]*chain.Census
+	parents   map[quorum.Hash]*chain.Key
 }
 
-// New founds a network with three anchors, any two of which make a checkpoint.
+// New founds a network with three anchors and three offline keys, any two of which are enough. Its first revision outlasts any test's history.
 func New(config Config) *Builder {
 	if config.Seats == 0 {
 		config.Seats = 4
@@ -63,13 +65,13 @@ func New(config Config) *Builder {
 	b := &Builder{
 		Now: config.Founded, seats: config.Seats, trees: merkle.Open(kv.NewMemory()),
 		secrets: map[quorum.PublicKey]*quorum.Secret{}, censuses: map[quorum.Hash]*chain.Census{},
-		parents: map[quorum.Hash]*chain.Key{},
+		parents: map[quorum.Hash]*chain.Key{}, authority: map[quorum.PublicKey]*quorum.Secret{},
 	}
-	charter := chain.Charter{Name: config.Name, Params: config.Params, Founded: config.Founded, Threshold: 2}
+	charter := chain.Charter{Name: config.Name, Params: config.Params, Founded: config.Founded}
 	charter.Founders = b.fill(address.Prefix{}, nil).Members
-	for range 3 {
-		charter.Anchors = append(charter.Anchors, b.NewNode(address.Prefix{}).Contact)
-	}
+	charter.First = chain.Terms{Number: 1, Expires: config.Founded.AddDate(20, 0, 0), Retires: config.Founded}
+	b.NewAnchors(&charter.First)
+	b.NewOfflineKeys(&charter.First)
 	b.Network = must(chain.NewNetwork(charter, config.Scheme))
 	b.keep(b.Network.GenesisCensus())
 	b.heads = []chain.Trusted{b.Genesis()}
@@ -125,8 +127,10 @@ func (b *Builder) keep(census *chain.Census) *chain.Census {
 	return census
 }
 
-// Secret returns the secret of any node or anchor that b has made.
-func (b *Builder) Secret(key quorum.PublicKey) *quorum.Secret { return b.secrets[key] }
+// Secret returns the secret of any node, anchor or offline key that b has made.
+func (b *Builder) Secret(key quorum.PublicKey) *quorum.Secret {
+	return cmp.Or(b.secrets[key], b.authority[key])
+}
 
 // Census returns the census of any key that b has made.
 func (b *Builder) Census(key chain.Trusted) *chain.Census { return b.censuses[key.Census] }

@@ -14,7 +14,7 @@ func (b *Builder) Certify(roster quorum.Roster, signers int, digest quorum.Hash)
 	var cert quorum.Certificate
 	for seat, member := range roster[:signers] {
 		cert.Signers = cert.Signers.With(seat)
-		cert.Signatures = append(cert.Signatures, b.Network.Sign(b.secrets[member], digest))
+		cert.Signatures = append(cert.Signatures, b.Network.Sign(b.Secret(member), digest))
 	}
 	return cert
 }
@@ -32,7 +32,7 @@ func (b *Builder) CertifySummed(roster quorum.Roster, signers int, digest quorum
 func (b *Builder) secretsOf(members quorum.Roster) []*quorum.Secret {
 	secrets := make([]*quorum.Secret, len(members))
 	for seat, member := range members {
-		secrets[seat] = b.secrets[member]
+		secrets[seat] = b.Secret(member)
 	}
 	return secrets
 }
@@ -188,8 +188,8 @@ func (b *Builder) Trail(from address.Address, target chain.Ref) []chain.Vouch {
 	return trail
 }
 
-// Checkpoint has just enough anchors sign for a key.
+// Checkpoint has just enough anchors of the latest revision sign for a key.
 func (b *Builder) Checkpoint(key chain.Ref) *chain.Checkpoint {
-	digest := chain.CheckpointDigest(b.Network, key)
-	return &chain.Checkpoint{For: key, Certificate: b.Certify(b.Network.AnchorRoster(), b.Network.Threshold, digest)}
+	terms, digest := b.Network.Latest(), chain.CheckpointDigest(b.Network, key)
+	return &chain.Checkpoint{For: key, Under: b.Network.LatestID(), Certificate: b.Certify(terms.Signers(), terms.Threshold, digest)}
 }

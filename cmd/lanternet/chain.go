@@ -148,7 +148,7 @@ func (r *chainRun) reportedForks(ctx context.Context, network *chain.Network) (f
 	if r.via != "" {
 		urls = append(urls, r.via)
 	}
-	for _, anchor := range network.Anchors {
+	for _, anchor := range network.Latest().Anchors {
 		urls = append(urls, anchor.API)
 	}
 	for _, url := range urls {

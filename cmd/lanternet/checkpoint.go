@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -10,7 +9,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -59,7 +57,7 @@ func (a *app) checkpointCommand() *cobra.Command {
 	dirFlag(cmd, &c.dir)
 	cmd.Flags().StringVar(&c.network, "network", "", "the network `file` (default: the one in the directory)")
 	cmd.Flags().StringArrayVar(&c.urls, "node", []string{ownNode}, "API `URL` of a node that you trust; may be repeated")
-	cmd.Flags().StringArrayVar(&c.keys, "key", nil, "an anchor's key `file`; may be repeated (default: the node's in --dir)")
+	cmd.Flags().StringArrayVar(&c.keys, "key", nil, "an anchor's key `file`; may be repeated (default: anchor.key in --dir)")
 	cmd.Flags().StringVar(&c.file, "file", "checkpoint.json", "`file` in which signatures gather")
 	cmd.Flags().BoolVar(&c.yes, "yes", false, "sign without asking")
 	return cmd
@@ -132,15 +130,7 @@ func (c *checkpointRun) confirm(reports checkpoint.Reports, drafts []*checkpoint
 		}
 		fmt.Fprintf(c.stderr, "section %v, generation %d, key %v: the %s that %s reports\n", key.Prefix, key.Generation, key.ID, what, url)
 	}
-	if c.yes {
-		return nil
-	}
-	fmt.Fprint(c.stderr, "Everyone will believe a checkpoint, and it cannot be withdrawn. Sign? [y/N] ")
-	answer, _ := bufio.NewReader(c.stdin).ReadString('\n') // no answer is a no
-	if answer = strings.ToLower(strings.TrimSpace(answer)); answer != "y" && answer != "yes" {
-		return fail(exitUsage, errors.New("nothing was signed"), "answer y, or pass --yes")
-	}
-	return nil
+	return c.agree(c.yes, "Everyone will believe a checkpoint, and it cannot be withdrawn. Sign?")
 }
 
 // sign gives the drafts the signatures from the file, and then this machine's.
@@ -157,7 +147,7 @@ func (c *checkpointRun) sign(network *chain.Network, drafts []*checkpoint.Draft)
 		draft.Adopt(earlier)
 	}
 	if len(c.keys) == 0 {
-		c.keys = []string{node.Dir(c.dir).KeyFile()}
+		c.keys = []string{node.Dir(c.dir).AnchorFile()}
 	}
 	for _, path := range c.keys {
 		secret, err := node.ReadKey(path)

@@ -42,10 +42,17 @@ func (a *app) networkFoundCommand() *cobra.Command {
 	return cmd
 }
 
-// seatFounder gives a fresh directory the state of a member of the first key.
-func seatFounder(dir node.Dir, network *chain.Network) error {
+func unclaimed(dir node.Dir) error {
 	if _, err := dir.Network(); err == nil {
 		return fail(exitFailure, errors.New(string(dir)+" already belongs to a network"), "give another --dir")
+	}
+	return nil
+}
+
+// seatFounder gives a fresh directory the state of a member of the first key.
+func seatFounder(dir node.Dir, network *chain.Network) error {
+	if err := unclaimed(dir); err != nil {
+		return err
 	}
 	secret, err := node.ReadKey(dir.KeyFile())
 	if err != nil {

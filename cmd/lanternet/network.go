@@ -18,53 +18,54 @@ import (
 
 const networkInitHelp = `Start a new network, with this node as a founder, and write its network file.
 
-This node is also an anchor: its node key signs the checkpoints that newcomers
-start from, so keep a copy of it. The anchors are fixed for the network's life.
-To have several anchors or founders, run "lanternet network contact" on each of
-the others first.`
+This node is also an anchor: it signs the checkpoints that newcomers start from,
+with a key of its own. To have several anchors or founders, run "lanternet network
+contact" on each of the others first.
+
+Offline keys renew the network file each year, and can replace the anchors. Make
+them elsewhere with "lanternet network keygen". If none is given, one is written
+to offline.key: move it off this machine, and do not lose it.`
+
+// ownOfflineKey is where init puts an offline key if it is given none. It is not in the node's directory.
+const ownOfflineKey = "offline.key"
 
 func (a *app) networkCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "network", Short: "Start a new network", Args: cobra.NoArgs,
+		Use: "network", Short: "Start a new network, or revise its file", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }, // or a mistyped subcommand would succeed
 	}
 	cmd.AddCommand(a.networkInitCommand(), a.networkFoundCommand(), a.networkContactCommand())
+	cmd.AddCommand(a.networkKeygenCommand(), a.networkReviseCommand(), a.networkSignCommand(), a.networkPublishCommand())
 	return cmd
 }
 
 func (a *app) networkInitCommand() *cobra.Command {
 	var dir string
-	var anchors, founders []string
+	var founders []string
 	var founder chain.Contact
+	var m amendments
 	charter := chain.Charter{Params: chain.DefaultParams()}
 	cmd := &cobra.Command{
 		Use: "init NAME", Short: "Write the network file of a new network", Long: networkInitHelp, Args: cobra.ExactArgs(1),
 		Example: "  lanternet network init ours --endpoint node.example.org:7420",
 		RunE: func(_ *cobra.Command, args []string) error {
 			charter.Name = args[0]
-			for _, anchor := range anchors {
-				contact, err := parseAnchor(anchor)
-				if err != nil {
-					return fail(exitUsage, err, "run `lanternet network contact` on that machine")
-				}
-				charter.Anchors = append(charter.Anchors, contact)
-			}
 			for _, text := range founders {
-				contact, err := parseAnchor(text)
+				_, text, _ = cutSigner(text) // a founder may be an anchor too
+				contact, err := parseNode(text)
 				if err != nil {
 					return fail(exitUsage, err, "run `lanternet network contact` on that machine")
 				}
 				charter.Founders = append(charter.Founders, founderAt(contact))
 			}
-			return a.found(node.Dir(dir), founder, charter)
+			return a.found(node.Dir(dir), founder, charter, m)
 		},
 	}
 	dirFlag(cmd, &dir)
 	endpointFlag(cmd, &founder)
+	m.register(cmd)
 	f, p := cmd.Flags(), &charter.Params
-	f.StringArrayVar(&anchors, "anchor", nil, "a further anchor, as `key@host:port`, with ,URL unless its API is at port "+apiPort+"; may be repeated")
-	f.StringArrayVar(&founders, "founder", nil, "a further founder, as `key@host:port`, written like an anchor; may be repeated")
-	f.IntVar(&charter.Threshold, "threshold", 0, "how many anchors make a checkpoint (default: most of them)")
+	f.StringArrayVar(&founders, "founder", nil, "a further founder, as `key@host:port`, with ,URL unless its API is at port "+apiPort+"; may be repeated")
 	f.DurationVar(&p.Lifetime, "lifetime", p.Lifetime, "how long a section's key is trusted")
 	f.DurationVar(&p.Renewal, "renewal", p.Renewal, "the age at which a section replaces its key")
 	f.DurationVar(&p.Batch, "batch", p.Batch, "how long a join, or one eviction, may wait to share a handover")
@@ -83,19 +84,50 @@ func defaultAPI(endpoint string) string {
 	return "http://" + net.JoinHostPort(host, apiPort)
 }
 
-// parseAnchor gives every anchor an API, since a new client starts from whichever of them answers.
-func parseAnchor(text string) (chain.Contact, error) {
+// parseNode gives every node an API, since a new client starts from whichever anchor answers.
+func parseNode(text string) (chain.Contact, error) {
 	text, api, _ := strings.Cut(text, ",")
 	contact, err := parseContact(text)
 	contact.API = cmp.Or(api, defaultAPI(contact.Endpoint))
 	return contact, err
 }
 
-func formatAnchor(contact chain.Contact) string {
+func formatNode(contact chain.Contact) string {
 	if contact.API == defaultAPI(contact.Endpoint) {
 		return formatContact(contact)
 	}
 	return formatContact(contact) + "," + contact.API
+}
+
+// An anchor is written as its signing key, a plus sign and its node.
+func cutSigner(text string) (signer quorum.PublicKey, rest string, found bool) {
+	first, rest, found := strings.Cut(text, "+")
+	if !found || signer.UnmarshalText([]byte(first)) != nil {
+		return signer, text, false
+	}
+	return signer, rest, true
+}
+
+func parseAnchor(text string) (chain.Anchor, error) {
+	signer, rest, found := cutSigner(text)
+	if !found {
+		return chain.Anchor{}, fmt.Errorf("%q is not what `lanternet network contact --anchor` prints", text)
+	}
+	contact, err := parseNode(rest)
+	return chain.Anchor{Signer: signer, Contact: contact}, err
+}
+
+func formatAnchor(anchor chain.Anchor) string {
+	return anchor.Signer.String() + "+" + formatNode(anchor.Contact)
+}
+
+// anchorIn makes a directory's node an anchor, with a new key if need be.
+func anchorIn(dir node.Dir, contact chain.Contact) (chain.Anchor, error) {
+	secret, err := node.EnsureKey(dir.AnchorFile())
+	if err != nil {
+		return chain.Anchor{}, err
+	}
+	return chain.Anchor{Signer: secret.Public(), Contact: contact}, nil
 }
 
 // identify fills in a contact's key from a directory, making the key if need be.
@@ -116,15 +148,30 @@ func founderAt(contact chain.Contact) chain.Node {
 	return chain.Node{Contact: contact, Address: address.Address(contact.Key)}
 }
 
-func (a *app) found(dir node.Dir, founder chain.Contact, charter chain.Charter) error {
+func (a *app) found(dir node.Dir, founder chain.Contact, charter chain.Charter, m amendments) error {
+	if err := unclaimed(dir); err != nil {
+		return err
+	}
 	if err := identify(dir, &founder); err != nil {
+		return err
+	}
+	anchor, err := anchorIn(dir, founder)
+	if err != nil {
 		return err
 	}
 	charter.Founded = chain.Millis(time.Now())
 	charter.Founders = append([]chain.Node{founderAt(founder)}, charter.Founders...)
-	charter.Anchors = append([]chain.Contact{founder}, charter.Anchors...)
-	if charter.Threshold == 0 {
-		charter.Threshold = len(charter.Anchors)/2 + 1
+	charter.First = chain.Terms{Number: 1, Retires: charter.Founded, Anchors: []chain.Anchor{anchor}}
+	if len(m.offline) == 0 {
+		offline, err := node.EnsureKey(ownOfflineKey)
+		if err != nil {
+			return fail(exitFailure, err, "give an offline key with --offline")
+		}
+		charter.First.Offline = quorum.Roster{offline.Public()}
+		a.progress("the offline key is in %s. Move it off this machine, and keep it: without it the network file expires for good", ownOfflineKey)
+	}
+	if err := m.apply(&charter.First, charter.Founded); err != nil {
+		return fail(exitUsage, err, "see `lanternet network init --help`")
 	}
 	network, err := chain.NewNetwork(charter, quorum.Ed25519())
 	if err != nil {
@@ -139,6 +186,7 @@ func (a *app) found(dir node.Dir, founder chain.Contact, charter chain.Charter) 
 		if len(network.Founders) > 1 {
 			fmt.Fprintln(w, "Each other founder must, before its first start, run:\n  lanternet network found network.json")
 		}
+		fmt.Fprintf(w, "Renew the network file before %s, with:\n  lanternet network revise\n", network.First.Expires.Format(time.DateOnly))
 		fmt.Fprintf(w, "Give %s to others, who join with:\n  lanternet node --network network.json\n", dir.NetworkFile())
 	})
 }
@@ -146,17 +194,26 @@ func (a *app) found(dir node.Dir, founder chain.Contact, charter chain.Charter) 
 func (a *app) networkContactCommand() *cobra.Command {
 	var dir string
 	var contact chain.Contact
+	var asAnchor bool
 	cmd := &cobra.Command{
 		Use: "contact", Short: "Print a node's key@host:port, making its key if need be", Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			if err := identify(node.Dir(dir), &contact); err != nil {
 				return err
 			}
-			text := formatAnchor(contact)
+			text := formatNode(contact)
+			if asAnchor {
+				anchor, err := anchorIn(node.Dir(dir), contact)
+				if err != nil {
+					return err
+				}
+				text = formatAnchor(anchor)
+			}
 			return a.print(map[string]string{"contact": text}, func(w io.Writer) { fmt.Fprintln(w, text) })
 		},
 	}
 	dirFlag(cmd, &dir)
 	endpointFlag(cmd, &contact)
+	cmd.Flags().BoolVar(&asAnchor, "anchor", false, "also make the key with which it signs checkpoints, from its next start, and print that first")
 	return cmd
 }

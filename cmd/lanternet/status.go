@@ -27,25 +27,27 @@ const (
 
 // statusReport is what status prints.
 type statusReport struct {
-	Ready       bool          `json:"ready"`
-	Stage       call.Stage    `json:"stage"`
-	Verdict     string        `json:"verdict"`
-	Warnings    []string      `json:"warnings"`
-	Contact     string        `json:"contact"`
-	Address     string        `json:"address"`
-	Section     string        `json:"section"`
-	Generation  uint64        `json:"generation"`
-	Expiry      time.Time     `json:"expiry"`
-	Members     int           `json:"members"`
-	Up          int           `json:"up"`
-	Needed      int           `json:"needed"`
-	Reserves    int           `json:"reserves"`
-	Neighbours  []string      `json:"neighbours"`
-	Forks       int           `json:"forks"`
-	Held        int           `json:"held"`
-	OldestHeld  float64       `json:"oldest_held_s"`
-	StoredBytes int64         `json:"stored_bytes"`
-	Counters    call.Counters `json:"counters"`
+	Ready          bool          `json:"ready"`
+	Stage          call.Stage    `json:"stage"`
+	Verdict        string        `json:"verdict"`
+	Warnings       []string      `json:"warnings"`
+	Contact        string        `json:"contact"`
+	Address        string        `json:"address"`
+	Section        string        `json:"section"`
+	Generation     uint64        `json:"generation"`
+	Expiry         time.Time     `json:"expiry"`
+	Revision       uint64        `json:"revision"`
+	RevisionExpiry time.Time     `json:"revision_expiry"`
+	Members        int           `json:"members"`
+	Up             int           `json:"up"`
+	Needed         int           `json:"needed"`
+	Reserves       int           `json:"reserves"`
+	Neighbours     []string      `json:"neighbours"`
+	Forks          int           `json:"forks"`
+	Held           int           `json:"held"`
+	OldestHeld     float64       `json:"oldest_held_s"`
+	StoredBytes    int64         `json:"stored_bytes"`
+	Counters       call.Counters `json:"counters"`
 }
 
 func (a *app) statusCommand() *cobra.Command {
@@ -83,7 +85,7 @@ func localNode() (chain.Contact, bool) {
 	if err != nil {
 		return chain.Contact{}, false
 	}
-	return network.Anchors[0], true
+	return network.Latest().Anchors[0].Contact, true
 }
 
 func describe(s *call.Status, now time.Time) *statusReport {
@@ -91,6 +93,7 @@ func describe(s *call.Status, now time.Time) *statusReport {
 		Ready: s.Ready(), Up: s.Headcount().Up, Needed: s.Headcount().Needed, Stage: s.Stage, Verdict: verdict(s), Warnings: warnings(s, now),
 		Contact: formatContact(s.Node.Contact), Address: s.Node.Address.String(),
 		Section: s.Ref.Prefix.String(), Generation: s.Ref.Generation, Expiry: s.Expiry,
+		Revision: s.Revision.Number, RevisionExpiry: s.Revision.Expires,
 		Members: len(s.Census.Members), Reserves: len(s.Census.Reserves), Neighbours: []string{}, Forks: len(s.Forks),
 		Held: s.Held, OldestHeld: s.OldestHeld.Seconds(), StoredBytes: s.Bytes, Counters: s.Counters,
 	}
@@ -149,6 +152,17 @@ func warnings(s *call.Status, now time.Time) []string {
 	if rivals := int(s.Counters.Rivals); rivals > 0 {
 		list = append(list, fmt.Sprintf("fork: refused branches step over the accepted keys of %s; the log names them", count(rivals, "section")))
 	}
+	for _, rival := range s.RivalRevisions {
+		list = append(list, fmt.Sprintf("fork: the offline keys have signed a second revision %d of the network file, which this node has refused", rival.Number))
+	}
+	if s.Revision.Excludes(s.Wire) {
+		list = append(list, fmt.Sprintf("this program is too old, so upgrade it: it speaks wire format %d, and a node needs %d to join, or to come back if it loses its place", s.Wire, s.Revision.LeastWire))
+	}
+	if date := s.Revision.Expires.Format(time.DateOnly); s.Revision.Expired(now) {
+		list = append(list, fmt.Sprintf("the network file expired on %s: no node can join, and no new client can start, until its offline keys sign a revision", date))
+	} else if s.Revision.Due(now) {
+		list = append(list, fmt.Sprintf("the network file expires on %s, after which nobody can join; its offline keys must sign a revision", date))
+	}
 	return list
 }
 
@@ -160,6 +174,7 @@ func (r *statusReport) write(w io.Writer, now time.Time) {
 	if left := r.Expiry.Sub(now); left > 0 {
 		fmt.Fprintf(w, "  trust       lasts another %s, unless renewed\n", span(left))
 	}
+	fmt.Fprintf(w, "  network     revision %d, until %s\n", r.Revision, r.RevisionExpiry.Format(time.DateOnly))
 	if len(r.Neighbours) > 0 {
 		fmt.Fprintf(w, "  neighbours  %s\n", strings.Join(r.Neighbours, " "))
 	}

@@ -136,6 +136,7 @@ func statusArrivesWhole(t *testing.T, connect func(scripted) Remote) {
 	want := call.Status{
 		Node: b.Census(key).Members[0], Stage: call.Member, Key: *key.Key, Ref: key.Ref, Census: *b.Census(key), Expiry: b.Now.UTC(),
 		Neighbours: []chain.Ref{first.Ref}, Renewal: &first.Ref, Forks: []*chain.Fork{{Key: *first.Key, Links: [2]chain.Link{b.Last(), rival.Last()}}},
+		Revision: *b.Network.Latest(), RivalRevisions: []chain.Revision{*rival.Revise()}, Wire: 1,
 		Down: 2, Held: 3, OldestHeld: time.Second, Bytes: 99, Lag: time.Millisecond, Counters: call.Counters{Accepted: 1, Rejected: 2},
 	}
 	for field, value := range reflect.ValueOf(want).Fields() {

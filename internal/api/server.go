@@ -30,7 +30,7 @@ func (s server) methods() map[string]method {
 	return map[string]method{
 		"Ping": unary(s.Ping), "Network": unary(s.Network), "Send": streaming(s.send), "Receipt": unary(s.Receipt),
 		"Read": streaming(s.read), "Acknowledge": unary(s.Acknowledge), "Prove": unary(s.Prove),
-		"Status": unary(s.Status), "History": unary(s.History), "Revive": unary(s.Revive),
+		"Status": unary(s.Status), "History": unary(s.History), "Revive": unary(s.Revive), "Revise": unary(s.Revise),
 	}
 }
 
@@ -187,14 +187,14 @@ func (s server) Prove(ctx context.Context, r *pb.ProveRequest) (*pb.ProveRespons
 	d := new(convert.Decoder)
 	proved, err := answer[call.Proved](ctx, s, d, call.Prove{
 		Address: convert.Decode[address.Address](d, r.GetAddress()), Known: convert.DecodeOrZero[chain.Known](d, r.GetKnown()), Checkpoint: r.GetCheckpoint(),
-		Start: r.GetStart(), Table: r.GetTable(),
+		Start: r.GetStart(), Table: r.GetTable(), Revision: convert.DecodeOrZero[quorum.Hash](d, r.GetRevision()),
 	})
 	if err != nil {
 		return nil, err
 	}
 	return &pb.ProveResponse{
 		Key: wire.Encode(&proved.Key), Proof: wire.Encode(&proved.Proof), Census: convert.EncodeOptional(proved.Census),
-		Section: convert.DescribeSection(proved.Key, proved.Census), Sibling: proved.Sibling,
+		Section: convert.DescribeSection(proved.Key, proved.Census), Sibling: proved.Sibling, Revisions: convert.EncodeAll(proved.Revisions),
 	}, nil
 }
 
@@ -221,4 +221,12 @@ func (s server) Revive(ctx context.Context, r *pb.ReviveRequest) (*pb.ReviveResp
 		return nil, err
 	}
 	return &pb.ReviveResponse{}, nil
+}
+
+func (s server) Revise(ctx context.Context, r *pb.ReviseRequest) (*pb.ReviseResponse, error) {
+	d := new(convert.Decoder)
+	if _, err := answer[call.Done](ctx, s, d, call.Revise{Revisions: convert.DecodeRevisions(d, r.GetRevisions())}); err != nil {
+		return nil, err
+	}
+	return &pb.ReviseResponse{}, nil
 }

@@ -72,6 +72,7 @@ func Open(e *env.Env) (*Atlas, error) {
 	if err != nil {
 		return nil, err
 	}
+	e.Net = verifier.Network()
 	a := &Atlas{Verifier: verifier, Table: table.Open(e.Net, e.Store, verifier), env: e, forks: len(verifier.Forks())}
 	e.Counters.Rivals = uint64(len(verifier.Rivals()))
 	a.censuses = map[quorum.Hash]*chain.Census{e.Net.Genesis().Census: e.Net.GenesisCensus()}
@@ -235,7 +236,7 @@ func (a *Atlas) exhume(checkpoint *chain.Checkpoint) []chain.Trusted {
 		return nil
 	}
 	key, ok := a.Unproved(func(key chain.Trusted) bool { return key.Ref == checkpoint.For })
-	if !ok || a.env.Now.Before(key.Expiry(a.env.Net)) || checkpoint.Check(a.env.Net) != nil {
+	if !ok || a.env.Now.Before(key.Expiry(a.env.Net)) || checkpoint.Check(a.env.Net, a.env.Now) != nil {
 		return nil
 	}
 	a.Verifier.Inherit([]*chain.Key{key.Key})
@@ -255,6 +256,20 @@ func (a *Atlas) OfferFork(fork *chain.Fork) {
 	} else if errors.Is(err, chain.ErrInvalid) {
 		a.env.Reject("fork evidence", err)
 	}
+}
+
+// Revise takes revisions of the network file, and tells the operator of a new one and of a rival.
+func (a *Atlas) Revise(revisions []chain.Revision) error {
+	rivals := len(a.RivalRevisions())
+	err := a.Verifier.Revise(revisions)
+	if a.Network() != a.env.Net {
+		a.env.Net = a.Network()
+		a.env.Log.Info("the network file has a new revision", "number", a.env.Net.Latest().Number, "expires", a.env.Net.Latest().Expires)
+	}
+	if len(a.RivalRevisions()) > rivals {
+		a.env.Log.Error("refused a rival revision of the network file: its offline keys are stolen or misused", "fork", err)
+	}
+	return err
 }
 
 // noteVerdict tells the operator of a fork.

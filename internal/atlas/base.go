@@ -9,10 +9,8 @@ import (
 	"github.com/lanternet/lanternet/internal/table"
 )
 
-// Anchor reports whether the node is one of the network's anchors.
-func (a *Atlas) Anchor() bool {
-	return slices.ContainsFunc(a.env.Net.Anchors, func(c chain.Contact) bool { return c.Key == a.env.Self.Key })
-}
+// Anchor reports whether the node has an anchor's key. It acts as one before any revision names it, so as to be ready.
+func (a *Atlas) Anchor() bool { return a.env.Anchor != nil }
 
 // Newcomer reports whether the node may start at a checkpoint, and so trust the anchors alone.
 // One that a key lists walks from that key, however old, and an anchor takes nobody's word.
@@ -76,7 +74,7 @@ func (a *Atlas) CheckStart(at address.Address, head chain.Ref, proof *chain.Proo
 		return chain.Trusted{}, chain.Proof{}, false
 	}
 	checked, ok := newcomer.StartFrom(a.env.Now, proof.Checkpoint, head)
-	return key, checked, ok && proof.Checkpoint.Check(a.env.Net) == nil
+	return key, checked, ok && proof.Checkpoint.Check(a.env.Net, a.env.Now) == nil
 }
 
 // MergeProof proves the node's own key to a client that has followed one side of a merge, and

@@ -20,7 +20,11 @@ var home address.Address
 // open returns the atlas, at some time, of a node in the first section that has accepted all of b's links.
 func open(t *testing.T, b *chaintest.Builder, self quorum.PublicKey, now time.Time) *atlas.Atlas {
 	t.Helper()
-	a, err := atlas.Open(&env.Env{Net: b.Network, Store: kv.NewMemory(), Now: now, Self: chain.Contact{Key: self}, Log: slog.New(slog.DiscardHandler)})
+	e := &env.Env{Net: b.Network, Store: kv.NewMemory(), Now: now, Self: chain.Contact{Key: self}, Log: slog.New(slog.DiscardHandler)}
+	if anchor := b.Network.Latest().Anchors[0]; anchor.Key == self {
+		e.Anchor = b.Secret(anchor.Signer)
+	}
+	a, err := atlas.Open(e)
 	if err == nil {
 		err = a.Adopt(b.Links)
 	}
@@ -42,7 +46,7 @@ func TestOnlyANewcomerTakesTheAnchorsWordAlone(t *testing.T) {
 	later := b.Branch()
 	later.Advance(7 * time.Hour)
 	key := later.Change(later.Change(later.At("00")))
-	for name, self := range map[string]quorum.PublicKey{"newcomer": {1}, "member": b.At("00").Roster[0], "anchor": b.Network.Anchors[0].Key} {
+	for name, self := range map[string]quorum.PublicKey{"newcomer": {1}, "member": b.At("00").Roster[0], "anchor": b.Network.Latest().Anchors[0].Key} {
 		a := open(t, b, self, later.Now)
 		a.Learn(later.Start(key))
 		if started := a.Own().Ref == key.Ref; started != (name == "newcomer") {
@@ -65,7 +69,7 @@ func TestOnlyAnAnchorFollowsADistantSectionAndOnlyWhileItsKeyIsLive(t *testing.T
 	b := fourSections()
 	later := b.Branch()
 	later.Advance(5 * time.Hour)
-	key, anchor := later.Renew(later.At("11")), b.Network.Anchors[0].Key
+	key, anchor := later.Renew(later.At("11")), b.Network.Latest().Anchors[0].Key
 	follows := func(self quorum.PublicKey, now time.Time) bool {
 		a := open(t, b, self, now)
 		a.Learn(&chain.Proof{Links: []chain.Link{later.Last()}})

@@ -169,11 +169,11 @@ func (a *Atlas) KeepCheckpoint(checked chain.Checked[chain.Checkpoint]) {
 	a.env.Store.Put(checkpointsKey, wire.Encode(wire.Func(a.codeCheckpoints)))
 }
 
-// Checkpoint returns the newest checkpoint for a key or one of its ancestors.
+// Checkpoint returns the newest checkpoint that counts for a key or one of its ancestors.
 func (a *Atlas) Checkpoint(key chain.Ref) *chain.Checkpoint {
 	var newest *chain.Checkpoint
 	for _, checkpoint := range a.checkpoints {
-		if checkpoint.For.Prefix.Overlaps(key.Prefix) && checkpoint.For.Generation <= key.Generation &&
+		if checkpoint.For.Prefix.Overlaps(key.Prefix) && checkpoint.For.Generation <= key.Generation && !checkpoint.Stale(a.env.Net, a.env.Now) &&
 			(newest == nil || checkpoint.For.Generation > newest.For.Generation) {
 			newest = &checkpoint
 		}
@@ -192,7 +192,7 @@ func (a *Atlas) keepWarrant(heads []chain.Trusted, proof *chain.Proof) {
 	if proof.Checkpoint == nil || len(heads) == 0 {
 		return
 	}
-	if checkpoint, err := a.env.Net.CheckCheckpoint(*proof.Checkpoint); err == nil {
+	if checkpoint, err := a.env.Net.CheckCheckpoint(a.env.Now, *proof.Checkpoint); err == nil {
 		a.KeepCheckpoint(checkpoint)
 	}
 }

@@ -32,7 +32,7 @@ func (a *Atlas) Storable(attestation *mail.Attestation) error {
 // TrustsTable reports whether the node takes keys on its section's word. The members of an expired
 // key may sign anything, and an anchor puts its name only to what it has checked itself.
 func (a *Atlas) TrustsTable() bool {
-	return a.Live(a.own.Key) && !a.env.Net.AnchorRoster().Has(a.env.Self.Key)
+	return a.Live(a.own.Key) && !a.Anchor()
 }
 
 // TakeListed takes a fellow's proof of some keys, and returns those that it lists without giving them.

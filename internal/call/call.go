@@ -110,6 +110,8 @@ type Prove struct {
 	Start bool
 	// Table says that the caller belongs to the node's section, and takes keys from its table.
 	Table bool
+	// Revision is the ID of the caller's latest revision of the network file.
+	Revision quorum.Hash
 	// Current says that the caller is the node itself, which wants the census and has no need of links. It is not in the API.
 	Current bool
 }
@@ -126,6 +128,11 @@ type History struct {
 // Revive hands over an operator's checkpoint. The event is Done or Refused.
 type Revive struct {
 	Checkpoint chain.Checkpoint
+}
+
+// Revise hands over revisions of the network file, in order. The event is Done or Refused.
+type Revise struct {
+	Revisions []chain.Revision
 }
 
 // Hangup ends a call from the client's side. Nothing accepted is undone.
@@ -194,6 +201,8 @@ type Proved struct {
 	Census *chain.Census // of Key, with the last page, if the node has it
 	// Sibling is the APIs of the sibling's members, if Key is the node's own and has asked to merge. Nothing proves them.
 	Sibling []string
+	// Revisions are those of the network file that the caller lacks. Take them first.
+	Revisions []chain.Revision
 }
 
 // Steps is a page of history.
@@ -238,6 +247,10 @@ type Status struct {
 	// Renewal is a key that the section has agreed on but that counts only once a checkpoint names it.
 	Renewal *chain.Ref
 	Forks   []*chain.Fork
+	// Revision is the latest of the network file, and RivalRevisions are those that the node has refused.
+	Revision       chain.Terms
+	RivalRevisions []chain.Revision
+	Wire           int // the newest wire format that it speaks
 	// Held counts the accepted or pending messages that have no receipt yet.
 	Held       int
 	OldestHeld time.Duration
@@ -270,6 +283,7 @@ func (Prove) request()       {}
 func (Inspect) request()     {}
 func (History) request()     {}
 func (Revive) request()      {}
+func (Revise) request()      {}
 func (Hangup) request()      {}
 
 func (Accepted) event()  {}

@@ -216,7 +216,7 @@ type Draft struct {
 
 // Sign adds an anchor's signature.
 func (d *Draft) Sign(n *chain.Network, anchor *quorum.Secret) error {
-	if !n.AnchorRoster().Has(anchor.Public()) {
+	if !n.Latest().Signers().Has(anchor.Public()) {
 		return fmt.Errorf("key %.8s is not an anchor of network %q", anchor.Public(), n.Name)
 	}
 	signature := n.Sign(anchor, chain.CheckpointDigest(n, d.Key))
@@ -235,14 +235,14 @@ func (d *Draft) Adopt(earlier []Draft) {
 
 // Checkpoint returns the checkpoint, and how many more anchors must sign before it counts.
 func (d *Draft) Checkpoint(n *chain.Network) (checkpoint chain.Checkpoint, missing int) {
-	checkpoint.For = d.Key
+	checkpoint.For, checkpoint.Under = d.Key, n.LatestID()
 	digest, cert := chain.CheckpointDigest(n, d.Key), &checkpoint.Certificate
-	for seat, anchor := range n.AnchorRoster() {
+	for seat, anchor := range n.Latest().Signers() {
 		if s := d.Signatures[anchor]; len(s) == len(quorum.Signature{}) && n.Signed(anchor, digest, quorum.Signature(s)) {
 			cert.Signers, cert.Signatures = cert.Signers.With(seat), append(cert.Signatures, quorum.Signature(s))
 		}
 	}
-	return checkpoint, max(n.Threshold-len(cert.Signatures), 0)
+	return checkpoint, max(n.Latest().Threshold-len(cert.Signatures), 0)
 }
 
 // Deliver hands a checkpoint to the nodes that lack its key, and returns how many took it.

@@ -57,7 +57,7 @@ func (s *section) refreshSoon() {
 func (s *section) sources() []*member {
 	ranked := s.byRank(s.members)
 	best := min(len(ranked), 3)
-	return slices.Concat(ranked[:best], s.byRank(s.seeds), ranked[best:])
+	return slices.Concat(ranked[:best], s.byRank(slices.Concat(s.seeds, s.anchors)), ranked[best:])
 }
 
 // lookAcross asks some of the sibling's members about a section that has asked to merge. If that has yielded and is then
@@ -78,7 +78,7 @@ func (s *section) lookAcross(apis []string) {
 func (r *race) askNext() {
 	if len(r.untried) == 0 {
 		if r.open == 0 {
-			r.finish(Mention(ErrUnreachable, r.failure))
+			r.finish(Mention(ErrUnreachable, r.s.m.trust.explain(r.failure)))
 		}
 		return
 	}

@@ -36,6 +36,7 @@ var errNoMember = errors.New("no member of the section is left to try")
 type section struct {
 	m         *Machine
 	seeds     []*member
+	anchors   []*member
 	key       chain.Trusted // whose census this is; zero until one is known
 	members   []*member     // those with an API, in seat order
 	accepting estimate
@@ -57,11 +58,7 @@ func (s *section) open(m *Machine, config *Config) error {
 	for _, url := range config.Seeds {
 		s.seeds = append(s.seeds, newMember(chain.Contact{API: url}))
 	}
-	for _, i := range m.rand.Perm(len(m.network.Anchors)) {
-		if anchor := m.network.Anchors[i]; anchor.API != "" {
-			s.seeds = append(s.seeds, newMember(anchor))
-		}
-	}
+	s.meetAnchors()
 	for _, census := range config.Censuses {
 		s.adopt(census)
 	}
@@ -73,6 +70,17 @@ func (s *section) open(m *Machine, config *Config) error {
 		s.adopt(&census)
 	}
 	return nil
+}
+
+// meetAnchors takes the anchors of the latest revision, in a random order.
+func (s *section) meetAnchors() {
+	anchors := s.m.trust.verifier.Network().Latest().Contacts()
+	s.anchors = nil
+	for _, i := range s.m.rand.Perm(len(anchors)) {
+		if anchors[i].API != "" {
+			s.anchors = append(s.anchors, newMember(anchors[i]))
+		}
+	}
 }
 
 // adopt takes a census if it is that of the newest trusted key of the client's section.

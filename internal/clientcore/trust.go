@@ -145,6 +145,25 @@ func (t *trust) offer(from *member, proof *chain.Proof, ref chain.Ref) (chain.Tr
 	return key, err
 }
 
+// revise takes revisions of the network file. One that is refused has no bearing on the proof that it came with.
+func (t *trust) revise(revisions []chain.Revision) {
+	before := t.verifier.Network()
+	if err := t.verifier.Revise(revisions); err != nil {
+		t.m.log.Warn("refused a revision of the network file", "reason", err)
+	}
+	if t.verifier.Network() != before {
+		t.m.section.meetAnchors()
+	}
+}
+
+// explain adds to a failure to start that the network file has expired, if it has.
+func (t *trust) explain(failure error) error {
+	if terms := t.verifier.Network().Latest(); terms.Expired(t.m.now) {
+		return fmt.Errorf("the network file expired on %s, and no node gave a later revision: %w", terms.Expires.Format(time.DateOnly), failure)
+	}
+	return failure
+}
+
 // IsMissing reports whether a verdict is "not yet provable".
 func IsMissing(verdict error) bool {
 	_, missing := errors.AsType[*chain.MissingError](verdict)
@@ -243,7 +262,7 @@ func (f *fetch) askPage() {
 		return
 	}
 	f.pages++
-	f.request.Known = f.verifier.Known(f.section)
+	f.request.Known, f.request.Revision = f.verifier.Known(f.section), f.verifier.Network().LatestID()
 	own := f.request.Address == f.home
 	if !f.walks {
 		f.request.Table = !own && !f.request.Checkpoint
@@ -261,6 +280,7 @@ func (f *fetch) takePage(page call.Proved, err error) {
 		return
 	}
 	f.spent.count(&page.Proof)
+	f.revise(page.Revisions)
 	_, err = f.offer(f.from, &page.Proof, page.Key)
 	if err == nil {
 		f.m.section.adopt(page.Census)
@@ -274,7 +294,7 @@ func (f *fetch) takePage(page call.Proved, err error) {
 		f.section = *wider
 	}
 	switch {
-	case !sameKnown(f.verifier.Known(f.section), f.request.Known):
+	case !sameKnown(f.verifier.Known(f.section), f.request.Known), f.request.Revision != f.verifier.Network().LatestID():
 		f.askPage()
 	case !f.homeFetched:
 		f.fetchHome()

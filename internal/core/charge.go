@@ -91,7 +91,7 @@ func (b *bill) add(m peer.Message, answered int, reading time.Duration, cause en
 		if m.Forward {
 			b.work += packetWork
 		}
-	case *peer.AskAnchor, *peer.Join:
+	case *peer.AskAnchor, *peer.Join, *peer.Revised:
 		b.work += questionWork
 	case *peer.Packet:
 		b.work += packetWork
@@ -139,7 +139,7 @@ func callWork(request call.Request, answered bool) time.Duration {
 	switch request.(type) {
 	case call.Inspect, call.History:
 		return statusWork
-	case call.Revive:
+	case call.Revive, call.Revise:
 		return networkWork
 	case call.Prove:
 		if !answered {

@@ -60,7 +60,7 @@ func New(config Config, store kv.Store, now time.Time) (Machine, error) {
 
 func start(config Config, store kv.Store, now time.Time) (*node, error) {
 	e := &env.Env{
-		Net: config.Network, Secret: config.Secret, Store: store, Linger: config.Linger,
+		Net: config.Network, Secret: config.Secret, Anchor: config.Anchor, Store: store, Linger: config.Linger,
 		Self: chain.Contact{Key: config.Secret.Public(), Endpoint: config.Endpoint, API: config.API},
 		Rand: rand.New(rand.NewChaCha8(config.Entropy)), Log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 	}
@@ -180,8 +180,9 @@ func (n *node) Flush(now time.Time) Effects {
 		n.rounds.Flush()
 	}
 	n.shed()
+	n.trust.Warn()
 	effects := Effects{Replies: e.Replies, Probes: e.Probes, Pace: n.rounds.Pace(), Left: n.membership.Left()}
-	effects.Charges, effects.Pauses = e.Charges, n.pauses
+	effects.Charges, effects.Pauses, effects.Network = e.Charges, n.pauses, e.Net
 	e.Replies, e.Probes, e.Charges, n.pauses = nil, nil, nil, nil
 	for _, frame := range e.Frames(e.Now) {
 		if frame.To.Endpoint == "" {

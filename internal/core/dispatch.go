@@ -5,6 +5,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/relay"
+	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -80,6 +81,8 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 		n.trust.Compact(m)
 	case *peer.Forked:
 		n.atlas.OfferFork(&m.Fork)
+	case *peer.Revised:
+		n.trust.Revised(m)
 
 	case *peer.Join:
 		n.membership.Join(from, m)
@@ -136,6 +139,8 @@ func (n *node) serve(id call.ID, request call.Request) {
 		n.trust.Prove(id, r)
 	case call.Revive:
 		n.trust.Revive(id, r)
+	case call.Revise:
+		n.trust.Revise(id, r)
 	case call.Inspect:
 		n.env.Reply(id, n.status(), true)
 	case call.History:
@@ -161,6 +166,7 @@ func (n *node) status() call.Status {
 		Stage: n.membership.Stage(), Renewal: n.membership.Renewal(),
 		Key: *own.Key, Ref: own.Ref, Expiry: own.Expiry(n.env.Net), Down: n.membership.Down(own.Roster),
 		Forks: n.atlas.Forks(), Bytes: n.ledger.Bytes(), Lag: n.env.Lag(), Counters: n.env.Counters,
+		Revision: *n.env.Net.Latest(), RivalRevisions: n.atlas.RivalRevisions(), Wire: wire.Version,
 	}
 	if own.Census != nil {
 		status.Census = *own.Census

@@ -77,6 +77,8 @@ type Effects struct {
 	WakeAt  time.Time // start a turn by then, even without input
 	Pace    call.Pace // to tell applications that ping
 	Left    bool      // the node has handed over, and may exit
+	// Network has all the revisions that the node has accepted.
+	Network *chain.Network
 }
 
 // Pause slows down a peer that has had too much of the node's time.
@@ -99,6 +101,8 @@ type Send struct {
 type Config struct {
 	Network *chain.Network
 	Secret  *quorum.Secret
+	// Anchor, if set, makes the node an anchor, and is the key with which it signs checkpoints.
+	Anchor *quorum.Secret
 	// Endpoint and API are what the node tells others when it joins.
 	Endpoint, API string
 	// Seeds are where a newcomer knocks, besides the anchors.

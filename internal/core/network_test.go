@@ -97,7 +97,7 @@ func (w *network) add(place address.Address) *node {
 
 func (w *network) start(n *node) {
 	var err error
-	config := core.Config{Network: w.Network, Secret: n.secret, Endpoint: n.Endpoint, Entropy: sha256.Sum256(fmt.Append(n.Key[:], w.now))}
+	config := core.Config{Network: w.Network, Secret: n.secret, Anchor: w.genesis.Anchor(n.Key), Endpoint: n.Endpoint, Entropy: sha256.Sum256(fmt.Append(n.Key[:], w.now))}
 	if n.machine, err = core.New(config, n.store, w.now); err != nil {
 		w.Fatal(err)
 	}

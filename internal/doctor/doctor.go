@@ -57,7 +57,7 @@ func Examine(ctx context.Context, config node.Config, url string) ([]Finding, er
 	}
 	defer c.web.CloseIdleConnections()
 	absent := c.ask(ctx, url)
-	doors := slices.Concat(config.Network.Anchors, config.Seeds)
+	doors := slices.Concat(config.Network.Latest().Contacts(), config.Seeds)
 	witnesses := slices.Clone(doors)
 	for _, member := range c.status.Census.Members {
 		witnesses = append(witnesses, member.Contact)

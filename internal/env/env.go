@@ -19,8 +19,9 @@ import (
 // Env is one node's surroundings. Nothing in it does I/O.
 type Env struct {
 	Port
-	Net      *chain.Network
+	Net      *chain.Network // the atlas replaces it with each revision
 	Secret   *quorum.Secret
+	Anchor   *quorum.Secret // with which it signs checkpoints, or nil
 	Self     chain.Contact
 	Store    kv.Store
 	Rand     *rand.Rand

@@ -4,6 +4,8 @@
 package genesis
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -40,7 +42,7 @@ type Config struct {
 	Name   string
 	Params chain.Params
 	Scheme quorum.Scheme // must be safe for concurrent use
-	// Seed yields the secrets of former members. Outside a test it must be
+	// Seed yields the secrets of former members, the anchors' and the offline key. Outside a test it must be
 	// random, and forgotten.
 	Seed  [32]byte
 	Now   time.Time // every section's newest key is born within one renewal interval before this
@@ -48,6 +50,8 @@ type Config struct {
 	// Links is how many times each section has replaced a member since the last
 	// split, one renewal interval apart. With none it has still renewed its key once.
 	Links int
+	// Valid is how long after Now the first revision of the network file expires. Zero means a year.
+	Valid time.Duration
 }
 
 // Genesis is a formed network. It is safe for concurrent use, and callers must
@@ -55,10 +59,13 @@ type Config struct {
 type Genesis struct {
 	Network  *chain.Network
 	Sections []*Section // in tree order
+	// Offline is the one key that signs revisions of the network file.
+	Offline *quorum.Secret
 
 	config  Config
 	root    *branch
 	secrets map[quorum.PublicKey]*quorum.Secret
+	anchors map[quorum.PublicKey]*quorum.Secret // by node key
 	heads   []*chain.Key
 	extras  [extras]atomic.Pointer[quorum.Secret] // made when first needed
 }
@@ -93,11 +100,18 @@ func New(config Config) (*Genesis, error) {
 	}
 	g := &Genesis{config: config, secrets: make(map[quorum.PublicKey]*quorum.Secret, len(config.Nodes))}
 	charter := chain.Charter{Name: config.Name, Params: config.Params, Founded: g.founded()}
+	g.Offline, g.anchors = g.secretFor("offline", quorum.PublicKey{}), map[quorum.PublicKey]*quorum.Secret{}
+	terms := chain.Terms{
+		Number: 1, Expires: chain.Millis(config.Now.Add(cmp.Or(config.Valid, chain.RevisionLifetime))), Retires: charter.Founded,
+		Offline: quorum.Roster{g.Offline.Public()}, OfflineThreshold: 1,
+	}
 	addresses := make([]address.Address, len(config.Nodes))
 	for i, node := range config.Nodes {
 		g.secrets[node.Secret.Public()], addresses[i] = node.Secret, node.Address
 		if node.Anchor {
-			charter.Anchors = append(charter.Anchors, node.public().Contact)
+			signer := g.secretFor("anchor", node.Secret.Public())
+			g.anchors[node.Secret.Public()] = signer
+			terms.Anchors = append(terms.Anchors, chain.Anchor{Signer: signer.Public(), Contact: node.public().Contact})
 		}
 	}
 	if len(g.secrets) != len(config.Nodes) {
@@ -110,7 +124,8 @@ func New(config Config) (*Genesis, error) {
 		}
 	}
 	g.root = g.grow(nil, address.Prefix{}, groups)
-	charter.Founders, charter.Threshold = census(g.root.seats).Members, len(charter.Anchors)/2+1
+	terms.Threshold = len(terms.Anchors)/2 + 1
+	charter.Founders, charter.First = census(g.root.seats).Members, terms
 	var err error
 	if g.Network, err = chain.NewNetwork(charter, config.Scheme); err != nil {
 		return nil, err
@@ -131,6 +146,13 @@ func New(config Config) (*Genesis, error) {
 	}
 	return g, nil
 }
+
+func (g *Genesis) secretFor(role string, node quorum.PublicKey) *quorum.Secret {
+	return quorum.NewSecret(sha256.Sum256(slices.Concat(g.config.Seed[:], []byte(role), node[:])))
+}
+
+// Anchor returns the key with which a node signs checkpoints, or nil if it is no anchor.
+func (g *Genesis) Anchor(node quorum.PublicKey) *quorum.Secret { return g.anchors[node] }
 
 // Section returns the section that holds an address.
 func (g *Genesis) Section(a address.Address) *Section {

@@ -47,7 +47,7 @@ func (n *Net) create() (err error) {
 	if n.nodes, err = n.allot(n.config.Nodes); err != nil {
 		return err
 	}
-	config := genesis.Config{Name: Name, Params: n.config.Params, Scheme: quorum.Ed25519(), Now: time.Now()}
+	config := genesis.Config{Name: Name, Params: n.config.Params, Scheme: quorum.Ed25519(), Now: time.Now(), Valid: n.config.Valid}
 	if config.Params == (chain.Params{}) {
 		config.Params = chain.DefaultParams()
 		config.Params.Difficulty, config.Params.Batch = localDifficulty, 0
@@ -65,6 +65,10 @@ func (n *Net) create() (err error) {
 	}
 	n.Network = formed.Network
 	if err := node.ReplaceFile(n.NetworkFile(), n.Network.File()); err != nil {
+		return err
+	}
+	signer := formed.Anchor(config.Nodes[anchor].Secret.Public())
+	if err := errors.Join(node.WriteKey(n.offlineFile(), formed.Offline), node.WriteKey(n.Dir(anchor).AnchorFile(), signer)); err != nil {
 		return err
 	}
 	var group errgroup.Group
@@ -85,7 +89,7 @@ func (n *Net) create() (err error) {
 // clear removes what an interrupted create left, and refuses a directory that holds anything else.
 func (n *Net) clear() error {
 	if unfinished, err := node.ReadNetwork(n.NetworkFile()); err == nil && unfinished.Name == Name {
-		return os.RemoveAll(filepath.Join(n.config.Dir, "nodes"))
+		return errors.Join(os.RemoveAll(filepath.Join(n.config.Dir, "nodes")), os.RemoveAll(n.offlineFile()))
 	}
 	entries, err := os.ReadDir(n.config.Dir)
 	if err == nil && len(entries) > 0 {

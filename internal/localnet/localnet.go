@@ -1,7 +1,7 @@
 // Package localnet runs a whole network on one machine. Every node is a real
 // process with its own sockets and its own directory.
 //
-// The network's directory holds network.json, nodes.json, which lists the
+// The network's directory holds network.json, offline.key, which renews that, nodes.json, which lists the
 // nodes and their ports, and a directory under nodes/ for each, with its log.
 package localnet
 
@@ -38,9 +38,11 @@ type Config struct {
 	Dir string
 	// Program is the lanternet binary.
 	Program string
-	// Nodes and Params matter only when Dir holds no network yet. Zero Params are the defaults, with less work for joining.
+	// Nodes, Params and Valid matter only when Dir holds no network yet. Zero Params are the defaults, with less work for joining.
 	Nodes  int
 	Params chain.Params
+	// Valid is how long the first revision of the network file lasts. Zero means a year.
+	Valid time.Duration
 }
 
 // Node is one node of a local network.
@@ -116,7 +118,7 @@ func (n *Net) load() error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", n.manifest(), err)
 	}
-	n.Network, err = node.ReadNetwork(n.NetworkFile())
+	n.Network, err = n.renew()
 	return err
 }
 
@@ -131,12 +133,14 @@ func (n *Net) save() error {
 
 func (n *Net) manifest() string { return filepath.Join(n.config.Dir, "nodes.json") }
 
+func (n *Net) offlineFile() string { return filepath.Join(n.config.Dir, "offline.key") }
+
 // NetworkFile returns the path of the network file.
 func (n *Net) NetworkFile() string { return filepath.Join(n.config.Dir, "network.json") }
 
-// Made returns when the network was made, which is when its file was written. Its chain before then is invented.
+// Made returns when the network was made, which is when its offline key was written. Its chain before then is invented.
 func (n *Net) Made() time.Time {
-	info, err := os.Stat(n.NetworkFile())
+	info, err := os.Stat(n.offlineFile())
 	if err != nil {
 		return time.Time{}
 	}

@@ -30,7 +30,7 @@ func TestLocalNetwork(t *testing.T) {
 		t.Fatalf("%v\n%s", err, output)
 	}
 	for name, test := range map[string]func(context.Context, *testing.T, Config){
-		"revives with its mail": revives, "grows and shrinks": growsAndShrinks,
+		"revives with its mail": revives, "revives after its file has expired": revivesExpired, "grows and shrinks": growsAndShrinks,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -87,6 +87,11 @@ func revives(ctx context.Context, t *testing.T, config Config) {
 
 	net = up(ctx, t, config)
 	send(ctx, t, net, bob, "after")
+	expectBeforeAndAfter(ctx, t, net, bob)
+}
+
+func expectBeforeAndAfter(ctx context.Context, t *testing.T, net *Net, bob *quorum.Secret) {
+	t.Helper()
 	c, err := client.Open(client.Config{Network: net.Network, Secret: bob})
 	must(t, err)
 	defer c.Close()
@@ -98,6 +103,27 @@ func revives(ctx context.Context, t *testing.T, config Config) {
 	if len(got) != 2 || got["before"] != 1 || got["after"] != 1 {
 		t.Errorf("bob has %v", got)
 	}
+}
+
+// revivesExpired sleeps past the end of the network file, as it would in a year.
+func revivesExpired(ctx context.Context, t *testing.T, config Config) {
+	config.Nodes, config.Valid = 10, 30*time.Second
+	config.Params.Lifetime, config.Params.Renewal, config.Params.Grace, config.Params.Skew = 30*time.Second, 10*time.Second, 5*time.Second, 5*time.Second
+	net, err := Start(config) // Settle would renew the file at once
+	must(t, err)
+	t.Cleanup(net.Close)
+	founding, bob := net.Network, quorum.NewSecret([32]byte{1})
+	send(ctx, t, net, bob, "before")
+	net.Close()
+	time.Sleep(config.Params.Lifetime + config.Params.Skew)
+
+	net = up(ctx, t, config)
+	if !founding.Latest().Expired(time.Now()) || net.Network.Latest().Number != 2 {
+		t.Errorf("the file has not expired, or is at revision %d", net.Network.Latest().Number)
+	}
+	net.Network = founding // clients learn the rest
+	send(ctx, t, net, bob, "after")
+	expectBeforeAndAfter(ctx, t, net, bob)
 }
 
 func growsAndShrinks(ctx context.Context, t *testing.T, config Config) {

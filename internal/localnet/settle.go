@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/checkpoint"
 	"github.com/lanternet/lanternet/internal/node"
 )
@@ -54,22 +56,56 @@ func (n *Net) Settle(ctx context.Context, progress func(ready, all int)) (checkp
 	}
 }
 
-// Revive signs, with the anchor's key, a checkpoint for each section that waits for one.
+// renew returns the network with the revisions that its anchor has been given, and with one more if they are about to expire.
+func (n *Net) renew() (*chain.Network, error) {
+	filed, err := node.ReadNetwork(n.NetworkFile())
+	if err != nil {
+		return nil, err
+	}
+	network, now := n.Dir(anchor).WithRevisions(filed), chain.Millis(time.Now())
+	if network.Latest().Due(now) {
+		offline, err := node.ReadKey(n.offlineFile())
+		if err != nil {
+			return nil, err
+		}
+		next := &chain.Revision{Terms: *network.Latest()}
+		next.Number, next.Expires, next.Retires = next.Number+1, now.Add(chain.RevisionLifetime), now.Add(network.Params.Lifetime)
+		next.Sign(network, offline)
+		if network, err = network.Revise(next); err != nil {
+			return nil, err
+		}
+	}
+	if network == filed {
+		return network, nil
+	}
+	return network, node.ReplaceFile(n.NetworkFile(), network.File())
+}
+
+// Revive renews the network file if that is due, and signs, with the anchor's key, a checkpoint for each section that waits for one.
 func (n *Net) Revive(ctx context.Context, reports checkpoint.Reports) error {
+	network, err := n.renew()
+	if err != nil {
+		return err
+	}
+	for url, status := range reports {
+		if status.Revision.Number < network.Latest().Number {
+			_ = api.NewRemote(n.transport, url).Revise(ctx, network.Revisions()) // its peers will tell it too
+		}
+	}
 	drafts, err := reports.Agreed(n.urls())
 	if err != nil || len(drafts) == 0 {
 		return err
 	}
-	secret, err := node.ReadKey(n.Dir(anchor).KeyFile())
+	secret, err := node.ReadKey(n.Dir(anchor).AnchorFile())
 	if err != nil {
 		return err
 	}
 	var refusals []error
 	for _, draft := range drafts {
-		if err := draft.Sign(n.Network, secret); err != nil {
+		if err := draft.Sign(network, secret); err != nil {
 			return err
 		}
-		point, _ := draft.Checkpoint(n.Network) // there is only one anchor
+		point, _ := draft.Checkpoint(network) // there is only one anchor
 		_, err := reports.Deliver(ctx, n.transport, point)
 		refusals = append(refusals, err)
 	}

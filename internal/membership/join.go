@@ -10,6 +10,7 @@ import (
 	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/trust"
+	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -71,7 +72,7 @@ func (m *Membership) step() {
 	}
 	m.trust.Poll(m.atlas.Home(), func() {
 		own := m.atlas.Own()
-		if (m.Placed && m.atlas.Settled()) || m.working != nil || m.leaving || !m.atlas.Live(own.Key) {
+		if (m.Placed && m.atlas.Settled()) || m.working != nil || m.leaving || !m.atlas.Live(own.Key) || m.env.Net.Latest().Excludes(wire.Version) {
 			return
 		}
 		if m.Placed && own.Census == nil {
@@ -124,7 +125,7 @@ func (m *Membership) work() {
 			continue
 		}
 		m.env.Log.Info("found an address", "address", place.Prefix(16))
-		if m.Placed && m.env.Net.AnchorRoster().Has(m.env.Self.Key) {
+		if m.Placed && m.atlas.Anchor() {
 			m.env.Set(&m.knock, 0, m.step) // which scouts
 		} else {
 			m.move(place)
@@ -176,7 +177,7 @@ func (m *Membership) Join(from quorum.PublicKey, join *peer.Join) {
 		return
 	}
 	place, worked := Place(m.env.Net, join)
-	if !t.member || t.Census == nil || from != join.Contact.Key || !worked {
+	if !t.member || t.Census == nil || from != join.Contact.Key || !worked || m.env.Net.Latest().Expired(m.env.Now) {
 		return
 	}
 	if _, present := t.Find(from); present || !t.Prefix.Contains(place) {

@@ -12,11 +12,12 @@ import (
 
 // advertise settles what the node tells others about where to find it.
 func (c *Config) advertise(self quorum.PublicKey) error {
-	if i := slices.IndexFunc(c.Network.Anchors, func(a chain.Contact) bool { return a.Key == self }); i >= 0 {
-		c.Endpoint, c.APIURL = cmp.Or(c.Endpoint, c.Network.Anchors[i].Endpoint), cmp.Or(c.APIURL, c.Network.Anchors[i].API)
+	anchors := c.Network.Latest().Contacts()
+	if i := slices.IndexFunc(anchors, func(a chain.Contact) bool { return a.Key == self }); i >= 0 {
+		c.Endpoint, c.APIURL = cmp.Or(c.Endpoint, anchors[i].Endpoint), cmp.Or(c.APIURL, anchors[i].API)
 	}
 	if c.Endpoint == "" {
-		endpoint, err := outward(c.Peers, c.Network.Anchors[0].Endpoint)
+		endpoint, err := outward(c.Peers, anchors[0].Endpoint)
 		if err != nil {
 			return fmt.Errorf("cannot tell this machine's address, so the endpoint must be given: %w", err)
 		}

@@ -18,13 +18,17 @@ import (
 // Dir is a node's data directory:
 //
 //	node.key        its private key, readable by its owner alone
-//	network.json    the network that it belongs to
+//	anchor.key      likewise the key with which it signs checkpoints, if it is an anchor
+//	network.json    the network that it belongs to, with each revision as it comes
 //	lanternet.toml  settings, if the operator wants any
 //	store/          everything else, locked while the node runs
 type Dir string
 
 // KeyFile is where the private key is kept.
 func (d Dir) KeyFile() string { return filepath.Join(string(d), "node.key") }
+
+// AnchorFile is where an anchor's signing key is kept.
+func (d Dir) AnchorFile() string { return filepath.Join(string(d), "anchor.key") }
 
 // NetworkFile is where the network file is kept.
 func (d Dir) NetworkFile() string { return filepath.Join(string(d), "network.json") }
@@ -35,13 +39,16 @@ func (d Dir) SettingsFile() string { return filepath.Join(string(d), "lanternet.
 func (d Dir) store() string { return filepath.Join(string(d), "store") }
 
 // Identity returns the node's key, and makes one if there is none.
-func (d Dir) Identity() (*quorum.Secret, error) {
-	secret, err := ReadKey(d.KeyFile())
+func (d Dir) Identity() (*quorum.Secret, error) { return EnsureKey(d.KeyFile()) }
+
+// EnsureKey reads a key file, and makes it if there is none.
+func EnsureKey(path string) (*quorum.Secret, error) {
+	secret, err := ReadKey(path)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return secret, err
 	}
 	secret = quorum.GenerateSecret()
-	return secret, d.SaveIdentity(secret)
+	return secret, WriteKey(path, secret)
 }
 
 // SaveIdentity writes the node's key. It never replaces one.
@@ -65,6 +72,18 @@ func (d Dir) SaveNetwork(network *chain.Network) error {
 		return fmt.Errorf("%s belongs to another network, %q (%.8s)", d, old.Name, old.ID)
 	}
 	return err
+}
+
+// WithRevisions returns a network with any further revisions that the directory's file has. They outlast a lost store.
+func (d Dir) WithRevisions(network *chain.Network) *chain.Network {
+	saved, err := d.Network()
+	if err != nil {
+		return network
+	}
+	for _, revision := range saved.Revisions() {
+		network, _ = network.Revise(&revision) // where the two differ, the operator's choice wins
+	}
+	return network
 }
 
 // Seed makes a data directory for a node that is already part of a network.

@@ -28,6 +28,7 @@ type driver struct {
 	guard   *api.Guard
 	inbox   *inbox
 	calls   *calls
+	file    *networkFile
 
 	wantSync, tookSync chan struct{}
 
@@ -98,6 +99,7 @@ func (d *driver) turns(ctx context.Context, alarm *alarm) {
 		}
 		out.deliver(d.holdDurable(effects.Sends))
 		d.charge(effects)
+		d.file.update(effects.Network)
 		d.calls.attribute(inputs, effects.Charges)
 		d.calls.reply(effects.Replies, effects.Pace)
 		for _, contact := range effects.Probes {

@@ -6,6 +6,8 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
+	"errors"
+	"io/fs"
 	"log/slog"
 	"net"
 	"time"
@@ -67,6 +69,11 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	config.setDefaults()
+	config.Network = config.Dir.WithRevisions(config.Network)
+	anchor, err := config.anchorKey(secret.Public())
+	if err != nil {
+		return err
+	}
 	if err := config.advertise(secret.Public()); err != nil {
 		return err
 	}
@@ -87,14 +94,15 @@ func Run(ctx context.Context, config Config) (err error) {
 	d := newDriver(secret.Public(), disk)
 	defer d.inbox.close()
 	d.guard.Called = config.Seams.Called
-	if d.machine, err = config.Seams.Machine(config.core(secret), disk, now()); err != nil {
+	d.file = newNetworkFile(config.Dir, config.Network, config.Log)
+	if d.machine, err = config.Seams.Machine(config.core(secret, anchor), disk, now()); err != nil {
 		return err
 	}
 	peers := transport.New(identity, config.Peers, config.Seams.Receiver(d.inbox), config.Log)
 	defer peers.Close()
 	d.sender, d.peers = config.Seams.Sender(peers), peers
 	d.inbox.peers.Store(peers)
-	front := &backend{config.Network, d.calls, peers, newGate(config.Bandwidth, peers.Stats, time.Now())}
+	front := &backend{d.file, d.calls, peers, newGate(config.Bandwidth, peers.Stats, time.Now())}
 	if config.API != nil {
 		defer serveHTTP(d.guard.Listener(secured(config.API, config.TLS)), d.guard.Forwarding(front, secret, front), config.Log)()
 		defer serveHTTP(d.guard.Listener(peers.Tunnels()), d.guard.Forwarded(front, secret), config.Log)()
@@ -132,9 +140,23 @@ func (c *Config) warnFounder(self quorum.PublicKey) {
 	}
 }
 
-func (c *Config) core(secret *quorum.Secret) core.Config {
+// anchorKey returns the key with which the node signs checkpoints, or nil if it has none.
+func (c *Config) anchorKey(self quorum.PublicKey) (*quorum.Secret, error) {
+	secret, err := ReadKey(c.Dir.AnchorFile())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, anchor := range c.Network.Latest().Anchors {
+		if anchor.Key == self && (secret == nil || secret.Public() != anchor.Signer) {
+			c.Log.Error("the network file names this node as an anchor, but it lacks that anchor's key", "file", c.Dir.AnchorFile(), "want", anchor.Signer)
+		}
+	}
+	return secret, nil
+}
+
+func (c *Config) core(secret, anchor *quorum.Secret) core.Config {
 	config := core.Config{
-		Network: c.Network, Secret: secret, Endpoint: c.Endpoint, API: c.APIURL, Seeds: c.Seeds,
+		Network: c.Network, Secret: secret, Anchor: anchor, Endpoint: c.Endpoint, API: c.APIURL, Seeds: c.Seeds,
 		MailboxBytes: c.MailboxBytes, DiskBytes: c.DiskBytes, Linger: c.Linger, Log: c.Log,
 	}
 	rand.Read(config.Entropy[:])

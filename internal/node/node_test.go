@@ -46,7 +46,10 @@ func testNetwork(t testing.TB, name string) *chain.Network {
 	founder := chain.Contact{Key: quorum.NewSecret([32]byte{1}).Public(), Endpoint: "127.0.0.1:1"}
 	network, err := chain.NewNetwork(chain.Charter{
 		Name: name, Params: chain.DefaultParams(), Founded: time.UnixMilli(1),
-		Founders: []chain.Node{{Contact: founder}}, Anchors: []chain.Contact{founder}, Threshold: 1,
+		Founders: []chain.Node{{Contact: founder}}, First: chain.Terms{
+			Number: 1, Anchors: []chain.Anchor{{Signer: quorum.NewSecret([32]byte{2}).Public(), Contact: founder}}, Threshold: 1,
+			Offline: quorum.Roster{quorum.NewSecret([32]byte{3}).Public()}, OfflineThreshold: 1,
+		},
 	}, quorum.Ed25519())
 	must(t, err)
 	return network

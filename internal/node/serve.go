@@ -19,13 +19,13 @@ import (
 
 // backend is the node as its API and its operator see it.
 type backend struct {
-	network *chain.Network
-	calls   *calls
-	peers   *transport.Transport
-	gate    *gate
+	file  *networkFile
+	calls *calls
+	peers *transport.Transport
+	gate  *gate
 }
 
-func (b *backend) Network() *chain.Network  { return b.network }
+func (b *backend) Network() *chain.Network  { return b.file.current.Load() }
 func (b *backend) Traffic() transport.Stats { return b.peers.Stats() }
 func (b *backend) OverBandwidth() bool      { return !b.gate.open(time.Now()) }
 

@@ -37,6 +37,8 @@ var kinds = []Message{
 	&Close{}, &Report{}, &Preview{},
 	// Streams, again.
 	&Stuck{},
+	// The network file.
+	&Revised{},
 }
 
 var kindOf = func() map[reflect.Type]uint8 {

@@ -24,6 +24,8 @@ type Hello struct {
 	Stamp int64
 	// Missing are nodes of the section that do not answer the sender. It is only a reason to try them.
 	Missing []quorum.PublicKey
+	// Revision is the ID of the sender's latest revision of the network file.
+	Revision quorum.Hash
 }
 
 // Code implements the canonical encoding.
@@ -36,6 +38,7 @@ func (m *Hello) Code(c *wire.Coder) {
 	c.Bool(&m.Answer)
 	wire.Small(c, &m.Stamp, math.MaxInt64)
 	wire.List(c, &m.Missing, MaxSilent)
+	m.Revision.Code(c)
 }
 
 // Ask requests the newest key that holds an address, directly or in a Packet.
@@ -43,12 +46,13 @@ type Ask struct {
 	ID         uint64
 	Address    address.Address
 	Known      chain.Known
-	Census     bool // the asker wants the key's census too
-	Checkpoint bool // the asker cannot use a trail
-	Start      bool // and would start at the checkpoint, without the chain
-	Forward    bool // the asker has no route of its own, so the peer should use its
-	Long       bool // the asker would have several pages at once
-	Brief      bool // the asker is a fellow member, and will try an abridged trail and a key from the table
+	Revision   quorum.Hash // as in a Hello
+	Census     bool        // the asker wants the key's census too
+	Checkpoint bool        // the asker cannot use a trail
+	Start      bool        // and would start at the checkpoint, without the chain
+	Forward    bool        // the asker has no route of its own, so the peer should use its
+	Long       bool        // the asker would have several pages at once
+	Brief      bool        // the asker is a fellow member, and will try an abridged trail and a key from the table
 }
 
 // Code implements the canonical encoding.
@@ -56,6 +60,7 @@ func (m *Ask) Code(c *wire.Coder) {
 	c.Uint(&m.ID)
 	m.Address.Code(c)
 	m.Known.Code(c)
+	m.Revision.Code(c)
 	c.Bool(&m.Census)
 	c.Bool(&m.Checkpoint)
 	c.Bool(&m.Start)
@@ -206,3 +211,9 @@ func (m *History) Code(c *wire.Coder) { wire.List(c, &m.Steps, 2*chain.PageLinks
 
 // Forked passes on evidence of a fork.
 type Forked struct{ chain.Fork }
+
+// Revised passes on revisions of the network file, in order.
+type Revised struct{ Revisions []chain.Revision }
+
+// Code implements the canonical encoding.
+func (m *Revised) Code(c *wire.Coder) { wire.List(c, &m.Revisions, chain.PageRevisions) }

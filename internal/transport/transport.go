@@ -21,11 +21,12 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/quota"
+	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
 
 // Version is the wire format. A peer with another version is refused.
-const Version = 1
+const Version = wire.Version
 
 // Sender is the way out. Its methods never block, and never call the Receiver themselves.
 type Sender interface {

@@ -26,6 +26,7 @@ const (
 // checkpointing is a checkpoint that has been asked of the anchors.
 type checkpointing struct {
 	ref    chain.Ref
+	under  *chain.Terms // the latest revision, when it was asked
 	tally  *quorum.Tally
 	askers []func()
 	timer  env.Timer
@@ -35,10 +36,11 @@ type checkpointing struct {
 func (t *Trust) checkpoint(ref chain.Ref, then func()) {
 	c, running := t.checking[ref.ID]
 	if !running {
-		c = &checkpointing{ref: ref, tally: t.env.Net.NewTally(t.env.Net.AnchorRoster(), chain.CheckpointDigest(t.env.Net, ref))}
+		under := t.env.Net.Latest()
+		c = &checkpointing{ref: ref, under: under, tally: t.env.Net.NewTally(under.Signers(), chain.CheckpointDigest(t.env.Net, ref))}
 		t.checking[ref.ID] = c
 		t.env.Set(&c.timer, anchorTimeout, func() { t.finishCheckpoint(c) })
-		for _, anchor := range t.env.Net.Anchors {
+		for _, anchor := range under.Contacts() {
 			t.env.Send(anchor, &peer.AskAnchor{For: ref})
 		}
 	}
@@ -82,7 +84,7 @@ func (t *Trust) AskAnchor(from quorum.PublicKey, m *peer.AskAnchor) {
 	}
 	t.Await(m.For, hint, func() {
 		if t.atlas.Counts(m.For) {
-			vote := peer.VouchVote{For: m.For.ID, Signature: t.env.Sign(chain.CheckpointDigest(t.env.Net, m.For))}
+			vote := peer.VouchVote{For: m.For.ID, Signature: t.env.Net.Sign(t.env.Anchor, chain.CheckpointDigest(t.env.Net, m.For))}
 			t.env.Send(chain.Contact{Key: from}, &peer.AnchorVote{VouchVote: vote})
 		}
 	})
@@ -94,12 +96,17 @@ func (t *Trust) AnchorVote(from quorum.PublicKey, m *peer.AnchorVote) {
 	if !ok {
 		return
 	}
-	c.tally.Add(from, m.Signature)
-	certificate, ok := c.tally.Certificate(t.env.Net.Threshold)
+	for _, anchor := range c.under.Anchors {
+		if anchor.Key == from {
+			c.tally.Add(anchor.Signer, m.Signature)
+		}
+	}
+	certificate, ok := c.tally.Certificate(c.under.Threshold)
 	if !ok {
 		return
 	}
-	if checked, err := t.env.Net.CheckCheckpoint(chain.Checkpoint{For: c.ref, Certificate: certificate}); err == nil {
+	checkpoint := chain.Checkpoint{For: c.ref, Under: c.under.ID(t.env.Net), Certificate: certificate}
+	if checked, err := t.env.Net.CheckCheckpoint(t.env.Now, checkpoint); err == nil {
 		t.atlas.KeepCheckpoint(checked)
 		t.finishCheckpoint(c)
 	}
@@ -108,7 +115,7 @@ func (t *Trust) AnchorVote(from quorum.PublicKey, m *peer.AnchorVote) {
 // Revive takes an operator's checkpoint. The other nodes hear of the key in
 // the usual way, and get the checkpoint with its link.
 func (t *Trust) Revive(id call.ID, request call.Revive) {
-	checked, err := t.env.Net.CheckCheckpoint(request.Checkpoint)
+	checked, err := t.env.Net.CheckCheckpoint(t.env.Now, request.Checkpoint)
 	if err != nil {
 		t.env.Refuse(id, fmt.Errorf("%w: %w", mail.ErrSignature, err))
 		return

@@ -35,7 +35,10 @@ func (t *Trust) Prove(id call.ID, request call.Prove) {
 			t.env.Refuse(id, fmt.Errorf("%w: the section at that address does not answer", mail.ErrUnavailable))
 			return
 		}
-		t.env.Reply(id, call.Proved{Key: tell.Key, Proof: tell.Proof, Census: tell.Census, Sibling: t.absorbers(tell.Key)}, true)
+		t.env.Reply(id, call.Proved{
+			Key: tell.Key, Proof: tell.Proof, Census: tell.Census, Sibling: t.absorbers(tell.Key),
+			Revisions: t.env.Net.RevisionsAfter(request.Revision),
+		}, true)
 	}
 	head := t.atlas.Head(request.Address)
 	switch {

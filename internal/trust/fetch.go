@@ -196,7 +196,8 @@ func (t *Trust) source(f *fetch) *chain.Contact {
 	if !t.atlas.Settled() {
 		nodes = dialable(nodes)
 	}
-	if !t.atlas.Settled() && f.attempt%pollAttempts == pollAttempts-1 && len(t.seeds) > 0 {
+	seeds := slices.DeleteFunc(slices.Concat(t.seeds, t.env.Net.Latest().Contacts()), func(c chain.Contact) bool { return c.Key == t.env.Self.Key })
+	if !t.atlas.Settled() && f.attempt%pollAttempts == pollAttempts-1 && len(seeds) > 0 {
 		nodes = nil // all that a newcomer has heard of since may have gone
 	} else if len(nodes) == 0 && f.attempt%2 == 1 {
 		for _, neighbour := range t.atlas.Neighbours() {
@@ -206,10 +207,10 @@ func (t *Trust) source(f *fetch) *chain.Contact {
 	if contact, ok := t.env.Pick(nodes); ok {
 		return &contact
 	}
-	if len(t.seeds) == 0 {
+	if len(seeds) == 0 {
 		return nil
 	}
-	return &t.seeds[t.env.Rand.IntN(len(t.seeds))]
+	return &seeds[t.env.Rand.IntN(len(seeds))]
 }
 
 // vouchers returns the neighbours who could vouch for a key that a place's links lead to, but do not prove.
@@ -243,7 +244,10 @@ func (t *Trust) makers(key chain.Trusted) (nodes []chain.Node) {
 
 func (t *Trust) question(f *fetch, place address.Address, scope address.Prefix) *peer.Ask {
 	f.asked++
-	return &peer.Ask{ID: f.id + f.asked - 1, Address: place, Known: t.atlas.Known(scope), Long: true, Census: t.follows(t.atlas.Head(place).Prefix)}
+	return &peer.Ask{
+		ID: f.id + f.asked - 1, Address: place, Known: t.atlas.Known(scope), Revision: t.env.Net.LatestID(),
+		Long: true, Census: t.follows(t.atlas.Head(place).Prefix),
+	}
 }
 
 func (t *Trust) ask(f *fetch) {

@@ -118,7 +118,7 @@ func (t *Trust) vet(f *forwarded, answer *peer.Tell) {
 	}
 	f.believed, f.census = true, answer.Census
 	if answer.Proof.Checkpoint != nil {
-		if checked, err := t.env.Net.CheckCheckpoint(*answer.Proof.Checkpoint); err == nil {
+		if checked, err := t.env.Net.CheckCheckpoint(t.env.Now, *answer.Proof.Checkpoint); err == nil {
 			f.checkpoint = &checked
 		}
 	}

@@ -27,6 +27,7 @@ func (t *Trust) Ask(from quorum.PublicKey, m *peer.Ask) {
 				tell.Earlier, tell.Proof.Links, tell.Late = nil, nil, true
 			}
 		}
+		t.offerRevisions(from, m.Revision) // first, since a checkpoint may need them
 		t.env.Send(chain.Contact{Key: from}, tell)
 	})
 }

@@ -50,13 +50,15 @@ type Trust struct {
 	turn      int // which followed section to poll next
 	recalls   map[quorum.Hash]*recall
 	forksSent time.Time
+	warned    time.Time // of a revision of the network file
+	warnedOf  uint64
 }
 
 // New returns the part. Seeds are asked, with the anchors, when no section's nodes answer.
 func New(e *env.Env, a *atlas.Atlas, r *relay.Relay, seeds []chain.Contact) *Trust {
 	return &Trust{
 		env: e, atlas: a, relay: r, started: e.Now, turn: e.Rand.IntN(chain.MaxDepth),
-		seeds:     slices.DeleteFunc(slices.Concat(seeds, e.Net.Anchors), func(c chain.Contact) bool { return c.Key == e.Self.Key }),
+		seeds:     seeds,
 		fetches:   map[address.Prefix]*fetch{},
 		vouching:  map[quorum.Hash]*vouching{},
 		petitions: map[quorum.Hash]*petition{},
@@ -147,7 +149,7 @@ func (t *Trust) Greeting(answer bool) *peer.Hello {
 	own, serving := t.atlas.Serving()
 	return &peer.Hello{
 		Head: own.Ref, Serving: serving, Able: serving || t.atlas.Witnessing() || t.atlas.StandingBy(), Rooted: t.Rooted(own.Ref),
-		Forks: t.atlas.ForkCount(), Answer: answer,
+		Forks: t.atlas.ForkCount(), Answer: answer, Revision: t.env.Net.LatestID(),
 	}
 }
 
@@ -177,6 +179,7 @@ func (t *Trust) Tick() {
 
 // Hello takes a peer's greeting.
 func (t *Trust) Hello(from quorum.PublicKey, m *peer.Hello) {
+	t.offerRevisions(from, m.Revision)
 	own := t.atlas.Own()
 	if m.Answer || (m.Head.Prefix.Overlaps(own.Prefix) && m.Head.Generation < own.Generation) {
 		reply := t.Greeting(false)

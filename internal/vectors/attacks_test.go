@@ -269,9 +269,9 @@ func fakeCheckpoint(s *stage) {
 	old := s.At("000")
 	s.Advance(7 * time.Hour)
 	key := s.Renew(old)
-	anchors, digest := s.Network.AnchorRoster(), chain.CheckpointDigest(s.Network, key.Ref)
+	anchors, digest := s.Network.Latest().Signers(), chain.CheckpointDigest(s.Network, key.Ref)
 	try := func(note string, cert quorum.Certificate) {
-		s.refuse(note, invalid, &chain.Proof{Links: []chain.Link{s.Last()}, Checkpoint: &chain.Checkpoint{For: key.Ref, Certificate: cert}})
+		s.refuse(note, invalid, &chain.Proof{Links: []chain.Link{s.Last()}, Checkpoint: &chain.Checkpoint{For: key.Ref, Under: s.Network.LatestID(), Certificate: cert}})
 	}
 	try("one anchor of three", s.Certify(anchors, 1, digest))
 	try("one anchor, twice", s.Certify(quorum.Roster{anchors[0], anchors[0]}, 2, digest))

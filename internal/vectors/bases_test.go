@@ -83,7 +83,8 @@ func unwarrantedStarts(s *stage) {
 	s.refuse("without a checkpoint", invalid, proof)
 	proof.Checkpoint = s.Checkpoint(fake.Ref)
 	s.refuse("with another key's", invalid, proof)
-	proof.Checkpoint = &chain.Checkpoint{For: key.Ref, Certificate: s.Certify(s.Network.AnchorRoster(), 1, chain.CheckpointDigest(s.Network, key.Ref))}
+	proof.Checkpoint = s.Checkpoint(key.Ref)
+	proof.Checkpoint.Certificate = s.Certify(s.Network.Latest().Signers(), 1, chain.CheckpointDigest(s.Network, key.Ref))
 	s.refuse("with one anchor of three", invalid, proof)
 	s.refuse("with a link that is invalid", invalid, s.Start(key, s.Sign(fake, chain.Statement{Parent: key.Ref.ID, Birth: key.Birth})))
 	s.Advance(6 * time.Hour)

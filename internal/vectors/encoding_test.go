@@ -67,7 +67,9 @@ func secretOf(name string) *quorum.Secret { return quorum.NewSecret(sha256.Sum25
 
 func TestEncodingVectors(t *testing.T) {
 	b := chaintest.New(chaintest.Config{Name: "vectors"})
+	revision := b.Revise(b.NewAnchors, b.NewOfflineKeys, func(t *chain.Terms) { t.LeastWire, t.Admission = 1, []byte{1, 2} })
 	e := &encodings{Network: b.Network.File(), NetworkID: b.Network.ID, Malformed: malformed(), Signatures: signatures(), Joint: jointSignatures(), Stated: statedSignatures(), Summed: summedSignatures(), NodeKeys: nodeKeys()}
+	e.add("the file's second", "Revision", revision, revision.ID(b.Network))
 	for _, name := range []string{"alice", "bob", "node"} {
 		secret := secretOf(name)
 		seed := secret.Seed()
@@ -156,7 +158,7 @@ func (e *encodings) addChain(b *chaintest.Builder) {
 	checkpoint, scope := b.Checkpoint(key.Ref), chaintest.Prefix("1")
 	e.add("for the merged key", "Checkpoint", checkpoint, chain.CheckpointDigest(n, key.Ref))
 	e.add("the checkpoint's", "Certificate", &checkpoint.Certificate, none)
-	joint := b.CertifyJointly(n.AnchorRoster(), n.Threshold, chain.CheckpointDigest(n, key.Ref))
+	joint := b.CertifyJointly(n.Latest().Signers(), n.Latest().Threshold, chain.CheckpointDigest(n, key.Ref))
 	e.add("the same, joint, with its key", "Certificate", &joint, none)
 	unstated := joint
 	unstated.Key = nil

@@ -214,7 +214,7 @@ func TestNoUnsoundKeyFoundsANetwork(t *testing.T) {
 			if founder {
 				charter.Founders[0].Key = k.Key
 			} else {
-				charter.Anchors[0].Key = k.Key
+				charter.First.Anchors[0].Signer = k.Key
 			}
 			if _, err := chain.NewNetwork(charter, quorum.Ed25519()); (err == nil) != k.Sound {
 				t.Errorf("%s, as a founder %v: %v", k.Name, founder, err)

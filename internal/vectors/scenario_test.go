@@ -37,13 +37,14 @@ type scenario struct {
 }
 
 type step struct {
-	Note    string        `json:"note"`
-	Now     int64         `json:"now"`
-	Type    string        `json:"type"`
-	Bytes   blob          `json:"bytes"`
-	Verdict string        `json:"verdict"`
-	Heads   []quorum.Hash `json:"heads"`
-	Signers quorum.Roster `json:"signed_both,omitempty"`
+	Note     string        `json:"note"`
+	Now      int64         `json:"now"`
+	Type     string        `json:"type"`
+	Bytes    blob          `json:"bytes"`
+	Verdict  string        `json:"verdict"`
+	Heads    []quorum.Hash `json:"heads"`
+	Revision quorum.Hash   `json:"revision"`
+	Signers  quorum.Roster `json:"signed_both,omitempty"`
 }
 
 // run shows a step's bytes to a verifier, and fills in what came of it.
@@ -58,6 +59,8 @@ func (s step) run(t *testing.T, n *chain.Network, v *chain.Verifier) step {
 	switch value := value.(type) {
 	case *chain.Proof:
 		_, err = v.Add(now, value)
+	case *chain.Revision:
+		err = v.Revise([]chain.Revision{*value})
 	case *chain.Ref:
 		_, err = v.Key(now, *value)
 	case *mail.Attestation:
@@ -67,7 +70,7 @@ func (s step) run(t *testing.T, n *chain.Network, v *chain.Verifier) step {
 	case *chain.Fork:
 		s.Signers, err = value.Check(n)
 	}
-	s.Verdict = verdict(err)
+	s.Verdict, s.Revision = verdict(err), v.Network().LatestID()
 	for _, head := range v.Heads(address.Prefix{}) {
 		s.Heads = append(s.Heads, head.Ref.ID)
 	}
@@ -80,7 +83,7 @@ func verdict(err error) string {
 		return accepted
 	case errors.As(err, new(*chain.MissingError)):
 		return missing
-	case errors.As(err, new(*chain.ForkError)):
+	case errors.As(err, new(*chain.ForkError)), errors.As(err, new(*chain.RivalRevisionError)):
 		return fork
 	case errors.Is(err, chain.ErrInvalid):
 		return invalid
@@ -133,6 +136,8 @@ func (s *stage) show(note, want string, value wire.Value) {
 	switch value.(type) {
 	case *chain.Proof:
 		next.Type = "Proof"
+	case *chain.Revision:
+		next.Type = "Revision"
 	case *chain.Ref:
 		next.Type = "Ref"
 	case *chain.Fork:
@@ -200,7 +205,7 @@ func since(b *chaintest.Builder, n int) []chain.Link { return b.Links[n:] }
 func TestAttackVectors(t *testing.T) {
 	start := newStage(t, chain.Home)
 	file := scenarios{Network: start.Network.File(), Home: home, Setup: start.steps}
-	all := slices.Concat(stories(), clientStories())
+	all := slices.Concat(stories(), clientStories(), revisionStories())
 	for i, story := range all {
 		t.Run(story.name, func(t *testing.T) {
 			if i < len(stories()) {

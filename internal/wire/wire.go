@@ -19,6 +19,9 @@ import (
 	"time"
 )
 
+// Version is the wire format: all that nodes say to each other.
+const Version = 1
+
 // ErrMalformed is wrapped by every decoding error.
 var ErrMalformed = errors.New("malformed encoding")
 

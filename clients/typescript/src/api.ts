@@ -6,6 +6,7 @@ import { Known, Proof, Ref } from "./chain.js";
 import { Ack, Attestation, Message, Pass, Seen } from "./mail.js";
 import { Census } from "./network.js";
 import { signedBy } from "./quorum.js";
+import { maxRevisions, Revision } from "./revision.js";
 import { type Codec, decode, digest, encode, Hash, hash, type Hex, must, struct, uint, utf8, zeros } from "./wire.js";
 
 /** The most that a node can make us hold for one response. */
@@ -69,9 +70,10 @@ const pack = <T>(codec: Codec<T>, value: T) => base64.encode(encode(codec, value
 const unpack = <T>(codec: Codec<T>, text = "") => decode(codec, base64.decode(text));
 const unpackAny = <T>(codec: Codec<T>, text?: string) => (text ? unpack(codec, text) : undefined);
 
-export async function prove(api: string, address: Hex, known: Known, wish: { checkpoint: boolean; start?: boolean; table?: boolean }, signal: AbortSignal) {
-  const page = await unary(api, "Prove", { address: base64.encode(hex.decode(address)), known: pack(Known, known), ...wish }, signal);
-  return { key: unpack(Ref, page.key), proof: unpackAny(Proof, page.proof), census: unpackAny(Census, page.census), sibling: (page.sibling ?? []) as string[] };
+export async function prove(api: string, address: Hex, known: Known, wish: { checkpoint: boolean; start?: boolean; table?: boolean }, revision: Hex, signal: AbortSignal) {
+  const page = await unary(api, "Prove", { address: base64.encode(hex.decode(address)), known: pack(Known, known), revision: base64.encode(hex.decode(revision)), ...wish }, signal);
+  const revisions = ((page.revisions ?? []) as string[]).slice(0, maxRevisions).map((each) => unpack(Revision, each));
+  return { key: unpack(Ref, page.key), proof: unpackAny(Proof, page.proof), census: unpackAny(Census, page.census), sibling: (page.sibling ?? []) as string[], revisions };
 }
 
 export async function* send(to: Target, messages: Message[], known: Known, signal: AbortSignal): AsyncGenerator<Attested> {

@@ -4,6 +4,7 @@ import { hex } from "@scure/base";
 import { Census, type Network } from "./network.js";
 import { addressUnder, Prefix, side } from "./prefix.js";
 import { Certificate, checkCertificate, differing, Roster, Seats, validRoster } from "./quorum.js";
+import { inForce } from "./revision.js";
 import { Path, valueAt } from "./tree.js";
 import {
   atMost, bool, type Codec, type Decoded, digest, encode, Hash, type Hex, lastTime, list, must, oneOf, optional, type Reader, Signature, struct, time, uint, zeros,
@@ -152,7 +153,7 @@ const Signer: Codec<Key> = {
 export const Vouch = struct({ by: Signer, for: Ref, certificate: Certificate });
 export type Vouch = Decoded<typeof Vouch>;
 
-export const Checkpoint = struct({ for: Ref, certificate: Certificate });
+export const Checkpoint = struct({ for: Ref, under: Hash, certificate: Certificate });
 export type Checkpoint = Decoded<typeof Checkpoint>;
 
 /** What a section's table says of a key. */
@@ -299,9 +300,11 @@ export function merged(network: Network, a: Step, b: Step): NamedKey | undefined
   });
 }
 
-export function checkCheckpoint(network: Network, checkpoint: Checkpoint): void {
-  const anchors = network.anchors.map(({ key }) => key);
-  checkCertificate(checkpoint.certificate, anchors, checkpointDigest(network, checkpoint), network.threshold);
+/** Says whether a checkpoint counts. A stale one, whose revision is not in force, does not. A false one throws. */
+export function checkCheckpoint(network: Network, now: number, checkpoint: Checkpoint): boolean {
+  const terms = inForce(network, now, checkpoint.under);
+  if (terms) checkCertificate(checkpoint.certificate, terms.anchors.map(({ signer }) => signer), checkpointDigest(network, checkpoint), terms.threshold);
+  return terms !== undefined;
 }
 
 /** Checks that a base is in the table of another key: in its root, or in a certificate under it. */

@@ -7,6 +7,7 @@ import type { Network } from "./network.js";
 import { type Delivery, Outbox, type SendOptions } from "./outbox.js";
 import { backOff } from "./patience.js";
 import { addressOf } from "./prefix.js";
+import type { Revision } from "./revision.js";
 import { Section } from "./section.js";
 import { memoryStore, recordsOf, type Store } from "./store.js";
 import { decode, type Hex, must, utf8 } from "./wire.js";
@@ -81,10 +82,10 @@ export class Client {
    * It needs the anchors to be up, and tries until the client is closed.
    */
   async receiptFile({ receipt, opening }: Delivery): Promise<string> {
-    const { network, closed } = this.section.around;
+    const { closed } = this.section.around;
     for (let failures = 0; ; failures++) {
       try {
-        return await makeReceiptFile(network, (await this.section.member()).api, receipt, opening, closed);
+        return await makeReceiptFile(this.section.verifier.network, (await this.section.member()).api, receipt, opening, closed);
       } catch (error) {
         closed.throwIfAborted();
         await this.section.recover(error);
@@ -112,6 +113,11 @@ export class Client {
   /** The reports of keys that were not on one line with those that this client had accepted. */
   get rivals(): Rival[] {
     return this.section.verifier.memory.rivals;
+  }
+
+  /** The revisions of the network file that this client has refused, since it holds others with their numbers. */
+  get rivalRevisions(): Revision[] {
+    return this.section.verifier.memory.rivalRevisions;
   }
 
   /** Ends all sending and reading. Once this resolves, another client may have the store. */

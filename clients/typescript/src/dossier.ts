@@ -9,17 +9,20 @@ import type { Network } from "./network.js";
 import { patience, within } from "./patience.js";
 import { addressOf, contains } from "./prefix.js";
 import { checkCertificate, quorum } from "./quorum.js";
+import { latest, Revision } from "./revision.js";
 import { maxPages } from "./section.js";
 import { Verifier } from "./verifier.js";
 import { decode, type Decoded, encode, Hash, InvalidError, list, must, optional, struct, time, utf8 } from "./wire.js";
 
-const version = 1;
+const version = 2;
 
 /** Ties a receipt to what the sender wrote. Its seed gives away this one message to the nodes that stored it. */
 export const Opening = struct({ after: Position, seed: optional(Hash) });
 export type Opening = Decoded<typeof Opening>;
 
-export const Dossier = struct({ made: time, receipt: optional(Receipt), opening: optional(Opening), fork: optional(Fork), pages: list(Proof, Infinity) });
+export const Dossier = struct({
+  made: time, receipt: optional(Receipt), opening: optional(Opening), fork: optional(Fork), revisions: list(Revision, Infinity), pages: list(Proof, Infinity),
+});
 export type Dossier = Decoded<typeof Dossier>;
 
 /** What a receipt file is said to show, besides being genuine. */
@@ -73,9 +76,10 @@ function parse(network: Network, file: string): Dossier {
 }
 
 /** Returns when the key that signed expires. */
-function checkSignature(network: Network, receipt: Receipt, { made, pages }: Dossier): Date {
+function checkSignature(network: Network, receipt: Receipt, { made, revisions, pages }: Dossier): Date {
   // This verifier follows no section, so only a checkpoint makes it accept a link, whatever `made` says.
   const verifier = new Verifier(network, undefined);
+  verifier.revise(revisions); // a checkpoint that rests on one that is refused confirms nothing
   for (const page of pages) must(verifier.take(made, page) !== "fork", "the file shows a fork");
   const { attestation } = receipt;
   const key = verifier.accepted(attestation.key);
@@ -88,11 +92,14 @@ function checkSignature(network: Network, receipt: Receipt, { made, pages }: Dos
 
 /** Asks one node for what a verifier that knows nothing would need, and returns the file. */
 export async function makeReceiptFile(network: Network, source: string, receipt: Receipt, opening: Opening | undefined, closed: AbortSignal): Promise<string> {
-  const dossier: Dossier = { made: 0, receipt, opening, fork: undefined, pages: [] };
+  const dossier: Dossier = { made: 0, receipt, opening, fork: undefined, revisions: [], pages: [] };
   const verifier = new Verifier(network, undefined);
   const { recipient } = receipt.attestation.claim.stream;
   while (dossier.pages.length < maxPages) {
-    const { proof } = await within(patience(1), closed, (signal) => api.prove(source, recipient, verifier.known(""), { checkpoint: true }, signal));
+    const revision = latest(verifier.network).id;
+    const { proof, revisions } = await within(patience(1), closed, (signal) => api.prove(source, recipient, verifier.known(""), { checkpoint: true }, revision, signal));
+    verifier.revise(revisions);
+    dossier.revisions = verifier.memory.revisions;
     if (!proof) break;
     dossier.made = Date.now();
     dossier.pages.push(proof);

@@ -5,6 +5,7 @@ import { formatIdentity, type Identity } from "./identity.js";
 import { ackDigest, checkAck, checkLeadsTo, maxSeen, type Message, passDigest, Place, type Position, positionOf, salvageAt, samePosition, type Seen, start, type Stream, streamID, verifyForReading } from "./mail.js";
 import { backOff, Deadline, patience, sleep, within } from "./patience.js";
 import { quorum, signedBy, witnesses } from "./quorum.js";
+import { anchorAPIs } from "./revision.js";
 import type { Member, Section } from "./section.js";
 import { Queue, recordsOf } from "./store.js";
 import { decode, encode, type Hex, must } from "./wire.js";
@@ -222,7 +223,7 @@ export class Inbox {
   /** Hands out what any nodes hold, on its senders' word: those that the client knows, and then those that they name. */
   private async *salvage(handedOut: Map<Hex, Position>, salvaged: Map<Hex, Place>, signal?: AbortSignal): AsyncGenerator<Mail> {
     const { network, nodes, closed, onTrouble } = this.section.around;
-    const named = new Set([...nodes, ...[...network.anchors, ...this.section.listed()].map(({ api }) => api)].filter(Boolean));
+    const named = new Set([...nodes, ...anchorAPIs(this.section.verifier.network), ...this.section.listed().map(({ api }) => api)].filter(Boolean));
     const untried = [...named];
     for (let url; (url = untried.shift()) && !closed.aborted && !signal?.aborted; ) {
       const deadline = new Deadline(patience(1), closed, signal);

@@ -7,6 +7,7 @@ export { IncompleteError, type Mail, type ReceiveOptions } from "./inbox.js";
 export { maxPayload, Receipt, verifyReceipt } from "./mail.js";
 export { type Network, parseNetwork } from "./network.js";
 export type { Delivery, SendOptions } from "./outbox.js";
+export { Revision } from "./revision.js";
 export { memoryStore, type Store } from "./store.js";
 export { MissingError, Verifier } from "./verifier.js";
 export { decode, encode, InvalidError } from "./wire.js";

@@ -1,7 +1,9 @@
 // The network file: docs/protocol.md, section 4.
 
-import { Roster, soundKey, validRoster } from "./quorum.js";
-import { atMost, bytes, type Decoded, digest, Hash, type Hex, list, must, struct, time, uint, utf8, zeros } from "./wire.js";
+import { hex } from "@scure/base";
+import { soundKey, validRoster } from "./quorum.js";
+import { checkTerms, revise, Revision, revisionID, Terms } from "./revision.js";
+import { atMost, bytes, type Decoded, digest, encode, Hash, type Hex, list, must, struct, time, uint, utf8, zeros } from "./wire.js";
 
 /** The most nodes that a census may list. */
 const maxNodes = 1024;
@@ -19,7 +21,7 @@ export const Params = struct({
   min_seats: small, max_seats: small, split_seats: small, difficulty: small,
 });
 
-const Founding = struct({ name: bytes(Infinity), params: Params, founded: time, founders: Census, anchors: Roster, threshold: small });
+const Founding = struct({ name: bytes(Infinity), params: Params, founded: time, founders: Census, first: Terms });
 
 /** What a client needs of a network file. Times are in milliseconds. */
 export interface Network {
@@ -27,8 +29,8 @@ export interface Network {
   name: string;
   founded: number;
   founders: Census;
-  anchors: { key: Hex; api: string }[];
-  threshold: number;
+  /** In order, from the first. */
+  revisions: (Revision & { id: Hex })[];
   lifetime: number;
   grace: number;
   skew: number;
@@ -37,27 +39,28 @@ export interface Network {
 
 /** Reads a network file. It is the root of all trust, so it must come from somewhere that the user trusts. */
 export function parseNetwork(text: string): Network {
-  const file = fields(JSON.parse(text), "version", "name", "founded", "params", "threshold", "anchors", "founders");
-  must(file.version === 1, `the network file has version ${file.version}, and this client reads version 1`);
+  const file = fields(JSON.parse(text), "version", "name", "founded", "params", "founders", "revisions");
+  must(file.version === 2, `the network file has version ${file.version}, and this client reads version 2`);
   const params = parseParams(file.params);
   const founded = Date.parse(file.founded);
   must(founded >= 0, "the network file does not say when it was founded");
   const founders = { members: (file.founders as unknown[]).map(parseFounder), reserves: [] };
-  const anchors = (file.anchors as unknown[]).map(parseAnchor);
-  const anchorKeys = anchors.map(({ key }) => key);
-  const { name, threshold } = file;
   must(validRoster(founders.members.map(({ key }) => key)), "the founders are no valid roster");
-  must(validRoster(anchorKeys), "the anchors are no valid roster");
-  must([...founders.members, ...anchors].every(({ key }) => soundKey(key)), "a founder's or an anchor's key is not sound");
-  must(2 * threshold > anchors.length && threshold <= anchors.length, "the threshold is no majority of the anchors");
-  return {
-    id: digest(zeros, "network", Founding, { name: utf8(name), params, founded, founders, anchors: anchorKeys, threshold }),
-    name, founded, founders, anchors, threshold,
+  must(founders.members.every(({ key }) => soundKey(key)), "a founder's key is not sound");
+  const [first, ...later] = (file.revisions as unknown[]).map(parseRevision);
+  must(first && first.signatures.length === 0, "the network file must have a first revision, without signatures");
+  checkTerms({ founders }, first);
+  const { name } = file;
+  const id = digest(zeros, "network", Founding, { name: utf8(name), params, founded, founders, first });
+  const founding: Network = {
+    id, name, founded, founders,
+    revisions: [{ ...first, id: revisionID({ id }, first) }],
     lifetime: Number(params.lifetime) / 1e6,
     grace: Number(params.grace) / 1e6,
     skew: Number(params.skew) / 1e6,
     maxSeats: params.max_seats,
   };
+  return later.reduce((network, revision) => revise(network, revision)!, founding); // there is no rival, since the numbers are in order
 }
 
 function fields<N extends string>(value: unknown, ...names: N[]): Record<N, any> {
@@ -71,9 +74,28 @@ function parseFounder(value: unknown): Node {
   return { key: key.toLowerCase(), endpoint: utf8(endpoint), api: utf8(api), address: address.toLowerCase() };
 }
 
-function parseAnchor(value: unknown): { key: Hex; api: string } {
-  const { key, api = "" } = fields(value, "key", "endpoint", "api");
-  return { key: key.toLowerCase(), api };
+function parseRevision(value: unknown, index: number): Revision {
+  const r = fields(value, "number", "expires", "retires", "threshold", "anchors", "offline_threshold", "offline", "least_wire", "admission", "signatures");
+  must(r.number === index + 1, "the network file's revisions must be numbered in order");
+  const revision = {
+    number: BigInt(r.number), expires: Date.parse(r.expires), retires: Date.parse(r.retires),
+    anchors: (r.anchors as unknown[]).map(parseAnchor), threshold: r.threshold,
+    offline: (r.offline as string[]).map((key) => key.toLowerCase()), offlineThreshold: r.offline_threshold,
+    leastWire: r.least_wire ?? 0, admission: hex.decode(r.admission ?? ""),
+    signatures: ((r.signatures ?? []) as unknown[]).map(parseSignature),
+  };
+  encode(Revision, revision); // which throws if anything is out of range
+  return revision;
+}
+
+function parseAnchor(value: unknown): Revision["anchors"][0] {
+  const { signer, key, endpoint, api = "" } = fields(value, "signer", "key", "endpoint", "api");
+  return { signer: signer.toLowerCase(), key: key.toLowerCase(), endpoint: utf8(endpoint), api: utf8(api) };
+}
+
+function parseSignature(value: unknown): Revision["signatures"][0] {
+  const { key, signature } = fields(value, "key", "signature");
+  return { key: key.toLowerCase(), signature: signature.toLowerCase() };
 }
 
 function parseParams(value: unknown): Decoded<typeof Params> {

@@ -6,6 +6,7 @@ import { Learned } from "./graph.js";
 import { Census, type Network } from "./network.js";
 import { patience, within } from "./patience.js";
 import { addressUnder, overlap } from "./prefix.js";
+import { anchorAPIs, latest, Revision } from "./revision.js";
 import { Queue, recordsOf, sortable, type Store } from "./store.js";
 import { MissingError, Verifier } from "./verifier.js";
 import { decode, encode, type Hex, list, struct, time } from "./wire.js";
@@ -14,7 +15,9 @@ import { decode, encode, type Hex, list, struct, time } from "./wire.js";
 export const maxPages = 256;
 
 /** All that is saved besides the links and bases, which have a record each. */
-const Trust = struct({ now: time, forks: list(Fork, Infinity), rivals: list(Rival, Infinity), census: Census });
+const Trust = struct({
+  now: time, forks: list(Fork, Infinity), rivals: list(Rival, Infinity), revisions: list(Revision, Infinity), rivalRevisions: list(Revision, Infinity), census: Census,
+});
 
 export interface Member extends api.Target {
   key: Hex;
@@ -44,7 +47,7 @@ export class Section {
 
   constructor(readonly around: Surroundings, records: Map<string, Uint8Array>) {
     const saved = records.get("trust");
-    const trust = saved ? decode(Trust, saved) : { now: 0, forks: [], rivals: [], census: around.network.founders };
+    const trust = saved ? decode(Trust, saved) : { now: 0, forks: [], rivals: [], revisions: [], rivalRevisions: [], census: around.network.founders };
     const learned = recordsOf(records, "learned").map((record) => decode(Learned, record));
     this.verifier = new Verifier(around.network, around.address, { ...trust, learned });
     this.census = trust.census;
@@ -123,9 +126,9 @@ export class Section {
   }
 
   private async search(): Promise<void> {
-    const { network, address, nodes, via, closed } = this.around;
+    const { address, nodes, via, closed } = this.around;
     const members = this.members().map((_, at, all) => all[(this.turn + at) % all.length]!.api);
-    const entrances = via ? nodes : [...nodes, ...network.anchors.map(({ api }) => api)];
+    const entrances = via ? nodes : [...nodes, ...anchorAPIs(this.verifier.network)];
     // The founders may be long gone, so a newcomer starts elsewhere.
     const sources = this.savedLearned === 0 ? [...entrances, ...members] : [...members, ...entrances];
     let cause: unknown;
@@ -137,7 +140,9 @@ export class Section {
         cause = error;
       }
     }
-    throw new Error("no node could prove which section holds this identity", { cause });
+    const { expires } = latest(this.verifier.network);
+    const why = Date.now() < expires ? "" : `: the network file expired on ${new Date(expires).toISOString().slice(0, 10)}, and no node gave a later revision`;
+    throw new Error(`no node could prove which section holds this identity${why}`, { cause });
   }
 
   /** Asks a few of the sibling's members too. A section that has yielded and is cut off cannot know that it has been absorbed. */
@@ -154,14 +159,17 @@ export class Section {
     const { verifier } = this;
     let scope = verifier.head(address).prefix.slice(0, -2);
     let checkpoint = verifier.stranded(Date.now());
-    const state = () => JSON.stringify([verifier.known(scope), checkpoint], (_, value) => (typeof value === "bigint" ? String(value) : value));
+    const state = () => JSON.stringify([verifier.known(scope), latest(verifier.network).id, checkpoint], (_, value) => (typeof value === "bigint" ? String(value) : value));
     for (let pages = 0; pages < maxPages; pages++) {
       const asked = state();
       const own = address === this.around.address;
       const table = !own && !checkpoint;
       const start = (own || table) && verifier.lapsed(Date.now(), address);
-      const page = await within(patience(0), this.around.closed, (signal) => api.prove(source, address, verifier.known(scope), { checkpoint, start, table }, signal));
+      const revision = latest(verifier.network).id;
+      const page = await within(patience(0), this.around.closed, (signal) => api.prove(source, address, verifier.known(scope), { checkpoint, start, table }, revision, signal));
+      if (verifier.revise(page.revisions) === "fork") this.around.onTrouble(new Error("the network file has a rival revision: see Client.rivalRevisions"));
       if (page.proof) await this.take(page.proof);
+      else if (page.revisions.length > 0) await this.save();
       if (own) this.sibling = page.sibling;
       if (page.census && censusDigest(this.around.network, page.census) === verifier.home.census) {
         this.census = page.census;

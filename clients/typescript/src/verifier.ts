@@ -8,7 +8,8 @@ import { Graph, type Learned } from "./graph.js";
 import type { Network } from "./network.js";
 import { contains, distance, neighbours, overlap, type Prefix, sibling, side } from "./prefix.js";
 import { checkCertificate, quorum, validRoster } from "./quorum.js";
-import { type Hex, must, zeros } from "./wire.js";
+import { revise, type Revision } from "./revision.js";
+import { type Hex, InvalidError, must, zeros } from "./wire.js";
 
 /** A key is not yet provable. Ask for proof. */
 export class MissingError extends Error {
@@ -22,17 +23,24 @@ export interface Memory {
   learned: Learned[];
   forks: Fork[];
   rivals: Rival[];
+  /** The accepted revisions of the network file but the first, and those that were refused as their rivals. */
+  revisions: Revision[];
+  rivalRevisions: Revision[];
 }
 
 /** A Verifier follows the section of one address, or none, and accepts other keys on proof. It does no I/O. */
 export class Verifier {
   private graph: Graph;
   private now = 0;
+  private rivalRevisions: Revision[] = [];
 
-  constructor(readonly network: Network, private readonly address: Hex | undefined, memory?: Memory) {
+  /** The network gains each revision that is accepted. Where it differs from those in the memory, it wins. */
+  constructor(public network: Network, private readonly address: Hex | undefined, memory?: Memory) {
     this.graph = new Graph(network);
     if (!memory) return;
     this.now = memory.now;
+    this.rivalRevisions = memory.rivalRevisions;
+    this.revise(memory.revisions);
     for (const fork of memory.forks) this.graph.forks.set(fork.first.statement.parent, fork);
     for (const { held, other, replaced } of memory.rivals) this.graph.report(held, other, replaced);
     for (const { link, base } of memory.learned) {
@@ -46,7 +54,8 @@ export class Verifier {
 
   get memory(): Memory {
     const { learned, forks, rivals } = this.graph;
-    return { now: this.now, learned: [...learned], forks: [...forks.values()], rivals: [...rivals.values()] };
+    const revisions = this.network.revisions.slice(1);
+    return { now: this.now, learned: [...learned], forks: [...forks.values()], rivals: [...rivals.values()], revisions, rivalRevisions: this.rivalRevisions };
   }
 
   get heads(): readonly NamedKey[] {
@@ -109,6 +118,23 @@ export class Verifier {
     return { scope, heads: heads.slice(0, maxKnown), tips: [...halves, ...tips.slice(Math.max(0, halves.length + tips.length - maxKnown))].slice(0, maxKnown) };
   }
 
+  /** Takes revisions of the network file in order, up to one that is invalid. The first rival of each number is kept, and freezes nothing. */
+  revise(revisions: Revision[]): "accepted" | "invalid" | "fork" {
+    let forked = false;
+    try {
+      for (const revision of revisions) {
+        const next = revise(this.network, revision);
+        if (next) this.network = next;
+        else if (!this.rivalRevisions.some(({ number }) => number === revision.number)) this.rivalRevisions = [...this.rivalRevisions, revision];
+        forked ||= !next;
+      }
+    } catch (error) {
+      if (!(error instanceof InvalidError)) throw error;
+      if (!forked) return "invalid";
+    }
+    return forked ? "fork" : "accepted";
+  }
+
   /** Learns what it can from a proof. An invalid one throws an InvalidError, and changes nothing. */
   take(now: number, proof: Proof): "accepted" | "missing" | "fork" {
     this.advance(now);
@@ -121,8 +147,7 @@ export class Verifier {
       const warranted = bases.filter(({ base, key }) => this.warrants(base, key, proof) && !this.early(key));
       if (warranted.map(({ key }) => this.takeBase(key)).includes(false)) return "fork";
       links = this.takeLinks(proof.links);
-      if (proof.checkpoint && !this.isAccepted(proof.checkpoint.for)) {
-        checkCheckpoint(this.network, proof.checkpoint);
+      if (proof.checkpoint && !this.isAccepted(proof.checkpoint.for) && checkCheckpoint(this.network, this.now, proof.checkpoint)) {
         this.graph.confirm(proof.checkpoint.for);
       }
       const trailStarted = this.takeTrail(proof.trail);
@@ -150,7 +175,7 @@ export class Verifier {
     if (!key || !names(checkpoint.for, key) || !contains(key.prefix, address)) return false;
     if (key.generation < this.home.generation || now >= key.birth + network.lifetime || !this.expired(key)) return false;
     if ([key, ...this.heads].some(({ birth }) => birth > now + network.skew)) return false;
-    checkCheckpoint(network, checkpoint);
+    if (!checkCheckpoint(network, now, checkpoint)) return false;
     this.now = now;
     return true;
   }
@@ -169,8 +194,7 @@ export class Verifier {
     const { home, network } = this;
     if (base.warrant === "anchors") {
       must(checkpoint && names(checkpoint.for, key), "no checkpoint names a base");
-      checkCheckpoint(network, checkpoint);
-      return this.expired(home) && contains(key.prefix, this.address) && this.live(key);
+      return checkCheckpoint(network, this.now, checkpoint) && this.expired(home) && contains(key.prefix, this.address) && this.live(key);
     }
     if (base.warrant === "pledge") {
       const half = this.graph.steps.get(home.id)?.link.statement.half;

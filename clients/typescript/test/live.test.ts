@@ -308,4 +308,22 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     // A newcomer verifies the chain through the merge, from the first key.
     await (await open(t, identityIn("0"))).send(`${bob.identity}`, "hello");
   });
+
+  test("a client with the founding file follows a revision that retires it", async (t) => {
+    const [draft, offline] = [join(local.dir, "revision.json"), join(local.dir, "network", "offline.key")];
+    const member = (await local.map("look")).sections[0].members[0].api;
+    await local.operate("revise", "--network", join(local.dir, "network", "network.json"), "--file", draft, "--overlap", "0s");
+    await local.operate("sign", draft, "--key", offline, "--yes");
+    await local.operate("publish", draft, "--node", member);
+    for (const { api } of (await local.map("look")).sections.flatMap(({ members }: any) => members)) {
+      const held = async () => (await (await fetch(`${api}/lanternet.v1.NodeService/Network`, { method: "POST", headers: { "content-type": "application/json" }, body: "{}" })).json()) as any;
+      while (parseNetwork((await held()).file).revisions.length < 2) await sleep(200);
+    }
+    const [bob, alice] = await couple(t, "revised");
+    const file = await alice.receiptFile(await alice.send(bob, "hello"));
+    assert.equal(decode(Dossier, base64.decode(JSON.parse(file).dossier)).revisions.length, 1);
+    await verifyReceiptFile(network, file);
+    await writeFile(join(local.dir, "revised.json"), file);
+    await local.go("verify", join(local.dir, "revised.json"));
+  });
 });

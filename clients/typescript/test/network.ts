@@ -31,6 +31,10 @@ export async function startNetwork(nodes: number) {
       const { stdout } = await promisify(execFile)(program, [...args, ...shared], { env, maxBuffer: 64 << 20 });
       return stdout.split("\n").filter(Boolean).map((line) => JSON.parse(line));
     },
+    /** Runs a `lanternet network` command. */
+    async operate(...args: string[]): Promise<void> {
+      await promisify(execFile)(program, ["network", ...args]);
+    },
     /** Says whether the node at a URL is ready. */
     status: (url: string) => promisify(execFile)(program, ["status", "--node", url]).then(() => true, () => false),
     /** Does what the map's page does: looks at the network, or adds and stops nodes. */

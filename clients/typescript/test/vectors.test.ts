@@ -8,12 +8,13 @@ import * as mail from "../src/mail.js";
 import { Census, Params, parseNetwork } from "../src/network.js";
 import { Prefix } from "../src/prefix.js";
 import { Certificate, Roster, signedBy, signedJointly, soundKey } from "../src/quorum.js";
+import { latest, Revision, revisionID } from "../src/revision.js";
 import { MissingError, Verifier } from "../src/verifier.js";
 import { bytes, type Codec, decode, encode, InvalidError, uint, utf8 } from "../src/wire.js";
 
 const vectors = (name: string) => JSON.parse(readFileSync(new URL(`../../../../testdata/vectors/${name}.json`, import.meta.url), "utf8"));
 
-const codecs = { ...chain, ...mail, uint, Prefix, Params, Census, Roster, Certificate, URL: bytes(Infinity) } as unknown as Record<string, Codec<any>>;
+const codecs = { ...chain, ...mail, uint, Prefix, Params, Revision, Census, Roster, Certificate, URL: bytes(Infinity) } as unknown as Record<string, Codec<any>>;
 const read = ({ type, bytes }: { type: string; bytes: string }) => decode(codecs[type]!, hex.decode(bytes));
 
 describe("encoding", () => {
@@ -25,6 +26,7 @@ describe("encoding", () => {
     Link: (link) => chain.linkDigest(network, link),
     Vouch: (vouch) => chain.vouchDigest(network, vouch),
     Checkpoint: (checkpoint) => chain.checkpointDigest(network, checkpoint),
+    Revision: (revision) => revisionID(network, revision),
     TableCertificate: (table) => chain.tableDigest(network, table),
     Message: (message) => mail.positionOf(network.id, message).hash,
     Ack: (ack) => mail.ackDigest(network.id, ack),
@@ -37,8 +39,8 @@ describe("encoding", () => {
   test("the network's ID", () => assert.equal(network.id, golden.network_id));
 
   test("a network file with anything unknown is refused", () => {
-    const { params } = golden.network;
-    for (const change of [{ version: 2 }, { extra: 1 }, { threshold: 1 }, { params: { ...params, grace: "2 m" } }]) {
+    const { params, revisions: [first, second] } = golden.network;
+    for (const change of [{ version: 3 }, { extra: 1 }, { revisions: [{ ...first, threshold: 1 }] }, { revisions: [second] }, { revisions: [first, { ...second, least_wire: 9 }] }, { params: { ...params, grace: "2 m" } }]) {
       assert.throws(() => parseNetwork(JSON.stringify({ ...golden.network, ...change })), InvalidError);
     }
   });
@@ -126,6 +128,7 @@ describe("attacks", () => {
     try {
       const value = read(step);
       if (step.type === "Proof") return verifier.take(step.now, value);
+      else if (step.type === "Revision") return verifier.revise([value]);
       else if (step.type === "Ref") verifier.lookup(step.now, value);
       else if (step.type === "Attestation") mail.verifyForReading(verifier, step.now, value);
       else if (step.type === "Receipt") mail.verifyReceipt(verifier, step.now, value);
@@ -144,6 +147,7 @@ describe("attacks", () => {
       for (const step of [...attacks.setup, ...scenario.steps]) {
         assert.equal(verdict(verifier, step), step.verdict, `${step.note}: want ${step.verdict}`);
         assert.deepEqual(verifier.heads.map(({ id }) => id), step.heads, step.note);
+        assert.equal(latest(verifier.network).id, step.revision, step.note);
       }
       const restarted = new Verifier(network, attacks.home, verifier.memory);
       assert.deepEqual([restarted.heads, restarted.memory], [verifier.heads, verifier.memory]);

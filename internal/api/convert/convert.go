@@ -108,6 +108,14 @@ func DecodeMessages(d *Decoder, data [][]byte) []mail.Message {
 	return DecodeAll[mail.Message](d, data)
 }
 
+// DecodeRevisions refuses more than a page of them.
+func DecodeRevisions(d *Decoder, data [][]byte) []chain.Revision {
+	if len(data) > chain.PageRevisions {
+		d.Fail(fmt.Errorf("%w: there are over %d revisions", wire.ErrMalformed, chain.PageRevisions))
+	}
+	return DecodeAll[chain.Revision](d, data)
+}
+
 func statedPayload(message []byte) (length uint64) {
 	_ = wire.Decode(message, wire.Func(func(c *wire.Coder) { // fails, since it reads only the head
 		new(mail.Stream).Code(c)
@@ -251,6 +259,7 @@ func EncodeStatus(s *call.Status) *pb.StatusResponse {
 		Down: uint32(s.Down), StoredBytes: s.Bytes, Counters: map[string]uint64{},
 		Node: wire.Encode(&s.Node), Key: wire.Encode(&s.Key), Ref: wire.Encode(&s.Ref), Census: wire.Encode(&s.Census),
 		Neighbours: EncodeAll(s.Neighbours), Renewal: EncodeOptional(s.Renewal),
+		Revision: wire.Encode(&s.Revision), RivalRevisions: EncodeAll(s.RivalRevisions), Wire: uint32(s.Wire),
 	}
 	for _, fork := range s.Forks {
 		response.Forks = append(response.Forks, wire.Encode(fork))
@@ -270,6 +279,8 @@ func DecodeStatus(d *Decoder, response *pb.StatusResponse) call.Status {
 		Node: Decode[chain.Node](d, response.GetNode()), Key: Decode[chain.Key](d, response.GetKey()),
 		Ref: Decode[chain.Ref](d, response.GetRef()), Census: Decode[chain.Census](d, response.GetCensus()),
 		Neighbours: DecodeAll[chain.Ref](d, response.GetNeighbours()), Renewal: DecodeOptional[chain.Ref](d, response.GetRenewal()),
+		Revision: Decode[chain.Terms](d, response.GetRevision()), RivalRevisions: DecodeAll[chain.Revision](d, response.GetRivalRevisions()),
+		Wire: int(response.GetWire()),
 	}
 	for _, fork := range DecodeAll[chain.Fork](d, response.GetForks()) {
 		s.Forks = append(s.Forks, &fork)

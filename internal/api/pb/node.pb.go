@@ -1206,6 +1206,7 @@ type ProveRequest struct {
 	Checkpoint    bool                   `protobuf:"varint,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // asks for one in place of a trail
 	Start         bool                   `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`           // the caller's key at the address has expired, and it would start again from a base
 	Table         bool                   `protobuf:"varint,5,opt,name=table,proto3" json:"table,omitempty"`           // the caller belongs to this node's section, and takes keys from its table
+	Revision      []byte                 `protobuf:"bytes,20,opt,name=revision,proto3" json:"revision,omitempty"`     // Hash: the ID of the caller's latest revision of the network file; may be left out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1275,13 +1276,21 @@ func (x *ProveRequest) GetTable() bool {
 	return false
 }
 
+func (x *ProveRequest) GetRevision() []byte {
+	if x != nil {
+		return x.Revision
+	}
+	return nil
+}
+
 type ProveResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`       // Ref
 	Proof         []byte                 `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`   // Proof
 	Census        []byte                 `protobuf:"bytes,3,opt,name=census,proto3" json:"census,omitempty"` // Census of the key, with the last page, if the node has it
 	Section       *Section               `protobuf:"bytes,4,opt,name=section,proto3" json:"section,omitempty"`
-	Sibling       []string               `protobuf:"bytes,5,rep,name=sibling,proto3" json:"sibling,omitempty"` // the APIs of the sibling's members, unproved, while the node's own section is asking to merge
+	Sibling       []string               `protobuf:"bytes,5,rep,name=sibling,proto3" json:"sibling,omitempty"`      // the APIs of the sibling's members, unproved, while the node's own section is asking to merge
+	Revisions     [][]byte               `protobuf:"bytes,20,rep,name=revisions,proto3" json:"revisions,omitempty"` // Revision: those that the caller lacks, in order
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1347,6 +1356,13 @@ func (x *ProveResponse) GetSection() *Section {
 func (x *ProveResponse) GetSibling() []string {
 	if x != nil {
 		return x.Sibling
+	}
+	return nil
+}
+
+func (x *ProveResponse) GetRevisions() [][]byte {
+	if x != nil {
+		return x.Revisions
 	}
 	return nil
 }
@@ -1518,26 +1534,29 @@ func (*StatusRequest) Descriptor() ([]byte, []int) {
 }
 
 type StatusResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stage         string                 `protobuf:"bytes,1,opt,name=stage,proto3" json:"stage,omitempty"`
-	Contact       *Contact               `protobuf:"bytes,2,opt,name=contact,proto3" json:"contact,omitempty"`
-	Section       *Section               `protobuf:"bytes,3,opt,name=section,proto3" json:"section,omitempty"`
-	Expiry        *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expiry,proto3" json:"expiry,omitempty"`
-	Held          uint64                 `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
-	OldestHeld    *durationpb.Duration   `protobuf:"bytes,6,opt,name=oldest_held,json=oldestHeld,proto3" json:"oldest_held,omitempty"`
-	StoredBytes   int64                  `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	Counters      map[string]uint64      `protobuf:"bytes,8,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Node          []byte                 `protobuf:"bytes,9,opt,name=node,proto3" json:"node,omitempty"`              // Node
-	Key           []byte                 `protobuf:"bytes,10,opt,name=key,proto3" json:"key,omitempty"`               // Key
-	Ref           []byte                 `protobuf:"bytes,11,opt,name=ref,proto3" json:"ref,omitempty"`               // Ref
-	Census        []byte                 `protobuf:"bytes,12,opt,name=census,proto3" json:"census,omitempty"`         // Census
-	Neighbours    [][]byte               `protobuf:"bytes,13,rep,name=neighbours,proto3" json:"neighbours,omitempty"` // Ref
-	Renewal       []byte                 `protobuf:"bytes,14,opt,name=renewal,proto3" json:"renewal,omitempty"`       // Ref of a key that awaits a checkpoint
-	Forks         [][]byte               `protobuf:"bytes,15,rep,name=forks,proto3" json:"forks,omitempty"`           // Fork
-	Lag           *durationpb.Duration   `protobuf:"bytes,16,opt,name=lag,proto3" json:"lag,omitempty"`
-	Down          uint32                 `protobuf:"varint,17,opt,name=down,proto3" json:"down,omitempty"` // members that do not answer the node
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Stage          string                 `protobuf:"bytes,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	Contact        *Contact               `protobuf:"bytes,2,opt,name=contact,proto3" json:"contact,omitempty"`
+	Section        *Section               `protobuf:"bytes,3,opt,name=section,proto3" json:"section,omitempty"`
+	Expiry         *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Held           uint64                 `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
+	OldestHeld     *durationpb.Duration   `protobuf:"bytes,6,opt,name=oldest_held,json=oldestHeld,proto3" json:"oldest_held,omitempty"`
+	StoredBytes    int64                  `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	Counters       map[string]uint64      `protobuf:"bytes,8,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Node           []byte                 `protobuf:"bytes,9,opt,name=node,proto3" json:"node,omitempty"`              // Node
+	Key            []byte                 `protobuf:"bytes,10,opt,name=key,proto3" json:"key,omitempty"`               // Key
+	Ref            []byte                 `protobuf:"bytes,11,opt,name=ref,proto3" json:"ref,omitempty"`               // Ref
+	Census         []byte                 `protobuf:"bytes,12,opt,name=census,proto3" json:"census,omitempty"`         // Census
+	Neighbours     [][]byte               `protobuf:"bytes,13,rep,name=neighbours,proto3" json:"neighbours,omitempty"` // Ref
+	Renewal        []byte                 `protobuf:"bytes,14,opt,name=renewal,proto3" json:"renewal,omitempty"`       // Ref of a key that awaits a checkpoint
+	Forks          [][]byte               `protobuf:"bytes,15,rep,name=forks,proto3" json:"forks,omitempty"`           // Fork
+	Lag            *durationpb.Duration   `protobuf:"bytes,16,opt,name=lag,proto3" json:"lag,omitempty"`
+	Down           uint32                 `protobuf:"varint,17,opt,name=down,proto3" json:"down,omitempty"`                                          // members that do not answer the node
+	Revision       []byte                 `protobuf:"bytes,20,opt,name=revision,proto3" json:"revision,omitempty"`                                   // Terms of the latest revision of the network file
+	RivalRevisions [][]byte               `protobuf:"bytes,21,rep,name=rival_revisions,json=rivalRevisions,proto3" json:"rival_revisions,omitempty"` // Revision
+	Wire           uint32                 `protobuf:"varint,22,opt,name=wire,proto3" json:"wire,omitempty"`                                          // the newest wire format that the node speaks
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -1685,6 +1704,27 @@ func (x *StatusResponse) GetLag() *durationpb.Duration {
 func (x *StatusResponse) GetDown() uint32 {
 	if x != nil {
 		return x.Down
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetRevision() []byte {
+	if x != nil {
+		return x.Revision
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetRivalRevisions() [][]byte {
+	if x != nil {
+		return x.RivalRevisions
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetWire() uint32 {
+	if x != nil {
+		return x.Wire
 	}
 	return 0
 }
@@ -1865,6 +1905,86 @@ func (*ReviveResponse) Descriptor() ([]byte, []int) {
 	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
+type ReviseRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revisions     [][]byte               `protobuf:"bytes,1,rep,name=revisions,proto3" json:"revisions,omitempty"` // Revision, in order
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReviseRequest) Reset() {
+	*x = ReviseRequest{}
+	mi := &file_lanternet_v1_node_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReviseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReviseRequest) ProtoMessage() {}
+
+func (x *ReviseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lanternet_v1_node_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReviseRequest.ProtoReflect.Descriptor instead.
+func (*ReviseRequest) Descriptor() ([]byte, []int) {
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ReviseRequest) GetRevisions() [][]byte {
+	if x != nil {
+		return x.Revisions
+	}
+	return nil
+}
+
+type ReviseResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReviseResponse) Reset() {
+	*x = ReviseResponse{}
+	mi := &file_lanternet_v1_node_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReviseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReviseResponse) ProtoMessage() {}
+
+func (x *ReviseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lanternet_v1_node_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReviseResponse.ProtoReflect.Descriptor instead.
+func (*ReviseResponse) Descriptor() ([]byte, []int) {
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{29}
+}
+
 var File_lanternet_v1_node_proto protoreflect.FileDescriptor
 
 const file_lanternet_v1_node_proto_rawDesc = "" +
@@ -1938,7 +2058,7 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\x03ack\x18\x04 \x01(\fR\x03ack\"(\n" +
 	"\x12AcknowledgeRequest\x12\x12\n" +
 	"\x04acks\x18\x01 \x03(\fR\x04acks\"\x15\n" +
-	"\x13AcknowledgeResponse\"\x8a\x01\n" +
+	"\x13AcknowledgeResponse\"\xa6\x01\n" +
 	"\fProveRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x14\n" +
 	"\x05known\x18\x02 \x01(\fR\x05known\x12\x1e\n" +
@@ -1946,13 +2066,15 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"checkpoint\x18\x03 \x01(\bR\n" +
 	"checkpoint\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\bR\x05start\x12\x14\n" +
-	"\x05table\x18\x05 \x01(\bR\x05table\"\x9a\x01\n" +
+	"\x05table\x18\x05 \x01(\bR\x05table\x12\x1a\n" +
+	"\brevision\x18\x14 \x01(\fR\brevision\"\xb8\x01\n" +
 	"\rProveResponse\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12\x16\n" +
 	"\x06census\x18\x03 \x01(\fR\x06census\x12/\n" +
 	"\asection\x18\x04 \x01(\v2\x15.lanternet.v1.SectionR\asection\x12\x18\n" +
-	"\asibling\x18\x05 \x03(\tR\asibling\"\xb5\x01\n" +
+	"\asibling\x18\x05 \x03(\tR\asibling\x12\x1c\n" +
+	"\trevisions\x18\x14 \x03(\fR\trevisions\"\xb5\x01\n" +
 	"\aSection\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1e\n" +
 	"\n" +
@@ -1964,7 +2086,7 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\aContact\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03api\x18\x02 \x01(\tR\x03api\"\x0f\n" +
-	"\rStatusRequest\"\x95\x05\n" +
+	"\rStatusRequest\"\xee\x05\n" +
 	"\x0eStatusResponse\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12/\n" +
 	"\acontact\x18\x02 \x01(\v2\x15.lanternet.v1.ContactR\acontact\x12/\n" +
@@ -1986,7 +2108,10 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\arenewal\x18\x0e \x01(\fR\arenewal\x12\x14\n" +
 	"\x05forks\x18\x0f \x03(\fR\x05forks\x12+\n" +
 	"\x03lag\x18\x10 \x01(\v2\x19.google.protobuf.DurationR\x03lag\x12\x12\n" +
-	"\x04down\x18\x11 \x01(\rR\x04down\x1a;\n" +
+	"\x04down\x18\x11 \x01(\rR\x04down\x12\x1a\n" +
+	"\brevision\x18\x14 \x01(\fR\brevision\x12'\n" +
+	"\x0frival_revisions\x18\x15 \x03(\fR\x0erivalRevisions\x12\x12\n" +
+	"\x04wire\x18\x16 \x01(\rR\x04wire\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\"\n" +
@@ -1999,7 +2124,10 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\fR\n" +
 	"checkpoint\"\x10\n" +
-	"\x0eReviveResponse*\x91\x02\n" +
+	"\x0eReviveResponse\"-\n" +
+	"\rReviseRequest\x12\x1c\n" +
+	"\trevisions\x18\x01 \x03(\fR\trevisions\"\x10\n" +
+	"\x0eReviseResponse*\x91\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_TOO_LARGE\x10\x01\x12\x14\n" +
@@ -2014,7 +2142,7 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\x12REASON_UNAVAILABLE\x10\t\x12\x14\n" +
 	"\x10REASON_MALFORMED\x10\n" +
 	"\x12\x12\n" +
-	"\x0eREASON_PENDING\x10\v2\xdf\x05\n" +
+	"\x0eREASON_PENDING\x10\v2\xa4\x06\n" +
 	"\vNodeService\x12B\n" +
 	"\x04Ping\x12\x19.lanternet.v1.PingRequest\x1a\x1a.lanternet.v1.PingResponse\"\x03\x90\x02\x01\x12K\n" +
 	"\aNetwork\x12\x1c.lanternet.v1.NetworkRequest\x1a\x1d.lanternet.v1.NetworkResponse\"\x03\x90\x02\x01\x12?\n" +
@@ -2025,7 +2153,8 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\x05Prove\x12\x1a.lanternet.v1.ProveRequest\x1a\x1b.lanternet.v1.ProveResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\x06Status\x12\x1b.lanternet.v1.StatusRequest\x1a\x1c.lanternet.v1.StatusResponse\"\x03\x90\x02\x01\x12K\n" +
 	"\aHistory\x12\x1c.lanternet.v1.HistoryRequest\x1a\x1d.lanternet.v1.HistoryResponse\"\x03\x90\x02\x01\x12C\n" +
-	"\x06Revive\x12\x1b.lanternet.v1.ReviveRequest\x1a\x1c.lanternet.v1.ReviveResponseB0Z.github.com/lanternet/lanternet/internal/api/pbb\x06proto3"
+	"\x06Revive\x12\x1b.lanternet.v1.ReviveRequest\x1a\x1c.lanternet.v1.ReviveResponse\x12C\n" +
+	"\x06Revise\x12\x1b.lanternet.v1.ReviseRequest\x1a\x1c.lanternet.v1.ReviseResponseB0Z.github.com/lanternet/lanternet/internal/api/pbb\x06proto3"
 
 var (
 	file_lanternet_v1_node_proto_rawDescOnce sync.Once
@@ -2040,7 +2169,7 @@ func file_lanternet_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_lanternet_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_lanternet_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_lanternet_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_lanternet_v1_node_proto_goTypes = []any{
 	(Reason)(0),                   // 0: lanternet.v1.Reason
 	(*ClientFrame)(nil),           // 1: lanternet.v1.ClientFrame
@@ -2071,9 +2200,11 @@ var file_lanternet_v1_node_proto_goTypes = []any{
 	(*HistoryResponse)(nil),       // 26: lanternet.v1.HistoryResponse
 	(*ReviveRequest)(nil),         // 27: lanternet.v1.ReviveRequest
 	(*ReviveResponse)(nil),        // 28: lanternet.v1.ReviveResponse
-	nil,                           // 29: lanternet.v1.StatusResponse.CountersEntry
-	(*durationpb.Duration)(nil),   // 30: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 31: google.protobuf.Timestamp
+	(*ReviseRequest)(nil),         // 29: lanternet.v1.ReviseRequest
+	(*ReviseResponse)(nil),        // 30: lanternet.v1.ReviseResponse
+	nil,                           // 31: lanternet.v1.StatusResponse.CountersEntry
+	(*durationpb.Duration)(nil),   // 32: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 33: google.protobuf.Timestamp
 }
 var file_lanternet_v1_node_proto_depIdxs = []int32{
 	0,  // 0: lanternet.v1.NodeFrame.reason:type_name -> lanternet.v1.Reason
@@ -2083,17 +2214,17 @@ var file_lanternet_v1_node_proto_depIdxs = []int32{
 	12, // 4: lanternet.v1.SendResponse.delivered:type_name -> lanternet.v1.Attested
 	3,  // 5: lanternet.v1.SendResponse.refused:type_name -> lanternet.v1.Refusal
 	13, // 6: lanternet.v1.Attested.path:type_name -> lanternet.v1.Hop
-	30, // 7: lanternet.v1.Hop.took:type_name -> google.protobuf.Duration
+	32, // 7: lanternet.v1.Hop.took:type_name -> google.protobuf.Duration
 	16, // 8: lanternet.v1.ReadResponse.runs:type_name -> lanternet.v1.Run
 	21, // 9: lanternet.v1.ProveResponse.section:type_name -> lanternet.v1.Section
 	22, // 10: lanternet.v1.Section.members:type_name -> lanternet.v1.Contact
 	22, // 11: lanternet.v1.Section.reserves:type_name -> lanternet.v1.Contact
 	22, // 12: lanternet.v1.StatusResponse.contact:type_name -> lanternet.v1.Contact
 	21, // 13: lanternet.v1.StatusResponse.section:type_name -> lanternet.v1.Section
-	31, // 14: lanternet.v1.StatusResponse.expiry:type_name -> google.protobuf.Timestamp
-	30, // 15: lanternet.v1.StatusResponse.oldest_held:type_name -> google.protobuf.Duration
-	29, // 16: lanternet.v1.StatusResponse.counters:type_name -> lanternet.v1.StatusResponse.CountersEntry
-	30, // 17: lanternet.v1.StatusResponse.lag:type_name -> google.protobuf.Duration
+	33, // 14: lanternet.v1.StatusResponse.expiry:type_name -> google.protobuf.Timestamp
+	32, // 15: lanternet.v1.StatusResponse.oldest_held:type_name -> google.protobuf.Duration
+	31, // 16: lanternet.v1.StatusResponse.counters:type_name -> lanternet.v1.StatusResponse.CountersEntry
+	32, // 17: lanternet.v1.StatusResponse.lag:type_name -> google.protobuf.Duration
 	4,  // 18: lanternet.v1.NodeService.Ping:input_type -> lanternet.v1.PingRequest
 	6,  // 19: lanternet.v1.NodeService.Network:input_type -> lanternet.v1.NetworkRequest
 	8,  // 20: lanternet.v1.NodeService.Send:input_type -> lanternet.v1.SendRequest
@@ -2104,18 +2235,20 @@ var file_lanternet_v1_node_proto_depIdxs = []int32{
 	23, // 25: lanternet.v1.NodeService.Status:input_type -> lanternet.v1.StatusRequest
 	25, // 26: lanternet.v1.NodeService.History:input_type -> lanternet.v1.HistoryRequest
 	27, // 27: lanternet.v1.NodeService.Revive:input_type -> lanternet.v1.ReviveRequest
-	5,  // 28: lanternet.v1.NodeService.Ping:output_type -> lanternet.v1.PingResponse
-	7,  // 29: lanternet.v1.NodeService.Network:output_type -> lanternet.v1.NetworkResponse
-	11, // 30: lanternet.v1.NodeService.Send:output_type -> lanternet.v1.SendResponse
-	10, // 31: lanternet.v1.NodeService.Receipt:output_type -> lanternet.v1.ReceiptResponse
-	15, // 32: lanternet.v1.NodeService.Read:output_type -> lanternet.v1.ReadResponse
-	18, // 33: lanternet.v1.NodeService.Acknowledge:output_type -> lanternet.v1.AcknowledgeResponse
-	20, // 34: lanternet.v1.NodeService.Prove:output_type -> lanternet.v1.ProveResponse
-	24, // 35: lanternet.v1.NodeService.Status:output_type -> lanternet.v1.StatusResponse
-	26, // 36: lanternet.v1.NodeService.History:output_type -> lanternet.v1.HistoryResponse
-	28, // 37: lanternet.v1.NodeService.Revive:output_type -> lanternet.v1.ReviveResponse
-	28, // [28:38] is the sub-list for method output_type
-	18, // [18:28] is the sub-list for method input_type
+	29, // 28: lanternet.v1.NodeService.Revise:input_type -> lanternet.v1.ReviseRequest
+	5,  // 29: lanternet.v1.NodeService.Ping:output_type -> lanternet.v1.PingResponse
+	7,  // 30: lanternet.v1.NodeService.Network:output_type -> lanternet.v1.NetworkResponse
+	11, // 31: lanternet.v1.NodeService.Send:output_type -> lanternet.v1.SendResponse
+	10, // 32: lanternet.v1.NodeService.Receipt:output_type -> lanternet.v1.ReceiptResponse
+	15, // 33: lanternet.v1.NodeService.Read:output_type -> lanternet.v1.ReadResponse
+	18, // 34: lanternet.v1.NodeService.Acknowledge:output_type -> lanternet.v1.AcknowledgeResponse
+	20, // 35: lanternet.v1.NodeService.Prove:output_type -> lanternet.v1.ProveResponse
+	24, // 36: lanternet.v1.NodeService.Status:output_type -> lanternet.v1.StatusResponse
+	26, // 37: lanternet.v1.NodeService.History:output_type -> lanternet.v1.HistoryResponse
+	28, // 38: lanternet.v1.NodeService.Revive:output_type -> lanternet.v1.ReviveResponse
+	30, // 39: lanternet.v1.NodeService.Revise:output_type -> lanternet.v1.ReviseResponse
+	29, // [29:40] is the sub-list for method output_type
+	18, // [18:29] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -2138,7 +2271,7 @@ func file_lanternet_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lanternet_v1_node_proto_rawDesc), len(file_lanternet_v1_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

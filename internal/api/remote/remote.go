@@ -145,6 +145,7 @@ func (r Node) Acknowledge(ctx context.Context, acks []mail.Ack) error {
 func (r Node) Prove(ctx context.Context, request call.Prove) (call.Proved, error) {
 	response, err := once[pb.ProveResponse](ctx, r, "Prove", &pb.ProveRequest{
 		Address: request.Address[:], Known: wire.Encode(&request.Known), Checkpoint: request.Checkpoint, Start: request.Start, Table: request.Table,
+		Revision: request.Revision[:],
 	})
 	if err != nil {
 		return call.Proved{}, err
@@ -153,6 +154,7 @@ func (r Node) Prove(ctx context.Context, request call.Prove) (call.Proved, error
 	proved := call.Proved{
 		Key: convert.Decode[chain.Ref](d, response.GetKey()), Proof: convert.Decode[chain.Proof](d, response.GetProof()),
 		Census: convert.DecodeOptional[chain.Census](d, response.GetCensus()), Sibling: response.GetSibling(),
+		Revisions: convert.DecodeRevisions(d, response.GetRevisions()),
 	}
 	return proved, d.Err
 }
@@ -177,6 +179,16 @@ func (r Node) History(ctx context.Context, key chain.Ref) (call.Steps, error) {
 	d := new(convert.Decoder)
 	steps := call.Steps{Key: convert.Decode[chain.Key](d, response.GetKey()), Steps: convert.DecodeAll[chain.Step](d, response.GetSteps())}
 	return steps, d.Err
+}
+
+// Revise makes a call.Revise, or several if there are very many.
+func (r Node) Revise(ctx context.Context, revisions []chain.Revision) error {
+	for page := range slices.Chunk(revisions, chain.PageRevisions) {
+		if _, err := once[pb.ReviseResponse](ctx, r, "Revise", &pb.ReviseRequest{Revisions: convert.EncodeAll(page)}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Revive makes a call.Revive.

@@ -65,7 +65,7 @@ func (f *forger) successor(parent chain.Trusted) (chain.Trusted, chain.Proof, *c
 	case 1:
 		proof.Trail = f.sham(key.Ref)
 	case 2:
-		proof.Checkpoint = &chain.Checkpoint{For: key.Ref, Certificate: f.certify(f.net.AnchorRoster(), chain.CheckpointDigest(f.net, key.Ref))}
+		proof.Checkpoint = &chain.Checkpoint{For: key.Ref, Under: f.net.LatestID(), Certificate: f.certify(f.net.Latest().Signers(), chain.CheckpointDigest(f.net, key.Ref))}
 	}
 	return key, proof, census
 }

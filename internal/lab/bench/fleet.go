@@ -150,6 +150,9 @@ func (f *fleet) start(n *workload.Node) error {
 		Secret: n.Secret.Seed(), Network: f.Genesis.Network.File(), RTT: f.Plan.RTT, Cuts: f.Director.Cuts(), Verbose: f.Verbose, Linger: f.Linger,
 		CPUs: f.NodeCPUs,
 	}
+	if anchor := f.Genesis.Anchor(n.Secret.Public()); anchor != nil {
+		spec.Anchor = new(anchor.Seed())
+	}
 	if !n.Seeded {
 		spec.Within = n.Within
 		for _, seed := range f.Entrances(string(workload.Join), n.Slot) {

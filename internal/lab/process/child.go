@@ -69,6 +69,11 @@ func runChild() error {
 	if err := spec.Dir.SaveIdentity(secret); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
+	if spec.Anchor != nil {
+		if err := node.WriteKey(spec.Dir.AnchorFile(), quorum.NewSecret(*spec.Anchor)); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
 	m, err := mapMeters(os.NewFile(3, "meters"))
 	if err != nil {
 		return err

@@ -35,8 +35,9 @@ import (
 // Spec describes a node. Its directory may be empty, or missing.
 type Spec struct {
 	Dir                    node.Dir
-	Secret                 [32]byte // as a seed
-	Network                []byte   // the network file
+	Secret                 [32]byte  // as a seed
+	Anchor                 *[32]byte // the seed of its key for checkpoints, if it is an anchor
+	Network                []byte    // the network file
 	ListenPeers, ListenAPI string
 	Endpoint, API          string // as others reach them
 	Seeds                  []chain.Contact

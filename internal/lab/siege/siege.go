@@ -144,10 +144,14 @@ func (s *section) start(ctx context.Context, dir string, members int) error {
 		if err := home.Seed(s.network, n.Secret, func(store kv.Store) error { return core.Settle(s.network, store, formed.Settled(i)) }); err != nil {
 			return err
 		}
-		p, err := process.Start(process.Spec{
+		spec := process.Spec{
 			Dir: home, Secret: n.Secret.Seed(), Network: s.network.File(),
 			Endpoint: n.Endpoint, ListenPeers: n.Endpoint, API: n.API, ListenAPI: n.API[len("http://"):],
-		})
+		}
+		if n.Anchor {
+			spec.Anchor = new(formed.Anchor(n.Secret.Public()).Seed())
+		}
+		p, err := process.Start(spec)
 		if err != nil {
 			return err
 		}

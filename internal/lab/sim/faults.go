@@ -243,6 +243,7 @@ func (n *Node) fit() bool {
 func (n *Node) Twin() {
 	w := n.w
 	twin := w.addNode(n.secret, n.Contact.Endpoint, n.disk.Clone())
+	twin.signer = n.signer
 	w.note("twin", "node", n, "twin", twin)
 	n.hostile, twin.hostile = true, true
 	twin.Start()

@@ -74,7 +74,7 @@ func mishaps() []fault {
 
 // loseAnchor has an anchor leave or crash for good, if the others can do without it.
 func (w *World) loseAnchor(time.Duration) {
-	n := w.byKey[pick(w.dice, w.Network.Anchors).Key]
+	n := w.byKey[pick(w.dice, w.Network.Latest().Anchors).Key]
 	if w.dice.chance(0.5) {
 		w.leave(n)
 	} else {
@@ -91,14 +91,14 @@ func (w *World) dispensable(n *Node) bool {
 		return !n.anchor
 	}
 	others := 0
-	for _, anchor := range w.Network.Anchors {
+	for _, anchor := range w.Network.Latest().Anchors {
 		other := w.byKey[anchor.Key]
 		lost := other.gone || other.leaving || other.forgot >= 0
 		if other != n && !lost && !other.hostile {
 			others++
 		}
 	}
-	return others >= w.Network.Threshold
+	return others >= w.Network.Latest().Threshold
 }
 
 // flood sends more than a window or a page holds, in small messages or in large ones.

@@ -167,8 +167,8 @@ func (w *World) Revive() int {
 	}
 	operator := &caller{host: w.clientHosts[0]}
 	for _, draft := range drafts {
-		for _, anchor := range w.Network.Anchors {
-			if err := draft.Sign(w.Network, w.byKey[anchor.Key].secret); err != nil {
+		for _, anchor := range w.Network.Latest().Anchors {
+			if err := draft.Sign(w.Network, w.byKey[anchor.Key].signer); err != nil {
 				panic(err)
 			}
 		}

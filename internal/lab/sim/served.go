@@ -2,6 +2,8 @@ package sim
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
@@ -69,10 +71,16 @@ func (l *ledger) genuine(proof *chain.Proof) error {
 			return fmt.Errorf("a vouch for %v that no section made", vouch.For)
 		}
 	}
-	if point := proof.Checkpoint; point != nil && point.Check(network) != nil {
+	if point := proof.Checkpoint; point != nil && !l.signedByAnchors(point) {
 		return fmt.Errorf("a checkpoint for %v that the anchors never signed", point.For)
 	}
 	return nil
+}
+
+// signedByAnchors judges a checkpoint as of the founding, since one may lapse on its way.
+func (l *ledger) signedByAnchors(point *chain.Checkpoint) bool {
+	signed := func(n *chain.Network) bool { return point.Check(n, time.Time{}) == nil }
+	return signed(l.w.Network) || slices.ContainsFunc(l.w.rivals, signed)
 }
 
 // signer finds the key that made a vouch. The last of an abridged trail is named only by its prefix and generation.

@@ -7,6 +7,7 @@
 package sim
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"log/slog"
@@ -86,10 +87,12 @@ func Full() chain.Params {
 type World struct {
 	Network *chain.Network
 
-	lane  // of scripts and checks, and in a small world of all hosts too
-	setup Setup
-	epoch time.Time
-	log   *slog.Logger
+	lane    // of scripts and checks, and in a small world of all hosts too
+	setup   Setup
+	epoch   time.Time
+	offline *quorum.Secret   // signs revisions of the network file
+	rivals  []*chain.Network // that a script has had it sign too
+	log     *slog.Logger
 
 	lanes    []*lane
 	window   time.Duration
@@ -162,16 +165,22 @@ func (w *World) endpoint(index int) string { return fmt.Sprintf("n%d:1", index) 
 func (w *World) found(scheme quorum.Scheme) {
 	secret, store, place := quorum.NewSecret(w.dice.seed()), w.pool.NewMemory(), address.Address(w.dice.seed())
 	contact := chain.Contact{Key: secret.Public(), Endpoint: w.endpoint(0), API: w.endpoint(0)}
+	signer := quorum.NewSecret(sha256.Sum256(place[:]))
+	w.offline = quorum.NewSecret(sha256.Sum256(contact.Key[:]))
 	w.Network = must(chain.NewNetwork(chain.Charter{
-		Name: "sim", Params: w.setup.Params, Founded: w.epoch, Threshold: 1,
-		Founders: []chain.Node{{Contact: contact, Address: place}}, Anchors: []chain.Contact{contact},
+		Name: "sim", Params: w.setup.Params, Founded: w.epoch, Founders: []chain.Node{{Contact: contact, Address: place}},
+		First: chain.Terms{
+			Number: 1, Expires: w.epoch.Add(chain.RevisionLifetime), Anchors: []chain.Anchor{{Signer: signer.Public(), Contact: contact}}, Threshold: 1,
+			Offline: quorum.Roster{w.offline.Public()}, OfflineThreshold: 1,
+		},
 	}, scheme))
 	w.openLanes()
 	w.openHosts()
 	if err := core.Settle(w.Network, store, core.Settled{Address: place}); err != nil {
 		panic(err)
 	}
-	w.addNode(secret, contact.Endpoint, store).anchor = true
+	n := w.addNode(secret, contact.Endpoint, store)
+	n.anchor, n.signer = true, signer
 }
 
 func (w *World) form(scheme quorum.Scheme) {
@@ -195,13 +204,13 @@ func (w *World) form(scheme quorum.Scheme) {
 		}
 	}
 	g := must(genesis.New(config))
-	w.Network = g.Network
+	w.Network, w.offline = g.Network, g.Offline
 	w.openLanes()
 	w.openHosts()
 	for i, store := range w.settle(g, config.Nodes) {
 		node := config.Nodes[i]
 		n := w.addNode(node.Secret, node.Endpoint, store.Memory)
-		n.anchor, n.disk.unwatched = node.Anchor, store.unwatched
+		n.anchor, n.signer, n.disk.unwatched = node.Anchor, g.Anchor(n.Contact.Key), store.unwatched
 	}
 	w.ledger.genesis = g
 }

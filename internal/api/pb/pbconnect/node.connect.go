@@ -59,6 +59,8 @@ const (
 	NodeServiceHistoryProcedure = "/lanternet.v1.NodeService/History"
 	// NodeServiceReviveProcedure is the fully-qualified name of the NodeService's Revive RPC.
 	NodeServiceReviveProcedure = "/lanternet.v1.NodeService/Revive"
+	// NodeServiceReviseProcedure is the fully-qualified name of the NodeService's Revise RPC.
+	NodeServiceReviseProcedure = "/lanternet.v1.NodeService/Revise"
 )
 
 // NodeServiceClient is a client for the lanternet.v1.NodeService service.
@@ -88,6 +90,8 @@ type NodeServiceClient interface {
 	History(context.Context, *pb.HistoryRequest) (*pb.HistoryResponse, error)
 	// Revive hands over a checkpoint that the anchors have signed.
 	Revive(context.Context, *pb.ReviveRequest) (*pb.ReviveResponse, error)
+	// Revise hands over revisions of the network file that the offline keys have signed.
+	Revise(context.Context, *pb.ReviseRequest) (*pb.ReviseResponse, error)
 }
 
 // NewNodeServiceClient constructs a client for the lanternet.v1.NodeService service. By default, it
@@ -166,6 +170,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("Revive")),
 			connect.WithClientOptions(opts...),
 		),
+		revise: connect.NewClient[pb.ReviseRequest, pb.ReviseResponse](
+			httpClient,
+			baseURL+NodeServiceReviseProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("Revise")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -181,6 +191,7 @@ type nodeServiceClient struct {
 	status      *connect.Client[pb.StatusRequest, pb.StatusResponse]
 	history     *connect.Client[pb.HistoryRequest, pb.HistoryResponse]
 	revive      *connect.Client[pb.ReviveRequest, pb.ReviveResponse]
+	revise      *connect.Client[pb.ReviseRequest, pb.ReviseResponse]
 }
 
 // Ping calls lanternet.v1.NodeService.Ping.
@@ -265,6 +276,15 @@ func (c *nodeServiceClient) Revive(ctx context.Context, req *pb.ReviveRequest) (
 	return nil, err
 }
 
+// Revise calls lanternet.v1.NodeService.Revise.
+func (c *nodeServiceClient) Revise(ctx context.Context, req *pb.ReviseRequest) (*pb.ReviseResponse, error) {
+	response, err := c.revise.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // NodeServiceHandler is an implementation of the lanternet.v1.NodeService service.
 type NodeServiceHandler interface {
 	// Ping costs the node nothing, so it measures the round trip.
@@ -292,6 +312,8 @@ type NodeServiceHandler interface {
 	History(context.Context, *pb.HistoryRequest) (*pb.HistoryResponse, error)
 	// Revive hands over a checkpoint that the anchors have signed.
 	Revive(context.Context, *pb.ReviveRequest) (*pb.ReviveResponse, error)
+	// Revise hands over revisions of the network file that the offline keys have signed.
+	Revise(context.Context, *pb.ReviseRequest) (*pb.ReviseResponse, error)
 }
 
 // NewNodeServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -366,6 +388,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("Revive")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceReviseHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceReviseProcedure,
+		svc.Revise,
+		connect.WithSchema(nodeServiceMethods.ByName("Revise")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/lanternet.v1.NodeService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case NodeServicePingProcedure:
@@ -388,6 +416,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceHistoryHandler.ServeHTTP(w, r)
 		case NodeServiceReviveProcedure:
 			nodeServiceReviveHandler.ServeHTTP(w, r)
+		case NodeServiceReviseProcedure:
+			nodeServiceReviseHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -435,4 +465,8 @@ func (UnimplementedNodeServiceHandler) History(context.Context, *pb.HistoryReque
 
 func (UnimplementedNodeServiceHandler) Revive(context.Context, *pb.ReviveRequest) (*pb.ReviveResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lanternet.v1.NodeService.Revive is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) Revise(context.Context, *pb.ReviseRequest) (*pb.ReviseResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lanternet.v1.NodeService.Revise is not implemented"))
 }

@@ -1,0 +1,70 @@
+// Revisions of the network file: docs/protocol.md, section 4.
+
+import type { Network } from "./network.js";
+import { Roster, signedBy, soundKey, validRoster } from "./quorum.js";
+import { atMost, bytes, type Decoded, digest, Hash, type Hex, list, must, Signature, struct, time, uint } from "./wire.js";
+
+/** The most revisions in one answer. */
+export const maxRevisions = 32;
+
+const Anchor = struct({ signer: Hash, key: Hash, endpoint: bytes(128), api: bytes(128) });
+
+const terms = {
+  number: uint, expires: time, retires: time, anchors: list(Anchor, 32), threshold: atMost(32),
+  offline: Roster, offlineThreshold: atMost(32), leastWire: atMost(65535), admission: bytes(4096),
+};
+export const Terms = struct(terms);
+export type Terms = Decoded<typeof Terms>;
+
+export const Revision = struct({ ...terms, signatures: list(struct({ key: Hash, signature: Signature }), 64) });
+export type Revision = Decoded<typeof Revision>;
+
+export const revisionID = (network: Pick<Network, "id">, revision: Terms): Hex => digest(network.id, "revision", Terms, revision);
+
+export const latest = ({ revisions }: Network) => revisions.at(-1)!;
+
+/** The URLs of the anchors' APIs. */
+export const anchorAPIs = (network: Network): string[] => latest(network).anchors.map(({ api }) => new TextDecoder().decode(api));
+
+/** Checks what does not depend on who has signed. */
+export function checkTerms({ founders }: Pick<Network, "founders">, { anchors, threshold, offline, offlineThreshold }: Terms): void {
+  const most = (needed: number, of: Hex[]) => validRoster(of) && 2 * needed > of.length && needed <= of.length;
+  const [signers, nodes] = [anchors.map(({ signer }) => signer), anchors.map(({ key }) => key)];
+  must(most(threshold, signers) && validRoster(nodes), "anchors must be distinct, and a checkpoint must need most of them");
+  must(most(offlineThreshold, offline), "offline keys must be distinct, and a revision must need most of them");
+  must([...nodes, ...signers, ...offline].every(soundKey), "an anchor's or an offline key is not sound");
+  const nodeKeys = new Set([...founders.members.map(({ key }) => key), ...nodes]);
+  must(validRoster([...nodeKeys, ...signers, ...offline]), "node keys, anchors' keys and offline keys must all differ");
+  must(anchors.every(({ endpoint, api }) => isUTF8(endpoint) && isUTF8(api)), "an anchor's endpoint or API is not UTF-8");
+}
+
+function isUTF8(text: Uint8Array): boolean {
+  try {
+    new TextDecoder("utf-8", { fatal: true }).decode(text);
+    return true;
+  } catch {
+    return false;
+  }
+}
+
+/** Returns the network with its next revision, or as it is if it holds that, or nothing for a rival. An invalid one throws an InvalidError. */
+export function revise(network: Network, revision: Revision): Network | undefined {
+  const id = revisionID(network, revision);
+  if (network.revisions.some((held) => held.id === id)) return network;
+  const before = network.revisions.find(({ number }) => number + 1n === revision.number);
+  must(before, `revision ${revision.number} does not follow revision ${latest(network).number}`);
+  for (const { offline, offlineThreshold } of [before, revision]) {
+    const signatures = offline.flatMap((key) => revision.signatures.find((each) => each.key === key) ?? []);
+    must(signatures.length >= offlineThreshold, `too few offline keys have signed revision ${revision.number}`);
+    must(signatures.every(({ key, signature }) => signedBy(key, id, signature)), `a signature of revision ${revision.number} is wrong`);
+  }
+  checkTerms(network, revision);
+  return before === latest(network) ? { ...network, revisions: [...network.revisions, { ...revision, id }] } : undefined;
+}
+
+/** Returns a revision if its checkpoints count: it is known, has not expired, and no later one has retired it. */
+export function inForce({ revisions }: Network, now: number, id: Hex): Terms | undefined {
+  const found = revisions.find((revision) => revision.id === id);
+  if (!found || now >= found.expires) return undefined;
+  return revisions.some(({ number, retires }) => number > found.number && now >= retires) ? undefined : found;
+}

@@ -1,0 +1,317 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/node"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const networkReviseHelp = `Draft the next revision of the network file, for the offline keys to sign.
+
+With no flags it only renews the file for another year. Do that well before it
+expires, since nobody can join or start afterwards. Then take the draft to each
+offline key ("lanternet network sign"), and hand it to any node ("lanternet
+network publish").
+
+Draft from a running node's file, which has every revision so far, and never let
+two drafts with one number be signed.`
+
+// defaultOverlap leaves time to gather signatures, and for the revision to reach every node.
+const defaultOverlap = 7 * 24 * time.Hour
+
+// draftFile is a revision on its way from one offline key to the next, with the network file that it is to follow.
+type draftFile struct {
+	Network  json.RawMessage `json:"network"`
+	Revision chain.Revision  `json:"revision"`
+}
+
+func readDraft(path string) (*chain.Network, *chain.Revision, error) {
+	var draft draftFile
+	file, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(file, &draft)
+	}
+	var network *chain.Network
+	if err == nil {
+		network, err = chain.ParseNetwork(draft.Network)
+	}
+	if err == nil && draft.Revision.Number != network.Latest().Number+1 {
+		err = fmt.Errorf("revision %d does not follow revision %d", draft.Revision.Number, network.Latest().Number)
+	}
+	if err == nil {
+		_, _, err = network.Lacking(&draft.Revision)
+	}
+	if err != nil {
+		return nil, nil, fail(exitInvalid, fmt.Errorf("%s: %w", path, err), "make a draft with `lanternet network revise`")
+	}
+	return network, &draft.Revision, nil
+}
+
+// saveDraft writes a draft, and says what is to be done with it next.
+func (a *app) saveDraft(path string, network *chain.Network, r *chain.Revision) error {
+	ofOld, ofNew, err := network.Lacking(r)
+	if err != nil {
+		return fail(exitUsage, err, "see `lanternet network revise --help`")
+	}
+	file, err := json.MarshalIndent(draftFile{network.File(), *r}, "", "  ")
+	if err == nil {
+		err = node.ReplaceFile(path, append(file, '\n'))
+	}
+	if err != nil {
+		return err
+	}
+	result := map[string]any{"file": path, "number": r.Number, "id": r.ID(network), "old_keys_missing": ofOld, "new_keys_missing": ofNew}
+	return a.print(result, func(w io.Writer) {
+		if ofOld+ofNew == 0 {
+			fmt.Fprintf(w, "revision %d is signed. Hand it to a node:\n  lanternet network publish %s\n", r.Number, path)
+			return
+		}
+		fmt.Fprintf(w, "revision %d needs %d more of the present offline keys, and %d of its own. On each one's machine, run:\n", r.Number, ofOld, ofNew)
+		fmt.Fprintf(w, "  lanternet network sign %s --key FILE\n", path)
+	})
+}
+
+func (a *app) networkKeygenCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "keygen FILE", Short: "Make an offline key, or print its public half again", Args: cobra.ExactArgs(1),
+		Long: "Make an offline key, and print its public half for `network init` or `network revise`.\nIt signs only revisions of the network file, so keep it away from every node.",
+		RunE: func(_ *cobra.Command, args []string) error {
+			secret, err := node.EnsureKey(args[0])
+			if err != nil {
+				return err
+			}
+			return a.print(map[string]any{"key": secret.Public()}, func(w io.Writer) { fmt.Fprintln(w, secret.Public()) })
+		},
+	}
+}
+
+// amendments are the flags that change terms.
+type amendments struct {
+	anchors, offline, remove    []string
+	threshold, offlineThreshold int
+	valid                       time.Duration
+}
+
+func (m *amendments) register(cmd *cobra.Command) {
+	f := cmd.Flags()
+	f.StringArrayVar(&m.anchors, "anchor", nil, "a further anchor, in the `form` that \"network contact --anchor\" prints; may be repeated")
+	f.StringArrayVar(&m.offline, "offline", nil, "a further offline `key`, as \"network keygen\" prints it; may be repeated")
+	f.IntVar(&m.threshold, "threshold", 0, "how many anchors make a checkpoint (default: most of them)")
+	f.IntVar(&m.offlineThreshold, "offline-threshold", 0, "how many offline keys sign a revision (default: most of them)")
+	f.DurationVar(&m.valid, "valid", chain.RevisionLifetime, "how long until the network file must be revised, at most a year")
+}
+
+// apply amends terms. A threshold that is not given stays as it is, unless the number of keys changes.
+func (m *amendments) apply(t *chain.Terms, now time.Time) error {
+	anchors, offline := len(t.Anchors), len(t.Offline)
+	t.Anchors, t.Offline, t.Expires = slices.Clone(t.Anchors), slices.Clone(t.Offline), chain.Millis(now.Add(m.valid))
+	if m.valid <= 0 || m.valid > chain.RevisionLifetime {
+		return errors.New("a revision may be valid for at most a year")
+	}
+	for _, text := range m.remove {
+		before := len(t.Anchors) + len(t.Offline)
+		t.Anchors = slices.DeleteFunc(t.Anchors, func(a chain.Anchor) bool { return a.Signer.String() == text || a.Endpoint == text })
+		t.Offline = slices.DeleteFunc(t.Offline, func(key quorum.PublicKey) bool { return key.String() == text })
+		if len(t.Anchors)+len(t.Offline) == before {
+			return fmt.Errorf("%q is no anchor's key or endpoint, and no offline key", text)
+		}
+	}
+	for _, text := range m.anchors {
+		anchor, err := parseAnchor(text)
+		if err != nil {
+			return err
+		}
+		t.Anchors = append(t.Anchors, anchor)
+	}
+	for _, text := range m.offline {
+		var key quorum.PublicKey
+		if err := key.UnmarshalText([]byte(text)); err != nil {
+			return fmt.Errorf("offline key %q: %w", text, err)
+		}
+		t.Offline = append(t.Offline, key)
+	}
+	settle := func(threshold *int, given, before, after int) {
+		if given != 0 {
+			*threshold = given
+		} else if before != after || *threshold == 0 {
+			*threshold = after/2 + 1
+		}
+	}
+	settle(&t.Threshold, m.threshold, anchors, len(t.Anchors))
+	settle(&t.OfflineThreshold, m.offlineThreshold, offline, len(t.Offline))
+	return nil
+}
+
+func (a *app) networkReviseCommand() *cobra.Command {
+	var m amendments
+	var from, path string
+	var overlap time.Duration
+	var leastWire int
+	cmd := &cobra.Command{
+		Use: "revise", Short: "Draft the next revision of the network file", Long: networkReviseHelp, Args: cobra.NoArgs,
+		Example: "  lanternet network revise --remove old.example.org:7420 --anchor \"$NEW\"",
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			network, err := node.ReadNetwork(from)
+			if err != nil {
+				return fail(exitUsage, err, "name a running node's network.json with --network")
+			}
+			if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+				return fail(exitUsage, fmt.Errorf("%s exists already", path), "delete it if it has been published, or if nobody will ever sign it")
+			}
+			r, now := &chain.Revision{Terms: *network.Latest()}, time.Now()
+			r.Number, r.Retires = r.Number+1, chain.Millis(now.Add(overlap))
+			if cmd.Flags().Changed("least-wire") {
+				r.LeastWire = leastWire
+			}
+			if err := m.apply(&r.Terms, now); err != nil {
+				return fail(exitUsage, err, "see `lanternet network revise --help`")
+			}
+			describeRevision(a.stderr, network, r)
+			return a.saveDraft(path, network, r)
+		},
+	}
+	m.register(cmd)
+	f := cmd.Flags()
+	f.StringVar(&from, "network", node.Dir(dataPath("node")).NetworkFile(), "the network `file` to revise")
+	f.StringVar(&path, "file", "revision.json", "`file` in which signatures gather")
+	f.StringArrayVar(&m.remove, "remove", nil, "an offline `key`, or an anchor by its signing key or its host:port; may be repeated")
+	f.DurationVar(&overlap, "overlap", defaultOverlap, "how long the present anchors' checkpoints still count; 0 if their keys are stolen")
+	f.IntVar(&leastWire, "least-wire", 0, "the oldest wire `format` with which a node may join (default: as it is)")
+	return cmd
+}
+
+// describeRevision shows all that a signature would stand for. The draft may have come from anyone, so its text is quoted.
+func describeRevision(w io.Writer, network *chain.Network, r *chain.Revision) {
+	old := network.Latest()
+	fmt.Fprintf(w, "revision %d of network %q (%v)\n", r.Number, network.Name, network.ID)
+	fmt.Fprintf(w, "  expires %s; earlier anchors count until %s\n", r.Expires.Format(time.RFC3339), r.Retires.Format(time.RFC3339))
+	fmt.Fprintf(w, "  %d of these anchors make a checkpoint:\n", r.Threshold)
+	listChanges(w, old.Anchors, r.Anchors, func(a chain.Anchor) string { return fmt.Sprintf("%q", formatAnchor(a)) })
+	fmt.Fprintf(w, "  %d of these offline keys sign the next revision:\n", r.OfflineThreshold)
+	listChanges(w, old.Offline, r.Offline, quorum.PublicKey.String)
+	fmt.Fprintf(w, "  a node needs wire format %d or later to join\n", max(r.LeastWire, 1))
+	if len(r.Admission) > 0 {
+		fmt.Fprintf(w, "  rules of admission that this program cannot read: %x\n", r.Admission)
+	}
+}
+
+func listChanges[T comparable](w io.Writer, before, after []T, name func(T) string) {
+	for _, item := range after {
+		state := "added  "
+		if slices.Contains(before, item) {
+			state = "kept   "
+		}
+		fmt.Fprintln(w, "   ", state, name(item))
+	}
+	for _, item := range before {
+		if !slices.Contains(after, item) {
+			fmt.Fprintln(w, "    removed", name(item))
+		}
+	}
+}
+
+func (a *app) networkSignCommand() *cobra.Command {
+	var keyFile string
+	var yes bool
+	cmd := &cobra.Command{
+		Use: "sign DRAFT", Short: "Sign a revision with an offline key", Args: cobra.ExactArgs(1),
+		Long: "Show a draft revision, and add an offline key's signature to it. It needs no connection.",
+		RunE: func(_ *cobra.Command, args []string) error {
+			network, r, err := readDraft(args[0])
+			if err != nil {
+				return err
+			}
+			secret, err := node.ReadKey(keyFile)
+			if err != nil {
+				return err
+			}
+			if !slices.Contains(slices.Concat(network.Latest().Offline, r.Offline), secret.Public()) {
+				return fail(exitUsage, fmt.Errorf("key %.8s is no offline key of this revision or of the one before", secret.Public()), "")
+			}
+			if r.Expires.After(time.Now().Add(chain.RevisionLifetime + 24*time.Hour)) {
+				return fail(exitInvalid, errors.New("the draft would last for over a year"), "check this machine's clock")
+			}
+			describeRevision(a.stderr, network, r)
+			if err := a.agree(yes, fmt.Sprintf("Never sign another revision %d. Sign this one?", r.Number)); err != nil {
+				return err
+			}
+			r.Sign(network, secret)
+			return a.saveDraft(args[0], network, r)
+		},
+	}
+	cmd.Flags().StringVar(&keyFile, "key", "", "the offline key's `file`")
+	_ = cmd.MarkFlagRequired("key") // the flag exists
+	cmd.Flags().BoolVar(&yes, "yes", false, "sign without asking")
+	return cmd
+}
+
+// agree asks before something is signed, unless the answer has been given.
+func (a *app) agree(yes bool, question string) error {
+	if yes {
+		return nil
+	}
+	fmt.Fprint(a.stderr, question, " [y/N] ")
+	answer, _ := bufio.NewReader(a.stdin).ReadString('\n') // no answer is a no
+	if answer = strings.ToLower(strings.TrimSpace(answer)); answer != "y" && answer != "yes" {
+		return fail(exitUsage, errors.New("nothing was signed"), "answer y, or pass --yes")
+	}
+	return nil
+}
+
+func (a *app) networkPublishCommand() *cobra.Command {
+	var url string
+	cmd := &cobra.Command{
+		Use: "publish DRAFT", Short: "Hand a signed revision to a node, which passes it on", Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			network, r, err := readDraft(args[0])
+			if err != nil {
+				return err
+			}
+			if network, err = network.Revise(r); err != nil {
+				return fail(exitInvalid, err, "add them with `lanternet network sign`")
+			}
+			ctx, cancel := context.WithTimeout(cmd.Context(), askTimeout)
+			defer cancel()
+			if err := publish(ctx, client.NewNode(url, nil), network); err != nil {
+				return err
+			}
+			return a.print(map[string]any{"number": r.Number, "id": network.LatestID()}, func(w io.Writer) {
+				fmt.Fprintf(w, "the node has revision %d, and passes it on. Each node saves it in its network.json: give newcomers that file.\n", r.Number)
+			})
+		},
+	}
+	cmd.Flags().StringVar(&url, "node", ownNode, "a node's API `URL`")
+	return cmd
+}
+
+func publish(ctx context.Context, to *client.Node, network *chain.Network) error {
+	switch err := to.Revise(ctx, network); {
+	case errors.Is(err, mail.ErrConflict):
+		return fail(exitInvalid, errors.New("the node has another revision with one of these numbers, and has refused this one as its rival"), "see \"Rival revisions\" in docs/operating.md")
+	case errors.Is(err, mail.ErrSignature):
+		return fail(exitInvalid, err, "the node may belong to another network")
+	case err != nil:
+		return fail(exitUnreachable, err, "name a running node with --node")
+	}
+	held, err := to.Network(ctx)
+	if err == nil && held.Latest().Number > network.Latest().Number {
+		return fail(exitRefused, fmt.Errorf("the node has revision %d already, and never goes back", held.Latest().Number), "to undo a change, draft a new revision")
+	}
+	return err
+}

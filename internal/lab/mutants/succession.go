@@ -1,0 +1,48 @@
+package main
+
+// succession returns the bugs that break a rule of revising the network file.
+func succession() []mutant {
+	const revision = "chain/revision.go"
+	story := func(name string) suite { return suite{pkg: "./internal/vectors", tests: "TestAttackVectors/" + name} }
+	return []mutant{{
+		"revision: the old offline keys need not sign", revision,
+		"case ofOld+ofNew > 0:", "case ofNew > 0:",
+		story("offline_keys"), "signed by the new keys alone: the verdict",
+	}, {
+		"revision: the new offline keys need not sign", revision,
+		"case ofOld+ofNew > 0:", "case ofOld > 0:",
+		story("offline_keys"), "signed by the old keys alone: the verdict",
+	}, {
+		"revision: a rival is taken as the next", revision,
+		"case r.Number <= n.Latest().Number:", "case false:",
+		story("rival_revision"), "its rival: the verdict",
+	}, {
+		"revision: retired anchors count", revision,
+		"return &n.revisions[i].Terms, !retired", "return &n.revisions[i].Terms, !retired || true",
+		story("anchors_are_replaced"), "once they are retired: the verdict",
+	}, {
+		"revision: expired anchors count", revision,
+		"i < 0 || n.revisions[i].Expired(now)", "i < 0",
+		story("revision_expires"), "but nobody starts: the verdict",
+	}, {
+		"revision: an old file rolls it back", revision,
+		"_ = v.Revise(saved)", "",
+		suite{pkg: "./chain", tests: "TestAnOldNetworkFile"}, "it is back at revision",
+	}, {
+		"revision: joins after the expiry", "internal/membership/join.go",
+		" || m.env.Net.Latest().Expired(m.env.Now)", "",
+		simulated("TestNobodyJoinsUnder/expired"), "a node has joined",
+	}, {
+		"revision: joins with an old wire format", "internal/membership/join.go",
+		" || m.env.Net.Latest().Excludes(wire.Version)", " || wire.Version < 0",
+		simulated("TestNobodyJoinsUnder/a_later"), "a node has joined",
+	}, {
+		"revision: greetings do not spread it", "internal/trust/trust.go",
+		"	t.offerRevisions(from, m.Revision)\n", "",
+		simulated("TestARivalRevisionIsReported"), "",
+	}, {
+		"revision: a newcomer is not given it", "internal/trust/serve.go",
+		"t.offerRevisions(from, m.Revision)", "",
+		simulated("TestAnchorsThatWereAllLost"), "the waiting node's place",
+	}}
+}
