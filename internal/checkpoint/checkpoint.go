@@ -154,21 +154,30 @@ func overlapping(keys []chain.Ref, clash func(a, b chain.Ref) bool) (a, b chain.
 	return a, b, false
 }
 
-// witnessed returns, in tree order, the keys that more than a third of a section
-// name. Each member speaks only at the URL that a trusted node gives for it.
+// witnessed returns, in tree order, the keys that some member names, and that more than a third of its section name or would renew to.
+// A link made as its parent expires is taken by some members and not by others. Each speaks only at the URL that a trusted node gives for it.
 func (r Reports) witnessed(trusted []string, named func(*call.Status) *chain.Ref) (keys []chain.Ref) {
 	for _, view := range r.only(trusted) {
-		votes := map[chain.Ref]int{}
+		var members statuses
 		for _, member := range view.Census.Members {
-			report, ok := r[member.API]
 			if member.Key == view.Node.Key {
-				report, ok = view, true
+				members = append(members, view)
+			} else if report, ok := r[member.API]; ok && report.Node.Key == member.Key {
+				members = append(members, report)
 			}
-			key := named(&report)
-			if !ok || report.Node.Key != member.Key || key == nil || !key.Prefix.Overlaps(view.Ref.Prefix) {
+		}
+		for i := range members {
+			key, votes := named(&members[i]), 0
+			if key == nil || !key.Prefix.Overlaps(view.Ref.Prefix) || slices.Contains(keys, *key) {
 				continue
 			}
-			if votes[*key]++; votes[*key] == view.Census.Roster().Witnesses() && !slices.Contains(keys, *key) {
+			is := func(other *chain.Ref) bool { return other != nil && *other == *key }
+			for j := range members {
+				if is(named(&members[j])) || is(members[j].Renewal) {
+					votes++
+				}
+			}
+			if votes >= view.Census.Roster().Witnesses() {
 				keys = append(keys, *key)
 			}
 		}

@@ -139,3 +139,17 @@ func TestFellowsWhoHaveMovedOnNeedNotAgreeToStopARenewal(t *testing.T) {
 		t.Errorf("it signs %v, against 15 honest reports", keys)
 	}
 }
+
+// A link that is made as its parent expires is taken only by the members whose clocks are slow.
+func TestMembersThatHoldAKeyAndThoseThatWaitForItCountTogether(t *testing.T) {
+	reports := section("..aa...")
+	key := *reports["2"].Renewal
+	for _, url := range []string{"0", "1"} {
+		status := reports[url]
+		status.Ref = key
+		reports[url] = status
+	}
+	if keys := signed(reports, "0"); !slices.Equal(keys, []chain.Ref{key}) {
+		t.Errorf("it signs %v", keys)
+	}
+}
