@@ -126,9 +126,9 @@ func (p *peers) choose(packet *peer.Packet, avoid func(quorum.PublicKey) bool) [
 		return p.best(p.order(s), avoid)
 	}
 	closer, way := p.closer(packet.To), 0
-	// Half the hops of a late attempt take any way, to get round a section that has stalled.
+	// Half the hops of a guarded attempt take any way, to get round a section that has stalled. A question for a client makes only two such.
 	random := rand.New(rand.NewPCG(packet.Salt, ^uint64(packet.Hops)))
-	if packet.Attempt >= len(widths) && random.IntN(2) == 0 && !closer[0].Prefix.Contains(packet.To) {
+	if packet.Attempt >= FirstGuarded && random.IntN(2) == 0 && !closer[0].Prefix.Contains(packet.To) {
 		way = random.IntN(len(closer))
 	}
 	nodes := draw(closer[way].Members, packet, packet.Hops)
