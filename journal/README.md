@@ -53,6 +53,7 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 - [Transport, and the node's loop](transport.md)
 - [Datagrams beside the connection](datagrams.md)
 - [Storage](storage.md)
+- [Rolling upgrades](upgrades.md)
 - [Memory, and garbage](memory.md)
 - [One connection for all of a client's calls](multiplexing.md)
 - [Forwarding a client's calls](forwarding.md)

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/node"
+	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -161,7 +162,7 @@ func (a *app) found(dir node.Dir, founder chain.Contact, charter chain.Charter, 
 	}
 	charter.Founded = chain.Millis(time.Now())
 	charter.Founders = append([]chain.Node{founderAt(founder)}, charter.Founders...)
-	charter.First = chain.Terms{Number: 1, Retires: charter.Founded, Anchors: []chain.Anchor{anchor}}
+	charter.First = chain.Terms{Number: 1, Retires: charter.Founded, Anchors: []chain.Anchor{anchor}, LeastWire: wire.Version}
 	if len(m.offline) == 0 {
 		offline, err := node.EnsureKey(ownOfflineKey)
 		if err != nil {

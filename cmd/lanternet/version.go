@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternet/lanternet/internal/store"
-	"github.com/lanternet/lanternet/internal/transport"
+	"github.com/lanternet/lanternet/internal/wire"
 )
 
 // version is set by deploy/release.sh.
@@ -32,7 +32,7 @@ func (a *app) versionCommand() *cobra.Command {
 				Go      string `json:"go"`
 				Wire    int    `json:"wire"`
 				Disk    int    `json:"disk"`
-			}{ownVersion(), ownChecksum(), runtime.Version(), transport.Version, store.Version}
+			}{ownVersion(), ownChecksum(), runtime.Version(), wire.Version, store.Version}
 			return a.print(v, func(w io.Writer) {
 				fmt.Fprintf(w, "lanternet %s (build %.12s, %s), wire format %d, disk format %d\n", v.Version, v.Build, v.Go, v.Wire, v.Disk)
 			})

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -103,7 +104,7 @@ func New(config Config) (*Genesis, error) {
 	g.Offline, g.anchors = g.secretFor("offline", quorum.PublicKey{}), map[quorum.PublicKey]*quorum.Secret{}
 	terms := chain.Terms{
 		Number: 1, Expires: chain.Millis(config.Now.Add(cmp.Or(config.Valid, chain.RevisionLifetime))), Retires: charter.Founded,
-		Offline: quorum.Roster{g.Offline.Public()}, OfflineThreshold: 1,
+		Offline: quorum.Roster{g.Offline.Public()}, OfflineThreshold: 1, LeastWire: wire.Version,
 	}
 	addresses := make([]address.Address, len(config.Nodes))
 	for i, node := range config.Nodes {

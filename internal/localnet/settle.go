@@ -12,6 +12,7 @@ import (
 	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/checkpoint"
 	"github.com/lanternet/lanternet/internal/node"
+	"github.com/lanternet/lanternet/internal/wire"
 )
 
 const settlePoll = 250 * time.Millisecond
@@ -56,20 +57,22 @@ func (n *Net) Settle(ctx context.Context, progress func(ready, all int)) (checkp
 	}
 }
 
-// renew returns the network with the revisions that its anchor has been given, and with one more if they are about to expire.
+// renew returns the network with the revisions that its anchor has been given, and with one more if they are
+// about to expire. It also makes one if they admit programs that this one cannot talk to, since all its nodes run the same.
 func (n *Net) renew() (*chain.Network, error) {
 	filed, err := node.ReadNetwork(n.NetworkFile())
 	if err != nil {
 		return nil, err
 	}
 	network, now := n.Dir(anchor).WithRevisions(filed), chain.Millis(time.Now())
-	if network.Latest().Due(now) {
+	if network.Latest().Due(now) || network.Latest().LeastWire < wire.Version-1 {
 		offline, err := node.ReadKey(n.offlineFile())
 		if err != nil {
 			return nil, err
 		}
 		next := &chain.Revision{Terms: *network.Latest()}
 		next.Number, next.Expires, next.Retires = next.Number+1, now.Add(chain.RevisionLifetime), now.Add(network.Params.Lifetime)
+		next.LeastWire = max(next.LeastWire, wire.Version)
 		next.Sign(network, offline)
 		if network, err = network.Revise(next); err != nil {
 			return nil, err

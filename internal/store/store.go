@@ -24,9 +24,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Version is the disk format. A store of another version is refused.
-const Version = 2
-
 // The store's own keys sort before the protocol's tables, which start with a letter.
 const (
 	versionKey = "\x00version"
@@ -106,13 +103,13 @@ func (s *Store) newBatch() *pebble.Batch {
 	return s.db.NewBatch(pebble.WithMaxRetainedSizeBytes(keptBuffer))
 }
 
-// recover moves what the log holds into the tables, and begins a new epoch.
+// recover moves what the log holds into the tables, migrates them, and begins a new epoch. All of that reaches the disk at once, or not at all.
 func (s *Store) recover() (err error) {
-	version := strconv.Itoa(Version)
-	if found, ok := s.Get([]byte(versionKey)); !ok {
+	var steps []migration
+	if found, ok := s.Get([]byte(versionKey)); ok {
+		steps, err = migrationsFrom(string(found))
+	} else {
 		err = s.log.create()
-	} else if string(found) != version {
-		err = fmt.Errorf("it has disk format %s, and this program reads only format %s", found, version)
 	}
 	if err == nil {
 		var old epoch
@@ -123,9 +120,12 @@ func (s *Store) recover() (err error) {
 	if err != nil {
 		return err
 	}
+	for _, migrate := range steps {
+		migrate(s)
+	}
 	s.committed.Store(s.lastTurn())
 	rand.Read(s.log.epoch[:])
-	s.Put([]byte(versionKey), []byte(version))
+	s.Put([]byte(versionKey), []byte(strconv.Itoa(Version)))
 	s.Put([]byte(epochKey), s.log.epoch[:])
 	if _, err := s.commit(); err != nil || s.Err() != nil {
 		return cmp.Or(err, s.Err())

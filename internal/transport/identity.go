@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -37,7 +38,7 @@ type Identity struct {
 
 // NewIdentity makes a self-signed certificate for a node's key.
 func NewIdentity(network quorum.Hash, secret *quorum.Secret) (*Identity, error) {
-	return newIdentity(Version, network, secret)
+	return newIdentity(wire.Version, network, secret)
 }
 
 func newIdentity(version int, network quorum.Hash, secret *quorum.Secret) (*Identity, error) {
@@ -110,13 +111,19 @@ func (id *Identity) recognise(certificate *x509.Certificate, want *quorum.Public
 	public, ok := certificate.PublicKey.(ed25519.PublicKey)
 	name := strings.Split(certificate.Subject.CommonName, "/")
 	copy(key[:], public)
+	version := 0
+	if ok && len(name) >= 3 && name[0] == "lanternet" {
+		version, _ = strconv.Atoi(name[1])
+	}
 	switch {
-	case !ok || len(name) < 3 || name[0] != "lanternet":
+	case version < 1:
 		err = fmt.Errorf("%w: it is not a Lanternet node", ErrMismatch)
-	case name[1] != strconv.Itoa(Version):
-		err = fmt.Errorf("%w: it speaks wire format %.8q, and this node speaks %d", ErrMismatch, name[1], Version)
 	case name[2] != id.network.String():
 		err = fmt.Errorf("%w: it belongs to network %.8q, and this node to %.8q", ErrMismatch, name[2], id.network)
+	case !wire.Compatible(version) && version > wire.Version:
+		err = fmt.Errorf("%w: this program is too old for it, so upgrade: it speaks wire format %d, and this node %d", ErrMismatch, version, wire.Version)
+	case !wire.Compatible(version):
+		err = fmt.Errorf("%w: its program is too old: it speaks wire format %d, and this node %d", ErrMismatch, version, wire.Version)
 	case want == nil && !key.Sound():
 		err = fmt.Errorf("%w: its key is not a sound Ed25519 key", ErrMismatch)
 	case want != nil && key != *want:

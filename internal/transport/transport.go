@@ -21,12 +21,8 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/quota"
-	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
-
-// Version is the wire format. A peer with another version is refused.
-const Version = wire.Version
 
 // Sender is the way out. Its methods never block, and never call the Receiver themselves.
 type Sender interface {

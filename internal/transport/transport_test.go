@@ -15,6 +15,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -206,9 +207,9 @@ func TestNewConnectionReplacesOneThatLooksAlive(t *testing.T) {
 func TestMismatchesAreExplained(t *testing.T) {
 	a := newParty(t, nil)
 	for want, identity := range map[string]func() (*Identity, error){
-		"wire format \"2\"": func() (*Identity, error) { return newIdentity(2, quorum.Hash{1}, quorum.GenerateSecret()) },
-		"network \"0200":    func() (*Identity, error) { return NewIdentity(quorum.Hash{2}, quorum.GenerateSecret()) },
-		"its key is":        func() (*Identity, error) { return NewIdentity(quorum.Hash{1}, quorum.GenerateSecret()) },
+		"this program is too old": func() (*Identity, error) { return newIdentity(wire.Version+2, quorum.Hash{1}, quorum.GenerateSecret()) },
+		"network \"0200":          func() (*Identity, error) { return NewIdentity(quorum.Hash{2}, quorum.GenerateSecret()) },
+		"its key is":              func() (*Identity, error) { return NewIdentity(quorum.Hash{1}, quorum.GenerateSecret()) },
 	} {
 		id, err := identity()
 		must(t, err)
@@ -220,6 +221,16 @@ func TestMismatchesAreExplained(t *testing.T) {
 			t.Errorf("got %v, want %s", err, want)
 		}
 	}
+}
+
+func TestTheNextWireFormatIsWelcome(t *testing.T) {
+	a := newParty(t, nil)
+	newer, err := newIdentity(wire.Version+1, quorum.Hash{1}, quorum.GenerateSecret())
+	must(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer New(newer, listener, a, slog.New(slog.DiscardHandler)).Close()
+	must(t, a.identity.Check(t.Context(), chain.Contact{Key: newer.key, Endpoint: listener.Addr().String()}))
 }
 
 func TestCertificateWithoutItsKeyIsRefused(t *testing.T) {

@@ -27,7 +27,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/peer"
-	"github.com/lanternet/lanternet/internal/transport"
+	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -331,7 +331,7 @@ func (a *attacker) frames(keys int, messages []peer.Message) {
 // dialAsNode makes a connection to a member under a new key. Package transport cannot be told which address to dial from.
 func (a *attacker) dialAsNode(c caller) (*tls.Conn, error) {
 	_, key, _ := ed25519.GenerateKey(nil) // never fails
-	name := pkix.Name{CommonName: fmt.Sprintf("lanternet/%d/%v", transport.Version, a.network.ID)}
+	name := pkix.Name{CommonName: fmt.Sprintf("lanternet/%d/%v", wire.Version, a.network.ID)}
 	self := &x509.Certificate{SerialNumber: big.NewInt(1), Subject: name}
 	certificate, err := x509.CreateCertificate(rand.Reader, self, self, key.Public(), key)
 	if err != nil {

@@ -1,0 +1,122 @@
+package livetest
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/localnet"
+	"github.com/lanternet/lanternet/internal/store"
+	"github.com/lanternet/lanternet/internal/wire"
+)
+
+// The later releases give every message a new number. The first reads those, and the second sends them too.
+// Both keep a node's standing under a new name, so without the migration it would lose its seat.
+const (
+	laterPeer = `package peer
+func init() {
+	for kind := range kindOf {
+		if %v {
+			kindOf[kind] += uint8(len(kinds))
+		}
+	}
+	kinds = append(kinds, kinds...)
+}`
+	laterMembership = `package membership
+func init() { standingKey = append(standingKey, '2') }`
+	laterStore = `package store
+import "github.com/lanternet/lanternet/internal/kv"
+func init() {
+	migrations[Version-1] = func(s kv.Store) {
+		if standing, ok := s.Get(kv.Key(kv.Self, []byte("standing"))); ok {
+			s.Put(kv.Key(kv.Self, []byte("standing2")), standing)
+			s.Delete(kv.Key(kv.Self, []byte("standing")))
+		}
+	}
+}`
+)
+
+// buildLater builds the program as it might be one release ahead, or two.
+func (l *live) buildLater(releases int) (program string) {
+	dir, replace := l.TempDir(), map[string]string{}
+	overlay := func(path, source string) {
+		path, err := filepath.Abs(path)
+		replace[path] = filepath.Join(dir, fmt.Sprint(len(replace)))
+		l.check(errors.Join(err, os.WriteFile(replace[path], []byte(source), 0o600)))
+	}
+	raise := func(path string, version int) {
+		source, err := os.ReadFile(path)
+		l.check(err)
+		overlay(path, regexp.MustCompile(`const Version = \d+`).ReplaceAllString(string(source), fmt.Sprint("const Version = ", version)))
+	}
+	raise("../wire/wire.go", wire.Version+releases)
+	raise("../store/migrate.go", store.Version+1)
+	overlay("../peer/later.go", fmt.Sprintf(laterPeer, releases == 2))
+	overlay("../membership/later.go", laterMembership)
+	overlay("../store/later.go", laterStore)
+	file, err := json.Marshal(map[string]any{"Replace": replace})
+	l.check(errors.Join(err, os.WriteFile(filepath.Join(dir, "overlay.json"), file, 0o600)))
+	program = filepath.Join(dir, "lanternet")
+	if output, err := exec.Command("go", "build", "-overlay", filepath.Join(dir, "overlay.json"), "-o", program, "../../cmd/lanternet").CombinedOutput(); err != nil {
+		l.Fatalf("%v\n%s", err, output)
+	}
+	return program
+}
+
+// install replaces a program under the nodes that run it.
+func (l *live) install(program, as string) {
+	as = filepath.Join(l.bin, as)
+	l.check(errors.Join(os.Link(program, as+".new"), os.Rename(as+".new", as)))
+}
+
+// roll kills each node in turn, and demands that it comes back to its place with a wire format.
+func (l *live) roll(version int) {
+	for _, n := range l.net.Nodes() {
+		before := l.awaitStatus(n.API, "answered", func(client.Status) bool { return true })
+		l.check(errors.Join(l.net.Kill(n.ID), l.net.Restart(n.ID)))
+		after := l.awaitStatus(n.API, "came back", func(s client.Status) bool { return s.Ready() && s.Down == 0 })
+		if after.Wire != version || after.Node != before.Node || before.Counters.Rejected > 0 {
+			l.Errorf("node %d rejected %d things, and has gone from %v to %v, with wire format %d", n.ID, before.Counters.Rejected, before.Node, after.Node, after.Wire)
+		}
+	}
+}
+
+func TestTheNetworkIsUpgradedUnderLoad(t *testing.T) {
+	if localnet.Loopback() == "127.0.0.1" {
+		t.Skip("it needs several loopback addresses")
+	}
+	l := ownNetwork(t)
+	second, third, founding := l.buildLater(1), l.buildLater(2), l.net.NetworkFile()
+	l.install(filepath.Join(l.bin, "lanternet"), "first")
+	l.install(third, "third")
+	refuses := func(program, dir, want string) {
+		output, _ := l.command(program, "node", "--dir", dir, "--network", founding, "--listen", "127.0.0.1:0", "--api", "off", "--admin", "off").CombinedOutput()
+		l.contains(string(output), want)
+	}
+	end := l.load()
+
+	l.install(second, "lanternet")
+	l.roll(wire.Version + 1)
+	refuses("third", "early", "too new for the network")
+
+	offline := filepath.Join(filepath.Dir(founding), "offline.key")
+	l.word("network", "publish", l.signed("draft.json", founding, []string{offline}, "--least-wire", fmt.Sprint(wire.Version+1)), "--node", l.net.Nodes()[0].API)
+	for _, n := range l.net.Nodes() {
+		l.awaitStatus(n.API, "got the revision", func(s client.Status) bool { return s.Revision.Number == 2 })
+	}
+	l.install(third, "lanternet")
+	l.roll(wire.Version + 2)
+	end()
+
+	// The first release can now neither reach a node nor open its store, and says why.
+	output, _ := l.command("first", "doctor", "--dir", "late", "--network", founding).CombinedOutput()
+	l.contains(string(output), "this program is too old for it, so upgrade: it speaks wire format")
+	l.check(l.net.Kill(1))
+	refuses("first", string(l.net.Dir(1)), "this program is too old for it, so upgrade: it has disk format")
+}

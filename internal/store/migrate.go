@@ -1,0 +1,33 @@
+package store
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/lanternet/lanternet/internal/kv"
+)
+
+// Version is the disk format. Whoever raises it adds a migration.
+const Version = 2
+
+// migration rewrites the records that the next format spells otherwise. Its writes are held in memory until all are done.
+type migration func(kv.Store)
+
+// migrations are by the format that they start from. No network has been founded with an older one than the present.
+var migrations = map[int]migration{}
+
+// migrationsFrom returns the steps from a store's format to Version.
+func migrationsFrom(format string) (steps []migration, err error) {
+	from, err := strconv.Atoi(format)
+	if err != nil || from > Version {
+		return nil, fmt.Errorf("this program is too old for it, so upgrade: it has disk format %s, and this program reads up to %d", format, Version)
+	}
+	for ; from < Version; from++ {
+		step, ok := migrations[from]
+		if !ok {
+			return nil, fmt.Errorf("it has disk format %s, which this program cannot migrate; delete it, and the node joins afresh", format)
+		}
+		steps = append(steps, step)
+	}
+	return steps, nil
+}
