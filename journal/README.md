@@ -19,6 +19,7 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 - [The table of keys, and who walks a chain](table-of-keys.md)
 - [Proofs that nobody had checked](unchecked-proofs.md)
 - [First contact, and what the anchors and a client's own section are trusted for](first-contact.md)
+- [Succession of the network file](succession.md)
 
 ## Sections
 
@@ -52,7 +53,10 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 - [Transport, and the node's loop](transport.md)
 - [Datagrams beside the connection](datagrams.md)
 - [Storage](storage.md)
+- [Rolling upgrades](upgrades.md)
 - [Memory, and garbage](memory.md)
+- [One connection for all of a client's calls](multiplexing.md)
+- [Forwarding a client's calls](forwarding.md)
 - [The client](client.md)
 - [The client's policy as a state machine](client-state-machine.md)
 - [A second client, from the documents alone](second-client.md)

@@ -14,10 +14,14 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // server has the methods of the service, for plain calls and for multiplexed ones alike.
-type server struct{ backend Backend }
+type server struct {
+	backend Backend
+	secret  *quorum.Secret // set if the calls are forwarded, and some answers must be signed
+}
 
 // method serves one method on a multiplexed connection. If it returns without a last response, its error ends the call.
 type method func(ctx context.Context, request []byte, respond func(response proto.Message, last bool) error) error
@@ -26,7 +30,7 @@ func (s server) methods() map[string]method {
 	return map[string]method{
 		"Ping": unary(s.Ping), "Network": unary(s.Network), "Send": streaming(s.send), "Receipt": unary(s.Receipt),
 		"Read": streaming(s.read), "Acknowledge": unary(s.Acknowledge), "Prove": unary(s.Prove),
-		"Status": unary(s.Status), "History": unary(s.History), "Revive": unary(s.Revive),
+		"Status": unary(s.Status), "History": unary(s.History), "Revive": unary(s.Revive), "Revise": unary(s.Revise),
 		"Explain": unary(s.Explain),
 	}
 }
@@ -118,7 +122,12 @@ func (s server) Send(ctx context.Context, r *pb.SendRequest, stream *connect.Ser
 func (s server) send(ctx context.Context, r *pb.SendRequest, respond func(response *pb.SendResponse, last bool) error) error {
 	d := new(convert.Decoder)
 	request := call.Send{Messages: convert.DecodeMessages(d, r.GetMessages()), Known: convert.DecodeOrZero[chain.Known](d, r.GetKnown())}
-	return s.relay(ctx, d, request, func(event call.Event, last bool) error {
+	if d.Err == nil && request.Messages[0].After.Number == 0 {
+		if err := awaitStream(ctx); err != nil {
+			return err
+		}
+	}
+	err := s.relay(ctx, d, request, func(event call.Event, last bool) error {
 		switch e := event.(type) {
 		case call.Waiting:
 			return respond(&pb.SendResponse{Stage: &pb.SendResponse_Waiting{Waiting: &pb.Waiting{Full: e.Full}}}, last)
@@ -129,6 +138,7 @@ func (s server) send(ctx context.Context, r *pb.SendRequest, respond func(respon
 		}
 		return unexpected(event)
 	})
+	return s.signRefusal(r, err, respond)
 }
 
 func (s server) Receipt(ctx context.Context, r *pb.ReceiptRequest) (*pb.ReceiptResponse, error) {
@@ -161,6 +171,7 @@ func (s server) Read(ctx context.Context, r *pb.ReadRequest, stream *connect.Ser
 func (s server) read(ctx context.Context, r *pb.ReadRequest, respond func(response *pb.ReadResponse, last bool) error) error {
 	d := new(convert.Decoder)
 	request := call.Read{Pass: convert.Decode[mail.Pass](d, r.GetPass()), Seen: convert.DecodeOrZero[call.Seen](d, r.GetSeen()), Salvage: r.GetSalvage()}
+	respond = s.signCaughtUp(r, respond)
 	return s.relay(ctx, d, request, func(event call.Event, last bool) error {
 		switch e := event.(type) {
 		case call.Mail:
@@ -189,14 +200,14 @@ func (s server) Prove(ctx context.Context, r *pb.ProveRequest) (*pb.ProveRespons
 	d := new(convert.Decoder)
 	proved, err := answer[call.Proved](ctx, s, d, call.Prove{
 		Address: convert.Decode[address.Address](d, r.GetAddress()), Known: convert.DecodeOrZero[chain.Known](d, r.GetKnown()), Checkpoint: r.GetCheckpoint(),
-		Start: r.GetStart(), Table: r.GetTable(),
+		Start: r.GetStart(), Table: r.GetTable(), Revision: convert.DecodeOrZero[quorum.Hash](d, r.GetRevision()),
 	})
 	if err != nil {
 		return nil, err
 	}
 	return &pb.ProveResponse{
 		Key: wire.Encode(&proved.Key), Proof: wire.Encode(&proved.Proof), Census: convert.EncodeOptional(proved.Census),
-		Section: convert.DescribeSection(proved.Key, proved.Census), Sibling: proved.Sibling,
+		Section: convert.DescribeSection(proved.Key, proved.Census), Sibling: proved.Sibling, Revisions: convert.EncodeAll(proved.Revisions),
 	}, nil
 }
 
@@ -223,4 +234,12 @@ func (s server) Revive(ctx context.Context, r *pb.ReviveRequest) (*pb.ReviveResp
 		return nil, err
 	}
 	return &pb.ReviveResponse{}, nil
+}
+
+func (s server) Revise(ctx context.Context, r *pb.ReviseRequest) (*pb.ReviseResponse, error) {
+	d := new(convert.Decoder)
+	if _, err := answer[call.Done](ctx, s, d, call.Revise{Revisions: convert.DecodeRevisions(d, r.GetRevisions())}); err != nil {
+		return nil, err
+	}
+	return &pb.ReviseResponse{}, nil
 }

@@ -154,21 +154,30 @@ func overlapping(keys []chain.Ref, clash func(a, b chain.Ref) bool) (a, b chain.
 	return a, b, false
 }
 
-// witnessed returns, in tree order, the keys that more than a third of a section
-// name. Each member speaks only at the URL that a trusted node gives for it.
+// witnessed returns, in tree order, the keys that some member names, and that more than a third of its section name or would renew to.
+// A link made as its parent expires is taken by some members and not by others. Each speaks only at the URL that a trusted node gives for it.
 func (r Reports) witnessed(trusted []string, named func(*call.Status) *chain.Ref) (keys []chain.Ref) {
 	for _, view := range r.only(trusted) {
-		votes := map[chain.Ref]int{}
+		var members statuses
 		for _, member := range view.Census.Members {
-			report, ok := r[member.API]
 			if member.Key == view.Node.Key {
-				report, ok = view, true
+				members = append(members, view)
+			} else if report, ok := r[member.API]; ok && report.Node.Key == member.Key {
+				members = append(members, report)
 			}
-			key := named(&report)
-			if !ok || report.Node.Key != member.Key || key == nil || !key.Prefix.Overlaps(view.Ref.Prefix) {
+		}
+		for i := range members {
+			key, votes := named(&members[i]), 0
+			if key == nil || !key.Prefix.Overlaps(view.Ref.Prefix) || slices.Contains(keys, *key) {
 				continue
 			}
-			if votes[*key]++; votes[*key] == view.Census.Roster().Witnesses() && !slices.Contains(keys, *key) {
+			is := func(other *chain.Ref) bool { return other != nil && *other == *key }
+			for j := range members {
+				if is(named(&members[j])) || is(members[j].Renewal) {
+					votes++
+				}
+			}
+			if votes >= view.Census.Roster().Witnesses() {
 				keys = append(keys, *key)
 			}
 		}
@@ -216,7 +225,7 @@ type Draft struct {
 
 // Sign adds an anchor's signature.
 func (d *Draft) Sign(n *chain.Network, anchor *quorum.Secret) error {
-	if !n.AnchorRoster().Has(anchor.Public()) {
+	if !n.Latest().Signers().Has(anchor.Public()) {
 		return fmt.Errorf("key %.8s is not an anchor of network %q", anchor.Public(), n.Name)
 	}
 	signature := n.Sign(anchor, chain.CheckpointDigest(n, d.Key))
@@ -235,14 +244,14 @@ func (d *Draft) Adopt(earlier []Draft) {
 
 // Checkpoint returns the checkpoint, and how many more anchors must sign before it counts.
 func (d *Draft) Checkpoint(n *chain.Network) (checkpoint chain.Checkpoint, missing int) {
-	checkpoint.For = d.Key
+	checkpoint.For, checkpoint.Under = d.Key, n.LatestID()
 	digest, cert := chain.CheckpointDigest(n, d.Key), &checkpoint.Certificate
-	for seat, anchor := range n.AnchorRoster() {
+	for seat, anchor := range n.Latest().Signers() {
 		if s := d.Signatures[anchor]; len(s) == len(quorum.Signature{}) && n.Signed(anchor, digest, quorum.Signature(s)) {
 			cert.Signers, cert.Signatures = cert.Signers.With(seat), append(cert.Signatures, quorum.Signature(s))
 		}
 	}
-	return checkpoint, max(n.Threshold-len(cert.Signatures), 0)
+	return checkpoint, max(n.Latest().Threshold-len(cert.Signatures), 0)
 }
 
 // Deliver hands a checkpoint to the nodes that lack its key, and returns how many took it.

@@ -63,7 +63,7 @@ func New(config Config, store kv.Store, now time.Time) (Machine, error) {
 
 func start(config Config, store kv.Store, now time.Time) (*node, error) {
 	e := &env.Env{
-		Net: config.Network, Secret: config.Secret, Store: store,
+		Net: config.Network, Secret: config.Secret, Anchor: config.Anchor, Store: store,
 		Self: chain.Contact{Key: config.Secret.Public(), Endpoint: config.Endpoint, API: config.API},
 		Rand: rand.New(rand.NewChaCha8(config.Entropy)), Log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 	}
@@ -112,7 +112,7 @@ func (n *node) Step(now time.Time, in Input) {
 		n.membership.Reached(in.Contact)
 	case Call:
 		replies, reads := len(n.env.Replies), n.atlas.Reads()
-		n.env.Cause.Host = in.Host
+		n.env.Cause.Host, n.env.Cause.Call = in.Host, in.ID
 		n.serve(in.ID, in.Request)
 		n.env.Charge(in.Host, callWork(in.Request, len(n.env.Replies) > replies)+n.readingSince(reads))
 	case Leave:
@@ -190,8 +190,9 @@ func (n *node) Flush(now time.Time) Effects {
 		n.rounds.Flush()
 	}
 	n.shed()
+	n.trust.Warn()
 	effects := Effects{Replies: e.Replies, Probes: e.Probes, Left: n.membership.Left()}
-	effects.Charges, effects.Pauses = e.Charges, n.pauses
+	effects.Charges, effects.Pauses, effects.Network = e.Charges, n.pauses, e.Net
 	e.Replies, e.Probes, e.Charges, n.pauses = nil, nil, nil, nil
 	for _, frame := range e.Frames(e.Now) {
 		if frame.To.Endpoint == "" {

@@ -76,6 +76,8 @@ type Effects struct {
 	Pauses  []Pause
 	WakeAt  time.Time // start a turn by then, even without input
 	Left    bool      // the node has handed over, and may exit
+	// Network has all the revisions that the node has accepted.
+	Network *chain.Network
 }
 
 // Pause slows down a peer that has had too much of the node's time.
@@ -98,6 +100,8 @@ type Send struct {
 type Config struct {
 	Network *chain.Network
 	Secret  *quorum.Secret
+	// Anchor, if set, makes the node an anchor, and is the key with which it signs checkpoints.
+	Anchor *quorum.Secret
 	// Endpoint and API are what the node tells others when it joins.
 	Endpoint, API string
 	// Seeds are where a newcomer knocks, besides the anchors.

@@ -19,8 +19,9 @@ import (
 // Env is one node's surroundings. Nothing in it does I/O.
 type Env struct {
 	Port
-	Net      *chain.Network
+	Net      *chain.Network // the atlas replaces it with each revision
 	Secret   *quorum.Secret
+	Anchor   *quorum.Secret // with which it signs checkpoints, or nil
 	Self     chain.Contact
 	Store    kv.Store
 	Rand     *rand.Rand
@@ -60,7 +61,7 @@ func (e *Env) Refuse(id call.ID, reason error) { e.Reply(id, call.Refused{Reason
 // Charge adds to the work that a client's host has caused.
 func (e *Env) Charge(host quota.Host, work time.Duration) {
 	if !host.Local() && work != 0 {
-		e.Charges = append(e.Charges, quota.Charge{Host: host, Work: work})
+		e.Charges = append(e.Charges, quota.Charge{Host: host, Work: work, Call: uint64(e.Cause.Call)})
 	}
 }
 

@@ -19,15 +19,19 @@ import (
 
 // backend is the node as its API and its operator see it.
 type backend struct {
-	network *chain.Network
-	calls   *calls
-	peers   *transport.Transport
-	gate    *gate
+	file  *networkFile
+	calls *calls
+	peers *transport.Transport
+	gate  *gate
 }
 
-func (b *backend) Network() *chain.Network  { return b.network }
+func (b *backend) Network() *chain.Network  { return b.file.current.Load() }
 func (b *backend) Traffic() transport.Stats { return b.peers.Stats() }
 func (b *backend) OverBandwidth() bool      { return !b.gate.open(time.Now()) }
+
+func (b *backend) Tunnel(ctx context.Context, to chain.Contact) (net.Conn, error) {
+	return b.peers.Tunnel(ctx, to)
+}
 
 func (b *backend) Call(ctx context.Context, request call.Request) api.Call {
 	switch request.(type) {

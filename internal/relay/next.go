@@ -41,9 +41,9 @@ func (r *Relay) next(packet *peer.Packet) []chain.Node {
 		}
 		return r.leaders.Hops(closer[way])
 	}
-	// Half the hops of a late attempt take any way, to get round a section that has stalled.
+	// Half the hops of a guarded attempt take any way, to get round a section that has stalled. A question for a client makes only two such.
 	random := rand.New(rand.NewPCG(packet.Salt, ^uint64(packet.Hops)))
-	if packet.Attempt >= len(widths) && random.IntN(2) == 0 && !last {
+	if packet.Attempt >= FirstGuarded && random.IntN(2) == 0 && !last {
 		way = random.IntN(len(closer))
 	}
 	return draw(closer[way].Members, packet, packet.Hops)

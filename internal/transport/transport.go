@@ -24,9 +24,6 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// Version is the wire format. A peer with another version is refused.
-const Version = 1
-
 // Sender is the way out. Its methods never block, and never call the Receiver themselves.
 type Sender interface {
 	// Send queues frames for a peer, or drops them. It may keep the frames, but not the slice of them.
@@ -95,6 +92,7 @@ type Transport struct {
 	stop     context.CancelFunc
 
 	received, sent, dropped, handshaken atomic.Uint64
+	tunnels                             atomic.Pointer[tunnels]
 
 	mu         sync.Mutex
 	peers      map[quorum.PublicKey]*peer

@@ -162,7 +162,7 @@ export class Outbox {
     let [size, waitings, accepted] = [0, 0, false];
     const batch = this.pending.slice(0, windowMessages).filter(({ message }) => (size += message.payload.length + overhead) <= windowBytes);
     const known = section.verifier.known(section.verifier.head(this.recipient).prefix.slice(0, -2));
-    for await (const response of api.send(member.api, batch.map(({ message }) => message), known, deadline.signal)) {
+    for await (const response of api.send(member, batch.map(({ message }) => message), known, deadline.signal)) {
       if ("full" in response) {
         must(++waitings <= maxWaitings, "a member says to wait too often");
         if (accepted) continue;

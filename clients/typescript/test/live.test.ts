@@ -4,6 +4,7 @@ import { join } from "node:path";
 import { after, before, describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { base64 } from "@scure/base";
+import * as api from "../src/api.js";
 import { directoryStore } from "../src/directory.js";
 import { Dossier } from "../src/dossier.js";
 import { Client, decode, encode, Identity, IncompleteError, InvalidError, type Mail, maxPlaintext, type Network, type Options, parseIdentity, parseNetwork, verifyReceiptFile } from "../src/index.js";
@@ -58,6 +59,28 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     network = parseNetwork(local.file);
   });
   after(() => local.stop());
+
+  test("through a forwarder, a member's own word counts only if it is signed", async (t) => {
+    const [alice, bob] = [identityIn("0"), identityIn("1")];
+    const via = local.up.nodes[3];
+    const troubles: string[] = [];
+    const onTrouble = (error: unknown) => troubles.push(String(error));
+    const [sender, reader] = [await open(t, alice, { via }), await open(t, bob, { via, onTrouble })];
+    await sender.send(bob.toString(), "forwarded");
+    lieOnce(t, "Read", "signature");
+    assert.deepEqual((await drain(reader)).map(text), ["forwarded"]);
+    assert.match(troubles.join(), /has not signed/);
+
+    // This message is signed by nobody, so every member refuses it.
+    const { section } = (await (await fetch(`${via}/lanternet.v1.NodeService/Status?encoding=json&message={}`)).json()) as any;
+    const owner = identityIn(section.prefix);
+    const member = api.via(local.up.nodes[4], network.id, owner.address, section.members[0].key);
+    const message = { stream: { sender: owner.key, recipient: bob.address, nonce: "00".repeat(8) }, after: { number: 0n, hash: "00".repeat(32) }, payload: new Uint8Array(1), signature: "00".repeat(64) };
+    const hand = () => api.send(member, [message], { scope: "", heads: [], tips: [] }, t.signal).next();
+    await assert.rejects(hand(), { reason: "signature" });
+    lieOnce(t, "Send", "signature");
+    await assert.rejects(hand(), /has not signed/);
+  });
 
   async function open(t: TestContext, identity: Identity, options: Partial<Options> = {}): Promise<Client> {
     // A client never gives up, so if it and the honest nodes disagree on the protocol, the test has to.
@@ -284,5 +307,23 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
 
     // A newcomer verifies the chain through the merge, from the first key.
     await (await open(t, identityIn("0"))).send(`${bob.identity}`, "hello");
+  });
+
+  test("a client with the founding file follows a revision that retires it", async (t) => {
+    const [draft, offline] = [join(local.dir, "revision.json"), join(local.dir, "network", "offline.key")];
+    const member = (await local.map("look")).sections[0].members[0].api;
+    await local.operate("revise", "--network", join(local.dir, "network", "network.json"), "--file", draft, "--overlap", "0s");
+    await local.operate("sign", draft, "--key", offline, "--yes");
+    await local.operate("publish", draft, "--node", member);
+    for (const { api } of (await local.map("look")).sections.flatMap(({ members }: any) => members)) {
+      const held = async () => (await (await fetch(`${api}/lanternet.v1.NodeService/Network`, { method: "POST", headers: { "content-type": "application/json" }, body: "{}" })).json()) as any;
+      while (parseNetwork((await held()).file).revisions.length < 2) await sleep(200);
+    }
+    const [bob, alice] = await couple(t, "revised");
+    const file = await alice.receiptFile(await alice.send(bob, "hello"));
+    assert.equal(decode(Dossier, base64.decode(JSON.parse(file).dossier)).revisions.length, 1);
+    await verifyReceiptFile(network, file);
+    await writeFile(join(local.dir, "revised.json"), file);
+    await local.go("verify", join(local.dir, "revised.json"));
   });
 });

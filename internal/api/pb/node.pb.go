@@ -264,6 +264,7 @@ func (x *NodeFrame) GetReason() Reason {
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reason        Reason                 `protobuf:"varint,1,opt,name=reason,proto3,enum=lanternet.v1.Reason" json:"reason,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"` // only in a SendResponse
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +304,13 @@ func (x *Refusal) GetReason() Reason {
 		return x.Reason
 	}
 	return Reason_REASON_UNSPECIFIED
+}
+
+func (x *Refusal) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
 }
 
 type PingRequest struct {
@@ -765,6 +773,7 @@ type SendResponse struct {
 	//	*SendResponse_Accepted
 	//	*SendResponse_Delivered
 	//	*SendResponse_Waiting
+	//	*SendResponse_Refused
 	Stage         isSendResponse_Stage `protobuf_oneof:"stage"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -834,6 +843,15 @@ func (x *SendResponse) GetWaiting() *Waiting {
 	return nil
 }
 
+func (x *SendResponse) GetRefused() *Refusal {
+	if x != nil {
+		if x, ok := x.Stage.(*SendResponse_Refused); ok {
+			return x.Refused
+		}
+	}
+	return nil
+}
+
 type isSendResponse_Stage interface {
 	isSendResponse_Stage()
 }
@@ -850,11 +868,18 @@ type SendResponse_Waiting struct {
 	Waiting *Waiting `protobuf:"bytes,3,opt,name=waiting,proto3,oneof"`
 }
 
+type SendResponse_Refused struct {
+	// In a forwarded call, this comes before the error, and is signed by the member.
+	Refused *Refusal `protobuf:"bytes,15,opt,name=refused,proto3,oneof"`
+}
+
 func (*SendResponse_Accepted) isSendResponse_Stage() {}
 
 func (*SendResponse_Delivered) isSendResponse_Stage() {}
 
 func (*SendResponse_Waiting) isSendResponse_Stage() {}
+
+func (*SendResponse_Refused) isSendResponse_Stage() {}
 
 // Waiting says that the node is at work on the call, which will take a while. To call other members would only add to the load.
 type Waiting struct {
@@ -1120,7 +1145,9 @@ type ReadResponse struct {
 	// In the first response to a salvage: the URLs of nodes that may hold the mailbox, or lie nearer to it.
 	Holders [][]byte `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
 	// With caught_up: the Ref of the key under which the node was serving at the start. Left out during a handover.
-	Serving       []byte `protobuf:"bytes,4,opt,name=serving,proto3" json:"serving,omitempty"`
+	Serving []byte `protobuf:"bytes,4,opt,name=serving,proto3" json:"serving,omitempty"`
+	// With caught_up, in a forwarded call: the member's Signature.
+	Signature     []byte `protobuf:"bytes,15,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1179,6 +1206,13 @@ func (x *ReadResponse) GetHolders() [][]byte {
 func (x *ReadResponse) GetServing() []byte {
 	if x != nil {
 		return x.Serving
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
 	}
 	return nil
 }
@@ -1339,6 +1373,7 @@ type ProveRequest struct {
 	Checkpoint    bool                   `protobuf:"varint,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // asks for one in place of a trail
 	Start         bool                   `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`           // the caller's key at the address has expired, and it would start again from a base
 	Table         bool                   `protobuf:"varint,5,opt,name=table,proto3" json:"table,omitempty"`           // the caller belongs to this node's section, and takes keys from its table
+	Revision      []byte                 `protobuf:"bytes,20,opt,name=revision,proto3" json:"revision,omitempty"`     // Hash: the ID of the caller's latest revision of the network file; may be left out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1408,13 +1443,21 @@ func (x *ProveRequest) GetTable() bool {
 	return false
 }
 
+func (x *ProveRequest) GetRevision() []byte {
+	if x != nil {
+		return x.Revision
+	}
+	return nil
+}
+
 type ProveResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`       // Ref
 	Proof         []byte                 `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`   // Proof
 	Census        []byte                 `protobuf:"bytes,3,opt,name=census,proto3" json:"census,omitempty"` // Census of the key, with the last page, if the node has it
 	Section       *Section               `protobuf:"bytes,4,opt,name=section,proto3" json:"section,omitempty"`
-	Sibling       []string               `protobuf:"bytes,5,rep,name=sibling,proto3" json:"sibling,omitempty"` // the APIs of the sibling's members, unproved, while the node's own section is asking to merge
+	Sibling       []string               `protobuf:"bytes,5,rep,name=sibling,proto3" json:"sibling,omitempty"`      // the APIs of the sibling's members, unproved, while the node's own section is asking to merge
+	Revisions     [][]byte               `protobuf:"bytes,20,rep,name=revisions,proto3" json:"revisions,omitempty"` // Revision: those that the caller lacks, in order
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1480,6 +1523,13 @@ func (x *ProveResponse) GetSection() *Section {
 func (x *ProveResponse) GetSibling() []string {
 	if x != nil {
 		return x.Sibling
+	}
+	return nil
+}
+
+func (x *ProveResponse) GetRevisions() [][]byte {
+	if x != nil {
+		return x.Revisions
 	}
 	return nil
 }
@@ -1651,27 +1701,30 @@ func (*StatusRequest) Descriptor() ([]byte, []int) {
 }
 
 type StatusResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stage         string                 `protobuf:"bytes,1,opt,name=stage,proto3" json:"stage,omitempty"`
-	Contact       *Contact               `protobuf:"bytes,2,opt,name=contact,proto3" json:"contact,omitempty"`
-	Section       *Section               `protobuf:"bytes,3,opt,name=section,proto3" json:"section,omitempty"`
-	Expiry        *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expiry,proto3" json:"expiry,omitempty"`
-	Held          uint64                 `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
-	OldestHeld    *durationpb.Duration   `protobuf:"bytes,6,opt,name=oldest_held,json=oldestHeld,proto3" json:"oldest_held,omitempty"`
-	StoredBytes   int64                  `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	Counters      map[string]uint64      `protobuf:"bytes,8,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Node          []byte                 `protobuf:"bytes,9,opt,name=node,proto3" json:"node,omitempty"`              // Node
-	Key           []byte                 `protobuf:"bytes,10,opt,name=key,proto3" json:"key,omitempty"`               // Key
-	Ref           []byte                 `protobuf:"bytes,11,opt,name=ref,proto3" json:"ref,omitempty"`               // Ref
-	Census        []byte                 `protobuf:"bytes,12,opt,name=census,proto3" json:"census,omitempty"`         // Census
-	Neighbours    [][]byte               `protobuf:"bytes,13,rep,name=neighbours,proto3" json:"neighbours,omitempty"` // Ref
-	Renewal       []byte                 `protobuf:"bytes,14,opt,name=renewal,proto3" json:"renewal,omitempty"`       // Ref of a key that awaits a checkpoint
-	Forks         [][]byte               `protobuf:"bytes,15,rep,name=forks,proto3" json:"forks,omitempty"`           // Fork
-	Lag           *durationpb.Duration   `protobuf:"bytes,16,opt,name=lag,proto3" json:"lag,omitempty"`
-	Down          uint32                 `protobuf:"varint,17,opt,name=down,proto3" json:"down,omitempty"`    // members that do not answer the node
-	Leader        []byte                 `protobuf:"bytes,30,opt,name=leader,proto3" json:"leader,omitempty"` // PublicKey of the member to which the node passes its clients' mail
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Stage          string                 `protobuf:"bytes,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	Contact        *Contact               `protobuf:"bytes,2,opt,name=contact,proto3" json:"contact,omitempty"`
+	Section        *Section               `protobuf:"bytes,3,opt,name=section,proto3" json:"section,omitempty"`
+	Expiry         *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Held           uint64                 `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
+	OldestHeld     *durationpb.Duration   `protobuf:"bytes,6,opt,name=oldest_held,json=oldestHeld,proto3" json:"oldest_held,omitempty"`
+	StoredBytes    int64                  `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	Counters       map[string]uint64      `protobuf:"bytes,8,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Node           []byte                 `protobuf:"bytes,9,opt,name=node,proto3" json:"node,omitempty"`              // Node
+	Key            []byte                 `protobuf:"bytes,10,opt,name=key,proto3" json:"key,omitempty"`               // Key
+	Ref            []byte                 `protobuf:"bytes,11,opt,name=ref,proto3" json:"ref,omitempty"`               // Ref
+	Census         []byte                 `protobuf:"bytes,12,opt,name=census,proto3" json:"census,omitempty"`         // Census
+	Neighbours     [][]byte               `protobuf:"bytes,13,rep,name=neighbours,proto3" json:"neighbours,omitempty"` // Ref
+	Renewal        []byte                 `protobuf:"bytes,14,opt,name=renewal,proto3" json:"renewal,omitempty"`       // Ref of a key that awaits a checkpoint
+	Forks          [][]byte               `protobuf:"bytes,15,rep,name=forks,proto3" json:"forks,omitempty"`           // Fork
+	Lag            *durationpb.Duration   `protobuf:"bytes,16,opt,name=lag,proto3" json:"lag,omitempty"`
+	Down           uint32                 `protobuf:"varint,17,opt,name=down,proto3" json:"down,omitempty"`                                          // members that do not answer the node
+	Revision       []byte                 `protobuf:"bytes,20,opt,name=revision,proto3" json:"revision,omitempty"`                                   // Terms of the latest revision of the network file
+	RivalRevisions [][]byte               `protobuf:"bytes,21,rep,name=rival_revisions,json=rivalRevisions,proto3" json:"rival_revisions,omitempty"` // Revision
+	Wire           uint32                 `protobuf:"varint,22,opt,name=wire,proto3" json:"wire,omitempty"`                                          // the newest wire format that the node speaks
+	Leader         []byte                 `protobuf:"bytes,30,opt,name=leader,proto3" json:"leader,omitempty"`                                       // PublicKey of the member to which the node passes its clients' mail
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -1819,6 +1872,27 @@ func (x *StatusResponse) GetLag() *durationpb.Duration {
 func (x *StatusResponse) GetDown() uint32 {
 	if x != nil {
 		return x.Down
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetRevision() []byte {
+	if x != nil {
+		return x.Revision
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetRivalRevisions() [][]byte {
+	if x != nil {
+		return x.RivalRevisions
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetWire() uint32 {
+	if x != nil {
+		return x.Wire
 	}
 	return 0
 }
@@ -2006,6 +2080,86 @@ func (*ReviveResponse) Descriptor() ([]byte, []int) {
 	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
+type ReviseRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revisions     [][]byte               `protobuf:"bytes,1,rep,name=revisions,proto3" json:"revisions,omitempty"` // Revision, in order
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReviseRequest) Reset() {
+	*x = ReviseRequest{}
+	mi := &file_lanternet_v1_node_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReviseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReviseRequest) ProtoMessage() {}
+
+func (x *ReviseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lanternet_v1_node_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReviseRequest.ProtoReflect.Descriptor instead.
+func (*ReviseRequest) Descriptor() ([]byte, []int) {
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ReviseRequest) GetRevisions() [][]byte {
+	if x != nil {
+		return x.Revisions
+	}
+	return nil
+}
+
+type ReviseResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReviseResponse) Reset() {
+	*x = ReviseResponse{}
+	mi := &file_lanternet_v1_node_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReviseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReviseResponse) ProtoMessage() {}
+
+func (x *ReviseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lanternet_v1_node_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReviseResponse.ProtoReflect.Descriptor instead.
+func (*ReviseResponse) Descriptor() ([]byte, []int) {
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{32}
+}
+
 var File_lanternet_v1_node_proto protoreflect.FileDescriptor
 
 const file_lanternet_v1_node_proto_rawDesc = "" +
@@ -2023,9 +2177,10 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\x03end\x18\x03 \x01(\bR\x03end\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12,\n" +
 	"\x06reason\x18\x05 \x01(\x0e2\x14.lanternet.v1.ReasonR\x06reasonB\v\n" +
-	"\t_response\"7\n" +
+	"\t_response\"U\n" +
 	"\aRefusal\x12,\n" +
-	"\x06reason\x18\x01 \x01(\x0e2\x14.lanternet.v1.ReasonR\x06reason\"\r\n" +
+	"\x06reason\x18\x01 \x01(\x0e2\x14.lanternet.v1.ReasonR\x06reason\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\r\n" +
 	"\vPingRequest\"\x1a\n" +
 	"\fPingResponseJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x10\n" +
 	"\x0eNetworkRequest\"I\n" +
@@ -2050,11 +2205,12 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\x0fExplainResponse\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x16\n" +
-	"\x06leader\x18\x03 \x01(\fR\x06leader\"\xb8\x01\n" +
+	"\x06leader\x18\x03 \x01(\fR\x06leader\"\xeb\x01\n" +
 	"\fSendResponse\x124\n" +
 	"\baccepted\x18\x01 \x01(\v2\x16.lanternet.v1.AttestedH\x00R\baccepted\x126\n" +
 	"\tdelivered\x18\x02 \x01(\v2\x16.lanternet.v1.AttestedH\x00R\tdelivered\x121\n" +
-	"\awaiting\x18\x03 \x01(\v2\x15.lanternet.v1.WaitingH\x00R\awaitingB\a\n" +
+	"\awaiting\x18\x03 \x01(\v2\x15.lanternet.v1.WaitingH\x00R\awaiting\x121\n" +
+	"\arefused\x18\x0f \x01(\v2\x15.lanternet.v1.RefusalH\x00R\arefusedB\a\n" +
 	"\x05stage\"\x1d\n" +
 	"\aWaiting\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\"\xad\x01\n" +
@@ -2072,12 +2228,13 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04pass\x18\x01 \x01(\fR\x04pass\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\fR\x04seen\x12\x18\n" +
-	"\asalvage\x18\x03 \x01(\bR\asalvage\"\x86\x01\n" +
+	"\asalvage\x18\x03 \x01(\bR\asalvage\"\xa4\x01\n" +
 	"\fReadResponse\x12%\n" +
 	"\x04runs\x18\x01 \x03(\v2\x11.lanternet.v1.RunR\x04runs\x12\x1b\n" +
 	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp\x12\x18\n" +
 	"\aholders\x18\x03 \x03(\fR\aholders\x12\x18\n" +
-	"\aserving\x18\x04 \x01(\fR\aserving\"k\n" +
+	"\aserving\x18\x04 \x01(\fR\aserving\x12\x1c\n" +
+	"\tsignature\x18\x0f \x01(\fR\tsignature\"k\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bmessages\x18\x01 \x03(\fR\bmessages\x12\x14\n" +
 	"\x05later\x18\x02 \x03(\fR\x05later\x12 \n" +
@@ -2085,7 +2242,7 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\x03ack\x18\x04 \x01(\fR\x03ack\"(\n" +
 	"\x12AcknowledgeRequest\x12\x12\n" +
 	"\x04acks\x18\x01 \x03(\fR\x04acks\"\x15\n" +
-	"\x13AcknowledgeResponse\"\x8a\x01\n" +
+	"\x13AcknowledgeResponse\"\xa6\x01\n" +
 	"\fProveRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x14\n" +
 	"\x05known\x18\x02 \x01(\fR\x05known\x12\x1e\n" +
@@ -2093,13 +2250,15 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"checkpoint\x18\x03 \x01(\bR\n" +
 	"checkpoint\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\bR\x05start\x12\x14\n" +
-	"\x05table\x18\x05 \x01(\bR\x05table\"\x9a\x01\n" +
+	"\x05table\x18\x05 \x01(\bR\x05table\x12\x1a\n" +
+	"\brevision\x18\x14 \x01(\fR\brevision\"\xb8\x01\n" +
 	"\rProveResponse\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12\x16\n" +
 	"\x06census\x18\x03 \x01(\fR\x06census\x12/\n" +
 	"\asection\x18\x04 \x01(\v2\x15.lanternet.v1.SectionR\asection\x12\x18\n" +
-	"\asibling\x18\x05 \x03(\tR\asibling\"\xb5\x01\n" +
+	"\asibling\x18\x05 \x03(\tR\asibling\x12\x1c\n" +
+	"\trevisions\x18\x14 \x03(\fR\trevisions\"\xb5\x01\n" +
 	"\aSection\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1e\n" +
 	"\n" +
@@ -2111,7 +2270,7 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\aContact\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03api\x18\x02 \x01(\tR\x03api\"\x0f\n" +
-	"\rStatusRequest\"\xad\x05\n" +
+	"\rStatusRequest\"\x86\x06\n" +
 	"\x0eStatusResponse\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12/\n" +
 	"\acontact\x18\x02 \x01(\v2\x15.lanternet.v1.ContactR\acontact\x12/\n" +
@@ -2133,7 +2292,10 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\arenewal\x18\x0e \x01(\fR\arenewal\x12\x14\n" +
 	"\x05forks\x18\x0f \x03(\fR\x05forks\x12+\n" +
 	"\x03lag\x18\x10 \x01(\v2\x19.google.protobuf.DurationR\x03lag\x12\x12\n" +
-	"\x04down\x18\x11 \x01(\rR\x04down\x12\x16\n" +
+	"\x04down\x18\x11 \x01(\rR\x04down\x12\x1a\n" +
+	"\brevision\x18\x14 \x01(\fR\brevision\x12'\n" +
+	"\x0frival_revisions\x18\x15 \x03(\fR\x0erivalRevisions\x12\x12\n" +
+	"\x04wire\x18\x16 \x01(\rR\x04wire\x12\x16\n" +
 	"\x06leader\x18\x1e \x01(\fR\x06leader\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -2147,7 +2309,10 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\fR\n" +
 	"checkpoint\"\x10\n" +
-	"\x0eReviveResponse*\x91\x02\n" +
+	"\x0eReviveResponse\"-\n" +
+	"\rReviseRequest\x12\x1c\n" +
+	"\trevisions\x18\x01 \x03(\fR\trevisions\"\x10\n" +
+	"\x0eReviseResponse*\x91\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_TOO_LARGE\x10\x01\x12\x14\n" +
@@ -2162,7 +2327,7 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\x12REASON_UNAVAILABLE\x10\t\x12\x14\n" +
 	"\x10REASON_MALFORMED\x10\n" +
 	"\x12\x12\n" +
-	"\x0eREASON_PENDING\x10\v2\xa7\x06\n" +
+	"\x0eREASON_PENDING\x10\v2\xec\x06\n" +
 	"\vNodeService\x12B\n" +
 	"\x04Ping\x12\x19.lanternet.v1.PingRequest\x1a\x1a.lanternet.v1.PingResponse\"\x03\x90\x02\x01\x12K\n" +
 	"\aNetwork\x12\x1c.lanternet.v1.NetworkRequest\x1a\x1d.lanternet.v1.NetworkResponse\"\x03\x90\x02\x01\x12?\n" +
@@ -2174,7 +2339,8 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\x05Prove\x12\x1a.lanternet.v1.ProveRequest\x1a\x1b.lanternet.v1.ProveResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\x06Status\x12\x1b.lanternet.v1.StatusRequest\x1a\x1c.lanternet.v1.StatusResponse\"\x03\x90\x02\x01\x12K\n" +
 	"\aHistory\x12\x1c.lanternet.v1.HistoryRequest\x1a\x1d.lanternet.v1.HistoryResponse\"\x03\x90\x02\x01\x12C\n" +
-	"\x06Revive\x12\x1b.lanternet.v1.ReviveRequest\x1a\x1c.lanternet.v1.ReviveResponseB0Z.github.com/lanternet/lanternet/internal/api/pbb\x06proto3"
+	"\x06Revive\x12\x1b.lanternet.v1.ReviveRequest\x1a\x1c.lanternet.v1.ReviveResponse\x12C\n" +
+	"\x06Revise\x12\x1b.lanternet.v1.ReviseRequest\x1a\x1c.lanternet.v1.ReviseResponseB0Z.github.com/lanternet/lanternet/internal/api/pbb\x06proto3"
 
 var (
 	file_lanternet_v1_node_proto_rawDescOnce sync.Once
@@ -2189,7 +2355,7 @@ func file_lanternet_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_lanternet_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_lanternet_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_lanternet_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_lanternet_v1_node_proto_goTypes = []any{
 	(Reason)(0),                   // 0: lanternet.v1.Reason
 	(*ClientFrame)(nil),           // 1: lanternet.v1.ClientFrame
@@ -2223,9 +2389,11 @@ var file_lanternet_v1_node_proto_goTypes = []any{
 	(*HistoryResponse)(nil),       // 29: lanternet.v1.HistoryResponse
 	(*ReviveRequest)(nil),         // 30: lanternet.v1.ReviveRequest
 	(*ReviveResponse)(nil),        // 31: lanternet.v1.ReviveResponse
-	nil,                           // 32: lanternet.v1.StatusResponse.CountersEntry
-	(*durationpb.Duration)(nil),   // 33: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 34: google.protobuf.Timestamp
+	(*ReviseRequest)(nil),         // 32: lanternet.v1.ReviseRequest
+	(*ReviseResponse)(nil),        // 33: lanternet.v1.ReviseResponse
+	nil,                           // 34: lanternet.v1.StatusResponse.CountersEntry
+	(*durationpb.Duration)(nil),   // 35: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 36: google.protobuf.Timestamp
 }
 var file_lanternet_v1_node_proto_depIdxs = []int32{
 	0,  // 0: lanternet.v1.NodeFrame.reason:type_name -> lanternet.v1.Reason
@@ -2234,45 +2402,48 @@ var file_lanternet_v1_node_proto_depIdxs = []int32{
 	15, // 3: lanternet.v1.SendResponse.accepted:type_name -> lanternet.v1.Attested
 	15, // 4: lanternet.v1.SendResponse.delivered:type_name -> lanternet.v1.Attested
 	14, // 5: lanternet.v1.SendResponse.waiting:type_name -> lanternet.v1.Waiting
-	16, // 6: lanternet.v1.Attested.path:type_name -> lanternet.v1.Hop
-	33, // 7: lanternet.v1.Hop.took:type_name -> google.protobuf.Duration
-	19, // 8: lanternet.v1.ReadResponse.runs:type_name -> lanternet.v1.Run
-	24, // 9: lanternet.v1.ProveResponse.section:type_name -> lanternet.v1.Section
-	25, // 10: lanternet.v1.Section.members:type_name -> lanternet.v1.Contact
-	25, // 11: lanternet.v1.Section.reserves:type_name -> lanternet.v1.Contact
-	25, // 12: lanternet.v1.StatusResponse.contact:type_name -> lanternet.v1.Contact
-	24, // 13: lanternet.v1.StatusResponse.section:type_name -> lanternet.v1.Section
-	34, // 14: lanternet.v1.StatusResponse.expiry:type_name -> google.protobuf.Timestamp
-	33, // 15: lanternet.v1.StatusResponse.oldest_held:type_name -> google.protobuf.Duration
-	32, // 16: lanternet.v1.StatusResponse.counters:type_name -> lanternet.v1.StatusResponse.CountersEntry
-	33, // 17: lanternet.v1.StatusResponse.lag:type_name -> google.protobuf.Duration
-	4,  // 18: lanternet.v1.NodeService.Ping:input_type -> lanternet.v1.PingRequest
-	6,  // 19: lanternet.v1.NodeService.Network:input_type -> lanternet.v1.NetworkRequest
-	8,  // 20: lanternet.v1.NodeService.Send:input_type -> lanternet.v1.SendRequest
-	9,  // 21: lanternet.v1.NodeService.Receipt:input_type -> lanternet.v1.ReceiptRequest
-	11, // 22: lanternet.v1.NodeService.Explain:input_type -> lanternet.v1.ExplainRequest
-	17, // 23: lanternet.v1.NodeService.Read:input_type -> lanternet.v1.ReadRequest
-	20, // 24: lanternet.v1.NodeService.Acknowledge:input_type -> lanternet.v1.AcknowledgeRequest
-	22, // 25: lanternet.v1.NodeService.Prove:input_type -> lanternet.v1.ProveRequest
-	26, // 26: lanternet.v1.NodeService.Status:input_type -> lanternet.v1.StatusRequest
-	28, // 27: lanternet.v1.NodeService.History:input_type -> lanternet.v1.HistoryRequest
-	30, // 28: lanternet.v1.NodeService.Revive:input_type -> lanternet.v1.ReviveRequest
-	5,  // 29: lanternet.v1.NodeService.Ping:output_type -> lanternet.v1.PingResponse
-	7,  // 30: lanternet.v1.NodeService.Network:output_type -> lanternet.v1.NetworkResponse
-	13, // 31: lanternet.v1.NodeService.Send:output_type -> lanternet.v1.SendResponse
-	10, // 32: lanternet.v1.NodeService.Receipt:output_type -> lanternet.v1.ReceiptResponse
-	12, // 33: lanternet.v1.NodeService.Explain:output_type -> lanternet.v1.ExplainResponse
-	18, // 34: lanternet.v1.NodeService.Read:output_type -> lanternet.v1.ReadResponse
-	21, // 35: lanternet.v1.NodeService.Acknowledge:output_type -> lanternet.v1.AcknowledgeResponse
-	23, // 36: lanternet.v1.NodeService.Prove:output_type -> lanternet.v1.ProveResponse
-	27, // 37: lanternet.v1.NodeService.Status:output_type -> lanternet.v1.StatusResponse
-	29, // 38: lanternet.v1.NodeService.History:output_type -> lanternet.v1.HistoryResponse
-	31, // 39: lanternet.v1.NodeService.Revive:output_type -> lanternet.v1.ReviveResponse
-	29, // [29:40] is the sub-list for method output_type
-	18, // [18:29] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	3,  // 6: lanternet.v1.SendResponse.refused:type_name -> lanternet.v1.Refusal
+	16, // 7: lanternet.v1.Attested.path:type_name -> lanternet.v1.Hop
+	35, // 8: lanternet.v1.Hop.took:type_name -> google.protobuf.Duration
+	19, // 9: lanternet.v1.ReadResponse.runs:type_name -> lanternet.v1.Run
+	24, // 10: lanternet.v1.ProveResponse.section:type_name -> lanternet.v1.Section
+	25, // 11: lanternet.v1.Section.members:type_name -> lanternet.v1.Contact
+	25, // 12: lanternet.v1.Section.reserves:type_name -> lanternet.v1.Contact
+	25, // 13: lanternet.v1.StatusResponse.contact:type_name -> lanternet.v1.Contact
+	24, // 14: lanternet.v1.StatusResponse.section:type_name -> lanternet.v1.Section
+	36, // 15: lanternet.v1.StatusResponse.expiry:type_name -> google.protobuf.Timestamp
+	35, // 16: lanternet.v1.StatusResponse.oldest_held:type_name -> google.protobuf.Duration
+	34, // 17: lanternet.v1.StatusResponse.counters:type_name -> lanternet.v1.StatusResponse.CountersEntry
+	35, // 18: lanternet.v1.StatusResponse.lag:type_name -> google.protobuf.Duration
+	4,  // 19: lanternet.v1.NodeService.Ping:input_type -> lanternet.v1.PingRequest
+	6,  // 20: lanternet.v1.NodeService.Network:input_type -> lanternet.v1.NetworkRequest
+	8,  // 21: lanternet.v1.NodeService.Send:input_type -> lanternet.v1.SendRequest
+	9,  // 22: lanternet.v1.NodeService.Receipt:input_type -> lanternet.v1.ReceiptRequest
+	11, // 23: lanternet.v1.NodeService.Explain:input_type -> lanternet.v1.ExplainRequest
+	17, // 24: lanternet.v1.NodeService.Read:input_type -> lanternet.v1.ReadRequest
+	20, // 25: lanternet.v1.NodeService.Acknowledge:input_type -> lanternet.v1.AcknowledgeRequest
+	22, // 26: lanternet.v1.NodeService.Prove:input_type -> lanternet.v1.ProveRequest
+	26, // 27: lanternet.v1.NodeService.Status:input_type -> lanternet.v1.StatusRequest
+	28, // 28: lanternet.v1.NodeService.History:input_type -> lanternet.v1.HistoryRequest
+	30, // 29: lanternet.v1.NodeService.Revive:input_type -> lanternet.v1.ReviveRequest
+	32, // 30: lanternet.v1.NodeService.Revise:input_type -> lanternet.v1.ReviseRequest
+	5,  // 31: lanternet.v1.NodeService.Ping:output_type -> lanternet.v1.PingResponse
+	7,  // 32: lanternet.v1.NodeService.Network:output_type -> lanternet.v1.NetworkResponse
+	13, // 33: lanternet.v1.NodeService.Send:output_type -> lanternet.v1.SendResponse
+	10, // 34: lanternet.v1.NodeService.Receipt:output_type -> lanternet.v1.ReceiptResponse
+	12, // 35: lanternet.v1.NodeService.Explain:output_type -> lanternet.v1.ExplainResponse
+	18, // 36: lanternet.v1.NodeService.Read:output_type -> lanternet.v1.ReadResponse
+	21, // 37: lanternet.v1.NodeService.Acknowledge:output_type -> lanternet.v1.AcknowledgeResponse
+	23, // 38: lanternet.v1.NodeService.Prove:output_type -> lanternet.v1.ProveResponse
+	27, // 39: lanternet.v1.NodeService.Status:output_type -> lanternet.v1.StatusResponse
+	29, // 40: lanternet.v1.NodeService.History:output_type -> lanternet.v1.HistoryResponse
+	31, // 41: lanternet.v1.NodeService.Revive:output_type -> lanternet.v1.ReviveResponse
+	33, // 42: lanternet.v1.NodeService.Revise:output_type -> lanternet.v1.ReviseResponse
+	31, // [31:43] is the sub-list for method output_type
+	19, // [19:31] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_lanternet_v1_node_proto_init() }
@@ -2285,6 +2456,7 @@ func file_lanternet_v1_node_proto_init() {
 		(*SendResponse_Accepted)(nil),
 		(*SendResponse_Delivered)(nil),
 		(*SendResponse_Waiting)(nil),
+		(*SendResponse_Refused)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2292,7 +2464,7 @@ func file_lanternet_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lanternet_v1_node_proto_rawDesc), len(file_lanternet_v1_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
