@@ -198,7 +198,7 @@ func (n *node) Flush(now time.Time) Effects {
 		if frame.To.Endpoint == "" {
 			frame.To = n.contact(frame.To)
 		}
-		effects.Sends = append(effects.Sends, Send{To: frame.To, Data: frame.Data, Durable: frame.Durable})
+		effects.Sends = append(effects.Sends, Send{To: frame.To, Data: frame.Data, Durable: frame.Durable, Near: n.knows(frame.To.Key)})
 	}
 	if effects.WakeAt = e.WakeAt(); e.Now.After(now) && !effects.WakeAt.IsZero() {
 		wait := effects.WakeAt.Sub(e.Now)

@@ -94,6 +94,8 @@ type Send struct {
 	// Durable frames must not leave until every write so far is synced: they
 	// promise something, and a promise forgotten in a crash could be broken.
 	Durable bool
+	// Near says that the peer is of the node's own section or a neighbour. Any other is a stranger: see Strangers.
+	Near bool
 }
 
 // Config is what a node is told.

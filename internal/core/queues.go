@@ -22,3 +22,10 @@ const (
 	// WriteTimeout is how long a peer may take to make room for more, before its connection is closed.
 	WriteTimeout = 30 * time.Second
 )
+
+// A driver keeps connections to no more than Strangers strangers, but closes none that was used within StrangerIdle,
+// since an answer may be due on it. With those of its section and its neighbours, a node then has under 300.
+const (
+	Strangers    = 128
+	StrangerIdle = 2 * time.Second
+)

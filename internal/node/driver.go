@@ -226,6 +226,7 @@ type courier struct {
 
 type parcel struct {
 	to     chain.Contact
+	near   bool
 	frames [][]byte
 }
 
@@ -250,10 +251,13 @@ func (c *courier) deliver(sends []core.Send) {
 		if !ok || send.To.Endpoint != "" {
 			p.to = send.To
 		}
-		p.frames = append(p.frames, send.Data)
+		p.frames, p.near = append(p.frames, send.Data), send.Near
 	}
 	for i := range len(c.index) {
 		p := &c.parcels[i]
+		if p.near {
+			c.peers.Keep(p.to.Key)
+		}
 		c.sender.Send(p.to, p.frames)
 		clear(p.frames)
 		p.frames = p.frames[:0]

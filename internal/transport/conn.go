@@ -19,6 +19,8 @@ const (
 	headerBytes = 4
 	// resentFlag is set in the length of a datagram that comes on the connection.
 	resentFlag = 1 << 31
+	// goodbyeFlag is set in that of a goodbye: see strangers.go.
+	goodbyeFlag = 1 << 30
 	// chunkBytes is the most that is encrypted ahead of the socket. It fits a message of the largest size.
 	chunkBytes = 96 << 10
 	// recordBytes is the most that goes into one TLS record. The peer keeps a buffer
@@ -35,9 +37,14 @@ type conn struct {
 	peer    quorum.PublicKey
 	inbound bool
 	idle    atomic.Int32 // sweeps since the last frame either way
+	active  atomic.Int64 // when that was, in Unix nanoseconds
+	leaving atomic.Bool  // one end has said goodbye
 	closed  atomic.Bool
 	paused  atomic.Pointer[time.Time] // until when nothing is taken from it, if ever
 	header  [headerBytes]byte
+
+	framesIn  atomic.Uint32
+	framesOut uint32 // belongs to the transport's lock
 
 	// These belong to the transport's lock.
 	host quota.Host
@@ -45,6 +52,12 @@ type conn struct {
 	used uint64     // when a frame was last sent on it, by the count of all bytes sent; zero if never
 	flow *flow.Flow // nil without UDP
 	port uint16     // the peer's, for UDP
+}
+
+// touch notes traffic.
+func (c *conn) touch() {
+	c.idle.Store(0)
+	c.active.Store(time.Now().UnixNano())
 }
 
 // close makes the reader fail, which does the cleaning up.
@@ -60,15 +73,15 @@ func (c *conn) read(arriving *budget, await func(c *conn, size int), deliver fun
 			return err
 		}
 		header := binary.BigEndian.Uint32(c.header[:])
-		size := header &^ resentFlag
+		size := header &^ (resentFlag | goodbyeFlag)
 		if size > core.MaxFrame {
 			return fmt.Errorf("a frame of %d bytes is too large", size)
 		}
 		await(c, int(size))
-		c.idle.Store(0)
+		c.touch()
 		frame, err := c.readFrame(int(size), arriving)
 		if err == nil {
-			deliver(item{frame, header != size})
+			deliver(item{frame, header - size})
 		}
 		if size > smallFrame {
 			arriving.release(c)
@@ -103,14 +116,11 @@ func (c *conn) readFrame(size int, arriving *budget) ([]byte, error) {
 // encrypt passes frames through TLS into the socket, and flushes only when a chunk is full.
 // So it cannot block on less than a chunk.
 func (c *conn) encrypt(items []item) error {
-	c.idle.Store(0)
+	c.touch()
 	buf := scratch.Get().(*[]byte)
 	defer release(buf)
 	for _, it := range items {
-		frame, header := it.data, uint32(len(it.data))
-		if it.resent {
-			header |= resentFlag
-		}
+		frame, header := it.data, uint32(len(it.data))|it.flag
 		*buf = binary.BigEndian.AppendUint32(*buf, header)
 		for len(*buf)+len(frame) > chunkBytes {
 			n := max(chunkBytes-len(*buf), 0)

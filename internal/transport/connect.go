@@ -136,11 +136,8 @@ func (t *Transport) serve(c *conn) {
 		c.close()
 		return
 	}
-	p := t.peers[c.peer]
-	if p == nil {
-		p = &peer{contact: chain.Contact{Key: c.peer}}
-		t.peers[c.peer] = p
-	}
+	p := t.peerOf(c.peer)
+	c.touch()
 	c.born, c.host = time.Now(), hostOf(c.socket)
 	p.host = c.host
 	t.handshaken.Add(1)
@@ -154,8 +151,13 @@ func (t *Transport) serve(c *conn) {
 		if replaced {
 			t.receiver.Lost(c.peer)
 		}
+		t.trim()
 		t.ended(p, c, c.read(t.arriving, t.await, func(it item) {
-			if it.resent {
+			if it.flag == goodbyeFlag {
+				t.hearGoodbye(p, c, it.data)
+				return
+			}
+			if t.stay(p, c); it.flag == resentFlag {
 				t.takeDatagram(it.data, 0, c, c.socket.arrivals)
 			} else {
 				t.deliver(c.peer, it.data, c.socket.arrivals)
@@ -176,7 +178,7 @@ func (t *Transport) deliver(from quorum.PublicKey, frame []byte, arrivals *rawio
 func (t *Transport) adopt(p *peer, c *conn) (replaced bool) {
 	old := p.conn
 	p.conn, p.backoff = c, 0
-	if old == nil {
+	if old == nil || old.leaving.Load() { // the peer has closed that, though this end has yet to hear
 		return false
 	}
 	if old.inbound == c.inbound || c.born.Sub(old.born) > crossing {
@@ -208,8 +210,8 @@ func (t *Transport) ended(p *peer, c *conn, cause error) {
 	t.mu.Lock()
 	delete(t.conns, c)
 	t.udp.dropFlow(c)
-	// Nothing was in flight on a connection that either end closed for idleness.
-	lost := p.conn == c && c.idle.Load() < idleSweeps-2 && t.ctx.Err() == nil
+	// Nothing was in flight on a connection that either end closed for idleness, or after a goodbye.
+	lost := p.conn == c && c.idle.Load() < idleSweeps-2 && !c.leaving.Load() && t.ctx.Err() == nil
 	switch c {
 	case p.conn:
 		p.conn, p.spare = p.spare, nil

@@ -82,7 +82,7 @@ func (d *datagrams) dropFlow(c *conn) {
 // tryFlow reports whether a frame has gone as a datagram.
 func (t *Transport) tryFlow(p *peer, frame []byte) bool {
 	c := p.conn
-	if c == nil || c.flow == nil || p.waiting+p.writing > 0 {
+	if c == nil || c.flow == nil || p.waiting+p.writing > 0 || c.leaving.Load() {
 		return false
 	}
 	if c.port == 0 {
@@ -96,7 +96,7 @@ func (t *Transport) tryFlow(p *peer, frame []byte) bool {
 	work, taken := c.flow.Send(now, frame)
 	t.do(c, work)
 	if taken {
-		c.idle.Store(0)
+		c.touch()
 		c.used = t.sent.Load()
 		if len(t.udp.waiting) == 0 {
 			t.udp.setAlarm(now)
@@ -123,7 +123,7 @@ func (t *Transport) do(c *conn, work flow.Work) *peer {
 		return nil
 	}
 	for _, datagram := range work.Lost {
-		t.enqueue(p, item{datagram, true})
+		t.enqueue(p, item{datagram, resentFlag})
 	}
 	return p
 }
@@ -146,7 +146,7 @@ func (t *Transport) takeDatagram(datagram []byte, port uint16, on *conn, arrival
 		t.mu.Unlock()
 	}
 	if frame != nil {
-		c.idle.Store(0)
+		c.touch()
 		t.deliver(c.peer, frame, arrivals)
 	}
 }

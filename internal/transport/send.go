@@ -6,6 +6,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/quota"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // peer is all that the transport knows of another node. It belongs to the transport's lock.
@@ -14,6 +15,7 @@ type peer struct {
 	host    quota.Host // of its latest connection
 	conn    *conn      // the one to write to
 	spare   *conn      // the loser of a simultaneous dial, still read for a while
+	kept    bool       // it is no stranger
 
 	queue   []item
 	waiting int // bytes in the queue
@@ -24,10 +26,19 @@ type peer struct {
 	retryAt  time.Time
 }
 
-// item is a frame, or a whole datagram that is being sent again.
+// item is a frame, a whole datagram that is being sent again, or a goodbye.
 type item struct {
-	data   []byte
-	resent bool
+	data []byte
+	flag uint32 // of its header
+}
+
+func (t *Transport) peerOf(key quorum.PublicKey) *peer {
+	p := t.peers[key]
+	if p == nil {
+		p = &peer{contact: chain.Contact{Key: key}}
+		t.peers[key] = p
+	}
+	return p
 }
 
 // Send implements Sender. If the socket has room, it writes before it returns.
@@ -38,11 +49,7 @@ func (t *Transport) Send(to chain.Contact, frames [][]byte) {
 		t.mu.Unlock()
 		return
 	}
-	if p == nil {
-		p = &peer{}
-		t.peers[to.Key] = p
-	}
-	if to.Endpoint != "" {
+	if p = t.peerOf(to.Key); to.Endpoint != "" {
 		p.contact = to
 	}
 	for _, frame := range frames {
@@ -69,10 +76,12 @@ func (t *Transport) enqueue(p *peer, it item) {
 // pump gets a peer's queue moving without waiting for the peer. It is called
 // with the lock held, and releases it.
 func (t *Transport) pump(p *peer) {
-	for p.waiting > 0 && p.writing == 0 && p.conn != nil {
+	for p.waiting > 0 && p.writing == 0 && p.conn != nil && !p.held() {
 		c, frames, size := p.conn, p.queue, p.waiting
 		p.queue, p.waiting, p.writing = nil, 0, size
-		c.used = t.sent.Load() + 1
+		if frames[0].flag != goodbyeFlag { // which is always written alone
+			c.used, c.framesOut = t.sent.Load()+1, c.framesOut+uint32(len(frames))
+		}
 		t.mu.Unlock()
 		if size > chunkBytes {
 			go t.finish(p, c, frames)

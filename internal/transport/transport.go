@@ -56,6 +56,9 @@ type limits struct {
 	inbound, handshakes, dials int
 	// A connection is closed after idleSweeps sweeps without traffic.
 	sweep time.Duration
+	// See core.Strangers.
+	strangers    int
+	strangerIdle time.Duration
 }
 
 func defaultLimits() limits {
@@ -63,7 +66,7 @@ func defaultLimits() limits {
 		queueFloor: core.QueueFloor, queuePeer: core.QueuePeer, queueAll: core.QueueAll,
 		arriving: 2 * core.MaxFrame, patience: 2 * time.Second,
 		inbound: 1024, handshakes: 256, dials: 1024,
-		sweep: time.Minute,
+		sweep: time.Minute, strangers: core.Strangers, strangerIdle: core.StrangerIdle,
 	}
 }
 
@@ -168,6 +171,7 @@ func (t *Transport) sweep() {
 			t.forget(p)
 		}
 		t.mu.Unlock()
+		t.trim()
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/lab/cost"
 	"github.com/lanternet/lanternet/internal/lab/workload"
 	"github.com/lanternet/lanternet/internal/transport"
@@ -100,7 +101,7 @@ func (n *network) hold(to chain.Contact, frames [][]byte) bool {
 		return false
 	}
 	start := time.Now()
-	if _, ok := n.open[to.Key]; !ok {
+	if ready, ok := n.open[to.Key]; !ok || start.Sub(ready) > core.StrangerIdle && n.closed(to.Key) {
 		n.open[to.Key] = start.Add(handshakeLegs * leg)
 	}
 	wait := max(n.open[to.Key].Sub(start), 0) + leg
@@ -110,6 +111,12 @@ func (n *network) hold(to chain.Contact, frames [][]byte) bool {
 		n.setAlarm(wait)
 	}
 	return true
+}
+
+// closed reports whether the transport has no connection to a peer, as after a goodbye.
+func (n *network) closed(peer quorum.PublicKey) bool {
+	t, ok := n.out.(*transport.Transport)
+	return ok && !t.Connected(peer)
 }
 
 func (n *network) release() {

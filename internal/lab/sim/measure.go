@@ -79,7 +79,7 @@ type Measurement struct {
 	// ByCrossed is indexed by the sections on a receipt's path, or 0 if it came with none.
 	ByCrossed  []Latency
 	PerMessage Costs
-	// Peers are how many others a node has exchanged frames with since it started.
+	// Peers are how many connections to others a node has at the end.
 	MedianPeers, MostPeers int
 	// Traffic has the frames of each second of Span, by kind, if they were counted.
 	Traffic []map[string]int `json:",omitempty"`

@@ -72,6 +72,8 @@ type conn struct {
 	process *process      // the peer's, when the connection was made
 	clear   time.Duration // when the last frame sent will arrive; the next cannot pass it
 	queued  int           // bytes sent that the peer has left unread
+	used    time.Duration // when a frame last went either way
+	kept    bool          // the peer is no stranger
 	// Of what comes in: the bytes that were read for one turn, and the frames that must wait for a later one.
 	turn, share int
 	stall       *stall
@@ -109,6 +111,7 @@ func (n *Node) send(send core.Send) {
 			return
 		}
 	}
+	c.used, c.kept = h.now, c.kept || send.Near
 	if !n.roomFor(c, len(data)) {
 		h.figures.Dropped++
 		return
@@ -151,6 +154,7 @@ func (n *Node) arrive(from *Node, p *process, c *conn, data []byte) {
 		reset(h.latency(n.place, from.place))
 		return
 	}
+	in.used = h.now
 	h.record(from.index, n.index, data)
 	w.traceFrame(from, n, data)
 	w.checkFrame(from, n, data)
@@ -184,11 +188,15 @@ func (n *Node) connect(contact chain.Contact) *conn {
 	}
 	h.figures.Handshakes++
 	h.count(Handshake)
-	c := &conn{peer: to, process: to.process, clear: h.now + took + took/handshake}
-	back := &conn{peer: n, process: p, clear: c.clear}
-	h.reach(to.host, func() { c.process.accept(back) })
+	c := &conn{peer: to, process: to.process, clear: h.now + took + took/handshake, used: h.now}
+	back := &conn{peer: n, process: p, clear: c.clear, used: c.clear}
+	h.reach(to.host, func() {
+		c.process.accept(back)
+		to.trim(c.process)
+	})
 	p.conns[contact.Key] = c
 	p.owed[cost.Handshake]++
+	n.trim(p)
 	return c
 }
 
@@ -199,6 +207,36 @@ func (p *process) accept(c *conn) {
 		p.forget(c.peer.Contact.Key)
 		p.conns[c.peer.Contact.Key] = c
 	}
+}
+
+// trim closes the idlest connections to strangers, while a process has too many. The goodbye takes no time here.
+func (n *Node) trim(p *process) {
+	if len(p.conns) <= core.Strangers {
+		return
+	}
+	strangers := slices.DeleteFunc(slices.Collect(maps.Values(p.conns)), func(c *conn) bool { return c.kept })
+	slices.SortFunc(strangers, func(a, b *conn) int { return cmp.Or(cmp.Compare(a.used, b.used), a.peer.index-b.peer.index) })
+	for _, c := range strangers[:max(len(strangers)-core.Strangers, 0)] {
+		if now := n.host.now; now-c.used > core.StrangerIdle && c.clear < now && c.queued == 0 {
+			n.host.reach(c.peer.host, func() { n.hearGoodbye(p, c) })
+		}
+	}
+}
+
+// hearGoodbye closes both ends of a process's connection, from the peer's side, unless the peer has just used it.
+func (n *Node) hearGoodbye(p *process, c *conn) {
+	h := c.peer.host
+	if back := c.process.conns[n.Contact.Key]; back != nil && back.process == p {
+		if h.now-back.used <= core.StrangerIdle {
+			return
+		}
+		c.process.forget(n.Contact.Key)
+	}
+	h.reach(n.host, func() {
+		if key := c.peer.Contact.Key; p.conns[key] == c {
+			p.forget(key)
+		}
+	})
 }
 
 // forget drops a connection, with all that is queued for it.
