@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// hedgeTime is how long one node has to prove the section before the next is asked too.
+	// hedgeTime is how long one node has to prove the section before the next is asked too. It grows with those that have yet to answer.
 	hedgeTime = 400 * time.Millisecond
 	// refreshGap spaces the refreshes that faults set off.
 	refreshGap = 500 * time.Millisecond
@@ -84,7 +84,7 @@ func (r *race) askNext() {
 	}
 	m, from := r.s.m, r.untried[0]
 	r.untried, r.open = r.untried[1:], r.open+1
-	m.set(&r.hedge, &r.scope, hedgeTime, r.askNext)
+	m.set(&r.hedge, &r.scope, hedgeTime*time.Duration(1+r.open/2), r.askNext)
 	m.trust.fetch(&r.scope, from, m.trust.home, new(Cost), func(err error) { r.fetched(from, err) })
 }
 

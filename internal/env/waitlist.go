@@ -11,7 +11,7 @@ import (
 
 // What waits may be dropped, because whoever is responsible for it will try again.
 const (
-	waitFor       = 15 * time.Second
+	waitTimeouts  = 15
 	waitBytes     = 16 << 20 // on one list
 	waitPeerBytes = 6 << 20  // of those, for one peer
 	waitOverhead  = 1 << 10  // charged for each waiter, however small its message
@@ -52,6 +52,8 @@ func (w *Waitlist) Len() int { return len(w.waiters) }
 // Bytes is what the waiters are charged.
 func (w *Waitlist) Bytes() int { return w.bytes }
 
+func (e *Env) waitFor() time.Duration { return waitTimeouts * e.Timeout() }
+
 // Wait puts work on a list. When the list is full, the peer with the most on it loses its oldest.
 func (e *Env) Wait(w *Waitlist, resume func()) {
 	e.Cause.Waits++
@@ -59,10 +61,10 @@ func (e *Env) Wait(w *Waitlist, resume func()) {
 	if cause.Since.IsZero() {
 		cause.Since = e.Now
 	}
-	if e.Now.Sub(cause.Since) > waitFor {
+	if e.Now.Sub(cause.Since) > e.waitFor() {
 		return
 	}
-	for len(w.waiters) > 0 && e.Now.Sub(w.waiters[0].Since) > waitFor {
+	for len(w.waiters) > 0 && e.Now.Sub(w.waiters[0].Since) > e.waitFor() {
 		w.remove(0)
 	}
 	if w.byPeer == nil {
@@ -99,7 +101,7 @@ func (e *Env) Resume(w *Waitlist) {
 	waiters, cause := w.waiters, e.Cause
 	*w = Waitlist{}
 	for _, waiter := range waiters {
-		if e.Now.Sub(waiter.Since) <= waitFor {
+		if e.Now.Sub(waiter.Since) <= e.waitFor() {
 			e.Cause = waiter.Cause
 			waiter.resume()
 		}

@@ -20,15 +20,19 @@ const (
 	most = 2 * Busy
 	// baseTimeout is well over two rounds and the way between them, anywhere on Earth.
 	baseTimeout = time.Second
-	// One turn moves the node's own lag by a weight-th of the way, and counts for at most
-	// longestWait. So a single pause for a sync or a collection of garbage says little.
+	// Beyond most, a timeout grows by what so many frames in a row wait. A timeout that stopped growing would add work without end.
+	waitsInARow = 6
+	// One turn moves the node's own lag by at least a weight-th of the way. A long wait leaves
+	// time for few turns, so it moves it further: by half if the way is halfWay. It counts up to longestWait.
 	weight      = 16
-	longestWait = baseTimeout / 2
+	halfWay     = 2 * time.Second
+	longestWait = 5 * time.Second
 )
 
 // Gauge follows one node and its section. The zero Gauge reads zero.
 type Gauge struct {
 	own, section reading
+	last         time.Duration    // the wait of the turn before
 	rounds       [3]time.Duration // the median waits in the node's last rounds
 }
 
@@ -42,10 +46,13 @@ func (r reading) read(now time.Time) time.Duration {
 	return r.lag >> min(max(now.Sub(r.at), 0)/Timeout(r.lag), 63)
 }
 
-// Waited notes how long one of the node's turns had to wait.
+// Waited notes how long one of the node's turns had to wait. Only what two in a row have
+// waited counts, so a single pause for a sync or a collection of garbage says nothing.
 func (g *Gauge) Waited(now time.Time, wait time.Duration) {
 	lag := g.own.read(now)
-	g.own = reading{lag + (min(wait, longestWait)-lag)/weight, now}
+	way := min(wait, g.last, longestWait) - lag
+	share := max(1.0/weight, float64(way.Abs())/float64(way.Abs()+halfWay))
+	g.own, g.last = reading{lag + time.Duration(float64(way)*share), now}, wait
 }
 
 // Voted notes how long a round's proposal waited at each of a quorum. It sorts them.
@@ -53,7 +60,7 @@ func (g *Gauge) Waited(now time.Time, wait time.Duration) {
 func (g *Gauge) Voted(now time.Time, waits []time.Duration) {
 	g.rounds = [...]time.Duration{median(waits), g.rounds[0], g.rounds[1]}
 	rounds := g.rounds
-	g.section = reading{max(min(median(rounds[:]), longestWait), g.section.read(now)*3/4), now}
+	g.section = reading{max(min(median(rounds[:]), most), g.section.read(now)*3/4), now}
 }
 
 func median(waits []time.Duration) time.Duration {
@@ -70,4 +77,6 @@ func (g *Gauge) Read(now time.Time) time.Duration {
 func Stretch(lag time.Duration) time.Duration { return gain * max(min(lag, most)-Calm, 0) }
 
 // Timeout is how long anything on the message path is waited for. It grows by what two batches wait.
-func Timeout(lag time.Duration) time.Duration { return baseTimeout + 2*Stretch(lag) }
+func Timeout(lag time.Duration) time.Duration {
+	return baseTimeout + 2*Stretch(lag) + waitsInARow*max(lag-most, 0)
+}

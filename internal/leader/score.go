@@ -14,6 +14,8 @@ import (
 const (
 	// A new member is pinged so often. The first ping pays for a handshake, and the second may meet a busy moment.
 	introductions = 3
+	// Only so many members tell all when their scores change. The others' go with their pings and pongs.
+	contenders = 2 * standing
 	// Members whose round trips are all within near score alike. Beyond that a score rises by one for each scoreStep.
 	near      = 5 * time.Millisecond
 	scoreStep = 1.08
@@ -27,25 +29,33 @@ type trip struct {
 	pinged time.Time
 }
 
-// measure pings the members that are new, and now and then another. It tells all of a change in the
-// node's score, which measures them again, and reports whether it is still at work.
+// measure pings the members that are new, and now and then another. It tells all of a change in a
+// score that matters, which measures them again, and reports whether it is still at work.
 func (l *Leaders) measure(upkeep bool) (unsettled bool) {
 	members, self, score := l.atlas.Own().Members, l.health(l.env.Self.Key), l.reckon()
-	changed := score != self.score
+	changed, mattered := score != self.score, l.contends()
 	self.score = score
+	changed = changed && (mattered || l.contends())
 	if upkeep {
 		l.lap++
 	}
 	for seat, node := range members {
 		h := l.health(node.Key)
 		fresh := h.pings < introductions && node.Key != l.env.Self.Key
-		due := fresh && l.env.Now.Sub(h.pinged) >= l.env.Timeout()
+		due := fresh && l.env.Now.Sub(h.pinged) >= l.env.Timeout() && (h.pings == 0 || !l.env.Busy())
 		if due || changed || upkeep && seat == l.lap%len(members) {
 			l.ping(node.Contact, h)
 		}
 		unsettled = unsettled || fresh
 	}
 	return unsettled || changed
+}
+
+// contends reports whether the node has a score, and fewer than contenders members have a better one.
+func (l *Leaders) contends() bool {
+	candidates := l.candidates()
+	self := func(node chain.Node) bool { return node.Key == l.env.Self.Key }
+	return l.health(l.env.Self.Key).score != 0 && slices.ContainsFunc(candidates[:min(contenders, len(candidates))], self)
 }
 
 func (l *Leaders) ping(to chain.Contact, h *health) {

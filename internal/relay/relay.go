@@ -37,6 +37,7 @@ const (
 	drawFor = time.Minute
 	// A wide packet costs tens of frames at each hop. So a node has credit for wideBurst of them, each answer gives
 	// back wideRefund, and without answers it gets one in wideEvery. An outage then costs little, however much waits.
+	// While the section is busy an answer is more likely late than lost, and one takes all the credit.
 	wideBurst, wideRefund = 32, 3
 	wideEvery             = 5 * time.Second
 )
@@ -123,7 +124,11 @@ func (r *Relay) salt() uint64 {
 
 // afford returns the attempt that a packet goes as, which is a first one if there is no credit for more.
 func (r *Relay) afford(attempt int) int {
-	spent := timer.Later(r.spent, r.env.Now).Add(wideEvery)
+	price := wideEvery
+	if r.env.Busy() {
+		price *= wideBurst
+	}
+	spent := timer.Later(r.spent, r.env.Now).Add(price)
 	if attempt == 0 || spent.Sub(r.env.Now) > wideBurst*wideEvery {
 		return 0
 	}

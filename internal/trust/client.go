@@ -2,6 +2,7 @@ package trust
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/atlas"
@@ -15,7 +16,7 @@ import (
 // section's own entry for a distant key, and only the few links that have come since.
 
 // tableTime is how long a client's question waits for its section to catch up. The client waits a little longer.
-const tableTime = forwardAttempts * askTimeout
+const tableTime = 6 * time.Second
 
 // Prove answers a client.
 func (t *Trust) Prove(id call.ID, request call.Prove) {

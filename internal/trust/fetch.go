@@ -14,7 +14,6 @@ import (
 )
 
 const (
-	askTimeout = 1500 * time.Millisecond
 	maxFetches = 256
 	maxWants   = 64 // remembered for one fetch; the rest ask again when they are resumed
 	// Once this much waits on all the fetches together, each gets only its share.
@@ -23,10 +22,9 @@ const (
 	pollAttempts = 4
 	// doubtEvery is how often a fetch makes sure that "nothing new" is the section's own word.
 	doubtEvery = 4
-	// One attempt follows a chain for so many pages, and so long. Whoever kept an old
+	// One attempt follows a chain for so many pages, and for twice its patience. Whoever kept an old
 	// key can sign a branch without end, and must not keep the fetch to itself.
 	maxPages = 8
-	pagesFor = 2 * askTimeout
 )
 
 // Nobody stands for the absence of a hint.
@@ -65,6 +63,9 @@ type want struct {
 	hint   quorum.PublicKey // a peer that has shown that it holds the key
 	census bool             // the members are wanted too, though the section is distant
 }
+
+// patience is how long an answer may take. It has further to go than a receipt.
+func (t *Trust) patience() time.Duration { return t.env.Timeout() * 3 / 2 }
 
 // Await runs then once the verdict on a key is no longer "not yet provable":
 // at once if it is not now, and never if fetching takes too long.
@@ -249,7 +250,7 @@ func (t *Trust) ask(f *fetch) {
 	if f.contested {
 		ask.Checkpoint, ask.Start, ask.Known.Tips = true, true, nil
 	}
-	t.env.Set(&f.timer, askTimeout+time.Duration(min(f.attempt, 4))*askTimeout/3, func() { t.conclude(f) })
+	t.env.Set(&f.timer, t.patience()+time.Duration(min(f.attempt, 4))*t.patience()/3, func() { t.conclude(f) })
 	if f.source != nil {
 		t.env.Send(*f.source, ask)
 		return
@@ -318,7 +319,7 @@ func (t *Trust) told(f *fetch, m *peer.Tell) {
 	case widen != nil && widen.Len() < f.scope.Len() && widen.Covers(f.scope):
 		f.scope = *widen
 		t.ask(f)
-	case moved && !reached && !atlas.LastPage(&m.Proof) && f.pages < maxPages && t.env.Now.Sub(f.began) < pagesFor:
+	case moved && !reached && !atlas.LastPage(&m.Proof) && f.pages < maxPages && t.env.Now.Sub(f.began) < 2*t.patience():
 		f.pages, f.unheard = f.pages+1+len(m.Earlier), 0
 		t.ask(f)
 	case reached && (news || !f.heard):

@@ -61,7 +61,7 @@ func (t *Trust) press(f *forwarded, attempt int) {
 		return
 	}
 	f.question++
-	t.env.Set(&f.timer, askTimeout, func() { t.press(f, attempt+1) })
+	t.env.Set(&f.timer, t.patience(), func() { t.press(f, attempt+1) })
 	if f.believed {
 		t.askPast(f, attempt)
 	} else {

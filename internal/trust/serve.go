@@ -22,7 +22,7 @@ func (t *Trust) Ask(from quorum.PublicKey, m *peer.Ask) {
 			return
 		}
 		// By now the peer has asked others, so what it said it lacked may no longer be so.
-		if t.env.Now.Sub(asked) > askTimeout && len(tell.Proof.Links) > 0 {
+		if t.env.Now.Sub(asked) > t.patience() && len(tell.Proof.Links) > 0 {
 			if _, archived := t.atlas.Prove(tell.Key, m.Known); archived {
 				tell.Earlier, tell.Proof.Links, tell.Late = nil, nil, true
 			}
