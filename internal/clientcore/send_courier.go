@@ -311,7 +311,7 @@ func (k *courier) save(r *route, batch []queued) {
 func (k *courier) offer(r *route, f *offer, messages []mail.Message) {
 	f.at = k.m.now
 	r.offers, r.offered, r.latest = append(r.offers, f), f.last, f.at
-	if r.ahead == nil {
+	if r.ahead == nil && k.failures == 0 { // or every member that is called would be set to work on it
 		r.ahead = k.m.trust.prefetch(r.member, k.name.Recipient)
 	}
 	request := call.Send{Messages: messages}
