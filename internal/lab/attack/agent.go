@@ -56,6 +56,42 @@ func proposal(section *atlas.Section, round uint64, item peer.Item) *peer.Propos
 	return &peer.Propose{Key: section.Ref, Round: round, Items: []peer.Item{item}, Voters: 1<<len(section.Roster) - 1}
 }
 
+// Deposit returns what makes any member read a proof: a parcel that it cannot pass to its leader, and the answer to its greeting.
+func Deposit(from chain.Contact, token uint64, to address.Address, proof chain.Proof) []peer.Message {
+	parcel := &peer.Parcel{From: from, Token: token, Stream: mail.Stream{Recipient: to}, Links: proof.Links}
+	packet := &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(parcel), Trail: proof.Trail}, To: to, Salt: token, Passed: true}
+	return []peer.Message{packet, &peer.Certified{Token: token, Attestation: mail.Attestation{Claim: mail.Claim{Box: mail.Outbox, Stream: parcel.Stream}}}}
+}
+
+// boast has a message claim the best score, which makes the attacker its section's leader, and so its neighbours' next hop.
+func boast(message peer.Message) peer.Message {
+	const best = 1
+	switch m := message.(type) {
+	case *peer.Ping:
+		m.Score = best
+	case *peer.Pong:
+		m.Score = best
+	}
+	return message
+}
+
+// parcelIn returns the parcel that a message carries, if it does.
+func parcelIn(message peer.Message) (*peer.Parcel, bool) {
+	if packet, ok := message.(*peer.Packet); ok {
+		return peer.DecodeAs[*peer.Parcel](packet.Body)
+	}
+	return nil, false
+}
+
+// greetings returns more answers to a parcel than its source takes, each asking for something else.
+func greetings(parcel *peer.Parcel) (all []peer.Message) {
+	const many = 8
+	for i := range uint64(many) {
+		all = append(all, &peer.Greeting{Token: parcel.Token, After: parcel.Number + i})
+	}
+	return all
+}
+
 func (a *agent) reply(what string, id call.ID, event call.Event, last bool) {
 	a.count(what)
 	a.replies = append(a.replies, call.Reply{Call: id, Event: event, Last: last})

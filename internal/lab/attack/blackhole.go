@@ -9,10 +9,12 @@ import (
 // flood is how many different answers a wide packet gets: more than any relay takes from one node.
 const flood = 100
 
-// blackHole is a relay that acknowledges and drops. Its prompt answers make it
-// look like the best next hop. When a packet comes again by several nodes, it
-// tries to spoil it for the honest ones too.
+// blackHole is a relay that acknowledges and drops. Its score and its prompt answers make it look like the best
+// next hop. It greets the source of every parcel and offer as if that had arrived. When a question comes again by
+// several nodes, it tries to spoil it for the honest ones too.
 type blackHole struct{ *agent }
+
+func (blackHole) say(_ chain.Contact, message peer.Message) peer.Message { return boast(message) }
 
 func (b blackHole) hear(from quorum.PublicKey, message peer.Message) peer.Message {
 	packet, ok := message.(*peer.Packet)
@@ -20,7 +22,13 @@ func (b blackHole) hear(from quorum.PublicKey, message peer.Message) peer.Messag
 		return message
 	}
 	if packet.Confirm {
-		b.send("packets acknowledged and dropped", chain.Contact{Key: from}, &peer.Confirm{Leader: b.self.Key})
+		b.send("false confirmations", chain.Contact{Key: from}, &peer.Confirm{Leader: b.self.Key})
+	}
+	if parcel, ok := parcelIn(packet); ok {
+		b.send("false greetings", parcel.From, greetings(parcel)...)
+		if len(parcel.Messages) == 0 {
+			b.count("offers swallowed")
+		}
 	}
 	if b.group[from] != nil || len(packet.Body) == 0 {
 		return nil

@@ -117,20 +117,55 @@ func (f *forger) hear(from quorum.PublicKey, message peer.Message) peer.Message 
 		if m.Attestation != nil {
 			f.attestations.add(*m.Attestation)
 		}
+	case *peer.Certified:
+		f.attestations.add(m.Attestation)
+	case *peer.Receipt:
+		f.attestations.add(m.Attestation)
 	}
 	return f.peddler.hear(from, message)
 }
 
-// say alters some of the parcels that the node relays, under their real certificates.
+// say alters some of the mail and of the certificates that the node passes on.
 func (f *forger) say(_ chain.Contact, message peer.Message) peer.Message {
-	if packet, ok := message.(*peer.Packet); ok && f.oneIn(4) {
-		if parcel, ok := peer.DecodeAs[*peer.Parcel](packet.Body); ok && len(parcel.Messages) > 0 {
+	if !f.oneIn(4) {
+		return boast(message)
+	}
+	switch m := message.(type) {
+	case *peer.Packet:
+		if parcel, ok := parcelIn(m); ok && len(parcel.Messages) > 0 {
 			f.count("parcels altered")
 			parcel.Messages = f.alter(parcel.Messages)
-			packet.Body = peer.Encode(parcel)
+			m.Body = peer.Encode(parcel)
 		}
+	case *peer.Forward:
+		f.count("forwarded calls altered")
+		m.Messages = f.alter(m.Messages)
+	case *peer.Certified:
+		if f.count("certificates altered"); len(m.Messages) > 0 {
+			m.Messages = f.alter(m.Messages) // under their real certificate
+		} else {
+			f.replace(&m.Attestation)
+		}
+	case *peer.Accepted:
+		f.count("acceptances altered")
+		f.replace(&m.Attestation)
+	case *peer.Receipt:
+		f.count("receipts altered")
+		f.replace(&m.Attestation)
+	case *peer.Delivered:
+		f.count("deliveries altered")
+		m.Proof = f.replace(&m.Receipt)
 	}
-	return message
+	return boast(message)
+}
+
+// replace has an attestation make its claim, or that of a message more, with a false certificate. It returns a proof of the key.
+func (f *forger) replace(a *mail.Attestation) chain.Proof {
+	claim := a.Claim
+	claim.Position.Number += f.random.Uint64N(2)
+	counterfeit, proof := f.counterfeit(claim)
+	*a = *counterfeit
+	return proof
 }
 
 // answer alters, repeats or skips some of the mail that the node serves.
@@ -184,7 +219,7 @@ func (f *forger) forgeVouch() {
 	}
 }
 
-// forgeItem proposes a real item again with another payload, or with a further message in its sender's name.
+// forgeItem proposes a real item again with another payload, or with a further message in its sender's name. It also forwards that as a client's call.
 func (f *forger) forgeItem() {
 	if len(f.items) == 0 {
 		return
@@ -197,6 +232,7 @@ func (f *forger) forgeItem() {
 	item.Messages = f.alter(item.Messages)
 	item.Position = item.Messages[len(item.Messages)-1].Position(f.net)
 	f.propose(item)
+	f.sendAll("forwarded calls", f.own().Members, &peer.Forward{Messages: item.Messages, Host: f.random.Uint64()})
 }
 
 // forgeAck acknowledges mail in its recipient's name, so that the section may drop it unread.

@@ -24,13 +24,13 @@ type mint interface {
 }
 
 // peddler takes a mint's work to every door at which a signature is asked for:
-// relays, inboxes, outboxes, voters, senders and readers.
+// relays, inboxes, outboxes, voters, senders and readers. It claims to be the best leader, to be shown more of them.
 type peddler struct {
 	*agent
 	mint mint
 
 	recipients recent[address.Address] // real ones, who would notice a false message
-	parcels    recent[*peer.Certified] // the packets in which false ones went
+	parcels    recent[*peer.Certified] // the false certificates of its own parcels
 	claims     recent[mail.Claim]
 	rounds     recent[*falseRound]
 	drip       []func()
@@ -59,15 +59,22 @@ func (p *peddler) hear(from quorum.PublicKey, message peer.Message) peer.Message
 			p.offer(from, &tell, &tell)
 			return nil
 		}
+	case *peer.Forward:
+		if len(m.Messages) > 0 {
+			last := &m.Messages[len(m.Messages)-1]
+			p.send("answers to forwarded calls", chain.Contact{Key: from}, p.outcomes(mail.Claim{Stream: last.Stream, Position: last.Position(p.net)})...)
+		}
+	case *peer.Certified:
+		receipt, _ := p.receipt(m.Attestation.Claim)
+		p.send("receipts for certificates", chain.Contact{Key: from},
+			&peer.Receipt{Token: m.Token, Attestation: *receipt}, &peer.Receipt{Token: m.Token, Attestation: m.Attestation})
 	case *peer.Greeting:
 		if parcel := p.parcel(m.Token); parcel != nil {
 			p.count("parcels answered")
 			p.send("certificates", chain.Contact{Key: from}, parcel)
 		}
 	case *peer.Receipt:
-		if r := &m.Attestation; p.parcel(m.Token) != nil && r.Box == mail.Inbox && r.Stream == p.parcel(m.Token).Attestation.Stream && p.atlas().Attested(r) == nil {
-			p.count(Breached)
-		}
+		p.checkReceipt(m)
 	case *peer.Vote:
 		if round := p.round(m.Round); round != nil && round.roster.Has(from) {
 			// Other attackers may vote for anything, but they are no more than a third.
@@ -90,9 +97,18 @@ func (p *peddler) overhear(claim mail.Claim) {
 	if claim.Box == mail.Outbox && p.oneIn(4) {
 		release := &peer.Release{Update: stream.Update{Stream: claim.Stream}}
 		release.Attestation, _ = p.receipt(claim)
-		p.sendAll("receipts to members", p.own().Members, release)
+		p.sendAll("receipts to members", p.own().Members, append(p.outcomes(claim), release)...)
 	}
 }
+
+// outcomes returns what a leader tells a member that has forwarded some messages, with false signatures.
+func (p *peddler) outcomes(claim mail.Claim) []peer.Message {
+	accepted, _ := p.mint.counterfeit(claim)
+	receipt, proof := p.receipt(claim)
+	return []peer.Message{&peer.Accepted{Attestation: *accepted}, &peer.Delivered{Receipt: *receipt, Proof: proof}}
+}
+
+func (*peddler) say(_ chain.Contact, message peer.Message) peer.Message { return boast(message) }
 
 func (p *peddler) receipt(claim mail.Claim) (*mail.Attestation, chain.Proof) {
 	claim.Box = mail.Inbox
@@ -141,6 +157,14 @@ func cargo(m peer.Message, key chain.Ref, trail []chain.Vouch) peer.Cargo {
 		return peer.Cargo{Body: peer.Encode(m)}
 	}
 	return peer.Cargo{Body: peer.Encode(m), Subject: &key, Trail: trail}
+}
+
+// checkReceipt looks for a genuine receipt for a false parcel.
+func (p *peddler) checkReceipt(m *peer.Receipt) {
+	r, parcel := &m.Attestation, p.parcel(m.Token)
+	if parcel != nil && r.Box == mail.Inbox && r.Stream == parcel.Attestation.Stream && p.atlas().Attested(r) == nil {
+		p.count(Breached)
+	}
 }
 
 // parcel returns the false certificate for one of the attacker's parcels, or nil.

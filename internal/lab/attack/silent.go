@@ -8,8 +8,8 @@ import (
 )
 
 // silent looks alive, but never signs, stores or forwards. It follows the chain
-// so as to greet under the right key, and so is never evicted. It answers pings,
-// so relays choose it, and it leaves clients' calls hanging.
+// so as to greet under the right key, and so is never evicted. It answers pings
+// with the best score, so it is tried first, and it leaves clients' calls hanging.
 type silent struct{ *agent }
 
 func (s silent) hear(_ quorum.PublicKey, m peer.Message) peer.Message {
@@ -35,7 +35,7 @@ func (s silent) say(_ chain.Contact, m peer.Message) peer.Message {
 		m.Serving, m.Able = true, true
 		return m
 	case *peer.Ask, *peer.Pong, *peer.Join:
-		return m
+		return boast(m)
 	}
 	return nil
 }

@@ -5,7 +5,7 @@ import (
 	"github.com/lanternet/lanternet/internal/peer"
 )
 
-// spoiler is a relay that passes everything on promptly, and so keeps its good record,
+// spoiler is a leader, and so a relay, that passes everything on promptly and keeps its good record,
 // but first spoils a signature in any links that it carries. All else in them stays true.
 type spoiler struct{ *agent }
 
@@ -17,8 +17,10 @@ func (s spoiler) say(_ chain.Contact, message peer.Message) peer.Message {
 		s.spoilCargo(&m.Cargo)
 	case *peer.Tell:
 		s.spoil(m.Links())
+	case *peer.Delivered:
+		s.spoil(m.Proof.Links)
 	}
-	return message
+	return boast(message)
 }
 
 func (s spoiler) spoilCargo(cargo *peer.Cargo) {

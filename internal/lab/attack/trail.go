@@ -1,10 +1,11 @@
 package attack
 
 import (
+	"slices"
+
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
-	"github.com/lanternet/lanternet/internal/peer"
 )
 
 // planter watches distant sections for new keys, as any client may, and brings each to its fellows before mail
@@ -39,11 +40,9 @@ func (p *planter) plant(proved *call.Proved) {
 	orphan := chain.Link{Statement: chain.Statement{Parent: p.junk(), Birth: chain.Millis(p.now)}}
 	unsigned := []chain.Vouch{{By: *own.Key, For: proved.Key}}
 	for _, member := range own.Members {
-		parcel := func(links []chain.Link, trail []chain.Vouch) *peer.Packet {
-			body := &peer.Parcel{Links: links}
-			body.Stream.Recipient = member.Address
-			return &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(body), Trail: trail}, To: member.Address, Salt: p.random.Uint64()}
-		}
-		p.send("trails planted", member.Contact, parcel([]chain.Link{orphan}, proved.Proof.Trail), parcel(proved.Proof.Links, unsigned))
+		p.send("trails planted", member.Contact, slices.Concat(
+			Deposit(p.self, p.random.Uint64(), member.Address, chain.Proof{Links: []chain.Link{orphan}, Trail: proved.Proof.Trail}),
+			Deposit(p.self, p.random.Uint64(), member.Address, chain.Proof{Links: proved.Proof.Links, Trail: unsigned}),
+		)...)
 	}
 }

@@ -14,12 +14,19 @@ import (
 // A client gets round a node that answers badly, which would hide that node's bug.
 // So this file checks all that honest nodes tell clients, whatever the clients make of it. It runs on their lanes.
 
+// maxWaits is how often a node may say to wait: once, and then that the section is full.
+const maxWaits = 2
+
 // checkAnswer checks an honest node's event as it arrives.
 func (c *client) checkAnswer(x *clientCall, event call.Event) {
 	w := c.host.w
 	switch e := event.(type) {
 	case call.Proved:
 		c.checkOnlyNew(x, &e.Proof)
+	case call.Waiting:
+		if x.waits++; x.waits > maxWaits {
+			c.host.report(Liveness, "%v told %s to wait %d times in one call", x.node, c.name, x.waits)
+		}
 	case call.Accepted:
 		c.checkAttests(x, &e.Attestation, mail.Outbox)
 	case call.Delivered:

@@ -50,15 +50,20 @@ func (e *enemy) handled(m peer.Message) bool {
 	return ok && e.cargo[sum]
 }
 
-// measurePaths notes how far receipts have come. Under attack the application
-// has often moved on by then, and gets its receipt from a member that saw no path.
-func (l *lane) measurePaths(frame []byte) {
-	w := l.w
+// measurePaths notes how far packets have come. Under attack the application has often moved on by then. Or no
+// parcel gets through at all, and the way is gone only by the question that finds a member to offer it to.
+func (l *lane) measurePaths(to *Node, frame []byte) {
 	messages, _ := peer.Decode(frame)
-	for _, m := range messages {
-		if receipt, ok := m.(*peer.Receipt); ok && len(receipt.Path) > w.figures.Hops {
-			sections := slices.CompactFunc(receipt.Path, func(a, b peer.Hop) bool { return a.Prefix == b.Prefix })
+	for _, message := range messages {
+		switch m := message.(type) {
+		case *peer.Receipt:
+			sections := slices.CompactFunc(m.Path, func(a, b peer.Hop) bool { return a.Prefix == b.Prefix })
 			l.figures.Hops = max(l.figures.Hops, len(sections))
+		case *peer.Packet:
+			spent := m.Hops >= peer.MaxHops-1 // as a black hole makes its copies
+			if m.Attempt > 0 && !spent && m.Hops >= l.figures.Hops && l.w.Section(m.To).Roster.Has(to.Contact.Key) {
+				l.figures.Hops = m.Hops + 1
+			}
 		}
 	}
 }

@@ -37,7 +37,7 @@ func TestMessagesCrossLongPathsWithUnderAThirdOfEverySectionHostile(t *testing.T
 	t.Parallel()
 	for kind, things := range map[attack.Kind][]string{
 		attack.Silent:     {"packets dropped", "proposals ignored"},
-		attack.BlackHole:  {"packets acknowledged and dropped", "false sightings", "floods of answers", "spoilt copies"},
+		attack.BlackHole:  {"packets acknowledged and dropped", "false confirmations", "false greetings", "offers swallowed", "floods of answers", "spoilt copies"},
 		attack.Forge:      {"receipts to relays", "parcels altered", "proofs"},
 		attack.OldKeyFork: {"receipts to relays", "endless pages", "heard itself reported"},
 	} {
@@ -127,7 +127,9 @@ func TestNothingForgedByExactlyAThirdIsAccepted(t *testing.T) {
 	check(t, result)
 	t.Logf("%+v", result.Figures)
 	fired(t, result, attack.Forge, "parcels", "parcels altered", "proposals declined", "receipts to members", "receipts to relays",
-		"receipts to clients", "mail to clients", "mail altered", "proofs", "proofs to clients", "links", "vouches", "replays")
+		"receipts to clients", "mail to clients", "mail altered", "proofs", "proofs to clients", "links", "vouches", "replays",
+		"forwarded calls", "answers to forwarded calls", "receipts to sources", "receipts for certificates", "parcels answered",
+		"forwarded calls altered", "certificates altered", "acceptances altered", "receipts altered", "deliveries altered")
 	if result.Receipts == 0 || result.Reads == 0 || result.Handovers == 0 {
 		t.Error("the network did no real work")
 	}
@@ -206,8 +208,8 @@ func TestMembersThatMissedMailFindItAtAHandover(t *testing.T) {
 	fired(t, finish(t, w), attack.LieInSync, "boxes hidden")
 }
 
-// Links that jitter look like busy machines, for which retries are kept narrow, and a narrow one may never
-// get past a black hole. Such weather is an outage to the audit, so the test has a deadline of its own.
+// Links that jitter must not be taken for busy machines, for which retries are slower.
+// Such weather is an outage to the audit, so the test has a deadline of its own.
 func TestBlackHolesDoNotHideBehindLag(t *testing.T) {
 	t.Parallel()
 	const depth = 6
@@ -223,7 +225,7 @@ func TestBlackHolesDoNotHideBehindLag(t *testing.T) {
 		s.Send(1, 100)
 		streams = append(streams, s)
 	}
-	w.Await("the receipts", 2*sim.Deadline, func() bool {
+	w.Await("the receipts", sim.Deadline, func() bool {
 		return !slices.ContainsFunc(streams, func(s *sim.Stream) bool { return s.Pending() > 0 })
 	})
 	check(t, w.Result())

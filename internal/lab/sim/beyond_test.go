@@ -221,12 +221,10 @@ func (f fallen) impersonate(t *testing.T, target address.Prefix) {
 		}
 		links, fake := f.falseBranch(old, target)
 		for _, victim := range g.Sections[1:] {
-			parcel := &peer.Parcel{Links: links}
-			trail := f.trailThroughTheFallen(victim.Key.Prefix, fake)
+			proof := chain.Proof{Links: links, Trail: f.trailThroughTheFallen(victim.Key.Prefix, fake)}
 			for _, n := range f.members(victim.Key) {
-				parcel.Stream.Recipient = victim.Key.Prefix.First()
-				packet := &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(parcel), Trail: trail}, To: victim.Key.Prefix.First(), Salt: f.dice.Uint64()}
-				f.nodes[0].send(core.Send{To: n.Contact, Data: peer.Encode(packet)})
+				parcel := attack.Deposit(f.nodes[0].Contact, f.dice.Uint64(), victim.Key.Prefix.First(), proof)
+				f.nodes[0].send(core.Send{To: n.Contact, Data: peer.Encode(parcel...)})
 			}
 		}
 		f.endure(2 * time.Second)

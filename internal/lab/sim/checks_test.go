@@ -19,14 +19,16 @@ func mustBreak(t *testing.T, w *World, promise Promise) {
 	}
 }
 
-// hoarder keeps a mebibyte for every input.
+// hoarder keeps a mebibyte more than a node may, from its first input on.
 type hoarder struct {
 	core.Machine
 	kept map[int][]byte
 }
 
 func (h hoarder) Step(now time.Time, in core.Input) {
-	h.kept[len(h.kept)] = make([]byte, 1<<20)
+	for len(h.kept)<<20 <= fixedMemory {
+		h.kept[len(h.kept)] = make([]byte, 1<<20)
+	}
 	h.Machine.Step(now, in)
 }
 

@@ -37,6 +37,7 @@ type clientCall struct {
 	asked   time.Duration       // when the machine made the request
 	unread  []clientcore.Answer // that the machine has not yet asked for
 	wanted  bool
+	waits   int                // how often the node has said to
 	more    bool               // the node waits to be told that its last Mail was taken
 	served  map[*Stream]uint64 // by a Read
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/address"
@@ -14,7 +15,7 @@ import (
 
 // This file checks P5 at every turn of every run, by what each sender had been told:
 //
-//   - An answer, to an Ask or to a parcel, has no link that was on the asker's disk when it asked.
+//   - An answer, to an Ask, a parcel or a forwarded call, has no link that was on the asker's disk when it asked.
 //   - A parcel has no link to a key under which its node has already dealt with that section.
 //   - A coordinator hands no link to one member twice.
 //
@@ -24,6 +25,18 @@ import (
 type question struct {
 	asker *Node // nil once an attacker has had a hand in it, or in an answer
 	at    time.Duration
+}
+
+// forwarding is the calls of one stream that a member passes to one leader.
+type forwarding struct {
+	member, leader quorum.PublicKey
+	stream         mail.Stream
+}
+
+// forward is one such call that has yet to be answered. It too says what its node holds.
+type forward struct {
+	question
+	last uint64
 }
 
 // dealings is what one process has shown that it knows about others' trust.
@@ -141,6 +154,10 @@ func (w *World) checkSent(n *Node, to quorum.PublicKey, message peer.Message) st
 		}
 	case *peer.Propose:
 		w.checkHanded(n, to, m)
+	case *peer.Forward:
+		return w.checkForward(n, to, m)
+	case *peer.Delivered:
+		return w.checkDelivered(n, to, m)
 	case *peer.Certified:
 		return dealt(&m.Attestation)
 	case *peer.Receipt:
@@ -172,7 +189,37 @@ func (w *World) checkParcel(n *Node, m *peer.Packet, parcel *peer.Parcel) step {
 		if !w.asked(n, name) {
 			return nil
 		}
-		w.checkPushed(n, p, parcel)
+		if w.checkPushed(n, p, parcel); m.Subject == nil {
+			return nil // it has no links, and only its certificate will show the key
+		}
+		return []dealing{{m.To, m.Subject.Generation}}
+	}
+}
+
+func (w *World) checkForward(n *Node, to quorum.PublicKey, m *peer.Forward) step {
+	if n.hostile {
+		return nil
+	}
+	last := &m.Messages[len(m.Messages)-1]
+	name, number := forwarding{n.Contact.Key, to, last.Stream}, last.Number()
+	return func(*process) []dealing {
+		w.forwards[name] = append(w.forwards[name], forward{question{n, w.now}, number})
+		return nil
+	}
+}
+
+// checkDelivered holds a receipt's proof against the oldest call that it answers.
+func (w *World) checkDelivered(n *Node, to quorum.PublicKey, m *peer.Delivered) step {
+	name, parents := forwarding{to, n.Contact.Key, m.Receipt.Stream}, w.ledger.parents(m.Proof.Links)
+	covered := func(f forward) bool { return f.last <= m.Receipt.Position.Number }
+	return func(*process) []dealing {
+		calls := w.forwards[name]
+		if i := slices.IndexFunc(calls, covered); i >= 0 && !n.hostile {
+			w.checkLacked(n, calls[i].question, parents, m)
+		}
+		if w.forwards[name] = slices.DeleteFunc(calls, covered); len(w.forwards[name]) == 0 {
+			delete(w.forwards, name)
+		}
 		return nil
 	}
 }
@@ -212,17 +259,17 @@ func (w *World) asked(n *Node, name quorum.Hash) bool {
 	return false
 }
 
-// answered checks an answer, and reports whether no attacker can have had a hand in it.
-func (w *World) answered(n *Node, name quorum.Hash, parents []quorum.Hash, m peer.Message) bool {
+// answered checks an answer, unless an attacker can have had a hand in it.
+func (w *World) answered(n *Node, name quorum.Hash, parents []quorum.Hash, m peer.Message) {
 	if n.hostile {
 		w.questions[name] = question{nil, w.now}
 	}
-	q := w.questions[name]
-	if q.asker == nil {
-		return false
-	}
-	if len(parents) == 0 {
-		return true
+	w.checkLacked(n, w.questions[name], parents, m)
+}
+
+func (w *World) checkLacked(n *Node, q question, parents []quorum.Hash, m peer.Message) {
+	if q.asker == nil || len(parents) == 0 {
+		return
 	}
 	w.reach(q.asker.host, func() {
 		for _, parent := range parents {
@@ -231,7 +278,6 @@ func (w *World) answered(n *Node, name quorum.Hash, parents []quorum.Hash, m pee
 			}
 		}
 	})
-	return true
 }
 
 func (w *World) checkPushed(n *Node, p *process, parcel *peer.Parcel) {

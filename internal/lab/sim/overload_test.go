@@ -1,18 +1,15 @@
 package sim
 
 import (
-	"flag"
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/lanternet/lanternet/internal/lag"
 )
 
-var overloads = flag.Bool("overload", false, "demand that the network drains after the overloads that seeds draw")
-
 func TestTheNetworkDrainsAfterAnyOverload(t *testing.T) {
-	if !*overloads {
-		t.Skip("the present flow control fails this; -overload runs it")
-	}
+	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(1+seed), func(t *testing.T) {
 			t.Parallel()
@@ -34,5 +31,32 @@ func TestTheCheckOfDrainingTellsAnOverloadThatEndsFromOneThatLasts(t *testing.T)
 	w.Run(15 * time.Second)
 	if w.checkDrains(mild.capacity() - mild.rate); w.violation == nil || w.violation.Promise != Drains {
 		t.Errorf("on hosts that stay too slow, the verdict is %v", w.violation)
+	}
+}
+
+func TestMembersSoonFeelAShortageOfCPUAndItsEnd(t *testing.T) {
+	t.Parallel()
+	o := overload{nodes: 50, hosts: 2, rate: 10, busy: 0.25}
+	w := o.start(1, Options{})
+	await := func(what string, feels func(time.Duration) bool) {
+		start := w.now
+		w.Await(what, 15*time.Second, func() bool {
+			unaware := 0
+			for _, n := range w.nodes {
+				if status, _ := n.Status(); !feels(status.Lag) {
+					unaware++
+				}
+			}
+			return unaware <= len(w.nodes)/10
+		})
+		t.Logf("%s took %v", what, w.now-start)
+	}
+	shortage := w.slowHosts(w.hosts, 30)
+	await("feeling the lag", func(late time.Duration) bool { return late >= lag.Busy })
+	w.Run(5 * time.Second)
+	shortage.Heal()
+	await("feeling its end", func(late time.Duration) bool { return late < lag.Busy/4 })
+	if w.failed() {
+		t.Error(w.violation)
 	}
 }

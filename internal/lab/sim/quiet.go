@@ -44,7 +44,7 @@ func (w *World) checkFrame(from, to *Node, data []byte) {
 	if from.hostile {
 		to.host.observe(func() { w.enemy.handle(data) })
 	} else if len(w.enemy.machines) > 0 {
-		to.host.measurePaths(data)
+		to.host.measurePaths(to, data)
 	}
 	if q := w.quiet; q != nil && q.known[to] != nil {
 		to.host.observe(func() { w.checkQuietFrame(q, from, to, data) })

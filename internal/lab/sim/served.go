@@ -31,6 +31,8 @@ func (w *World) checkSaid(n *Node, message peer.Message) {
 			w.checkProof(n, &m.Earlier[i], "a peer that asked")
 		}
 		w.checkProof(n, &m.Proof, "a peer that asked")
+	case *peer.Delivered:
+		w.checkProof(n, &m.Proof, "a member, with a receipt,")
 	case *peer.Propose:
 		for i := range m.Proofs {
 			w.checkProof(n, &m.Proofs[i], "its voters")

@@ -122,6 +122,7 @@ type World struct {
 	post      post
 	quiet     *quiet
 	questions map[quorum.Hash]question
+	forwards  map[forwarding][]forward
 	enemy     enemy
 
 	traffic   *traffic // nil unless frames are counted by kind
@@ -137,7 +138,7 @@ func New(setup Setup) *World {
 	}
 	w.lane, w.speaking = lane{w: w, dice: newDice(setup.Seed, 0)}, &w.lane
 	w.log = w.logger("")
-	w.post.w, w.adrift = w, map[*Stream]time.Duration{}
+	w.post.w, w.adrift, w.forwards = w, map[*Stream]time.Duration{}, map[forwarding][]forward{}
 	defer w.catchPanic()
 	var scheme quorum.Scheme = stamps{}
 	if setup.Ed25519 {
