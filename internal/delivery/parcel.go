@@ -13,7 +13,8 @@ import (
 const (
 	// directBytes bounds the messages that go straight to a stranger, which takes no larger frame. The rest follow their receipt.
 	directBytes = 768 << 10
-	// maxGreetings are answered for one parcel: the leader's and that of the member it was offered to, each twice if it has a gap.
+	// maxGreetings are answered for one parcel: those of two rival leaders, each twice if it has a gap. The
+	// member that it was offered to has as many of its own, or a hostile leader could use up that one's.
 	maxGreetings = 4
 	// maxOffers of one errand are remembered. A greeting for an older one comes too late.
 	maxOffers = 8
@@ -24,7 +25,8 @@ type parcel struct {
 	errand      *errand
 	token       uint64
 	number      uint64
-	offer       bool // it has no messages with it
+	offer       bool             // it has no messages with it
+	to          quorum.PublicKey // to whom it was offered
 	certificate *mail.Attestation
 	greetings   []greeting
 	answered    int // of those
@@ -90,7 +92,16 @@ func (d *Desk) learn(e *errand, key chain.Ref, proof *chain.Proof) {
 // Greeting takes a destination's request for a parcel's certificate. Only those whom the parcel has passed know its token.
 func (d *Desk) Greeting(from quorum.PublicKey, m *peer.Greeting) {
 	p, ok := d.parcels[m.Token]
-	if g := (greeting{from, m.After}); ok && len(p.greetings) < maxGreetings && !slices.Contains(p.greetings, g) {
+	if !ok {
+		return
+	}
+	alike := 0
+	for _, g := range p.greetings {
+		if (g.from == p.to) == (from == p.to) {
+			alike++
+		}
+	}
+	if g := (greeting{from, m.After}); alike < maxGreetings && !slices.Contains(p.greetings, g) {
 		p.greetings = append(p.greetings, g)
 		d.present(p)
 	}

@@ -102,12 +102,15 @@ func (d *Desk) sendOffer(e *errand, p *parcel, to *chain.Contact) {
 	members, listed := d.Trust.Members(recipient)
 	switch {
 	case to != nil:
+		p.to = to.Key
 		d.Relay.SendTo(*to, recipient, d.label(p))
 		return
 	case len(members) > 0:
 		// By the clock, so that all of a node's offers to a section share a connection, and a round there.
 		turn := uint64(now.UnixNano()/int64(lag.Timeout(0)))*primeStride + uint64(d.Env.Self.Key[0])
-		d.Relay.SendTo(members[turn%uint64(len(members))].Contact, recipient, d.label(p))
+		member := members[turn%uint64(len(members))]
+		p.to = member.Key
+		d.Relay.SendTo(member.Contact, recipient, d.label(p))
 	default:
 		d.Relay.Send(recipient, d.label(p), nil, 0, func(*peer.Answer) {})
 	}
