@@ -60,8 +60,11 @@ func (l *lane) measurePaths(to *Node, frame []byte) {
 			sections := slices.CompactFunc(m.Path, func(a, b peer.Hop) bool { return a.Prefix == b.Prefix })
 			l.figures.Hops = max(l.figures.Hops, len(sections))
 		case *peer.Packet:
-			spent := m.Hops >= peer.MaxHops-1 // as a black hole makes its copies
-			if m.Attempt > 0 && !spent && m.Hops >= l.figures.Hops && l.w.Section(m.To).Roster.Has(to.Contact.Key) {
+			if m.Attempt == 0 || m.Hops < l.figures.Hops {
+				continue
+			}
+			// An attacker may have raised the count, but a true one is of hops that each got a bit nearer.
+			if section := l.w.Section(m.To); m.Hops <= section.Prefix.Len() && section.Roster.Has(to.Contact.Key) {
 				l.figures.Hops = m.Hops + 1
 			}
 		}

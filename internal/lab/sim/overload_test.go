@@ -38,16 +38,20 @@ func TestMembersSoonFeelAShortageOfCPUAndItsEnd(t *testing.T) {
 	t.Parallel()
 	o := overload{nodes: 50, hosts: 2, rate: 10, busy: 0.25}
 	w := o.start(1, Options{})
+	var members []*Node // reserves have no part in the mail
+	for _, key := range w.Sections() {
+		members = append(members, w.members(key.Key)...)
+	}
 	await := func(what string, feels func(time.Duration) bool) {
 		start := w.now
 		w.Await(what, 15*time.Second, func() bool {
 			unaware := 0
-			for _, n := range w.nodes {
+			for _, n := range members {
 				if status, _ := n.Status(); !feels(status.Lag) {
 					unaware++
 				}
 			}
-			return unaware <= len(w.nodes)/10
+			return unaware <= len(members)/10
 		})
 		t.Logf("%s took %v", what, w.now-start)
 	}

@@ -25,9 +25,9 @@ func TestAPartitionCausesNoSurgeOfFrames(t *testing.T) {
 	}
 }
 
-// The coordinator says that its errands are stuck, so the others put them in a lane, and then it dies.
+// The coordinator has offered its mail in vain throughout a partition, and then it dies.
 // Nobody resends, and after the heal only a wide packet gets past the black holes.
-func TestALaneIsScoutedThoughItsCoordinatorHasGone(t *testing.T) {
+func TestMailGetsPastBlackHolesThoughItsCoordinatorHasGone(t *testing.T) {
 	t.Parallel()
 	const depth = 5
 	setup := network(sim.Full(), scale(13, 25), lopsided(depth)...)
