@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,17 +44,18 @@ func TestMembersSoonFeelAShortageOfCPUAndItsEnd(t *testing.T) {
 		members = append(members, w.members(key.Key)...)
 	}
 	await := func(what string, feels func(time.Duration) bool) {
-		start := w.now
-		w.Await(what, 15*time.Second, func() bool {
-			unaware := 0
-			for _, n := range members {
-				if status, _ := n.Status(); !feels(status.Lag) {
-					unaware++
-				}
+		for took := time.Second; took <= 15*time.Second; took += time.Second { // no more often, since asking takes CPU too
+			w.Run(time.Second)
+			unaware := slices.DeleteFunc(slices.Clone(members), func(n *Node) bool {
+				status, _ := n.Status()
+				return feels(status.Lag)
+			})
+			if len(unaware) <= len(members)/10 {
+				t.Logf("%s took %v", what, took)
+				return
 			}
-			return unaware <= len(members)/10
-		})
-		t.Logf("%s took %v", what, w.now-start)
+		}
+		t.Errorf("%s took over 15 s", what)
 	}
 	shortage := w.slowHosts(w.hosts, 30)
 	await("feeling the lag", func(late time.Duration) bool { return late >= lag.Busy })
