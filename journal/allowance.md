@@ -1,5 +1,7 @@
 # Whose mail fills the outboxes
 
+**The allowance holds**, but the intake of a congested section, mentioned below, has given way to [flow control](flow-control.md).
+
 All runs here are simulated, each under one seed unless more are named, with two sections of 7.
 
 ## The problem

@@ -1,5 +1,7 @@
 # The client's policy is a state machine, and the simulator runs it
 
+The decision holds. The sending policy that was ported, with its inquiries, has since given way to [flow control](flow-control.md).
+
 **Decision.** All that the Go client decides is in `internal/clientcore`: a machine that does no I/O, reads no clock and
 starts no goroutine. Package `client` gives it sockets, a file and the clock. The simulator gives it simulated ones, and
 charges its work to a host. The simulator's own sender and reader are gone. The policy was ported as it was, with the

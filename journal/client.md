@@ -1,5 +1,7 @@
 # The client
 
+**Partly replaced.** When to leave a member and how many streams to offer at once are now part of [flow control](flow-control.md). The rest holds.
+
 ## The problem
 
 The figure that matters most is measured in the client, and every promise ends there. It must reach a near member of

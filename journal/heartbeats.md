@@ -1,5 +1,7 @@
 # Heartbeats
 
+**Partly replaced.** Probes still find the silent, but no longer measure the lag, which now comes from [how long frames wait](waiting.md).
+
 All figures here are from the simulator.
 
 ## The problem

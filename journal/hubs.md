@@ -1,5 +1,7 @@
 # One hub for a section
 
+**Replaced** by [leaders](leaders.md), which members choose among themselves. Hubs and `--linger` are gone, and clients call their nearest member.
+
 ## The problem
 
 Fifty nodes at the target's load needed a whole core, and the stand-in for the target failed on two. Two thirds of a message's frames, and all its syncs, belonged to rounds, and a round costs

@@ -1,5 +1,7 @@
 # Telling busy from broken
 
+**Replaced** by [flow control](flow-control.md). The lag is still the signal, but it is now how long work waits for a CPU, and sets the window, the batches and one timeout. Lingering, lanes and narrow retries are gone.
+
 ## The problem
 
 Fifty nodes keep about one core busy at the target's load, yet on machines with two cores the network never kept up. We took it for a

@@ -1,5 +1,7 @@
 # Asking the fastest quorum first, and how long to batch
 
+**Partly replaced.** A round still asks the fastest quorum first. How long to batch, and who coordinates, are now decided by [flow control](flow-control.md) and [leaders](leaders.md), and `--linger` is gone.
+
 ## The problem
 
 A round needs 21 votes of 30, and the first build asked all 30. Each voter costs two packets, a sync and a

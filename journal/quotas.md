@@ -1,5 +1,7 @@
 # Charging clients and strangers
 
+**Partly replaced.** The charges hold, but a host no longer has a share of a congested entrance: with [flow control](flow-control.md), addresses take turns in a queue.
+
 **Decision.** Whatever a client or a stranger makes a node hold or do is charged to its IP address. Memory comes from pools in which the largest
 holder makes room. Work is counted from a list of prices and shared as in fair queueing, and a host that has had too much is made to wait, not refused.
 New mail is free, since the entrance governs it. The code is `internal/quota`, and the limits are in [api.md](../docs/api.md#10-limits).

@@ -1,5 +1,7 @@
 # Relaying, and what to do when it fails
 
+**Replaced** by [the new message path](message-path.md). Parcels go from leader to leader, receipts come straight back, and a retry is an offer straight to the destination. Only questions about keys are still retried by more nodes at each hop.
+
 ## The problem
 
 A message crosses up to 15 sections, and so does its receipt. Two quorum rounds already take up to 440 ms of the 750 ms allowed

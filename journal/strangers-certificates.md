@@ -1,5 +1,7 @@
 # A stranger's certificate
 
+**Partly replaced.** The certificates are as described, but `--linger` and the savings that went by it are gone: see [the new message path](message-path.md).
+
 ## The problem
 
 Some 57 nodes check a far section's certificate for each message. [Joint certificates](joint-certificates.md) made that one signature

@@ -1,5 +1,7 @@
 # A busy section
 
+**Partly replaced** by [the new message path](message-path.md) and [flow control](flow-control.md). Lanes, chasing and lingering are gone, and the figures here are of the path that had them.
+
 ## The problem
 
 One section of 25 should record 5,000 messages a second from many senders. `workloads/speed-hot.json` asks for that,
