@@ -39,6 +39,8 @@ type rig struct {
 	trace   []string
 	// serve answers calls at once. The rest stay open.
 	serve func(clientcore.Call) error
+	// proves has the members answer a Prove too, which they would otherwise be blamed for ignoring.
+	proves bool
 }
 
 func newRig(t *testing.T, id clientcore.Identity, entropy uint64) *rig {
@@ -73,6 +75,11 @@ func (r *rig) step(inputs ...clientcore.Input) {
 			r.trace = append(r.trace, fmt.Sprintf("%v %T %s", r.now, c.Request, c.To.API))
 			if _, ping := c.Request.(call.Ping); ping {
 				inputs = append(inputs, clientcore.Answer{Call: c.ID, Event: call.Done{}})
+				continue
+			}
+			if _, prove := c.Request.(call.Prove); prove && r.proves {
+				key := r.chain.Genesis()
+				inputs = append(inputs, clientcore.Answer{Call: c.ID, Event: call.Proved{Key: key.Ref, Census: r.chain.Census(key)}})
 				continue
 			}
 			r.calls = append(r.calls, c)
@@ -209,6 +216,7 @@ func TestNoTwoReadsShareAPass(t *testing.T) {
 func TestASubscriptionWhosePassRanOutIsRenewedWithoutBlame(t *testing.T) {
 	for _, expired := range []bool{true, false} {
 		r := newRig(t, clientcore.Identity{}, 1)
+		r.proves = true
 		r.read()
 		first := made[call.Read](r)[0]
 		if expired {
