@@ -36,6 +36,7 @@ type home struct {
 	*app
 	dir, networkFile string
 	nodes            []string
+	via              string
 }
 
 func (a *app) newHome(cmd *cobra.Command) *home {
@@ -51,6 +52,7 @@ func (h *home) networkFlag(cmd *cobra.Command) {
 func (h *home) nodeFlags(cmd *cobra.Command) {
 	h.networkFlag(cmd)
 	cmd.Flags().StringArrayVar(&h.nodes, "node", nil, "API `URL` of a node to start from, besides the anchors; may be repeated")
+	cmd.Flags().StringVar(&h.via, "via", "", "API `URL` of a node that forwards all calls, if others cannot be reached")
 }
 
 func (h *home) network() (*chain.Network, error) {
@@ -144,7 +146,7 @@ func (h *home) clientConfig(name, use string, config client.Config) (client.Conf
 	if made {
 		h.progress("made the identity %s: %v", name, client.IdentityOf(secret))
 	}
-	config.Network, config.Secret, config.Nodes = network, secret, h.nodes
+	config.Network, config.Secret, config.Nodes, config.Via = network, secret, h.nodes, h.via
 	config.Dir = filepath.Join(h.dir, name, fmt.Sprintf("%s-%.8s", use, network.ID))
 	return config, nil
 }
@@ -178,6 +180,11 @@ func (h *home) connect(ctx context.Context, c *client.Client) error {
 
 // meanwhile says every few seconds what is taking so long, until done is called.
 func (a *app) meanwhile(format string, args ...any) (done func()) {
+	return nowAndThen(func(waited time.Duration) { a.progress("%s (%s)", fmt.Sprintf(format, args...), span(waited)) })
+}
+
+// nowAndThen reports on a wait, once that has become noticeable, until done is called.
+func nowAndThen(report func(waited time.Duration)) (done func()) {
 	const first, every = 2 * time.Second, 5 * time.Second
 	start, stop := time.Now(), make(chan struct{})
 	go func() {
@@ -186,7 +193,7 @@ func (a *app) meanwhile(format string, args ...any) (done func()) {
 			case <-stop:
 				return
 			case <-time.After(wait):
-				a.progress("%s (%s)", fmt.Sprintf(format, args...), span(time.Since(start)))
+				report(time.Since(start))
 			}
 		}
 	}()

@@ -110,6 +110,10 @@ type Prove struct {
 	Start bool
 	// Table says that the caller belongs to the node's section, and takes keys from its table.
 	Table bool
+	// Revision is the ID of the caller's latest revision of the network file.
+	Revision quorum.Hash
+	// Current says that the caller is the node itself, which wants the census and has no need of links. It is not in the API.
+	Current bool
 }
 
 // Inspect asks how the node is. The event is Status.
@@ -124,6 +128,11 @@ type History struct {
 // Revive hands over an operator's checkpoint. The event is Done or Refused.
 type Revive struct {
 	Checkpoint chain.Checkpoint
+}
+
+// Revise hands over revisions of the network file, in order. The event is Done or Refused.
+type Revise struct {
+	Revisions []chain.Revision
 }
 
 // Hangup ends a call from the client's side. Nothing accepted is undone.
@@ -151,7 +160,7 @@ type Delivered struct {
 type Hop struct {
 	Prefix address.Prefix
 	Node   quorum.PublicKey
-	Took   time.Duration // from the message reaching this node to the receipt leaving it
+	Took   time.Duration // for how long the message was that node's business
 }
 
 // Refused ends a call. Reason wraps one of the errors of package mail.
@@ -198,6 +207,8 @@ type Proved struct {
 	Census *chain.Census // of Key, with the last page, if the node has it
 	// Sibling is the APIs of the sibling's members, if Key is the node's own and has asked to merge. Nothing proves them.
 	Sibling []string
+	// Revisions are those of the network file that the caller lacks. Take them first.
+	Revisions []chain.Revision
 }
 
 // Steps is a page of history.
@@ -245,6 +256,10 @@ type Status struct {
 	// Renewal is a key that the section has agreed on but that counts only once a checkpoint names it.
 	Renewal *chain.Ref
 	Forks   []*chain.Fork
+	// Revision is the latest of the network file, and RivalRevisions are those that the node has refused.
+	Revision       chain.Terms
+	RivalRevisions []chain.Revision
+	Wire           int // the newest wire format that it speaks
 	// Held counts the accepted or pending messages that have no receipt yet.
 	Held       int
 	OldestHeld time.Duration
@@ -281,6 +296,7 @@ func (Prove) request()       {}
 func (Inspect) request()     {}
 func (History) request()     {}
 func (Revive) request()      {}
+func (Revise) request()      {}
 func (Hangup) request()      {}
 
 func (Waiting) event()   {}

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// hedgeTime is how long one node has to prove the section before the next is asked too.
+	// hedgeTime is how long one node has to prove the section before the next is asked too. It grows with those that have yet to answer.
 	hedgeTime = 400 * time.Millisecond
 	// refreshGap spaces the refreshes that faults set off.
 	refreshGap = 500 * time.Millisecond
@@ -57,7 +57,7 @@ func (s *section) refreshSoon() {
 func (s *section) sources() []*member {
 	ranked := s.byRank(s.members)
 	best := min(len(ranked), 3)
-	return slices.Concat(ranked[:best], s.byRank(s.seeds), ranked[best:])
+	return slices.Concat(ranked[:best], s.byRank(slices.Concat(s.seeds, s.anchors)), ranked[best:])
 }
 
 // lookAcross asks some of the sibling's members about a section that has asked to merge. If that has yielded and is then
@@ -78,13 +78,13 @@ func (s *section) lookAcross(apis []string) {
 func (r *race) askNext() {
 	if len(r.untried) == 0 {
 		if r.open == 0 {
-			r.finish(Mention(ErrUnreachable, r.failure))
+			r.finish(Mention(ErrUnreachable, r.s.m.trust.explain(r.failure)))
 		}
 		return
 	}
 	m, from := r.s.m, r.untried[0]
 	r.untried, r.open = r.untried[1:], r.open+1
-	m.set(&r.hedge, &r.scope, hedgeTime, r.askNext)
+	m.set(&r.hedge, &r.scope, hedgeTime*time.Duration(1+r.open/2), r.askNext)
 	m.trust.fetch(&r.scope, from, m.trust.home, new(Cost), func(err error) { r.fetched(from, err) })
 }
 

@@ -76,6 +76,8 @@ type Effects struct {
 	Pauses  []Pause
 	WakeAt  time.Time // start a turn by then, even without input
 	Left    bool      // the node has handed over, and may exit
+	// Network has all the revisions that the node has accepted.
+	Network *chain.Network
 }
 
 // Pause slows down a peer that has had too much of the node's time.
@@ -92,12 +94,16 @@ type Send struct {
 	// Durable frames must not leave until every write so far is synced: they
 	// promise something, and a promise forgotten in a crash could be broken.
 	Durable bool
+	// Near says that the peer is of the node's own section or a neighbour. Any other is a stranger: see Strangers.
+	Near bool
 }
 
 // Config is what a node is told.
 type Config struct {
 	Network *chain.Network
 	Secret  *quorum.Secret
+	// Anchor, if set, makes the node an anchor, and is the key with which it signs checkpoints.
+	Anchor *quorum.Secret
 	// Endpoint and API are what the node tells others when it joins.
 	Endpoint, API string
 	// Seeds are where a newcomer knocks, besides the anchors.

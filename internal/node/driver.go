@@ -28,6 +28,7 @@ type driver struct {
 	guard   *api.Guard
 	inbox   *inbox
 	calls   *calls
+	file    *networkFile
 
 	wantSync, tookSync chan struct{}
 
@@ -98,6 +99,8 @@ func (d *driver) turns(ctx context.Context, alarm *alarm) {
 		}
 		out.deliver(d.holdDurable(effects.Sends))
 		d.charge(effects)
+		d.file.update(effects.Network)
+		d.calls.attribute(inputs, effects.Charges)
 		d.calls.reply(effects.Replies)
 		for _, contact := range effects.Probes {
 			d.sender.Probe(contact)
@@ -223,6 +226,7 @@ type courier struct {
 
 type parcel struct {
 	to     chain.Contact
+	near   bool
 	frames [][]byte
 }
 
@@ -247,10 +251,13 @@ func (c *courier) deliver(sends []core.Send) {
 		if !ok || send.To.Endpoint != "" {
 			p.to = send.To
 		}
-		p.frames = append(p.frames, send.Data)
+		p.frames, p.near = append(p.frames, send.Data), send.Near
 	}
 	for i := range len(c.index) {
 		p := &c.parcels[i]
+		if p.near {
+			c.peers.Keep(p.to.Key)
+		}
 		c.sender.Send(p.to, p.frames)
 		clear(p.frames)
 		p.frames = p.frames[:0]

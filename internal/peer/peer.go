@@ -35,6 +35,8 @@ var kinds = []Message{
 	&VouchPlan{}, &VouchShare{},
 	// Closing a key.
 	&Close{}, &Report{}, &Preview{},
+	// The network file.
+	&Revised{},
 }
 
 var kindOf = func() map[reflect.Type]uint8 {

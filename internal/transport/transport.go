@@ -24,9 +24,6 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// Version is the wire format. A peer with another version is refused.
-const Version = 1
-
 // Sender is the way out. Its methods never block, and never call the Receiver themselves.
 type Sender interface {
 	// Send queues frames for a peer, or drops them. It may keep the frames, but not the slice of them.
@@ -59,6 +56,9 @@ type limits struct {
 	inbound, handshakes, dials int
 	// A connection is closed after idleSweeps sweeps without traffic.
 	sweep time.Duration
+	// See core.Strangers.
+	strangers    int
+	strangerIdle time.Duration
 }
 
 func defaultLimits() limits {
@@ -66,7 +66,7 @@ func defaultLimits() limits {
 		queueFloor: core.QueueFloor, queuePeer: core.QueuePeer, queueAll: core.QueueAll,
 		arriving: 2 * core.MaxFrame, patience: 2 * time.Second,
 		inbound: 1024, handshakes: 256, dials: 1024,
-		sweep: time.Minute,
+		sweep: time.Minute, strangers: core.Strangers, strangerIdle: core.StrangerIdle,
 	}
 }
 
@@ -95,6 +95,7 @@ type Transport struct {
 	stop     context.CancelFunc
 
 	received, sent, dropped, handshaken atomic.Uint64
+	tunnels                             atomic.Pointer[tunnels]
 
 	mu         sync.Mutex
 	peers      map[quorum.PublicKey]*peer
@@ -170,6 +171,7 @@ func (t *Transport) sweep() {
 			t.forget(p)
 		}
 		t.mu.Unlock()
+		t.trim()
 	}
 }
 

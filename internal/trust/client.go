@@ -2,6 +2,7 @@ package trust
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/atlas"
@@ -15,13 +16,16 @@ import (
 // section's own entry for a distant key, and only the few links that have come since.
 
 // tableTime is how long a client's question waits for its section to catch up. The client waits a little longer.
-const tableTime = forwardAttempts * askTimeout
+const tableTime = 6 * time.Second
 
 // Prove answers a client.
 func (t *Trust) Prove(id call.ID, request call.Prove) {
 	if !t.atlas.Settled() {
 		t.env.Refuse(id, mail.ErrUnavailable)
 		return
+	}
+	if request.Current {
+		request.Known = t.atlas.Known(t.atlas.Head(request.Address).Prefix)
 	}
 	ask := &peer.Ask{
 		Address: request.Address, Known: request.Known, Checkpoint: request.Checkpoint, Forward: true,
@@ -32,7 +36,10 @@ func (t *Trust) Prove(id call.ID, request call.Prove) {
 			t.env.Refuse(id, fmt.Errorf("%w: the section at that address does not answer", mail.ErrUnavailable))
 			return
 		}
-		t.env.Reply(id, call.Proved{Key: tell.Key, Proof: tell.Proof, Census: tell.Census, Sibling: t.absorbers(tell.Key)}, true)
+		t.env.Reply(id, call.Proved{
+			Key: tell.Key, Proof: tell.Proof, Census: tell.Census, Sibling: t.absorbers(tell.Key),
+			Revisions: t.env.Net.RevisionsAfter(request.Revision),
+		}, true)
 	}
 	head := t.atlas.Head(request.Address)
 	switch {

@@ -61,7 +61,7 @@ func (t *Trust) press(f *forwarded, attempt int) {
 		return
 	}
 	f.question++
-	t.env.Set(&f.timer, askTimeout, func() { t.press(f, attempt+1) })
+	t.env.Set(&f.timer, t.patience(), func() { t.press(f, attempt+1) })
 	if f.believed {
 		t.askPast(f, attempt)
 	} else {
@@ -118,7 +118,7 @@ func (t *Trust) vet(f *forwarded, answer *peer.Tell) {
 	}
 	f.believed, f.census = true, answer.Census
 	if answer.Proof.Checkpoint != nil {
-		if checked, err := t.env.Net.CheckCheckpoint(*answer.Proof.Checkpoint); err == nil {
+		if checked, err := t.env.Net.CheckCheckpoint(t.env.Now, *answer.Proof.Checkpoint); err == nil {
 			f.checkpoint = &checked
 		}
 	}

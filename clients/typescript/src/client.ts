@@ -7,8 +7,10 @@ import type { Network } from "./network.js";
 import { type Delivery, Outbox, type SendOptions } from "./outbox.js";
 import { backOff } from "./patience.js";
 import { addressOf } from "./prefix.js";
+import type { Revision } from "./revision.js";
 import { Section } from "./section.js";
 import { memoryStore, recordsOf, type Store } from "./store.js";
+import { Window } from "./window.js";
 import { decode, type Hex, must, utf8 } from "./wire.js";
 
 export interface Options {
@@ -18,6 +20,11 @@ export interface Options {
   store?: Store;
   /** API URLs of nodes to start from, besides the anchors. */
   nodes?: string[];
+  /**
+   * The API URL of a node that forwards all calls, as a page from an HTTPS origin needs. Any node will do. It sees
+   * who writes to whom, and can hold everything up, but it can forge nothing. A salvage is not forwarded.
+   */
+  via?: string;
   /**
    * Has `receive` fall back on whatever nodes still hold, when too few members of the section serve the mailbox.
    * The client then opens even if its section cannot be found. Set it only if the application looks at `Mail.proof`.
@@ -31,15 +38,16 @@ export interface Options {
 export class Client {
   private readonly inbox: Inbox;
   private readonly outboxes = new Map<Hex, Outbox>();
+  private readonly window = new Window();
 
   /** Finds the identity's section, and goes on sending whatever in the store has no receipt. */
-  static async open({ network, identity, store = memoryStore(), nodes = [], salvage = false, onTrouble = () => {} }: Options): Promise<Client> {
+  static async open({ network, identity, store = memoryStore(), nodes = [], via, salvage = false, onTrouble = () => {} }: Options): Promise<Client> {
     const records = await store.load();
     const owner = network.id + identity.key;
     if (!records.has("owner")) await store.put("owner", utf8(owner));
     else must(new TextDecoder().decode(records.get("owner")) === owner, "the store belongs to another identity or network");
     const closer = new AbortController();
-    const section = new Section({ network, address: identity.address, store, nodes, onTrouble, closed: closer.signal }, records);
+    const section = new Section({ network, address: identity.address, store, nodes: via ? [via, ...nodes] : nodes, via, onTrouble, closed: closer.signal }, records);
     await (salvage ? section.find().catch(onTrouble) : section.find());
     const client = new Client(identity, section, closer, records, salvage);
     client.flush().catch(onTrouble);
@@ -50,7 +58,7 @@ export class Client {
     this.inbox = new Inbox(section, identity, records, salvage);
     for (const record of recordsOf(records, "stream")) {
       const { recipient } = decode(Place, record).stream;
-      this.outboxes.set(recipient, new Outbox(section, identity, recipient, records));
+      this.outboxes.set(recipient, new Outbox(section, this.window, identity, recipient, records));
     }
   }
 
@@ -67,7 +75,7 @@ export class Client {
     must(data.length <= limit, `a message of ${data.length} bytes is over the limit of ${limit}`);
     const key = parseIdentity(to);
     const recipient = addressOf(key);
-    if (!this.outboxes.has(recipient)) this.outboxes.set(recipient, new Outbox(this.section, this.identity, recipient, new Map()));
+    if (!this.outboxes.has(recipient)) this.outboxes.set(recipient, new Outbox(this.section, this.window, this.identity, recipient, new Map()));
     return this.outboxes.get(recipient)!.send(key, data, options);
   }
 
@@ -76,10 +84,10 @@ export class Client {
    * It needs the anchors to be up, and tries until the client is closed.
    */
   async receiptFile({ receipt, opening }: Delivery): Promise<string> {
-    const { network, closed } = this.section.around;
+    const { closed } = this.section.around;
     for (let failures = 0; ; failures++) {
       try {
-        return await makeReceiptFile(network, (await this.section.member()).api, receipt, opening, closed);
+        return await makeReceiptFile(this.section.verifier.network, (await this.section.member()).api, receipt, opening, closed);
       } catch (error) {
         closed.throwIfAborted();
         await this.section.recover(error);
@@ -107,6 +115,11 @@ export class Client {
   /** The reports of keys that were not on one line with those that this client had accepted. */
   get rivals(): Rival[] {
     return this.section.verifier.memory.rivals;
+  }
+
+  /** The revisions of the network file that this client has refused, since it holds others with their numbers. */
+  get rivalRevisions(): Revision[] {
+    return this.section.verifier.memory.rivalRevisions;
   }
 
   /** Ends all sending and reading. Once this resolves, another client may have the store. */

@@ -264,6 +264,7 @@ func (x *NodeFrame) GetReason() Reason {
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reason        Reason                 `protobuf:"varint,1,opt,name=reason,proto3,enum=lanternet.v1.Reason" json:"reason,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"` // only in a SendResponse
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +304,13 @@ func (x *Refusal) GetReason() Reason {
 		return x.Reason
 	}
 	return Reason_REASON_UNSPECIFIED
+}
+
+func (x *Refusal) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
 }
 
 type PingRequest struct {
@@ -637,6 +645,127 @@ func (x *ReceiptResponse) GetDelivered() *Attested {
 	return nil
 }
 
+type ExplainRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stream        []byte                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"` // Stream
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Pass          []byte                 `protobuf:"bytes,3,opt,name=pass,proto3" json:"pass,omitempty"` // Pass, of the sender
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExplainRequest) Reset() {
+	*x = ExplainRequest{}
+	mi := &file_lanternet_v1_node_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExplainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExplainRequest) ProtoMessage() {}
+
+func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lanternet_v1_node_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
+func (*ExplainRequest) Descriptor() ([]byte, []int) {
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ExplainRequest) GetStream() []byte {
+	if x != nil {
+		return x.Stream
+	}
+	return nil
+}
+
+func (x *ExplainRequest) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ExplainRequest) GetPass() []byte {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+// ExplainResponse is the member's word, and proves nothing.
+type ExplainResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Step          string                 `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`     // such as "queued"; docs/api.md lists them
+	Text          string                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`     // for people
+	Leader        []byte                 `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"` // PublicKey of the member that knows more, if there is one
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExplainResponse) Reset() {
+	*x = ExplainResponse{}
+	mi := &file_lanternet_v1_node_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExplainResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExplainResponse) ProtoMessage() {}
+
+func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lanternet_v1_node_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
+func (*ExplainResponse) Descriptor() ([]byte, []int) {
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ExplainResponse) GetStep() string {
+	if x != nil {
+		return x.Step
+	}
+	return ""
+}
+
+func (x *ExplainResponse) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *ExplainResponse) GetLeader() []byte {
+	if x != nil {
+		return x.Leader
+	}
+	return nil
+}
+
 type SendResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Stage:
@@ -644,6 +773,7 @@ type SendResponse struct {
 	//	*SendResponse_Accepted
 	//	*SendResponse_Delivered
 	//	*SendResponse_Waiting
+	//	*SendResponse_Refused
 	Stage         isSendResponse_Stage `protobuf_oneof:"stage"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -651,7 +781,7 @@ type SendResponse struct {
 
 func (x *SendResponse) Reset() {
 	*x = SendResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[10]
+	mi := &file_lanternet_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +793,7 @@ func (x *SendResponse) String() string {
 func (*SendResponse) ProtoMessage() {}
 
 func (x *SendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[10]
+	mi := &file_lanternet_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +806,7 @@ func (x *SendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendResponse.ProtoReflect.Descriptor instead.
 func (*SendResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SendResponse) GetStage() isSendResponse_Stage {
@@ -713,6 +843,15 @@ func (x *SendResponse) GetWaiting() *Waiting {
 	return nil
 }
 
+func (x *SendResponse) GetRefused() *Refusal {
+	if x != nil {
+		if x, ok := x.Stage.(*SendResponse_Refused); ok {
+			return x.Refused
+		}
+	}
+	return nil
+}
+
 type isSendResponse_Stage interface {
 	isSendResponse_Stage()
 }
@@ -729,11 +868,18 @@ type SendResponse_Waiting struct {
 	Waiting *Waiting `protobuf:"bytes,3,opt,name=waiting,proto3,oneof"`
 }
 
+type SendResponse_Refused struct {
+	// In a forwarded call, this comes before the error, and is signed by the member.
+	Refused *Refusal `protobuf:"bytes,15,opt,name=refused,proto3,oneof"`
+}
+
 func (*SendResponse_Accepted) isSendResponse_Stage() {}
 
 func (*SendResponse_Delivered) isSendResponse_Stage() {}
 
 func (*SendResponse_Waiting) isSendResponse_Stage() {}
+
+func (*SendResponse_Refused) isSendResponse_Stage() {}
 
 // Waiting says that the node is at work on the call, which will take a while. To call other members would only add to the load.
 type Waiting struct {
@@ -746,7 +892,7 @@ type Waiting struct {
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[11]
+	mi := &file_lanternet_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +904,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[11]
+	mi := &file_lanternet_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +917,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Waiting) GetFull() bool {
@@ -797,7 +943,7 @@ type Attested struct {
 
 func (x *Attested) Reset() {
 	*x = Attested{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[12]
+	mi := &file_lanternet_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +955,7 @@ func (x *Attested) String() string {
 func (*Attested) ProtoMessage() {}
 
 func (x *Attested) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[12]
+	mi := &file_lanternet_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +968,7 @@ func (x *Attested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attested.ProtoReflect.Descriptor instead.
 func (*Attested) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Attested) GetAttestation() []byte {
@@ -869,17 +1015,19 @@ func (x *Attested) GetSigners() uint32 {
 
 // Hop is one section on a message's path, on the relays' word.
 type Hop struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	Node          []byte                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"` // PublicKey
-	Took          *durationpb.Duration   `protobuf:"bytes,3,opt,name=took,proto3" json:"took,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Node   []byte                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"` // PublicKey
+	// For how long the message was that node's business. At the first hop that is until the receipt came back,
+	// at a relay until it passed the message on, and at the last until it sent the receipt.
+	Took          *durationpb.Duration `protobuf:"bytes,3,opt,name=took,proto3" json:"took,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hop) Reset() {
 	*x = Hop{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[13]
+	mi := &file_lanternet_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +1039,7 @@ func (x *Hop) String() string {
 func (*Hop) ProtoMessage() {}
 
 func (x *Hop) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[13]
+	mi := &file_lanternet_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +1052,7 @@ func (x *Hop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hop.ProtoReflect.Descriptor instead.
 func (*Hop) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Hop) GetPrefix() string {
@@ -940,7 +1088,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[14]
+	mi := &file_lanternet_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1100,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[14]
+	mi := &file_lanternet_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1113,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadRequest) GetPass() []byte {
@@ -997,14 +1145,16 @@ type ReadResponse struct {
 	// In the first response to a salvage: the URLs of nodes that may hold the mailbox, or lie nearer to it.
 	Holders [][]byte `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
 	// With caught_up: the Ref of the key under which the node was serving at the start. Left out during a handover.
-	Serving       []byte `protobuf:"bytes,4,opt,name=serving,proto3" json:"serving,omitempty"`
+	Serving []byte `protobuf:"bytes,4,opt,name=serving,proto3" json:"serving,omitempty"`
+	// With caught_up, in a forwarded call: the member's Signature.
+	Signature     []byte `protobuf:"bytes,15,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[15]
+	mi := &file_lanternet_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1166,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[15]
+	mi := &file_lanternet_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1179,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadResponse) GetRuns() []*Run {
@@ -1060,6 +1210,13 @@ func (x *ReadResponse) GetServing() []byte {
 	return nil
 }
 
+func (x *ReadResponse) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // Run is consecutive messages of one stream.
 type Run struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1073,7 +1230,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[16]
+	mi := &file_lanternet_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1242,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[16]
+	mi := &file_lanternet_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1255,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Run) GetMessages() [][]byte {
@@ -1138,7 +1295,7 @@ type AcknowledgeRequest struct {
 
 func (x *AcknowledgeRequest) Reset() {
 	*x = AcknowledgeRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[17]
+	mi := &file_lanternet_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1307,7 @@ func (x *AcknowledgeRequest) String() string {
 func (*AcknowledgeRequest) ProtoMessage() {}
 
 func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[17]
+	mi := &file_lanternet_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1320,7 @@ func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AcknowledgeRequest) GetAcks() [][]byte {
@@ -1181,7 +1338,7 @@ type AcknowledgeResponse struct {
 
 func (x *AcknowledgeResponse) Reset() {
 	*x = AcknowledgeResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[18]
+	mi := &file_lanternet_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1350,7 @@ func (x *AcknowledgeResponse) String() string {
 func (*AcknowledgeResponse) ProtoMessage() {}
 
 func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[18]
+	mi := &file_lanternet_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1363,7 @@ func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 type ProveRequest struct {
@@ -1216,13 +1373,14 @@ type ProveRequest struct {
 	Checkpoint    bool                   `protobuf:"varint,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // asks for one in place of a trail
 	Start         bool                   `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`           // the caller's key at the address has expired, and it would start again from a base
 	Table         bool                   `protobuf:"varint,5,opt,name=table,proto3" json:"table,omitempty"`           // the caller belongs to this node's section, and takes keys from its table
+	Revision      []byte                 `protobuf:"bytes,20,opt,name=revision,proto3" json:"revision,omitempty"`     // Hash: the ID of the caller's latest revision of the network file; may be left out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[19]
+	mi := &file_lanternet_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1392,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[19]
+	mi := &file_lanternet_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1405,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ProveRequest) GetAddress() []byte {
@@ -1285,20 +1443,28 @@ func (x *ProveRequest) GetTable() bool {
 	return false
 }
 
+func (x *ProveRequest) GetRevision() []byte {
+	if x != nil {
+		return x.Revision
+	}
+	return nil
+}
+
 type ProveResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`       // Ref
 	Proof         []byte                 `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`   // Proof
 	Census        []byte                 `protobuf:"bytes,3,opt,name=census,proto3" json:"census,omitempty"` // Census of the key, with the last page, if the node has it
 	Section       *Section               `protobuf:"bytes,4,opt,name=section,proto3" json:"section,omitempty"`
-	Sibling       []string               `protobuf:"bytes,5,rep,name=sibling,proto3" json:"sibling,omitempty"` // the APIs of the sibling's members, unproved, while the node's own section is asking to merge
+	Sibling       []string               `protobuf:"bytes,5,rep,name=sibling,proto3" json:"sibling,omitempty"`      // the APIs of the sibling's members, unproved, while the node's own section is asking to merge
+	Revisions     [][]byte               `protobuf:"bytes,20,rep,name=revisions,proto3" json:"revisions,omitempty"` // Revision: those that the caller lacks, in order
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[20]
+	mi := &file_lanternet_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1476,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[20]
+	mi := &file_lanternet_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1489,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ProveResponse) GetKey() []byte {
@@ -1361,6 +1527,13 @@ func (x *ProveResponse) GetSibling() []string {
 	return nil
 }
 
+func (x *ProveResponse) GetRevisions() [][]byte {
+	if x != nil {
+		return x.Revisions
+	}
+	return nil
+}
+
 // Section describes a key, for reading only.
 type Section struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1375,7 +1548,7 @@ type Section struct {
 
 func (x *Section) Reset() {
 	*x = Section{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[21]
+	mi := &file_lanternet_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1560,7 @@ func (x *Section) String() string {
 func (*Section) ProtoMessage() {}
 
 func (x *Section) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[21]
+	mi := &file_lanternet_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1573,7 @@ func (x *Section) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Section.ProtoReflect.Descriptor instead.
 func (*Section) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Section) GetPrefix() string {
@@ -1449,7 +1622,7 @@ type Contact struct {
 
 func (x *Contact) Reset() {
 	*x = Contact{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[22]
+	mi := &file_lanternet_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1634,7 @@ func (x *Contact) String() string {
 func (*Contact) ProtoMessage() {}
 
 func (x *Contact) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[22]
+	mi := &file_lanternet_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1647,7 @@ func (x *Contact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contact.ProtoReflect.Descriptor instead.
 func (*Contact) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Contact) GetKey() string {
@@ -1499,7 +1672,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[23]
+	mi := &file_lanternet_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1684,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[23]
+	mi := &file_lanternet_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,36 +1697,39 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 type StatusResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stage         string                 `protobuf:"bytes,1,opt,name=stage,proto3" json:"stage,omitempty"`
-	Contact       *Contact               `protobuf:"bytes,2,opt,name=contact,proto3" json:"contact,omitempty"`
-	Section       *Section               `protobuf:"bytes,3,opt,name=section,proto3" json:"section,omitempty"`
-	Expiry        *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expiry,proto3" json:"expiry,omitempty"`
-	Held          uint64                 `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
-	OldestHeld    *durationpb.Duration   `protobuf:"bytes,6,opt,name=oldest_held,json=oldestHeld,proto3" json:"oldest_held,omitempty"`
-	StoredBytes   int64                  `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	Counters      map[string]uint64      `protobuf:"bytes,8,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Node          []byte                 `protobuf:"bytes,9,opt,name=node,proto3" json:"node,omitempty"`              // Node
-	Key           []byte                 `protobuf:"bytes,10,opt,name=key,proto3" json:"key,omitempty"`               // Key
-	Ref           []byte                 `protobuf:"bytes,11,opt,name=ref,proto3" json:"ref,omitempty"`               // Ref
-	Census        []byte                 `protobuf:"bytes,12,opt,name=census,proto3" json:"census,omitempty"`         // Census
-	Neighbours    [][]byte               `protobuf:"bytes,13,rep,name=neighbours,proto3" json:"neighbours,omitempty"` // Ref
-	Renewal       []byte                 `protobuf:"bytes,14,opt,name=renewal,proto3" json:"renewal,omitempty"`       // Ref of a key that awaits a checkpoint
-	Forks         [][]byte               `protobuf:"bytes,15,rep,name=forks,proto3" json:"forks,omitempty"`           // Fork
-	Lag           *durationpb.Duration   `protobuf:"bytes,16,opt,name=lag,proto3" json:"lag,omitempty"`
-	Down          uint32                 `protobuf:"varint,17,opt,name=down,proto3" json:"down,omitempty"`    // members that do not answer the node
-	Leader        []byte                 `protobuf:"bytes,30,opt,name=leader,proto3" json:"leader,omitempty"` // PublicKey of the member to which the node passes its clients' mail
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Stage          string                 `protobuf:"bytes,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	Contact        *Contact               `protobuf:"bytes,2,opt,name=contact,proto3" json:"contact,omitempty"`
+	Section        *Section               `protobuf:"bytes,3,opt,name=section,proto3" json:"section,omitempty"`
+	Expiry         *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Held           uint64                 `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
+	OldestHeld     *durationpb.Duration   `protobuf:"bytes,6,opt,name=oldest_held,json=oldestHeld,proto3" json:"oldest_held,omitempty"`
+	StoredBytes    int64                  `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	Counters       map[string]uint64      `protobuf:"bytes,8,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Node           []byte                 `protobuf:"bytes,9,opt,name=node,proto3" json:"node,omitempty"`              // Node
+	Key            []byte                 `protobuf:"bytes,10,opt,name=key,proto3" json:"key,omitempty"`               // Key
+	Ref            []byte                 `protobuf:"bytes,11,opt,name=ref,proto3" json:"ref,omitempty"`               // Ref
+	Census         []byte                 `protobuf:"bytes,12,opt,name=census,proto3" json:"census,omitempty"`         // Census
+	Neighbours     [][]byte               `protobuf:"bytes,13,rep,name=neighbours,proto3" json:"neighbours,omitempty"` // Ref
+	Renewal        []byte                 `protobuf:"bytes,14,opt,name=renewal,proto3" json:"renewal,omitempty"`       // Ref of a key that awaits a checkpoint
+	Forks          [][]byte               `protobuf:"bytes,15,rep,name=forks,proto3" json:"forks,omitempty"`           // Fork
+	Lag            *durationpb.Duration   `protobuf:"bytes,16,opt,name=lag,proto3" json:"lag,omitempty"`
+	Down           uint32                 `protobuf:"varint,17,opt,name=down,proto3" json:"down,omitempty"`                                          // members that do not answer the node
+	Revision       []byte                 `protobuf:"bytes,20,opt,name=revision,proto3" json:"revision,omitempty"`                                   // Terms of the latest revision of the network file
+	RivalRevisions [][]byte               `protobuf:"bytes,21,rep,name=rival_revisions,json=rivalRevisions,proto3" json:"rival_revisions,omitempty"` // Revision
+	Wire           uint32                 `protobuf:"varint,22,opt,name=wire,proto3" json:"wire,omitempty"`                                          // the newest wire format that the node speaks
+	Leader         []byte                 `protobuf:"bytes,30,opt,name=leader,proto3" json:"leader,omitempty"`                                       // PublicKey of the member to which the node passes its clients' mail
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[24]
+	mi := &file_lanternet_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1741,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[24]
+	mi := &file_lanternet_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1754,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StatusResponse) GetStage() string {
@@ -1700,6 +1876,27 @@ func (x *StatusResponse) GetDown() uint32 {
 	return 0
 }
 
+func (x *StatusResponse) GetRevision() []byte {
+	if x != nil {
+		return x.Revision
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetRivalRevisions() [][]byte {
+	if x != nil {
+		return x.RivalRevisions
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetWire() uint32 {
+	if x != nil {
+		return x.Wire
+	}
+	return 0
+}
+
 func (x *StatusResponse) GetLeader() []byte {
 	if x != nil {
 		return x.Leader
@@ -1716,7 +1913,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[25]
+	mi := &file_lanternet_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1925,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[25]
+	mi := &file_lanternet_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1938,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HistoryRequest) GetKey() []byte {
@@ -1761,7 +1958,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[26]
+	mi := &file_lanternet_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1970,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[26]
+	mi := &file_lanternet_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1983,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HistoryResponse) GetKey() []byte {
@@ -1812,7 +2009,7 @@ type ReviveRequest struct {
 
 func (x *ReviveRequest) Reset() {
 	*x = ReviveRequest{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[27]
+	mi := &file_lanternet_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +2021,7 @@ func (x *ReviveRequest) String() string {
 func (*ReviveRequest) ProtoMessage() {}
 
 func (x *ReviveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[27]
+	mi := &file_lanternet_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +2034,7 @@ func (x *ReviveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReviveRequest.ProtoReflect.Descriptor instead.
 func (*ReviveRequest) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReviveRequest) GetCheckpoint() []byte {
@@ -1855,7 +2052,7 @@ type ReviveResponse struct {
 
 func (x *ReviveResponse) Reset() {
 	*x = ReviveResponse{}
-	mi := &file_lanternet_v1_node_proto_msgTypes[28]
+	mi := &file_lanternet_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +2064,7 @@ func (x *ReviveResponse) String() string {
 func (*ReviveResponse) ProtoMessage() {}
 
 func (x *ReviveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternet_v1_node_proto_msgTypes[28]
+	mi := &file_lanternet_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +2077,87 @@ func (x *ReviveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReviveResponse.ProtoReflect.Descriptor instead.
 func (*ReviveResponse) Descriptor() ([]byte, []int) {
-	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{30}
+}
+
+type ReviseRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revisions     [][]byte               `protobuf:"bytes,1,rep,name=revisions,proto3" json:"revisions,omitempty"` // Revision, in order
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReviseRequest) Reset() {
+	*x = ReviseRequest{}
+	mi := &file_lanternet_v1_node_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReviseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReviseRequest) ProtoMessage() {}
+
+func (x *ReviseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lanternet_v1_node_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReviseRequest.ProtoReflect.Descriptor instead.
+func (*ReviseRequest) Descriptor() ([]byte, []int) {
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ReviseRequest) GetRevisions() [][]byte {
+	if x != nil {
+		return x.Revisions
+	}
+	return nil
+}
+
+type ReviseResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReviseResponse) Reset() {
+	*x = ReviseResponse{}
+	mi := &file_lanternet_v1_node_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReviseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReviseResponse) ProtoMessage() {}
+
+func (x *ReviseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lanternet_v1_node_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReviseResponse.ProtoReflect.Descriptor instead.
+func (*ReviseResponse) Descriptor() ([]byte, []int) {
+	return file_lanternet_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 var File_lanternet_v1_node_proto protoreflect.FileDescriptor
@@ -1900,9 +2177,10 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\x03end\x18\x03 \x01(\bR\x03end\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12,\n" +
 	"\x06reason\x18\x05 \x01(\x0e2\x14.lanternet.v1.ReasonR\x06reasonB\v\n" +
-	"\t_response\"7\n" +
+	"\t_response\"U\n" +
 	"\aRefusal\x12,\n" +
-	"\x06reason\x18\x01 \x01(\x0e2\x14.lanternet.v1.ReasonR\x06reason\"\r\n" +
+	"\x06reason\x18\x01 \x01(\x0e2\x14.lanternet.v1.ReasonR\x06reason\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\r\n" +
 	"\vPingRequest\"\x1a\n" +
 	"\fPingResponseJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x10\n" +
 	"\x0eNetworkRequest\"I\n" +
@@ -1919,11 +2197,20 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\x05known\x18\x03 \x01(\fR\x05known\x12\x12\n" +
 	"\x04pass\x18\x04 \x01(\fR\x04pass\"G\n" +
 	"\x0fReceiptResponse\x124\n" +
-	"\tdelivered\x18\x01 \x01(\v2\x16.lanternet.v1.AttestedR\tdelivered\"\xb8\x01\n" +
+	"\tdelivered\x18\x01 \x01(\v2\x16.lanternet.v1.AttestedR\tdelivered\"T\n" +
+	"\x0eExplainRequest\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\fR\x06stream\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04pass\x18\x03 \x01(\fR\x04pass\"Q\n" +
+	"\x0fExplainResponse\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\tR\x04step\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\x12\x16\n" +
+	"\x06leader\x18\x03 \x01(\fR\x06leader\"\xeb\x01\n" +
 	"\fSendResponse\x124\n" +
 	"\baccepted\x18\x01 \x01(\v2\x16.lanternet.v1.AttestedH\x00R\baccepted\x126\n" +
 	"\tdelivered\x18\x02 \x01(\v2\x16.lanternet.v1.AttestedH\x00R\tdelivered\x121\n" +
-	"\awaiting\x18\x03 \x01(\v2\x15.lanternet.v1.WaitingH\x00R\awaitingB\a\n" +
+	"\awaiting\x18\x03 \x01(\v2\x15.lanternet.v1.WaitingH\x00R\awaiting\x121\n" +
+	"\arefused\x18\x0f \x01(\v2\x15.lanternet.v1.RefusalH\x00R\arefusedB\a\n" +
 	"\x05stage\"\x1d\n" +
 	"\aWaiting\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\"\xad\x01\n" +
@@ -1941,12 +2228,13 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04pass\x18\x01 \x01(\fR\x04pass\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\fR\x04seen\x12\x18\n" +
-	"\asalvage\x18\x03 \x01(\bR\asalvage\"\x86\x01\n" +
+	"\asalvage\x18\x03 \x01(\bR\asalvage\"\xa4\x01\n" +
 	"\fReadResponse\x12%\n" +
 	"\x04runs\x18\x01 \x03(\v2\x11.lanternet.v1.RunR\x04runs\x12\x1b\n" +
 	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp\x12\x18\n" +
 	"\aholders\x18\x03 \x03(\fR\aholders\x12\x18\n" +
-	"\aserving\x18\x04 \x01(\fR\aserving\"k\n" +
+	"\aserving\x18\x04 \x01(\fR\aserving\x12\x1c\n" +
+	"\tsignature\x18\x0f \x01(\fR\tsignature\"k\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bmessages\x18\x01 \x03(\fR\bmessages\x12\x14\n" +
 	"\x05later\x18\x02 \x03(\fR\x05later\x12 \n" +
@@ -1954,7 +2242,7 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\x03ack\x18\x04 \x01(\fR\x03ack\"(\n" +
 	"\x12AcknowledgeRequest\x12\x12\n" +
 	"\x04acks\x18\x01 \x03(\fR\x04acks\"\x15\n" +
-	"\x13AcknowledgeResponse\"\x8a\x01\n" +
+	"\x13AcknowledgeResponse\"\xa6\x01\n" +
 	"\fProveRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x14\n" +
 	"\x05known\x18\x02 \x01(\fR\x05known\x12\x1e\n" +
@@ -1962,13 +2250,15 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"checkpoint\x18\x03 \x01(\bR\n" +
 	"checkpoint\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\bR\x05start\x12\x14\n" +
-	"\x05table\x18\x05 \x01(\bR\x05table\"\x9a\x01\n" +
+	"\x05table\x18\x05 \x01(\bR\x05table\x12\x1a\n" +
+	"\brevision\x18\x14 \x01(\fR\brevision\"\xb8\x01\n" +
 	"\rProveResponse\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12\x16\n" +
 	"\x06census\x18\x03 \x01(\fR\x06census\x12/\n" +
 	"\asection\x18\x04 \x01(\v2\x15.lanternet.v1.SectionR\asection\x12\x18\n" +
-	"\asibling\x18\x05 \x03(\tR\asibling\"\xb5\x01\n" +
+	"\asibling\x18\x05 \x03(\tR\asibling\x12\x1c\n" +
+	"\trevisions\x18\x14 \x03(\fR\trevisions\"\xb5\x01\n" +
 	"\aSection\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1e\n" +
 	"\n" +
@@ -1980,7 +2270,7 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\aContact\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03api\x18\x02 \x01(\tR\x03api\"\x0f\n" +
-	"\rStatusRequest\"\xad\x05\n" +
+	"\rStatusRequest\"\x86\x06\n" +
 	"\x0eStatusResponse\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12/\n" +
 	"\acontact\x18\x02 \x01(\v2\x15.lanternet.v1.ContactR\acontact\x12/\n" +
@@ -2002,7 +2292,10 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\arenewal\x18\x0e \x01(\fR\arenewal\x12\x14\n" +
 	"\x05forks\x18\x0f \x03(\fR\x05forks\x12+\n" +
 	"\x03lag\x18\x10 \x01(\v2\x19.google.protobuf.DurationR\x03lag\x12\x12\n" +
-	"\x04down\x18\x11 \x01(\rR\x04down\x12\x16\n" +
+	"\x04down\x18\x11 \x01(\rR\x04down\x12\x1a\n" +
+	"\brevision\x18\x14 \x01(\fR\brevision\x12'\n" +
+	"\x0frival_revisions\x18\x15 \x03(\fR\x0erivalRevisions\x12\x12\n" +
+	"\x04wire\x18\x16 \x01(\rR\x04wire\x12\x16\n" +
 	"\x06leader\x18\x1e \x01(\fR\x06leader\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -2016,7 +2309,10 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\fR\n" +
 	"checkpoint\"\x10\n" +
-	"\x0eReviveResponse*\x91\x02\n" +
+	"\x0eReviveResponse\"-\n" +
+	"\rReviseRequest\x12\x1c\n" +
+	"\trevisions\x18\x01 \x03(\fR\trevisions\"\x10\n" +
+	"\x0eReviseResponse*\x91\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_TOO_LARGE\x10\x01\x12\x14\n" +
@@ -2031,18 +2327,20 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\x12REASON_UNAVAILABLE\x10\t\x12\x14\n" +
 	"\x10REASON_MALFORMED\x10\n" +
 	"\x12\x12\n" +
-	"\x0eREASON_PENDING\x10\v2\xdf\x05\n" +
+	"\x0eREASON_PENDING\x10\v2\xec\x06\n" +
 	"\vNodeService\x12B\n" +
 	"\x04Ping\x12\x19.lanternet.v1.PingRequest\x1a\x1a.lanternet.v1.PingResponse\"\x03\x90\x02\x01\x12K\n" +
 	"\aNetwork\x12\x1c.lanternet.v1.NetworkRequest\x1a\x1d.lanternet.v1.NetworkResponse\"\x03\x90\x02\x01\x12?\n" +
 	"\x04Send\x12\x19.lanternet.v1.SendRequest\x1a\x1a.lanternet.v1.SendResponse0\x01\x12F\n" +
-	"\aReceipt\x12\x1c.lanternet.v1.ReceiptRequest\x1a\x1d.lanternet.v1.ReceiptResponse\x12?\n" +
+	"\aReceipt\x12\x1c.lanternet.v1.ReceiptRequest\x1a\x1d.lanternet.v1.ReceiptResponse\x12F\n" +
+	"\aExplain\x12\x1c.lanternet.v1.ExplainRequest\x1a\x1d.lanternet.v1.ExplainResponse\x12?\n" +
 	"\x04Read\x12\x19.lanternet.v1.ReadRequest\x1a\x1a.lanternet.v1.ReadResponse0\x01\x12R\n" +
 	"\vAcknowledge\x12 .lanternet.v1.AcknowledgeRequest\x1a!.lanternet.v1.AcknowledgeResponse\x12E\n" +
 	"\x05Prove\x12\x1a.lanternet.v1.ProveRequest\x1a\x1b.lanternet.v1.ProveResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\x06Status\x12\x1b.lanternet.v1.StatusRequest\x1a\x1c.lanternet.v1.StatusResponse\"\x03\x90\x02\x01\x12K\n" +
 	"\aHistory\x12\x1c.lanternet.v1.HistoryRequest\x1a\x1d.lanternet.v1.HistoryResponse\"\x03\x90\x02\x01\x12C\n" +
-	"\x06Revive\x12\x1b.lanternet.v1.ReviveRequest\x1a\x1c.lanternet.v1.ReviveResponseB0Z.github.com/lanternet/lanternet/internal/api/pbb\x06proto3"
+	"\x06Revive\x12\x1b.lanternet.v1.ReviveRequest\x1a\x1c.lanternet.v1.ReviveResponse\x12C\n" +
+	"\x06Revise\x12\x1b.lanternet.v1.ReviseRequest\x1a\x1c.lanternet.v1.ReviseResponseB0Z.github.com/lanternet/lanternet/internal/api/pbb\x06proto3"
 
 var (
 	file_lanternet_v1_node_proto_rawDescOnce sync.Once
@@ -2057,7 +2355,7 @@ func file_lanternet_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_lanternet_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_lanternet_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_lanternet_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_lanternet_v1_node_proto_goTypes = []any{
 	(Reason)(0),                   // 0: lanternet.v1.Reason
 	(*ClientFrame)(nil),           // 1: lanternet.v1.ClientFrame
@@ -2070,73 +2368,82 @@ var file_lanternet_v1_node_proto_goTypes = []any{
 	(*SendRequest)(nil),           // 8: lanternet.v1.SendRequest
 	(*ReceiptRequest)(nil),        // 9: lanternet.v1.ReceiptRequest
 	(*ReceiptResponse)(nil),       // 10: lanternet.v1.ReceiptResponse
-	(*SendResponse)(nil),          // 11: lanternet.v1.SendResponse
-	(*Waiting)(nil),               // 12: lanternet.v1.Waiting
-	(*Attested)(nil),              // 13: lanternet.v1.Attested
-	(*Hop)(nil),                   // 14: lanternet.v1.Hop
-	(*ReadRequest)(nil),           // 15: lanternet.v1.ReadRequest
-	(*ReadResponse)(nil),          // 16: lanternet.v1.ReadResponse
-	(*Run)(nil),                   // 17: lanternet.v1.Run
-	(*AcknowledgeRequest)(nil),    // 18: lanternet.v1.AcknowledgeRequest
-	(*AcknowledgeResponse)(nil),   // 19: lanternet.v1.AcknowledgeResponse
-	(*ProveRequest)(nil),          // 20: lanternet.v1.ProveRequest
-	(*ProveResponse)(nil),         // 21: lanternet.v1.ProveResponse
-	(*Section)(nil),               // 22: lanternet.v1.Section
-	(*Contact)(nil),               // 23: lanternet.v1.Contact
-	(*StatusRequest)(nil),         // 24: lanternet.v1.StatusRequest
-	(*StatusResponse)(nil),        // 25: lanternet.v1.StatusResponse
-	(*HistoryRequest)(nil),        // 26: lanternet.v1.HistoryRequest
-	(*HistoryResponse)(nil),       // 27: lanternet.v1.HistoryResponse
-	(*ReviveRequest)(nil),         // 28: lanternet.v1.ReviveRequest
-	(*ReviveResponse)(nil),        // 29: lanternet.v1.ReviveResponse
-	nil,                           // 30: lanternet.v1.StatusResponse.CountersEntry
-	(*durationpb.Duration)(nil),   // 31: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
+	(*ExplainRequest)(nil),        // 11: lanternet.v1.ExplainRequest
+	(*ExplainResponse)(nil),       // 12: lanternet.v1.ExplainResponse
+	(*SendResponse)(nil),          // 13: lanternet.v1.SendResponse
+	(*Waiting)(nil),               // 14: lanternet.v1.Waiting
+	(*Attested)(nil),              // 15: lanternet.v1.Attested
+	(*Hop)(nil),                   // 16: lanternet.v1.Hop
+	(*ReadRequest)(nil),           // 17: lanternet.v1.ReadRequest
+	(*ReadResponse)(nil),          // 18: lanternet.v1.ReadResponse
+	(*Run)(nil),                   // 19: lanternet.v1.Run
+	(*AcknowledgeRequest)(nil),    // 20: lanternet.v1.AcknowledgeRequest
+	(*AcknowledgeResponse)(nil),   // 21: lanternet.v1.AcknowledgeResponse
+	(*ProveRequest)(nil),          // 22: lanternet.v1.ProveRequest
+	(*ProveResponse)(nil),         // 23: lanternet.v1.ProveResponse
+	(*Section)(nil),               // 24: lanternet.v1.Section
+	(*Contact)(nil),               // 25: lanternet.v1.Contact
+	(*StatusRequest)(nil),         // 26: lanternet.v1.StatusRequest
+	(*StatusResponse)(nil),        // 27: lanternet.v1.StatusResponse
+	(*HistoryRequest)(nil),        // 28: lanternet.v1.HistoryRequest
+	(*HistoryResponse)(nil),       // 29: lanternet.v1.HistoryResponse
+	(*ReviveRequest)(nil),         // 30: lanternet.v1.ReviveRequest
+	(*ReviveResponse)(nil),        // 31: lanternet.v1.ReviveResponse
+	(*ReviseRequest)(nil),         // 32: lanternet.v1.ReviseRequest
+	(*ReviseResponse)(nil),        // 33: lanternet.v1.ReviseResponse
+	nil,                           // 34: lanternet.v1.StatusResponse.CountersEntry
+	(*durationpb.Duration)(nil),   // 35: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 36: google.protobuf.Timestamp
 }
 var file_lanternet_v1_node_proto_depIdxs = []int32{
 	0,  // 0: lanternet.v1.NodeFrame.reason:type_name -> lanternet.v1.Reason
 	0,  // 1: lanternet.v1.Refusal.reason:type_name -> lanternet.v1.Reason
-	13, // 2: lanternet.v1.ReceiptResponse.delivered:type_name -> lanternet.v1.Attested
-	13, // 3: lanternet.v1.SendResponse.accepted:type_name -> lanternet.v1.Attested
-	13, // 4: lanternet.v1.SendResponse.delivered:type_name -> lanternet.v1.Attested
-	12, // 5: lanternet.v1.SendResponse.waiting:type_name -> lanternet.v1.Waiting
-	14, // 6: lanternet.v1.Attested.path:type_name -> lanternet.v1.Hop
-	31, // 7: lanternet.v1.Hop.took:type_name -> google.protobuf.Duration
-	17, // 8: lanternet.v1.ReadResponse.runs:type_name -> lanternet.v1.Run
-	22, // 9: lanternet.v1.ProveResponse.section:type_name -> lanternet.v1.Section
-	23, // 10: lanternet.v1.Section.members:type_name -> lanternet.v1.Contact
-	23, // 11: lanternet.v1.Section.reserves:type_name -> lanternet.v1.Contact
-	23, // 12: lanternet.v1.StatusResponse.contact:type_name -> lanternet.v1.Contact
-	22, // 13: lanternet.v1.StatusResponse.section:type_name -> lanternet.v1.Section
-	32, // 14: lanternet.v1.StatusResponse.expiry:type_name -> google.protobuf.Timestamp
-	31, // 15: lanternet.v1.StatusResponse.oldest_held:type_name -> google.protobuf.Duration
-	30, // 16: lanternet.v1.StatusResponse.counters:type_name -> lanternet.v1.StatusResponse.CountersEntry
-	31, // 17: lanternet.v1.StatusResponse.lag:type_name -> google.protobuf.Duration
-	4,  // 18: lanternet.v1.NodeService.Ping:input_type -> lanternet.v1.PingRequest
-	6,  // 19: lanternet.v1.NodeService.Network:input_type -> lanternet.v1.NetworkRequest
-	8,  // 20: lanternet.v1.NodeService.Send:input_type -> lanternet.v1.SendRequest
-	9,  // 21: lanternet.v1.NodeService.Receipt:input_type -> lanternet.v1.ReceiptRequest
-	15, // 22: lanternet.v1.NodeService.Read:input_type -> lanternet.v1.ReadRequest
-	18, // 23: lanternet.v1.NodeService.Acknowledge:input_type -> lanternet.v1.AcknowledgeRequest
-	20, // 24: lanternet.v1.NodeService.Prove:input_type -> lanternet.v1.ProveRequest
-	24, // 25: lanternet.v1.NodeService.Status:input_type -> lanternet.v1.StatusRequest
-	26, // 26: lanternet.v1.NodeService.History:input_type -> lanternet.v1.HistoryRequest
-	28, // 27: lanternet.v1.NodeService.Revive:input_type -> lanternet.v1.ReviveRequest
-	5,  // 28: lanternet.v1.NodeService.Ping:output_type -> lanternet.v1.PingResponse
-	7,  // 29: lanternet.v1.NodeService.Network:output_type -> lanternet.v1.NetworkResponse
-	11, // 30: lanternet.v1.NodeService.Send:output_type -> lanternet.v1.SendResponse
-	10, // 31: lanternet.v1.NodeService.Receipt:output_type -> lanternet.v1.ReceiptResponse
-	16, // 32: lanternet.v1.NodeService.Read:output_type -> lanternet.v1.ReadResponse
-	19, // 33: lanternet.v1.NodeService.Acknowledge:output_type -> lanternet.v1.AcknowledgeResponse
-	21, // 34: lanternet.v1.NodeService.Prove:output_type -> lanternet.v1.ProveResponse
-	25, // 35: lanternet.v1.NodeService.Status:output_type -> lanternet.v1.StatusResponse
-	27, // 36: lanternet.v1.NodeService.History:output_type -> lanternet.v1.HistoryResponse
-	29, // 37: lanternet.v1.NodeService.Revive:output_type -> lanternet.v1.ReviveResponse
-	28, // [28:38] is the sub-list for method output_type
-	18, // [18:28] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	15, // 2: lanternet.v1.ReceiptResponse.delivered:type_name -> lanternet.v1.Attested
+	15, // 3: lanternet.v1.SendResponse.accepted:type_name -> lanternet.v1.Attested
+	15, // 4: lanternet.v1.SendResponse.delivered:type_name -> lanternet.v1.Attested
+	14, // 5: lanternet.v1.SendResponse.waiting:type_name -> lanternet.v1.Waiting
+	3,  // 6: lanternet.v1.SendResponse.refused:type_name -> lanternet.v1.Refusal
+	16, // 7: lanternet.v1.Attested.path:type_name -> lanternet.v1.Hop
+	35, // 8: lanternet.v1.Hop.took:type_name -> google.protobuf.Duration
+	19, // 9: lanternet.v1.ReadResponse.runs:type_name -> lanternet.v1.Run
+	24, // 10: lanternet.v1.ProveResponse.section:type_name -> lanternet.v1.Section
+	25, // 11: lanternet.v1.Section.members:type_name -> lanternet.v1.Contact
+	25, // 12: lanternet.v1.Section.reserves:type_name -> lanternet.v1.Contact
+	25, // 13: lanternet.v1.StatusResponse.contact:type_name -> lanternet.v1.Contact
+	24, // 14: lanternet.v1.StatusResponse.section:type_name -> lanternet.v1.Section
+	36, // 15: lanternet.v1.StatusResponse.expiry:type_name -> google.protobuf.Timestamp
+	35, // 16: lanternet.v1.StatusResponse.oldest_held:type_name -> google.protobuf.Duration
+	34, // 17: lanternet.v1.StatusResponse.counters:type_name -> lanternet.v1.StatusResponse.CountersEntry
+	35, // 18: lanternet.v1.StatusResponse.lag:type_name -> google.protobuf.Duration
+	4,  // 19: lanternet.v1.NodeService.Ping:input_type -> lanternet.v1.PingRequest
+	6,  // 20: lanternet.v1.NodeService.Network:input_type -> lanternet.v1.NetworkRequest
+	8,  // 21: lanternet.v1.NodeService.Send:input_type -> lanternet.v1.SendRequest
+	9,  // 22: lanternet.v1.NodeService.Receipt:input_type -> lanternet.v1.ReceiptRequest
+	11, // 23: lanternet.v1.NodeService.Explain:input_type -> lanternet.v1.ExplainRequest
+	17, // 24: lanternet.v1.NodeService.Read:input_type -> lanternet.v1.ReadRequest
+	20, // 25: lanternet.v1.NodeService.Acknowledge:input_type -> lanternet.v1.AcknowledgeRequest
+	22, // 26: lanternet.v1.NodeService.Prove:input_type -> lanternet.v1.ProveRequest
+	26, // 27: lanternet.v1.NodeService.Status:input_type -> lanternet.v1.StatusRequest
+	28, // 28: lanternet.v1.NodeService.History:input_type -> lanternet.v1.HistoryRequest
+	30, // 29: lanternet.v1.NodeService.Revive:input_type -> lanternet.v1.ReviveRequest
+	32, // 30: lanternet.v1.NodeService.Revise:input_type -> lanternet.v1.ReviseRequest
+	5,  // 31: lanternet.v1.NodeService.Ping:output_type -> lanternet.v1.PingResponse
+	7,  // 32: lanternet.v1.NodeService.Network:output_type -> lanternet.v1.NetworkResponse
+	13, // 33: lanternet.v1.NodeService.Send:output_type -> lanternet.v1.SendResponse
+	10, // 34: lanternet.v1.NodeService.Receipt:output_type -> lanternet.v1.ReceiptResponse
+	12, // 35: lanternet.v1.NodeService.Explain:output_type -> lanternet.v1.ExplainResponse
+	18, // 36: lanternet.v1.NodeService.Read:output_type -> lanternet.v1.ReadResponse
+	21, // 37: lanternet.v1.NodeService.Acknowledge:output_type -> lanternet.v1.AcknowledgeResponse
+	23, // 38: lanternet.v1.NodeService.Prove:output_type -> lanternet.v1.ProveResponse
+	27, // 39: lanternet.v1.NodeService.Status:output_type -> lanternet.v1.StatusResponse
+	29, // 40: lanternet.v1.NodeService.History:output_type -> lanternet.v1.HistoryResponse
+	31, // 41: lanternet.v1.NodeService.Revive:output_type -> lanternet.v1.ReviveResponse
+	33, // 42: lanternet.v1.NodeService.Revise:output_type -> lanternet.v1.ReviseResponse
+	31, // [31:43] is the sub-list for method output_type
+	19, // [19:31] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_lanternet_v1_node_proto_init() }
@@ -2145,10 +2452,11 @@ func file_lanternet_v1_node_proto_init() {
 		return
 	}
 	file_lanternet_v1_node_proto_msgTypes[1].OneofWrappers = []any{}
-	file_lanternet_v1_node_proto_msgTypes[10].OneofWrappers = []any{
+	file_lanternet_v1_node_proto_msgTypes[12].OneofWrappers = []any{
 		(*SendResponse_Accepted)(nil),
 		(*SendResponse_Delivered)(nil),
 		(*SendResponse_Waiting)(nil),
+		(*SendResponse_Refused)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2156,7 +2464,7 @@ func file_lanternet_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lanternet_v1_node_proto_rawDesc), len(file_lanternet_v1_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -124,6 +124,19 @@ func (r Node) Receipt(ctx context.Context, request call.Receipt) (call.Delivered
 	return delivered, d.Err
 }
 
+// Explain makes a call.Explain.
+func (r Node) Explain(ctx context.Context, request call.Explain) (call.Explanation, error) {
+	response, err := once[pb.ExplainResponse](ctx, r, "Explain", &pb.ExplainRequest{
+		Stream: wire.Encode(&request.Stream), Number: request.Number, Pass: wire.Encode(&request.Pass),
+	})
+	if err != nil {
+		return call.Explanation{}, err
+	}
+	d := new(convert.Decoder)
+	explanation := convert.DecodeExplanation(d, response)
+	return explanation, d.Err
+}
+
 // Read is like Send, for a call.Read.
 func (r Node) Read(ctx context.Context, request call.Read) iter.Seq2[call.Event, error] {
 	encoded := &pb.ReadRequest{Pass: wire.Encode(&request.Pass), Seen: wire.Encode(&request.Seen), Salvage: request.Salvage}
@@ -144,6 +157,7 @@ func (r Node) Acknowledge(ctx context.Context, acks []mail.Ack) error {
 func (r Node) Prove(ctx context.Context, request call.Prove) (call.Proved, error) {
 	response, err := once[pb.ProveResponse](ctx, r, "Prove", &pb.ProveRequest{
 		Address: request.Address[:], Known: wire.Encode(&request.Known), Checkpoint: request.Checkpoint, Start: request.Start, Table: request.Table,
+		Revision: request.Revision[:],
 	})
 	if err != nil {
 		return call.Proved{}, err
@@ -152,6 +166,7 @@ func (r Node) Prove(ctx context.Context, request call.Prove) (call.Proved, error
 	proved := call.Proved{
 		Key: convert.Decode[chain.Ref](d, response.GetKey()), Proof: convert.Decode[chain.Proof](d, response.GetProof()),
 		Census: convert.DecodeOptional[chain.Census](d, response.GetCensus()), Sibling: response.GetSibling(),
+		Revisions: convert.DecodeRevisions(d, response.GetRevisions()),
 	}
 	return proved, d.Err
 }
@@ -176,6 +191,16 @@ func (r Node) History(ctx context.Context, key chain.Ref) (call.Steps, error) {
 	d := new(convert.Decoder)
 	steps := call.Steps{Key: convert.Decode[chain.Key](d, response.GetKey()), Steps: convert.DecodeAll[chain.Step](d, response.GetSteps())}
 	return steps, d.Err
+}
+
+// Revise makes a call.Revise, or several if there are very many.
+func (r Node) Revise(ctx context.Context, revisions []chain.Revision) error {
+	for page := range slices.Chunk(revisions, chain.PageRevisions) {
+		if _, err := once[pb.ReviseResponse](ctx, r, "Revise", &pb.ReviseRequest{Revisions: convert.EncodeAll(page)}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Revive makes a call.Revive.

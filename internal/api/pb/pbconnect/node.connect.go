@@ -47,6 +47,8 @@ const (
 	NodeServiceSendProcedure = "/lanternet.v1.NodeService/Send"
 	// NodeServiceReceiptProcedure is the fully-qualified name of the NodeService's Receipt RPC.
 	NodeServiceReceiptProcedure = "/lanternet.v1.NodeService/Receipt"
+	// NodeServiceExplainProcedure is the fully-qualified name of the NodeService's Explain RPC.
+	NodeServiceExplainProcedure = "/lanternet.v1.NodeService/Explain"
 	// NodeServiceReadProcedure is the fully-qualified name of the NodeService's Read RPC.
 	NodeServiceReadProcedure = "/lanternet.v1.NodeService/Read"
 	// NodeServiceAcknowledgeProcedure is the fully-qualified name of the NodeService's Acknowledge RPC.
@@ -59,6 +61,8 @@ const (
 	NodeServiceHistoryProcedure = "/lanternet.v1.NodeService/History"
 	// NodeServiceReviveProcedure is the fully-qualified name of the NodeService's Revive RPC.
 	NodeServiceReviveProcedure = "/lanternet.v1.NodeService/Revive"
+	// NodeServiceReviseProcedure is the fully-qualified name of the NodeService's Revise RPC.
+	NodeServiceReviseProcedure = "/lanternet.v1.NodeService/Revise"
 )
 
 // NodeServiceClient is a client for the lanternet.v1.NodeService service.
@@ -76,6 +80,8 @@ type NodeServiceClient interface {
 	// It does nothing to get it delivered. Without a receipt it refuses, as PENDING
 	// if the member holds the message and as GAP if not.
 	Receipt(context.Context, *pb.ReceiptRequest) (*pb.ReceiptResponse, error)
+	// Explain asks a member of the sender's section where it has a message, and what that waits for. It changes nothing.
+	Explain(context.Context, *pb.ExplainRequest) (*pb.ExplainResponse, error)
 	// Read subscribes to a mailbox at a member of the recipient's section.
 	Read(context.Context, *pb.ReadRequest) (*connect.ServerStreamForClient[pb.ReadResponse], error)
 	// Acknowledge lets the recipient's section drop mail.
@@ -88,6 +94,8 @@ type NodeServiceClient interface {
 	History(context.Context, *pb.HistoryRequest) (*pb.HistoryResponse, error)
 	// Revive hands over a checkpoint that the anchors have signed.
 	Revive(context.Context, *pb.ReviveRequest) (*pb.ReviveResponse, error)
+	// Revise hands over revisions of the network file that the offline keys have signed.
+	Revise(context.Context, *pb.ReviseRequest) (*pb.ReviseResponse, error)
 }
 
 // NewNodeServiceClient constructs a client for the lanternet.v1.NodeService service. By default, it
@@ -125,6 +133,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+NodeServiceReceiptProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("Receipt")),
+			connect.WithClientOptions(opts...),
+		),
+		explain: connect.NewClient[pb.ExplainRequest, pb.ExplainResponse](
+			httpClient,
+			baseURL+NodeServiceExplainProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("Explain")),
 			connect.WithClientOptions(opts...),
 		),
 		read: connect.NewClient[pb.ReadRequest, pb.ReadResponse](
@@ -166,6 +180,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("Revive")),
 			connect.WithClientOptions(opts...),
 		),
+		revise: connect.NewClient[pb.ReviseRequest, pb.ReviseResponse](
+			httpClient,
+			baseURL+NodeServiceReviseProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("Revise")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -175,12 +195,14 @@ type nodeServiceClient struct {
 	network     *connect.Client[pb.NetworkRequest, pb.NetworkResponse]
 	send        *connect.Client[pb.SendRequest, pb.SendResponse]
 	receipt     *connect.Client[pb.ReceiptRequest, pb.ReceiptResponse]
+	explain     *connect.Client[pb.ExplainRequest, pb.ExplainResponse]
 	read        *connect.Client[pb.ReadRequest, pb.ReadResponse]
 	acknowledge *connect.Client[pb.AcknowledgeRequest, pb.AcknowledgeResponse]
 	prove       *connect.Client[pb.ProveRequest, pb.ProveResponse]
 	status      *connect.Client[pb.StatusRequest, pb.StatusResponse]
 	history     *connect.Client[pb.HistoryRequest, pb.HistoryResponse]
 	revive      *connect.Client[pb.ReviveRequest, pb.ReviveResponse]
+	revise      *connect.Client[pb.ReviseRequest, pb.ReviseResponse]
 }
 
 // Ping calls lanternet.v1.NodeService.Ping.
@@ -209,6 +231,15 @@ func (c *nodeServiceClient) Send(ctx context.Context, req *pb.SendRequest) (*con
 // Receipt calls lanternet.v1.NodeService.Receipt.
 func (c *nodeServiceClient) Receipt(ctx context.Context, req *pb.ReceiptRequest) (*pb.ReceiptResponse, error) {
 	response, err := c.receipt.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Explain calls lanternet.v1.NodeService.Explain.
+func (c *nodeServiceClient) Explain(ctx context.Context, req *pb.ExplainRequest) (*pb.ExplainResponse, error) {
+	response, err := c.explain.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -265,6 +296,15 @@ func (c *nodeServiceClient) Revive(ctx context.Context, req *pb.ReviveRequest) (
 	return nil, err
 }
 
+// Revise calls lanternet.v1.NodeService.Revise.
+func (c *nodeServiceClient) Revise(ctx context.Context, req *pb.ReviseRequest) (*pb.ReviseResponse, error) {
+	response, err := c.revise.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // NodeServiceHandler is an implementation of the lanternet.v1.NodeService service.
 type NodeServiceHandler interface {
 	// Ping costs the node nothing, so it measures the round trip.
@@ -280,6 +320,8 @@ type NodeServiceHandler interface {
 	// It does nothing to get it delivered. Without a receipt it refuses, as PENDING
 	// if the member holds the message and as GAP if not.
 	Receipt(context.Context, *pb.ReceiptRequest) (*pb.ReceiptResponse, error)
+	// Explain asks a member of the sender's section where it has a message, and what that waits for. It changes nothing.
+	Explain(context.Context, *pb.ExplainRequest) (*pb.ExplainResponse, error)
 	// Read subscribes to a mailbox at a member of the recipient's section.
 	Read(context.Context, *pb.ReadRequest, *connect.ServerStream[pb.ReadResponse]) error
 	// Acknowledge lets the recipient's section drop mail.
@@ -292,6 +334,8 @@ type NodeServiceHandler interface {
 	History(context.Context, *pb.HistoryRequest) (*pb.HistoryResponse, error)
 	// Revive hands over a checkpoint that the anchors have signed.
 	Revive(context.Context, *pb.ReviveRequest) (*pb.ReviveResponse, error)
+	// Revise hands over revisions of the network file that the offline keys have signed.
+	Revise(context.Context, *pb.ReviseRequest) (*pb.ReviseResponse, error)
 }
 
 // NewNodeServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -325,6 +369,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		NodeServiceReceiptProcedure,
 		svc.Receipt,
 		connect.WithSchema(nodeServiceMethods.ByName("Receipt")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceExplainHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceExplainProcedure,
+		svc.Explain,
+		connect.WithSchema(nodeServiceMethods.ByName("Explain")),
 		connect.WithHandlerOptions(opts...),
 	)
 	nodeServiceReadHandler := connect.NewServerStreamHandlerSimple(
@@ -366,6 +416,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("Revive")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceReviseHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceReviseProcedure,
+		svc.Revise,
+		connect.WithSchema(nodeServiceMethods.ByName("Revise")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/lanternet.v1.NodeService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case NodeServicePingProcedure:
@@ -376,6 +432,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceSendHandler.ServeHTTP(w, r)
 		case NodeServiceReceiptProcedure:
 			nodeServiceReceiptHandler.ServeHTTP(w, r)
+		case NodeServiceExplainProcedure:
+			nodeServiceExplainHandler.ServeHTTP(w, r)
 		case NodeServiceReadProcedure:
 			nodeServiceReadHandler.ServeHTTP(w, r)
 		case NodeServiceAcknowledgeProcedure:
@@ -388,6 +446,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceHistoryHandler.ServeHTTP(w, r)
 		case NodeServiceReviveProcedure:
 			nodeServiceReviveHandler.ServeHTTP(w, r)
+		case NodeServiceReviseProcedure:
+			nodeServiceReviseHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -413,6 +473,10 @@ func (UnimplementedNodeServiceHandler) Receipt(context.Context, *pb.ReceiptReque
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lanternet.v1.NodeService.Receipt is not implemented"))
 }
 
+func (UnimplementedNodeServiceHandler) Explain(context.Context, *pb.ExplainRequest) (*pb.ExplainResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lanternet.v1.NodeService.Explain is not implemented"))
+}
+
 func (UnimplementedNodeServiceHandler) Read(context.Context, *pb.ReadRequest, *connect.ServerStream[pb.ReadResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("lanternet.v1.NodeService.Read is not implemented"))
 }
@@ -435,4 +499,8 @@ func (UnimplementedNodeServiceHandler) History(context.Context, *pb.HistoryReque
 
 func (UnimplementedNodeServiceHandler) Revive(context.Context, *pb.ReviveRequest) (*pb.ReviveResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lanternet.v1.NodeService.Revive is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) Revise(context.Context, *pb.ReviseRequest) (*pb.ReviseResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lanternet.v1.NodeService.Revise is not implemented"))
 }
