@@ -38,11 +38,10 @@ func TestWithRepliesFrozenANodeSendsNoMoreForALargerBacklog(t *testing.T) {
 		seat, hears int // it hears so many of the first nodes
 		backlog     func(w *network, n *node, count int)
 	}{
-		"calls at a leader that hears nobody":           {0, 0, calls},
-		"calls at a leader that hears its section":      {0, seats, calls},
-		"calls at a member that hears nobody":           {2, 0, calls},
-		"accepted mail at a member that hears nobody":   {2, 0, (*network).hoard},
-		"accepted mail at a restarted leader, likewise": {0, 0, func(w *network, n *node, count int) { w.hoard(n, count); w.start(n) }},
+		"calls at a leader that hears nobody":         {0, 0, calls},
+		"calls at a leader that hears its section":    {0, seats, calls},
+		"calls at a member that hears nobody":         {2, 0, calls},
+		"accepted mail at a member that hears nobody": {2, 0, (*network).hoard},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

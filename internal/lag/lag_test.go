@@ -37,7 +37,7 @@ func TestTheLagRisesInTwoRoundsAndFallsSlowly(t *testing.T) {
 
 func TestOnePauseDoesNotMakeANodeBusyAndSteadyWaitingDoes(t *testing.T) {
 	var g Gauge
-	if g.Waited(start, time.Minute); g.Read(start) > Busy {
+	if g.Waited(start, time.Minute); g.Read(start) > Calm {
 		t.Errorf("after one pause the lag is %v", g.Read(start))
 	}
 	for range 20 {
@@ -51,7 +51,7 @@ func TestOnePauseDoesNotMakeANodeBusyAndSteadyWaitingDoes(t *testing.T) {
 func TestALagThatNothingRenewsFades(t *testing.T) {
 	var g Gauge
 	for range 100 {
-		g.Waited(start, time.Hour)
+		g.Waited(start, 2*Busy)
 		g.Voted(start, votes(time.Hour, time.Hour))
 	}
 	if soon, later := g.Read(start.Add(time.Second)), g.Read(start.Add(time.Minute)); soon <= Busy || later > Calm {
@@ -59,8 +59,8 @@ func TestALagThatNothingRenewsFades(t *testing.T) {
 	}
 }
 
-func TestTheTimeoutFollowsTheLagWithinBounds(t *testing.T) {
-	for lag, want := range map[time.Duration]time.Duration{0: time.Second, Calm: time.Second, Busy: 3200 * time.Millisecond, time.Hour: 5600 * time.Millisecond} {
+func TestTheTimeoutGrowsWithTheLag(t *testing.T) {
+	for lag, want := range map[time.Duration]time.Duration{0: time.Second, Calm: time.Second, Busy: 3200 * time.Millisecond, 2 * Busy: 5600 * time.Millisecond, 2*Busy + time.Second: 11600 * time.Millisecond} {
 		if got := Timeout(lag); got != want {
 			t.Errorf("at a lag of %v the timeout is %v, want %v", lag, got, want)
 		}
