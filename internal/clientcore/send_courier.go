@@ -84,7 +84,6 @@ type route struct {
 	accepted uint64
 	latest   time.Time // of the offers
 	told     time.Time // when a member first said to wait, if none has accepted since
-	full     bool      // and that the section takes no more
 	inquired time.Time
 	rewound  bool
 	ahead    *prefetch // of the recipient's chain, if that had expired
@@ -154,7 +153,7 @@ func (k *courier) step(now time.Time) time.Time {
 	if len(r.offers) > 0 {
 		due = timer.Earlier(due, k.inquire(r, now))
 	}
-	if batch := k.nextBatch(r); len(batch) > 0 && len(r.offers) < maxCalls && !r.full {
+	if batch := k.nextBatch(r); len(batch) > 0 && len(r.offers) < maxCalls && r.told.IsZero() {
 		next := r.latest.Add(time.Duration(len(r.offers)) * spacing)
 		if !now.Before(next) {
 			k.save(r, batch)
@@ -205,9 +204,6 @@ func (k *courier) waiting(e call.Waiting) {
 		sender.resize(1)
 	} else if sender.open >= sender.window {
 		sender.resize(sender.window + 1) // this stream must not hold up those to other destinations
-	}
-	if r != nil {
-		r.full = r.full || e.Full
 	}
 	k.nudge()
 }
@@ -389,7 +385,7 @@ func (k *courier) progress(server *member, took time.Duration) {
 	}
 	k.passed, k.failures, k.waits, k.paired = nil, 0, 0, false
 	if r := k.route; r != nil {
-		r.told, r.full = time.Time{}, false
+		r.told = time.Time{}
 	}
 }
 

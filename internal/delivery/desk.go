@@ -95,6 +95,7 @@ func (d *Desk) Touched(slot stream.Slot, before, after *stream.Entry) {
 		d.track(slot, before, after)
 	case after.Head.Number > before.Head.Number:
 		d.announce(slot, after.Stream.Recipient, before.Head.Number)
+		d.spread.note(d.Env.Now, int(after.Head.Number-before.Head.Number)+int((after.Bytes-before.Bytes)/weightBytes))
 	case after.Head.Number < before.Head.Number:
 		// Nothing records how far each reader was served, so it would get the messages twice when they return.
 		for _, r := range slices.Clone(d.mailboxes[before.Stream.Recipient]) {

@@ -52,8 +52,9 @@ type errand struct {
 	certificate *mail.Attestation
 	shared      *mail.Attestation // the one that the members have been given for their turns
 	parcels     []*parcel
-	prompt      time.Time // until when a receipt would be
-	located     time.Time // when the destination's members were last asked for
+	news        *chain.Proof // of the destination's key, for the members
+	prompt      time.Time    // until when a receipt would be
+	located     time.Time    // when the destination's members were last asked for
 }
 
 // share is what an errand adds to the window and to the breaker.
@@ -86,10 +87,10 @@ func (d *Desk) become(e *errand, state errandState) {
 	case carried:
 		now.inFlight = e.weight
 		if d.Env.Now.Before(d.breaker.busy[now.section]) {
-			now.overdue = e.held
+			now.overdue = e.weight
 		}
 	case overdue:
-		now.overdue = e.held
+		now.overdue = e.weight
 	}
 	d.window.inFlight += now.inFlight - e.share.inFlight
 	d.breaker.add(e.share.section, -e.share.overdue)

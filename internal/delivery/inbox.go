@@ -37,6 +37,7 @@ type inboxes struct {
 	cache      *quota.Pool[quorum.PublicKey]
 	recordings map[stream.Slot]*recording // the latest of each inbox
 	receipts   map[stream.Slot]issued
+	spread     spread
 }
 
 func newInboxes() inboxes {
@@ -94,7 +95,10 @@ func (d *Desk) Parcel(packet *relay.Arrival, m *peer.Parcel) {
 	case !d.Atlas.Seated():
 		d.Atlas.Await(func() { d.Parcel(packet, m) })
 	default:
-		if a := d.keep(packet, m); a != nil {
+		if helper := d.helperFor(m); helper.Key != d.Env.Self.Key && !packet.Shared {
+			d.prove(packet, m)
+			packet.ShareWith(helper)
+		} else if a := d.keep(packet, m); a != nil {
 			d.greet(a)
 			d.prove(packet, m)
 		}
@@ -135,7 +139,7 @@ func (d *Desk) greet(a *arrival) {
 // prove sends what the source lacks of this section's key back along the path, which adds the trail. It gets there before the receipt.
 func (d *Desk) prove(packet *relay.Arrival, m *peer.Parcel) {
 	own, source := d.Atlas.Own().Ref, d.Atlas.Head(mail.AddressOf(m.Stream.Sender)).Prefix
-	if m.Knows == (chain.Ref{}) || !packet.Fresh() {
+	if m.Knows == (chain.Ref{}) || !packet.Fresh() || packet.Shared {
 		return
 	}
 	if links := d.Atlas.LinksSince(source, m.Knows, own); len(links) > 0 || m.WantsTrail {

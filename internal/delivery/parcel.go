@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternet/lanternet/chain"
@@ -76,17 +77,18 @@ func (d *Desk) relay(e *errand, p *parcel, key chain.Ref) {
 	}
 	d.Relay.Send(e.stream.Recipient, m, subject, 0, func(answer *peer.Answer) {
 		if outcome, ok := peer.DecodeAs[*peer.Outcome](answer.Body); ok && answer.Subject != nil && d.alive(e) {
-			d.learn(e, *answer.Subject, &chain.Proof{Links: outcome.Links, Trail: answer.Trail})
+			e.news = cmp.Or(d.learn(e, *answer.Subject, outcome.Links, answer.Trail), e.news)
 		}
 	})
 }
 
-// learn takes what has come of the proof of a destination's key.
-func (d *Desk) learn(e *errand, key chain.Ref, proof *chain.Proof) {
-	trail := proof.Trail
-	if (len(proof.Links) == 0 || !d.Atlas.Learn(proof)) && len(trail) > 0 && d.lacksTrail(e, key) {
+// learn takes what has come of the proof of a destination's key. If that was news, it returns what the other members will need of it.
+func (d *Desk) learn(e *errand, key chain.Ref, links []chain.Link, trail []chain.Vouch) *chain.Proof {
+	news := d.Atlas.Arrived(links, trail)
+	if news == nil && len(trail) > 0 && d.lacksTrail(e, key) {
 		d.Atlas.KeepTrail(key, trail)
 	}
+	return news
 }
 
 // Greeting takes a destination's request for a parcel's certificate. Only those whom the parcel has passed know its token.

@@ -37,11 +37,7 @@ func (d *Desk) Receipted(from quorum.PublicKey, m *peer.Receipt) {
 		}
 		d.Env.Cause.Useful = true
 		d.breaker.heard(d.Env.Now, receipt.Key.Prefix, m.Busy && !receipt.Key.Prefix.Overlaps(d.Atlas.Own().Prefix))
-		if release.Hint = d.Atlas.Hint(receipt); urgent {
-			d.Env.SendAll(d.Atlas.Own().Members, release)
-		} else {
-			d.Env.Mention(d.Atlas.Own().Members, release)
-		}
+		d.announceReceipt(e, release, sends, urgent)
 		for _, s := range sends {
 			if s.state == ended {
 				d.blame(s)
@@ -51,6 +47,22 @@ func (d *Desk) Receipted(from quorum.PublicKey, m *peer.Receipt) {
 			d.offer(e, &chain.Contact{Key: from}) // what could not go with it follows to the same node
 		}
 	})
+}
+
+// announceReceipt passes a receipt on to the members, with any new links but to those that have had them with their sends.
+func (d *Desk) announceReceipt(e *errand, release *peer.Release, sends []*send, urgent bool) {
+	tell, members := d.Env.Mention, d.Atlas.Own().Members
+	if urgent {
+		tell = d.Env.SendAll
+	}
+	if release.Hint = d.Atlas.Hint(release.Attestation); e.news != nil {
+		answered := func(node chain.Node) bool {
+			return slices.ContainsFunc(sends, func(s *send) bool { return s.via == node.Key && s.state == ended })
+		}
+		members = slices.DeleteFunc(slices.Clone(members), answered)
+		release.Proof, e.news = e.news, nil
+	}
+	tell(members, release)
 }
 
 func releaseFor(receipt *mail.Attestation, hint quorum.Hint) *peer.Release {
@@ -63,8 +75,7 @@ func (d *Desk) Delivered(from quorum.PublicKey, m *peer.Delivered) {
 	if !ok || !d.fellow(from) {
 		return
 	}
-	m.Proof.Bases, m.Proof.Checkpoint = nil, nil
-	d.learn(e, m.Receipt.Key, &m.Proof)
+	d.learn(e, m.Receipt.Key, m.Proof.Links, m.Proof.Trail)
 	d.Trust.Admit(m.Receipt.Key, from, func() { d.release(releaseFor(&m.Receipt, m.Hint), m.Path) })
 }
 
@@ -79,6 +90,9 @@ func (d *Desk) Release(from quorum.PublicKey, m *peer.Release) {
 		return
 	}
 	if m.FromFarEnd() {
+		if m.Proof != nil && d.fellow(from) {
+			d.Atlas.Learn(m.Proof)
+		}
 		d.Trust.Admit(m.Attestation.Key, from, func() { d.release(m, nil) })
 	}
 }

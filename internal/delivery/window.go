@@ -13,7 +13,7 @@ import (
 // The window is for mail that is on its way, and the circuit breaker for mail that is overdue.
 
 const (
-	// The window counts messages, and a further one for each weightBytes of them.
+	// Both count messages, and a further one for each weightBytes of them.
 	weightBytes = 8 << 10
 	// At its least it still fills a round, and at its most it carries 10,000 messages a second at 0.8 s each.
 	leastWindow, firstWindow, mostWindow = 12, 48, 8192

@@ -130,7 +130,7 @@ func TestWaitingAgainDoesNotRenewTheTimeAllowed(t *testing.T) {
 	}
 	e.Wait(&list, again)
 	for range 10 {
-		e.Now = e.Now.Add(waitFor / 3)
+		e.Now = e.Now.Add((waitTimeouts * time.Second) / 3)
 		e.Resume(&list)
 	}
 	if runs != 3 || list.Len() != 0 {

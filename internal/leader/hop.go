@@ -123,8 +123,9 @@ func (l *Leaders) Confirmed(from quorum.PublicKey, m *peer.Confirm) {
 	if s == l.atlas.Own() {
 		return
 	}
-	if _, known := l.hop(s); !known || m.Leader == from {
+	if _, known := l.hop(s); (!known || m.Leader == from) && l.hops[s.Prefix] != from {
 		l.hops[s.Prefix] = from
+		l.wake() // it may be a landmark
 	}
 	if leader, ok := s.Find(m.Leader); ok && m.Leader != l.hops[s.Prefix] {
 		l.probe(s, leader)

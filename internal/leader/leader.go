@@ -41,7 +41,9 @@ type Leaders struct {
 	peers map[quorum.PublicKey]*health
 	hops  map[address.Prefix]quorum.PublicKey // by neighbour
 	lap   int                                 // the seat to measure next
-	timer env.Timer
+	// landmarks are the leaders of neighbours by which the members are scored, as the leader last said.
+	landmarks []quorum.PublicKey
+	timer     env.Timer
 	// When it last looked at the peers, and when also at those that did not answer.
 	looked, upkept time.Time
 }
@@ -114,6 +116,23 @@ func (l *Leaders) Leader() chain.Contact {
 
 // Leads reports whether the node is its own leader.
 func (l *Leaders) Leads() bool { return l.Leader().Key == l.env.Self.Key }
+
+// Helpers returns up to so many members among which a leader with too much mail can share it. It is the first itself.
+func (l *Leaders) Helpers(count int) []chain.Contact {
+	helpers := []chain.Contact{l.env.Self}
+	if count <= 1 {
+		return helpers
+	}
+	members := slices.DeleteFunc(l.candidates(), func(node chain.Node) bool {
+		return node.Key == l.env.Self.Key || l.mute(node.Key) || l.Trip(node.Key) == 0
+	})
+	// The nearest are as central as the leader, and cost a parcel the least time.
+	slices.SortStableFunc(members, func(a, b chain.Node) int { return cmp.Compare(l.Trip(a.Key)/near, l.Trip(b.Key)/near) })
+	for _, node := range members[:min(count-1, len(members))] {
+		helpers = append(helpers, node.Contact)
+	}
+	return helpers
+}
 
 // Failed passes over a leader that left undone what this node could then do itself.
 func (l *Leaders) Failed(node quorum.PublicKey) {

@@ -1,27 +1,35 @@
 package leader
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
 
+// A member's score is its mean squared round trip to the others, who stand for the clients too. But 25 are a small sample,
+// and a receipt also waits for the way between two leaders. So the leaders of a few neighbours count as landmarks, which
+// draws all leaders to one part of the world. Only neighbours with lower prefixes do, or two could chase each other for ever.
+
 const (
-	// A new member is pinged so often. The first ping pays for a handshake, and the second may meet a busy moment.
+	// A new member or landmark is pinged so often. The first ping pays for a handshake, and the second may meet a busy moment.
 	introductions = 3
-	// Only so many members tell all when their scores change. The others' go with their pings and pongs.
+	// Only so many members have a score at all. The others would not lead anyway, and need not keep telling everyone.
 	contenders = 2 * standing
+	// The landmarks together count this much beside the members. With more, a badly placed one would draw all the others after it.
+	landmarkWeight = 0.5
 	// Members whose round trips are all within near score alike. Beyond that a score rises by one for each scoreStep.
 	near      = 5 * time.Millisecond
 	scoreStep = 1.08
 )
 
-// trip is the measuring of the round trip to one member.
+// trip is the measuring of the round trip to one node.
 type trip struct {
 	best   time.Duration // zero until it is known
 	pings  int
@@ -29,67 +37,109 @@ type trip struct {
 	pinged time.Time
 }
 
-// measure pings the members that are new, and now and then another. It tells all of a change in a
-// score that matters, which measures them again, and reports whether it is still at work.
+// measure pings the members and landmarks that are new, and now and then another member.
+// It tells all the members of any change that they need to know, and reports whether it is still at work.
 func (l *Leaders) measure(upkeep bool) (unsettled bool) {
-	members, self, score := l.atlas.Own().Members, l.health(l.env.Self.Key), l.reckon()
-	changed, mattered := score != self.score, l.contends()
-	self.score = score
-	changed = changed && (mattered || l.contends())
+	members, self := l.atlas.Own().Members, l.health(l.env.Self.Key)
+	news := false
+	if landmarks := l.ownLandmarks(); l.Leads() && !slices.Equal(landmarks, l.landmarks) {
+		l.landmarks, news = landmarks, true
+	}
+	if score, ok := l.reckon(); ok && score != self.score && (l.contends(score) || l.contends(self.score)) {
+		self.score, news = score, true
+	}
 	if upkeep {
 		l.lap++
 	}
-	for seat, node := range members {
+	for i, node := range slices.Concat(members, l.landmarkNodes()) {
 		h := l.health(node.Key)
 		fresh := h.pings < introductions && node.Key != l.env.Self.Key
 		due := fresh && l.env.Now.Sub(h.pinged) >= l.env.Timeout() && (h.pings == 0 || !l.env.Busy())
-		if due || changed || upkeep && seat == l.lap%len(members) {
+		if due || i < len(members) && (news || upkeep && i == l.lap%len(members)) {
 			l.ping(node.Contact, h)
 		}
 		unsettled = unsettled || fresh
 	}
-	return unsettled || changed
+	return unsettled || news
 }
 
-// contends reports whether the node has a score, and fewer than contenders members have a better one.
-func (l *Leaders) contends() bool {
-	candidates := l.candidates()
-	self := func(node chain.Node) bool { return node.Key == l.env.Self.Key }
-	return l.health(l.env.Self.Key).score != 0 && slices.ContainsFunc(candidates[:min(contenders, len(candidates))], self)
+// contends reports whether fewer than contenders other members that might lead are known to be as good as a score.
+func (l *Leaders) contends(score peer.Score) bool {
+	better := 0
+	for _, node := range l.candidates() {
+		if theirs := l.health(node.Key).score; node.Key != l.env.Self.Key && theirs != 0 && theirs <= score && !l.mute(node.Key) {
+			better++
+		}
+	}
+	return score != 0 && better < contenders
+}
+
+// ownLandmarks returns the hops in the lowest of the neighbours that lie below the node's section.
+func (l *Leaders) ownLandmarks() (landmarks []quorum.PublicKey) {
+	order := func(a, b atlas.Section) int {
+		first, second := a.Prefix.First(), b.Prefix.First()
+		return bytes.Compare(first[:], second[:])
+	}
+	for _, s := range slices.SortedFunc(slices.Values(l.atlas.Neighbours()), order) {
+		if hop, ok := l.hops[s.Prefix]; ok && order(s, *l.atlas.Own()) < 0 && len(landmarks) < peer.MaxLandmarks {
+			landmarks = append(landmarks, hop)
+		}
+	}
+	return landmarks
+}
+
+// landmarkNodes returns those of the landmarks that are members of neighbours.
+func (l *Leaders) landmarkNodes() (nodes []chain.Node) {
+	for _, key := range l.landmarks {
+		if s := l.sectionOf(key); s != nil && s != l.atlas.Own() {
+			if node, ok := s.Find(key); ok {
+				nodes = append(nodes, node)
+			}
+		}
+	}
+	return nodes
 }
 
 func (l *Leaders) ping(to chain.Contact, h *health) {
 	if to.Key != l.env.Self.Key {
 		h.pings, h.nonce, h.pinged = h.pings+1, l.env.Rand.Uint64(), l.env.Now
-		l.env.Send(to, &peer.Ping{Nonce: h.nonce, Score: l.health(l.env.Self.Key).score})
+		l.env.Send(to, &peer.Ping{Nonce: h.nonce, Score: l.health(l.env.Self.Key).score, Landmarks: l.landmarks})
 	}
 }
 
-// trips returns the known round trips to the members, shortest first. The node's own is zero.
-func (l *Leaders) trips() []time.Duration {
-	trips := []time.Duration{0}
-	for _, key := range l.atlas.Own().Roster {
-		if h, ok := l.peers[key]; ok && h.best > 0 {
-			trips = append(trips, h.best)
+// trips returns the known round trips to some nodes, shortest first. The node's own is zero.
+func (l *Leaders) trips(nodes []quorum.PublicKey) (trips []time.Duration) {
+	for _, key := range nodes {
+		if trip := l.Trip(key); trip > 0 || key == l.env.Self.Key {
+			trips = append(trips, trip)
 		}
 	}
 	slices.Sort(trips)
 	return trips
 }
 
-// reckon returns the node's score, or zero until a quorum has been measured. It is the mean cube of its round
-// trips. The members stand for the clients and the other sections too, and it is the farthest that set the slowest waits.
-func (l *Leaders) reckon() peer.Score {
-	trips := l.trips()
-	if len(trips) < l.atlas.Own().Roster.Quorum() {
-		return 0
+// reckon returns the node's score, once a quorum and the landmarks have been measured.
+func (l *Leaders) reckon() (peer.Score, bool) {
+	roster := l.atlas.Own().Roster
+	members, landmarks := l.trips(roster), l.trips(l.landmarks)
+	measuring := func(node chain.Node) bool { return l.health(node.Key).pings < introductions }
+	if len(members) < roster.Quorum() || slices.ContainsFunc(l.landmarkNodes(), measuring) {
+		return 0, false
 	}
-	sum := 0.0
+	mean := meanSquare(members)
+	if len(landmarks) > 0 {
+		mean = (mean + float64(landmarkWeight*meanSquare(landmarks))) / (1 + landmarkWeight)
+	}
+	return peer.Score(min(1+math.Log(mean)/(2*math.Log(scoreStep)), math.MaxUint8)), true
+}
+
+// meanSquare is in units of near.
+func meanSquare(trips []time.Duration) (mean float64) {
 	for _, trip := range trips {
 		distance := float64(max(trip, near)) / float64(near)
-		sum += float64(distance * distance * distance)
+		mean += float64(distance * distance) // the conversion forbids a fused operation, which only some processors have
 	}
-	return peer.Score(min(1+math.Log(sum/float64(len(trips)))/(3*math.Log(scoreStep)), math.MaxUint8))
+	return mean / float64(len(trips))
 }
 
 // Trip returns the round trip to a member, or zero if it is not known.
@@ -102,15 +152,19 @@ func (l *Leaders) Trip(node quorum.PublicKey) time.Duration {
 
 // Reach returns the round trips within which the node reaches a quorum, and nine in ten of the members.
 func (l *Leaders) Reach() (toQuorum, toMost time.Duration) {
-	trips := l.trips()
+	roster := l.atlas.Own().Roster
+	trips := l.trips(roster)
+	if len(trips) == 0 {
+		return 0, 0
+	}
 	last := len(trips) - 1
-	return trips[min(max(l.atlas.Own().Roster.Quorum()-1, 0), last)], trips[last-len(trips)/10]
+	return trips[min(roster.Quorum()-1, last)], trips[last-len(trips)/10]
 }
 
-// Ping answers a peer, and notes a member's score.
+// Ping answers a peer, and notes what a member says of itself.
 func (l *Leaders) Ping(from quorum.PublicKey, m *peer.Ping) {
-	l.env.Send(chain.Contact{Key: from}, &peer.Pong{Nonce: m.Nonce, Score: l.health(l.env.Self.Key).score})
-	l.scored(from, m.Score)
+	l.env.Send(chain.Contact{Key: from}, &peer.Pong{Nonce: m.Nonce, Score: l.health(l.env.Self.Key).score, Landmarks: l.landmarks})
+	l.told(from, m)
 }
 
 // Pong times the answer to a ping.
@@ -121,12 +175,20 @@ func (l *Leaders) Pong(from quorum.PublicKey, m *peer.Pong) {
 	}
 	took := max(l.env.Now.Sub(h.pinged), time.Microsecond)
 	h.best = min(cmp.Or(h.best, took), took)
-	l.scored(from, m.Score)
+	l.told(from, (*peer.Ping)(m))
 }
 
-func (l *Leaders) scored(node quorum.PublicKey, score peer.Score) {
-	if l.atlas.Own().Roster.Has(node) && l.health(node).score != score {
-		l.peers[node].score = score
+// told notes a member's score, and the leader's landmarks.
+func (l *Leaders) told(node quorum.PublicKey, m *peer.Ping) {
+	if !l.atlas.Own().Roster.Has(node) {
+		return
+	}
+	if h := l.health(node); h.score != m.Score {
+		h.score = m.Score
+		l.wake()
+	}
+	if !slices.Equal(l.landmarks, m.Landmarks) && l.Leader().Key == node {
+		l.landmarks = m.Landmarks
 		l.wake()
 	}
 }

@@ -44,6 +44,7 @@ type Packet struct {
 	Path    []Hop // the relays so far, of a first attempt
 	Confirm bool  // the sender wants to hear that this hop has it
 	Passed  bool  // a member of the destination has passed it to its leader
+	Shared  bool  // and that one to a helper
 }
 
 // MaxAttempt bounds Packet.Attempt.
@@ -59,6 +60,7 @@ func (m *Packet) Code(c *wire.Coder) {
 	wire.List(c, &m.Path, MaxHops)
 	c.Bool(&m.Confirm)
 	c.Bool(&m.Passed)
+	c.Bool(&m.Shared)
 }
 
 // ID covers all that relays must not change, so an altered copy cannot pass for the original.
@@ -117,16 +119,21 @@ func (m *Confirm) Code(c *wire.Coder) { m.Leader.Code(c) }
 // Score says how far a member is from the others, on its own word. Lower is better, but zero is unknown.
 type Score uint8
 
-// Ping measures a round trip, and tells the sender's score.
+// MaxLandmarks bounds the leaders of neighbours by which a section's members are scored.
+const MaxLandmarks = 3
+
+// Ping measures a round trip, and tells the sender's score and the landmarks that it goes by.
 type Ping struct {
-	Nonce uint64
-	Score Score
+	Nonce     uint64
+	Score     Score
+	Landmarks []quorum.PublicKey
 }
 
 // Code implements the canonical encoding.
 func (m *Ping) Code(c *wire.Coder) {
 	c.Uint(&m.Nonce)
 	wire.Small(c, &m.Score, math.MaxUint8)
+	wire.List(c, &m.Landmarks, MaxLandmarks)
 }
 
 // Pong answers a Ping.

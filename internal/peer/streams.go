@@ -142,14 +142,16 @@ func (m *Objection) Code(c *wire.Coder) {
 }
 
 // Release passes on a receipt or an acknowledgement, so that members may drop bodies.
-// It brings no links, since it may be only the sender that lacked them.
 type Release struct {
 	stream.Update
 	Hint quorum.Hint // for the receipt
+	// Proof is of the receipt's key, if that was news to the coordinator. The members have heard what it has, so they lack it too.
+	Proof *chain.Proof
 }
 
 // Code implements the canonical encoding.
 func (m *Release) Code(c *wire.Coder) {
 	m.Update.Code(c)
 	m.Hint.Code(c)
+	wire.Optional(c, &m.Proof)
 }

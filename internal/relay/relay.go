@@ -226,6 +226,14 @@ func (a *Arrival) PassTo(member chain.Contact) {
 	a.relay.hand(a.flight, member, onward)
 }
 
+// ShareWith hands the packet from the leader to a helper, which serves it whoever it takes the leader to be.
+func (a *Arrival) ShareWith(helper chain.Contact) {
+	onward := *a.Packet
+	onward.Passed, onward.Shared = true, true
+	onward.Salt++ // the helper may have passed this very packet on, and would drop a copy
+	a.relay.hand(a.flight, helper, onward)
+}
+
 func (r *Relay) route(f *flight, packet *peer.Packet) {
 	if own := r.atlas.Own(); own.Prefix.Contains(packet.To) && own.Roster.Has(r.env.Self.Key) {
 		r.Arrive(&Arrival{packet, r, f})
@@ -236,7 +244,7 @@ func (r *Relay) route(f *flight, packet *peer.Packet) {
 
 func (r *Relay) forward(f *flight, packet *peer.Packet) {
 	onward := *packet
-	onward.Hops, onward.Passed = packet.Hops+1, false
+	onward.Hops, onward.Passed, onward.Shared = packet.Hops+1, false, false
 	if !f.wide && len(packet.Path) < peer.MaxHops {
 		hop := peer.Hop{Prefix: r.atlas.Own().Prefix, Node: r.env.Self.Key, Took: r.env.Now.Sub(f.since)}
 		onward.Path = append(slices.Clip(packet.Path), hop)
