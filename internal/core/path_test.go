@@ -1,0 +1,36 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// Every parcel and every offer is passed to the destination's leader, which so learns its token.
+// This one records nothing, and greets the source again and again under keys that it makes up.
+func TestALeaderCannotUseUpTheGreetingsForAnOffer(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	leader := w.nodes[seats]
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		packet, ok := m.(*peer.Packet)
+		if !ok || to != leader.Key {
+			return true
+		}
+		w.send(leader.Key, from.Key, &peer.Confirm{Leader: leader.Key})
+		parcel, ok := peer.DecodeAs[*peer.Parcel](packet.Body)
+		for i := 0; ok && i < 8; i++ {
+			w.send(leader.Key, parcel.From.Key, &peer.Greeting{Token: parcel.Token, After: uint64(100 + i)})
+			w.send(secret("puppet", i).Public(), parcel.From.Key, &peer.Greeting{Token: parcel.Token, After: 100})
+		}
+		return !ok
+	}
+	s := w.writer(0)
+	id := w.call(w.nodes[0], call.Send{Messages: s.write(1, 1)})
+	if w.run(5 * time.Second); w.outcome(id) != nil {
+		t.Errorf("after 5 s: %v", w.outcome(id))
+	}
+}
