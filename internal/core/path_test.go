@@ -1,11 +1,13 @@
 package core_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -32,5 +34,24 @@ func TestALeaderCannotUseUpTheGreetingsForAnOffer(t *testing.T) {
 	id := w.call(w.nodes[0], call.Send{Messages: s.write(1, 1)})
 	if w.run(5 * time.Second); w.outcome(id) != nil {
 		t.Errorf("after 5 s: %v", w.outcome(id))
+	}
+}
+
+// A member forwards first messages that nobody has signed to each of the others.
+func TestAMemberCannotUseUpTheRationOfNewStreams(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0)
+	liar, junk := w.nodes[seats-1], w.writer(0)
+	message := junk.write(1, 1)[0]
+	message.Signature[63] = 255
+	for i, n := range w.nodes[:seats-1] {
+		for range 101 {
+			w.tell(n, liar.Key, slices.Repeat([]peer.Message{&peer.Forward{Messages: []mail.Message{message}}}, 100)...)
+		}
+		s := w.writer(byte(1 + i))
+		id := w.call(n, call.Send{Messages: s.write(1, 1)})
+		if w.run(0); w.outcome(id) != nil {
+			t.Errorf("an honest sender got: %v", w.outcome(id))
+		}
 	}
 }

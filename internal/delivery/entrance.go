@@ -150,11 +150,6 @@ func (d *Desk) takeOne(s *send, entry *stream.Entry) error {
 	if err := d.room(entry, fresh); err != nil {
 		return err
 	}
-	if s.remote() && fresh[0].Number() == 1 {
-		if err := d.hosts.open(d.Env.Now, quota.Host{}); err != nil {
-			return err
-		}
-	}
 	if err := d.verify(fresh); err != nil {
 		return err
 	}
