@@ -1,12 +1,15 @@
 package core_test
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -54,4 +57,21 @@ func TestAMemberCannotUseUpTheRationOfNewStreams(t *testing.T) {
 			t.Errorf("an honest sender got: %v", w.outcome(id))
 		}
 	}
+}
+
+// Two strangers send the smallest parcels, each with the longest path. Not parallel, since it weighs the heap.
+func TestParcelsWithoutCertificatesTakeBoundedMemory(t *testing.T) {
+	w := newNetwork(t, 0)
+	s, strangers, before := w.writer(0), []quorum.PublicKey{secret("one").Public(), secret("two").Public()}, heap()
+	for i := range uint64(10_000) {
+		parcel := &peer.Parcel{From: chain.Contact{Key: strangers[i%2]}, Token: i, Stream: s.stream}
+		w.tell(w.nodes[0], strangers[i%2], &peer.Packet{
+			Cargo: peer.Cargo{Body: peer.Encode(parcel)}, To: s.stream.Recipient, Path: make([]peer.Hop, peer.MaxHops),
+		})
+		w.flying = nil
+	}
+	if grown := heap() - before; grown > 24<<20 {
+		t.Errorf("the node keeps %d MiB for them", grown>>20)
+	}
+	runtime.KeepAlive(w)
 }

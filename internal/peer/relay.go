@@ -63,6 +63,12 @@ func (m *Packet) Code(c *wire.Coder) {
 	c.Bool(&m.Shared)
 }
 
+// Size is about the most memory that keeping the packet takes.
+func (m *Packet) Size() int {
+	const hop = 128
+	return m.Cargo.Size() + len(m.Path)*hop
+}
+
 // ID covers all that relays must not change, so an altered copy cannot pass for the original.
 func (m *Packet) ID(n *chain.Network) quorum.Hash {
 	return n.Digest("packet", &Packet{Cargo: Cargo{Body: m.Body, Subject: m.Subject}, To: m.To, Attempt: m.Attempt, Salt: m.Salt})
