@@ -75,3 +75,48 @@ func TestParcelsWithoutCertificatesTakeBoundedMemory(t *testing.T) {
 	}
 	runtime.KeepAlive(w)
 }
+
+// A section signs a receipt for any position that it holds. So whoever keeps back the one for a whole run can
+// give out one for each message in turn, each just in time. This plays such a one until a run has had its last.
+func (w *network) drip(s writer, run []mail.Message, every time.Duration, to []*node, done func() bool) (took time.Duration) {
+	for i := 0; i < len(run) && !done(); i++ {
+		s.at = run[i].Position(w.Network)
+		for _, n := range to {
+			w.send(secret("stranger").Public(), n.Key, &peer.Release{Update: stream.Update{Stream: s.stream, Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}}})
+		}
+		w.run(every)
+		took += every
+	}
+	return took
+}
+
+// The destination's leader has the run recorded, and keeps the receipt. The run fills its source's window.
+func TestATrickleOfReceiptsPutsOffNoOffer(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		return from != w.nodes[seats] || !is[*peer.Receipt](m)
+	}
+	s := w.writer(0)
+	run := s.write(100, 1)
+	id := w.call(w.nodes[0], call.Send{Messages: run})
+	if took := w.drip(s, run, 900*time.Millisecond, w.nodes[:seats], func() bool { return w.outcome(id) == nil }); took > 5*time.Second {
+		t.Errorf("the run took %v", took)
+	}
+}
+
+// The source's coordinator has a run accepted and recorded, and lets out one receipt at a time.
+func TestATrickleOfReceiptsPutsOffNoTurn(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	s, honest := w.writer(0), w.nodes[1:seats]
+	run := s.write(100, 1)
+	for _, n := range honest {
+		w.tell(n, w.nodes[0].Key, &peer.Propose{Key: w.status(n).Ref, Items: []peer.Item{{Update: stream.Update{Stream: s.stream, Messages: run}, Position: s.at}}})
+	}
+	stranger := secret("stranger").Public()
+	w.send(stranger, w.nodes[seats].Key, certified(stranger, 1, peer.Parcel{Messages: run}, nil, *w.attest(mail.Outbox, &s))...)
+	if took := w.drip(s, run, 4*time.Second, honest, func() bool { return w.status(honest[0]).Held == 0 }); took > 30*time.Second {
+		t.Errorf("the run took %v", took)
+	}
+}

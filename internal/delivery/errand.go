@@ -37,6 +37,7 @@ type errand struct {
 	stream mail.Stream
 	state  errandState
 	since  time.Time // when it last made progress
+	owed   uint64    // the number that a receipt must reach to be progress
 	held   int       // messages that can still be delivered
 	weight int       // of those, in the window
 	share  share     // what it is counted as at present
@@ -104,7 +105,7 @@ func (d *Desk) track(slot stream.Slot, before, after *stream.Entry) {
 	e := d.errand(slot, after.Stream)
 	weight, state := e.weight, e.state
 	if e.held == 0 {
-		e.since = d.Env.Now
+		e.since, e.owed = d.Env.Now, after.Head.Number
 	}
 	d.weigh(e, after)
 	if after.Head.Number < before.Head.Number {
@@ -113,9 +114,13 @@ func (d *Desk) track(slot stream.Slot, before, after *stream.Entry) {
 	if after.Released != before.Released {
 		if state != watched {
 			d.window.receipted(d.Env.Now, d.Env.Lag(), max(weight-e.weight, 0))
-			state = carried
 		}
-		d.progress(e, after)
+		d.receipted(e, after)
+		// A section signs for any position that it holds, so one member could put off every retry with a receipt for each message in turn.
+		if after.Released.Number >= min(e.owed, after.Head.Number) {
+			state = min(state, carried)
+			d.progress(e, after)
+		}
 	}
 	d.become(e, state)
 	if after.Forked && !before.Forked {
@@ -147,15 +152,19 @@ func (d *Desk) rollBack(e *errand, head uint64) {
 	}
 }
 
-// progress follows a receipt, whichever way it came. A sync or a proposal may bring one, and then no release need follow.
-func (d *Desk) progress(e *errand, entry *stream.Entry) {
-	e.since = d.Env.Now
+// receipted follows a receipt, whichever way it came. A sync or a proposal may bring one, and then no release need follow.
+func (d *Desk) receipted(e *errand, entry *stream.Entry) {
 	d.forgetParcels(e, func(p *parcel) bool { return p.number <= entry.Released.Number })
 	if receipt := entry.Attestation; receipt != nil && slices.ContainsFunc(e.sends, func(s *send) bool {
 		return s.last <= receipt.Position.Number && d.usable(receipt, s.known)
 	}) {
 		d.deliver(e, receipt, nil)
 	}
+}
+
+// progress starts the wait afresh for what an outbox still holds.
+func (d *Desk) progress(e *errand, entry *stream.Entry) {
+	e.since, e.owed = d.Env.Now, entry.Head.Number
 	if d.Env.Stop(&e.timer); e.state != watched && (e.rounds == 0 || e.certificate != nil && e.certificate.Position.Number > entry.Released.Number) {
 		d.expectReceipt(e)
 	}

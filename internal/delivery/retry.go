@@ -32,8 +32,11 @@ const (
 	relocateEvery = 15 * time.Second
 )
 
-// expectReceipt has an errand that this node carries offered again, unless a receipt comes within a timeout.
+// expectReceipt has an errand that this node carries offered again, unless all that is certified has its receipt within a timeout.
 func (d *Desk) expectReceipt(e *errand) {
+	if a := e.certificate; a != nil && a.Position.Number > d.Ledger.Get(mail.Outbox, e.stream).Released.Number {
+		e.owed = a.Position.Number
+	}
 	d.Env.Set(&e.timer, d.Env.Timeout(), func() {
 		d.weigh(e, d.Ledger.Get(mail.Outbox, e.stream))
 		if d.retire(e) {
