@@ -1,0 +1,18 @@
+package main
+
+// pathAttacks are the holes of journal/path-attacks.md.
+func pathAttacks() []mutant {
+	core := func(tests string) suite { return suite{pkg: "./internal/core", tests: tests} }
+	return []mutant{
+		{
+			"attack: any receipt is progress",
+			"internal/delivery/errand.go", "after.Released.Number >= min(e.owed, after.Head.Number)", "true",
+			core("ATrickleOfReceipts"), "the run took",
+		},
+		{
+			"attack: a packet's path takes no memory",
+			"internal/peer/relay.go", "len(m.Path)*hop", "0*hop",
+			core("ParcelsWithoutCertificates"), "the node keeps",
+		},
+	}
+}
