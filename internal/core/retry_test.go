@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/peer"
@@ -32,19 +33,27 @@ func TestACoordinatorOffersALostParcelToOneMemberAfterAnother(t *testing.T) {
 	}
 }
 
+// The offer goes to the member whose turn it is by the clock, which in one second of four is the one that has crashed.
 func TestADestinationThatCrashesCostsNoTimeout(t *testing.T) {
 	t.Parallel()
-	w := newNetwork(t, 1).warm()
-	source, destination := w.nodes[0], w.nodes[seats]
-	w.pass = dropping[*peer.Certified]()
-	id := w.post(source)
-	w.run(0)
-	destination.machine, w.pass = nil, nil
-	for _, n := range slices.Concat(w.nodes[seats+1:], []*node{source}) {
-		w.turn(n, core.Lost{Peer: destination.Key})
+	prompt := 0
+	for second := range time.Duration(seats) {
+		w := newNetwork(t, 1).warm()
+		source, destination := w.nodes[0], w.nodes[seats]
+		w.run(second * time.Second)
+		w.pass = dropping[*peer.Certified]()
+		id := w.post(source)
+		w.run(0)
+		destination.machine, w.pass = nil, nil
+		for _, n := range slices.Concat(w.nodes[seats+1:], []*node{source}) {
+			w.turn(n, core.Lost{Peer: destination.Key})
+		}
+		if w.run(timeout / 2); w.outcome(id) == nil {
+			prompt++
+		}
 	}
-	if w.run(timeout / 2); w.outcome(id) != nil {
-		t.Error(w.outcome(id))
+	if prompt < seats-1 {
+		t.Errorf("%d of %d calls were served within half a timeout", prompt, seats)
 	}
 }
 
@@ -119,6 +128,42 @@ func TestASourceFindsADistantSectionsMembersAndOffersToThemDirect(t *testing.T) 
 			t.Errorf("the call got %v, and a relay has yet to lie: %v", w.outcome(id), lie)
 		}
 	}
+}
+
+// The members that the source has found all leave, one after another.
+func TestASourceFindsThemAgainOnceThoseThatItKnewHaveGone(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 2)
+	source, gone := w.nodes[0], slices.Clone(w.nodes[3*seats:])
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		return parcelIn(m) == nil || from.Address[0]>>6 == 3 || from == source && !among(w.nodes[:3*seats], to)
+	}
+	w.post(source)
+	w.run(5 * time.Second)
+	for _, old := range gone {
+		w.replace(old)
+	}
+	id := w.post(source)
+	if w.run(10 * time.Second); w.outcome(id) != nil {
+		t.Error(w.outcome(id))
+	}
+}
+
+// replace has a newcomer join a member's section, which is one of four, and the member leave.
+func (w *network) replace(old *node) {
+	n := w.add(address.Address{})
+	config := core.Config{Network: w.Network, Secret: n.secret, Endpoint: n.Endpoint, Within: old.Address.Prefix(2)}
+	var err error
+	if n.machine, err = core.New(config, n.store, w.now); err != nil {
+		w.Fatal(err)
+	}
+	w.turn(n)
+	w.run(30 * time.Second)
+	w.turn(old, core.Leave{})
+	if w.run(30 * time.Second); w.status(n).Stage != call.Member {
+		w.Fatalf("the newcomer is %v", w.status(n).Stage)
+	}
+	n.Address, old.machine = w.status(n).Node.Address, nil
 }
 
 // A coordinator accepts a message and sits on it. All the while it

@@ -5,6 +5,7 @@ package env
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
@@ -38,6 +39,7 @@ type Env struct {
 	Cause Cause
 
 	nonces nonceBook
+	said   []said
 	timers timer.Queue
 }
 
@@ -74,6 +76,24 @@ func (e *Env) Reject(what string, err error) {
 
 // Sign signs a digest with the node's key.
 func (e *Env) Sign(digest quorum.Hash) quorum.Signature { return e.Net.Sign(e.Secret, digest) }
+
+// Repeat is Sign for a statement that several peers ask for, or one several times. The latest few are not signed again.
+func (e *Env) Repeat(digest quorum.Hash) quorum.Signature {
+	if i := slices.IndexFunc(e.said, func(s said) bool { return s.digest == digest }); i >= 0 {
+		return e.said[i].signature
+	}
+	signature := e.Sign(digest)
+	e.said = append(e.said[max(0, len(e.said)+1-maxSaid):], said{digest, signature})
+	return signature
+}
+
+// maxSaid is enough for a vouch for each neighbour, and a Ready.
+const maxSaid = 16
+
+type said struct {
+	digest    quorum.Hash
+	signature quorum.Signature
+}
 
 // Jitter returns a random duration from three to five quarters of d.
 func (e *Env) Jitter(d time.Duration) time.Duration {

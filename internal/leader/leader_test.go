@@ -29,6 +29,7 @@ type world struct {
 	*testing.T
 	members []*member
 	flying  []letter
+	shift   int // how many steps further along the second section stands
 }
 
 type letter struct {
@@ -49,9 +50,11 @@ func newWorld(t *testing.T) *world {
 }
 
 func (w *world) settled() *world {
-	w.run(40 * time.Second)
+	w.run(time.Minute + 5*time.Second)
 	return w
 }
+
+func (w *world) place(i int) int { return i%seats + i/seats*w.shift }
 
 func (w *world) key(i int) quorum.PublicKey { return w.members[i].Self.Key }
 
@@ -70,7 +73,7 @@ func (w *world) run(d time.Duration) {
 		for from, m := range w.members {
 			for _, sent := range m.Flush(w) {
 				to := w.index(sent.To)
-				steps := max(from%seats-to%seats, to%seats-from%seats)
+				steps := max(w.place(from)-w.place(to), w.place(to)-w.place(from))
 				w.flying = append(w.flying, letter{from, to, m.Now.Add(time.Duration(steps) * tick), sent.Message})
 			}
 		}
@@ -112,13 +115,37 @@ func (w *world) relay(from int) (hops []int) {
 func TestAllFollowTheCentralMember(t *testing.T) {
 	w := newWorld(t)
 	w.run(5 * time.Second)
-	for i := range w.members {
-		if got := w.leaderOf(i); got != i/seats*seats+middle {
+	for i := range seats {
+		if got := w.leaderOf(i); got != middle {
 			t.Errorf("member %d follows %d", i, got)
 		}
 	}
 	if toQuorum, toMost := w.members[middle].Reach(); toQuorum != 4*tick || toMost != 6*tick {
 		t.Errorf("the leader reaches a quorum in %v, and most in %v", toQuorum, toMost)
+	}
+}
+
+func TestALeaderIsDrawnTowardsThatOfALowerNeighbourAndNotTheOtherWayRound(t *testing.T) {
+	w := newWorld(t)
+	w.shift = 8
+	w.settled()
+	for i := range w.members {
+		if got := w.leaderOf(i); i < seats && got != middle || i >= seats && (got >= seats+middle || got != w.leaderOf(seats)) {
+			t.Errorf("member %d follows %d", i, got)
+		}
+	}
+}
+
+func TestHelpersAreTheNearestMembersThatAnswer(t *testing.T) {
+	w := newWorld(t).settled()
+	m := w.members[middle]
+	m.Lost(w.key(middle - 1))
+	var helpers []int
+	for _, helper := range m.Helpers(3) {
+		helpers = append(helpers, w.index(helper.Key))
+	}
+	if len(helpers) != 3 || !slices.Equal(helpers[:2], []int{middle, middle + 1}) || helpers[2] != middle-2 && helpers[2] != middle+2 {
+		t.Errorf("the helpers are %v", helpers)
 	}
 }
 

@@ -66,7 +66,7 @@ func (m *Membership) answerAskers() {
 			m.passOnAnswers(t, chain.Contact{Key: a.key})
 			ready.Silent, ready.Recent, ready.Commitment = m.silent(), m.recentJoins(), m.commit(t)
 		}
-		ready.Signature = m.env.Sign(ready.Digest(m.env.Net, t.Ref.ID))
+		ready.Signature = m.env.Repeat(ready.Digest(m.env.Net, t.Ref.ID))
 		m.env.Promise(chain.Contact{Key: a.key}, ready)
 	}
 }

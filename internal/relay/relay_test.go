@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/atlas/atlastest"
+	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/internal/leader"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/relay"
@@ -133,6 +134,16 @@ func TestWidePacketsThatGetNoAnswersRunOutOfCredit(t *testing.T) {
 	b.Now = b.Now.Add(10 * time.Second)
 	if later := b.wide(false); burst != 32 || later != 2 {
 		t.Errorf("%d packets went wide, and %d more after 10 s", burst, later)
+	}
+}
+
+func TestWhileTheSectionIsBusyOneWidePacketTakesAllTheCredit(t *testing.T) {
+	b := newBench(t)
+	for range 100 {
+		b.Gauge.Waited(b.Now, 2*lag.Busy)
+	}
+	if got := b.wide(false); got != 1 {
+		t.Errorf("%d packets went wide", got)
 	}
 }
 

@@ -82,7 +82,7 @@ func (t *Trust) gather(v *vouching) {
 }
 
 func (t *Trust) vouchVote(gatherer quorum.PublicKey, by, neighbour chain.Ref) *peer.VouchVote {
-	signature := t.env.Sign(chain.VouchDigest(t.env.Net, by.ID, neighbour))
+	signature := t.env.Repeat(chain.VouchDigest(t.env.Net, by.ID, neighbour))
 	return &peer.VouchVote{For: neighbour.ID, Signature: signature, Commitment: t.commit(gatherer, by, neighbour)}
 }
 

@@ -33,7 +33,7 @@ func mutants() []mutant {
 		"	a.count(a.seat, &a.own.Status)", "	a.own.lock = nil\na.count(a.seat, &a.own.Status)",
 		suite{pkg: "./internal/agreement", tests: "TestChaos"}, "--- FAIL",
 	}, {
-		"trimming without a receipt", "internal/delivery/errand.go",
+		"trimming without a receipt", "internal/delivery/receipt.go",
 		"err := d.Atlas.Storable(receipt); err != nil", "err := error(nil); err != nil",
 		simulated("TestAFalseReceipt"), "(P[14]|liveness) at",
 	}, {
@@ -42,7 +42,7 @@ func mutants() []mutant {
 		forgers, "P1 at",
 	}, {
 		"recording a parcel unchecked", "internal/delivery/inbox.go",
-		"err := d.Atlas.Storable(a); err != nil", "err := error(nil); err != nil",
+		"err := d.Atlas.Storable(certificate); err != nil", "err := error(nil); err != nil",
 		forgers, "P1 at",
 	}, {
 		"taking a message without its sender's signature", "mail/message.go",
@@ -66,20 +66,16 @@ func mutants() []mutant {
 		forkers, "P2 at",
 	}, {
 		"never taking over from a coordinator", "internal/delivery/retry.go",
-		"takeoverAfter = ", "takeoverAfter = time.Hour + ",
+		"return env.Unhurried + ", "return time.Hour + env.Unhurried + ",
 		simulated("TestAFalseReceipt"), "P4 at",
 	}, {
-		"never carrying more in a retry", "internal/delivery/errand.go",
-		"retryBytes<<e.stride)", "retryBytes)",
-		suite{pkg: "./internal/core", tests: "TestAFullWindowGetsPastABlackHole"}, "--- FAIL",
-	}, {
-		"never widening a retry", "internal/relay/peers.go",
+		"never widening a question", "internal/relay/next.go",
 		"[...]int{1, 3, 6, 11}", "[...]int{1, 1, 1, 1}",
 		blackHoles, "P4 at",
 	}, {
-		"letting junk crowd out the answers", "internal/relay/peers.go",
+		"letting junk crowd out the answers", "internal/relay/next.go",
 		"const guardedWidth = 6", "const guardedWidth = 99",
-		blackHoles, "P4 at",
+		suite{pkg: "./internal/relay", tests: "TestJunkCannot"}, "answers were taken",
 	}, {
 		"letting a leader choose the next", "internal/agreement/message.go",
 		"c.Generation*golden>>48,", "uint64(c.Key[0]),",
@@ -89,11 +85,11 @@ func mutants() []mutant {
 		" || b.accounts[b.own].under(sectionMessages/members, sectionBytes/int64(members))", "",
 		simulated("TestStuffedOutboxesClose/stuff$"), "waited .* to be accepted, which is over",
 	}, {
-		"letting takeovers hold up clients' rounds", "internal/delivery/errand.go",
-		"Takeover: !e.mine", "Takeover: false",
+		"letting takeovers hold up clients' rounds", "internal/delivery/retry.go",
+		"Takeover: e.state == watched", "Takeover: false",
 		simulated("TestStuffedOutboxesClose/stuff_rivals"), "waited .* to be accepted, which is over",
 	}, {
-		"taking over without regard to who brought it", "internal/delivery/throttle.go",
+		"taking over without regard to who brought it", "internal/delivery/retry.go",
 		"d.Book.Payer(e.slot)", "allowance.Account{}",
 		simulated("TestThousandsOfStuffedStreams"), "the mail took .*, which is over",
 	}, {

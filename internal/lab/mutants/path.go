@@ -1,0 +1,387 @@
+package main
+
+import "slices"
+
+// messagePath takes each mechanism of the message path away in turn. ONLY=path: picks them all.
+func messagePath() []mutant {
+	all := slices.Concat(forwardingBugs(), leadingBugs(), flowControlBugs(), parcelsBugs(), retriesBugs())
+	for i := range all {
+		all[i].name = "path: " + all[i].name
+	}
+	return all
+}
+
+func inPackage(name, tests string) suite { return suite{pkg: "./internal/" + name, tests: tests} }
+
+// forwardingBugs are in how a member passes calls to its leader.
+func forwardingBugs() []mutant {
+	return []mutant{{
+		"a member that serves all its calls itself", "internal/delivery/forward.go",
+		"if s.remote() || leader.Key == d.Env.Self.Key {", "if true {",
+		inPackage("core", "PassesItsCalls"), "the member ran a round",
+	}, {
+		"waiting for a leader for ever", "internal/delivery/forward.go",
+		"d.Env.Set(&s.timer, d.Env.Timeout(), func() { d.unanswered(s) })", "",
+		inPackage("core", "ThatItsLeaderIgnores"), "after a timeout",
+	}, {
+		"never passing over a leader", "internal/delivery/forward.go",
+		"d.Leaders.Failed(s.leader)", "",
+		inPackage("core", "ThatItsLeaderIgnores"), "did not go to the deputy",
+	}, {
+		"blaming a leader for one lost frame", "internal/delivery/forward.go",
+		"&& !served {", "&& (!served || true) {",
+		inPackage("core", "ServesAMembersOtherCalls"), "cost the leader its place",
+	}, {
+		"waiting out a leader that has crashed", "internal/delivery/desk.go",
+		"d.leaderLost(node)", "",
+		inPackage("core", "ALeaderThatCrashes"), "no answer",
+	}, {
+		"leaving accepted mail to the leader", "internal/delivery/send.go",
+		"d.awaitReceipt(s)", "",
+		inPackage("core", "NeverRelays"), "after two timeouts",
+	}, {
+		"not storing what the leader has had accepted", "internal/delivery/forward.go",
+		"covers(s) && errors.Is(d.store(s), mail.ErrConflict)", "covers(s) && errors.Is(nil, mail.ErrConflict)",
+		inPackage("core", "NeverRelays"), "after two timeouts",
+	}, {
+		"taking the leader's word for a certificate", "internal/delivery/forward.go",
+		"err := d.Atlas.Attested(a); err != nil", "err := error(nil); err != nil",
+		inPackage("core", "OnItsLeadersWord"), "the client is told",
+	}, {
+		"a calm member that believes its leader", "internal/delivery/forward.go",
+		"case d.Env.Lag() <= lag.Calm:", "case false:",
+		inPackage("core", "ACalmMember"), "told to wait",
+	}, {
+		"a busy member that overrules its leader", "internal/delivery/forward.go",
+		"case d.Env.Lag() <= lag.Calm:", "case d.Env.Lag() >= 0:",
+		inPackage("core", "ABusyMemberBelieves"), "it has served 10 calls",
+	}, {
+		"a busy member that waits for ever", "internal/delivery/forward.go",
+		"floorEvery = 20 * time.Second", "floorEvery = time.Hour",
+		inPackage("core", "ABusyMemberBelieves"), "it has served 0 calls",
+	}, {
+		"a busy member that serves all that have waited long", "internal/delivery/forward.go",
+		"d.deferral.floorAt = d.Env.Now", "",
+		inPackage("core", "ABusyMemberBelieves"), "it has served 10 calls",
+	}, {
+		"a busy member that takes what crowds its leader", "internal/delivery/forward.go",
+		"m.Delay == peer.Crowded && d.Env.Lag() > lag.Calm", "false",
+		inPackage("core", "HasNoRoomFor"), "the call got",
+	}, {
+		"taking any member's word for the leader's", "internal/delivery/forward.go",
+		" || s.leader != from", "",
+		inPackage("core", "AThirdCannotDriveOut"), "has left the leader",
+	}, {
+		"believing the slowest voter", "internal/lag/lag.go",
+		"return waits[len(waits)/2]", "return waits[len(waits)-1]",
+		inPackage("core", "AThirdCannotDriveOut"), "with their votes",
+	}}
+}
+
+// leadingBugs are in the choice of leaders and of hops.
+func leadingBugs() []mutant {
+	return []mutant{{
+		"leaders in seat order", "internal/leader/leader.go",
+		"return cmp.Compare(l.health(a.Key).score-1, l.health(b.Key).score-1)", "return cmp.Compare(0, 0)",
+		inPackage("leader", "AllFollowTheCentral"), "follows",
+	}, {
+		"scoring without landmarks", "internal/leader/score.go",
+		"landmarkWeight = 0.5", "landmarkWeight = 0.0",
+		inPackage("leader", "IsDrawnTowards"), "follows",
+	}, {
+		"neighbours that are each other's landmarks", "internal/leader/score.go",
+		" && order(s, *l.atlas.Own()) < 0", "",
+		inPackage("leader", "IsDrawnTowards"), "follows",
+	}, {
+		"following a member that has confirmed nothing", "internal/leader/leader.go",
+		"return ok && !h.confirmed.IsZero() && !l.mute(node)", "return ok && h != nil",
+		inPackage("leader", "ABoast"), "the member follows",
+	}, {
+		"taking a confirmation that was not asked for", "internal/leader/hop.go",
+		" || h.asked.IsZero() {\n\t\treturn", " {\nreturn",
+		inPackage("leader", "ABoast"), "the member follows",
+	}, {
+		"timing any pong", "internal/leader/score.go",
+		" || h.nonce != m.Nonce", "",
+		inPackage("leader", "SeemNear"), "the round trip is",
+	}, {
+		"passing over a leader no longer the second time", "internal/leader/leader.go",
+		"firstBar<<h.strikes", "firstBar",
+		inPackage("leader", "TwiceAsLong"), "for 2m0s",
+	}, {
+		"keeping no deputy ready", "internal/leader/leader.go",
+		"case ready == standing:", "case ready == 1:",
+		inPackage("leader", "TheDeputy"), "follows",
+	}, {
+		"dropping a probe that comes while catching up", "internal/leader/hop.go",
+		"l.atlas.Await(func() { l.Confirm(to) })", "",
+		inPackage("leader", "StartTogether"), "follows",
+	}, {
+		"not following a neighbour's leader", "internal/leader/hop.go",
+		"ok && m.Leader != l.hops[s.Prefix] {", "ok && false {",
+		inPackage("leader", "GoToTheNeighboursLeader"), "packets go to",
+	}, {
+		"never asking a known hop to confirm", "internal/leader/hop.go",
+		"l.env.Now.Sub(h.confirmed) < l.env.Timeout()", "true",
+		inPackage("leader", "ConfirmsNothing"), "packets go to",
+	}, {
+		"asking a hop to confirm every packet", "internal/leader/hop.go",
+		"l.env.Now.Sub(h.confirmed) < l.env.Timeout()", "false",
+		inPackage("leader", "ConfirmsOnePacket"), "were confirmed",
+	}, {
+		"relaying without asking for confirmation", "internal/relay/relay.go",
+		"!f.wide && r.leaders.Doubts(node.Key)", "false",
+		inPackage("relay", "ADarkNeighbour"), "went by sections",
+	}, {
+		"never going round a dark neighbour", "internal/relay/next.go",
+		"return !r.leaders.Dark(s)", "return true",
+		inPackage("relay", "ADarkNeighbour"), "went by sections",
+	}, {
+		"wide packets without credit", "internal/relay/relay.go",
+		"attempt == 0 || spent.Sub(r.env.Now) > wideBurst*wideEvery", "attempt == 0",
+		inPackage("relay", "RunOutOfCredit"), "went wide",
+	}, {
+		"answers that give no credit back", "internal/relay/relay.go",
+		"r.spent.Add(-wideRefund*wideEvery)", "r.spent",
+		inPackage("relay", "AnswersPay"), "went wide",
+	}, {
+		"wide packets as cheap when busy", "internal/relay/relay.go",
+		"price *= wideBurst", "",
+		inPackage("relay", "TakesAllTheCredit"), "went wide",
+	}}
+}
+
+// flowControlBugs are in what bounds the work of a section.
+func flowControlBugs() []mutant {
+	return []mutant{{
+		"no window", "internal/delivery/window.go",
+		"return float64(w.inFlight) < w.size", "return true",
+		inPackage("core", "BeyondTheWindow"), "calls were accepted",
+	}, {
+		"not telling a client to wait", "internal/delivery/entrance.go",
+		"d.wait(s, peer.Full)", "",
+		inPackage("core", "BeyondTheWindow"), "calls were accepted",
+	}, {
+		"a window that ignores size", "internal/delivery/errand.go",
+		"held+int(size/weightBytes)", "held",
+		inPackage("core", "LargeMessagesTakeMore"), "the window took",
+	}, {
+		"a window that never grows", "internal/delivery/entrance.go",
+		"d.window.fullAt = d.Env.Now", "",
+		inPackage("core", "TheWindowGrows"), "the window took",
+	}, {
+		"a window that grows while it is idle", "internal/delivery/window.go",
+		"case now.Sub(w.fullAt) > lag.Timeout(late):", "",
+		inPackage("core", "TheWindowGrows"), "the window took",
+	}, {
+		"a window that never narrows", "internal/delivery/window.go",
+		"w.size = max(w.size-step, leastWindow)", "",
+		inPackage("core", "TheWindowNarrows"), "the window took",
+	}, {
+		"overdue mail that stays in the window", "internal/delivery/retry.go",
+		"d.become(e, overdue)\n\t\td.expectReceipt(e)", "d.expectReceipt(e)",
+		inPackage("core", "MailForADarkSectionWaits"), "for the dark section 48",
+	}, {
+		"no circuit breaker", "internal/delivery/window.go",
+		"if b.byPrefix[p] >= share*limitOf(p) {", "if false {",
+		inPackage("core", "MailForADarkSectionWaits"), "for the dark section 300",
+	}, {
+		"one dark section that blocks its sibling", "internal/delivery/window.go",
+		"min(float64(before+messages), limit) - min(float64(before), limit)", "float64(messages) + 0*limit",
+		inPackage("core", "MailForADarkSectionWaits"), "mail for its sibling",
+	}, {
+		"a breaker for single sections alone", "internal/delivery/window.go",
+		"p != section && p.Covers(own)", "p != section",
+		inPackage("delivery", "ADarkHalf"), "messages are overdue",
+	}, {
+		"a breaker that blocks the node's own prefixes", "internal/delivery/window.go",
+		"p != section && p.Covers(own)", "false",
+		inPackage("delivery", "ADarkHalf"), "nearby sections is blocked",
+	}, {
+		"a whole breaker for each member", "internal/delivery/window.go",
+		"followerShare = 8", "followerShare = 1",
+		inPackage("core", "DoesNotLeadTakesLess"), "the member accepted",
+	}, {
+		"a receipt that never says busy", "internal/delivery/inbox.go",
+		"Busy: d.Env.Busy()", "Busy: false",
+		inPackage("core", "MailForABusySection"), "were taken",
+	}, {
+		"no turns by address", "internal/delivery/queue.go",
+		"if q.admitted%2 == 0 {", "if false {",
+		inPackage("delivery", "ACrowdOnOneAddress"), "went ahead",
+	}, {
+		"no turns by member", "internal/delivery/queue.go",
+		"if q.admitted%2 == 0 {", "if true {",
+		inPackage("core", "CrowdOthersOut"), "the other member's stream",
+	}, {
+		"all clients under one address", "internal/delivery/send.go",
+		"address: host.Hash(), ", "",
+		inPackage("core", "CrowdOthersOut"), "the other host's stream",
+	}, {
+		"calls that wait without limit", "internal/delivery/entrance.go",
+		"waitingBytes = 24 << 20", "waitingBytes = 24 << 30",
+		inPackage("core", "CallsThatWaitTake"), "its call got",
+	}, {
+		"forgetting a call whose message was rolled back", "internal/delivery/errand.go",
+		"if s.state == taken && s.last > head {", "if false {",
+		inPackage("core", "JoinsTheQueueAgain"), "there was a handover: true",
+	}, {
+		"signing a proposal again", "internal/round/cosign.go",
+		"return mine.votes[i].vote", "_ = i",
+		inPackage("core", "ThreeTimes/mail$"), "signatures",
+	}, {
+		"signing a vouch or a Ready again", "internal/env/env.go",
+		"return e.said[i].signature", "_ = i",
+		inPackage("core", "ThreeTimes/a_handover"), "signatures",
+	}, {
+		"new rounds while one is overdue", "internal/round/round.go",
+		"serving && !r.Stalled() &&", "serving &&",
+		inPackage("core", "NoRoundStarts"), "the leader opened",
+	}, {
+		"taking turns while a round is overdue", "internal/delivery/retry.go",
+		"if d.Rounds.Stalled() {", "if false {",
+		inPackage("core", "WithRepliesFrozen"), "in a minute it sent",
+	}, {
+		"batches that ignore the lag", "internal/round/round.go",
+		"first.due.Add(lag.Stretch(r.env.Lag()))", "first.due",
+		inPackage("core", "VotersAreLoaded"), "took .* rounds",
+	}, {
+		"batches that use no slack", "internal/delivery/errand.go",
+		"budgetTrips = 3", "budgetTrips = 0",
+		inPackage("core", "StillBePrompt"), "the calls took",
+	}, {
+		"batches that overrun their budget", "internal/delivery/errand.go",
+		"budgetTrips = 3", "budgetTrips = 4",
+		inPackage("core", "StillBePrompt"), "the calls took",
+	}, {
+		"a hot section with one coordinator", "internal/delivery/spread.go",
+		"coordinatorRate = 1000", "coordinatorRate = 1e9",
+		inPackage("core", "AHotSection"), "the leader had",
+	}, {
+		"helpers that are kept for good", "internal/delivery/spread.go",
+		" || 2*wanted <= s.wanted", "",
+		inPackage("core", "AHotSection"), "the leader had",
+	}}
+}
+
+// parcelsBugs are in the way from an outbox to its inbox.
+func parcelsBugs() []mutant {
+	return []mutant{{
+		"storing a parcel before its certificate", "internal/delivery/inbox.go",
+		"\t\t\td.greet(a)\n\t\t\td.prove", "d.Ledger.Apply(&stream.Update{Box: mail.Inbox, Stream: m.Stream, Messages: m.Messages}, m.Messages[0].Position(d.Env.Net))\nd.greet(a)\nd.prove",
+		inPackage("core", "WithoutItsCertificate"), "without a quorum's certificate",
+	}, {
+		"checking a parcel's links before its certificate", "internal/delivery/inbox.go",
+		"\t\t\td.greet(a)\n\t\t\td.prove", "d.Atlas.Arrived(m.Links, packet.Trail)\nd.greet(a)\nd.prove",
+		inPackage("core", "WithoutItsCertificate"), "its links were checked",
+	}, {
+		"no second greeting for a gap", "internal/delivery/inbox.go",
+		"len(m.Messages) == 0 && a.greetings == 1", "false",
+		inPackage("core", "LostOrSpoilt"), "no answer",
+	}, {
+		"tokens that can be guessed", "internal/delivery/parcel.go",
+		"token: d.Env.Rand.Uint64()", "token: uint64(len(d.parcels))",
+		inPackage("core", "OnlyWithTheToken"), "was guessed",
+	}, {
+		"answering any number of greetings", "internal/delivery/parcel.go",
+		"alike < maxGreetings && ", "",
+		inPackage("core", "OnlyWithTheToken"), "greetings got",
+	}, {
+		"answering a greeting twice", "internal/delivery/parcel.go",
+		" && !slices.Contains(p.greetings, g)", "",
+		inPackage("core", "OnlyWithTheToken"), "its copy 1",
+	}, {
+		"greetings that a leader can use up", "internal/delivery/parcel.go",
+		"(g.from == p.to) == (from == p.to)", "g.from == g.from",
+		inPackage("core", "UseUpTheGreetings"), "--- FAIL",
+	}, {
+		"taking a certificate unasked", "internal/delivery/inbox.go",
+		" || a.presented == a.greetings", "",
+		inPackage("core", "OneCertificateForEachGreeting"), "unasked",
+	}, {
+		"a round for a parcel that has had its receipt", "internal/delivery/inbox.go",
+		"maxReceipts = 4096", "maxReceipts = 0",
+		inPackage("core", "ASecondCopy"), "with copies after it",
+	}, {
+		"a round for each copy of a parcel", "internal/delivery/inbox.go",
+		"r := d.recordings[slot]\n", "var r *recording\n",
+		inPackage("core", "ASecondCopy"), "with copies during",
+	}, {
+		"recording a parcel wherever it arrives", "internal/delivery/inbox.go",
+		"leader.Key != d.Env.Self.Key && !packet.Passed:", "false:",
+		inPackage("core", "ItsLeadersToMake"), "the leader sent",
+	}, {
+		"releases without the links for their receipts", "internal/delivery/receipt.go",
+		"release.Proof, e.news = e.news, nil", "",
+		inPackage("core", "WithItsRelease"), "the member holds",
+	}}
+}
+
+// retriesBugs are in what follows when no receipt comes.
+func retriesBugs() []mutant {
+	return []mutant{{
+		"a coordinator that makes no offers", "internal/delivery/retry.go",
+		"d.Env.Counters.Retries++\n\t\td.offer(e, nil)", "",
+		inPackage("core", "OneMemberAfterAnother"), "with only seat",
+	}, {
+		"offering always to the same member", "internal/delivery/retry.go",
+		"const primeStride = 211", "const primeStride = 0",
+		inPackage("core", "OneMemberAfterAnother"), "with only seat",
+	}, {
+		"leaving an offer to the leader for good", "internal/delivery/inbox.go",
+		"d.Env.Set(&a.timer, d.Env.Timeout()*3/2, func() { d.greet(a) })", "",
+		inPackage("core", "OneMemberAfterAnother"), "with only seat",
+	}, {
+		"waiting out a destination that has crashed", "internal/delivery/desk.go",
+		"d.destinationLost(node)", "",
+		inPackage("core", "ADestinationThatCrashes"), "calls were served",
+	}, {
+		"offering more than can go direct", "internal/delivery/parcel.go",
+		"directBytes = 768 << 10", "directBytes = 768 << 20",
+		inPackage("core", "GoesInParts"), "no answer",
+	}, {
+		"a timeout between the parts of an offer", "internal/delivery/receipt.go",
+		"if p.offer && d.alive(e)", "if false && d.alive(e)",
+		inPackage("core", "GoesInParts"), "no answer",
+	}, {
+		"members that take no turns", "internal/delivery/desk.go",
+		"d.planTurn()", "",
+		inPackage("core", "TheMembersTakeTurns"), "messages were recorded",
+	}, {
+		"members that all take their turns at once", "internal/delivery/retry.go",
+		"-step*time.Duration(roster.Seat(d.Env.Self.Key))", "0",
+		inPackage("core", "TheMembersTakeTurns"), "messages were recorded",
+	}, {
+		"members that give the coordinator no time", "internal/delivery/retry.go",
+		"return env.Unhurried + 2*d.Env.Timeout()", "return 0 * env.Unhurried",
+		inPackage("core", "TheMembersTakeTurns"), "did not leave it",
+	}, {
+		"a turn that offers all", "internal/delivery/retry.go",
+		"maxOffered, maxCertified = 256, 48", "maxOffered, maxCertified = 1e6, 48",
+		inPackage("core", "ATurnAtAnyBacklog"), "in one turn",
+	}, {
+		"a turn that certifies all", "internal/delivery/retry.go",
+		"maxOffered, maxCertified = 256, 48", "maxOffered, maxCertified = 256, 1e6",
+		inPackage("core", "ATurnAtAnyBacklog"), "in one turn",
+	}, {
+		"turns that grow with the backlog", "internal/delivery/retry.go",
+		"maxOffered, maxCertified = 256, 48", "maxOffered, maxCertified = 1e6, 1e6",
+		inPackage("core", "WithRepliesFrozen"), "in a minute it sent",
+	}, {
+		"publishing no certificate", "internal/delivery/retry.go",
+		"d.Env.Mention(d.Atlas.Own().Members, &peer.Accepted{Attestation: *a})", "",
+		inPackage("core", "WithItsCoordinatorsCertificate"), "rounds for them",
+	}, {
+		"never locating a section", "internal/delivery/retry.go",
+		"(len(members) == 0 || stale) &&", "stale && false &&",
+		inPackage("core", "FindsADistantSections"), "the call got no answer",
+	}, {
+		"never locating a section again", "internal/delivery/retry.go",
+		"(len(members) == 0 || stale) &&", "(len(members) == 0 || stale && false) &&",
+		inPackage("core", "FindsThemAgain"), "no answer",
+	}, {
+		"believing any census", "internal/trust/locate.go",
+		" || m.Census.Hash(t.env.Net) != head.Census", "",
+		inPackage("core", "FindsADistantSections"), "the call got no answer",
+	}}
+}
