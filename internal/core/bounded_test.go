@@ -105,6 +105,18 @@ func TestATurnAtAnyBacklogIsOfBoundedSize(t *testing.T) {
 	}
 }
 
+// What it took up meanwhile would all be proposed at once when the quorum came back.
+func TestAMemberTakesNoTurnsWhileItsRoundIsOverdue(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	member := w.nodes[2]
+	w.pass = dropping[*peer.Vote]()
+	w.hoard(member, 200)
+	if w.run(15 * time.Second); w.status(member).Counters.Takeovers != 48 {
+		t.Errorf("the member took up %d outboxes", w.status(member).Counters.Takeovers)
+	}
+}
+
 func TestEveryFrameDeliveredThreeTimesMakesNobodySignMore(t *testing.T) {
 	t.Parallel()
 	const ms = time.Millisecond

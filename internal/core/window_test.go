@@ -10,6 +10,7 @@ import (
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/quota"
+	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -165,22 +166,31 @@ func TestNeitherAHostNorAMemberCanCrowdOthersOutOfTheQueue(t *testing.T) {
 	}
 }
 
-// The members have not heard of the message, so the state that they agree on lacks it.
+// The member has a receipt for the first message that the next key does not admit. So the handover
+// puts its outbox back to what the others hold, which is that message and not the client's.
 func TestACallWhoseMessageAHandoverRollsBackJoinsTheQueueAgain(t *testing.T) {
 	t.Parallel()
-	c := newClosing(t)
-	member, key := c.victim, c.key.Ref
-	c.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
-		if proposal, ok := m.(*peer.Propose); ok && from == member {
+	w := newNetwork(t, 0)
+	member, s := w.nodes[1], w.writer(0)
+	key, first := w.status(member).Ref, peer.Item{Update: stream.Update{Stream: s.stream, Messages: s.write(1, 1)}, Position: s.at}
+	receipted := &stream.Record{Summary: stream.Summary{Stream: s.stream, Head: s.at, Released: s.at}}
+	stream.Open(w.Network, member.store).Set(receipted.Slot(), receipted)
+	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
+		if proposal, ok := m.(*peer.Propose); ok {
 			return proposal.Key != key
 		}
-		return from != member || !is[*peer.Forward](m) && !is[*peer.Report](m) && !is[*peer.Contents](m)
+		return !is[*peer.Forward](m)
 	}
-	id := c.post(member)
-	c.run(timeout)
-	c.turn(c.holders[0], core.Leave{})
-	if c.run(20 * time.Second); c.status(member).Ref == key || c.outcome(id) != nil {
-		t.Errorf("there was a handover: %v, and the call got: %v", c.status(member).Ref != key, c.outcome(id))
+	w.start(member)
+	w.run(10 * time.Second)
+	for _, n := range []*node{w.nodes[0], w.nodes[2], w.nodes[3]} {
+		w.tell(n, member.Key, &peer.Propose{Key: key, Items: []peer.Item{first}})
+	}
+	id := w.call(member, call.Send{Messages: s.write(1, 1)})
+	w.run(timeout)
+	w.turn(w.nodes[3], core.Leave{})
+	if w.run(20 * time.Second); w.status(member).Ref == key || w.outcome(id) != nil {
+		t.Errorf("there was a handover: %v, and the call got: %v", w.status(member).Ref != key, w.outcome(id))
 	}
 }
 

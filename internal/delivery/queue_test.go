@@ -43,6 +43,9 @@ func TestACrowdOnOneAddressHasOneTurn(t *testing.T) {
 	for i := range 1000 {
 		q.join(1, byte(i%25), address.Prefix{})
 	}
+	for range 100 {
+		q.pop(anywhere)
+	}
 	honest := q.join(2, 24, address.Prefix{})
 	if ahead := slices.Index(q.drain(), honest); ahead > 2 {
 		t.Errorf("%d streams went ahead of the other address's", ahead)

@@ -127,7 +127,7 @@ func TestAllFollowTheCentralMember(t *testing.T) {
 
 func TestALeaderIsDrawnTowardsThatOfALowerNeighbourAndNotTheOtherWayRound(t *testing.T) {
 	w := newWorld(t)
-	w.shift = 8
+	w.shift = 14
 	w.settled()
 	for i := range w.members {
 		if got := w.leaderOf(i); i < seats && got != middle || i >= seats && (got >= seats+middle || got != w.leaderOf(seats)) {

@@ -240,7 +240,7 @@ func flowControlBugs() []mutant {
 	}, {
 		"taking turns while a round is overdue", "internal/delivery/retry.go",
 		"if d.Rounds.Stalled() {", "if false {",
-		inPackage("core", "WithRepliesFrozen"), "in a minute it sent",
+		inPackage("core", "TakesNoTurns"), "the member took up",
 	}, {
 		"batches that ignore the lag", "internal/round/round.go",
 		"first.due.Add(lag.Stretch(r.env.Lag()))", "first.due",
@@ -364,8 +364,8 @@ func retriesBugs() []mutant {
 		"maxOffered, maxCertified = 256, 48", "maxOffered, maxCertified = 256, 1e6",
 		inPackage("core", "ATurnAtAnyBacklog"), "in one turn",
 	}, {
-		"turns that grow with the backlog", "internal/delivery/retry.go",
-		"maxOffered, maxCertified = 256, 48", "maxOffered, maxCertified = 1e6, 1e6",
+		"retries that grow with the backlog", "internal/delivery/entrance.go",
+		"return !d.blocks(section, leads)", "return true",
 		inPackage("core", "WithRepliesFrozen"), "in a minute it sent",
 	}, {
 		"publishing no certificate", "internal/delivery/retry.go",
