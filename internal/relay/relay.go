@@ -37,9 +37,12 @@ const (
 	drawFor = time.Minute
 	// A wide packet costs tens of frames at each hop. So a node has credit for wideBurst of them, each answer gives
 	// back wideRefund, and without answers it gets one in wideEvery. An outage then costs little, however much waits.
+	// Sections that have left a packet of every width unanswered share a credit of their own, so that they cannot starve the rest.
 	// While the section is busy an answer is more likely late than lost, and one takes all the credit.
 	wideBurst, wideRefund = 32, 3
 	wideEvery             = 5 * time.Second
+	// maxUnanswered sections are remembered so.
+	maxUnanswered = 1024
 )
 
 // Relay is one node's part in routing.
@@ -53,7 +56,9 @@ type Relay struct {
 	flights map[quorum.Hash]*flight
 	order   []*flight // oldest first
 	kept    int
-	spent   time.Time // until when the credit for wide packets is used up, less a whole burst
+	// Until when the credit for wide packets is used up, less a whole burst: for sections that answer, and for those that do not.
+	spent, spentInVain time.Time
+	unanswered         map[address.Prefix]int // wide packets in a row
 
 	unvouched env.Waitlist
 	recheck   env.Timer
@@ -88,21 +93,31 @@ func (f *flight) tried(node quorum.PublicKey) bool {
 
 // New returns a relay. Set Arrive before use.
 func New(e *env.Env, a *atlas.Atlas, l *leader.Leaders) *Relay {
-	return &Relay{env: e, atlas: a, leaders: l, flights: map[quorum.Hash]*flight{}}
+	return &Relay{env: e, atlas: a, leaders: l, flights: map[quorum.Hash]*flight{}, unanswered: map[address.Prefix]int{}}
 }
 
 // Send routes a message to the section that holds an address. If subject is
 // set, relays gather a trail for that key. Answered may be called never, once
 // or often, and nothing that it is given has been checked but an Author.
 func (r *Relay) Send(to address.Address, m peer.Message, subject *chain.Ref, attempt int, answered func(*peer.Answer)) {
+	section, credit := r.atlas.Head(to).Prefix, &r.spent
+	if r.unanswered[section] >= len(widths)-1 {
+		credit = &r.spentInVain
+	}
 	packet := &peer.Packet{
 		Cargo: peer.Cargo{Body: peer.Encode(m), Subject: subject},
-		To:    to, Attempt: r.afford(attempt), Salt: r.salt(),
+		To:    to, Attempt: r.afford(credit, attempt), Salt: r.salt(),
 	}
 	f, unpaid := r.open(packet.ID(r.env.Net), packet), packet.Attempt > 0
+	if len(r.unanswered) >= maxUnanswered {
+		clear(r.unanswered)
+	}
+	if unpaid {
+		r.unanswered[section]++
+	}
 	f.origin = func(answer *peer.Answer) {
-		if unpaid {
-			unpaid, r.spent = false, r.spent.Add(-wideRefund*wideEvery)
+		if delete(r.unanswered, section); unpaid {
+			unpaid, *credit = false, credit.Add(-wideRefund*wideEvery)
 		}
 		answered(answer)
 	}
@@ -123,16 +138,16 @@ func (r *Relay) salt() uint64 {
 }
 
 // afford returns the attempt that a packet goes as, which is a first one if there is no credit for more.
-func (r *Relay) afford(attempt int) int {
+func (r *Relay) afford(credit *time.Time, attempt int) int {
 	price := wideEvery
 	if r.env.Busy() {
 		price *= wideBurst
 	}
-	spent := timer.Later(r.spent, r.env.Now).Add(price)
+	spent := timer.Later(*credit, r.env.Now).Add(price)
 	if attempt == 0 || spent.Sub(r.env.Now) > wideBurst*wideEvery {
 		return 0
 	}
-	r.spent = spent
+	*credit = spent
 	return min(attempt, peer.MaxAttempt)
 }
 

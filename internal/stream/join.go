@@ -82,6 +82,7 @@ func (l *Ledger) Stage(r *Record, at mail.Position, run []mail.Message) mail.Pos
 			l.restore(slot, at, m)
 		default:
 			l.keep(slot, at, m)
+			l.setAside = l.setAside || ahead
 		}
 		at = m.After
 	}
@@ -189,6 +190,7 @@ func (l *Ledger) evict(slot Slot, number uint64) int {
 	}
 	l.keep(slot, mail.Position{Number: number, Hash: hash}, &m)
 	l.store.Delete(bodyKey(slot, number))
+	l.setAside = true
 	return Size(&m)
 }
 

@@ -31,6 +31,8 @@ type Ledger struct {
 	litter    litter
 	changed   map[Slot]bool // since the last commit
 	retaining bool
+	// setAside says that since the last sweep some inbox's body has been kept aside that may yet go in its box. Looking for one costs a read.
+	setAside bool
 	// recent are the entries lately used, nil for none. One message looks at its box many times.
 	recent map[Slot]*Entry
 	vetted map[*mail.Message]*vetted

@@ -123,6 +123,9 @@ func (l *Ledger) keep(slot Slot, at mail.Position, m *mail.Message) {
 // restore puts a body in its box, and drops the copy that may have been kept aside. No sweep would, while a tree names it.
 func (l *Ledger) restore(slot Slot, at mail.Position, m *mail.Message) {
 	l.putBody(slot, at, m)
+	if !l.setAside {
+		return
+	}
 	kept := keptKey(slot, keptBody, at)
 	if _, aside := l.store.Get(kept); aside {
 		l.store.Delete(kept)
@@ -191,7 +194,7 @@ func (l *Ledger) Evidence(slot Slot, mark mail.Position, forked bool) (evidence 
 func (l *Ledger) Sweep(keep []quorum.Hash, cursor []byte) (next []byte) {
 	if len(cursor) > 0 && cursor[0] == kv.Nodes {
 		if next = l.Trees().Sweep(append(keep, l.root), cursor[1:], batch); next == nil {
-			l.litter = 0
+			l.litter, l.setAside = 0, false
 			l.store.Delete(litterKey)
 			return nil
 		}
