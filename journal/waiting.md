@@ -38,6 +38,8 @@ In both drivers, a process that is stopped, or far behind with its disk, does co
 
 ## Limits
 
-These follow from how Linux stamps TCP, and were not measured. A read brings one timestamp, that of the last packet in it, so frames that are read
-together with later ones seem to have waited less than they did. And a packet that overtakes a lost one keeps its own timestamp, so its wait includes the
-retransmission. A hostile peer can do that on purpose, so **one peer's frames must never decide a node's lag.**
+A read brings one timestamp, that of the last packet in it, so frames that are read together with later ones seem to have waited less than they did.
+That follows from how Linux stamps TCP, and was not measured.
+
+A packet that overtakes a lost one keeps its own timestamp, so its wait would include the retransmission, and a hostile peer could do that on purpose.
+So a wait of over 4 ms is cut to the time since the connection last had bytes in order, which `TCP_INFO` tells. [The attack](path-attacks.md) has the figures.

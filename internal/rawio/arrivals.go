@@ -5,6 +5,9 @@ import "time"
 // clockStep is the least by which the wall clock must part from the steady one to count as having been set.
 const clockStep = time.Millisecond
 
+// doubted is the wait beyond which a connection's timestamp is checked. That takes a system call, and a clock that may tick only this often.
+const doubted = 4 * time.Millisecond
+
 // Arrivals tells when the bytes that were last read from a socket reached this machine. On Linux that is the
 // kernel's timestamp, which comes with the read, and elsewhere the time of the read. It belongs to the socket's reader.
 type Arrivals struct {

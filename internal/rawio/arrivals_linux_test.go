@@ -1,9 +1,12 @@
 package rawio
 
 import (
+	"io"
 	"net"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestTheKernelSaysWhenUnreadBytesArrived(t *testing.T) {
@@ -37,4 +40,53 @@ func TestTheKernelSaysWhenUnreadBytesArrived(t *testing.T) {
 		}
 	}
 	t.Error("no byte arrived between its write and its read")
+}
+
+// A packet that overtakes another keeps its timestamp, though it cannot be read until that has come.
+// A peer can arrange that. Here a filter drops the long packets for a while, and lets a short one by.
+func TestBytesThatOvertookALostPacketArriveWithIt(t *testing.T) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	listener, err := Listen("127.0.0.1:0")
+	must(err)
+	defer listener.Close()
+	out, err := net.Dial("tcp", listener.Addr().String())
+	must(err)
+	defer out.Close()
+	accepted, err := listener.Accept()
+	must(err)
+	defer accepted.Close()
+	in := accepted.(*Conn)
+	arrivals, err := in.TimeArrivals()
+	must(err)
+	const long, held = 1000, 300 * time.Millisecond
+	dropFrom := func(length uint32) {
+		filter := []unix.SockFilter{
+			{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_LEN},
+			{Code: unix.BPF_JMP | unix.BPF_JGE | unix.BPF_K, K: length, Jf: 1},
+			{Code: unix.BPF_RET | unix.BPF_K},
+			{Code: unix.BPF_RET | unix.BPF_K, K: 1 << 20},
+		}
+		must(in.Control(func(fd int) error {
+			return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]})
+		}))
+	}
+	dropFrom(long)
+	for _, size := range []int{long, 1} {
+		time.Sleep(held / 10) // for the kernel to start its timestamps, and to keep the two apart
+		_, err = out.Write(make([]byte, size))
+		must(err)
+	}
+	time.Sleep(held)
+	released := time.Now()
+	dropFrom(1 << 20)
+	_, err = io.ReadFull(in, make([]byte, long+1))
+	must(err)
+	if early := released.Sub(arrivals.Latest()); early > held/2 {
+		t.Errorf("they seem to have arrived %v before they could be read", early)
+	}
 }

@@ -64,8 +64,12 @@ func (c *Conn) read(fd uintptr, p []byte) (int, error) {
 		return Read(fd, p)
 	}
 	n, _, stamp, err := receive(fd, p)
-	if n > 0 {
-		c.arrivals.note(stamp)
+	if n <= 0 {
+		return n, err
+	}
+	// A packet that has overtaken a lost one keeps its timestamp, and a peer can arrange that to feign overload.
+	if c.arrivals.note(stamp); c.arrivals.read.Sub(c.arrivals.latest) > doubted {
+		c.arrivals.NotBefore(c.arrivals.read.Add(-sinceReadable(fd)))
 	}
 	return n, err
 }

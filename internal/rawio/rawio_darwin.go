@@ -47,6 +47,8 @@ func sendTo(fd uintptr, p []byte, host netip.Addr, port uint16, v4 bool) {
 
 func askForStamps(uintptr) {}
 
+func sinceReadable(uintptr) time.Duration { return 0 }
+
 func receive(fd uintptr, p []byte) (n int, port uint16, stamp time.Time, err error) {
 	n, err = transfer(func(fd int, p []byte) (int, error) {
 		n, from, err := unix.Recvfrom(fd, p, 0)

@@ -73,6 +73,14 @@ func askForStamps(fd uintptr) {
 	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
 }
 
+// sinceReadable returns how long ago a connection last had bytes that were next in order.
+func sinceReadable(fd uintptr) time.Duration {
+	var info unix.TCPInfo
+	size := uint32(unsafe.Sizeof(info))
+	_, _, _ = syscall.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return time.Duration(info.Last_data_recv) * time.Millisecond
+}
+
 // receive reads from a socket. It returns the port that a datagram came from, and when the last packet that it read from arrived.
 func receive(fd uintptr, p []byte) (n int, port uint16, stamp time.Time, err error) {
 	var from [unix.SizeofSockaddrInet6]byte

@@ -14,5 +14,10 @@ func pathAttacks() []mutant {
 			"internal/peer/relay.go", "len(m.Path)*hop", "0*hop",
 			core("ParcelsWithoutCertificates"), "the node keeps",
 		},
+		{
+			"attack: a timestamp is believed",
+			"internal/rawio/conn.go", "> doubted {", "> doubted && false {",
+			suite{pkg: "./internal/rawio", tests: "BytesThatOvertook"}, "seem to have arrived",
+		},
 	}
 }
