@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"net"
 	"slices"
@@ -16,14 +17,14 @@ import (
 func (t *Transport) Probe(contact chain.Contact) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.dials >= t.limits.dials/2 { // strangers ask for probes, so they get only half
+	if t.probes >= t.limits.dials/2 { // strangers ask for them
 		return
 	}
-	t.dials++
+	t.probes++
 	go func() {
 		err := t.identity.Check(t.ctx, contact)
 		t.mu.Lock()
-		t.dials--
+		t.probes--
 		t.mu.Unlock()
 		if err != nil {
 			t.log.Debug("probe failed", "endpoint", contact.Endpoint, "error", err)
@@ -33,40 +34,60 @@ func (t *Transport) Probe(contact chain.Contact) {
 	}()
 }
 
+// dial is one try at a connection. Anyone can have a node dial any key at any endpoint, as the
+// source of a parcel. So one that hangs must keep out neither other peers nor the key's real endpoint.
+type dial struct {
+	peer    *peer
+	contact chain.Contact
+	cancel  func()
+}
+
 // startDial is called with the lock held.
 func (t *Transport) startDial(p *peer) {
-	if t.dials >= t.limits.dials || p.contact.Endpoint == "" || t.ctx.Err() != nil {
+	switch {
+	case slices.ContainsFunc(p.dials, func(d *dial) bool { return d.contact == p.contact }):
+		return
+	case p.contact.Endpoint == "" || t.ctx.Err() != nil:
 		t.dropped.Add(uint64(len(p.queue)))
 		t.discard(p)
 		return
+	case len(t.dials) >= t.limits.dials:
+		t.dials[0].cancel()
+		t.dials = slices.Delete(t.dials, 0, 1)
 	}
-	t.dials++
-	p.dialling = true
-	go t.dial(p, time.Until(p.retryAt))
+	ctx, cancel := context.WithCancel(t.ctx)
+	d := &dial{p, p.contact, cancel}
+	t.dials, p.dials = append(t.dials, d), append(p.dials, d)
+	go t.dial(ctx, d, time.Until(p.retryAt))
 }
 
-func (t *Transport) dial(p *peer, wait time.Duration) {
+func (t *Transport) dial(ctx context.Context, d *dial, wait time.Duration) {
+	defer d.cancel()
 	if wait > 0 {
 		t.sleep(wait)
 	}
 	t.mu.Lock()
-	contact, needed := p.contact, p.conn == nil
+	p, contact, needed := d.peer, d.contact, d.peer.conn == nil
 	t.mu.Unlock()
 	var c *conn
 	var err error
 	if needed {
-		c, err = t.identity.dial(t.ctx, contact, forFrames)
+		c, err = t.identity.dial(ctx, contact, forFrames)
 	}
 
 	t.mu.Lock()
-	t.dials--
-	p.dialling = false
-	if c != nil {
+	this := func(other *dial) bool { return other == d }
+	t.dials, p.dials = slices.DeleteFunc(t.dials, this), slices.DeleteFunc(p.dials, this)
+	switch {
+	case c != nil:
+		t.makeRoom(false)
 		t.serve(c)
 		return
-	}
-	if err == nil || p.conn != nil { // the peer has dialled us meanwhile
+	case err == nil || p.conn != nil: // the peer has dialled us meanwhile
 		t.pump(p)
+		return
+	case len(p.dials) > 0: // it may yet answer at another endpoint
+		t.mu.Unlock()
 		return
 	}
 	first := p.backoff == 0
@@ -115,7 +136,7 @@ func (t *Transport) greet(raw net.Conn) {
 	t.mu.Lock()
 	t.handshakes = slices.DeleteFunc(t.handshakes, func(other net.Conn) bool { return other == raw })
 	if err == nil && c.tls.ConnectionState().NegotiatedProtocol == forFrames {
-		t.makeRoom()
+		t.makeRoom(true)
 		t.serve(c)
 		return
 	}

@@ -117,22 +117,22 @@ func (t *Transport) mayGreet(host quota.Host) (after time.Duration, ok bool) {
 	return after, true
 }
 
-// makeRoom closes an inbound connection, if there are too many. Keys are free, so it is one from the host that has the most,
-// and then the one that this node has had least use for: strangers go first, oldest first.
-func (t *Transport) makeRoom() {
-	var inbound []*conn
+// makeRoom closes an inbound connection, or one that was dialled to a stranger, if there are too many. Keys are free, so it
+// is one from the host that has the most, and then the one that this node has had least use for: strangers go first, oldest first.
+func (t *Transport) makeRoom(inbound bool) {
+	var conns []*conn
 	count := map[quota.Host]int{}
 	for c := range t.conns {
-		if c.inbound && !c.closed.Load() {
-			inbound = append(inbound, c)
+		if c.inbound == inbound && !c.closed.Load() && (inbound || !t.peerOf(c.peer).kept) {
+			conns = append(conns, c)
 			count[c.host]++
 		}
 	}
-	if len(inbound) < t.limits.inbound {
+	if len(conns) < t.limits.inbound {
 		return
 	}
 	crowding := func(c *conn) int { return max(count[c.host], hostConnections) }
-	slices.MinFunc(inbound, func(a, b *conn) int {
+	slices.MinFunc(conns, func(a, b *conn) int {
 		return cmp.Or(crowding(b)-crowding(a), cmp.Compare(a.used, b.used), a.born.Compare(b.born))
 	}).close()
 }

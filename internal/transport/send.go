@@ -21,9 +21,9 @@ type peer struct {
 	waiting int // bytes in the queue
 	writing int // bytes taken from it by the one writer, if there is one
 
-	dialling bool
-	backoff  time.Duration
-	retryAt  time.Time
+	dials   []*dial
+	backoff time.Duration
+	retryAt time.Time
 }
 
 // item is a frame, a whole datagram that is being sent again, or a goodbye.
@@ -45,7 +45,7 @@ func (t *Transport) peerOf(key quorum.PublicKey) *peer {
 func (t *Transport) Send(to chain.Contact, frames [][]byte) {
 	t.mu.Lock()
 	p := t.peers[to.Key]
-	if to.Endpoint == "" && (p == nil || p.conn == nil && !p.dialling) {
+	if to.Endpoint == "" && (p == nil || p.conn == nil && len(p.dials) == 0) {
 		t.mu.Unlock()
 		return
 	}
@@ -96,7 +96,7 @@ func (t *Transport) pump(p *peer) {
 		t.mu.Lock()
 		t.written(p)
 	}
-	if p.waiting > 0 && p.conn == nil && !p.dialling {
+	if p.waiting > 0 && p.conn == nil {
 		t.startDial(p)
 	}
 	t.mu.Unlock()
@@ -124,7 +124,7 @@ func (t *Transport) discard(p *peer) {
 
 // forget drops a peer's record if nothing is going on.
 func (t *Transport) forget(p *peer) {
-	if p.conn == nil && p.spare == nil && !p.dialling && p.writing == 0 {
+	if p.conn == nil && p.spare == nil && len(p.dials) == 0 && p.writing == 0 {
 		t.discard(p)
 		delete(t.peers, p.contact.Key)
 	}

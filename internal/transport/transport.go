@@ -53,6 +53,7 @@ type limits struct {
 	arriving int
 	patience time.Duration
 	// A node of a network of 200,000 has about 400 members and reserves around it.
+	// It keeps as many connections that it has dialled to strangers as it does inbound ones.
 	inbound, handshakes, dials int
 	// A connection is closed after idleSweeps sweeps without traffic.
 	sweep time.Duration
@@ -104,7 +105,8 @@ type Transport struct {
 	greetings  *quota.Meter[quota.Host]
 	spacing    *quota.Meter[quota.Host]
 	bulk       *quota.Meter[quota.Host]
-	dials      int
+	dials      []*dial // oldest first
+	probes     int
 	queued     int
 	udp        datagrams
 }
