@@ -1,0 +1,45 @@
+package main
+
+// sendingMutants are bugs in a client's flow control, and in what it may ask about a message.
+func sendingMutants() []mutant {
+	policy := func(tests string) suite { return suite{pkg: "./internal/clientcore", tests: tests} }
+	client := func(tests string) suite { return suite{pkg: "./client", tests: tests} }
+	const courier = "internal/clientcore/send_courier.go"
+	return []mutant{
+		{
+			"sending: a word to wait is ignored",
+			courier, "r.told = k.m.now", "r.told = time.Time{}",
+			policy("ToldToWait"), "was not given",
+		},
+		{
+			"sending: a full section holds back nothing",
+			courier, "if e.Full {", "if false {",
+			policy("AFullSection"), "to a full section",
+		},
+		{
+			"sending: the newest stream goes first",
+			"internal/clientcore/send_queue.go", "other.since.Compare(k.since)", "k.since.Compare(other.since)",
+			policy("AFullSection"), "acceptances it had offered",
+		},
+		{
+			"sending: silence does not narrow the window",
+			courier, "k.m.sender.window / 2", "k.m.sender.window",
+			policy("AllRepliesFrozen"), "did not narrow|for 10,000",
+		},
+		{
+			"sending: silent members are tried one at a time",
+			courier, "k.paired = silent;", "k.paired = false;",
+			client("SeveralSilentMembers"), "deadline exceeded",
+		},
+		{
+			"sending: refused streams all ask in turn",
+			courier, "k.m.sender.open > 1", "k.m.sender.open > 0",
+			client("RefusedStreamsAskSeldom"), "times in a minute",
+		},
+		{
+			"sending: anyone is told where a message is",
+			"internal/delivery/receipt.go", "pass.Holder != name.Sender", "false",
+			suite{pkg: "./internal/core", tests: "OnlyTheSenderIsTold"}, "a stranger's",
+		},
+	}
+}
