@@ -128,12 +128,16 @@ func (b *bench) wide(answers bool) (count int) {
 	return count
 }
 
+// The first three show that the section does not answer, and it then has a credit of its own.
 func TestWidePacketsThatGetNoAnswersRunOutOfCredit(t *testing.T) {
 	b := newBench(t)
 	burst := b.wide(false)
 	b.Now = b.Now.Add(10 * time.Second)
-	if later := b.wide(false); burst != 32 || later != 2 {
+	if later := b.wide(false); burst != 3+32 || later != 2 {
 		t.Errorf("%d packets went wide, and %d more after 10 s", burst, later)
+	}
+	if packets, _ := b.ask(far, 1, ignore); packets[0].Attempt == 0 {
+		t.Error("there is none left for other sections")
 	}
 }
 

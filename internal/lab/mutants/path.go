@@ -142,8 +142,12 @@ func leadingBugs() []mutant {
 		inPackage("relay", "RunOutOfCredit"), "went wide",
 	}, {
 		"answers that give no credit back", "internal/relay/relay.go",
-		"r.spent.Add(-wideRefund*wideEvery)", "r.spent",
+		"credit.Add(-wideRefund*wideEvery)", "*credit",
 		inPackage("relay", "AnswersPay"), "went wide",
+	}, {
+		"one credit for sections that answer and those that do not", "internal/relay/relay.go",
+		"credit = &r.spentInVain", "",
+		inPackage("relay", "RunOutOfCredit"), "none left for other sections",
 	}, {
 		"wide packets as cheap when busy", "internal/relay/relay.go",
 		"price *= wideBurst", "",
