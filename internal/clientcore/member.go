@@ -29,6 +29,7 @@ type member struct {
 	chain.Contact
 
 	roundTrip time.Duration // the shortest seen
+	told      time.Time     // when it last said to wait, unless another then served at once
 	probed    bool
 	strikes   int
 	faulted   time.Time

@@ -108,6 +108,17 @@ func (s *section) current() bool { return s.key.Ref == s.m.trust.head().Ref }
 // witnesses is the least number of members that includes an honest one.
 func (s *section) witnesses() int { return s.m.trust.head().Roster.Witnesses() }
 
+// full reports whether so many members have lately said to wait that it must be true.
+func (s *section) full() bool {
+	told := 0
+	for _, m := range s.members {
+		if s.m.now.Sub(m.told) < toldFor {
+			told++
+		}
+	}
+	return told >= s.witnesses()
+}
+
 func (s *section) has(m *member) bool { return slices.Contains(s.members, m) }
 
 func (s *section) byRank(members []*member) []*member {

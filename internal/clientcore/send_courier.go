@@ -20,15 +20,15 @@ const (
 	uploadTime = time.Microsecond
 	// A member may say to wait, and then that the section is full.
 	maxWaiting = 2
-	// maxLeft bounds the members that were left but may still answer.
-	maxLeft = 3
-	// An honest member accepts, or says to wait, within about answerTime. Once more than a third
-	// have been given that in vain, it is the section or the way there that is slow, and each gets laterAnswerTime.
-	answerTime, laterAnswerTime = time.Second, 2 * time.Second
-	// A member that says to wait is given firstWait, and the next twice that, up to maxDoublings times.
-	// Any may be lying, but each further call is a load on a section that is full already.
-	firstWait    = 5 * time.Second
-	maxDoublings = 2
+	// Members are called two at a time until more than a third have been, and their calls stay open, so an honest
+	// one is among them. Such a one accepts, or says to wait, within about answerTime. The gap doubles with each
+	// pair, up to laterAnswerTime, since it grows likelier that the section or the way there is slow.
+	answerTime, laterAnswerTime = time.Second, 5 * time.Second
+	// Once told to wait, the client gives firstWait, and then laterWait to each pair, which still reaches more than a third within P4's
+	// 30 s. Each call is a load on a section that may be full, so once that many have said so, it adds one only each fullWait.
+	firstWait, laterWait, fullWait = 4 * time.Second, 7 * time.Second, 20 * time.Second
+	// A member's word to wait is remembered for toldFor.
+	toldFor = 5 * time.Minute
 	// A section that is overloaded is asked again so many times more slowly than after other failures.
 	overloadBackoff = 5
 	// nothingDue stands for a wait that only an answer or a new message ends.
@@ -65,6 +65,7 @@ type courier struct {
 	failures, waits int
 	resumeAt        time.Time
 	paired          bool      // the member before was silent, so the next is called along with this one
+	told            time.Time // when a member first said to wait, since the last progress
 	counted         bool      // it has a place in the sender's window
 	since           time.Time // when its first message was submitted, while it is queueing
 }
@@ -83,7 +84,6 @@ type route struct {
 	offered  uint64
 	accepted uint64
 	latest   time.Time // of the offers
-	told     time.Time // when a member first said to wait, if none has accepted since
 	inquired time.Time
 	rewound  bool
 	ahead    *prefetch // of the recipient's chain, if that had expired
@@ -144,7 +144,7 @@ func (k *courier) step(now time.Time) time.Time {
 		k.setRoute(nil)
 		return now
 	}
-	r.offered = max(r.offered, k.settled())
+	r.offered, r.accepted = max(r.offered, k.settled()), max(r.accepted, k.accepted)
 	due, reason := k.deadline(r, now)
 	if reason != nil && !now.Before(due) {
 		k.leave(r, reason)
@@ -153,7 +153,7 @@ func (k *courier) step(now time.Time) time.Time {
 	if len(r.offers) > 0 {
 		due = timer.Earlier(due, k.inquire(r, now))
 	}
-	if batch := k.nextBatch(r); len(batch) > 0 && len(r.offers) < maxCalls && r.told.IsZero() {
+	if batch := k.nextBatch(r); len(batch) > 0 && len(r.offers) < maxCalls && (k.told.IsZero() || len(r.offers) == 0) {
 		next := r.latest.Add(time.Duration(len(r.offers)) * spacing)
 		if !now.Before(next) {
 			k.save(r, batch)
@@ -168,9 +168,14 @@ func (k *courier) step(now time.Time) time.Time {
 func (k *courier) deadline(r *route, now time.Time) (due time.Time, reason error) {
 	due = now.Add(nothingDue)
 	if f, upload := r.unaccepted(); f != nil {
-		due, reason = k.patience(r, f.at.Add(upload)), errMute
+		due, reason = k.patience(f.at.Add(upload)), errMute
 	}
 	if resend := k.identity.Resend; resend > 0 && len(r.offers) > 0 && r.offers[0].last <= r.accepted {
+		if k.m.section.full() {
+			resend = max(resend, fullWait)
+		} else if len(k.left) >= k.m.section.witnesses() { // an honest member has an open call
+			resend = max(resend, 2*laterAnswerTime)
+		}
 		if at := r.offers[0].at.Add(resend); at.Before(due) {
 			due, reason = at, errWaited
 		}
@@ -180,25 +185,31 @@ func (k *courier) deadline(r *route, now time.Time) (due time.Time, reason error
 
 // patience returns when to call another member for messages that have been sent by some time. That
 // member passes them to the same leader as the one before, so it costs little to call one too many.
-func (k *courier) patience(r *route, sent time.Time) time.Time {
+func (k *courier) patience(sent time.Time) time.Time {
+	called := len(k.passed)
 	switch {
-	case !r.told.IsZero():
-		return timer.Later(r.told, sent).Add(firstWait << min(k.waits, maxDoublings))
 	case k.paired:
 		return sent
-	case len(k.passed) == 0:
+	case k.told.IsZero() && called == 0:
 		return sent.Add(min(k.m.section.accepting.overdue(), answerTime))
-	case len(k.passed) < k.m.section.witnesses():
-		return sent.Add(answerTime)
+	case k.told.IsZero():
+		return sent.Add(min(answerTime<<max(called/2-1, 0), laterAnswerTime))
+	case k.m.section.full():
+		return timer.Later(k.told, sent).Add(fullWait)
+	case k.waits == 0:
+		return timer.Later(k.told, sent).Add(firstWait)
 	}
-	return sent.Add(laterAnswerTime)
+	return sent.Add(laterWait)
 }
 
-// waiting takes a member's word that the messages will take a while. It may be one that was left only a moment ago.
-func (k *courier) waiting(e call.Waiting) {
-	sender, r := &k.m.sender, k.route
-	if r != nil && r.told.IsZero() {
-		r.told = k.m.now
+// waiting takes a member's word that the messages will take a while. It may be one that was left a while ago.
+func (k *courier) waiting(from *member, f *offer, e call.Waiting) {
+	sender := &k.m.sender
+	if from.told = k.m.now; f.last <= k.accepted {
+		return
+	}
+	if k.told.IsZero() {
+		k.told = k.m.now
 	}
 	if e.Full {
 		sender.resize(1)
@@ -251,7 +262,7 @@ func (k *courier) setRoute(m *member) {
 	if k.route != nil {
 		k.left = append(k.left, k.route)
 	}
-	if len(k.left) > maxLeft {
+	if len(k.left) > k.m.section.witnesses() {
 		k.m.end(&k.left[0].scope)
 		k.left = slices.Delete(k.left, 0, 1)
 	}
@@ -332,7 +343,7 @@ func (k *courier) offer(r *route, f *offer, messages []mail.Message) {
 				end(errUnexpected)
 				return
 			}
-			k.waiting(e)
+			k.waiting(r.member, f, e)
 			k.m.resume(x)
 		case call.Accepted:
 			k.attested(r, f, mail.Outbox, call.Delivered{Attestation: e.Attestation}, func(err error) {
@@ -381,12 +392,11 @@ func (k *courier) progress(server *member, took time.Duration) {
 	for _, p := range k.passed {
 		if took < 2*answerTime && p.member != server && k.refusal == nil && !errors.Is(p.reason, errBenched) {
 			k.m.section.bench(p.member, p.reason)
+			p.member.told = time.Time{}
 		}
 	}
 	k.passed, k.failures, k.waits, k.paired = nil, 0, 0, false
-	if r := k.route; r != nil {
-		r.told = time.Time{}
-	}
+	k.told = time.Time{}
 }
 
 func (k *courier) failed(r *route, err error) {
@@ -445,15 +455,17 @@ func (k *courier) leave(r *route, err error) {
 
 // leaveMute passes over a member that has not had messages accepted in time. It is blamed only if another then does better.
 func (k *courier) leaveMute(r *route) {
-	silent := r.told.IsZero() && !k.paired
-	if !r.told.IsZero() {
-		k.waits++
-	} else if silent && len(k.passed) > 0 {
-		k.m.sender.resize(k.m.sender.window / 2)
-		k.m.section.refreshSoon()
-	}
+	section, second := &k.m.section, k.paired
 	k.pass(r.member, errMute)
-	if k.paired = silent; silent && len(k.passed) >= k.m.section.witnesses() {
+	enough := len(k.passed) >= section.witnesses()
+	k.paired = !second && !enough && (k.told.IsZero() || !section.full())
+	switch {
+	case second:
+	case !k.told.IsZero():
+		k.waits++
+	case enough:
+		k.m.sender.resize(k.m.sender.window / 2)
 		k.m.sender.release(k) // so that it must fit in the window as that is now
+		section.refreshSoon()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/clientcore"
 	"github.com/lanternet/lanternet/mail"
@@ -35,18 +36,25 @@ func (r *rig) answer(n int, event call.Event) {
 	r.step(clientcore.Answer{Call: made[call.Send](r)[n].ID, Event: event})
 }
 
-func TestAClientThatIsToldToWaitCallsNoOtherMemberForFiveSeconds(t *testing.T) {
+// Any third may be lying, so it must reach more than a third within 30 s. Once that many have said so, it believes them.
+func TestAClientThatIsToldToWaitCallsOthersSlowlyAndThenSeldom(t *testing.T) {
 	r := newRig(t, clientcore.Identity{Resend: time.Second}, 1)
 	r.backlog(0, 1)
-	for n, patience := range []time.Duration{5 * time.Second, 10 * time.Second, 20 * time.Second, 20 * time.Second} {
-		r.answer(n, call.Waiting{})
-		if r.wait(patience - time.Millisecond); len(r.offered()) != n+1 || len(made[call.Receipt](r)) > 0 {
-			t.Fatalf("member %d was not given %v: %v", n+1, patience, r.trace)
+	answered, members := 0, map[chain.Contact]bool{}
+	for _, patience := range []time.Duration{4 * time.Second, 20 * time.Second, 20 * time.Second} {
+		for ; answered < len(r.offered()); answered++ {
+			members[made[call.Send](r)[answered].To] = true
+			r.answer(answered, call.Waiting{})
 		}
-		r.wait(2 * time.Millisecond)
-		if sends := made[call.Send](r); len(sends) != n+2 || sends[n+1].To == sends[n].To {
+		if r.wait(patience - 10*time.Millisecond); len(r.offered()) != answered || len(made[call.Receipt](r)) > 0 {
+			t.Fatalf("%d members were not given %v: %v", answered, patience, r.trace)
+		}
+		if r.wait(20 * time.Millisecond); len(r.offered()) == answered {
 			t.Fatalf("no other member was called after %v: %v", patience, r.trace)
 		}
+	}
+	if len(members) != answered {
+		t.Errorf("%d calls went to %d members", answered, len(members))
 	}
 }
 
@@ -55,7 +63,7 @@ func TestAFullSectionHoldsBackTheOtherStreamsOldestFirst(t *testing.T) {
 	all := r.backlog(0, 1)
 	r.answer(0, call.Waiting{Full: true})
 	all = append(all, r.backlog(1, 9)...)
-	if r.wait(4 * time.Second); len(r.offered()) != 1 {
+	if r.wait(3900 * time.Millisecond); len(r.offered()) != 1 {
 		t.Fatalf("it offered streams %v to a full section", r.offered())
 	}
 	// Each acceptance frees a place, and adds one.

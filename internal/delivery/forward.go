@@ -103,7 +103,14 @@ func (d *Desk) Deferred(from quorum.PublicKey, m *peer.Deferred) {
 // unanswered is for a forwarded send that is not accepted after a timeout.
 func (d *Desk) unanswered(s *send) {
 	d.wait(s, peer.Slow)
-	if d.paused() || s.deferred && !d.overrules(s) {
+	if leader := d.Leaders.Leader().Key; leader != s.leader && leader != d.Env.Self.Key {
+		d.route(s)
+		return
+	}
+	if !s.deferred {
+		d.Leaders.Check(s.leader)
+	}
+	if d.paused() || (s.deferred || d.Env.Busy()) && !d.Leaders.Leads() && !d.overrules(s) {
 		// On the second, so that the node wakes once for all that wait.
 		next := d.Env.Now.Add(d.Env.Timeout()).Truncate(lag.Timeout(0))
 		d.Env.Set(&s.timer, next.Sub(d.Env.Now), func() { d.unanswered(s) })
@@ -113,7 +120,7 @@ func (d *Desk) unanswered(s *send) {
 	d.admit() // so that the next to be overruled sees the room that is left
 }
 
-// overrules reports whether to serve a send although the leader has said that it must wait. A member whose machine
+// overrules reports whether to serve a send although the leader has said that it must wait, or may only be slow. A member whose machine
 // has time to spare need not believe that. Neither need a busy one for ever, but any more would undo the window.
 func (d *Desk) overrules(s *send) bool {
 	switch now := d.Env.Now; {
@@ -137,7 +144,10 @@ func (d *Desk) Accepted(from quorum.PublicKey, m *peer.Accepted) {
 	}
 	covers := func(s *send) bool { return s.state < accepted && s.last <= a.Position.Number }
 	awaited := slices.ContainsFunc(e.sends, covers)
-	if !awaited && d.offerable(e, e.shared) {
+	if !awaited {
+		if !d.offerable(e, e.shared) {
+			e.shared = a // it is checked if it is ever used
+		}
 		return
 	}
 	if a.Key.Generation > d.Atlas.Own().Generation {
@@ -148,11 +158,7 @@ func (d *Desk) Accepted(from quorum.PublicKey, m *peer.Accepted) {
 		d.Env.Reject("certificate", err)
 		return
 	}
-	if awaited {
-		d.deferral.servedBy, d.deferral.servedAt = from, d.Env.Now
-	} else {
-		e.shared = a
-	}
+	d.deferral.servedBy, d.deferral.servedAt = from, d.Env.Now
 	for _, s := range slices.Clone(e.sends) {
 		// This node need not have been asked to vote, and must hold the messages if it is ever to offer them.
 		if covers(s) && errors.Is(d.store(s), mail.ErrConflict) {
@@ -174,7 +180,9 @@ func (d *Desk) awaitReceipt(s *send) {
 // blame passes over a leader that has had nothing accepted while this node got a whole send delivered by itself.
 func (d *Desk) blame(s *send) {
 	served := d.deferral.servedBy == s.leader && !d.deferral.servedAt.Before(s.since)
-	if s.leader != (quorum.PublicKey{}) && !served {
+	// On busy machines that is a race which an honest leader may lose, unless it has had a long start.
+	fair := !d.Env.Busy() || s.deferred && d.Env.Now.Sub(s.since) > floorEvery+2*d.Env.Timeout()
+	if s.leader != (quorum.PublicKey{}) && !served && fair {
 		d.Leaders.Failed(s.leader)
 	}
 }

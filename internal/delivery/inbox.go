@@ -88,7 +88,7 @@ func (d *Desk) Parcel(packet *relay.Arrival, m *peer.Parcel) {
 			return
 		}
 		if a := d.keep(packet, m); a != nil {
-			d.Env.Set(&a.timer, d.Env.Timeout()*3/2, func() { d.greet(a) })
+			d.Env.Set(&a.timer, d.deferring(d.Env.Timeout()*3/2), func() { d.greet(a) })
 		}
 	case !d.Atlas.Own().Prefix.Contains(packet.To) || !d.Atlas.Own().Roster.Has(d.Env.Self.Key):
 		packet.Pass()

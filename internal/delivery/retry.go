@@ -62,12 +62,13 @@ func (d *Desk) offerable(e *errand, a *mail.Attestation) bool {
 
 // bestCertificate returns the one with which to offer an errand, or nil.
 func (d *Desk) bestCertificate(e *errand) *mail.Attestation {
-	for _, a := range []*mail.Attestation{e.certificate, e.shared} {
-		if d.offerable(e, a) {
-			return a
-		}
+	switch {
+	case d.offerable(e, e.certificate):
+		return e.certificate
+	case !d.offerable(e, e.shared) || d.Atlas.Attested(e.shared) != nil:
+		e.shared = nil
 	}
-	return nil
+	return e.shared
 }
 
 // offer offers an errand to a node of its destination, or else to the one whose turn it is. It has the outbox certified again if it must.
@@ -169,7 +170,11 @@ func (d *Desk) planTurn() {
 }
 
 // neglectedAfter is how long an outbox is left to its coordinator. It allows for an unhurried release.
-func (d *Desk) neglectedAfter() time.Duration { return env.Unhurried + 2*d.Env.Timeout() }
+func (d *Desk) neglectedAfter() time.Duration { return env.Unhurried + d.deferring(2*d.Env.Timeout()) }
+
+// deferring is how long to leave some work to the member that should be doing it. On
+// busy machines that one is more likely slow than gone, and to do its work again costs most.
+func (d *Desk) deferring(calm time.Duration) time.Duration { return calm + 4*lag.Stretch(d.Env.Lag()) }
 
 // takeTurn offers the outboxes that have been without a receipt for too long. It takes from each account in
 // turn, and by lot within it, or what one member has stuffed in would bury what a dead one has left.

@@ -52,15 +52,18 @@ func (g *Gauge) Waited(now time.Time, wait time.Duration) {
 	lag := g.own.read(now)
 	way := min(wait, g.last, longestWait) - lag
 	share := max(1.0/weight, float64(way.Abs())/float64(way.Abs()+halfWay))
+	if since := now.Sub(g.own.at); way < 0 && since > 0 {
+		share = max(share, float64(since)/float64(since+baseTimeout)) // however few turns an idle node takes
+	}
 	g.own, g.last = reading{lag + time.Duration(float64(way)*share), now}, wait
 }
 
 // Voted notes how long a round's proposal waited at each of a quorum. It sorts them.
-// The section's lag rises once two rounds of three agree, and falls by a quarter in each.
+// The section's lag rises once two rounds of three agree, and falls by half in each.
 func (g *Gauge) Voted(now time.Time, waits []time.Duration) {
 	g.rounds = [...]time.Duration{median(waits), g.rounds[0], g.rounds[1]}
 	rounds := g.rounds
-	g.section = reading{max(min(median(rounds[:]), most), g.section.read(now)*3/4), now}
+	g.section = reading{max(min(median(rounds[:]), most), g.section.read(now)/2), now}
 }
 
 func median(waits []time.Duration) time.Duration {

@@ -88,6 +88,13 @@ func (l *Leaders) probe(s *atlas.Section, node chain.Node) {
 	}
 }
 
+// Check makes sure that a member is still there. If it is not, it is mute after a timeout.
+func (l *Leaders) Check(member quorum.PublicKey) {
+	if node, ok := l.atlas.Own().Find(member); ok {
+		l.probe(l.atlas.Own(), node)
+	}
+}
+
 func (l *Leaders) expect(h *health) {
 	if h.asked.IsZero() {
 		h.asked = l.env.Now

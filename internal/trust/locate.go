@@ -29,13 +29,8 @@ type listing struct {
 // Members returns the nodes that were last known to be members at an address, if any, and when that was.
 func (t *Trust) Members(place address.Address) ([]chain.Node, time.Time) {
 	head := t.atlas.Head(place)
-	if own := t.atlas.Own(); own.Ref == head.Ref {
-		return own.Members, t.env.Now
-	}
-	for _, neighbour := range t.atlas.Neighbours() {
-		if neighbour.Ref == head.Ref {
-			return neighbour.Members, t.env.Now
-		}
+	if t.follows(head.Prefix) {
+		return t.atlas.Section(head).Members, t.env.Now
 	}
 	for p := head.Prefix; ; p = p.Parent() {
 		if l, ok := t.listings[p]; ok || p.Len() == 0 {
