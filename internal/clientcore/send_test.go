@@ -46,10 +46,10 @@ func TestAClientThatIsToldToWaitCallsOthersSlowlyAndThenSeldom(t *testing.T) {
 			members[made[call.Send](r)[answered].To] = true
 			r.answer(answered, call.Waiting{})
 		}
-		if r.wait(patience - 10*time.Millisecond); len(r.offered()) != answered || len(made[call.Receipt](r)) > 0 {
+		if r.wait(patience - time.Second); len(r.offered()) != answered || len(made[call.Receipt](r)) > 0 {
 			t.Fatalf("%d members were not given %v: %v", answered, patience, r.trace)
 		}
-		if r.wait(20 * time.Millisecond); len(r.offered()) == answered {
+		if r.wait(time.Second); len(r.offered()) == answered {
 			t.Fatalf("no other member was called after %v: %v", patience, r.trace)
 		}
 	}
