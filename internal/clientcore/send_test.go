@@ -41,20 +41,24 @@ func TestAClientThatIsToldToWaitCallsOthersSlowlyAndThenSeldom(t *testing.T) {
 	r := newRig(t, clientcore.Identity{Resend: time.Second}, 1)
 	r.backlog(0, 1)
 	answered, members := 0, map[chain.Contact]bool{}
-	for _, patience := range []time.Duration{4 * time.Second, 20 * time.Second, 20 * time.Second} {
-		for ; answered < len(r.offered()); answered++ {
-			members[made[call.Send](r)[answered].To] = true
-			r.answer(answered, call.Waiting{})
+	callsWithin := func(d time.Duration) int {
+		before := answered
+		for end := r.now.Add(d); r.now.Before(end); r.wait(100 * time.Millisecond) {
+			for ; answered < len(r.offered()); answered++ {
+				members[made[call.Send](r)[answered].To] = true
+				r.answer(answered, call.Waiting{})
+			}
 		}
-		if r.wait(patience - time.Second); len(r.offered()) != answered || len(made[call.Receipt](r)) > 0 {
-			t.Fatalf("%d members were not given %v: %v", answered, patience, r.trace)
-		}
-		if r.wait(time.Second); len(r.offered()) == answered {
-			t.Fatalf("no other member was called after %v: %v", patience, r.trace)
-		}
+		return answered - before
 	}
-	if len(members) != answered {
-		t.Errorf("%d calls went to %d members", answered, len(members))
+	if calls := callsWithin(4 * time.Second); calls != 1 {
+		t.Errorf("it made %d calls in the first 4 s", calls)
+	}
+	if callsWithin(23 * time.Second); len(members) != answered || answered < r.machine.Verifier().Head(mail.AddressOf(r.id.Secret.Public())).Roster.Witnesses() {
+		t.Errorf("in 27 s, %d calls went to %d members", answered, len(members))
+	}
+	if calls := callsWithin(time.Minute); calls < 2 || calls > 3 || len(made[call.Receipt](r)) > 0 {
+		t.Errorf("it made %d calls in the next minute", calls)
 	}
 }
 

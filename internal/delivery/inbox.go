@@ -156,12 +156,16 @@ func (d *Desk) Certified(from quorum.PublicKey, m *peer.Certified) {
 	a.presented++
 	news := d.Atlas.Arrived(a.Links, a.trail)
 	a.Links = nil
-	// All the members that are known here of a neighbour may have gone, and then only the source can prove its key.
-	hint := trust.Nobody
-	if own := d.Atlas.Own().Prefix; own.Neighbours(certificate.Key.Prefix) || own.Overlaps(certificate.Key.Prefix) {
-		hint = from
+	d.Trust.Admit(certificate.Key, d.prover(certificate.Key, from), func() { d.record(a, m, news) })
+}
+
+// prover returns whom to ask first for the key of something that a node has sent. A distant one could add no
+// trail. But all the members that are known here of a neighbour may have gone, and then only that node can prove its key.
+func (d *Desk) prover(key chain.Ref, from quorum.PublicKey) quorum.PublicKey {
+	if own := d.Atlas.Own().Prefix; own.Neighbours(key.Prefix) || own.Overlaps(key.Prefix) {
+		return from
 	}
-	d.Trust.Admit(certificate.Key, hint, func() { d.record(a, m, news) })
+	return trust.Nobody
 }
 
 // record puts a parcel in its inbox, and has the receipt signed.

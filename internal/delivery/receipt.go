@@ -9,7 +9,6 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
-	"github.com/lanternet/lanternet/internal/trust"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -22,7 +21,7 @@ func (d *Desk) Receipted(from quorum.PublicKey, m *peer.Receipt) {
 		return
 	}
 	e, release := p.errand, releaseFor(receipt, nil)
-	d.Trust.Admit(receipt.Key, trust.Nobody, func() {
+	d.Trust.Admit(receipt.Key, d.prover(receipt.Key, from), func() {
 		if !d.alive(e) {
 			return
 		}
