@@ -4,7 +4,7 @@ package kv
 import (
 	"bytes"
 
-	"github.com/google/btree"
+	"github.com/tidwall/btree"
 )
 
 // Store is an ordered map whose writes are visible at once. The driver commits
@@ -66,11 +66,12 @@ type pair struct{ key, value []byte }
 
 // NewMemory returns an empty store.
 func NewMemory() *Memory {
-	return &Memory{btree.NewG(16, func(a, b pair) bool { return bytes.Compare(a.key, b.key) < 0 })}
+	less := func(a, b pair) bool { return bytes.Compare(a.key, b.key) < 0 }
+	return &Memory{btree.NewBTreeGOptions(less, btree.Options{Degree: 16, NoLocks: true})}
 }
 
 // Clone returns an independent copy, in constant time.
-func (m *Memory) Clone() *Memory { return &Memory{m.tree.Clone()} }
+func (m *Memory) Clone() *Memory { return &Memory{m.tree.Copy()} }
 
 // Get implements Store.
 func (m *Memory) Get(key []byte) ([]byte, bool) {
@@ -79,11 +80,11 @@ func (m *Memory) Get(key []byte) ([]byte, bool) {
 }
 
 // Put implements Store.
-func (m *Memory) Put(key, value []byte) { m.tree.ReplaceOrInsert(pair{key, value}) }
+func (m *Memory) Put(key, value []byte) { m.tree.Set(pair{key, value}) }
 
 // Swap is Put, and returns the value that was there.
 func (m *Memory) Swap(key, value []byte) (old []byte, ok bool) {
-	p, ok := m.tree.ReplaceOrInsert(pair{key, value})
+	p, ok := m.tree.Set(pair{key, value})
 	return p.value, ok
 }
 
@@ -92,5 +93,5 @@ func (m *Memory) Delete(key []byte) { m.tree.Delete(pair{key: key}) }
 
 // Scan implements Store.
 func (m *Memory) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
-	m.tree.AscendRange(pair{key: lo}, pair{key: hi}, func(p pair) bool { return visit(p.key, p.value) })
+	m.tree.Ascend(pair{key: lo}, func(p pair) bool { return bytes.Compare(p.key, hi) < 0 && visit(p.key, p.value) })
 }
