@@ -17,8 +17,8 @@ import (
 	"github.com/lanternet/lanternet/internal/store"
 )
 
-const nodeHelp = `Run a node. The first time, give it a network file, which it keeps. It remembers no
-other flag, so give --endpoint at every start, or put it in the settings file.
+const nodeHelp = `Run a node. The first time, give it a network file, which it keeps. It also remembers
+--endpoint and --api-url, until they are given again, if only as "".
 
 Each flag but --dir and --check may also be set in DIR/lanternet.toml, as in
 disk = "20GB". A flag overrides the file, and an unknown setting is an error.
@@ -45,6 +45,9 @@ func (a *app) nodeCommand() *cobra.Command {
 			}
 			if err := s.listen(&config); err != nil {
 				return fail(exitFailure, err, "if a node is not running here already, choose other ports with --listen, --api and --admin")
+			}
+			if err := s.saveEndpoint(); err != nil {
+				return fail(exitFailure, err, "run `lanternet doctor --dir %s`", config.Dir)
 			}
 			config.Log = a.logger(s.logLevel)
 			return a.runNode(cmd.Context(), config, supervised)

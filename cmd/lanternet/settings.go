@@ -86,8 +86,10 @@ func (s *settings) register(cmd *cobra.Command) {
 // load returns a node's configuration, all but its listeners and its log.
 func (s *settings) load() (node.Config, error) {
 	dir := node.Dir(s.dir)
-	if err := s.readFile(dir.SettingsFile()); err != nil {
-		return node.Config{}, fail(exitUsage, fmt.Errorf("%s: %w", dir.SettingsFile(), err), "the settings are the flags that `lanternet node --help` lists")
+	for _, path := range []string{dir.EndpointFile(), dir.SettingsFile()} {
+		if err := s.readFile(path); err != nil {
+			return node.Config{}, fail(exitUsage, fmt.Errorf("%s: %w", path, err), "the settings are the flags that `lanternet node --help` lists")
+		}
 	}
 	config, err := s.parse()
 	if err != nil {
@@ -100,6 +102,18 @@ func (s *settings) load() (node.Config, error) {
 		return config, fail(exitUsage, err, "join a network with --network FILE, or start one with `lanternet network init`")
 	}
 	return config, err
+}
+
+// saveEndpoint keeps the flags that say where the node is. Without them its next start would guess, and behind NAT guess wrong.
+func (s *settings) saveEndpoint() error {
+	if !s.flags.Changed("endpoint") && !s.flags.Changed("api-url") {
+		return nil
+	}
+	file, err := toml.Marshal(map[string]string{"endpoint": s.endpoint, "api-url": s.apiURL})
+	if err != nil {
+		return err
+	}
+	return node.ReplaceFile(node.Dir(s.dir).EndpointFile(), file)
 }
 
 func (s *settings) readFile(path string) error {

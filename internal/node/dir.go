@@ -20,6 +20,7 @@ import (
 //	node.key        its private key, readable by its owner alone
 //	anchor.key      likewise the key with which it signs checkpoints, if it is an anchor
 //	network.json    the network that it belongs to, with each revision as it comes
+//	endpoint.toml   where it was last told that it is
 //	lanternet.toml  settings, if the operator wants any
 //	store/          everything else, locked while the node runs
 type Dir string
@@ -35,6 +36,9 @@ func (d Dir) NetworkFile() string { return filepath.Join(string(d), "network.jso
 
 // SettingsFile is where settings are kept, if there are any.
 func (d Dir) SettingsFile() string { return filepath.Join(string(d), "lanternet.toml") }
+
+// EndpointFile is where the endpoint and the API's URL are kept, once they have been given as flags. The settings override it.
+func (d Dir) EndpointFile() string { return filepath.Join(string(d), "endpoint.toml") }
 
 func (d Dir) store() string { return filepath.Join(string(d), "store") }
 
