@@ -34,6 +34,9 @@ type Letter struct {
 	Encrypted bool
 	Message   mail.Message // as signed
 	Position  mail.Position
+	// Missed counts the letters just before this one in its stream that this client has never had, and now never will. They were
+	// acknowledged under the same identity: on another device, or here before the directory was lost. It is 0 in a salvage.
+	Missed uint64
 }
 
 // Receive yields unacknowledged mail, and then mail as it arrives, until ctx ends.
@@ -69,7 +72,7 @@ func (c *Client) eachLetter(ctx context.Context, drain bool, yield func(Letter) 
 		if !ok {
 			return result.(clientcore.Finished).Err
 		}
-		letter := Letter{From: Identity(arrived.Message.Stream.Sender), Proof: arrived.Proof, Message: arrived.Message, Position: arrived.Position}
+		letter := Letter{From: Identity(arrived.Message.Stream.Sender), Proof: arrived.Proof, Message: arrived.Message, Position: arrived.Position, Missed: arrived.Missed}
 		letter.Payload, letter.Encrypted = unseal(c.network, key, &letter.Message)
 		if !yield(letter) {
 			return nil

@@ -94,6 +94,20 @@ func TestOnlyAcknowledgedMailIsGone(t *testing.T) {
 	})
 }
 
+func TestASecondDeviceIsToldWhatItHasMissed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.post("1", "2", "3", "4", "5")
+		config := client.Config{Secret: bob(), Dir: w.TempDir()}
+		laptop, phone := w.open(config), w.open(client.Config{Secret: bob()})
+		w.ack(laptop, w.expect(laptop.Drain(w.within(time.Minute)), "1", "2", "3", "4", "5")[0])
+		_ = laptop.Close()
+		w.ack(phone, w.expect(phone.Drain(w.within(time.Minute)), "2", "3", "4", "5")[1])
+		if letters := w.expect(w.open(config).Drain(w.within(time.Minute)), "4", "5"); letters[0].Missed != 2 || letters[1].Missed != 0 {
+			w.Errorf("it missed %d, and then %d", letters[0].Missed, letters[1].Missed)
+		}
+	})
+}
+
 func TestAnAckThatANodeSwallowedIsRepeated(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.post("1", "2", "3")

@@ -47,6 +47,7 @@ type letterResult struct {
 	Proof     string          `json:"proof"`
 	Stream    string          `json:"stream"`
 	Number    uint64          `json:"number"`
+	Missed    uint64          `json:"missed,omitempty"`
 	Encrypted bool            `json:"encrypted"`
 	Payload   []byte          `json:"payload"`
 	Text      string          `json:"text,omitempty"` // the payload again, if it is UTF-8
@@ -110,6 +111,10 @@ func (r *recvRun) run(ctx context.Context, name string) (err error) {
 		if err != nil {
 			return r.ended(ctx, err)
 		}
+		if letter.Missed > 0 {
+			fmt.Fprintf(r.stderr, "warning: missed %s from %s, which another device with this identity has acknowledged\n",
+				count(int(letter.Missed), "message"), cmp.Or(r.names[letter.From], letter.From.String()))
+		}
 		if probe := !letter.Encrypted && len(letter.Payload) == 0; !probe {
 			err, left = r.show(&letter), left-1
 		}
@@ -149,7 +154,7 @@ func (r *recvRun) show(letter *client.Letter) error {
 	}
 	result := letterResult{
 		From: letter.From, Proof: letter.Proof.String(), Stream: hex.EncodeToString(letter.Message.Stream.Nonce[:]), Number: letter.Position.Number,
-		Encrypted: letter.Encrypted, Payload: append([]byte{}, letter.Payload...),
+		Missed: letter.Missed, Encrypted: letter.Encrypted, Payload: append([]byte{}, letter.Payload...),
 	}
 	if utf8.Valid(letter.Payload) {
 		result.Text = string(letter.Payload)

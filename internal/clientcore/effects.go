@@ -87,6 +87,8 @@ type Arrived struct {
 	Task *Task
 	Signed
 	Proof Proof
+	// Missed counts the letters just before it in its stream that were acknowledged elsewhere, and never yielded here.
+	Missed uint64
 }
 
 // Acknowledged says that the section has been told of all of an identity's acknowledgements.

@@ -61,15 +61,15 @@ func (in *inbox) seen(streams []mail.Stream) (seen call.Seen) {
 	return seen
 }
 
-// advance moves the cursor to a verified letter, unless another member's copy came first.
-func (in *inbox) advance(letter *Signed) bool {
+// advance moves the cursor to a verified letter, unless another member's copy came first. It returns how many letters that skips.
+func (in *inbox) advance(letter *Signed) (missed uint64, fresh bool) {
 	at := in.cursors[letter.Message.Stream]
 	if letter.Position.Number <= at.yielded.Number {
-		return false
+		return 0, false
 	}
-	at.yielded = letter.Position
+	missed, at.yielded = letter.Position.Number-at.yielded.Number-1, letter.Position
 	in.cursors[letter.Message.Stream] = at
-	return true
+	return missed, true
 }
 
 var errSkipped = errors.New("the node skipped mail that was never acknowledged")

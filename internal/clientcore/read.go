@@ -116,10 +116,10 @@ func (r *reader) takeNews() {
 	for len(n.letters) > 0 {
 		letter := n.letters[0]
 		n.letters = n.letters[1:]
-		if r.advance(&letter) {
+		if missed, fresh := r.advance(&letter); fresh {
 			n.fresh, n.bytes, r.wanted = n.fresh+1, n.bytes+len(letter.Message.Payload), false
 			r.task.trouble = nil
-			r.m.report(Arrived{r.task, letter, BySection})
+			r.m.report(Arrived{r.task, letter, BySection, missed})
 			return
 		}
 	}

@@ -33,6 +33,7 @@ type event struct {
 	Proof     string          `json:"proof"`
 	Stream    string          `json:"stream"`
 	Number    uint64          `json:"number"`
+	Missed    uint64          `json:"missed,omitempty"`
 	Encrypted bool            `json:"encrypted"`
 	Payload   []byte          `json:"payload"`
 	Text      string          `json:"text,omitempty"`
@@ -41,7 +42,7 @@ type event struct {
 func encodeLetter(letter *client.Letter) ([]byte, error) {
 	e := event{
 		ID: letter.Position.Hash, From: letter.From, Proof: letter.Proof.String(), Stream: hex.EncodeToString(letter.Message.Stream.Nonce[:]),
-		Number: letter.Position.Number, Encrypted: letter.Encrypted, Payload: append([]byte{}, letter.Payload...),
+		Number: letter.Position.Number, Missed: letter.Missed, Encrypted: letter.Encrypted, Payload: append([]byte{}, letter.Payload...),
 	}
 	if utf8.Valid(letter.Payload) {
 		e.Text = string(letter.Payload)

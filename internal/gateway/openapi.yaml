@@ -176,6 +176,7 @@ components:
             after a restart and once the section is back.
         stream: {type: string, description: "Tells apart the streams of a sender that runs twice, or has lost its state."}
         number: {type: integer, description: Counts from 1 in each stream.}
+        missed: {type: integer, description: "How many letters just before it in its stream another reader of this identity has acknowledged, so that they never came here. Left out if none."}
         encrypted: {type: boolean}
         payload: {type: string, contentEncoding: base64}
         text: {type: string, description: "The payload again, if it is UTF-8 and not empty."}

@@ -188,3 +188,16 @@ func (l *live) hear(lines *bufio.Scanner, want string) string {
 	l.Fatalf("the output ended without %q", want)
 	return ""
 }
+
+func secondDevice(l *live) {
+	l.name("me", "00")
+	l.check(node.WriteKey(filepath.Join(l.dir, "lanternet", "identities", "laptop", "identity.key"), l.name("phone", "11")))
+	l.lanternet(0, "", "send", "phone", "1")
+	l.lanternet(0, "", "send", "phone", "2")
+	l.lanternet(0, "", "recv", "phone", "--count", "2")
+	l.lanternet(0, "", "send", "phone", "3")
+	// The acknowledgement takes a moment to reach every member.
+	for out, errs := "", ""; !strings.Contains(out, `"number":3,"missed":2`) || !strings.Contains(errs, "missed 2 messages from me"); {
+		out, errs = l.lanternet(0, "", "recv", "laptop", "--count", "1", "--keep", "--json")
+	}
+}

@@ -55,6 +55,7 @@ func TestLive(t *testing.T) {
 			"only the sender":           onlyTheSender,
 			"kept receipt":              keptReceipt,
 			"forwarded":                 forwarded,
+			"second device":             secondDevice,
 			"pipelined":                 pipelined,
 			"commands":                  commands,
 			"killed sender":             killedSender,

@@ -42,6 +42,11 @@ export interface Mail {
   encrypted: boolean;
   /** The message's stream, and its position there. */
   place: Place;
+  /**
+   * How many messages just before it in its stream this client has never had, and now never will. They were acknowledged
+   * under the same identity: on another device, or here before the store was lost. It is 0 in a salvage.
+   */
+  missed: number;
   /** Lets the network drop this message, and those before it in its stream. Until then it can be read again. */
   acknowledge(): Promise<void>;
 }
@@ -266,10 +271,10 @@ export class Inbox {
     }
   }
 
-  private async mailOf({ after, payload }: Message, place: Place, proof: Mail["proof"]): Promise<Mail> {
+  private async mailOf({ after, payload }: Message, place: Place, proof: Mail["proof"], missed = 0): Promise<Mail> {
     const opened = await this.identity.open(this.section.around.network.id, { stream: place.stream, position: after }, payload);
     const acknowledge = async () => (proof === "section" ? this.acknowledge(place) : undefined);
-    return { from: formatIdentity(place.stream.sender), proof, data: opened ?? payload, encrypted: opened !== undefined, place, acknowledge };
+    return { from: formatIdentity(place.stream.sender), proof, data: opened ?? payload, encrypted: opened !== undefined, place, missed, acknowledge };
   }
 
   private pass(node: Hex) {
@@ -292,7 +297,7 @@ export class Inbox {
     const positions = checkRun(network, { ...run, messages }, cursor);
     await this.section.verify(member, run.attestation.key, undefined, (verifier, now) => verifyForReading(verifier, now, run.attestation));
     for (const [at, message] of messages.entries()) {
-      const mail = await this.mailOf(message, { stream, position: positions[at]! }, "section");
+      const mail = await this.mailOf(message, { stream, position: positions[at]! }, "section", at === 0 ? Number(message.after.number - cursor.number) : 0);
       handedOut.set(id, mail.place.position);
       yield mail;
     }

@@ -82,6 +82,19 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     await assert.rejects(hand(), /has not signed/);
   });
 
+  test("a second device is told of the mail that the first has acknowledged", async (t) => {
+    const bob = identityIn("1");
+    const [sender, phone, laptop] = [await open(t, identityIn("0")), await open(t, bob), await open(t, bob)];
+    await sender.send(bob.toString(), "1");
+    await (await drain(laptop))[0]!.acknowledge();
+    for (const content of ["2", "3", "4", "5"]) await sender.send(bob.toString(), content);
+    await (await drain(phone)).find((mail) => text(mail) === "3")!.acknowledge();
+    // The acknowledgement takes a moment to reach every member.
+    let read;
+    while ((read = await drain(laptop)).length > 2) await sleep(100);
+    assert.deepEqual(read.map((mail) => [text(mail), mail.missed]), [["4", 2], ["5", 0]]);
+  });
+
   async function open(t: TestContext, identity: Identity, options: Partial<Options> = {}): Promise<Client> {
     // A client never gives up, so if it and the honest nodes disagree on the protocol, the test has to.
     let refused = 0;
