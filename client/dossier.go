@@ -47,7 +47,10 @@ type Finding struct {
 func (d *Dossier) code(c *wire.Coder) {
 	c.Time(&d.Made)
 	wire.Optional(c, &d.Receipt)
-	wire.Optional(c, &d.Opening)
+	opening := (*codedOpening)(d.Opening)
+	if wire.Optional(c, &opening); c.Reading() {
+		d.Opening = (*Opening)(opening)
+	}
 	wire.Optional(c, &d.Fork)
 	c.Require((d.Receipt == nil) != (d.Fork == nil), "want one receipt or one fork")
 	wire.List(c, &d.Revisions, math.MaxInt)

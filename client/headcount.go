@@ -18,7 +18,16 @@ import (
 const countTime = 2 * time.Second
 
 // Headcount says how many of a section's members answer, and how many it needs in order to sign.
-type Headcount = call.Headcount
+type Headcount struct {
+	Up      int `json:"up"`
+	Members int `json:"members"`
+	Needed  int `json:"needed"`
+}
+
+// Short reports whether members are down, and too many for a quorum.
+func (h Headcount) Short() bool { return call.Headcount(h).Short() }
+
+func (h Headcount) String() string { return call.Headcount(h).String() }
 
 // Headcount pings every member of the section that holds an address. A member that offers no API counts as up.
 func (c *Client) Headcount(ctx context.Context, a address.Address) (Headcount, error) {

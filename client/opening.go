@@ -21,8 +21,10 @@ type Opening struct {
 	Seed  *quorum.Hash  // of the encryption; nil if the message was sent raw
 }
 
-// Code implements the canonical encoding.
-func (o *Opening) Code(c *wire.Coder) {
+// codedOpening keeps the canonical encoding out of the package's interface.
+type codedOpening Opening
+
+func (o *codedOpening) Code(c *wire.Coder) {
 	o.After.Code(c)
 	wire.Optional(c, &o.Seed)
 }

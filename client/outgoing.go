@@ -133,8 +133,11 @@ func (o *outgoing) accept(a *mail.Attestation, now time.Time) {
 // deliver gives each message that an inbox's attestation covers a receipt of its own.
 func (o *outgoing) deliver(d *clientcore.Delivered, now time.Time) {
 	delivery := Delivery{
-		Receipt: mail.Receipt{Attestation: *d.Attestation}, Key: d.Key, Path: d.Path, At: now,
+		Receipt: mail.Receipt{Attestation: *d.Attestation}, Key: d.Key, At: now,
 		Links: d.Cost.Links, ProofBytes: d.Cost.Bytes,
+	}
+	for _, hop := range d.Path {
+		delivery.Path = append(delivery.Path, Hop(hop))
 	}
 	covered := o.upTo(d.Attestation)
 	digests := make([]quorum.Hash, len(covered))

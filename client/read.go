@@ -16,15 +16,17 @@ var ErrReading = errors.New("the client is already reading")
 var ErrIncomplete = clientcore.ErrIncomplete
 
 // Proof says how much is proved of a letter.
-type Proof = clientcore.Proof
+type Proof uint8
 
 const (
 	// BySection says that a section attests the letter under a live key. It comes once, and no other has its number.
-	BySection = clientcore.BySection
+	BySection = Proof(clientcore.BySection)
 	// BySender says only that its sender signed it, for this recipient and at this place in its stream.
 	// It may never have been accepted, and it may come again. There are none without Config.Salvage.
-	BySender = clientcore.BySender
+	BySender = Proof(clientcore.BySender)
 )
+
+func (p Proof) String() string { return clientcore.Proof(p).String() }
 
 // Letter is a verified message for this client.
 type Letter struct {
@@ -72,7 +74,7 @@ func (c *Client) eachLetter(ctx context.Context, drain bool, yield func(Letter) 
 		if !ok {
 			return result.(clientcore.Finished).Err
 		}
-		letter := Letter{From: Identity(arrived.Message.Stream.Sender), Proof: arrived.Proof, Message: arrived.Message, Position: arrived.Position, Missed: arrived.Missed}
+		letter := Letter{From: Identity(arrived.Message.Stream.Sender), Proof: Proof(arrived.Proof), Message: arrived.Message, Position: arrived.Position, Missed: arrived.Missed}
 		letter.Payload, letter.Encrypted = unseal(c.network, key, &letter.Message)
 		if !yield(letter) {
 			return nil
@@ -86,7 +88,7 @@ func (c *Client) eachLetter(ctx context.Context, drain bool, yield func(Letter) 
 func (c *Client) Ack(letters ...Letter) error {
 	acks := make([]clientcore.Input, len(letters))
 	for i, letter := range letters {
-		acks[i] = clientcore.Ack{Identity: &c.identity, Stream: letter.Message.Stream, Position: letter.Position, Proof: letter.Proof}
+		acks[i] = clientcore.Ack{Identity: &c.identity, Stream: letter.Message.Stream, Position: letter.Position, Proof: clientcore.Proof(letter.Proof)}
 	}
 	c.driver.step(acks...)
 	return c.sync()

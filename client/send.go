@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -36,7 +36,11 @@ type Acceptance struct {
 }
 
 // Hop is one section on a message's path.
-type Hop = call.Hop
+type Hop struct {
+	Prefix address.Prefix
+	Node   quorum.PublicKey
+	Took   time.Duration // from the message reaching this node to the receipt leaving it
+}
 
 // Delivery shows that the recipient's section has recorded a message.
 type Delivery struct {

@@ -21,7 +21,7 @@ type Transport struct {
 	carrier remote.Carrier // the pool, unless a test stands before it
 }
 
-// NewTransport returns what a Client or a Node uses unless given another.
+// NewTransport returns what a Client uses unless given another.
 func NewTransport() *Transport { return new(Transport) }
 
 // CloseIdleConnections closes each connection as soon as it has no calls.

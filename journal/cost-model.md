@@ -36,6 +36,8 @@ The range is over five such machines, each fitted once at the same time.
 
 They explain 89 to 96% of the variance in about 25,000 samples of nodes, and 74 to 94% in about 130 of the applications.
 
+Since calls [share one connection](multiplexing.md), the file has 146 µs for a node's end of a call and 206 for an application's. Those are the prices above, scaled by what was measured there, and not a new fit.
+
 **A price is not a measurement of its item.** Turns and frames received nearly always come together, so each fit divides their cost
 differently, and an application's check carries whatever else a healthy message costs it. The sums agree far better than the parts.
 So fit again after a change to what a turn does, and do not judge a design by one line of this table.

@@ -17,6 +17,7 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/localnet"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -143,7 +144,7 @@ func (r *chainRun) sections(ctx context.Context, c *client.Client, scope address
 
 func (r *chainRun) reportedForks(ctx context.Context, network *chain.Network) (forks []*chain.Fork) {
 	const patience = 3 * time.Second
-	urls, transport := slices.Clone(r.nodes), client.NewTransport()
+	urls, transport := slices.Clone(r.nodes), api.NewTransport()
 	defer transport.CloseIdleConnections()
 	if r.via != "" {
 		urls = append(urls, r.via)
@@ -153,7 +154,7 @@ func (r *chainRun) reportedForks(ctx context.Context, network *chain.Network) (f
 	}
 	for _, url := range urls {
 		ctx, cancel := context.WithTimeout(ctx, patience)
-		status, _ := client.NewNode(url, transport).Status(ctx) // a node that does not answer reports none
+		status, _ := api.NewRemote(transport, url).Status(ctx) // a node that does not answer reports none
 		forks = append(forks, status.Forks...)
 		cancel()
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/node"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -288,7 +288,7 @@ func (a *app) networkPublishCommand() *cobra.Command {
 			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), askTimeout)
 			defer cancel()
-			if err := publish(ctx, client.NewNode(url, nil), network); err != nil {
+			if err := publish(ctx, api.NewRemote(api.NewTransport(), url), network); err != nil {
 				return err
 			}
 			return a.print(map[string]any{"number": r.Number, "id": network.LatestID()}, func(w io.Writer) {
@@ -300,8 +300,8 @@ func (a *app) networkPublishCommand() *cobra.Command {
 	return cmd
 }
 
-func publish(ctx context.Context, to *client.Node, network *chain.Network) error {
-	switch err := to.Revise(ctx, network); {
+func publish(ctx context.Context, to api.Remote, network *chain.Network) error {
+	switch err := to.Revise(ctx, network.Revisions()); {
 	case errors.Is(err, mail.ErrConflict):
 		return fail(exitInvalid, errors.New("the node has another revision with one of these numbers, and has refused this one as its rival"), "see \"Rival revisions\" in docs/operating.md")
 	case errors.Is(err, mail.ErrSignature):

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/node"
 )
@@ -58,11 +58,11 @@ func (a *app) statusCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			ctx, cancel := context.WithTimeout(cmd.Context(), askTimeout)
 			defer cancel()
-			status, err := client.NewNode(url, nil).Status(ctx)
+			status, err := api.NewRemote(api.NewTransport(), url).Status(ctx)
 			if local, ok := localNode(); ok && err != nil && !cmd.Flags().Changed("node") {
 				a.progress("no node answers at %s, so this is the first node of the network in %s", url, localDir)
 				url = local.API
-				status, err = client.NewNode(url, nil).Status(ctx)
+				status, err = api.NewRemote(api.NewTransport(), url).Status(ctx)
 			}
 			if err != nil {
 				return fail(exitUnreachable, fmt.Errorf("no node answers at %s: %w", url, err), "start one with `lanternet node`, or name one with --node, as https://HOST:PORT if it uses TLS")

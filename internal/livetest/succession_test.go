@@ -16,6 +16,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/api"
+	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/localnet"
 	"github.com/lanternet/lanternet/internal/node"
 	"github.com/lanternet/lanternet/mail"
@@ -86,12 +87,12 @@ func (l *live) load() (end func()) {
 	}
 }
 
-func (l *live) awaitStatus(url, what string, test func(client.Status) bool) client.Status {
+func (l *live) awaitStatus(url, what string, test func(call.Status) bool) call.Status {
 	l.Helper()
-	transport := client.NewTransport()
+	transport := api.NewTransport()
 	defer transport.CloseIdleConnections()
 	for ; ; time.Sleep(100 * time.Millisecond) {
-		status, err := client.NewNode(url, transport).Status(l.ctx)
+		status, err := api.NewRemote(transport, url).Status(l.ctx)
 		if err == nil && test(status) {
 			return status
 		}
@@ -106,7 +107,7 @@ func (l *live) volunteer(dir, host string, flags ...string) string {
 	cmd := l.command("lanternet", append([]string{"node", "--dir", dir, "--listen", host + ":7420", "--api", host + ":7421", "--admin", "off"}, flags...)...)
 	l.check(cmd.Start())
 	l.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
-	return l.awaitStatus(host+":7421", "joined", func(s client.Status) bool { return s.Stage.Ready() }).Node.API
+	return l.awaitStatus(host+":7421", "joined", func(s call.Status) bool { return s.Stage.Ready() }).Node.API
 }
 
 func (l *live) word(args ...string) string {
@@ -152,7 +153,7 @@ func TestTheAnchorsAreReplacedUnderLoad(t *testing.T) {
 		apis = append(apis, n.API)
 	}
 	for _, url := range apis {
-		l.awaitStatus(url, "got the revision", func(s client.Status) bool { return s.Revision.Number == 2 && s.Stage.Ready() })
+		l.awaitStatus(url, "got the revision", func(s call.Status) bool { return s.Revision.Number == 2 && s.Stage.Ready() })
 	}
 	l.check(l.net.Kill(0))
 
@@ -162,7 +163,7 @@ func TestTheAnchorsAreReplacedUnderLoad(t *testing.T) {
 	l.word("verify", "after.json", "--network", founding)
 	l.word("verify", "after.json", "--network", revised)
 	l.word("verify", "before.json", "--network", revised)
-	seed := l.awaitStatus(door, "answered", func(client.Status) bool { return true }).Node
+	seed := l.awaitStatus(door, "answered", func(call.Status) bool { return true }).Node
 	l.volunteer("four", localnet.Loopback(), "--network", founding, "--seed", fmt.Sprint(seed.Key, "@", seed.Endpoint))
 
 	// The retired key makes a rival, which is reported. The next revision is taken all the same, and cannot be taken back.
@@ -173,12 +174,12 @@ func TestTheAnchorsAreReplacedUnderLoad(t *testing.T) {
 	l.skipsNothing(door, revised)
 
 	// Nor does a node go back when it loses its store and is started with the founding file.
-	l.awaitStatus(nodes[5].API, "got the third", func(s client.Status) bool { return s.Revision.Number == 3 })
+	l.awaitStatus(nodes[5].API, "got the third", func(s call.Status) bool { return s.Revision.Number == 3 })
 	l.check(errors.Join(l.net.Kill(5), os.RemoveAll(filepath.Join(string(l.net.Dir(5)), "store")), l.net.Restart(5)))
-	if first := l.awaitStatus(nodes[5].API, "restarted", func(client.Status) bool { return true }); first.Revision.Number != 3 {
+	if first := l.awaitStatus(nodes[5].API, "restarted", func(call.Status) bool { return true }); first.Revision.Number != 3 {
 		t.Errorf("it is back at revision %d", first.Revision.Number)
 	}
-	l.awaitStatus(nodes[5].API, "joined again", func(s client.Status) bool { return s.Stage.Ready() })
+	l.awaitStatus(nodes[5].API, "joined again", func(s call.Status) bool { return s.Stage.Ready() })
 	end()
 }
 

@@ -10,7 +10,7 @@ import (
 	"regexp"
 	"testing"
 
-	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/localnet"
 	"github.com/lanternet/lanternet/internal/store"
 	"github.com/lanternet/lanternet/internal/wire"
@@ -78,9 +78,9 @@ func (l *live) install(program, as string) {
 // roll kills each node in turn, and demands that it comes back to its place with a wire format.
 func (l *live) roll(version int) {
 	for _, n := range l.net.Nodes() {
-		before := l.awaitStatus(n.API, "answered", func(client.Status) bool { return true })
+		before := l.awaitStatus(n.API, "answered", func(call.Status) bool { return true })
 		l.check(errors.Join(l.net.Kill(n.ID), l.net.Restart(n.ID)))
-		after := l.awaitStatus(n.API, "came back", func(s client.Status) bool { return s.Ready() && s.Down == 0 })
+		after := l.awaitStatus(n.API, "came back", func(s call.Status) bool { return s.Ready() && s.Down == 0 })
 		if after.Wire != version || after.Node != before.Node || before.Counters.Rejected > 0 {
 			l.Errorf("node %d rejected %d things, and has gone from %v to %v, with wire format %d", n.ID, before.Counters.Rejected, before.Node, after.Node, after.Wire)
 		}
@@ -108,7 +108,7 @@ func TestTheNetworkIsUpgradedUnderLoad(t *testing.T) {
 	offline := filepath.Join(filepath.Dir(founding), "offline.key")
 	l.word("network", "publish", l.signed("draft.json", founding, []string{offline}, "--least-wire", fmt.Sprint(wire.Version+1)), "--node", l.net.Nodes()[0].API)
 	for _, n := range l.net.Nodes() {
-		l.awaitStatus(n.API, "got the revision", func(s client.Status) bool { return s.Revision.Number == 2 })
+		l.awaitStatus(n.API, "got the revision", func(s call.Status) bool { return s.Revision.Number == 2 })
 	}
 	l.install(third, "lanternet")
 	l.roll(wire.Version + 2)

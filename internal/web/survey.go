@@ -3,13 +3,14 @@ package web
 import (
 	"context"
 	"maps"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/checkpoint"
 	"github.com/lanternet/lanternet/internal/lag"
@@ -76,7 +77,7 @@ type forkView struct {
 // survey puts the nodes' reports together.
 type survey struct {
 	local     *localnet.Net
-	transport *client.Transport
+	transport http.RoundTripper
 
 	mu      sync.Mutex
 	tree    tree
@@ -85,7 +86,7 @@ type survey struct {
 	taken   time.Time
 }
 
-func newSurvey(local *localnet.Net, transport *client.Transport) *survey {
+func newSurvey(local *localnet.Net, transport http.RoundTripper) *survey {
 	return &survey{local: local, transport: transport, tree: tree{}, history: newHistory(local.Network)}
 }
 
@@ -112,8 +113,8 @@ func (s *survey) fetchHistory(ctx context.Context, heads []call.Status, reports 
 	defer cancel()
 	for url, status := range reports {
 		if !s.history.has(status.Ref) && slices.ContainsFunc(heads, func(head call.Status) bool { return head.Ref == status.Ref }) {
-			if key, steps, err := client.NewNode(url, s.transport).History(ctx, status.Ref); err == nil {
-				s.history.learn(key, steps)
+			if page, err := api.NewRemote(s.transport, url).History(ctx, status.Ref); err == nil {
+				s.history.learn(page.Key, page.Steps)
 			}
 		}
 	}

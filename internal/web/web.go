@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/localnet"
 )
 
@@ -38,7 +39,7 @@ type Map struct {
 	URL string
 
 	server    *http.Server
-	transport *client.Transport
+	transport *http.Transport
 	post      *post
 }
 
@@ -51,8 +52,8 @@ func Serve(local *localnet.Net) (*Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Map{URL: "http://" + listener.Addr().String(), transport: client.NewTransport()}
-	m.post = &post{local: local, transport: m.transport}
+	m := &Map{URL: "http://" + listener.Addr().String(), transport: api.NewTransport()}
+	m.post = &post{local: local, transport: client.NewTransport()}
 	files, _ := fs.Sub(page, "page") // the name is valid
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
@@ -71,6 +72,7 @@ func Serve(local *localnet.Net) (*Map, error) {
 // Close stops the server, and the clients that it has started.
 func (m *Map) Close() error {
 	defer m.transport.CloseIdleConnections()
+	defer m.post.transport.CloseIdleConnections()
 	return errors.Join(m.server.Close(), m.post.close())
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/lab/process"
 	"github.com/lanternet/lanternet/internal/lab/report"
 	"github.com/lanternet/lanternet/internal/lab/trial"
@@ -108,7 +109,11 @@ func (l *load) await(ctx context.Context, m *trial.Message, sending *client.Send
 }
 
 func (l *load) book(m *trial.Message, delivery client.Delivery) {
-	ms := l.Book(m, delivery.Path, delivery.ProofBytes)
+	var path []call.Hop
+	for _, hop := range delivery.Path {
+		path = append(path, call.Hop(hop))
+	}
+	ms := l.Book(m, path, delivery.ProofBytes)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if m.Receipt != nil {
