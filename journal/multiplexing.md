@@ -61,6 +61,9 @@ One run of each, with the nodes' directories in memory. Each cell is in peace an
 
 **All but the last miss the aim that p99 at most doubles**, as [most plain attacks do](quotas.md#measured) with so fast a disk. On a real disk, whose syncs set the p99 of peace, all six held, with the questions put to one member.
 
+The slow messages came in bunches that ended together, up to 245 ms late, on nodes with CPU to spare. We blamed collections of garbage, but those took 5 to 15 ms. The likely cause is that a little lag made rounds
+wait sixteen times as long for a batch. With the rebuilt message path, which has no such rule, one run each of 4 members gave 17 and 35 ms for mux-deaf (186 under attack before), 16 and 46 for via-reads, and 15 and 22 for mux-false-acks. The first two still miss.
+
 ## What failed
 
 The first test of responses that nobody takes could not fail: its connections were closed for other reasons. A planted bug showed that.
