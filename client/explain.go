@@ -51,7 +51,7 @@ func (s *Sending) askWhere(ctx context.Context, member chain.Contact) (Explanati
 	d.turn() // so that the pass has the right time
 	request := s.stream.stream.Question(member.Key, s.Position.Number)
 	d.mu.Unlock()
-	answer, err := d.transport.node(member.API).Explain(ctx, request)
+	answer, err := d.reach(d.home, member).Explain(ctx, request)
 	if err != nil {
 		return Explanation{}, nil, fmt.Errorf("member %.8s does not say: %w", member.Key, err)
 	}

@@ -16,15 +16,17 @@ var ErrReading = errors.New("the client is already reading")
 var ErrIncomplete = clientcore.ErrIncomplete
 
 // Proof says how much is proved of a letter.
-type Proof = clientcore.Proof
+type Proof uint8
 
 const (
 	// BySection says that a section attests the letter under a live key. It comes once, and no other has its number.
-	BySection = clientcore.BySection
+	BySection = Proof(clientcore.BySection)
 	// BySender says only that its sender signed it, for this recipient and at this place in its stream.
 	// It may never have been accepted, and it may come again. There are none without Config.Salvage.
-	BySender = clientcore.BySender
+	BySender = Proof(clientcore.BySender)
 )
+
+func (p Proof) String() string { return clientcore.Proof(p).String() }
 
 // Letter is a verified message for this client.
 type Letter struct {
@@ -34,6 +36,9 @@ type Letter struct {
 	Encrypted bool
 	Message   mail.Message // as signed
 	Position  mail.Position
+	// Missed counts the letters just before this one in its stream that this client has never had, and now never will. They were
+	// acknowledged under the same identity: on another device, or here before the directory was lost. It is 0 in a salvage.
+	Missed uint64
 }
 
 // Receive yields unacknowledged mail, and then mail as it arrives, until ctx ends.
@@ -69,7 +74,7 @@ func (c *Client) eachLetter(ctx context.Context, drain bool, yield func(Letter) 
 		if !ok {
 			return result.(clientcore.Finished).Err
 		}
-		letter := Letter{From: Identity(arrived.Message.Stream.Sender), Proof: arrived.Proof, Message: arrived.Message, Position: arrived.Position}
+		letter := Letter{From: Identity(arrived.Message.Stream.Sender), Proof: Proof(arrived.Proof), Message: arrived.Message, Position: arrived.Position, Missed: arrived.Missed}
 		letter.Payload, letter.Encrypted = unseal(c.network, key, &letter.Message)
 		if !yield(letter) {
 			return nil
@@ -83,7 +88,7 @@ func (c *Client) eachLetter(ctx context.Context, drain bool, yield func(Letter) 
 func (c *Client) Ack(letters ...Letter) error {
 	acks := make([]clientcore.Input, len(letters))
 	for i, letter := range letters {
-		acks[i] = clientcore.Ack{Identity: &c.identity, Stream: letter.Message.Stream, Position: letter.Position, Proof: letter.Proof}
+		acks[i] = clientcore.Ack{Identity: &c.identity, Stream: letter.Message.Stream, Position: letter.Position, Proof: clientcore.Proof(letter.Proof)}
 	}
 	c.driver.step(acks...)
 	return c.sync()
