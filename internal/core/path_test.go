@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
@@ -118,5 +119,103 @@ func TestATrickleOfReceiptsPutsOffNoTurn(t *testing.T) {
 	w.send(stranger, w.nodes[seats].Key, certified(stranger, 1, peer.Parcel{Messages: run}, nil, *w.attest(mail.Outbox, &s))...)
 	if took := w.drip(s, run, 4*time.Second, honest, func() bool { return w.status(honest[0]).Held == 0 }); took > 30*time.Second {
 		t.Errorf("the run took %v", took)
+	}
+}
+
+// poisoner is the last member of a network's only section, which from now on neither votes nor declines.
+// With it silent, one objection leaves a round neither won nor lost.
+type poisoner struct {
+	*network
+	key     chain.Ref
+	liar    *node
+	streams int
+}
+
+func newPoisoner(t *testing.T) *poisoner {
+	w := newNetwork(t, 0).warm()
+	p := &poisoner{network: w, key: w.status(w.nodes[0]).Ref, liar: w.nodes[seats-1]}
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		return from != p.liar || !is[*peer.Vote](m) && !is[*peer.Decline](m)
+	}
+	return p
+}
+
+// forward gives a member the run of a new stream, and returns two versions of its first message.
+func (p *poisoner) forward(to *node, length int) (first, rival mail.Message) {
+	p.streams++
+	s := p.between(secret("attacker"), secret("attacker"), p.streams)
+	twin := *s
+	run := s.write(length, 1)
+	p.send(p.liar.Key, to.Key, &peer.Forward{Messages: run, Host: uint64(p.streams)})
+	return run[0], twin.write(1, 2)[0]
+}
+
+// plant has a member take an update before anything that is on its way.
+func (p *poisoner) plant(at *node, u stream.Update) {
+	p.tell(at, p.liar.Key, &peer.Propose{Key: p.key, Items: []peer.Item{{Update: u, Position: mail.Position{Number: 1}}}})
+}
+
+// Each member is forwarded runs for which another will not sign.
+func TestPoisonedStreamsHoldUpNoOtherMail(t *testing.T) {
+	t.Parallel()
+	for name, poison := range map[string]func(p *poisoner, rival mail.Message) stream.Update{
+		"it has a rival": func(_ *poisoner, rival mail.Message) stream.Update {
+			return stream.Update{Stream: rival.Stream, Messages: []mail.Message{rival}}
+		},
+		"it alone has a later receipt": func(p *poisoner, rival mail.Message) stream.Update {
+			receipt := p.attest(mail.Inbox, &writer{stream: rival.Stream, at: mail.Position{Number: 300}})
+			return stream.Update{Stream: rival.Stream, Evidence: stream.Evidence{Attestation: receipt}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newPoisoner(t)
+			honest := p.nodes[:seats-1]
+			for tick := range 6 {
+				for i := range 4 * len(honest) {
+					_, rival := p.forward(honest[i%len(honest)], 50)
+					p.plant(honest[(i+1)%len(honest)], poison(p, rival))
+				}
+				p.run(0)
+				id := p.call(honest[tick%len(honest)], call.Send{Messages: p.between(secret("alice"), secret("bob"), tick).write(1, 1)})
+				if p.run(time.Second / 2); p.outcome(id) != nil {
+					t.Fatalf("in half a second an honest sender got: %v", p.outcome(id))
+				}
+			}
+		})
+	}
+}
+
+// The attacker has many streams in one batch, and shows a voter that one of them has forked each time that the batch is proposed.
+func TestABatchCannotBeSpoiltOneItemAtATime(t *testing.T) {
+	t.Parallel()
+	p := newPoisoner(t)
+	leader, voter, rivals := p.nodes[0], p.nodes[1], map[mail.Stream][]mail.Message{}
+	for range 40 {
+		first, rival := p.forward(leader, 1)
+		rivals[first.Stream] = []mail.Message{first, rival}
+	}
+	honest, silence, spoilt := p.writer(0), p.pass, 0
+	p.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		proposal, ok := m.(*peer.Propose)
+		if !ok || from != leader || to != voter.Key || !slices.ContainsFunc(proposal.Items, func(item peer.Item) bool { return item.Stream == honest.stream }) {
+			return silence(from, to, m)
+		}
+		if i := slices.IndexFunc(proposal.Items, func(item peer.Item) bool { return item.Box == mail.Outbox && rivals[item.Stream] != nil }); i >= 0 {
+			s := proposal.Items[i].Stream
+			p.plant(voter, stream.Update{Stream: s, Evidence: stream.Evidence{Rivals: rivals[s]}})
+			spoilt++
+		}
+		return true
+	}
+	p.calls++
+	id, inputs := p.calls, []core.Input{core.Call{ID: p.calls, Request: call.Send{Messages: honest.write(1, 1)}}}
+	for _, f := range p.flying {
+		inputs = append(inputs, core.Frame{From: f.from, Data: f.data})
+	}
+	p.flying = nil
+	p.turn(leader, inputs...)
+	if p.run(time.Second / 2); p.outcome(id) != nil || spoilt == 0 || spoilt > 6 {
+		t.Errorf("the honest message's round was spoilt %d times, and it got: %v", spoilt, p.outcome(id))
 	}
 }

@@ -132,6 +132,8 @@ type Objection struct {
 	Item   int
 	Ground Ground
 	Head   uint64 // how far the member holds the stream
+	// Rivals show that an outbox has forked: either two messages, or the member's own for a number that the item covers.
+	Rivals []mail.Message
 }
 
 // Code implements the canonical encoding.
@@ -139,6 +141,7 @@ func (m *Objection) Code(c *wire.Coder) {
 	wire.Small(c, &m.Item, MaxItems-1)
 	wire.Small(c, &m.Ground, Unfit)
 	c.Uint(&m.Head)
+	wire.List(c, &m.Rivals, 2)
 }
 
 // Release passes on a receipt or an acknowledgement, so that members may drop bodies.

@@ -65,6 +65,7 @@ type Request struct {
 	due      time.Time
 	proposed chain.Ref // under which it last was
 	alone    bool      // it has been objected to, and must not hold up others again
+	part     uint64    // names the part of a broken round that it is in, which nothing else may join
 }
 
 // Proposed reports whether a request has left. Until then its Position and Evidence may be moved on.
@@ -82,7 +83,7 @@ func (r *Request) class() int {
 	switch {
 	case r.Witness:
 		return forReader
-	case r.Takeover:
+	case r.Takeover || r.alone:
 		return forTakeover
 	}
 	return forMail
@@ -252,7 +253,7 @@ func (r *Rounds) propose(own *atlas.Section, queue *[]*Request) {
 	all, news, size := false, false, 0
 	for len(*queue) > 0 && len(claims) < peer.MaxItems && size < batchBytes {
 		request := (*queue)[0]
-		if len(claims) > 0 && (request.alone || round.requests[0].alone) {
+		if len(claims) > 0 && (request.alone || round.requests[0].alone || request.part != round.requests[0].part) {
 			break
 		}
 		(*queue)[0], *queue = nil, (*queue)[1:]
@@ -355,6 +356,11 @@ func (r *Rounds) Decline(from quorum.PublicKey, m *peer.Decline) {
 	if seat < 0 || slices.ContainsFunc(m.Objections, func(o peer.Objection) bool { return o.Item >= len(round.items) }) {
 		return
 	}
+	if r.refuted(round, m.Objections) {
+		r.end(round)
+		r.halve(round, round.requests)
+		return
+	}
 	final := func(o peer.Objection) bool {
 		return o.Ground != peer.Unproved && (o.Ground != peer.Behind || round.helped.Has(seat))
 	}
@@ -378,6 +384,35 @@ func (r *Rounds) Decline(from quorum.PublicKey, m *peer.Decline) {
 	r.count(round)
 }
 
+// refuted closes the outboxes that some objections prove to have forked. It reports
+// whether one of them is to an item that this node would now not sign for either.
+func (r *Rounds) refuted(round *round, objections []peer.Objection) (refuted bool) {
+	for _, o := range objections {
+		item := &round.items[o.Item]
+		if item.Box != mail.Outbox {
+			continue
+		}
+		e, pair := r.ledger.Get(mail.Outbox, item.Stream), o.Rivals
+		if len(pair) == 1 {
+			pair = append(pair, r.ledger.First(e, pair[0].After.Number, pair[0].Number(), 1)...)
+		}
+		e, _ = r.ledger.Apply(&stream.Update{Stream: item.Stream, Evidence: stream.Evidence{Rivals: pair}}, mail.Position{})
+		refuted = refuted || !r.holds(e, item.Position, nil)
+		if len(pair) == 2 && !e.Forked {
+			break // its signatures were checked in vain
+		}
+	}
+	return refuted
+}
+
+// halve proposes again what is left of a round, in two parts. Whoever has many items in it could otherwise spoil it once with each.
+func (r *Rounds) halve(round *round, requests []*Request) {
+	for i, request := range requests {
+		request.part = 2*round.id + uint64(2*i/len(requests))
+	}
+	r.requeue(requests)
+}
+
 // help proposes a round again to one member, with the messages that it lacks.
 func (r *Rounds) help(round *round, seat int, objections []peer.Objection) {
 	m := round.again(quorum.Seats(0).With(seat))
@@ -393,7 +428,7 @@ func (r *Rounds) help(round *round, seat int, objections []peer.Objection) {
 	}
 }
 
-// breakUp proposes each item that was objected to by itself, and the rest together.
+// breakUp proposes each item that was objected to by itself, and the rest again.
 func (r *Rounds) breakUp(round *round) {
 	r.end(round)
 	if len(round.requests) == 1 {
@@ -413,7 +448,8 @@ func (r *Rounds) breakUp(round *round) {
 			rest = append(rest, request)
 		}
 	}
-	r.requeue(slices.Concat(rest, objected))
+	r.halve(round, rest)
+	r.requeue(objected)
 }
 
 // repeat asks again those who have not voted. A round that only lacks its quorum is never given up, so it ends as soon as one is back.

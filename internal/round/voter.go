@@ -74,9 +74,34 @@ func (r *Rounds) Propose(from quorum.PublicKey, m *peer.Propose) {
 		digest, _ := mail.Batch(r.env.Net, own.Ref.ID, claims)
 		r.env.Promise(chain.Contact{Key: from}, r.vote(from, m, digest))
 	default:
+		r.substantiate(from, m, decline.Objections)
 		r.env.Send(chain.Contact{Key: from}, decline)
 		if unproved != nil {
 			r.awaitKeys(from, m, decline.Objections, *unproved)
+		}
+	}
+}
+
+// substantiate shows a coordinator the receipts and rivals behind some objections. Otherwise one member could
+// give those to just so many voters that a round is neither won nor lost, and the coordinator would wait for it.
+func (r *Rounds) substantiate(coordinator quorum.PublicKey, m *peer.Propose, objections []peer.Objection) {
+	size := 0
+	for i := range objections {
+		o, item := &objections[i], &m.Items[objections[i].Item]
+		if o.Ground != peer.Rival && o.Ground != peer.Ahead || item.Box != mail.Outbox || size >= batchBytes {
+			continue
+		}
+		e := r.ledger.Get(mail.Outbox, item.Stream)
+		if a := e.Attestation; a != nil && a.Position.Number >= item.Position.Number {
+			r.env.Send(chain.Contact{Key: coordinator}, &peer.Release{Update: stream.Update{Stream: e.Stream, Evidence: stream.Evidence{Attestation: a}}})
+			continue
+		}
+		if o.Rivals = r.ledger.Evidence(e.Slot(), mail.Position{}, e.Forked).Rivals; len(o.Rivals) == 0 {
+			number := min(e.Head.Number, item.Position.Number)
+			o.Rivals = r.ledger.First(e, number-1, number, 1)
+		}
+		for j := range o.Rivals {
+			size += stream.Size(&o.Rivals[j])
 		}
 	}
 }

@@ -19,5 +19,15 @@ func pathAttacks() []mutant {
 			"internal/rawio/conn.go", "> doubted {", "> doubted && false {",
 			suite{pkg: "./internal/rawio", tests: "BytesThatOvertook"}, "seem to have arrived",
 		},
+		{
+			"attack: objections come without proof",
+			"internal/round/voter.go", "r.substantiate(from, m, decline.Objections)", "r.substantiate(from, m, nil)",
+			core("PoisonedStreams"), "an honest sender got",
+		},
+		{
+			"attack: a broken round goes again whole",
+			"internal/round/round.go", "uint64(2*i/len(requests))", "uint64(0*i)",
+			core("OneItemAtATime"), "was spoilt",
+		},
 	}
 }
