@@ -28,7 +28,7 @@ func TestAThirdCanNeitherRaiseNorHideTheLag(t *testing.T) {
 func TestTheLagRisesInTwoRoundsAndFallsSlowly(t *testing.T) {
 	const ms = time.Millisecond
 	var g Gauge
-	for i, round := range []struct{ waited, want time.Duration }{{80 * ms, 0}, {80 * ms, 80 * ms}, {0, 80 * ms}, {0, 60 * ms}, {0, 45 * ms}} {
+	for i, round := range []struct{ waited, want time.Duration }{{80 * ms, 0}, {80 * ms, 80 * ms}, {0, 80 * ms}, {0, 40 * ms}, {0, 20 * ms}} {
 		if g.Voted(start, votes(round.waited, round.waited)); g.Read(start) != round.want {
 			t.Errorf("after round %d the lag is %v, want %v", i, g.Read(start), round.want)
 		}
@@ -64,5 +64,20 @@ func TestTheTimeoutGrowsWithTheLag(t *testing.T) {
 		if got := Timeout(lag); got != want {
 			t.Errorf("at a lag of %v the timeout is %v, want %v", lag, got, want)
 		}
+	}
+}
+
+func TestTheLagOfANodeThatTakesFewTurnsFallsWithinSeconds(t *testing.T) {
+	var g Gauge
+	for range 100 {
+		g.Waited(start, time.Second)
+	}
+	now := start
+	for range 30 {
+		now = now.Add(time.Second / 3)
+		g.Waited(now, time.Microsecond)
+	}
+	if g.Read(now) > Calm {
+		t.Errorf("after 10 s the lag is %v", g.Read(now))
 	}
 }
