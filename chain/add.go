@@ -245,14 +245,17 @@ func (u *update) take(now time.Time, p *page) {
 }
 
 // follow accepts one link from each followed key that counts. If there are two
-// it accepts neither, and only a trail or a checkpoint can tell them apart.
+// it accepts neither, and only a trail, a checkpoint or the sibling that has absorbed the section can tell them apart.
 func (u *update) follow(now time.Time) (progress bool) {
 	for _, h := range u.advancing() {
-		links := u.pool.from[h.Ref.ID]
+		links, forked := u.pool.from[h.Ref.ID], u.archive.has(forkShelf, h.Ref.ID)
+		if i := slices.IndexFunc(links, u.absorbed); i >= 0 {
+			links, forked = links[i:i+1], false
+		}
 		if len(links) != 1 || !u.counts(now, h) || u.network.early(now, links[0].Birth) {
 			continue
 		}
-		if found, _ := u.review(links); !found.found() && !u.archive.has(forkShelf, h.Ref.ID) {
+		if found, _ := u.review(links); !found.found() && !forked {
 			u.acceptCandidate(links[0])
 			progress = true
 		}
@@ -385,4 +388,14 @@ func invalid(err error) error {
 		return nil
 	}
 	return fmt.Errorf("%w: %w", ErrInvalid, err)
+}
+
+// absorbed reports whether a link is the yield that an accepted link of the sibling names. A live key
+// that has forked is captured, and could otherwise cut the honest sibling off from all who have heard of the fork.
+func (u *update) absorbed(c *candidate) bool {
+	if c.Kind != Yield {
+		return false
+	}
+	_, ok := u.mergeWithAccepted(c.parent, c.Link)
+	return ok
 }
