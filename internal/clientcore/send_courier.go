@@ -28,7 +28,7 @@ const (
 	// 30 s. Each call is a load on a section that may be full, so once that many have said so, it adds one only each fullWait.
 	firstWait, laterWait, fullWait = 4 * time.Second, 7 * time.Second, 20 * time.Second
 	// A member's word to wait is remembered for toldFor.
-	toldFor = 5 * time.Minute
+	toldFor = time.Minute
 	// A section that is overloaded is asked again so many times more slowly than after other failures.
 	overloadBackoff = 5
 	// nothingDue stands for a wait that only an answer or a new message ends.
@@ -65,7 +65,7 @@ type courier struct {
 	failures, waits int
 	resumeAt        time.Time
 	paired          bool      // the member before was silent, so the next is called along with this one
-	told            time.Time // when a member first said to wait, since the last progress
+	full            bool      // the last member to say that it must wait said that the section is
 	counted         bool      // it has a place in the sender's window
 	since           time.Time // when its first message was submitted, while it is queueing
 }
@@ -85,6 +85,7 @@ type route struct {
 	accepted uint64
 	latest   time.Time // of the offers
 	inquired time.Time
+	told     time.Time // when the member first said to wait, since the last progress and unless its call has ended
 	rewound  bool
 	ahead    *prefetch // of the recipient's chain, if that had expired
 }
@@ -153,7 +154,7 @@ func (k *courier) step(now time.Time) time.Time {
 	if len(r.offers) > 0 {
 		due = timer.Earlier(due, k.inquire(r, now))
 	}
-	if batch := k.nextBatch(r); len(batch) > 0 && len(r.offers) < maxCalls && (k.told.IsZero() || len(r.offers) == 0) {
+	if batch := k.nextBatch(r); len(batch) > 0 && len(r.offers) < maxCalls && (k.told().IsZero() || len(r.offers) == 0) {
 		next := r.latest.Add(time.Duration(len(r.offers)) * spacing)
 		if !now.Before(next) {
 			k.save(r, batch)
@@ -190,26 +191,44 @@ func (k *courier) patience(sent time.Time) time.Time {
 	switch {
 	case k.paired:
 		return sent
-	case k.told.IsZero() && called == 0:
+	case k.told().IsZero() && called == 0:
 		return sent.Add(min(k.m.section.accepting.overdue(), answerTime))
-	case k.told.IsZero():
+	case k.told().IsZero():
 		return sent.Add(min(answerTime<<max(called/2-1, 0), laterAnswerTime))
 	case k.m.section.full():
-		return timer.Later(k.told, sent).Add(fullWait)
+		return timer.Later(k.told(), sent).Add(fullWait)
 	case k.waits == 0:
-		return timer.Later(k.told, sent).Add(firstWait)
+		return timer.Later(k.told(), sent).Add(firstWait)
 	}
 	return sent.Add(laterWait)
 }
 
+// routes returns those whose calls may be open, oldest first.
+func (k *courier) routes() []*route {
+	if k.route == nil {
+		return k.left
+	}
+	return append(slices.Clip(k.left), k.route)
+}
+
+// told returns when the stream was told to wait by a member that is still at work on it, or the zero time.
+func (k *courier) told() time.Time {
+	for _, r := range k.routes() {
+		if !r.told.IsZero() {
+			return r.told
+		}
+	}
+	return time.Time{}
+}
+
 // waiting takes a member's word that the messages will take a while. It may be one that was left a while ago.
-func (k *courier) waiting(from *member, f *offer, e call.Waiting) {
+func (k *courier) waiting(r *route, f *offer, e call.Waiting) {
 	sender := &k.m.sender
-	if from.told = k.m.now; f.last <= k.accepted {
+	if r.member.told = k.m.now; f.last <= k.accepted {
 		return
 	}
-	if k.told.IsZero() {
-		k.told = k.m.now
+	if k.full = e.Full; r.told.IsZero() {
+		r.told = k.m.now
 	}
 	if e.Full {
 		sender.resize(1)
@@ -343,7 +362,7 @@ func (k *courier) offer(r *route, f *offer, messages []mail.Message) {
 				end(errUnexpected)
 				return
 			}
-			k.waiting(r.member, f, e)
+			k.waiting(r, f, e)
 			k.m.resume(x)
 		case call.Accepted:
 			k.attested(r, f, mail.Outbox, call.Delivered{Attestation: e.Attestation}, func(err error) {
@@ -389,6 +408,11 @@ func (k *courier) attested(r *route, f *offer, box mail.Box, answer call.Deliver
 
 // progress forgets past failures. If a member has served promptly, those before it were at fault after all.
 func (k *courier) progress(server *member, took time.Duration) {
+	if took < answerTime && k.told().IsZero() {
+		for _, m := range k.m.section.members {
+			m.told = time.Time{} // the section is not full now
+		}
+	}
 	for _, p := range k.passed {
 		if took < 2*answerTime && p.member != server && k.refusal == nil && !errors.Is(p.reason, errBenched) {
 			k.m.section.bench(p.member, p.reason)
@@ -396,11 +420,14 @@ func (k *courier) progress(server *member, took time.Duration) {
 		}
 	}
 	k.passed, k.failures, k.waits, k.paired = nil, 0, 0, false
-	k.told = time.Time{}
+	for _, r := range k.routes() {
+		r.told = time.Time{}
+	}
 }
 
 func (k *courier) failed(r *route, err error) {
-	if k.route != r {
+	if r.told = (time.Time{}); k.route != r {
+		k.nudge()
 		return
 	}
 	if errors.Is(err, mail.ErrGap) && !r.rewound {
@@ -458,11 +485,13 @@ func (k *courier) leaveMute(r *route) {
 	section, second := &k.m.section, k.paired
 	k.pass(r.member, errMute)
 	enough := len(k.passed) >= section.witnesses()
-	k.paired = !second && !enough && (k.told.IsZero() || !section.full())
+	k.paired = !second && !enough && (k.told().IsZero() || !section.full())
 	switch {
 	case second:
-	case !k.told.IsZero():
-		k.waits++
+	case !k.told().IsZero():
+		if k.waits++; !k.full {
+			section.refreshSoon() // those who say to wait may have sealed, and not know that the section has moved on
+		}
 	case enough:
 		k.m.sender.resize(k.m.sender.window / 2)
 		k.m.sender.release(k) // so that it must fit in the window as that is now
