@@ -120,3 +120,63 @@ func mutate(random *rand.Rand, v reflect.Value) {
 		v.SetInt([]int64{v.Int() + 1, v.Int() - 1, int64(edges[random.IntN(len(edges))])}[random.IntN(3)])
 	}
 }
+
+// FuzzMail has clients call any member, with messages that are new, old, early or rivals, and hang up, while frames
+// are spoilt or lost and members restart. No machine may panic or spin. Once all that has stopped, new mail must get through.
+func FuzzMail(f *testing.F) {
+	for seed := range uint64(4) {
+		f.Add(seed, uint8(2+seed*5))
+	}
+	f.Fuzz(func(t *testing.T, seed uint64, rarity uint8) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		w := newNetwork(t, int(seed%3))
+		budget := 2000
+		w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+			if !onMailsWay(m) || random.IntN(2+int(rarity%32)) > 0 {
+				return true
+			}
+			if budget--; budget > 0 {
+				w.spoil(random, from.Key, to, m)
+			}
+			return random.IntN(2) == 0
+		}
+		writers, runs := []writer{w.writer(0), w.writer(1), w.writer(2), w.writer(2)}, [][]mail.Message{}
+		var hangups []func()
+		for range 60 {
+			member := w.nodes[random.IntN(seats)]
+			switch choice := random.IntN(12); {
+			case choice == 0:
+				w.start(w.nodes[random.IntN(len(w.nodes))])
+			case choice == 1:
+				w.turn(w.nodes[random.IntN(len(w.nodes))], core.Lost{Peer: w.nodes[random.IntN(len(w.nodes))].Key})
+			case choice == 2 && len(hangups) > 0:
+				hangups[random.IntN(len(hangups))]()
+			case choice < 8 || len(runs) == 0:
+				runs = append(runs, writers[random.IntN(len(writers))].write(1+random.IntN(20), []int{0, 1, 2, mail.MaxPayload}[random.IntN(4)]))
+				fallthrough
+			default:
+				id := w.call(member, call.Send{Messages: runs[len(runs)-1-random.IntN(min(len(runs), 2))]})
+				hangups = append(hangups, func() { w.turn(member, core.Call{ID: id, Request: call.Hangup{}}) })
+			}
+			w.run(time.Duration(random.IntN(3)*random.IntN(700)) * time.Millisecond)
+		}
+		w.pass = nil
+		w.run(30 * time.Second)
+		for i, member := range w.nodes[:seats] {
+			s := w.writer(byte(10 + i))
+			id := w.call(member, call.Send{Messages: s.write(1, 1)})
+			if w.run(5 * time.Second); w.outcome(id) != nil {
+				t.Errorf("afterwards a sender got from %s: %v", member.Endpoint, w.outcome(id))
+			}
+		}
+	})
+}
+
+func onMailsWay(m peer.Message) bool {
+	switch m.(type) {
+	case *peer.Forward, *peer.Deferred, *peer.Accepted, *peer.Delivered, *peer.Greeting, *peer.Certified, *peer.Receipt, *peer.Release,
+		*peer.Propose, *peer.Vote, *peer.Decline, *peer.Packet, *peer.Answer, *peer.Confirm, *peer.Ping, *peer.Pong:
+		return true
+	}
+	return false
+}
