@@ -219,3 +219,24 @@ func TestABatchCannotBeSpoiltOneItemAtATime(t *testing.T) {
 		t.Errorf("the honest message's round was spoilt %d times, and it got: %v", spoilt, p.outcome(id))
 	}
 }
+
+// The leader is shown the certificate for a stream's first message, whose destination is down, and is then forwarded a poisoned run.
+func TestARoundThatFailsLeavesNothingInTheWindow(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	stop(w.nodes[seats:])
+	leader, liar, s := w.nodes[0], w.nodes[seats-1], w.writer(0)
+	twin := s
+	rivals := stream.Update{Stream: s.stream, Messages: twin.write(2, 2)}
+	first := s.write(1, 2)
+	w.tell(leader, liar.Key, &peer.Forward{Messages: first}, &peer.Accepted{Attestation: *w.attest(mail.Outbox, &s)})
+	for _, n := range w.nodes[1:3] {
+		w.tell(n, liar.Key, &peer.Propose{Key: w.status(n).Ref, Items: []peer.Item{{Update: rivals, Position: twin.at}}})
+	}
+	w.send(liar.Key, leader.Key, &peer.Forward{Messages: s.write(200, 1)})
+	w.run(10 * time.Second)
+	id := w.call(leader, call.Send{Messages: w.between(application("alice", 0), application("bob", 1), 0).write(1, 1)})
+	if w.run(30 * time.Second); w.outcome(id) != nil {
+		t.Errorf("mail within the section got: %v", w.outcome(id))
+	}
+}

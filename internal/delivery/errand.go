@@ -255,7 +255,7 @@ func (d *Desk) failed(e *errand, number uint64, err error) {
 	d.refuseAll(e, err, func(s *send) bool {
 		return s.state == taken && s.last <= number || conflict && (s.state < accepted || e.held == 0)
 	})
-	if e.rounds == 0 && !d.offerable(e, e.certificate) {
+	if e.rounds == 0 && (!e.timer.Running() || !d.offerable(e, e.certificate)) {
 		d.become(e, watched)
 	}
 	d.retire(e)

@@ -29,5 +29,10 @@ func pathAttacks() []mutant {
 			"internal/round/round.go", "uint64(2*i/len(requests))", "uint64(0*i)",
 			core("OneItemAtATime"), "was spoilt",
 		},
+		{
+			"attack: a failed round leaves its errand in the window",
+			"internal/delivery/errand.go", "(!e.timer.Running() || !d.offerable(e, e.certificate))", "!d.offerable(e, e.certificate)",
+			core("ARoundThatFails"), "mail within the section got",
+		},
 	}
 }
