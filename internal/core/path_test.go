@@ -240,3 +240,25 @@ func TestARoundThatFailsLeavesNothingInTheWindow(t *testing.T) {
 		t.Errorf("mail within the section got: %v", w.outcome(id))
 	}
 }
+
+// A run is too long to go direct, and its parcel is lost. Then its sender forks the stream, so no part of it can be certified by itself.
+func TestAForkedRunThatCannotBeOfferedOpensNoBreaker(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool { return !is[*peer.Packet](m) }
+	leader, s, twin := w.nodes[0], w.writer(0), w.writer(0)
+	run := s.write(200, 8<<10)
+	w.call(leader, call.Send{Messages: run})
+	w.run(0)
+	fork := stream.Update{Stream: s.stream, Evidence: stream.Evidence{Rivals: []mail.Message{run[0], twin.write(1, 1)[0]}}}
+	for _, n := range w.nodes[:seats] {
+		w.tell(n, w.nodes[seats-1].Key, &peer.Propose{Key: w.status(leader).Ref, Items: []peer.Item{{Update: fork, Position: s.at}}})
+	}
+	w.pass = nil
+	w.run(10 * time.Second)
+	honest := w.writer(1)
+	id := w.call(leader, call.Send{Messages: honest.write(1, 1)})
+	if w.run(30 * time.Second); w.outcome(id) != nil {
+		t.Errorf("other mail for that section got: %v", w.outcome(id))
+	}
+}

@@ -133,7 +133,7 @@ func (d *Desk) track(slot stream.Slot, before, after *stream.Entry) {
 // one again, so it counts only while a certificate from before can still be carried.
 func (d *Desk) weigh(e *errand, entry *stream.Entry) {
 	held, size := entry.Held(), entry.Bytes
-	if a := e.certificate; entry.Forked && (a == nil || a.Position.Number <= entry.Released.Number || !d.Atlas.Counts(a.Key)) {
+	if entry.Forked && (!d.offerable(e, e.certificate) || e.certificate.Position.Number <= entry.Released.Number || !d.Atlas.Counts(e.certificate.Key)) {
 		held, size, e.certificate = 0, 0, nil
 	}
 	e.held, e.weight = held, held+int(size/weightBytes)

@@ -57,7 +57,7 @@ func (d *Desk) offerable(e *errand, a *mail.Attestation) bool {
 	}
 	entry := d.Ledger.Get(mail.Outbox, e.stream)
 	useful := a.Position.Number > entry.Released.Number || a.Position == entry.Head
-	return useful && (entry.Forked || a.Key == d.Atlas.Own().Ref && a.Position.Number <= d.reach(entry).Number)
+	return useful && (entry.Forked || a.Key == d.Atlas.Own().Ref) && a.Position.Number <= d.reach(entry).Number
 }
 
 // bestCertificate returns the one with which to offer an errand, or nil.

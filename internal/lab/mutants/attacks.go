@@ -34,5 +34,10 @@ func pathAttacks() []mutant {
 			"internal/delivery/errand.go", "(!e.timer.Running() || !d.offerable(e, e.certificate))", "!d.offerable(e, e.certificate)",
 			core("ARoundThatFails"), "mail within the section got",
 		},
+		{
+			"attack: a forked run of any length can be offered",
+			"internal/delivery/retry.go", "&& a.Position.Number <= d.reach(entry).Number", "&& (entry.Forked || a.Position.Number <= d.reach(entry).Number)",
+			core("AForkedRun"), "other mail for that section got",
+		},
 	}
 }
