@@ -214,7 +214,7 @@ func (d *Desk) carry(e *errand, slack time.Duration) {
 func (d *Desk) certify(e *errand, request *round.Request, dispatch func(*parcel, chain.Ref)) {
 	var parcels []*parcel
 	request.Opened = func(key chain.Ref) {
-		if d.alive(e) && request.Everyone {
+		if d.alive(e) {
 			parcels = append(parcels, d.newParcel(e, request.Position.Number))
 			dispatch(parcels[len(parcels)-1], key)
 		}
@@ -229,12 +229,6 @@ func (d *Desk) certify(e *errand, request *round.Request, dispatch func(*parcel,
 			d.failed(e, request.Position.Number, err)
 		default:
 			d.certified(e, a, request.Everyone)
-			if !request.Everyone {
-				parcels = append(parcels, d.newParcel(e, request.Position.Number))
-				d.seal(parcels[0], a)
-				dispatch(parcels[0], a.Key)
-				return
-			}
 			for _, p := range parcels[max(len(parcels)-1, 0):] {
 				d.seal(p, a)
 			}

@@ -98,11 +98,7 @@ func (d *Desk) Parcel(packet *relay.Arrival, m *peer.Parcel) {
 		if helper := d.helperFor(m); helper.Key != d.Env.Self.Key && !packet.Shared {
 			d.prove(packet, m)
 			packet.ShareWith(helper)
-		} else if a := d.keep(packet, m); a != nil && m.Certified != nil {
-			d.prove(packet, m)
-			a.greetings++
-			d.Certified(m.From.Key, m.Certified)
-		} else if a != nil {
+		} else if a := d.keep(packet, m); a != nil {
 			d.greet(a)
 			d.prove(packet, m)
 		}

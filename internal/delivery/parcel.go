@@ -68,7 +68,6 @@ func (d *Desk) relay(e *errand, p *parcel, key chain.Ref) {
 	}
 	m := d.label(p)
 	m.Messages, e.relayed = d.Ledger.First(entry, e.relayed, p.number, 3*mail.WindowBytes), p.number
-	m.Certified = &peer.Certified{Token: p.token, Attestation: *p.certificate, Budget: max(e.prompt.Sub(d.Env.Now), 0)}
 	m.Knows, m.WantsTrail = destination.Ref, d.lacksTrail(e, destination.Ref)
 	var subject *chain.Ref
 	if theirs, known := d.Atlas.Tell(destination.Prefix, key); known {

@@ -84,13 +84,10 @@ type Parcel struct {
 	Knows    chain.Ref // the newest of the destination's keys that the source trusts; zero if it wants no Outcome
 	// WantsTrail asks for one for the destination's key, even with no links, since a client lacks that key.
 	WantsTrail bool
-	// Certified is there on a first attempt, which then needs no greeting.
-	Certified *Certified
 }
 
 // Code implements the canonical encoding.
 func (m *Parcel) Code(c *wire.Coder) {
-	wire.Optional(c, &m.Certified)
 	m.From.Code(c)
 	c.Uint(&m.Token)
 	m.Stream.Code(c)
