@@ -162,28 +162,37 @@ func (r *Revision) Sign(n *Network, offline *quorum.Secret) {
 // Lacking says how many more of the old offline keys, and of the new, must sign a revision
 // that is to follow one of n's. It is an error if no signatures could make it good.
 func (n *Network) Lacking(r *Revision) (ofOld, ofNew int, err error) {
-	if r.Number < 2 || r.Number > n.Latest().Number+1 {
-		return 0, 0, fmt.Errorf("%w: revision %d does not follow revision %d", ErrInvalid, r.Number, n.Latest().Number)
+	if ofOld, err = n.lackingOld(r); err == nil {
+		ofNew, err = n.lackingNew(r)
 	}
+	return ofOld, ofNew, err
+}
+
+func (n *Network) lackingOld(r *Revision) (int, error) {
+	if r.Number < 2 || r.Number > n.Latest().Number+1 {
+		return 0, fmt.Errorf("%w: revision %d does not follow revision %d", ErrInvalid, r.Number, n.Latest().Number)
+	}
+	return n.lacking(r, &n.revisions[r.Number-2].Terms)
+}
+
+func (n *Network) lackingNew(r *Revision) (int, error) {
+	if err := r.check(n.genesis.Roster); err != nil {
+		return 0, fmt.Errorf("%w: revision %d: %w", ErrInvalid, r.Number, err)
+	}
+	return n.lacking(r, &r.Terms)
+}
+
+func (n *Network) lacking(r *Revision, of *Terms) (int, error) {
+	var signed quorum.Seats
 	id := r.ID(n)
-	lacking := func(t *Terms) int {
-		var signed quorum.Seats
-		for _, e := range r.Signatures {
-			if seat := t.Offline.Seat(e.Key); seat >= 0 && err == nil && !signed.Has(seat) {
-				if signed = signed.With(seat); !n.Signed(e.Key, id, e.Signature) {
-					err = fmt.Errorf("the signature of key %.8s is bad", e.Key)
-				}
+	for _, e := range r.Signatures {
+		if seat := of.Offline.Seat(e.Key); seat >= 0 && !signed.Has(seat) {
+			if signed = signed.With(seat); !n.Signed(e.Key, id, e.Signature) {
+				return 0, fmt.Errorf("%w: revision %d: the signature of key %.8s is bad", ErrInvalid, r.Number, e.Key)
 			}
 		}
-		return max(t.OfflineThreshold-signed.Len(), 0)
 	}
-	if ofOld = lacking(&n.revisions[r.Number-2].Terms); err == nil {
-		err = r.check(n.genesis.Roster)
-	}
-	if ofNew = lacking(&r.Terms); err != nil {
-		return 0, 0, fmt.Errorf("%w: revision %d: %w", ErrInvalid, r.Number, err)
-	}
-	return ofOld, ofNew, nil
+	return max(of.OfflineThreshold-signed.Len(), 0), nil
 }
 
 // RivalRevisionError is the verdict "fork" on a revision: the offline keys have signed two with one number.
@@ -200,11 +209,15 @@ func (n *Network) Revise(r *Revision) (*Network, error) {
 	if slices.Contains(n.revisionIDs, id) {
 		return n, nil
 	}
-	switch ofOld, ofNew, err := n.Lacking(r); {
+	short, err := n.lackingOld(r)
+	if err == nil && short == 0 { // only now, so that a stranger's own keys cost nothing to check
+		short, err = n.lackingNew(r)
+	}
+	switch {
 	case err != nil:
 		return n, err
-	case ofOld+ofNew > 0:
-		return n, fmt.Errorf("%w: revision %d lacks signatures: %d of the old offline keys, and %d of the new", ErrInvalid, r.Number, ofOld, ofNew)
+	case short > 0:
+		return n, fmt.Errorf("%w: too few offline keys have signed revision %d", ErrInvalid, r.Number)
 	case r.Number <= n.Latest().Number:
 		return n, &RivalRevisionError{*r}
 	}

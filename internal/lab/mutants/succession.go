@@ -6,11 +6,11 @@ func succession() []mutant {
 	story := func(name string) suite { return suite{pkg: "./internal/vectors", tests: "TestAttackVectors/" + name} }
 	return []mutant{{
 		"revision: the old offline keys need not sign", revision,
-		"case ofOld+ofNew > 0:", "case ofNew > 0:",
+		"err == nil && short == 0 {", "err == nil {",
 		story("offline_keys"), "signed by the new keys alone: the verdict",
 	}, {
 		"revision: the new offline keys need not sign", revision,
-		"case ofOld+ofNew > 0:", "case ofOld > 0:",
+		"short, err = n.lackingNew(r)", "_, err = n.lackingNew(r)",
 		story("offline_keys"), "signed by the old keys alone: the verdict",
 	}, {
 		"revision: a rival is taken as the next", revision,
