@@ -73,28 +73,51 @@ func TestACapturedAskerThatYieldsTwiceCausesNoStormOfHandovers(t *testing.T) {
 	w.mustRest(w.nodes[seats])
 }
 
-// The asker shows its sibling a yield, and some others a renewal of the same key. Those can never accept
-// the merged key. This is beyond the assumptions, and the test pins what docs/security.md says of it.
+// The asker shows its sibling a yield, and some others a renewal of the same key. Those can never accept the merged key.
+// Nor can the neighbours if the report of the fork reaches them before the yield does, since nobody follows a key that
+// is known to have forked. This is beyond the assumptions, and the test pins what docs/security.md says of it.
 func TestWhomACapturedAskerThatForksCutsOffFromItsSibling(t *testing.T) {
 	t.Parallel()
-	for name, misled := range map[string]func(w *network) []*node{
-		"nobody":                  func(*network) []*node { return nil },
-		"a member of the sibling": func(w *network) []*node { return w.nodes[seats : seats+1] },
-		"the other sections":      func(w *network) []*node { return w.nodes[2*seats:] },
+	member := func(w *network) []*node { return w.nodes[seats : seats+1] }
+	for name, c := range map[string]struct {
+		misled                 func(w *network) []*node
+		reportFirst, delivered bool
+	}{
+		"nobody":                  {func(*network) []*node { return nil }, false, true},
+		"a member of the sibling": {member, false, true},
+		"a member of the sibling, with the report first": {member, true, false},
+		"the other sections":                             {func(w *network) []*node { return w.nodes[2*seats:] }, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newNetwork(t, 2)
 			sibling := w.nodes[seats : 2*seats]
 			yield, renewal := w.accepted()
-			link := yield(0)
+			link, key := yield(0), w.status(w.nodes[0]).Key
 			stop(w.nodes[:seats])
-			w.show(misled(w), renewal)
+			others, pass := w.nodes[2*seats:], w.pass
+			if c.reportFirst {
+				fork := &peer.Forked{Fork: chain.Fork{Key: key, Links: [2]chain.Link{link.Link, renewal.Link}}}
+				for _, n := range others {
+					w.tell(n, sibling[0].Key, fork)
+				}
+			}
+			var reports []frame // which the other sections get a minute late
+			w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+				if is[*peer.Forked](m) && among(others, to) {
+					reports = append(reports, frame{from.Key, to, peer.Encode(m)})
+					return false
+				}
+				return pass(from, to, m)
+			}
+			w.show(c.misled(w), renewal)
 			w.show(sibling, link)
-			w.run(10 * time.Minute)
+			w.run(time.Minute)
+			w.pass, w.flying = pass, reports
+			w.run(9 * time.Minute)
 			for _, n := range sibling {
 				status := w.status(n)
-				if serves := status.Stage == call.Member && status.Ref.Prefix.Len() == 1; serves == slices.Contains(misled(w), n) {
+				if serves := status.Stage == call.Member && status.Ref.Prefix.Len() == 1; serves == slices.Contains(c.misled(w), n) {
 					t.Errorf("%s is %s at %v", n.Endpoint, status.Stage, status.Ref)
 				}
 			}
@@ -102,7 +125,7 @@ func TestWhomACapturedAskerThatForksCutsOffFromItsSibling(t *testing.T) {
 			s := writer{net: w.Network, secret: sender, stream: mail.Stream{Sender: sender.Public(), Recipient: mail.AddressOf(application("recipient", 1).Public())}}
 			id := w.call(w.nodes[2*seats], call.Send{Messages: s.write(1, 1)})
 			w.run(2 * time.Minute)
-			if delivered := w.outcome(id) == nil; delivered == slices.Contains(misled(w), w.nodes[2*seats]) {
+			if delivered := w.outcome(id) == nil; delivered != c.delivered {
 				t.Errorf("a message from a third section to the sibling, now at %v, ends in %v", w.status(sibling[3]).Ref, w.outcome(id))
 			}
 		})
