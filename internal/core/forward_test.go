@@ -147,6 +147,34 @@ func TestABusyMemberBelievesItsLeaderButForOneCallIn20Seconds(t *testing.T) {
 	}
 }
 
+// The leader confirms that it is there, so it may only be slow.
+func TestABusyMemberNeitherRacesNorBlamesALeaderThatIsLate(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	member := w.nodes[2]
+	w.pass = dropping[*peer.Forward]()
+	w.runBusy(member, 2*time.Second)
+	id := w.post(member)
+	if w.runBusy(member, 19*time.Second); has[call.Accepted](w, id) {
+		t.Error("the member raced its leader")
+	}
+	if w.runBusy(member, 15*time.Second); w.outcome(id) != nil || w.status(member).Leader != w.nodes[0].Key {
+		t.Errorf("the member has passed its leader over, or the call got: %v", w.outcome(id))
+	}
+}
+
+func TestABusyMemberGivesItsCallsToTheDeputyOfALeaderThatIsSilent(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	member := w.nodes[2]
+	w.runBusy(member, 2*time.Second)
+	w.nodes[0].machine = nil
+	ids := w.burst(member, 10, 3)
+	if w.runBusy(member, 19*time.Second); having[call.Delivered](w, ids) != len(ids) || w.status(member).Counters.Rounds > 0 {
+		t.Errorf("%d calls were served, and the member ran %d rounds", having[call.Delivered](w, ids), w.status(member).Counters.Rounds)
+	}
+}
+
 func TestABusyMemberTakesNothingThatItsLeaderHasNoRoomFor(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1)

@@ -94,6 +94,50 @@ func TestTheMembersTakeTurnsAtWhatACoordinatorHasLeft(t *testing.T) {
 	}
 }
 
+func TestABusyMemberLeavesAnOutboxToItsCoordinatorForLonger(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	member := w.nodes[2]
+	w.pass = dropping[*peer.Propose]()
+	w.runBusy(member, 2*time.Second)
+	w.hoard(member, 1)
+	w.runBusy(member, 22*time.Second)
+	early := w.status(member).Counters.Takeovers
+	if w.runBusy(member, 15*time.Second); early > 0 || w.status(member).Counters.Takeovers == 0 {
+		t.Errorf("it took %d turns in 22 s, and %d in 37", early, w.status(member).Counters.Takeovers)
+	}
+}
+
+func TestWhatOneMemberHasStuffedInDoesNotBuryWhatAnotherHasLeft(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	member, left := w.nodes[2], w.writer(1)
+	w.pass = dropping[*peer.Propose]()
+	w.hoard(member, 2000)
+	item := peer.Item{Update: stream.Update{Stream: left.stream, Messages: left.write(1, 1)}, Position: left.at}
+	w.tell(member, w.nodes[3].Key, &peer.Propose{Key: w.status(member).Ref, Items: []peer.Item{item}})
+	proposals := record[*peer.Propose](w, member)
+	if w.run(7 * timeout); !slices.ContainsFunc((*proposals)[0].Items, func(item peer.Item) bool { return item.Stream == left.stream }) {
+		t.Error("it was not in the member's first turn")
+	}
+}
+
+func TestAForgedCertificateFromTheCoordinatorSpoilsNobodysTurn(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	hostile, s := w.nodes[0], w.writer(0)
+	item := peer.Item{Update: stream.Update{Stream: s.stream, Messages: s.write(1, 1)}, Position: s.at}
+	proposal, forged := &peer.Propose{Key: w.status(hostile).Ref, Items: []peer.Item{item}}, w.attest(mail.Outbox, &s)
+	forged.Certificate.Signatures[0][0]++
+	hostile.machine = nil
+	for _, n := range w.nodes[1:seats] {
+		w.tell(n, hostile.Key, proposal, &peer.Accepted{Attestation: *forged})
+	}
+	if w.run(7 * timeout); w.status(w.nodes[seats]).Counters.Recorded != 1 {
+		t.Error("the message has not been recorded")
+	}
+}
+
 func TestTheMembersOfferWhatIsOverdueWithItsCoordinatorsCertificate(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1)

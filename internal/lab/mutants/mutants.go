@@ -65,10 +65,6 @@ func mutants() []mutant {
 		"	evidence := &Fork{", "	if true {\nreturn\n}\nevidence := &Fork{",
 		forkers, "P2 at",
 	}, {
-		"never taking over from a coordinator", "internal/delivery/retry.go",
-		"return env.Unhurried + ", "return time.Hour + env.Unhurried + ",
-		simulated("TestAFalseReceipt"), "P4 at",
-	}, {
 		"never widening a question", "internal/relay/next.go",
 		"[...]int{1, 3, 6, 11}", "[...]int{1, 1, 1, 1}",
 		blackHoles, "P4 at",
@@ -91,7 +87,7 @@ func mutants() []mutant {
 	}, {
 		"taking over without regard to who brought it", "internal/delivery/retry.go",
 		"d.Book.Payer(e.slot)", "allowance.Account{}",
-		simulated("TestThousandsOfStuffedStreams"), "the mail took .*, which is over",
+		inPackage("core", "DoesNotBury"), "not in the member's first turn",
 	}, {
 		"always attaching the last link", "internal/atlas/told.go",
 		"theirs, ours chain.Ref) []chain.Link {", "theirs, ours chain.Ref) []chain.Link {\nkey, _ := a.Lookup(ours.ID)\nparents, _ := a.Parents(key.Key)\ntheirs = parents[0].Ref",
@@ -139,7 +135,7 @@ func mutants() []mutant {
 		suite{pkg: "./client", tests: "TestAcknowledgingSalvagedMailLosesNothing"}, "--- FAIL",
 	}, {
 		"salvaged mail labelled as attested", "internal/clientcore/salvage.go",
-		"Arrived{s.task, letter, BySender}", "Arrived{s.task, letter, BySection}",
+		"Arrived{s.task, letter, BySender,", "Arrived{s.task, letter, BySection,",
 		suite{pkg: "./client", tests: "TestABadSurvivor"}, "is said to be proved by its section",
 	}, {
 		"salvaging for an application that has not asked", "client/read.go",

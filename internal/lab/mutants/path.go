@@ -29,7 +29,7 @@ func forwardingBugs() []mutant {
 		inPackage("core", "ThatItsLeaderIgnores"), "did not go to the deputy",
 	}, {
 		"blaming a leader for one lost frame", "internal/delivery/forward.go",
-		"&& !served {", "&& (!served || true) {",
+		"&& !served &&", "&& (!served || true) &&",
 		inPackage("core", "ServesAMembersOtherCalls"), "cost the leader its place",
 	}, {
 		"waiting out a leader that has crashed", "internal/delivery/desk.go",
@@ -68,6 +68,22 @@ func forwardingBugs() []mutant {
 		"m.Delay == peer.Crowded && d.Env.Lag() > lag.Calm", "false",
 		inPackage("core", "HasNoRoomFor"), "the call got",
 	}, {
+		"a busy member that races its leader", "internal/delivery/forward.go",
+		"(s.deferred || d.Env.Busy())", "s.deferred",
+		inPackage("core", "NeitherRacesNorBlames"), "raced its leader",
+	}, {
+		"blaming a leader for losing a race", "internal/delivery/forward.go",
+		"fair := !d.Env.Busy() ||", "fair := true ||",
+		inPackage("core", "NeitherRacesNorBlames"), "passed its leader over",
+	}, {
+		"not checking that a late leader is there", "internal/delivery/forward.go",
+		"d.Leaders.Check(s.leader)", "",
+		inPackage("core", "ToTheDeputyOf"), "calls were served",
+	}, {
+		"leaving calls with a former leader", "internal/delivery/forward.go",
+		"leader != s.leader && leader != d.Env.Self.Key", "leader != leader",
+		inPackage("core", "ToTheDeputyOf"), "calls were served",
+	}, {
 		"taking any member's word for the leader's", "internal/delivery/forward.go",
 		" || s.leader != from", "",
 		inPackage("core", "AThirdCannotDriveOut"), "has left the leader",
@@ -81,6 +97,10 @@ func forwardingBugs() []mutant {
 // leadingBugs are in the choice of leaders and of hops.
 func leadingBugs() []mutant {
 	return []mutant{{
+		"a lag that falls only with turns", "internal/lag/lag.go",
+		"way < 0 && since > 0", "false && since > 0",
+		inPackage("lag", "TakesFewTurns"), "after 10 s",
+	}, {
 		"leaders in seat order", "internal/leader/leader.go",
 		"return cmp.Compare(l.health(a.Key).score-1, l.health(b.Key).score-1)", "return cmp.Compare(0, 0)",
 		inPackage("leader", "AllFollowTheCentral"), "follows",
@@ -333,7 +353,7 @@ func retriesBugs() []mutant {
 		inPackage("core", "OneMemberAfterAnother"), "with only seat",
 	}, {
 		"leaving an offer to the leader for good", "internal/delivery/inbox.go",
-		"d.Env.Set(&a.timer, d.Env.Timeout()*3/2, func() { d.greet(a) })", "",
+		"d.Env.Set(&a.timer, d.deferring(d.Env.Timeout()*3/2), func() { d.greet(a) })", "",
 		inPackage("core", "OneMemberAfterAnother"), "with only seat",
 	}, {
 		"waiting out a destination that has crashed", "internal/delivery/desk.go",
@@ -357,8 +377,16 @@ func retriesBugs() []mutant {
 		inPackage("core", "TheMembersTakeTurns"), "messages were recorded",
 	}, {
 		"members that give the coordinator no time", "internal/delivery/retry.go",
-		"return env.Unhurried + 2*d.Env.Timeout()", "return 0 * env.Unhurried",
+		"return env.Unhurried + d.deferring(2*d.Env.Timeout())", "return 0 * env.Unhurried",
 		inPackage("core", "TheMembersTakeTurns"), "did not leave it",
+	}, {
+		"turns that come as soon on busy machines", "internal/delivery/retry.go",
+		"calm + 4*lag.Stretch(d.Env.Lag())", "calm",
+		inPackage("core", "ToItsCoordinatorForLonger"), "turns in 22 s",
+	}, {
+		"offering a published certificate unchecked", "internal/delivery/retry.go",
+		" || d.Atlas.Attested(e.shared) != nil", "",
+		inPackage("core", "SpoilsNobodysTurn"), "has not been recorded",
 	}, {
 		"a turn that offers all", "internal/delivery/retry.go",
 		"maxOffered, maxCertified = 256, 48", "maxOffered, maxCertified = 1e6, 48",

@@ -8,7 +8,7 @@ func sendingMutants() []mutant {
 	return []mutant{
 		{
 			"sending: a word to wait is ignored",
-			courier, "r.told = k.m.now", "r.told = time.Time{}",
+			courier, "k.told = k.m.now", "k.told = time.Time{}",
 			policy("ToldToWait"), "was not given",
 		},
 		{
@@ -28,7 +28,7 @@ func sendingMutants() []mutant {
 		},
 		{
 			"sending: silent members are tried one at a time",
-			courier, "k.paired = silent;", "k.paired = false;",
+			courier, "k.paired = !second &&", "k.paired = false && !second &&",
 			client("SeveralSilentMembers"), "deadline exceeded",
 		},
 		{
