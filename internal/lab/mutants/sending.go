@@ -9,7 +9,7 @@ func sendingMutants() []mutant {
 		{
 			"sending: a word to wait is ignored",
 			courier, "k.told = k.m.now", "k.told = time.Time{}",
-			policy("ToldToWait"), "was not given",
+			policy("ToldToWait"), "calls in the first 4 s",
 		},
 		{
 			"sending: a full section holds back nothing",
