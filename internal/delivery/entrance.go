@@ -85,6 +85,21 @@ func (d *Desk) blocks(section address.Prefix, leads bool) bool {
 	return d.breaker.blocks(section, d.Atlas.Own().Prefix, share)
 }
 
+// displaced returns the send to refuse when an asker has no room for a new one. Mail for
+// a dark section may wait for ever, even after its client has gone, and must not keep out the rest.
+func (d *Desk) displaced(s *send) *send {
+	if d.blocked(s.errand, true) {
+		return s
+	}
+	for _, p := range slices.Backward(d.line.places) {
+		same := func(other *send) bool { return other.state == queued && other.via == s.via && other.host == s.host }
+		if i := slices.IndexFunc(p.errand.sends, same); i >= 0 && d.blocks(p.destination, true) {
+			return p.errand.sends[i]
+		}
+	}
+	return s
+}
+
 // admit takes from the queue what there is room for, and tells the newcomers that are left to wait.
 func (d *Desk) admit() {
 	if !d.mayAdmit {

@@ -180,8 +180,11 @@ func (d *Desk) awaitReceipt(s *send) {
 // blame passes over a leader that has had nothing accepted while this node got a whole send delivered by itself.
 func (d *Desk) blame(s *send) {
 	served := d.deferral.servedBy == s.leader && !d.deferral.servedAt.Before(s.since)
-	// On busy machines that is a race which an honest leader may lose, unless it has had a long start.
-	fair := !d.Env.Busy() || s.deferred && d.Env.Now.Sub(s.since) > floorEvery+2*d.Env.Timeout()
+	// That is a race which an honest leader may lose, if the machines are busy or its window is full for a moment.
+	fair := !d.Env.Busy()
+	if s.deferred {
+		fair = d.Env.Now.Sub(s.since) > floorEvery+2*d.Env.Timeout()
+	}
 	if s.leader != (quorum.PublicKey{}) && !served && fair {
 		d.Leaders.Failed(s.leader)
 	}

@@ -155,9 +155,11 @@ func (d *Desk) receive(s *send) {
 	s.errand, s.since, s.last = e, d.Env.Now, s.messages[s.count-1].Number()
 	e.sends = append(e.sends, s)
 	s.hold.Evicted = func() { d.refuse(s, errCrowded) }
-	if !d.waiting.Take(asker{s.via, s.host}, &s.hold, sendBytes+sizeOf(s.messages)) {
-		d.refuse(s, errCrowded)
-		return
+	for !d.waiting.Take(asker{s.via, s.host}, &s.hold, sendBytes+sizeOf(s.messages)) {
+		victim := d.displaced(s)
+		if d.refuse(victim, errCrowded); victim == s {
+			return
+		}
 	}
 	if s.last > entry.Head.Number {
 		d.route(s)

@@ -137,6 +137,9 @@ func (l *Leaders) Helpers(count int) []chain.Contact {
 // Failed passes over a leader that left undone what this node could then do itself.
 func (l *Leaders) Failed(node quorum.PublicKey) {
 	if h := l.health(node); !l.env.Now.Before(h.barred) {
+		if l.env.Now.Sub(h.barred) > firstBar<<maxStrikes {
+			h.strikes = 0
+		}
 		h.barred, h.strikes = l.env.Now.Add(firstBar<<h.strikes), min(h.strikes+1, maxStrikes)
 		l.env.Counters.LeadersPassedOver++
 		l.wake()
