@@ -244,23 +244,48 @@ func (u *update) take(now time.Time, p *page) {
 	}
 }
 
-// follow accepts one link from each followed key that counts. If there are two
-// it accepts neither, and only a trail, a checkpoint or the sibling that has absorbed the section can tell them apart.
+// follow accepts one link from each followed key that counts. If there are two it accepts
+// neither, and only a trail, a checkpoint or the sibling that has absorbed the section can tell them apart.
 func (u *update) follow(now time.Time) (progress bool) {
 	for _, h := range u.advancing() {
-		links, forked := u.pool.from[h.Ref.ID], u.archive.has(forkShelf, h.Ref.ID)
-		if i := slices.IndexFunc(links, u.absorbed); i >= 0 {
-			links, forked = links[i:i+1], false
-		}
-		if len(links) != 1 || !u.counts(now, h) || u.network.early(now, links[0].Birth) {
+		links := u.pool.from[h.Ref.ID]
+		if len(links) == 0 || !u.counts(now, h) {
 			continue
 		}
-		if found, _ := u.review(links); !found.found() && !forked {
-			u.acceptCandidate(links[0])
+		next := links[0]
+		if len(links) > 1 || u.archive.has(forkShelf, h.Ref.ID) {
+			next = u.absorbedYield(h)
+		}
+		if next == nil || u.network.early(now, next.Birth) {
+			continue
+		}
+		if found, _ := u.review([]*candidate{next}); !found.found() {
+			u.acceptCandidate(next)
 			progress = true
 		}
 	}
 	return progress
+}
+
+// absorbedYield returns the candidate from a head that the sibling's accepted absorption names, or nil. A live key
+// that has forked is captured, and would otherwise cut the honest sibling off from all who have heard of the fork.
+// It starts from the absorption, since the captured key can fill the pool with yields.
+func (v *Verifier) absorbedYield(h *head) *candidate {
+	if !h.Asking() {
+		return nil
+	}
+	absorption, ok := v.Successor(v.Head(h.Prefix.Sibling().First()).Ref.ID)
+	if !ok || absorption.Kind != Absorb {
+		return nil
+	}
+	yield := v.pool.byDigest[absorption.Half.Yield]
+	if yield == nil || yield.Kind != Yield || yield.Parent != h.Ref.ID {
+		return nil
+	}
+	if _, ok := v.mergeWithAccepted(yield.parent, yield.Link); !ok {
+		return nil
+	}
+	return yield
 }
 
 // advancing returns heads among which are all that follow could move on.
@@ -388,14 +413,4 @@ func invalid(err error) error {
 		return nil
 	}
 	return fmt.Errorf("%w: %w", ErrInvalid, err)
-}
-
-// absorbed reports whether a link is the yield that an accepted link of the sibling names. A live key
-// that has forked is captured, and could otherwise cut the honest sibling off from all who have heard of the fork.
-func (u *update) absorbed(c *candidate) bool {
-	if c.Kind != Yield {
-		return false
-	}
-	_, ok := u.mergeWithAccepted(c.parent, c.Link)
-	return ok
 }

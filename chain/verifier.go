@@ -10,7 +10,8 @@
 // and sign a second successor. So keys expire, and a Verifier accepts a link in
 // only two ways:
 //
-//   - on its certificate, if the parent is a live key that the verifier follows;
+//   - on its certificate, if the parent is a live key that the verifier follows
+//     (of one that has forked, only the yield that its sibling has absorbed);
 //   - as an ancestor of a live key that is confirmed, either by a trail of
 //     vouches from a followed key, or by the anchors' checkpoint. A node may
 //     also start a trail at a young key, on the way, that it has accepted before.

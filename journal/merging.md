@@ -2,6 +2,7 @@
 
 **Decision.** The section that is short *asks*, its sibling *accepts*, the first *yields* its closing state, and the sibling *absorbs* it. Each step is a link.
 Only the side that asked ever waits with its key sealed. A roster never falls under 20: leavers and the dead stay listed until they are replaced.
+If the asker forks, a verifier that has accepted neither side follows the yield that the sibling has absorbed.
 
 ## Why the first design went
 
@@ -37,9 +38,31 @@ until it was a quorum. With a floor and an exit, ten leavers of twenty would tak
 What is left:
 
 - A section that has accepted a sibling which then dies goes on serving, but cannot split or ask until the sibling returns.
-- A captured asker that shows one link to its sibling and another to everyone else cuts the merged section off from them. A verifier would have to follow the absorbing half alone, and we have not designed that.
+- A captured asker that shows one link to its sibling and another to everyone else cuts the merged section off from them. So does one that forks a link before its yield, for all who hear of that first.
+  A verifier would have to follow the absorbing half alone, and we have not designed that.
 - Nothing bounds the size of a captured asker's state but the sibling's disk.
 - Nodes of a captured asker are seated in their turn, like any reserves, and may in time be a third of the merged section.
+
+## An asker that forks
+
+We believed that a captured asker cut its sibling off only from those whom it had misled, and a test said so. **That guess was wrong.** Nobody followed a key that was known to have forked,
+so a neighbour that heard of the fork before it saw the yield accepted neither link, and never the merged key. No trail helped, since only neighbours vouch, and all of them had heard.
+To mislead one member of the sibling was enough, for that member then spread the evidence. The test passed only while the evidence happened to travel more slowly than the yield.
+It failed when the message path changed, which we first blamed. With the old path it failed too, under 2 of 10 names for the network.
+
+| Option | Who is cut off | Why not |
+|---|---|---|
+| Follow no key that has forked | All who hear of the fork first | An honest report does the attacker's work. |
+| **Follow the yield that an accepted absorption names** | Those who accepted another link, and those who first heard of an earlier fork | |
+| Let an accepted absorption confirm the yield and the links behind it, as a trail would | Only those who accepted another link | It would change what is accepted from *expired* keys: one captured absorber and an old quorum could end an honest sibling. The asker can still mislead anybody, so the worst case gains nothing. |
+| Give up an accepted link for the absorbed one | Nobody | P2 rests on accepted links staying. |
+
+The rule applies only to a key that counts and has signed twice, which the assumptions exclude. So within them it changes no verdict, and P1 and P2 stand as they were.
+Beyond them it accepts the link that the honest sibling has accepted, and no other. `TestAForkedAskerInAnyOrder` tries the links, the evidence and restarts in random orders, and eight vectors have the near misses.
+
+The first version asked of each candidate whether it had been absorbed, before it asked whether the key was live. So a quorum of an asking key, even an expired one, could sign 1,000 yields,
+and every later proof, even an empty one, then cost a node 3,005 reads of its archive and an anchor 3,001,000. It now starts from the absorption, which names one digest.
+That takes no reads if the key has expired, and otherwise one for a node and 1,000 for an anchor.
 
 ## The problem, as we first saw it
 

@@ -74,8 +74,8 @@ func TestACapturedAskerThatYieldsTwiceCausesNoStormOfHandovers(t *testing.T) {
 }
 
 // The asker shows its sibling a yield, and some others a renewal of the same key. Those can never accept the merged key.
-// Nor can the neighbours if the report of the fork reaches them before the yield does, since nobody follows a key that
-// is known to have forked. This is beyond the assumptions, and the test pins what docs/security.md says of it.
+// The rest can, whether the report of the fork reaches them before the yield or after it.
+// This is beyond the assumptions, and the test pins what docs/security.md says of it.
 func TestWhomACapturedAskerThatForksCutsOffFromItsSibling(t *testing.T) {
 	t.Parallel()
 	member := func(w *network) []*node { return w.nodes[seats : seats+1] }
@@ -85,7 +85,7 @@ func TestWhomACapturedAskerThatForksCutsOffFromItsSibling(t *testing.T) {
 	}{
 		"nobody":                  {func(*network) []*node { return nil }, false, true},
 		"a member of the sibling": {member, false, true},
-		"a member of the sibling, with the report first": {member, true, false},
+		"a member of the sibling, with the report first": {member, true, true},
 		"the other sections":                             {func(w *network) []*node { return w.nodes[2*seats:] }, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -129,5 +129,58 @@ func TestWhomACapturedAskerThatForksCutsOffFromItsSibling(t *testing.T) {
 				t.Errorf("a message from a third section to the sibling, now at %v, ends in %v", w.status(sibling[3]).Ref, w.outcome(id))
 			}
 		})
+	}
+}
+
+// The evidence of the fork reaches some nodes before either link does, so they accept neither on its certificate.
+func TestThoseWhoHearOfTheAskersForkFirstStillReachItsSibling(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		from, to int // the nodes that are warned
+		merges   bool
+	}{
+		"the other sections":                    {2 * seats, 4 * seats, true},
+		"those and a member of the sibling":     {2*seats - 1, 4 * seats, true},
+		"those and over a third of the sibling": {2*seats - seats/3 - 1, 4 * seats, false},
+		"everybody":                             {seats, 4 * seats, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, 2)
+			sibling := w.nodes[seats : 2*seats]
+			yield, renewal := w.accepted()
+			link := yield(0)
+			evidence := &peer.Forked{Fork: chain.Fork{Key: w.status(w.nodes[0]).Key, Links: [2]chain.Link{renewal.Link, link.Link}}}
+			stop(w.nodes[:seats])
+			for _, n := range w.nodes[c.from:c.to] {
+				w.tell(n, w.nodes[0].Key, evidence)
+			}
+			w.mustReportAFork(w.nodes[c.from:c.to])
+			w.show(sibling, link)
+			w.run(10 * time.Second)
+			for _, n := range sibling {
+				if status := w.status(n); status.Stage != call.Member || (status.Ref.Prefix.Len() == 1) != c.merges {
+					t.Errorf("%s is %s at %v", n.Endpoint, status.Stage, status.Ref)
+				}
+			}
+			for _, section := range []int{2, 3} {
+				sender := application("sender", byte(section))
+				s := writer{net: w.Network, secret: sender, stream: mail.Stream{Sender: sender.Public(), Recipient: mail.AddressOf(application("recipient", 1).Public())}}
+				id := w.call(w.nodes[section*seats], call.Send{Messages: s.write(1, 1)})
+				if w.run(30 * time.Second); w.outcome(id) != nil {
+					t.Errorf("a message from section %d to the sibling ends in %v", section, w.outcome(id))
+				}
+			}
+			w.mustReportAFork(w.nodes[seats:])
+		})
+	}
+}
+
+func (w *network) mustReportAFork(nodes []*node) {
+	w.Helper()
+	for _, n := range nodes {
+		if forks := len(w.status(n).Forks); forks != 1 {
+			w.Fatalf("%s reports %d forks", n.Endpoint, forks)
+		}
 	}
 }

@@ -2,7 +2,7 @@
 
 import {
   type Base, before, checkCheckpoint, checkLink, checkTabled, children, type Fork, type Key, type Known, type Link, linkDigest, maxKnown,
-  named, type NamedKey, names, pledged, type Proof, type Ref, type Rival, type Step, type Vouch, vouchDigest,
+  merged, named, type NamedKey, names, pledged, type Proof, type Ref, type Rival, type Step, type Vouch, vouchDigest,
 } from "./chain.js";
 import { Graph, type Learned } from "./graph.js";
 import type { Network } from "./network.js";
@@ -280,13 +280,25 @@ export class Verifier {
   private followOne(): boolean {
     const { graph } = this;
     for (const key of this.followed()) {
-      if (!this.counts(key) || graph.steps.has(key.id) || graph.forks.has(key.id)) continue;
+      if (!this.counts(key) || graph.steps.has(key.id)) continue;
       const [only, rival] = graph.candidatesFrom(key.id).map((digest) => graph.candidates.get(digest)!);
-      if (!only || rival || only.link.statement.birth > this.now + this.network.skew || this.strays([only])) continue;
-      graph.accept(only);
+      const next = rival || graph.forks.has(key.id) ? this.absorbedYield(key) : only;
+      if (!next || next.link.statement.birth > this.now + this.network.skew || this.strays([next])) continue;
+      graph.accept(next);
       return true;
     }
     return false;
+  }
+
+  /** The candidate from a key that the sibling's accepted absorption names. It is followed though the key has forked. */
+  private absorbedYield(key: NamedKey): Step | undefined {
+    if (!pledged(key)) return undefined;
+    const { graph } = this;
+    const [other] = graph.holders(sibling(key.prefix));
+    const absorption = graph.steps.get(other!.id);
+    const half = absorption?.link.statement.half;
+    const step = half && graph.candidates.get(half.yield);
+    return step?.link.statement.parent === key.id && merged(this.network, step, absorption!) ? step : undefined;
   }
 
   private confirmOne(): boolean {

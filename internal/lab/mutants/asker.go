@@ -1,0 +1,28 @@
+package main
+
+// forkedAsker returns the bugs that break the rule for following a key that has asked to merge, and has forked.
+func forkedAsker() []mutant {
+	const add, rule = "chain/add.go", "next = u.absorbedYield(h)"
+	story := func(name string) suite { return suite{pkg: "./internal/vectors", tests: "TestAttackVectors/" + name} }
+	return []mutant{{
+		"forked asker: its absorbed yield is not followed", add,
+		rule, "next = nil",
+		suite{pkg: "./internal/core", tests: "TestThoseWhoHearOfTheAskersForkFirst"}, "to the sibling ends in",
+	}, {
+		"forked asker: any yield is followed once one is absorbed", add,
+		"yield := v.pool.byDigest[absorption.Half.Yield]", "for _, c := range v.pool.from[h.Ref.ID] {\nif c.Kind == Yield {\nreturn c\n}\n}\nvar yield *candidate",
+		story("absorption_comes_first"), "absorbs another yield: the verdict",
+	}, {
+		"forked asker: a yield is followed that makes no merge", add,
+		"v.mergeWithAccepted(yield.parent, yield.Link); !ok", "v.mergeWithAccepted(yield.parent, yield.Link); !ok && false",
+		story("makes_no_merge"), "names that yield: the verdict",
+	}, {
+		"forked asker: an absorption revives an expired key", add,
+		"len(links) == 0 || !u.counts(now, h)", "len(links) == 0 || !u.counts(now, h) && u.absorbedYield(h) == nil",
+		story("its_key_has_expired"), "the sibling's absorption: the verdict",
+	}, {
+		"forked asker: an absorption counts before it is accepted", add,
+		"absorption, ok := v.Successor(", "if c, ok := v.Candidate(v.Head(h.Prefix.Sibling().First()).Ref.ID); ok && c.Kind == Absorb {\nreturn v.pool.byDigest[c.Half.Yield]\n}\nabsorption, ok := v.Successor(",
+		story("absorption_is_not_proved"), "under an expired key: the verdict",
+	}}
+}
