@@ -3,11 +3,10 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import * as api from "./api.js";
+import { Courier } from "./courier.js";
 import type { Opening } from "./dossier.js";
 import { type Identity, seal } from "./identity.js";
 import { Message, Place, type Position, positionOf, type Receipt, samePosition, start, streamID, verifyForReading, verifyReceipt, windowMessages } from "./mail.js";
-import { backOff, Deadline, LateError, patience, patienceWhenTold } from "./patience.js";
-import { witnesses } from "./quorum.js";
 import type { Member, Section } from "./section.js";
 import { Queue, recordsOf, sortable } from "./store.js";
 import type { Window } from "./window.js";
@@ -19,9 +18,6 @@ const overhead = 200;
 
 /** A member may say to wait, and then that the section is full. */
 const maxWaitings = 2;
-
-/** The refusals that no retry will change. */
-const final = ["conflict", "signature", "too large", "malformed"];
 
 export interface SendOptions {
   /** Does not encrypt, so that all 64 KiB are usable. */
@@ -48,17 +44,14 @@ interface Pending {
   reject?: (error: unknown) => void;
 }
 
-/** What has happened since a stream last had a receipt. */
-interface Effort {
-  failures: number;
-  /** How many members have said to wait, and whether the latest has. */
-  waits: number;
-  told: boolean;
-  /** On one member's word. It decides only when to call again. */
-  accepted: boolean;
+/** A verified receipt, and the messages that it covers. */
+interface Recorded {
+  covered: Pending[];
+  attestation: Receipt["attestation"];
+  path: api.Hop[];
 }
 
-/** The stream to one recipient. One call is under way at a time, and takes along all that is waiting. */
+/** The stream to one recipient. One batch is under way at a time, and takes along all that is waiting. */
 export class Outbox {
   /** The last message that has a receipt. */
   private delivered: Place;
@@ -116,76 +109,47 @@ export class Outbox {
     }
   }
 
-  /** Tries one member after another until some messages have a receipt. */
+  /** Goes on until some messages have a receipt. */
   private async deliverSome(): Promise<void> {
-    const { closed } = this.section.around;
-    const refusers = new Set<Hex>();
-    for (const effort: Effort = { failures: 0, waits: 0, told: false, accepted: false }; ; effort.failures++) {
-      // A stream that is owed a receipt needs no place, since asking for that adds no mail.
-      if (!effort.accepted) await this.window.enter(this, this.pending[0]!.since);
-      let member: Member | undefined;
-      try {
-        effort.told = false;
-        member = await this.section.member();
-        const deadline = new Deadline(patience(effort.failures), closed);
-        return await this.hand(member, deadline, effort).finally(() => deadline.end());
-      } catch (error) {
-        if (closed.aborted) {
-          for (const { reject } of this.pending) reject?.(closed.reason);
-          throw closed.reason;
-        }
-        if (member && error instanceof api.RefusedError && final.includes(error.reason)) refusers.add(member.key);
-        const { roster } = this.section.verifier.home;
-        if (roster.filter((key) => refusers.has(key)).length >= witnesses(roster)) return this.abandon(error);
-        await this.moveOn(member, error, effort);
-      }
-    }
+    const courier = new Courier<Recorded>(this.section, this.window, this);
+    const bytes = this.batch().reduce((sum, { payload }) => sum + payload.length, 0);
+    const outcome = await courier.run(this.pending[0]!.since, bytes, (member, signal) => this.hand(member, signal, courier)).catch((closed) => {
+      for (const { reject } of this.pending) reject?.(closed);
+      throw closed;
+    });
+    return "receipt" in outcome ? this.settle(outcome.receipt) : this.abandon(outcome.refusal);
   }
 
-  /** Leaves a member, and pauses before the next is called. */
-  private async moveOn(member: Member | undefined, error: unknown, { failures, told }: Effort): Promise<void> {
-    const { section, window } = this;
-    const late = error instanceof LateError;
-    const overloaded = error instanceof api.RefusedError && error.reason === "overloaded";
-    section.around.onTrouble(error);
-    if (member) section.leave(member);
-    if (overloaded) window.full();
-    else if (!late) window.leave(this);
-    else if (!told && failures > 0) window.silent();
-    // A member that has spoken of its section's load is still in it.
-    if (!overloaded && !(late && told)) await section.find().catch(section.around.onTrouble);
-    if (!late) await backOff(failures, section.around.closed);
+  private batch(): Message[] {
+    let size = 0;
+    return this.pending.slice(0, windowMessages).map(({ message }) => message).filter(({ payload }) => (size += payload.length + overhead) <= windowBytes);
   }
 
-  private async hand(member: Member, deadline: Deadline, effort: Effort): Promise<void> {
-    const { section, window } = this;
-    let [size, waitings, accepted] = [0, 0, false];
-    const batch = this.pending.slice(0, windowMessages).filter(({ message }) => (size += message.payload.length + overhead) <= windowBytes);
+  private async hand(member: Member, signal: AbortSignal, courier: Courier<Recorded>): Promise<Recorded> {
+    const { section } = this;
+    let waitings = 0;
     const known = section.verifier.known(section.verifier.head(this.recipient).prefix.slice(0, -2));
-    for await (const response of api.send(member, batch.map(({ message }) => message), known, deadline.signal)) {
+    for await (const response of api.send(member, this.batch(), known, signal)) {
       if ("full" in response) {
         must(++waitings <= maxWaitings, "a member says to wait too often");
-        if (accepted) continue;
-        if (!effort.told) deadline.restart(patienceWhenTold(effort.waits++));
-        effort.told = true;
-        if (response.full) window.full();
-        else window.held();
+        courier.waiting(member, response.full);
         continue;
       }
       const { attestation, proof, path } = response;
       const { box, stream, position } = attestation.claim;
       const covered = this.pending.slice(0, this.pending.findIndex((pending) => samePosition(pending.position, position)) + 1);
       must(streamID(stream) === streamID(this.delivered.stream) && covered.length > 0, "an attestation is for other messages");
-      if (!accepted) deadline.restart(patience(effort.failures));
-      accepted = effort.accepted = true;
-      window.accepted(this);
+      // A certificate takes milliseconds to check, so an acceptance is taken on trust while all goes well and nobody is listening.
+      const trusted = courier.smooth;
+      if (trusted) courier.accept(true);
       if (box === "inbox") {
         await section.verify(member, attestation.key, proof, (verifier, now) => verifyReceipt(verifier, now, { message: position, later: [], attestation }));
-        return this.settle(covered, attestation, path);
+        courier.accept(waitings === 0);
+        return { covered, attestation, path };
       }
-      // A certificate takes milliseconds to check, so it is left alone if nobody is listening.
-      if (!covered.some(({ onAccepted }) => onAccepted)) continue;
+      if (trusted && !covered.some(({ onAccepted }) => onAccepted)) continue;
       await section.verify(member, attestation.key, proof, (verifier, now) => verifyForReading(verifier, now, attestation));
+      courier.accept(waitings === 0);
       for (const pending of covered) {
         if (pending.onAccepted) queueMicrotask(pending.onAccepted);
         pending.onAccepted = undefined;
@@ -194,7 +158,7 @@ export class Outbox {
     throw new Error("the member gave no receipt");
   }
 
-  private settle(covered: Pending[], attestation: Receipt["attestation"], path: api.Hop[]): Promise<void> {
+  private settle({ covered, attestation, path }: Recorded): Promise<void> {
     return this.writing.run(async () => {
       await this.saveDelivered(attestation.claim);
       const hashes = covered.map(({ message }) => hash(message.payload));

@@ -6,9 +6,6 @@ const maxPatience = 30_000;
 
 export const patience = (failures: number): number => Math.min(firstPatience * (failures + 1), maxPatience);
 
-/** How long a member that says to wait is given. Any may be lying, but each further call is a load on a section that is full already. */
-export const patienceWhenTold = (waits: number): number => firstPatience * 2 ** Math.min(waits, 2);
-
 /** A deadline has passed. */
 export class LateError extends Error {}
 
@@ -19,6 +16,7 @@ const following = new WeakMap<AbortSignal, Set<Deadline>>();
 export class Deadline {
   private readonly controller = new AbortController();
   private timer?: ReturnType<typeof setTimeout>;
+  private ending?: Promise<unknown>;
   readonly signal = this.controller.signal;
 
   // AbortSignal.any would do, but in Node 20 it leaks, and can lose a timeout to the garbage collector.
@@ -33,7 +31,7 @@ export class Deadline {
   /** Gives it so long from now. */
   restart(milliseconds: number): void {
     clearTimeout(this.timer);
-    if (!this.signal.aborted) this.timer = setTimeout(() => this.end(new LateError("the node took too long")), milliseconds);
+    if (!this.signal.aborted && milliseconds < Infinity) this.timer = setTimeout(() => this.end(new LateError("the node took too long")), milliseconds);
   }
 
   private follow(parent: AbortSignal): void {
@@ -41,6 +39,13 @@ export class Deadline {
     if (!following.has(parent)) parent.addEventListener("abort", () => deadlines.forEach((deadline) => deadline.end(parent.reason)));
     following.set(parent, deadlines.add(this));
     this.signal.addEventListener("abort", () => deadlines.delete(this));
+  }
+
+  /** Resolves with the reason, once it has ended. */
+  ended(): Promise<unknown> {
+    const { signal } = this;
+    if (signal.aborted) return Promise.resolve(signal.reason);
+    return (this.ending ??= new Promise((resolve) => signal.addEventListener("abort", () => resolve(signal.reason))));
   }
 
   end(reason?: unknown): void {
@@ -58,6 +63,5 @@ export async function within<T>(milliseconds: number, parent: AbortSignal, task:
 export const backOff = (failures: number, ...parents: (AbortSignal | undefined)[]): Promise<void> => sleep(Math.min(10 * 2 ** failures, 2_000), ...parents);
 
 export async function sleep(milliseconds: number, ...parents: (AbortSignal | undefined)[]): Promise<void> {
-  const { signal } = new Deadline(milliseconds, ...parents);
-  if (!signal.aborted) await new Promise((resolve) => signal.addEventListener("abort", resolve));
+  await new Deadline(milliseconds, ...parents).ended();
 }

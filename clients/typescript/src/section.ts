@@ -63,15 +63,21 @@ export class Section {
     return member;
   }
 
+  /** All the members, from the one in use on. */
+  async inTurn(): Promise<Member[]> {
+    await this.member();
+    return this.members().map((_, at, all) => all[(this.turn + at) % all.length]!);
+  }
+
   /** Moves on to the next member. */
   rotate(): void {
     this.turn++;
   }
 
-  /** Moves on from a member, unless another stream has done so already. */
-  leave(member: Member): void {
-    const members = this.members();
-    if (members[this.turn % members.length]?.key === member.key) this.rotate();
+  /** Stays with a member that has served. */
+  prefer({ key }: Member): void {
+    const seat = this.members().findIndex((member) => member.key === key);
+    if (seat >= 0) this.turn = seat;
   }
 
   /** Moves on from a member that failed us, perhaps because the section has changed. */

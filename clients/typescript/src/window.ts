@@ -1,5 +1,10 @@
 // Flow control: docs/api.md, section 4.
 
+import type { Hex } from "./wire.js";
+
+/** A member's word to wait is remembered for so long. */
+const toldFor = 5 * 60_000;
+
 /** The most streams that may have messages on offer which are not yet accepted. */
 export const maxOpen = 512;
 
@@ -17,15 +22,17 @@ export class Window {
   private size = maxOpen;
   private readonly open = new Set<object>();
   /** Oldest first. */
-  private readonly waiting: Waiter[] = [];
+  private readonly queue: Waiter[] = [];
+  /** When each member last said to wait. */
+  private readonly told = new Map<Hex, number>();
 
   /** Resolves once a stream has a place. One that has a place already keeps it, unless the window has shrunk. */
   async enter(stream: object, since: number): Promise<void> {
     if (this.open.has(stream) && this.open.size <= this.size) return;
-    let at = this.waiting.length;
-    while (at > 0 && this.waiting[at - 1]!.since > since) at--;
+    let at = this.queue.length;
+    while (at > 0 && this.queue[at - 1]!.since > since) at--;
     await new Promise<void>((go) => {
-      this.waiting.splice(at, 0, { stream, since, go });
+      this.queue.splice(at, 0, { stream, since, go });
       this.leave(stream);
     });
   }
@@ -35,7 +42,10 @@ export class Window {
     this.resize(this.size);
   }
 
+  /** Frees a stream's place and adds one, or ends its wait for a place. */
   accepted(stream: object): void {
+    const at = this.open.has(stream) ? -1 : this.queue.findIndex((waiter) => waiter.stream === stream);
+    if (at >= 0) this.queue.splice(at, 1)[0]!.go();
     if (this.open.delete(stream)) this.resize(this.size + 1);
   }
 
@@ -44,9 +54,21 @@ export class Window {
     this.resize(1);
   }
 
-  /** A stream waits for a reason of its own, and must not hold up those to other destinations. */
-  held(): void {
-    if (this.open.size >= this.size) this.resize(this.size + 1);
+  /** A stream that waits for a reason of its own must not hold up those to other destinations. */
+  waiting(member: Hex, full: boolean): void {
+    this.told.set(member, performance.now());
+    if (full) this.full();
+    else if (this.open.size >= this.size) this.resize(this.size + 1);
+  }
+
+  /** How many members have lately said to wait. */
+  tellers(): number {
+    for (const [member, at] of this.told) if (performance.now() - at > toldFor) this.told.delete(member);
+    return this.told.size;
+  }
+
+  disbelieve(members: Iterable<Hex>): void {
+    for (const member of members) this.told.delete(member);
   }
 
   silent(): void {
@@ -55,7 +77,7 @@ export class Window {
 
   private resize(size: number): void {
     this.size = Math.min(Math.max(size, 1), maxOpen);
-    for (const { stream, go } of this.waiting.splice(0, Math.max(this.size - this.open.size, 0))) {
+    for (const { stream, go } of this.queue.splice(0, Math.max(this.size - this.open.size, 0))) {
       this.open.add(stream);
       go();
     }

@@ -12,6 +12,8 @@ import { maxOpen, Window } from "../src/window.js";
 import { decode, encode, utf8, zeros } from "../src/wire.js";
 
 const signature = zeros + zeros;
+/** Eight of these may be hostile. */
+const roster = [...Array(25).keys()].map(String);
 const settle = () => new Promise((resolve) => setImmediate(resolve));
 
 /** One Send, which stays open until the test answers it. */
@@ -19,7 +21,7 @@ class Call {
   private controller!: ReadableStreamDefaultController<Uint8Array>;
   readonly body = new ReadableStream<Uint8Array>({ start: (controller) => void (this.controller = controller) });
 
-  constructor(readonly member: string, readonly message: Message, signal: AbortSignal) {
+  constructor(readonly member: string, readonly message: Message, readonly signal: AbortSignal) {
     signal.addEventListener("abort", () => this.controller.error(signal.reason));
   }
 
@@ -53,10 +55,10 @@ function rig(t: TestContext) {
   t.after(() => closer.abort());
   const section: Section = Object.assign(Object.create(Section.prototype), {
     around: { network: { id: zeros }, store: memoryStore(), onTrouble() {}, closed: closer.signal },
-    verifier: { home: { roster: [zeros] }, head: () => ({ prefix: "" }), known: () => ({ scope: "", heads: [], tips: [] }) },
+    verifier: { home: { roster }, head: () => ({ prefix: "" }), known: () => ({ scope: "", heads: [], tips: [] }) },
     turn: 0,
     current: () => true,
-    members: () => [...Array(7).keys()].map((seat) => ({ key: `${seat}`, api: `http://member${seat}` })),
+    members: () => roster.map((key) => ({ key, api: `http://member${key}` })),
     find: async () => {},
     verify: async () => {},
   });
@@ -84,25 +86,41 @@ function rig(t: TestContext) {
   };
 }
 
-test("a client that is told to wait calls no other member for 5 s, then 10 s, and then 20 s", async (t) => {
+for (const [name, lie, times] of [
+  ["say to wait", { waiting: {} }, [0, 4, 4, 11, 11, 18, 18, 25, 25]],
+  ["are silent", undefined, [0, 1, 1, 2, 2, 4, 4, 8, 8]],
+] as const) {
+  test(`while members ${name}, it calls more than a third within 30 s, in pairs, and keeps the calls open`, async (t) => {
+    const { calls, backlog, wait } = rig(t);
+    const seconds: number[] = [];
+    await backlog(1);
+    for (let tenths = 0; tenths <= 10 * times.at(-1)!; tenths++, await wait(100)) {
+      while (seconds.length < calls.length) {
+        if (lie) await calls[seconds.length]!.say(lie);
+        seconds.push(tenths / 10);
+      }
+    }
+    assert.deepEqual(seconds, times);
+    assert.equal(new Set(calls.filter(({ signal }) => !signal.aborted).map(({ member }) => member)).size, 9);
+    await calls[1]!.attest("inbox");
+    assert.ok(calls.every(({ signal }) => signal.aborted));
+  });
+}
+
+test("once more than a third have said to wait, it adds a call only every 20 s", async (t) => {
   const { calls, backlog, wait } = rig(t);
   await backlog(1);
-  for (const [n, patience] of [5_000, 10_000, 20_000, 20_000].entries()) {
-    await wait(1_000);
-    await calls[n]!.say({ waiting: {} });
-    await wait(patience - 100);
-    assert.equal(calls.length, n + 1);
-    await wait(300);
-    assert.equal(calls.length, n + 2);
-    assert.notEqual(calls[n + 1]!.member, calls[n]!.member);
+  for (let told = 0, seconds = 0; seconds < 95; seconds++, await wait(1_000)) {
+    while (told < calls.length) await calls[told++]!.say({ waiting: { full: true } });
   }
+  assert.equal(calls.length, 9 + 4); // at 32, 52, 72 and 92 s
 });
 
 test("a late acceptance starts the wait for the receipt afresh", async (t) => {
   const { calls, backlog, wait } = rig(t);
   await backlog(1);
   await calls[0]!.say({ waiting: {} });
-  await wait(4_900);
+  await wait(3_900);
   await calls[0]!.attest("outbox");
   await wait(4_900);
   assert.equal(calls.length, 1);
@@ -113,7 +131,7 @@ test("a full section holds back the other streams, oldest first", async (t) => {
   await backlog(1);
   await calls[0]!.say({ waiting: { full: true } });
   await backlog(9);
-  await wait(4_000);
+  await wait(3_900);
   assert.deepEqual(offered(), [0]);
   // Each acceptance frees a place, and adds one.
   await calls[0]!.attest("outbox");
@@ -157,17 +175,16 @@ test("with all replies frozen, a backlog of 10,000 streams sends the same as one
   assert.deepEqual(sent[1], sent[0]);
 });
 
-test("a member that lies with wait costs 5 s, once", async (t) => {
+test("a member that lies with wait costs 4 s, once", async (t) => {
   const { calls, backlog, wait } = rig(t);
-  await backlog(7); // as many as there are members, so that a step for each would lead back to the liar
-  await Promise.all(calls.map((call) => call.say({ waiting: {} })));
-  await wait(4_000);
-  await Promise.all(calls.map((call) => call.say({ waiting: {} })));
-  await wait(1_200);
-  assert.equal(calls.length, 14);
-  await Promise.all(calls.slice(7).map((call) => call.attest("inbox")));
   await backlog(1);
-  assert.deepEqual(calls.slice(7).map(({ member }) => member), Array(8).fill("member1"));
+  await calls[0]!.say({ waiting: {} });
+  await wait(3_000);
+  await calls[0]!.say({ waiting: { full: true } });
+  await wait(1_000);
+  await calls[1]!.attest("inbox");
+  await backlog(1);
+  assert.deepEqual(calls.map(({ member }) => member), ["member0", "member1", "member2", "member1"]);
 });
 
 test("a member that repeats an acceptance gains no time", async (t) => {
@@ -177,6 +194,6 @@ test("a member that repeats an acceptance gains no time", async (t) => {
   await wait(4_000);
   await calls[0]!.attest("outbox");
   await calls[0]!.say({ waiting: {} });
-  await wait(1_200);
-  assert.equal(calls.length, 2);
+  await wait(1_000);
+  assert.equal(calls.length, 3);
 });

@@ -1,0 +1,156 @@
+// Whom to call about a stream, and when: docs/api.md, section 4.
+
+import { RefusedError } from "./api.js";
+import { backOff, Deadline, LateError } from "./patience.js";
+import { witnesses } from "./quorum.js";
+import type { Member, Section } from "./section.js";
+import type { Window } from "./window.js";
+import type { Hex } from "./wire.js";
+
+/** An honest member accepts, or says to wait, within about answerTime. The gap doubles with each silent pair. */
+const [answerTime, laterAnswerTime] = [1_000, 5_000];
+/** After a word to wait, these still reach more than a third within 30 s. Once that many have said it, it must be true. */
+const [firstWait, laterWait, fullWait] = [4_000, 7_000, 20_000];
+const receiptTime = 5_000;
+/** Milliseconds for each byte, as on a link of 8 Mbit/s. */
+const uploadTime = 0.001;
+
+/** The refusals that no retry will change. */
+const final = ["conflict", "signature", "too large", "malformed"];
+
+/** Makes one call, and resolves with a verified receipt. */
+type Hand<T> = (member: Member, signal: AbortSignal) => Promise<T>;
+
+/**
+ * Gets one receipt for a stream. It calls one member, and then others two at a time until more than a third
+ * have been called. Their calls stay open, so an honest one is among them, and the first receipt wins.
+ */
+export class Courier<T> {
+  /** Whether all has gone as it should so far. */
+  smooth = true;
+  private told = false;
+  private waits = 0;
+  private accepted = false;
+  private readonly called = new Set<Hex>();
+  private readonly refusers = new Set<Hex>();
+  private readonly calls: Deadline[] = [];
+  /** Ends when it is time to call further members. */
+  private gap?: Deadline;
+  private outcome?: { receipt: T } | { refusal: unknown };
+  /** Ends all calls and waits, once there is an outcome or the client is closed. */
+  private readonly over: Deadline;
+
+  constructor(private readonly section: Section, private readonly window: Window, private readonly stream: object) {
+    this.over = new Deadline(Infinity, section.around.closed);
+  }
+
+  /** Ends with a receipt, with a refusal that more than a third have given for good, or when the client is closed. */
+  async run(since: number, bytes: number, hand: Hand<T>): Promise<{ receipt: T } | { refusal: unknown }> {
+    let error: unknown;
+    for (let failures = 0; !this.over.signal.aborted; failures++) {
+      let count = (error instanceof LateError || this.told) && !this.enough() && !this.believed() ? 2 : 1;
+      // A stream that is owed a receipt needs no place, since asking for that adds no mail.
+      if (!this.accepted) {
+        await this.window.enter(this.stream, since);
+        if (this.accepted) count = 0; // an earlier call has done it meanwhile
+      }
+      error = await this.callNext(count, bytes * uploadTime, hand).catch((error) => error);
+      if (!this.over.signal.aborted) await this.moveOn(error, failures);
+    }
+    if (!this.outcome) throw this.over.signal.reason;
+    return this.outcome;
+  }
+
+  /** Takes a member's word that the messages will take a while. */
+  waiting(member: Member, full: boolean): void {
+    this.smooth = false;
+    if (this.accepted) return;
+    this.window.waiting(member.key, full);
+    if (this.told) return;
+    this.told = true;
+    this.gap?.restart(this.patience());
+  }
+
+  /** Takes an acceptance. If its member had no need to say wait, those before it may have lied. */
+  accept(promptly: boolean): void {
+    if (this.accepted) return;
+    this.accepted = true;
+    if (promptly) this.window.disbelieve(this.called);
+    this.window.accepted(this.stream);
+    this.gap?.restart(this.patience());
+  }
+
+  private enough = (): boolean => this.called.size >= witnesses(this.section.verifier.home.roster);
+  private believed = (): boolean => this.window.tellers() >= witnesses(this.section.verifier.home.roster);
+
+  private patience(): number {
+    if ((this.told || this.accepted) && this.believed()) return fullWait;
+    if (this.accepted) return this.enough() ? 2 * receiptTime : receiptTime;
+    if (this.told) return this.waits === 0 ? firstWait : laterWait;
+    return Math.min(answerTime * 2 ** Math.max(Math.floor(this.called.size / 2) - 1, 0), laterAnswerTime);
+  }
+
+  /** Calls some members, and resolves with why it is time to go on: they have all failed, or they are late. */
+  private async callNext(count: number, upload: number, hand: Hand<T>): Promise<unknown> {
+    const { section } = this;
+    const over = this.over.signal;
+    over.throwIfAborted();
+    const members = await section.inTurn();
+    over.throwIfAborted();
+    if (members.every(({ key }) => this.called.has(key))) this.called.clear();
+    const chosen = members.filter(({ key }) => !this.called.has(key)).slice(0, count);
+    for (const { key } of chosen) this.called.add(key);
+    const gap = (this.gap = new Deadline(this.patience() + upload, over));
+    let open = chosen.length;
+    for (const member of chosen) {
+      const call = new Deadline(Infinity, over);
+      if (this.calls.push(call) > witnesses(section.verifier.home.roster) + 1) this.calls.shift()!.end();
+      void this.follow(member, hand(member, call.signal), call).then((error) => {
+        if (this.outcome) this.over.end();
+        else if (--open === 0) gap.end(error);
+      });
+    }
+    return gap.ended();
+  }
+
+  /** Sees a call through, and resolves with its error, if any. */
+  private async follow(member: Member, answer: Promise<T>, call: Deadline): Promise<unknown> {
+    const { section } = this;
+    try {
+      const receipt = await answer;
+      if (!this.outcome) section.prefer(member);
+      this.outcome ??= { receipt };
+    } catch (error) {
+      if (!call.signal.aborted) section.around.onTrouble(error);
+      if (error instanceof RefusedError && final.includes(error.reason)) this.refusers.add(member.key);
+      const { roster } = section.verifier.home;
+      if (roster.filter((key) => this.refusers.has(key)).length >= witnesses(roster)) this.outcome ??= { refusal: error };
+      return error;
+    } finally {
+      call.end();
+      if (this.calls.includes(call)) this.calls.splice(this.calls.indexOf(call), 1);
+    }
+  }
+
+  /** Draws the consequences of members that were late or have failed, and pauses if they have failed. */
+  private async moveOn(error: unknown, failures: number): Promise<void> {
+    const { section, window } = this;
+    const { onTrouble } = section.around;
+    this.smooth = false;
+    if (error instanceof LateError) {
+      onTrouble(error);
+      if (this.told) this.waits++;
+      else if (this.enough()) {
+        if (!this.accepted) window.silent();
+        section.find().catch(onTrouble);
+      }
+      return;
+    }
+    if (error instanceof RefusedError && error.reason === "overloaded") window.full();
+    else {
+      window.leave(this.stream);
+      await Promise.race([section.find().catch(onTrouble), this.over.ended()]);
+    }
+    await backOff(failures, this.over.signal);
+  }
+}
