@@ -29,6 +29,7 @@ export class Courier<T> {
   /** Whether all has gone as it should so far. */
   smooth = true;
   private told = false;
+  private full = false;
   private waits = 0;
   private accepted = false;
   private readonly called = new Set<Hex>();
@@ -65,7 +66,7 @@ export class Courier<T> {
   waiting(member: Member, full: boolean): void {
     this.smooth = false;
     if (this.accepted) return;
-    this.window.waiting(member.key, full);
+    this.window.waiting(member.key, (this.full = full));
     if (this.told) return;
     this.told = true;
     this.gap?.restart(this.patience());
@@ -140,10 +141,9 @@ export class Courier<T> {
     if (error instanceof LateError) {
       onTrouble(error);
       if (this.told) this.waits++;
-      else if (this.enough()) {
-        if (!this.accepted) window.silent();
-        section.find().catch(onTrouble);
-      }
+      else if (this.enough() && !this.accepted) window.silent();
+      // Those who say to wait may have sealed, and not know that the section has moved on.
+      if (this.told ? !this.full : this.enough()) section.find().catch(onTrouble);
       return;
     }
     if (error instanceof RefusedError && error.reason === "overloaded") window.full();

@@ -3,7 +3,7 @@
 import type { Hex } from "./wire.js";
 
 /** A member's word to wait is remembered for so long. */
-const toldFor = 5 * 60_000;
+const toldFor = 60_000;
 
 /** The most streams that may have messages on offer which are not yet accepted. */
 export const maxOpen = 512;
