@@ -27,6 +27,7 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 - [Joins, storms of handovers, and wrong clocks](joins-and-clocks.md)
 - [Agreement on a key's successor](agreement.md)
 - [The closing state](closing-state.md)
+- [Junk in a handover's pause](junk.md)
 - [The first handover](handover.md)
 - [Cheap handovers](cheap-handovers.md)
 - [Merging](merging.md)

@@ -61,8 +61,8 @@ members one more to fetch that from the leader. Sending evidence along with repo
 A later run of the first case gave 6.45. Those steps are six round trips exactly, and the rest is syncs and signatures, so no tuning will do: a step has to go.
 
 **The pause grows with junk, and nothing yet keeps junk small.** A coordinator may bring each member 30,000 messages that no other has, and any of them may have been
-certified, so the union must take them. The larger junk costs about 115 µs a message. At that limit it would be a minute for one member's and eight for a third's (calculated). The cure is
-an allowance for *uncertified* mail, and today a voter does not learn which of its messages were certified.
+certified, so the union must take them. The larger junk costs about 115 µs a message. At that limit it would be a minute for one member's and eight for a third's (calculated). We thought that the cure was
+an allowance for *uncertified* mail, but [it is not](junk.md).
 
 ## What went wrong
 

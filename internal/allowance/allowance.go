@@ -97,6 +97,9 @@ func (b *Book) add(c charge, times int) {
 	}
 }
 
+// Counts reports whether some account pays for an outbox. None does for a forked one that will never be delivered.
+func (b *Book) Counts(slot stream.Slot) bool { return b.outboxes[slot].Messages > 0 }
+
 // Payer returns the account that last added to an outbox.
 func (b *Book) Payer(slot stream.Slot) Account { return b.outboxes[slot].Account }
 

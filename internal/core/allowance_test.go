@@ -117,3 +117,41 @@ func TestOneCoordinatorMayUseTheWholeAllowanceAndAnotherItsShare(t *testing.T) {
 		}
 	}
 }
+
+// A forked outbox counts against no allowance, or a cheating sender could fill an honest leader's. So it must not carry junk into a handover.
+func TestAForkIsNoWayRoundTheAllowance(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"forked with its messages", "forked afterwards", "forked beforehand", "in a snapshot"} {
+		w := newNetwork(t, 1)
+		hostile, victim, leaver := w.nodes[0], w.nodes[1], w.nodes[2]
+		w.pass = func(*node, quorum.PublicKey, peer.Message) bool { return false }
+		junk := w.window(victim, 0, false)
+		item := junk.Items[0]
+		cheat := w.writer(0)
+		item.Rivals = append(cheat.write(1, 1), item.Messages[0])
+		forked := &peer.Propose{Key: junk.Key, Items: []peer.Item{item}}
+		fork := &peer.Propose{Key: junk.Key, Items: []peer.Item{item}}
+		fork.Items[0].Messages = nil
+		switch way {
+		case "forked with its messages":
+			w.tell(victim, hostile.Key, forked)
+		case "forked afterwards":
+			w.tell(victim, hostile.Key, junk, fork)
+		case "forked beforehand":
+			w.tell(victim, hostile.Key, fork, junk)
+		default:
+			shown := attack.NewFacade(kv.NewMemory())
+			shown.Add(&stream.Record{Summary: stream.Summary{Stream: item.Stream, Head: item.Position, Forked: true}}, item.Update)
+			w.run(time.Minute / 6)
+			notice := &peer.Leave{Node: leaver.Key}
+			notice.Signature = w.Sign(leaver.secret, notice.Digest(w.Network, leaver.Address))
+			asked := w.tell(victim, hostile.Key, notice, &peer.Prepare{Key: junk.Key, Snapshot: peer.Tree{Root: shown.Over(quorum.Hash{})}})
+			for len(only[*peer.Fetch](asked)) > 0 {
+				asked = w.tell(victim, hostile.Key, shown.Answer(only[*peer.Fetch](asked)[0]))
+			}
+		}
+		if e := stream.Open(w.Network, victim.store).Get(mail.Outbox, item.Stream); !e.Forked || e.Held() > 0 {
+			t.Errorf("%s: the outbox holds %d messages, and is forked: %v", way, e.Held(), e.Forked)
+		}
+	}
+}

@@ -53,6 +53,9 @@ func parse(c *Copy, differences []merkle.Difference) (wants []*want, err error) 
 		if !ok || !c.Scope.Contains(w.slot) {
 			return nil, merkle.ErrMalformed
 		}
+		if c.Purpose == Mend && w.to.Forked {
+			w.to.Head = w.to.Released // its messages count against no allowance, and no promise needs them
+		}
 		w.next = w.to.Head
 		wants = append(wants, w)
 	}

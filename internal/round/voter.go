@@ -145,6 +145,9 @@ func (r *Rounds) consider(from quorum.PublicKey, key chain.Trusted, item *peer.I
 	}
 	e, err := r.ledger.Apply(&item.Update, attested)
 	r.book.Charge(payer, before, e)
+	if e.Forked && e.Held() > 0 && !r.book.Counts(e.Slot()) {
+		e = r.ledger.Void(e) // or a member could bring any amount, by forking it
+	}
 	o.Head = e.Head.Number
 	switch {
 	case r.holds(e, item.Position, evidence):
@@ -157,7 +160,7 @@ func (r *Rounds) consider(from quorum.PublicKey, key chain.Trusted, item *peer.I
 		o.Ground = peer.Unfit
 	case item.Position.Number < e.Released.Number:
 		o.Ground = peer.Ahead
-	case item.Position.Number <= e.Head.Number || errors.Is(err, mail.ErrConflict):
+	case e.Forked || item.Position.Number <= e.Head.Number || errors.Is(err, mail.ErrConflict):
 		o.Ground = peer.Rival
 	default:
 		o.Ground = peer.Behind

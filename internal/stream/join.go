@@ -146,6 +146,14 @@ func (l *Ledger) Set(slot Slot, r *Record) {
 	}
 }
 
+// Void empties a forked outbox of all that has no receipt. The evidence of the fork stays.
+func (l *Ledger) Void(e *Entry) *Entry {
+	voided := l.edit(e)
+	l.truncate(e.Slot(), voided, e.Released)
+	l.save(e.Slot(), e, voided)
+	return voided
+}
+
 // meet follows a chain down to the last position that it shares with a box.
 func (l *Ledger) meet(slot Slot, e *Entry, at mail.Position) (mail.Position, bool) {
 	for !l.within(e, at) {

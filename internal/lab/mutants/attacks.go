@@ -5,6 +5,16 @@ func pathAttacks() []mutant {
 	core := func(tests string) suite { return suite{pkg: "./internal/core", tests: tests} }
 	return []mutant{
 		{
+			"attack: junk in a forked proposal is kept",
+			"internal/round/voter.go", "e = r.ledger.Void(e)", "",
+			core("AForkIsNoWayRound"), "forked afterwards: the outbox holds 1024",
+		},
+		{
+			"attack: junk in a forked snapshot is copied",
+			"internal/repair/want.go", "w.to.Head = w.to.Released", "",
+			core("AForkIsNoWayRound"), "in a snapshot: the outbox holds 1024",
+		},
+		{
 			"attack: any receipt is progress",
 			"internal/delivery/errand.go", "after.Released.Number >= min(e.owed, after.Head.Number)", "true",
 			core("ATrickleOfReceipts"), "the run took",

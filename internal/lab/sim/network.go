@@ -122,7 +122,7 @@ func (n *Node) send(send core.Send) {
 	if h.dice.chance(w.weather.Loss) {
 		return
 	}
-	at := max(h.now+h.latency(n.place, c.peer.place), c.clear)
+	at := max(n.leaves(len(data))+h.latency(n.place, c.peer.place), c.clear)
 	c.clear = at
 	if h.dice.chance(w.weather.Reordering) {
 		at += h.dice.between(0, w.weather.Delay)
@@ -133,6 +133,15 @@ func (n *Node) send(send core.Send) {
 	if h.dice.chance(w.weather.Duplication) {
 		h.post(c.peer.host, at+h.dice.between(0, w.weather.Delay), arrive)
 	}
+}
+
+// leaves returns when a frame will have left the node's line, behind those that it has sent already.
+func (n *Node) leaves(size int) time.Duration {
+	if n.w.setup.Uplink == 0 {
+		return n.host.now
+	}
+	n.lineFree = max(n.lineFree, n.host.now) + time.Duration(size)*time.Second/time.Duration(n.w.setup.Uplink)
+	return n.lineFree
 }
 
 // arrive takes a frame that another node's process has sent over its end of a connection.

@@ -43,6 +43,8 @@ type Setup struct {
 	Latency time.Duration
 	Uniform bool
 	Sync    time.Duration // the mean time of a sync
+	// Uplink, unless zero, is how many bytes a second each node can send to other nodes. Receiving has no limit.
+	Uplink int
 	// Resend makes applications send an accepted message again while it has no receipt.
 	Resend bool
 	Hosts  Hosts
