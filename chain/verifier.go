@@ -135,10 +135,21 @@ func (v *Verifier) saveClock() {
 	v.archive.save(clockShelf, quorum.Hash{}, timeValue(&v.saved))
 }
 
+// Offer is Add for a client, whose machine's clock may have been wrong. It judges a proof by
+// Clock. Unless that finds it invalid, it tries Rewind, and then judges the proof by the new time.
+func (v *Verifier) Offer(now time.Time, proof *Proof) (rewound bool, verdict error) {
+	v.pool.trim(v.Clock(now).Add(-v.network.Params.Lifetime), v.accepted) // Add may leave that until later
+	_, verdict = v.Add(v.Clock(now), proof)
+	if rewound = !errors.Is(verdict, ErrInvalid) && v.Rewind(now, proof); rewound {
+		_, verdict = v.Add(v.Clock(now), proof)
+	}
+	return rewound, verdict
+}
+
 // Rewind sets Clock back to now, and reports whether it did. It undoes a jump of the machine's
 // clock, on the evidence that would start a new client: the anchors' checkpoint for a key of its own
 // section that is live at now, and has expired by Clock. No accepted key may show now to be in the past.
-// Call it after Add, so that the proof's links are held, and if it reports true add the proof again.
+// A checkpoint can be replayed, so it shows that now was once the time, and not that it still is.
 func (v *Verifier) Rewind(now time.Time, proof *Proof) bool {
 	if proof.Checkpoint == nil || v.Clock(now).Sub(now) <= v.network.Params.Skew {
 		return false

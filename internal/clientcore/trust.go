@@ -127,11 +127,9 @@ func (t *trust) offer(from *member, proof *chain.Proof, ref chain.Ref) (chain.Tr
 	}
 	var refused error
 	if !proof.Empty() {
-		_, refused = t.verifier.Add(t.now(), proof)
-		rewound := t.verifier.Rewind(t.m.now, proof)
-		if rewound {
+		var rewound bool
+		if rewound, refused = t.verifier.Offer(t.m.now, proof); rewound {
 			t.m.log.Warn("the clock was ahead and has been set back")
-			_, refused = t.verifier.Add(t.now(), proof)
 		}
 		t.m.report(Judged{from.Contact, proof, refused})
 	}

@@ -39,6 +39,7 @@ type scenario struct {
 type step struct {
 	Note     string        `json:"note"`
 	Now      int64         `json:"now"`
+	JudgedAt int64         `json:"judged_at,omitempty"` // the verifier's time afterwards, if that is not Now
 	Type     string        `json:"type"`
 	Bytes    blob          `json:"bytes"`
 	Verdict  string        `json:"verdict"`
@@ -50,15 +51,16 @@ type step struct {
 // run shows a step's bytes to a verifier, and fills in what came of it.
 func (s step) run(t *testing.T, n *chain.Network, v *chain.Verifier) step {
 	t.Helper()
-	value, now := decoders()[s.Type](), time.UnixMilli(s.Now)
+	value, machine := decoders()[s.Type](), time.UnixMilli(s.Now)
+	now := v.Clock(machine)
 	err := wire.Decode(s.Bytes, value)
 	if err != nil {
 		t.Fatalf("%s: %v", s.Note, err)
 	}
-	s.Heads, s.Signers = nil, nil
+	s.Heads, s.Signers, s.JudgedAt = nil, nil, 0
 	switch value := value.(type) {
 	case *chain.Proof:
-		_, err = v.Add(now, value)
+		_, err = v.Offer(machine, value)
 	case *chain.Revision:
 		err = v.Revise([]chain.Revision{*value})
 	case *chain.Ref:
@@ -71,6 +73,9 @@ func (s step) run(t *testing.T, n *chain.Network, v *chain.Verifier) step {
 		s.Signers, err = value.Check(n)
 	}
 	s.Verdict, s.Revision = verdict(err), v.Network().LatestID()
+	if now = v.Clock(machine); now.After(machine) {
+		s.JudgedAt = now.UnixMilli()
+	}
 	for _, head := range v.Heads(address.Prefix{}) {
 		s.Heads = append(s.Heads, head.Ref.ID)
 	}
@@ -147,7 +152,7 @@ func (s *stage) show(note, want string, value wire.Value) {
 	case *mail.Receipt:
 		next.Type = "Receipt"
 	}
-	if next = next.run(s.t, s.Network, s.v); next.Verdict != want {
+	if next = next.run(s.t, s.Network, s.v); want != anyVerdict && next.Verdict != want {
 		s.t.Fatalf("%s: the verdict is %s, want %s", note, next.Verdict, want)
 	}
 	s.steps = append(s.steps, next)
@@ -205,7 +210,7 @@ func since(b *chaintest.Builder, n int) []chain.Link { return b.Links[n:] }
 func TestAttackVectors(t *testing.T) {
 	start := newStage(t, chain.Home)
 	file := scenarios{Network: start.Network.File(), Home: home, Setup: start.steps}
-	all := slices.Concat(stories(), clientStories(), revisionStories())
+	all := slices.Concat(stories(), clientStories(), revisionStories(), clockStories())
 	for i, story := range all {
 		t.Run(story.name, func(t *testing.T) {
 			if i < len(stories()) {

@@ -1,6 +1,6 @@
 // What a verifier remembers. The rules by which it changes are in verifier.ts.
 
-import { before, children, firstKey, type Fork, Key, Link, linkDigest, merged, type NamedKey, type Ref, type Rival, type Step } from "./chain.js";
+import { before, children, firstKey, type Fork, Key, Link, linkDigest, merged, named, type NamedKey, type Ref, type Rival, type Step } from "./chain.js";
 import type { Network } from "./network.js";
 import { overlap, type Prefix } from "./prefix.js";
 import { type Decoded, type Hex, optional, struct } from "./wire.js";
@@ -26,6 +26,10 @@ export class Graph {
   heads: NamedKey[] = [];
   /** Links that are valid but not accepted, by digest, the least lately seen first. */
   candidates = new Map<Hex, Step>();
+  /** When each candidate was last seen, by digest. */
+  seen = new Map<Hex, number>();
+  /** Former candidates that have not been seen for long. They serve only to complete the chain behind a later one. */
+  faded = new Map<Hex, Step>();
   /** The keys that candidates make, by ID. */
   candidateKeys = new Map<Hex, NamedKey>();
   /** The IDs of the candidate keys at which a page of proof ended. */
@@ -100,9 +104,10 @@ export class Graph {
   }
 
   /** Keeps a valid link as a candidate, and returns the keys that it makes. */
-  propose(step: Step): NamedKey[] {
+  propose(now: number, step: Step): NamedKey[] {
     const made = this.keysMadeBy(step, [...this.steps.values(), ...this.candidates.values()]);
     refresh(this.candidates, linkDigest(this.network, step.link), step);
+    refresh(this.seen, linkDigest(this.network, step.link), now);
     const parentID = step.link.statement.parent;
     for (const key of made) {
       refresh(this.candidateKeys, key.id, key);
@@ -111,6 +116,20 @@ export class Graph {
       if (obstacle || this.strays.has(parentID) || this.steps.has(parentID)) refresh(this.strays, key.id, true);
     }
     return made;
+  }
+
+  /** Forgets the candidates that were last seen before a time, and the keys that they make. */
+  forget(time: number): void {
+    const stale = new Set([...this.seen].filter(([, at]) => at < time).map(([digest]) => digest));
+    if (stale.size === 0) return;
+    for (const digest of stale) {
+      const step = this.candidates.get(digest);
+      if (step) refresh(this.faded, digest, step);
+      this.seen.delete(digest);
+      this.candidates.delete(digest);
+    }
+    const lost = (origin: Hex) => stale.has(origin) && !this.acceptedHalf(origin);
+    for (const [id, key] of this.candidateKeys) if (key.origins.some(lost)) this.candidateKeys.delete(id);
   }
 
   confirm(ref: Ref): void {
@@ -136,10 +155,10 @@ export class Graph {
     for (const { id, origins } of keys) {
       if (this.keys.has(id)) continue;
       for (const origin of origins) {
-        const step = this.candidates.get(origin) ?? this.acceptedHalf(origin);
-        const parent = step && this.key(step.link.statement.parent);
-        if (!parent) return undefined;
-        if (this.candidates.has(origin)) steps.add(step);
+        const step = this.candidates.get(origin) ?? this.faded.get(origin) ?? this.acceptedHalf(origin);
+        if (!step) return undefined;
+        const parent = this.key(step.link.statement.parent) ?? named(this.network, step.parent);
+        if (!this.isAccepted(step.link)) steps.add(step);
         keys.add(parent);
       }
     }

@@ -187,10 +187,7 @@ export class Section {
   }
 
   private async take(proof: Proof): Promise<void> {
-    const verdicts = [this.verifier.take(Date.now(), proof)];
-    const rewound = this.verifier.rewind(Date.now(), proof);
-    if (rewound) verdicts.push(this.verifier.take(Date.now(), proof));
-    if (verdicts.includes("fork")) this.around.onTrouble(new Error("a section has forked: see Client.forks and Client.rivals"));
+    if (this.verifier.offer(Date.now(), proof).includes("fork")) this.around.onTrouble(new Error("a section has forked: see Client.forks and Client.rivals"));
     await this.save();
   }
 

@@ -138,6 +138,7 @@ export class Verifier {
   /** Learns what it can from a proof. An invalid one throws an InvalidError, and changes nothing. */
   take(now: number, proof: Proof): "accepted" | "missing" | "fork" {
     this.advance(now);
+    this.graph.forget(this.now - this.network.lifetime);
     const earlier = this.graph;
     this.graph = earlier.draft();
     let links: Link[];
@@ -147,6 +148,7 @@ export class Verifier {
       const warranted = bases.filter(({ base, key }) => this.warrants(base, key, proof) && !this.early(key));
       if (warranted.map(({ key }) => this.takeBase(key)).includes(false)) return "fork";
       links = this.takeLinks(proof.links);
+      this.acceptOrigins(links);
       if (proof.checkpoint && !this.isAccepted(proof.checkpoint.for) && checkCheckpoint(this.network, this.now, proof.checkpoint)) {
         this.graph.confirm(proof.checkpoint.for);
       }
@@ -164,10 +166,13 @@ export class Verifier {
     return complete ? "accepted" : "missing";
   }
 
-  /**
-   * Undoes a jump of the machine's clock, on the checkpoint that would start a new client, and says whether it did.
-   * Call it after take, so that the proof's links are held, and if it did, take the proof again.
-   */
+  /** Takes a proof, and takes it again if it undoes a jump of the machine's clock. It returns each verdict. */
+  offer(now: number, proof: Proof): ("accepted" | "missing" | "fork")[] {
+    const first = this.take(now, proof);
+    return this.rewind(now, proof) ? [first, this.take(now, proof)] : [first];
+  }
+
+  /** Undoes a jump of the machine's clock, on the checkpoint that would start a new client, and says whether it did. */
   rewind(now: number, { checkpoint, bases }: Proof): boolean {
     const { network, address } = this;
     if (!checkpoint || address === undefined || this.now - now <= network.skew) return false;
@@ -175,7 +180,12 @@ export class Verifier {
     if (!key || !names(checkpoint.for, key) || !contains(key.prefix, address)) return false;
     if (key.generation < this.home.generation || now >= key.birth + network.lifetime || !this.expired(key)) return false;
     if ([key, ...this.heads].some(({ birth }) => birth > now + network.skew)) return false;
-    if (!checkCheckpoint(network, now, checkpoint)) return false;
+    try {
+      if (!checkCheckpoint(network, now, checkpoint)) return false;
+    } catch (error) {
+      if (error instanceof InvalidError) return false; // the proof has had its verdict
+      throw error;
+    }
     this.now = now;
     return true;
   }
@@ -242,13 +252,25 @@ export class Verifier {
       if (parent && !this.graph.isAccepted(link)) {
         checkLink(this.network, parent, link);
         ends.delete(parent.id);
-        for (const key of this.graph.propose({ parent, link })) ends.add(key.id);
+        for (const key of this.graph.propose(this.now, { parent, link })) ends.add(key.id);
       }
       last = (parent && children(this.network, parent, link).at(-1)?.id) ?? zeros;
       return link;
     });
     this.graph.tips = new Set([...this.graph.tips, ...ends].slice(-maxKnown));
     return links;
+  }
+
+  /** Accepts those links that an accepted base names as its origins, and the candidates behind them. */
+  private acceptOrigins(links: Link[]): void {
+    const { graph, network } = this;
+    const origins = new Set(graph.learned.flatMap(({ base }) => base?.origins ?? []));
+    for (const digest of links.map((link) => linkDigest(network, link))) {
+      const step = origins.has(digest) ? graph.candidates.get(digest) : undefined;
+      const behind = step && graph.ancestry(named(network, step.parent));
+      if (!behind || [...behind, step].some(({ link }) => graph.steps.has(link.statement.parent)) || this.strays([...behind, step])) continue;
+      for (const each of [...behind, step]) graph.accept(each);
+    }
   }
 
   /** Confirms a trail's target, unless the trail is stale or not needed. */

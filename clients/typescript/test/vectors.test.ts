@@ -104,7 +104,7 @@ describe("attacks", () => {
     assert.equal(verifier.take(step.now, proof), "missing");
 
     const forged = { ...proof.checkpoint!, certificate: proof.links[0]!.certificate };
-    assert.throws(() => verifier.rewind(step.now, { ...proof, checkpoint: forged }), InvalidError);
+    assert.ok(!verifier.rewind(step.now, { ...proof, checkpoint: forged }));
     assert.ok(!verifier.rewind(step.now, { ...proof, checkpoint: undefined }));
     assert.ok(!verifier.rewind(step.now + network.lifetime, proof), "the key has expired");
     assert.ok(!verifier.rewind(step.now - network.lifetime, proof), "the key is not yet born");
@@ -127,7 +127,7 @@ describe("attacks", () => {
   function verdict(verifier: Verifier, step: any): string {
     try {
       const value = read(step);
-      if (step.type === "Proof") return verifier.take(step.now, value);
+      if (step.type === "Proof") return verifier.offer(step.now, value).at(-1)!;
       else if (step.type === "Revision") return verifier.revise([value]);
       else if (step.type === "Ref") verifier.lookup(step.now, value);
       else if (step.type === "Attestation") mail.verifyForReading(verifier, step.now, value);
@@ -148,6 +148,7 @@ describe("attacks", () => {
         assert.equal(verdict(verifier, step), step.verdict, `${step.note}: want ${step.verdict}`);
         assert.deepEqual(verifier.heads.map(({ id }) => id), step.heads, step.note);
         assert.equal(latest(verifier.network).id, step.revision, step.note);
+        if (step.judged_at) assert.equal(verifier.memory.now, step.judged_at, step.note);
       }
       const restarted = new Verifier(network, attacks.home, verifier.memory);
       assert.deepEqual([restarted.heads, restarted.memory], [verifier.heads, verifier.memory]);

@@ -1,0 +1,118 @@
+package vectors
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/wire"
+)
+
+// anyVerdict is for steps that only record what this verifier does, so that another can be held to it.
+const anyVerdict = ""
+
+// randomHistories are kept in the file. Raise it for a wider comparison with another verifier.
+const randomHistories = 8
+
+// clockStories are about a machine whose clock is wrong.
+func clockStories() []story {
+	all := []story{
+		{"a checkpoint undoes a jump of the clock", clockJumps},
+		{"checkpoints that set no clock back", clockStays},
+		{"a replayed checkpoint revives a key for a clock that is set back into its life", clockMisled},
+	}
+	for seed := range uint64(randomHistories) {
+		all = append(all, story{fmt.Sprint("wrong clocks and replayed checkpoints, history ", seed), func(s *stage) { wrongClocks(s, seed) }})
+	}
+	return all
+}
+
+// showAt shows something while the machine's clock says another time.
+func (s *stage) showAt(machine time.Time, note, want string, value wire.Value) {
+	s.t.Helper()
+	actual := s.Now
+	s.Now = machine
+	s.show(note, want, value)
+	s.Now = actual
+}
+
+// jump has the verifier see a time at which all its keys have expired, and returns its own.
+func (s *stage) jump() chain.Trusted {
+	own := s.At("000")
+	s.showAt(s.Now.Add(1000*time.Hour), "the clock jumps ahead", invalid, &own.Ref)
+	return own
+}
+
+func (s *stage) checkpointFor(key chain.Trusted, links ...chain.Link) *chain.Proof {
+	return &chain.Proof{Links: links, Checkpoint: s.Checkpoint(key.Ref)}
+}
+
+func clockJumps(s *stage) {
+	own := s.jump()
+	s.showKey("the clock is put right, which is not enough", invalid, own)
+	s.show("a checkpoint for the key that the verifier holds", accepted, s.checkpointFor(own))
+	s.showKey("that key", accepted, own)
+	s.jump()
+	next := s.pass("000", 1)
+	s.show("a checkpoint for a candidate", accepted, s.checkpointFor(next, s.Last()))
+	s.showKey("that key", accepted, next)
+	s.jump()
+	base := s.pass("000", 8)
+	s.show("a checkpoint for a base", accepted, s.Start(base))
+	s.showKey("that key", accepted, base)
+}
+
+func clockStays(s *stage) {
+	old := s.At("000")
+	own := s.pass("000", 1)
+	s.show("the own section's next key", accepted, links(s.Last()))
+	s.jump()
+	stays := func(note, want string, machine time.Time, proof *chain.Proof) {
+		s.t.Helper()
+		s.showAt(machine, note, want, proof)
+		s.showAt(machine, "the own key has still expired", invalid, &own.Ref)
+	}
+	stays("for an earlier key", accepted, s.Now, s.checkpointFor(old))
+	stays("for another section's key", accepted, s.Now, s.checkpointFor(s.At("111")))
+	stays("for a key that has expired by the machine's clock", accepted, own.Expiry(s.Network), s.checkpointFor(own))
+	stays("for a key that is not born by the machine's clock", accepted, old.Birth, s.checkpointFor(own))
+	stays("in a proof that is invalid", invalid, s.Now, s.checkpointFor(own, s.Sign(old, chain.Statement{Parent: own.Ref.ID, Birth: own.Birth})))
+	next := s.Renew(own)
+	stays("for a key that is not given", missing, s.Now, s.checkpointFor(next))
+	forged := s.checkpointFor(next, s.Last())
+	forged.Checkpoint.Certificate = s.Certify(s.Network.Latest().Signers(), 1, chain.CheckpointDigest(s.Network, next.Ref))
+	stays("by one anchor of three", missing, s.Now, forged)
+}
+
+// clockMisled shows what remains. Nothing tells it from clockJumps but which of the two readings of the clock was true.
+func clockMisled(s *stage) {
+	own, then := s.At("000"), s.Now
+	replayed := s.checkpointFor(own)
+	current := s.pass("000", 8)
+	s.showKey("the own key has really expired", invalid, own)
+	s.showAt(then, "the clock is set back, and the checkpoint is replayed", accepted, replayed)
+	s.showAt(then, "the key counts again", accepted, &own.Ref)
+	s.show("the clock is put right, and the verifier catches up", accepted, s.Start(current))
+	s.showAt(then, "the same replay", accepted, replayed)
+	s.showAt(then, "now does nothing", invalid, &own.Ref)
+}
+
+// wrongClocks shows a verifier old and new proofs of its own section, by a clock that is right, ahead or behind.
+func wrongClocks(s *stage, seed uint64) {
+	dice := rand.New(rand.NewPCG(seed, 0)) //nolint:gosec // it is a script, and no secret
+	keys, first := []chain.Trusted{s.At("000")}, len(s.Links)
+	for turn := range 12 {
+		for range dice.IntN(3) {
+			s.Advance(time.Duration(1+dice.IntN(4)) * time.Hour)
+			keys = append(keys, s.Renew(s.At("000")))
+		}
+		at := len(keys) - 1 - dice.IntN(min(len(keys), 4))
+		key := keys[at]
+		machine := []time.Time{s.Now, s.Now, key.Birth.Add(time.Hour), s.Now.Add(time.Duration(dice.IntN(20)) * time.Hour)}[dice.IntN(4)]
+		run := s.Links[first+dice.IntN(at+1) : first+at]
+		proof := []*chain.Proof{links(run...), s.checkpointFor(key), s.checkpointFor(key, run...), s.Start(key)}[dice.IntN(4)]
+		s.showAt(machine, fmt.Sprint("proof ", turn), anyVerdict, proof)
+		s.showAt(machine, fmt.Sprint("the key of proof ", turn), anyVerdict, &key.Ref)
+	}
+}
