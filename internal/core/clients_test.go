@@ -18,7 +18,7 @@ import (
 // One client writes a byte to itself on thousands of streams, and then opens 800 Reads and
 // takes nothing from them. Not parallel, since it weighs the heap.
 func TestManyReadsOfManyStreamsCostLittle(t *testing.T) {
-	const streams, reads = 3000, 800
+	const streams, reads = 20_000, 800
 	w := newNetwork(t, 0)
 	victim, attacker := w.monitor(w.nodes[0]), secret("attacker")
 	w.fill(attacker, streams)

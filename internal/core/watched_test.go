@@ -102,7 +102,7 @@ func (w *network) fill(owner *quorum.Secret, streams int) (writers []*writer) {
 
 // drain takes all that a subscription has to give, and returns the messages and whether it has caught up.
 func (v *watched) drain(id call.ID) (messages []mail.Message, caughtUp bool) {
-	for v.w.run(time.Second); len(v.w.events[id]) > 0; v.w.run(2 * time.Second) {
+	for v.w.run(time.Second); len(v.w.events[id]) > 0; v.await(id) {
 		events := v.w.events[id]
 		delete(v.w.events, id)
 		for _, event := range events {
@@ -120,4 +120,11 @@ func (v *watched) drain(id call.ID) (messages []mail.Message, caughtUp bool) {
 		}
 	}
 	return messages, caughtUp
+}
+
+// await lets time pass until a call has an event, but for at most two seconds.
+func (v *watched) await(id call.ID) {
+	for i := 0; i < 20 && len(v.w.events[id]) == 0; i++ {
+		v.w.run(100 * time.Millisecond)
+	}
 }

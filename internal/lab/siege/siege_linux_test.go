@@ -47,3 +47,19 @@ func TestDeafMultiplexedConnectionsHoldLittle(t *testing.T) {
 		t.Errorf("%+v", result)
 	}
 }
+
+// Memory is not a matter of timing, so it is judged here for every attack. Whether honest clients are slowed is left to the lab.
+func TestNoFloodTakesANodePastItsMemory(t *testing.T) {
+	for _, attack := range Attacks()[1:] {
+		t.Run(attack.Name, func(t *testing.T) {
+			t.Parallel()
+			result, err := Run(t.Context(), Options{Attack: attack.Name, Members: 2, Span: 5 * time.Second, Streams: 2000})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if peak := result.Attack.PeakBytes; peak == 0 || peak >= MostBytes || result.Tried == 0 {
+				t.Errorf("%+v", result)
+			}
+		})
+	}
+}
