@@ -136,3 +136,48 @@ func TestRoutedQuestionsForALongChainShareATenthOfANodesTime(t *testing.T) {
 		t.Error("a question for one link is not answered meanwhile")
 	}
 }
+
+// A few bytes ask for a distant chain from its first key on, and the node must fetch all of it to answer.
+func TestFetchingADistantChainIsChargedToWhoeverAsked(t *testing.T) {
+	t.Parallel()
+	const links = 2000
+	for _, asker := range []string{"client", "stranger"} {
+		w := newAgedNetwork(t, 2, links)
+		member, far, fetched := w.monitor(w.nodes[0]), w.nodes[3*seats].Address, map[chain.Ref]bool{}
+		w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+			if packet, ok := m.(*peer.Packet); ok && from == member.node {
+				if ask, ok := peer.DecodeAs[*peer.AskHistory](packet.Body); ok {
+					fetched[ask.Key] = true
+				}
+			}
+			return true
+		}
+		if asker == "client" {
+			member.call(host(1), call.Prove{Address: far})
+		} else {
+			w.turn(member.node, core.Frame{From: secret("stranger").Public(), Host: host(1), Data: peer.Encode(&peer.Ask{Address: far, Forward: true})})
+		}
+		w.run(10 * time.Millisecond)
+		early := len(fetched)
+		if w.run(10 * time.Second); early == 0 || early > len(fetched)*2/3 || member.charged[host(1)] < links*quota.Signature/2 {
+			t.Errorf("a %s had %d of %d pages fetched at once, and paid %v", asker, early, len(fetched), member.charged[host(1)])
+		}
+	}
+}
+
+func TestOneHostCannotTakeAllThePlacesForQuestionsAboutOtherSections(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 2)
+	member, question := w.monitor(w.nodes[0]), call.Prove{Address: w.nodes[3*seats].Address, Checkpoint: true}
+	for range 300 {
+		member.call(host(1), question)
+	}
+	id := member.call(host(2), question)
+	if len(w.events[id]) > 0 {
+		t.Fatalf("another host got %v", w.events[id])
+	}
+	w.run(15 * time.Second)
+	if _, proved := w.events[id][0].(call.Proved); !proved {
+		t.Errorf("another host got %v", w.events[id])
+	}
+}

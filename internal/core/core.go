@@ -141,6 +141,9 @@ func (n *node) frame(in Frame) {
 			return
 		}
 		n.env.Cause = env.Cause{Peer: in.From, Bytes: sizes[i], Since: n.env.Now}
+		if b.stranger {
+			n.env.Cause.Host = in.Host
+		}
 		n.membership.Heard(in.From, m)
 		n.receive(in.From, m)
 		b.add(m, n.env.Queued(in.From)-queued, n.readingSince(reads), n.env.Cause)

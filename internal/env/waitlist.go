@@ -19,7 +19,7 @@ const (
 
 // Cause is a message from a peer, or a client's call, as far as accounting goes.
 type Cause struct {
-	Host  quota.Host // of a call
+	Host  quota.Host // of a call, or of a stranger's message
 	Call  call.ID
 	Peer  quorum.PublicKey
 	Bytes int

@@ -1,16 +1,23 @@
 package trust
 
 import (
+	"time"
+
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/internal/relay"
 )
 
 const (
 	// forwardAttempts bounds the routing that a node does on another's behalf.
 	forwardAttempts = 4
+	// hostForwards is how many of the node's places for such questions one host may have.
+	hostForwards = maxFetches / 8
+	// stepWork is for checking one step of another section's history, and storing it.
+	stepWork = quota.Signature
 	// maxBackfilled bounds the distant links that are kept only because others asked
 	// for them, to about 64 MB of disk. It is over three years of one section's history.
 	maxBackfilled = 256 * chain.PageLinks
@@ -26,6 +33,7 @@ type forwarded struct {
 	ask   *peer.Ask
 	reply func(*peer.Tell) // nil once it has been called
 	timer env.Timer
+	cause env.Cause // its host is charged, unless the asker is a node of this section or of a neighbour
 
 	question int // counts what has been routed, so that only the latest answer leads to more
 	steps    int // of history, so far
@@ -38,18 +46,23 @@ type forwarded struct {
 
 // forward routes another's question, and calls reply once, with nil if no answer could be had.
 func (t *Trust) forward(ask *peer.Ask, reply func(*peer.Tell)) {
-	if t.forwarding >= maxFetches {
+	host := t.env.Cause.Host
+	if t.forwarding >= maxFetches || !host.Local() && t.forwardingFor[host] >= hostForwards {
 		reply(nil)
 		return
 	}
 	t.forwarding++
-	t.press(&forwarded{ask: ask, reply: reply}, 0)
+	t.forwardingFor[host]++
+	t.press(&forwarded{ask: ask, reply: reply, cause: t.env.Cause}, 0)
 }
 
 func (t *Trust) finish(f *forwarded, tell *peer.Tell) {
 	reply := f.reply
 	f.reply = nil
 	t.forwarding--
+	if t.forwardingFor[f.cause.Host]--; t.forwardingFor[f.cause.Host] == 0 {
+		delete(t.forwardingFor, f.cause.Host)
+	}
 	t.env.Stop(&f.timer)
 	reply(tell)
 }
@@ -61,6 +74,10 @@ func (t *Trust) press(f *forwarded, attempt int) {
 		return
 	}
 	f.question++
+	if f.believed && t.backfilling.Spent(t.env.Now, f.cause.Host) {
+		t.env.Set(&f.timer, t.backfilling.Wait(t.env.Now, f.cause.Host), func() { t.press(f, attempt) })
+		return
+	}
 	t.env.Set(&f.timer, askTimeout, func() { t.press(f, attempt+1) })
 	if f.believed {
 		t.askPast(f, attempt)
@@ -173,6 +190,7 @@ func (t *Trust) askPast(f *forwarded, attempt int) {
 			return
 		}
 		steps := t.takePast(gap, answer)
+		t.chargeFor(f, time.Duration(steps)*stepWork)
 		switch {
 		case t.answerFromArchive(f):
 		case steps >= chain.PageLinks/2 && f.question == question: // a relay must not make the chain trickle in
@@ -182,6 +200,15 @@ func (t *Trust) askPast(f *forwarded, attempt int) {
 			t.doubt(f, question, attempt)
 		}
 	})
+}
+
+// chargeFor charges an asker's host. A client's calls pay too, but the fetch must slow down even if it makes no more.
+func (t *Trust) chargeFor(f *forwarded, work time.Duration) {
+	if f.cause.Host.Local() {
+		return
+	}
+	t.backfilling.Charge(t.env.Now, f.cause.Host, work)
+	t.env.Charges = append(t.env.Charges, quota.Charge{Host: f.cause.Host, Work: work, Call: uint64(f.cause.Call)})
 }
 
 // takePast archives an answer's steps, and returns how many there were if they close a gap.

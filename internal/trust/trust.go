@@ -18,6 +18,7 @@ import (
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/internal/relay"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -41,7 +42,10 @@ type Trust struct {
 	refreshing env.Timer
 	started    time.Time
 	// forwarding counts the questions being routed for others.
-	forwarding int
+	forwarding    int
+	forwardingFor map[quota.Host]int
+	// backfilling shares out the time that the node gives to fetching history for clients and strangers.
+	backfilling quota.Work[quota.Host]
 	// backfilled counts the distant links fetched for them since the archive was last pruned.
 	backfilled int
 
@@ -64,6 +68,9 @@ func New(e *env.Env, a *atlas.Atlas, r *relay.Relay, seeds []chain.Contact) *Tru
 		petitions: map[quorum.Hash]*petition{},
 		recalls:   map[quorum.Hash]*recall{},
 		checking:  map[quorum.Hash]*checkpointing{},
+
+		forwardingFor: map[quota.Host]int{},
+		backfilling:   quota.NewWork[quota.Host](),
 	}
 }
 
