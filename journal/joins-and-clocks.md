@@ -77,7 +77,11 @@ Going back restarts the machine in place from its store. Moving the timers alone
 
 Counting missing votes would catch liars too, but coordinators choose who is asked, so a hostile one could frame anyone. Only a member's own word counts.
 A restarted member needs a quorum to catch up, which a hostile third and one more fault can deny it. So it already calls itself able once it has synced with over a third,
-and any quorum that could report it holds that many honest members. A liar keeps its seat, and counts toward the third.
+and any quorum that could report it holds that many honest members.
+
+A member may also say that it can sign and be wrong. The roll call for reserves asks for a Ready, and members cannot give those on demand, since a quorum of them seals the key. So a member whose
+Ready a handover lacked is asked, by each other member, for a signature that promises nothing. It gives that whenever it calls itself able, so the same argument holds, and a leader that leaves out its Ready
+costs it 24 signatures. Calling everyone all the time would find such a member an hour sooner, but would give an idle section 600 signatures to make and check each time. A liar that answers only the roll call keeps its seat, and counts toward the third.
 
 ## Wrong guesses
 

@@ -92,6 +92,10 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 		n.membership.Prepare(from, m)
 	case *peer.Ready:
 		n.membership.Ready(from, m)
+	case *peer.RollCall:
+		n.membership.RollCall(from, m)
+	case *peer.Present:
+		n.membership.Present(from, m)
 	case *peer.Close:
 		n.membership.Close(from, m)
 	case *peer.Report:

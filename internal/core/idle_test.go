@@ -59,3 +59,39 @@ func TestCallsEndWhenAWrongClockIsPutRight(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A member that says that it can sign may be wrong, as one whose disk hangs is. But leaders
+// and coordinators that ignore an honest member's signatures must not cost it its seat.
+func TestAMemberThatNeverSignsIsEvictedAndOneThatIsIgnoredIsNot(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		answer  func(*peer.Present) bool
+		evicted bool
+	}{
+		"it is ignored":             {func(*peer.Present) bool { return true }, false},
+		"it signs nothing":          {func(*peer.Present) bool { return false }, true},
+		"its signatures are broken": {func(m *peer.Present) bool { m.Signature[0]++; return true }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, 0)
+			victim, witness := w.nodes[1], w.nodes[0]
+			w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+				if present, ok := m.(*peer.Present); ok && from == victim {
+					return c.answer(present)
+				}
+				return from != victim || !is[*peer.Ready](m) && !is[*peer.Vote](m) && !is[*peer.Ballot](m) && !is[*peer.Join](m) && !is[*peer.Packet](m)
+			}
+			for old := w.status(witness).Ref; w.status(witness).Ref == old; {
+				w.run(10 * time.Second) // until the key is renewed
+			}
+			seatedFor := time.Duration(0)
+			for ; seatedFor < 15*time.Minute && w.status(witness).Key.Roster.Has(victim.Key); seatedFor += time.Second {
+				w.run(time.Second)
+			}
+			if evicted := seatedFor < 15*time.Minute; evicted != c.evicted || seatedFor < 9*time.Minute {
+				t.Errorf("evicted: %v, after %v", evicted, seatedFor)
+			}
+		})
+	}
+}

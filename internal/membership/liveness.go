@@ -108,14 +108,14 @@ func (m *Membership) absent(node quorum.PublicKey) bool {
 	return ok && (f.down || m.overdue(node))
 }
 
-// idle is how long a member has answered that it cannot sign: its clock is wrong, say, or it never catches up.
+// idle is how long a member has answered that it cannot sign, or has ignored the roll call: its clock is wrong, say, or it never catches up.
 //
-// Only its own word counts, since a hostile coordinator could make anyone seem not to vote. Nor can a hostile
+// Only its own word or silence counts, since a hostile coordinator could make anyone seem not to vote. Nor can a hostile
 // third put that word in its mouth. Among a quorum that reports it, over a third of the members are honest and
 // serving, and it calls itself able once it has synced with that many.
 func (m *Membership) idle(node quorum.PublicKey) time.Duration {
 	if f, ok := m.fellows[node]; ok {
-		return f.idle
+		return max(f.idle, f.mute)
 	}
 	return 0
 }
@@ -167,6 +167,7 @@ func (m *Membership) tick() {
 	m.tickets.forget(m.env.Now, &m.env.Net.Params)
 	m.countIdle()
 	m.callRoll(t)
+	m.callMembers(t)
 	m.silent()
 	if !t.synced() || m.deaf.Equal(m.env.Now) || !m.atlas.Live(t.Key) {
 		m.trust.Poll(m.Address, nil) // the section may have moved on without this node

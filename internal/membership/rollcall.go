@@ -12,8 +12,18 @@ import (
 // A leader's word is not enough to evict them. So when a handover has gone without a reserve's Ready, and seats still
 // wait, each member asks for one itself. It then either passes that on to the leader, or reports the reserve as silent.
 
-// noteUnready notes the reserves whose Readies a decided proposal lacks.
+// A member whose Ready a handover lacked is called too, since its word that it can sign may be false. A Ready that nobody
+// wants could seal the key, so it is asked for a signature that promises nothing. It has as long as if it said that it cannot sign.
+
+// noteUnready notes the nodes whose Readies a decided proposal lacks.
 func (m *Membership) noteUnready(t *term, p *Proposal) {
+	for _, member := range t.Roster {
+		if f, ok := m.fellows[member]; ok {
+			if f.unsigned = !p.ready(member); !f.unsigned {
+				f.mute = 0
+			}
+		}
+	}
 	wanted := m.wantsSeats()
 	for _, node := range t.Census.Reserves {
 		f := m.fellows[node.Key]
@@ -69,5 +79,33 @@ func (m *Membership) passOnAnswers(t *term, leader chain.Contact) {
 		if ready := t.answers[node.Key]; ready != nil && !m.absent(node.Key) {
 			m.env.Send(leader, ready)
 		}
+	}
+}
+
+// callMembers asks those members to sign, once a tick. Only time in which this node can sign counts against them.
+func (m *Membership) callMembers(t *term) {
+	if _, serving := m.atlas.Serving(); !serving {
+		return
+	}
+	for _, f := range m.lap {
+		if f.unsigned {
+			f.mute += m.tickEvery()
+			m.env.Send(f.Contact, &peer.RollCall{Key: t.Ref})
+		}
+	}
+}
+
+// RollCall signs for a member, if this node has caught up as far as it must to call itself able. So no third can keep it from answering.
+func (m *Membership) RollCall(from quorum.PublicKey, call *peer.RollCall) {
+	if t := m.term; call.Key == t.Ref && t.Roster.Has(from) && m.trust.Greeting(false).Able {
+		m.env.Promise(chain.Contact{Key: from}, &peer.Present{Signature: m.env.Sign(call.Digest(m.env.Net))})
+	}
+}
+
+// Present takes the answer.
+func (m *Membership) Present(from quorum.PublicKey, answer *peer.Present) {
+	call := peer.RollCall{Key: m.term.Ref}
+	if f, ok := m.fellows[from]; ok && f.unsigned && m.env.Net.Signed(from, call.Digest(m.env.Net), answer.Signature) {
+		f.unsigned, f.mute = false, 0
 	}
 }

@@ -65,6 +65,9 @@ type fellow struct {
 
 	called  bool          // it is a reserve whose Ready the last handover wanted, and lacked
 	unready time.Duration // for how long this member has since asked it for one in vain
+
+	unsigned bool          // it is a member whose Ready the last handover lacked, and that has not answered a roll call since
+	mute     time.Duration // for how long this member has called it in vain
 }
 
 func (m *Membership) beatEvery() time.Duration { return m.env.Net.Params.Silence / 6 }

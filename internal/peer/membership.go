@@ -203,3 +203,18 @@ func (m *Compact) Code(c *wire.Coder) {
 	m.Parent.Code(c)
 	m.Certificate.Code(c)
 }
+
+// RollCall asks a member to show that it can sign under a key.
+type RollCall struct{ Key chain.Ref }
+
+// Code implements the canonical encoding.
+func (m *RollCall) Code(c *wire.Coder) { m.Key.Code(c) }
+
+// Digest returns what the member signs. It promises nothing.
+func (m *RollCall) Digest(n *chain.Network) quorum.Hash { return n.Digest("present", &m.Key) }
+
+// Present answers a RollCall. Like a vote, it leaves only after a sync.
+type Present struct{ Signature quorum.Signature }
+
+// Code implements the canonical encoding.
+func (m *Present) Code(c *wire.Coder) { m.Signature.Code(c) }

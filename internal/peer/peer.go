@@ -39,6 +39,8 @@ var kinds = []Message{
 	&Stuck{},
 	// The network file.
 	&Revised{},
+	// Members that never sign.
+	&RollCall{}, &Present{},
 }
 
 var kindOf = func() map[reflect.Type]uint8 {

@@ -7,14 +7,14 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// silent looks alive, but never signs, stores or forwards. It follows the chain
-// so as to greet under the right key, and so is never evicted. It answers pings,
+// silent looks alive, but never votes, stores or forwards. It follows the chain so as to greet
+// under the right key and answer the roll call, and so is never evicted. It answers pings,
 // so relays choose it, and it leaves clients' calls hanging.
 type silent struct{ *agent }
 
 func (s silent) hear(_ quorum.PublicKey, m peer.Message) peer.Message {
 	switch m.(type) {
-	case *peer.Hello, *peer.Tell, *peer.Linked, *peer.Ping:
+	case *peer.Hello, *peer.Tell, *peer.Linked, *peer.Ping, *peer.RollCall:
 		return m
 	case *peer.Propose:
 		s.count("proposals ignored")
@@ -34,7 +34,7 @@ func (s silent) say(_ chain.Contact, m peer.Message) peer.Message {
 		s.count("greetings")
 		m.Serving, m.Able = true, true
 		return m
-	case *peer.Ask, *peer.Pong, *peer.Join:
+	case *peer.Ask, *peer.Pong, *peer.Join, *peer.Present:
 		return m
 	}
 	return nil

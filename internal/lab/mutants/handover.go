@@ -211,5 +211,13 @@ func mergeMutants() []mutant {
 		"evicting a reserve that is catching up", "internal/membership/rollcall.go",
 		"m.tickEvery() / idleSilences", "m.tickEvery()",
 		reserves("TestAReserveThatIsCatchingUp"), "no time to catch up",
+	}, {
+		"roll call: believing a member that says that it can sign", "internal/membership/liveness.go",
+		"max(f.idle, f.mute)", "f.idle",
+		machines("TestAMemberThatNeverSigns"), "evicted: false",
+	}, {
+		"roll call: evicting a member on a leader's word", "internal/membership/rollcall.go",
+		"f.unsigned, f.mute = false, 0", "",
+		machines("TestAMemberThatNeverSigns"), "evicted: true",
 	}}
 }
