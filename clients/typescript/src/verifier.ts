@@ -149,7 +149,7 @@ export class Verifier {
       if (warranted.map(({ key }) => this.takeBase(key)).includes(false)) return "fork";
       links = this.takeLinks(proof.links);
       this.acceptOrigins(links);
-      if (proof.checkpoint && !this.isAccepted(proof.checkpoint.for) && checkCheckpoint(this.network, this.now, proof.checkpoint)) {
+      if (proof.checkpoint && !this.isAccepted(proof.checkpoint.for) && !this.isConfirmed(proof.checkpoint.for) && checkCheckpoint(this.network, this.now, proof.checkpoint)) {
         this.graph.confirm(proof.checkpoint.for);
       }
       const trailStarted = this.takeTrail(proof.trail);
@@ -379,6 +379,11 @@ export class Verifier {
   private isAccepted(ref: Ref): boolean {
     const key = this.graph.keys.get(ref.id);
     return key !== undefined && names(ref, key);
+  }
+
+  private isConfirmed(ref: Ref): boolean {
+    const held = this.graph.confirmed.get(ref.id);
+    return held?.prefix === ref.prefix && held.generation === ref.generation;
   }
 
   private expired(key: Key): boolean {
