@@ -16,7 +16,7 @@ placed just before a member leaves, and the attackers send no reports. Each figu
 | None | | 0.5 | 0.6 |
 | One member gives each other its own 1,024 empty messages | 25,600 messages | 1.6 | 4.0 |
 | Eight give each honest member its own 64 | 9,216 | 1.1 | 4.6 |
-| Eight give each its own 1,024 | 147,456 | @A@ | @B@ |
+| Eight give each its own 1,024 | 147,456 | 5.0 | **7.9** |
 | Eight give each **a single message** of 64 KiB | 9 MiB | 2.6 | **6.1** |
 | The next eight leaders miss 16 MiB of mail **that has its receipts** | 16 MiB | **5.6** | **6.0** |
 | The same with 64 MiB | 64 MiB | **11.9** | **13.3** |

@@ -37,6 +37,8 @@ var kinds = []Message{
 	&Close{}, &Report{}, &Preview{},
 	// The network file.
 	&Revised{},
+	// Members that never sign.
+	&RollCall{}, &Present{},
 }
 
 var kindOf = func() map[reflect.Type]uint8 {

@@ -87,6 +87,8 @@ func BenchmarkPauseUnderJunk(b *testing.B) {
 			{"a third, 64 messages each", func(w *World) { w.placeJunk(8, 64, 0) }},
 			{"a third, one large message each", func(w *World) { w.placeJunk(8, 1, 64<<10) }},
 			{"a third, 1,024 messages each", func(w *World) { w.placeJunk(8, 1024, 0) }},
+			{"one member, 32 large messages each", func(w *World) { w.placeJunk(1, 32, 64<<10) }},
+			{"a third, 8 large messages each", func(w *World) { w.placeJunk(8, 8, 64<<10) }},
 			{"certified, 16 MiB", func(w *World) { w.leaveBehind(256) }},
 			{"certified, 64 MiB", func(w *World) { w.leaveBehind(1024) }},
 		} {
@@ -133,6 +135,9 @@ func (w *World) placeJunk(members, messages, size int) {
 		}
 	}
 	w.Run(time.Second)
+	for moles[0].node.lineFree > w.now+pauseRoundTrip {
+		w.Run(pauseRoundTrip)
+	}
 }
 
 // leaveBehind has a hostile third see to it that the next eight leaders miss some real mail of 64 KiB. Their
