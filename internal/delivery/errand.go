@@ -18,6 +18,8 @@ const (
 	// A message is prompt if its receipt takes at most budgetTrips round trips to most of the section: one for
 	// each of two rounds, and one for the client. It waits for a batch only for as long as it would still be.
 	budgetTrips = 3
+	// Beyond ampleBudget the members are spread so wide that this would set the slowest waits. One round then counts only what it takes.
+	ampleBudget = 500 * time.Millisecond
 	// longRun messages of one stream are worth a round by themselves, and the stream's rate falls with every wait.
 	longRun = 32
 )
@@ -187,7 +189,8 @@ func (d *Desk) retire(e *errand) bool {
 // budget sets until when a send's receipt would be prompt, and returns the half of its slack that the outbox may use.
 func (d *Desk) budget(e *errand, s *send) time.Duration {
 	toQuorum, toMost := d.Leaders.Reach()
-	e.prompt = s.since.Add(budgetTrips*toMost - d.Leaders.Trip(s.via))
+	budget := min(budgetTrips*toMost, max(ampleBudget, (budgetTrips-1)*toMost+toQuorum))
+	e.prompt = s.since.Add(budget - d.Leaders.Trip(s.via))
 	if e.held >= longRun {
 		e.prompt = s.since
 	}
