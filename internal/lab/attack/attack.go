@@ -30,7 +30,7 @@ import (
 // Kind names an attacker.
 type Kind string
 
-// The attackers. Each has a file.
+// The attackers. Each of these has a file.
 const (
 	Silent     Kind = "silent"
 	Forge      Kind = "forge"
@@ -45,6 +45,25 @@ const (
 	Storm      Kind = "storm"
 	Litter     Kind = "litter"
 	PhantomAck Kind = "phantom_ack"
+)
+
+// The hostile leaders differ in what they do with the mail that comes to them.
+const (
+	Censor     Kind = "censor"
+	Dawdle     Kind = "dawdle"
+	NeverRelay Kind = "never_relay"
+	ClaimFull  Kind = "claim_full"
+	GreetIdle  Kind = "greet_idle"
+	DropHalf   Kind = "drop_half"
+	ClaimBusy  Kind = "claim_busy"
+)
+
+// These abuse flow control without leading.
+const (
+	RaiseLag     Kind = "raise_lag"
+	HideLag      Kind = "hide_lag"
+	StallClients Kind = "stall_clients"
+	JunkParcels  Kind = "junk_parcels"
 )
 
 // PoisonTable is for trials with more than a third of a section, and is never drawn at random.
@@ -67,7 +86,10 @@ const (
 
 // Kinds lists the attackers, but for the stuffers, which are too heavy to draw at random.
 func Kinds() []Kind {
-	return []Kind{Silent, Forge, Equivocate, OldKeyFork, BlackHole, LieInSync, Usurp, Withhold, ChooseBirth, RewriteJoin, PlantTrail, SpoilLinks, Storm, PhantomAck, Litter}
+	return []Kind{
+		Silent, Forge, Equivocate, OldKeyFork, BlackHole, LieInSync, Usurp, Withhold, ChooseBirth, RewriteJoin, PlantTrail, SpoilLinks, Storm, PhantomAck, Litter,
+		Censor, Dawdle, NeverRelay, ClaimFull, GreetIdle, DropHalf, ClaimBusy, RaiseLag, HideLag, StallClients, JunkParcels,
+	}
 }
 
 // Order tells a node to attack.
@@ -130,7 +152,8 @@ type Machine struct {
 	now, tickAt time.Time
 	home        address.Address
 	located     bool
-	view        *atlas.Atlas // nil until it is needed after a tick
+	leader      quorum.PublicKey // that its node follows
+	view        *atlas.Atlas     // nil until it is needed after a tick
 	sends       []core.Send
 	replies     []call.Reply
 
@@ -202,7 +225,19 @@ func (a *agent) adopt(order *Order) tactic {
 	case Stuff, StuffFew, StuffRivals, StuffMany, StuffSync:
 		return newStuffer(a, order.Kind)
 	}
-	panic("attack: no such kind: " + order.Kind)
+	return a.againstFlow(order.Kind)
+}
+
+func (a *agent) againstFlow(kind Kind) tactic {
+	tactic, ok := map[Kind]tactic{
+		Censor: censor{pretender{a}}, Dawdle: dawdler{pretender{a}}, NeverRelay: hoarder{a}, ClaimFull: refuser{pretender{a}},
+		GreetIdle: idler{pretender{a}}, DropHalf: dropper{pretender{a}}, ClaimBusy: complainer{a},
+		RaiseLag: misreporter{a, time.Hour}, HideLag: misreporter{a, 0}, StallClients: staller{a}, JunkParcels: &junker{agent: a},
+	}[kind]
+	if !ok {
+		panic("attack: no such kind: " + kind)
+	}
+	return tactic
 }
 
 // Counts returns a copy of each attack's counts.
@@ -339,7 +374,7 @@ func (m *Machine) passReply(reply call.Reply) {
 	}
 	status, inspected := reply.Event.(call.Status)
 	if reply.Call == inspection {
-		m.home, m.located, m.view = status.Node.Address, true, nil
+		m.home, m.leader, m.located, m.view = status.Node.Address, status.Leader, true, nil
 		return
 	}
 	for i := 0; i < len(m.tactics) && !inspected && reply.Event != nil; i++ {

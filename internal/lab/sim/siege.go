@@ -69,7 +69,7 @@ func (w *World) Besiege(kinds ...attack.Kind) {
 // gainsByNumbers reports whether an attack is the stronger for each member that takes part.
 // The others are left to one member of a section, who has all its group's secrets and would only be repeated.
 func gainsByNumbers(kind attack.Kind) bool {
-	return !slices.Contains([]attack.Kind{attack.Forge, attack.OldKeyFork, attack.Storm, attack.PlantTrail, attack.PhantomAck, attack.Litter, attack.Withhold}, kind)
+	return !slices.Contains([]attack.Kind{attack.Forge, attack.OldKeyFork, attack.Storm, attack.PlantTrail, attack.PhantomAck, attack.Litter, attack.Withhold, attack.JunkParcels}, kind)
 }
 
 // sound reports whether a node is running, means to stay, and is not an anchor that the network needs.

@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"flag"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/lab/attack"
+)
+
+// These scenarios turn the message path against its users, and measure how long honest mail then waits.
+// The times are simulated, and so the same on any machine. docs/testing.md has the figures.
+
+var abuseSeed = flag.Uint64("abuse-seed", 1, "the seed of the scenarios that measure honest mail under attack")
+
+const (
+	// abuseLatency is about the longest that a frame takes.
+	abuseLatency = 100 * time.Millisecond
+	third        = 8 // of 25, just under
+)
+
+// abuse is four sections of 25, each with the same attackers. Mail goes from every section to every other.
+type abuse struct {
+	kind    attack.Kind // empty for none
+	hostile int         // in each section
+	span    time.Duration
+	// crowd is how many messages a second the attackers' own clients send, beside the 8 that are measured.
+	crowd float64
+	// busy, unless zero, is the share of their cores that the hosts need for that without any attack.
+	busy float64
+}
+
+// suffering is what an abuse did.
+type suffering struct {
+	*World
+	began  time.Duration
+	honest []*Stream
+	cpu    time.Duration // of honest nodes, each on average
+}
+
+func (a abuse) run(t *testing.T, meanwhile func(*World)) suffering {
+	t.Helper()
+	setup := Setup{Seed: *abuseSeed, Params: Full(), Anchors: 1, Latency: abuseLatency, Sync: 2 * time.Millisecond, Resend: true}
+	setup.Hosts = Hosts{Count: 4, Cores: ampleCores}
+	prefixes := []string{"00", "01", "10", "11"}
+	for _, prefix := range prefixes {
+		setup.Sections = append(setup.Sections, Section{Prefix(prefix), 25})
+	}
+	w := New(setup)
+	var honest, crowd []*Stream
+	for len(honest) < 64 || len(crowd) < 64 {
+		from := w.NewApp(Prefix(prefixes[len(w.apps)/2%4]))
+		s := from.Open(w.NewApp(Prefix(pick(w.dice, prefixes))))
+		if attack.Favoured(s.name.Sender) {
+			crowd = append(crowd, s)
+		} else {
+			honest = append(honest, s)
+		}
+	}
+	for _, prefix := range prefixes {
+		w.Attack(a.kind, w.ordinary(prefix)[:a.hostile]...)
+	}
+	w.Run(settling)
+	for _, s := range slices.Concat(honest, crowd) {
+		s.from.Connect(func(error) {})
+	}
+	w.Run(settling)
+	began, cpu := w.now, w.honestCPU()
+	w.trickle(honest, 8, a.span)
+	w.trickle(crowd, a.crowd, a.span)
+	if a.busy > 0 {
+		w.Run(warming)
+		w.squeeze(a.busy)
+		began = w.now
+	}
+	if meanwhile != nil {
+		meanwhile(w)
+	}
+	w.Run(2*settling + a.span - w.now)
+	w.Drain()
+	if w.checkHeld(); w.failed() {
+		t.Error(w.violation)
+	}
+	fired := a.kind == ""
+	for what := range w.attackCounts() {
+		fired = fired || strings.HasPrefix(what, string(a.kind))
+	}
+	if !fired {
+		t.Error("the attackers never did anything")
+	}
+	return suffering{w, began, honest, w.honestCPU() - cpu}
+}
+
+// trickle has some streams send so many messages a second between them, for a while.
+func (w *World) trickle(streams []*Stream, rate float64, span time.Duration) {
+	for range int(rate * span.Seconds()) {
+		s := pick(w.dice, streams)
+		w.after(w.dice.between(0, span), func() { s.Send(1, 100) })
+	}
+}
+
+func (w *World) honestCPU() (mean time.Duration) {
+	honest := slices.DeleteFunc(w.Nodes(), (*Node).Hostile)
+	for _, n := range honest {
+		mean += n.used.CPU / time.Duration(len(honest))
+	}
+	return mean
+}
+
+// p99 is that of the honest mail that was posted some time after the start or later.
+func (s suffering) p99(t *testing.T, after time.Duration) time.Duration {
+	t.Helper()
+	var letters []*letter
+	for _, stream := range s.honest {
+		letters = append(letters, slices.DeleteFunc(slices.Clone(stream.letters), func(l *letter) bool { return l.posted < s.began+after })...)
+	}
+	latency := s.latencyOf(letters)
+	t.Logf("%+v, CPU %v", latency, s.cpu.Round(time.Millisecond))
+	return time.Duration(latency.P99 * float64(time.Millisecond))
+}
+
+func TestAbuseAll(t *testing.T) {
+	for _, kind := range append([]attack.Kind{"", attack.BlackHole, attack.Forge}, attack.Kinds()[15:]...) {
+		for _, hostile := range []int{1, third} {
+			if kind == "" {
+				hostile = 0
+			}
+			if kind == attack.Forge && hostile > 1 {
+				continue
+			}
+			t.Run(string(kind)+"-"+string(rune('0'+hostile)), func(t *testing.T) {
+				t.Parallel()
+				abuse{kind: kind, hostile: hostile, span: 40 * time.Second, crowd: 8}.run(t, nil).p99(t, 0)
+			})
+		}
+	}
+}
