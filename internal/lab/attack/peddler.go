@@ -96,7 +96,8 @@ func (p *peddler) overhear(claim mail.Claim) {
 	p.claims.add(claim)
 	if claim.Box == mail.Outbox && p.oneIn(4) {
 		release := &peer.Release{Update: stream.Update{Stream: claim.Stream}}
-		release.Attestation, _ = p.receipt(claim)
+		receipt, proof := p.receipt(claim)
+		release.Attestation, release.Proof = receipt, &proof
 		p.sendAll("receipts to members", p.own().Members, append(p.outcomes(claim), release)...)
 	}
 }

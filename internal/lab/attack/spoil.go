@@ -17,6 +17,10 @@ func (s spoiler) say(_ chain.Contact, message peer.Message) peer.Message {
 		s.spoilCargo(&m.Cargo)
 	case *peer.Tell:
 		s.spoil(m.Links())
+	case *peer.Release:
+		if m.Proof != nil {
+			s.spoil(m.Proof.Links)
+		}
 	case *peer.Delivered:
 		s.spoil(m.Proof.Links)
 	}

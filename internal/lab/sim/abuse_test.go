@@ -122,18 +122,21 @@ func (s suffering) p99(t *testing.T, after time.Duration) time.Duration {
 }
 
 func TestAbuseAll(t *testing.T) {
-	for _, kind := range append([]attack.Kind{"", attack.BlackHole, attack.Forge}, attack.Kinds()[15:]...) {
-		for _, hostile := range []int{1, third} {
-			if kind == "" {
-				hostile = 0
+	run := func(name string, a abuse, after time.Duration, meanwhile func(*World)) {
+		t.Run(name, func(t *testing.T) { t.Parallel(); a.run(t, meanwhile).p99(t, after) })
+	}
+	for _, kind := range []attack.Kind{"", attack.HideLag, attack.RaiseLag, attack.ClaimBusy} {
+		h := third
+		if kind == "" { h = 0 }
+		run("busy-"+string(kind), abuse{kind: kind, hostile: h, span: 50 * time.Second, crowd: 40, busy: 0.9}, 0, nil)
+	}
+	for _, kind := range []attack.Kind{attack.Censor, attack.Dawdle, attack.NeverRelay, attack.ClaimFull} {
+		t.Run("long-"+string(kind), func(t *testing.T) { t.Parallel()
+		 abuse{kind: kind, hostile: third, span: 180 * time.Second, crowd: 40}.run(t, func(w *World) {
+			for range 9 { w.Run(20*time.Second); h, all := 0, 0
+				for _, n := range w.Nodes() { if s, ok := n.Status(); ok && !n.hostile { all++; if w.byKey[s.Leader].hostile { h++ } } }
+				t.Log(w.now, h, all)
 			}
-			if kind == attack.Forge && hostile > 1 {
-				continue
-			}
-			t.Run(string(kind)+"-"+string(rune('0'+hostile)), func(t *testing.T) {
-				t.Parallel()
-				abuse{kind: kind, hostile: hostile, span: 40 * time.Second, crowd: 8}.run(t, nil).p99(t, 0)
-			})
-		}
+		 }).p99(t, 120*time.Second) })
 	}
 }

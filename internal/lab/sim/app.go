@@ -121,3 +121,14 @@ func (a *App) Connect(done func(error)) {
 
 // Node returns the node to which the application's client last gave a message, if any.
 func (a *App) Node() *Node { return a.via }
+
+// Coordinator returns the member that carries what the application last sent: the leader of that node, if it is honest.
+func (a *App) Coordinator() *Node {
+	if a.via == nil {
+		return nil
+	}
+	if status, ok := a.via.Status(); ok && !a.w.byKey[status.Leader].hostile {
+		return a.w.byKey[status.Leader]
+	}
+	return a.via
+}

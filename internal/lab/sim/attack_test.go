@@ -175,7 +175,7 @@ func falseReceipt(t *testing.T, seed uint64) sim.Result {
 	w.Partition(w.Members(first("1"))...).For(time.Minute)
 	every(w, time.Second, 10*time.Second, func() { stream.Send(1, 100) })
 	w.Run(20 * time.Second)
-	if coordinator := sender.Node(); coordinator != nil {
+	if coordinator := sender.Coordinator(); coordinator != nil {
 		w.Kill(coordinator).Heal()
 	}
 	every(w, 8*time.Second, 30*time.Second, func() { movable(w, slices.DeleteFunc(w.Members(first("0")), (*sim.Node).Hostile))[0].Leave() })
@@ -196,7 +196,7 @@ func TestMembersThatMissedMailFindItAtAHandover(t *testing.T) {
 	for range 60 { // it takes luck for a liar to hide, and to be heard before any honest holder
 		key := w.Sections()[0]
 		w.Run(key.Birth.Add(setup.Params.Renewal - 4*time.Second).Sub(w.Now()))
-		cut := w.Partition(slices.DeleteFunc(w.Members(app.Address), func(n *sim.Node) bool { return n.Hostile() || n == app.Node() })[:3]...)
+		cut := w.Partition(slices.DeleteFunc(w.Members(app.Address), func(n *sim.Node) bool { return n.Hostile() || n == app.Node() || n == app.Coordinator() })[:3]...)
 		app.Open(app).Send(1, 100)
 		w.Run(3 * time.Second)
 		cut.Heal()

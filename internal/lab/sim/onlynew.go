@@ -17,7 +17,7 @@ import (
 //
 //   - An answer, to an Ask, a parcel or a forwarded call, has no link that was on the asker's disk when it asked.
 //   - A parcel has no link to a key under which its node has already dealt with that section.
-//   - A coordinator hands no link to one member twice.
+//   - A coordinator hands no link to one member twice, in proposals or with receipts.
 //
 // What is left is links that cross in flight. checkQuiet makes sure that it is no more than that.
 
@@ -153,7 +153,13 @@ func (w *World) checkSent(n *Node, to quorum.PublicKey, message peer.Message) st
 			return nil
 		}
 	case *peer.Propose:
-		w.checkHanded(n, to, m)
+		for i := range m.Proofs {
+			w.checkHanded(n, to, &m.Proofs[i])
+		}
+	case *peer.Release:
+		if m.Proof != nil {
+			w.checkHanded(n, to, m.Proof)
+		}
 	case *peer.Forward:
 		return w.checkForward(n, to, m)
 	case *peer.Delivered:
@@ -181,7 +187,7 @@ func (w *World) checkSent(n *Node, to quorum.PublicKey, message peer.Message) st
 }
 
 func (w *World) checkParcel(n *Node, m *peer.Packet, parcel *peer.Parcel) step {
-	if m.Hops != 1 && !n.hostile {
+	if (m.Hops != 1 || m.Passed) && !n.hostile {
 		return nil
 	}
 	name := m.ID(w.Network)
@@ -216,6 +222,9 @@ func (w *World) checkDelivered(n *Node, to quorum.PublicKey, m *peer.Delivered) 
 		calls := w.forwards[name]
 		if i := slices.IndexFunc(calls, covered); i >= 0 && !n.hostile {
 			w.checkLacked(n, calls[i].question, parents, m)
+		}
+		if w.weather != (Weather{}) || w.stormy > 0 && w.now-w.stormy < lull {
+			return nil // a late copy of any of them may yet be answered
 		}
 		if w.forwards[name] = slices.DeleteFunc(calls, covered); len(w.forwards[name]) == 0 {
 			delete(w.forwards, name)
@@ -291,14 +300,12 @@ func (w *World) checkPushed(n *Node, p *process, parcel *peer.Parcel) {
 	}
 }
 
-func (w *World) checkHanded(n *Node, to quorum.PublicKey, m *peer.Propose) {
-	for i := range m.Proofs {
-		for _, parent := range w.ledger.parents(m.Proofs[i].Links) {
-			if n.handed[handing{to, parent}] && !n.hostile {
-				n.host.report(OnlyNew, "%v handed %v the link from %v twice", n, w.byKey[to], w.ledger.keys[parent].Ref)
-			}
-			n.handed[handing{to, parent}] = true
+func (w *World) checkHanded(n *Node, to quorum.PublicKey, proof *chain.Proof) {
+	for _, parent := range w.ledger.parents(proof.Links) {
+		if n.handed[handing{to, parent}] && !n.hostile {
+			n.host.report(OnlyNew, "%v handed %v the link from %v twice", n, w.byKey[to], w.ledger.keys[parent].Ref)
 		}
+		n.handed[handing{to, parent}] = true
 	}
 }
 

@@ -86,6 +86,10 @@ func (w *World) linksFor(to *Node, message peer.Message) (links []chain.Link) {
 		if ok && w.questions[m.Packet].asker == to {
 			return outcome.Links
 		}
+	case *peer.Release:
+		if m.Proof != nil {
+			return m.Proof.Links
+		}
 	case *peer.Delivered:
 		return m.Proof.Links
 	}

@@ -33,6 +33,10 @@ func (w *World) checkSaid(n *Node, message peer.Message) {
 		w.checkProof(n, &m.Proof, "a peer that asked")
 	case *peer.Delivered:
 		w.checkProof(n, &m.Proof, "a member, with a receipt,")
+	case *peer.Release:
+		if m.Proof != nil {
+			w.checkProof(n, m.Proof, "its members, with a receipt,")
+		}
 	case *peer.Propose:
 		for i := range m.Proofs {
 			w.checkProof(n, &m.Proofs[i], "its voters")

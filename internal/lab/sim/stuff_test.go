@@ -68,17 +68,18 @@ func orphan(t *testing.T, w *sim.World) time.Duration {
 	w.Run(8 * time.Second)
 	cut := w.Partition(w.Members(first("1"))...)
 	var streams []*sim.Stream
-	for range 200 {
+	const sent, admitted = 200, 90 // the rest wait at the entrance, once the circuit breaker for a dark half is open
+	for range sent {
 		s := sender.Open(w.NewApp(sim.Prefix("1")))
 		s.Send(1, 100)
 		streams = append(streams, s)
 	}
 	w.Await("acceptance", sim.Deadline, func() bool {
 		streams = slices.DeleteFunc(streams, func(s *sim.Stream) bool { return s.Slowest() > 0 && s.Pending() > 0 })
-		return len(streams) == 0
+		return len(streams) <= sent-admitted
 	})
 	check(t, w.Result())
-	sender.Node().Crash()
+	sender.Coordinator().Crash()
 	cut.Heal()
 	healed := w.Now()
 	w.Drain()

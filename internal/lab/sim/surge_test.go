@@ -41,7 +41,7 @@ func TestMailGetsPastBlackHolesThoughItsCoordinatorHasGone(t *testing.T) {
 		sender.Open(w.NewApp(sim.Prefix(strings.Repeat("1", depth-i%3)))).Send(1, 100)
 	}
 	w.Run(20 * time.Second)
-	if coordinator := sender.Node(); coordinator != nil && !coordinator.Hostile() && !coordinator.Anchor() {
+	if coordinator := sender.Coordinator(); coordinator != nil && !coordinator.Hostile() && !coordinator.Anchor() {
 		coordinator.Crash()
 	}
 	cut.Heal()
