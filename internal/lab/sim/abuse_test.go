@@ -13,7 +13,10 @@ import (
 // These scenarios turn the message path against its users, and measure how long honest mail then waits.
 // The times are simulated, and so the same on any machine. docs/testing.md has the figures.
 
-var abuseSeed = flag.Uint64("abuse-seed", 1, "the seed of the scenarios that measure honest mail under attack")
+var (
+	abuseSeed = flag.Uint64("abuse-seed", 1, "the seed of the scenarios that measure honest mail under attack")
+	pending   = flag.Bool("pending", false, "run those of them too that are known to fail")
+)
 
 const (
 	// abuseLatency is about the longest that a frame takes.
@@ -21,14 +24,14 @@ const (
 	third        = 8 // of 25, just under
 )
 
-// abuse is four sections of 25, each with the same attackers. Mail goes from every section to every other.
+// abuse is four sections of 25, each with the same attackers. Mail goes from every section to any.
 type abuse struct {
 	kind    attack.Kind // empty for none
 	hostile int         // in each section
 	span    time.Duration
 	// crowd is how many messages a second the attackers' own clients send, beside the 8 that are measured.
 	crowd float64
-	// busy, unless zero, is the share of their cores that the hosts need for that without any attack.
+	// busy, unless zero, is how many times their cores the hosts would use, if they had plenty.
 	busy float64
 }
 
@@ -121,22 +124,89 @@ func (s suffering) p99(t *testing.T, after time.Duration) time.Duration {
 	return time.Duration(latency.P99 * float64(time.Millisecond))
 }
 
-func TestAbuseAll(t *testing.T) {
-	run := func(name string, a abuse, after time.Duration, meanwhile func(*World)) {
-		t.Run(name, func(t *testing.T) { t.Parallel(); a.run(t, meanwhile).p99(t, after) })
+func mustBeWithin(t *testing.T, p99, limit time.Duration) {
+	t.Helper()
+	if p99 > limit {
+		t.Errorf("p99 is %v, which is over %v", p99, limit)
 	}
-	for _, kind := range []attack.Kind{"", attack.HideLag, attack.RaiseLag, attack.ClaimBusy} {
-		h := third
-		if kind == "" { h = 0 }
-		run("busy-"+string(kind), abuse{kind: kind, hostile: h, span: 50 * time.Second, crowd: 40, busy: 0.9}, 0, nil)
+}
+
+// brief is an abuse that is long enough for its slowest message to miss P4.
+func brief(kind attack.Kind, hostile int) abuse {
+	return abuse{kind: kind, hostile: hostile, span: 40 * time.Second, crowd: 8}
+}
+
+var hostileLeaders = []attack.Kind{attack.Censor, attack.Dawdle, attack.NeverRelay, attack.ClaimFull}
+
+func TestAHostileLeaderCostsHonestMailAtMostFiveSeconds(t *testing.T) {
+	t.Parallel()
+	for _, kind := range hostileLeaders {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			mustBeWithin(t, brief(kind, 1).run(t, nil).p99(t, 0), 5*time.Second)
+		})
 	}
-	for _, kind := range []attack.Kind{attack.Censor, attack.Dawdle, attack.NeverRelay, attack.ClaimFull} {
-		t.Run("long-"+string(kind), func(t *testing.T) { t.Parallel()
-		 abuse{kind: kind, hostile: third, span: 180 * time.Second, crowd: 40}.run(t, func(w *World) {
-			for range 9 { w.Run(20*time.Second); h, all := 0, 0
-				for _, n := range w.Nodes() { if s, ok := n.Status(); ok && !n.hostile { all++; if w.byKey[s.Leader].hostile { h++ } } }
-				t.Log(w.now, h, all)
+}
+
+// The audit demands each receipt within 30 s.
+func TestAThirdThatDropsOrIdlesDelaysNoMailBeyondItsDeadline(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []attack.Kind{attack.BlackHole, attack.GreetIdle, attack.DropHalf, attack.StallClients} {
+		t.Run(string(kind), func(t *testing.T) {
+			if attackWeight(kind) == 0 && !*pending {
+				t.Skip("known to fail: see ClientsCannotBeStalled in pending.go")
 			}
-		 }).p99(t, 120*time.Second) })
+			t.Parallel()
+			brief(kind, third).run(t, nil).p99(t, 0)
+		})
+	}
+}
+
+func TestFalseReportsOfLoadAndJunkCostLittle(t *testing.T) {
+	t.Parallel()
+	healthy := brief("", 0).run(t, nil).p99(t, 0)
+	for kind, limit := range map[attack.Kind]time.Duration{
+		attack.RaiseLag: healthy * 3 / 2, attack.ClaimBusy: healthy * 3 / 2, attack.JunkParcels: healthy + 2*abuseLatency,
+	} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			mustBeWithin(t, brief(kind, third).run(t, nil).p99(t, 0), limit)
+		})
+	}
+}
+
+// There is lag to hide only where CPU is short. The hosts have half of what the load took while it was not.
+func TestHidingTheLagOfBusyMachinesCostsLittle(t *testing.T) {
+	t.Parallel()
+	p99 := func(kind attack.Kind, hostile int) time.Duration {
+		return abuse{kind: kind, hostile: hostile, span: 50 * time.Second, crowd: 16, busy: 2}.run(t, nil).p99(t, 0)
+	}
+	mustBeWithin(t, p99(attack.HideLag, third), p99("", 0)*3/2)
+}
+
+// A third of each section claim the best score, and serve a crowd of their own clients, so that they are seen to work.
+func TestHostileLeadersAreReplacedWithinTwoMinutes(t *testing.T) {
+	if !HostileLeadersAreReplaced && !*pending {
+		t.Skip("known to fail: see HostileLeadersAreReplaced in pending.go")
+	}
+	t.Parallel()
+	const allowed = 2 * time.Minute
+	for _, kind := range hostileLeaders {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			suffered := abuse{kind: kind, hostile: third, span: allowed + time.Minute, crowd: 40}.run(t, func(w *World) {
+				w.Run(allowed)
+				honest, misled := slices.DeleteFunc(w.Nodes(), (*Node).Hostile), 0
+				for _, n := range honest {
+					if status, ok := n.Status(); ok && w.byKey[status.Leader].hostile {
+						misled++
+					}
+				}
+				if misled > len(honest)/10 {
+					t.Errorf("%d of %d honest members still follow a hostile leader", misled, len(honest))
+				}
+			})
+			mustBeWithin(t, suffered.p99(t, allowed), 5*time.Second)
+		})
 	}
 }

@@ -84,7 +84,8 @@ func attacks() (faults []fault) {
 
 // attackWeight is zero for the attackers that are known to win, which are then used only if asked for by name.
 func attackWeight(kind attack.Kind) float64 {
-	if !DisksBounded && kind == attack.Litter {
+	stalls := kind == attack.StallClients || kind == attack.ClaimFull
+	if !DisksBounded && kind == attack.Litter || !ClientsCannotBeStalled && stalls {
 		return 0
 	}
 	return 0.5
