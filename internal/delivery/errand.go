@@ -55,9 +55,8 @@ type errand struct {
 	certificate *mail.Attestation
 	shared      *mail.Attestation // the one that the members have been given for their turns
 	parcels     []*parcel
-	news        *chain.Proof // of the destination's key, for the members
-	prompt      time.Time    // until when a receipt would be
-	located     time.Time    // when the destination's members were last asked for
+	prompt      time.Time // until when a receipt would be
+	located     time.Time // when the destination's members were last asked for
 }
 
 // share is what an errand adds to the window and to the breaker.

@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/lanternet/lanternet/chain"
@@ -77,7 +76,9 @@ func (d *Desk) relay(e *errand, p *parcel, key chain.Ref) {
 	}
 	d.Relay.Send(e.stream.Recipient, m, subject, 0, func(answer *peer.Answer) {
 		if outcome, ok := peer.DecodeAs[*peer.Outcome](answer.Body); ok && answer.Subject != nil && d.alive(e) {
-			e.news = cmp.Or(d.learn(e, *answer.Subject, outcome.Links, answer.Trail), e.news)
+			if news := d.learn(e, *answer.Subject, outcome.Links, answer.Trail); news != nil {
+				d.shareNews(e, news)
+			}
 		}
 	})
 }

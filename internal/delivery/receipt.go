@@ -36,7 +36,11 @@ func (d *Desk) Receipted(from quorum.PublicKey, m *peer.Receipt) {
 		}
 		d.Env.Cause.Useful = true
 		d.breaker.heard(d.Env.Now, receipt.Key.Prefix, m.Busy && !receipt.Key.Prefix.Overlaps(d.Atlas.Own().Prefix))
-		d.announceReceipt(e, release, sends, urgent)
+		if release.Hint = d.Atlas.Hint(receipt); urgent {
+			d.Env.SendAll(d.Atlas.Own().Members, release)
+		} else {
+			d.Env.Mention(d.Atlas.Own().Members, release)
+		}
 		for _, s := range sends {
 			if s.state == ended {
 				d.blame(s)
@@ -48,20 +52,13 @@ func (d *Desk) Receipted(from quorum.PublicKey, m *peer.Receipt) {
 	})
 }
 
-// announceReceipt passes a receipt on to the members, with any new links but to those that have had them with their sends.
-func (d *Desk) announceReceipt(e *errand, release *peer.Release, sends []*send, urgent bool) {
-	tell, members := d.Env.Mention, d.Atlas.Own().Members
-	if urgent {
-		tell = d.Env.SendAll
+// shareNews gives the members new links of a destination, but for those that will have them with their sends. They ride ahead
+// of whatever names the key next. With the receipt they would come after the section has been asked to certify it.
+func (d *Desk) shareNews(e *errand, news *chain.Proof) {
+	awaits := func(node chain.Node) bool {
+		return slices.ContainsFunc(e.sends, func(s *send) bool { return s.via == node.Key })
 	}
-	if release.Hint = d.Atlas.Hint(release.Attestation); e.news != nil {
-		answered := func(node chain.Node) bool {
-			return slices.ContainsFunc(sends, func(s *send) bool { return s.via == node.Key && s.state == ended })
-		}
-		members = slices.DeleteFunc(slices.Clone(members), answered)
-		release.Proof, e.news = e.news, nil
-	}
-	tell(members, release)
+	d.Env.Mention(slices.DeleteFunc(slices.Clone(d.Atlas.Own().Members), awaits), &peer.Release{Update: stream.Update{Stream: e.stream}, Proof: news})
 }
 
 func releaseFor(receipt *mail.Attestation, hint quorum.Hint) *peer.Release {
@@ -88,10 +85,10 @@ func (d *Desk) Release(from quorum.PublicKey, m *peer.Release) {
 		d.acknowledged(from, m)
 		return
 	}
+	if m.Proof != nil && d.fellow(from) {
+		d.Atlas.Learn(m.Proof)
+	}
 	if m.FromFarEnd() {
-		if m.Proof != nil && d.fellow(from) {
-			d.Atlas.Learn(m.Proof)
-		}
 		d.Trust.Admit(m.Attestation.Key, from, func() { d.release(m, nil) })
 	}
 }

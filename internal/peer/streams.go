@@ -148,7 +148,7 @@ func (m *Objection) Code(c *wire.Coder) {
 type Release struct {
 	stream.Update
 	Hint quorum.Hint // for the receipt
-	// Proof is of the receipt's key, if that was news to the coordinator. The members have heard what it has, so they lack it too.
+	// Proof comes ahead of a receipt, if its key was news to the coordinator. The members have heard what it has, so they lack it too.
 	Proof *chain.Proof
 }
 

@@ -336,7 +336,7 @@ func parcelsBugs() []mutant {
 		inPackage("core", "ItsLeadersToMake"), "the leader sent",
 	}, {
 		"releases without the links for their receipts", "internal/delivery/receipt.go",
-		"release.Proof, e.news = e.news, nil", "",
+		", Proof: news}", "}",
 		inPackage("core", "WithItsRelease"), "the member holds",
 	}}
 }
