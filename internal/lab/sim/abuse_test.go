@@ -153,9 +153,6 @@ func TestAThirdThatDropsOrIdlesDelaysNoMailBeyondItsDeadline(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []attack.Kind{attack.BlackHole, attack.GreetIdle, attack.DropHalf, attack.StallClients} {
 		t.Run(string(kind), func(t *testing.T) {
-			if attackWeight(kind) == 0 && !*pending {
-				t.Skip("known to fail: see ClientsCannotBeStalled in pending.go")
-			}
 			t.Parallel()
 			brief(kind, third).run(t, nil).p99(t, 0)
 		})

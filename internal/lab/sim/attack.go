@@ -84,8 +84,7 @@ func attacks() (faults []fault) {
 
 // attackWeight is zero for the attackers that are known to win, which are then used only if asked for by name.
 func attackWeight(kind attack.Kind) float64 {
-	stalls := kind == attack.StallClients || kind == attack.ClaimFull
-	if !DisksBounded && kind == attack.Litter || !ClientsCannotBeStalled && stalls {
+	if !DisksBounded && kind == attack.Litter {
 		return 0
 	}
 	return 0.5

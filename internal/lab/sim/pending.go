@@ -5,8 +5,6 @@ package sim
 const (
 	// DisksBounded says that a node keeps to its allowance of disk, whoever writes to it.
 	DisksBounded = false
-	// ClientsCannotBeStalled says that members who falsely tell a client to wait cannot make it miss a deadline.
-	ClientsCannotBeStalled = false
 	// HostileLeadersAreReplaced says that members leave leaders that serve some mail, or serve all of it badly.
 	HostileLeadersAreReplaced = false
 )
