@@ -68,15 +68,14 @@ func orphan(t *testing.T, w *sim.World) time.Duration {
 	w.Run(8 * time.Second)
 	cut := w.Partition(w.Members(first("1"))...)
 	var streams []*sim.Stream
-	const sent, admitted = 200, 90 // the rest wait at the entrance, once the circuit breaker for a dark half is open
-	for range sent {
+	for range 200 {
 		s := sender.Open(w.NewApp(sim.Prefix("1")))
 		s.Send(1, 100)
 		streams = append(streams, s)
 	}
 	w.Await("acceptance", sim.Deadline, func() bool {
 		streams = slices.DeleteFunc(streams, func(s *sim.Stream) bool { return s.Slowest() > 0 && s.Pending() > 0 })
-		return len(streams) <= sent-admitted
+		return len(streams) == 0
 	})
 	check(t, w.Result())
 	sender.Coordinator().Crash()
