@@ -69,6 +69,22 @@ more had no check that could catch it. That showed what the checkers were missin
   signs under a key has all that was attested under earlier ones. With 12 handovers the scenario caught this bug only by luck,
   and a later change let it survive. With 60 it was caught under 8 seeds of 8.
 
+## On the second message path
+
+Attackers that compiled were not yet attackers. With the messages merely renamed, the whole suite passed but for a counter and two
+checks that an attack had fired. A node no longer reads a parcel's links until its certificate comes, so `plant_trail` planted nothing.
+Mail goes from leader to leader, so a black hole that did not lead saw little of it. And the tests of takeovers killed the member that
+the client had called, which no longer carries the mail: it arrived after 1.2 s, and after 6 to 8 s once the leader died instead.
+
+With that mended, and with attackers that claim the best score, four faults showed:
+
+| Fault | How it showed | Cure |
+|---|---|---|
+| A destination's hostile leader could use up the four greetings that a parcel's source answers. | Behind black holes mail never arrived, in eight tests. | The member to which the parcel was offered has four of its own. |
+| A client believed one member that said to wait for 5, 10 and then 20 s. | With 8 of 25 saying so, mail missed P4 on an idle network. | It reaches more than a third of the members within 30 s, whatever they say. |
+| New links rode with a receipt's release, which may wait 3 s. The members were asked to certify the key sooner, and fetched them. | P5, in 4 of about 160 seeds. | The links are queued as soon as they are learnt, and so ride ahead of that request. |
+| A leader is blamed only if it has had nothing at all accepted. | [Hostile leaders stay](../docs/testing.md#honest-mail-under-attack). | None yet. |
+
 ## Checks that were wrong
 
 - An honest relay was blamed under P5 for the links in an attacker's parcel. Cargo that a hostile node has handled is now exempt.

@@ -78,7 +78,7 @@ Profile that first. Then look at why half of the cores were idle: the barrier's 
 assuming, keeps the draw as harsh when the protocol gets cheaper. Then come one or two of a burst, slow hosts, and an absence that builds a backlog. Once they have gone, and with the load going on,
 the backlog must drain at four fifths of the spare capacity, with 30 s to spare.
 
-**Today's code fails this,** so it is not in `make test`; `go test ./internal/lab/sim -run Drains -overload` runs 12 seeds. Of seeds 1 to 24, three failed before handovers agreed on a closing state, and eight
+**The first message path failed this,** and it joined `make test` only with the second. Of seeds 1 to 24, three failed before handovers agreed on a closing state, and eight
 after that and the table of keys (8, 10, 12, 17, 18, 19, 20 and 23). The prices have been fitted again since, which redraws every run. In seed 8 a backlog of 951 had grown to 2,191 after 95 s, under less than half of the capacity.
 All three of the first, and six of the eight, had a linger.
 
