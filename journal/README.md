@@ -35,6 +35,9 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 ## Messages
 
 - [Messages without consensus](messages-without-consensus.md)
+- [The second message path](message-path.md)
+- [Who leads a section](leaders.md)
+- [Flow control: one signal, one window, one retry](flow-control.md)
 - [Reading without a quorum](salvage.md)
 - [When a drain is complete](drain.md)
 - [Relaying, and what to do when it fails](relaying.md)

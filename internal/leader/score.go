@@ -13,7 +13,7 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// A member's score is its mean squared round trip to the others, who stand for the clients too. But 25 are a small sample,
+// A member's score is the mean cube of its round trips to the others, who stand for the clients too. But 25 are a small sample,
 // and a receipt also waits for the way between two leaders. So the leaders of a few neighbours count as landmarks, which
 // draws all leaders to one part of the world. Only neighbours with lower prefixes do, or two could chase each other for ever.
 
@@ -23,7 +23,7 @@ const (
 	// Only so many members have a score at all. The others would not lead anyway, and need not keep telling everyone.
 	contenders = 2 * standing
 	// The landmarks together count this much beside the members. With more, a badly placed one would draw all the others after it.
-	landmarkWeight = 0.5
+	landmarkWeight = 0.75
 	// Members whose round trips are all within near score alike. Beyond that a score rises by one for each scoreStep.
 	near      = 5 * time.Millisecond
 	scoreStep = 1.08
@@ -126,18 +126,18 @@ func (l *Leaders) reckon() (peer.Score, bool) {
 	if len(members) < roster.Quorum() || slices.ContainsFunc(l.landmarkNodes(), measuring) {
 		return 0, false
 	}
-	mean := meanSquare(members)
+	mean := meanCube(members)
 	if len(landmarks) > 0 {
-		mean = (mean + float64(landmarkWeight*meanSquare(landmarks))) / (1 + landmarkWeight)
+		mean = (mean + float64(landmarkWeight*meanCube(landmarks))) / (1 + landmarkWeight)
 	}
-	return peer.Score(min(1+math.Log(mean)/(2*math.Log(scoreStep)), math.MaxUint8)), true
+	return peer.Score(min(1+math.Log(mean)/(3*math.Log(scoreStep)), math.MaxUint8)), true
 }
 
-// meanSquare is in units of near.
-func meanSquare(trips []time.Duration) (mean float64) {
+// meanCube is in units of near.
+func meanCube(trips []time.Duration) (mean float64) {
 	for _, trip := range trips {
 		distance := float64(max(trip, near)) / float64(near)
-		mean += float64(distance * distance) // the conversion forbids a fused operation, which only some processors have
+		mean += float64(distance * distance * distance) // the conversion forbids a fused operation, which only some processors have
 	}
 	return mean / float64(len(trips))
 }
