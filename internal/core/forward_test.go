@@ -9,6 +9,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -219,5 +220,62 @@ func TestAThirdCannotDriveOutAnHonestLeader(t *testing.T) {
 				t.Fatalf("with their votes %v, a member has left the leader, or run %d rounds", vote, status.Counters.Rounds)
 			}
 		}
+	}
+}
+
+func TestALeaderTakesFromMembersOnlyAndOnlySoMany(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	leader, s := w.nodes[0], w.writer(0)
+	forward := &peer.Forward{Messages: s.write(1, 1)}
+	if w.tell(leader, secret("stranger").Public(), forward); w.status(leader).Held > 0 {
+		t.Error("it took a stranger's")
+	}
+	if returned := only[*peer.Deferred](w.tell(leader, w.nodes[1].Key, slices.Repeat([]peer.Message{forward}, 300)...)); len(returned) != 300-256 {
+		t.Errorf("it returned %d of 300 copies", len(returned))
+	}
+}
+
+func TestALeaderTakesNoneOfAForwardedRunWithAForgeryInIt(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	leader, s := w.nodes[0], w.writer(0)
+	run := s.write(10, 1)
+	run[5].Signature[0]++
+	if w.tell(leader, w.nodes[1].Key, &peer.Forward{Messages: run}); w.status(leader).Held > 0 {
+		t.Errorf("it holds %d messages", w.status(leader).Held)
+	}
+}
+
+func TestABusyMemberTellsItsClientAtOnceThatItWillBeSlow(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	w.runBusy(w.nodes[2], 2*time.Second)
+	if id := w.post(w.nodes[2]); !has[call.Waiting](w, id) {
+		t.Error("the client has been told nothing")
+	}
+}
+
+func TestACallMayOvertakeOneThatGoesThroughAnotherMember(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	leader, s := w.nodes[0], w.writer(0)
+	first := peer.Item{Update: stream.Update{Stream: s.stream, Messages: s.write(1, 1)}, Position: s.at}
+	id := w.call(leader, call.Send{Messages: s.write(1, 1)})
+	w.tell(leader, w.nodes[1].Key, &peer.Propose{Key: w.status(leader).Ref, Items: []peer.Item{first}})
+	if w.run(timeout / 2); w.outcome(id) != nil {
+		t.Errorf("the call got: %v", w.outcome(id))
+	}
+}
+
+func TestAResendGetsTheStoredCertificate(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	s := w.writer(0)
+	w.down(1)
+	request := call.Send{Messages: s.write(1, 1)}
+	w.call(w.nodes[0], request)
+	if w.run(0); !has[call.Accepted](w, w.call(w.nodes[0], request)) {
+		t.Error("it is not accepted at once")
 	}
 }

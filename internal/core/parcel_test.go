@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -184,5 +185,50 @@ func TestTheLinksForAReceiptReachTheMembersWithItsRelease(t *testing.T) {
 	w.run(4 * time.Second)
 	if status := w.status(member); w.outcome(id) != nil || status.Held > 0 || status.Counters.Links != links+1 || len(*questions) > 0 {
 		t.Errorf("the member holds %d messages, took in %d links and asked %d questions: %v", status.Held, status.Counters.Links-links, len(*questions), w.outcome(id))
+	}
+}
+
+func TestAStoredReceiptIsNotGivenOutAfterAHandover(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	leader, source, s := w.nodes[seats], w.nodes[0].Key, w.writer(0)
+	parcel, receipts := peer.Parcel{Messages: s.write(1, 10)}, record[*peer.Receipt](w, leader)
+	w.tell(leader, source, certified(source, 1, parcel, nil, *w.attest(mail.Outbox, &s))...)
+	w.run(0)
+	w.turn(w.nodes[2*seats-1], core.Leave{})
+	w.run(5 * time.Second)
+	w.tell(leader, source, certified(source, 2, parcel, nil, *w.attest(mail.Outbox, &s))...)
+	if w.run(timeout); len(*receipts) != 2 || (*receipts)[0].Attestation.Key == (*receipts)[1].Attestation.Key {
+		t.Errorf("there were %d receipts, and not one under each key", len(*receipts))
+	}
+}
+
+func TestAParcelWhoseCertificateDoesNotComeIsForgotten(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	leader, source, s := w.nodes[seats], w.nodes[0].Key, w.writer(0)
+	frame := certified(source, 1, peer.Parcel{Messages: s.write(1, 10)}, nil, *w.attest(mail.Outbox, &s))
+	w.tell(leader, source, frame[0])
+	w.run(40 * time.Second)
+	if w.tell(leader, source, frame[1]); w.status(leader).Counters.Recorded > 0 {
+		t.Error("it was still there after 40 s")
+	}
+}
+
+// A helper may be what lost the parcel.
+func TestAHotSectionsLeaderKeepsTheOffers(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	leader, source := w.nodes[seats], w.nodes[0]
+	for nonce := range byte(3) {
+		s := w.writer(nonce)
+		w.call(source, call.Send{Messages: s.write(mail.Window, 1)})
+	}
+	w.run(time.Second)
+	for i := range 10 {
+		s := w.between(application("sender", 0), application("recipient", 3), 1+i)
+		if len(only[*peer.Greeting](w.tell(leader, source.Key, certified(source.Key, uint64(i), peer.Parcel{}, nil, *w.attest(mail.Outbox, s))[0]))) != 1 {
+			t.Fatal("the leader did not answer an offer")
+		}
 	}
 }

@@ -151,6 +151,24 @@ func TestTheMembersOfferWhatIsOverdueWithItsCoordinatorsCertificate(t *testing.T
 	}
 }
 
+// The certificate takes up to 3 s to get round, in which six more members have their turns.
+func TestAMemberThatHasAnOutboxCertifiedInItsTurnSparesTheOthersThat(t *testing.T) {
+	t.Parallel()
+	w := newRealNetwork(t, 1, 1)
+	stop(w.nodes[realSeats:])
+	for _, n := range w.nodes[:realSeats] {
+		w.hoard(n, 1)
+	}
+	w.run(20 * time.Second)
+	var rounds uint64
+	for _, n := range w.nodes[:realSeats] {
+		rounds += w.status(n).Counters.Rounds
+	}
+	if rounds == 0 || rounds > 7 {
+		t.Errorf("the members ran %d rounds", rounds)
+	}
+}
+
 // The relays pass on questions, but no parcels. In the second case one of them also makes up the destination's members.
 func TestASourceFindsADistantSectionsMembersAndOffersToThemDirect(t *testing.T) {
 	t.Parallel()

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -72,29 +73,72 @@ func TestABatchWaitsLongerWhileTheVotersAreLoaded(t *testing.T) {
 	}
 }
 
-// One member of each section is ten times as far away as the rest. A message is prompt within three round trips to it.
-func TestABatchWaitsForAsLongAsItsReceiptWouldStillBePrompt(t *testing.T) {
-	t.Parallel()
-	const near, far = 5 * time.Millisecond, 50 * time.Millisecond
+const nearDelay, farDelay = 5 * time.Millisecond, 50 * time.Millisecond
+
+// newLopsidedNetwork has one member in each section that is far from all the rest. It returns the first section's leader too.
+func newLopsidedNetwork(t *testing.T) (*network, *node) {
 	w := newNetwork(t, 1)
 	w.delays = func(from *node, to quorum.PublicKey) []time.Duration {
 		if slices.ContainsFunc([]*node{w.nodes[seats-1], w.nodes[2*seats-1]}, func(n *node) bool { return n == from || n.Key == to }) {
-			return []time.Duration{far}
+			return []time.Duration{farDelay}
 		}
-		return []time.Duration{near}
+		return []time.Duration{nearDelay}
 	}
 	for _, n := range w.nodes {
 		w.start(n) // so that it measures the others again
 	}
 	w.run(20 * time.Second)
-	leader := w.node(w.status(w.warm().nodes[0]).Leader)
+	return w, w.node(w.status(w.warm().nodes[0]).Leader)
+}
+
+func TestALongRunWaitsForNoBatch(t *testing.T) {
+	t.Parallel()
+	w, leader := newLopsidedNetwork(t)
+	proposals, s := record[*peer.Propose](w, leader), w.writer(0)
+	if w.call(leader, call.Send{Messages: s.write(32, 1)}); len(*proposals) == 0 {
+		t.Error("it has not been proposed")
+	}
+}
+
+// A message is prompt within three round trips to the far member.
+func TestABatchWaitsForAsLongAsItsReceiptWouldStillBePrompt(t *testing.T) {
+	t.Parallel()
+	w, leader := newLopsidedNetwork(t)
 	proposals, first := record[*peer.Propose](w, leader), w.post(leader)
 	for range 10 {
 		w.run(10 * time.Millisecond)
 		w.post(leader)
 	}
 	// Besides the budget, the certificate and the receipt must cross.
-	if w.run(3*2*far - 100*time.Millisecond + 2*near); rounds(*proposals) != 1 || w.outcome(first) != nil {
+	if w.run(3*2*farDelay - 100*time.Millisecond + 2*nearDelay); rounds(*proposals) != 1 || w.outcome(first) != nil {
 		t.Errorf("the calls took %d rounds, and the first got: %v", rounds(*proposals), w.outcome(first))
+	}
+}
+
+func TestWhileFourRoundsAreOpenAStreamsMessagesGatherIntoOneClaim(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	leader, s := w.nodes[0], w.writer(0)
+	proposals := record[*peer.Propose](w, leader)
+	for range 20 {
+		w.call(leader, call.Send{Messages: s.write(1, 1)})
+	}
+	w.run(0)
+	if last := (*proposals)[len(*proposals)-1]; rounds(*proposals) != 5 || len(last.Items) != 1 {
+		t.Errorf("20 calls took %d rounds, the last of %d claims", rounds(*proposals), len(last.Items))
+	}
+}
+
+func TestWhileFourRoundsAreOpenAnInboxsParcelsGatherIntoOneClaim(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	leader, source, s := w.nodes[seats], w.nodes[0].Key, w.writer(0)
+	proposals := record[*peer.Propose](w, leader)
+	for i := range uint64(20) {
+		w.tell(leader, source, certified(source, i, peer.Parcel{Messages: s.write(1, 1)}, nil, *w.attest(mail.Outbox, &s))...)
+	}
+	w.run(0)
+	if last := (*proposals)[len(*proposals)-1]; rounds(*proposals) != 5 || len(last.Items) != 1 {
+		t.Errorf("20 parcels took %d rounds, the last of %d claims", rounds(*proposals), len(last.Items))
 	}
 }

@@ -73,7 +73,7 @@ func forwardingBugs() []mutant {
 		inPackage("core", "NeitherRacesNorBlames"), "raced its leader",
 	}, {
 		"blaming a leader for losing a race", "internal/delivery/forward.go",
-		"fair := !d.Env.Busy() ||", "fair := true ||",
+		"fair := !d.Env.Busy()", "fair := true",
 		inPackage("core", "NeitherRacesNorBlames"), "passed its leader over",
 	}, {
 		"not checking that a late leader is there", "internal/delivery/forward.go",
@@ -83,6 +83,30 @@ func forwardingBugs() []mutant {
 		"leaving calls with a former leader", "internal/delivery/forward.go",
 		"leader != s.leader && leader != d.Env.Self.Key", "leader != leader",
 		inPackage("core", "ToTheDeputyOf"), "calls were served",
+	}, {
+		"taking a stranger's forwarded call", "internal/delivery/forward.go",
+		"!d.fellow(from) || waiting", "waiting",
+		inPackage("core", "FromMembersOnly"), "a stranger's",
+	}, {
+		"keeping any number of forwarded copies", "internal/delivery/forward.go",
+		"waiting >= maxForwarded", "waiting < 0",
+		inPackage("core", "FromMembersOnly"), "it returned",
+	}, {
+		"taking a forwarded run up to its forgery", "internal/delivery/entrance.go",
+		"if err := d.verify(fresh); err != nil {", "if err := error(nil); err != nil {",
+		inPackage("core", "WithAForgeryInIt"), "it holds",
+	}, {
+		"not warning a client of a slow section", "internal/delivery/forward.go",
+		"if d.slow() {", "if false {",
+		inPackage("core", "ThatItWillBeSlow"), "told nothing",
+	}, {
+		"refusing a call whose gap has been filled", "internal/delivery/entrance.go",
+		"d.enqueue(s) // the gap was filled through another member", "d.refuse(s, mail.ErrGap)",
+		inPackage("core", "GoesThroughAnotherMember"), "the call got",
+	}, {
+		"no stored certificate for a resend", "internal/delivery/send.go",
+		"a != nil && s.state != ended &&", "a != nil && false &&",
+		inPackage("core", "GetsTheStoredCertificate"), "not accepted at once",
 	}, {
 		"taking any member's word for the leader's", "internal/delivery/forward.go",
 		" || s.leader != from", "",
@@ -266,6 +290,26 @@ func flowControlBugs() []mutant {
 		"if d.Rounds.Stalled() {", "if false {",
 		inPackage("core", "TakesNoTurns"), "the member took up",
 	}, {
+		"any number of rounds at once", "internal/round/round.go",
+		"r.young < maxYoung && ", "",
+		inPackage("core", "GatherIntoOneClaim"), "took 20 rounds",
+	}, {
+		"a claim for each call", "internal/delivery/errand.go",
+		"e.request != nil && !e.request.Proposed() {", "false {",
+		inPackage("core", "MessagesGatherInto"), "calls took",
+	}, {
+		"a claim for each parcel", "internal/delivery/inbox.go",
+		"case r != nil && !r.Proposed() && proof == nil:", "case false:",
+		inPackage("core", "ParcelsGatherInto"), "parcels took",
+	}, {
+		"a long run that waits for a batch", "internal/delivery/errand.go",
+		"if e.held >= longRun {", "if false {",
+		inPackage("core", "ALongRunWaits"), "not been proposed",
+	}, {
+		"sharing offers with helpers", "internal/delivery/spread.go",
+		" || len(m.Messages) == 0", "",
+		inPackage("core", "KeepsTheOffers"), "did not answer",
+	}, {
 		"batches that ignore the lag", "internal/round/round.go",
 		"first.due.Add(lag.Stretch(r.env.Lag()))", "first.due",
 		inPackage("core", "VotersAreLoaded"), "took .* rounds",
@@ -326,6 +370,14 @@ func parcelsBugs() []mutant {
 		"a round for a parcel that has had its receipt", "internal/delivery/inbox.go",
 		"maxReceipts = 4096", "maxReceipts = 0",
 		inPackage("core", "ASecondCopy"), "with copies after it",
+	}, {
+		"a stored receipt under a former key", "internal/delivery/inbox.go",
+		" && old.Key == d.Atlas.Own().Ref", "",
+		inPackage("core", "NotGivenOutAfterAHandover"), "there were",
+	}, {
+		"keeping a parcel for good", "internal/delivery/inbox.go",
+		"a.since.Before(old)", "false",
+		inPackage("core", "DoesNotComeIsForgotten"), "still there",
 	}, {
 		"a round for each copy of a parcel", "internal/delivery/inbox.go",
 		"r := d.recordings[slot]\n", "var r *recording\n",
@@ -403,6 +455,10 @@ func retriesBugs() []mutant {
 		"publishing no certificate", "internal/delivery/retry.go",
 		"d.Env.Mention(d.Atlas.Own().Members, &peer.Accepted{Attestation: *a})", "",
 		inPackage("core", "WithItsCoordinatorsCertificate"), "rounds for them",
+	}, {
+		"keeping a turn's certificate to oneself", "internal/delivery/errand.go",
+		"if again {", "if false {",
+		inPackage("core", "SparesTheOthers"), "the members ran",
 	}, {
 		"never locating a section", "internal/delivery/retry.go",
 		"(len(members) == 0 || stale) &&", "stale && false &&",
