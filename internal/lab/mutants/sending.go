@@ -8,7 +8,7 @@ func sendingMutants() []mutant {
 	return []mutant{
 		{
 			"sending: a word to wait is ignored",
-			courier, "r.told = k.m.now", "r.told = time.Time{}",
+			courier, "\tr.told = k.m.now", "r.told = time.Time{}",
 			policy("ToldToWait"), "calls in the first 4 s",
 		},
 		{
