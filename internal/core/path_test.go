@@ -262,3 +262,42 @@ func TestAForkedRunThatCannotBeOfferedOpensNoBreaker(t *testing.T) {
 		t.Errorf("other mail for that section got: %v", w.outcome(id))
 	}
 }
+
+// The leader is busy, and a member brings it long runs, while 20 honest streams wait there.
+func TestAMemberWithLongRunsLeavesOthersTheirShareOfTheWindow(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"made-up addresses", "resends of what it has planted", "planting on what is carried"} {
+		t.Run(way, func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, 0).warm()
+			w.delays = func(*node, quorum.PublicKey) []time.Duration { return []time.Duration{50 * time.Millisecond} }
+			leader, liar, attacker := w.nodes[0], w.nodes[seats-1], secret("attacker")
+			w.runBusy(leader, time.Second)
+			var ids []call.ID
+			for i := range 30 {
+				s := w.between(attacker, attacker, i)
+				run := s.write(100, 1)
+				plant := func() {
+					w.tell(leader, liar.Key, &peer.Propose{Key: w.status(leader).Ref, Items: []peer.Item{{Update: stream.Update{Stream: s.stream, Messages: run}, Position: s.at}}})
+				}
+				switch way {
+				case "made-up addresses":
+					w.tell(leader, liar.Key, &peer.Forward{Messages: run, Host: uint64(1 + i)})
+				case "resends of what it has planted":
+					plant()
+					w.turn(leader, core.Call{ID: call.ID(1000 + i), Host: host(1), Request: call.Send{Messages: run[99:]}})
+				case "planting on what is carried":
+					w.tell(leader, liar.Key, &peer.Forward{Messages: run[:1]})
+					plant()
+				}
+				if i == 0 {
+					ids = w.burst(leader, 20, 0)
+				}
+				w.runBusy(leader, time.Second)
+			}
+			if got := having[call.Accepted](w, ids); got < len(ids) {
+				t.Errorf("in 30 s, %d of %d honest streams were accepted", got, len(ids))
+			}
+		})
+	}
+}

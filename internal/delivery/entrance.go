@@ -57,12 +57,13 @@ func newEntrance(diskBytes int64) entrance {
 	}
 }
 
-// enqueue has a send wait for its turn. Finishing comes before starting, so one whose messages are in the outbox does not.
+// enqueue has a send wait for its turn. Finishing comes before starting, so one whose messages have had theirs does not.
+// That they are in the outbox is not enough, since any member can put them there.
 func (d *Desk) enqueue(s *send) {
 	e := s.errand
 	d.Env.Stop(&s.timer)
 	d.newcomers, d.mayAdmit = append(d.newcomers, s), true
-	if head := d.Ledger.Get(mail.Outbox, e.stream).Head.Number; s.last <= head {
+	if entry := d.Ledger.Get(mail.Outbox, e.stream); s.last <= entry.Head.Number && max(e.asked, entry.Released.Number) == entry.Head.Number {
 		s.state = taken
 		d.carry(e, 0)
 		return
@@ -112,7 +113,9 @@ func (d *Desk) admit() {
 		if e == nil {
 			break
 		}
+		before := e.share.inFlight
 		d.take(e)
+		d.line.charge(e.admitted - min(before, e.admitted))
 	}
 	if len(d.line.places) > 0 && !d.window.open() {
 		d.window.fullAt = d.Env.Now

@@ -35,17 +35,18 @@ const (
 
 // errand is an outbox that awaits a receipt, or for which a client waits.
 type errand struct {
-	slot   stream.Slot
-	stream mail.Stream
-	state  errandState
-	since  time.Time // when it last made progress
-	owed   uint64    // the number that a receipt must reach to be progress
-	held   int       // messages that can still be delivered
-	weight int       // of those, in the window
-	share  share     // what it is counted as at present
-	sends  []*send
-	queued bool // at the entrance
-	timer  env.Timer
+	slot     stream.Slot
+	stream   mail.Stream
+	state    errandState
+	since    time.Time // when it last made progress
+	owed     uint64    // the number that a receipt must reach to be progress
+	held     int       // messages that can still be delivered
+	weight   int       // of those, in the window
+	admitted int       // its weight when it last had a turn. What another member has added since counts against no limit
+	share    share     // what it is counted as at present
+	sends    []*send
+	queued   bool // at the entrance
+	timer    env.Timer
 
 	request     *round.Request // the latest for new messages
 	rounds      int            // asked for and not done
@@ -79,6 +80,7 @@ func (d *Desk) alive(e *errand) bool { return d.errands[e.slot] == e }
 // become puts an errand in a state, and counts it against the limits as it now stands.
 func (d *Desk) become(e *errand, state errandState) {
 	var now share
+	weight := min(e.weight, e.admitted)
 	if e.state = state; state != watched {
 		now.section = d.destination(e)
 	}
@@ -87,12 +89,12 @@ func (d *Desk) become(e *errand, state errandState) {
 		d.Env.Stop(&e.timer)
 		e.request, e.asked, e.relayed = nil, 0, 0
 	case carried:
-		now.inFlight = e.weight
+		now.inFlight = weight
 		if d.Env.Now.Before(d.breaker.busy[now.section]) {
-			now.overdue = e.weight
+			now.overdue = weight
 		}
 	case overdue:
-		now.overdue = e.weight
+		now.overdue = weight
 	}
 	d.window.inFlight += now.inFlight - e.share.inFlight
 	d.breaker.add(e.share.section, -e.share.overdue)
@@ -202,6 +204,7 @@ func (d *Desk) carry(e *errand, slack time.Duration) {
 	if e.state != watched && e.asked >= head.Number && (e.rounds > 0 || e.timer.Running()) {
 		return
 	}
+	e.admitted = e.weight
 	d.become(e, max(e.state, carried))
 	after := max(e.proposed, e.asked)
 	if e.asked = head.Number; e.request != nil && !e.request.Proposed() {

@@ -8,14 +8,18 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// queue is the streams that wait at the entrance. Every other admission goes to the IP address whose last one
-// is longest ago, so a crowd of identities gains nothing. The rest go likewise to the members that
+// queue is the streams that wait at the entrance. Half of what is admitted goes to the IP address whose last turn
+// is longest ago, so a crowd of identities gains nothing. The rest goes likewise to the members that
 // have passed the calls on, since a hostile one can make up addresses. Among equals the oldest goes first.
 type queue struct {
 	places    []place
 	admitted  uint64 // counts admissions
+	ahead     int    // by how much weight the turns by address are, of those by member
 	byAddress map[uint64]*uint64
 	byMember  map[quorum.PublicKey]*uint64
+	// The last admission, and 1 if that went by address or else -1.
+	last     place
+	lastKind int
 }
 
 // place is one stream in the queue.
@@ -43,7 +47,7 @@ func (q *queue) push(s *send, destination address.Prefix) {
 // pop returns the stream whose turn it is, of those whose destinations take mail, or nil.
 func (q *queue) pop(open func(address.Prefix) bool) *errand {
 	before := func(a, b *place) bool {
-		if q.admitted%2 == 0 {
+		if q.ahead <= 0 {
 			return *a.address < *b.address
 		}
 		return cmp.Or(cmp.Compare(*a.member, *b.member), cmp.Compare(*a.address, *b.address)) < 0
@@ -58,10 +62,21 @@ func (q *queue) pop(open func(address.Prefix) bool) *errand {
 		return nil
 	}
 	p := q.places[first]
-	q.admitted++
+	if q.last, q.lastKind = p, -1; q.ahead <= 0 {
+		q.lastKind = 1
+	}
+	q.admitted, q.ahead = q.admitted+1, q.ahead+q.lastKind
 	*p.address, *p.member, p.errand.queued = q.admitted+1, q.admitted+1, false // behind whoever joins next
 	q.places = slices.Delete(q.places, first, first+1)
 	return p.errand
+}
+
+// charge counts the last admission by its weight, or whoever has long runs would leave the others one stream for each.
+func (q *queue) charge(weight int) {
+	extra := max(weight-1, 0)
+	*q.last.address += uint64(extra)
+	*q.last.member += uint64(extra)
+	q.ahead += q.lastKind * extra
 }
 
 func (q *queue) remove(e *errand) {

@@ -49,5 +49,20 @@ func pathAttacks() []mutant {
 			"internal/delivery/retry.go", "&& a.Position.Number <= d.reach(entry).Number", "&& (entry.Forked || a.Position.Number <= d.reach(entry).Number)",
 			core("AForkedRun"), "other mail for that section got",
 		},
+		{
+			"attack: turns go by count",
+			"internal/delivery/queue.go", "max(weight-1, 0)", "0 * weight",
+			core("LongRunsLeaves"), "honest streams were accepted",
+		},
+		{
+			"attack: whatever is in an outbox skips the queue",
+			"internal/delivery/entrance.go", " && max(e.asked, entry.Released.Number) == entry.Head.Number", "",
+			core("LongRunsLeaves"), "honest streams were accepted",
+		},
+		{
+			"attack: what was planted counts against the window",
+			"internal/delivery/errand.go", "min(e.weight, e.admitted)", "e.weight",
+			core("LongRunsLeaves"), "honest streams were accepted",
+		},
 	}
 }

@@ -255,11 +255,11 @@ func flowControlBugs() []mutant {
 		inPackage("core", "MailForABusySection"), "were taken",
 	}, {
 		"no turns by address", "internal/delivery/queue.go",
-		"if q.admitted%2 == 0 {", "if false {",
+		"if q.ahead <= 0 {\n\t\t\treturn", "if false {\nreturn",
 		inPackage("delivery", "ACrowdOnOneAddress"), "went ahead",
 	}, {
 		"no turns by member", "internal/delivery/queue.go",
-		"if q.admitted%2 == 0 {", "if true {",
+		"if q.ahead <= 0 {\n\t\t\treturn", "if true {\nreturn",
 		inPackage("core", "CrowdOthersOut"), "the other member's stream",
 	}, {
 		"all clients under one address", "internal/delivery/send.go",
