@@ -50,6 +50,7 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 - [Charging clients and strangers](quotas.md)
 - [Telling busy from broken](lag.md)
 - [How long a frame waited for the CPU](waiting.md)
+- [Attacks on the new message path](path-attacks.md)
 - [Heartbeats](heartbeats.md)
 
 ## The edges

@@ -1,7 +1,7 @@
 # Attacks on the new message path
 
-**The new path was attacked with running code before it replaced the old one.** That found twelve holes. Nine are closed, each with a test that failed first,
-and [three are open](#what-is-open). None gave a wrong answer, a loss or a duplicate, and none made a node panic. All but one let a single member, stranger or client hold up other people's mail.
+**The new path was attacked with running code before it replaced the old one.** That found twelve holes. All are closed, each with a test that failed first.
+None gave a wrong answer, a loss or a duplicate, and none made a node panic. All but one let a single member, stranger or client hold up other people's mail.
 
 ## The problem
 
@@ -11,7 +11,7 @@ None of them took part in the protocol correctly while steering it, and that is 
 ## What was closed
 
 The tests are in `internal/core/path_test.go` unless another package is named, and `make mutants ONLY=attack:` undoes most of the fixes.
-The figures are simulated time in sections of four, with no delays.
+The figures are simulated time in sections of four, and all but the tenth and eleventh are without delays.
 
 | | Who | What it does | Before | The fix | Why the tests missed it |
 |---|---|---|---|---|---|
@@ -24,6 +24,9 @@ The figures are simulated time in sections of four, with no delays.
 | 7 | A leader at either end | Keeps back a run's receipt, and gives out one for each message in turn, each just before the timeout. | 100 messages took 90 s with no offer, and kept their source's window shut. At the source the same put off the turns for 52 s. | Only a receipt for all that was awaited is progress. | Every receipt in a test was for a whole parcel. |
 | 8 | A member | Shows the leader a certificate, and then forwards a poisoned run of the same stream to a dark section. | The errand stayed in the window with no timer, so the leader took no more mail. | An errand with no timer is left to the turns. | Certificates came only from a node's own rounds, or while it followed. |
 | 9 | A sender and a member | Fork a run that is too long to go direct, after its parcel was lost. | It could never be offered, and kept the breaker open for a healthy section. | Such a run no longer counts. | Forks were tested with short runs. |
+| 10 | A member | Brings long runs to a busy leader. The queue counted admissions and not their weight, and a resend of what the member had planted by proposing it skipped the queue. | Of 20 honest streams, 4 were accepted in 30 s beside made-up addresses, and none beside resends. | Turns go by weight, and only what has had its turn skips the queue or counts against the window. | Crowds had one message to a stream. |
+| 11 | A client | Sends one run of 100 messages to a dark section, which shuts the window for a timeout. | Every follower that had a call served it itself, and barred its honest leader. | A leader that said to wait is blamed only after a long time (`crowding_test.go`). | No test both filled the window and looked at who leads. |
+| 12 | A client | Parks 12 MB for a dark section through one member, and hangs up. The leader kept that, and it was the member's whole share. | A minute later, at a lag of 15 ms, the member refused mail for a healthy section. | Mail for a dark section makes room for other mail (`crowding_test.go`). | Only clients that called the leader filled its entrance. |
 
 ### The options for the poisoned streams
 
@@ -38,15 +41,11 @@ The lag could have been made the median over several peers. But a follower hears
 The kernel's answer costs one system call, and only for a read that seems to have waited over 4 ms. It also stops honest packet loss from counting as load.
 A read that leaves newer bytes in the socket now seems to have waited less than it did.
 
-## What is open
+## What is left
 
-Each has been shown by a test like the others. Each cure changes who waits under overload, and must be measured there first.
-
-| | Who | What it does | Measured | A cure |
-|---|---|---|---|---|
-| 10 | A member | Brings long runs to a busy leader. The queue counts admissions and not their weight, and a resend of what the member has planted by proposing it skips the queue. | Of 20 honest streams, 4 were accepted in 30 s beside made-up addresses, and none beside resends. Alone, all were. | Take turns by weight, and count against the window only what has had its turn. |
-| 11 | A client | Sends one run of 100 messages to a dark section, which shuts the window for a timeout. | Every follower that had a call served it itself, and barred its honest leader. | Let one stream fill only part of the window. |
-| 12 | A client | Parks 12 MB for a dark section through one member, and hangs up. The leader keeps that, and it is the member's whole share. | A minute later, at a lag of 15 ms, the member refused mail for a healthy section. | When a share is full, refuse a send that the breaker blocks instead of the newcomer. |
+- Mail that a member has planted is still delivered, by offers and turns that no window limits. That work falls on the whole section.
+- The attacks were run in sections of four, frame by frame. None but the fourth and the sixth touched a real socket, and none was run by a hostile third or on loaded machines.
+- Each junk parcel still makes a leader dial an endpoint of its sender's choice. The dials are bounded in number, but the bytes that they send there were not measured.
 
 ## What held
 

@@ -266,7 +266,7 @@ func TestAForkedRunThatCannotBeOfferedOpensNoBreaker(t *testing.T) {
 // The leader is busy, and a member brings it long runs, while 20 honest streams wait there.
 func TestAMemberWithLongRunsLeavesOthersTheirShareOfTheWindow(t *testing.T) {
 	t.Parallel()
-	for _, way := range []string{"made-up addresses", "resends of what it has planted", "planting on what is carried"} {
+	for _, way := range []string{"made-up addresses", "resends of what it has planted", "planting on what waits"} {
 		t.Run(way, func(t *testing.T) {
 			t.Parallel()
 			w := newNetwork(t, 0).warm()
@@ -286,7 +286,7 @@ func TestAMemberWithLongRunsLeavesOthersTheirShareOfTheWindow(t *testing.T) {
 				case "resends of what it has planted":
 					plant()
 					w.turn(leader, core.Call{ID: call.ID(1000 + i), Host: host(1), Request: call.Send{Messages: run[99:]}})
-				case "planting on what is carried":
+				case "planting on what waits":
 					w.tell(leader, liar.Key, &peer.Forward{Messages: run[:1]})
 					plant()
 				}
@@ -299,5 +299,21 @@ func TestAMemberWithLongRunsLeavesOthersTheirShareOfTheWindow(t *testing.T) {
 				t.Errorf("in 30 s, %d of %d honest streams were accepted", got, len(ids))
 			}
 		})
+	}
+}
+
+// A stream has had its turn with one message. While that is on its way, a member proposes many more to the leader alone.
+func TestWhatIsPlantedOnACarriedStreamFillsNoWindow(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	w.down(1)
+	leader, liar, s := w.nodes[0], w.nodes[seats-1], w.writer(0)
+	run := s.write(200, 1)
+	w.tell(leader, liar.Key, &peer.Forward{Messages: run[:1]})
+	w.run(0)
+	w.tell(leader, liar.Key, &peer.Propose{Key: w.status(leader).Ref, Items: []peer.Item{{Update: stream.Update{Stream: s.stream, Messages: run}, Position: s.at}}})
+	id := w.burst(leader, 1, 0)[0]
+	if w.run(timeout / 2); w.outcome(id) != nil {
+		t.Errorf("mail within the section got: %v", w.outcome(id))
 	}
 }

@@ -62,7 +62,7 @@ func pathAttacks() []mutant {
 		{
 			"attack: what was planted counts against the window",
 			"internal/delivery/errand.go", "min(e.weight, e.admitted)", "e.weight",
-			core("LongRunsLeaves"), "honest streams were accepted",
+			core("WhatIsPlanted"), "mail within the section got",
 		},
 	}
 }
