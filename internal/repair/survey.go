@@ -142,7 +142,13 @@ type background struct {
 func (r *Repair) rest() {
 	r.StopSurvey(r.mending)
 	r.mending = nil
-	r.env.Set(&r.mendTimer, r.env.Jitter(backgroundEvery), func() { r.mend(1) })
+	r.env.Set(&r.mendTimer, r.env.Jitter(backgroundEvery), func() {
+		if r.env.Busy() {
+			r.rest() // most differences are only on their way, and mail comes first
+		} else {
+			r.mend(1)
+		}
+	})
 }
 
 // Nudge mends soon, because the node has seen that it is behind. Under overload
