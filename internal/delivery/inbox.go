@@ -55,6 +55,7 @@ type parcelName struct {
 // arrival is a parcel that awaits its certificate.
 type arrival struct {
 	*peer.Parcel
+	bytes     int // of its encoding
 	trail     []chain.Vouch
 	path      []peer.Hop
 	since     time.Time
@@ -107,7 +108,7 @@ func (d *Desk) Parcel(packet *relay.Arrival, m *peer.Parcel) {
 
 // keep puts a parcel in the cache, and returns nil if it is there already or there is no room.
 func (d *Desk) keep(packet *relay.Arrival, m *peer.Parcel) *arrival {
-	a := &arrival{Parcel: m, trail: packet.Trail, path: packet.Path, since: d.Env.Now}
+	a := &arrival{Parcel: m, bytes: len(packet.Body), trail: packet.Trail, path: packet.Path, since: d.Env.Now}
 	a.hold.Evicted = func() { d.discard(a) }
 	if d.arrived[a.name()] != nil || !d.cache.Take(packet.From(), &a.hold, packet.Size()) {
 		return nil
@@ -128,12 +129,13 @@ func (d *Desk) discard(a *arrival) {
 
 // greet asks a parcel's source for its certificate, and for the messages unless they are here.
 func (d *Desk) greet(a *arrival) {
-	after := d.Ledger.Get(mail.Inbox, a.Stream).Head.Number
+	m := &peer.Greeting{Token: a.Token, After: d.Ledger.Get(mail.Inbox, a.Stream).Head.Number}
 	if len(a.Messages) > 0 {
-		after = a.Number
+		m.After = a.Number
+		m.Pad(a.bytes)
 	}
 	a.greetings++
-	d.Env.Send(a.From, &peer.Greeting{Token: a.Token, After: after})
+	d.Env.Send(a.From, m)
 }
 
 // prove sends what the source lacks of this section's key back along the path, which adds the trail. It gets there before the receipt.

@@ -104,7 +104,7 @@ func (d *Desk) Greeting(from quorum.PublicKey, m *peer.Greeting) {
 		}
 	}
 	if g := (greeting{from, m.After}); alike < maxGreetings && !slices.Contains(p.greetings, g) {
-		p.greetings = append(p.greetings, g)
+		p.greetings, d.Env.Cause.Useful = append(p.greetings, g), true
 		d.present(p)
 	}
 }

@@ -105,12 +105,29 @@ type Outcome struct{ Links []chain.Link }
 func (m *Outcome) Code(c *wire.Coder) { wire.List(c, &m.Links, chain.PageLinks) }
 
 // Greeting goes straight from the destination to the source. It asks for a parcel's certificate, and the messages above a number.
-type Greeting struct{ Token, After uint64 }
+type Greeting struct {
+	Token, After uint64
+	// Padding lets it go as a datagram. It pays for the answer, since an address that may be forged gets no more than it has sent.
+	Padding []byte
+}
+
+const (
+	// greetingPadding pays for a Certified with no messages and a joint signature, from a round of up to 256 outboxes.
+	greetingPadding = 512
+	// bareGreeting is the most that a greeting's datagram takes without its padding.
+	bareGreeting = 96
+)
+
+// Pad makes a greeting's datagram no larger than the parcel that it answers, whose author chose where it goes.
+func (m *Greeting) Pad(parcelBytes int) {
+	m.Padding = make([]byte, max(min(parcelBytes-bareGreeting, greetingPadding), 0))
+}
 
 // Code implements the canonical encoding.
 func (m *Greeting) Code(c *wire.Coder) {
 	c.Uint(&m.Token)
 	c.Uint(&m.After)
+	c.Bytes(&m.Padding, greetingPadding)
 }
 
 // Certified answers a Greeting.

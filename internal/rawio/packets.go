@@ -42,21 +42,21 @@ func (p *Packets) Send(datagram []byte, to netip.AddrPort) {
 	}
 }
 
-// Serve hands over each datagram, cut to a size, with the port that it came from, until the socket is closed.
-func (p *Packets) Serve(size int, take func(datagram []byte, port uint16)) {
+// Serve hands over each datagram, cut to a size, with the address that it came from, until the socket is closed.
+func (p *Packets) Serve(size int, take func(datagram []byte, from netip.AddrPort)) {
 	buf := make([]byte, size)
 	var n int
-	var port uint16
+	var from netip.AddrPort
 	var stamp time.Time
 	var err error
 	read := func(fd uintptr) bool {
-		n, port, stamp, err = receive(fd, buf)
+		n, from, stamp, err = receive(fd, buf)
 		return !errors.Is(err, syscall.EAGAIN)
 	}
 	for p.raw.Read(read) == nil {
 		if err == nil {
 			p.Arrivals.note(stamp)
-			take(buf[:n], port)
+			take(buf[:n], netip.AddrPortFrom(from.Addr().Unmap(), from.Port()))
 		}
 	}
 }

@@ -47,16 +47,16 @@ func sendTo(fd uintptr, p []byte, host netip.Addr, port uint16, v4 bool) {
 
 func askForStamps(uintptr) {}
 
-func receive(fd uintptr, p []byte) (n int, port uint16, stamp time.Time, err error) {
+func receive(fd uintptr, p []byte) (n int, source netip.AddrPort, stamp time.Time, err error) {
 	n, err = transfer(func(fd int, p []byte) (int, error) {
 		n, from, err := unix.Recvfrom(fd, p, 0)
 		switch from := from.(type) {
 		case *unix.SockaddrInet4:
-			port = uint16(from.Port)
+			source = netip.AddrPortFrom(netip.AddrFrom4(from.Addr), uint16(from.Port))
 		case *unix.SockaddrInet6:
-			port = uint16(from.Port)
+			source = netip.AddrPortFrom(netip.AddrFrom16(from.Addr), uint16(from.Port))
 		}
 		return n, err
 	}, fd, p)
-	return n, port, stamp, err
+	return n, source, stamp, err
 }

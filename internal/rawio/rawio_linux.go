@@ -73,8 +73,8 @@ func askForStamps(fd uintptr) {
 	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
 }
 
-// receive reads from a socket. It returns the port that a datagram came from, and when the last packet that it read from arrived.
-func receive(fd uintptr, p []byte) (n int, port uint16, stamp time.Time, err error) {
+// receive reads from a socket. It returns the address that a datagram came from, and when the last packet that it read from arrived.
+func receive(fd uintptr, p []byte) (n int, source netip.AddrPort, stamp time.Time, err error) {
 	var from [unix.SizeofSockaddrInet6]byte
 	var control struct {
 		header unix.Cmsghdr
@@ -89,11 +89,15 @@ func receive(fd uintptr, p []byte) (n int, port uint16, stamp time.Time, err err
 		if errno == syscall.EINTR {
 			continue
 		} else if errno != 0 {
-			return 0, 0, stamp, errno
+			return 0, source, stamp, errno
 		}
 		if control.header.Level == unix.SOL_SOCKET && control.header.Type == unix.SCM_TIMESTAMPNS {
 			stamp = time.Unix(control.stamp.Unix())
 		}
-		return int(n), binary.BigEndian.Uint16(from[2:]), stamp, nil
+		host := netip.AddrFrom4([4]byte(from[4:]))
+		if binary.NativeEndian.Uint16(from[:]) == unix.AF_INET6 {
+			host = netip.AddrFrom16([16]byte(from[8:]))
+		}
+		return int(n), netip.AddrPortFrom(host, binary.BigEndian.Uint16(from[2:])), stamp, nil
 	}
 }

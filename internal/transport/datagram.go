@@ -9,7 +9,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/lanternet/lanternet/internal/datagram"
 	"github.com/lanternet/lanternet/internal/flow"
+	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/internal/rawio"
 )
 
@@ -23,6 +25,10 @@ const (
 // datagrams is the UDP side of a transport. It belongs to the transport's lock.
 type datagrams struct {
 	socket  *rawio.Packets // nil if there is none
+	own     netip.Addr     // that it is bound to
+	post    *datagram.Post
+	lookups int // of names, under way
+	paused  *quota.Meter[quota.Host]
 	alarm   *rawio.Alarm
 	flows   map[flow.ID]*conn
 	waiting map[*conn]bool // to be tended
@@ -32,6 +38,7 @@ type datagrams struct {
 func (t *Transport) listenUDP(at net.Addr) {
 	t.mu.Lock() // the alarm may ring at once
 	defer t.mu.Unlock()
+	t.udp.post, t.udp.paused = datagram.New(t.identity.secret, t.identity.name), quota.NewMeter[quota.Host](1, 0, 256)
 	socket, err := rawio.ListenPackets(at.String())
 	if err == nil {
 		if t.udp.alarm, err = rawio.NewAlarm(t.tend); err != nil {
@@ -43,9 +50,17 @@ func (t *Transport) listenUDP(at net.Addr) {
 		return
 	}
 	t.udp.socket, t.udp.flows, t.udp.waiting = socket, map[flow.ID]*conn{}, map[*conn]bool{}
-	go socket.Serve(maxDatagram, func(datagram []byte, port uint16) {
+	t.udp.own = socket.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
+	go socket.Serve(maxDatagram, func(datagram []byte, from netip.AddrPort) {
 		t.received.Add(uint64(len(datagram)))
-		t.takeDatagram(datagram, port, nil, &socket.Arrivals)
+		t.mu.Lock()
+		_, flows := t.udp.flows[flow.Of(datagram)]
+		t.mu.Unlock()
+		if flows {
+			t.takeDatagram(datagram, from.Port(), nil, &socket.Arrivals)
+		} else {
+			t.takeDirect(datagram, from)
+		}
 	})
 }
 

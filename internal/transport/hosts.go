@@ -27,22 +27,21 @@ func hostOf(c interface{ RemoteAddr() net.Addr }) quota.Host {
 	return quota.HostOf(c.RemoteAddr().String())
 }
 
-// HostOf returns where a connected peer is.
-func (t *Transport) HostOf(key quorum.PublicKey) (host quota.Host) {
+// HostOf returns where a peer is that has sent a frame.
+func (t *Transport) HostOf(key quorum.PublicKey) quota.Host {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if p := t.peers[key]; p != nil {
-		return p.host
-	}
-	return host
+	return t.hostOf(key)
 }
 
-// Pause takes nothing from a peer for a while, so that TCP slows it down. If this node
+// Pause takes nothing from a peer for a while, so that TCP slows it down, and no datagrams from its host. If this node
 // would not dial the peer, then large frames wait under its host's other keys as well.
 func (t *Transport) Pause(key quorum.PublicKey, d time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p, now := t.peers[key], time.Now()
+	host := t.hostOf(key)
+	t.udp.paused.Charge(now, host, int64(d-t.udp.paused.Wait(now, host)))
 	if p == nil {
 		return
 	}

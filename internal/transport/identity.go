@@ -32,6 +32,8 @@ const (
 // Identity is what a node shows its peers.
 type Identity struct {
 	key         quorum.PublicKey
+	secret      *quorum.Secret
+	name        string // of its version and network
 	network     quorum.Hash
 	certificate tls.Certificate
 }
@@ -52,7 +54,7 @@ func newIdentity(version int, network quorum.Hash, secret *quorum.Secret) (*Iden
 	if err != nil {
 		return nil, err
 	}
-	return &Identity{secret.Public(), network, tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private}}, nil
+	return &Identity{secret.Public(), secret, template.Subject.CommonName, network, tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private}}, nil
 }
 
 // Check dials a contact, and returns nil if its key answers.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
@@ -41,15 +42,30 @@ func (t *Transport) peerOf(key quorum.PublicKey) *peer {
 	return p
 }
 
+// cold reports whether there is no connection to a peer, which may be nil, and none is being made.
+func (p *peer) cold() bool { return p == nil || p.conn == nil && !p.dialling }
+
 // Send implements Sender. If the socket has room, it writes before it returns.
 func (t *Transport) Send(to chain.Contact, frames [][]byte) {
 	t.mu.Lock()
-	p := t.peers[to.Key]
-	if to.Endpoint == "" && (p == nil || p.conn == nil && !p.dialling) {
+	if t.peers[to.Key].cold() {
+		frames = slices.DeleteFunc(slices.Clone(frames), func(frame []byte) bool { return t.tryDirect(to, frame) })
+	}
+	t.overTLS(to, frames...)
+}
+
+// overTLS sends frames on a connection. It is called with the lock held, and releases it.
+func (t *Transport) overTLS(to chain.Contact, frames ...[]byte) {
+	cold := t.peers[to.Key].cold()
+	if heard, _ := t.udp.post.Heard(to.Key); cold && to.Endpoint == "" && heard.IsValid() {
+		to.Endpoint = heard.String() // a node sends its datagrams from where it listens
+	}
+	if len(frames) == 0 || cold && to.Endpoint == "" {
 		t.mu.Unlock()
 		return
 	}
-	if p = t.peerOf(to.Key); to.Endpoint != "" {
+	p := t.peerOf(to.Key)
+	if to.Endpoint != "" {
 		p.contact = to
 	}
 	for _, frame := range frames {

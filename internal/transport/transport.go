@@ -20,6 +20,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/datagram"
 	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -59,6 +60,8 @@ type limits struct {
 	// See core.Strangers.
 	strangers    int
 	strangerIdle time.Duration
+	// A datagram that is not acknowledged is resent over TLS after this.
+	resend time.Duration
 }
 
 func defaultLimits() limits {
@@ -67,6 +70,7 @@ func defaultLimits() limits {
 		arriving: 2 * core.MaxFrame, patience: 2 * time.Second,
 		inbound: 1024, handshakes: 256, dials: 1024,
 		sweep: time.Minute, strangers: core.Strangers, strangerIdle: core.StrangerIdle,
+		resend: datagram.Patience,
 	}
 }
 

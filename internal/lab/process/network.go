@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/datagram"
 	"github.com/lanternet/lanternet/internal/lab/cost"
 	"github.com/lanternet/lanternet/internal/lab/workload"
 	"github.com/lanternet/lanternet/internal/transport"
@@ -102,7 +103,9 @@ func (n *network) hold(to chain.Contact, frames [][]byte) bool {
 	}
 	start := time.Now()
 	if ready, ok := n.open[to.Key]; !ok || start.Sub(ready) > core.StrangerIdle && n.closed(to.Key) {
-		n.open[to.Key] = start.Add(handshakeLegs * leg)
+		if n.open[to.Key] = start.Add(handshakeLegs * leg); !slices.ContainsFunc(frames, needsConnection) {
+			delete(n.open, to.Key)
+		}
 	}
 	wait := max(n.open[to.Key].Sub(start), 0) + leg
 	p := parcel{start.Add(wait), to, slices.Clone(frames)}
@@ -111,6 +114,12 @@ func (n *network) hold(to chain.Contact, frames [][]byte) bool {
 		n.setAlarm(wait)
 	}
 	return true
+}
+
+// needsConnection reports whether a frame cannot go as a datagram.
+func needsConnection(frame []byte) bool {
+	allowed, _ := core.Direct(frame)
+	return !allowed || datagram.Overhead+len(frame) > datagram.MaxBytes
 }
 
 // closed reports whether the transport has no connection to a peer, as after a goodbye.
@@ -154,7 +163,7 @@ func (n *network) Receive(from quorum.PublicKey, frame []byte, arrived time.Time
 	n.meters.work.count(cost.Byte, len(frame))
 	if len(n.rtt) > 0 {
 		n.mu.Lock()
-		if _, ok := n.open[from]; !ok {
+		if _, ok := n.open[from]; !ok && !n.closed(from) {
 			n.open[from] = time.Now()
 		}
 		n.mu.Unlock()

@@ -9,7 +9,7 @@ import (
 
 // Costs are sums over all nodes, idle costs included, divided by the messages sent.
 type Costs struct {
-	Frames, Bytes, Syncs, Handshakes float64
+	Frames, Bytes, Syncs, Handshakes, Datagrams float64
 	// Checks are signatures verified: one for each on a list, and one for a joint signature.
 	Checks float64
 	// These count what nodes took in for themselves, and not what relays passed on.
@@ -45,7 +45,7 @@ func (s spending) since(before spending, messages int) Costs {
 	}
 	return Costs{
 		Frames: each(s.Frames - before.Frames), Bytes: each(s.Bytes - before.Bytes), Syncs: each(s.Syncs - before.Syncs),
-		Handshakes: each(s.Handshakes - before.Handshakes), Checks: each(s.Checks - before.Checks),
+		Handshakes: each(s.Handshakes - before.Handshakes), Datagrams: each(s.Datagrams - before.Datagrams), Checks: each(s.Checks - before.Checks),
 		ProofBytes:    counted(func(c call.Counters) uint64 { return c.ProofBytes }),
 		Links:         counted(func(c call.Counters) uint64 { return c.Links }),
 		RepeatedLinks: counted(func(c call.Counters) uint64 { return c.RepeatedLinks }),

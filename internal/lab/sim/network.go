@@ -95,9 +95,9 @@ func (w *World) blocked(from, to *Node) bool {
 }
 
 // send carries a frame as the transport would: over the open connection to its
-// key, or else over a new one to its endpoint.
+// key, or else as a datagram, or else over a new connection to its endpoint.
 func (n *Node) send(send core.Send) {
-	w, h, key, data := n.w, n.host, send.To.Key, send.Data
+	h, key, data := n.host, send.To.Key, send.Data
 	if len(data) > core.MaxFrame && !n.hostile {
 		h.report(Liveness, "%v sent a frame of %d bytes", n, len(data))
 	}
@@ -105,8 +105,18 @@ func (n *Node) send(send core.Send) {
 		n.input(core.Frame{From: key, Data: data})
 		return
 	}
-	c := n.conns[key]
+	if n.conns[key] != nil || !n.sendDatagram(send) {
+		n.overTLS(send)
+	}
+}
+
+func (n *Node) overTLS(send core.Send) {
+	w, h, data := n.w, n.host, send.Data
+	c := n.conns[send.To.Key]
 	if c == nil {
+		if heard := n.heard(send); heard != nil && send.To.Endpoint == "" {
+			send.To.Endpoint = heard.Contact.Endpoint
+		}
 		if c = n.connect(send.To); c == nil {
 			return
 		}
@@ -116,9 +126,7 @@ func (n *Node) send(send core.Send) {
 		h.figures.Dropped++
 		return
 	}
-	h.figures.Frames++
-	h.figures.Bytes += len(data)
-	h.countFrame(data)
+	h.countSent(data)
 	if h.dice.chance(w.weather.Loss) {
 		return
 	}
@@ -155,20 +163,37 @@ func (n *Node) arrive(from *Node, p *process, c *conn, data []byte) {
 		return
 	}
 	in.used = h.now
-	h.record(from.index, n.index, data)
-	w.traceFrame(from, n, data)
-	w.checkFrame(from, n, data)
+	n.witness(from, data)
 	n.receive(from, p, c, in, data)
+}
+
+func (l *lane) countSent(data []byte) {
+	l.figures.Frames++
+	l.figures.Bytes += len(data)
+	l.countFrame(data)
+}
+
+// witness shows a frame that has arrived to the records and the checkers.
+func (n *Node) witness(from *Node, data []byte) {
+	n.host.record(from.index, n.index, data)
+	n.w.traceFrame(from, n, data)
+	n.w.checkFrame(from, n, data)
+}
+
+// listener returns the node at a contact's endpoint, or nil. Twins share an endpoint, and each gets some of the callers.
+func (n *Node) listener(contact chain.Contact) *Node {
+	if listeners := n.w.listeners[contact.Endpoint]; len(listeners) > 0 {
+		return listeners[n.index%len(listeners)]
+	}
+	return nil
 }
 
 // dial returns the process that proves a contact's key at its endpoint, or else how long it takes to fail.
 func (n *Node) dial(contact chain.Contact) (*Node, time.Duration) {
-	w := n.w
-	listeners := w.listeners[contact.Endpoint]
-	if len(listeners) == 0 {
+	w, to := n.w, n.listener(contact)
+	if to == nil {
 		return nil, turnTime
 	}
-	to := listeners[n.index%len(listeners)] // twins share an endpoint, and each gets some of the callers
 	trip := n.host.latency(n.place, to.place)
 	switch {
 	case to.dark || w.blocked(n, to) || w.blocked(to, n) || to.Up() && to.paused:

@@ -40,6 +40,7 @@ type Figures struct {
 	Simulated                 time.Duration
 	Turns, Syncs              int
 	Frames, Bytes             int
+	Datagrams                 int // among the frames
 	Handshakes, Checks        int
 	Dropped                   int // frames that met a full queue
 	Messages, Receipts, Reads int
@@ -57,6 +58,7 @@ func (f *Figures) Add(o Figures) {
 	f.Turns, f.Syncs, f.Frames, f.Bytes = f.Turns+o.Turns, f.Syncs+o.Syncs, f.Frames+o.Frames, f.Bytes+o.Bytes
 	f.Messages, f.Receipts, f.Reads = f.Messages+o.Messages, f.Receipts+o.Receipts, f.Reads+o.Reads
 	f.Handovers, f.Splits, f.Merges = f.Handovers+o.Handovers, f.Splits+o.Splits, f.Merges+o.Merges
+	f.Datagrams += o.Datagrams
 	f.Handshakes, f.Checks, f.Dropped = f.Handshakes+o.Handshakes, f.Checks+o.Checks, f.Dropped+o.Dropped
 	f.Archived, f.Lists = f.Archived+o.Archived, f.Lists+o.Lists
 	f.Hops, f.Memory, f.Disk = max(f.Hops, o.Hops), max(f.Memory, o.Memory), max(f.Disk, o.Disk)
