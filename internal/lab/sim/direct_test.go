@@ -9,9 +9,15 @@ import (
 )
 
 // strangers returns a stream between two sections that are not neighbours, on which nothing has been sent.
-// Its section has run a round, since a leader's first ends in a list of signatures, which is too large for a datagram.
+// Both have run rounds, since a leader's first ends in a list of signatures, which is too large for a datagram.
 func strangers() (*World, *Stream) {
-	w, _ := sectionsOf25(1, 1, "00", "01", "00", "01", "10", "11")
+	w, there := sectionsOf25(1, 0, "00", "01", "00", "01", "10", "11")
+	back := w.NewApp(Prefix("10")).Open(w.NewApp(Prefix("11")))
+	for range 5 {
+		there.Send(1, 200)
+		back.Send(1, 200)
+		w.Run(time.Second)
+	}
 	return w, w.NewApp(Prefix("00")).Open(w.NewApp(Prefix("11")))
 }
 
@@ -35,7 +41,6 @@ func TestDistantLeadersNeedNoConnectionAndNoUDP(t *testing.T) {
 				n.BlockUDP()
 			}
 		}
-		w.Run(5 * time.Second)
 		before := w.spent()
 		s.Send(1, 200)
 		w.Await("the receipt", Deadline, func() bool { return s.Pending() == 0 })
