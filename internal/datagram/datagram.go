@@ -52,6 +52,7 @@ type peer struct {
 	credit  int            // bytes that have come from there, less those sent
 	proved  netip.AddrPort // where it last acknowledged a datagram that was sent to
 	pending int
+	used    time.Time
 }
 
 type pending struct {
@@ -86,6 +87,15 @@ func (p *Post) remember(key quorum.PublicKey, known *peer) {
 	p.recent[key] = known
 }
 
+// Forget drops the peers that have not been dealt with since some time.
+func (p *Post) Forget(before time.Time) {
+	for key, known := range p.recent {
+		if known.used.Before(before) {
+			delete(p.recent, key)
+		}
+	}
+}
+
 // Heard returns where a peer's last datagram claimed to come from, if one has, and whether the peer is known to be there.
 func (p *Post) Heard(key quorum.PublicKey) (from netip.AddrPort, proved bool) {
 	if known := p.find(key); known != nil && known.heard.IsValid() {
@@ -115,6 +125,7 @@ func (p *Post) Seal(now time.Time, key quorum.PublicKey, to netip.AddrPort, fram
 	p.stamp = max(p.stamp+1, uint64(now.UnixNano())) // by the clock, so that it still grows after a restart
 	p.pending[id] = pending{known, key, to, frame}
 	known.pending++
+	known.used = now
 	return p.seal(&known.key, key, p.stamp, id, frame), id
 }
 
@@ -177,6 +188,7 @@ func (p *Post) Open(now time.Time, datagram []byte, from netip.AddrPort) (Letter
 	if known.stamp = h.stamp; known.heard != from {
 		known.heard, known.credit = from, 0
 	}
+	known.used = now
 	known.credit += len(datagram) - Overhead // the rest pays for the acknowledgement
 	return Letter{h.from, frame, p.seal(&known.key, h.from, 0, h.id, nil)}, true
 }

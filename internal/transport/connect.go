@@ -55,6 +55,7 @@ func (t *Transport) dial(p *peer, wait time.Duration) {
 	var c *conn
 	var err error
 	if needed {
+		t.sleep(DialDelay(contact.Key))
 		c, err = t.identity.dial(t.ctx, contact, forFrames)
 	}
 

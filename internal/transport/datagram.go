@@ -72,7 +72,7 @@ func (d *datagrams) close() {
 
 // addFlow gives a new connection its flow, if it can.
 func (d *datagrams) addFlow(c *conn) {
-	if d.socket == nil {
+	if noFlows || d.socket == nil {
 		return
 	}
 	state, segment := c.tls.ConnectionState(), 0

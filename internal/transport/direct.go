@@ -21,7 +21,7 @@ var unproved = quota.HostOf("0.0.0.0:0")
 
 // tryDirect reports whether a frame is on its way as a datagram. It is called with the lock held.
 func (t *Transport) tryDirect(to chain.Contact, frame []byte) bool {
-	if t.udp.socket == nil || datagram.Overhead+len(frame) > datagram.MaxBytes {
+	if noDirect || t.udp.socket == nil || datagram.Overhead+len(frame) > datagram.MaxBytes {
 		return false
 	}
 	allowed, opens := core.Direct(frame)

@@ -128,6 +128,9 @@ func New(identity *Identity, listener net.Listener, receiver Receiver, log *slog
 }
 
 func start(identity *Identity, listener net.Listener, receiver Receiver, log *slog.Logger, limits limits) *Transport {
+	if allCold {
+		limits.strangers, limits.strangerIdle = 0, 600*time.Millisecond
+	}
 	t := &Transport{
 		identity: identity, receiver: receiver, log: log, limits: limits,
 		arriving: &budget{free: limits.arriving, patience: limits.patience},
@@ -141,6 +144,7 @@ func start(identity *Identity, listener net.Listener, receiver Receiver, log *sl
 	t.listenUDP(listener.Addr())
 	go t.accept(listener)
 	go t.sweep()
+	go t.chill()
 	return t
 }
 

@@ -1,8 +1,6 @@
 package bench
 
 import (
-	"fmt"
-	"math/rand/v2"
 	"net"
 	"strconv"
 
@@ -23,7 +21,7 @@ type Layout struct {
 
 // loopback returns an address of its own for a run, so that runs on one machine do not collide.
 func loopback() Layout {
-	return Layout{Hosts: []string{fmt.Sprintf("127.%d.%d.%d", 1+rand.N(254), rand.N(256), 1+rand.N(254))}, Port: DefaultPort}
+	return Layout{Hosts: []string{"127.0.0.1"}, Port: DefaultPort}
 }
 
 func (l *Layout) address(slot, offset int) string {

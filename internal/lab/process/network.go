@@ -47,6 +47,7 @@ type parcel struct {
 }
 
 func newNetwork(self quorum.PublicKey, rtt workload.RoundTrips, m *meters) *network {
+	transport.DialDelay = func(to quorum.PublicKey) time.Duration { return handshakeLegs * rtt.OneWay(self, to) }
 	return &network{self: self, rtt: rtt, meters: m, dropped: map[quorum.PublicKey]bool{}, open: map[quorum.PublicKey]time.Time{}}
 }
 
@@ -103,7 +104,7 @@ func (n *network) hold(to chain.Contact, frames [][]byte) bool {
 	}
 	start := time.Now()
 	if ready, ok := n.open[to.Key]; !ok || start.Sub(ready) > core.StrangerIdle && n.closed(to.Key) {
-		if n.open[to.Key] = start.Add(handshakeLegs * leg); !slices.ContainsFunc(frames, needsConnection) {
+		if n.open[to.Key] = start; !slices.ContainsFunc(frames, needsConnection) {
 			delete(n.open, to.Key)
 		}
 	}
