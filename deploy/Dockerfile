@@ -14,7 +14,7 @@ USER 65532:65532
 # The node's directory is then /data/lanternet/node.
 ENV XDG_DATA_HOME=/data
 VOLUME /data
-EXPOSE 7420 7420/udp 7421
+EXPOSE 7420 7421
 # SIGTERM would give up the seat at every restart.
 STOPSIGNAL SIGINT
 ENTRYPOINT ["/lanternet"]

@@ -52,7 +52,8 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 ## The edges
 
 - [Transport, and the node's loop](transport.md)
-- [Datagrams beside the connection](datagrams.md)
+- [Datagrams beside the connection](datagrams.md), since removed
+- [What goes direct takes TLS](direct.md)
 - [Storage](storage.md)
 - [Rolling upgrades](upgrades.md)
 - [Memory, and garbage](memory.md)

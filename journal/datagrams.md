@@ -1,5 +1,7 @@
 # Datagrams beside the connection
 
+**These were removed**, once they had been [measured on whole nodes](direct.md#datagrams-beside-busy-connections). The code is at f90c198.
+
 ## The problem
 
 On the stand-in's machines, packets cost about as much as the nodes that sent them. Half of those packets carry nothing: two members write to each other a few times a second, and TCP waits only 40 ms

@@ -23,9 +23,10 @@ const (
 	WriteTimeout = 30 * time.Second
 )
 
-// A driver keeps connections to no more than Strangers strangers, but closes none that was used within StrangerIdle,
-// since an answer may be due on it. With those of its section and its neighbours, a node then has under 300.
+// A driver keeps connections to no more than Near nodes of its own section and its neighbours, and Strangers
+// others, which makes under 300. But it closes none that was used within StrangerIdle, since an answer may be due on it.
 const (
-	Strangers    = 128
+	Near         = 192
+	Strangers    = 96
 	StrangerIdle = 2 * time.Second
 )

@@ -63,7 +63,7 @@ func (c *Conn) read(fd uintptr, p []byte) (int, error) {
 	if c.arrivals == nil {
 		return Read(fd, p)
 	}
-	n, _, stamp, err := receive(fd, p)
+	n, stamp, err := receive(fd, p)
 	if n <= 0 {
 		return n, err
 	}

@@ -1,7 +1,6 @@
 package rawio
 
 import (
-	"net/netip"
 	"syscall"
 	"time"
 
@@ -37,28 +36,11 @@ func Direct(fd uintptr) error {
 // ReadCached never reads on macOS, which cannot promise not to wait.
 func ReadCached(uintptr, []byte, int64) bool { return false }
 
-func sendTo(fd uintptr, p []byte, host netip.Addr, port uint16, v4 bool) {
-	var to unix.Sockaddr = &unix.SockaddrInet6{Addr: host.As16(), Port: int(port)}
-	if v4 {
-		to = &unix.SockaddrInet4{Addr: host.As4(), Port: int(port)}
-	}
-	_ = unix.Sendto(int(fd), p, 0, to)
-}
-
 func askForStamps(uintptr) {}
 
 func sinceReadable(uintptr) time.Duration { return 0 }
 
-func receive(fd uintptr, p []byte) (n int, port uint16, stamp time.Time, err error) {
-	n, err = transfer(func(fd int, p []byte) (int, error) {
-		n, from, err := unix.Recvfrom(fd, p, 0)
-		switch from := from.(type) {
-		case *unix.SockaddrInet4:
-			port = uint16(from.Port)
-		case *unix.SockaddrInet6:
-			port = uint16(from.Port)
-		}
-		return n, err
-	}, fd, p)
-	return n, port, stamp, err
+func receive(fd uintptr, p []byte) (n int, stamp time.Time, err error) {
+	n, err = Read(fd, p)
+	return n, stamp, err
 }

@@ -7,8 +7,6 @@
 package rawio
 
 import (
-	"encoding/binary"
-	"net/netip"
 	"syscall"
 	"time"
 	"unsafe"
@@ -55,19 +53,6 @@ func ReadCached(fd uintptr, p []byte, offset int64) bool {
 	return errno == 0 && int(n) == len(p)
 }
 
-func sendTo(fd uintptr, p []byte, host netip.Addr, port uint16, v4 bool) {
-	var to [unix.SizeofSockaddrInet6]byte // the family, the port, and then the host
-	binary.BigEndian.PutUint16(to[2:], port)
-	if mapped := host.As16(); v4 {
-		binary.NativeEndian.PutUint16(to[:], unix.AF_INET)
-		copy(to[4:], mapped[12:])
-	} else {
-		binary.NativeEndian.PutUint16(to[:], unix.AF_INET6)
-		copy(to[8:], mapped[:])
-	}
-	_, _, _ = syscall.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), 0, uintptr(unsafe.Pointer(&to)), uintptr(len(to)))
-}
-
 // askForStamps may fail, and then reads bring no timestamp.
 func askForStamps(fd uintptr) {
 	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
@@ -81,27 +66,26 @@ func sinceReadable(fd uintptr) time.Duration {
 	return time.Duration(info.Last_data_recv) * time.Millisecond
 }
 
-// receive reads from a socket. It returns the port that a datagram came from, and when the last packet that it read from arrived.
-func receive(fd uintptr, p []byte) (n int, port uint16, stamp time.Time, err error) {
-	var from [unix.SizeofSockaddrInet6]byte
+// receive reads from a socket. It returns when the last packet that it read from arrived.
+func receive(fd uintptr, p []byte) (n int, stamp time.Time, err error) {
 	var control struct {
 		header unix.Cmsghdr
 		stamp  unix.Timespec
 	}
 	vector := unix.Iovec{Base: unsafe.SliceData(p)}
 	vector.SetLen(len(p))
-	message := unix.Msghdr{Name: &from[0], Namelen: uint32(len(from)), Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
+	message := unix.Msghdr{Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
 	message.SetControllen(int(unsafe.Sizeof(control)))
 	for {
 		n, _, errno := syscall.RawSyscall(unix.SYS_RECVMSG, fd, uintptr(unsafe.Pointer(&message)), 0)
 		if errno == syscall.EINTR {
 			continue
 		} else if errno != 0 {
-			return 0, 0, stamp, errno
+			return 0, stamp, errno
 		}
 		if control.header.Level == unix.SOL_SOCKET && control.header.Type == unix.SCM_TIMESTAMPNS {
 			stamp = time.Unix(control.stamp.Unix())
 		}
-		return int(n), binary.BigEndian.Uint16(from[2:]), stamp, nil
+		return int(n), stamp, nil
 	}
 }

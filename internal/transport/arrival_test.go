@@ -21,7 +21,7 @@ func TestAFrameDoesNotWaitWhileItsPeerIsPaused(t *testing.T) {
 	exchange(t, a, b, nil)
 	b.Pause(a.contact.Key, time.Hour)
 	before := b.Stats().Received
-	a.Send(b.contact, [][]byte{random(2 * maxDatagram)})
+	a.Send(b.contact, [][]byte{random(32 << 10)})
 	eventually(t, "its start is read", func() bool { return b.Stats().Received > before })
 	resumed := time.Now()
 	b.Pause(a.contact.Key, 0)

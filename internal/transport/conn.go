@@ -10,16 +10,13 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/flow"
 	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/quorum"
 )
 
 const (
 	headerBytes = 4
-	// resentFlag is set in the length of a datagram that comes on the connection.
-	resentFlag = 1 << 31
-	// goodbyeFlag is set in that of a goodbye: see strangers.go.
+	// goodbyeFlag is set in the length of a goodbye: see strangers.go.
 	goodbyeFlag = 1 << 30
 	// chunkBytes is the most that is encrypted ahead of the socket. It fits a message of the largest size.
 	chunkBytes = 96 << 10
@@ -49,9 +46,7 @@ type conn struct {
 	// These belong to the transport's lock.
 	host quota.Host
 	born time.Time
-	used uint64     // when a frame was last sent on it, by the count of all bytes sent; zero if never
-	flow *flow.Flow // nil without UDP
-	port uint16     // the peer's, for UDP
+	used uint64 // when a frame was last sent on it, by the count of all bytes sent; zero if never
 }
 
 // touch notes traffic.
@@ -73,7 +68,7 @@ func (c *conn) read(arriving *budget, await func(c *conn, size int), deliver fun
 			return err
 		}
 		header := binary.BigEndian.Uint32(c.header[:])
-		size := header &^ (resentFlag | goodbyeFlag)
+		size := header &^ goodbyeFlag
 		if size > core.MaxFrame {
 			return fmt.Errorf("a frame of %d bytes is too large", size)
 		}

@@ -164,7 +164,6 @@ func (t *Transport) serve(c *conn) {
 	t.handshaken.Add(1)
 	c.socket.received, c.socket.sent = &t.received, &t.sent
 	t.conns[c] = struct{}{}
-	t.udp.addFlow(c)
 	replaced := t.adopt(p, c)
 	t.pump(p)
 	// A fresh goroutine sheds the deep stack that the handshake grew.
@@ -176,11 +175,8 @@ func (t *Transport) serve(c *conn) {
 		t.ended(p, c, c.read(t.arriving, t.await, func(it item) {
 			if it.flag == goodbyeFlag {
 				t.hearGoodbye(p, c, it.data)
-				return
-			}
-			if t.stay(p, c); it.flag == resentFlag {
-				t.takeDatagram(it.data, 0, c, c.socket.arrivals)
 			} else {
+				t.stay(p, c)
 				t.deliver(c.peer, it.data, c.socket.arrivals)
 			}
 		}))
@@ -230,7 +226,6 @@ func (t *Transport) ended(p *peer, c *conn, cause error) {
 	c.close()
 	t.mu.Lock()
 	delete(t.conns, c)
-	t.udp.dropFlow(c)
 	// Nothing was in flight on a connection that either end closed for idleness, or after a goodbye.
 	lost := p.conn == c && c.idle.Load() < idleSweeps-2 && !c.leaving.Load() && t.ctx.Err() == nil
 	switch c {

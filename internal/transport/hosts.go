@@ -95,14 +95,6 @@ func (t *Transport) admit(c *conn, size int) time.Duration {
 	return min(wait, 4*pauseCheck)
 }
 
-// takes reports whether a datagram of c's flow is taken, which came by itself or was resent on a connection.
-func (c *conn) takes(on *conn) bool {
-	if on == nil {
-		return c.pause() <= 0
-	}
-	return on.peer == c.peer
-}
-
 // mayGreet charges a host for a handshake and says when to begin it, unless the host has had too many.
 func (t *Transport) mayGreet(host quota.Host) (after time.Duration, ok bool) {
 	t.mu.Lock()

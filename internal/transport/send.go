@@ -26,7 +26,7 @@ type peer struct {
 	retryAt time.Time
 }
 
-// item is a frame, a whole datagram that is being sent again, or a goodbye.
+// item is a frame or a goodbye.
 type item struct {
 	data []byte
 	flag uint32 // of its header
@@ -53,9 +53,7 @@ func (t *Transport) Send(to chain.Contact, frames [][]byte) {
 		p.contact = to
 	}
 	for _, frame := range frames {
-		if !t.tryFlow(p, frame) {
-			t.enqueue(p, item{data: frame})
-		}
+		t.enqueue(p, item{data: frame})
 	}
 	t.pump(p)
 }

@@ -9,7 +9,8 @@ import (
 )
 
 // A leader deals with the leaders of any number of distant sections, each now and then. So a node keeps only
-// so many connections to strangers, and asks those that have been idle longest whether it may hang up.
+// so many connections to strangers, and so many to others, of which a deep section has hundreds.
+// It asks those that have been idle longest whether it may hang up.
 //
 // It asks with a goodbye, which counts the frames that it has received, and then writes no more. If the peer
 // has sent just so many, nothing is in flight either way, and the peer closes. Otherwise the frame that is on its
@@ -30,13 +31,18 @@ func (t *Transport) Connected(key quorum.PublicKey) bool {
 	return p != nil && p.conn != nil
 }
 
-// trim says goodbye on the connections to strangers that are too many.
+// trim says goodbye on the connections that are too many. Strangers are counted apart, so that they can crowd out only each other.
 func (t *Transport) trim() {
+	t.trimTo(t.limits.strangers, false)
+	t.trimTo(t.limits.near, true)
+}
+
+func (t *Transport) trimTo(limit int, kept bool) {
 	t.mu.Lock()
 	var idle []*peer
-	surplus, before := -t.limits.strangers, time.Now().Add(-t.limits.strangerIdle).UnixNano()
+	surplus, before := -limit, time.Now().Add(-t.limits.strangerIdle).UnixNano()
 	for _, p := range t.peers {
-		if p.kept || p.conn == nil || p.conn.leaving.Load() {
+		if p.kept != kept || p.conn == nil || p.conn.leaving.Load() {
 			continue
 		}
 		if surplus++; p.conn.active.Load() < before && p.waiting+p.writing == 0 && p.spare == nil {

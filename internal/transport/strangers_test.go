@@ -73,3 +73,15 @@ func TestGoodbyesThatCrossFramesLoseNothing(t *testing.T) {
 	}
 	t.Log(a.Stats().Handshakes, "handshakes")
 }
+
+func TestThoseWhoAreNoStrangersHaveALimitOfTheirOwn(t *testing.T) {
+	a := newParty(t, func(l *limits) { l.near, l.strangerIdle = 2, 0 })
+	for range 6 {
+		friend := newParty(t, nil)
+		a.Keep(friend.contact.Key)
+		exchange(t, a, friend, []byte("hello"))
+	}
+	if eventually(t, "two are left", func() bool { a.trim(); return a.Stats().Connections == 2 }); len(a.lost) > 0 {
+		t.Error("a loss was reported")
+	}
+}

@@ -3,8 +3,8 @@
 // Each side proves its node key in the handshake, and its certificate names
 // its wire version and network. After that a frame is a four-byte big-endian
 // length and as many bytes. A pair of nodes shares one connection, made when
-// either first has something to say, and nothing is sent to keep it alive. While it
-// is busy, its small frames go beside it as UDP datagrams: see package flow.
+// either first has something to say, and nothing is sent to keep it alive.
+// Only so many are kept: see strangers.go.
 //
 // Delivery is best effort. No peer can make Send wait, or make the transport
 // hold more memory than the limits below allow.
@@ -58,8 +58,8 @@ type limits struct {
 	// A connection is closed after idleSweeps sweeps without traffic.
 	sweep time.Duration
 	// See core.Strangers.
-	strangers    int
-	strangerIdle time.Duration
+	strangers, near int
+	strangerIdle    time.Duration
 }
 
 func defaultLimits() limits {
@@ -67,7 +67,7 @@ func defaultLimits() limits {
 		queueFloor: core.QueueFloor, queuePeer: core.QueuePeer, queueAll: core.QueueAll,
 		arriving: 2 * core.MaxFrame, patience: 2 * time.Second,
 		inbound: 1024, handshakes: 256, dials: 1024,
-		sweep: time.Minute, strangers: core.Strangers, strangerIdle: core.StrangerIdle,
+		sweep: time.Minute, strangers: core.Strangers, near: core.Near, strangerIdle: core.StrangerIdle,
 	}
 }
 
@@ -108,7 +108,6 @@ type Transport struct {
 	dials      []*dial // oldest first
 	probes     int
 	queued     int
-	udp        datagrams
 }
 
 // Stats are a transport's counters and gauges.
@@ -136,7 +135,6 @@ func start(identity *Identity, listener net.Listener, receiver Receiver, log *sl
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	t.ctx, t.stop = ctx, func() { cancel(); _ = listener.Close() }
-	t.listenUDP(listener.Addr())
 	go t.accept(listener)
 	go t.sweep()
 	return t
@@ -145,7 +143,6 @@ func start(identity *Identity, listener net.Listener, receiver Receiver, log *sl
 // Close drops all connections. It does not wait for calls to the Receiver to return.
 func (t *Transport) Close() {
 	t.stop()
-	t.udp.close()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for c := range t.conns {

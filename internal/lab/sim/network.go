@@ -218,14 +218,19 @@ func (p *process) accept(c *conn) {
 	}
 }
 
-// trim closes the idlest connections to strangers, while a process has too many. The goodbye takes no time here.
+// trim closes the idlest connections, while a process has too many of either kind. The goodbye takes no time here.
 func (n *Node) trim(p *process) {
-	if len(p.conns) <= core.Strangers {
+	n.trimTo(p, core.Strangers, false)
+	n.trimTo(p, core.Near, true)
+}
+
+func (n *Node) trimTo(p *process, limit int, kept bool) {
+	if len(p.conns) <= limit {
 		return
 	}
-	strangers := slices.DeleteFunc(slices.Collect(maps.Values(p.conns)), func(c *conn) bool { return c.kept })
-	slices.SortFunc(strangers, func(a, b *conn) int { return cmp.Or(cmp.Compare(a.used, b.used), a.peer.index-b.peer.index) })
-	for _, c := range strangers[:max(len(strangers)-core.Strangers, 0)] {
+	conns := slices.DeleteFunc(slices.Collect(maps.Values(p.conns)), func(c *conn) bool { return c.kept != kept })
+	slices.SortFunc(conns, func(a, b *conn) int { return cmp.Or(cmp.Compare(a.used, b.used), a.peer.index-b.peer.index) })
+	for _, c := range conns[:max(len(conns)-limit, 0)] {
 		if now := n.host.now; now-c.used > core.StrangerIdle && c.clear < now && c.queued == 0 {
 			n.host.reach(c.peer.host, func() { n.hearGoodbye(p, c) })
 		}
