@@ -26,7 +26,7 @@ unit:
 	go test -timeout 30m ./...
 
 # The packages that start goroutines or share state between them. The protocol does neither, and the simulator only in its lanes.
-CONCURRENT := ./client ./quorum $(addprefix ./internal/,admin api/... checkpoint doctor flow gateway genesis localnet node quota rawio store transport web lab/dedup lab/process)
+CONCURRENT := ./client ./quorum $(addprefix ./internal/,admin api/... checkpoint doctor gateway genesis localnet node quota rawio store transport web lab/dedup lab/process)
 
 race: ## Run the tests of concurrent code under the race detector, which needs a C compiler
 	go test -race -timeout 30m $(CONCURRENT)

@@ -45,6 +45,11 @@ type rig struct {
 
 func newRig(t *testing.T, id clientcore.Identity, entropy uint64) *rig {
 	t.Helper()
+	return newRigOf(t, seats, id, entropy)
+}
+
+func newRigOf(t *testing.T, seats int, id clientcore.Identity, entropy uint64) *rig {
+	t.Helper()
 	r := &rig{T: t, id: &id, now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)}
 	r.chain, id.Secret = chaintest.New(chaintest.Config{Seats: seats, Founded: r.now}), quorum.NewSecret([32]byte{1})
 	var err error

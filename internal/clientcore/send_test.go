@@ -62,6 +62,22 @@ func TestAClientThatIsToldToWaitCallsOthersSlowlyAndThenSeldom(t *testing.T) {
 	}
 }
 
+// Calls that come sooner are a load on a section that may be full, and later ones miss P4 if eight members lie.
+func TestAClientThatIsToldToWaitCallsAFullSizedSectionInPairs(t *testing.T) {
+	r := newRigOf(t, 25, clientcore.Identity{Resend: time.Second}, 1)
+	r.backlog(0, 1)
+	var seconds []int
+	for start := r.now; r.now.Sub(start) < 70*time.Second; r.wait(10 * time.Millisecond) {
+		for len(seconds) < len(r.offered()) {
+			r.answer(len(seconds), call.Waiting{})
+			seconds = append(seconds, int(r.now.Sub(start).Round(time.Second)/time.Second))
+		}
+	}
+	if want := []int{0, 4, 4, 11, 11, 18, 18, 25, 25, 45, 65}; !slices.Equal(seconds, want) {
+		t.Errorf("it called at %v s, want %v", seconds, want)
+	}
+}
+
 func TestAFullSectionHoldsBackTheOtherStreamsOldestFirst(t *testing.T) {
 	r := newRig(t, clientcore.Identity{Resend: time.Minute}, 1)
 	all := r.backlog(0, 1)

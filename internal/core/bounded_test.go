@@ -37,11 +37,13 @@ func TestWithRepliesFrozenANodeSendsNoMoreForALargerBacklog(t *testing.T) {
 	for name, c := range map[string]struct {
 		seat, hears int // it hears so many of the first nodes
 		backlog     func(w *network, n *node, count int)
+		restarts    bool // it then cannot catch up, and so claims nothing
 	}{
-		"calls at a leader that hears nobody":         {0, 0, calls},
-		"calls at a leader that hears its section":    {0, seats, calls},
-		"calls at a member that hears nobody":         {2, 0, calls},
-		"accepted mail at a member that hears nobody": {2, 0, (*network).hoard},
+		"calls at a leader that hears nobody":           {0, 0, calls, false},
+		"calls at a leader that hears its section":      {0, seats, calls, false},
+		"calls at a member that hears nobody":           {2, 0, calls, false},
+		"accepted mail at a member that hears nobody":   {2, 0, (*network).hoard, false},
+		"accepted mail at a restarted leader, likewise": {0, 0, (*network).hoard, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -57,12 +59,14 @@ func TestWithRepliesFrozenANodeSendsNoMoreForALargerBacklog(t *testing.T) {
 					}
 					return from == n && to == n.Key || slices.Contains(w.nodes[:c.hears], from) && slices.Contains(w.nodes[:c.hears], w.node(to))
 				}
-				c.backlog(w, n, backlog)
+				if c.backlog(w, n, backlog); c.restarts {
+					w.start(n)
+				}
 				delete(counts, "*peer.Forward")
 				w.run(time.Minute)
 				return counts
 			}
-			if small, large := sent(1000), sent(10_000); !maps.Equal(small, large) || small["claims"] == 0 {
+			if small, large := sent(1000), sent(10_000); !maps.Equal(small, large) || (small["claims"] == 0) != c.restarts {
 				t.Errorf("in a minute it sent %v for 1,000, and %v for 10,000", small, large)
 			}
 		})

@@ -291,3 +291,36 @@ func TestNewMailIsFreeAndForgedMailIsDear(t *testing.T) {
 		t.Errorf("the charges were %v and %v", member.charged[host(1)], member.charged[host(2)])
 	}
 }
+
+// The box is due for a second try just as a message that came meanwhile is being witnessed with it.
+func TestAReaderGetsItsMailOnceAfterWitnessesHaveFailed(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0)
+	member, owner := w.monitor(w.nodes[0]), secret("owner")
+	s, declining := w.fill(owner, 2)[0], true
+	var held []frame
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		switch m := m.(type) {
+		case *peer.Vote:
+			held = append(held, frame{from.Key, to, peer.Encode(m)})
+			return false
+		case *peer.Propose:
+			for _, other := range w.nodes[1:] {
+				if declining {
+					w.send(other.Key, member.Key, &peer.Decline{Round: m.Round, Objections: []peer.Objection{{Ground: peer.Unfit}}})
+				}
+			}
+		}
+		return true
+	}
+	id := member.read(host(1), owner, 0)
+	w.run(100 * time.Millisecond)
+	declining = false
+	parcel, source := peer.Parcel{Messages: s.write(1, 1)}, w.nodes[1].Key
+	w.tell(member.node, source, certified(source, 0, parcel, nil, *w.attest(mail.Outbox, s))...)
+	w.run(1500 * time.Millisecond)
+	w.pass, w.flying = nil, held
+	if got, caughtUp := member.drain(id); len(got) != 3 || !caughtUp {
+		t.Errorf("the reader got %d messages, and caught up: %v", len(got), caughtUp)
+	}
+}

@@ -65,9 +65,11 @@ func TestSilentRelaysAreGoneRound(t *testing.T) {
 	if seen := send(4*time.Second, silence); seen.parcels != 1 {
 		t.Errorf("with both hops silent: %+v", seen)
 	}
-	w.run(15 * time.Second) // in which each member looks at its hops
 	if seen := send(time.Second, silence); seen.offers > 0 {
 		t.Errorf("once that is known: %+v", seen)
+	}
+	if seen := send(time.Second, silence); seen != (traffic{parcels: 2}) {
+		t.Errorf("once the new hops are known: %+v", seen)
 	}
 }
 
@@ -108,7 +110,7 @@ func TestAParcelThatIsOnlySlowIsNotSentAgain(t *testing.T) {
 	w.run(2500 * time.Millisecond)
 	slow := *seen
 	seen = w.watch(countBodies)
-	if w.run(2 * time.Second); w.outcome(id) != nil || slow.parcels != 2 || seen.parcels+bodies > 0 {
+	if w.run(2 * time.Second); w.outcome(id) != nil || slow.parcels != 2 || seen.parcels+bodies > 0 || slow.offers+seen.offers > 8 {
 		t.Errorf("%+v, then %+v, and %d messages went direct: %v", slow, *seen, bodies, w.outcome(id))
 	}
 }

@@ -187,6 +187,17 @@ test("a member that lies with wait costs 4 s, once", async (t) => {
   assert.deepEqual(calls.map(({ member }) => member), ["member0", "member1", "member2", "member1"]);
 });
 
+test("many streams that a liar has held up do not lead the client back to it", async (t) => {
+  const { calls, backlog, wait } = rig(t);
+  await backlog(roster.length); // so that a step for each would go right round
+  await Promise.all(calls.map((call) => call.say({ waiting: {} })));
+  await wait(4_000);
+  assert.equal(calls.length, 3 * roster.length);
+  await Promise.all(calls.filter(({ member }) => member === "member1").map((call) => call.attest("inbox")));
+  await backlog(1);
+  assert.deepEqual(calls.slice(3 * roster.length).map(({ member }) => member), ["member1"]);
+});
+
 test("a member that repeats an acceptance gains no time", async (t) => {
   const { calls, backlog, wait } = rig(t);
   await backlog(1);

@@ -89,6 +89,14 @@ func mutants() []mutant {
 		"d.Book.Payer(e.slot)", "allowance.Account{}",
 		inPackage("core", "DoesNotBury"), "not in the member's first turn",
 	}, {
+		"orphaned mail: stuffed streams bury it", "internal/delivery/retry.go",
+		"d.Book.Payer(e.slot)", "allowance.Account{}",
+		simulated("TestThousandsOfStuffedStreams"), "the mail took .*, which is over",
+	}, {
+		"orphaned mail: nobody takes it over", "internal/delivery/desk.go",
+		"d.planTurn()", "",
+		simulated("TestStuffedOutboxesBury/stuff$"), "P4 at",
+	}, {
 		"always attaching the last link", "internal/atlas/told.go",
 		"theirs, ours chain.Ref) []chain.Link {", "theirs, ours chain.Ref) []chain.Link {\nkey, _ := a.Lookup(ours.ID)\nparents, _ := a.Parents(key.Key)\ntheirs = parents[0].Ref",
 		silent, "P5 at",

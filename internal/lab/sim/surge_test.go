@@ -29,6 +29,13 @@ func TestAPartitionCausesNoSurgeOfFrames(t *testing.T) {
 // Nobody resends, and after the heal only a wide packet gets past the black holes.
 func TestMailGetsPastBlackHolesThoughItsCoordinatorHasGone(t *testing.T) {
 	t.Parallel()
+	t.Run("a new sender", func(t *testing.T) { pastBlackHoles(t, false) })
+	t.Run("a sender that knows its section", func(t *testing.T) { pastBlackHoles(t, true) })
+}
+
+// A sender that does not know its section cannot find it during the partition, so then there is no coordinator to die.
+func pastBlackHoles(t *testing.T, known bool) {
+	t.Parallel()
 	const depth = 5
 	setup := network(sim.Full(), scale(13, 25), lopsided(depth)...)
 	setup.Params.MinSeats, setup.Params.SplitSeats = scale(7, 20), scale(9, 22)
@@ -36,13 +43,21 @@ func TestMailGetsPastBlackHolesThoughItsCoordinatorHasGone(t *testing.T) {
 	turn(w, attack.BlackHole, func(members int) int { return underAThird(members) - 1 })
 	w.Run(30 * time.Second)
 	sender := w.NewApp(sim.Prefix(strings.Repeat("0", depth)))
+	mortal := func(n *sim.Node) bool { return n != nil && !n.Hostile() && !n.Anchor() }
+	for tries := 0; known && !mortal(sender.Coordinator()) && tries < 20; tries++ {
+		sender = w.NewApp(sim.Prefix(strings.Repeat("0", depth)))
+		sender.Open(sender).Send(1, 100)
+		w.Drain()
+	}
 	cut := w.Partition(slices.DeleteFunc(w.Nodes(), func(n *sim.Node) bool { return slices.Contains(w.Members(sender.Address), n) })...)
 	for i := range 8 {
 		sender.Open(w.NewApp(sim.Prefix(strings.Repeat("1", depth-i%3)))).Send(1, 100)
 	}
 	w.Run(20 * time.Second)
-	if coordinator := sender.Coordinator(); coordinator != nil && !coordinator.Hostile() && !coordinator.Anchor() {
+	if coordinator := sender.Coordinator(); mortal(coordinator) {
 		coordinator.Crash()
+	} else if known {
+		t.Fatal("no coordinator has died, so the test would prove nothing")
 	}
 	cut.Heal()
 	start := w.Now()
