@@ -22,6 +22,8 @@ import (
 const (
 	// A busy member believes a leader that says to wait, but even so serves one call itself in this time.
 	floorEvery = 20 * time.Second
+	// A round for one call costs as much as one for a hundred. So if the leader is getting calls accepted, members take turns at that, each for floorTurn.
+	floorTurn = 5 * time.Second
 	// maxForwarded bounds the sends of one stream that a member may have waiting at its leader.
 	maxForwarded = 256
 )
@@ -30,7 +32,8 @@ const (
 type deferral struct {
 	servedBy quorum.PublicKey // the last leader to have a call accepted
 	servedAt time.Time
-	floorAt  time.Time // when the node last served a call although it was busy and told to wait
+	delay    peer.Delay // the leader's last word, which is likely to be its next
+	floorAt  time.Time  // when the node last served a call although it was busy and told to wait
 }
 
 // route passes a send to the leader, unless it is for this node to take.
@@ -47,15 +50,18 @@ func (d *Desk) route(s *send) {
 	d.Env.Send(leader, &peer.Forward{Messages: s.messages, Host: s.address, Knows: destination, WantsTrail: d.lacksTrail(s.errand, destination)})
 	d.Env.Set(&s.timer, d.Env.Timeout(), func() { d.unanswered(s) })
 	if d.slow() {
-		d.wait(s, peer.Slow)
+		d.wait(s, d.deferral.delay)
 	}
 }
 
 // slow reports whether a client would take this node for silent before its messages could be accepted.
 func (d *Desk) slow() bool {
 	_, serving := d.Atlas.Serving()
-	return !serving || d.Rounds.Stalled() || lag.Stretch(d.Env.Lag()) > lag.Timeout(0)/4
+	return !serving || d.Rounds.Stalled() || d.loaded()
 }
+
+// loaded reports whether the lag alone makes the node slow.
+func (d *Desk) loaded() bool { return lag.Stretch(d.Env.Lag()) > lag.Timeout(0)/4 }
 
 // Forward takes a call that a member has passed on. It has checked the signatures, and this node will when their turn comes.
 func (d *Desk) Forward(from quorum.PublicKey, m *peer.Forward) {
@@ -94,7 +100,7 @@ func (d *Desk) Deferred(from quorum.PublicKey, m *peer.Deferred) {
 			s.leader = quorum.PublicKey{}
 			d.enqueue(s)
 		default:
-			s.deferred = true
+			s.deferred, d.deferral.delay = true, m.Delay
 			d.wait(s, m.Delay)
 		}
 	}
@@ -102,7 +108,7 @@ func (d *Desk) Deferred(from quorum.PublicKey, m *peer.Deferred) {
 
 // unanswered is for a forwarded send that is not accepted after a timeout.
 func (d *Desk) unanswered(s *send) {
-	d.wait(s, peer.Slow)
+	d.wait(s, d.deferral.delay)
 	if leader := d.Leaders.Leader().Key; leader != s.leader && leader != d.Env.Self.Key {
 		d.route(s)
 		return
@@ -110,7 +116,7 @@ func (d *Desk) unanswered(s *send) {
 	if !s.deferred {
 		d.Leaders.Check(s.leader)
 	}
-	if d.paused() || (s.deferred || d.Env.Busy()) && !d.Leaders.Leads() && !d.overrules(s) {
+	if d.paused() || (s.deferred || d.Env.Peak() > lag.Calm) && !d.Leaders.Leads() && !d.overrules(s) {
 		// On the second, so that the node wakes once for all that wait.
 		next := d.Env.Now.Add(d.Env.Timeout()).Truncate(lag.Timeout(0))
 		d.Env.Set(&s.timer, next.Sub(d.Env.Now), func() { d.unanswered(s) })
@@ -126,13 +132,20 @@ func (d *Desk) overrules(s *send) bool {
 	switch now := d.Env.Now; {
 	case !d.window.open() || d.blocked(s.errand, false):
 		return false
-	case d.Env.Lag() <= lag.Calm:
+	case d.Env.Peak() <= lag.Calm:
 		return true
 	case now.Sub(s.since) < floorEvery || now.Sub(d.deferral.floorAt) < floorEvery:
+		return false
+	case now.Sub(d.deferral.servedAt) < floorEvery && !d.hasFloorTurn():
 		return false
 	}
 	d.deferral.floorAt = d.Env.Now
 	return true
+}
+
+func (d *Desk) hasFloorTurn() bool {
+	roster := d.Atlas.Own().Roster
+	return d.Env.Now.UnixNano()/int64(floorTurn)%int64(len(roster)) == int64(roster.Seat(d.Env.Self.Key))
 }
 
 // Accepted takes an outbox's certificate from the member that has gathered it.
@@ -160,6 +173,9 @@ func (d *Desk) Accepted(from quorum.PublicKey, m *peer.Accepted) {
 	}
 	d.deferral.servedBy, d.deferral.servedAt = from, d.Env.Now
 	for _, s := range slices.Clone(e.sends) {
+		if covers(s) && !s.deferred {
+			d.deferral.delay = peer.Slow
+		}
 		// This node need not have been asked to vote, and must hold the messages if it is ever to offer them.
 		if covers(s) && errors.Is(d.store(s), mail.ErrConflict) {
 			d.refuse(s, mail.ErrConflict)
@@ -181,7 +197,7 @@ func (d *Desk) awaitReceipt(s *send) {
 func (d *Desk) blame(s *send) {
 	served := d.deferral.servedBy == s.leader && !d.deferral.servedAt.Before(s.since)
 	// That is a race which an honest leader may lose, if the machines are busy or its window is full for a moment.
-	fair := !d.Env.Busy()
+	fair := d.Env.Peak() <= lag.Busy
 	if s.deferred {
 		fair = d.Env.Now.Sub(s.since) > floorEvery+2*d.Env.Timeout()
 	}

@@ -174,7 +174,7 @@ func (d *Desk) neglectedAfter() time.Duration { return env.Unhurried + d.deferri
 
 // deferring is how long to leave some work to the member that should be doing it. On
 // busy machines that one is more likely slow than gone, and to do its work again costs most.
-func (d *Desk) deferring(calm time.Duration) time.Duration { return calm + 4*lag.Stretch(d.Env.Lag()) }
+func (d *Desk) deferring(calm time.Duration) time.Duration { return calm + 4*lag.Stretch(d.Env.Peak()) }
 
 // takeTurn offers the outboxes that have been without a receipt for too long. It takes from each account in
 // turn, and by lot within it, or what one member has stuffed in would bury what a dead one has left.

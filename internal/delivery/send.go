@@ -225,6 +225,10 @@ func (d *Desk) accept(e *errand, a *mail.Attestation) {
 
 // wait tells the asker why a send is not accepted yet, unless that would be no news.
 func (d *Desk) wait(s *send, why peer.Delay) {
+	// When the whole network is full, every circuit breaker opens. A client must not go on to its other streams then.
+	if why == peer.Blocked && d.loaded() {
+		why = peer.Full
+	}
 	if s.state >= accepted || s.told && (s.toldFull || why != peer.Full) {
 		return
 	}

@@ -49,8 +49,11 @@ func (e *Env) Lag() time.Duration { return e.Gauge.Read(e.Now) }
 // Busy reports whether the section should take on less.
 func (e *Env) Busy() bool { return e.Lag() > lag.Busy }
 
+// Peak returns the lag to allow for in other nodes.
+func (e *Env) Peak() time.Duration { return e.Gauge.Peak(e.Now) }
+
 // Timeout is how long anything on the message path is waited for at present.
-func (e *Env) Timeout() time.Duration { return lag.Timeout(e.Lag()) }
+func (e *Env) Timeout() time.Duration { return lag.Timeout(e.Peak()) }
 
 // Reply queues an event for a client.
 func (e *Env) Reply(id call.ID, event call.Event, last bool) {

@@ -22,16 +22,22 @@ const (
 	baseTimeout = time.Second
 	// Beyond most, a timeout grows by what so many frames in a row wait. A timeout that stopped growing would add work without end.
 	waitsInARow = 6
-	// One turn moves the node's own lag by at least a weight-th of the way. A long wait leaves
-	// time for few turns, so it moves it further: by half if the way is halfWay. It counts up to longestWait.
+	// One turn moves the node's own lag by a weight-th of the way, and counts for at most onePause, so a single
+	// sync or collection of garbage says little. Long waits in a row leave time for few turns, so
+	// they count up to longestWait, and move it further: by half if the way is halfWay.
 	weight      = 16
-	halfWay     = 2 * time.Second
+	onePause    = baseTimeout / 2
 	longestWait = 5 * time.Second
+	halfWay     = 2 * time.Second
+	// The peak is the highest lag of late, which halves in peakHalfLife, with a margin on what is beyond Calm.
+	peakHalfLife = 5 * time.Second
+	peakMargin   = 3
 )
 
 // Gauge follows one node and its section. The zero Gauge reads zero.
 type Gauge struct {
 	own, section reading
+	highest      reading
 	last         time.Duration    // the wait of the turn before
 	rounds       [3]time.Duration // the median waits in the node's last rounds
 }
@@ -46,16 +52,18 @@ func (r reading) read(now time.Time) time.Duration {
 	return r.lag >> min(max(now.Sub(r.at), 0)/Timeout(r.lag), 63)
 }
 
-// Waited notes how long one of the node's turns had to wait. Only what two in a row have
-// waited counts, so a single pause for a sync or a collection of garbage says nothing.
+// Waited notes how long one of the node's turns had to wait.
 func (g *Gauge) Waited(now time.Time, wait time.Duration) {
 	lag := g.own.read(now)
-	way := min(wait, g.last, longestWait) - lag
-	share := max(1.0/weight, float64(way.Abs())/float64(way.Abs()+halfWay))
+	way, share := min(wait, max(g.last, onePause), longestWait)-lag, 1.0/weight
+	if agreed := min(min(wait, g.last)-lag, way).Abs(); way < 0 || g.last > lag {
+		share = max(share, float64(agreed)/float64(agreed+halfWay))
+	}
 	if since := now.Sub(g.own.at); way < 0 && since > 0 {
 		share = max(share, float64(since)/float64(since+baseTimeout)) // however few turns an idle node takes
 	}
 	g.own, g.last = reading{lag + time.Duration(float64(way)*share), now}, wait
+	g.notePeak(now)
 }
 
 // Voted notes how long a round's proposal waited at each of a quorum. It sorts them.
@@ -64,6 +72,7 @@ func (g *Gauge) Voted(now time.Time, waits []time.Duration) {
 	g.rounds = [...]time.Duration{median(waits), g.rounds[0], g.rounds[1]}
 	rounds := g.rounds
 	g.section = reading{max(min(median(rounds[:]), most), g.section.read(now)/2), now}
+	g.notePeak(now)
 }
 
 func median(waits []time.Duration) time.Duration {
@@ -74,6 +83,26 @@ func median(waits []time.Duration) time.Duration {
 // Read returns the lag.
 func (g *Gauge) Read(now time.Time) time.Duration {
 	return max(g.own.read(now), g.section.read(now))
+}
+
+// Peak returns the lag that others on such machines may have. A kernel is quick to run a process that mostly sleeps, and
+// gives a busy one only its share. So on a full machine a follower waits now and then, while its leader waits all the time.
+// A follower that went by its own lag would keep doing the leader's work over again, and so fill the machine for good.
+func (g *Gauge) Peak(now time.Time) time.Duration {
+	return max(g.Read(now), min(Calm+peakMargin*(g.recent(now)-Calm), most))
+}
+
+func (g *Gauge) notePeak(now time.Time) {
+	if lag := min(g.Read(now), most); lag >= g.recent(now) {
+		g.highest = reading{lag, now}
+	}
+}
+
+// recent returns what is left of the highest lag. It falls in a straight line from one halving to the next.
+func (g *Gauge) recent(now time.Time) time.Duration {
+	since := max(now.Sub(g.highest.at), 0)
+	lag := g.highest.lag >> min(since/peakHalfLife, 63)
+	return lag - lag*(since%peakHalfLife)/(2*peakHalfLife)
 }
 
 // Stretch is how much longer a batch waits at some lag.

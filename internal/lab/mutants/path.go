@@ -49,11 +49,11 @@ func forwardingBugs() []mutant {
 		inPackage("core", "OnItsLeadersWord"), "the client is told",
 	}, {
 		"a calm member that believes its leader", "internal/delivery/forward.go",
-		"case d.Env.Lag() <= lag.Calm:", "case false:",
+		"case d.Env.Peak() <= lag.Calm:", "case false:",
 		inPackage("core", "ACalmMember"), "told to wait",
 	}, {
 		"a busy member that overrules its leader", "internal/delivery/forward.go",
-		"case d.Env.Lag() <= lag.Calm:", "case d.Env.Lag() >= 0:",
+		"case d.Env.Peak() <= lag.Calm:", "case d.Env.Lag() >= 0:",
 		inPackage("core", "ABusyMemberBelieves"), "it has served 10 calls",
 	}, {
 		"a busy member that waits for ever", "internal/delivery/forward.go",
@@ -69,11 +69,11 @@ func forwardingBugs() []mutant {
 		inPackage("core", "HasNoRoomFor"), "the call got",
 	}, {
 		"a busy member that races its leader", "internal/delivery/forward.go",
-		"(s.deferred || d.Env.Busy())", "s.deferred",
+		"(s.deferred || d.Env.Peak() > lag.Calm)", "s.deferred",
 		inPackage("core", "NeitherRacesNorBlames"), "raced its leader",
 	}, {
 		"blaming a leader for losing a race", "internal/delivery/forward.go",
-		"fair := !d.Env.Busy()", "fair := true",
+		"fair := d.Env.Peak() <= lag.Busy", "fair := true",
 		inPackage("core", "NeitherRacesNorBlames"), "passed its leader over",
 	}, {
 		"not checking that a late leader is there", "internal/delivery/forward.go",
@@ -433,7 +433,7 @@ func retriesBugs() []mutant {
 		inPackage("core", "TheMembersTakeTurns"), "did not leave it",
 	}, {
 		"turns that come as soon on busy machines", "internal/delivery/retry.go",
-		"calm + 4*lag.Stretch(d.Env.Lag())", "calm",
+		"calm + 4*lag.Stretch(d.Env.Peak())", "calm",
 		inPackage("core", "ToItsCoordinatorForLonger"), "turns in 22 s",
 	}, {
 		"offering a published certificate unchecked", "internal/delivery/retry.go",
