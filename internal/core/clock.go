@@ -51,21 +51,19 @@ func (n *node) restoreClock(now time.Time) {
 		n.env.Now = n.certain
 	}
 	n.synced = timer.Later(n.env.Now, now)
-	n.advance(now)
+	n.advance(now, 0)
 }
 
-func (n *node) advance(now time.Time) {
-	// A node has chores every third of the silence. A longer gap between turns may be the driver's clock being
-	// changed, and then none of it has passed: whatever was counted would stay when that clock is put right.
-	elapsed := now.Sub(n.driverNow)
-	if elapsed < 0 || elapsed > max(n.env.Net.Params.Silence/3, clockEvery) {
-		elapsed = 0
-	}
+// advance follows the driver's clock. The amount by which that was set does not count as time
+// that has passed, because whatever was counted would stay when the clock is put right.
+func (n *node) advance(now time.Time, set time.Duration) {
+	moved := now.Sub(n.driverNow)
+	elapsed := max(moved-set, 0)
 	slowed := elapsed - elapsed/slew
 	n.driverNow = now
 	n.env.Now = timer.Later(n.env.Now.Add(slowed), now)
 	n.certain = timer.Later(n.certain.Add(slowed), timer.Earlier(n.certain.Add(elapsed), now))
-	n.env.ExpireNonces()
+	n.env.AgeNonces(moved.Abs())
 	if n.env.Now.Sub(n.saved) >= clockEvery {
 		n.saveClock()
 	}

@@ -98,7 +98,8 @@ func start(config Config, store kv.Store, now time.Time) (*node, error) {
 
 // Step implements Machine.
 func (n *node) Step(now time.Time, in Input) {
-	n.advance(now)
+	set, _ := in.(ClockSet)
+	n.advance(now, set.By)
 	n.env.Cause = env.Cause{Since: n.env.Now}
 	switch in := in.(type) {
 	case Frame:
@@ -175,7 +176,7 @@ func (n *node) settle() {
 
 // Flush implements Machine.
 func (n *node) Flush(now time.Time) Effects {
-	n.advance(now)
+	n.advance(now, 0)
 	e := n.env
 	if n.waited > 0 {
 		e.Gauge.Waited(e.Now, n.waited)

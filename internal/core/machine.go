@@ -58,11 +58,18 @@ type Call struct {
 // Leave asks the node to give up its place for good. A restart needs no notice.
 type Leave struct{}
 
-func (Frame) input()   {}
-func (Lost) input()    {}
-func (Reached) input() {}
-func (Call) input()    {}
-func (Leave) input()   {}
+// ClockSet says that the wall clock has moved since the last turn by more than the time that the process
+// saw pass, or by less: it was set, or the machine slept. It must be the first input of its turn.
+type ClockSet struct {
+	By time.Duration
+}
+
+func (ClockSet) input() {}
+func (Frame) input()    {}
+func (Lost) input()     {}
+func (Reached) input()  {}
+func (Call) input()     {}
+func (Leave) input()    {}
 
 // Effects is the work left by one turn. First commit the turn's writes to the
 // store, atomically; if that fails, do nothing else, and stop.

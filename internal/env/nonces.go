@@ -13,13 +13,16 @@ const NonceLifetime = 10 * time.Minute
 
 // nonceBook holds the nonces that the node has drawn and may not have spent, oldest first.
 type nonceBook struct {
-	drawn   []drawnNonce
+	drawn []drawnNonce
+	// clock is how far the driver's clock has moved, in either direction. The node's own time would
+	// not do: when that is ahead, it stands still while the driver's clock jumps to meet it.
+	clock   time.Duration
 	unspent int // how many were, when they were last counted
 }
 
 type drawnNonce struct {
 	*quorum.Nonce
-	expiry time.Time
+	expiry time.Duration
 }
 
 // NewNonce takes the first step of a joint signature. Whoever drops the nonce unused should discard it.
@@ -30,14 +33,15 @@ func (e *Env) NewNonce(cosigner quorum.Cosigner) (*quorum.Nonce, quorum.Commitme
 		n.unspent = len(n.drawn)
 	}
 	nonce, commitment := cosigner.NewNonce(e.Secret)
-	n.drawn = append(n.drawn, drawnNonce{nonce, e.Now.Add(NonceLifetime)})
+	n.drawn = append(n.drawn, drawnNonce{nonce, n.clock + NonceLifetime})
 	return nonce, commitment
 }
 
-// ExpireNonces wipes those that have waited too long. It must run whenever the clock moves, before any input is taken.
-func (e *Env) ExpireNonces() {
+// AgeNonces wipes those that have waited too long. It must run whenever the driver's clock moves, before any input is taken.
+func (e *Env) AgeNonces(by time.Duration) {
 	n := &e.nonces
-	for len(n.drawn) > 0 && !e.Now.Before(n.drawn[0].expiry) {
+	n.clock += min(by, NonceLifetime) // more would make no difference, and could overflow
+	for len(n.drawn) > 0 && n.drawn[0].expiry <= n.clock {
 		n.drawn[0].Discard()
 		n.drawn = n.drawn[1:]
 	}

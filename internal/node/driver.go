@@ -29,6 +29,7 @@ type driver struct {
 	inbox   *inbox
 	calls   *calls
 	file    *networkFile
+	clock   wallClock
 
 	wantSync, tookSync chan struct{}
 
@@ -82,7 +83,7 @@ func (d *driver) run(ctx context.Context, leave <-chan struct{}) (err error) {
 }
 
 func (d *driver) turns(ctx context.Context, alarm *alarm) {
-	alarm.set(now())
+	alarm.set(time.Now())
 	out := courier{driver: d}
 	var inputs []core.Input
 	for {
@@ -131,16 +132,15 @@ func (d *driver) turn(inputs []core.Input) core.Effects {
 			_ = recover()
 		}
 	}()
-	at := now()
+	at, set := d.clock.read()
+	if set != 0 {
+		d.machine.Step(at, core.ClockSet{By: set})
+	}
 	for _, in := range inputs {
 		d.machine.Step(at, in)
 	}
 	return d.machine.Flush(at)
 }
-
-// now is the wall clock alone, which goes on while the machine sleeps, as a key's
-// lifetime does. The protocol itself copes with its being set back.
-func now() time.Time { return time.Now().Round(0) }
 
 // alarm starts a turn at the time that the machine asks for.
 type alarm struct {

@@ -95,7 +95,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer d.inbox.close()
 	d.guard.Called = config.Seams.Called
 	d.file = newNetworkFile(config.Dir, config.Network, config.Log)
-	if d.machine, err = config.Seams.Machine(config.core(secret, anchor), disk, now()); err != nil {
+	if d.machine, err = config.Seams.Machine(config.core(secret, anchor), disk, d.clock.start()); err != nil {
 		return err
 	}
 	peers := transport.New(identity, config.Peers, config.Seams.Receiver(d.inbox), config.Log)

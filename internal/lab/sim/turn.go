@@ -105,6 +105,10 @@ func (n *Node) countEffects(work *cost.Work, effects *core.Effects) {
 func (n *Node) compute(inputs []core.Input) (effects core.Effects, sprung *trap) {
 	h, machine, now := n.host, n.machine, n.now()
 	h.running = n
+	if n.skew != n.toldSkew {
+		machine.Step(now, core.ClockSet{By: n.skew - n.toldSkew})
+		n.toldSkew = n.skew
+	}
 	for _, in := range inputs {
 		machine.Step(now, in)
 	}

@@ -134,3 +134,28 @@ func TestJumpsThatAreUndoneLeaveAClockNoFurtherAhead(t *testing.T) {
 		t.Error("the section cannot hand over")
 	}
 }
+
+// No step is longer than a node may sleep between two turns, so its wall clock alone cannot tell them from time passing.
+func TestAClockThatGoesWrongInSmallStepsIsPutRightToo(t *testing.T) {
+	t.Parallel()
+	const step = 8 * time.Second
+	for name, wrongBy := range map[string]func(i int) time.Duration{
+		"always forward": func(i int) time.Duration { return time.Duration(i) * step },
+		"to and fro":     func(i int) time.Duration { return time.Duration(i%2) * step },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := sim.New(network(sim.Full(), 25, "*"))
+			w.Run(10 * time.Second)
+			n := movable(w, w.Members(first("*")))[0]
+			for i := range 600 {
+				n.Skew(wrongBy(i))
+				w.Run(50 * time.Millisecond)
+			}
+			n.Skew(0)
+			if w.Run(15 * time.Minute); !slices.Contains(w.Members(first("*")), n) {
+				t.Error("it has lost its seat, though its clock was wrong for only half a minute")
+			}
+		})
+	}
+}
