@@ -69,7 +69,8 @@ A node's time never ran backwards, so that an expired key stayed expired. It can
 What is lost is small: a node that slept past its key's expiry, and whose clock is set back before it hears of a newer key, takes the old one for live. So did one whose clock was wrong when it woke.
 
 At first a gap between two turns counted as time seen to pass, up to 10 s of it. So each jump that was undone left the node up to 10 s ahead, which it took 80 s to give back.
-That is nothing against a skew of five minutes, but the simulator also draws 4 s, and there two such members stopped a besieged section (seed 2734). A gap that is longer than a node ever sleeps now counts for nothing, as a downtime does.
+That is nothing against a skew of five minutes, but the simulator also draws 4 s, and there two such members stopped a besieged section (seed 2734). Next a gap that was longer than a node ever sleeps counted for nothing, as a downtime does.
+That was [got round](#what-got-round-the-fixes) too. The driver now compares the wall clock with the monotonic one, and tells the machine of each step, so the machine no longer guesses.
 
 Going back restarts the machine in place from its store. Moving the timers alone would leave every remembered time in the future.
 
@@ -103,5 +104,11 @@ Somebody who wrote none of them then attacked each with running code.
 - **Sixty-four tickets fill a section's door**, though their endpoints never answer. A newcomer waited four minutes, until they ran out, where it had waited none. That is open too, and costs only the work.
 - **An old Join passed for an heir's.** A leader could list a node of the absorbed section at the endpoints of any Join that it had ever signed, which somebody else may have by now.
   An heir's request needs no work, so its nonce now holds the first 64 bits of its section's pledge. The reverse replay failed, since members vouch for the digest of the request at their door.
+- **A clock that goes wrong in steps of 8 s.** Each passed for time that had elapsed. After half a minute of them the node was over half an hour ahead (calculated), though its clock was right again, and it was evicted.
+  It was the same when the clock only went to and fro, and was never more than 8 s out. The tests had made only single steps, or steps of an hour. No bound on the gap between turns can tell a step from a sleep,
+  so the input `ClockSet` replaces that bound. It has run in the simulator, and not yet on a machine whose clock was really set.
+- **A client whose clock jumps by five and a half hours** still holds a live key of its own section, so it does not go back, and refuses any other section's key that is over half an hour old. That ends when those are renewed.
+  It is open: if a checkpoint for a live key could set a client's time back, any node could revive the others' expired keys for a client with a slow clock.
+- A member whose Ready no leader got kept its seat by the roll call, and lost it if it answered with another's signature or one for the last key.
 - Keys of small or mixed order, and every second spelling of a point, were refused alike in Go and TypeScript. A key's negative is sound, and a summed signature names its signers for that reason.
 - A spent ticket admitted once more after two members of four had restarted, and not after one had. Two members who ignored 12 of their fellows caused at most 10 handovers in ten minutes.
