@@ -20,9 +20,9 @@ import (
 // with nothing: it checks the answers, and serves the call itself if they do not come.
 
 const (
-	// A busy member believes a leader that says to wait, but even so serves one call itself in this time.
+	// A busy member believes a leader that says to wait, but even so may serve a call itself that has waited this long.
 	floorEvery = 20 * time.Second
-	// A round for one call costs as much as one for a hundred. So if the leader is getting calls accepted, members take turns at that, each for floorTurn.
+	// A round for one call costs as much as one for a hundred. So the members take turns at that, each for floorTurn.
 	floorTurn = 5 * time.Second
 	// maxForwarded bounds the sends of one stream that a member may have waiting at its leader.
 	maxForwarded = 256
@@ -32,8 +32,8 @@ const (
 type deferral struct {
 	servedBy quorum.PublicKey // the last leader to have a call accepted
 	servedAt time.Time
-	delay    peer.Delay // the leader's last word, which is likely to be its next
-	floorAt  time.Time  // when the node last served a call although it was busy and told to wait
+	heldAt   time.Time // when a call last had to wait for the window or a circuit breaker
+	floorAt  time.Time // when the node last served a call although it was busy and told to wait
 }
 
 // route passes a send to the leader, unless it is for this node to take.
@@ -50,7 +50,7 @@ func (d *Desk) route(s *send) {
 	d.Env.Send(leader, &peer.Forward{Messages: s.messages, Host: s.address, Knows: destination, WantsTrail: d.lacksTrail(s.errand, destination)})
 	d.Env.Set(&s.timer, d.Env.Timeout(), func() { d.unanswered(s) })
 	if d.slow() {
-		d.wait(s, d.deferral.delay)
+		d.wait(s, peer.Slow)
 	}
 }
 
@@ -100,7 +100,7 @@ func (d *Desk) Deferred(from quorum.PublicKey, m *peer.Deferred) {
 			s.leader = quorum.PublicKey{}
 			d.enqueue(s)
 		default:
-			s.deferred, d.deferral.delay = true, m.Delay
+			s.deferred = true
 			d.wait(s, m.Delay)
 		}
 	}
@@ -108,7 +108,7 @@ func (d *Desk) Deferred(from quorum.PublicKey, m *peer.Deferred) {
 
 // unanswered is for a forwarded send that is not accepted after a timeout.
 func (d *Desk) unanswered(s *send) {
-	d.wait(s, d.deferral.delay)
+	d.wait(s, peer.Slow)
 	if leader := d.Leaders.Leader().Key; leader != s.leader && leader != d.Env.Self.Key {
 		d.route(s)
 		return
@@ -136,7 +136,7 @@ func (d *Desk) overrules(s *send) bool {
 		return true
 	case now.Sub(s.since) < floorEvery || now.Sub(d.deferral.floorAt) < floorEvery:
 		return false
-	case now.Sub(d.deferral.servedAt) < floorEvery && !d.hasFloorTurn():
+	case !d.hasFloorTurn():
 		return false
 	}
 	d.deferral.floorAt = d.Env.Now
@@ -173,9 +173,6 @@ func (d *Desk) Accepted(from quorum.PublicKey, m *peer.Accepted) {
 	}
 	d.deferral.servedBy, d.deferral.servedAt = from, d.Env.Now
 	for _, s := range slices.Clone(e.sends) {
-		if covers(s) && !s.deferred {
-			d.deferral.delay = peer.Slow
-		}
 		// This node need not have been asked to vote, and must hold the messages if it is ever to offer them.
 		if covers(s) && errors.Is(d.store(s), mail.ErrConflict) {
 			d.refuse(s, mail.ErrConflict)

@@ -225,8 +225,11 @@ func (d *Desk) accept(e *errand, a *mail.Attestation) {
 
 // wait tells the asker why a send is not accepted yet, unless that would be no news.
 func (d *Desk) wait(s *send, why peer.Delay) {
-	// When the whole network is full, every circuit breaker opens. A client must not go on to its other streams then.
-	if why == peer.Blocked && d.loaded() {
+	if why != peer.Slow {
+		d.deferral.heldAt = d.Env.Now
+	}
+	// A client that hears any other reason goes on to its next stream. In a full network that would move its whole backlog into the nodes.
+	if d.loaded() && d.Env.Now.Sub(d.deferral.heldAt) < busyFor {
 		why = peer.Full
 	}
 	if s.state >= accepted || s.told && (s.toldFull || why != peer.Full) {

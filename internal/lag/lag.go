@@ -22,9 +22,8 @@ const (
 	baseTimeout = time.Second
 	// Beyond most, a timeout grows by what so many frames in a row wait. A timeout that stopped growing would add work without end.
 	waitsInARow = 6
-	// One turn moves the node's own lag by a weight-th of the way, and counts for at most onePause, so a single
-	// sync or collection of garbage says little. Long waits in a row leave time for few turns, so
-	// they count up to longestWait, and move it further: by half if the way is halfWay.
+	// One turn moves the node's own lag by at least a weight-th of the way. A long wait leaves time for few turns, so it
+	// moves it further: by half if the way is halfWay. A single wait counts up to onePause, and those in a row up to longestWait.
 	weight      = 16
 	onePause    = baseTimeout / 2
 	longestWait = 5 * time.Second
@@ -55,13 +54,8 @@ func (r reading) read(now time.Time) time.Duration {
 // Waited notes how long one of the node's turns had to wait.
 func (g *Gauge) Waited(now time.Time, wait time.Duration) {
 	lag := g.own.read(now)
-	way, share := min(wait, max(g.last, onePause), longestWait)-lag, 1.0/weight
-	if agreed := min(min(wait, g.last)-lag, way).Abs(); way < 0 || g.last > lag {
-		share = max(share, float64(agreed)/float64(agreed+halfWay))
-	}
-	if since := now.Sub(g.own.at); way < 0 && since > 0 {
-		share = max(share, float64(since)/float64(since+baseTimeout)) // however few turns an idle node takes
-	}
+	way := min(wait, max(g.last, onePause), longestWait) - lag
+	share := max(1.0/weight, float64(way.Abs())/float64(way.Abs()+halfWay))
 	g.own, g.last = reading{lag + time.Duration(float64(way)*share), now}, wait
 	g.notePeak(now)
 }
