@@ -148,6 +148,47 @@ func TestABusyMemberBelievesItsLeaderButForOneCallIn20Seconds(t *testing.T) {
 	}
 }
 
+func TestBusyMembersTakeTurnsAtOverrulingTheirLeader(t *testing.T) {
+	t.Parallel()
+	w := newRealNetwork(t, 0, 1)
+	members := w.nodes[1:]
+	w.stall(peer.Full)
+	run := func(span time.Duration) {
+		for range span / time.Second {
+			for _, member := range members {
+				w.runBusy(member, 0)
+			}
+			w.run(time.Second)
+		}
+	}
+	for _, member := range members {
+		w.runBusy(member, 0)
+	}
+	run(2 * time.Second)
+	var ids []call.ID
+	for _, member := range members {
+		ids = append(ids, w.post(member))
+	}
+	if run(40 * time.Second); having[call.Accepted](w, ids) < 2 || having[call.Accepted](w, ids) > 5 {
+		t.Errorf("%d calls were served in the 20 s after the first was due", having[call.Accepted](w, ids))
+	}
+}
+
+func TestOnlyALoadedMemberSaysThatAnOpenBreakerMeansAFullSection(t *testing.T) {
+	t.Parallel()
+	for _, loaded := range []bool{false, true} {
+		w := newNetwork(t, 1)
+		member := w.nodes[2]
+		if w.stall(peer.Blocked); loaded {
+			w.runBusy(member, 2*time.Second)
+		}
+		id := w.post(member)
+		if w.run(0); slices.Contains(w.events[id], call.Event(call.Waiting{Full: true})) != loaded {
+			t.Errorf("loaded %v: the client was told %v", loaded, w.events[id])
+		}
+	}
+}
+
 // The leader confirms that it is there, so it may only be slow.
 func TestABusyMemberNeitherRacesNorBlamesALeaderThatIsLate(t *testing.T) {
 	t.Parallel()

@@ -37,9 +37,14 @@ func TestTheLagRisesInTwoRoundsAndFallsSlowly(t *testing.T) {
 
 func TestOnePauseDoesNotMakeANodeBusyAndSteadyWaitingDoes(t *testing.T) {
 	var g Gauge
-	if g.Waited(start, time.Minute); g.Read(start) > Calm {
+	if g.Waited(start, 300*time.Millisecond); g.Read(start) > Busy {
 		t.Errorf("after one pause the lag is %v", g.Read(start))
 	}
+	g = Gauge{}
+	if g.Waited(start, time.Minute); g.Read(start) > most {
+		t.Errorf("after one very long pause the lag is %v", g.Read(start))
+	}
+	g = Gauge{}
 	for range 20 {
 		g.Waited(start, 2*Busy)
 	}
@@ -67,17 +72,21 @@ func TestTheTimeoutGrowsWithTheLag(t *testing.T) {
 	}
 }
 
-func TestTheLagOfANodeThatTakesFewTurnsFallsWithinSeconds(t *testing.T) {
+// A process that mostly sleeps is run at once, however full its machine, and only now and then has to wait.
+func TestANodeThatWaitsInOneTurnOfTenIsNeverTakenForCalm(t *testing.T) {
 	var g Gauge
-	for range 100 {
-		g.Waited(start, time.Second)
-	}
 	now := start
-	for range 30 {
+	for turn := range 1000 {
+		wait := time.Microsecond
+		if turn%10 == 0 {
+			wait = 200 * time.Millisecond
+		}
 		now = now.Add(time.Second / 3)
-		g.Waited(now, time.Microsecond)
+		if g.Waited(now, wait); g.Peak(now) < 4*Calm {
+			t.Fatalf("in turn %d the peak is %v", turn, g.Peak(now))
+		}
 	}
-	if g.Read(now) > Calm {
-		t.Errorf("after 10 s the lag is %v", g.Read(now))
+	if peak := g.Peak(now.Add(20 * time.Second)); peak > Calm {
+		t.Errorf("20 s later the peak is %v", peak)
 	}
 }

@@ -64,6 +64,14 @@ func forwardingBugs() []mutant {
 		"d.deferral.floorAt = d.Env.Now", "",
 		inPackage("core", "ABusyMemberBelieves"), "it has served 10 calls",
 	}, {
+		"busy members that all overrule at once", "internal/delivery/forward.go",
+		"case !d.hasFloorTurn():", "case false:",
+		inPackage("core", "BusyMembersTakeTurns"), "calls were served",
+	}, {
+		"a loaded member that lets a client go on to its next stream", "internal/delivery/send.go",
+		"d.loaded() && d.Env.Now", "false && d.Env.Now",
+		inPackage("core", "OnlyALoadedMember"), "was told",
+	}, {
 		"a busy member that takes what crowds its leader", "internal/delivery/forward.go",
 		"m.Delay == peer.Crowded && d.Env.Lag() > lag.Calm", "false",
 		inPackage("core", "HasNoRoomFor"), "the call got",
@@ -121,9 +129,9 @@ func forwardingBugs() []mutant {
 // leadingBugs are in the choice of leaders and of hops.
 func leadingBugs() []mutant {
 	return []mutant{{
-		"a lag that falls only with turns", "internal/lag/lag.go",
-		"way < 0 && since > 0", "false && since > 0",
-		inPackage("lag", "TakesFewTurns"), "after 10 s",
+		"a follower that goes by its own lag", "internal/lag/lag.go",
+		"peakMargin   = 3", "peakMargin   = 0",
+		inPackage("lag", "OneTurnOfTen"), "the peak is",
 	}, {
 		"leaders in seat order", "internal/leader/leader.go",
 		"return cmp.Compare(l.health(a.Key).score-1, l.health(b.Key).score-1)", "return cmp.Compare(0, 0)",
