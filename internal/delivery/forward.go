@@ -57,11 +57,8 @@ func (d *Desk) route(s *send) {
 // slow reports whether a client would take this node for silent before its messages could be accepted.
 func (d *Desk) slow() bool {
 	_, serving := d.Atlas.Serving()
-	return !serving || d.Rounds.Stalled() || d.loaded()
+	return !serving || d.Rounds.Stalled() || lag.Stretch(d.Env.Lag()) > lag.Timeout(0)/4
 }
-
-// loaded reports whether the lag alone makes the node slow.
-func (d *Desk) loaded() bool { return lag.Stretch(d.Env.Lag()) > lag.Timeout(0)/4 }
 
 // Forward takes a call that a member has passed on. It has checked the signatures, and this node will when their turn comes.
 func (d *Desk) Forward(from quorum.PublicKey, m *peer.Forward) {

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/env"
+	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/internal/stream"
@@ -229,7 +230,7 @@ func (d *Desk) wait(s *send, why peer.Delay) {
 		d.deferral.heldAt = d.Env.Now
 	}
 	// A client that hears any other reason goes on to its next stream. In a full network that would move its whole backlog into the nodes.
-	if d.loaded() && d.Env.Now.Sub(d.deferral.heldAt) < busyFor {
+	if d.Env.Peak() > lag.Busy && d.Env.Now.Sub(d.deferral.heldAt) < busyFor {
 		why = peer.Full
 	}
 	if s.state >= accepted || s.told && (s.toldFull || why != peer.Full) {

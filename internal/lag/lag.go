@@ -22,23 +22,23 @@ const (
 	baseTimeout = time.Second
 	// Beyond most, a timeout grows by what so many frames in a row wait. A timeout that stopped growing would add work without end.
 	waitsInARow = 6
-	// One turn moves the node's own lag by at least a weight-th of the way. A long wait leaves time for few turns, so it
-	// moves it further: by half if the way is halfWay. A single wait counts up to onePause, and those in a row up to longestWait.
+	// One turn moves the node's own lag by at least a weight-th of the way. A long wait leaves
+	// time for few turns, so it moves it further: by half if the way is halfWay. It counts up to longestWait.
 	weight      = 16
-	onePause    = baseTimeout / 2
-	longestWait = 5 * time.Second
 	halfWay     = 2 * time.Second
-	// The peak is the highest lag of late, which halves in peakHalfLife, with a margin on what is beyond Calm.
+	longestWait = 5 * time.Second
+	// For the peak every wait counts, up to onePause. It halves in peakHalfLife, and has a margin on what is beyond Calm.
+	onePause     = baseTimeout / 2
 	peakHalfLife = 5 * time.Second
 	peakMargin   = 3
 )
 
 // Gauge follows one node and its section. The zero Gauge reads zero.
 type Gauge struct {
-	own, section reading
-	highest      reading
-	last         time.Duration    // the wait of the turn before
-	rounds       [3]time.Duration // the median waits in the node's last rounds
+	own, section  reading
+	mean, highest reading          // of all the waits, single ones included; and the highest lag or mean of late
+	last          time.Duration    // the wait of the turn before
+	rounds        [3]time.Duration // the median waits in the node's last rounds
 }
 
 // reading is a lag that fades when nothing renews it.
@@ -51,13 +51,24 @@ func (r reading) read(now time.Time) time.Duration {
 	return r.lag >> min(max(now.Sub(r.at), 0)/Timeout(r.lag), 63)
 }
 
-// Waited notes how long one of the node's turns had to wait.
+// Waited notes how long one of the node's turns had to wait. Only what two in a row have
+// waited counts, so a single pause for a sync or a collection of garbage says nothing.
 func (g *Gauge) Waited(now time.Time, wait time.Duration) {
 	lag := g.own.read(now)
-	way := min(wait, max(g.last, onePause), longestWait) - lag
-	share := max(1.0/weight, float64(way.Abs())/float64(way.Abs()+halfWay))
+	way := min(wait, g.last, longestWait) - lag
+	share := shareOf(way)
+	if since := now.Sub(g.own.at); way < 0 && since > 0 {
+		share = max(share, float64(since)/float64(since+baseTimeout)) // however few turns an idle node takes
+	}
 	g.own, g.last = reading{lag + time.Duration(float64(way)*share), now}, wait
+	mean := g.mean.read(now)
+	way = min(wait, onePause) - mean
+	g.mean = reading{mean + time.Duration(float64(way)*shareOf(way)), now}
 	g.notePeak(now)
+}
+
+func shareOf(way time.Duration) float64 {
+	return max(1.0/weight, float64(way.Abs())/float64(way.Abs()+halfWay))
 }
 
 // Voted notes how long a round's proposal waited at each of a quorum. It sorts them.
@@ -87,7 +98,7 @@ func (g *Gauge) Peak(now time.Time) time.Duration {
 }
 
 func (g *Gauge) notePeak(now time.Time) {
-	if lag := min(g.Read(now), most); lag >= g.recent(now) {
+	if lag := min(max(g.Read(now), g.mean.read(now)), most); lag >= g.recent(now) {
 		g.highest = reading{lag, now}
 	}
 }

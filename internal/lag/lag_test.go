@@ -37,14 +37,9 @@ func TestTheLagRisesInTwoRoundsAndFallsSlowly(t *testing.T) {
 
 func TestOnePauseDoesNotMakeANodeBusyAndSteadyWaitingDoes(t *testing.T) {
 	var g Gauge
-	if g.Waited(start, 300*time.Millisecond); g.Read(start) > Busy {
+	if g.Waited(start, time.Minute); g.Read(start) > Calm {
 		t.Errorf("after one pause the lag is %v", g.Read(start))
 	}
-	g = Gauge{}
-	if g.Waited(start, time.Minute); g.Read(start) > most {
-		t.Errorf("after one very long pause the lag is %v", g.Read(start))
-	}
-	g = Gauge{}
 	for range 20 {
 		g.Waited(start, 2*Busy)
 	}
@@ -69,6 +64,21 @@ func TestTheTimeoutGrowsWithTheLag(t *testing.T) {
 		if got := Timeout(lag); got != want {
 			t.Errorf("at a lag of %v the timeout is %v, want %v", lag, got, want)
 		}
+	}
+}
+
+func TestTheLagOfANodeThatTakesFewTurnsFallsWithinSeconds(t *testing.T) {
+	var g Gauge
+	for range 100 {
+		g.Waited(start, time.Second)
+	}
+	now := start
+	for range 30 {
+		now = now.Add(time.Second / 3)
+		g.Waited(now, time.Microsecond)
+	}
+	if g.Read(now) > Calm {
+		t.Errorf("after 10 s the lag is %v", g.Read(now))
 	}
 }
 

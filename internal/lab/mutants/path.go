@@ -69,7 +69,7 @@ func forwardingBugs() []mutant {
 		inPackage("core", "BusyMembersTakeTurns"), "calls were served",
 	}, {
 		"a loaded member that lets a client go on to its next stream", "internal/delivery/send.go",
-		"d.loaded() && d.Env.Now", "false && d.Env.Now",
+		"d.Env.Peak() > lag.Busy &&", "lag.Busy < 0 &&",
 		inPackage("core", "OnlyALoadedMember"), "was told",
 	}, {
 		"a busy member that takes what crowds its leader", "internal/delivery/forward.go",
@@ -129,6 +129,10 @@ func forwardingBugs() []mutant {
 // leadingBugs are in the choice of leaders and of hops.
 func leadingBugs() []mutant {
 	return []mutant{{
+		"a lag that falls only with turns", "internal/lag/lag.go",
+		"way < 0 && since > 0", "false && since > 0",
+		inPackage("lag", "TakesFewTurns"), "after 10 s",
+	}, {
 		"a follower that goes by its own lag", "internal/lag/lag.go",
 		"peakMargin   = 3", "peakMargin   = 0",
 		inPackage("lag", "OneTurnOfTen"), "the peak is",
