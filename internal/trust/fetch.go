@@ -8,6 +8,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/env"
+	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/relay"
 	"github.com/lanternet/lanternet/quorum"
@@ -65,7 +66,7 @@ type want struct {
 }
 
 // patience is how long an answer may take. It has further to go than a receipt.
-func (t *Trust) patience() time.Duration { return t.env.Timeout() * 3 / 2 }
+func (t *Trust) patience() time.Duration { return lag.Timeout(t.env.Lag()) * 3 / 2 }
 
 // Await runs then once the verdict on a key is no longer "not yet provable":
 // at once if it is not now, and never if fetching takes too long.

@@ -58,6 +58,9 @@ const (
 	ClaimBusy  Kind = "claim_busy"
 )
 
+// Boast claims the best score and then serves honestly. It shows what a badly placed leader costs, and is never drawn at random.
+const Boast Kind = "boast"
+
 // These abuse flow control without leading.
 const (
 	RaiseLag     Kind = "raise_lag"
@@ -231,7 +234,7 @@ func (a *agent) adopt(order *Order) tactic {
 func (a *agent) againstFlow(kind Kind) tactic {
 	tactic, ok := map[Kind]tactic{
 		Censor: censor{pretender{a}}, Dawdle: dawdler{pretender{a}}, NeverRelay: hoarder{a}, ClaimFull: refuser{pretender{a}},
-		GreetIdle: idler{pretender{a}}, DropHalf: dropper{pretender{a}}, ClaimBusy: complainer{a},
+		GreetIdle: idler{pretender{a}}, DropHalf: dropper{pretender{a}}, ClaimBusy: complainer{a}, Boast: boaster{a},
 		RaiseLag: misreporter{a, time.Hour}, HideLag: misreporter{a, 0}, StallClients: staller{a}, JunkParcels: &junker{agent: a},
 	}[kind]
 	if !ok {

@@ -145,6 +145,16 @@ func (d dropper) hear(from quorum.PublicKey, message peer.Message) peer.Message 
 	return message
 }
 
+// boaster lies about nothing but its score.
+type boaster struct{ *agent }
+
+func (b boaster) say(_ chain.Contact, message peer.Message) peer.Message {
+	if _, ok := message.(*peer.Receipt); ok {
+		b.count("receipts sent")
+	}
+	return boast(message)
+}
+
 // complainer says with every receipt that its section is busy, so that others hold back their mail for it.
 type complainer struct{ *agent }
 
