@@ -170,14 +170,14 @@ func TestLedgersConvergeInAnyOrder(t *testing.T) {
 		for i, order := range [][]news{all, rapid.Permutation(all).Draw(t, "order")} {
 			store := kv.NewMemory()
 			l := Open(n, store)
-			changed := true
+			// A pass that moves no mark may still stage bodies, which a later one needs. Each piece of news can do that once.
+			quiet := 0
 			l.Changed = func(_ Slot, before, after *Entry) {
-				if changed = true; after.Head.Number < before.Head.Number || after.Released.Number < before.Released.Number {
+				if quiet = 0; after.Head.Number < before.Head.Number || after.Released.Number < before.Released.Number {
 					t.Fatal("a mark went backwards")
 				}
 			}
-			for changed {
-				changed = false
+			for ; quiet <= len(order); quiet++ {
 				for _, item := range order {
 					l.Apply(item.update, item.attested)
 				}
