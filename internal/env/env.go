@@ -44,7 +44,10 @@ type Env struct {
 }
 
 // Lag is how long work waits for a CPU at present, here or in the rest of the section.
-func (e *Env) Lag() time.Duration { return e.Gauge.Read(e.Now) }
+func (e *Env) Lag() time.Duration { return e.Gauge.Mean(e.Now) }
+
+// SteadyLag leaves out single waits. Batches go by it, since one long turn is no reason to make all mail slower.
+func (e *Env) SteadyLag() time.Duration { return e.Gauge.Read(e.Now) }
 
 // Busy reports whether the section should take on less.
 func (e *Env) Busy() bool { return e.Lag() > lag.Busy }

@@ -27,7 +27,7 @@ const (
 	weight      = 16
 	halfWay     = 2 * time.Second
 	longestWait = 5 * time.Second
-	// For the peak every wait counts, up to onePause. It halves in peakHalfLife, and has a margin on what is beyond Calm.
+	// For the mean every wait counts, up to onePause. The peak halves in peakHalfLife, and has a margin on what is beyond Calm.
 	onePause     = baseTimeout / 2
 	peakHalfLife = 5 * time.Second
 	peakMargin   = 3
@@ -85,10 +85,13 @@ func median(waits []time.Duration) time.Duration {
 	return waits[len(waits)/2]
 }
 
-// Read returns the lag.
+// Read returns the steady lag, which single waits do not move.
 func (g *Gauge) Read(now time.Time) time.Duration {
 	return max(g.own.read(now), g.section.read(now))
 }
+
+// Mean returns the lag with single waits counted too. It rises sooner on a full machine, but also after any one long turn.
+func (g *Gauge) Mean(now time.Time) time.Duration { return max(g.Read(now), g.mean.read(now)) }
 
 // Peak returns the lag that others on such machines may have. A kernel is quick to run a process that mostly sleeps, and
 // gives a busy one only its share. So on a full machine a follower waits now and then, while its leader waits all the time.
@@ -98,7 +101,7 @@ func (g *Gauge) Peak(now time.Time) time.Duration {
 }
 
 func (g *Gauge) notePeak(now time.Time) {
-	if lag := min(max(g.Read(now), g.mean.read(now)), most); lag >= g.recent(now) {
+	if lag := min(g.Mean(now), most); lag >= g.recent(now) {
 		g.highest = reading{lag, now}
 	}
 }

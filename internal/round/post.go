@@ -56,7 +56,7 @@ func (r *Rounds) hold(postings []posting, hurry bool) {
 		case m.Voters.Has(seat):
 			due = now.Add(r.panel.slack(now, round.section.Roster[seat]) - room)
 		default: // only its readers are waiting
-			due = now.Add(r.panel.farthest + lag.Stretch(r.env.Lag()))
+			due = now.Add(r.panel.farthest + lag.Stretch(r.env.SteadyLag()))
 		}
 		if p.due[seat].IsZero() || due.Before(p.due[seat]) {
 			p.due[seat] = due

@@ -232,7 +232,7 @@ func (r *Rounds) due(queue []*Request) time.Time {
 		return r.env.Now
 	}
 	first := slices.MinFunc(queue, func(a, b *Request) int { return a.due.Compare(b.due) })
-	return first.due.Add(lag.Stretch(r.env.Lag()))
+	return first.due.Add(lag.Stretch(r.env.SteadyLag()))
 }
 
 // mayPropose reports whether there is room for another round. Readers are served even while a quorum cannot be had.

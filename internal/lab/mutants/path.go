@@ -323,7 +323,7 @@ func flowControlBugs() []mutant {
 		inPackage("core", "KeepsTheOffers"), "did not answer",
 	}, {
 		"batches that ignore the lag", "internal/round/round.go",
-		"first.due.Add(lag.Stretch(r.env.Lag()))", "first.due",
+		"first.due.Add(lag.Stretch(r.env.SteadyLag()))", "first.due",
 		inPackage("core", "VotersAreLoaded"), "took .* rounds",
 	}, {
 		"batches that use no slack", "internal/delivery/errand.go",
