@@ -27,7 +27,7 @@ func TestTheCheckOfDrainingTellsAnOverloadThatEndsFromOneThatLasts(t *testing.T)
 	if result := mild.run(1, Options{}); !result.Passed() {
 		t.Error(result.Violation)
 	}
-	mild.span = time.Hour
+	mild.span, mild.slowdown = time.Hour, 40 // beyond what longer batches can make up for
 	w := mild.start(1, Options{})
 	w.Run(15 * time.Second)
 	if w.checkDrains(mild.capacity() - mild.rate); w.violation == nil || w.violation.Promise != Drains {
