@@ -15,7 +15,7 @@ At four times its capacity the first version delivered about a tenth of it, and 
 | Admission forgot old mail, so the worse the backlog, the emptier the section looked. | Overdue mail counts against the breaker until its receipt comes. |
 | Lookups of keys had fixed timeouts, and went wider at each. | Their timeouts grow with the lag, and wide packets are paid for by answers. |
 
-`collapse.json` offers 360 messages a second for 20 s to 200 nodes on two cores. The first version had delivered 257 of 8,097 after 160 s. Now all arrive, the slowest in 9.2 s.
+`collapse.json` offers 360 messages a second for 20 s to 200 nodes on two cores. The first version had delivered 257 of 8,097 after 160 s. Now all arrive.
 [docs/performance.md](../docs/performance.md) has goodput against the load offered.
 
 ## What a client believes
@@ -32,7 +32,7 @@ An honest member that is slow and a hostile one that says "wait" look the same. 
 ## What a member believes
 
 A member whose own machine has time to spare does not believe a leader that says to wait. After a timeout it serves the call itself, through a window of its own and an eighth of the breaker's limit.
-A busy member believes the leader, but for one call in 20 s. So a leader that lies costs a second, and an honest one's window holds when it matters.
+Busy members believe the leader, but take turns to serve one call in 5 s. So on calm machines a leader that lies costs a second, and an honest one's window holds when it matters.
 
 Only certified mail counts against the breaker. Otherwise anyone could open it for any destination, with a stream that can never be certified.
 
@@ -41,6 +41,33 @@ Only certified mail counts against the breaker. Otherwise anyone could open it f
 Turns by IP address stop a crowd of identities, but the leader knows a forwarded call's address only on the member's word. Turns by member stop a member that makes up addresses,
 but then a crowd that calls all 25 gets 25 shares. We worked through three ways to weigh the two together, and each starved the honest under one attack or the other.
 So admissions alternate between the two orders, and either attack alone leaves half of them fair.
+
+## The collapse that the simulator did not show
+
+With all of the above, every overload in the simulator drained, and so did the burst of `collapse.json` on real processes. But a flat 500 messages a second, on two cores that carry about 300, still took real processes down
+within a minute. Counters showed why. The simulator runs a host's turns in order of arrival, so all its nodes wait alike. Linux runs a process that mostly sleeps at once, and gives a busy one only its share.
+So followers read a lag of a few milliseconds on full cores, took their leaders for liars, and ran rounds of their own. The coordinators of seven sections grew to 170.
+
+Each row is one to three runs, and gives the messages delivered in a second once the overload was 40 s old. Machines differed by up to a third.
+
+| Change | Goodput |
+|---|---|
+| Count single waits in the lag, and not only those in a row | 20 |
+| And let only members that have been calm for 10 s overrule, or none at all | 10 to 25 |
+| And tell clients `full` whatever the reason, which halved their calls | 30 to 60 |
+| And time everything that concerns a leader by three times the recent peak | 60 to 85 |
+| And let no busy member overrule | 185 |
+| **In place of that, let busy members take turns** | 140 to 290 |
+| The same, but take turns only while the leader is seen to serve calls | 40 to 60 |
+| The same, with single waits counted only in the peak | 60 to 150, and 35 at 3,000 offered |
+| The same, with single waits counted everywhere (444d46f) | 85 to 305, but junk from a third raised an idle network's p99 from 0.6 to 1.1 s |
+| **The same, with single waits counted everywhere but in the length of batches** | 110 to 280 |
+
+The floor of one call in 20 s for each member had looked harmless. Over 200 members it is ten rounds a second, and a scattered round's list of signatures is checked by every member of each destination.
+We also guessed that the leaders' scores had failed to converge, and that a check of arrival times hid the lag. Switching each off changed nothing. Letting clients wait longer before a second call gained too little to keep.
+
+**This is not finished.** Goodput does not hold 0.8 of capacity, and dips to under half of it about 40 s into an overload, for a reason that we have not found. There are now three readings of the lag where the design has one.
+The cure was found on real processes, so only unit tests guard it. The simulator should schedule a host's nodes as Linux does, and should then show this collapse at 26a0d9c.
 
 ## What we got wrong
 

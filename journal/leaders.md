@@ -1,8 +1,8 @@
 # Who leads a section
 
 **Decision.** Each member announces a score, and follows the best member that has not failed it. Clients know nothing of leaders: they call
-their nearest member, which forwards the call. The score is the mean squared round trip to the section, with the leaders of up to three
-lower neighbours counted at half weight. This holds today. It replaced [hubs](hubs.md) and `--linger`.
+their nearest member, which forwards the call. The score is the mean cube of the round trips to the section, with the leaders of up to three
+lower neighbours counted at three quarters of the weight. This holds today. It replaced [hubs](hubs.md) and `--linger`.
 
 ## The problem
 
@@ -43,15 +43,17 @@ This is the p99 of the bare round trips, calculated over 60 random networks of 1
 | Mean square, with three neighbours' members too | 673, 708 |
 | Mean square, with all the neighbours' leaders at equal weight | 646, 682 |
 | The same, with lower neighbours only | 639, 665 |
-| **Lower neighbours' leaders at half weight** | 662, 705 |
+| Lower neighbours' leaders at half weight | 662, 705 |
+| **Mean cube, with lower neighbours' leaders at three quarters** | 679, 720 |
 
 Measuring three neighbours' members takes 75 handshakes for each candidate, and their leaders take three. Each leader already stands at the centre of its own 25, so three of them
 say as much, and they also draw the leaders together, which shortens the way between them. Two sections that follow each other can swap places for ever, so a section follows only
-those with lower prefixes. At equal weight, one badly placed leader in the lowest section would draw every other after it. At half weight it cannot.
+those with lower prefixes. At equal weight, one badly placed leader in the lowest section would draw every other after it. With less weight it cannot.
+Squares look best in this table, but on three sites they led about one section in 25 from the edge, which sets the p99 there. So we went back to cubes.
 
 ## What we got wrong
 
-- **We began with cubes**, to avoid measuring neighbours at all. They are right on three sites, and were 75 ms worse on twelve regions.
+- **We began by measuring no neighbours at all.** That is right on three sites, and was 60 ms worse on twelve regions.
 - **Every member told all the others of each change in its score.** Telling is a ping, which measures again, which changes the score. At the start of a network that came to 200 pings a node,
   and filled the machine. Now only the four best have a score at all.
 - **A leader was blamed whenever a member did its work faster.** Under honest overload that is a race, and in one simulated run 147 leaders were passed over, which scattered the rounds
@@ -61,4 +63,5 @@ those with lower prefixes. At equal weight, one badly placed leader in the lowes
 
 - A round trip is the least ever seen, so a member that moves further away keeps its old score.
 - A leader whose own machine is overloaded does not step down. Members with time to spare overrule it, a window at a time.
-- Landmarks settle one level of the tree at a time. In a new lopsided network of depth 13, the first 20 s after the start had a median of 1.2 s.
+- **The lopsided tree of depth 13 has got slower.** With 2,024 real nodes on 8 cores its p99 is 1,038 ms over the first minute, and 940 in the last 10 s. Before there were landmarks, and while every member had a score, it settled at 507.
+  Landmarks settle one level at a time, and round trips that were measured during the crowded start are now corrected slowly. We have not shown which of the two is the cause.

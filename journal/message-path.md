@@ -26,7 +26,12 @@ a flag that switched to a second protocol. We replaced it in one step, and kept 
 We built both. The second is commit 73e3e88, which the next commit removes. There the certificate travels in the parcel, so there is no greeting, and the receipt still goes direct.
 These are simulated runs of 60 s across 14 sections.
 
-LOPTABLE
+| Once settled, p50 and p99 (ms) | During the round | After it |
+|---|---|---|
+| The three sites of `steady.json` | about 810 and 1,010 | 895 and 1,090 |
+| The twelve regions of `world.json` | 890 and 1,075 | 995 and 1,147 |
+
+CPU was the same. Relaying after the round is simpler, since it has no greetings, but costs 70 to 100 ms on long paths, and time comes first.
 
 ## Retries
 

@@ -134,5 +134,5 @@ a short answer was in neither. It is now charged to its call as it is queued. Dr
 
 The check for whether a question is a long one compared keys by their IDs, and the walk by their whole references, so a true ID with a false generation passed the one and not the other.
 
-**Still uncharged** is reading a distant chain backwards for somebody else. One question for a chain of 4,000 links cost the network 1.5 s, and its author 3 ms. Making such questions wait would let an
-attacker hold all the places for routed questions, and refusing them would keep honest clients from their receipt files.
+Reading a distant chain backwards for somebody else was uncharged for a while. One question for a chain of 4,000 links cost the network 1.5 s, and its author 3 ms. Making such questions wait would let an
+attacker hold all the places for routed questions, and refusing them would keep honest clients from their receipt files. So since 7aa499f each link is charged to the host that asked, and a host has only some of those places.
