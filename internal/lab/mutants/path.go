@@ -142,7 +142,7 @@ func leadingBugs() []mutant {
 		inPackage("leader", "AllFollowTheCentral"), "follows",
 	}, {
 		"scoring without landmarks", "internal/leader/score.go",
-		"landmarkWeight = 0.5", "landmarkWeight = 0.0",
+		"landmarkWeight = 0.75", "landmarkWeight = 0.0",
 		inPackage("leader", "IsDrawnTowards"), "follows",
 	}, {
 		"neighbours that are each other's landmarks", "internal/leader/score.go",
