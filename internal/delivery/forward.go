@@ -113,7 +113,7 @@ func (d *Desk) unanswered(s *send) {
 	if !s.deferred {
 		d.Leaders.Check(s.leader)
 	}
-	if d.paused() || (s.deferred || d.Env.Peak() > lag.Calm) && !d.Leaders.Leads() && !d.overrules(s) {
+	if d.paused() || (s.deferred || d.Env.Peak() > lag.Busy) && !d.Leaders.Leads() && !d.overrules(s) {
 		// On the second, so that the node wakes once for all that wait.
 		next := d.Env.Now.Add(d.Env.Timeout()).Truncate(lag.Timeout(0))
 		d.Env.Set(&s.timer, next.Sub(d.Env.Now), func() { d.unanswered(s) })
@@ -129,7 +129,7 @@ func (d *Desk) overrules(s *send) bool {
 	switch now := d.Env.Now; {
 	case !d.window.open() || d.blocked(s.errand, false):
 		return false
-	case d.Env.Peak() <= lag.Calm:
+	case d.Env.Peak() <= lag.Busy:
 		return true
 	case now.Sub(s.since) < floorEvery || now.Sub(d.deferral.floorAt) < floorEvery:
 		return false

@@ -49,11 +49,11 @@ func forwardingBugs() []mutant {
 		inPackage("core", "OnItsLeadersWord"), "the client is told",
 	}, {
 		"a calm member that believes its leader", "internal/delivery/forward.go",
-		"case d.Env.Peak() <= lag.Calm:", "case false:",
+		"case d.Env.Peak() <= lag.Busy:", "case false:",
 		inPackage("core", "ACalmMember"), "told to wait",
 	}, {
 		"a busy member that overrules its leader", "internal/delivery/forward.go",
-		"case d.Env.Peak() <= lag.Calm:", "case d.Env.Lag() >= 0:",
+		"case d.Env.Peak() <= lag.Busy:", "case d.Env.Lag() >= 0:",
 		inPackage("core", "ABusyMemberBelieves"), "it has served 10 calls",
 	}, {
 		"a busy member that waits for ever", "internal/delivery/forward.go",
@@ -77,7 +77,7 @@ func forwardingBugs() []mutant {
 		inPackage("core", "HasNoRoomFor"), "the call got",
 	}, {
 		"a busy member that races its leader", "internal/delivery/forward.go",
-		"(s.deferred || d.Env.Peak() > lag.Calm)", "s.deferred",
+		"(s.deferred || d.Env.Peak() > lag.Busy)", "s.deferred",
 		inPackage("core", "NeitherRacesNorBlames"), "raced its leader",
 	}, {
 		"blaming a leader for losing a race", "internal/delivery/forward.go",

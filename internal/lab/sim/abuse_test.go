@@ -150,9 +150,6 @@ func TestAHostileLeaderCostsHonestMailAtMostFiveSeconds(t *testing.T) {
 
 // The audit demands each receipt within 30 s.
 func TestALeaderThatClaimsToBeFullDelaysNoMailBeyondItsDeadlineOnLoadedHosts(t *testing.T) {
-	if !LoadedMembersOverruleInTime && !*pending {
-		t.Skip("known to fail: see LoadedMembersOverruleInTime in pending.go")
-	}
 	t.Parallel()
 	for _, busy := range []float64{0.8, 1.2} {
 		abuse{kind: attack.ClaimFull, hostile: 1, span: time.Minute, crowd: 8, busy: busy}.run(t, nil).p99(t, 0)

@@ -7,6 +7,4 @@ const (
 	DisksBounded = false
 	// HostileLeadersAreReplaced says that members leave leaders that serve some mail, or serve all of it badly.
 	HostileLeadersAreReplaced = false
-	// LoadedMembersOverruleInTime says that members on loaded machines serve within P4's deadline what their leader refuses.
-	LoadedMembersOverruleInTime = false
 )
