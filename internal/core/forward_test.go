@@ -156,13 +156,9 @@ func TestBusyMembersTakeTurnsAtOverrulingTheirLeader(t *testing.T) {
 	run := func(span time.Duration) {
 		for range span / time.Second {
 			for _, member := range members {
-				w.runBusy(member, 0)
+				w.runBusy(member, time.Second/time.Duration(len(members)))
 			}
-			w.run(time.Second)
 		}
-	}
-	for _, member := range members {
-		w.runBusy(member, 0)
 	}
 	run(2 * time.Second)
 	var ids []call.ID
