@@ -22,7 +22,7 @@ import (
 
 const (
 	// arrivedBytes bounds the parcels that await their certificates. One previous hop may have half.
-	arrivedBytes = 8 << 20
+	arrivedBytes = 16 << 20
 	// arrivedFor is longer than the source's round can take while it has a quorum.
 	arrivedFor = 20 * time.Second
 	// Beyond maxRecording inboxes that wait for a round, certificates are shed. Their sources will offer them again.
