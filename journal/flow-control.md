@@ -31,7 +31,7 @@ An honest member that is slow and a hostile one that says "wait" look the same. 
 
 ## What a member believes
 
-A member whose own machine has time to spare does not believe a leader that says to wait. After a timeout it serves the call itself, through a window of its own and an eighth of the breaker's limit.
+A member whose machine is not busy does not believe a leader that says to wait. After a timeout it serves the call itself, through a window of its own and an eighth of the breaker's limit.
 Busy members believe the leader, but take turns to serve one call in 5 s. So on calm machines a leader that lies costs a second, and an honest one's window holds when it matters.
 
 Only certified mail counts against the breaker. Otherwise anyone could open it for any destination, with a stream that can never be certified.
@@ -57,16 +57,21 @@ Each row is one to three runs, and gives the messages delivered in a second once
 | And tell clients `full` whatever the reason, which halved their calls | 30 to 60 |
 | And time everything that concerns a leader by three times the recent peak | 60 to 85 |
 | And let no busy member overrule | 185 |
-| **In place of that, let busy members take turns** | 140 to 290 |
+| In place of that, let members that are not calm take turns | 140 to 290 |
 | The same, but take turns only while the leader is seen to serve calls | 40 to 60 |
 | The same, with single waits counted only in the peak | 60 to 150, and 35 at 3,000 offered |
 | The same, with single waits counted everywhere (444d46f) | 85 to 305, but junk from a third raised an idle network's p99 from 0.6 to 1.1 s |
-| **The same, with single waits counted everywhere but in the length of batches** | 110 to 280 |
+| The same, with single waits counted everywhere but in the length of batches (8588be5) | 95 to 280 |
+| **The same, but members overrule freely until their peak is busy** (3fa6a5d) | 55 to 90 |
 
 The floor of one call in 20 s for each member had looked harmless. Over 200 members it is ten rounds a second, and a scattered round's list of signatures is checked by every member of each destination.
 We also guessed that the leaders' scores had failed to converge, and that a check of arrival times hid the lag. Switching each off changed nothing. Letting clients wait longer before a second call gained too little to keep.
 
-**This is not finished.** Goodput does not hold 0.8 of capacity, and dips to under half of it about 40 s into an overload, for a reason that we have not found. There are now three readings of the lag where the design has one.
+The last row gives up half of what was won. An independent test showed that at 8588be5 one leader which falsely said "full" held new mail for over 30 s, in five runs of six, on machines that were merely loaded.
+That lets one member all but stop a section in ordinary conditions, while the loss of goodput needs a lasting overload, and ends with it. So we took the loss.
+
+**This is not finished.** Both faults have one cause: a follower guesses its leader's load from its own. It needs evidence that a leader cannot make up, such as the rate at which the section certifies mail.
+There are also three readings of the lag now, where the design has one.
 The cure was found on real processes, so only unit tests guard it. The simulator should schedule a host's nodes as Linux does, and should then show this collapse at 26a0d9c.
 
 ## What we got wrong
