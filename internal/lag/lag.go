@@ -51,8 +51,8 @@ func (r reading) read(now time.Time) time.Duration {
 	return r.lag >> min(max(now.Sub(r.at), 0)/Timeout(r.lag), 63)
 }
 
-// Waited notes how long one of the node's turns had to wait. Only what two in a row have
-// waited counts, so a single pause for a sync or a collection of garbage says nothing.
+// Waited notes how long one of the node's turns had to wait. The steady lag counts only what two in a row
+// have waited, so a single pause for a sync or a collection of garbage moves just the mean and the peak.
 func (g *Gauge) Waited(now time.Time, wait time.Duration) {
 	lag := g.own.read(now)
 	way := min(wait, g.last, longestWait) - lag
