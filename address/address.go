@@ -147,6 +147,12 @@ func (p Prefix) Last() Address {
 	return a
 }
 
+// Fill returns the address that starts with p, and goes on as rest does.
+func (p Prefix) Fill(rest Address) Address {
+	binary.BigEndian.PutUint64(rest[:], p.bits|binary.BigEndian.Uint64(rest[:])&^mask(p.Len()))
+	return rest
+}
+
 // Contains reports whether a starts with p.
 func (p Prefix) Contains(a Address) bool { return a.Prefix(p.Len()) == p }
 

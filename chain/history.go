@@ -184,6 +184,7 @@ func (v *Verifier) Compact(parent quorum.Hash, cert *quorum.Certificate) (bool, 
 // that expired before cutoff. The followed keys keep all their ancestry, and
 // evidence of forks stays. It reads the whole archive, so call it seldom.
 func (v *Verifier) Prune(cutoff time.Time) {
+	v.traced, v.goodVouches = nil, nil // or they would fill up with what is never asked for again
 	keep := map[quorum.Hash]bool{}
 	ancestry(append(v.Followed(), v.network.named(v.network.Genesis())), func(key Trusted) []Trusted {
 		keep[key.Ref.ID] = true

@@ -20,26 +20,26 @@ type Params struct {
 	Skew       time.Duration // honest clocks differ by at most this
 	Silence    time.Duration // a node that is silent for this long is evicted
 	Batch      time.Duration // a join, or one eviction, may wait this long to share a handover
+	Keep       time.Duration // the longest that unread mail is kept after its stream has closed; 0 is until it is acknowledged
 	MinSeats   int           // a section that cannot seat this many merges
 	MaxSeats   int           // further nodes wait as reserves
 	SplitSeats int           // a section splits when both halves can seat this many
-	Difficulty int           // leading zero bits in a node's proof of work
 }
 
 // DefaultParams returns the rules that the security argument is made for.
 func DefaultParams() Params {
 	return Params{
 		Lifetime: 6 * time.Hour, Renewal: time.Hour, Grace: 2 * time.Minute, Skew: 5 * time.Minute,
-		Silence: 30 * time.Second, Batch: 10 * time.Minute, MinSeats: 20, MaxSeats: 30, SplitSeats: 22, Difficulty: 24,
+		Silence: 30 * time.Second, Batch: 10 * time.Minute, MinSeats: 20, MaxSeats: 30, SplitSeats: 22,
 	}
 }
 
 // Code implements the canonical encoding. Durations are in nanoseconds.
 func (p *Params) Code(c *wire.Coder) {
-	for _, d := range []*time.Duration{&p.Lifetime, &p.Renewal, &p.Grace, &p.Skew, &p.Silence, &p.Batch} {
+	for _, d := range []*time.Duration{&p.Lifetime, &p.Renewal, &p.Grace, &p.Skew, &p.Silence, &p.Batch, &p.Keep} {
 		wire.Small(c, d, math.MaxInt64)
 	}
-	for _, n := range []*int{&p.MinSeats, &p.MaxSeats, &p.SplitSeats, &p.Difficulty} {
+	for _, n := range []*int{&p.MinSeats, &p.MaxSeats, &p.SplitSeats} {
 		wire.Small(c, n, 64)
 	}
 }
@@ -49,8 +49,7 @@ type Charter struct {
 	Name    string
 	Params  Params
 	Founded time.Time
-	// Founders are the members of the first key. Their addresses are given,
-	// since there is no section key yet to work on.
+	// Founders are the members of the first key. Their addresses are given, and they have no tickets.
 	Founders []Node
 	// First is the first revision. Network.Latest says what holds now.
 	First Terms
@@ -73,12 +72,10 @@ func NewNetwork(charter Charter, scheme quorum.Scheme) (*Network, error) {
 	switch {
 	case p.Renewal <= 0 || p.Lifetime <= p.Renewal || p.Grace < 0 || p.Skew < 0 || p.Silence <= 0:
 		return nil, errors.New("network: durations must be positive, and keys must be renewed before they expire")
-	case p.Batch < 0:
-		return nil, errors.New("network: the wait to share a handover cannot be negative")
+	case p.Batch < 0 || p.Keep < 0:
+		return nil, errors.New("network: neither the wait to share a handover nor the time to keep mail can be negative")
 	case p.MinSeats < 1 || p.SplitSeats < p.MinSeats || p.MaxSeats < p.MinSeats || p.MaxSeats > quorum.MaxSeats || p.SplitSeats > 64:
 		return nil, errors.New("network: section sizes are out of order or out of range")
-	case p.Difficulty < 0 || p.Difficulty > 64:
-		return nil, errors.New("network: difficulty must be from 0 to 64")
 	case !census.Roster().Valid() || len(n.Founders) > p.MaxSeats:
 		return nil, errors.New("network: founders must be distinct and fit one section")
 	case n.First.Number != 1:
@@ -101,7 +98,7 @@ func NewNetwork(charter Charter, scheme quorum.Scheme) (*Network, error) {
 		n.First.Code(c)
 	}))
 	n.revisions, n.revisionIDs = []Revision{{Terms: n.First}}, []quorum.Hash{n.First.ID(n)}
-	n.genesis = &Key{Birth: n.Founded, Roster: census.Roster(), Census: census.Hash(n)}
+	n.genesis = &Key{Birth: n.Founded, Reckoned: n.Founded, Roster: census.Roster(), Census: census.Hash(n)}
 	return n, nil
 }
 

@@ -28,7 +28,6 @@ func TestNetworkFile(t *testing.T) {
 		{`"6h"`, `6`, "lifetime"},
 		{`"6h"`, `"1h"`, "renewed before they expire"},
 		{`"max_seats": 30`, `"max_seats": 33`, "section sizes"},
-		{`"difficulty": 24`, `"difficulty": -1`, "difficulty"},
 		{`"threshold": 2`, `"threshold": 1`, "most of them"},
 		{founder.Key.String(), n.Founders[1].Key.String(), "founders must be distinct"},
 		{founder.Key.String(), strings.Repeat("0", 64), "not a sound"},

@@ -31,6 +31,16 @@ func (v *Verifier) restoreHeads(ids []quorum.Hash) (*table, error) {
 	return built.(*table), nil
 }
 
+// sharedCopy returns the copy of an archived key that verifiers have between them, if their archives are kv.Sharers.
+func (v *Verifier) sharedCopy(key Trusted) Trusted {
+	if _, shares := v.archive.Archive.(kv.Sharer); shares {
+		if shared, ok := v.Lookup(key.Ref.ID); ok {
+			return shared
+		}
+	}
+	return key
+}
+
 func (v *Verifier) buildHeads(ids []quorum.Hash) (heads *table, err error) {
 	for _, id := range ids {
 		key, ok := v.Lookup(id)

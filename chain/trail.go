@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"slices"
 	"time"
@@ -132,7 +131,7 @@ func (v *Verifier) checkVouches(trail []Vouch) error {
 	batch := quorum.Batch{Domain: v.network.Summed()}
 	var fresh []quorum.Hash
 	for i := range slices.Backward(trail) {
-		if sum := quorum.Hash(sha256.Sum256(wire.Encode(&trail[i]))); !v.goodVouches[sum] {
+		if sum := quorum.Hash(wire.Sum(nil, &trail[i])); !v.goodVouches[sum] {
 			if err := trail[i].addTo(&batch, v.network); err != nil {
 				return err
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // eight returns a network of eight sections, and a verifier in 000 that has its whole history.
@@ -243,7 +244,7 @@ func TestAClockThatIsSetBackRevivesNoKey(t *testing.T) {
 	expect(t, v, v.Clock(b.Now), first, "retired")
 }
 
-func TestOnlyWhatWouldStartANewClientRewindsTheClock(t *testing.T) {
+func TestOnlyTheAnchorsAnswerToItsOwnChallengeRewindsTheClock(t *testing.T) {
 	b, archive := newBuilder(), kv.NewMemory()
 	v := open(t, b, archive, chain.Home)
 	old, far := b.Split(b.Genesis())
@@ -252,33 +253,34 @@ func TestOnlyWhatWouldStartANewClientRewindsTheClock(t *testing.T) {
 	far = renew(b, far, 1)
 	catchUp(t, b, b.Prover(), v, own)
 	catchUp(t, b, b.Prover(), v, far)
+	answer := func(c *chain.Challenge) *chain.Checkpoint { return b.Checkpoint(c.Ref(b.Network)) }
+	v.Clock(b.Now.Add(time.Hour))
+	earlier := v.Challenge(b.Now, quorum.Hash{1})
 	now, ahead := b.Now, v.Clock(b.Now.Add(1000*time.Hour))
-	next := renew(b, own, 1)
-	forged := b.Start(own)
-	forged.Checkpoint.Certificate = b.Certify(own.Roster, own.Roster.Quorum(), chain.CheckpointDigest(b.Network, own.Ref))
+	asked, early := v.Challenge(now, quorum.Hash{1}), v.Challenge(then, quorum.Hash{1})
+	forged := answer(asked)
+	forged.Certificate = b.Certify(own.Roster, own.Roster.Quorum(), chain.CheckpointDigest(b.Network, forged.For))
 	for name, try := range map[string]struct {
-		now   time.Time
-		proof *chain.Proof
+		challenge *chain.Challenge
+		answer    *chain.Checkpoint
 	}{
-		"no checkpoint":                 {now, &chain.Proof{}},
-		"the members' signatures":       {now, forged},
-		"an earlier key":                {now, b.Start(old)},
-		"another section's key":         {now, b.Start(far)},
-		"a key that is not given":       {now, &chain.Proof{Checkpoint: b.Checkpoint(next.Ref)}},
-		"a key that is not yet born":    {now, b.Start(next)},
-		"a key that has expired":        {own.Expiry(b.Network), b.Start(own)},
-		"a time before an accepted key": {then, b.Start(own)},
+		"no answer":                       {asked, nil},
+		"the members' signatures":         {asked, forged},
+		"a checkpoint for the own key":    {asked, b.Checkpoint(own.Ref)},
+		"the answer to another challenge": {asked, answer(v.Challenge(now, quorum.Hash{2}))},
+		"an answer that was kept back":    {earlier, answer(earlier)},
+		"a time before an accepted key":   {early, answer(early)},
 	} {
-		if v.Rewind(try.now, try.proof) || !v.Clock(try.now).Equal(ahead) {
+		if v.Rewind(try.challenge.Time, try.challenge, try.answer) || !v.Clock(now).Equal(ahead) {
 			t.Fatalf("the clock went back on %s", name)
 		}
 	}
-	if !v.Rewind(b.Now, b.Start(next)) || !open(t, b, archive, chain.Home).Clock(b.Now).Equal(b.Now) {
+	if !v.Rewind(now, asked, answer(asked)) || !open(t, b, archive, chain.Home).Clock(now).Equal(now) {
 		t.Error("the clock is still ahead")
 	}
 }
 
-// Anyone can get a checkpoint, and attach it unasked. A verifier whose own key is live has no jump to undo.
+// Anyone can get a checkpoint, and attach it unasked.
 func TestACheckpointForALiveKeyRevivesNoOther(t *testing.T) {
 	b := newBuilder()
 	v := open(t, b, kv.NewMemory(), chain.Home)
@@ -291,6 +293,6 @@ func TestACheckpointForALiveKeyRevivesNoOther(t *testing.T) {
 	setBack := b.Now
 	expect(t, v, v.Clock(b.Now.Add(2*time.Hour)), far, "retired")
 
-	v.Rewind(setBack, &chain.Proof{Checkpoint: b.Checkpoint(own.Ref)})
+	_ = v.Offer(setBack, &chain.Proof{Checkpoint: b.Checkpoint(own.Ref)})
 	expect(t, v, v.Clock(setBack), far, "retired")
 }

@@ -83,9 +83,14 @@ func TestAKeysHoldersCannotSetAClientsTimeBackWithoutACheckpoint(t *testing.T) {
 	t.Parallel()
 	afterAJump(t, true, func(w *world, c *client.Client) {
 		forge := altering(func(page call.Proved) call.Event {
-			key, _ := w.prover.Lookup(page.Key.ID)
-			signed := w.chain.Certify(key.Roster, key.Roster.Quorum(), chain.CheckpointDigest(w.chain.Network, key.Ref))
-			page.Proof.Checkpoint = &chain.Checkpoint{For: key.Ref, Under: w.chain.Network.LatestID(), Certificate: signed}
+			key := w.chain.Head(c.Identity().Address())
+			sign := func(ref chain.Ref) *chain.Checkpoint {
+				signed := w.chain.Certify(key.Roster, key.Roster.Quorum(), chain.CheckpointDigest(w.chain.Network, ref))
+				return &chain.Checkpoint{For: ref, Under: w.chain.Network.LatestID(), Certificate: signed}
+			}
+			if page.Proof.Checkpoint = sign(key.Ref); page.Answer != nil {
+				page.Answer = sign(page.Answer.For)
+			}
 			return page
 		})
 		members := w.members(alice())

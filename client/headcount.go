@@ -51,22 +51,26 @@ func (c *Client) Headcount(ctx context.Context, a address.Address) (Headcount, e
 	return Headcount{Up: members - int(down.Load()), Members: members, Needed: census.Roster().Quorum()}, context.Cause(ctx)
 }
 
-// census returns the verified census of the section that holds an address.
+// census returns the verified members of the section that holds an address, each where it has moved to.
 func (c *Client) census(ctx context.Context, a address.Address) (census *chain.Census, err error) {
 	head, err := c.Section(ctx, a)
 	if err != nil {
 		return nil, err
 	}
+	var moves chain.Moves
 	request := call.Prove{Address: a}
 	c.Verifier(func(v *chain.Verifier) { request.Known = v.Known(head.Prefix) })
 	err = c.retry(ctx, func(member remote.Node) error {
 		proved, err := askPage(ctx, member, request)
-		if census = proved.Census; err == nil && (census == nil || census.Hash(c.network) != head.Census) {
+		if census, moves = proved.Census, proved.Moves; err == nil && (census == nil || census.Hash(c.network) != head.Census) {
 			return errors.New("it gave no census of the newest key")
 		}
 		return err
 	})
-	return census, err
+	if err != nil {
+		return nil, err
+	}
+	return &chain.Census{Members: chain.Moves{}.Merge(c.network, census.Members, moves).Apply(census.Members)}, nil
 }
 
 // Diagnose looks for the reason why a message to an address is late. It returns an error that says how many

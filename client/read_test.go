@@ -143,6 +143,10 @@ func TestBadMembersCannotChangeWhatIsRead(t *testing.T) {
 			run.Ack = new(mail.NewAck(w.chain.Network, alice(), run.Attestation.Stream, run.Messages[1].After))
 			run.Messages = run.Messages[1:]
 		}),
+		"skips with one device's ack": runs(func(w *world, run *call.Run) {
+			run.Ack = new(mail.Device{Number: 1, Of: 2}.Ack(w.chain.Network, bob(), run.Attestation.Stream, run.Messages[1].After))
+			run.Messages = run.Messages[1:]
+		}),
 		"skips with another stream's ack": runs(func(w *world, run *call.Run) {
 			other := run.Attestation.Stream
 			other.Nonce[0]++

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -151,5 +152,48 @@ func TestAcknowledgingSalvagedMailLosesNothing(t *testing.T) {
 		w.ack(reader, salvaged...)
 		_ = reader.Close()
 		w.expect(w.open(config).Drain(w.within(time.Minute)), "1", "2")
+	})
+}
+
+// Readers that start together sign their passes in the same millisecond. Those are then equal, and a node takes only the first.
+func TestReadersOfOneIdentityThatSalvageTogetherAllGetTheMail(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.post("1", "2")
+		var readers []*client.Client
+		for range 3 {
+			readers = append(readers, w.connected(client.Config{Secret: bob(), Salvage: true}))
+		}
+		w.loseQuorum(func(*call.Run) {})
+		spent, refusals := map[mail.Pass]bool{}, 0
+		for _, n := range w.members(bob())[:2] {
+			serve := n.conduct
+			once := func(request call.Request, emit func(call.Event), honest func(call.Request, func(call.Event))) {
+				used := false
+				if read, ok := request.(call.Read); ok && read.Salvage {
+					w.do(func() {
+						if used, spent[read.Pass] = spent[read.Pass], true; used {
+							refusals++
+						}
+					})
+				}
+				if used {
+					emit(call.Refused{Reason: mail.ErrSignature})
+				} else {
+					serve(request, emit, honest)
+				}
+			}
+			w.do(func() { n.conduct = once })
+		}
+		var group sync.WaitGroup
+		for _, reader := range readers {
+			group.Go(func() {
+				if _, texts := w.salvage(reader.Drain(w.within(2 * time.Minute))); !slices.Equal(texts, []string{"1", "2"}) {
+					w.Errorf("a reader salvaged %q", texts)
+				}
+			})
+		}
+		if group.Wait(); refusals == 0 {
+			w.Error("no two passes were equal, so the test would prove nothing")
+		}
 	})
 }

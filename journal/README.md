@@ -1,7 +1,7 @@
 # The journal
 
 One file for each key decision: the problem and how we knew, the options with their numbers, why one was chosen,
-what failed, and the wrong guesses. Figures are measured unless they are marked as quoted or calculated.
+what failed, and the wrong guesses. Figures are measured unless they are marked as quoted or calculated. [The glossary](../docs/glossary.md) defines the terms that are still in use.
 
 ## The aim
 
@@ -24,6 +24,7 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 ## Sections
 
 - [Section size, reserves and admission](sections-and-admission.md)
+- [Admission by ticket](tickets.md)
 - [Joins, storms of handovers, and wrong clocks](joins-and-clocks.md)
 - [Agreement on a key's successor](agreement.md)
 - [The closing state](closing-state.md)
@@ -31,6 +32,7 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 - [The first handover](handover.md)
 - [Cheap handovers](cheap-handovers.md)
 - [Merging](merging.md)
+- [Nodes that move](moving.md)
 
 ## Messages
 
@@ -40,6 +42,7 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 - [Flow control: one signal, one window, one retry](flow-control.md)
 - [Reading without a quorum](salvage.md)
 - [When a drain is complete](drain.md)
+- [What reserves copy](reserves.md)
 - [Relaying, and what to do when it fails](relaying.md)
 - [A silent third](silence.md)
 - [Asking the fastest quorum first, and how long to batch](quorum-first.md)
@@ -47,10 +50,16 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 - [One hub for a section](hubs.md)
 - [Overload, and why it did not end by itself](overload.md)
 - [Whose mail fills the outboxes](allowance.md)
+- [Streams that end](streams.md)
+- [Floods push back, and pass](floods.md)
+- [How long unread mail is kept](retention.md)
+- [Several devices on one identity](devices.md)
 - [Charging clients and strangers](quotas.md)
 - [Telling busy from broken](lag.md)
 - [How long a frame waited for the CPU](waiting.md)
 - [Attacks on the new message path](path-attacks.md)
+- [A full cache of parcels](parcel-cache.md)
+- [Detours round a hop that has failed](detours.md)
 - [Heartbeats](heartbeats.md)
 
 ## The edges

@@ -1,5 +1,8 @@
 # Agreement on a key's successor
 
+**Decision.** Members choose their key's successor by our own Tendermint at a single height, in which each message is the sender's whole status, so that the latest makes up for any loss.
+This holds. Votes now go first to [one collector](cheap-handovers.md), and the value includes [the closing state](closing-state.md).
+
 ## The problem
 
 About once an hour the 20 to 30 members of a key must choose its one successor. A third may lie, frames get

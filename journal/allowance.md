@@ -1,5 +1,6 @@
 # Whose mail fills the outboxes
 
+**Decision.** Each outbox that awaits its receipt is charged to the member that last added to it, so that no member can use up the others' room.
 **The allowance holds**, but the intake of a congested section, mentioned below, has given way to [flow control](flow-control.md).
 
 All runs here are simulated, each under one seed unless more are named, with two sections of 7.

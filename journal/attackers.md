@@ -1,5 +1,8 @@
 # Attackers, and what they broke
 
+**Decision.** An attacker is a wrapper round the production state machine, with real keys, and must count what it did, so that it cannot pass by doing nothing.
+This holds. The fixes to relays and syncs below were made to code that [the second message path](message-path.md) and [the closing state](closing-state.md) have since replaced.
+
 ## The problem
 
 The protocol passed its simulator's scripts with honest faults: crashes, partitions, lost frames. The promises are about

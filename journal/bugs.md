@@ -103,6 +103,15 @@ those of the day. All are in `TestSeeds`, and the tests named are scripts that f
 - **A merge took over 20 s, with one side sealed (P4).** New members could not judge an old key that a newcomer had worked on, and voted against
   every proposal that named it (9937; `TestMembersThatCannotJudgeANewcomersWorkDoNotHoldUpALink` in `internal/core`). It takes a third
   of the members to be newer than a newcomer's ticket. See [sections-and-admission.md](sections-and-admission.md).
+- **After a power loss a client waited 40 s for two dead members (P4).** More than a third had said to wait, and their calls stayed open, so it gave each
+  further member 20 s, even one that said nothing (9937 again; `TestAClientThatWasToldToWaitDoesNotWaitLongForASilentMember`). The TypeScript client still does so.
+- **A hostile leader had honest members vouch for its lie (P4).** It said that it was full, and calm members repeated that to their clients, although each then served the call itself within a second.
+  So a client heard it from more than a third, believed it, and gave each liar 20 s (1077, 3577, 7405; `TestAClientDoesNotRememberAFullSectionThatSoonServedIt`). A client now remembers the word only once its wait has borne it out.
+  We first had calm members keep the word to themselves. Those seeds passed, but a client then no longer slowed down after an honest burst, and `TestStuffedOutboxesBuryNoAcceptedMail` failed. We first suspected credit and closing streams, and neither was at fault.
+- A client counted members that had refused towards the third among whom an honest one is at work. So after a handover it called liars one at a time, for 7 s each (seen in 6878, which [still fails](../docs/testing.md#open-failures) for another reason; `TestAClientThatManyHaveRefusedStillCallsInPairs`).
+- After a revival a client still went by the word of members that had lost power minutes before, and gave silent ones 7 s each (86; `TestAClientStartsOverOnceItsSectionsKeyHasExpired`).
+- After two pauses an idle section went on taking 2.3 s for each round, because a turn without any measurable wait did not lower the lag (8377, and probably 2601; `TestTheLagFallsAfterAPauseThoughNoFrameWaitsAtAll`).
+  That takes a clock too coarse to measure a short wait, or a simulated machine with CPU to spare.
 - The only anchor came back with one of its keys expired, and asked its section again and again for a checkpoint that only it could sign, when a
   neighbour's vouch would have done (11247; `TestTheOnlyAnchorFindsItsWayBackByANeighboursVouch`). The simulated operator used to step in and hide that.
 - A newcomer whose clock stepped forward thought that it had knocked for two minutes, and drew another place. It was seated in the first as well,
@@ -211,3 +220,12 @@ while plenty are running, though they count newcomers among those.
 
 The exception is gone. The last node serves on until a newcomer has been seated and has activated, as any leaver does. If none comes in two minutes, the process exits with an error and keeps its seat.
 In the seed the anchor returns, the newcomers get in, and the node hands over to seven of them (`TestTheLastNodeOfANetworkWaitsForAnHeir`).
+
+## Unread mail was on the disk twice
+
+Seeds 4336 and 6457 at c3d1e6c passed the bound on disk with no attacker at fault. A count by table showed a flood's bodies both in their inbox and among those kept aside, where no sweep
+takes them while the key's root names them. A body that enters its box drops its copy only if a flag says that there may be one, which saves a read for every message. The flag was wrong in two cases:
+it was lost in a restart, and a release, which a handover may undo, never set it.
+
+A node now starts with the flag set if anything is kept aside, and a handover always drops the copy that it has just read (`TestABodyThatWasKeptAsideBeforeARestartIsStoredOnce`, `TestABodyThatAHandoverBringsBackIsStoredOnce`).
+To have releases set the flag would have put that read on the ordinary path.

@@ -1,5 +1,8 @@
 # Certificates, not threshold keys
 
+**Decision.** A section signs by a certificate that names its signers, and has no threshold key. So a handover generates no key, and a fork names its culprits.
+This holds, but the list of signatures chosen here is now the fallback for [a joint one](joint-certificates.md).
+
 ## The problem
 
 A section of 20 to 30 must speak with one voice, and its members change about once an hour. The obvious tool is

@@ -1,5 +1,6 @@
 # Cheap handovers
 
+**Decision.** In a handover members vote through one collector, and compared their states with an inventory from the leader. That took a departure from 10,580 frames to 3,258.
 The collector described here remains. The inventory has given way to [an agreed closing state](closing-state.md).
 
 ## The problem

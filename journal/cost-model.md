@@ -42,7 +42,7 @@ Since calls [share one connection](multiplexing.md), the file has 146 µs for a 
 differently, and an application's check carries whatever else a healthy message costs it. The sums agree far better than the parts.
 So fit again after a change to what a turn does, and do not judge a design by one line of this table.
 
-A node runs its pings, its turns and the ends of its syncs one at a time, and keeps a core for 3 ms while others wait.
+A node runs its pings, its turns and the ends of its syncs one at a time, and keeps a core for 3 ms while others wait. The next to run is chosen [as Linux would](#sharing-a-core).
 
 ## Options
 
@@ -55,6 +55,25 @@ A node runs its pings, its turns and the ends of its syncs one at a time, and ke
 | | **With an overloaded one too** | 102 to 325 µs, and the collapse lasts. |
 | How does a node wait for a core? | Each ping is a job of its own | `collapse.json` delivered 671 of 8,097, and `collapse-pause.json` all 2,142. |
 | | **One job at a time** | 596 and 1,703, at the same prices. Real processes delivered 491 and 1,048. Commit "Run a simulated node's pings, turns and syncs one at a time, in its own time slices". |
+
+## Sharing a core
+
+At first a host served its nodes in order of arrival, so that all waited alike. That hid [a collapse](flow-control.md#the-collapse-that-the-simulator-did-not-show) in which followers,
+who hardly waited, took their slow leaders for liars. In order of arrival a busy node runs for a whole slice each time that the others run for one short turn, so it gets many times its share.
+
+Hosts now follow EEVDF, Linux's scheduler (`internal/lab/sim/runqueue.go`). The node with the least virtual run time is next. One that sleeps keeps up to 7 ms of what it was owed, and a short sleep does not clear a debt.
+Two smaller differences went with it: a node that has more input keeps its core, and a turn that did not wait is reported to the lag's gauge too.
+
+These are the messages delivered in a second from 50 to 100 s of `lanternet-lab sim workloads/collapse-flat.json --cores 2 --client-cores 2`. Nothing was fitted to them.
+
+| Protocol | In order of arrival | By virtual run time | Real processes |
+|---|---|---|---|
+| 26a0d9c | 53 | 20 | about 20, at 500 offered |
+| 8588be5 | 268 | 196 | 169 and 188 |
+| 273faac | 268 | 132 | 76 and 84 |
+
+The old order could not tell the last two apart: it gave the same run for both. We had believed that it did not show the first one's collapse either, but on this workload it did.
+A host has one queue, where Linux has one for each core, and a node that wakes never takes the core from one that runs.
 
 ## Where it was wrong
 

@@ -1,5 +1,6 @@
 # Datagrams beside the connection
 
+**Decision.** Busy pairs of nodes sent small frames as UDP datagrams beside their connection, to save TCP's acknowledgements.
 **These were removed**, once they had been [measured on whole nodes](direct.md#datagrams-beside-busy-connections). The code is at f90c198.
 
 ## The problem

@@ -1,7 +1,7 @@
 # What goes direct takes TLS
 
 **Decision.** Nodes use no UDP. Greetings, certificates, receipts and offers go between distant leaders over TLS, and a node keeps only so many connections.
-Datagrams were built, and did not clearly win: without loss they saved up to 3% of CPU and 6% of p99, and with 1% loss they cost more CPU and gained nothing. The older datagrams beside busy connections went for the same reason.
+Datagrams were built, and did not clearly win: without loss they saved up to 3% of CPU and 6% of p99, and with 1% loss they cost more CPU and gained nothing. The older datagrams beside busy connections went for the same reason. This holds.
 
 ## The problem
 

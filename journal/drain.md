@@ -1,6 +1,6 @@
 # When a drain is complete
 
-**A drain is complete once a quorum of members, all serving under one key, have nothing more.** Otherwise it yields what it can, and ends as incomplete.
+**A drain is complete once a quorum of members, all serving under one key, have nothing more.** Otherwise it yields what it can, and ends as incomplete. This holds.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Flow control: one signal, one window, one retry
 
 **Decision.** The leader admits calls in turns through one window, which the lag narrows. Mail without a receipt after a timeout leaves the window, and counts against a circuit breaker
-for its prefix. A call that must wait is kept, and its client is told so. This holds today. It replaced all that [overload.md](overload.md) and [lag.md](lag.md) describe.
+for its prefix. A call that must wait is kept, and its client is told so. The backlog stays with the members, who pass calls to the leader against [credit](#credit). This holds today. It replaced all that [overload.md](overload.md) and [lag.md](lag.md) describe.
 
 ## The problem
 
@@ -31,8 +31,8 @@ An honest member that is slow and a hostile one that says "wait" look the same. 
 
 ## What a member believes
 
-A member whose machine is not busy does not believe a leader that says to wait. After a timeout it serves the call itself, through a window of its own and an eighth of the breaker's limit.
-Busy members believe the leader, but take turns to serve one call in 5 s. So on calm machines a leader that lies costs a second, and an honest one's window holds when it matters.
+A member whose machine is not loaded does not believe a leader that says to wait. After a timeout it serves the call itself, through a window of its own and an eighth of the breaker's limit.
+A loaded member waits 16 s for its turn, and then leaves that leader. So on calm machines a leader that lies costs a second, and an honest one's window holds when it matters.
 
 Only certified mail counts against the breaker. Otherwise anyone could open it for any destination, with a stream that can never be certified.
 
@@ -62,7 +62,7 @@ Each row is one to three runs, and gives the messages delivered in a second once
 | The same, with single waits counted only in the peak | 60 to 150, and 35 at 3,000 offered |
 | The same, with single waits counted everywhere (444d46f) | 85 to 305, but junk from a third raised an idle network's p99 from 0.6 to 1.1 s |
 | The same, with single waits counted everywhere but in the length of batches (8588be5) | 95 to 280 |
-| **The same, but members overrule freely until their peak is busy** (3fa6a5d) | 55 to 90 |
+| The same, but members overrule freely until their peak is busy (3fa6a5d) | 55 to 90 |
 
 The floor of one call in 20 s for each member had looked harmless. Over 200 members it is ten rounds a second, and a scattered round's list of signatures is checked by every member of each destination.
 We also guessed that the leaders' scores had failed to converge, and that a check of arrival times hid the lag. Switching each off changed nothing. Letting clients wait longer before a second call gained too little to keep.
@@ -70,9 +70,65 @@ We also guessed that the leaders' scores had failed to converge, and that a chec
 The last row gives up half of what was won. An independent test showed that at 8588be5 one leader which falsely said "full" held new mail for over 30 s, in five runs of six, on machines that were merely loaded.
 That lets one member all but stop a section in ordinary conditions, while the loss of goodput needs a lasting overload, and ends with it. So we took the loss.
 
-**This is not finished.** Both faults have one cause: a follower guesses its leader's load from its own. It needs evidence that a leader cannot make up, such as the rate at which the section certifies mail.
-There are also three readings of the lag now, where the design has one.
-The cure was found on real processes, so only unit tests guard it. The simulator should schedule a host's nodes as Linux does, and should then show this collapse at 26a0d9c.
+We concluded that both faults had one cause, a follower that guesses its leader's load from its own. That was wrong, as the next section shows.
+
+## Credit
+
+The simulator [now shares a core as Linux does](cost-model.md#sharing-a-core), and shows the collapse. But counters from real processes found its cause. With overruling switched off altogether, goodput was still only about 90 a second, on cores that carry about 140.
+The seven leaders had an eighth of the CPU between them, and lags of seconds, while their followers had 20 ms. Each message came in five calls, since its client kept asking further members, and every call went to the leader.
+The leader then missed its probes, so the members gave all their calls to the deputy, and then back again. There were 830 to 1,600 forwards a second, for 90 messages.
+
+A leader is one process among 200, and gets no more CPU than any other. So the backlog must not be its to keep. A member now has a few calls at its leader, and holds the rest. A copy that is held is answered by the receipt, and never reaches the leader.
+
+| At 600 offered, after 40 s | Forwards a second | Goodput |
+|---|---|---|
+| Before (273faac) | 1,600 | 37 |
+| Only calm members overrule | 830 | 88 |
+| No member overrules | 910 | 92 |
+| The same, and batches wait at most 0.5 s | 1,020 | 85 |
+| **Credit** | 100 to 180 | 135 to 180 |
+| Credit, and batches wait at most 0.5 s | 85 to 140 | 120 to 180 |
+| Credit, and clients that never call a second member once told to wait | 100 to 115 | 195 to 215 |
+
+The machines differed by a third among themselves, and two faster ones are left out. The last row is a bound, and not an option, since one liar would stop such a client.
+
+Credit also gives a member something to judge its leader by. However full an honest leader is, its queue gives each member turns. So a loaded member need not guess the leader's load: it looks whether its own oldest call moves.
+
+| Decision | Options, and what they gave |
+|---|---|
+| How long a loaded member waits for its turn | With 8 s, members overruled honest leaders three times a second, and barred them 20 to 65 times in a run. **16 s** about halves that, and is the most that leaves the next leader time for P4. |
+| When a member is loaded | From a peak of 5 ms, a leader that served one call in 5 s held a member with a lag of 10 ms to 35 calls of 180. **From 30 ms, remembered for 10 s,** all 180 are served. Goodput was the same within the noise, in four pairs of runs. |
+| What counts against a leader | At first any two failures 12 s apart did, and late receipts too. Then a destination's leader could have the source's barred every 3 s, and two bursts did the same. **Now only a call that was ignored, or had no turn.** The price is that a leader which never relays, or always says to wait to calm members, keeps its place. It costs them one or two timeouts. |
+| A new host behind a crowd of 16 | It waited up to 79 s for 16 of its member's turns. A call at the leader for each of 32 addresses cut that to 14 s, but cost a quarter of the goodput when each client had its own address (five pairs, worse in all). That is 0f0a9ca. **A head start in the queue** gives 5 to 14 s, and sends the leader nothing more. |
+
+Shorter batches gained nothing, so they stay as they were. Two special cases went: the members' turns by the clock at overruling, and the rule that a busy member tells its clients `full` whatever the reason.
+
+### What is left
+
+- On full machines honest leaders are still barred, 15 to 65 times in a run of 100 s, and a crowd or long runs bring that about sooner. The members move to the same deputy, and come back within 8 minutes.
+- A hostile leader can serve loaded members as slowly as an honest one at its least window would, and nothing tells the two apart.
+- Clients' further calls still take a sixth of the goodput.
+- All this was measured on seven sections. On [2,000](../docs/scale.md#2000-sections) the simulator still collapses, for [the reasons below](#many-sections-on-few-cores).
+- The lag still has three readings, where the design has one.
+
+## Many sections on few cores
+
+**The cause of this collapse is found, and its cure is not yet built.** With 63 sections on five cores, each section's share is about five messages a second. Its window starts at 48, and narrows only as receipts come, so it was still 43 after 30 s.
+That is ten seconds of work in flight. Leaders lagged by 1.3 s, all mail became overdue, and 340 offers a second with their lookups crowded out the 65 messages that were delivered.
+
+Each row is one simulated run at c3d1e6c, of [the small form of `sections-overload.json`](../docs/scale.md#2000-sections) with 500 offered.
+
+| Change | Goodput after 30 s |
+|---|---|
+| None | 55 to 80 |
+| An errand that becomes overdue while the section is busy narrows the window by twice its weight | 62 to 83 |
+| That, and a least window of 4 | 60 to 100 |
+| Those, and a first window of 12 | 290, falling to 120 |
+| The first two, and members leave work to another for 16 batches' waits in place of 4 | 270 to 370 |
+| All four | 360 to 390 |
+
+None has been kept yet. A smaller first window slows every burst on idle machines, and a longer wait for takeovers adds up to 28 s to P4 on full ones, so both need the campaign and real runs first.
+The takeovers are evidently the loop that matters most. A limit on their rate may do what the longer wait does, at less cost.
 
 ## What we got wrong
 

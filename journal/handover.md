@@ -1,5 +1,6 @@
 # The first handover
 
+**Decision.** Each member of a new key gathered the state for itself, from a quorum of the old key's sealed members, by comparing hash trees.
 [An agreed closing state](closing-state.md) has replaced this design, because one member could bring about the stall that the last section below thought remote.
 
 ## The problem

@@ -1,5 +1,6 @@
 # Heartbeats
 
+**Decision.** A node probes one fellow every 5 s, as in SWIM, and no longer greets them all.
 **Partly replaced.** Probes still find the silent, but no longer measure the lag, which now comes from [how long frames wait](waiting.md).
 
 All figures here are from the simulator.

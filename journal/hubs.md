@@ -1,5 +1,6 @@
 # One hub for a section
 
+**Decision.** A section's clients all chose one central member, its hub, so that their messages shared rounds.
 **Replaced** by [leaders](leaders.md), which members choose among themselves. Hubs and `--linger` are gone, and clients call their nearest member.
 
 ## The problem

@@ -1,7 +1,7 @@
 # Joins, storms of handovers, and wrong clocks
 
 **A newcomer signs its whole request, and a proof of work admits once. One rule says when to hand over. A node undoes a jump of its clock that nothing has confirmed,
-and a member that says for ten minutes that it cannot sign is evicted.**
+and a member that says for ten minutes that it cannot sign is evicted.** This holds, but [tickets](tickets.md) have replaced the proof of work.
 
 ## The holes, and why the tests missed them
 
@@ -82,7 +82,24 @@ and any quorum that could report it holds that many honest members.
 
 A member may also say that it can sign and be wrong. The roll call for reserves asks for a Ready, and members cannot give those on demand, since a quorum of them seals the key. So a member whose
 Ready a handover lacked is asked, by each other member, for a signature that promises nothing. It gives that whenever it calls itself able, so the same argument holds, and a leader that leaves out its Ready
-costs it 24 signatures. Calling everyone all the time would find such a member an hour sooner, but would give an idle section 600 signatures to make and check each time. A liar that answers only the roll call keeps its seat, and counts toward the third.
+costs it 24 signatures. Calling everyone all the time would find such a member an hour sooner, but would give an idle section 600 signatures to make and check each time.
+
+A liar can answer the roll call and sign nothing else. So members also remember under which leaders a fellow's Ready was lacking, and report it once those are over a third of the roster and a `lifetime` has passed with no handover that had it.
+
+| Option | Verdict |
+|---|---|
+| Make the roll call a real round, or ask for a real Ready | A liar can tell those from the ones that matter, by who asks or by when, and answers only the former. |
+| Count the attestations that name it | Coordinators ask the nearest 19, so an honest member far away is in none. |
+| Count handovers in a row | A hostile third can lead several in a row. |
+| **Count their different leaders, in first rounds only** | Chosen. A later round may repeat a hostile leader's proposal. It needs no message, and eight of 25 went after 10 handovers. |
+
+That rested on an honest leader getting every honest Ready, and a review showed that it does not. A member that keeps its `Level` from another makes that one keep back its Ready, and the leader goes on without.
+If hostile leaders then left it out for a `lifetime`, it lost its seat (`TestOneMemberCannotHaveAnHonestOneEvictedByMakingItLate`). A member that all have called waits for nobody, so only the handovers after that now count.
+
+Silent attackers then came back as reserves, and showed an older fault (seed 125). A member that had found a reserve unready wanted a merge, and so stopped calling it and forgot its count.
+The members never reported it at the same time, and a leaver waited for good. The roll call now goes on while a merge is wanted.
+
+This finds members that are broken or idle. It cannot find one that does all its work until another has failed, and nothing can. That is why progress assumes a quorum that is both up and honest.
 
 ## Wrong guesses
 
@@ -107,8 +124,8 @@ Somebody who wrote none of them then attacked each with running code.
 - **A clock that goes wrong in steps of 8 s.** Each passed for time that had elapsed. After half a minute of them the node was over half an hour ahead (calculated), though its clock was right again, and it was evicted.
   It was the same when the clock only went to and fro, and was never more than 8 s out. The tests had made only single steps, or steps of an hour. No bound on the gap between turns can tell a step from a sleep,
   so the input `ClockSet` replaces that bound. It has run in the simulator, and not yet on a machine whose clock was really set.
-- **A client whose clock jumps by five and a half hours** still holds a live key of its own section, so it does not go back, and refuses any other section's key that is over half an hour old. That ends when those are renewed.
-  It is open: if a checkpoint for a live key could set a client's time back, any node could revive the others' expired keys for a client with a slow clock.
+- **A client whose clock jumps by five and a half hours** still holds a live key of its own section, so it did not go back, and refused any other section's key that was over half an hour old.
+  It now [asks the anchors](unchecked-proofs.md#a-clients-clock) whether its clock is right.
 - A member whose Ready no leader got kept its seat by the roll call, and lost it if it answered with another's signature or one for the last key.
 - Keys of small or mixed order, and every second spelling of a point, were refused alike in Go and TypeScript. A key's negative is sound, and a summed signature names its signers for that reason.
 - A spent ticket admitted once more after two members of four had restarted, and not after one had. Two members who ignored 12 of their fellows caused at most 10 handovers in ten minutes.

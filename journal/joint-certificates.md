@@ -1,5 +1,8 @@
 # Joint certificates
 
+**Decision.** A quorum's signatures are summed into one Schnorr multisignature, with the list as a fallback. That saved about 30% of the CPU and a quarter of the bytes in small networks.
+This holds. Links still use MuSig2, while attestations and vouches have moved to [a scheme that is cheaper for strangers](strangers-certificates.md), [whose standing is discussed here](summed-signatures.md).
+
 ## The problem
 
 A certificate began as [a list of 17 signatures](certificates.md). We expected packets and syncs to cost more than

@@ -1,5 +1,6 @@
 # Telling busy from broken
 
+**Decision.** Every retry and timeout went by how late the median member's answers were, so that a busy network was not taken for a broken one.
 **Replaced** by [flow control](flow-control.md). The lag is still the signal, but it is now how long work waits for a CPU, and sets the window, the batches and one timeout. Lingering, lanes and narrow retries are gone.
 
 ## The problem

@@ -58,10 +58,15 @@ Squares look best in this table, but on three sites they led about one section i
   and filled the machine. Now only the four best have a score at all.
 - **A leader was blamed whenever a member did its work faster.** Under honest overload that is a race, and in one simulated run 147 leaders were passed over, which scattered the rounds
   and kept the network down. One client could also do it on purpose. A leader that has said to wait is now blamed only after more than 20 s, and a silent one only by a member that is not busy.
+- **Scores that were too good stayed for ever.** A member scores itself once it has measured a quorum, and the nearest answer first, so its first score flatters it. It announced a change only if fewer than four others
+  were as good as its old score or its new one. So five members of one site, with the same first score, each left it to the others. On the lopsided tree of depth 13, six of the path's 14 sections were led from the wrong site.
+  A score that has got worse is now always announced. With `steady.json`'s traffic on that tree, p99 over the first minute fell from 1,059 ms to 507, and in `sim measure --nodes 1500` from 618 to 500.
+  We had suspected the landmarks, and round trips that were measured during a crowded start. Dropping the limit of four altogether was worse: p99 stayed at 930 ms for 30 s, with a fifth more frames.
+- **A member could lead and step down every 1.25 s.** It won by its rival's landmark, named a former leader of that neighbour as its own, and lost by that. It asked after its hops only every 15 s, when it was never a candidate.
+  It now asks whenever it is one and a hop's word is that old.
 
 ## What is left
 
 - A round trip is the least ever seen, so a member that moves further away keeps its old score.
 - A leader whose own machine is overloaded does not step down. Members with time to spare overrule it, a window at a time.
-- **The lopsided tree of depth 13 has got slower.** With 2,024 real nodes on 8 cores its p99 is 1,038 ms over the first minute, and 940 in the last 10 s. Before there were landmarks, and while every member had a score, it settled at 507.
-  Landmarks settle one level at a time, and round trips that were measured during the crowded start are now corrected slowly. We have not shown which of the two is the cause.
+- Landmarks settle one level at a time, and each level takes up to 30 s. Where every member announced its first, poor score, 14 sections of the lopsided tree were led from the far site after 10 s, and one after 30.

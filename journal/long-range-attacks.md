@@ -1,5 +1,8 @@
 # Old keys, and a verifier that they cannot fool
 
+**Decision.** Keys expire after six hours. A node follows its neighbours' chains as they grow, and takes any other key only if live keys confirm it by a trail of vouches, or the anchors do.
+This holds. [The table of keys](table-of-keys.md) and [first contact](first-contact.md) have since spared most verifiers the walk along the chain.
+
 ## The problem
 
 Members leave and keep their secrets. At 2% departures an hour, two thirds of a section are gone in 55 hours,

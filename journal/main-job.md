@@ -1,5 +1,7 @@
 # The main job, and its target
 
+**Decision.** The main job is to turn a signed message into a receipt that its sender can verify. We judge by the p99 of that wait under churn, and then by the CPU for a message. This holds.
+
 ## The problem
 
 Lanternet has to do many things at once: a proof that survives weeks of churn, durable delivery, 200,000 nodes.

@@ -1,5 +1,8 @@
 # Fitting the runner to a thousand hosts
 
+**Decision.** On many hosts the runner deals out identities by address, and keeps each section within one band of hosts, so that it takes little CPU and few connections of its own.
+This holds. The overloads below were of the first message path, which [has been replaced](message-path.md).
+
 ## The problem
 
 The stand-in puts 50 nodes and 1,000 identities on each of 1,000 small machines, and can be afforded once. Earlier runs on 25 machines

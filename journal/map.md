@@ -1,5 +1,7 @@
 # The map
 
+**Decision.** The map polls the nodes' ordinary API, and draws the paths of real receipts, so a node has no code for it. It is for local networks only. This holds.
+
 ## The problem
 
 Splits and merges are what is unusual about Lanternet, and in a terminal they are two lines of a log. The page that

@@ -1,5 +1,8 @@
 # Memory, and garbage
 
+**Decision.** A node sets the goal of each garbage collection itself, keeps TLS records small, and bounds its caches, to stay within 50 to 60 MiB.
+This holds, but the budget is met only while the node is quiet.
+
 ## The problem
 
 Fifty nodes share a small machine, so a node should stay under 50 MiB, or 60 in a large network. Earlier runs had 64 in steady.json,

@@ -12,7 +12,7 @@ a flag that switched to a second protocol. We replaced it in one step, and kept 
 | Removed | What took its place |
 |---|---|
 | Parcels sent again by 3, 6 and 11 nodes at each hop, which is up to 1,463 packets with bodies | An offer, which is one small frame to one member of the destination |
-| Chases, sightings, detours, strikes, pardons and surveys at the relays | A hop confirms a packet now and then, and names its leader |
+| Chases, sightings, detours, strikes, pardons and surveys at the relays | A hop confirms a packet now and then, and names its leader. [One kind of detour](detours.md) has come back. |
 | Lanes, scouts, reports of stuck errands, and guesses at dark regions | A circuit breaker for each prefix, at the entrance |
 | The throttle, the intake, and rations of takeovers | One window at the leader, and turns by the clock |
 | Turns and echoes among the members of a destination | They pass an offer to their leader, and ask for it themselves only later |

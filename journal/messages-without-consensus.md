@@ -1,5 +1,8 @@
 # Messages without consensus
 
+**Decision.** Messages go through no consensus. The sender orders them, and any member may gather a quorum's signatures that they are on disk.
+This holds. Who gathers them, and how they travel, is now as in [the second message path](message-path.md).
+
 ## The problem
 
 A message must be recorded exactly once and in order by two sections, either of which may have a hostile third,

@@ -1,5 +1,6 @@
 # Overload, and why it did not end by itself
 
+**Decision.** A node whose own rounds were slow narrowed a window, as TCP does, and refused new mail beyond it.
 **Replaced** by [flow control](flow-control.md). Mail waits at the entrance for a window, and is no longer refused for congestion.
 
 All runs here were on a 32-core machine shared with other work, or on 8-core machines where that is said. Each was

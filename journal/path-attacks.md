@@ -2,6 +2,7 @@
 
 **The new path was attacked with running code before it replaced the old one.** That found twelve holes. All are closed, each with a test that failed first.
 None gave a wrong answer, a loss or a duplicate, and none made a node panic. All but one let a single member, stranger or client hold up other people's mail.
+[Credit was attacked later](#attacks-on-credit) in the same way. Six more holes were closed then, and six are open.
 
 ## The problem
 
@@ -58,3 +59,41 @@ A read that leaves newer bytes in the socket now seems to have waited less than 
 - The first attack on the greetings failed, because a leader that drops packets also stops confirming them, and is left. It has to confirm them.
 - Two poisoned streams in each half second did nothing, since a leader has room for four young rounds in a second. It took more than that.
 - Spoiling a batch one item at a time was expected to last as long as the attacker had items. The other members' turns ended it after three.
+
+## Attacks on credit
+
+[Credit](../docs/peer-protocol.md#5-flow-control) was tuned on overloads in which every client has the same IP address. The leader's queue is then first come, first served, and nobody can be unfair to anyone.
+Most of these holes appear as soon as there are two addresses. The tests are in `internal/core/credit_test.go` unless another package is named.
+"Full" machines have a fixed lag of 120 ms, at which a section admits 12 messages or one long run in 4.6 s. That is the worst case, so compare the times with each other and not with real ones.
+
+| | Who | What it does | Before | The fix |
+|---|---|---|---|---|
+| 13 | A client | Gives a member 60 runs at once, which all reach the leader before it says that it is full. | The limit fell to 2, so another host's call was held until all 60 were served, for 269 s. | The limit falls only to one below what is open, so one send goes on for each two that leave. The call takes under 20 s. |
+| 14 | A client | Does the same for a section whose breaker is open, and that then returns. | 141 s. | Likewise. |
+| 15 | A client | Calls in the same turn in which credit is freed. | It took the credit 20 times in 20, ahead of a call that was held. | Held calls go first. |
+| 16 | A client | Sends 256 copies of a stream's second message, and then the first, which the leader returns. | The calm member served them all, and barred its honest leader at once for the copies. | A send that only goes along with another is not held against the leader. |
+| 17 | A member | Makes up addresses until the queue forgets them, and the members' turns with them. | In the queue alone, 50 of its streams went ahead of another member's (`internal/delivery`). Whether real frames can do that fast enough was not tried. | Members are forgotten separately. |
+| 18 | Nobody | A load ends, and the next round comes a minute later. | The waits of the two rounds before still counted, so the idle section was busy again, and a batch waited 2.3 s (`internal/lag`). | They fade like the other readings. |
+
+With 13 to 16 closed, the simulator's `collapse-flat.json` on two cores delivers 275 messages a second between 50 and 100 s, where it delivered 284. That is one seed.
+
+`FuzzCredit` found the last. It mixes calls, hang-ups, lying leaders, restarts, changes of load, outages and merges, though no splits. In 739 runs after that fix nothing panicked, every call ended, and no credit was still in use.
+Reading the code found nothing in the detours or in the parcels that have no room, and no new test was written for either.
+
+### What credit leaves open
+
+The first three and the fifth were [closed soon afterwards](flow-control.md#credit), and their tests are in `internal/core/deposal_test.go`. "Now" below is b86af26.
+Each of these was shown by a test, and all but the last were also run on the commit before credit.
+
+| Who | What it does | Before credit | Now |
+|---|---|---|---|
+| A destination's leader, with a client | Ignores the parcels of the source's leader, and serves at once the offer that the client's member makes after 2*T*. To that member its leader has never relayed. | No leader was barred. | One is barred in each 3 s. After 84 s the source had 7 leaders, and 4 ten minutes later, since each bar extends the others. |
+| A leader | Says that it is full, and serves a member's oldest call in each 5 s. The member's lag is 10 ms. | The member served all 180 calls. | 35 were served in three minutes, and it still led. |
+| 16 hosts | Keep 2,800 calls open on full machines. | Another host's call took 5 to 9 s. No leader was barred. | It takes up to 79 s, and honest leaders are barred 64 times. |
+| A client | Gives two runs of 50 to each member, on full machines. | One bar. | 39 bars. An honest leader needs more than 16 s to give each member its turn. |
+| A client | Shuts the window twice in 45 s, each time with a run for a dark section. | No bar. | Every calm member that had a call bars its leader, since the two failures span 12 s. |
+| A client | Hangs up each call for a dark section, which gives back its credit. | Not run. | All 8,000 reach the leader, and stay. Memory is bounded, but each look at the queue takes 21 ns for each, or 0.4 ms when it is full. |
+
+The 16 hosts show two faults. A new host waits at its member for 16 of that member's turns, where it used to wait at the leader for 16 admissions. And a member judges its leader by its oldest call, while the leader picks among a member's calls by address.
+Letting each of 32 addresses keep one send beyond the limit brought the call back to 5 to 9 s. Giving a member's turn to its oldest call as well cut the bars to 2, with the call at 9 to 14 s.
+Neither was kept, since the first raises the least credit from 2 to 32 wherever clients have addresses of their own, and no overload that we can run has such clients.

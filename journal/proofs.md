@@ -1,5 +1,8 @@
 # How links travel
 
+**Decision.** A node fetches another section's links when it needs them, and a few ride along with a message if the receiver is known to lack them. Nothing is spread to all ahead of need.
+This holds, except that a section now renews [its table of keys](table-of-keys.md) in the background. The figures are of the first message path.
+
 ## The problem
 
 A message is signed under its section's newest key, and the far section may never have heard of that key. Attaching

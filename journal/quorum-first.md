@@ -1,5 +1,6 @@
 # Asking the fastest quorum first, and how long to batch
 
+**Decision.** A round asks only the fastest quorum and two spares, and the rest if those are late.
 **Partly replaced.** A round still asks the fastest quorum first. How long to batch, and who coordinates, are now decided by [flow control](flow-control.md) and [leaders](leaders.md), and `--linger` is gone.
 
 ## The problem
@@ -61,6 +62,7 @@ for 15 s, one each. The last three also hold proposals, as below.
 **Holding is free.** A round ends when the farthest of its quorum answers, so a near member's vote only waits at the coordinator. Its proposal can wait
 instead, and the next may join it in one packet and one sync (`internal/round/post.go`). We had calculated a saving of a quarter, and got an eighth.
 The first measurement showed only 7%, because the simulator's applications still picked a near member at random, unlike the real client.
+With one leader for a section it saves less. In a simulated minute of `steady.json` without churn, a message takes 47.2 frames for 50.2, 17.0 syncs for 18.2, and 25.7 ms of CPU for 26.2, at the same p99.
 
 **Waiting is not**: it costs twice its length in p99, which is the number that matters most. So a request waits only when
 [the machines are busy](lag.md), or when the operator asks for it with `--linger`.

@@ -105,8 +105,33 @@ No honest message was lost or turned away in the present version.
 
 Nothing was lost or turned away here either. The two sieges that need a full mailbox were cut off by a limit of 90 s, and gave no result.
 
-We have not found out where those tails come from. In the first three misses the median does not move, so we suspect a few stalls: accepting and closing a connection is paid for only afterwards, and a node has one
-processor for both its protocol and its edges. In the last three, several cores' worth of attack shared the machine with the nodes.
+### Where the tails come from
+
+We set the slowest receipt of each half second beside the CPU that the attacked node used in it, in a section of four, and took profiles. The machine had over four times as much work as cores throughout, so these figures are rough.
+
+| Cause | Evidence | What was done |
+|---|---|---|
+| The attacker's own process takes the cores that the nodes need. | `connections` gave a p99 of 239 ms, and 28 to 36 with the attacker at the lowest priority. | Nothing, since a real attacker is elsewhere. |
+| A loop that accepts a flood never blocks, and Go then looks at the other sockets only every 10 ms. | Receipts were slow exactly while connections came. Accepting and closing was 62% of the node's CPU. | The loop now [waits for the poller](../internal/rawio/flood.go) after every 16 connections from hosts in debt. A trial that did so after each gave 19 and 22 ms, against 15 and 20 in peace. |
+| A frame of 8 MiB is read whole before it is dropped, and each host may send one at once. | One stall of 100 to 130 ms as `large-frames` begins. | Nothing. Yielding between its pieces did not help, and only the protocol knows who is a stranger. |
+| Refused calls cost more than their price. | `idle-reads` takes a fifth of each node where a tenth is meant, and gave 44 ms against 14. | Nothing yet. |
+| A flood at all 25 members needs one to two cores more for the nodes alone. | Their medians rise too, below. | Nothing. |
+
+A sleep of 1 ms after every eight connections gave 16 and 20 ms. But it would let 6,000 connections a second fill the listener's queue, where it takes about 30,000.
+
+These are whole sieges after that change, with the nodes' directories in memory, one at a time on that machine. No honest message was lost or turned away, and no node took over 82 MiB.
+
+| Attack | p99 in ms, with `--round-trips workloads/steady.json` | With no delay, and the attacker at the lowest priority |
+|---|---|---|
+| none | 607, 618 | 30, 29 |
+| connections | 415, 433 | 29, **60** |
+| strangers | 408, 406 | 32, 51 |
+| large-frames | 470, 641 | 47, **170** |
+| idle-reads | 414, **2,024**; with the attacker at the lowest priority 499, 672 | 31, **1,435** |
+| false-acks `--everyone` | 473, 621 | 38, **365** |
+| new-streams `--everyone` | 411, 483 | 31, **76** |
+
+So with real round trips the aim is met in five of six, and with none it is missed in five. The other attacks were not run again, and none has been run since on a quiet machine.
 
 ## What got round the limits
 

@@ -1,5 +1,6 @@
 # Relaying, and what to do when it fails
 
+**Decision.** A message's first attempt took one near node at each hop, and its retries took 3, 6 and then 11.
 **Replaced** by [the new message path](message-path.md). Parcels go from leader to leader, receipts come straight back, and a retry is an offer straight to the destination. Only questions about keys are still retried by more nodes at each hop.
 
 ## The problem

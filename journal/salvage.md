@@ -57,3 +57,12 @@ a pass for a salvage names the URL, which is all that the client knows.
 ## What remains
 
 [security.md](../docs/security.md#mail-without-a-quorum) lists it: hostile nodes can delay a salvage. A drain also believed more than a third of the members, eight of whom may honestly lack a message, until it [took a quorum](drain.md).
+
+## Readers that start together
+
+`TestLive/two_survivors` failed now and then, and we had not kept its output. It starts three readers of one identity at the same moment, and all three begin to salvage 30 s later.
+A pass has no nonce, so two that are signed for one node in one millisecond are equal, and the node refuses the second. A drain then asks again, but a salvage asked each node once, and could end with nothing.
+In 48 runs on two crowded cores, nodes refused two passes in this way, though never at both survivors, so all 48 passed. `TestReadersOfOneIdentityThatSalvageTogetherAllGetTheMail` makes it certain, and failed 20 times of 20.
+A salvage now shows a node up to four passes. A nonce would remove the case, but would change signed bytes in every client.
+
+We first suspected that the survivors were killed with mail that they had served but not synced. In 75 tries both always had all of it.

@@ -1,5 +1,7 @@
 # A second client, from the documents alone
 
+**Decision.** We tested the specification by writing a TypeScript client from the documents alone, and keep that client in step with every change. This holds.
+
 ## The problem
 
 A protocol that only its own code implements is not specified, however long its documents are. The test is to

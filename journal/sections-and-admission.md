@@ -1,5 +1,8 @@
 # Section size, reserves and admission
 
+**Decision.** A section has 20 to 30 members, all of whom sign, and further nodes wait as reserves. A new roster follows from signed evidence by a fixed rule, so no leader chooses it.
+This holds, but [tickets](tickets.md) have replaced the proof of work.
+
 ## The problem
 
 Sections must stay large enough that a hostile third is unlikely, and small enough that a round is cheap, while
@@ -47,6 +50,8 @@ either seated, or reported by every honest member, and those are a quorum. A res
 An attacker can still win time by answering only under keys whose first leader is its friend. It gains a delay, since it must find such a key every ten minutes, and keys that achieve nothing last two.
 
 ## Admission
+
+[Tickets](tickets.md) have since replaced this.
 
 An address is a hash of the solution to a proof of work over the node's key and a recent section key, so each try at
 a place costs a whole proof, and none can be stockpiled for long. Each member dials the newcomer back before it will

@@ -1,5 +1,6 @@
 # A silent third
 
+**Decision.** When an answer was late, relays and clients asked a cheap question to find the silent node, and did not wait for a timeout.
 **Replaced** by [the new message path](message-path.md). Relays no longer chase packets, and clients no longer ask other members whether they hold a message: the source offers it straight to the destination, and a slow member says to wait.
 
 Runs of real processes here had 5 cores of a busy machine, and each was made once.

@@ -2,7 +2,7 @@
 
 **Decision.** Simulated nodes pay for their turns on hosts with cores. Hosts run in parallel, in windows as long as the least delay between them, and
 a seed gives one result on any number of threads. All disks keep their records in one pool, so a record that 25 members hold is there once.
-A small world takes the same code with one lane, and is as quick as it was. That runs 200,000 nodes, but not yet the whole stand-in at 50,000.
+A small world takes the same code with one lane, and is as quick as it was. Long turns are computed in pieces, so that they do not hold up a window. That runs 200,000 nodes. The whole stand-in at 50,000 has not been run.
 
 ## The problem
 
@@ -16,7 +16,7 @@ Every collapse had been found on real machines, because computing was free in th
 ## Hosts
 
 A node with input queues for one of its host's cores, and goes on gathering input meanwhile, so load buys batching as it does on real machines. The turn is computed when it gets the
-core, and its frames leave once the core has spent the price. Jobs take turns in slices of 3 ms, or one stale node's walk of 400 links would stop 49 others.
+core, and its frames leave once the core has spent the price. Nodes take turns in slices of 3 ms, [as under Linux](cost-model.md#sharing-a-core), or one stale node's walk of 400 links would stop 49 others.
 
 What waits between two nodes is bounded by the daemon's own constants (`internal/core/queues.go`). A receiver stops reading from a peer that has had its share of a turn. What it leaves unread counts
 against the sender's queue, which drops frames when it is full, and a connection that makes no progress for 30 s breaks. Bandwidth, the sockets' own buffers, and the limits on connections and
@@ -43,6 +43,24 @@ something made in the same window might reverse. That leaves 0.13 ms, with the s
 - A disk syncs by itself after 64 turns. A reserve promises nothing, so its undo log grew by 1.1 KB a message.
 - The tables that nodes start with are not read back before the run.
 
+### Long turns
+
+The first runs of 50,000 nodes kept only 17 of 32 cores busy. We timed each host's part of each window in a run of 1,250 nodes, and dealt samples of those to 256 lanes on 32 cores, 1,000 hosts a window.
+That gave 52%, which agrees. A host usually takes 0.35 ms, but one in a thousand took over 15 ms, which is as long as a whole window should take. Nearly all of those were one kind of turn:
+a node, mending in the background, takes in up to a megabyte of mail with its certificates.
+
+| Option | Share of 32 cores in use | |
+|---|---|---|
+| As it was | 52% | |
+| A lane for each host | 53% | The longest turn is no shorter. |
+| Wider windows | | Not built. Frames within a site would arrive late. |
+| Smaller answers in the protocol | | Not built. The simulator should not choose the protocol's constants. |
+| **Compute a long turn in a coroutine, a time slice's worth at a time** (`pieces.go`) | **77%** | Chosen. |
+
+Such a turn is priced at about 54 ms, so its effects are not due for ten windows, and nothing needs it to be computed sooner. Whatever looks at the node meanwhile, a check or a fault, first makes it finish.
+`TestComputingTurnsInPiecesChangesNoFrame` compares the hashes of all frames. What is left is turns of up to 16 ms that only read and hash, and so have no price to be spread over.
+Both shares are reckoned from those samples, and leave out the barrier's own work, which is now 0.09 ms a message.
+
 ## Sharing
 
 | For the disks | Memory for a message | |
@@ -53,7 +71,7 @@ something made in the same window might reverse. That leaves 0.13 ms, with the s
 | **A pool of strings, and 16 bytes an entry** (`internal/lab/dedup`) | **5.2 KB**, of which 1.9 is the payload | Chosen. The collector has nothing to scan. |
 
 The pool knows nothing of what the records mean, so it outlasts changes of format. At first it never freed anything, which cost little more than an outbox's first entry. Then members began to keep
-Merkle trees, each with passing versions of its own, and the pool grew by 11 to 19 KB a message. So it now has a collector, which runs between windows and empties the chunks that are mostly garbage.
+Merkle trees, each with passing versions of its own, and the pool grew by 11 to 19 KB a message. So it now has a collector, which runs between windows and empties the chunks that are over a quarter garbage.
 Each table fills chunks of its own, so the bodies, which stay, are not moved.
 
 A node's store lies over its section's, which is frozen. Keys, censuses and whole tables of heads are decoded once (`kv.Sharer`), and a verifier copies only the path that it changes.
@@ -63,14 +81,30 @@ every 10 s, in real nodes too. On 14 seeds that changed no frame, and added unde
 
 **That is the disks alone. The whole heap grew by 13 KB a message, and not 6,** before the Merkle trees. The rest was each member's own cache of its hash tree (3.7 KB), and the records of the checks and of the report.
 
+With the second message path it grew by 16 to 24 KB a message. Counting the pool by table showed that equal records were not enough. So a table's values may now be trimmed before they are pooled (`dedup/trim.go`).
+The first two rows are of 1,250 nodes after 150 s of the stand-in, and the others of 5,000 with many handovers.
+
+| What | Why it was not shared | Cure | Before, after |
+|---|---|---|---|
+| A box's entry | Its last bytes count the member's own commits, so each box had six versions, and more with time. | The store's entry keeps the last three bytes. | 146, 25 MB |
+| A message | It was, but a simulated payload is nearly all zeros. | The run of zeros is cut out. | 78, 8 MB |
+| A trail of vouches | Each section has another trail to each key, out of the same few vouches. | Content-defined chunking. | 32 MB, under 1 and the pieces |
+| A key that was accepted in the run | Each verifier had made its own from the link. | They share it, as they do those that they read. | 56, 3 MB |
+| Chunks that the pool had freed | A write that is not yet synced pointed into them. | Such writes are copied after a collection. | About 570 MB, 28 |
+| The ledger's cache of boxes | A commit filled it with boxes that were done with. | A commit leaves it alone, in real nodes too. | About 110 KB a node after a commit |
+
+The third and fourth grow with nodes times keys, so they are small here and would have been tens of GB at 50,000 nodes. We built none of these: records of 8 bytes in place of 16, which
+would save about 2 KB a message for another miss of the cache; and pieces for the Merkle trees, whose old versions are the largest part of the pool until they are swept.
+
 A large world misses the processor's cache at almost every step. Its profile is flat, and a message takes 7 to 10 ms of CPU. Huge pages (`--memory`) took 18% off, with 3,000 nodes.
 
 ## What it reached
 
-[scale.md](../docs/scale.md#large-simulations) has the runs. 200,000 nodes ran for a minute at a light load. **The stand-in at 50,000 nodes misses its 45 minutes and, by all signs, its 100 GB:** a quarter of it took 14 minutes.
+[scale.md](../docs/scale.md#large-simulations) has the runs. 200,000 nodes ran for a minute at a light load. With the first message path a quarter of the stand-in at 50,000 nodes took 14 minutes and 93 GB.
+**The whole has not been run, and we expect it to miss its 45 minutes narrowly.**
 
-That is about 20 ms of CPU a message, where 2,000 to 10,000 nodes had taken 7 to 11. We do not know how much of it is the size, and how much the table of keys, which each node had just begun to keep as a Merkle tree.
-Profile that first. Then look at why half of the cores were idle: the barrier's 0.13 ms a message explains a tenth of the time, and the rest is likely to be windows that wait for one long turn.
+The profile is flat. A message takes 10 to 13 ms of CPU, and twice that while many keys are new. Over half is the protocol's own code, and so a real node's work too.
+Its largest parts are the mending in the background, at 14%, and `table.Admits`, at 8 to 10%. Go's collector takes 10 to 20%.
 
 ## Overloads
 
@@ -89,5 +123,6 @@ All three of the first, and six of the eight, had a linger.
   Then we counted: 20,000 nodes, 400 of them stale, took in 11,000 links in their first 11 s, since a stale node gets its section's table instead. The catalogue is gone.
 - **That a check which is cheap at 100 nodes stays so.** One searched all letters whenever a member first signed under a key. Another read the disk for every pair of writes in a turn, and was a quarter of the first 10 s at 50,000 nodes.
 - **That clients should get just the keys that they need,** as real ones do to save memory. At 50,000 nodes that was 27 million keys, taken in on one thread for over five minutes. Giving each the whole table lets all share one.
+- **That idle cores were waiting at the barrier for its own work.** They were waiting for one long turn.
 - **That small runs would tell us the cost of a large one.** From them we expected about 35 minutes for the stand-in.
 - **That a busy machine only makes a run slower in proportion.** A barrier waits for the thread that the system has put aside. With two to three times as many runnable threads as cores, a run got 3 to 7 cores of its 14 to 32.

@@ -1,5 +1,6 @@
 # The simulator
 
+**Decision.** The production state machine runs unchanged on a simulated clock, network and disk, so that every failure replays from its seed.
 This is the simulator as it was first built. [Its draw and its checks have since been made harsher](stronger-tests.md).
 
 ## The problem
@@ -93,7 +94,7 @@ The first four ran on a machine of 32 cores that was shared with other work, and
 That of 4717605 took 9,279 s of CPU, or 0.93 s a seed, for 348 simulated hours, 3.0 million messages, 252,364 handovers, 7,375 splits
 and 5,573 merges. Its three failures were stalls. Two were fixed (2681, 6859). In the third (3871) a node could not leave, because the
 three members left would have included a silent one; we counted that as beyond the assumptions, and were wrong to, since the section
-should have merged. The check is strict again, and the bug [fixed](merging.md#leavers-wait-for-the-merge).
+should have merged. The check is strict again, and the bug [fixed](merging.md#how-leavers-first-waited-for-the-merge).
 
 The next campaign stranded eight newcomers for good. A node that knows a key but not its census
 has its members' names and no addresses, and spent most of its questions on them. It now asks only those it can dial (9a95867).

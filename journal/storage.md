@@ -1,5 +1,7 @@
 # Storage
 
+**Decision.** A node syncs to a small log of our own, in front of Pebble, because Pebble's log lost a damaged record without a word. It saves no CPU. This holds.
+
 ## The problem
 
 A member may sign only what is on its disk, so every message costs about 40 syncs across two sections. At the

@@ -1,5 +1,6 @@
 # A stranger's certificate
 
+**Decision.** Attestations and vouches are checked against the plain sum of their signers' keys, which takes 41 µs where MuSig2 took 254. Each newcomer proves that it holds its key.
 **Partly replaced.** The certificates are as described, but `--linger` and the savings that went by it are gone: see [the new message path](message-path.md).
 
 ## The problem

@@ -2,7 +2,7 @@
 
 **Decision.** The campaign runs sections of the real size in half its seeds, and gives attackers all that the assumptions allow, in every section at once.
 P4 is judged for each message by the outages that it met. Every seed ends with the attackers gone and every section made to hand over. A run that needed
-help which no real network gets is no pass. What is known to fail stays in the tree behind a named switch, with its attack intact.
+help which no real network gets is no pass. What is known to fail stays in the tree behind a named switch, with its attack intact. This holds.
 
 ## The problem
 

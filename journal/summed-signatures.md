@@ -1,7 +1,7 @@
 # Which scheme the summed signatures follow
 
 **They follow no published scheme exactly, and the documents now say so.** Attestations and vouches keep SpeedyMuSig's keys, and now bind their nonces as FROST3 does.
-Their signers are named in what is signed, a node's key must be of prime order, and an unspent nonce is wiped after ten minutes. Links stay MuSig2.
+Their signers are named in what is signed, a node's key must be of prime order, and an unspent nonce is wiped after ten minutes. Links stay MuSig2. This holds.
 
 ## The problem
 

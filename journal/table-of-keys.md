@@ -2,7 +2,7 @@
 
 **Decision.** A section agrees on the keys that it trusts, as records in the state that each of its links names. A chain is walked once, by the members who
 sign the certificate that puts its end in the table. Members who missed that, newcomers and clients take the key from the table. Evidence in a closing state is
-judged by the table alone. Inheritance is gone. The code is `internal/table`, `trust/table.go` and `trust/refresh.go`, and [security.md](../docs/security.md#the-table-of-keys) says what is trusted.
+judged by the table alone. Inheritance is gone. The code is `internal/table`, `trust/table.go` and `trust/refresh.go`, and [security.md](../docs/security.md#the-table-of-keys) says what is trusted. This holds.
 
 ## The problem, and how we knew
 
@@ -48,20 +48,20 @@ These are `stale-sections.json` in the simulator, with a core for each of 400 no
 The last was built in "Send a long chain in one answer, and walk to a recipient's key while its mail is on the way", and removed, since it gained nothing.
 
 After the first 10 s, p99 was between 502 and 549 ms. Nodes took in 970,000 links, which is 400 for each member and distant section, and clients none.
-The simulator's prices were fitted again after these three runs. At the new ones the choice has 988 ms in the first 10 s, and 583 over the whole run.
+The simulator's prices were fitted again after these three runs. At the new ones the choice has 988 ms in the first 10 s, and 583 over the whole run. With the second message path those are 949 and 555 ms.
 
-**With 1,200 nodes on 32 cores it fails.** At 300 messages a second, with half the sections stale, only 556 of the first 5,998 messages had been delivered after 20 s, and we stopped the run there.
+**With 1,200 nodes on 32 cores it fails.** At 300 messages a second, with half the sections stale, only 556 of the first 5,998 messages had been delivered after 20 s, and we stopped the run there. With the second message path it was 1,820.
 Some 16 sections each have all their members walk some 27 chains at once, which is at least 10 s of every core (calculated), and overload does not end by itself. We did not find out how much of it is repeated work.
 Asking only a quorum and two spares to sign would save about a quarter.
 
-On real processes, 120 nodes in four stale sections had a p99 of 2.0 s in the first 10 s and 1.1 to 1.2 s afterwards, on a machine with three times more work than cores. The full size has not been run there.
+On real processes, 120 nodes in four stale sections had a p99 of 2.0 s in the first 10 s and 1.1 to 1.2 s afterwards, on a machine with three times more work than cores. At the full size, on a host that was short of CPU, [both workloads missed their aims, and with 1,200 nodes both collapsed](../docs/performance.md#catching-up). On a quiet host `stale-storm.json` had a p99 of 711 ms with 400 nodes, and the rest were not run again.
 
 A node takes no turn at renewing entries until it has run for one cycle of turns, which is about 12 minutes. Mail comes first after an outage. Without that rule these sections would also have caught up before the workload began, and the run would have shown nothing.
 
 ## An old-key fork on offer
 
 In `stale-storm.json` two nodes hold the quorum of a key 400 links back. Stale nodes take their section's table when they start, so p99 is 538 ms over the whole run, and 740 in its first 10 s.
-With 1,200 nodes on 32 cores and three times the rate, those figures are 755 and 1,577 ms.
+With 1,200 nodes on 32 cores and three times the rate, those figures are 755 and 1,577 ms. With the second message path, the whole run has 670 ms with 400 nodes and 818 with 1,200.
 
 | | Links that honest nodes took in |
 |---|---|
@@ -86,3 +86,13 @@ The fork is reported either way, by the nodes that hold the real link. A node th
 - A signer checks the links from the table's key, but does not ask again for a trail to a key that it has already accepted.
 - Walked links are stored until the archive is next pruned, and provers encode each page afresh.
 - A voter that lacks links asks its coordinator for them. They ride in the proposal only when they were news to the coordinator too.
+
+## Healing an anchor
+
+At first an anchor took no checkpoint in place of an expired rival, so that it would sign only for what it had checked. But then nothing healed one that had been misled, and if checkpoints needed it, nobody else either.
+It now takes one as any node does. That adds no trust, since enough anchors to make a false checkpoint have no need of one more.
+
+If the anchors that are left are too few, `lanternet checkpoint` signs the section's present key and gives it to that section, from which all who were misled then fetch it. We first gave it to the misled anchor.
+That failed, because a checkpoint only names its key, and an anchor whose false branch has outrun the real one never gets the real key's links.
+
+Letting a checkpoint depose a *live* false key would also stop its holders from renewing it at an anchor for ever. But a checkpoint that the anchor had signed while it was misled could then be replayed to undo the cure.

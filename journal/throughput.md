@@ -1,5 +1,6 @@
 # A busy section
 
+**Decision.** A busy section batches its mail through a few coordinators, where clients and relays used to spread it over all members.
 **Partly replaced** by [the new message path](message-path.md) and [flow control](flow-control.md). Lanes, chasing and lingering are gone, and the figures here are of the path that had them.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Transport, and the node's loop
 
+**Decision.** Nodes talk over TCP with TLS. Each runs one loop on one processor, and makes its system calls without telling Go's scheduler, which saves about 40% of a lone round's CPU. This holds.
+
 ## The problem
 
 At the target load a node wakes for one frame, and sleeps again. The design's probes had found that such a lone

@@ -3,7 +3,7 @@
 **Decision.** An honest node stores and serves as proof only what it has checked itself. Links come from its archive alone, and trails,
 vouches and checkpoints are kept only as `chain.Checked`, which no other package can fill. The keys of an address form one line:
 a branch that steps over an accepted key is refused and reported, and a rival freezes nothing. The two commands that speak for
-the anchors claim no more than they know.
+the anchors claim no more than they know. This holds.
 
 ## The problem
 
@@ -93,7 +93,7 @@ Somebody who wrote none of them then attacked each with running code.
 |---|---|---|
 | One relay takes the checkpoint off an answer. | No member could give a receipt file its proof: 0 of 100. The fix had made sure that what is passed on is good, and not that it is all there. | The node asks the anchors itself, which needs no relay: 100 of 100. |
 | An expired quorum misleads an anchor whose old section has since split. | `checkpoint` signed the fake against 15 honest reports, because a veto needed over a third to report the *same* key. | Any later keys count together. |
-| A client's clock is 1,000 hours fast for 30 s. | The client saved that time, and two days later still took every key for expired. This is the fault that nodes [were cured of](joins-and-clocks.md#the-clock), and the fix above brought it to the Go client. | [A checkpoint undoes the jump](#a-clients-clock). |
+| A client's clock is 1,000 hours fast for 30 s. | The client saved that time, and two days later still took every key for expired. This is the fault that nodes [were cured of](joins-and-clocks.md#the-clock), and the fix above brought it to the Go client. | [The anchors undo the jump](#a-clients-clock). |
 | A relay marks an answer as a first page, and takes the trail off. | Each member's first answer had links and no trail. | Unchanged. The client's next question gets the trail. |
 
 The rule of one line held. In 1,500 random histories, branches from expired keys, with splits and merges and a false vouch from any section, moved no live head of a
@@ -102,18 +102,19 @@ they gave different reasons for a refusal, mostly "fork" against "missing". They
 
 ## A client's clock
 
-A client is mostly not running, so it cannot tell a jump from an absence as a node does. It now takes its time back on the evidence that would start a new client:
-the anchors' checkpoint for its newest key or a later one, live by the machine's clock. It asks for one already, since its key seems to have expired, so no message is new.
-In `TestAClientRecoversFromAClockThatWasFarAhead` a receipt comes within 3 s, where none came before.
+A client is mostly not running, so it cannot tell a jump from an absence as a node does. When its machine's clock is behind its own time and a key has expired, it sends the anchors a nonce, as in Roughtime,
+and goes back only if they sign that the machine is right. In `TestAClientRecoversFromAClockThatWasFarAhead` a receipt comes within 3 s, where none came before.
 
 | Option | Verdict |
 |---|---|
 | Keep refusing every key that it has seen expire | During the jump it saw the live keys expire, so it would wait up to an hour for their renewal. Not built. |
 | Save only the newest key's birth | Smaller, but a clock that is set back would revive the last key with nobody's word for it. Not built. |
-| **Go back on a checkpoint, and never past an accepted key's birth** | Chosen. A key that expired more than the skew before that birth stays refused. |
+| Go back on a checkpoint for its own key | Built first, since it needs no new message. But a checkpoint bears no date, so whoever kept one, with the key's quorum, and could set the clock back was believed. And a jump of five to six hours expired other sections' keys but not the client's own, so it refused their receipts for up to an hour. |
+| Watch the monotonic clock, as a node does | It helps only a client that runs throughout. |
+| **Go back on the anchors' answer to a challenge** | Chosen. It closes both holes with fewer conditions. It costs a call, and needs the anchors up, where a node could have kept a checkpoint. |
 
-The price is that a checkpoint bears no date. Whoever kept the quorum of a client's newest key, and a checkpoint for it, and can set the client's clock back into that key's life, is believed,
-as by a new client. And a jump of five to six hours may expire another section's key but not the client's own. It then takes no time back, and waits for that section's renewal.
-
-At first the checkpoint's key did not have to have expired. But anyone can get a checkpoint and attach it unasked, so a client that was up to date could be taken back
+In the first version the checkpoint's key at first did not have to have expired. But anyone can get a checkpoint and attach it unasked, so a client that was up to date could be taken back
 as far as its key's birth, and another section's expired key then counted again, in both clients. `TestACheckpointForALiveKeyRevivesNoOther` has that attack.
+
+A review found no way round the challenge. Of 1,000 from one host, each was charged 23 ms of that host's share. But shares are kept by each node, so a host that calls many nodes can have each of them dial the anchors, which see only honest nodes. That was not run.
+By our reading, an answer that is passed off as a checkpoint can be stored, but names no key, and displaces only a checkpoint for the first key.

@@ -1,7 +1,7 @@
 # Rolling upgrades
 
 **Decision.** Nothing is negotiated. A release sends only what the release before it can read, and talks only to the wire formats next to its own. So a message changes over two releases:
-the first reads a new kind, and the second sends it. The network file's `least_wire` says when the second may be run. A store is migrated as it is opened, in the same write that changes its version.
+the first reads a new kind, and the second sends it. The network file's `least_wire` says when the second may be run. A store is migrated as it is opened, in the same write that changes its version. This holds.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # How long a frame waited for the CPU
 
 **The drivers tell the machine how long each frame had been on this machine when its turn began** (`core.Frame.Waited`).
-On Linux the start of that wait is the kernel's receive timestamp. Elsewhere it is the time of the read.
+On Linux the start of that wait is the kernel's receive timestamp. Elsewhere it is the time of the read. This holds.
 
 ## The problem
 

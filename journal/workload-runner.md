@@ -1,5 +1,7 @@
 # The workload runner
 
+**Decision.** Each host derives a run's whole plan from the seed, so there is no controller, and one machine is just the case of one host. A kill cuts files back to their last sync. This holds.
+
 ## The problem
 
 Every claim about real processes rests on the runner. It must be faithful without root, must not distort the CPU

@@ -153,6 +153,7 @@ func benchCommand() *cobra.Command {
 		},
 	}
 	flags.register(cmd)
+	cmd.Flags().DurationVar(&flags.Lifetime, "lifetime", 0, "let keys live this long, and not 6h, so that they are renewed and streams close during the run")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as one JSON object")
 	return cmd
 }

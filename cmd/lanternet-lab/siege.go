@@ -15,6 +15,7 @@ import (
 func siegeCommand() *cobra.Command {
 	var options siege.Options
 	var all []string
+	var delays string
 	var about strings.Builder
 	for _, attack := range siege.Attacks() {
 		all = append(all, attack.Name)
@@ -33,6 +34,13 @@ func siegeCommand() *cobra.Command {
 			if len(attacks) == 0 {
 				attacks = all
 			}
+			if delays != "" {
+				w, err := readWorkload(delays)
+				if err != nil {
+					return err
+				}
+				options.RTT = w.RTT
+			}
 			return besiege(cmd, options, attacks)
 		},
 	}
@@ -41,6 +49,7 @@ func siegeCommand() *cobra.Command {
 	flags.BoolVar(&options.Everyone, "everyone", false, "attack every member, and not just the one that honest clients prefer")
 	flags.DurationVar(&options.Span, "span", 20*time.Second, "the length of the peace, and of each attack")
 	flags.IntVar(&options.Streams, "streams", 20_000, "the streams in the attacker's mailbox")
+	flags.StringVar(&delays, "round-trips", "", "a workload `file` whose round trips the members are to have")
 	return cmd
 }
 

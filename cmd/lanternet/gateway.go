@@ -9,11 +9,13 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/gateway"
+	"github.com/lanternet/lanternet/mail"
 )
 
 const gatewayHelp = `Send and read as an identity over plain HTTP, for programs in any language. The
@@ -35,6 +37,8 @@ type gatewayRun struct {
 	*home
 	listen, tokenFile, webhook string
 	salvage                    bool
+	keep                       time.Duration
+	device                     mail.Device
 }
 
 func (a *app) gatewayCommand() *cobra.Command {
@@ -50,6 +54,8 @@ func (a *app) gatewayCommand() *cobra.Command {
 	f.StringVar(&g.tokenFile, "token-file", "", "`file` with the bearer token that every request must give")
 	f.StringVar(&g.webhook, "webhook", "", "`URL` to post each letter to, until it answers with success")
 	f.BoolVar(&g.salvage, "salvage", false, "if the section has no quorum, pass on mail that only its sender's signature proves")
+	keepFlag(cmd, &g.keep, senderKeepUsage)
+	deviceFlag(cmd, &g.device)
 	cmd.ValidArgsFunction = g.completeName
 	cmd.RunE = func(cmd *cobra.Command, args []string) error { return g.run(cmd, append(args, ownName)[0]) }
 	return cmd
@@ -70,7 +76,7 @@ func (g *gatewayRun) config(name string) (config gateway.Config, err error) {
 			return config, fail(exitUsage, err, "make one with `openssl rand -hex 32 > %s`", g.tokenFile)
 		}
 	}
-	config.Client, err = g.clientConfig(name, "gateway", client.Config{Salvage: g.salvage, Log: g.logger(slog.LevelInfo)})
+	config.Client, err = g.clientConfig(name, useBy("gateway", g.device), client.Config{Device: g.device, Keep: g.keep, Salvage: g.salvage, Log: g.logger(slog.LevelInfo)})
 	return config, err
 }
 

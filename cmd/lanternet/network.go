@@ -25,7 +25,13 @@ contact" on each of the others first.
 
 Offline keys renew the network file each year, and can replace the anchors. Make
 them elsewhere with "lanternet network keygen". If none is given, one is written
-to offline.key: move it off this machine, and do not lose it.`
+to offline.key: move it off this machine, and do not lose it.
+
+A newcomer needs a ticket from the anchors, which takes an IPv4 address and four
+hours. With --slots 0 the network is open: nodes join at once, wherever they like,
+so anyone who can reach it can capture it.
+
+` + keepChoice
 
 // ownOfflineKey is where init puts an offline key if it is given none. It is not in the node's directory.
 const ownOfflineKey = "offline.key"
@@ -48,8 +54,11 @@ func (a *app) networkInitCommand() *cobra.Command {
 	charter := chain.Charter{Params: chain.DefaultParams()}
 	cmd := &cobra.Command{
 		Use: "init NAME", Short: "Write the network file of a new network", Long: networkInitHelp, Args: cobra.ExactArgs(1),
-		Example: "  lanternet network init ours --endpoint node.example.org:7420",
-		RunE: func(_ *cobra.Command, args []string) error {
+		Example: "  lanternet network init ours --endpoint node.example.org:7420 --keep 720h",
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := mustChooseKeep(cmd, founder.Endpoint); err != nil {
+				return err
+			}
 			charter.Name = args[0]
 			for _, text := range founders {
 				_, text, _ = cutSigner(text) // a founder may be an anchor too
@@ -69,8 +78,8 @@ func (a *app) networkInitCommand() *cobra.Command {
 	f.StringArrayVar(&founders, "founder", nil, "a further founder, as `key@host:port`, with ,URL unless its API is at port "+apiPort+"; may be repeated")
 	f.DurationVar(&p.Lifetime, "lifetime", p.Lifetime, "how long a section's key is trusted")
 	f.DurationVar(&p.Renewal, "renewal", p.Renewal, "the age at which a section replaces its key")
+	keepFlag(cmd, &p.Keep, "the longest that unread mail is kept: a `duration`, or forever, which is the default on loopback")
 	f.DurationVar(&p.Batch, "batch", p.Batch, "how long a join, or one eviction, may wait to share a handover")
-	f.IntVar(&p.Difficulty, "difficulty", p.Difficulty, "`bits` of work that a node does for its address")
 	return cmd
 }
 

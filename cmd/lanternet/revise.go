@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/node"
+	"github.com/lanternet/lanternet/internal/ticket"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -30,7 +32,10 @@ offline key ("lanternet network sign"), and hand it to any node ("lanternet
 network publish").
 
 Draft from a running node's file, which has every revision so far, and never let
-two drafts with one number be signed.`
+two drafts with one number be signed.
+
+A change of the anchors or of the tickets' limits deals new keys for drawing places.
+Make such a draft on a machine that you trust as you do the offline keys.`
 
 // defaultOverlap leaves time to gather signatures, and for the revision to reach every node.
 const defaultOverlap = 7 * 24 * time.Hour
@@ -106,10 +111,16 @@ type amendments struct {
 	anchors, offline, remove    []string
 	threshold, offlineThreshold int
 	valid                       time.Duration
+	limits                      ticket.Limits
+	given                       func(flag string) bool
 }
 
 func (m *amendments) register(cmd *cobra.Command) {
 	f := cmd.Flags()
+	m.limits, m.given = ticket.DefaultLimits(), f.Changed
+	f.IntVar(&m.limits.Slots, "slots", m.limits.Slots, "how many tickets an IPv4 address may hold at once; 0 for an open network, without tickets")
+	f.DurationVar(&m.limits.DialBack, "dial-back", m.limits.DialBack, "for how long an address must answer the anchors, for each ticket")
+	f.DurationVar(&m.limits.Lifetime, "ticket-lifetime", m.limits.Lifetime, "how long a ticket holds a place")
 	f.StringArrayVar(&m.anchors, "anchor", nil, "a further anchor, in the `form` that \"network contact --anchor\" prints; may be repeated")
 	f.StringArrayVar(&m.offline, "offline", nil, "a further offline `key`, as \"network keygen\" prints it; may be repeated")
 	f.IntVar(&m.threshold, "threshold", 0, "how many anchors make a checkpoint (default: most of them)")
@@ -119,7 +130,7 @@ func (m *amendments) register(cmd *cobra.Command) {
 
 // apply amends terms. A threshold that is not given stays as it is, unless the number of keys changes.
 func (m *amendments) apply(t *chain.Terms, now time.Time) error {
-	anchors, offline := len(t.Anchors), len(t.Offline)
+	old, anchors, offline := *t, len(t.Anchors), len(t.Offline)
 	t.Anchors, t.Offline, t.Expires = slices.Clone(t.Anchors), slices.Clone(t.Offline), chain.Millis(now.Add(m.valid))
 	if m.valid <= 0 || m.valid > chain.RevisionLifetime {
 		return errors.New("a revision may be valid for at most a year")
@@ -155,7 +166,37 @@ func (m *amendments) apply(t *chain.Terms, now time.Time) error {
 	}
 	settle(&t.Threshold, m.threshold, anchors, len(t.Anchors))
 	settle(&t.OfflineThreshold, m.offlineThreshold, offline, len(t.Offline))
-	return nil
+	return m.deal(&old, t)
+}
+
+// deal gives the anchors new keys for drawing places, if they or the limits change. In a revision, a limit that is not given stays as it is.
+func (m *amendments) deal(old, t *chain.Terms) error {
+	limits := m.limits
+	if t.Number > 1 {
+		if slices.Equal(old.Signers(), t.Signers()) && !slices.ContainsFunc([]string{"slots", "dial-back", "ticket-lifetime"}, m.given) {
+			return nil
+		}
+		rules, err := ticket.Of(old)
+		if err != nil {
+			return err
+		}
+		if rules == nil {
+			rules = &ticket.Rules{Limits: ticket.DefaultLimits()}
+			rules.Slots = 0
+		}
+		if !m.given("slots") {
+			limits.Slots = rules.Slots
+		}
+		if !m.given("dial-back") {
+			limits.DialBack = rules.DialBack
+		}
+		if !m.given("ticket-lifetime") {
+			limits.Lifetime = rules.Lifetime
+		}
+	}
+	var seed [32]byte
+	rand.Read(seed[:])
+	return ticket.Deal(t, limits, seed)
 }
 
 func (a *app) networkReviseCommand() *cobra.Command {
@@ -206,8 +247,16 @@ func describeRevision(w io.Writer, network *chain.Network, r *chain.Revision) {
 	fmt.Fprintf(w, "  %d of these offline keys sign the next revision:\n", r.OfflineThreshold)
 	listChanges(w, old.Offline, r.Offline, quorum.PublicKey.String)
 	fmt.Fprintf(w, "  a node needs wire format %d or later to join\n", max(r.LeastWire, 1))
-	if len(r.Admission) > 0 {
+	switch rules, err := ticket.Of(&r.Terms); {
+	case err != nil:
 		fmt.Fprintf(w, "  rules of admission that this program cannot read: %x\n", r.Admission)
+	case rules == nil:
+		fmt.Fprintln(w, "  the network is open: anyone may join, at any address and without a ticket")
+	default:
+		fmt.Fprintf(w, "  an IP address may hold %s, each lasting %v after %v of dialling back\n", count(rules.Slots, "ticket"), rules.Lifetime, rules.DialBack)
+		if !slices.Equal(old.Admission, r.Admission) {
+			fmt.Fprintln(w, "  the keys that draw places are new: whoever made this draft could have kept them, and could then choose places")
+		}
 	}
 }
 

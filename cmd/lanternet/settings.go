@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math"
 	"net"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,6 +24,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/node"
 	"github.com/lanternet/lanternet/internal/rawio"
+	"github.com/lanternet/lanternet/internal/router"
 )
 
 // A node's default ports.
@@ -40,6 +42,7 @@ type settings struct {
 	network           string
 	peers, api, admin string
 	endpoint, apiURL  string
+	router            string
 	tlsCert, tlsKey   string
 	seeds             []string
 	disk, mailbox     string
@@ -66,14 +69,15 @@ func (s *settings) register(cmd *cobra.Command) {
 	f.StringVar(&s.network, "network", "", "the network `file` (default: the one in the directory)")
 	f.StringVar(&s.peers, "listen", ":"+peerPort, "`address` to listen on for other nodes")
 	f.StringVar(&s.endpoint, "endpoint", "", "`host:port` at which other nodes reach this one (default: this machine's address)")
+	f.StringVar(&s.router, "router", "auto", "home router to open the ports on by UPnP, if no endpoint is given and this machine's address is private: \"auto\", \"off\" or the `URL` of its description")
 	f.StringVar(&s.api, "api", ":"+apiPort, "`address` to listen on for applications, or \"off\"")
 	f.StringVar(&s.apiURL, "api-url", "", "`URL` at which applications reach this node (default: the endpoint's host)")
 	f.StringVar(&s.tlsCert, "tls-cert", "", "certificate `file` with which to serve the API over TLS")
 	f.StringVar(&s.tlsKey, "tls-key", "", "key `file` of that certificate")
 	f.StringVar(&s.admin, "admin", "127.0.0.1:"+adminPort, "loopback `address` for metrics and health, or \"off\"")
 	f.StringArrayVar(&s.seeds, "seed", nil, "a node to knock at besides the anchors, as `key@host:port`; may be repeated")
-	f.StringVar(&s.disk, "disk", "", "`size` of stored mail above which new messages are refused, such as 20GB")
-	f.StringVar(&s.mailbox, "mailbox", "", "`size` at which one mailbox counts as full (default 256MiB)")
+	f.StringVar(&s.disk, "disk", "", "`size` of all stored mail, such as 20GB (default 8GiB)")
+	f.StringVar(&s.mailbox, "mailbox", "", "`size` of a mailbox from which its senders are held to their shares (default 256MiB)")
 	f.StringVar(&s.bandwidth, "bandwidth", "", "`rate` of traffic above which new messages are refused, such as 2MB/s or 500GB/month")
 	f.TextVar(&s.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	s.flags = f
@@ -157,6 +161,9 @@ func (s *settings) parse() (config node.Config, err error) {
 	if config.Bandwidth, err = parseRate(s.bandwidth); err != nil {
 		return config, fmt.Errorf("bandwidth: %w", err)
 	}
+	if config.Router, err = parseRouter(s.router); err != nil {
+		return config, fmt.Errorf("router: %w", err)
+	}
 	for _, seed := range s.seeds {
 		contact, err := parseContact(seed)
 		if err != nil {
@@ -186,6 +193,20 @@ func (s *settings) listen(config *node.Config) (err error) {
 		config.Admin, err = net.Listen("tcp", s.admin)
 	}
 	return err
+}
+
+func parseRouter(text string) (*router.Router, error) {
+	switch text {
+	case "off":
+		return nil, nil
+	case "auto":
+		return router.New(nil), nil
+	}
+	description, err := url.Parse(text)
+	if err != nil || description.Scheme != "http" {
+		return nil, fmt.Errorf("%q is not auto, off or a URL such as http://192.168.1.1:5000/rootDesc.xml", text)
+	}
+	return router.New(description), nil
 }
 
 func parseSize(text string) (int64, error) {

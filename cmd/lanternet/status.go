@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/admission"
 	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/node"
@@ -38,6 +39,9 @@ type statusReport struct {
 	Expiry         time.Time     `json:"expiry"`
 	Revision       uint64        `json:"revision"`
 	RevisionExpiry time.Time     `json:"revision_expiry"`
+	TicketExpiry   time.Time     `json:"ticket_expiry,omitzero"`
+	Awaits         call.Awaited  `json:"awaits,omitempty"`
+	Wait           float64       `json:"wait_s,omitempty"`
 	Members        int           `json:"members"`
 	Up             int           `json:"up"`
 	Needed         int           `json:"needed"`
@@ -73,7 +77,11 @@ func (a *app) statusCommand() *cobra.Command {
 			if err := a.print(report, func(w io.Writer) { report.write(w, now) }); err != nil || report.Ready {
 				return err
 			}
-			return fail(exitUnhealthy, fmt.Errorf("the node is not ready"), "if this lasts, run `lanternet doctor` on its machine")
+			hint := "if this lasts, run `lanternet doctor` on its machine"
+			if status.Stage == call.Applying && report.Awaits == call.AwaitsTime {
+				hint = "nothing is wrong: leave it running"
+			}
+			return fail(exitUnhealthy, fmt.Errorf("the node is not ready"), "%s", hint)
 		},
 	}
 	cmd.Flags().StringVar(&url, "node", ownNode, "the node's API `URL`")
@@ -95,11 +103,12 @@ func describe(s *call.Status, now time.Time) *statusReport {
 		Contact: formatContact(s.Node.Contact), Address: s.Node.Address.String(),
 		Section: s.Ref.Prefix.String(), Generation: s.Ref.Generation, Expiry: s.Expiry,
 		Revision: s.Revision.Number, RevisionExpiry: s.Revision.Expires,
+		TicketExpiry: s.Admission.Expires, Awaits: s.Admission.Awaits, Wait: s.Admission.Wait.Seconds(),
 		Members: len(s.Census.Members), Reserves: len(s.Census.Reserves), Neighbours: []string{}, Forks: len(s.Forks),
 		Held: s.Held, OldestHeld: s.OldestHeld.Seconds(), StoredBytes: s.Bytes, Counters: s.Counters,
 	}
 	if i := slices.IndexFunc(s.Census.Members, func(n chain.Node) bool { return n.Key == s.Leader }); i >= 0 {
-		r.Leader = formatContact(s.Census.Members[i].Contact)
+		r.Leader = formatContact(s.Members()[i].Contact)
 	}
 	for _, neighbour := range s.Neighbours {
 		r.Neighbours = append(r.Neighbours, neighbour.Prefix.String())
@@ -113,12 +122,12 @@ func verdict(s *call.Status) string {
 		return fmt.Sprintf("section %v has no quorum, or this node is cut off from it: %v", s.Ref.Prefix, headcount)
 	}
 	switch s.Stage {
+	case call.Applying:
+		return "joining, step 1 of 3: needs a ticket, and " + awaited(s)
 	case call.Seeking:
-		return "joining, step 1 of 3: asking the anchors and seeds for a live key; if this lasts, none of them answers"
-	case call.Working:
-		return "joining, step 2 of 3: doing the proof of work that decides its address"
+		return "joining, step 2 of 3: asking the anchors and seeds for a live key; if this lasts, none of them answers"
 	case call.Knocking:
-		return fmt.Sprintf("joining, step 3 of 3: waiting for section %v to admit it, which must first reach it at %s", s.Ref.Prefix, s.Node.Endpoint)
+		return fmt.Sprintf("joining, step 3 of 3: waiting for section %v to admit it, which must first reach it at %s; a node that has left waits %s to come back", s.Ref.Prefix, s.Node.Endpoint, span(admission.Rest))
 	case call.Reserve:
 		place := 1 + slices.IndexFunc(s.Census.Reserves, func(n chain.Node) bool { return n.Key == s.Node.Key })
 		return fmt.Sprintf("reserve of %s, %s in line; it gets a seat when one is free or the section splits", section, humanize.Ordinal(place))
@@ -139,10 +148,33 @@ func verdict(s *call.Status) string {
 	return "has left the network"
 }
 
+// awaited says what stands between a node and its next ticket, and for how long.
+func awaited(s *call.Status) string {
+	a := s.Admission
+	switch a.Awaits {
+	case call.AwaitsIPv4:
+		return fmt.Sprintf("can get none, since %s has no IPv4 address; give one with --endpoint", s.Node.Endpoint)
+	case call.AwaitsAnchors:
+		return fmt.Sprintf("waits for the anchors: %d must answer, and %d do", a.Needed, a.Anchors)
+	case call.AwaitsDial:
+		return fmt.Sprintf("waits to be dialled back at %s: %d of the anchors must reach it, and %d do; check that the port is open", s.Node.Endpoint, a.Needed, a.Anchors)
+	case call.AwaitsSlot:
+		return fmt.Sprintf("must wait about %s, since its IP address holds all the tickets that one may", span(a.Wait))
+	case call.AwaitsTime:
+		return fmt.Sprintf("gets one in about %s, if the anchors can go on dialling it back at %s", span(a.Wait), s.Node.Endpoint)
+	case call.AwaitsDraw:
+		return "waits for the anchors to draw its place"
+	}
+	return "can get none, since this program is too old for the network's rules; upgrade it"
+}
+
 func warnings(s *call.Status, now time.Time) []string {
 	list := []string{}
 	if headcount := s.Headcount(); s.Down > 0 && (!headcount.Short() || s.Stage == call.Expired) {
 		list = append(list, "some members do not answer: "+headcount.String())
+	}
+	if a := s.Admission; s.Stage != call.Applying && a.Awaits != "" && (a.Expires.IsZero() || a.Awaits != call.AwaitsTime) {
+		list = append(list, "a newcomer may take this node's place once it has no ticket; it needs a new one, and "+awaited(s))
 	}
 	if s.OldestHeld > heldTooLong {
 		list = append(list, fmt.Sprintf("%s held without a receipt, the oldest for %s", count(s.Held, "message"), span(s.OldestHeld)))
@@ -184,6 +216,9 @@ func (r *statusReport) write(w io.Writer, now time.Time) {
 		fmt.Fprintf(w, "  leader      %s\n", r.Leader)
 	}
 	fmt.Fprintf(w, "  network     revision %d, until %s\n", r.Revision, r.RevisionExpiry.Format(time.DateOnly))
+	if !r.TicketExpiry.IsZero() {
+		fmt.Fprintf(w, "  ticket      until %s\n", r.TicketExpiry.Format(time.RFC3339))
+	}
 	if len(r.Neighbours) > 0 {
 		fmt.Fprintf(w, "  neighbours  %s\n", strings.Join(r.Neighbours, " "))
 	}

@@ -52,3 +52,19 @@ func TestVerifyFailsOnAReceiptThatAnExpiredKeyCouldHaveForged(t *testing.T) {
 		}
 	}
 }
+
+func TestVerifyNamesTheRealMistake(t *testing.T) {
+	network := chaintest.New(chaintest.Config{}).Network
+	to := client.Identity(quorum.GenerateSecret().Public())
+	receipt := &mail.Receipt{}
+	receipt.Attestation.Stream.Recipient = to.Address()
+	foreign := &client.Dossier{Network: quorum.Hash{1}, Receipt: receipt, Opening: &client.Opening{}}
+	for want, file := range map[string][]byte{
+		"from another network": foreign.File(),
+		"neither a receipt":    []byte(`{"error":"no message has this key"}`),
+	} {
+		if _, err := examine(network, file, claim{to: &to, payloadFile: "invoice"}, time.Now()); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}

@@ -363,3 +363,14 @@ func TestEverySeatLeadsOnceAndNeighboursSeldomInARow(t *testing.T) {
 		t.Errorf("the first eight seats have the first four turns in %d generations of 1,000", runs)
 	}
 }
+
+// The last leader chooses the key's birth, and so its ID.
+func TestTheOrderOfLeadersFollowsFromTheGenerationAlone(t *testing.T) {
+	roster := make(quorum.Roster, 25)
+	one, other := Config{Generation: 7, Roster: roster}, Config{Generation: 7, Roster: roster, Key: quorum.Hash{1, 2, 3}}
+	for round := range uint32(len(roster)) {
+		if one.Leader(round) != other.Leader(round) {
+			t.Fatalf("the leader of round %d depends on the key", round)
+		}
+	}
+}

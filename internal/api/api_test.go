@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -136,7 +137,9 @@ func statusArrivesWhole(t *testing.T, connect func(scripted) Remote) {
 		Node: b.Census(key).Members[0], Stage: call.Member, Key: *key.Key, Ref: key.Ref, Census: *b.Census(key), Expiry: b.Now.UTC(),
 		Neighbours: []chain.Ref{first.Ref}, Renewal: &first.Ref, Forks: []*chain.Fork{{Key: *first.Key, Links: [2]chain.Link{b.Last(), rival.Last()}}},
 		Revision: *b.Network.Latest(), RivalRevisions: []chain.Revision{*rival.Revise()}, Wire: 1,
-		Leader: key.Roster[1], Down: 2, Held: 3, OldestHeld: time.Second, Bytes: 99, Lag: time.Millisecond, Counters: call.Counters{Accepted: 1, Rejected: 2},
+		Moves:     chain.Moves{{Listed: b.Census(key).Members[1], Endpoint: "moved:1", Number: 1}},
+		Admission: call.Admission{Expires: b.Now.UTC(), Awaits: call.AwaitsTime, Wait: time.Hour, Anchors: 4, Needed: 3},
+		Leader:    key.Roster[1], Down: 2, Held: 3, OldestHeld: time.Second, Bytes: 99, Boxes: 4, Lag: time.Millisecond, Counters: call.Counters{Accepted: 1, Rejected: 2},
 	}
 	for field, value := range reflect.ValueOf(want).Fields() {
 		if value.IsZero() {
@@ -244,4 +247,18 @@ func floodFromOneHost(t *testing.T) {
 	if held := guard.remote.Used() + guard.local.Used(); held != 0 {
 		t.Errorf("%d bytes are still charged", held)
 	}
+}
+
+// A member may name any bytes as its API, and protobuf refuses to send a string that is not UTF-8.
+func TestAMembersAPICannotSpoilAProof(t *testing.T) {
+	bothWays(t, func(t *testing.T, connect func(scripted) Remote) {
+		b := chaintest.New(chaintest.Config{})
+		key := b.Genesis()
+		moves := chain.Moves{{Listed: b.Census(key).Members[0], Endpoint: "\xff", API: "\xff", Number: 1}}
+		sent := call.Proved{Key: key.Ref, Census: b.Census(key), Moves: moves, Sibling: []string{"\xff", "http://honest"}}
+		got, err := connect(scripted{network: b.Network, events: []call.Event{sent}}).Prove(t.Context(), call.Prove{})
+		if err != nil || !slices.Contains(got.Sibling, "http://honest") {
+			t.Errorf("the sibling's members are %q: %v", got.Sibling, err)
+		}
+	})
 }

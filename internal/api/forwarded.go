@@ -116,7 +116,7 @@ type partsKey struct{}
 
 // Forwarded serves a backend to other nodes, which forward their clients' calls. It forwards nothing further.
 func (g *Guard) Forwarded(backend Backend, secret *quorum.Secret) http.Handler {
-	handler := g.handler(server{backend, secret})
+	handler := g.handler(server{backend, secret, true})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch forwarder, client := quota.HostOf(r.RemoteAddr), quota.HostOf(r.Header.Get(clientHeader)); {
 		case client.Local(): // it may be a proxy for everyone, which is the business of the forwarder's machine
@@ -208,7 +208,7 @@ func awaitStream(ctx context.Context) error {
 
 // signRefusal puts a signed refusal before the error with which a forwarded Send ends.
 func (s server) signRefusal(r *pb.SendRequest, err error, respond func(*pb.SendResponse, bool) error) error {
-	if refusal, ok := convert.RefusalOf(err); ok && s.secret != nil {
+	if refusal, ok := convert.RefusalOf(err); ok && s.forwarded {
 		n := s.backend.Network()
 		signature := n.Sign(s.secret, convert.RefusalDigest(n, r, refusal.Reason))
 		refused := &pb.Refusal{Reason: refusal.Reason, Signature: signature[:]}
@@ -219,7 +219,7 @@ func (s server) signRefusal(r *pb.SendRequest, err error, respond func(*pb.SendR
 
 // signCaughtUp returns a respond that signs when a forwarded Read has caught up.
 func (s server) signCaughtUp(r *pb.ReadRequest, respond func(*pb.ReadResponse, bool) error) func(*pb.ReadResponse, bool) error {
-	if s.secret == nil {
+	if !s.forwarded {
 		return respond
 	}
 	n, transcript := s.backend.Network(), convert.NewTranscript(r)

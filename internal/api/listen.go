@@ -4,8 +4,10 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	"github.com/lanternet/lanternet/internal/quota"
+	"github.com/lanternet/lanternet/internal/rawio"
 )
 
 const (
@@ -21,14 +23,17 @@ const (
 // Listener puts a listener's connections under the guard. While a host must wait, nothing is read
 // from it. So TCP slows it down, and it pays even for what never becomes a call, such as pings and resets.
 // TLS must be the inner listener's business, since the guard has to see the frames of HTTP/2.
-func (g *Guard) Listener(inner net.Listener) net.Listener { return listener{inner, g} }
+func (g *Guard) Listener(inner net.Listener) net.Listener {
+	return &listener{Listener: inner, guard: g}
+}
 
 type listener struct {
 	net.Listener
 	guard *Guard
+	flood rawio.Flood
 }
 
-func (l listener) Accept() (net.Conn, error) {
+func (l *listener) Accept() (net.Conn, error) {
 	for {
 		raw, err := l.Listener.Accept()
 		if err != nil {
@@ -40,13 +45,25 @@ func (l listener) Accept() (net.Conn, error) {
 		}
 		c := &conn{Conn: raw, lease: lease{guard: l.guard, host: host}}
 		c.hold.Evicted = func() { go c.Close() }
-		c.quiet = time.AfterFunc(quietTime, func() { _ = raw.Close() }) // which ends the server's read, and so it closes c
+		c.quiet = time.AfterFunc(quietTime, hangUp(weak.Make(c)))
 		c.streamsHold.Evicted = c.hold.Evicted
-		l.guard.Charge(host, connectionWork)
+		if l.guard.Charge(host, connectionWork) > 0 {
+			l.flood.Note()
+		}
 		if c.take(connectionCost) {
 			return c, nil
 		}
 		_ = c.Close() // nothing was written
+	}
+}
+
+// hangUp ends the server's read, and so has it close the connection. The runtime may keep
+// a timer long after it has been stopped, so that must not keep the connection in memory.
+func hangUp(pointer weak.Pointer[conn]) func() {
+	return func() {
+		if c := pointer.Value(); c != nil {
+			_ = c.Conn.Close()
+		}
 	}
 }
 

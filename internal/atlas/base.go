@@ -32,9 +32,9 @@ func (a *Atlas) add(proof *chain.Proof) ([]chain.Trusted, error) {
 }
 
 // Contested reports whether another section's key is the rival of one that has expired here. No chain
-// can then show which is the real one, so the node would take the anchors' word, and report it.
+// can then show which is the real one, so the node would take the anchors' word, and report it. So would an anchor, which nothing else could heal.
 func (a *Atlas) Contested(key chain.Ref) bool {
-	if a.Anchor() || key.Prefix.Contains(a.home) {
+	if key.Prefix.Contains(a.home) {
 		return false
 	}
 	return a.Contests(key) && !a.Live(a.Head(key.Prefix.First()).Key)

@@ -33,7 +33,7 @@ type Reply struct {
 }
 
 // Send hands over consecutive messages of one stream. The events are Waiting and Accepted,
-// which may be skipped, and Delivered; or Refused. The last two attest the last message
+// which may be skipped, and Delivered; or Ended, or Refused. Accepted and Delivered attest the last message
 // or a later one. Calls for one stream may overlap, and may arrive a little out of order.
 type Send struct {
 	Messages []mail.Message
@@ -58,6 +58,8 @@ type Receipt struct {
 type Read struct {
 	Pass mail.Pass
 	Seen Seen // is left out of the mail that is waiting
+	// Device is the reader. What it has acknowledged is left out, though other devices have yet to.
+	Device mail.Device
 	// Salvage asks a node, whatever its standing, for what it happens to hold. The pass must be for
 	// mail.SalvageAt its API. The events are Holders, Mail without attestations, and Refused; never CaughtUp.
 	Salvage bool
@@ -67,28 +69,36 @@ type Read struct {
 type Seen []Cursor
 
 // MaxSeen keeps a Read within the size of a request.
-const MaxSeen = 1 << 16
+const MaxSeen = 1 << 15
 
 // Code implements the canonical encoding.
 func (s *Seen) Code(c *wire.Coder) { wire.List(c, (*[]Cursor)(s), MaxSeen) }
 
 // Cursor is the number of a message in a stream whose recipient goes without saying.
 type Cursor struct {
-	Sender quorum.PublicKey
-	Nonce  [8]byte
+	Stream mail.Stream // with no recipient
 	Number uint64
+}
+
+// CursorAt returns the cursor for a number in a stream.
+func CursorAt(stream mail.Stream, number uint64) Cursor {
+	stream.Recipient = address.Address{}
+	return Cursor{stream, number}
 }
 
 // Code implements the canonical encoding.
 func (m *Cursor) Code(c *wire.Coder) {
-	m.Sender.Code(c)
-	c.Fixed(m.Nonce[:])
+	m.Stream.Sender.Code(c)
+	c.Fixed(m.Stream.Nonce[:])
+	m.Stream.CodeTerms(c)
 	c.Uint(&m.Number)
 }
 
 // Compare orders cursors by their streams.
 func (m Cursor) Compare(other Cursor) int {
-	return cmp.Or(bytes.Compare(m.Sender[:], other.Sender[:]), bytes.Compare(m.Nonce[:], other.Nonce[:]))
+	a, b := &m.Stream, &other.Stream
+	series := cmp.Or(bytes.Compare(a.Sender[:], b.Sender[:]), bytes.Compare(a.Nonce[:], b.Nonce[:]))
+	return cmp.Or(series, cmp.Compare(a.Closes, b.Closes), cmp.Compare(a.Before, b.Before), cmp.Compare(a.Keep, b.Keep))
 }
 
 // More says that the last Mail of the same call has been taken.
@@ -112,6 +122,8 @@ type Prove struct {
 	Table bool
 	// Revision is the ID of the caller's latest revision of the network file.
 	Revision quorum.Hash
+	// Challenge, if set, is for the anchors. The event then has only their Answer, and Revisions.
+	Challenge *chain.Challenge
 	// Current says that the caller is the node itself, which wants the census and has no need of links. It is not in the API.
 	Current bool
 }
@@ -142,6 +154,20 @@ type Hangup struct{}
 type Waiting struct {
 	// Full says that the section takes mail no faster, so the client should hold back its other messages too.
 	Full bool
+}
+
+// Ended says that a stream has closed, so that some messages of a Send can get no receipt. It is one member's word.
+type Ended struct {
+	// Head is the last message that was accepted. No other ever will be.
+	Head mail.Position
+	// Settled says that all up to there was delivered, and that no further receipt will be signed.
+	Settled bool
+}
+
+// Code implements the canonical encoding.
+func (e *Ended) Code(c *wire.Coder) {
+	e.Head.Code(c)
+	c.Bool(&e.Settled)
 }
 
 // Accepted carries the outbox's attestation.
@@ -205,10 +231,13 @@ type Proved struct {
 	Key    chain.Ref
 	Proof  chain.Proof
 	Census *chain.Census // of Key, with the last page, if the node has it
+	Moves  chain.Moves   // of its members
 	// Sibling is the APIs of the sibling's members, if Key is the node's own and has asked to merge. Nothing proves them.
 	Sibling []string
 	// Revisions are those of the network file that the caller lacks. Take them first.
 	Revisions []chain.Revision
+	// Answer is the anchors' to a Challenge, if they agree with it.
+	Answer *chain.Checkpoint
 }
 
 // Steps is a page of history.
@@ -228,8 +257,8 @@ type Stage string
 
 // The stages.
 const (
+	Applying   Stage = "applying"    // to the anchors, for the ticket that decides its address
 	Seeking    Stage = "seeking"     // asking a seed for a live key
-	Working    Stage = "working"     // on the proof of work for its address
 	Knocking   Stage = "knocking"    // waiting for its section to admit it
 	Reserve    Stage = "reserve"     // admitted, and waiting for a seat
 	CatchingUp Stage = "catching-up" // seated, but syncing before it signs
@@ -243,6 +272,29 @@ const (
 // Ready reports whether a node has its place and has caught up.
 func (s Stage) Ready() bool { return s == Member || s == Reserve }
 
+// Awaited is what stands between a node and its next ticket.
+type Awaited string
+
+// What an applicant may be waiting for.
+const (
+	AwaitsUpgrade Awaited = "upgrade" // the program cannot read the rules
+	AwaitsIPv4    Awaited = "ipv4"    // its endpoint has no such address
+	AwaitsAnchors Awaited = "anchors" // too few of them answer
+	AwaitsDial    Awaited = "dial"    // too few of them can dial it back
+	AwaitsSlot    Awaited = "slot"    // other tickets hold all the slots of its address
+	AwaitsTime    Awaited = "time"    // its address has not answered for long enough yet
+	AwaitsDraw    Awaited = "draw"    // its claim is certified, and it lacks some proofs
+)
+
+// Admission is how a node stands with its tickets.
+type Admission struct {
+	Expires time.Time     // of the one that it holds, or zero
+	Awaits  Awaited       // empty unless it is applying
+	Wait    time.Duration // as most anchors last said
+	// Anchors is how many dial it back, or how many answer at all if those are too few. Needed is how many must.
+	Anchors, Needed int
+}
+
 // Status describes a node.
 type Status struct {
 	Node       chain.Node
@@ -250,7 +302,8 @@ type Status struct {
 	Key        chain.Key // the newest trusted key that holds the node's address
 	Ref        chain.Ref
 	Census     chain.Census
-	Down       int // members of that key that do not answer the node
+	Moves      chain.Moves // of its members, and of the node itself
+	Down       int         // members of that key that do not answer the node
 	Expiry     time.Time
 	Neighbours []chain.Ref
 	// Renewal is a key that the section has agreed on but that counts only once a checkpoint names it.
@@ -259,17 +312,22 @@ type Status struct {
 	// Revision is the latest of the network file, and RivalRevisions are those that the node has refused.
 	Revision       chain.Terms
 	RivalRevisions []chain.Revision
+	Admission      Admission
 	Wire           int // the newest wire format that it speaks
 	// Held counts the accepted or pending messages that have no receipt yet.
 	Held       int
 	OldestHeld time.Duration
 	Bytes      int64 // of the messages on disk
+	Boxes      int   // the outboxes, inboxes and marks on disk, with or without messages
 	// Leader is the member to which the node passes its clients' mail.
 	Leader quorum.PublicKey
 	// Lag is how long work waits for a CPU, here or in the rest of the section.
 	Lag      time.Duration
 	Counters Counters
 }
+
+// Members returns those of the node's section, each where it has moved to.
+func (s *Status) Members() []chain.Node { return s.Moves.Apply(s.Census.Members) }
 
 // Counters count from the start of the process.
 type Counters struct {
@@ -300,6 +358,7 @@ func (Revise) request()      {}
 func (Hangup) request()      {}
 
 func (Waiting) event()   {}
+func (Ended) event()     {}
 func (Accepted) event()  {}
 func (Delivered) event() {}
 func (Refused) event()   {}

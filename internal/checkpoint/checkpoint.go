@@ -51,7 +51,7 @@ func Survey(ctx context.Context, transport http.RoundTripper, urls []string) Rep
 	reports := Ask(ctx, transport, urls)
 	others := map[string]bool{}
 	for _, status := range reports {
-		for _, node := range status.Census.Nodes() {
+		for _, node := range status.Moves.Apply(status.Census.Nodes()) {
 			if _, asked := reports[node.API]; !asked && node.API != "" {
 				others[node.API] = true
 			}
@@ -134,7 +134,7 @@ func outdates(key chain.Ref, view *call.Status) bool {
 
 // ahead returns the keys, one for each fellow, that outdate a node's renewal. They need not be the same, since the section may have split.
 func (r Reports) ahead(view *call.Status) (keys []chain.Ref) {
-	for _, member := range view.Census.Members {
+	for _, member := range view.Members() {
 		if report, ok := r[member.API]; ok && report.Node.Key == member.Key && outdates(report.Ref, view) {
 			keys = append(keys, report.Ref)
 		}
@@ -159,7 +159,7 @@ func overlapping(keys []chain.Ref, clash func(a, b chain.Ref) bool) (a, b chain.
 func (r Reports) witnessed(trusted []string, named func(*call.Status) *chain.Ref) (keys []chain.Ref) {
 	for _, view := range r.only(trusted) {
 		var members statuses
-		for _, member := range view.Census.Members {
+		for _, member := range view.Members() {
 			if member.Key == view.Node.Key {
 				members = append(members, view)
 			} else if report, ok := r[member.API]; ok && report.Node.Key == member.Key {
@@ -206,10 +206,12 @@ func Private(node string) bool {
 }
 
 // Lagging returns the nodes that hold something older than a key, for their own section or a neighbour.
+// If any reports a fork, it adds the key's own nodes. Whoever has taken the false branch asks those for a checkpoint, and misled anchors would give them none.
 func (r Reports) Lagging(key chain.Ref) (urls []string) {
 	older := func(held chain.Ref) bool { return held.Prefix.Overlaps(key.Prefix) && held.Generation < key.Generation }
+	forked := slices.ContainsFunc(slices.Collect(maps.Values(r)), func(s call.Status) bool { return len(s.Forks) > 0 || s.Counters.Rivals > 0 })
 	for url, status := range r {
-		if older(status.Ref) || slices.ContainsFunc(status.Neighbours, older) {
+		if older(status.Ref) || slices.ContainsFunc(status.Neighbours, older) || forked && status.Ref == key {
 			urls = append(urls, url)
 		}
 	}

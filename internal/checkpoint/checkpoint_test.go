@@ -153,3 +153,16 @@ func TestMembersThatHoldAKeyAndThoseThatWaitForItCountTogether(t *testing.T) {
 		t.Errorf("it signs %v", keys)
 	}
 }
+
+// The anchor's false key is of a distant section, so its status cannot show that it lags.
+func TestASectionIsGivenACheckpointIfSomeNodeReportsARival(t *testing.T) {
+	reports := section(".......")
+	if drafts, _ := reports.Agreed([]string{"0"}); len(drafts) > 0 {
+		t.Fatal("there is something to sign though nobody lags")
+	}
+	reports["anchor"] = call.Status{Ref: chain.Ref{Generation: 9}, Counters: call.Counters{Rivals: 1}}
+	drafts, err := reports.Agreed([]string{"0"})
+	if err != nil || len(drafts) != 1 || len(reports.Lagging(drafts[0].Key)) != 7 {
+		t.Errorf("got %v, %v", drafts, err)
+	}
+}

@@ -30,10 +30,8 @@ func (s *Stream) Question(member quorum.PublicKey, number uint64) call.Explain {
 
 // Member returns a member of the client's section that has an API, or nil.
 func (m *Machine) Member(key quorum.PublicKey) *chain.Contact {
-	for _, member := range m.section.members {
-		if member.Key == key {
-			return new(member.Contact)
-		}
+	if member := m.section.member(key); member != nil {
+		return new(member.Contact)
 	}
 	return nil
 }

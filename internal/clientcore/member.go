@@ -40,6 +40,15 @@ func newMember(contact chain.Contact) *member {
 	return &member{Contact: contact, roundTrip: unmeasured}
 }
 
+// follow gives a member that has moved a fresh start, unless it has lied. It stays the same member, so that it never counts twice.
+func (m *member) follow(to chain.Contact) {
+	if m.API != to.API {
+		m.roundTrip, m.probed = unmeasured, false
+		m.excuse(0)
+	}
+	m.Contact = to
+}
+
 // fault benches m for twice as long as last time. Calls that fail together count once.
 func (m *member) fault(now time.Time, err error) {
 	bench := benchFailed

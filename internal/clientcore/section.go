@@ -10,6 +10,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/timer"
 	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 const (
@@ -37,10 +38,12 @@ type section struct {
 	anchors   []*member
 	key       chain.Trusted // whose census this is; zero until one is known
 	members   []*member     // those with an API, in seat order
+	moves     chain.Moves
 	accepting estimate
 
 	race      *race // nil unless a refresh is under way
 	refreshed time.Time
+	consulted time.Time // when an anchor was last asked for a second opinion
 	looked    time.Time // when the sibling was last asked
 
 	wave      timer.Timer // runs during a survey
@@ -57,14 +60,20 @@ func (s *section) open(m *Machine, config *Config) error {
 	}
 	s.meetAnchors()
 	for _, census := range config.Censuses {
-		s.adopt(census)
+		s.adopt(census, nil)
+	}
+	var moves chain.Moves
+	for r := range inTable(config.Saved, tableMoves) {
+		if err := wire.Decode(r.Value, &moves); err != nil {
+			return err
+		}
 	}
 	for r := range inTable(config.Saved, tableCensus) {
 		var census chain.Census
 		if err := wire.Decode(r.Value, &census); err != nil {
 			return err
 		}
-		s.adopt(&census)
+		s.adopt(&census, moves)
 	}
 	return nil
 }
@@ -80,26 +89,42 @@ func (s *section) meetAnchors() {
 	}
 }
 
-// adopt takes a census if it is that of the newest trusted key of the client's section.
-func (s *section) adopt(census *chain.Census) {
+// adopt takes a census if it is that of the newest trusted key of the client's section, and the moves that came with it.
+func (s *section) adopt(census *chain.Census, moves chain.Moves) {
 	head := s.m.trust.head()
-	if s.key.Key != nil && s.key.Generation >= head.Generation {
+	news := s.key.Key == nil || s.key.Generation < head.Generation
+	if census == nil || !news && (!s.current() || len(moves)+len(s.moves) == 0) {
 		return
 	}
-	if census == nil || !slices.Equal(census.Roster(), head.Roster) || census.Hash(s.m.network) != head.Census {
+	if !slices.Equal(census.Roster(), head.Roster) || census.Hash(s.m.network) != head.Census {
 		return
+	}
+	// A move stands against a node that does not repeat it only while its member answers, since it may have been a replay.
+	standing := slices.DeleteFunc(slices.Clone(s.moves), func(move chain.Move) bool {
+		m := s.member(move.Listed.Key)
+		return m == nil || m.benched(s.m.now)
+	})
+	if moves = standing.Merge(s.m.network, census.Members, moves); !slices.Equal(moves, s.moves) {
+		s.moves = moves
+		s.m.save(s.m.home, []byte{tableMoves}, wire.Encode(&moves))
 	}
 	var members []*member
-	for _, node := range census.Members {
-		contact := node.Contact
-		if i := slices.IndexFunc(s.members, func(m *member) bool { return m.Contact == contact }); i >= 0 {
-			members = append(members, s.members[i])
-		} else if contact.API != "" {
-			members = append(members, newMember(contact))
+	for _, node := range moves.Apply(census.Members) {
+		if m := cmp.Or(s.member(node.Key), newMember(node.Contact)); node.API != "" {
+			m.follow(node.Contact)
+			members = append(members, m)
 		}
 	}
-	s.key, s.members = head, members
-	s.m.save(s.m.home, []byte{tableCensus}, wire.Encode(census))
+	if s.key, s.members = head, members; news {
+		s.m.save(s.m.home, []byte{tableCensus}, wire.Encode(census))
+	}
+}
+
+func (s *section) member(key quorum.PublicKey) *member {
+	if i := slices.IndexFunc(s.members, func(m *member) bool { return m.Key == key }); i >= 0 {
+		return s.members[i]
+	}
+	return nil
 }
 
 // current reports whether the census is that of the newest trusted key.

@@ -62,6 +62,58 @@ func TestAClientThatIsToldToWaitCallsOthersSlowlyAndThenSeldom(t *testing.T) {
 	}
 }
 
+// Those who said to wait may have lost power since, which leaves their calls open.
+func TestAClientThatWasToldToWaitDoesNotWaitLongForASilentMember(t *testing.T) {
+	r := newRig(t, clientcore.Identity{Resend: time.Second}, 1)
+	r.backlog(0, 1)
+	answered := 0
+	for end := r.now.Add(30 * time.Second); r.now.Before(end); r.wait(100 * time.Millisecond) {
+		for ; answered < len(r.offered()); answered++ {
+			r.answer(answered, call.Waiting{})
+		}
+	}
+	for len(r.offered()) == answered {
+		r.wait(100 * time.Millisecond)
+	}
+	if r.wait(8 * time.Second); len(r.offered()) < answered+2 {
+		t.Error("it has called nobody else for 8 s")
+	}
+}
+
+// Those who said to wait before the outage may be dead, and any third of the rest may be silent.
+func TestAClientStartsOverOnceItsSectionsKeyHasExpired(t *testing.T) {
+	r := newRigOf(t, 25, clientcore.Identity{Resend: time.Second}, 1)
+	r.backlog(0, 1)
+	params, answered := r.chain.Network.Params, 0
+	r.serve = func(c clientcore.Call) error {
+		if _, prove := c.Request.(call.Prove); prove {
+			return mail.ErrUnavailable
+		}
+		return nil
+	}
+	for end := r.now.Add(time.Minute); r.now.Before(end); r.wait(time.Second) {
+		for ; answered < len(r.offered()); answered++ {
+			r.answer(answered, call.Waiting{})
+		}
+	}
+	r.now = r.now.Add(params.Lifetime)
+	r.step()
+	r.wait(time.Minute)
+	r.chain.Advance(params.Lifetime / 2)
+	key, asked := r.chain.Renew(r.chain.Genesis()), len(made[call.Prove](r))
+	proved := call.Proved{Key: key.Ref, Census: r.chain.Census(key), Proof: chain.Proof{Links: r.chain.Links, Checkpoint: r.chain.Checkpoint(key.Ref)}}
+	r.serve = nil
+	for end := r.now.Add(15 * time.Second); r.now.Before(end); r.wait(100 * time.Millisecond) {
+		for _, c := range made[call.Prove](r)[asked:] {
+			r.step(clientcore.Answer{Call: c.ID, Event: proved})
+			asked++
+		}
+	}
+	if called := len(r.offered()) - answered; called < key.Roster.Witnesses() {
+		t.Errorf("in the 15 s since the section came back, it has called %d silent members", called)
+	}
+}
+
 // Calls that come sooner are a load on a section that may be full, and later ones miss P4 if eight members lie.
 func TestAClientThatIsToldToWaitCallsAFullSizedSectionInPairs(t *testing.T) {
 	r := newRigOf(t, 25, clientcore.Identity{Resend: time.Second}, 1)
@@ -75,6 +127,31 @@ func TestAClientThatIsToldToWaitCallsAFullSizedSectionInPairs(t *testing.T) {
 	}
 	if want := []int{0, 4, 4, 11, 11, 18, 18, 25, 25, 45, 65}; !slices.Equal(seconds, want) {
 		t.Errorf("it called at %v s, want %v", seconds, want)
+	}
+}
+
+// A member that has refused has no open call, so it is not one of the third among whom an honest one is at work.
+func TestAClientThatManyHaveRefusedStillCallsInPairs(t *testing.T) {
+	r := newRigOf(t, 25, clientcore.Identity{Resend: time.Second}, 1)
+	r.proves = true
+	witnesses := r.chain.Genesis().Roster.Witnesses()
+	r.serve = func(clientcore.Call) error {
+		if len(r.offered()) <= witnesses {
+			return mail.ErrUnavailable
+		}
+		return nil
+	}
+	for r.backlog(0, 1); len(r.offered()) <= witnesses; {
+		r.wait(100 * time.Millisecond)
+	}
+	answered := witnesses
+	for end := r.now.Add(27 * time.Second); r.now.Before(end); r.wait(100 * time.Millisecond) {
+		for ; answered < len(r.offered()); answered++ {
+			r.answer(answered, call.Waiting{})
+		}
+	}
+	if answered < 2*witnesses {
+		t.Errorf("in the 27 s after the refusals it called %d members", answered-witnesses)
 	}
 }
 
@@ -139,5 +216,66 @@ func TestAMemberThatSaysToWaitTooOftenIsLeftAtOnce(t *testing.T) {
 	}
 	if r.wait(10 * time.Millisecond); len(r.offered()) != 2 {
 		t.Errorf("the calls are %v", r.trace)
+	}
+}
+
+// An outage makes honest members say to wait too. That must not buy a liar 20 s afterwards.
+func TestAClientRemembersOnlyThatItsSectionWasFull(t *testing.T) {
+	r := newRigOf(t, 25, clientcore.Identity{Resend: time.Second}, 1)
+	r.backlog(0, 2)
+	answered := 0
+	for start := r.now; r.now.Sub(start) < 26*time.Second; r.wait(10 * time.Millisecond) {
+		for ; answered < len(r.offered()); answered++ {
+			r.answer(answered, call.Waiting{})
+		}
+	}
+	r.backlog(2, 1)
+	r.answer(answered, call.Waiting{})
+	if r.wait(5 * time.Second); len(r.offered()) != answered+3 {
+		t.Errorf("a new stream was offered %d times in 5 s", len(r.offered())-answered)
+	}
+}
+
+// Honest members repeat a hostile leader's word that it is full, and a second later serve the call themselves.
+func TestAClientDoesNotRememberAFullSectionThatSoonServedIt(t *testing.T) {
+	r := newRigOf(t, 4, clientcore.Identity{Resend: time.Minute}, 1)
+	r.proves = true
+	r.serve = func(clientcore.Call) error { // so that the second stream goes to another member
+		if len(r.offered()) == 2 {
+			return mail.ErrUnavailable
+		}
+		return nil
+	}
+	for i := range 3 {
+		signed := r.backlog(i, 1)[0]
+		r.wait(200 * time.Millisecond)
+		last := len(r.offered()) - 1
+		if r.answer(last, call.Waiting{Full: true}); i < 2 {
+			r.wait(1100 * time.Millisecond)
+			r.answer(last, call.Accepted{Attestation: r.attest(mail.Outbox, signed)})
+		}
+	}
+	before := len(r.offered())
+	if r.wait(5 * time.Second); len(r.offered()) == before {
+		t.Error("it has given a liar more than 5 s")
+	}
+}
+
+func TestAClientRemembersThatItsSectionIsFullOnceALongWaitHasBorneItOut(t *testing.T) {
+	for full, want := range map[bool]int{false: 3, true: 1} {
+		r := newRigOf(t, 25, clientcore.Identity{Resend: time.Second}, 1)
+		r.proves = true
+		first, answered := r.backlog(0, 1)[0], 0
+		for start := r.now; r.now.Sub(start) < 50*time.Second; r.wait(100 * time.Millisecond) {
+			for ; answered < len(r.offered()); answered++ {
+				r.answer(answered, call.Waiting{Full: full})
+			}
+		}
+		r.answer(answered-1, call.Delivered{Attestation: r.attest(mail.Inbox, first)})
+		r.backlog(1, 1)
+		r.answer(answered, call.Waiting{Full: full})
+		if r.wait(5 * time.Second); len(r.offered()) != answered+want {
+			t.Errorf("with full=%v, a new stream was offered %d times in 5 s, want %d", full, len(r.offered())-answered, want)
+		}
 	}
 }

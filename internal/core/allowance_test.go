@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -98,6 +99,35 @@ func TestATakeoverIsProposedAsSecondHand(t *testing.T) {
 	}
 }
 
+// A stuffer can plant an outbox whose round is neither won nor lost, and whatever shared that round would wait with it.
+func TestATakeoverSharesNoRoundWithAClientsMail(t *testing.T) {
+	t.Parallel()
+	takeovers := 0
+	for seat := range seats { // one of them leads, and so serves its calls at once
+		w := newNetwork(t, 1)
+		victim, stuffed := w.nodes[seat], w.window(w.nodes[seat], 0, false)
+		planted := func(item peer.Item) bool { return item.Stream == stuffed.Items[0].Stream }
+		taken := false
+		w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+			if proposal, ok := m.(*peer.Propose); ok && from == victim && slices.ContainsFunc(proposal.Items, planted) {
+				if taken, takeovers = true, takeovers+1; len(proposal.Items) > 1 {
+					t.Fatal("a client's message shares the takeover's round")
+				}
+			}
+			return true
+		}
+		w.tell(victim, w.nodes[(seat+1)%seats].Key, stuffed)
+		// A call comes whenever the member wakes, and so also in the turn in which it takes the outbox over.
+		for own, end := w.writer(1), w.now.Add(15*time.Second); !taken && w.now.Before(end); w.run(0) {
+			w.now = victim.wakeAt
+			w.call(victim, call.Send{Messages: own.write(1, 10)})
+		}
+	}
+	if takeovers == 0 {
+		t.Error("no member has taken the outbox over")
+	}
+}
+
 // Nothing is delivered here. Mail that finds room but cannot go yet waits, and only mail that finds none is refused.
 func TestOneCoordinatorMayUseTheWholeAllowanceAndAnotherItsShare(t *testing.T) {
 	t.Parallel()
@@ -128,7 +158,7 @@ func TestAForkIsNoWayRoundTheAllowance(t *testing.T) {
 		junk := w.window(victim, 0, false)
 		item := junk.Items[0]
 		cheat := w.writer(0)
-		item.Rivals = append(cheat.write(1, 1), item.Messages[0])
+		item.Rivals = mail.Headers(cheat.write(1, 1)[0], item.Messages[0])
 		forked := &peer.Propose{Key: junk.Key, Items: []peer.Item{item}}
 		fork := &peer.Propose{Key: junk.Key, Items: []peer.Item{item}}
 		fork.Items[0].Messages = nil
@@ -147,7 +177,11 @@ func TestAForkIsNoWayRoundTheAllowance(t *testing.T) {
 			notice.Signature = w.Sign(leaver.secret, notice.Digest(w.Network, leaver.Address))
 			asked := w.tell(victim, hostile.Key, notice, &peer.Prepare{Key: junk.Key, Snapshot: peer.Tree{Root: shown.Over(quorum.Hash{})}})
 			for len(only[*peer.Fetch](asked)) > 0 {
-				asked = w.tell(victim, hostile.Key, shown.Answer(only[*peer.Fetch](asked)[0]))
+				fetch := only[*peer.Fetch](asked)[0]
+				if slices.ContainsFunc(fetch.Boxes, func(want peer.Want) bool { return want.End.Number > want.After }) {
+					t.Error("it has fetched the forked messages")
+				}
+				asked = w.tell(victim, hostile.Key, shown.Answer(fetch))
 			}
 		}
 		if e := stream.Open(w.Network, victim.store).Get(mail.Outbox, item.Stream); !e.Forked || e.Held() > 0 {

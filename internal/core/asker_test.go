@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/genesis"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -122,7 +123,7 @@ func TestWhomACapturedAskerThatForksCutsOffFromItsSibling(t *testing.T) {
 				}
 			}
 			sender := application("sender", 2)
-			s := writer{net: w.Network, secret: sender, stream: mail.Stream{Sender: sender.Public(), Recipient: mail.AddressOf(application("recipient", 1).Public())}}
+			s := writer{net: w.Network, secret: sender, stream: mail.Stream{Sender: sender.Public(), Recipient: mail.AddressOf(application("recipient", 1).Public()), Closes: w.closes()}}
 			id := w.call(w.nodes[2*seats], call.Send{Messages: s.write(1, 1)})
 			w.run(2 * time.Minute)
 			if delivered := w.outcome(id) == nil; delivered != c.delivered {
@@ -130,6 +131,89 @@ func TestWhomACapturedAskerThatForksCutsOffFromItsSibling(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The other sections have taken the asker's renewal. The capture then ends, so nobody renews that key.
+// If the only anchor is among those who took it, its operator must sign for the merged key.
+func TestThoseWhomAForkedAskerCutOffAreHealedOnceItsKeyHasExpired(t *testing.T) {
+	t.Parallel()
+	for name, anchor := range map[string]int{"the anchor took the yield": seats, "the anchor took the renewal": 2 * seats} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newHastyNetwork(t, anchor)
+			yield, renewal := w.accepted()
+			link := yield(0)
+			stop(w.nodes[:seats])
+			w.show(w.nodes[2*seats:], renewal)
+			w.show(w.nodes[seats:2*seats], link)
+			w.run(w.Params.Lifetime - 2*time.Minute)
+			if reach := w.reachSibling(); reach != 0 {
+				t.Fatalf("%d sections reach the sibling while the false key is live", reach)
+			}
+			if w.run(3 * time.Minute); anchor != seats {
+				if reach := w.reachSibling(); reach != 0 {
+					t.Fatalf("%d sections reach the sibling with no checkpoint", reach)
+				}
+				key, signer := w.status(w.nodes[seats]).Ref, w.genesis.Anchor(w.nodes[anchor].Key)
+				signed := w.certify([]*quorum.Secret{signer}, chain.CheckpointDigest(w.Network, key))
+				for _, n := range w.nodes[seats : 2*seats] {
+					w.call(n, call.Revive{Checkpoint: chain.Checkpoint{For: key, Under: w.LatestID(), Certificate: signed}})
+				}
+				w.run(time.Minute)
+			}
+			if reach := w.reachSibling(); reach != 2 {
+				t.Errorf("only %d sections of two reach the sibling afterwards", reach)
+			}
+		})
+	}
+}
+
+// A checkpoint deposes no live key, and neighbours follow one on its certificates. So the harm lasts for as long as the asker likes.
+func TestAForkedAskerThatGoesOnRenewingKeepsItsSiblingCutOff(t *testing.T) {
+	t.Parallel()
+	w := newHastyNetwork(t, seats)
+	yield, renewal := w.accepted()
+	link, key := yield(0), w.status(w.nodes[0]).Key
+	stop(w.nodes[:seats])
+	w.show(w.nodes[2*seats:], renewal)
+	w.show(w.nodes[seats:2*seats], link)
+	var secrets []*quorum.Secret
+	for _, member := range key.Roster {
+		secrets = append(secrets, w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.Key == member })].secret)
+	}
+	for range 8 {
+		w.run(w.Params.Renewal)
+		next, _ := renewal.Apply(w.Network, &key)
+		key = *next[0]
+		statement := chain.Statement{Parent: key.ID(w.Network), Birth: chain.Millis(w.now)}
+		renewal = &peer.Linked{Link: chain.Link{Statement: statement, Certificate: w.certify(secrets, statement.Digest(w.Network))}}
+		w.show(w.nodes[2*seats:], renewal)
+	}
+	if reach := w.reachSibling(); reach != 0 {
+		t.Errorf("%d sections reach the sibling, and docs/security.md says that none does", reach)
+	}
+	w.mustReportAFork(w.nodes[2*seats:])
+}
+
+// newHastyNetwork has four sections whose keys live for five minutes.
+func newHastyNetwork(t *testing.T, anchor int) *network {
+	return newAlteredNetwork(t, 2, func(c *genesis.Config) {
+		c.Params.Renewal, c.Params.Lifetime, c.Params.Grace, c.Params.Skew = time.Minute, 5*time.Minute, 20*time.Second, 20*time.Second
+		c.Nodes[0].Anchor, c.Nodes[anchor].Anchor = false, true
+	})
+}
+
+// reachSibling returns how many of the third and fourth sections get a message to the second within 30 s.
+func (w *network) reachSibling() int {
+	var ids []call.ID
+	for section := byte(2); section < 4; section++ {
+		sender, recipient := application("sender", section), mail.AddressOf(application("recipient", 1).Public())
+		s := w.writer(byte(w.calls))
+		s.secret, s.stream.Sender, s.stream.Recipient = sender, sender.Public(), recipient
+		ids = append(ids, w.call(w.nodes[section*seats], call.Send{Messages: s.write(1, 1)}))
+	}
+	w.run(30 * time.Second)
+	return len(slices.DeleteFunc(ids, func(id call.ID) bool { return w.outcome(id) != nil }))
 }
 
 // The evidence of the fork reaches some nodes before either link does, so they accept neither on its certificate.
@@ -165,7 +249,7 @@ func TestThoseWhoHearOfTheAskersForkFirstStillReachItsSibling(t *testing.T) {
 			}
 			for _, section := range []int{2, 3} {
 				sender := application("sender", byte(section))
-				s := writer{net: w.Network, secret: sender, stream: mail.Stream{Sender: sender.Public(), Recipient: mail.AddressOf(application("recipient", 1).Public())}}
+				s := writer{net: w.Network, secret: sender, stream: mail.Stream{Sender: sender.Public(), Recipient: mail.AddressOf(application("recipient", 1).Public()), Closes: w.closes()}}
 				id := w.call(w.nodes[section*seats], call.Send{Messages: s.write(1, 1)})
 				if w.run(30 * time.Second); w.outcome(id) != nil {
 					t.Errorf("a message from section %d to the sibling ends in %v", section, w.outcome(id))

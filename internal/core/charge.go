@@ -27,6 +27,8 @@ const (
 	questionWork, packetWork, wideWork = 200 * time.Microsecond, 500 * time.Microsecond, 10 * time.Millisecond
 	// The prices of a question and of a call cover shortReads of the archive, which is a few links. Further ones are counted.
 	shortReads = 128
+	// dialWork is for dialling an applicant back, and ticketWork for checking or making the proofs of a ticket.
+	dialWork, ticketWork = 500 * time.Microsecond, time.Millisecond
 	// waitWork is for a message that must be kept, and that may set off the search for a key.
 	waitWork = time.Millisecond
 	// strangerFrame fits any page of proof. Only a long parcel is larger, and its outbox sends that again.
@@ -84,7 +86,7 @@ func (b *bill) add(m peer.Message, answered int, reading time.Duration, cause en
 		b.useful += cause.Bytes
 	}
 	switch m.(type) {
-	case *peer.Ask, *peer.AskHistory:
+	case *peer.Ask, *peer.AskHistory, *peer.Moved:
 		b.work += questionWork + reading
 	}
 	if !b.stranger {
@@ -96,8 +98,12 @@ func (b *bill) add(m peer.Message, answered int, reading time.Duration, cause en
 		if m.Forward {
 			b.work += packetWork
 		}
-	case *peer.AskAnchor, *peer.Join, *peer.Revised:
+	case *peer.AskAnchor, *peer.Revised:
 		b.work += questionWork
+	case *peer.Apply:
+		b.work += dialWork
+	case *peer.Join, *peer.Draw:
+		b.work += ticketWork
 	case *peer.Packet:
 		if !b.section.Contains(m.To) {
 			b.work += packetWork

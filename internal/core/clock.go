@@ -102,6 +102,8 @@ type supervisor struct {
 // Step implements Machine.
 func (s *supervisor) Step(now time.Time, in Input) {
 	switch in := in.(type) {
+	case Moved:
+		s.config.Endpoint, s.config.API, s.config.IPv4 = in.Endpoint, in.API, in.IPv4
 	case Leave:
 		s.leaving = true
 	case Call:

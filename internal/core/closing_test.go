@@ -65,8 +65,22 @@ func (c *closing) request() {
 	notice := &peer.Leave{Node: c.leader.Key}
 	notice.Signature = c.Sign(c.leader.secret, notice.Digest(c.Network, c.leader.Address))
 	for _, n := range c.honest() {
-		c.readies = append(c.readies, *only[*peer.Ready](c.tell(n, c.leader.Key, notice, &peer.Prepare{Key: c.key.Ref}))[0])
+		c.readies = append(c.readies, *only[*peer.Ready](c.prepare(n, notice))[0])
 	}
+}
+
+// prepare sends a member an empty snapshot, which all the others say that they are near, and returns its answers to the leader.
+func (c *closing) prepare(n *node, first ...peer.Message) []peer.Message {
+	answers, near := c.tell(n, c.leader.Key, append(first, &peer.Prepare{Key: c.key.Ref, Final: true})...), &peer.Level{Key: c.key.Ref, Stage: peer.Near}
+	if len(only[*peer.Level](answers)) == 0 {
+		return answers // it has not started, and the word of honest members would start it
+	}
+	for _, other := range c.honest() {
+		if other != n {
+			c.tell(n, other.Key, near)
+		}
+	}
+	return append(answers, c.tell(n, c.leader.Key, near)...)
 }
 
 func (c *closing) seal() {
@@ -246,7 +260,8 @@ func TestOneMemberCannotSealASectionThatWantsNoHandover(t *testing.T) {
 	c := newClosing(t)
 	own := peer.Ready{Node: c.leader.Key}
 	own.Signature = c.Sign(c.leader.secret, own.Digest(c.Network, c.key.Ref.ID))
-	answers := c.tell(c.victim, c.leader.Key, &peer.Prepare{Key: c.key.Ref}, &peer.Close{Key: c.key.Ref, Readies: []peer.Ready{own, own, own}})
+	answers := c.prepare(c.victim, &peer.Level{Key: c.key.Ref})
+	answers = append(answers, c.tell(c.victim, c.leader.Key, &peer.Close{Key: c.key.Ref, Readies: []peer.Ready{own, own, own}})...)
 	if len(only[*peer.Ready](answers)) > 0 || c.status(c.victim).Stage != call.Member {
 		t.Error("the member asks to close, or has sealed")
 	}
@@ -271,6 +286,19 @@ func TestMembersThatAskedToCloseStillWantToAfterARestart(t *testing.T) {
 	}
 }
 
+// unfurnish leaves the victim to fetch the bodies that would come with the description of a tree.
+func (c *closing) unfurnish(to quorum.PublicKey, m peer.Message) {
+	if to != c.victim.Key {
+		return
+	}
+	switch m := m.(type) {
+	case *peer.Preview:
+		m.State.Pieces = nil
+	case *peer.Report:
+		m.State.Pieces = nil
+	}
+}
+
 func TestAMemberActivatesOnlyWithTheRootsBodies(t *testing.T) {
 	t.Parallel()
 	c := newClosing(t)
@@ -278,6 +306,7 @@ func TestAMemberActivatesOnlyWithTheRootsBodies(t *testing.T) {
 		if answer, ok := m.(*peer.Fetched); ok && to == c.victim.Key {
 			answer.Pieces = nil
 		}
+		c.unfurnish(to, m)
 		return !is[*peer.Propose](m)
 	}
 	c.turn(c.leader, core.Leave{})
@@ -355,6 +384,12 @@ func TestWhatANewKeyWouldNotAdmitIsRolledBack(t *testing.T) {
 	item := peer.Item{Update: stream.Update{Box: mail.Inbox, Stream: s.stream, Messages: s.write(1, 1)}, Position: s.at}
 	item.Attestation = w.attest(mail.Outbox, &s)
 	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		if report, ok := m.(*peer.Report); ok && from == victim {
+			report.State.Pieces = nil
+		}
+		if preview, ok := m.(*peer.Preview); ok && from == victim {
+			preview.State.Pieces = nil
+		}
 		return from != victim || !is[*peer.Fetched](m)
 	}
 	w.tell(victim, w.nodes[0].Key, &peer.Propose{Key: w.status(victim).Ref, Items: []peer.Item{item}})
@@ -362,6 +397,9 @@ func TestWhatANewKeyWouldNotAdmitIsRolledBack(t *testing.T) {
 		t.Fatal("the member has not taken the message, so the test would prove nothing")
 	}
 	w.run(3*w.Params.Renewal + 10*time.Minute)
+	if e := stream.Open(w.Network, victim.store).Get(mail.Inbox, s.stream); e.Head.Number > 0 {
+		t.Error("the member still holds the message")
+	}
 	before := w.status(victim).Ref
 	w.pass, w.nodes[3].machine = nil, nil
 	w.run(3 * time.Minute)

@@ -129,75 +129,123 @@ func TestACalmMemberOverrulesALeaderThatSaysToWait(t *testing.T) {
 	}
 }
 
-func TestABusyMemberBelievesItsLeaderButForOneCallIn20Seconds(t *testing.T) {
-	t.Parallel()
-	w := newNetwork(t, 1)
-	member := w.nodes[2]
-	w.stall(peer.Full)
-	w.runBusy(member, 2*time.Second)
-	ids := w.burst(member, 10, 3)
-	for want, step := range []time.Duration{19 * time.Second, 20 * time.Second, 20 * time.Second} {
-		if w.runBusy(member, step); having[call.Accepted](w, ids) != want {
-			t.Fatalf("it has served %d calls, want %d", having[call.Accepted](w, ids), want)
-		}
-	}
-	for _, id := range ids {
-		if !slices.Contains(w.events[id], call.Event(call.Waiting{Full: true})) {
-			t.Fatalf("a client was told only %v", w.events[id])
-		}
+// stallLeader is stall for the first leader alone.
+func (w *network) stallLeader(why peer.Delay) {
+	w.stall(why)
+	stalling := w.pass
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		return to != w.nodes[0].Key || stalling(from, to, m)
 	}
 }
 
-func TestBusyMembersTakeTurnsAtOverrulingTheirLeader(t *testing.T) {
+func TestABusyMemberBelievesLeadersButForOneCallIn16Seconds(t *testing.T) {
 	t.Parallel()
-	w := newRealNetwork(t, 0, 1)
-	members := w.nodes[1:]
-	w.stall(peer.Full)
-	run := func(span time.Duration) {
-		for range span / time.Second {
-			for _, member := range members {
-				w.runBusy(member, time.Second/time.Duration(len(members)))
+	for _, why := range []peer.Delay{peer.Full, peer.Blocked} {
+		w := newNetwork(t, 1)
+		member := w.nodes[2]
+		w.stall(why)
+		w.runBusy(member, 2*time.Second)
+		ids := w.burst(member, 10, 3)
+		for i, step := range []time.Duration{15900 * time.Millisecond, 5 * time.Second, 10 * time.Second} {
+			want := min(i, 1)
+			if w.runBusy(member, step); having[call.Accepted](w, ids) != want {
+				t.Fatalf("it has served %d calls, want %d", having[call.Accepted](w, ids), want)
+			}
+		}
+		for _, id := range ids {
+			if slices.Contains(w.events[id], call.Event(call.Waiting{Full: true})) != (why == peer.Full) {
+				t.Fatalf("for reason %d a client was told %v", why, w.events[id])
 			}
 		}
 	}
-	run(2 * time.Second)
-	var ids []call.ID
-	for _, member := range members {
-		ids = append(ids, w.post(member))
-	}
-	if run(40 * time.Second); having[call.Accepted](w, ids) < 2 || having[call.Accepted](w, ids) > 5 {
-		t.Errorf("%d calls were served in the 20 s after the first was due", having[call.Accepted](w, ids))
-	}
 }
 
-func TestOnlyALoadedMemberSaysThatAnOpenBreakerMeansAFullSection(t *testing.T) {
+func TestBusyMembersLeaveALeaderThatGivesThemNoTurn(t *testing.T) {
 	t.Parallel()
-	for _, loaded := range []bool{false, true} {
-		w := newNetwork(t, 1)
-		member := w.nodes[2]
-		if w.stall(peer.Blocked); loaded {
-			w.runBusy(member, 2*time.Second)
+	for name, stall := range map[string]func(*network){
+		"it says that it is full": func(w *network) { w.stallLeader(peer.Full) },
+		"it blames a destination": func(w *network) { w.stallLeader(peer.Blocked) },
+		"it only confirms": func(w *network) {
+			w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
+				return to != w.nodes[0].Key || !is[*peer.Forward](m)
+			}
+		},
+	} {
+		w := newRealNetwork(t, 0, 1)
+		member := w.nodes[9]
+		stall(w)
+		w.runBusy(member, 2*time.Second)
+		ids := w.burst(member, 10, 3)
+		if w.runBusy(member, 15*time.Second); having[call.Accepted](w, ids) > 0 {
+			t.Errorf("%s: the member raced its leader", name)
 		}
-		id := w.post(member)
-		if w.run(0); slices.Contains(w.events[id], call.Event(call.Waiting{Full: true})) != loaded {
-			t.Errorf("loaded %v: the client was told %v", loaded, w.events[id])
+		if w.runBusy(member, 14*time.Second); having[call.Delivered](w, ids) != len(ids) || w.status(member).Counters.Rounds != 1 {
+			t.Errorf("%s: %d calls were served, and the member ran %d rounds", name, having[call.Delivered](w, ids), w.status(member).Counters.Rounds)
 		}
 	}
 }
 
-// The leader confirms that it is there, so it may only be slow.
-func TestABusyMemberNeitherRacesNorBlamesALeaderThatIsLate(t *testing.T) {
+// The leader takes one of the member's calls in each 10 s, in their order.
+func TestABusyMemberWaitsForALeaderThatGivesItItsTurns(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	leader, member := w.nodes[0], w.nodes[2]
+	w.stall(peer.Full)
+	forwards := record[*peer.Forward](w, member)
+	w.runBusy(member, 2*time.Second)
+	ids, stalling := w.burst(member, 6, 3), w.pass
+	for i := range ids {
+		w.runBusy(member, 10*time.Second)
+		w.pass = nil
+		w.tell(leader, member.Key, (*forwards)[i])
+		w.run(0)
+		w.pass = stalling
+	}
+	if w.runBusy(member, 5*time.Second); having[call.Delivered](w, ids) != len(ids) || w.status(member).Counters.Rounds > 0 {
+		t.Errorf("%d calls were served, and the member ran %d rounds", having[call.Delivered](w, ids), w.status(member).Counters.Rounds)
+	}
+}
+
+func TestABusyMemberKeepsItsBacklogFromALeaderThatIsFull(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1)
 	member := w.nodes[2]
-	w.pass = dropping[*peer.Forward]()
+	w.stallLeader(peer.Full)
 	w.runBusy(member, 2*time.Second)
-	id := w.post(member)
-	if w.runBusy(member, 19*time.Second); has[call.Accepted](w, id) {
-		t.Error("the member raced its leader")
+	var ids []call.ID
+	for range 100 {
+		ids = append(ids, w.post(member))
+		w.run(0)
 	}
-	if w.runBusy(member, 15*time.Second); w.outcome(id) != nil || w.status(member).Leader != w.nodes[0].Key {
-		t.Errorf("the member has passed its leader over, or the call got: %v", w.outcome(id))
+	if forwarded := w.status(member).Counters.Forwarded; forwarded != 2 || having[call.Waiting](w, ids) != len(ids) {
+		t.Errorf("it forwarded %d calls, and told %d to wait", forwarded, having[call.Waiting](w, ids))
+	}
+	// The credit grows again with the next leader, so the backlog takes few rounds.
+	w.nodes[0].machine = nil
+	w.turn(member, core.Lost{Peer: w.nodes[0].Key})
+	if w.runBusy(member, 10*time.Second); having[call.Delivered](w, ids) != len(ids) || w.status(w.nodes[1]).Counters.Rounds > 12 {
+		t.Errorf("%d calls were served, in %d rounds", having[call.Delivered](w, ids), w.status(w.nodes[1]).Counters.Rounds)
+	}
+}
+
+func TestMailBehindAnOpenBreakerUsesNoCreditAndWaitsAtItsMember(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	member := w.nodes[2]
+	w.stall(peer.Blocked)
+	w.runBusy(member, 2*time.Second)
+	blocked := w.burst(member, 3, 3)
+	w.run(0)
+	w.pass = nil
+	blocked = append(blocked, w.burst(member, 100, 3)...)
+	other := w.burst(member, 1, 0)
+	if w.runBusy(member, 5*time.Second); having[call.Delivered](w, other) != 1 || w.status(member).Counters.Forwarded != 4 {
+		t.Errorf("the other call got %v, and %d were forwarded", w.events[other[0]], w.status(member).Counters.Forwarded)
+	}
+	for _, id := range blocked {
+		if !slices.Equal(w.events[id], []call.Event{call.Waiting{}}) {
+			t.Fatalf("a client was told %v", w.events[id])
+		}
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/membership"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/quorum"
@@ -96,48 +95,10 @@ func TestKnockingFastDoesNotMultiplyProbes(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 0)
 	contact := chain.Contact{Key: secret("stranger").Public(), Endpoint: "victim:80"}
-	join := &peer.Join{Contact: contact, Key: w.status(w.nodes[0]).Ref}
+	join := &peer.Join{Contact: contact}
 	join.Signature = w.Sign(secret("stranger"), join.Digest(w.Network))
 	knocks := slices.Repeat([]peer.Message{join}, 100)
 	if probes := w.turn(w.nodes[0], core.Frame{From: contact.Key, Data: peer.Encode(knocks...)}).Probes; len(probes) != 1 {
 		t.Errorf("%d probes", len(probes))
-	}
-}
-
-// Members that came later never knew the key that a newcomer worked on. They used
-// to vote against every link that admitted it, and so held up a merge (seed 9937).
-func TestMembersThatCannotJudgeANewcomersWorkDoNotHoldUpALink(t *testing.T) {
-	t.Parallel()
-	w := newNetwork(t, 1)
-	section, neighbour := w.nodes[:seats], w.nodes[seats:]
-	w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
-		news := is[*peer.Tell](m) || is[*peer.Answer](m)
-		return !news || (to != section[2].Key && to != section[3].Key)
-	}
-	w.turn(neighbour[3], core.Leave{})
-	w.run(5 * time.Second)
-	join := &peer.Join{Contact: chain.Contact{Key: secret("newcomer").Public(), Endpoint: "newcomer:1"}, Key: w.status(neighbour[0]).Ref}
-	if slices.Contains(w.status(section[3]).Neighbours, join.Key) {
-		t.Fatal("every member knows the key")
-	}
-	for place := (address.Address{0xff}); !w.status(section[0]).Key.Prefix.Contains(place); {
-		join.Nonce++
-		place, _ = membership.Place(w.Network, join)
-	}
-	join.Signature = w.Sign(secret("newcomer"), join.Digest(w.Network))
-	outside := func(n *node) bool {
-		census := w.status(n).Census
-		_, admitted := census.Find(join.Contact.Key)
-		return !admitted
-	}
-	// It only knocks, so once admitted it is evicted again.
-	for i := 0; i < 90 && slices.ContainsFunc(section, outside); i++ { // a leader that cannot judge it proposes nothing for it, so it may take several keys
-		for _, n := range section {
-			w.send(join.Contact.Key, n.Key, join)
-		}
-		w.run(time.Second)
-	}
-	if slices.ContainsFunc(section, outside) {
-		t.Error("the newcomer is still at the door")
 	}
 }

@@ -31,12 +31,15 @@ type network struct {
 	nodes   []*node
 	flying  []frame
 	calls   call.ID
-	events  map[call.ID][]call.Event
+	// disk and mailbox are the limits of the nodes that start from now on. Zero means the default.
+	disk, mailbox int64
+	events        map[call.ID][]call.Event
 	// pass sees each message that a machine sends, and says whether it arrives.
 	pass func(from *node, to quorum.PublicKey, m peer.Message) bool
 	// delays, if set, says after how long each copy of a frame arrives.
 	delays  func(from *node, to quorum.PublicKey) []time.Duration
 	delayed []delayedFrame // the earliest first
+
 }
 
 type delayedFrame struct {
@@ -67,15 +70,26 @@ func newNetwork(t testing.TB, depth int) *network { return newAgedNetwork(t, dep
 
 // newAgedNetwork gives each section so many links, which some nodes have missed.
 func newAgedNetwork(t testing.TB, depth, links int, stale ...int) *network {
+	return newAlteredNetwork(t, depth, func(config *genesis.Config) {
+		config.Links = links
+		for _, i := range stale {
+			config.Nodes[i].Stale = true
+		}
+	})
+}
+
+// newAlteredNetwork lets a test change what is founded.
+func newAlteredNetwork(t testing.TB, depth int, alter func(*genesis.Config)) *network {
 	params := chain.DefaultParams()
-	params.MinSeats, params.SplitSeats, params.MaxSeats, params.Difficulty = seats-1, seats, seats+1, 0
+	params.MinSeats, params.SplitSeats, params.MaxSeats = seats-1, seats, seats+1
 	params.Batch = 0
 	w := &network{TB: t, now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), events: map[call.ID][]call.Event{}}
-	config := genesis.Config{Name: "core", Params: params, Scheme: quorum.Ed25519(), Now: w.now, Links: links}
+	config := genesis.Config{Name: "core", Params: params, Scheme: quorum.Ed25519(), Now: w.now, Links: 1}
 	for i := range seats << depth {
 		n := w.add(address.Address{byte(i / seats << (8 - depth)), byte(i)})
-		config.Nodes = append(config.Nodes, genesis.Node{Secret: n.secret, Endpoint: n.Endpoint, Address: n.Address, Anchor: i == 0, Stale: slices.Contains(stale, i)})
+		config.Nodes = append(config.Nodes, genesis.Node{Secret: n.secret, Endpoint: n.Endpoint, Address: n.Address, Anchor: i == 0})
 	}
+	alter(&config)
 	w.found(config)
 	return w
 }
@@ -106,7 +120,8 @@ func (w *network) add(place address.Address) *node {
 
 func (w *network) start(n *node) {
 	var err error
-	config := core.Config{Network: w.Network, Secret: n.secret, Anchor: w.genesis.Anchor(n.Key), Endpoint: n.Endpoint, Entropy: sha256.Sum256(fmt.Append(n.Key[:], w.now))}
+	config := core.Config{Network: w.Network, Secret: n.secret, Anchor: w.genesis.Anchor(n.Key), Endpoint: n.Endpoint, API: n.API, Entropy: sha256.Sum256(fmt.Append(n.Key[:], w.now))}
+	config.DiskBytes, config.MailboxBytes = w.disk, w.mailbox
 	if n.machine, err = core.New(config, n.store, w.now); err != nil {
 		w.Fatal(err)
 	}
@@ -262,8 +277,11 @@ func application(name string, bits byte) *quorum.Secret {
 func (w *network) writer(nonce byte) writer {
 	sender := application("sender", 0)
 	recipient := mail.AddressOf(application("recipient", 3).Public())
-	return writer{net: w.Network, secret: sender, stream: mail.Stream{Sender: sender.Public(), Recipient: recipient, Nonce: [8]byte{nonce}}}
+	return writer{net: w.Network, secret: sender, stream: mail.Stream{Sender: sender.Public(), Recipient: recipient, Nonce: [8]byte{nonce}, Closes: w.closes()}}
 }
+
+// closes returns a closing time that a test does not reach, unless it is about that.
+func (w *network) closes() uint32 { return mail.Latest(w.Network, w.genesis.Sections[0].Key.Birth) }
 
 func (s *writer) write(count, size int) (messages []mail.Message) {
 	for range count {

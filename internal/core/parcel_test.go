@@ -70,6 +70,43 @@ func TestMessagesThatAreLostOrSpoiltOnTheWayAreAskedForAtOnce(t *testing.T) {
 	}
 }
 
+// junk has a hop hand a node so many parcels of some size, whose certificates never come.
+func (w *network) junk(hop quorum.PublicKey, to *node, count, size int) {
+	s := w.writer(99)
+	messages, nobody := s.write(1, size), chain.Contact{Key: secret("nobody", hop, size).Public()}
+	for token := range uint64(count) {
+		parcel := &peer.Parcel{From: nobody, Token: token, Stream: s.stream, Messages: messages}
+		w.send(hop, to.Key, &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(parcel)}, To: s.stream.Recipient})
+	}
+}
+
+// A hop may have 4 MiB of the cache. The parcel comes when it has used that up, or just before two others take the rest.
+func TestJunkFromItsOwnHopCostsAParcelAtMostOneMoreGreeting(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ before, after, greetings int }{"refused": {70, 0, 1}, "evicted": {60, 70, 2}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, 1).warm()
+			source, leader, s, greetings := w.nodes[0], w.nodes[seats], w.writer(0), 0
+			w.junk(source.Key, leader, c.before, mail.MaxPayload)
+			w.run(0)
+			w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
+				if is[*peer.Greeting](m) && to == source.Key {
+					if greetings++; greetings == 1 {
+						w.junk(secret("one").Public(), leader, c.after, mail.MaxPayload)
+						w.junk(secret("two").Public(), leader, c.after, mail.MaxPayload)
+					}
+				}
+				return true
+			}
+			id := w.call(source, call.Send{Messages: s.write(1, mail.MaxPayload)})
+			if w.run(0); w.outcome(id) != nil || greetings != c.greetings {
+				t.Errorf("after %d greetings the call got %v", greetings, w.outcome(id))
+			}
+		})
+	}
+}
+
 func TestOnlyAFewGreetingsAreAnsweredAndOnlyWithTheToken(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1).warm()
@@ -230,5 +267,59 @@ func TestAHotSectionsLeaderKeepsTheOffers(t *testing.T) {
 		if len(only[*peer.Greeting](w.tell(leader, source.Key, certified(source.Key, uint64(i), peer.Parcel{}, nil, *w.attest(mail.Outbox, s))[0]))) != 1 {
 			t.Fatal("the leader did not answer an offer")
 		}
+	}
+}
+
+// No votes come, so the leader's first four rounds stay open, and the other inboxes wait for theirs.
+func TestCertificatesAreShedWhileTooManyInboxesWaitForARound(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	leader, source, sender, recipient := w.nodes[seats], w.nodes[0].Key, application("sender", 0), application("recipient", 3)
+	for i := range 2100 {
+		s := w.between(sender, recipient, i)
+		w.tell(leader, source, certified(source, uint64(i), peer.Parcel{Messages: s.write(1, 1)}, nil, *w.attest(mail.Outbox, s))...)
+	}
+	if recorded := w.status(leader).Counters.Recorded; recorded != 4+2048 {
+		t.Errorf("the leader has recorded %d", recorded)
+	}
+}
+
+// The member is catching up when the parcel comes. If that takes long, the source has fetched the links by then.
+func TestAParcelThatHasWaitedLongIsSentNoLinks(t *testing.T) {
+	t.Parallel()
+	for waited, want := range map[time.Duration]int{0: 1, 4 * time.Second: 0} {
+		w := newNetwork(t, 1)
+		member, source, s := w.nodes[seats+1], secret("source").Public(), w.writer(0)
+		due := w.now.Add(waited)
+		w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
+			return !is[*peer.Contents](m) || !w.now.Before(due)
+		}
+		answers, greetings := record[*peer.Answer](w, member), record[*peer.Greeting](w, member)
+		parcel := peer.Parcel{Messages: s.write(1, 1), Knows: w.genesis.Sections[1].Former().Ref(w.Network), WantsTrail: true}
+		w.start(member)
+		w.tell(member, source, certified(source, 1, parcel, nil, *w.attest(mail.Outbox, &s))[0])
+		if w.run(10 * time.Second); len(*greetings) != 1 || len(*answers) != want {
+			t.Errorf("after %v it sent %d greetings and %d answers", waited, len(*greetings), len(*answers))
+		}
+	}
+}
+
+// The run is too long to go direct, so without its messages the second parcel would be of no use.
+func TestARoundThatStartsAgainUnderANewKeyRelaysItsMessagesAgain(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	source, s := w.nodes[0], w.writer(0)
+	old, renewed := w.status(source).Ref, false
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		if proposal, ok := m.(*peer.Propose); ok && proposal.Key != old {
+			renewed = true
+		}
+		return renewed || from == source || !is[*peer.Vote](m)
+	}
+	id := w.call(source, call.Send{Messages: s.write(16, mail.MaxPayload)})
+	w.run(0)
+	w.turn(w.nodes[seats-1], core.Leave{})
+	if w.run(5 * time.Second); w.outcome(id) != nil || w.status(source).Counters.Retries > 0 {
+		t.Errorf("after %d retries the call got %v", w.status(source).Counters.Retries, w.outcome(id))
 	}
 }

@@ -203,7 +203,7 @@ func TestABatchCannotBeSpoiltOneItemAtATime(t *testing.T) {
 		}
 		if i := slices.IndexFunc(proposal.Items, func(item peer.Item) bool { return item.Box == mail.Outbox && rivals[item.Stream] != nil }); i >= 0 {
 			s := proposal.Items[i].Stream
-			p.plant(voter, stream.Update{Stream: s, Evidence: stream.Evidence{Rivals: rivals[s]}})
+			p.plant(voter, stream.Update{Stream: s, Evidence: stream.Evidence{Rivals: mail.Headers(rivals[s]...)}})
 			spoilt++
 		}
 		return true
@@ -250,7 +250,7 @@ func TestAForkedRunThatCannotBeOfferedOpensNoBreaker(t *testing.T) {
 	run := s.write(200, 8<<10)
 	w.call(leader, call.Send{Messages: run})
 	w.run(0)
-	fork := stream.Update{Stream: s.stream, Evidence: stream.Evidence{Rivals: []mail.Message{run[0], twin.write(1, 1)[0]}}}
+	fork := stream.Update{Stream: s.stream, Evidence: stream.Evidence{Rivals: mail.Headers(run[0], twin.write(1, 1)[0])}}
 	for _, n := range w.nodes[:seats] {
 		w.tell(n, w.nodes[seats-1].Key, &peer.Propose{Key: w.status(leader).Ref, Items: []peer.Item{{Update: fork, Position: s.at}}})
 	}

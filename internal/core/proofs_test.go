@@ -33,7 +33,6 @@ const realSeats = 25
 // newRealNetwork is newAgedNetwork with the default parameters, and sections of their real size.
 func newRealNetwork(t testing.TB, depth, links int, stale ...int) *network {
 	params := chain.DefaultParams()
-	params.Difficulty = 0
 	w := &network{TB: t, now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), events: map[call.ID][]call.Event{}}
 	config := genesis.Config{Name: "core", Params: params, Scheme: quorum.Ed25519(), Now: w.now, Links: links}
 	for i := range realSeats << depth {

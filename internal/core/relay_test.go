@@ -60,16 +60,12 @@ func TestSilentRelaysAreGoneRound(t *testing.T) {
 	}); seen != (traffic{parcels: 2}) {
 		t.Errorf("when healthy: %+v", seen)
 	}
-	// The parcel is offered after 1 s. Finding a member of the destination takes 1.5 s, and it leaves the offer to its leader for as long.
 	silence := func(_ *node, to quorum.PublicKey, m peer.Message) bool { return !hops[to] || is[*peer.Ping](m) }
-	if seen := send(4*time.Second, silence); seen.parcels != 1 {
+	if seen := send(time.Second, silence); seen.offers > 0 {
 		t.Errorf("with both hops silent: %+v", seen)
 	}
-	if seen := send(time.Second, silence); seen.offers > 0 {
-		t.Errorf("once that is known: %+v", seen)
-	}
 	if seen := send(time.Second, silence); seen != (traffic{parcels: 2}) {
-		t.Errorf("once the new hops are known: %+v", seen)
+		t.Errorf("once that is known: %+v", seen)
 	}
 }
 

@@ -115,6 +115,44 @@ func TestABatchWaitsForAsLongAsItsReceiptWouldStillBePrompt(t *testing.T) {
 	}
 }
 
+// Two of the four members are far, so every quorum needs one of them.
+func TestProposalsForANearMemberShareAFrameAndHoldUpNoRound(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0)
+	leader, near, frames := w.nodes[0], w.nodes[1], 0
+	w.delays = func(from *node, to quorum.PublicKey) []time.Duration {
+		if !among(w.nodes[:2], from.Key) || !among(w.nodes[:2], to) {
+			return []time.Duration{farDelay}
+		}
+		return []time.Duration{nearDelay}
+	}
+	w.warm()
+	send := func(nonce byte) call.ID {
+		s := w.writer(nonce)
+		return w.call(leader, call.Send{Messages: s.write(32, 1)}) // which waits for no batch
+	}
+	send(0)
+	w.run(timeout / 2)
+	var last time.Time
+	w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
+		if is[*peer.Propose](m) && to == near.Key && !w.now.Equal(last) {
+			frames, last = frames+1, w.now
+		}
+		return true
+	}
+	first := send(1)
+	w.run(20 * time.Millisecond)
+	second := send(2)
+	w.run(2*farDelay - 21*time.Millisecond)
+	proposed := frames
+	if w.run(time.Millisecond); proposed != 1 || !has[call.Accepted](w, first) {
+		t.Errorf("two proposals took %d frames, and the first was accepted in a round trip: %v", proposed, has[call.Accepted](w, first))
+	}
+	if w.run(20 * time.Millisecond); !has[call.Accepted](w, second) {
+		t.Error("the second took longer")
+	}
+}
+
 func TestWhileFourRoundsAreOpenAStreamsMessagesGatherIntoOneClaim(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1)

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -31,48 +32,60 @@ func (w *network) mustGoOn(nodes []*node, generation uint64) {
 	}
 }
 
-// A member that had a fork and not its evidence could never have its report copied.
+// A member that had a fork or a mark, and not its evidence, could never have its report copied.
 func TestASourceCannotHaveItsEvidenceSweptBeforeItsBodiesCome(t *testing.T) {
 	t.Parallel()
 	// The first sweep is due after about five minutes, so one of the delays spans it. The first case has none.
 	const first = 200 * time.Second
 	for start := first; start < 400*time.Second; start += 10 * time.Second {
-		delay := min(2*(start-first), 20*time.Second)
-		t.Run(start.String(), func(t *testing.T) {
-			t.Parallel()
-			w := newNetwork(t, 0)
-			victim, hostile := w.nodes[1], w.nodes[3]
-			w.run(start)
-
-			s, cheat := w.writer(0), w.writer(0)
-			messages := s.write(1, 1)
-			rivals := stream.Evidence{Rivals: slices.Concat(messages, cheat.write(1, 2))}
-			facade, opens, shown := attack.NewFacade(hostile.store), w.now.Add(delay), false
-			facade.Add(&stream.Record{Summary: stream.Summary{Stream: s.stream, Head: s.at, Forked: true}}, stream.Update{Messages: messages, Evidence: rivals})
-			w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
-				if from == victim && to == hostile.Key {
-					facade.Hear(m)
-				}
-				if from != hostile || to != victim.Key || facade.Dress(w.Network, hostile.secret, m) != "fetched" || !w.now.Before(opens) {
-					return true
-				}
-				first := !shown
-				m.(*peer.Fetched).Pieces[0].Messages, shown = nil, true
-				return first
-			}
-			// A proposal that the victim cannot follow has it compare itself with others.
-			behind := peer.Item{Update: stream.Update{Box: mail.Inbox, Stream: s.stream}, Position: s.at}
-			before := w.status(victim).Ref
-			w.tell(victim, hostile.Key, &peer.Propose{Key: before, Items: []peer.Item{behind}})
-			w.run(30 * time.Second)
-			if !stream.Open(w.Network, victim.store).Get(mail.Outbox, s.stream).Forked && delay == 0 {
-				t.Fatal("the victim has not copied the fork, so the attack would prove nothing")
-			}
-			hostile.machine = nil
-			w.run(3 * time.Minute)
-			w.mustGoOn(w.nodes[:3], before.Generation)
-		})
+		for _, box := range []mail.Box{mail.Outbox, mail.Inbox} {
+			t.Run(fmt.Sprint(box, " at ", start), func(t *testing.T) {
+				t.Parallel()
+				w := newNetwork(t, 0)
+				w.run(start)
+				w.holdBackBodies(box, min(2*(start-first), 20*time.Second))
+			})
+		}
 	}
+}
+
+// holdBackBodies has a source show a forked outbox or an inbox with its evidence, and give the message only after a delay.
+func (w *network) holdBackBodies(box mail.Box, delay time.Duration) {
+	victim, hostile := w.nodes[1], w.nodes[3]
+	s, cheat := w.writer(0), w.writer(0)
+	messages := s.write(1, 1)
+	evidence := stream.Evidence{Rivals: mail.Headers(slices.Concat(messages, cheat.write(1, 2))...)}
+	if box == mail.Inbox {
+		evidence = stream.Evidence{Attestation: w.attest(mail.Outbox, &s)}
+	}
+	summary := stream.Summary{Box: box, Stream: s.stream, Head: s.at, Forked: box == mail.Outbox}
+	facade, opens, shown := attack.NewFacade(hostile.store), w.now.Add(delay), false
+	facade.Add(&stream.Record{Summary: summary}, stream.Update{Messages: messages, Evidence: evidence})
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		if from == victim && to == hostile.Key {
+			facade.Hear(m)
+		}
+		if from != hostile || to != victim.Key || facade.Dress(w.Network, hostile.secret, m) != "fetched" || !w.now.Before(opens) {
+			return true
+		}
+		first := !shown
+		m.(*peer.Fetched).Pieces[0].Messages, shown = nil, true
+		return first
+	}
+	// A proposal that the victim cannot follow has it compare itself with others.
+	behind := peer.Item{Update: stream.Update{Box: mail.Inbox, Stream: s.stream}, Position: s.at}
+	before := w.status(victim).Ref
+	w.tell(victim, hostile.Key, &peer.Propose{Key: before, Items: []peer.Item{behind}})
+	w.run(30 * time.Second)
+	e := stream.Open(w.Network, victim.store).Get(box, s.stream)
+	if copied := e.Forked || e.Head == s.at; !copied && delay == 0 {
+		w.Fatal("the victim has not copied the record, so the attack would prove nothing")
+	} else if copied && e.Attestation == nil && len(e.Rivals) == 0 {
+		w.Error("the victim has stored the record without its evidence")
+	}
+	hostile.machine = nil
+	w.run(3 * time.Minute)
+	w.mustGoOn(w.nodes[:3], before.Generation)
 }
 
 // The message below the release is genuine, and the page leads down to it, but the root does not name it.
@@ -94,6 +107,7 @@ func TestASourceCannotEndAnAdoptionWithAPageThatIsTooLong(t *testing.T) {
 			// The victim gets no bodies until it has the new key, and the hostile member's are then the first.
 			lied := false
 			c.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+				c.unfurnish(to, m)
 				answer, ok := m.(*peer.Fetched)
 				if !ok || to != c.victim.Key || lied {
 					return !is[*peer.Propose](m) || lied

@@ -68,7 +68,7 @@ func TestAResendThatAReceiptOvertakesIsNotAConflict(t *testing.T) {
 func (w *network) fork(n *node, before writer) {
 	other := before
 	rivals := append(before.write(1, 1), other.write(1, 2)...)
-	item := peer.Item{Update: stream.Update{Stream: before.stream, Evidence: stream.Evidence{Rivals: rivals}}, Position: before.at}
+	item := peer.Item{Update: stream.Update{Stream: before.stream, Evidence: stream.Evidence{Rivals: mail.Headers(rivals...)}}, Position: before.at}
 	w.tell(n, w.nodes[1].Key, &peer.Propose{Key: w.status(n).Ref, Items: []peer.Item{item}})
 }
 
@@ -233,8 +233,8 @@ func TestAReaderIsNotServedWhatItHasSeen(t *testing.T) {
 	w.run(time.Second)
 	for seen, want := range [][]uint64{{1, 2, 3}, {2, 3}, {3}, nil, nil} {
 		pass := mail.NewPass(w.Network, application("recipient", 3), member.Key, w.now)
-		other := call.Cursor{Sender: s.stream.Sender, Nonce: [8]byte{0xff}, Number: 9}
-		id := w.call(member, call.Read{Pass: pass, Seen: call.Seen{other, {Sender: s.stream.Sender, Nonce: s.stream.Nonce, Number: uint64(seen)}}})
+		other := call.CursorAt(w.writer(0xff).stream, 9)
+		id := w.call(member, call.Read{Pass: pass, Seen: call.Seen{other, call.CursorAt(s.stream, uint64(seen))}})
 		w.run(time.Second)
 		var got []uint64
 		for _, event := range w.events[id] {

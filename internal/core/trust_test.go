@@ -202,9 +202,10 @@ func TestALateAnswerBringsNoLinksUntilAskedAgain(t *testing.T) {
 }
 
 // In seed 1797 a relay sent a parcel on after 16 s, and its receipt brought links that had long since come.
-func TestAPacketIsNotSentAnotherWay(t *testing.T) {
+// Nobody confirms the packet. The other way is to two members, since the neighbour's next leader is not known.
+func TestAPacketIsSentAnotherWayOnceAndNotWhenItIsOld(t *testing.T) {
 	t.Parallel()
-	for _, waited := range []time.Duration{time.Second, 10 * time.Second} {
+	for waited, want := range map[time.Duration][2]int{0: {1, 3}, time.Second: {3, 3}, 10 * time.Second: {3, 3}} {
 		w := newNetwork(t, 1)
 		var hops []quorum.PublicKey
 		w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
@@ -215,8 +216,13 @@ func TestAPacketIsNotSentAnotherWay(t *testing.T) {
 		}
 		w.tell(w.nodes[0], secret("upstream").Public(), &peer.Packet{Cargo: peer.Cargo{Body: []byte{0}}, To: address.Address{0xff}})
 		w.run(waited)
-		if w.turn(w.nodes[0], core.Lost{Peer: hops[0]}); len(hops) != 1 {
-			t.Errorf("with its hop lost after %v, the packet was sent %d times", waited, len(hops))
+		before := len(hops)
+		for _, hop := range hops {
+			w.turn(w.nodes[0], core.Lost{Peer: hop})
+		}
+		atOnce := len(hops)
+		if w.run(20 * time.Second); [2]int{before, atOnce} != want || len(hops) > atOnce {
+			t.Errorf("the packet was sent %d times in %v, %d once its hops were lost, and %d in all", before, waited, atOnce, len(hops))
 		}
 	}
 }

@@ -56,7 +56,7 @@ type material struct {
 
 func newTurmoil(t *testing.T, seed uint64) *turmoil {
 	params := chain.DefaultParams()
-	params.MinSeats, params.SplitSeats, params.MaxSeats, params.Difficulty = seats, seats, seats+1, 0
+	params.MinSeats, params.SplitSeats, params.MaxSeats = seats, seats, seats+1
 	params.Batch, params.Renewal, params.Lifetime = 0, 15*time.Second, 4*time.Minute
 	params.Skew, params.Grace = 20*time.Second, 30*time.Second
 	w := &network{TB: t, now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), events: map[call.ID][]call.Event{}}
@@ -103,7 +103,7 @@ func (u *turmoil) open() {
 	if b.recipient = far; b.box == mail.Inbox {
 		sender, b.recipient = far, near
 	}
-	b.stream = mail.Stream{Sender: sender.Public(), Recipient: mail.AddressOf(b.recipient.Public()), Nonce: [8]byte{byte(len(u.boxes))}}
+	b.stream = mail.Stream{Sender: sender.Public(), Recipient: mail.AddressOf(b.recipient.Public()), Nonce: [8]byte{byte(len(u.boxes))}, Closes: u.closes()}
 	write := func(at mail.Position, payload byte) {
 		for at.Number < 5 {
 			var m mail.Message
@@ -154,7 +154,7 @@ func (u *turmoil) plant(members ...*node) {
 	case u.chance(3):
 		item.Attestation = u.word(far, b, pick(u, b.positions))
 	case u.chance(8):
-		item.Rivals = b.rivals
+		item.Rivals = mail.Headers(b.rivals...)
 	}
 	votes := map[chain.Ref]int{}
 	for _, n := range members {
@@ -236,7 +236,7 @@ func (u *turmoil) answer(m *peer.Fetched) {
 		}
 		b := u.boxes[i]
 		piece := peer.Piece{Slot: want.Slot, Messages: b.page(want.End, pick(u, []uint64{0, want.After, want.After, want.End.Number - 1, want.End.Number}))}
-		piece.Attestation, piece.Rivals = u.word(u.farKey(), b, want.Mark), b.rivals
+		piece.Attestation, piece.Rivals = u.word(u.farKey(), b, want.Mark), mail.Headers(b.rivals...)
 		m.Pieces = append(m.Pieces, piece)
 	}
 }

@@ -40,6 +40,20 @@ func TestCallsBeyondTheWindowAreToldToWaitAndAreServedLater(t *testing.T) {
 	}
 }
 
+// The run fills the window by itself. A member whose client was told to wait for it would soon run a second round for it.
+func TestAResendOfWhatHasHadItsTurnDoesNotWaitForTheWindow(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	w.pass = dropping[*peer.Vote]()
+	s := w.writer(0)
+	run := s.write(firstWindow, 1)
+	w.call(w.nodes[0], call.Send{Messages: run})
+	resend, other := w.call(w.nodes[2], call.Send{Messages: run}), w.post(w.nodes[2])
+	if w.run(timeout / 2); has[call.Waiting](w, resend) || !has[call.Waiting](w, other) {
+		t.Errorf("told to wait were the resend: %v, and new mail: %v", has[call.Waiting](w, resend), has[call.Waiting](w, other))
+	}
+}
+
 func TestLargeMessagesTakeMoreOfTheWindow(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1)

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -60,7 +61,7 @@ func (d *Desk) checkAcks(acks []mail.Ack) error {
 		return fmt.Errorf("%w: the acknowledgements are for several recipients", wire.ErrMalformed)
 	}
 	d.Env.Charge(d.Env.Cause.Host, quota.Signature)
-	return acks[0].Check(d.Env.Net)
+	return acks[0].CheckDevice(d.Env.Net)
 }
 
 // takeAcks takes those that are for mail held here, and returns errNotHeld if there are others.
@@ -73,13 +74,18 @@ func (d *Desk) takeAcks(host quota.Host, acks []mail.Ack) (err error) {
 		ack := &acks[i]
 		e := d.Ledger.Get(mail.Inbox, ack.Stream)
 		switch {
-		case ack.Position.Number <= e.Released.Number:
+		case e.IsMark():
+			err = cmp.Or(d.takeMark(host, ack), err)
+		case known(e, ack):
 		case !d.Ledger.Holds(e, ack.Position):
 			err = errNotHeld
-		case !d.applyAck(ack):
+		case !d.Ledger.Acknowledge(ack):
 			return mail.ErrSignature
 		default:
 			d.Env.Mention(d.Atlas.Own().Members, releaseOf(ack))
+			if all := d.Ledger.Get(mail.Inbox, ack.Stream).Ack; !ack.Complete() && all != nil && (e.Ack == nil || !all.Equal(e.Ack)) {
+				d.Env.Mention(d.Atlas.Own().Members, releaseOf(all)) // the others may lack a part of it
+			}
 			d.Env.Charge(host, -usefulCall-quota.Bytes(ackBytes))
 		}
 	}
@@ -90,10 +96,13 @@ func releaseOf(ack *mail.Ack) *peer.Release {
 	return &peer.Release{Update: stream.Update{Box: mail.Inbox, Stream: ack.Stream, Evidence: stream.Evidence{Ack: ack}}}
 }
 
-// applyAck drops mail that is held here, and reports whether the signature was good.
-func (d *Desk) applyAck(ack *mail.Ack) bool {
-	e, _ := d.Ledger.Apply(&releaseOf(ack).Update, mail.Position{}) // with no messages there is nothing to refuse
-	return e.Released == ack.Position
+// known reports whether an inbox has had an acknowledgement that goes as far.
+func known(e *stream.Entry, ack *mail.Ack) bool {
+	if ack.Complete() {
+		return ack.Position.Number <= e.Released.Number
+	}
+	_, number := e.Acknowledged(ack.Device)
+	return ack.Position.Number <= number
 }
 
 // acknowledged takes an acknowledgement that another member has passed on. A coordinator may still be
@@ -126,8 +135,8 @@ func (d *Desk) tryAck(ack *mail.Ack) (settled bool) {
 	switch {
 	case ack.Position.Number > e.Head.Number:
 		return false
-	case ack.Position.Number <= e.Released.Number:
-	case !d.Ledger.Holds(e, ack.Position) || !d.applyAck(ack):
+	case known(e, ack):
+	case !d.Ledger.Holds(e, ack.Position) || !d.Ledger.Acknowledge(ack):
 		d.Env.Reject("acknowledgement", mail.ErrSignature)
 	}
 	return true

@@ -48,6 +48,10 @@ func (d *Desk) age(since time.Time) time.Duration {
 func (d *Desk) explainSend(s *send) (x call.Explanation) {
 	_, serving := d.Atlas.Serving()
 	switch section := d.destination(s.errand); {
+	case s.state == held && !d.credit.allows(section):
+		x = explanation(call.Blocked, "it waits here, since the leader's circuit breaker is open for section %v", section)
+	case s.state == held:
+		x = explanation(call.Queued, "it waits here, since the leader has %d of this member's calls waiting already", len(d.credit.open))
 	case s.state == forwarded && s.deferred:
 		x = explanation(call.Forwarded, "it went to the leader, %.8s, which has said that it must wait", s.leader)
 		x.Leader = s.leader
@@ -56,6 +60,8 @@ func (d *Desk) explainSend(s *send) (x call.Explanation) {
 		x.Leader = s.leader
 	case s.state == early:
 		x = explanation(call.Early, "it waits for an earlier message of its stream")
+	case s.state == inquiring:
+		x = explanation(call.Blocked, "it waits for section %v, which is short of room, to say whether it would take it", section)
 	case !serving:
 		x = explanation(call.Paused, "it is queued until the section's handover is over")
 	case d.blocked(s.errand, d.Leaders.Leads()):

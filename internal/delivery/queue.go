@@ -8,11 +8,16 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
+// An address that joins goes ahead of those that have had one of the last headStart turns, as a new flow does in fair queueing.
+// So a crowd on fewer addresses than that costs it no turn at all.
+const headStart = 32
+
 // queue is the streams that wait at the entrance. Half of what is admitted goes to the IP address whose last turn
 // is longest ago, so a crowd of identities gains nothing. The rest goes likewise to the members that
 // have passed the calls on, since a hostile one can make up addresses. Among equals the oldest goes first.
 type queue struct {
 	places    []place
+	has       map[*errand]bool
 	admitted  uint64 // counts admissions
 	ahead     int    // by how much weight the turns by address are, of those by member
 	byAddress map[uint64]*uint64
@@ -30,17 +35,27 @@ type place struct {
 	address, member *uint64
 }
 
+// push gives a send's stream a place, unless it has one.
 func (q *queue) push(s *send, destination address.Prefix) {
+	if q.has[s.errand] {
+		return
+	}
+	if q.has == nil {
+		q.has = map[*errand]bool{}
+	}
 	if q.byAddress == nil || len(q.byAddress) > 4*len(q.places)+quorum.MaxSeats {
-		q.byAddress, q.byMember = map[uint64]*uint64{}, map[quorum.PublicKey]*uint64{}
+		q.byAddress = map[uint64]*uint64{}
+	}
+	if q.byMember == nil || len(q.byMember) > 2*quorum.MaxSeats { // not with the addresses, which a member can make up
+		q.byMember = map[quorum.PublicKey]*uint64{}
 	}
 	if q.byAddress[s.address] == nil {
-		q.byAddress[s.address] = new(q.admitted)
+		q.byAddress[s.address] = new(max(q.admitted, headStart) - headStart)
 	}
 	if q.byMember[s.via] == nil {
 		q.byMember[s.via] = new(q.admitted)
 	}
-	s.errand.queued = true
+	q.has[s.errand] = true
 	q.places = append(q.places, place{s.errand, destination, q.byAddress[s.address], q.byMember[s.via]})
 }
 
@@ -66,7 +81,8 @@ func (q *queue) pop(open func(address.Prefix) bool) *errand {
 		q.lastKind = 1
 	}
 	q.admitted, q.ahead = q.admitted+1, q.ahead+q.lastKind
-	*p.address, *p.member, p.errand.queued = q.admitted+1, q.admitted+1, false // behind whoever joins next
+	*p.address, *p.member = q.admitted+1, q.admitted+1 // behind whoever joins next
+	delete(q.has, p.errand)
 	q.places = slices.Delete(q.places, first, first+1)
 	return p.errand
 }
@@ -80,7 +96,8 @@ func (q *queue) charge(weight int) {
 }
 
 func (q *queue) remove(e *errand) {
-	if e.queued {
-		e.queued, q.places = false, slices.DeleteFunc(q.places, func(p place) bool { return p.errand == e })
+	if q.has[e] {
+		delete(q.has, e)
+		q.places = slices.DeleteFunc(q.places, func(p place) bool { return p.errand == e })
 	}
 }

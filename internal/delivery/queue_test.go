@@ -93,3 +93,17 @@ func TestTheQueueForgetsAddressesThatHaveGone(t *testing.T) {
 		t.Errorf("it remembers %d addresses", len(q.byAddress))
 	}
 }
+
+// Between any two of its streams the member brings enough others, which leave again, to have the addresses forgotten.
+func TestAMemberGainsNoTurnsByHavingAddressesForgotten(t *testing.T) {
+	var q queue
+	for i := range uint64(50 * 400) {
+		if e := q.join(100+i, 1, address.Prefix{}); i%400 > 0 {
+			q.remove(e)
+		}
+	}
+	honest := q.join(2, 2, address.Prefix{})
+	if ahead := slices.Index(q.drain(), honest); ahead > 2 {
+		t.Errorf("%d streams went ahead of the other member's", ahead)
+	}
+}

@@ -18,7 +18,8 @@ const leads = 4
 // refer tells a salvaging reader whom else to ask.
 func (d *Desk) refer(id call.ID, recipient address.Address) {
 	var holders call.Holders
-	for _, node := range slices.Concat(d.nearer(recipient), d.holders(recipient)) {
+	nodes := slices.Concat(d.nearer(recipient), d.holders(recipient))
+	for _, node := range d.Trust.Moves(nodes).Apply(nodes) {
 		if node.API != "" && len(holders.APIs) < call.MaxHolders && !slices.Contains(holders.APIs, node.API) {
 			holders.APIs = append(holders.APIs, node.API)
 		}

@@ -114,3 +114,14 @@ func TestADestinationIsBusyUntilItSaysOtherwiseOrForAWhile(t *testing.T) {
 		t.Errorf("later they are %v", b.busy)
 	}
 }
+
+func TestADeadSectionBlocksNoOtherAtAnyDepth(t *testing.T) {
+	own, dead := address.Prefix{}.Child(0), address.Prefix{}.Child(1)
+	for range 20 {
+		dead = dead.Child(0)
+		b := newBreaker()
+		if b.add(dead, 1000); !b.blocks(dead, own, 1) || b.blocks(dead.Sibling(), own, 1) {
+			t.Errorf("at depth %d it takes mail, or blocks its sibling", dead.Len())
+		}
+	}
+}

@@ -59,7 +59,7 @@ func Examine(ctx context.Context, config node.Config, url string) ([]Finding, er
 	absent := c.ask(ctx, url)
 	doors := slices.Concat(config.Network.Latest().Contacts(), config.Seeds)
 	witnesses := slices.Clone(doors)
-	for _, member := range c.status.Census.Members {
+	for _, member := range c.status.Members() {
 		witnesses = append(witnesses, member.Contact)
 	}
 	witnesses = slices.DeleteFunc(witnesses, func(w chain.Contact) bool { return w.Key == c.status.Node.Key || w.API == "" })

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
 )
 
 func TestClockGoesByTheMedian(t *testing.T) {
@@ -50,6 +51,28 @@ func TestInboundDialsWhatTheSectionLists(t *testing.T) {
 	for outside, want := range map[bool]Verdict{false: Warning, true: Failed} {
 		if c.outside = outside; c.api(t.Context()).Verdict != want {
 			t.Errorf("a closed API, from outside %v: got %+v", outside, c.api(t.Context()))
+		}
+	}
+}
+
+// Many routers cannot be dialled from inside. The anchors' dialling back shows that the port is open all the same.
+func TestANewcomerBehindARouterGoesByTheAnchors(t *testing.T) {
+	c, err := newCaller(&chain.Network{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.status.Node.Contact = chain.Contact{Endpoint: "127.0.0.1:1", API: "http://127.0.0.1:1"}
+	for _, test := range []struct {
+		awaits  call.Awaited
+		outside bool
+		want    Verdict
+	}{{call.AwaitsTime, false, OK}, {call.AwaitsTime, true, Failed}, {call.AwaitsDial, false, Failed}} {
+		c.status.Admission.Awaits, c.outside = test.awaits, test.outside
+		if got := c.inbound(t.Context()); got.Verdict != test.want {
+			t.Errorf("%+v: got %+v", test, got)
+		}
+		if got := c.api(t.Context()); strings.Contains(got.Detail, "section lists") {
+			t.Errorf("no section has admitted it, but got %+v", got)
 		}
 	}
 }

@@ -53,16 +53,19 @@ func (c *caller) ask(ctx context.Context, url string) (err error) {
 	return err
 }
 
-// listed returns the contact that others use: the one in the census, or until there is one, the node's own.
+// listed returns the contact that others use: the one in the census or in a later move, or until there is one, the node's own.
 func (c *caller) listed() (contact chain.Contact, admitted bool) {
 	if node, ok := c.status.Census.Find(c.status.Node.Key); ok {
-		return node.Contact, true
+		return c.status.Moves.Apply([]chain.Node{node})[0].Contact, true
 	}
 	return c.status.Node.Contact, false
 }
 
 func (c *caller) unreachable(check, address string, err error, hint string) Finding {
 	detail := fmt.Sprintf("its section lists it at %s, but from here: %v", address, err)
+	if _, admitted := c.listed(); !admitted {
+		detail = fmt.Sprintf("the node does not answer at %s from here: %v", address, err)
+	}
 	if c.outside {
 		return Finding{check, Failed, detail, hint}
 	}
@@ -81,6 +84,8 @@ func (c *caller) inbound(ctx context.Context) Finding {
 		return Finding{"inbound", Failed, fmt.Sprintf("the node calls itself %s, but its section lists it at %s: %v", own, endpoint, err), movedHint}
 	case own != endpoint:
 		return Finding{"inbound", Warning, fmt.Sprintf("the node answers at %s, where its section lists it, but calls itself %s", endpoint, own), movedHint}
+	case !admitted && c.status.Admission.Awaits == call.AwaitsTime && (err == nil || !c.outside):
+		return Finding{"inbound", OK, fmt.Sprintf("the anchors reach the node at %s, and it waits for its ticket", endpoint), ""}
 	case err != nil && admitted:
 		return c.unreachable("inbound", endpoint, err, hint)
 	case err != nil:
@@ -90,13 +95,20 @@ func (c *caller) inbound(ctx context.Context) Finding {
 	case ip.IsPrivate() || ip.IsLoopback():
 		return Finding{"inbound", Warning, fmt.Sprintf("it is not admitted yet, and %s is a private address", endpoint), hint}
 	}
+	if c.outside {
+		hint = "see `lanternet status`"
+	}
 	return Finding{"inbound", Warning, fmt.Sprintf("the node answers at %s from here, but no section has admitted it yet", endpoint), hint}
 }
 
-const movedHint = "if this lasts, give the node the listed address again, or have it leave (SIGTERM) and join afresh"
+const movedHint = "a node that has moved tells its section within seconds, and the next handover lists it anew; if this lasts, check --endpoint and --api-url"
 
 func (c *caller) api(ctx context.Context) Finding {
-	contact, _ := c.listed()
+	contact, admitted := c.listed()
+	where := contact.API
+	if admitted {
+		where += ", where its section lists it"
+	}
 	if contact.API == "" {
 		return Finding{"api", Warning, "its section lists no API for it, so it serves no applications", ""}
 	}
@@ -105,9 +117,9 @@ func (c *caller) api(ctx context.Context) Finding {
 	case err != nil:
 		return c.unreachable("api", contact.API, err, "open or forward that port: applications talk to their own section's members")
 	case status.Node.Key != contact.Key:
-		return Finding{"api", Failed, "another node answers at " + contact.API + ", where its section lists it", movedHint}
+		return Finding{"api", Failed, "another node answers at " + where, movedHint}
 	}
-	return Finding{"api", OK, "the node answers at " + contact.API + ", where its section lists it", ""}
+	return Finding{"api", OK, "the node answers at " + where, ""}
 }
 
 // section gives the node's own count of its section, and dials each other member where the census lists it.
@@ -115,7 +127,7 @@ func (c *caller) section(ctx context.Context) Finding {
 	if _, admitted := c.listed(); !admitted {
 		return Finding{"section", Warning, "not checked, as no section has admitted the node yet", ""}
 	}
-	members := c.status.Census.Members
+	members := c.status.Members()
 	silent := make([]string, len(members))
 	var group sync.WaitGroup
 	for i, member := range members {

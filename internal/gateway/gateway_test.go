@@ -194,6 +194,7 @@ func TestAnAcknowledgementMakesRoomInItsOwnStreamAlone(t *testing.T) {
 	b, letters := newMailbox(), make([]client.Letter, maxUnacknowledged)
 	for i := range letters { // two streams take turns
 		letters[i].Message.Stream.Nonce[0], letters[i].Position = byte(i%2), mail.Position{Number: uint64(i/2 + 1), Hash: quorum.Hash{byte(i)}}
+		letters[i].Message.After.Number = uint64(i / 2)
 		b.add(t.Context(), &letters[i])
 	}
 	ended, cancel := context.WithCancel(t.Context())

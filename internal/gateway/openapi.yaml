@@ -106,6 +106,53 @@ paths:
       responses:
         "204": {description: The letter will not come again.}
         "404": {$ref: "#/components/responses/Error", description: "It was acknowledged before, or else it will come again."}
+  /v1/senders:
+    get:
+      operationId: senders
+      summary: Whose mail is waiting, and who is blocked or allowed, on one node's word.
+      responses:
+        "200": {description: The mailbox., content: {application/json: {schema: {$ref: "#/components/schemas/Mailbox"}}}}
+        "503": {$ref: "#/components/responses/Error", description: No member of the section answered.}
+  /v1/senders/{sender}/mail:
+    delete:
+      operationId: discard
+      summary: Drop a sender's waiting mail without downloading it. Letters that the gateway has already fetched still come.
+      parameters:
+        - $ref: "#/components/parameters/sender"
+      responses:
+        "204": {description: It is done.}
+        "400": {$ref: "#/components/responses/Error", description: The sender is malformed.}
+        "503": {$ref: "#/components/responses/Error", description: It was not done within 30 s. Call again.}
+  /v1/senders/{sender}/block:
+    put:
+      operationId: block
+      summary: Discard a sender's mail, and have more refused.
+      parameters:
+        - $ref: "#/components/parameters/sender"
+      responses:
+        "204": {description: It is done.}
+        "400": {$ref: "#/components/responses/Error", description: The sender is malformed.}
+        "503": {$ref: "#/components/responses/Error", description: It was not done within 30 s. Call again.}
+  /v1/senders/{sender}/allow:
+    put:
+      operationId: allow
+      summary: Keep room for a sender, even in a flood.
+      parameters:
+        - $ref: "#/components/parameters/sender"
+      responses:
+        "204": {description: It is done.}
+        "400": {$ref: "#/components/responses/Error", description: The sender is malformed.}
+        "503": {$ref: "#/components/responses/Error", description: It was not done within 30 s. Call again.}
+  /v1/senders/{sender}:
+    delete:
+      operationId: reset
+      summary: Undo a block or an allow.
+      parameters:
+        - $ref: "#/components/parameters/sender"
+      responses:
+        "204": {description: It is done.}
+        "400": {$ref: "#/components/responses/Error", description: The sender is malformed.}
+        "503": {$ref: "#/components/responses/Error", description: It was not done within 30 s. Call again.}
 webhooks:
   letter:
     post:
@@ -123,10 +170,11 @@ components:
     token: {type: http, scheme: bearer}
   parameters:
     key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Key"}}
+    sender: {name: sender, in: path, required: true, schema: {$ref: "#/components/schemas/Identity"}}
     wait: {name: wait, in: query, description: "Seconds to wait for an outcome. If there is none, finding out why may take up to 6 more.", schema: {type: integer, minimum: 0, maximum: 3600, default: 30}}
   responses:
     Delivered:
-      description: "Delivered: the recipient's section has recorded the message."
+      description: "Delivered: the recipient's section has recorded the message. With the state `recorded` there is no receipt, since the gateway was down for too long."
       content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
     Pending:
       description: "Pending: the gateway has saved the message, and keeps at it through restarts. Ask again."
@@ -150,7 +198,7 @@ components:
       properties:
         key: {$ref: "#/components/schemas/Key"}
         to: {$ref: "#/components/schemas/Identity"}
-        state: {enum: [delivered, pending, refused, unknown]}
+        state: {enum: [delivered, recorded, pending, refused, unknown]}
         reason: {type: string, description: Why it is not delivered.}
         receipt:
           type: object
@@ -162,6 +210,23 @@ components:
             signers: {type: integer}
             members: {type: integer}
             verified: {type: string, format: date-time, description: When the gateway verified it.}
+            kept_until: {type: string, format: date-time, description: Until when the message is kept if it is not read. Left out if there is no such time.}
+    Mailbox:
+      type: object
+      description: An empty list is left out.
+      properties:
+        unread:
+          type: array
+          description: The largest first.
+          items:
+            type: object
+            required: [from, messages, bytes]
+            properties:
+              from: {$ref: "#/components/schemas/Identity"}
+              messages: {type: integer}
+              bytes: {type: integer}
+        blocked: {type: array, items: {$ref: "#/components/schemas/Identity"}}
+        allowed: {type: array, items: {$ref: "#/components/schemas/Identity"}}
     Letter:
       type: object
       required: [id, from, proof, stream, number, encrypted, payload]
@@ -176,7 +241,7 @@ components:
             after a restart and once the section is back.
         stream: {type: string, description: "Tells apart the streams of a sender that runs twice, or has lost its state."}
         number: {type: integer, description: Counts from 1 in each stream.}
-        missed: {type: integer, description: "How many letters just before it in its stream another reader of this identity has acknowledged, so that they never came here. Left out if none."}
+        missed: {type: integer, description: "How many letters just before it in its stream were discarded, or acknowledged by a reader that was not told of this one, so that they never came here. Left out if none."}
         encrypted: {type: boolean}
         payload: {type: string, contentEncoding: base64}
         text: {type: string, description: "The payload again, if it is UTF-8 and not empty."}

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/ticket"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -24,7 +25,7 @@ import (
 type Node struct {
 	Secret        *quorum.Secret
 	Endpoint, API string
-	Address       address.Address // taken as given, with no proof of work
+	Address       address.Address // taken as given, with no ticket
 	Anchor        bool            // at least one node must be; most of them make a checkpoint
 	// Stale nodes know sections beyond their own and its neighbours only as
 	// they were before the history. They catch up from their section's table when they start.
@@ -53,6 +54,8 @@ type Config struct {
 	Links int
 	// Valid is how long after Now the first revision of the network file expires. Zero means a year.
 	Valid time.Duration
+	// Limits are the price of a ticket. With none the network is open, so that nodes join at once.
+	Limits ticket.Limits
 }
 
 // Genesis is a formed network. It is safe for concurrent use, and callers must
@@ -126,8 +129,11 @@ func New(config Config) (*Genesis, error) {
 	}
 	g.root = g.grow(nil, address.Prefix{}, groups)
 	terms.Threshold = len(terms.Anchors)/2 + 1
+	err := ticket.Deal(&terms, config.Limits, g.secretFor("tickets", quorum.PublicKey{}).Seed())
+	if err != nil {
+		return nil, err
+	}
 	charter.Founders, charter.First = census(g.root.seats).Members, terms
-	var err error
 	if g.Network, err = chain.NewNetwork(charter, config.Scheme); err != nil {
 		return nil, err
 	}

@@ -10,9 +10,11 @@ const (
 	Kept     = 'k' // messages and attestations that only some version of the state names, by slot and position
 	Nodes    = 't' // of the Merkle trees of those versions, by hash
 	Censuses = 'n' // by hash
+	Moves    = 'v' // of the nodes that are not where their censuses say, by key
 	Warrants = 'w' // the trail or checkpoint that confirmed a head, by prefix
 	Grounds  = 'g' // the certificates and links on which keys count as evidence, by the closing key
 	Aside    = 'a' // keys that the table names or admits, and that the chain's archive lacks, by ID
+	Accounts = 'i' // an anchor's, of tickets, by IP address
 	Self     = 'm' // the node's address, clock, votes and standing, by name
 )
 

@@ -100,3 +100,14 @@ func TestANodeThatWaitsInOneTurnOfTenIsNeverTakenForCalm(t *testing.T) {
 		t.Errorf("20 s later the peak is %v", peak)
 	}
 }
+
+func TestRoundsOfLongAgoDoNotMakeASectionBusyAgain(t *testing.T) {
+	var g Gauge
+	for range 3 {
+		g.Voted(start, votes(2*Busy, 2*Busy))
+	}
+	later := start.Add(time.Minute)
+	if g.Voted(later, votes(0, 0)); g.Read(later) > Calm {
+		t.Errorf("after a prompt round the lag is %v", g.Read(later))
+	}
+}

@@ -29,7 +29,8 @@ type world struct {
 	*testing.T
 	members []*member
 	flying  []letter
-	shift   int // how many steps further along the second section stands
+	shift   int   // how many steps further along the second section stands
+	places  []int // if set, where each member stands instead
 }
 
 type letter struct {
@@ -38,12 +39,15 @@ type letter struct {
 	message  peer.Message
 }
 
-func newWorld(t *testing.T) *world {
+// newWorld starts all the members but the late ones.
+func newWorld(t *testing.T, late ...int) *world {
 	t.Parallel()
 	w := &world{T: t}
-	for _, n := range atlastest.Nodes(t, 1, seats) {
-		m := &member{Node: n, Leaders: leader.New(n.Env, n.Atlas)}
-		m.Changed()
+	for i, n := range atlastest.Nodes(t, 1, seats) {
+		m := &member{Node: n, Leaders: leader.New(n.Env, n.Atlas), deaf: slices.Contains(late, i)}
+		if !m.deaf {
+			m.Changed()
+		}
 		w.members = append(w.members, m)
 	}
 	return w
@@ -54,7 +58,20 @@ func (w *world) settled() *world {
 	return w
 }
 
-func (w *world) place(i int) int { return i%seats + i/seats*w.shift }
+func (w *world) start(late ...int) *world {
+	for _, i := range late {
+		w.members[i].deaf = false
+		w.members[i].Changed()
+	}
+	return w
+}
+
+func (w *world) place(i int) int {
+	if w.places != nil {
+		return w.places[i]
+	}
+	return i%seats + i/seats*w.shift
+}
 
 func (w *world) key(i int) quorum.PublicKey { return w.members[i].Self.Key }
 
@@ -133,6 +150,53 @@ func TestALeaderIsDrawnTowardsThatOfALowerNeighbourAndNotTheOtherWayRound(t *tes
 		if got := w.leaderOf(i); i < seats && got != middle || i >= seats && (got >= seats+middle || got != w.leaderOf(seats)) {
 			t.Errorf("member %d follows %d", i, got)
 		}
+	}
+}
+
+// Five members of the second section stand together, and share the best score until the first section starts, where the other two stand.
+func TestMembersThatShareAScoreAllGiveItUpOnceItIsTooGood(t *testing.T) {
+	first := []int{0, 1, 2, 3, 4, 5, 6}
+	w := newWorld(t, first...)
+	w.places = []int{0, 0, 0, 0, 0, 0, 0, 10, 10, 10, 10, 10, 0, 0}
+	before := w.settled().leaderOf(seats)
+	if after := w.start(first...).settled().leaderOf(seats); before != seats || after != seats+5 {
+		t.Errorf("the second section followed %d, and then %d", before, after)
+	}
+}
+
+func TestANewcomerThatWouldNotLeadAnnouncesNoScore(t *testing.T) {
+	const edge = seats - 1
+	w := newWorld(t, edge).settled().start(edge)
+	for range 10 * time.Second / tick {
+		w.run(tick)
+		for _, l := range w.flying {
+			if ping, ok := l.message.(*peer.Ping); ok && l.from == edge && ping.Score != 0 {
+				t.Fatalf("it announced %d", ping.Score)
+			}
+		}
+	}
+}
+
+// Otherwise a node would keep a record of every hop that it has ever had.
+func TestOnlyMembersHereAndNextDoorAreRemembered(t *testing.T) {
+	w := newWorld(t).settled()
+	m, gone, member := w.members[0], quorum.PublicKey{1}, w.key(2*seats-1)
+	m.Doubts(gone)
+	m.Doubts(member)
+	if w.run(20 * time.Second); m.Mute(gone) || !m.Mute(member) {
+		t.Errorf("it remembers a node that is in no section: %v, and a neighbour's member: %v", m.Mute(gone), m.Mute(member))
+	}
+}
+
+func TestAHopHasTwiceAsLongAsItLastTookAndAQuarterOfASecondToConfirm(t *testing.T) {
+	w := newWorld(t)
+	w.shift = 10
+	m := w.settled().members[middle]
+	hop := m.Hops(m.neighbour())[0].Key
+	w.run(2 * time.Second)
+	trip := 2 * tick * time.Duration(w.place(w.index(hop))-middle)
+	if m.Doubts(hop); m.Awaits(hop) != 2*trip+time.Second/4 {
+		t.Errorf("with a round trip of %v it has %v", trip, m.Awaits(hop))
 	}
 }
 
@@ -224,6 +288,21 @@ func TestPacketsGoToTheNeighboursLeader(t *testing.T) {
 	}
 }
 
+// Otherwise it would name the wrong landmark, lose the lead by that, and win it back by its rival's, over and over.
+func TestAMemberThatBecomesACandidateAsksAfterAnOldHopAtOnce(t *testing.T) {
+	w := newWorld(t, seats+middle).settled()
+	w.relay(0)
+	w.start(seats + middle).settled()
+	before := w.members[0].Hops(w.members[0].neighbour())[0].Key
+	for i := 1; i < seats; i++ {
+		w.members[0].Failed(w.key(i))
+	}
+	w.run(time.Second)
+	if hops := w.members[0].Hops(w.members[0].neighbour()); before == w.key(w.leaderOf(seats)) || hops[0].Key != w.key(w.leaderOf(seats)) {
+		t.Errorf("packets go to %d, and went to %d", w.index(hops[0].Key), w.index(before))
+	}
+}
+
 func TestAHopConfirmsOnePacketInATimeout(t *testing.T) {
 	w := newWorld(t).settled()
 	m, confirmations := w.members[middle], 0
@@ -267,6 +346,21 @@ func TestANeighbourIsDarkOnlyWhileNobodyThereAnswers(t *testing.T) {
 		}
 		if m.Dark(m.neighbour()) != deaf {
 			t.Errorf("the neighbour is cut off: %v, but dark: %v", deaf, !deaf)
+		}
+	}
+}
+
+func TestLeadersThatFailOneAfterAnotherArePassedOverTogether(t *testing.T) {
+	w := newWorld(t).settled()
+	failed := map[int]bool{}
+	for range 3 {
+		failed[w.leaderOf(0)] = true
+		w.members[0].Failed(w.key(w.leaderOf(0)))
+		w.run(10 * time.Second)
+	}
+	for range 20 {
+		if w.run(10 * time.Second); failed[w.leaderOf(0)] {
+			t.Fatalf("member %d is back", w.leaderOf(0))
 		}
 	}
 }

@@ -30,7 +30,7 @@ func ownNetwork(t *testing.T) *live {
 	}
 	l := &live{T: t, bin: build(t), dir: t.TempDir()}
 	config := localnet.Config{Dir: t.TempDir(), Program: filepath.Join(l.bin, "lanternet"), Nodes: 14, Params: chain.DefaultParams()}
-	config.Params.MinSeats, config.Params.SplitSeats, config.Params.MaxSeats, config.Params.Batch, config.Params.Difficulty = 4, 7, 12, 0, 4
+	config.Params.MinSeats, config.Params.SplitSeats, config.Params.MaxSeats, config.Params.Batch = 4, 7, 12, 0
 	var cancel context.CancelFunc
 	var err error
 	l.ctx, cancel = context.WithTimeout(t.Context(), 2*patience)

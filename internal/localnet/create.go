@@ -30,8 +30,6 @@ const (
 	// Ports are in the chain, so they must be free again next time. These lie
 	// below the range from which the system picks ports for outgoing connections.
 	firstPort, portCount = 12000, 8000
-	// localDifficulty lets a node join in milliseconds.
-	localDifficulty = 12
 	// seeders overlap their waits for the disk.
 	seeders = 8
 )
@@ -50,7 +48,7 @@ func (n *Net) create() (err error) {
 	config := genesis.Config{Name: Name, Params: n.config.Params, Scheme: quorum.Ed25519(), Now: time.Now(), Valid: n.config.Valid}
 	if config.Params == (chain.Params{}) {
 		config.Params = chain.DefaultParams()
-		config.Params.Difficulty, config.Params.Batch = localDifficulty, 0
+		config.Params.Batch = 0
 	}
 	rand.Read(config.Seed[:])
 	for i, member := range n.nodes {

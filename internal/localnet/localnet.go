@@ -213,6 +213,18 @@ func (n *Net) Kill(id int) error {
 	return err
 }
 
+// Move gives a node other addresses, from its next start on.
+func (n *Net) Move(id int, endpoint, api string) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	i := slices.IndexFunc(n.nodes, func(member Node) bool { return member.ID == id })
+	if i < 0 {
+		return fmt.Errorf("there is no node %d", id)
+	}
+	n.nodes[i].Endpoint, n.nodes[i].API = endpoint, api
+	return n.save()
+}
+
 // Restart starts a node that is not running.
 func (n *Net) Restart(id int) error {
 	n.mu.Lock()

@@ -37,7 +37,7 @@ func TestLocalNetwork(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 			defer cancel()
 			config := Config{Dir: t.TempDir(), Program: program, Nodes: 20, Params: chain.DefaultParams()}
-			config.Params.MinSeats, config.Params.SplitSeats, config.Params.MaxSeats, config.Params.Difficulty = 4, 5, 8, 4
+			config.Params.MinSeats, config.Params.SplitSeats, config.Params.MaxSeats = 4, 5, 8
 			config.Params.Batch = 0
 			test(ctx, t, config)
 		})

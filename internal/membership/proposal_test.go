@@ -3,12 +3,14 @@ package membership
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/ticket"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -25,7 +27,7 @@ const members = 7
 
 func newSection(prefix string, reserves int, pledge quorum.Hash) *section {
 	params := chain.DefaultParams()
-	params.MinSeats, params.SplitSeats, params.MaxSeats, params.Difficulty = 4, 5, 9, 4
+	params.MinSeats, params.SplitSeats, params.MaxSeats = 4, 5, 9
 	s := &section{Builder: chaintest.New(chaintest.Config{Params: params})}
 	p := chaintest.Prefix(prefix)
 	for i := range members + reserves {
@@ -76,14 +78,14 @@ func (s *section) admit(joins ...peer.Join) Proposal {
 	return Proposal{Readies: slices.Concat(s.welcome(joins[0], 0, 1, 2), s.readies(peer.Ready{}, 3, 4)), Joins: joins}
 }
 
-// join finds a ticket for a node that does or does not work, and that falls under a prefix.
-func (s *section) join(node chain.Node, worked bool, under address.Prefix) peer.Join {
-	for join := (peer.Join{Contact: node.Contact, Key: s.key.Ref}); ; join.Nonce++ {
-		if place, ok := Place(s.Network, &join); ok == worked && (!ok || under.Contains(place)) {
-			join.Signature = s.Network.Sign(s.Secret(node.Key), join.Digest(s.Network))
-			return join
-		}
-	}
+// join signs a node's request for an address under a prefix.
+func (s *section) join(node chain.Node, under address.Prefix) peer.Join {
+	return s.signed(peer.Join{Contact: node.Contact, Address: under.Fill(node.Address)})
+}
+
+func (s *section) signed(join peer.Join) peer.Join {
+	join.Signature = s.Network.Sign(s.Secret(join.Contact.Key), join.Digest(s.Network))
+	return join
 }
 
 // numbers gives -1 for a newcomer.
@@ -100,7 +102,7 @@ func TestWhoSitsAfterAChange(t *testing.T) {
 	accuse := func(nodes ...int) []peer.Ready {
 		return s.readies(peer.Ready{Silent: slices.Repeat([]quorum.PublicKey{s.nodes[6].Key}, 2)}, nodes...)
 	}
-	newcomer := s.join(s.NewNode(address.Prefix{}), true, s.key.Prefix)
+	newcomer := s.join(s.NewNode(address.Prefix{}), s.key.Prefix)
 	for name, c := range map[string]struct {
 		proposal         Proposal
 		seated, reserves []int
@@ -144,34 +146,35 @@ func TestFalseEvidenceIsRefused(t *testing.T) {
 	altered[0].Silent = []quorum.PublicKey{s.nodes[1].Key}
 	forced := s.leaves(0)
 	forced[0].Node = s.nodes[1].Key
-	good := s.join(outsider, true, s.key.Prefix)
+	good := s.join(outsider, s.key.Prefix)
 	rogue := good
 	rogue.Signature = s.Network.Sign(s.Secret(s.nodes[0].Key), rogue.Digest(s.Network))
-	absorb := func(heirs ...Heir) Proposal { return Proposal{Kind: chain.Absorb, Readies: quorate, Heirs: heirs} }
-	nextDoor := s.key.Prefix.Sibling().First()
-	for _, p := range []Proposal{{Readies: quorate}, s.admit(good), absorb(Heir{good, nextDoor})} {
+	absorb := func(heirs ...peer.Join) Proposal { return Proposal{Kind: chain.Absorb, Readies: quorate, Heirs: heirs} }
+	heir := s.join(outsider, s.key.Prefix.Sibling())
+	rogueHeir := heir
+	rogueHeir.Signature = s.Network.Sign(s.Secret(s.nodes[0].Key), heir.Digest(s.Network))
+	for _, p := range []Proposal{{Readies: quorate}, s.admit(good), absorb(heir)} {
 		if err := p.authentic(s.Network, s.key, s.census); err != nil {
 			t.Fatal("a good proposal is refused:", err)
 		}
 	}
 	for name, p := range map[string]Proposal{
-		"too few requests":            {Readies: s.readies(peer.Ready{}, 0, 1, 2, 3)},
-		"a reserve's to make them up": {Readies: s.readies(peer.Ready{}, 0, 1, 2, 3, members)},
-		"an altered report":           {Readies: with(altered...)},
-		"a report twice":              {Readies: with(s.readies(peer.Ready{}, 0, 0)...)},
-		"a report for another key":    {Readies: with(later.readies(peer.Ready{}, 0)...)},
-		"somebody else's notice":      {Readies: quorate, Leaves: forced},
-		"an outsider's notice":        {Readies: quorate, Leaves: later.leaves(members + 1)},
-		"work that too few vouch for": {Readies: slices.Concat(s.welcome(good, 0, 1, members), s.readies(peer.Ready{}, 2, 3, 4)), Joins: []peer.Join{good}},
-		"a newcomer without work":     s.admit(s.join(outsider, false, s.key.Prefix)),
-		"a newcomer from elsewhere":   s.admit(s.join(outsider, true, s.key.Prefix.Sibling())),
-		"a key without its proof":     s.admit(rogue),
-		"a newcomer twice":            s.admit(good, good),
-		"a member as a newcomer":      s.admit(s.join(s.nodes[0], true, s.key.Prefix)),
-		"an heir without its proof":   absorb(Heir{rogue, nextDoor}),
-		"an heir twice":               absorb(Heir{good, nextDoor}, Heir{good, nextDoor}),
-		"an heir from this side":      absorb(Heir{good, s.key.Prefix.First()}),
-		"an heir without a merge":     {Kind: chain.Change, Readies: quorate, Heirs: []Heir{{good, nextDoor}}},
+		"too few requests":                  {Readies: s.readies(peer.Ready{}, 0, 1, 2, 3)},
+		"a reserve's to make them up":       {Readies: s.readies(peer.Ready{}, 0, 1, 2, 3, members)},
+		"an altered report":                 {Readies: with(altered...)},
+		"a report twice":                    {Readies: with(s.readies(peer.Ready{}, 0, 0)...)},
+		"a report for another key":          {Readies: with(later.readies(peer.Ready{}, 0)...)},
+		"somebody else's notice":            {Readies: quorate, Leaves: forced},
+		"an outsider's notice":              {Readies: quorate, Leaves: later.leaves(members + 1)},
+		"a newcomer that too few vouch for": {Readies: slices.Concat(s.welcome(good, 0, 1, members), s.readies(peer.Ready{}, 2, 3, 4)), Joins: []peer.Join{good}},
+		"a newcomer from elsewhere":         s.admit(s.join(outsider, s.key.Prefix.Sibling())),
+		"a key without its proof":           s.admit(rogue),
+		"a newcomer twice":                  s.admit(good, good),
+		"a member as a newcomer":            s.admit(s.join(s.nodes[0], s.key.Prefix)),
+		"an heir without its proof":         absorb(rogueHeir),
+		"an heir twice":                     absorb(heir, heir),
+		"an heir from this side":            absorb(good),
+		"an heir without a merge":           {Kind: chain.Change, Readies: quorate, Heirs: []peer.Join{heir}},
 	} {
 		if p.authentic(s.Network, s.key, s.census) == nil {
 			t.Errorf("%s was taken", name)
@@ -272,8 +275,8 @@ func TestAbsorbingNeedsAnAcceptanceAndAQuorumThatHoldsWhatWasYielded(t *testing.
 		s := newSection("1", 2, quorum.Hash{1})
 		s.key.Absorbs = c.accepted
 		s.key.Ref = s.key.Key.Ref(s.Network)
-		heir := Heir{peer.Join{Contact: s.NewNode(s.key.Prefix.Sibling()).Contact}, address.Address{}}
-		p := Proposal{Kind: chain.Absorb, Birth: s.Now, Half: &chain.Half{Pledges: [2]quorum.Hash{{2}, {1}}, Yield: yield}, Heirs: []Heir{heir}}
+		heir := peer.Join{Contact: s.NewNode(s.key.Prefix.Sibling()).Contact}
+		p := Proposal{Kind: chain.Absorb, Birth: s.Now, Half: &chain.Half{Pledges: [2]quorum.Hash{{2}, {1}}, Yield: yield}, Heirs: []peer.Join{heir}}
 		p.Readies = slices.Concat(s.readies(peer.Ready{Sibling: c.holds}, c.holders...), s.readies(peer.Ready{}, 6, 8))
 		_, censuses, err := p.Outcome(s.Network, s.key, s.census)
 		if (err == nil) != c.merges {
@@ -287,16 +290,12 @@ func TestAbsorbingNeedsAnAcceptanceAndAQuorumThatHoldsWhatWasYielded(t *testing.
 // The leader has the word of every member for whatever it shows them, so only the signature stands in its way.
 func TestALeaderCannotRewriteANewcomersRequest(t *testing.T) {
 	s := newSection("0", 0, quorum.Hash{})
-	honest := s.join(s.NewNode(address.Prefix{}), true, s.key.Prefix)
+	honest := s.join(s.NewNode(address.Prefix{}), s.key.Prefix)
 	for name, rewrite := range map[string]func(*peer.Join){
 		"endpoint": func(join *peer.Join) { join.Contact.Endpoint = "mallory:1" },
 		"API":      func(join *peer.Join) { join.Contact.API = "http://mallory" },
-		"place": func(join *peer.Join) {
-			for place, ok := (address.Address{}), false; !ok || !s.key.Prefix.Contains(place); {
-				join.Nonce++
-				place, ok = Place(s.Network, join)
-			}
-		},
+		"place":    func(join *peer.Join) { join.Address[20]++ },
+		"ticket":   func(join *peer.Join) { join.Ticket = new(ticket.Ticket) },
 	} {
 		join := honest
 		rewrite(&join)
@@ -314,12 +313,12 @@ func TestALeaderCannotReplayAnOldRequestAsAnHeirs(t *testing.T) {
 	earlier := node
 	earlier.Endpoint, earlier.API = "given-up:1", "http://given-up"
 	for name, join := range map[string]peer.Join{
-		"this merge's request":       heirsJoin(node.Contact, s.key.Pledge),
-		"an earlier merge's request": heirsJoin(earlier.Contact, quorum.Hash{2}),
-		"the ticket that it came by": s.join(earlier, true, s.key.Prefix),
+		"this merge's request":       {Contact: node.Contact, Address: node.Address, Pledge: s.key.Pledge},
+		"an earlier merge's request": {Contact: earlier.Contact, Address: node.Address, Pledge: quorum.Hash{2}},
+		"the ticket that it came by": s.join(earlier, s.key.Prefix),
 	} {
 		join.Signature = s.Network.Sign(s.Secret(node.Key), join.Digest(s.Network))
-		if taken := join.Signed(s.Network) && brings(sibling, &Heir{join, node.Address}); taken != (join.Contact == node.Contact) {
+		if taken := join.Signed(s.Network) && brings(sibling, &join); taken != (join.Contact == node.Contact) {
 			t.Errorf("%s: taken is %v", name, taken)
 		}
 	}
@@ -329,18 +328,48 @@ func TestALeaderCannotReplayAnOldRequestAsAnHeirs(t *testing.T) {
 func TestALeaderCannotReplayAnotherRequestAsANewcomers(t *testing.T) {
 	s := newSection("0", 0, quorum.Hash{})
 	node := s.NewNode(address.Prefix{})
-	honest := s.join(node, true, s.key.Prefix)
+	honest := s.join(node, s.key.Prefix)
 	node.Endpoint = "given-up:1"
-	heirs := heirsJoin(node.Contact, quorum.Hash{})
-	for place, ok := (address.Address{}), false; !ok || !s.key.Prefix.Contains(place); { // as if it had happened to be work
-		heirs.Nonce++
-		place, ok = Place(s.Network, &heirs)
-	}
-	heirs.Signature = s.Network.Sign(s.Secret(node.Key), heirs.Digest(s.Network))
-	for name, join := range map[string]peer.Join{"the same ticket at an old endpoint": s.join(node, true, s.key.Prefix), "an heir's request": heirs} {
+	heirs := s.signed(peer.Join{Contact: node.Contact, Address: honest.Address, Pledge: quorum.Hash{1}})
+	for name, join := range map[string]peer.Join{"the same ticket at an old endpoint": s.join(node, s.key.Prefix), "an heir's request": heirs} {
 		p := Proposal{Readies: slices.Concat(s.welcome(join, 0, 1), s.welcome(honest, 2, 3, 4, 5, 6)), Joins: []peer.Join{join}}
 		if p.authentic(s.Network, s.key, s.census) == nil {
 			t.Errorf("%s was taken on the word of two hostile members", name)
+		}
+	}
+}
+
+func TestANewcomerDisplacesANodeWhoseTicketHadExpired(t *testing.T) {
+	for name, c := range map[string]struct {
+		expired, leaving []int
+		tickets          int
+		listed           []int
+	}{
+		"nobody's has":                  {tickets: 1, listed: []int{0, 1, 2, 3, 4, 5, 6, -1}},
+		"one for one, and oldest first": {expired: []int{2, 3, 5}, tickets: 2, listed: []int{0, 1, 4, 5, 6, -1, -1}},
+		"a leaver does not count":       {expired: []int{2, 3}, leaving: []int{2}, tickets: 1, listed: []int{0, 1, 4, 5, 6, -1}},
+		"never under the floor":         {expired: upTo(7), leaving: []int{6}, tickets: 3, listed: []int{2, 3, 4, 5, -1, -1, -1}},
+		"nor without a newcomer":        {expired: upTo(7), listed: upTo(7)},
+	} {
+		s := newSection("*", 0, quorum.Hash{})
+		for i := range s.nodes {
+			if s.nodes[i].Expires = s.Now; !slices.Contains(c.expired, i) {
+				s.nodes[i].Expires = s.Now.Add(time.Millisecond)
+			}
+		}
+		// The link comes much later, which must make no difference.
+		p := Proposal{Kind: chain.Change, Birth: s.Now.Add(time.Hour), Readies: s.readies(peer.Ready{}, upTo(members)...), Leaves: s.leaves(c.leaving...)}
+		expires := s.Now.Add(24 * time.Hour)
+		for range c.tickets {
+			held := &ticket.Ticket{Claim: ticket.Claim{Issued: s.Now, Expires: expires}}
+			p.Joins = append(p.Joins, peer.Join{Contact: s.NewNode(s.key.Prefix).Contact, Ticket: held})
+		}
+		_, censuses, err := p.Outcome(s.Network, s.key, s.census)
+		if err != nil || !slices.Equal(s.numbers(censuses[0].Nodes()), c.listed) {
+			t.Fatalf("%s: %v are listed, and the error is %v", name, s.numbers(censuses[0].Nodes()), err)
+		}
+		if slices.ContainsFunc(censuses[0].Reserves, func(node chain.Node) bool { return node.Expires != expires }) {
+			t.Errorf("%s: the census does not say when the newcomers' tickets expire", name)
 		}
 	}
 }

@@ -2,42 +2,169 @@ package node
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"net"
+	"net/netip"
+	"net/url"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// advertise settles what the node tells others about where to find it.
-func (c *Config) advertise(self quorum.PublicKey) error {
+const (
+	// recheck is how often a node that was given no endpoint looks whether its address has changed.
+	// Until it notices, it still serves over the connections that it makes itself.
+	recheck = 30 * time.Second
+	// A given endpoint can change only in what its name stands for, which matters only to the next ticket.
+	recheckName = 10 * time.Minute
+	// lookupTime is how long the names of the anchors may delay a start.
+	lookupTime = 3 * time.Second
+)
+
+// ErrPrivate says that other nodes could not reach this one.
+var ErrPrivate = errors.New("the network is public, but this node's address is private")
+
+// finder works out what the node tells others about where to find it.
+type finder struct {
+	Config
+	// anchor is an endpoint in the direction of the network.
+	anchor string
+	// public says that every anchor has a public address. Otherwise some nodes are meant to share a private network.
+	public bool
+}
+
+func newFinder(ctx context.Context, c Config, self quorum.PublicKey) *finder {
 	anchors := c.Network.Latest().Contacts()
 	if i := slices.IndexFunc(anchors, func(a chain.Contact) bool { return a.Key == self }); i >= 0 {
 		c.Endpoint, c.APIURL = cmp.Or(c.Endpoint, anchors[i].Endpoint), cmp.Or(c.APIURL, anchors[i].API)
 	}
-	if c.Endpoint == "" {
-		endpoint, err := outward(c.Peers, anchors[0].Endpoint)
+	ctx, cancel := context.WithTimeout(ctx, lookupTime)
+	defer cancel()
+	// While no anchor can be looked up, the operator's word is taken, but the node makes no guess that may be private.
+	f := &finder{Config: c, anchor: anchors[0].Endpoint, public: c.Endpoint == ""}
+	for _, anchor := range anchors {
+		host, port, _ := net.SplitHostPort(anchor.Endpoint)
+		ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
 		if err != nil {
-			return fmt.Errorf("cannot tell this machine's address, so the endpoint must be given: %w", err)
+			continue
 		}
-		c.Endpoint = endpoint
+		if f.public = !slices.ContainsFunc(ips, private); !f.public {
+			f.anchor = anchors[0].Endpoint
+			break
+		}
+		// So that later looks need no name server.
+		i := max(slices.IndexFunc(ips, func(ip netip.Addr) bool { return ip.Unmap().Is4() }), 0)
+		f.anchor = net.JoinHostPort(ips[i].Unmap().String(), port)
 	}
-	host, _, err := net.SplitHostPort(c.Endpoint)
+	return f
+}
+
+// carriers is the range that providers use behind a NAT of their own (RFC 6598).
+var carriers = netip.MustParsePrefix("100.64.0.0/10")
+
+func private(ip netip.Addr) bool {
+	ip = ip.Unmap()
+	return ip.IsPrivate() || !ip.IsGlobalUnicast() || carriers.Contains(ip)
+}
+
+// unreachable reports whether a host is of no use to the network's other nodes. A name is
+// given the benefit of the doubt, since it may well have another address from outside.
+func (f *finder) unreachable(host string) bool {
+	ip, err := netip.ParseAddr(host)
+	return f.public && (host == "localhost" || err == nil && private(ip))
+}
+
+// find returns where the node is now.
+func (f *finder) find(ctx context.Context) (at core.Moved, err error) {
+	at = core.Moved{Endpoint: f.Endpoint, API: f.APIURL}
+	if at.Endpoint == "" {
+		if at.Endpoint, err = f.discover(ctx); err != nil {
+			return at, err
+		}
+	}
+	host, _, err := net.SplitHostPort(at.Endpoint)
 	if err != nil {
-		return fmt.Errorf("endpoint: %w", err)
+		return at, fmt.Errorf("endpoint: %w", err)
 	}
-	if c.APIURL == "" && c.API != nil {
-		scheme := "http://"
-		if c.TLS != nil {
+	if f.unreachable(host) {
+		return at, fmt.Errorf("%w: %s", ErrPrivate, host)
+	}
+	if at.API == "" && f.API != nil {
+		scheme, address := "http://", f.API.Addr().(*net.TCPAddr)
+		if f.TLS != nil {
 			scheme = "https://"
 		}
-		c.APIURL = scheme + withHost(c.API, host)
+		if at.API = scheme + withHost(f.API, host); f.unreachable(address.IP.String()) {
+			at.API = scheme + net.JoinHostPort(host, fmt.Sprint(address.Port)) // where a router forwards it from
+		}
 	}
-	if max(len(c.Endpoint), len(c.APIURL)) > chain.MaxEndpoint {
-		return fmt.Errorf("the endpoint and the API's URL may each have %d bytes at most", chain.MaxEndpoint)
+	if api, err := url.Parse(at.API); err == nil && f.unreachable(api.Hostname()) {
+		return at, fmt.Errorf("%w: %s", ErrPrivate, at.API)
 	}
-	return nil
+	if max(len(at.Endpoint), len(at.API)) > chain.MaxEndpoint {
+		return at, fmt.Errorf("the endpoint and the API's URL may each have %d bytes at most", chain.MaxEndpoint)
+	}
+	return at, nil
+}
+
+// discover returns the machine's own address, or if that will not do, its router's.
+func (f *finder) discover(ctx context.Context) (string, error) {
+	endpoint, err := outward(f.Peers, f.anchor)
+	if err != nil {
+		return "", fmt.Errorf("cannot tell this machine's address, so the endpoint must be given: %w", err)
+	}
+	inside, err := netip.ParseAddrPort(endpoint)
+	if err != nil || f.Router == nil || !f.unreachable(inside.Addr().String()) {
+		return endpoint, nil
+	}
+	outside, err := f.Router.Open(ctx, inside)
+	if err == nil && f.API != nil {
+		_, err = f.Router.Open(ctx, netip.AddrPortFrom(inside.Addr(), f.API.Addr().(*net.TCPAddr).AddrPort().Port()))
+	}
+	if err != nil {
+		return "", fmt.Errorf("%w: %s, and %w", ErrPrivate, inside.Addr(), err)
+	}
+	return outside.String(), nil
+}
+
+// follow reports each change of the node's address, until stop is called. Each look also renews the router's leases.
+func (f *finder) follow(ctx context.Context, at core.Moved, moved func(core.Moved)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	every := recheck
+	if f.Endpoint != "" {
+		every = recheckName
+	}
+	var group sync.WaitGroup
+	group.Go(func() {
+		for failing := false; ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(cmp.Or(f.Seams.Recheck, every)):
+			}
+			now, err := f.find(ctx)
+			if err == nil {
+				now.IPv4, err = f.resolve(ctx, now.Endpoint)
+			}
+			if err != nil && !failing && ctx.Err() == nil {
+				f.Log.Warn("cannot tell where this node is, so it goes on giving its last endpoint", "endpoint", at.Endpoint, "error", err)
+			}
+			if failing = err != nil; !failing && now != at {
+				at = now
+				moved(at)
+			}
+		}
+	})
+	return func() {
+		cancel()
+		group.Wait()
+	}
 }
 
 // outward returns a listener's address, as seen from the direction of a peer.

@@ -42,8 +42,10 @@ func next[T any](t testing.TB, c <-chan T) T {
 	}
 }
 
-func testNetwork(t testing.TB, name string) *chain.Network {
-	founder := chain.Contact{Key: quorum.NewSecret([32]byte{1}).Public(), Endpoint: "127.0.0.1:1"}
+func testNetwork(t testing.TB, name string) *chain.Network { return networkAt(t, name, "127.0.0.1:1") }
+
+func networkAt(t testing.TB, name, anchor string) *chain.Network {
+	founder := chain.Contact{Key: quorum.NewSecret([32]byte{1}).Public(), Endpoint: anchor}
 	network, err := chain.NewNetwork(chain.Charter{
 		Name: name, Params: chain.DefaultParams(), Founded: time.UnixMilli(1),
 		Founders: []chain.Node{{Contact: founder}}, First: chain.Terms{

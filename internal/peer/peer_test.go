@@ -8,12 +8,15 @@ import (
 	"testing"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/mail"
 )
 
 // filled sets every field of a value that can be set, so that seeds reach into lists and optional parts.
 func filled(v reflect.Value) {
 	switch kind := v.Kind(); {
 	case !v.CanSet():
+	case v.Type() == reflect.TypeFor[mail.Device]():
+		v.Set(reflect.ValueOf(mail.Device{Number: 1, Of: 2}))
 	case kind == reflect.Struct:
 		for i := range v.NumField() {
 			if name := v.Type().Field(i).Name; name != "Children" && name != "Half" { // these depend on a link's kind

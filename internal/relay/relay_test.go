@@ -169,6 +169,62 @@ func TestADarkNeighbourIsGoneRound(t *testing.T) {
 	}
 }
 
+// owing returns a hop that has confirmed a packet, long enough ago to be asked again.
+func (b *bench) owing() quorum.PublicKey {
+	_, to := b.ask(near, 0, ignore)
+	b.leaders.Confirmed(to[0], &peer.Confirm{Leader: to[0]})
+	b.Now = b.Now.Add(2 * time.Second)
+	return to[0]
+}
+
+// detours returns how many packets the relay sends again after some time.
+func (b *bench) detours(after time.Duration) int {
+	b.Now = b.Now.Add(after)
+	packets, _ := b.packets()
+	salts := map[uint64]bool{}
+	for _, packet := range packets {
+		salts[packet.Salt] = true
+	}
+	return len(salts)
+}
+
+func (b *bench) take(count, size int) {
+	for range count {
+		b.relay.Packet(stranger, &peer.Packet{Cargo: peer.Cargo{Body: make([]byte, size)}, To: near, Salt: b.Rand.Uint64()})
+	}
+	b.packets()
+}
+
+func TestWhatAHopWasGivenSinceItWasAskedGoesAnotherWayUnlessItConfirms(t *testing.T) {
+	b := newBench(t)
+	hop := b.owing()
+	b.take(3, 1)
+	b.leaders.Confirmed(hop, &peer.Confirm{Leader: hop})
+	b.relay.Review(hop)
+	confirmed := b.detours(2 * time.Second)
+	b.take(3, 1)
+	unconfirmed := b.detours(time.Second / 4)
+	if b.take(3, 1); confirmed != 0 || unconfirmed != 3 || b.detours(2*time.Second) != 0 {
+		t.Errorf("%d packets went again though confirmed, and %d of 3 that were not, or some after the hop was known to be mute", confirmed, unconfirmed)
+	}
+}
+
+func TestARelayHoldsAMebibyteForItsHops(t *testing.T) {
+	b := newBench(t)
+	b.owing()
+	if b.take(100, 100<<10); b.detours(time.Second) != 10 {
+		t.Error("it did not send 10 packets of 100 KiB again")
+	}
+}
+
+func TestARelayThatWasPausedSendsNoOldPacketAgain(t *testing.T) {
+	b := newBench(t)
+	b.owing()
+	if b.take(1, 1); b.detours(4*time.Second) > 0 {
+		t.Error("the packet went again")
+	}
+}
+
 func TestJunkCannotCrowdOutTheAnswersToTheWidestPackets(t *testing.T) {
 	b := newBench(t)
 	var answers []*peer.Answer

@@ -92,7 +92,7 @@ func (l *Ledger) Stage(r *Record, at mail.Position, run []mail.Message) mail.Pos
 // Join returns the record that covers all of some records of one box. Their
 // bodies must be on the disk. If it finds rivals, it keeps them as evidence.
 func (l *Ledger) Join(records ...*Record) *Record {
-	records = slices.DeleteFunc(slices.Clone(records), func(r *Record) bool { return r.empty() })
+	records = slices.DeleteFunc(slices.Clone(records), func(r *Record) bool { return r.Empty() })
 	if len(records) == 0 {
 		return new(Record)
 	}
@@ -120,7 +120,7 @@ func (l *Ledger) joinOutbox(joined, r *Record) {
 		theirs, _ := l.along(r, number)
 		rivals := slices.Concat(l.Page(r.Slot(), ours, 0, 1), l.Page(r.Slot(), theirs, 0, 1))
 		joined.Forked = true
-		l.KeepEvidence(r.Slot(), Evidence{Rivals: rivals})
+		l.KeepEvidence(r.Slot(), Evidence{Rivals: mail.Headers(rivals...)})
 	}
 }
 
@@ -131,6 +131,9 @@ func (l *Ledger) Set(slot Slot, r *Record) {
 	e := l.edit(before)
 	e.pinned = max(e.pinned, e.Head.Number, r.Head.Number)
 	e.Evidence = l.Evidence(slot, r.Attested(), r.Forked)
+	if e.Box == mail.Outbox && r.Empty() {
+		l.forgetHashes(slot, e)
+	}
 	shared, met := l.meet(slot, e, r.Head)
 	if met && r.Released.Number >= e.Released.Number {
 		l.truncate(slot, e, shared)
@@ -141,7 +144,7 @@ func (l *Ledger) Set(slot Slot, r *Record) {
 	l.extend(slot, e, r.Head)
 	l.release(slot, e, r.Released)
 	e.Forked, e.Ack = r.Forked, r.Ack
-	if !e.empty() || !before.empty() {
+	if !e.Empty() || !before.Empty() {
 		l.save(slot, before, e)
 	}
 }
@@ -175,7 +178,8 @@ func (l *Ledger) extend(slot Slot, e *Entry, head mail.Position) {
 		}
 		if aside {
 			l.evict(slot, at.Number)
-			l.restore(slot, at, m)
+			l.putBody(slot, at, m)
+			l.store.Delete(keptKey(slot, keptBody, at)) // whatever put it there: a release does not set setAside
 		}
 		at, e.Bytes = m.After, e.Bytes+int64(Size(m))
 	}
@@ -188,6 +192,7 @@ func (l *Ledger) truncate(slot Slot, e *Entry, head mail.Position) {
 		e.Bytes -= int64(l.evict(slot, number))
 	}
 	e.Head = head
+	e.prune()
 }
 
 // evict moves aside the body that has a number, if there is one, and returns its size.
@@ -206,9 +211,9 @@ func (l *Ledger) evict(slot Slot, number uint64) int {
 // for while it held old. It needs r's bodies and, to tell that an outbox holds a dead branch, old's.
 func (l *Ledger) Covers(r, old *Record) bool {
 	switch {
-	case old.empty():
+	case old.Empty():
 		return true
-	case r.empty():
+	case r.Empty():
 		return false
 	case r.Box == mail.Inbox:
 		released := r.Released.Number >= old.Released.Number || l.misses(r, old.Released)

@@ -210,3 +210,31 @@ func TestABodyThatWasKeptAsideIsStoredOnceWhenItArrives(t *testing.T) {
 		}
 	}
 }
+
+// Seed 6457: no sweep would drop the second copy for as long as the mail stayed unread.
+func TestABodyThatWasKeptAsideBeforeARestartIsStoredOnce(t *testing.T) {
+	n, store := network(), kv.NewMemory()
+	h, l := write(n, 1, "a"), Open(n, store)
+	slot := SlotOf(mail.Inbox, h.stream)
+	l.Retain(true)
+	h.stage(t, l, h.record(mail.Inbox, 0, 1))
+	l = Open(n, store)
+	l.Apply(h.update(mail.Inbox, 0, 1), h.at[1])
+	if _, twice := store.Get(keptKey(slot, keptBody, h.at[1])); twice || len(l.Page(slot, h.at[1], 0, 1)) != 1 {
+		t.Error("it is not stored exactly once")
+	}
+}
+
+// Seed 4336: the closing state lacks a release that this member has made.
+func TestABodyThatAHandoverBringsBackIsStoredOnce(t *testing.T) {
+	n, store := network(), kv.NewMemory()
+	h, l := write(n, 1, "a"), Open(n, store)
+	slot := SlotOf(mail.Inbox, h.stream)
+	l.Apply(h.update(mail.Inbox, 0, 1), h.at[1])
+	l.Retain(true)
+	l.Apply(h.acked(h.update(mail.Inbox, 1, 1), h.at[1]), mail.Position{})
+	l.Set(slot, h.record(mail.Inbox, 0, 1))
+	if _, twice := store.Get(keptKey(slot, keptBody, h.at[1])); twice || len(l.Page(slot, h.at[1], 0, 1)) != 1 {
+		t.Error("it is not stored exactly once")
+	}
+}

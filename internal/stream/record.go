@@ -54,17 +54,17 @@ func (r *Record) Code(c *wire.Coder) {
 		if c.Reading() {
 			r.Ack = &mail.Ack{Stream: r.Stream, Position: r.Released}
 		}
-		r.Ack.Recipient.Code(c)
-		r.Ack.Signature.Code(c)
+		r.Ack.CodeSigned(c)
 	}
 	c.Require(r.Head.Number > 0 || r.Forked && r.Head == mail.Position{}, "the box is empty")
 }
 
-func (s *Summary) empty() bool { return s.Head.Number == 0 && !s.Forked }
+// Empty reports whether there is nothing to store about the box.
+func (s *Summary) Empty() bool { return s.Head.Number == 0 && !s.Forked }
 
 // value returns r as the tree holds it.
 func (r *Record) value() []byte {
-	if r.empty() {
+	if r.Empty() {
 		return nil
 	}
 	return wire.Encode(r)

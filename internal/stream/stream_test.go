@@ -111,7 +111,7 @@ func TestOnlyTheSenderCanForkAnOutbox(t *testing.T) {
 		"one that it did not sign": {[]mail.Message{h.messages[1], unsigned}, false},
 		"one of another stream":    {[]mail.Message{h.messages[1], other.messages[1]}, false},
 	} {
-		e, _ := Open(n, kv.NewMemory()).Apply(&Update{Stream: h.stream, Evidence: Evidence{Rivals: c.pair}}, mail.Position{})
+		e, _ := Open(n, kv.NewMemory()).Apply(&Update{Stream: h.stream, Evidence: Evidence{Rivals: mail.Headers(c.pair...)}}, mail.Position{})
 		if e.Forked != c.forked {
 			t.Errorf("%s: forked is %v", name, e.Forked)
 		}
@@ -170,7 +170,7 @@ func TestLedgersConvergeInAnyOrder(t *testing.T) {
 		for i, order := range [][]news{all, rapid.Permutation(all).Draw(t, "order")} {
 			store := kv.NewMemory()
 			l := Open(n, store)
-			// A pass that moves no mark may still stage bodies, which a later one needs. Each piece of news can do that once.
+			// The news is repeated until it has long moved no mark.
 			quiet := 0
 			l.Changed = func(_ Slot, before, after *Entry) {
 				if quiet = 0; after.Head.Number < before.Head.Number || after.Released.Number < before.Released.Number {

@@ -70,7 +70,7 @@ func (l *Ledger) Commit() (quorum.Hash, error) {
 	changes := make([]merkle.Record, len(slots))
 	for i, slot := range slots {
 		changes[i].Key = KeyOf(slot)
-		if e, ok := l.At(slot); ok {
+		if e, _ := l.peek(slot); e != nil { // most are done with, and would only crowd out those in use
 			changes[i].Value = e.Record().value()
 		}
 	}

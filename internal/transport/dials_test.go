@@ -45,3 +45,15 @@ func TestConnectionsThatANodeWasMadeToDialAreBounded(t *testing.T) {
 	}
 	eventually(t, "the cap holds", func() bool { return a.Stats().Connections <= 4 })
 }
+
+// Anyone can have an anchor probe any endpoint, by applying for a ticket.
+func TestProbesThatHangDoNotKeepANodeFromProbing(t *testing.T) {
+	a, b, endpoint := newParty(t, func(l *limits) { l.dials = 8 }), newParty(t, nil), tarpit(t)
+	for range 20 {
+		a.Probe(chain.Contact{Key: quorum.GenerateSecret().Public(), Endpoint: endpoint})
+	}
+	a.Probe(b.contact)
+	if got := next(t, a.reached); got != b.contact {
+		t.Errorf("reached %v", got)
+	}
+}

@@ -24,6 +24,10 @@ func (t *Trust) Prove(id call.ID, request call.Prove) {
 		t.env.Refuse(id, mail.ErrUnavailable)
 		return
 	}
+	if request.Challenge != nil {
+		t.passChallenge(id, request)
+		return
+	}
 	if request.Current {
 		request.Known = t.atlas.Known(t.atlas.Head(request.Address).Prefix)
 	}
@@ -37,7 +41,7 @@ func (t *Trust) Prove(id call.ID, request call.Prove) {
 			return
 		}
 		t.env.Reply(id, call.Proved{
-			Key: tell.Key, Proof: tell.Proof, Census: tell.Census, Sibling: t.absorbers(tell.Key),
+			Key: tell.Key, Proof: tell.Proof, Census: tell.Census, Moves: tell.Moves, Sibling: t.absorbers(tell.Key),
 			Revisions: t.env.Net.RevisionsAfter(request.Revision),
 		}, true)
 	}
@@ -62,7 +66,7 @@ func (t *Trust) absorbers(key chain.Ref) (apis []string) {
 		return nil
 	}
 	for _, neighbour := range t.atlas.Neighbours() {
-		for _, member := range neighbour.Members {
+		for _, member := range t.moves.Of(neighbour.Members).Apply(neighbour.Members) {
 			if neighbour.Prefix == own.Prefix.Sibling() && member.API != "" {
 				apis = append(apis, member.API)
 			}
@@ -76,7 +80,8 @@ func (t *Trust) serveOwn(ask *peer.Ask, reply func(*peer.Tell)) {
 	own := t.atlas.Own()
 	if atlas.Lacks(ask.Known, own.Ref) && !t.atlas.Near(own.Ref, ask.Known, atlas.MaxPushed) {
 		if proof, ok := t.atlas.MergeProof(ask.Address, ask.Known); ok {
-			reply(&peer.Tell{Key: own.Ref, Proof: proof, Census: own.Census})
+			census, moves := t.census(own.Key)
+			reply(&peer.Tell{Key: own.Ref, Proof: proof, Census: census, Moves: moves})
 			return
 		}
 	}

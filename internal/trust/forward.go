@@ -41,6 +41,7 @@ type forwarded struct {
 	// These are set once an answer is believed.
 	believed   bool
 	census     *chain.Census
+	moves      chain.Moves
 	checkpoint *chain.Checked[chain.Checkpoint]
 }
 
@@ -133,7 +134,7 @@ func (t *Trust) vet(f *forwarded, answer *peer.Tell) {
 	if t.needsTrail(f.ask, head) && !t.atlas.KeepTrail(head.Ref, answer.Proof.Trail) && t.endsChain(f.ask, head, answer) {
 		return
 	}
-	f.believed, f.census = true, answer.Census
+	f.believed, f.census, f.moves = true, answer.Census, t.vetMoves(answer)
 	if answer.Proof.Checkpoint != nil {
 		if checked, err := t.env.Net.CheckCheckpoint(t.env.Now, *answer.Proof.Checkpoint); err == nil {
 			f.checkpoint = &checked
@@ -173,7 +174,7 @@ func (t *Trust) answerFromArchive(f *forwarded) bool {
 			tell.Proof.Checkpoint = new(f.checkpoint.Get())
 		}
 		if f.census != nil && f.census.Hash(t.env.Net) == head.Census {
-			tell.Census = f.census
+			tell.Census, tell.Moves = f.census, f.moves
 		}
 	}
 	t.finish(f, tell)

@@ -117,7 +117,7 @@ func (t *Trust) tell(ask *peer.Ask, head chain.Trusted) (*peer.Tell, bool) {
 		return tell, whole
 	}
 	if ask.Census {
-		tell.Census = t.atlas.CensusOf(head.Key)
+		tell.Census, tell.Moves = t.census(head.Key)
 	}
 	// After a revival the checkpoint is all that can convince anyone, asked for or not.
 	checkpoint := t.atlas.Checkpoint(head.Ref)

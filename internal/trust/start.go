@@ -44,7 +44,8 @@ func (t *Trust) tellStart(ask *peer.Ask, head chain.Trusted) *peer.Tell {
 	proof, ok := t.atlas.StartProof(head.Ref)
 	switch {
 	case ok && proof.Checkpoint.For.Prefix.Contains(ask.Address):
-		return &peer.Tell{ID: ask.ID, Key: head.Ref, Proof: proof, Census: t.atlas.CensusOf(head.Key)}
+		census, moves := t.census(head.Key)
+		return &peer.Tell{ID: ask.ID, Key: head.Ref, Proof: proof, Census: census, Moves: moves}
 	case t.atlas.Near(head.Ref, ask.Known, chain.OnePage):
 		tell, _ := t.tell(ask, head)
 		return tell
@@ -58,6 +59,6 @@ func (t *Trust) passStart(f *forwarded, answer *peer.Tell) bool {
 	if !ok || answer.Census == nil || answer.Census.Hash(t.env.Net) != key.Census {
 		return false
 	}
-	t.finish(f, &peer.Tell{ID: f.ask.ID, Key: key.Ref, Proof: proof, Census: answer.Census})
+	t.finish(f, &peer.Tell{ID: f.ask.ID, Key: key.Ref, Proof: proof, Census: answer.Census, Moves: t.vetMoves(answer)})
 	return true
 }

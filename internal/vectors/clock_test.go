@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // anyVerdict is for steps that only record what this verifier does, so that another can be held to it.
@@ -18,9 +19,9 @@ const randomHistories = 8
 // clockStories are about a machine whose clock is wrong.
 func clockStories() []story {
 	all := []story{
-		{"a checkpoint undoes a jump of the clock", clockJumps},
+		{"the anchors' answer undoes a jump of the clock", clockJumps},
 		{"checkpoints that set no clock back", clockStays},
-		{"a replayed checkpoint revives a key for a clock that is set back into its life", clockMisled},
+		{"nothing that is replayed revives a key for a clock that is set back into its life", clockSetBack},
 	}
 	for seed := range uint64(randomHistories) {
 		all = append(all, story{fmt.Sprint("wrong clocks and replayed checkpoints, history ", seed), func(s *stage) { wrongClocks(s, seed) }})
@@ -48,19 +49,33 @@ func (s *stage) checkpointFor(key chain.Trusted, links ...chain.Link) *chain.Pro
 	return &chain.Proof{Links: links, Checkpoint: s.Checkpoint(key.Ref)}
 }
 
+// answer shows the verifier a checkpoint as the answer to a challenge, by the clock that the challenge states.
+func (s *stage) answer(note, want string, c *chain.Challenge, checkpoint *chain.Checkpoint) {
+	s.t.Helper()
+	s.record(step{Note: note, Now: c.Time.UnixMilli(), Type: "Checkpoint", Bytes: wire.Encode(checkpoint), Challenge: wire.Encode(c)}, want)
+}
+
+// challenge returns a new one, and the answer that the anchors give if they agree.
+func (s *stage) challenge(machine time.Time) (*chain.Challenge, *chain.Checkpoint) {
+	c := s.v.Challenge(machine, quorum.Hash{byte(len(s.steps))})
+	return c, s.Checkpoint(c.Ref(s.Network))
+}
+
 func clockJumps(s *stage) {
 	own := s.jump()
 	s.showKey("the clock is put right, which is not enough", invalid, own)
-	s.show("a checkpoint for the key that the verifier holds", accepted, s.checkpointFor(own))
-	s.showKey("that key", accepted, own)
-	s.jump()
-	next := s.pass("000", 1)
-	s.show("a checkpoint for a candidate", accepted, s.checkpointFor(next, s.Last()))
-	s.showKey("that key", accepted, next)
-	s.jump()
-	base := s.pass("000", 8)
-	s.show("a checkpoint for a base", accepted, s.Start(base))
-	s.showKey("that key", accepted, base)
+	c, answer := s.challenge(s.Now)
+	s.answer("the answer", accepted, c, answer)
+	s.showKey("the own key", accepted, own)
+
+	far := s.At("111")
+	own = s.pass("000", 1)
+	s.show("the own section's next key", accepted, links(s.Last()))
+	s.showAt(far.Expiry(s.Network), "a shorter jump leaves that live", accepted, &own.Ref)
+	s.showKey("but not another section's", invalid, far)
+	c, answer = s.challenge(s.Now)
+	s.answer("the answer", accepted, c, answer)
+	s.showKey("the other section's key", accepted, far)
 }
 
 func clockStays(s *stage) {
@@ -73,6 +88,7 @@ func clockStays(s *stage) {
 		s.showAt(machine, note, want, proof)
 		s.showAt(machine, "the own key has still expired", invalid, &own.Ref)
 	}
+	stays("for the own key", accepted, s.Now, s.checkpointFor(own))
 	stays("for an earlier key", accepted, s.Now, s.checkpointFor(old))
 	stays("for another section's key", accepted, s.Now, s.checkpointFor(s.At("111")))
 	stays("for a key that has expired by the machine's clock", accepted, own.Expiry(s.Network), s.checkpointFor(own))
@@ -83,19 +99,29 @@ func clockStays(s *stage) {
 	forged := s.checkpointFor(next, s.Last())
 	forged.Checkpoint.Certificate = s.Certify(s.Network.Latest().Signers(), 1, chain.CheckpointDigest(s.Network, next.Ref))
 	stays("by one anchor of three", missing, s.Now, forged)
+
+	c, answer := s.challenge(s.Now)
+	s.answer("a checkpoint for a key, as the answer", invalid, c, s.Checkpoint(own.Ref))
+	other, _ := s.challenge(s.Now)
+	s.answer("the answer to another challenge", invalid, other, answer)
+	answer.Certificate = s.Certify(s.Network.Latest().Signers(), 1, chain.CheckpointDigest(s.Network, answer.For))
+	s.answer("the answer of one anchor of three", invalid, c, answer)
+	c, answer = s.challenge(old.Birth)
+	s.answer("an answer for a time before the own key's birth", invalid, c, answer)
+	s.showKey("the own key has still expired", invalid, own)
 }
 
-// clockMisled shows what remains. Nothing tells it from clockJumps but which of the two readings of the clock was true.
-func clockMisled(s *stage) {
+// clockSetBack is the attack of one who controls the clock, and has kept all that the anchors ever signed.
+func clockSetBack(s *stage) {
 	own, then := s.At("000"), s.Now
 	replayed := s.checkpointFor(own)
-	current := s.pass("000", 8)
+	s.showAt(then.Add(time.Hour), "the clock is put ahead", accepted, &own.Ref)
+	c, kept := s.challenge(then)
+	s.pass("000", 8)
 	s.showKey("the own key has really expired", invalid, own)
 	s.showAt(then, "the clock is set back, and the checkpoint is replayed", accepted, replayed)
-	s.showAt(then, "the key counts again", accepted, &own.Ref)
-	s.show("the clock is put right, and the verifier catches up", accepted, s.Start(current))
-	s.showAt(then, "the same replay", accepted, replayed)
-	s.showAt(then, "now does nothing", invalid, &own.Ref)
+	s.answer("and so is an answer that was kept back", invalid, c, kept)
+	s.showAt(then, "the key has still expired", invalid, &own.Ref)
 }
 
 // wrongClocks shows a verifier old and new proofs of its own section, by a clock that is right, ahead or behind.
@@ -112,6 +138,9 @@ func wrongClocks(s *stage, seed uint64) {
 		machine := []time.Time{s.Now, s.Now, key.Birth.Add(time.Hour), s.Now.Add(time.Duration(dice.IntN(20)) * time.Hour)}[dice.IntN(4)]
 		run := s.Links[first+dice.IntN(at+1) : first+at]
 		proof := []*chain.Proof{links(run...), s.checkpointFor(key), s.checkpointFor(key, run...), s.Start(key)}[dice.IntN(4)]
+		if c, answer := s.challenge(machine); machine.Equal(s.Now) && turn%2 == 0 {
+			s.answer(fmt.Sprint("answer ", turn), anyVerdict, c, answer)
+		}
 		s.showAt(machine, fmt.Sprint("proof ", turn), anyVerdict, proof)
 		s.showAt(machine, fmt.Sprint("the key of proof ", turn), anyVerdict, &key.Ref)
 	}

@@ -122,6 +122,10 @@ func (e *encodings) addChain(b *chaintest.Builder) {
 	first, rival := b.Genesis(), b.Branch()
 	e.add("the network's", "Params", &n.Params, none)
 	e.add("the founders", "Census", n.GenesisCensus(), first.Census)
+	move := chain.Move{Listed: n.Founders[1], Endpoint: "moved.example:7420", API: "http://moved.example:7421", Number: 1 << 40}
+	move.Signature = n.Sign(b.Secret(move.Listed.Key), move.Digest(n))
+	e.add("of the second founder", "Move", &move, move.Digest(n))
+	e.add("the same, in a list", "Moves", &chain.Moves{move}, none)
 	e.add("the founders", "Roster", &first.Roster, none)
 	e.add("the first key", "Key", first.Key, first.Ref.ID)
 	e.add("the first key", "Ref", &first.Ref, none)
@@ -181,6 +185,12 @@ func (e *encodings) addChain(b *chaintest.Builder) {
 	e.add("with a base of each kind", "Proof", &chain.Proof{Checkpoint: checkpoint, Bases: every}, none)
 	e.add("with a tip", "Known", &chain.Known{Scope: scope, Heads: []chain.Ref{first.Ref}, Tips: []chain.Ref{one.Ref}}, none)
 	e.add("from the first key", "Step", &chain.Step{Parent: *first.Key, Link: b.Links[0]}, none)
+	indebted := b.Links[0]
+	indebted.Debts = []chain.Debt{{Prefix: zero.Prefix, Until: b.Now}}
+	indebted.Certificate = b.Certify(first.Roster, first.Roster.Quorum(), indebted.Digest(n))
+	heirs, _ := indebted.Apply(n, first.Key)
+	e.add("with a debt", "Link", &indebted, indebted.Digest(n), chain.Trusted{Ref: heirs[0].Ref(n)})
+	e.add("that the link with a debt makes", "Key", heirs[0], heirs[0].ID(n))
 	rival.Change(first)
 	e.add("of the first key", "Fork", &chain.Fork{Key: *first.Key, Links: [2]chain.Link{b.Links[0], rival.Last()}}, none)
 }
@@ -189,18 +199,27 @@ func (e *encodings) addChain(b *chaintest.Builder) {
 func (e *encodings) addMail(b *chaintest.Builder) {
 	n, alice, bob, node := b.Network, secretOf("alice"), secretOf("bob"), secretOf("node").Public()
 	stream := mail.Stream{Sender: alice.Public(), Recipient: mail.AddressOf(bob.Public()), Nonce: [8]byte{1, 2, 3, 4, 5, 6, 7, 8}}
+	stream.Closes, stream.Before = mail.Seconds(b.Now.Add(mail.Life(n))), 300
 	e.add("alice to bob", "Stream", &stream, quorum.Hash{})
 	hello, first := mail.NewMessage(n, alice, stream, mail.Position{}, []byte("hello"))
 	e.add("first, saying hello", "Message", &hello, first.Hash)
 	empty, second := mail.NewMessage(n, alice, stream, first, nil)
 	e.add("second, and empty", "Message", &empty, second.Hash)
 	ack := mail.NewAck(n, bob, stream, second)
-	e.add("bob's, of both", "Ack", &ack, n.Digest("ack", &stream, &second))
+	e.add("bob's, of both", "Ack", &ack, n.Digest("ack", &stream, &second, &ack.Device))
+	parts := []mail.Ack{
+		mail.Device{Number: 1, Of: 3}.Ack(n, bob, stream, second),
+		mail.Device{Number: 2, Of: 3}.Ack(n, bob, stream, first),
+		mail.Device{Number: 3, Of: 3}.Ack(n, bob, stream, second),
+	}
+	e.add("the first of three", "Device", &parts[0].Device, quorum.Hash{})
+	e.add("of the first of bob's three devices, of both", "Ack", &parts[0], n.Digest("ack", &stream, &second, &parts[0].Device))
+	e.add("of all three, of the first message", "Ack", new(mail.CombineAcks(parts)), n.Digest("ack", &stream, &first, &parts[1].Device))
 	pass := mail.NewPass(n, bob, node, b.Now)
 	e.add("bob's, for node", "Pass", &pass, n.Digest("pass", &node, wire.Func(func(c *wire.Coder) { c.Time(&pass.Time) })))
 	api := url("https://node.example:7422")
 	e.add("of a node, as a pass for a salvage names it", "URL", &api, quorum.Hash(mail.SalvageAt(n, string(api))))
-	claim := mail.Claim{Box: mail.Inbox, Stream: stream, Position: second}
+	claim := mail.Claim{Box: mail.Inbox, Stream: stream, Position: second, Crowded: true}
 	e.add("of the inbox", "Claim", &claim, n.Digest("claim", &claim))
 	receipt := mail.Receipt{Message: first, Later: []quorum.Hash{sha256.Sum256(nil)}, Attestation: attest(b, b.At("*"), claim, 3)}
 	e.add("second of three claims", "Attestation", &receipt.Attestation, receipt.Attestation.Digest(n))
@@ -215,7 +234,7 @@ func attest(b *chaintest.Builder, key chain.Trusted, claim mail.Claim, signers i
 
 func malformed() []value {
 	hash := make([]byte, 32)
-	renewal := slices.Concat(hash, blob{0, 0}, hash, blob{0x81, 0x80, 0x80, 0x80, 0x30}, hash, hash, hash)
+	renewal := slices.Concat(hash, blob{0, 0}, hash, blob{0}, blob{0x81, 0x80, 0x80, 0x80, 0x30}, hash, hash, hash)
 	return []value{
 		{Name: "nothing", Type: "uint", Bytes: blob{}},
 		{Name: "padded with a zero", Type: "uint", Bytes: blob{0x80, 0}},
@@ -229,12 +248,15 @@ func malformed() []value {
 		{Name: "a head of 2^34", Type: "Certificate", Bytes: slices.Concat(blob{0x80, 0x80, 0x80, 0x80, 0x40}, hash, hash)},
 		{Name: "a short link comes first", Type: "Proof", Bytes: slices.Concat(blob{1, 1}, renewal, blob{0, 0, 0})},
 		{Name: "a link that could be short is whole", Type: "Proof", Bytes: slices.Concat(blob{2, 0}, renewal, blob{0}, renewal, blob{0, 0, 0})},
-		{Name: "a pledge of zeros", Type: "Vouch", Bytes: slices.Concat(blob{0, 0, 1}, hash, blob{0}, hash, hash, blob{0, 1}, hash, blob{0}, blob{0, 0}, hash, blob{0})},
-		{Name: "a pledge of zeros", Type: "Key", Bytes: slices.Concat(blob{0, 0, 0, 1}, hash, hash, hash, blob{0, 1}, hash, blob{0})},
+		{Name: "a pledge of zeros", Type: "Vouch", Bytes: slices.Concat(blob{0, 0, 1}, hash, blob{0}, hash, hash, blob{0, 1}, hash, blob{0, 0, 0}, blob{0, 0}, hash, blob{0})},
+		{Name: "a pledge of zeros", Type: "Key", Bytes: slices.Concat(blob{0, 0, 0, 1}, hash, hash, hash, blob{0, 1}, hash, blob{0, 0, 0})},
 		{Name: "joint, with no signature", Type: "Certificate", Bytes: blob{0x83, 0x80, 0x80, 0x80, 0x10}},
 		{Name: "joint, with two signatures", Type: "Certificate", Bytes: slices.Concat(blob{0x83, 0x80, 0x80, 0x80, 0x10}, hash, hash, hash, hash)},
-		{Name: "kind 7", Type: "Link", Bytes: slices.Concat(hash, blob{7, 0}, hash, blob{0})},
-		{Name: "born after the year 9999", Type: "Link", Bytes: slices.Concat(hash, blob{0, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x40}, hash, blob{0})},
+		{Name: "kind 7", Type: "Link", Bytes: slices.Concat(hash, blob{7, 0}, hash, blob{0, 0})},
+		{Name: "born after the year 9999", Type: "Link", Bytes: slices.Concat(hash, blob{0, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x40}, hash, blob{0, 0})},
+		{Name: "2^40 messages before it", Type: "Stream", Bytes: slices.Concat(hash, hash, hash[:8], blob{0, 0x80, 0x80, 0x80, 0x80, 0x80, 0x20, 0})},
+		{Name: "the third of two", Type: "Device", Bytes: blob{3, 2}},
+		{Name: "the first of one", Type: "Device", Bytes: blob{1, 1}},
 		{Name: "a boolean of 2", Type: "Proof", Bytes: blob{0, 0, 0, 2, 0}},
 		{Name: "128 links that are not there", Type: "Proof", Bytes: blob{0x80, 1, 0, 0, 0}},
 	}

@@ -71,11 +71,11 @@ func (u *url) Code(c *wire.Coder) { c.String((*string)(u), chain.MaxEndpoint) }
 func decoders() map[string]func() wire.Value {
 	return map[string]func() wire.Value{
 		"uint": zero[number], "Prefix": zero[address.Prefix], "Roster": zero[quorum.Roster], "Certificate": zero[quorum.Certificate],
-		"Census": zero[chain.Census], "Params": zero[chain.Params], "Key": zero[chain.Key], "Ref": zero[chain.Ref],
+		"Census": zero[chain.Census], "Move": zero[chain.Move], "Moves": zero[chain.Moves], "Params": zero[chain.Params], "Key": zero[chain.Key], "Ref": zero[chain.Ref],
 		"Link": zero[chain.Link], "Vouch": zero[chain.Vouch], "Checkpoint": zero[chain.Checkpoint], "Proof": zero[chain.Proof],
 		"TableCertificate": zero[chain.TableCertificate], "Revision": zero[chain.Revision],
 		"Known": zero[chain.Known], "Fork": zero[chain.Fork], "Step": zero[chain.Step],
-		"Stream": zero[mail.Stream], "Message": zero[mail.Message], "Ack": zero[mail.Ack], "Pass": zero[mail.Pass],
+		"Stream": zero[mail.Stream], "Message": zero[mail.Message], "Ack": zero[mail.Ack], "Device": zero[mail.Device], "Pass": zero[mail.Pass],
 		"Claim": zero[mail.Claim], "Attestation": zero[mail.Attestation], "Receipt": zero[mail.Receipt], "URL": zero[url],
 	}
 }

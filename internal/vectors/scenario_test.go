@@ -37,15 +37,16 @@ type scenario struct {
 }
 
 type step struct {
-	Note     string        `json:"note"`
-	Now      int64         `json:"now"`
-	JudgedAt int64         `json:"judged_at,omitempty"` // the verifier's time afterwards, if that is not Now
-	Type     string        `json:"type"`
-	Bytes    blob          `json:"bytes"`
-	Verdict  string        `json:"verdict"`
-	Heads    []quorum.Hash `json:"heads"`
-	Revision quorum.Hash   `json:"revision"`
-	Signers  quorum.Roster `json:"signed_both,omitempty"`
+	Note      string        `json:"note"`
+	Now       int64         `json:"now"`
+	JudgedAt  int64         `json:"judged_at,omitempty"` // the verifier's time afterwards, if that is not Now
+	Type      string        `json:"type"`
+	Bytes     blob          `json:"bytes"`
+	Challenge blob          `json:"challenge,omitempty"` // that a Checkpoint answers
+	Verdict   string        `json:"verdict"`
+	Heads     []quorum.Hash `json:"heads"`
+	Revision  quorum.Hash   `json:"revision"`
+	Signers   quorum.Roster `json:"signed_both,omitempty"`
 }
 
 // run shows a step's bytes to a verifier, and fills in what came of it.
@@ -60,7 +61,12 @@ func (s step) run(t *testing.T, n *chain.Network, v *chain.Verifier) step {
 	s.Heads, s.Signers, s.JudgedAt = nil, nil, 0
 	switch value := value.(type) {
 	case *chain.Proof:
-		_, err = v.Offer(machine, value)
+		err = v.Offer(machine, value)
+	case *chain.Checkpoint:
+		challenge := new(chain.Challenge)
+		if wire.Decode(s.Challenge, challenge) != nil || !v.Rewind(machine, challenge, value) {
+			err = chain.ErrInvalid
+		}
 	case *chain.Revision:
 		err = v.Revise([]chain.Revision{*value})
 	case *chain.Ref:
@@ -152,8 +158,13 @@ func (s *stage) show(note, want string, value wire.Value) {
 	case *mail.Receipt:
 		next.Type = "Receipt"
 	}
+	s.record(next, want)
+}
+
+func (s *stage) record(next step, want string) {
+	s.t.Helper()
 	if next = next.run(s.t, s.Network, s.v); want != anyVerdict && next.Verdict != want {
-		s.t.Fatalf("%s: the verdict is %s, want %s", note, next.Verdict, want)
+		s.t.Fatalf("%s: the verdict is %s, want %s", next.Note, next.Verdict, want)
 	}
 	s.steps = append(s.steps, next)
 }

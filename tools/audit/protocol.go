@@ -68,7 +68,16 @@ func (e encoding) prefix(p prefix) encoding {
 }
 
 func (e encoding) place(s stream, p position) encoding {
-	return append(e.hash(s.Sender).hash(s.Recipient), s.Nonce[:]...).uint(p.Number).hash(p.Hash)
+	e = append(e.hash(s.Sender).hash(s.Recipient), s.Nonce[:]...)
+	return e.uint(s.Closes).uint(s.Before).uint(s.Keep).uint(p.Number).hash(p.Hash)
+}
+
+func (e encoding) debts(debts []debt) encoding {
+	e = e.count(len(debts))
+	for _, d := range debts {
+		e = e.prefix(d.Prefix).time(d.Until)
+	}
+	return e
 }
 
 // network is a network's ID, which is part of every digest.
@@ -84,7 +93,7 @@ func (n network) id(k *key) hash {
 	if k.pledged() {
 		e = e.hash(k.Pledge).bool(k.Absorbs)
 	}
-	return e.sum()
+	return e.time(k.Reckoned).debts(k.Debts).sum()
 }
 
 func (n network) statement(l *link) hash {
@@ -98,7 +107,7 @@ func (n network) statement(l *link) hash {
 	if h := l.Half; h != nil {
 		e = e.hash(h.Pledges[0]).hash(h.Pledges[1]).hash(h.Yield)
 	}
-	return e.sum()
+	return e.debts(l.Debts).sum()
 }
 
 // next returns the position of the message that follows p.
@@ -108,7 +117,7 @@ func (n network) next(s stream, p position, payload hash) position {
 
 // held returns what a quorum signs in an attestation.
 func (n network) held(a *attestation) hash {
-	h := n.digest("claim").uint(a.Box).place(a.Stream, a.Position).bool(a.Full).sum()
+	h := n.digest("claim").uint(a.Box).place(a.Stream, a.Position).bool(a.Full).bool(a.Crowded).sum()
 	for _, branch := range a.Path {
 		left, right := h, branch.Hash
 		if branch.Left {

@@ -55,6 +55,13 @@ type key struct {
 	Origins    []hash
 	Pledge     hash
 	Absorbs    bool
+	Reckoned   time.Time
+	Debts      []debt
+}
+
+type debt struct {
+	Prefix prefix
+	Until  time.Time
 }
 
 func (k *key) pledged() bool { return k.Pledge != hash{} }
@@ -79,6 +86,7 @@ type link struct {
 	Roots       [2]hash
 	Children    []diff
 	Half        *half
+	Debts       []debt
 	Certificate certificate
 }
 
@@ -111,8 +119,9 @@ type event struct {
 }
 
 type stream struct {
-	Sender, Recipient hash
-	Nonce             [8]byte
+	Sender, Recipient    hash
+	Nonce                [8]byte
+	Closes, Before, Keep uint64
 }
 
 type position struct {
@@ -125,6 +134,7 @@ type attestation struct {
 	Stream   stream
 	Position position
 	Full     bool
+	Crowded  bool
 	Key      ref
 	Path     []struct {
 		Left bool

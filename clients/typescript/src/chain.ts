@@ -28,7 +28,10 @@ const Pledge: typeof Written = {
   write: Written.write,
 };
 
-const particulars = { census: Hash, root: Hash, origins: list(Hash, 2), pledge: optional(Pledge) };
+/** Only nodes act on debts. A verifier carries them from a link to its keys. */
+const Debts = list(struct({ prefix: Prefix, until: time }), 64);
+
+const particulars = { census: Hash, root: Hash, origins: list(Hash, 2), pledge: optional(Pledge), reckoned: time, debts: Debts };
 
 export const Key = struct({ prefix: Prefix, generation: uint, birth: time, roster: Roster, ...particulars });
 export type Key = Decoded<typeof Key>;
@@ -49,19 +52,21 @@ const Opening = struct({ parent: Hash, kind: oneOf("renew", "change", "split", "
 type Kind = Decoded<typeof Opening>["kind"];
 const diffCount = { renew: 0, change: 1, split: 2, ask: 1, accept: 1, yield: 0, absorb: 1 };
 
-export type Statement = Decoded<typeof Opening> & { roots: Hex[]; diffs: Diff[]; half?: Half };
+export type Statement = Decoded<typeof Opening> & { roots: Hex[]; diffs: Diff[]; half?: Half; debts: Decoded<typeof Debts> };
 export const Statement: Codec<Statement> = {
   read(from) {
     const opening = Opening.read(from);
     const roots = Array.from({ length: opening.kind === "split" ? 2 : 1 }, () => Hash.read(from));
     const diffs = Array.from({ length: diffCount[opening.kind] }, () => Diff.read(from));
-    return { ...opening, roots, diffs, half: opening.kind === "yield" || opening.kind === "absorb" ? Half.read(from) : undefined };
+    const half = opening.kind === "yield" || opening.kind === "absorb" ? Half.read(from) : undefined;
+    return { ...opening, roots, diffs, half, debts: Debts.read(from) };
   },
   write(to, statement) {
     Opening.write(to, statement);
     for (const root of statement.roots) Hash.write(to, root);
     for (const diff of statement.diffs) Diff.write(to, diff);
     if (statement.half) Half.write(to, statement.half);
+    Debts.write(to, statement.debts);
   },
 };
 
@@ -72,8 +77,8 @@ const [wholeLink, shortRenewal, shortChange] = [0, 1, 2];
 const Form = atMost(shortChange + 32);
 
 /** How a link of a proof is written after another. */
-function formOf({ statement: { parent, kind, birth, diffs }, certificate }: Link, previous?: Link): number {
-  if (!previous || parent !== zeros || birth < previous.statement.birth || !certificate.key) return wholeLink;
+function formOf({ statement: { parent, kind, birth, diffs, debts }, certificate }: Link, previous?: Link): number {
+  if (!previous || parent !== zeros || birth < previous.statement.birth || !certificate.key || debts.length > 0) return wholeLink;
   return kind === "renew" ? shortRenewal : kind === "change" ? shortChange + diffs[0]!.added.length : wholeLink;
 }
 
@@ -91,7 +96,7 @@ function readShort(from: Reader, form: number, earlier: Link[]): Link {
   }];
   const signers = differing(Seats.read(from), previous.certificate.signers);
   return {
-    statement: { parent: zeros, kind: form === shortRenewal ? "renew" : "change", birth, roots, diffs, half: undefined },
+    statement: { parent: zeros, kind: form === shortRenewal ? "renew" : "change", birth, roots, diffs, half: undefined, debts: [] },
     certificate: { signers, joint: true, key: Hash.read(from), signatures: [Signature.read(from)] },
   };
 }
@@ -141,7 +146,7 @@ const Particulars = struct({ birth: time, ...particulars });
 const Signer: Codec<Key> = {
   read(from) {
     const bare = Bare.read(from);
-    if (bare.roster.length === 0) return { ...bare, birth: 0, census: zeros, root: zeros, origins: [], pledge: undefined };
+    if (bare.roster.length === 0) return { ...bare, birth: 0, census: zeros, root: zeros, origins: [], pledge: undefined, reckoned: 0, debts: [] };
     return { ...bare, ...Particulars.read(from) };
   },
   write(to, key) {
@@ -155,6 +160,10 @@ export type Vouch = Decoded<typeof Vouch>;
 
 export const Checkpoint = struct({ for: Ref, under: Hash, certificate: Certificate });
 export type Checkpoint = Decoded<typeof Checkpoint>;
+
+/** Asks the anchors whether the machine's `time` is right, for a verifier whose own is `ahead`. */
+export const Challenge = struct({ nonce: Hash, time, ahead: time });
+export type Challenge = Decoded<typeof Challenge>;
 
 /** What a section's table says of a key. */
 export const TableEntry = struct({ prefix: Prefix, generation: uint, id: Hash, birth: time });
@@ -215,6 +224,8 @@ export const linkDigest = (network: Network, link: Link): Hex => digest(network.
 
 export const checkpointDigest = (network: Network, checkpoint: Checkpoint): Hex => digest(network.id, "checkpoint", Ref, checkpoint.for);
 
+export const challengeDigest = (network: Network, challenge: Challenge): Hex => digest(network.id, "challenge", Challenge, challenge);
+
 export const tableDigest = (network: Network, table: TableCertificate): Hex => digest(network.id, "table", struct(tableStatement), table);
 
 export function vouchDigest(network: Network, vouch: Vouch): Hex {
@@ -224,7 +235,7 @@ export function vouchDigest(network: Network, vouch: Vouch): Hex {
 export function firstKey(network: Network): NamedKey {
   const { founded, founders } = network;
   const [roster, census] = [founders.members.map(({ key }) => key), censusDigest(network, founders)];
-  return named(network, { prefix: "", generation: 0n, birth: founded, roster, census, root: zeros, origins: [], pledge: undefined });
+  return named(network, { prefix: "", generation: 0n, birth: founded, roster, census, root: zeros, origins: [], pledge: undefined, reckoned: founded, debts: [] });
 }
 
 /** Whether a link of some kind may succeed a key. */
@@ -258,10 +269,10 @@ const rosterAfter = (parent: Key, diff: Diff) => [...diff.kept.map((seat) => par
 
 /** What a valid link makes of its parent. That of an absorption is not a whole key yet. */
 function successors(network: Network, parent: Key, link: Link): Key[] {
-  const { kind, birth, roots, diffs } = link.statement;
+  const { kind, birth, roots, diffs, debts } = link.statement;
   const origin = linkDigest(network, link);
   const pledge = kind === "ask" || kind === "accept" ? { digest: origin, absorbs: kind === "accept" } : parent.pledge;
-  const child = { ...parent, generation: parent.generation + 1n, birth, origins: [origin], pledge };
+  const child = { ...parent, generation: parent.generation + 1n, birth, origins: [origin], pledge, reckoned: parent.birth, debts };
   if (kind === "renew") return [{ ...child, root: roots[0]! }];
   return diffs.map((diff, bit) => ({
     ...child,

@@ -9,7 +9,7 @@ import { atMost, bytes, type Decoded, digest, encode, Hash, type Hex, list, must
 const maxNodes = 1024;
 
 // Text stays bytes, since it is hashed and need not be UTF-8.
-export const Node = struct({ key: Hash, endpoint: bytes(128), api: bytes(128), address: Hash });
+export const Node = struct({ key: Hash, endpoint: bytes(128), api: bytes(128), address: Hash, expires: time });
 export type Node = Decoded<typeof Node>;
 
 export const Census = struct({ members: list(Node, 32), reserves: list(Node, maxNodes) });
@@ -17,8 +17,8 @@ export type Census = Decoded<typeof Census>;
 
 const small = atMost(64);
 export const Params = struct({
-  lifetime: uint, renewal: uint, grace: uint, skew: uint, silence: uint, batch: uint,
-  min_seats: small, max_seats: small, split_seats: small, difficulty: small,
+  lifetime: uint, renewal: uint, grace: uint, skew: uint, silence: uint, batch: uint, keep: uint,
+  min_seats: small, max_seats: small, split_seats: small,
 });
 
 const Founding = struct({ name: bytes(Infinity), params: Params, founded: time, founders: Census, first: Terms });
@@ -34,6 +34,8 @@ export interface Network {
   lifetime: number;
   grace: number;
   skew: number;
+  /** The longest that unread mail is kept after its stream has closed, or 0 for until it is acknowledged. */
+  keep: number;
   maxSeats: number;
 }
 
@@ -58,6 +60,7 @@ export function parseNetwork(text: string): Network {
     lifetime: Number(params.lifetime) / 1e6,
     grace: Number(params.grace) / 1e6,
     skew: Number(params.skew) / 1e6,
+    keep: Number(params.keep) / 1e6,
     maxSeats: params.max_seats,
   };
   return later.reduce((network, revision) => revise(network, revision)!, founding); // there is no rival, since the numbers are in order
@@ -71,7 +74,7 @@ function fields<N extends string>(value: unknown, ...names: N[]): Record<N, any>
 
 function parseFounder(value: unknown): Node {
   const { key, endpoint, api = "", address } = fields(value, "key", "endpoint", "api", "address");
-  return { key: key.toLowerCase(), endpoint: utf8(endpoint), api: utf8(api), address: address.toLowerCase() };
+  return { key: key.toLowerCase(), endpoint: utf8(endpoint), api: utf8(api), address: address.toLowerCase(), expires: 0 };
 }
 
 function parseRevision(value: unknown, index: number): Revision {
@@ -99,9 +102,9 @@ function parseSignature(value: unknown): Revision["signatures"][0] {
 }
 
 function parseParams(value: unknown): Decoded<typeof Params> {
-  const durations = ["lifetime", "renewal", "grace", "skew", "silence", "batch"] as const;
-  const params = fields(value, ...durations, "min_seats", "max_seats", "split_seats", "difficulty");
-  return { ...params, ...Object.fromEntries(durations.map((name) => [name, nanoseconds(params[name])])) };
+  const durations = ["lifetime", "renewal", "grace", "skew", "silence", "batch", "keep"] as const;
+  const params = fields(value, ...durations, "min_seats", "max_seats", "split_seats");
+  return { ...params, ...Object.fromEntries(durations.map((name) => [name, nanoseconds(params[name] ?? (name === "keep" ? "0s" : ""))])) };
 }
 
 const units: Record<string, number> = { h: 3600e9, m: 60e9, s: 1e9, ms: 1e6, us: 1e3, µs: 1e3, ns: 1 };

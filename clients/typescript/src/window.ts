@@ -55,13 +55,17 @@ export class Window {
   }
 
   /** A stream that waits for a reason of its own must not hold up those to other destinations. */
-  waiting(member: Hex, full: boolean): void {
-    this.told.set(member, performance.now());
+  waiting(full: boolean): void {
     if (full) this.full();
     else if (this.open.size >= this.size) this.resize(this.size + 1);
   }
 
-  /** How many members have lately said to wait. */
+  /** Remembers members whose word that the section is full has been borne out by a wait. */
+  believe(members: Iterable<Hex>): void {
+    for (const member of members) this.told.set(member, performance.now());
+  }
+
+  /** How many members have lately said that the section is full. */
   tellers(): number {
     for (const [member, at] of this.told) if (performance.now() - at > toldFor) this.told.delete(member);
     return this.told.size;

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Identity } from "../src/identity.js";
 import { checkRun } from "../src/inbox.js";
-import { type Ack, ackDigest, type Attestation, type Message, type Position, positionOf, start } from "../src/mail.js";
+import { type Ack, ackDigest, type Attestation, type Message, onlyDevice, type Position, positionOf, start } from "../src/mail.js";
 import { checkCertificate } from "../src/quorum.js";
 import { InvalidError, utf8, zeros } from "../src/wire.js";
 
@@ -12,7 +12,7 @@ const network = zeros;
 const [alice, bob, mallory] = [new Identity(), new Identity(), new Identity()];
 
 test("a member may skip only what the reader acknowledged", () => {
-  const stream = { sender: alice.key, recipient: bob.address, nonce: "00".repeat(8) };
+  const stream = { sender: alice.key, recipient: bob.address, nonce: "00".repeat(8), closes: 0, before: 0, keep: 0 };
   const positions = [start];
   const messages = ["one", "two", "three"].map((text): Message => {
     const message = { stream, after: positions.at(-1)!, payload: utf8(text) };
@@ -20,13 +20,15 @@ test("a member may skip only what the reader acknowledged", () => {
     return { ...message, signature: alice.sign(positions.at(-1)!.hash) };
   });
   const attestation = { claim: { stream, position: positions[3] } } as Attestation;
-  const ack = (by: Identity, position: Position): Ack => ({ stream, position, recipient: by.key, signature: by.sign(ackDigest(network, { stream, position })) });
+  const ack = (by: Identity, position: Position): Ack => ({ stream, position, recipient: by.key, signature: by.sign(ackDigest(network, { stream, position, device: onlyDevice })), device: onlyDevice, others: [] });
   const serve = (served: Message[], ack?: Ack) => () => checkRun(network, { messages: served, later: [], attestation, ack }, start);
 
   assert.deepEqual(serve(messages)(), positions.slice(1));
   assert.deepEqual(serve(messages.slice(2), ack(bob, positions[2]!))(), positions.slice(3));
   assert.throws(serve(messages.slice(2)), /skips mail/);
   assert.throws(serve(messages.slice(2), ack(bob, positions[1]!)), /skips mail/);
+  assert.throws(serve(messages.slice(2), ack(bob, { number: 1000n, hash: zeros })), /skips mail/);
+  assert.throws(serve(messages.slice(2), ack(bob, { number: 2n, hash: zeros })), /skips mail/);
   assert.throws(serve(messages.slice(2), ack(mallory, positions[2]!)), /not the recipient's/);
   assert.throws(serve(messages.slice(2), { ...ack(mallory, positions[2]!), recipient: bob.key }), /signature is wrong/);
   assert.throws(serve([messages[0]!, messages[2]!]), /not consecutive/);

@@ -2,18 +2,20 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { base64, base64nopad } from "@scure/base";
-import type { Identity } from "../src/identity.js";
-import { Attestation, Message, positionOf } from "../src/mail.js";
-import { Outbox } from "../src/outbox.js";
+import { concatBytes } from "@noble/hashes/utils.js";
+import { base64, base64nopad, hex } from "@scure/base";
+import { Identity } from "../src/identity.js";
+import { Attestation, Ending, Message, positionOf } from "../src/mail.js";
+import { NoReceiptError, Outbox } from "../src/outbox.js";
 import { Section } from "../src/section.js";
 import { memoryStore } from "../src/store.js";
 import { maxOpen, Window } from "../src/window.js";
-import { decode, encode, utf8, zeros } from "../src/wire.js";
+import { decode, digest, encode, Hash, hash, utf8, zeros } from "../src/wire.js";
 
 const signature = zeros + zeros;
 /** Eight of these may be hostile. */
-const roster = [...Array(25).keys()].map(String);
+const members = Array.from({ length: 25 }, () => new Identity());
+const roster = members.map(({ key }) => key);
 const settle = () => new Promise((resolve) => setImmediate(resolve));
 
 /** One Send, which stays open until the test answers it. */
@@ -21,7 +23,7 @@ class Call {
   private controller!: ReadableStreamDefaultController<Uint8Array>;
   readonly body = new ReadableStream<Uint8Array>({ start: (controller) => void (this.controller = controller) });
 
-  constructor(readonly member: string, readonly message: Message, readonly signal: AbortSignal) {
+  constructor(readonly member: string, readonly message: Message, readonly signal: AbortSignal, private readonly fields: string[]) {
     signal.addEventListener("abort", () => this.controller.error(signal.reason));
   }
 
@@ -32,9 +34,14 @@ class Call {
   }
 
   attest(box: "outbox" | "inbox"): Promise<void> {
-    const claim = { box, stream: this.message.stream, position: positionOf(zeros, this.message), full: false };
+    const claim = { box, stream: this.message.stream, position: positionOf(zeros, this.message), full: false, crowded: false };
     const attestation = encode(Attestation, { claim, key: { prefix: "", generation: 0n, id: zeros }, path: [], certificate: { signers: [0], joint: false, signatures: [signature] } });
     return this.say({ [box === "outbox" ? "accepted" : "delivered"]: { attestation: base64.encode(attestation) } });
+  }
+
+  end(ending: string, signer = members[Number(this.member.slice("member".length))]!): Promise<void> {
+    const transcript = [...this.fields, ending].reduce((sum, field) => hash(concatBytes(hex.decode(sum), base64.decode(field))), zeros);
+    return this.say({ ended: { ending, signature: base64.encode(hex.decode(signer.sign(digest(zeros, "ended", Hash, transcript)))) } });
   }
 
   refuseAsOverloaded(): Promise<void> {
@@ -47,18 +54,18 @@ function rig(t: TestContext) {
   const calls: Call[] = [];
   t.mock.method(globalThis, "fetch", async (url: string, { body, signal }: { body: Uint8Array; signal: AbortSignal }) => {
     signal.throwIfAborted();
-    const { messages } = JSON.parse(new TextDecoder().decode(body.subarray(5)));
-    calls.push(new Call(new URL(url).host, decode(Message, base64.decode(messages[0])), signal));
+    const { known, messages } = JSON.parse(new TextDecoder().decode(body.subarray(5)));
+    calls.push(new Call(new URL(url).host, decode(Message, base64.decode(messages[0])), signal, [known, ...messages]));
     return new Response(calls.at(-1)!.body);
   });
   const closer = new AbortController();
   t.after(() => closer.abort());
   const section: Section = Object.assign(Object.create(Section.prototype), {
-    around: { network: { id: zeros }, store: memoryStore(), onTrouble() {}, closed: closer.signal },
-    verifier: { home: { roster }, head: () => ({ prefix: "" }), known: () => ({ scope: "", heads: [], tips: [] }) },
+    around: { network: { id: zeros, lifetime: 6 * 3_600_000 }, store: memoryStore(), onTrouble() {}, closed: closer.signal },
+    verifier: { home: { roster, birth: 0 }, head: () => ({ prefix: "" }), known: () => ({ scope: "", heads: [], tips: [] }) },
     turn: 0,
     current: () => true,
-    members: () => roster.map((key) => ({ key, api: `http://member${key}` })),
+    members: () => roster.map((key, seat) => ({ key, api: `http://member${seat}` })),
     find: async () => {},
     verify: async () => {},
   });
@@ -67,6 +74,7 @@ function rig(t: TestContext) {
   let streams = 0;
   return {
     calls,
+    outbox: () => new Outbox(section, window, identity, zeros, new Map()),
     /** The streams of the calls so far, by their place in the backlog. */
     offered: () => calls.map(({ message }) => parseInt(message.stream.recipient, 16)),
     /** Sends a message on each of some new streams. */
@@ -207,4 +215,35 @@ test("a member that repeats an acceptance gains no time", async (t) => {
   await calls[0]!.say({ waiting: {} });
   await wait(1_000);
   assert.equal(calls.length, 3);
+});
+
+test("nobody on the path can say that a stream has ended", async (t) => {
+  const { calls, outbox, wait } = rig(t);
+  let outcome: unknown;
+  outbox().send(zeros, new Uint8Array(), { raw: true }).catch((error) => (outcome = error));
+  for (let at = 0; at < roster.length && !outcome; at++) {
+    while (!calls[at] && !outcome) await wait(100);
+    await calls[at]?.end(base64.encode(encode(Ending, { head: positionOf(zeros, calls[0]!.message), settled: true })), new Identity());
+  }
+  assert.equal(outcome, undefined);
+});
+
+test("it believes where a stream has ended once more than a third say so, and signs only the rest again", async (t) => {
+  const { calls, outbox, wait } = rig(t);
+  const sender = outbox();
+  const [first, second] = [0, 1].map(() => sender.send(zeros, new Uint8Array(), { raw: true }).catch((error) => error));
+  await wait(100);
+  const { message } = calls[0]!;
+  const ending = base64.encode(encode(Ending, { head: positionOf(zeros, message), settled: true }));
+  for (let at = 0; at < 9; at++) {
+    while (!calls[at]) await wait(100);
+    assert.deepEqual(calls[at]!.message, message);
+    await calls[at]!.end(ending);
+  }
+  assert.ok((await first) instanceof NoReceiptError);
+  await wait(100);
+  const again = calls.at(-1)!;
+  assert.deepEqual([again.message.stream.before, again.message.after.number], [1, 0n]);
+  await again.attest("inbox");
+  assert.equal((await second).receipt.attestation.claim.stream.before, 1);
 });

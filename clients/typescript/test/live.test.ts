@@ -7,10 +7,12 @@ import { base64 } from "@scure/base";
 import * as api from "../src/api.js";
 import { directoryStore } from "../src/directory.js";
 import { Dossier } from "../src/dossier.js";
-import { Client, decode, encode, Identity, IncompleteError, InvalidError, type Mail, maxPlaintext, type Network, type Options, parseIdentity, parseNetwork, verifyReceiptFile } from "../src/index.js";
+import { Client, decode, encode, Identity, IncompleteError, InvalidError, keptUntil, type Mail, maxPlaintext, type Network, type Options, parseIdentity, parseNetwork, verifyReceiptFile } from "../src/index.js";
+import { seal } from "../src/identity.js";
+import { Message, Place, positionOf, seconds, start } from "../src/mail.js";
 import { addressOf, contains } from "../src/prefix.js";
 import { Section } from "../src/section.js";
-import { memoryStore } from "../src/store.js";
+import { memoryStore, sortable } from "../src/store.js";
 import { startNetwork } from "./network.js";
 
 const text = (mail: Mail) => new TextDecoder().decode(mail.data);
@@ -60,6 +62,57 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
   });
   after(() => local.stop());
 
+  /** A store as a client left it that had signed some messages, and sent none, in a stream that closes after some minutes. */
+  async function leftWith(from: Identity, to: Identity, minutes: number, ...texts: string[]) {
+    const store = memoryStore();
+    const stream = { sender: from.key, recipient: to.address, nonce: "01".repeat(8), closes: seconds(Date.now() + minutes * 60_000), before: 0, keep: 0 };
+    await store.put(`stream-${to.address}`, encode(Place, { stream, position: start }));
+    let after = start;
+    for (const [at, text] of texts.entries()) {
+      const [data, place] = [new TextEncoder().encode(text), { stream, position: after }];
+      const unsigned = { stream, after, payload: await seal(network.id, place, to.key, data, from.sealSeed(network.id, place, data)) };
+      after = positionOf(network.id, unsigned);
+      await store.put(`message-${to.address}${stream.nonce}-${sortable(at)}`, encode(Message, { ...unsigned, signature: from.sign(after.hash) }));
+    }
+    return store;
+  }
+
+  for (const forwarded of [false, true]) {
+    test(`messages whose stream closed without them are signed again${forwarded ? ", through a forwarder" : ""}`, async (t) => {
+      const [alice, bob] = [identityIn("0"), identityIn("1")];
+      const sender = await open(t, alice, { store: await leftWith(alice, bob, -600, "one", "two"), via: forwarded ? local.up.nodes[3] : undefined });
+      await sender.send(bob.toString(), "three");
+      const all = await drain(await open(t, bob));
+      assert.deepEqual(all.map(text), ["one", "two", "three"]);
+      assert.ok(all.every(({ encrypted }) => encrypted));
+    });
+  }
+
+  test("after a week the outcome is unknown, and nothing is signed again", async (t) => {
+    const [alice, bob] = [identityIn("0"), identityIn("1")];
+    const sender = await open(t, alice, { store: await leftWith(alice, bob, -8 * 24 * 60, "one") });
+    await assert.rejects(sender.flush(), { reason: "forgotten" });
+    await sender.send(bob.toString(), "two");
+    assert.deepEqual((await drain(await open(t, bob))).map(text), ["two"]);
+  });
+
+  test("an idle sender goes on in the next stream, which is read and acknowledged after the last", async (t) => {
+    const [alice, bob] = [identityIn("0"), identityIn("1")];
+    const sender = await open(t, alice, { store: await leftWith(alice, bob, 2, "one") });
+    await sender.flush();
+    const { receipt } = await sender.send(bob.toString(), "two");
+    assert.equal(receipt.attestation.claim.stream.before, 1);
+    const both = await drain(await open(t, bob));
+    assert.deepEqual(both.map(text), ["one", "two"]);
+    await both[0]!.acknowledge();
+    await sleep(4_000); // until every member has heard
+    for await (const mail of (await open(t, bob)).receive()) {
+      assert.deepEqual([text(mail), mail.missed], ["two", 1]);
+      break;
+    }
+    assert.deepEqual((await drain(await open(t, bob))).map(text), ["two"]);
+  });
+
   test("through a forwarder, a member's own word counts only if it is signed", async (t) => {
     const [alice, bob] = [identityIn("0"), identityIn("1")];
     const via = local.up.nodes[3];
@@ -75,11 +128,69 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     const { section } = (await (await fetch(`${via}/lanternet.v1.NodeService/Status?encoding=json&message={}`)).json()) as any;
     const owner = identityIn(section.prefix);
     const member = api.via(local.up.nodes[4], network.id, owner.address, section.members[0].key);
-    const message = { stream: { sender: owner.key, recipient: bob.address, nonce: "00".repeat(8) }, after: { number: 0n, hash: "00".repeat(32) }, payload: new Uint8Array(1), signature: "00".repeat(64) };
-    const hand = () => api.send(member, [message], { scope: "", heads: [], tips: [] }, t.signal).next();
+    const message = { stream: { sender: owner.key, recipient: bob.address, nonce: "00".repeat(8), closes: Math.floor(Date.now() / 1000) + 3600, before: 0, keep: 0 }, after: { number: 0n, hash: "00".repeat(32) }, payload: new Uint8Array(1), signature: "00".repeat(64) };
+    const hand = () => api.send(network.id, member, [message], { scope: "", heads: [], tips: [] }, t.signal).next();
     await assert.rejects(hand(), { reason: "signature" });
     lieOnce(t, "Send", "signature");
     await assert.rejects(hand(), /has not signed/);
+  });
+
+  test("a client whose clock was far ahead recovers, on the anchors' word", async (t) => {
+    const [alice, bob, store] = [identityIn("0"), identityIn("1"), memoryStore()];
+    const right = Date.now;
+    const wrong = t.mock.method(Date, "now", () => right() + 1000 * 3_600_000);
+    await assert.rejects(open(t, alice, { store }));
+    wrong.mock.restore();
+    await (await open(t, alice, { store })).send(bob.toString(), "hello");
+  });
+
+  test("each of two devices gets all the mail, which is dropped once both have acknowledged it", async (t) => {
+    const [alice, bob] = [identityIn("0"), identityIn("1")];
+    const sender = await open(t, alice);
+    const [phone, laptop] = [await open(t, bob, { device: { number: 1, of: 2 } }), await open(t, bob, { device: { number: 2, of: 2 }, via: local.up.nodes[3] })];
+    for (const word of ["one", "two"]) await sender.send(bob.toString(), word);
+    await (await drain(phone)).at(-1)!.acknowledge();
+    await sender.send(bob.toString(), "three");
+    assert.deepEqual((await drain(phone)).map(text), ["three"]);
+    const all = await drain(laptop);
+    assert.deepEqual(all.map((mail) => [text(mail), mail.missed]), [["one", 0], ["two", 0], ["three", 0]]);
+    await all.at(-1)!.acknowledge();
+    while ((await laptop.mailbox()).unread[0]!.messages !== 1) await sleep(200);
+    // A third that nobody was told of takes the two devices' word together for what it has missed.
+    const late = await drain(await open(t, bob));
+    assert.ok(late.map(text).join() === "three" ? late[0]!.missed === 2 : late.length === 3);
+  });
+
+  test("a receipt states how long its message is kept, and a change of that keeps the order", async (t) => {
+    const [alice, bob, store] = [identityIn("0"), identityIn("1"), memoryStore()];
+    const first = await open(t, alice, { store, keep: 3_600_000 });
+    const until = keptUntil(network, (await first.send(bob.toString(), "brief")).receipt)!;
+    assert.ok(Math.abs(until.getTime() - Date.now() - 2 * 3_600_000) < 3_600_000);
+    const left = first.send(bob.toString(), "left behind").catch(() => {});
+    await Promise.all([first.close(), left]);
+    const second = await open(t, alice, { store });
+    const deliveries = await Promise.all(["lasting", "too"].map((word) => second.send(bob.toString(), word)));
+    assert.deepEqual(deliveries.map(({ receipt }) => keptUntil(network, receipt)), [undefined, undefined]);
+    assert.deepEqual((await drain(await open(t, bob))).map(text), ["brief", "left behind", "lasting", "too"]);
+  });
+
+  test("a recipient blocks a sender, and discards mail that it has not read", async (t) => {
+    const [pest, stranger, friend, bob] = [identityIn("0"), identityIn("0"), identityIn("0"), identityIn("1")];
+    for (const from of [pest, stranger, friend]) await (await open(t, from)).send(bob.toString(), from === friend ? "hello" : "spam");
+    const reader = await open(t, bob);
+    await reader.block(pest.toString());
+    await reader.allow(friend.toString());
+    await reader.discard((from) => from === stranger.toString());
+    const settled = async (want: object) => {
+      while (JSON.stringify(await reader.mailbox()) !== JSON.stringify(want)) await sleep(200);
+    };
+    const unread = [{ from: friend.toString(), messages: 1, bytes: 257 }];
+    await settled({ unread, blocked: [pest.toString()], allowed: [friend.toString()] });
+    await (await open(t, pest)).send(bob.toString(), "before its section has heard");
+    assert.ok(!(await drain(reader)).map(text).includes("before its section has heard"));
+    await reader.discard((from) => from === pest.toString());
+    await reader.reset(pest.toString());
+    await settled({ unread, blocked: [], allowed: [friend.toString()] });
   });
 
   test("a second device is told of the mail that the first has acknowledged", async (t) => {
@@ -175,6 +286,19 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     const alice = await open(t, identityIn("0"));
     await Promise.all(Array.from({ length: 20 }, () => alice.send(`${new Identity()}`, "hello")));
     assert.deepEqual(warned.mock.calls.map(({ arguments: [warning] }) => String(warning)), []);
+  });
+
+  test("acknowledgements in quick succession share calls, and closing passes on the last", async (t) => {
+    const [alice, bob] = [await open(t, identityIn("0")), await open(t, identityIn("1"))];
+    await Promise.all([...Array(20).keys()].map((n) => alice.send(`${bob.identity}`, `${n}`)));
+    const letters = await drain(bob);
+    const calls = t.mock.method(globalThis, "fetch");
+    for (const mail of letters) await mail.acknowledge();
+    await bob.close();
+    assert.ok(calls.mock.calls.filter(({ arguments: [url] }) => String(url).endsWith("/Acknowledge")).length <= 2);
+    calls.mock.restore();
+    const forgetful = await open(t, bob.identity);
+    while ((await drain(forgetful)).length > 0) await sleep(100);
   });
 
   test("mail stays until it is acknowledged", async (t) => {

@@ -9,7 +9,7 @@ import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
-const program = fileURLToPath(new URL("../../../../bin/lanternet", import.meta.url));
+export const program = fileURLToPath(new URL("../../../../bin/lanternet", import.meta.url));
 
 export async function startNetwork(nodes: number) {
   const dir = await mkdtemp(join(tmpdir(), "lanternet-"));

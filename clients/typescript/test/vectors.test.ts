@@ -5,6 +5,7 @@ import { hex } from "@scure/base";
 import * as chain from "../src/chain.js";
 import { formatIdentity, Identity, parseIdentity, seal } from "../src/identity.js";
 import * as mail from "../src/mail.js";
+import { mergeMoves, Move, moveDigest, Moves } from "../src/move.js";
 import { Census, Params, parseNetwork } from "../src/network.js";
 import { Prefix } from "../src/prefix.js";
 import { Certificate, Roster, signedBy, signedJointly, soundKey } from "../src/quorum.js";
@@ -14,7 +15,7 @@ import { bytes, type Codec, decode, encode, InvalidError, uint, utf8 } from "../
 
 const vectors = (name: string) => JSON.parse(readFileSync(new URL(`../../../../testdata/vectors/${name}.json`, import.meta.url), "utf8"));
 
-const codecs = { ...chain, ...mail, uint, Prefix, Params, Revision, Census, Roster, Certificate, URL: bytes(Infinity) } as unknown as Record<string, Codec<any>>;
+const codecs = { ...chain, ...mail, uint, Prefix, Params, Revision, Census, Move, Moves, Roster, Certificate, URL: bytes(Infinity) } as unknown as Record<string, Codec<any>>;
 const read = ({ type, bytes }: { type: string; bytes: string }) => decode(codecs[type]!, hex.decode(bytes));
 
 describe("encoding", () => {
@@ -22,6 +23,7 @@ describe("encoding", () => {
   const network = parseNetwork(JSON.stringify(golden.network));
   const digests: Record<string, (value: any) => string> = {
     Census: (census) => chain.censusDigest(network, census),
+    Move: (move) => moveDigest(network, move),
     Key: (key) => chain.named(network, key).id,
     Link: (link) => chain.linkDigest(network, link),
     Vouch: (vouch) => chain.vouchDigest(network, vouch),
@@ -55,6 +57,16 @@ describe("encoding", () => {
       if (value.digest) assert.equal(digests[value.type]!(read(value)), value.digest);
     });
   }
+
+  test("a move counts only if it is signed, for the listing, and the highest", () => {
+    const move: Move = read(golden.values.find(({ type }: { type: string }) => type === "Move"));
+    const { founders } = network;
+    const [lower, higher] = [-1n, 1n].map((by) => ({ ...move, number: move.number + by })) as [Move, Move];
+    assert.deepEqual(mergeMoves(network, founders, [lower], [higher, move]), [move]); // the higher is forged
+    assert.deepEqual(mergeMoves(network, founders, [higher], [move]), [higher]);
+    const relisted = { ...founders, members: founders.members.map((member) => ({ ...member, api: move.api })) };
+    assert.deepEqual(mergeMoves(network, relisted, [move], [move]), []);
+  });
 
   test("the links make the keys", () => {
     const keys = [chain.firstKey(network)];
@@ -95,39 +107,21 @@ describe("attacks", () => {
   const attacks = vectors("attacks");
   const network = parseNetwork(JSON.stringify(attacks.network));
 
-  test("only the anchors' checkpoint undoes a jump of the clock", () => {
-    const step = attacks.scenarios.find(({ name }: any) => name === "a start at a checkpoint").steps[0];
-    const proof: chain.Proof = read(step);
+  test("a verifier asks about its clock only if that is behind, and a key has expired", () => {
     const verifier = new Verifier(network, attacks.home);
     for (const each of attacks.setup) verdict(verifier, each);
-    verifier.stranded(step.now + 1000 * 3_600_000);
-    assert.equal(verifier.take(step.now, proof), "missing");
-
-    const forged = { ...proof.checkpoint!, certificate: proof.links[0]!.certificate };
-    assert.ok(!verifier.rewind(step.now, { ...proof, checkpoint: forged }));
-    assert.ok(!verifier.rewind(step.now, { ...proof, checkpoint: undefined }));
-    assert.ok(!verifier.rewind(step.now + network.lifetime, proof), "the key has expired");
-    assert.ok(!verifier.rewind(step.now - network.lifetime, proof), "the key is not yet born");
-    assert.ok(verifier.rewind(step.now, proof));
-    assert.equal(verifier.take(step.now, proof), "accepted");
-
-    verifier.stranded(step.now + 1000 * 3_600_000);
-    assert.ok(!verifier.rewind(step.now, proof), "a later key has been accepted");
-  });
-
-  test("a checkpoint for a key that has not expired sets no clock back", () => {
-    const step = attacks.scenarios.find(({ name }: any) => name === "a start at a checkpoint").steps[0];
-    const proof: chain.Proof = { ...read(step), links: [] };
-    const verifier = new Verifier(network, attacks.home);
-    for (const each of attacks.setup) verdict(verifier, each);
-    assert.equal(verifier.take(step.now + 2 * network.skew, proof), "accepted");
-    assert.ok(!verifier.rewind(step.now, proof));
+    const { now } = attacks.setup.at(-1);
+    const ask = (at: number) => verifier.challenge(at, attacks.home, "00".repeat(32));
+    assert.equal(ask(now - 2 * network.skew), undefined);
+    assert.equal(ask(now + network.lifetime), undefined);
+    assert.equal(ask(now)?.ahead, now + network.lifetime);
   });
 
   function verdict(verifier: Verifier, step: any): string {
     try {
       const value = read(step);
-      if (step.type === "Proof") return verifier.offer(step.now, value).at(-1)!;
+      if (step.type === "Proof") return verifier.take(step.now, value);
+      else if (step.type === "Checkpoint") return verifier.rewind(step.now, read({ type: "Challenge", bytes: step.challenge }), value) ? "accepted" : "invalid";
       else if (step.type === "Revision") return verifier.revise([value]);
       else if (step.type === "Ref") verifier.lookup(step.now, value);
       else if (step.type === "Attestation") mail.verifyForReading(verifier, step.now, value);

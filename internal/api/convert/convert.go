@@ -150,6 +150,9 @@ func DecodeSendResponse(d *Decoder, response *pb.SendResponse) call.Event {
 	if waiting := response.GetWaiting(); waiting != nil {
 		return call.Waiting{Full: waiting.GetFull()}
 	}
+	if ended := response.GetEnded(); ended != nil {
+		return Decode[call.Ended](d, ended.GetEnding())
+	}
 	if accepted := response.GetAccepted(); accepted != nil {
 		return call.Accepted{Attestation: Decode[mail.Attestation](d, accepted.GetAttestation())}
 	}
@@ -239,13 +242,21 @@ func describeContact(contact chain.Contact) *pb.Contact {
 	return &pb.Contact{Key: contact.Key.String(), Api: strings.ToValidUTF8(contact.API, "?")}
 }
 
+// EncodeMoves returns nothing if there are none.
+func EncodeMoves(moves chain.Moves) []byte {
+	if len(moves) == 0 {
+		return nil
+	}
+	return wire.Encode(&moves)
+}
+
 // DescribeSection returns the readable form of a key and its census, which may be nil.
-func DescribeSection(key chain.Ref, census *chain.Census) *pb.Section {
+func DescribeSection(key chain.Ref, census *chain.Census, moves chain.Moves) *pb.Section {
 	section := &pb.Section{Prefix: key.Prefix.String(), Generation: key.Generation, Id: key.ID.String()}
 	if census == nil {
 		return section
 	}
-	for _, member := range census.Members {
+	for _, member := range moves.Apply(census.Members) {
 		section.Members = append(section.Members, describeContact(member.Contact))
 	}
 	for _, reserve := range census.Reserves {
@@ -257,12 +268,18 @@ func DescribeSection(key chain.Ref, census *chain.Census) *pb.Section {
 // EncodeStatus returns a status, both canonical and readable.
 func EncodeStatus(s *call.Status) *pb.StatusResponse {
 	response := &pb.StatusResponse{
-		Stage: string(s.Stage), Contact: describeContact(s.Node.Contact), Section: DescribeSection(s.Ref, &s.Census),
+		Stage: string(s.Stage), Contact: describeContact(s.Node.Contact), Section: DescribeSection(s.Ref, &s.Census, s.Moves),
 		Expiry: timestamppb.New(s.Expiry), Held: uint64(s.Held), OldestHeld: durationpb.New(s.OldestHeld), Lag: durationpb.New(s.Lag),
-		Down: uint32(s.Down), StoredBytes: s.Bytes, Counters: map[string]uint64{},
+		Down: uint32(s.Down), StoredBytes: s.Bytes, StoredBoxes: uint64(s.Boxes), Counters: map[string]uint64{},
 		Node: wire.Encode(&s.Node), Key: wire.Encode(&s.Key), Ref: wire.Encode(&s.Ref), Census: wire.Encode(&s.Census),
 		Neighbours: EncodeAll(s.Neighbours), Renewal: EncodeOptional(s.Renewal), Leader: s.Leader[:],
-		Revision: wire.Encode(&s.Revision), RivalRevisions: EncodeAll(s.RivalRevisions), Wire: uint32(s.Wire),
+		Revision: wire.Encode(&s.Revision), RivalRevisions: EncodeAll(s.RivalRevisions), Wire: uint32(s.Wire), Moves: EncodeMoves(s.Moves),
+		Admission: &pb.Admission{
+			Awaits: string(s.Admission.Awaits), Wait: durationpb.New(s.Admission.Wait), Anchors: uint32(s.Admission.Anchors), Needed: uint32(s.Admission.Needed),
+		},
+	}
+	if !s.Admission.Expires.IsZero() {
+		response.Admission.Expires = timestamppb.New(s.Admission.Expires)
 	}
 	for _, fork := range s.Forks {
 		response.Forks = append(response.Forks, wire.Encode(fork))
@@ -277,13 +294,18 @@ func EncodeStatus(s *call.Status) *pb.StatusResponse {
 func DecodeStatus(d *Decoder, response *pb.StatusResponse) call.Status {
 	s := call.Status{
 		Stage: call.Stage(response.GetStage()), Expiry: response.GetExpiry().AsTime(),
-		Held: int(response.GetHeld()), OldestHeld: response.GetOldestHeld().AsDuration(), Bytes: response.GetStoredBytes(),
+		Held: int(response.GetHeld()), OldestHeld: response.GetOldestHeld().AsDuration(), Bytes: response.GetStoredBytes(), Boxes: int(response.GetStoredBoxes()),
 		Lag: response.GetLag().AsDuration(), Down: int(response.GetDown()), Leader: DecodeOrZero[quorum.PublicKey](d, response.GetLeader()),
 		Node: Decode[chain.Node](d, response.GetNode()), Key: Decode[chain.Key](d, response.GetKey()),
 		Ref: Decode[chain.Ref](d, response.GetRef()), Census: Decode[chain.Census](d, response.GetCensus()),
 		Neighbours: DecodeAll[chain.Ref](d, response.GetNeighbours()), Renewal: DecodeOptional[chain.Ref](d, response.GetRenewal()),
 		Revision: Decode[chain.Terms](d, response.GetRevision()), RivalRevisions: DecodeAll[chain.Revision](d, response.GetRivalRevisions()),
-		Wire: int(response.GetWire()),
+		Wire: int(response.GetWire()), Moves: DecodeOrZero[chain.Moves](d, response.GetMoves()),
+	}
+	a := response.GetAdmission()
+	s.Admission = call.Admission{Awaits: call.Awaited(a.GetAwaits()), Wait: a.GetWait().AsDuration(), Anchors: int(a.GetAnchors()), Needed: int(a.GetNeeded())}
+	if a.GetExpires() != nil {
+		s.Admission.Expires = a.GetExpires().AsTime()
 	}
 	for _, fork := range DecodeAll[chain.Fork](d, response.GetForks()) {
 		s.Forks = append(s.Forks, &fork)

@@ -9,8 +9,9 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// Two answers are one member's bare word: a refusal of messages, and that a reader has caught up. A client believes them
+// Three answers are one member's bare word: a refusal of messages, where a stream has ended, and that a reader has caught up. A client believes them
 // from enough members, and a forwarder speaks for all. So in a forwarded call the member signs them, with all that led to them.
+// It signs where a stream has ended in a direct call too.
 
 // Transcript is a running hash of the fields of a call.
 type Transcript struct{ sum quorum.Hash }
@@ -26,16 +27,27 @@ func (t *Transcript) add(fields ...[]byte) {
 
 // RefusalDigest is what a member signs to refuse a Send.
 func RefusalDigest(n *chain.Network, request *pb.SendRequest, reason pb.Reason) quorum.Hash {
-	var t Transcript
+	return n.Digest("refused", &sendTranscript(request).sum, wire.Func(func(c *wire.Coder) { c.Uint(new(uint64(reason))) }))
+}
+
+// EndedDigest is what a member signs to say where the stream of a Send has ended.
+func EndedDigest(n *chain.Network, request *pb.SendRequest, ended *pb.Ended) quorum.Hash {
+	t := sendTranscript(request)
+	t.add(ended.GetEnding())
+	return n.Digest("ended", &t.sum)
+}
+
+func sendTranscript(request *pb.SendRequest) *Transcript {
+	t := new(Transcript)
 	t.add(request.GetKnown())
 	t.add(request.GetMessages()...)
-	return n.Digest("refused", &t.sum, wire.Func(func(c *wire.Coder) { c.Uint(new(uint64(reason))) }))
+	return t
 }
 
 // NewTranscript starts the transcript of a Read.
 func NewTranscript(request *pb.ReadRequest) *Transcript {
 	t := new(Transcript)
-	t.add(request.GetPass(), request.GetSeen())
+	t.add(request.GetPass(), request.GetSeen(), request.GetDevice())
 	return t
 }
 

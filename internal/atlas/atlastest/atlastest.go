@@ -30,7 +30,7 @@ type Node struct {
 func Nodes(t testing.TB, depth, seats int) (nodes []Node) {
 	t.Helper()
 	params := chain.DefaultParams()
-	params.MinSeats, params.SplitSeats, params.MaxSeats, params.Difficulty = seats-1, seats, seats+1, 0
+	params.MinSeats, params.SplitSeats, params.MaxSeats = seats-1, seats, seats+1
 	config := genesis.Config{Name: "test", Params: params, Scheme: quorum.Ed25519(), Now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), Links: 1}
 	for i := range seats << depth {
 		config.Nodes = append(config.Nodes, genesis.Node{

@@ -98,6 +98,11 @@ func swapTree(n *chain.Network, secret *quorum.Secret, message peer.Message, swa
 		m.Root = swap(m.Root)
 	case *peer.Prepare:
 		m.Snapshot = peer.Tree{Root: swap(m.Snapshot.Root)}
+	case *peer.Level:
+		if m.Stage < peer.Copying {
+			return false
+		}
+		m.Root = swap(m.Root)
 	case *peer.Report:
 		m.State = peer.Tree{Root: swap(m.State.Root)}
 		m.Signature = n.Sign(secret, peer.ReportDigest(n, m.Key.ID, m.State.Root))

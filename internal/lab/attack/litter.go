@@ -8,13 +8,13 @@ import (
 )
 
 const (
-	// maxLitter is how many forks a litterer makes. They come to 8 MiB.
+	// maxLitter is how many forks a litterer makes. Their messages come to 8 MiB.
 	maxLitter = 64
 	// phantoms is how many acknowledgements a phantom sends at each tick.
 	phantoms = 32
 )
 
-// litterer fills its fellows' disks with evidence of forks, each two messages of the largest size.
+// litterer fills its fellows' disks with evidence of forks, each between two messages of the largest size.
 // Nobody can ever deliver or acknowledge those.
 type litterer struct {
 	*agent
@@ -31,7 +31,7 @@ func (l *litterer) tick() {
 	for version := range 2 {
 		var rival mail.Message
 		rival, fork.Position = mail.NewMessage(l.net, l.sender(own.Prefix), fork.Stream, mail.Position{}, make([]byte, mail.MaxPayload-version))
-		fork.Rivals = append(fork.Rivals, rival)
+		fork.Rivals = append(fork.Rivals, mail.Headers(rival)...)
 	}
 	l.sendAll("forks", own.Members, &peer.Propose{Key: own.Ref, Items: []peer.Item{fork}})
 }

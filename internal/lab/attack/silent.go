@@ -8,7 +8,7 @@ import (
 )
 
 // silent looks alive, but never votes, stores or forwards. It follows the chain so as to greet
-// under the right key and answer the roll call, and so is never evicted. It answers pings
+// under the right key and answer the roll call, and so keeps its seat for a key's lifetime or more. It answers pings
 // with the best score, so it is tried first, and it leaves clients' calls hanging.
 type silent struct{ *agent }
 

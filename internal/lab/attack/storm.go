@@ -17,7 +17,7 @@ type stormer struct {
 }
 
 func (s *stormer) say(_ chain.Contact, message peer.Message) peer.Message {
-	if join, ok := message.(*peer.Join); ok && (len(s.tickets) == 0 || *s.tickets[len(s.tickets)-1] != *join) {
+	if join, ok := message.(*peer.Join); ok && (len(s.tickets) == 0 || !s.tickets[len(s.tickets)-1].Equal(join)) {
 		s.tickets.add(join)
 	}
 	return message

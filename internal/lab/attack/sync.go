@@ -113,7 +113,7 @@ func (l *liar) overstate(item *peer.Item) {
 	}
 	if n := len(item.Messages); item.Box == mail.Outbox && n > 0 && l.oneIn(2) {
 		record.Released, record.Forked = item.Messages[0].After, true
-		shown.Messages, shown.Rivals = item.Messages, []mail.Message{item.Messages[n-1], item.Messages[0]}
+		shown.Messages, shown.Rivals = item.Messages, mail.Headers(item.Messages[n-1], item.Messages[0])
 	}
 	l.facade.Add(record, shown)
 }

@@ -177,7 +177,7 @@ func (w *withholder) withhold(b *bait, certificate quorum.Certificate) {
 	if w.own().Ref == b.key.Ref && w.oneIn(2) {
 		b.rival = w.coordinate("rival messages", peer.Item{Update: stream.Update{Stream: b.stream, Messages: []mail.Message{rival}}, Position: position})
 	}
-	fork := stream.Update{Stream: b.stream, Evidence: stream.Evidence{Rivals: []mail.Message{genuine, rival}}}
+	fork := stream.Update{Stream: b.stream, Evidence: stream.Evidence{Rivals: mail.Headers(genuine, rival)}}
 	w.sendAll("forks", w.own().Members, &peer.Propose{Key: w.own().Ref, Items: []peer.Item{{Update: fork, Position: position}}})
 	if genuine.Number() > 1 {
 		w.count("forks after the first message")

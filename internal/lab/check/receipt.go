@@ -13,8 +13,14 @@ import (
 // sent, and verifies every receipt against it.
 func (r *Record) checkReceipts(keys ledger, v *Violations) {
 	heads, positions := map[mail.Stream]mail.Position{}, make([]mail.Position, len(r.Sent))
+	counts := map[mail.Stream]uint64{} // by series
 	for i, s := range r.Sent {
 		if !s.Unsent {
+			series := mail.Stream{Sender: s.Stream.Sender, Recipient: s.Stream.Recipient, Nonce: s.Stream.Nonce}
+			if s.Receipt != nil && s.Stream.Before+heads[s.Stream].Number != counts[series] {
+				v.Add(Reordered, "%v is in a stream that does not start where the one before it ended", s)
+			}
+			counts[series]++
 			positions[i] = r.next(s.Stream, heads[s.Stream], s.Payload)
 			heads[s.Stream] = positions[i]
 		}
@@ -60,11 +66,14 @@ func (r *Record) checkReceipt(keys ledger, s *Sent, position mail.Position) erro
 	case !s.Delivered.Before(k.birth.Add(r.Params.Lifetime)) || k.birth.After(s.Delivered.Add(r.Params.Skew)):
 		return errors.New("its key was not live")
 	}
-	full := 0
+	full, crowded := 0, 0
 	if a.Full {
 		full = 1
 	}
-	root := r.start("claim").uint(uint64(a.Box)).stream(a.Stream).position(a.Position).count(full).sum()
+	if a.Crowded {
+		crowded = 1
+	}
+	root := r.start("claim").uint(uint64(a.Box)).stream(a.Stream).position(a.Position).count(full).count(crowded).sum()
 	for _, branch := range a.Path {
 		if branch.Left {
 			root = r.start("branch").raw(branch.Hash).raw(root).sum()

@@ -7,13 +7,13 @@ import (
 	"weak"
 )
 
-// leastCollected is the size below which a pool is left alone. Beyond it, it is collected whenever it has grown by a third.
+// leastCollected is the size below which a pool is left alone. Beyond it, it is collected whenever it has grown by a quarter.
 const leastCollected = 32 << 20
 
 // Each calls do for every number below n, perhaps in parallel.
 type Each func(n int, do func(i int))
 
-// collection is one run of a mark-and-compact collector. It empties the chunks that are mostly
+// collection is one run of a mark-and-compact collector. It empties the chunks that have much
 // garbage and lets go of them. Nothing is overwritten, so what a store has lent out stays good.
 type collection struct {
 	*Pool
@@ -25,11 +25,15 @@ type collection struct {
 }
 
 // Collect frees the strings that no store holds, if the pool has grown enough
-// since the last time. Nothing else may use the pool or its stores meanwhile.
-func (p *Pool) Collect(each Each) {
-	if p.size > max(leastCollected, p.kept+p.kept/3) {
+// since the last time, and reports whether it did. Nothing else may use the pool or its stores meanwhile.
+// A value that was lent out before keeps its whole chunk in memory, so whoever holds many for long should then copy them.
+func (p *Pool) Collect(each Each) bool {
+	const tables = 16 // each starts a new chunk in each shard
+	due := p.size > max(leastCollected, p.kept+p.kept/4+tables*len(p.shards)*chunkSize)
+	if due {
 		p.collect(each)
 	}
+	return due
 }
 
 func (p *Pool) collect(each Each) {
@@ -76,7 +80,7 @@ func (c *collection) eachHandle(visit func(*handle)) {
 			visit(&p.first.key)
 			for k := range p.entries {
 				visit(&p.entries[k].key)
-				visit(&p.entries[k].value)
+				visit(&p.entries[k].left)
 			}
 		}
 	})
@@ -98,7 +102,7 @@ func (c *collection) marked(number int) (live []handle) {
 	return live
 }
 
-// evacuate copies what is live out of the chunks that are less than half so.
+// evacuate copies what is live out of the chunks that are less than three quarters so.
 func (c *collection) evacuate() {
 	const survivors = 0xff                   // a table of their own
 	chunks := slices.Clone(*c.chunks.Load()) // without those that the copies fill
@@ -111,7 +115,7 @@ func (c *collection) evacuate() {
 			for _, h := range live {
 				size += footprint(c.bytes(h))
 			}
-			if 2*size >= len(chunks[number]) {
+			if 4*size >= 3*len(chunks[number]) {
 				continue
 			}
 			c.moved[number] = map[handle]handle{}

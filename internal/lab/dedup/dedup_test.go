@@ -46,7 +46,7 @@ func scanned(store kv.Store, lo, hi []byte, most int) (found []string) {
 	return found
 }
 
-// Keys are of few letters, zero among them, so that many share their first eight bytes or are prefixes of others.
+// Keys are of few letters, zero among them, so that many share their first four bytes or are prefixes of others.
 func TestAStoreAndItsClonesBehaveLikePlainOnes(t *testing.T) {
 	type twins struct {
 		shared *Memory
@@ -79,7 +79,7 @@ func TestAStoreAndItsClonesBehaveLikePlainOnes(t *testing.T) {
 			s.plain.Delete(key)
 		default:
 			value := bytes.Repeat(word(1+random.IntN(14)), 8)
-			kept, old := s.shared.Replace(key, value)
+			kept, old, _ := s.shared.Replace(key, value)
 			if want, ok := s.plain.Swap(key, value); (old != nil) != ok || !bytes.Equal(old, want) || !bytes.Equal(kept, value) {
 				t.Fatalf("step %d: %x held %x, and not %x", step, key, old, want)
 			}

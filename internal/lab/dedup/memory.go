@@ -27,14 +27,21 @@ type page struct {
 }
 
 type entry struct {
-	start      uint64 // the first bytes of the key, which decide most comparisons
-	key, value handle
+	start uint32 // the first bytes of the key, which decide most comparisons
+	key   handle
+	value
+}
+
+// value is a string in the pool and what was cut out of it. The zero value stands for none.
+type value struct {
+	left handle
+	cut  Cut
 }
 
 // probe is a key that is looked for.
 type probe struct {
 	*Pool
-	start uint64
+	start uint32
 	key   []byte
 }
 
@@ -55,9 +62,9 @@ func tableOf(key []byte) byte {
 }
 
 func (p *Pool) probe(key []byte) probe {
-	var start [8]byte
+	var start [4]byte
 	copy(start[:], key)
-	return probe{p, binary.BigEndian.Uint64(start[:]), key}
+	return probe{p, binary.BigEndian.Uint32(start[:]), key}
 }
 
 // compare is negative if an entry comes before the key, and positive if after.
@@ -115,11 +122,11 @@ func (c *cursor) entry() *entry {
 	return nil
 }
 
-func (l layer) value(k *probe) (value handle, found bool) {
+func (l layer) value(k *probe) (v value, found bool) {
 	if c, found := l.seek(k); found {
 		return c.entry().value, true
 	}
-	return 0, false
+	return v, false
 }
 
 func (l *layer) insert(c cursor, e entry) {
@@ -144,34 +151,44 @@ func (l *layer) remove(c cursor) {
 	}
 }
 
-func (m *Memory) result(value handle) ([]byte, bool) {
-	if value == 0 {
-		return nil, false
+// left returns the pool's part of a value, or nil for none.
+func (m *Memory) left(v value) []byte {
+	if v.left == 0 {
+		return nil
 	}
-	return m.bytes(value), true
+	return m.bytes(v.left)
 }
 
 // Get implements kv.Store.
 func (m *Memory) Get(key []byte) ([]byte, bool) {
 	k := m.probe(key)
-	value, found := m.own.value(&k)
+	v, found := m.own.value(&k)
 	if !found {
-		value, _ = m.frozen.value(&k)
+		v, _ = m.frozen.value(&k)
 	}
-	return m.result(value)
+	return m.mend(nil, key, m.left(v), v.cut), v.left != 0
 }
 
 // Put implements kv.Store.
 func (m *Memory) Put(key, value []byte) { m.Replace(key, value) }
 
-// Replace is Put, and returns the pool's copy of the value, and the value that was there, or else nil.
-func (m *Memory) Replace(key, value []byte) (kept, old []byte) {
-	k, fresh := m.probe(key), m.intern(value, tableOf(key))
-	old, _ = m.result(m.replace(&k, fresh))
-	return m.bytes(fresh), old
+// Replace is Put, and returns the pool's copies of the value, and of the one that was there or else nil.
+// Both are as the table's Trim leaves them, and cut is what it took out of the old one.
+func (m *Memory) Replace(key, whole []byte) (kept, old []byte, cut Cut) {
+	var buffer [512]byte
+	left, cut := m.cut(buffer[:0], key, whole)
+	k, fresh := m.probe(key), value{m.intern(left, tableOf(key)), cut}
+	was := m.replace(&k, fresh)
+	return m.left(fresh), m.left(was), was.cut
 }
 
-func (m *Memory) replace(k *probe, fresh handle) (was handle) {
+// Restore puts back a value that Replace or Remove has returned.
+func (m *Memory) Restore(key, old []byte, cut Cut) {
+	k := m.probe(key)
+	m.replace(&k, value{m.intern(old, tableOf(key)), cut})
+}
+
+func (m *Memory) replace(k *probe, fresh value) (was value) {
 	c, found := m.own.seek(k)
 	if found {
 		e := c.entry()
@@ -186,18 +203,25 @@ func (m *Memory) replace(k *probe, fresh handle) (was handle) {
 }
 
 // Delete implements kv.Store.
-func (m *Memory) Delete(key []byte) {
+func (m *Memory) Delete(key []byte) { m.Remove(key) }
+
+// Remove is Delete, and returns the value that was there as Replace does.
+func (m *Memory) Remove(key []byte) (old []byte, cut Cut) {
 	k := m.probe(key)
 	c, found := m.own.seek(&k)
 	under, hides := m.frozen.seek(&k)
+	var was value
 	switch {
 	case found && hides:
-		c.entry().value = 0
+		was, c.entry().value = c.entry().value, value{}
 	case found:
+		was = c.entry().value
 		m.own.remove(c)
 	case hides:
-		m.own.insert(c, entry{k.start, under.entry().key, 0})
+		was = under.entry().value
+		m.own.insert(c, entry{k.start, under.entry().key, value{}})
 	}
+	return m.left(was), was.cut
 }
 
 // Scan implements kv.Store.
@@ -205,12 +229,21 @@ func (m *Memory) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
 	from, to := m.probe(lo), m.probe(hi)
 	own, _ := m.own.seek(&from)
 	frozen, _ := m.frozen.seek(&from)
+	var buffer []byte
 	for {
 		e := m.next(&own, &frozen)
 		if e == nil || to.compare(e) >= 0 {
 			return
 		}
-		if e.value != 0 && !visit(m.bytes(e.key), m.bytes(e.value)) {
+		if e.left == 0 {
+			continue
+		}
+		key := m.bytes(e.key)
+		whole := m.mend(buffer, key, m.bytes(e.left), e.cut)
+		if e.cut != 0 {
+			buffer = whole
+		}
+		if !visit(key, whole) {
 			return
 		}
 	}
@@ -254,7 +287,7 @@ func (m *Memory) Freeze() {
 	var all []entry
 	own, frozen := cursor{layer: m.own}, cursor{layer: m.frozen}
 	for e := m.next(&own, &frozen); e != nil; e = m.next(&own, &frozen) {
-		if e.value != 0 {
+		if e.left != 0 {
 			all = append(all, *e)
 		}
 	}

@@ -34,6 +34,8 @@ type handle uint32
 type Pool struct {
 	seed   maphash.Seed
 	shards []shard
+	trims  [256]Trim // by table
+	pieces *Pool     // of the values that are cut into Pieces
 
 	mu         sync.Mutex               // for adding a chunk or a store
 	chunks     atomic.Pointer[[][]byte] // the first is never used

@@ -2,27 +2,26 @@ package main
 
 // pathAttacks are the holes of journal/path-attacks.md.
 func pathAttacks() []mutant {
-	core := func(tests string) suite { return suite{pkg: "./internal/core", tests: tests} }
 	return []mutant{
 		{
 			"attack: junk in a forked proposal is kept",
-			"internal/round/voter.go", "e = r.ledger.Void(e)", "",
-			core("AForkIsNoWayRound"), "forked afterwards: the outbox holds 1024",
+			"internal/delivery/desk.go", "d.voidForks()", "",
+			machines("AForkIsNoWayRound"), "forked afterwards: the outbox holds 1024",
 		},
 		{
 			"attack: junk in a forked snapshot is copied",
 			"internal/repair/want.go", "w.to.Head = w.to.Released", "",
-			core("AForkIsNoWayRound"), "in a snapshot: the outbox holds 1024",
+			machines("AForkIsNoWayRound"), "it has fetched",
 		},
 		{
 			"attack: any receipt is progress",
 			"internal/delivery/errand.go", "after.Released.Number >= min(e.owed, after.Head.Number)", "true",
-			core("ATrickleOfReceipts"), "the run took",
+			machines("ATrickleOfReceipts"), "the run took",
 		},
 		{
 			"attack: a packet's path takes no memory",
 			"internal/peer/relay.go", "len(m.Path)*hop", "0*hop",
-			core("ParcelsWithoutCertificates"), "the node keeps",
+			machines("ParcelsWithoutCertificates"), "the node keeps",
 		},
 		{
 			"attack: a timestamp is believed",
@@ -32,37 +31,67 @@ func pathAttacks() []mutant {
 		{
 			"attack: objections come without proof",
 			"internal/round/voter.go", "r.substantiate(from, m, decline.Objections)", "r.substantiate(from, m, nil)",
-			core("PoisonedStreams"), "an honest sender got",
+			machines("PoisonedStreams"), "an honest sender got",
 		},
 		{
 			"attack: a broken round goes again whole",
 			"internal/round/round.go", "uint64(2*i/len(requests))", "uint64(0*i)",
-			core("OneItemAtATime"), "was spoilt",
+			machines("OneItemAtATime"), "was spoilt",
 		},
 		{
 			"attack: a failed round leaves its errand in the window",
 			"internal/delivery/errand.go", "(!e.timer.Running() || !d.offerable(e, e.certificate))", "!d.offerable(e, e.certificate)",
-			core("ARoundThatFails"), "mail within the section got",
+			machines("ARoundThatFails"), "mail within the section got",
 		},
 		{
 			"attack: a forked run of any length can be offered",
 			"internal/delivery/retry.go", "&& a.Position.Number <= d.reach(entry).Number", "&& (entry.Forked || a.Position.Number <= d.reach(entry).Number)",
-			core("AForkedRun"), "other mail for that section got",
+			machines("AForkedRun"), "other mail for that section got",
 		},
 		{
 			"attack: turns go by count",
 			"internal/delivery/queue.go", "max(weight-1, 0)", "0 * weight",
-			core("LongRunsLeaves"), "honest streams were accepted",
+			machines("LongRunsLeaves"), "honest streams were accepted",
 		},
 		{
 			"attack: whatever is in an outbox skips the queue",
 			"internal/delivery/entrance.go", " && max(e.asked, entry.Released.Number) == entry.Head.Number", "",
-			core("LongRunsLeaves"), "honest streams were accepted",
+			machines("LongRunsLeaves"), "honest streams were accepted",
 		},
 		{
 			"attack: what was planted counts against the window",
 			"internal/delivery/errand.go", "min(e.weight, e.admitted)", "e.weight",
-			core("WhatIsPlanted"), "mail within the section got",
+			machines("WhatIsPlanted"), "mail within the section got",
+		},
+		{
+			"attack: credit falls far below a burst",
+			"internal/delivery/credit.go", "min(c.limit, len(c.open)-1)", "min(c.limit, len(c.open))-1",
+			machines("ABurstAtTheLeader"), "call took",
+		},
+		{
+			"attack: a blocked burst must all go first",
+			"internal/delivery/credit.go", " || b.gone >= 2", "",
+			machines("ABurstBehindTheBreaker"), "call took",
+		},
+		{
+			"attack: new calls take credit that is due to held ones",
+			"internal/delivery/forward.go", "s.remote() || d.Leaders.Leads() {", "s.remote() || d.Leaders.Leads() || d.credit.left() {",
+			machines("TakesNoCreditAhead"), "was held has place",
+		},
+		{
+			"attack: a leader is blamed for what only goes along",
+			"internal/delivery/forward.go", "if s.overruled && s.leader", "if s.leader",
+			machines("NotBlamedForWhatGoes"), "1 leaders passed over",
+		},
+		{
+			"attack: members' turns are forgotten with the addresses",
+			"internal/delivery/queue.go", "len(q.byMember) > 2*quorum.MaxSeats", "len(q.byAddress) == 0",
+			suite{pkg: "./internal/delivery", tests: "GainsNoTurns"}, "went ahead",
+		},
+		{
+			"attack: the waits of old rounds never fade",
+			"internal/lag/lag.go", "g.rounds[0].read(now), g.rounds[1].read(now)", "g.rounds[0].lag, g.rounds[1].lag",
+			suite{pkg: "./internal/lag", tests: "RoundsOfLongAgo"}, "the lag is",
 		},
 	}
 }

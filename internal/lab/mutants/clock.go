@@ -11,5 +11,25 @@ func clockMutants() []mutant {
 		"clock: a step does not age nonces", clock,
 		"AgeNonces(moved.Abs())", "AgeNonces(elapsed)",
 		suite{pkg: "./internal/core", tests: "TestAnOldNonce"}, "gave a share",
+	}, {
+		"clock: a client goes back on any checkpoint", "chain/clock.go",
+		" || answer.For != c.Ref(v.network)", "",
+		inPackage("vectors", "TestAttackVectors/checkpoints_that_set_no"), "as the answer: the verdict",
+	}, {
+		"clock: a client goes back on an answer that was kept back", "chain/clock.go",
+		" || !Millis(v.Clock(now)).Equal(c.Ahead)", "",
+		inPackage("vectors", "TestAttackVectors/nothing_that_is_replayed"), "kept back: the verdict",
+	}, {
+		"clock: anchors confirm any time", "internal/trust/clock.go",
+		"t.env.Now.Sub(c.Time).Abs() <= t.env.Net.Params.Skew", "true",
+		inPackage("core", "TestAnchorsConfirm"), "is confirmed: true",
+	}, {
+		"clock: an anchor signs whatever comes with a challenge", "internal/trust/anchor.go",
+		"t.answerChallenge(from, m.Challenge)", "t.signAsAnchor(from, m.For)",
+		inPackage("core", "TestAnchorsConfirm"), "signed for a made-up key",
+	}, {
+		"clock: a client asks only if its own key has expired", "internal/clientcore/trust.go",
+		"t.verifier.Ahead(t.m.now) && !t.live(t.verifier.Head(target))", "t.verifier.Ahead(t.m.now) && !t.live(t.head())",
+		simulated("TestAClientWhoseClockWasNearlyALifetimeAhead"), "the receipt",
 	}}
 }

@@ -94,6 +94,10 @@ func firstContact() []mutant {
 		"!f.contested && t.atlas.Contested(m.Key)", "false",
 		simulated("TestFalseKeysAreReplaced"), "[1-9][0-9]* still are",
 	}, {
+		"base: an anchor that keeps an expired rival", "internal/atlas/base.go",
+		"if key.Prefix.Contains(a.home) {", "if a.Anchor() || key.Prefix.Contains(a.home) {",
+		simulated("TestAMisledAnchorIsHealed"), "the anchor still holds",
+	}, {
 		"base: a table that keeps an expired rival", "internal/table/walk.go",
 		"if t.replaces(key, entries, rivals) {", "if len(rivals) < 0 {",
 		simulated("TestFalseKeysAreReplaced"), "[1-9][0-9]* streams have no receipt",

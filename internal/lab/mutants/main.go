@@ -37,7 +37,7 @@ type suite struct {
 }
 
 func main() {
-	chosen := slices.DeleteFunc(slices.Concat(mutants(), handoverMutants(), mergeMutants(), tableMutants(), firstContact(), forkedAsker(), edgeMutants(), strangerMutants(), sendingMutants(), succession(), clockMutants(), pathAttacks(), messagePath()), func(m mutant) bool { return len(os.Args) > 1 && !strings.Contains(m.name, os.Args[1]) })
+	chosen := slices.DeleteFunc(slices.Concat(mutants(), floodMutants(), endingMutants(), handoverMutants(), precopyMutants(), mergeMutants(), tableMutants(), firstContact(), forkedAsker(), edgeMutants(), strangerMutants(), sendingMutants(), succession(), tickets(), clockMutants(), pathAttacks(), messagePath(), moves()), func(m mutant) bool { return len(os.Args) > 1 && !strings.Contains(m.name, os.Args[1]) })
 	if err := run(chosen); err != nil {
 		fmt.Fprintln(os.Stderr, "mutants:", err)
 		os.Exit(1)

@@ -152,7 +152,7 @@ func (a *attacker) largeMailbox() func(member chain.Contact) mail.Pass {
 	const messages = 16
 	owner, serial := attackerKey(1), new(atomic.Int64)
 	for i := range messages {
-		m, _ := mail.NewMessage(a.network, owner, ownStream(owner, i), mail.Position{}, make([]byte, mail.MaxPayload))
+		m, _ := mail.NewMessage(a.network, owner, ownStream(a.network, owner, i), mail.Position{}, make([]byte, mail.MaxPayload))
 		for _, err := range api.NewRemote(transportAt(attackerGroup, 0), a.targets[0].API).Send(forever, call.Send{Messages: []mail.Message{m}}) {
 			a.count(err)
 		}
@@ -194,7 +194,7 @@ func (s stalled) RoundTrip(r *http.Request) (*http.Response, error) {
 func (a *attacker) falseAcks() {
 	owner, acks := attackerKey(1), make([]mail.Ack, 1024)
 	for i := range acks {
-		acks[i] = mail.NewAck(a.network, owner, ownStream(owner, i), mail.Position{Number: 1})
+		acks[i] = mail.NewAck(a.network, owner, ownStream(a.network, owner, i), mail.Position{Number: 1})
 	}
 	a.swarm(a.targets, 1, 16, 0, func(c caller) error { return c.Acknowledge(forever, acks) })
 }

@@ -28,6 +28,7 @@ import (
 	"github.com/lanternet/lanternet/internal/genesis"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/lab/process"
+	"github.com/lanternet/lanternet/internal/lab/workload"
 	"github.com/lanternet/lanternet/internal/localnet"
 	"github.com/lanternet/lanternet/internal/node"
 	"github.com/lanternet/lanternet/mail"
@@ -56,6 +57,8 @@ type Options struct {
 	Span time.Duration
 	// Streams is how many the attacker has written to itself beforehand, if it needs any.
 	Streams int
+	// RTT delays what the members send each other. Clients and attackers are next door to them all.
+	RTT workload.RoundTrips
 }
 
 // Figures are what honest clients saw in one stretch of time.
@@ -101,7 +104,7 @@ func Run(ctx context.Context, options Options) (result Result, err error) {
 	}
 	s := new(section)
 	defer func() { err = errors.Join(err, s.stop(), os.RemoveAll(dir)) }()
-	if err := s.start(ctx, dir, options.Members); err != nil {
+	if err := s.start(ctx, dir, options.Members, options.RTT); err != nil {
 		return result, err
 	}
 	if Attacks()[i].needsMail {
@@ -122,7 +125,7 @@ func Run(ctx context.Context, options Options) (result Result, err error) {
 	return result, errors.Join(err, ctx.Err())
 }
 
-func (s *section) start(ctx context.Context, dir string, members int) error {
+func (s *section) start(ctx context.Context, dir string, members int, rtt workload.RoundTrips) error {
 	config := genesis.Config{Name: "siege", Params: chain.DefaultParams(), Scheme: quorum.Ed25519(), Now: time.Now()}
 	machine := localnet.Loopback()
 	for i := range members {
@@ -145,7 +148,7 @@ func (s *section) start(ctx context.Context, dir string, members int) error {
 			return err
 		}
 		spec := process.Spec{
-			Dir: home, Secret: n.Secret.Seed(), Network: s.network.File(),
+			Dir: home, Secret: n.Secret.Seed(), Network: s.network.File(), RTT: rtt,
 			Endpoint: n.Endpoint, ListenPeers: n.Endpoint, API: n.API, ListenAPI: n.API[len("http://"):],
 		}
 		if n.Anchor {
@@ -207,7 +210,7 @@ func transportAt(group byte, host int) *http.Transport {
 
 // openStream hands a member the first message of a new stream from an identity to itself, and returns nil once it is delivered.
 func openStream(ctx context.Context, n *chain.Network, member api.Remote, owner *quorum.Secret, number int) error {
-	m, _ := mail.NewMessage(n, owner, ownStream(owner, number), mail.Position{}, []byte{1})
+	m, _ := mail.NewMessage(n, owner, ownStream(n, owner, number), mail.Position{}, []byte{1})
 	for event, err := range member.Send(ctx, call.Send{Messages: []mail.Message{m}}) {
 		if _, delivered := event.(call.Delivered); delivered || err != nil {
 			return err
@@ -216,9 +219,9 @@ func openStream(ctx context.Context, n *chain.Network, member api.Remote, owner 
 	return errors.New("the call ended without a receipt")
 }
 
-func ownStream(owner *quorum.Secret, number int) mail.Stream {
+func ownStream(n *chain.Network, owner *quorum.Secret, number int) mail.Stream {
 	nonce := [8]byte{byte(number), byte(number >> 8), byte(number >> 16), byte(number >> 24)}
-	return mail.Stream{Sender: owner.Public(), Recipient: mail.AddressOf(owner.Public()), Nonce: nonce}
+	return mail.Stream{Sender: owner.Public(), Recipient: mail.AddressOf(owner.Public()), Nonce: nonce, Closes: mail.Latest(n, n.Founded)}
 }
 
 // fill writes the attacker's mail from the nodes' own machine. Its own host could do as much, but would take minutes.

@@ -220,3 +220,9 @@ func TestHostileLeadersAreReplacedWithinTwoMinutes(t *testing.T) {
 		})
 	}
 }
+
+// The audit demands each receipt within 30 s.
+func TestOneStufferDelaysNoMailBeyondItsDeadlineOnLoadedHosts(t *testing.T) {
+	t.Parallel()
+	abuse{kind: attack.StuffRivals, hostile: 1, span: 40 * time.Second, crowd: 8, busy: 0.8}.run(t, nil).p99(t, 0)
+}

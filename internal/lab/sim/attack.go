@@ -77,17 +77,9 @@ const firstAttackers = 7
 // attacks returns a fault for each kind of attacker.
 func attacks() (faults []fault) {
 	for _, kind := range attack.Kinds() {
-		faults = append(faults, fault{string(kind), attackWeight(kind), 2, func(w *World, _ time.Duration) { w.recruit(kind) }})
+		faults = append(faults, fault{string(kind), 0.5, 2, func(w *World, _ time.Duration) { w.recruit(kind) }})
 	}
 	return faults
-}
-
-// attackWeight is zero for the attackers that are known to win, which are then used only if asked for by name.
-func attackWeight(kind attack.Kind) float64 {
-	if !DisksBounded && kind == attack.Litter {
-		return 0
-	}
-	return 0.5
 }
 
 // recruit turns as many members of one section as the assumptions allow, or fewer.

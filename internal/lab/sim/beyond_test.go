@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/peer"
@@ -32,13 +33,13 @@ type fallen struct {
 }
 
 func newFallen(stale bool) fallen {
-	f := newFallenOf(Full(), 25, stale)
+	f := newFallenOf(Full(), 25, 1, stale)
 	f.Run(10 * time.Second)
 	return f
 }
 
-func newFallenOf(params chain.Params, seats int, stale bool) fallen {
-	setup := Setup{Seed: 1, Params: params, Anchors: 1, Links: 12, Stale: stale, Latency: 50 * time.Millisecond, Sync: 2 * time.Millisecond, Resend: true}
+func newFallenOf(params chain.Params, seats, anchors int, stale bool) fallen {
+	setup := Setup{Seed: 1, Params: params, Anchors: anchors, Links: 12, Stale: stale, Latency: 50 * time.Millisecond, Sync: 2 * time.Millisecond, Resend: true}
 	for i := range 8 {
 		setup.Sections = append(setup.Sections, Section{address.Address{byte(i << 5)}.Prefix(3), seats})
 	}
@@ -174,7 +175,7 @@ func TestFalseKeysAreReplacedOnceTheyHaveExpired(t *testing.T) {
 	t.Parallel()
 	params := Small()
 	params.Renewal, params.Lifetime, params.Grace, params.Skew = time.Minute, 5*time.Minute, 20*time.Second, 20*time.Second
-	f := newFallenOf(params, 5, true)
+	f := newFallenOf(params, 5, 1, true)
 	f.Run(time.Second)
 	misled := func() (count int) {
 		for _, n := range f.nodes[5:] {
@@ -207,9 +208,73 @@ func TestFalseKeysAreReplacedOnceTheyHaveExpired(t *testing.T) {
 	}
 }
 
+// An anchor is misled while its key of a distant section has lapsed. Two others can make a checkpoint without it, and else its operator must.
+func TestAMisledAnchorIsHealedByACheckpoint(t *testing.T) {
+	t.Parallel()
+	params := Small()
+	params.Renewal, params.Lifetime, params.Grace, params.Skew = time.Minute, 5*time.Minute, 20*time.Second, 20*time.Second
+	for name, anchors := range map[string]int{"by the others": 3, "by its operator": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFallenOf(params, 5, anchors, true)
+			anchor, target := f.misleadAnAnchor(t)
+			if f.endure(params.Lifetime + 2*params.Renewal); anchors == 1 {
+				if !madeUp(anchor.verifier().Head(target)) {
+					t.Fatal("the false key has gone with no checkpoint")
+				}
+				key := f.Section(target).Ref
+				signed := f.signAll([]*quorum.Secret{anchor.signer}, chain.CheckpointDigest(f.Network, key))
+				checkpoint := chain.Checkpoint{For: key, Under: f.Network.LatestID(), Certificate: signed}
+				for _, n := range f.Members(target) {
+					n.input(core.Call{ID: n.host.newCall(), Request: call.Revive{Checkpoint: checkpoint}})
+				}
+				f.endure(params.Renewal)
+			}
+			v := anchor.verifier()
+			if head := v.Head(target); madeUp(head) || !head.Live(f.Network, f.Now()) {
+				t.Errorf("the anchor still holds %v", head.Ref)
+			}
+			if !slices.ContainsFunc(v.Rivals(), func(r chain.Rival) bool { return r.Replaced }) {
+				t.Error("it reports no replacement")
+			}
+		})
+	}
+}
+
+// misleadAnAnchor has one take a false key for a neighbour of the fallen section, and returns an address there.
+func (f fallen) misleadAnAnchor(t *testing.T) (*Node, address.Address) {
+	t.Helper()
+	for _, anchor := range f.nodes[5:] {
+		status, _ := anchor.Status()
+		for _, target := range []address.Prefix{Prefix("100"), Prefix("010"), Prefix("001")} {
+			if !anchor.Anchor() || status.Ref.Prefix.Neighbours(target) || status.Ref.Prefix == target {
+				continue
+			}
+			deaf := true // so that the false branch comes before the real one
+			anchor.machine = &mole{Machine: anchor.machine, swallow: func(_ quorum.PublicKey, m peer.Message) bool {
+				_, routed := m.(*peer.Answer)
+				_, direct := m.(*peer.Tell)
+				return deaf && (routed || direct)
+			}}
+			f.Run(time.Second)
+			f.impersonateTo(t, target, func(n *Node) bool { return n == anchor })
+			if deaf = false; madeUp(anchor.verifier().Head(target.First())) {
+				return anchor, target.First()
+			}
+		}
+	}
+	t.Fatal("no anchor is misled, so the test would prove nothing")
+	return nil, address.Address{}
+}
+
 // impersonate offers every node a false branch of a section, from each of two expired keys:
 // the one that a stale node still holds, and the last before the section's ancestors split.
 func (f fallen) impersonate(t *testing.T, target address.Prefix) {
+	t.Helper()
+	f.impersonateTo(t, target, func(*Node) bool { return true })
+}
+
+func (f fallen) impersonateTo(t *testing.T, target address.Prefix, chosen func(*Node) bool) {
 	t.Helper()
 	g := f.ledger.genesis
 	section := g.Section(target.First())
@@ -223,6 +288,9 @@ func (f fallen) impersonate(t *testing.T, target address.Prefix) {
 		for _, victim := range g.Sections[1:] {
 			proof := chain.Proof{Links: links, Trail: f.trailThroughTheFallen(victim.Key.Prefix, fake)}
 			for _, n := range f.members(victim.Key) {
+				if !chosen(n) {
+					continue
+				}
 				parcel := attack.Deposit(f.nodes[0].Contact, f.dice.Uint64(), victim.Key.Prefix.First(), proof)
 				f.nodes[0].send(core.Send{To: n.Contact, Data: peer.Encode(parcel...)})
 			}

@@ -2,12 +2,15 @@ package sim
 
 import (
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/clientcore"
 	"github.com/lanternet/lanternet/internal/lab/cost"
 	"github.com/lanternet/lanternet/internal/lab/dedup"
+	"github.com/lanternet/lanternet/mail"
 )
 
 // idleConnection is how long the real client's transport keeps a connection that it does not use.
@@ -21,6 +24,7 @@ type client struct {
 	machine *clientcore.Machine
 	inbox   []clientcore.Input
 	busy    bool // a turn is queued, or not yet paid for
+	away    bool // it takes no turns
 	wakeAt  time.Duration
 	owed    cost.Work // to be charged with the next turn
 	calls   map[call.ID]*clientCall
@@ -37,9 +41,9 @@ type clientCall struct {
 	asked   time.Duration       // when the machine made the request
 	unread  []clientcore.Answer // that the machine has not yet asked for
 	wanted  bool
-	waits   int                // how often the node has said to
-	more    bool               // the node waits to be told that its last Mail was taken
-	served  map[*Stream]uint64 // by a Read
+	waits   int                    // how often the node has said to
+	more    bool                   // the node waits to be told that its last Mail was taken
+	served  map[mail.Stream]uint64 // by a Read
 }
 
 // clientConn is a client's connection to a process, which all its calls there share.
@@ -85,10 +89,25 @@ func (c *client) input(inputs ...clientcore.Input) {
 }
 
 func (c *client) queueTurn() {
-	if !c.busy {
+	if !c.busy && !c.away {
 		c.busy = true
 		c.host.after(0, func() { c.host.run(c.turn) })
 	}
+}
+
+// Away stops an application's client, as when its computer sleeps. Its calls break, and it goes on from there on healing.
+func (a *App) Away() *Outage {
+	a.w.note("application away", "app", a)
+	a.away = true
+	for _, id := range slices.Sorted(maps.Keys(a.calls)) {
+		a.calls[id].hangUp()
+		delete(a.calls, id)
+		a.input(clientcore.Answer{Call: id, Err: errDisconnected})
+	}
+	return a.w.outage(nil, func() {
+		a.away = false
+		a.queueTurn()
+	})
 }
 
 // turn runs the machine until it has no check left. The effects follow once that is paid for.
@@ -166,6 +185,10 @@ func (c *client) conclude(result clientcore.Result) {
 	case clientcore.Accepted:
 		owner = r.Stream.Owner
 	case clientcore.Delivered:
+		owner = r.Stream.Owner
+	case clientcore.Recorded:
+		owner = r.Stream.Owner
+	case clientcore.Resigned:
 		owner = r.Stream.Owner
 	case clientcore.Abandoned:
 		owner = r.Stream.Owner

@@ -45,12 +45,12 @@ func (w *World) audit() {
 		if l == nil {
 			continue
 		}
-		if troubled && !s.from.homeLive() {
+		if s.from.away || troubled && !s.from.homeLive() {
 			w.adrift[s] = w.now
 		}
 		if w.late(l) {
 			w.fail(Timely, "message %d of %v, posted at %v, has not arrived, and has met no outage since %v; accepted %d, sections %v to %v",
-				l.Number(), s, l.posted, w.lastMet(s), s.accepted, w.Section(s.from.Address).Ref, w.Section(s.to.Address).Ref)
+				l.Serial(), s, l.posted, w.lastMet(s), s.accepted, w.Section(s.from.Address).Ref, w.Section(s.to.Address).Ref)
 		}
 	}
 	w.checkBreaches()

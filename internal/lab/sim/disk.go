@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/lab/dedup"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -22,23 +23,36 @@ type disk struct {
 	// The checker clears these: whether it has yet to see the verifier's archive, and the writes to it since it has.
 	unwatched bool
 	archived  []write
+	// finishTurn, unless nil, computes the rest of the turn in progress.
+	finishTurn func()
 }
 
-// write is a Put or a Delete, with what it takes to undo it.
+// newPool makes the pool of a world's disks. Members' copies of a box differ only in the
+// counters of their own at its end, and a simulated payload is nearly all zeros. Trails have most of their vouches in common.
+func newPool(threads int) *dedup.Pool {
+	pool := dedup.NewPool(threads)
+	pool.SetTrim(kv.Entries, dedup.Tail)
+	pool.SetTrim(kv.Bodies, dedup.Zeros)
+	pool.SetTrim(kv.Kept, dedup.Zeros)
+	pool.SetTrim(kv.Warrants, dedup.Pieces)
+	return pool
+}
+
+// write is a Put or a Delete, with what it takes to undo it. Its values are as the pool has trimmed them.
 type write struct {
 	key, value, old []byte
+	cut             dedup.Cut // from old
 	existed         bool
 }
 
 func (d *disk) Put(key, value []byte) {
-	kept, old := d.Replace(key, value)
-	d.note(write{key, kept, old, old != nil})
+	kept, old, cut := d.Replace(key, value)
+	d.note(write{key, kept, old, cut, old != nil})
 }
 
 func (d *disk) Delete(key []byte) {
-	old, existed := d.Get(key)
-	d.note(write{append([]byte(nil), key...), nil, old, existed})
-	d.Memory.Delete(key)
+	old, cut := d.Remove(key)
+	d.note(write{append([]byte(nil), key...), nil, old, cut, old != nil})
 }
 
 func (d *disk) note(w write) {
@@ -50,6 +64,7 @@ func (d *disk) note(w write) {
 // commit ends a turn, and returns its writes.
 func (d *disk) commit() []write {
 	writes := d.open
+	d.finishTurn = nil
 	if len(writes) > 0 {
 		d.open, d.unsynced = nil, append(d.unsynced, writes)
 	}
@@ -66,6 +81,15 @@ func (d *disk) sync(turns int) [][]write {
 	return fresh
 }
 
+// letGo makes the unsynced writes hold nothing of the pool's.
+func (d *disk) letGo() {
+	for _, writes := range d.unsynced {
+		for i := range writes {
+			writes[i].value, writes[i].old = slices.Clone(writes[i].value), slices.Clone(writes[i].old)
+		}
+	}
+}
+
 // fallBack undoes all but the first turns, and the one in progress.
 func (d *disk) fallBack(turns int) {
 	d.commit()
@@ -74,7 +98,7 @@ func (d *disk) fallBack(turns int) {
 		d.unsynced = d.unsynced[:len(d.unsynced)-1]
 		for i := len(writes) - 1; i >= 0; i-- {
 			if w := writes[i]; w.existed {
-				d.Memory.Put(w.key, w.old)
+				d.Restore(w.key, w.old, w.cut)
 			} else {
 				d.Memory.Delete(w.key)
 			}

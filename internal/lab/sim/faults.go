@@ -39,7 +39,7 @@ func (w *World) seeds() []chain.Contact {
 // Join starts a newcomer.
 func (w *World) Join() *Node { return w.JoinUnder(address.Prefix{}) }
 
-// JoinUnder starts a newcomer that works until its address falls under a prefix.
+// JoinUnder starts a newcomer that draws its address under a prefix, if the network is open.
 func (w *World) JoinUnder(prefix address.Prefix) *Node {
 	n := w.addNode(quorum.NewSecret(w.dice.seed()), w.endpoint(len(w.nodes)), w.pool.NewMemory())
 	n.aim = prefix
@@ -203,7 +203,7 @@ func (n *Node) RollBack() {
 
 // Backup copies the node's disk, for RollBack.
 func (n *Node) Backup() {
-	n.backup, n.copied = n.disk.Clone(), slices.Clone(n.disk.unsynced)
+	n.backup, n.copied = n.disk.settled().Clone(), slices.Clone(n.disk.unsynced)
 }
 
 // Wipe gives a stopped node an empty disk, as after the store has found a flipped bit.
@@ -214,6 +214,26 @@ func (n *Node) Wipe() {
 
 func (n *Node) replaceDisk(store *dedup.Memory) {
 	n.disk, n.forgot = &disk{Memory: store}, n.w.now
+}
+
+// Move gives a node a new endpoint, or one that it had before. If it is running,
+// its connections break, and it is told at once.
+func (n *Node) Move(endpoint string) {
+	w := n.w
+	w.note("move", "node", n, "to", endpoint)
+	delete(w.listeners, n.Contact.Endpoint)
+	w.listeners[endpoint], n.former = []*Node{n}, append(n.former, n.Contact)
+	n.Contact.Endpoint, n.Contact.API = endpoint, endpoint
+	if n.Up() {
+		w.hangUp(n, n.process)
+		for key, c := range n.conns {
+			if back := c.process.conns[n.Contact.Key]; back != nil && back.process == n.process {
+				c.process.forget(n.Contact.Key) // as the transport does when the node dials again
+			}
+			n.forget(key)
+		}
+		n.input(core.Moved{Endpoint: endpoint, API: endpoint, IPv4: ip(n.index)})
+	}
 }
 
 // Skew sets how far a node's clock is from the true time.
@@ -242,7 +262,7 @@ func (n *Node) fit() bool {
 // honest code and gets some of the peers, so together they equivocate.
 func (n *Node) Twin() {
 	w := n.w
-	twin := w.addNode(n.secret, n.Contact.Endpoint, n.disk.Clone())
+	twin := w.addNode(n.secret, n.Contact.Endpoint, n.disk.settled().Clone())
 	twin.signer = n.signer
 	w.note("twin", "node", n, "twin", twin)
 	n.hostile, twin.hostile = true, true

@@ -44,6 +44,7 @@ type lane struct {
 	network *chain.Network
 	work    *cost.Work // of the job that is running, if any
 	running *Node      // whose turn it is
+	pieces  *pieces    // that turn, if it is computed so
 	calls   call.ID
 
 	figures Figures // a lane hands these to the world at each barrier
@@ -69,6 +70,9 @@ func (l *lane) open() {
 	network.Scheme = cost.Meter(network.Scheme, func(item cost.Item, n int) {
 		if l.work != nil {
 			l.work[item] += int64(n)
+		}
+		if l.pieces != nil {
+			l.pieces.pause()
 		}
 	})
 	l.network = &network
@@ -244,7 +248,10 @@ func (w *World) takeObservations() {
 
 // collect frees what is on no disk any more, when that is worth while.
 func (w *World) collect() {
-	w.pool.Collect(func(n int, do func(int)) { inParallel(n, w.threads(), do) })
+	each := func(n int, do func(int)) { inParallel(n, w.threads(), do) }
+	if w.pool.Collect(each) {
+		each(len(w.nodes), func(i int) { w.nodes[i].disk.letGo() })
+	}
 }
 
 // threads is how many a world may use. A small one is likely to be one of many.

@@ -99,7 +99,7 @@ func (l *ledger) watchDisk(h *host, who string, d *disk, verifier func() *chain.
 		return
 	}
 	h.observe(func() {
-		if len(l.w.lanes) == 0 || news() { // another party may have brought the same in this window
+		if d.settled(); len(l.w.lanes) == 0 || news() { // another party may have brought the same in this window
 			l.take(who, verifier())
 		}
 		d.unwatched, d.archived = false, nil
@@ -162,7 +162,7 @@ func replaced(dropped address.Prefix, heirs map[address.Prefix]bool) bool {
 
 // verifier reads a node's trust from its disk, as a restart would.
 func (n *Node) verifier() *chain.Verifier {
-	return must(chain.NewVerifier(n.w.Network, kv.ReadOnly(n.disk.Memory)))
+	return must(chain.NewVerifier(n.w.Network, kv.ReadOnly(n.disk.settled().Memory)))
 }
 
 func (l *ledger) take(who string, v *chain.Verifier) {

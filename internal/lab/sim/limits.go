@@ -50,10 +50,10 @@ func (w *World) checkHoldings(n *Node) {
 	}
 	mail := 0
 	for _, l := range w.post.letters {
-		mail += len(l.Payload) + letterOverhead
+		mail += len(l.payload()) + letterOverhead
 	}
 	links := len(w.ledger.keys)*keyOverhead + len(w.ledger.links)*linkOverhead
-	stored, held := n.disk.size()-diskCopies*mail-links, footprint(n.machine)-memoryCopies*mail-links
+	stored, held := n.disk.settled().size()-diskCopies*mail-links, footprint(n.machine)-memoryCopies*mail-links
 	w.figures.Disk, w.figures.Memory = max(w.figures.Disk, stored), max(w.figures.Memory, held)
 	if stored > fixedDisk {
 		w.fail(Bounded, "%v has %d KiB on disk beyond what honest mail and links account for", n, stored>>10)

@@ -68,6 +68,8 @@ func describe(message peer.Message) string {
 		}
 	case *peer.Prepare:
 		gist = fmt.Sprintf("%v snapshot %x", m.Key, m.Snapshot.Root[:4])
+	case *peer.Level:
+		gist = fmt.Sprintf("%v stage %d root %x open %v", m.Key, m.Stage, m.Root[:4], m.Open)
 	case *peer.Report:
 		gist = fmt.Sprintf("%v state %x changes %d", m.Key, m.State.Root[:4], len(m.State.Changes))
 	case *peer.Fetch:

@@ -11,7 +11,6 @@ import (
 	"github.com/lanternet/lanternet/internal/agreement"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/lab/attack"
-	"github.com/lanternet/lanternet/internal/membership"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
@@ -26,6 +25,7 @@ type mole struct {
 	w      *World
 	node   *Node
 	sender *quorum.Secret
+	junked uint64 // streams
 	// swallow sees what the node is sent, and mute what it sends. Each reports whether to drop it.
 	swallow func(from quorum.PublicKey, m peer.Message) bool
 	mute    func(m peer.Message) bool
@@ -40,7 +40,7 @@ func newMole(w *World, n *Node) *mole {
 func (z *mole) Step(now time.Time, in core.Input) {
 	if frame, ok := in.(core.Frame); ok && z.swallow != nil {
 		messages, _ := peer.Decode(frame.Data)
-		messages = slices.DeleteFunc(messages, func(m peer.Message) bool { return z.swallow(frame.From, m) })
+		messages = slices.DeleteFunc(messages, func(m peer.Message) bool { return z.swallow != nil && z.swallow(frame.From, m) })
 		if len(messages) == 0 {
 			return
 		}
@@ -110,7 +110,7 @@ func (z *mole) baits(t *testing.T, count int) (baits []*bait) {
 	forks := &peer.Propose{Key: key.Ref, Round: round + 1}
 	var claims []mail.Claim
 	for i := range count {
-		b := &bait{stream: mail.Stream{Sender: z.sender.Public(), Recipient: address.Address{1, byte(i)}, Nonce: [8]byte{byte(i)}}}
+		b := &bait{stream: mail.Stream{Sender: z.sender.Public(), Recipient: address.Address{1, byte(i)}, Nonce: [8]byte{byte(i)}, Closes: mail.Latest(w.Network, w.Now())}}
 		var at mail.Position
 		for j := range b.messages {
 			b.messages[j], at = mail.NewMessage(w.Network, z.sender, b.stream, at, []byte("x"))
@@ -119,7 +119,7 @@ func (z *mole) baits(t *testing.T, count int) (baits []*bait) {
 			proposal.Items, claims = append(proposal.Items, item), append(claims, item.Claim())
 		}
 		rival, _ := mail.NewMessage(w.Network, z.sender, b.stream, mail.Position{}, []byte("y"))
-		fork := stream.Update{Stream: b.stream, Evidence: stream.Evidence{Rivals: []mail.Message{b.messages[0], rival}}}
+		fork := stream.Update{Stream: b.stream, Evidence: stream.Evidence{Rivals: mail.Headers(b.messages[0], rival)}}
 		forks.Items, baits = append(forks.Items, peer.Item{Position: at, Update: fork}), append(baits, b)
 	}
 	digest, paths := mail.Batch(w.Network, key.Ref.ID, claims)
@@ -166,10 +166,7 @@ func (z *mole) puppet() (n *Node, knock func()) {
 	n.hostile = true
 	n.Start()
 	n.machine = inert{}
-	join := &peer.Join{Contact: n.Contact, Key: key.Ref}
-	for _, placed := membership.Place(w.Network, join); !placed; _, placed = membership.Place(w.Network, join) {
-		join.Nonce++
-	}
+	join := &peer.Join{Contact: n.Contact, Address: key.Prefix.Fill(w.dice.seed())}
 	join.Signature = w.Network.Sign(n.secret, join.Digest(w.Network))
 	return n, func() {
 		for _, member := range w.members(key.Key) {

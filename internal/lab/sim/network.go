@@ -111,7 +111,9 @@ func (n *Node) send(send core.Send) {
 			return
 		}
 	}
-	c.used, c.kept = h.now, c.kept || send.Near
+	if c.used = h.now; send.Near && !c.kept {
+		c.kept, n.kept = true, n.kept+1
+	}
 	if !n.roomFor(c, len(data)) {
 		h.figures.Dropped++
 		return
@@ -220,21 +222,26 @@ func (p *process) accept(c *conn) {
 
 // trim closes the idlest connections, while a process has too many of either kind. The goodbye takes no time here.
 func (n *Node) trim(p *process) {
-	n.trimTo(p, core.Strangers, false)
-	n.trimTo(p, core.Near, true)
+	if now := n.host.now; now >= p.idleFrom { // or a node that thousands call would go through them all for each
+		p.idleFrom = n.trimBy(p, len(p.conns)-p.kept-core.Strangers, false)
+	}
+	n.trimBy(p, p.kept-core.Near, true)
 }
 
-func (n *Node) trimTo(p *process, limit int, kept bool) {
-	if len(p.conns) <= limit {
-		return
+// trimBy returns a time before which none of that kind will be idle.
+func (n *Node) trimBy(p *process, excess int, kept bool) (idleFrom time.Duration) {
+	if excess <= 0 {
+		return 0
 	}
 	conns := slices.DeleteFunc(slices.Collect(maps.Values(p.conns)), func(c *conn) bool { return c.kept != kept })
 	slices.SortFunc(conns, func(a, b *conn) int { return cmp.Or(cmp.Compare(a.used, b.used), a.peer.index-b.peer.index) })
-	for _, c := range conns[:max(len(conns)-limit, 0)] {
-		if now := n.host.now; now-c.used > core.StrangerIdle && c.clear < now && c.queued == 0 {
+	now := n.host.now
+	for _, c := range conns[:excess] {
+		if now-c.used > core.StrangerIdle && c.clear < now && c.queued == 0 {
 			n.host.reach(c.peer.host, func() { n.hearGoodbye(p, c) })
 		}
 	}
+	return min(conns[0].used, now) + core.StrangerIdle
 }
 
 // hearGoodbye closes both ends of a process's connection, from the peer's side, unless the peer has just used it.
@@ -256,7 +263,9 @@ func (n *Node) hearGoodbye(p *process, c *conn) {
 // forget drops a connection, with all that is queued for it.
 func (p *process) forget(peer quorum.PublicKey) {
 	if c := p.conns[peer]; c != nil {
-		p.queued -= c.queued
+		if p.queued -= c.queued; c.kept {
+			p.kept--
+		}
 		delete(p.conns, peer)
 	}
 }

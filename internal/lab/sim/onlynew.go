@@ -282,7 +282,7 @@ func (w *World) checkLacked(n *Node, q question, parents []quorum.Hash, m peer.M
 	}
 	w.reach(q.asker.host, func() {
 		for _, parent := range parents {
-			if _, held := q.asker.disk.Get(shelved(linkShelf, parent)); held && q.asker.learned.when(parent) < q.at {
+			if _, held := q.asker.disk.settled().Get(shelved(linkShelf, parent)); held && q.asker.learned.when(parent) < q.at {
 				q.asker.host.report(OnlyNew, "%v answered %v with the link from %v, which it had when it asked, in %s", n, q.asker, w.ledger.keys[parent].Ref, describe(m))
 			}
 		}

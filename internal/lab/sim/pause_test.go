@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"fmt"
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -74,64 +74,35 @@ func BenchmarkHandoverPause(b *testing.B) {
 	}
 }
 
-// BenchmarkPauseUnderJunk is BenchmarkHandoverPause with lines of a limited speed, in seconds.
-// The junk is in place when the handover begins, and a pause of 120 s is one that was still going on.
-func BenchmarkPauseUnderJunk(b *testing.B) {
-	for _, mbit := range []int{100, 1000} {
-		for _, s := range []struct {
-			name  string
-			place func(w *World)
-		}{
-			{"none", func(*World) {}},
-			{"one member, 1,024 messages each", func(w *World) { w.placeJunk(1, 1024, 0) }},
-			{"a third, 64 messages each", func(w *World) { w.placeJunk(8, 64, 0) }},
-			{"a third, one large message each", func(w *World) { w.placeJunk(8, 1, 64<<10) }},
-			{"a third, 1,024 messages each", func(w *World) { w.placeJunk(8, 1024, 0) }},
-			{"one member, 32 large messages each", func(w *World) { w.placeJunk(1, 32, 64<<10) }},
-			{"a third, 8 large messages each", func(w *World) { w.placeJunk(8, 8, 64<<10) }},
-			{"certified, 16 MiB", func(w *World) { w.leaveBehind(256) }},
-			{"certified, 64 MiB", func(w *World) { w.leaveBehind(1024) }},
-		} {
-			b.Run(fmt.Sprint(mbit, " Mbit/", s.name), func(b *testing.B) {
-				var worst time.Duration
-				for seed := uint64(1); b.Loop(); seed++ {
-					w := New(Setup{
-						Seed: seed, Params: Full(), Sections: []Section{{Prefix("*"), 26}}, Anchors: 1, Uplink: mbit * 1e6 / 8,
-						Latency: pauseRoundTrip / 2, Uniform: true, Sync: 2 * time.Millisecond, Hosts: Hosts{Cores: 1}, untimed: true,
-					})
-					w.fill(100)
-					leaver := w.followers()[0]
-					s.place(w)
-					leaver.Leave()
-					if worst = max(worst, w.longestPause(2*time.Minute)); w.failed() {
-						b.Fatal(w.violation)
-					}
-				}
-				b.ReportMetric(worst.Seconds(), "seconds")
-				b.ReportMetric(0, "ns/op")
-			})
-		}
-	}
-}
-
-// turnHostile has some members that do not lead keep their reports to themselves, so that every other's is needed.
+// turnHostile has some members that do not lead ask to close the key and then take no part, so that every other is needed.
 func (w *World) turnHostile(count int) (moles []*mole, honest []*Node) {
 	followers := w.followers()
 	hostile := followers[len(followers)-count:]
 	for _, n := range hostile {
 		z := newMole(w, n)
-		z.mute = func(m peer.Message) bool { _, ok := m.(*peer.Report); return ok }
+		z.mute = func(m peer.Message) bool {
+			switch m.(type) {
+			case *peer.Report, *peer.Ballot, *peer.LinkVote:
+				return true
+			}
+			return false
+		}
 		moles = append(moles, z)
 	}
 	return moles, slices.DeleteFunc(moles[0].fellows(), func(n *Node) bool { return slices.Contains(hostile, n) })
 }
 
 // placeJunk has some members give each honest one messages that no other has.
-func (w *World) placeJunk(members, messages, size int) {
+func (w *World) placeJunk(members, messages, size int) { w.scatterJunk(members, 1, messages, size) }
+
+// scatterJunk does that on so many streams.
+func (w *World) scatterJunk(members, streams, messages, size int) {
 	moles, honest := w.turnHostile(members)
 	for _, z := range moles {
 		for _, victim := range honest {
-			z.say(victim, z.junk(victim, messages, size))
+			for range streams {
+				z.say(victim, z.junk(messages, size))
+			}
 		}
 	}
 	w.Run(time.Second)
@@ -159,13 +130,17 @@ func (w *World) leaveBehind(messages int) {
 	}
 	everyone := w.Section(address.Address{}).Prefix
 	var streams []*Stream
-	for i := range 8 {
+	for range 8 {
 		streams = append(streams, w.NewApp(everyone).Open(w.NewApp(everyone)))
-		streams[i].Send(messages/8, mail.MaxPayload-1024)
 	}
-	w.Await("the receipts", 10*time.Minute, func() bool {
-		return !slices.ContainsFunc(streams, func(s *Stream) bool { return s.Pending() > 0 })
-	})
+	for range messages / 128 {
+		for _, s := range streams {
+			s.Send(16, mail.MaxPayload-1024)
+		}
+		w.Await("the receipts", 10*time.Minute, func() bool {
+			return !slices.ContainsFunc(streams, func(s *Stream) bool { return s.Pending() > 0 })
+		})
+	}
 	for _, z := range deaf {
 		z.swallow = nil
 	}
@@ -241,7 +216,7 @@ func (w *World) plantJunk(messages int) {
 			if _, ok := m.(*peer.Prepare); ok {
 				z.swallow = nil
 				for _, victim := range slices.DeleteFunc(z.fellows(), func(n *Node) bool { return slices.Contains(hostile, n) }) {
-					z.say(victim, z.junk(victim, messages, 1024))
+					z.say(victim, z.junk(messages, 1024))
 				}
 			}
 			return false
@@ -250,10 +225,11 @@ func (w *World) plantJunk(messages int) {
 }
 
 // junk returns a proposal of one stream that is meant for one member alone.
-func (z *mole) junk(victim *Node, messages, size int) *peer.Propose {
+func (z *mole) junk(messages, size int) *peer.Propose {
 	item := peer.Item{Update: stream.Update{Messages: make([]mail.Message, messages)}}
-	item.Stream = mail.Stream{Sender: z.sender.Public(), Recipient: address.Address(z.node.Contact.Key)}
-	copy(item.Stream.Nonce[:], victim.Contact.Key[:])
+	item.Stream = mail.Stream{Sender: z.sender.Public(), Recipient: address.Address(z.node.Contact.Key), Closes: mail.Latest(z.w.Network, z.w.epoch)}
+	z.junked++
+	binary.BigEndian.PutUint64(item.Stream.Nonce[:], z.junked)
 	for i := range item.Messages {
 		item.Messages[i], item.Position = mail.NewMessage(z.w.Network, z.sender, item.Stream, item.Position, make([]byte, size))
 	}

@@ -124,3 +124,22 @@ func TestADismissalLeavesEverySectionAQuorum(t *testing.T) {
 		t.Errorf("%v, after %v", result.Violation, result.Faults)
 	}
 }
+
+// The section is at its floor, so the leaver needs the silent reserve evicted, and then a merge. Each member that
+// finds the reserve unready wants that merge, and must go on reporting the reserve until a quorum does (seed 125).
+func TestASilentReserveDoesNotKeepALeaverFromGoing(t *testing.T) {
+	t.Parallel()
+	params := Small()
+	params.Renewal, params.Lifetime, params.Grace, params.Skew = 30*time.Second, 2*time.Minute, 15*time.Second, 4*time.Second
+	for seed := range uint64(12) {
+		sections := []Section{{Prefix("0"), params.MinSeats}, {Prefix("1"), 5}}
+		w := New(Setup{Seed: seed, Params: params, Anchors: 1, Latency: 150 * time.Millisecond, Sections: sections})
+		w.Attack(attack.Silent, w.JoinUnder(Prefix("0")))
+		w.Run(time.Duration(5+seed) * time.Second)
+		leaver := w.ordinary("0")[0]
+		leaver.Leave()
+		if !w.runUntil(3*time.Minute, func() bool { return !slices.Contains(w.Members(Prefix("0").First()), leaver) }) {
+			t.Errorf("seed %d: the leaver is still seated: %v", seed, w.Result().Violation)
+		}
+	}
+}

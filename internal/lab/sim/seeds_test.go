@@ -57,10 +57,31 @@ func TestSeedsAsTheCampaignDrawsThem(t *testing.T) {
 	}
 }
 
+func TestSeedsInWhichBodiesWereStoredTwice(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{4336, 6457} {
+		checkSeed(t, seed, sim.Draw{})
+	}
+}
+
 func TestSeedsThatFailedUnderLongAbsences(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{497, 498, 552} {
 		check(t, sim.Random(seed, sim.Draw{Plain: true, Only: []string{"absence", "shrink", "join", "crash", "power-at-handover"}}))
+	}
+}
+
+func TestSeedsInWhichJunkParcelsTookTooMuchMemory(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{211, 533} {
+		checkSeed(t, seed, sim.Draw{})
+	}
+}
+
+func TestSeedsInWhichMailWasNotAcceptedInTime(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{86, 1077, 2601, 3577, 7405, 8377} {
+		checkSeed(t, seed, sim.Draw{})
 	}
 }
 

@@ -54,9 +54,6 @@ func TestSectionsOutliveASiegeOfTheirHandovers(t *testing.T) {
 }
 
 func TestSectionsOutliveASiegeOfTheirDisks(t *testing.T) {
-	if !sim.DisksBounded {
-		t.Skip("known to fail until evidence of forks is bounded: see DisksBounded in pending.go")
-	}
 	t.Parallel()
 	outlive(t, *seed, map[attack.Kind][]string{attack.Litter: {"forks"}, attack.Silent: {"proposals ignored"}})
 }

@@ -137,7 +137,6 @@ func TestAnAnchorKeepsEverySectionsKeyLive(t *testing.T) {
 	w.mustPass(t)
 }
 
-// Nodes must give a checkpoint even to a client that holds their newest key.
 func TestAClientWhoseClockWasFarAheadStartsAgain(t *testing.T) {
 	t.Parallel()
 	w := aged(600, false)
@@ -149,5 +148,25 @@ func TestAClientWhoseClockWasFarAheadStartsAgain(t *testing.T) {
 		w.Await("the receipt", 5*time.Second, func() bool { return s.Pending() == 0 })
 		w.Run(30 * time.Second)
 	}
+	w.mustPass(t)
+}
+
+// The jump leaves the client's own key live, and not the older key of the recipient's section.
+func TestAClientWhoseClockWasNearlyALifetimeAheadTakesReceipts(t *testing.T) {
+	t.Parallel()
+	w := aged(4, false)
+	sender := w.NewApp(Prefix("00"))
+	s := sender.Open(w.NewApp(Prefix("11")))
+	w.JoinUnder(Prefix("00"))
+	w.Run(2 * time.Minute)
+	s.Send(1, 100)
+	w.Await("the first", 5*time.Second, func() bool { return s.Pending() == 0 })
+	v := sender.machine.Verifier()
+	ahead := v.Clock(v.Head(Prefix("11").First()).Expiry(w.Network))
+	if !v.Head(Prefix("00").First()).Live(w.Network, ahead) {
+		t.Fatal("its own key has expired too, so the test would prove nothing")
+	}
+	s.Send(1, 100)
+	w.Await("the receipt", 5*time.Second, func() bool { return s.Pending() == 0 })
 	w.mustPass(t)
 }

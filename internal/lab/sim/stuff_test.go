@@ -37,21 +37,10 @@ func TestStuffedOutboxesCloseNoEntrance(t *testing.T) {
 	t.Parallel()
 	const span, limit = 15 * time.Second, 2 * time.Second
 	stuffed(t, 0, func(t *testing.T, w *sim.World) {
-		var streams []*sim.Stream
-		for range 8 {
-			s := both(w, "0", "1")[0]
-			every(w, time.Second/2, span, func() { s.Send(1, 100) })
-			streams = append(streams, s)
-		}
+		streams := eightSenders(w, span)
 		w.Run(span)
 		w.Drain()
-		var slowest time.Duration
-		for _, s := range streams {
-			slowest = max(slowest, s.Slowest())
-		}
-		if t.Logf("slowest %v", slowest); slowest > limit {
-			t.Errorf("a message waited %v to be accepted, which is over %v", slowest, limit)
-		}
+		mustBeAcceptedWithin(t, streams, limit)
 	})
 }
 
@@ -102,4 +91,72 @@ func TestThousandsOfStuffedStreamsDoNotDelayATakeover(t *testing.T) {
 	}
 	check(t, w.Result())
 	fired(t, w.Result(), attack.StuffMany, "outboxes brought")
+}
+
+// Under the first message path this kept clients out for as long as the stuffer liked.
+func TestOneStufferClosesNoEntranceWhereLinksJitter(t *testing.T) {
+	t.Parallel()
+	const span, limit = 40 * time.Second, 10 * time.Second
+	w := sim.New(network(scale(sim.Small(), sim.Full()), scale(7, 25), "0", "1"))
+	w.Attack(attack.Stuff, movable(w, w.Members(first("0")))[0])
+	storm := w.Storm(sim.Weather{Reordering: 1, Delay: 300 * time.Millisecond})
+	streams := eightSenders(w, span)
+	w.Run(span)
+	storm.Heal()
+	w.Drain()
+	mustBeAcceptedWithin(t, streams, limit)
+	check(t, w.Result())
+	fired(t, w.Result(), attack.Stuff, "outboxes brought")
+}
+
+func TestMailForADeadSectionHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	const span, limit = time.Minute, 2 * time.Second
+	w := sim.New(network(sim.Small(), 7, "0", "10", "11"))
+	sender := w.NewApp(sim.Prefix("0"))
+	var doomed []*sim.Stream
+	for range 100 {
+		doomed = append(doomed, sender.Open(w.NewApp(sim.Prefix("11"))))
+		doomed[len(doomed)-1].Send(1, 100)
+	}
+	w.Drain()
+	dead := w.Pause(w.Members(first("11"))...)
+	for _, s := range doomed {
+		s.Send(20, 100)
+	}
+	others := []*sim.Stream{sender.Open(w.NewApp(sim.Prefix("10"))), both(w, "0", "10")[0]}
+	w.Run(5 * time.Second)
+	for _, s := range others {
+		every(w, time.Second, span, func() { s.Send(1, 100) })
+	}
+	w.Run(span + limit)
+	for _, s := range others {
+		if t.Logf("slowest %v", s.Slowest()); s.Pending() > 0 || s.Slowest() > limit {
+			t.Errorf("%v has %d messages without a receipt, and one waited %v to be accepted", s, s.Pending(), s.Slowest())
+		}
+	}
+	dead.Heal()
+	w.Drain()
+	check(t, w.Result())
+}
+
+// eightSenders has so many streams from section 0 to section 1 each send two messages a second, for a while.
+func eightSenders(w *sim.World, span time.Duration) (streams []*sim.Stream) {
+	for range 8 {
+		s := both(w, "0", "1")[0]
+		every(w, time.Second/2, span, func() { s.Send(1, 100) })
+		streams = append(streams, s)
+	}
+	return streams
+}
+
+func mustBeAcceptedWithin(t *testing.T, streams []*sim.Stream, limit time.Duration) {
+	t.Helper()
+	var slowest time.Duration
+	for _, s := range streams {
+		slowest = max(slowest, s.Slowest())
+	}
+	if t.Logf("slowest %v", slowest); slowest > limit {
+		t.Errorf("a message waited %v to be accepted, which is over %v", slowest, limit)
+	}
 }

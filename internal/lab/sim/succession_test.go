@@ -159,6 +159,9 @@ func TestNobodyJoinsUnderARevisionThatForbidsIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := threeAnchors()
 			w.Load(8, 2, 4*time.Minute)
+			for _, a := range w.apps {
+				a.Connect(func(error) {}) // since no client can start under an expired file
+			}
 			w.Run(Deadline)
 			n := w.ordinary("10")[0]
 			w.publish(n, forbid)

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -54,10 +55,19 @@ func pastBlackHoles(t *testing.T, known bool) {
 		sender.Open(w.NewApp(sim.Prefix(strings.Repeat("1", depth-i%3)))).Send(1, 100)
 	}
 	w.Run(20 * time.Second)
-	if coordinator := sender.Coordinator(); mortal(coordinator) {
+	// Black holes claim the best scores, so the coordinator is often one of them. Then the honest member that has offered most dies too.
+	offers := func(n *sim.Node) uint64 {
+		status, _ := n.Status()
+		return status.Counters.Retries + status.Counters.Takeovers
+	}
+	members := w.Members(sender.Address)
+	slices.SortStableFunc(members, func(a, b *sim.Node) int { return cmp.Compare(offers(b), offers(a)) })
+	coordinator, honest := members[0], members[slices.IndexFunc(members, mortal)]
+	if known && offers(honest) == 0 {
+		t.Fatal("no honest member has offered anything, so the test would prove nothing")
+	}
+	if honest.Crash(); coordinator.Hostile() {
 		coordinator.Crash()
-	} else if known {
-		t.Fatal("no coordinator has died, so the test would prove nothing")
 	}
 	cut.Heal()
 	start := w.Now()

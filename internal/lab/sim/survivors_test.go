@@ -191,7 +191,7 @@ func TestALargeMailboxIsSalvagedWhole(t *testing.T) {
 	done := false
 	recipient.startReading(&reading{salvage: true, done: func(error) { done = true }}, true)
 	w.Await("the end of the drain", time.Minute, func() bool { return done })
-	missing := slices.ContainsFunc(recipient.incoming, func(s *Stream) bool { return s.salvaged < s.head().Number })
+	missing := slices.ContainsFunc(recipient.incoming, func(s *Stream) bool { return s.salvaged < s.sent() })
 	if missing || w.failed() {
 		t.Errorf("some mail is missing: %v; the checks say %v", missing, w.violation)
 	}

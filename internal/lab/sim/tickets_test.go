@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/address"
-	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/membership"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -16,14 +14,15 @@ import (
 // intruder is a stranger with no seat, who reads the section's public status five times a second.
 type intruder struct {
 	identities int
-	reworks    bool // it does a new proof of work each time that it has left
+	redraws    bool // it has a new place each time that it has left
 	audience   int  // how many members it knocks at; zero is all
 	aims       bool // those are the last in line to lead
 }
 
 // storm has an intruder join and leave "urgently", over and over, for ten minutes of steady mail.
-// It returns how many handovers there were, and how many proofs of work that took.
-func (in intruder) storm(t *testing.T, batch time.Duration) (handovers, proofs int) {
+// It returns how many handovers there were, and how many places that took.
+// The network is open, so they cost nothing here, and each stands for a ticket.
+func (in intruder) storm(t *testing.T, batch time.Duration) (handovers, tickets int) {
 	params := Full()
 	params.Batch = batch
 	w := New(Setup{Seed: 1, Params: params, Anchors: 1, Latency: 50 * time.Millisecond, Sync: 2 * time.Millisecond, Sections: []Section{{Prefix("*"), 25}}})
@@ -36,24 +35,21 @@ func (in intruder) storm(t *testing.T, batch time.Duration) (handovers, proofs i
 		n.Start()
 		n.machine = inert{}
 		join, leave := &peer.Join{Contact: n.Contact}, &peer.Leave{Node: n.Contact.Key}
-		work := func(key chain.Ref) {
-			var place address.Address
-			for ok := false; !ok; place, ok = membership.Place(w.Network, join) {
-				join.Key, join.Nonce = key, join.Nonce+1
-			}
+		draw := func() {
+			join.Address = w.dice.seed()
 			join.Signature = w.Network.Sign(n.secret, join.Digest(w.Network))
-			leave.Signature = w.Network.Sign(n.secret, leave.Digest(w.Network, place))
-			proofs++
+			leave.Signature = w.Network.Sign(n.secret, leave.Digest(w.Network, join.Address))
+			tickets++
 		}
-		work(first.Ref)
+		draw()
 		var tick func()
 		wasListed := false
 		tick = func() {
 			w.After(200*time.Millisecond, tick)
 			status, _ := witness.Status()
 			_, listed := status.Census.Find(n.Contact.Key)
-			if wasListed && !listed && in.reworks {
-				work(status.Ref)
+			if wasListed && !listed && in.redraws {
+				draw()
 			}
 			wasListed = listed
 			var m peer.Message = join
@@ -83,31 +79,31 @@ func (in intruder) storm(t *testing.T, batch time.Duration) (handovers, proofs i
 	if violation := w.Result().Violation; violation != nil {
 		t.Error(violation)
 	}
-	return int(w.Section(address.Address{}).Generation - first.Generation), proofs
+	return int(w.Section(address.Address{}).Generation - first.Generation), tickets
 }
 
 func TestAStrangerPaysForTheHandoversThatItCauses(t *testing.T) {
 	t.Parallel()
-	// One proof of work buys a link that admits, one that seats and one that lets go.
-	const eachProof = 3
+	// One ticket buys a link that admits, one that seats and one that lets go.
+	const eachTicket = 3
 	for name, c := range map[string]struct {
 		intruder
 		batch time.Duration
 		most  int
 	}{
-		"one ticket":   {intruder{identities: 1}, 0, eachProof},
-		"four tickets": {intruder{identities: 4}, 0, 4 * eachProof},
-		// Its ticket lasts four minutes, in which the wait after a handover that changed nothing doubles.
+		"one ticket":   {intruder{identities: 1}, 0, eachTicket},
+		"four tickets": {intruder{identities: 4}, 0, 4 * eachTicket},
+		// The wait after a handover that changed nothing doubles.
 		"a ticket that half of the members see": {intruder{identities: 1, audience: 12}, 0, 10},
 		"a ticket that leaders never see":       {intruder{identities: 1, audience: 12, aims: true}, 0, 10},
 		// A new key rests for ten seconds. Batches help only so far, since each leaver's handover takes the waiting joins along.
-		"work without end":               {intruder{identities: 4, reworks: true}, 0, 61},
-		"work without end, with batches": {intruder{identities: 4, reworks: true}, 10 * time.Minute, 30},
+		"tickets without end":               {intruder{identities: 4, redraws: true}, 0, 61},
+		"tickets without end, with batches": {intruder{identities: 4, redraws: true}, 10 * time.Minute, 30},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			handovers, proofs := c.storm(t, c.batch)
-			if t.Logf("%d handovers for %d proofs of work", handovers, proofs); handovers > c.most || handovers == 0 {
+			handovers, tickets := c.storm(t, c.batch)
+			if t.Logf("%d handovers for %d tickets", handovers, tickets); handovers > c.most || handovers == 0 {
 				t.Errorf("want from 1 to %d", c.most)
 			}
 		})

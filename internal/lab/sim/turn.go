@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,6 +23,9 @@ func (n *Node) input(in core.Input) {
 func (n *Node) stampWaits() {
 	for i, at := range n.arrived {
 		waited := n.host.now - at - turnTime
+		if n.host.speed > 0 {
+			waited = max(waited, 1) // a machine takes no note of a turn without any wait, and a real one has none such
+		}
 		if frame, ok := n.inbox[i].(core.Frame); ok && waited > 0 && frame.From != n.Contact.Key {
 			frame.Waited = waited
 			n.inbox[i] = frame
@@ -63,14 +67,26 @@ func (n *Node) queueTurn() {
 		*work, p.owed = p.owed, cost.Work{}
 		n.countInputs(work)
 		n.stampWaits()
-		effects, sprung := n.compute(p.inbox)
-		clear(p.inbox)
-		p.inbox = p.inbox[:0]
+		inputs := p.inbox
+		if len(n.w.lanes) > 0 && n.host.speed > 0 && work[cost.Byte] >= cmp.Or(n.w.setup.longTurn, longTurn) {
+			p.inbox = nil
+			n.readStalled()
+			return n.inPieces(work, func() func() { return n.takeTurn(inputs) })
+		}
+		effects := n.takeTurn(inputs)
+		clear(inputs)
+		p.inbox = inputs[:0]
 		n.readStalled()
-		n.countEffects(work, &effects)
-		p.unpaid = append(p.unpaid, effects)
-		return func() { n.finishTurn(p, sprung) }
+		return effects
 	})
+}
+
+func (n *Node) takeTurn(inputs []core.Input) (finish func()) {
+	p := n.process
+	effects, sprung := n.compute(inputs)
+	n.countEffects(n.host.work, &effects)
+	p.unpaid = append(p.unpaid, effects)
+	return func() { n.finishTurn(p, sprung) }
 }
 
 func (n *Node) countInputs(work *cost.Work) {
@@ -155,6 +171,9 @@ func (n *Node) finishTurn(p *process, sprung *trap) {
 	if p.busy = left || sprung != nil; p.busy {
 		p.ending = true
 		n.host.observe(func() { n.end(p, left, sprung) })
+	} else if len(p.inbox) > 0 && p.thread.running {
+		p.turnAt = never // it keeps its core, and that turn will set its timer again
+		n.queueTurn()
 	} else if len(p.inbox) > 0 && p.turnAt > n.host.now+turnTime {
 		n.turnBy(n.host.now) // the inputs came while it was busy
 	}
@@ -252,6 +271,7 @@ func (n *Node) Status() (status call.Status, ok bool) {
 		return status, false
 	}
 	defer n.host.catchPanic()
+	n.disk.settled()
 	var inputs []core.Input
 	if n.host.speed == 0 { // on a priced host they must wait for a core
 		n.stampWaits()

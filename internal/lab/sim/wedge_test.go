@@ -70,7 +70,7 @@ func mustRecover(t *testing.T, w *World, s *Stream) {
 func mustBeReadable(t *testing.T, w *World, s *Stream, limit time.Duration) {
 	t.Helper()
 	s.to.Read(false, 3*time.Second)
-	unread := func() uint64 { return s.head().Number - max(s.read, s.salvaged) }
+	unread := func() uint64 { return s.sent() - max(s.read, s.salvaged) }
 	w.runUntil(limit, func() bool { return unread() == 0 })
 	if unread() > 0 || w.failed() {
 		t.Errorf("%d messages could not be read; the nodes are %v; the checks say %v", unread(), w.stages(), w.violation)

@@ -112,6 +112,7 @@ func (r *runner) adjust(booked *workload.Node) {
 
 // turnHostile gives a running node an order, without restarting it.
 func (n *Node) turnHostile(order attack.Order) {
+	n.disk.settled()
 	n.hostile, n.orders = true, append(n.orders, order)
 	if attacker, armed := n.machine.(*attack.Machine); armed {
 		attacker.Obey(order)

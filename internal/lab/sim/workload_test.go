@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"testing"
+	"time"
 
 	judge "github.com/lanternet/lanternet/internal/lab/check"
 	"github.com/lanternet/lanternet/internal/lab/report"
@@ -62,5 +63,15 @@ func TestFewerCoresMakeAWorkloadSlower(t *testing.T) {
 	roomy, tight := runWorkload(t, w, sim.Rig{}), runWorkload(t, w, sim.Rig{Cores: 1})
 	if !roomy.Pass || tight.Receipt.P50 < 2*roomy.Receipt.P50 {
 		t.Errorf("p50 is %.1f ms with a core for each node, and %.1f ms with one for all", roomy.Receipt.P50, tight.Receipt.P50)
+	}
+}
+
+func TestCoresArePlentyUntilTheirTime(t *testing.T) {
+	t.Parallel()
+	w := workloadtest.Shipped(t, "smoke")
+	w.Duration, w.Rate = 13, 2
+	r := runWorkload(t, w, sim.Rig{Cores: 0.2, CoresFrom: 10 * time.Second})
+	if before, after := r.Timeline[0].Receipt.P50, r.Timeline[1].Receipt.P50; after < 4*before {
+		t.Errorf("p50 is %.1f ms before, and %.1f ms after", before, after)
 	}
 }

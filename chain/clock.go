@@ -1,0 +1,86 @@
+package chain
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// clockStep is how far the time may run ahead of the one in the archive, so that few calls write.
+const clockStep = time.Minute
+
+// Clock returns now, or the latest time that it has returned if that is later, since a clock
+// that is set back would revive expired keys. After a restart it is at most a minute behind that.
+// Only Rewind lowers it.
+func (v *Verifier) Clock(now time.Time) time.Time {
+	if v.latest.IsZero() {
+		v.archive.load(clockShelf, quorum.Hash{}, timeValue(&v.saved))
+		v.latest = v.saved
+	}
+	now = now.Round(0) // so as to compare by the wall clock, which is the one that can be set
+	if now.After(v.latest) {
+		v.latest = now
+	}
+	if v.latest.Sub(v.saved) >= clockStep {
+		v.saveClock()
+	}
+	return v.latest
+}
+
+func (v *Verifier) saveClock() {
+	v.saved = Millis(v.latest)
+	v.archive.save(clockShelf, quorum.Hash{}, timeValue(&v.saved))
+}
+
+// Challenge asks the anchors whether a machine's clock is right. A verifier whose Clock is ahead of the
+// machine's cannot tell by itself which of the two is wrong, and nothing that was signed before it asked can tell it.
+type Challenge struct {
+	Nonce quorum.Hash // which nobody else could have foreseen
+	Time  time.Time   // by the machine's clock
+	Ahead time.Time   // by the verifier's
+}
+
+// Code implements the canonical encoding.
+func (c *Challenge) Code(coder *wire.Coder) {
+	c.Nonce.Code(coder)
+	coder.Time(&c.Time)
+	coder.Time(&c.Ahead)
+}
+
+// Ref is what the anchors' checkpoint names if they agree with the machine's clock. No key has its ID.
+func (c *Challenge) Ref(n *Network) Ref { return Ref{ID: n.Digest("challenge", c)} }
+
+// Ahead reports whether Clock is further ahead of the machine's than honest clocks differ.
+func (v *Verifier) Ahead(now time.Time) bool { return v.Clock(now).Sub(now) > v.network.Params.Skew }
+
+// Challenge returns the question to ask if v is Ahead.
+func (v *Verifier) Challenge(now time.Time, nonce quorum.Hash) *Challenge {
+	return &Challenge{Nonce: nonce, Time: Millis(now), Ahead: Millis(v.Clock(now))}
+}
+
+// Rewind sets Clock back on the anchors' answer to a challenge that the caller has just made, and reports whether it did.
+//
+// The answer is worthless once Clock has moved on, since it may have been kept back while keys really expired.
+// And anchors that have been retired since the machine's time cannot take v back past the birth of a key that it has accepted.
+func (v *Verifier) Rewind(now time.Time, c *Challenge, answer *Checkpoint) bool {
+	if answer == nil || answer.For != c.Ref(v.network) || !Millis(v.Clock(now)).Equal(c.Ahead) {
+		return false
+	}
+	early := func(head Trusted) bool { return v.network.early(c.Time, head.Birth) }
+	if slices.ContainsFunc(v.Heads(address.Prefix{}), early) || answer.Check(v.network, c.Time) != nil {
+		return false
+	}
+	v.latest = c.Time
+	v.saveClock()
+	return true
+}
+
+// Offer is Add for a client, which judges by Clock.
+func (v *Verifier) Offer(now time.Time, proof *Proof) error {
+	v.pool.trim(v.Clock(now).Add(-v.network.Params.Lifetime), v.accepted) // Add may leave that until later
+	_, verdict := v.Add(v.Clock(now), proof)
+	return verdict
+}

@@ -1,0 +1,139 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/mail"
+)
+
+const mailboxHelp = `Show whose mail is waiting for an identity, and deal with it without downloading
+it. The identity is "me" by default. All of this holds for all its devices.
+
+A blocked sender is told that the mailbox is full. An allowed one has room even
+while a flood has crowded the section, which then takes mail only from those who
+have written lately or are allowed. If the network limits how long mail is kept,
+such a rule lasts only as long: give it again before then.`
+
+type mailboxRun struct {
+	*home
+	block, allow, reset, discard, discardExcept []string
+	timeout                                     time.Duration
+}
+
+func (a *app) mailboxCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "mailbox [NAME]", Short: "See whose mail is waiting, block senders and discard mail", Long: mailboxHelp, Args: cobra.MaximumNArgs(1),
+		Example: "  lanternet mailbox bob\n  lanternet mailbox bob --block lnt1...\n  lanternet mailbox bob --discard-except alice,carol",
+	}
+	m := &mailboxRun{home: a.newHome(cmd)}
+	m.nodeFlags(cmd)
+	f := cmd.Flags()
+	f.StringSliceVar(&m.block, "block", nil, "discard the mail of these `senders`, and refuse more")
+	f.StringSliceVar(&m.allow, "allow", nil, "keep room for these `senders`, even in a flood")
+	f.StringSliceVar(&m.reset, "reset", nil, "undo --block or --allow for these `senders`")
+	f.StringSliceVar(&m.discard, "discard", nil, "drop the waiting mail of these `senders`")
+	f.StringSliceVar(&m.discardExcept, "discard-except", nil, "drop the waiting mail of all but these `senders`")
+	f.DurationVar(&m.timeout, "timeout", time.Minute, "how long to wait for the section")
+	cmd.MarkFlagsMutuallyExclusive("discard", "discard-except")
+	cmd.ValidArgsFunction = m.completeName
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx, stop := interruptible(cmd)
+		defer stop()
+		ctx, cancel := context.WithTimeout(ctx, m.timeout)
+		defer cancel()
+		return m.run(ctx, append(args, ownName)[0])
+	}
+	return cmd
+}
+
+func (m *mailboxRun) run(ctx context.Context, name string) (err error) {
+	if _, err := os.Stat(m.keyFile(name)); errors.Is(err, os.ErrNotExist) {
+		return fail(exitUsage, fmt.Errorf("no identity here is called %s", name), "make one with `lanternet keygen %s`", name)
+	}
+	named := map[string]client.Identity{}
+	for _, text := range slices.Concat(m.block, m.allow, m.reset, m.discard, m.discardExcept) {
+		if named[text], err = m.resolve(text); err != nil {
+			return err
+		}
+	}
+	c, err := m.open(ctx, name, "mailbox", client.Config{})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, c.Close()) }()
+	if err := m.connect(ctx, c); err != nil {
+		return err
+	}
+	if err := m.change(ctx, c, named); err != nil {
+		return fail(exitFailure, err, "run it again")
+	}
+	box, err := c.Mailbox(ctx)
+	if err != nil {
+		return err
+	}
+	return m.show(box)
+}
+
+func (m *mailboxRun) change(ctx context.Context, c *client.Client, named map[string]client.Identity) error {
+	for i, senders := range [][]string{m.reset, m.allow, m.block} {
+		apply := []func(context.Context, client.Identity) error{c.Reset, c.Allow, c.Block}[i]
+		for _, sender := range senders {
+			if err := apply(ctx, named[sender]); err != nil {
+				return err
+			}
+		}
+	}
+	listed := slices.Concat(m.discard, m.discardExcept)
+	if len(listed) == 0 {
+		return nil
+	}
+	return c.Discard(ctx, func(from client.Identity) bool {
+		return slices.ContainsFunc(listed, func(sender string) bool { return named[sender] == from }) == (len(m.discard) > 0)
+	})
+}
+
+func (m *mailboxRun) show(box client.Mailbox) error {
+	names := map[client.Identity]string{}
+	for name, id := range m.identities() {
+		names[id] = name
+	}
+	return m.print(box, func(w io.Writer) {
+		if len(box.Unread) == 0 {
+			fmt.Fprintln(w, "no mail is waiting")
+		}
+		for _, u := range box.Unread {
+			fmt.Fprintf(w, "%s: %s, %d KiB\n", cmp.Or(names[u.From], u.From.String()), count(int(u.Messages), "message"), (u.Bytes+1023)>>10)
+		}
+		for i, senders := range [][]client.Identity{box.Blocked, box.Allowed} {
+			for _, id := range senders {
+				fmt.Fprintf(w, "%s is %s\n", cmp.Or(names[id], id.String()), []string{"blocked", "allowed"}[i])
+			}
+		}
+	})
+}
+
+// deviceFlag adds --device to a command that reads.
+func deviceFlag(cmd *cobra.Command, device *mail.Device) {
+	cmd.Flags().Func("device", "which of the identity's devices this is, as `n/count`; mail is kept until each has had it", func(text string) (err error) {
+		*device, err = mail.ParseDevice(text)
+		return err
+	})
+}
+
+// useBy names the state of one use of an identity. Each device has its own, in case they share a machine.
+func useBy(use string, device mail.Device) string {
+	if device.Number <= 1 {
+		return use
+	}
+	return fmt.Sprintf("%s%d", use, device.Number)
+}

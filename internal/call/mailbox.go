@@ -1,0 +1,40 @@
+package call
+
+import (
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// List asks a member of a recipient's section what its mailbox holds, without the mail itself. The event is Listed or Refused.
+type List struct {
+	Pass mail.Pass
+	// After is zero, or the Next of the page before.
+	After address.Address
+}
+
+// Listed is a page of one member's word.
+type Listed struct {
+	Boxes []Unread
+	Next  address.Address // zero after the last page
+}
+
+// Unread describes the mail of one stream that is yet to be acknowledged.
+type Unread struct {
+	Stream          mail.Stream
+	Head            mail.Position // to acknowledge it is to discard all of that mail
+	Messages, Bytes uint64
+	Rule            *mail.Message // the first, if the stream is for a rule and that is one
+}
+
+// Code implements the canonical encoding.
+func (u *Unread) Code(c *wire.Coder) {
+	u.Stream.Code(c)
+	u.Head.Code(c)
+	c.Uint(&u.Messages)
+	c.Uint(&u.Bytes)
+	wire.Optional(c, &u.Rule)
+}
+
+func (List) request() {}
+func (Listed) event() {}

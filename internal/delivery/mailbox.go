@@ -1,0 +1,41 @@
+package delivery
+
+import (
+	"time"
+
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/quota"
+	"github.com/lanternet/lanternet/internal/space"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// List tells a recipient whose mail waits for it, and which rules it has made. With that it can discard mail that it has not downloaded.
+func (d *Desk) List(id call.ID, request call.List) {
+	recipient := mail.AddressOf(request.Pass.Holder)
+	err := d.reads(recipient)
+	if err == nil {
+		err = d.showPass(&request.Pass)
+	}
+	if err != nil {
+		d.Env.Refuse(id, err)
+		return
+	}
+	var page call.Listed
+	listing := stream.ListingAfter(recipient, request.After)
+	looked := d.Ledger.Unread(&listing, pageBoxes, func(e *stream.Entry) bool {
+		page.Boxes = append(page.Boxes, call.Unread{Stream: e.Stream, Head: e.Head, Messages: uint64(e.Held()), Bytes: uint64(e.Bytes)})
+		return true
+	})
+	for i := range page.Boxes {
+		if box := &page.Boxes[i]; box.Stream.IsRule() {
+			box.Rule, _ = space.RuleIn(d.Ledger, d.Ledger.Get(mail.Inbox, box.Stream))
+			d.Env.Charge(d.Env.Cause.Host, 2*quota.Lookup)
+		}
+	}
+	if !listing.Done() {
+		page.Next = listing.Last()
+	}
+	d.Env.Charge(d.Env.Cause.Host, time.Duration(looked)*listWork)
+	d.Env.Reply(id, page, true)
+}

@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/lanternet/lanternet/client"
+)
+
+func (g *Gateway) serveMailbox(w http.ResponseWriter, r *http.Request) error {
+	ctx, cancel := context.WithTimeout(r.Context(), defaultWait)
+	defer cancel()
+	box, err := g.client.Mailbox(ctx)
+	if err != nil {
+		return problem{err, http.StatusServiceUnavailable}
+	}
+	reply(w, http.StatusOK, box)
+	return nil
+}
+
+// aboutSender serves a call that does something about the sender in its path.
+func aboutSender(do func(context.Context, client.Identity) error) route {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		sender, err := client.ParseIdentity(r.PathValue("sender"))
+		if err != nil {
+			return problem{err, http.StatusBadRequest}
+		}
+		ctx, cancel := context.WithTimeout(r.Context(), defaultWait)
+		defer cancel()
+		if err := do(ctx, sender); err != nil {
+			return problem{err, http.StatusServiceUnavailable}
+		}
+		w.WriteHeader(http.StatusNoContent)
+		return nil
+	}
+}
+
+func (g *Gateway) discard(ctx context.Context, sender client.Identity) error {
+	return g.client.Discard(ctx, func(from client.Identity) bool { return from == sender })
+}

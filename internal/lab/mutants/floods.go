@@ -1,0 +1,103 @@
+package main
+
+// floodMutants are bugs in the accounts of space, in recipients' rules, and in the acknowledgements of several devices.
+func floodMutants() []mutant {
+	const space, entrance, inquiry, voter = "internal/space/space.go", "internal/delivery/entrance.go", "internal/delivery/inquiry.go", "internal/round/voter.go"
+	return []mutant{{
+		"floods: a mailbox that is full for all its senders", space,
+		"max(limit-a.ledger.Mailbox(s.Recipient), share-own.unread)", "limit - a.ledger.Mailbox(s.Recipient) + 0*share",
+		machines("AStrangerFillsOnlyItsOwnShare"), "the friend, into the full mailbox",
+	}, {
+		"floods: a crowded section has room for strangers", space,
+		"case !known || a.inboxes", "case !known && false || a.inboxes",
+		machines("AThousandFreshIdentities"), "the strangers have|stranger \\d+",
+	}, {
+		"floods: a source that ignores a crowded section", "internal/space/outlook.go",
+		"(short || o.crowded[section])", "short",
+		machines("AThousandFreshIdentities"), "the strangers have|stranger \\d+",
+	}, {
+		"floods: a whole run for whoever has any room", entrance,
+		"fit := d.outlook.Fit(d.askedAt(s), fresh)", "fit := len(fresh)",
+		machines("KnownSendersCannot"), "a sleeper's run got",
+	}, {
+		"floods: inboxes that never turn mail away", space,
+		"return a.inboxes >= strictAt*a.part() &&", "return false &&",
+		machines("AHostileMemberCannotFill"), "on a disk of",
+	}, {
+		"floods: mail that is turned away opens the breaker", inquiry,
+		"e.admitted = 0", "",
+		machines("TurnedAwayOpensNo"), "the friend",
+	}, {
+		"floods: an answer that lapses in the queue", inquiry,
+		"s.answered = d.Env.Now", "",
+		machines("AnAnswerOutlasts"), "inquiries",
+	}, {
+		"floods: a relay's word that a parcel was turned away", inquiry,
+		"p, ok := d.parcels[m.Token]", "p, ok := d.parcels[m.Token]\n\tif ok && !p.inquiry {\n\t\tp.offer = true\n\t}",
+		machines("ARelayCannotTake"), "was accepted",
+	}, {
+		"floods: inquiring always of one member", inquiry,
+		"members[d.Env.Rand.IntN(len(members))]", "members[0]",
+		machines("OneMemberOfTheDestination"), "the friend",
+	}, {
+		"floods: answering anyone's inquiry", inquiry,
+		"err == nil && d.serves", "(err == nil || true) && d.serves",
+		machines("AnInquiryNeeds"), "inquiry 0 was answered",
+	}, {
+		"floods: any number of forks", voter,
+		"if e.Empty() && r.space.OutboxesClosed() {", "if false {",
+		machines("ForksFillOnly"), "the member holds",
+	}, {
+		"floods: keeping the bodies of a fork", "internal/delivery/desk.go",
+		"d.voidForks()", "",
+		machines("BodiesOfAForkedOutbox"), "the outbox holds",
+	}, {
+		"floods: any number of outboxes", entrance,
+		"entry.Empty() && !d.Space.MayOpen(entry.Stream.Sender)", "false",
+		machines("FreshIdentitiesCannotKeep"), "strangers have opened",
+	}, {
+		"floods: anyone's rule for a mailbox", "mail/rule.go",
+		" && AddressOf(s.Sender) == s.Recipient", "",
+		machines("ABlockedSender"), "the reader got|the friend",
+	}, {
+		"floods: a dead section uses up the entrance", "internal/allowance/allowance.go",
+		"b.bound[destination].under(", "own.under(",
+		inPackage("allowance", "ADeadSection"), "the entrance is open",
+	}, {
+		"floods: mail that never expires", "internal/ending/rules.go",
+		" && !s.ExpiredAt(r.Net, r.Key.Birth)", "",
+		simulated("UntilItExpires"), "keep mail that has expired",
+	}, {
+		"floods: mail that expires when its stream closes", "internal/ending/rules.go",
+		"!s.ExpiredAt(r.Net, r.Key.Birth)", "s.Keep == 0",
+		simulated("UntilItExpires"), "P3 at",
+	}, {
+		"floods: mail that expires by its date alone", "internal/ending/rules.go",
+		"case root.Held() > 0 && !s.ExpiredAt(r.Net, r.Key.Birth):", "case s.ExpiredAt(r.Net, r.Key.Birth):\n\t\treturn true\n\tcase root.Held() > 0:",
+		simulated("AfterItsTime"), "P3 at|reading",
+	}, {
+		"devices: one speaks for all", "mail/ack.go",
+		"if !a.Complete() {", "if false {",
+		machines("UntilEveryDevice"), "a member holds",
+	}, {
+		"devices: taking an acknowledgement unchecked", "internal/stream/devices.go",
+		"ack.CheckDevice(l.net) != nil", "false",
+		machines("UntilEveryDevice"), "is served",
+	}, {
+		"devices: a reader skips what another has acknowledged", "internal/clientcore/inbox.go",
+		"case ack.Device == device:", "case ack.Device == device || true:",
+		suite{pkg: "./client", tests: "BadMembersCannotChange/skips_with_one"}, "FAIL",
+	}, {
+		"floods: a head that was discarded on a member's word excuses later mail", "internal/clientcore/inbox.go",
+		"ack.Position != start:", "ack.Position.Number < start.Number:",
+		suite{pkg: "./client", tests: "DiscardExcusesNo"}, "FAIL",
+	}, {
+		"floods: a discard signs a mark", "client/mailbox.go",
+		" && !page[i].Stream.IsMark() {", " {",
+		suite{pkg: "./client", tests: "DiscardSignsNoMark"}, "streams forgotten",
+	}, {
+		"floods: the end of a run is stored without its start", "internal/stream/apply.go",
+		"fresh = append(fresh, at)", "l.restore(slot, at, m)",
+		suite{pkg: "./internal/core", tests: "NeverComeWhole"}, "on a disk of",
+	}}
+}

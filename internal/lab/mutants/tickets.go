@@ -1,0 +1,77 @@
+package main
+
+// tickets returns the bugs that break a rule of admission.
+func tickets() []mutant {
+	const account, ticket, door = "internal/ticket/account.go", "internal/ticket/ticket.go", "internal/admission/door.go"
+	rules := func(tests string) suite { return suite{pkg: "./internal/ticket", tests: tests} }
+	host, third := rules("TestAHostWithAHostileAnchor"), simulated("TestAHostileThirdAdmitsNobody")
+	return []mutant{{
+		"ticket: each anchor holds every key", "internal/ticket/rules.go",
+		"keys == 1 || anchor%keys != key", "true",
+		rules("TestOneAnchorCanNeither"), "with the proofs of anchors 0 and 0",
+	}, {
+		"ticket: a place is shown before its slot is spent", ticket,
+		"if _, err := t.certified(n, now); err != nil {", "if err := error(nil); err != nil {",
+		host, "before its slot was spent",
+	}, {
+		"ticket: a proof may be left out", ticket,
+		"len(t.Proofs) != len(rules.Keys)", "len(t.Proofs) < len(rules.Keys)-1",
+		host, "it saw 8 places",
+	}, {
+		"ticket: any slot will do", account,
+		"m.Slot >= limits.Slots || ", "",
+		host, "it saw 5 places",
+	}, {
+		"ticket: a claim says how long it lasts", account,
+		"if !worded || ", "if !worded && false || ",
+		host, "a ticket from",
+	}, {
+		"ticket: one wait pays for all the slots", account,
+		"a.Credit, a.Spent = 0, ", "a.Spent = ",
+		rules("TestEachTicketTakes"), "one ticket at once",
+	}, {
+		"ticket: an address need not go on answering", account,
+		" && gap <= limits.Lapse()", "",
+		rules("TestEachTicketTakes"), "a ticket came early",
+	}, {
+		"ticket: a seat outlasts it", ticket,
+		"!node.Expires.After(t.Issued)", "node.Expires.IsZero()",
+		rules("TestSixteenAddressesNever"), "it got a third",
+	}, {
+		"ticket: an anchor signs before its disk has synced", "internal/admission/issuer.go",
+		"e.Promise(contact, answer)", "e.Send(contact, answer)",
+		simulated("TestAnAnchorRemembers"), "the first has",
+	}, {
+		"ticket: one address pays for another's slot", "internal/admission/issuer.go",
+		" || m.Claim.IP != m.IP", "",
+		suite{pkg: "./internal/admission", tests: "TestAnAnchorSignsOnly"}, "paid for another's slot",
+	}, {
+		"ticket: dials that hang keep an anchor from dialling back", "internal/transport/connect.go",
+		"t.probes[0].cancel()", "if true {\nreturn\n}",
+		suite{pkg: "./internal/transport", tests: "TestProbesThatHang"}, "--- FAIL",
+	}, {
+		"ticket: members take a third's word for it", "internal/membership/successor.go",
+		"slices.Concat(p.Joins, p.Heirs)", "p.Heirs",
+		third, "a node is listed",
+	}, {
+		"ticket: a merge needs none", "internal/membership/successor.go",
+		"slices.Concat(p.Joins, p.Heirs)", "p.Joins",
+		simulated("TestACapturedSectionSeatsNo"), "is listed without a ticket",
+	}, {
+		"ticket: anyone may show it", door,
+		" || t.Node != join.Contact.Key", "",
+		third, "with another's ticket",
+	}, {
+		"ticket: it is good for any place", door,
+		"!place.Contains(join.Address)", "false",
+		third, "away from its ticket's place",
+	}, {
+		"ticket: a leaver comes back at once", "internal/membership/join.go",
+		" || m.door.Resting(join.Address)", "",
+		simulated("TestAStrangerPaysForTheHandovers.*/one_ticket"), "want from 1 to 3",
+	}, {
+		"ticket: a node comes back at the very address that it gave up", "internal/membership/join.go",
+		"if !m.Unused || ", "if ",
+		simulated("TestANodeReturnsToItsPlace"), "its old notice",
+	}}
+}

@@ -1,0 +1,73 @@
+package livetest
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/localnet"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// Strangers fill the spare room of a section whose nodes have 8 MiB, on a network that keeps mail for 40 s.
+func TestAFloodIsPushedBackAndPasses(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts 12 processes")
+	}
+	const disk, keep = 8 << 20, 40 * time.Second
+	bin := build(t)
+	config := localnet.Config{Dir: t.TempDir(), Program: filepath.Join(bin, "lanternet"), Nodes: 12, Params: chain.DefaultParams()}
+	p := &config.Params
+	p.MinSeats, p.SplitSeats, p.MaxSeats, p.Batch, p.Keep = 4, 5, 8, 0, keep
+	p.Lifetime, p.Renewal, p.Grace, p.Skew = time.Minute, 5*time.Second, 5*time.Second, 5*time.Second
+	net, err := localnet.Start(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(net.Close)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	l := &live{T: t, net: net, bin: bin, ctx: ctx, dir: t.TempDir()}
+	for _, node := range net.Nodes() {
+		l.check(errors.Join(os.WriteFile(net.Dir(node.ID).SettingsFile(), []byte(`disk = "8MiB"`), 0o600), net.Kill(node.ID), net.Restart(node.ID)))
+	}
+	_, err = net.Settle(ctx, func(int, int) {})
+	l.check(err)
+
+	secret := l.name("erin", "1")
+	erin := client.IdentityOf(secret)
+	l.name("friend", "0")
+	out, _ := l.lanternet(0, "", "send", "erin", "--as", "friend", "before")
+	l.contains(out, "it is kept until")
+
+	var refused *client.Sending
+	strangers := 0
+	for ; refused == nil; strangers++ {
+		stranger := l.open(client.Config{Secret: secretIn("0")})
+		sending, err := stranger.Send(ctx, erin, make([]byte, client.MaxPlaintext))
+		l.check(err)
+		if _, err = sending.Accepted(ctx); errors.Is(err, mail.ErrMailboxFull) {
+			refused = sending
+		} else if _, err = sending.Delivered(ctx); err != nil || strangers*mail.MaxPayload > disk/2 {
+			t.Fatalf("stranger %d: %v", strangers, err)
+		} else {
+			l.check(stranger.Close())
+		}
+	}
+	l.lanternet(0, "", "send", "erin", "--as", "friend", "during")
+	l.lanternet(0, "", "send", "friend", "--as", "erin", "out of the flooded section")
+	flooded := time.Now()
+
+	// Nobody reads or discards anything.
+	delivery, err := refused.Delivered(ctx)
+	l.check(err)
+	t.Logf("stranger %d was refused, and got in %v later", strangers, time.Since(flooded).Round(time.Second))
+	if until := time.Until(delivery.KeptUntil); until <= 0 || until > keep+4*p.Lifetime {
+		t.Errorf("its mail is kept for %v", until)
+	}
+}

@@ -1,0 +1,53 @@
+package peer
+
+import (
+	"math"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/ticket"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// Apply asks an anchor to dial the sender back, and then to sign a claim, if there is one.
+type Apply struct {
+	IP    ticket.IP
+	Port  int
+	Claim *ticket.Claim
+}
+
+// Code implements the canonical encoding.
+func (m *Apply) Code(c *wire.Coder) {
+	c.Fixed(m.IP[:])
+	wire.Small(c, &m.Port, math.MaxUint16)
+	wire.Optional(c, &m.Claim)
+}
+
+// Dialled answers an Apply. An empty one comes at once, and a full one if the sender could be dialled.
+type Dialled struct {
+	// Waits says for each slot how much longer the address must go on answering.
+	Waits []Wait
+	// Claim is the last that the anchor has signed for the node. The signature leaves only once that is on disk.
+	Claim     *ticket.Claim
+	Signature quorum.Signature
+}
+
+// Wait is a duration.
+type Wait time.Duration
+
+// Code implements the canonical encoding.
+func (w *Wait) Code(c *wire.Coder) { wire.Small(c, w, math.MaxInt64) }
+
+// Code implements the canonical encoding.
+func (m *Dialled) Code(c *wire.Coder) {
+	wire.List(c, &m.Waits, ticket.MaxSlots)
+	if wire.Optional(c, &m.Claim); m.Claim != nil {
+		m.Signature.Code(c)
+	}
+}
+
+// Draw shows an anchor a certified claim, and asks for its VRF proofs.
+type Draw struct{ ticket.Ticket }
+
+// Drawn has those that the anchor can make.
+type Drawn struct{ ticket.Ticket }

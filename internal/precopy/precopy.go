@@ -1,0 +1,275 @@
+// Package precopy brings the members of a section level before they seal its key, so that little is left to copy while mail waits.
+//
+// A closing state takes all that a quorum reports, and a quorum must hold it. If the hostile members fall silent, that
+// means every honest one. So, as in the live migration of a virtual machine, what differs is copied while the section
+// still serves, and what can be added meanwhile is throttled. The only power that this package has is to put off a
+// member's request to close. Nothing that is safe depends on it, and it goes by the clock and by members' unsigned word.
+//
+//	idle       -> started    it has copied a leader's snapshot, or Levels from more than a third
+//	started    -> throttled  Levels from a quorum
+//	throttled  -> open       every member holds the leader's final snapshot and little else
+//	throttled  -> copying    some member does not, or the key is still unsealed after a while
+//	copying    -> open       every member holds what every other offers, or the deadline has passed
+//
+// An ordinary handover never gets to copying, which is in exchange.go. One that does goes on with it until the seal, open or not.
+package precopy
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/allowance"
+	"github.com/lanternet/lanternet/internal/atlas"
+	"github.com/lanternet/lanternet/internal/env"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/repair"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// Time is counted in ticks, of which the timeout has four, so every wait stretches with the lag.
+const (
+	ticksPerTimeout = 4
+	// A member that has sent no Level is waited for so long after a quorum has.
+	stragglerTicks = 2
+	// If the key is not sealed after so many, differences may be building up, and a member that has said nothing in as many is gone.
+	patientTicks = 16
+	// A hurried one has so many times as many.
+	hurry = 4
+)
+
+type phase uint8
+
+const (
+	idle phase = iota
+	started
+	throttled
+	copying
+	stopped
+)
+
+// Precopy is one member's part under one key. A nil one does nothing, and holds nothing up.
+type Precopy struct {
+	// Hurried says that a sibling has yielded, so that its mail waits for this handover. Ticks are then shorter.
+	Hurried bool
+
+	env     *env.Env
+	repair  *repair.Repair
+	book    *allowance.Book
+	section *atlas.Section
+
+	phase phase
+	ticks int // since the phase began
+	timer env.Timer
+	// dirty says that something has happened since the last Flush, and ticked that a tick has.
+	dirty, ticked bool
+
+	own      peer.Level
+	fellows  []fellow // by seat, with this member
+	absent   quorum.Seats
+	snapshot *quorum.Hash // the leader's
+	mend     *repair.Copy // of that
+	exchange
+}
+
+// fellow is what is known of a member.
+type fellow struct {
+	peer.Level
+	heard bool
+	quiet int // ticks since it was
+	source
+}
+
+func (f *fellow) gone() bool { return f.quiet >= patientTicks }
+
+// New returns an idle one.
+func New(e *env.Env, r *repair.Repair, book *allowance.Book, section *atlas.Section) *Precopy {
+	return &Precopy{env: e, repair: r, book: book, section: section, own: peer.Level{Key: section.Ref}, fellows: make([]fellow, len(section.Roster))}
+}
+
+// Start says that a handover is wanted. It may be called again and again.
+func (p *Precopy) Start() {
+	if p != nil && p.phase == idle {
+		p.enter(started)
+		p.announce()
+	}
+}
+
+// Started reports whether some honest member is known to want a handover.
+func (p *Precopy) Started() bool { return p != nil && p.phase != idle }
+
+// Sealed ends the copying. The throttle stays for a while, since the pause needs the lines, but members that are sealed for long must be able to mend.
+func (p *Precopy) Sealed() {
+	p.halt()
+	p.env.Set(&p.timer, leastTicks*p.tickEvery(), p.Stop)
+}
+
+// Stop ends it for good.
+func (p *Precopy) Stop() {
+	if p != nil {
+		p.halt()
+		p.book.Throttle.Lift()
+	}
+}
+
+func (p *Precopy) halt() {
+	p.phase = stopped
+	p.env.Stop(&p.timer)
+	for i := range p.fellows {
+		p.repair.Stop(p.fellows[i].copy)
+	}
+}
+
+// Holding reports whether the member is to keep back its request to close.
+func (p *Precopy) Holding() bool { return p != nil && p.phase != stopped && !p.own.Open }
+
+// Copying reports whether so many members are doing so, and for so long, that no leader need start a turn.
+func (p *Precopy) Copying() bool {
+	if p == nil || p.phase != copying {
+		return false
+	}
+	open := p.count(func(f *fellow) bool { return f.Open || f.gone() })
+	return !p.own.Open || open < p.section.Roster.Quorum() && p.left() > -leastTicks*p.tickEvery()
+}
+
+// Snapshot names the leader's snapshot, and the copy that joins it to this member's ledger. The leader itself needs none.
+func (p *Precopy) Snapshot(root quorum.Hash, c *repair.Copy) {
+	if p.own.Stage == peer.Started && (p.snapshot == nil || p.mend != c) {
+		p.snapshot, p.mend, p.dirty = &root, c, true
+	}
+}
+
+// Copied says that some copy has ended.
+func (p *Precopy) Copied() {
+	if p != nil {
+		p.dirty = true
+	}
+}
+
+// Level takes a member's word.
+func (p *Precopy) Level(from quorum.PublicKey, m *peer.Level) {
+	f := &p.fellows[p.section.Roster.Seat(from)]
+	if m.Stage >= min(f.Stage, peer.Copying) { // or else it was overtaken
+		f.Level, f.heard, f.quiet, p.dirty = *m, true, 0, true
+	}
+	if p.count(func(f *fellow) bool { return f.heard }) >= p.section.Roster.Witnesses() {
+		p.Start()
+	}
+}
+
+// Due reports whether Flush has something to do.
+func (p *Precopy) Due() bool { return p != nil && p.dirty && p.phase != idle && p.phase != stopped }
+
+// Flush acts on what has happened. Nobody waits for the absent. It reports whether a tick has passed.
+func (p *Precopy) Flush(absent quorum.Seats) (ticked bool) {
+	if !p.Due() {
+		return false
+	}
+	p.absent = absent
+	if p.phase == started {
+		p.gather()
+	}
+	if p.phase == throttled {
+		p.compare()
+	}
+	if p.phase == copying {
+		p.copy()
+	}
+	ticked, p.dirty, p.ticked = p.ticked, false, false
+	return ticked
+}
+
+// gather waits for a quorum, since a third must not be able to throttle a member for a handover that nobody else wants.
+func (p *Precopy) gather() {
+	if p.count(func(f *fellow) bool { return f.heard }) >= p.section.Roster.Quorum() {
+		p.enter(throttled)
+		p.book.Throttle.Impose()
+		return
+	}
+	// Levels get lost. But no key is sealed before more than a third of its members have started, and they start the rest.
+	if p.ticks >= ticksPerTimeout {
+		p.own.Open = true
+		p.env.Stop(&p.timer)
+	}
+}
+
+// compare is all that an ordinary handover needs: members that are near one snapshot are near each other.
+func (p *Precopy) compare() {
+	far := p.ticks >= patientTicks
+	if c := p.mend; c != nil && p.own.Stage == peer.Started {
+		far = far || c.Weight() > allowance.Window || !c.Running() && !c.Whole()
+	}
+	if !far && p.own.Stage == peer.Started && p.snapshot != nil && !p.mend.Running() {
+		// What it has beyond the snapshot is left for the pause, and so takes up the throttle's window. The rest all will have.
+		p.book.Throttle.Refill(allowance.Window)
+		if far = !p.book.Throttle.Reserve(p.excess(*p.snapshot, allowance.Window)); !far {
+			p.own.Stage, p.own.Root = peer.Near, *p.snapshot
+			p.announce()
+		} else {
+			p.book.Throttle.Reserve(allowance.Window)
+		}
+	}
+	differs := func(f *fellow) bool {
+		return f.Stage >= peer.Copying || f.Stage == peer.Near && p.own.Stage == peer.Near && f.Root != p.own.Root
+	}
+	if far || p.count(differs) > 0 {
+		p.enter(copying)
+		p.begin()
+		return
+	}
+	p.openIf(func(f *fellow) bool { return f.Stage == peer.Near || !f.heard && p.ticks >= stragglerTicks })
+}
+
+// openIf lets the member ask to close if something is true of all who are present.
+func (p *Precopy) openIf(level func(*fellow) bool) {
+	for seat := range p.fellows {
+		if !p.absent.Has(seat) && !level(&p.fellows[seat]) {
+			return
+		}
+	}
+	p.own.Open = true
+}
+
+// excess weighs what this member holds beyond a tree, or returns more than a limit.
+func (p *Precopy) excess(base quorum.Hash, limit int64) int64 {
+	own, err := p.repair.Commit(p.section.Prefix)
+	if err != nil {
+		return limit + 1
+	}
+	return p.repair.Weigh(own, base, limit)
+}
+
+func (p *Precopy) count(match func(*fellow) bool) (n int) {
+	for i := range p.fellows {
+		if match(&p.fellows[i]) {
+			n++
+		}
+	}
+	return n
+}
+
+func (p *Precopy) announce() {
+	self := &p.fellows[p.section.Roster.Seat(p.env.Self.Key)]
+	self.Level, self.heard, self.quiet = p.own, true, 0
+	self.Holds = slices.Clone(p.own.Holds)
+	p.env.SendAll(p.section.Members, &self.Level)
+}
+
+func (p *Precopy) enter(next phase) {
+	p.phase, p.ticks, p.dirty = next, 0, true
+	p.env.Set(&p.timer, p.tickEvery(), p.tick)
+}
+
+func (p *Precopy) tickEvery() time.Duration {
+	if p.Hurried {
+		return p.env.Timeout() / ticksPerTimeout / hurry
+	}
+	return p.env.Timeout() / ticksPerTimeout
+}
+
+func (p *Precopy) tick() {
+	p.ticks, p.dirty, p.ticked = p.ticks+1, true, true
+	for i := range p.fellows {
+		p.fellows[i].quiet++
+	}
+	p.env.Set(&p.timer, p.tickEvery(), p.tick)
+}

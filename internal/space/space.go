@@ -1,0 +1,196 @@
+// Package space charges all that a node stores about mail to someone, and says who may add to it.
+//
+// An inbox is charged to its sender's account with that recipient, and an outbox or a mark to its sender.
+// (The mail that awaits a receipt is charged to the member that brought it: see package allowance.)
+// While there is room, anyone may use it. Once room is short, those who have no account get none, and those who have
+// one get equal shares of what is left. So identities, which are free, can take the spare room but not the rest.
+//
+// Each node keeps its accounts in memory, and makes them again from its ledger when it starts. Members
+// need not agree on them. Outlook is the other half: what a sender's section has heard of all this.
+package space
+
+import (
+	"hash/maphash"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// A node's allowance of disk is divided into sixteenths. Inboxes have ten, outboxes four, and mail that awaits its receipt two.
+const (
+	parts = 16
+
+	// From crowdedAt a sender needs an account, and has a share of one part.
+	// What was on its way, or what a source had not heard about, is still taken.
+	crowdedAt = 6
+	// From strictAt an inbox turns away even accepted mail that has no room, which then waits in its outbox.
+	strictAt = 8
+	// From tightAt a message must fit in its sender's share even if that sender has nothing unread, and from closedAt none does.
+	tightAt, closedAt = 9, 10
+
+	// From outboxesCrowdedAt a sender needs an account to open a stream, and has a share of one part. From outboxesClosedAt none may.
+	outboxesCrowdedAt, outboxesClosedAt = 3, 4
+
+	// However many write to a full mailbox, each has this fraction of it.
+	leastShare = 256
+)
+
+// largest is what the largest message counts as.
+var largest = int64(stream.Size(&mail.Message{}) + mail.MaxPayload)
+
+// Limits are a node's settings.
+type Limits struct {
+	Disk    int64 // for all mail
+	Mailbox int64 // of one recipient's unread mail, from which its senders are held to their shares
+}
+
+// Waiting is the part of the disk for mail that awaits its receipt.
+func (l Limits) Waiting() int64 { return l.Disk / parts * (parts - closedAt - outboxesClosedAt) }
+
+// name stands for an account's owner. It is a quarter of a key's size, and its seed keeps anyone from aiming at another's.
+type name uint64
+
+// pair is a sender and a recipient.
+type pair struct {
+	sender    quorum.PublicKey
+	recipient address.Address
+}
+
+func pairOf(s *mail.Stream) pair { return pair{s.Sender, s.Recipient} }
+
+// account is what one sender has in one mailbox.
+type account struct {
+	unread, total int64
+}
+
+// Accounts are one node's.
+type Accounts struct {
+	limits Limits
+	ledger *stream.Ledger
+	seed   maphash.Seed
+
+	inboxes int64
+	pairs   map[name]account
+	writers map[name]int // by recipient: the senders that have unread mail there
+	rules   rules
+
+	outboxes int64
+	senders  map[name]int64
+}
+
+// Open charges for all that is in a ledger. Changed must be told of every change from then on.
+func Open(ledger *stream.Ledger, limits Limits) *Accounts {
+	a := &Accounts{
+		limits: limits, ledger: ledger, seed: maphash.MakeSeed(),
+		pairs: map[name]account{}, writers: map[name]int{}, senders: map[name]int64{}, rules: newRules(),
+	}
+	var ruling []*stream.Entry
+	ledger.Each(address.Prefix{}, func(_ stream.Slot, e *stream.Entry) bool {
+		if a.charge(&stream.Entry{}, e); isRule(e) {
+			ruling = append(ruling, e)
+		}
+		return true
+	})
+	for _, e := range ruling {
+		a.noteRule(e)
+	}
+	return a
+}
+
+func nameOf[T comparable](a *Accounts, owner T) name { return name(maphash.Comparable(a.seed, owner)) }
+
+// Changed follows a change to a box.
+func (a *Accounts) Changed(before, after *stream.Entry) {
+	if a.charge(before, after); isRule(after) {
+		a.noteRule(after)
+	}
+}
+
+func (a *Accounts) charge(before, after *stream.Entry) {
+	overhead, bodies := after.Overhead()-before.Overhead(), after.Bytes-before.Bytes
+	if after.Box == mail.Outbox || after.IsMark() {
+		a.outboxes += overhead
+		add(a.senders, nameOf(a, after.Stream.Sender), overhead)
+		return
+	}
+	a.inboxes += overhead + bodies
+	owner := nameOf(a, pairOf(&after.Stream))
+	old := a.pairs[owner]
+	now := account{old.unread + bodies, old.total + overhead + bodies}
+	if a.pairs[owner] = now; now.total == 0 {
+		delete(a.pairs, owner)
+	}
+	add(a.writers, nameOf(a, after.Stream.Recipient), int(min(now.unread, 1)-min(old.unread, 1)))
+}
+
+func add[T int | int64](sums map[name]T, owner name, more T) {
+	if more == 0 {
+		return
+	}
+	if sums[owner] += more; sums[owner] == 0 {
+		delete(sums, owner)
+	}
+}
+
+func (a *Accounts) part() int64 { return a.limits.Disk / parts }
+
+// Crowded reports whether inboxes take mail only from those who have an account.
+func (a *Accounts) Crowded() bool { return a.inboxes >= crowdedAt*a.part() }
+
+// Room returns how many more bytes a stream's sender may send to its recipient.
+func (a *Accounts) Room(s *mail.Stream) int64 {
+	owner := nameOf(a, pairOf(s))
+	own := a.pairs[owner]
+	if a.rules.blocks[owner] > 0 {
+		return 0
+	}
+	limit, writers := a.limits.Mailbox, int64(a.writers[nameOf(a, s.Recipient)])
+	share := limit / min(max(writers, 1), leastShare)
+	room := max(limit-a.ledger.Mailbox(s.Recipient), share-own.unread)
+	if own.unread == 0 {
+		room = max(room, largest)
+	}
+	return max(min(room, a.diskRoom(s)), 0)
+}
+
+// diskRoom is Room, as far as the node's disk goes.
+func (a *Accounts) diskRoom(s *mail.Stream) int64 {
+	owner := nameOf(a, pairOf(s))
+	own, known := a.pairs[owner]
+	// A recipient whose mailbox is being flooded must still be able to make rules.
+	known = known || a.rules.allows[owner] > 0 || s.IsRule() && a.ledger.Mailbox(s.Recipient) > 0
+	switch {
+	case !a.Crowded():
+		return closedAt*a.part() - a.inboxes
+	case !known || a.inboxes >= closedAt*a.part():
+		return 0
+	}
+	room := a.part()/int64(max(len(a.pairs), 1)) - own.total
+	// Whoever is read promptly goes on, however small the shares are. But heads take room too, and reading does not free them.
+	if own.unread == 0 && own.total < largest && a.inboxes < tightAt*a.part() {
+		return max(room, largest)
+	}
+	return room
+}
+
+// Full reports whether a stream's sender may have no room for its next message.
+func (a *Accounts) Full(s *mail.Stream) bool { return a.Room(s) < largest }
+
+// TurnsAway reports whether the disk is so full that a stream's inbox must not grow, even by mail that has been accepted.
+func (a *Accounts) TurnsAway(s *mail.Stream) bool {
+	return a.inboxes >= strictAt*a.part() && a.diskRoom(s) <= 0
+}
+
+// MayOpen reports whether a sender may have another outbox, or a mark.
+func (a *Accounts) MayOpen(sender quorum.PublicKey) bool {
+	if a.outboxes < outboxesCrowdedAt*a.part() {
+		return true
+	}
+	own, known := a.senders[nameOf(a, sender)]
+	return known && own < max(a.part()/int64(len(a.senders)), largest) && !a.OutboxesClosed()
+}
+
+// OutboxesClosed reports whether there is no room for another outbox, whoever asks.
+func (a *Accounts) OutboxesClosed() bool { return a.outboxes >= outboxesClosedAt*a.part() }

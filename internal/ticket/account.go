@@ -1,0 +1,96 @@
+package ticket
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// Account is all that one anchor remembers of one IP address.
+//
+// Any two certificates share an honest anchor, which signs one claim for a slot at a time. So a slot never has two tickets that are good at once.
+type Account struct {
+	Seen   time.Time     // when the address last answered
+	Credit time.Duration // for how long it has, since its last ticket
+	Spent  []Spent
+}
+
+// Spent is a slot that the anchor has signed for.
+type Spent struct {
+	Claim
+	Until time.Time
+}
+
+// Code implements the canonical encoding.
+func (s *Spent) Code(c *wire.Coder) {
+	s.Claim.Code(c)
+	c.Time(&s.Until)
+}
+
+// Code implements the canonical encoding.
+func (a *Account) Code(c *wire.Coder) {
+	c.Time(&a.Seen)
+	wire.Small(c, &a.Credit, math.MaxInt64)
+	wire.List(c, &a.Spent, MaxSlots)
+}
+
+// Answered notes that the address has been dialled back. It cannot save up for more than one ticket.
+func (a *Account) Answered(limits Limits, now time.Time) {
+	if gap := now.Sub(a.Seen); gap > 0 && gap <= limits.Lapse() {
+		a.Credit = min(a.Credit+gap, limits.DialBack)
+	}
+	a.Seen = now
+	a.Spent = slices.DeleteFunc(a.Spent, func(s Spent) bool { return !now.Before(s.Until) })
+}
+
+// NewClaim words a claim under the latest revision.
+func (l Limits) NewClaim(n *chain.Network, now time.Time, node quorum.PublicKey, ip IP, slot int) Claim {
+	now = chain.Millis(now)
+	return Claim{n.LatestID(), node, ip, slot, now, chain.Millis(now.Add(l.Lifetime))}
+}
+
+// Fresh reports whether a claim may still gather signatures. By the time that it may not, its address has paid for another.
+func (l Limits) Fresh(n *chain.Network, now time.Time, m *Claim) bool {
+	return now.Sub(m.Issued) <= l.DialBack+n.Params.Skew && m.Issued.Sub(now) <= n.Params.Skew
+}
+
+// Spend pays for a claim, if it is in order and the address has the credit and the slot. The caller has just dialled its node there.
+// Once that is on disk, the anchor may sign.
+func (a *Account) Spend(n *chain.Network, limits Limits, now time.Time, m Claim) {
+	worded := m == limits.NewClaim(n, m.Issued, m.Node, m.IP, m.Slot)
+	if !worded || !limits.Fresh(n, now, &m) || m.Slot >= limits.Slots || a.Wait(limits, now, m.Slot) > 0 {
+		return
+	}
+	// A claim that is backdated frees its slot no sooner for that.
+	a.Credit, a.Spent = 0, append(a.Spent, Spent{m, chain.Millis(now.Add(limits.Lifetime + n.Params.Skew))})
+}
+
+// Wait returns how much longer the address must go on answering before it can have a slot.
+func (a *Account) Wait(limits Limits, now time.Time, slot int) time.Duration {
+	wait := max(limits.DialBack-a.Credit, 0)
+	for _, s := range a.Spent {
+		if s.Slot == slot {
+			wait = max(wait, s.Until.Sub(now))
+		}
+	}
+	return wait
+}
+
+// Paid returns the last claim that a node has paid for. So one that has lost its disk gets its ticket back.
+func (a *Account) Paid(node quorum.PublicKey) (Claim, bool) {
+	for _, s := range slices.Backward(a.Spent) {
+		if s.Node == node {
+			return s.Claim, true
+		}
+	}
+	return Claim{}, false
+}
+
+// Idle reports whether the account may be forgotten.
+func (a *Account) Idle(limits Limits, now time.Time) bool {
+	return now.Sub(a.Seen) > limits.Lifetime && !slices.ContainsFunc(a.Spent, func(s Spent) bool { return now.Before(s.Until) })
+}
