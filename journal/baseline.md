@@ -5,7 +5,7 @@ The baseline, with and without churn, is commit `98ee0652b6223a369983aa5977d8841
 It is the first commit that we tried on a quiet machine, and it comes before any work on speed: certificates are
 lists, every member votes in every round, and Pebble syncs its own log. The protocol and its churn were written
 together, so one commit serves for both. The protocol came two commits before it, and we did not measure those two.
-It has bugs that [were found later](bugs.md), so it is for measuring against, not for running.
+It has bugs that [were found later](bugs/earlier.md), so it is for measuring against, not for running.
 
 One run of each, on a virtual machine with 32 AMD EPYC cores that ran nothing else. All three passed.
 

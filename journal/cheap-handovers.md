@@ -45,7 +45,7 @@ and the rules of the agreement, and its model, are as they were. It costs two ho
 **Vouches** were handed round as a list and then again jointly, and every member checked both. Now the list goes only if a share is late. They are a quarter of what is left,
 and we found no safe way to make fewer: announcing a key to only a third of each neighbour would have saved about 95 frames (calculated).
 
-**Releases** had been forbidden to carry links, because a member that lost one in a crash took it for news to all ([bugs.md](bugs.md)). We tried having the *far* section say whether
+**Releases** had been forbidden to carry links, because a member that lost one in a crash took it for news to all ([bugs/earlier.md](bugs/earlier.md)). We tried having the *far* section say whether
 its links were the first that it had sent there, and passed them on only then (d08cee1). **That was taken out again**, and the last two rows above are about 670 frames too low for it. Seed 1280 failed P5:
 a member had one of the links already, from an answer that it had passed on, which no sender can know. Members ask, as before.
 

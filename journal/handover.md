@@ -48,7 +48,7 @@ Under load they are never equal, and comparing in pairs was a quarter of a hando
 - **A restart could make a section unreadable.** A restarted member catches up with a quorum before it does anything, so with 12 of
   25 gone and the rest restarted nobody ever served. We found it by reading. After 10 s without a quorum, such a member now syncs with
   more than a third, and may then hand out and witness the mail that it holds. It never says that a reader is caught up, since it cannot know.
-- [bugs.md](bugs.md) has those that could have lost data.
+- [bugs/earlier.md](bugs/earlier.md) has those that could have lost data.
 
 ## What is left
 

@@ -31,7 +31,7 @@ links again, against P5.
 Now **every member that signs notes it**, when it sees the proposal, and a round that is about to tell a section of a new key goes
 to all members and not just to the fastest quorum (a258c92, and `Atlas.Tell`). The note is made before the links have arrived, and
 that is on purpose: a wrong note costs one fetch, where a missing one sends a link twice. A member that has been cut off forgets its
-notes. The simulator later found two more ways to repeat a link, which are in [bugs.md](bugs.md).
+notes. The simulator later found two more ways to repeat a link, which are in [bugs/earlier.md](bugs/earlier.md).
 
 ## The alternative: spreading ahead of need
 
@@ -173,7 +173,7 @@ The second column leaves out 15 of other kinds. All those of the first came with
 those were 3. A node that passes a question on could wait for its own fetch instead, which would end most of them. That is not built.
 
 These are copies that cross, which no sender can know of. To be sure of that, the simulator now checks at every turn what each sender *had* been told ([security.md](../docs/security.md#what-p5-leaves-out)). The check
-first failed through a fault of its own: it forgot questions after a minute or two, and took a paused node that passed one on for its asker. Then it found a real bug. That and three more are in [bugs.md](bugs.md).
+first failed through a fault of its own: it forgot questions after a minute or two, and took a paused node that passed one on for its asker. Then it found a real bug. That and three more are in [bugs/earlier.md](bugs/earlier.md).
 
 ## Review
 

@@ -52,7 +52,7 @@ At first any break at all counted, which was wrong: seed 4066 gave a section 1.1
 
 The first 40 seeds without faults delivered everything, on the protocol's first run. Of the first 400 with faults, 30 failed.
 No seed within the assumptions has found a forgery accepted, a fork, or a delivered message lost. They found lost history, and many ways to stall:
-[bugs.md](bugs.md) lists them. Each widening of the draw found a new family. Key lifetimes of two minutes, added when
+[bugs/earlier.md](bugs/earlier.md) lists them. Each widening of the draw found a new family. Key lifetimes of two minutes, added when
 2,491 of 2,500 seeds passed, showed that a network that stopped during a handover could never be revived.
 
 Merging itself, which we feared most, never forked or deadlocked. What broke was what surrounds it: history, censuses,

@@ -133,4 +133,4 @@ by up to a third. That is why the table above is of simultaneous runs.
 A failed store could hang in `Close`, behind a sync that was waiting for tables that would never be written. Reading
 found it. The full-disk test had not, since it fails one write while nothing else is waiting.
 
-A review read the log, the parity, the spills and recovery against crashes, torn writes, a full disk and rot. It found [one loss](bugs.md#a-flipped-bit-in-pebbles-manifest), which was in Pebble's own files.
+A review read the log, the parity, the spills and recovery against crashes, torn writes, a full disk and rot. It found [one loss](bugs/earlier.md#a-flipped-bit-in-pebbles-manifest), which was in Pebble's own files.

@@ -36,8 +36,32 @@ type suite struct {
 	long       bool // at full size
 }
 
+// all returns every bug that there is to plant.
+func all() []mutant {
+	return slices.Concat(
+		mutants(),
+		clockMutants(),
+		edgeMutants(),
+		endingMutants(),
+		firstContact(),
+		floodMutants(),
+		forkedAsker(),
+		handoverMutants(),
+		mergeMutants(),
+		messagePath(),
+		moves(),
+		pathAttacks(),
+		precopyMutants(),
+		sendingMutants(),
+		strangerMutants(),
+		succession(),
+		tableMutants(),
+		tickets(),
+	)
+}
+
 func main() {
-	chosen := slices.DeleteFunc(slices.Concat(mutants(), floodMutants(), endingMutants(), handoverMutants(), precopyMutants(), mergeMutants(), tableMutants(), firstContact(), forkedAsker(), edgeMutants(), strangerMutants(), sendingMutants(), succession(), tickets(), clockMutants(), pathAttacks(), messagePath(), moves()), func(m mutant) bool { return len(os.Args) > 1 && !strings.Contains(m.name, os.Args[1]) })
+	chosen := slices.DeleteFunc(all(), func(m mutant) bool { return len(os.Args) > 1 && !strings.Contains(m.name, os.Args[1]) })
 	if err := run(chosen); err != nil {
 		fmt.Fprintln(os.Stderr, "mutants:", err)
 		os.Exit(1)

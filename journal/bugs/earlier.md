@@ -45,18 +45,18 @@ These come from reading alone; none has a test.
   holders then never count in a handover. Redelivery normally spreads it first. A sender that forks its stream prevents that.
 - A first activation under a key that has already expired still believes that key's parents, since a network that stopped in
   the middle of a handover could not otherwise be revived.
-- A forked outbox is carried only by the node that holds its certificate, and its bodies stay on disk. See [allowance.md](allowance.md#a-forked-outbox).
+- A forked outbox is carried only by the node that holds its certificate, and its bodies stay on disk. See [allowance.md](../allowance.md#a-forked-outbox).
 
 ## Found by the attackers
 
 They lost no data and got no wrong answer accepted, but they found several ways to stall a section or a message. The earlier
-simulator runs had no liars in them. See [attackers.md](attackers.md).
+simulator runs had no liars in them. See [attackers.md](../attackers.md).
 
 ## Found by flipping a bit
 
 One flipped bit near the end of Pebble's log made a store open normally, without turns that had been synced. The store's
 first corruption test found it; nothing earlier had damaged a real file. The store now has a log of its own, which
-refuses to open. See [storage.md](storage.md).
+refuses to open. See [storage.md](../storage.md).
 
 ## Found by the simulator
 
@@ -102,13 +102,13 @@ those of the day. All are in `TestSeeds`, and the tests named are scripts that f
 - The only anchor was evicted, drew a place in a section that it knew nobody in, and asked only its dead seeds (6859).
 - **A merge took over 20 s, with one side sealed (P4).** New members could not judge an old key that a newcomer had worked on, and voted against
   every proposal that named it (9937; `TestMembersThatCannotJudgeANewcomersWorkDoNotHoldUpALink` in `internal/core`). It takes a third
-  of the members to be newer than a newcomer's ticket. See [sections-and-admission.md](sections-and-admission.md).
+  of the members to be newer than a newcomer's ticket. See [sections-and-admission.md](../sections-and-admission.md).
 - **After a power loss a client waited 40 s for two dead members (P4).** More than a third had said to wait, and their calls stayed open, so it gave each
   further member 20 s, even one that said nothing (9937 again; `TestAClientThatWasToldToWaitDoesNotWaitLongForASilentMember`). The TypeScript client still does so.
 - **A hostile leader had honest members vouch for its lie (P4).** It said that it was full, and calm members repeated that to their clients, although each then served the call itself within a second.
   So a client heard it from more than a third, believed it, and gave each liar 20 s (1077, 3577, 7405; `TestAClientDoesNotRememberAFullSectionThatSoonServedIt`). A client now remembers the word only once its wait has borne it out.
   We first had calm members keep the word to themselves. Those seeds passed, but a client then no longer slowed down after an honest burst, and `TestStuffedOutboxesBuryNoAcceptedMail` failed. We first suspected credit and closing streams, and neither was at fault.
-- A client counted members that had refused towards the third among whom an honest one is at work. So after a handover it called liars one at a time, for 7 s each (seen in 6878, which [still fails](../docs/testing.md#open-failures) for another reason; `TestAClientThatManyHaveRefusedStillCallsInPairs`).
+- A client counted members that had refused towards the third among whom an honest one is at work. So after a handover it called liars one at a time, for 7 s each (seen in 6878, which [still fails](../../docs/testing.md#open-failures) for another reason; `TestAClientThatManyHaveRefusedStillCallsInPairs`).
 - After a revival a client still went by the word of members that had lost power minutes before, and gave silent ones 7 s each (86; `TestAClientStartsOverOnceItsSectionsKeyHasExpired`).
 - After two pauses an idle section went on taking 2.3 s for each round, because a turn without any measurable wait did not lower the lag (8377, and probably 2601; `TestTheLagFallsAfterAPauseThoughNoFrameWaitsAtAll`).
   That takes a clock too coarse to measure a short wait, or a simulated machine with CPU to spare.
@@ -130,7 +130,7 @@ those of the day. All are in `TestSeeds`, and the tests named are scripts that f
 - **An evicted anchor lapsed for good.** It drew a place in a section of which it held only an expired key, and moved at once. That gave up the live keys at
   which a trail could start, and a checkpoint needed its own signature. An anchor now follows its old section until it has proved a fresh key at the new
   place (484 and 2374; `TestAnEvictedAnchorTakesItsTrustToItsNewPlace`). With the fix both seeds run as before up to the same draw, and then pass.
-- A leaver waited for ever in a section of four with one silent member (3871; `TestALeaverGetsOutOfASmallestSectionWithASilentMember`). See [merging.md](merging.md).
+- A leaver waited for ever in a section of four with one silent member (3871; `TestALeaverGetsOutOfASmallestSectionWithASilentMember`). See [merging.md](../merging.md).
 
 ## Receipts that came 30 s after a heal
 
@@ -159,7 +159,7 @@ the review. The workload then passed, in the one run that it has had.
 
 Damage to the last record of the store's log lost that sync in silence, so a member could forget what it had signed. We knew
 when we wrote the log, and believed that closing it would take a second sync. The test of corruption chose the last record but one, so it
-could not show it. Each record now ends with a block of parity, in the same write ([storage.md](storage.md)).
+could not show it. Each record now ends with a block of parity, in the same write ([storage.md](../storage.md)).
 `TestRotInOneBlockOfTheLogLosesNothing` damages each block in turn.
 
 ## Receipts that were late after a partition, under attack
