@@ -7,7 +7,7 @@ FUZZTIME ?= 10s
 CORES ?= 0-3
 SUDO = $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build release test lint unit race typescript browser model mutants campaign workloads audit overload fuzz bench speed vectors generate clean
+.PHONY: build release test lint unit race typescript browser model mutants campaign workloads audit record overload fuzz bench speed vectors generate clean
 
 build: ## Build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -64,6 +64,9 @@ overload: ## Offer four cores more than three times what they can carry, and see
 audit: build ## Record workloads/audit.json (4 minutes, 4 cores) and check it with tools/audit; RECORDS=files checks those instead
 	$(if $(RECORDS),,bin/lanternet-lab bench workloads/audit.json --record bin/audit.json)
 	go run ./tools/audit $(or $(RECORDS),bin/audit.json)
+
+record: ## Check what the shipped clients are told while real processes fail (about 20 minutes, 2 cores); ONLY=name picks some, KEEP=dir keeps the logs
+	go test -v -timeout 0 ./internal/livetest/record -record $(if $(ONLY),-run '$(ONLY)') $(if $(KEEP),-keep $(abspath $(KEEP)))
 
 fuzz: ## Run every fuzz target for FUZZTIME
 	@for package in $$(go list ./...); do \

@@ -1,0 +1,326 @@
+package record
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+)
+
+var sides = [2]address.Address{{0x00}, {0xff}}
+
+func TestShippedClientsKeepThePromisesThroughKillsAndPauses(t *testing.T) {
+	record(t, func(r *recorder) {
+		third := r.third(0)
+		r.fault("kill -9 a third of section 0, with its leader, for 10 s", func() { r.kill(third...); time.Sleep(10 * time.Second); r.start(third...) })
+		third = r.third(1)
+		r.fault("pause a third of section 1, with its leader, for 20 s", func() { r.freeze(20*time.Second, third...) })
+		minority := r.minority(1)
+		r.outage("kill -9 just under half of section 1 for 15 s", func() { r.kill(minority...); time.Sleep(15 * time.Second); r.start(minority...) })
+		minority = r.minority(0)
+		r.outage("pause just under half of section 0 for 40 s", func() { r.freeze(40*time.Second, minority...) })
+		paused, killed := r.third(0)[:3], r.third(1)[:3]
+		r.fault("pause 3 and kill 3 for 60 s, so that they are evicted", func() {
+			r.kill(killed...)
+			r.freeze(60*time.Second, paused...)
+			r.start(killed...)
+		})
+		all := r.running()
+		r.outage("kill -9 every node for 5 s", func() { r.kill(all...); time.Sleep(5 * time.Second); r.start(all...) })
+		r.fault("restart the members of section 1 one at a time, as for an upgrade", func() {
+			members, _ := r.section(sides[1])
+			for _, p := range members {
+				r.end(syscall.SIGINT, p)
+				r.start(p)
+				r.mustBeReady(p)
+			}
+		})
+	})
+}
+
+func TestShippedClientsKeepThePromisesThroughOldAndEmptyDisks(t *testing.T) {
+	record(t, func(r *recorder) {
+		old := slices.Concat(r.third(0), r.third(1))
+		r.fault("a third of each section comes back with a disk that is 15 s old", func() {
+			r.backUp(old...)
+			time.Sleep(15 * time.Second)
+			r.kill(old...)
+			r.rollBack(old...)
+			r.start(old...)
+		})
+		empty := slices.Concat(r.third(0), r.third(1))
+		r.fault("a third of each section comes back with an empty store", func() { r.kill(empty...); r.wipe(empty...); r.start(empty...) })
+		r.fault("4 nodes join and 2 leave, so that the keys change", func() {
+			r.mustBeReady(r.add(4)...)
+			for side := range sides {
+				members, _ := r.section(sides[side])
+				r.end(syscall.SIGTERM, slices.DeleteFunc(members, func(p *peer) bool { return slices.Contains(old, p) })[0])
+			}
+		})
+		for _, half := range [][]*peer{old[:len(old)/2], old[len(old)/2:]} {
+			r.fault("the same old disks come back, now several keys behind", func() { r.kill(half[1:]...); r.rollBack(half[1:]...); r.start(half[1:]...) })
+		}
+		anchor := r.peers[0]
+		r.fault("the anchor comes back with an empty store", func() { r.kill(anchor); r.wipe(anchor); r.start(anchor) })
+	})
+}
+
+func TestShippedClientsKeepThePromisesThroughLeavesMergesAndSplits(t *testing.T) {
+	record(t, func(r *recorder) {
+		members, _ := r.section(sides[1])
+		r.fault("12 members of section 1 leave at once, and their disks are deleted", func() {
+			r.end(syscall.SIGTERM, members[:12]...)
+			r.wipe(members[:12]...)
+		})
+		members, _ = r.section(sides[0])
+		r.fault("20 nodes join, while a few members are killed and restarted", func() {
+			r.add(20)
+			for _, p := range members[:6] {
+				r.kill(p)
+				time.Sleep(time.Second)
+				r.start(p)
+			}
+		})
+		for range 2 {
+			founders := slices.DeleteFunc(r.running()[1:], func(p *peer) bool { return p.ID >= 50 })
+			founders = founders[:min(19, len(founders))]
+			r.fault(fmt.Sprintf("%d founders leave and their disks are deleted, while as many nodes join", len(founders)), func() {
+				r.signal(syscall.SIGTERM, founders...)
+				r.add(len(founders))
+				r.end(syscall.SIGTERM, founders...)
+				r.wipe(founders...)
+			})
+		}
+	})
+}
+
+// record runs all the clients on 50 nodes in two sections, at about 15 messages a second, while a script has nodes fail.
+func record(t *testing.T, script func(*recorder)) {
+	long(t)
+	r := &recorder{fleet: newFleet(t, 50, realParams())}
+	var stopSending, stopReading context.CancelFunc
+	r.sending, stopSending = context.WithCancel(t.Context())
+	r.reading, stopReading = context.WithCancel(t.Context())
+	readers := []struct {
+		name, under string
+		run         func(string)
+	}{
+		{"library-reader", "1", r.libraryReader}, {"command-reader", "0", r.commandReader}, {"webhook-reader", "0", r.webhookReader},
+		{"draining-reader", "1", r.drainingReader}, {"absent0", "0", r.absentReader}, {"absent1", "1", r.absentReader},
+	}
+	for _, reader := range readers {
+		r.recipients = append(r.recipients, r.name(reader.name, reader.under))
+	}
+	for _, reader := range readers {
+		r.readers.Go(func() { reader.run(reader.name) })
+	}
+	for _, side := range []string{"0", "1"} {
+		r.senders.Go(func() { r.librarySender(r.name("library"+side, side)) })
+		r.senders.Go(func() { r.commandSender(r.name("command"+side, side)) })
+		r.senders.Go(func() { r.steadySender(r.name("steady"+side, side)) })
+	}
+	r.senders.Go(func() { r.gatewaySender(r.name("gateway", "1")) })
+	r.senders.Go(r.passingSenders)
+	defer func() { // also if the script has failed
+		stopSending()
+		r.senders.Wait()
+		time.Sleep(20 * time.Second) // for the readers that follow their mailboxes, which get no second chance
+		stopReading()
+		r.readers.Wait()
+		for _, name := range []string{"draining-reader", "absent0", "absent1"} {
+			if code := r.drain(name); code != 0 {
+				r.wrong(name, "its last drain ended with %d", code)
+			}
+		}
+		r.survey()
+		r.judge()
+	}()
+	time.Sleep(5 * time.Second)
+	script(r)
+}
+
+// third returns as many members of a section as it can spare, its leader first.
+func (r *recorder) third(side int) []*peer {
+	members, seats := r.section(sides[side])
+	return members[:(seats-1)/3]
+}
+
+func (r *recorder) minority(side int) []*peer {
+	members, seats := r.section(sides[side])
+	return members[:(seats-1)/2]
+}
+
+func (f *fleet) freeze(d time.Duration, peers ...*peer) {
+	f.signal(syscall.SIGSTOP, peers...)
+	time.Sleep(d)
+	f.signal(syscall.SIGCONT, peers...)
+}
+
+// fault carries out one that excuses no delay, and demands that every node is then ready again.
+func (r *recorder) fault(what string, do func()) {
+	r.Helper()
+	r.say("%s", what)
+	r.log(event{Actor: "script", What: note, Detail: what})
+	do()
+	healed := time.Now()
+	r.mustBeReady(r.running()...)
+	r.say("  all %d nodes were ready %.1f s after that; %s", len(r.running()), time.Since(healed).Seconds(), r.survey())
+	time.Sleep(8 * time.Second)
+}
+
+// outage carries out a fault that costs a section its quorum. P4's 30 s begin when the processes have been started or woken.
+func (r *recorder) outage(what string, do func()) {
+	r.Helper()
+	r.fault(what, func() {
+		began := time.Now()
+		do()
+		r.log(event{Actor: "script", What: outage, Since: began})
+	})
+}
+
+// survey notes every node's key, for P2, and describes the sections.
+func (r *recorder) survey() string {
+	var links, repeats uint64
+	sections := map[chain.Ref]string{}
+	for p, s := range r.statuses(r.running()...) {
+		if len(s.Forks) > 0 || s.Counters.Rivals > 0 {
+			r.wrong("survey", "P2: node %d reports a fork", p.ID)
+		}
+		for other := range sections {
+			if other != s.Ref && other.Generation == s.Ref.Generation && other.Prefix.Overlaps(s.Ref.Prefix) {
+				r.wrong("survey", "P2: nodes hold both %v and %v", other, s.Ref)
+			}
+		}
+		sections[s.Ref] = fmt.Sprintf("%v/%d has %d+%d", s.Ref.Prefix, s.Ref.Generation, len(s.Census.Members), len(s.Census.Reserves))
+		links, repeats = links+s.Counters.Links, repeats+s.Counters.RepeatedLinks
+	}
+	var parts []string
+	for _, text := range sections {
+		parts = append(parts, text)
+	}
+	slices.Sort(parts)
+	return fmt.Sprintf("%s; %d of %d links between nodes were repeats", strings.Join(parts, ", "), repeats, links)
+}
+
+// lacking returns the messages for a reader that had a receipt by some time, and are not among those found.
+func lacking(events []event, reader string, by time.Time, found map[label]bool) (missing []label) {
+	for _, e := range events {
+		if e.What == receipted && e.Message.To == reader && e.At.Before(by) && !found[e.Message] {
+			missing = append(missing, e.Message)
+		}
+	}
+	return missing
+}
+
+func (r *recorder) judge() {
+	file := must(os.Create(filepath.Join(r.dir, "record.jsonl")))
+	defer file.Close()
+	for _, e := range r.events {
+		r.check(json.NewEncoder(file).Encode(e))
+	}
+	complaints, summary := judge(r.events)
+	r.Log(summary)
+	for _, complaint := range complaints[:min(len(complaints), 25)] {
+		r.Error(complaint)
+	}
+	if len(complaints) > 25 {
+		r.Errorf("and %d more complaints", len(complaints)-25)
+	}
+}
+
+// judge holds a record against the promises.
+func judge(events []event) (complaints []string, summary string) {
+	complain := func(e event, format string, args ...any) {
+		complaints = append(complaints, fmt.Sprintf("at %.1f s, %s: %s", e.At.Sub(events[0].At).Seconds(), e.Actor, fmt.Sprintf(format, args...)))
+	}
+	counts, told := map[string]int{}, map[string]map[label]event{posted: {}, promised: {}, receipted: {}, unsent: {}}
+	found, mayRepeat, last, highest := map[label]bool{}, map[label]bool{}, map[string]label{}, map[[2]string]int{}
+	outages := slices.DeleteFunc(slices.Clone(events), func(e event) bool { return e.What != outage })
+	var longest time.Duration
+	for _, e := range events {
+		l := e.Message
+		counts[e.What]++
+		switch e.What {
+		case posted, promised, receipted, unsent:
+			told[e.What][l] = e
+		case note:
+			counts[e.Detail]++
+		case wrong:
+			complain(e, "%s", e.Detail)
+		case restarted:
+			mayRepeat[last[e.Actor]] = true // the one letter that may not have been acknowledged
+		case drained:
+			if missing := lacking(events, e.Actor, e.Since, found); len(missing) > 0 {
+				complain(e, "a complete drain lacks mail that had receipts: %v", missing)
+			}
+		case read:
+			pair := [2]string{l.From, l.To}
+			if found[l] && !mayRepeat[l] {
+				complain(e, "P3: %v was read twice", l)
+			} else if found[l] {
+				counts["repeats"]++
+			} else if l.Number <= highest[pair] {
+				complain(e, "P3: %v was read after number %d", l, highest[pair])
+			}
+			found[l], mayRepeat[l], last[e.Actor], highest[pair] = true, false, l, max(highest[pair], l.Number)
+		}
+		if since := e.Since; e.What == receipted && !since.IsZero() {
+			for _, o := range outages {
+				if o.Since.Before(e.At) && o.Since.Sub(since) < deadline && o.At.After(since) {
+					since = o.At
+				}
+			}
+			if longest = max(longest, e.At.Sub(since)); e.At.Sub(since) > deadline {
+				complain(e, "P4: the receipt of %v took %.1f s with every section's quorum up", l, e.At.Sub(since).Seconds())
+			}
+		}
+	}
+	for _, what := range []string{promised, receipted} {
+		for l, e := range told[what] {
+			if !found[l] {
+				complain(e, "P3, P4: %v was %s, and never read", l, what)
+			}
+		}
+	}
+	for l := range found {
+		if e, ok := told[unsent][l]; ok {
+			complain(e, "%v was read, though its sender was told that it was not sent: %s", l, e.Detail)
+		} else if _, ok := told[posted][l]; !ok {
+			complain(events[0], "P1: %v was read, and never sent", l)
+		}
+	}
+	return complaints, fmt.Sprintf("%d posted, %d with a receipt in hand, %d read, %d said to be unsent; %d starts of clients, %d permitted repeats; "+
+		"%d receipt files verified, %d complete drains; the longest wait with all quorums up was %.1f s", counts[posted], len(told[receipted]), len(found),
+		counts[unsent], counts[restarted], counts["repeats"], counts["verified"], counts[drained]+counts["peeked"], longest.Seconds())
+}
+
+func TestTheJudgeComplainsOfEachPlantedFault(t *testing.T) {
+	one, two := label{"a", "b", 1, 0}, label{"a", "b", 2, 0}
+	at := func(seconds int) time.Time { return time.Unix(int64(1000+seconds), 0) }
+	sent := []event{{At: at(0), What: posted, Message: one}, {At: at(0), What: posted, Message: two}, {At: at(1), What: receipted, Message: two}}
+	get := func(l label) event { return event{At: at(5), Actor: "b", What: read, Message: l} }
+	for want, rest := range map[string][]event{
+		"":             {get(one), get(two), {Actor: "b", What: restarted}, get(two)},
+		"never read":   {get(one)},
+		"twice":        {get(one), get(two), {Actor: "b", What: restarted}, get(one)},
+		"after number": {get(two), get(one)},
+		"never sent":   {get(two), get(label{"a", "b", 3, 0})},
+		"not sent":     {{What: unsent, Message: one}, get(one), get(two)},
+		"drain lacks":  {get(one), {At: at(5), Since: at(2), Actor: "b", What: drained}, get(two)},
+		"took 31":      {{At: at(31), Since: at(0), What: receipted, Message: one}, get(one), get(two)},
+	} {
+		complaints, _ := judge(slices.Concat(sent, rest))
+		if got := strings.Join(complaints, "\n"); len(complaints) != min(len(want), 1) || !strings.Contains(got, want) {
+			t.Errorf("wanted a complaint of %q, and got %q", want, got)
+		}
+	}
+}
