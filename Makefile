@@ -7,7 +7,7 @@ FUZZTIME ?= 10s
 CORES ?= 0-3
 SUDO = $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build release test lint unit race typescript browser model mutants campaign workloads audit record overload fuzz bench speed vectors generate clean
+.PHONY: build release test lint unit race typescript browser model mutants campaign workloads audit record outsider overload fuzz bench speed vectors generate clean
 
 build: ## Build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -67,6 +67,9 @@ audit: build ## Record workloads/audit.json (4 minutes, 4 cores) and check it wi
 
 record: ## Check what the shipped clients are told while real processes fail (about 20 minutes, 2 cores); ONLY=name picks some, KEEP=dir keeps the logs
 	go test -v -timeout 0 ./internal/livetest/record -record $(if $(ONLY),-run '$(ONLY)') $(if $(KEEP),-keep $(abspath $(KEEP)))
+
+outsider: build ## Check the promises with a client that shares no code with the project (5 minutes, 6 cores, root); ONLY=names picks some runs, or `more`; KEEP=dir keeps the logs
+	$(SUDO) env PATH="$$PATH" KEEP=$(abspath $(KEEP)) tools/outsider/run.sh bin/lanternet $(ONLY)
 
 fuzz: ## Run every fuzz target for FUZZTIME
 	@for package in $$(go list ./...); do \

@@ -1,0 +1,242 @@
+//go:build linux
+
+// Outsider is a black-box client, fault injector and checker for Lanternet. It imports none of the project's packages. Start it with run.sh.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+var (
+	size     = flag.Int("nodes", 25, "how many nodes")
+	founders = flag.Int("founders", 25, "how many of them found the network; the first three are its anchors")
+	rate     = flag.Float64("rate", 10, "messages a second")
+	abandon  = flag.Float64("abandon", 0.1, "the share of messages whose sender leaves for good once they are accepted")
+	seed     = flag.Uint64("seed", uint64(time.Now().UnixNano())%1e6, "seed of the workload and of the choice of victims")
+	phases   = flag.String("phases", "calm", "what to do, in order: see phases.go")
+	ending   = flag.String("ending", "gone", "how the largest minority goes at the end: gone; restart, with a power cut for the rest; sealed, split, yield or absorb, in such a handover; or stays")
+	lifetime = flag.Duration("lifetime", 6*time.Hour, "of a section key")
+	renewal  = flag.Duration("renewal", time.Hour, "the age at which a key is replaced; at most a sixth of the lifetime")
+	batch    = flag.Duration("batch", 4*time.Second, "how long a join may wait to share a handover")
+	slots    = flag.Int("slots", 4, "how many tickets an address may hold; with 0 the network is open, and has none")
+	later    = flag.Duration("later", 0, "how long after the largest minority has gone the mailboxes are read")
+	patience = flag.Float64("patience", 40, "seconds after a phase for which to wait for its mail, and for every node to be ready")
+	logLevel = flag.String("log-level", "info", "of the nodes")
+
+	rng               *rand.Rand
+	loading           atomic.Bool
+	resting           atomic.Bool // readers stay away
+	offered           atomic.Int64
+	readers, canaries []*Client
+)
+
+func main() {
+	flag.Parse()
+	ok := false
+	switch flag.Arg(0) {
+	case "vectors":
+		ok = vectors(flag.Arg(1))
+	case "ready":
+		ok = askReady()
+	case "check":
+		ok = report(judge(readRecord(flag.Arg(1))))
+	case "story":
+		ok = story(readRecord(flag.Arg(1)))
+	case "plant":
+		ok = plant(readRecord(flag.Arg(1)), true)
+	case "run":
+		lanternet, work = flag.Arg(1), flag.Arg(2)
+		path := filepath.Join(work, "record.jsonl")
+		openRecord(path)
+		run()
+		closeRecord()
+		events := readRecord(path)
+		r := judge(events)
+		if len(r.broken) == 0 && !plant(events, false) {
+			r.fail("checker", "a planted fault went unnoticed")
+		}
+		ok = report(r)
+	default:
+		fmt.Println("usage: outsider [flags] run BINARY DIR | check RECORD | story RECORD | plant RECORD | vectors attacks.json")
+	}
+	if !ok {
+		os.Exit(1)
+	}
+}
+func sleep(s float64) { time.Sleep(time.Duration(s * float64(time.Second))) }
+func until(s float64, f func() bool) bool {
+	for end := time.Now().Add(time.Duration(s * float64(time.Second))); time.Now().Before(end); sleep(0.25) {
+		if f() {
+			return true
+		}
+	}
+	return false
+}
+
+// load is open-loop and uneven: 48 senders, 24 recipients, mostly small payloads and a few of the largest.
+// Besides, four canaries get mail on two streams each, and never acknowledge it.
+func load(quit *atomic.Bool) {
+	r := rand.New(rand.NewPCG(*seed, 1))
+	var from []*Client
+	for range 48 {
+		from = append(from, newClient(Prefix{}))
+	}
+	each(from, func(c *Client) { c.pick() })
+	var watched []*Sender
+	for i := range 2 * len(canaries) {
+		watched = append(watched, newSender(from[40+i], canaries[i/2].addr, false))
+	}
+	streams, zipf := map[[2]uint64]*Sender{}, rand.NewZipf(r, 1.2, 2, 47)
+	for next := time.Now(); !quit.Load(); time.Sleep(time.Until(next)) {
+		next = next.Add(time.Duration(r.ExpFloat64() / *rate * 1e9))
+		if !loading.Load() {
+			continue
+		}
+		k, n := [2]uint64{zipf.Uint64(), zipf.Uint64() % 24}, r.IntN(600)
+		if r.IntN(300) == 0 {
+			n = 65536
+		}
+		s := streams[k]
+		if r.Float64() < *abandon {
+			s = newSender(from[k[0]], readers[k[1]].addr, true)
+			abandoned.Store(s.stream, s)
+		} else if r.IntN(3) == 0 {
+			s, n = watched[r.IntN(len(watched))], n%100
+		} else if s == nil {
+			s = newSender(from[k[0]], readers[k[1]].addr, false)
+			streams[k] = s
+		}
+		s.submit(random(n))
+		offered.Add(1)
+	}
+}
+
+// outage marks a fault under which no progress is promised. The 30 s start when it ends.
+func outage(f func()) { note(Event{Kind: "outage"}); f(); note(Event{Kind: "heal"}) }
+func settle() {
+	t := time.Now()
+	until(*patience, func() bool { return pending(t) == 0 })
+}
+func run() {
+	rng = rand.New(&lockedSource{Source: rand.NewPCG(*seed, 0)})
+	for _, p := range strings.Split(*phases, ",") {
+		if name, _, _ := strings.Cut(p, ":"); phase[name] == nil {
+			panic("no phase " + name)
+		}
+	}
+	build(*size + map[bool]int{true: 12}[strings.Contains(*phases, "grow")]) // Grow may need spares.
+	chronicle.graph, chronicle.reported, chronicle.censuses = newGraph(), map[H]bool{}, map[H]Census{}
+	chronicle.held = map[H]*Key{network.first.id: network.first}
+	go meter()
+	say("seed %d; %d nodes; real power cuts: %v", *seed, *size, powerCuts)
+	each(procs[:*founders], (*proc).start)
+	if !until(30, func() bool { _, st := survey(); return st["member"] >= *founders }) {
+		panic("the network did not start: " + describe())
+	}
+	var quit, quitReading atomic.Bool
+	for i := range 24 {
+		readers = append(readers, newClient(Prefix{}))
+		go readers[i].read(i%2 == 1, &quitReading)
+	}
+	for i := range uint64(4) {
+		canaries = append(canaries, newClient(Prefix{2, i << 62}))
+	}
+	loading.Store(true)
+	note(Event{Kind: "keeper", Bytes: canaries[0].addr[:]})
+	go load(&quit)
+	go func() {
+		for i := 0; !quitReading.Load(); i++ {
+			go survey()
+			if sleep(1); !resting.Load() {
+				go canaries[i%4].audit()
+			}
+		}
+	}()
+	note(Event{Kind: "phase", Name: "start"})
+	sleep(3)
+	stuck := false
+	for _, name := range strings.Split(*phases, ",") {
+		note(Event{Kind: "phase", Name: name})
+		args := append(strings.Split(name, ":"), "", "", "", "")
+		phase[args[0]](args[1:])
+		t := time.Now()
+		settle()
+		say("%s: backlog gone in %.1f s, %d left;  %s", name, time.Since(t).Seconds(), pending(t), describe())
+		if stuck = pending(t) > 0; stuck {
+			explain(4)
+			break // P4 is broken already.
+		}
+	}
+	why, t := unready(), time.Now()
+	for ; why != "" && !stuck && time.Since(t).Seconds() < *patience; why = unready() {
+		sleep(1)
+	}
+	note(Event{Kind: "probe", Name: "every node comes back", Bad: why != "", Note: fmt.Sprintf("%.0f s after the last phase, %s", time.Since(t).Seconds(), why)})
+	quit.Store(true)
+	sleep(0.5)
+	if !stuck {
+		settle()
+		explain(4)
+	}
+	stopping.Store(true)
+	sleep(1)
+	quitReading.Store(true)
+	note(Event{Kind: "phase", Name: "ending"})
+	finish()
+	each(running(), (*proc).kill)
+	note(Event{Kind: "end", Name: map[bool]string{true: "salvage"}[midHandover() || *later > 0 || *renewal < time.Minute || *lifetime < 6*time.Minute]})
+}
+
+func midHandover() bool {
+	return slices.Contains([]string{"sealed", "split", "yield", "absorb"}, *ending)
+}
+
+// finish has the largest minority of each section go for good, and the reserves too. All mail must still be there.
+func finish() {
+	everyone, sections := slices.Concat(readers, canaries), sectionsNow()
+	each(sections, func(s section) { // A new client can still walk the whole chain of every section.
+		c := newClient(s.prefix)
+		c.walks = true
+		ok := until(10, func() bool { return len(s.healthy) > 0 && c.prove(s.healthy[rng.IntN(len(s.healthy))].api, c.addr) })
+		note(Event{Kind: "probe", Name: "a new client can walk the chain", Bad: !ok, Note: fmt.Sprint("of section ", s.prefix)})
+	})
+	each(everyone, func(c *Client) {
+		for _, s := range sections {
+			until(3, func() bool {
+				return !s.prefix.has(c.addr) || len(s.healthy) == 0 || c.prove(s.healthy[rng.IntN(len(s.healthy))].api, c.addr)
+			})
+		}
+	})
+	if sections = sectionsNow(); midHandover() {
+		say("ending: caught a handover (%s): %v", *ending, catch(*ending))
+	}
+	each(sections, func(s section) {
+		l := slices.DeleteFunc(append(shuffled(s.healthy), without(s.members, s.healthy...)...), func(p *proc) bool { return !p.alive() })
+		rest, gone := l[:min(len(l), len(s.members)/2+1)], slices.Concat(l[min(len(l), len(s.members)/2+1):], s.reserves)
+		for _, other := range sections { // One that has lost its disk may be listed here, and serve elsewhere.
+			if other.id != s.id {
+				gone = without(gone, other.healthy...)
+			}
+		}
+		if *ending == "stays" {
+			return
+		}
+		if each(gone, (*proc).kill); *ending == "restart" {
+			blackout(rest)
+			each(rest, (*proc).start)
+			sleep(12)
+		}
+	})
+	time.Sleep(*later)
+	each(everyone, func(c *Client) { c.drain("final", nil) })
+	each(everyone, func(c *Client) { c.drain("salvage", nil) })
+	say("read every mailbox at every survivor;  %s", describe())
+}
