@@ -144,11 +144,12 @@ func (f *fleet) within(limit time.Duration) context.Context {
 
 func (f *fleet) networkFile() string { return filepath.Join(f.dir, "net", "network.json") }
 
-// command returns a command that dies with the test.
+// command returns a command that dies with the test. It has a process group of its own, since the kernel
+// hangs up on a whole group that loses its parent while one of its processes is paused.
 func (f *fleet) command(name string, args ...string) *exec.Cmd {
 	cmd := exec.Command(name, args...)
 	cmd.Dir, cmd.Env = f.dir, append(os.Environ(), "XDG_DATA_HOME="+f.dir, "LANTERNET_NETWORK="+f.networkFile())
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	return cmd
 }
 
