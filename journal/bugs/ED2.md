@@ -1,0 +1,13 @@
+# ED2. One frame from a stranger kills any node that has no place yet
+
+State: fixed. Also HA3.
+
+**How it showed.** An empty `RollCall` made a newcomer, or a member with an empty disk, dereference a nil key.
+
+**Cause.** Until a node is placed its term is zero, so the zero `Ref` named it.
+
+**Fix.** A node without a key answers no roll call.
+
+**Test.** `TestNodeWithoutAPlaceSurvivesAStrangersRollCall` and `TestANewcomerSurvivesAnEmptyMessageOfAnyKind`.
+
+**Cost.** None.

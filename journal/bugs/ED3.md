@@ -1,0 +1,13 @@
+# ED3. A captured section crashes every member of its sibling, again after each restart
+
+State: fixed.
+
+**How it showed.** A section signed a census with one member too many, and asked to merge. All the sibling's members panicked on a negative seat.
+
+**Cause.** Nothing checked that a census lists its key's roster, though seats index both.
+
+**Fix.** The atlas neither keeps nor returns a census whose members are not just the roster.
+
+**Test.** `TestSiblingSurvivesACensusThatDoesNotFitItsRoster`.
+
+**Cost.** One comparison of rosters for each look-up.
