@@ -94,7 +94,6 @@ type fileParams struct {
 	Skew       duration `json:"skew"`
 	Silence    duration `json:"silence"`
 	Batch      duration `json:"batch"`
-	Keep       duration `json:"keep,omitzero"`
 	MinSeats   int      `json:"min_seats"`
 	MaxSeats   int      `json:"max_seats"`
 	SplitSeats int      `json:"split_seats"`
@@ -143,7 +142,7 @@ func ParseNetwork(file []byte) (*Network, error) {
 	n, err := NewNetwork(Charter{
 		Name: f.Name, Founded: f.Founded, Founders: f.Founders, First: f.Revisions[0].Terms,
 		Params: Params{
-			p.Lifetime.Duration, p.Renewal.Duration, p.Grace.Duration, p.Skew.Duration, p.Silence.Duration, p.Batch.Duration, p.Keep.Duration,
+			p.Lifetime.Duration, p.Renewal.Duration, p.Grace.Duration, p.Skew.Duration, p.Silence.Duration, p.Batch.Duration,
 			p.MinSeats, p.MaxSeats, p.SplitSeats,
 		},
 	}, quorum.Ed25519())
@@ -167,7 +166,7 @@ func (n *Network) File() []byte {
 	file, err := json.MarshalIndent(networkFile{
 		Version: fileVersion, Name: n.Name, Founded: n.Founded, Founders: n.Founders, Revisions: n.revisions,
 		Params: fileParams{
-			duration{p.Lifetime}, duration{p.Renewal}, duration{p.Grace}, duration{p.Skew}, duration{p.Silence}, duration{p.Batch}, duration{p.Keep},
+			duration{p.Lifetime}, duration{p.Renewal}, duration{p.Grace}, duration{p.Skew}, duration{p.Silence}, duration{p.Batch},
 			p.MinSeats, p.MaxSeats, p.SplitSeats,
 		},
 	}, "", "  ")

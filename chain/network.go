@@ -20,7 +20,6 @@ type Params struct {
 	Skew       time.Duration // honest clocks differ by at most this
 	Silence    time.Duration // a node that is silent for this long is evicted
 	Batch      time.Duration // a join, or one eviction, may wait this long to share a handover
-	Keep       time.Duration // the longest that unread mail is kept after its stream has closed; 0 is until it is acknowledged
 	MinSeats   int           // a section that cannot seat this many merges
 	MaxSeats   int           // further nodes wait as reserves
 	SplitSeats int           // a section splits when both halves can seat this many
@@ -36,7 +35,7 @@ func DefaultParams() Params {
 
 // Code implements the canonical encoding. Durations are in nanoseconds.
 func (p *Params) Code(c *wire.Coder) {
-	for _, d := range []*time.Duration{&p.Lifetime, &p.Renewal, &p.Grace, &p.Skew, &p.Silence, &p.Batch, &p.Keep} {
+	for _, d := range []*time.Duration{&p.Lifetime, &p.Renewal, &p.Grace, &p.Skew, &p.Silence, &p.Batch} {
 		wire.Small(c, d, math.MaxInt64)
 	}
 	for _, n := range []*int{&p.MinSeats, &p.MaxSeats, &p.SplitSeats} {
@@ -72,8 +71,8 @@ func NewNetwork(charter Charter, scheme quorum.Scheme) (*Network, error) {
 	switch {
 	case p.Renewal <= 0 || p.Lifetime <= p.Renewal || p.Grace < 0 || p.Skew < 0 || p.Silence <= 0:
 		return nil, errors.New("network: durations must be positive, and keys must be renewed before they expire")
-	case p.Batch < 0 || p.Keep < 0:
-		return nil, errors.New("network: neither the wait to share a handover nor the time to keep mail can be negative")
+	case p.Batch < 0:
+		return nil, errors.New("network: the wait to share a handover cannot be negative")
 	case p.MinSeats < 1 || p.SplitSeats < p.MinSeats || p.MaxSeats < p.MinSeats || p.MaxSeats > quorum.MaxSeats || p.SplitSeats > 64:
 		return nil, errors.New("network: section sizes are out of order or out of range")
 	case !census.Roster().Valid() || len(n.Founders) > p.MaxSeats:

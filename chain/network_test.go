@@ -75,3 +75,10 @@ func TestAPrefixCannotGrowForEver(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestANetworkFileCannotLimitHowLongMailIsKept(t *testing.T) {
+	file := string(chaintest.New(chaintest.Config{Name: "test"}).Network.File())
+	if _, err := chain.ParseNetwork([]byte(strings.Replace(file, `"grace"`, `"keep": "720h", "grace"`, 1))); err == nil {
+		t.Error("the file was taken")
+	}
+}

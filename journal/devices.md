@@ -23,7 +23,7 @@ A note may be lost, as when members are replaced. The device is then served that
 ## The price
 
 - The user gives the count, and must give it to every device. One that is left at the default drops mail for all, as before.
-- A lost device has mail kept until the others are told, or until the mail expires.
+- A lost device has mail kept until the others are told.
 - A device downloads again, once, what the others have yet to read whenever it meets a member that lacks its note.
 
 ## What we nearly got wrong

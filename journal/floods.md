@@ -57,7 +57,7 @@ In `internal/core/flood_test.go`, with two sections of 4, disks of 16 MiB and me
 |---|---|---|
 | 1,000 fresh identities write once; 356 get in | 5.8 MiB | gets every message through, also after all nodes have restarted |
 | 16 that had accounts then each hand over 2 MiB | 6.6 MiB | gets a long run through in parts, as the recipient reads |
-| A member of the source proposes 32 MiB past the entrance | 8.1 MiB | gets through; the rest waits, and is delivered once there is room |
+| A member of the source proposes 32 MiB past the entrance | 10 MiB | is refused until there is room; what was accepted waits, and is then delivered |
 
 One test proved less than we thought, until its planted bug showed it: the 16 had unread mail, and so no room at all, and the size of an answer never mattered.
 `flooded mailbox` in `TestLive` fills a mailbox, blocks and discards on real processes.
@@ -72,7 +72,7 @@ under each of four kinds of stuffer the longest wait to be accepted is 1.4 to 2.
 | A member lists a head that does not exist, at a high number, and a discard signs it. Later it skips that sender's new mail, with the acknowledgement as its excuse. | **One member lost unread mail.** Readers compared only the numbers, so one read message 3 without 2, and its next acknowledgement would have dropped both. | The excuse must be of exactly the position that the run starts after, as an honest member's always is. |
 | It lists the identity's mark, at a time of its choice. | The discard signed that, so the member could have the identity's streams forgotten early. | A discard leaves it out. |
 | A captured source certifies runs, and shows all of each but the first message. | The rest was stored in no box, and so was charged to nobody and never deleted: 20 MiB on a disk of 16. | Nothing of a run is stored until it reaches the inbox's head. |
-| A flood that is kept for an hour goes on until one message is turned away. | [It never expires.](retention.md#a-flood-can-keep-itself-from-expiring) | Open. |
+| A flood that is kept for an hour goes on until one message is turned away. | It never expired. | [Nothing expires](retention.md). |
 
 The first two are in `client/mailbox_test.go`, and the others in `internal/core/room_test.go`.
 

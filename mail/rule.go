@@ -10,7 +10,7 @@ import (
 // It is the payload of a message that the recipient sends to itself, unencrypted, as the only one of a stream
 // for which IsRule holds. So it is stored, receipted and handed over like any mail, and holds until it is acknowledged.
 type Rule struct {
-	// Block has the sender's mail refused, and kept from readers. Without it, the sender has a share of room even in a crowded section.
+	// Block has the sender's mail refused before it is accepted. Without it, the sender has a share of room even in a crowded section.
 	Block  bool
 	Sender quorum.PublicKey
 }

@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"os"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -37,7 +36,6 @@ type gatewayRun struct {
 	*home
 	listen, tokenFile, webhook string
 	salvage                    bool
-	keep                       time.Duration
 	device                     mail.Device
 }
 
@@ -54,7 +52,6 @@ func (a *app) gatewayCommand() *cobra.Command {
 	f.StringVar(&g.tokenFile, "token-file", "", "`file` with the bearer token that every request must give")
 	f.StringVar(&g.webhook, "webhook", "", "`URL` to post each letter to, until it answers with success")
 	f.BoolVar(&g.salvage, "salvage", false, "if the section has no quorum, pass on mail that only its sender's signature proves")
-	keepFlag(cmd, &g.keep, senderKeepUsage)
 	deviceFlag(cmd, &g.device)
 	cmd.ValidArgsFunction = g.completeName
 	cmd.RunE = func(cmd *cobra.Command, args []string) error { return g.run(cmd, append(args, ownName)[0]) }
@@ -76,7 +73,7 @@ func (g *gatewayRun) config(name string) (config gateway.Config, err error) {
 			return config, fail(exitUsage, err, "make one with `openssl rand -hex 32 > %s`", g.tokenFile)
 		}
 	}
-	config.Client, err = g.clientConfig(name, useBy("gateway", g.device), client.Config{Device: g.device, Keep: g.keep, Salvage: g.salvage, Log: g.logger(slog.LevelInfo)})
+	config.Client, err = g.clientConfig(name, useBy("gateway", g.device), client.Config{Device: g.device, Salvage: g.salvage, Log: g.logger(slog.LevelInfo)})
 	return config, err
 }
 

@@ -29,9 +29,7 @@ to offline.key: move it off this machine, and do not lose it.
 
 A newcomer needs a ticket from the anchors, which takes an IPv4 address and four
 hours. With --slots 0 the network is open: nodes join at once, wherever they like,
-so anyone who can reach it can capture it.
-
-` + keepChoice
+so anyone who can reach it can capture it.`
 
 // ownOfflineKey is where init puts an offline key if it is given none. It is not in the node's directory.
 const ownOfflineKey = "offline.key"
@@ -54,11 +52,8 @@ func (a *app) networkInitCommand() *cobra.Command {
 	charter := chain.Charter{Params: chain.DefaultParams()}
 	cmd := &cobra.Command{
 		Use: "init NAME", Short: "Write the network file of a new network", Long: networkInitHelp, Args: cobra.ExactArgs(1),
-		Example: "  lanternet network init ours --endpoint node.example.org:7420 --keep 720h",
+		Example: "  lanternet network init ours --endpoint node.example.org:7420",
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := mustChooseKeep(cmd, founder.Endpoint); err != nil {
-				return err
-			}
 			charter.Name = args[0]
 			for _, text := range founders {
 				_, text, _ = cutSigner(text) // a founder may be an anchor too
@@ -78,7 +73,6 @@ func (a *app) networkInitCommand() *cobra.Command {
 	f.StringArrayVar(&founders, "founder", nil, "a further founder, as `key@host:port`, with ,URL unless its API is at port "+apiPort+"; may be repeated")
 	f.DurationVar(&p.Lifetime, "lifetime", p.Lifetime, "how long a section's key is trusted")
 	f.DurationVar(&p.Renewal, "renewal", p.Renewal, "the age at which a section replaces its key")
-	keepFlag(cmd, &p.Keep, "the longest that unread mail is kept: a `duration`, or forever, which is the default on loopback")
 	f.DurationVar(&p.Batch, "batch", p.Batch, "how long a join, or one eviction, may wait to share a handover")
 	return cmd
 }

@@ -98,7 +98,7 @@ func (m *Cursor) Code(c *wire.Coder) {
 func (m Cursor) Compare(other Cursor) int {
 	a, b := &m.Stream, &other.Stream
 	series := cmp.Or(bytes.Compare(a.Sender[:], b.Sender[:]), bytes.Compare(a.Nonce[:], b.Nonce[:]))
-	return cmp.Or(series, cmp.Compare(a.Closes, b.Closes), cmp.Compare(a.Before, b.Before), cmp.Compare(a.Keep, b.Keep))
+	return cmp.Or(series, cmp.Compare(a.Closes, b.Closes), cmp.Compare(a.Before, b.Before))
 }
 
 // More says that the last Mail of the same call has been taken.

@@ -19,10 +19,8 @@ import (
 // Next returns where the application is to sign its next message.
 func (s *Stream) Next(now time.Time) (mail.Stream, mail.Position) {
 	life := mail.Life(s.m.network)
-	if len(s.queue) == 0 && (s.name.ClosedAt(now.Add(life/4)) || s.name.Keep != s.identity.Keep) {
-		next := s.successor(mail.Seconds(now.Add(life)))
-		next.Keep = s.identity.Keep
-		return next, mail.Position{}
+	if len(s.queue) == 0 && s.name.ClosedAt(now.Add(life/4)) {
+		return s.successor(mail.Seconds(now.Add(life))), mail.Position{}
 	}
 	return s.name, s.Tail()
 }

@@ -214,24 +214,24 @@ func TestAHostileMemberCannotFillAnotherSectionsDisks(t *testing.T) {
 	var spam []*writer
 	for i := range 2 * smallDisk / (256 << 10) {
 		s := w.from(identity("stranger", i, 0), erin, "")
-		item := peer.Item{Update: stream.Update{Stream: s.stream, Messages: s.write(4, mail.MaxPayload)}, Position: s.at}
-		for _, voter := range w.nodes[:seats-1] {
-			w.tell(voter, w.nodes[seats-1].Key, &peer.Propose{Key: w.status(voter).Ref, Items: []peer.Item{item}})
-		}
+		w.stuff(s)
 		spam = append(spam, s)
-		w.run(8 * time.Second)
 	}
 	w.fits()
 	if w.status(w.nodes[0]).Held == 0 {
 		t.Error("no mail was turned away")
 	}
-	w.must("the friend", w.try(friend.write(1, 100)))
+	letter := friend.write(1, 100)
+	if err := w.try(letter); !errors.Is(err, mail.ErrMailboxFull) {
+		t.Errorf("the friend, while there is no room at all: %v", err)
+	}
 	for _, s := range spam {
 		w.acknowledge(erin, s)
 	}
 	if w.run(30 * time.Second); w.status(w.nodes[0]).Held > 0 {
 		t.Error("what was turned away has not been delivered, now that there is room")
 	}
+	w.must("the friend", w.try(letter))
 }
 
 func TestMailThatIsTurnedAwayOpensNoCircuitBreaker(t *testing.T) {
@@ -240,22 +240,15 @@ func TestMailThatIsTurnedAwayOpensNoCircuitBreaker(t *testing.T) {
 	friend := w.from(application("friend", 0), erin, "")
 	w.must("the friend's first", w.try(friend.write(1, 100)))
 	w.acknowledge(erin, friend)
-	// The inboxes fill from their own section, so the other knows nothing of it.
-	for i := range smallDisk / 2 / mail.WindowBytes {
-		s := w.from(identity("near", i, 3), erin, "")
-		item := peer.Item{Update: stream.Update{Box: mail.Inbox, Stream: s.stream, Messages: s.write(32, mail.MaxPayload)}, Position: s.at}
-		item.Attestation = w.attest(mail.Outbox, s)
-		for i, voter := range w.nodes[seats:] {
-			w.tell(voter, w.nodes[seats+(i+1)%seats].Key, &peer.Propose{Key: w.status(voter).Ref, Items: []peer.Item{item}})
-		}
-	}
+	w.fillFromNear(erin, smallDisk*5/8/mail.WindowBytes)
 	held := w.call(w.nodes[0], call.Send{Messages: w.from(application("stranger", 0), erin, "").write(200, 1)})
 	if w.run(5 * time.Second); !has[call.Accepted](w, held) || has[call.Delivered](w, held) {
 		t.Fatalf("the stranger was told %v", w.events[held])
 	}
 	id := w.call(w.nodes[0], call.Send{Messages: friend.write(1, 100)})
-	w.run(time.Second / 2)
-	w.must("the friend", w.outcome(id))
+	if w.run(time.Second / 2); !errors.Is(w.outcome(id), mail.ErrMailboxFull) {
+		t.Errorf("the friend was not told at once that there is no room: %v", w.events[id])
+	}
 }
 
 func TestOneMemberOfTheDestinationCannotKeepMailOut(t *testing.T) {
@@ -356,7 +349,7 @@ func (w *network) served(member *node, request call.Read, reader *quorum.Secret)
 	return messages
 }
 
-func TestABlockedSenderIsRefusedAndNotRead(t *testing.T) {
+func TestABlockRefusesOnlyWhatHasNotBeenAccepted(t *testing.T) {
 	t.Parallel()
 	w, erin := cramped(t, smallMailbox), application("erin", 3)
 	pest, friend := w.from(application("pest", 0), erin, ""), w.from(application("friend", 0), erin, "")
@@ -376,7 +369,10 @@ func TestABlockedSenderIsRefusedAndNotRead(t *testing.T) {
 	}
 	w.must("the friend", w.try(friend.write(1, 100)))
 	got := w.served(w.nodes[seats], call.Read{}, erin)
-	if hidden := func(m mail.Message) bool { return m.Stream == pest.stream || m.Stream == block.stream }; len(got) != 2 || slices.ContainsFunc(got, hidden) {
+	of := func(s *writer) bool {
+		return slices.ContainsFunc(got, func(m mail.Message) bool { return m.Stream == s.stream })
+	}
+	if len(got) != 3 || !of(pest) || of(block) {
 		t.Errorf("the reader got %d messages", len(got))
 	}
 	w.acknowledge(erin, block)

@@ -9,10 +9,9 @@ import (
 	"github.com/lanternet/lanternet/internal/stream"
 )
 
-// A reckoning goes through turnLeaves leaves of the root at a time, or turnBytes of expired mail, and then rests, so that mail goes on.
+// A reckoning goes through turnLeaves leaves of the root at a time, and then rests, so that mail goes on.
 const (
 	turnLeaves = 32
-	turnBytes  = 4 << 20
 	rest       = 10 * time.Millisecond
 )
 
@@ -46,7 +45,7 @@ func (n *Ending) goOn() {
 		return
 	}
 	n.env.Set(&n.timer, rest, func() {
-		for i, held := 0, n.ledger.Bytes(); i < turnLeaves && held-n.ledger.Bytes() < turnBytes && !n.reckoning.Ended(); i++ {
+		for i := 0; i < turnLeaves && !n.reckoning.Ended(); i++ {
 			if n.step() != nil {
 				return
 			}

@@ -10,8 +10,7 @@
 // So a key that lists no debt for a recipient says that only keys which are old by now have certified those streams.
 //
 // The destination finds that key in its table. It takes no old stream under an old key (mail.Horizon), so nothing
-// can bring such a stream back, and it forgets it once the root has its recipient's acknowledgement, or its key was born after
-// the stream has expired. So mail that is delivered late expires no sooner than its source has had the receipts and said so in a link.
+// can bring such a stream back, and it forgets it once the root has its recipient's acknowledgement. Unread mail is never forgotten.
 //
 // A record that may be forgotten is void. Members delete those from their own ledgers while they serve, and
 // ignore them in each other's, so the next root lacks them and a handover has no more to do than before.
@@ -107,7 +106,7 @@ func (r *Rules) void(record, root *stream.Record, f facts) bool {
 		return false
 	case record.Box == mail.Outbox:
 		return root.Finished() && r.unknown(s, f)
-	case root.Held() > 0 && !s.ExpiredAt(r.Net, r.Key.Birth):
+	case root.Held() > 0:
 		return false
 	case !s.ClosedAt(mail.Horizon(r.Net, r.Key.Birth).Add(-mail.Life(r.Net))):
 		return false // a key that is not old yet may have certified it, without any debt

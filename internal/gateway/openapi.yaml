@@ -210,7 +210,6 @@ components:
             signers: {type: integer}
             members: {type: integer}
             verified: {type: string, format: date-time, description: When the gateway verified it.}
-            kept_until: {type: string, format: date-time, description: Until when the message is kept if it is not read. Left out if there is no such time.}
     Mailbox:
       type: object
       description: An empty list is left out.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,16 +15,16 @@ import (
 	"github.com/lanternet/lanternet/mail"
 )
 
-// Strangers fill the spare room of a section whose nodes have 8 MiB, on a network that keeps mail for 40 s.
+// Strangers fill the spare room of a section whose nodes have 8 MiB.
 func TestAFloodIsPushedBackAndPasses(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it starts 12 processes")
 	}
-	const disk, keep = 8 << 20, 40 * time.Second
+	const disk = 8 << 20
 	bin := build(t)
 	config := localnet.Config{Dir: t.TempDir(), Program: filepath.Join(bin, "lanternet"), Nodes: 12, Params: chain.DefaultParams()}
 	p := &config.Params
-	p.MinSeats, p.SplitSeats, p.MaxSeats, p.Batch, p.Keep = 4, 5, 8, 0, keep
+	p.MinSeats, p.SplitSeats, p.MaxSeats, p.Batch = 4, 5, 8, 0
 	p.Lifetime, p.Renewal, p.Grace, p.Skew = time.Minute, 5*time.Second, 5*time.Second, 5*time.Second
 	net, err := localnet.Start(config)
 	if err != nil {
@@ -42,8 +43,7 @@ func TestAFloodIsPushedBackAndPasses(t *testing.T) {
 	secret := l.name("erin", "1")
 	erin := client.IdentityOf(secret)
 	l.name("friend", "0")
-	out, _ := l.lanternet(0, "", "send", "erin", "--as", "friend", "before")
-	l.contains(out, "it is kept until")
+	l.lanternet(0, "", "send", "erin", "--as", "friend", "before")
 
 	var refused *client.Sending
 	strangers := 0
@@ -61,13 +61,9 @@ func TestAFloodIsPushedBackAndPasses(t *testing.T) {
 	}
 	l.lanternet(0, "", "send", "erin", "--as", "friend", "during")
 	l.lanternet(0, "", "send", "friend", "--as", "erin", "out of the flooded section")
-	flooded := time.Now()
 
-	// Nobody reads or discards anything.
-	delivery, err := refused.Delivered(ctx)
+	l.lanternet(0, "", "mailbox", "erin", "--discard-except", "friend")
+	_, err = refused.Delivered(ctx)
 	l.check(err)
-	t.Logf("stranger %d was refused, and got in %v later", strangers, time.Since(flooded).Round(time.Second))
-	if until := time.Until(delivery.KeptUntil); until <= 0 || until > keep+4*p.Lifetime {
-		t.Errorf("its mail is kept for %v", until)
-	}
+	l.contains(strings.Join(l.drain(secret), ", "), "before", "during")
 }

@@ -58,7 +58,6 @@ func TestLive(t *testing.T) {
 			"second device":             secondDevice,
 			"several devices":           severalDevices,
 			"devices at once":           devicesAtOnce,
-			"kept for a time":           keptForATime,
 			"flooded mailbox":           floodedMailbox,
 			"pipelined":                 pipelined,
 			"commands":                  commands,

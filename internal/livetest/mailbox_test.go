@@ -82,26 +82,6 @@ func devicesAtOnce(l *live) {
 	l.listed("bob", "no mail is waiting\n")
 }
 
-func keptForATime(l *live) {
-	l.name("me", "00")
-	bob := l.name("bob", "11")
-	out, _ := l.lanternet(0, "", "send", "bob", "brief", "--keep", "24h", "--receipt", "receipt.json")
-	l.contains(out, "it is kept until")
-	var verified struct {
-		KeptUntil time.Time `json:"kept_until"`
-	}
-	out, _ = l.lanternet(0, "", "verify", "receipt.json", "--json")
-	if l.check(json.Unmarshal([]byte(out), &verified)); (time.Until(verified.KeptUntil) - 25*time.Hour).Abs() > time.Hour {
-		l.Fatalf("it is kept until %v", verified.KeptUntil)
-	}
-	// The first of these is still pending when the second is to be kept for longer.
-	l.lanternet(0, "", "send", "bob", "brief too", "--keep", "24h", "--accepted")
-	if out, _ = l.lanternet(0, "", "send", "bob", "lasting", "--json"); strings.Contains(out[strings.LastIndex(out, `{"stage"`):], "kept_until") {
-		l.Fatalf("mail without --keep gave %s", out)
-	}
-	l.contains(strings.Join(l.drain(bob), ", "), "brief, brief too, lasting")
-}
-
 func floodedMailbox(l *live) {
 	l.name("friend", "00")
 	l.name("spammer", "00")

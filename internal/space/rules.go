@@ -54,8 +54,3 @@ func (r *rules) count(one rule, more int) {
 		add(r.allows, one.about, more)
 	}
 }
-
-// Hidden reports whether a stream's mail is kept from readers, since it is a rule or its sender is blocked.
-func (a *Accounts) Hidden(s *mail.Stream) bool {
-	return s.IsRule() || len(a.rules.blocks) > 0 && a.rules.blocks[nameOf(a, pairOf(s))] > 0
-}

@@ -25,9 +25,8 @@ const (
 	// From crowdedAt a sender needs an account, and has a share of one part.
 	// What was on its way, or what a source had not heard about, is still taken.
 	crowdedAt = 6
-	// From strictAt an inbox turns away even accepted mail that has no room, which then waits in its outbox.
-	strictAt = 8
 	// From tightAt a message must fit in its sender's share even if that sender has nothing unread, and from closedAt none does.
+	// Then even accepted mail is turned away, and waits in its outbox.
 	tightAt, closedAt = 9, 10
 
 	// From outboxesCrowdedAt a sender needs an account to open a stream, and has a share of one part. From outboxesClosedAt none may.
@@ -164,7 +163,7 @@ func (a *Accounts) diskRoom(s *mail.Stream) int64 {
 	switch {
 	case !a.Crowded():
 		return closedAt*a.part() - a.inboxes
-	case !known || a.inboxes >= closedAt*a.part():
+	case !known || a.TurnsAway():
 		return 0
 	}
 	room := a.part()/int64(max(len(a.pairs), 1)) - own.total
@@ -178,10 +177,8 @@ func (a *Accounts) diskRoom(s *mail.Stream) int64 {
 // Full reports whether a stream's sender may have no room for its next message.
 func (a *Accounts) Full(s *mail.Stream) bool { return a.Room(s) < largest }
 
-// TurnsAway reports whether the disk is so full that a stream's inbox must not grow, even by mail that has been accepted.
-func (a *Accounts) TurnsAway(s *mail.Stream) bool {
-	return a.inboxes >= strictAt*a.part() && a.diskRoom(s) <= 0
-}
+// TurnsAway reports whether there is no room in any inbox. Only that holds up mail that has been accepted: blocks and shares do not.
+func (a *Accounts) TurnsAway() bool { return a.inboxes >= closedAt*a.part() }
 
 // MayOpen reports whether a sender may have another outbox, or a mark.
 func (a *Accounts) MayOpen(sender quorum.PublicKey) bool {

@@ -69,7 +69,7 @@ func (e encoding) prefix(p prefix) encoding {
 
 func (e encoding) place(s stream, p position) encoding {
 	e = append(e.hash(s.Sender).hash(s.Recipient), s.Nonce[:]...)
-	return e.uint(s.Closes).uint(s.Before).uint(s.Keep).uint(p.Number).hash(p.Hash)
+	return e.uint(s.Closes).uint(s.Before).uint(p.Number).hash(p.Hash)
 }
 
 func (e encoding) debts(debts []debt) encoding {

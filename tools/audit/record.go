@@ -119,9 +119,9 @@ type event struct {
 }
 
 type stream struct {
-	Sender, Recipient    hash
-	Nonce                [8]byte
-	Closes, Before, Keep uint64
+	Sender, Recipient hash
+	Nonce             [8]byte
+	Closes, Before    uint64
 }
 
 type position struct {

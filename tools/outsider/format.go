@@ -522,9 +522,9 @@ func (k Known) enc() []byte {
 }
 
 type Stream struct {
-	sender, recipient    H
-	nonce                [8]byte
-	closes, before, keep uint64
+	sender, recipient H
+	nonce             [8]byte
+	closes, before    uint64
 }
 
 func (d *dec) stream() Stream {
@@ -532,9 +532,9 @@ func (d *dec) stream() Stream {
 	return d.streamEnd(sender, recipient)
 }
 func (d *dec) streamEnd(sender, recipient H) Stream {
-	return Stream{sender, recipient, [8]byte(d.take(8)), d.u(1<<32 - 1), d.u(1<<40 - 1), d.u(1<<32 - 1)}
+	return Stream{sender, recipient, [8]byte(d.take(8)), d.u(1<<32 - 1), d.u(1<<40 - 1)}
 }
-func (s Stream) end() []byte { return cat(s.nonce[:], U(s.closes), U(s.before), U(s.keep)) }
+func (s Stream) end() []byte { return cat(s.nonce[:], U(s.closes), U(s.before)) }
 func (s Stream) enc() []byte { return cat(s.sender[:], s.recipient[:], s.end()) }
 
 // newStream starts a series. It closes after three lifetimes of a key, which no run outlasts but those with very short keys.
@@ -693,11 +693,8 @@ func loadNetwork(file []byte) {
 	check(json.Unmarshal(file, &f))
 	var params []byte
 	ms := map[string]uint64{}
-	for _, n := range []string{"lifetime", "renewal", "grace", "skew", "silence", "batch", "keep"} {
-		var d time.Duration // Only keep may be left out.
-		if given, ok := f.Params[n].(string); ok {
-			d = must(time.ParseDuration(given))
-		}
+	for _, n := range []string{"lifetime", "renewal", "grace", "skew", "silence", "batch"} {
+		d := must(time.ParseDuration(f.Params[n].(string)))
 		params, ms[n] = cat(params, U(uint64(d))), uint64(d.Milliseconds())
 	}
 	for _, n := range []string{"min_seats", "max_seats", "split_seats"} {
@@ -815,7 +812,7 @@ func found() (file []byte) {
 		contacts[p.i] = run("network", "contact", "--dir", p.dir, "--endpoint", p.ip+":7420")
 		p.key = H(unhex(contacts[p.i][:64]))
 	})
-	args := []string{"network", "init", "outsider", "--dir", procs[0].dir, "--endpoint", procs[0].ip + ":7420", "--keep", "forever",
+	args := []string{"network", "init", "outsider", "--dir", procs[0].dir, "--endpoint", procs[0].ip + ":7420",
 		"--slots", fmt.Sprint(*slots), "--dial-back", "2s",
 		"--lifetime", lifetime.String(), "--renewal", min(*renewal, *lifetime/6).String(), "--batch", batch.String()}
 	for _, p := range procs[1:*founders] {

@@ -5,7 +5,7 @@ export { type Claimed, type Finding, verifyReceiptFile } from "./dossier.js";
 export { formatIdentity, Identity, maxPlaintext, parseIdentity } from "./identity.js";
 export { IncompleteError, type Mail, type ReceiveOptions } from "./inbox.js";
 export type { Contents } from "./mailbox.js";
-export { type Device, keptUntil, maxPayload, Receipt, verifyReceipt } from "./mail.js";
+export { type Device, maxPayload, Receipt, verifyReceipt } from "./mail.js";
 export { type Network, parseNetwork } from "./network.js";
 export { type Delivery, NoReceiptError, type SendOptions } from "./outbox.js";
 export { Revision } from "./revision.js";

@@ -18,7 +18,7 @@ export function keepMarking(section: Section, identity: Identity, outboxes: Map<
     const all = [...outboxes.values()];
     const closes = all.reduce((least, outbox) => (outbox.busy ? Math.min(least, outbox.closes) : least), seconds(Date.now()));
     if (!used || closes <= told) return;
-    const stream = { sender: identity.key, recipient: identity.address, nonce: "00".repeat(8), closes: 0, before: 0, keep: 0 };
+    const stream = { sender: identity.key, recipient: identity.address, nonce: "00".repeat(8), closes: 0, before: 0 };
     const signed = { stream, position: { number: BigInt(closes), hash: zeros }, device: onlyDevice };
     const ack = { ...signed, recipient: identity.key, signature: identity.sign(ackDigest(network.id, signed)), others: [] };
     await within(patience(0), closed, async (signal) => api.acknowledge((await section.member()).api, [ack], signal));

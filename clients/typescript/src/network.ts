@@ -17,7 +17,7 @@ export type Census = Decoded<typeof Census>;
 
 const small = atMost(64);
 export const Params = struct({
-  lifetime: uint, renewal: uint, grace: uint, skew: uint, silence: uint, batch: uint, keep: uint,
+  lifetime: uint, renewal: uint, grace: uint, skew: uint, silence: uint, batch: uint,
   min_seats: small, max_seats: small, split_seats: small,
 });
 
@@ -35,7 +35,6 @@ export interface Network {
   grace: number;
   skew: number;
   /** The longest that unread mail is kept after its stream has closed, or 0 for until it is acknowledged. */
-  keep: number;
   maxSeats: number;
 }
 
@@ -60,7 +59,6 @@ export function parseNetwork(text: string): Network {
     lifetime: Number(params.lifetime) / 1e6,
     grace: Number(params.grace) / 1e6,
     skew: Number(params.skew) / 1e6,
-    keep: Number(params.keep) / 1e6,
     maxSeats: params.max_seats,
   };
   return later.reduce((network, revision) => revise(network, revision)!, founding); // there is no rival, since the numbers are in order
@@ -102,9 +100,9 @@ function parseSignature(value: unknown): Revision["signatures"][0] {
 }
 
 function parseParams(value: unknown): Decoded<typeof Params> {
-  const durations = ["lifetime", "renewal", "grace", "skew", "silence", "batch", "keep"] as const;
+  const durations = ["lifetime", "renewal", "grace", "skew", "silence", "batch"] as const;
   const params = fields(value, ...durations, "min_seats", "max_seats", "split_seats");
-  return { ...params, ...Object.fromEntries(durations.map((name) => [name, nanoseconds(params[name] ?? (name === "keep" ? "0s" : ""))])) };
+  return { ...params, ...Object.fromEntries(durations.map((name) => [name, nanoseconds(params[name] ?? "")])) };
 }
 
 const units: Record<string, number> = { h: 3600e9, m: 60e9, s: 1e9, ms: 1e6, us: 1e3, µs: 1e3, ns: 1 };

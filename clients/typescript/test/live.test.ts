@@ -7,7 +7,7 @@ import { base64 } from "@scure/base";
 import * as api from "../src/api.js";
 import { directoryStore } from "../src/directory.js";
 import { Dossier } from "../src/dossier.js";
-import { Client, decode, encode, Identity, IncompleteError, InvalidError, keptUntil, type Mail, maxPlaintext, type Network, type Options, parseIdentity, parseNetwork, verifyReceiptFile } from "../src/index.js";
+import { Client, decode, encode, Identity, IncompleteError, InvalidError, type Mail, maxPlaintext, type Network, type Options, parseIdentity, parseNetwork, verifyReceiptFile } from "../src/index.js";
 import { seal } from "../src/identity.js";
 import { Message, Place, positionOf, seconds, start } from "../src/mail.js";
 import { addressOf, contains } from "../src/prefix.js";
@@ -65,7 +65,7 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
   /** A store as a client left it that had signed some messages, and sent none, in a stream that closes after some minutes. */
   async function leftWith(from: Identity, to: Identity, minutes: number, ...texts: string[]) {
     const store = memoryStore();
-    const stream = { sender: from.key, recipient: to.address, nonce: "01".repeat(8), closes: seconds(Date.now() + minutes * 60_000), before: 0, keep: 0 };
+    const stream = { sender: from.key, recipient: to.address, nonce: "01".repeat(8), closes: seconds(Date.now() + minutes * 60_000), before: 0 };
     await store.put(`stream-${to.address}`, encode(Place, { stream, position: start }));
     let after = start;
     for (const [at, text] of texts.entries()) {
@@ -128,7 +128,7 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     const { section } = (await (await fetch(`${via}/lanternet.v1.NodeService/Status?encoding=json&message={}`)).json()) as any;
     const owner = identityIn(section.prefix);
     const member = api.via(local.up.nodes[4], network.id, owner.address, section.members[0].key);
-    const message = { stream: { sender: owner.key, recipient: bob.address, nonce: "00".repeat(8), closes: Math.floor(Date.now() / 1000) + 3600, before: 0, keep: 0 }, after: { number: 0n, hash: "00".repeat(32) }, payload: new Uint8Array(1), signature: "00".repeat(64) };
+    const message = { stream: { sender: owner.key, recipient: bob.address, nonce: "00".repeat(8), closes: Math.floor(Date.now() / 1000) + 3600, before: 0 }, after: { number: 0n, hash: "00".repeat(32) }, payload: new Uint8Array(1), signature: "00".repeat(64) };
     const hand = () => api.send(network.id, member, [message], { scope: "", heads: [], tips: [] }, t.signal).next();
     await assert.rejects(hand(), { reason: "signature" });
     lieOnce(t, "Send", "signature");
@@ -161,19 +161,6 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     assert.ok(late.map(text).join() === "three" ? late[0]!.missed === 2 : late.length === 3);
   });
 
-  test("a receipt states how long its message is kept, and a change of that keeps the order", async (t) => {
-    const [alice, bob, store] = [identityIn("0"), identityIn("1"), memoryStore()];
-    const first = await open(t, alice, { store, keep: 3_600_000 });
-    const until = keptUntil(network, (await first.send(bob.toString(), "brief")).receipt)!;
-    assert.ok(Math.abs(until.getTime() - Date.now() - 2 * 3_600_000) < 3_600_000);
-    const left = first.send(bob.toString(), "left behind").catch(() => {});
-    await Promise.all([first.close(), left]);
-    const second = await open(t, alice, { store });
-    const deliveries = await Promise.all(["lasting", "too"].map((word) => second.send(bob.toString(), word)));
-    assert.deepEqual(deliveries.map(({ receipt }) => keptUntil(network, receipt)), [undefined, undefined]);
-    assert.deepEqual((await drain(await open(t, bob))).map(text), ["brief", "left behind", "lasting", "too"]);
-  });
-
   test("a recipient blocks a sender, and discards mail that it has not read", async (t) => {
     const [pest, stranger, friend, bob] = [identityIn("0"), identityIn("0"), identityIn("0"), identityIn("1")];
     for (const from of [pest, stranger, friend]) await (await open(t, from)).send(bob.toString(), from === friend ? "hello" : "spam");
@@ -187,7 +174,7 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     const unread = [{ from: friend.toString(), messages: 1, bytes: 257 }];
     await settled({ unread, blocked: [pest.toString()], allowed: [friend.toString()] });
     await (await open(t, pest)).send(bob.toString(), "before its section has heard");
-    assert.ok(!(await drain(reader)).map(text).includes("before its section has heard"));
+    assert.ok((await drain(reader)).map(text).includes("before its section has heard"));
     await reader.discard((from) => from === pest.toString());
     await reader.reset(pest.toString());
     await settled({ unread, blocked: [], allowed: [friend.toString()] });

@@ -7,7 +7,7 @@ import { zeros } from "../src/wire.js";
 
 /** A message of one series, in the stream that has so many before it. */
 const mail = (before: number, number: number) => ({
-  place: { stream: { sender: zeros, recipient: zeros, nonce: "00".repeat(8), closes: before, before, keep: 0 }, position: { number: BigInt(number), hash: zeros } },
+  place: { stream: { sender: zeros, recipient: zeros, nonce: "00".repeat(8), closes: before, before }, position: { number: BigInt(number), hash: zeros } },
 }) as Mail;
 
 const serials = (all: Iterable<Mail>) => [...all].map(({ place, missed }) => [serialOf(place), missed]);

@@ -64,7 +64,7 @@ func endingMutants() []mutant {
 		},
 		{
 			"streams: unread mail is forgotten",
-			rules, "case root.Held() > 0 &&", "case false &&",
+			rules, "case root.Held() > 0:", "case false:",
 			pure("WhenAnInboxIsVoid"), "unread",
 		},
 		{

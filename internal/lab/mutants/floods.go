@@ -9,7 +9,7 @@ func floodMutants() []mutant {
 		machines("AStrangerFillsOnlyItsOwnShare"), "the friend, into the full mailbox",
 	}, {
 		"floods: a crowded section has room for strangers", space,
-		"case !known || a.inboxes", "case !known && false || a.inboxes",
+		"case !known || a.Turns", "case !known && false || a.Turns",
 		machines("AThousandFreshIdentities"), "the strangers have|stranger \\d+",
 	}, {
 		"floods: a source that ignores a crowded section", "internal/space/outlook.go",
@@ -21,8 +21,16 @@ func floodMutants() []mutant {
 		machines("KnownSendersCannot"), "a sleeper's run got",
 	}, {
 		"floods: inboxes that never turn mail away", space,
-		"return a.inboxes >= strictAt*a.part() &&", "return false &&",
+		"TurnsAway() bool { return ", "TurnsAway() bool { return false && ",
 		machines("AHostileMemberCannotFill"), "on a disk of",
+	}, {
+		"floods: a share holds up accepted mail", inquiry,
+		"!d.Space.TurnsAway()", "d.Space.Room(&a.Stream) > 0",
+		machines("HeldToNoShare"), "the stranger was told",
+	}, {
+		"floods: a block hides mail that has a receipt", "internal/delivery/reader.go",
+		"!ok || e.Stream.IsRule()", "!ok || e.Stream.IsRule() || d.Space.Room(&e.Stream) == 0",
+		machines("ABlockRefuses"), "the reader got",
 	}, {
 		"floods: mail that is turned away opens the breaker", inquiry,
 		"e.admitted = 0", "",
@@ -58,23 +66,15 @@ func floodMutants() []mutant {
 	}, {
 		"floods: anyone's rule for a mailbox", "mail/rule.go",
 		" && AddressOf(s.Sender) == s.Recipient", "",
-		machines("ABlockedSender"), "the reader got|the friend",
+		machines("ABlockRefuses"), "the reader got|the friend",
 	}, {
 		"floods: a dead section uses up the entrance", "internal/allowance/allowance.go",
 		"b.bound[destination].under(", "own.under(",
 		inPackage("allowance", "ADeadSection"), "the entrance is open",
 	}, {
-		"floods: mail that never expires", "internal/ending/rules.go",
-		" && !s.ExpiredAt(r.Net, r.Key.Birth)", "",
-		simulated("UntilItExpires"), "keep mail that has expired",
-	}, {
-		"floods: mail that expires when its stream closes", "internal/ending/rules.go",
-		"!s.ExpiredAt(r.Net, r.Key.Birth)", "s.Keep == 0",
-		simulated("UntilItExpires"), "P3 at",
-	}, {
-		"floods: mail that expires by its date alone", "internal/ending/rules.go",
-		"case root.Held() > 0 && !s.ExpiredAt(r.Net, r.Key.Birth):", "case s.ExpiredAt(r.Net, r.Key.Birth):\n\t\treturn true\n\tcase root.Held() > 0:",
-		simulated("AfterItsTime"), "P3 at|reading",
+		"floods: unread mail is forgotten with its stream", "internal/ending/rules.go",
+		"case root.Held() > 0:", "case false:",
+		simulated("UnreadMailOutlasts"), "P3 at",
 	}, {
 		"devices: one speaks for all", "mail/ack.go",
 		"if !a.Complete() {", "if false {",
