@@ -4,6 +4,7 @@ GOLANGCI_VERSION := v2.12.2
 GOLANGCI := bin/golangci-lint-$(GOLANGCI_VERSION)
 BUF_VERSION := v1.75.0
 FUZZTIME ?= 10s
+SCHEMES ?= 1000
 CORES ?= 0-3
 SUDO = $(if $(filter 0,$(shell id -u)),,sudo)
 
@@ -71,12 +72,13 @@ record: ## Check what the shipped clients are told while real processes fail (ab
 outsider: build ## Check the promises with a client that shares no code with the project (5 minutes, 6 cores, root); ONLY=names picks some runs, or `more`; KEEP=dir keeps the logs
 	$(SUDO) env PATH="$$PATH" KEEP=$(abspath $(KEEP)) tools/outsider/run.sh bin/lanternet $(ONLY)
 
-fuzz: ## Run every fuzz target for FUZZTIME
+fuzz: ## Run every fuzz target for FUZZTIME, and the random attacker of the message path for SCHEMES seeds
 	@for package in $$(go list ./...); do \
 		for target in $$(go test -list '^Fuzz' $$package | grep '^Fuzz'); do \
 			go test -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 10x $$package || exit 1; \
 		done; \
 	done
+	go test -timeout 0 -run WellSignedSchemes ./internal/core -schemer-seeds $(SCHEMES)
 
 bench: ## Run the Go benchmarks
 	go test -run '^$$' -bench . ./...

@@ -181,3 +181,45 @@ func TestASlowSourceIsNotTakenForOneThatDoesNotDeliver(t *testing.T) {
 		t.Errorf("the member is %s, having begun to copy a source %d times", w.status(victim).Stage, restarts[w.nodes[0].Key])
 	}
 }
+
+// A source shows an inbox with its certificate, and holds back the bodies.
+func TestASourceCannotHaveACertificateSweptBeforeItsBodiesCome(t *testing.T) {
+	t.Parallel()
+	// The first sweep is due after about five minutes, so one of the delays spans it. The first case has none.
+	const first = 200 * time.Second
+	for start := first; start < 400*time.Second; start += 10 * time.Second {
+		delay := min(2*(start-first), 20*time.Second)
+		t.Run(start.String(), func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, 0)
+			victim, hostile := w.nodes[1], w.nodes[3]
+			w.run(start)
+
+			s := w.writer(0)
+			shown := stream.Update{Messages: s.write(1, 1), Evidence: stream.Evidence{Attestation: w.attest(mail.Outbox, &s)}}
+			facade, opens, answered := attack.NewFacade(hostile.store), w.now.Add(delay), false
+			facade.Add(&stream.Record{Summary: stream.Summary{Box: mail.Inbox, Stream: s.stream, Head: s.at}}, shown)
+			w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+				if from == victim && to == hostile.Key {
+					facade.Hear(m)
+				}
+				if from != hostile || to != victim.Key || facade.Dress(w.Network, hostile.secret, m) != "fetched" || !w.now.Before(opens) {
+					return true
+				}
+				first := !answered
+				m.(*peer.Fetched).Pieces[0].Messages, answered = nil, true
+				return first
+			}
+			// A proposal that the victim cannot follow has it compare itself with others.
+			behind := peer.Item{Update: stream.Update{Box: mail.Inbox, Stream: s.stream}, Position: s.at}
+			w.tell(victim, hostile.Key, &peer.Propose{Key: w.status(victim).Ref, Items: []peer.Item{behind}})
+			w.run(30 * time.Second)
+			switch e := stream.Open(w.Network, victim.store).Get(mail.Inbox, s.stream); {
+			case e.Head != s.at && delay == 0:
+				t.Fatal("the victim has not copied the inbox, so the attack would prove nothing")
+			case e.Head == s.at && e.Attestation == nil:
+				t.Fatal("the victim holds a mark without its evidence")
+			}
+		})
+	}
+}

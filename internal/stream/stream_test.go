@@ -3,6 +3,7 @@ package stream
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -214,5 +215,16 @@ func audit(t *rapid.T, l *Ledger, histories []*history) {
 	}
 	if l.Bytes() != total {
 		t.Fatalf("%d bytes count as %d", total, l.Bytes())
+	}
+}
+
+func TestAnOutboxHoldsNoMoreThanItsRecordCan(t *testing.T) {
+	n := network()
+	h := write(n, 1, strings.Repeat("a", MaxRun+1))
+	l := Open(n, kv.NewMemory())
+	l.Apply(h.update(mail.Outbox, 0, MaxRun), mail.Position{})
+	e, err := l.Apply(h.update(mail.Outbox, MaxRun, MaxRun+1), mail.Position{})
+	if _, ok := ParseRecord(KeyOf(e.Slot()), e.Record().value()); !ok || !errors.Is(err, mail.ErrWindowFull) {
+		t.Errorf("a message too many got %v, and the record of %d cannot be read: %v", err, e.Held(), !ok)
 	}
 }

@@ -1,0 +1,13 @@
+# K44. Four planted bugs are not caught
+
+State: gone.
+
+**How it showed.** `make mutants` failed on 4 of 504.
+
+**Cause.** Two tests no longer reached the rule that they guarded, one patch did not compile, and one bug was caught by another check than the one named.
+
+**Fix.** The tests and the patches have been mended.
+
+**Test.** `TestATakeoverSharesNoRoundWithAClientsMail`, `TestASourceCannotHaveItsEvidenceSweptBeforeItsBodiesCome` and `TestASourceCannotHaveACertificateSweptBeforeItsBodiesCome`.
+
+**Cost.** None.

@@ -1,0 +1,13 @@
+# PA2. One member closes the entrance for a healthy destination, with a certificate for another branch
+
+State: fixed.
+
+**How it showed.** In ten minutes none of three calls for a healthy section was accepted.
+
+**Cause.** A member offered its own branch of a forked stream under a certificate for the rival. That never got a receipt, and kept the circuit breaker open.
+
+**Fix.** A certificate is used only if its position is on the outbox's chain.
+
+**Test.** `TestACertificateForAnotherBranchOpensNoBreaker`, and the random attacker `TestWellSignedSchemesLeaveNothingStuck`.
+
+**Cost.** One lookup for each offer.
