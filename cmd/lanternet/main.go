@@ -52,7 +52,7 @@ Exit codes:
   0  success
   1  failure
   2  bad usage
-  3  accepted, but not yet delivered: do not send it again
+  3  accepted, but its receipt is yet to come or to be written: do not send it again
   4  refused before acceptance
   5  a receipt, proof or piece of evidence is invalid
   6  no node could be reached

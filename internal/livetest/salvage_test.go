@@ -55,7 +55,14 @@ func twoSurvivors(l *live) {
 			l.Errorf("a new client read %q, and then: %v", texts, last)
 		}
 	})
-	out, errs := l.lanternet(exitUnreachable, "", "recv", "bob", "--drain")
+	group.Go(func() { // as a device of its own, since two of one kind take turns
+		unasked := l.command("lanternet", "recv", "bob", "--drain", "--keep", "--device", "2/2")
+		said, _ := unasked.CombinedOutput()
+		if unasked.ProcessState.ExitCode() != exitUnreachable || strings.Contains(string(said), "salvaged:") || !strings.Contains(string(said), "--salvage") {
+			l.Errorf("recv was not asked to salvage, and said: %s", said)
+		}
+	})
+	out, errs := l.lanternet(exitUnreachable, "", "recv", "bob", "--drain", "--salvage")
 	const mark = "me (salvaged: no section confirms it): "
 	l.contains(out, mark+"1\n"+mark+"2\n"+mark+"3\n")
 	l.contains(errs, "too few members")

@@ -1,13 +1,10 @@
 package record
 
 import (
-	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 func TestSendSaysSavedOnlyOfWhatItSaved(t *testing.T) {
@@ -24,14 +21,12 @@ func TestSendSaysSavedOnlyOfWhatItSaved(t *testing.T) {
 	got, err := f.peek(to)
 	f.check(err)
 	if saved := code == 0 || code == 3 || code == 8; saved != slices.Contains(got, large) {
-		err = fmt.Errorf("send ended with %d and --resume with 0, and the mailbox has %d of the 2 messages", code, len(got))
+		t.Errorf("send ended with %d and --resume with 0, and the mailbox has %d of the 2 messages", code, len(got))
 	}
-	knownbug.Expect(t, "PR3", "send ended with 8", err)
 }
 
 // The client resumes as soon as it is opened, so a message may end while the command still looks for its section.
 func TestResumeSaysWhatBecameOfEachMessage(t *testing.T) {
-	long(t) // PR9 shows only now and then.
 	f := newFleet(t, 25, realParams())
 	f.identity("bob", "*")
 	f.succeed("send", "bob", "first")

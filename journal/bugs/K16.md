@@ -1,0 +1,13 @@
+# K16. `recv` yields by default mail that no section accepted
+
+State: fixed.
+
+**How it showed.** Whoever cut a reader off from its section for 30 s could have `recv` print, with a mark, messages that only their senders had signed.
+
+**Cause.** Output for a person implied `--salvage`.
+
+**Fix.** It takes `--salvage`, and otherwise the error says so.
+
+**Test.** `TestLive/two_survivors`, in `internal/livetest`.
+
+**Cost.** A reader whose section has no quorum must run the command twice.

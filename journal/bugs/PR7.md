@@ -1,0 +1,13 @@
+# PR7. A reader that is killed is told that it missed mail which it has had
+
+State: fixed.
+
+**How it showed.** The recorder saw "missed 1" ten times, in `recv`, the webhook and the library.
+
+**Cause.** The client told the section of an acknowledgement before its cursor was on disk.
+
+**Fix.** It syncs first.
+
+**Test.** `TestACursorIsOnDiskBeforeAnyNodeHearsOfIt`, in `internal/clientcore`.
+
+**Cost.** None, since `Ack` makes the same sync.
