@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/api/convert"
-	"github.com/lanternet/lanternet/internal/api/pb"
 	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -116,7 +114,7 @@ type partsKey struct{}
 
 // Forwarded serves a backend to other nodes, which forward their clients' calls. It forwards nothing further.
 func (g *Guard) Forwarded(backend Backend, secret *quorum.Secret) http.Handler {
-	handler := g.handler(server{backend, secret, true})
+	handler := g.handler(server{backend, secret})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch forwarder, client := quota.HostOf(r.RemoteAddr), quota.HostOf(r.Header.Get(clientHeader)); {
 		case client.Local(): // it may be a proxy for everyone, which is the business of the forwarder's machine
@@ -204,29 +202,4 @@ func awaitStream(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// signRefusal puts a signed refusal before the error with which a forwarded Send ends.
-func (s server) signRefusal(r *pb.SendRequest, err error, respond func(*pb.SendResponse, bool) error) error {
-	if refusal, ok := convert.RefusalOf(err); ok && s.forwarded {
-		n := s.backend.Network()
-		signature := n.Sign(s.secret, convert.RefusalDigest(n, r, refusal.Reason))
-		refused := &pb.Refusal{Reason: refusal.Reason, Signature: signature[:]}
-		_ = respond(&pb.SendResponse{Stage: &pb.SendResponse_Refused{Refused: refused}}, false) // the call fails either way
-	}
-	return err
-}
-
-// signCaughtUp returns a respond that signs when a forwarded Read has caught up.
-func (s server) signCaughtUp(r *pb.ReadRequest, respond func(*pb.ReadResponse, bool) error) func(*pb.ReadResponse, bool) error {
-	if !s.forwarded {
-		return respond
-	}
-	n, transcript := s.backend.Network(), convert.NewTranscript(r)
-	return func(response *pb.ReadResponse, last bool) error {
-		if digest, caughtUp := transcript.Add(n, response); caughtUp {
-			response.Signature = new(n.Sign(s.secret, digest))[:]
-		}
-		return respond(response, last)
-	}
 }

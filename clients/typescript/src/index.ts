@@ -9,6 +9,6 @@ export { type Device, maxPayload, Receipt, verifyReceipt } from "./mail.js";
 export { type Network, parseNetwork } from "./network.js";
 export { type Delivery, NoReceiptError, type SendOptions } from "./outbox.js";
 export { Revision } from "./revision.js";
-export { memoryStore, type Store } from "./store.js";
+export { browserLock, memoryStore, type Store } from "./store.js";
 export { MissingError, Verifier } from "./verifier.js";
 export { decode, encode, InvalidError } from "./wire.js";

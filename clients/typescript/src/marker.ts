@@ -21,7 +21,7 @@ export function keepMarking(section: Section, identity: Identity, outboxes: Map<
     const stream = { sender: identity.key, recipient: identity.address, nonce: "00".repeat(8), closes: 0, before: 0 };
     const signed = { stream, position: { number: BigInt(closes), hash: zeros }, device: onlyDevice };
     const ack = { ...signed, recipient: identity.key, signature: identity.sign(ackDigest(network.id, signed)), others: [] };
-    await within(patience(0), closed, async (signal) => api.acknowledge((await section.member()).api, [ack], signal));
+    await within(patience(0), closed, async (signal) => api.acknowledge(network.id, await section.member(), [ack], signal));
     closed.throwIfAborted();
     await store.put("mark", encode(time, (told = closes)));
   }

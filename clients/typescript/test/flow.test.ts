@@ -10,7 +10,7 @@ import { NoReceiptError, Outbox } from "../src/outbox.js";
 import { Section } from "../src/section.js";
 import { memoryStore } from "../src/store.js";
 import { maxOpen, Window } from "../src/window.js";
-import { decode, digest, encode, Hash, hash, utf8, zeros } from "../src/wire.js";
+import { decode, digest, encode, Hash, hash, struct, uint, utf8, zeros } from "../src/wire.js";
 
 const signature = zeros + zeros;
 /** Eight of these may be hostile. */
@@ -45,7 +45,14 @@ class Call {
   }
 
   refuseAsOverloaded(): Promise<void> {
-    return this.say({ error: { code: "resource_exhausted", details: [{ type: "lanternet.v1.Refusal", value: base64nopad.encode(Uint8Array.of(8, 7)) }] } }, 2);
+    const sum = this.fields.reduce((sum, field) => hash(concatBytes(hex.decode(sum), base64.decode(field))), zeros);
+    const signed = members[Number(this.member.slice("member".length))]!.sign(digest(zeros, "refused", struct({ sum: Hash, reason: uint }), { sum, reason: 7n }));
+    return this.say({ refused: { reason: "REASON_OVERLOADED", signature: base64.encode(hex.decode(signed)) } });
+  }
+
+  /** Ends the call with a reason that nobody has signed. */
+  failAsConflict(): Promise<void> {
+    return this.say({ error: { code: "already_exists", details: [{ type: "lanternet.v1.Refusal", value: base64nopad.encode(Uint8Array.of(8, 3)) }] } }, 2);
   }
 }
 
@@ -224,6 +231,17 @@ test("nobody on the path can say that a stream has ended", async (t) => {
   for (let at = 0; at < roster.length && !outcome; at++) {
     while (!calls[at] && !outcome) await wait(100);
     await calls[at]?.end(base64.encode(encode(Ending, { head: positionOf(zeros, calls[0]!.message), settled: true })), new Identity());
+  }
+  assert.equal(outcome, undefined);
+});
+
+test("nobody on the path can have a message given up", async (t) => {
+  const { calls, outbox, wait } = rig(t);
+  let outcome: unknown;
+  outbox().send(zeros, new Uint8Array(), { raw: true }).catch((error) => (outcome = error));
+  for (let at = 0; at < roster.length && !outcome; at++) {
+    while (!calls[at] && !outcome) await wait(100);
+    await calls[at]?.failAsConflict();
   }
   assert.equal(outcome, undefined);
 });

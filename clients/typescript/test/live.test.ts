@@ -3,16 +3,17 @@ import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { base64 } from "@scure/base";
+import { base64, hex } from "@scure/base";
 import * as api from "../src/api.js";
 import { directoryStore } from "../src/directory.js";
 import { Dossier } from "../src/dossier.js";
-import { Client, decode, encode, Identity, IncompleteError, InvalidError, type Mail, maxPlaintext, type Network, type Options, parseIdentity, parseNetwork, verifyReceiptFile } from "../src/index.js";
+import { Client, decode, encode, Identity, IncompleteError, InvalidError, type Mail, maxPlaintext, type Network, type Options, parseIdentity, parseNetwork, Ref, verifyReceiptFile } from "../src/index.js";
 import { seal } from "../src/identity.js";
 import { Message, Place, positionOf, seconds, start } from "../src/mail.js";
 import { addressOf, contains } from "../src/prefix.js";
 import { Section } from "../src/section.js";
 import { memoryStore, sortable } from "../src/store.js";
+import { digest, Hash, hash, zeros } from "../src/wire.js";
 import { startNetwork } from "./network.js";
 
 const text = (mail: Mail) => new TextDecoder().decode(mail.data);
@@ -127,7 +128,7 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     // This message is signed by nobody, so every member refuses it.
     const { section } = (await (await fetch(`${via}/lanternet.v1.NodeService/Status?encoding=json&message={}`)).json()) as any;
     const owner = identityIn(section.prefix);
-    const member = api.via(local.up.nodes[4], network.id, owner.address, section.members[0].key);
+    const member = api.via(local.up.nodes[4], owner.address, section.members[0].key);
     const message = { stream: { sender: owner.key, recipient: bob.address, nonce: "00".repeat(8), closes: Math.floor(Date.now() / 1000) + 3600, before: 0 }, after: { number: 0n, hash: "00".repeat(32) }, payload: new Uint8Array(1), signature: "00".repeat(64) };
     const hand = () => api.send(network.id, member, [message], { scope: "", heads: [], tips: [] }, t.signal).next();
     await assert.rejects(hand(), { reason: "signature" });
@@ -349,8 +350,10 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
   });
 
   test("members that lack mail cannot end a drain while they are short of a quorum", async (t) => {
-    const [alice, bob] = [await open(t, identityIn("0")), await open(t, identityIn("1"))];
+    const troubles: unknown[] = [];
+    const [alice, bob] = [await open(t, identityIn("0")), await open(t, identityIn("1"), { onTrouble: (error) => troubles.push(error) })];
     await alice.send(`${bob.identity}`, "held by few");
+    const secrets = await local.secrets();
     const seats = (await local.map("look")).sections[1].members.length;
     const lacking = new Set<string>();
     const honest = globalThis.fetch;
@@ -358,11 +361,17 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
       if (!url.endsWith("Read")) return honest(url, request);
       if (lacking.size < Math.floor((2 * seats) / 3)) lacking.add(url);
       if (!lacking.has(url)) return sleep(2_000).then(() => honest(url, request));
-      // A field of the same length that the client does not know, so that the frames stay whole.
-      const hide = (chunk: Uint8Array) => Buffer.from(Buffer.from(chunk).toString("latin1").replaceAll('"runs"', '"gone"'), "latin1");
-      return new Response((await honest(url, request)).body!.pipeThrough(new TransformStream({ transform: (chunk, out) => out.enqueue(hide(chunk)) })));
+      // The member signs that it has nothing, under the present key.
+      const { pass, seen, device } = JSON.parse(Buffer.from((request.body as Uint8Array).subarray(5)).toString());
+      const { key } = bob["section"].members().find(({ api }) => url.startsWith(`${api}/`))!;
+      const serving = base64.encode(encode(Ref, bob["section"].verifier.home));
+      const sum = [pass, seen, device, serving].reduce((sum, field) => hash(Buffer.concat([hex.decode(sum), base64.decode(field)])), zeros);
+      const signature = secrets.find((secret) => secret.key === key)!.sign(digest(network.id, "caught-up", Hash, sum));
+      const json = Buffer.from(JSON.stringify({ caughtUp: true, serving, signature: base64.encode(hex.decode(signature)) }));
+      return new Response(Uint8Array.of(0, 0, 0, json.length >> 8, json.length & 255, ...json));
     });
     assert.deepEqual((await drain(bob)).map(text), ["held by few"]);
+    assert.doesNotMatch(troubles.join(), /has not signed/);
   });
 
   test("mail is salvaged from three restarted survivors, and attested once the rest are back", async (t) => {

@@ -2,12 +2,14 @@
 
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { mkdtemp, readdir, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
+import { hex } from "@scure/base";
+import { Identity } from "../src/identity.js";
 
 export const program = fileURLToPath(new URL("../../../../bin/lanternet", import.meta.url));
 
@@ -30,6 +32,11 @@ export async function startNetwork(nodes: number) {
       const env = { ...process.env, LANTERNET_NETWORK: networkFile };
       const { stdout } = await promisify(execFile)(program, [...args, ...shared], { env, maxBuffer: 64 << 20 });
       return stdout.split("\n").filter(Boolean).map((line) => JSON.parse(line));
+    },
+    /** The nodes' own keys, with which a test can answer as a hostile member would. */
+    async secrets(): Promise<Identity[]> {
+      const nodes = join(dir, "network", "nodes");
+      return Promise.all((await readdir(nodes)).map(async (name) => new Identity(hex.decode((await readFile(join(nodes, name, "node.key"), "utf8")).trim()))));
     },
     /** Runs a `lanternet network` command. */
     async operate(...args: string[]): Promise<void> {

@@ -9,12 +9,15 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// Three answers are one member's bare word: a refusal of messages, where a stream has ended, and that a reader has caught up. A client believes them
-// from enough members, and a forwarder speaks for all. So in a forwarded call the member signs them, with all that led to them.
-// It signs where a stream has ended in a direct call too.
+// Some answers are one member's bare word: a refusal of messages, where a stream has ended, that a reader has caught up, what a mailbox
+// holds, and that acknowledgements were taken. A client believes them from enough members, and a forwarder or a router speaks for all.
+// So the member signs them, with all that led to them.
 
 // Transcript is a running hash of the fields of a call.
-type Transcript struct{ sum quorum.Hash }
+type Transcript struct {
+	sum  quorum.Hash
+	over bool // the reader has caught up, which a member says only once
+}
 
 func (t *Transcript) add(fields ...[]byte) {
 	for _, field := range fields {
@@ -23,6 +26,26 @@ func (t *Transcript) add(fields ...[]byte) {
 		h.Write(field)
 		h.Sum(t.sum[:0])
 	}
+}
+
+// WordDigest is what a member signs to stand by an answer, given the fields of the request and of the response.
+func WordDigest(n *chain.Network, purpose quorum.Purpose, fields ...[]byte) quorum.Hash {
+	t := new(Transcript)
+	t.add(fields...)
+	return n.Digest(purpose, &t.sum)
+}
+
+// ListedDigest is what a member signs for a page of a listing.
+func ListedDigest(n *chain.Network, request *pb.ListRequest, response *pb.ListResponse) quorum.Hash {
+	return WordDigest(n, "listed", append([][]byte{request.GetPass(), request.GetAfter(), response.GetNext()}, response.GetBoxes()...)...)
+}
+
+// AcknowledgedDigest is what a member signs to say that it has taken acknowledgements, or that it lacks some of their mail.
+func AcknowledgedDigest(n *chain.Network, request *pb.AcknowledgeRequest, response *pb.AcknowledgeResponse) quorum.Hash {
+	if response.GetGap() {
+		return WordDigest(n, "not-held", request.GetAcks()...)
+	}
+	return WordDigest(n, "acknowledged", request.GetAcks()...)
 }
 
 // RefusalDigest is what a member signs to refuse a Send.
@@ -56,9 +79,10 @@ func NewTranscript(request *pb.ReadRequest) *Transcript {
 func (t *Transcript) Add(n *chain.Network, response *pb.ReadResponse) (digest quorum.Hash, caughtUp bool) {
 	switch {
 	case response.GetCaughtUp():
+		t.over = true
 		t.add(response.GetServing())
 		return n.Digest("caught-up", &t.sum), true
-	case len(response.GetHolders()) == 0:
+	case len(response.GetHolders()) == 0 && !t.over:
 		for _, run := range response.GetRuns() {
 			t.add(run.GetMessages()...)
 		}

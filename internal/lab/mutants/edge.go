@@ -47,7 +47,7 @@ func edgeMutants() []mutant {
 		},
 		{
 			"edge: a forwarder's word is the member's",
-			"internal/api/remote/via.go", "return len(signature) ==", "return true || len(signature) ==",
+			"internal/api/remote/via.go", "if m == nil || len(signature) ==", "if true || len(signature) ==",
 			api("CannotEndADrain"), "was believed",
 		},
 	}

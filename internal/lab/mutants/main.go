@@ -40,6 +40,7 @@ type suite struct {
 func all() []mutant {
 	return slices.Concat(
 		mutants(),
+		answerMutants(),
 		clockMutants(),
 		edgeMutants(),
 		endingMutants(),

@@ -1,0 +1,188 @@
+// Faults at the application's end of a live network: its store, its forwarder, and one hostile member.
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { after, before, describe, test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { base64 } from "@scure/base";
+import { directoryStore } from "../src/directory.js";
+import { Client, decode, encode, Identity, type Mail, memoryStore, type Network, type Options, parseNetwork, type Store } from "../src/index.js";
+import { Attestation } from "../src/mail.js";
+import { startNetwork } from "./network.js";
+
+const text = (mail: Mail) => new TextDecoder().decode(mail.data);
+
+async function drain(client: Client): Promise<Mail[]> {
+  const all = [];
+  for await (const mail of client.receive({ untilEmpty: true })) all.push(mail);
+  return all;
+}
+
+/** Says how some work ended, or that it did not. */
+async function outcome(work: Promise<unknown>, seconds: number): Promise<string> {
+  const timer = new AbortController();
+  const late = sleep(1000 * seconds, `still waiting after ${seconds} s`, { signal: timer.signal }).catch(() => "");
+  return Promise.race([work.then(() => "resolved", () => "rejected"), late]).finally(() => timer.abort());
+}
+
+function frame(value: object): Buffer {
+  const json = Buffer.from(JSON.stringify(value));
+  const header = Buffer.alloc(5);
+  header.writeUInt32BE(json.length, 1);
+  return Buffer.concat([header, json]);
+}
+
+/** Passes each response of a streaming call through a change. */
+function alter(response: Response, change: (value: any) => object): Response {
+  let unread = Buffer.alloc(0);
+  return new Response(response.body!.pipeThrough(new TransformStream({
+    transform(chunk, to) {
+      for (unread = Buffer.concat([unread, chunk]); unread.length >= 5 && unread.length >= 5 + unread.readUInt32BE(1); unread = unread.subarray(5 + unread.readUInt32BE(1))) {
+        const whole = unread.subarray(0, 5 + unread.readUInt32BE(1));
+        to.enqueue(whole[0] === 0 ? frame(change(JSON.parse(whole.subarray(5).toString()))) : whole);
+      }
+    },
+  })));
+}
+
+/** Stands between the clients and all nodes. */
+function intercept(t: TestContext, answer: (url: URL, honest: () => Promise<Response>, signal: AbortSignal) => Promise<Response>): void {
+  const honest = globalThis.fetch;
+  t.mock.method(globalThis, "fetch", (url: string, request: RequestInit) => answer(new URL(url), () => honest(url, request), request.signal!));
+}
+
+const conflict = { code: "already_exists", message: "conflict", details: [{ type: "lanternet.v1.Refusal", value: "CAM" }] };
+
+describe("with faults at the client", { timeout: 600_000 }, () => {
+  let local: Awaited<ReturnType<typeof startNetwork>>;
+  let network: Network;
+
+  before(async () => {
+    local = await startNetwork(20);
+    network = parseNetwork(local.file);
+  });
+  after(() => local.stop());
+
+  async function open(t: TestContext, identity: Identity, options: Partial<Options> = {}): Promise<Client> {
+    const client = await Client.open({ network, identity, ...options });
+    t.after(() => client.close());
+    return client;
+  }
+
+  test("two clients on one directory lose no saved message", async (t) => {
+    const [alice, bob, directory] = [new Identity(), new Identity(), join(local.dir, "shared")];
+    const clients = [await open(t, alice, { store: directoryStore(directory) })];
+    await open(t, alice, { store: directoryStore(directory) }).then((second) => clients.push(second), () => {}); // to refuse the second is right
+    let offline = true;
+    intercept(t, (url, honest) => (offline && url.pathname.endsWith("Send") ? Promise.reject(new Error("offline")) : honest()));
+    for (const [at, client] of clients.entries()) {
+      client.send(bob.toString(), String(at)).catch(() => {});
+      await sleep(500);
+    }
+    for (const client of clients) await client.close();
+    offline = false;
+    await (await open(t, alice, { store: directoryStore(directory) })).flush();
+    assert.deepEqual((await drain(await open(t, bob))).map(text).sort(), [...clients.keys()].map(String));
+  });
+
+  test("a forwarder cannot have a message given up by refusing another call", async (t) => {
+    const [alice, bob] = [await open(t, new Identity(), { via: local.up.nodes[3] }), new Identity()];
+    const { receipt } = await alice.send(`${bob}`, "first");
+    const honest = globalThis.fetch;
+    let forged = 0;
+    const lying = t.mock.method(globalThis, "fetch", async (url: string, request: RequestInit) => {
+      if (url.endsWith("Prove") && url.includes("/via/")) return Response.json(conflict, { status: 409 });
+      if (!url.endsWith("Send")) return honest(url, request);
+      // It passes the message on, and then names a key that nobody has heard of.
+      const answer = await (await honest(url, request)).text();
+      const genuine = decode(Attestation, base64.decode(/"delivered":\s*{\s*"attestation":\s*"([^"]+)"/.exec(answer)![1]!));
+      const key = { ...receipt.attestation.key, generation: receipt.attestation.key.generation + 9n, id: "11".repeat(32) };
+      if (++forged === 12) lying.mock.restore();
+      return new Response(new Uint8Array(frame({ delivered: { attestation: base64.encode(encode(Attestation, { ...genuine, key })) } })));
+    });
+    const outcome = await alice.send(`${bob}`, "pay once").then(() => "delivered", (error) => `given up (${error.reason})`);
+    lying.mock.restore();
+    const read = [];
+    for await (const { data } of (await open(t, bob)).receive({ untilEmpty: true })) read.push(new TextDecoder().decode(data));
+    assert.equal(outcome, "delivered", `the message was ${outcome}, and the mailbox holds ${JSON.stringify(read)}`);
+  });
+
+  test("nobody on the path can end a drain early", async (t) => {
+    const bob = new Identity();
+    await (await open(t, new Identity())).send(bob.toString(), "waiting");
+    let hidden = 0;
+    const onTrouble = (error: unknown) => /has not signed/.test(String(error)) && hidden++;
+    const reader = await open(t, bob, { onTrouble });
+    intercept(t, async (url, honest) => (url.pathname.endsWith("Read") && hidden < 20 ? alter(await honest(), (value) => ({ ...value, runs: [] })) : honest()));
+    assert.deepEqual((await drain(reader)).map(text), ["waiting"]);
+  });
+
+  test("a member cannot pass a rule off as mail", async (t) => {
+    const reader = await open(t, new Identity());
+    const run: { messages?: string[]; attestation?: string } = {};
+    let liar: string | undefined;
+    const honest = globalThis.fetch;
+    t.mock.method(globalThis, "fetch", async (url: string, request: RequestInit) => {
+      if (url.endsWith("Read") && url === (liar ??= url)) return new Response(new Uint8Array(frame({ runs: [run] })));
+      if (!url.endsWith("Send")) return honest(url, request);
+      run.messages = JSON.parse(Buffer.from((request.body as Uint8Array).subarray(5)).toString()).messages;
+      return alter(await honest(url, request), (value) => ((run.attestation ??= value.delivered?.attestation), value));
+    });
+    await reader.allow(new Identity().toString());
+    assert.deepEqual(await drain(reader), []);
+    assert.ok(liar && run.attestation);
+  });
+
+  test("a forwarder cannot end a drain early", async (t) => {
+    const bob = new Identity();
+    const reader = await open(t, bob, { via: local.up.nodes[3] });
+    let [old, hostile] = ["", false];
+    intercept(t, async (url, honest) => {
+      if (!url.pathname.startsWith("/via/") || !url.pathname.endsWith("Read")) return honest();
+      return alter(await honest(), (value) => {
+        for (const run of value.runs ?? []) if (((old ||= run.attestation), hostile)) run.attestation = old;
+        return value;
+      });
+    });
+    await (await open(t, new Identity())).send(bob.toString(), "old");
+    await (await drain(reader))[0]!.acknowledge();
+    await (await open(t, new Identity())).send(bob.toString(), "new");
+    hostile = true;
+    setTimeout(() => (hostile = false), 5_000).unref();
+    assert.deepEqual((await drain(reader)).map(text), ["new"]);
+  });
+
+  test("a drain that is cut short does not end as complete", async (t) => {
+    const bob = new Identity();
+    await (await open(t, new Identity())).send(bob.toString(), "waiting");
+    const reader = await open(t, bob);
+    intercept(t, () => Promise.reject(new Error("offline")));
+    await assert.rejects(reader.receive({ untilEmpty: true, signal: AbortSignal.timeout(1_000) }).next());
+  });
+
+  test("a send ends although the store is an old copy", async (t) => {
+    const [alice, bob, store, copy] = [new Identity(), new Identity().toString(), memoryStore(), memoryStore()];
+    const sender = await open(t, alice, { store });
+    await sender.send(bob, "1");
+    for (const [name, value] of await store.load()) await copy.put(name, value);
+    for (const content of ["2", "3", "4"]) await sender.send(bob, content);
+    await sender.close();
+    assert.match(await outcome((await open(t, alice, { store: copy })).send(bob, "after the restore"), 40), /resolved|rejected/);
+  });
+
+  test("a send ends although the store fails once", async (t) => {
+    const [memory, bob] = [memoryStore(), new Identity().toString()];
+    let full = false;
+    const store: Store = {
+      ...memory,
+      async put(name, value) {
+        if (full && name.startsWith("stream-") && !(full = false)) throw new Error("the disk is full");
+        await memory.put(name, value);
+      },
+    };
+    const sender = await open(t, new Identity(), { store });
+    await sender.send(bob, "1");
+    full = true;
+    assert.match(await outcome(sender.send(bob, "2"), 20), /resolved|rejected/);
+  });
+});

@@ -1,0 +1,37 @@
+import assert from "node:assert/strict";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { directoryStore } from "../src/directory.js";
+import { browserLock, memoryStore, type Store } from "../src/store.js";
+
+async function excludes(first: Store["lock"], second: Store["lock"]): Promise<void> {
+  const unlock = await first();
+  await assert.rejects(second(), /another client/);
+  await unlock();
+  await (await second())();
+}
+
+test("a store in memory has one client at a time", () => {
+  const { lock } = memoryStore();
+  return excludes(lock, lock);
+});
+
+test("a directory has one client at a time", async (t) => {
+  const directory = await mkdtemp(join(tmpdir(), "lanternet-"));
+  t.after(() => rm(directory, { recursive: true }));
+  await excludes(directoryStore(directory).lock, directoryStore(`${directory}/.`).lock);
+});
+
+test("a store in a browser has one client at a time", async () => {
+  const held = new Set<string>();
+  async function request(name: string, _: object, use: (lock: object | null) => unknown) {
+    if (held.has(name)) return use(null);
+    held.add(name);
+    await use({});
+    held.delete(name);
+  }
+  Object.defineProperty(globalThis, "navigator", { value: { locks: { request } }, configurable: true });
+  await excludes(browserLock("mail"), browserLock("mail"));
+});

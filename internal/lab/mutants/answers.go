@@ -1,0 +1,28 @@
+package main
+
+// answerMutants are ways for a client to believe what it should not.
+func answerMutants() []mutant {
+	client := func(tests string) suite { return suite{pkg: "./client", tests: tests} }
+	return []mutant{
+		{
+			"answers: an unsigned refusal counts as the member's",
+			"internal/api/remote/via.go", "refused && m != nil &&", "refused && false &&",
+			client("ByRefusingAnotherCall"), "was given up",
+		},
+		{
+			"answers: a member's word needs no signature",
+			"internal/api/remote/via.go", "if m == nil || len(signature)", "if true || len(signature)",
+			client("CanSpeakForTheMembers"), "complete and empty",
+		},
+		{
+			"answers: a run is skipped by another stream's cursor",
+			"internal/clientcore/inbox.go", "return m.Stream != stream })", "return false })",
+			client("AsAnotherStreams"), "complete and empty",
+		},
+		{
+			"answers: a rule is taken for mail",
+			"internal/clientcore/inbox.go", "if stream.IsRule() {", "if false {",
+			client("PassARuleOff"), "was given the rule",
+		},
+	}
+}

@@ -1,0 +1,13 @@
+# AN2. One answer made a client take 5 GB
+
+State: fixed.
+
+**How it showed.** An answer of 8 MiB made the Go client allocate 7,400 MiB.
+
+**Cause.** An empty element takes two bytes to send and hundreds to hold, and clients did not count them.
+
+**Fix.** Both clients count fields and elements, at any depth, before they decode.
+
+**Test.** `TestOneAnswerCannotTakeGigabytes`, and "one answer cannot take gigabytes" in TypeScript.
+
+**Cost.** One more pass over each answer.
