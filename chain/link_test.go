@@ -131,7 +131,7 @@ func TestAMergedKeyIsAsTheAbsorbingSideSays(t *testing.T) {
 		want := chain.Key{
 			Generation: m.keys[1-absorber].Generation + 1, Birth: m.halves[1-absorber].Birth,
 			Roster: m.keys[absorber].Roster[:2], Census: quorum.Hash{3}, Root: quorum.Hash{1},
-			Origins: []quorum.Hash{m.halves[0].Digest(m.Network), m.halves[1].Digest(m.Network)}, Reckoned: m.keys[absorber].Birth,
+			Origins: []quorum.Hash{m.halves[0].Digest(m.Network), m.halves[1].Digest(m.Network)},
 		}
 		if key.ID(m.Network) != want.ID(m.Network) || key.Absorbs {
 			t.Errorf("side %d absorbs, and makes %+v", absorber, key)

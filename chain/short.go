@@ -22,7 +22,7 @@ const (
 func (l *Link) form(before *Link) int {
 	cert := &l.Certificate
 	switch {
-	case before == nil || l.Parent != quorum.Hash{} || l.Birth.Before(before.Birth) || l.Half != nil || len(l.Debts) > 0:
+	case before == nil || l.Parent != quorum.Hash{} || l.Birth.Before(before.Birth) || l.Half != nil:
 	case !cert.Joint || cert.Key == nil || len(cert.Signatures) != 1:
 	case l.Kind == Renew && len(l.Children) == 0:
 		return shortRenewal

@@ -19,7 +19,6 @@ import (
 	"github.com/lanternet/lanternet/internal/api/convert"
 	"github.com/lanternet/lanternet/internal/api/mux"
 	"github.com/lanternet/lanternet/internal/api/pb"
-	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -251,21 +250,5 @@ func TestAMemberCannotPassARuleOffAsMail(t *testing.T) {
 				w.Errorf("the application was given the rule %x", letter.Payload)
 			}
 		}
-	})
-}
-
-func TestNobodyOnThePathCanSayThatAStreamHasEnded(t *testing.T) {
-	inWorld(t, func(w *world) {
-		until := time.Now().Add(time.Minute)
-		way := w.way(func(_, method string, request []byte, honest answerStream) answerStream {
-			var r pb.SendRequest
-			if method != "Send" || time.Now().After(until) || proto.Unmarshal(request, &r) != nil {
-				return honest
-			}
-			m := convert.Decode[mail.Message](new(convert.Decoder), r.GetMessages()[0])
-			ending := wire.Encode(&call.Ended{Head: m.Position(w.chain.Network), Settled: true})
-			return answerWith(&pb.SendResponse{Stage: &pb.SendResponse_Ended{Ended: &pb.Ended{Ending: ending}}}, io.EOF)
-		})
-		w.delivered(w.send(way.open(client.Config{Secret: alice()}), "1"), 3*time.Minute)
 	})
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -45,12 +44,8 @@ func openingKey(secret *quorum.Secret) (hpke.PrivateKey, error) {
 }
 
 // sealInfo ties a ciphertext to its place, so that nobody can pass it off as a message of their own.
-// That is its place in the series, which it keeps if it has to be signed again in the next stream.
 func sealInfo(n *chain.Network, stream mail.Stream, after mail.Position) []byte {
-	digest := n.Digest("seal", &stream.Sender, &stream.Recipient, wire.Func(func(c *wire.Coder) {
-		c.Fixed(stream.Nonce[:])
-		c.Uint(new(stream.Before + after.Number + 1))
-	}))
+	digest := n.Digest("seal", &stream, &after)
 	return digest[:]
 }
 

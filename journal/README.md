@@ -50,7 +50,7 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 - [One hub for a section](hubs.md)
 - [Overload, and why it did not end by itself](overload.md)
 - [Whose mail fills the outboxes](allowance.md)
-- [Streams that end](streams.md)
+- [Streams](streams.md)
 - [Floods push back, and pass](floods.md)
 - [How long unread mail is kept](retention.md)
 - [Several devices on one identity](devices.md)

@@ -31,6 +31,6 @@ A note may be lost, as when members are replaced. The device is then served that
 - A reader tells members how far it has come, so that they skip that mail. A device that is always on would thus never have been served it again, and lost notes would never have been made good.
 - A forwarder could have changed the device in a request, so that an honest member skipped mail and signed that there was no more. The device is now in the signed transcript.
 
-Someone who wrote none of it read the code for a way to have one device acknowledge for another, by combining, replaying or renumbering acknowledgements, and found none. But devices that send [mark each other's streams](streams.md#attacked-by-someone-who-wrote-none-of-it).
+Someone who wrote none of it read the code for a way to have one device acknowledge for another, by combining, replaying or renumbering acknowledgements, and found none.
 
 `TestMailIsKeptUntilEveryDeviceHasAcknowledgedIt` has a hostile member, handovers and restarts. `several devices` in `TestLive` and the TypeScript client's live test run on real processes.

@@ -25,10 +25,9 @@ openssl genpkey -algorithm ed25519 -out "$work/key"
 sender=$(openssl pkey -in "$work/key" -pubout -outform DER | tail -c 32 | hex)
 recipient=$(tr a-z A-Z <<<"${identity#lnt1}" | base32 -d | hex | cut -c 1-64)
 
-# The stream closes in half an hour, has none before it, and is kept until it is read.
-# Its first message comes after position 0, whose hash is zeros.
+# The first message of a fresh stream comes after position 0, whose hash is zeros.
 network=$(ask Network '{}' | jq -r .id)
-stream=$sender$(address "$recipient")$(openssl rand -hex 8)$(uint $(($(date +%s) + 1800)))0000
+stream=$sender$(address "$recipient")$(openssl rand -hex 8)
 after=00$(printf %064d 0)
 payload=$(ascii "$text")
 unhex "$(sha256 "$(sized "$(ascii lanternet/1/message)")$network$stream$after$(sha256 "$payload")")" >"$work/digest"

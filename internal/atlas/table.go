@@ -1,7 +1,6 @@
 package atlas
 
 import (
-	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/table"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -14,7 +13,7 @@ func (a *Atlas) Admits(attestation *mail.Attestation) error {
 	if err != nil {
 		return err
 	}
-	return a.current(key, attestation)
+	return a.certified(key, attestation)
 }
 
 // Storable gives the verdict on an attestation that comes with mail. Its key must count now, and
@@ -26,16 +25,6 @@ func (a *Atlas) Storable(attestation *mail.Attestation) error {
 	}
 	if err != nil {
 		return err
-	}
-	return a.current(key, attestation)
-}
-
-// current checks an attestation under an admitted key. An inbox may have forgotten an old
-// stream, so only a key that is not old can say that its outbox still awaits a receipt.
-func (a *Atlas) current(key chain.Trusted, attestation *mail.Attestation) error {
-	horizon := mail.Horizon(a.env.Net, a.own.Birth)
-	if attestation.Box == mail.Outbox && key.Birth.Before(horizon) && attestation.Stream.ClosedAt(horizon) {
-		return chain.ErrRetired
 	}
 	return a.certified(key, attestation)
 }

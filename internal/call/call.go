@@ -33,7 +33,7 @@ type Reply struct {
 }
 
 // Send hands over consecutive messages of one stream. The events are Waiting and Accepted,
-// which may be skipped, and Delivered; or Ended, or Refused. Accepted and Delivered attest the last message
+// which may be skipped, and Delivered; or Refused. Accepted and Delivered attest the last message
 // or a later one. Calls for one stream may overlap, and may arrive a little out of order.
 type Send struct {
 	Messages []mail.Message
@@ -90,15 +90,13 @@ func CursorAt(stream mail.Stream, number uint64) Cursor {
 func (m *Cursor) Code(c *wire.Coder) {
 	m.Stream.Sender.Code(c)
 	c.Fixed(m.Stream.Nonce[:])
-	m.Stream.CodeTerms(c)
 	c.Uint(&m.Number)
 }
 
 // Compare orders cursors by their streams.
 func (m Cursor) Compare(other Cursor) int {
 	a, b := &m.Stream, &other.Stream
-	series := cmp.Or(bytes.Compare(a.Sender[:], b.Sender[:]), bytes.Compare(a.Nonce[:], b.Nonce[:]))
-	return cmp.Or(series, cmp.Compare(a.Closes, b.Closes), cmp.Compare(a.Before, b.Before))
+	return cmp.Or(bytes.Compare(a.Sender[:], b.Sender[:]), bytes.Compare(a.Nonce[:], b.Nonce[:]))
 }
 
 // More says that the last Mail of the same call has been taken.
@@ -154,20 +152,6 @@ type Hangup struct{}
 type Waiting struct {
 	// Full says that the section takes mail no faster, so the client should hold back its other messages too.
 	Full bool
-}
-
-// Ended says that a stream has closed, so that some messages of a Send can get no receipt. It is one member's word.
-type Ended struct {
-	// Head is the last message that was accepted. No other ever will be.
-	Head mail.Position
-	// Settled says that all up to there was delivered, and that no further receipt will be signed.
-	Settled bool
-}
-
-// Code implements the canonical encoding.
-func (e *Ended) Code(c *wire.Coder) {
-	e.Head.Code(c)
-	c.Bool(&e.Settled)
 }
 
 // Accepted carries the outbox's attestation.
@@ -318,7 +302,7 @@ type Status struct {
 	Held       int
 	OldestHeld time.Duration
 	Bytes      int64 // of the messages on disk
-	Boxes      int   // the outboxes, inboxes and marks on disk, with or without messages
+	Boxes      int   // the outboxes and inboxes on disk, with or without messages
 	// Leader is the member to which the node passes its clients' mail.
 	Leader quorum.PublicKey
 	// Lag is how long work waits for a CPU, here or in the rest of the section.
@@ -358,7 +342,6 @@ func (Revise) request()      {}
 func (Hangup) request()      {}
 
 func (Waiting) event()   {}
-func (Ended) event()     {}
 func (Accepted) event()  {}
 func (Delivered) event() {}
 func (Refused) event()   {}

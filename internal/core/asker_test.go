@@ -123,7 +123,7 @@ func TestWhomACapturedAskerThatForksCutsOffFromItsSibling(t *testing.T) {
 				}
 			}
 			sender := application("sender", 2)
-			s := writer{net: w.Network, secret: sender, stream: mail.Stream{Sender: sender.Public(), Recipient: mail.AddressOf(application("recipient", 1).Public()), Closes: w.closes()}}
+			s := writer{net: w.Network, secret: sender, stream: mail.Stream{Sender: sender.Public(), Recipient: mail.AddressOf(application("recipient", 1).Public())}}
 			id := w.call(w.nodes[2*seats], call.Send{Messages: s.write(1, 1)})
 			w.run(2 * time.Minute)
 			if delivered := w.outcome(id) == nil; delivered != c.delivered {
@@ -249,7 +249,7 @@ func TestThoseWhoHearOfTheAskersForkFirstStillReachItsSibling(t *testing.T) {
 			}
 			for _, section := range []int{2, 3} {
 				sender := application("sender", byte(section))
-				s := writer{net: w.Network, secret: sender, stream: mail.Stream{Sender: sender.Public(), Recipient: mail.AddressOf(application("recipient", 1).Public()), Closes: w.closes()}}
+				s := writer{net: w.Network, secret: sender, stream: mail.Stream{Sender: sender.Public(), Recipient: mail.AddressOf(application("recipient", 1).Public())}}
 				id := w.call(w.nodes[section*seats], call.Send{Messages: s.write(1, 1)})
 				if w.run(30 * time.Second); w.outcome(id) != nil {
 					t.Errorf("a message from section %d to the sibling ends in %v", section, w.outcome(id))

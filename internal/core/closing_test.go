@@ -445,6 +445,17 @@ func TestAMessageThatAHandoverRollsBackIsNotCalledAConflict(t *testing.T) {
 // As above, but it is an inbox, which may well grow again (seed 8865).
 func TestAReadEndsWhenAHandoverRollsItsMailBack(t *testing.T) {
 	t.Parallel()
+	rollBackUnderAReader(t, false)
+}
+
+// The inbox then holds nothing, but the member would serve the message again once that was recorded again.
+func TestAReadEndsWhenAHandoverRollsBackMailThatItHasAcknowledged(t *testing.T) {
+	t.Parallel()
+	rollBackUnderAReader(t, true)
+}
+
+func rollBackUnderAReader(t *testing.T, acknowledged bool) {
+	t.Helper()
 	w := newNetwork(t, 0)
 	n, s := w.nodes[1], w.writer(0)
 	messages := s.write(1, 1)
@@ -455,6 +466,9 @@ func TestAReadEndsWhenAHandoverRollsItsMailBack(t *testing.T) {
 	w.start(n)
 	w.run(10 * time.Second)
 	id := w.call(n, call.Read{Pass: mail.NewPass(w.Network, application("recipient", 3), n.Key, w.now)})
+	if acknowledged {
+		w.call(n, call.Acknowledge{Acks: []mail.Ack{mail.NewAck(w.Network, application("recipient", 3), s.stream, s.at)}})
+	}
 	w.turn(w.nodes[3], core.Leave{})
 	w.run(15 * time.Second)
 	if err := w.outcome(id); err == nil || !strings.Contains(err.Error(), "rolled back") {

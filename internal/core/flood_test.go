@@ -434,19 +434,6 @@ func TestTheBodiesOfAForkedOutboxAreDropped(t *testing.T) {
 	}
 }
 
-func TestMarksFillOnlyTheirPartOfTheDisk(t *testing.T) {
-	t.Parallel()
-	w := newNetwork(t, 1)
-	w.disk = smallDisk / 16
-	w.restart()
-	for i := range 1000 {
-		w.call(w.nodes[0], call.Acknowledge{Acks: []mail.Ack{mail.NewMark(w.Network, identity("stranger", i, 0), mail.Seconds(w.now))}})
-	}
-	if marks := w.boxes(w.nodes[0]); marks < 100 || int64(marks)<<10 > w.disk/4 {
-		t.Errorf("the member has taken %d marks", marks)
-	}
-}
-
 func (w *network) boxes(n *node) (count int) {
 	stream.Open(w.Network, n.store).Each(w.status(n).Ref.Prefix, func(stream.Slot, *stream.Entry) bool {
 		count++

@@ -277,11 +277,8 @@ func application(name string, bits byte) *quorum.Secret {
 func (w *network) writer(nonce byte) writer {
 	sender := application("sender", 0)
 	recipient := mail.AddressOf(application("recipient", 3).Public())
-	return writer{net: w.Network, secret: sender, stream: mail.Stream{Sender: sender.Public(), Recipient: recipient, Nonce: [8]byte{nonce}, Closes: w.closes()}}
+	return writer{net: w.Network, secret: sender, stream: mail.Stream{Sender: sender.Public(), Recipient: recipient, Nonce: [8]byte{nonce}}}
 }
-
-// closes returns a closing time that a test does not reach, unless it is about that.
-func (w *network) closes() uint32 { return mail.Latest(w.Network, w.genesis.Sections[0].Key.Birth) }
 
 func (s *writer) write(count, size int) (messages []mail.Message) {
 	for range count {

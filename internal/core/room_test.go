@@ -61,14 +61,13 @@ func TestAcceptedMailIsHeldToNoShare(t *testing.T) {
 	}
 }
 
-// By then its stream has long closed, and both sections have had many keys.
+// By then both sections have had many keys.
 func TestMailThatWasTurnedAwayForADayArrivesOnceThereIsRoom(t *testing.T) {
 	t.Parallel()
 	w, erin := cramped(t, smallMailbox), application("erin", 3)
 	var flood []*writer
 	for i := 0; w.status(w.nodes[0]).Held == 0; i++ {
 		s := w.from(identity("stranger", i, 0), erin, "")
-		s.stream.Closes = mail.Seconds(w.now.Add(time.Hour))
 		w.stuff(s)
 		flood = append(flood, s)
 	}
@@ -86,6 +85,5 @@ func TestMailThatWasTurnedAwayForADayArrivesOnceThereIsRoom(t *testing.T) {
 		t.Errorf("the reader got %d messages", len(got))
 	}
 	late := w.from(application("late", 0), erin, "")
-	late.stream.Closes = mail.Latest(w.Network, w.now)
 	w.must("a new sender, a day later", w.try(late.write(1, 100)))
 }

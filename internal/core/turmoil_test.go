@@ -103,7 +103,7 @@ func (u *turmoil) open() {
 	if b.recipient = far; b.box == mail.Inbox {
 		sender, b.recipient = far, near
 	}
-	b.stream = mail.Stream{Sender: sender.Public(), Recipient: mail.AddressOf(b.recipient.Public()), Nonce: [8]byte{byte(len(u.boxes))}, Closes: u.closes()}
+	b.stream = mail.Stream{Sender: sender.Public(), Recipient: mail.AddressOf(b.recipient.Public()), Nonce: [8]byte{byte(len(u.boxes))}}
 	write := func(at mail.Position, payload byte) {
 		for at.Number < 5 {
 			var m mail.Message

@@ -75,7 +75,7 @@ func (v *watched) read(from quota.Host, holder *quorum.Secret, age int) call.ID 
 
 // between returns a writer of one of many streams from one identity to another.
 func (w *network) between(sender, recipient *quorum.Secret, i int) *writer {
-	s := &writer{net: w.Network, secret: sender, stream: mail.Stream{Sender: sender.Public(), Recipient: mail.AddressOf(recipient.Public()), Closes: w.closes()}}
+	s := &writer{net: w.Network, secret: sender, stream: mail.Stream{Sender: sender.Public(), Recipient: mail.AddressOf(recipient.Public())}}
 	binary.BigEndian.PutUint64(s.stream.Nonce[:], uint64(i))
 	return s
 }

@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -74,8 +73,6 @@ func (d *Desk) takeAcks(host quota.Host, acks []mail.Ack) (err error) {
 		ack := &acks[i]
 		e := d.Ledger.Get(mail.Inbox, ack.Stream)
 		switch {
-		case e.IsMark():
-			err = cmp.Or(d.takeMark(host, ack), err)
 		case known(e, ack):
 		case !d.Ledger.Holds(e, ack.Position):
 			err = errNotHeld

@@ -174,7 +174,7 @@ components:
     wait: {name: wait, in: query, description: "Seconds to wait for an outcome. If there is none, finding out why may take up to 6 more.", schema: {type: integer, minimum: 0, maximum: 3600, default: 30}}
   responses:
     Delivered:
-      description: "Delivered: the recipient's section has recorded the message. With the state `recorded` there is no receipt, since the gateway was down for too long."
+      description: "Delivered: the recipient's section has recorded the message."
       content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
     Pending:
       description: "Pending: the gateway has saved the message, and keeps at it through restarts. Ask again."
@@ -198,7 +198,7 @@ components:
       properties:
         key: {$ref: "#/components/schemas/Key"}
         to: {$ref: "#/components/schemas/Identity"}
-        state: {enum: [delivered, recorded, pending, refused, unknown]}
+        state: {enum: [delivered, pending, refused, unknown]}
         reason: {type: string, description: Why it is not delivered.}
         receipt:
           type: object

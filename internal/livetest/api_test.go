@@ -35,7 +35,7 @@ func (l *live) members(of *quorum.Secret) []chain.Node {
 
 // sign makes the start of a stream. The same texts always give the same messages.
 func (l *live) sign(from, to *quorum.Secret, texts ...string) (messages []mail.Message) {
-	stream, at := mail.Stream{Sender: from.Public(), Recipient: client.IdentityOf(to).Address(), Closes: mail.Latest(l.net.Network, l.net.Network.Founded)}, mail.Position{}
+	stream, at := mail.Stream{Sender: from.Public(), Recipient: client.IdentityOf(to).Address()}, mail.Position{}
 	for _, text := range texts {
 		var m mail.Message
 		m, at = mail.NewMessage(l.net.Network, from, stream, at, []byte(text))

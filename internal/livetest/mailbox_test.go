@@ -61,8 +61,8 @@ func devicesAtOnce(l *live) {
 		group.Go(func() error {
 			next := uint64(1)
 			for letter, err := range device.Receive(l.ctx) {
-				if err != nil || letter.Message.Serial() != next {
-					return fmt.Errorf("device %d got message %d, want %d: %w", 1+number, letter.Message.Serial(), next, err)
+				if err != nil || letter.Message.Number() != next {
+					return fmt.Errorf("device %d got message %d, want %d: %w", 1+number, letter.Message.Number(), next, err)
 				}
 				if next++; device.Ack(letter) != nil || next > letters {
 					break

@@ -3,9 +3,7 @@ package repair
 import (
 	"testing"
 
-	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/chain/chaintest"
-	"github.com/lanternet/lanternet/internal/ending"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/merkle"
 	"github.com/lanternet/lanternet/internal/stream"
@@ -46,7 +44,6 @@ func TestAUnionCoversEveryReport(t *testing.T) {
 	for _, box := range []mail.Box{mail.Outbox, mail.Inbox} {
 		ledger, records := branches(box)
 		r, key := &Repair{ledger: ledger, trees: ledger.Trees()}, stream.KeyOf(records[0].Slot())
-		r.Ending = &ending.Ending{Rules: ending.Rules{Key: new(chain.Key)}}
 		trees := make([]quorum.Hash, len(records))
 		for i, record := range records {
 			trees[i], _ = r.trees.Update(quorum.Hash{}, []merkle.Record{{Key: key, Value: wire.Encode(record)}})

@@ -1,6 +1,6 @@
 // Package space charges all that a node stores about mail to someone, and says who may add to it.
 //
-// An inbox is charged to its sender's account with that recipient, and an outbox or a mark to its sender.
+// An inbox is charged to its sender's account with that recipient, and an outbox to its sender.
 // (The mail that awaits a receipt is charged to the member that brought it: see package allowance.)
 // While there is room, anyone may use it. Once room is short, those who have no account get none, and those who have
 // one get equal shares of what is left. So identities, which are free, can take the spare room but not the rest.
@@ -109,7 +109,7 @@ func (a *Accounts) Changed(before, after *stream.Entry) {
 
 func (a *Accounts) charge(before, after *stream.Entry) {
 	overhead, bodies := after.Overhead()-before.Overhead(), after.Bytes-before.Bytes
-	if after.Box == mail.Outbox || after.IsMark() {
+	if after.Box == mail.Outbox {
 		a.outboxes += overhead
 		add(a.senders, nameOf(a, after.Stream.Sender), overhead)
 		return
@@ -180,7 +180,7 @@ func (a *Accounts) Full(s *mail.Stream) bool { return a.Room(s) < largest }
 // TurnsAway reports whether there is no room in any inbox. Only that holds up mail that has been accepted: blocks and shares do not.
 func (a *Accounts) TurnsAway() bool { return a.inboxes >= closedAt*a.part() }
 
-// MayOpen reports whether a sender may have another outbox, or a mark.
+// MayOpen reports whether a sender may have another outbox.
 func (a *Accounts) MayOpen(sender quorum.PublicKey) bool {
 	if a.outboxes < outboxesCrowdedAt*a.part() {
 		return true

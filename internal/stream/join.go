@@ -131,9 +131,6 @@ func (l *Ledger) Set(slot Slot, r *Record) {
 	e := l.edit(before)
 	e.pinned = max(e.pinned, e.Head.Number, r.Head.Number)
 	e.Evidence = l.Evidence(slot, r.Attested(), r.Forked)
-	if e.Box == mail.Outbox && r.Empty() {
-		l.forgetHashes(slot, e)
-	}
 	shared, met := l.meet(slot, e, r.Head)
 	if met && r.Released.Number >= e.Released.Number {
 		l.truncate(slot, e, shared)

@@ -185,12 +185,6 @@ func (e *encodings) addChain(b *chaintest.Builder) {
 	e.add("with a base of each kind", "Proof", &chain.Proof{Checkpoint: checkpoint, Bases: every}, none)
 	e.add("with a tip", "Known", &chain.Known{Scope: scope, Heads: []chain.Ref{first.Ref}, Tips: []chain.Ref{one.Ref}}, none)
 	e.add("from the first key", "Step", &chain.Step{Parent: *first.Key, Link: b.Links[0]}, none)
-	indebted := b.Links[0]
-	indebted.Debts = []chain.Debt{{Prefix: zero.Prefix, Until: b.Now}}
-	indebted.Certificate = b.Certify(first.Roster, first.Roster.Quorum(), indebted.Digest(n))
-	heirs, _ := indebted.Apply(n, first.Key)
-	e.add("with a debt", "Link", &indebted, indebted.Digest(n), chain.Trusted{Ref: heirs[0].Ref(n)})
-	e.add("that the link with a debt makes", "Key", heirs[0], heirs[0].ID(n))
 	rival.Change(first)
 	e.add("of the first key", "Fork", &chain.Fork{Key: *first.Key, Links: [2]chain.Link{b.Links[0], rival.Last()}}, none)
 }
@@ -199,7 +193,6 @@ func (e *encodings) addChain(b *chaintest.Builder) {
 func (e *encodings) addMail(b *chaintest.Builder) {
 	n, alice, bob, node := b.Network, secretOf("alice"), secretOf("bob"), secretOf("node").Public()
 	stream := mail.Stream{Sender: alice.Public(), Recipient: mail.AddressOf(bob.Public()), Nonce: [8]byte{1, 2, 3, 4, 5, 6, 7, 8}}
-	stream.Closes, stream.Before = mail.Seconds(b.Now.Add(mail.Life(n))), 300
 	e.add("alice to bob", "Stream", &stream, quorum.Hash{})
 	hello, first := mail.NewMessage(n, alice, stream, mail.Position{}, []byte("hello"))
 	e.add("first, saying hello", "Message", &hello, first.Hash)
@@ -234,7 +227,7 @@ func attest(b *chaintest.Builder, key chain.Trusted, claim mail.Claim, signers i
 
 func malformed() []value {
 	hash := make([]byte, 32)
-	renewal := slices.Concat(hash, blob{0, 0}, hash, blob{0}, blob{0x81, 0x80, 0x80, 0x80, 0x30}, hash, hash, hash)
+	renewal := slices.Concat(hash, blob{0, 0}, hash, blob{0x81, 0x80, 0x80, 0x80, 0x30}, hash, hash, hash)
 	return []value{
 		{Name: "nothing", Type: "uint", Bytes: blob{}},
 		{Name: "padded with a zero", Type: "uint", Bytes: blob{0x80, 0}},
@@ -248,13 +241,12 @@ func malformed() []value {
 		{Name: "a head of 2^34", Type: "Certificate", Bytes: slices.Concat(blob{0x80, 0x80, 0x80, 0x80, 0x40}, hash, hash)},
 		{Name: "a short link comes first", Type: "Proof", Bytes: slices.Concat(blob{1, 1}, renewal, blob{0, 0, 0})},
 		{Name: "a link that could be short is whole", Type: "Proof", Bytes: slices.Concat(blob{2, 0}, renewal, blob{0}, renewal, blob{0, 0, 0})},
-		{Name: "a pledge of zeros", Type: "Vouch", Bytes: slices.Concat(blob{0, 0, 1}, hash, blob{0}, hash, hash, blob{0, 1}, hash, blob{0, 0, 0}, blob{0, 0}, hash, blob{0})},
-		{Name: "a pledge of zeros", Type: "Key", Bytes: slices.Concat(blob{0, 0, 0, 1}, hash, hash, hash, blob{0, 1}, hash, blob{0, 0, 0})},
+		{Name: "a pledge of zeros", Type: "Vouch", Bytes: slices.Concat(blob{0, 0, 1}, hash, blob{0}, hash, hash, blob{0, 1}, hash, blob{0}, blob{0, 0}, hash, blob{0})},
+		{Name: "a pledge of zeros", Type: "Key", Bytes: slices.Concat(blob{0, 0, 0, 1}, hash, hash, hash, blob{0, 1}, hash, blob{0})},
 		{Name: "joint, with no signature", Type: "Certificate", Bytes: blob{0x83, 0x80, 0x80, 0x80, 0x10}},
 		{Name: "joint, with two signatures", Type: "Certificate", Bytes: slices.Concat(blob{0x83, 0x80, 0x80, 0x80, 0x10}, hash, hash, hash, hash)},
-		{Name: "kind 7", Type: "Link", Bytes: slices.Concat(hash, blob{7, 0}, hash, blob{0, 0})},
-		{Name: "born after the year 9999", Type: "Link", Bytes: slices.Concat(hash, blob{0, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x40}, hash, blob{0, 0})},
-		{Name: "2^40 messages before it", Type: "Stream", Bytes: slices.Concat(hash, hash, hash[:8], blob{0, 0x80, 0x80, 0x80, 0x80, 0x80, 0x20, 0})},
+		{Name: "kind 7", Type: "Link", Bytes: slices.Concat(hash, blob{7, 0}, hash, blob{0})},
+		{Name: "born after the year 9999", Type: "Link", Bytes: slices.Concat(hash, blob{0, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x40}, hash, blob{0})},
 		{Name: "the third of two", Type: "Device", Bytes: blob{3, 2}},
 		{Name: "the first of one", Type: "Device", Bytes: blob{1, 1}},
 		{Name: "a boolean of 2", Type: "Proof", Bytes: blob{0, 0, 0, 2, 0}},

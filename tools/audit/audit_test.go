@@ -84,14 +84,6 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 			i := 1 + slices.IndexFunc(read[1:], func(l letter) bool { return l.Sender == read[0].Sender })
 			read[0], read[i] = read[i], read[0]
 		}, []promise{ordered}},
-		"a gap before a stream": {func(r *record) {
-			first := r.Sent[0].Stream
-			for i := range r.Sent {
-				if r.Sent[i].Stream == first {
-					r.Sent[i].Stream.Before++ // which nobody has signed, either
-				}
-			}
-		}, []promise{genuine, accepted, authentic, kept, ordered, neverDropped}},
 		"altered letter": {func(r *record) {
 			altered := r.Mailboxes[0].Read[0]
 			altered.Payload[0]++

@@ -128,7 +128,6 @@ func (a *audit) children(parent *key, l *link, digest hash) ([]*key, error) {
 	}
 	child := *parent
 	child.Generation, child.Birth, child.Origins = parent.Generation+1, l.Birth, []hash{digest}
-	child.Reckoned, child.Debts = parent.Birth, l.Debts
 	if l.Kind == renew {
 		child.Root = l.Roots[0]
 		return []*key{&child}, nil

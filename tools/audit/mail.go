@@ -24,7 +24,7 @@ type message struct {
 
 // number rebuilds every stream from its payloads' hashes, believing no position in the record.
 func (a *audit) number() {
-	turns, counts := map[[2]hash]int{}, map[stream]uint64{}
+	turns := map[[2]hash]int{}
 	for i := range a.Sent {
 		s := &a.Sent[i]
 		if !a.hold(answered, !s.Unsent, "%v was never sent: %s", s, s.Problem) {
@@ -35,15 +35,7 @@ func (a *audit) number() {
 			before = earlier[len(earlier)-1].position
 		}
 		pair := [2]hash{s.Stream.Sender, s.Stream.Recipient}
-		series := stream{Sender: s.Stream.Sender, Recipient: s.Stream.Recipient, Nonce: s.Stream.Nonce}
-		if s.Receipt != nil {
-			a.hold(ordered, s.Stream.Before+before.Number == counts[series], "%v is in a stream that does not start where the one before it ended", s)
-		}
-		if before.Number == 0 && s.Stream.Before > 0 {
-			a.counts["streams that follow another"]++
-		}
 		turns[pair]++
-		counts[series]++
 		m := &message{sent: s, position: a.network.next(s.Stream, before, s.Payload), turn: turns[pair]}
 		a.streams[s.Stream], a.messages = append(a.streams[s.Stream], m), append(a.messages, m)
 	}

@@ -69,15 +69,7 @@ func (e encoding) prefix(p prefix) encoding {
 
 func (e encoding) place(s stream, p position) encoding {
 	e = append(e.hash(s.Sender).hash(s.Recipient), s.Nonce[:]...)
-	return e.uint(s.Closes).uint(s.Before).uint(p.Number).hash(p.Hash)
-}
-
-func (e encoding) debts(debts []debt) encoding {
-	e = e.count(len(debts))
-	for _, d := range debts {
-		e = e.prefix(d.Prefix).time(d.Until)
-	}
-	return e
+	return e.uint(p.Number).hash(p.Hash)
 }
 
 // network is a network's ID, which is part of every digest.
@@ -93,7 +85,7 @@ func (n network) id(k *key) hash {
 	if k.pledged() {
 		e = e.hash(k.Pledge).bool(k.Absorbs)
 	}
-	return e.time(k.Reckoned).debts(k.Debts).sum()
+	return e.sum()
 }
 
 func (n network) statement(l *link) hash {
@@ -107,7 +99,7 @@ func (n network) statement(l *link) hash {
 	if h := l.Half; h != nil {
 		e = e.hash(h.Pledges[0]).hash(h.Pledges[1]).hash(h.Yield)
 	}
-	return e.debts(l.Debts).sum()
+	return e.sum()
 }
 
 // next returns the position of the message that follows p.

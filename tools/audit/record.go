@@ -55,13 +55,6 @@ type key struct {
 	Origins    []hash
 	Pledge     hash
 	Absorbs    bool
-	Reckoned   time.Time
-	Debts      []debt
-}
-
-type debt struct {
-	Prefix prefix
-	Until  time.Time
 }
 
 func (k *key) pledged() bool { return k.Pledge != hash{} }
@@ -86,7 +79,6 @@ type link struct {
 	Roots       [2]hash
 	Children    []diff
 	Half        *half
-	Debts       []debt
 	Certificate certificate
 }
 
@@ -121,7 +113,6 @@ type event struct {
 type stream struct {
 	Sender, Recipient hash
 	Nonce             [8]byte
-	Closes, Before    uint64
 }
 
 type position struct {

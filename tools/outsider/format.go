@@ -270,17 +270,7 @@ type Key struct {
 	origins      []H
 	pledge       H
 	absorbs      bool
-	reckoned     uint64
-	debts        debts
 }
-
-// debts are kept encoded, since a client only hashes them.
-type debts [][]byte
-
-func (d *dec) debts() debts {
-	return many(d, 64, func(d *dec) []byte { return cat(d.prefix().enc(), U(d.time())) })
-}
-func (l debts) enc() []byte { return cat(U(uint64(len(l))), cat(l...)) }
 
 func flagged(b bool) []byte { return map[bool][]byte{false: {0}, true: {1}}[b] }
 func (k Key) named() *Key {
@@ -288,7 +278,7 @@ func (k Key) named() *Key {
 	if k.pledge != (H{}) {
 		pledge = cat(flagged(true), k.pledge[:], flagged(k.absorbs))
 	}
-	k.id = digest("key", k.prefix.enc(), U(k.gen), U(k.birth), list(k.roster), k.census[:], k.root[:], list(k.origins), pledge, U(k.reckoned), k.debts.enc())
+	k.id = digest("key", k.prefix.enc(), U(k.gen), U(k.birth), list(k.roster), k.census[:], k.root[:], list(k.origins), pledge)
 	return &k
 }
 func (k *Key) later(o *Key) bool { return k.birth > o.birth || k.birth == o.birth && k.gen > o.gen }
@@ -297,7 +287,6 @@ func (d *dec) keyEnd(k Key) *Key {
 	if d.flag() {
 		k.pledge, k.absorbs = d.h(), d.flag()
 	}
-	k.reckoned, k.debts = d.time(), d.debts()
 	return k.named()
 }
 func (d *dec) key() *Key {
@@ -328,7 +317,6 @@ type Link struct {
 	diffs       []Diff
 	pledges     [2]H
 	yielded     H
-	debts       debts
 	cert        Cert
 }
 
@@ -345,7 +333,7 @@ func (d *dec) link() Link {
 	if l.half() {
 		l.pledges, l.yielded = [2]H{d.h(), d.h()}, d.h()
 	}
-	l.debts, l.cert = d.debts(), d.cert()
+	l.cert = d.cert()
 	return l
 }
 func (l Link) digest() H {
@@ -359,7 +347,7 @@ func (l Link) digest() H {
 	if l.half() {
 		b = cat(b, l.pledges[0][:], l.pledges[1][:], l.yielded[:])
 	}
-	return digest("link", b, l.debts.enc())
+	return digest("link", b)
 }
 
 // step reads a Step of the History call. The parent key is known from the link.
@@ -524,7 +512,6 @@ func (k Known) enc() []byte {
 type Stream struct {
 	sender, recipient H
 	nonce             [8]byte
-	closes, before    uint64
 }
 
 func (d *dec) stream() Stream {
@@ -532,14 +519,13 @@ func (d *dec) stream() Stream {
 	return d.streamEnd(sender, recipient)
 }
 func (d *dec) streamEnd(sender, recipient H) Stream {
-	return Stream{sender, recipient, [8]byte(d.take(8)), d.u(1<<32 - 1), d.u(1<<40 - 1)}
+	return Stream{sender, recipient, [8]byte(d.take(8))}
 }
-func (s Stream) end() []byte { return cat(s.nonce[:], U(s.closes), U(s.before)) }
+func (s Stream) end() []byte { return s.nonce[:] }
 func (s Stream) enc() []byte { return cat(s.sender[:], s.recipient[:], s.end()) }
 
-// newStream starts a series. It closes after three lifetimes of a key, which no run outlasts but those with very short keys.
 func newStream(sender, recipient H) Stream {
-	return Stream{sender: sender, recipient: recipient, nonce: [8]byte(random(8)), closes: (uint64(time.Now().UnixMilli()) + 3*network.lifetime) / 1000}
+	return Stream{sender: sender, recipient: recipient, nonce: [8]byte(random(8))}
 }
 
 type Pos struct {
@@ -717,7 +703,7 @@ func loadNetwork(file []byte) {
 	netID = H{}
 	netID = digest("network", text(f.Name), params, U(born), c.enc(), terms)
 	n.revision = digest("revision", terms)
-	n.first = Key{birth: born, reckoned: born, roster: c.roster(), census: digest("census", c.enc())}.named()
+	n.first = Key{birth: born, roster: c.roster(), census: digest("census", c.enc())}.named()
 }
 
 // apply gives the key that a Diff makes of k, or nil if it is invalid.
@@ -748,7 +734,6 @@ func children(k *Key, l Link) (out []*Key, ok bool) {
 	}
 	base := *k
 	base.gen, base.birth, base.root, base.origins = k.gen+1, l.birth, l.roots[0], []H{d}
-	base.reckoned, base.debts = k.birth, l.debts
 	if l.kind == renew {
 		return []*Key{base.named()}, true
 	}
@@ -781,7 +766,6 @@ func merged(a, b *step) *Key {
 	k := a.diffs[0].apply(*a.from)
 	k.prefix, k.gen, k.birth, k.root = a.from.prefix.cut(1), max(a.from.gen, b.from.gen)+1, max(a.birth, b.birth), a.roots[0]
 	k.origins, k.pledge, k.absorbs = []H{a.id, b.id}, H{}, false
-	k.reckoned, k.debts = a.from.birth, a.debts
 	if a.from.prefix.side() == 1 {
 		slices.Reverse(k.origins)
 	}

@@ -28,10 +28,7 @@ const Pledge: typeof Written = {
   write: Written.write,
 };
 
-/** Only nodes act on debts. A verifier carries them from a link to its keys. */
-const Debts = list(struct({ prefix: Prefix, until: time }), 64);
-
-const particulars = { census: Hash, root: Hash, origins: list(Hash, 2), pledge: optional(Pledge), reckoned: time, debts: Debts };
+const particulars = { census: Hash, root: Hash, origins: list(Hash, 2), pledge: optional(Pledge) };
 
 export const Key = struct({ prefix: Prefix, generation: uint, birth: time, roster: Roster, ...particulars });
 export type Key = Decoded<typeof Key>;
@@ -52,21 +49,20 @@ const Opening = struct({ parent: Hash, kind: oneOf("renew", "change", "split", "
 type Kind = Decoded<typeof Opening>["kind"];
 const diffCount = { renew: 0, change: 1, split: 2, ask: 1, accept: 1, yield: 0, absorb: 1 };
 
-export type Statement = Decoded<typeof Opening> & { roots: Hex[]; diffs: Diff[]; half?: Half; debts: Decoded<typeof Debts> };
+export type Statement = Decoded<typeof Opening> & { roots: Hex[]; diffs: Diff[]; half?: Half };
 export const Statement: Codec<Statement> = {
   read(from) {
     const opening = Opening.read(from);
     const roots = Array.from({ length: opening.kind === "split" ? 2 : 1 }, () => Hash.read(from));
     const diffs = Array.from({ length: diffCount[opening.kind] }, () => Diff.read(from));
     const half = opening.kind === "yield" || opening.kind === "absorb" ? Half.read(from) : undefined;
-    return { ...opening, roots, diffs, half, debts: Debts.read(from) };
+    return { ...opening, roots, diffs, half };
   },
   write(to, statement) {
     Opening.write(to, statement);
     for (const root of statement.roots) Hash.write(to, root);
     for (const diff of statement.diffs) Diff.write(to, diff);
     if (statement.half) Half.write(to, statement.half);
-    Debts.write(to, statement.debts);
   },
 };
 
@@ -77,8 +73,8 @@ const [wholeLink, shortRenewal, shortChange] = [0, 1, 2];
 const Form = atMost(shortChange + 32);
 
 /** How a link of a proof is written after another. */
-function formOf({ statement: { parent, kind, birth, diffs, debts }, certificate }: Link, previous?: Link): number {
-  if (!previous || parent !== zeros || birth < previous.statement.birth || !certificate.key || debts.length > 0) return wholeLink;
+function formOf({ statement: { parent, kind, birth, diffs }, certificate }: Link, previous?: Link): number {
+  if (!previous || parent !== zeros || birth < previous.statement.birth || !certificate.key) return wholeLink;
   return kind === "renew" ? shortRenewal : kind === "change" ? shortChange + diffs[0]!.added.length : wholeLink;
 }
 
@@ -96,7 +92,7 @@ function readShort(from: Reader, form: number, earlier: Link[]): Link {
   }];
   const signers = differing(Seats.read(from), previous.certificate.signers);
   return {
-    statement: { parent: zeros, kind: form === shortRenewal ? "renew" : "change", birth, roots, diffs, half: undefined, debts: [] },
+    statement: { parent: zeros, kind: form === shortRenewal ? "renew" : "change", birth, roots, diffs, half: undefined },
     certificate: { signers, joint: true, key: Hash.read(from), signatures: [Signature.read(from)] },
   };
 }
@@ -146,7 +142,7 @@ const Particulars = struct({ birth: time, ...particulars });
 const Signer: Codec<Key> = {
   read(from) {
     const bare = Bare.read(from);
-    if (bare.roster.length === 0) return { ...bare, birth: 0, census: zeros, root: zeros, origins: [], pledge: undefined, reckoned: 0, debts: [] };
+    if (bare.roster.length === 0) return { ...bare, birth: 0, census: zeros, root: zeros, origins: [], pledge: undefined };
     return { ...bare, ...Particulars.read(from) };
   },
   write(to, key) {
@@ -235,7 +231,7 @@ export function vouchDigest(network: Network, vouch: Vouch): Hex {
 export function firstKey(network: Network): NamedKey {
   const { founded, founders } = network;
   const [roster, census] = [founders.members.map(({ key }) => key), censusDigest(network, founders)];
-  return named(network, { prefix: "", generation: 0n, birth: founded, roster, census, root: zeros, origins: [], pledge: undefined, reckoned: founded, debts: [] });
+  return named(network, { prefix: "", generation: 0n, birth: founded, roster, census, root: zeros, origins: [], pledge: undefined });
 }
 
 /** Whether a link of some kind may succeed a key. */
@@ -269,10 +265,10 @@ const rosterAfter = (parent: Key, diff: Diff) => [...diff.kept.map((seat) => par
 
 /** What a valid link makes of its parent. That of an absorption is not a whole key yet. */
 function successors(network: Network, parent: Key, link: Link): Key[] {
-  const { kind, birth, roots, diffs, debts } = link.statement;
+  const { kind, birth, roots, diffs } = link.statement;
   const origin = linkDigest(network, link);
   const pledge = kind === "ask" || kind === "accept" ? { digest: origin, absorbs: kind === "accept" } : parent.pledge;
-  const child = { ...parent, generation: parent.generation + 1n, birth, origins: [origin], pledge, reckoned: parent.birth, debts };
+  const child = { ...parent, generation: parent.generation + 1n, birth, origins: [origin], pledge };
   if (kind === "renew") return [{ ...child, root: roots[0]! }];
   return diffs.map((diff, bit) => ({
     ...child,

@@ -16,7 +16,7 @@ const receiptTime = 5_000;
 const uploadTime = 0.001;
 
 /** The refusals that no retry will change. */
-const final = ["conflict", "signature", "too large", "malformed", "forgotten"];
+const final = ["conflict", "signature", "too large", "malformed"];
 
 /** Makes one call, and resolves with a verified receipt. */
 type Hand<T> = (member: Member, signal: AbortSignal) => Promise<T>;
@@ -32,8 +32,6 @@ export class Courier<T> {
   private full = false;
   private waits = 0;
   private accepted = false;
-  /** How many members are still to be called in haste. */
-  private rush?: number;
   private readonly called = new Set<Hex>();
   private readonly tellers = new Set<Hex>();
   /** An honest member may have it from a hostile leader, but then soon serves the call itself. */
@@ -60,9 +58,8 @@ export class Courier<T> {
         await this.window.enter(this.stream, since);
         if (this.accepted) count = 0; // an earlier call has done it meanwhile
       }
-      if (this.rush) this.rush -= count = Math.min(this.rush, witnesses(this.section.verifier.home.roster));
       error = await this.callNext(count, bytes * uploadTime, hand).catch((error) => error);
-      if (!this.over.signal.aborted && !this.rush) await this.moveOn(error, failures);
+      if (!this.over.signal.aborted) await this.moveOn(error, failures);
     }
     if (!this.outcome) throw this.over.signal.reason;
     return this.outcome;
@@ -89,17 +86,11 @@ export class Courier<T> {
     this.gap?.restart(this.patience());
   }
 
-  /** Has the other members called a third at a time, once. One has said that the stream has ended, and more than a third must. */
-  hurry(): void {
-    this.rush ??= this.section.verifier.home.roster.length - 1;
-  }
-
   /** A member that has refused has no open call, and so does not count. */
   private enough = (): boolean => this.calls.length >= witnesses(this.section.verifier.home.roster);
   private believed = (): boolean => Math.max(this.tellers.size, this.window.tellers()) >= witnesses(this.section.verifier.home.roster);
 
   private patience(): number {
-    if (this.rush) return answerTime;
     if ((this.told || this.accepted) && this.believed()) return fullWait;
     if (this.accepted) return this.enough() ? 2 * receiptTime : receiptTime;
     if (this.told) return this.waits === 0 ? firstWait : laterWait;

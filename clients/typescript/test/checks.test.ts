@@ -12,7 +12,7 @@ const network = zeros;
 const [alice, bob, mallory] = [new Identity(), new Identity(), new Identity()];
 
 test("a member may skip only what the reader acknowledged", () => {
-  const stream = { sender: alice.key, recipient: bob.address, nonce: "00".repeat(8), closes: 0, before: 0 };
+  const stream = { sender: alice.key, recipient: bob.address, nonce: "00".repeat(8) };
   const positions = [start];
   const messages = ["one", "two", "three"].map((text): Message => {
     const message = { stream, after: positions.at(-1)!, payload: utf8(text) };

@@ -5,8 +5,8 @@ import { test, type TestContext } from "node:test";
 import { concatBytes } from "@noble/hashes/utils.js";
 import { base64, base64nopad, hex } from "@scure/base";
 import { Identity } from "../src/identity.js";
-import { Attestation, Ending, Message, positionOf } from "../src/mail.js";
-import { NoReceiptError, Outbox } from "../src/outbox.js";
+import { Attestation, Message, positionOf } from "../src/mail.js";
+import { Outbox } from "../src/outbox.js";
 import { Section } from "../src/section.js";
 import { memoryStore } from "../src/store.js";
 import { maxOpen, Window } from "../src/window.js";
@@ -37,11 +37,6 @@ class Call {
     const claim = { box, stream: this.message.stream, position: positionOf(zeros, this.message), full: false, crowded: false };
     const attestation = encode(Attestation, { claim, key: { prefix: "", generation: 0n, id: zeros }, path: [], certificate: { signers: [0], joint: false, signatures: [signature] } });
     return this.say({ [box === "outbox" ? "accepted" : "delivered"]: { attestation: base64.encode(attestation) } });
-  }
-
-  end(ending: string, signer = members[Number(this.member.slice("member".length))]!): Promise<void> {
-    const transcript = [...this.fields, ending].reduce((sum, field) => hash(concatBytes(hex.decode(sum), base64.decode(field))), zeros);
-    return this.say({ ended: { ending, signature: base64.encode(hex.decode(signer.sign(digest(zeros, "ended", Hash, transcript)))) } });
   }
 
   refuseAsOverloaded(): Promise<void> {
@@ -224,17 +219,6 @@ test("a member that repeats an acceptance gains no time", async (t) => {
   assert.equal(calls.length, 3);
 });
 
-test("nobody on the path can say that a stream has ended", async (t) => {
-  const { calls, outbox, wait } = rig(t);
-  let outcome: unknown;
-  outbox().send(zeros, new Uint8Array(), { raw: true }).catch((error) => (outcome = error));
-  for (let at = 0; at < roster.length && !outcome; at++) {
-    while (!calls[at] && !outcome) await wait(100);
-    await calls[at]?.end(base64.encode(encode(Ending, { head: positionOf(zeros, calls[0]!.message), settled: true })), new Identity());
-  }
-  assert.equal(outcome, undefined);
-});
-
 test("nobody on the path can have a message given up", async (t) => {
   const { calls, outbox, wait } = rig(t);
   let outcome: unknown;
@@ -244,24 +228,4 @@ test("nobody on the path can have a message given up", async (t) => {
     await calls[at]?.failAsConflict();
   }
   assert.equal(outcome, undefined);
-});
-
-test("it believes where a stream has ended once more than a third say so, and signs only the rest again", async (t) => {
-  const { calls, outbox, wait } = rig(t);
-  const sender = outbox();
-  const [first, second] = [0, 1].map(() => sender.send(zeros, new Uint8Array(), { raw: true }).catch((error) => error));
-  await wait(100);
-  const { message } = calls[0]!;
-  const ending = base64.encode(encode(Ending, { head: positionOf(zeros, message), settled: true }));
-  for (let at = 0; at < 9; at++) {
-    while (!calls[at]) await wait(100);
-    assert.deepEqual(calls[at]!.message, message);
-    await calls[at]!.end(ending);
-  }
-  assert.ok((await first) instanceof NoReceiptError);
-  await wait(100);
-  const again = calls.at(-1)!;
-  assert.deepEqual([again.message.stream.before, again.message.after.number], [1, 0n]);
-  await again.attest("inbox");
-  assert.equal((await second).receipt.attestation.claim.stream.before, 1);
 });

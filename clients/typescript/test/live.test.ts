@@ -9,7 +9,7 @@ import { directoryStore } from "../src/directory.js";
 import { Dossier } from "../src/dossier.js";
 import { Client, decode, encode, Identity, IncompleteError, InvalidError, type Mail, maxPlaintext, type Network, type Options, parseIdentity, parseNetwork, Ref, verifyReceiptFile } from "../src/index.js";
 import { seal } from "../src/identity.js";
-import { Message, Place, positionOf, seconds, start } from "../src/mail.js";
+import { Message, Place, positionOf, start } from "../src/mail.js";
 import { addressOf, contains } from "../src/prefix.js";
 import { Section } from "../src/section.js";
 import { memoryStore, sortable } from "../src/store.js";
@@ -63,10 +63,10 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
   });
   after(() => local.stop());
 
-  /** A store as a client left it that had signed some messages, and sent none, in a stream that closes after some minutes. */
-  async function leftWith(from: Identity, to: Identity, minutes: number, ...texts: string[]) {
+  /** A store as a client left it that had signed some messages, and sent none. */
+  async function leftWith(from: Identity, to: Identity, ...texts: string[]) {
     const store = memoryStore();
-    const stream = { sender: from.key, recipient: to.address, nonce: "01".repeat(8), closes: seconds(Date.now() + minutes * 60_000), before: 0 };
+    const stream = { sender: from.key, recipient: to.address, nonce: "01".repeat(8) };
     await store.put(`stream-${to.address}`, encode(Place, { stream, position: start }));
     let after = start;
     for (const [at, text] of texts.entries()) {
@@ -79,40 +79,15 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
   }
 
   for (const forwarded of [false, true]) {
-    test(`messages whose stream closed without them are signed again${forwarded ? ", through a forwarder" : ""}`, async (t) => {
+    test(`messages that were left in the store are sent first${forwarded ? ", through a forwarder" : ""}`, async (t) => {
       const [alice, bob] = [identityIn("0"), identityIn("1")];
-      const sender = await open(t, alice, { store: await leftWith(alice, bob, -600, "one", "two"), via: forwarded ? local.up.nodes[3] : undefined });
+      const sender = await open(t, alice, { store: await leftWith(alice, bob, "one", "two"), via: forwarded ? local.up.nodes[3] : undefined });
       await sender.send(bob.toString(), "three");
       const all = await drain(await open(t, bob));
       assert.deepEqual(all.map(text), ["one", "two", "three"]);
       assert.ok(all.every(({ encrypted }) => encrypted));
     });
   }
-
-  test("after a week the outcome is unknown, and nothing is signed again", async (t) => {
-    const [alice, bob] = [identityIn("0"), identityIn("1")];
-    const sender = await open(t, alice, { store: await leftWith(alice, bob, -8 * 24 * 60, "one") });
-    await assert.rejects(sender.flush(), { reason: "forgotten" });
-    await sender.send(bob.toString(), "two");
-    assert.deepEqual((await drain(await open(t, bob))).map(text), ["two"]);
-  });
-
-  test("an idle sender goes on in the next stream, which is read and acknowledged after the last", async (t) => {
-    const [alice, bob] = [identityIn("0"), identityIn("1")];
-    const sender = await open(t, alice, { store: await leftWith(alice, bob, 2, "one") });
-    await sender.flush();
-    const { receipt } = await sender.send(bob.toString(), "two");
-    assert.equal(receipt.attestation.claim.stream.before, 1);
-    const both = await drain(await open(t, bob));
-    assert.deepEqual(both.map(text), ["one", "two"]);
-    await both[0]!.acknowledge();
-    await sleep(4_000); // until every member has heard
-    for await (const mail of (await open(t, bob)).receive()) {
-      assert.deepEqual([text(mail), mail.missed], ["two", 1]);
-      break;
-    }
-    assert.deepEqual((await drain(await open(t, bob))).map(text), ["two"]);
-  });
 
   test("through a forwarder, a member's own word counts only if it is signed", async (t) => {
     const [alice, bob] = [identityIn("0"), identityIn("1")];
@@ -129,7 +104,7 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     const { section } = (await (await fetch(`${via}/lanternet.v1.NodeService/Status?encoding=json&message={}`)).json()) as any;
     const owner = identityIn(section.prefix);
     const member = api.via(local.up.nodes[4], owner.address, section.members[0].key);
-    const message = { stream: { sender: owner.key, recipient: bob.address, nonce: "00".repeat(8), closes: Math.floor(Date.now() / 1000) + 3600, before: 0 }, after: { number: 0n, hash: "00".repeat(32) }, payload: new Uint8Array(1), signature: "00".repeat(64) };
+    const message = { stream: { sender: owner.key, recipient: bob.address, nonce: "00".repeat(8) }, after: { number: 0n, hash: "00".repeat(32) }, payload: new Uint8Array(1), signature: "00".repeat(64) };
     const hand = () => api.send(network.id, member, [message], { scope: "", heads: [], tips: [] }, t.signal).next();
     await assert.rejects(hand(), { reason: "signature" });
     lieOnce(t, "Send", "signature");

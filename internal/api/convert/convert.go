@@ -150,9 +150,6 @@ func DecodeSendResponse(d *Decoder, response *pb.SendResponse) call.Event {
 	if waiting := response.GetWaiting(); waiting != nil {
 		return call.Waiting{Full: waiting.GetFull()}
 	}
-	if ended := response.GetEnded(); ended != nil {
-		return Decode[call.Ended](d, ended.GetEnding())
-	}
 	if accepted := response.GetAccepted(); accepted != nil {
 		return call.Accepted{Attestation: Decode[mail.Attestation](d, accepted.GetAttestation())}
 	}

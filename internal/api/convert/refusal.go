@@ -30,7 +30,6 @@ func Refusals() []Refusal {
 		{mail.ErrElsewhere, pb.Reason_REASON_ELSEWHERE, "not_found"},
 		{mail.ErrUnavailable, pb.Reason_REASON_UNAVAILABLE, "unavailable"},
 		{wire.ErrMalformed, pb.Reason_REASON_MALFORMED, "invalid_argument"},
-		{mail.ErrForgotten, pb.Reason_REASON_FORGOTTEN, "data_loss"},
 		{mail.ErrPending, pb.Reason_REASON_PENDING, "unavailable"},
 	}
 }

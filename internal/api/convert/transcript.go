@@ -9,7 +9,7 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// Some answers are one member's bare word: a refusal of messages, where a stream has ended, that a reader has caught up, what a mailbox
+// Some answers are one member's bare word: a refusal of messages, that a reader has caught up, what a mailbox
 // holds, and that acknowledgements were taken. A client believes them from enough members, and a forwarder or a router speaks for all.
 // So the member signs them, with all that led to them.
 
@@ -51,13 +51,6 @@ func AcknowledgedDigest(n *chain.Network, request *pb.AcknowledgeRequest, respon
 // RefusalDigest is what a member signs to refuse a Send.
 func RefusalDigest(n *chain.Network, request *pb.SendRequest, reason pb.Reason) quorum.Hash {
 	return n.Digest("refused", &sendTranscript(request).sum, wire.Func(func(c *wire.Coder) { c.Uint(new(uint64(reason))) }))
-}
-
-// EndedDigest is what a member signs to say where the stream of a Send has ended.
-func EndedDigest(n *chain.Network, request *pb.SendRequest, ended *pb.Ended) quorum.Hash {
-	t := sendTranscript(request)
-	t.add(ended.GetEnding())
-	return n.Digest("ended", &t.sum)
 }
 
 func sendTranscript(request *pb.SendRequest) *Transcript {

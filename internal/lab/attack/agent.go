@@ -174,7 +174,7 @@ func (a *agent) sender(under address.Prefix) *quorum.Secret {
 // open starts a stream from that identity.
 func (a *agent) open(under address.Prefix, to address.Address) mail.Stream {
 	nonce := a.junk()
-	return mail.Stream{Sender: a.sender(under).Public(), Recipient: to, Nonce: [8]byte(nonce[:]), Closes: mail.Latest(a.net, a.now)}
+	return mail.Stream{Sender: a.sender(under).Public(), Recipient: to, Nonce: [8]byte(nonce[:])}
 }
 
 // first signs a first message for such a stream, a different one each time.

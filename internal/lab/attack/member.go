@@ -55,7 +55,7 @@ func (j *junker) tick() {
 	}
 	j.ticks++
 	for i := range junkParcels {
-		message := mail.Message{Stream: mail.Stream{Sender: j.self.Key, Recipient: j.within(j.own().Prefix), Closes: mail.Latest(j.net, j.now)}, Payload: []byte(Stain)}
+		message := mail.Message{Stream: mail.Stream{Sender: j.self.Key, Recipient: j.within(j.own().Prefix)}, Payload: []byte(Stain)}
 		if i%4 == 0 {
 			message.Payload = append(message.Payload, make([]byte, mail.MaxPayload-len(Stain))...)
 		}

@@ -13,14 +13,8 @@ import (
 // sent, and verifies every receipt against it.
 func (r *Record) checkReceipts(keys ledger, v *Violations) {
 	heads, positions := map[mail.Stream]mail.Position{}, make([]mail.Position, len(r.Sent))
-	counts := map[mail.Stream]uint64{} // by series
 	for i, s := range r.Sent {
 		if !s.Unsent {
-			series := mail.Stream{Sender: s.Stream.Sender, Recipient: s.Stream.Recipient, Nonce: s.Stream.Nonce}
-			if s.Receipt != nil && s.Stream.Before+heads[s.Stream].Number != counts[series] {
-				v.Add(Reordered, "%v is in a stream that does not start where the one before it ended", s)
-			}
-			counts[series]++
 			positions[i] = r.next(s.Stream, heads[s.Stream], s.Payload)
 			heads[s.Stream] = positions[i]
 		}

@@ -72,10 +72,6 @@ func floodMutants() []mutant {
 		"b.bound[destination].under(", "own.under(",
 		inPackage("allowance", "ADeadSection"), "the entrance is open",
 	}, {
-		"floods: unread mail is forgotten with its stream", "internal/ending/rules.go",
-		"case root.Held() > 0:", "case false:",
-		simulated("UnreadMailOutlasts"), "P3 at",
-	}, {
 		"devices: one speaks for all", "mail/ack.go",
 		"if !a.Complete() {", "if false {",
 		machines("UntilEveryDevice"), "a member holds",
@@ -91,10 +87,6 @@ func floodMutants() []mutant {
 		"floods: a head that was discarded on a member's word excuses later mail", "internal/clientcore/inbox.go",
 		"ack.Position != start:", "ack.Position.Number < start.Number:",
 		suite{pkg: "./client", tests: "DiscardExcusesNo"}, "FAIL",
-	}, {
-		"floods: a discard signs a mark", "client/mailbox.go",
-		" && !page[i].Stream.IsMark() {", " {",
-		suite{pkg: "./client", tests: "DiscardSignsNoMark"}, "streams forgotten",
 	}, {
 		"floods: the end of a run is stored without its start", "internal/stream/apply.go",
 		"fresh = append(fresh, at)", "l.restore(slot, at, m)",

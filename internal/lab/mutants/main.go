@@ -43,7 +43,6 @@ func all() []mutant {
 		answerMutants(),
 		clockMutants(),
 		edgeMutants(),
-		endingMutants(),
 		firstContact(),
 		floodMutants(),
 		forkedAsker(),

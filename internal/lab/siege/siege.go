@@ -221,7 +221,7 @@ func openStream(ctx context.Context, n *chain.Network, member api.Remote, owner 
 
 func ownStream(n *chain.Network, owner *quorum.Secret, number int) mail.Stream {
 	nonce := [8]byte{byte(number), byte(number >> 8), byte(number >> 16), byte(number >> 24)}
-	return mail.Stream{Sender: owner.Public(), Recipient: mail.AddressOf(owner.Public()), Nonce: nonce, Closes: mail.Latest(n, n.Founded)}
+	return mail.Stream{Sender: owner.Public(), Recipient: mail.AddressOf(owner.Public()), Nonce: nonce}
 }
 
 // fill writes the attacker's mail from the nodes' own machine. Its own host could do as much, but would take minutes.

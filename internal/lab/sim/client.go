@@ -186,10 +186,6 @@ func (c *client) conclude(result clientcore.Result) {
 		owner = r.Stream.Owner
 	case clientcore.Delivered:
 		owner = r.Stream.Owner
-	case clientcore.Recorded:
-		owner = r.Stream.Owner
-	case clientcore.Resigned:
-		owner = r.Stream.Owner
 	case clientcore.Abandoned:
 		owner = r.Stream.Owner
 	case clientcore.Arrived:

@@ -50,7 +50,7 @@ func (w *World) audit() {
 		}
 		if w.late(l) {
 			w.fail(Timely, "message %d of %v, posted at %v, has not arrived, and has met no outage since %v; accepted %d, sections %v to %v",
-				l.Serial(), s, l.posted, w.lastMet(s), s.accepted, w.Section(s.from.Address).Ref, w.Section(s.to.Address).Ref)
+				l.Number(), s, l.posted, w.lastMet(s), s.accepted, w.Section(s.from.Address).Ref, w.Section(s.to.Address).Ref)
 		}
 	}
 	w.checkBreaches()

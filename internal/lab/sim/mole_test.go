@@ -110,7 +110,7 @@ func (z *mole) baits(t *testing.T, count int) (baits []*bait) {
 	forks := &peer.Propose{Key: key.Ref, Round: round + 1}
 	var claims []mail.Claim
 	for i := range count {
-		b := &bait{stream: mail.Stream{Sender: z.sender.Public(), Recipient: address.Address{1, byte(i)}, Nonce: [8]byte{byte(i)}, Closes: mail.Latest(w.Network, w.Now())}}
+		b := &bait{stream: mail.Stream{Sender: z.sender.Public(), Recipient: address.Address{1, byte(i)}, Nonce: [8]byte{byte(i)}}}
 		var at mail.Position
 		for j := range b.messages {
 			b.messages[j], at = mail.NewMessage(w.Network, z.sender, b.stream, at, []byte("x"))

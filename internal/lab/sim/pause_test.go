@@ -227,7 +227,7 @@ func (w *World) plantJunk(messages int) {
 // junk returns a proposal of one stream that is meant for one member alone.
 func (z *mole) junk(messages, size int) *peer.Propose {
 	item := peer.Item{Update: stream.Update{Messages: make([]mail.Message, messages)}}
-	item.Stream = mail.Stream{Sender: z.sender.Public(), Recipient: address.Address(z.node.Contact.Key), Closes: mail.Latest(z.w.Network, z.w.epoch)}
+	item.Stream = mail.Stream{Sender: z.sender.Public(), Recipient: address.Address(z.node.Contact.Key)}
 	z.junked++
 	binary.BigEndian.PutUint64(item.Stream.Nonce[:], z.junked)
 	for i := range item.Messages {

@@ -93,7 +93,7 @@ func (r *reading) checkComplete() {
 
 // take checks a letter that the client has verified against what was really sent.
 func (r *reading) take(letter *clientcore.Signed) {
-	a, w, number := r.app, r.app.w, letter.Message.Serial()
+	a, w, number := r.app, r.app.w, letter.Position.Number
 	s := w.sentAs(&letter.Message, a.Name)
 	switch {
 	case s == nil:
@@ -114,13 +114,13 @@ func (r *reading) take(letter *clientcore.Signed) {
 	}
 	if number > s.acked && w.dice.chance(r.acknowledges) {
 		s.acked = number
-		a.input(clientcore.Ack{Identity: &r.identity, Stream: letter.Message.Stream, Position: letter.Position})
+		a.input(clientcore.Ack{Identity: &r.identity, Stream: s.name, Position: letter.Position})
 	}
 }
 
 // takeSalvaged is like take, for a letter that no section attests. It does not count as read.
 func (r *reading) takeSalvaged(letter *clientcore.Arrived) {
-	a, w, number := r.app, r.app.w, letter.Message.Serial()
+	a, w, number := r.app, r.app.w, letter.Position.Number
 	s := w.sentAs(&letter.Message, a.Name)
 	switch {
 	case s == nil:
@@ -134,7 +134,7 @@ func (r *reading) takeSalvaged(letter *clientcore.Arrived) {
 	}
 	r.salvaged[s], s.salvaged = number, max(s.salvaged, number)
 	if w.dice.chance(r.acknowledges) { // which must release nothing
-		a.input(clientcore.Ack{Identity: &r.identity, Stream: letter.Message.Stream, Position: letter.Position, Proof: letter.Proof})
+		a.input(clientcore.Ack{Identity: &r.identity, Stream: s.name, Position: letter.Position, Proof: letter.Proof})
 	}
 }
 

@@ -43,7 +43,6 @@ type Figures struct {
 	Handshakes, Checks        int
 	Dropped                   int // frames that met a full queue
 	Messages, Receipts, Reads int
-	Resigned, Recorded        int // messages that were signed again after a closing time, and that were delivered with no receipt
 	Handovers, Splits, Merges int
 	Archived, Lists           int            // the copies that nodes end up with of the run's links, and those of them that are not joint
 	Hops                      int            // the most sections that one message crossed
@@ -57,7 +56,6 @@ func (f *Figures) Add(o Figures) {
 	f.Simulated += o.Simulated
 	f.Turns, f.Syncs, f.Frames, f.Bytes = f.Turns+o.Turns, f.Syncs+o.Syncs, f.Frames+o.Frames, f.Bytes+o.Bytes
 	f.Messages, f.Receipts, f.Reads = f.Messages+o.Messages, f.Receipts+o.Receipts, f.Reads+o.Reads
-	f.Resigned, f.Recorded = f.Resigned+o.Resigned, f.Recorded+o.Recorded
 	f.Handovers, f.Splits, f.Merges = f.Handovers+o.Handovers, f.Splits+o.Splits, f.Merges+o.Merges
 	f.Handshakes, f.Checks, f.Dropped = f.Handshakes+o.Handshakes, f.Checks+o.Checks, f.Dropped+o.Dropped
 	f.Archived, f.Lists = f.Archived+o.Archived, f.Lists+o.Lists

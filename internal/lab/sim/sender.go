@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -11,10 +10,10 @@ import (
 	"github.com/lanternet/lanternet/mail"
 )
 
-// Stream is the record of one series of streams: what was sent, and how far it got.
+// Stream is the record of one stream: what was sent, and how far it got.
 type Stream struct {
 	from, to *App
-	name     mail.Stream // the latest
+	name     mail.Stream
 	letters  []*letter
 	// Each of these counts letters from the first.
 	accepted  uint64
@@ -26,8 +25,6 @@ type Stream struct {
 
 	core    *clientcore.Stream
 	slowest time.Duration
-	// abandoned marks a stream whose sender came back too late to learn its outcome.
-	abandoned bool
 	// told, unless nil, hears each result once it has been checked and recorded.
 	told func(clientcore.Result)
 	// cheat marks a stream whose sender signs two messages for one number. It is promised no delivery.
@@ -46,7 +43,7 @@ func (a *App) Open(to *App) *Stream {
 	if p.byName == nil {
 		p.byName = map[mail.Stream]*Stream{}
 	}
-	p.streams, p.byName[s.name.Series()], to.incoming = append(p.streams, s), s, append(to.incoming, s)
+	p.streams, p.byName[s.name], to.incoming = append(p.streams, s), s, append(to.incoming, s)
 	return s
 }
 
@@ -64,20 +61,17 @@ func (s *Stream) Slowest() time.Duration {
 
 func (s *Stream) sent() uint64 { return uint64(len(s.letters)) }
 
-// next returns the position after which to sign. The client chooses the stream, unless it has yet to take earlier letters.
-func (s *Stream) next() (after mail.Position) {
-	if s.core.Sent() == s.sent() {
-		s.name, after = s.core.Next(s.from.w.Now())
-		return after
+// next returns the position after which to sign.
+func (s *Stream) next() mail.Position {
+	if len(s.letters) == 0 {
+		return mail.Position{}
 	}
-	last := s.letters[len(s.letters)-1]
-	s.name = last.Stream
-	return last.position
+	return s.letters[len(s.letters)-1].position
 }
 
-// has reports whether a position in a stream is that of one of the letters, as it was last signed.
+// has reports whether a position in a stream is that of one of the letters.
 func (s *Stream) has(name mail.Stream, position mail.Position) bool {
-	i := name.Before + position.Number - 1
+	i := position.Number - 1
 	return i < s.sent() && s.letters[i].Stream == name && s.letters[i].position == position
 }
 
@@ -105,7 +99,7 @@ func (s *Stream) hear(result clientcore.Result) {
 		if r.Attestation.Box == mail.Outbox {
 			w.checkAttestation(r.Attestation, fresh)
 		}
-		s.slowest, s.accepted = max(s.slowest, w.now-fresh[0].posted), fresh[len(fresh)-1].Serial()
+		s.slowest, s.accepted = max(s.slowest, w.now-fresh[0].posted), fresh[len(fresh)-1].Number()
 	case clientcore.Delivered:
 		fresh := s.covered(r.Attestation, s.delivered)
 		if r.Attestation.Box != mail.Inbox {
@@ -117,22 +111,7 @@ func (s *Stream) hear(result clientcore.Result) {
 		}
 		w.figures.Receipts += len(fresh)
 		s.delivered += uint64(len(fresh))
-	case clientcore.Recorded:
-		for _, l := range s.letters[s.delivered:r.Serial] {
-			if !w.post.delivered(l) {
-				w.fail(Durable, "%v believes that message %d of %v was delivered, which no quorum has synced to its inbox", s.from, l.Serial(), s)
-			}
-			w.figures.Recorded++
-		}
-		s.accepted, s.delivered = max(s.accepted, r.Serial), r.Serial
-	case clientcore.Resigned:
-		for _, signed := range r.Messages {
-			s.letters[signed.Message.Serial()-1].resign(signed)
-		}
 	case clientcore.Abandoned:
-		if s.abandoned = true; errors.Is(r.Reason, mail.ErrForgotten) && s.name.ClosedAt(w.Now().Add(w.Network.Params.Skew-mail.Memory(w.Network))) {
-			break
-		}
 		w.fail(Genuine, "%v gave up %v, all of whose messages are good: %v", s.from, s, r.Reason)
 	}
 	if s.told != nil {
@@ -142,7 +121,7 @@ func (s *Stream) hear(result clientcore.Result) {
 
 // covered returns the letters after a number that an attestation covers. There must be some.
 func (s *Stream) covered(a *mail.Attestation, after uint64) []*letter {
-	number := a.Stream.Before + a.Position.Number
+	number := a.Position.Number
 	if number <= after || !s.has(a.Stream, a.Position) {
 		s.from.w.fail(Genuine, "%v took section %v's word for a message %d of %v that it was not waiting for", s.from, a.Key, number, s)
 		return nil
@@ -160,7 +139,7 @@ func (s *Stream) overdue() *letter {
 			s.arrived++
 		}
 	}
-	if s.cheat != nil || s.abandoned || s.arrived >= s.sent() {
+	if s.cheat != nil || s.arrived >= s.sent() {
 		return nil
 	}
 	return s.letters[s.arrived]
@@ -176,7 +155,6 @@ type cheat struct {
 // first messages to random members. At most one may ever be attested or read.
 func (a *App) Equivocate(to *App, span time.Duration) {
 	w, s := a.w, a.Open(to)
-	s.name.Closes = mail.Latest(w.Network, w.Now())
 	s.cheat = &cheat{rivals: [2]*letter{w.post.write(s, mail.Position{}, 0), w.post.write(s, mail.Position{}, 0)}}
 	w.note("equivocating sender", "stream", s)
 	offer := func(l *letter) {

@@ -6,7 +6,7 @@ import (
 	"github.com/lanternet/lanternet/mail"
 )
 
-// The other pair's streams are read, and close one after another.
+// The other pair's mail is read meanwhile.
 func TestUnreadMailOutlastsItsStream(t *testing.T) {
 	t.Parallel()
 	a := newAges(t, 6, "0", "1")
@@ -28,7 +28,7 @@ func TestMailThatIsDeliveredAfterItsTimeCanStillBeRead(t *testing.T) {
 	cut := a.Partition(a.Members(late.to.Address)...)
 	late.Send(3, 100)
 	a.Run(4*a.hour + a.hour/2)
-	a.must(late.accepted == 3 && late.name.ClosedAt(a.Now()), "%d were accepted, in a stream that closes at %v", late.accepted, late.name.Closes)
+	a.must(late.accepted == 3, "%d were accepted", late.accepted)
 	cut.Heal()
 	a.Await("the receipts", Deadline, func() bool { return late.Pending() == 0 })
 	a.chat(a.hour, other)
