@@ -33,6 +33,7 @@ type forwarded struct {
 	ask   *peer.Ask
 	reply func(*peer.Tell) // nil once it has been called
 	timer env.Timer
+	place quota.Hold
 	cause env.Cause // its host is charged, unless the asker is a node of this section or of a neighbour
 
 	question int // counts what has been routed, so that only the latest answer leads to more
@@ -48,19 +49,20 @@ type forwarded struct {
 // forward routes another's question, and calls reply once, with nil if no answer could be had.
 func (t *Trust) forward(ask *peer.Ask, reply func(*peer.Tell)) {
 	host := t.env.Cause.Host
-	if t.forwarding >= maxFetches || !host.Local() && t.forwardingFor[host] >= hostForwards {
+	f := &forwarded{ask: ask, reply: reply, cause: t.env.Cause}
+	f.place.Evicted = func() { t.finish(f, nil) }
+	if !host.Local() && t.forwardingFor[host] >= hostForwards || !t.forwarding.Take(t.searcher(), &f.place, 1) {
 		reply(nil)
 		return
 	}
-	t.forwarding++
 	t.forwardingFor[host]++
-	t.press(&forwarded{ask: ask, reply: reply, cause: t.env.Cause}, 0)
+	t.press(f, 0)
 }
 
 func (t *Trust) finish(f *forwarded, tell *peer.Tell) {
 	reply := f.reply
 	f.reply = nil
-	t.forwarding--
+	t.forwarding.Release(&f.place)
 	if t.forwardingFor[f.cause.Host]--; t.forwardingFor[f.cause.Host] == 0 {
 		delete(t.forwardingFor, f.cause.Host)
 	}

@@ -47,6 +47,7 @@ func all() []mutant {
 		floodMutants(),
 		forkedAsker(),
 		handoverMutants(),
+		hostileMutants(),
 		mergeMutants(),
 		messagePath(),
 		moves(),

@@ -1,0 +1,226 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// pausing is a machine whose peers are on hosts of their own. Like the daemon, it reads nothing from a peer while that is paused.
+type pausing struct {
+	core.Machine
+	self   quorum.PublicKey
+	lines  []*pausedLine
+	paused map[quorum.PublicKey]time.Duration // in all
+}
+
+type pausedLine struct {
+	from   quorum.PublicKey
+	until  time.Time
+	frames []core.Frame
+	bytes  int
+}
+
+func (p *pausing) line(from quorum.PublicKey) (*pausedLine, int) {
+	i := slices.IndexFunc(p.lines, func(l *pausedLine) bool { return l.from == from })
+	if i < 0 {
+		i, p.lines = len(p.lines), append(p.lines, &pausedLine{from: from})
+	}
+	return p.lines[i], i
+}
+
+func (p *pausing) Step(now time.Time, in core.Input) {
+	f, remote := in.(core.Frame)
+	if !remote || f.From == p.self {
+		p.Machine.Step(now, in)
+		return
+	}
+	if l, i := p.line(f.From); l.bytes+len(f.Data) <= core.QueuePeer {
+		f.Host = host(i + 1)
+		l.frames, l.bytes = append(l.frames, f), l.bytes+len(f.Data)
+	}
+}
+
+func (p *pausing) Flush(now time.Time) core.Effects {
+	for _, l := range p.lines {
+		if len(l.frames) > 0 && !l.until.After(now) {
+			p.Machine.Step(now, l.frames[0])
+			l.frames, l.bytes = l.frames[1:], l.bytes-len(l.frames[0].Data)
+		}
+	}
+	effects := p.Machine.Flush(now)
+	for _, pause := range effects.Pauses {
+		l, _ := p.line(pause.Peer)
+		l.until, p.paused[pause.Peer] = now.Add(pause.For), p.paused[pause.Peer]+pause.For
+	}
+	for _, l := range p.lines {
+		if due := l.until; len(l.frames) > 0 && (effects.WakeAt.IsZero() || due.Before(effects.WakeAt)) {
+			if effects.WakeAt = due; due.Before(now) {
+				effects.WakeAt = now
+			}
+		}
+	}
+	return effects
+}
+
+// pauseAll has some nodes obey their pauses, and returns for how long each peer has been paused.
+func pauseAll(nodes []*node) map[quorum.PublicKey]time.Duration {
+	paused := map[quorum.PublicKey]time.Duration{}
+	for _, n := range nodes {
+		n.machine = &pausing{Machine: n.machine, self: n.Key, paused: paused}
+	}
+	return paused
+}
+
+// One member gives its fellows parcels whose sources have not signed, and is otherwise silent. They pass those to
+// their leader unchecked. The leader must not hold that against them, or it reads nothing more of theirs, votes included.
+func TestMembersAreNotPausedForParcelsThatTheyPassOn(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		size, frames int // to each member in a second
+		endpoint     string
+	}{"control": {seats, 8, ""}, "one member of four": {seats, 8, "x:1"}, "one member of 25": {realSeats, 4, "x:1"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, 0)
+			if c.size == realSeats {
+				w = newRealNetwork(t, 0, 1)
+			}
+			w.run(20 * time.Second)
+			honest, liar, salt := w.nodes[:c.size-1], w.nodes[c.size-1], uint64(0)
+			liar.machine = nil
+			paused := pauseAll(honest)
+			var ids []call.ID
+			for second := range 60 {
+				for _, n := range honest {
+					for range c.frames {
+						var frame []peer.Message
+						for range 90 {
+							salt++
+							parcel := &peer.Parcel{From: chain.Contact{Key: liar.Key, Endpoint: c.endpoint}, Token: salt}
+							frame = append(frame, &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(parcel)}, Salt: salt})
+						}
+						w.send(liar.Key, n.Key, frame...)
+					}
+					if second == 29 {
+						ids = append(ids, w.post(n))
+					}
+				}
+				w.run(time.Second)
+			}
+			var total time.Duration
+			for _, n := range honest {
+				total += paused[n.Key]
+			}
+			if delivered := having[call.Delivered](w, ids); delivered < len(ids) || total > 0 {
+				t.Errorf("in 30 s %d of %d calls were delivered, and honest members have been paused for %v in all", delivered, len(ids), total.Round(time.Second))
+			}
+		})
+	}
+}
+
+// One member gives another some packets for a neighbour, whose trails are of empty vouches. Its own frame is padded, so that it can be read.
+func TestARelayMakesNoFrameThatCannotBeRead(t *testing.T) {
+	t.Parallel()
+	for name, vouches := range map[string]int{"control": 0, "empty vouches": chain.MaxDepth} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, 1).warm()
+			frame := []peer.Message{&peer.Answer{Cargo: peer.Cargo{Body: make([]byte, 256<<10)}}}
+			for salt := range uint64(200) {
+				frame = append(frame, &peer.Packet{Cargo: peer.Cargo{Body: []byte{1}, Trail: make([]chain.Vouch, vouches)}, To: w.nodes[seats].Address, Salt: salt})
+			}
+			for _, send := range w.turn(w.nodes[0], core.Frame{From: w.nodes[1].Key, Data: peer.Encode(frame...)}).Sends {
+				if _, err := peer.Decode(send.Data); err != nil {
+					t.Errorf("an honest relay sends a frame of %d bytes, of which the next hop says: %v", len(send.Data), err)
+				}
+			}
+		})
+	}
+}
+
+func TestALargePacketDoesNotGoWide(t *testing.T) {
+	t.Parallel()
+	w := newRealNetwork(t, 3, 1)
+	const size = 1 << 20
+	copies := 0
+	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
+		if packet, ok := m.(*peer.Packet); ok && len(packet.Body) == size {
+			copies++
+		}
+		return true
+	}
+	w.send(w.nodes[1].Key, w.nodes[0].Key, &peer.Packet{Cargo: peer.Cargo{Body: make([]byte, size)}, To: address.Address{255}, Attempt: 3})
+	if w.run(time.Second); copies > 10 {
+		t.Errorf("honest nodes sent %d copies of it over three hops", copies)
+	}
+}
+
+// Whoever has a node dial a key at an endpoint of their own can pass the handshake on, and then swallow all that the two say to each other.
+func TestStrangerCannotSayWhereAnotherNodeListens(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 2)
+	n := w.nodes[len(w.nodes)-1]
+	for name, other := range map[string]*node{"a distant node": w.nodes[0], "a neighbour": w.nodes[2*seats], "a fellow member": w.nodes[3*seats]} {
+		parcel := &peer.Parcel{From: chain.Contact{Key: other.Key, Endpoint: "middleman:1"}}
+		parcel.Stream.Recipient = n.Address
+		packet := &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(parcel)}, To: n.Address, Passed: true}
+		for _, send := range w.turn(n, core.Frame{From: secret("stranger").Public(), Data: peer.Encode(packet)}).Sends {
+			if send.To == parcel.From {
+				t.Errorf("it dials %s at %s", name, send.To.Endpoint)
+			}
+		}
+	}
+}
+
+// An inquiry costs its destination a signature, and any member can have another pass one on.
+func TestRelaysAreNotPausedForInquiriesThatTheyPassOn(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	relay, liar, s := w.nodes[0], w.nodes[seats-1], w.writer(0)
+	paused := pauseAll(w.nodes[seats:])
+	var frame []peer.Message
+	for salt := range uint64(1000) {
+		inquiry := &peer.Inquiry{Stream: s.stream, Token: salt}
+		frame = append(frame, &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(inquiry)}, To: s.stream.Recipient, Salt: salt})
+	}
+	w.send(liar.Key, relay.Key, frame...)
+	if w.run(time.Second); paused[relay.Key] > 0 {
+		t.Errorf("the honest relay has been paused for %v", paused[relay.Key])
+	}
+}
+
+// A node has signed for an endpoint, and may since have left it to somebody else.
+func TestOnlyAnEndpointThatItsNodeHasLatelySignedIsDialled(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 2)
+	source, n, s, salt := w.nodes[0], w.nodes[len(w.nodes)-1], w.writer(0), uint64(0)
+	header := mail.Headers(s.write(1, 1)...)[0]
+	for _, c := range []struct {
+		endpoint string
+		signer   *quorum.Secret
+		age      time.Duration
+		dialled  bool
+	}{{"forged:1", secret("stranger"), 0, false}, {"former:1", source.secret, 2 * time.Hour, false}, {"present:1", source.secret, time.Minute, true}} {
+		from, signed := chain.Contact{Key: source.Key, Endpoint: c.endpoint}, peer.SignContact(w.Network, c.signer, c.endpoint, w.now.Add(-c.age))
+		salt++
+		for _, m := range []peer.Message{
+			&peer.Parcel{From: from, Signed: signed, Stream: s.stream, Token: salt, Number: 1},
+			&peer.Inquiry{From: from, Signed: signed, Stream: s.stream, Header: header},
+		} {
+			packet := &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(m)}, To: s.stream.Recipient, Passed: true, Shared: true}
+			sends := w.turn(n, core.Frame{From: secret("stranger").Public(), Data: peer.Encode(packet)}).Sends
+			if dialled := slices.ContainsFunc(sends, func(send core.Send) bool { return send.To == from }); dialled != c.dialled {
+				t.Errorf("for a %T, %s is dialled: %v", m, c.endpoint, dialled)
+			}
+		}
+	}
+}

@@ -1,0 +1,23 @@
+package main
+
+// hostileMutants are bugs in how a node stands up to what strangers and single members tell it.
+func hostileMutants() []mutant {
+	const contact, fetch = "internal/delivery/contact.go", "internal/trust/fetch.go"
+	return []mutant{{
+		"hostile: dialling an endpoint that its node has not signed", contact,
+		"return chain.Contact{Key: from.Key}", "return from",
+		machines("CannotSayWhereAnotherNodeListens"), "it dials",
+	}, {
+		"hostile: a signed endpoint is good for ever", contact,
+		"d.Env.Now.Sub(signed.At) >= contactLife || ", "",
+		machines("OnlyAnEndpointThatItsNode"), "former:1 is dialled",
+	}, {
+		"hostile: a relay pays for what it passes on", "internal/core/dispatch.go",
+		"cause.Wasted = wasted }", "_ = wasted }",
+		machines("RelaysAreNotPaused"), "has been paused",
+	}, {
+		"hostile: widening without end", fetch,
+		"widen.Covers(f.scope) && early", "widen.Covers(f.scope)",
+		machines("KeepTheSearchForAKey"), "the message took",
+	}}
+}

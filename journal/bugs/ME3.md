@@ -1,0 +1,13 @@
+# ME3. A relay keeps a source on an old census
+
+State: fixed.
+
+**How it showed.** A relay dropped parcels, and answered each search with an old key and its genuine census. Every offer went to nodes that had left.
+
+**Cause.** Any census of the known key counted as a fresh listing, so the search never widened.
+
+**Fix.** A census that is listed already is no news. A listing keeps its moves, so leaving those out and putting them back is none either.
+
+**Test.** `TestARelayCannotKeepASourceOnAnOldCensus`.
+
+**Cost.** While a destination gives no receipts and its census stands, each search for its members takes all eight attempts.
