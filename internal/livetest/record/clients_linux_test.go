@@ -25,7 +25,10 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-const roleVariable = "LANTERNET_RECORD_ROLE"
+const (
+	roleVariable = "LANTERNET_RECORD_ROLE"
+	viaVariable  = "LANTERNET_RECORD_VIA"
+)
 
 // What an event can be.
 const (
@@ -87,7 +90,7 @@ func playRole(role string, args []string) {
 	dir, run, ctx := args[0], must(strconv.Atoi(args[1])), context.Background()
 	c := must(client.Open(client.Config{
 		Network: must(node.ReadNetwork(os.Getenv("LANTERNET_NETWORK"))),
-		Secret:  must(node.ReadKey(filepath.Join(dir, "identity.key"))), Dir: filepath.Join(dir, "library"),
+		Secret:  must(node.ReadKey(filepath.Join(dir, "identity.key"))), Dir: filepath.Join(dir, "library"), Via: os.Getenv(viaVariable),
 	}))
 	emit := func(value any) { must(os.Stdout.Write(append(must(json.Marshal(value)), '\n'))) }
 	switch role {
@@ -127,6 +130,7 @@ func playRole(role string, args []string) {
 type recorder struct {
 	*fleet
 	recipients []string
+	via        string   // the forwarder of those that have "via" in their names
 	secrets    sync.Map // of *quorum.Secret by name
 	sending    context.Context
 	reading    context.Context
@@ -203,7 +207,13 @@ func (r *recorder) harass(ctx context.Context, actor string, command func(run in
 
 func (r *recorder) child(role, name string, run int) *exec.Cmd {
 	cmd := r.command(must(os.Executable()), r.identityDir(name), strconv.Itoa(run))
+	if strings.HasPrefix(name, "typescript") {
+		cmd = r.command("node", must(filepath.Abs("testdata/application.mjs")), r.identityDir(name), strconv.Itoa(run))
+	}
 	cmd.Env = append(cmd.Env, roleVariable+"="+role)
+	if strings.Contains(name, "via") {
+		cmd.Env = append(cmd.Env, viaVariable+"="+r.via)
+	}
 	for _, to := range r.recipients {
 		cmd.Args = append(cmd.Args, to+"="+r.id(to).String())
 	}
@@ -385,10 +395,17 @@ func (r *recorder) gatewaySender(name string) {
 // take notes a letter that a reader was given.
 func (r *recorder) take(reader string, line []byte) {
 	var got letter
-	err := json.Unmarshal(line, &got)
-	l, ok := parseLabel(string(got.Payload))
-	if err != nil || !ok || l.To != reader || r.secret(l.From) == nil || r.id(l.From) != got.From || !got.Encrypted || got.Proof != "section" {
+	if err := json.Unmarshal(line, &got); err != nil {
 		r.wrong(reader, "it was given %.300s", line)
+		return
+	}
+	r.takeLetter(reader, got)
+}
+
+func (r *recorder) takeLetter(reader string, got letter) {
+	l, ok := parseLabel(string(got.Payload))
+	if !ok || l.To != reader || r.secret(l.From) == nil || r.id(l.From) != got.From || !got.Encrypted || got.Proof != "section" {
+		r.wrong(reader, "it was given %.300s", must(json.Marshal(got)))
 		return
 	}
 	if got.Missed > 0 {
@@ -420,7 +437,11 @@ func (r *recorder) webhookReader(name string) {
 
 func (r *recorder) drain(name string) (code int) {
 	began := time.Now()
-	code, stdout, stderr := r.lanternet("recv", name, "--drain", "--json")
+	args := []string{"recv", name, "--drain", "--json"}
+	if strings.Contains(name, "via") {
+		args = append(args, "--via", r.via)
+	}
+	code, stdout, stderr := r.lanternet(args...)
 	for line := range strings.Lines(stdout) {
 		r.take(name, []byte(line))
 	}

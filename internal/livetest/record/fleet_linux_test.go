@@ -155,8 +155,11 @@ func (f *fleet) command(name string, args ...string) *exec.Cmd {
 
 // lanternet runs a command, for at most patience.
 func (f *fleet) lanternet(args ...string) (code int, stdout, stderr string) {
+	return finish(f.command(program, args...))
+}
+
+func finish(cmd *exec.Cmd) (code int, stdout, stderr string) {
 	var out, errs bytes.Buffer
-	cmd := f.command(program, args...)
 	cmd.Stdout, cmd.Stderr = &out, &errs
 	if err := cmd.Start(); err != nil {
 		return -1, "", err.Error()
@@ -181,6 +184,7 @@ func (f *fleet) start(peers ...*peer) {
 		log := must(os.OpenFile(filepath.Join(f.dir, fmt.Sprintf("node-%03d.log", p.ID)), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
 		cmd := f.command(program, "node", "--dir", p.dir, "--network", f.networkFile(),
 			"--listen", p.Endpoint, "--api", strings.TrimPrefix(p.API, "http://"), "--admin", "off")
+		cmd.Env = append(cmd.Env, clockVariable+"="+f.clock(p))
 		exited := make(chan struct{})
 		cmd.Stderr, p.cmd, p.exited = log, cmd, exited
 		p.mayExit.Store(false)

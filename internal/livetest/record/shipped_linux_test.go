@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -103,40 +104,51 @@ func TestShippedClientsKeepThePromisesThroughLeavesMergesAndSplits(t *testing.T)
 	})
 }
 
+// role is a client, with its name and the prefix of its address.
+type role struct {
+	name, under string
+	run         func(name string)
+}
+
+func shipped(r *recorder) (senders, readers []role) {
+	for _, side := range []string{"0", "1"} {
+		senders = append(senders, role{"library" + side, side, r.librarySender}, role{"command" + side, side, r.commandSender}, role{"steady" + side, side, r.steadySender})
+	}
+	return append(senders, role{"gateway", "1", r.gatewaySender}, role{"passers", "*", func(string) { r.passingSenders() }}), []role{
+		{"library-reader", "1", r.libraryReader}, {"command-reader", "0", r.commandReader}, {"webhook-reader", "0", r.webhookReader},
+		{"draining-reader", "1", r.drainingReader}, {"absent0", "0", r.absentReader}, {"absent1", "1", r.absentReader},
+	}
+}
+
 // record runs all the clients on 50 nodes in two sections, at about 15 messages a second, while a script has nodes fail.
-func record(t *testing.T, script func(*recorder)) {
+func record(t *testing.T, script func(*recorder)) { recordWith(t, shipped, script) }
+
+func recordWith(t *testing.T, cast func(*recorder) (senders, readers []role), script func(*recorder)) {
 	long(t)
 	r := &recorder{fleet: newFleet(t, 50, realParams())}
 	var stopSending, stopReading context.CancelFunc
 	r.sending, stopSending = context.WithCancel(t.Context())
 	r.reading, stopReading = context.WithCancel(t.Context())
-	readers := []struct {
-		name, under string
-		run         func(string)
-	}{
-		{"library-reader", "1", r.libraryReader}, {"command-reader", "0", r.commandReader}, {"webhook-reader", "0", r.webhookReader},
-		{"draining-reader", "1", r.drainingReader}, {"absent0", "0", r.absentReader}, {"absent1", "1", r.absentReader},
-	}
+	senders, readers := cast(r)
 	for _, reader := range readers {
 		r.recipients = append(r.recipients, r.name(reader.name, reader.under))
 	}
 	for _, reader := range readers {
 		r.readers.Go(func() { reader.run(reader.name) })
 	}
-	for _, side := range []string{"0", "1"} {
-		r.senders.Go(func() { r.librarySender(r.name("library"+side, side)) })
-		r.senders.Go(func() { r.commandSender(r.name("command"+side, side)) })
-		r.senders.Go(func() { r.steadySender(r.name("steady"+side, side)) })
+	for _, sender := range senders {
+		r.senders.Go(func() { sender.run(r.name(sender.name, sender.under)) })
 	}
-	r.senders.Go(func() { r.gatewaySender(r.name("gateway", "1")) })
-	r.senders.Go(r.passingSenders)
 	defer func() { // also if the script has failed
 		stopSending()
 		r.senders.Wait()
 		time.Sleep(20 * time.Second) // for the readers that follow their mailboxes, which get no second chance
 		stopReading()
 		r.readers.Wait()
-		for _, name := range []string{"draining-reader", "absent0", "absent1"} {
+		for _, name := range r.recipients {
+			if !strings.Contains(name, "draining") && !strings.Contains(name, "absent") {
+				continue
+			}
 			if code := r.drain(name); code != 0 {
 				r.wrong(name, "its last drain ended with %d", code)
 			}
@@ -229,11 +241,15 @@ func (r *recorder) judge() {
 	}
 	complaints, summary := judge(r.events)
 	r.Log(summary)
-	for _, complaint := range complaints[:min(len(complaints), 25)] {
-		r.Error(complaint)
+	alike, digits := map[string]int{}, regexp.MustCompile(`[0-9.]+`)
+	for _, complaint := range complaints {
+		kind := digits.ReplaceAllString(complaint[:min(len(complaint), 120)], "")
+		if alike[kind]++; alike[kind] == 1 {
+			r.Errorf("%.1500s", complaint)
+		}
 	}
-	if len(complaints) > 25 {
-		r.Errorf("and %d more complaints", len(complaints)-25)
+	if len(complaints) > len(alike) {
+		r.Errorf("and %d more complaints like those", len(complaints)-len(alike))
 	}
 }
 
