@@ -209,6 +209,7 @@ func (r *recorder) child(role, name string, run int) *exec.Cmd {
 	cmd := r.command(must(os.Executable()), r.identityDir(name), strconv.Itoa(run))
 	if strings.HasPrefix(name, "typescript") {
 		cmd = r.command("node", must(filepath.Abs("testdata/application.mjs")), r.identityDir(name), strconv.Itoa(run))
+		cmd.Env = append(cmd.Env, "LANTERNET_RECORD_TYPESCRIPT="+typeScript())
 	}
 	cmd.Env = append(cmd.Env, roleVariable+"="+role)
 	if strings.Contains(name, "via") {
@@ -277,7 +278,7 @@ func (r *recorder) commandSender(name string) {
 			args = append(args, "--receipt", receipt)
 		}
 		var stdout, stderr strings.Builder
-		cmd := r.command(program, args...)
+		cmd := r.command(r.program, args...)
 		cmd.Stdout, cmd.Stderr = &stdout, &stderr
 		r.log(event{Actor: name, What: posted, Message: l})
 		must(0, cmd.Start())
@@ -362,7 +363,7 @@ func (r *recorder) gatewaySender(name string) {
 	defer gateway.Wait()
 	defer stop()
 	gateway.Go(func() {
-		r.harass(ctx, name, func(int) *exec.Cmd { return r.command(program, "gateway", name, "--listen", listen) }, func([]byte) {})
+		r.harass(ctx, name, func(int) *exec.Cmd { return r.command(r.program, "gateway", name, "--listen", listen) }, func([]byte) {})
 	})
 	post := func(l label, wait int) (status int) {
 		var answer string
@@ -419,7 +420,7 @@ func (r *recorder) libraryReader(name string) {
 }
 
 func (r *recorder) commandReader(name string) {
-	r.harass(r.reading, name, func(int) *exec.Cmd { return r.command(program, "recv", name, "--json") }, func(line []byte) { r.take(name, line) })
+	r.harass(r.reading, name, func(int) *exec.Cmd { return r.command(r.program, "recv", name, "--json") }, func(line []byte) { r.take(name, line) })
 }
 
 func (r *recorder) webhookReader(name string) {
@@ -431,7 +432,7 @@ func (r *recorder) webhookReader(name string) {
 	defer hook.Close()
 	listen := freeAddress()
 	r.harass(r.reading, name, func(int) *exec.Cmd {
-		return r.command(program, "gateway", name, "--listen", listen, "--webhook", hook.URL)
+		return r.command(r.program, "gateway", name, "--listen", listen, "--webhook", hook.URL)
 	}, func([]byte) {})
 }
 

@@ -15,9 +15,9 @@ import (
 
 func TestThePromisesHoldThroughWrongClocks(t *testing.T) {
 	long(t)
-	defer func(production string) { program = production }(program)
-	program = buildWithOwnClock(t.TempDir())
-	recordWith(t, func(r *recorder) ([]role, []role) {
+	f := emptyFleet(t)
+	f.program = buildWithOwnClock(t.TempDir())
+	recordOn(f, func(r *recorder) ([]role, []role) {
 		senders, readers := shipped(r)
 		return append(senders, role{"untimely0", "0", r.untimelySender}, role{"untimely1", "1", r.untimelySender}), readers
 	}, func(r *recorder) {

@@ -42,7 +42,7 @@ const (
 	patience = 3 * time.Minute
 )
 
-var program string
+var production string
 
 func TestMain(m *testing.M) {
 	if role := os.Getenv(roleVariable); role != "" {
@@ -52,8 +52,8 @@ func TestMain(m *testing.M) {
 	flag.Parse()
 	bin := must(os.MkdirTemp("", "record"))
 	defer os.RemoveAll(bin)
-	program = filepath.Join(bin, "lanternet")
-	if output, err := exec.Command("go", "build", "-o", program, "../../../cmd/lanternet").CombinedOutput(); err != nil {
+	production = filepath.Join(bin, "lanternet")
+	if output, err := exec.Command("go", "build", "-o", production, "../../../cmd/lanternet").CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("%v\n%s", err, output))
 	}
 	m.Run()
@@ -69,6 +69,7 @@ func must[T any](value T, err error) T {
 // fleet is a network of processes, which a test may signal and whose disks it may replace.
 type fleet struct {
 	*testing.T
+	program   string
 	dir       string
 	network   *chain.Network
 	transport *http.Transport
@@ -95,10 +96,11 @@ func long(t *testing.T) {
 	if !*enabled {
 		t.Skip("it takes many minutes, or depends on chance: run `make record`")
 	}
+	t.Parallel()
 }
 
 func emptyFleet(t *testing.T) *fleet {
-	f := &fleet{T: t, dir: t.TempDir(), transport: api.NewTransport(), began: time.Now()}
+	f := &fleet{T: t, program: production, dir: t.TempDir(), transport: api.NewTransport(), began: time.Now()}
 	if *keep != "" {
 		f.dir = filepath.Join(*keep, strings.ReplaceAll(t.Name(), "/", "-"))
 		f.check(errors.Join(os.RemoveAll(f.dir), os.MkdirAll(f.dir, 0o700)))
@@ -108,8 +110,11 @@ func emptyFleet(t *testing.T) *fleet {
 }
 
 func newFleet(t *testing.T, nodes int, params chain.Params) *fleet {
-	f := emptyFleet(t)
-	made, err := localnet.Start(localnet.Config{Dir: filepath.Join(f.dir, "net"), Program: program, Nodes: nodes, Params: params})
+	return emptyFleet(t).found(nodes, params)
+}
+
+func (f *fleet) found(nodes int, params chain.Params) *fleet {
+	made, err := localnet.Start(localnet.Config{Dir: filepath.Join(f.dir, "net"), Program: f.program, Nodes: nodes, Params: params})
 	f.check(err)
 	_, err = made.Settle(f.within(patience), func(int, int) {})
 	made.Close()
@@ -155,7 +160,7 @@ func (f *fleet) command(name string, args ...string) *exec.Cmd {
 
 // lanternet runs a command, for at most patience.
 func (f *fleet) lanternet(args ...string) (code int, stdout, stderr string) {
-	return finish(f.command(program, args...))
+	return finish(f.command(f.program, args...))
 }
 
 func finish(cmd *exec.Cmd) (code int, stdout, stderr string) {
@@ -182,7 +187,7 @@ func (f *fleet) start(peers ...*peer) {
 	for _, p := range peers {
 		f.check(os.MkdirAll(p.dir, 0o700))
 		log := must(os.OpenFile(filepath.Join(f.dir, fmt.Sprintf("node-%03d.log", p.ID)), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
-		cmd := f.command(program, "node", "--dir", p.dir, "--network", f.networkFile(),
+		cmd := f.command(f.program, "node", "--dir", p.dir, "--network", f.networkFile(),
 			"--listen", p.Endpoint, "--api", strings.TrimPrefix(p.API, "http://"), "--admin", "off")
 		cmd.Env = append(cmd.Env, clockVariable+"="+f.clock(p))
 		exited := make(chan struct{})
@@ -438,7 +443,7 @@ func (f *fleet) deliver(c *client.Client, to *quorum.Secret, text string) {
 // post starts a gateway, has it deliver one message, and stops it.
 func (f *fleet) post(name, key string, to *quorum.Secret, text string) (status int, answer string) {
 	listen := freeAddress()
-	cmd := f.command(program, "gateway", name, "--listen", listen)
+	cmd := f.command(f.program, "gateway", name, "--listen", listen)
 	f.check(cmd.Start())
 	for end := time.Now().Add(patience); status == 0 && time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
 		status, answer = ask(http.MethodPost, fmt.Sprintf("http://%s/v1/messages?to=%v", listen, client.IdentityOf(to)), key, text)

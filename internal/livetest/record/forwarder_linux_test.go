@@ -2,6 +2,7 @@ package record
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
@@ -21,12 +22,14 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternet/lanternet/internal/api/convert"
 	"github.com/lanternet/lanternet/internal/api/pb"
+	"github.com/lanternet/lanternet/mail"
 )
 
 func TestClientsBehindAHostileForwarderKeepThePromises(t *testing.T) {
 	recordWith(t, func(r *recorder) ([]role, []role) {
-		r.buildTypeScript()
+		typeScript()
 		f := &forwarder{recorder: r, node: must(url.Parse(r.peers[0].API)), past: map[string][][]byte{}}
 		server := httptest.NewServer(f)
 		r.Cleanup(server.Close)
@@ -184,26 +187,26 @@ func (f *forwarder) retell(method string, frame *pb.NodeFrame) []*pb.NodeFrame {
 	}
 	lie, reason := f.lie()
 	refusal := &pb.NodeFrame{Call: frame.Call, End: true, Error: "no", Reason: reason}
-	var mail pb.ReadResponse
-	isMail := method == "Read" && frame.Response != nil && proto.Unmarshal(frame.Response, &mail) == nil
+	var page pb.ReadResponse
+	isMail := method == "Read" && frame.Response != nil && proto.Unmarshal(frame.Response, &page) == nil
 	switch {
 	case lie == "refuse", lie == "refuse proofs" && method != "Send":
 		frame = refusal
-	case lie == "refuse proofs" && frame.Response != nil: // A spoiled key makes the client ask for a proof.
-		frame.Response = spoil(frame.Response)
+	case lie == "refuse proofs" && frame.Response != nil:
+		frame.Response = underUnknownKey(frame.Response)
 	case lie == "refuse in the member's name" && method == "Send":
 		refused := &pb.SendResponse{Stage: &pb.SendResponse_Refused{Refused: &pb.Refusal{Reason: reason, Signature: make([]byte, 64)}}}
 		return []*pb.NodeFrame{{Call: frame.Call, Response: must(proto.Marshal(refused))}, refusal}
 	case lie == "end":
 		frame = &pb.NodeFrame{Call: frame.Call, End: true}
-	case lie == "withhold" && isMail && len(mail.Runs) > 0:
-		mail.Runs = mail.Runs[1:]
-		frame.Response = append([]byte{}, must(proto.Marshal(&mail))...)
-	case lie == "shuffle runs" && isMail && len(mail.Runs) > 0:
-		first, last := mail.Runs[0], mail.Runs[len(mail.Runs)-1]
+	case lie == "withhold" && isMail && len(page.Runs) > 0:
+		page.Runs = page.Runs[1:]
+		frame.Response = append([]byte{}, must(proto.Marshal(&page))...)
+	case lie == "shuffle runs" && isMail && len(page.Runs) > 0:
+		first, last := page.Runs[0], page.Runs[len(page.Runs)-1]
 		first.Attestation, last.Attestation = last.Attestation, first.Attestation
-		slices.Reverse(mail.Runs)
-		frame.Response = must(proto.Marshal(&mail))
+		slices.Reverse(page.Runs)
+		frame.Response = must(proto.Marshal(&page))
 	case lie == "replay" && frame.Response != nil:
 		frame.Response = f.past[method][rand.N(len(f.past[method]))]
 	case lie == "spoil answers" && frame.Response != nil:
@@ -212,6 +215,18 @@ func (f *forwarder) retell(method string, frame *pb.NodeFrame) []*pb.NodeFrame {
 		return []*pb.NodeFrame{frame, frame}
 	}
 	return []*pb.NodeFrame{frame}
+}
+
+// underUnknownKey alters the attestation in a response to Send, so that the client asks for a proof.
+func underUnknownKey(response []byte) []byte {
+	var answer pb.SendResponse
+	must(0, proto.Unmarshal(response, &answer))
+	if attested := cmp.Or(answer.GetDelivered(), answer.GetAccepted()); attested != nil {
+		a := convert.Decode[mail.Attestation](new(convert.Decoder), attested.Attestation)
+		a.Key.Generation, a.Key.ID[0] = a.Key.Generation+1, a.Key.ID[0]+1
+		attested.Attestation, attested.Proof = convert.EncodeOptional(&a), nil
+	}
+	return must(proto.Marshal(&answer))
 }
 
 func spoil(b []byte) []byte {

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -33,7 +33,7 @@ func TestClientsWithOldFullOrNoDisksKeepThePromises(t *testing.T) {
 
 func TestTheTypeScriptClientKeepsThePromises(t *testing.T) {
 	recordWith(t, func(r *recorder) ([]role, []role) {
-		r.buildTypeScript()
+		typeScript()
 		return []role{
 				{"typescript0", "0", r.librarySender}, {"typescript1", "1", r.librarySender}, {"library0", "0", r.librarySender}, {"steady1", "1", r.steadySender},
 			}, []role{
@@ -95,7 +95,7 @@ func (r *recorder) believe(l label, cmd *exec.Cmd) (code int) {
 }
 
 func (r *recorder) send(l label, flags ...string) *exec.Cmd {
-	return r.command(program, append([]string{"send", l.To, l.payload(), "--as", l.From, "--timeout", "5s"}, flags...)...)
+	return r.command(r.program, append([]string{"send", l.To, l.payload(), "--as", l.From, "--timeout", "5s"}, flags...)...)
 }
 
 // resume waits until all that an identity has saved is delivered.
@@ -231,12 +231,12 @@ func (r *recorder) demandAccepted(name string, healed time.Time) {
 	}
 }
 
-// buildTypeScript has child run the TypeScript client for those whose names say so.
-func (r *recorder) buildTypeScript() {
+// typeScript builds that client, for those whose names ask for it, and returns its directory.
+var typeScript = sync.OnceValue(func() string {
 	cmd := exec.Command("npm", "run", "build")
 	cmd.Dir = must(filepath.Abs("../../../clients/typescript"))
 	if output, err := cmd.CombinedOutput(); err != nil {
-		r.Fatalf("%v: %s", err, output)
+		panic(fmt.Sprintf("%v\n%s", err, output))
 	}
-	must(0, os.Setenv("LANTERNET_RECORD_TYPESCRIPT", filepath.Join(cmd.Dir, "dist", "src")))
-}
+	return filepath.Join(cmd.Dir, "dist", "src")
+})

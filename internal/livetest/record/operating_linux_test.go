@@ -108,7 +108,7 @@ func TestUpKeepsItsMailHoweverItIsStopped(t *testing.T) {
 	var want []string
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGKILL, syscall.SIGINT} {
 		var stderr strings.Builder
-		up := f.command(program, "up", "--nodes", "50", "--dir", filepath.Join(f.dir, "net"), "--json")
+		up := f.command(f.program, "up", "--nodes", "50", "--dir", filepath.Join(f.dir, "net"), "--json")
 		up.Stderr = &stderr
 		lines := bufio.NewReader(must(up.StdoutPipe()))
 		f.check(up.Start())

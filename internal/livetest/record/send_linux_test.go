@@ -13,7 +13,7 @@ func TestSendSaysSavedOnlyOfWhatItSaved(t *testing.T) {
 	f.succeed("send", "bob", "first")
 	// The limit stands for a full disk: the state file opens, but cannot grow.
 	state := must(filepath.Glob(filepath.Join(f.identityDir("me"), "send-*", "client.db")))[0]
-	cmd := f.command("sh", "-c", `exec prlimit --fsize=$(stat -c %s "$0") "$@"`, state, program, "send", "bob", large)
+	cmd := f.command("sh", "-c", `exec prlimit --fsize=$(stat -c %s "$0") "$@"`, state, f.program, "send", "bob", large)
 	output, _ := cmd.CombinedOutput()
 	code := cmd.ProcessState.ExitCode()
 	f.say("send ended with %d: %s", code, output)

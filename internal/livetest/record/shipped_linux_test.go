@@ -125,10 +125,14 @@ func record(t *testing.T, script func(*recorder)) { recordWith(t, shipped, scrip
 
 func recordWith(t *testing.T, cast func(*recorder) (senders, readers []role), script func(*recorder)) {
 	long(t)
-	r := &recorder{fleet: newFleet(t, 50, realParams())}
+	recordOn(emptyFleet(t), cast, script)
+}
+
+func recordOn(f *fleet, cast func(*recorder) (senders, readers []role), script func(*recorder)) {
+	r := &recorder{fleet: f.found(50, realParams())}
 	var stopSending, stopReading context.CancelFunc
-	r.sending, stopSending = context.WithCancel(t.Context())
-	r.reading, stopReading = context.WithCancel(t.Context())
+	r.sending, stopSending = context.WithCancel(f.Context())
+	r.reading, stopReading = context.WithCancel(f.Context())
 	senders, readers := cast(r)
 	for _, reader := range readers {
 		r.recipients = append(r.recipients, r.name(reader.name, reader.under))
