@@ -107,3 +107,55 @@ func TestMergeListsTheAskersNodesThatStayInTheLinkThatAbsorbsThem(t *testing.T) 
 		}
 	}
 }
+
+// The second section merges into the first. As it yields, one of its nodes also knocks at the first as a newcomer, and goes on knocking.
+func TestAnHeirThatAlsoKnocksStopsNoMerge(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		size int
+		heir bool
+	}{"control, a stranger knocks": {seats, false}, "an heir knocks": {seats, true}, "one heir of 25 knocks": {realSeats, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, 1)
+			if c.size == realSeats {
+				w = newRealNetwork(t, 1, 1)
+			}
+			absorber, asker, knocker := w.nodes[:c.size], w.nodes[c.size:], secret("stranger")
+			if c.heir {
+				knocker = asker[0].secret
+			}
+			key, yielded := w.status(absorber[0]).Ref, false
+			knock := func() {
+				join := &peer.Join{Contact: chain.Contact{Key: knocker.Public(), Endpoint: "knocker:1"}, Address: key.Prefix.Last()}
+				join.Signature = w.Sign(knocker, join.Digest(w.Network))
+				for _, n := range absorber {
+					w.send(knocker.Public(), n.Key, join)
+				}
+			}
+			w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
+				if linked, ok := m.(*peer.Linked); ok && linked.Kind == chain.Yield && !yielded {
+					yielded = true
+					knock()
+				}
+				return true
+			}
+			for _, n := range asker[w.Params.MinSeats-1:] {
+				w.turn(n, core.Leave{})
+			}
+			for range 120 {
+				if w.run(5 * time.Second); yielded && w.status(absorber[0]).Ref.Prefix.Len() > 0 {
+					knock()
+				}
+			}
+			if !yielded {
+				t.Fatal("the section has not yielded, so the test would prove nothing")
+			}
+			id := w.post(absorber[1])
+			w.run(5 * time.Second)
+			if one, other := w.status(absorber[1]), w.status(asker[1]); one.Ref.Prefix.Len() > 0 || w.outcome(id) != nil {
+				t.Errorf("after ten minutes the absorber is %s at %v, the asker is %s at %v, and a sender gets: %v", one.Stage, one.Ref, other.Stage, other.Ref, w.outcome(id))
+			}
+		})
+	}
+}

@@ -12,6 +12,7 @@ import (
 // reports are those that a sealed member has heard.
 type reports struct {
 	bySeat [quorum.MaxSeats]*heardReport
+	heard  quorum.Seats // who has sent one, whether or not it was taken
 	// Once it holds a quorum's, it may go on copying the others until grace has run. Then it is settled, and takes no more.
 	grace   env.Timer
 	settled bool

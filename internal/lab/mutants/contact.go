@@ -99,7 +99,7 @@ func firstContact() []mutant {
 		simulated("TestAMisledAnchorIsHealed"), "the anchor still holds",
 	}, {
 		"base: a table that keeps an expired rival", "internal/table/walk.go",
-		"if t.replaces(key, entries, rivals) {", "if len(rivals) < 0 {",
+		"if t.replaces(key, entries, rivals) ||", "if len(rivals) < 0 ||",
 		simulated("TestFalseKeysAreReplaced"), "[1-9][0-9]* streams have no receipt",
 	}, {
 		"base: a client that repeats its section's walk", "internal/trust/client.go",

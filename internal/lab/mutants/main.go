@@ -53,6 +53,7 @@ func all() []mutant {
 		moves(),
 		pathAttacks(),
 		precopyMutants(),
+		seatingMutants(),
 		sendingMutants(),
 		strangerMutants(),
 		succession(),

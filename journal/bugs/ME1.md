@@ -1,0 +1,13 @@
+# ME1. One node that also knocks as a newcomer stops both sections of a merge
+
+State: fixed.
+
+**How it showed.** As its section yielded, one node also knocked at the absorber as a newcomer. Ten minutes later both sections were sealed.
+
+**Cause.** Every honest leader listed it among both the heirs and the newcomers, and every member refused that after it had sealed.
+
+**Fix.** A leader admits no newcomers in an absorption.
+
+**Test.** `TestAnHeirThatAlsoKnocksStopsNoMerge`, in `internal/core`.
+
+**Cost.** Newcomers wait for the next link.
