@@ -56,6 +56,19 @@ func Open(e *env.Env, a *atlas.Atlas, seeds []chain.Contact) *Directory {
 	return d
 }
 
+// Drop deletes the moves from a store. Heartbeats bring them back.
+func Drop(store kv.Store) {
+	var keys [][]byte
+	first := kv.Key(kv.Moves)
+	store.Scan(first, kv.Beyond(first), func(key, _ []byte) bool {
+		keys = append(keys, bytes.Clone(key))
+		return true
+	})
+	for _, key := range keys {
+		store.Delete(key)
+	}
+}
+
 func (d *Directory) search(node quorum.PublicKey) (int, bool) {
 	return slices.BinarySearchFunc(d.entries, node, func(e entry, node quorum.PublicKey) int { return bytes.Compare(e.Listed.Key[:], node[:]) })
 }

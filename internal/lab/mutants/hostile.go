@@ -19,5 +19,9 @@ func hostileMutants() []mutant {
 		"hostile: widening without end", fetch,
 		"widen.Covers(f.scope) && early", "widen.Covers(f.scope)",
 		machines("KeepTheSearchForAKey"), "the message took",
+	}, {
+		"hostile: keeping the writes of a turn that panicked", "internal/node/shield.go",
+		"s.disk.Abandon()", "",
+		inPackage("node", "TestAFrameThatCausesAPanic"), "want",
 	}}
 }
