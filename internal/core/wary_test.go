@@ -25,6 +25,7 @@ func TestAWarySectionDropsOnlyWhatItCanAskForAgain(t *testing.T) {
 		}
 		w.turn(n)
 	}
+	w.run(5 * time.Second)
 	id := w.call(w.nodes[seats], call.Send{Messages: w.between(application("recipient", 3), application("sender", 0), 0).write(1, 1)})
 	if w.run(30 * time.Second); w.outcome(id) != nil {
 		t.Error(w.outcome(id))
