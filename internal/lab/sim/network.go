@@ -11,6 +11,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/lab/cost"
+	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -77,6 +78,8 @@ type conn struct {
 	// Of what comes in: the bytes that were read for one turn, and the frames that must wait for a later one.
 	turn, share int
 	stall       *stall
+	pausedUntil time.Duration
+	host        quota.Host // the peer's: each node has an address of its own
 }
 
 // cut stops what one group of nodes sends to all the others, or hears from them.

@@ -1,13 +1,15 @@
 package sim
 
 import (
+	"net/netip"
 	"slices"
 
 	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/quota"
 )
 
 // This file bounds what waits between two nodes, as the transport and the driver do. A receiver
-// stops reading from a peer that has had its share of the next turn. What it leaves unread counts
+// stops reading from a peer that has had its share of the next turn, or that its machine has paused. What it leaves unread counts
 // against the sender's queue, which drops frames once it is full. The sockets' own buffers are left out.
 
 // intake is how much of its next turn a process has given to its peers.
@@ -49,6 +51,9 @@ func (n *Node) receive(from *Node, p *process, out, in *conn, data []byte) {
 
 // reads reports whether the next turn has room for another frame from a connection.
 func (n *Node) reads(in *conn) bool {
+	if in.pausedUntil > n.host.now {
+		return false
+	}
 	if in.turn != n.intake.turn {
 		in.turn, in.share = n.intake.turn, 0
 	}
@@ -58,13 +63,34 @@ func (n *Node) reads(in *conn) bool {
 func (n *Node) read(from *Node, in *conn, data []byte) {
 	in.share += len(data) + core.FrameCost
 	n.intake.bytes += len(data) + core.FrameCost
-	n.input(core.Frame{From: from.Contact.Key, Data: data})
+	if in.host.Local() {
+		in.host = quota.HostOf(netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(from.index >> 16), byte(from.index >> 8), byte(from.index)}), 1).String())
+	}
+	n.input(core.Frame{From: from.Contact.Key, Host: in.host, Data: data})
+}
+
+// stopReading takes nothing from a peer for a while. The turn after that takes up what has waited.
+func (n *Node) stopReading(pause core.Pause) {
+	p, in := n.process, n.conns[pause.Peer]
+	if in == nil {
+		return
+	}
+	until := n.host.now + pause.For
+	in.pausedUntil = until
+	n.host.at(until, func() {
+		if n.process == p && in.pausedUntil == until && in.stall != nil {
+			n.turnBy(n.host.now)
+		}
+	})
 }
 
 // readStalled starts the intake of the next turn, with what the last had no room for.
 func (n *Node) readStalled() {
 	n.intake.turn, n.intake.bytes = n.intake.turn+1, 0
 	n.stalled = slices.DeleteFunc(n.stalled, func(s *stall) bool {
+		if s.in.pausedUntil > n.host.now {
+			return false
+		}
 		size := 0
 		for s.reads++; len(s.frames) > 0 && n.reads(s.in); s.frames = s.frames[1:] {
 			n.read(s.sender, s.in, s.frames[0])

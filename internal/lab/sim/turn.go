@@ -205,6 +205,9 @@ func (n *Node) carryOut(effects *core.Effects) {
 	for _, reply := range effects.Replies {
 		n.reply(reply)
 	}
+	for _, pause := range effects.Pauses {
+		n.stopReading(pause)
+	}
 	for _, contact := range effects.Probes {
 		n.probe(contact)
 	}
