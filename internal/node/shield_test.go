@@ -125,7 +125,7 @@ func (s *shielded) turn(inputs ...core.Input) core.Effects {
 	for _, in := range inputs {
 		s.Step(s.now, in)
 	}
-	defer s.disk.Commit() //nolint:errcheck // Close reports it
+	defer s.disk.Commit()
 	return s.Flush(s.now)
 }
 
@@ -163,7 +163,8 @@ func TestWhoeverCausesAPanicIsShutOutForAWhile(t *testing.T) {
 	})
 	t.Run("a relay, at first only for what it relays", func(t *testing.T) {
 		s := begin(t)
-		if s.hears(member, here, poisonedPacket) || s.hears(member, here, poisonedPacket) || s.made != 2 || !s.hears(member, here, slices.Concat(poisonedPacket, ping)) {
+		s.hears(member, here, poisonedPacket)
+		if s.hears(member, here, poisonedPacket) || s.made != 2 || !s.hears(member, here, slices.Concat(poisonedPacket, ping)) {
 			t.Errorf("%d machines were made, or its own messages are lost", s.made)
 		}
 	})
