@@ -8,6 +8,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 func (w *world) dossier(c *client.Client, d *client.Dossier) []byte {
@@ -38,10 +39,19 @@ func TestADossierNeedsOnlyTheNetworkFile(t *testing.T) {
 					d.Pages[i].Checkpoint = nil
 				}
 			},
+			"that starts at a key of a rival branch": func(d *client.Dossier) {
+				d.Receipt.Attestation, d.Key = w.attest(fake, seats, d.Receipt.Attestation.Claim), fake.Key
+			},
+			"that starts at a key of a rival branch, beside the whole real chain": func(d *client.Dossier) {
+				d.Receipt.Attestation, d.Key, d.Pages = w.attest(fake, seats, d.Receipt.Attestation.Claim), fake.Key, nil
+				other := w.chain.At("00").Ref
+				proof, _ := w.prover.Prove(other, chain.Known{})
+				d.Pages = []chain.Proof{{Links: proof.Links, Checkpoint: w.chain.Checkpoint(other)}}
+			},
 			"signed by too few": func(d *client.Dossier) { d.Receipt.Attestation = w.attest(signer, 4, d.Receipt.Attestation.Claim) },
 			"signed on a rival branch": func(d *client.Dossier) {
 				d.Receipt.Attestation = w.attest(fake, seats, d.Receipt.Attestation.Claim)
-				d.Pages = []chain.Proof{{Links: rival.Links, Checkpoint: w.chain.Checkpoint(signer.Ref)}}
+				d.Key, d.Pages = nil, []chain.Proof{{Links: rival.Links, Checkpoint: w.chain.Checkpoint(signer.Ref)}}
 			},
 		} {
 			d, err := client.ParseDossier(file)
@@ -60,5 +70,34 @@ func TestADossierNeedsOnlyTheNetworkFile(t *testing.T) {
 		if finding, err := d.Verify(w.chain.Network); err != nil || len(finding.Culprits) != signer.Roster.Quorum() {
 			w.Errorf("a fork has %d culprits: %v", len(finding.Culprits), err)
 		}
+	})
+}
+
+// A member serves only so many links of another section, so a file must not need them all.
+func TestAReceiptFileDoesNotGrowWithTheNetworksAge(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.grow(func(b *chaintest.Builder) {
+			for range 3 * chain.PageLinks {
+				b.Renew(b.At("11"))
+			}
+		})
+		c := w.open(client.Config{Secret: alice()})
+		delivery := w.delivered(w.send(c, "hello"), time.Minute)
+		for since := range 3 {
+			d, _ := client.ParseDossier(w.dossier(c, &client.Dossier{Receipt: &delivery.Receipt}))
+			if _, err := d.Verify(w.chain.Network); err != nil || len(d.Pages) != 1 || len(d.Pages[0].Links) != since {
+				w.Errorf("%d links after its key the file has %d pages, of which the first has %d links: %v", since, len(d.Pages), len(d.Pages[0].Links), err)
+			}
+			w.grow(func(b *chaintest.Builder) { b.Renew(b.At("11")) })
+		}
+		w.grow(func(b *chaintest.Builder) {
+			b.Split(b.Merge(b.Accept(b.At("10")), b.Ask(b.At("11"))))
+		})
+		var failure error
+		if d, _ := client.ParseDossier(w.dossier(c, &client.Dossier{Receipt: &delivery.Receipt})); len(d.Pages) > 1 || len(d.Pages[0].Links) > 8 {
+			failure = errors.New("after a merge the file has links from before its key")
+		}
+		knownbug.Expect(w, "AW3", "links from before its key", failure)
+		w.dossier(w.open(client.Config{Secret: secretIn("01")}), &client.Dossier{Receipt: &delivery.Receipt}) // which does not know the key
 	})
 }

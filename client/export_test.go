@@ -1,6 +1,20 @@
 package client
 
-import "github.com/lanternet/lanternet/internal/api/remote"
+import (
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/api/remote"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
 
 // TransportOver returns a transport whose calls go to a carrier.
 func TransportOver(carrier remote.Carrier) *Transport { return &Transport{carrier: carrier} }
+
+// SealWithSeed encrypts as any sender can who has read docs/api.md.
+func SealWithSeed(n *chain.Network, seed quorum.Hash, to Identity, stream mail.Stream, after mail.Position, plaintext []byte) []byte {
+	sealed, err := sealWith(seed, to, sealInfo(n, stream, after), plaintext)
+	if err != nil {
+		panic(err)
+	}
+	return sealed
+}

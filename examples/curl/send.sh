@@ -44,4 +44,4 @@ while [[ $answer ]]; do
 	length=$((2 * 16#${answer:2:8}))
 	unhex "${answer:10:length}"
 	answer=${answer:10+length}
-done | jq -c 'if .error then error(.error.message) else select(. != {}) | map_values({number, key, signers}) end'
+done | jq -c 'if .error then error(.error.message) else select(. != {} and .refused == null) | map_values({number, key, signers}) end'

@@ -11,6 +11,9 @@ import (
 // errMute is the fault of a node that does not do its part in time.
 var errMute = errors.New("the node did not answer in time")
 
+// ErrMute is for a driver to say so of an Attempt.
+var ErrMute = errMute
+
 // How long a member is passed over after a first fault, by what it costs to try it again.
 const (
 	benchFailed = 5 * time.Second

@@ -308,8 +308,11 @@ func (s *section) served(m *member, took time.Duration) {
 }
 
 // retry makes an attempt with one member after another until one succeeds. It tells each outcome.
+// All have a turn before any has another, or a few near ones that fail slowly could take turns for ever.
 func (s *section) retry(sc *scope, attempt func(*member, func(error)), tell func(error)) {
 	var try func()
+	var tried []*member
+	hadTurn := func(m *member) bool { return slices.Contains(tried, m) }
 	failures := 0
 	settle := func(err error) {
 		if err != nil {
@@ -319,10 +322,14 @@ func (s *section) retry(sc *scope, attempt func(*member, func(error)), tell func
 		tell(err)
 	}
 	try = func() {
-		s.pick(sc, nil, func(m *member, err error) {
+		s.pick(sc, hadTurn, func(m *member, err error) {
 			if err != nil {
+				tried = nil
 				settle(err)
 				return
+			}
+			if tried = append(tried, m); s.best(hadTurn) == nil {
+				tried = nil
 			}
 			attempt(m, func(err error) {
 				if err != nil {

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/api/pb"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -106,11 +104,9 @@ func forwarderCannotEndADrainEarly(l *live) {
 	l.contains(out, "old")
 	l.lanternet(0, "", "send", "bob", "new", "--as", "carol")
 	hostile.Store(true)
-	var failure error
 	if code, out := l.attempt("", nil, "recv", "bob", "--drain", "--bare", "--via", via, "--timeout", "10s"); code == 0 && !strings.Contains(out, "new") {
-		failure = fmt.Errorf("the drain ended as complete, with %q, but the mailbox holds %q", out, l.drain(bob))
+		l.Errorf("the drain ended as complete, with %q, but the mailbox holds %q", out, l.drain(bob))
 	}
-	knownbug.Expect(l, "CL7", "the drain ended as complete", failure)
 }
 
 // overPath returns a client whose connections all cross one hostile router. It uses no forwarder.
@@ -133,10 +129,9 @@ func pathCannotEndADrainEarly(l *live) {
 	ctx, cancel := context.WithTimeout(l.ctx, 10*time.Second)
 	defer cancel()
 	for range l.overPath(bob, eachRun(func(run *pb.Run) { run.Messages = nil })).Drain(ctx) {
-		knownbug.Expect(l, "CL8", "", nil)
 		return // with the letter, or with an error
 	}
-	knownbug.Expect(l, "CL8", "complete and empty", fmt.Errorf("the drain ended as complete and empty, but the mailbox holds %q", l.drain(bob)))
+	l.Errorf("the drain ended as complete and empty, but the mailbox holds %q", l.drain(bob))
 }
 
 // The router turns each acceptance and receipt into a refusal, for three seconds.
@@ -152,7 +147,6 @@ func pathCannotHaveAMessageGivenUp(l *live) {
 	l.check(err)
 	if _, err = sending.Delivered(l.ctx); err != nil {
 		time.Sleep(time.Second)
-		err = fmt.Errorf("the message was given up (%w), but the mailbox holds %q", err, l.drain(bob))
+		l.Errorf("the message was given up (%v), but the mailbox holds %q", err, l.drain(bob))
 	}
-	knownbug.Expect(l, "CL8", "given up", err)
 }

@@ -162,7 +162,8 @@ func TestTheAnchorsAreReplacedUnderLoad(t *testing.T) {
 	l.word("send", "bob", "old file", "--as", "dave", "--node", door, "--receipt", "after.json")
 	l.word("verify", "after.json", "--network", founding)
 	l.word("verify", "after.json", "--network", revised)
-	l.word("verify", "before.json", "--network", revised)
+	l.word("verify", "before.json", "--network", founding)
+	l.lanternet(9, "", "verify", "before.json", "--network", revised) // the retired anchors could have backdated it
 	seed := l.awaitStatus(door, "answered", func(call.Status) bool { return true }).Node
 	l.volunteer("four", localnet.Loopback(), "--network", founding, "--seed", fmt.Sprint(seed.Key, "@", seed.Endpoint))
 

@@ -6,7 +6,7 @@ import { after, before, describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { base64 } from "@scure/base";
 import { directoryStore } from "../src/directory.js";
-import { Client, decode, encode, Identity, type Mail, memoryStore, type Network, type Options, parseNetwork, type Store } from "../src/index.js";
+import { Client, decode, encode, Identity, type Mail, memoryStore, type Network, type Options, parseNetwork, Proof, Ref, type Store } from "../src/index.js";
 import { Attestation } from "../src/mail.js";
 import { startNetwork } from "./network.js";
 
@@ -184,5 +184,49 @@ describe("with faults at the client", { timeout: 600_000 }, () => {
     await sender.send(bob, "1");
     full = true;
     assert.match(await outcome(sender.send(bob, "2"), 20), /resolved|rejected/);
+  });
+
+  test("one member cannot hold up a send with pages of proof", async (t) => {
+    const sender = await open(t, new Identity());
+    let [hostile, pages] = ["", 0];
+    intercept(t, async (url, honest, signal) => {
+      if (url.host !== (hostile ||= url.host)) return honest();
+      if (!url.pathname.endsWith("Prove")) throw new Error("no");
+      await sleep(4_000, undefined, { signal });
+      const proof = { links: [], trail: [], checkpoint: undefined, widen: pages++ % 2 ? "0" : "1", bases: [] };
+      return Response.json({ key: base64.encode(encode(Ref, { prefix: "", generation: 999n, id: "11".repeat(32) })), proof: base64.encode(encode(Proof, proof)) });
+    });
+    assert.equal(await outcome(sender.send(new Identity().toString(), "hello"), 45), "resolved", `after ${pages} pages`);
+  });
+
+  test("one member cannot withhold a receipt file", async (t) => {
+    const sender = await open(t, new Identity());
+    const delivery = await sender.send(new Identity().toString(), "hello");
+    const link = { statement: { parent: "11".repeat(32), kind: "renew", birth: 1, roots: ["11".repeat(32)], diffs: [] }, certificate: { signers: [0], joint: false, signatures: ["11".repeat(64)] } };
+    // A link with an unknown parent proves nothing, and is not invalid.
+    const proof = encode(Proof, { links: [link], trail: [], checkpoint: undefined, widen: undefined, bases: [] } as unknown as Proof);
+    let hostile = "";
+    intercept(t, async (url, honest, signal) => {
+      if (!url.pathname.endsWith("Prove") || url.host !== (hostile ||= url.host)) return honest();
+      return sleep(2_000, Response.json({ key: base64.encode(encode(Ref, delivery.receipt.attestation.key)), proof: base64.encode(proof) }), { signal });
+    });
+    assert.equal(await outcome(sender.receiptFile(delivery), 90), "resolved");
+  });
+
+  test("one member cannot hold a reader with mail that it has acknowledged", async (t) => {
+    const bob = new Identity();
+    const [sender, reader] = [await open(t, new Identity()), await open(t, bob)];
+    let [old, hostile] = [undefined as object | undefined, undefined as string | undefined];
+    intercept(t, async (url, honest, signal) => {
+      if (hostile === undefined && url.pathname.endsWith("Read")) return alter(await honest(), (value) => ((old ??= value.runs?.[0]), value));
+      if (hostile === undefined || url.host !== (hostile ||= url.host)) return honest();
+      if (url.pathname.endsWith("Read")) return new Response(new Uint8Array(frame({ runs: Array(2_000).fill(old) })));
+      return url.pathname.endsWith("Acknowledge") ? sleep(4_000, Response.json({}), { signal }) : honest();
+    });
+    await sender.send(bob.toString(), "old");
+    await (await drain(reader))[0]!.acknowledge();
+    await sender.send(bob.toString(), "new");
+    hostile = "";
+    assert.equal(await outcome(reader.receive().next(), 70), "resolved");
   });
 });

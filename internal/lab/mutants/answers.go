@@ -20,6 +20,16 @@ func answerMutants() []mutant {
 			client("AsAnotherStreams"), "complete and empty",
 		},
 		{
+			"answers: any checkpoint confirms the key at which a dossier starts",
+			"client/dossier.go", " && descends(v, end, ref)", " && (true || descends(v, end, ref))",
+			client("ADossierNeedsOnly"), "beside the whole real chain",
+		},
+		{
+			"answers: a receipt outlasts its anchors",
+			"client/dossier.go", "finding.Expiry = until", "_ = until",
+			suite{pkg: "./cmd/lanternet", tests: "RetiredAnchors"}, "a forged receipt passes",
+		},
+		{
 			"answers: a rule is taken for mail",
 			"internal/clientcore/inbox.go", "if stream.IsRule() {", "if false {",
 			client("PassARuleOff"), "was given the rule",
