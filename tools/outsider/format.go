@@ -817,6 +817,9 @@ func (p *proc) commandLine() []string {
 // store is the part of a node's directory that an old or an empty disk changes. Its keys stay.
 func (p *proc) store() string { return filepath.Join(p.dir, "store") }
 
+// panicLine is in the log of a node that has outlived a panic.
+const panicLine = "the protocol met a bug"
+
 const readyURL = "http://127.0.0.1:7422/readyz"
 
 func check(err error) {

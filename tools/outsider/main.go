@@ -192,6 +192,12 @@ func run() {
 	note(Event{Kind: "phase", Name: "ending"})
 	finish()
 	each(running(), (*proc).kill)
+	for _, p := range procs {
+		log, _ := readFile(fmt.Sprint("logs/", p.i))
+		if _, rest, found := strings.Cut(string(log), panicLine); found {
+			probe("a node does not panic", false, fmt.Sprintf("node %d:%.1500s", p.i, rest))
+		}
+	}
 	note(Event{Kind: "end", Name: map[bool]string{true: "salvage"}[midHandover() || *later > 0 || *renewal < time.Minute || *lifetime < 6*time.Minute]})
 }
 

@@ -105,7 +105,14 @@ func emptyFleet(t *testing.T) *fleet {
 		f.dir = filepath.Join(*keep, strings.ReplaceAll(t.Name(), "/", "-"))
 		f.check(errors.Join(os.RemoveAll(f.dir), os.MkdirAll(f.dir, 0o700)))
 	}
-	t.Cleanup(func() { f.kill(f.peers...) })
+	t.Cleanup(func() {
+		f.kill(f.peers...)
+		for _, name := range must(filepath.Glob(filepath.Join(f.dir, "node-*.log"))) {
+			if _, rest, found := strings.Cut(string(must(os.ReadFile(name))), "the protocol met a bug"); found {
+				t.Errorf("%s shows a panic:%.3000s", filepath.Base(name), rest)
+			}
+		}
+	})
 	return f
 }
 
