@@ -1,6 +1,8 @@
 package core_test
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -8,11 +10,122 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/lab/attack"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
+	"github.com/lanternet/lanternet/internal/membership"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
+
+// reviveAll does what `lanternet checkpoint` does for every section that shows a renewal.
+func (w *network) reviveAll() {
+	anchor := w.genesis.Anchor(w.nodes[0].Key)
+	for _, n := range w.nodes {
+		if renewal := w.status(n).Renewal; renewal != nil {
+			signed := w.certify([]*quorum.Secret{anchor}, chain.CheckpointDigest(w.Network, *renewal))
+			for _, to := range w.nodes {
+				w.call(to, call.Revive{Checkpoint: chain.Checkpoint{For: *renewal, Under: w.LatestID(), Certificate: signed}})
+			}
+		}
+	}
+	w.run(time.Minute)
+}
+
+// A message is accepted, and the network then stops for three weeks before it is delivered. The attacker has one seat in
+// the sender's section, and the secrets of the key that the recipient's section had then, which expired three weeks ago.
+func TestARevivedSectionTakesNoReceiptUnderAKeyThatExpiredWeeksAgo(t *testing.T) {
+	t.Parallel()
+	for name, forges := range map[string]bool{"nobody forges": false, "one member forges": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, 2)
+			home, far := w.nodes[:seats], w.nodes[3*seats:]
+			hostile, slow := home[seats-1], home[seats-2]
+			for _, n := range far {
+				n.machine = nil
+			}
+			s := w.writer(0)
+			id := w.call(home[0], call.Send{Messages: s.write(1, 1)})
+			if w.run(2 * time.Second); !has[call.Accepted](w, id) {
+				t.Fatalf("not accepted: %v", w.events[id])
+			}
+			for _, n := range w.nodes {
+				n.machine = nil
+			}
+			w.run(3 * 7 * 24 * time.Hour)
+
+			if forges { // it runs the ordinary code on a ledger that it has doctored
+				forged := w.attest(mail.Inbox, &s)
+				_, _ = stream.Open(w.Network, hostile.store).Apply(&stream.Update{Stream: s.stream, Evidence: stream.Evidence{Attestation: forged}}, s.at)
+			}
+			// Its report need only come before one honest member's.
+			w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool { return from != slow || !is[*peer.Report](m) }
+			for _, n := range w.nodes {
+				w.start(n)
+			}
+			w.run(2 * time.Minute)
+			w.pass = nil
+			w.reviveAll()
+			w.run(5 * time.Minute)
+			if stage := w.status(home[0]).Stage; stage != call.Member {
+				t.Fatalf("the section is not revived: %v", stage)
+			}
+
+			holders, recorded := 0, 0
+			for _, n := range home {
+				if stream.Open(w.Network, n.store).Get(mail.Outbox, s.stream).Held() > 0 {
+					holders++
+				}
+			}
+			for _, n := range far {
+				if stream.Open(w.Network, n.store).Get(mail.Inbox, s.stream).Head.Number == 1 {
+					recorded++
+				}
+			}
+			if holders == 0 && recorded == 0 {
+				t.Error("an accepted message is in no outbox and in no inbox")
+			}
+			t.Logf("%d outboxes hold it, and %d inboxes", holders, recorded)
+		})
+	}
+}
+
+// The same with no outage in the sender's section, which hands over every hour. The recipient's section is down, and its key has expired.
+func TestAHandoverTakesNoReceiptUnderAKeyThatHasJustExpired(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 2)
+	home, old := w.nodes[:seats], w.genesis.Sections[3].Key
+	hostile, slow := home[seats-1], home[seats-2]
+	for _, n := range w.nodes[3*seats:] {
+		n.machine = nil
+	}
+	w.run(old.Expiry(w.Network).Add(-5 * time.Minute).Sub(w.now))
+	s := w.writer(0)
+	id := w.call(home[0], call.Send{Messages: s.write(1, 1)})
+	if w.run(5*time.Minute + w.Params.Skew + time.Second); !has[call.Accepted](w, id) {
+		t.Fatalf("not accepted: %v", w.events[id])
+	}
+	before, forged := w.status(home[0]).Ref, w.attest(mail.Inbox, &s)
+	_, _ = stream.Open(w.Network, hostile.store).Apply(&stream.Update{Stream: s.stream, Evidence: stream.Evidence{Attestation: forged}}, s.at)
+	w.start(hostile)
+	late := 0 // one honest member's first report is lost
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		if from == slow && is[*peer.Report](m) {
+			late++
+			return late > 1
+		}
+		return true
+	}
+	if w.run(w.Params.Renewal); w.status(home[0]).Ref == before {
+		t.Fatal("there was no handover")
+	}
+	for _, n := range home[:seats-1] {
+		if stream.Open(w.Network, n.store).Get(mail.Outbox, s.stream).Held() == 0 {
+			t.Fatalf("an honest member dropped an accepted, undelivered message on the word of %v", forged.Key)
+		}
+	}
+}
 
 // The member stops just as it has accepted a link, before it has activated. Weeks later all the members of the parent lie to it.
 func TestAFirstActivationUnderAnExpiredKeyBelievesNobody(t *testing.T) {
@@ -102,4 +215,216 @@ func TestAnAnchorWithAnOldOrEmptyDiskSignsNoFalseOrExpiredKey(t *testing.T) {
 			}
 		})
 	}
+}
+
+// lapse is a section of 25 that has one stream's mail for a section that is down, and is about to stop for so long that both keys expire.
+type lapse struct {
+	*network
+	home, far []*node
+	writer
+	messages  []mail.Message
+	positions []mail.Position
+}
+
+func newLapse(t *testing.T) *lapse {
+	l := &lapse{network: newRealNetwork(t, 1, 1)}
+	l.home, l.far, l.writer = l.nodes[:realSeats], l.nodes[realSeats:], l.network.writer(0)
+	l.run(10 * time.Second)
+	stop(l.nodes)
+	l.positions = []mail.Position{{}}
+	for range 10 {
+		l.messages = append(l.messages, l.write(1, 1)...)
+		l.positions = append(l.positions, l.at)
+	}
+	return l
+}
+
+// hold gives some members the messages up to a number, and the far section's receipt for a position.
+func (l *lapse) hold(members []*node, head int, released mail.Position) {
+	at := l.writer
+	at.at = released
+	receipt := l.attest(mail.Inbox, &at)
+	for _, n := range members {
+		ledger := stream.Open(l.Network, n.store)
+		if released.Number > 0 {
+			_, _ = ledger.Apply(&stream.Update{Stream: l.stream, Evidence: stream.Evidence{Attestation: receipt}}, released)
+		}
+		if _, err := ledger.Apply(&stream.Update{Stream: l.stream, Messages: l.messages[:head]}, mail.Position{}); err != nil {
+			l.Fatal(err)
+		}
+	}
+}
+
+// Receipts that were good when they were stored have expired by the handover, and each member has got to another point. The
+// section must be revived with its undelivered mail, whatever a third do who have the expired key, and whether or not they go on to vote.
+func TestReceiptsThatHaveExpiredNeitherEraseMailNorStopAHandover(t *testing.T) {
+	t.Parallel()
+	// Each script returns the number up to which mail has truly been delivered, and who is hostile.
+	for name, script := range map[string]func(l *lapse) (delivered uint64, hostile []*node){
+		"one has a genuine receipt, and eight are dead": func(l *lapse) (uint64, []*node) {
+			l.hold(l.home[:1], 10, l.positions[7])
+			l.hold(l.home[1:9], 7, l.positions[0])
+			l.home = l.home[:17]
+			return 7, nil
+		},
+		"nine have genuine ones, and eight hold what is long delivered": func(l *lapse) (uint64, []*node) {
+			for i := range 9 {
+				l.hold(l.home[i:i+1], 10, l.positions[5+i%3])
+			}
+			l.hold(l.home[9:17], 2, l.positions[0])
+			l.home = l.home[:17]
+			return 7, nil
+		},
+		"the messages between are with different members": func(l *lapse) (uint64, []*node) {
+			l.hold(l.home[:7], 10, l.positions[7])
+			l.hold(l.home[7:8], 7, l.positions[4])
+			l.hold(l.home[8:9], 4, l.positions[0])
+			l.hold(l.home[9:], 2, l.positions[0])
+			return 7, nil
+		},
+		"a third forge one for all of it": func(l *lapse) (uint64, []*node) {
+			l.hold(l.home[:9], 10, l.positions[0])
+			l.hold(l.home[17:], 0, l.positions[10])
+			return 0, l.home[17:]
+		},
+		"a third forge one far ahead": func(l *lapse) (uint64, []*node) {
+			l.hold(l.home[:9], 10, l.positions[0])
+			l.hold(l.home[17:], 0, mail.Position{Number: 1000, Hash: quorum.Hash{1}})
+			return 0, l.home[17:]
+		},
+		"a third forge a rival of a genuine one": func(l *lapse) (uint64, []*node) {
+			l.hold(l.home[:9], 10, l.positions[3])
+			l.hold(l.home[17:], 0, mail.Position{Number: 3, Hash: quorum.Hash{255, 255, 255, 255}})
+			return 3, l.home[17:]
+		},
+	} {
+		for _, vote := range []string{"and vote", "and do not vote"} {
+			t.Run(name+", "+vote, func(t *testing.T) {
+				t.Parallel()
+				l := newLapse(t)
+				delivered, hostile := script(l)
+				sent := map[*node]bool{}
+				l.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+					if is[*peer.Report](m) && slices.Contains(l.home[9:17], from) && !sent[from] {
+						sent[from] = true
+						return false // so that the others' come first
+					}
+					return vote == "and vote" || !slices.Contains(hostile, from) || !is[*peer.Ballot](m)
+				}
+				l.run(3 * 7 * 24 * time.Hour)
+				for _, n := range slices.Backward(l.home) {
+					l.start(n)
+				}
+				l.run(2 * time.Minute)
+				l.nodes = l.home
+				l.reviveAll()
+				for _, n := range l.home[:17] {
+					e := stream.Open(l.Network, n.store).Get(mail.Outbox, l.stream)
+					if stage := l.status(n).Stage; stage != call.Member || e.Head != l.at || e.Released.Number > delivered {
+						t.Fatalf("%s is %s, and holds the messages after %d up to %d", n.Endpoint, stage, e.Released.Number, e.Head.Number)
+					}
+				}
+			})
+		}
+	}
+}
+
+// The leader itself forges the receipt, and shows the reports of a quorum, with its own as often as it likes.
+func TestAMemberVotesForNoStateThatErasesItsMailOnAnExpiredReceipt(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		off    time.Duration
+		copies int
+		votes  bool
+	}{"control, the key is live": {0, 1, true}, "it has expired": {7 * time.Hour, 1, false}, "the leader reports twice": {7 * time.Hour, 2, false}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newClosing(t)
+			w.seal()
+			s := w.writer(0)
+			s.at = w.item.Position
+			f := attack.NewFacade(w.victim.store)
+			f.Add(&stream.Record{Summary: stream.Summary{Stream: s.stream, Head: s.at, Released: s.at}}, stream.Update{Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}})
+			state := f.Over(w.empty)
+			reports := slices.Repeat([]membership.Reported{w.reported(w.leader, state)}, c.copies)
+			for _, n := range w.holders {
+				reports = append(reports, w.reported(n, w.reports[n].State.Root))
+			}
+			w.now = w.now.Add(c.off)
+			for i := range w.readies { // which are signed afresh for each round
+				ready := &w.readies[i]
+				ready.Time = chain.Millis(w.now)
+				ready.Signature = w.Sign(w.node(ready.Node).secret, ready.Digest(w.Network, w.key.Ref.ID))
+			}
+			if votes := w.prevotes(w.holders[0], f, renewal(state, reports...)); votes != c.votes {
+				t.Errorf("it votes: %v", votes)
+			}
+		})
+	}
+}
+
+// The far section's key has expired, and the member's own has not. It restarts, and one of those with whom it catches up has forged a receipt.
+func TestARestartedMemberTakesNoReceiptUnderAnExpiredKey(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 2)
+	home, old := w.nodes[:seats], w.genesis.Sections[3].Key
+	stop(w.nodes[3*seats:])
+	w.run(old.Expiry(w.Network).Add(-5 * time.Minute).Sub(w.now))
+	s := w.writer(0)
+	id := w.call(home[0], call.Send{Messages: s.write(1, 1)})
+	if w.run(5*time.Minute + w.Params.Skew + time.Second); !has[call.Accepted](w, id) {
+		t.Fatalf("not accepted: %v", w.events[id])
+	}
+	hostile, forged := home[seats-1], w.attest(mail.Inbox, &s)
+	if err := w.reopen(home[0]).Admits(forged); err != nil {
+		t.Fatalf("not even a handover would take the receipt: %v", err)
+	}
+	_, _ = stream.Open(w.Network, hostile.store).Apply(&stream.Update{Stream: s.stream, Evidence: stream.Evidence{Attestation: forged}}, s.at)
+	w.start(hostile)
+	w.run(10 * time.Second)
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		return from != home[1] || !is[*peer.Contents](m)
+	}
+	w.start(home[0])
+	w.run(10 * time.Second)
+	if held := stream.Open(w.Network, home[0].store).Get(mail.Outbox, s.stream).Held(); held != 1 || w.status(home[0]).Stage != call.Member {
+		t.Errorf("the member is %s, and holds %d messages", w.status(home[0]).Stage, held)
+	}
+}
+
+// A message has its receipt, and the network stops for three weeks. Its sender has signed a rival, and the attacker has the expired key of
+// the sender's section, and one seat in the recipient's.
+func TestAHandoverTakesNoMailUnderAnExpiredKey(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 2)
+	far := w.nodes[3*seats:]
+	hostile, slow := far[seats-1], far[seats-2]
+	s, rival := w.writer(0), w.writer(0)
+	hostile.machine = nil
+	id := w.call(w.nodes[0], call.Send{Messages: s.write(1, 1)})
+	if w.run(20 * time.Second); w.outcome(id) != nil {
+		t.Fatal(w.outcome(id))
+	}
+	stop(w.nodes)
+	w.run(3 * 7 * 24 * time.Hour)
+	update := stream.Update{Box: mail.Inbox, Stream: s.stream, Messages: rival.write(2, 2)}
+	update.Attestation = w.attest(mail.Outbox, &rival)
+	if _, err := stream.Open(w.Network, hostile.store).Apply(&update, rival.at); err != nil {
+		t.Fatal(err)
+	}
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool { return from != slow || !is[*peer.Report](m) }
+	for _, n := range w.nodes {
+		w.start(n)
+	}
+	w.run(2 * time.Minute)
+	w.pass = nil
+	w.reviveAll()
+	if stage := w.status(far[0]).Stage; stage != call.Member {
+		t.Fatalf("the section is not revived: %v", stage)
+	}
+	var err error
+	if ledger := stream.Open(w.Network, far[0].store); !ledger.Holds(ledger.Get(mail.Inbox, s.stream), s.at) {
+		err = errors.New("the message with the receipt has been replaced")
+	}
+	knownbug.Expect(t, "HN2", "has been replaced", err)
 }

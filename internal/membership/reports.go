@@ -16,6 +16,8 @@ type reports struct {
 	// Once it holds a quorum's, it may go on copying the others until grace has run. Then it is settled, and takes no more.
 	grace   env.Timer
 	settled bool
+	// thorough says that it never settles, because some receipt is in doubt.
+	thorough bool
 }
 
 // heardReport is a member's report, and this node's copy of the state that it names.

@@ -233,6 +233,9 @@ func (l *Ledger) Adds(r, other *Record) bool {
 	return beyond && !r.Forked && !l.passes(r, other.Head)
 }
 
+// Passes is passes, for a caller that has to weigh records itself.
+func (l *Ledger) Passes(r *Record, p mail.Position) bool { return l.passes(r, p) }
+
 // passes reports whether r's chain is known to pass through a position.
 func (l *Ledger) passes(r *Record, p mail.Position) bool {
 	at, ok := l.along(r, p.Number)

@@ -48,6 +48,7 @@ func all() []mutant {
 		forkedAsker(),
 		handoverMutants(),
 		hostileMutants(),
+		lapsedMutants(),
 		mergeMutants(),
 		messagePath(),
 		moves(),

@@ -66,7 +66,7 @@ func tableMutants() []mutant {
 		nodes("TestMailUnderAKeyFarFromTheTable"), "could not show",
 	}, {
 		"a background sync that takes all that the table admits", "internal/repair/want.go",
-		"!r.atlas.Table.Fresh(evidence, r.env.Now)", "evidence.Generation == 0",
+		"!r.atlas.Table.Fresh(evidence.Key, r.env.Now)", "evidence.Key.Generation == 0",
 		nodes("TestASyncTakesNoReceipt"), "dropped an accepted",
 	}, {
 		"a background sync that takes a new branch from an expired key of the table", "internal/table/admit.go",

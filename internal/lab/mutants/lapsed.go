@@ -1,0 +1,28 @@
+package main
+
+// lapsedMutants each break one rule on receipts whose keys have expired.
+func lapsedMutants() []mutant {
+	const lapsed = "internal/repair/lapsed.go"
+	voting, sparing := machines("TestAMemberVotesForNoStateThatErases"), machines("TestReceiptsThatHaveExpired")
+	return []mutant{{
+		"lapsed: voting for a release that is in doubt", lapsed,
+		"c.doubts = append(c.doubts, w.slot)", "",
+		voting, "it votes: true",
+	}, {
+		"lapsed: one witness for a release", lapsed,
+		"return count >= r.atlas.Own().Roster.Witnesses()", "return count >= 1",
+		voting, "it votes: true",
+	}, {
+		"lapsed: counting one report twice", "internal/membership/proposal.go",
+		"if seats.Has(r.Seat) {", "if false {",
+		voting, "it votes: true",
+	}, {
+		"lapsed: a leader that spares nothing", lapsed,
+		"seen[d.Key] = true; r.soonInDoubt(joined) {", "seen[d.Key] = true; false {",
+		sparing, "and holds the messages after",
+	}, {
+		"lapsed: catching up on an expired receipt", "internal/repair/want.go",
+		"c.Purpose == CatchUp && evidence.Box == mail.Inbox", "false",
+		machines("TestARestartedMemberTakesNoReceipt"), "holds 0 messages",
+	}}
+}

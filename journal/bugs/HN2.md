@@ -1,0 +1,15 @@
+# HN2. A certificate that is forged with an expired key plants mail in an inbox at a handover
+
+State: open. Also K8.
+
+**How it showed.** A sender signed a rival of a message that had its receipt. One member of the recipient's section certified the rival with the expired key of the sender's section, and put it in its report. After the handover the rival had replaced the message.
+
+**Cause.** Evidence in a closing state is judged as of the closing key's birth, so that one member's genuine certificate cannot stop a handover by expiring. Of two certified heads the higher wins.
+
+**Fix.** None was tried yet. [TR2](TR2.md)'s rule guards outboxes that hold mail. For inboxes the leader would have to find a quorum of reports of which none replaces another's mail on evidence that is in doubt, as the honest members' never do.
+
+**Test.** `TestAHandoverTakesNoMailUnderAnExpiredKey`, in `internal/core`, is expected to fail.
+
+**Cost.** None.
+
+**Known issue.** Someone who has one seat in a section, and the secrets of another section's key that expired since about the last handover, can have it record mail from there that no section accepted, or end a stream that holds no mail with a false receipt. The mail must be signed by its sender, and it replaces mail that had a receipt only if that sender signed both.
