@@ -11,6 +11,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 func TestWhatCannotBeProved(t *testing.T) {
@@ -129,6 +130,28 @@ func TestFakesDoNotHideTheRealBranch(t *testing.T) {
 		t.Errorf("%d links were sent, of %d", len(links), len(b.Links))
 	}
 	mend(t, prover, v, key)
+}
+
+// Whoever has an old key's quorum gets more fake branches to the verifier between two real pages than it keeps.
+func TestEndlessFakesDoNotKeepAVerifierFromCatchingUp(t *testing.T) {
+	b := newBuilder()
+	b.Advance(24 * time.Hour)
+	key := renew(b, b.Genesis(), 2*chain.PageLinks)
+	prover, v, attacker := b.Prover(), open(t, b, kv.NewMemory(), chain.Home), b.Branch()
+	for range 4 {
+		proof, _ := prover.Prove(key.Ref, v.Known(key.Prefix))
+		proof.Checkpoint = b.Checkpoint(key.Ref)
+		v.Add(b.Now, &proof)
+		for range chain.MaxMarks/chain.PageLinks + 1 {
+			for range chain.PageLinks {
+				attacker.Advance(time.Millisecond)
+				attacker.Renew(b.Genesis())
+			}
+			v.Add(b.Now, &chain.Proof{Links: last(attacker, chain.PageLinks)})
+		}
+	}
+	_, err := v.Key(b.Now, key.Ref)
+	knownbug.Expect(t, "EG6", "not yet provable", err)
 }
 
 func TestCandidatesAreForgottenInTime(t *testing.T) {

@@ -3,6 +3,7 @@ package quorum_test
 import (
 	"crypto/ed25519"
 	"crypto/sha512"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"filippo.io/edwards25519"
 
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -152,6 +154,27 @@ func TestNoncesDoNotRepeatAcrossRestarts(t *testing.T) {
 			seen[[32]byte(point)] = true
 		}
 	}
+}
+
+// Two copies of a process's memory hold the same nonce, as two draws from the same randomness do.
+func TestTwoCopiesOfAProcessGiveOneShareForANonce(t *testing.T) {
+	c, shares := newChoir(3), 0
+	var first quorum.Commitment
+	for i := range byte(2) {
+		cryptotest.SetGlobalRandom(t, 1)
+		session, nonces := c.open(3, quorum.Hash{i})
+		if i == 0 {
+			first = session.Combined
+		}
+		if _, ok := c.Share(c.secrets[0], nonces[0], session); ok && session.Combined == first {
+			shares++
+		}
+	}
+	var err error
+	if shares > 1 {
+		err = errors.New("one nonce has signed two statements")
+	}
+	knownbug.Expect(t, "K13", "two statements", err)
 }
 
 func BenchmarkJoint(b *testing.B) {

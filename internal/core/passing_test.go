@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -223,4 +225,71 @@ func TestOnlyAnEndpointThatItsNodeHasLatelySignedIsDialled(t *testing.T) {
 			}
 		}
 	}
+}
+
+// errDials says where a node has dialled, if that is at some endpoint.
+func errDials(sends []core.Send, endpoint string) error {
+	if slices.ContainsFunc(sends, func(send core.Send) bool { return send.To.Endpoint == endpoint }) {
+		return fmt.Errorf("it dials %s", endpoint)
+	}
+	return nil
+}
+
+// A key costs nothing, and nothing shows that it listens where it says.
+func TestAStrangerCannotAimANodesConnections(t *testing.T) {
+	t.Parallel()
+	w, stranger := newNetwork(t, 0), secret("stranger")
+	parcel := &peer.Parcel{From: chain.Contact{Key: stranger.Public(), Endpoint: "victim:1"}, Signed: peer.SignContact(w.Network, stranger, "victim:1", w.now)}
+	packet := &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(parcel)}, Passed: true, Shared: true}
+	sends := w.turn(w.nodes[0], core.Frame{From: stranger.Public(), Host: host(1), Data: peer.Encode(packet)}).Sends
+	knownbug.Expect(t, "K19", "it dials victim", errDials(sends, "victim:1"))
+}
+
+// tapped keeps all that a machine sends.
+type tapped struct {
+	core.Machine
+	sends []core.Send
+}
+
+func (m *tapped) Flush(now time.Time) core.Effects {
+	effects := m.Machine.Flush(now)
+	m.sends = append(m.sends, effects.Sends...)
+	return effects
+}
+
+// misplace has the last of four sections seat an honest node, and list it at a middleman's endpoint. It says whether the third dials that.
+func misplace(t *testing.T, honest int) error {
+	w := newNetwork(t, 2)
+	c := seizeLastSection(w)
+	var taps []*tapped
+	for i := 2 * seats; i < 3*seats; i++ {
+		if n := w.nodes[i]; i != honest {
+			taps = append(taps, &tapped{Machine: n.machine})
+			n.machine = taps[len(taps)-1]
+		}
+	}
+	listed := w.nodes[honest].Node
+	listed.Endpoint = "middleman:1"
+	census := &chain.Census{Members: append(slices.Clone(c.census.Members), listed)}
+	if !c.sign(chain.Statement{Kind: chain.Change, Children: []chain.Diff{{Kept: 1<<seats - 1, Added: quorum.Roster{listed.Key}, Census: census.Hash(w.Network)}}}, census) {
+		t.Fatal("the link is not valid")
+	}
+	w.run(time.Minute)
+	var sends []core.Send
+	for _, tap := range taps {
+		sends = append(sends, tap.sends...)
+	}
+	return errDials(sends, listed.Endpoint)
+}
+
+func TestACapturedSectionCannotSayWhereAFellowMemberListens(t *testing.T) {
+	t.Parallel()
+	if err := misplace(t, 2*seats+1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestACapturedSectionCannotSayWhereAnotherNeighboursMemberListens(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "EG5", "it dials middleman", misplace(t, 1))
 }

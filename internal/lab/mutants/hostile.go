@@ -23,5 +23,13 @@ func hostileMutants() []mutant {
 		"hostile: keeping the writes of a turn that panicked", "internal/node/shield.go",
 		"s.disk.Abandon()", "",
 		inPackage("node", "TestAFrameThatCausesAPanic"), "want",
+	}, {
+		"hostile: a neighbour's word for where a fellow listens", "internal/core/core.go",
+		" || n.atlas.Live(own.Key)) {", ") {",
+		machines("WhereAFellowMemberListens"), "it dials",
+	}, {
+		"hostile: a restart forgets used passes", "internal/delivery/desk.go",
+		"d.restorePasses()", "",
+		machines("ReplayedAfterARestart"), "an eavesdropper",
 	}}
 }

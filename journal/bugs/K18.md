@@ -1,0 +1,13 @@
+# K18. A restart forgets used passes, so that each works once more
+
+State: fixed.
+
+**How it showed.** Whoever had overheard a pass could read the mailbox, or ask after a message, once the member had restarted.
+
+**Cause.** Used passes were kept only in memory.
+
+**Fix.** Each is stored until it expires, and the disk is synced at once. The answer does not wait for that sync, so a crash within it still forgets the pass. Proofs of work, which a restart also forgot, are no longer used.
+
+**Test.** `TestAPassCannotBeReplayedAfterARestart`.
+
+**Cost.** One small write and a sync for each new pass.

@@ -1,0 +1,15 @@
+# K19. A stranger can make a node connect to any endpoint
+
+State: open.
+
+**How it showed.** A parcel whose source has signed for a third party's endpoint makes a member dial that. A salvage can likewise send a reader to URLs that hostile nodes name.
+
+**Cause.** A destination asks the source for its certificate, so it must dial before it has anything to check, and keys cost nothing.
+
+**Fix.** Not tried. ED1 keeps a stranger from naming another node's key. A cure would have the source dial first, which changes the path of every message.
+
+**Test.** `TestAStrangerCannotAimANodesConnections`, which is expected to fail.
+
+**Cost.** None.
+
+**Known issue.** A stranger can have a node, or a client that is salvaging mail, open connections to addresses of the stranger's choice. A node sends only the start of a TLS handshake, and no mail is at risk.
