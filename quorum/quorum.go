@@ -137,6 +137,7 @@ func (cert *Certificate) Code(c *wire.Coder) {
 			cert.Key = new(PublicKey)
 		}
 	}
+	c.Require(len(cert.Signatures) == cert.size(), "a certificate does not fit its signers")
 	if cert.Key != nil {
 		cert.Key.Code(c)
 	}
