@@ -8,6 +8,6 @@ State: fixed.
 
 **Fix.** The turn is void: the store undoes its writes, and nothing of it is sent. The driver makes a new machine from the store, as after a crash, and ends the open calls. The sender is shut out: a stranger or a client with its whole address for ten minutes, a member or a neighbour for one, and at first only for what it relays. After a panic for which nobody is to blame, each input has a turn of its own for ten minutes, so that the next is traced. If such panics go on, the node drops the moves and the other sections' censuses, which it can ask for again, and waits up to 10 s between tries. The simulator and the lab's processes still die of a panic, so that none goes unseen.
 
-**Test.** `TestAFrameThatCausesAPanicNeitherEndsTheNodeNorLeavesATrace`, `TestWhoeverCausesAPanicIsShutOutForAWhile`, `TestAPoisonedRecordDoesNotKeepANodeDown`, `TestAWarySectionDropsOnlyWhatItCanAskForAgain` and `TestAnAbandonedTurnLeavesNoTrace`.
+**Test.** `TestASectionOutlivesAFrameOnWhichAllItsMembersPanic`, `TestAFrameThatCausesAPanicNeitherEndsTheNodeNorLeavesATrace`, `TestWhoeverCausesAPanicIsShutOutForAWhile`, `TestAPoisonedRecordDoesNotKeepANodeDown`, `TestAWarySectionDropsOnlyWhatItCanAskForAgain` and `TestAnAbandonedTurnLeavesNoTrace`.
 
 **Cost.** The store notes what each turn overwrites. An honest member whose frame meets a bug goes unheard for a minute.
