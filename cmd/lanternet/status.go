@@ -45,6 +45,7 @@ type statusReport struct {
 	Members        int           `json:"members"`
 	Up             int           `json:"up"`
 	Needed         int           `json:"needed"`
+	WaitsFor       []string      `json:"waits_for,omitempty"`
 	Leader         string        `json:"leader,omitempty"`
 	Reserves       int           `json:"reserves"`
 	Neighbours     []string      `json:"neighbours"`
@@ -81,6 +82,10 @@ func (a *app) statusCommand() *cobra.Command {
 			if status.Stage == call.Applying && report.Awaits == call.AwaitsTime {
 				hint = "nothing is wrong: leave it running"
 			}
+			if len(report.WaitsFor) > 0 {
+				hint = "its disk may be an old one, and those that it waits for may hold what it lacks, so bring them back; " +
+					"only if they are gone for good, or the disk is surely current, restart it with --without for each"
+			}
 			return fail(exitUnhealthy, fmt.Errorf("the node is not ready"), "%s", hint)
 		},
 	}
@@ -109,6 +114,9 @@ func describe(s *call.Status, now time.Time) *statusReport {
 	}
 	if i := slices.IndexFunc(s.Census.Members, func(n chain.Node) bool { return n.Key == s.Leader }); i >= 0 {
 		r.Leader = formatContact(s.Members()[i].Contact)
+	}
+	for _, member := range s.AwaitedContacts() {
+		r.WaitsFor = append(r.WaitsFor, formatContact(member))
 	}
 	for _, neighbour := range s.Neighbours {
 		r.Neighbours = append(r.Neighbours, neighbour.Prefix.String())
@@ -206,6 +214,9 @@ func (r *statusReport) write(w io.Writer, now time.Time) {
 	fmt.Fprintln(w, r.Verdict)
 	for _, warning := range r.Warnings {
 		fmt.Fprintln(w, "warning:", warning)
+	}
+	for _, member := range r.WaitsFor {
+		fmt.Fprintf(w, "  waits for   %s\n", member)
 	}
 	if left := r.Expiry.Sub(now); left > 0 {
 		fmt.Fprintf(w, "  trust       lasts another %s, unless renewed\n", span(left))

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -63,7 +64,15 @@ func summary(s *call.Status) string {
 	if _, placed := s.Census.Find(s.Node.Key); !placed {
 		return string(s.Stage)
 	}
-	return fmt.Sprintf("%s; %v", s.Stage, s.Headcount())
+	text := fmt.Sprintf("%s; %v", s.Stage, s.Headcount())
+	var endpoints []string
+	for _, member := range s.AwaitedContacts() {
+		endpoints = append(endpoints, member.Endpoint)
+	}
+	if len(endpoints) > 0 {
+		text += "; waits for " + strings.Join(endpoints, " ")
+	}
+	return text
 }
 
 func inspect(ctx context.Context, node api.Backend) (call.Status, error) {

@@ -281,13 +281,15 @@ type Admission struct {
 
 // Status describes a node.
 type Status struct {
-	Node       chain.Node
-	Stage      Stage
-	Key        chain.Key // the newest trusted key that holds the node's address
-	Ref        chain.Ref
-	Census     chain.Census
-	Moves      chain.Moves // of its members, and of the node itself
-	Down       int         // members of that key that do not answer the node
+	Node   chain.Node
+	Stage  Stage
+	Key    chain.Key // the newest trusted key that holds the node's address
+	Ref    chain.Ref
+	Census chain.Census
+	Moves  chain.Moves // of its members, and of the node itself
+	Down   int         // members of that key that do not answer the node
+	// Awaited are the members that the node has to hear from before it has caught up.
+	Awaited    []quorum.PublicKey
 	Expiry     time.Time
 	Neighbours []chain.Ref
 	// Renewal is a key that the section has agreed on but that counts only once a checkpoint names it.

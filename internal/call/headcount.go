@@ -1,6 +1,11 @@
 package call
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lanternet/lanternet/chain"
+)
 
 // Headcount says how many of a section's members answer, and how many it needs in order to sign.
 type Headcount struct {
@@ -20,6 +25,16 @@ func (h Headcount) String() string {
 func (s *Status) Headcount() Headcount {
 	roster := s.Key.Roster
 	return Headcount{Up: len(roster) - s.Down, Members: len(roster), Needed: roster.Quorum()}
+}
+
+// AwaitedContacts returns the members that the node waits for, and where they listen.
+func (s *Status) AwaitedContacts() (contacts []chain.Contact) {
+	for _, member := range s.Members() {
+		if slices.Contains(s.Awaited, member.Key) {
+			contacts = append(contacts, member.Contact)
+		}
+	}
+	return contacts
 }
 
 // Ready reports whether the node has its place, has caught up, and hears a quorum of its section.

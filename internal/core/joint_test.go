@@ -71,7 +71,7 @@ func (a *auditor) milk(w *network) {
 		if vote, ok := m.(*peer.Vote); ok {
 			offers = append(offers, vote.Offers...)
 		}
-		return true
+		return !is[*peer.Marked](m) // or the victim would find out, and sign no more
 	}
 	round := uint64(0) // a member answers a round that it knows from memory
 	propose := func() peer.Message {

@@ -49,6 +49,7 @@ func all() []mutant {
 		handoverMutants(),
 		hostileMutants(),
 		lapsedMutants(),
+		oldDiskMutants(),
 		mergeMutants(),
 		messagePath(),
 		moves(),

@@ -107,8 +107,9 @@ type deaf struct{ core.Machine }
 
 func (d deaf) Step(now time.Time, in core.Input) {
 	if frame, ok := in.(core.Frame); ok {
-		if messages, _ := peer.Decode(frame.Data); len(messages) > 0 {
-			if _, ballot := messages[len(messages)-1].(*peer.Ballot); ballot {
+		messages, _ := peer.Decode(frame.Data)
+		for _, message := range messages {
+			if _, ballot := message.(*peer.Ballot); ballot {
 				return
 			}
 		}

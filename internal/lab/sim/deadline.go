@@ -15,6 +15,7 @@ import (
 //     In between it runs: a section that still has a quorum must work.
 //   - Its time stands still while such a section has no quorum of honest members that are up and hear each
 //     other, while two of them are cut off from each other, and while an outage has outlasted the key of one.
+//     So it does while members that have restarted must wait for those that are away (doubt.go).
 //   - Bad weather is everywhere, and so every message meets it.
 //   - A sender that holds no live key of its own section needs the anchors, who may be anywhere and ask
 //     anyone. For so long its messages meet every outage.
@@ -39,6 +40,7 @@ type troubles struct {
 
 // audit checks P4 every second.
 func (w *World) audit() {
+	w.reassure()
 	troubled := w.survey()
 	for _, s := range w.post.streams {
 		l := s.overdue()
@@ -191,7 +193,7 @@ func (w *World) side(head *entry) (side string, working bool) {
 
 // quorumSide counts the members of a key that are fit for work by the cuts that they are inside.
 func (w *World) quorumSide(e *entry, parent bool) (side string, ok bool) {
-	fit := map[string]int{}
+	fit := map[string][]*Node{}
 	excused := 0
 	for _, n := range w.members(e.Key) {
 		switch {
@@ -205,10 +207,10 @@ func (w *World) quorumSide(e *entry, parent bool) (side string, ok bool) {
 					inside[i] = 1
 				}
 			}
-			if fit[string(inside)]++; fit[string(inside)] > fit[side] {
+			if fit[string(inside)] = append(fit[string(inside)], n); len(fit[string(inside)]) > len(fit[side]) {
 				side = string(inside)
 			}
 		}
 	}
-	return side, 3*(fit[side]+excused) > 2*len(e.Roster)
+	return side, 3*(len(fit[side])+excused) > 2*len(e.Roster) && (parent || !mayWait(e.Roster, fit[side]))
 }

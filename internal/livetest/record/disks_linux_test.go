@@ -11,7 +11,6 @@ import (
 	"github.com/lanternet/lanternet/chain"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -21,11 +20,10 @@ func TestDeliveredMailSurvivesAMinorityThatComesBackWithoutIt(t *testing.T) {
 		name string
 		lose int
 		how  func(*fleet, ...*peer)
-		bug  string
 	}{
-		{"control: 8 empty stores", 8, (*fleet).wipe, ""},
-		{"9 empty stores", 9, (*fleet).wipe, "PR2"},
-		{"9 old stores", 9, (*fleet).rollBack, "PR2"},
+		{"control: 8 empty stores", 8, (*fleet).wipe},
+		{"9 empty stores", 9, (*fleet).wipe},
+		{"9 old stores", 9, (*fleet).rollBack},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -56,9 +54,7 @@ func TestDeliveredMailSurvivesAMinorityThatComesBackWithoutIt(t *testing.T) {
 			f.mustBeReady(f.peers...)
 			time.Sleep(10 * time.Second)
 			f.say("all are ready, under key %d", f.statuses(f.peers[0])[f.peers[0]].Ref.Generation)
-			if wrong = errors.Join(wrong, f.compare(to, "delivered")); c.bug != "" {
-				knownbug.Expect(t, c.bug, "a complete drain lacks", wrong)
-			} else if wrong != nil {
+			if wrong = errors.Join(wrong, f.compare(to, "delivered")); wrong != nil {
 				t.Error(wrong)
 			}
 		})

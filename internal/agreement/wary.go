@@ -1,0 +1,46 @@
+package agreement
+
+import "github.com/lanternet/lanternet/quorum"
+
+// A member that has lost its record may have voted, and may have been locked. It goes from round to round with the rest, but votes for no value
+// until neither can matter. Suppose that all the others have said how far they had come since it lost the record, and that none was beyond round r.
+//
+//   - Nobody enters a round before a quorum has reached the last, so it cannot have prevoted beyond r+1, nor precommitted beyond r.
+//   - Once they have all left r, any value that its precommit can help to decide has an honest member locked on it, which shows that polka or a later one.
+//
+// So from r+2 on it votes as if it were locked on the latest polka. This holds while the hostile and the forgetful together are fewer than a quorum.
+
+// wariness is what such a member has learned so far.
+type wariness struct {
+	asked   bool
+	others  quorum.Seats
+	reached uint32 // the latest round that any of them was in
+}
+
+// Beware says that this member may have lost some of its record.
+func (a *Agreement) Beware() { a.wary = new(wariness) }
+
+// Furthest tells a wary member the latest round that any of the others has been in. Only those that are known to be gone for good may be left out.
+func (a *Agreement) Furthest(others quorum.Seats, round uint32) {
+	if a.wary != nil && !a.wary.asked {
+		*a.wary = wariness{asked: true, others: others, reached: round}
+	}
+}
+
+// Wary reports whether the member still votes for no value. If it has ceased to be, no honest member had decided when it was asked.
+func (a *Agreement) Wary() bool { return a.wary != nil }
+
+// recover ends a member's wariness, if it is time to.
+func (a *Agreement) recover() bool {
+	w := a.wary
+	if w == nil || !w.asked || uint64(a.own.Round) < uint64(w.reached)+2 || w.others&^a.reached(Position{Round: w.reached + 1}) != 0 {
+		return false
+	}
+	for seat := range w.others.All() {
+		if proof := a.peers[seat].latest.Proof; proof != nil && proof.improves(a.own.Proof) && a.verified(proof) {
+			return false // its value has been asked for
+		}
+	}
+	a.wary, a.own.lock, a.dirty = nil, a.own.Proof, true
+	return true
+}

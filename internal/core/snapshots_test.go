@@ -1,0 +1,306 @@
+package core_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// snapshot replaces the backups with copies of the disks as they now are.
+func (r *restoring) snapshot() {
+	for _, n := range r.forgetful {
+		r.backups[n] = n.store.Clone()
+	}
+}
+
+// receiptWithoutTheAbsent has the forgetful and the holders sign for a message.
+func (r *restoring) receiptWithoutTheAbsent() writer {
+	s := r.writer(0)
+	r.cut = r.absent
+	id := r.call(r.nodes[0], call.Send{Messages: s.write(1, 1000)})
+	if r.run(8 * time.Second); r.outcome(id) != nil {
+		r.Fatal(r.outcome(id))
+	}
+	r.run(4 * time.Second) // the sender's section drops its copies
+	return s
+}
+
+// holding counts the nodes in or at the recipient's section that hold a message.
+func (r *restoring) holding(s writer) (count int) {
+	for _, n := range r.nodes {
+		if n.machine != nil && r.status(n).Ref.Prefix.Contains(s.stream.Recipient) && stream.Open(r.Network, n.store).Get(mail.Inbox, s.stream).Head == s.at {
+			count++
+		}
+	}
+	return count
+}
+
+var freshCases = []struct {
+	name    string
+	hostile int
+	cut     time.Duration
+}{
+	{"nine snapshots and no attacker", 0, time.Minute},
+	{"nine snapshots and a cut of twenty minutes", 0, 20 * time.Minute},
+	{"a hostile third and one snapshot", 8, time.Minute},
+}
+
+// The snapshots are twelve seconds old, so the members that are heard hold no later mark.
+func TestFreshSnapshotsLoseNoMailThatHasAReceipt(t *testing.T) {
+	t.Parallel()
+	for _, c := range freshCases {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			r := newRestoring(t)
+			r.twin(r.forgetful[:c.hostile])
+			r.snapshot()
+			s := r.receiptWithoutTheAbsent()
+			r.cut = r.holders
+			r.comeBack(true)
+			r.run(5 * time.Second)
+			// With a hostile third this cannot be told from a plain restart beside a dead third, when a drain must end.
+			if count := r.emptyMailbox(); count >= 17 && c.hostile == 0 {
+				t.Errorf("%d members of 25 say that the mailbox is empty, which completes a drain", count)
+			}
+			r.run(c.cut)
+			r.cut = nil
+			r.run(3 * time.Minute)
+			// After twenty minutes the sections have merged, and the evidence is too old to be taken. The evicted must then keep the mail.
+			if count := r.holding(s); count < 12 && (c.cut == time.Minute || count < len(r.holders)) {
+				t.Errorf("three minutes after the cut has healed, %d nodes hold the message", count)
+			}
+			if err := r.sendOnce(1); err != nil {
+				t.Errorf("the section takes no new mail: %v", err)
+			}
+		})
+	}
+}
+
+func TestFreshSnapshotsGiveAKeyNoSecondSuccessor(t *testing.T) {
+	t.Parallel()
+	r := newRestoring(t)
+	r.snapshot()
+	first := r.status(r.holders[0]).Ref
+	r.cut = slices.Concat(r.forgetful, r.holders)
+	r.turn(r.holders[7], core.Leave{})
+	for i := 0; i < 80 && r.status(r.holders[0]).Ref == first; i++ {
+		r.run(250 * time.Millisecond)
+	}
+	r.cut = r.holders
+	r.comeBack(true)
+	r.run(90 * time.Second)
+	r.cut = nil
+	r.run(time.Minute)
+	ours, _ := r.reopen(r.holders[0]).Successor(first.ID)
+	theirs, _ := r.reopen(r.absent[0]).Successor(first.ID)
+	if ours == nil || theirs == nil {
+		t.Fatalf("after the cut has healed, a member knows no successor: %v, %v", ours != nil, theirs != nil)
+	}
+	if ours.Digest(r.Network) != theirs.Digest(r.Network) {
+		t.Errorf("two honest members have accepted different successors of %v", first)
+	}
+}
+
+// Nobody is cut off or hostile. The coordinator has the vote, and the member that comes back can ask it.
+func TestASnapshotFromJustBeforeAVoteIsDetected(t *testing.T) {
+	t.Parallel()
+	for _, late := range []time.Duration{0, 500 * time.Millisecond} {
+		t.Run(fmt.Sprint("the coordinator answers after ", late), func(t *testing.T) {
+			t.Parallel()
+			w := restoringNetwork(t, 0, 25)
+			w.run(3 * time.Minute)
+			coordinator, member, key := w.nodes[1], w.nodes[2], w.status(w.nodes[1]).Ref
+			votes := 0
+			w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+				if from == member && is[*peer.Vote](m) {
+					votes++
+				}
+				return true
+			}
+			propose := func(size int) {
+				s := w.writer(7)
+				item := peer.Item{Update: stream.Update{Stream: s.stream, Messages: s.write(1, size)}, Position: s.at}
+				w.send(coordinator.Key, member.Key, &peer.Propose{Key: key, Voters: 1<<25 - 1, Items: []peer.Item{item}})
+				w.run(time.Millisecond)
+			}
+			backup := member.store.Clone()
+			if propose(1); votes != 1 {
+				t.Fatal("the member does not vote")
+			}
+			w.delays = func(from *node, to quorum.PublicKey) []time.Duration {
+				if from == coordinator && to == member.Key {
+					return []time.Duration{late}
+				}
+				return []time.Duration{0}
+			}
+			member.store = backup
+			w.start(member)
+			w.run(2 * time.Second)
+			if propose(2); votes > 1 {
+				t.Error("the member has signed two messages for one number, under one key")
+			}
+			if w.run(time.Minute); w.status(member).Stage != call.Member {
+				t.Errorf("a minute later it is %s", w.status(member).Stage)
+			}
+		})
+	}
+}
+
+// lie changes the messages that some nodes send.
+func (w *network) lie(liars []*node, change func(peer.Message)) {
+	pass := w.pass
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		if slices.Contains(liars, from) {
+			change(m)
+		}
+		return pass == nil || pass(from, to, m)
+	}
+}
+
+// The old disks are all detected. A hostile third says that it has forgotten too, and so has them close the key.
+func TestAHostileThirdCannotHurryOldDisksIntoClosingAKey(t *testing.T) {
+	t.Parallel()
+	for _, lie := range []bool{false, true} {
+		t.Run(fmt.Sprint("it claims to have forgotten: ", lie), func(t *testing.T) {
+			t.Parallel()
+			r := newRestoring(t)
+			r.forgetful, r.holders = r.tried[:13], r.tried[13:17]
+			r.snapshot()
+			r.run(2 * time.Minute)
+			r.twin(r.forgetful[:8])
+			first := r.status(r.holders[0]).Ref
+			r.cut = slices.Concat(r.forgetful, r.holders)
+			r.turn(r.holders[3], core.Leave{})
+			for i := 0; i < 80 && r.status(r.holders[0]).Ref == first; i++ {
+				r.run(250 * time.Millisecond)
+			}
+			r.cut = r.holders
+			r.lie(r.forgetful[:8], func(m peer.Message) {
+				if contents, ok := m.(*peer.Contents); ok {
+					contents.Forgot = lie
+				}
+			})
+			r.comeBack(true)
+			r.run(90 * time.Second)
+			r.cut = nil
+			r.run(time.Minute)
+			ours, _ := r.reopen(r.holders[0]).Successor(first.ID)
+			theirs, _ := r.reopen(r.absent[0]).Successor(first.ID)
+			if ours == nil || theirs == nil {
+				t.Fatalf("after the cut has healed, a member knows no successor: %v, %v", ours != nil, theirs != nil)
+			}
+			if ours.Digest(r.Network) != theirs.Digest(r.Network) {
+				t.Errorf("with five old disks, two honest members have accepted different successors of %v", first)
+			}
+		})
+	}
+}
+
+// Five old disks and four dead members look just like the attack above, and a hostile third makes one dead member as bad.
+// So the section waits for the dead, says so, and goes on at its operators' word.
+func TestASectionGoesOnWithOldDisksAndAFewOtherFaults(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name             string
+		old, dead, liars int
+	}{
+		{"control, seven old disks and one dead member", 7, 1, 0},
+		{"nine old disks and one dead member", 9, 1, 0},
+		{"eight old disks and one dead member", 8, 1, 0},
+		{"five old disks and four dead members", 5, 4, 0},
+		{"nine old disks and one member that claims to have sealed", 9, 0, 1},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			r := newRestoring(t)
+			r.forgetful = r.forgetful[:c.old]
+			for _, n := range r.absent[:c.dead] {
+				n.machine = nil
+			}
+			r.lie(r.absent[:c.liars], func(m peer.Message) {
+				if contents, ok := m.(*peer.Contents); ok {
+					contents.Sealed, contents.Decided = true, true
+				}
+			})
+			r.comeBack(true)
+			r.run(time.Minute)
+			if dead := r.absent[:c.dead]; c.dead > 0 && c.old+c.dead > 8 {
+				r.mustWaitFor(r.forgetful, dead)
+				for _, n := range r.forgetful {
+					r.startWith(n, core.Config{Without: keysOf(dead)})
+				}
+				r.run(time.Minute)
+			}
+			if err := r.sendOnce(1); err != nil {
+				t.Errorf("%d of 25 are up, and mail gets no receipt: %v", 25-c.dead, err)
+			}
+			if r.run(time.Minute); slices.ContainsFunc(r.forgetful, func(n *node) bool { return r.status(n).Stage != call.Member }) {
+				t.Error("some of those with old disks do not serve yet")
+			}
+		})
+	}
+}
+
+// This guards against a false alarm, which would cost a handover.
+func TestPowerCutsAndClockStepsAreNotTakenForOldDisks(t *testing.T) {
+	t.Parallel()
+	w := restoringNetwork(t, 0, 25)
+	w.lie(w.nodes, func(m peer.Message) {
+		if contents, ok := m.(*peer.Contents); ok && contents.Forgot {
+			t.Fatal("a member says that it has forgotten")
+		}
+	})
+	for round := range byte(4) {
+		w.run(37 * time.Second)
+		if err := w.sendOnce(round); err != nil {
+			t.Fatal(err)
+		}
+		w.flying, w.now = nil, w.now.Add([]time.Duration{0, -20 * time.Second, 10 * time.Minute, -10 * time.Minute}[round])
+		for _, n := range w.nodes {
+			w.start(n)
+		}
+	}
+	w.run(time.Minute)
+}
+
+// The old disks come back in the middle of a handover. All 25 are up, and none is hostile.
+func TestASectionGoesOnWhenOldDisksComeBackDuringAHandover(t *testing.T) {
+	t.Parallel()
+	for name, lost := range map[string]func(peer.Message) bool{
+		"all have sealed":  is[*peer.Report],
+		"some have locked": func(peer.Message) bool { return false },
+		"all have decided": is[*peer.LinkVote],
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRestoring(t)
+			first := r.status(r.holders[0]).Ref
+			precommits := 0
+			r.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
+				if b, ok := m.(*peer.Ballot); ok && b.Message.Precommit != nil && name == "some have locked" {
+					precommits++
+					return precommits <= 5
+				}
+				return !lost(m)
+			}
+			r.turn(r.absent[7], core.Leave{})
+			if r.run(3 * time.Second); r.status(r.holders[0]).Stage != call.Sealed || r.status(r.holders[0]).Ref != first {
+				t.Fatal("the handover is not under way")
+			}
+			r.pass = nil
+			r.comeBack(true)
+			r.run(3 * time.Minute)
+			if err := r.sendOnce(1); err != nil {
+				t.Errorf("three minutes later mail gets no receipt: %v", err)
+			}
+		})
+	}
+}

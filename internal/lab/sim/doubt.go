@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// A section rightly waits, though a quorum is up, if those that are away and those that have restarted could hide a certificate. The
+// simulator does that sum for itself, so a node that waits without need still misses its deadline.
+
+// operatorsPatience is how long a node waits for members that will never answer, before its operator tells it so.
+const operatorsPatience = 15 * time.Second
+
+// catchingUp is a node's way back from a restart.
+type catchingUp struct {
+	ran       bool
+	unsure    bool // it has restarted, and has not been ready since
+	restored  bool // and its disk was replaced
+	startedAt time.Duration
+	without   []quorum.PublicKey // whom its operator has told it not to wait for
+}
+
+// mayWait reports whether the members of a key that are present have reason to wait for the rest.
+func mayWait(roster quorum.Roster, present []*Node) bool {
+	away, unsure, restored := len(roster)-len(present), 0, 0
+	for _, n := range present {
+		if n.unsure {
+			unsure++
+		}
+		if n.restored {
+			restored++
+		}
+	}
+	minority := (len(roster) - 1) / 2
+	return away > 0 && (away+min(unsure, minority) >= roster.Quorum() || restored > 0 && len(present)-restored < roster.Quorum())
+}
+
+// reassure does what docs/operating.md says of nodes that wait for members that are gone for good, or hostile.
+func (w *World) reassure() {
+	for _, n := range w.nodes {
+		if !n.unsure || !n.Up() || n.paused {
+			continue
+		}
+		status, _ := n.Status()
+		if status.Stage.Ready() {
+			n.unsure, n.restored = false, false
+		}
+		if !n.unsure || n.hostile || w.now-n.startedAt < operatorsPatience {
+			continue
+		}
+		lost := slices.DeleteFunc(slices.Clone(status.Awaited), func(key quorum.PublicKey) bool {
+			other := w.byKey[key]
+			return other == nil || !other.gone && !other.attacking()
+		})
+		roster := status.Key.Roster
+		present := slices.DeleteFunc(w.members(&status.Key), func(other *Node) bool { return slices.Contains(lost, other.Contact.Key) })
+		if len(lost) > 0 && len(present) >= roster.Quorum() && mayWait(roster, present) {
+			w.note("operator's word", "node", n, "without", lost)
+			n.without = append(n.without, lost...)
+			w.Kill(n).Heal()
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/repair"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// An old disk looks like any other, so a node that has restarted is unsure of its own, and says so to those who copy from it.
+// It catches up until no quorum can hide among the members that it has not heard and those that are unsure too. Whatever a
+// quorum has signed has then reached it from one that remembers. At most a minority of the unsure are taken to have old
+// disks, or no section would survive a power cut. Only the operator can end the wait sooner, since no delay proves a member dead.
+
+// doubt is what a node knows of its own disk.
+type doubt struct {
+	// innocent says that it signed nothing in an earlier run: this is its first, or it has drawn its address since it started.
+	innocent bool
+	// current says that it need not catch up under the next key: it has under one that had no successor yet.
+	current bool
+	started time.Time
+	drew    bool // its address, in this run
+	// without are the members that its operator has told it not to wait for.
+	without []quorum.PublicKey
+	// loggedAwaited is how many members it waited for when that was last logged.
+	loggedAwaited int
+}
+
+// Recall gives a node that has lost its store the address at which it was last listed. If it still is, it takes its seat again.
+func (m *Membership) Recall(place address.Address) {
+	if !m.Placed {
+		m.Placed, m.Address = true, place
+		m.atlas.Move(place, chain.Neighbourhood)
+	}
+}
+
+// Listed returns the node's address, if a section lists it there.
+func (m *Membership) Listed() (address.Address, bool) {
+	return m.Address, m.watching() && m.term.Census != nil
+}
+
+// GoWithout takes the operator's word that some members hold nothing that this node has to hear of.
+func (m *Membership) GoWithout(members []quorum.PublicKey) { m.without = members }
+
+// condition is what the node says of itself to one that copies from it.
+func (m *Membership) condition() peer.Condition {
+	t := m.term
+	c := peer.Condition{Unsure: !m.innocent && !m.current && !t.synced(), Forgot: m.Forgot, Sealed: m.Frozen != nil}
+	if t.member {
+		votes := t.agreement
+		if votes == nil {
+			votes = m.savedAgreement(t)
+		}
+		_, decided := votes.Decision()
+		_, linked := m.atlas.Successor(t.Ref.ID)
+		c.Round, _ = votes.Round()
+		c.Decided = decided || linked || t.link != nil
+	}
+	return c
+}
+
+// survey starts to copy from as many members as it takes to be level with the section.
+func (m *Membership) survey(t *term) {
+	need := t.Roster.Witnesses() // a reserve signs nothing under this key
+	if t.member {
+		need = t.Roster.Quorum() - 1 // with this one, they have all that was ever certified, unless they have forgotten it
+	}
+	t.survey = m.repair.Canvass(need, func(s *repair.Survey) bool {
+		own := peer.Condition{Unsure: !m.innocent, Forgot: m.Forgot}
+		return !m.hides(t, s, own, func(peer.Condition) bool { return false })
+	})
+}
+
+// hides reports whether a quorum may have signed something that no member has shown to a survey. Some conditions show nothing.
+func (m *Membership) hides(t *term, s *repair.Survey, own peer.Condition, void func(peer.Condition) bool) bool {
+	unheard, unsure, forgetful := 0, 0, 0
+	for _, member := range t.Roster {
+		c, heard := s.Heard(member)
+		if member == m.env.Self.Key {
+			c, heard = own, true
+		}
+		switch {
+		case slices.Contains(m.without, member):
+		case !heard || void(c):
+			unheard++
+		case c.Unsure && c.Forgot:
+			unsure, forgetful = unsure+1, forgetful+1
+		case c.Unsure:
+			unsure++
+		}
+	}
+	minority := (len(t.Roster) - 1) / 2
+	return unheard+max(min(unsure, minority), forgetful) >= t.Roster.Quorum()
+}
+
+// assure is for a node that has just caught up. If a quorum may have decided on the key's
+// successor, the node may have signed under that one too, and will have to catch up again.
+func (m *Membership) assure(t *term) {
+	m.current = m.current || m.innocent || !m.hides(t, t.survey, m.condition(), func(c peer.Condition) bool { return c.Decided })
+}
+
+// Awaited returns the members that keep the node from catching up: those that it has not heard or, if it has heard all, those that have lost their disks.
+func (m *Membership) Awaited() []quorum.PublicKey {
+	t := m.term
+	switch {
+	case t.member && t.inquest != nil:
+		return t.Roster.Members(m.awaitedByInquest(t))
+	case t.phase != catchingUp || !m.watching():
+		return nil
+	}
+	var unheard, forgetful []quorum.PublicKey
+	for _, member := range t.Roster {
+		c, heard := t.survey.Heard(member)
+		if member == m.env.Self.Key {
+			c, heard = m.condition(), true
+		}
+		switch {
+		case slices.Contains(m.without, member):
+		case !heard:
+			unheard = append(unheard, member)
+		case c.Unsure && c.Forgot:
+			forgetful = append(forgetful, member)
+		}
+	}
+	if len(unheard) > 0 {
+		return unheard
+	}
+	return forgetful
+}
+
+// logAwaited tells the operator whom the node waits for, once that has taken a while, and whenever their number has changed.
+func (m *Membership) logAwaited() {
+	awaited := m.Awaited()
+	if m.env.Now.Sub(m.term.began) < strandedAfter || len(awaited) == m.loggedAwaited {
+		return
+	}
+	if m.loggedAwaited = len(awaited); len(awaited) > 0 {
+		m.env.Log.Warn("this node's disk may be an old one, so it waits for members that may hold what it lacks; see `lanternet status`", "members", awaited)
+	}
+}
+
+// calledBack returns a node to a seat of which its disk knows nothing, when a fellow probes it. Otherwise its section would
+// lose it, and with over a third of its members its quorum. One that has been admitted elsewhere meanwhile
+// goes back only if it should have been evicted by now, and only to a key that is about as old as its run.
+func (m *Membership) calledBack(from quorum.PublicKey, hello *peer.Hello) {
+	params, self := &m.env.Net.Params, m.env.Self.Key
+	astray := func() bool {
+		if m.leaving || m.Placed && hello.Head.Prefix.Contains(m.Address) {
+			return false
+		}
+		running := m.env.Now.Sub(m.started)
+		return !m.watching() || m.drew && running >= 2*params.Silence && running < 2*params.Lifetime && slices.Contains(hello.Missing, self)
+	}
+	if !hello.Answer || hello.Stamp == 0 || !astray() {
+		return
+	}
+	m.trust.Await(hello.Head, from, func() {
+		key := m.atlas.Head(hello.Head.Prefix.First())
+		seated := key.Ref == hello.Head && key.Roster.Has(self) && key.Roster.Has(from)
+		if seated && astray() && (!m.watching() || key.Birth.Before(m.started.Add(params.Skew+2*params.Silence))) {
+			m.env.Log.Info("going back to the section in which it still has a seat", "key", key.Ref)
+			m.move(key.Prefix.First()) // the census has the rest of its address
+			m.forget()
+			m.useAddress()
+		}
+	})
+}
