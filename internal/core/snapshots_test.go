@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
@@ -73,9 +74,14 @@ func TestFreshSnapshotsLoseNoMailThatHasAReceipt(t *testing.T) {
 			r.run(c.cut)
 			r.cut = nil
 			r.run(3 * time.Minute)
-			// After twenty minutes the sections have merged, and the evidence is too old to be taken. The evicted must then keep the mail.
-			if count := r.holding(s); count < 12 && (c.cut == time.Minute || count < len(r.holders)) {
-				t.Errorf("three minutes after the cut has healed, %d nodes hold the message", count)
+			var lost error
+			if count := r.holding(s); count < 12 {
+				lost = fmt.Errorf("three minutes after the cut has healed, %d nodes hold the message", count)
+			}
+			if c.hostile > 0 {
+				knownbug.Expect(t, "OD1", "0 nodes hold the message", lost)
+			} else if lost != nil {
+				t.Error(lost)
 			}
 			if err := r.sendOnce(1); err != nil {
 				t.Errorf("the section takes no new mail: %v", err)

@@ -2,7 +2,7 @@ package main
 
 // oldDiskMutants each break one rule for members that come back with old or empty disks.
 func oldDiskMutants() []mutant {
-	const doubt = "internal/membership/doubt.go"
+	const doubt, marks = "internal/membership/doubt.go", "internal/membership/marks.go"
 	return []mutant{{
 		"members that have restarted vouch for each other", doubt,
 		"min(unsure, minority)", "min(unsure, minority, 0)",
@@ -15,5 +15,29 @@ func oldDiskMutants() []mutant {
 		"an unsure member signs toward a receipt", "internal/round/voter.go",
 		" || !m.Reader", "",
 		machines("TestMembersThatAreUnsureOfTheirDisks"), "have signed a receipt",
+	}, {
+		"promises without marks", marks,
+		"m.fellows[to.Key] != nil &&", "false &&",
+		machines("TestASnapshotFromJustBeforeAVoteIsDetected"), "signed two messages",
+	}, {
+		"probes without marks", "internal/membership/watch.go",
+		"m.synced != nil {", "false {",
+		machines("TestOldDisksGiveAKeyNoSecondSuccessor"), "different successors",
+	}, {
+		"a member that has forgotten signs mail", "internal/membership/term.go",
+		"m.atlas.Seal() // it only helps", "m.atlas.Activate() // it only helps",
+		machines("TestAMemberThatComesBackSignsNoSecondMessage"), "signed two messages",
+	}, {
+		"a member that has forgotten reports without hearing all", "internal/membership/forget.go",
+		"!m.Forgot || t.inquest.Complete() {", "true {",
+		machines("TestAMemberThatHasForgottenReports"), "has reported",
+	}, {
+		"a member that has forgotten votes for values at once", "internal/membership/term.go",
+		"		t.agreement.Beware()\n", "",
+		machines("TestAMemberThatHasForgottenCastsNo"), "has voted",
+	}, {
+		"a member that has forgotten takes no lock", "internal/agreement/wary.go",
+		"nil, a.own.Proof, true", "nil, nil, true",
+		suite{pkg: "./internal/agreement", tests: "TestAWaryMember"}, failure,
 	}}
 }

@@ -90,6 +90,10 @@ func TestAVolunteerIsToldTrulyHowLongItsTicketTakes(t *testing.T) {
 	if took := w.now - start; took < 4*time.Hour || node.Expires.Sub(w.Now()).Round(time.Hour) != 7*24*time.Hour {
 		t.Errorf("after %v it is listed until %v", took, node.Expires)
 	}
+	// It has displaced a founder, which can come back only with a ticket of its own. That is due within a few minutes.
+	w.Await("the founders' tickets", 20*time.Minute, func() bool {
+		return !slices.ContainsFunc(w.Nodes(), func(n *Node) bool { return n.admission().Expires.IsZero() })
+	})
 	w.mustPass(t)
 }
 

@@ -1,0 +1,42 @@
+package agreement
+
+import "testing"
+
+// The member has precommitted x in round 0, and so has seat 2, which is the last to leave that round.
+func TestAWaryMemberVotesOnlyOnceItCanContradictNothing(t *testing.T) {
+	s := newScript(t)
+	s.lock(0, "x")
+	s.disk = nil
+	s.restart()
+	s.member.Beware()
+	s.propose(0, "y", nil)
+	s.expect(Position{}, "")
+	s.member.Furthest(0b111, 0)
+	for round := range uint32(3) {
+		for seat := range 2 {
+			s.hear(seat, &Message{Status: Status{Position: Position{Round: round}}})
+		}
+		if s.member.own.Round != round || !s.member.Wary() {
+			t.Fatalf("it is in round %d of %d, and wary: %v", s.member.own.Round, round, s.member.Wary())
+		}
+	}
+	polka := s.proof(Position{0, Prevote}, "x", 0, 2, 3)
+	if s.hear(2, &Message{Status: Status{Position: Position{Round: 1}, Proof: polka}}); !s.member.Wary() {
+		t.Fatal("it has not waited for the polka's value")
+	}
+	s.hear(2, &Message{Status: Status{Position: Position{Round: 1}, Proof: polka}, Value: []byte("x")})
+	s.propose(2, "y", nil)
+	s.expect(Position{2, Prevote}, "")
+}
+
+func TestAWaryMemberSitsOutTheRoundThatItMayHaveBegunAlone(t *testing.T) {
+	s := newScript(t)
+	s.member.Beware()
+	s.member.Furthest(0b111, 0)
+	s.enter(1)
+	s.propose(1, "x", nil)
+	s.expect(Position{Round: 1}, "")
+	s.enter(2)
+	s.propose(2, "x", nil)
+	s.expect(Position{2, Prevote}, "x")
+}
