@@ -8,7 +8,7 @@ SCHEMES ?= 1000
 CORES ?= 0-3
 SUDO = $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build release test lint unit race typescript browser model mutants campaign workloads audit record outsider overload fuzz bench speed vectors generate clean
+.PHONY: build release test lint unit race typescript browser model mutants campaign workloads audit record outsider full-disks overload fuzz bench speed vectors generate clean
 
 build: ## Build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -71,6 +71,9 @@ record: clients/typescript/node_modules ## Check what the shipped clients are to
 
 outsider: build ## Check the promises with a client that shares no code with the project (5 minutes, 6 cores, root); ONLY=names picks some runs, or `more`; KEEP=dir keeps the logs
 	$(SUDO) env PATH="$$PATH" KEEP=$(abspath $(KEEP)) tools/outsider/run.sh bin/lanternet $(ONLY)
+
+full-disks: ## Fill small file systems under real nodes (2 minutes, root)
+	$(SUDO) env PATH="$$PATH" go test -v ./internal/livetest -mounts -run 'FillsEveryDisk|FillsTheDisks'
 
 fuzz: ## Run every fuzz target for FUZZTIME, and the random attacker of the message path for SCHEMES seeds
 	@for package in $$(go list ./...); do \

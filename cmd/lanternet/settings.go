@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -115,7 +116,11 @@ func (s *settings) saveEndpoint() error {
 	if err != nil {
 		return err
 	}
-	return node.ReplaceFile(node.Dir(s.dir).EndpointFile(), file)
+	path := node.Dir(s.dir).EndpointFile()
+	if saved, _ := os.ReadFile(path); bytes.Equal(saved, file) {
+		return nil // so that a node starts on a full disk
+	}
+	return node.ReplaceFile(path, file)
 }
 
 func (s *settings) readFile(path string) error {

@@ -115,7 +115,7 @@ func space(dir string, toCap int64) Finding {
 	detail := humanize.Bytes(free) + " free"
 	switch {
 	case free < minFree:
-		return Finding{"space", Failed, detail, "make room: a node whose disk is full stops"}
+		return Finding{"space", Failed, detail, "make room: a node whose disk is full takes no new mail"}
 	case toCap > 0 && free < 2*uint64(toCap):
 		return Finding{"space", Warning, detail + ", which could run out before the cap is reached", "set --disk to at most half of what is free"}
 	}

@@ -25,7 +25,7 @@ const (
 	// From crowdedAt a sender needs an account, and has a share of one part.
 	// What was on its way, or what a source had not heard about, is still taken.
 	crowdedAt = 6
-	// From tightAt a message must fit in its sender's share even if that sender has nothing unread, and from closedAt none does.
+	// From tightAt a message must fit in its sender's share even if that sender has nothing unread, and just before closedAt none does.
 	// Then even accepted mail is turned away, and waits in its outbox.
 	tightAt, closedAt = 9, 10
 
@@ -66,6 +66,10 @@ type account struct {
 
 // Accounts are one node's.
 type Accounts struct {
+	// DiskFull says that the disk itself has no room, whoever has filled it. Then no part has any.
+	// Until DiskSpent there is still some for what the node's fellows have taken in.
+	DiskFull, DiskSpent bool
+
 	limits Limits
 	ledger *stream.Ledger
 	seed   maphash.Seed
@@ -136,7 +140,7 @@ func add[T int | int64](sums map[name]T, owner name, more T) {
 func (a *Accounts) part() int64 { return a.limits.Disk / parts }
 
 // Crowded reports whether inboxes take mail only from those who have an account.
-func (a *Accounts) Crowded() bool { return a.inboxes >= crowdedAt*a.part() }
+func (a *Accounts) Crowded() bool { return a.DiskFull || a.inboxes >= crowdedAt*a.part() }
 
 // Room returns how many more bytes a stream's sender may send to its recipient.
 func (a *Accounts) Room(s *mail.Stream) int64 {
@@ -178,16 +182,22 @@ func (a *Accounts) diskRoom(s *mail.Stream) int64 {
 func (a *Accounts) Full(s *mail.Stream) bool { return a.Room(s) < largest }
 
 // TurnsAway reports whether there is no room in any inbox. Only that holds up mail that has been accepted: blocks and shares do not.
-func (a *Accounts) TurnsAway() bool { return a.inboxes >= closedAt*a.part() }
+func (a *Accounts) TurnsAway() bool { return a.DiskFull || a.inboxes >= closedAt*a.part()-a.part()/2 }
+
+// InboxesClosed reports whether there is not even room for what a fellow has recorded. That comes later,
+// or the last mail would often be held by too few members to be attested, and by too many for a drain to end.
+func (a *Accounts) InboxesClosed() bool { return a.DiskSpent || a.inboxes >= closedAt*a.part() }
 
 // MayOpen reports whether a sender may have another outbox.
 func (a *Accounts) MayOpen(sender quorum.PublicKey) bool {
 	if a.outboxes < outboxesCrowdedAt*a.part() {
-		return true
+		return !a.DiskFull
 	}
 	own, known := a.senders[nameOf(a, sender)]
 	return known && own < max(a.part()/int64(len(a.senders)), largest) && !a.OutboxesClosed()
 }
 
 // OutboxesClosed reports whether there is no room for another outbox, whoever asks.
-func (a *Accounts) OutboxesClosed() bool { return a.outboxes >= outboxesClosedAt*a.part() }
+func (a *Accounts) OutboxesClosed() bool {
+	return a.DiskSpent || a.outboxes >= outboxesClosedAt*a.part()
+}

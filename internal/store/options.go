@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -28,6 +29,7 @@ const (
 )
 
 func options(fs vfs.FS, fail func(error)) *pebble.Options {
+	compactions := new(scheduler)
 	o := &pebble.Options{
 		FS: fs, DisableWAL: true,
 		// This format also checksums tables' footers.
@@ -39,11 +41,17 @@ func options(fs vfs.FS, fail func(error)) *pebble.Options {
 		MaxOpenFiles:          256,
 		Logger:                logger{fail},
 		EventListener: &pebble.EventListener{
-			BackgroundError: fail,
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { fail(info.Details) },
+			BackgroundError: func(err error) {
+				if errors.Is(err, errPutOff) {
+					compactions.rest()
+				} else {
+					fail(err)
+				}
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { fail(info.Details) },
 		},
 	}
-	o.Experimental.CompactionScheduler = new(scheduler)
+	o.Experimental.CompactionScheduler = compactions
 	o.Experimental.FileCacheShards = 1
 	for i := range o.Levels {
 		o.Levels[i].FilterPolicy = bloom.FilterPolicy(10)

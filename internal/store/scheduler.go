@@ -3,9 +3,13 @@ package store
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
+
+// restFor is how long compactions pause after one has found no room.
+const restFor = 10 * time.Second
 
 // scheduler lets Pebble start a compaction when it has room for one, and again whenever one ends. Pebble's
 // own also wakes ten times a second to notice a changed limit, which an idle node would pay for. Ours never changes.
@@ -13,6 +17,7 @@ type scheduler struct {
 	db pebble.DBForCompaction
 	// running is not under the lock, since Pebble calls TrySchedule with a lock that its Schedule takes too.
 	running atomic.Int32
+	resting atomic.Bool
 
 	granting sync.Mutex
 	closed   bool
@@ -26,7 +31,20 @@ func (s *scheduler) Unregister() {
 	s.closed = true
 }
 
-func (s *scheduler) hasRoom() bool { return int(s.running.Load()) < s.db.GetAllowedWithoutPermission() }
+func (s *scheduler) hasRoom() bool {
+	return !s.resting.Load() && int(s.running.Load()) < s.db.GetAllowedWithoutPermission()
+}
+
+// rest starts no compaction for a while. Pebble would repeat one that has failed at once.
+func (s *scheduler) rest() {
+	s.resting.Store(true)
+	time.AfterFunc(restFor, func() {
+		s.granting.Lock()
+		defer s.granting.Unlock()
+		s.resting.Store(false)
+		s.grant()
+	})
+}
 
 func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 	if !s.hasRoom() {
@@ -42,6 +60,10 @@ func (s *scheduler) Done() {
 	s.granting.Lock()
 	defer s.granting.Unlock()
 	s.running.Add(-1)
+	s.grant()
+}
+
+func (s *scheduler) grant() {
 	if s.closed || !s.hasRoom() {
 		return
 	}

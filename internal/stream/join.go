@@ -80,6 +80,7 @@ func (l *Ledger) Stage(r *Record, at mail.Position, run []mail.Message) mail.Pos
 		case taken && hash == at.Hash: // another copy has brought it
 		case ahead && !taken && !l.retaining:
 			l.restore(slot, at, m)
+			l.loosen(slot, at)
 		default:
 			l.keep(slot, at, m)
 			l.setAside = l.setAside || ahead

@@ -16,7 +16,7 @@ import (
 // A commit turns the ledger into a tree, which peers may then fetch at their own
 // pace while the ledger moves on. So a body or an attestation that some tree may
 // name is not deleted when its box has no more use for it. It moves to the table
-// kv.Kept, where it stays until a sweep finds that no tree worth keeping names it.
+// kv.Kept, or is noted there, and stays until a sweep finds that no tree worth keeping names it.
 // What comes and goes between two commits is deleted at once.
 
 // versions is the ledger's last commit.
@@ -110,6 +110,7 @@ const (
 	keptBody = iota
 	keptAttestation
 	keptRivals
+	keptLoose
 )
 
 func keptKey(slot Slot, kind byte, at mail.Position) []byte {
@@ -118,6 +119,11 @@ func keptKey(slot Slot, kind byte, at mail.Position) []byte {
 
 func (l *Ledger) keep(slot Slot, at mail.Position, m *mail.Message) {
 	l.store.Put(keptKey(slot, keptBody, at), wire.Encode(m))
+}
+
+// loosen notes that an inbox's body lies in its place though the box does not hold it, so that a sweep finds it.
+func (l *Ledger) loosen(slot Slot, at mail.Position) {
+	l.store.Put(keptKey(slot, keptLoose, at), []byte{})
 }
 
 // restore puts a body in its box, and drops the copy that may have been kept aside. No sweep would, while a tree names it.
@@ -209,9 +215,7 @@ func (l *Ledger) Sweep(keep []quorum.Hash, cursor []byte) (next []byte) {
 		return len(keys) < batch
 	})
 	for _, key := range keys {
-		if !slices.ContainsFunc(keep, func(root quorum.Hash) bool { return l.names(root, key) }) {
-			l.store.Delete(key)
-		}
+		l.sweep(keep, key)
 	}
 	if len(keys) < batch {
 		return kv.Key(kv.Nodes)
@@ -219,13 +223,34 @@ func (l *Ledger) Sweep(keep []quorum.Hash, cursor []byte) (next []byte) {
 	return append(keys[batch-1], 0)
 }
 
-// names reports whether a key of kv.Kept may be one of a tree's bodies.
-func (l *Ledger) names(root quorum.Hash, kept []byte) bool {
-	key, rest := KeyOf(Slot(kept[1:])), kept[1+len(Slot{}):]
-	value, _ := l.Trees().Get(root, key)
-	r, ok := ParseRecord(key, value)
-	number := binary.BigEndian.Uint64(rest[1:])
-	return ok && rest[0] == keptBody && r.holdsNumber(number)
+// sweep deletes what a key of kv.Kept stands for, unless that may be a body of one of some trees.
+func (l *Ledger) sweep(keep []quorum.Hash, kept []byte) {
+	slot, rest := Slot(kept[1:]), kept[1+len(Slot{}):]
+	kind, at := rest[0], mail.Position{Number: binary.BigEndian.Uint64(rest[1:]), Hash: quorum.Hash(rest[9:])}
+	named := func() bool {
+		return slices.ContainsFunc(keep, func(root quorum.Hash) bool { return l.names(root, slot, at.Number) })
+	}
+	if kind == keptBody && named() {
+		return
+	}
+	if kind == keptLoose {
+		if e, _ := l.peek(slot); e == nil || !e.holdsNumber(at.Number) {
+			if named() {
+				return
+			}
+			if _, hash, _ := l.body(slot, at.Number); hash == at.Hash {
+				l.store.Delete(bodyKey(slot, at.Number))
+			}
+		}
+	}
+	l.store.Delete(kept)
+}
+
+// names reports whether a tree has a body of some number in a slot.
+func (l *Ledger) names(root quorum.Hash, slot Slot, number uint64) bool {
+	value, _ := l.Trees().Get(root, KeyOf(slot))
+	r, ok := ParseRecord(KeyOf(slot), value)
+	return ok && r.holdsNumber(number)
 }
 
 func (s *Summary) holdsNumber(number uint64) bool {

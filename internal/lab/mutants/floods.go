@@ -21,7 +21,7 @@ func floodMutants() []mutant {
 		machines("KnownSendersCannot"), "a sleeper's run got",
 	}, {
 		"floods: inboxes that never turn mail away", space,
-		"TurnsAway() bool { return ", "TurnsAway() bool { return false && ",
+		"a.DiskFull || a.inboxes >= closedAt*a.part()-a.part()/2", "a.DiskFull",
 		machines("AHostileMemberCannotFill"), "on a disk of",
 	}, {
 		"floods: a share holds up accepted mail", inquiry,

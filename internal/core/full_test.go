@@ -1,0 +1,209 @@
+package core_test
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/genesis"
+	"github.com/lanternet/lanternet/mail"
+)
+
+const tinyDisk = 4 << 20
+
+func (w *network) startWithDisk(n *node, size int64) {
+	usual := w.disk
+	w.disk = size
+	w.start(n)
+	w.disk = usual
+}
+
+// fullSection has the second of two sections filled with mail for an address whose key nobody need have, until more is refused.
+func fullSection(t *testing.T, renewal time.Duration) (w *network, junk []writer) {
+	w = newAlteredNetwork(t, 1, func(c *genesis.Config) { c.Params.Renewal, c.Params.Grace = renewal, time.Minute })
+	for _, n := range w.nodes[seats:] {
+		w.startWithDisk(n, tinyDisk)
+	}
+	w.run(5 * time.Second)
+	for i := byte(0); ; i++ {
+		s := *w.from(identity("stranger", int(i), 0), application("nobody", 3), "")
+		if err := w.try(s.write(8, mail.MaxPayload)); errors.Is(err, mail.ErrMailboxFull) {
+			return w, junk
+		} else if junk = append(junk, s); err != nil || i > 7 {
+			t.Fatalf("run %d got: %v", i, err)
+		}
+	}
+}
+
+// Only the sender's section looks at its allowance, and it is empty again as soon as it has the receipt.
+func TestMailFromAnotherSectionKeepsToTheDiskAllowance(t *testing.T) {
+	t.Parallel()
+	const allowance, batches = 4 << 20, 64
+	w := newNetwork(t, 1)
+	for _, n := range w.nodes[seats:] {
+		config := core.Config{Network: w.Network, Secret: n.secret, Endpoint: n.Endpoint, DiskBytes: allowance, Entropy: sha256.Sum256(n.Key[:])}
+		var err error
+		if n.machine, err = core.New(config, n.store, w.now); err != nil {
+			t.Fatal(err)
+		}
+		w.turn(n)
+	}
+	w.run(5 * time.Second)
+	writers, ids := make([]writer, batches), make([]call.ID, batches)
+	for i := range writers {
+		writers[i] = w.writer(byte(i))
+		ids[i] = w.call(w.nodes[0], call.Send{Messages: writers[i].write(8, mail.MaxPayload)})
+		w.run(time.Second)
+	}
+	w.run(2 * time.Minute)
+	for _, n := range w.nodes[seats:] {
+		if held := w.status(n).Bytes; held > allowance*5/4 {
+			t.Errorf("%s is allowed %d MiB, and holds %d", n.Endpoint, allowance>>20, held>>20)
+		}
+	}
+	// Whatever was accepted must arrive once the recipient makes room.
+	accepted, missing := 0, 0
+	for range batches {
+		accepted, missing = 0, 0
+		for i, id := range ids {
+			if w.outcome(id) == nil {
+				ack := mail.NewAck(w.Network, application("recipient", 3), writers[i].stream, writers[i].at)
+				w.call(w.nodes[seats], call.Acknowledge{Acks: []mail.Ack{ack}})
+			} else if has[call.Accepted](w, id) {
+				missing++
+			}
+			if has[call.Accepted](w, id) {
+				accepted++
+			}
+		}
+		if w.run(10 * time.Second); missing == 0 {
+			break
+		}
+	}
+	if t.Logf("%d of %d batches were accepted", accepted, batches); missing > 0 {
+		t.Errorf("%d batches were accepted and never delivered", missing)
+	}
+}
+
+func TestMailThatNobodyReadsDoesNotStopOtherMail(t *testing.T) {
+	t.Parallel()
+	w, _ := fullSection(t, time.Hour)
+	s := w.writer(0)
+	id := w.call(w.nodes[0], call.Send{Messages: s.write(1, 100)})
+	for range 36 {
+		w.run(5 * time.Minute)
+	}
+	if w.outcome(id) != nil {
+		t.Errorf("after three hours a letter of 100 bytes for an empty mailbox has no receipt; accepted: %v", has[call.Accepted](w, id))
+	}
+}
+
+func TestAFullSectionHandsOverAndTakesAcknowledgements(t *testing.T) {
+	t.Parallel()
+	w, junk := fullSection(t, time.Hour)
+	key := w.status(w.nodes[seats]).Ref
+	w.turn(w.nodes[2*seats-1], core.Leave{})
+	if w.run(time.Minute); w.status(w.nodes[seats]).Ref == key {
+		t.Fatal("there was no handover")
+	}
+	for _, s := range junk {
+		w.call(w.nodes[seats], call.Acknowledge{Acks: []mail.Ack{mail.NewAck(w.Network, application("nobody", 3), s.stream, s.at)}})
+	}
+	w.run(10 * time.Second)
+	if err := w.try(w.from(application("late", 0), application("erin", 3), "").write(1, 100)); err != nil {
+		t.Error(err)
+	}
+}
+
+// The member runs the honest code with no allowance of its own, and the key is renewed often.
+func TestOneMemberCannotFillItsFellowsDisks(t *testing.T) {
+	t.Parallel()
+	for _, hostile := range []bool{false, true} {
+		t.Run(fmt.Sprint("hostile: ", hostile), func(t *testing.T) {
+			t.Parallel()
+			w, _ := fullSection(t, 80*time.Second)
+			member := w.nodes[2*seats-1]
+			if hostile {
+				w.startWithDisk(member, 1<<40)
+			}
+			w.run(5 * time.Second)
+			first := w.status(w.nodes[seats]).Ref
+			for i := range 120 {
+				s := w.writer(0)
+				s.stream.Nonce[1] = byte(1 + i)
+				w.call(w.nodes[0], call.Send{Messages: s.write(8, mail.MaxPayload)})
+				w.run(10 * time.Second)
+			}
+			status := w.status(w.nodes[seats])
+			t.Logf("%d handovers in 20 minutes, and %d KiB held", status.Ref.Generation-first.Generation, status.Bytes>>10)
+			if status.Bytes > tinyDisk*5/4 {
+				t.Errorf("an honest member is allowed %d KiB, and holds %d", tinyDisk>>10, status.Bytes>>10)
+			}
+		})
+	}
+}
+
+func TestASectionWhoseDisksAreFullRefusesMailAndServesReaders(t *testing.T) {
+	t.Parallel()
+	w, erin := newNetwork(t, 1).warm(), application("erin", 3)
+	in, out := w.from(application("friend", 0), erin, ""), w.from(erin, application("friend", 0), "")
+	w.must("a letter", w.try(in.write(1, 100)))
+	first := *in
+	for _, n := range w.nodes[seats:] {
+		w.turn(n, core.Disk{Full: true, Spent: true})
+	}
+	held := w.status(w.nodes[seats]).Bytes
+	waiting, reply := w.call(w.nodes[0], call.Send{Messages: in.write(1, 100)}), out.write(1, 100)
+	if err := w.try(reply); !errors.Is(err, mail.ErrOverloaded) {
+		t.Errorf("mail out of the full section got: %v", err)
+	}
+	if w.run(time.Minute); !has[call.Accepted](w, waiting) || w.status(w.nodes[seats]).Bytes != held {
+		t.Fatalf("the next letter was told %v, and a member has stored %d bytes more", w.events[waiting], w.status(w.nodes[seats]).Bytes-held)
+	}
+	if err := w.try(w.from(application("other", 0), erin, "").write(1, 100)); !errors.Is(err, mail.ErrMailboxFull) {
+		t.Errorf("mail into the full section got: %v", err)
+	}
+	if got := w.served(w.nodes[seats], call.Read{}, erin); len(got) != 1 {
+		t.Errorf("the reader got %d messages", len(got))
+	}
+	if w.acknowledge(erin, &first); w.status(w.nodes[seats]).Bytes >= held {
+		t.Error("the acknowledgement has freed nothing")
+	}
+	for _, n := range w.nodes[seats:] {
+		w.turn(n, core.Disk{})
+	}
+	w.run(30 * time.Second)
+	w.must("the letter that waited", w.outcome(waiting))
+	w.must("the reply", w.try(reply))
+}
+
+func TestOneFullDiskStopsNoMail(t *testing.T) {
+	t.Parallel()
+	for i := range 2 * seats {
+		w := newNetwork(t, 1).warm()
+		w.turn(w.nodes[i], core.Disk{Full: true, Spent: true})
+		s := w.from(application("friend", 0), application("erin", 3), "")
+		for number := range 8 {
+			m, began := s.write(1, 100), w.now
+			for w.try(m) != nil {
+				if w.run(time.Second); w.now.Sub(began) > 30*time.Second {
+					t.Fatalf("with node %d full, message %d has no receipt", i, number)
+				}
+			}
+		}
+	}
+}
+
+// Disks never fill at quite the same moment. The members that are first must still help to attest the last mail.
+func TestAMemberThatBringsInNoMailStillHoldsItsFellows(t *testing.T) {
+	t.Parallel()
+	w, erin := newNetwork(t, 1).warm(), application("erin", 3)
+	for _, n := range w.nodes[seats+seats/2:] {
+		w.turn(n, core.Disk{Full: true})
+	}
+	w.must("the letter", w.try(w.from(application("friend", 0), erin, "").write(1, 100)))
+}
