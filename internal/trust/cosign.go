@@ -100,7 +100,7 @@ func (t *Trust) VouchPlan(from quorum.PublicKey, m *peer.VouchPlan) {
 	}
 	if joint, ok := t.env.Net.Summed().NewJoint(own.Roster, m.Plan, chain.VouchDigest(t.env.Net, own.Ref.ID, offer.neighbour)); ok {
 		if share := joint.Sign(t.env.Secret, offer.nonce); share != nil {
-			t.env.Send(chain.Contact{Key: from}, &peer.VouchShare{For: m.For, Share: *share})
+			t.env.Promise(chain.Contact{Key: from}, &peer.VouchShare{For: m.For, Share: *share})
 		}
 	}
 }

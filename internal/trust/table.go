@@ -158,7 +158,7 @@ func (t *Trust) AskEntries(from quorum.PublicKey, m *peer.AskEntries) {
 		t.petition(key, t.turnOf(1)) // so that mail which comes here next waits for this certificate
 	}
 	digest := (&chain.TableCertificate{By: m.By.ID, Entries: m.Entries}).Digest(t.env.Net)
-	t.env.Send(chain.Contact{Key: from}, &peer.VouchVote{For: digest, Signature: t.env.Sign(digest)})
+	t.env.Promise(chain.Contact{Key: from}, &peer.VouchVote{For: digest, Signature: t.env.Sign(digest)})
 }
 
 // checked reports whether the walk to a key is good. That is remembered

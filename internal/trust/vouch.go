@@ -100,7 +100,7 @@ func (t *Trust) AskVouch(from quorum.PublicKey, m *peer.AskVouch) {
 	default:
 		t.Await(m.For, from, func() {
 			if own, serving := t.atlas.Serving(); serving && own.Ref == m.By && t.atlas.Counts(m.For) {
-				t.env.Send(chain.Contact{Key: from}, t.vouchVote(from, m.By, m.For))
+				t.env.Promise(chain.Contact{Key: from}, t.vouchVote(from, m.By, m.For))
 			}
 		})
 	}
