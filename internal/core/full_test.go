@@ -10,7 +10,11 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/genesis"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 const tinyDisk = 4 << 20
@@ -92,14 +96,15 @@ func TestMailFromAnotherSectionKeepsToTheDiskAllowance(t *testing.T) {
 func TestMailThatNobodyReadsDoesNotStopOtherMail(t *testing.T) {
 	t.Parallel()
 	w, _ := fullSection(t, time.Hour)
-	s := w.writer(0)
-	id := w.call(w.nodes[0], call.Send{Messages: s.write(1, 100)})
+	letter := w.from(application("newcomer", 0), application("erin", 3), "").write(1, 100)
+	id := w.call(w.nodes[0], call.Send{Messages: letter})
 	for range 36 {
 		w.run(5 * time.Minute)
 	}
-	if w.outcome(id) != nil {
-		t.Errorf("after three hours a letter of 100 bytes for an empty mailbox has no receipt; accepted: %v", has[call.Accepted](w, id))
+	if has[call.Accepted](w, id) && w.outcome(id) != nil {
+		t.Error("the letter was accepted, and has no receipt")
 	}
+	knownbug.Expect(t, "DX4", "mailbox is full", w.try(letter))
 }
 
 func TestAFullSectionHandsOverAndTakesAcknowledgements(t *testing.T) {
@@ -119,32 +124,50 @@ func TestAFullSectionHandsOverAndTakesAcknowledgements(t *testing.T) {
 	}
 }
 
-// The member runs the honest code with no allowance of its own, and the key is renewed often.
+// plant floods a section whose key is renewed often, for 20 minutes, and says whether an honest member then holds too much.
+func (w *network) plant(honest *node) error {
+	w.run(5 * time.Second)
+	first := w.status(honest).Ref
+	for i := range 120 {
+		s := w.writer(0)
+		s.stream.Nonce[1] = byte(1 + i)
+		w.call(w.nodes[0], call.Send{Messages: s.write(8, mail.MaxPayload)})
+		w.run(10 * time.Second)
+	}
+	status := w.status(honest)
+	if handovers := status.Ref.Generation - first.Generation; handovers < 10 {
+		w.Errorf("there were only %d handovers", handovers)
+	}
+	if status.Bytes > tinyDisk*5/4 {
+		return fmt.Errorf("an honest member is allowed %d KiB, and holds %d", tinyDisk>>10, status.Bytes>>10)
+	}
+	return nil
+}
+
+// The member runs the honest code with no allowance of its own.
 func TestOneMemberCannotFillItsFellowsDisks(t *testing.T) {
 	t.Parallel()
-	for _, hostile := range []bool{false, true} {
-		t.Run(fmt.Sprint("hostile: ", hostile), func(t *testing.T) {
+	for _, seat := range []int{-1, 0, seats - 1} { // the first is a control
+		t.Run(fmt.Sprint("hostile seat ", seat), func(t *testing.T) {
 			t.Parallel()
 			w, _ := fullSection(t, 80*time.Second)
-			member := w.nodes[2*seats-1]
-			if hostile {
-				w.startWithDisk(member, 1<<40)
+			if seat >= 0 {
+				w.startWithDisk(w.nodes[seats+seat], 1<<40)
 			}
-			w.run(5 * time.Second)
-			first := w.status(w.nodes[seats]).Ref
-			for i := range 120 {
-				s := w.writer(0)
-				s.stream.Nonce[1] = byte(1 + i)
-				w.call(w.nodes[0], call.Send{Messages: s.write(8, mail.MaxPayload)})
-				w.run(10 * time.Second)
-			}
-			status := w.status(w.nodes[seats])
-			t.Logf("%d handovers in 20 minutes, and %d KiB held", status.Ref.Generation-first.Generation, status.Bytes>>10)
-			if status.Bytes > tinyDisk*5/4 {
-				t.Errorf("an honest member is allowed %d KiB, and holds %d", tinyDisk>>10, status.Bytes>>10)
-			}
+			w.must("after 20 minutes", w.plant(w.nodes[seats+1]))
 		})
 	}
+}
+
+// An honest member's reports never come, so no quorum of them can do without the hostile one's.
+func TestAReportThatAQuorumNeedsFillsNoDisk(t *testing.T) {
+	t.Parallel()
+	w, _ := fullSection(t, 80*time.Second)
+	w.startWithDisk(w.nodes[seats], 1<<40)
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		return from != w.nodes[seats+2] || !is[*peer.Report](m)
+	}
+	knownbug.Expect(t, "RM1", "an honest member is allowed", w.plant(w.nodes[seats+1]))
 }
 
 func TestASectionWhoseDisksAreFullRefusesMailAndServesReaders(t *testing.T) {
@@ -152,6 +175,7 @@ func TestASectionWhoseDisksAreFullRefusesMailAndServesReaders(t *testing.T) {
 	w, erin := newNetwork(t, 1).warm(), application("erin", 3)
 	in, out := w.from(application("friend", 0), erin, ""), w.from(erin, application("friend", 0), "")
 	w.must("a letter", w.try(in.write(1, 100)))
+	w.must("a first reply", w.try(out.write(1, 100)))
 	first := *in
 	for _, n := range w.nodes[seats:] {
 		w.turn(n, core.Disk{Full: true, Spent: true})
@@ -206,4 +230,66 @@ func TestAMemberThatBringsInNoMailStillHoldsItsFellows(t *testing.T) {
 		w.turn(n, core.Disk{Full: true})
 	}
 	w.must("the letter", w.try(w.from(application("friend", 0), erin, "").write(1, 100)))
+}
+
+// openPastTheEntrance has a member propose a stream of each of some senders straight to its fellows. Their mail is delivered, and their heads stay.
+func (w *network) openPastTheEntrance(count int, sender func(i int) *quorum.Secret) {
+	for i := range count {
+		s := w.from(sender(i), application("erin", 3), fmt.Sprint(i))
+		item := peer.Item{Update: stream.Update{Stream: s.stream, Messages: s.write(1, 1)}, Position: s.at}
+		for _, voter := range w.nodes[:seats-1] {
+			w.tell(voter, w.nodes[seats-1].Key, &peer.Propose{Key: w.status(voter).Ref, Items: []peer.Item{item}})
+		}
+		if i%8 == 7 {
+			w.run(8 * time.Second)
+		}
+	}
+}
+
+// withFewOutboxes starts a network whose first section has room for some 200 outboxes, and returns a sender that has one.
+func withFewOutboxes(t *testing.T) (w *network, known *quorum.Secret) {
+	w, known = newNetwork(t, 1), application("known", 0)
+	for _, n := range w.nodes[:seats] {
+		w.startWithDisk(n, smallDisk/16)
+	}
+	w.run(10 * time.Second)
+	w.must("the known sender's first", w.try(w.from(known, application("erin", 3), "first").write(1, 1)))
+	return w, known
+}
+
+func TestOneMemberCannotKeepKnownSendersFromOpeningStreamsWithFreshIdentities(t *testing.T) {
+	t.Parallel()
+	w, known := withFewOutboxes(t)
+	w.openPastTheEntrance(300, func(i int) *quorum.Secret { return identity("stranger", i, 0) })
+	w.must("the known sender's next stream", w.try(w.from(known, application("erin", 3), "next").write(1, 1)))
+}
+
+// The identities become known while there is room, and then each opens more.
+func TestIdentitiesThatWereMadeKnownCannotKeepOthersFromOpeningStreams(t *testing.T) {
+	t.Parallel()
+	w, known := withFewOutboxes(t)
+	w.openPastTheEntrance(300, func(i int) *quorum.Secret { return identity("sleeper", i%50, 0) })
+	knownbug.Expect(t, "RM2", "no room for another stream", w.try(w.from(known, application("erin", 3), "next").write(1, 1)))
+}
+
+// The flood is more than a member lets wait, and comes faster than its section's rounds end.
+func TestAFloodOfValidMailTurnsNobodyElseAway(t *testing.T) {
+	t.Parallel()
+	const flood = 800
+	try := func(hosts int) error {
+		w, erin := newNetwork(t, 1).warm(), application("erin", 3)
+		w.pass = dropping[*peer.Vote]()
+		for i := range flood {
+			w.callFrom(1+i%hosts, w.nodes[0], w.from(identity("stranger", i%8, 0), erin, fmt.Sprint(i)).write(1, mail.MaxPayload*3/4))
+		}
+		id := w.callFrom(flood+1, w.nodes[0], w.from(application("honest", 0), erin, "").write(1, mail.MaxPayload))[0]
+		if has[call.Refused](w, id) {
+			return w.outcome(id)
+		}
+		return nil
+	}
+	if err := try(16); err != nil {
+		t.Errorf("beside a flood from a few addresses: %v", err)
+	}
+	knownbug.Expect(t, "K30", "too many calls are waiting", try(flood))
 }

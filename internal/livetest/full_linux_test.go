@@ -61,6 +61,9 @@ func (l *live) restartAll(meanwhile func(dir string)) {
 
 func fill(dir string) {
 	file, err := os.OpenFile(filepath.Join(dir, "filler"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return // there is not even room for that
+	}
 	defer file.Close()
 	for zeros := make([]byte, 1<<20); err == nil; {
 		_, err = file.Write(zeros)

@@ -9,6 +9,9 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
+// overfilling is more than any report weighs.
+const overfilling = 1 << 50
+
 // reports are those that a sealed member has heard.
 type reports struct {
 	bySeat [quorum.MaxSeats]*heardReport
@@ -24,14 +27,28 @@ type reports struct {
 type heardReport struct {
 	Reported
 	copy *repair.Copy // nil for this node's own
+	// weight is that of the copy once it is complete, and far more if the disk has no room for the state.
+	weight  int64
+	weighed bool
+}
+
+// weighReports notes the weights of those that have come. What was copied before the seal costs no fetching, but it still takes room.
+func (m *Membership) weighReports(t *term) {
+	for _, h := range t.reports.bySeat {
+		if h != nil && h.copy.Complete() && !h.weighed {
+			if h.weight, h.weighed = h.copy.Weight(), true; m.repair.Overfills(h.State, *m.Frozen) {
+				h.weight += overfilling
+			}
+		}
+	}
 }
 
 // lightest returns so many of the reports that are held whole, or fewer, and what it took to fetch them.
 func (r *reports) lightest(count int) (chosen []Reported, weight int64) {
 	held := slices.DeleteFunc(slices.Clone(r.bySeat[:]), func(h *heardReport) bool { return h == nil || h.copy != nil && !h.copy.Complete() })
-	slices.SortStableFunc(held, func(a, b *heardReport) int { return cmp.Compare(a.copy.Weight(), b.copy.Weight()) })
+	slices.SortStableFunc(held, func(a, b *heardReport) int { return cmp.Compare(a.weight, b.weight) })
 	for _, h := range held[:min(count, len(held))] {
-		chosen, weight = append(chosen, h.Reported), weight+h.copy.Weight()
+		chosen, weight = append(chosen, h.Reported), weight+h.weight
 	}
 	return chosen, weight
 }

@@ -22,6 +22,16 @@ func (r *Repair) Weigh(root, base quorum.Hash, limit int64) (total int64) {
 	return total
 }
 
+// DiskFull reports whether the disk itself has no room for new mail.
+func (r *Repair) DiskFull() bool { return r.space.DiskFull }
+
+// Overfills reports whether a tree has much more beyond another than the disk has room for. This node must hold both.
+func (r *Repair) Overfills(root, base quorum.Hash) bool {
+	left, short := r.space.Left()
+	limit := max(left, allowance.Window)
+	return short && r.Weigh(root, base, limit) > limit
+}
+
 // weighRecord is Weigh for one record. It reads no more bodies than a throttle could admit, and takes those for typical.
 func (r *Repair) weighRecord(to, from *stream.Record) int64 {
 	after := max(to.Released.Number, from.Head.Number)

@@ -189,15 +189,27 @@ func (a *Accounts) TurnsAway() bool { return a.DiskFull || a.inboxes >= closedAt
 func (a *Accounts) InboxesClosed() bool { return a.DiskSpent || a.inboxes >= closedAt*a.part() }
 
 // MayOpen reports whether a sender may have another outbox.
-func (a *Accounts) MayOpen(sender quorum.PublicKey) bool {
-	if a.outboxes < outboxesCrowdedAt*a.part() {
-		return !a.DiskFull
-	}
-	own, known := a.senders[nameOf(a, sender)]
-	return known && own < max(a.part()/int64(len(a.senders)), largest) && !a.OutboxesClosed()
+func (a *Accounts) MayOpen(sender quorum.PublicKey) bool { return !a.DiskFull && a.opens(sender, 0) }
+
+// MayHold is MayOpen for an outbox that a fellow has opened. It leaves some slack, since members' accounts
+// differ, but not so much that one which passes over the entrance could take the known senders' room.
+func (a *Accounts) MayHold(sender quorum.PublicKey) bool {
+	return !a.DiskSpent && a.opens(sender, a.part()/4)
 }
 
-// OutboxesClosed reports whether there is no room for another outbox, whoever asks.
-func (a *Accounts) OutboxesClosed() bool {
-	return a.DiskSpent || a.outboxes >= outboxesClosedAt*a.part()
+func (a *Accounts) opens(sender quorum.PublicKey, slack int64) bool {
+	if a.outboxes < outboxesCrowdedAt*a.part()+slack {
+		return true
+	}
+	own, known := a.senders[nameOf(a, sender)]
+	return known && own < max(a.part()/int64(len(a.senders)), largest) && a.outboxes < outboxesClosedAt*a.part()
+}
+
+// Left returns how much more the fuller part of the disk can take, and whether that is little enough to matter to a handover.
+func (a *Accounts) Left() (bytes int64, short bool) {
+	if a.DiskFull {
+		return 0, true
+	}
+	bytes = min(closedAt*a.part()-a.inboxes, outboxesClosedAt*a.part()-a.outboxes)
+	return max(bytes, 0), a.Crowded() || a.outboxes >= outboxesCrowdedAt*a.part()
 }

@@ -11,6 +11,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 // smallFS is a disk of some size, in memory.
@@ -113,7 +116,7 @@ func (r *Reserve) full() bool {
 	return full
 }
 
-func letter(i int) []byte { return fmt.Appendf(nil, "a%05d", i) }
+func letter(i int) []byte { return fmt.Appendf([]byte{kv.Bodies}, "%05d", i) }
 
 func write(s *Store, i int) error {
 	s.Put(letter(i), make([]byte, 64<<10))
@@ -121,7 +124,7 @@ func write(s *Store, i int) error {
 }
 
 func count(s *Store) (letters int) {
-	s.Scan([]byte("a"), []byte("b"), func(_, _ []byte) bool { letters++; return true })
+	s.Scan([]byte{kv.Bodies}, []byte{kv.Bodies + 1}, func(_, _ []byte) bool { letters++; return true })
 	return letters
 }
 
@@ -189,10 +192,22 @@ func TestAWriteWaitsForRoomOnceTheReserveHasGone(t *testing.T) {
 	}
 }
 
+func TestAStoreGoesOnWhileSomethingElseTakesAllThatIsFreed(t *testing.T) {
+	t.Parallel()
+	ctx, stop := context.WithCancel(t.Context())
+	d := smallDisk()
+	s, _ := openWithReserve(ctx, t, d)
+	d.with(func() { d.greedy = true })
+	d.fill()
+	stop() // so that a write which would wait fails instead
+	knownbug.Expect(t, "RM4", "no space left", write(s, 0))
+}
+
 // Nothing more is written while the disk is full, so nothing else would bring on a compaction.
 func TestDeletingMakesRoomOnADiskThatTheStoreHasFilled(t *testing.T) {
 	t.Parallel()
 	s, r := openWithReserve(t.Context(), t, smallDisk())
+	s.deleted = [2][]byte{} // as after a first Reclaim, which is of everything
 	letters := 0
 	for ; !r.full(); letters++ {
 		must(t, write(s, letters))

@@ -53,8 +53,32 @@ func floodMutants() []mutant {
 		machines("AnInquiryNeeds"), "inquiry 0 was answered",
 	}, {
 		"floods: any number of forks", voter,
-		"if e.Empty() && r.space.OutboxesClosed() {", "if false {",
+		"if e.Empty() && !r.space.MayHold(e.Stream.Sender) {", "if false {",
 		machines("ForksFillOnly"), "the member holds",
+	}, {
+		"floods: a member's strangers take the known senders' room for outboxes", space,
+		"a.opens(sender, a.part()/4)", "a.opens(sender, a.part())",
+		machines("OneMemberCannotKeepKnown"), "the known sender",
+	}, {
+		"disks: a full disk takes more outboxes", entrance,
+		"case d.Space.DiskFull:", "case false:",
+		machines("WhoseDisksAreFull"), "out of the full section",
+	}, {
+		"disks: a closing state that does not fit", "internal/membership/closing.go",
+		"r.overfills && int(round)", "false && int(round)",
+		machines("FellowsDisks"), "an honest member is allowed",
+	}, {
+		"disks: a sweep takes a loose body that its box holds", "internal/stream/version.go",
+		"e == nil || !e.holdsNumber(at.Number)", "e == nil || true",
+		inPackage("stream", "NeverFinished"), "finished: true",
+	}, {
+		"disks: a sweep takes a loose body that a tree names", "internal/stream/version.go",
+		"\t\t\tif named() {", "\t\t\tif false {",
+		inPackage("stream", "OutliveTheirRelease"), "committed bodies should stay",
+	}, {
+		"disks: a clean stop leaves the log as the only copy", "internal/store/store.go",
+		"s.turn.Empty() && s.flushed.Load()", "false && s.flushed.Load()",
+		inPackage("store", "LostItsEnd"), "the store opens with",
 	}, {
 		"floods: keeping the bodies of a fork", "internal/delivery/desk.go",
 		"d.voidForks()", "",

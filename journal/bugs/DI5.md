@@ -1,0 +1,13 @@
+# DI5. A log that had lost its end opened without a word
+
+State: fixed.
+
+**How it showed.** After a clean stop, a log that was emptied, cut in half or zeroed at its end opened with 0, 50 or 92 of 100 synced turns.
+
+**Cause.** Such a log looks like one that a power cut tore, and `Close` left it as the only copy.
+
+**Fix.** `Close` writes the recent turns to a table, whose damage is always noticed. After a crash the two cannot be told apart on the disk itself. The node then has an old disk, and is treated as any other that has restarted: see [DI1](DI1.md).
+
+**Test.** `TestALogThatHasLostItsEndAfterACleanStopIsNeverSilent`.
+
+**Cost.** One more table at each stop.

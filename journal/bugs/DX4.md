@@ -1,0 +1,15 @@
+# DX4. A section that is full of mail which nobody reads refuses new mail for good
+
+State: open.
+
+**How it showed.** A stranger fills a section with mail for an address whose key nobody has. Three hours later a new sender's letter for an empty mailbox is still refused. At first it was accepted, and then got no receipt.
+
+**Cause.** Identities are free, disks are finite, and mail that has a receipt is kept until its recipient lets it go. No design with all three can always have room.
+
+**Fix.** Only in part. Once the sender's section has heard that room is short, it refuses before acceptance. The last two fifths of the inboxes' room are for senders that a recipient knows or allows, and a full section still serves readers, sends its own mail and hands over.
+
+**Known issue.** With 3 GiB of mail that nobody reads, a stranger can make a section refuse new senders until its operators give it more disk, and with a hostile member of any section, or very many identities, refuse all. Nothing is lost, but what a section had accepted before it heard waits for that room.
+
+**Test.** `TestMailThatNobodyReadsDoesNotStopOtherMail`, which is expected to fail. `TestAFullSectionHandsOverAndTakesAcknowledgements` is its control.
+
+**Tries that failed.** Expiry made a flood pass, but [dropped mail that had a receipt](RW2.md). Shares for accepted mail kept known senders' room from a hostile member, but [held back what was promised](RW3.md). A fix is impossible without a price for storage.

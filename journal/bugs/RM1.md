@@ -1,0 +1,13 @@
+# RM1. A hostile member's report can still take its fellows past their allowance
+
+State: open.
+
+**How it showed.** As [DX5](DX5.md), but with one honest member of four whose reports never come. A fellow that was allowed 4 MiB held 21.
+
+**Cause.** A closing state must cover the reports of a quorum. Nobody can tell mail that only a liar holds from mail whose other holders are silent, and which has a receipt.
+
+**Known issue.** In a section that is full, a hostile member can add 768 KiB to every disk at each handover, and all that it has gathered if so many honest members are slow that a quorum needs its report. Nothing is lost, but a disk that fills so [makes its node wait](RM4.md).
+
+**Test.** `TestAReportThatAQuorumNeedsFillsNoDisk`, which is expected to fail.
+
+**Tries that failed.** DX5's fix only puts such a state off. To refuse it for good would let one member stop the section, and to leave its mail out could lose some that has a receipt.

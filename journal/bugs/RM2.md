@@ -1,0 +1,13 @@
+# RM2. Identities that were made known beforehand can keep everyone from opening a stream
+
+State: open.
+
+**How it showed.** Fifty identities open a stream each while there is room, and then more, until the outboxes' part of the disk is full.
+
+**Cause.** A head is kept for good, identities are free, and an identity that is known may always have 64 KiB of heads. [RM5](RM5.md) was the quicker way.
+
+**Known issue.** A hostile member, or more slowly a stranger, can open some two million streams in a section, after which nobody there can open another until the operators give more disk. Streams that are open go on, and nothing is lost.
+
+**Test.** `TestIdentitiesThatWereMadeKnownCannotKeepOthersFromOpeningStreams`, which is expected to fail.
+
+No fix is possible while streams are free and are never forgotten, for the reason that [DX4](DX4.md) gives. A share for each member would only send the attacker to the other members' entrances.

@@ -1,0 +1,13 @@
+# RM5. One member could use up the known senders' room for streams with fresh identities
+
+State: fixed.
+
+**How it showed.** A member proposed streams of fresh identities straight to its fellows, until no sender in the section could open one.
+
+**Cause.** Only the entrance kept the last of the outboxes' part for known senders. Voters and repair took any outbox until the part was full.
+
+**Fix.** They apply the entrance's rule, with some slack.
+
+**Test.** `TestOneMemberCannotKeepKnownSendersFromOpeningStreamsWithFreshIdentities`.
+
+**Cost.** None. [RM2](RM2.md) remains.
