@@ -8,6 +8,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/genesis"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -76,7 +77,7 @@ func TestACapturedAskerThatYieldsTwiceCausesNoStormOfHandovers(t *testing.T) {
 
 // The asker shows its sibling a yield, and some others a renewal of the same key. Those can never accept the merged key.
 // The rest can, whether the report of the fork reaches them before the yield or after it.
-// This is beyond the assumptions, and the test pins what docs/security.md says of it.
+// This is beyond the assumptions, but the harm falls on honest sections.
 func TestWhomACapturedAskerThatForksCutsOffFromItsSibling(t *testing.T) {
 	t.Parallel()
 	member := func(w *network) []*node { return w.nodes[seats : seats+1] }
@@ -126,7 +127,9 @@ func TestWhomACapturedAskerThatForksCutsOffFromItsSibling(t *testing.T) {
 			s := writer{net: w.Network, secret: sender, stream: mail.Stream{Sender: sender.Public(), Recipient: mail.AddressOf(application("recipient", 1).Public())}}
 			id := w.call(w.nodes[2*seats], call.Send{Messages: s.write(1, 1)})
 			w.run(2 * time.Minute)
-			if delivered := w.outcome(id) == nil; delivered != c.delivered {
+			if !c.delivered {
+				knownbug.Expect(t, "K47", "no answer", w.outcome(id))
+			} else if w.outcome(id) != nil {
 				t.Errorf("a message from a third section to the sibling, now at %v, ends in %v", w.status(sibling[3]).Ref, w.outcome(id))
 			}
 		})

@@ -1,22 +1,22 @@
 package sim
 
 import (
+	"errors"
 	"flag"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/lab/attack"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 // These scenarios turn the message path against its users, and measure how long honest mail then waits.
 // The times are simulated, and so the same on any machine. docs/testing.md has the figures.
 
-var (
-	abuseSeed = flag.Uint64("abuse-seed", 1, "the seed of the scenarios that measure honest mail under attack")
-	pending   = flag.Bool("pending", false, "run those of them too that are known to fail")
-)
+var abuseSeed = flag.Uint64("abuse-seed", 1, "the seed of the scenarios that measure honest mail under attack")
 
 const (
 	// abuseLatency is about the longest that a frame takes.
@@ -172,9 +172,6 @@ func TestFalseReportsOfLoadAndJunkCostLittle(t *testing.T) {
 	healthy := brief("", 0).run(t, nil).p99(t, 0)
 	// To claim that a section is busy a member must lead it, and may be badly placed for that. The claim itself must cost next to nothing.
 	busy := brief(attack.Boast, third).run(t, nil).p99(t, 0) * 21 / 20
-	if HostileLeadersAreReplaced || *pending {
-		busy = min(busy, healthy*3/2)
-	}
 	for kind, limit := range map[attack.Kind]time.Duration{
 		attack.RaiseLag: healthy * 3 / 2, attack.ClaimBusy: busy, attack.JunkParcels: healthy + 2*abuseLatency,
 	} {
@@ -196,12 +193,12 @@ func TestHidingTheLagOfBusyMachinesCostsLittle(t *testing.T) {
 
 // A third of each section claim the best score, and serve a crowd of their own clients, so that they are seen to work.
 func TestHostileLeadersAreReplacedWithinTwoMinutes(t *testing.T) {
-	if !HostileLeadersAreReplaced && !*pending {
-		t.Skip("known to fail: see HostileLeadersAreReplaced in pending.go")
-	}
 	t.Parallel()
 	const allowed = 2 * time.Minute
-	for _, kind := range hostileLeaders {
+	// The bug shows while any of the attacks works, so they are judged together when all have ended.
+	failures := make([]error, len(hostileLeaders)+1)
+	t.Cleanup(func() { knownbug.Expect(t, "K42", "still follow a hostile leader", errors.Join(failures...)) })
+	for i, kind := range hostileLeaders {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
 			suffered := abuse{kind: kind, hostile: third, span: allowed + time.Minute, crowd: 40}.run(t, func(w *World) {
@@ -213,12 +210,18 @@ func TestHostileLeadersAreReplacedWithinTwoMinutes(t *testing.T) {
 					}
 				}
 				if misled > len(honest)/10 {
-					t.Errorf("%d of %d honest members still follow a hostile leader", misled, len(honest))
+					failures[i] = fmt.Errorf("%s: %d of %d honest members still follow a hostile leader", kind, misled, len(honest))
 				}
 			})
-			mustBeWithin(t, suffered.p99(t, allowed), 5*time.Second)
+			failures[i] = errors.Join(failures[i], exceeds(string(kind)+": p99 is", suffered.p99(t, allowed), 5*time.Second))
 		})
 	}
+	// This leader serves all mail, but is badly placed for it.
+	t.Run(string(attack.ClaimBusy), func(t *testing.T) {
+		t.Parallel()
+		healthy := brief("", 0).run(t, nil).p99(t, 0)
+		failures[len(hostileLeaders)] = exceeds("claim_busy: p99 is", brief(attack.ClaimBusy, third).run(t, nil).p99(t, 0), healthy*3/2)
+	})
 }
 
 // The audit demands each receipt within 30 s.

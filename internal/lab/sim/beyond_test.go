@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/lab/attack"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -165,7 +167,14 @@ func TestHowFarTheHarmOfACapturedSectionSpreads(t *testing.T) {
 				f.impersonate(t, Prefix(target))
 			}
 			f.endure(10 * time.Second)
-			f.survey(t).mustBeAtMost(t, c.most)
+			h := f.survey(t)
+			if h.mustBeAtMost(t, c.most); c.stale {
+				var err error
+				if h.misledElsewhere+h.lateElsewhere > 0 {
+					err = fmt.Errorf("%d nodes of honest sections are misled, and %d of their streams are late", h.misledElsewhere, h.lateElsewhere)
+				}
+				knownbug.Expect(t, "K48", "[1-9][0-9]* nodes of honest sections are misled", err)
+			}
 		})
 	}
 }

@@ -117,3 +117,20 @@ func TestEvidenceThatWasFetchedInOneRoundCountsInTheNext(t *testing.T) {
 	attempt(t, "control, 10 messages each", script(10))
 	attempt(t, "100 messages each", script(100))
 }
+
+// Eight members give each of the other 18 its own 32 messages of 64 KiB, which is 288 MiB in all and far within their allowances.
+func TestJunkFromAThirdDoesNotPauseMailBeyondTheDeadline(t *testing.T) {
+	t.Parallel()
+	w := New(Setup{
+		Seed: 1, Params: Full(), Sections: []Section{{Prefix("*"), 26}}, Anchors: 1, Uplink: 100e6 / 8,
+		Latency: pauseRoundTrip / 2, Uniform: true, Sync: 2 * time.Millisecond, Hosts: Hosts{Cores: 1}, untimed: true,
+	})
+	w.Run(15 * time.Second)
+	leaver := w.followers()[0]
+	w.placeJunk(8, 32, 64<<10)
+	leaver.Leave()
+	pause := w.pauseOfNextHandover(t, 3*time.Minute)
+	if t.Logf("the pause was %v", pause); pause > Deadline || w.failed() {
+		t.Errorf("no quorum signed for %v; the checks say %v", pause, w.violation)
+	}
+}

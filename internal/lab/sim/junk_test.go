@@ -10,6 +10,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/allowance"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -62,9 +63,6 @@ func TestALiarInTheSiblingKeepsTheSideThatYieldsWaitingLittle(t *testing.T) {
 
 // The throttle weighs a message on a stream of its own like one more on a stream, though it costs several times as much to copy.
 func TestJunkOnManyStreamsDoesNotLengthenThePause(t *testing.T) {
-	if !JunkCostsLittle && !*pending {
-		t.Skip("known to fail: see JunkCostsLittle in pending.go")
-	}
 	t.Parallel()
 	w := newJunkWorld(1, 100)
 	times := w.handOverAfter(func(w *World) {
@@ -77,16 +75,22 @@ func TestJunkOnManyStreamsDoesNotLengthenThePause(t *testing.T) {
 			return m
 		})
 	})
-	if w.failed() || times.pause > 5*time.Second {
-		t.Errorf("the pause was %v, and the checks say %v", times.pause, w.violation)
+	if w.failed() {
+		t.Error(w.violation)
 	}
+	knownbug.Expect(t, "HN3", "the pause was", exceeds("the pause was", times.pause, 5*time.Second))
+}
+
+// exceeds returns an error if a time is over its limit.
+func exceeds(what string, took, limit time.Duration) error {
+	if took > limit {
+		return fmt.Errorf("%s %v, which is over %v", what, took, limit)
+	}
+	return nil
 }
 
 // The section holds some unread mail, for which the deadline is put off, and carries 500 messages a second.
 func TestOneLiarDoesNotHoldUpABusySection(t *testing.T) {
-	if !JunkCostsLittle && !*pending {
-		t.Skip("known to fail: see JunkCostsLittle in pending.go")
-	}
 	t.Parallel()
 	w := newJunkWorld(1, 100)
 	key, streams := w.Section(address.Address{}).Ref, make([]*Stream, 20)
@@ -122,9 +126,10 @@ func TestOneLiarDoesNotHoldUpABusySection(t *testing.T) {
 	for _, s := range streams {
 		slowest = max(slowest, s.Slowest())
 	}
-	if w.failed() || slowest > 5*time.Second {
-		t.Errorf("the handover took %v, a message waited %v, and the checks say %v", whole, slowest, w.violation)
+	if t.Log("the handover took", whole); w.failed() {
+		t.Error(w.violation)
 	}
+	knownbug.Expect(t, "HN4", "a message waited", exceeds("a message waited", slowest, 5*time.Second))
 }
 
 // BenchmarkPauseUnderJunk is BenchmarkHandoverPause with lines of a limited speed, and 25 members, of whom a hostile

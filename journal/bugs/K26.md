@@ -1,0 +1,15 @@
+# K26. A partition or an outage that outlasts a key does not heal by itself
+
+State: open.
+
+**How it showed.** After a cut or a power loss of over five hours, mail between the two sides had no receipt until the operator signed a checkpoint. A late renewal shortens that time.
+
+**Cause.** Nothing is trusted on the word of a key that has expired, and the other side knows no later one.
+
+**Fix.** No fix is possible that keeps P2. Suppose that a quorum of the last known key has left, and kept its secrets. Either the real section returns, or it is still cut off and the leavers show a branch of their own. A verifier sees the same in both cases, so to accept in the first is to accept a rival in the second. Only someone who has seen both sides can tell, and that is what a checkpoint says. A longer `lifetime` moves the limit, and gives leavers longer.
+
+**Test.** `TestAnOutageLongerThanAKeysLifeHealsByItself`, in the simulator, is expected to fail for the long outages. It also checks that a checkpoint heals them.
+
+**Cost.** None.
+
+**Known issue.** If a section is cut off or switched off for over about five hours, its mail waits until the operator runs `lanternet checkpoint`. None is lost.

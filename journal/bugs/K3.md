@@ -1,0 +1,15 @@
+# K3. A section that loses over a third of its members for good never signs again
+
+State: open.
+
+**How it showed.** Twelve of 25 members crashed for good. The other 13 went on serving the mail that they had, but gave no more receipts.
+
+**Cause.** A quorum is over two thirds of the roster, and only a quorum can change the roster.
+
+**Fix.** No automatic fix is possible. Thirteen survivors may share only five members with a quorum of 17. If those five lie, and the other twelve are only cut off, both sides go on, with two successors for one key and two messages for one number. So someone outside must certify that the twelve are dead. Their operators can, in effect, by starting nodes with the same keys. A link that a majority and the anchors sign together would need no keys, but would change every verifier, and was not tried.
+
+**Test.** `TestASectionGoesOnThatHasLostTwelveOfTwentyFive`, in the simulator, is expected to fail. `TestSurvivorsServeTheirMail` shows that its mail stays readable.
+
+**Cost.** None.
+
+**Known issue.** If over a third of a section's members are lost at once together with their keys, its addresses can send and receive no more mail, and mail that was accepted for them waits for ever. What it had recorded can still be read.
