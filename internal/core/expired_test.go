@@ -220,7 +220,8 @@ func TestAnAnchorWithAnOldOrEmptyDiskSignsNoFalseOrExpiredKey(t *testing.T) {
 // lapse is a section of 25 that has one stream's mail for a section that is down, and is about to stop for so long that both keys expire.
 type lapse struct {
 	*network
-	home, far []*node
+	home  []*node
+	dying []*node // who live only until the others have caught up
 	writer
 	messages  []mail.Message
 	positions []mail.Position
@@ -228,7 +229,7 @@ type lapse struct {
 
 func newLapse(t *testing.T) *lapse {
 	l := &lapse{network: newRealNetwork(t, 1, 1)}
-	l.home, l.far, l.writer = l.nodes[:realSeats], l.nodes[realSeats:], l.network.writer(0)
+	l.home, l.writer = l.nodes[:realSeats], l.network.writer(0)
 	l.run(10 * time.Second)
 	stop(l.nodes)
 	l.positions = []mail.Position{{}}
@@ -261,10 +262,10 @@ func TestReceiptsThatHaveExpiredNeitherEraseMailNorStopAHandover(t *testing.T) {
 	t.Parallel()
 	// Each script returns the number up to which mail has truly been delivered, and who is hostile.
 	for name, script := range map[string]func(l *lapse) (delivered uint64, hostile []*node){
-		"one has a genuine receipt, and eight are dead": func(l *lapse) (uint64, []*node) {
+		"one has a genuine receipt, and eight die": func(l *lapse) (uint64, []*node) {
 			l.hold(l.home[:1], 10, l.positions[7])
 			l.hold(l.home[1:9], 7, l.positions[0])
-			l.home = l.home[:17]
+			l.dying = l.home[17:]
 			return 7, nil
 		},
 		"nine have genuine ones, and eight hold what is long delivered": func(l *lapse) (uint64, []*node) {
@@ -272,7 +273,7 @@ func TestReceiptsThatHaveExpiredNeitherEraseMailNorStopAHandover(t *testing.T) {
 				l.hold(l.home[i:i+1], 10, l.positions[5+i%3])
 			}
 			l.hold(l.home[9:17], 2, l.positions[0])
-			l.home = l.home[:17]
+			l.dying = l.home[17:]
 			return 7, nil
 		},
 		"the messages between are with different members": func(l *lapse) (uint64, []*node) {
@@ -305,6 +306,9 @@ func TestReceiptsThatHaveExpiredNeitherEraseMailNorStopAHandover(t *testing.T) {
 				delivered, hostile := script(l)
 				sent := map[*node]bool{}
 				l.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+					if slices.Contains(l.dying, from) {
+						return is[*peer.Contents](m) || is[*peer.Fetched](m)
+					}
 					if is[*peer.Report](m) && slices.Contains(l.home[9:17], from) && !sent[from] {
 						sent[from] = true
 						return false // so that the others' come first
