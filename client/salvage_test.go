@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 	"sync"
@@ -196,4 +197,76 @@ func TestReadersOfOneIdentityThatSalvageTogetherAllGetTheMail(t *testing.T) {
 			w.Error("no two passes were equal, so the test would prove nothing")
 		}
 	})
+}
+
+// A drain that salvages must end, since `lanternet recv --drain` is one.
+func TestOneNodeCannotKeepASalvageFromEnding(t *testing.T) {
+	for name, idle := range map[string]call.Event{"control": nil, "empty mail": call.Mail{}, "names": call.Holders{APIs: []string{"http://nobody"}}} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.post("1", "2")
+				reader := w.connected(client.Config{Secret: bob(), Salvage: true})
+				w.loseQuorum(func(*call.Run) {})
+				liar, ctx := w.members(bob())[0], w.within(time.Hour)
+				w.do(func() {
+					liar.conduct = func(request call.Request, emit func(call.Event), _ func(call.Request, func(call.Event))) {
+						for read, _ := request.(call.Read); read.Salvage && idle != nil && ctx.Err() == nil; time.Sleep(5 * time.Second) {
+							emit(idle)
+						}
+						emit(call.Refused{Reason: mail.ErrUnavailable})
+					}
+				})
+				if _, texts := w.salvage(reader.Drain(ctx)); !slices.Equal(texts, []string{"1", "2"}) {
+					w.Errorf("it salvaged %q", texts)
+				}
+				time.Sleep(time.Hour)
+			})
+		})
+	}
+}
+
+// The one survivor that holds the mail has joined since the reader last looked, so only another node's word leads to it.
+func TestOneNodeCannotCrowdTheSurvivorsOutOfASalvage(t *testing.T) {
+	for name, pages := range map[string]int{"control": 0, "crowded": 8} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.post("1", "2")
+				reader := w.connected(client.Config{Secret: bob(), Salvage: true})
+				members := w.members(bob())
+				naming := func(pages ...[]string) conduct {
+					return func(request call.Request, emit func(call.Event), _ func(call.Request, func(call.Event))) {
+						for read, _ := request.(call.Read); read.Salvage && len(pages) > 0; pages = pages[1:] {
+							emit(call.Holders{APIs: pages[0]})
+						}
+						emit(call.Refused{Reason: mail.ErrUnavailable})
+					}
+				}
+				junk := make([][]string, pages)
+				w.do(func() {
+					for i := range pages * call.MaxHolders {
+						url := fmt.Sprintf("http://junk-%d", i)
+						junk[i%pages], w.node(url).dead = append(junk[i%pages], url), true
+					}
+					for _, m := range members {
+						m.dead = true
+					}
+					members[0].dead, members[0].conduct = false, naming(junk...)
+					members[1].dead, members[1].conduct, members[1].roundTrip = false, naming([]string{"http://survivor"}), time.Second
+					w.node("http://survivor").conduct = func(_ call.Request, emit func(call.Event), _ func(call.Request, func(call.Event))) {
+						var run call.Run
+						w.do(func() {
+							for _, b := range w.boxes {
+								run.Messages = b.messages
+							}
+						})
+						emit(call.Mail{Runs: []call.Run{run}})
+						emit(call.Refused{Reason: mail.ErrUnavailable})
+					}
+				})
+				if _, texts := w.salvage(reader.Drain(w.within(time.Hour))); !slices.Equal(texts, []string{"1", "2"}) {
+					w.Errorf("it salvaged %q, although an honest node named the survivor that holds both letters", texts)
+				}
+			})
+		})
+	}
 }

@@ -41,6 +41,8 @@ type rig struct {
 	serve func(clientcore.Call) error
 	// proves has the members answer a Prove too, which they would otherwise be blamed for ignoring.
 	proves bool
+	// dead members answer no pings.
+	dead map[chain.Contact]bool
 }
 
 func newRig(t *testing.T, id clientcore.Identity, entropy uint64) *rig {
@@ -79,7 +81,9 @@ func (r *rig) step(inputs ...clientcore.Input) {
 		for _, c := range effects.Calls {
 			r.trace = append(r.trace, fmt.Sprintf("%v %T %s", r.now, c.Request, c.To.API))
 			if _, ping := c.Request.(call.Ping); ping {
-				inputs = append(inputs, clientcore.Answer{Call: c.ID, Event: call.Done{}})
+				if !r.dead[c.To] {
+					inputs = append(inputs, clientcore.Answer{Call: c.ID, Event: call.Done{}})
+				}
 				continue
 			}
 			if _, prove := c.Request.(call.Prove); prove && r.proves {

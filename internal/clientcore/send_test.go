@@ -261,21 +261,80 @@ func TestAClientDoesNotRememberAFullSectionThatSoonServedIt(t *testing.T) {
 	}
 }
 
-func TestAClientRemembersThatItsSectionIsFullOnceALongWaitHasBorneItOut(t *testing.T) {
-	for full, want := range map[bool]int{false: 3, true: 1} {
+// overload has every member say to wait for 50 s, and then delivers the message. It returns how many calls it has answered.
+func (r *rig) overload(full bool) (answered int) {
+	r.proves = true
+	first := r.backlog(0, 1)[0]
+	for start := r.now; r.now.Sub(start) < 50*time.Second; r.wait(100 * time.Millisecond) {
+		for ; answered < len(r.offered()); answered++ {
+			r.answer(answered, call.Waiting{Full: full})
+		}
+	}
+	r.answer(answered-1, call.Delivered{Attestation: r.attest(mail.Inbox, first)})
+	return answered
+}
+
+// An overload may have ended since, and then those who still say so are lying.
+func TestAnEarlierOverloadBuysLiarsNoTime(t *testing.T) {
+	for _, full := range []bool{false, true} {
 		r := newRigOf(t, 25, clientcore.Identity{Resend: time.Second}, 1)
-		r.proves = true
-		first, answered := r.backlog(0, 1)[0], 0
-		for start := r.now; r.now.Sub(start) < 50*time.Second; r.wait(100 * time.Millisecond) {
-			for ; answered < len(r.offered()); answered++ {
-				r.answer(answered, call.Waiting{Full: full})
+		before := r.overload(full)
+		var seconds []int
+		r.backlog(1, 1)
+		for start := r.now; r.now.Sub(start) < 70*time.Second; r.wait(10 * time.Millisecond) {
+			for before+len(seconds) < len(r.offered()) {
+				r.answer(before+len(seconds), call.Waiting{Full: full})
+				seconds = append(seconds, int(r.now.Sub(start).Round(time.Second)/time.Second))
 			}
 		}
-		r.answer(answered-1, call.Delivered{Attestation: r.attest(mail.Inbox, first)})
-		r.backlog(1, 1)
+		if want := []int{0, 4, 4, 11, 11, 18, 18, 25, 25, 45, 65}; !slices.Equal(seconds, want) {
+			t.Errorf("with full=%v, a new stream was offered at %v s, want %v", full, seconds, want)
+		}
+	}
+}
+
+// Then it sends accepted messages again only seldom, and asks for their receipts meanwhile, in case its member keeps them.
+func TestAClientRemembersThatItsSectionIsFullOnceALongWaitHasBorneItOut(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		r := newRigOf(t, 25, clientcore.Identity{Resend: 5 * time.Second}, 1)
+		answered := r.overload(full)
+		signed := r.backlog(1, 1)[0]
+		r.wait(200 * time.Millisecond)
 		r.answer(answered, call.Waiting{Full: full})
-		if r.wait(5 * time.Second); len(r.offered()) != answered+want {
-			t.Errorf("with full=%v, a new stream was offered %d times in 5 s, want %d", full, len(r.offered())-answered, want)
+		r.wait(2 * time.Second)
+		r.answer(answered, call.Accepted{Attestation: r.attest(mail.Outbox, signed)})
+		r.wait(5 * time.Second)
+		if offers, asked := len(r.offered())-answered, len(made[call.Receipt](r)); offers == 1 != full || asked > 0 != full {
+			t.Errorf("with full=%v, a new stream was offered %d times in 7 s, and its receipt was asked for %d times", full, offers, asked)
+		}
+	}
+}
+
+// Their calls stay open, and the section's key survives. All whom it calls afterwards are liars.
+func TestAClientDoesNotCountOnMembersThatHaveLostPower(t *testing.T) {
+	for _, told := range []bool{false, true} {
+		r := newRigOf(t, 25, clientcore.Identity{Resend: time.Second}, 1)
+		r.proves, r.dead = true, map[chain.Contact]bool{}
+		r.backlog(0, 1)
+		witnesses, answered := r.chain.Genesis().Roster.Witnesses(), 0
+		for ; answered < witnesses; r.wait(10 * time.Millisecond) {
+			for ; answered < len(r.offered()); answered++ {
+				if told {
+					r.answer(answered, call.Waiting{})
+				}
+			}
+		}
+		for _, c := range made[call.Send](r) {
+			r.dead[c.To] = true
+		}
+		before := answered
+		for end := r.now.Add(36 * time.Second); r.now.Before(end); r.wait(10 * time.Millisecond) { // it takes 6 s to notice
+			for ; answered < len(r.offered()); answered++ {
+				r.answer(answered, call.Waiting{})
+			}
+		}
+		if answered-before < witnesses {
+			t.Errorf("with told=%v, it has called only %d members since the power loss", told, answered-before)
 		}
 	}
 }

@@ -1,9 +1,9 @@
 // Whom to call about a stream, and when: docs/api.md, section 4.
 
 import { RefusedError } from "./api.js";
-import { backOff, Deadline, LateError } from "./patience.js";
+import { backOff, Deadline, LateError, sleep } from "./patience.js";
 import { witnesses } from "./quorum.js";
-import type { Member, Section } from "./section.js";
+import { type Member, pingTime, type Section } from "./section.js";
 import type { Window } from "./window.js";
 import type { Hex } from "./wire.js";
 
@@ -33,9 +33,10 @@ export class Courier<T> {
   private waits = 0;
   private accepted = false;
   private readonly called = new Set<Hex>();
+  /** Those who have said to wait, and are still at work. What members said of other calls does not count: the overload may have ended since. */
   private readonly tellers = new Set<Hex>();
-  /** An honest member may have it from a hostile leader, but then soon serves the call itself. */
-  private readonly saidFull = new Set<Hex>();
+  /** The calls whose members have stopped answering. */
+  private readonly lost = new Set<Deadline>();
   private readonly refusers = new Set<Hex>();
   private readonly calls: Deadline[] = [];
   /** Ends when it is time to call further members. */
@@ -52,7 +53,7 @@ export class Courier<T> {
   async run(since: number, bytes: number, hand: Hand<T>): Promise<{ receipt: T } | { refusal: unknown }> {
     let error: unknown;
     for (let failures = 0; !this.over.signal.aborted; failures++) {
-      let count = (error instanceof LateError || this.told) && !this.enough() && !this.believed() ? 2 : 1;
+      let count = (error instanceof LateError || this.told) && this.calls.length - this.lost.size < witnesses(this.section.verifier.home.roster) && !this.believed() ? 2 : 1;
       // A stream that is owed a receipt needs no place, since asking for that adds no mail.
       if (!this.accepted) {
         await this.window.enter(this.stream, since);
@@ -70,25 +71,23 @@ export class Courier<T> {
     this.smooth = false;
     if (this.accepted) return;
     this.window.waiting((this.full = full));
-    if (full) this.saidFull.add(member.key);
     this.tellers.add(member.key);
     if (this.told) return;
     this.told = true;
     this.gap?.restart(this.patience());
   }
 
-  /** Takes an acceptance. If its member had no need to say wait, those before it may have lied. */
-  accept(promptly: boolean): void {
+  /** Takes an acceptance. */
+  accept(): void {
     if (this.accepted) return;
     this.accepted = true;
-    if (promptly) this.window.disbelieve(this.called);
     this.window.accepted(this.stream);
     this.gap?.restart(this.patience());
   }
 
   /** A member that has refused has no open call, and so does not count. */
   private enough = (): boolean => this.calls.length >= witnesses(this.section.verifier.home.roster);
-  private believed = (): boolean => Math.max(this.tellers.size, this.window.tellers()) >= witnesses(this.section.verifier.home.roster);
+  private believed = (): boolean => this.tellers.size >= witnesses(this.section.verifier.home.roster);
 
   private patience(): number {
     if ((this.told || this.accepted) && this.believed()) return fullWait;
@@ -112,12 +111,25 @@ export class Courier<T> {
     for (const member of chosen) {
       const call = new Deadline(Infinity, over);
       if (this.calls.push(call) > witnesses(section.verifier.home.roster) + 1) this.calls.shift()!.end();
+      void this.watch(member, call);
       void this.follow(member, hand(member, call.signal), call).then((error) => {
         if (this.outcome) this.over.end();
         else if (--open === 0) gap.end(error);
       });
     }
     return gap.ended();
+  }
+
+  /** Pings a member while its call waits. One that loses power breaks no connection, so the call would pass for open. */
+  private async watch(member: Member, call: Deadline): Promise<void> {
+    await sleep(pingTime, call.signal);
+    const waits = () => !call.signal.aborted && !this.accepted;
+    while (waits() && (await this.section.answers(member)));
+    if (!waits()) return;
+    const believed = this.believed();
+    this.lost.add(call);
+    this.tellers.delete(member.key);
+    if (believed && !this.believed()) this.gap?.end(new LateError("a member that said to wait has stopped answering"));
   }
 
   /** Sees a call through, and resolves with its error, if any. */
@@ -135,6 +147,8 @@ export class Courier<T> {
       return error;
     } finally {
       call.end();
+      this.lost.delete(call);
+      this.tellers.delete(member.key);
       if (this.calls.includes(call)) this.calls.splice(this.calls.indexOf(call), 1);
     }
   }
@@ -146,7 +160,6 @@ export class Courier<T> {
     this.smooth = false;
     if (error instanceof LateError) {
       onTrouble(error);
-      if (!this.accepted) window.believe(this.saidFull);
       if (this.told) this.waits++;
       else if (this.enough() && !this.accepted) window.silent();
       // Those who say to wait may have sealed, and not know that the section has moved on.

@@ -1,10 +1,5 @@
 // Flow control: docs/api.md, section 4.
 
-import type { Hex } from "./wire.js";
-
-/** A member's word to wait is remembered for so long. */
-const toldFor = 60_000;
-
 /** The most streams that may have messages on offer which are not yet accepted. */
 export const maxOpen = 512;
 
@@ -23,8 +18,6 @@ export class Window {
   private readonly open = new Set<object>();
   /** Oldest first. */
   private readonly queue: Waiter[] = [];
-  /** When each member last said to wait. */
-  private readonly told = new Map<Hex, number>();
 
   /** Resolves once a stream has a place. One that has a place already keeps it, unless the window has shrunk. */
   async enter(stream: object, since: number): Promise<void> {
@@ -58,21 +51,6 @@ export class Window {
   waiting(full: boolean): void {
     if (full) this.full();
     else if (this.open.size >= this.size) this.resize(this.size + 1);
-  }
-
-  /** Remembers members whose word that the section is full has been borne out by a wait. */
-  believe(members: Iterable<Hex>): void {
-    for (const member of members) this.told.set(member, performance.now());
-  }
-
-  /** How many members have lately said that the section is full. */
-  tellers(): number {
-    for (const [member, at] of this.told) if (performance.now() - at > toldFor) this.told.delete(member);
-    return this.told.size;
-  }
-
-  disbelieve(members: Iterable<Hex>): void {
-    for (const member of members) this.told.delete(member);
   }
 
   silent(): void {

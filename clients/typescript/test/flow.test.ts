@@ -54,8 +54,10 @@ class Call {
 function rig(t: TestContext) {
   t.mock.timers.enable({ apis: ["setTimeout"] });
   const calls: Call[] = [];
+  const dead = new Set<string>();
   t.mock.method(globalThis, "fetch", async (url: string, { body, signal }: { body: Uint8Array; signal: AbortSignal }) => {
     signal.throwIfAborted();
+    if (url.endsWith("Ping")) return dead.has(new URL(url).host) ? new Promise(() => {}) : Response.json({});
     const { known, messages } = JSON.parse(new TextDecoder().decode(body.subarray(5)));
     calls.push(new Call(new URL(url).host, decode(Message, base64.decode(messages[0])), signal, [known, ...messages]));
     return new Response(calls.at(-1)!.body);
@@ -76,6 +78,8 @@ function rig(t: TestContext) {
   let streams = 0;
   return {
     calls,
+    /** The members that answer no pings. */
+    dead,
     outbox: () => new Outbox(section, window, identity, zeros, new Map()),
     /** The streams of the calls so far, by their place in the backlog. */
     offered: () => calls.map(({ message }) => parseInt(message.stream.recipient, 16)),
@@ -125,6 +129,34 @@ test("once more than a third have said to wait, it adds a call only every 20 s",
   }
   assert.equal(calls.length, 9 + 4); // at 32, 52, 72 and 92 s
 });
+
+test("an earlier overload buys liars no time", async (t) => {
+  const { calls, backlog, wait } = rig(t);
+  let told = 0;
+  const lie = async (seconds: number) => {
+    for (; seconds > 0; seconds--, await wait(1_000)) while (told < calls.length) await calls[told++]!.say({ waiting: { full: true } });
+  };
+  await backlog(1);
+  await lie(60);
+  await calls.at(-1)!.attest("inbox");
+  const before = calls.length;
+  await backlog(1);
+  await lie(27);
+  assert.equal(calls.length - before, 9);
+});
+
+for (const told of [false, true]) {
+  test(`it does not count on members that have lost power${told ? ", after they said to wait" : ""}`, async (t) => {
+    const { calls, dead, backlog, wait } = rig(t);
+    await backlog(1);
+    let answered = 0;
+    for (; answered < 9; await wait(100)) for (; answered < calls.length; answered++) if (told) await calls[answered]!.say({ waiting: {} });
+    for (const { member } of calls) dead.add(member);
+    // It takes 6 s to notice, and all whom it calls then are liars.
+    for (let tenths = 0; tenths < 360; tenths++, await wait(100)) while (answered < calls.length) await calls[answered++]!.say({ waiting: {} });
+    assert.ok(calls.length >= 2 * 9, `it has called only ${calls.length - 9} members since`);
+  });
+}
 
 test("a late acceptance starts the wait for the receipt afresh", async (t) => {
   const { calls, backlog, wait } = rig(t);

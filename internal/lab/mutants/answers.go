@@ -30,6 +30,11 @@ func answerMutants() []mutant {
 			suite{pkg: "./cmd/lanternet", tests: "RetiredAnchors"}, "a forged receipt passes",
 		},
 		{
+			"answers: one member's mail keeps a drain from the others",
+			"internal/clientcore/read_policy.go", "d.m.now.Sub(first) >= longestTurn", "d.m.now.Sub(first) < 0",
+			simulated("KeepAReaderToItself"), "the reader has 0",
+		},
+		{
 			"answers: a rule is taken for mail",
 			"internal/clientcore/inbox.go", "if stream.IsRule() {", "if false {",
 			client("PassARuleOff"), "was given the rule",

@@ -14,7 +14,7 @@ func sendingMutants() []mutant {
 		{
 			"sending: an outage is remembered as a full section",
 			courier, "if f.last <= k.accepted {", "if r.member.told = k.m.now; f.last <= k.accepted {",
-			policy("RemembersOnly"), "a new stream was offered",
+			policy("OnceALongWait"), "a new stream was offered",
 		},
 		{
 			"sending: a long outage is remembered as a full section",

@@ -89,3 +89,14 @@ func TestRealSignatures(t *testing.T) {
 	t.Parallel()
 	check(t, sim.Random(2, sim.Draw{Plain: true, Only: []string{"join", "shrink", "power-at-write"}, Options: sim.Options{Ed25519: true}}))
 }
+
+// A client gave each liar 20 s, because honest members had told it to wait earlier, or it counted on calls to members that had lost power.
+func TestSeedsInWhichAClientWaitedForLiars(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{693, 1029, 2096, 6878, 500542, 501283} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			checkSeed(t, seed, sim.Draw{})
+		})
+	}
+}

@@ -1,0 +1,140 @@
+// What one member can do to a reader, on a fake clock. Messages and the members' words are signed, but attestations are not verified here.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { concatBytes } from "@noble/hashes/utils.js";
+import { base64, hex } from "@scure/base";
+import { Ref } from "../src/chain.js";
+import { Identity } from "../src/identity.js";
+import { Inbox } from "../src/inbox.js";
+import { Attestation, Message, onlyDevice, positionOf, start } from "../src/mail.js";
+import { Section } from "../src/section.js";
+import { memoryStore } from "../src/store.js";
+import { digest, encode, Hash, hash, utf8, zeros } from "../src/wire.js";
+
+/** Two of these may be hostile, three include an honest one, and five are a quorum. */
+const members = Array.from({ length: 7 }, () => new Identity());
+const roster = members.map(({ key }) => key);
+const home = { prefix: "", generation: 0n, id: zeros, roster };
+const bob = new Identity();
+
+/** Returns what makes a sender's next so many messages into a run. */
+function writer(text: string) {
+  const sender = new Identity();
+  const stream = { sender: sender.key, recipient: bob.address, nonce: "00".repeat(8) };
+  let position = start;
+  return (count = 1) => {
+    const messages = Array.from({ length: count }, () => {
+      const unsigned = { stream, after: position, payload: utf8(text) };
+      position = positionOf(zeros, unsigned);
+      return base64.encode(encode(Message, { ...unsigned, signature: sender.sign(position.hash) }));
+    });
+    const claim = { box: "inbox" as const, stream, position, full: false, crowded: false };
+    return { messages, attestation: base64.encode(encode(Attestation, { claim, key: home, path: [], certificate: { signers: [0], joint: false, signatures: [zeros + zeros] } })) };
+  };
+}
+
+/** One Read. `say` reports whether the reader still listens. */
+interface Call {
+  host: string;
+  salvage: boolean;
+  say(response: { runs?: { messages: string[] }[]; holders?: string[] }): boolean;
+  caughtUp(): void;
+  end(): void;
+}
+
+/** Reads until the wanted letter comes or so many seconds have passed, and returns how many it took. */
+async function secondsToRead(t: TestContext, untilEmpty: boolean, limit: number, serve: (call: Call) => void): Promise<number> {
+  t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+  t.mock.method(globalThis, "fetch", async (url: string, { body, signal }: { body: Uint8Array; signal: AbortSignal }) => {
+    const { pass, seen, device = "", salvage = false } = JSON.parse(new TextDecoder().decode(body.subarray(5)));
+    const { host } = new URL(url);
+    const fields = [pass, seen, device];
+    let controller!: ReadableStreamDefaultController<Uint8Array>;
+    let open = true;
+    const response = new Response(new ReadableStream<Uint8Array>({ start: (given) => void (controller = given), cancel: () => void (open = false) }));
+    const say = (value: object, flags = 0) => {
+      const json = utf8(JSON.stringify(value));
+      if (open && !signal.aborted) controller.enqueue(concatBytes(Uint8Array.of(flags, 0, json.length >> 16, json.length >> 8, json.length), json));
+      return open && !signal.aborted;
+    };
+    serve({
+      host, salvage,
+      say: (value) => (fields.push(...(value.runs ?? []).flatMap(({ messages }) => messages)), say(value)),
+      caughtUp() {
+        const serving = base64.encode(encode(Ref, home));
+        const sum = [...fields, serving].reduce((sum, field) => hash(concatBytes(hex.decode(sum), base64.decode(field))), zeros);
+        say({ caughtUp: true, serving, signature: base64.encode(hex.decode(members[Number(host.at(-1))]!.sign(digest(zeros, "caught-up", Hash, sum)))) });
+      },
+      end: () => void say({ error: { code: "unavailable" } }, 2),
+    });
+    return response;
+  });
+  const closer = new AbortController();
+  t.after(() => closer.abort());
+  const listed = () => roster.map((key, seat) => ({ key, api: `http://member${seat}` }));
+  const section: Section = Object.assign(Object.create(Section.prototype), {
+    around: { network: { id: zeros }, nodes: [], store: memoryStore(), onTrouble() {}, closed: closer.signal },
+    verifier: { home, network: { revisions: [{ anchors: [] }] } },
+    turn: 0, current: () => true, members: listed, listed, find: async () => {}, verify: async () => {},
+  });
+  let [seconds, found] = [0, false];
+  void (async () => {
+    for await (const { data } of new Inbox(section, bob, new Map(), true, onlyDevice).receive({ untilEmpty })) found ||= new TextDecoder().decode(data) === "wanted";
+  })().catch(() => {});
+  for (; seconds < limit && !found; seconds += 0.5, t.mock.timers.tick(500)) {
+    for (let turns = 0; turns < 5; turns++) await new Promise((resolve) => setImmediate(resolve));
+  }
+  return found ? seconds : Infinity;
+}
+
+/** Serves an accomplice's mail for as long as the reader listens. */
+function feeder(count: number, every: number) {
+  const junk = writer("junk");
+  let current: Call | undefined;
+  let timer: unknown;
+  let unsent: ReturnType<typeof junk> | undefined;
+  return (call: Call) => {
+    current = call;
+    timer ??= setInterval(() => current!.say({ runs: [(unsent ??= junk(count))] }) && (unsent = undefined), every);
+  };
+}
+
+test("a member cannot keep a reader to itself", async (t) => {
+  const [wanted, feed] = [writer("wanted")(), feeder(33, 500)];
+  const seconds = await secondsToRead(t, true, 20, (call) => (call.host === "member0" ? feed(call) : (call.say({ runs: [wanted] }), call.caughtUp())));
+  assert.ok(seconds < 20);
+});
+
+test("a member cannot put off a salvage", async (t) => {
+  const [wanted, feed] = [writer("wanted")(), feeder(1, 7_000)];
+  const seconds = await secondsToRead(t, true, 300, (call) => {
+    if (call.host === "member0" && !call.salvage) return feed(call);
+    if (call.host === "member1" && call.salvage) call.say({ runs: [wanted] });
+    call.end();
+  });
+  assert.ok(seconds < 120);
+});
+
+test("a reader that follows salvages what few hold", async (t) => {
+  const wanted = writer("wanted")();
+  const seconds = await secondsToRead(t, false, 300, (call) => {
+    if (call.host < "member3" && !call.salvage) return call.caughtUp(); // two that lack it, and a liar
+    if (call.host === "member3" && call.salvage) call.say({ runs: [wanted] });
+    call.end();
+  });
+  assert.ok(seconds < 60);
+});
+
+test("one node cannot crowd the survivors out of a salvage", async (t) => {
+  const wanted = writer("wanted")();
+  const names = (...urls: string[]) => ({ holders: urls.map((url) => base64.encode(utf8(url))) });
+  const seconds = await secondsToRead(t, true, 300, (call) => {
+    if (call.host.startsWith("junk")) return; // it hangs
+    if (call.salvage && call.host === "member0") for (let page = 0; page < 8; page++) call.say(names(...Array.from({ length: 128 }, (_, at) => `http://junk-${page}-${at}`)));
+    if (call.salvage && call.host === "member1") call.say(names("http://survivor"));
+    if (call.host === "survivor") call.say({ runs: [wanted] });
+    call.end();
+  });
+  assert.ok(seconds < 60);
+});
