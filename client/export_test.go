@@ -12,7 +12,7 @@ func TransportOver(carrier remote.Carrier) *Transport { return &Transport{carrie
 
 // SealWithSeed encrypts as any sender can who has read docs/api.md.
 func SealWithSeed(n *chain.Network, seed quorum.Hash, to Identity, stream mail.Stream, after mail.Position, plaintext []byte) []byte {
-	sealed, err := sealWith(seed, to, sealInfo(n, stream, after), plaintext)
+	sealed, err := encrypt(seed, to, sealInfo(n, stream, after), plaintext)
 	if err != nil {
 		panic(err)
 	}

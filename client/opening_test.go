@@ -57,3 +57,21 @@ func TestNoTwoMessagesShareAnEphemeralKey(t *testing.T) {
 		t.Errorf("8 messages have %d seeds", len(seeds))
 	}
 }
+
+// With the ephemeral key a node could work out the key stream, by encrypting zeros, and take it off what it stored.
+func TestAnOpeningLetsNoNodeDecryptTheMessage(t *testing.T) {
+	n, alice := &chain.Network{}, quorum.GenerateSecret()
+	to, content := IdentityOf(quorum.GenerateSecret()), []byte("the safe opens with 1234")
+	m := &mail.Message{Stream: mail.Stream{Sender: alice.Public(), Recipient: to.Address()}}
+	m.Payload, _ = seal(n, alice, to, m.Stream, m.After, content)
+	seed := *NewOpening(n, alice, m, content).Seed
+	for _, with := range []func(quorum.Hash, Identity, []byte, []byte) ([]byte, error){encrypt, sealWith} {
+		read, _ := with(seed, to, sealInfo(n, m.Stream, m.After), make([]byte, len(content)))
+		for i := range read {
+			read[i] ^= m.Payload[i]
+		}
+		if bytes.Contains(read, content) {
+			t.Errorf("a node that stored the message reads %q", content)
+		}
+	}
+}

@@ -55,7 +55,7 @@ func seal(n *chain.Network, sender *quorum.Secret, to Identity, stream mail.Stre
 	return sealWith(sealSeed(sender, info, plaintext), to, info, plaintext)
 }
 
-// sealSeed stands in for HPKE's randomness. It is secret, and differs for each message and each content.
+// sealSeed stands in for randomness. It is secret, and differs for each message and each content.
 func sealSeed(sender *quorum.Secret, info, plaintext []byte) quorum.Hash {
 	key := sender.Seed()
 	mac := hmac.New(sha256.New, key[:])
@@ -65,8 +65,17 @@ func sealSeed(sender *quorum.Secret, info, plaintext []byte) quorum.Hash {
 	return quorum.Hash(mac.Sum(nil))
 }
 
-// sealWith derives the ephemeral key from a seed, which the standard library's HPKE does not allow.
+// sealWith derives the ephemeral key from a seed and the plaintext together. A receipt
+// file shows the seed, which must not be enough for a node that stored the message to open it.
 func sealWith(seed quorum.Hash, to Identity, info, plaintext []byte) ([]byte, error) {
+	mac := hmac.New(sha256.New, seed[:])
+	mac.Write([]byte("lanternet/1/seal-key"))
+	mac.Write(plaintext)
+	return encrypt(quorum.Hash(mac.Sum(nil)), to, info, plaintext)
+}
+
+// encrypt takes HPKE's randomness as given, which the standard library does not allow.
+func encrypt(random quorum.Hash, to Identity, info, plaintext []byte) ([]byte, error) {
 	recipient, err := sealingKey(to)
 	if err != nil {
 		return nil, err
@@ -80,7 +89,7 @@ func sealWith(seed quorum.Hash, to Identity, info, plaintext []byte) ([]byte, er
 	if err != nil {
 		return nil, err
 	}
-	encapsulated, sealer, err := sender.Setup(bytes.NewReader(seed[:]))
+	encapsulated, sealer, err := sender.Setup(bytes.NewReader(random[:]))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrIdentity, err)
 	}

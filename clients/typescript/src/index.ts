@@ -1,7 +1,7 @@
 export { type Hop, RefusedError } from "./api.js";
 export { checkFork, Fork, Proof, Ref, Rival } from "./chain.js";
 export { Client, type Options } from "./client.js";
-export { type Claimed, type Finding, verifyReceiptFile } from "./dossier.js";
+export { type Claimed, type Finding, verifyForkFile, verifyReceiptFile } from "./dossier.js";
 export { formatIdentity, Identity, maxPlaintext, parseIdentity } from "./identity.js";
 export { IncompleteError, type Mail, type ReceiveOptions } from "./inbox.js";
 export type { Contents } from "./mailbox.js";
