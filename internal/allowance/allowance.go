@@ -116,9 +116,6 @@ func addTo[K comparable](loads map[K]Load, key K, load Load, times int) {
 	}
 }
 
-// Counts reports whether some account pays for an outbox. None does for a forked one that will never be delivered.
-func (b *Book) Counts(slot stream.Slot) bool { return b.outboxes[slot].Messages > 0 }
-
 // Weight returns that of an outbox, for the throttle.
 func (b *Book) Weight(slot stream.Slot) int64 { return b.outboxes[slot].Weight() }
 

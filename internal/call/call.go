@@ -154,7 +154,7 @@ type Waiting struct {
 	Full bool
 }
 
-// Accepted carries the outbox's attestation.
+// Accepted carries an attestation of the outbox's. The first need not be Kept, and then promises nothing. One that is follows if the receipt is late.
 type Accepted struct {
 	Attestation mail.Attestation
 }

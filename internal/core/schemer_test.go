@@ -201,7 +201,10 @@ func (s *schemer) move(p *plot) {
 	switch choice := s.random.IntN(20); {
 	case choice < 1:
 		s.grow(p)
-	case choice < 6:
+	case choice < 3 && certificate != nil:
+		update := stream.Update{Stream: p.stream, Messages: p.path(certificate.Position), Evidence: stream.Evidence{Certificate: certificate}}
+		s.propose(peer.Item{Update: update, Position: oneOf(s, []mail.Position{certificate.Position, certificate.Position, at}), Kept: true})
+	case choice < 7:
 		s.propose(peer.Item{Update: stream.Update{Stream: p.stream, Messages: run, Evidence: stream.Evidence{Attestation: receipt}}, Position: at})
 	case choice < 9 && certificate != nil:
 		tell(&peer.Forward{Messages: run}, &peer.Accepted{Attestation: *certificate})
@@ -263,7 +266,7 @@ func (s *schemer) read() {
 	}
 }
 
-// Once the schemers stop, honest mail that was accepted must arrive within 30 s, nothing may stay held, and every member must take new mail.
+// Once the schemers stop, honest mail that was certified, and any that was accepted, must arrive within 30 s. Nothing may stay held, and every member must take new mail.
 func TestWellSignedSchemesLeaveNothingStuck(t *testing.T) {
 	t.Parallel()
 	for seed := range *schemerSeeds {
@@ -287,17 +290,18 @@ func TestWellSignedSchemesLeaveNothingStuck(t *testing.T) {
 				s.read()
 			}
 			s.apart = false
-			var owed []uint64
-			for _, p := range s.plots[:2] {
-				owed = append(owed, 0)
+			owed := make([]uint64, len(s.plots))
+			for i, p := range s.plots {
 				for _, a := range p.attested[mail.Outbox] {
-					owed[len(owed)-1] = max(owed[len(owed)-1], a.Position.Number)
+					if p.honest || a.Kept {
+						owed[i] = max(owed[i], a.Position.Number)
+					}
 				}
 			}
 			s.run(30 * time.Second)
-			for i, p := range s.plots[:2] {
+			for i, p := range s.plots {
 				if owed[i] > 0 && !slices.ContainsFunc(p.attested[mail.Inbox], func(a *mail.Attestation) bool { return a.Position.Number >= owed[i] }) {
-					t.Errorf("message %d of honest stream %d was accepted, and has no receipt", owed[i], i)
+					t.Errorf("message %d of stream %d was accepted, and has no receipt", owed[i], i)
 				}
 			}
 			for _, id := range s.honestCalls {

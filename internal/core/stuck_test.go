@@ -24,7 +24,7 @@ import (
 func (w *network) hostileRound(coordinator *node, voters []*node, u stream.Update, at mail.Position) *mail.Attestation {
 	w.Helper()
 	status := w.status(voters[0])
-	item := peer.Item{Update: u, Position: at}
+	item := peer.Item{Update: u, Position: at, Kept: u.Certificate != nil}
 	a := &mail.Attestation{Claim: item.Claim(), Key: status.Ref}
 	tally := w.NewTally(status.Key.Roster, a.Digest(w.Network))
 	tally.Add(coordinator.Key, w.Sign(coordinator.secret, a.Digest(w.Network)))
@@ -38,6 +38,13 @@ func (w *network) hostileRound(coordinator *node, voters []*node, u stream.Updat
 		w.Fatal("the members did not vote")
 	}
 	return a
+}
+
+// hostileAcceptance runs both rounds that it takes to tell a client that some messages are accepted.
+func (w *network) hostileAcceptance(coordinator *node, voters []*node, u stream.Update, at mail.Position) {
+	w.Helper()
+	u.Certificate = w.hostileRound(coordinator, voters, u, at)
+	w.hostileRound(coordinator, voters, u, at)
 }
 
 // hostileCarry has the first message of a stream recorded at its destination, and returns the receipt, which only the carrier gets.

@@ -192,7 +192,7 @@ func TestASyncTakesNoReceiptUnderAnExpiredKey(t *testing.T) {
 	home[realSeats-2].machine = nil
 	hostile, s := home[realSeats-1], w.writer(0)
 	id := w.call(home[0], call.Send{Messages: s.write(1, 1)})
-	if w.run(2 * time.Second); len(w.events[id]) != 1 {
+	if w.run(2 * time.Second); !w.promised(id) || len(w.events[id]) != 2 {
 		t.Fatalf("not accepted: %v", w.events[id])
 	}
 	forged := &mail.Attestation{Claim: mail.Claim{Box: mail.Inbox, Stream: s.stream, Position: s.at}, Key: old.Ref(w.Network)}

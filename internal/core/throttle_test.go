@@ -207,3 +207,31 @@ func TestFalsePiecesInAPreviewCountForNothing(t *testing.T) {
 		}
 	}
 }
+
+// The coordinator has more accepted than the throttle would let a takeover bring, and then does nothing for it.
+func TestALargeOutboxIsTakenOverWhileALiarPutsAHandoverOff(t *testing.T) {
+	t.Parallel()
+	c := closingIn(newNetwork(t, 1))
+	c.depositAtHome(48)
+	s := c.writer(1)
+	c.hostileAcceptance(c.leader, c.holders, stream.Update{Stream: s.stream, Messages: s.write(16, mail.MaxPayload)}, s.at)
+	c.lie(c.leader)
+	c.want()
+	if c.run(30 * time.Second); c.handedOver() {
+		t.Fatal("the handover was not put off, so the test would prove nothing")
+	}
+	if got := c.recordedAt(c.nodes[seats:], &s); got < 3 {
+		t.Errorf("after 30 s, %d of the destination's members have the accepted messages", got)
+	}
+}
+
+// depositAtHome is deposit for the first of several sections.
+func (w *network) depositAtHome(mib int) {
+	for i := range mib {
+		s := w.between(application("sender", 0), application("neighbour", 1), i)
+		id := w.call(w.nodes[0], call.Send{Messages: s.write(16, mail.MaxPayload)})
+		if w.run(100 * time.Millisecond); w.outcome(id) != nil {
+			w.Fatal(w.outcome(id))
+		}
+	}
+}

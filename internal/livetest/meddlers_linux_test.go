@@ -139,7 +139,7 @@ func pathCannotHaveAMessageGivenUp(l *live) {
 	bob, until := secretIn("11"), time.Now().Add(3*time.Second)
 	sender := l.overPath(secretIn("00"), func(frame *pb.NodeFrame) {
 		response := new(pb.SendResponse)
-		if proto.Unmarshal(frame.Response, response) == nil && (response.GetAccepted().GetSigners() > 0 || response.GetDelivered().GetSigners() > 0) && time.Now().Before(until) {
+		if proto.Unmarshal(frame.Response, response) == nil && (response.GetCertified().GetSigners() > 0 || response.GetAccepted().GetSigners() > 0 || response.GetDelivered().GetSigners() > 0) && time.Now().Before(until) {
 			frame.Response, frame.End, frame.Error, frame.Reason = nil, true, "no", pb.Reason_REASON_CONFLICT
 		}
 	})

@@ -2,6 +2,7 @@ package livetest
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -74,7 +75,7 @@ func withhold(out io.Writer, in *bufio.Reader) error {
 		}
 		// Of all responses, only those to Send have an outbox's attestation there, or an inbox's in the second field.
 		var attestation mail.Attestation
-		if proto.Unmarshal(frame.GetResponse(), &event) == nil && wire.Decode(event.GetAccepted().GetAttestation(), &attestation) == nil {
+		if proto.Unmarshal(frame.GetResponse(), &event) == nil && wire.Decode(cmp.Or(event.GetCertified(), event.GetAccepted()).GetAttestation(), &attestation) == nil {
 			accepted[frame.GetCall()] = attestation.Box == mail.Outbox
 		} else if wire.Decode(event.GetDelivered().GetAttestation(), &attestation) == nil {
 			frame = pb.NodeFrame{Call: frame.GetCall(), End: true, Error: "this member would give the receipt at once"}

@@ -13,8 +13,8 @@ import (
 // when a sender, or a captured section at the far end, has signed things that
 // contradict each other, so nobody can bring members into states that cannot be reconciled:
 //
-//   - Rival messages close an outbox, and then its head no longer matters.
-//   - A receipt that is not on an outbox's chain shows that chain to be a dead branch.
+//   - Rival messages close an outbox, and then its head no longer matters beyond what is known to be certified.
+//   - A receipt or a certificate that is not on an outbox's chain shows that chain to be a dead branch.
 //   - Of two attested marks, the one with the higher number, or else hash, wins.
 
 // ErrBroken is for a record whose bodies do not lead from its head to its release.
@@ -54,6 +54,9 @@ func (l *Ledger) Lacks(r *Record, at mail.Position, whole bool) (mail.Position, 
 	}
 	return mail.Position{}, nil
 }
+
+// Strays reports whether r's bodies show that its certified mark is not on its chain.
+func (l *Ledger) Strays(r *Record) bool { return r.Certified.Number > 0 && l.misses(r, r.Certified) }
 
 // within reports whether a position is on a box's chain, from its release to its head.
 func (l *Ledger) within(e *Entry, at mail.Position) bool {
@@ -100,6 +103,11 @@ func (l *Ledger) Join(records ...*Record) *Record {
 	// The furthest attested mark is settled first, since it decides which of the others' branches are dead.
 	joined := *slices.MaxFunc(records, func(a, b *Record) int { return order(a.Attested(), b.Attested()) })
 	for _, r := range records {
+		if r.Certified.Number > joined.Certain().Number && l.passes(r, joined.Released) {
+			joined.Certified, joined.Head = r.Certified, r.Head
+		}
+	}
+	for _, r := range records {
 		if r.Box == mail.Outbox {
 			l.joinOutbox(&joined, r)
 		} else if r.Released.Number > joined.Released.Number && l.passes(&joined, r.Released) {
@@ -112,7 +120,7 @@ func (l *Ledger) Join(records ...*Record) *Record {
 func (l *Ledger) joinOutbox(joined, r *Record) {
 	joined.Forked = joined.Forked || r.Forked
 	switch {
-	case r.Head.Number <= joined.Released.Number || !l.passes(r, joined.Released):
+	case r.Head.Number <= joined.Certain().Number || !l.passes(r, joined.Certain()):
 	case l.passes(r, joined.Head):
 		joined.Head = r.Head
 	case !joined.Forked && !l.passes(joined, r.Head):
@@ -132,6 +140,7 @@ func (l *Ledger) Set(slot Slot, r *Record) {
 	e := l.edit(before)
 	e.pinned = max(e.pinned, e.Head.Number, r.Head.Number)
 	e.Evidence = l.Evidence(slot, r.Attested(), r.Forked)
+	certificate := l.Certificate(slot, r.Certified)
 	shared, met := l.meet(slot, e, r.Head)
 	if met && r.Released.Number >= e.Released.Number {
 		l.truncate(slot, e, shared)
@@ -141,16 +150,16 @@ func (l *Ledger) Set(slot Slot, r *Record) {
 	}
 	l.extend(slot, e, r.Head)
 	l.release(slot, e, r.Released)
-	e.Forked, e.Ack = r.Forked, r.Ack
+	e.Forked, e.Ack, e.Certified, e.Certificate = r.Forked, r.Ack, r.Certified, certificate
 	if !e.Empty() || !before.Empty() {
 		l.save(slot, before, e)
 	}
 }
 
-// Void empties a forked outbox of all that has no receipt. The evidence of the fork stays.
+// Void empties a forked outbox of all that is not known to be certified. The evidence of the fork stays.
 func (l *Ledger) Void(e *Entry) *Entry {
 	voided := l.edit(e)
-	l.truncate(e.Slot(), voided, e.Released)
+	l.truncate(e.Slot(), voided, e.Certain())
 	l.save(e.Slot(), e, voided)
 	return voided
 }
@@ -218,16 +227,18 @@ func (l *Ledger) Covers(r, old *Record) bool {
 		return order(r.Head, old.Head) >= 0 && released
 	case r.Released.Number < old.Released.Number:
 		return false
+	case old.Certified.Number > r.Certain().Number && !l.misses(old, r.Released):
+		return false
 	case r.Forked || old.Forked:
 		return r.Forked
 	}
-	return old.Head.Number <= r.Released.Number || l.passes(r, old.Head) || l.misses(old, r.Released)
+	return old.Head.Number <= r.Certain().Number || l.passes(r, old.Head) || l.misses(old, r.Certain())
 }
 
 // Adds reports whether a join with r, and perhaps others, may need other's head. Covering is not enough
 // to say no: an outbox's branch that r shows to be dead may have a later receipt in a third record.
 func (l *Ledger) Adds(r, other *Record) bool {
-	if !l.Covers(r, other) {
+	if !l.Covers(r, other) || other.Certified.Number > r.Released.Number && !l.passes(r, other.Certified) {
 		return true
 	}
 	beyond := other.Box == mail.Outbox && other.Head.Number > r.Released.Number

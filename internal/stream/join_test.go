@@ -61,6 +61,28 @@ func TestWhatTwoOutboxesJoinTo(t *testing.T) {
 	}
 }
 
+// certified marks all of an outbox's record so.
+func certified(r *Record) *Record {
+	r.Certified = r.Head
+	return r
+}
+
+func TestWhatIsCertifiedOutlivesARivalAndAFork(t *testing.T) {
+	n := network()
+	h, rival := write(n, 1, "abcde"), write(n, 1, "axcde")
+	for _, forked := range []bool{false, true} {
+		l := Open(n, kv.NewMemory())
+		theirs := rival.stage(t, l, rival.record(mail.Outbox, 0, 5))
+		theirs.Forked = forked
+		joined := l.Join(theirs, h.stage(t, l, certified(h.record(mail.Outbox, 0, 3))))
+		l.Set(joined.Slot(), joined)
+		e := l.Void(l.Get(mail.Outbox, h.stream))
+		if marks(t, e, h.at[0], h.at[3]); e.Certified != h.at[3] || e.Forked != forked {
+			t.Errorf("the box is %+v", e.Summary)
+		}
+	}
+}
+
 func TestARecordDoesNotCoverWhatItLoses(t *testing.T) {
 	n := network()
 	h, rival := write(n, 1, "abcde"), write(n, 1, "axcde")
@@ -69,6 +91,8 @@ func TestARecordDoesNotCoverWhatItLoses(t *testing.T) {
 		"an outbox's message":    {h.record(mail.Outbox, 0, 2), h.record(mail.Outbox, 0, 3)},
 		"a receipt":              {h.record(mail.Outbox, 0, 5), h.record(mail.Outbox, 1, 3)},
 		"a branch, for a longer": {rival.stage(t, l, rival.record(mail.Outbox, 1, 5)), h.record(mail.Outbox, 0, 3)},
+		"a certified mark":       {h.record(mail.Outbox, 0, 5), certified(h.record(mail.Outbox, 0, 3))},
+		"a mark, for a fork":     {{Summary: Summary{Stream: h.stream, Forked: true}}, certified(h.record(mail.Outbox, 0, 3))},
 		"an inbox's message":     {h.record(mail.Inbox, 2, 2), h.record(mail.Inbox, 0, 3)},
 		"an acknowledgement":     {h.record(mail.Inbox, 0, 5), h.record(mail.Inbox, 2, 3)},
 		"the whole box":          {new(Record), h.record(mail.Inbox, 3, 3)},
@@ -109,12 +133,18 @@ func TestAnyRecordsHaveAJoinThatCoversThem(t *testing.T) {
 		for range rapid.IntRange(1, 5).Draw(t, "records") {
 			h, head := rapid.SampledFrom(branches).Draw(t, "branch"), rapid.IntRange(1, 6).Draw(t, "head")
 			r := h.stage(t, l, h.record(box, rapid.IntRange(0, head).Draw(t, "released"), head))
+			if mark := rapid.IntRange(0, head).Draw(t, "certified"); box == mail.Outbox && r.holdsNumber(uint64(mark)) {
+				r.Certified = h.at[mark]
+			}
 			if records = append(records, r); rapid.Bool().Draw(t, "set") {
 				l.Set(r.Slot(), r)
 				checkBox(t, Open(n, store), r)
 			}
 		}
 		joined := l.Join(records...)
+		if l.Strays(joined) {
+			t.Fatalf("%+v has a mark that is not on its chain", joined.Summary)
+		}
 		l.Set(joined.Slot(), joined)
 		checkBox(t, Open(n, store), joined)
 		for _, r := range records {

@@ -48,7 +48,7 @@ func (r *Record) Code(c *wire.Coder) {
 		r.Released.Hash.Code(c)
 	}
 	if r.Box == mail.Outbox {
-		c.Bool(&r.Forked)
+		r.codeOutbox(c)
 		c.Require(held <= MaxRun, "an outbox holds more than any member would")
 	} else if r.Released.Number > 0 {
 		if c.Reading() {
@@ -57,6 +57,25 @@ func (r *Record) Code(c *wire.Coder) {
 		r.Ack.CodeSigned(c)
 	}
 	c.Require(r.Head.Number > 0 || r.Forked && r.Head == mail.Position{}, "the box is empty")
+}
+
+// codeOutbox gives what only an outbox has. Most have neither, and then it is one byte.
+func (r *Record) codeOutbox(c *wire.Coder) {
+	const forked, certified = 1, 2
+	var flags uint8
+	if r.Forked {
+		flags |= forked
+	}
+	if r.Certified.Number > 0 {
+		flags |= certified
+	}
+	if wire.Small(c, &flags, forked|certified); c.Reading() {
+		r.Forked = flags&forked != 0
+	}
+	if flags&certified != 0 {
+		r.Certified.Code(c)
+		c.Require(r.holdsNumber(r.Certified.Number), "what is certified is not held")
+	}
 }
 
 // Empty reports whether there is nothing to store about the box.

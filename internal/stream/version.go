@@ -111,6 +111,7 @@ const (
 	keptAttestation
 	keptRivals
 	keptLoose
+	keptCertificate
 )
 
 func keptKey(slot Slot, kind byte, at mail.Position) []byte {
@@ -170,6 +171,23 @@ func (l *Ledger) KeepEvidence(slot Slot, evidence Evidence) {
 	if len(evidence.Rivals) > 0 {
 		l.store.Put(keptKey(slot, keptRivals, mail.Position{}), wire.Encode(&Evidence{Rivals: evidence.Rivals}))
 	}
+	if a := evidence.Certificate; a != nil {
+		l.store.Put(keptKey(slot, keptCertificate, a.Position), wire.Encode(a))
+	}
+}
+
+// Certificate returns what the ledger has to show for an outbox's certified mark, or nil.
+func (l *Ledger) Certificate(slot Slot, mark mail.Position) *mail.Attestation {
+	if mark.Number == 0 {
+		return nil
+	}
+	if e, ok := l.At(slot); ok && e.Certified == mark && e.Certificate != nil {
+		return e.Certificate
+	}
+	if a := new(mail.Attestation); kv.Load(l.store, keptKey(slot, keptCertificate, mark), a) {
+		return a
+	}
+	return nil
 }
 
 // Evidence returns what the ledger has to show for an attested mark of a box and, if asked, for its being forked.

@@ -221,7 +221,7 @@ func (e *encodings) addMail(b *chaintest.Builder) {
 
 // attest certifies a claim in a batch of three, so that its path turns both ways.
 func attest(b *chaintest.Builder, key chain.Trusted, claim mail.Claim, signers int) mail.Attestation {
-	digest, paths := mail.Batch(b.Network, key.Ref.ID, []mail.Claim{{}, claim, {Full: true}})
+	digest, paths := mail.Batch(b.Network, key.Ref.ID, []mail.Claim{{}, claim, {Kept: true}})
 	return mail.Attestation{Claim: claim, Key: key.Ref, Path: paths[1], Certificate: b.Certify(key.Roster, signers, digest)}
 }
 

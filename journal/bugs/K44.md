@@ -6,7 +6,7 @@ State: gone.
 
 **Cause.** Two tests no longer reached the rule that they guarded, one patch did not compile, and one bug was caught by another check than the one named.
 
-**Fix.** The tests and the patches have been mended.
+**Fix.** The tests and the patches have been mended, and one bug may be caught by either of two checks.
 
 **Test.** `TestATakeoverSharesNoRoundWithAClientsMail`, `TestASourceCannotHaveItsEvidenceSweptBeforeItsBodiesCome` and `TestASourceCannotHaveACertificateSweptBeforeItsBodiesCome`.
 

@@ -53,6 +53,9 @@ func (a *audit) checkAnswers() {
 	for _, m := range a.messages {
 		if m.Acceptance != nil {
 			err := a.attests(m.Acceptance, m)
+			if err == nil && m.Acceptance.Box == 0 && !m.Acceptance.Kept {
+				err = errors.New("no quorum has said that it keeps the certificate")
+			}
 			a.hold(accepted, err == nil, "the acceptance of %v: %v", m, err)
 		}
 		if m.Receipt != nil {

@@ -109,7 +109,7 @@ func (n network) next(s stream, p position, payload hash) position {
 
 // held returns what a quorum signs in an attestation.
 func (n network) held(a *attestation) hash {
-	h := n.digest("claim").uint(a.Box).place(a.Stream, a.Position).bool(a.Full).bool(a.Crowded).sum()
+	h := n.digest("claim").uint(a.Box).place(a.Stream, a.Position).bool(a.Full || a.Kept).bool(a.Crowded).sum()
 	for _, branch := range a.Path {
 		left, right := h, branch.Hash
 		if branch.Left {

@@ -126,6 +126,7 @@ type attestation struct {
 	Position position
 	Full     bool
 	Crowded  bool
+	Kept     bool // an outbox's, in the place of Full
 	Key      ref
 	Path     []struct {
 		Left bool

@@ -5,6 +5,7 @@ package main
 // What a stranger can try through the API. All of it is bounded, and stays inside our namespace.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -30,8 +31,8 @@ func expect(name string, err error, want ...string) {
 // offer sends raw messages to one node, and returns the positions that it attested.
 func offer(api string, wait time.Duration, messages ...[]byte) (accepted, delivered *Pos, err error) {
 	err = streaming(api, "Send", obj{"messages": messages}, wait, func(r response) time.Duration {
-		if r.Accepted != nil {
-			a, _ := decode(r.Accepted.Attestation, (*dec).attestation)
+		if outbox := cmp.Or(r.Certified, r.Accepted); outbox != nil {
+			a, _ := decode(outbox.Attestation, (*dec).attestation)
 			accepted = &a.pos
 		}
 		if r.Delivered != nil {

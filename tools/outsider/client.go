@@ -136,12 +136,12 @@ func envelope(in any) []byte {
 
 type attested struct{ Attestation, Proof []byte }
 type response struct {
-	Accepted, Delivered *attested
-	Runs                []*Run
-	CaughtUp            bool
-	Serving             []byte
-	Waiting             *struct{ Full bool }
-	Error               *refusal
+	Certified, Accepted, Delivered *attested
+	Runs                           []*Run
+	CaughtUp                       bool
+	Serving                        []byte
+	Waiting                        *struct{ Full bool }
+	Error                          *refusal
 }
 
 // streaming makes a Send or Read call. each returns how long to wait for the next response; 0 ends the call.
@@ -407,7 +407,7 @@ func (s *Sender) got(api string, known []byte, r *attested, inbox bool) bool {
 	s.c.take(api, known, r.Proof)
 	a, err := decode(r.Attestation, (*dec).attestation)
 	s.mu.Lock()
-	mine := err == nil && a.inbox == inbox && a.stream == s.stream && a.pos.n-1 < uint64(len(s.sent)) && s.sent[a.pos.n-1].pos() == a.pos
+	mine := err == nil && a.inbox == inbox && (inbox || a.kept) && a.stream == s.stream && a.pos.n-1 < uint64(len(s.sent)) && s.sent[a.pos.n-1].pos() == a.pos
 	s.mu.Unlock()
 	if !mine || !s.c.verify(api, a, false) {
 		note(Event{Kind: "unverified", Node: api, Bytes: r.Attestation, Bad: !mine})
@@ -475,7 +475,7 @@ func once(c *Client, to H) (accepted bool) {
 	note(Event{Kind: "send", Bytes: m.enc(), Name: "once"})
 	abandoned.Store(s.stream, s)
 	_ = streamFrom(context.Background(), hosts[rand.N(len(hosts))], n.api, "Send", obj{"messages": [][]byte{m.enc()}}, 2*time.Second, func(r response) time.Duration {
-		if accepted = r.Accepted != nil && s.got(n.api, nil, r.Accepted, false); accepted {
+		if accepted = r.Accepted != nil && s.got(n.api, nil, r.Accepted, false) || r.Delivered != nil && s.got(n.api, nil, r.Delivered, true); accepted {
 			senders.Store(s, nil)
 			return 0
 		}
@@ -511,6 +511,8 @@ func (s *Sender) offer(batch [][]byte) {
 				switch {
 				case r.Waiting != nil:
 					tell("waiting")
+				case r.Certified != nil:
+					tell("certified")
 				case r.Accepted != nil && s.got(n.api, nil, r.Accepted, false):
 					tell("accepted")
 				case r.Delivered != nil && s.got(n.api, known, r.Delivered, true):
@@ -533,8 +535,8 @@ func (s *Sender) offer(batch [][]byte) {
 			switch {
 			case what == "delivered", what == "accepted" && s.abandons:
 				return
-			case what == "accepted" && heard != what:
-				heard, patience = what, 5*time.Second
+			case (what == "certified" || what == "accepted") && heard != "certified":
+				heard, patience = "certified", 5*time.Second
 				next.Reset(patience)
 			case what == "waiting" && heard == "":
 				heard, patience = what, 7*time.Second

@@ -557,6 +557,7 @@ type Attestation struct {
 	inbox  bool
 	stream Stream
 	pos    Pos
+	kept   bool
 	key    Ref
 	root   H
 	cert   Cert
@@ -565,8 +566,8 @@ type Attestation struct {
 func (d *dec) attestation() Attestation {
 	all := d.b
 	a := Attestation{inbox: d.flag(), stream: d.stream(), pos: d.pos()}
-	d.flag() // full
-	d.flag() // crowded
+	a.kept = d.flag() && !a.inbox // or else full
+	d.flag()                      // crowded
 	a.root = digest("claim", all[:len(all)-len(d.b)])
 	a.key = d.ref()
 	for range d.u(16) {

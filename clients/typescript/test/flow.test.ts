@@ -33,10 +33,10 @@ class Call {
     await settle();
   }
 
-  attest(box: "outbox" | "inbox"): Promise<void> {
-    const claim = { box, stream: this.message.stream, position: positionOf(zeros, this.message), full: false, crowded: false };
+  attest(box: "outbox" | "inbox", kept = false, name = box === "inbox" ? "delivered" : kept ? "accepted" : "certified"): Promise<void> {
+    const claim = { box, stream: this.message.stream, position: positionOf(zeros, this.message), full: kept, crowded: false };
     const attestation = encode(Attestation, { claim, key: { prefix: "", generation: 0n, id: zeros }, path: [], certificate: { signers: [0], joint: false, signatures: [signature] } });
-    return this.say({ [box === "outbox" ? "accepted" : "delivered"]: { attestation: base64.encode(attestation) } });
+    return this.say({ [name]: { attestation: base64.encode(attestation) } });
   }
 
   refuseAsOverloaded(): Promise<void> {
@@ -261,3 +261,17 @@ test("nobody on the path can have a message given up", async (t) => {
   }
   assert.equal(outcome, undefined);
 });
+
+for (const [name, box, kept] of [["a quorum keeps its certificate", "outbox", true], ["it has its receipt", "inbox", false]] as const) {
+  test(`a message is accepted once ${name}, and not by a first certificate under any name`, async (t) => {
+    const { calls, outbox } = rig(t);
+    let told = 0;
+    outbox().send(zeros, new Uint8Array(), { raw: true, onAccepted: () => told++ }).catch(() => {});
+    await settle();
+    await calls[0]!.attest("outbox");
+    await calls[0]!.attest("outbox", false, "accepted");
+    assert.equal(told, 0);
+    await calls[0]!.attest(box, kept);
+    assert.equal(told, 1);
+  });
+}

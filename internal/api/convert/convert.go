@@ -2,6 +2,7 @@
 package convert
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"strings"
@@ -150,7 +151,7 @@ func DecodeSendResponse(d *Decoder, response *pb.SendResponse) call.Event {
 	if waiting := response.GetWaiting(); waiting != nil {
 		return call.Waiting{Full: waiting.GetFull()}
 	}
-	if accepted := response.GetAccepted(); accepted != nil {
+	if accepted := cmp.Or(response.GetAccepted(), response.GetCertified()); accepted != nil { // only the signed claim can tell them apart
 		return call.Accepted{Attestation: Decode[mail.Attestation](d, accepted.GetAttestation())}
 	}
 	return DecodeDelivered(d, response.GetDelivered())

@@ -10,7 +10,7 @@ func pathAttacks() []mutant {
 		},
 		{
 			"attack: junk in a forked snapshot is copied",
-			"internal/repair/want.go", "w.to.Head = w.to.Released", "",
+			"internal/repair/want.go", "w.to.Head = w.to.Certain()", "",
 			machines("AForkIsNoWayRound"), "it has fetched",
 		},
 		{

@@ -28,3 +28,60 @@ func stuckBugs() []mutant {
 		inPackage("core", "ByALagThatHasPassed"), "has had no turn",
 	}}
 }
+
+// acceptanceBugs lose mail that has been accepted.
+func acceptanceBugs() []mutant {
+	return []mutant{{
+		"kept: a client that takes the first certificate for an acceptance", "mail/attestation.go",
+		"return a.Box == Inbox || a.Kept", "return true",
+		simulated("AcceptedMailLeavesASection"), "has not arrived",
+	}, {
+		"kept: a client that waits for ever on a first certificate", "internal/clientcore/send_courier.go",
+		"if f.last > k.kept && resend != Once", "if false && resend != Once",
+		suite{pkg: "./client", tests: "NoQuorumKeeps"}, "the application has",
+	}, {
+		"kept: saying so without the certificate", "internal/round/voter.go",
+		" || !keeps(e, item)", "",
+		inPackage("core", "ThatItLacks"), "says that it keeps",
+	}, {
+		"kept: storing a certificate unchecked", "internal/round/voter.go",
+		"err := r.atlas.Attested(a); err != nil", "err := error(nil); err != nil",
+		inPackage("core", "ThatItLacks"), "a forged one",
+	}, {
+		"kept: voiding what is certified", "internal/stream/join.go",
+		"voided, e.Certain())", "voided, e.Released)",
+		inPackage("stream", "OutlivesARival"), "the box holds",
+	}, {
+		"kept: a closing state that need not cover the mark", "internal/stream/join.go",
+		"case old.Certified.Number > r.Certain().Number &&", "case false &&",
+		inPackage("stream", "DoesNotCoverWhatItLoses"), "may be lost",
+	}, {
+		"kept: a join that forgets the mark", "internal/stream/join.go",
+		"joined.Certified, joined.Head = r.Certified, r.Head", "",
+		inPackage("stream", "OutlivesARival|HaveAJoin"), "--- FAIL",
+	}, {
+		"kept: signing nothing for a forked outbox", "internal/round/voter.go",
+		"position.Number <= e.Certain().Number)", "position.Number <= e.Released.Number)",
+		inPackage("core", "AForkAndHandovers"), "have the accepted messages",
+	}, {
+		"kept: copying a mark without its certificate", "internal/repair/certified.go",
+		"return !c.joins() || !passed", "return passed && false",
+		inPackage("core", "CopiedOnlyWithItsCertificate"), "no certificate",
+	}, {
+		"kept: copying a mark with a forged certificate", "internal/repair/certified.go",
+		" || r.atlas.Admits(a) != nil", "",
+		inPackage("core", "CopiedOnlyWithItsCertificate"), "a forged certificate",
+	}, {
+		"kept: copying a mark that is not on its chain", "internal/repair/want.go",
+		"if r.ledger.Strays(w.to) {", "if false {",
+		inPackage("core", "CopiedOnlyWithItsCertificate"), "another branch",
+	}, {
+		"kept: carrying only with a seat", "internal/delivery/retry.go",
+		"(able || e.kept)", "able",
+		inPackage("core", "WithoutAQuorum"), "have the accepted messages",
+	}, {
+		"kept: a certificate that is not renewed after a handover", "internal/delivery/kept.go",
+		"return mark.Number > 0 && (a == nil", "return false && (a == nil",
+		inPackage("core", "SurvivorsCarry"), "have the accepted messages",
+	}}
+}

@@ -182,6 +182,8 @@ func (c *client) carryOut(effects *clientcore.Effects, asked time.Duration) {
 func (c *client) conclude(result clientcore.Result) {
 	var owner any
 	switch r := result.(type) {
+	case clientcore.Certified:
+		owner = r.Stream.Owner
 	case clientcore.Accepted:
 		owner = r.Stream.Owner
 	case clientcore.Delivered:

@@ -16,7 +16,8 @@ type Stream struct {
 	name     mail.Stream
 	letters  []*letter
 	// Each of these counts letters from the first.
-	accepted  uint64
+	accepted  uint64 // by the outbox's first round. With an honest sender and a quorum, that much must arrive too
+	promised  uint64 // the application has been told that it is accepted
 	delivered uint64 // has a verified receipt
 	arrived   uint64 // is known to be recorded, by any means
 	read      uint64
@@ -92,6 +93,10 @@ func (s *Stream) hear(result clientcore.Result) {
 	w := s.from.w
 	switch r := result.(type) {
 	case clientcore.Accepted:
+		if s.promised = s.accepted; !r.Attestation.Accepts() {
+			w.fail(Genuine, "%v took a certificate that no quorum keeps for an acceptance of %v", s.from, s)
+		}
+	case clientcore.Certified:
 		fresh := s.covered(r.Attestation, s.accepted)
 		if len(fresh) == 0 {
 			return

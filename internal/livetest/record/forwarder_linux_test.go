@@ -221,7 +221,7 @@ func (f *forwarder) retell(method string, frame *pb.NodeFrame) []*pb.NodeFrame {
 func underUnknownKey(response []byte) []byte {
 	var answer pb.SendResponse
 	must(0, proto.Unmarshal(response, &answer))
-	if attested := cmp.Or(answer.GetDelivered(), answer.GetAccepted()); attested != nil {
+	if attested := cmp.Or(answer.GetDelivered(), answer.GetCertified(), answer.GetAccepted()); attested != nil {
 		a := convert.Decode[mail.Attestation](new(convert.Decoder), attested.Attestation)
 		a.Key.Generation, a.Key.ID[0] = a.Key.Generation+1, a.Key.ID[0]+1
 		attested.Attestation, attested.Proof = convert.EncodeOptional(&a), nil
