@@ -14,5 +14,5 @@ It leaves a mark in the outbox's record, which a closing state must cover. A bra
 **Test.** `TestAcceptedMailArrivesThoughItsSenderIsRestoredFromABackup`, `TestAcceptedMailOutlivesAForkAndACrash`, `TestAcceptedMailOutlivesAForkAndHandovers`, `TestNobodySaysThatItKeepsACertificateThatItLacks`,
 `TestACertifiedMarkIsCopiedOnlyWithItsCertificate`, `TestACertificateThatNoQuorumKeepsIsNoAcceptance` and its like in TypeScript, and the random attacker `TestWellSignedSchemesLeaveNothingStuck`.
 
-**Cost.** "Accepted" comes later: with the receipt, or else after a second and one more round, or 16 s on loaded machines. Mail whose receipt is on time costs no more than before.
+**Cost.** "Accepted" comes later: with the receipt, or else after a second and one more round, or later on loaded machines. Mail whose receipt is on time costs no more than before.
 `Send` has a new response, an outbox's claim a new meaning for one flag, and its record, `Propose` and `Fetch` a new field.

@@ -116,7 +116,11 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 			s.Receipt.Attestation = *s.Acceptance
 		}, []promise{genuine}},
 		"forged acceptance": {func(r *record) {
-			r.Sent[0].Acceptance.Full = true
+			r.Sent[0].Acceptance.Crowded = true
+		}, []promise{accepted}},
+		"an acceptance that no quorum keeps": {func(r *record) {
+			a := r.Sent[slices.IndexFunc(r.Sent, func(s sent) bool { return s.Acceptance.Kept })].Acceptance
+			a.Kept, a.Full = false, true // which hashes alike
 		}, []promise{accepted}},
 		"expired keys": {func(r *record) {
 			r.Params.Lifetime = time.Millisecond
