@@ -48,7 +48,7 @@ func (r *Repair) keepCertificate(c *Copy, w *want, a *mail.Attestation) error {
 	if !fits || a.Key != r.atlas.Own().Ref || r.atlas.Admits(a) != nil {
 		return errUnproved
 	}
-	if r.lapsed(c, a.Key) {
+	if r.lapsed(c, a) {
 		return errLapsed
 	}
 	r.ledger.KeepEvidence(w.slot, stream.Evidence{Certificate: a})
