@@ -27,15 +27,15 @@ func TestNothingIsStoredSignedOrCheckedForAParcelWithoutItsCertificate(t *testin
 	t.Parallel()
 	w := newNetwork(t, 1)
 	member, stranger, s := w.nodes[seats], secret("stranger").Public(), w.writer(0)
-	parcel := peer.Parcel{Messages: s.write(1, 1000), Links: []chain.Link{{Statement: chain.Statement{Parent: quorum.Hash{1}, Birth: w.now}}}}
+	parcel := peer.Parcel{Messages: s.write(1, 1000)}
 	good := *w.attest(mail.Outbox, &s)
 	forged := good
 	forged.Certificate = w.certify(w.genesis.Secrets(w.genesis.Sections[0].Key)[:2], good.Digest(w.Network))
 	before, signatures := w.status(member), w.countSignatures()
-	frame := certified(stranger, 1, parcel, nil, forged)
+	frame := certified(stranger, 1, parcel, []chain.Vouch{{}}, forged)
 	answers := w.tell(member, stranger, frame[0])
 	if w.run(5 * time.Second); len(answers) != 1 || !is[*peer.Greeting](answers[0]) || w.status(member).Counters.Proofs > before.Counters.Proofs {
-		t.Errorf("the parcel alone was answered with %v, or its links were checked", answers)
+		t.Errorf("the parcel alone was answered with %v, or its trail was checked", answers)
 	}
 	w.tell(member, stranger, frame[1])
 	if w.run(5 * time.Second); w.status(member).Bytes > before.Bytes || *signatures > 0 {

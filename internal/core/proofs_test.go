@@ -70,7 +70,9 @@ func (w *network) strangerSends(n *node, salt uint64, links []chain.Link, trail 
 	var a mail.Attestation
 	a.Stream.Recipient = n.Address
 	stranger, before := secret("stranger").Public(), w.status(n)
-	w.tell(n, stranger, certified(stranger, salt, peer.Parcel{Links: links}, trail, a)...)
+	frame := certified(stranger, salt, peer.Parcel{}, trail, a)
+	only[*peer.Certified](frame)[0].Links = links
+	w.tell(n, stranger, frame...)
 	if before.Stage == call.Member && w.status(n).Counters.Proofs == before.Counters.Proofs {
 		w.Fatal("the node has not looked at the proof")
 	}

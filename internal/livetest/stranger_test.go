@@ -71,10 +71,10 @@ func TestAStrangersTrailDoesNotStopReceipts(t *testing.T) {
 	l.check(err)
 }
 
-// proofFor returns a parcel that holds nothing but a proof, and an unsigned certificate, which has the node look at that.
+// proofFor returns a parcel that holds nothing but a trail, and an unsigned certificate with links, which has the node look at both.
 // The packet says that it has been passed on already, so that a member that does not lead opens it too.
 func proofFor(n chain.Node, from quorum.PublicKey, salt uint64, links []chain.Link, trail []chain.Vouch) []peer.Message {
-	parcel, certificate := &peer.Parcel{Token: salt, Links: links}, &peer.Certified{Token: salt}
+	parcel, certificate := &peer.Parcel{Token: salt}, &peer.Certified{Token: salt, Links: links}
 	parcel.From.Key, parcel.Stream.Recipient, certificate.Attestation.Stream.Recipient = from, n.Address, n.Address
 	return []peer.Message{&peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(parcel), Trail: trail}, To: n.Address, Salt: salt, Passed: true}, certificate}
 }

@@ -6,7 +6,7 @@ State: open. Also K8.
 
 **Cause.** Evidence in a closing state is judged as of the closing key's birth, so that one member's genuine certificate cannot stop a handover by expiring. Of two certified heads the higher wins.
 
-**Fix.** None was tried yet. [TR2](TR2.md)'s rule guards outboxes that hold mail. For inboxes the leader would have to find a quorum of reports of which none replaces another's mail on evidence that is in doubt, as the honest members' never do.
+**Fix.** One was designed, and not built. [TR2](TR2.md)'s rule guards outboxes that hold mail. For inboxes the leader would have to find a quorum of reports of which none replaces another's mail on evidence that is in doubt, as the honest members' never do. But a captured section could then give different members rival mail under a key that is about to expire, and no such quorum would exist: it would stop an honest section for good, which is worse. A cure must choose between the rivals by how many hold each, and so let an inbox's head go back.
 
 **Test.** `TestAHandoverTakesNoMailUnderAnExpiredKey`, in `internal/core`, is expected to fail.
 

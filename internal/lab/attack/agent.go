@@ -58,9 +58,9 @@ func proposal(section *atlas.Section, round uint64, item peer.Item) *peer.Propos
 
 // Deposit returns what makes any member read a proof: a parcel that it cannot pass to its leader, and the answer to its greeting.
 func Deposit(from chain.Contact, token uint64, to address.Address, proof chain.Proof) []peer.Message {
-	parcel := &peer.Parcel{From: from, Token: token, Stream: mail.Stream{Recipient: to}, Links: proof.Links}
+	parcel := &peer.Parcel{From: from, Token: token, Stream: mail.Stream{Recipient: to}}
 	packet := &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(parcel), Trail: proof.Trail}, To: to, Salt: token, Passed: true, Shared: true}
-	return []peer.Message{packet, &peer.Certified{Token: token, Attestation: mail.Attestation{Claim: mail.Claim{Box: mail.Outbox, Stream: parcel.Stream}}}}
+	return []peer.Message{packet, &peer.Certified{Token: token, Links: proof.Links, Attestation: mail.Attestation{Claim: mail.Claim{Box: mail.Outbox, Stream: parcel.Stream}}}}
 }
 
 // boast has a message claim the best score, which makes the attacker its section's leader, and so its neighbours' next hop.

@@ -199,10 +199,10 @@ func (p *peddler) tick() {
 	if p.own().Prefix.Contains(to) && p.oneIn(2) {
 		p.propose(peer.Item{Update: update, Position: position}, proof)
 	} else if nodes := p.towards(to); len(nodes) > 0 {
-		parcel := &peer.Parcel{From: p.self, Token: p.random.Uint64(), Stream: update.Stream, Number: position.Number, Messages: update.Messages, Links: proof.Links}
+		parcel := &peer.Parcel{From: p.self, Token: p.random.Uint64(), Stream: update.Stream, Number: position.Number, Messages: update.Messages}
 		parcel.Signed = peer.SignContact(p.net, p.secret, p.self.Endpoint, p.now)
 		packet := &peer.Packet{Cargo: cargo(parcel, update.Attestation.Key, proof.Trail), To: to, Salt: p.random.Uint64()}
-		p.parcels.add(&peer.Certified{Token: parcel.Token, Attestation: *update.Attestation, Messages: update.Messages})
+		p.parcels.add(&peer.Certified{Token: parcel.Token, Attestation: *update.Attestation, Messages: update.Messages, Links: proof.Links})
 		p.send("parcels", pick(p.agent, nodes).Contact, packet)
 	}
 }

@@ -21,6 +21,8 @@ func (s spoiler) say(_ chain.Contact, message peer.Message) peer.Message {
 		if m.Proof != nil {
 			s.spoil(m.Proof.Links)
 		}
+	case *peer.Certified:
+		s.spoil(m.Links)
 	case *peer.Delivered:
 		s.spoil(m.Proof.Links)
 	}
@@ -35,8 +37,6 @@ func (s spoiler) spoilCargo(cargo *peer.Cargo) {
 	case *peer.Tell:
 		links = m.Links()
 	case *peer.Outcome:
-		links = m.Links
-	case *peer.Parcel:
 		links = m.Links
 	}
 	if s.spoil(links) {

@@ -42,7 +42,7 @@ func describe(message peer.Message) string {
 	case *peer.Answer:
 		gist = inside(&m.Cargo)
 	case *peer.Parcel:
-		gist = fmt.Sprintf("#%x %d token %x messages %d links %d", m.Stream.Nonce[:2], m.Number, uint16(m.Token), len(m.Messages), len(m.Links))
+		gist = fmt.Sprintf("#%x %d token %x messages %d", m.Stream.Nonce[:2], m.Number, uint16(m.Token), len(m.Messages))
 	case *peer.Outcome:
 		gist = fmt.Sprintf("links %d", len(m.Links))
 	case *peer.Forward:
@@ -56,7 +56,7 @@ func describe(message peer.Message) string {
 	case *peer.Accepted:
 		gist = claimed(&m.Attestation)
 	case *peer.Certified:
-		gist = fmt.Sprintf("token %x %s messages %d", uint16(m.Token), claimed(&m.Attestation), len(m.Messages))
+		gist = fmt.Sprintf("token %x %s messages %d links %d", uint16(m.Token), claimed(&m.Attestation), len(m.Messages), len(m.Links))
 	case *peer.Receipt:
 		gist = fmt.Sprintf("token %x %s", uint16(m.Token), claimed(&m.Attestation))
 	case *peer.Delivered:

@@ -1,17 +1,21 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 )
 
-// linkCounter counts the links that a node is sent although it has had them for over a second, which no crossing explains.
+// linkCounter counts the links that a node is sent although it has had them for some time. No crossing explains over a second.
 type linkCounter struct {
 	core.Machine
 	node *Node
+	age  time.Duration
 	old  *int
 }
 
@@ -21,7 +25,7 @@ func (c *linkCounter) Step(now time.Time, in core.Input) {
 		messages, _ := peer.Decode(frame.Data)
 		for _, m := range messages {
 			for _, parent := range w.ledger.parents(w.linksFor(n, m)) {
-				if _, held := n.disk.Get(shelved(linkShelf, parent)); held && w.now-n.learned.when(parent) > time.Second {
+				if _, held := n.disk.Get(shelved(linkShelf, parent)); held && w.now-n.learned.when(parent) > c.age {
 					*c.old++
 				}
 			}
@@ -30,10 +34,10 @@ func (c *linkCounter) Step(now time.Time, in core.Input) {
 	c.Machine.Step(now, in)
 }
 
-func (w *World) countOldLinks() *int {
+func (w *World) countOldLinks(age time.Duration) *int {
 	old := new(int)
 	for _, n := range w.Nodes() {
-		n.machine = &linkCounter{n.machine, n, old}
+		n.machine = &linkCounter{n.machine, n, age, old}
 	}
 	return old
 }
@@ -48,10 +52,54 @@ func TestAYieldIsNotSentAgainToThoseWhoHaveIt(t *testing.T) {
 	w.catch(t, "the yield", func() bool { return w.yielded("0") })
 	pause := w.Pause(w.ordinary("1")[:9]...)
 	w.Run(5 * time.Second)
-	old := w.countOldLinks()
+	old := w.countOldLinks(time.Second)
 	if w.Run(2 * time.Minute); *old > 0 {
 		t.Errorf("in two minutes the sibling's members were sent %d links that they had", *old)
 	}
 	pause.Heal()
 	mustRecover(t, w, s)
+}
+
+// A section has caught up with a distant one for a client's sake. Then mail comes from there, one message at a time.
+func TestMailBringsNoLinksToASectionThatHasFetchedThem(t *testing.T) {
+	t.Parallel()
+	w := shortLived(1, 1, 1, "00", "01", "10", "11")
+	s := w.NewApp(Prefix("00")).Open(w.NewApp(Prefix("11")))
+	s.Send(1, 100)
+	w.Run(5 * time.Second)
+	key := w.Section(s.from.Address)
+	w.awaitGeneration(key.Generation+2, 5*time.Minute)
+	w.Run(5 * time.Second)
+	key = w.Section(s.from.Address)
+	for _, n := range w.Members(s.to.Address) {
+		n.input(core.Frame{From: w.Members(s.from.Address)[0].Contact.Key, Data: peer.Encode(&peer.Ask{Address: s.from.Address, Known: w.archived(n).Known(key.Prefix), Forward: true})})
+	}
+	w.Await("the catching up", 10*time.Second, func() bool {
+		return !slices.ContainsFunc(w.Members(s.to.Address), func(n *Node) bool { return w.archived(n).Head(s.from.Address).Ref != key.Ref })
+	})
+	w.Run(5 * time.Second)
+	old := w.countOldLinks(time.Second)
+	s.Send(1, 100)
+	if w.Run(5 * time.Second); *old > 0 || s.Pending() > 0 || w.failed() {
+		t.Errorf("nodes were sent %d links that they had; %d messages lack a receipt; the checks say %v", *old, s.Pending(), w.violation)
+	}
+}
+
+func TestNoLinkComesTwiceInAMerge(t *testing.T) {
+	t.Parallel()
+	w := shortLived(1, 1, 1, "0", "1")
+	old := w.countOldLinks(0)
+	_, far := w.anchor()
+	for _, n := range w.ordinary(far.String())[:3] {
+		n.Leave()
+	}
+	w.Await("the merge", time.Minute, func() bool { return len(w.Sections()) == 1 })
+	if w.failed() {
+		t.Fatal(w.violation)
+	}
+	var err error
+	if *old > 0 {
+		err = fmt.Errorf("nodes were sent %d links that they had", *old)
+	}
+	knownbug.Expect(t, "K43", "links that they had", err)
 }

@@ -15,13 +15,13 @@ import (
 
 // This file checks P5 at every turn of every run, by what each sender had been told:
 //
-//   - An answer, to an Ask, a parcel or a forwarded call, has no link that was on the asker's disk when it asked.
-//   - A parcel has no link to a key under which its node has already dealt with that section.
+//   - An answer, to an Ask, a parcel, a greeting or a forwarded call, has no link that was on the asker's disk when it asked.
+//   - A parcel brings no proof of a key under which its node has already dealt with that section.
 //   - A coordinator hands no link to one member twice, in proposals or with receipts.
 //
 // What is left is links that cross in flight. checkQuiet makes sure that it is no more than that.
 
-// question is an Ask or a parcel, both of which say what their node holds.
+// question is an Ask, a parcel or a greeting, all of which say what their node holds.
 type question struct {
 	asker *Node // nil once an attacker has had a hand in it, or in an answer
 	at    time.Duration
@@ -164,8 +164,17 @@ func (w *World) checkSent(n *Node, to quorum.PublicKey, message peer.Message) st
 		return w.checkForward(n, to, m)
 	case *peer.Delivered:
 		return w.checkDelivered(n, to, m)
+	case *peer.Greeting:
+		return func(*process) []dealing {
+			w.asked(n, greetingName(n.Contact.Key, m.Token))
+			return nil
+		}
 	case *peer.Certified:
-		return dealt(&m.Attestation)
+		parents := w.ledger.parents(m.Links)
+		return func(p *process) []dealing {
+			w.answered(n, greetingName(to, m.Token), parents, m)
+			return dealt(&m.Attestation)(p)
+		}
 	case *peer.Receipt:
 		return dealt(&m.Attestation)
 	case *peer.Packet:
@@ -195,9 +204,10 @@ func (w *World) checkParcel(n *Node, m *peer.Packet, parcel *peer.Parcel) step {
 		if !w.asked(n, name) {
 			return nil
 		}
-		if w.checkPushed(n, p, parcel); m.Subject == nil {
-			return nil // it has no links, and only its certificate will show the key
+		if m.Subject == nil {
+			return nil // it has no trail, and only its certificate will show the key
 		}
+		w.checkPushed(n, p, parcel, *m.Subject)
 		return []dealing{{m.To, m.Subject.Generation}}
 	}
 }
@@ -254,6 +264,12 @@ func askName(id uint64) (name quorum.Hash) {
 	return name
 }
 
+func greetingName(greeter quorum.PublicKey, token uint64) quorum.Hash {
+	name := quorum.Hash(greeter)
+	binary.BigEndian.PutUint64(name[:], token)
+	return name
+}
+
 // asked notes a question, and reports whether an honest node has just made it.
 // A client's Ask, which a node passes on, has no name: App.add checks its answer.
 func (w *World) asked(n *Node, name quorum.Hash) bool {
@@ -289,14 +305,12 @@ func (w *World) checkLacked(n *Node, q question, parents []quorum.Hash, m peer.M
 	})
 }
 
-func (w *World) checkPushed(n *Node, p *process, parcel *peer.Parcel) {
+func (w *World) checkPushed(n *Node, p *process, parcel *peer.Parcel, key chain.Ref) {
 	to := parcel.Stream.Recipient
 	// While the node has yet to hear of a split or a merge there, it cannot tell whom it has dealt with.
 	section := w.Section(to).Prefix
-	for _, parent := range w.ledger.parents(parcel.Links) {
-		if key := w.ledger.keys[parent]; section == parcel.Knows.Prefix && key.Generation < p.met[section.First()] {
-			w.fail(OnlyNew, "%v sent section %v the link from %v, having dealt with it under a later key", n, section, key.Ref)
-		}
+	if section == parcel.Knows.Prefix && key.Generation <= p.met[section.First()] {
+		w.fail(OnlyNew, "%v set out to prove %v to section %v, having dealt with it under that key or a later one", n, key, section)
 	}
 }
 

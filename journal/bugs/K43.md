@@ -1,0 +1,15 @@
+# K43. A node can be sent a link that it has, when copies cross in flight or its leader passes one on
+
+State: open.
+
+**How it showed.** When a section yields, each of its members sends the link to each member of the sibling, so nearly all copies come to a node that has just had one. Of the links between honest nodes in 40 seeds of the campaign, 11,275 had been held for under a second, and 40 that a leader passed on to its members for longer.
+
+**Cause.** A sender cannot tell a lost answer from a slow one, and P4 makes an asker ask again and ask several. Links that mail is waiting for are pushed, to save a round trip. A leader does not know what each member holds.
+
+**Fix.** Copies that cross cannot be avoided without waiting on one sender, who may be dead. The pushed ones could be named and then fetched, for a round trip each, which was not tried. [LE6](LE6.md) and [LE7](LE7.md) removed the other kinds.
+
+**Test.** `TestNoLinkComesTwiceInAMerge`, in the simulator, is expected to fail.
+
+**Cost.** None.
+
+**Known issue.** A node is sometimes sent a link that it already has, nearly always one that came within the last second. That costs only bandwidth.
