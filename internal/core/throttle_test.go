@@ -235,3 +235,38 @@ func (w *network) depositAtHome(mib int) {
 		}
 	}
 }
+
+// Here the mail is for the section itself, so the throttle is in its way at both ends.
+func TestALargeOutboxForItsOwnSectionIsTakenOverWhileALiarPutsAHandoverOff(t *testing.T) {
+	t.Parallel()
+	c := newClosing(t)
+	c.deposit(48)
+	s := c.writer(1)
+	c.hostileAcceptance(c.leader, c.holders, stream.Update{Stream: s.stream, Messages: s.write(16, mail.MaxPayload)}, s.at)
+	c.lie(c.leader)
+	c.want()
+	if c.run(30 * time.Second); c.handedOver() {
+		t.Fatal("the handover was not put off, so the test would prove nothing")
+	}
+	if got := c.recordedAt(c.nodes, &s); got < 3 {
+		t.Errorf("after 30 s, %d of the members have the accepted messages in their inboxes", got)
+	}
+}
+
+// Nobody at the source has failed. The destination's throttle never has room for a whole window of mail at once.
+func TestALargeRunReachesASectionWhoseHandoverIsPutOff(t *testing.T) {
+	t.Parallel()
+	c := closingIn(newNetwork(t, 1))
+	c.depositAtHome(48)
+	c.lie(c.leader)
+	c.want()
+	c.run(5 * time.Second)
+	s := c.between(application("sender", 3), application("neighbour", 1), 0)
+	id := c.call(c.nodes[seats], call.Send{Messages: s.write(30, mail.MaxPayload)})
+	if c.run(30 * time.Second); c.handedOver() {
+		t.Fatal("the handover was not put off, so the test would prove nothing")
+	}
+	if err := c.outcome(id); err != nil {
+		t.Errorf("after 30 s the sender has: %v", err)
+	}
+}

@@ -83,5 +83,13 @@ func acceptanceBugs() []mutant {
 		"kept: a certificate that is not renewed after a handover", "internal/delivery/kept.go",
 		"return mark.Number > 0 && (a == nil", "return false && (a == nil",
 		inPackage("core", "SurvivorsCarry"), "have the accepted messages",
+	}, {
+		"kept: a large outbox that waits for the throttle", "internal/delivery/retry.go",
+		"if e.kept && (!free || e.refused || !serving) && d.carryKept(e) {", "if !free || !serving && false {\ncontinue\n} else if false {",
+		inPackage("core", "ALargeOutboxIsTakenOver"), "after 30 s",
+	}, {
+		"kept: no pieces for a destination that is throttled", "internal/delivery/inquiry.go",
+		"d.offerPiece(p.errand, from)", "_ = from",
+		inPackage("core", "ALargeRunReaches"), "after 30 s",
 	}}
 }
