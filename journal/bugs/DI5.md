@@ -6,7 +6,7 @@ State: fixed.
 
 **Cause.** Such a log looks like one that a power cut tore, and `Close` left it as the only copy.
 
-**Fix.** `Close` writes the recent turns to a table, whose damage is always noticed. After a crash the two cannot be told apart on the disk itself. The node then has an old disk, and is treated as any other that has restarted: see [DI1](DI1.md).
+**Fix.** `Close` writes the recent turns to a table, whose damage is always noticed. After a crash the two cannot be told apart on the disk itself. The node then has an old disk, and is treated as any other that has restarted: see [OU1](OU1.md).
 
 **Test.** `TestALogThatHasLostItsEndAfterACleanStopIsNeverSilent`.
 
