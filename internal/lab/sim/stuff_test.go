@@ -50,11 +50,12 @@ func orphan(t *testing.T, w *sim.World) time.Duration {
 	t.Helper()
 	sender := w.NewApp(sim.Prefix("0"))
 	sender.Open(sender).Send(1, 100) // to find its section, for which it may need an anchor
+	w.Run(time.Second)               // until the section has chosen its leader, each member serves its own clients
 	// A burst widens the leader's window, so that it takes all the mail below before its circuit breaker opens.
 	for range 300 {
 		sender.Open(w.NewApp(sim.Prefix("1"))).Send(1, 100)
 	}
-	w.Run(8 * time.Second)
+	w.Run(7 * time.Second)
 	cut := w.Partition(w.Members(first("1"))...)
 	var streams []*sim.Stream
 	for range 200 {
