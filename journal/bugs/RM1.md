@@ -6,7 +6,7 @@ State: open.
 
 **Cause.** A closing state must cover the reports of a quorum. Nobody can tell mail that only a liar holds from mail whose other holders are silent, and which has a receipt.
 
-**Known issue.** In a section that is full, a hostile member can add 768 KiB to every disk at each handover, and all that it has gathered if so many honest members are slow that a quorum needs its report. Nothing is lost, but a disk that fills so [makes its node wait](RM4.md).
+**Known issue.** In a section that is full, a hostile member can add 768 KiB to every disk at each handover, and all that it has gathered if so many honest members are slow that a quorum needs its report, or to a member that catches up from it. Nothing is lost, but a disk that fills so [makes its node wait](RM4.md).
 
 **Test.** `TestAReportThatAQuorumNeedsFillsNoDisk`, which is expected to fail.
 
