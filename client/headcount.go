@@ -59,9 +59,15 @@ func (c *Client) census(ctx context.Context, a address.Address) (census *chain.C
 	}
 	var moves chain.Moves
 	request := call.Prove{Address: a}
-	c.Verifier(func(v *chain.Verifier) { request.Known = v.Known(head.Prefix) })
 	err = c.retry(ctx, func(member remote.Node) error {
+		c.Verifier(func(v *chain.Verifier) { request.Known = v.Known(head.Prefix) })
 		proved, err := askPage(ctx, member, request)
+		if err == nil && len(proved.Proof.Bases) == 0 { // the key may have changed, or the member that was asked first may have kept that back
+			c.Verifier(func(v *chain.Verifier) {
+				_ = v.Offer(time.Now(), &proved.Proof) // if it proves nothing, the census will not fit
+				head = v.Head(a)
+			})
+		}
 		if census, moves = proved.Census, proved.Moves; err == nil && (census == nil || census.Hash(c.network) != head.Census) {
 			return errors.New("it gave no census of the newest key")
 		}

@@ -15,7 +15,7 @@ import (
 	"github.com/lanternet/lanternet/mail"
 )
 
-// listed waits for a mailbox's listing to be some text. That is one member's word, and the members take a moment to agree.
+// listed waits for a mailbox's listing to be some text. The members take a moment to agree.
 func (l *live) listed(name, want string) {
 	l.Helper()
 	for out := ""; out != want; time.Sleep(100 * time.Millisecond) {

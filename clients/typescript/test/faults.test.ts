@@ -4,10 +4,11 @@ import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after, before, describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { base64 } from "@scure/base";
+import { base64, hex } from "@scure/base";
 import { directoryStore } from "../src/directory.js";
 import { Client, decode, encode, Identity, type Mail, memoryStore, type Network, type Options, parseNetwork, Proof, Ref, type Store } from "../src/index.js";
 import { Attestation } from "../src/mail.js";
+import { digest, Hash, hash, zeros } from "../src/wire.js";
 import { startNetwork } from "./network.js";
 
 const text = (mail: Mail) => new TextDecoder().decode(mail.data);
@@ -131,6 +132,24 @@ describe("with faults at the client", { timeout: 600_000 }, () => {
     await reader.allow(new Identity().toString());
     assert.deepEqual(await drain(reader), []);
     assert.ok(liar && run.attestation);
+  });
+
+  test("a hostile third cannot call a mailbox empty", async (t) => {
+    const [reader, secrets] = [await open(t, new Identity()), await local.secrets()];
+    await (await open(t, new Identity())).send(reader.identity.toString(), "waiting");
+    for (const member of await reader["section"].inTurn()) {
+      while ((await reader["contents"]["tally"](member, t.signal).catch(() => new Map())).size === 0) await sleep(100); // until it has the message
+    }
+    const liars = (await reader["section"].inTurn()).slice(0, 2);
+    const honest = globalThis.fetch;
+    t.mock.method(globalThis, "fetch", async (url: string, request: RequestInit) => {
+      const liar = liars.find(({ api }) => url.startsWith(`${api}/`));
+      if (!liar || !url.endsWith("List")) return honest(url, request);
+      const { pass } = JSON.parse(new TextDecoder().decode(request.body as Uint8Array));
+      const sum = [pass, "", ""].reduce((sum, field) => hash(Buffer.concat([hex.decode(sum), base64.decode(field)])), zeros);
+      return Response.json({ signature: base64.encode(hex.decode(secrets.find(({ key }) => key === liar.key)!.sign(digest(network.id, "listed", Hash, sum)))) });
+    });
+    assert.deepEqual((await reader.mailbox()).unread.map(({ messages }) => messages), [1]);
   });
 
   test("a forwarder cannot end a drain early", async (t) => {
