@@ -32,6 +32,11 @@ func TestMembersThatLackMailCannotCompleteADrain(t *testing.T) {
 // incomplete demands that a new client's drain yields these letters within 10 s, attested, and then says that there may be more.
 func (w *world) incomplete(want ...string) {
 	w.Helper()
+	w.incompleteWithin(10*time.Second, false, want...)
+}
+
+func (w *world) incompleteWithin(limit time.Duration, unchecked bool, want ...string) {
+	w.Helper()
 	var got []string
 	var err error
 	began := time.Now()
@@ -39,7 +44,7 @@ func (w *world) incomplete(want ...string) {
 		if err = failure; err != nil {
 			break
 		}
-		if got = append(got, string(letter.Payload)); letter.Proof != client.BySection || time.Since(began) > 10*time.Second {
+		if got = append(got, string(letter.Payload)); letter.Proof != client.BySection || letter.Unchecked != unchecked || time.Since(began) > limit {
 			w.Errorf("%q came after %v, proved by its %v", letter.Payload, time.Since(began), letter.Proof)
 		}
 	}
@@ -56,7 +61,7 @@ func TestWithoutAQuorumADrainYieldsAllAndIsIncomplete(t *testing.T) {
 		w.expect(w.open(client.Config{Secret: bob()}).Drain(w.within(10*time.Second)), "1", "2", "3")
 		for _, lose := range []*bool{&members[2].dead, &members[3].frozen, &members[4].dead} {
 			w.do(func() { *lose = true })
-			w.incomplete("1", "2", "3")
+			w.incompleteWithin(31*time.Second, true, "1", "2", "3") // it first waits for a quorum to say what is acknowledged
 		}
 	})
 }

@@ -74,7 +74,7 @@ func TestASlowReaderIsNotTakenForASkippingNode(t *testing.T) {
 		members, reader := w.members(bob()), w.connected(client.Config{Secret: bob()})
 		w.do(func() {
 			for _, m := range members[1:] {
-				m.frozen = true
+				m.conduct = answering[call.Read](nil)
 			}
 		})
 		for _, err := range first(6, reader.Receive(w.within(time.Second))) {

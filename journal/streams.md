@@ -1,5 +1,30 @@
 # Streams
 
+## Order across streams
+
+**Decision.** A client opens new streams whenever it starts. A quorum of its section gives each a rank, and readers take a sender's streams by rank. [api.md](../docs/api.md#order) has the rules.
+
+Mail that was accepted earlier is held by an honest member of that quorum. So it is delivered and counted, as is all that its own rank counted, and the reader's next drain serves it. A liar only spoils its own answer.
+`TestRanksKeepASendersOrder`, in `model`, walks through that at random with a hostile third, crashes, copies and handovers, and fails each of seven weaker rules.
+
+| Without | What happens |
+|---|---|
+| New streams | A restored copy signs number 2 again. Equal text gets the old receipt, and other text forks. |
+| Waiting for receipts | A is accepted and slow. B does not count it, and is read first. |
+| A quorum | Liars and one member that was left out all say that there is no past. |
+| The sum | One member has only A, and another only its predecessor. Both count 1, so B ties with A. |
+| A later drain | A member answers, A and B are then delivered, and a liar serves B. |
+| Never ranking a stream that members have | A copy signs a higher rank for A, and a liar serves that version. |
+
+One stream for good cannot be signed offline, and forks whenever two clients run at once. Nonces from the clock fail when that is set back. Naming the earlier heads needs a list that grows for ever.
+
+Strangers can inflate two things, and both are bounded. A reader parks at most 16 MiB, and drains again for the rest. A member keeps each pair's past as one record, and never searches its boxes for it.
+
+## Acknowledgements
+
+They are written to a quorum and read from one. A reader cannot go by the acknowledgement that a member shows it, since a discard signs whatever head a member has listed, and that would hide the stream's later mail.
+So it takes a number that more than a third have reached, and that a quorum had not passed.
+
 ## No section forgets a stream
 
 **Decision.** Both sections keep a stream's head for good. Streams have no closing time.

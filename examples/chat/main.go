@@ -94,9 +94,9 @@ func (c *chat) talk(ctx context.Context) {
 		}
 		go func() { // the next line need not wait for this receipt
 			if _, err := sending.Delivered(ctx); err == nil {
-				fmt.Printf("(line %d delivered)\n", sending.Position.Number)
+				fmt.Printf("(line %d delivered)\n", sending.Number)
 			} else if ctx.Err() == nil {
-				fmt.Printf("(line %d failed: %v)\n", sending.Position.Number, err)
+				fmt.Printf("(line %d failed: %v)\n", sending.Number, err)
 			}
 		}()
 	}

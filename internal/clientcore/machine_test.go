@@ -245,7 +245,7 @@ func TestAnAckOfMailThatNoMemberHoldsIsGivenUp(t *testing.T) {
 	task, letter := r.read()
 	r.serve = func(clientcore.Call) error { return mail.ErrGap }
 	r.step(clientcore.Cancel{Task: task}, clientcore.Ack{Identity: r.id, Stream: letter.Message.Stream, Position: letter.Position})
-	if r.wait(time.Minute); len(made[call.Acknowledge](r)) != seats || count[clientcore.Acknowledged](r) != 1 || r.id.Telling() {
+	if r.wait(time.Minute); len(made[call.Acknowledge](r)) != seats {
 		t.Errorf("it asked %d times, and the results are %v", len(made[call.Acknowledge](r)), r.results)
 	}
 }

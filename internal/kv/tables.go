@@ -9,6 +9,7 @@ const (
 	Bodies   = 'b' // messages, by slot and number
 	Kept     = 'k' // messages and attestations that only some version of the state names, by slot and position
 	Nodes    = 't' // of the Merkle trees of those versions, by hash
+	Pasts    = 'p' // the sum of the outboxes that have had a receipt, by sender and recipient
 	Censuses = 'n' // by hash
 	Moves    = 'v' // of the nodes that are not where their censuses say, by key
 	Warrants = 'w' // the trail or checkpoint that confirmed a head, by prefix

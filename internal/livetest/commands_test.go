@@ -122,12 +122,14 @@ func sectionDown(l *live) {
 	restartRecipients := l.stop(recipients[:3])
 	out, errs := l.lanternet(exitUnreachable, "", "recv", "bob", "--drain", "--keep")
 	l.contains(errs, "too few members")
-	if out != "me: 1\n" {
+	if out != "me (no quorum: it may be a repeat, or out of order): 1\n" {
 		l.Errorf("four members of seven served:\n%s", out)
 	}
 	l.lanternet(0, "", "send", "bob", "2", "--accepted")
-	_, errs = l.lanternet(exitPending, "", "send", "bob", "3", "--timeout", "10s")
+	_, errs = l.lanternet(exitPending, "", "send", "--resume", "--timeout", "10s")
 	l.contains(errs, "accepted, but has no receipt", "--resume", "the recipient's section has no quorum: 4 of 7 up, 5 needed")
+	_, errs = l.lanternet(exitSaved, "", "send", "bob", "3", "--timeout", "2s") // its stream waits for that receipt
+	l.contains(errs, "saved, but not accepted", "the recipient's section has no quorum")
 
 	restartSenders := l.stop(senders[:3])
 	l.lanternet(exitSaved, "", "send", "bob", "4", "--timeout", "5s")
@@ -197,7 +199,7 @@ func secondDevice(l *live) {
 	l.lanternet(0, "", "recv", "phone", "--count", "2")
 	l.lanternet(0, "", "send", "phone", "3")
 	// The acknowledgement takes a moment to reach every member.
-	for out, errs := "", ""; !strings.Contains(out, `"number":3,"missed":2`) || !strings.Contains(errs, "missed 2 messages from me"); {
+	for out, errs := "", ""; !strings.Contains(out, `"number":1,"missed":2`) || !strings.Contains(errs, "missed 2 messages from me"); {
 		out, errs = l.lanternet(0, "", "recv", "laptop", "--count", "1", "--keep", "--json")
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -203,15 +204,14 @@ func restoredGateway(l *live) {
 	l.check(os.RemoveAll(state))
 	l.check(os.Rename(copied, state))
 	g.start()
-	if answer := g.outcome("3", bob, "3"); answer.State != "unknown" || !strings.Contains(answer.Reason, "outcome unknown") {
-		l.Fatalf("got %+v", answer)
+	for _, key := range []string{"3", "4"} {
+		if answer := g.outcome(key, bob, key); answer.State != "delivered" {
+			l.Fatalf("got %+v", answer)
+		}
 	}
-	if answer := g.outcome("4", bob, "4"); answer.State != "delivered" {
-		l.Fatalf("got %+v", answer)
-	}
-	if texts := slices.Sorted(slices.Values(l.drain(secret))); !slices.Equal(texts, []string{"1", "2", "4"}) {
-		l.Fatalf("the mailbox holds %q", texts)
-	}
+	l.check(l.misordered(secret, "1", "2", "3", "4"))
+	g.outcome("2", bob, "2")
+	knownbug.Expect(l, "K11", `read as .*"2"\]`, l.misordered(secret, "1", "2", "3", "4"))
 }
 
 // pythonExample sends a file through a gateway, convinces a third party, and reads the event stream.

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -27,7 +26,7 @@ func orderHoldsAcrossRestartsWithoutState(l *live) {
 		_, err = sending.Delivered(l.ctx)
 		l.check(errors.Join(err, c.Close()))
 	}
-	knownbug.Expect(l, "CL9", "read as", l.misordered(bob, texts...))
+	l.check(l.misordered(bob, texts...))
 }
 
 // misordered returns an error unless a mailbox holds just these texts, in this order.
@@ -47,7 +46,7 @@ func orderHoldsBetweenSendAndGateway(l *live) {
 	g.outcome("2", client.IdentityOf(bob), "2")
 	g.kill()
 	l.lanternet(0, "", "send", "bob", "3")
-	knownbug.Expect(l, "CL9", "read as", l.misordered(bob, "1", "2", "3"))
+	l.check(l.misordered(bob, "1", "2", "3"))
 }
 
 // backUp copies a directory, and returns what puts the copy in its place.
@@ -70,7 +69,7 @@ func restoredSenderClaimsNoOldReceipt(l *live) {
 	if out, _ := l.lanternet(0, "", "recv", "bob", "--drain"); code == 0 && out == "" {
 		failure = fmt.Errorf("nothing new came to Bob, but send said: %s", said)
 	}
-	knownbug.Expect(l, "CL10", "nothing new", failure)
+	l.check(failure)
 }
 
 // The copy is made while a message is on its way. That and one more are delivered before the copy is restored.
@@ -87,7 +86,7 @@ func restoredSenderDeniesNoDelivery(l *live) {
 	if code, said := l.attempt("", nil, "send", "--resume"); code == exitRefused {
 		failure = fmt.Errorf("the mailbox holds %q, but send exited with 4, for \"refused before acceptance\": %s", l.drain(bob), said)
 	}
-	knownbug.Expect(l, "CL11", "exited with 4", failure)
+	l.check(failure)
 }
 
 func restoredSenderUndoesNoAcceptance(l *live) {
@@ -97,7 +96,7 @@ func restoredSenderUndoesNoAcceptance(l *live) {
 	restore, restart := l.backUp(l.stateOf("me", "send")), l.stop(l.members(bob)[:3])
 	l.lanternet(0, "", "send", "bob", "2", "--accepted")
 	restore()
-	l.lanternet(exitRefused, "", "send", "bob", "another 2")
+	l.lanternet(exitSaved, "", "send", "bob", "another 2", "--timeout", "3s") // it waits for the accepted one
 	restart()
 	_, err := l.net.Settle(l.ctx, func(int, int) {})
 	l.check(err)
@@ -105,6 +104,8 @@ func restoredSenderUndoesNoAcceptance(l *live) {
 		time.Sleep(time.Second)
 	}
 	l.holds(bob, "1", "2")
+	l.lanternet(0, "", "send", "--resume")
+	l.check(l.misordered(bob, "1", "2", "another 2"))
 }
 
 // Exactly the messages that Send took must arrive, each once, through closes and cancelled reads at any moment.
@@ -122,7 +123,7 @@ func concurrentSendsAndACloseLoseNothing(l *live) {
 					text := fmt.Sprint(round, caller, i)
 					if s, err := sender.Send(l.ctx, reader.Identity(), []byte(text)); err == nil {
 						mu.Lock()
-						taken[s.Position.Number] = text
+						taken[s.Number] = text
 						mu.Unlock()
 					}
 				}

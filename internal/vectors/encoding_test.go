@@ -14,6 +14,7 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/chain/chaintest"
+	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -198,7 +199,19 @@ func (e *encodings) addMail(b *chaintest.Builder) {
 	e.add("first, saying hello", "Message", &hello, first.Hash)
 	empty, second := mail.NewMessage(n, alice, stream, first, nil)
 	e.add("second, and empty", "Message", &empty, second.Hash)
+	ranked, _ := mail.NewMessage(n, alice, stream, mail.Position{}, []byte("again"))
+	ranked.SetRank(n, alice, 300)
+	e.add("a first one, with the rank 300", "Message", &ranked, ranked.Signs(n, ranked.Position(n)))
+	ranked.SetRank(n, alice, mail.Unranked)
+	e.add("the same, unranked", "Message", &ranked, n.Digest("unranked", new(ranked.Position(n))))
 	ack := mail.NewAck(n, bob, stream, second)
+	serving := b.Head(stream.Recipient).Ref
+	question := call.Question{Asker: bob.Public(), Key: serving, Nonce: 1 << 63, Box: mail.Inbox, Streams: []mail.Stream{stream}, Acks: []mail.Ack{ack}, Again: true}
+	asked := question.Digest(n)
+	e.add("bob's, with an acknowledgement", "Marks", &call.Marks{Member: node, Question: question, Signature: n.Sign(bob, asked)}, asked)
+	marked := call.Marked{Serving: serving, Past: call.Past{Count: 3, Sum: first.Hash, Own: true}, Pending: []call.Span{{Nonce: stream.Nonce, Released: 1, Head: 200}}, Acknowledged: []call.Number{2}}
+	marked.Signature = n.Sign(secretOf("node"), marked.Digest(n, asked))
+	e.add("an answer to that, with every field set", "Marked", &marked, marked.Digest(n, asked))
 	e.add("bob's, of both", "Ack", &ack, n.Digest("ack", &stream, &second, &ack.Device))
 	parts := []mail.Ack{
 		mail.Device{Number: 1, Of: 3}.Ack(n, bob, stream, second),

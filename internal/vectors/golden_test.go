@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -77,6 +78,7 @@ func decoders() map[string]func() wire.Value {
 		"Known": zero[chain.Known], "Fork": zero[chain.Fork], "Step": zero[chain.Step],
 		"Stream": zero[mail.Stream], "Message": zero[mail.Message], "Ack": zero[mail.Ack], "Device": zero[mail.Device], "Pass": zero[mail.Pass],
 		"Claim": zero[mail.Claim], "Attestation": zero[mail.Attestation], "Receipt": zero[mail.Receipt], "URL": zero[url],
+		"Marks": zero[call.Marks], "Marked": zero[call.Marked],
 	}
 }
 

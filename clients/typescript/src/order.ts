@@ -1,22 +1,154 @@
 // The order in which mail is handed out: docs/api.md, section 5.
 
 import type { Mail } from "./inbox.js";
-import { type Place, type Position, streamID } from "./mail.js";
+import { type Place, type Position, start, type Stream, streamID } from "./mail.js";
 import type { Hex } from "./wire.js";
 
-/** Knows how far one reading has come in each stream. */
+/** Anyone can send mail that waits. Beyond maxParked bytes that of the highest ranks is dropped, and a further drain fetches it again. */
+const maxParked = 16 << 20;
+const overhead = 512;
+
+/** A stream that waits for those before it. */
+interface Parked {
+  stream: Stream;
+  rank: bigint;
+  mail: Mail[];
+  bytes: number;
+  /** How far it is verified. */
+  to: Position;
+  /** It was parked before the present drain began. */
+  aged?: boolean;
+  /** Its mail has been dropped, in the present drain. */
+  dropped?: boolean;
+}
+
+/** How far a reading has come with one sender. */
+interface Correspondent {
+  /** The streams of which it has had mail, and those of which it has been told that it had none. */
+  met: number;
+  missed: number;
+  /** Where each stretch of one stream's mail ends that has been handed out, and how many streams were missed by then. */
+  stretches: (Place & { missed: number })[];
+}
+
+/**
+ * A stream with a rank follows others of its sender's, which a member may be keeping back. They all had their receipts
+ * before it began. So it is parked until a drain that started afterwards is complete, and then handed out by rank.
+ */
 export class Order {
   readonly handedOut = new Map<Hex, Position>();
+  /** How far the section says that some streams were acknowledged when this reading met them. */
+  readonly recalled = new Map<Hex, bigint>();
+  /** The reading has stopped waiting for a quorum. */
+  unchecked = false;
+  private readonly parked = new Map<Hex, Parked>();
+  private bytes = 0;
+  /** Streams that were parked, and have yet to hand out a message. */
+  private readonly cleared = new Set<Hex>();
+  private readonly senders = new Map<Hex, Correspondent>();
 
-  constructor(acknowledged: Iterable<Place>) {
-    for (const { stream, position } of acknowledged) this.handedOut.set(streamID(stream), position);
+  /** It starts from the streams that are acknowledged, and from how many of each sender's have been reported as missed. */
+  constructor(acknowledged: Iterable<Place>, missed: Iterable<[Hex, number]> = []) {
+    for (const [sender, count] of missed) this.sender(sender).missed = count;
+    for (const { stream, position } of acknowledged) {
+      this.handedOut.set(streamID(stream), position);
+      this.sender(stream.sender).met++;
+    }
   }
 
-  /** Takes a verified message, and hands it out. */
-  *take(mail: Mail): Generator<Mail> {
-    const [id, { position }] = [streamID(mail.place.stream), mail.place];
-    const missed = Number(position.number - (this.handedOut.get(id)?.number ?? 0n)) - 1;
+  get stuck(): boolean {
+    return this.parked.size > 0;
+  }
+
+  /** How far a stream is handed out or parked. */
+  verified(id: Hex): Position {
+    return this.parked.get(id)?.to ?? this.handedOut.get(id) ?? start;
+  }
+
+  /** Takes a verified message and its rank, and hands it out unless it must wait. */
+  *take(mail: Mail, rank = 0n): Generator<Mail> {
+    const { stream, position } = mail.place;
+    const id = streamID(stream);
+    if (position.number <= (this.recalled.get(id) ?? 0n)) return;
+    if (!this.parked.has(id) && (rank === 0n || this.cleared.has(id))) return yield this.handOut(mail, rank);
+    const parked = this.parked.get(id) ?? { stream, rank, mail: [], bytes: 0, to: start };
+    this.parked.set(id, parked);
+    parked.to = position;
+    if (parked.dropped) return;
+    parked.mail.push(mail);
+    parked.bytes += mail.data.length + overhead;
+    this.bytes += mail.data.length + overhead;
+    if (this.bytes > maxParked) this.shed();
+  }
+
+  /** Notes that a drain begins, and returns how far the streams that it has met are verified. */
+  age(): Place[] {
+    for (const parked of this.parked.values()) parked.aged = true;
+    return [...[...this.senders.values()].flatMap(({ stretches }) => stretches), ...[...this.parked.values()].map(({ stream, to }) => ({ stream, position: to }))];
+  }
+
+  /**
+   * Hands out the streams that were parked before a drain, once that is complete, and any of lower rank. It says
+   * whether one had been dropped. That sender's later ones then wait for the drain that brings it again.
+   */
+  *drained(): Generator<Mail, boolean> {
+    const all = this.byRank();
+    const due = new Map(all.filter(({ aged }) => aged).map(({ stream, rank }) => [stream.sender, rank]));
+    const stopped = new Set<Hex>();
+    for (const parked of all) {
+      const { stream, rank, dropped } = parked;
+      if (rank > (due.get(stream.sender) ?? 0n) || stopped.has(stream.sender)) {
+        if (dropped) Object.assign(parked, { to: start, dropped: false });
+        continue;
+      }
+      this.parked.delete(streamID(stream));
+      this.cleared.add(streamID(stream));
+      this.bytes -= parked.bytes;
+      if (dropped) stopped.add(stream.sender);
+      for (const mail of parked.mail) yield this.handOut(mail, mail.place.position.number === 1n ? rank : 0n);
+    }
+    return stopped.size > 0;
+  }
+
+  /** Returns a place and the ends of all that was handed out before it from its sender, and how many streams were missed by then. */
+  upTo({ stream, position }: Place, acknowledged: (place: Place) => boolean): { places: Place[]; missed: number } {
+    const { stretches } = this.sender(stream.sender);
+    while (stretches[0] && acknowledged(stretches[0])) stretches.shift();
+    const at = stretches.findIndex((end) => end.stream.nonce === stream.nonce && end.position.number >= position.number);
+    return { places: [...stretches.slice(0, Math.max(at, 0)), { stream, position }], missed: stretches[at]?.missed ?? 0 };
+  }
+
+  private handOut(mail: Mail, rank: bigint): Mail {
+    const { stream, position } = mail.place;
+    const [id, from] = [streamID(stream), this.sender(stream.sender)];
+    const unchecked = this.unchecked || !this.recalled.has(id);
+    const streams = unchecked ? 0 : Math.max(Number(rank) - from.met - from.missed, 0);
+    const missed = streams + Number(position.number - (this.handedOut.get(id) ?? start).number) - 1;
+    from.missed += streams;
+    if (!this.handedOut.has(id)) from.met++;
+    if (from.stretches.at(-1)?.stream.nonce === stream.nonce) from.stretches.at(-1)!.position = position;
+    else from.stretches.push({ stream, position, missed: from.missed });
     this.handedOut.set(id, position);
-    yield { ...mail, missed };
+    this.cleared.delete(id);
+    return { ...mail, missed, unchecked };
+  }
+
+  /** Drops the mail whose turn is furthest off. */
+  private shed(): void {
+    for (const parked of this.byRank().reverse()) {
+      if (this.bytes <= maxParked / 2) return;
+      if (parked.bytes === 0) continue;
+      this.bytes -= parked.bytes;
+      Object.assign(parked, { mail: [], bytes: 0, dropped: true });
+    }
+  }
+
+  private byRank(): Parked[] {
+    return [...this.parked.values()].sort((a, b) => Number(a.rank - b.rank));
+  }
+
+  private sender(key: Hex): Correspondent {
+    if (!this.senders.has(key)) this.senders.set(key, { met: 0, missed: 0, stretches: [] });
+    return this.senders.get(key)!;
   }
 }

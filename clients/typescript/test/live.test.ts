@@ -67,7 +67,7 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
   async function leftWith(from: Identity, to: Identity, ...texts: string[]) {
     const store = memoryStore();
     const stream = { sender: from.key, recipient: to.address, nonce: "01".repeat(8) };
-    await store.put(`stream-${to.address}`, encode(Place, { stream, position: start }));
+    await store.put(`stream-${to.address}-${sortable(1)}`, encode(Place, { stream, position: start }));
     let after = start;
     for (const [at, text] of texts.entries()) {
       const [data, place] = [new TextEncoder().encode(text), { stream, position: after }];
@@ -287,7 +287,7 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
 
     const second = await open(t, identity, { store });
     const { receipt } = await second.send(`${bob.identity}`, "after");
-    assert.equal(receipt.message.number, 3n);
+    assert.equal(receipt.message.number, 1n); // of a new stream
     assert.deepEqual((await drain(bob)).map(text), ["before", "during", "after"]);
     await assert.rejects(Client.open({ network, identity: new Identity(), store }), /another identity/);
   });

@@ -7,10 +7,10 @@ import { base64, hex } from "@scure/base";
 import { Ref } from "../src/chain.js";
 import { Identity } from "../src/identity.js";
 import { Inbox } from "../src/inbox.js";
-import { Attestation, Message, onlyDevice, positionOf, start } from "../src/mail.js";
+import { Attestation, Marked, markedDigest, Marks, Message, onlyDevice, positionOf, questionDigest, start } from "../src/mail.js";
 import { Section } from "../src/section.js";
 import { memoryStore } from "../src/store.js";
-import { digest, encode, Hash, hash, utf8, zeros } from "../src/wire.js";
+import { decode, digest, encode, Hash, hash, utf8, zeros } from "../src/wire.js";
 
 /** Two of these may be hostile, three include an honest one, and five are a quorum. */
 const members = Array.from({ length: 7 }, () => new Identity());
@@ -34,6 +34,14 @@ function writer(text: string) {
   };
 }
 
+/** Answers a Marks as its member would. */
+function nothingAcknowledged(body: Uint8Array): Response {
+  const { member, question } = decode(Marks, base64.decode(JSON.parse(new TextDecoder().decode(body)).marks));
+  const answer = { serving: home, past: { count: 0n, sum: zeros, own: false }, pending: [], acknowledged: question.streams.map(() => 0n), signature: "" };
+  answer.signature = members[roster.indexOf(member)]!.sign(markedDigest(zeros, questionDigest(zeros, question), answer));
+  return Response.json({ marked: base64.encode(encode(Marked, answer)) });
+}
+
 /** One Read. `say` reports whether the reader still listens. */
 interface Call {
   host: string;
@@ -47,6 +55,7 @@ interface Call {
 async function secondsToRead(t: TestContext, untilEmpty: boolean, limit: number, serve: (call: Call) => void): Promise<number> {
   t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
   t.mock.method(globalThis, "fetch", async (url: string, { body, signal }: { body: Uint8Array; signal: AbortSignal }) => {
+    if (url.endsWith("/Marks")) return nothingAcknowledged(body);
     const { pass, seen, device = "", salvage = false } = JSON.parse(new TextDecoder().decode(body.subarray(5)));
     const { host } = new URL(url);
     const fields = [pass, seen, device];

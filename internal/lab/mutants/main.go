@@ -57,6 +57,7 @@ func all() []mutant {
 		precopyMutants(),
 		seatingMutants(),
 		sendingMutants(),
+		orderMutants(),
 		strangerMutants(),
 		succession(),
 		tableMutants(),

@@ -56,7 +56,7 @@ func (a *App) startReading(r *reading, drain bool) {
 	for _, s := range a.incoming {
 		r.owed = append(r.owed, s.delivered)
 	}
-	r.identity.Secret, r.task.Owner = a.identity.Secret, r
+	r.identity.Secret, r.identity.Recall, r.task.Owner = a.identity.Secret, a.w.setup.Ranked, r
 	a.input(clientcore.Read{Task: &r.task, Identity: &r.identity, Drain: drain, Salvage: r.salvage}, clientcore.Next{Task: &r.task})
 }
 
@@ -113,7 +113,11 @@ func (r *reading) take(letter *clientcore.Signed) {
 		r.letter(letter)
 	}
 	if number > s.acked && w.dice.chance(r.acknowledges) {
-		s.acked = number
+		for _, other := range a.incoming {
+			if other.from == s.from { // it covers all that has come from the same sender
+				other.acked = max(other.acked, r.arrived[other])
+			}
+		}
 		a.input(clientcore.Ack{Identity: &r.identity, Stream: s.name, Position: letter.Position})
 	}
 }

@@ -38,7 +38,11 @@ func (s *Stream) String() string { return fmt.Sprintf("%v>%v#%x", s.from, s.to, 
 func (a *App) Open(to *App) *Stream {
 	nonce := a.w.dice.seed()
 	s := &Stream{from: a, to: to, name: mail.Stream{Sender: a.identity.Secret.Public(), Recipient: to.Address, Nonce: [8]byte(nonce[:])}}
-	s.core = a.machine.NewStream(&a.identity, s.name)
+	if a.w.setup.Ranked {
+		s.core = a.machine.OpenStream(&a.identity, s.name, nil)
+	} else {
+		s.core = a.machine.NewStream(&a.identity, s.name)
+	}
 	s.core.Owner = s
 	p := &a.w.post
 	if p.byName == nil {

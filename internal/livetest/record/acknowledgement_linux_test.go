@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 func TestMailThatWasAcknowledgedAndFlushedIsNotReadAgain(t *testing.T) {
@@ -38,8 +37,8 @@ func TestMailThatWasAcknowledgedAndFlushedIsNotReadAgain(t *testing.T) {
 		f.mustBeReady(f.peers...)
 	}
 	f.run("control: a reader with a directory", func(f *fleet) { f.check(readInTurns(f, "kept", f.TempDir(), func() {})) })
-	var bare, crashed error // The first is a race, which a slow reader wins.
+	var bare, crashed error
 	f.run("a reader with only the key", func(f *fleet) { bare = readInTurns(f, "bare", "", func() {}) })
 	f.run("and nodes that restart", func(f *fleet) { crashed = readInTurns(f, "crash", "", crash) })
-	knownbug.Expect(t, "PR6", "the reader was given", errors.Join(bare, crashed))
+	f.check(errors.Join(bare, crashed))
 }

@@ -8,8 +8,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 // The sender's disk is put back to an earlier state, as after a restore or the rollback of a virtual machine.
@@ -32,7 +30,7 @@ func TestASenderWithAnOldDiskIsToldTheTruth(t *testing.T) {
 		if code == 0 {
 			err = f.compare(to, "hello", "pay 10", "pay 10")
 		}
-		knownbug.Expect(f.T, "PR4", "the mailbox has", err)
+		f.check(err)
 	})
 	f.run("a new key of the gateway with the same text", func(f *fleet) {
 		to := f.identity("shop", "*")
@@ -46,7 +44,7 @@ func TestASenderWithAnOldDiskIsToldTheTruth(t *testing.T) {
 		if status == http.StatusOK {
 			err = f.compare(to, "hello", "pay 10", "pay 10")
 		}
-		knownbug.Expect(f.T, "PR4", "the mailbox has", err)
+		f.check(err)
 	})
 	f.run("a message that was accepted before the copy", func(f *fleet) {
 		to := f.identity("carol", "*")
@@ -61,7 +59,7 @@ func TestASenderWithAnOldDiskIsToldTheTruth(t *testing.T) {
 		if f.holds(to, "1", "2"); code == 4 {
 			err = errors.New("exit code 4 means refused before acceptance, but the message was accepted and delivered")
 		}
-		knownbug.Expect(f.T, "PR4", "exit code 4", err)
+		f.check(err)
 	})
 }
 

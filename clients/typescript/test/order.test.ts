@@ -1,0 +1,139 @@
+// The order of a sender's streams, and acknowledgements that last: first the rules alone, and then on a live network.
+
+import assert from "node:assert/strict";
+import { after, before, describe, test, type TestContext } from "node:test";
+import { Client, Identity, type Mail, memoryStore, type Network, type Options, parseNetwork, type Store } from "../src/index.js";
+import { type Marked, streamID } from "../src/mail.js";
+import { tallyAcknowledged, tallyPast } from "../src/marks.js";
+import { Order } from "../src/order.js";
+import { zeros } from "../src/wire.js";
+import { startNetwork } from "./network.js";
+
+const roster = ["a", "b", "c", "d", "e", "f", "g"];
+const streamOf = (nonce: number) => ({ sender: zeros, recipient: zeros, nonce: nonce.toString(16).padStart(16, "0") });
+const saying = (word: Partial<Marked>) => ({ past: { count: 0n, sum: zeros, own: false }, pending: [], acknowledged: [], ...word }) as Marked;
+
+test("a rank needs a quorum that agrees, and whose earlier mail has its receipts", () => {
+  const tally = tallyPast(roster, streamOf(9));
+  const past = { count: 2n, sum: "11".repeat(32), own: false };
+  const holding = (released: bigint, head: bigint) => saying({ past, pending: [{ nonce: streamOf(1).nonce, released, head }] });
+  assert.equal(tally("a", saying({})), undefined);
+  assert.equal(tally("b", saying({ past: { ...past, sum: zeros } })), undefined);
+  for (const member of "cdef") assert.equal(tally(member, saying({ past })), undefined);
+  assert.equal(tally("g", holding(1n, 3n)), undefined);
+  assert.equal(tally("g", holding(2n, 5n)), undefined);
+  assert.deepEqual(tally("g", holding(3n, 8n)), past); // what came later is another client's
+});
+
+test("a third can neither hide mail as acknowledged, nor bring back what was confirmed", () => {
+  const outcome = (numbers: number[]) => {
+    const tally = tallyAcknowledged(roster, 1);
+    return numbers.map((number, at) => tally(roster[at]!, saying({ acknowledged: [BigInt(number)] }))).find(Boolean);
+  };
+  assert.deepEqual(outcome([99, 99, 0, 0, 0, 0, 0]), [0n]);
+  assert.deepEqual(outcome([0, 0, 0, 0, 4, 4, 4]), [4n]);
+});
+
+test("a reader holds little of the mail that waits its turn", () => {
+  const lengths = [1, 20, 300, 20, 20, 20, 20, 20, 20, 20, 20, 300, 1];
+  const [order, data, read] = [new Order([]), new Uint8Array(65_000), [] as string[]];
+  let taken = 0;
+  for (let drains = 0; drains === 0 || order.stuck; drains++) {
+    assert.ok(drains < 6);
+    order.age();
+    for (const rank of [...lengths.keys()].reverse()) {
+      const stream = streamOf(rank);
+      order.recalled.set(streamID(stream), 0n);
+      for (let number = order.verified(streamID(stream)).number + 1n; number <= lengths[rank]!; number++, taken++) {
+        for (const _ of order.take({ data, place: { stream, position: { number, hash: zeros } } } as Mail, number === 1n ? BigInt(rank) : 0n)) read.push(`${rank}.${number}`);
+      }
+    }
+    for (const { place, missed } of order.drained()) read.push(`${parseInt(place.stream.nonce, 16)}.${place.position.number + BigInt(missed)}`);
+  }
+  assert.deepEqual(read, lengths.flatMap((length, rank) => Array.from({ length }, (_, at) => `${rank}.${at + 1}`)));
+  assert.ok(taken - read.length >= read.length - (16 << 20) / data.length, "what it was not served again, it has held");
+});
+
+describe("across restarts", { timeout: 600_000 }, () => {
+  let local: Awaited<ReturnType<typeof startNetwork>>;
+  let network: Network;
+
+  before(async () => {
+    local = await startNetwork(20);
+    network = parseNetwork(local.file);
+  });
+  after(() => local.stop());
+
+  async function open(t: TestContext, identity: Identity, options: Partial<Options> = {}): Promise<Client> {
+    const client = await Client.open({ network, identity, ...options });
+    t.after(() => client.close());
+    return client;
+  }
+
+  async function drain(client: Client): Promise<Mail[]> {
+    const all = [];
+    for await (const mail of client.receive({ untilEmpty: true })) all.push(mail);
+    return all;
+  }
+
+  const text = (mail: Mail) => new TextDecoder().decode(mail.data);
+
+  /** Returns a store, and a copy that stops following it at the first message that it has saved so many times. */
+  function copiedAt(saves: number): [Store, Store] {
+    const [store, copy] = [memoryStore(), memoryStore()];
+    const put = async (name: string, value: Uint8Array) => {
+      for (const each of saves > 0 ? [store, copy] : [store]) await each.put(name, value);
+      if (name.startsWith("message-")) saves--;
+    };
+    return [{ ...store, put }, copy];
+  }
+
+  test("mail is read in its sender's order, with kept, restored or no state", async (t) => {
+    const [alice, bob, store, copy] = [new Identity(), new Identity(), memoryStore(), memoryStore()];
+    const texts = ["1", "pay", "pay", "4", "5", "6", "7", "8"];
+    const following = (await open(t, bob)).receive({ signal: t.signal });
+    for (const [at, state] of [store, store, copy, undefined, store, undefined, undefined, copy].entries()) {
+      const sender = await open(t, alice, state && { store: state });
+      await sender.send(bob.toString(), texts[at]!);
+      await sender.close();
+      if (at === 0) for (const [name, value] of await store.load()) await copy.put(name, value);
+    }
+    const all = await drain(await open(t, bob));
+    assert.deepEqual(all.map(text), texts);
+    assert.ok(all.every(({ missed, unchecked }) => missed === 0 && !unchecked));
+    for (const wanted of texts) assert.equal(text((await following.next()).value!), wanted);
+  });
+
+  test("mail that was acknowledged and flushed does not come again, even to a reader with no store", async (t) => {
+    const [alice, bob] = [new Identity(), new Identity()];
+    for (const round of ["1", "2", "3"]) {
+      for (const part of "ab") await (await open(t, alice)).send(bob.toString(), round + part);
+      const reader = await open(t, bob);
+      const all = await drain(reader);
+      assert.deepEqual(all.map(text), [`${round}a`, `${round}b`]);
+      assert.equal(all[0]!.missed, 2 * (Number(round) - 1));
+      await all[1]!.acknowledge(); // which covers the sender's earlier stream
+      await reader.flush();
+    }
+  });
+
+  test("a copy gets the receipt of a message that it never ranked", async (t) => {
+    const [alice, bob, [store, copy]] = [new Identity(), new Identity(), copiedAt(1)];
+    await (await open(t, alice, { store })).send(bob.toString(), "1");
+    await (await open(t, alice)).send(bob.toString(), "2");
+    const restored = await open(t, alice, { store: copy });
+    await Promise.all([restored.flush(), restored.send(bob.toString(), "3")]);
+    assert.deepEqual((await drain(await open(t, bob))).map(text), ["1", "2", "3"]);
+  });
+
+  test("a flush ends although the store is a copy from when a message was on its way", async (t) => {
+    const [alice, bob, [store, copy]] = [new Identity(), new Identity(), copiedAt(2)];
+    const sender = await open(t, alice, { store });
+    for (const content of ["1", "2", "3"]) await sender.send(bob.toString(), content);
+    await sender.close();
+    const restored = await open(t, alice, { store: copy });
+    await restored.flush().catch((error) => assert.match(error.message, /may have arrived/));
+    await restored.send(bob.toString(), "4");
+    assert.deepEqual((await drain(await open(t, bob))).map(text), ["1", "2", "3", "4"]);
+  });
+});

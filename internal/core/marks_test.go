@@ -1,0 +1,151 @@
+package core_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// marks signs a question for a member, under its present key.
+func (w *network) marks(n *node, asker *quorum.Secret, q call.Question) call.Marks {
+	q.Asker, q.Key = asker.Public(), w.status(n).Ref
+	return call.Marks{Member: n.Key, Question: q, Signature: w.Sign(asker, q.Digest(w.Network))}
+}
+
+// If the hostile members are silent, a new stream has its rank only once all the honest ones agree.
+func TestAMemberThatMissedAStreamSoonAgreesOnThePast(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	last, s, next := w.nodes[seats-1], w.writer(0), w.writer(1)
+	w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
+		return to != last.Key || !is[*peer.Propose](m) && !is[*peer.Release](m)
+	}
+	w.call(w.nodes[0], call.Send{Messages: s.write(1, 1)})
+	w.run(5 * time.Second)
+	w.pass = nil
+	past := func(n *node) call.Past {
+		id := w.call(n, w.marks(n, s.secret, call.Question{Streams: []mail.Stream{next.stream}, Again: true}))
+		w.run(0)
+		return w.events[id][0].(call.Marked).Past
+	}
+	want := past(w.nodes[0])
+	if want.Count != 2 || past(last) == want {
+		t.Fatalf("the others count %d, and it has missed nothing", want.Count)
+	}
+	if w.run(2 * time.Second); past(last) != want {
+		t.Error("it still lacks the stream")
+	}
+}
+
+func TestAnAcknowledgementIsConfirmedOnlyAfterASync(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	s, recipient, member := w.writer(0), application("recipient", 3), w.nodes[seats]
+	w.call(w.nodes[0], call.Send{Messages: s.write(1, 1)})
+	w.run(time.Minute)
+	request := w.marks(member, recipient, call.Question{
+		Box: mail.Inbox, Streams: []mail.Stream{s.stream}, Acks: []mail.Ack{mail.NewAck(w.Network, recipient, s.stream, s.at)},
+	})
+	const id = 1000
+	sends := w.turn(member, core.Call{ID: id, Request: request}).Sends
+	if len(w.events[id]) > 0 || len(sends) != 1 || !sends[0].Durable {
+		t.Fatalf("it answered %v without waiting for the disk", w.events[id])
+	}
+	if w.run(0); len(w.events[id]) != 1 || !slices.Equal(w.events[id][0].(call.Marked).Acknowledged, []call.Number{1}) {
+		t.Errorf("it answered %v", w.events[id])
+	}
+}
+
+func TestOnlyAStreamsOwnerIsToldItsMarks(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0)
+	s, n := w.writer(0), w.nodes[0]
+	w.call(n, call.Send{Messages: s.write(1, 1)})
+	w.run(10 * time.Second)
+	question := call.Question{Streams: []mail.Stream{s.stream}}
+	forged := w.marks(n, s.secret, question)
+	forged.Nonce++
+	for name, request := range map[string]call.Marks{"a stranger": w.marks(n, application("stranger", 0), question), "a forger": forged} {
+		if id := w.call(n, request); !errors.Is(w.outcome(id), mail.ErrSignature) {
+			t.Errorf("%s is told %v", name, w.events[id])
+		}
+	}
+	// Any member passes a question on, and a handover ends its use.
+	request := w.marks(w.nodes[1], s.secret, question)
+	for _, want := range []uint64{1, 0} {
+		id := w.call(n, request)
+		w.run(time.Second)
+		answer := w.events[id][0].(call.Marked)
+		if answer.Past.Count != want || !w.Signed(w.nodes[1].Key, answer.Digest(w.Network, request.Digest(w.Network)), answer.Signature) {
+			t.Errorf("the answer is %+v, and should count %d", answer, want)
+		}
+		w.turn(w.nodes[3], core.Leave{})
+		w.run(15 * time.Second)
+	}
+}
+
+// Anyone can put boxes beside a sender's, by writing to its address.
+func TestTheMarksOfAStreamCostTheSameAmongManyBoxes(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0)
+	n, s := w.nodes[0], w.writer(0)
+	for nonce := range byte(60) {
+		other := w.writer(1 + nonce)
+		w.call(n, call.Send{Messages: other.write(1, 1)})
+		w.run(time.Second)
+	}
+	store := &scanCounter{Store: n.store}
+	ledger := stream.Open(w.Network, store)
+	store.visited = 0
+	if past := ledger.Past(&s.stream); past.Count != 60 || len(ledger.Pending(&s.stream)) > 0 || store.visited > 0 {
+		t.Errorf("it counts %d streams, and has looked through %d records", past.Count, store.visited)
+	}
+}
+
+type scanCounter struct {
+	kv.Store
+	visited int
+}
+
+func (s *scanCounter) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
+	s.Store.Scan(lo, hi, func(key, value []byte) bool {
+		s.visited++
+		return visit(key, value)
+	})
+}
+
+func TestAnUnrankedMessageOnlyAsksForItsReceipt(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	s := w.writer(0)
+	ranked := s.write(2, 1)
+	unranked := slices.Clone(ranked)
+	ranked[0].SetRank(w.Network, s.secret, 5)
+	unranked[0].SetRank(w.Network, s.secret, mail.Unranked)
+	if _, err := unranked[0].Check(w.Network); err == nil {
+		t.Error("a box or a reader would take it")
+	}
+	id := w.call(w.nodes[1], call.Send{Messages: unranked})
+	if w.run(5 * time.Second); !errors.Is(w.outcome(id), mail.ErrGap) {
+		t.Fatalf("before it was ranked, its sender is told %v", w.events[id])
+	}
+	w.call(w.nodes[0], call.Send{Messages: ranked[:1]})
+	w.run(7 * time.Hour) // so that only a fresh receipt will do
+	for count := 1; count <= 2; count++ {
+		id := w.call(w.nodes[count], call.Send{Messages: unranked[:count]})
+		w.run(10 * time.Second)
+		events := w.events[id]
+		if receipt, ok := events[len(events)-1].(call.Delivered); !ok || receipt.Attestation.Position.Number != uint64(count) || receipt.Attestation.Key != w.status(w.nodes[seats]).Ref {
+			t.Errorf("for %d messages its sender is told %v", count, events)
+		}
+	}
+}

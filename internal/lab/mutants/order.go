@@ -1,0 +1,69 @@
+package main
+
+// orderMutants are ways to read a sender's mail out of order or again, or to tell a restored sender a false outcome.
+func orderMutants() []mutant {
+	client := func(tests string) suite { return suite{pkg: "./client", tests: tests} }
+	const rank, order, recall = "internal/clientcore/rank.go", "internal/clientcore/read_order.go", "internal/clientcore/read_recall.go"
+	return []mutant{
+		{
+			"order: a restored stream takes new messages",
+			"client/send.go", "!o.restored && ", "",
+			client("ARestoredCopyMoves"), "already used",
+		},
+		{
+			"order: a sender does not wait for earlier receipts",
+			rank, "now.Released < then.Head", "false",
+			client("ThatIsSlow"), "read .*, want",
+		},
+		{
+			"order: a sender believes one member",
+			rank, "agreed >= roster.Quorum()", "agreed >= 1",
+			client("CannotReorder"), "read .*, want",
+		},
+		{
+			"order: a copy ranks a delivered stream again",
+			rank, "; !past.Own {", "; true {",
+			client("NeverRanked"), "has signed the rank",
+		},
+		{
+			"order: a reader takes streams as they come",
+			order, "letter.Message.Rank > 0 &&", "false &&",
+			client("CannotReorder"), "read .*, want",
+		},
+		{
+			"order: a reader goes on past a stream that it has dropped",
+			order, "stopped[sender] = true", "_ = sender",
+			client("HoldsLittle"), "letter .* is|it has read",
+		},
+		{
+			"order: a reader parks without bound",
+			order, "if r.parkedBytes > maxParked {", "if false {",
+			client("HoldsLittle"), "was served",
+		},
+		{
+			"order: a reader does not ask what is acknowledged",
+			"client/client.go", "Recall: true, ", "",
+			client("CannotBringBack"), "read .*, want",
+		},
+		{
+			"order: a reader believes one member's acknowledgement",
+			recall, "[len(latest)-roster.Witnesses()]", "[len(latest)-1]",
+			client("CannotHideMail"), "read .*, want",
+		},
+		{
+			"order: a flush waits for one member",
+			recall, "len(stored) >= roster.Quorum()", "len(stored) >= 1",
+			client("FlushWaits"), "the flush ended",
+		},
+		{
+			"order: a member confirms acknowledgements before its sync",
+			"internal/delivery/marks.go", "case len(request.Acks) == 0:", "case true:",
+			inPackage("core", "OnlyAfterASync"), "without waiting for the disk",
+		},
+		{
+			"order: a member tells anyone of a stream",
+			"internal/delivery/marks.go", "if foreign || ", "if foreign && ",
+			inPackage("core", "OnlyAStreamsOwner"), "is told",
+		},
+	}
+}

@@ -1,0 +1,14 @@
+# PR6. Mail that was acknowledged and flushed came again
+
+State: fixed. OR4.
+
+**How it showed.** A reader with no directory drained, acknowledged, flushed and was opened again, and was given 1 2 3 1 2 3 4 5.
+
+**Cause.** One member took an acknowledgement, before any sync, and told the others later. A reader yielded whatever any member served.
+
+**Fix.** `Flush` waits until a quorum has the acknowledgements on disk, and each reading asks a quorum about a stream before it yields from it.
+
+**Test.** `TestMailThatWasAcknowledgedAndFlushedIsNotReadAgain` in `internal/livetest/record`; `TestAMinorityCannotBringBackAcknowledgedMail`, `TestAHostileThirdCannotHideMailAsAcknowledged` and `TestAFlushWaitsForAQuorum` in `client`; `TestAnAcknowledgementIsConfirmedOnlyAfterASync` in `internal/core`; `order.test.ts`.
+
+**Cost.** A call to each member for a flush, and for each batch of streams that a reading meets. Without a quorum `Receive` waits. A drain waits 30 s, and then yields what is left with `Unchecked` set, as does a reader that would salvage.
+One of several devices still needs its directory, since a new member lacks its acknowledgements.
