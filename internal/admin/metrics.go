@@ -70,7 +70,7 @@ func (out sink) state(s *call.Status) {
 }
 
 func (out sink) counters(c *call.Counters) {
-	out.counter("accepted", "Messages from this node's clients that were accepted.", c.Accepted)
+	out.counter("accepted", "Messages from this node's clients that were certified.", c.Accepted)
 	out.counter("delivered", "Messages from this node's clients that got their receipts.", c.Delivered)
 	out.counter("refused", "Messages from this node's clients that were refused.", c.Refused)
 	out.counter("recorded", "Messages appended to inboxes.", c.Recorded)

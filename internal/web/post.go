@@ -25,7 +25,6 @@ type route struct {
 
 // trace is what became of a message. Times are in milliseconds from its sending.
 type trace struct {
-	Accepted  float64        `json:"accepted"`
 	Delivered float64        `json:"delivered"`
 	Path      []hopView      `json:"path"`    // on the relays' word
 	Section   address.Prefix `json:"section"` // that signed the receipt
@@ -68,16 +67,15 @@ func (p *post) send(ctx context.Context, r route) (trace, error) {
 	if err != nil {
 		return trace{}, fmt.Errorf("no receipt yet from section %v: %w", r.To, err)
 	}
-	acceptance, err := sending.Accepted(ctx)
 	t := trace{
-		Accepted: acceptance.At.Sub(start).Seconds() * 1000, Delivered: delivery.At.Sub(start).Seconds() * 1000,
-		Path: []hopView{}, Section: delivery.Key.Prefix, Links: delivery.Links,
+		Delivered: delivery.At.Sub(start).Seconds() * 1000,
+		Path:      []hopView{}, Section: delivery.Key.Prefix, Links: delivery.Links,
 		Signers: delivery.Receipt.Attestation.Certificate.Signers.Len(), Members: len(delivery.Key.Roster),
 	}
 	for _, hop := range delivery.Path {
 		t.Path = append(t.Path, hopView{hop.Prefix, hop.Node})
 	}
-	return t, err
+	return t, nil
 }
 
 func (p *post) resident(prefix address.Prefix) (*client.Client, error) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/lag"
 )
 
@@ -16,6 +17,24 @@ func TestTheNetworkDrainsAfterAnyOverload(t *testing.T) {
 			t.Parallel()
 			if result := Random(1+seed, Draw{Overload: true}); !result.Passed() {
 				t.Errorf("%s: %v", result.Mix, result.Violation)
+			}
+		})
+	}
+}
+
+// Which nodes go, and so who leads afterwards, changes with the least change to a run. This plays one overload in many such ways.
+func TestTheNetworkDrainsWhoeverLeadsAfterAnOverload(t *testing.T) {
+	if !*long {
+		t.Skip("it takes ten minutes of CPU, and fails only now and then")
+	}
+	t.Parallel()
+	for way := range 60 {
+		t.Run(fmt.Sprint(way), func(t *testing.T) {
+			t.Parallel()
+			o := drawOverload(newDice(12, 5), nil)
+			o.busy *= 1 + float64(way)/1000
+			if result := o.run(12, Options{}); !result.Passed() {
+				knownbug.Expect(t, "PT3", "the backlog was", result.Violation)
 			}
 		})
 	}

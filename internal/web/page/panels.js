@@ -79,7 +79,7 @@ export class Latency {
     const scale = 56 / Math.min(times.at(-1), 5 * median);
     const bar = (look, at, ms) => svg("rect", { class: look, x: 300 - 5 * (this.#traces.length - at), y: 56 - ms * scale, width: 3.5, height: ms * scale });
     $("latency").replaceChildren(
-      ...this.#traces.map(({ accepted, delivered }, at) => svg("g", {}, bar("mail", at, delivered), bar("accepted", at, accepted), svg("title", {}, duration(delivered)))),
+      ...this.#traces.map(({ delivered }, at) => svg("g", {}, bar("mail", at, delivered), svg("title", {}, duration(delivered)))),
     );
   }
 }
