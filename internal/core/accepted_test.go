@@ -477,3 +477,27 @@ func TestAcceptedMailLeavesThoughTheQuorumIsLostAndTheKeyExpires(t *testing.T) {
 	}
 	knownbug.Expect(t, "PT2", "has not arrived", failure)
 }
+
+// A client calls at the very moment at which the leader asks for a second round, in which nobody will vote.
+func TestASecondRoundHoldsUpNoNewMail(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	w.down(1)
+	leader, asked := w.nodes[0], false
+	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
+		proposal, ok := m.(*peer.Propose)
+		kept := ok && slices.ContainsFunc(proposal.Items, func(item peer.Item) bool { return item.Kept })
+		asked = asked || kept
+		return !kept
+	}
+	w.post(leader)
+	w.run(timeout - 1)
+	w.now = w.now.Add(1)
+	id := w.post(leader)
+	if w.run(0); !asked {
+		t.Fatal("the leader has asked for no second round")
+	}
+	if !has[call.Accepted](w, id) {
+		t.Error("the new mail shares the second round")
+	}
+}

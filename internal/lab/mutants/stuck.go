@@ -88,6 +88,10 @@ func acceptanceBugs() []mutant {
 		"if e.kept && (!free || e.refused || !serving) && d.carryKept(e) {", "if !free || !serving && false {\ncontinue\n} else if false {",
 		inPackage("core", "ALargeOutboxIsTakenOver"), "after 30 s",
 	}, {
+		"kept: a second round that holds up new mail", "internal/delivery/kept.go",
+		"Certificate: a, Everyone: true, Takeover: true", "Certificate: a, Everyone: true",
+		inPackage("core", "ASecondRoundHoldsUp"), "shares the second round",
+	}, {
 		"kept: no pieces for a destination that is throttled", "internal/delivery/inquiry.go",
 		"d.offerPiece(p.errand, from)", "_ = from",
 		inPackage("core", "ALargeRunReaches"), "after 30 s",

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -24,7 +25,7 @@ func TestTheNetworkDrainsAfterAnyOverload(t *testing.T) {
 
 // Which nodes go, and so who leads afterwards, changes with the least change to a run. This plays one overload in many such ways.
 func TestTheNetworkDrainsWhoeverLeadsAfterAnOverload(t *testing.T) {
-	if !*long {
+	if flag.Lookup("long").Value.String() != "true" {
 		t.Skip("it takes ten minutes of CPU, and fails only now and then")
 	}
 	t.Parallel()
