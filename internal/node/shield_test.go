@@ -81,7 +81,10 @@ func TestAFrameThatCausesAPanicNeitherEndsTheNodeNorLeavesATrace(t *testing.T) {
 		next(t, made)
 		if start == "the first" {
 			r.say("before")
-			r.expect(t, "heard before", "kept before")
+			// A quick sync may overtake the frame that does not wait for it.
+			if a, b := next(t, r.out), next(t, r.out); min(a, b) != "heard before" || max(a, b) != "kept before" {
+				t.Fatalf("got %q and %q", a, b)
+			}
 			r.in.Receive(quorum.PublicKey{6}, []byte("poison"), time.Now())
 			next(t, made)
 			r.in.Receive(quorum.PublicKey{6}, []byte("more"), time.Now())
