@@ -229,6 +229,7 @@ func TestARoundThatFailsLeavesNothingInTheWindow(t *testing.T) {
 	twin := s
 	rivals := stream.Update{Stream: s.stream, Messages: twin.write(2, 2)}
 	first := s.write(1, 2)
+	w.tell(leader, liar.Key, &peer.Propose{Key: w.status(leader).Ref, Items: []peer.Item{{Update: stream.Update{Stream: s.stream, Messages: first}, Position: s.at}}})
 	w.tell(leader, liar.Key, &peer.Forward{Messages: first}, &peer.Accepted{Attestation: *w.attest(mail.Outbox, &s)})
 	for _, n := range w.nodes[1:3] {
 		w.tell(n, liar.Key, &peer.Propose{Key: w.status(n).Ref, Items: []peer.Item{{Update: rivals, Position: twin.at}}})

@@ -140,13 +140,17 @@ func TestAForgedCertificateFromTheCoordinatorSpoilsNobodysTurn(t *testing.T) {
 
 func TestTheMembersOfferWhatIsOverdueWithItsCoordinatorsCertificate(t *testing.T) {
 	t.Parallel()
-	w := newNetwork(t, 1)
-	w.down(1)
-	w.post(w.nodes[0])
-	w.run(20 * time.Second)
-	for i, n := range w.nodes[1:seats] {
-		if c := w.status(n).Counters; c.Takeovers == 0 || c.Rounds > 0 {
-			t.Errorf("member %d took %d turns, and ran %d rounds for them", 1+i, c.Takeovers, c.Rounds)
+	for _, waits := range []bool{true, false} { // for a client that has gone, no second round brings them the certificate
+		w := newNetwork(t, 1)
+		w.down(1)
+		if id := w.post(w.nodes[0]); !waits {
+			w.turn(w.nodes[0], core.Call{ID: id, Request: call.Hangup{}})
+		}
+		w.run(20 * time.Second)
+		for i, n := range w.nodes[1:seats] {
+			if c := w.status(n).Counters; c.Takeovers == 0 || c.Rounds > 0 {
+				t.Errorf("member %d took %d turns, and ran %d rounds for them", 1+i, c.Takeovers, c.Rounds)
+			}
 		}
 	}
 }

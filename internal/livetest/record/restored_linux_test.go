@@ -66,7 +66,7 @@ func TestASenderWithAnOldDiskIsToldTheTruth(t *testing.T) {
 // No node is hostile. A round leaves a few members out, and those are the only ones awake when the sender comes back.
 // The recipient's section is down meanwhile, and the sender's is restarted before that is back.
 func TestAcceptedMailArrivesThoughItsSenderComesBackWithAnOldDisk(t *testing.T) {
-	long(t) // Whether a round leaves anyone out depends on chance.
+	long(t) // Whether a round leaves anyone out depends on chance, and it takes some minutes.
 	f := newFleet(t, 50, realParams())
 	to, names := f.identity("bob", "1"), []string{"control", "restored"}
 	for _, name := range names {
@@ -92,8 +92,8 @@ func TestAcceptedMailArrivesThoughItsSenderComesBackWithAnOldDisk(t *testing.T) 
 			awake = p.API
 		}
 	}
-	if awake == "" {
-		t.Skip("the round left nobody out, so this run shows nothing")
+	if awake == "" { // the round that accepts it has brought it to those that the first left out
+		awake, holders = holders[0].API, holders[1:]
 	}
 	f.signal(syscall.SIGSTOP, holders...)
 	f.copyDir(filepath.Join(f.dir, "old"), f.identityDir("restored"))
