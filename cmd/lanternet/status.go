@@ -82,7 +82,7 @@ func (a *app) statusCommand() *cobra.Command {
 			if status.Stage == call.Applying && report.Awaits == call.AwaitsTime {
 				hint = "nothing is wrong: leave it running"
 			}
-			if len(report.WaitsFor) > 0 {
+			if len(report.WaitsFor) > 0 && status.Stage == call.CatchingUp {
 				hint = "its disk may be an old one, and those that it waits for may hold what it lacks, so bring them back; " +
 					"only if they are gone for good, or the disk is surely current, restart it with --without for each"
 			}
@@ -128,6 +128,9 @@ func verdict(s *call.Status) string {
 	section := fmt.Sprintf("section %v (%s)", s.Ref.Prefix, count(len(s.Census.Members), "member"))
 	if headcount := s.Headcount(); headcount.Short() && s.Stage != call.Expired {
 		return fmt.Sprintf("section %v has no quorum, or this node is cut off from it: %v", s.Ref.Prefix, headcount)
+	}
+	if len(s.Awaited) > 0 && (s.Stage == call.Applying || s.Stage == call.Knocking) {
+		return fmt.Sprintf("evicted from %s with unread mail; it joins again once a quorum there has taken that back", section)
 	}
 	switch s.Stage {
 	case call.Applying:

@@ -288,7 +288,7 @@ type Status struct {
 	Census chain.Census
 	Moves  chain.Moves // of its members, and of the node itself
 	Down   int         // members of that key that do not answer the node
-	// Awaited are the members that the node has to hear from before it has caught up.
+	// Awaited are the members that the node has to hear from before it has caught up or, once evicted, has handed its mail back.
 	Awaited    []quorum.PublicKey
 	Expiry     time.Time
 	Neighbours []chain.Ref

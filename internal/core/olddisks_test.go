@@ -61,10 +61,12 @@ func (w *network) startWith(n *node, config core.Config) {
 	w.turn(n)
 }
 
-func newRestoring(t *testing.T) *restoring {
-	r := &restoring{network: restoringNetwork(t, 1, 25), backups: map[*node]*kv.Memory{}, twins: map[*node]node{}}
-	r.tried = r.nodes[25:]
-	r.forgetful, r.holders, r.absent = r.tried[:9], r.tried[9:17], r.tried[17:]
+func newRestoring(t *testing.T) *restoring { return restoringIn(restoringNetwork(t, 1, 25), 9, 8) }
+
+func restoringIn(w *network, forgetful, holders int) *restoring {
+	r := &restoring{network: w, backups: map[*node]*kv.Memory{}, twins: map[*node]node{}}
+	r.tried = r.nodes[len(r.nodes)/2:]
+	r.forgetful, r.holders, r.absent = r.tried[:forgetful], r.tried[forgetful:][:holders], r.tried[forgetful+holders:]
 	for _, n := range r.holders {
 		r.startUnder(n, address.Prefix{}.Child(0))
 	}

@@ -52,6 +52,7 @@ var freshCases = []struct {
 	{"nine snapshots and no attacker", 0, time.Minute},
 	{"nine snapshots and a cut of twenty minutes", 0, 20 * time.Minute},
 	{"a hostile third and one snapshot", 8, time.Minute},
+	{"a hostile third, one snapshot and a cut of twenty minutes", 8, 20 * time.Minute},
 }
 
 // The snapshots are twelve seconds old, so the members that are heard hold no later mark.
@@ -74,17 +75,56 @@ func TestFreshSnapshotsLoseNoMailThatHasAReceipt(t *testing.T) {
 			r.run(c.cut)
 			r.cut = nil
 			r.run(3 * time.Minute)
-			var lost error
 			if count := r.holding(s); count < 12 {
-				lost = fmt.Errorf("three minutes after the cut has healed, %d nodes hold the message", count)
-			}
-			if c.hostile > 0 {
-				knownbug.Expect(t, "OD1", "0 nodes hold the message", lost)
-			} else if lost != nil {
-				t.Error(lost)
+				t.Errorf("three minutes after the cut has healed, %d nodes hold the message", count)
 			}
 			if err := r.sendOnce(1); err != nil {
 				t.Errorf("the section takes no new mail: %v", err)
+			}
+		})
+	}
+}
+
+// The hostile, the one with the snapshot and the absent look just like a plain restart beside a dead third, when the section must go on.
+func TestAHostileThirdAndAFreshSnapshotGiveNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	r := newRestoring(t)
+	r.twin(r.forgetful[:8])
+	r.snapshot()
+	r.receiptWithoutTheAbsent()
+	r.cut = r.holders
+	r.comeBack(true)
+	r.run(5 * time.Second)
+	var wrong error
+	if count := r.emptyMailbox(); count >= 17 {
+		wrong = fmt.Errorf("%d members of 25 say that the mailbox is empty, which completes a drain", count)
+	}
+	knownbug.Expect(t, "DX1", "completes a drain", wrong)
+}
+
+// As above, in sections of four, but the holder stays cut off until its key has expired.
+func TestAnEvictedMemberKeepsMailThatOnlyItHolds(t *testing.T) {
+	t.Parallel()
+	for _, cut := range []time.Duration{time.Minute, 7 * time.Hour} {
+		t.Run(fmt.Sprint("it is cut off for ", cut), func(t *testing.T) {
+			t.Parallel()
+			r := restoringIn(newNetwork(t, 1), 2, 1)
+			r.twin(r.forgetful[:1])
+			r.snapshot()
+			s := r.receiptWithoutTheAbsent()
+			r.cut = r.holders
+			r.comeBack(true)
+			r.run(cut)
+			r.cut = nil
+			r.run(5 * time.Minute)
+			var lost error
+			if count := r.holding(s); count < 2 {
+				lost = fmt.Errorf("five minutes after the cut has healed, %d nodes hold the message", count)
+			}
+			if cut > r.Params.Lifetime {
+				knownbug.Expect(t, "OD2", "0 nodes hold the message", lost)
+			} else if lost != nil {
+				t.Error(lost)
 			}
 		})
 	}

@@ -104,12 +104,15 @@ func (m *Membership) assure(t *term) {
 }
 
 // Awaited returns the members that keep the node from catching up: those that it has not heard or, if it has heard all, those that have lost their disks.
+// For one that has been evicted, they are those that have yet to take its mail.
 func (m *Membership) Awaited() []quorum.PublicKey {
 	t := m.term
 	switch {
 	case t.member && t.inquest != nil:
 		return t.Roster.Members(m.awaitedByInquest(t))
-	case t.phase != catchingUp || !m.watching():
+	case !m.watching():
+		return m.awaitedByEstate()
+	case t.phase != catchingUp:
 		return nil
 	}
 	var unheard, forgetful []quorum.PublicKey
@@ -138,7 +141,9 @@ func (m *Membership) logAwaited() {
 	if m.env.Now.Sub(m.term.began) < strandedAfter || len(awaited) == m.loggedAwaited {
 		return
 	}
-	if m.loggedAwaited = len(awaited); len(awaited) > 0 {
+	if m.loggedAwaited = len(awaited); len(awaited) > 0 && !m.watching() {
+		m.env.Log.Warn("this node was evicted with unread mail, and joins again once its section has taken that back", "members", awaited)
+	} else if len(awaited) > 0 {
 		m.env.Log.Warn("this node's disk may be an old one, so it waits for members that may hold what it lacks; see `lanternet status`", "members", awaited)
 	}
 }

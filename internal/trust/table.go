@@ -30,6 +30,7 @@ const (
 // petition is this node's wish to have some keys in the table.
 type petition struct {
 	keys   []chain.Trusted // which the verifier has accepted
+	former bool            // the table may have passed the key
 	until  time.Time
 	hinted []quorum.PublicKey // fellows who have been asked for their proof
 	digest quorum.Hash        // of the certificate being gathered
@@ -56,6 +57,23 @@ func (t *Trust) Admit(ref chain.Ref, hint quorum.PublicKey, then func()) {
 			t.env.Send(chain.Contact{Key: hint}, &peer.AskListed{IDs: []quorum.Hash{ref.ID}})
 		}
 	})
+}
+
+// Readmit asks for a key to be admitted even if the table has passed it, as long as it is live. That is only for mail that an
+// evicted member brings back, which its source will not certify again. Every member asks, so each waits for its turn.
+func (t *Trust) Readmit(ref chain.Ref, hint quorum.PublicKey) {
+	t.Await(ref, hint, func() {
+		if key, ok := t.atlas.Lookup(ref.ID); ok && t.atlas.Live(key.Key) && errors.Is(t.atlas.Table.Admits(key), table.ErrUnlisted) {
+			p := t.petition(key, t.turnOf(Rank(t.atlas.Own().Roster, t.env.Self.Key, hint)))
+			p.former, p.until = true, t.env.Now.Add(petitionFor)
+		}
+	})
+}
+
+// passed reports whether a key is live, and has a successor here, though the table holds a later one in its place.
+func (t *Trust) passed(key chain.Trusted) bool {
+	_, succeeded := t.atlas.Successor(key.Ref.ID)
+	return succeeded && t.atlas.Live(key.Key) && t.atlas.Table.Live().Covers(key.Entry())
 }
 
 // petition returns the petition for a key. A new one is pressed after some time, if it is wanted by then.
@@ -99,12 +117,15 @@ func (t *Trust) canvass(p *petition) {
 	}
 	signed := t.vouching[p.digest].tally.Seats()
 	silent := slices.DeleteFunc(slices.Clone(own.Members), func(node chain.Node) bool { return signed.Has(own.Roster.Seat(node.Key)) })
-	t.env.SendAll(silent, &peer.AskEntries{By: own.Ref, Entries: draft.Entries})
+	t.env.SendAll(silent, &peer.AskEntries{By: own.Ref, Entries: draft.Entries, Former: p.former})
 	t.VouchVote(t.env.Self.Key, &peer.VouchVote{For: p.digest, Signature: t.env.Sign(p.digest)})
 }
 
 // ends returns the entries at which the walks to a petition's keys end, as far as they fit in a certificate.
 func (t *Trust) ends(p *petition) (entries []chain.TableEntry) {
+	if p.former && t.passed(p.keys[0]) {
+		return []chain.TableEntry{p.keys[0].Entry()}
+	}
 	for _, key := range p.keys {
 		for _, e := range t.walk(key, func() { t.canvass(p) }) {
 			if len(entries) < chain.MaxTableEntries && !slices.ContainsFunc(entries, e.Equal) {
@@ -150,7 +171,7 @@ func (t *Trust) AskEntries(from quorum.PublicKey, m *peer.AskEntries) {
 	}
 	for _, e := range news {
 		key, accepted := t.atlas.Lookup(e.ID)
-		if !accepted || !key.Entry().Equal(e) || !t.checked(key, again) {
+		if !accepted || !key.Entry().Equal(e) || (!m.Former || !t.passed(key)) && !t.checked(key, again) {
 			return
 		}
 	}

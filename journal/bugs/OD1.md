@@ -1,11 +1,13 @@
 # OD1. Members that were evicted while they were cut off delete mail that only they hold
 
-State: open. It is part of DX1.
+State: fixed. It is part of DX1.
 
-**How it showed.** A hostile third, one snapshot twelve seconds old and a cut of a minute make a root without a message that has a receipt. Its eight holders are evicted, and drop it.
+**How it showed.** A hostile third, one snapshot twelve seconds old and a cut of a minute make a root without a message that has a receipt. Its eight holders are evicted, join elsewhere, and drop it.
 
-**Cause.** An evicted member takes its successors to have all that it has.
+**Cause.** An evicted member took its successors to have all that it had.
 
-**Test.** `TestFreshSnapshotsLoseNoMailThatHasAReceipt`, with a hostile third.
+**Fix.** It offers them its mail, and takes no new place until a quorum has all that is unread (`membership/bequest.go`). If their table has passed the key that certified the mail, as after a merge, they list that key again while it is live.
 
-**Known issue.** A hostile third, a member restored from a snapshot only seconds old, and a cut of the other holders can together lose mail that has a receipt. A fix is not yet tried.
+**Test.** `TestFreshSnapshotsLoseNoMailThatHasAReceipt`, with a hostile third, and `TestAnEvictedMemberKeepsMailThatOnlyItHolds`.
+
+**Cost.** One new message, and a field in `AskEntries`. An evicted member joins again a round trip later, or not until its old key expires if the section has no quorum or no room for its mail.

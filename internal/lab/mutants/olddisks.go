@@ -39,5 +39,9 @@ func oldDiskMutants() []mutant {
 		"a member that has forgotten takes no lock", "internal/agreement/wary.go",
 		"nil, a.own.Proof, true", "nil, nil, true",
 		suite{pkg: "./internal/agreement", tests: "TestAWaryMember"}, failure,
+	}, {
+		"an evicted member moves on without handing its mail back", "internal/membership/join.go",
+		"if m.bequeath() {", "if false {",
+		machines("TestFreshSnapshotsLoseNoMail/a_hostile_third_and"), "nodes hold the message",
 	}}
 }
