@@ -154,7 +154,7 @@ func (m *Membership) logAwaited() {
 func (m *Membership) calledBack(from quorum.PublicKey, hello *peer.Hello) {
 	params, self := &m.env.Net.Params, m.env.Self.Key
 	astray := func() bool {
-		if m.leaving || m.Placed && hello.Head.Prefix.Contains(m.Address) {
+		if m.leaving || m.Placed && hello.Head.Prefix.Contains(m.Address) || len(m.successors()) > 0 {
 			return false
 		}
 		running := m.env.Now.Sub(m.started)
@@ -165,7 +165,7 @@ func (m *Membership) calledBack(from quorum.PublicKey, hello *peer.Hello) {
 	}
 	m.trust.Await(hello.Head, from, func() {
 		key := m.atlas.Head(hello.Head.Prefix.First())
-		seated := key.Ref == hello.Head && key.Roster.Has(self) && key.Roster.Has(from)
+		seated := key.Ref == hello.Head && key.Roster.Has(self) && key.Roster.Has(from) && m.atlas.Live(key.Key)
 		if seated && astray() && (!m.watching() || key.Birth.Before(m.started.Add(params.Skew+2*params.Silence))) {
 			m.env.Log.Info("going back to the section in which it still has a seat", "key", key.Ref)
 			m.move(key.Prefix.First()) // the census has the rest of its address

@@ -63,7 +63,7 @@ func TestDeliveredMailSurvivesAMinorityThatComesBackWithoutIt(t *testing.T) {
 
 // Just under half of some sections follow operating.md's advice for a corrupt store. They keep their keys and endpoints.
 func TestASectionGoesOnWhenAMinorityComesBackWithEmptyStores(t *testing.T) {
-	long(t) // With PR1 it takes seven minutes, and where the nodes stray depends on chance.
+	long(t) // A hundred nodes need cores of their own.
 	small := realParams()
 	small.MinSeats, small.SplitSeats, small.MaxSeats = 4, 6, 8
 	for _, c := range []struct {
