@@ -80,3 +80,23 @@ func TestMembersWithEmptyDisksReturnToASectionThatNeedsThem(t *testing.T) {
 	attempt(t, "control, twelve that know their section", script(12, Prefix("111")))
 	attempt(t, "twelve", script(12, address.Prefix{}))
 }
+
+// A node with an empty disk learns how the network stands from a section that its key picks, and half of these pick the dead one.
+func TestNewcomersGetPastASectionThatHasStopped(t *testing.T) {
+	t.Parallel()
+	w := New(Setup{Seed: 1, Params: Small(), Sections: []Section{{Prefix("0"), 5}, {Prefix("1"), 5}}, Anchors: 1, Links: 20, Latency: 50 * time.Millisecond, untimed: true})
+	alive, dead := Prefix("0"), Prefix("1")
+	if slices.ContainsFunc(w.Members(dead.First()), (*Node).Anchor) {
+		alive, dead = dead, alive
+	}
+	w.Pause(w.Members(dead.First())...)
+	var newcomers []*Node
+	for range 8 {
+		newcomers = append(newcomers, w.JoinUnder(alive))
+	}
+	if !w.runUntil(time.Hour/2, func() bool {
+		return !slices.ContainsFunc(newcomers, func(n *Node) bool { return inStage(n, call.Seeking) })
+	}) {
+		t.Errorf("some are still seeking a live key; the nodes are %v; the checks say %v", w.stages(), w.violation)
+	}
+}
