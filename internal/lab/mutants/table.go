@@ -46,7 +46,7 @@ func tableMutants() []mutant {
 		rules, "the walk to a made-up key",
 	}, {
 		"a table certificate signed without a walk", "internal/trust/table.go",
-		" || !t.checked(key, again)", "",
+		" || (!m.Former || !t.passed(key)) && !t.checked(key, again)", "",
 		nodes("TestMembersWhoseHeadsHavePassed"), "without the links",
 	}, {
 		"a table whose links are fetched only beyond the head", "internal/trust/table.go",
