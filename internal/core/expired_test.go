@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
@@ -349,18 +350,7 @@ func TestAMemberVotesForNoStateThatErasesItsMailOnAnExpiredReceipt(t *testing.T)
 			s.at = w.item.Position
 			f := attack.NewFacade(w.victim.store)
 			f.Add(&stream.Record{Summary: stream.Summary{Stream: s.stream, Head: s.at, Released: s.at}}, stream.Update{Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}})
-			state := f.Over(w.empty)
-			reports := slices.Repeat([]membership.Reported{w.reported(w.leader, state)}, c.copies)
-			for _, n := range w.holders {
-				reports = append(reports, w.reported(n, w.reports[n].State.Root))
-			}
-			w.now = w.now.Add(c.off)
-			for i := range w.readies { // which are signed afresh for each round
-				ready := &w.readies[i]
-				ready.Time = chain.Millis(w.now)
-				ready.Signature = w.Sign(w.node(ready.Node).secret, ready.Digest(w.Network, w.key.Ref.ID))
-			}
-			if votes := w.prevotes(w.holders[0], f, renewal(state, reports...)); votes != c.votes {
+			if votes := w.votesAfter(c.off, f, c.copies); votes != c.votes {
 				t.Errorf("it votes: %v", votes)
 			}
 		})
@@ -431,4 +421,88 @@ func TestAHandoverTakesNoMailUnderAnExpiredKey(t *testing.T) {
 		err = errors.New("the message with the receipt has been replaced")
 	}
 	knownbug.Expect(t, "HN2", "has been replaced", err)
+}
+
+// A receipt that was good has expired, and the message after it is accepted. A member then loses its disk. It cannot take that outbox, and must not speak as if it had.
+func TestAMemberThatHasForgottenDoesNotPassOverMailBehindAnExpiredReceipt(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 2)
+	home, old := w.nodes[:seats], w.genesis.Sections[3].Key
+	stop(w.nodes[3*seats:])
+	w.run(old.Expiry(w.Network).Add(-6 * time.Minute).Sub(w.now))
+	for _, n := range home { // so that no handover puts the receipt in a root
+		w.send(home[3].Key, n.Key, &peer.Renew{Key: w.status(n).Ref})
+	}
+	w.run(time.Minute)
+	s := w.writer(0)
+	messages := s.write(1, 1)
+	receipt := w.attest(mail.Inbox, &s)
+	id := w.call(home[0], call.Send{Messages: append(messages, s.write(1, 1)...)})
+	w.run(5 * time.Second)
+	for _, n := range home {
+		w.tell(n, home[0].Key, &peer.Release{Update: stream.Update{Stream: s.stream, Evidence: stream.Evidence{Attestation: receipt}}})
+	}
+	w.run(5*time.Minute + w.Params.Skew)
+	if e := stream.Open(w.Network, home[0].store).Get(mail.Outbox, s.stream); !w.promised(id) || e.Released.Number != 1 {
+		t.Fatalf("the message is not accepted, or the receipt is not held: %v", w.events[id])
+	}
+	victim, key, wiped := home[1], w.status(home[0]).Ref, w.now
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		if is[*peer.Propose](m) && to == victim.Key || is[*peer.Report](m) && from == home[3] && w.now.Sub(wiped) < time.Minute {
+			return false // so that only copying brings it the message, and its report is wanted
+		}
+		if report, ok := m.(*peer.Report); ok && from == victim && report.Key == key && stream.Open(w.Network, victim.store).Get(mail.Outbox, s.stream).Held() == 0 {
+			t.Fatal("it reports a state without the accepted message")
+		}
+		return true
+	}
+	w.wipe(victim)
+	w.run(time.Minute)
+	w.turn(home[2], core.Leave{})
+	w.run(time.Minute)
+	if held := stream.Open(w.Network, victim.store).Get(mail.Outbox, s.stream).Held(); held != 1 || w.status(victim).Stage != call.Member {
+		t.Errorf("after a handover it is %s, and holds %d messages", w.status(victim).Stage, held)
+	}
+}
+
+// A sender has forked after its second message was accepted. The leader forges a receipt for a rival of the first, which all have released.
+func TestAnExpiredReceiptErasesNoAcceptedMailOfAForkedStream(t *testing.T) {
+	t.Parallel()
+	w := newClosing(t)
+	s, rival := w.writer(0), w.writer(0)
+	s.at = w.item.Position
+	receipt, second, first := w.attest(mail.Inbox, &s), s.write(1, 1), rival.write(1, 1)
+	evidence := stream.Evidence{Attestation: receipt, Rivals: mail.Headers(w.item.Messages[0], first[0])}
+	for _, n := range w.holders {
+		ledger := stream.Open(w.Network, n.store)
+		_, _ = ledger.Apply(&stream.Update{Stream: s.stream, Messages: second, Evidence: evidence}, receipt.Position)
+		if e := ledger.Certify(w.attest(mail.Outbox, &s)); e.Certified != s.at || !e.Forked {
+			t.Fatalf("the outbox is %+v", e.Summary)
+		}
+		w.start(n)
+	}
+	w.run(5 * time.Second)
+	w.seal()
+	f := attack.NewFacade(w.victim.store)
+	evidence.Attestation = w.attest(mail.Inbox, &rival)
+	f.Add(&stream.Record{Summary: stream.Summary{Stream: s.stream, Head: rival.at, Released: rival.at, Forked: true}}, stream.Update{Evidence: evidence})
+	if w.votesAfter(7*time.Hour, f, 1) {
+		t.Error("a member votes for a state without the accepted message")
+	}
+}
+
+// votesAfter proposes what a facade shows, some time after the seal, with the holders' reports and so many of the leader's own. It reports whether a holder votes for that.
+func (c *closing) votesAfter(off time.Duration, f *attack.Facade, copies int) bool {
+	state := f.Over(c.empty)
+	reports := slices.Repeat([]membership.Reported{c.reported(c.leader, state)}, copies)
+	for _, n := range c.holders {
+		reports = append(reports, c.reported(n, c.reports[n].State.Root))
+	}
+	c.now = c.now.Add(off)
+	for i := range c.readies { // which are signed afresh for each round
+		ready := &c.readies[i]
+		ready.Time = chain.Millis(c.now)
+		ready.Signature = c.Sign(c.node(ready.Node).secret, ready.Digest(c.Network, c.key.Ref.ID))
+	}
+	return c.prevotes(c.holders[0], f, renewal(state, reports...))
 }

@@ -1,6 +1,6 @@
 # HA8. Requests that can never be admitted keep newcomers out
 
-State: fixed. Also K25.
+State: fixed. Part of K25.
 
 **How it showed.** 64 strangers knocked with endpoints that never answered, and a newcomer waited for as long as they went on. One key that showed 8,192 proofs of work closed the door for seven hours.
 

@@ -8,8 +8,8 @@ State: fixed. Part of K8, of which [HN2](HN2.md) is the rest.
 
 **Fix.** A receipt whose key has expired, and which is not in the key's root, is in doubt ([`lapsed.go`](../../internal/repair/lapsed.go)). A member votes for a state in which one erases its mail only if it erases nothing that a quorum's reports hold, or over a third of the members report that release. The leader otherwise takes the release back to the furthest that may stand, with the messages from whichever reports still hold them, and leaves out the reports that do not then fit. The honest members' reports always suffice: over a third of the members are honest and signed for each message, and either all of those have released it or one still holds it. A member that is catching up takes no such receipt, so each honest member is a true witness.
 
-**Test.** `TestARevivedSectionTakesNoReceiptUnderAKeyThatExpiredWeeksAgo`, `TestAHandoverTakesNoReceiptUnderAKeyThatHasJustExpired`, `TestReceiptsThatHaveExpiredNeitherEraseMailNorStopAHandover`, `TestAMemberVotesForNoStateThatErasesItsMailOnAnExpiredReceipt` and `TestARestartedMemberTakesNoReceiptUnderAnExpiredKey`, in `internal/core`.
+**Test.** `TestARevivedSectionTakesNoReceiptUnderAKeyThatExpiredWeeksAgo`, `TestAHandoverTakesNoReceiptUnderAKeyThatHasJustExpired`, `TestReceiptsThatHaveExpiredNeitherEraseMailNorStopAHandover`, `TestAMemberVotesForNoStateThatErasesItsMailOnAnExpiredReceipt`, `TestAnExpiredReceiptErasesNoAcceptedMailOfAForkedStream`, `TestAMemberThatHasForgottenDoesNotPassOverMailBehindAnExpiredReceipt` and `TestARestartedMemberTakesNoReceiptUnderAnExpiredKey`, in `internal/core`.
 
-**Cost.** Nothing while no receipt is in doubt. Otherwise the leader copies the reports twice, may wait for more than a quorum of them, and some delivered mail is offered again. A closing state may now hold what members have released since the root. A member that is catching up passes over an outbox whose receipt is in doubt, until the next root.
+**Cost.** Nothing while no receipt is in doubt. Otherwise the leader copies the reports twice, may wait for more than a quorum of them, and some delivered mail is offered again. A closing state may now hold what members have released since the root. A member that is catching up passes over an outbox whose receipt is in doubt, until the next root. If its own disk was old or empty, and the outbox holds mail that it lacks, it waits for that root, or for its own key to expire.
 
 **Tries that failed.** Judging evidence as of the time when the key should have closed cures only handovers that are on time. Keeping every body until its receipt is in a root was not built: it would keep an hour's delivered mail on disk, and an outbox could not take back more than it may hold.

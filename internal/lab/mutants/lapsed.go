@@ -24,5 +24,13 @@ func lapsedMutants() []mutant {
 		"lapsed: catching up on an expired receipt", "internal/repair/want.go",
 		"c.Purpose == CatchUp && evidence.Box == mail.Inbox", "false",
 		machines("TestARestartedMemberTakesNoReceipt"), "holds 0 messages",
+	}, {
+		"lapsed: a forked outbox that loses what is certified", lapsed,
+		"if record.Forked && other.Certified.Number >", "if false && other.Certified.Number >",
+		machines("TestAnExpiredReceiptErasesNoAcceptedMailOfAForked"), "without the accepted message",
+	}, {
+		"lapsed: passing over an outbox with an empty disk", lapsed,
+		"return own.Forgot", "return own.Forgot && false",
+		machines("TestAMemberThatHasForgottenDoesNotPassOver"), "without the accepted message",
 	}}
 }
