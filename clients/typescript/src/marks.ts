@@ -14,6 +14,25 @@ import type { Hex } from "./wire.js";
 const [soonest, late, latest] = [100, 300, 2_000];
 const answerTime = 10_000;
 
+/** A round asks every member, so calls would multiply with a client's backlog. At most maxRounds wait for their answers at once, each for up to roundTime. */
+const [maxRounds, roundTime] = [64, 1_000];
+const rounds = new WeakMap<Section, { open: number; waiting: (() => void)[] }>();
+
+/** Runs a round once it has a place. */
+async function inTurn(section: Section, round: () => Promise<unknown>): Promise<void> {
+  const places = rounds.get(section) ?? { open: 0, waiting: [] };
+  rounds.set(section, places);
+  if (places.open < maxRounds) places.open++;
+  else await new Promise<void>((resolve) => places.waiting.push(resolve));
+  try {
+    await round();
+  } finally {
+    const next = places.waiting.shift();
+    if (next) next();
+    else places.open--;
+  }
+}
+
 /** Takes the answers that members have signed while serving under one key, and gives the result once they are enough. */
 export type Tally<T> = (from: Hex, answer: Marked) => T | undefined;
 
@@ -29,12 +48,15 @@ async function canvass<T>(section: Section, identity: Identity, topic: Topic, ne
   let term: { id: Hex; tally: Tally<T>; reached: Map<Hex, Member> } | undefined;
   let pause = soonest;
 
-  function askAll(): void {
+  /** Resolves once a quorum of the calls have ended, or after roundTime. */
+  async function askAll(): Promise<void> {
+    if (over.signal.aborted || !section.current()) return;
     const { prefix, generation, id, roster } = section.verifier.home;
     if (term?.id !== id) [term, pause] = [{ id, tally: newTally(roster), reached: new Map() }, soonest];
     const { tally, reached } = term;
-    // While the first answers are still on their way, the section is only far away.
-    const question = { ...topic, asker: identity.key, key: { prefix, generation, id }, nonce, again: pause > late && reached.size >= witnesses(roster) };
+    const round = new Deadline(roundTime, over.signal);
+    let awaited = quorum(roster);
+    const question = { ...topic, asker: identity.key, key: { prefix, generation, id }, nonce, again: pause > late };
     const asked = questionDigest(network.id, question);
     const signature = identity.sign(asked);
     async function ask(member: Hex, via: Member): Promise<void> {
@@ -51,18 +73,21 @@ async function canvass<T>(section: Section, identity: Identity, topic: Topic, ne
         // It is asked again, and no one member is needed.
       } finally {
         open.delete(way);
+        if (--awaited === 0) round.end();
       }
     }
     for (const member of section.members()) void ask(member.key, member);
     const forwarders = [...reached.values()];
-    if (pause <= late || forwarders.length === 0) return;
-    for (const member of roster) if (!reached.has(member)) void ask(member, forwarders[Math.floor(Math.random() * forwarders.length)]!);
+    if (forwarders.length > 0 && (pause > late || reached.size < quorum(roster))) {
+      for (const member of roster) if (!reached.has(member)) void ask(member, forwarders[Math.floor(Math.random() * forwarders.length)]!);
+    }
+    await round.ended();
   }
 
   for (; !over.signal.aborted; pause = Math.min(2 * pause, latest)) {
     await Promise.race([section.member().catch(onTrouble), over.ended()]);
-    if (!over.signal.aborted && section.current()) askAll();
-    if (pause === latest) section.find().catch(() => {}); // the section may have moved on
+    await inTurn(section, askAll);
+    if (pause === latest && !over.signal.aborted) section.find().catch(() => {}); // the section may have moved on
     await sleep(pause, over.signal);
   }
   return result;

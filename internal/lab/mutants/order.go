@@ -51,6 +51,11 @@ func orderMutants() []mutant {
 			client("CannotHideMail"), "read .*, want",
 		},
 		{
+			"order: questions multiply with the backlog",
+			"internal/clientcore/canvass.go", " && r.open < maxRounds", "",
+			client("DoNotMultiply"), "a member has 200 questions",
+		},
+		{
 			"order: a flush waits for one member",
 			recall, "len(stored) >= roster.Quorum()", "len(stored) >= 1",
 			client("FlushWaits"), "the flush ended",
