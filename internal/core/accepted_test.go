@@ -501,3 +501,34 @@ func TestASecondRoundHoldsUpNoNewMail(t *testing.T) {
 		t.Error("the new mail shares the second round")
 	}
 }
+
+// The destination is down while the sender forks its stream, and its section absorbs its sibling or is absorbed.
+func TestAcceptedMailOutlivesAForkAndAMerge(t *testing.T) {
+	t.Parallel()
+	for name, asker := range map[string]int{"it is absorbed": 0, "it absorbs": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, 2).warm()
+			destination, s := w.nodes[3*seats:], w.writer(0)
+			before := s
+			w.part(destination)
+			id := w.call(w.nodes[0], call.Send{Messages: s.write(3, 1)})
+			if w.run(2 * timeout); !w.promised(id) {
+				t.Fatal("it was not accepted")
+			}
+			for _, n := range w.nodes[:seats] {
+				w.fork(n, before)
+			}
+			for _, n := range w.nodes[asker*seats:][w.Params.MinSeats-1 : seats] {
+				w.turn(n, core.Leave{})
+			}
+			if w.run(w.Params.Grace + 2*time.Minute); w.status(w.nodes[0]).Ref.Prefix.Len() != 1 {
+				t.Fatal("the sections have not merged")
+			}
+			w.pass = nil
+			if w.run(30 * time.Second); w.recordedAt(destination, &s) < 3 {
+				t.Errorf("%d of the destination's members have the accepted messages", w.recordedAt(destination, &s))
+			}
+		})
+	}
+}
