@@ -532,3 +532,29 @@ func TestAcceptedMailOutlivesAForkAndAMerge(t *testing.T) {
 		})
 	}
 }
+
+// Stuffing that needs a round for each stream goes more slowly than the CPU would allow, so accepted mail must not queue in it.
+func TestAcceptedMailGoesAheadOfWhatIsMerelyHeld(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	liar, honest := w.nodes[1], []*node{w.nodes[0], w.nodes[2], w.nodes[3]}
+	for _, n := range honest {
+		w.hoard(n, 1000)
+	}
+	awaited, others := map[mail.Stream]bool{}, 0
+	for i := range 20 {
+		s := w.between(application("alice", 0), application("bob", 3), i)
+		w.hostileAcceptance(liar, honest, stream.Update{Stream: s.stream, Messages: s.write(1, 1)}, s.at)
+		awaited[s.stream] = true
+	}
+	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
+		if receipt, ok := m.(*peer.Receipt); ok && len(awaited) > 0 {
+			delete(awaited, receipt.Attestation.Stream)
+			others++
+		}
+		return true
+	}
+	if w.run(10 * time.Second); len(awaited) > 0 || others > 100 {
+		t.Errorf("%d accepted messages still wait after %d receipts", len(awaited), others)
+	}
+}

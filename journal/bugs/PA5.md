@@ -6,8 +6,8 @@ State: fixed. Also OU5.
 
 **Cause.** A turn certified only 48 outboxes, however fast their receipts came. And the next turn was fixed by the timeout of the moment, which a restart or a pause inflates.
 
-**Fix.** Each receipt for an outbox that a member offered in its turn earns another offer, unless the section is busy. The timer of the turn is set anew once the timeout has shrunk by a third.
+**Fix.** Each receipt for an outbox that a member offered in its turn earns another offer, unless the section is busy. Half of each turn is for accepted mail, which needs no round. The timer of the turn is set anew once the timeout has shrunk by a third.
 
-**Test.** `TestAcceptedMailIsNotBuriedByItsCoordinatorsStuffing`, `TestABacklogLeavesWithinTheDeadlineAfterARestart` and `TestATurnIsNotPutOffByALagThatHasPassed`.
+**Test.** `TestAcceptedMailIsNotBuriedByItsCoordinatorsStuffing`, `TestAcceptedMailGoesAheadOfWhatIsMerelyHeld`, `TestABacklogLeavesWithinTheDeadlineAfterARestart` and `TestATurnIsNotPutOffByALagThatHasPassed`.
 
 **Cost.** A backlog takes more CPU at once. It goes as fast as the CPU allows, which is no bound in seconds.

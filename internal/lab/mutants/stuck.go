@@ -92,6 +92,10 @@ func acceptanceBugs() []mutant {
 		"Certificate: a, Everyone: true, Takeover: true", "Certificate: a, Everyone: true",
 		inPackage("core", "ASecondRoundHoldsUp"), "shares the second round",
 	}, {
+		"kept: queueing among what is merely held", "internal/delivery/retry.go",
+		"interleave(errands, func(e *errand) bool { return e.kept })", "",
+		inPackage("core", "GoesAheadOf"), "still wait after",
+	}, {
 		"kept: no pieces for a destination that is throttled", "internal/delivery/inquiry.go",
 		"d.offerPiece(p.errand, from)", "_ = from",
 		inPackage("core", "ALargeRunReaches"), "after 30 s",
