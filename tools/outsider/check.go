@@ -476,6 +476,10 @@ func plant(events []Event, verbose bool) bool {
 	unaudited := func(l []Event) []Event {
 		return slices.DeleteFunc(l, func(e Event) bool { return e.Kind == "run" && e.Name == "audit" })
 	}
+	dropped, undelivered := streamOf(events[final]), "P4 mail is taken"
+	if i := index(func(e Event) bool { return e.Kind == "accepted" }); i > 0 { // In a calm run every receipt comes before an acceptance would.
+		dropped, undelivered = must(decode(events[i].Bytes, (*dec).attestation)).stream, "P4 never dropped"
+	}
 	base, caught := judge(events), 0
 	faults := []struct {
 		name, rule string
@@ -496,8 +500,8 @@ func plant(events []Event, verbose bool) bool {
 		}},
 		{"a member that answers too soon", "P3 a member catches up before it answers", unaudited},
 		{"a complete drain that lacks mail", "P3 a complete drain lacks nothing", unaudited},
-		{"accepted mail never delivered", "P4 never dropped", func(l []Event) []Event {
-			return slices.DeleteFunc(l, func(e Event) bool { return streamOf(e) == streamOf(events[final]) })
+		{"mail never delivered", undelivered, func(l []Event) []Event {
+			return slices.DeleteFunc(l, func(e Event) bool { return streamOf(e) == dropped })
 		}},
 		{"a receipt 31 s late", "P4 within 30 s", func(l []Event) []Event {
 			for i := range l {

@@ -32,7 +32,7 @@ import (
 
 var (
 	enabled = flag.Bool("record", false, "also run the scenarios that take many minutes")
-	keep    = flag.String("keep", "", "keep each test's record, logs and disks under this `directory`")
+	keep    = flag.String("keep", "", "keep each test's record and logs, and the disks of one that fails, under this `directory`")
 )
 
 const (
@@ -111,6 +111,9 @@ func emptyFleet(t *testing.T) *fleet {
 			if _, rest, found := strings.Cut(string(must(os.ReadFile(name))), "the protocol met a bug"); found {
 				t.Errorf("%s shows a panic:%.3000s", filepath.Base(name), rest)
 			}
+		}
+		if !t.Failed() {
+			f.check(os.RemoveAll(filepath.Join(f.dir, "net"))) // Each node's disk takes tens of megabytes.
 		}
 	})
 	return f

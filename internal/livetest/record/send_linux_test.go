@@ -5,6 +5,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/node"
 )
 
 func TestSendSaysSavedOnlyOfWhatItSaved(t *testing.T) {
@@ -28,11 +31,17 @@ func TestSendSaysSavedOnlyOfWhatItSaved(t *testing.T) {
 // The client resumes as soon as it is opened, so a message may end while the command still looks for its section.
 func TestResumeSaysWhatBecameOfEachMessage(t *testing.T) {
 	f := newFleet(t, 25, realParams())
-	f.identity("bob", "*")
+	to := client.IdentityOf(f.identity("bob", "*"))
 	f.succeed("send", "bob", "first")
-	resumed, silent := 0, 0
+	me := client.Config{Secret: must(node.ReadKey(filepath.Join(f.identityDir("me"), "identity.key"))), Dir: must(filepath.Glob(filepath.Join(f.identityDir("me"), "send-*")))[0]}
+	resumed, silent, pending := 0, 0, filepath.Join(f.dir, "pending")
 	for _, text := range numbers(300) {
-		f.succeed("send", "bob", text, "--accepted")
+		c := f.open(me) // It leaves a message pending, which `send --accepted` seldom does: the receipt comes first.
+		f.check(must(c.Send(f.Context(), to, []byte(text))).Save())
+		f.check(c.Close())
+		f.copyDir(me.Dir, pending)
+		f.succeed("send", "--resume")
+		f.copyDir(pending, me.Dir) // Its receipt now waits at the section, and comes at once.
 		code, stdout, stderr := f.lanternet("send", "--resume")
 		if strings.Contains(stderr, "going on with") {
 			if resumed++; code == 0 && stdout == "" {
