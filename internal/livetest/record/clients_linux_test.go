@@ -181,9 +181,9 @@ func pause(ctx context.Context, d time.Duration) bool {
 // harass runs a program until ctx ends, and kills and restarts it every few seconds for as long as messages are sent.
 func (r *recorder) harass(ctx context.Context, actor string, command func(run int) *exec.Cmd, line func([]byte)) {
 	for run := 0; pause(ctx, 200*time.Millisecond); run++ {
-		r.log(event{Actor: actor, What: restarted})
 		var stderr strings.Builder
 		cmd := command(run)
+		r.log(event{Actor: actor, What: restarted})
 		cmd.Stderr = &stderr
 		lines := bufio.NewReader(must(cmd.StdoutPipe()))
 		must(0, cmd.Start())
@@ -424,14 +424,17 @@ func (r *recorder) commandReader(name string) {
 }
 
 func (r *recorder) webhookReader(name string) {
-	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+	handler := http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		if body, err := io.ReadAll(request.Body); err == nil {
 			r.take(name, body)
 		}
-	}))
-	defer hook.Close()
+	})
+	hook := httptest.NewServer(handler)
+	defer func() { hook.Close() }()
 	listen := freeAddress()
 	r.harass(r.reading, name, func(int) *exec.Cmd {
+		hook.Close() // so that no letter from the gateway that was killed is noted after the restart
+		hook = httptest.NewServer(handler)
 		return r.command(r.program, "gateway", name, "--listen", listen, "--webhook", hook.URL)
 	}, func([]byte) {})
 }
