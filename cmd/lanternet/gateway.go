@@ -73,7 +73,8 @@ func (g *gatewayRun) config(name string) (config gateway.Config, err error) {
 			return config, fail(exitUsage, err, "make one with `openssl rand -hex 32 > %s`", g.tokenFile)
 		}
 	}
-	config.Client, err = g.clientConfig(name, useBy("gateway", g.device), client.Config{Device: g.device, Salvage: g.salvage, Log: g.logger(slog.LevelInfo)})
+	// Its state must not depend on the device, as that of recv does: it would forget its keys and its messages when that changed.
+	config.Client, err = g.clientConfig(name, "gateway", client.Config{Device: g.device, Salvage: g.salvage, Log: g.logger(slog.LevelInfo)})
 	return config, err
 }
 

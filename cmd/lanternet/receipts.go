@@ -22,6 +22,7 @@ type owedReceipts struct{ config *client.Config }
 type owedReceipt struct {
 	path    string
 	To      client.Identity
+	Number  uint64 // as in client.Sending
 	Content []byte
 	Dossier json.RawMessage `json:",omitempty"` // once it is delivered: a receipt file that lacks the proof of its key
 }
@@ -37,8 +38,8 @@ func (r *owedReceipt) save() error {
 func (o owedReceipts) dir() string { return filepath.Join(o.config.Dir, "receipts") }
 
 // add notes that a receipt is wanted, before its message is signed.
-func (o owedReceipts) add(to client.Identity, content []byte) (path string, err error) {
-	r := owedReceipt{path: filepath.Join(o.dir(), fmt.Sprintf("%020d.json", time.Now().UnixNano())), To: to, Content: content}
+func (o owedReceipts) add(to client.Identity, number uint64, content []byte) (path string, err error) {
+	r := owedReceipt{path: filepath.Join(o.dir(), fmt.Sprintf("%020d.json", time.Now().UnixNano())), To: to, Number: number, Content: content}
 	return r.path, r.save()
 }
 
@@ -72,11 +73,14 @@ func (o owedReceipts) list() (all []*owedReceipt, err error) {
 	return all, nil
 }
 
-// keep saves each receipt that is wanted. A receipt for the same content to the same recipient is as good as any.
+// keep saves each receipt that is wanted.
 func (o owedReceipts) keep(outcomes []client.Outcome) error {
 	all, err := o.list()
 	for _, r := range all {
 		for i := 0; i < len(outcomes) && r.Dossier == nil; i++ {
+			if outcomes[i].Number != r.Number { // another message may have the same content
+				continue
+			}
 			if dossier, unfit := outcomes[i].Dossier(o.config.Network, o.config.Secret, r.To, r.Content); unfit == nil {
 				r.Content, r.Dossier = nil, dossier.File()
 				err = errors.Join(err, r.save())
@@ -103,8 +107,19 @@ func (o owedReceipts) oldest() (path string, more int, err error) {
 	return path, more, err
 }
 
+// keptAll fails if the client has stopped at a receipt that could not be kept. Its message is pending again in the next run.
+func (s *sendRun) keptAll() error {
+	if err := s.unkept.Load(); err != nil {
+		return fail(exitPending, *err, "%s", s.resumeHint())
+	}
+	return nil
+}
+
 // writeReceipt turns a receipt that is kept into the file that was asked for.
 func (s *sendRun) writeReceipt(ctx context.Context, c *client.Client, path string) error {
+	if err := s.keptAll(); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
 	r, err := readOwedReceipt(path)

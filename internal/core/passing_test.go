@@ -13,6 +13,7 @@ import (
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -212,7 +213,10 @@ func TestOnlyAnEndpointThatItsNodeHasLatelySignedIsDialled(t *testing.T) {
 		signer   *quorum.Secret
 		age      time.Duration
 		dialled  bool
-	}{{"forged:1", secret("stranger"), 0, false}, {"former:1", source.secret, 2 * time.Hour, false}, {"present:1", source.secret, time.Minute, true}} {
+	}{
+		{"forged:1", secret("stranger"), 0, false}, {"former:1", source.secret, 2 * time.Hour, false},
+		{"postdated:1", source.secret, -24 * time.Hour, false}, {"present:1", source.secret, time.Minute, true},
+	} {
 		from, signed := chain.Contact{Key: source.Key, Endpoint: c.endpoint}, peer.SignContact(w.Network, c.signer, c.endpoint, w.now.Add(-c.age))
 		salt++
 		for _, m := range []peer.Message{
@@ -313,4 +317,43 @@ func TestOneMemberCannotSendAnyNumberOfWidePackets(t *testing.T) {
 		err = errors.New("honest nodes have multiplied them all")
 	}
 	knownbug.Expect(t, "EG8", "multiplied them all", err)
+}
+
+// checker is the real scheme, and counts the signatures that it checks one by one.
+type checker struct {
+	quorum.Scheme
+	count *int
+}
+
+func (c checker) Verify(digest quorum.Hash, keys []quorum.PublicKey, signatures []quorum.Signature) bool {
+	*c.count += len(keys)
+	return c.Scheme.Verify(digest, keys, signatures)
+}
+
+// A member is not paused for what is inside its packets. It fills frame after frame with packets that each cost a check.
+func TestAMemberCannotHoldUpTurnsWithJunkInsidePackets(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"parcels", "inquiries"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, 0).warm()
+			victim, liar, scheme, checks := w.nodes[0], w.nodes[seats-1], w.Scheme, 0
+			from, signed := chain.Contact{Key: liar.Key, Endpoint: "x:1"}, peer.SignContact(w.Network, liar.secret, "y:1", w.now)
+			w.Scheme = checker{scheme, &checks}
+			for round := range uint64(2) {
+				var frame []peer.Message
+				for salt := range uint64(8000) {
+					var junk peer.Message = &peer.Parcel{From: from, Signed: signed, Token: round<<32 | salt}
+					if kind == "inquiries" {
+						junk = &peer.Inquiry{From: from, Stream: mail.Stream{Sender: liar.Key}, Header: mail.Header{Signature: signed.Signature}}
+					}
+					frame = append(frame, &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(junk)}, Salt: round<<32 | salt})
+				}
+				w.turn(victim, core.Frame{From: liar.Key, Host: host(1), Data: peer.Encode(frame...)})
+			}
+			if work := time.Duration(checks) * quota.Signature; work == 0 || work > 100*time.Millisecond {
+				t.Errorf("two frames have had %d signatures checked, which takes %v", checks, work)
+			}
+		})
+	}
 }

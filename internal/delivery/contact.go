@@ -39,8 +39,7 @@ func (d *Desk) vetContact(from chain.Contact, signed peer.SignedContact) chain.C
 	if from.API = ""; from.Endpoint == "" || d.Env.Now.Sub(c.checked[from]) < contactLife {
 		return from
 	}
-	d.Env.Cause.Wasted += quota.Signature
-	if d.Env.Now.Sub(signed.At) >= contactLife || !d.Env.Net.Signed(from.Key, signed.Digest(d.Env.Net, from), signed.Signature) {
+	if !d.latelySigned(from, signed) {
 		return chain.Contact{Key: from.Key}
 	}
 	if c.checked == nil || len(c.checked) >= maxContacts {
@@ -48,4 +47,13 @@ func (d *Desk) vetContact(from chain.Contact, signed peer.SignedContact) chain.C
 	}
 	c.checked[from] = signed.At
 	return from
+}
+
+// latelySigned takes no time that is far ahead either. A clock that was once wrong would have signed for good.
+func (d *Desk) latelySigned(from chain.Contact, signed peer.SignedContact) bool {
+	if d.Env.Cause.Overdrawn {
+		return false
+	}
+	d.Env.Cause.Wasted += quota.Signature
+	return d.Env.Now.Sub(signed.At).Abs() < contactLife && d.Env.Net.Signed(from.Key, signed.Digest(d.Env.Net, from), signed.Signature)
 }

@@ -30,6 +30,8 @@ type Cause struct {
 	Useful bool
 	// Wasted is the work that a message has taken and that no honest peer would have asked for.
 	Wasted time.Duration
+	// Overdrawn says that a packet's bearer has brought more to check than there is time for. What is inside is then taken for unsigned.
+	Overdrawn bool
 	// Waits counts the lists that it has been put on.
 	Waits int
 }

@@ -11,3 +11,5 @@ State: fixed. Also PR3.
 **Test.** In `internal/livetest`, `TestApplications/send_says_saved_only_if_it_is` and `send_is_truthful_whichever_sync_fails`; `TestSendSaysSavedOnlyOfWhatItSaved` in `record`.
 
 **Cost.** None.
+
+**Attacked.** A closed pipe ([BA5](BA5.md)), a receipt that cannot be kept ([BA2](BA2.md)) and the TypeScript client ([BA4](BA4.md)) got round it. A review of the other exits found them true. After SIGKILL nothing can say whether a message that has no trace left was delivered: that takes the gateway's keys.

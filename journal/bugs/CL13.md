@@ -13,3 +13,5 @@ State: fixed. Also AN9.
 **Cost.** Up to 256 MiB of memory while a webhook fails. A stranger with many identities can fill the mailbox, as it can any that is not read: see [DX4](DX4.md).
 
 **Tries that failed.** Moving held letters to the gateway's journal and acknowledging them was considered and dropped. It would leave their only copy on one disk, which a stranger could fill.
+
+**Attacked.** By review only. The order and the acknowledgements of each sender hold. Letters are posted one at a time, so each sender on whose letter the webhook hangs delays the others by 30 s a turn.

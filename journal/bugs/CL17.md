@@ -11,3 +11,5 @@ State: fixed.
 **Test.** In `internal/livetest`, `TestApplications/a_receipt_outlasts_a_failure_to_write_it` and `a_receipt_outlasts_a_timeout`.
 
 **Cost.** Two more synced files for each `--receipt`. The content stays in the identity's directory, not encrypted, until it is delivered.
+
+**Attacked.** Two messages with the same content ([BA3](BA3.md)) and a note that cannot be read ([BA2](BA2.md)) broke it.

@@ -13,3 +13,5 @@ State: fixed.
 **Cost.** A POST waits for a second sync, which callers that write to one recipient do not share.
 
 **Tries that failed.** A call that made the client take a message in spite of its limits also passes the test. It was dropped, since a GET could still say 202 of a message that was then refused.
+
+**Attacked.** A review of a kill between any two of the journal's and the client's writes, also with a new stream at each start, found no way to put them out of step. A change of `--device` lost the whole journal: see [BA1](BA1.md).

@@ -11,3 +11,5 @@ State: fixed. Also AN8.
 **Test.** In `internal/livetest`, `TestApplications/recv_syncs_a_file_before_it_acknowledges` and `recv_leaves_what_a_pipe's_reader_has_not_taken`; `TestRecvLeavesWhatTheReaderOfASocketHasNotTaken`. The test of the pipe once depended on `recv` being done within 2 s, and now waits for it.
 
 **Cost.** One more sync for each letter that goes to a file. A parent process must read the pipe before it waits for the exit.
+
+**Attacked.** A pipe that nobody reads lost no letter, but kept `recv` from ending: see [BA6](BA6.md).

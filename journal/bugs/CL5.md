@@ -11,3 +11,5 @@ State: fixed.
 **Test.** In `internal/livetest`, `TestApplications/send_says_which_lines_it_has_not_taken`.
 
 **Cost.** None.
+
+**Attacked.** With its output closed it died before it could give the count: see [BA5](BA5.md).

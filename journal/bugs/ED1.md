@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestStrangerCannotSayWhereAnotherNodeListens`, `TestOnlyAnEndpointThatItsNodeHasLatelySignedIsDialled`, and with real processes `TestAStrangerCannotGetBetweenTwoSections`.
 
 **Cost.** The wire format changed: 70 bytes more in each parcel and inquiry, and one check for each source in an hour.
+
+**Attacked.** A time in the future got round the hour: see [BA8](BA8.md). By review, replaying a node's former endpoint does not keep it from being dialled at its present one, since the transport dials both. Only someone who gets that very endpoint within the hour can stand in between.

@@ -11,3 +11,5 @@ State: gone.
 **Test.** `TestOneMembersBadURLSpoilsNoProof`.
 
 **Cost.** None.
+
+**Attacked.** By review, a URL in a move is made text like one in a census, and a salvage names its holders in bytes.

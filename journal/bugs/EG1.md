@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestASectionOutlivesAFrameOnWhichAllItsMembersPanic`, `TestAFrameThatCausesAPanicNeitherEndsTheNodeNorLeavesATrace`, `TestWhoeverCausesAPanicIsShutOutForAWhile`, `TestAPoisonedRecordDoesNotKeepANodeDown`, `TestAWarySectionDropsOnlyWhatItCanAskForAgain` and `TestAnAbandonedTurnLeavesNoTrace`.
 
 **Cost.** The store notes what each turn overwrites. An honest member whose frame meets a bug goes unheard for a minute.
+
+**Attacked.** By review. No nonce is stored, a voided turn's promises have not left, those of earlier turns still wait for the sync, and the old machine's marks are on the disk that the new one reads, so they do not make it think that it has forgotten. The new machine is unsure of its disk like any other, so a frame on which all members panic has the section wait for 21 of 25, as a power cut does.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestMembersAreNotPausedForParcelsThatTheyPassOn` and `TestRelaysAreNotPausedForInquiriesThatTheyPassOn`.
 
 **Cost.** A member or a neighbour is not slowed for junk inside packets.
+
+**Attacked.** One member could make turns of any length with it: see [BA7](BA7.md).

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestACursorIsOnDiskBeforeAnyNodeHearsOfIt`, in `internal/clientcore`.
 
 **Cost.** None, since `Ack` makes the same sync.
+
+**Attacked.** By review, the TypeScript client already saves a cursor before it tells any node.

@@ -86,6 +86,25 @@ describe("with faults at the client", { timeout: 600_000 }, () => {
     assert.deepEqual((await drain(await open(t, bob))).map(text).sort(), [...clients.keys()].map(String));
   });
 
+  test("a send says whether a store that failed has its message", async (t) => {
+    for (const written of [false, true]) {
+      const [store, bob] = [memoryStore(), new Identity()];
+      let failed = false;
+      const put = async (name: string, value: Uint8Array) => {
+        if (failed || !name.startsWith("message-")) return store.put(name, value);
+        failed = true;
+        if (written) await store.put(name, value); // as when the last sync fails
+        throw new Error("the disk is full");
+      };
+      const alice = await open(t, new Identity(), { store: { ...store, put } });
+      await alice.send(`${bob}`, "first").catch(async (error) => error.name === "NotSavedError" && alice.send(`${bob}`, "first"));
+      await alice.send(`${bob}`, "second");
+      assert.deepEqual((await drain(await open(t, bob))).map(text), ["first", "second"]);
+      await alice.close();
+      await assert.rejects(alice.send(`${bob}`, "late"), { name: "NotSavedError" });
+    }
+  });
+
   test("a forwarder cannot have a message given up by refusing another call", async (t) => {
     const [alice, bob] = [await open(t, new Identity(), { via: local.up.nodes[3] }), new Identity()];
     const { receipt } = await alice.send(`${bob}`, "first");

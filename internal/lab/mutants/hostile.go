@@ -9,12 +9,20 @@ func hostileMutants() []mutant {
 		machines("CannotSayWhereAnotherNodeListens"), "it dials",
 	}, {
 		"hostile: a signed endpoint is good for ever", contact,
-		"d.Env.Now.Sub(signed.At) >= contactLife || ", "",
+		"d.Env.Now.Sub(signed.At).Abs() < contactLife && ", "",
 		machines("OnlyAnEndpointThatItsNode"), "former:1 is dialled",
 	}, {
+		"hostile: an endpoint that was signed in the future", contact,
+		".Abs() < contactLife", " < contactLife",
+		machines("OnlyAnEndpointThatItsNode"), "postdated:1 is dialled",
+	}, {
 		"hostile: a relay pays for what it passes on", "internal/core/dispatch.go",
-		"cause.Wasted = wasted }", "_ = wasted }",
+		"cause.Wasted = wasted\n", "\n",
 		machines("RelaysAreNotPaused"), "has been paused",
+	}, {
+		"hostile: checks without end for what is inside packets", "internal/core/dispatch.go",
+		"cause.Overdrawn = n.opened.Spent(n.env.Now, cause.Peer)", "",
+		machines("HoldUpTurnsWithJunk"), "signatures checked",
 	}, {
 		"hostile: widening without end", fetch,
 		"widen.Covers(f.scope) && early", "widen.Covers(f.scope)",
