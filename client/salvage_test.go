@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -225,6 +226,28 @@ func TestOneNodeCannotKeepASalvageFromEnding(t *testing.T) {
 	}
 }
 
+// naming answers a salvage with some pages of names.
+func naming(pages ...[]string) conduct {
+	return func(request call.Request, emit func(call.Event), _ func(call.Request, func(call.Event))) {
+		for read, _ := request.(call.Read); read.Salvage && len(pages) > 0; pages = pages[1:] {
+			emit(call.Holders{APIs: pages[0]})
+		}
+		emit(call.Refused{Reason: mail.ErrUnavailable})
+	}
+}
+
+// holdingAll answers a salvage with the world's only stream.
+func (w *world) holdingAll(_ call.Request, emit func(call.Event), _ func(call.Request, func(call.Event))) {
+	var run call.Run
+	w.do(func() {
+		for _, b := range w.boxes {
+			run.Messages = b.messages
+		}
+	})
+	emit(call.Mail{Runs: []call.Run{run}})
+	emit(call.Refused{Reason: mail.ErrUnavailable})
+}
+
 // The one survivor that holds the mail has joined since the reader last looked, so only another node's word leads to it.
 func TestOneNodeCannotCrowdTheSurvivorsOutOfASalvage(t *testing.T) {
 	for name, pages := range map[string]int{"control": 0, "crowded": 8} {
@@ -233,14 +256,6 @@ func TestOneNodeCannotCrowdTheSurvivorsOutOfASalvage(t *testing.T) {
 				w.post("1", "2")
 				reader := w.connected(client.Config{Secret: bob(), Salvage: true})
 				members := w.members(bob())
-				naming := func(pages ...[]string) conduct {
-					return func(request call.Request, emit func(call.Event), _ func(call.Request, func(call.Event))) {
-						for read, _ := request.(call.Read); read.Salvage && len(pages) > 0; pages = pages[1:] {
-							emit(call.Holders{APIs: pages[0]})
-						}
-						emit(call.Refused{Reason: mail.ErrUnavailable})
-					}
-				}
 				junk := make([][]string, pages)
 				w.do(func() {
 					for i := range pages * call.MaxHolders {
@@ -252,19 +267,108 @@ func TestOneNodeCannotCrowdTheSurvivorsOutOfASalvage(t *testing.T) {
 					}
 					members[0].dead, members[0].conduct = false, naming(junk...)
 					members[1].dead, members[1].conduct, members[1].roundTrip = false, naming([]string{"http://survivor"}), time.Second
-					w.node("http://survivor").conduct = func(_ call.Request, emit func(call.Event), _ func(call.Request, func(call.Event))) {
-						var run call.Run
-						w.do(func() {
-							for _, b := range w.boxes {
-								run.Messages = b.messages
-							}
-						})
-						emit(call.Mail{Runs: []call.Run{run}})
-						emit(call.Refused{Reason: mail.ErrUnavailable})
-					}
+					w.node("http://survivor").conduct = w.holdingAll
 				})
 				if _, texts := w.salvage(reader.Drain(w.within(time.Hour))); !slices.Equal(texts, []string{"1", "2"}) {
 					w.Errorf("it salvaged %q, although an honest node named the survivor that holds both letters", texts)
+				}
+			})
+		})
+	}
+}
+
+// The reader has had a long stream. The liar holds nothing, and claims one more of its numbers every few seconds.
+func TestOneNodeCannotKeepASalvageFromEndingWithMailThatWasRead(t *testing.T) {
+	for _, forged := range []bool{true, false} {
+		t.Run(fmt.Sprint("forged: ", forged), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				texts := slices.Repeat([]string{"old"}, 100)
+				w.post(texts...)
+				reader := w.connected(client.Config{Secret: bob(), Salvage: true})
+				letters := w.expect(reader.Drain(w.within(time.Minute)), texts...)
+				w.loseQuorum(func(*call.Run) {})
+				liar, ctx := w.members(bob())[0], w.within(3*time.Minute)
+				w.do(func() {
+					liar.conduct = func(request call.Request, emit func(call.Event), _ func(call.Request, func(call.Event))) {
+						read, _ := request.(call.Read)
+						for i := 0; read.Salvage && i < len(letters) && ctx.Err() == nil; i++ {
+							m := letters[i].Message
+							if forged {
+								m.Payload = make([]byte, mail.MaxPayload)
+							}
+							emit(call.Mail{Runs: []call.Run{{Messages: slices.Repeat([]mail.Message{m}, 8)}}})
+							time.Sleep(5 * time.Second)
+						}
+						emit(call.Refused{Reason: mail.ErrUnavailable})
+					}
+				})
+				w.salvage(reader.Drain(ctx))
+				time.Sleep(time.Hour)
+			})
+		})
+	}
+}
+
+// The survivor never had the acknowledgements, so it takes a minute over mail that was read before it comes to the last letter.
+func TestASalvageWaitsForASurvivorThatServesOldMailFirst(t *testing.T) {
+	inWorld(t, func(w *world) {
+		texts := slices.Repeat([]string{string(make([]byte, 40<<10))}, 60)
+		sender := w.post(texts...)
+		reader := w.connected(client.Config{Secret: bob(), Salvage: true})
+		w.expect(reader.Drain(w.within(time.Minute)), texts...)
+		w.delivered(w.send(sender, "last"), time.Minute)
+		w.loseQuorum(func(*call.Run) {})
+		members := w.members(bob())
+		w.do(func() {
+			var messages []mail.Message
+			for _, b := range w.boxes {
+				messages = b.messages
+			}
+			members[1].dead = true
+			members[0].conduct = func(request call.Request, emit func(call.Event), _ func(call.Request, func(call.Event))) {
+				read, _ := request.(call.Read)
+				for i := 0; read.Salvage && i < len(messages); i++ {
+					time.Sleep(time.Second)
+					emit(call.Mail{Runs: []call.Run{{Messages: messages[i : i+1]}}})
+				}
+				emit(call.Refused{Reason: mail.ErrUnavailable})
+			}
+		})
+		if _, texts := w.salvage(reader.Drain(w.within(time.Hour))); !slices.Equal(texts, []string{"last"}) {
+			w.Errorf("it salvaged %d letters", len(texts))
+		}
+	})
+}
+
+// The honest node knows only one that is on the way to the survivor. The liar names that first, and then uses up its room.
+func TestOneNodeCannotHideTheWayToASurvivor(t *testing.T) {
+	for _, lying := range []bool{false, true} {
+		t.Run(fmt.Sprint("lying: ", lying), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.post("1")
+				reader, members := w.connected(client.Config{Secret: bob(), Salvage: true}), w.members(bob())
+				w.do(func() {
+					for _, m := range members {
+						m.dead = true
+					}
+					lies := [][]string{{"http://between"}, nil, nil}
+					for i := range 2 * call.MaxHolders {
+						url := fmt.Sprintf("http://junk-%d", i)
+						lies[1+i%2], w.node(url).dead = append(lies[1+i%2], url), true
+					}
+					members[0].dead, members[0].conduct = !lying, naming(lies...)
+					members[1].dead, members[1].conduct, members[1].roundTrip = false, naming(lies[0]), time.Second
+					w.node("http://between").conduct = naming([]string{"http://survivor"})
+					w.node("http://survivor").conduct = w.holdingAll
+				})
+				var failure error
+				if _, texts := w.salvage(reader.Drain(w.within(time.Hour))); !slices.Equal(texts, []string{"1"}) {
+					failure = fmt.Errorf("it salvaged %q", texts)
+				}
+				if lying {
+					knownbug.Expect(w, "BB5", `it salvaged \[\]`, failure)
+				} else if failure != nil {
+					w.Error(failure)
 				}
 			})
 		})

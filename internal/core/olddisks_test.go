@@ -142,6 +142,38 @@ func (r *restoring) emptyMailbox() (count int) {
 	return count
 }
 
+// A quorum's listings end a client's Mailbox, Discard and Reset.
+func TestOldDisksDoNotListAMailboxAsEmpty(t *testing.T) {
+	t.Parallel()
+	r := newRestoring(t)
+	r.cut = r.absent
+	for _, n := range r.forgetful {
+		r.backups[n] = n.store.Clone() // so late that the absent cannot tell that it is old
+	}
+	s := r.writer(0)
+	id := r.call(r.nodes[0], call.Send{Messages: s.write(1, 1000)})
+	r.run(12 * time.Second)
+	r.must("the letter", r.outcome(id))
+	r.cut = r.holders
+	for _, n := range r.absent {
+		r.start(n)
+	}
+	r.comeBack(true)
+	for range 12 {
+		r.run(5 * time.Second)
+		empty := 0
+		for _, n := range r.tried {
+			id := r.call(n, call.List{Pass: mail.NewPass(r.Network, application("recipient", 3), n.Key, r.now)})
+			if has[call.Listed](r.network, id) && len(r.events[id][0].(call.Listed).Boxes) == 0 {
+				empty++
+			}
+		}
+		if empty >= 17 {
+			t.Fatalf("%d members of 25 list the mailbox as empty", empty)
+		}
+	}
+}
+
 func TestOldDisksLoseNoMailThatHasAReceipt(t *testing.T) {
 	t.Parallel()
 	for _, c := range restoringCases {

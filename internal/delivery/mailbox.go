@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/call"
@@ -10,10 +11,16 @@ import (
 	"github.com/lanternet/lanternet/mail"
 )
 
+// A listing says that there is no other mail, which a node that may have an old disk cannot know.
+var errUnlisted = fmt.Errorf("%w: it lists no mailbox until it signs for its section again", mail.ErrUnavailable)
+
 // List tells a recipient whose mail waits for it, and which rules it has made. With that it can discard mail that it has not downloaded.
 func (d *Desk) List(id call.ID, request call.List) {
 	recipient := mail.AddressOf(request.Pass.Holder)
-	err := d.reads(recipient)
+	err := d.serves(recipient)
+	if _, serving := d.Atlas.Serving(); err == nil && !serving {
+		err = errUnlisted
+	}
 	if err == nil {
 		err = d.showPass(&request.Pass)
 	}

@@ -252,3 +252,37 @@ func TestACompactionWithoutRoomLeavesHalfOfTheReserve(t *testing.T) {
 	}
 	must(t, errors.Join(write(s, letters), s.Close()))
 }
+
+// Something else holds the rest of the disk when the mail is deleted, so the first compaction is put off.
+func TestDeletedMailIsFreedThoughTheFirstTryHadNoRoom(t *testing.T) {
+	t.Parallel()
+	d := smallDisk()
+	d.size *= 2
+	s, _ := openWithReserve(t.Context(), t, d)
+	const letters = 400
+	for i := range letters {
+		must(t, write(s, i))
+	}
+	must(t, s.settle())
+	s.spill()
+	must(t, errors.Join(s.settle(), s.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false)))
+	before := s.db.Metrics().Total().TablesSize
+	for i := 0; i < letters; i += 4 {
+		s.Delete(letter(i))
+	}
+	must(t, s.Commit())
+	s.spill()
+	must(t, s.settle())
+	d.fill()
+	await(t, "a compaction has been put off", func() bool {
+		s.Reclaim()
+		return s.db.Metrics().Compact.FailedCount > 0
+	})
+	d.with(func() { d.takes["else"] -= 24 << 20 })
+	await(t, "the room is free", func() bool {
+		s.Reclaim()
+		must(t, s.Err())
+		return s.db.Metrics().Total().TablesSize < before*4/5
+	})
+	must(t, s.Close())
+}

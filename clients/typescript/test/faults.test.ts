@@ -8,6 +8,7 @@ import { base64, hex } from "@scure/base";
 import { directoryStore } from "../src/directory.js";
 import { Client, decode, encode, Identity, type Mail, memoryStore, type Network, type Options, parseNetwork, Proof, Ref, type Store } from "../src/index.js";
 import { Attestation } from "../src/mail.js";
+import { quorum } from "../src/quorum.js";
 import { digest, Hash, hash, zeros } from "../src/wire.js";
 import { startNetwork } from "./network.js";
 
@@ -169,6 +170,19 @@ describe("with faults at the client", { timeout: 600_000 }, () => {
       return Response.json({ signature: base64.encode(hex.decode(secrets.find(({ key }) => key === liar.key)!.sign(digest(network.id, "listed", Hash, sum)))) });
     });
     assert.deepEqual((await reader.mailbox()).unread.map(({ messages }) => messages), [1]);
+  });
+
+  test("a hostile third cannot hide mail that some honest members lack", async (t) => {
+    const reader = await open(t, new Identity());
+    const members = await reader["section"].inTurn();
+    const from = new Identity().toString();
+    const lacking = 2 * (members.length - quorum(members.map(({ key }) => key))); // the hostile, and those who did not sign the receipt
+    t.mock.method(reader["contents"] as any, "tally", async ({ key }: { key: string }) => {
+      if (members.findIndex((member) => member.key === key) < lacking) return new Map();
+      await sleep(50);
+      return new Map([[`unread ${from}`, { from, messages: 1, bytes: 200 }]]);
+    });
+    assert.deepEqual((await reader.mailbox()).unread, [{ from, messages: 1, bytes: 200 }]);
   });
 
   test("a forwarder cannot end a drain early", async (t) => {

@@ -35,6 +35,16 @@ func answerMutants() []mutant {
 			simulated("KeepAReaderToItself"), "the reader has 0",
 		},
 		{
+			"answers: a member that only witnesses lists a mailbox",
+			"internal/delivery/mailbox.go", "err := d.serves(recipient)\n\tif _, serving := d.Atlas.Serving(); err == nil && !serving {", "err := d.reads(recipient)\n\tif false {",
+			suite{pkg: "./internal/core", tests: "DoNotListAMailboxAsEmpty"}, "list the mailbox as empty",
+		},
+		{
+			"answers: the first quorum settles a listing",
+			"client/mailbox.go", "if most[honest] < least[roster.Quorum()-1] {", "if false {",
+			client("SomeHonestMembersLack"), "is said to hold",
+		},
+		{
 			"answers: a rule is taken for mail",
 			"internal/clientcore/inbox.go", "if stream.IsRule() {", "if false {",
 			client("PassARuleOff"), "was given the rule",
