@@ -10,4 +10,4 @@ State: open.
 
 **Test.** `TestFinishedStreamsLeaveTheDisk`, in `internal/lab/sim`.
 
-**Known issue.** A section with the default 8 GiB takes about 1.5 million streams in all, from honest senders or from a flood. It then refuses new streams, before acceptance and without losing mail, until its operators give their nodes more disk.
+**Known issue.** A section with the default 8 GiB takes about 1.5 million streams in all, from honest senders or from a flood. It then refuses new streams, before acceptance and without losing mail, and so all mail from clients that start afterwards, until its operators give their nodes more disk.
