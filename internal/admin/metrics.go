@@ -66,7 +66,7 @@ func (out sink) state(s *call.Status) {
 	out.gauge("held_oldest_seconds", "Age of the oldest of those.", s.OldestHeld.Seconds())
 	out.gauge("lag_seconds", "How much longer than its best a round trip takes to the median member.", s.Lag.Seconds())
 	out.gauge("stored_bytes", "Size of the messages on disk.", float64(s.Bytes))
-	out.gauge("stored_boxes", "Streams and marks on disk, with or without messages.", float64(s.Boxes))
+	out.gauge("stored_boxes", "Outboxes and inboxes on disk, with or without messages.", float64(s.Boxes))
 }
 
 func (out sink) counters(c *call.Counters) {
