@@ -8,7 +8,6 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 func (w *world) dossier(c *client.Client, d *client.Dossier) []byte {
@@ -17,6 +16,13 @@ func (w *world) dossier(c *client.Client, d *client.Dossier) []byte {
 		w.Fatal(err)
 	}
 	return d.File()
+}
+
+func linksOf(d *client.Dossier) (links int) {
+	for _, page := range d.Pages {
+		links += len(page.Links)
+	}
+	return links
 }
 
 func TestADossierNeedsOnlyTheNetworkFile(t *testing.T) {
@@ -47,6 +53,10 @@ func TestADossierNeedsOnlyTheNetworkFile(t *testing.T) {
 				other := w.chain.At("00").Ref
 				proof, _ := w.prover.Prove(other, chain.Known{})
 				d.Pages = []chain.Proof{{Links: proof.Links, Checkpoint: w.chain.Checkpoint(other)}}
+			},
+			"of a rival branch, that gives the real keys as other halves": func(d *client.Dossier) {
+				d.Receipt.Attestation, d.Key = w.attest(fake, seats, d.Receipt.Attestation.Claim), fake.Key
+				d.Pages[0].Bases = []chain.Base{{Key: *signer.Key}, {Key: *w.chain.At("11").Key}}
 			},
 			"signed by too few": func(d *client.Dossier) { d.Receipt.Attestation = w.attest(signer, 4, d.Receipt.Attestation.Claim) },
 			"signed on a rival branch": func(d *client.Dossier) {
@@ -93,11 +103,9 @@ func TestAReceiptFileDoesNotGrowWithTheNetworksAge(t *testing.T) {
 		w.grow(func(b *chaintest.Builder) {
 			b.Split(b.Merge(b.Accept(b.At("10")), b.Ask(b.At("11"))))
 		})
-		var failure error
-		if d, _ := client.ParseDossier(w.dossier(c, &client.Dossier{Receipt: &delivery.Receipt})); len(d.Pages) > 1 || len(d.Pages[0].Links) > 8 {
-			failure = errors.New("after a merge the file has links from before its key")
+		if d, _ := client.ParseDossier(w.dossier(c, &client.Dossier{Receipt: &delivery.Receipt})); linksOf(d) > 8 {
+			w.Error("after a merge the file has links from before its key")
 		}
-		knownbug.Expect(w, "AW3", "links from before its key", failure)
 		w.dossier(w.open(client.Config{Secret: secretIn("01")}), &client.Dossier{Receipt: &delivery.Receipt}) // which does not know the key
 	})
 }

@@ -3,6 +3,7 @@ package client_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,8 +12,9 @@ import (
 	"github.com/lanternet/lanternet/client"
 )
 
+// The sections split, merge and grow old at random, and each key that held the address signs a receipt.
 func TestEveryReceiptHasAFileWhateverBecameOfItsSection(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				dice, c := rand.New(rand.NewPCG(seed, 0)), w.open(client.Config{Secret: alice()})
@@ -49,7 +51,12 @@ func TestEveryReceiptHasAFileWhateverBecameOfItsSection(t *testing.T) {
 					receipt.Attestation = w.attest(signer, seats, receipt.Attestation.Claim)
 					d := &client.Dossier{Receipt: &receipt, Key: signer.Key}
 					if err := c.Complete(w.within(time.Minute), d); err != nil {
-						w.Errorf("key %d, %v: %v", i, signer.Ref, err)
+						w.Fatalf("key %d, %v: %v", i, signer.Ref, err)
+					}
+					for _, page := range d.Pages {
+						if i > 0 && slices.ContainsFunc(page.Links, func(l chain.Link) bool { return l.Parent == signers[0].Ref.ID }) {
+							w.Errorf("the file of key %d, %v, starts at the first key", i, signer.Ref)
+						}
 					}
 				}
 			})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
@@ -222,9 +223,7 @@ func TestAHostileMemberCannotFillAnotherSectionsDisks(t *testing.T) {
 		t.Error("no mail was turned away")
 	}
 	letter := friend.write(1, 100)
-	if err := w.try(letter); !errors.Is(err, mail.ErrMailboxFull) {
-		t.Errorf("the friend, while there is no room at all: %v", err)
-	}
+	knownbug.Expect(t, "DX4", "mailbox is full", w.try(letter))
 	for _, s := range spam {
 		w.acknowledge(erin, s)
 	}

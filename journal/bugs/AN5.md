@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestOneNodeCannotKeepASalvageFromEnding`.
 
 **Cost.** None. A node with an accomplice can keep a salvage open with genuine mail, but the others are asked meanwhile.
+
+**Attacked.** Junk that bears the numbers of letters which the reader has had got round it: see BB4.

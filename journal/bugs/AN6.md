@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestOneNodeCannotCrowdTheSurvivorsOutOfASalvage`, and the TypeScript test of that name.
 
 **Cost.** Each liar can have 256 nodes asked.
+
+**Attacked.** A liar that names a node on the way to the survivor first gets round it: see BB5.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestNobodyOnThePathCanSpeakForTheMembers`, and "nobody on the path can list a mailbox, or take acknowledgements" in TypeScript.
 
 **Cost.** A signature for each such call, and two changed responses.
+
+**Attacked.** By reading, no signed answer fits another request, member or network. But members with old disks signed false listings: see BB1.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestAHostileThirdCannotChangeAListing`, and "a hostile third cannot call a mailbox empty" in TypeScript.
 
 **Cost.** A listing calls every member, and waits while the section has no quorum. Hostile members can still hide mail for the moment in which some honest ones lack it. Only a drain proves that there is none.
+
+**Attacked.** A hostile third with some honest members that lack the mail got round it, and so did old disks: see BB2 and BB1.

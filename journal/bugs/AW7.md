@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestAMemberCannotHoldUpADiscardByKeepingAHandoverBack`.
 
 **Cost.** None.
+
+**Attacked.** A hostile third could still hold up a discard, by a listing without end: see BB3.

@@ -13,3 +13,5 @@ State: fixed. Also K21.
 **Cost.** 32 MiB for each node, and it leaves 32 to 256 MiB free. The room of acknowledged mail may come back only after the next handover. [RM4](RM4.md) is what remains.
 
 **Tries that failed.** With the reserve alone, a reader used it up by acknowledging, and all six members waited for good.
+
+**Attacked.** 216 accepted streams that were turned away for a minute, and for three hours, all arrived within 30 s of there being room. A compaction that was put off was never tried again: see BB6.

@@ -10,6 +10,6 @@ State: open.
 
 **Known issue.** With 3 GiB of mail that nobody reads, a stranger can make a section refuse new senders until its operators give it more disk, and with a hostile member of any section, or very many identities, refuse all. Nothing is lost, but what a section had accepted before it heard waits for that room.
 
-**Test.** `TestMailThatNobodyReadsDoesNotStopOtherMail`, which is expected to fail. `TestAFullSectionHandsOverAndTakesAcknowledgements` is its control.
+**Test.** `TestMailThatNobodyReadsDoesNotStopOtherMail`, which is expected to fail, as is the friend's letter in `TestAHostileMemberCannotFillAnotherSectionsDisks`. `TestAFullSectionHandsOverAndTakesAcknowledgements` is its control.
 
 **Tries that failed.** Expiry made a flood pass, but [dropped mail that had a receipt](RW2.md). Shares for accepted mail kept known senders' room from a hostile member, but [held back what was promised](RW3.md). A fix is impossible without a price for storage.

@@ -10,4 +10,6 @@ State: fixed.
 
 **Test.** `TestAReceiptFileDoesNotGrowWithTheNetworksAge`, `TestAReceiptFileTakesNoLinksFromBeforeItsKey`, `TestADossierNeedsOnlyTheNetworkFile`, and "a receipt file may start at its own key, which the anchors must confirm".
 
-**Cost.** The file's format has changed. Most of the anchors together can now forge a file without an expired quorum, which the assumptions give to an attacker anyway. If the section has merged between the receipt and the file, the whole chain is still needed: see AW3.
+**Cost.** The file's format has changed. Most of the anchors together can now forge a file without an expired quorum, which the assumptions give to an attacker anyway. For a section that has merged between the receipt and the file, see AW3.
+
+**Attacked.** Files were made for every key of random histories of splits and merges, and all verified. A key of a rival branch is refused even with the real keys beside it.

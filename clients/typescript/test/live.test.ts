@@ -402,6 +402,8 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     await sendUntil(() => true, () => local.map("kill", dead));
     await sendUntil(() => true, () => local.map("restart", dead));
 
+    sent.push("before the merge");
+    const early = await alice.send(`${bob.identity}`, "before the merge");
     const leaving = local.map("leave", ids(sections[1].members).filter((id) => id !== 0 && !dead.includes(id)).slice(0, 6));
     await sendUntil((sections) => sections.length === 1);
     await leaving;
@@ -412,6 +414,12 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     await reading;
     assert.deepEqual(read, sent);
     t.diagnostic(`${sent.length} messages`);
+
+    // A receipt's file takes the other half's key, and not its chain.
+    const file = await alice.receiptFile(early);
+    const { pages } = decode(Dossier, base64.decode(JSON.parse(file).dossier));
+    assert.deepEqual([...new Set(pages.flatMap(({ bases }) => bases.map(({ key }) => key.prefix)))], ["0"]);
+    await verifyReceiptFile(network, file, { existedBy: new Date(0) });
 
     // A newcomer verifies the chain through the merge, from the first key.
     await (await open(t, identityIn("0"))).send(`${bob.identity}`, "hello");
