@@ -85,7 +85,10 @@ func attack() {
 	expect("refuses no messages", send(), "MALFORMED")
 	expect("refuses two streams in a call", send(m3.enc(), alice.message(alice.streamTo(bob.addr), Pos{}, nil).enc()), "MALFORMED", "GAP")
 	expect("refuses number 2^64", send(alice.message(s, Pos{anyU, H{}}, nil).enc()), "MALFORMED", "GAP", "SIGNATURE")
-	expect("refuses a start with a hash", send(alice.message(alice.streamTo(bob.addr), Pos{0, H{1}}, nil).enc()), "MALFORMED", "GAP", "CONFLICT")
+	expect("refuses a start with a hash", send(alice.message(alice.streamTo(bob.addr), Pos{0, H{8: 1}}, nil).enc()), "MALFORMED", "GAP", "CONFLICT")
+	ranked := alice.message(alice.streamTo(bob.addr), Pos{}, nil)
+	ranked.after.h[7] = 1 // The first 8 bytes are the rank. All of our streams have the rank 0.
+	expect("refuses a rank that was not signed", send(ranked.enc()), "SIGNATURE")
 	probe("refuses a request over 4 MiB", send(random(5<<20)) != nil, "")
 
 	expect("refuses a pass signed by another", read(a, cat(bob.key[:], eve.pass(a.key, now)[32:])), "SIGNATURE")
