@@ -1,6 +1,8 @@
 package core_test
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/genesis"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/internal/stream"
@@ -21,44 +24,19 @@ import (
 // of other sections. A neighbour then changes its key, and sends mail. Of the 512 sections only those two are running.
 func TestAStrangersSearchesLeaveRoomForANeighboursNewKey(t *testing.T) {
 	t.Parallel()
-	const depth = 9
-	params := chain.DefaultParams()
-	params.MinSeats, params.SplitSeats, params.MaxSeats, params.Batch = seats-1, seats, seats+1, 0
 	for name, madeUp := range map[string]int{"for 200 sections": 200, "for 300 sections": 300} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := &network{TB: t, now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), events: map[call.ID][]call.Event{}}
-			config := genesis.Config{Name: "places", Params: params, Scheme: quorum.Ed25519(), Now: w.now}
-			placeOf := func(section int) address.Address { return address.Address{byte(section >> 1), byte(section << 7)} }
-			for i := range seats << depth {
-				place := placeOf(i / seats)
-				place[2] = byte(i)
-				n := w.add(place)
-				config.Nodes = append(config.Nodes, genesis.Node{Secret: n.secret, Endpoint: n.Endpoint, Address: n.Address, Anchor: i == 0})
-			}
-			var err error
-			if w.genesis, err = genesis.New(config); err != nil {
-				t.Fatal(err)
-			}
-			w.Network, w.nodes = w.genesis.Network, w.nodes[:2*seats]
-			for i, n := range w.nodes {
-				if err := core.Settle(w.Network, n.store, w.genesis.Settled(i)); err != nil {
-					t.Fatal(err)
-				}
-				w.start(n)
-			}
-			w.run(3 * time.Second)
+			w := newWideNetwork(t)
 			senders, victims := w.nodes[:seats], w.nodes[seats:]
 
-			named, resident := 0, identityUnder(victims[0].Address.Prefix(depth)).Public()
+			named, resident := 0, identityUnder(victims[0].Address.Prefix(wideDepth)).Public()
 			besiege := func(d time.Duration) {
 				for range d / time.Second {
 					for range 5 {
 						var releases []peer.Message
 						for range 8 {
-							receipt := &mail.Attestation{Key: chain.Ref{Prefix: placeOf(200 + named%madeUp).Prefix(depth), Generation: 1000, ID: quorum.Hash{1}}}
-							receipt.Box, receipt.Stream.Sender = mail.Inbox, resident
-							releases = append(releases, &peer.Release{Update: stream.Update{Stream: receipt.Stream, Evidence: stream.Evidence{Attestation: receipt}}})
+							releases = append(releases, madeUpReceipt(resident, 200+named%madeUp))
 							named++
 						}
 						for _, n := range victims {
@@ -75,7 +53,7 @@ func TestAStrangersSearchesLeaveRoomForANeighboursNewKey(t *testing.T) {
 				t.Fatal("the neighbour has not changed its key")
 			}
 			sender := identityUnder(before.Prefix)
-			s := w.between(sender, identityUnder(victims[0].Address.Prefix(depth)), 0)
+			s := w.between(sender, identityUnder(victims[0].Address.Prefix(wideDepth)), 0)
 			id := w.call(senders[0], call.Send{Messages: s.write(1, 1)})
 			for waited := time.Duration(0); w.outcome(id) != nil; waited += time.Second {
 				if besiege(time.Second); waited == 5*time.Minute {
@@ -83,6 +61,97 @@ func TestAStrangersSearchesLeaveRoomForANeighboursNewKey(t *testing.T) {
 				} else if waited == 30*time.Second {
 					t.Error("no receipt after 30 s")
 				}
+			}
+		})
+	}
+}
+
+const wideDepth = 9
+
+func placeOfSection(section int) address.Address {
+	return address.Address{byte(section >> 1), byte(section << 7)}
+}
+
+// newWideNetwork has 512 sections, of which only the first two are running.
+func newWideNetwork(t *testing.T) *network {
+	params := chain.DefaultParams()
+	params.MinSeats, params.SplitSeats, params.MaxSeats, params.Batch = seats-1, seats, seats+1, 0
+	w := &network{TB: t, now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), events: map[call.ID][]call.Event{}}
+	config := genesis.Config{Name: "places", Params: params, Scheme: quorum.Ed25519(), Now: w.now}
+	for i := range seats << wideDepth {
+		place := placeOfSection(i / seats)
+		place[2] = byte(i)
+		n := w.add(place)
+		config.Nodes = append(config.Nodes, genesis.Node{Secret: n.secret, Endpoint: n.Endpoint, Address: n.Address, Anchor: i == 0})
+	}
+	var err error
+	if w.genesis, err = genesis.New(config); err != nil {
+		t.Fatal(err)
+	}
+	w.Network, w.nodes = w.genesis.Network, w.nodes[:2*seats]
+	for i, n := range w.nodes {
+		if err := core.Settle(w.Network, n.store, w.genesis.Settled(i)); err != nil {
+			t.Fatal(err)
+		}
+		w.start(n)
+	}
+	w.run(3 * time.Second)
+	return w
+}
+
+// madeUpReceipt sets a node to search for a key of some section.
+func madeUpReceipt(sender quorum.PublicKey, section int) *peer.Release {
+	receipt := &mail.Attestation{Key: chain.Ref{Prefix: placeOfSection(section).Prefix(wideDepth), Generation: 1000, ID: quorum.Hash{1}}}
+	receipt.Box, receipt.Stream.Sender = mail.Inbox, sender
+	return &peer.Release{Update: stream.Update{Stream: receipt.Stream, Evidence: stream.Evidence{Attestation: receipt}}}
+}
+
+// One host takes all places for searches, the last for a section about which a fellow then asks too. Other hosts push searches out.
+func TestStrangersCannotEndASearchThatAnotherHasJoined(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		hosts   int
+		distant bool // it is no fellow, but another stranger
+	}{"control": {}, "ten hosts": {10, false}, "300 hosts": {300, false}, "ten hosts, for a distant node": {10, true}, "300 hosts, for a distant node": {300, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const wanted = 500
+			w := newWideNetwork(t)
+			n, asker := w.nodes[seats], w.nodes[seats+1].Key
+			if c.distant {
+				asker = secret("distant").Public()
+			}
+			resident := identityUnder(n.Address.Prefix(wideDepth)).Public()
+			name := func(from, section int) {
+				at := quota.HostOf(fmt.Sprintf("198.51.%d.%d:1", from>>8, from&255))
+				w.turn(n, core.Frame{From: secret("stranger", from).Public(), Host: at, Data: peer.Encode(madeUpReceipt(resident, section))})
+				w.run(12 * time.Millisecond)
+			}
+			for section := range 255 {
+				name(0, 2+section*2+1)
+			}
+			name(0, wanted)
+			w.turn(n, core.Frame{From: asker, Host: host(1), Data: peer.Encode(madeUpReceipt(resident, wanted))})
+			for from := range c.hosts {
+				name(1+from, 6+from%240*2+from/240*391) // those that the first host has lost come last
+			}
+			asked := false
+			w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+				ask, ok := m.(*peer.Ask)
+				if packet, routed := m.(*peer.Packet); routed {
+					ask, ok = peer.DecodeAs[*peer.Ask](packet.Body)
+				}
+				asked = asked || ok && from == n && placeOfSection(wanted).Prefix(wideDepth).Contains(ask.Address)
+				return true
+			}
+			var err error
+			if w.run(6 * time.Second); !asked {
+				err = errors.New("the search has ended, though its key is still wanted")
+			}
+			if c.distant && c.hosts > 256 {
+				knownbug.Expect(t, "BA10", "search has ended", err)
+			} else if err != nil {
+				t.Error(err)
 			}
 		})
 	}

@@ -11,3 +11,5 @@ State: fixed. Also K29.
 **Test.** `TestAStrangersSearchesLeaveRoomForANeighboursNewKey` and `TestEightHostsCannotTakeAllPlacesForRoutedQuestions`.
 
 **Cost.** A search can be ended early, and is then asked for again.
+
+**Attacked.** Strangers could have a search evicted that others had joined: see [BA9](BA9.md) and [BA10](BA10.md).

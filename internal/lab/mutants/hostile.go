@@ -24,6 +24,10 @@ func hostileMutants() []mutant {
 		"cause.Overdrawn = n.opened.Spent(n.env.Now, cause.Peer)", "",
 		machines("HoldUpTurnsWithJunk"), "signatures checked",
 	}, {
+		"hostile: a search stays with whoever began it", fetch,
+		"t.outranks(s, f.holder)", "false",
+		machines("SearchThatAnotherHasJoined"), "search has ended",
+	}, {
 		"hostile: widening without end", fetch,
 		"widen.Covers(f.scope) && early", "widen.Covers(f.scope)",
 		machines("KeepTheSearchForAKey"), "the message took",
