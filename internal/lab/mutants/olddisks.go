@@ -26,7 +26,7 @@ func oldDiskMutants() []mutant {
 	}, {
 		"a member that has forgotten signs mail", "internal/membership/term.go",
 		"m.atlas.Seal() // it only helps", "m.atlas.Activate() // it only helps",
-		machines("TestAMemberThatComesBackSignsNoSecondMessage"), "signed two messages",
+		machines("TestAMemberThatComesBackSignsNoMailUnder"), "its report does not cover",
 	}, {
 		"a member that has forgotten reports without hearing all", "internal/membership/forget.go",
 		"!m.Forgot || t.inquest.Complete() {", "true {",
