@@ -149,6 +149,9 @@ func TestWipedMembersThatWereAdmittedElsewhereComeBack(t *testing.T) {
 	if w.run(2 * time.Minute); !w.status(wiped[0]).Stage.Ready() || w.status(wiped[0]).Node.Address == wiped[0].Address {
 		t.Fatal("they have not been admitted elsewhere")
 	}
+	for _, n := range wiped {
+		w.start(n) // which must not make them forget that their places are new
+	}
 	w.pass = nil
 	if w.run(2 * time.Minute); w.sendOnce(0) != nil {
 		t.Errorf("the section does not go on, and its first member is %s", w.status(wiped[0]).Stage)

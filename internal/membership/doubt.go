@@ -22,8 +22,8 @@ type doubt struct {
 	innocent bool
 	// current says that it need not catch up under the next key: it has under one that had no successor yet.
 	current bool
-	started time.Time
-	drew    bool // its address, in this run
+	// drew says that it has drawn its address in this run.
+	drew bool
 	// without are the members that its operator has told it not to wait for.
 	without []quorum.PublicKey
 	// loggedAwaited is how many members it waited for when that was last logged.
@@ -150,15 +150,15 @@ func (m *Membership) logAwaited() {
 
 // calledBack returns a node to a seat of which its disk knows nothing, when a fellow probes it. Otherwise its section would
 // lose it, and with over a third of its members its quorum. One that has been admitted elsewhere meanwhile
-// goes back only if it should have been evicted by now, and only to a key that is about as old as its run.
+// goes back only if it should have been evicted by now, and only to a key that is about as old as its new address.
 func (m *Membership) calledBack(from quorum.PublicKey, hello *peer.Hello) {
 	params, self := &m.env.Net.Params, m.env.Self.Key
 	astray := func() bool {
 		if m.leaving || m.Placed && hello.Head.Prefix.Contains(m.Address) || len(m.successors()) > 0 {
 			return false
 		}
-		running := m.env.Now.Sub(m.started)
-		return !m.watching() || m.drew && running >= 2*params.Silence && running < 2*params.Lifetime && slices.Contains(hello.Missing, self)
+		away := m.env.Now.Sub(m.Drawn)
+		return !m.watching() || away >= 2*params.Silence && away < 2*params.Lifetime && slices.Contains(hello.Missing, self)
 	}
 	if !hello.Answer || hello.Stamp == 0 || !astray() {
 		return
@@ -166,10 +166,11 @@ func (m *Membership) calledBack(from quorum.PublicKey, hello *peer.Hello) {
 	m.trust.Await(hello.Head, from, func() {
 		key := m.atlas.Head(hello.Head.Prefix.First())
 		seated := key.Ref == hello.Head && key.Roster.Has(self) && key.Roster.Has(from) && m.atlas.Live(key.Key)
-		if seated && astray() && (!m.watching() || key.Birth.Before(m.started.Add(params.Skew+2*params.Silence))) {
+		if seated && astray() && (!m.watching() || key.Birth.Before(m.Drawn.Add(params.Skew+2*params.Silence))) {
 			m.env.Log.Info("going back to the section in which it still has a seat", "key", key.Ref)
 			m.move(key.Prefix.First()) // the census has the rest of its address
 			m.forget()
+			m.Drawn = time.Time{} // so that the section which it has just left does not call it back in its turn
 			m.useAddress()
 		}
 	})

@@ -44,7 +44,7 @@ func (w *World) reassure() {
 			continue
 		}
 		status, _ := n.Status()
-		if status.Stage.Ready() {
+		if status.Stage.Ready() && len(status.Awaited) == 0 { // a leaver counts as ready throughout
 			n.unsure, n.restored = false, false
 		}
 		if !n.unsure || n.hostile || w.now-n.startedAt < operatorsPatience {

@@ -73,6 +73,13 @@ func restoreRun(seed uint64, besieged bool, options Options) (Result, string) {
 	present := func(nodes []*Node) []*Node {
 		return slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return !n.Up() || n.leaving })
 	}
+	// What they have found out must outlast a second restart, of some or of all, at any step of their way back.
+	if again := newDice(seed, 12); again.chance(0.5) {
+		w.after(again.between(0, 15*time.Second), func() {
+			nodes := present(shuffled(again, slices.Concat(old, rest)))
+			w.PowerOff(nodes[:min(len(nodes), 1+again.IntN(15))]...).For(again.between(0, 3*time.Second))
+		})
+	}
 	if inTurn {
 		for _, n := range old {
 			restore(present([]*Node{n}), wipe)
