@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -18,6 +19,7 @@ type catchingUp struct {
 	ran       bool
 	unsure    bool // it has restarted, and has not been ready since
 	restored  bool // and its disk was replaced
+	replaced  bool // its disk ever was, so it may yet be called back from another section
 	startedAt time.Duration
 	without   []quorum.PublicKey // whom its operator has told it not to wait for
 }
@@ -40,12 +42,14 @@ func mayWait(roster quorum.Roster, present []*Node) bool {
 // reassure does what docs/operating.md says of nodes that wait for members that are gone for good, or hostile.
 func (w *World) reassure() {
 	for _, n := range w.nodes {
-		if !n.unsure || !n.Up() || n.paused {
+		if !n.unsure && !n.replaced || !n.Up() || n.paused {
 			continue
 		}
 		status, _ := n.Status()
 		if status.Stage.Ready() && len(status.Awaited) == 0 { // a leaver counts as ready throughout
 			n.unsure, n.restored = false, false
+		} else if !n.unsure && status.Stage == call.CatchingUp && len(status.Awaited) > 0 {
+			n.unsure, n.restored, n.startedAt = true, true, w.now
 		}
 		if !n.unsure || n.hostile || w.now-n.startedAt < operatorsPatience {
 			continue

@@ -213,7 +213,7 @@ func (n *Node) Wipe() {
 }
 
 func (n *Node) replaceDisk(store *dedup.Memory) {
-	n.disk, n.forgot, n.restored = &disk{Memory: store}, n.w.now, true
+	n.disk, n.forgot, n.restored, n.replaced = &disk{Memory: store}, n.w.now, true, true
 }
 
 // Move gives a node a new endpoint, or one that it had before. If it is running,
