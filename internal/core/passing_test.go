@@ -357,3 +357,26 @@ func TestAMemberCannotHoldUpTurnsWithJunkInsidePackets(t *testing.T) {
 		})
 	}
 }
+
+// Each of its moves is genuine and later than the one before, so none is held against it.
+func TestAMemberCannotHoldUpATurnWithMoves(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0).warm()
+	victim, liar, checks := w.nodes[0], w.nodes[seats-1], 0
+	listed := w.status(liar).Node
+	var frame []peer.Message
+	for i := range uint64(4) {
+		m := new(peer.Moved)
+		for j := range uint64(peer.MaxMoved) {
+			move := chain.Move{Listed: listed, Endpoint: "x:1", Number: 1 + i*peer.MaxMoved + j}
+			move.Signature = w.Sign(liar.secret, move.Digest(w.Network))
+			m.Moves = append(m.Moves, move)
+		}
+		frame = append(frame, m)
+	}
+	w.Scheme = checker{w.Scheme, &checks}
+	w.turn(victim, core.Frame{From: liar.Key, Host: host(1), Data: peer.Encode(frame...)})
+	if checks == 0 || checks > len(frame) {
+		t.Errorf("%d messages have had %d signatures checked, which takes %v", len(frame), checks, time.Duration(checks)*quota.Signature)
+	}
+}

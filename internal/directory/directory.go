@@ -182,10 +182,11 @@ func (d *Directory) put(move chain.Move, section address.Prefix) {
 	d.env.Store.Put(kv.Key(kv.Moves, move.Listed.Key[:]), wire.Encode(&move))
 }
 
-// Take keeps those of some unchecked moves that are news.
+// Take keeps those of some unchecked moves that are news. It checks only one of each node's, since a node can sign any number.
 func (d *Directory) Take(moves []chain.Move) {
+	taken := map[quorum.PublicKey]bool{}
 	for _, move := range moves {
-		if held := d.of(move.Listed.Key); held != nil && held.Listed.Is(move.Listed) && !move.Replaces(held) {
+		if held := d.of(move.Listed.Key); taken[move.Listed.Key] || held != nil && held.Listed.Is(move.Listed) && !move.Replaces(held) {
 			continue
 		}
 		section, lists := d.sectionOf(move.Listed)
@@ -197,6 +198,7 @@ func (d *Directory) Take(moves []chain.Move) {
 			break
 		}
 		d.put(move, section.Prefix)
+		taken[move.Listed.Key] = true
 		if ours := d.of(d.env.Self.Key); ours != nil && move.Listed.Key != d.env.Self.Key {
 			d.env.Send(move.Contact(), &peer.Moved{Moves: []chain.Move{*ours}}) // the announcement went to its old endpoint
 		}
