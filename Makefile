@@ -6,9 +6,10 @@ BUF_VERSION := v1.75.0
 FUZZTIME ?= 10s
 SCHEMES ?= 1000
 CORES ?= 0-3
+FIVE_CORES ?= 0-4
 SUDO = $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build release test lint unit race typescript browser model mutants campaign workloads audit record outsider full-disks overload fuzz bench speed vectors generate clean
+.PHONY: build release test lint unit race typescript browser model mutants campaign workloads audit record outsider full-disks overload collapse fuzz bench speed vectors generate clean
 
 build: ## Build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -61,6 +62,9 @@ workloads: ## Run the workloads on real processes, two at a time (about an hour)
 
 overload: ## Offer four cores more than three times what they can carry, and see the network recover; CORES names them
 	taskset -c $(CORES) go test -v -timeout 0 ./internal/lab/bench -workloads -run Overload
+
+collapse: ## Give three cores a backlog of minutes, and see it drain (half an hour); FIVE_CORES names those and the load generator's, ONLY=name picks some
+	taskset -c $(FIVE_CORES) go test -v -timeout 0 ./internal/lab/bench -workloads -run 'Collapse/$(ONLY)'
 
 audit: build ## Record workloads/audit.json (4 minutes, 4 cores) and check it with tools/audit; RECORDS=files checks those instead
 	$(if $(RECORDS),,bin/lanternet-lab bench workloads/audit.json --record bin/audit.json)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -34,6 +35,19 @@ func TestSeveralSilentMembersCostOneWait(t *testing.T) {
 		})
 		w.delivered(w.send(c, "meets both"), 800*time.Millisecond)
 		w.delivered(w.send(c, "meets neither"), members[2].roundTrip+acceptTime+deliverTime+time.Millisecond)
+	})
+}
+
+func TestAMemberThatIsSilentForAMomentIsNotSentTheMessageAgain(t *testing.T) {
+	inWorld(t, func(w *world) {
+		members := w.members(alice())
+		c := w.connected(client.Config{Secret: alice()})
+		w.do(func() {
+			members[0].conduct = altering(func(e call.Accepted) call.Event { time.Sleep(1500 * time.Millisecond); return e })
+		})
+		w.delivered(w.send(c, "hello"), 2*time.Second)
+		sends := w.sendsTo(members...)
+		knownbug.Expect(w, "K45", "it was sent", knownbug.If(sends != 1, "it was sent %d times", sends))
 	})
 }
 

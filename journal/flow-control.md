@@ -111,6 +111,8 @@ Shorter batches gained nothing, so they stay as they were. Two special cases wen
 - All this was measured on seven sections. On [2,000](../docs/scale.md#2000-sections) the simulator still collapses, for [the reasons below](#many-sections-on-few-cores).
 - The lag still has three readings, where the design has one.
 
+Credit did not end the collapse after a burst and some crashes, or after a partition. [CO1](bugs/CO1.md) and [CO2](bugs/CO2.md) have nine more loops and their cures, and [RC1](bugs/RC1.md) what is left.
+
 ## Many sections on few cores
 
 **The cause of this collapse is found, and its cure is not yet built.** With 63 sections on five cores, each section's share is about five messages a second. Its window starts at 48, and narrows only as receipts come, so it was still 43 after 30 s.

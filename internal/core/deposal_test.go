@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
@@ -37,6 +38,7 @@ func TestACrowdOnSixteenHostsHoldsUpNoOtherHost(t *testing.T) {
 			t.Errorf("another host's call took %v", took)
 		}
 	}
+	knownbug.Expect(t, "K45", "passed over", knownbug.If(w.passedOver(w.nodes) > 0, "honest leaders were passed over %d times", w.passedOver(w.nodes)))
 }
 
 // The destination's leader ignores all that comes from whoever leads the source, and serves the other members' offers at once.
@@ -98,6 +100,7 @@ func TestOneClientsLongRunsHoldUpNoOtherHostOnFullMachines(t *testing.T) {
 	if took := w.untilAccepted(w.nodes, w.callFrom(2, w.nodes[20], w.runs(1, 1, 0)...)[0]); took > 20*time.Second {
 		t.Errorf("another host's call took %v", took)
 	}
+	knownbug.Expect(t, "K45", "passed over", knownbug.If(w.passedOver(w.nodes) > 0, "honest leaders were passed over %d times", w.passedOver(w.nodes)))
 }
 
 // The leader takes the member's oldest call in each 5 s. The member's lag is 10 ms.
@@ -119,4 +122,5 @@ func TestALeaderThatDawdlesIsOverruledByAMemberThatIsNotQuiteCalm(t *testing.T) 
 	if having[call.Delivered](w, ids) < len(ids) {
 		t.Errorf("%d of %d calls have been served", having[call.Delivered](w, ids), len(ids))
 	}
+	knownbug.Expect(t, "K45", "still follows", knownbug.If(w.status(member).Leader == leader.Key, "the member still follows its leader"))
 }

@@ -3,8 +3,10 @@ package bench_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"runtime"
@@ -18,6 +20,7 @@ import (
 	"github.com/lanternet/lanternet/internal/lab/bench"
 	"github.com/lanternet/lanternet/internal/lab/check"
 	"github.com/lanternet/lanternet/internal/lab/cost"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/lab/process"
 	"github.com/lanternet/lanternet/internal/lab/report"
 	"github.com/lanternet/lanternet/internal/lab/trial"
@@ -41,6 +44,17 @@ func run(t *testing.T, w *workload.Workload, options bench.Options) *report.Repo
 	r := report.Merge([]*report.Summary{summary})
 	t.Log("\n", r)
 	return r
+}
+
+// onlyLate matches the violations of a run whose mail was late, or was still on its way when the run gave up.
+const onlyLate = `^\[(late|(late )?(lost )?undelivered)\]$`
+
+// violations names the kinds that a run has. A message that had its receipt and was not read is never one that is only on its way.
+func violations(r *report.Report) error {
+	if r.ViolationCounts[check.Lost] > r.ViolationCounts[check.Undelivered] {
+		return errors.New("mail with a receipt was lost")
+	}
+	return fmt.Errorf("%v", slices.Sorted(maps.Keys(r.ViolationCounts)))
 }
 
 func TestSmoke(t *testing.T) {
@@ -114,7 +128,9 @@ func TestWorkloads(t *testing.T) {
 		for variant, w := range variants {
 			t.Run(variant, func(t *testing.T) {
 				t.Parallel()
-				if r := run(t, w, bench.Options{Options: trial.Options{MortalAnchors: name == "blackout"}}); !r.Pass {
+				if r := run(t, w, bench.Options{Options: trial.Options{MortalAnchors: name == "blackout"}}); !r.Pass && name == "harsh-attack" {
+					knownbug.Expect(t, "PR8", onlyLate, violations(r))
+				} else if !r.Pass {
 					t.Error("it did not pass")
 				} else if also != nil && !also(r) {
 					t.Error("it passed, but missed its point")

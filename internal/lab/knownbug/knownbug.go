@@ -4,9 +4,18 @@
 package knownbug
 
 import (
+	"fmt"
 	"regexp"
 	"testing"
 )
+
+// If returns a failure if a check has failed, and otherwise nil.
+func If(failed bool, format string, args ...any) error {
+	if !failed {
+		return nil
+	}
+	return fmt.Errorf(format, args...)
+}
 
 // Expect takes the place of the one check that the bug breaks. The failure is
 // what that check found, and must match the regular expression symptom. So the

@@ -177,7 +177,10 @@ func TestFalseReportsOfLoadAndJunkCostLittle(t *testing.T) {
 	} {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
-			mustBeWithin(t, brief(kind, third).run(t, nil).p99(t, 0), limit)
+			p99 := brief(kind, third).run(t, nil).p99(t, 0)
+			if mustBeWithin(t, p99, limit); kind == attack.ClaimBusy {
+				mustBeWithin(t, p99, healthy*3/2)
+			}
 		})
 	}
 }

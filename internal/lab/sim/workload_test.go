@@ -5,8 +5,10 @@ import (
 	"time"
 
 	judge "github.com/lanternet/lanternet/internal/lab/check"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/lab/report"
 	"github.com/lanternet/lanternet/internal/lab/sim"
+	"github.com/lanternet/lanternet/internal/lab/trial"
 	"github.com/lanternet/lanternet/internal/lab/workload"
 	"github.com/lanternet/lanternet/internal/lab/workload/workloadtest"
 )
@@ -74,4 +76,38 @@ func TestCoresArePlentyUntilTheirTime(t *testing.T) {
 	if before, after := r.Timeline[0].Receipt.P50, r.Timeline[1].Receipt.P50; after < 4*before {
 		t.Errorf("p50 is %.1f ms before, and %.1f ms after", before, after)
 	}
+}
+
+// healBacklog has about 950 messages pile up while their section has no quorum, on a machine that carries their rate with ease.
+func healBacklog(t *testing.T, cores float64) *report.Report {
+	t.Helper()
+	w, all := workloadtest.Shipped(t, "smoke"), 1.0
+	w.Nodes, w.Duration, w.Rate, w.Senders.Count, w.Recipients.Count = 50, 200, 5, 300, 300
+	w.Payload, w.Reading = w.Payload[:1], 0
+	w.Faults = []workload.Fault{
+		{At: 20, Do: workload.Partition, Group: "a", Fraction: &all, Where: "0*"},
+		{At: 190, Do: workload.Heal, Group: "a"},
+	}
+	return runWorkload(t, w, sim.Rig{Options: trial.Options{Patience: 4 * time.Minute}, Cores: cores, CoresFrom: time.Second})
+}
+
+// The backlog is more than the machine can carry in 30 s.
+func TestABacklogOfAnySizeArrivesWithin30SecondsOfAHeal(t *testing.T) {
+	t.Parallel()
+	r := healBacklog(t, 0.4)
+	late := r.ViolationCounts[judge.Late]
+	if delete(r.ViolationCounts, judge.Late); len(r.ViolationCounts) > 0 || r.Delivered != r.Sent {
+		t.Error("the backlog did not drain")
+	}
+	knownbug.Expect(t, "RC2", "were late", knownbug.If(late > 0, "%d of %d messages were late", late, r.Sent))
+}
+
+// The calls that wait cost more than all that the machine has.
+func TestABacklogDrainsOnAMachineOfAnySize(t *testing.T) {
+	t.Parallel()
+	r := healBacklog(t, 0.15)
+	if r.Delivered == 0 || r.ViolationCounts[judge.Broken] > 0 {
+		t.Error("the run went wrong")
+	}
+	knownbug.Expect(t, "RC1", "no receipt", knownbug.If(r.Delivered < r.Sent, "%d of %d messages had no receipt", r.Sent-r.Delivered, r.Sent))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/genesis"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/lab/workload"
 )
 
@@ -141,6 +142,16 @@ func play(p *workload.Plan) (d *workload.Director, actions []workload.Action, gr
 			return d, actions, groups
 		}
 	}
+}
+
+// One node of a section dies, and comes back a minute later. The others could have carried all mail meanwhile.
+func TestAFaultThatLeavesAQuorumExcusesNoMessage(t *testing.T) {
+	p := plan(t, `"faults": [{"at_s": 1, "do": "kill", "group": "a", "fraction": 0.05, "where": "01"}, {"at_s": 61, "do": "restart", "group": "a", "disk": "old"}]`)
+	_, actions, _ := play(p)
+	if len(actions[0].Nodes) != 1 {
+		t.Fatalf("%d nodes were killed", len(actions[0].Nodes))
+	}
+	knownbug.Expect(t, "K46", "excuses", knownbug.If(actions[0].Outage != nil, "the death of one node excuses the mail of %v", actions[0].Struck))
 }
 
 func TestChurnRoundsUpAndKeepsToItsPlace(t *testing.T) {

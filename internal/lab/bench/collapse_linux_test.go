@@ -1,0 +1,48 @@
+package bench_test
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lanternet/lanternet/internal/lab/bench"
+	"github.com/lanternet/lanternet/internal/lab/check"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
+	"github.com/lanternet/lanternet/internal/lab/trial"
+	"github.com/lanternet/lanternet/internal/lab/workload"
+	"github.com/lanternet/lanternet/internal/lab/workload/workloadtest"
+)
+
+// The nodes have three cores, and the load generator two others. Whether a run
+// shows a known bug depends on how fast they are, so one that passes is no error.
+func TestCollapse(t *testing.T) {
+	if !*long || runtime.NumCPU() != 5 {
+		t.Skip("it needs five cores of its own; run make collapse")
+	}
+	var own unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &own); err != nil {
+		t.Fatal(err)
+	}
+	options := bench.Options{Options: trial.Options{Patience: 150 * time.Second}}
+	for cpu := 0; len(options.NodeCPUs) < 3; cpu++ {
+		if own.IsSet(cpu) {
+			options.NodeCPUs = append(options.NodeCPUs, cpu)
+		}
+	}
+	for _, name := range []string{"collapse-kill", "collapse-kill-silent", "collapse-heal", "heal-backlog", "stale-storm", "stale-sections"} {
+		t.Run(name, func(t *testing.T) {
+			w, bug := workloadtest.Shipped(t, name), "RC1"
+			if w.History.Stale >= 0.5 || w.History.StaleSections > 0 {
+				w.Bursts, bug = []workload.Burst{{For: 10, Times: 3}}, "CO4"
+			}
+			switch r := run(t, w, options); {
+			case r.ViolationCounts[check.Undelivered] > 0:
+				knownbug.Expect(t, bug, onlyLate, violations(r))
+			case !r.Pass:
+				knownbug.Expect(t, "RC2", `^\[late\]$`, violations(r))
+			}
+		})
+	}
+}

@@ -1,0 +1,30 @@
+# K45. The system fails some demands that its tests once made
+
+State: open.
+
+**How it showed.** Tests were loosened when the message path was replaced, and when leaders came to give credit. [docs/testing.md](../../docs/testing.md#tests-that-were-replaced) lists them.
+
+**Cause.** The new path trades these for recovery from overload. It retries by offers, keeps mail for a dark section at the entrance, and lets a member judge its leader only by its own turn.
+
+**Fix.** Three of the old demands are met again, and are ordinary checks: those of `TestSilentRelaysAreGoneRound`, `TestAPacketIsSentAnotherWayOnceAndNotWhenItIsOld` and `claim_busy`. None was tried for the rest.
+
+**Test.** These are expected to fail. Most are in the two files `former_demands_test.go`.
+
+| Test | It demands | It finds |
+|---|---|---|
+| `TestOnlyTwoSmallPacketsAskAfterASlowParcel` | 2 packets | 8 |
+| `TestAllMailForASectionThatIsCutOffIsAcceptedDespiteStuffers` | All of 200 within 30 s | Up to 6 wait for the healing |
+| `TestAMemberThatIsSilentForAMomentIsNotSentTheMessageAgain` | 1 send | 3 |
+| `TestSyncsShareOneAllowanceWhileMailIsTakenOver` | At most 31,024 held | 33,024 |
+| `TestAnIdleMemberSoonFeelsCongestionAndItsEnd` | That slow links count as load | They do not |
+| `TestABusyMemberNeitherRacesNorBlamesALeaderThatIsLate` | 19 s of patience, and no bar | 16 s, and a bar |
+| `TestBusyMembersTakeTurnsAtOverrulingTheirLeader` | At most 5 calls served by followers | 24 |
+| `TestABusyMemberBelievesItsLeaderButForOneCallIn20Seconds` | 0, 1 and 2 calls served after 19, 39 and 59 s | 1, 1 and 10 |
+| `TestACalmMemberLeavesALeaderThatGoesOnSayingToWait`, `TestALeaderThatDawdlesIsOverruled…` | That such a leader is left | It is kept |
+| `TestACrowdOnSixteenHosts…`, `TestOneClientsLongRuns…` | That no honest leader is barred | 39 and 22 bars |
+
+The old load of `BenchmarkPauseUnderJunk` is not back. Hostile leaders that keep their place are [K42](K42.md).
+
+**Cost.** None.
+
+**Known issue.** On full machines a crowd can have an honest leader passed over, a leader that dawdles keeps its place, and a burst for a section that is cut off may not all be accepted until it is back. These cost time and traffic, and no mail. No fix has been tried.
