@@ -51,7 +51,8 @@ func TestASectionDoesNotSplitWhileANeighbourWaitsToMerge(t *testing.T) {
 	t.Parallel()
 	params := sim.Small()
 	w := sim.New(network(params, params.SplitSeats, "0", "10", "11"))
-	outage := w.Pause(w.Members(first("11"))...)
+	// The only anchor stays awake wherever it is, since no newcomer can join without its checkpoint. Alone it is no quorum.
+	outage := w.Pause(movable(w, w.Members(first("11")))...)
 	starve(w, "0")
 	w.Await("the request to merge", time.Minute, func() bool { return w.Section(first("0")).Asking() })
 	for range params.SplitSeats {
