@@ -181,13 +181,3 @@ func (r *Repair) holdingAgain(record *stream.Record, to mail.Position) (*stream.
 	missing, err := r.ledger.Lacks(&again, again.Head, true)
 	return &again, err == nil && missing.Number == 0
 }
-
-// indispensable reports whether a node that is catching up may not pass over an outbox whose receipt is in doubt.
-// One that has forgotten may have signed for the messages after that receipt, so it waits for the next root to bring them.
-func (r *Repair) indispensable(c *Copy, w *want) bool {
-	if c.Purpose != CatchUp || w.to.Box != mail.Outbox || !grows(r.live(w), w.to) || !r.atlas.Live(r.atlas.Own().Key) {
-		return false
-	}
-	own, _ := r.Condition(r.env.Self.Key)
-	return own.Forgot
-}

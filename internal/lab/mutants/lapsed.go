@@ -2,7 +2,7 @@ package main
 
 // lapsedMutants each break one rule on receipts whose keys have expired.
 func lapsedMutants() []mutant {
-	const lapsed = "internal/repair/lapsed.go"
+	const lapsed, disputes = "internal/repair/lapsed.go", "internal/repair/disputes.go"
 	voting, sparing := machines("TestAMemberVotesForNoStateThatErases"), machines("TestReceiptsThatHaveExpired")
 	return []mutant{{
 		"lapsed: voting for a release that is in doubt", lapsed,
@@ -29,8 +29,20 @@ func lapsedMutants() []mutant {
 		"if record.Forked && other.Certified.Number >", "if false && other.Certified.Number >",
 		machines("TestAnExpiredReceiptErasesNoAcceptedMailOfAForked"), "without the accepted message",
 	}, {
-		"lapsed: passing over an outbox with an empty disk", lapsed,
-		"return own.Forgot", "return own.Forgot && false",
+		"lapsed: passing over an outbox with an empty disk", disputes,
+		"; !own.Forgot {", "; !own.Forgot || true {",
 		machines("TestAMemberThatHasForgottenDoesNotPassOver"), "without the accepted message",
+	}, {
+		"lapsed: passing over all evidence under an expired key", "internal/repair/want.go",
+		"careful := c.mends() ||", "careful := c.mends() || !r.atlas.Live(r.atlas.Own().Key) ||",
+		machines("TestOldDisksLoseNoMailUnderAnExpiredKey"), "0 inboxes hold the mail",
+	}, {
+		"lapsed: passing over an outbox under an expired key", disputes,
+		"; !own.Forgot {", "; !own.Forgot || !r.atlas.Live(r.atlas.Own().Key) {",
+		machines("TestOldDisksLoseNoMailUnderAnExpiredKey"), "0 inboxes hold the mail",
+	}, {
+		"lapsed: believing a receipt before all have been heard", disputes,
+		"opposed = opposed || !seen ||", "opposed = opposed || !seen && false ||",
+		machines("TestAMemberThatHasForgottenBelievesNoExpired"), "the messages after 2",
 	}}
 }

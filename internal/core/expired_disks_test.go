@@ -1,0 +1,121 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// Five members of seven have signed for some mail, and the network stops until all its keys have expired. Three of the five
+// come back with old disks, and with the two that never had the mail they are a quorum. The reports of the other two are slow.
+func TestOldDisksLoseNoMailUnderAnExpiredKey(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		box      mail.Box
+		receipts int // how many of the holders have a receipt for the first message
+	}{
+		"an inbox":                     {mail.Inbox, 0},
+		"an outbox":                    {mail.Outbox, 0},
+		"an outbox behind a receipt":   {mail.Outbox, 2},
+		"only one holder has the same": {mail.Outbox, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := restoringNetwork(t, 1, 7)
+			tried, other := w.nodes[7:], w.nodes[:7]
+			if c.box == mail.Outbox {
+				tried, other = other, tried
+				stop(other)
+			}
+			absent, forgetful, holders := tried[:2], tried[2:5], tried[5:]
+			w.run(10 * time.Second)
+			var backups []*kv.Memory
+			for _, n := range forgetful {
+				backups = append(backups, n.store.Clone())
+			}
+			w.run(2 * time.Minute)
+			w.part(absent)
+			s := w.writer(0)
+			messages := s.write(1, 1)
+			receipt, first := w.attest(mail.Inbox, &s), stream.Update{Box: mail.Inbox, Stream: s.stream, Messages: messages}
+			first.Attestation = w.attest(mail.Outbox, &s)
+			id := w.call(w.nodes[6], call.Send{Messages: append(messages, s.write(1, 1)...)})
+			if w.run(8 * time.Second); w.outcome(id) != nil && !w.promised(id) {
+				t.Fatalf("not accepted: %v", w.events[id])
+			}
+			for _, n := range holders[:c.receipts] {
+				w.tell(n, forgetful[0].Key, &peer.Release{Update: stream.Update{Stream: s.stream, Evidence: stream.Evidence{Attestation: receipt}}})
+			}
+			stop(w.nodes)
+			if c.receipts > 0 {
+				for _, n := range other {
+					_, _ = stream.Open(w.Network, n.store).Apply(&first, receipt.Position)
+				}
+			}
+			w.run(7 * time.Hour)
+			for i, n := range forgetful {
+				n.store = backups[i]
+			}
+			w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+				return !slices.Contains(holders, from) || !is[*peer.Report](m) && !is[*peer.Prepare](m)
+			}
+			for _, n := range tried {
+				w.start(n)
+			}
+			w.run(2 * time.Minute)
+			w.pass = nil
+			for _, n := range other {
+				w.start(n)
+			}
+			w.run(2 * time.Minute)
+			w.reviveAll()
+			w.run(2 * time.Minute)
+			if count := w.recordedAt(w.nodes[7:], &s); count < 5 || w.status(tried[0]).Stage != call.Member {
+				t.Errorf("the section is %v, and %d inboxes hold the mail", w.status(tried[0]).Stage, count)
+			}
+		})
+	}
+}
+
+// A member with an old disk catches up under an expired key, and the first that it hears has forged a receipt for the second of three messages.
+// Two others hold that message behind a genuine receipt, which has expired too.
+func TestAMemberThatHasForgottenBelievesNoExpiredReceiptThatErasesAFellowsMail(t *testing.T) {
+	t.Parallel()
+	w := restoringNetwork(t, 1, 7)
+	home := w.nodes[:7]
+	victim, hostile, holders := home[1], home[2], home[5:]
+	w.run(10 * time.Second)
+	backup := victim.store.Clone()
+	w.run(2 * time.Minute)
+	stop(w.nodes)
+	l := &lapse{network: w, writer: w.writer(0), positions: []mail.Position{{}}}
+	for range 3 {
+		l.messages = append(l.messages, l.write(1, 1)...)
+		l.positions = append(l.positions, l.at)
+	}
+	l.hold(holders, 3, l.positions[1])
+	l.hold([]*node{hostile}, 3, l.positions[2])
+	w.run(7 * time.Hour)
+	victim.store = backup
+	back := w.now
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		if is[*peer.Contents](m) && to == victim.Key && slices.Contains(holders, from) {
+			return w.now.Sub(back) > 20*time.Second
+		}
+		return !is[*peer.Prepare](m) // so that only copying brings it the mail
+	}
+	for _, n := range home {
+		w.start(n)
+	}
+	w.run(time.Minute)
+	if e := stream.Open(w.Network, victim.store).Get(mail.Outbox, l.stream); e.Released != l.positions[1] || e.Head != l.at {
+		t.Errorf("it holds the messages after %d up to %d", e.Released.Number, e.Head.Number)
+	}
+}
