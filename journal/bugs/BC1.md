@@ -1,0 +1,13 @@
+# BC1. Old disks lose mail that has a receipt if their section's key has expired
+
+State: fixed.
+
+**How it showed.** Five members of seven signed a receipt, and the network stopped for seven hours. Three of the five came back with old disks. They caught up, and with the two that had never had the mail they closed the key without it. After the checkpoint no node held it. The same befell accepted mail behind a receipt that had expired. It took no attacker.
+
+**Cause.** Under an expired key, a member that was catching up passed over every record that needs evidence, since the next root would bring it. But that root is made from the reports of such members.
+
+**Fix.** It copies inboxes and its section's own certificates as it does under a live key. Mail behind an expired receipt it takes without the receipt, if it holds the messages before. Otherwise a member that has forgotten is not level until over a third of the members show that receipt, or it has been through all the others' trees and the receipt erases nothing in them ([`disputes.go`](../../internal/repair/disputes.go)).
+
+**Test.** `TestOldDisksLoseNoMailUnderAnExpiredKey` and `TestAMemberThatHasForgottenBelievesNoExpiredReceiptThatErasesAFellowsMail`, in `internal/core`.
+
+**Cost.** A member that catches up under an expired key can be given the false mail of [HN2](HN2.md), as it could be under a live one. If too few have the receipt, and another member holds older mail of that stream with a gap between, a member that has forgotten waits, and `status` names those whose trees it cannot take.
