@@ -1,12 +1,15 @@
 package core_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
@@ -117,5 +120,47 @@ func TestAMemberThatHasForgottenBelievesNoExpiredReceiptThatErasesAFellowsMail(t
 	w.run(time.Minute)
 	if e := stream.Open(w.Network, victim.store).Get(mail.Outbox, l.stream); e.Released != l.positions[1] || e.Head != l.at {
 		t.Errorf("it holds the messages after %d up to %d", e.Released.Number, e.Head.Number)
+	}
+}
+
+// The recipient's section is captured, and does not renew its key. Just before that expires, it gives over a third of the members of
+// the sender's section a receipt each, all different and for mail that nobody has. The others hold a message.
+func TestACapturedSectionCannotStopAnotherWithReceiptsThatExpire(t *testing.T) {
+	t.Parallel()
+	for name, given := range map[string]int{"control, a third": 2, "over a third": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := restoringNetwork(t, 1, 7)
+			home, expiry := w.nodes[:7], w.genesis.Sections[1].Key.Expiry(w.Network)
+			stop(w.nodes[7:])
+			w.run(expiry.Add(-time.Minute).Sub(w.now))
+			s := w.writer(0)
+			w.call(home[0], call.Send{Messages: s.write(1, 1)})
+			for w.run(10 * time.Second); w.genesis.Sections[1].Key.Live(w.Network, w.now.Add(time.Second)); {
+				w.run(time.Second)
+			}
+			w.pass = losing[*peer.Compare] // for the last second
+			for i, n := range home[7-given:] {
+				s.at = mail.Position{Number: uint64(1000 + i)}
+				w.tell(n, home[0].Key, &peer.Release{Update: stream.Update{Stream: s.stream, Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}}})
+				if stream.Open(w.Network, n.store).Get(mail.Outbox, s.stream).Released != s.at {
+					t.Fatal("the receipt was not taken")
+				}
+			}
+			w.run(2 * time.Second)
+			w.pass = nil
+			before := w.status(home[0]).Ref
+			w.turn(home[1], core.Leave{})
+			w.run(10 * time.Minute)
+			var err error
+			if status := w.status(home[0]); status.Ref == before {
+				err = fmt.Errorf("after ten minutes the section is %v", status.Stage)
+			}
+			if given > 2 {
+				knownbug.Expect(t, "BC2", "the section is sealed", err)
+			} else if err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }

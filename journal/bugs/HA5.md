@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestALeaderCannotChooseWhichOfAnAbsorbedSectionsNodesAreListed`, in the simulator.
 
 **Cost.** The leader of an absorption is sent each request by each member.
+
+**Attacked.** By reading only. An heir that asks late, is listed twice, or changes its request at the leader spoils at most one turn, since each `Ready` brings the demanded requests again.

@@ -11,3 +11,5 @@ State: fixed. Also TR9.
 **Test.** `TestALeaderCannotDateAKeyBeyondWhatOtherSectionsAccept` and `TestALeaderCannotPostdateAKeyBeyondAnHonestVerifiersClock`, in the simulator.
 
 **Cost.** `Ready` has one more field. A verifier whose clock is a whole skew behind can still wait 10 s.
+
+**Attacked.** By reading only. The time that counts is one that over a third of the `Ready`s have reached, so a third can move it neither way beyond an honest clock.

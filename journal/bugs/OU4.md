@@ -13,3 +13,5 @@ State: fixed.
 **Cost.** A proposal has one more field. If the reports at hand leave too little slack, the leader waits up to 0.4 s for more. Leavers may wait for an eviction, or for twice `silence`.
 
 **Tries that failed.** Going by broken connections alone missed the members that had lost their power.
+
+**Attacked.** By reading only. A leader that detains everybody gains nothing over one that leaves their notices out, and one that detains nobody still needs the `Ready`s of a quorum of the new roster.

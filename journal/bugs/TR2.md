@@ -13,3 +13,5 @@ State: fixed. Part of K8, of which [HN2](HN2.md) is the rest.
 **Cost.** Nothing while no receipt is in doubt. Otherwise the leader copies the reports twice, may wait for more than a quorum of them, and some delivered mail is offered again. A closing state may now hold what members have released since the root. A member that is catching up passes over an outbox whose receipt is in doubt, until the next root. If its own disk was old or empty, and the outbox holds mail that it lacks, it waits for that root or, once its own key has expired, [weighs the receipt](BC1.md).
 
 **Tries that failed.** Judging evidence as of the time when the key should have closed cures only handovers that are on time. Keeping every body until its receipt is in a root was not built: it would keep an hour's delivered mail on disk, and an outbox could not take back more than it may hold.
+
+**Attacked.** Old disks under an expired key of their own section lost mail ([BC1](BC1.md)), and a captured section can use this rule to stop another ([BC2](BC2.md)). By reading, a state that takes a release back can drop no mail whose certificate a quorum keeps, forked or not.

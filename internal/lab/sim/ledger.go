@@ -24,6 +24,7 @@ type ledger struct {
 	places    map[keyPlace]*entry
 	successor map[quorum.Hash]quorum.Hash // from a key to the digest of its statement
 	links     []*chain.Link               // made during the run
+	shown     map[quorum.Hash]*chain.Link // by digest: those that honest nodes have sent before anybody accepted them
 	heads     []*entry                    // in tree order
 }
 
@@ -49,7 +50,7 @@ type entry struct {
 
 func (l *ledger) open(w *World) {
 	l.w, l.keys, l.successor = w, map[quorum.Hash]*entry{}, map[quorum.Hash]quorum.Hash{}
-	l.places = map[keyPlace]*entry{}
+	l.places, l.shown = map[keyPlace]*entry{}, map[quorum.Hash]*chain.Link{}
 	enter := func(key *chain.Key) *entry {
 		e := &entry{Trusted: chain.Trusted{Key: key, Ref: key.Ref(w.Network)}}
 		l.enter(e)
@@ -181,6 +182,9 @@ func (l *ledger) takeKey(who string, v *chain.Verifier, key chain.Trusted) *entr
 	}
 	e := &entry{Trusted: key, seen: l.w.now}
 	parents, ok := v.Parents(key.Key)
+	if (!ok || len(parents) == 0) && l.takeShown(who, e) {
+		return e
+	}
 	if !ok || len(parents) == 0 {
 		l.w.fail(Genuine, "%s trusts key %v, to which no honest party has a chain", who, key.Ref)
 		return e
@@ -197,6 +201,34 @@ func (l *ledger) takeKey(who string, v *chain.Verifier, key chain.Trusted) *entr
 	l.enter(e)
 	l.promote(e)
 	return e
+}
+
+// noteShown keeps those of some links from a known key that nobody has accepted.
+func (l *ledger) noteShown(links ...chain.Link) {
+	for _, link := range links {
+		if _, accepted := l.successor[link.Parent]; !accepted && l.keys[link.Parent] != nil {
+			l.shown[link.Digest(l.w.Network)] = &link
+		}
+	}
+}
+
+// takeShown enters a key that a link which has been shown makes, and reports whether there is one.
+// A verifier that has checked a link may drop it, and still take its key when a checkpoint comes.
+func (l *ledger) takeShown(who string, e *entry) bool {
+	if len(e.Origins) != 1 || l.shown[e.Origins[0]] == nil {
+		return false
+	}
+	link := l.shown[e.Origins[0]]
+	parent := l.keys[link.Parent]
+	children, _ := link.Apply(l.w.Network, parent.Key)
+	if !slices.ContainsFunc(children, func(child *chain.Key) bool { return child.ID(l.w.Network) == e.Ref.ID }) {
+		return false
+	}
+	e.parents = []*entry{parent}
+	l.takeLink(who, parent.Trusted, link)
+	l.enter(e)
+	l.promote(e)
+	return true
 }
 
 func (l *ledger) takeLink(who string, parent chain.Trusted, link *chain.Link) {

@@ -150,6 +150,12 @@ func (w *World) checkSent(n *Node, to quorum.PublicKey, message peer.Message) st
 		parents := w.ledger.parents(m.Links())
 		return func(*process) []dealing {
 			w.answered(n, askName(m.ID), parents, m)
+			w.ledger.noteShown(m.Links()...)
+			return nil
+		}
+	case *peer.Linked:
+		return func(*process) []dealing {
+			w.ledger.noteShown(m.Link)
 			return nil
 		}
 	case *peer.Propose:

@@ -1,7 +1,10 @@
 package sim
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -294,4 +297,59 @@ func TestASiblingAbsorbsAtOnceWhenACheckpointConfirmsTheYield(t *testing.T) {
 	}
 	attempt(t, "control", script(time.Hour))
 	attempt(t, "the key has expired", script(7*time.Hour))
+}
+
+// A neighbour has checked a renewal, a flood has pushed it out of its pool, and the checkpoint comes to that node before any other.
+// It rightly takes the key, whose link is then on no disk.
+func TestACheckpointConfirmsAKeyWhoseLinkWasCheckedAndDropped(t *testing.T) {
+	t.Parallel()
+	w := shortLived(1, 1, 1, "0", "1")
+	members, old, expired := w.Members(Prefix("1").First()), w.Section(Prefix("0").First()), w.Section(Prefix("1").First())
+	forger, neighbour := w.ordinary("0")[0], w.ordinary("0")[1]
+	w.Kill(w.Members(Prefix("0").First())...)
+	w.Kill(members...).For(2 * w.Network.Params.Lifetime)
+	w.Run(2*w.Network.Params.Lifetime + 30*time.Second)
+	neighbour.Start()
+	status, _ := members[0].Status()
+	if status.Renewal == nil {
+		t.Fatal("no renewal is agreed")
+	}
+	// It is shown the link as a member would be that is still voting.
+	members[0].input(core.Frame{From: members[1].Contact.Key, Data: peer.Encode(&peer.LinkVote{Key: expired.Ref, Again: true})})
+	w.Run(time.Second)
+	w.Pause(members...)
+	neighbour.input(core.Frame{From: forger.Contact.Key, Data: peer.Encode(&peer.Hello{Head: chain.Ref{Prefix: old.Prefix, Generation: old.Generation + 1100}})})
+	w.Run(200 * time.Millisecond)
+	var link *chain.Link
+	for _, shown := range w.ledger.shown {
+		if shown.Parent == expired.Ref.ID {
+			link = shown
+		}
+	}
+	neighbour.input(core.Frame{From: members[0].Contact.Key, Data: peer.Encode(&peer.Linked{Link: *link})})
+	// One long false chain pushes out links, but leaves the marker of where the true one ended.
+	var fakes []chain.Link
+	for range 1100 {
+		fakes = append(fakes, w.falseRenewals(old, 1)[0].(*peer.Linked).Link)
+		child := must(fakes[len(fakes)-1].Apply(w.Network, old.Key))[0]
+		old = chain.Trusted{Key: child, Ref: child.Ref(w.Network)}
+	}
+	for _, name := range slices.SortedFunc(maps.Keys(w.questions), func(a, b quorum.Hash) int { return bytes.Compare(a[:], b[:]) }) {
+		for page := range slices.Chunk(fakes, chain.PageLinks) {
+			if w.questions[name].asker == neighbour {
+				tell := &peer.Tell{ID: binary.BigEndian.Uint64(name[:]), Proof: chain.Proof{Links: page}}
+				neighbour.input(core.Frame{From: forger.Contact.Key, Data: peer.Encode(tell)})
+			}
+		}
+	}
+	draft := chain.Checkpoint{For: *status.Renewal, Under: w.Network.LatestID()}
+	signer := w.byKey[w.Network.Latest().Anchors[0].Key].signer
+	draft.Certificate.Signers = draft.Certificate.Signers.With(0)
+	draft.Certificate.Signatures = []quorum.Signature{w.Network.Sign(signer, chain.CheckpointDigest(w.Network, draft.For))}
+	(&caller{host: w.clientHosts[0]}).call(neighbour, call.Revive{Checkpoint: draft}, func(call.Event) {})
+	w.Run(time.Second)
+	v := w.archived(neighbour)
+	if _, held := v.Successor(expired.Ref.ID); held || v.Head(Prefix("1").First()).Ref != draft.For || w.failed() {
+		t.Errorf("it is at %v, and holds the link: %v; the checks say %v", v.Head(Prefix("1").First()).Ref, held, w.violation)
+	}
 }
