@@ -44,7 +44,9 @@ func (m *Membership) Listed() (address.Address, bool) {
 }
 
 // GoWithout takes the operator's word that some members hold nothing that this node has to hear of.
-func (m *Membership) GoWithout(members []quorum.PublicKey) { m.without, m.repair.Without = members, members }
+func (m *Membership) GoWithout(members []quorum.PublicKey) {
+	m.without, m.repair.Without = members, members
+}
 
 // condition is what the node says of itself to one that copies from it.
 func (m *Membership) condition() peer.Condition {
