@@ -43,5 +43,13 @@ func oldDiskMutants() []mutant {
 		"an evicted member moves on without handing its mail back", "internal/membership/join.go",
 		"if m.bequeath() {", "if false {",
 		machines("TestFreshSnapshotsLoseNoMail/a_hostile_third_and"), "nodes hold the message",
+	}, {
+		"a wiped member ignores its fellows' probes", "internal/membership/leave.go",
+		"	m.calledBack(from, hello)\n", "",
+		machines("TestASectionGoesOnWhenAMinorityComesBackWithEmptyDisks"), "mail gets no receipt",
+	}, {
+		"a wiped member ignores the address that it has kept", "internal/core/core.go",
+		"if config.Place != nil {", "if false {",
+		machines("TestAWipedMemberGoesBackToItsSeat"), "its_store_is_deleted",
 	}}
 }
