@@ -31,7 +31,7 @@ func (h Headcount) String() string { return call.Headcount(h).String() }
 
 // Headcount pings every member of the section that holds an address. A member that offers no API counts as up.
 func (c *Client) Headcount(ctx context.Context, a address.Address) (Headcount, error) {
-	census, err := c.census(ctx, a)
+	_, census, err := c.census(ctx, a)
 	if err != nil {
 		return Headcount{}, err
 	}
@@ -51,32 +51,38 @@ func (c *Client) Headcount(ctx context.Context, a address.Address) (Headcount, e
 	return Headcount{Up: members - int(down.Load()), Members: members, Needed: census.Roster().Quorum()}, context.Cause(ctx)
 }
 
-// census returns the verified members of the section that holds an address, each where it has moved to.
-func (c *Client) census(ctx context.Context, a address.Address) (census *chain.Census, err error) {
-	head, err := c.Section(ctx, a)
-	if err != nil {
-		return nil, err
+// census returns the key and the verified members of the section that holds an address, each where it has moved to.
+func (c *Client) census(ctx context.Context, a address.Address) (head chain.Trusted, census *chain.Census, err error) {
+	if head, err = c.Section(ctx, a); err != nil {
+		return head, nil, err
 	}
 	var moves chain.Moves
-	request := call.Prove{Address: a}
-	err = c.retry(ctx, func(member remote.Node) error {
-		c.Verifier(func(v *chain.Verifier) { request.Known = v.Known(head.Prefix) })
-		proved, err := askPage(ctx, member, request)
-		if err == nil && len(proved.Proof.Bases) == 0 { // the key may have changed, or the member that was asked first may have kept that back
-			c.Verifier(func(v *chain.Verifier) {
-				_ = v.Offer(time.Now(), &proved.Proof) // if it proves nothing, the census will not fit
-				head = v.Head(a)
-			})
-		}
+	err = c.retry(ctx, func(member remote.Node) (err error) {
+		var proved call.Proved
+		head, proved, err = c.catchUp(ctx, member, a) // the key may have changed, or the member that was asked first may have kept that back
 		if census, moves = proved.Census, proved.Moves; err == nil && (census == nil || census.Hash(c.network) != head.Census) {
 			return errors.New("it gave no census of the newest key")
 		}
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return head, nil, err
 	}
-	return &chain.Census{Members: chain.Moves{}.Merge(c.network, census.Members, moves).Apply(census.Members)}, nil
+	return head, &chain.Census{Members: chain.Moves{}.Merge(c.network, census.Members, moves).Apply(census.Members)}, nil
+}
+
+// catchUp takes a page of a member's proof for an address, and returns the newest key that is then known there.
+func (c *Client) catchUp(ctx context.Context, member remote.Node, a address.Address) (head chain.Trusted, proved call.Proved, err error) {
+	request := call.Prove{Address: a}
+	c.Verifier(func(v *chain.Verifier) { request.Known = v.Known(v.Head(a).Prefix) })
+	proved, err = askPage(ctx, member, request)
+	c.Verifier(func(v *chain.Verifier) {
+		if err == nil && len(proved.Proof.Bases) == 0 {
+			_ = v.Offer(time.Now(), &proved.Proof) // if it proves nothing, the key stays as it is
+		}
+		head = v.Head(a)
+	})
+	return head, proved, err
 }
 
 // Diagnose looks for the reason why a message to an address is late. It returns an error that says how many

@@ -2,6 +2,7 @@ package call
 
 import (
 	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -15,8 +16,9 @@ type List struct {
 
 // Listed is a page of one member's word.
 type Listed struct {
-	Boxes []Unread
-	Next  address.Address // zero after the last page
+	Boxes   []Unread
+	Next    address.Address // zero after the last page
+	Serving chain.Ref       // the key under which the member signs
 }
 
 // Unread describes the mail of one stream that is yet to be acknowledged.

@@ -18,7 +18,8 @@ var errUnlisted = fmt.Errorf("%w: it lists no mailbox until it signs for its sec
 func (d *Desk) List(id call.ID, request call.List) {
 	recipient := mail.AddressOf(request.Pass.Holder)
 	err := d.serves(recipient)
-	if _, serving := d.Atlas.Serving(); err == nil && !serving {
+	own, serving := d.Atlas.Serving()
+	if err == nil && !serving {
 		err = errUnlisted
 	}
 	if err == nil {
@@ -28,7 +29,7 @@ func (d *Desk) List(id call.ID, request call.List) {
 		d.Env.Refuse(id, err)
 		return
 	}
-	var page call.Listed
+	page := call.Listed{Serving: own.Ref}
 	listing := stream.ListingAfter(recipient, request.After)
 	looked := d.Ledger.Unread(&listing, pageBoxes, func(e *stream.Entry) bool {
 		page.Boxes = append(page.Boxes, call.Unread{Stream: e.Stream, Head: e.Head, Messages: uint64(e.Held()), Bytes: uint64(e.Bytes)})

@@ -12,4 +12,4 @@ State: fixed.
 
 **Cost.** None.
 
-**Attacked.** A hostile third could still hold up a discard, by a listing without end: see BB3.
+**Attacked.** A hostile third could still hold up a discard, by a listing without end, and so could one member that gave the old census too: see BB3 and BB7.

@@ -166,8 +166,9 @@ describe("with faults at the client", { timeout: 600_000 }, () => {
       const liar = liars.find(({ api }) => url.startsWith(`${api}/`));
       if (!liar || !url.endsWith("List")) return honest(url, request);
       const { pass } = JSON.parse(new TextDecoder().decode(request.body as Uint8Array));
-      const sum = [pass, "", ""].reduce((sum, field) => hash(Buffer.concat([hex.decode(sum), base64.decode(field)])), zeros);
-      return Response.json({ signature: base64.encode(hex.decode(secrets.find(({ key }) => key === liar.key)!.sign(digest(network.id, "listed", Hash, sum)))) });
+      const serving = base64.encode(encode(Ref, reader["section"].verifier.home));
+      const sum = [pass, "", "", serving].reduce((sum, field) => hash(Buffer.concat([hex.decode(sum), base64.decode(field)])), zeros);
+      return Response.json({ serving, signature: base64.encode(hex.decode(secrets.find(({ key }) => key === liar.key)!.sign(digest(network.id, "listed", Hash, sum)))) });
     });
     assert.deepEqual((await reader.mailbox()).unread.map(({ messages }) => messages), [1]);
   });
@@ -183,6 +184,23 @@ describe("with faults at the client", { timeout: 600_000 }, () => {
       return new Map([[`unread ${from}`, { from, messages: 1, bytes: 200 }]]);
     });
     assert.deepEqual((await reader.mailbox()).unread, [{ from, messages: 1, bytes: 200 }]);
+  });
+
+  test("a listing counts only under the newest key", async (t) => {
+    const [reader, secrets] = [await open(t, new Identity()), await local.secrets()];
+    await (await open(t, new Identity())).send(reader.identity.toString(), "waiting");
+    const members = await reader["section"].inTurn();
+    const honest = globalThis.fetch;
+    let stale = members.length;
+    t.mock.method(globalThis, "fetch", async (url: string, request: RequestInit) => {
+      if (!url.endsWith("List") || stale-- <= 0) return honest(url, request);
+      const member = members.find(({ api }) => url.startsWith(`${api}/`))!;
+      const { pass } = JSON.parse(new TextDecoder().decode(request.body as Uint8Array));
+      const serving = base64.encode(encode(Ref, { prefix: "", generation: 0n, id: zeros }));
+      const sum = [pass, "", "", serving].reduce((sum, field) => hash(Buffer.concat([hex.decode(sum), base64.decode(field)])), zeros);
+      return Response.json({ serving, signature: base64.encode(hex.decode(secrets.find(({ key }) => key === member.key)!.sign(digest(network.id, "listed", Hash, sum)))) });
+    });
+    assert.deepEqual((await reader.mailbox()).unread.map(({ messages }) => messages), [1]);
   });
 
   test("a forwarder cannot end a drain early", async (t) => {

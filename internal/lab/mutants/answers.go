@@ -36,13 +36,18 @@ func answerMutants() []mutant {
 		},
 		{
 			"answers: a member that only witnesses lists a mailbox",
-			"internal/delivery/mailbox.go", "err := d.serves(recipient)\n\tif _, serving := d.Atlas.Serving(); err == nil && !serving {", "err := d.reads(recipient)\n\tif false {",
+			"internal/delivery/mailbox.go", "d.serves(recipient)\n\town, serving := d.Atlas.Serving()", "d.reads(recipient)\n\town, serving := d.Atlas.Own(), true",
 			suite{pkg: "./internal/core", tests: "DoNotListAMailboxAsEmpty"}, "list the mailbox as empty",
 		},
 		{
 			"answers: the first quorum settles a listing",
-			"client/mailbox.go", "if most[honest] < least[roster.Quorum()-1] {", "if false {",
+			"client/mailbox.go", "if most[honest] < least[l.roster.Quorum()-1] {", "if false {",
 			client("SomeHonestMembersLack"), "is said to hold",
+		},
+		{
+			"answers: a listing counts under any key",
+			"client/mailbox.go", "if page.Serving != key {", "if false {",
+			client("OnlyUnderTheNewestKey"), "is said to hold",
 		},
 		{
 			"answers: a rule is taken for mail",
