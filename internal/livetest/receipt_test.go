@@ -39,7 +39,14 @@ func onlyTheSender(l *live) {
 		"with a forged pass":       {1, posing, mail.ErrSignature},
 		"with another node's pass": {1, mail.NewPass(n, alice, members[1].Key, time.Now()), mail.ErrSignature},
 	} {
-		if _, err := remote.Receipt(l.ctx, call.Receipt{Stream: message.Stream, Number: c.number, Pass: c.pass}); !errors.Is(err, c.want) {
+		question := call.Receipt{Stream: message.Stream, Number: c.number, Pass: c.pass}
+		_, err := remote.Receipt(l.ctx, question)
+		// For a timeout after it has begun to serve, a member will not say that it has never heard of a message.
+		for errors.Is(err, mail.ErrPending) && errors.Is(c.want, mail.ErrGap) {
+			time.Sleep(100 * time.Millisecond)
+			_, err = remote.Receipt(l.ctx, question)
+		}
+		if !errors.Is(err, c.want) {
 			l.Errorf("%s: got %v, want %v", name, err, c.want)
 		}
 	}
