@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -273,6 +275,10 @@ func TestDeletedMailIsFreedThoughTheFirstTryHadNoRoom(t *testing.T) {
 	must(t, s.Commit())
 	s.spill()
 	must(t, s.settle())
+	await(t, "the old tables have gone, which would make room", func() bool {
+		files, _ := d.List("db")
+		return len(slices.DeleteFunc(files, func(name string) bool { return !strings.HasSuffix(name, ".sst") })) == int(s.db.Metrics().Total().TablesCount)
+	})
 	d.fill()
 	await(t, "a compaction has been put off", func() bool {
 		s.Reclaim()

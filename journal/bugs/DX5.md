@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestOneMemberCannotFillItsFellowsDisks`, with the hostile member in two seats.
 
 **Cost.** In a full section whose members differ by over 768 KiB, a handover takes up to nine more rounds. [RM1](RM1.md) remains.
+
+**Attacked.** With each pair of seven members left full while the others had room again, accepted mail arrived within 3 s, and the next handover took at most 6 s.
