@@ -9,6 +9,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
@@ -22,12 +23,17 @@ func TestOldDisksLoseNoMailUnderAnExpiredKey(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		box      mail.Box
-		receipts int // how many of the holders have a receipt for the first message
+		receipts int  // how many of the holders have a receipt for the first two messages
+		gap      bool // the old disks hold a message that is further back
+		unmarked bool // nobody has kept a mark that shows the disks to be old
 	}{
-		"an inbox":                     {mail.Inbox, 0},
-		"an outbox":                    {mail.Outbox, 0},
-		"an outbox behind a receipt":   {mail.Outbox, 2},
-		"only one holder has the same": {mail.Outbox, 1},
+		"an inbox":                     {mail.Inbox, 0, false, false},
+		"an inbox, unnoticed":          {mail.Inbox, 0, false, true},
+		"an outbox":                    {mail.Outbox, 0, false, false},
+		"an outbox behind a receipt":   {mail.Outbox, 2, false, false},
+		"behind a receipt, unnoticed":  {mail.Outbox, 2, false, true},
+		"behind a gap, unnoticed":      {mail.Outbox, 2, true, true},
+		"only one holder has the same": {mail.Outbox, 1, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -46,7 +52,7 @@ func TestOldDisksLoseNoMailUnderAnExpiredKey(t *testing.T) {
 			w.run(2 * time.Minute)
 			w.part(absent)
 			s := w.writer(0)
-			messages := s.write(1, 1)
+			messages := s.write(2, 1)
 			receipt, first := w.attest(mail.Inbox, &s), stream.Update{Box: mail.Inbox, Stream: s.stream, Messages: messages}
 			first.Attestation = w.attest(mail.Outbox, &s)
 			id := w.call(w.nodes[6], call.Send{Messages: append(messages, s.write(1, 1)...)})
@@ -64,9 +70,16 @@ func TestOldDisksLoseNoMailUnderAnExpiredKey(t *testing.T) {
 			}
 			w.run(7 * time.Hour)
 			for i, n := range forgetful {
-				n.store = backups[i]
+				if n.store = backups[i]; c.gap {
+					_, _ = stream.Open(w.Network, n.store).Apply(&stream.Update{Stream: s.stream, Messages: messages[:1]}, mail.Position{})
+				}
 			}
 			w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+				if contents, ok := m.(*peer.Contents); ok && c.unmarked {
+					contents.Mark = nil
+				} else if is[*peer.Marked](m) && c.unmarked {
+					return false
+				}
 				return !slices.Contains(holders, from) || !is[*peer.Report](m) && !is[*peer.Prepare](m)
 			}
 			for _, n := range tried {
@@ -80,17 +93,28 @@ func TestOldDisksLoseNoMailUnderAnExpiredKey(t *testing.T) {
 			w.run(2 * time.Minute)
 			w.reviveAll()
 			w.run(2 * time.Minute)
+			var err error
 			if count := w.recordedAt(w.nodes[7:], &s); count < 5 || w.status(tried[0]).Stage != call.Member {
-				t.Errorf("the section is %v, and %d inboxes hold the mail", w.status(tried[0]).Stage, count)
+				err = fmt.Errorf("the section is %v, and %d inboxes hold the mail", w.status(tried[0]).Stage, count)
+			}
+			if c.gap {
+				knownbug.Expect(t, "BC4", "is member, and 0 inboxes", err)
+			} else if err != nil {
+				t.Error(err)
 			}
 		})
 	}
 }
 
-// A member with an old disk catches up under an expired key, and the first that it hears has forged a receipt for the second of three messages.
+// A member catches up under an expired key, and the first that it hears has forged a receipt for the second of three messages.
 // Two others hold that message behind a genuine receipt, which has expired too.
-func TestAMemberThatHasForgottenBelievesNoExpiredReceiptThatErasesAFellowsMail(t *testing.T) {
+func TestAMemberBelievesNoExpiredReceiptThatErasesAFellowsMail(t *testing.T) {
 	t.Parallel()
+	t.Run("old disk", func(t *testing.T) { hearTheForgerFirst(t, true) })
+	t.Run("own disk", func(t *testing.T) { hearTheForgerFirst(t, false) })
+}
+
+func hearTheForgerFirst(t *testing.T, restored bool) {
 	w := restoringNetwork(t, 1, 7)
 	home := w.nodes[:7]
 	victim, hostile, holders := home[1], home[2], home[5:]
@@ -105,8 +129,12 @@ func TestAMemberThatHasForgottenBelievesNoExpiredReceiptThatErasesAFellowsMail(t
 	}
 	l.hold(holders, 3, l.positions[1])
 	l.hold([]*node{hostile}, 3, l.positions[2])
-	w.run(7 * time.Hour)
-	victim.store = backup
+	for _, n := range append([]*node{hostile}, holders...) {
+		stream.Open(w.Network, n.store).Certify(w.attest(mail.Outbox, &l.writer))
+	}
+	if w.run(7 * time.Hour); restored {
+		victim.store = backup
+	}
 	back := w.now
 	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
 		if is[*peer.Contents](m) && to == victim.Key && slices.Contains(holders, from) {
@@ -120,6 +148,50 @@ func TestAMemberThatHasForgottenBelievesNoExpiredReceiptThatErasesAFellowsMail(t
 	w.run(time.Minute)
 	if e := stream.Open(w.Network, victim.store).Get(mail.Outbox, l.stream); e.Released != l.positions[1] || e.Head != l.at {
 		t.Errorf("it holds the messages after %d up to %d", e.Released.Number, e.Head.Number)
+	}
+}
+
+// After an outage, a member that has another section's expired key shows each of its fellows a different receipt, with a message after it.
+func TestOneMemberCannotStopARevivalWithExpiredReceipts(t *testing.T) {
+	t.Parallel()
+	w := restoringNetwork(t, 1, 7)
+	home, hostile := w.nodes[:6], w.nodes[6]
+	w.run(10 * time.Second)
+	stop(w.nodes)
+	w.run(7 * time.Hour)
+	facades := map[quorum.PublicKey]*attack.Facade{}
+	for i, n := range home {
+		s := w.writer(0)
+		s.at = mail.Position{Number: uint64(1000 * (i + 1))}
+		receipt := w.attest(mail.Inbox, &s)
+		shown := stream.Update{Messages: s.write(1, 1), Evidence: stream.Evidence{Attestation: receipt}}
+		facades[n.Key] = attack.NewFacade(kv.NewMemory())
+		facades[n.Key].Add(&stream.Record{Summary: stream.Summary{Stream: s.stream, Head: s.at, Released: receipt.Position}}, shown)
+	}
+	w.pass = func(from *node, to quorum.PublicKey, message peer.Message) bool {
+		if to != hostile.Key {
+			return true
+		}
+		switch m := message.(type) {
+		case *peer.Compare:
+			w.send(to, from.Key, &peer.Contents{Session: m.Session, Root: facades[from.Key].Over(quorum.Hash{}), Condition: peer.Condition{Unsure: true}})
+		case *peer.Fetch:
+			w.send(to, from.Key, facades[from.Key].Answer(m))
+		}
+		return false
+	}
+	lies := w.pass
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool { // so that none can catch up without it
+		return (!is[*peer.Contents](m) || from != home[5]) && lies(from, to, m)
+	}
+	for _, n := range home {
+		w.start(n)
+	}
+	w.run(2 * time.Minute)
+	w.pass, w.nodes = lies, home
+	w.run(time.Minute)
+	if w.reviveAll(); w.status(home[0]).Stage != call.Member {
+		t.Errorf("the section is %v", w.status(home[0]).Stage)
 	}
 }
 

@@ -30,7 +30,7 @@ func lapsedMutants() []mutant {
 		machines("TestAnExpiredReceiptErasesNoAcceptedMailOfAForked"), "without the accepted message",
 	}, {
 		"lapsed: passing over an outbox with an empty disk", disputes,
-		"; !own.Forgot {", "; !own.Forgot || true {",
+		"len(c.disputes) > 0 && r.forgot() {", "false {",
 		machines("TestAMemberThatHasForgottenDoesNotPassOver"), "without the accepted message",
 	}, {
 		"lapsed: passing over all evidence under an expired key", "internal/repair/want.go",
@@ -38,11 +38,23 @@ func lapsedMutants() []mutant {
 		machines("TestOldDisksLoseNoMailUnderAnExpiredKey"), "0 inboxes hold the mail",
 	}, {
 		"lapsed: passing over an outbox under an expired key", disputes,
-		"; !own.Forgot {", "; !own.Forgot || !r.atlas.Live(r.atlas.Own().Key) {",
+		"case c.Purpose != CatchUp || !exceeds(w.to, live):", "case true:",
 		machines("TestOldDisksLoseNoMailUnderAnExpiredKey"), "0 inboxes hold the mail",
 	}, {
 		"lapsed: believing a receipt before all have been heard", disputes,
-		"opposed = opposed || !seen ||", "opposed = opposed || !seen && false ||",
-		machines("TestAMemberThatHasForgottenBelievesNoExpired"), "the messages after 2",
+		"forgot && !seen ||", "forgot && !seen && false ||",
+		machines("TestAMemberBelievesNoExpiredReceipt/old"), "the messages after 2",
+	}, {
+		"lapsed: believing a receipt before enough have been heard", disputes,
+		"!r.surveyed || !accepted", "!accepted",
+		machines("TestAMemberBelievesNoExpiredReceipt/own"), "the messages after 2",
+	}, {
+		"lapsed: believing a receipt on any branch", disputes,
+		"!r.surveyed || !accepted", "!r.surveyed || !accepted && false",
+		machines("TestOneMemberCannotStopARevival"), "the section is",
+	}, {
+		"lapsed: never going back for disputed mail", "internal/repair/survey.go",
+		"r.revisit(s)", "",
+		machines("TestOldDisksLoseNoMailUnderAnExpiredKey"), "0 inboxes hold the mail",
 	}}
 }
