@@ -33,7 +33,7 @@ type member struct {
 
 	roundTrip time.Duration // the shortest seen
 	told      time.Time     // when it last said to wait, unless another then served at once
-	watched   time.Time     // when it was last pinged for a call that it keeps open
+	watch     watch         // over the calls that it keeps open
 	lost      time.Time     // when such a ping last failed
 	probed    bool
 	strikes   int

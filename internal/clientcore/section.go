@@ -33,6 +33,7 @@ var errNoMember = errors.New("no member of the section is left to try")
 
 // section knows the members of the client's own section, and which serve well.
 type section struct {
+	rota      rota
 	m         *Machine
 	seeds     []*member
 	anchors   []*member

@@ -27,6 +27,10 @@ func collapseBugs() []mutant {
 		"2*m.strain()", "0",
 		inPackage("core", "AHandoverEndsThough"), "the handover took",
 	}, {
+		"collapse: pings at a fixed pace", "internal/clientcore/send_watch.go",
+		"rotaSlots = 8", "rotaSlots = 1",
+		inPackage("clientcore", "WaitsLongPingsRarely"), "pings in",
+	}, {
 		"collapse: calls that pile up in a starved client", "client/driver.go",
 		" && d.lingering < maxLingering", "",
 		suite{pkg: "./client", tests: "StarvedClient"}, "calls are under way",

@@ -94,7 +94,7 @@ func healBacklog(t *testing.T, cores float64) *report.Report {
 // The backlog is more than the machine can carry in 30 s.
 func TestABacklogOfAnySizeArrivesWithin30SecondsOfAHeal(t *testing.T) {
 	t.Parallel()
-	r := healBacklog(t, 0.4)
+	r := healBacklog(t, 0.25)
 	late := r.ViolationCounts[judge.Late]
 	if delete(r.ViolationCounts, judge.Late); len(r.ViolationCounts) > 0 || r.Delivered != r.Sent {
 		t.Error("the backlog did not drain")
@@ -105,7 +105,7 @@ func TestABacklogOfAnySizeArrivesWithin30SecondsOfAHeal(t *testing.T) {
 // The calls that wait cost more than all that the machine has.
 func TestABacklogDrainsOnAMachineOfAnySize(t *testing.T) {
 	t.Parallel()
-	r := healBacklog(t, 0.15)
+	r := healBacklog(t, 0.1)
 	if r.Delivered == 0 || r.ViolationCounts[judge.Broken] > 0 {
 		t.Error("the run went wrong")
 	}

@@ -1,0 +1,57 @@
+package clientcore_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/clientcore"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
+)
+
+// keepWaiting has every member that is called say to wait, for a while. It returns how many pings there were.
+func (r *rig) keepWaiting(answered *int, span time.Duration) int {
+	traced := len(r.trace)
+	for end := r.now.Add(span); r.now.Before(end); r.wait(100 * time.Millisecond) {
+		for ; *answered < len(r.offered()); *answered++ {
+			r.answer(*answered, call.Waiting{})
+		}
+	}
+	return strings.Count(strings.Join(r.trace[traced:], " "), "call.Ping")
+}
+
+func TestAClientThatWaitsLongPingsRarely(t *testing.T) {
+	r, answered := newRigOf(t, 25, clientcore.Identity{Resend: time.Second}, 1), 0
+	r.proves = true
+	r.backlog(0, 1)
+	r.keepWaiting(&answered, time.Minute)
+	if pings := r.keepWaiting(&answered, 4*time.Minute); pings > 120 {
+		t.Errorf("%d pings in four minutes", pings)
+	}
+}
+
+// All whom it calls afterwards are liars, until it has called more than a third.
+func TestAClientThatHasWaitedLongStillNoticesAPowerLoss(t *testing.T) {
+	var longest time.Duration
+	for waited := time.Minute; waited < 2*time.Minute; waited += 5 * time.Second {
+		r, answered := newRigOf(t, 25, clientcore.Identity{Resend: time.Second}, 1), 0
+		r.proves, r.dead = true, map[chain.Contact]bool{}
+		r.backlog(0, 1)
+		r.keepWaiting(&answered, waited)
+		for _, c := range made[call.Send](r) {
+			r.dead[c.To] = true
+		}
+		before, lost := answered, r.now
+		for answered-before < r.chain.Genesis().Roster.Witnesses() && r.now.Sub(lost) < 5*time.Minute {
+			r.keepWaiting(&answered, time.Second)
+		}
+		longest = max(longest, r.now.Sub(lost))
+	}
+	if longest > time.Minute {
+		t.Errorf("it did not notice for %v", longest)
+	}
+	// A client that has only begun to wait needs 6 s to notice, and then 30.
+	knownbug.Expect(t, "RC4", "it took", knownbug.If(longest > 36*time.Second, "it took up to %v to call more than a third again", longest))
+}
