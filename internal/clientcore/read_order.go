@@ -30,10 +30,13 @@ type parked struct {
 	dropped bool          // its letters have been, in the present drain
 }
 
-// verifiedTo returns how far a stream has been yielded or parked.
+// verifiedTo returns how far a stream has been yielded, parked or passed over.
 func (r *reader) verifiedTo(stream mail.Stream) mail.Position {
 	if p := r.parked[stream]; p != nil {
 		return p.to
+	}
+	if to, passed := r.haste.passed[stream]; passed {
+		return to
 	}
 	return r.cursors[stream].yielded
 }
@@ -83,13 +86,14 @@ func (r *reader) byRank() []*parked {
 
 // age notes that a drain begins.
 func (r *reader) age() {
+	r.haste.watch(r.m.now)
 	for _, p := range r.parked {
 		p.aged = true
 	}
 }
 
 // unpark is for when that drain is complete and its subscriptions are closed. It yields the streams that were parked before it, and any
-// of lower rank, and then goes on. If one has been dropped, its sender's later ones wait for the drain that brings it again.
+// of lower rank, and then goes on. If one has been dropped or passed over, its sender's later ones wait for the drain that brings it again.
 func (r *reader) unpark(then func(unfinished bool)) {
 	due, stopped := map[quorum.PublicKey]uint64{}, map[quorum.PublicKey]bool{}
 	for _, p := range r.parked {
@@ -97,6 +101,10 @@ func (r *reader) unpark(then func(unfinished bool)) {
 			due[p.stream.Sender] = max(due[p.stream.Sender], p.rank)
 		}
 	}
+	for stream := range r.haste.passed {
+		stopped[stream.Sender] = true
+	}
+	r.haste.end(r.m.now)
 	r.news = nil // what is left of it may start within a stream that was dropped
 	for _, p := range r.byRank() {
 		switch sender := p.stream.Sender; {

@@ -206,3 +206,16 @@ func TestAnAcknowledgementMakesRoomForItsOwnSenderAlone(t *testing.T) {
 		t.Errorf("%d letters are left, from %+v", len(b.room), left[0])
 	}
 }
+
+// The client is at work while the gateway resumes, so outcomes may be saved after it has listed its messages.
+func TestResumingSkipsTheMessagesOfEveryStreamThatHasEnded(t *testing.T) {
+	var held []*client.Sending
+	for _, at := range []mark{{[8]byte{1}, 1}, {[8]byte{1}, 2}, {[8]byte{2}, 1}, {[8]byte{2}, 2}} {
+		held = append(held, &client.Sending{Message: mail.Message{Stream: mail.Stream{Nonce: at.Nonce}, After: mail.Position{Number: at.Number - 1}}})
+	}
+	for last, ended := range map[mark]int{{}: 0, {[8]byte{1}, 1}: 1, {[8]byte{2}, 1}: 3, {[8]byte{2}, 2}: 4} {
+		if left := last.after(held); len(left) != len(held)-ended {
+			t.Errorf("after %v, %d messages are matched with keys", last, len(left))
+		}
+	}
+}

@@ -11,3 +11,5 @@ State: fixed. PR4, OR1.
 **Test.** `TestApplications/a_restored_sender_does_not_claim…` in `internal/livetest`, `TestASenderWithAnOldDiskIsToldTheTruth` in `internal/livetest/record`, `TestARestoredCopyMovesToAFreshStream` in `client`, and `order.test.ts`.
 
 **Cost.** Each start leaves a stream for each recipient, [for good](ST1.md), and uses the host's ration of five new streams a second. A restored gateway no longer merges a repeated key by luck: see [K11](K11.md).
+
+**Attacked.** The gateway could lose its place among several streams: see [BE3](BE3.md). A crash cannot do that, since the client syncs before each stream is sent. A rollback of memory is [BE4](BE4.md).

@@ -12,3 +12,5 @@ State: fixed. PR5, K7, OR2, OR3.
 
 **Cost.** A first message has a rank, and there is a new call, `Marks`. A new stream takes a call to each member and one more round trip, and its reader a drain of a quorum.
 It is not accepted until the earlier mail to that recipient is delivered, so with the destination down a second `send` exits with 8. A reader's `number` starts again with each stream.
+
+**Attacked.** A sender that outpaces the application kept a reader from all new streams: see [BE1](BE1.md). Long streams of two senders, read slowly through several drains, came once and in order. Reading found no way round the shedding of parked mail, ties of rank, unranked sends, or `again`, whose repairs are rationed.

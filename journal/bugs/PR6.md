@@ -12,3 +12,5 @@ State: fixed. OR4.
 
 **Cost.** A call to each member for a flush, and for each batch of streams that a reading meets. Without a quorum `Receive` waits. A drain waits 30 s, and then yields what is left with `Unchecked` set, as does a reader that would salvage.
 One of several devices still needs its directory, since a new member lacks its acknowledgements.
+
+**Attacked.** A flush after a restart confirmed nothing: see [BE2](BE2.md). Reading found no way for a third to raise or lower the number that a reader recalls, or for an acknowledgement to cover a letter that was not yielded.

@@ -8,6 +8,9 @@ import type { Hex } from "./wire.js";
 const maxParked = 16 << 20;
 const overhead = 512;
 
+/** For so long at least, a drain hands out some senders' mail while another's is parked. */
+const shortestWatch = 10_000;
+
 /** A stream that waits for those before it. */
 interface Parked {
   stream: Stream;
@@ -46,6 +49,12 @@ export class Order {
   /** Streams that were parked, and have yet to hand out a message. */
   private readonly cleared = new Set<Hex>();
   private readonly senders = new Map<Hex, Correspondent>();
+  /** The start of the present watch or of the passing, while a drain is under way, and the senders that were served in that watch. */
+  private watch?: { since: number; fed: Set<Hex> };
+  /** How far the streams are verified that the drain passes over, once it does. */
+  private passed?: Map<Hex, Place>;
+  /** How long the last passing took. A watch is no shorter, so the application has at least half the time. */
+  private took = 0;
 
   /** It starts from the streams that are acknowledged, and from how many of each sender's have been reported as missed. */
   constructor(acknowledged: Iterable<Place>, missed: Iterable<[Hex, number]> = []) {
@@ -60,9 +69,9 @@ export class Order {
     return this.parked.size > 0;
   }
 
-  /** How far a stream is handed out or parked. */
+  /** How far a stream is handed out, parked or passed over. */
   verified(id: Hex): Position {
-    return this.parked.get(id)?.to ?? this.handedOut.get(id) ?? start;
+    return this.parked.get(id)?.to ?? this.passed?.get(id)?.position ?? this.handedOut.get(id) ?? start;
   }
 
   /** Takes a verified message and its rank, and hands it out unless it must wait. */
@@ -70,7 +79,11 @@ export class Order {
     const { stream, position } = mail.place;
     const id = streamID(stream);
     if (position.number <= (this.recalled.get(id) ?? 0n)) return;
-    if (!this.parked.has(id) && (rank === 0n || this.cleared.has(id))) return yield this.handOut(mail, rank);
+    if (!this.parked.has(id) && (rank === 0n || this.cleared.has(id))) {
+      if (this.hurried()) return void this.passed!.set(id, mail.place);
+      this.watch?.fed.add(stream.sender);
+      return yield this.handOut(mail, rank);
+    }
     const parked = this.parked.get(id) ?? { stream, rank, mail: [], bytes: 0, to: start };
     this.parked.set(id, parked);
     parked.to = position;
@@ -81,20 +94,43 @@ export class Order {
     if (this.bytes > maxParked) this.shed();
   }
 
+  /**
+   * A drain goes no faster than the application, so anyone who sends faster than that could keep it from ever being complete. Once
+   * a sender has waited for long, it therefore passes over the mail that is due, at the network's pace, and the next drain fetches that again.
+   */
+  private hurried(): boolean {
+    const { watch } = this;
+    if (!this.passed && watch && !this.unchecked && Math.abs(Date.now() - watch.since) >= Math.max(shortestWatch, this.took)) {
+      if ([...this.parked.values()].some(({ stream }) => !watch.fed.has(stream.sender))) this.passed = new Map();
+      this.watch = { since: Date.now(), fed: new Set() };
+    }
+    return this.passed !== undefined;
+  }
+
+  /** Notes that a drain is over, and says whether it has passed over mail. */
+  endHaste(): boolean {
+    const passing = this.passed !== undefined;
+    if (passing) this.took = Date.now() - this.watch!.since;
+    this.watch = this.passed = undefined;
+    return passing;
+  }
+
   /** Notes that a drain begins, and returns how far the streams that it has met are verified. */
   age(): Place[] {
+    this.watch = { since: Date.now(), fed: new Set() };
     for (const parked of this.parked.values()) parked.aged = true;
     return [...[...this.senders.values()].flatMap(({ stretches }) => stretches), ...[...this.parked.values()].map(({ stream, to }) => ({ stream, position: to }))];
   }
 
   /**
    * Hands out the streams that were parked before a drain, once that is complete, and any of lower rank. It says
-   * whether one had been dropped. That sender's later ones then wait for the drain that brings it again.
+   * whether one had been dropped or passed over. That sender's later ones then wait for the drain that brings it again.
    */
   *drained(): Generator<Mail, boolean> {
     const all = this.byRank();
     const due = new Map(all.filter(({ aged }) => aged).map(({ stream, rank }) => [stream.sender, rank]));
-    const stopped = new Set<Hex>();
+    const stopped = new Set([...(this.passed?.values() ?? [])].map(({ stream }) => stream.sender));
+    this.endHaste();
     for (const parked of all) {
       const { stream, rank, dropped } = parked;
       if (rank > (due.get(stream.sender) ?? 0n) || stopped.has(stream.sender)) {

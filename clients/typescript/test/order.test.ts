@@ -54,6 +54,25 @@ test("a reader holds little of the mail that waits its turn", () => {
   assert.ok(taken - read.length >= read.length - (16 << 20) / data.length, "what it was not served again, it has held");
 });
 
+test("a drain that a stranger keeps going passes over its mail, and then hands out the other senders'", (t) => {
+  t.mock.timers.enable({ apis: ["Date"] });
+  const order = new Order([]);
+  const [waiting, busy, later] = [streamOf(1), ...[2, 3].map((nonce) => ({ ...streamOf(nonce), sender: "11".repeat(32) }))];
+  const take = (stream = busy!, rank = 0n) => {
+    const position = { number: order.verified(streamID(stream)).number + 1n, hash: zeros };
+    return [...order.take({ data: new Uint8Array(), place: { stream, position } } as Mail, rank)].map(({ place }) => place.position.number);
+  };
+  assert.deepEqual([take(waiting, 1n), take(later, 1n)], [[], []]);
+  order.age();
+  assert.deepEqual(take(), [1n]);
+  t.mock.timers.tick(10_000);
+  assert.deepEqual([take(), take()], [[], []]);
+  assert.deepEqual([...order.drained()].map(({ place }) => place.stream), [waiting]);
+  order.age();
+  assert.deepEqual(take(), [2n]);
+  assert.deepEqual([...order.drained()].map(({ place }) => place.stream), [later]);
+});
+
 describe("across restarts", { timeout: 600_000 }, () => {
   let local: Awaited<ReturnType<typeof startNetwork>>;
   let network: Network;
@@ -115,6 +134,19 @@ describe("across restarts", { timeout: 600_000 }, () => {
       await all[1]!.acknowledge(); // which covers the sender's earlier stream
       await reader.flush();
     }
+  });
+
+  test("a flush covers what was acknowledged before a restart", async (t) => {
+    const [bob, store, copy] = [new Identity(), memoryStore(), memoryStore()];
+    await (await open(t, new Identity())).send(bob.toString(), "1");
+    const put = async (name: string, value: Uint8Array) => {
+      await copy.put(name, value);
+      if (name.startsWith("cursor-")) throw new Error("it is killed before it tells anyone");
+    };
+    const [mail] = await drain(await open(t, bob, { store: { ...store, put } }));
+    await assert.rejects(mail!.acknowledge(), /killed/);
+    await (await open(t, bob, { store: copy })).flush();
+    assert.deepEqual(await drain(await open(t, bob)), []);
   });
 
   test("a copy gets the receipt of a message that it never ranked", async (t) => {

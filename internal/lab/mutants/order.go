@@ -26,6 +26,16 @@ func orderMutants() []mutant {
 			client("NeverRanked"), "has signed the rank",
 		},
 		{
+			"order: a flush forgets the acknowledgements of an earlier run",
+			"internal/clientcore/inbox.go", "if !saved.confirmed {", "if false {",
+			client("BeforeARestart"), "read .*, want",
+		},
+		{
+			"order: a stream overtakes mail that was passed over",
+			order, "stopped[stream.Sender] = true", "_ = stream",
+			client("PassedOver"), "is read after",
+		},
+		{
 			"order: a reader takes streams as they come",
 			order, "letter.Message.Rank > 0 &&", "false &&",
 			client("CannotReorder"), "read .*, want",
