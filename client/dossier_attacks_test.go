@@ -212,3 +212,31 @@ func TestTwoSlowMembersCannotTakeTurnsWithAReceiptFile(t *testing.T) {
 		w.dossier(c, &client.Dossier{Receipt: &delivery.Receipt})
 	})
 }
+
+// The nearest member gives a checkpoint of the retired anchors, and keeps back the revision that the client has had from others.
+func TestAMemberCannotSpoilADossierWithRetiredAnchors(t *testing.T) {
+	inWorld(t, func(w *world) {
+		members, c := w.members(alice()), w.open(client.Config{Secret: alice()})
+		delivery, retired := w.delivered(w.send(c, "hello"), time.Minute), w.chain.Checkpoint(w.chain.At("11").Ref)
+		w.grow(func(b *chaintest.Builder) { b.Revise(func(t *chain.Terms) { t.Retires = chain.Millis(b.Now) }) })
+		revised := w.chain.Network
+		for _, n := range members {
+			w.do(func() {
+				n.conduct = altering(func(e call.Proved) call.Event {
+					if n == members[0] && e.Proof.Checkpoint != nil {
+						e.Proof.Checkpoint = retired
+					} else {
+						e.Revisions = revised.Revisions()
+					}
+					return e
+				})
+			})
+		}
+		time.Sleep(2 * time.Minute)
+		d := &client.Dossier{Receipt: &delivery.Receipt}
+		w.dossier(c, d)
+		if finding, err := d.Verify(revised); err != nil || !finding.Expiry.After(time.Now()) {
+			w.Errorf("under the revised file it is proof until %v: %v", finding.Expiry, err)
+		}
+	})
+}
