@@ -171,10 +171,17 @@ func (r *Repair) spare(reported []*stream.Record) (joined *stream.Record, unjoin
 // holdingAgain returns a record with its release taken back to a position, unless it is before
 // that. It fails if the messages between are not on the disk, or do not lead there.
 func (r *Repair) holdingAgain(record *stream.Record, to mail.Position) (*stream.Record, bool) {
-	if record.Released == to || record.Released.Number < to.Number {
+	if record.Released.Number < to.Number {
 		return record, true
 	}
 	again := *record
+	// A copy passes over a record that adds nothing, such as any head of a forked outbox. That must not become the join's.
+	if missing, err := r.ledger.Lacks(record, record.Head, true); err != nil || missing.Number > 0 {
+		again.Head = record.Certain()
+	}
+	if record.Released == to {
+		return &again, true
+	}
 	if again.Released = to; again.Held() > stream.MaxRun {
 		return nil, false
 	}

@@ -238,7 +238,9 @@ func (l *Ledger) Covers(r, old *Record) bool {
 // Adds reports whether a join with r, and perhaps others, may need other's head. Covering is not enough
 // to say no: an outbox's branch that r shows to be dead may have a later receipt in a third record.
 func (l *Ledger) Adds(r, other *Record) bool {
-	if !l.Covers(r, other) || other.Certified.Number > r.Released.Number && !l.passes(r, other.Certified) {
+	// A join may take a certified mark from any record, so one that r does not vouch for needs its evidence.
+	mark := other.Certified
+	if !l.Covers(r, other) || mark.Number > r.Certain().Number || mark.Number > r.Released.Number && !l.passes(r, mark) {
 		return true
 	}
 	beyond := other.Box == mail.Outbox && other.Head.Number > r.Released.Number

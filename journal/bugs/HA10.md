@@ -12,3 +12,5 @@ and whether or not rounds can be won. An outbox that is too large for an offer g
 **Test.** `TestAcceptedMailLeavesASectionThatHasLostAMinority` and `TestSurvivorsCarryAcceptedMailWithoutAQuorum`.
 
 **Cost.** That of PA3.
+
+**Attacked.** Survivors that do not restart did not carry the mail ([BD1](BD1.md)), and one member could keep its certificate from being renewed ([BD3](BD3.md)).

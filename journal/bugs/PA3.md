@@ -16,3 +16,5 @@ It leaves a mark in the outbox's record, which a closing state must cover. A bra
 
 **Cost.** "Accepted" comes later: with the receipt, or else after a second and one more round, or later on loaded machines. Mail whose receipt is on time costs no more than before.
 `Send` has a new response, an outbox's claim a new meaning for one flag, and its record, `Propose` and `Fetch` a new field.
+
+**Attacked.** Together with a receipt that is in doubt, an unproved mark stopped handovers: see [BD2](BD2.md). A member that hands out a certificate for each message in turn did not slow a run, since the rest follows each receipt at once.

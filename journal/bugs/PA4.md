@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestAcceptedMailIsNotLockedOutByStuffingForADarkSection`.
 
 **Cost.** That of PA3.
+
+**Attacked.** After a handover, a member that had stuffed the others' accounts gave each a further message just before its turn. The accepted message still arrived, but in those runs it is not certain that every account was used up.

@@ -96,6 +96,22 @@ func acceptanceBugs() []mutant {
 		"interleave(errands, func(e *errand) bool { return e.kept })", "",
 		inPackage("core", "GoesAheadOf"), "still wait after",
 	}, {
+		"kept: waiting for a round that cannot end", "internal/delivery/retry.go",
+		" || e.kept && (!able || !serving) //", " //",
+		inPackage("core", "ARoundThatCannotEnd"), "have the accepted messages",
+	}, {
+		"kept: making do with a certificate for less", "internal/delivery/retry.go",
+		"if a.Position.Number < min(entry.Certified.Number, reach) {", "if false {",
+		inPackage("core", "ACertificateForLess"), "have the accepted messages",
+	}, {
+		"kept: a mark that is joined unchecked", "internal/stream/join.go",
+		" || mark.Number > r.Certain().Number", "",
+		inPackage("core", "ARecordThatWasNotChecked"), "no handover",
+	}, {
+		"kept: a head that is joined unchecked", "internal/repair/lapsed.go",
+		"again.Head = record.Certain()", "",
+		inPackage("core", "ARecordThatWasNotChecked"), "no handover",
+	}, {
 		"kept: no pieces for a destination that is throttled", "internal/delivery/inquiry.go",
 		"d.offerPiece(p.errand, from)", "_ = from",
 		inPackage("core", "ALargeRunReaches"), "after 30 s",

@@ -97,7 +97,11 @@ func (s *Stream) hear(result clientcore.Result) {
 	w := s.from.w
 	switch r := result.(type) {
 	case clientcore.Accepted:
-		if s.promised = s.accepted; !r.Attestation.Accepts() {
+		s.promised += uint64(len(s.covered(r.Attestation, s.promised)))
+		if r.Attestation.Box == mail.Outbox {
+			w.checkAttestation(r.Attestation, nil) // the letters were, with the first certificate
+		}
+		if !r.Attestation.Accepts() {
 			w.fail(Genuine, "%v took a certificate that no quorum keeps for an acceptance of %v", s.from, s)
 		}
 	case clientcore.Certified:
