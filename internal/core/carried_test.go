@@ -172,24 +172,3 @@ func TestARecordThatWasNotCheckedStopsNoHandover(t *testing.T) {
 		})
 	}
 }
-
-// For a while every frame takes seconds, as it does on overloaded machines, and the leader times its voters by that.
-func TestRoundsArePromptAgainAsSoonAsAnOverloadHasEnded(t *testing.T) {
-	t.Parallel()
-	w := newNetwork(t, 1).warm()
-	delay := 2 * time.Second
-	w.delays = func(*node, quorum.PublicKey) []time.Duration { return []time.Duration{delay} }
-	leader := w.nodes[0]
-	for range 95 {
-		w.post(leader)
-		w.run(time.Second)
-	}
-	delay = 10 * time.Millisecond
-	w.run(6 * time.Second)
-	for i := range 10 {
-		id := w.post(leader)
-		if w.run(700 * time.Millisecond); !has[call.Accepted](w, id) {
-			t.Errorf("call %d has had no certificate in 700 ms", i)
-		}
-	}
-}

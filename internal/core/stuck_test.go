@@ -467,3 +467,47 @@ func TestALeaderThatSaysCrowdedToBusyMembersIsPassedOver(t *testing.T) {
 		t.Errorf("after a minute the leader still has calls refused: %v", w.outcome(last[0]))
 	}
 }
+
+// For a while every frame takes seconds, as it does on overloaded machines, and the leader times its voters by that.
+func TestRoundsArePromptAgainAsSoonAsAnOverloadHasEnded(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	delay := 2 * time.Second
+	w.delays = func(*node, quorum.PublicKey) []time.Duration { return []time.Duration{delay} }
+	leader := w.nodes[0]
+	for range 95 {
+		w.post(leader)
+		w.run(time.Second)
+	}
+	delay = 10 * time.Millisecond
+	w.run(6 * time.Second)
+	for i := range 10 {
+		id := w.post(leader)
+		if w.run(700 * time.Millisecond); !has[call.Accepted](w, id) {
+			t.Errorf("call %d has had no certificate in 700 ms", i)
+		}
+	}
+}
+
+// The member's machine is busy. Its leader says that it is crowded to every call, but for an accomplice's now and then.
+func TestALeaderCannotGoOnRefusingCallsByServingAnAccomplice(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	member, accomplice := w.nodes[2], application("accomplice", 0)
+	w.stallLeader(peer.Crowded)
+	stall := w.pass
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		forward, ok := m.(*peer.Forward)
+		return !ok || forward.Messages[0].Stream.Sender == accomplice.Public() || stall(from, to, m)
+	}
+	var ids []call.ID
+	for i := range 45 {
+		if w.runBusy(member, 2*time.Second); i%5 == 0 {
+			w.call(member, call.Send{Messages: w.between(accomplice, application("bob", 3), i).write(1, 1)})
+		}
+		ids = append(ids, w.post(member))
+	}
+	if w.runBusy(member, 10*time.Second); 2*having[call.Delivered](w, ids) < len(ids) {
+		t.Errorf("after 100 s, %d of %d calls have been served", having[call.Delivered](w, ids), len(ids))
+	}
+}

@@ -19,6 +19,10 @@ func stuckBugs() []mutant {
 		"return d.Env.Now.Sub(d.deferral.crowdedAt) < patience", "return true",
 		inPackage("core", "SaysCrowdedToBusyMembers"), "no call was served",
 	}, {
+		"believing afresh each time that a leader is crowded", "internal/delivery/forward.go",
+		"if d.Env.Now.Sub(d.deferral.crowdedLast) > 2*patience {", "if d.Env.Now.Sub(d.deferral.crowdedAt) > patience/2 {",
+		inPackage("core", "ServingAnAccomplice"), "calls have been served",
+	}, {
 		"a backlog that waits for the next lap", "internal/delivery/errand.go",
 		"d.goOn()", "",
 		inPackage("core", "ABacklogLeaves"), "messages have arrived",
