@@ -8,10 +8,10 @@ State: open.
 
 **Fix.** None yet.
 
-**Test.** `TestTheNetworkDrainsWhoeverLeadsAfterAnOverload`, in `make campaign`, since it fails only now and then.
+**Test.** `TestTheNetworkDrainsWhoeverLeadsAfterAnOverload`, in `make campaign`, since it fails only now and then. It passes whether or not the bug shows, and logs the ways in which it does: two of 60 before the fix of [BD5](BD5.md), and one after. In that one a leader's turns waited 3 to 4 s for a CPU, for 20 s, and it kept its place.
 
 **Cost.** None.
 
-**Tries that failed.** Turns of only 8 outboxes on loaded machines; retries a third as often there; a least window of 24; and a window that widens twice as fast. With each, that run still failed.
+**Tries that failed.** Turns of only 8 outboxes on loaded machines; retries a third as often there; a least window of 24; and a window that widens twice as fast. With each, that run still failed. Capping the time after which a round asks the other members changed nothing either.
 
 **Known issue.** After an overload, a section whose leader is on a small machine can take a minute or more to work off its backlog. No mail is lost. Four fixes were tried and failed.

@@ -23,6 +23,10 @@ func stuckBugs() []mutant {
 		"if d.Env.Now.Sub(d.deferral.crowdedLast) > 2*patience {", "if d.Env.Now.Sub(d.deferral.crowdedAt) > patience/2 {",
 		inPackage("core", "ServingAnAccomplice"), "calls have been served",
 	}, {
+		"holding proposals back by times from an overload", "internal/round/panel.go",
+		"min(takes, longestHold)", "takes",
+		inPackage("core", "RoundsArePromptAgain"), "no certificate",
+	}, {
 		"a backlog that waits for the next lap", "internal/delivery/errand.go",
 		"d.goOn()", "",
 		inPackage("core", "ABacklogLeaves"), "messages have arrived",
