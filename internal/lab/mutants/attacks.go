@@ -45,7 +45,7 @@ func pathAttacks() []mutant {
 		},
 		{
 			"attack: a forked run of any length can be offered",
-			"internal/delivery/retry.go", "&& a.Position.Number <= d.reach(entry).Number", "&& (entry.Forked || a.Position.Number <= d.reach(entry).Number)",
+			"internal/delivery/retry.go", "&& a.Position.Number <= reach", "&& (entry.Forked || a.Position.Number <= d.reach(entry).Number)",
 			machines("AForkedRun"), "other mail for that section got",
 		},
 		{
