@@ -17,7 +17,7 @@ import (
 // a report holds only if over a third of the members report that they have it too. One of those is honest, and took
 // it while its key was live. Otherwise the closing state keeps the mail, which is then delivered again.
 //
-// The honest members' reports are enough for that. Over a third of the members are honest and signed for each
+// The honest members' reports are enough for that, if a record has room. Over a third of the members are honest and signed for each
 // message. Either all of those have released it, or one still holds it.
 
 // inDoubt reports whether an outbox's release may, at some time, rest on a key that has expired.

@@ -10,6 +10,8 @@ State: fixed.
 
 **Test.** `TestOldDisksLoseNoMailUnderAnExpiredKey`, `TestAMemberBelievesNoExpiredReceiptThatErasesAFellowsMail` and `TestOneMemberCannotStopARevivalWithExpiredReceipts`, in `internal/core`.
 
-**Cost.** A member that catches up under an expired key can be given the false mail of [HN2](HN2.md), as it could be under a live one. If too few have the receipt, and another member holds older mail of that stream with a gap between, a member that has forgotten waits, and `status` names those whose trees it cannot take. By reading, if over a third have forgotten, one member with an expired key can give them receipts that stop the revival, as in [BC2](BC2.md).
+**Cost.** A member that catches up under an expired key can be given the false mail of [HN2](HN2.md), as it could be under a live one. If too few have the receipt, and another member holds older mail of that stream with a gap between, a member that has forgotten waits, and `status` names those whose trees it cannot take. If many have forgotten, one member with an expired key can give them receipts that stop the revival ([BG2](BG2.md)).
 
 **Tries that failed.** Without the demand for a certificate, one member could stop any revival so.
+
+**Attacked.** False receipts for one old disk of seven do not stop a revival, but for three they do ([BG2](BG2.md)). A full outbox behind a genuine receipt stops one too ([BG1](BG1.md)). Neither loses mail.
