@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestOneMemberCannotMakeTheOthersReportsUnreadable` and `TestAnOutboxHoldsNoMoreThanItsRecordCan`.
 
 **Cost.** None.
+
+**Attacked.** The random attacker played 80 seeds in place of 12, and found nothing.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestACertificateForAnotherBranchOpensNoBreaker`, and the random attacker `TestWellSignedSchemesLeaveNothingStuck`.
 
 **Cost.** One lookup for each offer.
+
+**Attacked.** The random attacker played 80 seeds in place of 12, and found nothing.
