@@ -41,7 +41,8 @@ func TestAFullOutboxBehindAnExpiredReceiptDoesNotStopARevival(t *testing.T) {
 			}
 			stop(w.nodes)
 			w.run(7 * time.Hour)
-			w.nodes = w.nodes[:7]
+			all := w.nodes
+			w.nodes = all[:7]
 			w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool { // they only help the others to catch up
 				return slices.Contains(honest, from) || is[*peer.Contents](m) || is[*peer.Fetched](m) || is[*peer.Marked](m)
 			}
@@ -57,12 +58,46 @@ func TestAFullOutboxBehindAnExpiredReceiptDoesNotStopARevival(t *testing.T) {
 					err = fmt.Errorf("a member is %v, and holds the messages after %d up to %d", stage, e.Released.Number, e.Head.Number)
 				}
 			}
-			if after == stream.MaxRun {
-				knownbug.Expect(t, "BG1", "a member is expired", err)
-			} else if err != nil {
-				t.Error(err)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if after < stream.MaxRun {
+				return
+			}
+			w.pass, w.nodes = nil, all
+			for _, n := range all[7:] {
+				w.start(n)
+			}
+			w.run(2 * time.Minute)
+			w.reviveAll()
+			if w.run(10 * time.Minute); w.recordedAt(all[7:], &s) < 5 {
+				t.Error("the mail is not delivered")
 			}
 		})
+	}
+}
+
+// Only a closing state may hold more than a run of an outbox, or the next could have too much to hold again.
+func TestAMemberCopiesNoOverfullOutboxFromAFellow(t *testing.T) {
+	t.Parallel()
+	for count, want := range map[int]int{stream.MaxRun: stream.MaxRun, stream.MaxRun + 1: 0} {
+		w := newNetwork(t, 1)
+		victim, hostile, s := w.nodes[1], w.nodes[2], w.writer(0)
+		facade, messages := attack.NewFacade(kv.NewMemory()), s.write(count, 0)
+		facade.Add(&stream.Record{Summary: stream.Summary{Stream: s.stream, Head: s.at}}, stream.Update{Messages: messages})
+		w.pass = func(_ *node, to quorum.PublicKey, message peer.Message) bool {
+			if m, ok := message.(*peer.Compare); ok && to == hostile.Key {
+				w.send(to, victim.Key, &peer.Contents{Session: m.Session, Root: facade.Over(quorum.Hash{})})
+			} else if m, ok := message.(*peer.Fetch); ok && to == hostile.Key {
+				w.send(to, victim.Key, facade.Answer(m))
+			}
+			return false
+		}
+		w.start(victim)
+		w.run(5 * time.Second)
+		if held := stream.Open(w.Network, victim.store).Get(mail.Outbox, s.stream).Held(); held != want {
+			t.Errorf("of %d messages it has copied %d", count, held)
+		}
 	}
 }
 

@@ -24,7 +24,7 @@ func exceeds(record *stream.Record, live *stream.Entry) bool {
 // adjoins reports whether an outbox holds the messages up to a record's release, and has room for the rest.
 func (r *Repair) adjoins(live *stream.Entry, record *stream.Record) bool {
 	later := record.Box == mail.Outbox && record.Released.Number > live.Released.Number
-	return later && r.ledger.Holds(live, record.Released) && record.Head.Number-live.Released.Number <= stream.MaxRun
+	return later && r.ledger.Holds(live, record.Released) && (record.Head.Number <= live.Head.Number || record.Head.Number-live.Released.Number <= stream.MaxRun)
 }
 
 // leaveOutRelease takes a want's release back to the ledger's, if the messages between are held, and reports whether it has.

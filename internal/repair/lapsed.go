@@ -17,7 +17,7 @@ import (
 // a report holds only if over a third of the members report that they have it too. One of those is honest, and took
 // it while its key was live. Otherwise the closing state keeps the mail, which is then delivered again.
 //
-// The honest members' reports are enough for that, if a record has room. Over a third of the members are honest and signed for each
+// The honest members' reports are enough for that. Over a third of the members are honest and signed for each
 // message. Either all of those have released it, or one still holds it.
 
 // inDoubt reports whether an outbox's release may, at some time, rest on a key that has expired.
@@ -168,6 +168,19 @@ func (r *Repair) spare(reported []*stream.Record) (joined *stream.Record, unjoin
 	return joined, unjoined
 }
 
+// closingRuns is how much further an outbox may go in a closing state than at a member. A member holds at most
+// a run beyond its receipt, and the honest ones that signed for that receipt had released all but a run of it.
+const closingRuns = 1
+
+// overfull reports whether an outbox goes further, by over so many runs, than any honest member's could.
+func (r *Repair) overfull(record *stream.Record, runs uint64) bool {
+	slack := runs * stream.MaxRun
+	if record.Box != mail.Outbox || record.Head.Number-record.Released.Number <= stream.MaxRun+slack {
+		return false
+	}
+	return record.Head.Number-slack > r.recordIn(r.atlas.Own().Root, record.Slot()).Head.Number
+}
+
 // holdingAgain returns a record with its release taken back to a position, unless it is before
 // that. It fails if the messages between are not on the disk, or do not lead there.
 func (r *Repair) holdingAgain(record *stream.Record, to mail.Position) (*stream.Record, bool) {
@@ -182,7 +195,7 @@ func (r *Repair) holdingAgain(record *stream.Record, to mail.Position) (*stream.
 	if record.Released == to {
 		return &again, true
 	}
-	if again.Released = to; again.Held() > stream.MaxRun {
+	if again.Released = to; r.overfull(&again, closingRuns) {
 		return nil, false
 	}
 	missing, err := r.ledger.Lacks(&again, again.Head, true)

@@ -49,7 +49,6 @@ func (r *Record) Code(c *wire.Coder) {
 	}
 	if r.Box == mail.Outbox {
 		r.codeOutbox(c)
-		c.Require(held <= MaxRun, "an outbox holds more than any member would")
 	} else if r.Released.Number > 0 {
 		if c.Reading() {
 			r.Ack = &mail.Ack{Stream: r.Stream, Position: r.Released}

@@ -14,4 +14,4 @@ State: fixed.
 
 **Tries that failed.** Without the demand for a certificate, one member could stop any revival so.
 
-**Attacked.** False receipts for one old disk of seven do not stop a revival, but for three they do ([BG2](BG2.md)). A full outbox behind a genuine receipt stops one too ([BG1](BG1.md)). Neither loses mail.
+**Attacked.** False receipts for one old disk of seven do not stop a revival, but for three they do ([BG2](BG2.md)). A full outbox behind a genuine receipt stopped one too ([BG1](BG1.md)). Neither loses mail.

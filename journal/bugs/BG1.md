@@ -1,15 +1,13 @@
 # BG1. A full outbox behind an expired receipt lets a silent third keep a section from closing its key
 
-State: open.
+State: fixed.
 
 **How it showed.** All the members held a message. Just before an outage of seven hours, a hostile member gave one fellow its genuine receipt, and the 4,096 messages after it. Two members of seven then took no part in the handover, and the section was never revived. With one message fewer it was.
 
-**Cause.** The fix of [TR2](TR2.md). Too few report the receipt for it to erase the first message, and a record cannot hold that message and 4,096 more. So the fellow's report is left out, and the rest are no quorum. TR2 was worse, since it lost accepted mail, so its fix stays.
+**Cause.** The fix of [TR2](TR2.md). Too few report the receipt for it to erase the first message, and a record could not hold that message and 4,096 more. So the fellow's report was left out, and the rest were no quorum.
 
-**Fix.** None is possible with a record as it is. The same five reports can come from a section in which the receipt is forged and the first message is undelivered, and from one in which the last is certified. So a closing state must hold both. Either a record must be allowed to hold more, which changes what nodes decode, or members must hold and sign much less beyond their receipts.
+**Fix.** A closing state may hold 4,096 more than a member could, which is enough: the honest members that signed for the receipt had released all but that many of its messages. The limit has moved from the decoding of a record to the copying of a tree. A member's own tree may have no more than 4,096 beyond its receipt, unless the key's root has them.
 
-**Test.** The case "full" of `TestAFullOutboxBehindAnExpiredReceiptDoesNotStopARevival`, in `internal/core`, is expected to fail.
+**Test.** `TestAFullOutboxBehindAnExpiredReceiptDoesNotStopARevival` and `TestAMemberCopiesNoOverfullOutboxFromAFellow`, in `internal/core`.
 
-**Cost.** None.
-
-**Known issue.** If a hostile third prepare a stream of their own just before an outage that outlasts the recipient's section's key, they can keep their section from handing over or being revived for as long as they stay silent. The mail stays on the disks.
+**Cost.** Records decode that did not before. A hostile leader can lengthen an outbox by 8,192 messages at a handover.

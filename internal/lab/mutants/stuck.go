@@ -7,6 +7,10 @@ func stuckBugs() []mutant {
 		"case e.Held() >= MaxRun:", "case false:",
 		inPackage("stream", "NoMoreThanItsRecord"), "cannot be read",
 	}, {
+		"copying an overfull outbox", "internal/repair/want.go",
+		"r.overfull(w.to, 0)", "false",
+		inPackage("core", "CopiesNoOverfullOutbox"), "it has copied",
+	}, {
 		"offering one branch under another's certificate", "internal/delivery/retry.go",
 		"useful && d.Ledger.Holds(entry, a.Position)", "useful",
 		inPackage("core", "ForAnotherBranchOpensNoBreaker"), "in ten minutes",
