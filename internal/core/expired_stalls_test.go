@@ -89,7 +89,12 @@ func TestAMemberCopiesNoOverfullOutboxFromAFellow(t *testing.T) {
 			if m, ok := message.(*peer.Compare); ok && to == hostile.Key {
 				w.send(to, victim.Key, &peer.Contents{Session: m.Session, Root: facade.Over(quorum.Hash{})})
 			} else if m, ok := message.(*peer.Fetch); ok && to == hostile.Key {
-				w.send(to, victim.Key, facade.Answer(m))
+				answer := facade.Answer(m)
+				for i := range answer.Pieces { // a page has no more than a run, latest first
+					page := answer.Pieces[i].Messages[count-int(m.Boxes[i].End.Number):]
+					answer.Pieces[i].Messages = page[:min(len(page), stream.MaxRun)]
+				}
+				w.send(to, victim.Key, answer)
 			}
 			return false
 		}

@@ -11,3 +11,5 @@ State: fixed. It was left by TR11.
 **Test.** `TestAReceiptFileDoesNotGrowWithTheNetworksAge`, `TestEveryReceiptHasAFileWhateverBecameOfItsSection`, and with real nodes "mail arrives once and in order while members die, and the sections merge and split" in TypeScript.
 
 **Cost.** A few more calls after a merge. A file's pages may now have bases.
+
+**Attacked.** By reading only: a false base makes no forgery pass in the Go client, since the way back from the checkpoint's key follows digests that name each parent. `TestADossierNeedsOnlyTheNetworkFile` has that case.
