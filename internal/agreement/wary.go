@@ -30,16 +30,29 @@ func (a *Agreement) Furthest(others quorum.Seats, round uint32) {
 // Wary reports whether the member still votes for no value. If it has ceased to be, no honest member had decided when it was asked.
 func (a *Agreement) Wary() bool { return a.wary != nil }
 
+// Awaited returns the members that keep this one wary, once it has itself come far enough.
+func (a *Agreement) Awaited() quorum.Seats {
+	if !a.wary.outrun(a.own.Round) {
+		return 0
+	}
+	awaited := a.wary.others &^ a.reached(Position{Round: a.wary.reached + 1})
+	for seat := range (a.wary.others &^ awaited).All() {
+		if proof := a.peers[seat].latest.Proof; proof != nil && proof.improves(a.own.Proof) && a.verified(proof) {
+			awaited = awaited.With(seat) // its value has been asked for
+		}
+	}
+	return awaited
+}
+
+// outrun reports whether a round is one in which the member cannot have voted.
+func (w *wariness) outrun(round uint32) bool {
+	return w != nil && w.asked && uint64(round) >= uint64(w.reached)+2
+}
+
 // recover ends a member's wariness, if it is time to.
 func (a *Agreement) recover() bool {
-	w := a.wary
-	if w == nil || !w.asked || uint64(a.own.Round) < uint64(w.reached)+2 || w.others&^a.reached(Position{Round: w.reached + 1}) != 0 {
+	if !a.wary.outrun(a.own.Round) || a.Awaited() != 0 {
 		return false
-	}
-	for seat := range w.others.All() {
-		if proof := a.peers[seat].latest.Proof; proof != nil && proof.improves(a.own.Proof) && a.verified(proof) {
-			return false // its value has been asked for
-		}
 	}
 	a.wary, a.own.lock, a.dirty = nil, a.own.Proof, true
 	return true
