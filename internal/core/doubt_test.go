@@ -11,6 +11,7 @@ import (
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/genesis"
 	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/ticket"
 	"github.com/lanternet/lanternet/quorum"
@@ -156,4 +157,80 @@ func TestWipedMembersThatWereAdmittedElsewhereComeBack(t *testing.T) {
 	if w.run(2 * time.Minute); w.sendOnce(0) != nil {
 		t.Errorf("the section does not go on, and its first member is %s", w.status(wiped[0]).Stage)
 	}
+}
+
+// All nodes are up, and a minority of each section is wiped. The section that has seated a stray needs its word, as it needs that of any member.
+func TestAStrayThatIsCalledBackDoesNotStopTheSectionThatSeatedIt(t *testing.T) {
+	t.Parallel()
+	w := restoringNetwork(t, 1, 7)
+	hosts, wiped, rest := w.nodes[:7], w.nodes[7:10], w.nodes[10:]
+	w.pass = func(from *node, to quorum.PublicKey, _ peer.Message) bool {
+		return !slices.Contains(rest, from) || !slices.Contains(keysOf(wiped), to)
+	}
+	for _, n := range wiped {
+		n.store = kv.NewMemory()
+		w.startUnder(n, address.Prefix{}.Child(0))
+	}
+	if w.run(2 * time.Minute); len(w.status(hosts[0]).Key.Roster) != 8 {
+		t.Fatal("none of them has been seated elsewhere")
+	}
+	w.pass = nil
+	w.run(11 * time.Second)
+	for _, n := range hosts[1:3] {
+		n.store = kv.NewMemory()
+		w.startWith(n, core.Config{Place: &n.Address})
+	}
+	if w.run(3 * time.Minute); w.sendOnce(0) != nil {
+		t.Errorf("mail gets no receipt, and a wiped member waits for %d others", len(w.status(hosts[1]).Awaited))
+	}
+}
+
+// The file with its address is then that of the place to which it had strayed.
+func TestAStrayThatIsWipedAgainIsStillCalledBack(t *testing.T) {
+	t.Parallel()
+	w := restoringNetwork(t, 1, 7)
+	wiped, rest := w.nodes[7:10], w.nodes[10:]
+	w.pass = func(from *node, to quorum.PublicKey, _ peer.Message) bool {
+		return !slices.Contains(rest, from) || !slices.Contains(keysOf(wiped), to)
+	}
+	for _, n := range wiped {
+		n.store = kv.NewMemory()
+		w.startUnder(n, address.Prefix{}.Child(0))
+	}
+	w.run(2 * time.Minute)
+	for _, n := range wiped {
+		place := w.turn(n).Place
+		n.store = kv.NewMemory()
+		w.startWith(n, core.Config{Place: &place})
+		w.run(30 * time.Second)
+	}
+	w.pass = nil
+	if w.run(3 * time.Minute); w.sendOnce(0) != nil {
+		t.Errorf("the section does not go on, and its first member is in %v", w.status(wiped[0]).Ref.Prefix)
+	}
+}
+
+// Each section seats a stray of the other's before it has evicted its own, and then two more of each are wiped.
+func TestSectionsThatHaveSwappedStraysGoOn(t *testing.T) {
+	t.Parallel()
+	w := restoringNetwork(t, 1, 7)
+	strays := []*node{w.nodes[7], w.nodes[1]}
+	w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
+		hello, ok := m.(*peer.Hello)
+		return !ok || !hello.Answer || !slices.Contains(keysOf(strays), to)
+	}
+	for side, n := range strays {
+		n.store = kv.NewMemory()
+		w.startUnder(n, address.Prefix{}.Child(side))
+	}
+	if w.run(20 * time.Second); len(w.status(w.nodes[0]).Key.Roster) != 8 || len(w.status(w.nodes[13]).Key.Roster) != 8 {
+		t.Fatal("they do not each have two seats")
+	}
+	w.pass = nil
+	for _, n := range slices.Concat(w.nodes[2:4], w.nodes[8:10]) {
+		n.store = kv.NewMemory()
+		w.startWith(n, core.Config{Place: &n.Address})
+	}
+	w.run(6 * time.Minute)
+	knownbug.Expect(t, "BF5", "no answer", w.sendOnce(0))
 }

@@ -3,11 +3,13 @@ package core_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
@@ -114,6 +116,28 @@ func TestOneHostileMemberAndSnapshotsFromDuringACutGiveNoWrongAnswer(t *testing.
 	r.receiptWithoutTheAbsent()
 	r.cut = r.holders
 	r.comeBack(true)
+	r.run(5 * time.Second)
+	var wrong error
+	if count := r.emptyMailbox(); count >= 5 {
+		wrong = fmt.Errorf("%d members of 7 say that the mailbox is empty, which completes a drain", count)
+	}
+	knownbug.Expect(t, "DX1", "completes a drain", wrong)
+}
+
+// A copy of a founder's directory from before its first start says that it has never run, and only the holders have had a mark from it.
+func TestFoundersThatStartAfreshBesideLateOnesGiveNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	r := restoringSeven(t, 3)
+	r.receiptWithoutTheAbsent()
+	r.cut = r.holders
+	for i, n := range r.nodes {
+		// The absent stand for founders that only now start for the first time.
+		if slices.Contains(r.forgetful, n) || slices.Contains(r.absent, n) {
+			n.store = kv.NewMemory()
+			r.must("the directory", core.Settle(r.Network, n.store, r.genesis.Settled(i)))
+			r.start(n)
+		}
+	}
 	r.run(5 * time.Second)
 	var wrong error
 	if count := r.emptyMailbox(); count >= 5 {

@@ -16,6 +16,9 @@ import (
 // quorum has signed has then reached it from one that remembers. At most a minority of the unsure are taken to have old
 // disks, or no section would survive a power cut. Only the operator can end the wait sooner, since no delay proves a member dead.
 
+// releaseSilences is for how many times the silence a member that is called back waits for its present section to release it.
+const releaseSilences = 6
+
 // doubt is what a node knows of its own disk.
 type doubt struct {
 	// innocent says that it signed nothing in an earlier run: this is its first, or it has drawn its address since it started.
@@ -26,6 +29,8 @@ type doubt struct {
 	drew bool
 	// without are the members that its operator has told it not to wait for.
 	without []quorum.PublicKey
+	// calledFirst and called are when a section began to call it back from a seat in another, and when it last did.
+	calledFirst, called time.Time
 	// loggedAwaited is how many members it waited for when that was last logged.
 	loggedAwaited int
 }
@@ -33,7 +38,7 @@ type doubt struct {
 // Recall gives a node that has lost its store the address at which it was last listed. If it still is, it takes its seat again.
 func (m *Membership) Recall(place address.Address) {
 	if !m.Placed {
-		m.Placed, m.Address = true, place
+		m.Placed, m.Address, m.Drawn = true, place, m.env.Now // it may have strayed there
 		m.atlas.Move(place, chain.Neighbourhood)
 	}
 }
@@ -169,6 +174,9 @@ func (m *Membership) calledBack(from quorum.PublicKey, hello *peer.Hello) {
 		key := m.atlas.Head(hello.Head.Prefix.First())
 		seated := key.Ref == hello.Head && key.Roster.Has(self) && key.Roster.Has(from) && m.atlas.Live(key.Key)
 		if seated && astray() && (!m.watching() || key.Birth.Before(m.Drawn.Add(params.Skew+2*params.Silence))) {
+			if m.awaitsRelease() {
+				return
+			}
 			m.env.Log.Info("going back to the section in which it still has a seat", "key", key.Ref)
 			m.move(key.Prefix.First()) // the census has the rest of its address
 			m.forget()
@@ -176,4 +184,23 @@ func (m *Membership) calledBack(from quorum.PublicKey, hello *peer.Hello) {
 			m.useAddress()
 		}
 	})
+}
+
+// awaitsRelease has a member that is called back leave its present section in good order, since that one may need its word too.
+// It reports whether to wait for that. A section that cannot shrink, or has stopped, must not keep it from the other.
+func (m *Membership) awaitsRelease() bool {
+	if !m.watching() || !m.term.member || !m.mayShrink() {
+		return false
+	}
+	if !m.beingCalled() {
+		m.calledFirst = m.env.Now
+	}
+	m.called = m.env.Now
+	m.giveNotice()
+	return m.env.Now.Sub(m.calledFirst) < releaseSilences*m.env.Net.Params.Silence
+}
+
+// beingCalled reports whether a section's probes have lately called the node back from a seat in another.
+func (m *Membership) beingCalled() bool {
+	return m.env.Now.Sub(m.called).Abs() < m.env.Net.Params.Silence
 }

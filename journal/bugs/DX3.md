@@ -11,3 +11,5 @@ State: fixed. It was a bug of the first cure for DI2.
 **Test.** `TestASectionGoesOnWhenOldDisksComeBackDuringAHandover` and `TestASectionGoesOnWithOldDisksAndAFewOtherFaults`.
 
 **Cost.** If old disks and dead members together are over a third, the section waits for the dead or for its operators, even if only one is dead. That cannot be avoided without DX2: five old disks beside four dead members look just like five beside a hostile third and four members that are cut off with the key's successor. A hostile member can likewise hold up such a section, until the operators name it.
+
+**Attacked.** A member that sends no ballots stopped such a section without being named (BF1), and one that claims to have decided kept old disks out (BF2).

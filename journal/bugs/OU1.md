@@ -13,3 +13,5 @@ State: fixed. The same bug is OU2, DI1, HA2, PR2 and K2, and DX1 where there is 
 In the simulator a message's 30 s stand still while those that are away and those that have restarted could hide a certificate, and after 15 s an operator names members that are dead or hostile (`sim/doubt.go`).
 
 **Cost.** A section that restarts whole needs 21 of 25, not 17, or else its operators. So a silent third and a power cut stop it. That cannot be avoided: it looks just like twelve old disks beside five holders that are cut off. `Contents`, `Propose` and `Status` gain fields.
+
+**Attacked.** Several hundred random runs of restores, wipes, power cuts, cuts, lost messages, joins and leaves, in sections of four to seven, lost no mail that had a receipt. `Marks`, `List` and the rounds for an acceptance are withheld by a member that is unsure. A hostile coordinator gets round the rule for readers' rounds (BF3).

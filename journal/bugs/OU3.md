@@ -11,3 +11,5 @@ State: fixed. The same bug is DI4, HA9 and PR1.
 **Test.** `TestAWipedMemberGoesBackToItsSeat`, `TestWipedMembersThatWereAdmittedElsewhereComeBack` and `TestASectionGoesOnWhenAMinorityComesBackWithEmptyDisks` in `internal/core`; `TestMembersWithEmptyDisksReturnToASectionThatNeedsThem` in the simulator; the recorder's `TestASectionGoesOnWhenAMinorityComesBackWithEmptyStores`; and the outside checker's `stray` and `in-turn`.
 
 **Cost.** One more file. A node that has lost both that file and its endpoint cannot be called back.
+
+**Attacked.** A former fellow could not call an evicted member, wiped or not, back to the live key that once seated it, since the member fetched the newer one. Strays could stop a section (BF4, BF5).

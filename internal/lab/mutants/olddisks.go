@@ -51,5 +51,17 @@ func oldDiskMutants() []mutant {
 		"a wiped member ignores the address that it has kept", "internal/core/core.go",
 		"if config.Place != nil {", "if false {",
 		machines("TestAWipedMemberGoesBackToItsSeat"), "its_store_is_deleted",
+	}, {
+		"a member that has forgotten takes any decision for a new one", "internal/membership/forget.go",
+		"return slices.Contains(r.Recent, m.token())", "return r.Node == m.env.Self.Key",
+		machines("TestAnOldDiskTakesNoKeyForNew"), "which follows",
+	}, {
+		"a stray goes back without giving notice", doubt,
+		"if m.awaitsRelease() {", "if false {",
+		machines("TestAStrayThatIsCalledBack"), "mail gets no receipt",
+	}, {
+		"a stray that is wiped again is not called back", doubt,
+		"true, place, m.env.Now", "true, place, time.Time{}",
+		machines("TestAStrayThatIsWipedAgain"), "does not go on",
 	}}
 }
