@@ -189,7 +189,7 @@ func TestAStrayThatIsCalledBackDoesNotStopTheSectionThatSeatedIt(t *testing.T) {
 func TestAStrayThatIsWipedAgainIsStillCalledBack(t *testing.T) {
 	t.Parallel()
 	w := restoringNetwork(t, 1, 7)
-	wiped, rest := w.nodes[7:10], w.nodes[10:]
+	wiped, rest := w.nodes[11:], w.nodes[7:11] // the first key lists none of the wiped, which would lead them back
 	w.pass = func(from *node, to quorum.PublicKey, _ peer.Message) bool {
 		return !slices.Contains(rest, from) || !slices.Contains(keysOf(wiped), to)
 	}
@@ -200,10 +200,13 @@ func TestAStrayThatIsWipedAgainIsStillCalledBack(t *testing.T) {
 	w.run(2 * time.Minute)
 	for _, n := range wiped {
 		place := w.turn(n).Place
+		if place == n.Address {
+			t.Fatal("it has not strayed")
+		}
 		n.store = kv.NewMemory()
 		w.startWith(n, core.Config{Place: &place})
-		w.run(30 * time.Second)
 	}
+	w.run(30 * time.Second)
 	w.pass = nil
 	if w.run(3 * time.Minute); w.sendOnce(0) != nil {
 		t.Errorf("the section does not go on, and its first member is in %v", w.status(wiped[0]).Ref.Prefix)
