@@ -8,6 +8,6 @@ State: fixed.
 
 **Fix.** While 16 such calls linger, the driver starts no more. New ones wait in a list, without a goroutine, and leave it if the policy hangs up first. So a client has at most 16 calls more than its policy ever had open at once.
 
-**Test.** `TestAStarvedClientDoesNotPileUpCalls`, on a simulated clock. Without the fix one pending message has 1,444 calls under way after ten minutes. The starved generator was not run again.
+**Test.** `TestAStarvedClientDoesNotPileUpCalls`, on a simulated clock. Without the fix one pending message has 1,444 calls under way after ten minutes. The bound can still be large, since each new stream has a call at every member: see [RC5](RC5.md).
 
 **Cost.** A call that was hung up on takes the driver's lock once more. The connections of a `Transport` still share one lock.

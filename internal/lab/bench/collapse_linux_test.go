@@ -2,6 +2,7 @@ package bench_test
 
 import (
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,7 +35,10 @@ func TestCollapse(t *testing.T) {
 	for _, name := range []string{"collapse-kill", "collapse-kill-silent", "collapse-heal", "heal-backlog", "stale-storm", "stale-sections"} {
 		t.Run(name, func(t *testing.T) {
 			w, bug := workloadtest.Shipped(t, name), "RC1"
-			if w.History.Stale >= 0.5 || w.History.StaleSections > 0 {
+			switch {
+			case strings.HasPrefix(name, "collapse-kill"):
+				bug = "RC5"
+			case strings.HasPrefix(name, "stale"):
 				w.Bursts, bug = []workload.Burst{{For: 10, Times: 3}}, "CO4"
 			}
 			switch r := run(t, w, options); {
