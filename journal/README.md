@@ -88,4 +88,4 @@ what failed, and the wrong guesses. Figures are measured unless they are marked 
 - [The workload runner](workload-runner.md)
 - [Fitting the runner to a thousand hosts](many-hosts.md)
 - [Attackers, and what they broke](attackers.md)
-- [Bugs that lost data or gave a wrong answer](bugs/earlier.md)
+- [Every bug, with its cause, its fix and its test](bugs/README.md)

@@ -1,0 +1,64 @@
+package knownbug
+
+import (
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// ids returns what a pattern's group matches in some files, sorted and without repeats.
+func ids(t *testing.T, files fs.FS, pattern string, names ...string) (found []string) {
+	t.Helper()
+	expression := regexp.MustCompile(pattern)
+	for _, name := range names {
+		text, err := fs.ReadFile(files, name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, match := range expression.FindAllSubmatch(text, -1) {
+			found = append(found, string(match[1]))
+		}
+	}
+	slices.Sort(found)
+	return slices.Compact(found)
+}
+
+func TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail(t *testing.T) {
+	const id = `([A-Z]+\d+)`
+	root := os.DirFS("../../..")
+	var tests []string
+	err := fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir() && name != "." && (entry.Name() == "node_modules" || strings.HasPrefix(entry.Name(), ".") || name == "bin"):
+			return fs.SkipDir
+		case strings.HasSuffix(name, "_test.go"), strings.HasSuffix(name, ".test.ts"):
+			tests = append(tests, name)
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	bugs, _ := fs.Glob(root, "journal/bugs/*[0-9].md")
+	open := ids(t, root, `\A# `+id+`\. .*\n\nState: open`, bugs...)
+	marked := ids(t, root, `(?:knownbug\.Expect|knownBug)\([\w.]+, "`+id+`"`, tests...)
+	elsewhere := ids(t, root, `(?s)\A# `+id+`\..*State: open.*\n\*\*Test\.\*\* .make `, bugs...) // shown by a target of their own
+	if shown := slices.Compact(slices.Sorted(slices.Values(slices.Concat(marked, elsewhere)))); !slices.Equal(shown, open) {
+		t.Errorf("the journal's open bugs are\n%v, and tests are expected to fail for\n%v", open, shown)
+	}
+	if listed := ids(t, root, `\(\[`+id+`\]\(journal/bugs/\w+\.md\), `, "README.md"); !slices.Equal(listed, open) {
+		t.Errorf("the journal's open bugs are\n%v, and the README's known issues are\n%v", open, listed)
+	}
+	indexed := ids(t, root, `\| \[`+id+`\]`, "journal/bugs/README.md")
+	for _, name := range bugs {
+		if !slices.Contains(indexed, strings.TrimSuffix(path.Base(name), ".md")) {
+			t.Errorf("the index lacks %s", name)
+		}
+	}
+}

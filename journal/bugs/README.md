@@ -1,0 +1,223 @@
+# Bugs
+
+One file for each: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The letters of an id say only which review found it.
+The test of an open bug runs and is expected to fail, and [the README](../../README.md#known-issues) lists those bugs, worst first. [earlier.md](earlier.md) has the bugs from before this list.
+
+## Open
+
+| Id | What happens | See also |
+|---|---|---|
+| [BA10](BA10.md) | Hundreds of hosts can end a search for a key that only a distant node has named | BA9 |
+| [BA11](BA11.md) | An anchor with an old or empty disk signs again for a slot that is taken |  |
+| [BB5](BB5.md) | A liar can hide from a salvage a survivor that no known node names | AN6 |
+| [BC2](BC2.md) | A captured section can seal another for good with receipts that expire |  |
+| [BC4](BC4.md) | Old disks that nobody notices can lose accepted mail behind an expired receipt | BC1 |
+| [BE4](BE4.md) | A client whose memory is rolled back can be given an earlier message's receipt, or fork its stream | CL10 |
+| [BF3](BF3.md) | A hostile coordinator gets a receipt from members that have not caught up |  |
+| [BF5](BF5.md) | Sections that each need a node which has strayed between them wait for their operators | BF4 |
+| [BG2](BG2.md) | One member with an expired key can stop the revival of a section with many old disks |  |
+| [CO4](CO4.md) | A network in which most nodes and clients are stale can collapse while they catch up |  |
+| [DX1](DX1.md) | Hostile members and snapshots that nobody can tell from current disks can end a drain early, or fork the key | OU1, OD1 |
+| [DX4](DX4.md) | A section that is full of mail which nobody reads refuses new mail for good |  |
+| [EG2](EG2.md) | A stored message or link on which the protocol panics at every start would keep a node from serving |  |
+| [EG5](EG5.md) | A captured section can have its neighbours dial other honest sections through a middleman |  |
+| [EG6](EG6.md) | An old quorum can delay a catch-up for as long as it keeps sending fake branches | K29 |
+| [EG8](EG8.md) | A member can have any number of small packets multiplied by relays | PA13 |
+| [HN2](HN2.md) | A certificate that is forged with an expired key plants mail in an inbox at a handover | K8 |
+| [HN3](HN3.md) | Junk on many streams makes a handover pause mail for about 15 s | K35 |
+| [HN4](HN4.md) | One member that says that it is behind slows a busy section's mail during a handover | K35 |
+| [K3](K3.md) | A section that loses over a third of its members for good never signs again |  |
+| [K5](K5.md) | A device that is not told of the others can miss mail without a word |  |
+| [K9](K9.md) | A client whose clock an attacker sets back can be shown a replayed checkpoint |  |
+| [K11](K11.md) | A gateway that is restored from a backup sends a used idempotency key again |  |
+| [K13](K13.md) | A node that is resumed twice from one snapshot of its memory can give its key away |  |
+| [K15](K15.md) | Some forks are reported only where they are seen |  |
+| [K19](K19.md) | A stranger can make a node connect to any endpoint |  |
+| [K24](K24.md) | A hostile third and one more fault stop a section |  |
+| [K26](K26.md) | A partition or an outage that outlasts a key does not heal by itself |  |
+| [K27](K27.md) | Once the network file has expired, no new client or node can start |  |
+| [K30](K30.md) | A flood of valid mail from many addresses turns honest senders away |  |
+| [K42](K42.md) | Hostile leaders are not replaced |  |
+| [K43](K43.md) | A node can be sent a link that it has, when copies cross in flight or its leader passes one on |  |
+| [K45](K45.md) | The system fails some demands that its tests once made |  |
+| [K46](K46.md) | Some of the checks excuse more than the promises do |  |
+| [K47](K47.md) | A captured section that asks to merge and then forks cuts its honest sibling off |  |
+| [K48](K48.md) | A captured section with an expired quorum misleads sections whose keys are stale |  |
+| [OD2](OD2.md) | Mail that a root lacks is lost if its holders cannot hand it back in time | OD1 |
+| [PR8](PR8.md) | Under attack and after outages, some receipts come later than 30 s, and three did not come before the run ended | K38, K40 |
+| [PT2](PT2.md) | Accepted mail stays in a section that has lost its quorum for good, if its destination is out of reach until the certificate's key has retired |  |
+| [PT3](PT3.md) | A backlog drains slowly if a section's new leader is on a machine with no CPU to spare |  |
+| [RC1](RC1.md) | A large enough backlog can still fill the machines, and keep them full | CO1, RC3, K28 |
+| [RC2](RC2.md) | A backlog of more than 30 s of capacity does not arrive within 30 s of a heal |  |
+| [RC4](RC4.md) | A Go client that has waited long is slow to notice a power loss |  |
+| [RC5](RC5.md) | A burst of new streams collapses the network, since each first asks every member for its rank |  |
+| [RM1](RM1.md) | A hostile member's report can still take its fellows past their allowance |  |
+| [RM2](RM2.md) | Identities that were made known beforehand can keep everyone from opening a stream |  |
+| [RM4](RM4.md) | A node that has used up its reserve serves no reader until there is room |  |
+| [ST1](ST1.md) | The heads of finished streams stay on disk for good, and in the end no new stream is taken |  |
+| [ST3](ST3.md) | A copy of a running sender may get no receipt for a message that has arrived |  |
+
+## Fixed
+
+| Id | What happens | See also |
+|---|---|---|
+| [AN1](AN1.md) | A forwarder could have any message given up |  |
+| [AN2](AN2.md) | One answer made a client take 5 GB |  |
+| [AN3](AN3.md) | One member stopped a TypeScript client's sending and draining after a handover |  |
+| [AN4](AN4.md) | Idle connections end a node that is short of descriptors |  |
+| [AN5](AN5.md) | One node kept a salvage from ending |  |
+| [AN6](AN6.md) | One node hid the only copy of mail from a salvage |  |
+| [AW1](AW1.md) | A forwarder or a router could call a mailbox empty, or fake a discard or the undoing of a rule |  |
+| [AW2](AW2.md) | One member could undo a mailbox's rule by serving it as mail |  |
+| [AW3](AW3.md) | A receipt file still needed a whole chain if its section had merged since the receipt | TR11 |
+| [AW4](AW4.md) | After a power loss a client counted on its calls to the dead |  |
+| [AW5](AW5.md) | The TypeScript client could not check the evidence of a fork | K15 |
+| [AW6](AW6.md) | One member could call a mailbox empty, or make up its mail |  |
+| [AW7](AW7.md) | One member could hold up a discard or a rule by keeping a handover back |  |
+| [BA1](BA1.md) | A gateway that is made a second device forgets its keys and the messages that it answered with 202 |  |
+| [BA2](BA2.md) | `send` exits with 1 for a message that was delivered, if it cannot keep the receipt |  |
+| [BA3](BA3.md) | `send --receipt` gives one message the receipt of another with the same content |  |
+| [BA4](BA4.md) | The TypeScript client does not say that a message was not saved |  |
+| [BA5](BA5.md) | `send` dies of a closed pipe without saying what is saved |  |
+| [BA6](BA6.md) | `recv` and `send` ignore SIGTERM while nobody reads their output |  |
+| [BA7](BA7.md) | One member can take all of a fellow's time with junk inside packets |  |
+| [BA8](BA8.md) | An endpoint that was signed by a clock far ahead is believed until then |  |
+| [BA9](BA9.md) | A few strangers can end a search for a distant key that members need |  |
+| [BA12](BA12.md) | One member can take all of a fellow's time with moves of its own |  |
+| [BB1](BB1.md) | Members with old disks listed a mailbox as empty |  |
+| [BB2](BB2.md) | A hostile third could still call a mailbox empty | AW6 |
+| [BB3](BB3.md) | A hostile third could hold up a listing, a discard or a rule for hours |  |
+| [BB4](BB4.md) | One node could still keep a salvage from ending | AN5 |
+| [BB6](BB6.md) | A full disk stayed full after its mail was read, if the first compaction had no room |  |
+| [BB7](BB7.md) | A member that kept a handover back could have a mailbox called empty, or hold up a discard | AW7 |
+| [BC1](BC1.md) | Old disks lose mail that has a receipt if their section's key has expired |  |
+| [BC3](BC3.md) | The simulator took a genuine key for one without a chain |  |
+| [BD1](BD1.md) | Accepted mail stays in a section that has lost its quorum, if the survivors do not restart | HA10 |
+| [BD2](BD2.md) | Two members with an expired key stop every handover, by a record that nobody has checked | TR2, PA3 |
+| [BD3](BD3.md) | One member keeps the certificate of accepted mail from being renewed | HA10 |
+| [BD4](BD4.md) | A leader has all honest mail refused for good at busy members, by serving an accomplice now and then | PA8 |
+| [BD5](BD5.md) | After an overload, an idle leader goes on taking seconds for each round | PT3 |
+| [BE1](BE1.md) | Mail that kept coming kept a reader from every new stream | CL9 |
+| [BE2](BE2.md) | After a restart a flush said that acknowledgements were safe which no member had | PR6 |
+| [BE3](BE3.md) | A gateway that was slow to resume could match a key with another's message | CL10 |
+| [BE5](BE5.md) | One member could spoil a receipt file with a checkpoint of retired anchors |  |
+| [BF1](BF1.md) | One member stops a section with old disks for good, and nobody names it |  |
+| [BF2](BF2.md) | A liar keeps members with old disks from serving until they are evicted |  |
+| [BF4](BF4.md) | A wiped member that has strayed stops one of its two sections, with every node up |  |
+| [BG1](BG1.md) | A full outbox behind an expired receipt lets a silent third keep a section from closing its key |  |
+| [CL1](CL1.md) | `send` says "saved, do not send it again" of a message that it could not save | PR3 |
+| [CL2](CL2.md) | A restarted gateway drops messages that it answered with 202 |  |
+| [CL3](CL3.md) | A gateway survives a failed write to its journal, and then loses, misreports and repeats mail |  |
+| [CL4](CL4.md) | `recv` acknowledges letters that exist only in a buffer | AN8 |
+| [CL5](CL5.md) | `send --lines` says "do not send it again" of lines that it never took |  |
+| [CL6](CL6.md) | `recv` discards empty messages |  |
+| [CL7](CL7.md) | A forwarder could end a drain early |  |
+| [CL8](CL8.md) | Any router on the path could have a message given up, or a mailbox called empty | AN7 |
+| [CL9](CL9.md) | Mail from one honest sender was read out of order | PR5, K7, OR2, OR3 |
+| [CL10](CL10.md) | A restored sender reported "delivered" for a message that never arrived | PR4, OR1 |
+| [CL11](CL11.md) | A restored sender denied a delivery, or waited for ever |  |
+| [CL12](CL12.md) | The TypeScript client's store and drain lost mail or misled |  |
+| [CL13](CL13.md) | One stranger's letter stops all mail to a webhook | AN9 |
+| [CL14](CL14.md) | One member could stall a client |  |
+| [CL15](CL15.md) | A gateway runs on after its client has stopped |  |
+| [CL16](CL16.md) | A first start on a full disk makes every later start crash |  |
+| [CL17](CL17.md) | `send --receipt` loses the receipt if it cannot write the file |  |
+| [CL18](CL18.md) | `verify --to ""` checks nothing, and `keygen` can loop |  |
+| [CO1](CO1.md) | On full machines each late answer made more work, so a burst and a few crashes left the network collapsed | RC5, RC1 |
+| [CO2](CO2.md) | During a partition every member filled a window of its own, and all were let go at the healing |  |
+| [CO3](CO3.md) | A Go client that was short of CPU piled up goroutines without a bound |  |
+| [DI2](DI2.md) | A member that comes back forgets its votes, its lock and its seal | DX2 |
+| [DI3](DI3.md) | A full disk stopped a node, which could then not start again | K21 |
+| [DI5](DI5.md) | A log that had lost its end opened without a word |  |
+| [DI6](DI6.md) | Some signatures and claims left before the sync |  |
+| [DX3](DX3.md) | Members that have forgotten keep out of the agreement, and the section stops for good | DI2 |
+| [DX5](DX5.md) | One member filled its fellows' disks through handovers |  |
+| [ED1](ED1.md) | A stranger can cut two sections off from each other |  |
+| [ED2](ED2.md) | One frame from a stranger kills any node that has no place yet | HA3 |
+| [ED3](ED3.md) | A captured section crashes every member of its sibling, again after each restart |  |
+| [ED4](ED4.md) | A stranger has its frames taken for those of the node's own machine, which has no limits |  |
+| [ED5](ED5.md) | A stranger that takes all places for key searches stops accepted mail | K29 |
+| [ED6](ED6.md) | A handshake that ends late is taken for a restart, and frames are lost |  |
+| [ED8](ED8.md) | Just over a third can make every honest member spin for ever |  |
+| [EG1](EG1.md) | Any panic in the protocol ends the process, and so whoever finds one can end a section |  |
+| [EG3](EG3.md) | A section in which nobody has a neighbour's census never gets it |  |
+| [EG4](EG4.md) | The simulator cannot see what follows from pausing a peer or charging a stranger |  |
+| [EG7](EG7.md) | A captured section can have a neighbour's members dial each other through a middleman |  |
+| [HA1](HA1.md) | One member crashes all the others with one node of a tree |  |
+| [HA5](HA5.md) | The leader of an absorption chooses who is seated |  |
+| [HA6](HA6.md) | After a checkpoint, a merge stands still for up to an hour |  |
+| [HA7](HA7.md) | A leader dates a key so that other sections refuse it for minutes | TR9 |
+| [HA8](HA8.md) | Requests that can never be admitted keep newcomers out | K25 |
+| [HA10](HA10.md) | Accepted mail never leaves a section that has lost its quorum |  |
+| [HN1](HN1.md) | The reserves of a section that merges lose their places |  |
+| [K16](K16.md) | `recv` yields by default mail that no section accepted |  |
+| [K18](K18.md) | A restart forgets used passes, so that each works once more |  |
+| [K20](K20.md) | A receipt file let the nodes that stored its message decrypt it |  |
+| [LE1](LE1.md) | A minority's crashes lose a section's ancestry | K4 |
+| [LE2](LE2.md) | One member kept a reader from its confirmed mail | K32 |
+| [LE3](LE3.md) | A flood of false links keeps a section from being revived |  |
+| [LE5](LE5.md) | A stranger slows the copy of a section's ancestry to a trickle |  |
+| [LE6](LE6.md) | Half of a merge is sent again to nodes that have it | K43 |
+| [LE7](LE7.md) | Mail brings links to a section that has fetched them already | K43 |
+| [ME1](ME1.md) | One node that also knocks as a newcomer stops both sections of a merge |  |
+| [ME2](ME2.md) | One member on the way holds accepted mail by hiding its destination's members |  |
+| [ME3](ME3.md) | A relay keeps a source on an old census |  |
+| [ME5](ME5.md) | A leader's plan makes an honest member hold a false link |  |
+| [ME6](ME6.md) | One member has honest members paused for what they pass on |  |
+| [ME8](ME8.md) | A stranger keeps a neighbour's new key from a section for 46 s |  |
+| [ME9](ME9.md) | An honest relay sends frames that nobody can read |  |
+| [OD1](OD1.md) | Members that were evicted while they were cut off delete mail that only they hold | DX1 |
+| [OD3](OD3.md) | A node with an empty disk never joins if the section that it first asks has stopped |  |
+| [OU1](OU1.md) | Members with old or empty disks catch up from each other, lose mail that has receipts, and fork the key | OU2, DI1, HA2, PR2, K2, DX1 |
+| [OU3](OU3.md) | A member with an empty disk joins another section, and its own stops for good | DI4, HA9, PR1 |
+| [OU4](OU4.md) | A handover lets leavers go and keeps the dead, and the section stops for good |  |
+| [PA1](PA1.md) | One member stops its section for good, by making the others' reports unreadable |  |
+| [PA2](PA2.md) | One member closes the entrance for a healthy destination, with a certificate for another branch |  |
+| [PA3](PA3.md) | Accepted mail is lost when its stream forks, as it does when a sender is restored from a backup | K1, OR5, PR4 |
+| [PA4](PA4.md) | Stuffing for a dark section locks out accepted mail for a healthy one |  |
+| [PA5](PA5.md) | A backlog of outboxes, stuffed in or left by restarts, holds accepted mail for over 30 s | OU5 |
+| [PA6](PA6.md) | Two members stop all new mail by passing each call to and fro |  |
+| [PA8](PA8.md) | One leader has all new mail refused for good, by saying that it is crowded |  |
+| [PA11](PA11.md) | After an overload a client gave each liar 20 s | K37 |
+| [PA12](PA12.md) | Three members delay mail by over a minute, with late answers to pings |  |
+| [PA13](PA13.md) | One node has its junk multiplied 253 times |  |
+| [PA14](PA14.md) | A voter that has missed a receipt does not catch up, and accepted mail is late |  |
+| [PR6](PR6.md) | Mail that was acknowledged and flushed came again | OR4 |
+| [PR7](PR7.md) | A reader that is killed is told that it missed mail which it has had |  |
+| [PR9](PR9.md) | `send --resume` exits with 0 and gives no outcome |  |
+| [PT1](PT1.md) | Accepted mail of over 768 KiB on one stream waits for a handover that is put off, at either end |  |
+| [RC3](RC3.md) | The pings of Go clients that waited could keep a section full for good | RC1 |
+| [RM3](RM3.md) | The bodies of a copy that was never finished stayed for good |  |
+| [RM5](RM5.md) | One member could use up the known senders' room for streams with fresh identities |  |
+| [RW1](RW1.md) | A sender that returned late got its own section's word in place of a receipt, or gave up what it had saved |  |
+| [RW2](RW2.md) | A network's limit dropped unread mail that had a receipt |  |
+| [RW3](RW3.md) | Blocks and shares held back mail that had been accepted |  |
+| [ST2](ST2.md) | A member served a message twice in one call after a handover had rolled its inbox back |  |
+| [TR1](TR1.md) | One member cuts its section off from a distant section for good |  |
+| [TR2](TR2.md) | A receipt that is forged with an expired key erases accepted mail at a handover | K8, HN2 |
+| [TR3](TR3.md) | `verify` said that a file was delivered which the recipient never sees |  |
+| [TR4](TR4.md) | `verify` passed a receipt that retired anchors had forged |  |
+| [TR5](TR5.md) | One member exhausted the memory of a client that saves a receipt, or stalled it for hours |  |
+| [TR6](TR6.md) | One node stalled the TypeScript client for 17 minutes |  |
+| [TR7](TR7.md) | Genuine evidence of an old key's fork could not be saved or verified |  |
+| [TR8](TR8.md) | TypeScript called a genuine receipt file invalid past 16,384 links |  |
+| [TR10](TR10.md) | Forks of expired keys make a node's status unreadable for good |  |
+| [TR11](TR11.md) | No receipt file could be made for another section past 32,768 links |  |
+
+## Gone with an earlier change, or not a bug
+
+| Id | What happens | See also |
+|---|---|---|
+| [DX6](DX6.md) | The lag that a pause leaves does not fall, in the simulator |  |
+| [ED7](ED7.md) | One member's URL makes every proof of a merging section's key fail |  |
+| [HA4](HA4.md) | One member pauses its section for minutes with 2,500 empty messages |  |
+| [HA11](HA11.md) | Large junk pauses mail at a handover for over 30 s | K35, HN3, HN4 |
+| [HA12](HA12.md) | One machine captures the section at a chosen address | K52 |
+| [K34](K34.md) | Junk fills the cache of parcels beyond the bound on a node's memory |  |
+| [K44](K44.md) | Four planted bugs are not caught |  |
+| [LE4](LE4.md) | Five silent leaders stop a section that has yielded for over 30 s |  |
+| [ME4](ME4.md) | One client closes a section's entrance while any one section is dark |  |
+| [PA7](PA7.md) | One dark section blocks mail for its healthy sibling, in a network of 8,000 sections |  |
+| [PA9](PA9.md) | One leader that says to wait holds a call for minutes on busy machines |  |
+| [PA10](PA10.md) | A mailbox that has been emptied is still said to be full | ME7 |
+| [TR12](TR12.md) | Good receipts were refused after a jump of the clock |  |
