@@ -1,6 +1,6 @@
 # CO1. On full machines each late answer made more work, so a burst and a few crashes left the network collapsed
 
-State: fixed. The workloads that showed it still collapse, for another cause: [RC5](RC5.md). See also [RC1](RC1.md).
+State: fixed. The workloads that showed it still crawl, for another cause: [RC5](RC5.md). See also [RC1](RC1.md).
 
 **How it showed.** After a burst of 12 s and the death of 7% of 240 processes on three cores, goodput fell from about 150 messages a second to between 6 and 30, and stayed there with every core full.
 

@@ -50,7 +50,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [RC1](RC1.md) | A large enough backlog can still fill the machines, and keep them full | CO1, RC3, K28 |
 | [RC2](RC2.md) | A backlog of more than 30 s of capacity does not arrive within 30 s of a heal |  |
 | [RC4](RC4.md) | A Go client that has waited long is slow to notice a power loss |  |
-| [RC5](RC5.md) | A burst of new streams collapses the network, since each first asks every member for its rank |  |
+| [RC5](RC5.md) | A burst of new streams slows the network to a crawl, since each first asks every member for its rank |  |
 | [RM1](RM1.md) | A hostile member's report can still take its fellows past their allowance |  |
 | [RM2](RM2.md) | Identities that were made known beforehand can keep everyone from opening a stream |  |
 | [RM4](RM4.md) | A node that has used up its reserve serves no reader until there is room |  |
@@ -187,6 +187,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [PR9](PR9.md) | `send --resume` exits with 0 and gives no outcome |  |
 | [PT1](PT1.md) | Accepted mail of over 768 KiB on one stream waits for a handover that is put off, at either end |  |
 | [RC3](RC3.md) | The pings of Go clients that waited could keep a section full for good | RC1 |
+| [RC6](RC6.md) | Clients asked slow members for their marks over and over, and threw late answers away | RC5 |
 | [RM3](RM3.md) | The bodies of a copy that was never finished stayed for good |  |
 | [RM5](RM5.md) | One member could use up the known senders' room for streams with fresh identities |  |
 | [RW1](RW1.md) | A sender that returned late got its own section's word in place of a receipt, or gave up what it had saved |  |

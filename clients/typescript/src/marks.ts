@@ -5,14 +5,22 @@ import { hex } from "@scure/base";
 import * as api from "./api.js";
 import type { Identity } from "./identity.js";
 import { type Ack, type Device, type Marked, markedDigest, onlyDevice, type Question, questionDigest, type Stream } from "./mail.js";
-import { Deadline, sleep, within } from "./patience.js";
+import { Deadline, sleep } from "./patience.js";
 import { quorum, signedBy, witnesses } from "./quorum.js";
 import type { Member, Section } from "./section.js";
 import type { Hex } from "./wire.js";
 
 /** A canvass asks again after `soonest`, and then half as often each time. Once the pause is over `late`, some members may be behind, or have no API. */
 const [soonest, late, latest] = [100, 300, 2_000];
+/** A call that has had no answer for so long is made anew in the next round. */
 const answerTime = 10_000;
+
+/**
+ * An answer that took over roundTime is late. While some are, and over a third of the members still owe theirs, the section is
+ * more likely full than broken, and another round would only put all answers off. So there is none for briefHold, which is all that
+ * liars can bring about, or for longHold if over a third were late. No call stays open for longer than that.
+ */
+const [briefHold, longHold] = [15_000, 120_000];
 
 /** A round asks every member, so calls would multiply with a client's backlog. At most maxRounds wait for their answers at once, each for up to roundTime. */
 const [maxRounds, roundTime] = [64, 1_000];
@@ -43,17 +51,22 @@ async function canvass<T>(section: Section, identity: Identity, topic: Topic, ne
   const { network, closed, onTrouble } = section.around;
   const over = new Deadline(Infinity, closed, signal);
   const nonce = BigInt(`0x${hex.encode(randomBytes(8))}`);
-  const open = new Set<string>();
+  const open = new Map<string, { call: Deadline; fresh: Deadline }>();
+  /** Those who have answered late since the last round, and for how long the next has been put off. */
+  const tardy = new Set<Hex>();
+  let held = 0;
   let result: T | undefined;
-  let term: { id: Hex; tally: Tally<T>; reached: Map<Hex, Member> } | undefined;
+  let term: { id: Hex; tally: Tally<T>; reached: Map<Hex, Member>; tallied: Set<Hex> } | undefined;
   let pause = soonest;
 
   /** Resolves once a quorum of the calls have ended, or after roundTime. */
   async function askAll(): Promise<void> {
     if (over.signal.aborted || !section.current()) return;
     const { prefix, generation, id, roster } = section.verifier.home;
-    if (term?.id !== id) [term, pause] = [{ id, tally: newTally(roster), reached: new Map() }, soonest];
-    const { tally, reached } = term;
+    if (term?.id !== id) [term, pause] = [{ id, tally: newTally(roster), reached: new Map(), tallied: new Set() }, soonest];
+    const { tally, reached, tallied } = term;
+    tardy.clear();
+    held = 0;
     const round = new Deadline(roundTime, over.signal);
     let awaited = quorum(roster);
     const question = { ...topic, asker: identity.key, key: { prefix, generation, id }, nonce, again: pause > late };
@@ -61,22 +74,31 @@ async function canvass<T>(section: Section, identity: Identity, topic: Topic, ne
     const signature = identity.sign(asked);
     async function ask(member: Hex, via: Member): Promise<void> {
       const way = member + via.key;
-      if (open.has(way)) return;
-      open.add(way);
+      if (open.get(way)?.fresh.signal.aborted === false) return;
+      open.get(way)?.call.end();
+      const call = new Deadline(longHold, over.signal);
+      const [prompt, fresh] = [new Deadline(roundTime, call.signal), new Deadline(answerTime, call.signal)];
+      const asking = { call, fresh };
+      open.set(way, asking);
       try {
-        const answer = await within(answerTime, over.signal, (signal) => api.marks(via.api, { member, question, signature }, signal));
+        const answer = await api.marks(via.api, { member, question, signature }, call.signal);
         if (over.signal.aborted || !signedBy(member, markedDigest(network.id, asked, answer), answer.signature)) return;
         if (member === via.key) reached.set(member, via);
+        if (prompt.signal.aborted) tardy.add(via.key);
+        asking.fresh = call; // a long chain may take its time
         if (answer.serving.id !== id) return await section.follow(via, answer.serving); // others might keep the key back
+        tallied.add(member);
         if (term?.id === id && (result = tally(member, answer)) !== undefined) over.end();
       } catch {
         // It is asked again, and no one member is needed.
       } finally {
-        open.delete(way);
+        call.end();
+        if (open.get(way) === asking) open.delete(way);
         if (--awaited === 0) round.end();
       }
     }
-    for (const member of section.members()) void ask(member.key, member);
+    // Until a quorum have answered, nothing that one of them might add is enough.
+    for (const member of section.members()) if (!tallied.has(member.key) || tallied.size >= quorum(roster)) void ask(member.key, member);
     const forwarders = [...reached.values()];
     if (forwarders.length > 0 && (pause > late || reached.size < quorum(roster))) {
       for (const member of roster) if (!reached.has(member)) void ask(member, forwarders[Math.floor(Math.random() * forwarders.length)]!);
@@ -84,11 +106,20 @@ async function canvass<T>(section: Section, identity: Identity, topic: Topic, ne
     await round.ended();
   }
 
+  /** Says whether to put the next round off, since the answers to the last are still coming. */
+  function holds(): boolean {
+    if (over.signal.aborted || tardy.size === 0 || term?.id !== section.verifier.home.id) return false;
+    const { roster } = section.verifier.home;
+    const owing = roster.filter((member) => open.has(member + member)).length;
+    return owing > roster.length - quorum(roster) && held < (tardy.size >= witnesses(roster) ? longHold : briefHold);
+  }
+
   for (; !over.signal.aborted; pause = Math.min(2 * pause, latest)) {
     await Promise.race([section.member().catch(onTrouble), over.ended()]);
     await inTurn(section, askAll);
     if (pause === latest && !over.signal.aborted) section.find().catch(() => {}); // the section may have moved on
     await sleep(pause, over.signal);
+    for (; holds(); held += roundTime) await sleep(roundTime, over.signal);
   }
   return result;
 }

@@ -31,6 +31,10 @@ func collapseBugs() []mutant {
 		"rotaSlots = 8", "rotaSlots = 1",
 		inPackage("clientcore", "WaitsLongPingsRarely"), "pings in",
 	}, {
+		"collapse: further rounds of questions for slow members", "internal/clientcore/canvass.go",
+		"if c.holds() {", "if false {",
+		suite{pkg: "./client", tests: "SlowMembersAreNotAsked"}, "deadline exceeded|were asked",
+	}, {
 		"collapse: calls that pile up in a starved client", "client/driver.go",
 		" && d.lingering < maxLingering", "",
 		suite{pkg: "./client", tests: "StarvedClient"}, "calls are under way",
