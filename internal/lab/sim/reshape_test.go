@@ -68,6 +68,9 @@ func TestASectionDoesNotSplitWhileANeighbourWaitsToMerge(t *testing.T) {
 	if layout(w) != "0 10 11" || min(halves[0], halves[1]) < params.SplitSeats {
 		t.Errorf("the sections are %s, and the second has halves of %v nodes", layout(w), halves)
 	}
+	if splits := w.Result().Splits; splits > 0 { // it may have merged again since
+		t.Errorf("there were %d splits", splits)
+	}
 	outage.Heal()
 	finish(t, w)
 }
