@@ -24,6 +24,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [EG6](EG6.md) | An old quorum can delay a catch-up for as long as it keeps sending fake branches | K29 |
 | [EG8](EG8.md) | A member can have any number of small packets multiplied by relays | PA13 |
 | [FC1](FC1.md) | Liars can make honest members look slow, and so put a client's next question off by two minutes |  |
+| [FC2](FC2.md) | `up` can fail if it is started right after it was killed |  |
 | [HN2](HN2.md) | A certificate that is forged with an expired key plants mail in an inbox at a handover | K8 |
 | [HN3](HN3.md) | Junk on many streams makes a handover pause mail for about 15 s | K35 |
 | [HN4](HN4.md) | One member that says that it is behind slows a busy section's mail during a handover | K35 |
