@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/call"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -83,12 +82,8 @@ func TestLiarsCannotMakeThoseWhoPassQuestionsOnLookSlow(t *testing.T) {
 				mu.Unlock()
 				healed := time.Now()
 				w.delivered(sending, 5*time.Minute)
-				took := time.Since(healed)
-				slow := knownbug.If(took > 30*time.Second, "the first message took %v after the member came back", took)
-				if late {
-					knownbug.Expect(w, "FC1", "after the member came back", slow)
-				} else if slow != nil {
-					w.Error(slow)
+				if took := time.Since(healed); took > 30*time.Second {
+					w.Errorf("the first message took %v after the member came back", took)
 				}
 			})
 		})

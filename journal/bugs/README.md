@@ -23,7 +23,6 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [EG5](EG5.md) | A captured section can have its neighbours dial other honest sections through a middleman |  |
 | [EG6](EG6.md) | An old quorum can delay a catch-up for as long as it keeps sending fake branches | K29 |
 | [EG8](EG8.md) | A member can have any number of small packets multiplied by relays | PA13 |
-| [FC1](FC1.md) | Liars can make honest members look slow, and so put a client's next question off by two minutes |  |
 | [FC2](FC2.md) | `up` can fail if it is started right after it was killed |  |
 | [HN2](HN2.md) | A certificate that is forged with an expired key plants mail in an inbox at a handover | K8 |
 | [HN3](HN3.md) | Junk on many streams makes a handover pause mail for about 15 s | K35 |
@@ -145,6 +144,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [EG3](EG3.md) | A section in which nobody has a neighbour's census never gets it |  |
 | [EG4](EG4.md) | The simulator cannot see what follows from pausing a peer or charging a stranger |  |
 | [EG7](EG7.md) | A captured section can have a neighbour's members dial each other through a middleman |  |
+| [FC1](FC1.md) | Liars can make honest members look slow, and so put a client's next question off by two minutes |  |
 | [HA1](HA1.md) | One member crashes all the others with one node of a tree |  |
 | [HA5](HA5.md) | The leader of an absorption chooses who is seated |  |
 | [HA6](HA6.md) | After a checkpoint, a merge stands still for up to an hour |  |

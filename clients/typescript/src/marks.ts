@@ -84,7 +84,7 @@ async function canvass<T>(section: Section, identity: Identity, topic: Topic, ne
         const answer = await api.marks(via.api, { member, question, signature }, call.signal);
         if (over.signal.aborted || !signedBy(member, markedDigest(network.id, asked, answer), answer.signature)) return;
         if (member === via.key) reached.set(member, via);
-        if (prompt.signal.aborted) tardy.add(via.key);
+        if (member === via.key && prompt.signal.aborted) tardy.add(via.key); // one that was passed on may be late by a liar's choice
         asking.fresh = call; // a long chain may take its time
         if (answer.serving.id !== id) return await section.follow(via, answer.serving); // others might keep the key back
         tallied.add(member);
