@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -81,7 +80,7 @@ func TestAnOldDiskTakesNoKeyForNewThatWasDecidedBeforeItCameBack(t *testing.T) {
 	}
 }
 
-// A reader's round has the same signatures as any other, and a coordinator says which kind it is.
+// A coordinator says which kind a round is, so a reader's must not have the same signatures as any other.
 func TestACoordinatorGetsNoReceiptFromMembersThatAreUnsureOfTheirDisks(t *testing.T) {
 	t.Parallel()
 	r := restoringSeven(t, 3)
@@ -94,11 +93,9 @@ func TestACoordinatorGetsNoReceiptFromMembersThatAreUnsureOfTheirDisks(t *testin
 	r.comeBack(false)
 	r.run(15 * time.Second)
 	r.mustWaitFor(r.forgetful, r.holders)
-	var wrong error
 	if r.sendOnce(0) == nil {
-		wrong = errors.New("members that have not caught up have signed a receipt")
+		t.Error("members that have not caught up have signed a receipt")
 	}
-	knownbug.Expect(t, "BF3", "signed a receipt", wrong)
 }
 
 // The absent are cut off from before the snapshots, and are not evicted, since that would take the hostile member's vote.

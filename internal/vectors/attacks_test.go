@@ -172,6 +172,14 @@ func weakMail(s *stage) {
 	show("two of four in an inbox, enough for a reader", accepted, inbox, 2)
 	show("one of four in an inbox", invalid, inbox, 1)
 	s.show("two of four make no receipt", invalid, &mail.Receipt{Message: position, Attestation: attest(s.Builder, key, inbox, 2)})
+	witnessed := func(claim mail.Claim, signers int) *mail.Attestation {
+		digest, _ := mail.ReadersBatch(s.Network, key.Ref.ID, []mail.Claim{claim})
+		return &mail.Attestation{Claim: claim, Key: key.Ref, Certificate: s.Certify(key.Roster, signers, digest)}
+	}
+	s.show("two witnesses in a reader's round", accepted, witnessed(inbox, 2))
+	s.show("one witness in a reader's round", invalid, witnessed(inbox, 1))
+	s.show("a reader's round says nothing of an outbox", invalid, witnessed(outbox, 4))
+	s.show("all four in a reader's round make no receipt", invalid, &mail.Receipt{Message: position, Attestation: *witnessed(inbox, 4)})
 	s.show("nor does an outbox", invalid, &mail.Receipt{Message: position, Attestation: attest(s.Builder, key, outbox, 3)})
 	s.show("a receipt for another message", invalid, &mail.Receipt{Message: mail.Position{Number: 1}, Attestation: attest(s.Builder, key, inbox, 3)})
 	s.showMail("a live key of another section", invalid, s.At("110"))

@@ -590,7 +590,10 @@ func (a Attestation) signedBy(k *Key, reader bool) bool {
 			need = witnesses(len(k.roster))
 		}
 	}
-	return k.Ref == a.key && k.prefix.has(owner) && a.cert.good(k.roster, need, digest("hold", k.id[:], a.root[:]), true)
+	signed := func(purpose string) bool {
+		return a.cert.good(k.roster, need, digest(purpose, k.id[:], a.root[:]), true)
+	}
+	return k.Ref == a.key && k.prefix.has(owner) && (a.inbox && reader && signed("witness") || signed("hold"))
 }
 
 type Ack struct {

@@ -107,11 +107,7 @@ func (e *equivocator) vote(from quorum.PublicKey, m *peer.Propose) bool {
 		e.send("false objections", chain.Contact{Key: from}, decline)
 		return true
 	}
-	var claims []mail.Claim
-	for i := range m.Items {
-		claims = append(claims, m.Items[i].Claim())
-	}
-	digest, _ := mail.Batch(e.net, m.Key.ID, claims)
+	digest, _ := m.Batch(e.net)
 	e.send("blind votes", chain.Contact{Key: from}, &peer.Vote{Round: m.Round, Signature: e.net.Sign(e.secret, digest)})
 	return e.oneIn(2)
 }

@@ -16,6 +16,10 @@ func oldDiskMutants() []mutant {
 		" || !m.Reader", "",
 		machines("TestMembersThatAreUnsureOfTheirDisks"), "have signed a receipt",
 	}, {
+		"a reader's round signs toward a receipt", "mail/attestation.go",
+		`witnessing quorum.Purpose = "witness"`, `witnessing quorum.Purpose = "hold"`,
+		machines("TestACoordinatorGetsNoReceiptFromMembersThatAreUnsure"), "have signed a receipt",
+	}, {
 		"promises without marks", marks,
 		"m.fellows[to.Key] != nil &&", "false &&",
 		machines("TestASnapshotFromJustBeforeAVoteIsDetected"), "signed two messages",
