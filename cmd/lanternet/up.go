@@ -79,6 +79,8 @@ func (u *upRun) run(ctx context.Context) (err error) {
 	net, err := localnet.Start(u.config)
 	if done(); errors.Is(err, localnet.ErrRunning) {
 		return fail(exitFailure, err, "use it from this terminal, or give another --dir")
+	} else if errors.Is(err, localnet.ErrOrphans) {
+		return fail(exitFailure, err, "try again once those `lanternet node` processes have ended; the mail is safe")
 	} else if err != nil {
 		return err
 	}
@@ -89,7 +91,7 @@ func (u *upRun) run(ctx context.Context) (err error) {
 	u.networkFile = net.NetworkFile()
 	result, err := u.greet(ctx, net)
 	if err != nil {
-		return fail(exitFailure, err, "the nodes' logs are under %s; to start afresh, delete that directory", u.config.Dir)
+		return fail(exitFailure, err, "the nodes' logs are under %s, and so is their mail; try again, or give another --dir to start afresh", u.config.Dir)
 	}
 	if !u.once {
 		page, err := web.Serve(net)

@@ -33,6 +33,9 @@ const anchor = 0
 // ErrRunning says that another process is running this network.
 var ErrRunning = errors.New("this network is running already")
 
+// ErrOrphans says that nodes of an earlier run have not stopped.
+var ErrOrphans = errors.New("some nodes of this network's last run have not stopped yet")
+
 // Config describes a local network.
 type Config struct {
 	Dir string
@@ -59,9 +62,11 @@ type Net struct {
 	// Network is what its clients need.
 	Network *chain.Network
 
-	config    Config
-	lock      *os.File
-	transport *http.Transport
+	config Config
+	// lock is on the network's directory, and ends with this process. The nodes inherit
+	// nodesLock, which is on their directories' parent, so it lasts until they have all ended.
+	lock, nodesLock *os.File
+	transport       *http.Transport
 
 	mu        sync.Mutex
 	nodes     []Node
@@ -81,6 +86,9 @@ func Start(config Config) (_ *Net, err error) {
 		}
 	}()
 	if err := n.load(); err != nil {
+		return nil, err
+	}
+	if err := n.awaitOrphans(); err != nil {
 		return nil, err
 	}
 	n.mu.Lock()
@@ -105,6 +113,16 @@ func lock(dir string) (*os.File, error) {
 		return nil, errors.Join(ErrRunning, file.Close())
 	}
 	return file, nil
+}
+
+// awaitOrphans waits for the nodes of an earlier process that was killed. They stop by themselves, but until then they hold their stores and ports.
+func (n *Net) awaitOrphans() (err error) {
+	for deadline := time.Now().Add(orphanTimeout); time.Now().Before(deadline); time.Sleep(settlePoll) {
+		if n.nodesLock, err = lock(filepath.Join(n.config.Dir, "nodes")); !errors.Is(err, ErrRunning) {
+			return err
+		}
+	}
+	return ErrOrphans
 }
 
 func (n *Net) load() error {
@@ -256,5 +274,5 @@ func (n *Net) Close() {
 		group.Go(p.stop)
 	}
 	group.Wait()
-	_ = n.lock.Close() // nothing was written through it
+	_, _ = n.nodesLock.Close(), n.lock.Close() // nothing was written through them
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -31,6 +32,7 @@ func TestLocalNetwork(t *testing.T) {
 	}
 	for name, test := range map[string]func(context.Context, *testing.T, Config){
 		"revives with its mail": revives, "revives after its file has expired": revivesExpired, "grows and shrinks": growsAndShrinks,
+		"waits for the nodes of a killed run": outlivesAKill,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -140,6 +142,24 @@ func growsAndShrinks(ctx context.Context, t *testing.T, config Config) {
 		t.Error("the node that left is still there")
 	}
 	send(ctx, t, net, quorum.GenerateSecret(), "still working")
+}
+
+// outlivesAKill closes what a kill of the supervisor would, while one node is slow to notice.
+func outlivesAKill(ctx context.Context, t *testing.T, config Config) {
+	config.Nodes = 5
+	killed, bob := up(ctx, t, config), quorum.NewSecret([32]byte{1})
+	send(ctx, t, killed, bob, "before")
+	slow := killed.processes[1].cmd.Process
+	must(t, slow.Signal(syscall.SIGSTOP))
+	for _, p := range killed.processes {
+		must(t, p.leash.Close())
+	}
+	_, _ = killed.nodesLock.Close(), killed.lock.Close()
+	time.AfterFunc(3*time.Second, func() { _ = slow.Signal(syscall.SIGCONT) })
+
+	net := up(ctx, t, config)
+	send(ctx, t, net, bob, "after")
+	expectBeforeAndAfter(ctx, t, net, bob)
 }
 
 func TestRefusesSomebodyElsesDirectory(t *testing.T) {

@@ -12,8 +12,12 @@ import (
 	"time"
 )
 
-// stopTimeout is how long a node has to close its store before it is killed.
-const stopTimeout = 20 * time.Second
+const (
+	// stopTimeout is how long a node has to close its store before it is killed.
+	stopTimeout = 20 * time.Second
+	// orphanTimeout is how long a start waits for the nodes of the last one.
+	orphanTimeout = time.Minute
+)
 
 type process struct {
 	cmd *exec.Cmd
@@ -41,7 +45,7 @@ func (n *Net) spawn(member Node) error {
 	defer log.Close()
 	cmd := exec.Command(n.config.Program, "node", "--supervised", "--dir", dir, "--network", n.NetworkFile(),
 		"--listen", member.Endpoint, "--api", strings.TrimPrefix(member.API, "http://"), "--admin", "off")
-	cmd.Stderr = log
+	cmd.Stderr, cmd.ExtraFiles = log, []*os.File{n.nodesLock}
 	// In a group of its own, it is spared the SIGTERM that a shell sends to a whole job, and would take for a leave.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	p := &process{cmd: cmd, exited: make(chan struct{})}

@@ -1,15 +1,13 @@
 # FC2. `up` can fail if it is started right after it was killed
 
-State: open.
+State: fixed.
 
-**How it showed.** In `make record`, on busy cores, `up` was killed with SIGKILL and started again at once. It exited with 1, since a node said that another node was using its directory. Started once more, by hand, it had all its mail.
+**How it showed.** In `make record`, on busy cores, `up` was killed with SIGKILL and started again at once. It exited with 1, since a node said that another node was using its directory, or that its port was taken. Its hint was to delete the directory, which held all the mail.
 
-**Cause.** The nodes of a killed `up` stop by themselves, which takes a moment. The lock on the network's directory goes with `up`, so the next one starts its nodes while the old ones still hold their stores.
+**Cause.** The nodes of a killed `up` stop by themselves, which takes a moment. The lock on the network's directory goes with `up`, so the next one started its nodes while the old ones still held their stores.
 
-**Fix.** None has been tried. The nodes could hold that lock too, and `up` could wait for it.
+**Fix.** The nodes inherit a second lock, which is free only once all of them have ended, and `up` waits for it. No hint now says to delete anything.
 
-**Test.** `make record ONLY=UpKeepsItsMail`, which fails only now and then.
+**Test.** `TestLocalNetwork/waits_for_the_nodes_of_a_killed_run`, in `internal/localnet`, and `make record ONLY=UpKeepsItsMail`.
 
-**Cost.** None.
-
-**Known issue.** If `up` is killed with SIGKILL and started again at once, it may fail and say that another node is using a directory. Start it again, and do not delete the directory as its hint suggests: the mail is still there. No fix has been tried.
+**Cost.** If an old node does not end within a minute, `up` gives up and says so.
