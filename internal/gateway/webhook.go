@@ -53,51 +53,68 @@ func (g *Gateway) post(ctx context.Context) error {
 			return nil
 		})
 	})
-	group.Go(func() error { return g.offer(ctx, arrived, room) })
+	group.Go(func() error {
+		return offer(ctx, arrived, func(letter *client.Letter) (bool, error) {
+			if err := callWebhook(ctx, g.config.Webhook, letter); err != nil {
+				g.log.Warn("the webhook did not take a letter", "id", letter.Position.Hash, "from", letter.From, "reason", err)
+				return false, nil
+			}
+			room.Release(heldSize(letter))
+			return true, g.client.Ack(*letter)
+		})
+	})
 	return group.Wait()
 }
 
 // offer posts each letter until it is taken. One that fails holds up only its own sender, who may be anyone.
-func (g *Gateway) offer(ctx context.Context, arrived <-chan client.Letter, room *semaphore.Weighted) error {
+// A failure may be slow, so no letter is tried again until the others have had as much time as the last failure took.
+func offer(ctx context.Context, arrived <-chan client.Letter, post func(*client.Letter) (taken bool, err error)) error {
 	lines := map[client.Identity]*line{}
-	var waiting []*line // by when they are due
+	var ready, failed []*line // in turn, and by when they are due
+	var rested time.Time
+	now := make(chan struct{})
+	close(now)
 	for {
+		var turn <-chan struct{}
+		if len(ready) > 0 {
+			turn = now
+		}
 		var due <-chan time.Time
-		if len(waiting) > 0 {
-			due = time.After(time.Until(waiting[0].due))
+		if len(failed) > 0 {
+			due = time.After(max(time.Until(failed[0].due), time.Until(rested)))
 		}
 		var next *line
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
+		case <-turn:
+			next, ready = ready[0], ready[1:]
 		case <-due:
-			next, waiting = waiting[0], waiting[1:]
+			next, failed = failed[0], failed[1:]
 		case letter := <-arrived:
-			if held := lines[letter.From]; held != nil {
-				held.letters = append(held.letters, letter)
-				continue
+			if lines[letter.From] == nil {
+				lines[letter.From] = new(line)
+				ready = append(ready, lines[letter.From])
 			}
-			next = &line{letters: []client.Letter{letter}}
-			lines[letter.From] = next
-		}
-		letter := next.letters[0]
-		if err := callWebhook(ctx, g.config.Webhook, &letter); err != nil {
-			next.pause = min(max(2*next.pause, firstPause), lastPause)
-			g.log.Warn("the webhook did not take a letter", "id", letter.Position.Hash, "from", letter.From, "reason", err, "retry", next.pause)
-		} else if err := g.client.Ack(letter); err != nil {
-			return err
-		} else {
-			room.Release(heldSize(&letter))
-			clear(next.letters[:1])
-			next.letters, next.pause = next.letters[1:], 0
-		}
-		if len(next.letters) == 0 {
-			delete(lines, letter.From)
+			lines[letter.From].letters = append(lines[letter.From].letters, letter)
 			continue
 		}
-		next.due = time.Now().Add(next.pause)
-		place, _ := slices.BinarySearchFunc(waiting, next.due, func(l *line, due time.Time) int { return l.due.Compare(due) })
-		waiting = slices.Insert(waiting, place, next)
+		letter, began := next.letters[0], time.Now()
+		taken, err := post(&letter)
+		switch {
+		case err != nil:
+			return err
+		case !taken:
+			next.pause = min(max(2*next.pause, firstPause), lastPause)
+			next.due, rested = time.Now().Add(next.pause), time.Now().Add(time.Since(began))
+			place, _ := slices.BinarySearchFunc(failed, next.due, func(l *line, due time.Time) int { return l.due.Compare(due) })
+			failed = slices.Insert(failed, place, next)
+		case len(next.letters) == 1:
+			delete(lines, letter.From)
+		default:
+			clear(next.letters[:1])
+			next.letters, next.pause, ready = next.letters[1:], 0, append(ready, next)
+		}
 	}
 }
 
