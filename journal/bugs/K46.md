@@ -1,15 +1,15 @@
-# K46. Some of the checks excuse more than the promises do
+# K46. Some of the checks excused more than the promises do
 
-State: open.
+State: fixed.
 
-**How it showed.** By reading. On real processes any outage in a section on a message's way restarts its 30 s, even if that section kept its quorum. The simulator may bring a dismissed attacker back honest. Forgers and forkers have not been run on paths of 12 sections. The survivors' scenarios never demand the section's proof.
+**How it showed.** On real processes the death of one node on a message's way stopped its 30 s, though the section kept its quorum. Forgers and forkers had been run on paths of 7 sections, and other attackers on 13.
 
-**Cause.** The runner records which sections a fault struck, and not whether enough of their members were left.
+**Cause.** The runner recorded which sections a fault struck, and not whether enough of their members were left.
 
-**Fix.** None was tried. For the first, it would have to count all the faults and attackers that a section has at each moment.
+**Fix.** At each fault and departure it counts the members that are dead, paused, cut off or hostile. An outage excuses a section from when those are a third. `make campaign` runs all attackers on the same long path.
 
-**Test.** `TestAFaultThatLeavesAQuorumExcusesNoMessage`, in `internal/lab/workload`, is expected to fail. It shows the first gap. The other three have no test.
+Two more points were raised, and are no excuses. The simulator makes an attacker honest only where a section would otherwise have no honest quorum, which no promise covers ([K24](K24.md)). And survivors without a quorum cannot sign, so their scenarios demand the section's proof only once it is back.
 
-**Cost.** None.
+**Test.** `TestAFaultThatLeavesAQuorumExcusesNoMessage` and `TestFaultsExcuseMailFromWhenTheyCostAQuorum`, in `internal/lab/workload`.
 
-**Known issue.** The runs on real processes would not notice mail that is late only while a few nodes on its way are down, and three rarer cases are not checked as strictly as they are promised. No fix has been tried.
+**Cost.** None. An outage that strikes an anchor, or a node whose section the lab cannot see, still counts for every message.

@@ -54,10 +54,10 @@ type Event struct {
 	Nodes int
 }
 
-// Outage is a time in which some nodes were dead, paused or cut off.
+// Outage is a time in which so many nodes were dead, paused or cut off that their sections could not work.
 type Outage struct {
 	From, To time.Time
-	// Struck are the sections of those nodes. With none, they may have been anywhere.
+	// Struck are those sections. With none, they may have been anywhere.
 	Struck []address.Prefix `json:",omitempty"`
 }
 

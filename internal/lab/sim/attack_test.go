@@ -45,7 +45,7 @@ func TestMessagesCrossLongPathsWithUnderAThirdOfEverySectionHostile(t *testing.T
 			t.Parallel()
 			depth := scale(7, 12)
 			if kind == attack.Forge || kind == attack.OldKeyFork {
-				depth = scale(5, 6) // each of these keeps all its neighbours busy
+				depth = scale(5, 12) // each of these keeps all its neighbours busy
 			}
 			setup := network(sim.Full(), scale(10, 25), lopsided(depth)...)
 			setup.Params.MinSeats, setup.Params.SplitSeats = scale(7, 20), scale(8, 22)

@@ -7,13 +7,11 @@
 package trial
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/genesis"
@@ -86,11 +84,11 @@ func (t *Trial) Begin(zero time.Time, outside []workload.Outage) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.Zero, t.end = zero, t.Director.End()
-	outages := slices.Concat(t.Plan.Outages(), outside)
-	slices.SortFunc(outages, func(a, b workload.Outage) int { return cmp.Compare(a.From, b.From) })
-	for _, o := range outages {
+	for _, o := range slices.Concat(t.Plan.Outages(), outside) {
 		t.end = max(t.end, o.To)
-		t.record.Outages = append(t.record.Outages, check.Outage{From: zero.Add(o.From), To: zero.Add(o.To)})
+	}
+	for _, o := range outside {
+		t.excuse(workload.Stoppage{Outage: o})
 	}
 }
 
@@ -135,21 +133,15 @@ func (t *Trial) Enacted(action workload.Action, nodes int, now time.Time) {
 	w.Counts.Add(report.Counts{"nodes_" + string(action.Do): int64(nodes)}, 1)
 	w.FaultLag = max(w.FaultLag, now.Sub(t.Zero)-action.At)
 	t.record.Events = append(t.record.Events, event)
-	if action.Outage != nil {
-		t.locate(action.Outage, action.Struck)
+	for _, stoppage := range action.Stoppages {
+		t.excuse(stoppage)
 	}
 }
 
-// locate says where one of the planned outages struck, so that it excuses only the messages that met it.
-func (t *Trial) locate(outage *workload.Outage, struck []address.Prefix) {
-	for i := range t.record.Outages {
-		o := &t.record.Outages[i]
-		same := o.From.Equal(t.Zero.Add(outage.From)) && o.To.Equal(t.Zero.Add(outage.To))
-		if same && o.Struck == nil {
-			o.Struck = struck
-			return
-		}
-	}
+// excuse gives more time to the messages that meet a stoppage.
+func (t *Trial) excuse(s workload.Stoppage) {
+	t.record.Outages = append(t.record.Outages, check.Outage{From: t.Zero.Add(s.From), To: t.Zero.Add(s.To), Struck: s.Struck})
+	slices.SortStableFunc(t.record.Outages, func(a, b check.Outage) int { return a.From.Compare(b.From) })
 }
 
 // Order returns what a fault tells each of its attackers. Own is asked for the attacker's present key, if that matters.

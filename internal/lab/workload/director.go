@@ -41,9 +41,22 @@ type Action struct {
 	Do    Verb
 	Fault int // its index in Workload.Faults, unless it is churn
 	Nodes []*Node
-	// Outage is the one that a fault begins, if any. Struck are its nodes' sections, unless it may matter anywhere.
-	Outage *Outage
+	// Stoppages are those that begin with this action.
+	Stoppages []Stoppage
+}
+
+// Stoppage is the part of an outage in which some sections have no quorum, or are cut off. Nothing else excuses late mail.
+type Stoppage struct {
+	Outage
+	// Struck are those sections. With none, they may be any.
 	Struck []address.Prefix
+}
+
+// absence is an outage in force, with the sections that it has stopped so far.
+type absence struct {
+	nodes   []*Node
+	end     *Fault
+	stopped []address.Prefix
 }
 
 type event struct {
@@ -66,6 +79,7 @@ type Director struct {
 	end      time.Duration
 	byKey    map[quorum.PublicKey]*Node
 	stranded []address.Prefix
+	absences []*absence
 	groups   map[string][]*Node
 	cut      map[string]bool // by group
 	minted   int
@@ -140,20 +154,38 @@ func (d *Director) Step(sections []Section) Action {
 	e := d.events[0]
 	d.events = d.events[1:]
 	action := Action{At: e.at, Do: e.do, Fault: e.fault}
-	switch e.do {
-	case Join:
+	if e.do == Join {
 		action.Nodes = []*Node{d.add(d.mint())}
 		action.Nodes[0].Within, _ = e.where.prefix() // Parse has checked it
-	case Leave, Crash:
-		action.Nodes = d.depart(e, d.survey(sections, e.at))
-	default:
-		s := d.survey(sections, e.at)
-		action.Nodes = d.afflict(e, s)
-		if end := d.plan.ending(e.fault); end != nil {
-			action.Outage, action.Struck = &Outage{e.at, end.At.Duration()}, s.sectionsOf(action.Nodes)
+		return action
+	}
+	s := d.survey(sections, e.at)
+	if e.do == Leave || e.do == Crash {
+		action.Nodes = d.depart(e, s)
+		action.Stoppages = d.stoppages(s)
+		return action
+	}
+	action.Nodes = d.afflict(e, s)
+	ends := func(a *absence) bool { return a.end == &d.plan.Faults[e.fault] }
+	if end := d.plan.ending(e.fault); end != nil && !slices.ContainsFunc(d.absences, ends) { // a restart that ends an outage is not another
+		if s.mayMatterAnywhere(action.Nodes) {
+			action.Stoppages = []Stoppage{{Outage: Outage{e.at, end.At.Duration()}}}
+		}
+		d.absences = append(d.absences, &absence{nodes: action.Nodes, end: end})
+	}
+	action.Stoppages = append(action.Stoppages, d.stoppages(s)...)
+	d.absences = slices.DeleteFunc(d.absences, ends)
+	return action
+}
+
+// stoppages returns the sections that the outages in force have newly stopped, together with all other faults.
+func (d *Director) stoppages(s *survey) (found []Stoppage) {
+	for _, a := range d.absences {
+		if struck := s.stopped(a); len(struck) > 0 {
+			found = append(found, Stoppage{Outage{s.at, a.end.At.Duration()}, struck})
 		}
 	}
-	return action
+	return found
 }
 
 // depart draws one node. If every choice would cost a quorum, it tries again a second later.

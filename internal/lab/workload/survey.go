@@ -64,18 +64,40 @@ func (s *survey) place(n *Node) (place, bool) {
 	return p, placed
 }
 
-// sectionsOf returns the sections of some nodes. It returns none if the place
-// of one is unknown, or if one is an anchor, whom any section's clients may need.
-func (s *survey) sectionsOf(nodes []*Node) (prefixes []address.Prefix) {
-	for _, n := range nodes {
-		p, placed := s.places[n]
-		if !placed || n.Seeded && s.plan.Seeded[n.Slot].Anchor {
-			return nil
-		}
-		prefixes = append(prefixes, p.Prefix)
+// mayMatterAnywhere reports whether one of some nodes may be a member of an unknown section, or is an anchor, whom any section's clients may need.
+func (s *survey) mayMatterAnywhere(nodes []*Node) bool {
+	return slices.ContainsFunc(nodes, func(n *Node) bool {
+		_, placed := s.places[n]
+		return !placed && (n.Seeded || s == s.assumed) || n.Seeded && s.plan.Seeded[n.Slot].Anchor
+	})
+}
+
+// stopped notes and returns the further sections of an outage's nodes in which a third or more of the members are absent or hostile.
+func (s *survey) stopped(a *absence) (prefixes []address.Prefix) {
+	absent, seen := map[*Node]bool{}, map[address.Prefix]bool{}
+	for _, n := range a.nodes {
+		absent[n] = true
 	}
-	slices.SortFunc(prefixes, address.Prefix.Compare)
-	return slices.Compact(prefixes)
+	for _, prefix := range a.stopped {
+		seen[prefix] = true
+	}
+	for _, n := range a.nodes {
+		if p, placed := s.places[n]; !placed || seen[p.Prefix] {
+			continue
+		}
+		p, _ := s.place(n)
+		faulty := 0
+		for _, member := range p.Census.Members {
+			if m := s.byKey[member.Key]; m == nil || absent[m] || m.Down || m.Paused || m.cuts > 0 || !m.Honest() {
+				faulty++
+			}
+		}
+		if seen[p.Prefix] = true; 3*faulty >= len(p.Census.Members) {
+			prefixes = append(prefixes, p.Prefix)
+		}
+	}
+	a.stopped = append(a.stopped, prefixes...)
+	return prefixes
 }
 
 func (s *survey) selector(where Where) func(*Node) bool {

@@ -13,7 +13,6 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/genesis"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/lab/workload"
 )
 
@@ -151,7 +150,25 @@ func TestAFaultThatLeavesAQuorumExcusesNoMessage(t *testing.T) {
 	if len(actions[0].Nodes) != 1 {
 		t.Fatalf("%d nodes were killed", len(actions[0].Nodes))
 	}
-	knownbug.Expect(t, "K46", "excuses", knownbug.If(actions[0].Outage != nil, "the death of one node excuses the mail of %v", actions[0].Struck))
+	for _, a := range actions {
+		if len(a.Stoppages) > 0 {
+			t.Errorf("the %s of one node excuses mail: %v", a.Do, a.Stoppages)
+		}
+	}
+}
+
+// Each of two faults leaves the section a quorum, and together they do not. The other sections are never excused.
+func TestFaultsExcuseMailFromWhenTheyCostAQuorum(t *testing.T) {
+	p := plan(t, `"faults": [{"at_s": 1, "do": "pause", "group": "a", "fraction": 0.25, "where": "01"},
+		{"at_s": 20, "do": "silent", "group": "b", "fraction": 0.25, "where": "01"}, {"at_s": 61, "do": "heal", "group": "a"}]`)
+	_, actions, _ := play(p)
+	var found []workload.Stoppage
+	for _, a := range actions {
+		found = append(found, a.Stoppages...)
+	}
+	if len(found) != 1 || found[0].Outage != (workload.Outage{From: 20 * time.Second, To: 61 * time.Second}) || len(found[0].Struck) != 1 {
+		t.Errorf("the stoppages are %v", found)
+	}
 }
 
 func TestChurnRoundsUpAndKeepsToItsPlace(t *testing.T) {
