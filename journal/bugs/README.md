@@ -23,7 +23,6 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [EG5](EG5.md) | A captured section can have its neighbours dial other honest sections through a middleman |  |
 | [EG6](EG6.md) | An old quorum can delay a catch-up for as long as it keeps sending fake branches | K29 |
 | [EG8](EG8.md) | A member can have any number of small packets multiplied by relays | PA13 |
-| [FC2](FC2.md) | `up` can fail if it is started right after it was killed |  |
 | [HN2](HN2.md) | A certificate that is forged with an expired key plants mail in an inbox at a handover | K8 |
 | [HN3](HN3.md) | Junk on many streams makes a handover pause mail for about 15 s | K35 |
 | [HN4](HN4.md) | One member that says that it is behind slows a busy section's mail during a handover | K35 |
@@ -41,7 +40,6 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [K42](K42.md) | Hostile leaders are not replaced |  |
 | [K43](K43.md) | A node can be sent a link that it has, when copies cross in flight or its leader passes one on |  |
 | [K45](K45.md) | The system fails some demands that its tests once made |  |
-| [K46](K46.md) | Some of the checks excuse more than the promises do |  |
 | [K47](K47.md) | A captured section that asks to merge and then forks cuts its honest sibling off |  |
 | [K48](K48.md) | A captured section with an expired quorum misleads sections whose keys are stale |  |
 | [OD2](OD2.md) | Mail that a root lacks is lost if its holders cannot hand it back in time | OD1 |
@@ -145,6 +143,8 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [EG4](EG4.md) | The simulator cannot see what follows from pausing a peer or charging a stranger |  |
 | [EG7](EG7.md) | A captured section can have a neighbour's members dial each other through a middleman |  |
 | [FC1](FC1.md) | Liars can make honest members look slow, and so put a client's next question off by two minutes |  |
+| [FC2](FC2.md) | `up` can fail if it is started right after it was killed |  |
+| [GW1](GW1.md) | Two strangers' letters on which a webhook hangs slow all other mail to a trickle | CL13 |
 | [HA1](HA1.md) | One member crashes all the others with one node of a tree |  |
 | [HA5](HA5.md) | The leader of an absorption chooses who is seated |  |
 | [HA6](HA6.md) | After a checkpoint, a merge stands still for up to an hour |  |
@@ -155,6 +155,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [K16](K16.md) | `recv` yields by default mail that no section accepted |  |
 | [K18](K18.md) | A restart forgets used passes, so that each works once more |  |
 | [K20](K20.md) | A receipt file let the nodes that stored its message decrypt it |  |
+| [K46](K46.md) | Some of the checks excused more than the promises do |  |
 | [LE1](LE1.md) | A minority's crashes lose a section's ancestry | K4 |
 | [LE2](LE2.md) | One member kept a reader from its confirmed mail | K32 |
 | [LE3](LE3.md) | A flood of false links keeps a section from being revived |  |
