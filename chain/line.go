@@ -42,6 +42,29 @@ func (v *Verifier) Rivals() []Rival {
 	return rivals
 }
 
+// Branch returns the candidates that lead to a key, parents first.
+func (v *Verifier) Branch(end Ref) (links []Link) {
+	if key, ok := v.pool.keys[end.ID]; ok {
+		for _, c := range v.pool.ancestry(key.Origins...) {
+			links = append(links, *c.Link)
+		}
+	}
+	return links
+}
+
+// Parting returns the first of some links that is not the accepted one from its parent, as evidence that is yet to be checked.
+func (v *Verifier) Parting(links []Link) (*Fork, bool) {
+	_, rest := v.Sift(links)
+	for _, link := range rest {
+		if successor, linked := v.Successor(link.Parent); linked {
+			if parent, ok := v.Lookup(link.Parent); ok {
+				return &Fork{*parent.Key, [2]Link{*successor, link}}, true
+			}
+		}
+	}
+	return nil, false
+}
+
 // Contests reports whether a key that is not accepted could count only by replacing some
 // that are: candidates show it to be a rival, or a head has already reached its generation.
 func (v *Verifier) Contests(key Ref) bool {

@@ -1,6 +1,8 @@
 package trust
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -21,6 +23,32 @@ const warnEvery = 24 * time.Hour
 func (t *Trust) offerRevisions(to quorum.PublicKey, latest quorum.Hash) {
 	if revisions := t.env.Net.RevisionsAfter(latest); len(revisions) > 0 {
 		t.env.Send(chain.Contact{Key: to}, &peer.Revised{Revisions: revisions})
+	}
+}
+
+// rivalRevisions returns what a greeting says of those.
+func (t *Trust) rivalRevisions() *quorum.Hash {
+	var numbers []byte
+	for _, rival := range t.atlas.RivalRevisions() {
+		numbers = binary.BigEndian.AppendUint64(numbers, rival.Number)
+	}
+	if numbers == nil {
+		return nil
+	}
+	return new(quorum.Hash(sha256.Sum256(numbers)))
+}
+
+// offerRival passes on a rival that a peer may not have seen. The real
+// revision goes first, since a peer that lacked it would take the rival in its place.
+func (t *Trust) offerRival(to quorum.PublicKey, hello *peer.Hello) {
+	rivals := t.atlas.RivalRevisions()
+	if len(rivals) == 0 || hello.Rivals != nil && *hello.Rivals == *t.rivalRevisions() {
+		return
+	}
+	// An operator may have put the node back to a file that ends before the rival.
+	rival, held := rivals[t.env.Rand.IntN(len(rivals))], t.env.Net.Revisions()
+	if hello.Revision == t.env.Net.LatestID() && rival.Number <= t.env.Net.Latest().Number {
+		t.env.Send(chain.Contact{Key: to}, &peer.Revised{Revisions: []chain.Revision{held[rival.Number-2], rival}})
 	}
 }
 

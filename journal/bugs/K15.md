@@ -1,13 +1,16 @@
-# K15. Some forks are reported only where they are seen
+# K15. Some forks were reported only where they were seen
 
-State: open.
+State: fixed.
 
-**How it showed.** One node is shown a rival revision of the network file, refuses it and reports it. No other node hears of it.
+**How it showed.** One node was shown a rival revision of the network file, refused it and reported it. No other node heard of it. So too with a branch that steps over a key which the node holds without its chain.
 
-**Cause.** Only the evidence of a fork of an accepted key is passed on. A rival revision is not. Nor is a branch that leaves the chain behind a base or a pruned key, for which a node has no evidence that would convince another.
+**Cause.** Only the evidence of a fork of an accepted key was passed on. A rival revision was not, and for such a branch a node has no evidence.
 
-**Fix.** Not yet tried. Rival revisions could spread as evidence does. For a branch, the node would first have to fetch the chain back to where the two part.
+**Fix.** Every `Hello` has a digest of the rival revisions that its sender has seen, and a peer with the same latest revision and other rivals is sent one, after the real one. A branch is routed to the section whose key it steps over.
+That keeps its whole chain, so it finds where the two part, and spreads the evidence like any other. A key that comes with no links, on the word of hostile anchors, leaves nothing to show, and a client tells only its application.
 
-**Test.** `TestARivalRevisionThatOneNodeIsShownIsReportedByAll`.
+**Test.** `TestARivalRevisionThatOneNodeIsShownIsReportedByAll`, `TestARivalRevisionIsPassedOnlyToThoseWhoHoldTheRealOne` and `TestABranchBehindABaseIsReportedByTheSectionThatItForks`.
 
-**Known issue.** A rival revision of the network file, or a rival branch that parts from the chain further back than a node holds it, is refused but is reported only by those who are shown it. It takes retired offline keys, or the quorum of an old key.
+**Cost.** The wire format changed: a byte more in a `Hello`, and the message `Branch`. Someone with an old quorum can have a node route a branch four times an hour for each section.
+
+**Tries that failed.** To stop when the evidence comes back: a hostile relay can make it, and keep the branch from the section.

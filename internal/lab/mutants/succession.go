@@ -5,6 +5,14 @@ func succession() []mutant {
 	const revision = "chain/revision.go"
 	story := func(name string) suite { return suite{pkg: "./internal/vectors", tests: "TestAttackVectors/" + name} }
 	return []mutant{{
+		"rival: a revision is passed on without the real one", "internal/trust/revision.go",
+		"hello.Revision == t.env.Net.LatestID() && rival.Number <= t.env.Net.Latest().Number {", "t.env.Send(chain.Contact{Key: to}, &peer.Revised{Revisions: rivals}); false {",
+		inPackage("core", "TestARivalRevisionIsPassedOnly"), "given the rival first",
+	}, {
+		"rival: a branch is shown to its section only once", "internal/trust/rival.go",
+		"attempt+1 < forwardAttempts", "false",
+		inPackage("core", "TestABranchBehindABase"), "has no evidence",
+	}, {
 		"revision: the old offline keys need not sign", revision,
 		"err == nil && short == 0 {", "err == nil {",
 		story("offline_keys"), "signed by the new keys alone: the verdict",

@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -133,17 +131,17 @@ func TestARivalRevisionThatOneNodeIsShownIsReportedByAll(t *testing.T) {
 	w.rivals = append(w.rivals, must(w.Network.Revise(&rival)))
 	w.publish(w.ordinary("00")[0], func(*chain.Terms) {})
 	w.awaitRevision(Deadline)
-	shown, other := w.ordinary("11")[0], w.ordinary("00")[0]
+	shown := w.ordinary("11")[0]
 	(&caller{host: w.clientHosts[0]}).call(shown, call.Revise{Revisions: []chain.Revision{rival}}, func(call.Event) {})
 	w.Run(Deadline)
 	if status, _ := shown.Status(); len(status.RivalRevisions) != 1 {
 		t.Fatal("the node that was shown the rival does not report it")
 	}
-	var failure error
-	if status, _ := other.Status(); len(status.RivalRevisions) == 0 {
-		failure = errors.New("another node has not heard of the rival")
+	for _, other := range w.nodes {
+		if status, _ := other.Status(); len(status.RivalRevisions) == 0 {
+			t.Fatal("another node has not heard of the rival")
+		}
 	}
-	knownbug.Expect(t, "K15", "has not heard of the rival", failure)
 }
 
 func TestARivalRevisionIsReportedAndFreezesNothing(t *testing.T) {
