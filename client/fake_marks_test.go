@@ -17,12 +17,44 @@ func (n *node) takeAcks(acks []mail.Ack) {
 	}
 }
 
-// marks passes nothing on, so its signature will not do for another member.
-func (n *node) marks(r call.Marks) call.Event {
+// marks gathers the words of some members, or of all that are there.
+func (n *node) marks(r call.Marks, from ...*node) call.Event {
 	if !n.serves(mail.AddressOf(r.Asker)) {
 		return call.Refused{Reason: mail.ErrElsewhere}
 	}
-	var answer call.Marked
+	var marked call.Marked
+	own, _ := n.seat()
+	for _, m := range n.chain.Census(own).Members {
+		member := n.node(m.API)
+		if member.dead || member.frozen || from != nil && !slices.Contains(from, member) {
+			continue
+		}
+		answer := call.Answer{Word: member.word(r)}
+		if member.says != nil && !member.says(&answer.Word) {
+			continue
+		}
+		answer.Serving = own.Ref
+		answer.Signers = []call.Signer{{Key: m.Key, Signature: n.Network().Sign(n.chain.Secret(m.Key), answer.Digest(n.Network(), r.Asked(n.Network())))}}
+		marked.Answers = append(marked.Answers, answer)
+	}
+	return marked
+}
+
+// gathering is the conduct of a member that passes on only some members' words.
+func (n *node) gathering(from ...*node) conduct {
+	return func(request call.Request, emit func(call.Event), honest func(call.Request, func(call.Event))) {
+		r, ok := request.(call.Marks)
+		if !ok {
+			honest(request, emit)
+			return
+		}
+		var event call.Event
+		n.do(func() { event = n.marks(r, from...) })
+		emit(event)
+	}
+}
+
+func (n *node) word(r call.Marks) (answer call.Word) {
 	if n.takeAcks(r.Acks); r.Box == mail.Inbox {
 		answer.Acknowledged = make([]call.Number, len(r.Streams))
 		for i, s := range r.Streams {
@@ -30,7 +62,7 @@ func (n *node) marks(r call.Marks) call.Event {
 				answer.Acknowledged[i] = call.Number(b.ack.Position.Number)
 			}
 		}
-		return n.signMarks(r, answer)
+		return answer
 	}
 	asked, past := r.Streams[0], &answer.Past
 	for s, b := range n.boxes {
@@ -43,17 +75,6 @@ func (n *node) marks(r call.Marks) call.Event {
 		}
 		if b.delivered < len(b.messages) && (s != asked || b.delivered == 0) {
 			answer.Pending = append(answer.Pending, call.Span{Nonce: s.Nonce, Released: uint64(b.delivered), Head: uint64(len(b.messages))})
-		}
-	}
-	return n.signMarks(r, answer)
-}
-
-func (n *node) signMarks(r call.Marks, answer call.Marked) call.Marked {
-	own, _ := n.seat()
-	answer.Serving = own.Ref
-	for _, m := range n.chain.Census(own).Members {
-		if m.API == n.url {
-			answer.Signature = n.Network().Sign(n.chain.Secret(m.Key), answer.Digest(n.Network(), r.Digest(n.Network())))
 		}
 	}
 	return answer

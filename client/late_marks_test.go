@@ -1,91 +1,47 @@
 package client_test
 
 import (
-	"sync"
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/call"
-	"github.com/lanternet/lanternet/quorum"
 )
 
-// Two of seven members lie, and a third is away and loses the questions that it was asked. The liars answer only
-// those that others pass on, and late, so that those others look slow. Then the third comes back.
-func TestLiarsCannotMakeThoseWhoPassQuestionsOnLookSlow(t *testing.T) {
-	for name, late := range map[string]bool{"control: the liars are silent": false, "the liars answer late": true} {
-		t.Run(name, func(t *testing.T) {
-			inWorld(t, func(w *world) {
-				c, members := w.connected(client.Config{Secret: alice()}), w.members(alice())
-				liars, away := members[:2], members[2]
-				var (
-					mu     sync.Mutex
-					back   bool
-					held   []func()
-					passed = map[*node]time.Time{} // when each last passed a question on to a liar
-				)
-				byKey := map[quorum.PublicKey]*node{}
-				w.do(func() {
-					own, _ := away.seat()
-					for _, m := range w.chain.Census(own).Members {
-						byKey[m.Key] = w.nodes[m.API]
-					}
-					for _, via := range members {
-						via.conduct = func(request call.Request, emit func(call.Event), honest func(call.Request, func(call.Event))) {
-							question, ok := request.(call.Marks)
-							if !ok {
-								honest(request, emit)
-								return
+// Two of seven members lie, and a third is away and loses the questions that it was asked. The others answer nothing
+// meanwhile, as those do that have lost power. The liars give too few words, at once or as late as they may. Then all come back.
+func TestLiarsCannotPutOffAClientsNextQuestion(t *testing.T) {
+	for _, late := range []time.Duration{0, 900 * time.Millisecond, 6 * time.Second, time.Minute} {
+		for _, outage := range []time.Duration{0, 5 * time.Second, 50 * time.Second} {
+			t.Run(fmt.Sprint("liars take ", late, " in an outage of ", outage), func(t *testing.T) {
+				inWorld(t, func(w *world) {
+					c, members := w.connected(client.Config{Secret: alice()}), w.members(alice())
+					var back atomic.Bool
+					back.Store(outage == 0)
+					w.do(func() {
+						for seat, n := range members {
+							if seat < 2 {
+								n.says = func(word *call.Word) bool { word.Past.Count = 99; return true }
 							}
-							to := byKey[question.Member]
-							mu.Lock()
-							defer mu.Unlock()
-							switch lies := to == liars[0] || to == liars[1]; {
-							case to == away && !back, lies && (to == via || back):
-							case lies:
-								passed[via] = time.Now()
-								held = append(held, func() {
-									var answer call.Marked
-									answer.Past.Count = 99
-									w.do(func() { answer = to.signMarks(question, answer) })
-									emit(answer)
-								})
-							default:
-								go to.serve(w.Context(), request, emit)
+							n.conduct = func(request call.Request, emit func(call.Event), honest func(call.Request, func(call.Event))) {
+								switch _, question := request.(call.Marks); {
+								case question && seat < 2:
+									time.Sleep(late)
+									n.gathering(members[:4]...)(request, emit, honest)
+								case !question || back.Load():
+									honest(request, emit)
+								}
 							}
 						}
-					}
+					})
+					sending := w.send(c, "hello")
+					time.Sleep(outage)
+					back.Store(true)
+					w.delivered(sending, 30*time.Second)
 				})
-				sending := w.send(c, "hello")
-				for ready := 0; ready < 3; {
-					time.Sleep(100 * time.Millisecond)
-					mu.Lock()
-					ready = 0
-					for _, since := range passed {
-						if age := time.Since(since); age > 1100*time.Millisecond && age < 9*time.Second {
-							ready++
-						}
-					}
-					mu.Unlock()
-				}
-				mu.Lock()
-				answers := held
-				mu.Unlock()
-				for _, answer := range answers {
-					if late {
-						go answer()
-					}
-				}
-				time.Sleep(time.Second)
-				mu.Lock()
-				back = true
-				mu.Unlock()
-				healed := time.Now()
-				w.delivered(sending, 5*time.Minute)
-				if took := time.Since(healed); took > 30*time.Second {
-					w.Errorf("the first message took %v after the member came back", took)
-				}
 			})
-		})
+		}
 	}
 }

@@ -20,6 +20,17 @@ One stream for good cannot be signed offline, and forks whenever two clients run
 
 Strangers can inflate two things, and both are bounded. A reader parks at most 16 MiB, and drains again for the rest. A member keeps each pair's past as one record, and never searches its boxes for it.
 
+## One call for a question
+
+**Decision.** One member gathers the signed words of all, for many questions at once, and the client counts them. A call to each member cost more than the message: [RC5](bugs/RC5.md).
+
+| Instead | Why not |
+|---|---|
+| The client guesses a rank, and the round that stores the message checks it | A certificate does not cover the rank. A guess that was refused stays signed, and a liar can serve it in place of the right one. |
+| The question is a claim in a round, with one joint signature | Members would have to agree at one moment, and each remember what it held when first asked. One client's disputed question would break up the round of all. |
+| Questions go through the leader | It is the one process that a full machine starves first. |
+| The member may say to wait | Liars could then spend the 30 s twice, on the question and on the message. |
+
 ## Acknowledgements
 
 They are written to a quorum and read from one. A reader cannot go by the acknowledgement that a member shows it, since a discard signs whatever head a member has listed, and that would hide the stream's later mail.

@@ -73,7 +73,7 @@ func (s *Stream) askRank() {
 	newTally := func(roster quorum.Roster) tally {
 		owed := map[quorum.PublicKey][]call.Span{} // what each member held when it first answered
 		said := map[quorum.PublicKey]call.Past{}   // by those who owe none of it any more
-		return func(from quorum.PublicKey, answer *call.Marked) bool {
+		return func(from quorum.PublicKey, answer *call.Word) bool {
 			if _, heard := owed[from]; !heard {
 				owed[from] = answer.Pending
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -18,7 +19,21 @@ import (
 // marks signs a question for a member, under its present key.
 func (w *network) marks(n *node, asker *quorum.Secret, q call.Question) call.Marks {
 	q.Asker, q.Key = asker.Public(), w.status(n).Ref
-	return call.Marks{Member: n.Key, Question: q, Signature: w.Sign(asker, q.Digest(w.Network))}
+	return call.Marks{Question: q, Signature: w.Sign(asker, q.Digest(w.Network))}
+}
+
+// wordOf returns what one member has signed in the answer to a call.
+func (w *network) wordOf(n *node, id call.ID, request call.Marks) (word call.Word, ok bool) {
+	for _, event := range w.events[id] {
+		for _, a := range event.(call.Marked).Answers {
+			if slices.ContainsFunc(a.Signers, func(s call.Signer) bool {
+				return s.Key == n.Key && w.Signed(n.Key, a.Digest(w.Network, request.Asked(w.Network)), s.Signature)
+			}) {
+				return a.Word, true
+			}
+		}
+	}
+	return word, false
 }
 
 // If the hostile members are silent, a new stream has its rank only once all the honest ones agree.
@@ -33,12 +48,14 @@ func TestAMemberThatMissedAStreamSoonAgreesOnThePast(t *testing.T) {
 	w.run(5 * time.Second)
 	w.pass = nil
 	past := func(n *node) call.Past {
-		id := w.call(n, w.marks(n, s.secret, call.Question{Streams: []mail.Stream{next.stream}, Again: true}))
+		request := w.marks(n, s.secret, call.Question{Streams: []mail.Stream{next.stream}, Again: true})
+		id := w.call(n, request)
 		w.run(0)
-		return w.events[id][0].(call.Marked).Past
+		word, _ := w.wordOf(n, id, request)
+		return word.Past
 	}
-	want := past(w.nodes[0])
-	if want.Count != 2 || past(last) == want {
+	behind, want := past(last), past(w.nodes[0])
+	if want.Count != 2 || behind == want {
 		t.Fatalf("the others count %d, and it has missed nothing", want.Count)
 	}
 	if w.run(2 * time.Second); past(last) != want {
@@ -56,11 +73,23 @@ func TestAnAcknowledgementIsConfirmedOnlyAfterASync(t *testing.T) {
 		Box: mail.Inbox, Streams: []mail.Stream{s.stream}, Acks: []mail.Ack{mail.NewAck(w.Network, recipient, s.stream, s.at)},
 	})
 	const id = 1000
-	sends := w.turn(member, core.Call{ID: id, Request: request}).Sends
-	if len(w.events[id]) > 0 || len(sends) != 1 || !sends[0].Durable {
-		t.Fatalf("it answered %v without waiting for the disk", w.events[id])
+	// Each member's word, the gatherer's too, leaves by way of its disk.
+	promised := func(n *node, in core.Input) {
+		words := 0
+		for _, send := range w.turn(n, in).Sends {
+			messages, _ := peer.Decode(send.Data)
+			if slices.ContainsFunc(messages, is[*peer.TellMarks]) && send.Durable {
+				words++
+			}
+		}
+		if words != 1 || len(w.events[id]) > 0 {
+			t.Fatalf("it answered %v without waiting for the disk", w.events[id])
+		}
 	}
-	if w.run(0); len(w.events[id]) != 1 || !slices.Equal(w.events[id][0].(call.Marked).Acknowledged, []call.Number{1}) {
+	promised(member, core.Call{ID: id, Request: request})
+	promised(w.nodes[seats+1], core.Frame{From: member.Key, Data: peer.Encode(&peer.AskMarks{Questions: append([]byte{1}, wire.Encode(&request)...)})})
+	w.run(0)
+	if word, _ := w.wordOf(w.nodes[seats+1], id, request); !slices.Equal(word.Acknowledged, []call.Number{1}) {
 		t.Errorf("it answered %v", w.events[id])
 	}
 }
@@ -79,13 +108,12 @@ func TestOnlyAStreamsOwnerIsToldItsMarks(t *testing.T) {
 			t.Errorf("%s is told %v", name, w.events[id])
 		}
 	}
-	// Any member passes a question on, and a handover ends its use.
+	// A handover ends the use of a question.
 	request := w.marks(w.nodes[1], s.secret, question)
 	for _, want := range []uint64{1, 0} {
 		id := w.call(n, request)
 		w.run(time.Second)
-		answer := w.events[id][0].(call.Marked)
-		if answer.Past.Count != want || !w.Signed(w.nodes[1].Key, answer.Digest(w.Network, request.Digest(w.Network)), answer.Signature) {
+		if answer, signed := w.wordOf(n, id, request); answer.Past.Count != want || !signed {
 			t.Errorf("the answer is %+v, and should count %d", answer, want)
 		}
 		w.turn(w.nodes[3], core.Leave{})

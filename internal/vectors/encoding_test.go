@@ -207,11 +207,15 @@ func (e *encodings) addMail(b *chaintest.Builder) {
 	ack := mail.NewAck(n, bob, stream, second)
 	serving := b.Head(stream.Recipient).Ref
 	question := call.Question{Asker: bob.Public(), Key: serving, Nonce: 1 << 63, Box: mail.Inbox, Streams: []mail.Stream{stream}, Acks: []mail.Ack{ack}, Again: true}
-	asked := question.Digest(n)
-	e.add("bob's, with an acknowledgement", "Marks", &call.Marks{Member: node, Question: question, Signature: n.Sign(bob, asked)}, asked)
-	marked := call.Marked{Serving: serving, Past: call.Past{Count: 3, Sum: first.Hash, Own: true}, Pending: []call.Span{{Nonce: stream.Nonce, Released: 1, Head: 200}}, Acknowledged: []call.Number{2}}
-	marked.Signature = n.Sign(secretOf("node"), marked.Digest(n, asked))
-	e.add("an answer to that, with every field set", "Marked", &marked, marked.Digest(n, asked))
+	marks := call.Marks{Question: question, Signature: n.Sign(bob, question.Digest(n))}
+	e.add("bob's, with an acknowledgement", "Marks", &marks, question.Digest(n))
+	answer := call.Answer{
+		Word: call.Word{Serving: serving, Past: call.Past{Count: 3, Sum: first.Hash, Own: true}, Pending: []call.Span{{Nonce: stream.Nonce, Released: 1, Head: 200}}, Acknowledged: []call.Number{2}},
+		Path: []mail.Branch{{Left: true, Hash: second.Hash}},
+	}
+	answered := answer.Digest(n, marks.Asked(n))
+	answer.Signers = []call.Signer{{Key: node, Signature: n.Sign(secretOf("node"), answered)}}
+	e.add("one answer to that, with every field set", "Marked", &call.Marked{Answers: []call.Answer{answer}}, answered)
 	e.add("bob's, of both", "Ack", &ack, n.Digest("ack", &stream, &second, &ack.Device))
 	parts := []mail.Ack{
 		mail.Device{Number: 1, Of: 3}.Ack(n, bob, stream, second),

@@ -1,6 +1,6 @@
 # FC1. Liars can make honest members look slow, and so put a client's next question off by two minutes
 
-State: fixed.
+State: fixed. The fix of [RC5](RC5.md) has since removed the rule that it abused.
 
 **How it showed.** In an attack on the fix of [RC6](RC6.md), on a fake clock. Two of seven members lied, and a third was away and lost the client's question. A new stream's first message went about 116 s after that member came back. Before that fix it went within 30 s.
 
@@ -8,6 +8,8 @@ State: fixed.
 
 **Fix.** In both clients, only answers that were not passed on count as late.
 
-**Test.** `TestLiarsCannotMakeThoseWhoPassQuestionsOnLookSlow`, in `client`. The same change in TypeScript has no test of its own, and nobody has attacked either.
+**Test.** `TestLiarsCannotPutOffAClientsNextQuestion`, in `client`, and "liars that take … ms cannot put off the next question" in TypeScript.
 
 **Cost.** None.
+
+**Attacked.** In both clients, two liars of seven gave too few words after 0 to 60 s, while the honest members lost every question for up to 50 s. A first form of the new rule failed that, since it kept drawing the liars, who alone had no open call. Now every member has its turn, and the message goes within 30 s.

@@ -1,6 +1,6 @@
 # RC5. A burst of new streams slows the network to a crawl, since each first asks every member for its rank
 
-State: open.
+State: fixed.
 
 **How it showed.** `collapse-kill.json` has 6,000 senders send 14,844 messages, nearly all on new streams and within 12 s. These are single runs of 240 processes on three cores, with the load generator on two. Other work kept 26 to 30 of the machine's 32 cores busy, and was not kept off those five.
 
@@ -15,12 +15,13 @@ Before streams had ranks, that workload delivered 5,144 in 196 s with none of th
 
 **Cause.** Before a stream's first message, its client asks all the members for their marks, and each checks a signature and makes one. That is over 25 calls where the message takes one, and they come before the window, the credit and every word to wait. Asking again made it worse, which was RC6.
 
-**Fix.** None yet. It seems to need a change of protocol: one question could serve all of a client's new streams, and members could tell askers to wait.
+**Fix.** A client calls one member, and that one polls its section for all its clients at once. Each member signs one Merkle root over its words to the whole poll, and checks no asker's signature. At most four polls lack a quorum at a time, and they leave further apart as the machines fill, so load makes them larger and not more. Questions beyond 8 MiB are refused before their signatures are checked.
+The client counts the same signed words by the same rule as before, so the order rests on nothing new. It calls further members only after silence, draws them at random, and keeps its calls open. A reader's questions about acknowledgements take the same way. [The journal](../streams.md#one-call-for-a-question) has the options.
 
-**Test.** `make collapse ONLY=kill`, which needs cores of its own.
+With this fix alone that workload delivered all 14,844 in 213 s, on a machine as busy. [The runs](../flow-control.md#waiting-clients) have the rest.
 
-**Cost.** None.
+**Test.** `TestABurstOfQuestionsTakesAFewPolls` and its neighbours in `internal/core/poll_test.go`; `TestSlowMembersAreNotAskedForTheirMarksOverAndOver`, `TestLiarsCannotPutOffAClientsNextQuestion` and `TestAHostileThirdCannotReorderASendersStreams` in `client`; `marks.test.ts`. `make collapse ONLY=kill` is the case itself, and needs cores of its own.
 
-**Tries that failed.** Only longer timeouts and pauses: 195 messages after 130 s. No second round for 40 s, and no late answer thrown away: 3,519 after 170 s. So pacing the repeats is not enough.
+**Cost.** `Marks` and its answer have a new format. A question takes the round trip to one member and then that member's to a quorum, where it took the client's to a quorum, and up to 0.6 s more on full machines. A silent member that is called first costs 1 s, and each further draw of only silent ones a second more than the last. Words that differ while a member is away wait for a timeout.
 
-**Known issue.** Thousands of new streams at once, on nodes with little CPU to spare, can cut the mail to about a tenth of what the nodes can carry, for minutes at least, and such a backlog has not been seen to drain. Fixes were tried, and cured only a part of it.
+**Tries that failed.** Only longer timeouts and pauses: 195 messages after 130 s. No second round for 40 s, and no late answer thrown away: 3,519 after 170 s. So pacing the repeats was not enough.

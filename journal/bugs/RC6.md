@@ -1,6 +1,6 @@
 # RC6. Clients asked slow members for their marks over and over, and threw late answers away
 
-State: fixed. What is left is [RC5](RC5.md).
+State: fixed. The fix of [RC5](RC5.md) has since replaced the rule below, and its cost: a client now calls one member, and gives no call up for being slow.
 
 **How it showed.** After a burst of new streams on 240 processes, about one message a second was delivered, and the load generator took 19 GB. A section whose members took over 10 s to answer could never start a new stream at all.
 

@@ -4,26 +4,27 @@ import { randomBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import * as api from "./api.js";
 import type { Identity } from "./identity.js";
-import { type Ack, type Device, type Marked, markedDigest, onlyDevice, type Question, questionDigest, type Stream } from "./mail.js";
+import { type Ack, type Device, markedDigest, type Marks, onlyDevice, type Question, questionDigest, type Stream, type Word } from "./mail.js";
 import { Deadline, sleep } from "./patience.js";
 import { quorum, signedBy, witnesses } from "./quorum.js";
 import type { Member, Section } from "./section.js";
 import type { Hex } from "./wire.js";
 
-/** A canvass asks again after `soonest`, and then half as often each time. Once the pause is over `late`, some members may be behind, or have no API. */
+// A question goes to one member, which gathers the signed words of all. That one can only leave some out, or keep them back.
+// So the first is the one in use, and any further ones are drawn at random, which liars cannot arrange to be.
+
+/** If the words are not enough, a canvass asks again after `soonest`, and then half as often each time. Once the pause is over `late`, some members may be behind. */
 const [soonest, late, latest] = [100, 300, 2_000];
-/** A call that has had no answer for so long is made anew in the next round. */
-const answerTime = 10_000;
-
+/** Without an answer it calls further members after answerTime, and after as much more each time, up to longestWait. */
+const [answerTime, longestWait] = [1_000, 7_000];
 /**
- * An answer that took over roundTime is late. While some are, and over a third of the members still owe theirs, the section is
- * more likely full than broken, and another round would only put all answers off. So there is none for briefHold, which is all that
- * liars can bring about, or for longHold if over a third were late. No call stays open for longer than that.
+ * A call is not given up for being slow, since its answer is the nearest to being done. It lasts
+ * for callTime, or after renewTime until all the other members have been called too.
  */
-const [briefHold, longHold] = [15_000, 120_000];
+const [renewTime, callTime] = [15_000, 120_000];
 
-/** A round asks every member, so calls would multiply with a client's backlog. At most maxRounds wait for their answers at once, each for up to roundTime. */
-const [maxRounds, roundTime] = [64, 1_000];
+/** At most so many questions wait for an answer at once, and the others take turns. */
+const maxRounds = 64;
 const rounds = new WeakMap<Section, { open: number; waiting: (() => void)[] }>();
 
 /** Runs a round once it has a place. */
@@ -41,93 +42,119 @@ async function inTurn(section: Section, round: () => Promise<unknown>): Promise<
   }
 }
 
-/** Takes the answers that members have signed while serving under one key, and gives the result once they are enough. */
-export type Tally<T> = (from: Hex, answer: Marked) => T | undefined;
+/** Takes the words that members have signed while serving under one key, and gives the result once they are enough. */
+export type Tally<T> = (from: Hex, answer: Word) => T | undefined;
 
 type Topic = Pick<Question, "box" | "streams" | "device" | "acks">;
 
-/** Asks all the members again and again, with a new tally under each key. It resolves with nothing if it is aborted, or the client closed. */
+const draw = <T>(some: T[]): T | undefined => some[Math.floor(Math.random() * some.length)];
+
+/** Asks the members again and again, with a new tally under each key. It resolves with nothing if it is aborted, or the client closed. */
 async function canvass<T>(section: Section, identity: Identity, topic: Topic, newTally: (roster: Hex[]) => Tally<T>, signal?: AbortSignal): Promise<T | undefined> {
   const { network, closed, onTrouble } = section.around;
   const over = new Deadline(Infinity, closed, signal);
   const nonce = BigInt(`0x${hex.encode(randomBytes(8))}`);
-  const open = new Map<string, { call: Deadline; fresh: Deadline }>();
-  /** Those who have answered late since the last round, and for how long the next has been put off. */
-  const tardy = new Set<Hex>();
-  let held = 0;
+  const open = new Map<Hex, { call: Deadline; fresh: Deadline }>();
+  /** The members that have had their turn in this lap. */
+  const called = new Set<Hex>();
   let result: T | undefined;
-  let term: { id: Hex; tally: Tally<T>; reached: Map<Hex, Member>; tallied: Set<Hex> } | undefined;
-  let pause = soonest;
+  let term: { id: Hex; tally: Tally<T>; first?: Member } | undefined;
+  let [pause, overdue, waited] = [soonest, 0, 0];
+  /** Ends with the next answer or failure. */
+  let round: Deadline | undefined;
 
-  /** Resolves once a quorum of the calls have ended, or after roundTime. */
-  async function askAll(): Promise<void> {
-    if (over.signal.aborted || !section.current()) return;
-    const { prefix, generation, id, roster } = section.verifier.home;
-    if (term?.id !== id) [term, pause] = [{ id, tally: newTally(roster), reached: new Map(), tallied: new Set() }, soonest];
-    const { tally, reached, tallied } = term;
-    tardy.clear();
-    held = 0;
-    const round = new Deadline(roundTime, over.signal);
-    let awaited = quorum(roster);
-    const question = { ...topic, asker: identity.key, key: { prefix, generation, id }, nonce, again: pause > late };
-    const asked = questionDigest(network.id, question);
-    const signature = identity.sign(asked);
-    async function ask(member: Hex, via: Member): Promise<void> {
-      const way = member + via.key;
-      if (open.get(way)?.fresh.signal.aborted === false) return;
-      open.get(way)?.call.end();
-      const call = new Deadline(longHold, over.signal);
-      const [prompt, fresh] = [new Deadline(roundTime, call.signal), new Deadline(answerTime, call.signal)];
-      const asking = { call, fresh };
-      open.set(way, asking);
-      try {
-        const answer = await api.marks(via.api, { member, question, signature }, call.signal);
-        if (over.signal.aborted || !signedBy(member, markedDigest(network.id, asked, answer), answer.signature)) return;
-        if (member === via.key) reached.set(member, via);
-        if (member === via.key && prompt.signal.aborted) tardy.add(via.key); // one that was passed on may be late by a liar's choice
-        asking.fresh = call; // a long chain may take its time
-        if (answer.serving.id !== id) return await section.follow(via, answer.serving); // others might keep the key back
-        tallied.add(member);
-        if (term?.id === id && (result = tally(member, answer)) !== undefined) over.end();
-      } catch {
-        // It is asked again, and no one member is needed.
-      } finally {
-        call.end();
-        if (open.get(way) === asking) open.delete(way);
-        if (--awaited === 0) round.end();
-      }
-    }
-    // Until a quorum have answered, nothing that one of them might add is enough.
-    for (const member of section.members()) if (!tallied.has(member.key) || tallied.size >= quorum(roster)) void ask(member.key, member);
-    const forwarders = [...reached.values()];
-    if (forwarders.length > 0 && (pause > late || reached.size < quorum(roster))) {
-      for (const member of roster) if (!reached.has(member)) void ask(member, forwarders[Math.floor(Math.random() * forwarders.length)]!);
-    }
-    await round.ended();
+  /** Even a member with an open call has its turn, once that is old: it may have lost power unnoticed, while liars keep answering. */
+  function next(): Member | undefined {
+    const due = section.members().filter(({ key }) => open.get(key)?.fresh.signal.aborted !== false);
+    if (due.every(({ key }) => called.has(key))) called.clear();
+    return draw(due.filter(({ key }) => !called.has(key)));
   }
 
-  /** Says whether to put the next round off, since the answers to the last are still coming. */
-  function holds(): boolean {
-    if (over.signal.aborted || tardy.size === 0 || term?.id !== section.verifier.home.id) return false;
-    const { roster } = section.verifier.home;
-    const owing = roster.filter((member) => open.has(member + member)).length;
-    return owing > roster.length - quorum(roster) && held < (tardy.size >= witnesses(roster) ? longHold : briefHold);
+  /** Has a member prove a newer key that it has named. Others might keep that back. */
+  function follow(member: Member, serving: Word["serving"]): void {
+    const call = new Deadline(Infinity, over.signal);
+    open.set(member.key, { call, fresh: call }); // a long chain may take its time
+    void section.follow(member, serving).catch(() => {}).finally(() => (call.end(), open.delete(member.key)));
+  }
+
+  async function ask(via: Member, marks: Marks, roster: Hex[]): Promise<void> {
+    open.get(via.key)?.call.end();
+    const call = new Deadline(callTime, over.signal);
+    const asking = { call, fresh: new Deadline(renewTime, call.signal) };
+    open.set(via.key, asking);
+    called.add(via.key);
+    const answers = await api.marks(via.api, marks, call.signal).catch((error) => {
+      if (error instanceof api.RefusedError && error.reason === "overloaded") waited = Math.max(waited, 5 * pause);
+      return []; // another is asked, and no one member is needed
+    });
+    call.end();
+    if (open.get(via.key) !== asking || over.signal.aborted) return;
+    open.delete(via.key);
+    round?.end();
+    const unheard = new Set(roster);
+    const ahead: [Member, Word["serving"]][] = [];
+    for (const answer of answers) {
+      const { word, signers } = answer;
+      const signed = markedDigest(network.id, marks, answer);
+      for (const { key, signature } of signers) {
+        if (term?.id !== marks.question.key.id || !unheard.delete(key) || !signedBy(key, signed, signature)) continue;
+        if (word.serving.id === term.id && (result = term.tally(key, word)) !== undefined) {
+          if (term.first && open.has(term.first.key)) section.prefer(via);
+          return over.end();
+        }
+        const member = word.serving.generation > section.verifier.home.generation && !open.has(key) && section.members().find((member) => member.key === key);
+        if (member) ahead.push([member, word.serving]);
+      }
+    }
+    if (ahead.length > 0) follow(...draw(ahead)!);
+  }
+
+  /** Puts the question to so many further members. */
+  async function call(count: number): Promise<void> {
+    let first = await Promise.race([section.member().catch((error) => void onTrouble(error)), over.ended().then(() => undefined)]);
+    if (over.signal.aborted || !section.current()) return round?.end();
+    const { prefix, generation, id, roster } = section.verifier.home;
+    if (term?.id === id) first = undefined;
+    else {
+      [term, pause, overdue] = [{ id, tally: newTally(roster), ...(first && { first }) }, soonest, 0];
+      called.clear();
+    }
+    const question = { ...topic, asker: identity.key, key: { prefix, generation, id }, nonce, again: pause > late };
+    const marks = { question, signature: identity.sign(questionDigest(network.id, question)) };
+    for (; count > 0; count--, first = undefined) {
+      const member = first ?? next();
+      if (member) void ask(member, marks, roster);
+    }
+  }
+
+  /** Calls one member, and then two at a time until one answers. Once over a third have open calls one of those is honest, so it adds only one. */
+  async function untilAnswered(): Promise<void> {
+    const answered = (round = new Deadline(Infinity, over.signal));
+    waited = 0;
+    if (over.signal.aborted) return;
+    for (await call(1); !answered.signal.aborted; ) {
+      const patience = Math.min(answerTime * (1 + overdue), longestWait);
+      await sleep(patience, answered.signal);
+      if (answered.signal.aborted) return;
+      [overdue, waited] = [overdue + 1, patience];
+      const enough = open.size >= witnesses(section.verifier.home.roster);
+      if (enough) section.find().catch(() => {});
+      await call(enough ? 1 : 2);
+    }
   }
 
   for (; !over.signal.aborted; pause = Math.min(2 * pause, latest)) {
-    await Promise.race([section.member().catch(onTrouble), over.ended()]);
-    await inTurn(section, askAll);
+    await inTurn(section, untilAnswered);
     if (pause === latest && !over.signal.aborted) section.find().catch(() => {}); // the section may have moved on
-    await sleep(pause, over.signal);
-    for (; holds(); held += roundTime) await sleep(roundTime, over.signal);
+    await sleep(Math.max(pause, Math.min(waited, longestWait)), over.signal); // so a slow section is asked more rarely
   }
   return result;
 }
 
 /** Finds the account of a sender's earlier streams that a quorum gives, each member once all that it held when first asked has a receipt. */
-export function tallyPast(roster: Hex[], stream: Stream): Tally<Marked["past"]> {
-  const owed = new Map<Hex, Marked["pending"]>();
-  const said = new Map<Hex, Marked["past"]>();
+export function tallyPast(roster: Hex[], stream: Stream): Tally<Word["past"]> {
+  const owed = new Map<Hex, Word["pending"]>();
+  const said = new Map<Hex, Word["past"]>();
   return (from, { past, pending }) => {
     if (!owed.has(from)) owed.set(from, pending);
     // If a member holds this very stream, a copy of the store has given it a rank, and others may count on that.

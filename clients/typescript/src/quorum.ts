@@ -7,7 +7,7 @@ import { sha256, sha512 } from "@noble/hashes/sha2.js";
 import { hex } from "@scure/base";
 import { atMost, type Codec, convert, Hash, type Hex, list, must, Signature, utf8 } from "./wire.js";
 
-const maxSeats = 32;
+export const maxSeats = 32;
 
 export const Roster = list(Hash, maxSeats);
 

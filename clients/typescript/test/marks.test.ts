@@ -1,46 +1,82 @@
-// Asking slow members for their marks, on a fake clock.
+// Asking slow and hostile members for their marks, on a fake clock.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { base64 } from "@scure/base";
 import { Identity } from "../src/identity.js";
-import { Marked, markedDigest, Marks, questionDigest } from "../src/mail.js";
+import { Marked, markedDigest, Marks, type Word } from "../src/mail.js";
 import { askPast } from "../src/marks.js";
 import type { Section } from "../src/section.js";
 import { decode, encode, zeros } from "../src/wire.js";
 
-test("slow members are not asked for their marks over and over", async (t) => {
+/** What a member does with a question. `say` gives the signed word of some seats, which counts so many streams. */
+type Conduct = (seat: number, say: (count: bigint, seats: number[]) => Marked[0], now: number) => Promise<Marked>;
+
+const after = (milliseconds: number) => new Promise((resolve) => setTimeout(resolve, milliseconds));
+const seats = (from: number, to: number) => Array.from({ length: to - from }, (_, at) => from + at);
+
+/** Asks for a rank for up to so many seconds. */
+async function ask(t: TestContext, size: number, seconds: number, conduct: Conduct): Promise<{ past?: Word["past"] | undefined; asked: number }> {
   t.mock.timers.enable({ apis: ["setTimeout"] });
-  const members = Array.from({ length: 25 }, () => new Identity());
+  const members = Array.from({ length: size }, () => new Identity());
   const roster = members.map(({ key }) => key);
-  let asked = 0;
+  const outcome: { past?: Word["past"] | undefined; asked: number } = { asked: 0 };
+  let now = 0;
   t.mock.method(globalThis, "fetch", async (url: string, { body, signal }: { body: Uint8Array; signal: AbortSignal }) => {
-    const seat = Number(new URL(url).host.slice("member".length));
-    const { question } = decode(Marks, base64.decode(JSON.parse(new TextDecoder().decode(body)).marks));
-    asked++;
-    await new Promise((resolve) => setTimeout(resolve, 2_000 + 1_000 * seat));
+    const marks = decode(Marks, base64.decode(JSON.parse(new TextDecoder().decode(body)).marks));
+    outcome.asked++;
+    const marked = await conduct(Number(new URL(url).host.slice("member".length)), (count, seats) => {
+      const answer = { word: { serving: marks.question.key, past: { count, sum: zeros, own: false }, pending: [], acknowledged: [] }, path: [] };
+      return { ...answer, signers: seats.map((seat) => ({ key: roster[seat]!, signature: members[seat]!.sign(markedDigest(zeros, marks, answer)) })) };
+    }, now);
     signal.throwIfAborted();
-    const answer: Marked = { serving: question.key, past: { count: 0n, sum: zeros, own: false }, pending: [], acknowledged: [], signature: zeros + zeros };
-    answer.signature = members[seat]!.sign(markedDigest(zeros, questionDigest(zeros, question), answer));
-    return Response.json({ marked: base64.encode(encode(Marked, answer)) });
+    return Response.json({ marked: base64.encode(encode(Marked, marked)) });
   });
   const closer = new AbortController();
   t.after(() => closer.abort());
+  const listed = roster.map((key, seat) => ({ key, api: `http://member${seat}` }));
   const section = {
     around: { network: { id: zeros }, onTrouble() {}, closed: closer.signal },
     verifier: { home: { prefix: "", generation: 0n, id: zeros, roster } },
     current: () => true,
-    members: () => roster.map((key, seat) => ({ key, api: `http://member${seat}` })),
-    member: async () => {},
+    members: () => listed,
+    member: async () => listed[0],
+    prefer() {},
     find: async () => {},
   } as unknown as Section;
   const sender = new Identity();
-  let past: unknown;
-  void askPast(section, sender, { sender: sender.key, recipient: zeros, nonce: "00".repeat(8) }).then((result) => (past = result));
-  for (let tenths = 0; tenths < 300; tenths++) {
+  void askPast(section, sender, { sender: sender.key, recipient: zeros, nonce: "00".repeat(8) }).then((past) => (outcome.past = past));
+  for (; now < 1_000 * seconds && !outcome.past; now += 100) {
     t.mock.timers.tick(100);
     await new Promise((resolve) => setImmediate(resolve));
   }
-  assert.ok(past, "it has no answer after 30 s");
-  assert.ok(asked <= 2 * members.length, `the members were asked ${asked} questions`);
+  return outcome;
+}
+
+test("a question takes one call", async (t) => {
+  const { past, asked } = await ask(t, 25, 30, async (_, say) => [say(3n, seats(0, 17))]);
+  assert.deepEqual([past?.count, asked], [3n, 1]);
 });
+
+test("slow members are not asked for their marks over and over", async (t) => {
+  const { past, asked } = await ask(t, 25, 30, async (seat, say) => (await after(26_000 - 100 * seat), [say(0n, seats(0, 25))]));
+  assert.ok(past, "it has no answer after 30 s");
+  assert.ok(asked <= 12, `the members were asked ${asked} questions`);
+});
+
+test("a member cannot speak for the others", async (t) => {
+  const { past } = await ask(t, 7, 30, async (seat, say) => [seat < 2 ? { ...say(3n, seats(0, 7)), word: say(0n, []).word } : say(3n, seats(2, 7)), say(0n, [0, 1, 0, 1, 0, 1])]);
+  assert.equal(past?.count, 3n);
+});
+
+// Two of seven lie. The others lose the questions that they are asked during an outage, as those do that have lost power.
+for (const late of [0, 900, 6_000, 60_000]) {
+  test(`liars that take ${late} ms cannot put off the next question`, async (t) => {
+    const outage = 50;
+    const { past } = await ask(t, 7, outage + 30, async (seat, say, now) => {
+      if (seat < 2) return after(late).then(() => [say(99n, [0, 1]), say(3n, [2, 3])]);
+      return now < 1_000 * outage ? new Promise(() => {}) : [say(3n, seats(2, 7))];
+    });
+    assert.equal(past?.count, 3n);
+  });
+}

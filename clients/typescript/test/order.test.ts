@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test, type TestContext } from "node:test";
 import { Client, Identity, type Mail, memoryStore, type Network, type Options, parseNetwork, type Store } from "../src/index.js";
-import { type Marked, streamID } from "../src/mail.js";
+import { streamID, type Word } from "../src/mail.js";
 import { tallyAcknowledged, tallyPast } from "../src/marks.js";
 import { Order } from "../src/order.js";
 import { zeros } from "../src/wire.js";
@@ -11,7 +11,7 @@ import { startNetwork } from "./network.js";
 
 const roster = ["a", "b", "c", "d", "e", "f", "g"];
 const streamOf = (nonce: number) => ({ sender: zeros, recipient: zeros, nonce: nonce.toString(16).padStart(16, "0") });
-const saying = (word: Partial<Marked>) => ({ past: { count: 0n, sum: zeros, own: false }, pending: [], acknowledged: [], ...word }) as Marked;
+const saying = (word: Partial<Word>) => ({ past: { count: 0n, sum: zeros, own: false }, pending: [], acknowledged: [], ...word }) as Word;
 
 test("a rank needs a quorum that agrees, and whose earlier mail has its receipts", () => {
   const tally = tallyPast(roster, streamOf(9));

@@ -7,7 +7,7 @@ import { base64, hex } from "@scure/base";
 import { Ref } from "../src/chain.js";
 import { Identity } from "../src/identity.js";
 import { Inbox } from "../src/inbox.js";
-import { Attestation, Marked, markedDigest, Marks, Message, onlyDevice, positionOf, questionDigest, start } from "../src/mail.js";
+import { Attestation, Marked, markedDigest, Marks, Message, onlyDevice, positionOf, start } from "../src/mail.js";
 import { Section } from "../src/section.js";
 import { memoryStore } from "../src/store.js";
 import { decode, digest, encode, Hash, hash, utf8, zeros } from "../src/wire.js";
@@ -34,12 +34,12 @@ function writer(text: string) {
   };
 }
 
-/** Answers a Marks as its member would. */
+/** Answers a Marks as a member would. */
 function nothingAcknowledged(body: Uint8Array): Response {
-  const { member, question } = decode(Marks, base64.decode(JSON.parse(new TextDecoder().decode(body)).marks));
-  const answer = { serving: home, past: { count: 0n, sum: zeros, own: false }, pending: [], acknowledged: question.streams.map(() => 0n), signature: "" };
-  answer.signature = members[roster.indexOf(member)]!.sign(markedDigest(zeros, questionDigest(zeros, question), answer));
-  return Response.json({ marked: base64.encode(encode(Marked, answer)) });
+  const marks = decode(Marks, base64.decode(JSON.parse(new TextDecoder().decode(body)).marks));
+  const answer = { word: { serving: home, past: { count: 0n, sum: zeros, own: false }, pending: [], acknowledged: marks.question.streams.map(() => 0n) }, path: [] };
+  const signers = members.map((member) => ({ key: member.key, signature: member.sign(markedDigest(zeros, marks, answer)) }));
+  return Response.json({ marked: base64.encode(encode(Marked, [{ ...answer, signers }])) });
 }
 
 /** One Read. `say` reports whether the reader still listens. */

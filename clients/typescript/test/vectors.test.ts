@@ -32,7 +32,7 @@ describe("encoding", () => {
     TableCertificate: (table) => chain.tableDigest(network, table),
     Message: (message) => (message.rank === mail.unranked ? mail.unrankedDigest : mail.messageDigest)(network.id, mail.positionOf(network.id, message), message.rank),
     Marks: ({ question }) => mail.questionDigest(network.id, question),
-    Marked: (answer) => mail.markedDigest(network.id, golden.values.find(({ type }: { type: string }) => type === "Marks").digest, answer),
+    Marked: ([answer]) => mail.markedDigest(network.id, read(golden.values.find(({ type }: { type: string }) => type === "Marks")), answer),
     Ack: (ack) => mail.ackDigest(network.id, ack),
     Pass: (pass) => mail.passDigest(network.id, golden.identities[2].key, pass.time),
     URL: (url) => mail.salvageAt(network.id, new TextDecoder().decode(url)),

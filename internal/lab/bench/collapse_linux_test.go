@@ -35,10 +35,7 @@ func TestCollapse(t *testing.T) {
 	for _, name := range []string{"collapse-kill", "collapse-kill-silent", "collapse-heal", "heal-backlog", "stale-storm", "stale-sections"} {
 		t.Run(name, func(t *testing.T) {
 			w, bug := workloadtest.Shipped(t, name), "RC1"
-			switch {
-			case strings.HasPrefix(name, "collapse-kill"):
-				bug = "RC5"
-			case strings.HasPrefix(name, "stale"):
+			if strings.HasPrefix(name, "stale") {
 				w.Bursts, bug = []workload.Burst{{For: 10, Times: 3}}, "CO4"
 			}
 			switch r := run(t, w, options); {

@@ -32,7 +32,7 @@ func collapseBugs() []mutant {
 		inPackage("clientcore", "WaitsLongPingsRarely"), "pings in",
 	}, {
 		"collapse: further rounds of questions for slow members", "internal/clientcore/canvass.go",
-		"if c.holds() {", "if false {",
+		"= 15 * time.Second, 2 * time.Minute", "= time.Second, 10 * time.Second",
 		suite{pkg: "./client", tests: "SlowMembersAreNotAsked"}, "deadline exceeded|were asked",
 	}, {
 		"collapse: calls that pile up in a starved client", "client/driver.go",

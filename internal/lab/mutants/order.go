@@ -66,18 +66,33 @@ func orderMutants() []mutant {
 			client("DoNotMultiply"), "a member has 200 questions",
 		},
 		{
+			"order: a client takes a member's word for the others'",
+			"internal/clientcore/canvass.go", "if !m.network.AllSigned(signed) {", "if false {",
+			client("CannotReorder"), "read .*, want",
+		},
+		{
+			"order: a member counts words that are not signed",
+			"internal/delivery/poll.go", "(from == d.Env.Self.Key || ", "(true || ",
+			inPackage("core", "QuickLiars"), "has the words of",
+		},
+		{
+			"order: polls multiply with the questions",
+			"internal/delivery/poll.go", "if young >= maxYoungPolls {", "if young < 0 {",
+			inPackage("core", "TakesAFewPolls"), "questions took",
+		},
+		{
 			"order: a flush waits for one member",
 			recall, "len(stored) >= roster.Quorum()", "len(stored) >= 1",
 			client("FlushWaits"), "the flush ended",
 		},
 		{
 			"order: a member confirms acknowledgements before its sync",
-			"internal/delivery/marks.go", "case len(request.Acks) == 0:", "case true:",
+			"internal/delivery/marks.go", "case acks:", "case acks && false:",
 			inPackage("core", "OnlyAfterASync"), "without waiting for the disk",
 		},
 		{
 			"order: a member tells anyone of a stream",
-			"internal/delivery/marks.go", "if foreign || ", "if foreign && ",
+			"internal/delivery/marks.go", "case foreign:", "case foreign && false:",
 			inPackage("core", "OnlyAStreamsOwner"), "is told",
 		},
 	}
