@@ -49,7 +49,7 @@ func (s *Sending) askWhere(ctx context.Context, member chain.Contact) (Explanati
 	d := s.stream.c.driver
 	d.mu.Lock()
 	d.turn() // so that the pass has the right time
-	request := s.stream.stream.Question(member.Key, s.Position.Number)
+	request := s.stream.stream.Question(member.Key, s.current.Position.Number)
 	d.mu.Unlock()
 	answer, err := d.reach(d.home, member).Explain(ctx, request)
 	if err != nil {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -43,7 +42,7 @@ func TestAFlushCoversWhatWasAcknowledgedBeforeARestart(t *testing.T) {
 
 // A client that is put back to a snapshot is one that has no memory of the next message of its stream, although that was delivered.
 func TestAClientWhoseMemoryIsRolledBackNeitherRepeatsNorForks(t *testing.T) {
-	for text, symptom := range map[string]string{"pay 10": "is not in the mailbox", "pay 20": "already used"} {
+	for _, text := range []string{"pay 10", "pay 20"} {
 		t.Run(text, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				c := w.open(client.Config{Secret: alice(), Raw: true})
@@ -70,7 +69,9 @@ func TestAClientWhoseMemoryIsRolledBackNeitherRepeatsNorForks(t *testing.T) {
 				if err == nil && !slices.Contains(read(), text) {
 					err = errors.New("the message has a receipt, and is not in the mailbox")
 				}
-				knownbug.Expect(w.T, "BE4", symptom, err)
+				if err != nil {
+					w.Error(err)
+				}
 			})
 		})
 	}

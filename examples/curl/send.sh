@@ -36,8 +36,8 @@ signature=$(openssl pkeyutl -sign -rawin -inkey "$work/key" -in "$work/digest" |
 # Any node knows the members of the sender's section, and any of those takes the message.
 member=$(ask Prove "{\"address\": \"$(b64 "$(address "$sender")")\"}" | jq -r '.section.members[0].api')
 
-# A streaming call puts a flag byte and a four-byte length before each JSON object.
-request="{\"messages\": [\"$(b64 "$stream$after$(sized "$payload")$signature")\"]}"
+# The 00 is a salt of none. A streaming call puts a flag byte and a four-byte length before each JSON object.
+request="{\"messages\": [\"$(b64 "$stream$after$(sized "$payload")00$signature")\"]}"
 answer=$({ unhex "$(printf 00%08x ${#request})"; printf %s "$request"; } |
 	curl -sS -H 'Content-Type: application/connect+json' --data-binary @- "$member/$service/Send" | hex)
 while [[ $answer ]]; do

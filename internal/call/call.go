@@ -40,6 +40,9 @@ type Send struct {
 	// Known is what the client knows of the recipient's section, so that the
 	// receipt can bring just the proof that it lacks.
 	Known chain.Known
+	// Recount is for a sender that has found messages in its stream of which it knows nothing. It hands over one message, and is told
+	// what was delivered from that number on. The refusal is mail.ErrPending while that is open, and mail.ErrConflict if the member cannot say.
+	Recount bool
 }
 
 // Receipt asks a member what has become of a message that was handed to another. It
@@ -164,6 +167,8 @@ type Delivered struct {
 	Attestation mail.Attestation
 	Proof       chain.Proof // the first page of what the client lacks, often empty
 	Path        []Hop       // from the sender's section to the recipient's, on the relays' word
+	// Recounted answers a Recount. It has the content hash of each message from the number asked about to the attested position.
+	Recounted []quorum.Hash
 }
 
 // Hop is one section on a message's path.

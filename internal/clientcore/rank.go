@@ -29,7 +29,7 @@ func (m *Machine) OpenStream(id *Identity, name mail.Stream, last *Stream) *Stre
 	return s
 }
 
-// Base returns how many messages were submitted to the streams before. It never changes.
+// Base returns how many messages were submitted under earlier names than the stream's.
 func (s *Stream) Base() uint64 { return s.base }
 
 // Count returns how many messages have been submitted to the stream and to those before it.

@@ -199,6 +199,8 @@ func (e *encodings) addMail(b *chaintest.Builder) {
 	e.add("first, saying hello", "Message", &hello, first.Hash)
 	empty, second := mail.NewMessage(n, alice, stream, first, nil)
 	e.add("second, and empty", "Message", &empty, second.Hash)
+	salted := mail.Message{Stream: stream, After: first, Payload: []byte("hello"), Salt: 1<<63 + 5}
+	e.add("another second, with a salt", "Message", &salted, salted.Sign(n, alice).Hash)
 	ranked, _ := mail.NewMessage(n, alice, stream, mail.Position{}, []byte("again"))
 	ranked.SetRank(n, alice, 300)
 	e.add("a first one, with the rank 300", "Message", &ranked, ranked.Signs(n, ranked.Position(n)))

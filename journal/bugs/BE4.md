@@ -1,13 +1,14 @@
-# BE4. A client whose memory is rolled back can be given an earlier message's receipt, or fork its stream
+# BE4. A client whose memory was rolled back could be given an earlier message's receipt, or fork its stream
 
-State: open. It is what is left of CL10.
+State: fixed. It was what was left of CL10.
 
 **How it showed.** The next message of a running client's stream was delivered without its knowing, as after the return to a snapshot. Sent the same text, it had a receipt, and nothing new came to the recipient. Sent other text, it was told that the message may have arrived, and it had not.
 
-**Cause.** A client opens new streams only when it starts, and cannot tell that its memory is old.
+**Cause.** The same text in the same place was the same message. And a client had no way to learn what holds a number.
 
-**Fix.** Not yet tried. A client would have to ask a quorum before each message, or give each a stream of its own, and so could no longer sign offline or send more than one in a round trip. Fresh randomness in each encrypted message would only turn the false receipt into a fork.
+**Fix.** Both clients give each message a random salt, which its position covers, so an old receipt never fits. A client that meets a rival asks for a [recount](../../docs/api.md#old-copies): the hashes from that number to a receipt's head.
+That proves which of its messages can never arrive, and it signs those again in a fresh stream, in order. The stream's name comes from the first of them, so two clones that both move a message send it once. What is left is [SR1](SR1.md).
 
-**Test.** `TestAClientWhoseMemoryIsRolledBackNeitherRepeatsNorForks`, in `client`, which is expected to fail.
+**Test.** `TestAClientWhoseMemoryIsRolledBackNeitherRepeatsNorForks` and `recount_test.go` in `client`, `recount_test.go` in `internal/core`, and `order.test.ts`.
 
-**Known issue.** If a machine is put back to a snapshot of its memory, or cloned, while a client or gateway runs on it, that client's next messages to a recipient can be reported as delivered on the strength of earlier ones with the same content, or end as "may have arrived". Restart the client before it sends.
+**Cost.** Messages and openings have a salt, of up to 10 bytes. A client keeps the plaintext of its pending messages in memory. `Delivery.Message` says where a message was delivered, which may differ from `Sending.Message`.

@@ -1,13 +1,13 @@
-# ST3. A copy of a running sender may get no receipt for a message that has arrived
+# ST3. A copy of a running sender got no receipt for a message that had arrived
 
-State: open.
+State: fixed.
 
 **How it showed.** A directory was copied while a message was on its way, and the original then sent more without restarting. The copy was told that the message "may have arrived".
 
-**Cause.** A receipt covers the stream's head. The copy lacks the hashes from its own message to there, and members keep only the last 256, and new members none.
+**Cause.** A receipt covers the stream's head, and the copy lacked the hashes from its own message to there.
 
-**Fix.** Not yet tried. Members would have to keep a hash for every message for good. To infer the delivery from the later receipt would be wrong for a stream that was forked.
+**Fix.** Members keep the content hashes of a stream's last 256 messages, and give them in a [recount](../../docs/api.md#old-copies). They prove themselves, so one member is enough, and the receipt convinces a third party like any other. What is left is [SR1](SR1.md).
 
-**Test.** `TestACopyGetsTheReceiptOfAMessageThatTheOriginalHasPassed`, in `client`.
+**Test.** `TestACopyGetsTheReceiptOfAMessageThatTheOriginalHasPassed` in `client`, `TestARecountProvesWhatWasDeliveredAtANumber` in `internal/core`, and `order.test.ts`.
 
-**Known issue.** If you restore a backup that was taken while a client or gateway was sending, the messages then on their way can end as "may have arrived", with no receipt. They have arrived, once.
+**Cost.** `Send` has `recount` and `recounted`. A long stream's outbox counts as up to 28 KiB for good, in place of 20.

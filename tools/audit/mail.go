@@ -36,7 +36,7 @@ func (a *audit) number() {
 		}
 		pair := [2]hash{s.Stream.Sender, s.Stream.Recipient}
 		turns[pair]++
-		m := &message{sent: s, position: a.network.next(s.Stream, before, s.Payload), turn: turns[pair]}
+		m := &message{sent: s, position: a.network.next(s.Stream, before, content(s.Payload, s.Salt)), turn: turns[pair]}
 		a.streams[s.Stream], a.messages = append(a.streams[s.Stream], m), append(a.messages, m)
 	}
 }
@@ -175,7 +175,7 @@ func (a *audit) source(l *letter, recipient hash) *message {
 	if s == nil || s.Stream.Sender != l.Sender || s.Stream.Recipient != recipient {
 		return nil
 	}
-	p := a.network.next(s.Stream, s.After, l.Payload)
+	p := a.network.next(s.Stream, s.After, content(l.Payload, s.Salt))
 	if !verify(l.Sender, p.Hash, s.Signature) {
 		return nil
 	}

@@ -102,6 +102,14 @@ func (n network) statement(l *link) hash {
 	return e.sum()
 }
 
+// content returns a message's content hash, given the SHA-256 of its payload.
+func content(payload hash, salt uint64) hash {
+	if salt == 0 {
+		return payload
+	}
+	return sha512.Sum512_256(append(binary.BigEndian.AppendUint64(nil, salt), payload[:]...))
+}
+
 // next returns the position of the message that follows p.
 func (n network) next(s stream, p position, payload hash) position {
 	return position{p.Number + 1, n.digest("message").place(s, p).hash(payload).sum()}

@@ -145,6 +145,7 @@ type receipt struct {
 type sent struct {
 	Stream                                  stream
 	Payload                                 hash
+	Salt                                    uint64
 	Scheduled, Started, Accepted, Delivered time.Time
 	Unsent                                  bool
 	Acceptance                              *attestation
@@ -175,6 +176,7 @@ type signed struct {
 	Stream    stream
 	After     position
 	Signature [64]byte
+	Salt      uint64
 }
 
 // load reads a record, which may be compressed with gzip.

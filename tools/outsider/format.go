@@ -546,10 +546,13 @@ type Message struct {
 }
 
 func (d *dec) message() Message {
-	return Message{d.stream(), d.pos(), d.take(int(d.u(65536))), d.take(64)}
+	m := Message{d.stream(), d.pos(), d.take(int(d.u(65536))), nil}
+	d.u(0) // the salt, which none of its own messages has
+	m.sig = d.take(64)
+	return m
 }
 func (m Message) enc() []byte {
-	return cat(m.stream.enc(), m.after.enc(), U(uint64(len(m.payload))), m.payload, m.sig)
+	return cat(m.stream.enc(), m.after.enc(), U(uint64(len(m.payload))), m.payload, U(0), m.sig)
 }
 func (m Message) pos() Pos { return m.after.next(m.stream, sha256.Sum256(m.payload)) }
 

@@ -41,11 +41,14 @@ export class Courier<T> {
   private readonly calls: Deadline[] = [];
   /** Ends when it is time to call further members. */
   private gap?: Deadline;
+  /** What more than a third have refused for good. */
+  private refusal?: { refusal: unknown };
   private outcome?: { receipt: T } | { refusal: unknown };
   /** Ends all calls and waits, once there is an outcome or the client is closed. */
   private readonly over: Deadline;
 
-  constructor(private readonly section: Section, private readonly window: Window, private readonly stream: object) {
+  /** If it is `thorough`, a refusal ends it only once every member has had a turn. */
+  constructor(private readonly section: Section, private readonly window: Window, private readonly stream: object, private readonly thorough = false) {
     this.over = new Deadline(Infinity, section.around.closed);
   }
 
@@ -103,7 +106,10 @@ export class Courier<T> {
     over.throwIfAborted();
     const members = await section.inTurn();
     over.throwIfAborted();
-    if (members.every(({ key }) => this.called.has(key))) this.called.clear();
+    if (members.every(({ key }) => this.called.has(key))) {
+      if ((this.outcome ??= this.refusal)) return this.over.end();
+      this.called.clear();
+    }
     const chosen = members.filter(({ key }) => !this.called.has(key)).slice(0, count);
     for (const { key } of chosen) this.called.add(key);
     const gap = (this.gap = new Deadline(this.patience() + upload, over));
@@ -143,7 +149,8 @@ export class Courier<T> {
       if (!call.signal.aborted) section.around.onTrouble(error);
       if (error instanceof RefusedError && final.includes(error.reason)) this.refusers.add(member.key);
       const { roster } = section.verifier.home;
-      if (roster.filter((key) => this.refusers.has(key)).length >= witnesses(roster)) this.outcome ??= { refusal: error };
+      if (roster.filter((key) => this.refusers.has(key)).length >= witnesses(roster)) this.refusal ??= { refusal: error };
+      if (!this.thorough) this.outcome ??= this.refusal;
       return error;
     } finally {
       call.end();

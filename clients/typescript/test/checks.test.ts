@@ -15,7 +15,7 @@ test("a member may skip only what the reader acknowledged", () => {
   const stream = { sender: alice.key, recipient: bob.address, nonce: "00".repeat(8) };
   const positions = [start];
   const messages = ["one", "two", "three"].map((text): Message => {
-    const message = { stream, after: positions.at(-1)!, payload: utf8(text) };
+    const message = { stream, after: positions.at(-1)!, payload: utf8(text), salt: 0n };
     positions.push(positionOf(network, message));
     return { ...message, signature: alice.sign(positions.at(-1)!.hash) };
   });

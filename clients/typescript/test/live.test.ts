@@ -71,7 +71,7 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     let after = start;
     for (const [at, text] of texts.entries()) {
       const [data, place] = [new TextEncoder().encode(text), { stream, position: after }];
-      const unsigned = { stream, after, payload: await seal(network.id, place, to.key, data, from.sealSeed(network.id, place, data)) };
+      const unsigned = { stream, after, salt: 0n, payload: await seal(network.id, place, to.key, data, from.sealSeed(network.id, place, data)) };
       after = positionOf(network.id, unsigned);
       await store.put(`message-${to.address}${stream.nonce}-${sortable(at)}`, encode(Message, { ...unsigned, signature: from.sign(after.hash) }));
     }
@@ -104,7 +104,7 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     const { section } = (await (await fetch(`${via}/lanternet.v1.NodeService/Status?encoding=json&message={}`)).json()) as any;
     const owner = identityIn(section.prefix);
     const member = api.via(local.up.nodes[4], owner.address, section.members[0].key);
-    const message = { stream: { sender: owner.key, recipient: bob.address, nonce: "00".repeat(8) }, after: { number: 0n, hash: "00".repeat(32) }, payload: new Uint8Array(1), signature: "00".repeat(64) };
+    const message = { stream: { sender: owner.key, recipient: bob.address, nonce: "00".repeat(8) }, after: { number: 0n, hash: "00".repeat(32) }, payload: new Uint8Array(1), salt: 0n, signature: "00".repeat(64) };
     const hand = () => api.send(network.id, member, [message], { scope: "", heads: [], tips: [] }, t.signal).next();
     await assert.rejects(hand(), { reason: "signature" });
     lieOnce(t, "Send", "signature");

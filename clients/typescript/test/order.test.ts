@@ -2,8 +2,8 @@
 
 import assert from "node:assert/strict";
 import { after, before, describe, test, type TestContext } from "node:test";
-import { Client, Identity, type Mail, memoryStore, type Network, type Options, parseNetwork, type Store } from "../src/index.js";
 import { streamID, type Word } from "../src/mail.js";
+import { Client, Identity, type Mail, memoryStore, type Network, type Options, parseNetwork, type Store, verifyReceiptFile } from "../src/index.js";
 import { tallyAcknowledged, tallyPast } from "../src/marks.js";
 import { Order } from "../src/order.js";
 import { zeros } from "../src/wire.js";
@@ -158,14 +158,34 @@ describe("across restarts", { timeout: 600_000 }, () => {
     assert.deepEqual((await drain(await open(t, bob))).map(text), ["1", "2", "3"]);
   });
 
-  test("a flush ends although the store is a copy from when a message was on its way", async (t) => {
+  test("a copy from when a message was on its way gets its receipt", async (t) => {
     const [alice, bob, [store, copy]] = [new Identity(), new Identity(), copiedAt(2)];
     const sender = await open(t, alice, { store });
     for (const content of ["1", "2", "3"]) await sender.send(bob.toString(), content);
     await sender.close();
     const restored = await open(t, alice, { store: copy });
-    await restored.flush().catch((error) => assert.match(error.message, /may have arrived/));
+    await restored.flush();
     await restored.send(bob.toString(), "4");
     assert.deepEqual((await drain(await open(t, bob))).map(text), ["1", "2", "3", "4"]);
   });
+
+  for (const raw of [true, false]) {
+    test(`a client whose memory is rolled back neither repeats nor forks, ${raw ? "raw" : "encrypted"}`, async (t) => {
+      const bob = new Identity();
+      const sender = await open(t, new Identity());
+      const send = (content: string) => sender.send(bob.toString(), content, { raw });
+      await send("hello");
+      for (const after of [["pay 10"], ["pay 20", "bye"]]) {
+        await sender.flush();
+        const outbox = (sender as any).outboxes.get(bob.address);
+        const { delivered } = outbox;
+        await send("pay 10");
+        await sender.flush();
+        outbox.delivered = delivered;
+        const [delivery] = await Promise.all(after.map(send));
+        await verifyReceiptFile(network, await sender.receiptFile(delivery!), { to: bob.toString(), payload: after[0]! });
+      }
+      assert.deepEqual((await drain(await open(t, bob))).map(text), ["hello", "pay 10", "pay 10", "pay 10", "pay 20", "bye"]);
+    });
+  }
 });

@@ -25,7 +25,7 @@ function writer(text: string) {
   let position = start;
   return (count = 1) => {
     const messages = Array.from({ length: count }, () => {
-      const unsigned = { stream, after: position, payload: utf8(text) };
+      const unsigned = { stream, after: position, payload: utf8(text), salt: 0n };
       position = positionOf(zeros, unsigned);
       return base64.encode(encode(Message, { ...unsigned, signature: sender.sign(position.hash) }));
     });

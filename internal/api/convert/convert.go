@@ -137,6 +137,7 @@ func EncodeAttested(a *mail.Attestation) *pb.Attested {
 // EncodeDelivered adds the proof and the path.
 func EncodeDelivered(e *call.Delivered) *pb.Attested {
 	attested := EncodeAttested(&e.Attestation)
+	attested.Recounted = EncodeAll(e.Recounted)
 	if !e.Proof.Empty() {
 		attested.Proof = wire.Encode(&e.Proof)
 	}
@@ -162,6 +163,9 @@ func DecodeDelivered(d *Decoder, attested *pb.Attested) call.Delivered {
 	delivered := call.Delivered{
 		Attestation: Decode[mail.Attestation](d, attested.GetAttestation()),
 		Proof:       DecodeOrZero[chain.Proof](d, attested.GetProof()),
+	}
+	for _, content := range attested.GetRecounted() {
+		delivered.Recounted = append(delivered.Recounted, Decode[quorum.Hash](d, content))
 	}
 	for _, hop := range attested.GetPath() {
 		prefix, err := address.ParsePrefix(hop.GetPrefix())

@@ -57,6 +57,9 @@ func sendTranscript(request *pb.SendRequest) *Transcript {
 	t := new(Transcript)
 	t.add(request.GetKnown())
 	t.add(request.GetMessages()...)
+	if request.GetRecount() {
+		t.add([]byte("recount"))
+	}
 	return t
 }
 

@@ -85,6 +85,7 @@ func between(p address.Prefix, from, to address.Address) bool {
 type Sent struct {
 	Stream                        mail.Stream
 	Payload                       quorum.Hash // its SHA-256
+	Salt                          uint64      `json:",omitempty"`
 	Scheduled, Started, Delivered time.Time
 	Unsent                        bool          // the client would not take it
 	Receipt                       *mail.Receipt `json:",omitempty"`

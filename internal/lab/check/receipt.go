@@ -1,6 +1,8 @@
 package check
 
 import (
+	"crypto/sha512"
+	"encoding/binary"
 	"errors"
 	"runtime"
 	"sync"
@@ -15,7 +17,7 @@ func (r *Record) checkReceipts(keys ledger, v *Violations) {
 	heads, positions := map[mail.Stream]mail.Position{}, make([]mail.Position, len(r.Sent))
 	for i, s := range r.Sent {
 		if !s.Unsent {
-			positions[i] = r.next(s.Stream, heads[s.Stream], s.Payload)
+			positions[i] = r.next(s.Stream, heads[s.Stream], s.content())
 			heads[s.Stream] = positions[i]
 		}
 	}
@@ -36,6 +38,14 @@ func (r *Record) checkReceipts(keys ledger, v *Violations) {
 			v.Add(Forged, "the client took a receipt for %v, but %v", r.Sent[i], problem)
 		}
 	}
+}
+
+// content returns the hash by which a message's position covers its payload.
+func (s *Sent) content() quorum.Hash {
+	if s.Salt == 0 {
+		return s.Payload
+	}
+	return sha512.Sum512_256(append(binary.BigEndian.AppendUint64(nil, s.Salt), s.Payload[:]...))
 }
 
 func (r *Record) next(stream mail.Stream, after mail.Position, payload quorum.Hash) mail.Position {

@@ -8,7 +8,22 @@ func orderMutants() []mutant {
 		{
 			"order: a restored stream takes new messages",
 			"client/send.go", "!o.restored && ", "",
-			client("ARestoredCopyMoves"), "already used",
+			client("ARestoredCopyMoves"), "already used|bad receipt",
+		},
+		{
+			"order: a message has no salt",
+			"client/outgoing.go", "salt := newSalt()", "salt := newSalt() & 0",
+			client("MemoryIsRolledBack"), "is not in the mailbox",
+		},
+		{
+			"order: a sender believes any recount",
+			"internal/clientcore/recount.go", "at != a.Position ||", "",
+			client("DeliveredMessageMoved"), "bad receipt|read .*, want",
+		},
+		{
+			"order: a sender gives up before all have been asked for a recount",
+			"internal/clientcore/send_courier.go", "case errors.Is(reason, mail.ErrConflict):", "case errors.Is(reason, mail.ErrConflict) && !k.doubted:",
+			client("OneMemberThatRemembers"), "already used",
 		},
 		{
 			"order: a sender does not wait for earlier receipts",
