@@ -17,7 +17,8 @@ func (w *world) forget(after *client.Sending, texts ...string) {
 	at := after.Position
 	for _, text := range texts {
 		var m mail.Message
-		m, at = mail.NewMessage(w.chain.Network, alice(), after.Message.Stream, at, []byte(text))
+		sealed := client.SealWithSeed(w.chain.Network, quorum.Hash{1}, client.IdentityOf(bob()), after.Message.Stream, at, []byte(text))
+		m, at = mail.NewMessage(w.chain.Network, alice(), after.Message.Stream, at, sealed)
 		w.do(func() {
 			if b, err := w.record([]mail.Message{m}); err == nil {
 				b.delivered++
