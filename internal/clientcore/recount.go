@@ -1,7 +1,6 @@
 package clientcore
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/lanternet/lanternet/chain"
@@ -20,17 +19,14 @@ type recount struct {
 	positions []mail.Position
 }
 
-// follow works out the positions, which must lead to an attestation's.
-func (r *recount) follow(n *chain.Network, a *mail.Attestation) error {
+// leadsTo works out the positions, and reports whether the last is an attestation's.
+func (r *recount) leadsTo(n *chain.Network, a *mail.Attestation) bool {
 	at := r.after
 	for _, content := range r.contents[:min(len(r.contents), mail.Window)] {
 		at = at.Next(n, a.Stream, content)
 		r.positions = append(r.positions, at)
 	}
-	if at != a.Position || len(r.contents) > mail.Window {
-		return fmt.Errorf("%w: the recount does not lead to its receipt", chain.ErrInvalid)
-	}
-	return nil
+	return at == a.Position && len(r.contents) <= mail.Window
 }
 
 // doubt has the stream ask for a recount from now on.

@@ -17,7 +17,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a sender believes any recount",
-			"internal/clientcore/recount.go", "at != a.Position ||", "",
+			"internal/clientcore/recount.go", "at == a.Position &&", "",
 			client("DeliveredMessageMoved"), "bad receipt|read .*, want",
 		},
 		{
