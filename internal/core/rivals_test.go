@@ -28,11 +28,9 @@ func TestABranchBehindABaseIsReportedByTheSectionThatItForks(t *testing.T) {
 		next, _ := statement.Apply(w.Network, key)
 		key, secrets = next[0], []*quorum.Secret{holder}
 	}
-	lost := false
-	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool { // a relay drops the first report
-		first := from == shown && is[*peer.Packet](m) && !lost
-		lost = lost || first
-		return !first
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool { // the first relay drops all that goes by it alone
+		packet, routed := m.(*peer.Packet)
+		return !routed || from != shown || packet.Attempt > 0
 	}
 	w.send(holder.Public(), shown.Key, attack.Deposit(chain.Contact{Key: holder.Public()}, 1, shown.Address, chain.Proof{Links: links})...)
 	if w.run(30 * time.Second); w.status(shown).Counters.Rivals == 0 {
