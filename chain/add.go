@@ -9,10 +9,6 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// maxConfirmed bounds the confirmed keys whose links are still to come. Only a
-// good trail or checkpoint adds one, and one that is forgotten can be sent again.
-const maxConfirmed = 256
-
 // page is a proof whose signatures have been checked.
 type page struct {
 	pool
@@ -86,13 +82,13 @@ func (v *Verifier) check(now time.Time, proof *Proof, start *address.Address) (*
 	if err := p.batch.Verify(); err != nil {
 		return nil, fmt.Errorf("links: %w", invalid(err))
 	}
-	if checkpoint := proof.Checkpoint; checkpoint != nil && v.needs(p, checkpoint.For) && !checkpoint.Stale(v.network, now) {
+	if checkpoint := proof.Checkpoint; checkpoint != nil && v.needs(now, p, checkpoint.For) && !checkpoint.Stale(v.network, now) {
 		if err := checkpoint.Check(v.network, now); err != nil {
 			return nil, err
 		}
 		p.confirmed = append(p.confirmed, checkpoint.For)
 	}
-	if len(proof.Trail) > 0 && v.needs(p, proof.Trail[0].For) {
+	if len(proof.Trail) > 0 && v.needs(now, p, proof.Trail[0].For) {
 		p.trail = v.cut(now, v.Restore(proof.Trail), true, p)
 		if err := v.checkVouches(p.trail); err != nil {
 			return nil, err
@@ -102,12 +98,12 @@ func (v *Verifier) check(now time.Time, proof *Proof, start *address.Address) (*
 }
 
 // needs notes a target, and reports whether confirming it would be news.
-func (v *Verifier) needs(p *page, target Ref) bool {
+func (v *Verifier) needs(now time.Time, p *page, target Ref) bool {
 	if v.accepted(target.ID) {
 		return false
 	}
 	p.targets = append(p.targets, target)
-	return !slices.Contains(v.confirmed, target)
+	return !v.isConfirmed(now, target)
 }
 
 func (v *Verifier) accepted(id quorum.Hash) bool { return v.archive.has(keyShelf, id) }
@@ -237,7 +233,7 @@ func (u *update) take(now time.Time, p *page) {
 		}
 	}
 	for _, ref := range p.confirmed {
-		u.remember(ref)
+		u.remember(confirmation{Ref: ref})
 	}
 	// Following comes first, since it may show that the trail's start has retired.
 	for u.follow(now) || u.acceptConfirmed(now) || u.useTrail(now, p) || u.acceptOtherSide(now) {
@@ -337,33 +333,32 @@ func (v *Verifier) ownHalf() (Trusted, *Half) {
 }
 
 func (u *update) useTrail(now time.Time, p *page) bool {
-	if len(p.trail) == 0 || !u.reaches(now, p.trail) {
+	trail := u.cut(now, p.trail, true, nil)
+	if len(trail) == 0 {
 		return false
 	}
-	u.remember(p.trail[0].For)
+	u.remember(u.byTrail(slices.Clone(trail)))
 	p.trail = nil
 	return true
 }
 
-func (u *update) remember(ref Ref) {
-	if len(u.confirmed) == maxConfirmed {
-		u.confirmed = slices.Delete(u.confirmed, 0, 1)
-	}
-	u.confirmed = append(u.confirmed, ref)
-}
-
 // acceptConfirmed accepts one confirmed key that is live and that a chain leads to.
 func (u *update) acceptConfirmed(now time.Time) bool {
-	for i, ref := range u.confirmed {
-		if key, ok := u.pool.keys[ref.ID]; ok && key.Ref == ref && key.Live(u.network, now) {
-			u.confirmed = slices.Delete(u.confirmed, i, i+1)
+	for _, confirmed := range u.confirmed {
+		if confirmed.used {
+			continue
+		}
+		ref := confirmed.Ref
+		judged := func(other Ref) bool { return other == ref }
+		if key, ok := u.pool.keys[ref.ID]; ok && key.Ref == ref && key.Live(u.network, now) && u.suffices(now, confirmed) {
 			u.acceptBranch(key)
+			u.settle(judged)
 			return true
 		}
 		// A yield makes no key until it is absorbed, so if its parent has expired by then, a checkpoint names the link itself.
-		if c := u.pool.byDigest[ref.ID]; c != nil && c.Kind == Yield && !c.accepted && !u.network.early(now, c.Birth) {
-			u.confirmed = slices.Delete(u.confirmed, i, i+1)
+		if c := u.pool.byDigest[ref.ID]; c != nil && c.Kind == Yield && !c.accepted && !u.network.early(now, c.Birth) && confirmed.trail == nil {
 			u.acceptAncestry(ref.ID)
+			u.settle(judged)
 			return true
 		}
 	}

@@ -124,12 +124,7 @@ func (c *laggard) build(t testing.TB) {
 		}
 	}
 	b.RenewAll()
-	trail := b.Trail(home, c.key.Ref)
-	for i := range trail {
-		if by := &trail[i].By; c.joint {
-			trail[i].Certificate = b.CertifySummed(by.Roster, by.Roster.Quorum(), chain.VouchDigest(b.Network, by.ID(b.Network), trail[i].For))
-		}
-	}
+	trail := c.signed(b.Trail(home, c.key.Ref))
 	prover := open(t, b, kv.NewMemory(), chain.Home)
 	if err := prover.Adopt(b.Links); err != nil || len(trail) != c.hops {
 		t.Fatalf("%d vouches, %v", len(trail), err)
@@ -143,6 +138,17 @@ func (c *laggard) build(t testing.TB) {
 		v.Add(b.Now, &proof)
 		c.pages, c.size = append(c.pages, wire.Encode(&proof)), c.size+len(wire.Encode(&proof))
 	}
+	c.pages = append(c.pages, wire.Encode(&chain.Proof{Trail: c.signed(b.SecondTrail(home, c.key.Ref))}))
+}
+
+// signed gives a trail the kind of certificate that is being measured.
+func (c *laggard) signed(trail []chain.Vouch) []chain.Vouch {
+	for i := range trail {
+		if b, by := c.builder, &trail[i].By; c.joint {
+			trail[i].Certificate = b.CertifySummed(by.Roster, by.Roster.Quorum(), chain.VouchDigest(b.Network, by.ID(b.Network), trail[i].For))
+		}
+	}
+	return trail
 }
 
 func (c *laggard) run(t testing.TB) {

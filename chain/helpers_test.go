@@ -163,6 +163,11 @@ func catchUp(t tester, b *chaintest.Builder, prover, v *chain.Verifier, key chai
 		if _, err := v.Add(b.Now, reread(t, &proof)); errors.Is(err, chain.ErrInvalid) {
 			t.Fatalf("a good page is refused: %v", err)
 		}
+		if v.Unseconded(b.Now, key.Ref) {
+			if _, err := v.Add(b.Now, &chain.Proof{Trail: b.SecondTrail(home, key.Ref)}); errors.Is(err, chain.ErrInvalid) {
+				t.Fatalf("the second trail is refused: %v", err)
+			}
+		}
 		page, _ := prover.Sift(proof.Links)
 		links = append(links, page...)
 		for _, f := range between {

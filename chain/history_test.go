@@ -220,6 +220,8 @@ func TestPrune(t *testing.T) {
 		b.Renew(b.At("000"))
 		b.Renew(b.At("100"))
 		b.Renew(b.At("110"))
+		b.Renew(b.At("010"))
+		b.Renew(b.At("011"))
 		own, key, prover := b.At("000"), b.At("111"), b.Prover()
 		catchUp(t, b, prover, v, own)
 		catchUp(t, b, prover, v, key)

@@ -65,7 +65,7 @@ func TestFragmentsInAnyOrderGiveTheSameHeads(t *testing.T) {
 			start = end
 		}
 		for _, key := range h.Heads() {
-			fragments = append(fragments, chain.Proof{Trail: h.Trail(home, key.Ref)})
+			fragments = append(fragments, chain.Proof{Trail: h.Trail(home, key.Ref)}, chain.Proof{Trail: h.SecondTrail(home, key.Ref)})
 		}
 		fragments = append(fragments, chain.Proof{Checkpoint: h.Checkpoint(h.Head(home).Ref)})
 

@@ -48,11 +48,6 @@ func (v *Verifier) cut(now time.Time, trail []Vouch, shortcut bool, p *page) []V
 	return trail[:hopeful]
 }
 
-// reaches reports whether a trail leads from a key that may start it, through signers that may vouch now.
-func (v *Verifier) reaches(now time.Time, trail []Vouch) bool {
-	return len(v.cut(now, trail, true, nil)) > 0
-}
-
 // starts reports whether a key counts now and is, or just was, followed.
 func (v *Verifier) starts(now time.Time, ref Ref) bool {
 	h := v.heads.find(ref)

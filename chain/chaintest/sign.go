@@ -188,6 +188,34 @@ func (b *Builder) Trail(from address.Address, target chain.Ref) []chain.Vouch {
 	return trail
 }
 
+// SecondTrail is Trail by the other way, which a verifier needs too if its key of the target has expired.
+func (b *Builder) SecondTrail(from address.Address, target chain.Ref) []chain.Vouch {
+	if b.Head(from).Prefix.Overlaps(target.Prefix) {
+		return nil
+	}
+	way := b.SecondWay(from, target.Prefix)
+	trail := []chain.Vouch{b.Vouch(way[0], target)}
+	for i, by := range way[1:] {
+		trail = append(trail, b.Vouch(by, way[i].Ref))
+	}
+	return trail
+}
+
+// SecondWay returns the signers of that trail.
+func (b *Builder) SecondWay(from address.Address, target address.Prefix) []chain.Trusted {
+	via, way := chain.SecondWay(from, target), []chain.Trusted{b.Head(from)}
+	for to := via.Prefix(address.MaxLen); !way[0].Prefix.Contains(via); {
+		next := way[0]
+		for _, h := range b.heads {
+			if h.Prefix.Neighbours(way[0].Prefix) && h.Prefix.Distance(to) < next.Prefix.Distance(to) {
+				next = h
+			}
+		}
+		way = slices.Insert(way, 0, next)
+	}
+	return way
+}
+
 // Checkpoint has just enough anchors of the latest revision sign for a key.
 func (b *Builder) Checkpoint(key chain.Ref) *chain.Checkpoint {
 	terms, digest := b.Network.Latest(), chain.CheckpointDigest(b.Network, key)

@@ -313,6 +313,15 @@ func TestAClientGetsManyPagesFromANodeThatHeldNoneOfThem(t *testing.T) {
 		proved, _ := w.prove(w.nodes[0], v, far.Prefix)
 		v.Add(w.now, &proved.Proof)
 	}
+	if key, held := v.Pending(far.Prefix.First()); !held || key.Ref != far || !v.Unseconded(w.now, far) {
+		t.Fatal("four pages have not brought all the links and a trail")
+	}
+	// Its key there has expired, so one that walks asks the anchors too.
+	id := w.call(w.nodes[0], call.Prove{Address: far.Prefix.First(), Known: v.Known(far.Prefix), Checkpoint: true})
+	w.run(time.Second)
+	if proved, ok := w.events[id][0].(call.Proved); ok && len(proved.Proof.Links) == 0 {
+		v.Add(w.now, &proved.Proof)
+	}
 	if _, err := v.Key(w.now, far); err != nil {
 		t.Error(err)
 	}

@@ -2,6 +2,7 @@ package trust
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
@@ -90,8 +91,9 @@ func (t *Trust) serveOwn(ask *peer.Ask, reply func(*peer.Tell)) {
 
 // farBehind reports whether a client may need more than a few links to reach the newest key at an address.
 // That is so whenever its key has expired and this node's has too, or its own only claims to be the later.
+// And from an expired key, no one trail convinces it but its own section's vouch.
 func (t *Trust) farBehind(request call.Prove, head chain.Trusted) bool {
-	if request.Start && !t.atlas.Live(head.Key) {
+	if request.Start && (!t.atlas.Live(head.Key) || !head.Prefix.Neighbours(t.atlas.Own().Prefix)) {
 		return true
 	}
 	return (request.Start || atlas.Lacks(request.Known, head.Ref)) && !t.atlas.Near(head.Ref, request.Known, atlas.MaxPushed)
@@ -101,10 +103,17 @@ func (t *Trust) farBehind(request call.Prove, head chain.Trusted) bool {
 func (t *Trust) awaitTable(ask *peer.Ask, lapsed bool, reply func(*peer.Tell)) {
 	timer := new(env.Timer)
 	t.env.Set(timer, tableTime, func() { reply(nil) })
-	admit := func() {
+	var admit func()
+	admit = func() {
 		head := t.atlas.Head(ask.Address)
 		t.Admit(head.Ref, Nobody, func() {
-			if timer.Running() {
+			switch {
+			case !timer.Running():
+			case lapsed && t.atlas.Live(head.Key) && !t.listsLive(head):
+				t.env.Wait(&t.unlisted, admit)
+				p := t.petition(head, 0)
+				p.itself, p.until = true, t.env.Now.Add(petitionFor)
+			default:
 				t.env.Stop(timer)
 				t.serveFromTable(ask, lapsed, reply)
 			}
@@ -117,6 +126,14 @@ func (t *Trust) awaitTable(ask *peer.Ask, lapsed bool, reply func(*peer.Tell)) {
 	}
 }
 
+// listsLive reports whether the table holds a head, or only entries at its addresses that will be live at any client.
+func (t *Trust) listsLive(head chain.Trusted) bool {
+	params := &t.env.Net.Params
+	entries, _ := t.atlas.Table.Live().Overlapping(head.Prefix)
+	expiring := func(e chain.TableEntry) bool { return t.env.Now.Sub(e.Birth) >= params.Lifetime-params.Skew }
+	return t.atlas.Table.Holds(head.Entry()) || !slices.ContainsFunc(entries, expiring)
+}
+
 // serveFromTable answers as if the client held the table's keys already, and adds those.
 func (t *Trust) serveFromTable(ask *peer.Ask, lapsed bool, reply func(*peer.Tell)) {
 	head := t.atlas.Head(ask.Address)
@@ -124,7 +141,11 @@ func (t *Trust) serveFromTable(ask *peer.Ask, lapsed bool, reply func(*peer.Tell
 		reply(nil)
 		return
 	}
-	keys, bases, ok := t.atlas.TableBases(head.Ref, ask.Known)
+	known := ask.Known
+	if lapsed {
+		known.Tips = nil // it holds those unproved, and needs the table's word for them
+	}
+	keys, bases, ok := t.atlas.TableBases(head.Ref, known)
 	if !ok || len(keys) == 0 {
 		t.serve(ask, reply)
 		return

@@ -27,6 +27,9 @@ func (t *Trust) Ask(from quorum.PublicKey, m *peer.Ask) {
 				tell.Earlier, tell.Proof.Links, tell.Late = nil, nil, true
 			}
 		}
+		if _, fellow := t.atlas.Own().Find(from); fellow && atlas.LastPage(&tell.Proof) && atlas.Lacks(m.Known, tell.Key) {
+			tell.Trails = t.atlas.Trails(tell.Key)
+		}
 		t.offerRevisions(from, m.Revision) // first, since a checkpoint may need them
 		t.env.Send(chain.Contact{Key: from}, tell)
 	})

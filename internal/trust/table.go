@@ -31,6 +31,7 @@ const (
 type petition struct {
 	keys   []chain.Trusted // which the verifier has accepted
 	former bool            // the table may have passed the key
+	itself bool            // it is not enough that the table admits the key: a client needs it there
 	until  time.Time
 	hinted []quorum.PublicKey // fellows who have been asked for their proof
 	digest quorum.Hash        // of the certificate being gathered
@@ -90,7 +91,7 @@ func (t *Trust) petition(key chain.Trusted, after time.Duration) *petition {
 // renew presses a petition for one key until the table admits that, or nobody wants it any more.
 func (t *Trust) renew(p *petition) {
 	key := p.keys[0]
-	if t.env.Now.After(p.until) || t.atlas.Table.Admits(key) == nil {
+	if t.env.Now.After(p.until) || t.atlas.Table.Admits(key) == nil && (!p.itself || t.listsLive(key)) {
 		delete(t.petitions, key.Ref.ID)
 		delete(t.vouching, p.digest)
 		return

@@ -40,6 +40,8 @@ func stories() []story {
 		{"a forked asker: the fork is a link before the yield", earlierFork},
 		{"a key that claims a foreign prefix", foreignPrefix},
 		{"a fake vouch", fakeVouch},
+		{"a captured section vouches for a branch from an expired key", capturedVoucher},
+		{"a captured section vouches before the key has expired", earlyVoucher},
 		{"a trail that is out of shape", crookedTrail},
 		{"a fake checkpoint", fakeCheckpoint},
 		{"a successor for an expired key that has no real one", noRealSuccessor},
@@ -103,7 +105,9 @@ func fakeBranch(s *stage) {
 	s.refuse("the fake branch", missing, links(since(attacker, start)...))
 	s.show("its key", missing, &fake.Ref)
 	genuine := s.Renew(s.Renew(old))
-	s.show("the real branch, with its trail", fork, s.proof(genuine, since(s.Builder, start)...))
+	proof := s.proof(genuine, since(s.Builder, start)...)
+	s.second(genuine)
+	s.show("the real branch, with its trail", fork, proof)
 	s.show("the real key", accepted, &genuine.Ref)
 	s.show("the fake key", invalid, &fake.Ref)
 	s.refuse("the fake branch again", fork, links(since(attacker, start)...))
@@ -156,7 +160,9 @@ func oldMail(s *stage) {
 	s.showMail("that key", invalid, old)
 	genuine := s.Renew(old)
 	s.showMail("its successor, unproved", missing, genuine)
-	s.show("the proof", accepted, s.proof(genuine, s.Last()))
+	proof := s.proof(genuine, s.Last())
+	s.second(genuine)
+	s.show("the proof", accepted, proof)
 	s.showMail("its successor", accepted, genuine)
 }
 
@@ -192,6 +198,7 @@ func fakeSibling(s *stage) {
 	genuine := s.Last()
 	forged := genuine.Statement
 	forged.Children = []chain.Diff{genuine.Children[0], {Added: quorum.Roster{s.NewNode(one.Prefix).Key}}}
+	s.second(zero)
 	s.refuse("the fake split, with the real child's trail", missing, s.proof(zero, s.Sign(old, forged)))
 	s.show("the real split", fork, s.proof(zero, genuine))
 	s.show("the real sibling", accepted, &one.Ref)
@@ -220,8 +227,10 @@ func fakeMerge(s *stage) {
 	s.show("their key", missing, &fake.Ref)
 	s.Advance(time.Minute)
 	genuine := s.Merge(zero, one)
-	s.refuse("the real merge's trail does not fit it", missing, s.proof(genuine, since(attacker, start)...))
-	s.show("the real merge", fork, s.proof(genuine, since(s.Builder, start)...))
+	proof := s.proof(genuine, since(s.Builder, start)...)
+	s.second(genuine)
+	s.refuse("the real merge's trails do not fit it", missing, s.proof(genuine, since(attacker, start)...))
+	s.show("the real merge", fork, proof)
 	s.show("the real key", accepted, &genuine.Ref)
 	s.show("the fake key", invalid, &fake.Ref)
 	s.reported(zero, one)
@@ -261,8 +270,50 @@ func fakeVouch(s *stage) {
 	try("by an old quorum in a live key's name", invalid, forged...)
 	s.show("the fake key", missing, &fake.Ref)
 	genuine := s.Renew(old)
-	s.show("the real branch", fork, s.proof(genuine, s.Last()))
+	proof := s.proof(genuine, s.Last())
+	s.second(genuine)
+	s.show("the real branch", fork, proof)
 	s.show("the real key", accepted, &genuine.Ref)
+}
+
+// The attacker has captured 110, which is live, so honest sections vouch for it.
+func capturedVoucher(s *stage) {
+	old := s.At("111")
+	s.age("100", "110", "010", "011")
+	attacker := s.Branch()
+	fake := attacker.Change(old)
+	by := func(key chain.Trusted, route ...string) (trail []chain.Vouch) {
+		for _, prefix := range route {
+			trail, key = append(trail, s.Vouch(s.At(prefix), key.Ref)), s.At(prefix)
+		}
+		return trail
+	}
+	s.refuse("a trail through it", missing, &chain.Proof{Links: []chain.Link{attacker.Last()}, Trail: by(fake, "110", "100", "000")})
+	s.refuse("the same again", missing, &chain.Proof{Trail: by(fake, "110", "100", "000")})
+	s.refuse("another trail through it", missing, &chain.Proof{Trail: by(fake, "110", "010", "000")})
+	genuine := s.Renew(old)
+	s.refuse("the real key's trail does not second it", missing, &chain.Proof{Trail: by(genuine, "011", "010", "000")})
+	s.show("the fake key", missing, &fake.Ref)
+	s.refuse("the real link, on one trail", fork, links(s.Last()))
+	s.show("a second that shares only the verifier's own section", fork, &chain.Proof{Trail: by(genuine, "110", "100", "000")})
+	s.show("the real key", accepted, &genuine.Ref)
+}
+
+// The captured section vouches while the old key is live, for a link that the attacker can sign only once that has expired.
+func earlyVoucher(s *stage) {
+	old := s.At("111")
+	s.Now = old.Expiry(s.Network).Add(-time.Minute)
+	start := len(s.Links)
+	s.Renew(s.At("000"))
+	s.show("the verifier's own section renews its key", accepted, links(since(s.Builder, start)...))
+	s.Renew(s.At("100"))
+	s.Renew(s.At("110"))
+	attacker := s.Branch()
+	fake := attacker.Change(old)
+	s.refuse("the trail", missing, s.proof(fake))
+	s.Advance(time.Hour)
+	s.refuse("the link", missing, links(attacker.Last()))
+	s.show("the fake key", missing, &fake.Ref)
 }
 
 func crookedTrail(s *stage) {
@@ -278,6 +329,7 @@ func crookedTrail(s *stage) {
 	try("a vouch for no neighbour", invalid, "000")
 	try("a step away from the target", invalid, "011", "010", "110", "100", "000")
 	try("a trail that stops short", missing, "110", "100")
+	try("the usual route", missing, "110", "100", "000")
 	try("another route, and vouches beyond its start", accepted, "011", "010", "000", "100")
 }
 

@@ -338,9 +338,11 @@ func shortLinks(s *stage) {
 	s.refuse("the last names a fourth signer less", invalid, page(func(l []chain.Link) { l[5].Certificate.Signers = 0b0111 }))
 	s.refuse("one is left out, so the next follows another key", invalid, page(func(l []chain.Link) { copy(l[2:], l[3:]) }))
 	s.refuse("the first follows nothing", missing, page(func(l []chain.Link) { l[0].Parent = quorum.Hash{} }))
-	s.show("as they were signed", accepted, page(func([]chain.Link) {}))
+	signed := page(func([]chain.Link) {})
+	s.second(key)
+	s.show("as they were signed", accepted, signed)
 	s.trusts(key)
-	s.refuse("again", accepted, page(func([]chain.Link) {}))
+	s.refuse("again", accepted, signed)
 }
 
 func jointLinks(s *stage) {
@@ -387,6 +389,7 @@ func jointMail(s *stage) {
 		return proof
 	}
 	s.refuse("a trail of vouches signed as links would be", invalid, signed(s.CertifyJointly))
+	s.second(key)
 	s.show("a trail of joint vouches", accepted, signed(s.CertifySummed))
 	stream, position := letter(s)
 	receipt := func(roster quorum.Roster, signers int) *mail.Receipt {

@@ -319,6 +319,9 @@ func (s *siege) catchUp(at address.Address) {
 		if err := s.show("an honest proof", &proof); errors.Is(err, chain.ErrInvalid) {
 			s.t.Fatalf("an honest proof of %v is invalid: %v", key.Ref, err)
 		}
+		if s.v.Unseconded(s.Now, key.Ref) {
+			_ = s.show("its second trail", &chain.Proof{Trail: s.SecondTrail(home, key.Ref)})
+		}
 	}
 }
 

@@ -141,6 +141,17 @@ func (s *stage) proof(key chain.Trusted, links ...chain.Link) *chain.Proof {
 	return &chain.Proof{Links: links, Trail: s.Trail(home, key.Ref)}
 }
 
+// second shows the trail by the other way to a key that follows from an expired one, which is not enough alone.
+func (s *stage) second(key chain.Trusted) {
+	s.t.Helper()
+	for _, by := range s.SecondWay(home, key.Prefix) {
+		if !by.Live(s.Network, s.Now) {
+			s.Renew(by)
+		}
+	}
+	s.refuse("a trail by the other way", missing, &chain.Proof{Trail: s.SecondTrail(home, key.Ref)})
+}
+
 func (s *stage) show(note, want string, value wire.Value) {
 	s.t.Helper()
 	next := step{Note: note, Now: s.Now.UnixMilli(), Bytes: wire.Encode(value)}

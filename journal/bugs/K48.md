@@ -1,15 +1,16 @@
-# K48. A captured section with an expired quorum misleads sections whose keys are stale
+# K48. A captured section with an expired quorum misled sections whose keys were stale
 
-State: open.
+State: fixed.
 
 **How it showed.** A captured section vouched for false successors of its neighbours' expired keys. Where those keys were the newest that others held, 174 of 175 honest nodes accepted one, and 14 streams between honest sections had no receipt.
 
-**Cause.** A verifier whose newest key of a section has expired cannot tell the branches apart by their links, and believes one trail of vouches. That trail may pass through the captured section.
+**Cause.** A verifier whose newest key of a section had expired could not tell the branches apart by their links, and believed one trail of vouches, which might pass through the captured section.
 
-**Fix.** None was tried. To demand a checkpoint there would make such mail wait for the anchors, and a second trail that avoids the first does not exist in every tree. Sections renew the keys in their tables before those expire, so it takes a section that has been out of touch for hours. A checkpoint replaces a false key once it has expired.
+**Fix.** Both verifiers then demand two trails that share no section but their own, or a checkpoint. That is judged when the links are accepted, since a trail can be planted before the key expires.
+Two such ways exist to every section that is no neighbour, in any tree: one crosses the first differing bit at once, and the other last. So a stale node asks by both, and still needs no anchor. It hands both trails to its fellows.
+A client takes such a key from its section's table. It now takes two captured sections on separate ways, or the other half of a network of two sections against a node whose own key has expired.
 
-**Test.** `TestHowFarTheHarmOfACapturedSectionSpreads`, in the simulator, is expected to fail in its case with stale keys. It also bounds the harm.
+**Test.** `TestHowFarTheHarmOfACapturedSectionSpreads`, where nobody is misled now, the two stories "a captured section vouches…" in `attacks.json`, and `TestTwoWaysThatShareNoSectionLeadToEverySection`.
 
-**Cost.** None.
-
-**Known issue.** An attacker that holds over two thirds of one section, and the secrets of a neighbour's expired key, can pose as that neighbour to honest sections that have not heard of it for six hours, and so forge its receipts and mail there.
+**Cost.** A stale section's first mail takes one more routed round trip, and a second trail. While a section on one of the two ways is down, it needs the anchors, and waits if they are down too.
+So does a stale neighbour that only one other section can vouch for. A client with `Config.Walk` needs a checkpoint for each distant section whose key has expired. The wire format changed: `AskSecond`, and two bytes in a `Tell`.

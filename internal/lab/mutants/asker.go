@@ -5,6 +5,14 @@ func forkedAsker() []mutant {
 	const add, rule = "chain/add.go", "next = u.absorbedYield(h)"
 	story := func(name string) suite { return suite{pkg: "./internal/vectors", tests: "TestAttackVectors/" + name} }
 	return []mutant{{
+		"two trails: one will do from an expired key", "chain/confirm.go",
+		"!v.lapsed(now, c.Prefix) ||", "true ||",
+		story("a_captured_section_vouches"), "the verdict is accepted",
+	}, {
+		"two trails: they may share a section", "chain/confirm.go",
+		"slices.ContainsFunc(other.through, p.Overlaps)", "slices.Equal(other.through, c.through)",
+		story("a_captured_section_vouches_for"), "another trail through it: the verdict",
+	}, {
 		"forked asker: its absorbed yield is not followed", add,
 		rule, "next = nil",
 		suite{pkg: "./internal/core", tests: "TestThoseWhoHearOfTheAskersForkFirst"}, "to the sibling ends in",

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/lab/attack"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -32,6 +30,8 @@ type fallen struct {
 	*World
 	apps   []*App
 	broken map[Promise]string // the first failure of each
+	// twice says that the attacker has a captured section on each of two ways to every victim, which is what it takes to mislead one.
+	twice bool
 }
 
 func newFallen(stale bool) fallen {
@@ -154,8 +154,8 @@ func TestHowFarTheHarmOfACapturedSectionSpreads(t *testing.T) {
 		most  harm
 	}{
 		"all know each other's keys": {false, harm{}},
-		// A node whose newest key of a section has expired cannot tell the false branch from the real one.
-		"distant keys are known only old": {true, harm{lateElsewhere: 14, misledElsewhere: 174}},
+		// A node whose newest key of a section has expired cannot tell the false branch from the real one by its links.
+		"distant keys are known only old": {true, harm{}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -167,14 +167,7 @@ func TestHowFarTheHarmOfACapturedSectionSpreads(t *testing.T) {
 				f.impersonate(t, Prefix(target))
 			}
 			f.endure(10 * time.Second)
-			h := f.survey(t)
-			if h.mustBeAtMost(t, c.most); c.stale {
-				var err error
-				if h.misledElsewhere+h.lateElsewhere > 0 {
-					err = fmt.Errorf("%d nodes of honest sections are misled, and %d of their streams are late", h.misledElsewhere, h.lateElsewhere)
-				}
-				knownbug.Expect(t, "K48", "[1-9][0-9]* nodes of honest sections are misled", err)
-			}
+			f.survey(t).mustBeAtMost(t, c.most)
 		})
 	}
 }
@@ -185,6 +178,7 @@ func TestFalseKeysAreReplacedOnceTheyHaveExpired(t *testing.T) {
 	params := Small()
 	params.Renewal, params.Lifetime, params.Grace, params.Skew = time.Minute, 5*time.Minute, 20*time.Second, 20*time.Second
 	f := newFallenOf(params, 5, 1, true)
+	f.twice = true
 	f.Run(time.Second)
 	misled := func() (count int) {
 		for _, n := range f.nodes[5:] {
@@ -226,6 +220,7 @@ func TestAMisledAnchorIsHealedByACheckpoint(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newFallenOf(params, 5, anchors, true)
+			f.twice = true
 			anchor, target := f.misleadAnAnchor(t)
 			if f.endure(params.Lifetime + 2*params.Renewal); anchors == 1 {
 				if !madeUp(anchor.verifier().Head(target)) {
@@ -295,13 +290,15 @@ func (f fallen) impersonateTo(t *testing.T, target address.Prefix, chosen func(*
 		}
 		links, fake := f.falseBranch(old, target)
 		for _, victim := range g.Sections[1:] {
-			proof := chain.Proof{Links: links, Trail: f.trailThroughTheFallen(victim.Key.Prefix, fake)}
+			trails := [][]chain.Vouch{f.trailThroughTheFallen(victim.Key.Prefix, fake)}
+			if f.twice {
+				trails = f.trailsApart(victim.Key.Prefix, fake)
+			}
 			for _, n := range f.members(victim.Key) {
-				if !chosen(n) {
-					continue
+				for i := 0; i < len(trails) && chosen(n); i++ {
+					parcel := attack.Deposit(f.nodes[0].Contact, f.dice.Uint64(), victim.Key.Prefix.First(), chain.Proof{Links: links, Trail: trails[i]})
+					f.nodes[0].send(core.Send{To: n.Contact, Data: peer.Encode(parcel...)})
 				}
-				parcel := attack.Deposit(f.nodes[0].Contact, f.dice.Uint64(), victim.Key.Prefix.First(), proof)
-				f.nodes[0].send(core.Send{To: n.Contact, Data: peer.Encode(parcel...)})
 			}
 		}
 		f.endure(2 * time.Second)
@@ -326,17 +323,34 @@ func (f fallen) falseBranch(key *chain.Key, target address.Prefix) (links []chai
 
 // trailThroughTheFallen starts with section 000's vouch for a false key. The rest are
 // honest sections' vouches for their neighbours' real keys, which anybody can have for the asking.
-func (f fallen) trailThroughTheFallen(victim address.Prefix, fake chain.Ref) (trail []chain.Vouch) {
+func (f fallen) trailThroughTheFallen(victim address.Prefix, fake chain.Ref) []chain.Vouch {
+	return f.trailFrom(0, victim, fake, 0x20, 0x40, 0x80)
+}
+
+// trailsApart starts with the vouches of two of the false key's neighbours, unless the victim is one itself.
+func (f fallen) trailsApart(victim address.Prefix, fake chain.Ref) [][]chain.Vouch {
+	at := fake.Prefix.First()[0]
+	bits := slices.DeleteFunc([]byte{0x20, 0x40, 0x80}, func(bit byte) bool { return (victim.First()[0]^at)&bit == 0 })
+	if len(bits) < 2 {
+		return nil
+	}
+	first := f.trailFrom(at^bits[0], victim, fake, bits...)
+	slices.Reverse(bits)
+	return [][]chain.Vouch{first, f.trailFrom(at^bits[0], victim, fake, bits...)}
+}
+
+// trailFrom goes from one section to the victim, and crosses the bits in which they differ in some order.
+func (f fallen) trailFrom(at byte, victim address.Prefix, fake chain.Ref, bits ...byte) (trail []chain.Vouch) {
 	g := f.ledger.genesis
 	vouch := func(at byte, key chain.Ref) chain.Ref {
 		by := g.Section(address.Address{at}).Key
 		trail = append(trail, chain.Vouch{By: *by, For: key, Certificate: f.signAll(g.Secrets(by), chain.VouchDigest(f.Network, by.ID(f.Network), key))})
 		return by.Ref(f.Network)
 	}
-	at, last := byte(0), vouch(0, fake)
-	for bit := byte(1 << 5); bit != 0; bit <<= 1 {
-		if victim.First()[0]&bit != 0 {
-			at |= bit
+	last := vouch(at, fake)
+	for _, bit := range bits {
+		if (victim.First()[0]^at)&bit != 0 {
+			at ^= bit
 			last = vouch(at, last)
 		}
 	}

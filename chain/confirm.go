@@ -1,0 +1,115 @@
+package chain
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+)
+
+// A branch from a live key cannot be forged, so one trail to its end is plenty. A branch from an expired key can be, and then
+// every section on the trail could pass it off alone. So it takes two trails that share no section, unless the anchors or the
+// verifier's own section confirm it. Two such trails lead to every section that is no neighbour: see SecondWay.
+
+// maxConfirmed bounds the confirmations that are kept, to about 4 MB at the target's size.
+// Only a good trail or checkpoint adds one, and one that is forgotten can be sent again.
+const maxConfirmed = 256
+
+// confirmation is a trail or a checkpoint that has been checked.
+type confirmation struct {
+	Ref
+	trail []Vouch
+	// through are the sections on whose word it rests, other than the verifier's own.
+	through []address.Prefix
+	used    bool // its key has been judged, and it is kept only to be passed on
+}
+
+// byTrail returns the confirmation that a trail makes, once it has been cut at its start.
+func (v *Verifier) byTrail(trail []Vouch) confirmation {
+	c := confirmation{Ref: trail[0].For, trail: trail}
+	for i := range trail {
+		// In a network of two sections there is nobody else to ask.
+		by := trail[i].By.Prefix
+		if alone := by.Len() == 1 && v.Head(v.home).Prefix == by.Sibling(); !alone && !by.Contains(v.home) {
+			c.through = append(c.through, by)
+		}
+	}
+	return c
+}
+
+// apart reports whether two confirmations are of one key, and rest on no section in common.
+func (c *confirmation) apart(other confirmation) bool {
+	return c.Ref == other.Ref && !slices.ContainsFunc(c.through, func(p address.Prefix) bool { return slices.ContainsFunc(other.through, p.Overlaps) })
+}
+
+// remember keeps a confirmation, in place of any that rests on the same sections.
+func (v *Verifier) remember(c confirmation) {
+	v.confirmed = slices.DeleteFunc(v.confirmed, func(old confirmation) bool { return old.Ref == c.Ref && slices.Equal(old.through, c.through) })
+	if len(v.confirmed) == maxConfirmed {
+		v.confirmed = slices.Delete(v.confirmed, 0, 1)
+	}
+	v.confirmed = append(v.confirmed, c)
+}
+
+// lapsed reports whether all heads that overlap a prefix have expired. One that has not is enough to hold a
+// branch to the truth, since that must pass through it, and its half of a merge names the other side.
+func (v *Verifier) lapsed(now time.Time, p address.Prefix) bool {
+	return v.holder(p, func(h *head) bool { return now.Before(h.Expiry(v.network)) }) == nil
+}
+
+// suffices reports whether a confirmation is enough, with the others that v holds. That is
+// judged when the links are at hand, since a head may have expired after the trail came.
+func (v *Verifier) suffices(now time.Time, c confirmation) bool {
+	return !v.lapsed(now, c.Prefix) || slices.ContainsFunc(v.confirmed, c.apart)
+}
+
+// Unseconded reports whether a trail has confirmed a key that needs another.
+func (v *Verifier) Unseconded(now time.Time, key Ref) bool {
+	names := func(c confirmation) bool { return c.Ref == key && !c.used }
+	return slices.ContainsFunc(v.confirmed, names) && !v.isConfirmed(now, key)
+}
+
+func (v *Verifier) isConfirmed(now time.Time, key Ref) bool {
+	return slices.ContainsFunc(v.confirmed, func(c confirmation) bool { return c.Ref == key && !c.used && v.suffices(now, c) })
+}
+
+// Trails returns the two on which v has lately accepted a key, if it took two. A fellow member will need both.
+func (v *Verifier) Trails(key Ref) (trails [2][]Vouch) {
+	for _, c := range v.confirmed {
+		if c.Ref != key || len(c.through) == 0 {
+			continue
+		}
+		if i := slices.IndexFunc(v.confirmed, c.apart); i >= 0 && len(v.confirmed[i].through) > 0 {
+			return [2][]Vouch{c.trail, v.confirmed[i].trail}
+		}
+	}
+	return trails
+}
+
+// settle is done with the confirmations of the keys that pass a test. It keeps those that it took two of.
+func (v *Verifier) settle(judged func(Ref) bool) {
+	for i := range v.confirmed {
+		c := &v.confirmed[i]
+		if !c.used && judged(c.Ref) {
+			if c.used = true; !v.accepted(c.ID) || v.Trails(c.Ref)[0] == nil {
+				c.Ref, c.trail = Ref{}, nil
+			}
+		}
+	}
+	v.confirmed = slices.DeleteFunc(v.confirmed, func(c confirmation) bool { return c.used && c.trail == nil })
+}
+
+// SecondWay returns an address in a neighbour of a section that lies, with all the way to it, on home's side of the first bit in
+// which the two differ. A packet for the section itself crosses that bit at its first hop, so the two ways share no section.
+func SecondWay(home address.Address, section address.Prefix) address.Address {
+	crossed := false
+	for bit := range section.Len() {
+		if mask := byte(0x80 >> (bit % 8)); (home[bit/8]&mask != 0) != (section.Bit(bit) == 1) {
+			if crossed {
+				home[bit/8] ^= mask
+			}
+			crossed = true
+		}
+	}
+	return home
+}
