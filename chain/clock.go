@@ -53,10 +53,15 @@ func (c *Challenge) Code(coder *wire.Coder) {
 // Ref is what the anchors' checkpoint names if they agree with the machine's clock. No key has its ID.
 func (c *Challenge) Ref(n *Network) Ref { return Ref{ID: n.Digest("challenge", c)} }
 
+// Answered reports whether a checkpoint is the anchors' word that the machine's clock was right when c was made.
+func (c *Challenge) Answered(n *Network, answer *Checkpoint) bool {
+	return answer != nil && answer.For == c.Ref(n) && answer.Check(n, c.Time) == nil
+}
+
 // Ahead reports whether Clock is further ahead of the machine's than honest clocks differ.
 func (v *Verifier) Ahead(now time.Time) bool { return v.Clock(now).Sub(now) > v.network.Params.Skew }
 
-// Challenge returns the question to ask if v is Ahead.
+// Challenge returns the question to ask if v is Ahead, or has never seen the present.
 func (v *Verifier) Challenge(now time.Time, nonce quorum.Hash) *Challenge {
 	return &Challenge{Nonce: nonce, Time: Millis(now), Ahead: Millis(v.Clock(now))}
 }
@@ -66,11 +71,11 @@ func (v *Verifier) Challenge(now time.Time, nonce quorum.Hash) *Challenge {
 // The answer is worthless once Clock has moved on, since it may have been kept back while keys really expired.
 // And anchors that have been retired since the machine's time cannot take v back past the birth of a key that it has accepted.
 func (v *Verifier) Rewind(now time.Time, c *Challenge, answer *Checkpoint) bool {
-	if answer == nil || answer.For != c.Ref(v.network) || !Millis(v.Clock(now)).Equal(c.Ahead) {
+	if !c.Answered(v.network, answer) || !Millis(v.Clock(now)).Equal(c.Ahead) {
 		return false
 	}
 	early := func(head Trusted) bool { return v.network.early(c.Time, head.Birth) }
-	if slices.ContainsFunc(v.Heads(address.Prefix{}), early) || answer.Check(v.network, c.Time) != nil {
+	if slices.ContainsFunc(v.Heads(address.Prefix{}), early) {
 		return false
 	}
 	v.latest = c.Time

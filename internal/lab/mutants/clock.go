@@ -13,12 +13,16 @@ func clockMutants() []mutant {
 		suite{pkg: "./internal/core", tests: "TestAnOldNonce"}, "gave a share",
 	}, {
 		"clock: a client goes back on any checkpoint", "chain/clock.go",
-		" || answer.For != c.Ref(v.network)", "",
+		" && answer.For == c.Ref(n)", "",
 		inPackage("vectors", "TestAttackVectors/checkpoints_that_set_no"), "as the answer: the verdict",
 	}, {
 		"clock: a client goes back on an answer that was kept back", "chain/clock.go",
 		" || !Millis(v.Clock(now)).Equal(c.Ahead)", "",
 		inPackage("vectors", "TestAttackVectors/nothing_that_is_replayed"), "kept back: the verdict",
+	}, {
+		"clock: a new client believes its own", "internal/clientcore/machine.go",
+		"m.trust.untimed = m.trust.head()", "_ = m.trust.head()",
+		suite{pkg: "./client", tests: "TestAReplayedCheckpoint"}, "expired a month ago counts",
 	}, {
 		"clock: anchors confirm any time", "internal/trust/clock.go",
 		"t.env.Now.Sub(c.Time).Abs() <= t.env.Net.Params.Skew", "true",
