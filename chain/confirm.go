@@ -60,7 +60,37 @@ func (v *Verifier) lapsed(now time.Time, p address.Prefix) bool {
 // suffices reports whether a confirmation is enough, with the others that v holds. That is
 // judged when the links are at hand, since a head may have expired after the trail came.
 func (v *Verifier) suffices(now time.Time, c confirmation) bool {
-	return !v.lapsed(now, c.Prefix) || slices.ContainsFunc(v.confirmed, c.apart)
+	return !v.lapsed(now, c.Prefix) || slices.ContainsFunc(v.confirmed, c.apart) ||
+		!slices.ContainsFunc(c.through, c.Prefix.Sibling().Overlaps) && v.partnered(now, c.Ref)
+}
+
+// partnered reports whether a node has accepted a sibling's half of a merge that names a candidate key's pledge, and that pledge is too young
+// to have a forged successor. The half then stands for the trail through the sibling, which has gone by the time that the merge is made.
+func (v *Verifier) partnered(now time.Time, ref Ref) bool {
+	key, held := v.pool.keys[ref.ID]
+	if v.reach != Neighbourhood || !held || !key.Pledged() {
+		return false
+	}
+	sibling := v.Head(key.Prefix.Sibling().First())
+	link, linked := v.Successor(sibling.Ref.ID)
+	if !linked || !link.Kind.Merges() || sibling.Prefix != key.Prefix.Sibling() || link.Half.Pledges[Side(key.Prefix)] != key.Pledge {
+		return false
+	}
+	pledge := v.pool.byDigest[key.Pledge]
+	return pledge != nil && now.Before(pledge.Birth.Add(v.network.Params.Lifetime))
+}
+
+// Wanting returns a key for which one more trail would bring v nearer to some key: that itself, or the side of a merge that it lacks.
+func (v *Verifier) Wanting(now time.Time, key Ref) (Ref, bool) {
+	if v.Unseconded(now, key) {
+		return key, true
+	}
+	for _, c := range slices.Backward(v.pool.ancestry(v.pool.origins(key)...)) {
+		if c.Kind.Merges() && !v.accepted(c.Parent) && v.partnered(now, c.parent.Ref) {
+			return c.parent.Ref, true
+		}
+	}
+	return Ref{}, false
 }
 
 // Unseconded reports whether a trail has confirmed a key that needs another.

@@ -44,10 +44,8 @@ func (v *Verifier) Rivals() []Rival {
 
 // Branch returns the candidates that lead to a key, parents first.
 func (v *Verifier) Branch(end Ref) (links []Link) {
-	if key, ok := v.pool.keys[end.ID]; ok {
-		for _, c := range v.pool.ancestry(key.Origins...) {
-			links = append(links, *c.Link)
-		}
+	for _, c := range v.pool.ancestry(v.pool.origins(end)...) {
+		links = append(links, *c.Link)
 	}
 	return links
 }
