@@ -7,34 +7,12 @@ import (
 
 	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
-// replay makes the world what an attacker shows a client whose clock it has set back: the keys and checkpoints of that day, whose
-// quorums it now holds. The real anchors' clocks are a month on, so all that it has from them is their answer to an old challenge.
-func (w *world) replay() {
-	w.do(func() {
-		for _, anchor := range w.chain.Network.Latest().Contacts() {
-			w.node(anchor.API)
-		}
-		for _, n := range w.nodes {
-			n.conduct = func(request call.Request, emit func(call.Event), honest func(call.Request, func(call.Event))) {
-				prove, ok := request.(call.Prove)
-				if !ok || prove.Challenge == nil {
-					honest(request, emit)
-					return
-				}
-				earlier, old := *prove.Challenge, call.Proved{}
-				earlier.Nonce[0]++
-				w.do(func() { old.Answer = w.chain.Checkpoint(earlier.Ref(w.chain.Network)) })
-				emit(old)
-			}
-		}
-	})
-}
+func (w *world) replay() { w.do(func() { w.replayed = true }) }
 
-// deceived reports whether a client takes a receipt from that world.
+// deceived reports whether a client takes a receipt from the world.
 func (w *world) deceived(c *client.Client) bool {
 	sending, err := c.Send(w.within(time.Minute), client.IdentityOf(bob()), []byte("hello"))
 	if err == nil {

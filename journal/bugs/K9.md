@@ -1,13 +1,13 @@
-# K9. A client whose clock an attacker sets back can be shown a replayed checkpoint
+# K9. A new client whose clock an attacker set back could be shown a replayed checkpoint
 
-State: open.
+State: fixed. [TU1](TU1.md) is what remains.
 
-**How it showed.** A new client with a clock that is a month slow takes a key that expired a month ago.
+**How it showed.** A new client with a clock that was a month slow took a key that had expired a month before.
 
-**Cause.** A client's time never goes back by itself, but a client that has not seen the present cannot tell a replay from it: both show it the same bytes.
+**Cause.** A client that has not seen the present cannot tell a replay from it, since both show it the same bytes. To check only the checkpoint would not do: set back to the founding, it believes the first key with none.
 
-**Fix.** Not yet tried. None is possible without an exchange with the anchors. They would have to sign the time for every start of every client, so that none could start while they are down.
+**Fix.** In both clients, one that starts with nothing but the network file takes no key until the anchors have signed a fresh challenge, to say that its clock is right.
 
-**Test.** `TestAReplayedCheckpointConvincesNoClientWhoseClockIsSetBack`.
+**Test.** `TestAReplayedCheckpointConvincesNoClientWhoseClockIsSetBack`, and in TypeScript "a new client takes no key until the anchors have confirmed its clock".
 
-**Known issue.** An attacker who controls a client's clock and its connections, and holds a quorum of an expired key, can forge receipts for it. That client must be new, or have been away since that key was live.
+**Cost.** A client's first start takes one more exchange, through a node to the anchors, each of whom makes a signature. It fails while they are down, where a checkpoint that a node had kept used to serve for some hours, and with a clock that is over `skew` out.

@@ -50,7 +50,10 @@ function alter(response: Response, change: (value: any) => object): Response {
 /** Stands between the clients and all nodes. */
 function intercept(t: TestContext, answer: (url: URL, honest: () => Promise<Response>, signal: AbortSignal) => Promise<Response>): void {
   const honest = globalThis.fetch;
-  t.mock.method(globalThis, "fetch", (url: string, request: RequestInit) => answer(new URL(url), () => honest(url, request), request.signal!));
+  t.mock.method(globalThis, "fetch", (url: string, request: RequestInit) => {
+    if (String(request.body).includes('"challenge":')) return honest(url, request); // or no new client would stay to hear a liar's lies
+    return answer(new URL(url), () => honest(url, request), request.signal!);
+  });
 }
 
 const conflict = { code: "already_exists", message: "conflict", details: [{ type: "lanternet.v1.Refusal", value: "CAM" }] };
