@@ -45,6 +45,11 @@ func answerMutants() []mutant {
 			client("SomeHonestMembersLack"), "is said to hold",
 		},
 		{
+			"answers: members agree on a sender's sum, and not on each stream",
+			"client/mailbox.go", "entry{stream: unread.Stream, sender:", "entry{sender:",
+			client("LackDifferentOnes"), "is said to hold",
+		},
+		{
 			"answers: a listing counts under any key",
 			"client/mailbox.go", "if page.Serving != key {", "if false {",
 			client("OnlyUnderTheNewestKey"), "is said to hold",
