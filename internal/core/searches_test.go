@@ -244,12 +244,17 @@ func TestASearchForAMadeUpKeyDoesNotHideADestinationsMembers(t *testing.T) {
 // drops parcels, and answers narrow questions about that section itself: with the key that the source knows, and that key's census.
 func TestARelayCannotKeepASourceOnAnOldCensus(t *testing.T) {
 	t.Parallel()
-	for name, answers := range map[string]bool{"control, it only drops parcels": false, "it answers with the old census": true} {
+	for name, c := range map[string]struct{ answers, moves bool }{
+		"control, it only drops parcels":                 {},
+		"it answers with the old census":                 {answers: true},
+		"and each time with a new move of a past member": {answers: true, moves: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newNetwork(t, 2).warm()
 			source, liar, gone := w.nodes[seats:2*seats], w.nodes[3*seats], slices.Clone(w.nodes[2*seats:3*seats]) // the first section has the anchor
 			old := w.status(gone[0])
+			move := chain.Move{Listed: old.Census.Members[slices.Index(old.Key.Roster, gone[0].Key)]}
 			for _, n := range gone {
 				w.replace(n)
 			}
@@ -260,8 +265,14 @@ func TestARelayCannotKeepASourceOnAnOldCensus(t *testing.T) {
 				}
 				w.send(liar.Key, from.Key, &peer.Confirm{Leader: liar.Key})
 				ask, asks := peer.DecodeAs[*peer.Ask](packet.Body)
-				if asks && answers && packet.Attempt == 0 {
+				if asks && c.answers && packet.Attempt == 0 {
 					tell := &peer.Tell{ID: ask.ID, Key: old.Ref, Census: &old.Census}
+					if c.moves {
+						move.Number++
+						move.Endpoint = fmt.Sprint("nowhere:", move.Number)
+						move.Signature = w.Sign(gone[0].secret, move.Digest(w.Network))
+						tell.Moves = chain.Moves{move}
+					}
 					w.send(liar.Key, from.Key, &peer.Answer{Packet: packet.ID(w.Network), Cargo: peer.Cargo{Body: peer.Encode(tell)}})
 					return false
 				}

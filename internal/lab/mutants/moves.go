@@ -38,7 +38,7 @@ func moves() []mutant {
 		replays, "still holds a move",
 	}, {
 		"move: a distant section ignores them", "internal/trust/locate.go",
-		"moves.Apply(m.Census.Members)", "m.Census.Members",
+		"l.moves.Apply(l.members)", "l.members",
 		simulated("TestADistantSectionFinds"), "the receipt",
 	}, {
 		"move: a client takes a forgery", move,
