@@ -90,6 +90,41 @@ describe("with faults at the client", { timeout: 600_000 }, () => {
     assert.deepEqual((await drain(await open(t, bob))).map(text).sort(), [...clients.keys()].map(String));
   });
 
+  test("a closed client writes nothing to a store that another has", async (t) => {
+    const [alice, bob, store] = [await open(t, new Identity()), new Identity(), memoryStore()];
+    for (const content of ["1", "2", "3"]) await alice.send(`${bob}`, content);
+    const first = await open(t, bob, { store });
+    const [late] = await drain(first);
+    await first.close();
+    const second = await open(t, bob, { store });
+    await (await drain(second)).at(-1)!.acknowledge();
+    await second.flush();
+    await second.close();
+    const ended = await outcome(late!.acknowledge(), 5);
+    await alice.send(`${bob}`, "4");
+    assert.deepEqual((await drain(await open(t, bob, { store }))).map((mail) => [text(mail), mail.missed]), [["4", 0]]);
+    assert.equal(ended, "rejected");
+  });
+
+  test("a client is not closed before its writes have ended", async (t) => {
+    const [alice, bob, store] = [await open(t, new Identity()), new Identity(), memoryStore()];
+    await alice.send(`${bob}`, "1");
+    let writing = 0;
+    const put = async (name: string, value: Uint8Array) => {
+      writing++;
+      await sleep(50);
+      await store.put(name, value);
+      writing--;
+    };
+    const reader = await open(t, bob, { store: { ...store, put } });
+    const [mail] = await drain(reader);
+    const closing = reader.close();
+    mail!.acknowledge().catch(() => {});
+    await closing;
+    await new Promise(setImmediate);
+    assert.equal(writing, 0);
+  });
+
   test("a send says whether a store that failed has its message", async (t) => {
     for (const written of [false, true]) {
       const [store, bob] = [memoryStore(), new Identity()];
@@ -187,6 +222,18 @@ describe("with faults at the client", { timeout: 600_000 }, () => {
       return new Map([[`unread ${from}`, { from, messages: 1, bytes: 200 }]]);
     });
     assert.deepEqual((await reader.mailbox()).unread, [{ from, messages: 1, bytes: 200 }]);
+  });
+
+  test("a listing counts every stream though members lack different ones", async (t) => {
+    const [reader, sender] = [await open(t, new Identity()), new Identity()];
+    const members = await reader["section"].inTurn();
+    const lacking = members.length - quorum(members.map(({ key }) => key)); // need not have signed a receipt
+    const streams = Array.from({ length: Math.ceil(members.length / lacking) }, (_, at) => ({ sender: sender.key, recipient: reader.identity.address, nonce: String(at).padStart(16, "0") }));
+    t.mock.method(reader["contents"] as any, "list", async function* ({ key }: { key: string }) {
+      const seat = members.findIndex((member) => member.key === key);
+      yield streams.filter((_, at) => at !== Math.floor(seat / lacking)).map((stream) => ({ stream, messages: 1n, bytes: 200n }));
+    });
+    assert.deepEqual((await reader.mailbox()).unread, [{ from: `${sender}`, messages: streams.length, bytes: 200 * streams.length }]);
   });
 
   test("a listing counts only under the newest key", async (t) => {
