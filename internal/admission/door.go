@@ -72,6 +72,12 @@ func (d *Door) First(at address.Address) bool {
 	return true
 }
 
+// Seen reports whether First has lately been told of a place.
+func (d *Door) Seen(at address.Address) bool {
+	_, seen := d.seen[at.Prefix(chain.MaxDepth)]
+	return seen
+}
+
 // Left notes that a node has given up its place.
 func (d *Door) Left(at address.Address) { d.left[at.Prefix(chain.MaxDepth)] = d.env.Now }
 

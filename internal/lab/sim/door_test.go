@@ -15,12 +15,18 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// knocker returns a function by which a stranger with no node behind it asks some members for a place, without a ticket.
-func (w *World) knocker(members []*Node) func(place address.Address, endpoint string) {
+// stranger starts a host that answers when it is dialled, and has no node behind it.
+func (w *World) stranger() *Node {
 	n := w.addNode(quorum.NewSecret(w.dice.seed()), w.endpoint(len(w.nodes)), w.pool.NewMemory())
 	n.hostile = true
 	n.Start()
 	n.machine = inert{}
+	return n
+}
+
+// knocker returns a function by which a stranger with no node behind it asks some members for a place, without a ticket.
+func (w *World) knocker(members []*Node) func(place address.Address, endpoint string) {
+	n := w.stranger()
 	return func(place address.Address, endpoint string) {
 		join := &peer.Join{Contact: chain.Contact{Key: n.Contact.Key, Endpoint: cmp.Or(endpoint, n.Contact.Endpoint)}, Address: place}
 		join.Signature = w.Network.Sign(n.secret, join.Digest(w.Network))
@@ -60,6 +66,33 @@ func TestTicketsThatCannotBeAdmittedKeepNoNewcomerOut(t *testing.T) {
 		attempt(t, name+", control, 63 strangers", script(limits, 63, 1, true))
 		attempt(t, name+", 64 strangers", script(limits, 64, 1, true))
 		attempt(t, name+", one stranger asks for 8,192 places and goes", script(limits, 1, 8192, false))
+	}
+}
+
+// Strangers who can be dialled ask each member for another address, so no request is at enough doors to be admitted. They stand for tickets.
+func TestRequestsThatDifferAtEachDoorKeepNoNewcomerOut(t *testing.T) {
+	t.Parallel()
+	for _, strangers := range []int{63, 64, 128} {
+		attempt(t, fmt.Sprint(strangers, " strangers"), func(t *testing.T) {
+			w := ticketed(ticket.Limits{}, Section{Prefix("*"), 5})
+			members := w.Members(address.Address{})
+			for range strangers {
+				n, place := w.stranger(), address.Address(w.dice.seed())
+				for i, member := range members {
+					place[len(place)-1] = byte(i)
+					join := &peer.Join{Contact: n.Contact, Address: place}
+					join.Signature = w.Network.Sign(n.secret, join.Digest(w.Network))
+					for at := time.Duration(0); at < 4*time.Minute; at += time.Second {
+						w.After(at, func() { n.send(core.Send{To: member.Contact, Data: peer.Encode(join)}) })
+					}
+				}
+			}
+			w.Run(15 * time.Second)
+			newcomer := w.Join()
+			if !w.runUntil(3*time.Minute, func() bool { return placed(newcomer) }) || w.failed() {
+				t.Errorf("the newcomer has no place after three minutes; the checks say %v", w.violation)
+			}
+		})
 	}
 }
 
