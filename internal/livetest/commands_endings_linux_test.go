@@ -27,6 +27,7 @@ func TestHowCommandsEnd(t *testing.T) {
 	}{
 		{"send outlives a closed pipe", sendOutlivesAClosedPipe},
 		{"a full pipe does not keep a command from ending", fullPipeKeepsNoCommandFromEnding},
+		{"a full pipe for its errors does not either", fullPipeForErrorsKeepsNoCommandFromEnding},
 		{"send does not fail a message whose receipt it cannot keep", sendDoesNotFailWhatItDelivered},
 		{"a gateway keeps its keys when it becomes a second device", gatewayKeepsItsKeysAsASecondDevice},
 		{"equal messages have receipts of their own", equalMessagesHaveReceiptsOfTheirOwn},
@@ -89,6 +90,31 @@ func fullPipeKeepsNoCommandFromEnding(l *live) {
 		killer := time.AfterFunc(time.Minute, func() { _ = cmd.Process.Kill() })
 		if _ = cmd.Wait(); !killer.Stop() {
 			l.Errorf("%s still ran a minute after SIGTERM", args[0])
+		}
+	}
+	if l.letters() != 1 {
+		l.Error("the letter that was never read is gone")
+	}
+}
+
+// As after 2>&1, the command cannot even say why it ends.
+func fullPipeForErrorsKeepsNoCommandFromEnding(l *live) {
+	l.lanternet(0, "waiting", "send", "bob")
+	for _, args := range [][]string{{"recv", "bob", "--timeout", "1s"}, {"recv", "bob", "--drain", "--timeout", "1s"}} {
+		reader, writer, err := os.Pipe()
+		l.check(err)
+		defer reader.Close()
+		defer writer.Close()
+		size, err := unix.FcntlInt(writer.Fd(), unix.F_SETPIPE_SZ, 1)
+		l.check(err)
+		_, err = writer.Write(make([]byte, size))
+		l.check(err)
+		cmd := l.command("lanternet", args...)
+		cmd.Stdout, cmd.Stderr = writer, writer
+		l.check(cmd.Start())
+		killer := time.AfterFunc(time.Minute, func() { _ = cmd.Process.Kill() })
+		if _ = cmd.Wait(); !killer.Stop() {
+			l.Errorf("%v still ran after a minute", args)
 		}
 	}
 	if l.letters() != 1 {
