@@ -70,6 +70,18 @@ func tickets() []mutant {
 		" || m.door.Resting(join.Address)", "",
 		simulated("TestAStrangerPaysForTheHandovers.*/one_ticket"), "want from 1 to 3",
 	}, {
+		"ticket: only its first leaving is followed by a rest", door,
+		"{ d.left[at.Prefix(chain.MaxDepth)] = d.env.Now }", "{\nif _, again := d.left[at.Prefix(chain.MaxDepth)]; !again {\nd.left[at.Prefix(chain.MaxDepth)] = d.env.Now\n}\n}",
+		simulated("TestATicketIsUsedAgainOnly.*/all_members"), "was admitted at",
+	}, {
+		"ticket: only those who had the notice make a leaver rest", "internal/membership/link.go",
+		"m.Leave(&p.Leaves[i])", "_ = i",
+		simulated("TestATicketIsUsedAgainOnly.*/just_over"), "was admitted at",
+	}, {
+		"ticket: a member that cannot judge it takes the others' word", "internal/membership/successor.go",
+		"m.door.Check(t.Birth, &join); err != nil", "m.door.Check(t.Birth, &join); err != nil && join.Ticket.Current(m.env.Net, t.Birth)",
+		simulated("TestMembersThatCannotJudgeANewcomersTicket"), "has a place: true",
+	}, {
 		"ticket: a node comes back at the very address that it gave up", "internal/membership/join.go",
 		"if !m.Unused || ", "if ",
 		simulated("TestANodeReturnsToItsPlace"), "its old notice",

@@ -17,12 +17,14 @@ type intruder struct {
 	redraws    bool // it has a new place each time that it has left
 	audience   int  // how many members it knocks at; zero is all
 	aims       bool // those are the last in line to lead
+	informed   int  // how many members it gives notice to; zero is its audience
+	admitted   func(at time.Duration)
 }
 
-// storm has an intruder join and leave "urgently", over and over, for ten minutes of steady mail.
+// storm has an intruder join and leave "urgently", over and over, for some minutes of steady mail.
 // It returns how many handovers there were, and how many places that took.
 // The network is open, so they cost nothing here, and each stands for a ticket.
-func (in intruder) storm(t *testing.T, batch time.Duration) (handovers, tickets int) {
+func (in intruder) storm(t *testing.T, batch time.Duration, minutes int) (handovers, tickets int) {
 	params := Full()
 	params.Batch = batch
 	w := New(Setup{Seed: 1, Params: params, Anchors: 1, Latency: 50 * time.Millisecond, Sync: 2 * time.Millisecond, Sections: []Section{{Prefix("*"), 25}}})
@@ -51,6 +53,9 @@ func (in intruder) storm(t *testing.T, batch time.Duration) (handovers, tickets 
 			if wasListed && !listed && in.redraws {
 				draw()
 			}
+			if listed && !wasListed && in.admitted != nil {
+				in.admitted(w.now)
+			}
 			wasListed = listed
 			var m peer.Message = join
 			if listed {
@@ -65,14 +70,14 @@ func (in intruder) storm(t *testing.T, batch time.Duration) (handovers, tickets 
 				if in.aims {
 					heard = slices.Contains(last, w.byKey[to.Key])
 				}
-				if heard {
+				if heard && (!listed || in.informed == 0 || slices.Contains(w.leaders(25)[:in.informed], w.byKey[to.Key])) {
 					n.send(core.Send{To: to.Contact, Data: peer.Encode(m)})
 				}
 			}
 		}
 		tick()
 	}
-	for range 600 {
+	for range 60 * minutes {
 		s.Send(1, 100)
 		w.Run(time.Second)
 	}
@@ -82,10 +87,11 @@ func (in intruder) storm(t *testing.T, batch time.Duration) (handovers, tickets 
 	return int(w.Section(address.Address{}).Generation - first.Generation), tickets
 }
 
+// One ticket buys a link that admits, one that seats and one that lets go.
+const eachTicket = 3
+
 func TestAStrangerPaysForTheHandoversThatItCauses(t *testing.T) {
 	t.Parallel()
-	// One ticket buys a link that admits, one that seats and one that lets go.
-	const eachTicket = 3
 	for name, c := range map[string]struct {
 		intruder
 		batch time.Duration
@@ -102,9 +108,26 @@ func TestAStrangerPaysForTheHandoversThatItCauses(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			handovers, tickets := c.storm(t, c.batch)
+			handovers, tickets := c.storm(t, c.batch, 10)
 			if t.Logf("%d handovers for %d tickets", handovers, tickets); handovers > c.most || handovers == 0 {
 				t.Errorf("want from 1 to %d", c.most)
+			}
+		})
+	}
+}
+
+// A ticket can be used again, but only after a rest of fifteen minutes each time. So in 32 minutes it is used three times.
+func TestATicketIsUsedAgainOnlyAfterEachRest(t *testing.T) {
+	t.Parallel()
+	for name, informed := range map[string]int{"all members have its notice": 0, "just over a third of them have that": 9} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const uses, rest = 3, 15 * time.Minute
+			var admitted []time.Duration
+			in := intruder{identities: 1, informed: informed, admitted: func(at time.Duration) { admitted = append(admitted, at) }}
+			handovers, _ := in.storm(t, 0, 32)
+			if len(admitted) != uses || admitted[1]-admitted[0] < rest || admitted[2]-admitted[1] < rest || handovers > uses*eachTicket {
+				t.Errorf("one ticket was admitted at %v, and bought %d handovers", admitted, handovers)
 			}
 		})
 	}
