@@ -86,6 +86,10 @@ func (a *app) statusCommand() *cobra.Command {
 				hint = "its disk may be an old one, and those that it waits for may hold what it lacks, so bring them back; " +
 					"only if they are gone for good, or the disk is surely current, restart it with --without for each"
 			}
+			if len(report.WaitsFor) > 0 && status.Stage == call.Sealed {
+				hint = "the handover needs the reports of those that it waits for, so bring them back; " +
+					"only if they are gone for good, restart the members with --without for each"
+			}
 			return fail(exitUnhealthy, fmt.Errorf("the node is not ready"), "%s", hint)
 		},
 	}

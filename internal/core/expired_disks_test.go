@@ -93,14 +93,8 @@ func TestOldDisksLoseNoMailUnderAnExpiredKey(t *testing.T) {
 			w.run(2 * time.Minute)
 			w.reviveAll()
 			w.run(2 * time.Minute)
-			var err error
 			if count := w.recordedAt(w.nodes[7:], &s); count < 5 || w.status(tried[0]).Stage != call.Member {
-				err = fmt.Errorf("the section is %v, and %d inboxes hold the mail", w.status(tried[0]).Stage, count)
-			}
-			if c.gap {
-				knownbug.Expect(t, "BC4", "is member, and 0 inboxes", err)
-			} else if err != nil {
-				t.Error(err)
+				t.Errorf("the section is %v, and %d inboxes hold the mail", w.status(tried[0]).Stage, count)
 			}
 		})
 	}
@@ -199,7 +193,16 @@ func TestOneMemberCannotStopARevivalWithExpiredReceipts(t *testing.T) {
 // the sender's section a receipt each, all different and for mail that nobody has. The others hold a message.
 func TestACapturedSectionCannotStopAnotherWithReceiptsThatExpire(t *testing.T) {
 	t.Parallel()
-	for name, given := range map[string]int{"control, a third": 2, "over a third": 3} {
+	for name, c := range map[string]struct {
+		given         int
+		dead, givenUp bool
+	}{
+		"control, a third":                          {given: 2},
+		"over a third":                              {given: 3},
+		"over a third, and one is dead":             {given: 3, dead: true},
+		"a third, and one is dead":                  {given: 2, dead: true},
+		"a third, and the operators give up on one": {given: 2, dead: true, givenUp: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := restoringNetwork(t, 1, 7)
@@ -212,7 +215,7 @@ func TestACapturedSectionCannotStopAnotherWithReceiptsThatExpire(t *testing.T) {
 				w.run(time.Second)
 			}
 			w.pass = losing[*peer.Compare] // for the last second
-			for i, n := range home[7-given:] {
+			for i, n := range home[7-c.given:] {
 				s.at = mail.Position{Number: uint64(1000 + i)}
 				w.tell(n, home[0].Key, &peer.Release{Update: stream.Update{Stream: s.stream, Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}}})
 				if stream.Open(w.Network, n.store).Get(mail.Outbox, s.stream).Released != s.at {
@@ -222,14 +225,23 @@ func TestACapturedSectionCannotStopAnotherWithReceiptsThatExpire(t *testing.T) {
 			w.run(2 * time.Second)
 			w.pass = nil
 			before := w.status(home[0]).Ref
+			if c.dead {
+				stop(home[2:3])
+			}
+			for _, n := range home {
+				if c.givenUp && n.machine != nil {
+					w.startWith(n, core.Config{Without: []quorum.PublicKey{home[2].Key}})
+					w.run(5 * time.Second)
+				}
+			}
 			w.turn(home[1], core.Leave{})
 			w.run(10 * time.Minute)
 			var err error
 			if status := w.status(home[0]); status.Ref == before {
-				err = fmt.Errorf("after ten minutes the section is %v", status.Stage)
+				err = fmt.Errorf("after ten minutes the section is %v, and waits for %d", status.Stage, len(status.Awaited))
 			}
-			if given > 2 {
-				knownbug.Expect(t, "BC2", "the section is sealed", err)
+			if c.given == 2 && c.dead && !c.givenUp {
+				knownbug.Expect(t, "EX2", "the section is sealed, and waits for 1", err)
 			} else if err != nil {
 				t.Error(err)
 			}

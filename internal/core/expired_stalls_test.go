@@ -10,7 +10,6 @@ import (
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/lab/attack"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
@@ -161,14 +160,8 @@ func TestOneMemberCannotStopARevivalThroughOldDisks(t *testing.T) {
 			}
 			w.run(10 * time.Minute)
 			w.reviveAll()
-			var err error
 			if stage := w.status(anchor).Stage; stage != call.Member {
-				err = fmt.Errorf("the section is %v", stage)
-			}
-			if c.lies && !c.again {
-				knownbug.Expect(t, "BG2", "the section is expired", err)
-			} else if err != nil {
-				t.Error(err)
+				t.Errorf("the section is %v", stage)
 			}
 		})
 	}

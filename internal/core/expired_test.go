@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/lab/attack"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/membership"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
@@ -416,11 +414,9 @@ func TestAHandoverTakesNoMailUnderAnExpiredKey(t *testing.T) {
 	if stage := w.status(far[0]).Stage; stage != call.Member {
 		t.Fatalf("the section is not revived: %v", stage)
 	}
-	var err error
 	if ledger := stream.Open(w.Network, far[0].store); !ledger.Holds(ledger.Get(mail.Inbox, s.stream), s.at) {
-		err = errors.New("the message with the receipt has been replaced")
+		t.Error("the message with the receipt has been replaced")
 	}
-	knownbug.Expect(t, "HN2", "has been replaced", err)
 }
 
 // A receipt that was good has expired, and the message after it is accepted. A member then loses its disk. It cannot take that outbox, and must not speak as if it had.

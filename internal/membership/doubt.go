@@ -111,10 +111,12 @@ func (m *Membership) assure(t *term) {
 }
 
 // Awaited returns the members that keep the node from catching up: those that it has not heard or, if it has heard all, those that have lost their disks.
-// For one that has been evicted, they are those that have yet to take its mail.
+// For one that has been evicted, they are those that have yet to take its mail. For a leader that has found evidence in doubt, they are those whose reports it lacks.
 func (m *Membership) Awaited() []quorum.PublicKey {
 	t := m.term
 	switch {
+	case t.reports.thorough && t.decided == nil:
+		return t.reports.lacking(t.Roster)
 	case t.member && t.inquest != nil:
 		return t.Roster.Members(m.awaitedByInquest(t))
 	case !m.watching():
@@ -150,6 +152,8 @@ func (m *Membership) logAwaited() {
 	}
 	if m.loggedAwaited = len(awaited); len(awaited) > 0 && !m.watching() {
 		m.env.Log.Warn("this node was evicted with unread mail, and joins again once its section has taken that back", "members", awaited)
+	} else if len(awaited) > 0 && m.term.reports.thorough {
+		m.env.Log.Warn("the handover may need the reports of more members", "members", awaited)
 	} else if len(awaited) > 0 {
 		m.env.Log.Warn("this node's disk may be an old one, so it waits for members that may hold what it lacks; see `lanternet status`", "members", awaited)
 	}

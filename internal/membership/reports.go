@@ -19,7 +19,7 @@ type reports struct {
 	// Once it holds a quorum's, it may go on copying the others until grace has run. Then it is settled, and takes no more.
 	grace   env.Timer
 	settled bool
-	// thorough says that it never settles, because some receipt is in doubt.
+	// thorough says that it never settles, because some evidence is in doubt.
 	thorough bool
 }
 
@@ -61,4 +61,14 @@ func (r *reports) copies() (running []*repair.Copy) {
 		}
 	}
 	return running
+}
+
+// lacking returns the members whose reports are not held whole.
+func (r *reports) lacking(roster quorum.Roster) (members []quorum.PublicKey) {
+	for seat, member := range roster {
+		if h := r.bySeat[seat]; h == nil || h.copy.Running() || h.copy.Failed() {
+			members = append(members, member)
+		}
+	}
+	return members
 }

@@ -8,10 +8,10 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// A node that is catching up believes no receipt whose key has expired (lapsed.go), but it may have signed for the messages after one.
-// It takes those without the receipt if it holds the ones before them. Otherwise the next root brings them, while the section's key is live.
-// Once that has expired there may be no next root without this node. It then believes the receipt if over a third of the members show the
-// same, or if it has seen all the mail that a quorum signed for, and the receipt erases none. One that has forgotten is not level until it has.
+// A node that is catching up may have signed for mail whose evidence has expired since, and its report must have that mail. So it takes
+// it, but as hearsay, and never in place of mail that may be owed. An inbox it only extends. The messages after a receipt it takes without
+// the receipt, if it holds the ones before them. Otherwise it goes through the trees of enough members, and takes the earliest
+// that it has been shown, or one that over a third witness. One that has forgotten is not level until it has.
 
 // disputes are the outboxes that a member's tree has behind such receipts, with mail that the ledger lacks. At most maxSkipped are noted.
 type disputes map[stream.Slot]*stream.Record
@@ -43,11 +43,25 @@ func (r *Repair) forgot() bool {
 	return own.Forgot
 }
 
-// weighLapsed says what becomes of a record whose evidence has lapsed. Nil means that it is believed all the same.
+// noteHearsay marks a box's new record if it rests on evidence that has expired, and refuses it if it is a rival of an inbox's mail.
+func (r *Repair) noteHearsay(c *Copy, live *stream.Entry, joined *stream.Record) error {
+	switch {
+	case joined.Attested() == live.Attested():
+		joined.Hearsay, joined.Firsthand = live.Hearsay, live.Firsthand
+	case c.Purpose != CatchUp || !r.inDoubt(joined, r.env.Now):
+	case joined.Box == mail.Inbox && destroys(r.ledger, joined, live.Record()):
+		return errLapsed
+	default:
+		joined.Hearsay, joined.Firsthand = true, live.Witnessed()
+	}
+	return nil
+}
+
+// weighLapsed says what becomes of a record whose evidence has lapsed. Nil means that it is taken all the same.
 func (r *Repair) weighLapsed(c *Copy, w *want) error {
 	live := r.live(w)
 	switch {
-	case c.Purpose != CatchUp || !exceeds(w.to, live):
+	case c.Purpose != CatchUp || !exceeds(w.to, live) || rumour(w.to):
 		return errLapsed
 	case r.undisputed(c.source().Key, w.to, live.Record()):
 		return nil
@@ -55,27 +69,36 @@ func (r *Repair) weighLapsed(c *Copy, w *want) error {
 	return errDisputed
 }
 
-// undisputed reports whether a member's record of an outbox may be believed, by what the others' trees were last seen to hold.
+// undisputed reports whether a member's record of an outbox may be taken, by what the others' trees were last seen to hold.
 // All else that they hold is in the ledger by then. One that has forgotten must have seen them all.
 func (r *Repair) undisputed(source quorum.PublicKey, record, live *stream.Record) bool {
-	if r.atlas.Live(r.atlas.Own().Key) {
-		return false
-	}
 	roster, forgot := r.atlas.Own().Roster, r.forgot()
-	// A certificate puts the receipt on the true chain. Without one, a liar could give each member a branch that no state can join with the others'.
-	accepted := record.Certified.Number > live.Certain().Number
-	witnesses, opposed := 1, erases(record, live) || !forgot && (!r.surveyed || !accepted)
+	witnesses, opposed, certified := 0, !forgot && !r.surveyed, uint64(0)
 	for _, member := range roster {
-		if member == source || member == r.env.Self.Key || slices.Contains(r.Without, member) {
+		if member == r.env.Self.Key || slices.Contains(r.Without, member) && member != source {
 			continue
 		}
 		shown, seen := r.disputed[member]
 		other := shown[record.Slot()]
-		if other != nil && other.Released == record.Released {
+		if member == source {
+			other, seen = record, true
+		}
+		if other == nil {
+			opposed = opposed || forgot && !seen || len(shown) == maxSkipped
+			continue
+		}
+		if other.Witnessed() == record.Released {
 			witnesses++
 		}
-		opposed = opposed || forgot && !seen || other == nil && len(shown) == maxSkipped || other != nil && erases(record, other)
+		opposed = opposed || other.Head.Number > live.Head.Number && destroys(r.ledger, record, other)
+		certified = max(certified, other.Certified.Number)
 	}
+	// Mail without a certificate has been promised to nobody. While the key is live, the next root will settle it.
+	if certified <= live.Certain().Number && r.atlas.Live(r.atlas.Own().Key) {
+		return false
+	}
+	// Those who signed for a later message hold the node's own, or have seen its receipt.
+	opposed = opposed || destroys(r.ledger, record, live) && certified <= live.Head.Number || !forgot && certified <= live.Certain().Number
 	return witnesses >= roster.Witnesses() || !opposed
 }
 
@@ -91,18 +114,27 @@ func (r *Repair) conclude(c *Copy) {
 	}
 }
 
-// revisit is for a survey that has copied enough. A member whose disputed mail can be taken now counts only once it has been copied again.
+// revisit is for a survey that has copied enough. A member whose disputed mail can be taken now
+// counts only once it has been copied again. Until then it opposes nothing, since the survey may end without it.
 func (r *Repair) revisit(s *Survey) {
 	r.surveyed = true
+	var again []quorum.PublicKey
 	for member := range s.heard {
 		for slot, record := range r.disputed[member] {
 			live := r.live(&want{slot: slot, to: record})
 			if exceeds(record, live) && (r.adjoins(live, record) || r.undisputed(member, record, live.Record())) {
-				r.Stop(s.copies[member])
-				delete(s.heard, member)
-				delete(s.copies, member)
+				again = append(again, member)
 				break
 			}
 		}
+	}
+	for _, member := range again {
+		r.Stop(s.copies[member])
+		delete(s.heard, member)
+		delete(s.copies, member)
+		delete(r.disputed, member)
+	}
+	if len(again) > 0 && s.Complete() {
+		r.revisit(s)
 	}
 }

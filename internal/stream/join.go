@@ -102,6 +102,7 @@ func (l *Ledger) Join(records ...*Record) *Record {
 	}
 	// The furthest attested mark is settled first, since it decides which of the others' branches are dead.
 	joined := *slices.MaxFunc(records, func(a, b *Record) int { return order(a.Attested(), b.Attested()) })
+	joined.Hearsay, joined.Firsthand = false, mail.Position{}
 	for _, r := range records {
 		if r.Certified.Number > joined.Certain().Number && l.passes(r, joined.Released) {
 			joined.Certified, joined.Head = r.Certified, r.Head
@@ -151,6 +152,7 @@ func (l *Ledger) Set(slot Slot, r *Record) {
 	l.extend(slot, e, r.Head)
 	l.release(slot, e, r.Released)
 	e.Forked, e.Ack, e.Certified, e.Certificate = r.Forked, r.Ack, r.Certified, certificate
+	e.Hearsay, e.Firsthand = r.Hearsay, r.Firsthand
 	if !e.Empty() || !before.Empty() {
 		l.save(slot, before, e)
 	}
@@ -249,6 +251,9 @@ func (l *Ledger) Adds(r, other *Record) bool {
 
 // Passes is passes, for a caller that has to weigh records itself.
 func (l *Ledger) Passes(r *Record, p mail.Position) bool { return l.passes(r, p) }
+
+// Misses is misses, likewise.
+func (l *Ledger) Misses(r *Record, p mail.Position) bool { return l.misses(r, p) }
 
 // passes reports whether r's chain is known to pass through a position.
 func (l *Ledger) passes(r *Record, p mail.Position) bool {

@@ -55,6 +55,7 @@ func (r *Record) Code(c *wire.Coder) {
 		}
 		r.Ack.CodeSigned(c)
 	}
+	r.codeHearsay(c)
 	c.Require(r.Head.Number > 0 || r.Forked && r.Head == mail.Position{}, "the box is empty")
 }
 

@@ -1,16 +1,16 @@
 package main
 
-// lapsedMutants each break one rule on receipts whose keys have expired.
+// lapsedMutants each break one rule on evidence whose key has expired.
 func lapsedMutants() []mutant {
-	const lapsed, disputes = "internal/repair/lapsed.go", "internal/repair/disputes.go"
+	const lapsed, disputes, scales = "internal/repair/lapsed.go", "internal/repair/disputes.go", "internal/repair/scales.go"
 	voting, sparing := machines("TestAMemberVotesForNoStateThatErases"), machines("TestReceiptsThatHaveExpired")
 	return []mutant{{
-		"lapsed: voting for a release that is in doubt", lapsed,
-		"c.doubts = append(c.doubts, w.slot)", "",
+		"lapsed: voting for a release that is in doubt", "internal/repair/want.go",
+		"c.unkept = append(c.unkept, w.slot)", "",
 		voting, "it votes: true",
 	}, {
-		"lapsed: one witness for a release", lapsed,
-		"return count >= r.atlas.Own().Roster.Witnesses()", "return count >= 1",
+		"lapsed: one witness for a release", scales,
+		"return count >= s.Roster.Witnesses()", "return count >= 1",
 		voting, "it votes: true",
 	}, {
 		"lapsed: counting one report twice", "internal/membership/proposal.go",
@@ -18,16 +18,40 @@ func lapsedMutants() []mutant {
 		voting, "it votes: true",
 	}, {
 		"lapsed: a leader that spares nothing", lapsed,
-		"seen[d.Key] = true; r.soonInDoubt(joined) {", "seen[d.Key] = true; false {",
+		"seen[d.Key] = true; r.inDoubt(joined, r.soon()) {", "seen[d.Key] = true; false {",
 		sparing, "and holds the messages after",
 	}, {
 		"lapsed: catching up on an expired receipt", "internal/repair/want.go",
 		"c.Purpose == CatchUp && evidence.Box == mail.Inbox", "false",
 		machines("TestARestartedMemberTakesNoReceipt"), "holds 0 messages",
 	}, {
-		"lapsed: a forked outbox that loses what is certified", lapsed,
-		"if record.Forked && other.Certified.Number >", "if false && other.Certified.Number >",
+		"lapsed: a rival of the same number that erases nothing", scales,
+		"old.Released.Number <= record.Released.Number", "old.Released.Number < record.Released.Number",
 		machines("TestAnExpiredReceiptErasesNoAcceptedMailOfAForked"), "without the accepted message",
+	}, {
+		"lapsed: a rival that replaces an inbox's mail", scales,
+		"return ledger.Misses(record, old.Head)", "return false",
+		machines("TestAHandoverTakesNoMailUnderAnExpiredKey"), "has been replaced",
+	}, {
+		"lapsed: a member that takes hearsay for its own", disputes,
+		"joined.Hearsay, joined.Firsthand = true, live.Witnessed()", "",
+		machines("TestMembersThatCopyARival"), "hold the message with the receipt",
+	}, {
+		"lapsed: catching up on a rival", disputes,
+		"case joined.Box == mail.Inbox && destroys(", "case false && destroys(",
+		machines("TestMembersThatCopyARival"), "hold the message with the receipt",
+	}, {
+		"lapsed: signing for hearsay", "internal/round/voter.go",
+		"if position.Number > e.Witnessed().Number {", "if position.Number > e.Head.Number {",
+		machines("TestAMemberSignsForNoHearsay"), "it signs a receipt",
+	}, {
+		"lapsed: a receipt for the rival of what an inbox holds", "internal/round/voter.go",
+		"known {\n\t\treturn held == position", "known && held == position {\n\t\treturn true",
+		machines("TestAHandoverPlantsNoMail"), "has a receipt",
+	}, {
+		"lapsed: hearsay that stops a handover", scales,
+		"return record.Hearsay && record.Certified.Number == 0", "return false",
+		machines("TestOneMemberCannotStopARevivalThroughOldDisks"), "the section is",
 	}, {
 		"lapsed: passing over an outbox with an empty disk", disputes,
 		"len(c.disputes) > 0 && r.forgot() {", "false {",
@@ -38,7 +62,11 @@ func lapsedMutants() []mutant {
 		machines("TestOldDisksLoseNoMailUnderAnExpiredKey"), "0 inboxes hold the mail",
 	}, {
 		"lapsed: passing over an outbox under an expired key", disputes,
-		"case c.Purpose != CatchUp || !exceeds(w.to, live):", "case true:",
+		"case c.Purpose != CatchUp || !exceeds(w.to, live) || rumour(w.to):", "case true:",
+		machines("TestOldDisksLoseNoMailUnderAnExpiredKey"), "0 inboxes hold the mail",
+	}, {
+		"lapsed: passing over an outbox behind a gap", disputes,
+		"record, live) && certified <= live.Head.Number ||", "record, live) ||",
 		machines("TestOldDisksLoseNoMailUnderAnExpiredKey"), "0 inboxes hold the mail",
 	}, {
 		"lapsed: believing a receipt before all have been heard", disputes,
@@ -46,15 +74,15 @@ func lapsedMutants() []mutant {
 		machines("TestAMemberBelievesNoExpiredReceipt/old"), "the messages after 2",
 	}, {
 		"lapsed: believing a receipt before enough have been heard", disputes,
-		"!r.surveyed || !accepted", "!accepted",
+		"0, !forgot && !r.surveyed, uint64(0)", "0, false, uint64(0)",
 		machines("TestAMemberBelievesNoExpiredReceipt/own"), "the messages after 2",
-	}, {
-		"lapsed: believing a receipt on any branch", disputes,
-		"!r.surveyed || !accepted", "!r.surveyed || !accepted && false",
-		machines("TestOneMemberCannotStopARevival"), "the section is",
 	}, {
 		"lapsed: never going back for disputed mail", "internal/repair/survey.go",
 		"r.revisit(s)", "",
 		machines("TestOldDisksLoseNoMailUnderAnExpiredKey"), "0 inboxes hold the mail",
+	}, {
+		"lapsed: a member that is not copied again still opposes", disputes,
+		"delete(r.disputed, member)", "",
+		machines("TestOldDisksLoseNoMailBehindAGapUnderALiveKey"), "a member holds the messages after",
 	}}
 }

@@ -120,7 +120,7 @@ func acceptanceBugs() []mutant {
 		" || mark.Number > r.Certain().Number", "",
 		inPackage("core", "ARecordThatWasNotChecked"), "no handover",
 	}, {
-		"kept: a head that is joined unchecked", "internal/repair/lapsed.go",
+		"kept: a head that is joined unchecked", "internal/repair/scales.go",
 		"again.Head = record.Certain()", "",
 		inPackage("core", "ARecordThatWasNotChecked"), "no handover",
 	}, {

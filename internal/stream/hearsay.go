@@ -1,0 +1,59 @@
+package stream
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// A member that is catching up must take mail that it may have signed for, even if the evidence has expired. But whoever has kept
+// that key can forge such evidence. So the box says that its mark is hearsay, in the member's tree too. The member neither signs for
+// it nor counts as a witness to it, until live evidence or the next root confirms it.
+
+func (s *Summary) codeHearsay(c *wire.Coder) {
+	if c.Bool(&s.Hearsay); s.Hearsay {
+		s.Firsthand.Code(c)
+		c.Require(s.Firsthand.Number <= s.Attested().Number, "what is firsthand lies beyond the hearsay")
+	}
+}
+
+// Witnessed returns the last attested mark that a box has had from a root, or on evidence that was live.
+func (s *Summary) Witnessed() mail.Position {
+	if s.Hearsay {
+		return s.Firsthand
+	}
+	return s.Attested()
+}
+
+// confirm notes that live evidence has been seen for a position, which may be zero.
+func (l *Ledger) confirm(e *Entry, attested mail.Position) {
+	switch {
+	case !e.Hearsay:
+	case attested == e.Attested():
+		e.Hearsay, e.Firsthand = false, mail.Position{}
+	case attested.Number > e.Firsthand.Number && l.Holds(e, attested):
+		e.Firsthand = attested
+	}
+}
+
+// ConfirmAll is for a ledger that has adopted a root. Whatever hearsay is left in it is the root's word.
+func (l *Ledger) ConfirmAll() {
+	for _, slot := range slices.SortedFunc(maps.Keys(l.hearsay), func(a, b Slot) int { return bytes.Compare(a[:], b[:]) }) {
+		if before, ok := l.At(slot); ok {
+			e := l.edit(before)
+			l.confirm(e, e.Attested())
+			l.save(slot, before, e)
+		}
+	}
+}
+
+func (l *Ledger) noteHearsay(slot Slot, e *Entry) {
+	if e.Hearsay {
+		l.hearsay[slot] = true
+	} else {
+		delete(l.hearsay, slot)
+	}
+}

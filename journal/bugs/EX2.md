@@ -1,0 +1,15 @@
+# EX2. A captured section can make another's handover wait for a member that is dead
+
+State: open. The rest of [BC2](BC2.md).
+
+**How it showed.** As in BC2, but two members of seven were given receipts, and one of the others died. The section stayed sealed. Rival certificates for an inbox can do the same.
+
+**Cause.** Six reports cannot show which side is true. The two may be honest, and have signed for later mail with the dead member and two liars. Or they may be the liars, and the mail that the rest hold is owed.
+
+**Fix.** None is possible while a state has one record for a box: in the one case it must keep the later record, in the other the earlier, and the reports are the same. A state that holds both was not built. The section waits, since either guess loses mail, and `status` names the member. It goes on when that member is back, or once the others are restarted with `--without` for it.
+
+**Test.** The case "a third, and one is dead" of `TestACapturedSectionCannotStopAnotherWithReceiptsThatExpire`, in `internal/core`, is expected to fail. The next case shows the way out.
+
+**Cost.** None.
+
+**Known issue.** Someone who has captured a section, which is beyond what the network is meant to bear, can make another section's handover wait until all its members are up. Nothing is lost, and `--without` ends the wait for one that is gone.
