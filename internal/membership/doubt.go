@@ -12,16 +12,17 @@ import (
 )
 
 // An old disk looks like any other, so a node that has restarted is unsure of its own, and says so to those who copy from it.
-// It catches up until no quorum can hide among the members that it has not heard and those that are unsure too. Whatever a
-// quorum has signed has then reached it from one that remembers. At most a minority of the unsure are taken to have old
-// disks, or no section would survive a power cut. Only the operator can end the wait sooner, since no delay proves a member dead.
+// It catches up until no quorum can hide among the members that it has not heard, those that are unsure too, and a hostile third.
+// Whatever a quorum has signed has then reached it from an honest one that remembers. Old disks and hostile members together are taken
+// to be at most a minority, or no section would survive a power cut beside one dead member.
+// Only the operator can end the wait sooner, since no delay proves a member dead.
 
 // releaseSilences is for how many times the silence a member that is called back waits for its present section to release it.
 const releaseSilences = 6
 
 // doubt is what a node knows of its own disk.
 type doubt struct {
-	// innocent says that it signed nothing in an earlier run: this is its first, or it has drawn its address since it started.
+	// innocent says that it signed nothing in an earlier run: its driver knows that there was none, or it has drawn its address since it started.
 	innocent bool
 	// current says that it need not catch up under the next key: it has under one that had no successor yet.
 	current bool
@@ -48,6 +49,9 @@ func (m *Membership) Listed() (address.Address, bool) {
 	return m.Address, m.watching() && m.term.Census != nil
 }
 
+// FirstRun takes the driver's word that the node has never run. No disk can say so, since it may be a copy from before the first start.
+func (m *Membership) FirstRun() { m.innocent = m.Placed }
+
 // GoWithout takes the operator's word that some members hold nothing that this node has to hear of.
 func (m *Membership) GoWithout(members []quorum.PublicKey) {
 	m.without, m.repair.Without = members, members
@@ -58,6 +62,7 @@ func (m *Membership) condition() peer.Condition {
 	t := m.term
 	c := peer.Condition{Unsure: !m.innocent && !m.current && !t.synced(), Forgot: m.Forgot, Sealed: m.Frozen != nil}
 	if t.member {
+		c.Without = m.named(t)
 		votes := t.agreement
 		if votes == nil {
 			votes = m.savedAgreement(t)
@@ -82,16 +87,44 @@ func (m *Membership) survey(t *term) {
 	})
 }
 
+// named returns the seats of the members that the node's operator has told it not to wait for.
+func (m *Membership) named(t *term) (seats quorum.Seats) {
+	for seat, member := range t.Roster {
+		if slices.Contains(m.without, member) {
+			seats = seats.With(seat)
+		}
+	}
+	return seats
+}
+
+// excused adds those that over a third of the members have been told so of, and so an honest one.
+func (m *Membership) excused(t *term, s *repair.Survey) quorum.Seats {
+	seats, words := m.named(t), [quorum.MaxSeats]int{}
+	for _, member := range t.Roster {
+		c, _ := s.Heard(member)
+		for seat := range c.Without.All() {
+			if words[seat]++; words[seat] >= t.Roster.Witnesses() {
+				seats = seats.With(seat)
+			}
+		}
+	}
+	return seats
+}
+
 // hides reports whether a quorum may have signed something that no member has shown to a survey. Some conditions show nothing.
 func (m *Membership) hides(t *term, s *repair.Survey, own peer.Condition, void func(peer.Condition) bool) bool {
-	unheard, unsure, forgetful := 0, 0, 0
-	for _, member := range t.Roster {
+	unheard, unsure, forgetful, hostile := 0, 0, 0, 0
+	if !m.innocent {
+		hostile = t.Roster.Witnesses() - 1 // they may deny what they have signed with this very node
+	}
+	excused := m.excused(t, s)
+	for seat, member := range t.Roster {
 		c, heard := s.Heard(member)
 		if member == m.env.Self.Key {
 			c, heard = own, true
 		}
 		switch {
-		case slices.Contains(m.without, member):
+		case excused.Has(seat):
 		case !heard || void(c):
 			unheard++
 		case c.Unsure && c.Forgot:
@@ -101,7 +134,7 @@ func (m *Membership) hides(t *term, s *repair.Survey, own peer.Condition, void f
 		}
 	}
 	minority := (len(t.Roster) - 1) / 2
-	return unheard+max(min(unsure, minority), forgetful) >= t.Roster.Quorum()
+	return unheard+max(min(hostile+unsure, minority), forgetful) >= t.Roster.Quorum()
 }
 
 // assure is for a node that has just caught up. If a quorum may have decided on the key's
@@ -125,13 +158,14 @@ func (m *Membership) Awaited() []quorum.PublicKey {
 		return nil
 	}
 	var unheard, forgetful []quorum.PublicKey
-	for _, member := range t.Roster {
+	excused := m.excused(t, t.survey)
+	for seat, member := range t.Roster {
 		c, heard := t.survey.Heard(member)
 		if member == m.env.Self.Key {
 			c, heard = m.condition(), true
 		}
 		switch {
-		case slices.Contains(m.without, member):
+		case excused.Has(seat):
 		case !heard:
 			unheard = append(unheard, member)
 		case c.Unsure && c.Forgot:

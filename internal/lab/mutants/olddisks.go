@@ -5,7 +5,7 @@ func oldDiskMutants() []mutant {
 	const doubt, marks = "internal/membership/doubt.go", "internal/membership/marks.go"
 	return []mutant{{
 		"members that have restarted vouch for each other", doubt,
-		"min(unsure, minority)", "min(unsure, minority, 0)",
+		"min(hostile+unsure, minority)", "min(hostile+0*unsure, minority)",
 		machines("TestFreshSnapshotsGiveAKeyNoSecondSuccessor"), "different successors",
 	}, {
 		"a quorum of empty disks counts as a minority", doubt,
