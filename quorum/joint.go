@@ -27,6 +27,7 @@ import (
 //
 // H_sig is Ed25519's own hash, so (R, sum of s_i) is an ordinary signature
 // under X. The coefficients a_i keep anyone from choosing a key that cancels the others'.
+// A share is s_i with masks that add up to nothing over all the signers: see mask.go.
 type Cosigner interface {
 	// Summed returns the same scheme with every a_i set to 1: see Domain.Summed.
 	Summed() Scheme
@@ -38,9 +39,11 @@ type Cosigner interface {
 	Share(secret *Secret, nonce *Nonce, session *Session) (Share, bool)
 	// Join makes a signature of all the signers' shares. It may be wrong, if one of them is.
 	Join(session *Session, shares []Share) (Signature, bool)
-	// VerifyShare reports whether a share answers a signer's commitment. It finds who spoilt
+	// Masks returns the points of a signer's masks, one for each of the session's signers.
+	Masks(secret *Secret, session *Session) []Mask
+	// VerifyShare reports whether a share answers a signer's commitment, given its masks. It finds who spoilt
 	// a signature, and proves nothing to anyone else: a share is not a signature.
-	VerifyShare(session *Session, key PublicKey, commitment Commitment, share Share) bool
+	VerifyShare(session *Session, key PublicKey, commitment Commitment, share Share, masks []Mask) bool
 	// VerifyJoint reports whether all of keys made a signature.
 	VerifyJoint(digest Hash, keys []PublicKey, signature Signature) bool
 	// JointKey returns the key under which all of keys sign, unless one of them is no key.
@@ -51,7 +54,7 @@ type Cosigner interface {
 	SignForAll(secrets []*Secret, digest Hash) Signature
 }
 
-// Nonce is the secret behind a Commitment. Two shares made with one nonce give
+// Nonce is the secret behind a Commitment. Only their masks keep several shares with one nonce from giving
 // away the private key, so a nonce cannot be encoded: it dies with the process,
 // and no restart or old disk can bring it back. It is not safe for concurrent use.
 type Nonce struct {
@@ -284,6 +287,9 @@ func (c curve) Share(secret *Secret, nonce *Nonce, s *Session) (share Share, ok 
 	}
 	sum := hashToScalar("", point[:], key[:], s.Digest[:])
 	sum.Mul(sum, c.weigh(s.Signers).coefficient(secret.Public())).Mul(sum, secret.private())
+	for _, other := range s.Signers {
+		sum.Add(sum, c.mask(secret, other, b))
+	}
 	sum.Add(sum, &r[0]).Add(sum, b.Mul(b, &r[1]))
 	return share, sum.ToBytes(share[:]) == nil
 }
@@ -299,12 +305,13 @@ func (c curve) Join(s *Session, shares []Share) (signature Signature, ok bool) {
 	return signature, ok && sum.ToBytes(signature[32:]) == nil
 }
 
-func (c curve) VerifyShare(s *Session, key PublicKey, commitment Commitment, share Share) bool {
+func (c curve) VerifyShare(s *Session, key PublicKey, commitment Commitment, share Share, masks []Mask) bool {
 	joint, b, point, ok := c.binding(s)
 	x, okKey := decodePoint(key[:])
 	r1, ok1 := decodePoint(commitment[:32])
 	r2, ok2 := decodePoint(commitment[32:])
-	if !ok || !okKey || !ok1 || !ok2 {
+	masked, okMasks := sumMasks(s, key, masks)
+	if !ok || !okKey || !ok1 || !ok2 || !okMasks {
 		return false
 	}
 	weight := hashToScalar("", point[:], joint[:], s.Digest[:])
@@ -312,7 +319,7 @@ func (c curve) VerifyShare(s *Session, key PublicKey, commitment Commitment, sha
 	answer, _ := scalar.NewFromBytesModOrder(share[:]) // the length is right
 	rest := edwards.NewEdwardsPoint().MultiscalarMulVartime(
 		[]*scalar.Scalar{weight, b, answer.Neg(answer)}, []*edwards.EdwardsPoint{x, r2, edwards.ED25519_BASEPOINT_POINT})
-	return rest.Add(rest, r1).IsSmallOrder() // as ZIP-215 would have it of the whole
+	return rest.Add(rest, r1).Add(rest, masked).IsSmallOrder() // as ZIP-215 would have it of the whole
 }
 
 func (c curve) SignForAll(secrets []*Secret, digest Hash) (signature Signature) {

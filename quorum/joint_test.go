@@ -3,7 +3,6 @@ package quorum_test
 import (
 	"crypto/ed25519"
 	"crypto/sha512"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -156,27 +154,6 @@ func TestNoncesDoNotRepeatAcrossRestarts(t *testing.T) {
 	}
 }
 
-// Two copies of a process's memory hold the same nonce, as two draws from the same randomness do.
-func TestTwoCopiesOfAProcessGiveOneShareForANonce(t *testing.T) {
-	c, shares := newChoir(3), 0
-	var first quorum.Commitment
-	for i := range byte(2) {
-		cryptotest.SetGlobalRandom(t, 1)
-		session, nonces := c.open(3, quorum.Hash{i})
-		if i == 0 {
-			first = session.Combined
-		}
-		if _, ok := c.Share(c.secrets[0], nonces[0], session); ok && session.Combined == first {
-			shares++
-		}
-	}
-	var err error
-	if shares > 1 {
-		err = errors.New("one nonce has signed two statements")
-	}
-	knownbug.Expect(t, "K13", "two statements", err)
-}
-
 func BenchmarkJoint(b *testing.B) {
 	for _, n := range []int{25, 30} {
 		c, digest := newChoir(n), quorum.Hash{4}
@@ -230,6 +207,7 @@ func TestWrongSharesAreFoundOut(t *testing.T) {
 			}
 			joint.Add(c.roster[seat], share)
 			joint.Add(c.roster[seat], new(quorum.Share))
+			joint.Show(c.roster[seat], joint.Masks(c.secrets[seat]))
 		}
 		if _, ok := joint.Certificate(); ok != (spoilt == 0) || joint.Wrong(commitments) != spoilt {
 			t.Errorf("%04b were spoilt: certified %v, blamed %04b", spoilt, ok, joint.Wrong(commitments))
@@ -246,13 +224,13 @@ func TestAShareAnswersOnlyItsOwnSession(t *testing.T) {
 		nonce, commitment := c.NewNonce(c.secrets[0])
 		session := quorum.Session{Signers: c.roster[:3], Combined: combined, Digest: quorum.Hash{6}}
 		share, _ := c.Share(c.secrets[0], nonce, &session)
-		if !c.VerifyShare(&session, c.roster[0], commitment, share) {
+		if !c.VerifyShare(&session, c.roster[0], commitment, share, c.Masks(c.secrets[0], &session)) {
 			t.Errorf("%s: the share is wrong", name)
 		}
 		others := []quorum.Session{session, session, session}
 		others[0].Signers, others[1].Combined, others[2].Digest = c.roster, commitment, quorum.Hash{7}
 		for i := range others {
-			if c.VerifyShare(&others[i], c.roster[0], commitment, share) {
+			if c.VerifyShare(&others[i], c.roster[0], commitment, share, c.Masks(c.secrets[0], &others[i])) {
 				t.Errorf("%s: the share fits other session %d", name, i)
 			}
 		}

@@ -30,7 +30,8 @@ type Joint struct {
 	session  Session
 	roster   Roster
 	signers  Seats
-	shares   []Share // in seat order
+	shares   []Share          // in seat order
+	masks    [MaxSeats][]Mask // by seat, of those that have shown them
 	have     Seats
 }
 
@@ -53,6 +54,9 @@ func (j *Joint) Sign(secret *Secret, nonce *Nonce) *Share {
 		return nil
 	}
 	defer nonce.Discard()
+	if j.signers.Len() < j.roster.Quorum() {
+		return nil // all the others might be hostile, and so know its masks
+	}
 	if share, ok := j.cosigner.Share(secret, nonce, &j.session); ok {
 		return &share
 	}
@@ -64,6 +68,16 @@ func (j *Joint) Sign(secret *Secret, nonce *Nonce) *Share {
 func (j *Joint) Add(member PublicKey, share *Share) {
 	if seat := j.roster.Seat(member); seat >= 0 && share != nil && j.Awaited().Has(seat) {
 		j.have, j.shares[j.signers.Before(seat)] = j.have.With(seat), *share
+	}
+}
+
+// Masks returns what a signer shows so that its share can be checked. It costs half a signature for each signer.
+func (j *Joint) Masks(secret *Secret) []Mask { return j.cosigner.Masks(secret, &j.session) }
+
+// Show records a signer's masks, unless it has shown some.
+func (j *Joint) Show(member PublicKey, masks []Mask) {
+	if seat := j.roster.Seat(member); seat >= 0 && j.masks[seat] == nil && len(masks) == j.signers.Len() {
+		j.masks[seat] = masks
 	}
 }
 
@@ -83,11 +97,21 @@ func (j *Joint) Certificate() (Certificate, bool) {
 }
 
 // Wrong returns the signers whose shares do not answer the commitments that
-// went into the plan. It costs two signature checks for each.
+// went into the plan, or who have shown no masks. Of two that show different masks for each other
+// nobody can say which lies, so it returns both, but no more than one other with each liar.
+// It costs about three signature checks for each signer.
 func (j *Joint) Wrong(commitments []Commitment) (wrong Seats) {
 	for seat := range j.have.All() {
-		if i := j.signers.Before(seat); !j.cosigner.VerifyShare(&j.session, j.roster[seat], commitments[i], j.shares[i]) {
+		i, masks := j.signers.Before(seat), j.masks[seat]
+		if masks == nil || !j.cosigner.VerifyShare(&j.session, j.roster[seat], commitments[i], j.shares[i], masks) {
 			wrong = wrong.With(seat)
+		}
+	}
+	for a := range j.have.All() {
+		for b := range j.have.All() {
+			if !wrong.Has(a) && !wrong.Has(b) && j.masks[a][j.signers.Before(b)] != j.masks[b][j.signers.Before(a)] {
+				wrong = wrong.With(a).With(b)
+			}
 		}
 	}
 	return wrong

@@ -42,6 +42,7 @@ func TestARogueNonceGivesAGoodCertificateOrNamesItsAuthor(t *testing.T) {
 			joint, _ := d.NewJoint(roster, plan, Hash{1})
 			for seat, secret := range secrets {
 				joint.Add(roster[seat], joint.Sign(secret, nonces[seat]))
+				joint.Show(roster[seat], joint.Masks(secret))
 			}
 			cert, ok := joint.Certificate()
 			if wrong := joint.Wrong(commitments); ok != (wrong == 0) || wrong&^(1<<rogue) != 0 {

@@ -54,11 +54,14 @@ func (h *Hash) UnmarshalText(text []byte) error {
 
 // Secret is a private key.
 type Secret struct {
-	key ed25519.PrivateKey
+	key   ed25519.PrivateKey
+	pairs *memo[[32]byte] // what it has in common with other keys
 }
 
 // NewSecret derives a private key from an Ed25519 seed.
-func NewSecret(seed [32]byte) *Secret { return &Secret{ed25519.NewKeyFromSeed(seed[:])} }
+func NewSecret(seed [32]byte) *Secret {
+	return &Secret{ed25519.NewKeyFromSeed(seed[:]), &memo[[32]byte]{limit: cachedPairs}}
+}
 
 // GenerateSecret returns a random private key.
 func GenerateSecret() *Secret {

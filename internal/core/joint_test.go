@@ -41,7 +41,7 @@ func (a *auditor) NewNonce(secret *quorum.Secret) (*quorum.Nonce, quorum.Commitm
 func (a *auditor) Share(secret *quorum.Secret, nonce *quorum.Nonce, session *quorum.Session) (quorum.Share, bool) {
 	share, ok := a.Cosigner.Share(secret, nonce, session)
 	if commitment := a.offered[nonce]; ok {
-		if a.answered[commitment] || !a.VerifyShare(session, secret.Public(), commitment, share) {
+		if a.answered[commitment] || !a.VerifyShare(session, secret.Public(), commitment, share, a.Masks(secret, session)) {
 			a.t.Fatalf("commitment %x got a second share, or one made with another nonce", commitment[:8])
 		}
 		a.answered[commitment] = true

@@ -7,8 +7,8 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// NonceLifetime is how long a nonce may wait for its share. Two shares from one nonce give away the node's key,
-// and a snapshot of the node's memory holds those that were waiting. They are harmless once the snapshot is this old.
+// NonceLifetime is how long a nonce may wait for its share. A snapshot of the node's memory holds those that were waiting,
+// and only the other signers' masks make it safe to answer one twice. A snapshot that is this old does not even need those.
 const NonceLifetime = 10 * time.Minute
 
 // nonceBook holds the nonces that the node has drawn and may not have spent, oldest first.

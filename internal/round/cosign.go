@@ -32,7 +32,7 @@ func (r *Rounds) cosign(round *round, signers quorum.Seats) (c cosigning) {
 	if len(members) < 2 || slices.ContainsFunc(members, func(key quorum.PublicKey) bool { return len(r.panel.member(key).offers) == 0 }) {
 		return c
 	}
-	ask := new(peer.Cosign)
+	ask := &peer.Cosign{Audit: r.env.Now.Before(r.panel.audited)}
 	for _, key := range members {
 		m := r.panel.member(key)
 		ask.Nonces, c.commitments, m.offers = append(ask.Nonces, m.offers[0].Nonce), append(c.commitments, m.offers[0].Commitment), m.offers[1:]
@@ -55,7 +55,9 @@ func (r *Rounds) cosign(round *round, signers quorum.Seats) (c cosigning) {
 func (r *Rounds) join(round *round) bool {
 	certificate, ok := round.cosign.Certificate()
 	if !ok {
-		r.bar(round, round.cosign.Wrong(round.cosign.commitments))
+		if r.panel.audited = r.env.Now.Add(auditFor); round.cosign.ask.Audit {
+			r.bar(round, round.cosign.Wrong(round.cosign.commitments))
+		}
 		return false
 	}
 	r.env.Counters.JointRounds++
@@ -64,13 +66,14 @@ func (r *Rounds) join(round *round) bool {
 }
 
 // takeShare notes a signer's share, or that it has none.
-func (r *Rounds) takeShare(round *round, from quorum.PublicKey, share *quorum.Share) {
+func (r *Rounds) takeShare(round *round, from quorum.PublicKey, vote *peer.Vote) {
 	if round.cosign.Joint == nil || !round.cosign.Awaited().Has(round.section.Roster.Seat(from)) {
 		return
 	}
-	round.cosign.Add(from, share)
+	round.cosign.Add(from, vote.Share)
+	round.cosign.Show(from, vote.Masks)
 	member := r.panel.member(from)
-	if share != nil || !round.since.After(member.voided) {
+	if vote.Share != nil || !round.since.After(member.voided) {
 		return
 	}
 	// It may have restarted, or repeated rounds have crowded out its nonces. Either
@@ -119,7 +122,9 @@ func (r *Rounds) vote(coordinator quorum.PublicKey, m *peer.Propose, digest quor
 	if c := m.Cosign; c != nil && c.Signers.Has(seat) {
 		if nonce := mine.take(c.Nonces[c.Signers.Before(seat)]); nonce != nil {
 			if joint, ok := r.env.Net.Summed().NewJoint(roster, c.Plan, digest); ok {
-				vote.Share = joint.Sign(r.env.Secret, nonce)
+				if vote.Share = joint.Sign(r.env.Secret, nonce); vote.Share != nil && c.Audit {
+					vote.Masks = joint.Masks(r.env.Secret)
+				}
 			}
 			nonce.Discard()
 		}

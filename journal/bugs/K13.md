@@ -1,15 +1,22 @@
-# K13. A node that is resumed twice from one snapshot of its memory can give its key away
+# K13. A node that is resumed again and again from one snapshot of its memory can give its key away
 
-State: open.
+State: fixed.
 
-**How it showed.** By reading: both copies hold the same secret nonces, and each will sign a different statement with one.
+**How it showed.** By reading, and then in a test: from three copies' shares for one nonce, a coordinator works out the key.
 
-**Cause.** A joint signature takes two steps, and the nonce of the first waits in memory for the second.
+**Cause.** A joint signature takes two steps, and the nonce of the first waits in memory for the second. No process can tell that it has been copied.
 
-**Fix.** Not tried. A process cannot tell by itself that it has been copied, so the cure is to give up joint signatures. Nonces are never stored, and are wiped after ten minutes.
+**Fix.** A share no longer shows anything by itself (`quorum/mask.go`). Each two signers have a secret in common, by Diffie and Hellman on their keys. They hash it with the session into a mask, which one adds and the other takes away.
+A member gives a share only to a plan that names a quorum, so other honest members are in it. The signature is the same as before.
 
-**Test.** `TestTwoCopiesOfAProcessGiveOneShareForANonce`, which is expected to fail.
+Why that is enough: let X be copied, even so that all its nonces are known, and let H be an honest signer of the same session that is not. Their mask is new in each session, and known to them alone. So the two shares are a random number, and their sum less that number.
+The sum is a share for the key x_X + x_H under a nonce that is used once, which is what the scheme is safe for anyway. If H does not sign that very session, X's share is only a random number. The points of the masks follow from public values, and so add nothing. This argument is ours, and has had no outside review.
 
-**Cost.** None.
+What is left counts as hostility: copies can sign against each other, and the masks fail if all the honest members of a quorum are copied, which is over a third.
 
-**Known issue.** If an operator clones a running node, or resumes it more than once from a snapshot of its memory that is under ten minutes old, a hostile fellow member may work out that node's key. Copies of the disk do not risk it.
+**Test.** `TestCopiesOfAProcessDoNotGiveItsKeyAway` does the attack, which succeeds without the masks or without the rule on plans. `TestASignerThatLiesOfItsMasksTakesOneOtherWithIt`.
+
+**Cost.** About 15 µs on a signer's 65. A masked share cannot be checked, so after a spoilt signature the coordinator asks for the masks' points for two minutes, at about 550 bytes and eight signatures' work for each vote, and finds the spoiler one round later.
+One that lies about them has an honest member passed over with it, so five such can force lists.
+
+**Tries that failed.** On paper only. Shorter lives for nonces, or wiping them when a clock jumps: a resumed machine's clocks need not jump. A short-lived key for shares: whoever learns it signs as the node while it lasts, and every roster would grow.

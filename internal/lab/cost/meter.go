@@ -35,6 +35,11 @@ func (m meter) Share(secret *quorum.Secret, nonce *quorum.Nonce, session *quorum
 	return m.Cosigner.Share(secret, nonce, session)
 }
 
+func (m meter) Masks(secret *quorum.Secret, session *quorum.Session) []quorum.Mask {
+	m.count(Sign, len(session.Signers)/2)
+	return m.Cosigner.Masks(secret, session)
+}
+
 func (m meter) Combine(commitments []quorum.Commitment) (quorum.Commitment, bool) {
 	m.count(ListCheck, len(commitments))
 	return m.Cosigner.Combine(commitments)
@@ -49,9 +54,9 @@ func (m meter) Verify(digest quorum.Hash, keys []quorum.PublicKey, signatures []
 	return m.Scheme.Verify(digest, keys, signatures)
 }
 
-func (m meter) VerifyShare(session *quorum.Session, key quorum.PublicKey, commitment quorum.Commitment, share quorum.Share) bool {
+func (m meter) VerifyShare(session *quorum.Session, key quorum.PublicKey, commitment quorum.Commitment, share quorum.Share, masks []quorum.Mask) bool {
 	m.count(Check, 1)
-	return m.Cosigner.VerifyShare(session, key, commitment, share)
+	return m.Cosigner.VerifyShare(session, key, commitment, share, masks)
 }
 
 func (m meter) VerifyJoint(digest quorum.Hash, keys []quorum.PublicKey, signature quorum.Signature) bool {

@@ -20,6 +20,14 @@ func oldDiskMutants() []mutant {
 		`witnessing quorum.Purpose = "witness"`, `witnessing quorum.Purpose = "hold"`,
 		machines("TestACoordinatorGetsNoReceiptFromMembersThatAreUnsure"), "have signed a receipt",
 	}, {
+		"shares have no masks", "quorum/mask.go",
+		"if other == secret.Public() {", "if true {",
+		suite{pkg: "./quorum", tests: "TestCopiesOfAProcess"}, "its own shares: the coordinator has the key",
+	}, {
+		"a signer gives a share to a plan of fewer than a quorum", "quorum/plan.go",
+		"j.signers.Len() < j.roster.Quorum()", "false",
+		suite{pkg: "./quorum", tests: "TestCopiesOfAProcess"}, "no other honest member: the coordinator has the key",
+	}, {
 		"promises without marks", marks,
 		"m.fellows[to.Key] != nil &&", "false &&",
 		machines("TestASnapshotFromJustBeforeAVoteIsDetected"), "signed two messages",

@@ -68,7 +68,11 @@ func (stamps) Join(_ *quorum.Session, shares []quorum.Share) (signature quorum.S
 	return signature, true
 }
 
-func (stamps) VerifyShare(session *quorum.Session, key quorum.PublicKey, _ quorum.Commitment, share quorum.Share) bool {
+func (stamps) Masks(_ *quorum.Secret, session *quorum.Session) []quorum.Mask {
+	return make([]quorum.Mask, len(session.Signers))
+}
+
+func (stamps) VerifyShare(session *quorum.Session, key quorum.PublicKey, _ quorum.Commitment, share quorum.Share, _ []quorum.Mask) bool {
 	return share == shareOf(key, session.Digest)
 }
 
