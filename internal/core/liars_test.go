@@ -9,7 +9,6 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/kv"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -98,6 +97,20 @@ func TestACoordinatorGetsNoReceiptFromMembersThatAreUnsureOfTheirDisks(t *testin
 	}
 }
 
+func TestAHostileThirdCannotExcuseThoseThatARestartWaitsFor(t *testing.T) {
+	t.Parallel()
+	r := restoringSeven(t, 1)
+	r.cut = r.holders
+	r.lie(r.absent[:2], func(m peer.Message) {
+		if contents, ok := m.(*peer.Contents); ok {
+			contents.Without = 1<<7 - 1
+		}
+	})
+	r.comeBack(false)
+	r.run(15 * time.Second)
+	r.mustWaitFor(r.forgetful, r.holders)
+}
+
 // The absent are cut off from before the snapshots, and are not evicted, since that would take the hostile member's vote.
 func TestOneHostileMemberAndSnapshotsFromDuringACutGiveNoWrongAnswer(t *testing.T) {
 	t.Parallel()
@@ -114,14 +127,12 @@ func TestOneHostileMemberAndSnapshotsFromDuringACutGiveNoWrongAnswer(t *testing.
 	r.cut = r.holders
 	r.comeBack(true)
 	r.run(5 * time.Second)
-	var wrong error
 	if count := r.emptyMailbox(); count >= 5 {
-		wrong = fmt.Errorf("%d members of 7 say that the mailbox is empty, which completes a drain", count)
+		t.Errorf("%d members of 7 say that the mailbox is empty, which completes a drain", count)
 	}
-	knownbug.Expect(t, "DX1", "completes a drain", wrong)
 }
 
-// A copy of a founder's directory from before its first start says that it has never run, and only the holders have had a mark from it.
+// A copy of a founder's directory from before its first start looks as if it had never run, and only the holders have had a mark from it.
 func TestFoundersThatStartAfreshBesideLateOnesGiveNoWrongAnswer(t *testing.T) {
 	t.Parallel()
 	r := restoringSeven(t, 3)
@@ -136,9 +147,7 @@ func TestFoundersThatStartAfreshBesideLateOnesGiveNoWrongAnswer(t *testing.T) {
 		}
 	}
 	r.run(5 * time.Second)
-	var wrong error
 	if count := r.emptyMailbox(); count >= 5 {
-		wrong = fmt.Errorf("%d members of 7 say that the mailbox is empty, which completes a drain", count)
+		t.Errorf("%d members of 7 say that the mailbox is empty, which completes a drain", count)
 	}
-	knownbug.Expect(t, "DX1", "completes a drain", wrong)
 }

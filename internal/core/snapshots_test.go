@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -68,8 +69,7 @@ func TestFreshSnapshotsLoseNoMailThatHasAReceipt(t *testing.T) {
 			r.cut = r.holders
 			r.comeBack(true)
 			r.run(5 * time.Second)
-			// With a hostile third this cannot be told from a plain restart beside a dead third, when a drain must end.
-			if count := r.emptyMailbox(); count >= 17 && c.hostile == 0 {
+			if count := r.emptyMailbox(); count >= 17 {
 				t.Errorf("%d members of 25 say that the mailbox is empty, which completes a drain", count)
 			}
 			r.run(c.cut)
@@ -85,7 +85,7 @@ func TestFreshSnapshotsLoseNoMailThatHasAReceipt(t *testing.T) {
 	}
 }
 
-// The hostile, the one with the snapshot and the absent look just like a plain restart beside a dead third, when the section must go on.
+// The hostile, the one with the snapshot and the absent look just like a plain restart beside a dead third, so that waits too.
 func TestAHostileThirdAndAFreshSnapshotGiveNoWrongAnswer(t *testing.T) {
 	t.Parallel()
 	r := newRestoring(t)
@@ -95,14 +95,97 @@ func TestAHostileThirdAndAFreshSnapshotGiveNoWrongAnswer(t *testing.T) {
 	r.cut = r.holders
 	r.comeBack(true)
 	r.run(5 * time.Second)
-	var wrong error
 	if count := r.emptyMailbox(); count >= 17 {
-		wrong = fmt.Errorf("%d members of 25 say that the mailbox is empty, which completes a drain", count)
+		t.Errorf("%d members of 25 say that the mailbox is empty, which completes a drain", count)
 	}
-	knownbug.Expect(t, "DX1", "completes a drain", wrong)
 }
 
-// As above, in sections of four, but the holder stays cut off until its key has expired.
+// Dead members look just like holders that are cut off, and any third of the others may be lying.
+func TestARestartWaitsIfItAndTheDeadAreOverAThird(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		restarted, dead int
+		waits           bool
+	}{{1, 7, false}, {1, 8, true}, {3, 5, false}, {4, 5, true}, {12, 4, false}} {
+		t.Run(fmt.Sprint(c.restarted, " restart beside ", c.dead), func(t *testing.T) {
+			t.Parallel()
+			w := restoringNetwork(t, 0, 25)
+			restarted, dead := w.nodes[1:][:c.restarted], w.nodes[25-c.dead:]
+			for _, n := range dead {
+				n.machine = nil
+			}
+			for _, n := range restarted {
+				w.start(n)
+			}
+			if c.waits {
+				w.run(2 * time.Minute)
+				w.mustWaitFor(restarted, dead)
+				w.startWith(restarted[0], core.Config{Without: keysOf(dead)})
+			}
+			if w.run(10 * time.Second); w.sendOnce(0) != nil {
+				t.Errorf("the section does not go on, and a member that has restarted is %s", w.status(restarted[0]).Stage)
+			}
+		})
+	}
+}
+
+// The holder is cut off, and the others see just what they would after a power cut beside one dead member.
+func TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	r := restoringIn(restoringNetwork(t, 1, 7), 4, 1)
+	r.snapshot()
+	r.receiptWithoutTheAbsent()
+	r.cut = r.holders
+	r.comeBack(true)
+	r.run(5 * time.Second)
+	var wrong error
+	if count := r.emptyMailbox(); count >= 5 {
+		wrong = fmt.Errorf("%d members of 7 say that the mailbox is empty, which completes a drain", count)
+	}
+	knownbug.Expect(t, "DK1", "completes a drain", wrong)
+}
+
+// Two of seven are hostile. They get one member's vote, and ask the others only once it has come back without it.
+func TestAVoteThatOnlyLiarsHoldMakesNoRivalCertificate(t *testing.T) {
+	t.Parallel()
+	w := restoringNetwork(t, 0, 7)
+	w.run(3 * time.Minute)
+	hostile, member, others, key := w.nodes[:2], w.nodes[2], w.nodes[3:], w.status(w.nodes[0]).Ref
+	votes := map[uint64]int{}
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		switch m := m.(type) {
+		case *peer.Vote:
+			votes[m.Round]++
+		case *peer.Contents:
+			if slices.Contains(hostile, from) {
+				m.Mark = nil
+			}
+		}
+		return !slices.Contains(hostile, from) || !is[*peer.Marked](m)
+	}
+	propose := func(size int, to ...*node) {
+		s := w.writer(7)
+		item := peer.Item{Update: stream.Update{Stream: s.stream, Messages: s.write(1, size)}, Position: s.at}
+		for _, n := range to {
+			w.send(hostile[0].Key, n.Key, &peer.Propose{Key: key, Round: uint64(size), Voters: 1<<7 - 1, Items: []peer.Item{item}})
+		}
+		w.run(time.Millisecond)
+	}
+	backup := member.store.Clone()
+	propose(1, member)
+	member.store = backup
+	w.start(member)
+	w.run(2 * time.Second)
+	propose(1, others[:2]...)
+	propose(2, member, others[2], others[3])
+	var wrong error
+	if len(hostile)+min(votes[1], votes[2]) >= 5 {
+		wrong = errors.New("two messages with one number each have a quorum")
+	}
+	knownbug.Expect(t, "DK2", "each have a quorum", wrong)
+}
+
+// As with a hostile third, in sections of four, but the holder stays cut off until its key has expired.
 func TestAnEvictedMemberKeepsMailThatOnlyItHolds(t *testing.T) {
 	t.Parallel()
 	for _, cut := range []time.Duration{time.Minute, 7 * time.Hour} {

@@ -1,13 +1,19 @@
-# DX1. Hostile members and snapshots that nobody can tell from current disks can end a drain early, or fork the key
+# DX1. Hostile members and snapshots that nobody can tell from current disks end a drain early, or fork the key
 
-State: open. For a minority of old disks without an attacker it is fixed (OU1), but for the founders' case below, and the mail comes back (OD1).
+State: fixed. What is left is DK1 and DK2.
 
 **How it showed.** Eight hostile members, one member that is then restored from a snapshot twelve seconds old, and eight others sign a receipt. Those eight are cut off, and the rest say that the mailbox is empty.
+One hostile member is enough beside snapshots from during a cut. With no attacker, founders that start afresh from their founding directories do the same, beside a third that start for the first time.
 
-**Cause.** No honest member that the restored one can hear has had a mark from it since the snapshot. What it sees is exactly a plain restart beside eight dead members, when the section must go on. The same holds for more than a minority of such snapshots with no attacker, and for a whole section that is rolled back together. By reading, nine snapshots from the instant before a vote that only an unheard leader holds are not found out either.
+**Cause.** A restarted member allowed for old disks among the members that it heard, but not for liars. And a directory that said that it had never run was believed, though it may be a copy.
 
-**Attacked.** The two cases do look the same, but it takes less than was first thought. Any mix of hostile members and such snapshots that is over a third will do, so one hostile member is enough. A snapshot may be as old as the cut of those who are heard later, and a hostile member can keep them from being evicted. With no attacker, founders that start afresh from their founding directories do the same, beside a third that start for the first time.
+**Fix.** It counts a hostile third with the unsure, and both together as at most a minority (`membership/doubt.go`). No disk says any more that it has never run. Only the simulator, which makes its nodes, says so of them.
+An operator's word now travels in `Contents`, and counts for all once over a third have given it.
 
-**Test.** `TestAHostileThirdAndAFreshSnapshotGiveNoWrongAnswer`, `TestOneHostileMemberAndSnapshotsFromDuringACutGiveNoWrongAnswer` and `TestFoundersThatStartAfreshBesideLateOnesGiveNoWrongAnswer`.
+Of 25, a member goes on if 17 others are sure, or if at most four are unheard. In the first case a quorum that signed has nine of those 17, and so an honest one that remembers. In the second it has 13 that were heard, and so one beyond any minority of liars and old disks.
 
-**Known issue.** A drain can end without mail that has a receipt, and the key can fork, if all who remember that mail are cut off while hostile members and members restored from snapshots are together over a third, and no member that is heard has dealt with the latter since their snapshots; so too if most of a section is rolled back together, or over a third start afresh from their founding directories while another third first start. No fix is possible without a counter that snapshots cannot roll back, unless a restart waits for every member whenever the restarted and the absent are over a third: one dead member would then stop a section after any power cut.
+**Test.** `TestAHostileThirdAndAFreshSnapshotGiveNoWrongAnswer`, `TestOneHostileMemberAndSnapshotsFromDuringACutGiveNoWrongAnswer`, `TestFoundersThatStartAfreshBesideLateOnesGiveNoWrongAnswer`, `TestARestartWaitsIfItAndTheDeadAreOverAThird` and `TestAHostileThirdCannotExcuseThoseThatARestartWaitsFor`.
+
+**Cost.** A restart waits, and names whom for, if five or more of 25 are unheard and they and the restarted are over a third: one restart beside eight, or four beside five. The section then stands until one returns, or until `--without`.
+So a hostile third that falls silent can stop its section at any one restart, until that node's operator names it. That cannot be avoided, since the member sees just what it does in the attack above.
+Faults of a third or less never wait, nor does any number of restarts beside four dead members. Founders need 21 of 25 to begin, as after a power cut. In a section of four nothing changes.

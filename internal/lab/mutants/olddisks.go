@@ -8,6 +8,18 @@ func oldDiskMutants() []mutant {
 		"min(hostile+unsure, minority)", "min(hostile+0*unsure, minority)",
 		machines("TestFreshSnapshotsGiveAKeyNoSecondSuccessor"), "different successors",
 	}, {
+		"a member that has restarted counts no hostile third", doubt,
+		"min(hostile+unsure, minority)", "min(0*hostile+unsure, minority)",
+		machines("TestAHostileThirdAndAFreshSnapshot"), "completes a drain",
+	}, {
+		"a founder's directory shows that it has never run", "internal/core/core.go",
+		"if config.FirstRun {", "if true {",
+		machines("TestFoundersThatStartAfresh"), "completes a drain",
+	}, {
+		"one member's word excuses another from being waited for", doubt,
+		"words[seat] >= t.Roster.Witnesses()", "words[seat] > 0",
+		machines("TestAHostileThirdCannotExcuse"), "and waits for",
+	}, {
 		"a quorum of empty disks counts as a minority", doubt,
 		"minority), forgetful)", "minority), 0*forgetful)",
 		machines("TestAQuorumOfEmptyDisksWaits"), "and waits for",

@@ -8,7 +8,7 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// A section rightly waits, though a quorum is up, if those that are away and those that have restarted could hide a certificate. The
+// A section rightly waits, though a quorum is up, if those that are away, those that have restarted and a third could hide a certificate. The
 // simulator does that sum for itself, so a node that waits without need still misses its deadline.
 
 // operatorsPatience is how long a node waits for members that will never answer, before its operator tells it so.
@@ -35,6 +35,9 @@ func mayWait(roster quorum.Roster, present []*Node) bool {
 			restored++
 		}
 	}
+	if unsure > 0 {
+		unsure += roster.Witnesses() - 1 // nobody can tell that none of those present is hostile
+	}
 	minority := (len(roster) - 1) / 2
 	return away > 0 && (away+min(unsure, minority) >= roster.Quorum() || restored > 0 && len(present)-restored < roster.Quorum())
 }
@@ -51,7 +54,7 @@ func (w *World) reassure() {
 		} else if !n.unsure && status.Stage == call.CatchingUp && len(status.Awaited) > 0 {
 			n.unsure, n.restored, n.startedAt = true, true, w.now
 		}
-		if !n.unsure || n.hostile || w.now-n.startedAt < operatorsPatience {
+		if !n.unsure || n.attacking() || w.now-n.startedAt < operatorsPatience {
 			continue
 		}
 		lost := slices.DeleteFunc(slices.Clone(status.Awaited), func(key quorum.PublicKey) bool {
