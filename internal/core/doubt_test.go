@@ -11,7 +11,6 @@ import (
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/genesis"
 	"github.com/lanternet/lanternet/internal/kv"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/ticket"
 	"github.com/lanternet/lanternet/quorum"
@@ -235,5 +234,5 @@ func TestSectionsThatHaveSwappedStraysGoOn(t *testing.T) {
 		w.startWith(n, core.Config{Place: &n.Address})
 	}
 	w.run(6 * time.Minute)
-	knownbug.Expect(t, "BF5", "no answer", w.sendOnce(0))
+	w.must("mail", w.sendOnce(0))
 }

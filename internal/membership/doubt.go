@@ -22,12 +22,14 @@ const releaseSilences = 6
 
 // doubt is what a node knows of its own disk.
 type doubt struct {
-	// innocent says that it signed nothing in an earlier run: its driver knows that there was none, or it has drawn its address since it started.
+	// innocent says that it has forgotten nothing of an earlier run: its driver knows that, or it has drawn its address since it started.
 	innocent bool
 	// current says that it need not catch up under the next key: it has under one that had no successor yet.
 	current bool
 	// drew says that it has drawn its address in this run.
 	drew bool
+	// started is when this run began.
+	started time.Time
 	// without are the members that its operator has told it not to wait for.
 	without []quorum.PublicKey
 	// calledFirst and called are when a section began to call it back from a seat in another, and when it last did.
@@ -49,8 +51,11 @@ func (m *Membership) Listed() (address.Address, bool) {
 	return m.Address, m.watching() && m.term.Census != nil
 }
 
-// FirstRun takes the driver's word that the node has never run. No disk can say so, since it may be a copy from before the first start.
-func (m *Membership) FirstRun() { m.innocent = m.Placed }
+// Intact takes the driver's word that the disk lacks nothing. No disk can say so, not even a founder's, which may be a copy from before the first start.
+func (m *Membership) Intact() { m.innocent = m.Placed }
+
+// Sure reports whether the node has no doubt of its disk.
+func (m *Membership) Sure() bool { return !m.Forgot && (m.innocent || m.current) }
 
 // GoWithout takes the operator's word that some members hold nothing that this node has to hear of.
 func (m *Membership) GoWithout(members []quorum.PublicKey) {
@@ -193,13 +198,23 @@ func (m *Membership) logAwaited() {
 	}
 }
 
+// Disown answers for a seat of which the node's disk can know nothing, and reports whether it has. Members there that have forgotten
+// need the word of all the others. A node that has strayed has as little to tell them from where it is as it would if it went back.
+func (m *Membership) Disown(from quorum.PublicKey, compare *peer.Compare) bool {
+	if !m.watching() || m.Roamed || compare.Key.Prefix.Contains(m.Address) {
+		return false
+	}
+	m.env.Send(chain.Contact{Key: from}, &peer.Contents{Session: compare.Session, Condition: peer.Condition{Unsure: true, Forgot: true, Away: true}})
+	return true
+}
+
 // calledBack returns a node to a seat of which its disk knows nothing, when a fellow probes it. Otherwise its section would
 // lose it, and with over a third of its members its quorum. One that has been admitted elsewhere meanwhile
 // goes back only if it should have been evicted by now, and only to a key that is about as old as its new address.
 func (m *Membership) calledBack(from quorum.PublicKey, hello *peer.Hello) {
 	params, self := &m.env.Net.Params, m.env.Self.Key
 	astray := func() bool {
-		if m.leaving || m.Placed && hello.Head.Prefix.Contains(m.Address) || len(m.successors()) > 0 {
+		if m.leaving && !m.unfound() || m.Placed && hello.Head.Prefix.Contains(m.Address) || len(m.successors()) > 0 {
 			return false
 		}
 		away := m.env.Now.Sub(m.Drawn)

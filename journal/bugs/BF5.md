@@ -1,13 +1,16 @@
 # BF5. Sections that each need a node which has strayed between them wait for their operators
 
-State: open. It is what is left of BF4.
+State: fixed. It was what was left of BF4.
 
 **How it showed.** One member of each of two sections is wiped, keeps only its key, and is seated in the other before it is evicted. Then two more of the seven in each are wiped. Neither section can release its stray, and a node serves in one section at a time.
 
-**Cause.** A node with two seats is dead to one of them, and old disks and dead members together are then over a third (DX3).
+**Cause.** Members that have forgotten need the word of all the others (DX3), and a stray gave its word only by coming back. But all that it has to say is that it has forgotten too.
 
-**Test.** `TestSectionsThatHaveSwappedStraysGoOn`.
+**Fix.** It says so from where it is (`Disown` in `membership/doubt.go`). It does that only if its disk has been listed at no other address, and so can hold nothing of that section. The others count it as one more empty disk, and wait for no ballots from it: it has no lock to show, and would be wary itself if it came back.
+A section that needs the stray for its quorum still calls it back.
+
+**Test.** `TestSectionsThatHaveSwappedStraysGoOn` and `TestANodeDisownsNoSeatThatItsDiskHasHeld`.
+
+**Cost.** A byte in `Contents`. A stray that has moved a second time answers only by coming back, as before.
 
 **Tries that failed.** Letting each section call the node back in its turn. Two strays then changed places for ever, and stopped both.
-
-**Known issue.** If members lose their `address` files with their stores, and are seated in other sections before their own have evicted them, a section in which a third more are then wiped or restored can stop with every node up. It names the strays, and goes on with `--without` if it has a quorum without them. One fix was tried, and failed.

@@ -7,7 +7,7 @@ One hostile member is enough beside snapshots from during a cut. With no attacke
 
 **Cause.** A restarted member allowed for old disks among the members that it heard, but not for liars. And a directory that said that it had never run was believed, though it may be a copy.
 
-**Fix.** It counts a hostile third with the unsure, and both together as at most a minority (`membership/doubt.go`). No disk says any more that it has never run. Only the simulator, which makes its nodes, says so of them.
+**Fix.** It counts a hostile third with the unsure, and both together as at most a minority (`membership/doubt.go`). No disk says any more that it has never run. Only the simulator, which makes its nodes, says so of them, and a node that starts afresh within its process, when its clock is put right, stays as sure as it was.
 An operator's word now travels in `Contents`, and counts for all once over a third have given it.
 
 Of 25, a member goes on if 17 others are sure, or if at most four are unheard. In the first case a quorum that signed has nine of those 17, and so an honest one that remembers. In the second it has 13 that were heard, and so one beyond any minority of liars and old disks.

@@ -13,7 +13,7 @@ func oldDiskMutants() []mutant {
 		machines("TestAHostileThirdAndAFreshSnapshot"), "completes a drain",
 	}, {
 		"a founder's directory shows that it has never run", "internal/core/core.go",
-		"if config.FirstRun {", "if true {",
+		"if config.Intact {", "if true {",
 		machines("TestFoundersThatStartAfresh"), "completes a drain",
 	}, {
 		"one member's word excuses another from being waited for", doubt,
@@ -79,6 +79,10 @@ func oldDiskMutants() []mutant {
 		"a member that has forgotten takes any decision for a new one", "internal/membership/forget.go",
 		"return slices.Contains(r.Recent, m.token())", "return r.Node == m.env.Self.Key",
 		machines("TestAnOldDiskTakesNoKeyForNew"), "which follows",
+	}, {
+		"a node disowns a seat that its disk has held", doubt,
+		" || m.Roamed ||", " ||",
+		machines("TestANodeDisownsNoSeat"), "a seat that it has held",
 	}, {
 		"a stray goes back without giving notice", doubt,
 		"if m.awaitsRelease() {", "if false {",

@@ -1,0 +1,102 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/genesis"
+	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+func disowns(answers []peer.Message) bool {
+	return slices.ContainsFunc(only[*peer.Contents](answers), func(c *peer.Contents) bool { return c.Away })
+}
+
+// One that was evicted and has moved may be the last that remembers what its old section signed.
+func TestANodeDisownsNoSeatThatItsDiskHasHeld(t *testing.T) {
+	t.Parallel()
+	w := restoringNetwork(t, 1, 7)
+	mover, fellow := w.nodes[13], w.nodes[12]
+	compare := &peer.Compare{Key: w.status(mover).Ref}
+	if !disowns(w.tell(w.nodes[1], fellow.Key, compare)) {
+		t.Fatal("a node of another section does not disown a seat")
+	}
+	mover.machine = nil
+	w.run(2 * time.Minute)
+	w.startUnder(mover, address.Prefix{}.Child(0))
+	if w.run(2 * time.Minute); !w.status(mover).Stage.Ready() || w.status(mover).Ref.Prefix == compare.Key.Prefix {
+		t.Fatal("it has not moved")
+	}
+	if disowns(w.tell(mover, fellow.Key, compare)) {
+		t.Error("it disowns a seat that it has held")
+	}
+}
+
+// A node with two seats talks to all the members of the section in which it serves, and some of those may have two seats too.
+func TestAnotherSectionsBusinessKeepsNoMemberFromEviction(t *testing.T) {
+	t.Parallel()
+	for name, about := range map[string]func(chain.Ref) peer.Message{
+		"ballots":   func(key chain.Ref) peer.Message { return &peer.Ballot{Key: key} },
+		"proposals": func(key chain.Ref) peer.Message { return &peer.Propose{Key: key} },
+	} {
+		w := restoringNetwork(t, 1, 7)
+		stray, elsewhere := w.nodes[6], w.status(w.nodes[13]).Ref
+		stray.machine = nil
+		for range 24 {
+			for _, n := range w.nodes[:6] {
+				w.send(stray.Key, n.Key, about(elsewhere))
+			}
+			w.run(5 * time.Second)
+		}
+		if w.status(w.nodes[0]).Key.Roster.Has(stray.Key) {
+			t.Errorf("two minutes of %s have kept it its seat", name)
+		}
+	}
+}
+
+// If it went at once, its section would have a dead member, for which any other that is wiped meanwhile might have to wait.
+func TestAWipedMemberThatIsToldToLeaveGivesNotice(t *testing.T) {
+	t.Parallel()
+	for name, keepsAddress := range map[string]bool{"its store is deleted": true, "only its key is kept": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newAlteredNetwork(t, 2, func(config *genesis.Config) { config.Links = 20 })
+			for section := range 4 {
+				leaver, fellow, config := w.nodes[section*seats+1], w.nodes[section*seats+2], core.Config{}
+				if keepsAddress {
+					config.Place = &leaver.Address
+				}
+				leaver.store = kv.NewMemory()
+				w.startWith(leaver, config)
+				left := w.turn(leaver, core.Leave{}).Left
+				for wait := 0; wait < 600 && !left; wait++ {
+					w.run(100 * time.Millisecond)
+					left = w.status(leaver).Stage == call.Left
+				}
+				if listed := w.status(fellow).Key.Roster.Has(leaver.Key); !left || listed {
+					t.Errorf("%s has left: %v, and has its seat: %v", leaver.Endpoint, left, listed)
+				}
+				leaver.machine = nil
+			}
+		})
+	}
+}
+
+func TestANewNodeThatIsToldToLeaveGoes(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	n := w.add(address.Address{})
+	w.pass = func(from *node, _ quorum.PublicKey, _ peer.Message) bool { return from != n }
+	w.start(n)
+	w.turn(n, core.Leave{})
+	if w.run(w.Params.Silence); w.status(n).Stage != call.Left {
+		t.Errorf("it is %s", w.status(n).Stage)
+	}
+}

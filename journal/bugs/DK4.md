@@ -1,0 +1,13 @@
+# DK4. A wiped member that is told to leave before it has found its seat goes like a crash
+
+State: fixed.
+
+**How it showed.** A member starts with an empty store, with or without its `address` file, and gets SIGTERM at once. It said that it had left, and its section kept a dead member until it could evict it.
+
+**Cause.** A node that knew of no seat took itself to have none.
+
+**Fix.** One whose disk was empty goes on looking for its seat while it leaves, and may be called back to it, for `silence` from its start. By then its fellows would have probed it. It then gives notice like any member.
+
+**Test.** `TestAWipedMemberThatIsToldToLeaveGivesNotice` and `TestANewNodeThatIsToldToLeaveGoes`.
+
+**Cost.** A new node that has no address yet cannot know that it is new, so it obeys SIGTERM no sooner than 30 s after its start. SIGINT stops it at once.
