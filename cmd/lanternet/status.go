@@ -191,6 +191,9 @@ func warnings(s *call.Status, now time.Time) []string {
 	if a := s.Admission; s.Stage != call.Applying && a.Awaits != "" && (a.Expires.IsZero() || a.Awaits != call.AwaitsTime) {
 		list = append(list, "a newcomer may take this node's place once it has no ticket; it needs a new one, and "+awaited(s))
 	}
+	for _, anchor := range s.AwaitedAnchors {
+		list = append(list, fmt.Sprintf("this anchor has restarted, and issues no tickets until it hears from the anchor %s@%s, or is started --without that one", anchor.Key, anchor.Endpoint))
+	}
 	if s.OldestHeld > heldTooLong {
 		list = append(list, fmt.Sprintf("%s held without a receipt, the oldest for %s", count(s.Held, "message"), span(s.OldestHeld)))
 	}

@@ -5,7 +5,7 @@
 //	                        <-      Dialled: how long is left
 //	Apply(claim)            ->      dials back, and spends the slot
 //	                        <-      Dialled: its signature
-//	Draw(most signatures)   ->
+//	Draw(most signatures)   ->      has most anchors keep them
 //	                        <-      Drawn: its VRF proofs
 //
 // The node then knocks at the section that the proofs name, whose members' Doors check them.
@@ -32,11 +32,12 @@ const (
 	sweepEach = 2
 )
 
-// Issuer is an anchor's part. It has no timer: applicants say when they are to be dialled.
+// Issuer is an anchor's part. It has no timer once it has caught up: applicants say when they are to be dialled.
 type Issuer struct {
 	env      *env.Env
 	dialling []application
 	swept    []byte // the key of the last account that was looked over
+	register
 
 	under   quorum.Hash // the revision that the rest is for
 	rules   *ticket.Rules
@@ -51,8 +52,13 @@ type application struct {
 // NewIssuer returns the part, which does nothing unless the node is an anchor.
 func NewIssuer(e *env.Env) *Issuer { return &Issuer{env: e} }
 
-// serving reports whether this node issues tickets now. It does so only under the latest revision.
-func (s *Issuer) serving() bool {
+func accountKey(ip ticket.IP) []byte { return kv.Key(kv.Accounts, ip[:]) }
+
+// serving reports whether this node issues tickets now.
+func (s *Issuer) serving() bool { return s.named() && s.sure }
+
+// named reports whether the latest revision has this node issue tickets.
+func (s *Issuer) named() bool {
 	n := s.env.Net
 	if s.env.Anchor != nil && s.under != n.LatestID() {
 		s.under, s.secrets = n.LatestID(), nil
@@ -93,7 +99,7 @@ func (s *Issuer) Reached(contact chain.Contact) {
 	s.dialling = slices.Delete(s.dialling, i, i+1)
 	s.sweep()
 	var account ticket.Account
-	key := kv.Key(kv.Accounts, m.IP[:])
+	key := accountKey(m.IP)
 	kv.Load(e.Store, key, &account)
 	if account.Answered(limits, chain.Millis(e.Now)); m.Claim != nil {
 		account.Spend(e.Net, limits, e.Now, *m.Claim)
@@ -134,17 +140,4 @@ func (s *Issuer) sweep() {
 	for _, key := range idle {
 		s.env.Store.Delete(key)
 	}
-}
-
-// Draw gives the holder of a certified claim this anchor's proofs.
-func (s *Issuer) Draw(from quorum.PublicKey, m *peer.Draw) {
-	if !s.serving() || m.Node != from || m.Under != s.under {
-		return
-	}
-	drawn, err := s.secrets.Draw(s.env.Net, s.env.Now, m.Ticket)
-	if err != nil {
-		s.env.Reject("claim", err)
-		return
-	}
-	s.env.Send(chain.Contact{Key: from}, &peer.Drawn{Ticket: drawn})
 }

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"errors"
 	"log/slog"
 	"testing"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/kv"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/ticket"
 	"github.com/lanternet/lanternet/quorum"
@@ -27,9 +25,11 @@ func newIssuer(t *testing.T) *Issuer {
 		}
 	})
 	anchor := b.Network.Latest().Anchors[0]
-	return NewIssuer(&env.Env{
+	s := NewIssuer(&env.Env{
 		Net: b.Network, Self: anchor.Contact, Anchor: b.Secret(anchor.Signer), Store: kv.NewMemory(), Now: b.Now, Log: slog.New(slog.DiscardHandler),
 	})
+	s.Intact()
+	return s
 }
 
 // visit applies, has the dial succeed or not, and returns the claim that the anchor then signs, if any.
@@ -85,24 +85,4 @@ func TestAnAnchorForgetsAddressesThatHaveGone(t *testing.T) {
 	if accounts < each || accounts > 2*each {
 		t.Errorf("it holds %d accounts, of which %d are in use", accounts, each)
 	}
-}
-
-// Two nodes at one address ask for the same slot, one after the other.
-func TestAnAnchorWithAnEmptyDiskSignsNoSlotTwice(t *testing.T) {
-	s, ip := newIssuer(t), ticket.IP{198, 51, 100, 1}
-	signs := func(node quorum.PublicKey) bool {
-		for end := s.env.Now.Add(limits.DialBack); !s.env.Now.After(end); s.env.Now = s.env.Now.Add(limits.Every()) {
-			s.visit(node, &peer.Apply{IP: ip}, true)
-		}
-		return s.visit(node, &peer.Apply{IP: ip, Claim: new(limits.NewClaim(s.env.Net, s.env.Now, node, ip, 0))}, true) != nil
-	}
-	if !signs(quorum.PublicKey{1}) || signs(quorum.PublicKey{2}) {
-		t.Fatal("with its disk, it does not give the slot to the first alone")
-	}
-	s.env.Store = kv.NewMemory()
-	var err error
-	if s = NewIssuer(s.env); signs(quorum.PublicKey{2}) {
-		err = errors.New("it has signed for a slot that is taken")
-	}
-	knownbug.Expect(t, "BA11", "slot that is taken", err)
 }

@@ -294,9 +294,11 @@ type Status struct {
 	Moves  chain.Moves // of its members, and of the node itself
 	Down   int         // members of that key that do not answer the node
 	// Awaited are the members that the node has to hear from before it has caught up or, once evicted, has handed its mail back.
-	Awaited    []quorum.PublicKey
-	Expiry     time.Time
-	Neighbours []chain.Ref
+	Awaited []quorum.PublicKey
+	// AwaitedAnchors are those that an anchor has to hear from before it issues tickets.
+	AwaitedAnchors []chain.Contact
+	Expiry         time.Time
+	Neighbours     []chain.Ref
 	// Renewal is a key that the section has agreed on but that counts only once a checkpoint names it.
 	Renewal *chain.Ref
 	Forks   []*chain.Fork

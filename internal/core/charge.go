@@ -104,6 +104,10 @@ func (b *bill) add(m peer.Message, answered int, reading time.Duration, cause en
 		b.work += dialWork
 	case *peer.Join, *peer.Draw:
 		b.work += ticketWork
+	case *peer.Keep, *peer.AskTickets:
+		b.work += questionWork
+	case *peer.Tickets:
+		b.work += time.Duration(len(m.Tickets)) * questionWork
 	case *peer.Packet:
 		if !b.section.Contains(m.To) {
 			b.work += packetWork

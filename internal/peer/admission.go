@@ -51,3 +51,38 @@ type Draw struct{ ticket.Ticket }
 
 // Drawn has those that the anchor can make.
 type Drawn struct{ ticket.Ticket }
+
+// Keep asks another anchor to keep a claim's certificate, and none other for its slot.
+type Keep struct{ ticket.Ticket }
+
+// Kept says that it does. It leaves only after the sync.
+type Kept struct{ ticket.Claim }
+
+// AskTickets asks another anchor for the certificates that it keeps, from one address on.
+type AskTickets struct {
+	Session uint64
+	From    ticket.IP
+}
+
+// Code implements the canonical encoding.
+func (m *AskTickets) Code(c *wire.Coder) {
+	c.Uint(&m.Session)
+	c.Fixed(m.From[:])
+}
+
+// PageTickets is where a page ends, with the address that reaches it.
+const PageTickets = 64
+
+// Tickets answers with a page of them.
+type Tickets struct {
+	AskTickets
+	Tickets []ticket.Ticket
+	Next    ticket.IP // where the next page begins, or zero
+}
+
+// Code implements the canonical encoding.
+func (m *Tickets) Code(c *wire.Coder) {
+	m.AskTickets.Code(c)
+	wire.List(c, &m.Tickets, PageTickets+ticket.MaxSlots)
+	c.Fixed(m.Next[:])
+}

@@ -17,6 +17,7 @@ type Account struct {
 	Seen   time.Time     // when the address last answered
 	Credit time.Duration // for how long it has, since its last ticket
 	Spent  []Spent
+	Kept   []Ticket // certified claims, without proofs, and at most one for each slot
 }
 
 // Spent is a slot that the anchor has signed for.
@@ -36,6 +37,7 @@ func (a *Account) Code(c *wire.Coder) {
 	c.Time(&a.Seen)
 	wire.Small(c, &a.Credit, math.MaxInt64)
 	wire.List(c, &a.Spent, MaxSlots)
+	wire.List(c, &a.Kept, MaxSlots)
 }
 
 // Answered notes that the address has been dialled back. It cannot save up for more than one ticket.
@@ -69,12 +71,35 @@ func (a *Account) Spend(n *chain.Network, limits Limits, now time.Time, m Claim)
 	a.Credit, a.Spent = 0, append(a.Spent, Spent{m, chain.Millis(now.Add(limits.Lifetime + n.Params.Skew))})
 }
 
+// Keeps reports whether the account has a claim's certificate.
+func (a *Account) Keeps(m Claim) bool {
+	return slices.ContainsFunc(a.Kept, func(t Ticket) bool { return t.Claim == m })
+}
+
+// Keep adds a certified claim, and reports whether it could: it must be good, and no other may hold its slot.
+func (a *Account) Keep(n *chain.Network, now time.Time, t Ticket) bool {
+	a.Kept = slices.DeleteFunc(a.Kept, func(old Ticket) bool { return !now.Before(old.Expires) })
+	if slices.ContainsFunc(a.Kept, func(old Ticket) bool { return old.Slot == t.Slot }) {
+		return false
+	}
+	if _, err := t.certified(n, now); err != nil {
+		return false
+	}
+	a.Kept = append(a.Kept, Ticket{Claim: t.Claim, Certificate: t.Certificate})
+	return true
+}
+
 // Wait returns how much longer the address must go on answering before it can have a slot.
 func (a *Account) Wait(limits Limits, now time.Time, slot int) time.Duration {
 	wait := max(limits.DialBack-a.Credit, 0)
 	for _, s := range a.Spent {
 		if s.Slot == slot {
 			wait = max(wait, s.Until.Sub(now))
+		}
+	}
+	for _, t := range a.Kept {
+		if t.Slot == slot {
+			wait = max(wait, t.Expires.Sub(now))
 		}
 	}
 	return wait
@@ -92,5 +117,6 @@ func (a *Account) Paid(node quorum.PublicKey) (Claim, bool) {
 
 // Idle reports whether the account may be forgotten.
 func (a *Account) Idle(limits Limits, now time.Time) bool {
-	return now.Sub(a.Seen) > limits.Lifetime && !slices.ContainsFunc(a.Spent, func(s Spent) bool { return now.Before(s.Until) })
+	return now.Sub(a.Seen) > limits.Lifetime && !slices.ContainsFunc(a.Spent, func(s Spent) bool { return now.Before(s.Until) }) &&
+		!slices.ContainsFunc(a.Kept, func(t Ticket) bool { return now.Before(t.Expires) })
 }

@@ -17,7 +17,7 @@ import (
 // IP is an IPv4 address. Those of IPv6 cost next to nothing, so they have no slots.
 type IP [4]byte
 
-// Claim is what the anchors sign. The applicant words it, since they do not talk to each other.
+// Claim is what the anchors sign. The applicant words it, since they agree on nothing among themselves.
 type Claim struct {
 	Under quorum.Hash // the ID of a revision of the network file
 	Node  quorum.PublicKey

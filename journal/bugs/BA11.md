@@ -1,15 +1,17 @@
 # BA11. An anchor with an old or empty disk signs again for a slot that is taken
 
-State: open.
+State: fixed.
 
 **How it showed.** An anchor gave a slot to one node and refused it to a second. Once its disk was wiped, it gave it to the second too.
 
-**Cause.** What an anchor has signed for is on its disk alone, and it does not catch up as a member does.
+**Cause.** What an anchor had signed for was on its disk alone, and it did not catch up as a member does.
 
-**Fix.** Not tried. It could not believe the other anchors, and a hostile one could deny any ticket or invent one. To sign nothing for a week would be safe, but two lost disks would then stop all admission for that long, and an old disk is not always noticed.
+**Fix.** The anchors keep a record of certified claims, which none can invent (`admission/register.go`). None draws a place until most of them have that claim on disk, and each keeps one for a slot at a time. So a claim that was signed and kept back is worth nothing once a rival has been drawn.
+An anchor that starts copies that record, and issues nothing until no majority can hide among the unheard, itself and one hostile anchor: of four, it needs all the others. `status` and the log name them, and `--without` is the operator's word.
 
-**Test.** `TestAnAnchorWithAnEmptyDiskSignsNoSlotTwice`, in `internal/admission`, which is expected to fail.
+A network's only anchor has nobody to copy, and two that forget at once beside a hostile one are more than the one of four that is assumed.
 
-**Cost.** None.
+**Test.** `TestAnAnchorWithAnEmptyDiskSignsNoSlotTwice`, `TestOfTwoCertificatesForASlotOnlyOneIsDrawn`, `TestAHostileAnchorCannotMakeUpThatASlotIsTaken` and `TestAnAnchorGoesOnWithoutOneThatItsOperatorHasGivenUp`.
 
-**Known issue.** For a week after an anchor has lost its disk or been restored, it and one more anchor that is hostile or has forgotten too can let an address hold more tickets than it has slots. No mail is at risk from that alone.
+**Cost.** Four messages, and a field in `Status`. A draw takes a round trip among three anchors, where any two did alone. An anchor stores about 300 bytes more for each ticket, and fetches them all from each of the others when it starts.
+If one anchor of four is down or silent and another restarts, no tickets are issued until the first is back or the operator names it. Checkpoints do not wait.

@@ -275,7 +275,8 @@ func EncodeStatus(s *call.Status) *pb.StatusResponse {
 		Down: uint32(s.Down), StoredBytes: s.Bytes, StoredBoxes: uint64(s.Boxes), Counters: map[string]uint64{},
 		Node: wire.Encode(&s.Node), Key: wire.Encode(&s.Key), Ref: wire.Encode(&s.Ref), Census: wire.Encode(&s.Census),
 		Neighbours: EncodeAll(s.Neighbours), Renewal: EncodeOptional(s.Renewal), Leader: s.Leader[:], Awaited: EncodeAll(s.Awaited),
-		Revision: wire.Encode(&s.Revision), RivalRevisions: EncodeAll(s.RivalRevisions), Wire: uint32(s.Wire), Moves: EncodeMoves(s.Moves),
+		AwaitedAnchors: EncodeAll(s.AwaitedAnchors),
+		Revision:       wire.Encode(&s.Revision), RivalRevisions: EncodeAll(s.RivalRevisions), Wire: uint32(s.Wire), Moves: EncodeMoves(s.Moves),
 		Admission: &pb.Admission{
 			Awaits: string(s.Admission.Awaits), Wait: durationpb.New(s.Admission.Wait), Anchors: uint32(s.Admission.Anchors), Needed: uint32(s.Admission.Needed),
 		},
@@ -303,6 +304,7 @@ func DecodeStatus(d *Decoder, response *pb.StatusResponse) call.Status {
 		Neighbours: DecodeAll[chain.Ref](d, response.GetNeighbours()), Renewal: DecodeOptional[chain.Ref](d, response.GetRenewal()),
 		Revision: Decode[chain.Terms](d, response.GetRevision()), RivalRevisions: DecodeAll[chain.Revision](d, response.GetRivalRevisions()),
 		Wire: int(response.GetWire()), Moves: DecodeOrZero[chain.Moves](d, response.GetMoves()), Awaited: DecodeAll[quorum.PublicKey](d, response.GetAwaited()),
+		AwaitedAnchors: DecodeAll[chain.Contact](d, response.GetAwaitedAnchors()),
 	}
 	a := response.GetAdmission()
 	s.Admission = call.Admission{Awaits: call.Awaited(a.GetAwaits()), Wait: a.GetWait().AsDuration(), Anchors: int(a.GetAnchors()), Needed: int(a.GetNeeded())}

@@ -84,6 +84,14 @@ func oldDiskMutants() []mutant {
 		" || m.Roamed ||", " ||",
 		machines("TestANodeDisownsNoSeat"), "a seat that it has held",
 	}, {
+		"an anchor that has restarted copies all but one of the others", "internal/admission/register.go",
+		"itselfAndOneHostile = 2", "itselfAndOneHostile = 1",
+		inPackage("admission", "TestAnAnchorWithAnEmptyDisk"), "slot that is taken",
+	}, {
+		"an anchor draws for a claim that no other keeps", "internal/admission/register.go",
+		"len(d.keepers) >= s.env.Net.Latest().Threshold", "len(d.keepers) > 0",
+		inPackage("admission", "TestOfTwoCertificates"), "have been drawn",
+	}, {
 		"a stray goes back without giving notice", doubt,
 		"if m.awaitsRelease() {", "if false {",
 		machines("TestAStrayThatIsCalledBack"), "mail gets no receipt",
