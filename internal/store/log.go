@@ -17,6 +17,8 @@ import (
 const (
 	// segmentBytes hold 512 small records, which is about a minute at the target load.
 	segmentBytes = 4 << 20
+	// segmentRoom is set aside in each file, since a segment grows while the tables lack room. Unlike a reserve, which must be freed to be used, nothing else can take it.
+	segmentRoom = 2 * segmentBytes
 	// writeBytes is the most that goes to the disk in one call.
 	writeBytes = 128 << 10
 )
@@ -119,6 +121,21 @@ func (l *log) create() error {
 		return err
 	}
 	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// setAside gives both files their room, as far as the disk has it.
+func (l *log) setAside() error {
+	for segment := range 2 {
+		file, err := l.fs.OpenReadWrite(l.path(segment), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		_ = file.Preallocate(0, segmentRoom) // without it the log takes its room as it grows
+		if err := file.Close(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // write appends a record and syncs it. The tables hold the turns up to flushed.

@@ -175,7 +175,10 @@ func TestAWriteWaitsForRoomOnceTheReserveHasGone(t *testing.T) {
 		d.with(func() { d.greedy = true })
 		d.fill()
 		written := make(chan error, 1)
-		go func() { written <- write(s, 0) }()
+		go func() {
+			s.Put(letter(0), make([]byte, 2*segmentRoom)) // more than the log has room for
+			written <- errors.Join(s.Commit(), s.Sync())
+		}()
 		await(t, "the reserve has gone", func() (gone bool) {
 			d.with(func() { gone = d.refused > reservePieces })
 			return gone
@@ -194,15 +197,36 @@ func TestAWriteWaitsForRoomOnceTheReserveHasGone(t *testing.T) {
 	}
 }
 
-func TestAStoreGoesOnWhileSomethingElseTakesAllThatIsFreed(t *testing.T) {
-	t.Parallel()
+// robbed opens a store, and then has something else take all the room that there is or will be.
+func robbed(t *testing.T) *Store {
 	ctx, stop := context.WithCancel(t.Context())
 	d := smallDisk()
 	s, _ := openWithReserve(ctx, t, d)
 	d.with(func() { d.greedy = true })
 	d.fill()
 	stop() // so that a write which would wait fails instead
-	knownbug.Expect(t, "RM4", "no space left", write(s, 0))
+	return s
+}
+
+// acknowledge syncs so many small writes, as readers cause.
+func acknowledge(s *Store, count int) (err error) {
+	for i := 0; i < count && err == nil; i++ {
+		s.Put(letter(1), []byte{byte(i)})
+		err = errors.Join(s.Commit(), s.Sync())
+	}
+	return err
+}
+
+func TestAStoreGoesOnWhileSomethingElseTakesAllThatIsFreed(t *testing.T) {
+	t.Parallel()
+	s := robbed(t)
+	must(t, write(s, 0))
+	must(t, acknowledge(s, 1000))
+}
+
+func TestAStoreGoesOnForGoodWithoutAnyRoom(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "DK5", "no space left", acknowledge(robbed(t), 5000))
 }
 
 // Nothing more is written while the disk is full, so nothing else would bring on a compaction.

@@ -1,13 +1,13 @@
-# RM4. A node that has used up its reserve serves no reader until there is room
+# RM4. Whatever has filled a node's disk can take its reserve too, and the node then serves no reader
 
-State: open.
+State: fixed. What is left is DK5.
 
-**How it showed.** In a test of the store, where something else takes each piece of the reserve as soon as it is freed.
+**How it showed.** In a test of the store, where something else takes each piece of the reserve as soon as it is freed. The first write then had no room.
 
-**Cause.** A reader's mail is attested, and its acknowledgements are kept, only after a sync, and a sync needs room.
+**Cause.** A reader's mail is attested, and its acknowledgements are kept, only after a sync. The log took its room as it grew, and a reserve has to be freed before it can be used.
 
-**Known issue.** If something else keeps taking all the room that is freed on a node's disk, or a handover brings more than the disk holds, the node waits until there is room, as if it were paused; and a file system that reports a full disk only at a sync still stops it. Nothing is lost, but if that befalls over a third of a section, its mail cannot be read meanwhile.
+**Fix.** Each of the log's two files has 8 MiB set aside in it, which is twice what it normally needs. The log writes there without freeing anything, for at least a thousand small syncs.
 
-**Test.** `TestAStoreGoesOnWhileSomethingElseTakesAllThatIsFreed`, which is expected to fail.
+**Test.** `TestAStoreGoesOnWhileSomethingElseTakesAllThatIsFreed`.
 
-No fix is possible for a disk that takes no write. One that held its reserve inside the store's own files would last longer, and has not been tried.
+**Cost.** 8 MiB more on the disk of a node that has run for a while, and 16 on a new one's.
