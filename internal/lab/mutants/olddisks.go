@@ -13,7 +13,7 @@ func oldDiskMutants() []mutant {
 		machines("TestAHostileThirdAndAFreshSnapshot"), "completes a drain",
 	}, {
 		"a founder's directory shows that it has never run", "internal/core/core.go",
-		"if config.Intact {", "if true {",
+		"if config.Intact {\n\t\tn.membership", "if true {\n\t\tn.membership",
 		machines("TestFoundersThatStartAfresh"), "completes a drain",
 	}, {
 		"one member's word excuses another from being waited for", doubt,
