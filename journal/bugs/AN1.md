@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestAForwarderCannotHaveAMessageGivenUpByRefusingAnotherCall`, `TestLiarsChangeNothingThatAClientReports`, and "a forwarder cannot have a message given up by refusing another call" in TypeScript.
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. Every call to a member ends through the one function that takes the reason off, and only signed refusals count towards giving up.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestOneAnswerCannotTakeGigabytes`, and "one answer cannot take gigabytes" in TypeScript.
 
 **Cost.** One more pass over each answer.
+
+**Attacked.** Only read, and no attack was run. A list is made room for on its count's word only up to 32 elements, and a decoding that fails ends the list that it is in.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** "the member in use cannot keep a handover from a client".
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. The member that named a key is asked first, and a search follows if that brings nothing.

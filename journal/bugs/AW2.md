@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestAMemberCannotPassARuleOffAsMail`, and "a member cannot pass a rule off as mail" in TypeScript.
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. Both clients check it before any letter of a run is taken, in a salvage too.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestAClientDoesNotCountOnMembersThatHaveLostPower`, and "it does not count on members that have lost power" in TypeScript.
 
 **Cost.** A ping every 3 s to each such member, for all streams together. In Go that slows down as the wait goes on: see [RC3](RC3.md). An outage that is over between two pings goes unnoticed until the connection breaks.
+
+**Attacked.** Only read, and no attack was run. A member that answers pings but does nothing counts as one of the hostile third.

@@ -11,3 +11,5 @@ State: fixed. It was part of K15.
 **Test.** "the evidence of a fork names its culprits, if the anchors confirm its key".
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. It goes through the same check of the key as a receipt file does.

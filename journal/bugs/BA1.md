@@ -11,3 +11,5 @@ State: fixed.
 **Test.** In `internal/livetest`, `TestHowCommandsEnd/a_gateway_keeps_its_keys_when_it_becomes_a_second_device`.
 
 **Cost.** Two gateways of one identity on one machine need a directory of identities each.
+
+**Attacked.** Only read, and no attack was run. Nothing else in the directory's name depends on the device.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestAMemberCannotHoldUpATurnWithMoves`, in `internal/core`.
 
 **Cost.** None.
+
+**Attacked.** Two frames of 4,000 messages, with one move in each, had 50 signatures checked in all, and their sender was paused.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** In `internal/livetest`, `TestHowCommandsEnd/send_does_not_fail_a_message_whose_receipt_it_cannot_keep`.
 
 **Cost.** The type of `Config.Ended` changed.
+
+**Attacked.** Only read, and no attack was run. Once `Ended` has failed, nothing more reaches the disk, so the message is not forgotten.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** In `internal/livetest`, `TestHowCommandsEnd/equal_messages_have_receipts_of_their_own`.
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. A note that a kill leaves for a message that was never saved can get the receipt of the same content sent again under that number, which is a true one.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** "a send says whether a store that failed has its message", in `clients/typescript/test/faults.test.ts`.
 
 **Cost.** Each failed put makes the client load its store.
+
+**Attacked.** 40 random runs of the TypeScript client on real nodes had a quarter or more of its store's calls fail, before or after they took effect, over several restarts of sender and reader. Nothing arrived that was said not to be saved, and all else arrived once and in order.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** In `internal/livetest`, `TestHowCommandsEnd/send_outlives_a_closed_pipe`.
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. Nothing was found.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** In `internal/livetest`, `TestHowCommandsEnd/a_full_pipe_does_not_keep_a_command_from_ending`.
 
 **Cost.** A goroutine for each line of output.
+
+**Attacked.** A full pipe for standard error got round it: see [BH5](BH5.md).

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestAMemberCannotHoldUpTurnsWithJunkInsidePackets`, in `internal/core`.
 
 **Cost.** During such a flood, a new source whose parcel comes by the same bearer waits for its own offer, and a send that needs an inquiry may be refused.
+
+**Attacked.** Three hosts flooded every member of a destination, and of the section before it, with parcels that had false signatures. A new source's first message had its receipt at once. Inquiries during such a flood were only read, and can be refused, as the cost says.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestOnlyAnEndpointThatItsNodeHasLatelySignedIsDialled`.
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. An endpoint that was signed just under an hour ahead is believed for two hours, and no longer.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestOldDisksDoNotListAMailboxAsEmpty`.
 
 **Cost.** A listing or a discard waits for a handover to end, and then for up to a second.
+
+**Attacked.** Only read, and no attack was run. `List` asks whether the member signs for its section before it looks at the disk.

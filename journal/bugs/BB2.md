@@ -11,3 +11,5 @@ State: fixed. It was left by AW6.
 **Test.** `TestAHostileThirdCannotHideMailThatSomeHonestMembersLack`, the TypeScript test of that name, and `TestABusyMailboxIsListed`.
 
 **Cost.** If members differ, a listing waits for more of them, and if those are down, until the rest agree.
+
+**Attacked.** Members that lacked different streams of one sender got round it: see [BH1](BH1.md).

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestAHostileThirdCannotHoldUpAListingOrADiscard`.
 
 **Cost.** A listing that takes over 16 s starts again.
+
+**Attacked.** Only read, and no attack was run. A hostile third can keep a round open to its limit, but what the honest ones said in it is kept.

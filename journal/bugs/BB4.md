@@ -11,3 +11,5 @@ State: fixed. It was left by AN5.
 **Test.** `TestOneNodeCannotKeepASalvageFromEndingWithMailThatWasRead`. `TestASalvageWaitsForASurvivorThatServesOldMailFirst` is its control.
 
 **Cost.** One more check of a signature for each such letter. A survivor that serves old mail more slowly than that is left.
+
+**Attacked.** Only read, and no attack was run. An old letter earns time only once in a visit.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestDeletedMailIsFreedThoughTheFirstTryHadNoRoom`.
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. The bounds of a failed compaction are read under the lock that it held.

@@ -11,3 +11,5 @@ State: fixed. It was left by AW7.
 **Test.** `TestAListingCountsOnlyUnderTheNewestKey`, and the TypeScript test of that name.
 
 **Cost.** A response to `List` has one more field, which its signature covers. A handover starts a listing again, after up to 8 s if a member is frozen.
+
+**Attacked.** Only read, and no attack was run. Every page must name the key, and not only the first.

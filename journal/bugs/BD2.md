@@ -11,3 +11,5 @@ State: fixed. The fixes of TR2 and PA3 caused it.
 **Test.** `TestARecordThatWasNotCheckedStopsNoHandover`.
 
 **Cost.** None while no receipt is in doubt.
+
+**Attacked.** Only read, and no attack was run. The two checks were followed through `Adds` and `holdingAgain`, and no other unchecked field was found.

@@ -11,3 +11,5 @@ State: fixed. It was left over from HA10.
 **Test.** `TestACertificateForLessDoesNotKeepAcceptedMailFromANewOne`.
 
 **Cost.** None.
+
+**Attacked.** The random runs of [BD1](BD1.md) renewed certificates across a handover, with nobody hostile. The liar's part was only read: a certificate that falls short is dropped when it is next used.

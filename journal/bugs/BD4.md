@@ -11,3 +11,5 @@ State: fixed. It was left over from PA8.
 **Test.** `TestALeaderCannotGoOnRefusingCallsByServingAnAccomplice`.
 
 **Cost.** If an honest leader's 24 MiB for waiting calls stay full for over 16 s, members keep their calls and may pass it over, where they used to refuse them. That was not measured. A hostile leader can still have calls refused for 16 s at a time, up to a third of the time, since it is not replaced for good ([K42](K42.md)).
+
+**Attacked.** Only read, and no attack was run. A liar that pauses for 32 s gets the 16 s that the cost above names, and no more.

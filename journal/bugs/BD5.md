@@ -11,3 +11,5 @@ State: fixed. It was one cause of PT3.
 **Test.** `TestRoundsArePromptAgainAsSoonAsAnOverloadHasEnded`. Over 24 ways of that overload, the mean time to drain went from 31 s to 28 s.
 
 **Cost.** While voters take over 500 ms, fewer proposals share a packet.
+
+**Attacked.** Only read, and no attack was run. The bound is on the hold alone, and the choice of voters does not depend on it.

@@ -11,3 +11,5 @@ State: fixed. It came with the fix of CL9.
 **Test.** `TestMailThatKeepsComingDoesNotKeepAReaderFromCatchingUp` in `internal/core`; `TestAStrangerCannotKeepASlowReaderFromANewStream` and `TestMailThatWasPassedOverIsReadOnceAndInOrder` in `client`; "a drain that a stranger keeps going…" in `order.test.ts`.
 
 **Cost.** Mail that is passed over is fetched twice or more, for at most half of a reader's time. Behind a flood a new stream waits about 20 s, and twice the time that it takes to fetch the mailbox.
+
+**Attacked.** 150 random readings by the Go client were run against the fake network, with several streams for each sender, slow applications, restarts of the reader, handovers, outages, and up to a third of members that were mute, slow or hid streams. No letter was lost, repeated or out of order, and no drain ended early. The member's side and the TypeScript client's hurry were only read.

@@ -11,3 +11,5 @@ State: fixed. It was left by PR6.
 **Test.** `TestAFlushCoversWhatWasAcknowledgedBeforeARestart` in `client`, and "a flush covers…" in `order.test.ts`.
 
 **Cost.** A saved cursor has one more byte, and a flush writes it again.
+
+**Attacked.** Only read, and no attack was run. A cursor is saved as confirmed only after a quorum has it. But a closed TypeScript client could overwrite one: see [BH3](BH3.md).

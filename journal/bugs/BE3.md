@@ -11,3 +11,5 @@ State: fixed. It came with the fix of CL10.
 **Test.** `TestResumingSkipsTheMessagesOfEveryStreamThatHasEnded`, in `internal/gateway`. It tests the rule, and does not stage the race.
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. Only the way in which `resume` uses the rule was looked at.

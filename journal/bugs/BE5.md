@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestAMemberCannotSpoilADossierWithRetiredAnchors`, in `client`.
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. Both of the verifiers that gather a file start from the revisions that the client knows.

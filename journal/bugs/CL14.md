@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestOneSlowMemberCannotHoldTheSearchForASection`, `TestOneMemberCannotWithholdAReceiptFile`, "one member cannot hold up a send with pages of proof" and "one member cannot hold a reader with mail that it has acknowledged".
 
 **Cost.** As for TR5.
+
+**Attacked.** Only read, and no attack was run. Each node has a limit for all of its pages, and only full pages in a race renew it.

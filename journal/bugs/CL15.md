@@ -11,3 +11,5 @@ State: fixed.
 **Test.** In `internal/livetest`, `TestApplications/a_gateway_whose_client_fails_exits`.
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. Nothing was found.

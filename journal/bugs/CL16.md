@@ -11,3 +11,5 @@ State: fixed.
 **Test.** In `internal/livetest`, `TestApplications/send_starts_again_after_a_first_start_on_a_full_disk`.
 
 **Cost.** The directory must be on a file system with hard links, as that of a key already must.
+
+**Attacked.** Six openers raced to make one file, beside a draft that was left over, thirty times. No commit was lost. By reading, both users sync the directory afterwards.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** In `internal/livetest`, `TestApplications/verify_refuses_an_empty_claim` and `keygen_ends_at_a_dangling_link`.
 
 **Cost.** None.
+
+**Attacked.** `verify` was run with `--to=`, a blank, a repeated flag whose last value is empty, `--payload=`, an empty file and `/dev/null`, and `keygen` on a link to itself and on a directory. Each ended with an error.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** In `internal/livetest`, `TestApplications/a_gateway_whose_journal_fails_stays_in_step`.
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. Every write to the journal that can put it out of step goes through the one function that exits.

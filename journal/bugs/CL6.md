@@ -11,3 +11,5 @@ State: fixed.
 **Test.** In `internal/livetest`, `TestApplications/recv_shows_an_empty_message`.
 
 **Cost.** Readers other than `recv` see that marker where they saw an empty message.
+
+**Attacked.** Only read, and no attack was run. A raw message that is exactly the probe's marker is still acknowledged unseen, but only its own sender can bring that about.

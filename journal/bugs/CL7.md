@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestNewMailCannotBePassedOffAsAnotherStreams`, `TestApplications`, and "a forwarder cannot end a drain early" in TypeScript.
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. A forwarder can regroup messages into other runs, but each run must be of one stream, so none is skipped without an error.

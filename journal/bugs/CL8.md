@@ -11,3 +11,5 @@ State: fixed. Also AN7, a flaw of an earlier cure that this one does not have.
 **Test.** `TestNobodyOnThePathCanSpeakForTheMembers`, `TestApplications`, `TestClientsThatShareATransportShareItsConnections`, and the TypeScript tests named "nobody on the path".
 
 **Cost.** A signature for each such answer, and a hash of the mail that is served before `caughtUp`. A refused `Send` now has a response before its error in direct calls too.
+
+**Attacked.** Only read, and no attack was run. No signed answer fits another request. A signed refusal can be replayed for the same messages, which says only what that member once said.

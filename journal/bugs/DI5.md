@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestALogThatHasLostItsEndAfterACleanStopIsNeverSilent`.
 
 **Cost.** One more table at each stop.
+
+**Attacked.** 120 stores were filled and closed up to three times, and then one file of each was removed, emptied, halved or cut short. None opened with less than it had without an error.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestNoSignatureOrLeaveToGoIsSentBeforeTheSync`.
 
 **Cost.** Each of those messages may take one sync longer.
+
+**Attacked.** Only read, and no attack was run. The votes that the fix names wait for the disk. Other senders were not searched for.

@@ -11,3 +11,5 @@ State: fixed. Also HA3.
 **Test.** `TestNodeWithoutAPlaceSurvivesAStrangersRollCall` and `TestANewcomerSurvivesAnEmptyMessageOfAnyKind`.
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. Nothing was found.

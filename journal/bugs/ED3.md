@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestSiblingSurvivesACensusThatDoesNotFitItsRoster`.
 
 **Cost.** One comparison of rosters for each look-up.
+
+**Attacked.** A captured section asked to merge with five other false censuses: reserves that repeat its members, that are the sibling's own members, or that are as many as fit; members at the sibling's addresses with no endpoints; and no members. The sibling restarted, and served mail each time.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestEveryOpenConnectionKeepsItsHostAndCanBePaused`, and with real processes `TestAStrangerThatDialsTwiceIsStillChargedForItsFlood`. That one tells by whether the node reads a frame too large for a stranger, and so does not depend on the machine's speed.
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. A stranger that dials again escapes a pause of its connections, but its frames are still charged to its host, and lost.

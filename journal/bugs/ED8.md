@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestMembersThatAreLedToTheLastRoundStillTakeTurns`.
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. Nothing was found.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestAFalseCountAtTheBottomOfATreeCrashesNoMember`.
 
 **Cost.** None.
+
+**Attacked.** `FuzzWalk` was run for 20 s more, and the walk was read. Nothing was found.

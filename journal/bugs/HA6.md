@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestASiblingAbsorbsAtOnceWhenACheckpointConfirmsTheYield`, in the simulator.
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. Nothing was found.

@@ -11,3 +11,5 @@ State: fixed. Part of K25.
 **Test.** `TestTicketsThatCannotBeAdmittedKeepNoNewcomerOut`, in the simulator.
 
 **Cost.** At a full door, a newcomer that takes over 2 s to answer must knock again.
+
+**Attacked.** Strangers that answer, but ask each member for another address, got round it: see [BH4](BH4.md).

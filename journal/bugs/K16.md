@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestLive/two_survivors`, in `internal/livetest`.
 
 **Cost.** A reader whose section has no quorum must run the command twice.
+
+**Attacked.** Only read, and no attack was run. Only the flag sets the client's `Salvage`.

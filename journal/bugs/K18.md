@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestAPassCannotBeReplayedAfterARestart`.
 
 **Cost.** One small write and a sync for each new pass.
+
+**Attacked.** A pass for a listing, dated as far ahead as the skew allows, and one for a salvage were replayed from the same and another host, as listings and as readings, after each of twelve restarts. All were refused. Pushing passes out with thousands of hosts was not tried.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestAnOpeningLetsNoNodeDecryptTheMessage`, and the TypeScript test of that name.
 
 **Cost.** One more hash of each message, and a changed rule for openings. The file still confirms a guess, which is what it is for.
+
+**Attacked.** Only read, and no attack was run. The randomness needs the plaintext, so the seed alone opens nothing.

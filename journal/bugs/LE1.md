@@ -11,3 +11,5 @@ State: fixed. Also K4.
 **Test.** `TestTheAncestrySurvivesCrashesOfOneMinorityAfterAnother` and `TestTheAncestrySurvivesOneMinorityAfterTwoSplits`, in the simulator.
 
 **Cost.** `Ready` has one more field. An old section that grows fast, or splits, waits minutes for the copying.
+
+**Attacked.** Only read, and no attack was run. A third that denies holding the ancestry keeps nobody from a seat while the rest hold it.

@@ -11,3 +11,5 @@ State: fixed. Also K32.
 **Test.** `TestAMemberCannotKeepAReaderToItself`, `TestAMemberCannotPutOffASalvage`, `TestAReaderThatFollowsSalvagesWhatFewHold`, and reader.test.ts.
 
 **Cost.** A long drain changes its member every 10 s. Each hostile member can still take one such turn, or in TypeScript one visit of 30 s from a reader that follows. A reader that already follows when the quorum dies salvages only once its own subscription ends.
+
+**Attacked.** 150 random readings by the Go client were run against the fake network, with several streams for each sender, slow applications, restarts of the reader, handovers, outages, and up to a third of members that were mute, slow or hid streams. No letter was lost, repeated or out of order, and no drain ended early. A member with an accomplice's endless mail was not among them, and the TypeScript client was only read.

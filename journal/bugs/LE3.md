@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestFalseLinksOfAnotherSectionDoNotKeepASectionFromBeingRevived`, in the simulator.
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. The renewal is taken from a held link only if that is the one that was decided.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestAStrangerCannotSlowTheCopyingOfTheAncestry`, in the simulator.
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. A stranger may win the race for each answer, but the honest page is still taken.

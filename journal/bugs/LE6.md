@@ -11,3 +11,5 @@ State: fixed. Part of K43.
 **Test.** `TestAYieldIsNotSentAgainToThoseWhoHaveIt`, in the simulator.
 
 **Cost.** There is a new message, `Half`. A node that missed the link waits one more round trip.
+
+**Attacked.** 200 random merges were run with lost frames, most of all those that carry halves, with restarts, and in half of them with an heir that also knocked as a newcomer. Each had ended three minutes after the losses did, and mail flowed.

@@ -11,3 +11,5 @@ State: fixed. Part of K43.
 **Test.** `TestMailBringsNoLinksToASectionThatHasFetchedThem`, in the simulator, which also checks every answer to a greeting in every run.
 
 **Cost.** `Parcel` loses its links to `Certified`, and each `Greeting` is about 36 bytes longer.
+
+**Attacked.** Only read, and no attack was run. A false greeting changes only what its own sender is given.

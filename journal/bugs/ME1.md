@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestAnHeirThatAlsoKnocksStopsNoMerge`, in `internal/core`.
 
 **Cost.** Newcomers wait for the next link.
+
+**Attacked.** 200 random merges were run with lost frames, most of all those that carry halves, with restarts, and in half of them with an heir that also knocked as a newcomer. Each had ended three minutes after the losses did, and mail flowed.

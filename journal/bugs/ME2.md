@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestASearchForAMadeUpKeyDoesNotHideADestinationsMembers`.
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. But the same search could be ended early in another way: see [BH2](BH2.md).

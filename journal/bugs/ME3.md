@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestARelayCannotKeepASourceOnAnOldCensus`.
 
 **Cost.** While a destination gives no receipts and its census stands, each search for its members takes all eight attempts.
+
+**Attacked.** A past member that signs a new move for each answer got round it: see [BH2](BH2.md). A relay that gives one real link at a time was only thought through: each that changes the members can cost another search, 15 s later.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestALeadersPlanCannotMakeAMemberHoldAFalseLink`, in `internal/core`.
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. A plan that names a quorum needs shares from honest members.

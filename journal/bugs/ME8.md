@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestAStrangerCannotKeepTheSearchForAKeyToItself`.
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. Widening and paging share one limit, counted from the same moment.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestARelayMakesNoFrameThatCannotBeRead`.
 
 **Cost.** Decoding one frame may take 0.5 MiB more.
+
+**Attacked.** Only read, and no attack was run. The room is granted for each decoding, and what it is used for is still counted.

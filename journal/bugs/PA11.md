@@ -11,3 +11,5 @@ State: fixed. Also K37.
 **Test.** `TestAnEarlierOverloadBuysLiarsNoTime`, `TestSeedsInWhichAClientWaitedForLiars`, and "an earlier overload buys liars no time" in TypeScript.
 
 **Cost.** In a section that is really full, each stream that waits calls up to nine members in 25 s, where it called two.
+
+**Attacked.** Only read, and no attack was run. Only tellers with open calls count, and a third of liars are too few.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestLateAnswersToPingsHoldUpNoMail`.
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. The bound is where a round trip is measured, so it covers every use.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestALargePacketDoesNotGoWide`.
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. A packet of up to 128 KiB still goes wide, and a stranger pays 10 ms for each.

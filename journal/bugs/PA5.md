@@ -11,3 +11,5 @@ State: fixed. Also OU5.
 **Test.** `TestAcceptedMailIsNotBuriedByItsCoordinatorsStuffing`, `TestAcceptedMailGoesAheadOfWhatIsMerelyHeld`, `TestABacklogLeavesWithinTheDeadlineAfterARestart` and `TestATurnIsNotPutOffByALagThatHasPassed`.
 
 **Cost.** A backlog takes more CPU at once. It goes as fast as the CPU allows, which is no bound in seconds.
+
+**Attacked.** The random runs of [BD1](BD1.md) restarted members that held accepted mail, but had only three streams. The sharing of a turn among many was only read.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestTwoLeadersCannotPassACallToAndFro`.
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. Every way of passing a call on goes through the one count.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestResumeSaysWhatBecameOfEachMessage`, in `internal/livetest/record`.
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. The list is taken before the command connects.

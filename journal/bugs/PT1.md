@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestALargeOutboxIsTakenOverWhileALiarPutsAHandoverOff`, `TestALargeOutboxForItsOwnSectionIsTakenOverWhileALiarPutsAHandoverOff` and `TestALargeRunReachesASectionWhoseHandoverIsPutOff`.
 
 **Cost.** Two rounds for each piece. A node on a large parcel's way can set off one round in vain, by saying the same.
+
+**Attacked.** An accepted run of 1.9 MiB was left to the other members while a liar put the destination's handover off. It arrived in 6 s. With half of the source lost too, no piece can be certified, and it arrived only with the handover, after 52 s. The 30 s are not promised during such an outage.

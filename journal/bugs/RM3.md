@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestASweepTakesTheBodiesOfACopyThatWasNeverFinished`.
 
 **Cost.** One small write for each body that is copied. A copy that is abandoned for longer than a sweep starts that inbox again.
+
+**Attacked.** Only read, and no attack was run. A sweep spares the trees of running copies, does not run while a key is sealed, and a copy looks for all its bodies again before it uses them.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestOneMemberCannotKeepKnownSendersFromOpeningStreamsWithFreshIdentities`.
 
 **Cost.** None. [RM2](RM2.md) remains.
+
+**Attacked.** Only read, and no attack was run. Identities that were made known first get round it, which is [RM2](RM2.md).

@@ -13,3 +13,5 @@ State: fixed.
 **Cost.** Every stream takes about 1 KiB for good on each member of its two sections, and an outbox up to 20 KiB more: see [ST1](ST1.md). The formats of streams, keys and links are shorter.
 
 **Tries that failed.** [No rule of forgetting](../streams.md) serves a restored sender.
+
+**Attacked.** Only read, and no attack was run. The only boxes that a node still drops are those under another section's prefix.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestANetworkFileCannotLimitHowLongMailIsKept` and `TestScripts/settings` fail without it. `TestUnreadMailOutlastsItsStream` and `TestMailThatWasTurnedAwayForADayArrivesOnceThereIsRoom` keep mail unread for a day.
 
 **Cost.** The encodings of a stream and of the network's parameters each lose a field. No flood passes by itself: see [DX4](DX4.md).
+
+**Attacked.** Only read, and no attack was run. Nothing on the path of a message or a reader looks at the age of mail.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestABlockRefusesOnlyWhatHasNotBeenAccepted` and `TestAcceptedMailIsHeldToNoShare`. `TestMailThatWasTurnedAwayForADayArrivesOnceThereIsRoom` checks the 30 s.
 
 **Cost.** A reader may see a blocked sender's first messages. A hostile member that has mail accepted past the entrance can now use up the room that was kept for known senders: see [DX4](DX4.md).
+
+**Attacked.** Only read, and no attack was run. Blocks and shares are consulted for the entrance and for answers about room, and not for readers or for recording.

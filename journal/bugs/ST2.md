@@ -11,3 +11,5 @@ State: fixed. Seed 8077.
 **Test.** `TestAReadEndsWhenAHandoverRollsBackMailThatItHasAcknowledged`, in `internal/core`.
 
 **Cost.** None.
+
+**Attacked.** Only read, and no attack was run. Every inbox whose head goes down ends its readers' calls.
