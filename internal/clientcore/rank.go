@@ -37,21 +37,21 @@ func (s *Stream) Count() uint64 { return s.base + s.Tail().Number }
 
 // first returns the stream whose messages are next to go.
 func (s *Stream) first() *Stream {
-	for s.before != nil && len(s.before.queue) > 0 {
-		s = s.before
+	for before := s.before; before != nil; before = before.before {
+		if len(before.queue) > 0 {
+			s = before
+		}
 	}
 	return s
 }
 
 // follow puts a stream behind the one before it, as its first message is saved or restored.
 func (s *Stream) follow() {
-	switch before := s.before; {
-	case before == nil:
-	case len(before.queue) > 0:
-		before.next = s
-	default:
-		s.m.save(s.identity, before.headKey(), nil)
-		s.before = nil
+	for ; s.before != nil && len(s.before.queue) == 0; s.before = s.before.before {
+		s.m.save(s.identity, s.before.headKey(), nil)
+	}
+	if s.before != nil {
+		s.before.next = s
 	}
 }
 

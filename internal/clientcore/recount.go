@@ -66,7 +66,7 @@ func (s *Stream) recounted(v *verified) {
 // move gives the stream a new name, and its messages new places there. Each keeps its count.
 // The name comes from the first of them, so two copies that both move it sign the same again, and it arrives once.
 func (s *Stream) move() {
-	m, displaced := s.m, s.queue
+	m, displaced, held := s.m, s.queue, s.held
 	m.sender.stop(s)
 	m.save(s.identity, s.headKey(), nil)
 	s.name.Nonce = [8]byte(displaced[0].Position.Hash[:])
@@ -75,4 +75,5 @@ func (s *Stream) move() {
 	for _, q := range displaced {
 		s.submit(q.rewrite(s.name, s.Tail()), q.rewrite)
 	}
+	s.held = held
 }

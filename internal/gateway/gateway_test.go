@@ -37,6 +37,7 @@ func open(t *testing.T, config Config) *Gateway {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { g.Close() })
+	g.catchUp() // there is no network to have other keys
 	return g
 }
 

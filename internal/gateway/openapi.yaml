@@ -68,10 +68,11 @@ paths:
         "202": {$ref: "#/components/responses/Pending"}
         "404": {$ref: "#/components/responses/Error", description: No message has this key.}
         "410": {$ref: "#/components/responses/Unknown"}
+        "422": {$ref: "#/components/responses/Error", description: "The gateway was restored, and has since found that the key had been used for other content."}
         "429": {$ref: "#/components/responses/Refused"}
     delete:
       operationId: forget
-      summary: Forget a message and its receipt. Its key would then send a new message.
+      summary: Forget a message and its receipt. Its key would then send a new message. It waits until the network has that.
       responses:
         "204": {description: It is forgotten.}
         "404": {$ref: "#/components/responses/Error", description: No message has this key.}
@@ -85,7 +86,7 @@ paths:
       responses:
         "200": {description: The file., content: {application/json: {schema: {type: object}}}}
         "404": {$ref: "#/components/responses/Error", description: No message has this key.}
-        "409": {$ref: "#/components/responses/Error", description: The message is not delivered.}
+        "409": {$ref: "#/components/responses/Error", description: "The message is not delivered, or the gateway was restored from before it was."}
         "503": {$ref: "#/components/responses/Error", description: The anchors did not confirm the key that signed.}
   /v1/mail:
     get:

@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -211,7 +210,7 @@ func restoredGateway(l *live) {
 	}
 	l.check(l.misordered(secret, "1", "2", "3", "4"))
 	g.outcome("2", bob, "2")
-	knownbug.Expect(l, "K11", `read as .*"2"\]`, l.misordered(secret, "1", "2", "3", "4"))
+	l.check(l.misordered(secret, "1", "2", "3", "4"))
 }
 
 // pythonExample sends a file through a gateway, convinces a third party, and reads the event stream.

@@ -1,16 +1,19 @@
-# K11. A gateway that is restored from a backup sends a used idempotency key again
+# K11. A gateway that was restored from a backup sent a used idempotency key again
 
-State: open.
+State: fixed.
 
 **How it showed.** A key was posted, the gateway's state was put back to before that, and the key was posted again. The recipient read the message twice.
 
-**Cause.** Only the gateway's journal knows which keys were used.
+**Cause.** Only the gateway's journal knew which keys were used.
 
-**Fix.** One was tried and failed. The key would have to travel with the message, and a section remember every key for good, since a reader may have no state.
+**Fix.** The gateway writes its keys ahead to the network, as encrypted mail of a second identity that follows from its secret and lies in its section. The client saves each message and holds it. The gateway then drains that log,
+and lets the message go once its key has a receipt there. If the log has another message for the key, it withdraws this one, which no node has seen, and signs anew those behind it. Outcomes and deletions are logged too, and the log is written anew as it grows.
+It is read before each batch, so that a snapshot of memory is covered like one of the disk. The nodes have not changed. What is left is [SR2](SR2.md).
 
-**Test.** `TestLive/healthy/restored_gateway`, in `internal/livetest`.
+**Test.** `TestLive/healthy/restored_gateway`, and in `TestApplications` "a restored gateway catches up", "a gateway with an old memory catches up" and "a gateway outgrows its mailbox".
 
-**Tries that failed.** We gave each key a stream of its own, with a nonce derived from the key. That ended the repeat, and held through kills. But 300 messages took 14 s in place of 1.4 s on loopback, and a key that was deleted and used again stayed pending.
-Worse, each message then leaves [a head for good](ST1.md), so by calculation one gateway at five messages a second would close its section to all new streams within four days. So it was not kept.
+**Cost.** Each batch of messages waits for a drain and a receipt within the gateway's own section, and so does a `DELETE`. After a start, answers about keys that are not pending wait for that drain, and so for a quorum.
+A start opens one more stream, and the first takes about a second of CPU to find the address. A live key takes about 200 bytes of a mailbox, and up to three times that before the log is written anew. A section whose inboxes are crowded may hold up a new gateway.
+The Go client has `Config.Hold`, `Sending.Release` and `Sending.Withdraw`.
 
-**Known issue.** If a gateway's state is restored from a backup, posting a key again that was first used after that backup makes a second message.
+**Tries that failed.** We gave each key a stream of its own, with a nonce derived from the key. But 300 messages took 14 s in place of 1.4 s, a key that was deleted and used again stayed pending, and each message left [a head for good](ST1.md).

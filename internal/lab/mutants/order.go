@@ -26,6 +26,16 @@ func orderMutants() []mutant {
 			client("OneMemberThatRemembers"), "already used",
 		},
 		{
+			"order: a gateway's messages leave before their keys are cleared",
+			"internal/gateway/gateway.go", "g.ended, true", "g.ended, false",
+			inPackage("livetest", "TestApplications/a_gateway_with_an_old_memory"), "the mailbox has 4",
+		},
+		{
+			"order: a gateway reads its keys only as it starts",
+			"internal/gateway/clearance.go", "first || len(chores.held)+len(chores.deleted) > 0", "first",
+			inPackage("livetest", "TestApplications/a_gateway_with_an_old_memory"), "the mailbox has 4",
+		},
+		{
 			"order: a sender does not wait for earlier receipts",
 			rank, "now.Released < then.Head", "false",
 			client("ThatIsSlow"), "read .*, want",

@@ -1,0 +1,135 @@
+package livetest
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
+	"github.com/lanternet/lanternet/internal/node"
+)
+
+// answers checks the status of a call about a key. A post is of the key's name, unless another text is given.
+func (g *gatewayProcess) answers(want int, method, key string, to client.Identity, text ...string) sent {
+	g.Helper()
+	path := "/v1/messages/" + key
+	if method == http.MethodPost {
+		path = fmt.Sprint("/v1/messages?to=", to)
+	}
+	for {
+		status, answer := g.ask(method, path, key, append(text, key)[0])
+		if status == want {
+			return answer
+		} else if status != http.StatusAccepted {
+			g.Fatalf("%s %s gives %d, want %d: %+v", method, key, status, want, answer)
+		}
+	}
+}
+
+// The copy is made while the gateway is cut off, with two messages saved, and it is cut off again when it is put back.
+func restoredGatewayCatchesUp(l *live) {
+	l.name("me", "00")
+	secret := secretIn("11")
+	bob, state := client.IdentityOf(secret), l.stateOf("me", "gateway")
+	var cutOff atomic.Bool
+	g := l.gateway("--via", l.meddler(l.net.Nodes()[0].API, &cutOff, nil))
+	restart := func(offline bool, meanwhile func()) {
+		g.kill()
+		meanwhile()
+		cutOff.Store(offline)
+		g.start()
+	}
+	g.answers(http.StatusOK, http.MethodPost, "reused", bob)
+	restart(true, func() {})
+	g.post("saved", bob, "saved", 0)
+	g.post("deleted", bob, "deleted", 0)
+	var restore func()
+	restart(false, func() { restore = l.backUp(state) })
+	used := g.answers(http.StatusOK, http.MethodPost, "used", bob)
+	g.answers(http.StatusOK, http.MethodPost, "contested", bob)
+	g.answers(http.StatusNoContent, http.MethodDelete, "deleted", bob)
+	g.answers(http.StatusNoContent, http.MethodDelete, "reused", bob)
+
+	restart(true, restore)
+	for _, post := range [][2]string{{"a", "a"}, {"used", "used"}, {"b", "b"}, {"contested", "other"}, {"c", "c"}} {
+		if answer := g.post(post[0], bob, post[1], 0); answer.State != "pending" {
+			l.Fatalf("%s: %+v", post[0], answer)
+		}
+	}
+	restart(false, func() {})
+	g.answers(http.StatusOK, http.MethodGet, "c", bob)
+	if again := g.answers(http.StatusOK, http.MethodPost, "used", bob); again.Receipt != used.Receipt {
+		l.Errorf("its receipt was %+v, and is %+v", used, again)
+	}
+	g.answers(http.StatusUnprocessableEntity, http.MethodGet, "contested", bob)
+	g.answers(http.StatusOK, http.MethodPost, "contested", bob)
+	g.answers(http.StatusOK, http.MethodGet, "saved", bob)
+	g.answers(http.StatusOK, http.MethodPost, "reused", bob)
+
+	restart(false, func() { l.check(os.RemoveAll(state)) })
+	g.answers(http.StatusOK, http.MethodGet, "used", bob)
+	g.answers(http.StatusNotFound, http.MethodGet, "deleted", bob)
+	g.answers(http.StatusOK, http.MethodPost, "b", bob)
+	l.holds(secret, "reused", "saved", "deleted", "used", "contested", "a", "b", "c", "reused")
+}
+
+// A gateway that runs on while another uses a key knows as little of that as one whose memory is put back.
+func gatewayWithAnOldMemoryCatchesUp(l *live) {
+	secret := secretIn("10")
+	bob, others := client.IdentityOf(secret), l.TempDir()
+	l.check(node.WriteKey(filepath.Join(others, "me", "identity.key"), l.name("me", "01")))
+	old := l.gateway()
+	old.answers(http.StatusOK, http.MethodPost, "1", bob)
+	original := l.gateway("--identities", others)
+	original.answers(http.StatusOK, http.MethodPost, "2", bob)
+	original.kill()
+	old.post("2", bob, "2", 0)
+	old.answers(http.StatusOK, http.MethodPost, "3", bob)
+	l.holds(secret, "1", "2", "3")
+}
+
+// The nodes' mailboxes hold 1 MiB. More than that is written of keys that come and go, and then there are more keys than fit.
+func gatewayOutgrowsItsMailbox(l *live) {
+	const callers = 40
+	l.name("me", "10")
+	g, keys := l.gateway(), make([][]string, callers)
+	// forgotten has each caller add keys, and use one more for some rounds. Then the gateway's disk is lost.
+	forgotten := func(more, rounds int) error {
+		var group sync.WaitGroup
+		for caller := range callers {
+			to, stem := client.IdentityOf(secretIn("11")), fmt.Sprint(strings.Repeat("k", 190), caller, "-")
+			group.Go(func() {
+				for range more {
+					keys[caller] = append(keys[caller], fmt.Sprint(stem, len(keys[caller])))
+					g.post(keys[caller][len(keys[caller])-1], to, "", 0)
+				}
+				for range rounds {
+					g.outcome(stem, to, "")
+					g.ask(http.MethodDelete, "/v1/messages/"+stem, "", "")
+				}
+			})
+		}
+		group.Wait()
+		g.kill()
+		l.check(os.RemoveAll(l.stateOf("me", "gateway")))
+		g.start()
+		for _, key := range slices.Concat(keys...) {
+			if status, _ := g.ask(http.MethodGet, "/v1/messages/"+key, "", ""); status == http.StatusNotFound {
+				return fmt.Errorf("of %d keys, %s is forgotten", callers*len(keys[0]), strings.TrimLeft(key, "k"))
+			}
+		}
+		return nil
+	}
+	l.check(forgotten(2, 32))
+	var err error
+	for tries := 0; tries < 3 && err == nil; tries++ { // a mailbox may take a window more than its size
+		err = forgotten(100, 1)
+	}
+	knownbug.Expect(l, "SR2", "is forgotten", err)
+}
