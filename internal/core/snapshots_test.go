@@ -145,9 +145,20 @@ func TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer(t *testing.T) {
 	knownbug.Expect(t, "DK1", "completes a drain", wrong)
 }
 
-// Two of seven are hostile. They get one member's vote, and ask the others only once it has come back without it.
 func TestAVoteThatOnlyLiarsHoldMakesNoRivalCertificate(t *testing.T) {
 	t.Parallel()
+	knownbug.Expect(t, "DK2", "each have a quorum", rivalsAfterARestore(t, 0))
+}
+
+func TestAMembersProbesGiveAwayAVoteThatOnlyLiarsHold(t *testing.T) {
+	t.Parallel()
+	if err := rivalsAfterARestore(t, 25*time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+// rivalsAfterARestore has two hostile members of seven get one member's vote, and ask the others only once it has run on for a while, and come back without it.
+func rivalsAfterARestore(t *testing.T, runs time.Duration) error {
 	w := restoringNetwork(t, 0, 7)
 	w.run(3 * time.Minute)
 	hostile, member, others, key := w.nodes[:2], w.nodes[2], w.nodes[3:], w.status(w.nodes[0]).Ref
@@ -156,6 +167,8 @@ func TestAVoteThatOnlyLiarsHoldMakesNoRivalCertificate(t *testing.T) {
 		switch m := m.(type) {
 		case *peer.Vote:
 			votes[m.Round]++
+		case *peer.Compare:
+			return from == member // or repair in the background might spread the message
 		case *peer.Contents:
 			if slices.Contains(hostile, from) {
 				m.Mark = nil
@@ -173,16 +186,16 @@ func TestAVoteThatOnlyLiarsHoldMakesNoRivalCertificate(t *testing.T) {
 	}
 	backup := member.store.Clone()
 	propose(1, member)
+	w.run(runs)
 	member.store = backup
 	w.start(member)
 	w.run(2 * time.Second)
 	propose(1, others[:2]...)
 	propose(2, member, others[2], others[3])
-	var wrong error
 	if len(hostile)+min(votes[1], votes[2]) >= 5 {
-		wrong = errors.New("two messages with one number each have a quorum")
+		return errors.New("two messages with one number each have a quorum")
 	}
-	knownbug.Expect(t, "DK2", "each have a quorum", wrong)
+	return nil
 }
 
 // As with a hostile third, in sections of four, but the holder stays cut off until its key has expired.

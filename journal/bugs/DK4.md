@@ -6,8 +6,8 @@ State: fixed.
 
 **Cause.** A node that knew of no seat took itself to have none.
 
-**Fix.** One whose disk was empty goes on looking for its seat while it leaves, and may be called back to it, for `silence` from its start. By then its fellows would have probed it. It then gives notice like any member.
+**Fix.** One whose disk was empty goes on looking for its seat while it leaves, and may be called back to it, for half of `silence` from its start. By then its fellows would have probed it. It then gives notice like any member.
 
 **Test.** `TestAWipedMemberThatIsToldToLeaveGivesNotice` and `TestANewNodeThatIsToldToLeaveGoes`.
 
-**Cost.** A new node that has no address yet cannot know that it is new, so it obeys SIGTERM no sooner than 30 s after its start. SIGINT stops it at once.
+**Cost.** A new node that has no address yet cannot know that it is new, so it obeys SIGTERM no sooner than 15 s after its start. SIGINT stops it at once.

@@ -46,7 +46,7 @@ func oldDiskMutants() []mutant {
 	}, {
 		"probes without marks", "internal/membership/watch.go",
 		"m.synced != nil {", "false {",
-		machines("TestOldDisksGiveAKeyNoSecondSuccessor"), "different successors",
+		machines("TestAMembersProbesGiveAway"), "each have a quorum",
 	}, {
 		"a member that has forgotten signs mail", "internal/membership/term.go",
 		"m.atlas.Seal() // it only helps", "m.atlas.Activate() // it only helps",
@@ -66,7 +66,7 @@ func oldDiskMutants() []mutant {
 	}, {
 		"an evicted member moves on without handing its mail back", "internal/membership/join.go",
 		"if m.bequeath() {", "if false {",
-		machines("TestFreshSnapshotsLoseNoMail/a_hostile_third_and"), "nodes hold the message",
+		machines("TestAnEvictedMemberKeepsMailThatOnlyItHolds"), "nodes hold the message",
 	}, {
 		"a wiped member ignores its fellows' probes", "internal/membership/leave.go",
 		"	m.calledBack(from, hello)\n", "",
