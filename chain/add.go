@@ -38,14 +38,20 @@ func (p *page) news() bool {
 // The trail or checkpoint may come before, with or after the links. A link
 // born in the future stays a candidate until some later Add finds it due.
 func (v *Verifier) Add(now time.Time, proof *Proof) ([]Trusted, error) {
+	return v.AddFrom(nil, now, proof)
+}
+
+// AddFrom is Add for one who is sent proofs unasked. The room for the ends of
+// unproved branches is shared among the sources, which may be any comparable values.
+func (v *Verifier) AddFrom(source any, now time.Time, proof *Proof) ([]Trusted, error) {
 	if v.reach == Home {
-		return v.add(now, proof, &v.home)
+		return v.add(source, now, proof, &v.home)
 	}
-	return v.add(now, proof, nil)
+	return v.add(source, now, proof, nil)
 }
 
 // add is Add. If start is set, the anchors' word will do for the key at that address.
-func (v *Verifier) add(now time.Time, proof *Proof, start *address.Address) ([]Trusted, error) {
+func (v *Verifier) add(source any, now time.Time, proof *Proof, start *address.Address) ([]Trusted, error) {
 	p, err := v.check(now, proof, start)
 	if err != nil {
 		return nil, err
@@ -56,7 +62,7 @@ func (v *Verifier) add(now time.Time, proof *Proof, start *address.Address) ([]T
 	}
 	if u.takeBases(p) {
 		u.take(now, p)
-		u.markTips(now, p)
+		u.markTips(source, now, p)
 	}
 	u.finish(now.Add(-v.network.Params.Lifetime))
 	if u.fork != nil {
@@ -367,10 +373,10 @@ func (u *update) acceptConfirmed(now time.Time) bool {
 
 // markTips notes where the page ended. A full page may end at an old key that
 // is already accepted, and without a tip there the same page would come for ever.
-func (u *update) markTips(now time.Time, p *page) {
+func (u *update) markTips(source any, now time.Time, p *page) {
 	for _, end := range p.ends() {
 		if accepted := u.accepted(end.Ref.ID); !accepted || (p.full() && u.heads.find(end.Ref) == nil) {
-			u.pool.mark(tip{end, now, accepted})
+			u.pool.mark(tip{end, now, accepted, source})
 		}
 	}
 }

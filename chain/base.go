@@ -62,7 +62,7 @@ func (b *Base) Code(c *wire.Coder) {
 // Start is Add for a node that is willing to trust the anchors alone for the
 // key at an address. A client always is, for its own, and Add then does the same.
 func (v *Verifier) Start(now time.Time, at address.Address, proof *Proof) ([]Trusted, error) {
-	return v.add(now, proof, &at)
+	return v.add(nil, now, proof, &at)
 }
 
 // checkBases notes in p the bases that are warranted. One that v cannot judge yet, or does not need, is passed over.

@@ -11,7 +11,6 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/internal/kv"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 func TestWhatCannotBeProved(t *testing.T) {
@@ -141,17 +140,16 @@ func TestEndlessFakesDoNotKeepAVerifierFromCatchingUp(t *testing.T) {
 	for range 4 {
 		proof, _ := prover.Prove(key.Ref, v.Known(key.Prefix))
 		proof.Checkpoint = b.Checkpoint(key.Ref)
-		v.Add(b.Now, &proof)
-		for range chain.MaxMarks/chain.PageLinks + 1 {
+		v.AddFrom("honest", b.Now, &proof)
+		for host := range chain.MaxMarks/chain.PageLinks + 1 {
 			for range chain.PageLinks {
 				attacker.Advance(time.Millisecond)
 				attacker.Renew(b.Genesis())
 			}
-			v.Add(b.Now, &chain.Proof{Links: last(attacker, chain.PageLinks)})
+			v.AddFrom(host, b.Now, &chain.Proof{Links: last(attacker, chain.PageLinks)})
 		}
 	}
-	_, err := v.Key(b.Now, key.Ref)
-	knownbug.Expect(t, "EG6", "not yet provable", err)
+	expect(t, v, b.Now, key, "accepted")
 }
 
 func TestCandidatesAreForgottenInTime(t *testing.T) {

@@ -43,8 +43,10 @@ func (v *Verifier) Known(around address.Prefix) Known {
 	// Candidates get only the room that is left, since anybody can make them.
 	known.Tips = known.Tips[:min(len(known.Tips), MaxMarks)]
 	var candidates []Ref
+	listed := map[Ref]bool{}
 	for _, t := range v.pool.tips {
-		if known.describes(t.Prefix) {
+		if known.describes(t.Prefix) && !listed[t.Ref] {
+			listed[t.Ref] = true
 			candidates = append(candidates, t.Ref)
 		}
 	}

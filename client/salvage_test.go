@@ -11,7 +11,6 @@ import (
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/call"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -361,16 +360,41 @@ func TestOneNodeCannotHideTheWayToASurvivor(t *testing.T) {
 					w.node("http://between").conduct = naming([]string{"http://survivor"})
 					w.node("http://survivor").conduct = w.holdingAll
 				})
-				var failure error
 				if _, texts := w.salvage(reader.Drain(w.within(time.Hour))); !slices.Equal(texts, []string{"1"}) {
-					failure = fmt.Errorf("it salvaged %q", texts)
-				}
-				if lying {
-					knownbug.Expect(w, "BB5", `it salvaged \[\]`, failure)
-				} else if failure != nil {
-					w.Error(failure)
+					w.Errorf("it salvaged %q", texts)
 				}
 			})
 		})
 	}
+}
+
+// The honest node names a liar as well as the way to the survivor. The liar answers first, and all that it names are liars too.
+func TestALiarThatAnHonestNodeNamesCannotHideASurvivor(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.post("1")
+		reader, members := w.connected(client.Config{Secret: bob(), Salvage: true}), w.members(bob())
+		w.do(func() {
+			for _, m := range members {
+				m.dead = true
+			}
+			junk := func(level int) (urls []string) {
+				for i := range call.MaxHolders {
+					urls = append(urls, fmt.Sprintf("http://junk-%d-%d", level, i))
+				}
+				return urls
+			}
+			for level := range 3 {
+				for _, url := range junk(level) {
+					w.node(url).conduct, w.node(url).roundTrip = naming(junk(level+1)), time.Millisecond
+				}
+			}
+			members[0].dead, members[0].conduct = false, naming([]string{"http://liar", "http://between"})
+			w.node("http://liar").conduct, w.node("http://liar").roundTrip = naming(junk(0), junk(1)), time.Millisecond
+			w.node("http://between").conduct, w.node("http://between").roundTrip = naming([]string{"http://a", "http://b", "http://survivor"}), time.Second
+			w.node("http://survivor").conduct = w.holdingAll
+		})
+		if _, texts := w.salvage(reader.Drain(w.within(time.Hour))); !slices.Equal(texts, []string{"1"}) {
+			w.Errorf("it salvaged %q", texts)
+		}
+	})
 }

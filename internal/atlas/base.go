@@ -28,7 +28,10 @@ func (a *Atlas) add(proof *chain.Proof) ([]chain.Trusted, error) {
 		}
 	}
 	proof.Bases = nil
-	return a.Add(a.env.Now, proof)
+	if cause := a.env.Cause; !cause.Host.Local() {
+		return a.AddFrom(cause.Host, a.env.Now, proof) // since keys cost a stranger nothing
+	}
+	return a.AddFrom(a.env.Cause.Peer, a.env.Now, proof)
 }
 
 // Contested reports whether another section's key is the rival of one that has expired here. No chain

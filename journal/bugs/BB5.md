@@ -1,13 +1,13 @@
-# BB5. A liar can hide from a salvage a survivor that no known node names
+# BB5. A liar could hide from a salvage a survivor that no known node named
 
-State: open. It is what is left of AN6.
+State: fixed. It was what was left of AN6.
 
-**How it showed.** An honest node named one that knew the survivor. A liar had named that one first and used up its own room, so the survivor was never asked.
+**How it showed.** An honest node named one that knew the survivor. A liar had named that one first and used up its own room, so the survivor was never asked. So too if the honest node named a liar that answered first.
 
-**Cause.** A name is charged to the known node that led to it first.
+**Cause.** A name was charged to the known node that led to it first, and room went to whoever answered first.
 
-**Fix.** None has been written. To charge it to every node that names it would let one liar, whom all honest nodes name, use up the room of all. To give each named node room of its own would let a liar keep a salvage open without end.
+**Fix.** In both clients only half of a known node's room goes to names as they come. Once all have answered, the rest is given out, a half at a time, to the names to which that node leads and that found no room, whoever named the way first. The ways take turns, so a liar's gets one share however large it is.
 
-**Test.** `TestOneNodeCannotHideTheWayToASurvivor`, which is expected to fail.
+**Test.** `TestOneNodeCannotHideTheWayToASurvivor`, `TestALiarThatAnHonestNodeNamesCannotHideASurvivor`, and in TypeScript "one node cannot hide the way to a survivor".
 
-**Known issue.** If a section has lost its quorum, and no node that the reader knows can name a survivor directly, a hostile node can keep a salvage from finding it. The drain ends as incomplete and nothing is lost, and a reader that is given the survivor's URL gets the mail.
+**Cost.** None: a salvage asks no more nodes than before.

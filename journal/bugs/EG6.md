@@ -1,15 +1,14 @@
-# EG6. An old quorum can delay a catch-up for as long as it keeps sending fake branches
+# EG6. An old quorum could delay a catch-up for as long as it kept sending fake branches
 
-State: open. Part of K29.
+State: fixed. Part of K29.
 
-**How it showed.** Over 1,024 fake links between two pages of a real proof make the verifier forget the first page.
+**How it showed.** Over 1,024 fake links between two pages of a real proof made the verifier forget the first page.
 
-**Cause.** Until a trail or a checkpoint confirms its end, a real branch looks like a fake, and the verifier keeps the 1,024 unproved links that it has seen last.
+**Cause.** Until a trail or a checkpoint confirms its end, a real branch looks like a fake, and the verifier kept the ends of the 1,024 branches that it had seen last.
 
-**Fix.** Not tried. The verifier would have to share its room by who sent each link.
+**Fix.** A catch-up needs only the end of its last page. A node shares the room for those ends among the hosts and known nodes that sent them, and the one with the most loses its oldest. The links that are lost meanwhile are read backwards afterwards, as before.
+It now takes over a thousand hosts between two pages. A client is sent no proof unasked.
 
-**Test.** `TestEndlessFakesDoNotKeepAVerifierFromCatchingUp`, which is expected to fail.
+**Test.** `TestEndlessFakesDoNotKeepAVerifierFromCatchingUp`.
 
 **Cost.** None.
-
-**Known issue.** Someone who holds the quorum of an expired key can keep a node that is over 128 handovers behind from catching up, for as long as they flood it. It accepts nothing false.

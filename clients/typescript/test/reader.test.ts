@@ -147,3 +147,18 @@ test("one node cannot crowd the survivors out of a salvage", async (t) => {
   });
   assert.ok(seconds < 60);
 });
+
+// The honest node knows only one that is on the way to the survivor. The liar names that first, and then uses up its room.
+test("one node cannot hide the way to a survivor", async (t) => {
+  const wanted = writer("wanted")();
+  const names = (...urls: string[]) => ({ holders: urls.map((url) => base64.encode(utf8(url))) });
+  const seconds = await secondsToRead(t, true, 300, (call) => {
+    if (call.salvage && call.host === "member0") call.say(names("http://between"));
+    if (call.salvage && call.host === "member0") for (let page = 0; page < 8; page++) call.say(names(...Array.from({ length: 128 }, (_, at) => `http://junk-${page}-${at}`)));
+    if (call.salvage && call.host === "member1") call.say(names("http://between"));
+    if (call.host === "between") call.say(names("http://survivor"));
+    if (call.host === "survivor") call.say({ runs: [wanted] });
+    call.end();
+  });
+  assert.ok(seconds < 300);
+});
