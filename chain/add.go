@@ -88,13 +88,13 @@ func (v *Verifier) check(now time.Time, proof *Proof, start *address.Address) (*
 	if err := p.batch.Verify(); err != nil {
 		return nil, fmt.Errorf("links: %w", invalid(err))
 	}
-	if checkpoint := proof.Checkpoint; checkpoint != nil && v.needs(now, p, checkpoint.For) && !checkpoint.Stale(v.network, now) {
+	if checkpoint := proof.Checkpoint; checkpoint != nil && v.needs(p, checkpoint.For) && !checkpoint.Stale(v.network, now) {
 		if err := checkpoint.Check(v.network, now); err != nil {
 			return nil, err
 		}
 		p.confirmed = append(p.confirmed, checkpoint.For)
 	}
-	if len(proof.Trail) > 0 && v.needs(now, p, proof.Trail[0].For) {
+	if len(proof.Trail) > 0 && v.needs(p, proof.Trail[0].For) {
 		p.trail = v.cut(now, v.Restore(proof.Trail), true, p)
 		if err := v.checkVouches(p.trail); err != nil {
 			return nil, err
@@ -104,12 +104,12 @@ func (v *Verifier) check(now time.Time, proof *Proof, start *address.Address) (*
 }
 
 // needs notes a target, and reports whether confirming it would be news.
-func (v *Verifier) needs(now time.Time, p *page, target Ref) bool {
+func (v *Verifier) needs(p *page, target Ref) bool {
 	if v.accepted(target.ID) {
 		return false
 	}
 	p.targets = append(p.targets, target)
-	return !v.isConfirmed(now, target)
+	return !v.isConfirmed(target)
 }
 
 func (v *Verifier) accepted(id quorum.Hash) bool { return v.archive.has(keyShelf, id) }
@@ -356,7 +356,7 @@ func (u *update) acceptConfirmed(now time.Time) bool {
 		}
 		ref := confirmed.Ref
 		judged := func(other Ref) bool { return other == ref }
-		if key, ok := u.pool.keys[ref.ID]; ok && key.Ref == ref && key.Live(u.network, now) && u.suffices(now, confirmed) {
+		if key, ok := u.pool.keys[ref.ID]; ok && key.Ref == ref && key.Live(u.network, now) && u.suffices(now, confirmed, key.Trusted) {
 			u.acceptBranch(key)
 			u.settle(judged)
 			return true

@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"math/bits"
 	"slices"
 	"testing"
 
@@ -24,10 +25,10 @@ func TestTwoWaysThatShareNoSectionLeadToEverySection(t *testing.T) {
 			if err := v.CheckTrail(h.Now, key.Ref, second); err != nil {
 				t.Fatalf("the second trail to %v: %v", key.Ref, err)
 			}
-			for _, vouch := range first[:len(first)-1] {
-				if slices.ContainsFunc(second, func(other chain.Vouch) bool { return other.By.Prefix == vouch.By.Prefix }) {
-					t.Fatalf("both ways to %v pass through %v", key.Ref, vouch.By.Prefix)
-				}
+			far := key.Prefix.Shorten(bits.LeadingZeros64(own.Prefix.Distance(key.Prefix)) + 1)
+			beyond := func(vouch chain.Vouch) bool { return far.Overlaps(vouch.By.Prefix) }
+			if slices.ContainsFunc(second, beyond) || slices.ContainsFunc(first[:len(first)-1], func(vouch chain.Vouch) bool { return !beyond(vouch) }) {
+				t.Fatalf("the ways to %v do not keep to their sides of %v", key.Ref, far)
 			}
 		}
 	})

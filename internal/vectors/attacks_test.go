@@ -42,6 +42,8 @@ func stories() []story {
 		{"a fake vouch", fakeVouch},
 		{"a captured section vouches for a branch from an expired key", capturedVoucher},
 		{"a captured section vouches before the key has expired", earlyVoucher},
+		{"a captured section vouches twice, having split", splitVoucher},
+		{"a captured section vouches for its merge with an expired key", launderedMerge},
 		{"a trail that is out of shape", crookedTrail},
 		{"a fake checkpoint", fakeCheckpoint},
 		{"a successor for an expired key that has no real one", noRealSuccessor},
@@ -313,6 +315,39 @@ func earlyVoucher(s *stage) {
 	s.refuse("the trail", missing, s.proof(fake))
 	s.Advance(time.Hour)
 	s.refuse("the link", missing, links(attacker.Last()))
+	s.show("the fake key", missing, &fake.Ref)
+}
+
+// A captured section can make two of itself, and honest sections then vouch for each.
+func splitVoucher(s *stage) {
+	old := s.At("111")
+	s.age("100", "110", "010")
+	zero, one := s.Split(s.At("110"))
+	attacker := s.Branch()
+	fake := attacker.Change(old)
+	by := func(half, next chain.Trusted) []chain.Vouch {
+		return []chain.Vouch{s.Vouch(half, fake.Ref), s.Vouch(next, half.Ref), s.Vouch(s.At("000"), next.Ref)}
+	}
+	s.refuse("a trail through one half", missing, &chain.Proof{Links: []chain.Link{attacker.Last()}, Trail: by(zero, s.At("100"))})
+	s.refuse("one through the other", missing, &chain.Proof{Trail: by(one, s.At("010"))})
+	s.show("the fake key", missing, &fake.Ref)
+}
+
+// The captured 110 is live, and has split. It merges with a forged 111 and splits again, so that one half can vouch for a
+// successor of the other. That key follows from a live one, but would bring a false 111 with it.
+func launderedMerge(s *stage) {
+	old := s.At("111")
+	s.age("100", "110", "010", "011")
+	start := len(s.Links) - 3
+	zero, one := s.Split(s.At("110"))
+	proof := s.proof(zero, s.Links[start], s.Last())
+	s.second(zero)
+	s.show("the real split", accepted, proof)
+	start, attacker := len(s.Links), s.Branch()
+	again, fake := attacker.Split(attacker.Merge(attacker.Merge(zero, one), old))
+	end, _ := attacker.Split(again)
+	trail := []chain.Vouch{s.Vouch(one, end.Ref), s.Vouch(s.At("100"), one.Ref), s.Vouch(s.At("000"), s.At("100").Ref)}
+	s.show("the branch, with a trail", missing, &chain.Proof{Links: since(attacker, start), Trail: trail})
 	s.show("the fake key", missing, &fake.Ref)
 }
 

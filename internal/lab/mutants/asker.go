@@ -6,12 +6,20 @@ func forkedAsker() []mutant {
 	story := func(name string) suite { return suite{pkg: "./internal/vectors", tests: "TestAttackVectors/" + name} }
 	return []mutant{{
 		"two trails: one will do from an expired key", "chain/confirm.go",
-		"!v.lapsed(now, c.Prefix) ||", "true ||",
+		"!v.forgeable(now, key) ||", "true ||",
 		story("a_captured_section_vouches"), "the verdict is accepted",
 	}, {
 		"two trails: they may share a section", "chain/confirm.go",
-		"slices.ContainsFunc(other.through, p.Overlaps)", "slices.Equal(other.through, c.through)",
+		"slices.Contains(other.through, p)", "slices.Equal(other.through, c.through)",
 		story("a_captured_section_vouches_for"), "another trail through it: the verdict",
+	}, {
+		"two trails: the halves of one section are two witnesses", "chain/confirm.go",
+		"section.Shorten(bits.LeadingZeros64(distance) + 1)", "section.Shorten(max(section.Len(), bits.LeadingZeros64(distance)))",
+		story("a_captured_section_vouches_twice"), "one through the other: the verdict",
+	}, {
+		"two trails: a live head is a witness beside its own region", "chain/confirm.go",
+		" && v.avoids(c, h.Prefix)", "",
+		story("a_captured_section_vouches_for_its_merge"), "with a trail: the verdict",
 	}, {
 		"forked asker: its absorbed yield is not followed", add,
 		rule, "next = nil",
