@@ -51,7 +51,7 @@ function alter(response: Response, change: (value: any) => object): Response {
 function intercept(t: TestContext, answer: (url: URL, honest: () => Promise<Response>, signal: AbortSignal) => Promise<Response>): void {
   const honest = globalThis.fetch;
   t.mock.method(globalThis, "fetch", (url: string, request: RequestInit) => {
-    if (String(request.body).includes('"challenge":')) return honest(url, request); // or no new client would stay to hear a liar's lies
+    if (Buffer.from(request.body as Uint8Array).toString().includes('"challenge":')) return honest(url, request); // or no new client would stay to hear a liar's lies
     return answer(new URL(url), () => honest(url, request), request.signal!);
   });
 }
