@@ -94,7 +94,7 @@ func (v *Verifier) check(now time.Time, proof *Proof, start *address.Address) (*
 		}
 		p.confirmed = append(p.confirmed, checkpoint.For)
 	}
-	if len(proof.Trail) > 0 && v.needs(p, proof.Trail[0].For) {
+	if len(proof.Trail) > 0 && v.needs(p, proof.Trail[0].For) && !v.trailed(now, proof.Trail[0].For) {
 		p.trail = v.cut(now, v.Restore(proof.Trail), true, p)
 		if err := v.checkVouches(p.trail); err != nil {
 			return nil, err
@@ -356,7 +356,9 @@ func (u *update) acceptConfirmed(now time.Time) bool {
 		}
 		ref := confirmed.Ref
 		judged := func(other Ref) bool { return other == ref }
-		if key, ok := u.pool.keys[ref.ID]; ok && key.Ref == ref && key.Live(u.network, now) && u.suffices(now, confirmed, key.Trusted) {
+		// One trail is enough to have a rival reported as confirmed, since that is refused.
+		key, ok := u.pool.keys[ref.ID]
+		if ok && key.Ref == ref && key.Live(u.network, now) && (key.conflict.found() || u.suffices(now, confirmed, key.Trusted)) {
 			u.acceptBranch(key)
 			u.settle(judged)
 			return true

@@ -137,6 +137,13 @@ func (v *Verifier) isConfirmed(key Ref) bool {
 	return slices.ContainsFunc(v.confirmed, func(c confirmation) bool { return c.Ref == key && !c.used && v.seconded(c) })
 }
 
+// trailed reports whether v has a trail to a key, and no reason yet to think that it will need another.
+func (v *Verifier) trailed(now time.Time, key Ref) bool {
+	expired := func(h *head) bool { return !now.Before(h.Expiry(v.network)) }
+	return slices.ContainsFunc(v.confirmed, func(c confirmation) bool { return c.Ref == key && !c.used }) &&
+		v.holder(key.Prefix, expired) == nil && !v.Unseconded(now, key)
+}
+
 // Trails returns the two on which v has lately accepted a key, if it took two. A fellow member will need both.
 func (v *Verifier) Trails(key Ref) (trails [2][]Vouch) {
 	for _, c := range v.confirmed {
