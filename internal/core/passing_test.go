@@ -294,11 +294,6 @@ func TestACapturedSectionCannotSayWhereAFellowMemberListens(t *testing.T) {
 	}
 }
 
-func TestACapturedSectionCannotSayWhereAnotherNeighboursMemberListens(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "EG5", "it dials middleman", misplace(t, 1))
-}
-
 // An honest member has credit for 32 wide packets at once. This one sends a thousand.
 func TestOneMemberCannotSendAnyNumberOfWidePackets(t *testing.T) {
 	t.Parallel()

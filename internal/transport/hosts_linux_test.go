@@ -17,7 +17,7 @@ func dialFrom(t *testing.T, p *party, secret *quorum.Secret, host byte) (*conn, 
 	raw, err := dialer.Dial("tcp", p.contact.Endpoint)
 	must(t, err)
 	t.Cleanup(func() { raw.Close() })
-	return identityOf(t, secret).handshake(t.Context(), raw, &p.contact.Key, forFrames)
+	return identityOf(t, secret).handshake(t.Context(), raw, &p.contact, forFrames)
 }
 
 // rogueAt connects with a fresh key, and sends an empty frame.

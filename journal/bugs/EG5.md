@@ -1,15 +1,14 @@
-# EG5. A captured section can have its neighbours dial other honest sections through a middleman
+# EG5. A captured section could have its neighbours dial other honest sections through a middleman
 
-State: open.
+State: fixed.
 
-**How it showed.** It seats the key of an honest node and lists it at an endpoint of its own, and the neighbour's members dial that.
+**How it showed.** It seated the key of an honest node and listed it at an endpoint of its own, and the neighbour's members dialled that.
 
-**Cause.** An endpoint in a census is the section's word, and not the node's, and one connection serves all that two nodes say to each other.
+**Cause.** An endpoint in a census is the section's word, and not the node's, and one connection serves all that two nodes say to each other. Nothing in the handshake showed that it had been passed on.
 
-**Fix.** Not tried, beyond a node's own section (EG7). Each listing would have to carry its node's signature, as a parcel does since ED1.
+**Fix.** The dialler names the endpoint that it dialled in its first TLS message, and the listener breaks off, before it has signed anything, unless that is where it says it listens or where its own section lists it. So the node itself confirms every endpoint, whoever gave it, and no listing needs a signature.
+A false listing is now as harmless as a dead one: it is still dialled, as [K19](K19.md) says. Seeds and anchors are exempt, since an operator may know them by another name.
 
-**Test.** `TestACapturedSectionCannotSayWhereAnotherNeighboursMemberListens`, which is expected to fail.
+**Test.** `TestACapturedSectionCannotSayWhereAnotherNeighboursMemberListens`, in `internal/node`, with two daemons and a middleman.
 
-**Cost.** None.
-
-**Known issue.** Whoever holds a section's quorum may get between its neighbours and other honest sections when those next connect, and hold up their traffic, though not read or forge it.
+**Cost.** The handshake has 41 bytes more. A node that has changed its endpoint no longer answers other nodes at the old one once its section has listed it anew, even if that still leads to it.

@@ -10,4 +10,4 @@ State: fixed.
 
 **Test.** `TestACapturedSectionCannotSayWhereAFellowMemberListens`.
 
-**Cost.** None. EG5 is what remains.
+**Cost.** None. [EG5](EG5.md) was what remained.

@@ -5,6 +5,10 @@ func forkedAsker() []mutant {
 	const add, rule = "chain/add.go", "next = u.absorbedYield(h)"
 	story := func(name string) suite { return suite{pkg: "./internal/vectors", tests: "TestAttackVectors/" + name} }
 	return []mutant{{
+		"middleman: a node answers wherever it was dialled", "internal/transport/endpoints.go",
+		"serverName(endpoint) == name", "true",
+		suite{pkg: "./internal/node", tests: "TestACapturedSectionCannotSay"}, "through the middleman",
+	}, {
 		"two trails: one will do from an expired key", "chain/confirm.go",
 		"!v.forgeable(now, key) ||", "true ||",
 		story("a_captured_section_vouches"), "the verdict is accepted",
