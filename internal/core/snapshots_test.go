@@ -213,14 +213,8 @@ func TestAnEvictedMemberKeepsMailThatOnlyItHolds(t *testing.T) {
 			r.run(cut)
 			r.cut = nil
 			r.run(5 * time.Minute)
-			var lost error
 			if count := r.holding(s); count < 2 {
-				lost = fmt.Errorf("five minutes after the cut has healed, %d nodes hold the message", count)
-			}
-			if cut > r.Params.Lifetime {
-				knownbug.Expect(t, "OD2", "0 nodes hold the message", lost)
-			} else if lost != nil {
-				t.Error(lost)
+				t.Errorf("five minutes after the cut has healed, %d nodes hold the message", count)
 			}
 		})
 	}

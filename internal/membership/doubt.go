@@ -214,7 +214,7 @@ func (m *Membership) Disown(from quorum.PublicKey, compare *peer.Compare) bool {
 func (m *Membership) calledBack(from quorum.PublicKey, hello *peer.Hello) {
 	params, self := &m.env.Net.Params, m.env.Self.Key
 	astray := func() bool {
-		if m.leaving && !m.unfound() || m.Placed && hello.Head.Prefix.Contains(m.Address) || len(m.successors()) > 0 {
+		if m.leaving && !m.unfound() || m.Placed && hello.Head.Prefix.Contains(m.Address) || !m.atlas.Settled() && len(m.successors()) > 0 {
 			return false
 		}
 		away := m.env.Now.Sub(m.Drawn)

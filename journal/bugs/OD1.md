@@ -10,4 +10,6 @@ State: fixed. It is part of DX1.
 
 **Test.** `TestFreshSnapshotsLoseNoMailThatHasAReceipt`, with a hostile third, and `TestAnEvictedMemberKeepsMailThatOnlyItHolds`.
 
-**Cost.** One new message, and a field in `AskEntries`. An evicted member joins again a round trip later, or not until its old key expires if the section has no quorum or no room for its mail.
+**Cost.** One new message, and a field in `AskEntries`. An evicted member joins again a round trip later, or not while the section has no quorum or no room for its mail.
+
+**Attacked.** Accepted mail in the member's outboxes was passed over, and a member that kept its seat through a split dropped the other half's mail. Both went with [OD2](OD2.md).

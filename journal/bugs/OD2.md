@@ -1,11 +1,13 @@
 # OD2. Mail that a root lacks is lost if its holders cannot hand it back in time
 
-State: open. It is what is left of OD1.
+State: fixed. It was what was left of OD1.
 
-**How it showed.** As in OD1, but the holders stay cut off until their key has expired. They then join again, and drop the mail.
+**How it showed.** As in OD1, but the holders stay cut off until their key has expired. They then joined again, and dropped the mail. So did a holder that kept its seat, if the new key did not admit its evidence, or if it went to the other half of a split.
 
-**Cause.** Nobody can believe a certificate under an expired key, so the section cannot take the mail. Nor is it offered to a section that is two splits away, or by a member that kept its seat through the handover, if the new key does not admit its evidence.
+**Cause.** Nobody can believe a certificate under an expired key, so the section could not take the mail.
 
-**Test.** `TestAnEvictedMemberKeepsMailThatOnlyItHolds`, with a cut of seven hours.
+**Fix.** The sender's section still has the mail's hash, and is asked to certify it again (`delivery/reclaim.go`). So an evicted member offers its mail however late, and to every section that has taken its own's place. A member of one half of a split offers the other half's before it drops that. A member that keeps its seat sets such mail aside in a tree of its own (`repair/orphans.go`), and puts it back with the new certificate. Accepted mail in an evicted member's outboxes, which OD1's fix passed over for its old certificate, is taken on its senders' signatures.
 
-**Known issue.** After the coincidence of DX1, mail with a receipt is lost if its last holders stay cut off for some six hours. The section cannot safely take it back by then; keeping it for a salvage was not yet tried.
+**Test.** `TestAnEvictedMemberKeepsMailThatOnlyItHolds` with a cut of seven hours, and those of `reclaim_test.go`, in `internal/core`. None has a section that is two splits away.
+
+**Cost.** Two new messages. After a split each member has its state compared once by the other half. An evicted member that has mail which its section lacks does not join again until the sender's section has answered, and no timer ends that. Mail that a member has set aside stays on its disk but reaches no reader if the member leaves that section first, or if the sender's section never answers. Accepted mail is offered, but not waited for.

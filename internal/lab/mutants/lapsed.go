@@ -84,5 +84,25 @@ func lapsedMutants() []mutant {
 		"lapsed: a member that is not copied again still opposes", disputes,
 		"delete(r.disputed, member)", "",
 		machines("TestOldDisksLoseNoMailBehindAGapUnderALiveKey"), "a member holds the messages after",
+	}, {
+		"reclaim: never asking a source again", "internal/repair/copy.go",
+		"r.Reclaim(w.to.Stream, w.to.Head)", "",
+		machines("TestAnEvictedMemberKeepsMail"), "nodes hold the message",
+	}, {
+		"reclaim: sweeping away what a root lacks", "internal/repair/repair.go",
+		"r.offered, r.orphans(), ", "r.offered, ",
+		machines("TestAMemberThatKeepsItsSeat"), "members hold the mail",
+	}, {
+		"reclaim: dropping the other half's mail unasked", "internal/membership/leave.go",
+		" || keep == t.Prefix && m.bequeath()", "",
+		machines("TestAMemberHandsMailThatTheRootLacks"), "0 nodes of the recipient's half",
+	}, {
+		"reclaim: passing over accepted mail", "internal/repair/want.go",
+		"trimToOwed(w.to, w.from)", "",
+		machines("TestAnEvictedMemberHandsBackAccepted"), "is not delivered",
+	}, {
+		"reclaim: certifying for anyone what has no receipt", "internal/delivery/reclaim.go",
+		" || m.Position.Number > e.Released.Number", "",
+		machines("TestOnlyWhatHasHadItsReceipt"), "it certified",
 	}}
 }

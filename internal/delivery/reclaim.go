@@ -1,0 +1,93 @@
+package delivery
+
+import (
+	"maps"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/round"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// Mail that a root lacks may come back to its section after its certificate has expired. Nobody can believe that certificate, and the
+// source has dropped the messages. But its outbox still has their hash, so it is asked to sign again, and the mail is then copied like any other.
+
+const (
+	// A node asks for at most maxReclaims certificates in reclaimFor, and runs rounds for as many at once.
+	maxReclaims = 256
+	reclaimFor  = 20 * time.Second
+)
+
+type reclaiming struct {
+	reclaims     map[reclaim]time.Time // when each was asked for
+	recertifying int
+}
+
+type reclaim struct {
+	stream   mail.Stream
+	position mail.Position
+}
+
+// reclaim asks one member of a stream's source for a certificate. The caller comes again if none does.
+func (d *Desk) reclaim(stream mail.Stream, position mail.Position) {
+	name, source := reclaim{stream, position}, stream.Owner(mail.Outbox)
+	if _, asked := d.reclaims[name]; asked || len(d.reclaims) >= maxReclaims {
+		return
+	}
+	if d.reclaims == nil {
+		d.reclaims = map[reclaim]time.Time{}
+	}
+	d.reclaims[name] = d.Env.Now
+	self, signed := d.ownContact()
+	m := &peer.Recertify{From: self, Signed: signed, Stream: stream, Position: position}
+	members, listed := d.Trust.Members(source)
+	if len(members) > 0 {
+		d.Relay.SendTo(members[d.Env.Rand.IntN(len(members))].Contact, source, m)
+	} else {
+		d.Relay.Send(source, m, nil, 0, func(*peer.Answer) {})
+	}
+	if d.Env.Now.Sub(listed) > strainedListing {
+		d.Trust.Locate(source, func() {})
+	}
+}
+
+// Recertify answers that. Anyone may ask, since a certificate for mail that has had its receipt lets nothing else be delivered.
+func (d *Desk) Recertify(m *peer.Recertify) {
+	if d.Env.Cause.Overdrawn || d.recertifying >= maxReclaims || d.serves(m.Stream.Owner(mail.Outbox)) != nil {
+		return
+	}
+	d.Env.Cause.Wasted += resendWork
+	if e := d.Ledger.Get(mail.Outbox, m.Stream); m.Position.Number == 0 || m.Position.Number > e.Released.Number || !d.Ledger.Holds(e, m.Position) {
+		return
+	}
+	asker := d.vetContact(m.From, m.Signed)
+	d.recertifying++
+	d.Rounds.Ask(&round.Request{
+		Stream: m.Stream, After: m.Position.Number, Position: m.Position, Exact: true, Everyone: true, Takeover: true,
+		Done: func(a *mail.Attestation, err error) {
+			if d.recertifying--; err == nil {
+				d.Env.Send(asker, &peer.Recertified{Attestation: *a})
+			}
+		},
+	})
+}
+
+// Recertified keeps a certificate that this node has asked for, where the next copy of that mail finds it.
+func (d *Desk) Recertified(from quorum.PublicKey, m *peer.Recertified) {
+	a := &m.Attestation
+	if _, asked := d.reclaims[reclaim{a.Stream, a.Position}]; !asked || a.Box != mail.Outbox {
+		return
+	}
+	d.Trust.Admit(a.Key, d.prover(a.Key, from), func() {
+		if err := d.Atlas.Storable(a); err != nil {
+			d.Env.Reject("certificate", err)
+			return
+		}
+		d.Repair.Reclaimed(a)
+	})
+}
+
+func (d *Desk) shedReclaims() {
+	maps.DeleteFunc(d.reclaims, func(_ reclaim, at time.Time) bool { return d.Env.Now.Sub(at) > reclaimFor })
+}

@@ -1,0 +1,87 @@
+package repair
+
+import (
+	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/merkle"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// A new root may lack unread mail that a member holds, with a certificate that the new key does not admit. The member's inbox cannot keep that,
+// or nobody could copy its report. Mostly its source is still offering it. But if the root was made by too many who were hostile or had
+// old disks, it may have a receipt. So the member keeps such orphans in a tree of their own, until its inbox has them again.
+
+// orphanBatch is how many of them are looked at in one turn.
+const orphanBatch = 64
+
+var orphansKey = kv.Key(kv.Self, []byte("orphans"))
+
+// orphaned reports whether a box has unread mail, on evidence that was live, beyond another record of it.
+func orphaned(box, other *stream.Summary) bool {
+	return box.Box == mail.Inbox && box.Witnessed().Number > max(box.Released.Number, other.Head.Number)
+}
+
+// orphans returns the tree.
+func (r *Repair) orphans() (root quorum.Hash) {
+	kv.Load(r.env.Store, orphansKey, &root)
+	return root
+}
+
+func (r *Repair) updateOrphans(changes ...merkle.Record) error {
+	root, err := r.trees.Update(r.orphans(), changes)
+	if err == nil && root == (quorum.Hash{}) {
+		r.env.Store.Delete(orphansKey)
+	} else if err == nil {
+		r.env.Store.Put(orphansKey, wire.Encode(&root))
+	}
+	return err
+}
+
+// orphan sets a box aside that is about to start again from a root's record, if it would lose such mail.
+func (r *Repair) orphan(live *stream.Entry, root *stream.Record) error {
+	if !orphaned(&live.Summary, &root.Summary) || !orphaned(&live.Summary, &r.recordIn(r.orphans(), live.Slot()).Summary) {
+		return nil
+	}
+	record := live.Record()
+	record.Head, record.Hearsay, record.Firsthand = live.Witnessed(), false, mail.Position{}
+	return r.updateOrphans(merkle.Record{Key: stream.KeyOf(live.Slot()), Value: wire.Encode(record)})
+}
+
+// reclaimOrphans forgets some orphans that have come back, and asks the sources of the others for certificates. It goes on where it last stopped.
+func (r *Repair) reclaimOrphans() {
+	var back []merkle.Record
+	count, within := 0, merkle.Everything
+	within.First, r.nextOrphan = r.nextOrphan, merkle.Key{}
+	r.trees.Compare(quorum.Hash{}, r.orphans(), within, func(d merkle.Difference) bool {
+		if count++; count > orphanBatch {
+			r.nextOrphan = d.Key
+			return false
+		}
+		record, _ := stream.ParseRecord(d.Key, d.To)
+		switch live := r.ledger.Get(mail.Inbox, record.Stream); {
+		case live.Witnessed().Number >= record.Head.Number:
+			back = append(back, merkle.Record{Key: d.Key})
+		case r.atlas.Own().Prefix.Contains(record.Slot()):
+			r.Reclaim(record.Stream, record.Head)
+		}
+		return true
+	})
+	if len(back) > 0 {
+		_ = r.updateOrphans(back...) // they are looked at again
+	}
+}
+
+// Reclaimed takes a live certificate for an inbox, which the caller has checked. An orphan goes back in its box with it, and the others copy it from there.
+func (r *Repair) Reclaimed(a *mail.Attestation) {
+	slot := stream.SlotOf(mail.Inbox, a.Stream)
+	r.ledger.KeepEvidence(slot, stream.Evidence{Attestation: a})
+	record, live := r.recordIn(r.orphans(), slot), r.ledger.Get(mail.Inbox, a.Stream)
+	if record.Head != a.Position || live.Head.Number >= a.Position.Number || !r.based() || !r.atlas.Own().Prefix.Contains(slot) {
+		return
+	}
+	if missing, err := r.ledger.Lacks(record, record.Head, false); err == nil && missing.Number == 0 && !destroys(r.ledger, record, live.Record()) {
+		r.ledger.Set(slot, r.ledger.Join(live.Record(), record))
+	}
+}
