@@ -422,6 +422,12 @@ func TestAHandoverTakesNoMailUnderAnExpiredKey(t *testing.T) {
 // A receipt that was good has expired, and the message after it is accepted. A member then loses its disk. It cannot take that outbox, and must not speak as if it had.
 func TestAMemberThatHasForgottenDoesNotPassOverMailBehindAnExpiredReceipt(t *testing.T) {
 	t.Parallel()
+	t.Run("accepted", func(t *testing.T) { forgetBehindAReceipt(t, true) })
+	t.Run("only signed for", func(t *testing.T) { forgetBehindAReceipt(t, false) })
+}
+
+func forgetBehindAReceipt(t *testing.T, awaited bool) {
+	t.Parallel()
 	w := newNetwork(t, 2)
 	home, old := w.nodes[:seats], w.genesis.Sections[3].Key
 	stop(w.nodes[3*seats:])
@@ -434,12 +440,15 @@ func TestAMemberThatHasForgottenDoesNotPassOverMailBehindAnExpiredReceipt(t *tes
 	messages := s.write(1, 1)
 	receipt := w.attest(mail.Inbox, &s)
 	id := w.call(home[0], call.Send{Messages: append(messages, s.write(1, 1)...)})
+	if !awaited {
+		w.turn(home[0], core.Call{ID: id, Request: call.Hangup{}})
+	}
 	w.run(5 * time.Second)
 	for _, n := range home {
 		w.tell(n, home[0].Key, &peer.Release{Update: stream.Update{Stream: s.stream, Evidence: stream.Evidence{Attestation: receipt}}})
 	}
 	w.run(5*time.Minute + w.Params.Skew)
-	if e := stream.Open(w.Network, home[0].store).Get(mail.Outbox, s.stream); !w.promised(id) || e.Released.Number != 1 {
+	if e := stream.Open(w.Network, home[0].store).Get(mail.Outbox, s.stream); w.promised(id) != awaited || e.Released.Number != 1 {
 		t.Fatalf("the message is not accepted, or the receipt is not held: %v", w.events[id])
 	}
 	victim, key, wiped := home[1], w.status(home[0]).Ref, w.now

@@ -107,7 +107,7 @@ func TestAnEvictedMemberHandsBackAcceptedMail(t *testing.T) {
 		}
 		w.run(5 * time.Minute)
 	}
-	w.start(holder)
+	w.startUnder(holder, s.stream.Recipient.Prefix(1)) // or it might take the message back to its old section
 	if w.run(2 * time.Minute); w.recordedAt(w.nodes[seats:], &s) < seats-1 {
 		t.Error("the accepted message is not delivered")
 	}
