@@ -62,6 +62,18 @@ func (n *node) word(r call.Marks) (answer call.Word) {
 				answer.Acknowledged[i] = call.Number(b.ack.Position.Number)
 			}
 		}
+		answer.Dropped = make([]call.Number, len(r.Streams))
+		for s, b := range n.boxes {
+			if b.ack == nil || s.IsRule() || s.Recipient != mail.AddressOf(r.Asker) {
+				continue
+			}
+			answer.AllDropped += call.Number(b.ack.Position.Number)
+			for i, asked := range r.Streams {
+				if asked.Sender == s.Sender {
+					answer.Dropped[i] += call.Number(b.ack.Position.Number)
+				}
+			}
+		}
 		return answer
 	}
 	asked, past := r.Streams[0], &answer.Past

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
@@ -15,17 +14,30 @@ import (
 
 // correspondent is how far an identity has come with one sender.
 type correspondent struct {
-	met     uint64 // streams of which it has had a letter
-	missed  uint64 // streams of which it has been told that it had none
-	saved   uint64 // as many of those as its records have
+	passed uint64 // the sum of the cursors in its streams
+	gaps
+	missed  uint64 // letters, as far as is known
+	saved   gaps
 	unacked []stretch
+}
+
+// gaps are letters of one sender's that were acknowledged elsewhere. Both counts only grow.
+type gaps struct {
+	skipped uint64 // lie behind the cursors
+	told    uint64 // the application knows of
+}
+
+// Code implements the canonical encoding.
+func (g *gaps) Code(c *wire.Coder) {
+	c.Uint(&g.skipped)
+	c.Uint(&g.told)
 }
 
 // stretch is letters of one stream that were yielded in a row.
 type stretch struct {
 	stream mail.Stream
 	end    mail.Position
-	missed uint64 // streams, by then
+	gaps   gaps // by then
 }
 
 func (in *inbox) sender(key quorum.PublicKey) *correspondent {
@@ -37,25 +49,26 @@ func (in *inbox) sender(key quorum.PublicKey) *correspondent {
 
 func (in *inbox) restoreMissed(r Record) error {
 	var key quorum.PublicKey
-	var missed call.Number
-	err := errors.Join(wire.Decode(r.Key[1:], &key), wire.Decode(r.Value, &missed))
+	var saved gaps
+	err := errors.Join(wire.Decode(r.Key[1:], &key), wire.Decode(r.Value, &saved))
 	c := in.sender(key)
-	c.missed, c.saved = uint64(missed), uint64(missed)
+	c.gaps, c.saved, c.missed = saved, saved, saved.told
 	return err
 }
 
-// yielded notes a letter, and returns how many whole streams are missing before it. Its rank counts them, if it is the first of its own.
-func (c *correspondent) yielded(letter *Signed, opens, checked bool) (missed uint64) {
-	if rank := letter.Message.Rank; checked {
-		missed = rank - min(rank, c.met+c.missed)
-	}
-	if c.missed += missed; opens {
-		c.met++
-	}
-	if last := len(c.unacked) - 1; last >= 0 && c.unacked[last].stream == letter.Message.Stream {
+// had counts the sender's letters that have been yielded.
+func (c *correspondent) had() uint64 { return c.passed - c.skipped }
+
+// yielded notes a letter that skips some in its stream, and returns how many of its sender's the application is now to be
+// told that it has missed. Those up to the number that was recalled for the stream were counted then.
+func (c *correspondent) yielded(letter *Signed, skipped, recalled uint64) (missed uint64) {
+	c.passed, c.skipped = c.passed+skipped+1, c.skipped+skipped
+	c.missed = max(c.missed+min(skipped, letter.Message.After.Number-recalled), c.skipped)
+	missed, c.told = c.missed-c.told, c.missed
+	if last := len(c.unacked) - 1; last >= 0 && c.unacked[last].stream == letter.Message.Stream && c.unacked[last].gaps == c.gaps {
 		c.unacked[last].end = letter.Position
 	} else {
-		c.unacked = append(c.unacked, stretch{letter.Message.Stream, letter.Position, c.missed})
+		c.unacked = append(c.unacked, stretch{letter.Message.Stream, letter.Position, c.gaps})
 	}
 	return missed
 }
@@ -74,9 +87,9 @@ func (in *inbox) ack(stream mail.Stream, position mail.Position) {
 		in.ackOne(earlier.stream, earlier.end)
 	}
 	in.ackOne(stream, position)
-	if missed := c.unacked[i].missed; missed > c.saved {
-		c.saved = missed
-		in.m.save(in.identity, kv.Key(tableMissed, stream.Sender[:]), wire.Encode(new(call.Number(missed))))
+	if gaps := c.unacked[i].gaps; gaps != c.saved {
+		c.saved = gaps
+		in.m.save(in.identity, kv.Key(tableMissed, stream.Sender[:]), wire.Encode(&gaps))
 	}
 	if c.unacked[i].end == position {
 		i++

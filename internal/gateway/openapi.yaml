@@ -241,7 +241,7 @@ components:
             after a restart and once the section is back.
         stream: {type: string, description: "Tells apart the streams of a sender that runs twice, or has lost its state."}
         number: {type: integer, description: Counts from 1 in each stream.}
-        missed: {type: integer, description: "How many letters just before it in its stream were discarded, or acknowledged by a reader that was not told of this one, so that they never came here. Left out if none."}
+        missed: {type: integer, description: "How many more of its sender's letters, at least, were discarded, or acknowledged by a reader that was not told of this one, so that they never came here. Left out if none."}
         encrypted: {type: boolean}
         payload: {type: string, contentEncoding: base64}
         text: {type: string, description: "The payload again, if it is UTF-8 and not empty."}

@@ -56,6 +56,7 @@ func TestLive(t *testing.T) {
 			"kept receipt":              keptReceipt,
 			"forwarded":                 forwarded,
 			"second device":             secondDevice,
+			"missed in silence":         missedInSilence,
 			"several devices":           severalDevices,
 			"devices at once":           devicesAtOnce,
 			"flooded mailbox":           floodedMailbox,

@@ -62,6 +62,7 @@ func pairOf(s *mail.Stream) pair { return pair{s.Sender, s.Recipient} }
 // account is what one sender has in one mailbox.
 type account struct {
 	unread, total int64
+	dropped       int64 // messages, since they were acknowledged
 }
 
 // Accounts are one node's.
@@ -76,7 +77,8 @@ type Accounts struct {
 
 	inboxes int64
 	pairs   map[name]account
-	writers map[name]int // by recipient: the senders that have unread mail there
+	writers map[name]int   // by recipient: the senders that have unread mail there
+	dropped map[name]int64 // by recipient: the sum of its accounts'
 	rules   rules
 
 	outboxes int64
@@ -87,7 +89,7 @@ type Accounts struct {
 func Open(ledger *stream.Ledger, limits Limits) *Accounts {
 	a := &Accounts{
 		limits: limits, ledger: ledger, seed: maphash.MakeSeed(),
-		pairs: map[name]account{}, writers: map[name]int{}, senders: map[name]int64{}, rules: newRules(),
+		pairs: map[name]account{}, writers: map[name]int{}, dropped: map[name]int64{}, senders: map[name]int64{}, rules: newRules(),
 	}
 	var ruling []*stream.Entry
 	ledger.Each(address.Prefix{}, func(_ stream.Slot, e *stream.Entry) bool {
@@ -121,7 +123,11 @@ func (a *Accounts) charge(before, after *stream.Entry) {
 	a.inboxes += overhead + bodies
 	owner := nameOf(a, pairOf(&after.Stream))
 	old := a.pairs[owner]
-	now := account{old.unread + bodies, old.total + overhead + bodies}
+	now := account{old.unread + bodies, old.total + overhead + bodies, old.dropped}
+	if !after.Stream.IsRule() {
+		now.dropped += int64(after.Released.Number - before.Released.Number)
+		add(a.dropped, nameOf(a, after.Stream.Recipient), now.dropped-old.dropped)
+	}
 	if a.pairs[owner] = now; now.total == 0 {
 		delete(a.pairs, owner)
 	}
@@ -135,6 +141,14 @@ func add[T int | int64](sums map[name]T, owner name, more T) {
 	if sums[owner] += more; sums[owner] == 0 {
 		delete(sums, owner)
 	}
+}
+
+// Dropped returns how many messages from a stream's sender have ever left its recipient's mailbox. Heads stay for good, so it follows from the ledger.
+func (a *Accounts) Dropped(s *mail.Stream) int64 { return a.pairs[nameOf(a, pairOf(s))].dropped }
+
+// AllDropped is Dropped for all of a recipient's senders.
+func (a *Accounts) AllDropped(recipient address.Address) int64 {
+	return a.dropped[nameOf(a, recipient)]
 }
 
 func (a *Accounts) part() int64 { return a.limits.Disk / parts }

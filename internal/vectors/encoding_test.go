@@ -212,7 +212,7 @@ func (e *encodings) addMail(b *chaintest.Builder) {
 	marks := call.Marks{Question: question, Signature: n.Sign(bob, question.Digest(n))}
 	e.add("bob's, with an acknowledgement", "Marks", &marks, question.Digest(n))
 	answer := call.Answer{
-		Word: call.Word{Serving: serving, Past: call.Past{Count: 3, Sum: first.Hash, Own: true}, Pending: []call.Span{{Nonce: stream.Nonce, Released: 1, Head: 200}}, Acknowledged: []call.Number{2}},
+		Word: call.Word{Serving: serving, Past: call.Past{Count: 3, Sum: first.Hash, Own: true}, Pending: []call.Span{{Nonce: stream.Nonce, Released: 1, Head: 200}}, Acknowledged: []call.Number{2}, Dropped: []call.Number{130}, AllDropped: 300},
 		Path: []mail.Branch{{Left: true, Hash: second.Hash}},
 	}
 	answered := answer.Digest(n, marks.Asked(n))

@@ -1,13 +1,15 @@
-# K5. A device that is not told of the others can miss mail without a word
+# K5. A device that was not told of the others could miss mail without a word
 
-State: open.
+State: fixed.
 
 **How it showed.** Two readers shared an identity, neither with `--device`. One acknowledged a message, and the other's drain ended as complete and empty.
 
-**Cause.** An identity's only device acknowledges for all. Devices that are each given their `--device` get all the mail. Any other is told what it has missed only by a later letter: in the same stream, or in a later one if it has missed whole streams.
+**Cause.** A reader learnt of a miss only from a later letter of the same stream, or from the rank of a later stream, which leaves out the ends of those that it knows.
 
-**Fix.** Not yet tried. A drain would have to list the streams that are acknowledged beyond the reader's cursors, which for a reader without state are all that there ever were.
+**Fix.** Heads stay for good, so a member can say how many messages have ever left a mailbox, from each sender and from all. It signs those totals in its Marks, and a reader subtracts what it has had. An honest member's word gives no more than the truth, so a count that over a third reach is never invented.
+That replaces the count by ranks. A sender's next letter has the number, and `Missed` in Go and `missed` in TypeScript ask for the mailbox's at any time, until a quorum says no more. `recv` asks as it ends and each minute while it waits, and warns when the total has grown. The gateway logs it.
+An only device still acknowledges for all: that is what lets mail be dropped.
 
-**Test.** `TestADeviceIsToldOfAllThatItHasMissed`, in `client`.
+**Test.** `TestADeviceIsToldOfAllThatItHasMissed` and `TestAReaderIsToldOfMissedMailThoughNoMoreComes` in `client`, `TestLive/healthy/missed_in_silence`, and `order.test.ts`.
 
-**Known issue.** If two programs read one identity's mail without `--device`, as `recv` beside a gateway does, what one acknowledges the other never gets, and it is not always told so.
+**Cost.** Two more fields in a member's word, a count in memory for each mailbox and each of its senders, and one more question in each `recv` and in each minute of a reader that waits. A reader's own discards count as missed.

@@ -187,9 +187,34 @@ export function tallyAcknowledged(roster: Hex[], streams: number): Tally<bigint[
 export const askPast = (section: Section, identity: Identity, stream: Stream) =>
   canvass(section, identity, { box: "outbox", streams: [stream], device: onlyDevice, acks: [] }, (roster) => tallyPast(roster, stream));
 
+/** How far some streams are acknowledged, with the words by which that is known, and how many of them include an honest one. */
+export interface Recalled {
+  numbers: bigint[];
+  words: Word[];
+  witnesses: number;
+}
+
 /** Learns how far some streams are acknowledged. */
-export const recall = (section: Section, identity: Identity, device: Device, streams: Stream[], signal?: AbortSignal) =>
-  canvass(section, identity, { box: "inbox", streams, device, acks: [] }, (roster) => tallyAcknowledged(roster, streams.length), signal);
+export function recall(section: Section, identity: Identity, device: Device, streams: Stream[], signal?: AbortSignal): Promise<Recalled | undefined> {
+  const newTally = (roster: Hex[]): Tally<Recalled> => {
+    const [tally, words] = [tallyAcknowledged(roster, streams.length), new Map<Hex, Word>()];
+    return (from, word) => {
+      words.set(from, word);
+      const numbers = tally(from, word);
+      return numbers && { numbers, words: [...words.values()], witnesses: witnesses(roster) };
+    };
+  };
+  return canvass(section, identity, { box: "inbox", streams, device, acks: [] }, newTally, signal);
+}
+
+/** Learns a count that follows from each member's word on some streams. A third can neither add to it, nor hide what was confirmed. */
+export async function agreedCount(section: Section, identity: Identity, device: Device, streams: Stream[], count: (word: Word) => bigint, signal?: AbortSignal): Promise<bigint | undefined> {
+  const newTally = (roster: Hex[]): Tally<bigint[]> => {
+    const tally = tallyAcknowledged(roster, 1);
+    return (from, word) => (word.acknowledged.length === streams.length ? tally(from, { ...word, acknowledged: [count(word)] }) : undefined);
+  };
+  return (await canvass(section, identity, { box: "inbox", streams, device, acks: [] }, newTally, signal))?.[0];
+}
 
 /** Has a quorum put some acknowledgements on disk. */
 export function confirm(section: Section, identity: Identity, device: Device, acks: Ack[], signal?: AbortSignal): Promise<true | undefined> {

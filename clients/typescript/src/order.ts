@@ -2,6 +2,7 @@
 
 import type { Mail } from "./inbox.js";
 import { type Place, type Position, start, type Stream, streamID } from "./mail.js";
+import type { Recalled } from "./marks.js";
 import type { Hex } from "./wire.js";
 
 /** Anyone can send mail that waits. Beyond maxParked bytes that of the highest ranks is dropped, and a further drain fetches it again. */
@@ -25,13 +26,25 @@ interface Parked {
   dropped?: boolean;
 }
 
+/** Messages of one sender's that were acknowledged elsewhere: how many lie behind the cursors, and how many the application knows of. Both only grow. */
+export interface Gaps {
+  skipped: bigint;
+  told: bigint;
+}
+
+export const noGaps: Gaps = { skipped: 0n, told: 0n };
+
+export const beyond = (count: bigint, other: bigint): bigint => (count > other ? count - other : 0n);
+
 /** How far a reading has come with one sender. */
 interface Correspondent {
-  /** The streams of which it has had mail, and those of which it has been told that it had none. */
-  met: number;
-  missed: number;
-  /** Where each stretch of one stream's mail ends that has been handed out, and how many streams were missed by then. */
-  stretches: (Place & { missed: number })[];
+  /** The sum of the cursors in its streams. */
+  passed: bigint;
+  gaps: Gaps;
+  /** Its messages that were missed, as far as is known. */
+  missed: bigint;
+  /** Where each stretch of one stream's mail ends that has been handed out, and the gaps by then. */
+  stretches: (Place & { gaps: Gaps })[];
 }
 
 /**
@@ -56,12 +69,12 @@ export class Order {
   /** How long the last passing took. A watch is no shorter, so the application has at least half the time. */
   private took = 0;
 
-  /** It starts from the streams that are acknowledged, and from how many of each sender's have been reported as missed. */
-  constructor(acknowledged: Iterable<Place>, missed: Iterable<[Hex, number]> = []) {
-    for (const [sender, count] of missed) this.sender(sender).missed = count;
+  /** It starts from the streams that are acknowledged, and from each sender's gaps. */
+  constructor(acknowledged: Iterable<Place>, allGaps: Iterable<[Hex, Gaps]> = []) {
+    for (const [sender, gaps] of allGaps) Object.assign(this.sender(sender), { gaps, missed: gaps.told });
     for (const { stream, position } of acknowledged) {
       this.handedOut.set(streamID(stream), position);
-      this.sender(stream.sender).met++;
+      this.sender(stream.sender).passed += position.number;
     }
   }
 
@@ -74,6 +87,25 @@ export class Order {
     return this.parked.get(id)?.to ?? this.passed?.get(id)?.position ?? this.handedOut.get(id) ?? start;
   }
 
+  /**
+   * Takes what the section says of some streams. Members count the messages that have ever left the mailbox from each one's sender,
+   * and any more than this reader has had were acknowledged elsewhere. An honest member's word gives no more than the truth.
+   */
+  recall(streams: Stream[], { numbers, words, witnesses }: Recalled): void {
+    const ids = streams.map(streamID);
+    numbers.forEach((number, at) => this.recalled.set(ids[at]!, number));
+    const counts = new Map<Hex, bigint[]>(streams.map(({ sender }) => [sender, []]));
+    for (const { dropped, acknowledged } of words.filter((word) => word.dropped.length === ids.length && word.acknowledged.length === ids.length)) {
+      const known = new Map<Hex, bigint>(); // messages that have left, or that are there and have been had
+      streams.forEach(({ sender }, at) => known.set(sender, (known.get(sender) ?? dropped[at]!) + beyond((this.handedOut.get(ids[at]!) ?? start).number, acknowledged[at]!)));
+      for (const [sender, count] of known) counts.get(sender)!.push(count);
+    }
+    for (const [sender, all] of counts) {
+      const from = this.sender(sender);
+      from.missed += beyond(all.sort((a, b) => Number(a - b)).at(-witnesses) ?? 0n, from.passed - from.gaps.skipped + from.missed);
+    }
+  }
+
   /** Takes a verified message and its rank, and hands it out unless it must wait. */
   *take(mail: Mail, rank = 0n): Generator<Mail> {
     const { stream, position } = mail.place;
@@ -82,7 +114,7 @@ export class Order {
     if (!this.parked.has(id) && (rank === 0n || this.cleared.has(id))) {
       if (this.hurried()) return void this.passed!.set(id, mail.place);
       this.watch?.fed.add(stream.sender);
-      return yield this.handOut(mail, rank);
+      return yield this.handOut(mail);
     }
     const parked = this.parked.get(id) ?? { stream, rank, mail: [], bytes: 0, to: start };
     this.parked.set(id, parked);
@@ -141,29 +173,33 @@ export class Order {
       this.cleared.add(streamID(stream));
       this.bytes -= parked.bytes;
       if (dropped) stopped.add(stream.sender);
-      for (const mail of parked.mail) yield this.handOut(mail, mail.place.position.number === 1n ? rank : 0n);
+      for (const mail of parked.mail) yield this.handOut(mail);
     }
     return stopped.size > 0;
   }
 
-  /** Returns a place and the ends of all that was handed out before it from its sender, and how many streams were missed by then. */
-  upTo({ stream, position }: Place, acknowledged: (place: Place) => boolean): { places: Place[]; missed: number } {
+  /** Returns a place and the ends of all that was handed out before it from its sender, and the gaps by then. */
+  upTo({ stream, position }: Place, acknowledged: (place: Place) => boolean): { places: Place[]; gaps: Gaps } {
     const { stretches } = this.sender(stream.sender);
     while (stretches[0] && acknowledged(stretches[0])) stretches.shift();
     const at = stretches.findIndex((end) => end.stream.nonce === stream.nonce && end.position.number >= position.number);
-    return { places: [...stretches.slice(0, Math.max(at, 0)), { stream, position }], missed: stretches[at]?.missed ?? 0 };
+    return { places: [...stretches.slice(0, Math.max(at, 0)), { stream, position }], gaps: stretches[at]?.gaps ?? noGaps };
   }
 
-  private handOut(mail: Mail, rank: bigint): Mail {
+  private handOut(mail: Mail): Mail {
     const { stream, position } = mail.place;
     const [id, from] = [streamID(stream), this.sender(stream.sender)];
     const unchecked = this.unchecked || !this.recalled.has(id);
-    const streams = unchecked ? 0 : Math.max(Number(rank) - from.met - from.missed, 0);
-    const missed = streams + Number(position.number - (this.handedOut.get(id) ?? start).number) - 1;
-    from.missed += streams;
-    if (!this.handedOut.has(id)) from.met++;
-    if (from.stretches.at(-1)?.stream.nonce === stream.nonce) from.stretches.at(-1)!.position = position;
-    else from.stretches.push({ stream, position, missed: from.missed });
+    const skipped = position.number - (this.handedOut.get(id) ?? start).number - 1n;
+    // Those up to the number that was recalled were counted then.
+    from.missed += beyond(skipped, beyond(this.recalled.get(id) ?? 0n, position.number - 1n - skipped));
+    from.missed += beyond(from.gaps.skipped + skipped, from.missed);
+    from.passed += skipped + 1n;
+    const missed = Number(from.missed - from.gaps.told);
+    if (missed > 0 || skipped > 0n) from.gaps = { skipped: from.gaps.skipped + skipped, told: from.missed };
+    const last = from.stretches.at(-1);
+    if (last?.stream.nonce === stream.nonce && last.gaps === from.gaps) last.position = position;
+    else from.stretches.push({ stream, position, gaps: from.gaps });
     this.handedOut.set(id, position);
     this.cleared.delete(id);
     return { ...mail, missed, unchecked };
@@ -184,7 +220,7 @@ export class Order {
   }
 
   private sender(key: Hex): Correspondent {
-    if (!this.senders.has(key)) this.senders.set(key, { met: 0, missed: 0, stretches: [] });
+    if (!this.senders.has(key)) this.senders.set(key, { passed: 0n, gaps: noGaps, missed: 0n, stretches: [] });
     return this.senders.get(key)!;
   }
 }

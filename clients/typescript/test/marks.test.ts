@@ -26,7 +26,7 @@ async function ask(t: TestContext, size: number, seconds: number, conduct: Condu
     const marks = decode(Marks, base64.decode(JSON.parse(new TextDecoder().decode(body)).marks));
     outcome.asked++;
     const marked = await conduct(Number(new URL(url).host.slice("member".length)), (count, seats) => {
-      const answer = { word: { serving: marks.question.key, past: { count, sum: zeros, own: false }, pending: [], acknowledged: [] }, path: [] };
+      const answer = { word: { serving: marks.question.key, past: { count, sum: zeros, own: false }, pending: [], acknowledged: [], dropped: [], allDropped: 0n }, path: [] };
       return { ...answer, signers: seats.map((seat) => ({ key: roster[seat]!, signature: members[seat]!.sign(markedDigest(zeros, marks, answer)) })) };
     }, now);
     signal.throwIfAborted();

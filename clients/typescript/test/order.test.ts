@@ -136,6 +136,21 @@ describe("across restarts", { timeout: 600_000 }, () => {
     }
   });
 
+  test("a reader is told of all that another has taken, even if no more comes", async (t) => {
+    const [alice, bob] = [new Identity(), new Identity()];
+    const [sender, phone, laptop] = [await open(t, alice), await open(t, bob), await open(t, bob)];
+    for (const reader of [laptop, phone]) {
+      await sender.send(bob.toString(), "early");
+      await (await drain(reader)).at(-1)!.acknowledge();
+      await reader.flush();
+    }
+    assert.deepEqual([await drain(laptop), await laptop.missed(), await phone.missed()], [[], 1, 1]);
+    await (await open(t, alice)).send(bob.toString(), "late");
+    const [late] = await drain(laptop);
+    await late!.acknowledge();
+    assert.deepEqual([late!.missed, await laptop.missed()], [1, 1]);
+  });
+
   test("a flush covers what was acknowledged before a restart", async (t) => {
     const [bob, store, copy] = [new Identity(), memoryStore(), memoryStore()];
     await (await open(t, new Identity())).send(bob.toString(), "1");

@@ -36,6 +36,11 @@ func orderMutants() []mutant {
 			inPackage("livetest", "TestApplications/a_gateway_with_an_old_memory"), "the mailbox has 4",
 		},
 		{
+			"order: a reader believes one member's count of what it has missed",
+			"internal/clientcore/read_missed.go", "counts[len(counts)-heard.roster.Witnesses()]", "counts[len(counts)-1]",
+			client("ThoughNoMoreComes"), "letters tell of",
+		},
+		{
 			"order: a sender does not wait for earlier receipts",
 			rank, "now.Released < then.Head", "false",
 			client("ThatIsSlow"), "read .*, want",

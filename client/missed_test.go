@@ -1,0 +1,62 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/call"
+)
+
+func (w *world) hasMissed(c *client.Client, want uint64) {
+	w.Helper()
+	if missed, err := c.Missed(w.within(time.Minute)); err != nil || missed != want {
+		w.Errorf("it has missed %d, and is told of %d: %v", want, missed, err)
+	}
+}
+
+func TestAReaderIsToldOfMissedMailThoughNoMoreComes(t *testing.T) {
+	for name, count := range map[string]func(call.Number) call.Number{
+		"honest": func(n call.Number) call.Number { return n },
+		"hide":   func(call.Number) call.Number { return 0 },
+		"invent": func(n call.Number) call.Number { return n + 7 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				for _, n := range w.members(bob())[:2] {
+					w.do(func() {
+						n.says = func(word *call.Word) bool {
+							for i := range word.Dropped {
+								word.Dropped[i] = count(word.Dropped[i])
+							}
+							word.AllDropped = count(word.AllDropped)
+							return true
+						}
+					})
+				}
+				config, phone := client.Config{Secret: bob(), Dir: w.TempDir()}, w.open(client.Config{Secret: bob()})
+				laptop := w.open(config)
+				sender := w.post("1", "2")
+				w.hasMissed(laptop, 0)
+				w.ack(phone, w.expect(phone.Drain(w.within(time.Minute)), "1", "2")...)
+				w.expect(laptop.Drain(w.within(time.Minute)))
+				w.hasMissed(laptop, 2)
+				w.hasMissed(phone, 0)
+
+				// Neither mail that it has had and not acknowledged, nor a restart, changes the count.
+				w.delivered(w.send(sender, "3"), time.Minute)
+				w.delivered(w.send(sender, "4"), time.Minute)
+				letters := w.expect(laptop.Drain(w.within(time.Minute)), "3", "4")
+				w.hasMissed(laptop, 2)
+				w.ack(laptop, letters[0])
+				_ = laptop.Close()
+				laptop = w.open(config)
+				w.hasMissed(laptop, 2)
+				if again := w.expect(laptop.Drain(w.within(time.Minute)), "4")[0]; letters[0].Missed != 2 || letters[1].Missed+again.Missed != 0 {
+					w.Errorf("its letters tell of %d, %d and %d", letters[0].Missed, letters[1].Missed, again.Missed)
+				}
+				w.hasMissed(phone, 1)
+			})
+		})
+	}
+}
