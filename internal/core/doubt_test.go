@@ -62,6 +62,23 @@ func TestASectionThatRestartsWholeWaitsForAllButFourOrForItsOperators(t *testing
 	}
 }
 
+// The operators named two members that then came back. A key later, those may again be the only honest holders of something.
+func TestOperatorsWordIsPassedOnOnlyUnderItsKey(t *testing.T) {
+	t.Parallel()
+	r := restoringSeven(t, 1)
+	for _, n := range r.absent[:3] {
+		r.startWith(n, core.Config{Without: keysOf(r.holders)})
+		r.run(time.Second)
+	}
+	for first := r.status(r.holders[0]).Ref; r.status(r.holders[0]).Ref == first; {
+		r.run(time.Minute)
+	}
+	r.cut = r.holders
+	r.comeBack(false)
+	r.run(15 * time.Second)
+	r.mustWaitFor(r.forgetful, r.holders)
+}
+
 // The members that never stopped have not sealed, and cannot know that the rest have. The restarted
 // confirm mail to readers, which is no harm, but a receipt under this key might be in no closing state.
 func TestMembersThatAreUnsureOfTheirDisksSignNoReceipt(t *testing.T) {

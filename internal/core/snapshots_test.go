@@ -167,6 +167,8 @@ func rivalsAfterARestore(t *testing.T, runs time.Duration) error {
 		switch m := m.(type) {
 		case *peer.Vote:
 			votes[m.Round]++
+		case *peer.Propose, *peer.Forward:
+			return false // or the member would take the message over
 		case *peer.Compare:
 			return from == member // or repair in the background might spread the message
 		case *peer.Contents:

@@ -66,8 +66,10 @@ func (m *Membership) GoWithout(members []quorum.PublicKey) {
 func (m *Membership) condition() peer.Condition {
 	t := m.term
 	c := peer.Condition{Unsure: !m.innocent && !m.current && !t.synced(), Forgot: m.Forgot, Sealed: m.Frozen != nil}
-	if t.member {
+	if t.survey != nil { // the word is for that catching up, and not for all that the named may sign later
 		c.Without = m.named(t)
+	}
+	if t.member {
 		votes := t.agreement
 		if votes == nil {
 			votes = m.savedAgreement(t)
