@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/genesis"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/internal/stream"
@@ -144,14 +142,8 @@ func TestStrangersCannotEndASearchThatAnotherHasJoined(t *testing.T) {
 				asked = asked || ok && from == n && placeOfSection(wanted).Prefix(wideDepth).Contains(ask.Address)
 				return true
 			}
-			var err error
 			if w.run(6 * time.Second); !asked {
-				err = errors.New("the search has ended, though its key is still wanted")
-			}
-			if c.distant && c.hosts > 256 {
-				knownbug.Expect(t, "BA10", "search has ended", err)
-			} else if err != nil {
-				t.Error(err)
+				t.Error("the search has ended, though its key is still wanted")
 			}
 		})
 	}

@@ -28,3 +28,24 @@ func TestAStaleSectionWithOneWayBlockedNeedsTheAnchorsAndNoMore(t *testing.T) {
 		t.Errorf("with the anchor back: %v", w.outcome(id))
 	}
 }
+
+// The client's key of the first section has expired, and so may its own section's have, a moment ago or long since.
+func TestAClientGetsAKeyThatFollowsAnExpiredOneFromItsSectionWithNoAnchor(t *testing.T) {
+	t.Parallel()
+	for links := 4; links <= 9; links++ {
+		w, stale, far := staleNetwork(t, links)
+		w.nodes[0].machine = nil
+		v := w.clientAt(stale[0].Address, true)
+		for range 2 {
+			lapsed := !v.Head(far.Prefix.First()).Live(w.Network, w.now)
+			id := w.call(stale[0], call.Prove{Address: far.Prefix.First(), Known: v.Known(far.Prefix), Table: true, Start: lapsed})
+			w.run(7 * time.Second)
+			if proved, ok := w.events[id][0].(call.Proved); ok {
+				v.Add(w.now, &proved.Proof)
+			}
+		}
+		if _, err := v.Key(w.now, far.Ref); err != nil {
+			t.Errorf("after %d links: %v", links, err)
+		}
+	}
+}

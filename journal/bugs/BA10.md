@@ -1,15 +1,14 @@
-# BA10. Hundreds of hosts can end a search for a key that only a distant node has named
+# BA10. Hundreds of hosts could end a search for a key that only a distant node had named
 
-State: open. Part of BA9.
+State: fixed. Part of BA9.
 
 **How it showed.** 300 hosts that each named one made-up key pushed out the search that an honest distant node had joined.
 
-**Cause.** A distant node is a stranger until its key is proved, and strangers share 256 places.
+**Cause.** A distant node is a stranger until its key is proved, and strangers share 256 places. Nothing tells that node from the others before the search has ended.
 
-**Fix.** Not tried, beyond BA9. Nothing tells that node from the others before the search has ended.
+**Fix.** There are only so many sections. Each for which a stranger's search finds no room, or loses it, joins a queue, and is polled in its turn whatever else is named. What waited is dropped as before, but the mail is offered again, and then finds its key.
+The polls take only free places, and give those up to known nodes.
 
-**Test.** `TestStrangersCannotEndASearchThatAnotherHasJoined/300_hosts,_for_a_distant_node`, which is expected to fail.
+**Test.** `TestStrangersCannotEndASearchThatAnotherHasJoined`.
 
-**Cost.** None.
-
-**Known issue.** In a network of over 256 sections, an attacker with over 256 addresses can keep a node from looking up a distant section's new key, for as long as it goes on. Mail that comes without that key's proof then waits, and none is lost.
+**Cost.** Under such a flood a node routes up to 64 more questions a second. A turn comes within two minutes in a network of 8,000 sections, and within 30 s in one of 1,900.

@@ -10,4 +10,4 @@ State: fixed.
 
 **Test.** `TestStrangersCannotEndASearchThatAnotherHasJoined`, in `internal/core`.
 
-**Cost.** A node may run 512 searches and not 256. [BA10](BA10.md) is what remains.
+**Cost.** A node may run 512 searches and not 256. [BA10](BA10.md) was what remained.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestACapturedSectionCannotSayWhereAFellowMemberListens`.
 
 **Cost.** None. [EG5](EG5.md) was what remained.
+
+**Attacked.** The false listing was run across a handover of the victim's section, a restart of its other members, and a move of the listed node. None dialled the middleman.

@@ -6,7 +6,8 @@ State: open.
 
 **Cause.** A destination asks the source for its certificate, so it must dial before it has anything to check, and keys cost nothing.
 
-**Fix.** Not tried. ED1 keeps a stranger from naming another node's key. A cure would have the source dial first, which changes the path of every message.
+**Fix.** Not tried. ED1 keeps a stranger from naming another node's key, and since [EG5](EG5.md) a node refuses such a dial before it has signed anything. A cure for parcels would have the source dial first, which changes the path of every message.
+It would leave the anchors, who must dial any applicant where it says to count its hours, and any seated node, which may list any endpoint.
 
 **Test.** `TestAStrangerCannotAimANodesConnections`, which is expected to fail.
 

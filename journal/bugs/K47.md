@@ -6,7 +6,9 @@ State: open.
 
 **Cause.** The merged key descends from the yield. A verifier that has accepted the renewal cannot take it without accepting two successors of one key, which P2 forbids.
 
-**Fix.** None was tried. A verifier could accept the merged key for the absorber's addresses alone, but both verifiers keep one head for a whole prefix, and routing and the table of keys rest on that. The harm ends once the false key has expired and a checkpoint has replaced it, which the attacker can put off by renewing that key.
+**Fix.** None was tried. A verifier could accept the merged key for the absorber's addresses alone, but both verifiers keep one head for a whole prefix, and routing and the table of keys rest on that.
+Or the sibling could absorb only once every neighbour of the asker has vouched for the yield, so that none of them can take a renewal; a merge would then wait for all of those.
+The harm ends once the false key has expired and a checkpoint has replaced it, which the attacker can put off by renewing that key.
 
 **Test.** `TestWhomACapturedAskerThatForksCutsOffFromItsSibling`, in `internal/core`, is expected to fail in its last case.
 

@@ -10,7 +10,7 @@ State: fixed.
 Two such ways exist to every section that is no neighbour, in any tree: one crosses the first differing bit at once, and the other last. So a stale node asks by both, and still needs no anchor. It hands both trails to its fellows.
 A client takes such a key from its section's table. It now takes two captured sections on separate ways, or the other half of a network of two sections against a node whose own key has expired.
 
-**Test.** `TestHowFarTheHarmOfACapturedSectionSpreads`, where nobody is misled now, the four stories "a captured section vouches…" in `attacks.json`, and `TestTwoWaysThatShareNoSectionLeadToEverySection`.
+**Test.** `TestHowFarTheHarmOfACapturedSectionSpreads`, where nobody is misled now, the four stories "a captured section vouches…" in `attacks.json`, `TestTwoWaysThatShareNoSectionLeadToEverySection`, `TestAStaleSectionWithOneWayBlockedNeedsTheAnchorsAndNoMore` and `TestAClientGetsAKeyThatFollowsAnExpiredOneFromItsSectionWithNoAnchor`.
 
 **Cost.** A stale section's first mail takes one more routed round trip, and a second trail. While a section on one of the two ways is down, it needs the anchors, and waits if they are down too.
 So does a stale neighbour that only one other section can vouch for. A client with `Config.Walk` needs a checkpoint for each distant section whose key has expired. The wire format changed: `AskSecond`, and two bytes in a `Tell`.

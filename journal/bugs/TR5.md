@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestOneMemberCannotFillTheMemoryOfAClientThatSavesAReceipt`, `TestOneSlowMemberCannotKeepAClientFromItsReceiptFile`, `TestOneSlowMemberCannotKeepAClientFromAnotherSectionsKey`, `TestTwoSlowMembersCannotTakeTurnsWithAReceiptFile`, and "one member cannot withhold a receipt file" in TypeScript.
 
 **Cost.** A walk that takes over 16 s goes on at another member. Each hostile member can still cost a receipt file its turn.
+
+**Attacked.** A new client now begins with a challenge ([K9](K9.md)), which is one more call to stall. With three such nodes as its only seeds, it had a receipt in under 3 s.

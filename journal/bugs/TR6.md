@@ -11,3 +11,5 @@ State: fixed.
 **Test.** "one node that answers slowly and without end does not keep a client from the others".
 
 **Cost.** A slow search makes more calls.
+
+**Attacked.** The liar was run answering a new client's challenge honestly first ([K9](K9.md)), and then stalling. The next node was still asked in time.
