@@ -71,15 +71,16 @@ func (s *Stream) askRank() {
 	s.ranking, s.trouble = new(scope), errUnranked
 	var past call.Past
 	newTally := func(roster quorum.Roster) tally {
-		owed := map[quorum.PublicKey][]call.Span{} // what each member held when it first answered
-		said := map[quorum.PublicKey]call.Past{}   // by those who owe none of it any more
+		first := map[quorum.PublicKey]call.Word{} // of each member's words
+		said := map[quorum.PublicKey]call.Past{}  // by those who owe none of what they held then
 		return func(from quorum.PublicKey, answer *call.Word) bool {
-			if _, heard := owed[from]; !heard {
-				owed[from] = answer.Pending
+			// Words may be passed on in any order. One that counts fewer streams is older, and what a later one has cleared is not in its count.
+			if old, heard := first[from]; !heard || answer.Past.Count < old.Past.Count {
+				first[from] = *answer
 			}
 			// If a member holds this very stream, a copy of the records has given it a rank, and others may count on that.
 			owes := func(now call.Span) bool {
-				return now.Nonce == s.name.Nonce || slices.ContainsFunc(owed[from], func(then call.Span) bool {
+				return now.Nonce == s.name.Nonce || slices.ContainsFunc(first[from].Pending, func(then call.Span) bool {
 					return then.Nonce == now.Nonce && now.Released < then.Head
 				})
 			}

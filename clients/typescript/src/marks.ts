@@ -153,12 +153,14 @@ async function canvass<T>(section: Section, identity: Identity, topic: Topic, ne
 
 /** Finds the account of a sender's earlier streams that a quorum gives, each member once all that it held when first asked has a receipt. */
 export function tallyPast(roster: Hex[], stream: Stream): Tally<Word["past"]> {
-  const owed = new Map<Hex, Word["pending"]>();
+  const first = new Map<Hex, Word>();
   const said = new Map<Hex, Word["past"]>();
-  return (from, { past, pending }) => {
-    if (!owed.has(from)) owed.set(from, pending);
+  return (from, word) => {
+    const { past, pending } = word;
+    // Words may be passed on in any order. One that counts fewer streams is older, and what a later one has cleared is not in its count.
+    if (!first.has(from) || past.count < first.get(from)!.past.count) first.set(from, word);
     // If a member holds this very stream, a copy of the store has given it a rank, and others may count on that.
-    const owes = pending.some(({ nonce, released }) => nonce === stream.nonce || owed.get(from)!.some((then) => then.nonce === nonce && released < then.head));
+    const owes = pending.some(({ nonce, released }) => nonce === stream.nonce || first.get(from)!.pending.some((then) => then.nonce === nonce && released < then.head));
     if (owes) said.delete(from);
     else said.set(from, past);
     const agreed = [...said.values()].filter(({ count, sum, own }) => count === past.count && sum === past.sum && own === past.own);
@@ -176,7 +178,8 @@ export function tallyAcknowledged(roster: Hex[], streams: number): Tally<bigint[
   return (from, { acknowledged }) => {
     if (acknowledged.length !== streams) return undefined;
     last.set(from, acknowledged);
-    if (!first.has(from)) first.set(from, acknowledged);
+    // A liar is held to its lowest word too, since a poll ends once a quorum agrees, and that must then be enough.
+    first.set(from, (first.get(from) ?? acknowledged).map((number, at) => (acknowledged[at]! < number ? acknowledged[at]! : number)));
     if (first.size < quorum(roster)) return undefined;
     const reached = acknowledged.map((_, at) => sorted(last, at).at(-witnesses(roster))!);
     return reached.every((number, at) => sorted(first, at)[quorum(roster) - 1]! <= number) ? reached : undefined;

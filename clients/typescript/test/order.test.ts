@@ -34,6 +34,21 @@ test("a third can neither hide mail as acknowledged, nor bring back what was con
   assert.deepEqual(outcome([0, 0, 0, 0, 4, 4, 4]), [4n]);
 });
 
+test("words that are passed on out of order give no low rank", () => {
+  const tally = tallyPast(roster, streamOf(9));
+  const later = saying({ past: { count: 1n, sum: "11".repeat(32), own: false } });
+  for (const member of "cde") assert.equal(tally(member, later), undefined);
+  for (const member of "ab") assert.equal(tally(member, saying({})), undefined);
+  for (const member of "cdefg") assert.equal(tally(member, saying({ pending: [{ nonce: streamOf(1).nonce, released: 0n, head: 1n }] })), undefined);
+  assert.deepEqual([..."cdefg"].map((member) => tally(member, later)).at(-1), later.past);
+});
+
+test("the same word from a quorum is enough for a reader, whatever liars have said before", () => {
+  const tally = tallyAcknowledged(roster, 1);
+  for (const member of "ab") tally(member, saying({ acknowledged: [99n] }));
+  assert.deepEqual([..."abcde"].map((member) => tally(member, saying({ acknowledged: [4n] }))).at(-1), [4n]);
+});
+
 test("a reader holds little of the mail that waits its turn", () => {
   const lengths = [1, 20, 300, 20, 20, 20, 20, 20, 20, 20, 20, 300, 1];
   const [order, data, read] = [new Order([]), new Uint8Array(65_000), [] as string[]];
@@ -182,6 +197,35 @@ describe("across restarts", { timeout: 600_000 }, () => {
     await restored.flush();
     await restored.send(bob.toString(), "4");
     assert.deepEqual((await drain(await open(t, bob))).map(text), ["1", "2", "3", "4"]);
+  });
+
+  test("a client that is rolled back to the middle of a burst sends none of it twice", async (t) => {
+    const [bob, store] = [new Identity(), memoryStore()];
+    let slow: Promise<void> | undefined;
+    const put = async (name: string, value: Uint8Array) => {
+      if (name.startsWith("message-") && Number(name.split("-")[2]) === 2) await slow;
+      await store.put(name, value);
+    };
+    const sender = await open(t, new Identity(), { store: { ...store, put } });
+    await sender.send(bob.toString(), "1");
+    await sender.flush();
+    const outbox = (sender as any).outboxes.get(bob.address);
+    const { delivered } = outbox;
+    // The snapshot is from when both calls had been made, so it has their salts.
+    t.mock.method(crypto, "getRandomValues", (bytes: Uint8Array) => bytes.fill(7));
+    t.mock.method(Date, "now", ((now) => () => now)(Date.now()));
+    const burst = () => Promise.all(["2", "3"].map((content) => sender.send(bob.toString(), content, { raw: true })));
+    await burst();
+    await sender.flush();
+    outbox.delivered = delivered;
+    // Its disk is still busy with the second when the recount comes.
+    const writes = t.mock.method(outbox.writing, "run");
+    slow = (async () => {
+      while (writes.mock.callCount() <= 2) await new Promise((resolve) => setTimeout(resolve, 10));
+    })();
+    await burst();
+    t.mock.restoreAll();
+    assert.deepEqual((await drain(await open(t, bob))).map(text), ["1", "2", "3"]);
   });
 
   for (const raw of [true, false]) {

@@ -46,6 +46,11 @@ func orderMutants() []mutant {
 			client("ThatIsSlow"), "read .*, want",
 		},
 		{
+			"order: a sender takes words as coming in order",
+			rank, " || answer.Past.Count < old.Past.Count", " && old.Past.Count == 0",
+			client("WordsOutOfOrder"), "the rank of the earlier",
+		},
+		{
 			"order: a sender believes one member",
 			rank, "agreed >= roster.Quorum()", "agreed >= 1",
 			client("CannotReorder"), "read .*, want",
