@@ -12,4 +12,4 @@ Two more points were raised, and are no excuses. The simulator makes an attacker
 
 **Test.** `TestAFaultThatLeavesAQuorumExcusesNoMessage` and `TestFaultsExcuseMailFromWhenTheyCostAQuorum`, in `internal/lab/workload`.
 
-**Cost.** None. An outage that strikes an anchor, or a node whose section the lab cannot see, still counts for every message.
+**Cost.** The two long cases passed on 13 sections, and add about an hour of CPU and over 20 GB of memory to `make campaign`. An outage that strikes an anchor, or a node whose section the lab cannot see, still counts for every message.
