@@ -274,5 +274,11 @@ func (n *Net) Close() {
 		group.Go(p.stop)
 	}
 	group.Wait()
+	n.unlock()
+}
+
+// unlock lets go of both locks. A child that is being started has a copy of every file for a moment, so closing would not free the first at once.
+func (n *Net) unlock() {
+	_ = syscall.Flock(int(n.lock.Fd()), syscall.LOCK_UN)
 	_, _ = n.nodesLock.Close(), n.lock.Close() // nothing was written through them
 }

@@ -154,7 +154,7 @@ func outlivesAKill(ctx context.Context, t *testing.T, config Config) {
 	for _, p := range killed.processes {
 		must(t, p.leash.Close())
 	}
-	_, _ = killed.nodesLock.Close(), killed.lock.Close()
+	killed.unlock()
 	time.AfterFunc(3*time.Second, func() { _ = slow.Signal(syscall.SIGCONT) })
 
 	net := up(ctx, t, config)
