@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // The client saves each message and holds it. The gateway then reads the log of its keys, and only if that has no other message for
@@ -56,12 +58,12 @@ func (g *Gateway) keepKeys(ctx context.Context) error {
 	if err != nil {
 		return g.mustSave(err)
 	}
-	secret := name.secret(ctx, g.config.Client.Secret)
-	if secret == nil {
-		return context.Cause(ctx)
-	}
-	if err := g.mustSave(g.journal.saveLogName(name)); err != nil {
-		return err
+	var secret *quorum.Secret
+	for secret == nil { // each step is saved, or a gateway that keeps being killed might never get there
+		secret = name.search(g.config.Client.Secret)
+		if err := cmp.Or(g.mustSave(g.journal.saveLogName(name)), context.Cause(ctx)); err != nil {
+			return err
+		}
 	}
 	if g.keys.client, err = client.Open(client.Config{Network: g.config.Client.Network, Secret: secret, Beside: g.client, Log: g.log}); err != nil {
 		return err

@@ -116,11 +116,11 @@ type logName struct {
 	Try uint64
 }
 
-// secret finds the log's identity, which takes about a second the first time. It returns nil if ctx ends first.
-func (n *logName) secret(ctx context.Context, owner *quorum.Secret) *quorum.Secret {
+// search looks for the log's identity for some tenths of a second, and returns it if it is found. That takes about four searches.
+func (n *logName) search(owner *quorum.Secret) *quorum.Secret {
 	seed, near := owner.Seed(), client.IdentityOf(owner).Address().Prefix(sharedBits)
 	mac := hmac.New(sha256.New, seed[:])
-	for ; ctx.Err() == nil; n.Try++ {
+	for end := n.Try + 1<<sharedBits/4; n.Try < end; n.Try++ {
 		mac.Reset()
 		mac.Write(binary.BigEndian.AppendUint64(append([]byte("lanternet/1/gateway-keys"), n.Device.Number, n.Device.Of), n.Try))
 		if secret := quorum.NewSecret([32]byte(mac.Sum(nil))); near.Contains(client.IdentityOf(secret).Address()) {

@@ -32,6 +32,9 @@ const (
 	// From outboxesCrowdedAt a sender needs an account to open a stream, and has a share of one part. From outboxesClosedAt none may.
 	outboxesCrowdedAt, outboxesClosedAt = 3, 4
 
+	// From outboxesTrimmedAt the hashes of delivered messages give way, until they take only this fraction of a part.
+	outboxesTrimmedAt, leastHashes = 2, 16
+
 	// However many write to a full mailbox, each has this fraction of it.
 	leastShare = 256
 )
@@ -82,6 +85,8 @@ type Accounts struct {
 	rules   rules
 
 	outboxes int64
+	hashes   int64 // the part of that which the ledger can do without
+	grown    bool  // since Trim last looked
 	senders  map[name]int64
 }
 
@@ -116,7 +121,7 @@ func (a *Accounts) Changed(before, after *stream.Entry) {
 func (a *Accounts) charge(before, after *stream.Entry) {
 	overhead, bodies := after.Overhead()-before.Overhead(), after.Bytes-before.Bytes
 	if after.Box == mail.Outbox {
-		a.outboxes += overhead
+		a.outboxes, a.hashes, a.grown = a.outboxes+overhead, a.hashes+after.HashBytes()-before.HashBytes(), a.grown || overhead > 0
 		add(a.senders, nameOf(a, after.Stream.Sender), overhead)
 		return
 	}
@@ -201,6 +206,14 @@ func (a *Accounts) TurnsAway() bool { return a.DiskFull || a.inboxes >= closedAt
 // InboxesClosed reports whether there is not even room for what a fellow has recorded. That comes later,
 // or the last mail would often be held by too few members to be attested, and by too many for a drain to end.
 func (a *Accounts) InboxesClosed() bool { return a.DiskSpent || a.inboxes >= closedAt*a.part() }
+
+// Trim frees some room for outboxes, if they have grown and it is running short. The ledger must not be changing.
+func (a *Accounts) Trim() {
+	if a.grown && a.outboxes >= outboxesTrimmedAt*a.part() && a.hashes > a.part()/leastHashes {
+		a.ledger.Trim()
+	}
+	a.grown = false
+}
 
 // MayOpen reports whether a sender may have another outbox.
 func (a *Accounts) MayOpen(sender quorum.PublicKey) bool { return !a.DiskFull && a.opens(sender, 0) }

@@ -6,7 +6,11 @@ State: open.
 
 **Cause.** A sender may ask for its receipt at any time, so neither section can drop a head. Heads count against the part of a node's allowance that is for outboxes or for inboxes.
 
-**Fix.** Forgetting was tried and failed, and [no rule of that kind can be right](../streams.md). A more compact record of finished streams would put the limit off, and has not been tried.
+**Fix.** Forgetting was tried and failed, and [no rule of that kind can be right](../streams.md). The hashes of long streams, which brought the limit up to 28 times nearer, [now give way](SR3.md).
+
+A finished stream was measured at about 800 bytes in its outbox and 930 in its inbox, in sections of four, so the 1 KiB that it counts as is honest. Its name, head and acknowledgement alone take about 250, so no record could put the limit off more than four times,
+and that by dropping the evidence with which repair convinces other members. It was not built. To fold a pair's streams into one record is a kind of forgetting, by the argument of [SR1](SR1.md).
+Nor does a client go on in its old stream after asking a quorum: two copies of a directory that start together would then fork it, and a flood would reach the limit as before.
 
 **Test.** `TestFinishedStreamsLeaveTheDisk`, in `internal/lab/sim`.
 

@@ -10,4 +10,4 @@ State: fixed.
 
 **Test.** `TestACopyGetsTheReceiptOfAMessageThatTheOriginalHasPassed` in `client`, `TestARecountProvesWhatWasDeliveredAtANumber` in `internal/core`, and `order.test.ts`.
 
-**Cost.** `Send` has `recount` and `recounted`. A long stream's outbox counts as up to 28 KiB for good, in place of 20.
+**Cost.** `Send` has `recount` and `recounted`. A long stream's outbox counts as up to 28 KiB more, in place of 20, [while there is room](SR3.md).

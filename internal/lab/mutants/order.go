@@ -41,6 +41,11 @@ func orderMutants() []mutant {
 			client("ThoughNoMoreComes"), "letters tell of",
 		},
 		{
+			"order: the hashes of finished streams keep out new ones",
+			"internal/delivery/desk.go", "d.Space.Trim()", "",
+			inPackage("core", "GiveWayToNewOnes"), "no room for another stream",
+		},
+		{
 			"order: a sender does not wait for earlier receipts",
 			rank, "now.Released < then.Head", "false",
 			client("ThatIsSlow"), "read .*, want",
