@@ -57,6 +57,19 @@ func (m *missedMail) check(ctx context.Context) error {
 	return nil
 }
 
+// finish checks once more. After a drain that is worth a wait, since a quorum has just answered.
+func (m *missedMail) finish(ctx context.Context, drained bool) {
+	limit := flushTime
+	if drained {
+		limit = missedEvery
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	if err := m.check(ctx); err != nil {
+		fmt.Fprintf(m.out, "warning: it is not known whether another reader has taken mail: %v\n", err)
+	}
+}
+
 // watch checks now and then, until stop.
 func (m *missedMail) watch(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)

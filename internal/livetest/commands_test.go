@@ -209,8 +209,11 @@ func missedInSilence(l *live) {
 	l.name("me", "00")
 	l.check(node.WriteKey(filepath.Join(l.dir, "lanternet", "identities", "laptop", "identity.key"), l.name("phone", "11")))
 	l.lanternet(0, "1\n2\n", "send", "phone", "--lines")
-	for i, reader := range []string{"phone", "phone", "laptop", "laptop"} {
-		if _, errs := l.lanternet(0, "", "recv", reader, "--drain"); strings.Contains(errs, "never came here, 2 messages in all") != (i == 2) {
+	for errs := "acknowledgements"; strings.Contains(errs, "acknowledgements"); { // until they are flushed
+		_, errs = l.lanternet(0, "", "recv", "phone", "--drain")
+	}
+	for i, reader := range []string{"phone", "laptop", "laptop"} {
+		if _, errs := l.lanternet(0, "", "recv", reader, "--drain"); strings.Contains(errs, "never came here, 2 messages in all") != (i == 1) {
 			l.Errorf("reading %d is told %q", i, errs)
 		}
 	}
