@@ -41,7 +41,7 @@ func (c *Client) Headcount(ctx context.Context, a address.Address) (Headcount, e
 	var down atomic.Int32
 	for _, node := range census.Members {
 		group.Go(func() {
-			if err := c.driver.reach(a, node.Contact).Ping(pinging); err != nil && node.API != "" {
+			if _, err := c.driver.reach(a, node.Contact).Ping(pinging); err != nil && node.API != "" {
 				down.Add(1)
 			}
 		})

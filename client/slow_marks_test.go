@@ -30,3 +30,28 @@ func TestSlowMembersAreNotAskedForTheirMarksOverAndOver(t *testing.T) {
 		}
 	})
 }
+
+// Each member that a reader calls runs a round for its letters, which would only make the answer later.
+func TestAReaderThatWaitsForItsMarksReadsFromNoFurtherMembers(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.post("1")
+		reader, members := w.connected(client.Config{Secret: bob()}), w.members(bob())
+		var reads atomic.Int64
+		w.do(func() {
+			for _, member := range members {
+				member.conduct = func(request call.Request, emit func(call.Event), honest func(call.Request, func(call.Event))) {
+					switch request.(type) {
+					case call.Marks:
+						time.Sleep(12 * time.Second)
+					case call.Read:
+						reads.Add(1)
+					}
+					honest(request, emit)
+				}
+			}
+		})
+		if w.expect(first(1, reader.Receive(w.within(15*time.Second))), "1"); reads.Load() > 2 {
+			w.Errorf("it has read from %d members", reads.Load())
+		}
+	})
+}

@@ -235,8 +235,17 @@ type Steps struct {
 	Steps []chain.Step
 }
 
-// Ping makes a round trip that costs the node no turn, since its driver answers. The event is Done.
+// Ping makes a round trip that costs the node no turn, since its driver answers. The event is Pong.
 type Ping struct{}
+
+// Pong answers a Ping.
+type Pong struct {
+	// Rest is for how long the node asks to be left alone, since its machine is full. Its open calls go on.
+	Rest time.Duration
+}
+
+// MaxRest bounds that.
+const MaxRest = 5 * time.Minute
 
 // Done ends a call that has nothing to say.
 type Done struct{}
@@ -360,4 +369,5 @@ func (Holders) event()   {}
 func (Proved) event()    {}
 func (Steps) event()     {}
 func (Done) event()      {}
+func (Pong) event()      {}
 func (Status) event()    {}

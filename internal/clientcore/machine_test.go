@@ -42,7 +42,8 @@ type rig struct {
 	// proves has the members answer a Prove too, which they would otherwise be blamed for ignoring.
 	proves bool
 	// dead members answer no pings.
-	dead map[chain.Contact]bool
+	dead  map[chain.Contact]bool
+	rests map[chain.Contact]time.Duration // that members ask for
 }
 
 func newRig(t *testing.T, id clientcore.Identity, entropy uint64) *rig {
@@ -82,7 +83,7 @@ func (r *rig) step(inputs ...clientcore.Input) {
 			r.trace = append(r.trace, fmt.Sprintf("%v %T %s", r.now, c.Request, c.To.API))
 			if _, ping := c.Request.(call.Ping); ping {
 				if !r.dead[c.To] {
-					inputs = append(inputs, clientcore.Answer{Call: c.ID, Event: call.Done{}})
+					inputs = append(inputs, clientcore.Answer{Call: c.ID, Event: call.Pong{Rest: r.rests[c.To]}})
 				}
 				continue
 			}

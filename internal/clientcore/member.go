@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
 )
 
 // errMute is the fault of a node that does not do its part in time.
@@ -35,6 +36,8 @@ type member struct {
 	told      time.Time     // when it last said to wait, unless another then served at once
 	watch     watch         // over the calls that it keeps open
 	lost      time.Time     // when such a ping last failed
+	rest      time.Duration // that it last asked for
+	rested    time.Time     // when
 	probed    bool
 	strikes   int
 	faulted   time.Time
@@ -62,6 +65,9 @@ func (m *member) fault(now time.Time, err error) {
 		bench = benchMute
 	case errors.Is(err, wire.ErrMalformed), errors.Is(err, chain.ErrInvalid) && !errors.Is(err, chain.ErrRetired):
 		bench = benchLiar
+	}
+	if bench != benchMute && !errors.Is(err, mail.ErrUnavailable) { // or it is there, and as full as it was
+		m.rest = 0
 	}
 	if !m.benched(now) {
 		m.strikes, m.bench = m.strikes+1, 0

@@ -34,6 +34,7 @@ var errNoMember = errors.New("no member of the section is left to try")
 // section knows the members of the client's own section, and which serve well.
 type section struct {
 	rota      rota
+	calm      time.Time // until when no member is asked whether it needs rest, since one has said no
 	m         *Machine
 	seeds     []*member
 	anchors   []*member
@@ -184,7 +185,7 @@ func (s *section) whenReady(sc *scope, then func(error)) {
 		return
 	}
 	if !s.current() {
-		s.refreshSoon()
+		s.refreshUnless(refreshGap)
 	}
 	measure(nil)
 }
@@ -246,10 +247,11 @@ func (s *section) probe(m *member, pings int) {
 
 func (s *section) ping(m *member, times int, first bool) {
 	start := s.m.now
-	ask(s.m, nil, m, call.Ping{}, pingTime, func(_ call.Done, err error) {
+	ask(s.m, nil, m, call.Ping{}, pingTime, func(pong call.Pong, err error) {
 		if err != nil {
 			m.fault(s.m.now, err)
 		} else {
+			m.asksRest(s.m.now, pong)
 			m.roundTrip = min(m.roundTrip, s.m.now.Sub(start))
 		}
 		if err == nil && times > 1 {
@@ -265,8 +267,16 @@ func (s *section) ping(m *member, times int, first bool) {
 // keepUp keeps the connection warm and the section's key fresh, so that a send waits for neither.
 // It also lets some members be measured again, in case a busy moment made them seem far.
 func (s *section) keepUp() {
+	best := s.best(nil)
+	if best != nil && best.resting(s.m.now) { // all this only saves time, so one member's word is enough
+		s.m.set(&s.upkeep, nil, s.m.jitter(upkeepEvery), s.keepUp)
+		return
+	}
 	for range min(waveSize/2, len(s.members)) {
 		s.members[s.m.rand.IntN(len(s.members))].probed = false
+	}
+	if best != nil && !s.pinging() {
+		s.listen(best)
 	}
 	s.survey()
 	s.refreshSoon()

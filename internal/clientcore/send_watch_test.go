@@ -8,7 +8,6 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/clientcore"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 // keepWaiting has every member that is called say to wait, for a while. It returns how many pings there were.
@@ -49,9 +48,8 @@ func TestAClientThatHasWaitedLongStillNoticesAPowerLoss(t *testing.T) {
 		}
 		longest = max(longest, r.now.Sub(lost))
 	}
-	if longest > time.Minute {
-		t.Errorf("it did not notice for %v", longest)
-	}
 	// A client that has only begun to wait needs 6 s to notice, and then 30.
-	knownbug.Expect(t, "RC4", "it took", knownbug.If(longest > 36*time.Second, "it took up to %v to call more than a third again", longest))
+	if longest > 36*time.Second {
+		t.Errorf("it took up to %v to call more than a third again", longest)
+	}
 }

@@ -25,6 +25,8 @@ const (
 	questionBytes = 8 << 20
 	// Polls that are not full leave a pollShare-th as far apart as the load has a batch of mail wait.
 	pollShare = 4
+	// A member counts as one that polls for longer than its polls can be apart.
+	pollerFor = 20 * time.Second
 	// Words that differ are passed on after a timeout. If the client asks again they may be those of quick liars, so the rest get againTimeouts.
 	againTimeouts = 3
 	// A poll without a quorum is repeated at each timeout. After pollTimeouts the client gets what there is, to add to what others have gathered.
@@ -42,12 +44,14 @@ type polls struct {
 	next    uint64
 	latest  time.Time // when one last left
 	spacing env.Timer
+	pollers map[quorum.PublicKey]time.Time // the other members that have polled lately, and when
 }
 
 func newPolls(e *env.Env) polls {
 	return polls{
 		calls: map[call.ID]*question{}, room: quota.NewPool[quota.Host](questionBytes, questionBytes/2, 0),
-		next: uint64(e.Now.UnixMilli()), // so that words from before a restart match nothing
+		pollers: map[quorum.PublicKey]time.Time{},
+		next:    uint64(e.Now.UnixMilli()), // so that words from before a restart match nothing
 	}
 }
 
@@ -166,13 +170,23 @@ func (d *Desk) startPolls() {
 		if young >= maxYoungPolls {
 			return
 		}
-		due := ps.latest.Add(lag.Stretch(d.Env.Peak()) / pollShare)
+		due := ps.latest.Add(d.pollGap())
 		if len(ps.waiting) < maxQuestions && due.After(d.Env.Now) && !ps.latest.After(d.Env.Now) {
 			d.Env.Set(&ps.spacing, due.Sub(d.Env.Now), func() {}) // the turn ends in another Flush
 			return
 		}
 		d.startPoll()
 	}
+}
+
+// pollGap returns how far apart this member's polls are. Impatient clients spread their questions
+// over all the members, so on full machines those that poll share one pace, and do not each have their own.
+func (d *Desk) pollGap() time.Duration {
+	gap := lag.Stretch(d.Env.Peak()) / pollShare
+	if d.Env.Strained() {
+		gap *= time.Duration(1 + len(d.polls.pollers))
+	}
+	return gap
 }
 
 // startPoll puts the questions that have waited longest to all the members.

@@ -30,7 +30,7 @@ func TestAPIOverTLS(t *testing.T) {
 		if remote {
 			inner = farListener{listener, func(*farConn) {}}
 		}
-		t.Cleanup(serveHTTP(guard.Listener(secured(inner, secure)), guard.Handler(&backend{file: newNetworkFile("", network, nil)}), slog.New(slog.DiscardHandler)))
+		t.Cleanup(serveHTTP(guard.Listener(secured(inner, secure)), guard.Handler(&backend{file: newNetworkFile("", network, nil), calls: newCalls(newInbox())}), slog.New(slog.DiscardHandler)))
 
 		older, web := issuer.Client().Transport.(*http.Transport), api.NewTransport()
 		web.TLSClientConfig = older.TLSClientConfig.Clone()

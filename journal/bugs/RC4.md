@@ -1,15 +1,13 @@
 # RC4. A Go client that has waited long is slow to notice a power loss
 
-State: open.
+State: fixed.
 
 **How it showed.** A client had waited one to two minutes when all the members that it had called lost power, and the next eight that it called were liars. It took 34 to 51 s to reach a ninth. Before [RC3](RC3.md) was fixed it took 29 to 39.
 
-**Cause.** Such a client pings the members in turn, and not all every 3 s. Then each pair of liars holds it for 7 s.
+**Cause.** Such a client pings the members in turn, and that rota had gaps. Once it had noticed, it also took members that it had long hung up on for alive, and so called the next ones singly and not in pairs.
 
-**Fix.** None was tried. Pings at the full pace can stop a whole section, which is worse.
+**Fix.** One member is pinged every 3 s, the one that has waited longest. Only open calls count. A stream that stops believing that it must wait goes on at the pace of a new one.
 
-**Test.** `TestAClientThatHasWaitedLongStillNoticesAPowerLoss` demands a minute, and is expected to fail at 36 s.
+**Test.** `TestAClientThatHasWaitedLongStillNoticesAPowerLoss` demands 36 s, as of a client that has only begun to wait.
 
-**Cost.** None.
-
-**Known issue.** If a section loses power briefly while a sender has already waited over 30 s, and a third of its members are hostile, the message can take about 50 s more. No fix has been tried.
+**Cost.** None. But members whose machines are full can now ask not to be pinged for minutes: see [RC1](RC1.md).

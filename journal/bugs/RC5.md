@@ -15,13 +15,13 @@ Before streams had ranks, that workload delivered 5,144 in 196 s with none of th
 
 **Cause.** Before a stream's first message, its client asks all the members for their marks, and each checks a signature and makes one. That is over 25 calls where the message takes one, and they come before the window, the credit and every word to wait. Asking again made it worse, which was RC6.
 
-**Fix.** A client calls one member, and that one polls its section for all its clients at once. Each member signs one Merkle root over its words to the whole poll, and checks no asker's signature. At most four polls lack a quorum at a time, and they leave further apart as the machines fill, so load makes them larger and not more. Questions beyond 8 MiB are refused before their signatures are checked.
+**Fix.** A client calls one member, and that one polls its section for all its clients at once. Each member signs one Merkle root over its words to the whole poll, and checks no asker's signature. At most four polls lack a quorum at a time, and on full machines all of a section's members share one pace, so load makes them larger and not more. Questions beyond 8 MiB are refused before their signatures are checked.
 The client counts the same signed words by the same rule as before, so the order rests on nothing new. It calls further members only after silence, draws them at random, and keeps its calls open. A reader's questions about acknowledgements take the same way. [The journal](../streams.md#one-call-for-a-question) has the options.
 
 With this fix alone that workload delivered all 14,844 in 213 s, on a machine as busy. [The runs](../flow-control.md#waiting-clients) have the rest.
 
 **Test.** `TestABurstOfQuestionsTakesAFewPolls` and its neighbours in `internal/core/poll_test.go`; `TestSlowMembersAreNotAskedForTheirMarksOverAndOver`, `TestLiarsCannotPutOffAClientsNextQuestion` and `TestAHostileThirdCannotReorderASendersStreams` in `client`; `marks.test.ts`. `make collapse ONLY=kill` is the case itself, and needs cores of its own.
 
-**Cost.** `Marks` and its answer have a new format. A question takes the round trip to one member and then that member's to a quorum, where it took the client's to a quorum, and up to 0.6 s more on full machines. A silent member that is called first costs 1 s, and each further draw of only silent ones a second more than the last. Words that differ while a member is away wait for a timeout.
+**Cost.** `Marks` and its answer have a new format. A question takes the round trip to one member and then that member's to a quorum, where it took the client's to a quorum, and on full machines some seconds more. A silent member that is called first costs 1 s, and each further draw of only silent ones a second more than the last. Words that differ while a member is away wait for a timeout.
 
 **Tries that failed.** Only longer timeouts and pauses: 195 messages after 130 s. No second round for 40 s, and no late answer thrown away: 3,519 after 170 s. So pacing the repeats was not enough.

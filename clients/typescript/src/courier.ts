@@ -11,7 +11,7 @@ import type { Hex } from "./wire.js";
 const [answerTime, laterAnswerTime] = [1_000, 5_000];
 /** After a word to wait, these still reach more than a third within 30 s. Once that many have said it, it must be true. */
 const [firstWait, laterWait, fullWait] = [4_000, 7_000, 20_000];
-const receiptTime = 5_000;
+const [receiptTime, listenTime] = [5_000, 45_000];
 /** Milliseconds for each byte, as on a link of 8 Mbit/s. */
 const uploadTime = 0.001;
 
@@ -123,7 +123,18 @@ export class Courier<T> {
         else if (--open === 0) gap.end(error);
       });
     }
-    return gap.ended();
+    const why = await gap.ended();
+    for (let held = this.patience(); why instanceof LateError && !over.aborted && this.holdsBack(held); held += pingTime) await sleep(pingTime, over);
+    return why;
+  }
+
+  /**
+   * Says whether to call no further member yet, since the section has asked for rest. Messages that are not
+   * certified must first be with over a third, or they could be left with liars long after the overload has ended.
+   */
+  private holdsBack(waited: number): boolean {
+    const atWork = this.calls.length - this.lost.size;
+    return atWork >= (this.accepted ? 1 : witnesses(this.section.verifier.home.roster)) && waited < this.section.rest();
   }
 
   /** Pings a member while its call waits. One that loses power breaks no connection, so the call would pass for open. */
@@ -131,7 +142,12 @@ export class Courier<T> {
     await sleep(pingTime, call.signal);
     const waits = () => !call.signal.aborted && !this.accepted;
     while (waits() && (await this.section.answers(member)));
-    if (!waits()) return;
+    // Once the messages are certified, it only matters whether the member wants rest.
+    while (!call.signal.aborted && this.accepted) {
+      await this.section.answers(member);
+      if (this.section.restOf(member.key) === 0) await sleep(listenTime, call.signal);
+    }
+    if (call.signal.aborted) return;
     const believed = this.believed();
     this.lost.add(call);
     this.tellers.delete(member.key);

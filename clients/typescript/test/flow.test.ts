@@ -54,10 +54,11 @@ class Call {
 function rig(t: TestContext) {
   t.mock.timers.enable({ apis: ["setTimeout"] });
   const calls: Call[] = [];
-  const dead = new Set<string>();
+  const [dead, resting] = [new Set<string>(), new Set<string>()];
+  const pinged: string[] = [];
   t.mock.method(globalThis, "fetch", async (url: string, { body, signal }: { body: Uint8Array; signal: AbortSignal }) => {
     signal.throwIfAborted();
-    if (url.endsWith("Ping")) return dead.has(new URL(url).host) ? new Promise(() => {}) : Response.json({});
+    if (url.endsWith("Ping")) return (pinged.push(url), dead.has(new URL(url).host)) ? new Promise(() => {}) : Response.json(resting.has(new URL(url).host) ? { rest: "120s" } : {});
     const { known, messages } = JSON.parse(new TextDecoder().decode(body.subarray(5)));
     calls.push(new Call(new URL(url).host, decode(Message, base64.decode(messages[0])), signal, [known, ...messages]));
     return new Response(calls.at(-1)!.body);
@@ -80,6 +81,9 @@ function rig(t: TestContext) {
     calls,
     /** The members that answer no pings. */
     dead,
+    /** Those that ask for two minutes of rest. */
+    resting,
+    pinged,
     outbox: () => new Outbox(section, window, identity, zeros, new Map()),
     /** The streams of the calls so far, by their place in the backlog. */
     offered: () => calls.map(({ message }) => parseInt(message.stream.recipient, 16)),
@@ -129,6 +133,21 @@ test("once more than a third have said to wait, it adds a call only every 20 s",
   }
   assert.equal(calls.length, 9 + 4); // at 32, 52, 72 and 92 s
 });
+
+for (const [asking, sends, pings] of [[25, [1, 2], [1, 30]], [8, [12, 12], [1, Infinity]]] as const) {
+  test(`a full section is left alone, but not on the word of a third: ${asking} members ask for rest`, async (t) => {
+    const { calls, pinged, resting, backlog, wait } = rig(t);
+    for (let seat = 0; seat < asking; seat++) resting.add(`member${seat}`);
+    let told = 0;
+    const keepWaiting = async (seconds: number) => {
+      for (; seconds > 0; seconds--, await wait(1_000)) while (told < calls.length) await calls[told++]!.say({ waiting: { full: true } });
+      return [calls.length, pinged.length] as const;
+    };
+    await backlog(1);
+    const [before, after] = [await keepWaiting(60), await keepWaiting(240)];
+    [sends, pings].forEach(([least, most], at) => assert.ok(after[at]! - before[at]! >= least && after[at]! - before[at]! <= most, `from ${before} to ${after} sends and pings`));
+  });
+}
 
 test("an earlier overload buys liars no time", async (t) => {
   const { calls, backlog, wait } = rig(t);

@@ -28,12 +28,32 @@ func collapseBugs() []mutant {
 		inPackage("core", "AHandoverEndsThough"), "the handover took",
 	}, {
 		"collapse: pings at a fixed pace", "internal/clientcore/send_watch.go",
-		"rotaSlots = 8", "rotaSlots = 1",
+		"if now.Sub(r.turn) < pingTime {", "if false {",
 		inPackage("clientcore", "WaitsLongPingsRarely"), "pings in",
+	}, {
+		"collapse: clients that give a full section no rest", "internal/clientcore/rest.go",
+		"min(pong.Rest, call.MaxRest)", "min(pong.Rest, call.MaxRest, 0)",
+		inPackage("clientcore", "AFullSectionIsLeftAlone"), "calls in",
+	}, {
+		"collapse: a rest that one member can ask for its section", "internal/clientcore/rest.go",
+		"	if len(rests) < s.witnesses() {\n\t\treturn 0", "	if len(rests) < s.witnesses() {\n\t\treturn slices.Max(append(rests, 0))",
+		inPackage("clientcore", "AThirdCannotHave"), "further members were called",
+	}, {
+		"collapse: a rest that leaves new mail with liars", "internal/clientcore/send_courier.go",
+		"errors.Is(reason, errMute) && k.atWork()", "false && errors.Is(reason, errMute) && k.atWork()",
+		inPackage("clientcore", "AnEarlierRest"), "members were called",
 	}, {
 		"collapse: further rounds of questions for slow members", "internal/clientcore/canvass.go",
 		"= 15 * time.Second, 2 * time.Minute", "= time.Second, 10 * time.Second",
 		suite{pkg: "./client", tests: "SlowMembersAreNotAsked"}, "deadline exceeded|were asked",
+	}, {
+		"collapse: each member polls at its own pace", "internal/delivery/poll.go",
+		"1 + len(d.polls.pollers)", "1",
+		inPackage("core", "ShareOnePace"), "polls in",
+	}, {
+		"collapse: a reader that calls everyone while it waits for marks", "internal/clientcore/read_policy.go",
+		"f.putOff < latestAudit", "f.putOff < 0",
+		suite{pkg: "./client", tests: "NoFurtherMembers"}, "has read from",
 	}, {
 		"collapse: calls that pile up in a starved client", "client/driver.go",
 		" && d.lingering < maxLingering", "",

@@ -140,6 +140,7 @@ func (n *Node) compute(inputs []core.Input) (effects core.Effects, sprung *trap)
 	if sprung != nil && !sprung.commit {
 		return core.Effects{}, sprung
 	}
+	n.process.rest = effects.Rest
 	n.checkTurn(n.disk.commit(), effects.Sends, effects.Replies)
 	return effects, sprung
 }

@@ -1,0 +1,82 @@
+package clientcore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/call"
+)
+
+// A member whose machine is full answers a ping with how long to leave it alone. That is believed of the member itself, since it
+// matters only whether the honest ones live. Of the section it is believed once more than a third have said it. All that a client
+// does only because it waits then comes no more often than that: further calls, questions after receipts, audits and refreshes.
+
+// A rest shorter than leastRest would save less than it costs to find out whether the section shares it.
+const leastRest = 10 * time.Second
+
+func (m *member) asksRest(now time.Time, pong call.Pong) {
+	m.rest, m.rested = min(pong.Rest, call.MaxRest), now
+}
+
+func (m *member) resting(now time.Time) bool { return now.Sub(m.rested) < m.rest }
+
+// weary reports whether its word counts for the section. That outlasts the rest itself, so that there is time to ask again.
+func (m *member) weary(now time.Time) bool {
+	return m.rest >= leastRest && now.Sub(m.rested) < 2*m.rest
+}
+
+// asked returns the rest that more than a third have asked for, or zero.
+func (s *section) asked() time.Duration {
+	var rests []time.Duration
+	for _, m := range s.members {
+		if m.weary(s.m.now) {
+			rests = append(rests, m.rest)
+		}
+	}
+	if len(rests) < s.witnesses() {
+		return 0
+	}
+	slices.Sort(rests)
+	return rests[len(rests)-s.witnesses()]
+}
+
+// rest is asked, for those who keep waiting. It also sees to it that the members are asked, and asked again.
+func (s *section) rest() time.Duration {
+	for _, m := range s.members {
+		if m.weary(s.m.now) {
+			s.listen(m)
+		}
+	}
+	rest := s.asked()
+	if rest == 0 {
+		s.sound()
+	}
+	return rest
+}
+
+// sound pings one member after another, for as long as each asks for rest and they are too few. It adds none to pings that are under way.
+func (s *section) sound() {
+	now := s.m.now
+	if now.Before(s.calm) || s.pinging() || s.asked() > 0 {
+		return
+	}
+	if m := s.best(func(m *member) bool { return m.weary(now) || now.Sub(m.lost) < longestRest }); m != nil {
+		s.knock(m, func(err error) {
+			if err == nil && !m.weary(s.m.now) {
+				s.calm = s.m.now.Add(upkeepEvery)
+			}
+			s.sound()
+		})
+	}
+}
+
+func (s *section) pinging() bool {
+	return slices.ContainsFunc(s.members, func(m *member) bool { return m.watch.open })
+}
+
+// listen pings a member for its rest, unless it has one or is being pinged.
+func (s *section) listen(m *member) {
+	if !m.watch.open && !m.resting(s.m.now) {
+		s.knock(m, func(error) {})
+	}
+}

@@ -1,0 +1,53 @@
+package clientcore_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/clientcore"
+)
+
+// resting returns a client that has waited for a minute in a section of 25, of whose members the first so many ask for two minutes of rest.
+func resting(t *testing.T, members int, answered *int) *rig {
+	t.Helper()
+	r := newRigOf(t, 25, clientcore.Identity{Resend: time.Second}, 1)
+	r.proves, r.rests = true, map[chain.Contact]time.Duration{}
+	for _, member := range r.chain.Census(r.chain.Genesis()).Members[:members] {
+		r.rests[member.Contact] = 2 * time.Minute
+	}
+	r.backlog(0, 1)
+	r.keepWaiting(answered, time.Minute)
+	return r
+}
+
+func TestAFullSectionIsLeftAlone(t *testing.T) {
+	answered := 0
+	r := resting(t, 25, &answered)
+	before := len(r.trace)
+	r.keepWaiting(&answered, 4*time.Minute)
+	if calls := r.trace[before:]; len(calls) > 30 {
+		t.Errorf("%d calls in four minutes", len(calls))
+	}
+}
+
+func TestAThirdCannotHaveASectionLeftAlone(t *testing.T) {
+	answered := 0
+	r := resting(t, 8, &answered)
+	before := len(made[call.Send](r))
+	if r.keepWaiting(&answered, 4*time.Minute); len(made[call.Send](r))-before < 11 {
+		t.Errorf("only %d further members were called in four minutes", len(made[call.Send](r))-before)
+	}
+}
+
+// The members that are called may all be liars.
+func TestAnEarlierRestBuysLiarsNoTime(t *testing.T) {
+	answered := 0
+	r := resting(t, 25, &answered)
+	before := len(made[call.Send](r))
+	r.backlog(1, 2)
+	if r.keepWaiting(&answered, 27*time.Second); len(made[call.Send](r))-before < r.chain.Genesis().Roster.Witnesses() {
+		t.Errorf("only %d members were called for a new stream", len(made[call.Send](r))-before)
+	}
+}

@@ -1,0 +1,49 @@
+package delivery
+
+import (
+	"time"
+
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// A client that waits pings, calls further members and asks for proofs. At any fixed pace, some number of such clients fill a machine
+// and keep it full. So a member whose machine is full tells them how long to leave it alone: the longer the more calls it has open,
+// so that their sum does not grow with their number, and the longer it has been full, so that this sum falls until it is not.
+
+const (
+	// restPerCall is asked for each open call, and each second for which the machine has been full.
+	restPerCall = 10 * time.Millisecond
+	refusedFor  = 10 * time.Second
+	// The machine counts as full while its lag is beyond fullLag, and for up to longestGap between two turns.
+	fullLag, longestGap = 2 * lag.Calm, time.Second
+)
+
+// pressure is for how long the machine has been full, since it last had time to spare.
+type pressure struct {
+	full time.Duration
+	at   time.Time
+
+	// A client that is refused keeps coming back, and so counts as an open call for refusedFor.
+	refused uint64 // in the last such span
+	before  uint64 // the counter, at its end
+	counted time.Time
+}
+
+// Rest returns how long clients should leave this member alone. It is for the end of each turn.
+func (d *Desk) Rest() time.Duration {
+	p := &d.pressure
+	gap := min(max(d.Env.Now.Sub(p.at), 0), longestGap)
+	switch p.at = d.Env.Now; {
+	case d.Env.Lag() > fullLag:
+		p.full = min(p.full+gap, time.Hour)
+	case d.Env.Peak() <= lag.Busy/2:
+		p.full = 0
+	}
+	if d.Env.Now.Sub(p.counted) >= refusedFor {
+		p.refused, p.before, p.counted = d.Env.Counters.Refused-p.before, d.Env.Counters.Refused, d.Env.Now
+	}
+	open := len(d.sends) + len(d.readers) + len(d.polls.calls) + int(min(p.refused, mail.Window))
+	return min(time.Duration(open)*restPerCall*(p.full/time.Second), call.MaxRest)
+}
