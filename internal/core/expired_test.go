@@ -433,7 +433,7 @@ func forgetBehindAReceipt(t *testing.T, awaited bool) {
 	stop(w.nodes[3*seats:])
 	w.run(old.Expiry(w.Network).Add(-6 * time.Minute).Sub(w.now))
 	for _, n := range home { // so that no handover puts the receipt in a root
-		w.send(home[3].Key, n.Key, &peer.Renew{Key: w.status(n).Ref})
+		w.send(home[3].Key, n.Key, w.plea(home[3]))
 	}
 	w.run(time.Minute)
 	s := w.writer(0)

@@ -67,11 +67,38 @@ func TestAMemberCannotHaveTheKeyRenewedWithoutEnd(t *testing.T) {
 	first := w.status(w.nodes[0]).Ref
 	for range 100 {
 		for _, n := range w.nodes[:seats-1] {
-			w.send(w.nodes[seats-1].Key, n.Key, &peer.Renew{Key: w.status(n).Ref})
+			w.send(w.nodes[seats-1].Key, n.Key, w.plea(w.nodes[seats-1]))
 		}
 		w.run(5 * time.Second)
 	}
 	if renewals := w.status(w.nodes[0]).Ref.Generation - first.Generation; renewals < 1 || renewals > 5 {
 		t.Errorf("there were %d renewals", renewals)
 	}
+}
+
+// Two fellows and the member itself are enough to start a handover in a section of seven, so it asks another two each time.
+func TestAMemberCannotHaveTheKeyRenewedMoreOftenByAskingFew(t *testing.T) {
+	t.Parallel()
+	w := restoringNetwork(t, 0, 7)
+	hostile, first := w.nodes[6], w.status(w.nodes[0]).Ref
+	for i := range 60 {
+		for _, n := range w.nodes[i%3*2:][:2] {
+			w.send(hostile.Key, n.Key, w.plea(hostile))
+		}
+		w.send(w.nodes[i%6].Key, hostile.Key, w.plea(w.nodes[i%6])) // which only has the ordinary code go along
+		w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+			return from != hostile || !is[*peer.Renew](m)
+		}
+		w.run(5 * time.Second)
+	}
+	if renewals := w.status(w.nodes[0]).Ref.Generation - first.Generation; renewals < 1 || renewals > 5 {
+		t.Errorf("there were %d renewals", renewals)
+	}
+}
+
+// plea is a member's request for a new key.
+func (w *network) plea(n *node) *peer.Renew {
+	m := &peer.Renew{Key: w.status(n).Ref, Node: n.Key}
+	m.Signature = w.Sign(n.secret, m.Digest(w.Network))
+	return m
 }
