@@ -97,7 +97,7 @@ func (s Scales) mayDrop(state, old *stream.Record, reported []*stream.Record) bo
 }
 
 // Weigh counts the reports' records of one box that a state's satisfies, and says whether they are enough.
-// The members that the operator has given up, and that have not reported, count if all the others are on branches of their own.
+// The members that the operator has given up, and that have not reported, count if those that it does not satisfy are on branches of their own, with no accepted mail.
 func (s Scales) Weigh(state *stream.Record, reported []*stream.Record, givenUp int) (satisfied int, enough bool) {
 	for _, old := range reported {
 		switch {
@@ -105,7 +105,7 @@ func (s Scales) Weigh(state *stream.Record, reported []*stream.Record, givenUp i
 			satisfied++
 		case old.Box == mail.Inbox && !s.rivals(state, old):
 			givenUp = 0
-		case old.Box == mail.Outbox && (old.Certified.Number > state.Certified.Number || s.Ledger.Passes(state, old.Released)):
+		case old.Box == mail.Outbox && (old.Certified.Number > 0 || s.Ledger.Passes(state, old.Released)):
 			givenUp = 0
 		}
 	}

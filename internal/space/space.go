@@ -148,6 +148,11 @@ func add[T int | int64](sums map[name]T, owner name, more T) {
 	}
 }
 
+// Overrun reports whether the boxes, or so many bytes of messages, are more than two sections would hold that had this node's allowance.
+func (a *Accounts) Overrun(bytes int64) bool {
+	return max(a.inboxes+a.outboxes, bytes)/2 > a.limits.Disk
+}
+
 // Dropped returns how many messages from a stream's sender have ever left its recipient's mailbox. Heads stay for good, so it follows from the ledger.
 func (a *Accounts) Dropped(s *mail.Stream) int64 { return a.pairs[nameOf(a, pairOf(s))].dropped }
 

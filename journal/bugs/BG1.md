@@ -12,4 +12,4 @@ State: fixed.
 
 **Cost.** Records decode that did not before. A hostile leader can lengthen an outbox by 8,192 messages at a handover.
 
-**Attacked.** Its tests hold under [HN2](HN2.md)'s rule, which lets a leader leave a report out of one box and not of all. A captured sibling's yielded outboxes are not measured, but the limit only counts what lies beyond the root, so they stop no handover.
+**Attacked.** Its tests hold under [HN2](HN2.md)'s rule, which lets a leader leave a report out of one box and not of all. A captured sibling's yielded outboxes are not measured, but the limit only counts what lies beyond the root, so they stop no handover ([EX5](EX5.md)).

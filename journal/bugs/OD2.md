@@ -10,4 +10,4 @@ State: fixed. It was what was left of OD1.
 
 **Test.** `TestAnEvictedMemberKeepsMailThatOnlyItHolds` with a cut of seven hours, and those of `reclaim_test.go`, in `internal/core`. None has a section that is two splits away.
 
-**Cost.** Two new messages. After a split each member has its state compared once by the other half. An evicted member that has mail which its section lacks does not join again until the sender's section has answered, and no timer ends that. Mail that a member has set aside stays on its disk but reaches no reader if the member leaves that section first, or if the sender's section never answers. Accepted mail is offered, but not waited for.
+**Cost.** Two new messages. After a split, a member that has not seen the closing state cover its own has its state compared by the other half. An evicted member that has mail which its section lacks does not join again until the sender's section has answered, and no timer ends that. Mail that a member has set aside stays on its disk but reaches no reader if the member leaves that section first, or if the sender's section never answers. Accepted mail is offered, but not waited for.

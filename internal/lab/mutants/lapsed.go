@@ -104,5 +104,9 @@ func lapsedMutants() []mutant {
 		"reclaim: certifying for anyone what has no receipt", "internal/delivery/reclaim.go",
 		" || m.Position.Number > e.Released.Number", "",
 		machines("TestOnlyWhatHasHadItsReceipt"), "it certified",
+	}, {
+		"disks: copying all that a sibling names", "internal/repair/copy.go",
+		"c.Purpose == Mirror && r.space.Overrun(c.bytes)", "false",
+		machines("TestACapturedSiblingFillsNoDisk"), "an honest member is allowed",
 	}}
 }
