@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 // answer is what a coordinator knows of one share: s = c x + r_1 + b r_2.
@@ -96,4 +98,27 @@ func TestASignerThatLiesOfItsMasksTakesOneOtherWithIt(t *testing.T) {
 		}
 		secrets, _ = someSigners(7)
 	}
+}
+
+// Nobody but the coordinator is hostile while the copies run. It keeps their shares, and later gets the key of the plan's honest signer, which has long left.
+func TestKeysThatLeakLaterDoNotUnmaskACopiedNode(t *testing.T) {
+	secrets, roster := someSigners(4)
+	d := Domain{Scheme: Ed25519()}.Summed()
+	scheme, victim := d.Scheme.(curve), secrets[0]
+	nonce, commitment := scheme.NewNonce(victim)
+	var kept [3]answer
+	for i := range kept {
+		joint, _ := d.NewJoint(roster, Plan{0b0111, commitment}, Hash{byte(i)})
+		key, b, point, _ := scheme.binding(&joint.session)
+		s, _ := scalar.NewFromBytesModOrder(joint.Sign(victim, &Nonce{r: new(*nonce.r)})[:])
+		kept[i] = answer{s.Add(s, scheme.mask(secrets[1], victim.Public(), b)), hashToScalar("", point[:], key[:], joint.session.Digest[:]), b}
+	}
+	if times(solve(kept)) == victim.Public() {
+		t.Fatal("the coordinator has the key at once")
+	}
+	leaked := NewSecret([32]byte(secrets[2].key[:32]))
+	for _, a := range kept {
+		a.s.Add(a.s, scheme.mask(leaked, victim.Public(), a.b))
+	}
+	knownbug.Expect(t, "BJ4", "has the key", knownbug.If(times(solve(kept)) == victim.Public(), "the coordinator has the key of a node that is still honest"))
 }

@@ -141,6 +141,10 @@ func (s *Issuer) Tickets(from quorum.PublicKey, m *peer.Tickets) {
 	if !ok || s.sure || s.from == nil || m.AskTickets != (peer.AskTickets{Session: s.session, From: s.from[from]}) || slices.Contains(s.copied, from) {
 		return
 	}
+	// It cannot check those of a revision that it has yet to hear of, and must not go on without them. The page will be asked for again.
+	if slices.ContainsFunc(m.Tickets, func(t ticket.Ticket) bool { return !s.env.Net.Knows(t.Under) }) {
+		return
+	}
 	for _, t := range m.Tickets {
 		s.keep(t)
 	}

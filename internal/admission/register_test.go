@@ -171,3 +171,33 @@ func TestAnAnchorGoesOnWithoutOneThatItsOperatorHasGivenUp(t *testing.T) {
 		t.Error("it still waits")
 	}
 }
+
+// An anchor that is set up afresh has the network file that it was given, and hears of later revisions only in time.
+func TestAnAnchorWithAnOldNetworkFileSignsNoSlotTwice(t *testing.T) {
+	b, ip := newBench(t), ticket.IP{198, 51, 100, 1}
+	old := b.Network
+	b.Revise(func(*chain.Terms) {})
+	for _, s := range b.anchors {
+		s.env.Net = b.Network
+	}
+	b.cut = absent
+	if !b.draws(b.certify(quorum.PublicKey{1}, ip, 3), forgetful) {
+		t.Fatal("the first claim is not drawn")
+	}
+	latest := b.Network
+	b.cut, b.Network = -1, old
+	b.start(forgetful, kv.NewMemory())
+	b.exchange()
+
+	s := b.anchors[forgetful]
+	b.Network, s.env.Net = latest, latest
+	s.Changed()
+	s.catchUp() // as its timer would
+	b.exchange()
+	if s.signs(quorum.PublicKey{2}, ip) {
+		t.Error("it has signed for a slot that is taken")
+	}
+	if !s.signs(quorum.PublicKey{2}, ticket.IP{198, 51, 100, 2}) {
+		t.Error("it does not serve")
+	}
+}

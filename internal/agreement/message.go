@@ -124,6 +124,11 @@ func (c *Config) Digest(at Position, hash quorum.Hash) quorum.Hash {
 	return c.Domain.Digest("agreement vote", &c.Key, &at, &hash)
 }
 
+// Decides reports whether p, which may be nil, shows that some value has been decided. It needs no seat.
+func (c *Config) Decides(p *Proof) bool {
+	return p.decides() && c.Domain.Verify(c.Roster, c.Digest(p.Position, p.Hash), &p.Certificate) == nil
+}
+
 // Vote signs a vote with c.Secret.
 func (c *Config) Vote(at Position, hash quorum.Hash) *Vote {
 	return &Vote{Hash: hash, Signature: c.Domain.Sign(c.Secret, c.Digest(at, hash))}

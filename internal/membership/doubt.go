@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/agreement"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/repair"
 	"github.com/lanternet/lanternet/quorum"
@@ -59,27 +60,53 @@ func (m *Membership) Sure() bool { return !m.Forgot && (m.innocent || m.current)
 
 // GoWithout takes the operator's word that some members hold nothing that this node has to hear of.
 func (m *Membership) GoWithout(members []quorum.PublicKey) {
-	m.without, m.repair.Without = members, members
+	m.without, m.repair.Without, m.repair.Told = members, members, m.env.Now
 }
 
 // condition is what the node says of itself to one that copies from it.
 func (m *Membership) condition() peer.Condition {
 	t := m.term
 	c := peer.Condition{Unsure: !m.innocent && !m.current && !t.synced(), Forgot: m.Forgot, Sealed: m.Frozen != nil}
-	if t.survey != nil { // the word is for that catching up, and not for all that the named may sign later
+	// The word is for that catching up, and not for all that the named may sign later. An innocent node has it from an earlier start.
+	if t.survey != nil && !m.innocent {
 		c.Without = m.named(t)
 	}
 	if t.member {
-		votes := t.agreement
-		if votes == nil {
-			votes = m.savedAgreement(t)
-		}
+		votes := m.votes(t)
 		_, decided := votes.Decision()
 		_, linked := m.atlas.Successor(t.Ref.ID)
 		c.Round, _ = votes.Round()
 		c.Decided = decided || linked || t.link != nil
 	}
 	return c
+}
+
+// votes returns the agreement on the key's successor, as it stands or as the disk has it.
+func (m *Membership) votes(t *term) *agreement.Agreement {
+	if t.agreement != nil {
+		return t.agreement
+	}
+	return m.savedAgreement(t)
+}
+
+// prove adds to a member's answer what has made it say that it knows the key's successor.
+func (m *Membership) prove(c *peer.Contents) {
+	t := m.term
+	if c.Link = t.link; c.Link == nil {
+		c.Link, _ = m.atlas.Successor(t.Ref.ID)
+	}
+	if c.Link == nil {
+		c.Decision = m.votes(t).Proof()
+	}
+}
+
+// proved reports whether an answer shows that a quorum has decided on the key's successor.
+func (m *Membership) proved(c *peer.Contents) bool {
+	t := m.term
+	if link := c.Link; link != nil {
+		return link.Parent == t.Ref.ID && m.env.Net.Verify(t.Roster, link.Digest(m.env.Net), &link.Certificate) == nil
+	}
+	return m.agreementConfig(t).Decides(c.Decision)
 }
 
 // survey starts to copy from as many members as it takes to be level with the section.

@@ -15,3 +15,5 @@ A network's only anchor has nobody to copy, and two that forget at once beside a
 
 **Cost.** Four messages, and a field in `Status`. A draw takes a round trip among three anchors, where any two did alone. An anchor stores about 300 bytes more for each ticket, and fetches them all from each of the others when it starts.
 If one anchor of four is down or silent and another restarts, no tickets are issued until the first is back or the operator names it. Checkpoints do not wait.
+
+**Attacked.** An old network file got round the copy (BJ3, fixed). A silent anchor does stop all tickets at another's start, its first included (BJ6): the one that starts cannot tell it from the only honest keeper of a claim.

@@ -1,6 +1,6 @@
 # K13. A node that is resumed again and again from one snapshot of its memory can give its key away
 
-State: fixed.
+State: fixed. What is left is BJ4.
 
 **How it showed.** By reading, and then in a test: from three copies' shares for one nonce, a coordinator works out the key.
 

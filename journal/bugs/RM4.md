@@ -11,3 +11,5 @@ State: fixed. What is left is DK5.
 **Test.** `TestAStoreGoesOnWhileSomethingElseTakesAllThatIsFreed`.
 
 **Cost.** 8 MiB more on the disk of a node that has run for a while, and 16 on a new one's.
+
+**Attacked.** On a real tmpfs with no byte free, a store took 1,028 syncs, and came back right from five copies taken as a crash would leave them. On a file system that cannot set room aside it opens and replays as before, but has no such room. Nor has it on macOS, for which it still builds.

@@ -20,6 +20,22 @@ func oldDiskMutants() []mutant {
 		"words[seat] >= t.Roster.Witnesses()", "words[seat] > 0",
 		machines("TestAHostileThirdCannotExcuse"), "and waits for",
 	}, {
+		"an operator's word is passed on to those that start later", "internal/repair/survey.go",
+		"r.env.Now.Sub(r.Told) > m.Waited", "false",
+		machines("TestAnOperatorsWordExcusesNobody"), "completes a drain",
+	}, {
+		"a bare claim to have decided is believed", "internal/repair/survey.go",
+		" && r.Proved(m)", "",
+		machines("TestLiarsCannotKeepARestartInStore"), "has stopped",
+	}, {
+		"a member that has decided shows nothing for it", "internal/repair/survey.go",
+		"if contents.Decided {", "if false {",
+		machines("TestAMemberThatRestartsUnderADecidedKey"), "has not caught up",
+	}, {
+		"an anchor passes over certificates of a revision that it lacks", "internal/admission/register.go",
+		"!s.env.Net.Knows(t.Under)", "false",
+		inPackage("admission", "TestAnAnchorWithAnOldNetworkFile"), "slot that is taken",
+	}, {
 		"a quorum of empty disks counts as a minority", doubt,
 		"minority), forgetful)", "minority), 0*forgetful)",
 		machines("TestAQuorumOfEmptyDisksWaits"), "and waits for",
