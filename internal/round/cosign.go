@@ -1,6 +1,7 @@
 package round
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternet/lanternet/internal/peer"
@@ -24,6 +25,7 @@ type cosigning struct {
 	ask         *peer.Cosign
 	commitments []quorum.Commitment // in seat order
 	answered    quorum.Seats        // have voted since it was asked for
+	audited     *round              // an earlier one, whose masks the signers are asked for
 }
 
 // cosign spends a commitment of each signer, if all have one.
@@ -32,7 +34,12 @@ func (r *Rounds) cosign(round *round, signers quorum.Seats) (c cosigning) {
 	if len(members) < 2 || slices.ContainsFunc(members, func(key quorum.PublicKey) bool { return len(r.panel.member(key).offers) == 0 }) {
 		return c
 	}
-	ask := &peer.Cosign{Audit: r.env.Now.Before(r.panel.audited)}
+	ask := new(peer.Cosign)
+	if spoilt := r.panel.spoilt; spoilt != nil && spoilt.section.Ref == round.section.Ref {
+		c.audited, ask.Audit = spoilt, &peer.Audit{Plan: spoilt.cosign.ask.Plan, Digest: spoilt.digest}
+	} else {
+		r.panel.spoilt = nil
+	}
 	for _, key := range members {
 		m := r.panel.member(key)
 		ask.Nonces, c.commitments, m.offers = append(ask.Nonces, m.offers[0].Nonce), append(c.commitments, m.offers[0].Commitment), m.offers[1:]
@@ -53,11 +60,15 @@ func (r *Rounds) cosign(round *round, signers quorum.Seats) (c cosigning) {
 
 // join finishes a round whose shares have all come, unless one is wrong.
 func (r *Rounds) join(round *round) bool {
+	// All this round's signers have answered, so one that has shown no masks has refused to.
+	audited := round.cosign.audited
+	if round.cosign.audited = nil; audited != nil && audited == r.panel.spoilt {
+		r.bar(round, audited.cosign.Wrong(audited.cosign.commitments)&round.cosign.ask.Signers)
+		r.panel.spoilt = nil
+	}
 	certificate, ok := round.cosign.Certificate()
 	if !ok {
-		if r.panel.audited = r.env.Now.Add(auditFor); round.cosign.ask.Audit {
-			r.bar(round, round.cosign.Wrong(round.cosign.commitments))
-		}
+		r.panel.spoilt = cmp.Or(r.panel.spoilt, round)
 		return false
 	}
 	r.env.Counters.JointRounds++
@@ -71,7 +82,9 @@ func (r *Rounds) takeShare(round *round, from quorum.PublicKey, vote *peer.Vote)
 		return
 	}
 	round.cosign.Add(from, vote.Share)
-	round.cosign.Show(from, vote.Masks)
+	if audited := round.cosign.audited; audited != nil {
+		audited.cosign.Show(from, vote.Masks)
+	}
 	member := r.panel.member(from)
 	if vote.Share != nil || !round.since.After(member.voided) {
 		return
@@ -122,11 +135,14 @@ func (r *Rounds) vote(coordinator quorum.PublicKey, m *peer.Propose, digest quor
 	if c := m.Cosign; c != nil && c.Signers.Has(seat) {
 		if nonce := mine.take(c.Nonces[c.Signers.Before(seat)]); nonce != nil {
 			if joint, ok := r.env.Net.Summed().NewJoint(roster, c.Plan, digest); ok {
-				if vote.Share = joint.Sign(r.env.Secret, nonce); vote.Share != nil && c.Audit {
-					vote.Masks = joint.Masks(r.env.Secret)
-				}
+				vote.Share = joint.Sign(r.env.Secret, nonce)
 			}
 			nonce.Discard()
+		}
+		if a := c.Audit; vote.Share != nil && a != nil && a.Signers.Has(seat) {
+			if joint, ok := r.env.Net.Summed().NewJoint(roster, a.Plan, a.Digest); ok {
+				vote.Masks = joint.Masks(r.env.Secret)
+			}
 		}
 		offers++
 	}

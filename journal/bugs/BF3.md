@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestACoordinatorGetsNoReceiptFromMembersThatAreUnsureOfTheirDisks`, and four steps in `testdata/vectors/attacks.json`, which both clients and the outside checker run.
 
 **Cost.** A reader must know the new purpose. No bytes are added.
+
+**Attacked.** A reader's statement that a whole section had signed was given to the sender's section in a release, in a proposal, and from a member's disk through a handover. None trimmed the outbox or told the sender, as the same claim signed for `hold` did each time. In both clients and the outside checker, only the reading of an inbox reaches the check that takes it.

@@ -14,3 +14,5 @@ A section that needs the stray for its quorum still calls it back.
 **Cost.** A byte in `Contents`. A stray that has moved a second time answers only by coming back, as before.
 
 **Tries that failed.** Letting each section call the node back in its turn. Two strays then changed places for ever, and stopped both.
+
+**Attacked.** A stray answered for its old seat beside two snapshots or hostile members, while the only holders of a receipt's mail were cut off. No drain ended early, and once the cut had healed the mail was there and the section went on.

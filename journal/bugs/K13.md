@@ -16,7 +16,11 @@ What is left counts as hostility: copies can sign against each other, and the ma
 
 **Test.** `TestCopiesOfAProcessDoNotGiveItsKeyAway` does the attack, which succeeds without the masks or without the rule on plans. `TestASignerThatLiesOfItsMasksTakesOneOtherWithIt`.
 
-**Cost.** About 15 µs on a signer's 65. A masked share cannot be checked, so after a spoilt signature the coordinator asks for the masks' points for two minutes, at about 550 bytes and eight signatures' work for each vote, and finds the spoiler one round later.
+**Cost.** About 15 µs on a signer's 65. A masked share cannot be checked, so after a spoilt signature the coordinator asks for the points of its masks in the next round (BJ7), at about 550 bytes and eight signatures' work for each vote.
 One that lies about them has an honest member passed over with it, so five such can force lists.
 
 **Tries that failed.** On paper only. Shorter lives for nonces, or wiping them when a clock jumps: a resumed machine's clocks need not jump. A short-lived key for shares: whoever learns it signs as the node while it lasts, and every roster would grow.
+
+**Attacked.** The argument takes H's key to stay secret for ever, which the assumptions do not grant, so a part is open again (BJ4). A spoiler could dodge the audits (BJ7, fixed).
+Otherwise no attack was found, on paper: a mask hashes the signers, the commitment and the statement, so a choice of signers or a sum over sessions cancels none. It is not new if a coordinator repeats a session with other nonces, but that shows only their difference.
+A share is still good for one session alone, and a liar has no more than one honest member passed over with it, for a minute and with no effect on its seat.
