@@ -115,24 +115,30 @@ func (h *webhook) has(text string) bool {
 // receipt. The others go on as soon as a message is saved, and never post it again, so only the gateway can keep it.
 func killedGateways(l *live) {
 	l.name("me", "00")
-	killGateways(l, l.name("bob", "11"), func() {})
+	killGateways(l, l.name("bob", "11"), func(int) {})
 }
 
 // killedGatewaysAndNodes also kills two members of each section at each turn, and restarts those of the turn before.
+// Two of seven that have yet to catch up rightly wait for two that are dead. So at every other turn, and at the last, they get the time.
 func killedGatewaysAndNodes(l *live) {
 	alice, bob, restart := l.name("me", "00"), l.name("bob", "11"), func() {}
 	senders, recipients := l.members(alice), l.members(bob)
-	killGateways(l, bob, func() {
-		restart()
+	settle := func() {
+		_, err := l.net.Settle(l.ctx, func(int, int) {})
+		l.check(err)
+	}
+	killGateways(l, bob, func(turnsLeft int) {
+		if restart(); turnsLeft%2 == 0 {
+			settle()
+		}
 		i := rand.IntN(len(senders) - 1)
 		restart = l.stop(slices.Concat(senders[i:i+2], recipients[i:i+2]))
 	})
 	restart()
-	_, err := l.net.Settle(l.ctx, func(int, int) {})
-	l.check(err)
+	settle()
 }
 
-func killGateways(l *live, recipient *quorum.Secret, eachTurn func()) {
+func killGateways(l *live, recipient *quorum.Secret, eachTurn func(turnsLeft int)) {
 	const callers, kills = 8, 20
 	bob, hook := client.IdentityOf(recipient), new(webhook)
 	server := httptest.NewServer(hook)
@@ -156,8 +162,8 @@ func killGateways(l *live, recipient *quorum.Secret, eachTurn func()) {
 			}
 		})
 	}
-	for range kills {
-		eachTurn()
+	for turn := range kills {
+		eachTurn(kills - 1 - turn)
 		for _, g := range []*gatewayProcess{sender, reader} {
 			time.Sleep(rand.N(200 * time.Millisecond))
 			g.kill()
