@@ -55,7 +55,7 @@ func NewIssuer(e *env.Env) *Issuer { return &Issuer{env: e} }
 func accountKey(ip ticket.IP) []byte { return kv.Key(kv.Accounts, ip[:]) }
 
 // serving reports whether this node issues tickets now.
-func (s *Issuer) serving() bool { return s.named() && s.sure }
+func (s *Issuer) serving() bool { return s.named() && (s.sure || s.makesDo) }
 
 // named reports whether the latest revision has this node issue tickets.
 func (s *Issuer) named() bool {
@@ -75,7 +75,7 @@ func (s *Issuer) named() bool {
 
 // Apply has an applicant dialled back.
 func (s *Issuer) Apply(from quorum.PublicKey, m *peer.Apply) {
-	if !s.serving() || (m.Claim != nil && (m.Claim.Node != from || m.Claim.IP != m.IP)) {
+	if !s.named() || (m.Claim != nil && (m.Claim.Node != from || m.Claim.IP != m.IP)) {
 		return
 	}
 	contact := chain.Contact{Key: from, Endpoint: netip.AddrPortFrom(netip.AddrFrom4(m.IP), uint16(m.Port)).String()}
@@ -92,7 +92,7 @@ func (s *Issuer) Apply(from quorum.PublicKey, m *peer.Apply) {
 // Reached credits the address at which an applicant has answered, and tells it how things stand.
 func (s *Issuer) Reached(contact chain.Contact) {
 	i := slices.IndexFunc(s.dialling, func(a application) bool { return a.Contact == contact })
-	if i < 0 || !s.serving() {
+	if i < 0 || !s.named() {
 		return
 	}
 	m, e, limits := s.dialling[i].Apply, s.env, s.rules.Limits
@@ -101,7 +101,7 @@ func (s *Issuer) Reached(contact chain.Contact) {
 	var account ticket.Account
 	key := accountKey(m.IP)
 	kv.Load(e.Store, key, &account)
-	if account.Answered(limits, chain.Millis(e.Now)); m.Claim != nil {
+	if account.Answered(limits, chain.Millis(e.Now)); m.Claim != nil && s.serving() {
 		account.Spend(e.Net, limits, e.Now, *m.Claim)
 	}
 	e.Store.Put(key, wire.Encode(&account))

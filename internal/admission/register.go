@@ -17,7 +17,8 @@ import (
 // An anchor may come back with an old or an empty disk, and cannot take another's word for which slots are taken: a hostile one could invent that.
 // But it can take a certificate. So no place is drawn until most anchors keep the claim's certificate, each of which keeps one for a slot at a time.
 // An anchor that has started copies the others' certificates before it issues anything, until no majority can hide among
-// those that it has not copied, itself and one that is hostile. No timer ends that wait.
+// those that it has not copied, itself and one that is hostile. No timer ends that wait. But if all that it hears are in doubt too, as at a network's start
+// or after a power cut, a majority will do, or one dead anchor would stop the rest. It goes on asking the others.
 
 const (
 	// maxDrawing bounds the claims that wait for other anchors to keep them. The oldest makes way, and its node asks again.
@@ -31,6 +32,7 @@ const (
 // register is an anchor's dealings with the others.
 type register struct {
 	sure    bool
+	makesDo bool // it issues tickets though it is not sure
 	without []quorum.PublicKey
 
 	// These are for catching up.
@@ -38,7 +40,8 @@ type register struct {
 	began   time.Time
 	from    map[quorum.PublicKey]ticket.IP // where each anchor's next page begins
 	copied  []quorum.PublicKey
-	logged  int // how many it waited for when that was last logged
+	alone   bool // one of those was sure, and so the doubt is this anchor's own
+	logged  int  // how many it waited for when that was last logged
 	timer   env.Timer
 
 	drawing []drawing
@@ -75,9 +78,13 @@ func (s *Issuer) fellow(node quorum.PublicKey) (chain.Contact, bool) {
 
 // Awaited returns the anchors that keep this one from issuing tickets.
 func (s *Issuer) Awaited() []chain.Contact {
-	if s.sure || !s.named() {
+	if !s.named() || s.serving() {
 		return nil
 	}
+	return s.unheard()
+}
+
+func (s *Issuer) unheard() []chain.Contact {
 	return slices.DeleteFunc(s.others(), func(anchor chain.Contact) bool {
 		return slices.Contains(s.copied, anchor.Key) || slices.Contains(s.without, anchor.Key)
 	})
@@ -96,22 +103,28 @@ func (s *Issuer) catchUp() {
 	if s.assure(); s.sure || !s.named() {
 		return
 	}
-	awaited := s.Awaited()
-	for _, anchor := range awaited {
+	awaited, pause := s.Awaited(), askEvery
+	if s.makesDo {
+		pause = patience
+	}
+	for _, anchor := range s.unheard() {
 		s.env.Send(anchor, &peer.AskTickets{Session: s.session, From: s.from[anchor.Key]})
 	}
-	if s.env.Now.Sub(s.began) >= patience && len(awaited) != s.logged {
+	if s.env.Now.Sub(s.began) >= patience && len(awaited) > 0 && len(awaited) != s.logged {
 		s.logged = len(awaited)
 		s.env.Log.Warn("this anchor's disk may be an old one, so it issues no tickets until it has heard from other anchors; see `lanternet status`", "anchors", awaited)
 	}
-	s.env.Set(&s.timer, askEvery, s.catchUp)
+	s.env.Set(&s.timer, pause, s.catchUp)
 }
 
 func (s *Issuer) assure() {
 	const itselfAndOneHostile = 2
-	if unheard := len(s.Awaited()); s.named() && (unheard == 0 || unheard+itselfAndOneHostile < s.env.Net.Latest().Threshold) {
-		s.sure = true
+	if !s.named() {
+		return
 	}
+	unheard, threshold := len(s.unheard()), s.env.Net.Latest().Threshold
+	s.sure = s.sure || unheard == 0 || unheard+itselfAndOneHostile < threshold
+	s.makesDo = s.makesDo || !s.alone && len(s.copied)+1 >= threshold
 }
 
 // AskTickets gives another anchor a page of the certificates that this one keeps.
@@ -120,7 +133,7 @@ func (s *Issuer) AskTickets(from quorum.PublicKey, m *peer.AskTickets) {
 	if !ok {
 		return
 	}
-	page, seen := &peer.Tickets{AskTickets: *m}, 0
+	page, seen := &peer.Tickets{AskTickets: *m, Sure: s.sure}, 0
 	s.env.Store.Scan(accountKey(m.From), kv.Beyond(kv.Key(kv.Accounts)), func(key, value []byte) bool {
 		if seen++; seen > pageAccounts || len(page.Tickets) >= peer.PageTickets {
 			page.Next = ticket.IP(key[len(key)-len(page.Next):])
@@ -149,7 +162,7 @@ func (s *Issuer) Tickets(from quorum.PublicKey, m *peer.Tickets) {
 		s.keep(t)
 	}
 	if bytes.Compare(m.Next[:], m.From[:]) <= 0 {
-		s.copied = append(s.copied, from)
+		s.copied, s.alone = append(s.copied, from), s.alone || m.Sure
 		s.assure()
 		return
 	}

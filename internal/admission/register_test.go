@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/ticket"
 	"github.com/lanternet/lanternet/quorum"
@@ -160,6 +162,23 @@ func TestAHostileAnchorCannotMakeUpThatASlotIsTaken(t *testing.T) {
 	if s.Keep(liar, &peer.Keep{Ticket: invented}); !s.signs(quorum.PublicKey{2}, ip) {
 		t.Error("it refuses a slot that is free")
 	}
+}
+
+// Those that are heard see just what they would after a power cut beside one dead anchor, or at the start of a network, when they must go on.
+func TestAnchorsThatAllRestartSignNoSlotTwice(t *testing.T) {
+	b, ip := newBench(t), ticket.IP{198, 51, 100, 1}
+	b.cut = absent
+	b.draws(b.certify(quorum.PublicKey{1}, ip, 3), forgetful)
+	b.cut = holder
+	b.start(absent, b.anchors[absent].env.Store)
+	b.start(hostile, kv.NewMemory())
+	b.start(forgetful, kv.NewMemory())
+	b.exchange()
+	var err error
+	if b.draws(b.certify(quorum.PublicKey{2}, ip, 3), forgetful) {
+		err = errors.New("a second claim has been drawn for the slot")
+	}
+	knownbug.Expect(t, "DK7", "a second claim", err)
 }
 
 func TestAnAnchorGoesOnWithoutOneThatItsOperatorHasGivenUp(t *testing.T) {

@@ -78,6 +78,7 @@ type Tickets struct {
 	AskTickets
 	Tickets []ticket.Ticket
 	Next    ticket.IP // where the next page begins, or zero
+	Sure    bool      // it has copied enough of the others since it started
 }
 
 // Code implements the canonical encoding.
@@ -85,4 +86,5 @@ func (m *Tickets) Code(c *wire.Coder) {
 	m.AskTickets.Code(c)
 	wire.List(c, &m.Tickets, PageTickets+ticket.MaxSlots)
 	c.Fixed(m.Next[:])
+	c.Bool(&m.Sure)
 }

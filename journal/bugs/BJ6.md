@@ -11,4 +11,4 @@ A hostile third can choose that moment, since it sees the restart. Of 25 it take
 
 **Test.** `TestASectionOutlivesASilentThirdAndOneRestart`, which is expected to fail.
 
-**Known issue.** If five or more of 25 are dead or hostile and silent, and they and those that restart meanwhile are over a third, the section stops though a quorum is up, until one returns or the restarted are started with `--without`. Likewise no tickets are issued if one anchor of four is silent when another starts. `status` names them, and nothing is lost.
+**Known issue.** If five or more of 25 are dead or hostile and silent, and they and those that restart meanwhile are over a third, the section stops though a quorum is up, until one returns or the restarted are started with `--without`. Likewise no tickets are issued if one anchor of four is silent when another restarts by itself. `status` names them, and nothing is lost.
