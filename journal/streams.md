@@ -52,3 +52,17 @@ came back after an hour had only its own section's word for a delivery, and afte
 | Forget by date at the destination | It duplicates or drops mail after a partition, as a model showed. |
 
 Any rule that forgets has a sender that returns later still. So bounded disks and receipts however late cannot both be had, and we keep the receipts. [ST1](bugs/ST1.md) has the price.
+
+
+## Old copies
+
+**Decision.** A copy of a sender is told by proof, or else is told that nobody knows. It never guesses.
+
+| What is old | What catches it up |
+|---|---|
+| A stream's tail, on disk or in memory | A [recount](../docs/api.md#old-copies), and a salt so that no old receipt fits ([BE4](bugs/BE4.md), [ST3](bugs/ST3.md)). |
+| A gateway's keys | A log of them in the network, which is read and written before each message leaves ([K11](bugs/K11.md)). |
+| A reader's cursors | The members' count of what has left the mailbox ([K5](bugs/K5.md)). |
+
+To take a later receipt for an earlier message's would spare the hashes. But a client whose memory was rolled back has signed a rival, and would be told that it had arrived.
+A gateway could log a key before it signs, and so need no holding. But a kill just after that looks the same as a backup from just after that, and one must send while the other must not. So the log names a message that is already saved.

@@ -2,17 +2,19 @@ package livetest
 
 import (
 	"fmt"
+	"log/slog"
+	"net"
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/gateway"
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
-	"github.com/lanternet/lanternet/internal/node"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // answers checks the status of a call about a key. A post is of the key's name, unless another text is given.
@@ -79,19 +81,34 @@ func restoredGatewayCatchesUp(l *live) {
 	l.holds(secret, "reused", "saved", "deleted", "used", "contested", "a", "b", "c", "reused")
 }
 
+// ownGateway runs a gateway within the test's process, where bugs can be planted.
+func (l *live) ownGateway(secret *quorum.Secret) *gatewayProcess {
+	g, err := gateway.Open(gateway.Config{Client: client.Config{Network: l.net.Network, Secret: secret, Dir: l.TempDir(), Log: slog.New(slog.DiscardHandler)}})
+	l.check(err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	l.check(err)
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = g.Serve(l.ctx, listener) })
+	l.Cleanup(func() {
+		_ = g.Close()
+		serving.Wait()
+	})
+	process := &gatewayProcess{live: l}
+	process.url.Store("http://" + listener.Addr().String())
+	return process
+}
+
 // A gateway that runs on while another uses a key knows as little of that as one whose memory is put back.
 func gatewayWithAnOldMemoryCatchesUp(l *live) {
-	secret := secretIn("10")
-	bob, others := client.IdentityOf(secret), l.TempDir()
-	l.check(node.WriteKey(filepath.Join(others, "me", "identity.key"), l.name("me", "01")))
-	old := l.gateway()
+	alice, secret := secretIn("01"), secretIn("10")
+	bob, old := client.IdentityOf(secret), l.ownGateway(alice)
 	old.answers(http.StatusOK, http.MethodPost, "1", bob)
-	original := l.gateway("--identities", others)
-	original.answers(http.StatusOK, http.MethodPost, "2", bob)
-	original.kill()
+	l.ownGateway(alice).answers(http.StatusOK, http.MethodPost, "2", bob)
 	old.post("2", bob, "2", 0)
 	old.answers(http.StatusOK, http.MethodPost, "3", bob)
-	l.holds(secret, "1", "2", "3")
+	if read := slices.Sorted(slices.Values(l.drain(secret))); !slices.Equal(read, []string{"1", "2", "3"}) { // the two have no order between them
+		l.Errorf("the mailbox has %d messages: %q", len(read), read)
+	}
 }
 
 // The nodes' mailboxes hold 1 MiB. More than that is written of keys that come and go, and then there are more keys than fit.

@@ -5,6 +5,7 @@ State: open. It is what is left of ST3 and BE4.
 **How it showed.** 299 messages followed a copy's pending one, and the member could give no recount.
 
 **Cause.** Members keep the hashes of a stream's last 256 messages [while they have room](SR3.md), and new members have none from before they came. A stream that two clones have forked at the same moment may be closed with no receipt for either.
+And a rolled-back client that is killed before it has moved its messages has only their ciphertext, and cannot know whether another copy has moved them.
 
 **Fix.** None is possible on a bounded disk. Any message may be pending in some backup, and a sender can sign any rival for its number. To tell the two apart at any later time, the network must keep something of every message for good:
 if two histories that differ in one message left it in the same state, it would give both the same receipt. That would be [ST1](ST1.md) for each message in place of each stream, and at 100 messages a second would close a section within about a week.

@@ -26,8 +26,8 @@ func orderMutants() []mutant {
 			client("OneMemberThatRemembers"), "already used",
 		},
 		{
-			"order: a gateway's messages leave before their keys are cleared",
-			"internal/gateway/gateway.go", "g.ended, true", "g.ended, false",
+			"order: a gateway clears a message whose key has another",
+			"internal/gateway/clearance.go", "case e.Ticket == r.Ticket && e.Salt == salt:", "case e.Ticket == r.Ticket && e.Salt == salt || known:",
 			inPackage("livetest", "TestApplications/a_gateway_with_an_old_memory"), "the mailbox has 4",
 		},
 		{

@@ -1,0 +1,20 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// The gateway is a copy, and the original has sent so much since that no member can give a recount.
+func TestTheLogGivesTheOutcomeThatTheClientCannotLearn(t *testing.T) {
+	g := open(t, offline(t))
+	g.submit("a", bob, []byte("hello"))
+	r, _ := g.journal.get("a")
+	g.keys.merge([]entry{{Key: r.Key, Ticket: r.Ticket, Stage: arrived, To: r.To, Digest: r.Digest, Receipt: &receipt{Number: 1}}}, 1)
+	g.ended([]client.Outcome{{Message: g.client.Pending()[0].Message, Err: mail.ErrConflict}})
+	if r, _ := g.journal.get("a"); r.State != delivered || r.Receipt.Number != 1 || r.Contested {
+		t.Errorf("got %+v", r)
+	}
+}
