@@ -39,10 +39,18 @@ class Call {
     return this.say({ [name]: { attestation: base64.encode(attestation) } });
   }
 
+  get recount(): boolean {
+    return this.fields.at(-1) === base64.encode(utf8("recount"));
+  }
+
   refuseAsOverloaded(): Promise<void> {
+    return this.refuse("REASON_OVERLOADED", 7n);
+  }
+
+  refuse(name: string, reason: bigint): Promise<void> {
     const sum = this.fields.reduce((sum, field) => hash(concatBytes(hex.decode(sum), base64.decode(field))), zeros);
-    const signed = members[Number(this.member.slice("member".length))]!.sign(digest(zeros, "refused", struct({ sum: Hash, reason: uint }), { sum, reason: 7n }));
-    return this.say({ refused: { reason: "REASON_OVERLOADED", signature: base64.encode(hex.decode(signed)) } });
+    const signed = members[Number(this.member.slice("member".length))]!.sign(digest(zeros, "refused", struct({ sum: Hash, reason: uint }), { sum, reason }));
+    return this.say({ refused: { reason: name, signature: base64.encode(hex.decode(signed)) } });
   }
 
   /** Ends the call with a reason that nobody has signed. */
@@ -59,8 +67,8 @@ function rig(t: TestContext) {
   t.mock.method(globalThis, "fetch", async (url: string, { body, signal }: { body: Uint8Array; signal: AbortSignal }) => {
     signal.throwIfAborted();
     if (url.endsWith("Ping")) return (pinged.push(url), dead.has(new URL(url).host)) ? new Promise(() => {}) : Response.json(resting.has(new URL(url).host) ? { rest: "120s" } : {});
-    const { known, messages } = JSON.parse(new TextDecoder().decode(body.subarray(5)));
-    calls.push(new Call(new URL(url).host, decode(Message, base64.decode(messages[0])), signal, [known, ...messages]));
+    const { known, messages, recount } = JSON.parse(new TextDecoder().decode(body.subarray(5)));
+    calls.push(new Call(new URL(url).host, decode(Message, base64.decode(messages[0])), signal, [known, ...messages, ...(recount ? [base64.encode(utf8("recount"))] : [])]));
     return new Response(calls.at(-1)!.body);
   });
   const closer = new AbortController();
@@ -268,6 +276,18 @@ test("a member that repeats an acceptance gains no time", async (t) => {
   await calls[0]!.say({ waiting: {} });
   await wait(1_000);
   assert.equal(calls.length, 3);
+});
+
+test("a message is given up only once every member has been asked for a recount", async (t) => {
+  const { calls, outbox, wait } = rig(t);
+  let outcome: unknown;
+  outbox().send(zeros, new Uint8Array(), { raw: true }).catch((error) => (outcome = error));
+  for (let at = 0; at < 2 * roster.length && !outcome; at++) {
+    while (!calls[at] && !outcome) await wait(100);
+    await calls[at]?.refuse("REASON_CONFLICT", 3n);
+  }
+  assert.match(String(outcome), /may have arrived/);
+  assert.equal(new Set(calls.filter(({ recount }) => recount).map(({ member }) => member)).size, roster.length);
 });
 
 test("nobody on the path can have a message given up", async (t) => {

@@ -228,19 +228,6 @@ describe("across restarts", { timeout: 600_000 }, () => {
     assert.deepEqual((await drain(await open(t, bob))).map(text), ["1", "2", "3"]);
   });
 
-  test("a copy that no member can give a recount says so, and goes on", async (t) => {
-    const [alice, bob, [store, copy]] = [new Identity(), new Identity(), copiedAt(2)];
-    const sender = await open(t, alice, { store });
-    await sender.send(bob.toString(), "1");
-    await Promise.all(Array.from({ length: 300 }, () => sender.send(bob.toString(), "", { raw: true })));
-    await sender.close();
-    const troubles: unknown[] = [];
-    const restored = await open(t, alice, { store: copy, onTrouble: (error) => troubles.push(error) });
-    await restored.flush().catch(() => {});
-    await restored.send(bob.toString(), "2");
-    assert.match(troubles.join(), /may have arrived/);
-  });
-
   for (const raw of [true, false]) {
     test(`a client whose memory is rolled back neither repeats nor forks, ${raw ? "raw" : "encrypted"}`, async (t) => {
       const bob = new Identity();

@@ -7,7 +7,7 @@ func orderMutants() []mutant {
 	return []mutant{
 		{
 			"order: a restored stream takes new messages",
-			"client/send.go", "!o.restored && ", "",
+			"client/client.go", ".restored = true", ".restored = false",
 			client("ARestoredCopyMoves"), "already used|bad receipt",
 		},
 		{
