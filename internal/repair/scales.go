@@ -151,17 +151,10 @@ func (s Scales) choices(reported []*stream.Record) (choices []*stream.Record) {
 // holdingAgain returns a record with its release taken back to a position, unless it is before
 // that. It fails if the messages between are not on the disk, or do not lead there.
 func (s Scales) holdingAgain(record *stream.Record, to mail.Position) (*stream.Record, bool) {
-	if record.Released.Number < to.Number {
+	if record.Released.Number < to.Number || record.Released == to {
 		return record, true
 	}
 	again := *record
-	// A copy passes over a record that adds nothing, such as any head of a forked outbox. That must not become the join's.
-	if missing, err := s.Ledger.Lacks(record, record.Head, true); err != nil || missing.Number > 0 {
-		again.Head = record.Certain()
-	}
-	if record.Released == to {
-		return &again, true
-	}
 	if again.Released = to; overfull(&again, s.Root, closingRuns) {
 		return nil, false
 	}

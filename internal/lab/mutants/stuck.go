@@ -116,12 +116,8 @@ func acceptanceBugs() []mutant {
 		"if a.Position.Number < min(entry.Certified.Number, reach) {", "if false {",
 		inPackage("core", "ACertificateForLess"), "have the accepted messages",
 	}, {
-		"kept: a mark that is joined unchecked", "internal/stream/join.go",
-		" || mark.Number > r.Certain().Number", "",
-		inPackage("core", "ARecordThatWasNotChecked"), "no handover",
-	}, {
-		"kept: a head that is joined unchecked", "internal/repair/scales.go",
-		"again.Head = record.Certain()", "",
+		"kept: a record that is joined unchecked", "internal/repair/want.go",
+		"c.Purpose == Report && !c.Thorough &&", "c.Purpose == Report &&",
 		inPackage("core", "ARecordThatWasNotChecked"), "no handover",
 	}, {
 		"kept: no pieces for a destination that is throttled", "internal/delivery/inquiry.go",
