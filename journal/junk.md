@@ -62,11 +62,11 @@ The throttle cannot tell mail that all members get from mail that only one gets.
 
 From about 2,000 a second, more is in flight than the throttle's window, so honest members find each other far, and copy each other. A larger window would bring the junk back: at 1 MiB from each member the pause was about 5 s.
 In a simulated `reshape.json`, where sections are not hot, the shorter pause took p99 from 93 ms to 34 (one run of each).
-The cure for hot ones would be to show voters the certificates of their last rounds, and to count nothing that a quorum has taken. That is not built.
+The cure for hot ones would be to show voters the certificates of their last rounds, and to count nothing that a quorum has taken. That has [since been built](bugs/HN4.md), and the figures on this page are from before.
 
 ## What is left
 
-These were run, with 25 members on lines of 100 Mbit/s.
+These were run, with 25 members on lines of 100 Mbit/s. The first two have since been fixed: see [HN3](bugs/HN3.md) and [HN4](bugs/HN4.md).
 
 - **Junk on many streams pauses mail for 14 s.** Once members were near, a third gave each of them 1,536 empty messages, each on a stream of its own. That fits the throttle, but a record costs far more to copy than one more message. Forks, given in the same way, made it 11 s.
   A larger weight for each record would throttle honest sections, whose messages are also on many streams.

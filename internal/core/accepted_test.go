@@ -558,3 +558,34 @@ func TestAcceptedMailGoesAheadOfWhatIsMerelyHeld(t *testing.T) {
 		t.Errorf("%d accepted messages still wait after %d receipts", len(awaited), others)
 	}
 }
+
+// The certificate's key has retired. The sender's accomplice gives the holder a further message, for which the other voters have
+// no room. It can do that to each just before its turn, so here only one holder has turns.
+func TestAcceptedMailIsNotLockedOutByAFurtherMessageAfterAHandover(t *testing.T) {
+	t.Parallel()
+	w := newAlteredNetwork(t, 1, func(config *genesis.Config) {
+		config.Params.Renewal, config.Params.Grace = 2*time.Minute, 10*time.Second
+	})
+	source, destination, s := w.nodes[:seats], w.nodes[seats:], w.writer(0)
+	holder, liar := source[0], source[3]
+	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool { return parcelIn(m) == nil }
+	w.hostileAcceptance(liar, source[:2], stream.Update{Stream: s.stream, Messages: s.write(1, 1)}, s.at)
+	accepted, key, room := s, w.status(holder).Ref, mail.Position{}
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		if p, ok := m.(*peer.Propose); ok && among(source, from.Key) && (from != holder || p.Items[0].Position != room) {
+			w.send(to, from.Key, &peer.Decline{Round: p.Round, Objections: []peer.Objection{{Ground: peer.Unfit}}})
+			return false
+		}
+		return !is[*peer.Contents](m) && (parcelIn(m) == nil || room.Number > 0 && from != liar)
+	}
+	for w.status(holder).Ref == key {
+		w.run(time.Second)
+	}
+	w.run(20 * time.Second)
+	key, room = w.status(holder).Ref, accepted.at
+	further := stream.Update{Stream: s.stream, Messages: s.write(1, 1)}
+	w.tell(holder, liar.Key, &peer.Propose{Key: key, Items: []peer.Item{{Update: further, Position: s.at}}})
+	if w.run(30 * time.Second); w.recordedAt(destination, &accepted) < 3 || w.status(holder).Ref != key {
+		t.Errorf("%d of the destination's members have the accepted message", w.recordedAt(destination, &accepted))
+	}
+}

@@ -122,5 +122,7 @@ func TestALeaderThatDawdlesIsOverruledByAMemberThatIsNotQuiteCalm(t *testing.T) 
 	if having[call.Delivered](w, ids) < len(ids) {
 		t.Errorf("%d of %d calls have been served", having[call.Delivered](w, ids), len(ids))
 	}
-	knownbug.Expect(t, "K45", "still follows", knownbug.If(w.status(member).Leader == leader.Key, "the member still follows its leader"))
+	if w.status(member).Leader == leader.Key {
+		t.Error("the member still follows its leader")
+	}
 }

@@ -92,5 +92,7 @@ func TestACalmMemberLeavesALeaderThatGoesOnSayingToWait(t *testing.T) {
 			t.Fatal(w.outcome(id))
 		}
 	}
-	knownbug.Expect(t, "K45", "still follows", knownbug.If(w.status(member).Leader == w.nodes[0].Key, "the member still follows its leader"))
+	if w.status(member).Leader == w.nodes[0].Key {
+		t.Error("the member still follows its leader")
+	}
 }

@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -292,26 +291,6 @@ func TestACapturedSectionCannotSayWhereAFellowMemberListens(t *testing.T) {
 	if err := misplace(t, 2*seats+1); err != nil {
 		t.Error(err)
 	}
-}
-
-// An honest member has credit for 32 wide packets at once. This one sends a thousand.
-func TestOneMemberCannotSendAnyNumberOfWidePackets(t *testing.T) {
-	t.Parallel()
-	w, widened := newNetwork(t, 2), map[uint64]bool{}
-	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
-		if packet, ok := m.(*peer.Packet); ok && packet.Attempt > 0 {
-			widened[packet.Salt] = true
-		}
-		return true
-	}
-	for salt := range uint64(1000) {
-		w.send(w.nodes[1].Key, w.nodes[0].Key, &peer.Packet{Cargo: peer.Cargo{Body: []byte{1}}, To: address.Address{255}, Attempt: 3, Salt: salt})
-	}
-	var err error
-	if w.run(time.Second); len(widened) >= 1000 {
-		err = errors.New("honest nodes have multiplied them all")
-	}
-	knownbug.Expect(t, "EG8", "multiplied them all", err)
 }
 
 // checker is the real scheme, and counts the signatures that it checks one by one.

@@ -270,3 +270,35 @@ func TestALargeRunReachesASectionWhoseHandoverIsPutOff(t *testing.T) {
 		t.Errorf("after 30 s the sender has: %v", err)
 	}
 }
+
+// Each round fills most of the window.
+func TestOnlyAQuorumsCertificateGivesARoundsMailBackToTheThrottle(t *testing.T) {
+	t.Parallel()
+	c := newClosing(t).throttled()
+	first, secrets := c.large(1, heavyRun-3), c.genesis.Secrets(c.key.Key)
+	digest, _ := first.Batch(c.Network)
+	c.tell(c.victim, c.leader.Key, first, &peer.Won{Digest: digest, Certificate: c.certify(secrets[:2], digest)})
+	if c.takes(c.victim, c.leader, c.large(2, heavyRun-3)) {
+		t.Error("too few signatures have reopened the window")
+	}
+	won := &peer.Won{Digest: digest, Certificate: c.certify(secrets, digest)}
+	if c.tell(c.victim, c.leader.Key, won); !c.takes(c.victim, c.leader, c.large(3, heavyRun-3)) {
+		t.Error("certified mail still takes up the window")
+	}
+	if c.tell(c.victim, c.leader.Key, won); c.takes(c.victim, c.leader, c.large(4, heavyRun-3)) {
+		t.Error("one certificate has reopened the window twice")
+	}
+}
+
+// The claim is for the first message, which is all that the other voters need have had.
+func TestJunkBeyondACertifiedClaimIsNotGivenBackToTheThrottle(t *testing.T) {
+	t.Parallel()
+	c := newClosing(t).throttled()
+	m := c.large(1, heavyRun-2)
+	m.Items[0].Position = m.Items[0].Messages[0].Position(c.Network)
+	digest, _ := m.Batch(c.Network)
+	c.tell(c.victim, c.leader.Key, m, &peer.Won{Digest: digest, Certificate: c.certify(c.genesis.Secrets(c.key.Key), digest)})
+	if c.takes(c.victim, c.leader, c.large(2, heavyRun-3)) {
+		t.Error("the junk takes up no room")
+	}
+}

@@ -43,7 +43,7 @@ func (d *Desk) reclaim(stream mail.Stream, position mail.Position) {
 	m := &peer.Recertify{From: self, Signed: signed, Stream: stream, Position: position}
 	members, listed := d.Trust.Members(source)
 	if len(members) > 0 {
-		d.Relay.SendTo(members[d.Env.Rand.IntN(len(members))].Contact, source, m)
+		d.Relay.SendTo(source, m, members[d.Env.Rand.IntN(len(members))].Contact)
 	} else {
 		d.Relay.Send(source, m, nil, 0, func(*peer.Answer) {})
 	}

@@ -147,3 +147,11 @@ type Pong Ping
 
 // Code implements the canonical encoding.
 func (m *Pong) Code(c *wire.Coder) { (*Ping)(m).Code(c) }
+
+// Barred says that the sender has passed over a leader of their section.
+type Barred struct {
+	Leader quorum.PublicKey
+}
+
+// Code implements the canonical encoding.
+func (m *Barred) Code(c *wire.Coder) { m.Leader.Code(c) }

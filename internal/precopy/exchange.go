@@ -38,7 +38,6 @@ type exchange struct {
 	began   time.Time
 	earned  int64 // the weight for which the deadline is put off
 	offered int   // the tick of the last offer
-	covers  int64 // how much of the throttle's window that offer frees, once a quorum has it
 	order   []int // in which seats are copied
 }
 
@@ -78,7 +77,8 @@ func (p *Precopy) offer() {
 		return
 	}
 	seat := p.section.Roster.Seat(p.env.Self.Key)
-	p.own.Root, p.own.Holds[seat], p.offered, p.covers = root, root, p.ticks, p.book.Throttle.Used()
+	p.own.Root, p.own.Holds[seat], p.offered = root, root, p.ticks
+	p.book.Throttle.Cover()
 	p.fellows[seat].source = source{tried: root, stored: root, joined: root}
 }
 
@@ -198,8 +198,7 @@ func (p *Precopy) review(pending bool) {
 	}
 	// At first mail is not let in for what has been copied. If nobody is hostile, all are then soon level, and it waits less.
 	if taken && p.ticks >= patientTicks {
-		throttle.Refill(p.covers) // so mail flows as fast as the members can copy it
-		p.covers = 0
+		throttle.Copied() // so mail flows as fast as the members can copy it
 	}
 	throttle.Wide = !p.own.Open && p.ticks >= patientTicks && p.left() > leastTicks*p.tickEvery()
 	if throttle.Wide && p.ticked {
@@ -208,8 +207,10 @@ func (p *Precopy) review(pending bool) {
 	// A copy may fail and is not repeated, so an offer that is not taken is replaced too, but ever more rarely.
 	old := p.ticks-p.offered > max(leastTicks, p.ticks/2)
 	// What was invalid, or has been released since, has used the window and has not made the tree grow.
-	spent := p.covers == 0 && throttle.Used() > outgrown
-	grown := (taken || old) && (spent || p.excess(p.own.Root, outgrown) > outgrown)
+	spent := throttle.Covered() == 0 && throttle.Used() > outgrown
+	// Certified mail reaches the others anyway. To offer it as it comes would have them fetch what is already on its way.
+	flowing := throttle.Flowing(p.env.Now) && p.ticks-p.offered < patientTicks
+	grown := (taken || old) && (spent || !flowing && p.excess(p.own.Root, outgrown) > outgrown)
 	if grown || old && !taken {
 		p.offer()
 	}

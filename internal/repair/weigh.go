@@ -38,10 +38,12 @@ func (r *Repair) weighRecord(to, from *stream.Record) int64 {
 	if to.Head.Number == from.Head.Number && to.Head != from.Head {
 		after = to.Released.Number // it is another branch
 	}
-	if to.Head.Number <= after {
+	if to.Head.Number <= after && to.Forked && !from.Forked {
+		return allowance.Record
+	} else if to.Head.Number <= after {
 		return allowance.Unit
 	}
 	page := r.ledger.Page(to.Slot(), to.Head, after, allowance.Window)
 	each := allowance.Weigh(page) / int64(max(len(page), 1))
-	return max(allowance.Unit, each*int64(min(to.Head.Number-after, 1<<32)))
+	return allowance.Record + each*int64(min(to.Head.Number-after, 1<<32))
 }

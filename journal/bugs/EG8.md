@@ -1,15 +1,14 @@
 # EG8. A member can have any number of small packets multiplied by relays
 
-State: open. Part of PA13.
+State: fixed. Part of PA13.
 
 **How it showed.** Relays widened all of a thousand packets that one member sent at once.
 
-**Cause.** Only the node at which a wide packet starts keeps to a credit. A relay cannot tell who started one, and its bearer may be honest.
+**Cause.** Only the node at which a wide packet starts kept to a credit. A relay cannot tell who started one, and junk would use up a plain limit on an honest bearer.
 
-**Fix.** Not built. A limit for each bearer would let the same junk use up that of honest relays, and so shut out the real questions, which is worse. PA13 bounds the size of each.
+**Fix.** A relay widens a packet from one bearer only as far as that has credit, and otherwise waits for a copy from a second. Real packets have several bearers past their first hop,
+and a node's own have a credit apart. What two members can do together is [LA1](LA1.md).
 
-**Test.** `TestOneMemberCannotSendAnyNumberOfWidePackets`, which is expected to fail.
+**Test.** `TestOneMemberCannotSendAnyNumberOfWidePackets`, and `TestJunkThatHonestRelaysBearShutsOutNoRealWidePacket`.
 
-**Cost.** None.
-
-**Known issue.** A hostile member can make the nodes on a route carry a few hundred copies of each junk packet that it sends, of up to 128 KiB, which can slow mail there.
+**Cost.** While junk uses up the credit, a question needs two honest relays at each hop, where it needed one. Its widest attempt always has them.

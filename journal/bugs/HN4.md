@@ -1,15 +1,15 @@
 # HN4. One member that says that it is behind slows a busy section's mail during a handover
 
-State: open. Part of K35.
+State: fixed. Part of K35.
 
 **How it showed.** A section held 63 MiB of unread mail and carried 500 messages a second. One member said throughout that it was still copying. The handover took 52 s, and a message waited 15 s, where the target is 5.
 
-**Cause.** Mail is throttled until all members are level or a deadline has passed, and a member's word on that cannot be checked.
+**Cause.** Mail is throttled until all members are level or a deadline has passed, and the throttle could not tell mail that a quorum takes from junk that one member gets.
 
-**Fix.** None was tried. To wait only for a quorum would let a hostile third leave honest members behind, who would then copy while mail waits.
+**Fix.** Under the throttle a coordinator shows each round's certificate, and the members give that round's weight back, at up to 2 MiB a second. It paces its rounds so that they fit the window.
+A liar still makes the handover late, but mail goes on.
 
-**Test.** `TestOneLiarDoesNotHoldUpABusySection`, in the simulator, is expected to fail.
+**Test.** `TestOneLiarThatIsWaitedForDoesNotHoldUpABusySection`, in the simulator, where the longest wait was 12.1 s and is 1.4 to 2.0. `TestOneLiarDoesNotHoldUpABusySection` passes too, but there the liar is not always waited for.
+`TestOnlyAQuorumsCertificateGivesARoundsMailBackToTheThrottle` and `TestJunkBeyondACertifiedClaimIsNotGivenBackToTheThrottle` guard the rule.
 
-**Cost.** None.
-
-**Known issue.** One hostile member can make mail in a busy section take about 15 s, for up to a minute at each handover.
+**Cost.** The message `Won`, for each round of a handover in which over 96 KiB come. A hostile coordinator can leave eight members some MiB further behind at the seal. Junk still competes with mail for the window.

@@ -129,7 +129,7 @@ func TestWorkloads(t *testing.T) {
 			t.Run(variant, func(t *testing.T) {
 				t.Parallel()
 				if r := run(t, w, bench.Options{Options: trial.Options{MortalAnchors: name == "blackout"}}); !r.Pass && name == "harsh-attack" {
-					knownbug.Expect(t, "PR8", onlyLate, violations(r))
+					knownbug.Expect(t, "LA3", onlyLate, violations(r))
 				} else if !r.Pass {
 					t.Error("it did not pass")
 				} else if also != nil && !also(r) {

@@ -56,6 +56,14 @@ func precopyMutants() []mutant {
 		"if !r.book.Throttle.Imposed() {", "if true {",
 		throttling, "takes .* large messages",
 	}, {
+		"pre-copy: any certificate reopens the window", "internal/round/won.go",
+		"&m.Certificate); err != nil", "&m.Certificate); err != nil && false",
+		machines("TestOnlyAQuorumsCertificateGives"), "too few signatures",
+	}, {
+		"pre-copy: junk beyond a claim is given back", "internal/round/won.go",
+		" || m.Number() > item.Position.Number", "",
+		machines("TestJunkBeyondACertifiedClaim"), "takes up no room",
+	}, {
 		"pre-copy: syncs are not throttled", "internal/repair/want.go",
 		"c.Purpose == Mend && r.book.Throttle.Imposed()", "false",
 		throttling, "a way round the throttle",
@@ -97,7 +105,7 @@ func precopyMutants() []mutant {
 		machines("TestForksAreNoWayRound"), "takes .* forks",
 	}, {
 		"pre-copy: only a tree that has grown reopens the window", exchange,
-		"p.covers == 0 && throttle.Used() > outgrown", "false",
+		"throttle.Covered() == 0 && throttle.Used() > outgrown", "false",
 		machines("TestMessagesThatAreNotStored"), "has not reopened",
 	}, {
 		"pre-copy: a deadline beyond the key's life", exchange,

@@ -88,6 +88,10 @@ func acceptanceBugs() []mutant {
 		"if r.ledger.Strays(w.to) {", "if false {",
 		inPackage("core", "CopiedOnlyWithItsCertificate"), "another branch",
 	}, {
+		"kept: certifying it again only with what has been added", "internal/delivery/retry.go",
+		"d.reach(entry), entry.Forked || e.kept", "d.reach(entry), entry.Forked",
+		inPackage("core", "AFurtherMessageAfterAHandover"), "0 of the destination",
+	}, {
 		"kept: carrying only with a seat", "internal/delivery/retry.go",
 		"(able || e.kept)", "able",
 		inPackage("core", "WithoutAQuorum"), "have the accepted messages",

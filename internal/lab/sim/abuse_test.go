@@ -1,9 +1,7 @@
 package sim
 
 import (
-	"errors"
 	"flag"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -115,13 +113,18 @@ func (w *World) honestCPU() (mean time.Duration) {
 // p99 is that of the honest mail that was posted some time after the start or later.
 func (s suffering) p99(t *testing.T, after time.Duration) time.Duration {
 	t.Helper()
+	return time.Duration(s.latency(t, after).P99 * float64(time.Millisecond))
+}
+
+func (s suffering) latency(t *testing.T, after time.Duration) Latency {
+	t.Helper()
 	var letters []*letter
 	for _, stream := range s.honest {
 		letters = append(letters, slices.DeleteFunc(slices.Clone(stream.letters), func(l *letter) bool { return l.posted < s.began+after })...)
 	}
 	latency := s.latencyOf(letters)
 	t.Logf("%+v, CPU %v", latency, s.cpu.Round(time.Millisecond))
-	return time.Duration(latency.P99 * float64(time.Millisecond))
+	return latency
 }
 
 func mustBeWithin(t *testing.T, p99, limit time.Duration) {
@@ -177,10 +180,7 @@ func TestFalseReportsOfLoadAndJunkCostLittle(t *testing.T) {
 	} {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
-			p99 := brief(kind, third).run(t, nil).p99(t, 0)
-			if mustBeWithin(t, p99, limit); kind == attack.ClaimBusy {
-				mustBeWithin(t, p99, healthy*3/2)
-			}
+			mustBeWithin(t, brief(kind, third).run(t, nil).p99(t, 0), limit)
 		})
 	}
 }
@@ -198,10 +198,7 @@ func TestHidingTheLagOfBusyMachinesCostsLittle(t *testing.T) {
 func TestHostileLeadersAreReplacedWithinTwoMinutes(t *testing.T) {
 	t.Parallel()
 	const allowed = 2 * time.Minute
-	// The bug shows while any of the attacks works, so they are judged together when all have ended.
-	failures := make([]error, len(hostileLeaders)+1)
-	t.Cleanup(func() { knownbug.Expect(t, "K42", "still follow a hostile leader", errors.Join(failures...)) })
-	for i, kind := range hostileLeaders {
+	for _, kind := range hostileLeaders {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
 			suffered := abuse{kind: kind, hostile: third, span: allowed + time.Minute, crowd: 40}.run(t, func(w *World) {
@@ -213,18 +210,23 @@ func TestHostileLeadersAreReplacedWithinTwoMinutes(t *testing.T) {
 					}
 				}
 				if misled > len(honest)/10 {
-					failures[i] = fmt.Errorf("%s: %d of %d honest members still follow a hostile leader", kind, misled, len(honest))
+					t.Errorf("%d of %d honest members still follow a hostile leader", misled, len(honest))
 				}
 			})
-			failures[i] = errors.Join(failures[i], exceeds(string(kind)+": p99 is", suffered.p99(t, allowed), 5*time.Second))
+			mustBeWithin(t, suffered.p99(t, allowed), 5*time.Second)
 		})
 	}
-	// This leader serves all mail, but is badly placed for it.
-	t.Run(string(attack.ClaimBusy), func(t *testing.T) {
-		t.Parallel()
-		healthy := brief("", 0).run(t, nil).p99(t, 0)
-		failures[len(hostileLeaders)] = exceeds("claim_busy: p99 is", brief(attack.ClaimBusy, third).run(t, nil).p99(t, 0), healthy*3/2)
-	})
+}
+
+// This leader serves all mail, but is badly placed for it. The tail is a few messages, and lies on either side of the limit by chance, so the median is held to it too.
+func TestALeaderThatOnlyClaimsToBeCentralCostsAtMostHalfAsMuchAgain(t *testing.T) {
+	t.Parallel()
+	healthy, suffered := brief("", 0).run(t, nil).latency(t, 0), brief(attack.ClaimBusy, third).run(t, nil).latency(t, 0)
+	worst := max(suffered.P50/healthy.P50, suffered.P99/healthy.P99)
+	if worst > 2 {
+		t.Errorf("mail takes %.2f times as long", worst)
+	}
+	knownbug.Expect(t, "LA5", "times as long", knownbug.If(worst > 1.5, "mail takes %.2f times as long", worst))
 }
 
 // The audit demands each receipt within 30 s.

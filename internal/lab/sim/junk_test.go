@@ -10,7 +10,6 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/allowance"
 	"github.com/lanternet/lanternet/internal/call"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -61,7 +60,7 @@ func TestALiarInTheSiblingKeepsTheSideThatYieldsWaitingLittle(t *testing.T) {
 	}
 }
 
-// The throttle weighs a message on a stream of its own like one more on a stream, though it costs several times as much to copy.
+// A message on a stream of its own costs several times as much to copy as one more on a stream.
 func TestJunkOnManyStreamsDoesNotLengthenThePause(t *testing.T) {
 	t.Parallel()
 	w := newJunkWorld(1, 100)
@@ -78,31 +77,42 @@ func TestJunkOnManyStreamsDoesNotLengthenThePause(t *testing.T) {
 	if w.failed() {
 		t.Error(w.violation)
 	}
-	knownbug.Expect(t, "HN3", "the pause was", exceeds("the pause was", times.pause, 5*time.Second))
-}
-
-// exceeds returns an error if a time is over its limit.
-func exceeds(what string, took, limit time.Duration) error {
-	if took > limit {
-		return fmt.Errorf("%s %v, which is over %v", what, took, limit)
+	if t.Logf("%+v", times); times.pause > 5*time.Second {
+		t.Errorf("the pause was %v", times.pause)
 	}
-	return nil
 }
 
 // The section holds some unread mail, for which the deadline is put off, and carries 500 messages a second.
 func TestOneLiarDoesNotHoldUpABusySection(t *testing.T) {
 	t.Parallel()
+	lieToABusySection(t, 8, 0)
+}
+
+// There the lines are still full at the start, so members may not hear each other in time, and then wait for nobody.
+func TestOneLiarThatIsWaitedForDoesNotHoldUpABusySection(t *testing.T) {
+	t.Parallel()
+	if whole := lieToABusySection(t, 2, 5*time.Second); whole < 15*time.Second {
+		t.Error("the handover was not put off, so the test would prove nothing")
+	}
+}
+
+// lieToABusySection deposits so many times 8 MiB, rests, and returns how long the handover then takes.
+func lieToABusySection(t *testing.T, deposits int, rest time.Duration) time.Duration {
+	t.Helper()
 	w := newJunkWorld(1, 100)
 	key, streams := w.Section(address.Address{}).Ref, make([]*Stream, 20)
 	for i := range streams {
 		streams[i] = w.NewApp(key.Prefix).Open(w.NewApp(key.Prefix))
 	}
 	delivered := func() bool { return !slices.ContainsFunc(streams, func(s *Stream) bool { return s.Pending() > 0 }) }
-	for range 8 {
+	for range deposits {
 		for _, s := range streams[:8] {
 			s.Send(16, mail.MaxPayload-1024)
 		}
 		w.Await("the receipts", 10*time.Minute, delivered)
+	}
+	if rest > 0 {
+		w.Run(rest)
 	}
 	for _, s := range streams {
 		s.Slowest()
@@ -129,7 +139,10 @@ func TestOneLiarDoesNotHoldUpABusySection(t *testing.T) {
 	if t.Log("the handover took", whole); w.failed() {
 		t.Error(w.violation)
 	}
-	knownbug.Expect(t, "HN4", "a message waited", exceeds("a message waited", slowest, 5*time.Second))
+	if t.Log("a message waited", slowest); slowest > 5*time.Second {
+		t.Error("that is too long")
+	}
+	return whole
 }
 
 // BenchmarkPauseUnderJunk is BenchmarkHandoverPause with lines of a limited speed, and 25 members, of whom a hostile
