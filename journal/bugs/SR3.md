@@ -10,4 +10,4 @@ State: fixed. It was a part of ST1.
 
 **Test.** `TestTheHashesOfFinishedStreamsGiveWayToNewOnes`, in `internal/core`.
 
-**Cost.** Such a section can give fewer [recounts](SR1.md), and answers a reused number with its stream's receipt in place of `CONFLICT`, as a new member does.
+**Cost.** Such a section can give fewer [recounts](SR1.md), and answers a reused number with its stream's receipt in place of `CONFLICT`, as a new member does. Nor can it certify again any delivered position but a stream's last, which the recovery of [OD2](OD2.md) may ask for.
