@@ -89,7 +89,7 @@ func TestLiarsCannotKeepARestartInStoreUntilTheKeyChanges(t *testing.T) {
 				return !slices.Contains(silent, from) || !is[*peer.Contents](m)
 			}
 			for _, n := range w.nodes {
-				w.send(silent[0].Key, n.Key, &peer.Renew{Key: first})
+				w.send(silent[0].Key, n.Key, w.plea(silent[0]))
 			}
 			for i := 0; i < 400 && w.status(rest[0]).Ref == first; i++ {
 				w.run(100 * time.Millisecond)
@@ -114,7 +114,7 @@ func TestAMemberThatRestartsUnderADecidedKeyCatchesUpAgainUnderTheNext(t *testin
 	member, first := w.nodes[1], w.status(w.nodes[1]).Ref
 	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool { return !is[*peer.LinkVote](m) }
 	for _, n := range w.nodes {
-		w.send(w.nodes[2].Key, n.Key, &peer.Renew{Key: first})
+		w.send(w.nodes[2].Key, n.Key, w.plea(w.nodes[2]))
 	}
 	backup := member.store.Clone()
 	w.run(5 * time.Second)
