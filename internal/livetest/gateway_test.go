@@ -115,12 +115,13 @@ func (h *webhook) has(text string) bool {
 // receipt. The others go on as soon as a message is saved, and never post it again, so only the gateway can keep it.
 func killedGateways(l *live) {
 	l.name("me", "00")
-	killGateways(l, l.name("bob", "11"), func(int) {})
+	killGateways(l, l.name("bob", "11"), func(int) {}, func() {})
 }
 
 // killedGatewaysAndNodes also kills two members of each section at each turn, and restarts those of the turn before.
-// Two of seven that have yet to catch up rightly wait for two that are dead. So at every other turn, and at the last, they get the time.
-func killedGatewaysAndNodes(l *live) {
+// Two of seven that have yet to catch up rightly wait for two that are dead. So either they get the time at every other
+// turn, and all mail must arrive while the last two are still dead, or they never do, and it must once those are back.
+func killedGatewaysAndNodes(l *live, rests bool) {
 	alice, bob, restart := l.name("me", "00"), l.name("bob", "11"), func() {}
 	senders, recipients := l.members(alice), l.members(bob)
 	settle := func() {
@@ -128,17 +129,22 @@ func killedGatewaysAndNodes(l *live) {
 		l.check(err)
 	}
 	killGateways(l, bob, func(turnsLeft int) {
-		if restart(); turnsLeft%2 == 0 {
+		if restart(); rests && turnsLeft%2 == 0 {
 			settle()
 		}
 		i := rand.IntN(len(senders) - 1)
 		restart = l.stop(slices.Concat(senders[i:i+2], recipients[i:i+2]))
+	}, func() {
+		if !rests {
+			restart()
+			restart = func() {}
+		}
 	})
 	restart()
 	settle()
 }
 
-func killGateways(l *live, recipient *quorum.Secret, eachTurn func(turnsLeft int)) {
+func killGateways(l *live, recipient *quorum.Secret, eachTurn func(turnsLeft int), afterTurns func()) {
 	const callers, kills = 8, 20
 	bob, hook := client.IdentityOf(recipient), new(webhook)
 	server := httptest.NewServer(hook)
@@ -170,6 +176,7 @@ func killGateways(l *live, recipient *quorum.Secret, eachTurn func(turnsLeft int
 			g.start()
 		}
 	}
+	afterTurns()
 	stop.Store(true)
 	group.Wait()
 	for sender.outcome("last", bob, "last"); !hook.has("last"); time.Sleep(20 * time.Millisecond) {

@@ -71,7 +71,8 @@ func TestLive(t *testing.T) {
 			t.Run(name, func(t *testing.T) { t.Parallel(); run(t, test) })
 		}
 	})
-	t.Run("killed gateways and nodes", func(t *testing.T) { run(t, killedGatewaysAndNodes) })
+	t.Run("killed gateways and nodes", func(t *testing.T) { run(t, func(l *live) { killedGatewaysAndNodes(l, true) }) })
+	t.Run("killed without a rest", func(t *testing.T) { run(t, func(l *live) { killedGatewaysAndNodes(l, false) }) })
 	t.Run("killed forwarder", func(t *testing.T) { run(t, killedForwarder) })
 	t.Run("two survivors", func(t *testing.T) { run(t, twoSurvivors) })
 	t.Run("section down", func(t *testing.T) { run(t, sectionDown) })
