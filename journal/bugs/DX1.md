@@ -18,4 +18,4 @@ Of 25, a member goes on if 17 others are sure, or if at most four are unheard. I
 So a hostile third that falls silent can stop its section at any one restart, until that node's operator names it. That cannot be avoided, since the member sees just what it does in the attack above.
 Faults of a third or less never wait, nor does any number of restarts beside four dead members. Founders need 21 of 25 to begin, as after a power cut. In a section of four nothing changes.
 
-**Attacked.** An operator's word from long before gave a wrong answer (BJ1), and liars could keep restarts in store to stop a section later (BJ2). Both are fixed. The sum itself held.
+**Attacked.** An operator's word from long before gave a wrong answer (BJ1), and liars could keep restarts in store to stop a section later (BJ2). Both are fixed. The sum itself held, in 100 seeds of old and empty disks and on real processes.
