@@ -153,13 +153,13 @@ func (n *node) answerRouted(arrival *relay.Arrival, ask *peer.Ask) {
 
 // callWork is the price of a request beyond that of any call. Delivery charges for its own, as it finds out what they take.
 func callWork(request call.Request, answered bool) time.Duration {
-	switch request.(type) {
+	switch request := request.(type) {
 	case call.Inspect, call.History:
 		return statusWork
 	case call.Revive, call.Revise:
 		return networkWork
 	case call.Prove:
-		if !answered {
+		if !answered && request.Challenge == nil {
 			return networkWork
 		}
 		return questionWork

@@ -9,9 +9,9 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// challengeWork is far more than a challenge costs this node. No answer can be
-// shared, and the anchors would slow a node that passed on too many, checkpoints and all.
-const challengeWork = 20 * time.Millisecond
+// challengeWork is about twice what a challenge costs an anchor, who would slow a node that passed on too many, checkpoints
+// and all. No answer can be shared. It is no more, since every new client makes one, and one host may start hundreds.
+const challengeWork = 400 * time.Microsecond
 
 // passChallenge asks the anchors whether a client's clock is right, and gives the client their answer if there is one.
 func (t *Trust) passChallenge(id call.ID, request call.Prove) {

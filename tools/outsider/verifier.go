@@ -83,12 +83,12 @@ type Verifier struct {
 	home      H
 	now       uint64
 	accepted  map[H]*Key
-	next      map[H]*step // the accepted link of a key
-	confirmed map[Ref]bool
+	next      map[H]*step      // the accepted link of a key
+	confirmed map[Ref][]uint64 // for each trail or checkpoint, the regions on which it rests
 }
 
 func newVerifier(home H) *Verifier {
-	return &Verifier{graph: newGraph(), home: home, accepted: map[H]*Key{network.first.id: network.first}, next: map[H]*step{}, confirmed: map[Ref]bool{}}
+	return &Verifier{graph: newGraph(), home: home, accepted: map[H]*Key{network.first.id: network.first}, next: map[H]*step{}, confirmed: map[Ref][]uint64{}}
 }
 func liveAt(k *Key, now uint64) bool {
 	return now < k.birth+network.lifetime && k.birth <= now+network.skew
@@ -154,13 +154,49 @@ func (v *Verifier) ancestry(k *Key, seen map[H]bool) (path []*step) {
 	return
 }
 
-// trail says whether a trail has a start, and if so whether it is good.
-func (v *Verifier) trail(t []Vouch) (started, good bool) {
-	start := slices.IndexFunc(t, func(w Vouch) bool {
+// region names a section's region by the first bit in which it differs from home. The own section has none.
+func (v *Verifier) region(p Prefix) uint64 {
+	return 1 << 63 >> bits.LeadingZeros64(p.dist(point(v.home)))
+}
+
+// rests gives the regions of a trail that has a start.
+func (v *Verifier) rests(t []Vouch) (regions uint64) {
+	for _, w := range t[:v.start(t)+1] {
+		if w.by.prefix.n != 1 || v.head(v.home).prefix != w.by.prefix.sibling() {
+			regions |= v.region(w.by.prefix)
+		}
+	}
+	return regions
+}
+
+// enough says whether a key's confirmations suffice for its ancestry, or that is a rival, and so only to be reported.
+func (v *Verifier) enough(k *Key) bool {
+	path, expired := v.ancestry(k, map[H]bool{}), func(k *Key) bool { return v.now >= k.birth+network.lifetime }
+	witnesses := slices.Clone(v.confirmed[k.Ref])
+	for _, h := range headsOf(v.accepted, k.prefix) {
+		if !expired(h) {
+			witnesses = append(witnesses, v.region(h.prefix))
+		}
+	}
+	for _, regions := range v.confirmed[k.Ref] {
+		if slices.ContainsFunc(witnesses, func(other uint64) bool { return regions&other == 0 }) {
+			return true
+		}
+	}
+	return !slices.ContainsFunc(path, func(s *step) bool { return v.next[s.from.id] != s && expired(s.from) }) ||
+		slices.ContainsFunc(path, func(s *step) bool { return v.next[s.from.id] != nil && v.next[s.from.id] != s })
+}
+func (v *Verifier) start(t []Vouch) int {
+	return slices.IndexFunc(t, func(w Vouch) bool {
 		return v.accepted[w.by.id] != nil && v.counts(w.by) && slices.ContainsFunc(v.followed(), func(f *Key) bool {
 			return f.id == w.by.id || f.gen > w.by.gen && f.prefix.overlaps(w.by.prefix)
 		})
 	})
+}
+
+// trail says whether a trail has a start, and if so whether it is good.
+func (v *Verifier) trail(t []Vouch) (started, good bool) {
+	start := v.start(t)
 	if start < 0 || slices.ContainsFunc(t[:start], func(w Vouch) bool { return !v.counts(w.by) }) {
 		return false, false
 	}
@@ -225,7 +261,7 @@ func (v *Verifier) take(p Proof) string {
 		return "invalid"
 	}
 	if c := p.checkpoint; c != nil && !c.stale() {
-		v.confirmed[c.for_] = true
+		v.confirmed[c.for_] = []uint64{0}
 	}
 	fork := false
 	accept := func(path ...*step) bool {
@@ -252,10 +288,10 @@ again:
 		}
 	}
 	if _, good := v.trail(trail); good {
-		v.confirmed[trail[0].for_], trail = true, nil
+		v.confirmed[trail[0].for_], trail = append(v.confirmed[trail[0].for_], v.rests(trail)), nil
 	}
 	for r := range v.confirmed {
-		if k := v.keys[r.id]; k != nil && k.Ref == r && liveAt(k, v.now) {
+		if k := v.keys[r.id]; k != nil && k.Ref == r && liveAt(k, v.now) && v.enough(k) {
 			if delete(v.confirmed, r); accept(v.ancestry(k, map[H]bool{})...) {
 				goto again
 			}
