@@ -11,3 +11,4 @@ State: fixed. [TU1](TU1.md) is what remains.
 **Test.** `TestAReplayedCheckpointConvincesNoClientWhoseClockIsSetBack`, and in TypeScript "a new client takes no key until the anchors have confirmed its clock".
 
 **Cost.** A client's first start takes one more exchange, through a node to the anchors, each of whom makes a signature. It fails while they are down, where a checkpoint that a node had kept used to serve for some hours, and with a clock that is over `skew` out.
+A challenge was charged as 23 ms of a node's time, and with that only 7 of 400 clients from one host could start (`TestClientsThatShareATransportShareItsConnections`). It is now 0.6 ms.
