@@ -33,6 +33,12 @@ func unheard(holder *node) func(*node, quorum.PublicKey, peer.Message) bool {
 // The section is revived without the holder's report, and the holder keeps its seat. The new key admits no certificate from before the outage.
 func TestAMemberThatKeepsItsSeatKeepsMailThatTheRootLacks(t *testing.T) {
 	t.Parallel()
+	t.Run("it stays", func(t *testing.T) { keepASeat(t, false) })
+	t.Run("it is evicted before the source answers", func(t *testing.T) { keepASeat(t, true) })
+}
+
+func keepASeat(t *testing.T, evicted bool) {
+	t.Parallel()
 	w := newNetwork(t, 1)
 	home, far := w.nodes[:seats], w.nodes[seats:]
 	w.run(10 * time.Second)
@@ -49,11 +55,15 @@ func TestAMemberThatKeepsItsSeatKeepsMailThatTheRootLacks(t *testing.T) {
 		t.Fatalf("the holder is %v, and %d others have the mail already", stage, count)
 	}
 	stop(home) // for long enough to have swept, and to have restarted
-	w.run(20 * time.Minute)
+	if w.run(10 * time.Minute); evicted {
+		stop(far[:1])
+	}
+	w.run(10 * time.Minute)
 	w.pass = nil
-	for _, n := range append(slices.Clone(home), far[0]) {
+	for _, n := range home {
 		w.start(n)
 	}
+	w.startUnder(far[0], s.stream.Owner(mail.Outbox).Prefix(1))
 	if w.run(20 * time.Minute); w.recordedAt(far, &s) < seats-1 {
 		t.Errorf("%d members hold the mail", w.recordedAt(far, &s))
 	}

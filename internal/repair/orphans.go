@@ -1,6 +1,9 @@
 package repair
 
 import (
+	"slices"
+
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/merkle"
 	"github.com/lanternet/lanternet/internal/stream"
@@ -11,7 +14,7 @@ import (
 
 // A new root may lack unread mail that a member holds, with a certificate that the new key does not admit. The member's inbox cannot keep that,
 // or nobody could copy its report. Mostly its source is still offering it. But if the root was made by too many who were hostile or had
-// old disks, it may have a receipt. So the member keeps such orphans in a tree of their own, until its inbox has them again.
+// old disks, it may have a receipt. So the member keeps such orphans in a tree of their own, until its inbox has them again or it has handed them on.
 
 // orphanBatch is how many of them are looked at in one turn.
 const orphanBatch = 64
@@ -29,14 +32,36 @@ func (r *Repair) orphans() (root quorum.Hash) {
 	return root
 }
 
-func (r *Repair) updateOrphans(changes ...merkle.Record) error {
-	root, err := r.trees.Update(r.orphans(), changes)
+// keepOrphans replaces the tree, unless the disk has failed, when the node is about to stop.
+func (r *Repair) keepOrphans(root quorum.Hash, err error) {
 	if err == nil && root == (quorum.Hash{}) {
 		r.env.Store.Delete(orphansKey)
 	} else if err == nil {
 		r.env.Store.Put(orphansKey, wire.Encode(&root))
 	}
-	return err
+}
+
+// HasOrphans reports whether there are any under a prefix.
+func (r *Repair) HasOrphans(scope address.Prefix) bool {
+	return !r.trees.Compare(quorum.Hash{}, r.orphans(), stream.Range(scope), func(merkle.Difference) bool { return false })
+}
+
+// withOrphans returns a tree of mail under a prefix, with the orphans in place of the inboxes that lack them.
+func (r *Repair) withOrphans(root quorum.Hash, scope address.Prefix) (quorum.Hash, error) {
+	var changes []merkle.Record
+	r.trees.Compare(quorum.Hash{}, r.orphans(), stream.Range(scope), func(d merkle.Difference) bool {
+		if record, _ := stream.ParseRecord(d.Key, d.To); orphaned(&record.Summary, &r.recordIn(root, record.Slot()).Summary) {
+			changes = append(changes, merkle.Record{Key: d.Key, Value: d.To})
+		}
+		return true
+	})
+	slices.SortFunc(changes, func(a, b merkle.Record) int { return a.Key.Compare(b.Key) })
+	return r.trees.Update(root, changes)
+}
+
+// ForgetOrphans is for those under a prefix whose section has taken them.
+func (r *Repair) ForgetOrphans(scope address.Prefix) {
+	r.keepOrphans(r.trees.Graft(r.orphans(), quorum.Hash{}, stream.Range(scope)))
 }
 
 // orphan sets a box aside that is about to start again from a root's record, if it would lose such mail.
@@ -46,7 +71,9 @@ func (r *Repair) orphan(live *stream.Entry, root *stream.Record) error {
 	}
 	record := live.Record()
 	record.Head, record.Hearsay, record.Firsthand = live.Witnessed(), false, mail.Position{}
-	return r.updateOrphans(merkle.Record{Key: stream.KeyOf(live.Slot()), Value: wire.Encode(record)})
+	orphans, err := r.trees.Update(r.orphans(), []merkle.Record{{Key: stream.KeyOf(live.Slot()), Value: wire.Encode(record)}})
+	r.keepOrphans(orphans, err)
+	return err
 }
 
 // reclaimOrphans forgets some orphans that have come back, and asks the sources of the others for certificates. It goes on where it last stopped.
@@ -69,7 +96,8 @@ func (r *Repair) reclaimOrphans() {
 		return true
 	})
 	if len(back) > 0 {
-		_ = r.updateOrphans(back...) // they are looked at again
+		slices.SortFunc(back, func(a, b merkle.Record) int { return a.Key.Compare(b.Key) })
+		r.keepOrphans(r.trees.Update(r.orphans(), back))
 	}
 }
 
