@@ -50,7 +50,7 @@ func TestAReaderThatWaitsForItsMarksReadsFromNoFurtherMembers(t *testing.T) {
 				}
 			}
 		})
-		if w.expect(first(1, reader.Receive(w.within(15*time.Second))), "1"); reads.Load() > 2 {
+		if w.expect(first(1, reader.Receive(w.within(15*time.Second))), "1"); reads.Load() > 1 {
 			w.Errorf("it has read from %d members", reads.Load())
 		}
 	})

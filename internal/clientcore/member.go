@@ -66,7 +66,7 @@ func (m *member) fault(now time.Time, err error) {
 	case errors.Is(err, wire.ErrMalformed), errors.Is(err, chain.ErrInvalid) && !errors.Is(err, chain.ErrRetired):
 		bench = benchLiar
 	}
-	if bench != benchMute && !errors.Is(err, mail.ErrUnavailable) { // or it is there, and as full as it was
+	if bench != benchMute && !errors.Is(err, errTimeout) && !errors.Is(err, mail.ErrUnavailable) { // or it is there, and as full as it was
 		m.rest = 0
 	}
 	if !m.benched(now) {

@@ -42,16 +42,32 @@ func (s *section) asked() time.Duration {
 
 // rest is asked, for those who keep waiting. It also sees to it that the members are asked, and asked again.
 func (s *section) rest() time.Duration {
-	for _, m := range s.members {
-		if m.weary(s.m.now) {
-			s.listen(m)
-		}
-	}
 	rest := s.asked()
 	if rest == 0 {
 		s.sound()
+	} else if s.m.now.Sub(s.recheckedAt) >= rest/time.Duration(s.witnesses()) {
+		s.recheck()
 	}
 	return rest
+}
+
+// recheck pings the member whose word is oldest, and the next at once if that no longer stands. So the
+// end of an overload is noticed after a small part of the rest, for no more pings than one to each in a rest.
+func (s *section) recheck() {
+	var oldest *member
+	for _, m := range s.members {
+		if m.weary(s.m.now) && !m.watch.open && (oldest == nil || m.rested.Before(oldest.rested)) {
+			oldest = m
+		}
+	}
+	if s.recheckedAt = s.m.now; oldest == nil || s.asked() == 0 || s.m.now.Sub(oldest.rested) < pingTime {
+		return
+	}
+	s.knock(oldest, func(error) {
+		if !oldest.weary(s.m.now) {
+			s.recheck()
+		}
+	})
 }
 
 // sound pings one member after another, for as long as each asks for rest and they are too few. It adds none to pings that are under way.

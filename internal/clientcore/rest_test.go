@@ -41,6 +41,20 @@ func TestAThirdCannotHaveASectionLeftAlone(t *testing.T) {
 	}
 }
 
+// The members that it has called may all be gone or hostile by then.
+func TestAClientSoonNoticesThatItsSectionNeedsNoMoreRest(t *testing.T) {
+	for waited := time.Duration(0); waited < 2*time.Minute; waited += 15 * time.Second {
+		answered := 0
+		r := resting(t, 25, &answered)
+		r.keepWaiting(&answered, waited)
+		clear(r.rests)
+		before := len(made[call.Send](r))
+		if r.keepWaiting(&answered, 22*time.Second); len(made[call.Send](r)) == before {
+			t.Fatalf("after a wait of %v it calls no further member", waited)
+		}
+	}
+}
+
 // The members that are called may all be liars.
 func TestAnEarlierRestBuysLiarsNoTime(t *testing.T) {
 	answered := 0
@@ -49,5 +63,16 @@ func TestAnEarlierRestBuysLiarsNoTime(t *testing.T) {
 	r.backlog(1, 2)
 	if r.keepWaiting(&answered, 27*time.Second); len(made[call.Send](r))-before < r.chain.Genesis().Roster.Witnesses() {
 		t.Errorf("only %d members were called for a new stream", len(made[call.Send](r))-before)
+	}
+}
+
+// The seeds and anchors that it would turn to next are everyone's.
+func TestASlowProofFromAFullSectionIsAskedOfNobodyElse(t *testing.T) {
+	answered := 0
+	r := resting(t, 25, &answered)
+	r.proves = false
+	r.keepWaiting(&answered, 4*time.Minute)
+	if proves := len(made[call.Prove](r)); proves == 0 || proves > 4 {
+		t.Errorf("it has asked for %d proofs in four minutes", proves)
 	}
 }

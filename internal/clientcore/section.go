@@ -33,15 +33,16 @@ var errNoMember = errors.New("no member of the section is left to try")
 
 // section knows the members of the client's own section, and which serve well.
 type section struct {
-	rota      rota
-	calm      time.Time // until when no member is asked whether it needs rest, since one has said no
-	m         *Machine
-	seeds     []*member
-	anchors   []*member
-	key       chain.Trusted // whose census this is; zero until one is known
-	members   []*member     // those with an API, in seat order
-	moves     chain.Moves
-	accepting estimate
+	rota        rota
+	recheckedAt time.Time // when a member was last asked whether its rest still stands
+	calm        time.Time // until when no member is asked whether it needs rest, since one has said no
+	m           *Machine
+	seeds       []*member
+	anchors     []*member
+	key         chain.Trusted // whose census this is; zero until one is known
+	members     []*member     // those with an API, in seat order
+	moves       chain.Moves
+	accepting   estimate
 
 	race      *race // nil unless a refresh is under way
 	refreshed time.Time

@@ -124,7 +124,10 @@ export class Courier<T> {
       });
     }
     const why = await gap.ended();
-    for (let held = this.patience(); why instanceof LateError && !over.aborted && this.holdsBack(held); held += pingTime) await sleep(pingTime, over);
+    for (let held = this.patience(); why instanceof LateError && !over.aborted && this.holdsBack(held); held += pingTime) {
+      void section.recheck();
+      await sleep(pingTime, over);
+    }
     return why;
   }
 

@@ -142,7 +142,7 @@ test("once more than a third have said to wait, it adds a call only every 20 s",
   assert.equal(calls.length, 9 + 4); // at 32, 52, 72 and 92 s
 });
 
-for (const [asking, sends, pings] of [[25, [1, 2], [1, 30]], [8, [12, 12], [1, Infinity]]] as const) {
+for (const [asking, sends, pings] of [[25, [1, 2], [1, 48]], [8, [12, 12], [1, Infinity]]] as const) {
   test(`a full section is left alone, but not on the word of a third: ${asking} members ask for rest`, async (t) => {
     const { calls, pinged, resting, backlog, wait } = rig(t);
     for (let seat = 0; seat < asking; seat++) resting.add(`member${seat}`);
@@ -154,6 +154,8 @@ for (const [asking, sends, pings] of [[25, [1, 2], [1, 30]], [8, [12, 12], [1, I
     await backlog(1);
     const [before, after] = [await keepWaiting(60), await keepWaiting(240)];
     [sends, pings].forEach(([least, most], at) => assert.ok(after[at]! - before[at]! >= least && after[at]! - before[at]! <= most, `from ${before} to ${after} sends and pings`));
+    resting.clear();
+    assert.ok((await keepWaiting(25))[0] > after[0], "it has not noticed that the section needs no more rest");
   });
 }
 

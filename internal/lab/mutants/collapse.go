@@ -43,9 +43,9 @@ func collapseBugs() []mutant {
 		"errors.Is(reason, errMute) && k.atWork()", "false && errors.Is(reason, errMute) && k.atWork()",
 		inPackage("clientcore", "AnEarlierRest"), "members were called",
 	}, {
-		"collapse: further rounds of questions for slow members", "internal/clientcore/canvass.go",
+		"collapse: a slow answer to a question is thrown away", "internal/clientcore/canvass.go",
 		"= 15 * time.Second, 2 * time.Minute", "= time.Second, 10 * time.Second",
-		suite{pkg: "./client", tests: "SlowMembersAreNotAsked"}, "deadline exceeded|were asked",
+		suite{pkg: "./client", tests: "NoFurtherMembers"}, "deadline exceeded",
 	}, {
 		"collapse: each member polls at its own pace", "internal/delivery/poll.go",
 		"1 + len(d.polls.pollers)", "1",
