@@ -9,7 +9,7 @@ State: fixed. Part of K35.
 **Fix.** Under the throttle a coordinator shows each round's certificate, and the members give that round's weight back, at up to 2 MiB a second. It paces its rounds so that they fit the window.
 A liar still makes the handover late, but mail goes on.
 
-**Test.** `TestOneLiarThatIsWaitedForDoesNotHoldUpABusySection`, in the simulator, where the longest wait was 12.1 s and is 1.4 to 2.0. `TestOneLiarDoesNotHoldUpABusySection` passes too, but there the liar is not always waited for.
+**Test.** `TestOneLiarDoesNotHoldUpABusySection`, in the simulator, where the longest wait is 1.4 s. It now lets the lines empty first, and demands that the liar is waited for.
 `TestOnlyAQuorumsCertificateGivesARoundsMailBackToTheThrottle` and `TestJunkBeyondACertifiedClaimIsNotGivenBackToTheThrottle` guard the rule.
 
 **Cost.** The message `Won`, for each round of a handover in which over 96 KiB come. A hostile coordinator can leave eight members some MiB further behind at the seal. Junk still competes with mail for the window.

@@ -85,35 +85,20 @@ func TestJunkOnManyStreamsDoesNotLengthenThePause(t *testing.T) {
 // The section holds some unread mail, for which the deadline is put off, and carries 500 messages a second.
 func TestOneLiarDoesNotHoldUpABusySection(t *testing.T) {
 	t.Parallel()
-	lieToABusySection(t, 8, 0)
-}
-
-// There the lines are still full at the start, so members may not hear each other in time, and then wait for nobody.
-func TestOneLiarThatIsWaitedForDoesNotHoldUpABusySection(t *testing.T) {
-	t.Parallel()
-	if whole := lieToABusySection(t, 2, 5*time.Second); whole < 15*time.Second {
-		t.Error("the handover was not put off, so the test would prove nothing")
-	}
-}
-
-// lieToABusySection deposits so many times 8 MiB, rests, and returns how long the handover then takes.
-func lieToABusySection(t *testing.T, deposits int, rest time.Duration) time.Duration {
-	t.Helper()
 	w := newJunkWorld(1, 100)
 	key, streams := w.Section(address.Address{}).Ref, make([]*Stream, 20)
 	for i := range streams {
 		streams[i] = w.NewApp(key.Prefix).Open(w.NewApp(key.Prefix))
 	}
 	delivered := func() bool { return !slices.ContainsFunc(streams, func(s *Stream) bool { return s.Pending() > 0 }) }
-	for range deposits {
+	for range 8 {
 		for _, s := range streams[:8] {
 			s.Send(16, mail.MaxPayload-1024)
 		}
 		w.Await("the receipts", 10*time.Minute, delivered)
 	}
-	if rest > 0 {
-		w.Run(rest)
-	}
+	// The last of that is still on the leader's line, for seconds. Members would not hear each other in time, and so not wait for the liar.
+	w.Run(5 * time.Second)
 	for _, s := range streams {
 		s.Slowest()
 	}
@@ -142,7 +127,9 @@ func lieToABusySection(t *testing.T, deposits int, rest time.Duration) time.Dura
 	if t.Log("a message waited", slowest); slowest > 5*time.Second {
 		t.Error("that is too long")
 	}
-	return whole
+	if whole < 30*time.Second {
+		t.Error("the handover was not put off, so the test would prove nothing")
+	}
 }
 
 // BenchmarkPauseUnderJunk is BenchmarkHandoverPause with lines of a limited speed, and 25 members, of whom a hostile

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/lag"
 )
 
@@ -26,7 +25,7 @@ func TestTheNetworkDrainsAfterAnyOverload(t *testing.T) {
 // Which nodes go, and so who leads afterwards, changes with the least change to a run. This plays one overload in many such ways.
 func TestTheNetworkDrainsWhoeverLeadsAfterAnOverload(t *testing.T) {
 	if flag.Lookup("long").Value.String() != "true" {
-		t.Skip("it takes ten minutes of CPU, and fails only now and then")
+		t.Skip("it takes ten minutes of CPU")
 	}
 	t.Parallel()
 	for way := range 60 {
@@ -35,7 +34,7 @@ func TestTheNetworkDrainsWhoeverLeadsAfterAnOverload(t *testing.T) {
 			o := drawOverload(newDice(12, 5), nil)
 			o.busy *= 1 + float64(way)/1000
 			if result := o.run(12, Options{}); !result.Passed() {
-				knownbug.Expect(t, "PT3", "the backlog was", result.Violation)
+				t.Error(result.Violation)
 			}
 		})
 	}
