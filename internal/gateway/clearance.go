@@ -26,6 +26,7 @@ type chores struct {
 	held     []held    // in order for each recipient
 	finished []*record // whose outcomes are to be written
 	deleted  []*record
+	asked    bool          // a caller waits for the log to be read
 	done     chan struct{} // is closed once those are settled
 	wake     chan struct{}
 }
@@ -47,8 +48,8 @@ func (c *chores) add(change func()) <-chan struct{} {
 func (c *chores) take() (taken *chores) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	taken = &chores{held: c.held, finished: c.finished, deleted: c.deleted, done: c.done}
-	c.held, c.finished, c.deleted, c.done = nil, nil, nil, make(chan struct{})
+	taken = &chores{held: c.held, finished: c.finished, deleted: c.deleted, asked: c.asked, done: c.done}
+	c.held, c.finished, c.deleted, c.asked, c.done = nil, nil, nil, false, make(chan struct{})
 	return taken
 }
 
@@ -83,7 +84,7 @@ func (g *Gateway) keepKeys(ctx context.Context) error {
 
 func (g *Gateway) settleChores(ctx context.Context, first bool) error {
 	chores := g.chores.take() // before the reading, which must begin after these messages were signed
-	if first || len(chores.held)+len(chores.deleted) > 0 {
+	if first || chores.asked || len(chores.held)+len(chores.deleted) > 0 {
 		if err := g.keys.read(ctx); err != nil {
 			return err
 		}
@@ -92,10 +93,18 @@ func (g *Gateway) settleChores(ctx context.Context, first bool) error {
 		return err
 	}
 	g.catchUp()
+	var repeats []entry
+	var err error
+	if first {
+		if g.anew, repeats, err = g.judgeReposts(); err != nil {
+			return err
+		}
+	}
 	cleared, entries, err := g.clear(chores.held)
 	if err != nil {
 		return err
 	}
+	entries = append(entries, repeats...)
 	for _, r := range chores.finished {
 		if e, ok := g.keys.get(r.Key); ok && e.Ticket == r.Ticket && e.Stage < r.stage() {
 			e.Stage, e.Receipt = r.stage(), r.Receipt
@@ -147,23 +156,25 @@ func (g *Gateway) clear(all []held) (cleared []held, entries []entry, err error)
 	used := map[client.Identity]*client.Sending{} // the first to each recipient whose key has another message
 	for _, h := range all {
 		r, salt := h.record, h.sending.Message.Salt
-		switch e, known := g.keys.get(r.Key); {
+		switch e, stands := g.keys.answer(r); {
 		case hasEnded(h.sending):
 		case used[r.To] != nil:
 			behind = append(behind, h)
-		case !known || !e.answers(r):
-			if known {
+		case !stands:
+			if e.Key != "" {
 				e.Use++
+				entries = append(entries, spentEntry(e.Ticket))
 			}
 			cleared, entries = append(cleared, h), append(entries, entry{Key: r.Key, Use: e.Use, Ticket: r.Ticket, Salt: salt, To: r.To, Digest: r.Digest})
-		case e.Ticket == r.Ticket && e.Salt == salt:
+		case e.Ticket == r.Ticket && e.Salt == salt && (e.Stage != deleted || !g.anew[r.Key]):
 			cleared = append(cleared, h)
 		default:
 			used[r.To] = h.sending
 		}
 	}
 	for to, first := range used {
-		err = errors.Join(err, g.takeBack(to, first))
+		spent, failure := g.takeBack(to, first)
+		entries, err = append(entries, spent...), errors.Join(err, failure)
 	}
 	if len(behind) > 0 { // they have been taken back too, unless the first has just ended by itself
 		g.chores.add(func() { g.chores.held = append(behind, g.chores.held...) })
@@ -183,21 +194,18 @@ func expired(cause error) context.Context {
 	return ctx
 }
 
-// answers reports whether an entry stands for a pending record. It does unless that uses the key anew, after a deletion.
-func (e *entry) answers(r *record) bool { return e.Stage != deleted || e.Ticket == r.Ticket }
-
 // takeBack withdraws a message whose key has been used, and with it all later ones to its recipient. Those of them whose keys have not are signed anew.
-func (g *Gateway) takeBack(to client.Identity, first *client.Sending) error {
+func (g *Gateway) takeBack(to client.Identity, first *client.Sending) (spent []entry, err error) {
 	defer g.takeTurn(to)()
 	withdrawn, err := first.Withdraw()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	records, err := g.journal.takeBack(to, len(withdrawn)+len(g.turnOf(to).unsent[to]), g.keys.get)
+	records, spent, err := g.journal.takeBack(to, len(withdrawn)+len(g.turnOf(to).unsent[to]), g.keys)
 	if err != nil {
-		return g.mustSave(err)
+		return nil, g.mustSave(err)
 	}
-	return g.handOn(to, records)
+	return spent, g.handOn(to, records)
 }
 
 // awaitKeys waits for a step of keepKeys.
@@ -221,6 +229,52 @@ func (g *Gateway) lookUp(ctx context.Context, key string) (*record, error) {
 		return nil, err
 	}
 	return g.journal.get(key)
+}
+
+// refresh sees to it that a post is not taken for a repeat or a mistake, if another copy has deleted its key.
+func (g *Gateway) refresh(ctx context.Context, key string, same func(*record) bool) error {
+	for read := false; ; read = true {
+		r, err := g.journal.get(key)
+		switch {
+		case errors.Is(err, errNoSuchKey):
+			return nil
+		case err != nil:
+			return err
+		case r.State == pending && r.Place <= g.journal.restored && g.lagging() && !same(r): // only the log can say that this is a mistake
+		case r.State == refused, !g.keys.gone(r) && (read || r.State == pending):
+			return nil
+		}
+		if g.keys.gone(r) {
+			_, _ = g.await(ctx, key) // if it is pending, it goes once it has ended
+		}
+		if err := g.awaitKeys(ctx, g.chores.add(func() { g.chores.asked = true })); err != nil {
+			return err
+		}
+	}
+}
+
+// lagging reports whether the log has yet to be read for the first time.
+func (g *Gateway) lagging() bool {
+	select {
+	case <-g.caughtUp:
+		return false
+	default:
+		return true
+	}
+}
+
+// judgeReposts returns the keys that were used anew while the gateway lagged, and entries that say of the other reposts that they were repeats.
+func (g *Gateway) judgeReposts() (anew map[string]bool, repeats []entry, err error) {
+	reposted, err := g.journal.reposted()
+	anew = map[string]bool{}
+	for _, r := range reposted {
+		at := g.keys.usedAnew(r)
+		anew[r.Key] = at >= 0
+		for _, repost := range r.Reposts[at+1:] {
+			repeats = append(repeats, spentEntry(repost.Ticket))
+		}
+	}
+	return anew, repeats, g.mustSave(err)
 }
 
 // forget drops a record that has its outcome, after which its key is as good as new, here and in any copy.

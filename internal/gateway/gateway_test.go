@@ -92,7 +92,7 @@ func TestResumingSendsOnlyWhatTheClientLacks(t *testing.T) {
 	}
 	first := []client.Outcome{{Message: g.client.Pending()[0].Message, Err: mail.ErrConflict}}
 	g.ended(first)
-	g.journal.begin(&record{Key: "unseen", To: bob, Digest: sha256.Sum256(nil), State: pending})
+	g.journal.begin(&record{Key: "unseen", To: bob, Digest: sha256.Sum256(nil), State: pending}, g.lagging)
 	g.Close()
 
 	g = open(t, config)

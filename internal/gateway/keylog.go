@@ -162,6 +162,36 @@ func (l *keyLog) get(key string) (entry, bool) {
 	return e, ok
 }
 
+// spentEntry says that a record's ticket is done with, where the entry of its key says so no longer. No caller's key is spelt so.
+func spentEntry(ticket uint64) entry {
+	return entry{Key: fmt.Sprintf("#%x", ticket), Ticket: ticket, Stage: deleted}
+}
+
+func (l *keyLog) spent(ticket uint64) bool {
+	_, ok := l.get(spentEntry(ticket).Key)
+	return ok
+}
+
+// gone reports whether a record's use of its key is over.
+func (l *keyLog) gone(r *record) bool {
+	e, _ := l.get(r.Key)
+	return e.Ticket == r.Ticket && e.Stage == deleted || l.spent(r.Ticket)
+}
+
+// usedAnew finds the first of a pending record's reposts that came after its key was deleted, or -1. The others were in the log before it had an outcome.
+func (l *keyLog) usedAnew(r *record) int {
+	return slices.IndexFunc(r.Reposts, func(p repost) bool { return l.gone(r) && !l.spent(p.Ticket) })
+}
+
+// answer returns the entry of a pending record's key, and whether that stands for the record. It does unless that uses the key anew, after a deletion.
+func (l *keyLog) answer(r *record) (e entry, stands bool) {
+	e, known := l.get(r.Key)
+	if !known {
+		e.Stage = deleted
+	}
+	return e, e.Stage != deleted || known && e.Ticket == r.Ticket || l.spent(r.Ticket)
+}
+
 // merge takes in entries that the network has. Their order does not matter.
 func (l *keyLog) merge(entries []entry, letter uint64) {
 	l.mu.Lock()

@@ -1,0 +1,177 @@
+package livetest
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
+	"github.com/lanternet/lanternet/internal/node"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// fickleGateway is one that can be cut off from the network.
+type fickleGateway struct {
+	*gatewayProcess
+	cutOff atomic.Bool
+}
+
+func (l *live) fickleGateway() *fickleGateway {
+	l.name("me", "00")
+	g := new(fickleGateway)
+	g.gatewayProcess = l.gateway("--via", l.meddler(l.net.Nodes()[0].API, &g.cutOff, nil))
+	return g
+}
+
+func (g *fickleGateway) restart(offline bool, meanwhile func()) {
+	g.kill()
+	meanwhile()
+	g.cutOff.Store(offline)
+	g.start()
+}
+
+// backUpPending copies the state while some keys are pending.
+func (g *fickleGateway) backUpPending(to client.Identity, keys ...string) (restore func()) {
+	g.restart(true, func() {})
+	for _, key := range slices.Repeat(keys, 2) { // the repeats must not pass for new uses
+		g.post(key, to, key, 0)
+	}
+	g.restart(false, func() { restore = g.backUp(g.stateOf("me", "gateway")) })
+	g.answers(http.StatusOK, http.MethodGet, keys[len(keys)-1], to)
+	return restore
+}
+
+// After the backup its two pending keys are deleted and used again, and the second is deleted once more.
+func restoredGatewayRepeatsNoKeyThatWasReused(l *live) {
+	secret, g := secretIn("11"), l.fickleGateway()
+	bob := client.IdentityOf(secret)
+	restore := g.backUpPending(bob, "a", "b")
+	for _, key := range []string{"a", "b"} {
+		g.answers(http.StatusNoContent, http.MethodDelete, key, bob)
+		g.answers(http.StatusOK, http.MethodPost, key, bob, key+" anew")
+	}
+	g.answers(http.StatusNoContent, http.MethodDelete, "b", bob)
+	g.restart(false, restore)
+	g.answers(http.StatusOK, http.MethodPost, "c", bob)
+	l.holds(secret, "a", "b", "a anew", "b anew", "c")
+	g.answers(http.StatusOK, http.MethodGet, "a", bob)
+	g.answers(http.StatusNotFound, http.MethodGet, "b", bob)
+}
+
+// The key is pending in the backup, is deleted after it, and is used again before the restored gateway can know that.
+func restoredGatewayLosesNoKeyThatIsReused(l *live) {
+	secret, g := secretIn("11"), l.fickleGateway()
+	bob := client.IdentityOf(secret)
+	restore := g.backUpPending(bob, "ping")
+	g.answers(http.StatusNoContent, http.MethodDelete, "ping", bob)
+	g.restart(true, restore)
+	g.post("between", bob, "between", 0)
+	g.post("ping", bob, "ping", 0)
+	g.restart(false, func() {})
+	g.answers(http.StatusOK, http.MethodPost, "last", bob)
+	l.holds(secret, "ping", "between", "ping", "last")
+
+	restore = g.backUpPending(bob, "other")
+	g.answers(http.StatusNoContent, http.MethodDelete, "other", bob)
+	g.restart(true, restore)
+	time.AfterFunc(500*time.Millisecond, func() { g.cutOff.Store(false) })
+	g.answers(http.StatusOK, http.MethodPost, "other", bob, "other content")
+}
+
+// The key stays pending since the mailbox is full. Another copy can only call it unknown, and deletes it.
+func gatewayWithAnOldMemoryLosesNoPendingKeyThatIsReused(l *live) {
+	me, secret, others := l.name("me", "01"), secretIn("10"), l.TempDir()
+	bob := client.IdentityOf(secret)
+	l.check(node.WriteKey(filepath.Join(others, "me", "identity.key"), me))
+	l.check(l.fill(me, secret).Close())
+	old, text := l.gateway(), "ping"+strings.Repeat(" ", client.MaxPlaintext-4)
+	old.post("ping", bob, text, 0)
+	original := l.gateway("--identities", others)
+	for status := 0; status != http.StatusNoContent; time.Sleep(100 * time.Millisecond) {
+		l.check(l.ctx.Err())
+		if status, _ = original.ask(http.MethodDelete, "/v1/messages/ping", "", ""); status == http.StatusNotFound {
+			original.kill() // it has read the log too early
+			original.start()
+		}
+	}
+	old.post("ping", bob, text, 0)
+	reader := l.open(client.Config{Secret: secret})
+	for letter, err := range reader.Drain(l.ctx) {
+		if l.check(err); letter.Payload[0] == 0 {
+			l.check(reader.Ack(letter))
+		}
+	}
+	l.check(reader.Flush(l.ctx))
+	for status := http.StatusAccepted; status == http.StatusAccepted; {
+		status, _ = old.ask(http.MethodGet, "/v1/messages/ping", "", "")
+	}
+	old.answers(http.StatusOK, http.MethodPost, "last", bob)
+	var err error
+	if got := slices.DeleteFunc(l.drain(secret), func(text string) bool { return text[0] == 0 }); !slices.Equal(got, []string{text, text, "last"}) {
+		err = fmt.Errorf("the mailbox has %.4q", got)
+	}
+	knownbug.Expect(l, "BI7", `has \["ping" "last"\]`, err)
+}
+
+// The backup has a post that the log never saw. The state is lost, the key is used and deleted, and only then is the backup put back.
+func gatewayRestoredLateRepeatsNothing(l *live) {
+	secret, g := secretIn("11"), l.fickleGateway()
+	bob, state := client.IdentityOf(secret), l.stateOf("me", "gateway")
+	g.restart(true, func() {})
+	g.post("a", bob, "a", 0)
+	var restore func()
+	g.restart(false, func() {
+		restore = l.backUp(state)
+		l.check(os.RemoveAll(state))
+	})
+	g.answers(http.StatusOK, http.MethodPost, "a", bob)
+	g.answers(http.StatusNoContent, http.MethodDelete, "a", bob)
+	g.restart(false, restore)
+	g.answers(http.StatusOK, http.MethodPost, "b", bob)
+	var err error
+	if got := l.drain(secret); !slices.Equal(got, []string{"a", "b"}) {
+		err = fmt.Errorf("the mailbox has %q", got)
+	}
+	knownbug.Expect(l, "BI8", `has \["a" "a" "b"\]`, err)
+}
+
+func gatewayWithAnOldMemoryKnowsOfDeletions(l *live) {
+	secret := secretIn("10")
+	bob, others := client.IdentityOf(secret), l.TempDir()
+	l.check(node.WriteKey(filepath.Join(others, "me", "identity.key"), l.name("me", "01")))
+	old := l.gateway()
+	old.answers(http.StatusOK, http.MethodPost, "ping", bob)
+	old.answers(http.StatusOK, http.MethodPost, "1", bob)
+	original := l.gateway("--identities", others)
+	original.answers(http.StatusNoContent, http.MethodDelete, "ping", bob)
+	original.kill()
+	old.answers(http.StatusOK, http.MethodPost, "ping", bob)
+	l.holds(secret, "ping", "1", "ping")
+}
+
+// A backup of a running gateway takes its files one by one. Here the journal is the older, and lacks a key that the client has saved.
+func gatewayIsRestoredFromATornBackup(l *live) {
+	secrets, g := [2]*quorum.Secret{secretIn("11"), secretIn("10")}, l.fickleGateway()
+	bob, carol, state := client.IdentityOf(secrets[0]), client.IdentityOf(secrets[1]), l.stateOf("me", "gateway")
+	g.restart(true, func() {})
+	g.post("a", bob, "a", 0)
+	var restoreAll, restoreClient func()
+	g.restart(true, func() { restoreAll = l.backUp(state) })
+	g.post("b", bob, "b", 0)
+	g.post("c", carol, "c", 0)
+	g.restart(false, func() {
+		restoreClient = l.backUp(filepath.Join(state, "client"))
+		restoreAll()
+		restoreClient()
+	})
+	g.answers(http.StatusOK, http.MethodPost, "c", carol)
+	l.holds(secrets[1], "c")
+	g.answers(http.StatusOK, http.MethodPost, "b", bob)
+	l.holds(secrets[0], "a", "b")
+}
