@@ -12,3 +12,5 @@ That proves which of its messages can never arrive, and it signs those again in 
 **Test.** `TestAClientWhoseMemoryIsRolledBackNeitherRepeatsNorForks` and `recount_test.go` in `client`, `recount_test.go` in `internal/core`, and `order.test.ts`.
 
 **Cost.** Messages and openings have a salt, of up to 10 bytes. A client keeps the plaintext of its pending messages in memory. `Delivery.Message` says where a message was delivered, which may differ from `Sending.Message`.
+
+**Attacked.** A TypeScript client that was rolled back to the middle of a burst repeated a message ([BI3](BI3.md)). Recounts for rival and extreme numbers crashed no member, and a true one was still given after a member had left.

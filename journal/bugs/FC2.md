@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestLocalNetwork/waits_for_the_nodes_of_a_killed_run`, in `internal/localnet`, and `make record ONLY=UpKeepsItsMail`.
 
 **Cost.** If an old node does not end within a minute, `up` gives up and says so.
+
+**Attacked.** `up` was killed seven times in a row, from 20 ms to 4 s after its start. No start failed, and the next one came up.

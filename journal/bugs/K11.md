@@ -17,3 +17,5 @@ A start opens one more stream, and the first takes about a second of CPU to find
 The Go client has `Config.Hold`, `Sending.Release` and `Sending.Withdraw`.
 
 **Tries that failed.** We gave each key a stream of its own, with a nonce derived from the key. But 300 messages took 14 s in place of 1.4 s, a key that was deleted and used again stayed pending, and each message left [a head for good](ST1.md).
+
+**Attacked.** Keys that were deleted and used again, and a backup whose files differ in age, gave repeats and losses: [BI4](BI4.md) to [BI8](BI8.md). With those fixes, twelve random histories of posts, deletions, kills, outages and restores to earlier backups had no repeat, loss or reordering. Three strangers who flooded the log's mailbox neither slowed the gateway nor made it forget.

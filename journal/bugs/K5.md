@@ -13,3 +13,5 @@ An only device still acknowledges for all: that is what lets mail be dropped.
 **Test.** `TestADeviceIsToldOfAllThatItHasMissed` and `TestAReaderIsToldOfMissedMailThoughNoMoreComes` in `client`, `TestLive/healthy/missed_in_silence`, and `order.test.ts`.
 
 **Cost.** Two more fields in a member's word, a count in memory for each mailbox and each of its senders, and one more question in each `recv` and in each minute of a reader that waits. A reader's own discards count as missed.
+
+**Attacked.** In three random histories two readers took turns, with two senders that restarted, and in one with members that restarted. `Missed` was exact each time, the letters' counts never exceeded it, and no confirmed letter came back.

@@ -25,3 +25,5 @@ With this fix alone that workload delivered all 14,844 in 213 s, on a machine as
 **Cost.** `Marks` and its answer have a new format. A question takes the round trip to one member and then that member's to a quorum, where it took the client's to a quorum, and on full machines some seconds more. A silent member that is called first costs 1 s, and each further draw of only silent ones a second more than the last. Words that differ while a member is away wait for a timeout.
 
 **Tries that failed.** Only longer timeouts and pauses: 195 messages after 130 s. No second round for 40 s, and no late answer thrown away: 3,519 after 170 s. So pacing the repeats was not enough.
+
+**Attacked.** Words that were passed on out of order gave a low rank ([BI1](BI1.md)), and liars who changed their words held up a reader ([BI2](BI2.md)). A section took 12,000 random steps with spoilt questions from clients and from a member, lost words, hang-ups and a member's leaving. None crashed, and polls worked afterwards.

@@ -27,13 +27,23 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a gateway clears a message whose key has another",
-			"internal/gateway/clearance.go", "case e.Ticket == r.Ticket && e.Salt == salt:", "case e.Ticket == r.Ticket && e.Salt == salt || known:",
-			inPackage("livetest", "TestApplications/a_gateway_with_an_old_memory"), "the mailbox has 4",
+			"internal/gateway/clearance.go", "case e.Ticket == r.Ticket && e.Salt == salt &&", "case stands || e.Salt == salt &&",
+			inPackage("livetest", "TestApplications/a_gateway_with_an_old_memory_catches"), "the mailbox has 4",
 		},
 		{
 			"order: a gateway reads its keys only as it starts",
-			"internal/gateway/clearance.go", "first || len(chores.held)+len(chores.deleted) > 0", "first",
-			inPackage("livetest", "TestApplications/a_gateway_with_an_old_memory"), "the mailbox has 4",
+			"internal/gateway/clearance.go", "first || chores.asked || len(chores.held)+len(chores.deleted) > 0", "first",
+			inPackage("livetest", "TestApplications/a_gateway_with_an_old_memory_catches"), "the mailbox has 4",
+		},
+		{
+			"order: a gateway forgets the earlier uses of a key",
+			"internal/gateway/clearance.go", "entries = append(entries, spentEntry(e.Ticket))", "",
+			inPackage("livetest", "TestApplications/repeats_no_key"), "the mailbox has [67]",
+		},
+		{
+			"order: a gateway takes every repost for a repeat",
+			"internal/gateway/keylog.go", "l.gone(r) && !l.spent(p.Ticket)", "false",
+			inPackage("livetest", "TestApplications/loses_no_key"), "the mailbox has 3",
 		},
 		{
 			"order: a reader believes one member's count of what it has missed",
