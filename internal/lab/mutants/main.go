@@ -102,11 +102,13 @@ func run(chosen []mutant) error {
 }
 
 func (s suite) test(flags ...string) ([]byte, error) {
-	args := slices.Concat([]string{"test", "-vet=off", "-failfast", "-run", s.tests}, flags, []string{s.pkg})
+	args := slices.Concat([]string{"test", "-count=1", "-vet=off", "-failfast", "-run", s.tests}, flags, []string{s.pkg})
 	if s.long {
 		args = append(args, "-long")
 	}
-	return exec.Command("go", args...).CombinedOutput()
+	cmd := exec.Command("go", args...)
+	cmd.Env = append(os.Environ(), "GOFLAGS="+strings.Join(append(flags, os.Getenv("GOFLAGS")), " ")) // for the programs that a test builds
+	return cmd.CombinedOutput()
 }
 
 // control checks that tests pass without a bug, since otherwise their failing shows nothing.
@@ -141,11 +143,15 @@ func (m mutant) plant() (string, error) {
 	}
 	defer os.RemoveAll(dir)
 	patch, overlay := filepath.Join(dir, "patch.go"), filepath.Join(dir, "overlay.json")
-	replace, err := json.Marshal(map[string]map[string]string{"Replace": {m.file: patch}})
+	file, err := filepath.Abs(m.file)
+	if err != nil {
+		return "", err
+	}
+	replace, err := json.Marshal(map[string]map[string]string{"Replace": {file: patch}})
 	if err := errors.Join(err, os.WriteFile(patch, source, 0o600), os.WriteFile(overlay, replace, 0o600)); err != nil {
 		return "", err
 	}
-	output, err := m.by.test("-overlay", overlay)
+	output, err := m.by.test("-overlay=" + overlay)
 	if err == nil {
 		return "", errors.New("it survived")
 	}
