@@ -79,6 +79,9 @@ func (g *gatewayRun) config(name string) (config gateway.Config, err error) {
 }
 
 func (g *gatewayRun) run(cmd *cobra.Command, name string) (err error) {
+	ctx, stop := interruptible(cmd)
+	defer stop()
+	defer g.outlastStderr(ctx)()
 	config, err := g.config(name)
 	if err != nil {
 		return err
@@ -96,11 +99,11 @@ func (g *gatewayRun) run(cmd *cobra.Command, name string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, gate.Close()) }()
-	ctx, stop := interruptible(cmd)
-	defer stop()
 	base := "http://" + listener.Addr().String()
-	err = g.print(map[string]any{"identity": gate.Identity(), "url": base}, func(w io.Writer) {
-		fmt.Fprintf(w, "the gateway of %v is at %s\n", gate.Identity(), base)
+	err = unlessStuck(ctx, func() error {
+		return g.print(map[string]any{"identity": gate.Identity(), "url": base}, func(w io.Writer) {
+			fmt.Fprintf(w, "the gateway of %v is at %s\n", gate.Identity(), base)
+		})
 	})
 	if err != nil {
 		return err

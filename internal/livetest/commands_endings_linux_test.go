@@ -100,7 +100,7 @@ func fullPipeKeepsNoCommandFromEnding(l *live) {
 // As after 2>&1, the command cannot even say why it ends.
 func fullPipeForErrorsKeepsNoCommandFromEnding(l *live) {
 	l.lanternet(0, "waiting", "send", "bob")
-	for _, args := range [][]string{{"recv", "bob", "--timeout", "1s"}, {"recv", "bob", "--drain", "--timeout", "1s"}} {
+	for _, args := range [][]string{{"recv", "bob", "--timeout", "1s"}, {"recv", "bob", "--drain", "--timeout", "1s"}, {"gateway", "bob", "--listen", "127.0.0.1:0"}} {
 		reader, writer, err := os.Pipe()
 		l.check(err)
 		defer reader.Close()
@@ -112,6 +112,9 @@ func fullPipeForErrorsKeepsNoCommandFromEnding(l *live) {
 		cmd := l.command("lanternet", args...)
 		cmd.Stdout, cmd.Stderr = writer, writer
 		l.check(cmd.Start())
+		if args[0] == "gateway" { // it has no timeout
+			time.AfterFunc(2*time.Second, func() { _ = cmd.Process.Signal(os.Interrupt) })
+		}
 		killer := time.AfterFunc(time.Minute, func() { _ = cmd.Process.Kill() })
 		if _ = cmd.Wait(); !killer.Stop() {
 			l.Errorf("%v still ran after a minute", args)

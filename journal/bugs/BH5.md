@@ -11,3 +11,5 @@ State: fixed. It was left by BA6.
 **Test.** In `internal/livetest`, `TestHowCommandsEnd/a_full_pipe_for_its_errors_does_not_either`. It runs `recv` only.
 
 **Cost.** A goroutine for each such write.
+
+**Attacked.** With both outputs in a full pipe, `send` and `recv` ended on SIGTERM. `gateway` did not ([BI9](BI9.md)).
