@@ -1,6 +1,6 @@
 # CO1. On full machines each late answer made more work, so a burst and a few crashes left the network collapsed
 
-State: fixed. The workloads that showed it still crawl, for another cause: [RC5](RC5.md). See also [RC1](RC1.md).
+State: fixed. The workloads that showed it had another cause too: [RC5](RC5.md). See also [RC1](RC1.md).
 
 **How it showed.** After a burst of 12 s and the death of 7% of 240 processes on three cores, goodput fell from about 150 messages a second to between 6 and 30, and stayed there with every core full.
 
@@ -22,3 +22,5 @@ State: fixed. The workloads that showed it still crawl, for another cause: [RC5]
 **Test.** Those of the table, in `internal/core/collapse_test.go`. `make collapse` has the workloads.
 
 **Cost.** None on machines with CPU to spare, except for a few seconds after a pause, which also raises the peak. On full ones, what a dead coordinator has left is picked up 8 outboxes at a turn, a lost offer is repeated after up to 22 s, and each silent leader of a handover costs up to 4.6 s more in a step.
+
+**Attacked.** On real processes, at another seed and with 320 nodes too, the backlog drained, the dead were evicted and no node passed 90 MiB. But after a handover up to 77 members coordinated at once, and takeovers made 70 offers a second: see [RC1](RC1.md).

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestMembersDoNotEachFillAWindowWhileTheirSectionHasNoQuorum`. Without the fix the member admits 48 of 60 calls by itself.
 
 **Cost.** For 5 s after an outage, a leader that falsely says to wait is believed. The backlog still takes as long as the machines need: [RC2](RC2.md).
+
+**Attacked.** `collapse-heal.json` on three cores drained 12,000 messages at over 100 a second in every 30 s, from 5 s after the healing.

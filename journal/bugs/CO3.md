@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestAStarvedClientDoesNotPileUpCalls`, on a simulated clock. Without the fix one pending message has 1,444 calls under way after ten minutes. The bound can still be large, since each new stream has a call at every member: see [RC5](RC5.md).
 
 **Cost.** A call that was hung up on takes the driver's lock once more. The connections of a `Transport` still share one lock.
+
+**Attacked.** With 22,000 clients on two full cores, in a network that delivered next to nothing for minutes, the load generator stayed near 5 GB.

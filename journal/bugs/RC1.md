@@ -1,18 +1,19 @@
-# RC1. A large enough backlog can still fill the machines, and keep them full
+# RC1. Handovers on full machines cut the mail to a fraction, and on very small ones a backlog does not drain
 
-State: open. It is what is left of [CO1](CO1.md), of [RC3](RC3.md) and of K28.
+State: open. It is what is left of [CO1](CO1.md), of [RC3](RC3.md) and of K28. The load of waiting clients is fixed: see [CP1](CP1.md) and [CP2](CP2.md).
 
-**How it showed.** In the simulator, 950 messages of 300 senders pile up in a partition. With 0.2 of a core for the 50 nodes they all arrive after the healing. With 0.1, which is not much over what their rate needs, next to none has after four minutes.
-On real processes an earlier form of the fix for CO1 left 260 nodes at 25 messages a second, of about 150, with 2,000 still to go.
+**How it showed.** In the simulator, 950 messages of 300 senders pile up in a partition. With 0.15 of a core for the 50 nodes they all arrive after the healing, where half did. With 0.1, which is not much over what their rate needs, 352 of 1,019 have after four minutes, where next to none had.
+On real processes the backlogs of `make collapse` now drain. But while all the sections evict their dead, goodput falls from about 200 a second to 53 for 30 s. With 320 nodes it fell to 43 and to 19, and came back only to 50 or 70. [The runs](../flow-control.md#waiting-clients) have the figures.
 
-**Cause.** A client that waits is a load by itself, so some number of them fills any machine. In the simulated run they made 79,000 pings and 63,000 requests for proofs, beside 29,000 sends. The TypeScript client still pings at a fixed pace.
+**Cause.** A handover competes with the backlog for the CPU, so its pause lasts 20 s and more. All mail that is on its way is then overdue at once. It is offered again, taken over and kept by a second round, and members pass over their leaders, so that dozens coordinate. The simulated run has a merge after the healing.
 
-**Fix.** None yet.
+**Fix.** None yet for that.
 
-**Test.** `TestABacklogDrainsOnAMachineOfAnySize`, in the simulator, is expected to fail. `make collapse` runs four workloads on real processes.
+**Test.** `TestABacklogDrainsOnAMachineOfAnySize`, in the simulator, is expected to fail. `make collapse` runs four workloads on real processes, and demands that they drain.
 
 **Cost.** None.
 
-**Tries that failed.** A further call to a full section every 160 s, and not every 20, changed nothing. Asking for the section's proof only every 20 s in a long wait helped, with 897 messages against 533 on 0.15 of a core. It was not kept, since a client would take that much longer to find a section that has moved on.
+**Tries that failed.** Taking the pause out of the 16 s that a leader has to give a call its turn: the run with 320 nodes did no better, since members had begun to leave their leaders before the handover. A further call to a full section every 160 s, and not every 20, changed nothing.
+Longer waits before takeovers [helped in another simulation](../flow-control.md#many-sections-on-few-cores), and have not been tried here.
 
-**Known issue.** If an outage or a burst leaves very many clients waiting on nodes with little CPU, their calls alone can keep those nodes full, and mail then crawls or stops until clients go away or CPU is added. Accepted mail is kept. Fixes were tried, and cured only a part of it.
+**Known issue.** While sections change their keys on nodes with no CPU to spare, mail can slow to a quarter or less for a minute or two, and on machines that barely carry the usual rate a large backlog may not drain until CPU is added. Accepted mail is kept. Fixes were tried, and cured only a part of it.

@@ -14,3 +14,5 @@ With 0.4 of a core the slowest message of that run takes 189 s, of which 170 are
 **Cost.** A client that has waited long notices a power loss later, by 6 s on average and by up to 14: [RC4](RC4.md).
 
 **Tries that failed.** The turns alone, since late pings kept setting off the others. The rest after a slow answer alone did less, since a follower answers a ping soon even on a full machine.
+
+**Attacked.** With 6,000 senders on real processes, the turns were not enough: clients still made 3,000 pings a second, since a follower answers soon even on a full machine. That is [CP1](CP1.md).

@@ -10,4 +10,4 @@ State: fixed.
 
 **Test.** `TestAClientThatHasWaitedLongStillNoticesAPowerLoss` demands 36 s, as of a client that has only begun to wait.
 
-**Cost.** None. But members whose machines are full can now ask not to be pinged for minutes: see [RC1](RC1.md).
+**Cost.** None. But members whose machines are full can now ask not to be pinged for minutes: see [CP1](CP1.md).

@@ -11,3 +11,5 @@ State: fixed. The fix of [RC5](RC5.md) has since replaced the rule below, and it
 **Test.** `TestSlowMembersAreNotAskedForTheirMarksOverAndOver`, and "slow members are not asked for their marks over and over" in TypeScript. Without the fix neither has an answer after 30 s.
 
 **Cost.** While over a third of the members are silent, a liar that answers late can put each further round off by 15 s. If over a third answer late and others then lose power unnoticed, the next round can be 2 minutes away.
+
+**Attacked.** It did not stop `stale-storm.json` from collapsing on three cores: 1,685 of 11,083 messages arrived, and the load generator took 7 GB.

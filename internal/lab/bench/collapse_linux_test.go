@@ -1,7 +1,10 @@
 package bench_test
 
 import (
+	"fmt"
+	"maps"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -34,13 +37,16 @@ func TestCollapse(t *testing.T) {
 	}
 	for _, name := range []string{"collapse-kill", "collapse-kill-silent", "collapse-heal", "heal-backlog", "stale-storm", "stale-sections"} {
 		t.Run(name, func(t *testing.T) {
-			w, bug := workloadtest.Shipped(t, name), "RC1"
+			w := workloadtest.Shipped(t, name)
 			if strings.HasPrefix(name, "stale") {
-				w.Bursts, bug = []workload.Burst{{For: 10, Times: 3}}, "CO4"
+				w.Bursts = []workload.Burst{{For: 10, Times: 3}}
 			}
 			switch r := run(t, w, options); {
-			case r.ViolationCounts[check.Undelivered] > 0:
-				knownbug.Expect(t, bug, onlyLate, violations(r))
+			case name == "stale-sections" && r.ViolationCounts[check.Unreadable] > 0:
+				// Its mailboxes cannot be read either, so what had its receipt counts as lost too.
+				knownbug.Expect(t, "CO4", `^\[(late )?lost undelivered unreadable\]$`, fmt.Errorf("%v", slices.Sorted(maps.Keys(r.ViolationCounts))))
+			case name == "stale-sections" && r.ViolationCounts[check.Undelivered] > 0:
+				knownbug.Expect(t, "CO4", onlyLate, violations(r))
 			case !r.Pass:
 				knownbug.Expect(t, "RC2", `^\[late\]$`, violations(r))
 			}
