@@ -113,6 +113,38 @@ Shorter batches gained nothing, so they stay as they were. Two special cases wen
 
 Credit did not end the collapse after a burst and some crashes, or after a partition. [CO1](bugs/CO1.md) and [CO2](bugs/CO2.md) have nine more loops and their cures, and [RC1](bugs/RC1.md) what is left.
 
+## Waiting clients
+
+**Decision.** A full node says how long to leave it alone, and clients believe that of a section once more than a third have said it: [CP1](bugs/CP1.md). A client cannot tell for itself, since a follower answers a ping soon even on a full machine.
+
+Each row is one run on real processes, with the nodes on three cores and the load generator on two. The machine's other cores were busy. A dagger marks runs whose stores were in memory, since others had saturated the disk, so they are not quite comparable with the rest.
+Flat capacity, by `collapse-flat.json`, was 190 to 290 a second†. The stale workloads had a burst at the start. Every run but the last of `heal-backlog` failed as `late` at least: see [RC2](bugs/RC2.md).
+
+| Workload | Code | Delivered | Slowest 30 s after the trigger, a second |
+|---|---|---|---|
+| `collapse-kill` | [One call for a question](bugs/RC5.md) | All 14,844 in 213 s | 46 |
+| | The same, with 60 nodes profiled | 8,955 in 270 s | 19 |
+| | And rest | 4,287 in 120 s, and 9,826 in 150 s; both stopped | 31, and 37 |
+| | And one pace of polls for a section | 10,374 in 150 s; stopped | 20 |
+| | And [readers that call nobody else](bugs/CP2.md)† | All in 125 s | 68 |
+| | All of it† | All in 135 s | 53 |
+| `collapse-kill-silent`† | Before rests were asked after again | All but 31 in 100 s, and the last 50 s later | 93 |
+| The same at seed 90210, with 320 nodes and 120 links† | | All in 175 s | 43 |
+| | With a pause not held against the leader | 12,643 in 175 s; stopped | 19 |
+| `collapse-heal`† | | All 12,936 in 150 s | 108 |
+| `heal-backlog` | Before | All, 328 of them late | |
+| | All of it† | All, and none late | 189 |
+| `stale-storm` | Before | 1,685 of 11,083 in 280 s | 2 |
+| | One call for a question | 2,517 in 280 s | |
+| | And rest, twice; then with one pace of polls | 711 in 90 s, 262 in 60 s, and 1,174 in 70 s; all stopped | |
+| | And readers that call nobody else† | All in 160 s | |
+| | All of it† | All in 180 s | 44 |
+| `stale-sections`† | Three earlier forms | 463 of 11,025 in 280 s, and 50 and 162 when stopped | |
+| | All of it | 1,172 in 440 s; stopped | 3 |
+| | The same on seven cores | All in 130 s | |
+
+Where a backlog drained, the dead were evicted and no node passed 90 MiB. We wanted half of the flat capacity in every 30 s, and only `heal-backlog` has that. The slow stretches of the `collapse` workloads are their handovers: [RC1](bugs/RC1.md).
+
 ## Many sections on few cores
 
 **The cause of this collapse is found, and its cure is not yet built.** With 63 sections on five cores, each section's share is about five messages a second. Its window starts at 48, and narrows only as receipts come, so it was still 43 after 30 s.
