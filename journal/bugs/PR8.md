@@ -12,6 +12,7 @@ And accepted mail could be locked out after a handover ([LA4](LA4.md)).
 **Fix.** In its turn a member offers to those who face its seat, so any third of the seats reaches a third of the destination in one lap. A coordinator tries no member twice before it has tried all.
 A neighbour's member that answers an offer becomes the hop. What is late because the cores are full is [LA3](LA3.md).
 
-**Test.** `TestTheTurnsOfAnyNineHoldersReachOverAThirdOfTheDestinationInOneLap`, `TestALeaderThatRecordsNothingIsLeftHereAndNextDoor`, and `make audit`. That passed 8 runs of 8 on four cores with the nodes' disks in memory, three of them in a row on the last build. One more run, on a disk that was nearly full and whose syncs took 0.5 s, left 1,465 messages without receipts: every section's handover took minutes.
+**Test.** `TestTheTurnsOfAnyNineHoldersReachOverAThirdOfTheDestinationInOneLap`, `TestALeaderThatRecordsNothingIsLeftHereAndNextDoor`, and `make audit`. On four cores that passed 9 runs of 9 with the nodes' disks in memory, the last three on the finished code, and then one of one on a real disk.
+One run on an earlier build left 1,465 messages without receipts, because every section's handover took minutes. The disk was then nearly full, and soon afterwards its syncs took 0.5 s. That is the likely cause, and was not confirmed.
 
 **Cost.** A turn sends up to three small packets for an outbox, where it sent one. The healthy path has no turns.
