@@ -143,7 +143,7 @@ Flat capacity, by `collapse-flat.json`, was 190 to 290 a second†. The stale wo
 | | All of it | 1,172 in 440 s; stopped | 3 |
 | | The same on seven cores | All in 130 s | |
 
-Where a backlog drained, the dead were evicted and no node passed 90 MiB. We wanted half of the flat capacity in every 30 s, and only `heal-backlog` has that. The slow stretches of the `collapse` workloads are their handovers: [RC1](bugs/RC1.md).
+Where a backlog drained, the dead were evicted and no node passed 95 MiB. We wanted half of the flat capacity in every 30 s, and only `heal-backlog` has that. The slow stretches of the `collapse` workloads are their handovers: [RC1](bugs/RC1.md).
 
 ## Many sections on few cores
 
