@@ -13,6 +13,7 @@ import (
 // The client saves each message and holds it. The gateway then reads the log of its keys, and only if that has no other message for
 // the key does it write this one there, and let it go. So whatever has left is in the log, however old the disk or the memory
 // that the gateway goes on from. Outcomes and deletions follow, so that such a copy can also say what became of a key.
+// No caller is told of a delivery or a deletion before it is there.
 
 // held is a message that awaits its clearance.
 type held struct {
@@ -217,6 +218,18 @@ func (g *Gateway) awaitKeys(ctx context.Context, step <-chan struct{}) error {
 		return context.Cause(ctx)
 	case <-g.keeping.Done():
 		return context.Cause(g.keeping)
+	}
+}
+
+// awaitLogged waits until the log no longer has a delivered message as on its way.
+func (g *Gateway) awaitLogged(ctx context.Context, r *record) error {
+	for {
+		if e, ok := g.keys.get(r.Key); r.State != delivered || !ok || e.Ticket != r.Ticket || e.Stage >= arrived {
+			return nil
+		}
+		if err := g.awaitKeys(ctx, g.chores.add(func() {})); err != nil {
+			return err
+		}
 	}
 }
 

@@ -31,6 +31,7 @@ func TestApplications(t *testing.T) {
 		{"a gateway keeps what it answered 202", gatewayKeepsWhatItAnswered202},
 		{"a gateway whose journal fails stays in step", gatewayStaysInStepWhenItsJournalFails},
 		{"a restored gateway catches up", restoredGatewayCatchesUp},
+		{"a copy of a gateway repeats a delivery", gatewaysCopyRepeatsADelivery},
 		{"a gateway with an old memory catches up", gatewayWithAnOldMemoryCatchesUp},
 		{"a restored gateway repeats no key that was reused", restoredGatewayRepeatsNoKeyThatWasReused},
 		{"a restored gateway loses no key that is reused", restoredGatewayLosesNoKeyThatIsReused},

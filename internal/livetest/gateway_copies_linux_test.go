@@ -150,3 +150,16 @@ func gatewayOutgrowsItsMailbox(l *live) {
 	}
 	knownbug.Expect(l, "SR2", "is forgotten", err)
 }
+
+// The copy is asked at once, as if the original had been lost just after its answer.
+func gatewaysCopyRepeatsADelivery(l *live) {
+	alice, bob := secretIn("01"), client.IdentityOf(secretIn("10"))
+	original, copied := l.ownGateway(alice), l.ownGateway(alice)
+	for i := range 20 {
+		key := fmt.Sprint(i)
+		told := original.answers(http.StatusOK, http.MethodPost, key, bob)
+		if again := copied.answers(http.StatusOK, http.MethodPost, key, bob); again.Receipt != told.Receipt {
+			l.Errorf("its receipt was %+v, and is %+v", told, again)
+		}
+	}
+}

@@ -36,6 +36,11 @@ func orderMutants() []mutant {
 			inPackage("livetest", "TestApplications/a_gateway_with_an_old_memory_catches"), "the mailbox has 4",
 		},
 		{
+			"order: a gateway tells of a delivery before its log has it",
+			"internal/gateway/clearance.go", "e.Stage >= arrived", "e.Stage >= leaving",
+			inPackage("livetest", "TestApplications/a_copy_of_a_gateway_repeats"), "gives 410",
+		},
+		{
 			"order: a gateway forgets the earlier uses of a key",
 			"internal/gateway/clearance.go", "entries = append(entries, spentEntry(e.Ticket))", "",
 			inPackage("livetest", "TestApplications/repeats_no_key"), "the mailbox has [67]",
