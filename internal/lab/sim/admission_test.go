@@ -364,6 +364,14 @@ func TestSeatsEndWithTheirTicketsUnderLoad(t *testing.T) {
 	w := ticketed(limits, Section{Prefix("0"), 7}, Section{Prefix("1"), 7})
 	w.Load(6, 1, 40*time.Minute)
 	places := map[address.Prefix]bool{}
+	runAMinute := func(counted []*Node) {
+		w.Run(time.Minute)
+		for _, n := range w.Nodes() {
+			if node, ok := n.listing(); ok && !node.Expires.IsZero() && slices.Contains(counted, n) {
+				places[node.Address.Prefix(chain.MaxDepth)] = true
+			}
+		}
+	}
 	for minute := range 40 {
 		if minute < 15 {
 			w.Join()
@@ -375,14 +383,16 @@ func TestSeatsEndWithTheirTicketsUnderLoad(t *testing.T) {
 		} else {
 			w.PowerOff(pick(w.dice, w.Nodes())).For(45 * time.Second)
 		}
-		w.Run(time.Minute)
-		for _, n := range w.Nodes() {
-			if node, ok := n.listing(); ok && !node.Expires.IsZero() {
-				places[node.Address.Prefix(chain.MaxDepth)] = true
-			}
-		}
+		runAMinute(w.nodes)
 	}
-	if t.Logf("%d nodes have had %d places by ticket", len(w.nodes), len(places)); len(places) < 2*len(w.nodes) {
+	// A seat ends only when a newcomer displaces it, so without newcomers it is chance how many do. With them it is not.
+	counted, before := slices.Clone(w.nodes), len(places)
+	w.Load(6, 1, 10*time.Minute)
+	for range 10 {
+		w.Join()
+		runAMinute(counted)
+	}
+	if t.Logf("%d nodes have had %d places by ticket, and then %d", len(counted), before, len(places)); len(places) < max(2*len(counted), before)+5 {
 		t.Error("too few seats have ended")
 	}
 	w.mustPass(t)
