@@ -7,54 +7,42 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 
 | Id | What happens | See also |
 |---|---|---|
-| [BA10](BA10.md) | Hundreds of hosts can end a search for a key that only a distant node has named | BA9 |
-| [BA11](BA11.md) | An anchor with an old or empty disk signs again for a slot that is taken |  |
-| [BB5](BB5.md) | A liar can hide from a salvage a survivor that no known node names | AN6 |
-| [BC2](BC2.md) | A captured section can seal another for good with receipts that expire |  |
-| [BC4](BC4.md) | Old disks that nobody notices can lose accepted mail behind an expired receipt | BC1 |
-| [BE4](BE4.md) | A client whose memory is rolled back can be given an earlier message's receipt, or fork its stream | CL10 |
-| [BF3](BF3.md) | A hostile coordinator gets a receipt from members that have not caught up |  |
-| [BF5](BF5.md) | Sections that each need a node which has strayed between them wait for their operators | BF4 |
-| [BG2](BG2.md) | One member with an expired key can stop the revival of a section with many old disks |  |
-| [CO4](CO4.md) | A network in which most nodes and clients are stale can collapse while they catch up |  |
-| [DX1](DX1.md) | Hostile members and snapshots that nobody can tell from current disks can end a drain early, or fork the key | OU1, OD1 |
+| [BI7](BI7.md) | A running gateway takes the new use of a key for a repeat, if it is pending there and another copy has deleted it | BI5 |
+| [BI8](BI8.md) | A backup that is put back after another copy has run sends a post again, if its key was deleted meanwhile | BI4 |
+| [BJ4](BJ4.md) | A node whose memory was copied loses its key once its fellows' keys leak, however much later | K13 |
+| [BJ5](BJ5.md) | A section's first start waits for more founders than a quorum | DX1 |
+| [BJ6](BJ6.md) | A silent third and one ordinary restart stop a section until an operator speaks | DX1 |
+| [CO4](CO4.md) | A network in which every section is stale can collapse while it catches up | RC5, CP1, CP2 |
+| [DK1](DK1.md) | If most of a section comes back from snapshots or lies, a drain can end early, or the key can fork | DX1 |
+| [DK2](DK2.md) | A member that comes back from a snapshot can vote against a vote of its own that only liars hold | DX1 |
+| [DK5](DK5.md) | A node whose disk gives it no room for long enough serves no reader until there is some | RM4 |
+| [DK7](DK7.md) | If all the anchors that are up restart, one that has lost its disk can sign again for a slot that is taken | BA11 |
 | [DX4](DX4.md) | A section that is full of mail which nobody reads refuses new mail for good |  |
 | [EG2](EG2.md) | A stored message or link on which the protocol panics at every start would keep a node from serving |  |
-| [EG5](EG5.md) | A captured section can have its neighbours dial other honest sections through a middleman |  |
-| [EG6](EG6.md) | An old quorum can delay a catch-up for as long as it keeps sending fake branches | K29 |
-| [EG8](EG8.md) | A member can have any number of small packets multiplied by relays | PA13 |
-| [HN2](HN2.md) | A certificate that is forged with an expired key plants mail in an inbox at a handover | K8 |
-| [HN3](HN3.md) | Junk on many streams makes a handover pause mail for about 15 s | K35 |
-| [HN4](HN4.md) | One member that says that it is behind slows a busy section's mail during a handover | K35 |
+| [EX2](EX2.md) | A captured section can make another's handover wait for a member that is dead | BC2 |
+| [EX3](EX3.md) | A certificate that is forged with an expired key plants mail where no member holds a rival | HN2 |
 | [K3](K3.md) | A section that loses over a third of its members for good never signs again |  |
-| [K5](K5.md) | A device that is not told of the others can miss mail without a word |  |
-| [K9](K9.md) | A client whose clock an attacker sets back can be shown a replayed checkpoint |  |
-| [K11](K11.md) | A gateway that is restored from a backup sends a used idempotency key again |  |
-| [K13](K13.md) | A node that is resumed twice from one snapshot of its memory can give its key away |  |
-| [K15](K15.md) | Some forks are reported only where they are seen |  |
 | [K19](K19.md) | A stranger can make a node connect to any endpoint |  |
 | [K24](K24.md) | A hostile third and one more fault stop a section |  |
 | [K26](K26.md) | A partition or an outage that outlasts a key does not heal by itself |  |
 | [K27](K27.md) | Once the network file has expired, no new client or node can start |  |
 | [K30](K30.md) | A flood of valid mail from many addresses turns honest senders away |  |
-| [K42](K42.md) | Hostile leaders are not replaced |  |
 | [K43](K43.md) | A node can be sent a link that it has, when copies cross in flight or its leader passes one on |  |
 | [K45](K45.md) | The system fails some demands that its tests once made |  |
 | [K47](K47.md) | A captured section that asks to merge and then forks cuts its honest sibling off |  |
-| [K48](K48.md) | A captured section with an expired quorum misleads sections whose keys are stale |  |
-| [OD2](OD2.md) | Mail that a root lacks is lost if its holders cannot hand it back in time | OD1 |
-| [PR8](PR8.md) | Under attack and after outages, some receipts come later than 30 s, and three did not come before the run ended | K38, K40 |
+| [LA1](LA1.md) | Two members together can have any number of small packets multiplied by relays | EG8 |
+| [LA2](LA2.md) | A hostile leader that relays only its accomplices' mail keeps its place | K42 |
+| [LA3](LA3.md) | Forgers and constant handovers fill the cores of a small machine, and mail is then late | PR8 |
+| [LA5](LA5.md) | A member that falsely claims to be central leads, and makes mail 1.7 times as slow | K42, K45 |
 | [PT2](PT2.md) | Accepted mail stays in a section that has lost its quorum for good, if its destination is out of reach until the certificate's key has retired |  |
-| [PT3](PT3.md) | A backlog drains slowly if a section's new leader is on a machine with no CPU to spare |  |
-| [RC1](RC1.md) | A large enough backlog can still fill the machines, and keep them full | CO1, RC3, K28 |
+| [RC1](RC1.md) | Handovers on full machines cut the mail to a fraction, and on very small ones a backlog does not drain | CO1, RC3, K28, CP1, CP2 |
 | [RC2](RC2.md) | A backlog of more than 30 s of capacity does not arrive within 30 s of a heal |  |
-| [RC4](RC4.md) | A Go client that has waited long is slow to notice a power loss |  |
-| [RC5](RC5.md) | A burst of new streams slows the network to a crawl, since each first asks every member for its rank |  |
 | [RM1](RM1.md) | A hostile member's report can still take its fellows past their allowance |  |
 | [RM2](RM2.md) | Identities that were made known beforehand can keep everyone from opening a stream |  |
-| [RM4](RM4.md) | A node that has used up its reserve serves no reader until there is room |  |
+| [SR1](SR1.md) | An old copy of a sender cannot learn the fate of a message that its stream has left far behind | ST3, BE4 |
+| [SR2](SR2.md) | A restored gateway does not know the keys for which the network had no room | K11 |
 | [ST1](ST1.md) | The heads of finished streams stay on disk for good, and in the end no new stream is taken |  |
-| [ST3](ST3.md) | A copy of a running sender may get no receipt for a message that has arrived |  |
+| [TU1](TU1.md) | A client whose clock an attacker sets back to its last run believes the keys of that day | K9 |
 
 ## Fixed
 
@@ -82,15 +70,20 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [BA7](BA7.md) | One member can take all of a fellow's time with junk inside packets |  |
 | [BA8](BA8.md) | An endpoint that was signed by a clock far ahead is believed until then |  |
 | [BA9](BA9.md) | A few strangers can end a search for a distant key that members need |  |
+| [BA10](BA10.md) | Hundreds of hosts could end a search for a key that only a distant node had named | BA9 |
+| [BA11](BA11.md) | An anchor with an old or empty disk signs again for a slot that is taken | DK7 |
 | [BA12](BA12.md) | One member can take all of a fellow's time with moves of its own |  |
 | [BB1](BB1.md) | Members with old disks listed a mailbox as empty |  |
 | [BB2](BB2.md) | A hostile third could still call a mailbox empty | AW6 |
 | [BB3](BB3.md) | A hostile third could hold up a listing, a discard or a rule for hours |  |
 | [BB4](BB4.md) | One node could still keep a salvage from ending | AN5 |
+| [BB5](BB5.md) | A liar could hide from a salvage a survivor that no known node named | AN6 |
 | [BB6](BB6.md) | A full disk stayed full after its mail was read, if the first compaction had no room |  |
 | [BB7](BB7.md) | A member that kept a handover back could have a mailbox called empty, or hold up a discard | AW7 |
 | [BC1](BC1.md) | Old disks lose mail that has a receipt if their section's key has expired |  |
+| [BC2](BC2.md) | A captured section can seal another for good with receipts that expire | EX2 |
 | [BC3](BC3.md) | The simulator took a genuine key for one without a chain |  |
+| [BC4](BC4.md) | Old disks that nobody notices can lose accepted mail behind an expired receipt | BC1 |
 | [BD1](BD1.md) | Accepted mail stays in a section that has lost its quorum, if the survivors do not restart | HA10 |
 | [BD2](BD2.md) | Two members with an expired key stop every handover, by a record that nobody has checked | TR2, PA3 |
 | [BD3](BD3.md) | One member keeps the certificate of accepted mail from being renewed | HA10 |
@@ -99,11 +92,31 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [BE1](BE1.md) | Mail that kept coming kept a reader from every new stream | CL9 |
 | [BE2](BE2.md) | After a restart a flush said that acknowledgements were safe which no member had | PR6 |
 | [BE3](BE3.md) | A gateway that was slow to resume could match a key with another's message | CL10 |
+| [BE4](BE4.md) | A client whose memory was rolled back could be given an earlier message's receipt, or fork its stream | CL10 |
 | [BE5](BE5.md) | One member could spoil a receipt file with a checkpoint of retired anchors |  |
 | [BF1](BF1.md) | One member stops a section with old disks for good, and nobody names it |  |
 | [BF2](BF2.md) | A liar keeps members with old disks from serving until they are evicted |  |
+| [BF3](BF3.md) | A hostile coordinator gets a receipt from members that have not caught up |  |
 | [BF4](BF4.md) | A wiped member that has strayed stops one of its two sections, with every node up |  |
+| [BF5](BF5.md) | Sections that each need a node which has strayed between them wait for their operators | BF4 |
 | [BG1](BG1.md) | A full outbox behind an expired receipt lets a silent third keep a section from closing its key |  |
+| [BG2](BG2.md) | One member with an expired key can stop the revival of a section with many old disks |  |
+| [BH1](BH1.md) | A listing left out mail that had a receipt, if members lacked different streams of one sender | BB2 |
+| [BH2](BH2.md) | A relay and a past member keep a source on an old census, with one new move after another | ME3 |
+| [BH3](BH3.md) | A TypeScript client wrote to its store after it had given back the lock | CL12 |
+| [BH4](BH4.md) | Requests that differ at each member's door keep newcomers out | HA8 |
+| [BH5](BH5.md) | `recv` and `send` do not end while nobody reads their errors | BA6 |
+| [BI1](BI1.md) | A member that passes words on out of order gives a stream too low a rank | RC5 |
+| [BI2](BI2.md) | Liars that change their words hold up a reader | RC5 |
+| [BI3](BI3.md) | A TypeScript client that is rolled back to the middle of a burst sends some of it twice | BE4 |
+| [BI4](BI4.md) | A restored gateway sends a message twice if its key has been deleted and used again | K11 |
+| [BI5](BI5.md) | A restored gateway takes the new use of a deleted key for a repeat, and never sends it | K11 |
+| [BI6](BI6.md) | A gateway whose backup has an older journal than its client sends a message twice, or nothing more | K11 |
+| [BI9](BI9.md) | `gateway` does not end on a signal while nobody reads its output | BH5 |
+| [BJ1](BJ1.md) | An operator's old word, and a hostile third, let a later restart end a drain early | DX1 |
+| [BJ2](BJ2.md) | Liars keep every restart in store, and stop their section at a later change of key | DX1 |
+| [BJ3](BJ3.md) | An anchor with an empty disk and an old network file signs again for a slot that is taken | BA11 |
+| [BJ7](BJ7.md) | A member that spoils shares is never found, and has all the others show their masks for good | K13 |
 | [CL1](CL1.md) | `send` says "saved, do not send it again" of a message that it could not save | PR3 |
 | [CL2](CL2.md) | A restarted gateway drops messages that it answered with 202 |  |
 | [CL3](CL3.md) | A gateway survives a failed write to its journal, and then loses, misreports and repeats mail |  |
@@ -125,10 +138,15 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [CO1](CO1.md) | On full machines each late answer made more work, so a burst and a few crashes left the network collapsed | RC5, RC1 |
 | [CO2](CO2.md) | During a partition every member filled a window of its own, and all were let go at the healing |  |
 | [CO3](CO3.md) | A Go client that was short of CPU piled up goroutines without a bound |  |
+| [CP1](CP1.md) | Clients that waited were a load that kept full machines full | RC1, CO4 |
+| [CP2](CP2.md) | A reader that waited for its marks read from every member, and each ran a round for it | CO4, RC1 |
 | [DI2](DI2.md) | A member that comes back forgets its votes, its lock and its seal | DX2 |
 | [DI3](DI3.md) | A full disk stopped a node, which could then not start again | K21 |
 | [DI5](DI5.md) | A log that had lost its end opened without a word |  |
 | [DI6](DI6.md) | Some signatures and claims left before the sync |  |
+| [DK3](DK3.md) | Another section's ballots keep a member that has strayed from being evicted |  |
+| [DK4](DK4.md) | A wiped member that is told to leave before it has found its seat goes like a crash |  |
+| [DX1](DX1.md) | Hostile members and snapshots that nobody can tell from current disks end a drain early, or fork the key | DK1, DK2, BJ5, BJ6 |
 | [DX3](DX3.md) | Members that have forgotten keep out of the agreement, and the section stops for good | DI2 |
 | [DX5](DX5.md) | One member filled its fellows' disks through handovers |  |
 | [ED1](ED1.md) | A stranger can cut two sections off from each other |  |
@@ -141,10 +159,17 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [EG1](EG1.md) | Any panic in the protocol ends the process, and so whoever finds one can end a section |  |
 | [EG3](EG3.md) | A section in which nobody has a neighbour's census never gets it |  |
 | [EG4](EG4.md) | The simulator cannot see what follows from pausing a peer or charging a stranger |  |
+| [EG5](EG5.md) | A captured section could have its neighbours dial other honest sections through a middleman |  |
+| [EG6](EG6.md) | An old quorum could delay a catch-up for as long as it kept sending fake branches | K29 |
 | [EG7](EG7.md) | A captured section can have a neighbour's members dial each other through a middleman |  |
-| [FC1](FC1.md) | Liars can make honest members look slow, and so put a client's next question off by two minutes |  |
+| [EG8](EG8.md) | A member can have any number of small packets multiplied by relays | PA13 |
+| [EX1](EX1.md) | An inbox signs a receipt for a message of which it holds a rival |  |
+| [EX4](EX4.md) | A member could have its section's key renewed more often than is allowed, by asking a few fellows at a time |  |
+| [EX5](EX5.md) | A captured section fills its sibling's disks by asking to merge |  |
+| [FC1](FC1.md) | Liars can make honest members look slow, and so put a client's next question off by two minutes | RC5 |
 | [FC2](FC2.md) | `up` can fail if it is started right after it was killed |  |
 | [GW1](GW1.md) | Two strangers' letters on which a webhook hangs slow all other mail to a trickle | CL13 |
+| [GW2](GW2.md) | A later release with over 128 kinds of message could not read its own frames |  |
 | [HA1](HA1.md) | One member crashes all the others with one node of a tree |  |
 | [HA5](HA5.md) | The leader of an absorption chooses who is seated |  |
 | [HA6](HA6.md) | After a checkpoint, a merge stands still for up to an hour |  |
@@ -152,10 +177,21 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [HA8](HA8.md) | Requests that can never be admitted keep newcomers out | K25 |
 | [HA10](HA10.md) | Accepted mail never leaves a section that has lost its quorum |  |
 | [HN1](HN1.md) | The reserves of a section that merges lose their places |  |
+| [HN2](HN2.md) | A certificate that is forged with an expired key replaces mail in an inbox at a handover | K8, EX3 |
+| [HN3](HN3.md) | Junk on many streams makes a handover pause mail for about 15 s | K35 |
+| [HN4](HN4.md) | One member that says that it is behind slows a busy section's mail during a handover | K35 |
+| [K5](K5.md) | A device that was not told of the others could miss mail without a word |  |
+| [K9](K9.md) | A new client whose clock an attacker set back could be shown a replayed checkpoint | TU1 |
+| [K11](K11.md) | A gateway that was restored from a backup sent a used idempotency key again |  |
+| [K13](K13.md) | A node that is resumed again and again from one snapshot of its memory can give its key away | BJ4 |
+| [K15](K15.md) | Some forks were reported only where they were seen |  |
 | [K16](K16.md) | `recv` yields by default mail that no section accepted |  |
 | [K18](K18.md) | A restart forgets used passes, so that each works once more |  |
 | [K20](K20.md) | A receipt file let the nodes that stored its message decrypt it |  |
+| [K42](K42.md) | Hostile leaders are not replaced |  |
 | [K46](K46.md) | Some of the checks excused more than the promises do |  |
+| [K48](K48.md) | A captured section with an expired quorum misled sections whose keys were stale |  |
+| [LA4](LA4.md) | After a handover, a further message on its stream locks out accepted mail |  |
 | [LE1](LE1.md) | A minority's crashes lose a section's ancestry | K4 |
 | [LE2](LE2.md) | One member kept a reader from its confirmed mail | K32 |
 | [LE3](LE3.md) | A flood of false links keeps a section from being revived |  |
@@ -170,6 +206,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [ME8](ME8.md) | A stranger keeps a neighbour's new key from a section for 46 s |  |
 | [ME9](ME9.md) | An honest relay sends frames that nobody can read |  |
 | [OD1](OD1.md) | Members that were evicted while they were cut off delete mail that only they hold | DX1 |
+| [OD2](OD2.md) | Mail that a root lacks is lost if its holders cannot hand it back in time | OD1 |
 | [OD3](OD3.md) | A node with an empty disk never joins if the section that it first asks has stopped |  |
 | [OU1](OU1.md) | Members with old or empty disks catch up from each other, lose mail that has receipts, and fork the key | OU2, DI1, HA2, PR2, K2, DX1 |
 | [OU3](OU3.md) | A member with an empty disk joins another section, and its own stops for good | DI4, HA9, PR1 |
@@ -187,16 +224,23 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [PA14](PA14.md) | A voter that has missed a receipt does not catch up, and accepted mail is late |  |
 | [PR6](PR6.md) | Mail that was acknowledged and flushed came again | OR4 |
 | [PR7](PR7.md) | A reader that is killed is told that it missed mail which it has had |  |
+| [PR8](PR8.md) | Under attack and after outages, some receipts come later than 30 s, and three did not come before the run ended | K38, K40 |
 | [PR9](PR9.md) | `send --resume` exits with 0 and gives no outcome |  |
 | [PT1](PT1.md) | Accepted mail of over 768 KiB on one stream waits for a handover that is put off, at either end |  |
+| [PT3](PT3.md) | A backlog drains slowly if a section's new leader is on a machine with no CPU to spare |  |
 | [RC3](RC3.md) | The pings of Go clients that waited could keep a section full for good | RC1 |
+| [RC4](RC4.md) | A Go client that has waited long is slow to notice a power loss |  |
+| [RC5](RC5.md) | A burst of new streams slows the network to a crawl, since each first asks every member for its rank |  |
 | [RC6](RC6.md) | Clients asked slow members for their marks over and over, and threw late answers away | RC5 |
 | [RM3](RM3.md) | The bodies of a copy that was never finished stayed for good |  |
+| [RM4](RM4.md) | Whatever has filled a node's disk can take its reserve too, and the node then serves no reader | DK5 |
 | [RM5](RM5.md) | One member could use up the known senders' room for streams with fresh identities |  |
 | [RW1](RW1.md) | A sender that returned late got its own section's word in place of a receipt, or gave up what it had saved |  |
 | [RW2](RW2.md) | A network's limit dropped unread mail that had a receipt |  |
 | [RW3](RW3.md) | Blocks and shares held back mail that had been accepted |  |
+| [SR3](SR3.md) | Long streams closed a section to new ones twenty times sooner than short ones | ST1 |
 | [ST2](ST2.md) | A member served a message twice in one call after a handover had rolled its inbox back |  |
+| [ST3](ST3.md) | A copy of a running sender got no receipt for a message that had arrived |  |
 | [TR1](TR1.md) | One member cuts its section off from a distant section for good |  |
 | [TR2](TR2.md) | A receipt that is forged with an expired key erases accepted mail at a handover | K8, HN2 |
 | [TR3](TR3.md) | `verify` said that a file was delivered which the recipient never sees |  |
