@@ -24,6 +24,10 @@ func clockMutants() []mutant {
 		"m.trust.untimed = m.trust.head()", "_ = m.trust.head()",
 		suite{pkg: "./client", tests: "TestAReplayedCheckpoint"}, "expired a month ago counts",
 	}, {
+		"clock: a node passes on all of a host's challenges at once", "internal/trust/clock.go",
+		"maxChallenges, hostChallenges = 32, 2", "maxChallenges, hostChallenges = 1 << 20, 1 << 20",
+		suite{pkg: "./internal/core", tests: "TestOneHostsChallenges"}, "a new client is answered by",
+	}, {
 		"clock: anchors confirm any time", "internal/trust/clock.go",
 		"t.env.Now.Sub(c.Time).Abs() <= t.env.Net.Params.Skew", "true",
 		inPackage("core", "TestAnchorsConfirm"), "is confirmed: true",
