@@ -8,6 +8,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -52,19 +54,24 @@ func onlyTheSender(l *live) {
 	}
 }
 
-// keep makes a member keep the receipts of what it is sent, while it goes on answering all else.
-func keep(ctx context.Context, network, address string) (net.Conn, error) {
+// keeper makes every member keep the receipt of one message, while it goes on answering all else.
+type keeper struct {
+	// certified is the answer that had the message's certificate. A member that is sent it again gives that in place of the receipt.
+	certified atomic.Pointer[[]byte]
+}
+
+func (k *keeper) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	far, err := new(net.Dialer).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
 	outer, inner := net.Pipe()
 	go func() { _, _ = io.Copy(far, inner); _ = far.Close() }()
-	go func() { _ = withhold(inner, bufio.NewReader(far)); _ = inner.Close() }()
+	go func() { _ = k.withhold(inner, bufio.NewReader(far)); _ = inner.Close() }()
 	return outer, nil
 }
 
-func withhold(out io.Writer, in *bufio.Reader) error {
+func (k *keeper) withhold(out io.Writer, in *bufio.Reader) error {
 	upgraded, err := http.ReadResponse(in, nil) //nolint:bodyclose // it has none
 	if err != nil {
 		return err
@@ -83,9 +90,14 @@ func withhold(out io.Writer, in *bufio.Reader) error {
 		// Of all responses, only those to Send have an outbox's attestation there, or an inbox's in the second field.
 		var attestation mail.Attestation
 		if proto.Unmarshal(frame.GetResponse(), &event) == nil && wire.Decode(cmp.Or(event.GetCertified(), event.GetAccepted()).GetAttestation(), &attestation) == nil {
-			accepted[frame.GetCall()] = attestation.Box == mail.Outbox
+			if accepted[frame.GetCall()] = attestation.Box == mail.Outbox; attestation.Box == mail.Outbox {
+				k.certified.Store(new(slices.Clone(frame.GetResponse())))
+			}
 		} else if wire.Decode(event.GetDelivered().GetAttestation(), &attestation) == nil {
 			frame = pb.NodeFrame{Call: frame.GetCall(), End: true, Error: "this member would give the receipt at once"}
+			if certified := k.certified.Load(); certified != nil {
+				frame, accepted[frame.GetCall()] = pb.NodeFrame{Call: frame.GetCall(), Response: *certified}, true
+			}
 		}
 		_, err = out.Write(mux.Append(nil, &frame))
 	}
@@ -93,7 +105,7 @@ func withhold(out io.Writer, in *bufio.Reader) error {
 }
 
 func keptReceipt(l *live) {
-	transport, bob := &client.Transport{DialContext: keep}, secretIn("00")
+	transport, bob := &client.Transport{DialContext: new(keeper).dial}, secretIn("00")
 	l.Cleanup(transport.CloseIdleConnections)
 	sender := l.open(client.Config{Secret: secretIn("11"), Resend: client.Never, Transport: transport})
 	sending, err := sender.Send(l.ctx, client.IdentityOf(bob), []byte("kept"))
