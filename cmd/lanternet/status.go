@@ -136,6 +136,9 @@ func verdict(s *call.Status) string {
 	if len(s.Awaited) > 0 && (s.Stage == call.Applying || s.Stage == call.Knocking) {
 		return fmt.Sprintf("evicted from %s with unread mail; it joins again once a quorum there has taken that back", section)
 	}
+	if len(s.Awaited) > 0 && s.Stage == call.Leaving && !s.Key.Roster.Has(s.Node.Key) {
+		return fmt.Sprintf("released from %s with unread mail; it exits once a quorum there has that", section)
+	}
 	switch s.Stage {
 	case call.Applying:
 		return "joining, step 1 of 3: needs a ticket, and " + awaited(s)

@@ -123,8 +123,8 @@ func TestAnEvictedMemberHandsBackAcceptedMail(t *testing.T) {
 	}
 }
 
-// Anyone can ask for a certificate, so a section gives none for a message that has had no receipt, or for a hash that it does not know.
-func TestOnlyWhatHasHadItsReceiptIsCertifiedAgain(t *testing.T) {
+// Anyone can ask for a certificate, so a section gives none for a hash that it does not know, or for a message that its sender has signed and not sent.
+func TestOnlyWhatASectionHasTakenIsCertifiedAgain(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1)
 	s, asker := w.writer(0), w.nodes[seats]
@@ -136,6 +136,8 @@ func TestOnlyWhatHasHadItsReceiptIsCertifiedAgain(t *testing.T) {
 	w.pass = losing[*peer.Certified]
 	w.call(w.nodes[0], call.Send{Messages: s.write(1, 1)})
 	w.run(5 * time.Second)
+	third := s.at
+	s.write(1, 1)
 	var certified []mail.Position
 	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
 		if answer, ok := m.(*peer.Recertified); ok {
@@ -143,12 +145,12 @@ func TestOnlyWhatHasHadItsReceiptIsCertifiedAgain(t *testing.T) {
 		}
 		return !is[*peer.Certified](m)
 	}
-	for i, position := range []mail.Position{first, second, s.at, {Number: 1}} {
+	for i, position := range []mail.Position{first, second, third, s.at, {Number: 1}, {Number: 3}} {
 		m := &peer.Recertify{From: asker.Contact, Stream: s.stream, Position: position}
 		w.send(asker.Key, w.nodes[0].Key, &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(m)}, To: s.stream.Owner(mail.Outbox), Salt: uint64(i), Hops: 1})
 		w.run(2 * time.Second)
 	}
-	if !slices.Equal(certified, []mail.Position{first, second}) {
+	if !slices.Equal(certified, []mail.Position{first, second, third}) {
 		t.Errorf("it certified %v", certified)
 	}
 }

@@ -52,13 +52,14 @@ func (d *Desk) reclaim(stream mail.Stream, position mail.Position) {
 	}
 }
 
-// Recertify answers that. Anyone may ask, since a certificate for mail that has had its receipt lets nothing else be delivered.
+// Recertify answers that. Anyone may ask, since any member could have the same certificate from a round of its own.
+// The position need not have had its receipt: what was brought back may go further than that, and the rest cannot be delivered without it.
 func (d *Desk) Recertify(m *peer.Recertify) {
 	if d.Env.Cause.Overdrawn || d.recertifying >= maxReclaims || d.serves(m.Stream.Owner(mail.Outbox)) != nil {
 		return
 	}
 	d.Env.Cause.Wasted += resendWork
-	if e := d.Ledger.Get(mail.Outbox, m.Stream); m.Position.Number == 0 || m.Position.Number > e.Released.Number || !d.Ledger.Holds(e, m.Position) {
+	if e := d.Ledger.Get(mail.Outbox, m.Stream); m.Position.Number == 0 || !d.Ledger.Holds(e, m.Position) {
 		return
 	}
 	asker := d.vetContact(m.From, m.Signed)

@@ -219,7 +219,7 @@ func (m *Membership) logAwaited() {
 		return
 	}
 	if m.loggedAwaited = len(awaited); len(awaited) > 0 && !m.watching() {
-		m.env.Log.Warn("this node was evicted with unread mail, and joins again once its section has taken that back", "members", awaited)
+		m.env.Log.Warn("this node has lost its seat with unread mail, and goes on once its section has taken that back", "members", awaited)
 	} else if len(awaited) > 0 && m.term.reports.thorough {
 		m.env.Log.Warn("the handover may need the reports of more members", "members", awaited)
 	} else if len(awaited) > 0 {

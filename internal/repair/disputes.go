@@ -63,7 +63,7 @@ func (r *Repair) weighLapsed(c *Copy, w *want) error {
 	switch {
 	case c.Purpose != CatchUp || !exceeds(w.to, live) || rumour(w.to):
 		return errLapsed
-	case r.undisputed(c.source().Key, w.to, live.Record()):
+	case r.undisputed(c.source().Key, w.to, live):
 		return nil
 	}
 	return errDisputed
@@ -71,8 +71,12 @@ func (r *Repair) weighLapsed(c *Copy, w *want) error {
 
 // undisputed reports whether a member's record of an outbox may be taken, by what the others' trees were last seen to hold.
 // All else that they hold is in the ledger by then. One that has forgotten must have seen them all.
-func (r *Repair) undisputed(source quorum.PublicKey, record, live *stream.Record) bool {
+func (r *Repair) undisputed(source quorum.PublicKey, record *stream.Record, live *stream.Entry) bool {
 	roster, forgot := r.atlas.Own().Roster, r.forgot()
+	// Hearsay without a certificate is owed to nobody, so it must not take the place of a chain that the node may have signed for.
+	if r.adjoins(live, record) || !forgot && record.Certified.Number == 0 && r.ledger.Holds(live, record.Released) {
+		return false
+	}
 	witnesses, opposed, certified := 0, !forgot && !r.surveyed, uint64(0)
 	for _, member := range roster {
 		if member == r.env.Self.Key || slices.Contains(r.Without, member) && member != source {
@@ -98,7 +102,7 @@ func (r *Repair) undisputed(source quorum.PublicKey, record, live *stream.Record
 		return false
 	}
 	// Those who signed for a later message hold the node's own, or have seen its receipt.
-	opposed = opposed || destroys(r.ledger, record, live) && certified <= live.Head.Number || !forgot && certified <= live.Certain().Number
+	opposed = opposed || destroys(r.ledger, record, live.Record()) && certified <= live.Head.Number || !forgot && certified <= live.Certain().Number
 	return witnesses >= roster.Witnesses() || !opposed
 }
 
@@ -122,7 +126,7 @@ func (r *Repair) revisit(s *Survey) {
 	for member := range s.heard {
 		for slot, record := range r.disputed[member] {
 			live := r.live(&want{slot: slot, to: record})
-			if exceeds(record, live) && (r.adjoins(live, record) || r.undisputed(member, record, live.Record())) {
+			if exceeds(record, live) && (r.adjoins(live, record) || r.undisputed(member, record, live)) {
 				again = append(again, member)
 				break
 			}

@@ -76,6 +76,19 @@ func (r *Repair) orphan(live *stream.Entry, root *stream.Record) error {
 	return err
 }
 
+// reclaimLater looks at the orphans now and then, while there are any. It has a timer of its own, since mail that follows an orphan keeps nudging the surveys'.
+func (r *Repair) reclaimLater() {
+	if r.reclaiming.Running() || r.orphans() == (quorum.Hash{}) {
+		return
+	}
+	r.env.Set(&r.reclaiming, r.env.Jitter(backgroundEvery), func() {
+		if r.based() && r.atlas.Seated() {
+			r.reclaimOrphans()
+		}
+		r.reclaimLater()
+	})
+}
+
 // reclaimOrphans forgets some orphans that have come back, and asks the sources of the others for certificates. It goes on where it last stopped.
 func (r *Repair) reclaimOrphans() {
 	var back []merkle.Record

@@ -101,9 +101,21 @@ func lapsedMutants() []mutant {
 		"trimToOwed(w.to, w.from)", "",
 		machines("TestAnEvictedMemberHandsBackAccepted"), "is not delivered",
 	}, {
-		"reclaim: certifying for anyone what has no receipt", "internal/delivery/reclaim.go",
-		" || m.Position.Number > e.Released.Number", "",
-		machines("TestOnlyWhatHasHadItsReceipt"), "it certified",
+		"reclaim: certifying again only what has had its receipt", "internal/delivery/reclaim.go",
+		"m.Position.Number == 0 || ", "m.Position.Number == 0 || m.Position.Number > e.Released.Number || ",
+		machines("TestMailComesBackAlthough"), "0 members hold the mail, and its holder is member",
+	}, {
+		"reclaim: a founding reserve offers its mail", "internal/membership/bequest.go",
+		"return key.Roster.Has(m.env.Self.Key)", "return key.Roster.Has(m.env.Self.Key) || slices.Contains(m.Held, ref)",
+		machines("TestAFoundingReserve"), "members that ignore it",
+	}, {
+		"reclaim: leaving with mail that the root lacks", "internal/membership/leave.go",
+		"case m.leaving && over && len(m.successors()) > 0:", "case false:",
+		machines("TestAMemberThatLeavesHandsOn"), "the holder is left",
+	}, {
+		"hearsay: in place of a chain that the member has signed for", "internal/repair/disputes.go",
+		"if r.adjoins(live, record) || !forgot && record.Certified.Number == 0 && r.ledger.Holds(live, record.Released) {", "if false {",
+		machines("TestALeaderCannotTakeAStreamBack"), "has forgotten four messages",
 	}, {
 		"disks: copying all that a sibling names", "internal/repair/copy.go",
 		"c.Purpose == Mirror && r.space.Overrun(c.bytes)", "false",
