@@ -66,7 +66,7 @@ func lapsedMutants() []mutant {
 		machines("TestOldDisksLoseNoMailUnderAnExpiredKey"), "0 inboxes hold the mail",
 	}, {
 		"lapsed: passing over an outbox behind a gap", disputes,
-		"record, live) && certified <= live.Head.Number ||", "record, live) ||",
+		"record, live.Record()) && certified <= live.Head.Number ||", "record, live.Record()) ||",
 		machines("TestOldDisksLoseNoMailUnderAnExpiredKey"), "0 inboxes hold the mail",
 	}, {
 		"lapsed: believing a receipt before all have been heard", disputes,
