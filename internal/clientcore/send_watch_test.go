@@ -1,6 +1,7 @@
 package clientcore_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/clientcore"
+	"github.com/lanternet/lanternet/mail"
 )
 
 // keepWaiting has every member that is called say to wait, for a while. It returns how many pings there were.
@@ -51,5 +53,29 @@ func TestAClientThatHasWaitedLongStillNoticesAPowerLoss(t *testing.T) {
 	// A client that has only begun to wait needs 6 s to notice, and then 30.
 	if longest > 36*time.Second {
 		t.Errorf("it took up to %v to call more than a third again", longest)
+	}
+}
+
+// Over a third have certified its message and then lost power, so their calls seem open. The next few whom it calls may all be liars.
+func TestAClientAsksForAReceiptThatTheDeadOweIt(t *testing.T) {
+	r := newRigOf(t, 25, clientcore.Identity{Resend: time.Second}, 1)
+	r.proves, r.dead = true, map[chain.Contact]bool{}
+	signed := r.backlog(0, 1)[0]
+	r.answer(0, call.Accepted{Attestation: r.attest(mail.Outbox, signed)})
+	for len(r.offered()) <= r.chain.Genesis().Roster.Witnesses() {
+		r.wait(100 * time.Millisecond)
+	}
+	for _, c := range made[call.Send](r)[:len(r.offered())-1] {
+		r.dead[c.To] = true
+	}
+	r.wait(30 * time.Second)
+	asked := map[chain.Contact]bool{}
+	for _, c := range slices.Concat(made[call.Send](r), made[call.Receipt](r)) {
+		if !r.dead[c.To] {
+			asked[c.To] = true
+		}
+	}
+	if len(asked) < r.chain.Genesis().Roster.Witnesses() {
+		t.Errorf("in 30 s it has asked only %d of the living", len(asked))
 	}
 }
