@@ -34,7 +34,7 @@ func (w *network) reviveWithout(holder *node, evicted bool) {
 // The holder has a further message, which the source has certified and still holds, and which cannot be delivered across the gap.
 func TestMailComesBackAlthoughItsHolderHasMoreThatHadNoReceipt(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ evicted, forked bool }{"it stays": {}, "it is evicted": {evicted: true}, "it is evicted, and the sender has forked": {true, true}} {
+	for name, c := range map[string]struct{ evicted, forked bool }{"it stays": {}, "it is evicted": {evicted: true}, "it is evicted, and the sender has forked": {true, true}, "it stays, and the sender has forked": {forked: true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newNetwork(t, 1)
@@ -67,8 +67,8 @@ func TestMailComesBackAlthoughItsHolderHasMoreThatHadNoReceipt(t *testing.T) {
 			if count, stage := w.recordedAt(far[1:], &s), w.status(far[0]).Stage; count < seats-1 || stage != call.Member {
 				err = fmt.Errorf("%d members hold the mail, and its holder is %v", count, stage)
 			}
-			if c.forked {
-				knownbug.Expect(t, "BK6", "0 members hold the mail, and its holder is knocking", err)
+			if c.forked && c.evicted {
+				knownbug.Expect(t, "BK7", "^3 members hold the mail, and its holder is knocking", err)
 			} else if err != nil {
 				t.Error(err)
 			}

@@ -59,7 +59,11 @@ func (d *Desk) Recertify(m *peer.Recertify) {
 		return
 	}
 	d.Env.Cause.Wasted += resendWork
-	if e := d.Ledger.Get(mail.Outbox, m.Stream); m.Position.Number == 0 || !d.Ledger.Holds(e, m.Position) {
+	e := d.Ledger.Get(mail.Outbox, m.Stream)
+	if e.Forked && m.Position.Number > e.Certain().Number {
+		m.Position = e.Certain() // the rest will never be signed again
+	}
+	if m.Position.Number == 0 || !d.Ledger.Holds(e, m.Position) {
 		return
 	}
 	asker := d.vetContact(m.From, m.Signed)
@@ -77,7 +81,7 @@ func (d *Desk) Recertify(m *peer.Recertify) {
 // Recertified keeps a certificate that this node has asked for, where the next copy of that mail finds it.
 func (d *Desk) Recertified(from quorum.PublicKey, m *peer.Recertified) {
 	a := &m.Attestation
-	if _, asked := d.reclaims[reclaim{a.Stream, a.Position}]; !asked || a.Box != mail.Outbox {
+	if !d.awaitsCertificate(a) || a.Box != mail.Outbox {
 		return
 	}
 	d.Trust.Admit(a.Key, d.prover(a.Key, from), func() {
@@ -87,6 +91,16 @@ func (d *Desk) Recertified(from quorum.PublicKey, m *peer.Recertified) {
 		}
 		d.Repair.Reclaimed(a)
 	})
+}
+
+// awaitsCertificate reports whether this node has asked for a certificate's position, or for a later one of its stream.
+func (d *Desk) awaitsCertificate(a *mail.Attestation) bool {
+	for name := range d.reclaims {
+		if name.stream == a.Stream && name.position.Number >= a.Position.Number {
+			return true
+		}
+	}
+	return false
 }
 
 func (d *Desk) shedReclaims() {

@@ -114,11 +114,29 @@ func (r *Repair) reclaimOrphans() {
 	}
 }
 
+// takePart copies of an inbox that has been offered as much as its source has certified again, if that is only a part.
+func (r *Repair) takePart(c *Copy, w *want) {
+	part := *w.to
+	part.Head = r.recertified[w.slot]
+	if number := part.Head.Number; number < w.to.Head.Number && number >= part.Released.Number && number > r.live(w).Head.Number {
+		_ = r.settle(c, &want{slot: w.slot, from: w.from, to: &part, next: part.Head}) // the whole is lacking in any case
+	}
+}
+
 // Reclaimed takes a live certificate for an inbox, which the caller has checked. An orphan goes back in its box with it, and the others copy it from there.
 func (r *Repair) Reclaimed(a *mail.Attestation) {
 	slot := stream.SlotOf(mail.Inbox, a.Stream)
 	r.ledger.KeepEvidence(slot, stream.Evidence{Attestation: a})
 	record, live := r.recordIn(r.orphans(), slot), r.ledger.Get(mail.Inbox, a.Stream)
+	if len(r.recertified) >= maxSkipped || r.recertified == nil {
+		r.recertified = map[stream.Slot]mail.Position{}
+	}
+	if a.Position.Number > r.recertified[slot].Number {
+		r.recertified[slot] = a.Position
+	}
+	if r.ledger.Passes(record, a.Position) {
+		record.Head = a.Position // the source may certify only a part
+	}
 	if record.Head != a.Position || live.Head.Number >= a.Position.Number || !r.based() || !r.atlas.Own().Prefix.Contains(slot) {
 		return
 	}

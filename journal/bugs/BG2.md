@@ -11,3 +11,5 @@ State: fixed.
 **Test.** The case "it lies" of `TestOneMemberCannotStopARevivalThroughOldDisks`, in `internal/core`.
 
 **Cost.** A hostile leader may leave out uncertified mail that the reports have only as hearsay.
+
+**Attacked.** The rule that hearsay without a certificate is owed to nobody lost streams ([BK1](BK1.md)).

@@ -1,6 +1,6 @@
 # BK2. Mail that a root lacks never comes back if its holder has a later message too
 
-State: fixed. [BK6](BK6.md) is what is left.
+State: fixed. Also [BK6](BK6.md).
 
 **How it showed.** As in [OD2](OD2.md), but the holder also had the stream's next message, which had no receipt yet. The mail with receipts never came back, the stream was stuck behind the gap, and an evicted holder never joined again.
 

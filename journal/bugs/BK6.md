@@ -1,15 +1,13 @@
-# BK6. Mail that a root lacks stays with its holder if the source cannot certify its last message again
+# BK6. Mail that a root lacks never comes back if its sender has signed a rival of a later message
 
-State: open. The rest of [BK2](BK2.md).
+State: fixed. [BK7](BK7.md) is what is left.
 
-**How it showed.** As in BK2, but the sender had signed a rival of the last message, so its section had dropped both. The earlier mail, which had receipts, never came back, and its evicted holder never joined again.
+**How it showed.** As in [BK2](BK2.md), but the sender had signed a rival of the holder's last message, so its section had dropped both. The earlier mail, which had receipts, never came back.
 
-**Cause.** Only the holder's last position is asked for.
+**Cause.** Only the holder's last position could be certified again, and a forked outbox signs for nothing beyond what is certain.
 
-**Fix.** Not yet tried.
+**Fix.** The source then certifies what is certain, and the recipient's section takes that part.
 
-**Test.** The case "it is evicted, and the sender has forked" of `TestMailComesBackAlthoughItsHolderHasMoreThatHadNoReceipt`, in `internal/core`, is expected to fail.
+**Test.** The cases with a fork of `TestMailComesBackAlthoughItsHolderHasMoreThatHadNoReceipt`, in `internal/core`.
 
-**Cost.** None.
-
-**Known issue.** If a section has lost mail through old disks and its certificate has expired, a member that still holds it cannot hand it back if the sender has signed a rival of its last message.
+**Cost.** Whoever knows the name of a forked stream can learn how far it came.

@@ -109,6 +109,10 @@ func lapsedMutants() []mutant {
 		"return key.Roster.Has(m.env.Self.Key)", "return key.Roster.Has(m.env.Self.Key) || slices.Contains(m.Held, ref)",
 		machines("TestAFoundingReserve"), "members that ignore it",
 	}, {
+		"reclaim: all or nothing of a forked stream", "internal/repair/copy.go",
+		"r.takePart(c, w)", "",
+		machines("TestMailComesBackAlthough"), "0 members hold the mail, and its holder is knocking",
+	}, {
 		"reclaim: leaving with mail that the root lacks", "internal/membership/leave.go",
 		"case m.leaving && over && len(m.successors()) > 0:", "case false:",
 		machines("TestAMemberThatLeavesHandsOn"), "the holder is left",
