@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net/http"
 	"testing"
 
 	"github.com/lanternet/lanternet/client"
@@ -16,5 +17,23 @@ func TestTheLogGivesTheOutcomeThatTheClientCannotLearn(t *testing.T) {
 	g.ended([]client.Outcome{{Message: g.client.Pending()[0].Message, Err: mail.ErrConflict}})
 	if r, _ := g.journal.get("a"); r.State != delivered || r.Receipt.Number != 1 || r.Contested {
 		t.Errorf("got %+v", r)
+	}
+}
+
+func TestNoDeliveryIsToldBeforeTheLogHasIt(t *testing.T) {
+	g := open(t, offline(t))
+	g.submit("a", bob, []byte("hello"))
+	r, _ := g.journal.get("a")
+	logged := entry{Key: r.Key, Ticket: r.Ticket, To: r.To, Digest: r.Digest}
+	g.journal.end([]client.Outcome{{Message: g.client.Pending()[0].Message}}, func(r *record, _ *client.Outcome) { r.State = delivered })
+	for _, step := range []struct {
+		stage  stage
+		status int
+	}{{leaving, http.StatusAccepted}, {arrived, http.StatusOK}} {
+		logged.Stage = step.stage
+		g.keys.merge([]entry{logged}, 1)
+		if got := g.call("GET", "http://localhost/v1/messages/a?wait=0", ""); got.Code != step.status {
+			t.Errorf("it answers %d, want %d: %s", got.Code, step.status, got.Body)
+		}
 	}
 }

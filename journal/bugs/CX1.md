@@ -8,6 +8,6 @@ State: fixed.
 
 **Fix.** A caller is told of a delivery only once the log has it. Until then the message is pending, and `reason` says that it has arrived.
 
-**Test.** "a copy of a gateway repeats a delivery" in `TestApplications`, and `make record ONLY=CopiedClients`, which is the case itself.
+**Test.** `TestNoDeliveryIsToldBeforeTheLogHasIt`; "a copy of a gateway repeats a delivery" in `TestApplications`, which without the fix fails only if it wins a race; and `make record ONLY=CopiedClients`, which is the case itself.
 
 **Cost.** A 200 waits for one more receipt within the gateway's own section, which was written anyway. If that section loses its quorum just then, the answer stays 202 until it is back.

@@ -38,7 +38,7 @@ func orderMutants() []mutant {
 		{
 			"order: a gateway tells of a delivery before its log has it",
 			"internal/gateway/clearance.go", "e.Stage >= arrived", "e.Stage >= leaving",
-			inPackage("livetest", "TestApplications/a_copy_of_a_gateway_repeats"), "gives 410",
+			inPackage("gateway", "TestNoDeliveryIsTold"), "it answers 200",
 		},
 		{
 			"order: a gateway forgets the earlier uses of a key",
