@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
-
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 // answer is what a coordinator knows of one share: s = c x + r_1 + b r_2.
@@ -103,6 +101,7 @@ func TestASignerThatLiesOfItsMasksTakesOneOtherWithIt(t *testing.T) {
 // Nobody but the coordinator is hostile while the copies run. It keeps their shares, and later gets the key of the plan's honest signer, which has long left.
 func TestKeysThatLeakLaterDoNotUnmaskACopiedNode(t *testing.T) {
 	secrets, roster := someSigners(4)
+	exchangePads(secrets, roster)
 	d := Domain{Scheme: Ed25519()}.Summed()
 	scheme, victim := d.Scheme.(curve), secrets[0]
 	nonce, commitment := scheme.NewNonce(victim)
@@ -116,9 +115,33 @@ func TestKeysThatLeakLaterDoNotUnmaskACopiedNode(t *testing.T) {
 	if times(solve(kept)) == victim.Public() {
 		t.Fatal("the coordinator has the key at once")
 	}
-	leaked := NewSecret([32]byte(secrets[2].key[:32]))
-	for _, a := range kept {
-		a.s.Add(a.s, scheme.mask(leaked, victim.Public(), a.b))
+	falls := func(leaked *Secret) bool {
+		bare := kept
+		for i, a := range kept {
+			bare[i].s = scalar.New().Add(a.s, scheme.mask(leaked, victim.Public(), a.b))
+		}
+		return times(solve(bare)) == victim.Public()
 	}
-	knownbug.Expect(t, "BJ4", "has the key", knownbug.If(times(solve(kept)) == victim.Public(), "the coordinator has the key of a node that is still honest"))
+	if !falls(secrets[2]) {
+		t.Fatal("the attack fails even with all that the other signer knows at the time")
+	}
+	if falls(NewSecret(secrets[2].Seed())) {
+		t.Error("with another's key, the coordinator has the key of a node that is still honest")
+	}
+	if secrets[2].pads.Keep(1, roster); falls(secrets[2]) {
+		t.Error("with another's later memory, the coordinator has the key of a node that is still honest")
+	}
+}
+
+func exchangePads(secrets []*Secret, roster Roster) {
+	for _, secret := range secrets {
+		secret.pads.Keep(0, roster)
+	}
+	for _, from := range secrets {
+		for _, to := range secrets {
+			if pad, _, ok := from.pads.For(to.Public()); ok {
+				to.pads.Take(from.Public(), pad)
+			}
+		}
+	}
 }

@@ -39,6 +39,8 @@ type Cosigner interface {
 	Share(secret *Secret, nonce *Nonce, session *Session) (Share, bool)
 	// Join makes a signature of all the signers' shares. It may be wrong, if one of them is.
 	Join(session *Session, shares []Share) (Signature, bool)
+	// Pads returns what a signer exchanges with the others for its masks, or nil if it needs nothing.
+	Pads(secret *Secret) *Pads
 	// Masks returns the points of a signer's masks, one for each of the session's signers.
 	Masks(secret *Secret, session *Session) []Mask
 	// VerifyShare reports whether a share answers a signer's commitment, given its masks. It finds who spoilt
@@ -90,6 +92,8 @@ type Session struct {
 	Signers  []PublicKey
 	Combined Commitment
 	Digest   Hash
+
+	used map[PublicKey][]scalar.Scalar // the masks of the shares that were made here, since pads may change before an audit
 }
 
 // Cosigner returns the domain's scheme, if it can sign jointly.
@@ -287,9 +291,14 @@ func (c curve) Share(secret *Secret, nonce *Nonce, s *Session) (share Share, ok 
 	}
 	sum := hashToScalar("", point[:], key[:], s.Digest[:])
 	sum.Mul(sum, c.weigh(s.Signers).coefficient(secret.Public())).Mul(sum, secret.private())
-	for _, other := range s.Signers {
-		sum.Add(sum, c.mask(secret, other, b))
+	masks := make([]scalar.Scalar, len(s.Signers))
+	for i, other := range s.Signers {
+		sum.Add(sum, masks[i].Set(c.mask(secret, other, b)))
 	}
+	if s.used == nil {
+		s.used = map[PublicKey][]scalar.Scalar{}
+	}
+	s.used[secret.Public()] = masks
 	sum.Add(sum, &r[0]).Add(sum, b.Mul(b, &r[1]))
 	return share, sum.ToBytes(share[:]) == nil
 }

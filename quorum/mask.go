@@ -10,7 +10,7 @@ import (
 )
 
 // A process cannot tell that its memory has been copied, and its copies would answer one commitment in different sessions.
-// So no share shows s_i itself. Each two signers have a secret in common, from which they derive a mask for the session.
+// So no share shows s_i itself. Each two signers have a secret in common, from which and from their pads (pad.go) they derive a mask for the session.
 // One adds it and the other takes it away. All that a coordinator learns is the sum of the honest signers' s_i,
 // which has a fresh nonce in it as long as one of them has not been copied.
 
@@ -52,7 +52,8 @@ func (c curve) mask(secret *Secret, other PublicKey, b *scalar.Scalar) *scalar.S
 	var session [32]byte
 	_ = b.ToBytes(session[:]) // the length is right
 	common := c.pair(secret, other)
-	mask := hashToScalar("lanternet/1/musig2/signers-mask/session", common[:], session[:])
+	low, high := secret.pads.with(other)
+	mask := hashToScalar("lanternet/1/musig2/signers-mask/session", common[:], low[:], high[:], session[:])
 	if !adds(secret.Public(), other) {
 		mask.Neg(mask)
 	}
@@ -66,7 +67,12 @@ func (c curve) Masks(secret *Secret, s *Session) []Mask {
 	}
 	masks := make([]Mask, len(s.Signers))
 	for i, other := range s.Signers {
-		mask := c.mask(secret, other, b)
+		mask := scalar.New()
+		if used := s.used[secret.Public()]; used != nil {
+			mask.Set(&used[i])
+		} else {
+			mask = c.mask(secret, other, b)
+		}
 		if !adds(secret.Public(), other) {
 			mask.Neg(mask) // so that both show the same point
 		}

@@ -43,7 +43,7 @@ func (d Domain) NewJoint(roster Roster, plan Plan, digest Hash) (*Joint, bool) {
 		return nil, false
 	}
 	return &Joint{
-		cosigner: cosigner, session: Session{keys, plan.Combined, d.JointDigest(keys, digest)},
+		cosigner: cosigner, session: Session{Signers: keys, Combined: plan.Combined, Digest: d.JointDigest(keys, digest)},
 		roster: roster, signers: plan.Signers, shares: make([]Share, len(keys)),
 	}, true
 }

@@ -56,11 +56,14 @@ func (h *Hash) UnmarshalText(text []byte) error {
 type Secret struct {
 	key   ed25519.PrivateKey
 	pairs *memo[[32]byte] // what it has in common with other keys
+	pads  *Pads
 }
 
 // NewSecret derives a private key from an Ed25519 seed.
 func NewSecret(seed [32]byte) *Secret {
-	return &Secret{ed25519.NewKeyFromSeed(seed[:]), &memo[[32]byte]{limit: cachedPairs}}
+	s := &Secret{key: ed25519.NewKeyFromSeed(seed[:]), pairs: &memo[[32]byte]{limit: cachedPairs}}
+	s.pads = &Pads{self: s.Public(), pairs: map[PublicKey]*padPair{}}
+	return s
 }
 
 // GenerateSecret returns a random private key.

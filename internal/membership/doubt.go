@@ -63,10 +63,10 @@ func (m *Membership) GoWithout(members []quorum.PublicKey) {
 	m.without, m.repair.Without, m.repair.Told = members, members, m.env.Now
 }
 
-// condition is what the node says of itself to one that copies from it.
+// condition is what the node says of itself to one that copies from it. To have caught up does not make it sure while it may have signed for a successor.
 func (m *Membership) condition() peer.Condition {
 	t := m.term
-	c := peer.Condition{Unsure: !m.innocent && !m.current && !t.synced(), Forgot: m.Forgot, Sealed: m.Frozen != nil}
+	c := peer.Condition{Unsure: !m.innocent && !m.current, Forgot: m.Forgot, Sealed: m.Frozen != nil}
 	// The word is for that catching up, and not for all that the named may sign later. An innocent node has it from an earlier start.
 	if t.survey != nil && !m.innocent {
 		c.Without = m.named(t)
@@ -172,7 +172,7 @@ func (m *Membership) hides(t *term, s *repair.Survey, own peer.Condition, void f
 }
 
 // assure is for a node that has just caught up. If a quorum may have decided on the key's
-// successor, the node may have signed under that one too, and will have to catch up again.
+// successor, the node may have signed under that one too, so it stays unsure, signs no mail, and will have to catch up again.
 func (m *Membership) assure(t *term) {
 	m.current = m.current || m.innocent || !m.hides(t, t.survey, m.condition(), func(c peer.Condition) bool { return c.Decided })
 }

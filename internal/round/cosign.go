@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -17,6 +18,8 @@ const (
 	maxNonces = stock + 2*lateRounds
 	// A member remembers so many of its votes for each coordinator, which is more than that has rounds that it may repeat.
 	maxVotes = 2 * maxYoung
+	// It remembers the masks of so many shares. Otherwise a signer that changed its pads before an audit would have all the others blamed.
+	maxShared = 32
 )
 
 // cosigning is a round's try at a joint signature.
@@ -101,7 +104,14 @@ func (r *Rounds) takeShare(round *round, from quorum.PublicKey, vote *peer.Vote)
 type nonces struct {
 	next    uint8
 	offered []offered
-	votes   []cast // the latest, so that a proposal that comes again is not signed again
+	votes   []cast   // the latest, so that a proposal that comes again is not signed again
+	shared  []shared // the latest sessions, whose masks an audit may ask for
+}
+
+type shared struct {
+	key     chain.Ref
+	session peer.Audit
+	*quorum.Joint
 }
 
 type cast struct {
@@ -136,11 +146,14 @@ func (r *Rounds) vote(coordinator quorum.PublicKey, m *peer.Propose, digest quor
 		if nonce := mine.take(c.Nonces[c.Signers.Before(seat)]); nonce != nil {
 			if joint, ok := r.env.Net.Summed().NewJoint(roster, c.Plan, digest); ok {
 				vote.Share = joint.Sign(r.env.Secret, nonce)
+				mine.remember(shared{m.Key, peer.Audit{Plan: c.Plan, Digest: digest}, joint})
 			}
 			nonce.Discard()
 		}
 		if a := c.Audit; vote.Share != nil && a != nil && a.Signers.Has(seat) {
-			if joint, ok := r.env.Net.Summed().NewJoint(roster, a.Plan, a.Digest); ok {
+			if joint := mine.recall(*a); joint != nil {
+				vote.Masks = joint.Masks(r.env.Secret)
+			} else if joint, ok := r.env.Net.Summed().NewJoint(roster, a.Plan, a.Digest); ok {
 				vote.Masks = joint.Masks(r.env.Secret)
 			}
 		}
@@ -154,6 +167,21 @@ func (r *Rounds) vote(coordinator quorum.PublicKey, m *peer.Propose, digest quor
 		vote.Offers = append(vote.Offers, peer.Offer{Nonce: mine.offer(nonce), Commitment: commitment})
 	}
 	return vote
+}
+
+func (n *nonces) remember(s shared) {
+	n.shared = append(slices.Delete(n.shared, 0, max(0, len(n.shared)+1-maxShared)), s)
+}
+
+// recall returns the attempt in which the member gave a share, or nil. An audit may take several rounds, so that is then the last to be forgotten.
+func (n *nonces) recall(session peer.Audit) *quorum.Joint {
+	i := slices.IndexFunc(n.shared, func(s shared) bool { return s.session == session })
+	if i < 0 {
+		return nil
+	}
+	s := n.shared[i]
+	n.shared = append(slices.Delete(n.shared, i, i+1), s)
+	return s.Joint
 }
 
 // offer keeps a nonce, and returns its name.

@@ -12,3 +12,5 @@ In a section of seven, one liar and one crash did it. Founders count as restarte
 **Test.** `TestLiarsCannotKeepARestartInStoreUntilTheKeyChanges`.
 
 **Cost.** Two bytes in `Contents`, and a certificate while a key is decided and has no successor yet.
+
+**Attacked.** The proof held, by reading: it must be of this key, and a liar that withholds one is counted among the hostile third. But a member did too little with a true one: it said that it was sure (VO1), and served under the decided key (VO2). Both gave a wrong answer, and are fixed.

@@ -11,3 +11,5 @@ State: fixed. It came with the fix of K13.
 **Test.** `TestASpoilerThatBehavesInAuditsIsFound`.
 
 **Cost.** About 100 bytes in one proposal for each spoilt signature.
+
+**Attacked.** The audit took a signer's masks to be the same when it is asked as when it signed. With pads (BJ4) a liar could change them in between and have all the others blamed, so a signer now remembers them (`TestAMemberThatChangesItsPadsDoesNotHaveTheOthersBlamed`). By reading, a hostile coordinator that names a session of its own making gets only points, which unmask nothing.

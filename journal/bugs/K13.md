@@ -1,6 +1,6 @@
 # K13. A node that is resumed again and again from one snapshot of its memory can give its key away
 
-State: fixed. What is left is BJ4.
+State: fixed. So is BJ4, which was left of it.
 
 **How it showed.** By reading, and then in a test: from three copies' shares for one nonce, a coordinator works out the key.
 
@@ -21,6 +21,6 @@ One that lies about them has an honest member passed over with it, so five such 
 
 **Tries that failed.** On paper only. Shorter lives for nonces, or wiping them when a clock jumps: a resumed machine's clocks need not jump. A short-lived key for shares: whoever learns it signs as the node while it lasts, and every roster would grow.
 
-**Attacked.** The argument takes H's key to stay secret for ever, which the assumptions do not grant, so a part is open again (BJ4). A spoiler could dodge the audits (BJ7, fixed).
+**Attacked.** The argument takes H's key to stay secret for ever, which the assumptions do not grant, so the masks now have pads too (BJ4, fixed). A spoiler could dodge the audits (BJ7, fixed).
 Otherwise no attack was found, on paper: a mask hashes the signers, the commitment and the statement, so a choice of signers or a sum over sessions cancels none. It is not new if a coordinator repeats a session with other nonces, but that shows only their difference.
 A share is still good for one session alone, and a liar has no more than one honest member passed over with it, for a minute and with no effect on its seat.

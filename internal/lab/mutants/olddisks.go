@@ -56,6 +56,30 @@ func oldDiskMutants() []mutant {
 		"j.signers.Len() < j.roster.Quorum()", "false",
 		suite{pkg: "./quorum", tests: "TestCopiesOfAProcess"}, "no other honest member: the coordinator has the key",
 	}, {
+		"masks have no pads", "quorum/mask.go",
+		"low, high := secret.pads.with(other)", "var low, high [32]byte",
+		suite{pkg: "./quorum", tests: "TestKeysThatLeakLater"}, "with another's key",
+	}, {
+		"pads outlast their epoch", "quorum/pad.go",
+		"p.Value = [32]byte(hash[:])", "_ = hash",
+		suite{pkg: "./quorum", tests: "TestKeysThatLeakLater"}, "later memory",
+	}, {
+		"pads outlast a key that has expired", "internal/membership/pads.go",
+		"2*t.Generation+1", "2*t.Generation",
+		machines("TestPadsAreNotHandedOut"), "it has expired",
+	}, {
+		"an audit is answered from the present pads", "internal/round/cosign.go",
+		"mine.recall(*a); joint != nil", "mine.recall(*a); false",
+		machines("TestAMemberThatChangesItsPads"), "were not joint",
+	}, {
+		"a member that has caught up under a decided key says that it is sure", doubt,
+		"Unsure: !m.innocent && !m.current,", "Unsure: !m.innocent && !m.current && !t.synced(),",
+		machines("TestAMemberThatMayHaveSignedUnderTheNextKey"), "completes a drain",
+	}, {
+		"a member that has caught up under a decided key serves", "internal/membership/term.go",
+		"m.atlas.Activate(); !m.current", "m.atlas.Activate(); false",
+		machines("TestAMemberThatMayHaveSealed"), "completes a drain",
+	}, {
 		"promises without marks", marks,
 		"m.fellows[to.Key] != nil &&", "false &&",
 		machines("TestASnapshotFromJustBeforeAVoteIsDetected"), "signed two messages",

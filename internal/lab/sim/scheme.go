@@ -68,6 +68,8 @@ func (stamps) Join(_ *quorum.Session, shares []quorum.Share) (signature quorum.S
 	return signature, true
 }
 
+func (stamps) Pads(*quorum.Secret) *quorum.Pads { return nil }
+
 func (stamps) Masks(_ *quorum.Secret, session *quorum.Session) []quorum.Mask {
 	return make([]quorum.Mask, len(session.Signers))
 }
