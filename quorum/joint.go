@@ -93,7 +93,7 @@ type Session struct {
 	Combined Commitment
 	Digest   Hash
 
-	used map[PublicKey][]scalar.Scalar // the masks of the shares that were made here, since pads may change before an audit
+	used map[use][]scalar.Scalar // the masks of the shares that were made here, since pads may change before an audit
 }
 
 // Cosigner returns the domain's scheme, if it can sign jointly.
@@ -296,9 +296,9 @@ func (c curve) Share(secret *Secret, nonce *Nonce, s *Session) (share Share, ok 
 		sum.Add(sum, masks[i].Set(c.mask(secret, other, b)))
 	}
 	if s.used == nil {
-		s.used = map[PublicKey][]scalar.Scalar{}
+		s.used = map[use][]scalar.Scalar{}
 	}
-	s.used[secret.Public()] = masks
+	s.used[useOf(secret, b)] = masks
 	sum.Add(sum, &r[0]).Add(sum, b.Mul(b, &r[1]))
 	return share, sum.ToBytes(share[:]) == nil
 }

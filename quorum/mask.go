@@ -49,15 +49,25 @@ func (c curve) mask(secret *Secret, other PublicKey, b *scalar.Scalar) *scalar.S
 	if other == secret.Public() {
 		return scalar.New()
 	}
-	var session [32]byte
-	_ = b.ToBytes(session[:]) // the length is right
-	common := c.pair(secret, other)
+	session, common := useOf(secret, b).session, c.pair(secret, other)
 	low, high := secret.pads.with(other)
 	mask := hashToScalar("lanternet/1/musig2/signers-mask/session", common[:], low[:], high[:], session[:])
 	if !adds(secret.Public(), other) {
 		mask.Neg(mask)
 	}
 	return mask
+}
+
+// use names one signer's masks in one session.
+type use struct {
+	signer  PublicKey
+	session [32]byte
+}
+
+func useOf(secret *Secret, b *scalar.Scalar) use {
+	u := use{signer: secret.Public()}
+	_ = b.ToBytes(u.session[:]) // the length is right
+	return u
 }
 
 func (c curve) Masks(secret *Secret, s *Session) []Mask {
@@ -68,7 +78,7 @@ func (c curve) Masks(secret *Secret, s *Session) []Mask {
 	masks := make([]Mask, len(s.Signers))
 	for i, other := range s.Signers {
 		mask := scalar.New()
-		if used := s.used[secret.Public()]; used != nil {
+		if used := s.used[useOf(secret, b)]; used != nil {
 			mask.Set(&used[i])
 		} else {
 			mask = c.mask(secret, other, b)

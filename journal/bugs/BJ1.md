@@ -12,3 +12,5 @@ The hostile name the two as well. That makes over a third, so the restored membe
 **Test.** `TestAnOperatorsWordExcusesNobodyAtALaterRestart` and `TestMembersThatWaitTakeTheWordOfOverAThird`.
 
 **Cost.** A few bytes in `Compare`. A member that starts after the others' operators have spoken, or at the same moment, needs its own operator's word.
+
+**Attacked.** By reading only. A `Compare` that is delayed or held back understates the wait, which is the safe side, and a liar's own `Waited` gets a word only for itself. A node that starts afresh when its clock is put right dates its operator's word anew, but passes it on only if it was still unsure then. No way was found to use that.

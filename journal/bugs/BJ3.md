@@ -11,3 +11,5 @@ State: fixed. It was left by the fix of BA11.
 **Test.** `TestAnAnchorWithAnOldNetworkFileSignsNoSlotTwice`.
 
 **Cost.** Such an anchor issues tickets only once it has the revision.
+
+**Attacked.** By reading only. A page counts only for the session and the place that were asked for, a refused page does not move that place, and an unknown revision in a hostile anchor's page holds up only that anchor's copy. Nothing was found.
