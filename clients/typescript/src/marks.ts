@@ -55,19 +55,20 @@ async function canvass<T>(section: Section, identity: Identity, topic: Topic, ne
   const over = new Deadline(Infinity, closed, signal);
   const nonce = BigInt(`0x${hex.encode(randomBytes(8))}`);
   const open = new Map<Hex, { call: Deadline; fresh: Deadline }>();
-  /** The members that have had their turn in this lap. */
+  /** The members that have had a turn, the latest last. After the first lap they keep that order. */
   const called = new Set<Hex>();
   let result: T | undefined;
   let term: { id: Hex; tally: Tally<T>; first?: Member } | undefined;
   let [pause, overdue, waited] = [soonest, 0, 0];
   /** Ends with the next answer or failure. */
   let round: Deadline | undefined;
+  /** Ends when the latest call is longestWait old. A useless answer puts the next off little further than silence would have. */
+  let lately: Deadline | undefined;
 
   /** Even a member with an open call has its turn, once that is old: it may have lost power unnoticed, while liars keep answering. */
   function next(): Member | undefined {
     const due = section.members().filter(({ key }) => open.get(key)?.fresh.signal.aborted !== false);
-    if (due.every(({ key }) => called.has(key))) called.clear();
-    return draw(due.filter(({ key }) => !called.has(key)));
+    return draw(due.filter(({ key }) => !called.has(key))) ?? [...called].flatMap((key) => due.filter((member) => member.key === key))[0];
   }
 
   /** Has a member prove a newer key that it has named. Others might keep that back. */
@@ -82,6 +83,7 @@ async function canvass<T>(section: Section, identity: Identity, topic: Topic, ne
     const call = new Deadline(callTime, over.signal);
     const asking = { call, fresh: new Deadline(renewTime, call.signal) };
     open.set(via.key, asking);
+    called.delete(via.key);
     called.add(via.key);
     const answers = await api.marks(via.api, marks, call.signal).catch((error) => {
       if (error instanceof api.RefusedError && error.reason === "overloaded") waited = Math.max(waited, 5 * pause);
@@ -119,6 +121,8 @@ async function canvass<T>(section: Section, identity: Identity, topic: Topic, ne
       [term, pause, overdue] = [{ id, tally: newTally(roster), ...(first && { first }) }, soonest, 0];
       called.clear();
     }
+    lately?.end();
+    lately = new Deadline(longestWait, over.signal);
     const question = { ...topic, asker: identity.key, key: { prefix, generation, id }, nonce, again: pause > late };
     const marks = { question, signature: identity.sign(questionDigest(network.id, question)) };
     for (; count > 0; count--, first = undefined) {
@@ -146,7 +150,7 @@ async function canvass<T>(section: Section, identity: Identity, topic: Topic, ne
   for (; !over.signal.aborted; pause = Math.min(2 * pause, latest)) {
     await inTurn(section, untilAnswered);
     if (pause === latest && !over.signal.aborted) section.find().catch(() => {}); // the section may have moved on
-    await sleep(Math.max(pause, Math.min(waited, longestWait)), over.signal); // so a slow section is asked more rarely
+    await Promise.all([sleep(pause, over.signal), lately && sleep(waited, lately.signal)]); // so a slow section is asked more rarely
   }
   return result;
 }
