@@ -9,6 +9,10 @@ func forkedAsker() []mutant {
 		"serverName(endpoint) == name", "true",
 		suite{pkg: "./internal/node", tests: "TestACapturedSectionCannotSay"}, "through the middleman",
 	}, {
+		"two trails: one is kept through a move", "chain/verifier.go",
+		"if home != v.home {", "if false {",
+		suite{pkg: "./chain", tests: "TestOneSectionIsNotTwoWitnesses"}, "Add: accepted",
+	}, {
 		"two trails: one will do from an expired key", "chain/confirm.go",
 		"!v.forgeable(now, key) ||", "true ||",
 		story("a_captured_section_vouches"), "the verdict is accepted",
