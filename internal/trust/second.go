@@ -27,6 +27,16 @@ func (t *Trust) seekSecond(f *fetch, key chain.Ref) {
 	})
 }
 
+// seekCheckpoint asks the anchors, once a whole attempt has brought no second trail. A section on that way may be down, and then
+// a routed question takes long to get round it, at both ends of the mail's way in turn.
+func (t *Trust) seekCheckpoint(f *fetch, key chain.Ref) {
+	t.askAnchors(&peer.AskAnchor{For: key}, func(checkpoint *chain.Checkpoint) {
+		if checkpoint != nil {
+			t.told(f, &peer.Tell{Key: key, Proof: chain.Proof{Checkpoint: checkpoint}})
+		}
+	})
+}
+
 // AskSecond answers with the section's vouch, if it has made one.
 func (t *Trust) AskSecond(arrival *relay.Arrival, m *peer.AskSecond) {
 	if vouch, ok := t.atlas.Vouch(m.For.ID); ok {
