@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,5 +52,21 @@ func TestAClientWhoseClockIsSetBackToItsLastRunTakesNoReceipt(t *testing.T) {
 			failure = errors.New("a key that expired a month ago counts")
 		}
 		knownbug.Expect(w, "TU1", "expired a month ago counts", failure)
+	})
+}
+
+// The node that it is given answers at once, without their word, and the anchors never do.
+func TestANewClientSaysThatItWaitsForTheAnchors(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.replay()
+		w.do(func() {
+			for _, anchor := range w.chain.Network.Latest().Anchors {
+				w.node(anchor.API).frozen = true
+			}
+		})
+		err := w.open(client.Config{Nodes: []string{"http://given"}}).Connect(w.within(time.Minute))
+		if err == nil || !strings.Contains(err.Error(), "the anchors have not confirmed") {
+			w.Errorf("it says: %v", err)
+		}
 	})
 }

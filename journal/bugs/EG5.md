@@ -12,3 +12,5 @@ A false listing is now as harmless as a dead one: it is still dialled, as [K19](
 **Test.** `TestACapturedSectionCannotSayWhereAnotherNeighboursMemberListens`, in `internal/node`, with two daemons and a middleman.
 
 **Cost.** The handshake has 41 bytes more. A node that has changed its endpoint no longer answers other nodes at the old one once its section has listed it anew, even if that still leads to it.
+
+**Attacked.** `TestEveryMemberMovesUnderLoad` passed 12 times of 12 on a busy machine. Routers and DNS names were only read, and no way round was seen.

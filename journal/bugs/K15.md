@@ -14,3 +14,5 @@ That keeps its whole chain, so it finds where the two part, and spreads the evid
 **Cost.** The wire format changed: a byte more in a `Hello`, and the message `Branch`. Someone with an old quorum can have a node route a branch four times an hour for each section.
 
 **Tries that failed.** To stop when the evidence comes back: a hostile relay can make it, and keep the branch from the section.
+
+**Attacked.** Revisions numbered 0 to 3 from a stranger, and real links mixed with altered ones in a `Branch`, brought no report and no crash. Nor did signed rivals of those numbers crash a node. The load of real branches at scale was not measured.

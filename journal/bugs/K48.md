@@ -18,3 +18,5 @@ So does a stale neighbour that only one other section can vouch for. A client wi
 **Tries that failed.** Trails that merely share no section: the captured one splits, and each half vouches. So they must share no region, which is the widest prefix around a section that does not hold the verifier.
 To ask only whether the head at the key's place has expired: the captured section merges with a forged sibling and splits again, and has the end of that vouched for.
 And with nothing but trails, two stale neighbours of a merge each waited for the other. So the half of the merge that each has accepted stands for one trail (`TestASectionThatSleptThroughANeighboursMergeCatchesUp`).
+
+**Attacked.** In 40 random lopsided trees of stale sections with no anchor, all mail came within 15 s, also with a member of each section that strips trails. A live head is no witness for a branch that steps over it. An application followed a distant merge with no anchor in 18 simulated runs, but none of those reached the clients' `doubted`, which still has no test. Two attacks worked: [BL4](BL4.md) and [BL5](BL5.md).

@@ -12,3 +12,5 @@ State: fixed. [TU1](TU1.md) is what remains.
 
 **Cost.** A client's first start takes one more exchange, through a node to the anchors, each of whom makes a signature. It fails while they are down, where a checkpoint that a node had kept used to serve for some hours, and with a clock that is over `skew` out.
 A challenge was charged as 23 ms of a node's time, and with that only 7 of 400 clients from one host could start (`TestClientsThatShareATransportShareItsConnections`). It is now 0.6 ms.
+
+**Attacked.** 10,000 new clients on as many hosts all get their answers within a minute, in the machines alone. `verify` works with no network, and a client with state sends while the only anchor is frozen. Floods worked: [BL1](BL1.md) and [BL2](BL2.md). So did [BL6](BL6.md).
