@@ -1,14 +1,12 @@
 package core_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
@@ -127,11 +125,12 @@ func TestAHandoverPlantsNoMailUnderAnExpiredKey(t *testing.T) {
 	if w.recordedAt(far, &s) == 0 && w.box(home[0], mail.Outbox, &s).Held() == 0 {
 		t.Error("a message that is in no inbox has a receipt")
 	}
-	var err error
 	if w.recordedAt(far[:seats-1], &rival) > 0 {
-		err = errors.New("mail that no section accepted is recorded")
+		t.Error("mail that no section accepted is recorded")
 	}
-	knownbug.Expect(t, "EX3", "no section accepted", err)
+	if w.recordedAt(far[:seats-1], &s) < seats-1 {
+		t.Error("the accepted message is not delivered")
+	}
 }
 
 // The far key has expired, and the section's own has not. Two members of seven hold an accepted message behind a receipt, and one more
@@ -167,5 +166,24 @@ func TestOldDisksLoseNoMailBehindAGapUnderALiveKey(t *testing.T) {
 	w.run(2 * time.Minute)
 	if e := w.box(home[0], mail.Outbox, &l.writer); w.status(home[0]).Ref == before.Ref || e.Certified != l.at {
 		t.Errorf("under key %v, a member holds the messages after %d up to %d", w.status(home[0]).Ref, e.Released.Number, e.Head.Number)
+	}
+}
+
+// The source is captured, and certifies two chains under its live key. The member holds the longer.
+func TestAMemberSignsNoReceiptForTheRivalOfWhatItHolds(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	victim, s, rival := w.nodes[seats], w.writer(0), w.writer(0)
+	stop(w.nodes[seats : seats+1])
+	w.record([]*node{victim}, &rival, rival.write(2, 2))
+	w.start(victim)
+	w.run(10 * time.Second)
+	messages := s.write(1, 1)
+	for _, c := range []*writer{&rival, &s} {
+		update := stream.Update{Box: mail.Inbox, Stream: c.stream, Messages: messages, Evidence: stream.Evidence{Attestation: w.attest(mail.Outbox, c)}}
+		m := &peer.Propose{Key: w.status(victim).Ref, Items: []peer.Item{{Update: update, Position: c.at}}, Voters: 1<<seats - 1}
+		if signs := len(only[*peer.Vote](w.tell(victim, w.nodes[seats+1].Key, m))) > 0; signs != (c == &rival) {
+			t.Errorf("for message %d it signs a receipt: %v", c.at.Number, signs)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/round"
 	"github.com/lanternet/lanternet/mail"
@@ -20,13 +21,21 @@ const (
 )
 
 type reclaiming struct {
-	reclaims     map[reclaim]time.Time // when each was asked for
+	reclaims     map[reclaim]*reclaimed
 	recertifying int
 }
 
 type reclaim struct {
 	stream   mail.Stream
 	position mail.Position
+}
+
+// reclaimed is what has come of one.
+type reclaimed struct {
+	asked time.Time
+	heard map[quorum.PublicKey]bool
+	// denials has, for each key of the source, the number beyond which each of its members has disowned the chain.
+	denials map[chain.Ref]map[quorum.PublicKey]uint64
 }
 
 // reclaim asks one member of a stream's source for a certificate. The caller comes again if none does.
@@ -36,9 +45,9 @@ func (d *Desk) reclaim(stream mail.Stream, position mail.Position) {
 		return
 	}
 	if d.reclaims == nil {
-		d.reclaims = map[reclaim]time.Time{}
+		d.reclaims = map[reclaim]*reclaimed{}
 	}
-	d.reclaims[name] = d.Env.Now
+	d.reclaims[name] = &reclaimed{asked: d.Env.Now}
 	self, signed := d.ownContact()
 	m := &peer.Recertify{From: self, Signed: signed, Stream: stream, Position: position}
 	members, listed := d.Trust.Members(source)
@@ -56,6 +65,10 @@ func (d *Desk) reclaim(stream mail.Stream, position mail.Position) {
 // The position need not have had its receipt: what was brought back may go further than that, and the rest cannot be delivered without it.
 func (d *Desk) Recertify(m *peer.Recertify) {
 	if d.Env.Cause.Overdrawn || d.recertifying >= maxReclaims || d.serves(m.Stream.Owner(mail.Outbox)) != nil {
+		return
+	}
+	if m.Doubt {
+		d.disown(m)
 		return
 	}
 	d.Env.Cause.Wasted += resendWork
@@ -104,5 +117,5 @@ func (d *Desk) awaitsCertificate(a *mail.Attestation) bool {
 }
 
 func (d *Desk) shedReclaims() {
-	maps.DeleteFunc(d.reclaims, func(_ reclaim, at time.Time) bool { return d.Env.Now.Sub(at) > reclaimFor })
+	maps.DeleteFunc(d.reclaims, func(_ reclaim, r *reclaimed) bool { return d.Env.Now.Sub(r.asked) > reclaimFor })
 }

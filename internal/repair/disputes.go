@@ -47,12 +47,13 @@ func (r *Repair) forgot() bool {
 func (r *Repair) noteHearsay(c *Copy, live *stream.Entry, joined *stream.Record) error {
 	switch {
 	case joined.Attested() == live.Attested():
-		joined.Hearsay, joined.Firsthand = live.Hearsay, live.Firsthand
+		joined.Hearsay, joined.Firsthand, joined.Unconfirmed = live.Hearsay, live.Firsthand, live.Unconfirmed
 	case c.Purpose != CatchUp || !r.inDoubt(joined, r.env.Now):
 	case joined.Box == mail.Inbox && destroys(r.ledger, joined, live.Record()):
 		return errLapsed
 	default:
 		joined.Hearsay, joined.Firsthand = true, live.Witnessed()
+		joined.Unconfirmed = joined.Box == mail.Outbox
 	}
 	return nil
 }
@@ -110,6 +111,7 @@ func (r *Repair) undisputed(source quorum.PublicKey, record *stream.Record, live
 func (r *Repair) conclude(c *Copy) {
 	if c.Purpose == CatchUp {
 		r.disputed[c.source().Key] = c.disputes
+		r.question()
 	}
 	if len(c.disputes) > 0 && r.forgot() {
 		r.fail(c, errDisputed)

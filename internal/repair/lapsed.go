@@ -16,13 +16,17 @@ import (
 // inDoubt reports whether a record's attested mark may, at some time, rest on a key that has expired.
 func (r *Repair) inDoubt(record *stream.Record, at time.Time) bool {
 	mark := record.Attested()
-	if mark.Number == 0 {
+	if mark.Number == 0 || r.fresh(record, at) {
 		return false
 	}
-	if a := r.ledger.Evidence(record.Slot(), mark, false).Attestation; a != nil && r.atlas.Table.Fresh(a.Key, at) {
-		return false
-	}
-	return mark != r.recordIn(r.atlas.Own().Root, record.Slot()).Attested()
+	root := r.recordIn(r.atlas.Own().Root, record.Slot())
+	return mark != root.Attested() || quarantined(root)
+}
+
+// fresh reports whether the ledger has evidence for a record's attested mark, under a key that is live at some time.
+func (r *Repair) fresh(record *stream.Record, at time.Time) bool {
+	a := r.ledger.Evidence(record.Slot(), record.Attested(), false).Attestation
+	return a != nil && r.atlas.Table.Fresh(a.Key, at)
 }
 
 // soon is the time by which a leader judges, who must doubt whatever any honest member will.
@@ -42,21 +46,24 @@ func (r *Repair) recordsIn(roots []quorum.Hash, slot stream.Slot) (records []*st
 	return records
 }
 
+func rootsOf(copies []*Copy) (roots []quorum.Hash) {
+	for _, c := range copies {
+		roots = append(roots, c.Root)
+	}
+	return roots
+}
+
 // scales returns those for a box, as of some time.
 func (r *Repair) scales(slot stream.Slot, at time.Time) Scales {
 	own := r.atlas.Own()
 	inDoubt := func(record *stream.Record) bool { return r.inDoubt(record, at) }
-	return Scales{Ledger: r.ledger, Roster: own.Roster, Root: r.recordIn(own.Root, slot), InDoubt: inDoubt}
+	return Scales{Ledger: r.ledger, Roster: own.Roster, Root: owed(r.recordIn(own.Root, slot)), InDoubt: inDoubt}
 }
 
 // Satisfies reports whether the state from which some thorough copies for the purpose Cover have started may close the key.
 // Each copy is of a different member's report.
 func (r *Repair) Satisfies(reports []*Copy, givenUp int) bool {
-	var roots []quorum.Hash
-	for _, c := range reports {
-		roots = append(roots, c.Root)
-	}
-	checked := map[stream.Slot]bool{}
+	roots, checked := rootsOf(reports), map[stream.Slot]bool{}
 	for _, c := range reports {
 		for _, slot := range c.unkept {
 			if checked[slot] {

@@ -123,11 +123,14 @@ func (r *Repair) takePart(c *Copy, w *want) {
 	}
 }
 
-// Reclaimed takes a live certificate for an inbox, which the caller has checked. An orphan goes back in its box with it, and the others copy it from there.
+// Reclaimed takes a live certificate for an inbox, which the caller has checked. It confirms hearsay. An orphan goes back in its box with it, and the others copy it from there.
 func (r *Repair) Reclaimed(a *mail.Attestation) {
 	slot := stream.SlotOf(mail.Inbox, a.Stream)
 	r.ledger.KeepEvidence(slot, stream.Evidence{Attestation: a})
 	record, live := r.recordIn(r.orphans(), slot), r.ledger.Get(mail.Inbox, a.Stream)
+	if live.Hearsay && r.ledger.Holds(live, a.Position) {
+		_, _ = r.ledger.Apply(&stream.Update{Box: mail.Inbox, Stream: a.Stream, Evidence: stream.Evidence{Attestation: a}}, a.Position) // it has no messages to refuse
+	}
 	if len(r.recertified) >= maxSkipped || r.recertified == nil {
 		r.recertified = map[stream.Slot]mail.Position{}
 	}

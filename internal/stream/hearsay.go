@@ -11,7 +11,7 @@ import (
 
 // A member that is catching up must take mail that it may have signed for, even if the evidence has expired. But whoever has kept
 // that key can forge such evidence. So the box says that its mark is hearsay, in the member's tree too. The member neither signs for
-// it nor counts as a witness to it, until live evidence or the next root confirms it.
+// it nor counts as a witness to it, until live evidence or a root confirms it. A root may have an inbox's mail as hearsay too.
 
 func (s *Summary) codeHearsay(c *wire.Coder) {
 	if c.Bool(&s.Hearsay); s.Hearsay {
@@ -39,9 +39,17 @@ func (l *Ledger) confirm(e *Entry, attested mail.Position) {
 	}
 }
 
-// ConfirmAll is for a ledger that has adopted a root. Whatever hearsay is left in it is the root's word.
-func (l *Ledger) ConfirmAll() {
-	for _, slot := range slices.SortedFunc(maps.Keys(l.hearsay), func(a, b Slot) int { return bytes.Compare(a[:], b[:]) }) {
+// Doubted returns the inboxes that hold hearsay, in order.
+func (l *Ledger) Doubted() []Slot { return l.doubted(mail.Inbox) }
+
+func (l *Ledger) doubted(box mail.Box) []Slot {
+	slots := slices.SortedFunc(maps.Keys(l.hearsay), func(a, b Slot) int { return bytes.Compare(a[:], b[:]) })
+	return slices.DeleteFunc(slots, func(slot Slot) bool { return l.hearsay[slot] != box })
+}
+
+// ConfirmOutboxes is for a ledger that has adopted a root. Whatever hearsay is left in them is the root's word.
+func (l *Ledger) ConfirmOutboxes() {
+	for _, slot := range l.doubted(mail.Outbox) {
 		if before, ok := l.At(slot); ok {
 			e := l.edit(before)
 			l.confirm(e, e.Attested())
@@ -52,7 +60,7 @@ func (l *Ledger) ConfirmAll() {
 
 func (l *Ledger) noteHearsay(slot Slot, e *Entry) {
 	if e.Hearsay {
-		l.hearsay[slot] = true
+		l.hearsay[slot] = e.Box
 	} else {
 		delete(l.hearsay, slot)
 	}

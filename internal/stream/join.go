@@ -102,7 +102,7 @@ func (l *Ledger) Join(records ...*Record) *Record {
 	}
 	// The furthest attested mark is settled first, since it decides which of the others' branches are dead.
 	joined := *slices.MaxFunc(records, func(a, b *Record) int { return order(a.Attested(), b.Attested()) })
-	joined.Hearsay, joined.Firsthand = false, mail.Position{}
+	joined.Hearsay, joined.Firsthand, joined.Unconfirmed = false, mail.Position{}, false
 	for _, r := range records {
 		if r.Certified.Number > joined.Certain().Number && l.passes(r, joined.Released) {
 			joined.Certified, joined.Head = r.Certified, r.Head
@@ -152,7 +152,7 @@ func (l *Ledger) Set(slot Slot, r *Record) {
 	l.extend(slot, e, r.Head)
 	l.release(slot, e, r.Released)
 	e.Forked, e.Ack, e.Certified, e.Certificate = r.Forked, r.Ack, r.Certified, certificate
-	e.Hearsay, e.Firsthand = r.Hearsay, r.Firsthand
+	e.Hearsay, e.Firsthand, e.Unconfirmed = r.Hearsay, r.Firsthand, r.Unconfirmed
 	if !e.Empty() || !before.Empty() {
 		l.save(slot, before, e)
 	}

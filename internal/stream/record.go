@@ -59,9 +59,9 @@ func (r *Record) Code(c *wire.Coder) {
 	c.Require(r.Head.Number > 0 || r.Forked && r.Head == mail.Position{}, "the box is empty")
 }
 
-// codeOutbox gives what only an outbox has. Most have neither, and then it is one byte.
+// codeOutbox gives what only an outbox has. Most have none of it, and then it is one byte.
 func (r *Record) codeOutbox(c *wire.Coder) {
-	const forked, certified = 1, 2
+	const forked, certified, unconfirmed = 1, 2, 4
 	var flags uint8
 	if r.Forked {
 		flags |= forked
@@ -69,8 +69,11 @@ func (r *Record) codeOutbox(c *wire.Coder) {
 	if r.Certified.Number > 0 {
 		flags |= certified
 	}
-	if wire.Small(c, &flags, forked|certified); c.Reading() {
-		r.Forked = flags&forked != 0
+	if r.Unconfirmed {
+		flags |= unconfirmed
+	}
+	if wire.Small(c, &flags, forked|certified|unconfirmed); c.Reading() {
+		r.Forked, r.Unconfirmed = flags&forked != 0, flags&unconfirmed != 0
 	}
 	if flags&certified != 0 {
 		r.Certified.Code(c)

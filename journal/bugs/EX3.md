@@ -1,17 +1,17 @@
 # EX3. A certificate that is forged with an expired key plants mail where no member holds a rival
 
-State: open. The rest of [HN2](HN2.md).
+State: fixed. The rest of [HN2](HN2.md). [PL1](PL1.md) and [PL2](PL2.md) are what is left, and cost only time.
 
-**How it showed.** One member of the recipient's section certified a message with the expired key of the sender's section, and put it in its report. After the handover every inbox held it.
+**How it showed.** One member of the recipient's section certified a message with the expired key of the sender's section, and put it in its report. After the handover every inbox held it, readers were served it, and an accepted rival was never delivered. With a forged receipt in an outbox, the section told a sender that a message was accepted which it did not hold, or which followed such a one.
 
-**Cause.** One report with the mail, beside others without it, is also what a leader sees of mail with a receipt whose other honest signers are slow.
+**Cause.** One report with the mail, beside others without it, is also what a leader sees of mail with a receipt whose other honest signers are slow. No rule on the members' states can tell the two apart ([BC1](BC1.md)). So the root had to keep it, and whatever a root had was believed.
 
-**Fix.** One was tried, and failed. No rule on the members' states can tell the two apart, even with every report at hand: a hostile third that shows such mail to members that have restarted looks just like a third that remembers it among members with old disks ([BC1](BC1.md)). Only the sender's section can decide. A root could keep the mail as hearsay until that section confirms or denies it. That was not built. Mail with a receipt would be unreadable for as long as its source is down, and a denial needs a proof of its own, without which one planted message would keep a mailbox's drains from ever ending.
+**Fix.** A root keeps it, but marks what rests on expired evidence and has no more than a third as witnesses ([`quarantine.go`](../../internal/repair/quarantine.go)). A member votes for a state that leaves such a box unmarked only if it is a witness itself, or enough reports are. The mark outlasts handovers, and only the far section removes it.
 
-**Test.** `TestAHandoverPlantsNoMailUnderAnExpiredKey`, in `internal/core`, is expected to fail.
+An inbox's mail is then hearsay: nobody signs for it or serves it, and no drain ends before it is settled. Each member asks the source ([`disown.go`](../../internal/delivery/disown.go)). A live certificate confirms it. If a quorum under one live key says that it holds a rival, the member drops the mail from there on, and the true message can come. An outbox is marked as unconfirmed. It still certifies, so the two ends never wait for each other, but it says "accepted" of nothing until it has a live receipt.
 
-**Cost.** None.
+**Test.** `TestAHandoverPlantsNoMailUnderAnExpiredKey`, and those of `quarantine_test.go`, in `internal/core`.
 
-**Tries that failed.** The leader kept mail in doubt only if over a third witnessed it, and left it out if a quorum lacked it, for its holders to [have certified again](OD2.md). That passed this bug's test. But a section of seven was then never revived, with no attacker, if two members had a message that was on its way and one other was dead.
+**Cost.** One new message, and a flag each in `Recertify` and in an outbox's record. Genuine mail that few reports have, under an expired key, is unreadable except by a salvage for as long as its source is down. The sender of a stream whose last receipt few reports have is not told "accepted" before its next receipt. A forger can have the same mail questioned again at the next handover, until a root is made without its report.
 
-**Known issue.** Someone who has one seat in a section, and the secrets of another section's key that expired since about the last handover, can have it record mail from there that no section accepted, or end a stream that holds no mail with a false receipt. The mail must be signed by its sender, and displaces only a rival that the same sender signed and that had no receipt. If the recipient acknowledges it first, that rival can still be given one.
+**Tries that failed.** The leader kept mail in doubt only if over a third witnessed it, and left it out if a quorum lacked it, for its holders to [have certified again](OD2.md). But a section of seven was then never revived, with no attacker, if two members had a message that was on its way and one other was dead. A source that merely lacked the mail was at first taken to deny it. That passed the tests, but by reading it loses mail with a receipt if old disks have made the source forget that.

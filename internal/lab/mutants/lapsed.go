@@ -47,7 +47,7 @@ func lapsedMutants() []mutant {
 	}, {
 		"lapsed: a receipt for the rival of what an inbox holds", "internal/round/voter.go",
 		"known {\n\t\treturn held == position", "known && held == position {\n\t\treturn true",
-		machines("TestAHandoverPlantsNoMail"), "has a receipt",
+		machines("TestAMemberSignsNoReceiptForTheRival"), "message 1 it signs a receipt: true",
 	}, {
 		"lapsed: hearsay that stops a handover", scales,
 		"return record.Hearsay && record.Certified.Number == 0", "return false",

@@ -49,6 +49,7 @@ func all() []mutant {
 		handoverMutants(),
 		hostileMutants(),
 		lapsedMutants(),
+		quarantineMutants(),
 		oldDiskMutants(),
 		mergeMutants(),
 		messagePath(),

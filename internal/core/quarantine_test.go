@@ -1,0 +1,283 @@
+package core_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/lab/attack"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// quarantine is a network in which only the last member of the recipient's section has some mail, under a key that has expired.
+type quarantine struct {
+	*network
+	home, far, honest []*node
+}
+
+// newQuarantine stops a network, lets a function prepare the disks, and revives it. Until w.pass is cleared, no question reaches the source.
+func newQuarantine(t *testing.T, prepare func(*quarantine)) *quarantine {
+	w := &quarantine{network: newNetwork(t, 1)}
+	w.home, w.far, w.honest = w.nodes[:seats], w.nodes[seats:], w.nodes[seats:2*seats-1]
+	w.run(10 * time.Second)
+	stop(w.nodes)
+	prepare(w)
+	w.run(7 * time.Hour)
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		return !is[*peer.Disowned](m) && !is[*peer.Recertified](m) && (from != w.far[0] || !is[*peer.Report](m))
+	}
+	for _, n := range w.nodes {
+		w.start(n)
+	}
+	w.run(2 * time.Minute)
+	w.reviveAll()
+	return w
+}
+
+// drain returns how many letters a member serves, and whether it says that those are all.
+func (w *network) drain(member *node) (letters int, complete bool) {
+	id := w.call(member, call.Read{Pass: mail.NewPass(w.Network, application("recipient", 3), member.Key, w.now)})
+	for range 10 {
+		w.run(3 * time.Second)
+		for _, event := range w.events[id] {
+			if m, ok := event.(call.Mail); ok {
+				for _, run := range m.Runs {
+					letters += len(run.Messages)
+				}
+			}
+		}
+		complete = complete || has[call.CaughtUp](w, id)
+		delete(w.events, id)
+		w.turn(member, core.Call{ID: id, Request: call.More{}})
+	}
+	return letters, complete
+}
+
+func (w *quarantine) expect(when string, letters int, complete bool) {
+	w.Helper()
+	for _, n := range w.honest {
+		if got, all := w.drain(n); got != letters || all != complete {
+			w.Fatalf("%s, a reader gets %d letters (and is told that those are all: %v)", when, got, all)
+		}
+	}
+}
+
+// renew has every section close its key.
+func (w *quarantine) renew() {
+	before := w.status(w.far[0]).Ref
+	stop(w.nodes)
+	w.run(2 * time.Hour)
+	for _, n := range w.nodes {
+		w.start(n)
+	}
+	if w.run(2 * time.Minute); w.status(w.far[0]).Ref == before {
+		w.Fatal("there was no handover")
+	}
+}
+
+// One report has three messages. The source has had a receipt for some of them, and has never seen the rest, until the sender signs another.
+func TestMailInDoubtWaitsForItsSource(t *testing.T) {
+	t.Parallel()
+	for name, genuine := range map[string]int{"forged": 0, "partly forged": 2, "genuine": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var honest writer
+			w := newQuarantine(t, func(w *quarantine) {
+				s := w.writer(0)
+				honest = s
+				var messages []mail.Message
+				for range 3 {
+					if messages = append(messages, s.write(1, 1)...); len(messages) != genuine {
+						continue
+					}
+					honest = s
+					for _, n := range w.home {
+						_, _ = stream.Open(w.Network, n.store).Apply(&stream.Update{Stream: s.stream, Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}}, s.at)
+					}
+				}
+				w.record(w.far[seats-1:], &s, messages)
+			})
+			w.expect("before the source answers", 0, false)
+			w.renew()
+			w.expect("after another handover", 0, false)
+			w.pass = nil
+			w.run(time.Minute)
+			w.expect("after it has answered", genuine, genuine == 3)
+			w.call(w.home[0], call.Send{Messages: honest.write(1, 2)})
+			w.run(2 * time.Minute)
+			w.expect("after the next message", genuine+1, true)
+			w.renew()
+			w.expect("in the end", genuine+1, true)
+		})
+	}
+}
+
+// The forger is never told to drop its mail, so it offers that at each sync and reports it at each handover. The true message is shorter.
+func TestMailThatWasDisownedDoesNotComeBack(t *testing.T) {
+	t.Parallel()
+	w := newQuarantine(t, func(w *quarantine) {
+		rival := w.writer(0)
+		w.record(w.far[seats-1:], &rival, rival.write(3, 2))
+	})
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		return (to != w.far[seats-1].Key || !is[*peer.Disowned](m)) && (from != w.far[0] || !is[*peer.Report](m))
+	}
+	s := w.writer(0)
+	w.call(w.home[0], call.Send{Messages: s.write(1, 1)})
+	w.run(2 * time.Minute)
+	for range 60 {
+		if w.run(5 * time.Second); w.recordedAt(w.honest, &s) < len(w.honest) {
+			t.Fatal("the forged mail is back")
+		}
+	}
+	w.expect("after the true message", 1, true)
+	w.renew()
+	w.expect("after a handover", 1, true)
+}
+
+// The mail has its receipt, and as many of the source's members as are short of a quorum say that they hold a rival.
+func TestOnlyAQuorumDisownsMail(t *testing.T) {
+	t.Parallel()
+	var s writer
+	w := newQuarantine(t, func(w *quarantine) { s = w.heldByOne(w.home, w.far[seats-1]) })
+	victim, lie := w.far[0], &peer.Disowned{Key: w.status(w.home[0]).Ref, Stream: s.stream, Position: s.at, Held: mail.Position{Number: 1}}
+	w.pass = losing[*peer.Recertified]
+	for range 10 {
+		for _, liar := range slices.Concat(w.home[:w.status(w.home[0]).Key.Roster.Quorum()-1], w.far[1:]) {
+			w.send(liar.Key, victim.Key, lie)
+		}
+		if w.run(3 * time.Second); w.box(victim, mail.Inbox, &s).Head != s.at {
+			t.Fatal("it has dropped the mail")
+		}
+	}
+}
+
+// The leader itself forges the certificate.
+func TestAMemberVotesForMailInDoubtOnlyAsHearsay(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		off       time.Duration
+		hearsay   bool
+		firsthand int
+		votes     bool
+	}{
+		"control, the key is live": {0, false, 0, true}, "as hearsay": {7 * time.Hour, true, 0, true},
+		"as certified": {7 * time.Hour, false, 0, false}, "partly as certified": {7 * time.Hour, true, 1, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newClosing(t)
+			w.seal()
+			s := w.writer(0)
+			messages := s.write(2, 1)
+			record := &stream.Record{Summary: stream.Summary{Box: mail.Inbox, Stream: s.stream, Head: s.at, Hearsay: c.hearsay, Firsthand: messages[c.firsthand].After}}
+			f := attack.NewFacade(w.victim.store)
+			f.Add(&stream.Record{Summary: stream.Summary{Stream: s.stream, Head: w.item.Position}}, w.item.Update)
+			f.Add(record, stream.Update{Messages: messages, Evidence: stream.Evidence{Attestation: w.attest(mail.Outbox, &s)}})
+			if votes := w.votesAfter(c.off, f, 1); votes != c.votes {
+				t.Errorf("it votes: %v", votes)
+			}
+		})
+	}
+}
+
+// The sender has closed its stream with two messages for one number, so its section knows of no rival beyond the last certificate that it kept.
+func TestForgedMailOfAForkedStreamHoldsUpNoDrain(t *testing.T) {
+	t.Parallel()
+	for name, accepted := range map[string]int{"it is the rival of accepted mail": 1, "it is nobody's rival": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newQuarantine(t, func(w *quarantine) {
+				s, rival := w.writer(0), w.writer(0)
+				first, forged := s.write(1, 1), rival.write(2, 2)
+				for _, n := range w.home {
+					ledger := stream.Open(w.Network, n.store)
+					_, _ = ledger.Apply(&stream.Update{Stream: s.stream, Messages: first[:accepted]}, mail.Position{})
+					ledger.Certify(w.attest(mail.Outbox, &s))
+					_, _ = ledger.Apply(&stream.Update{Stream: s.stream, Evidence: stream.Evidence{Rivals: mail.Headers(first[0], forged[0])}}, mail.Position{})
+				}
+				w.record(w.far[seats-1:], &rival, forged)
+			})
+			w.pass = nil
+			if w.run(3 * time.Minute); accepted > 0 {
+				w.expect("in the end", accepted, true)
+				return
+			}
+			var err error
+			if letters, complete := w.drain(w.far[0]); letters > 0 {
+				t.Error("forged mail is served")
+			} else if !complete {
+				err = errors.New("the drain never ends")
+			}
+			knownbug.Expect(t, "PL1", "never ends", err)
+		})
+	}
+}
+
+// The hostile member has been handed a message, and has proposed it to nobody. It reports a receipt for that under the expired key. The recipient's
+// section is down after the revival. A promise of that message, or of one that follows it, could never be kept, since no section has the first.
+func TestNothingIsAcceptedOnAReceiptInDoubt(t *testing.T) {
+	t.Parallel()
+	for name, genuine := range map[string]bool{"forged": false, "genuine": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var s writer
+			var first []mail.Message
+			w := newQuarantine(t, func(w *quarantine) {
+				s = w.writer(0)
+				if first = s.write(1, 1); genuine {
+					w.record(w.far, &s, first)
+				}
+				receipt := stream.Update{Stream: s.stream, Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}}
+				_, _ = stream.Open(w.Network, w.home[seats-1].store).Apply(&receipt, s.at)
+			})
+			w.renew()
+			if w.pass = losing[*peer.Certified]; w.box(w.home[0], mail.Outbox, &s).Released != s.at {
+				t.Fatal("the root does not have the receipt")
+			}
+			again, second := w.call(w.home[0], call.Send{Messages: first}), w.call(w.home[0], call.Send{Messages: s.write(1, 1)})
+			if w.run(time.Minute); w.promised(again) || w.promised(second) {
+				t.Fatal("a message is accepted on the word of an expired key")
+			}
+			w.pass = nil
+			w.run(time.Minute)
+			w.pass = losing[*peer.Certified]
+			third := w.call(w.home[0], call.Send{Messages: s.write(1, 1)})
+			if w.run(time.Minute); w.promised(third) != genuine {
+				t.Fatalf("once the recipient's section has answered, the sender is told %v", w.events[third])
+			}
+			if w.pass = nil; !genuine {
+				id := w.call(w.home[0], call.Send{Messages: first})
+				var err error
+				if w.run(2 * time.Minute); !has[call.Delivered](w.network, id) {
+					err = errors.New("the stream gets no more receipts")
+				}
+				knownbug.Expect(t, "PL2", "no more receipts", err)
+			}
+		})
+	}
+}
+
+// The leader itself forges the receipt.
+func TestAMemberVotesForAReceiptInDoubtOnlyAsUnconfirmed(t *testing.T) {
+	t.Parallel()
+	for _, unconfirmed := range []bool{true, false} {
+		w := newClosing(t)
+		w.seal()
+		s, f := w.writer(1), attack.NewFacade(w.victim.store)
+		s.write(1, 1)
+		f.Add(&stream.Record{Summary: stream.Summary{Stream: w.item.Stream, Head: w.item.Position}}, w.item.Update)
+		record := &stream.Record{Summary: stream.Summary{Stream: s.stream, Head: s.at, Released: s.at, Unconfirmed: unconfirmed}}
+		f.Add(record, stream.Update{Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}})
+		if votes := w.votesAfter(7*time.Hour, f, 1); votes != unconfirmed {
+			t.Errorf("it votes: %v", votes)
+		}
+	}
+}

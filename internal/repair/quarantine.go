@@ -1,0 +1,205 @@
+package repair
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/merkle"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// Mail that few reports have, on evidence that has expired, may be forged. Or it may have a receipt, from members that are slow or have
+// old disks. Only its source can tell. So a closing state keeps it, but as hearsay, as far as no more than a third of the members witness it.
+// Nobody signs for it or serves it. Each member asks the source, and either gets a live certificate or hears from a quorum that it has a rival.
+//
+// A receipt that few reports have is marked too, as unconfirmed. The outbox goes on signing, since only that can bring it a live
+// receipt, and the inbox may itself be waiting for a certificate. But until then it tells no sender that a message is accepted.
+
+const (
+	// A member asks about questionBatch of its inboxes in each questionEvery.
+	questionBatch = 64
+	questionEvery = 5 * time.Second
+)
+
+// reach returns how far a record has witnessed the chain of an inbox, whose bodies must be on the disk.
+func (r *Repair) reach(inbox, witness *stream.Record) mail.Position {
+	if seen := witness.Witnessed(); seen.Number < inbox.Released.Number || r.ledger.Passes(inbox, seen) {
+		return seen
+	}
+	return mail.Position{}
+}
+
+func byNumber(a, b mail.Position) int { return cmp.Compare(a.Number, b.Number) }
+
+// witnessed returns how far an inbox is witnessed by the key's root, or by so many reports that one is honest.
+func (r *Repair) witnessed(inbox *stream.Record, reports []quorum.Hash) mail.Position {
+	own := r.atlas.Own()
+	var seen []mail.Position
+	for _, record := range r.recordsIn(reports, inbox.Slot()) {
+		seen = append(seen, r.reach(inbox, record))
+	}
+	slices.SortFunc(seen, byNumber)
+	enough := seen[:max(len(seen)+1-own.Roster.Witnesses(), 0)]
+	return slices.MaxFunc(append(enough, r.reach(inbox, r.recordIn(own.Root, inbox.Slot()))), byNumber)
+}
+
+// believe marks what an inbox holds beyond a position as hearsay, unless there is live evidence for it.
+func (r *Repair) believe(inbox *stream.Record, firsthand mail.Position, at time.Time) {
+	inbox.Hearsay, inbox.Firsthand = false, mail.Position{}
+	if firsthand != inbox.Head && r.inDoubt(inbox, at) {
+		inbox.Hearsay, inbox.Firsthand = true, firsthand
+	}
+}
+
+// confirms reports whether a record has had a receipt that was live, for all that an outbox has released.
+func confirms(witness, outbox *stream.Record) bool {
+	seen := witness.Witnessed()
+	return !witness.Unconfirmed && (seen == outbox.Released || seen.Number > outbox.Released.Number)
+}
+
+// unconfirmed reports whether an outbox's release has the word neither of the key's root, nor of a live key, nor of so many reports that one is honest.
+func (r *Repair) unconfirmed(outbox *stream.Record, reports []quorum.Hash, at time.Time) bool {
+	own := r.atlas.Own()
+	if outbox.Released.Number == 0 || r.fresh(outbox, at) || confirms(r.recordIn(own.Root, outbox.Slot()), outbox) {
+		return false
+	}
+	witnesses := slices.DeleteFunc(r.recordsIn(reports, outbox.Slot()), func(witness *stream.Record) bool { return !confirms(witness, outbox) })
+	return len(witnesses) < own.Roster.Witnesses()
+}
+
+// Quarantine returns a closing state in which whatever some reports leave in doubt is marked.
+func (r *Repair) Quarantine(state quorum.Hash, reports []quorum.Hash) (quorum.Hash, error) {
+	var changes []merkle.Record
+	seen := map[merkle.Key]bool{}
+	for _, report := range reports {
+		whole := r.trees.Compare(state, report, merkle.Everything, func(d merkle.Difference) bool {
+			record, box := stream.ParseRecord(d.Key, d.From)
+			if !box || record.Empty() || seen[d.Key] {
+				return true
+			}
+			seen[d.Key] = true
+			before := record.Summary
+			if record.Box == mail.Outbox {
+				record.Unconfirmed = r.unconfirmed(record, reports, r.soon())
+			} else if record.Hearsay || r.inDoubt(record, r.soon()) {
+				r.believe(record, r.witnessed(record, reports), r.soon())
+			}
+			if record.Summary != before {
+				changes = append(changes, merkle.Record{Key: d.Key, Value: wire.Encode(record)})
+			}
+			return true
+		})
+		if !whole {
+			return state, merkle.ErrMissing
+		}
+	}
+	slices.SortFunc(changes, func(a, b merkle.Record) int { return a.Key.Compare(b.Key) })
+	return r.trees.Update(state, changes)
+}
+
+// review checks the marks of a proposed box. It notes one that leaves unmarked what this node cannot vouch for itself.
+func (r *Repair) review(c *Copy, w *want) error {
+	if outbox := w.to; outbox.Box == mail.Outbox {
+		if !outbox.Unconfirmed && !confirms(w.from, outbox) && r.unconfirmed(outbox, nil, r.env.Now) {
+			c.unwitnessed = append(c.unwitnessed, outbox)
+		}
+		return nil
+	}
+	inbox, claimed := w.to, w.to.Witnessed()
+	if !inbox.Hearsay && (claimed == w.from.Witnessed() || !r.inDoubt(inbox, r.env.Now)) {
+		return nil
+	}
+	rooted := r.witnessed(inbox, nil)
+	if claimed.Number < rooted.Number || r.ledger.Misses(inbox, claimed) {
+		return errUnproved
+	}
+	if claimed.Number > max(rooted.Number, r.reach(inbox, w.from).Number) {
+		c.unwitnessed = append(c.unwitnessed, inbox)
+	}
+	return nil
+}
+
+// NeedsWitnesses reports whether a copy for the purpose Proposal has met a box that only the reports can vouch for.
+func (c *Copy) NeedsWitnesses() bool { return len(c.unwitnessed) > 0 }
+
+// Witnessed reports whether they do. Each copy is of a different member's report.
+func (r *Repair) Witnessed(proposal *Copy, reports []*Copy) bool {
+	roots := rootsOf(reports)
+	return !slices.ContainsFunc(proposal.unwitnessed, func(record *stream.Record) bool {
+		if record.Box == mail.Outbox {
+			return r.unconfirmed(record, roots, r.env.Now)
+		}
+		return r.witnessed(record, roots).Number < record.Witnessed().Number
+	})
+}
+
+// inherit marks a box that starts again from a root. What the member has witnessed itself stays so.
+func (r *Repair) inherit(record, root *stream.Record, live *stream.Entry) {
+	switch {
+	case record.Box == mail.Outbox && record.Released == root.Released:
+		record.Unconfirmed = root.Unconfirmed && !confirms(live.Record(), record) && !r.fresh(record, r.env.Now)
+	case record.Box == mail.Inbox && (root.Hearsay || record.Hearsay):
+		r.believe(record, slices.MaxFunc([]mail.Position{r.reach(record, root), r.reach(record, live.Record())}, byNumber), r.env.Now)
+	}
+}
+
+func quarantined(record *stream.Record) bool { return record.Box == mail.Inbox && record.Hearsay }
+
+// owed returns a record without the mail that an inbox may yet be told to drop.
+func owed(record *stream.Record) *stream.Record {
+	if !quarantined(record) {
+		return record
+	}
+	rest := *record
+	rest.Head = slices.MaxFunc([]mail.Position{record.Released, record.Firsthand}, byNumber)
+	if rest.Head == record.Firsthand {
+		rest.Hearsay, rest.Firsthand = false, mail.Position{}
+	}
+	return &rest
+}
+
+// question asks the sources about some of the inboxes that hold hearsay, and goes on for as long as any does.
+func (r *Repair) question() {
+	if r.questioning.Running() {
+		return
+	}
+	inboxes := r.ledger.Doubted()
+	if len(inboxes) == 0 {
+		return
+	}
+	r.env.Set(&r.questioning, questionEvery, r.question)
+	if !r.based() || !r.atlas.Seated() {
+		return
+	}
+	first := r.env.Rand.IntN(len(inboxes))
+	for i := range min(len(inboxes), questionBatch) {
+		if e, ok := r.ledger.At(inboxes[(first+i)%len(inboxes)]); ok && r.atlas.Own().Prefix.Contains(e.Slot()) {
+			r.Question(e.Stream, e.Head)
+		}
+	}
+}
+
+// Disowned takes the word of a quorum of a stream's source, that the chain which ends at a position has a rival beyond a number.
+// If that is an inbox's hearsay, it goes, and makes way for the true mail.
+func (r *Repair) Disowned(name mail.Stream, head mail.Position, beyond uint64) {
+	live := r.ledger.Get(mail.Inbox, name)
+	if !live.Hearsay || live.Head != head || beyond >= head.Number || !r.based() {
+		return
+	}
+	rest := owed(live.Record())
+	if beyond > rest.Head.Number {
+		rest = live.Record()
+		rest.Head, _ = r.ledger.Position(live, beyond)
+	}
+	if rest.Head.Number >= head.Number || !r.ledger.Holds(live, rest.Head) {
+		return
+	}
+	r.env.Log.Warn("dropping mail that was certified with an expired key, since its source disowns it", "slot", live.Slot(), "after", rest.Head.Number)
+	if r.ledger.Set(live.Slot(), rest); rest.Hearsay {
+		r.Question(name, rest.Head)
+	}
+}
