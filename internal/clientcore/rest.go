@@ -51,6 +51,21 @@ func (s *section) rest() time.Duration {
 	return rest
 }
 
+// confirm pings those who asked for rest before a wait began, and reports whether there are any. The overload may have ended
+// since, and liars that go on asking would use up most of the rechecks. Each is asked once, however long the wait lasts.
+func (s *section) confirm(began time.Time) (pending bool) {
+	if s.asked() == 0 {
+		return false
+	}
+	for _, m := range s.members {
+		old := m.weary(s.m.now) && m.rested.Before(began)
+		if pending = pending || old; old && !m.watch.open && s.m.now.Sub(m.rested) >= leastRest {
+			s.knock(m, func(error) {})
+		}
+	}
+	return pending
+}
+
 // recheck pings the member whose word is oldest, and the next at once if that no longer stands. So the
 // end of an overload is noticed after a small part of the rest, for no more pings than one to each in a rest.
 func (s *section) recheck() {

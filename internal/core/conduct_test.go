@@ -155,7 +155,7 @@ func TestAThirdsTrialsDeposeNoHonestLeader(t *testing.T) {
 		forged[0].Signature[0]++
 		for i, run := range [][]mail.Message{w.runs(1, 1, 0)[0], w.runs(1, 2, 0)[0][1:], forged} {
 			for _, n := range honest {
-				w.send(hostile[i].Key, n.Key, &peer.Forward{Messages: run, Trial: true}, &peer.Barred{Leader: w.nodes[0].Key})
+				w.send(hostile[i].Key, n.Key, &peer.Forward{Messages: run, Purpose: peer.Trial}, &peer.Barred{Leader: w.nodes[0].Key})
 			}
 		}
 		w.run(3 * timeout)

@@ -29,6 +29,8 @@ const (
 	faultGap = 2
 	// A leader that has done its work for a section within soundFor is not to blame for what else happens to that section's mail.
 	soundFor = 10 * time.Second
+	// So many of the sections whose mail it records are remembered. A proposal can name any.
+	maxSources = 64
 	// A slow acceptance is a fault once there have been slowLead more of them than of prompt ones.
 	slowLead = 2
 	// A leader resigns once it alone has been short of CPU for so long.
@@ -151,11 +153,18 @@ func (l *Leaders) Unrecorded(leader quorum.PublicKey, given time.Time, source ad
 	}
 }
 
-// records reports whether a proposal is for mail that another section has sent.
-func records(m *peer.Propose) bool {
-	return !m.Reader && slices.ContainsFunc(m.Items, func(item peer.Item) bool {
-		return item.Box == mail.Inbox && item.Attestation != nil && !item.Attestation.Key.Prefix.Overlaps(m.Key.Prefix)
-	})
+// proposed notes the sections whose mail a member records. Otherwise those that complain would be the only ones that count.
+func (c *conduct) proposed(now time.Time, m *peer.Propose) {
+	for i := range m.Items {
+		a := m.Items[i].Attestation
+		if m.Reader || m.Items[i].Box != mail.Inbox || a == nil || a.Key.Prefix.Overlaps(m.Key.Prefix) {
+			continue
+		}
+		c.recorded = now
+		if _, known := c.inward[a.Key.Prefix]; known || len(c.inward) < maxSources {
+			c.inward.note(now, a.Key.Prefix, true)
+		}
+	}
 }
 
 // Failed passes over a leader that left undone what this node could then do itself, and tells the other members.

@@ -46,10 +46,13 @@ export class Courier<T> {
   private outcome?: { receipt: T } | { refusal: unknown };
   /** Ends all calls and waits, once there is an outcome or the client is closed. */
   private readonly over: Deadline;
+  /** The rests that were asked for before it began. */
+  private readonly oldWords: Set<object>;
 
   /** If it is `thorough`, a refusal ends it only once every member has had a turn. */
   constructor(private readonly section: Section, private readonly window: Window, private readonly stream: object, private readonly thorough = false) {
     this.over = new Deadline(Infinity, section.around.closed);
+    this.oldWords = section.words();
   }
 
   /** Ends with a receipt, with a refusal that more than a third have given for good, or when the client is closed. */
@@ -125,6 +128,7 @@ export class Courier<T> {
     }
     const why = await gap.ended();
     for (let held = this.patience(); why instanceof LateError && !over.aborted && this.holdsBack(held); held += pingTime) {
+      if (this.accepted) section.confirm(this.oldWords); // or an honest member has a call
       void section.recheck();
       await sleep(pingTime, over);
     }

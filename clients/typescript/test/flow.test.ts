@@ -316,3 +316,20 @@ for (const [name, box, kept] of [["a quorum keeps its certificate", "outbox", tr
     assert.equal(told, 1);
   });
 }
+
+test("a rest that has ended leaves no new message with liars", async (t) => {
+  const { calls, resting, backlog, wait } = rig(t);
+  for (let seat = 0; seat < 25; seat++) resting.add(`member${seat}`);
+  await backlog(1);
+  for (let [seconds, told] = [0, 0]; seconds < 35; seconds++, await wait(1_000)) while (told < calls.length) await calls[told++]!.say({ waiting: { full: true } });
+  await calls[0]!.attest("inbox");
+  // The third that it calls first go on asking for rest. Each shows a certificate, and keeps the receipt back.
+  for (let seat = 8; seat < 25; seat++) resting.delete(`member${seat}`);
+  let [seconds, told] = [0, calls.length];
+  const before = told;
+  for (await backlog(1); calls.slice(before).every(({ member }) => resting.has(member)) && seconds < 600; seconds++, await wait(1_000)) {
+    while (told < calls.length) await calls[told++]!.attest("outbox");
+  }
+  t.diagnostic(`${seconds} s`);
+  assert.ok(seconds <= 30, `it was left with liars for ${seconds} s`);
+});
