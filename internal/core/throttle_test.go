@@ -302,3 +302,20 @@ func TestJunkBeyondACertifiedClaimIsNotGivenBackToTheThrottle(t *testing.T) {
 		t.Error("the junk takes up no room")
 	}
 }
+
+// Each round's claim is made true by a receipt that the member lacked, so the messages that come with it cost the window nothing.
+func TestARoundGivesBackToTheThrottleNoMoreThanItTook(t *testing.T) {
+	t.Parallel()
+	c := newClosing(t).throttled()
+	if !c.takes(c.victim, c.leader, c.large(1, heavyRun-3)) {
+		t.Fatal("the window was not open")
+	}
+	m := c.large(2, heavyRun-3)
+	item := &m.Items[0]
+	item.Attestation = c.attest(mail.Inbox, &writer{stream: item.Stream, at: item.Position})
+	digest, _ := m.Batch(c.Network)
+	c.tell(c.victim, c.leader.Key, m, &peer.Won{Digest: digest, Certificate: c.certify(c.genesis.Secrets(c.key.Key), digest)})
+	if c.takes(c.victim, c.leader, c.large(3, heavyRun-3)) {
+		t.Error("the window has been reopened for junk")
+	}
+}

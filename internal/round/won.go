@@ -25,6 +25,10 @@ func (r *Rounds) claimed(item *peer.Item) int64 {
 		return 0
 	}
 	head := r.ledger.Get(item.Box, item.Stream).Head.Number
+	// A receipt is applied first, so what it covers takes no room, and has none to give back.
+	if item.Box == mail.Outbox && item.FromFarEnd() {
+		head = max(head, item.Attestation.Position.Number)
+	}
 	return allowance.WeighRun(slices.DeleteFunc(slices.Clone(item.Messages), func(m mail.Message) bool {
 		return m.Number() <= head || m.Number() > item.Position.Number
 	}))

@@ -17,3 +17,5 @@ The same clients now make about 1,200 calls a second, and the simulated backlog 
 Some load keeps a fixed pace: a quiet connection's ping every 30 s, and a TypeScript reader's visit to another member as often.
 
 **Tries that failed.** Without those further pings, the last few messages of a run came 50 s after the cores had gone idle.
+
+**Attacked.** A third could stretch the end of a rest from a ninth of it to the whole: see [BM1](BM1.md) and [BM4](BM4.md).

@@ -13,3 +13,5 @@ A liar still makes the handover late, but mail goes on.
 `TestOnlyAQuorumsCertificateGivesARoundsMailBackToTheThrottle` and `TestJunkBeyondACertifiedClaimIsNotGivenBackToTheThrottle` guard the rule.
 
 **Cost.** The message `Won`, for each round of a handover in which over 96 KiB come. A hostile coordinator can leave eight members some MiB further behind at the seal. Junk still competes with mail for the window.
+
+**Attacked.** A round could give back more than it took ([BM5](BM5.md)). A run whose first message follows a gap is not weighed, but none of it is stored.

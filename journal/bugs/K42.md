@@ -16,3 +16,5 @@ What is left is [LA2](LA2.md) and [LA5](LA5.md).
 An honest leader can be passed over if its rounds are slow for about ten seconds, or if most of the sections that it deals with drop all that it sends and serve its members.
 
 **Tries that failed.** With only the members' own calls to go by, 55 of 68 still followed a leader that relayed nothing, since clients called five members of each section.
+
+**Attacked.** Two outsiders ([BM2](BM2.md)) and a hidden message ([BM3](BM3.md)) deposed honest leaders. Trials with a rival at one voter or at the leader, or with a receipt that only the leader had, did not. Some 7,000 random and spoilt `Barred`, `Won`, `Forward` and `Deferred`, with load and renewals, crashed no node, and mail went on afterwards. Large messages that slow the leader's rounds were not tried.

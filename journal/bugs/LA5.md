@@ -13,3 +13,5 @@ State: open. Part of K42 and K45.
 **Cost.** None.
 
 **Known issue.** A badly placed member can take the lead by claiming to be central, and mail then takes about 0.3 s longer. No fix has been tried.
+
+**Attacked.** It is no regression. Over six seeds, p99 under this attack averaged 853 ms before leaders were judged by conduct and 862 ms after, and the medians 542 and 539. The old check of p99 failed on two of the six before, and on four after, mostly because the healthy p99 fell from 591 ms to 571.

@@ -119,5 +119,9 @@ func precopyMutants() []mutant {
 		"pre-copy: it counts against a member that it was kept waiting", "internal/membership/rollcall.go",
 		"known && warned", "known && (warned || true)",
 		machines("TestOneMemberCannotHaveAnHonestOneEvicted"), "has lost its seat",
+	}, {
+		"pre-copy: a round gives back what its receipt covers", "internal/round/won.go",
+		"max(head, item.Attestation.Position.Number)", "max(head, 0)",
+		machines("TestARoundGivesBack"), "reopened for junk",
 	}}
 }
