@@ -8,6 +8,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/lab/cost"
+	"github.com/lanternet/lanternet/internal/lag"
 )
 
 // This file is the simulator's driver. A node that has input, or a timer that is due, queues for one of
@@ -125,6 +126,10 @@ func (n *Node) compute(inputs []core.Input) (effects core.Effects, sprung *trap)
 		machine.Step(now, core.ClockSet{By: n.skew - n.toldSkew})
 		n.toldSkew = n.skew
 	}
+	if p := n.process; p.slowSync != 0 {
+		machine.Step(now, core.Synced{Took: p.slowSync})
+		p.slowSync = 0
+	}
 	for _, in := range inputs {
 		machine.Step(now, in)
 	}
@@ -230,14 +235,18 @@ func (n *Node) startSync() {
 	}
 	p.syncing = true
 	h.figures.Syncs++
+	took := n.drag + h.dice.between(n.w.setup.Sync/2, n.w.setup.Sync*3/2)
 	synced := func() {
 		if n.process == p {
+			if took > lag.QuickSync {
+				p.slowSync = took
+			}
 			n.w.post.synced(n, n.disk.sync(turns))
 			p.syncing = false
 			n.release()
 		}
 	}
-	h.after(n.drag+h.dice.between(n.w.setup.Sync/2, n.w.setup.Sync*3/2), func() {
+	h.after(took, func() {
 		if n.process != p {
 			return
 		}
