@@ -13,6 +13,7 @@ And accepted mail could be locked out after a handover ([LA4](LA4.md)).
 A neighbour's member that answers an offer becomes the hop. What is late because the cores are full is [LA3](LA3.md).
 
 **Test.** `TestTheTurnsOfAnyNineHoldersReachOverAThirdOfTheDestinationInOneLap`, `TestALeaderThatRecordsNothingIsLeftHereAndNextDoor`, and `make audit`. On four cores that passed 9 runs of 9 with the nodes' disks in memory, the last three on the finished code, and then one of one on a real disk.
-One run on an earlier build left 1,465 messages without receipts, because every section's handover took minutes. The disk was then nearly full, and soon afterwards its syncs took 0.5 s. That is the likely cause, and was not confirmed.
+One run on an earlier build left 1,465 messages without receipts, because every section's handover took minutes. The disk was then nearly full, and soon afterwards its syncs took 0.5 s. That was not confirmed as the cause. Syncs of 2 s did stop handovers, which is [SG1](SG1.md). But with 0.5 s a simulated handover takes 7 s, and the simulated audit was only 256 messages behind when it was stopped, at 149 s.
+The simulator slows only the syncs, and a crowded disk also blocks a turn's reads and writes. That counts as lag, so the run may have been a case of [RC1](RC1.md).
 
 **Cost.** A turn sends up to three small packets for an outbox, where it sent one. The healthy path has no turns.

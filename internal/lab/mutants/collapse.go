@@ -29,11 +29,11 @@ func collapseBugs() []mutant {
 	}, {
 		"collapse: a handover that allows nothing for slow disks", "internal/membership/successor.go",
 		" + m.diskWait(t)", "",
-		machines("TestSlowDisksLengthen"), "no successor",
+		inPackage("lab/sim", "SlowDisksLengthen"), "no successor",
 	}, {
 		"collapse: a handover timed by a member's own disk", "internal/membership/successor.go",
 		"waits[len(waits)-t.Roster.Witnesses()]", "0",
-		machines("TestSlowDisksLengthen"), "no successor",
+		inPackage("lab/sim", "SlowDisksLengthen"), "no successor",
 	}, {
 		"collapse: pings at a fixed pace", "internal/clientcore/send_watch.go",
 		"if now.Sub(r.turn) < pingTime {", "if false {",
