@@ -145,6 +145,33 @@ Flat capacity, by `collapse-flat.json`, was 190 to 290 a second†. The stale wo
 
 Where a backlog drained, the dead were evicted and no node passed 95 MiB. We wanted half of the flat capacity in every 30 s, and only `heal-backlog` has that. The slow stretches of the `collapse` workloads are their handovers: [RC1](bugs/RC1.md).
 
+## Starved members
+
+**Two causes are found, and neither is cured.** `collapse-kill` ran twice more on three cores, with its stores in memory, while the host's other cores were full. Flat capacity was not measured under those conditions. Both runs were slowed by measuring: 12 nodes were profiled in the first, and all timed their messages in the second.
+The first delivered 4,315 of 14,844 in 220 s, and its readers had not finished four minutes later, with the cores still full. The second had delivered 3,460 when it was stopped at 200 s. A third is left out, since other work shared its cores.
+
+**The collapse comes before the handovers.** From 20 s to 60 s both delivered about 5 a second, and the evictions began at about 60 s or later. Goodput then rose, to 20 or 35.
+In the second run, from 30 s on, handling peers' messages took 227 s of CPU, which is under half of the nodes'. In the first, collecting garbage took 17% of all.
+
+| Messages | CPU, s | Count | MiB |
+|---|---|---|---|
+| `Propose` | 66 | 115,000 | 619 |
+| `AskMarks` and `TellMarks` | 43 | 116,000 | 389 |
+| `Release` | 28 | 112,000 | 82 |
+| `Fetched`, `Prepare` and `Report` | 28 | 30,000 | 134 |
+| `Accepted` | 10 | 127,000 | 98 |
+
+So copying and agreeing are the smaller part. The first run had 9,087 retries, 5,267 takeovers and 577 leaders passed over for its 4,315 receipts.
+
+**Some nodes starve while the rest cope.** The median lag was 0.1 to 0.4 s, but 56 nodes of 240 lagged by over 2 s for 40 s or more, and the worst by nearly the 5 s at which the gauge stops. Their *T* was about 30 s, against 5.6 s.
+Each spent 1.6 s on peers' messages, against 1 s. Their largest item was `AskMarks`, with 0.47 s against 0.19 s, and they relayed more `Packet`s. Why they do not recover is not known.
+
+**Those nodes hold up the handover.** A member keeps back its `Ready` for up to 4*T* before it starts to copy, and 8*T* more while it does, by its own *T*. That is six minutes for a starved one. With the dead, seven or eight such members can deny a quorum.
+In two sections 19 or 20 members had asked to close by 100 s, and seven or eight others were still holding at 140 s and 160 s. Neither had sealed at 200 s, by their sixth round, and a handover throttles its section's mail meanwhile.
+In the first run three sections took 210 to 270 s from the start of the copying to the seal, and under 20 s from there to the decision.
+
+What to try next: bound the tick of `precopy` by the *T* of the section's lag, 5.6 s, or let a member stop holding once over a third have. Then find what keeps a node starved, beginning with `AskMarks`.
+
 ## Many sections on few cores
 
 **The cause of this collapse is found, and its cure is not yet built.** With 63 sections on five cores, each section's share is about five messages a second. Its window starts at 48, and narrows only as receipts come, so it was still 43 after 30 s.

@@ -7,6 +7,8 @@ On real processes the backlogs of `make collapse` now drain. But while all the s
 
 **Cause.** A handover competes with the backlog for the CPU, so its pause lasts 20 s and more. All mail that is on its way is then overdue at once. It is offered again, taken over and kept by a second round, and members pass over their leaders, so that dozens coordinate. The simulated run has a merge after the healing.
 
+That is not all. On a host whose other cores were full too, `collapse-kill` did not drain in either of two runs, and goodput was about 5 a second before the evictions began. A quarter of the nodes were starved for long stretches, and those hold up a handover for minutes, because each times the copying before the seal by its own lag. [The runs](../flow-control.md#starved-members) say more.
+
 **Fix.** None yet for that.
 
 **Test.** `TestABacklogDrainsOnAMachineOfAnySize`, in the simulator, is expected to fail. `make collapse` runs four workloads on real processes, and demands that they drain.
@@ -16,4 +18,4 @@ On real processes the backlogs of `make collapse` now drain. But while all the s
 **Tries that failed.** Taking the pause out of the 16 s that a leader has to give a call its turn: the run with 320 nodes did no better, since members had begun to leave their leaders before the handover. A further call to a full section every 160 s, and not every 20, changed nothing.
 Longer waits before takeovers [helped in another simulation](../flow-control.md#many-sections-on-few-cores), and have not been tried here.
 
-**Known issue.** While sections change their keys on nodes with no CPU to spare, mail can slow to a quarter or less for a minute or two, and on machines that barely carry the usual rate a large backlog may not drain until CPU is added. Accepted mail is kept. Fixes were tried, and cured only a part of it.
+**Known issue.** While sections change their keys on nodes with no CPU to spare, mail can slow to a quarter or far less for minutes, and on machines that barely carry the usual rate a large backlog may not drain until CPU is added. Accepted mail is kept. Fixes were tried, and cured only a part of it.
