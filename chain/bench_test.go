@@ -182,6 +182,9 @@ func TestFourHundredLinksAndThirteenVouchesFitIn80KBApartFromTheirRoots(t *testi
 	if c.run(t); c.size > 80_000+(400+13)*32 {
 		t.Errorf("they take %d bytes", c.size)
 	}
+	if second := len(c.pages[len(c.pages)-1]); second > 2_100 {
+		t.Errorf("the second trail, which an expired key needs besides, takes %d bytes", second)
+	}
 }
 
 // bigTable returns the archive of a verifier that trusts 8,000 sections of 30 members.

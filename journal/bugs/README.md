@@ -9,9 +9,11 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 |---|---|---|
 | [BI7](BI7.md) | A running gateway takes the new use of a key for a repeat, if it is pending there and another copy has deleted it | BI5 |
 | [BI8](BI8.md) | A backup that is put back after another copy has run sends a post again, if its key was deleted meanwhile | BI4 |
-| [BJ4](BJ4.md) | A node whose memory was copied loses its key once its fellows' keys leak, however much later | K13 |
 | [BJ5](BJ5.md) | A section's first start waits for more founders than a quorum | DX1 |
 | [BJ6](BJ6.md) | A silent third and one ordinary restart stop a section until an operator speaks | DX1 |
+| [BK7](BK7.md) | An evicted node never joins again if it holds mail that its source will not certify again | BK6 |
+| [BL2](BL2.md) | A stranger with a hundred hosts can keep new clients from starting | K9, BL1 |
+| [BM4](BM4.md) | A third can prolong a rest for those who were already waiting in an overload | BM1 |
 | [CO4](CO4.md) | A network in which every section is stale can collapse while it catches up | RC5, CP1, CP2 |
 | [DK1](DK1.md) | If most of a section comes back from snapshots or lies, a drain can end early, or the key can fork | DX1 |
 | [DK2](DK2.md) | A member that comes back from a snapshot can vote against a vote of its own that only liars hold | DX1 |
@@ -20,7 +22,6 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [DX4](DX4.md) | A section that is full of mail which nobody reads refuses new mail for good |  |
 | [EG2](EG2.md) | A stored message or link on which the protocol panics at every start would keep a node from serving |  |
 | [EX2](EX2.md) | A captured section can make another's handover wait for a member that is dead | BC2 |
-| [EX3](EX3.md) | A certificate that is forged with an expired key plants mail where no member holds a rival | HN2 |
 | [K3](K3.md) | A section that loses over a third of its members for good never signs again |  |
 | [K19](K19.md) | A stranger can make a node connect to any endpoint |  |
 | [K24](K24.md) | A hostile third and one more fault stop a section |  |
@@ -34,6 +35,8 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [LA2](LA2.md) | A hostile leader that relays only its accomplices' mail keeps its place | K42 |
 | [LA3](LA3.md) | Forgers and constant handovers fill the cores of a small machine, and mail is then late | PR8 |
 | [LA5](LA5.md) | A member that falsely claims to be central leads, and makes mail 1.7 times as slow | K42, K45 |
+| [PL1](PL1.md) | Mail in doubt that its source can neither confirm nor deny keeps a mailbox's drains from ending | EX3 |
+| [PL2](PL2.md) | A receipt that is forged with an expired key ends a stream that holds no mail | EX3 |
 | [PT2](PT2.md) | Accepted mail stays in a section that has lost its quorum for good, if its destination is out of reach until the certificate's key has retired |  |
 | [RC1](RC1.md) | Handovers on full machines cut the mail to a fraction, and on very small ones a backlog does not drain | CO1, RC3, K28, CP1, CP2 |
 | [RC2](RC2.md) | A backlog of more than 30 s of capacity does not arrive within 30 s of a heal |  |
@@ -116,7 +119,24 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [BJ1](BJ1.md) | An operator's old word, and a hostile third, let a later restart end a drain early | DX1 |
 | [BJ2](BJ2.md) | Liars keep every restart in store, and stop their section at a later change of key | DX1 |
 | [BJ3](BJ3.md) | An anchor with an empty disk and an old network file signs again for a slot that is taken | BA11 |
+| [BJ4](BJ4.md) | A node whose memory was copied loses its key once its fellows' keys leak, however much later | K13 |
 | [BJ7](BJ7.md) | A member that spoils shares is never found, and has all the others show their masks for good | K13 |
+| [BK1](BK1.md) | A hostile third can take a stream back to before its receipts, by turning it into hearsay |  |
+| [BK2](BK2.md) | Mail that a root lacks never comes back if its holder has a later message too | BK6 |
+| [BK3](BK3.md) | A member never asks for the mail that it has set aside while the stream's next message is being offered |  |
+| [BK4](BK4.md) | A member that leaves takes with it mail that the root lacks |  |
+| [BK5](BK5.md) | A founder that was only a reserve never joins again once it is evicted with mail |  |
+| [BK6](BK6.md) | Mail that a root lacks never comes back if its sender has signed a rival of a later message | BK7 |
+| [BK8](BK8.md) | A client waits long for a receipt that members owe it which have lost power |  |
+| [BL1](BL1.md) | One host's challenges kept every new client from starting | K9, BL2 |
+| [BL3](BL3.md) | The test of a kept receipt hung now and then |  |
+| [BL4](BL4.md) | A dark section on one of the two ways held up other sections' mail for 51 s | K48 |
+| [BL5](BL5.md) | A node that moved counted one captured section as two witnesses | K48 |
+| [BL6](BL6.md) | A new client that waited for the anchors did not say so | K9 |
+| [BM1](BM1.md) | A third that goes on asking for rest holds new messages and readers for minutes after an overload | CP1 |
+| [BM2](BM2.md) | Two nodes of other sections can depose a section's honest leaders without end | K42 |
+| [BM3](BM3.md) | A third can depose any honest leader by hiding a message from it | K42 |
+| [BM5](BM5.md) | A hostile coordinator can reopen the throttle with rounds that took nothing from it | HN4 |
 | [CL1](CL1.md) | `send` says "saved, do not send it again" of a message that it could not save | PR3 |
 | [CL2](CL2.md) | A restarted gateway drops messages that it answered with 202 |  |
 | [CL3](CL3.md) | A gateway survives a failed write to its journal, and then loses, misreports and repeats mail |  |
@@ -140,6 +160,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [CO3](CO3.md) | A Go client that was short of CPU piled up goroutines without a bound |  |
 | [CP1](CP1.md) | Clients that waited were a load that kept full machines full | RC1, CO4 |
 | [CP2](CP2.md) | A reader that waited for its marks read from every member, and each ran a round for it | CO4, RC1 |
+| [CX1](CX1.md) | A restored gateway said "unknown" of a message for which it had answered 200 |  |
 | [DI2](DI2.md) | A member that comes back forgets its votes, its lock and its seal | DX2 |
 | [DI3](DI3.md) | A full disk stopped a node, which could then not start again | K21 |
 | [DI5](DI5.md) | A log that had lost its end opened without a word |  |
@@ -164,12 +185,14 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [EG7](EG7.md) | A captured section can have a neighbour's members dial each other through a middleman |  |
 | [EG8](EG8.md) | A member can have any number of small packets multiplied by relays | PA13 |
 | [EX1](EX1.md) | An inbox signs a receipt for a message of which it holds a rival |  |
+| [EX3](EX3.md) | A certificate that is forged with an expired key plants mail where no member holds a rival | HN2, PL1, PL2 |
 | [EX4](EX4.md) | A member could have its section's key renewed more often than is allowed, by asking a few fellows at a time |  |
 | [EX5](EX5.md) | A captured section fills its sibling's disks by asking to merge |  |
 | [FC1](FC1.md) | Liars can make honest members look slow, and so put a client's next question off by two minutes | RC5 |
 | [FC2](FC2.md) | `up` can fail if it is started right after it was killed |  |
 | [GW1](GW1.md) | Two strangers' letters on which a webhook hangs slow all other mail to a trickle | CL13 |
 | [GW2](GW2.md) | A later release with over 128 kinds of message could not read its own frames |  |
+| [GW3](GW3.md) | Two liars of seven could keep a question from the honest members for over 30 s after an outage | RC5 |
 | [HA1](HA1.md) | One member crashes all the others with one node of a tree |  |
 | [HA5](HA5.md) | The leader of an absorption chooses who is seated |  |
 | [HA6](HA6.md) | After a checkpoint, a merge stands still for up to an hour |  |
@@ -251,6 +274,8 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [TR8](TR8.md) | TypeScript called a genuine receipt file invalid past 16,384 links |  |
 | [TR10](TR10.md) | Forks of expired keys make a node's status unreadable for good |  |
 | [TR11](TR11.md) | No receipt file could be made for another section past 32,768 links |  |
+| [VO1](VO1.md) | A member that may have signed under the next key says that it is sure, and another then serves there without catching up |  |
+| [VO2](VO2.md) | A member that has forgotten its seal serves under a key that it knows to be decided |  |
 
 ## Gone with an earlier change, or not a bug
 
