@@ -70,7 +70,7 @@ audit: build ## Record workloads/audit.json (4 minutes, 4 cores) and check it wi
 	$(if $(RECORDS),,bin/lanternet-lab bench workloads/audit.json --record bin/audit.json)
 	go run ./tools/audit $(or $(RECORDS),bin/audit.json)
 
-record: clients/typescript/node_modules ## Check what the shipped clients are told while real processes fail (about 10 minutes, 6 cores); ONLY=name picks some, KEEP=dir keeps the logs
+record: clients/typescript/node_modules ## Check what the shipped clients are told while real processes fail (about 20 minutes, 6 cores); ONLY=name picks some, KEEP=dir keeps the logs
 	go test -v -timeout 0 ./internal/livetest/record -record $(if $(ONLY),-run '$(ONLY)') $(if $(KEEP),-keep $(abspath $(KEEP)))
 
 outsider: build ## Check the promises with a client that shares no code with the project (10 minutes, 6 cores, root); ONLY=names picks some runs, or `more`; KEEP=dir keeps the logs
