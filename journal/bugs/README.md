@@ -261,6 +261,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [RW1](RW1.md) | A sender that returned late got its own section's word in place of a receipt, or gave up what it had saved |  |
 | [RW2](RW2.md) | A network's limit dropped unread mail that had a receipt |  |
 | [RW3](RW3.md) | Blocks and shares held back mail that had been accepted |  |
+| [SG1](SG1.md) | On disks whose syncs take two seconds a handover never ends, and the section stays sealed |  |
 | [SR3](SR3.md) | Long streams closed a section to new ones twenty times sooner than short ones | ST1 |
 | [ST2](ST2.md) | A member served a message twice in one call after a handover had rolled its inbox back |  |
 | [ST3](ST3.md) | A copy of a running sender got no receipt for a message that had arrived |  |
