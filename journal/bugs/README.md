@@ -15,6 +15,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [BL2](BL2.md) | A stranger with a hundred hosts can keep new clients from starting | K9, BL1 |
 | [BM4](BM4.md) | A third can prolong a rest for those who were already waiting in an overload | BM1 |
 | [CO4](CO4.md) | A network in which every section is stale can collapse while it catches up | RC5, CP1, CP2 |
+| [CX2](CX2.md) | On full machines, a section in which over a third have old disks stayed sealed though all its members were up | RC1 |
 | [DK1](DK1.md) | If most of a section comes back from snapshots or lies, a drain can end early, or the key can fork | DX1 |
 | [DK2](DK2.md) | A member that comes back from a snapshot can vote against a vote of its own that only liars hold | DX1 |
 | [DK5](DK5.md) | A node whose disk gives it no room for long enough serves no reader until there is some | RM4 |
