@@ -11,7 +11,7 @@ import (
 func (n *node) takeAcks(acks []mail.Ack) {
 	for _, ack := range acks {
 		b := n.boxes[ack.Stream]
-		if b != nil && slices.Contains(b.positions, ack.Position) && ack.Check(n.Network()) == nil && (b.ack == nil || ack.Position.Number > b.ack.Position.Number) {
+		if b != nil && slices.Contains(b.positions, ack.Position) && ack.Check(n.chain.Network) == nil && (b.ack == nil || ack.Position.Number > b.ack.Position.Number) {
 			b.ack = &ack
 		}
 	}
@@ -34,7 +34,7 @@ func (n *node) marks(r call.Marks, from ...*node) call.Event {
 			continue
 		}
 		answer.Serving = own.Ref
-		answer.Signers = []call.Signer{{Key: m.Key, Signature: n.Network().Sign(n.chain.Secret(m.Key), answer.Digest(n.Network(), r.Asked(n.Network())))}}
+		answer.Signers = []call.Signer{{Key: m.Key, Signature: n.chain.Network.Sign(n.chain.Secret(m.Key), answer.Digest(n.chain.Network, r.Asked(n.chain.Network)))}}
 		marked.Answers = append(marked.Answers, answer)
 	}
 	return marked
