@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { mkdtemp, rm } from "node:fs/promises";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -34,4 +34,17 @@ test("a store in a browser has one client at a time", async () => {
   }
   Object.defineProperty(globalThis, "navigator", { value: { locks: { request } }, configurable: true });
   await excludes(browserLock("mail"), browserLock("mail"));
+});
+
+test("a directory refuses a record that is not as it was written", async (t) => {
+  const directory = await mkdtemp(join(tmpdir(), "lanternet-"));
+  t.after(() => rm(directory, { recursive: true }));
+  const store = directoryStore(directory);
+  await store.put("cursor", Uint8Array.of(3, 7));
+  assert.deepEqual([...(await store.load()).get("cursor")!], [3, 7]);
+  const sound = await readFile(join(directory, "cursor"));
+  for (const damaged of [sound.subarray(0, 0), sound.subarray(0, -1), sound.map((byte, i) => (i ? byte : byte ^ 64))]) {
+    await writeFile(join(directory, "cursor"), damaged);
+    await assert.rejects(store.load(), /damaged/);
+  }
 });
