@@ -405,7 +405,7 @@ func (r *recorder) take(reader string, line []byte) {
 
 func (r *recorder) takeLetter(reader string, got letter) {
 	l, ok := parseLabel(string(got.Payload))
-	if !ok || l.To != reader || r.secret(l.From) == nil || r.id(l.From) != got.From || !got.Encrypted || got.Proof != "section" {
+	if !ok || l.To != strings.TrimSuffix(reader, secondDevice) || r.secret(l.From) == nil || r.id(l.From) != got.From || !got.Encrypted || got.Proof != "section" {
 		r.wrong(reader, "it was given %.300s", must(json.Marshal(got)))
 		return
 	}

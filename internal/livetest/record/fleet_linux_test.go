@@ -83,6 +83,7 @@ type peer struct {
 	cmd     *exec.Cmd
 	exited  chan struct{}
 	mayExit atomic.Bool
+	damaged atomic.Bool // its store may be, so it may refuse that
 }
 
 func realParams() chain.Params {
@@ -206,7 +207,7 @@ func (f *fleet) start(peers ...*peer) {
 		f.check(errors.Join(cmd.Start(), log.Close()))
 		go func() {
 			defer close(exited)
-			if err := cmd.Wait(); !p.mayExit.Load() {
+			if err := cmd.Wait(); !p.mayExit.Load() && !p.damaged.Load() {
 				text, _ := os.ReadFile(log.Name())
 				f.Errorf("node %d ended by itself (%v):\n%s", p.ID, err, text[max(len(text)-3000, 0):])
 			}

@@ -129,7 +129,11 @@ func recordWith(t *testing.T, cast func(*recorder) (senders, readers []role), sc
 }
 
 func recordOn(f *fleet, cast func(*recorder) (senders, readers []role), script func(*recorder)) {
-	r := &recorder{fleet: f.found(50, realParams())}
+	recordIn(f.found(50, realParams()), cast, script)
+}
+
+func recordIn(f *fleet, cast func(*recorder) (senders, readers []role), script func(*recorder)) {
+	r := &recorder{fleet: f}
 	var stopSending, stopReading context.CancelFunc
 	r.sending, stopSending = context.WithCancel(f.Context())
 	r.reading, stopReading = context.WithCancel(f.Context())
@@ -243,7 +247,12 @@ func (r *recorder) judge() {
 	for _, e := range r.events {
 		r.check(json.NewEncoder(file).Encode(e))
 	}
-	complaints, summary := judge(r.events)
+	first, second := byDevice(r.events)
+	complaints, summary := judge(first)
+	if len(first) < len(r.events) {
+		more, _ := judge(second)
+		complaints = append(complaints, slices.DeleteFunc(more, func(c string) bool { return slices.Contains(complaints, c) })...)
+	}
 	r.Log(summary)
 	alike, digits := map[string]int{}, regexp.MustCompile(`[0-9.]+`)
 	for _, complaint := range complaints {
