@@ -49,6 +49,11 @@ func (w *wariness) outrun(round uint32) bool {
 	return w != nil && w.asked && uint64(round) >= uint64(w.reached)+2
 }
 
+// sitsOut reports whether a round is one of the last two in which it may have. Earlier ones are not hurried, since a liar can name any round.
+func (w *wariness) sitsOut(round uint32) bool {
+	return w != nil && w.asked && round >= w.reached && !w.outrun(round)
+}
+
 // recover ends a member's wariness, if it is time to.
 func (a *Agreement) recover() bool {
 	if !a.wary.outrun(a.own.Round) || a.Awaited() != 0 {

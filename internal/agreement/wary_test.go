@@ -35,8 +35,28 @@ func TestAWaryMemberSitsOutTheRoundThatItMayHaveBegunAlone(t *testing.T) {
 	s.member.Furthest(0b111, 0)
 	s.enter(1)
 	s.propose(1, "x", nil)
-	s.expect(Position{Round: 1}, "")
+	if s.expect(Position{1, Precommit}, ""); s.member.own.Prevote != nil {
+		t.Fatal("it has prevoted")
+	}
 	s.enter(2)
 	s.propose(2, "x", nil)
 	s.expect(Position{2, Prevote}, "x")
+}
+
+// Otherwise a liar that names a far round would have such members race through all those before it.
+func TestAWaryMemberHurriesOnlyThroughTheLastTwoRounds(t *testing.T) {
+	s := newScript(t)
+	s.member.Beware()
+	s.member.Furthest(0b111, 2)
+	s.enter(1)
+	s.expect(Position{Round: 1}, "")
+}
+
+func TestNobodyWaitsForAPolkaOnceOverAThirdHaveRefused(t *testing.T) {
+	s := newScript(t)
+	s.propose(0, "x", nil)
+	s.hear(1, &Message{Status: Status{Position: Position{0, Prevote}}})
+	s.expect(Position{0, Prevote}, "x")
+	s.hear(2, &Message{Status: Status{Position: Position{0, Prevote}}})
+	s.expect(Position{0, Precommit}, "")
 }

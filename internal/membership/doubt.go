@@ -224,6 +224,8 @@ func (m *Membership) logAwaited() {
 		m.env.Log.Warn("the handover may need the reports of more members", "members", awaited)
 	} else if len(awaited) > 0 {
 		m.env.Log.Warn("this node's disk may be an old one, so it waits for members that may hold what it lacks; see `lanternet status`", "members", awaited)
+	} else {
+		m.env.Log.Info("this node no longer waits for any member")
 	}
 }
 
