@@ -18,6 +18,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/genesis"
+	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/membership"
 	"github.com/lanternet/lanternet/internal/merkle"
 	"github.com/lanternet/lanternet/internal/peer"
@@ -32,7 +33,8 @@ import (
 
 // FuzzSplice differs from FuzzStep in three ways. It fills fields with real values from other messages, so that they name real
 // keys, rounds, sessions and trees. It signs what it has spoilt, with the secrets that the attacker holds. And it also spoils calls,
-// replays old messages, and takes the network through tickets, moves, full mailboxes, a split, a merge and the expiry of all keys. No machine may panic or spin.
+// replays old messages, and takes the network through tickets, moves, full mailboxes, old and slow disks, wrong clocks, a split, a merge and the expiry of all keys.
+// No machine may panic or spin.
 func FuzzSplice(f *testing.F) {
 	for seed := range uint64(6) {
 		f.Add(seed)
@@ -53,10 +55,50 @@ type splicer struct {
 	secrets  map[quorum.PublicKey]*quorum.Secret // the attacker's
 	hostile  []quorum.PublicKey
 	requests []call.Request
+	polls    map[uint64][]call.Marks // by batch
 	budget   int
 	spliced  int
 
 	spoiltCalls call.ID
+}
+
+func newSplicer(w *network, random *rand.Rand) *splicer {
+	s := &splicer{
+		network: w, random: random, seen: []map[uint8][]frame{{}}, polls: map[uint64][]call.Marks{},
+		values: map[reflect.Type][]reflect.Value{}, keys: map[quorum.Hash]*chain.Key{}, secrets: map[quorum.PublicKey]*quorum.Secret{},
+	}
+	s.own(secret("stranger"))
+	return s
+}
+
+// overhear remembers a message and its parts, and returns its frame. A packet also counts as being of the kind that it carries.
+func (s *splicer) overhear(from, to quorum.PublicKey, message peer.Message) []byte {
+	s.harvest(reflect.ValueOf(message).Elem())
+	data, latest := peer.Encode(message), s.seen[len(s.seen)-1]
+	kinds := []uint8{data[0]}
+	switch m := message.(type) {
+	case *peer.Packet:
+		if inner, ok := peer.DecodeAs[peer.Message](slices.Clone(m.Body)); ok {
+			s.harvest(reflect.ValueOf(inner).Elem())
+			kinds = append(kinds, m.Body[0])
+		}
+	case *peer.AskMarks:
+		var questions []call.Marks
+		if wire.Decode(slices.Clone(m.Questions), listOf(&questions)) == nil {
+			s.polls[m.Batch] = questions
+		}
+	}
+	for _, kind := range kinds {
+		latest[kind] = append(latest[kind][max(len(latest[kind])-7, 0):], frame{from, to, data})
+	}
+	return data
+}
+
+func listOf[T any, P interface {
+	*T
+	wire.Value
+}](list *[]T) wire.Value {
+	return wire.Func(func(c *wire.Coder) { wire.List[T, P](c, list, call.MaxMarks) })
 }
 
 func splice(t testing.TB, seed uint64) int {
@@ -65,6 +107,7 @@ func splice(t testing.TB, seed uint64) int {
 	w := newAlteredNetwork(t, random.IntN(3), func(config *genesis.Config) {
 		if config.Links = links; tickets {
 			config.Limits = ticket.Limits{Slots: 2, DialBack: time.Second, Lifetime: 7 * 24 * time.Hour}
+			config.Nodes[1].Anchor, config.Nodes[2].Anchor = seed%2 == 0, seed%2 == 0
 		}
 	})
 	if seed%3 == 2 { // so that room is short, and senders must inquire
@@ -73,11 +116,8 @@ func splice(t testing.TB, seed uint64) int {
 			w.start(n)
 		}
 	}
-	s := &splicer{
-		network: w, random: random, power: []int{spliceStranger, spliceMember, spliceMember, spliceSection}[seed%4], seen: []map[uint8][]frame{{}},
-		values: map[reflect.Type][]reflect.Value{}, keys: map[quorum.Hash]*chain.Key{}, secrets: map[quorum.PublicKey]*quorum.Secret{},
-	}
-	s.own(secret("stranger"))
+	s := newSplicer(w, random)
+	s.power = []int{spliceStranger, spliceMember, spliceMember, spliceSection}[seed%4]
 	for i, lot := 0, random.IntN(seats); i < len(w.nodes); i++ {
 		if s.power > spliceStranger && i%seats == lot || s.power == spliceSection && i >= max(len(w.nodes)-seats, seats) {
 			s.own(w.nodes[i].secret)
@@ -88,14 +128,7 @@ func splice(t testing.TB, seed uint64) int {
 	}
 	rarity, lostKind, deaf := 1+random.IntN(6), -1, quorum.PublicKey{}
 	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
-		s.harvest(reflect.ValueOf(m).Elem())
-		if packet, ok := m.(*peer.Packet); ok {
-			if inner, ok := peer.DecodeAs[peer.Message](slices.Clone(packet.Body)); ok {
-				s.harvest(reflect.ValueOf(inner).Elem())
-			}
-		}
-		data, latest := peer.Encode(m), s.seen[len(s.seen)-1]
-		latest[data[0]] = append(latest[data[0]][max(len(latest[data[0]])-7, 0):], frame{from.Key, to, data})
+		data := s.overhear(from.Key, to, m)
 		_, hostile := s.secrets[from.Key]
 		if from.Key != to && (int(data[0]) == lostKind || to == deaf && random.IntN(2) == 0) { // so that passing states last
 			return false
@@ -113,7 +146,10 @@ func splice(t testing.TB, seed uint64) int {
 		}
 		return true
 	}
-	founders := len(w.nodes)
+	founders, backups := len(w.nodes), map[*node]*kv.Memory{}
+	for _, n := range w.nodes {
+		backups[n] = n.store.Clone()
+	}
 	writers, recipient := []writer{w.writer(0), w.writer(1)}, application("recipient", 3)
 	s.own(recipient)
 	s.own(writers[0].secret)
@@ -124,7 +160,7 @@ func splice(t testing.TB, seed uint64) int {
 		if lostKind, deaf = random.IntN(100), (quorum.PublicKey{}); random.IntN(4) == 0 {
 			deaf = s.pick().Key
 		}
-		switch choice := random.IntN(24); {
+		switch choice := random.IntN(30); {
 		case choice < 2:
 			s.start(n)
 		case choice < 3 && n != w.nodes[0]:
@@ -150,10 +186,27 @@ func splice(t testing.TB, seed uint64) int {
 		case choice < 18:
 			n.Endpoint = fmt.Sprintf("203.0.113.%d:1", random.IntN(4))
 			w.turn(n, core.Moved{Endpoint: n.Endpoint})
+		case choice < 22 && backups[n] != nil:
+			n.store, backups[n] = backups[n], n.store
+			s.start(n)
+		case choice < 23 && n != w.nodes[0]:
+			n.store = kv.NewMemory()
+			s.start(n)
+		case choice < 25:
+			for _, n := range w.nodes {
+				if n.machine != nil {
+					w.turn(n, core.Synced{Took: 2 * time.Second}, core.Disk{Full: random.IntN(8) == 0})
+				}
+			}
+		case choice < 26:
+			n.machine.Step(w.now.Add(w.Params.Renewal), core.ClockSet{By: w.Params.Renewal})
+			w.turn(n, core.ClockSet{By: -w.Params.Renewal})
 		}
 		n = s.pick()
 		pass := mail.NewPass(w.Network, wr.secret, n.Key, w.now)
-		s.ask(w.nodes[0], call.Send{Messages: wr.write(1+random.IntN(3), []int{0, 10, 3000}[random.IntN(3)])})
+		run := wr.write(1+random.IntN(3), []int{0, 10, 3000}[random.IntN(3)])
+		s.ask(w.nodes[0], call.Send{Messages: run})
+		s.askMarks(wr, recipient)
 		s.ask(n, []call.Request{
 			call.Read{Pass: mail.NewPass(w.Network, recipient, n.Key, w.now)},
 			call.Read{Pass: mail.NewPass(w.Network, recipient, mail.SalvageAt(w.Network, ""), w.now), Salvage: true},
@@ -163,7 +216,8 @@ func splice(t testing.TB, seed uint64) int {
 			call.History{}, call.Revive{}, call.Revise{},
 			call.List{Pass: mail.NewPass(w.Network, recipient, n.Key, w.now)},
 			call.Acknowledge{Acks: []mail.Ack{mail.Device{Number: 1, Of: 2}.Ack(w.Network, recipient, wr.stream, wr.at)}},
-		}[random.IntN(11)])
+			call.Send{Messages: run[:1], Recount: true}, call.Prove{Challenge: &chain.Challenge{Time: w.now}},
+		}[random.IntN(13)])
 		for range 6 {
 			status := w.status(s.pick())
 			s.harvest(reflect.ValueOf(&status).Elem())
@@ -238,6 +292,21 @@ func (s *splicer) ask(n *node, request call.Request) {
 	s.call(n, request)
 }
 
+// askMarks has a stream's sender or its recipient ask the section how far it has come.
+func (s *splicer) askMarks(wr *writer, recipient *quorum.Secret) {
+	asker, q := wr.secret, call.Marks{Question: call.Question{Streams: []mail.Stream{wr.stream}, Again: s.random.IntN(2) == 0}}
+	if s.random.IntN(2) == 0 {
+		asker, q.Box, q.Acks = recipient, mail.Inbox, []mail.Ack{mail.NewAck(s.Network, recipient, wr.stream, wr.at)}[:s.random.IntN(2)]
+	}
+	n := s.pick()
+	for i := 0; i < 20 && !s.status(n).Ref.Prefix.Contains(mail.AddressOf(asker.Public())); i++ {
+		n = s.pick()
+	}
+	q.Asker, q.Key = asker.Public(), s.status(n).Ref
+	q.Signature = s.Sign(asker, q.Digest(s.Network))
+	s.ask(n, q)
+}
+
 // spoilCall makes a call that the API could have decoded, and continues or ends an earlier one.
 func (s *splicer) spoilCall() {
 	n := s.pick()
@@ -304,7 +373,12 @@ func (s *splicer) recall() frame {
 	if v := reflect.ValueOf(m).Elem(); v.NumField() > 0 && s.random.IntN(3) > 0 {
 		s.fill(v.Field(s.random.IntN(v.NumField())))
 	}
-	return frame{s.pick().Key, s.pick().Key, peer.Encode(m)}
+	to := s.pick()
+	if s.random.IntN(4) == 0 { // some kinds are opened only in a packet
+		s.fill(reflect.ValueOf(m).Elem())
+		m = &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(m)}, To: to.Address, Passed: true}
+	}
+	return frame{s.pick().Key, to.Key, peer.Encode(m)}
 }
 
 // spliceBlanks returns the message of each kind that is all zeroes.
@@ -357,6 +431,25 @@ func (s *splicer) spoilMessage(m peer.Message, from quorum.PublicKey) {
 		cargo, m.Salt = &m.Cargo, m.Salt+uint64(s.random.IntN(1000))
 	case *peer.Answer:
 		cargo = &m.Cargo
+	case *peer.AskMarks:
+		var list struct{ Questions []call.Marks }
+		if wire.Decode(slices.Clone(m.Questions), listOf(&list.Questions)) == nil {
+			s.scramble(reflect.ValueOf(&list).Elem())
+			m.Questions = wire.Encode(listOf(&list.Questions))
+			return
+		}
+	case *peer.TellMarks:
+		var list struct{ Words []call.Word }
+		if questions := s.polls[m.Batch]; len(questions) > 0 && wire.Decode(slices.Clone(m.Words), listOf(&list.Words)) == nil {
+			s.scramble(reflect.ValueOf(&list).Elem())
+			leaves := make([]quorum.Hash, len(questions))
+			for i := range min(len(questions), len(list.Words)) {
+				leaves[i] = list.Words[i].Leaf(s.Network, questions[i].Asked(s.Network))
+			}
+			digest, _ := call.Batch(s.Network, leaves)
+			m.Words, m.Signature = wire.Encode(listOf(&list.Words)), s.Sign(s.secrets[from], digest)
+			return
+		}
 	case *peer.Ballot:
 		if p := new(membership.Proposal); s.random.IntN(3) > 0 && wire.Decode(slices.Clone(m.Message.Value), p) == nil {
 			if s.random.IntN(4) > 0 {
@@ -560,6 +653,12 @@ func (s *splicer) sign(v reflect.Value, from quorum.PublicKey) {
 		by(m.From.Key, &m.Signed.Signature, m.Signed.Digest(s.Network, m.From))
 	case *peer.Inquiry:
 		by(m.From.Key, &m.Signed.Signature, m.Signed.Digest(s.Network, m.From))
+	case *peer.Recertify:
+		by(m.From.Key, &m.Signed.Signature, m.Signed.Digest(s.Network, m.From))
+	case *peer.Renew:
+		by(m.Node, &m.Signature, m.Digest(s.Network))
+	case *call.Marks:
+		by(m.Asker, &m.Signature, m.Digest(s.Network))
 	case *peer.Dialled:
 		if anchor := s.genesis.Anchor(from); anchor != nil && m.Claim != nil {
 			m.Signature = s.Sign(anchor, m.Claim.Digest(s.Network))
