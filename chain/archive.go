@@ -30,7 +30,7 @@ const (
 	supersededShelf shelf = 's' // key's ID -> birth of the first newer key known
 	rootedShelf     shelf = 'r' // key's ID -> itself, if its history is known to be complete
 	headShelf       shelf = 'h' // head's ID -> itself
-	looseShelf      shelf = 'e' // key's ID -> its Ref, if it is no head and has no accepted link
+	looseShelf      shelf = 'e' // key's ID -> its Ref, if it is no head and has no accepted child
 	forkShelf       shelf = 'f' // key's ID -> Fork
 	clockShelf      shelf = 't' // zero -> the latest time that Clock has saved
 	rivalShelf      shelf = 'x' // hash of the held key's prefix -> Rival

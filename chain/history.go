@@ -201,12 +201,18 @@ func (v *Verifier) Prune(cutoff time.Time) {
 			v.archive.drop(rootedShelf, id)
 		}
 		link, linked := v.Successor(id)
-		// A key that split from a kept one stays too, as the mark of how far that chain is held.
-		parents, _ := v.Parents(key.Key)
-		kept := keep[id] || slices.ContainsFunc(parents, func(parent Trusted) bool { return keep[parent.Ref.ID] })
-		if !kept && v.heads.find(key.Ref) == nil && key.Expiry(v.network).Before(cutoff) {
-			v.forget(key, link)
-			continue
+		if !keep[id] && v.heads.find(key.Ref) == nil && key.Expiry(v.network).Before(cutoff) {
+			parents, _ := v.Parents(key.Key)
+			if !slices.ContainsFunc(parents, func(parent Trusted) bool { return keep[parent.Ref.ID] }) {
+				v.forget(key, link)
+				continue
+			}
+			// A key that split from a kept one stays, as the end of what is held of that chain.
+			if linked {
+				v.unlink(key, link)
+				v.loosen(key.Ref)
+				linked = false
+			}
 		}
 		for _, origin := range key.Origins {
 			needed[origin] = true
@@ -224,14 +230,18 @@ func (v *Verifier) Prune(cutoff time.Time) {
 
 // forget drops a key, and its link if it has one.
 func (v *Verifier) forget(key Trusted, link *Link) {
+	v.unlink(key, link)
+	v.archive.drop(keyShelf, key.Ref.ID)
+	v.archive.drop(supersededShelf, key.Ref.ID)
+}
+
+// unlink drops a key's link, if it has one.
+func (v *Verifier) unlink(key Trusted, link *Link) {
 	v.traced, v.frontiers = nil, nil
-	for _, s := range []shelf{keyShelf, linkShelf, supersededShelf} {
-		v.archive.drop(s, key.Ref.ID)
-	}
-	if link == nil {
-		v.tie(key.Ref)
+	if v.tie(key.Ref); link == nil {
 		return
 	}
+	v.archive.drop(linkShelf, key.Ref.ID)
 	v.archive.save(originShelf, link.Digest(v.network), new(quorum.Hash))
 	if link.Kind.Merges() {
 		v.archive.drop(halfShelf, key.Pledge)

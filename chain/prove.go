@@ -30,14 +30,12 @@ func (v *Verifier) Known(around address.Prefix) Known {
 	for _, h := range heads[:min(len(heads), MaxMarks)] {
 		known.Heads = append(known.Heads, h.Ref)
 		if h.Pledged() {
-			if link, ok := v.Successor(h.Ref.ID); ok && link.Kind.Merges() {
-				known.Tips = append(known.Tips, v.halfMark(h.Ref, link))
-			}
+			known.Tips = v.withHalf(known.Tips, h.Ref)
 		}
 	}
 	for _, end := range v.loose {
 		if known.describes(end.Prefix) {
-			known.Tips = append(known.Tips, end)
+			known.Tips = v.withHalf(append(known.Tips, end), end)
 		}
 	}
 	// Candidates get only the room that is left, since anybody can make them.
@@ -193,6 +191,14 @@ func (v *Verifier) firstPage(lacking []descent, tips []Ref) (proof Proof, used i
 		}
 	}
 	return proof, used, true
+}
+
+// withHalf adds the mark of a key's half of a merge, if that is accepted.
+func (v *Verifier) withHalf(tips []Ref, key Ref) []Ref {
+	if link, ok := v.Successor(key.ID); ok && link.Kind.Merges() {
+		return append(tips, v.halfMark(key, link))
+	}
+	return tips
 }
 
 // halfMark is the tip that stands for an accepted half of a merge, which has made no key yet.
