@@ -1,8 +1,11 @@
 package client
 
 import (
+	"context"
+
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/api/remote"
+	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -17,4 +20,10 @@ func SealWithSeed(n *chain.Network, seed quorum.Hash, to Identity, stream mail.S
 		panic(err)
 	}
 	return sealed
+}
+
+// PingNamed calls a URL as the client would if a node had named it.
+func (c *Client) PingNamed(ctx context.Context, url string) error {
+	_, err := askOnce(ctx, c.driver.reach(c.driver.home, chain.Contact{API: url}), call.Ping{})
+	return err
 }

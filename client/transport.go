@@ -4,34 +4,81 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"slices"
 	"sync"
+	"syscall"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/api/mux"
 	"github.com/lanternet/lanternet/internal/api/remote"
+	"github.com/lanternet/lanternet/internal/inward"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // Transport keeps one connection to each node in use, which carries all calls to that node.
 // Any number of clients may share it. Its fields are optional, and must be set before it is first used.
 type Transport struct {
+	// DialContext has the last word on where to connect. Without one, a client of a public network dials no private address that it was not given.
 	DialContext     func(ctx context.Context, network, address string) (net.Conn, error)
 	TLSClientConfig *tls.Config
 
-	once    sync.Once
-	pool    mux.Pool
-	carrier remote.Carrier // the pool, unless a test stands before it
+	mu      sync.Mutex
+	pools   map[quorum.Hash]*mux.Pool // by the network whose nodes have named their URLs, and zero for those that need no care
+	carrier remote.Carrier            // stands in for them, in a test
 }
 
 // NewTransport returns what a Client uses unless given another.
 func NewTransport() *Transport { return new(Transport) }
 
 // CloseIdleConnections closes each connection as soon as it has no calls.
-func (t *Transport) CloseIdleConnections() { t.pool.CloseIdle() }
+func (t *Transport) CloseIdleConnections() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, pool := range t.pools {
+		pool.CloseIdle()
+	}
+}
 
-func (t *Transport) node(url string) remote.Node {
-	t.once.Do(func() {
-		if t.carrier == nil {
-			t.pool.Dial, t.pool.TLS, t.carrier = t.DialContext, t.TLSClientConfig, &t.pool
+// node returns the node at a URL. Unless the client was given that, it is only some node's word.
+func (t *Transport) node(network *chain.Network, url string, given bool) remote.Node {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.carrier != nil {
+		return remote.New(t.carrier, url)
+	}
+	var guarded quorum.Hash
+	dial := t.DialContext
+	if dial == nil && !given {
+		guarded, dial = network.ID, outward(network).DialContext
+	}
+	if t.pools == nil {
+		t.pools = map[quorum.Hash]*mux.Pool{}
+	}
+	if t.pools[guarded] == nil {
+		t.pools[guarded] = &mux.Pool{Dial: dial, TLS: t.TLSClientConfig}
+	}
+	return remote.New(t.pools[guarded], url)
+}
+
+// outward returns a dialler that refuses private addresses if a network is public.
+func outward(network *chain.Network) *net.Dialer {
+	return &net.Dialer{KeepAlive: -1, ControlContext: func(ctx context.Context, _, address string, _ syscall.RawConn) error {
+		if inward.Dial(address) && isPublic(ctx, network) {
+			return inward.ErrRefused
 		}
-	})
-	return remote.New(t.carrier, url)
+		return nil
+	}}
+}
+
+// isPublic reports whether the anchors that can be looked up, of which there must be one, all have public addresses.
+func isPublic(ctx context.Context, network *chain.Network) (public bool) {
+	for _, anchor := range network.Latest().Contacts() {
+		host, _, _ := net.SplitHostPort(anchor.Endpoint)
+		ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+		if slices.ContainsFunc(ips, inward.Addr) {
+			return false
+		}
+		public = public || err == nil
+	}
+	return public
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/inward"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -54,7 +55,7 @@ func newFinder(ctx context.Context, c Config, self quorum.PublicKey) *finder {
 		if err != nil {
 			continue
 		}
-		if f.public = !slices.ContainsFunc(ips, private); !f.public {
+		if f.public = !slices.ContainsFunc(ips, inward.Addr); !f.public {
 			f.anchor = anchors[0].Endpoint
 			break
 		}
@@ -65,19 +66,11 @@ func newFinder(ctx context.Context, c Config, self quorum.PublicKey) *finder {
 	return f
 }
 
-// carriers is the range that providers use behind a NAT of their own (RFC 6598).
-var carriers = netip.MustParsePrefix("100.64.0.0/10")
-
-func private(ip netip.Addr) bool {
-	ip = ip.Unmap()
-	return ip.IsPrivate() || !ip.IsGlobalUnicast() || carriers.Contains(ip)
-}
-
 // unreachable reports whether a host is of no use to the network's other nodes. A name is
 // given the benefit of the doubt, since it may well have another address from outside.
 func (f *finder) unreachable(host string) bool {
 	ip, err := netip.ParseAddr(host)
-	return f.public && (host == "localhost" || err == nil && private(ip))
+	return f.public && (host == "localhost" || err == nil && inward.Addr(ip))
 }
 
 // find returns where the node is now.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"log/slog"
@@ -16,10 +17,11 @@ import (
 
 // dialler is a machine that sends one frame where it is told to, and reports all its inputs.
 type dialler struct {
-	to     chain.Contact
-	listed string
-	heard  chan core.Input
-	turned chan struct{}
+	to       chain.Contact
+	listed   string
+	endpoint string // the node's own, if not its listener's
+	heard    chan core.Input
+	turned   chan struct{}
 }
 
 func (d *dialler) Step(_ time.Time, in core.Input) {
@@ -52,7 +54,7 @@ func listen(t *testing.T) net.Listener {
 func runDialler(t *testing.T, network *chain.Network, peers net.Listener, d *dialler, seeds ...chain.Contact) (key quorum.PublicKey) {
 	d.heard, d.turned = make(chan core.Input, 16), make(chan struct{}, 1)
 	config := Config{
-		Dir: Dir(t.TempDir()), Network: network, Peers: peers, Admin: listen(t), Endpoint: peers.Addr().String(), Seeds: seeds, Log: slog.New(slog.DiscardHandler),
+		Dir: Dir(t.TempDir()), Network: network, Peers: peers, Admin: listen(t), Endpoint: cmp.Or(d.endpoint, peers.Addr().String()), Seeds: seeds, Log: slog.New(slog.DiscardHandler),
 	}
 	config.Seams.Machine = func(told core.Config, _ kv.Store, _ time.Time) (core.Machine, error) {
 		key = told.Secret.Public()

@@ -18,6 +18,12 @@ type Endpoints struct {
 	Own []string
 	// Given are the contacts that come from an operator, who may know a node by another name than its own.
 	Given []chain.Contact
+	// Public says that the network is, so that no other contact is dialled at a private address.
+	Public bool
+}
+
+func (e *Endpoints) gives(to chain.Contact) bool {
+	return slices.ContainsFunc(e.Given, func(given chain.Contact) bool { return given.Key == to.Key && given.Endpoint == to.Endpoint })
 }
 
 // SetEndpoints has id check where it is dialled, and say where it dials. Until then it does neither.
@@ -31,7 +37,7 @@ func serverName(endpoint string) string {
 // claim returns the server name with which to dial a contact.
 func (id *Identity) claim(to chain.Contact) string {
 	e := id.endpoints.Load()
-	if e == nil || slices.ContainsFunc(e.Given, func(given chain.Contact) bool { return given.Key == to.Key && given.Endpoint == to.Endpoint }) {
+	if e == nil || e.gives(to) {
 		return ""
 	}
 	return serverName(to.Endpoint)
