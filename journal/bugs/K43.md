@@ -2,11 +2,11 @@
 
 State: open.
 
-**How it showed.** When a section yields, each of its members sends the link to each member of the sibling, so nearly all copies come to a node that has just had one. Of the links between honest nodes in 40 seeds of the campaign, 11,275 had been held for under a second, and 40 that a leader passed on to its members for longer. Once, `make audit` also failed for it at a client, with one receipt in 3,061: most likely an older call was answered with a later receipt, and with the link that it had asked for.
+**How it showed.** When a section yields, each of its members sends the link to each member of the sibling, so nearly all copies come to a node that has just had one. Of the links between honest nodes in 40 seeds of the campaign, 11,275 had been held for under a second, and 40 that a leader passed on to its members for longer.
 
-**Cause.** A sender cannot tell a lost answer from a slow one, and P4 makes an asker ask again and ask several. Links that mail is waiting for are pushed, to save a round trip. A leader does not know what each member holds. And a newcomer names only its heads. If it has inherited a key from after a merge beside one from before it, it names nothing on one side of that merge, and is sent that side from the first key on, with the first links of its own ancestry. The simulator's check of P5 has caught that once, in a run of the campaign with chosen faults. No fix was tried for it.
+**Cause.** A sender cannot tell a lost answer from a slow one, and P4 makes an asker ask again and ask several. Links that mail is waiting for are pushed, to save a round trip. A leader does not know what each member holds.
 
-**Fix.** Copies that cross cannot be avoided without waiting on one sender, who may be dead. The pushed ones could be named and then fetched, for a round trip each, which was not tried. [LE6](LE6.md) and [LE7](LE7.md) removed the other kinds.
+**Fix.** Copies that cross cannot be avoided without waiting on one sender, who may be dead. The pushed ones could be named and then fetched, for a round trip each, which was not tried. [LE6](LE6.md), [LE7](LE7.md), [TS1](TS1.md) and [TS3](TS3.md) removed the other kinds.
 
 **Test.** `TestNoLinkComesTwiceInAMerge`, in the simulator, is expected to fail.
 
