@@ -8,6 +8,8 @@ import (
 	"testing"
 )
 
+// Larger models reach states that small ones cannot, a gain that has no figure. They are off because they take minutes and 5 GB. Turn them on,
+// by `make model`, after a change to the agreement or the handover. See journal/handover-model.md.
 var large = flag.Bool("large", false, "search larger models, which takes minutes and gigabytes")
 
 // model is a state machine that starts at the zero state, with the claims made of it.

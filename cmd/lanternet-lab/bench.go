@@ -35,6 +35,8 @@ func (f *runFlags) register(cmd *cobra.Command) {
 	flags.StringVar(&f.Dir, "dir", "", "keep the nodes' disks and logs in this `directory`")
 	flags.StringVar(&f.record, "record", "", "save all that the clients sent and got back in this `file`")
 	flags.IntVar(&f.Profiles, "profile", 0, "have `N` nodes, and the runner, write cpu.pprof in their directories; needs --dir")
+	// Debug logs show why a run failed. They are off because writing them disturbs the figures, so turn them on to repeat a failure. No gain was
+	// measured, and it has no journal entry.
 	flags.BoolVar(&f.Verbose, "verbose", false, "have the nodes log at debug level")
 	flags.StringVar(&f.nodeCPUs, "node-cpus", "", "pin the nodes to this `list` of cores, such as 0-1,4, and keep the load generator off them")
 	registerTrial(flags, &f.Options.Options, &f.lopsided)
@@ -42,6 +44,8 @@ func (f *runFlags) register(cmd *cobra.Command) {
 
 // registerTrial adds the flags that real and simulated runs have in common.
 func registerTrial(flags *pflag.FlagSet, options *trial.Options, lopsided *uint8) {
+	// This tests the loss of anchors too. It is off because newcomers and new clients need them, so turn it on when they are what is tested. No
+	// gain was measured, and it has no journal entry.
 	flags.BoolVar(&options.MortalAnchors, "mortal-anchors", false, "let churn and faults hit the anchors too")
 	flags.Uint8Var(lopsided, "lopsided", 0, "form a lopsided tree of this `depth`, so that every message crosses one more section than that")
 	flags.DurationVar(&options.Patience, "patience", 0, "wait this much beyond the deadline for late receipts")
@@ -154,6 +158,7 @@ func benchCommand() *cobra.Command {
 	}
 	flags.register(cmd)
 	cmd.Flags().DurationVar(&flags.Lifetime, "lifetime", 0, "let keys live this long, and not 6h, so that they are renewed and streams close during the run")
+	// JSON is for scripts that compare runs, and is off because people read text more easily. No gain was measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as one JSON object")
 	return cmd
 }
@@ -249,6 +254,7 @@ func mergeCommand() *cobra.Command {
 			return printReport(cmd, asJSON, summaries...)
 		},
 	}
+	// JSON is for scripts that compare runs, and is off because people read text more easily. No gain was measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as one JSON object")
 	return cmd
 }

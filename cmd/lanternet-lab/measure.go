@@ -63,8 +63,13 @@ func measureCommand() *cobra.Command {
 	flags.Float64Var(&load.Lost, "lost", 0, "the share of all nodes that go dark as measuring begins")
 	flags.DurationVar(&load.Cut, "cut", 0, "how long a part of the network is cut off, as measuring begins")
 	flags.IntVar(&load.CutBits, "cut-bits", 4, "the length of that part's prefix")
+	// Counts by kind show what the traffic is made of; no gain was measured. They are off because they lengthen the report for each second. Turn them
+	// on to find the cause of a storm. See journal/lag.md and journal/heartbeats.md.
 	flags.BoolVar(&load.Kinds, "kinds", false, "count the frames of each second by kind")
+	// Progress shows that a long run is alive. It is off to keep the report short, so turn it on for runs of minutes. No gain was measured, and it
+	// has no journal entry.
 	flags.BoolVarP(&verbose, "verbose", "v", false, "show progress")
+	// JSON is for scripts that compare runs, and is off because people read text more easily. No gain was measured, and it has no journal entry.
 	flags.BoolVar(&asJSON, "json", false, "print one JSON object")
 	return cmd
 }

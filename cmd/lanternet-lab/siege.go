@@ -46,6 +46,8 @@ func siegeCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.IntVar(&options.Members, "members", 25, "the size of the section")
+	// This finds attacks that stay within each member's ration: new-streams then took p99 from 15 to 185 ms. It is off because most attacks aim at
+	// the member that clients use. Turn it on after a change to the quotas. See journal/quotas.md.
 	flags.BoolVar(&options.Everyone, "everyone", false, "attack every member, and not just the one that honest clients prefer")
 	flags.DurationVar(&options.Span, "span", 20*time.Second, "the length of the peace, and of each attack")
 	flags.IntVar(&options.Streams, "streams", 20_000, "the streams in the attacker's mailbox")

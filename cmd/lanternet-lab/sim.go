@@ -80,12 +80,16 @@ func simCommand() *cobra.Command {
 	flags.Uint64Var(&seed, "seed", 1, "the seed to run")
 	flags.StringVar(&seeds, "seeds", "", "a range of seeds to run, such as 1-100")
 	flags.StringSliceVar(&draw.Only, "faults", nil, `use just these faults, or "none", in place of those that the seed draws`)
+	// sim.Draw and sim.Options say what each of the next switches gains, why it is off, and when to turn it on.
 	flags.BoolVar(&draw.Plain, "plain", false, "draw as the campaign first did: mostly small sections, few attackers, and anchors that never go")
 	flags.BoolVar(&draw.Overload, "overload", false, "overload shared hosts by "+strings.Join(sim.Triggers(), ", ")+", and demand that the network drains afterwards")
 	flags.IntVar(&parallel, "parallel", runtime.GOMAXPROCS(0), "how many seeds to run at a time")
 	flags.BoolVar(&draw.Ed25519, "ed25519", false, "use real signatures")
+	// Stopping saves the time of the other seeds. It is off so that a campaign reports every failure, so turn it on when one is enough. No gain
+	// was measured, and it has no journal entry.
 	flags.BoolVar(&first, "first", false, "stop at the first failure")
 	flags.CountVarP(&verbose, "verbose", "v", "log what happens; twice for every frame")
+	// JSON is for scripts that compare runs, and is off because people read text more easily. No gain was measured, and it has no journal entry.
 	flags.BoolVar(&asJSON, "json", false, "print one JSON object")
 	rig.register(cmd)
 	cmd.MarkFlagsMutuallyExclusive("seed", "seeds")

@@ -57,6 +57,8 @@ func (a *app) chainCommand() *cobra.Command {
 	r := &chainRun{home: a.newHome(cmd)}
 	r.nodeFlags(cmd)
 	cmd.ValidArgsFunction = r.completeName
+	// A graph shows splits and merges at a glance. It is off because it needs Graphviz, so turn it on for a picture. No gain was measured, and it
+	// has no journal entry.
 	cmd.Flags().BoolVar(&r.dot, "dot", false, "print a graph for Graphviz")
 	cmd.Flags().StringVar(&r.evidenceDir, "evidence", "", "save each fork in this `directory`, for \"lanternet verify\"")
 	cmd.Flags().DurationVar(&r.timeout, "timeout", time.Minute, "how long to wait")

@@ -59,6 +59,8 @@ func (a *app) checkpointCommand() *cobra.Command {
 	cmd.Flags().StringArrayVar(&c.urls, "node", []string{ownNode}, "API `URL` of a node that you trust; may be repeated")
 	cmd.Flags().StringArrayVar(&c.keys, "key", nil, "an anchor's key `file`; may be repeated (default: anchor.key in --dir)")
 	cmd.Flags().StringVar(&c.file, "file", "checkpoint.json", "`file` in which signatures gather")
+	// This lets a script sign; no gain was measured. It is off because a signature cannot be taken back, so a person should see what it is for.
+	// Turn it on only when that has been checked in another way. See journal/long-range-attacks.md.
 	cmd.Flags().BoolVar(&c.yes, "yes", false, "sign without asking")
 	return cmd
 }

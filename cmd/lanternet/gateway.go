@@ -49,8 +49,14 @@ func (a *app) gatewayCommand() *cobra.Command {
 	g.nodeFlags(cmd)
 	f := cmd.Flags()
 	f.StringVar(&g.listen, "listen", "127.0.0.1:"+gatewayPort, "`address` to listen on")
+	// A token keeps others from sending and reading as this identity, a gain that has no figure. It is off because the gateway listens on
+	// loopback. Turn it on for any other address, or on a shared machine. See journal/bugs/BA7.md.
 	f.StringVar(&g.tokenFile, "token-file", "", "`file` with the bearer token that every request must give")
+	// A webhook spares the program a connection that it must keep open; no gain was measured. It is off because it needs a URL, and letters are
+	// acknowledged once that has answered. Turn it on for a program that serves HTTP. See journal/gateway.md.
 	f.StringVar(&g.webhook, "webhook", "", "`URL` to post each letter to, until it answers with success")
+	// With it mail was read in all 28 tested losses of a quorum, and without it in 6. It is off because such a letter has only its sender's
+	// signature, may never have been accepted, and comes again. Turn it on when a section is gone for good. See journal/salvage.md.
 	f.BoolVar(&g.salvage, "salvage", false, "if the section has no quorum, pass on mail that only its sender's signature proves")
 	deviceFlag(cmd, &g.device)
 	cmd.ValidArgsFunction = g.completeName

@@ -124,6 +124,8 @@ func (m *mailboxRun) show(box client.Mailbox) error {
 
 // deviceFlag adds --device to a command that reads.
 func deviceFlag(cmd *cobra.Command, device *mail.Device) {
+	// With this each of several readers gets all the mail, a gain that has no figure. It is off because mail is then kept until all
+	// have had it, even one that is lost. Turn it on at every reader that shares an identity. See journal/devices.md.
 	cmd.Flags().Func("device", "which of the identity's devices this is, as `n/count`; mail is kept until each has had it", func(text string) (err error) {
 		*device, err = mail.ParseDevice(text)
 		return err

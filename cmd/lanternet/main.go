@@ -73,6 +73,8 @@ func run(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 		Use: "lanternet", Short: "Relay signed messages through volunteer nodes", Long: rootHelp,
 		SilenceErrors: true, SilenceUsage: true,
 	}
+	// JSON gives programs stable fields. It is off because people read text more easily, so turn it on in scripts. No gain was measured, and it
+	// has no journal entry.
 	root.PersistentFlags().BoolVar(&a.json, "json", false, "print results as JSON, one object a line")
 	a.addCommands(root)
 	root.SetArgs(args)

@@ -218,6 +218,8 @@ func (a *app) networkContactCommand() *cobra.Command {
 	}
 	dirFlag(cmd, &dir)
 	endpointFlag(cmd, &contact)
+	// This lets a node be named as an anchor, a gain that has no figure. It is off because other nodes need no such key to guard. Turn it on for a
+	// node that the network file is about to name. See journal/succession.md.
 	cmd.Flags().BoolVar(&asAnchor, "anchor", false, "also make the key with which it signs checkpoints, from its next start, and print that first")
 	return cmd
 }

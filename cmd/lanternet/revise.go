@@ -306,6 +306,8 @@ func (a *app) networkSignCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&keyFile, "key", "", "the offline key's `file`")
 	_ = cmd.MarkFlagRequired("key") // the flag exists
+	// This lets a script sign; no gain was measured. It is off because a signature cannot be taken back, so a person should see what it is for.
+	// Turn it on only when that has been checked in another way. See journal/succession.md.
 	cmd.Flags().BoolVar(&yes, "yes", false, "sign without asking")
 	return cmd
 }

@@ -73,12 +73,16 @@ func (s *settings) register(cmd *cobra.Command) {
 	f.StringVar(&s.router, "router", "auto", "home router to open the ports on by UPnP, if no endpoint is given and this machine's address is private: \"auto\", \"off\" or the `URL` of its description")
 	f.StringVar(&s.api, "api", ":"+apiPort, "`address` to listen on for applications, or \"off\"")
 	f.StringVar(&s.apiURL, "api-url", "", "`URL` at which applications reach this node (default: the endpoint's host)")
+	// TLS hides the API's calls from those on the way, and lets a page from an HTTPS origin reach the node; no gain was measured. It is off
+	// because it takes a name and a certificate, and answers are signed anyway. Turn it on to forward for browsers. See journal/forwarding.md.
 	f.StringVar(&s.tlsCert, "tls-cert", "", "certificate `file` with which to serve the API over TLS")
 	f.StringVar(&s.tlsKey, "tls-key", "", "key `file` of that certificate")
 	f.StringVar(&s.admin, "admin", "127.0.0.1:"+adminPort, "loopback `address` for metrics and health, or \"off\"")
 	f.StringArrayVar(&s.seeds, "seed", nil, "a node to knock at besides the anchors, as `key@host:port`; may be repeated")
 	f.StringVar(&s.disk, "disk", "", "`size` of all stored mail, such as 20GB (default 8GiB)")
 	f.StringVar(&s.mailbox, "mailbox", "", "`size` of a mailbox from which its senders are held to their shares (default 256MiB)")
+	// A limit spares a metered line. It is off because the node then turns senders away, so turn it on only where traffic is paid for. No gain was
+	// measured, and it has no journal entry.
 	f.StringVar(&s.bandwidth, "bandwidth", "", "`rate` of traffic above which new messages are refused, such as 2MB/s or 500GB/month")
 	f.TextVar(&s.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	s.flags = f

@@ -58,6 +58,8 @@ func (a *app) upCommand() *cobra.Command {
 	u := &upRun{home: a.newHome(cmd)}
 	cmd.Flags().StringVar(&u.config.Dir, "dir", localDir, "`directory` of the network")
 	cmd.Flags().IntVar(&u.config.Nodes, "nodes", 100, "how many nodes a new network has")
+	// This makes up a check that ends by itself. It is off because people want the network to stay, so turn it on in scripts. No gain was
+	// measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&u.once, "once", false, "stop after the first message")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)

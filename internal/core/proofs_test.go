@@ -25,6 +25,8 @@ import (
 
 // These tests are of one rule: whatever it is sent, an honest node hands out only proofs that are good.
 
+// These cover deeper networks. They are off because they take minutes. Turn them on, by `make campaign`, before a release. No gain was
+// measured, and it has no journal entry.
 var long = flag.Bool("long", false, "also run the tests that take minutes")
 
 // realSeats is the size of a section under the default parameters.

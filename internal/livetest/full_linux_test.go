@@ -18,6 +18,8 @@ import (
 	"github.com/lanternet/lanternet/mail"
 )
 
+// These fill real file systems, a gain that has no figure. They are off because they need root. Turn them on, by `make full-disks`, after a
+// change to the store. See journal/bugs/RM4.md.
 var mounts = flag.Bool("mounts", false, "run the tests that mount file systems, and so need root")
 
 // onSmallDisks starts two sections whose nodes each have a file system of 96 MiB, and the default allowance.

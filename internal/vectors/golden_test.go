@@ -17,6 +17,8 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
+// This spares writing vectors by hand. It is off because the test could then never fail, so turn it on only after a deliberate change to the
+// protocol. No gain was measured, and it has no journal entry.
 var update = flag.Bool("update", false, "write testdata/vectors instead of checking it")
 
 func path(name string) string { return filepath.Join("..", "..", "testdata", "vectors", name) }

@@ -8,6 +8,8 @@ import (
 	"unsafe"
 )
 
+// With rawdisk, this took a node's round from 10.4 to 6.2 ms of CPU, and alone to 9.5; the gain in this probe was not recorded. It is off
+// because the floor is what ordinary Go costs. Turn both on to compare the probe with a node. See journal/transport.md.
 var rawNet = flag.Bool("rawnet", false, "read and write sockets with raw system calls")
 
 // rawConn reads and writes without telling the Go scheduler. An ordinary system

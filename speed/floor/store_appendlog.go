@@ -10,7 +10,11 @@ import (
 )
 
 var (
+	// This spares each sync a change of metadata, by how much was not recorded. It is off because it must be sized for the run, so turn it on to
+	// measure the floor, as measure.py does. It has no journal entry; journal/storage.md has a node's log, which is overwritten too.
 	prefill = flag.Int("prefill", 0, "MiB of zeros written first, as in a recycled segment, so that a sync changes no metadata")
+	// Alone this gained a node nothing (10.6 ms for 10.4), and with rawnet 40%. It is off because of the stall. Turn it on only with rawnet, on a
+	// fast disk. See journal/transport.md.
 	rawDisk = flag.Bool("rawdisk", false, "write and sync with raw system calls (see rawConn); a slow disk then stalls the whole process")
 )
 

@@ -28,6 +28,8 @@ import (
 	"github.com/lanternet/lanternet/internal/lab/workload/workloadtest"
 )
 
+// The workloads show what real processes do under load; no gain was measured. They are off because they take about an hour. Turn them on, by
+// `make workloads`, before a release. See journal/workload-runner.md.
 var long = flag.Bool("workloads", false, "run all the workloads, for minutes each")
 
 func TestMain(m *testing.M) {

@@ -106,6 +106,7 @@ func TestOldAndEmptyDisksBeyondTheThird(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			var options Options
+			// A log shows why a seed failed. It is off because of its size, so turn it on for one. No gain was measured, and it has no journal entry.
 			if os.Getenv("LANTERNET_RESTORES_LOG") != "" {
 				options.Log = os.Stdout
 			}

@@ -14,7 +14,10 @@ import (
 )
 
 var (
-	long   = flag.Bool("long", false, "run the scenarios at full size")
+	// Full sizes find what small ones hide; no gain was measured. They are off because they take too long for `make test`. Turn them on, by `make
+	// campaign`, before a release. See journal/simulator.md.
+	long = flag.Bool("long", false, "run the scenarios at full size")
+	// A log shows why a scenario failed. It is off because of its size, so turn it on for one. No gain was measured, and it has no journal entry.
 	logged = flag.Bool("log", false, "log what happens in the scenarios")
 	seed   = flag.Uint64("seed", 1, "the seed of the scenarios")
 )
