@@ -140,6 +140,7 @@ func (s *supervisor) restart(now time.Time) {
 		s.config.Entropy[i] = byte(old.Rand.Uint32())
 	}
 	s.config.Intact = s.membership.Sure() // the store has not been out of its hands
+	s.config.Attained = s.membership.Attained()
 	n, err := start(s.config, old.Store, now)
 	if err != nil {
 		panic(err) // the store is our own, and was in use a moment ago

@@ -33,6 +33,8 @@ type doubt struct {
 	started time.Time
 	// without are the members that its operator has told it not to wait for.
 	without []quorum.PublicKey
+	// attained is the latest generation that it has known, if it has ever been a key's only member.
+	attained *uint64
 	// calledFirst and called are when a section began to call it back from a seat in another, and when it last did.
 	calledFirst, called time.Time
 	// loggedAwaited is how many members it waited for when that was last logged.

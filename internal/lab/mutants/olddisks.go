@@ -16,6 +16,10 @@ func oldDiskMutants() []mutant {
 		"if config.Intact {\n\t\tn.membership", "if true {\n\t\tn.membership",
 		machines("TestFoundersThatStartAfresh"), "completes a drain",
 	}, {
+		"a member that is alone believes a store from under an earlier key", "internal/membership/term.go",
+		"!m.innocent && m.outgrown(t)", "false",
+		machines("TestAFounderWithAStoreFromWhenItWasAlone"), "a network of its own",
+	}, {
 		"one member's word excuses another from being waited for", doubt,
 		"words[seat] >= t.Roster.Witnesses()", "words[seat] > 0",
 		machines("TestAHostileThirdCannotExcuse"), "and waits for",

@@ -1,0 +1,140 @@
+package core_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/genesis"
+	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// lone is a network of one founder, and a copy of its store.
+type lone struct {
+	*network
+	founder  *node
+	backup   *kv.Memory
+	attained *uint64 // as it is kept outside the store
+}
+
+func newLone(t *testing.T) *lone {
+	w := &network{TB: t, now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), events: map[call.ID][]call.Event{}}
+	n, params := w.add(address.Address{}), chain.DefaultParams()
+	params.Batch = 0
+	w.found(genesis.Config{
+		Name: "alone", Params: params, Scheme: quorum.Ed25519(), Now: w.now, Links: 1,
+		Nodes: []genesis.Node{{Secret: n.secret, Endpoint: n.Endpoint, Anchor: true}},
+	})
+	return &lone{network: w, founder: n, backup: n.store.Clone(), attained: w.turn(n).Attained}
+}
+
+// grow has four others join, and then stops the founder.
+func (l *lone) grow() {
+	for range 4 {
+		l.start(l.add(address.Address{}))
+	}
+	if l.run(2 * time.Minute); len(l.status(l.founder).Key.Roster) != 5 {
+		l.Fatal("the network has not grown")
+	}
+	l.must("a letter", l.sendOnce(0))
+	l.attained, l.founder.machine = l.turn(l.founder).Attained, nil
+}
+
+func (l *lone) restart(config core.Config) {
+	config.Anchor, config.Attained = l.genesis.Anchor(l.founder.Key), l.attained
+	l.startWith(l.founder, config)
+}
+
+// servesAlone lets some time pass.
+func (l *lone) servesAlone() error {
+	for range 100 {
+		l.run(200 * time.Millisecond)
+		if status := l.status(l.founder); status.Stage == call.Member && len(status.Key.Roster) == 1 {
+			return errors.New("the founder serves as a network of its own")
+		}
+	}
+	return nil
+}
+
+func TestAFounderWithAStoreFromWhenItWasAloneCatchesUp(t *testing.T) {
+	t.Parallel()
+	for name, down := range map[string]time.Duration{"at once": 0, "when it is evicted, and that key is due": 70 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := newLone(t)
+			l.grow()
+			l.run(down)
+			l.founder.store = l.backup
+			l.restart(core.Config{})
+			l.must("after its restart", l.servesAlone())
+			if down > 0 {
+				l.restart(core.Config{Seeds: []chain.Contact{l.nodes[1].Contact}})
+			}
+			l.run(3 * time.Minute)
+			if status, other := l.status(l.founder), l.status(l.nodes[1]); status.Stage != call.Member || status.Ref != other.Ref || len(other.Forks) > 0 {
+				t.Errorf("it is %s under %v, and the others are under %v with %d forks", status.Stage, status.Ref, other.Ref, len(other.Forks))
+			}
+		})
+	}
+}
+
+func TestALoneMemberGoesOnWithItsOwnStoreOrOnItsOperatorsWord(t *testing.T) {
+	t.Parallel()
+	l := newLone(t)
+	l.run(4 * time.Hour)
+	l.attained = l.turn(l.founder).Attained
+	if l.restart(core.Config{}); l.servesAlone() == nil {
+		t.Fatal("it waits with its own store")
+	}
+	l.founder.store = l.backup
+	l.restart(core.Config{})
+	l.must("with an old store", l.servesAlone())
+	if l.restart(core.Config{Without: []quorum.PublicKey{l.founder.Key}}); l.servesAlone() == nil {
+		t.Fatal("it waits in spite of its operator")
+	}
+	l.attained = l.turn(l.founder).Attained
+	if l.restart(core.Config{}); l.servesAlone() == nil {
+		t.Error("it waits again")
+	}
+}
+
+// The power fails once the decision is synced. What is kept outside the store is then a key ahead.
+func TestALoneMemberThatLosesOnlyItsLastLinkGoesOn(t *testing.T) {
+	t.Parallel()
+	l := newLone(t)
+	first := l.status(l.founder).Ref
+	l.run(l.status(l.founder).Key.Birth.Add(l.Params.Renewal).Sub(l.now) - time.Second)
+	var synced *kv.Memory
+	l.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
+		if is[*peer.LinkVote](m) && synced == nil {
+			synced = l.founder.store.Clone()
+		}
+		return true
+	}
+	if l.run(time.Minute); synced == nil || *l.turn(l.founder).Attained != first.Generation+1 {
+		t.Fatal("the key has not been renewed")
+	}
+	l.founder.store, l.attained = synced, l.turn(l.founder).Attained
+	if l.restart(core.Config{}); l.servesAlone() == nil {
+		t.Error("it waits")
+	}
+}
+
+// It has the same disk as at its first start, and nobody has reason to call it.
+func TestAFounderWithAWholeDirectoryFromWhenItWasAloneCatchesUp(t *testing.T) {
+	t.Parallel()
+	l := newLone(t)
+	attained := l.attained
+	l.grow()
+	l.run(2 * time.Minute)
+	l.founder.store, l.attained = l.backup, attained
+	l.restart(core.Config{})
+	knownbug.Expect(t, "DS3", "a network of its own", l.servesAlone())
+}
