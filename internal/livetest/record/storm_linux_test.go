@@ -21,11 +21,12 @@ var (
 	seats  = flag.Int("seats", 7, "the fewest seats of a section in those")
 )
 
-// Sections are small and keys young, so that most faults meet a handover, a split or a merge.
+// Sections are small and keys young, so that most faults meet a handover, an eviction, a split or a merge.
 func TestThePromisesHoldThroughStormsOfRandomFaults(t *testing.T) {
 	long(t)
 	params := realParams()
-	params.Renewal, params.MinSeats, params.SplitSeats, params.MaxSeats = 12*time.Second, *seats, *seats+1, *seats*3/2
+	params.Renewal, params.Silence = 12*time.Second, 5*time.Second
+	params.MinSeats, params.SplitSeats, params.MaxSeats = *seats, *seats+1, *seats*3/2
 	recordIn(emptyFleet(t).found(3**seats, params), func(r *recorder) ([]role, []role) {
 		typeScript()
 		return []role{
