@@ -37,7 +37,7 @@ func (g *gaps) Code(c *wire.Coder) {
 type stretch struct {
 	stream mail.Stream
 	end    mail.Position
-	gaps   gaps // by then
+	adds   gaps // what its first letter added, until that is acknowledged
 }
 
 func (in *inbox) sender(key quorum.PublicKey) *correspondent {
@@ -65,36 +65,47 @@ func (c *correspondent) yielded(letter *Signed, skipped, recalled uint64) (misse
 	c.passed, c.skipped = c.passed+skipped+1, c.skipped+skipped
 	c.missed = max(c.missed+min(skipped, letter.Message.After.Number-recalled), c.skipped)
 	missed, c.told = c.missed-c.told, c.missed
-	if last := len(c.unacked) - 1; last >= 0 && c.unacked[last].stream == letter.Message.Stream && c.unacked[last].gaps == c.gaps {
+	adds := gaps{skipped, missed}
+	if last := len(c.unacked) - 1; last >= 0 && c.unacked[last].stream == letter.Message.Stream && adds == (gaps{}) {
 		c.unacked[last].end = letter.Position
 	} else {
-		c.unacked = append(c.unacked, stretch{letter.Message.Stream, letter.Position, c.gaps})
+		c.unacked = append(c.unacked, stretch{letter.Message.Stream, letter.Position, adds})
 	}
 	return missed
 }
 
-// ack acknowledges a letter, and all that were yielded before it from its sender.
-func (in *inbox) ack(stream mail.Stream, position mail.Position) {
+// ack acknowledges a letter, and all that were yielded before it from its sender, or else only those in its stream.
+func (in *inbox) ack(stream mail.Stream, position mail.Position, inStream bool) {
 	c := in.senders[stream.Sender]
 	if c == nil || position.Number <= in.cursors[stream].acked.Number {
 		return
 	}
-	i := slices.IndexFunc(c.unacked, func(s stretch) bool { return s.stream == stream && s.end.Number >= position.Number })
-	if i < 0 {
+	last := slices.IndexFunc(c.unacked, func(s stretch) bool { return s.stream == stream && s.end.Number >= position.Number })
+	if last < 0 {
 		return
 	}
-	for _, earlier := range c.unacked[:i] {
-		in.ackOne(earlier.stream, earlier.end)
+	saved, left := c.saved, c.unacked[:0]
+	for i, s := range c.unacked[:last+1] {
+		if !inStream || s.stream == stream {
+			end := s.end
+			if i == last {
+				end = position
+			}
+			in.ackOne(s.stream, end)
+			c.saved, s.adds = gaps{c.saved.skipped + s.adds.skipped, c.saved.told + s.adds.told}, gaps{}
+			if end == s.end {
+				continue
+			}
+		}
+		left = append(left, s)
 	}
-	in.ackOne(stream, position)
-	if gaps := c.unacked[i].gaps; gaps != c.saved {
-		c.saved = gaps
-		in.m.save(in.identity, kv.Key(tableMissed, stream.Sender[:]), wire.Encode(&gaps))
+	if c.saved != saved {
+		in.m.save(in.identity, kv.Key(tableMissed, stream.Sender[:]), wire.Encode(&c.saved))
 	}
-	if c.unacked[i].end == position {
-		i++
-	}
-	if c.unacked = c.unacked[i:]; len(c.unacked) == 0 {
+	// What is left moves up to the later stretches, so that the cost is not that of a long backlog.
+	from := last + 1 - len(left)
+	copy(c.unacked[from:], left)
+	if c.unacked = c.unacked[from:]; len(c.unacked) == 0 {
 		c.unacked = nil
 	}
 }

@@ -191,10 +191,10 @@ func TestTheDescriptionHasEveryCall(t *testing.T) {
 	}
 }
 
-func TestAnAcknowledgementMakesRoomForItsOwnSenderAlone(t *testing.T) {
+func TestAnAcknowledgementMakesRoomInItsOwnStreamAlone(t *testing.T) {
 	b, letters := newMailbox(), make([]client.Letter, maxUnacknowledged)
-	for i := range letters { // two senders take turns, and each letter has a stream of its own
-		letters[i].From[0], letters[i].Message.Stream.Nonce[0], letters[i].Position = byte(i%2), byte(i), mail.Position{Number: 1, Hash: quorum.Hash{byte(i)}}
+	for i := range letters { // two streams take turns
+		letters[i].Message.Stream.Nonce[0], letters[i].Position = byte(i%2), mail.Position{Number: uint64(i/2 + 1), Hash: quorum.Hash{byte(i)}}
 		b.add(t.Context(), &letters[i])
 	}
 	ended, cancel := context.WithCancel(t.Context())

@@ -42,6 +42,8 @@ func TestApplications(t *testing.T) {
 		{"a gateway outgrows its mailbox", gatewayOutgrowsItsMailbox},
 		{"a gateway whose client fails exits", gatewayExitsWhenItsClientFails},
 		{"one letter does not block a webhook", oneLetterDoesNotBlockAWebhook},
+		{"an acknowledgement after a restart skips no letter", acknowledgementAfterARestartSkipsNoLetter},
+		{"rules that are made at once all stand", rulesThatAreMadeAtOnceAllStand},
 		{"a forwarder cannot end a drain early", forwarderCannotEndADrainEarly},
 		{"the path cannot end a drain early", pathCannotEndADrainEarly},
 		{"the path cannot have a message given up", pathCannotHaveAMessageGivenUp},

@@ -156,6 +156,17 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     await settled({ unread, blocked: [], allowed: [friend.toString()] });
   });
 
+  test("rules that are made at once do not undo each other", async (t) => {
+    const [pest, bob] = [identityIn("0").toString(), identityIn("1")];
+    const readers = await Promise.all([open(t, bob), open(t, bob)]);
+    for (let round = 0; round < 3; round++) {
+      await Promise.all(readers.map((reader) => reader.block(pest)));
+      assert.deepEqual(await readers[0].mailbox(), { unread: [], blocked: [pest], allowed: [] });
+      await Promise.all(readers.map((reader) => reader.allow(pest)));
+      assert.deepEqual(await readers[0].mailbox(), { unread: [], blocked: [], allowed: [pest] });
+    }
+  });
+
   test("a second device is told of the mail that the first has acknowledged", async (t) => {
     const bob = identityIn("1");
     const [sender, phone, laptop] = [await open(t, identityIn("0")), await open(t, bob), await open(t, bob)];

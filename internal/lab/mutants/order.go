@@ -106,6 +106,16 @@ func orderMutants() []mutant {
 			client("HoldsLittle"), "was served",
 		},
 		{
+			"order: an acknowledgement from before a restart covers other streams",
+			"client/read.go", "inStream || letter.yieldedBy != c", "inStream",
+			client("AckFromBeforeARestart"), "read .*, want",
+		},
+		{
+			"order: a gateway's acknowledgement covers other streams",
+			"internal/gateway/http.go", "g.client.AckInStream(", "g.client.Ack(",
+			inPackage("livetest", "TestApplications/skips_no_letter"), "never had 3",
+		},
+		{
 			"order: a reader does not ask what is acknowledged",
 			"client/client.go", "Recall: true, ", "",
 			client("CannotBringBack"), "read .*, want",
