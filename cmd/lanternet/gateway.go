@@ -50,7 +50,7 @@ func (a *app) gatewayCommand() *cobra.Command {
 	f := cmd.Flags()
 	f.StringVar(&g.listen, "listen", "127.0.0.1:"+gatewayPort, "`address` to listen on")
 	// A token keeps others from sending and reading as this identity, a gain that has no figure. It is off because the gateway listens on
-	// loopback. Turn it on for any other address, or on a shared machine. See journal/bugs/BA7.md.
+	// loopback. Turn it on for any other address, or on a shared machine. It has no journal entry.
 	f.StringVar(&g.tokenFile, "token-file", "", "`file` with the bearer token that every request must give")
 	// A webhook spares the program a connection that it must keep open; no gain was measured. It is off because it needs a URL, and letters are
 	// acknowledged once that has answered. Turn it on for a program that serves HTTP. See journal/gateway.md.
