@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/quorum"
@@ -46,6 +47,16 @@ func (c *chores) add(change func()) <-chan struct{} {
 	return c.done
 }
 
+// putBack returns messages that were taken and not settled, to be tried again now or with the next chores.
+func (c *chores) putBack(behind []held, now bool) {
+	c.mu.Lock()
+	c.held = append(behind, c.held...)
+	c.mu.Unlock()
+	if now && len(behind) > 0 {
+		c.add(func() {})
+	}
+}
+
 func (c *chores) take() (taken *chores) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -67,16 +78,22 @@ func (g *Gateway) keepKeys(ctx context.Context) error {
 			return err
 		}
 	}
-	if g.keys.client, err = client.Open(client.Config{Network: g.config.Client.Network, Secret: secret, Beside: g.client, Log: g.log}); err != nil {
-		return err
+	g.keys.open = func() (*client.Client, error) {
+		return client.Open(client.Config{Network: g.config.Client.Network, Secret: secret, Beside: g.client, Log: g.log})
 	}
-	defer g.keys.client.Close()
+	g.keys.beforeHorizon = func(horizon uint64) error { return g.mustSave(g.journal.restamp(horizon, g.keys)) }
+	defer g.keys.close()
 	for first := true; ; first = false {
 		if err := g.settleChores(ctx, first); err != nil {
 			return err
 		}
+		var retry <-chan time.Time
+		if g.keys.isFull() {
+			retry = time.After(time.Until(g.keys.limited))
+		}
 		select {
 		case <-g.chores.wake:
+		case <-retry:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -85,8 +102,12 @@ func (g *Gateway) keepKeys(ctx context.Context) error {
 
 func (g *Gateway) settleChores(ctx context.Context, first bool) error {
 	chores := g.chores.take() // before the reading, which must begin after these messages were signed
-	if first || chores.asked || len(chores.held)+len(chores.deleted) > 0 {
-		if err := g.keys.read(ctx); err != nil {
+	reposts, err := g.journal.reposts()
+	if err != nil {
+		return g.mustSave(err)
+	}
+	if first || chores.asked || len(chores.held)+len(chores.deleted)+len(reposts) > 0 {
+		if err := g.keys.catchUp(ctx); err != nil {
 			return err
 		}
 	}
@@ -94,18 +115,16 @@ func (g *Gateway) settleChores(ctx context.Context, first bool) error {
 		return err
 	}
 	g.catchUp()
-	var repeats []entry
-	var err error
-	if first {
-		if g.anew, repeats, err = g.judgeReposts(); err != nil {
-			return err
-		}
+	if err := g.keys.tend(ctx); err != nil {
+		return err
 	}
-	cleared, entries, err := g.clear(chores.held)
+	if err := g.judge(ctx, reposts); err != nil {
+		return err
+	}
+	cleared, behind, entries, err := g.clear(chores.held)
 	if err != nil {
 		return err
 	}
-	entries = append(entries, repeats...)
 	for _, r := range chores.finished {
 		if e, ok := g.keys.get(r.Key); ok && e.Ticket == r.Ticket && e.Stage < r.stage() {
 			e.Stage, e.Receipt = r.stage(), r.Receipt
@@ -116,7 +135,7 @@ func (g *Gateway) settleChores(ctx context.Context, first bool) error {
 	}
 	for _, r := range chores.deleted {
 		if e, ok := g.keys.get(r.Key); !ok || e.Ticket == r.Ticket {
-			entries = append(entries, entry{Key: r.Key, Use: e.Use, Ticket: r.Ticket, Salt: e.Salt, Stage: deleted})
+			entries = append(entries, entry{Key: r.Key, Use: e.Use, Ticket: r.Ticket, Salt: e.Salt, Stage: deleted, Stamp: g.journal.stamp()})
 		}
 	}
 	if err := g.keys.write(ctx, entries); err != nil {
@@ -128,8 +147,10 @@ func (g *Gateway) settleChores(ctx context.Context, first bool) error {
 	if err := g.learn(); err != nil {
 		return err
 	}
+	wasFull := g.keys.full.Swap(g.keys.isFull())
+	g.chores.putBack(behind, !wasFull || !g.keys.isFull())
 	close(chores.done)
-	return g.keys.compact(ctx)
+	return nil
 }
 
 // learn brings the records that have outcomes level with the log's news, and has the log told of any that are ahead of it.
@@ -151,36 +172,51 @@ func (g *Gateway) learn() error {
 	return g.mustSave(err)
 }
 
-// clear returns the messages that may go once some entries are written. It takes back the others.
-func (g *Gateway) clear(all []held) (cleared []held, entries []entry, err error) {
-	var behind []held
-	used := map[client.Identity]*client.Sending{} // the first to each recipient whose key has another message
+// clear returns the messages that may go once some entries are written, and those that must wait. It takes back the others.
+func (g *Gateway) clear(all []held) (cleared, behind []held, entries []entry, err error) {
+	// stopped has the recipients whose further messages wait. It has the first whose key has or may have another message, if that is why.
+	stopped := map[client.Identity]*client.Sending{}
+	room := g.keys.step()
 	for _, h := range all {
 		r, salt := h.record, h.sending.Message.Salt
+		_, waits := stopped[r.To]
 		switch e, stands := g.keys.answer(r); {
 		case hasEnded(h.sending):
-		case used[r.To] != nil:
+		case waits:
 			behind = append(behind, h)
+		case !stands && g.doubts(r):
+			stopped[r.To] = h.sending
+		case !stands && (room < 0 || g.keys.full.Load()):
+			stopped[r.To], behind = nil, append(behind, h)
 		case !stands:
 			if e.Key != "" {
 				e.Use++
-				entries = append(entries, spentEntry(e.Ticket))
+				entries = append(entries, spentEntry(e.Ticket, g.journal.stamp()))
 			}
-			cleared, entries = append(cleared, h), append(entries, entry{Key: r.Key, Use: e.Use, Ticket: r.Ticket, Salt: salt, To: r.To, Digest: r.Digest})
-		case e.Ticket == r.Ticket && e.Salt == salt && (e.Stage != deleted || !g.anew[r.Key]):
+			use := entry{Key: r.Key, Use: max(e.Use, g.keys.horizon()), Ticket: r.Ticket, Salt: salt, To: r.To, Digest: r.Digest}
+			cleared, entries, room = append(cleared, h), append(entries, use), room-use.size()
+		case e.Ticket == r.Ticket && e.Salt == salt:
 			cleared = append(cleared, h)
 		default:
-			used[r.To] = h.sending
+			stopped[r.To] = h.sending
 		}
 	}
-	for to, first := range used {
-		spent, failure := g.takeBack(to, first)
-		entries, err = append(entries, spent...), errors.Join(err, failure)
+	for to, first := range stopped {
+		if first != nil { // those behind it are taken back too, unless it has just ended by itself
+			spent, failure := g.takeBack(to, first)
+			entries, err = append(entries, spent...), errors.Join(err, failure)
+		}
 	}
-	if len(behind) > 0 { // they have been taken back too, unless the first has just ended by itself
-		g.chores.add(func() { g.chores.held = append(behind, g.chores.held...) })
+	return cleared, behind, entries, err
+}
+
+// doubts is keyLog.doubts, for a record whose stamp the journal may have moved.
+func (g *Gateway) doubts(r *record) bool {
+	if !g.keys.doubts(r) {
+		return false
 	}
-	return cleared, entries, err
+	now, err := g.journal.stored(r.Key)
+	return err != nil || g.keys.doubts(now)
 }
 
 func hasEnded(sending *client.Sending) bool {
@@ -233,6 +269,24 @@ func (g *Gateway) awaitLogged(ctx context.Context, r *record) error {
 	}
 }
 
+// awaitReading waits until the log has been read, and all posts so far are judged by it.
+func (g *Gateway) awaitReading(ctx context.Context) error {
+	return g.awaitKeys(ctx, g.chores.add(func() { g.chores.asked = true }))
+}
+
+// current returns a key's record, unless that has its outcome and has been deleted in the log.
+func (g *Gateway) current(key string) (*record, error) {
+	for {
+		r, err := g.journal.get(key)
+		if err != nil || r.State == pending || r.State == refused || !g.keys.gone(r) {
+			return r, err
+		}
+		if err := g.journal.forget(r); err != nil {
+			return nil, err
+		}
+	}
+}
+
 // lookUp returns a key's record. Unless that is pending, it first waits until the journal has caught up with the log.
 func (g *Gateway) lookUp(ctx context.Context, key string) (*record, error) {
 	if r, err := g.journal.get(key); err == nil && r.State == pending {
@@ -241,27 +295,36 @@ func (g *Gateway) lookUp(ctx context.Context, key string) (*record, error) {
 	if err := g.awaitKeys(ctx, g.caughtUp); err != nil {
 		return nil, err
 	}
-	return g.journal.get(key)
+	return g.current(key)
 }
 
 // refresh sees to it that a post is not taken for a repeat or a mistake, if another copy has deleted its key.
-func (g *Gateway) refresh(ctx context.Context, key string, same func(*record) bool) error {
+// It returns the ticket of the key's record, if the log has confirmed that. A mistake about a pending key waits only while patience lasts.
+func (g *Gateway) refresh(ctx, patience context.Context, key string, same func(*record) bool) (confirmed uint64, err error) {
 	for read := false; ; read = true {
-		r, err := g.journal.get(key)
-		switch {
-		case errors.Is(err, errNoSuchKey):
-			return nil
+		wait := ctx
+		switch r, err := g.current(key); {
+		case errors.Is(err, errNoSuchKey) || err == nil && r.State == refused:
+			if read || !g.keys.full.Load() { // or it would be told that nothing was sent
+				return 0, nil
+			}
 		case err != nil:
-			return err
-		case r.State == pending && r.Place <= g.journal.restored && g.lagging() && !same(r): // only the log can say that this is a mistake
-		case r.State == refused, !g.keys.gone(r) && (read || r.State == pending):
-			return nil
+			return 0, err
+		case r.onlyReposted || r.reposts >= maxPosts:
+		case read && !g.keys.gone(r):
+			return r.Ticket, nil
+		case r.State != pending:
+		case same(r):
+			return 0, nil
+		case g.keys.gone(r):
+			_, _ = g.await(ctx, key) // it goes once it has ended
+		case r.Place > g.journal.restored || !g.lagging():
+			wait = patience
 		}
-		if g.keys.gone(r) {
-			_, _ = g.await(ctx, key) // if it is pending, it goes once it has ended
-		}
-		if err := g.awaitKeys(ctx, g.chores.add(func() { g.chores.asked = true })); err != nil {
-			return err
+		if err := g.awaitReading(wait); errors.Is(err, errNoReceiptYet) {
+			return 0, nil
+		} else if err != nil {
+			return 0, err
 		}
 	}
 }
@@ -276,23 +339,14 @@ func (g *Gateway) lagging() bool {
 	}
 }
 
-// judgeReposts returns the keys that were used anew while the gateway lagged, and entries that say of the other reposts that they were repeats.
-func (g *Gateway) judgeReposts() (anew map[string]bool, repeats []entry, err error) {
-	reposted, err := g.journal.reposted()
-	anew = map[string]bool{}
-	for _, r := range reposted {
-		at := g.keys.usedAnew(r)
-		anew[r.Key] = at >= 0
-		for _, repost := range r.Reposts[at+1:] {
-			repeats = append(repeats, spentEntry(repost.Ticket))
-		}
-	}
-	return anew, repeats, g.mustSave(err)
-}
-
 // forget drops a record that has its outcome, after which its key is as good as new, here and in any copy.
 func (g *Gateway) forget(ctx context.Context, key string) error {
 	r, err := g.lookUp(ctx, key)
+	for err == nil && r.onlyReposted {
+		if err = g.awaitReading(ctx); err == nil {
+			r, err = g.current(key)
+		}
+	}
 	switch {
 	case err != nil:
 		return err

@@ -11,7 +11,7 @@ import (
 // The gateway is a copy, and the original has sent so much since that no member can give a recount.
 func TestTheLogGivesTheOutcomeThatTheClientCannotLearn(t *testing.T) {
 	g := open(t, offline(t))
-	g.submit("a", bob, []byte("hello"))
+	g.submit("a", bob, []byte("hello"), 0)
 	r, _ := g.journal.get("a")
 	g.keys.merge([]entry{{Key: r.Key, Ticket: r.Ticket, Stage: arrived, To: r.To, Digest: r.Digest, Receipt: &receipt{Number: 1}}}, 1)
 	g.ended([]client.Outcome{{Message: g.client.Pending()[0].Message, Err: mail.ErrConflict}})
@@ -22,7 +22,7 @@ func TestTheLogGivesTheOutcomeThatTheClientCannotLearn(t *testing.T) {
 
 func TestNoDeliveryIsToldBeforeTheLogHasIt(t *testing.T) {
 	g := open(t, offline(t))
-	g.submit("a", bob, []byte("hello"))
+	g.submit("a", bob, []byte("hello"), 0)
 	r, _ := g.journal.get("a")
 	logged := entry{Key: r.Key, Ticket: r.Ticket, To: r.To, Digest: r.Digest}
 	g.journal.end([]client.Outcome{{Message: g.client.Pending()[0].Message}}, func(r *record, _ *client.Outcome) { r.State = delivered })

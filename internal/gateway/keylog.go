@@ -9,11 +9,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"math"
-	"slices"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/wire"
@@ -27,14 +25,10 @@ import (
 const (
 	// sharedBits of that identity's address are the gateway's. So the two have one section, in a network of up to a million nodes.
 	sharedBits = 16
-	// The log is written anew once it is twice as large as need be, and leastWaste more.
-	leastWaste = 256 << 10
-	// letterRoom is what a letter takes of a mailbox besides its entries.
-	letterRoom = 256
-	// maxDeleted is how many deleted keys outlast that. They tell a copy that a message which it has yet to send has long arrived.
-	maxDeleted = 1 << 15
-	// fullWait is how long a full mailbox is given to take a letter, before more room is made.
-	fullWait = 5 * time.Second
+	// pageSize is the most that a letter takes of a mailbox, and letterRoom what it takes besides its entries.
+	pageSize, letterRoom = 16 << 10, 256
+	// receiptRoom is kept free in an entry for its receipt, so that no outcome makes the log larger.
+	receiptRoom = 96
 )
 
 // stage is how far one use of a key has come. It only grows.
@@ -50,12 +44,14 @@ const (
 // entry is what the log says of a key.
 type entry struct {
 	Key string
-	// Use counts how often the key had been deleted before. Ticket is that of its record, and Salt that of its message.
+	// Use grows with each use of the key. It starts at the horizon, to outrank a deletion that only an old copy still has.
+	// Ticket is that of its record, and Salt that of its message.
 	Use, Ticket, Salt uint64
 	Stage             stage
 	To                client.Identity
 	Digest            quorum.Hash
 	Receipt           *receipt
+	Stamp             uint64 // of its deletion
 
 	letter uint64 // the serial number of the last that has it
 }
@@ -66,11 +62,25 @@ func (e *entry) Code(c *wire.Coder) {
 	c.Uint(&e.Use)
 	c.Uint(&e.Ticket)
 	c.Uint(&e.Salt)
-	if wire.Small(c, &e.Stage, deleted); e.Stage != deleted {
-		c.Fixed(e.To[:])
-		e.Digest.Code(c)
-		wire.Optional(c, &e.Receipt)
+	if wire.Small(c, &e.Stage, deleted); e.Stage == deleted {
+		c.Uint(&e.Stamp)
+		return
 	}
+	c.Fixed(e.To[:])
+	e.Digest.Code(c)
+	if wire.Optional(c, &e.Receipt); e.Receipt == nil {
+		c.Fixed(make([]byte, receiptRoom))
+	}
+}
+
+func (e *entry) size() int { return len(wire.Encode(e)) }
+
+// liveSize is the size of an entry that is not deleted, and otherwise 0.
+func (e *entry) liveSize() int {
+	if e.Key == "" || e.Stage == deleted {
+		return 0
+	}
+	return e.size()
 }
 
 // Code implements the canonical encoding.
@@ -93,19 +103,17 @@ type page []entry
 // Code implements the canonical encoding.
 func (p *page) Code(c *wire.Coder) { wire.List(c, (*[]entry)(p), mail.MaxPayload) }
 
-// paginate returns the contents of the letters that some entries take, and their size in a mailbox.
-func paginate(entries []entry) (contents [][]byte, size int) {
-	for len(entries) > 0 {
-		count := 0
-		for room := client.MaxPlaintext - binary.MaxVarintLen64; count < len(entries); count++ {
-			if room -= len(wire.Encode(&entries[count])); room < 0 {
-				break
-			}
+func (p page) encode() []byte { return wire.Encode(&p) }
+
+// firstPage returns as many entries as fit in a letter.
+func firstPage(entries []entry) page {
+	count := 0
+	for room := pageSize - letterRoom - binary.MaxVarintLen64; count < len(entries); count++ {
+		if room -= entries[count].size(); room < 0 {
+			break
 		}
-		content := wire.Encode(new(page(entries[:count])))
-		contents, size, entries = append(contents, content), size+len(content)+letterRoom, entries[count:]
 	}
-	return contents, size
+	return entries[:count]
 }
 
 // logName is what the log's identity follows from, besides the gateway's secret.
@@ -132,17 +140,22 @@ func (n *logName) search(owner *quorum.Secret) *quorum.Secret {
 
 // keyLog is what the network holds of a gateway's keys. One goroutine reads and writes it, and any may call get.
 type keyLog struct {
+	open   func() (*client.Client, error)
 	client *client.Client
 	log    *slog.Logger
 
 	mu      sync.Mutex
 	entries map[string]entry
 
+	full atomic.Bool // it takes no new keys
+
 	news    map[string]bool // keys whose entries have changed since it was last emptied
 	letters []logLetter     // that are read and not acknowledged, in order
 	serial  uint64          // of the last of those
-	size    int             // of them all
-	review  int             // the size at which to see whether to write it anew
+	room
+	// beforeHorizon is called before the horizon is moved. ownHorizon is the last up to which this gateway has seen every deletion.
+	beforeHorizon func(uint64) error
+	ownHorizon    uint64
 }
 
 type logLetter struct {
@@ -152,7 +165,7 @@ type logLetter struct {
 }
 
 func newKeyLog(log *slog.Logger) *keyLog {
-	return &keyLog{log: log, entries: map[string]entry{}, news: map[string]bool{}}
+	return &keyLog{log: log, entries: map[string]entry{}, news: map[string]bool{}, room: room{capacity: 2 * leastReserve, low: math.MaxInt}}
 }
 
 func (l *keyLog) get(key string) (entry, bool) {
@@ -162,25 +175,41 @@ func (l *keyLog) get(key string) (entry, bool) {
 	return e, ok
 }
 
-// spentEntry says that a record's ticket is done with, where the entry of its key says so no longer. No caller's key is spelt so.
-func spentEntry(ticket uint64) entry {
-	return entry{Key: fmt.Sprintf("#%x", ticket), Ticket: ticket, Stage: deleted}
+// spentKey names a ticket in the log. No caller's key is spelt so.
+func spentKey(ticket uint64) string { return fmt.Sprintf("#%x", ticket) }
+
+// spentEntry says that a record's ticket is done with, where the entry of its key says so no longer.
+func spentEntry(ticket, stamp uint64) entry {
+	return entry{Key: spentKey(ticket), Ticket: ticket, Stage: deleted, Stamp: stamp}
 }
 
 func (l *keyLog) spent(ticket uint64) bool {
-	_, ok := l.get(spentEntry(ticket).Key)
+	_, ok := l.get(spentKey(ticket))
 	return ok
 }
 
-// gone reports whether a record's use of its key is over.
-func (l *keyLog) gone(r *record) bool {
-	e, _ := l.get(r.Key)
-	return e.Ticket == r.Ticket && e.Stage == deleted || l.spent(r.Ticket)
+// horizonKey names the entry which says that deletions up to a stamp may have left the log.
+const horizonKey = "#"
+
+func horizonEntry(stamp uint64) entry {
+	return entry{Key: horizonKey, Use: stamp, Stage: deleted, Stamp: stamp + 1}
 }
 
-// usedAnew finds the first of a pending record's reposts that came after its key was deleted, or -1. The others were in the log before it had an outcome.
-func (l *keyLog) usedAnew(r *record) int {
-	return slices.IndexFunc(r.Reposts, func(p repost) bool { return l.gone(r) && !l.spent(p.Ticket) })
+func (l *keyLog) horizon() uint64 {
+	e, _ := l.get(horizonKey)
+	return e.Use
+}
+
+// gone reports whether a record's use of its key is over. One that has an outcome was in the log, and nothing but its deletion takes it away.
+func (l *keyLog) gone(r *record) bool {
+	e, known := l.get(r.Key)
+	return e.Ticket == r.Ticket && e.Stage == deleted || l.spent(r.Ticket) || !known && r.State != pending && r.Stamp < l.horizon()
+}
+
+// doubts reports whether a post that the log lacks may be from before its key was last deleted. Another copy may then have sent its message.
+func (l *keyLog) doubts(r *record) bool {
+	e, known := l.get(r.Key)
+	return (!known || e.Stage == deleted) && r.Stamp <= max(e.Stamp, l.horizon())
 }
 
 // answer returns the entry of a pending record's key, and whether that stands for the record. It does unless that uses the key anew, after a deletion.
@@ -200,7 +229,7 @@ func (l *keyLog) merge(entries []entry, letter uint64) {
 		switch old, known := l.entries[e.Key]; {
 		case !known || e.compare(&old) > 0:
 			e.letter, l.news[e.Key] = letter, true
-			l.entries[e.Key] = e
+			l.entries[e.Key], l.live = e, l.live+e.liveSize()-old.liveSize()
 		case e.compare(&old) == 0:
 			old.letter = letter
 			l.entries[e.Key] = old
@@ -212,10 +241,44 @@ func (l *keyLog) merge(entries []entry, letter uint64) {
 func (l *keyLog) read(ctx context.Context) error {
 	for {
 		err := l.drain(ctx)
+		if err == nil {
+			l.unread, l.capacity = 0, max(l.capacity, l.size)
+		}
 		if !errors.Is(err, client.ErrIncomplete) {
 			return err
 		}
 		l.log.Warn("the gateway cannot read the keys that it has used, and sends nothing until it has", "reason", err)
+	}
+}
+
+// catchUp is like read. If another copy has moved the horizon, there may be deletions that this one never saw, so it reads from the start.
+func (l *keyLog) catchUp(ctx context.Context) error {
+	if l.client != nil {
+		if err := l.read(ctx); err != nil || l.horizon() == l.ownHorizon {
+			return err
+		}
+	}
+	fresh := newKeyLog(l.log)
+	var err error
+	if fresh.client, err = l.open(); err != nil {
+		return err
+	}
+	if err := fresh.read(ctx); err != nil {
+		fresh.close()
+		return err
+	}
+	fresh.countSpare()
+	l.close()
+	l.client, l.news, l.letters, l.serial, l.room, l.ownHorizon = fresh.client, fresh.news, fresh.letters, fresh.serial, fresh.room, fresh.horizon()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.entries = fresh.entries
+	return nil
+}
+
+func (l *keyLog) close() {
+	if l.client != nil {
+		_ = l.client.Close() // it has no directory
 	}
 }
 
@@ -239,105 +302,6 @@ func (l *keyLog) drain(ctx context.Context) error {
 		size := len(letter.Payload) + letterRoom
 		letter.Payload, letter.Message.Payload = nil, nil
 		l.letters, l.size = append(l.letters, logLetter{letter, l.serial, size}), l.size+size
-	}
-	return nil
-}
-
-// write returns once some entries have their receipts.
-func (l *keyLog) write(ctx context.Context, entries []entry) error {
-	contents, _ := paginate(entries)
-	for len(contents) > 0 {
-		var sendings []*client.Sending
-		for _, content := range contents {
-			sending, err := l.client.Send(ctx, l.client.Identity(), content)
-			if errors.Is(err, mail.ErrMailboxFull) && len(sendings) > 0 {
-				break
-			} else if err != nil {
-				return err
-			}
-			sendings = append(sendings, sending)
-		}
-		var again [][]byte
-		for i, sending := range sendings {
-			if err := l.await(ctx, sending); errors.Is(err, mail.ErrConflict) {
-				again = append(again, contents[i]) // it does no harm twice
-			} else if err != nil {
-				return err
-			}
-		}
-		contents = append(again, contents[len(sendings):]...)
-	}
-	l.merge(entries, math.MaxUint64)
-	return nil
-}
-
-// await waits for a letter's receipt. If the mailbox has no room for it, the oldest letters give way: to wait could be for ever, since even a deletion must be written.
-func (l *keyLog) await(ctx context.Context, sending *client.Sending) error {
-	for waits := 1; ; waits++ {
-		patience, cancel := context.WithTimeoutCause(ctx, fullWait, errNoReceiptYet)
-		_, err := sending.Delivered(patience)
-		switch cancel(); {
-		case !errors.Is(err, errNoReceiptYet):
-			return err
-		case errors.Is(err, mail.ErrMailboxFull):
-			if err := l.makeRoom(ctx); err != nil {
-				return err
-			}
-		case waits%int(defaultWait/fullWait) == 0:
-			l.log.Warn("the gateway cannot write the keys that it has used, and sends nothing until it has", "reason", err)
-		}
-	}
-}
-
-func (l *keyLog) makeRoom(ctx context.Context) error {
-	if err := l.read(ctx); err != nil || len(l.letters) == 0 {
-		return err
-	}
-	l.log.Warn("the network has no room for all of the gateway's keys, so a restored copy would not know the oldest; delete those that you are done with")
-	last := 0
-	for freed := l.letters[0].size; freed < l.size/4; freed += l.letters[last].size {
-		last++
-	}
-	return l.forget(ctx, last+1)
-}
-
-// forget acknowledges the oldest letters, and drops the entries that no later one has. It waits for a quorum, or they might come back and outrank a new use of their keys.
-func (l *keyLog) forget(ctx context.Context, count int) error {
-	last := l.letters[count-1]
-	for _, letter := range l.letters[:count] {
-		l.size -= letter.size
-	}
-	l.letters = slices.Delete(l.letters, 0, count)
-	l.mu.Lock()
-	maps.DeleteFunc(l.entries, func(_ string, e entry) bool { return e.letter <= last.serial })
-	l.mu.Unlock()
-	return cmp.Or(l.client.Ack(last.Letter), l.client.Flush(ctx))
-}
-
-// compact writes the log anew, if that saves enough. The old letters go only once the new ones have their receipts.
-func (l *keyLog) compact(ctx context.Context) error {
-	if l.size <= l.review {
-		return nil
-	}
-	entries := slices.SortedFunc(maps.Values(l.entries), func(a, b entry) int { return cmp.Compare(b.letter, a.letter) })
-	gone := 0
-	entries = slices.DeleteFunc(entries, func(e entry) bool {
-		if e.Stage == deleted {
-			gone++
-		}
-		return e.Stage == deleted && gone > maxDeleted
-	})
-	slices.Reverse(entries)
-	_, size := paginate(entries)
-	if l.review = 2*size + leastWaste; l.size <= l.review {
-		return nil
-	}
-	old := l.serial
-	if err := l.write(ctx, entries); err != nil {
-		return err
-	}
-	if count, _ := slices.BinarySearchFunc(l.letters, old+1, func(l logLetter, serial uint64) int { return cmp.Compare(l.serial, serial) }); count > 0 {
-		return l.forget(ctx, count)
 	}
 	return nil
 }

@@ -184,7 +184,7 @@ components:
       description: "Refused: nothing was sent. Post it again later, with the same key."
       content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
     Unknown:
-      description: "Outcome unknown: the message was signed, but can get no receipt. The gateway will not send it again."
+      description: "Outcome unknown: the message was signed, but can get no receipt. The gateway will not send it again, unless the reason says that a post sends anew."
       content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
     Error:
       description: The call failed.

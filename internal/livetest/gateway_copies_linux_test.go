@@ -7,13 +7,11 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/gateway"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -109,46 +107,6 @@ func gatewayWithAnOldMemoryCatchesUp(l *live) {
 	if read := slices.Sorted(slices.Values(l.drain(secret))); !slices.Equal(read, []string{"1", "2", "3"}) { // the two have no order between them
 		l.Errorf("the mailbox has %d messages: %q", len(read), read)
 	}
-}
-
-// The nodes' mailboxes hold 1 MiB. More than that is written of keys that come and go, and then there are more keys than fit.
-func gatewayOutgrowsItsMailbox(l *live) {
-	const callers = 40
-	l.name("me", "10")
-	g, keys := l.gateway(), make([][]string, callers)
-	// forgotten has each caller add keys, and use one more for some rounds. Then the gateway's disk is lost.
-	forgotten := func(more, rounds int) error {
-		var group sync.WaitGroup
-		for caller := range callers {
-			to, stem := client.IdentityOf(secretIn("11")), fmt.Sprint(strings.Repeat("k", 190), caller, "-")
-			group.Go(func() {
-				for range more {
-					keys[caller] = append(keys[caller], fmt.Sprint(stem, len(keys[caller])))
-					g.post(keys[caller][len(keys[caller])-1], to, "", 0)
-				}
-				for range rounds {
-					g.outcome(stem, to, "")
-					g.ask(http.MethodDelete, "/v1/messages/"+stem, "", "")
-				}
-			})
-		}
-		group.Wait()
-		g.kill()
-		l.check(os.RemoveAll(l.stateOf("me", "gateway")))
-		g.start()
-		for _, key := range slices.Concat(keys...) {
-			if status, _ := g.ask(http.MethodGet, "/v1/messages/"+key, "", ""); status == http.StatusNotFound {
-				return fmt.Errorf("of %d keys, %s is forgotten", callers*len(keys[0]), strings.TrimLeft(key, "k"))
-			}
-		}
-		return nil
-	}
-	l.check(forgotten(2, 32))
-	var err error
-	for tries := 0; tries < 3 && err == nil; tries++ { // a mailbox may take a window more than its size
-		err = forgotten(100, 1)
-	}
-	knownbug.Expect(l, "SR2", "is forgotten", err)
 }
 
 // The copy is asked at once, as if the original had been lost just after its answer.

@@ -1,7 +1,6 @@
 package livetest
 
 import (
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/node"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -112,11 +110,9 @@ func gatewayWithAnOldMemoryLosesNoPendingKeyThatIsReused(l *live) {
 		status, _ = old.ask(http.MethodGet, "/v1/messages/ping", "", "")
 	}
 	old.answers(http.StatusOK, http.MethodPost, "last", bob)
-	var err error
 	if got := slices.DeleteFunc(l.drain(secret), func(text string) bool { return text[0] == 0 }); !slices.Equal(got, []string{text, text, "last"}) {
-		err = fmt.Errorf("the mailbox has %.4q", got)
+		l.Errorf("the mailbox has %.4q", got)
 	}
-	knownbug.Expect(l, "BI7", `has \["ping" "last"\]`, err)
 }
 
 // The backup has a post that the log never saw. The state is lost, the key is used and deleted, and only then is the backup put back.
@@ -134,11 +130,10 @@ func gatewayRestoredLateRepeatsNothing(l *live) {
 	g.answers(http.StatusNoContent, http.MethodDelete, "a", bob)
 	g.restart(false, restore)
 	g.answers(http.StatusOK, http.MethodPost, "b", bob)
-	var err error
-	if got := l.drain(secret); !slices.Equal(got, []string{"a", "b"}) {
-		err = fmt.Errorf("the mailbox has %q", got)
-	}
-	knownbug.Expect(l, "BI8", `has \["a" "a" "b"\]`, err)
+	l.holds(secret, "a", "b")
+	g.answers(http.StatusGone, http.MethodGet, "a", bob)
+	g.answers(http.StatusOK, http.MethodPost, "a", bob, "a anew")
+	l.holds(secret, "a", "b", "a anew")
 }
 
 func gatewayWithAnOldMemoryKnowsOfDeletions(l *live) {

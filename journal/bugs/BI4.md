@@ -6,7 +6,7 @@ State: fixed. It was left by K11.
 
 **Cause.** The log kept only a key's last use. A pending record whose ticket was not that of the last deletion passed for a new use.
 
-**Fix.** When a key is used anew, the log keeps the old ticket as spent. So it does that of a record which gives way to another copy's. What is left is [BI8](BI8.md).
+**Fix.** When a key is used anew, the log keeps the old ticket as spent. So it does that of a record which gives way to another copy's. It left [BI8](BI8.md).
 
 **Test.** `TestApplications/a_restored_gateway_repeats_no_key_that_was_reused`, in `internal/livetest`.
 

@@ -7,7 +7,7 @@ State: fixed. It was left by K11.
 **Cause.** A post that met a record was answered from that, without the log.
 
 **Fix.** A post of a key that has its outcome waits for a reading of the log, and so does one with other content than a restored pending record. Any other of a pending key must be answered without a network, so until the first reading it is saved with a ticket of its own.
-The gateway then logs that as spent, before the record can have an outcome. A ticket that the log lacks when the record is deleted is therefore a new use, and is sent in its own place. What is left is [BI7](BI7.md).
+The gateway then logs that as spent, before the record can have an outcome. A ticket that the log lacks when the record is deleted is therefore a new use, and is sent in its own place. It left [BI7](BI7.md).
 
 **Test.** In `TestApplications`, "a restored gateway loses no key that is reused" and "a gateway with an old memory knows of deletions".
 

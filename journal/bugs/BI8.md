@@ -1,13 +1,13 @@
-# BI8. A backup that is put back after another copy has run sends a post again, if its key was deleted meanwhile
+# BI8. A backup that was put back after another copy had run sent a post again, if its key had been deleted meanwhile
 
-State: open. It is what is left of BI4.
+State: fixed. It was left by BI4. [GA1](GA1.md) is what remains.
 
 **How it showed.** A key was posted while the gateway was cut off, and the state was backed up and lost. A fresh gateway was given the key, delivered it, and deleted it. Then the backup was put back, and the message arrived twice.
 
-**Cause.** The log has never seen that post, so it passes for a new use of a deleted key.
+**Cause.** The log had never seen that post, so it passed for a new use of a deleted key.
 
-**Fix.** None is possible without trusting clocks. A post that was saved offline after the deletion must be sent, and leaves the same disk and the same log as one from before it. To go by the clocks would lose a message whenever one was behind.
+**Fix.** Posts and deletions have stamps, which are the time, but never before a stamp that the gateway has seen. A post that is older than its key's deletion is not sent. It is `unknown`, since its caller may have meant another message, and a further POST sends anew.
 
-**Test.** `TestApplications/a_gateway_that_is_restored_late_repeats_nothing`, in `internal/livetest`, which is expected to fail.
+**Test.** `TestApplications/a_gateway_that_is_restored_late_repeats_nothing`, in `internal/livetest`, and `TestAPostFromBeforeADeletionIsNotSent`, in `internal/gateway`.
 
-**Known issue.** If a gateway first goes on from an older backup or from none, and is then put back to a newer one, a post that had not yet left in that one is sent although its key has been delivered and deleted meanwhile. Keys that are not deleted are safe.
+**Cost.** Clocks now matter to a copy that takes a post before it has read of the key's deletion. If its clock is so far behind that the post seems the older, it answers 202 and then 410, and sends nothing until the key is posted again.

@@ -8,7 +8,7 @@ State: fixed.
 
 **Fix.** The gateway writes its keys ahead to the network, as encrypted mail of a second identity that follows from its secret and lies in its section. The client saves each message and holds it. The gateway then drains that log,
 and lets the message go once its key has a receipt there. If the log has another message for the key, it withdraws this one, which no node has seen, and signs anew those behind it. Outcomes and deletions are logged too, and the log is written anew as it grows.
-It is read before each batch, so that a snapshot of memory is covered like one of the disk. The nodes have not changed. What is left is [SR2](SR2.md).
+It is read before each batch, so that a snapshot of memory is covered like one of the disk. The nodes have not changed. It left [SR2](SR2.md).
 
 **Test.** `TestLive/healthy/restored_gateway`, and in `TestApplications` "a restored gateway catches up", "a gateway with an old memory catches up" and "a gateway outgrows its mailbox".
 

@@ -27,12 +27,12 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a gateway clears a message whose key has another",
-			"internal/gateway/clearance.go", "case e.Ticket == r.Ticket && e.Salt == salt &&", "case stands || e.Salt == salt &&",
+			"internal/gateway/clearance.go", "case e.Ticket == r.Ticket && e.Salt == salt:", "case stands || e.Salt == salt:",
 			inPackage("livetest", "TestApplications/a_gateway_with_an_old_memory_catches"), "the mailbox has 4",
 		},
 		{
 			"order: a gateway reads its keys only as it starts",
-			"internal/gateway/clearance.go", "first || chores.asked || len(chores.held)+len(chores.deleted) > 0", "first",
+			"internal/gateway/clearance.go", "first || chores.asked || len(chores.held)+len(chores.deleted)+len(reposts) > 0", "first",
 			inPackage("livetest", "TestApplications/a_gateway_with_an_old_memory_catches"), "the mailbox has 4",
 		},
 		{
@@ -42,13 +42,33 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a gateway forgets the earlier uses of a key",
-			"internal/gateway/clearance.go", "entries = append(entries, spentEntry(e.Ticket))", "",
+			"internal/gateway/clearance.go", "entries = append(entries, spentEntry(e.Ticket, g.journal.stamp()))", "",
 			inPackage("livetest", "TestApplications/repeats_no_key"), "the mailbox has [67]",
 		},
 		{
 			"order: a gateway takes every repost for a repeat",
-			"internal/gateway/keylog.go", "l.gone(r) && !l.spent(p.Ticket)", "false",
-			inPackage("livetest", "TestApplications/loses_no_key"), "the mailbox has 3",
+			"internal/gateway/reposts.go", "at = g.keys.firstUse(p)", "at = -1",
+			inPackage("livetest", "TestApplications/loses_no_(pending_)?key"), "the mailbox has",
+		},
+		{
+			"order: a gateway sends a post from before its key's deletion",
+			"internal/gateway/keylog.go", "max(e.Stamp, l.horizon())", "l.horizon()",
+			inPackage("gateway", "TestAPostFromBeforeADeletion"), "is sent: true",
+		},
+		{
+			"order: a gateway sends a post from before the deletions that its log has",
+			"internal/gateway/keylog.go", "max(e.Stamp, l.horizon())", "e.Stamp",
+			inPackage("gateway", "TestAPostFromBeforeADeletion"), "is sent: true",
+		},
+		{
+			"order: a deletion that has left the log outranks a new use",
+			"internal/gateway/clearance.go", "max(e.Use, g.keys.horizon())", "e.Use",
+			inPackage("gateway", "TestANewUseOutranks"), "takes the key for deleted",
+		},
+		{
+			"order: a gateway's log drops letters that it needs",
+			"internal/gateway/room.go", "return e.Stage != deleted || e.Stamp > l.horizon()", "return e.Stage == deleted && e.Stamp > l.horizon()",
+			inPackage("gateway", "TestOnlyLettersThatNoEntryNeeds"), "bytes are spare",
 		},
 		{
 			"order: a reader believes one member's count of what it has missed",

@@ -1,0 +1,87 @@
+package livetest
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/node"
+)
+
+// The nodes' mailboxes hold 1 MiB. More than that is written of keys that come and go, and then there are more keys than fit.
+// At last they are all deleted, which is more than the log remembers, and copies from before that go on.
+func gatewayOutgrowsItsMailbox(l *live) {
+	const callers = 40
+	g, others, keys := l.fickleGateway(), l.TempDir(), make([][]string, callers)
+	secret, state := secretIn("10"), l.stateOf("me", "gateway")
+	bob, to := client.IdentityOf(secret), client.IdentityOf(secretIn("11"))
+	each := func(do func(caller int, stem string)) {
+		var group sync.WaitGroup
+		for caller := range callers {
+			group.Go(func() { do(caller, fmt.Sprint(strings.Repeat("k", 190), caller, "-")) })
+		}
+		group.Wait()
+	}
+	// add has each caller add keys until one is refused, and use one more for some rounds. Then the gateway's disk is lost.
+	add := func(more, rounds int) {
+		each(func(caller int, stem string) {
+			for range rounds {
+				g.outcome(stem, to, "")
+				g.ask(http.MethodDelete, "/v1/messages/"+stem, "", "")
+			}
+			for range more {
+				key := fmt.Sprint(stem, len(keys[caller]))
+				answer := g.post(key, to, "", 30)
+				for answer.State == "pending" && !strings.Contains(answer.Reason, "no room") {
+					answer = g.post(key, to, "", 30)
+				}
+				if answer.State != "delivered" {
+					return
+				}
+				keys[caller] = append(keys[caller], key)
+			}
+		})
+		g.restart(false, func() { l.check(os.RemoveAll(state)) })
+		for _, key := range slices.Concat(keys...) {
+			if status, _ := g.ask(http.MethodGet, "/v1/messages/"+key, "", ""); status != http.StatusOK {
+				l.Fatalf("of %d keys, %s is forgotten: %d", len(slices.Concat(keys...)), strings.TrimLeft(key, "k"), status)
+			}
+		}
+	}
+
+	for _, key := range []string{"on-disk", "in-memory"} {
+		g.answers(http.StatusOK, http.MethodPost, key, bob)
+	}
+	secretKey, err := node.ReadKey(filepath.Join(filepath.Dir(state), "identity.key"))
+	l.check(err)
+	l.check(node.WriteKey(filepath.Join(others, "me", "identity.key"), secretKey))
+	old := l.gateway("--identities", others)
+	old.answers(http.StatusOK, http.MethodGet, "in-memory", bob)
+	restore := g.backUpPending(bob, "unsent")
+	for _, key := range []string{"on-disk", "in-memory", "unsent"} {
+		g.answers(http.StatusNoContent, http.MethodDelete, key, bob)
+	}
+
+	add(2, 32)
+	add(300, 1)
+	l.Logf("it took %d keys", len(slices.Concat(keys...)))
+	each(func(caller int, _ string) {
+		for _, key := range keys[caller] {
+			if status, _ := g.ask(http.MethodDelete, "/v1/messages/"+key, "", ""); status != http.StatusNoContent {
+				l.Errorf("a deletion gives %d", status)
+			}
+		}
+	})
+	g.answers(http.StatusOK, http.MethodPost, "after", bob)
+
+	g.restart(false, restore)
+	g.answers(http.StatusOK, http.MethodPost, "on-disk", bob)
+	old.answers(http.StatusOK, http.MethodPost, "in-memory", bob)
+	l.holds(secret, "on-disk", "in-memory", "unsent", "after", "on-disk", "in-memory")
+	g.answers(http.StatusGone, http.MethodGet, "unsent", bob)
+}
