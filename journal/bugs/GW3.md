@@ -8,6 +8,6 @@ State: fixed. It was left by the fix of RC5.
 
 **Fix.** In both clients, later laps keep the order of the first, and the pause for a slow answer ends 7 s after the last call.
 
-**Test.** `TestLiarsGetNoTwoTurnsInARowAtAQuestion`, in `client`, which draws at random and failed seven runs of ten before. The TypeScript half has no test of its own.
+**Test.** `TestLiarsGetNoTwoTurnsInARowAtAQuestion`, in `client`, which draws at random and failed seven runs of ten before. In TypeScript, "liars get no two turns in a row at a question".
 
 **Cost.** A client asks a slow section again up to twice as often, unless that has asked for rest.

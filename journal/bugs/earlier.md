@@ -104,7 +104,7 @@ those of the day. All are in `TestSeeds`, and the tests named are scripts that f
   every proposal that named it (9937; `TestMembersThatCannotJudgeANewcomersWorkDoNotHoldUpALink` in `internal/core`). It takes a third
   of the members to be newer than a newcomer's ticket. See [sections-and-admission.md](../sections-and-admission.md).
 - **After a power loss a client waited 40 s for two dead members (P4).** More than a third had said to wait, and their calls stayed open, so it gave each
-  further member 20 s, even one that said nothing (9937 again; `TestAClientThatWasToldToWaitDoesNotWaitLongForASilentMember`). The TypeScript client still does so.
+  further member 20 s, even one that said nothing (9937 again; `TestAClientThatWasToldToWaitDoesNotWaitLongForASilentMember`). The TypeScript client's is [GA2](GA2.md).
 - **A hostile leader had honest members vouch for its lie (P4).** It said that it was full, and calm members repeated that to their clients, although each then served the call itself within a second.
   So a client heard it from more than a third, believed it, and gave each liar 20 s (1077, 3577, 7405; `TestAClientDoesNotRememberAFullSectionThatSoonServedIt`). A client now remembers the word only once its wait has borne it out.
   We first had calm members keep the word to themselves. Those seeds passed, but a client then no longer slowed down after an honest burst, and `TestStuffedOutboxesBuryNoAcceptedMail` failed. We first suspected credit and closing streams, and neither was at fault.

@@ -33,6 +33,8 @@ export class Courier<T> {
   private waits = 0;
   private accepted = false;
   private readonly called = new Set<Hex>();
+  /** The last of those. */
+  private latest?: Hex;
   /** Those who have said to wait, and are still at work. What members said of other calls does not count: the overload may have ended since. */
   private readonly tellers = new Set<Hex>();
   /** The calls whose members have stopped answering. */
@@ -59,7 +61,8 @@ export class Courier<T> {
   async run(since: number, bytes: number, hand: Hand<T>): Promise<{ receipt: T } | { refusal: unknown }> {
     let error: unknown;
     for (let failures = 0; !this.over.signal.aborted; failures++) {
-      let count = (error instanceof LateError || this.told) && this.calls.length - this.lost.size < witnesses(this.section.verifier.home.roster) && !this.believed() ? 2 : 1;
+      if (this.section.verifier.stranded(Date.now())) this.startOver();
+      let count = (error instanceof LateError || this.told) && !this.enoughAtWork() && !this.believed() ? 2 : 1;
       // A stream that is owed a receipt needs no place, since asking for that adds no mail.
       if (!this.accepted) {
         await this.window.enter(this.stream, since);
@@ -76,9 +79,10 @@ export class Courier<T> {
   waiting(member: Member, full: boolean): void {
     this.smooth = false;
     if (this.accepted) return;
+    const brief = this.believed() && this.patience() < fullWait;
     this.window.waiting((this.full = full));
     this.tellers.add(member.key);
-    if (this.told) return;
+    if (this.told && !(brief && this.patience() === fullWait)) return;
     this.told = true;
     this.gap?.restart(this.patience());
   }
@@ -93,11 +97,20 @@ export class Courier<T> {
 
   /** A member that has refused has no open call, and so does not count. */
   private enough = (): boolean => this.calls.length >= witnesses(this.section.verifier.home.roster);
+  private enoughAtWork = (): boolean => this.calls.length - this.lost.size >= witnesses(this.section.verifier.home.roster);
   private believed = (): boolean => this.tellers.size >= witnesses(this.section.verifier.home.roster);
 
+  /** Forgets whom it has called, and what they said. After an outage that outlasts the key they may all be dead. */
+  private startOver(): void {
+    this.called.clear();
+    this.tellers.clear();
+    [this.told, this.waits] = [false, 0];
+  }
+
   private patience(): number {
-    if ((this.told || this.accepted) && this.believed()) return fullWait;
-    if (this.accepted) return this.enough() ? 2 * receiptTime : receiptTime;
+    // A silent member may be dead, and so may those who said to wait.
+    if (this.believed()) return this.accepted || this.full || this.tellers.has(this.latest!) ? fullWait : laterWait;
+    if (this.accepted) return this.enoughAtWork() ? 2 * receiptTime : receiptTime;
     if (this.told) return this.waits === 0 ? firstWait : laterWait;
     return Math.min(answerTime * 2 ** Math.max(Math.floor(this.called.size / 2) - 1, 0), laterAnswerTime);
   }
@@ -114,7 +127,7 @@ export class Courier<T> {
       this.called.clear();
     }
     const chosen = members.filter(({ key }) => !this.called.has(key)).slice(0, count);
-    for (const { key } of chosen) this.called.add(key);
+    for (const { key } of chosen) this.called.add((this.latest = key));
     const gap = (this.gap = new Deadline(this.patience() + upload, over));
     let open = chosen.length;
     for (const member of chosen) {
@@ -147,18 +160,17 @@ export class Courier<T> {
   /** Pings a member while its call waits. One that loses power breaks no connection, so the call would pass for open. */
   private async watch(member: Member, call: Deadline): Promise<void> {
     await sleep(pingTime, call.signal);
-    const waits = () => !call.signal.aborted && !this.accepted;
-    while (waits() && (await this.section.answers(member)));
-    // Once the messages are certified, it only matters whether the member wants rest.
-    while (!call.signal.aborted && this.accepted) {
-      await this.section.answers(member);
-      if (this.section.restOf(member.key) === 0) await sleep(listenTime, call.signal);
+    // Once the messages are certified, it only matters whether the member wants rest, unless the client waits longer for the sake of its call.
+    const counts = () => !this.accepted || this.enough();
+    while (!call.signal.aborted && ((await this.section.answers(member)) || !counts())) {
+      for (let quiet = 0; quiet < listenTime && !counts() && this.section.restOf(member.key) === 0; quiet += pingTime) await sleep(pingTime, call.signal);
     }
     if (call.signal.aborted) return;
-    const believed = this.believed();
+    const trusts = () => this.believed() || (this.accepted && this.enoughAtWork());
+    const trusted = trusts();
     this.lost.add(call);
     this.tellers.delete(member.key);
-    if (believed && !this.believed()) this.gap?.end(new LateError("a member that said to wait has stopped answering"));
+    if (trusted && !trusts()) this.gap?.end(new LateError("a member that has the messages has stopped answering"));
   }
 
   /** Sees a call through, and resolves with its error, if any. */

@@ -64,6 +64,7 @@ function rig(t: TestContext) {
   const calls: Call[] = [];
   const [dead, resting] = [new Set<string>(), new Set<string>()];
   const pinged: string[] = [];
+  const key = { expired: false };
   t.mock.method(globalThis, "fetch", async (url: string, { body, signal }: { body: Uint8Array; signal: AbortSignal }) => {
     signal.throwIfAborted();
     if (url.endsWith("Ping")) return (pinged.push(url), dead.has(new URL(url).host)) ? new Promise(() => {}) : Response.json(resting.has(new URL(url).host) ? { rest: "120s" } : {});
@@ -75,11 +76,11 @@ function rig(t: TestContext) {
   t.after(() => closer.abort());
   const section: Section = Object.assign(Object.create(Section.prototype), {
     around: { network: { id: zeros, lifetime: 6 * 3_600_000 }, store: memoryStore(), onTrouble() {}, closed: closer.signal },
-    verifier: { home: { roster, birth: 0 }, head: () => ({ prefix: "" }), known: () => ({ scope: "", heads: [], tips: [] }) },
+    verifier: { home: { roster, birth: 0 }, stranded: () => key.expired, head: () => ({ prefix: "" }), known: () => ({ scope: "", heads: [], tips: [] }) },
     turn: 0,
-    current: () => true,
+    current: () => !key.expired,
     members: () => roster.map((key, seat) => ({ key, api: `http://member${seat}` })),
-    find: async () => {},
+    find: async () => assert.ok(!key.expired, "no node proves a live key"),
     verify: async () => {},
   });
   const identity = { key: zeros, sign: () => signature } as unknown as Identity;
@@ -92,6 +93,7 @@ function rig(t: TestContext) {
     /** Those that ask for two minutes of rest. */
     resting,
     pinged,
+    key,
     outbox: () => new Outbox(section, window, identity, zeros, new Map()),
     /** The streams of the calls so far, by their place in the backlog. */
     offered: () => calls.map(({ message }) => parseInt(message.stream.recipient, 16)),
@@ -186,6 +188,39 @@ for (const told of [false, true]) {
     assert.ok(calls.length >= 2 * 9, `it has called only ${calls.length - 9} members since`);
   });
 }
+
+test("it does not count on members that have lost power while they owed a receipt", async (t) => {
+  const { calls, dead, backlog, wait } = rig(t);
+  await backlog(1);
+  await calls[0]!.attest("outbox");
+  while (calls.length < 9) await wait(100);
+  for (const { member } of calls) dead.add(member);
+  await wait(30_000);
+  assert.ok(calls.length >= 2 * 9, `it has called only ${calls.length - 9} members since`);
+});
+
+test("after a word to wait that is not full, it does not wait long for a silent member", async (t) => {
+  const { calls, backlog, wait } = rig(t);
+  await backlog(1);
+  let told = 0;
+  for (let seconds = 0; seconds < 30; seconds++, await wait(1_000)) while (told < calls.length) await calls[told++]!.say({ waiting: {} });
+  while (calls.length === told) await wait(100);
+  await wait(8_000);
+  assert.equal(calls.length, told + 2);
+});
+
+test("it starts over once its section's key has expired", async (t) => {
+  const { calls, dead, key, backlog, wait } = rig(t);
+  await backlog(1);
+  let told = 0;
+  for (let seconds = 0; seconds < 60; seconds++, await wait(1_000)) while (told < calls.length) await calls[told++]!.say({ waiting: {} });
+  for (const { member } of calls) dead.add(member);
+  key.expired = true;
+  await wait(60_000);
+  key.expired = false;
+  await wait(15_000);
+  assert.ok(calls.length - told >= 9, `in the 15 s since the section came back, it has called ${calls.length - told} silent members`);
+});
 
 test("a late acceptance starts the wait for the receipt afresh", async (t) => {
   const { calls, backlog, wait } = rig(t);

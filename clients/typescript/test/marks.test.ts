@@ -80,3 +80,19 @@ for (const late of [0, 900, 6_000, 60_000]) {
     assert.equal(past?.count, 3n);
   });
 }
+
+// The liars answer just before the client would call another, and the outage ends at any point of its laps.
+test("liars get no two turns in a row at a question", async (t) => {
+  for (let outage = 40; outage < 140; outage += 10) {
+    await t.test(`${outage} s`, async (t) => {
+      const turns: number[] = [];
+      const { past } = await ask(t, 7, outage + 30, async (seat, say, now) => {
+        turns.push(seat);
+        if (seat < 2) return after(6_900).then(() => [say(99n, [0, 1])]);
+        return now < 1_000 * outage ? new Promise(() => {}) : [say(3n, seats(2, 7))];
+      });
+      assert.equal(past?.count, 3n);
+      assert.deepEqual(turns.slice(7), turns.slice(0, -7), "a later lap is in another order");
+    });
+  }
+});
