@@ -65,7 +65,7 @@ func TestANewClientSaysThatItWaitsForTheAnchors(t *testing.T) {
 			}
 		})
 		err := w.open(client.Config{Nodes: []string{"http://given"}}).Connect(w.within(time.Minute))
-		if err == nil || !strings.Contains(err.Error(), "the anchors have not confirmed") {
+		if !errors.Is(err, client.ErrUntimed) || !strings.Contains(err.Error(), "the anchors have not confirmed") {
 			w.Errorf("it says: %v", err)
 		}
 	})

@@ -6,8 +6,8 @@ State: fixed. It came with the fix of [K9](K9.md).
 
 **Cause.** Both clients report the last failure. The node says within seconds that the anchors have not confirmed the clock, and the anchor's own silence ends later.
 
-**Fix.** While its clock is unconfirmed, a client keeps that reason. The commands' hint still suggests `--node`, which does not help then.
+**Fix.** While its clock is unconfirmed, a client keeps that reason. The commands' hint then names the clock and the anchors, and no longer `--node`, which would not help.
 
-**Test.** `TestANewClientSaysThatItWaitsForTheAnchors`, and in TypeScript "a new client says that it waits for the anchors".
+**Test.** `TestANewClientSaysThatItWaitsForTheAnchors`, the script `untimed.txtar` in `cmd/lanternet`, and in TypeScript "a new client says that it waits for the anchors".
 
 **Cost.** None.
