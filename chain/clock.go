@@ -50,12 +50,23 @@ func (c *Challenge) Code(coder *wire.Coder) {
 	coder.Time(&c.Ahead)
 }
 
-// Ref is what the anchors' checkpoint names if they agree with the machine's clock. No key has its ID.
-func (c *Challenge) Ref(n *Network) Ref { return Ref{ID: n.Digest("challenge", c)} }
+func (c *Challenge) digest(n *Network) quorum.Hash { return n.Digest("challenge", c) }
+
+// Ref is that of the bundle which has c alone.
+func (c *Challenge) Ref(n *Network) Ref { return (&Bundle{c.digest(n), c.Time, c.Time}).Ref(n) }
 
 // Answered reports whether a checkpoint is the anchors' word that the machine's clock was right when c was made.
-func (c *Challenge) Answered(n *Network, answer *Checkpoint) bool {
-	return answer != nil && answer.For == c.Ref(n) && answer.Check(n, c.Time) == nil
+// It is for c alone, unless among shows c to be in a larger bundle.
+func (c *Challenge) Answered(n *Network, answer *Checkpoint, among *Among) bool {
+	asked := c.Ref(n)
+	if among != nil {
+		bundle := among.bundleOf(n, c)
+		if bundle == nil {
+			return false
+		}
+		asked = bundle.Ref(n)
+	}
+	return answer != nil && answer.For == asked && answer.Check(n, c.Time) == nil
 }
 
 // Ahead reports whether Clock is further ahead of the machine's than honest clocks differ.
@@ -70,8 +81,8 @@ func (v *Verifier) Challenge(now time.Time, nonce quorum.Hash) *Challenge {
 //
 // The answer is worthless once Clock has moved on, since it may have been kept back while keys really expired.
 // And anchors that have been retired since the machine's time cannot take v back past the birth of a key that it has accepted.
-func (v *Verifier) Rewind(now time.Time, c *Challenge, answer *Checkpoint) bool {
-	if !c.Answered(v.network, answer) || !Millis(v.Clock(now)).Equal(c.Ahead) {
+func (v *Verifier) Rewind(now time.Time, c *Challenge, answer *Checkpoint, among *Among) bool {
+	if !c.Answered(v.network, answer, among) || !Millis(v.Clock(now)).Equal(c.Ahead) {
 		return false
 	}
 	early := func(head Trusted) bool { return v.network.early(c.Time, head.Birth) }

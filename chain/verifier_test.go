@@ -271,11 +271,11 @@ func TestOnlyTheAnchorsAnswerToItsOwnChallengeRewindsTheClock(t *testing.T) {
 		"an answer that was kept back":    {earlier, answer(earlier)},
 		"a time before an accepted key":   {early, answer(early)},
 	} {
-		if v.Rewind(try.challenge.Time, try.challenge, try.answer) || !v.Clock(now).Equal(ahead) {
+		if v.Rewind(try.challenge.Time, try.challenge, try.answer, nil) || !v.Clock(now).Equal(ahead) {
 			t.Fatalf("the clock went back on %s", name)
 		}
 	}
-	if !v.Rewind(now, asked, answer(asked)) || !open(t, b, archive, chain.Home).Clock(now).Equal(now) {
+	if !v.Rewind(now, asked, answer(asked), nil) || !open(t, b, archive, chain.Home).Clock(now).Equal(now) {
 		t.Error("the clock is still ahead")
 	}
 }

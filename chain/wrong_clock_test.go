@@ -26,7 +26,7 @@ func TestAClientTakesGoodKeysOnceAJumpOfItsClockIsUndone(t *testing.T) {
 		t.Fatalf("a checkpoint, which may be a replay, has set the time back: %v", err)
 	}
 	challenge := v.Challenge(b.Now, quorum.Hash{1})
-	v.Rewind(b.Now, challenge, b.Checkpoint(challenge.Ref(b.Network)))
+	v.Rewind(b.Now, challenge, b.Checkpoint(challenge.Ref(b.Network)), nil)
 	if _, err := v.Key(v.Clock(b.Now), far.Ref); err != nil {
 		t.Errorf("with the right clock and the anchors' answer, a key that is 41 minutes old: %v", err)
 	}

@@ -225,8 +225,9 @@ type Proved struct {
 	Sibling []string
 	// Revisions are those of the network file that the caller lacks. Take them first.
 	Revisions []chain.Revision
-	// Answer is the anchors' to a Challenge, if they agree with it.
+	// Answer is the anchors' to a Challenge, if they agree with it. Among is set if it is for a bundle.
 	Answer *chain.Checkpoint
+	Among  *chain.Among
 }
 
 // Steps is a page of history.

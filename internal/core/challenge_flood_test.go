@@ -2,7 +2,6 @@ package core_test
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/genesis"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/quorum"
@@ -25,6 +23,10 @@ type besieged struct {
 	anchors []*node
 	lines   []*uplink
 	apis    map[*node]quota.Work[quota.Host]
+	asked   map[call.ID]*chain.Challenge
+	// floodOff and honestOff are how far the flood's clocks are out, and the new client's.
+	floodOff  []time.Duration
+	honestOff time.Duration
 }
 
 type uplink struct {
@@ -36,7 +38,7 @@ type uplink struct {
 
 func newBesieged(t *testing.T) *besieged {
 	seated := []int{0, 3 * seats, 5 * seats, 6 * seats}
-	w := &besieged{apis: map[*node]quota.Work[quota.Host]{}}
+	w := &besieged{apis: map[*node]quota.Work[quota.Host]{}, asked: map[call.ID]*chain.Challenge{}, floodOff: []time.Duration{0}}
 	w.network = newAlteredNetwork(t, 3, func(config *genesis.Config) {
 		for _, i := range seated {
 			config.Nodes[i].Anchor = true
@@ -82,9 +84,10 @@ func (w *besieged) step() {
 }
 
 // challenge has a new client ask a node, and charges its host as the API would.
-func (w *besieged) challenge(n *node, host quota.Host) call.ID {
+func (w *besieged) challenge(n *node, host quota.Host, off time.Duration) call.ID {
 	w.calls++
-	c := &chain.Challenge{Nonce: sha256.Sum256(fmt.Append(nil, w.calls)), Time: chain.Millis(w.now), Ahead: chain.Millis(w.now)}
+	c := &chain.Challenge{Nonce: sha256.Sum256(fmt.Append(nil, w.calls)), Time: chain.Millis(w.now.Add(off)), Ahead: chain.Millis(w.now)}
+	w.asked[w.calls] = c
 	w.apis[n].Charge(w.now, host, quota.Call)
 	for _, charge := range w.turn(n, core.Call{ID: w.calls, Host: host, Request: call.Prove{Challenge: c}}).Charges {
 		w.apis[n].Charge(w.now, charge.Host, charge.Work)
@@ -93,7 +96,11 @@ func (w *besieged) challenge(n *node, host quota.Host) call.ID {
 }
 
 func (w *besieged) confirmed(id call.ID) bool {
-	return has[call.Proved](w.network, id) && w.events[id][0].(call.Proved).Answer != nil
+	if !has[call.Proved](w.network, id) {
+		return false
+	}
+	proved := w.events[id][0].(call.Proved)
+	return w.asked[id].Answered(w.Network, proved.Answer, proved.Among)
 }
 
 // flood has some hosts ask some nodes so many times a second, as far as the API allows.
@@ -105,13 +112,13 @@ func (w *besieged) flood(nodes []*node, hosts, rate int, while time.Duration) (a
 			host, due := quota.HostOf(fmt.Sprintf("203.0.113.%d:1", i%hosts)), time.Duration(i)*siegeStep%time.Second == passed%time.Second
 			for _, n := range nodes {
 				if due && !w.apis[n].Spent(w.now, host) {
-					w.challenge(n, host)
+					w.challenge(n, host, w.floodOff[i%len(w.floodOff)])
 				}
 			}
 		}
 		if passed == while {
 			for _, anchor := range w.anchors {
-				honest = append(honest, w.challenge(anchor, quota.HostOf("192.0.2.1:1")))
+				honest = append(honest, w.challenge(anchor, quota.HostOf("192.0.2.1:1"), w.honestOff))
 			}
 		}
 		w.step()
@@ -132,19 +139,41 @@ func TestOneHostsChallengesKeepNoNewClientFromStarting(t *testing.T) {
 	}
 }
 
+// The anchors do not answer these, so each waits out its time. The last are at the edge, where the node cannot tell.
+func TestChallengesWithWrongTimesKeepNoNewClientFromStarting(t *testing.T) {
+	t.Parallel()
+	for _, off := range []time.Duration{time.Hour, -time.Hour, -chain.DefaultParams().Skew} {
+		w := newBesieged(t)
+		w.floodOff = []time.Duration{off}
+		if answered := w.flood(w.anchors, 100, 1, 6*time.Second); answered < len(w.anchors) {
+			t.Errorf("while clocks are out by %v, a new client is answered by %d of %d anchors", off, answered, len(w.anchors))
+		}
+	}
+}
+
+// The flood has the right time. Or it has times in every band, some of which the anchors will dispute, and the new client's clock is out too.
 func TestManyHostsChallengesKeepNoNewClientFromStarting(t *testing.T) {
 	t.Parallel()
+	wrong := []time.Duration{0, -3 * time.Minute, 3 * time.Minute, -5 * time.Minute, 5 * time.Minute, time.Hour}
+	for _, c := range []struct {
+		flood  []time.Duration
+		honest time.Duration
+	}{{wrong[:1], 0}, {wrong, 0}, {wrong, -4 * time.Minute}} {
+		if answeredInASiege(t, c.flood, c.honest) == 0 {
+			t.Errorf("with clocks that are out by %v, no anchor answers a new client", c)
+		}
+	}
+}
+
+func answeredInASiege(t *testing.T, floodOff []time.Duration, honestOff time.Duration) int {
 	w := newBesieged(t)
-	junk := []peer.Message{&peer.AskAnchor{Challenge: &chain.Challenge{Time: w.Founded, Ahead: w.Founded}}}
+	w.floodOff, w.honestOff = floodOff, honestOff
+	junk := []peer.Message{&peer.AskAnchor{Bundle: &chain.Bundle{Earliest: w.Founded, Latest: w.Founded}}}
 	for i := range 100 { // these ask the anchors themselves, which leaves each host a hundredth of their time
 		stranger := &node{Node: chain.Node{Contact: chain.Contact{Key: secret("stranger", i).Public()}}}
 		for _, anchor := range w.anchors {
 			w.lines = append(w.lines, &uplink{from: stranger, to: anchor, host: quota.HostOf(fmt.Sprintf("10.0.0.%d:1", i)), queue: slices.Repeat(junk, 300)})
 		}
 	}
-	var failure error
-	if answered := w.flood(w.anchors, 16, 2, 12*time.Second); answered == 0 {
-		failure = errors.New("no anchor answers a new client")
-	}
-	knownbug.Expect(t, "BL2", "no anchor answers", failure)
+	return w.flood(w.anchors, 16, 2, 12*time.Second)
 }

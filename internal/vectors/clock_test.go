@@ -22,6 +22,7 @@ func clockStories() []story {
 		{"the anchors' answer undoes a jump of the clock", clockJumps},
 		{"checkpoints that set no clock back", clockStays},
 		{"nothing that is replayed revives a key for a clock that is set back into its life", clockSetBack},
+		{"a clock is confirmed in a bundle", clockBundled},
 	}
 	for seed := range uint64(randomHistories) {
 		all = append(all, story{fmt.Sprint("wrong clocks and replayed checkpoints, history ", seed), func(s *stage) { wrongClocks(s, seed) }})
@@ -76,6 +77,36 @@ func clockJumps(s *stage) {
 	c, answer = s.challenge(s.Now)
 	s.answer("the answer", accepted, c, answer)
 	s.showKey("the other section's key", accepted, far)
+}
+
+func clockBundled(s *stage) {
+	own := s.jump()
+	c, alone := s.challenge(s.Now)
+	others := func() (all []*chain.Challenge) {
+		for i := range 4 {
+			all = append(all, &chain.Challenge{Nonce: quorum.Hash{1, byte(i)}, Time: c.Time.Add(time.Duration(i-1) * time.Second), Ahead: c.Ahead})
+		}
+		return all
+	}
+	show := func(note, want string, answer *chain.Checkpoint, among chain.Among) {
+		s.t.Helper()
+		s.record(step{Note: note, Now: c.Time.UnixMilli(), Type: "Checkpoint", Bytes: wire.Encode(answer), Challenge: wire.Encode(c), Among: wire.Encode(&among)}, want)
+	}
+	signed := func(b *chain.Bundle) *chain.Checkpoint { return s.Checkpoint(b.Ref(s.Network)) }
+	without, foreign := chain.NewBundle(s.Network, others())
+	show("a bundle that lacks it", invalid, signed(without), foreign[0])
+	bundle, among := chain.NewBundle(s.Network, append(others(), c))
+	show("another challenge's path", invalid, signed(bundle), among[3])
+	show("the answer to it alone, as a larger bundle's", invalid, alone, among[4])
+	for _, off := range []time.Duration{-time.Millisecond, time.Millisecond} {
+		at := c.Time.Add(off)
+		other := signed(&chain.Bundle{Root: bundle.Root, Earliest: at, Latest: at})
+		show("a bundle that has it, but not its time", invalid, other, chain.Among{Earliest: at, Latest: at, Path: among[4].Path})
+		show("that, with other times than were signed", invalid, other, among[4])
+	}
+	s.showKey("the own key has still expired", invalid, own)
+	show("the answer", accepted, signed(bundle), among[4])
+	s.showKey("the own key", accepted, own)
 }
 
 func clockStays(s *stage) {

@@ -43,6 +43,7 @@ type step struct {
 	Type      string        `json:"type"`
 	Bytes     blob          `json:"bytes"`
 	Challenge blob          `json:"challenge,omitempty"` // that a Checkpoint answers
+	Among     blob          `json:"among,omitempty"`     // if that is for a bundle
 	Verdict   string        `json:"verdict"`
 	Heads     []quorum.Hash `json:"heads"`
 	Revision  quorum.Hash   `json:"revision"`
@@ -64,7 +65,12 @@ func (s step) run(t *testing.T, n *chain.Network, v *chain.Verifier) step {
 		err = v.Offer(machine, value)
 	case *chain.Checkpoint:
 		challenge := new(chain.Challenge)
-		if wire.Decode(s.Challenge, challenge) != nil || !v.Rewind(machine, challenge, value) {
+		var among *chain.Among
+		if s.Among != nil {
+			among = new(chain.Among)
+			err = wire.Decode(s.Among, among)
+		}
+		if wire.Decode(s.Challenge, challenge) != nil || !v.Rewind(machine, challenge, value, among) {
 			err = chain.ErrInvalid
 		}
 	case *chain.Revision:

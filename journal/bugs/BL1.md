@@ -1,6 +1,6 @@
 # BL1. One host's challenges kept every new client from starting
 
-State: fixed. It came with the fix of [K9](K9.md). [BL2](BL2.md) is what remains.
+State: fixed. It came with the fix of [K9](K9.md). It left [BL2](BL2.md) and [TS2](TS2.md), whose fix has replaced this one.
 
 **How it showed.** One host sent challenges to 32 nodes, no faster than each allows. None of the four anchors then got an answer for another host's new client.
 

@@ -161,6 +161,10 @@ export type Checkpoint = Decoded<typeof Checkpoint>;
 export const Challenge = struct({ nonce: Hash, time, ahead: time });
 export type Challenge = Decoded<typeof Challenge>;
 
+/** Shows that a challenge is in a bundle, for which the anchors give one answer. */
+export const Among = struct({ earliest: time, latest: time, path: list(Hash, 32) });
+export type Among = Decoded<typeof Among>;
+
 /** What a section's table says of a key. */
 export const TableEntry = struct({ prefix: Prefix, generation: uint, id: Hash, birth: time });
 
@@ -220,7 +224,16 @@ export const linkDigest = (network: Network, link: Link): Hex => digest(network.
 
 export const checkpointDigest = (network: Network, checkpoint: Checkpoint): Hex => digest(network.id, "checkpoint", Ref, checkpoint.for);
 
-export const challengeDigest = (network: Network, challenge: Challenge): Hex => digest(network.id, "challenge", Challenge, challenge);
+const challengeDigest = (network: Network, challenge: Challenge): Hex => digest(network.id, "challenge", Challenge, challenge);
+
+/** Returns the digest of the bundle that a challenge is shown to be in, or else is alone in, unless that does not cover its time. */
+export function bundleDigest(network: Network, challenge: Challenge, among?: Among): Hex | undefined {
+  const { earliest, latest, path } = among ?? { earliest: challenge.time, latest: challenge.time, path: [] as Hex[] };
+  if (challenge.time < earliest || challenge.time > latest) return undefined;
+  const join = (a: Hex, b: Hex) => digest(network.id, "bundle-pair", struct({ a: Hash, b: Hash }), a < b ? { a, b } : { a: b, b: a });
+  const root = path.reduce(join, challengeDigest(network, challenge));
+  return digest(network.id, "bundle", struct({ root: Hash, earliest: time, latest: time }), { root, earliest, latest });
+}
 
 export const tableDigest = (network: Network, table: TableCertificate): Hex => digest(network.id, "table", struct(tableStatement), table);
 

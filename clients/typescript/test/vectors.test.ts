@@ -123,7 +123,7 @@ describe("attacks", () => {
     try {
       const value = read(step);
       if (step.type === "Proof") return verifier.take(step.now, value);
-      else if (step.type === "Checkpoint") return verifier.rewind(step.now, read({ type: "Challenge", bytes: step.challenge }), value) ? "accepted" : "invalid";
+      else if (step.type === "Checkpoint") return verifier.rewind(step.now, read({ type: "Challenge", bytes: step.challenge }), value, step.among && read({ type: "Among", bytes: step.among })) ? "accepted" : "invalid";
       else if (step.type === "Revision") return verifier.revise([value]);
       else if (step.type === "Ref") verifier.lookup(step.now, value);
       else if (step.type === "Attestation") mail.verifyForReading(verifier, step.now, value);

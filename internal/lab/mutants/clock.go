@@ -13,7 +13,7 @@ func clockMutants() []mutant {
 		suite{pkg: "./internal/core", tests: "TestAnOldNonce"}, "gave a share",
 	}, {
 		"clock: a client goes back on any checkpoint", "chain/clock.go",
-		" && answer.For == c.Ref(n)", "",
+		" && answer.For == asked", "",
 		inPackage("vectors", "TestAttackVectors/checkpoints_that_set_no"), "as the answer: the verdict",
 	}, {
 		"clock: a client goes back on an answer that was kept back", "chain/clock.go",
@@ -24,16 +24,28 @@ func clockMutants() []mutant {
 		"m.trust.untimed = m.trust.head()", "_ = m.trust.head()",
 		suite{pkg: "./client", tests: "TestAReplayedCheckpoint"}, "expired a month ago counts",
 	}, {
-		"clock: a node passes on all of a host's challenges at once", "internal/trust/clock.go",
-		"maxChallenges, hostChallenges = 32, 2", "maxChallenges, hostChallenges = 1 << 20, 1 << 20",
+		"clock: a node passes on each challenge at once", "internal/trust/clock.go",
+		"b.asking || len(b.next) == 0", "len(b.next) == 0",
 		suite{pkg: "./internal/core", tests: "TestOneHostsChallenges"}, "a new client is answered by",
 	}, {
+		"clock: a node bundles wrong times with right ones", "internal/trust/clock.go",
+		"bandOf(request.Challenge.Time.Sub(t.env.Now),", "bandOf(0,",
+		inPackage("core", "TestChallengesWithWrongTimes"), "a new client is answered by",
+	}, {
+		"clock: a client takes a bundle that does not cover its time", "chain/bundle.go",
+		"c.Time.Before(a.Earliest) || c.Time.After(a.Latest)", "false",
+		inPackage("vectors", "TestAttackVectors/a_clock_is_confirmed_in"), "but not its time: the verdict",
+	}, {
+		"clock: anchors confirm a bundle by its first time", "internal/trust/clock.go",
+		" && agrees(b.Latest)", "",
+		inPackage("core", "TestAnchorsConfirm"), "is confirmed: true",
+	}, {
 		"clock: anchors confirm any time", "internal/trust/clock.go",
-		"t.env.Now.Sub(c.Time).Abs() <= t.env.Net.Params.Skew", "true",
+		"t.env.Now.Sub(at).Abs() <= t.env.Net.Params.Skew", "true",
 		inPackage("core", "TestAnchorsConfirm"), "is confirmed: true",
 	}, {
 		"clock: an anchor signs whatever comes with a challenge", "internal/trust/anchor.go",
-		"t.answerChallenge(from, m.Challenge)", "t.signAsAnchor(from, m.For)",
+		"t.answerBundle(from, m.Bundle)", "t.signAsAnchor(from, m.For)",
 		inPackage("core", "TestAnchorsConfirm"), "signed for a made-up key",
 	}, {
 		"clock: a client asks only if its own key has expired", "internal/clientcore/trust.go",
