@@ -60,3 +60,26 @@ func TestAReaderIsToldOfMissedMailThoughNoMoreComes(t *testing.T) {
 		})
 	}
 }
+
+// The reader has had more of a stream than the members know, and one of them serves what follows in two runs.
+func TestAStreamThatIsServedInTwoRunsIsCountedOnce(t *testing.T) {
+	inWorld(t, func(w *world) {
+		sender, reader := w.post("1", "2", "3"), w.open(client.Config{Secret: bob()})
+		w.expect(reader.Drain(w.within(time.Minute)), "1", "2", "3")
+		fourth := w.delivered(w.send(sender, "4"), time.Minute).Receipt.Attestation
+		w.delivered(w.send(sender, "5"), time.Minute)
+		members := w.members(bob())
+		w.do(func() {
+			for _, m := range members {
+				m.conduct = altering(func(e call.Mail) call.Event {
+					run := e.Runs[0]
+					last := len(run.Messages) - 1
+					return call.Mail{Runs: []call.Run{{Messages: run.Messages[:last], Attestation: fourth}, {Messages: run.Messages[last:], Attestation: run.Attestation}}}
+				})
+			}
+		})
+		if letter := w.expect(reader.Drain(w.within(time.Minute)), "4", "5")[0]; letter.Missed != 0 {
+			w.Errorf("it is told that it has missed %d", letter.Missed)
+		}
+	})
+}

@@ -57,6 +57,7 @@ func TestLive(t *testing.T) {
 			"forwarded":                 forwarded,
 			"second device":             secondDevice,
 			"missed in silence":         missedInSilence,
+			"a renumbered device":       renumberedDevice,
 			"several devices":           severalDevices,
 			"devices at once":           devicesAtOnce,
 			"flooded mailbox":           floodedMailbox,

@@ -2,8 +2,10 @@ package livetest
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -49,6 +51,27 @@ func severalDevices(l *live) {
 	read("", "phone")
 	l.listed("phone", "no mail is waiting\n")
 	l.lanternet(2, "", "recv", "phone", "--device", "3/2")
+}
+
+// The first of two devices is given up, and the second goes on alone. It has had less than the first, or more.
+func renumberedDevice(l *live) {
+	l.name("me", "00")
+	for name, ahead := range map[string]string{"bob": "1/2", "carol": "2/2"} {
+		l.name(name, "11")
+		l.lanternet(0, "", "recv", name, "--drain", "--device", "2/2")
+		l.lanternet(0, "", "send", name, "1")
+		l.lanternet(0, "", "recv", name, "--drain", "--device", ahead)
+		if out, errs := l.lanternet(2, "", "recv", name, "--drain"); out != "" || !strings.Contains(errs, "device 2") {
+			l.Fatalf("with a new number it says %q and %q", out, errs)
+		}
+		state := func(use string) string {
+			return filepath.Join(l.dir, "lanternet", "identities", name, fmt.Sprintf("%s-%.8s", use, l.net.Network.ID))
+		}
+		l.check(errors.Join(os.RemoveAll(state("recv")), os.Rename(state("recv2"), state("recv"))))
+		if out, _ := l.lanternet(0, "", "recv", name, "--drain", "--bare"); (out == "1") != (ahead == "1/2") {
+			l.Errorf("device %s has had the letter, and the second now reads %q", ahead, out)
+		}
+	}
 }
 
 // Each acknowledges every letter as it comes, so all of them race.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/node"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -55,8 +57,11 @@ func twoSurvivors(l *live) {
 			l.Errorf("a new client read %q, and then: %v", texts, last)
 		}
 	})
+	identities := filepath.Join(l.dir, "lanternet", "identities")
+	secret, err := node.ReadKey(filepath.Join(identities, "bob", "identity.key"))
+	l.check(errors.Join(err, node.WriteKey(filepath.Join(identities, "laptop", "identity.key"), secret)))
 	group.Go(func() { // as a device of its own, since two of one kind take turns
-		unasked := l.command("lanternet", "recv", "bob", "--drain", "--keep", "--device", "2/2")
+		unasked := l.command("lanternet", "recv", "laptop", "--drain", "--keep", "--device", "2/2")
 		said, _ := unasked.CombinedOutput()
 		if unasked.ProcessState.ExitCode() != exitUnreachable || strings.Contains(string(said), "salvaged:") || !strings.Contains(string(said), "--salvage") {
 			l.Errorf("recv was not asked to salvage, and said: %s", said)

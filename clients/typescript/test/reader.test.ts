@@ -6,8 +6,9 @@ import { concatBytes } from "@noble/hashes/utils.js";
 import { base64, hex } from "@scure/base";
 import { Ref } from "../src/chain.js";
 import { Identity } from "../src/identity.js";
-import { Inbox } from "../src/inbox.js";
+import { Inbox, type Mail } from "../src/inbox.js";
 import { Attestation, Marked, markedDigest, Marks, Message, onlyDevice, positionOf, start } from "../src/mail.js";
+import type { Order } from "../src/order.js";
 import { Section } from "../src/section.js";
 import { memoryStore } from "../src/store.js";
 import { decode, digest, encode, Hash, hash, utf8, zeros } from "../src/wire.js";
@@ -37,7 +38,7 @@ function writer(text: string) {
 /** Answers a Marks as a member would. */
 function nothingAcknowledged(body: Uint8Array): Response {
   const marks = decode(Marks, base64.decode(JSON.parse(new TextDecoder().decode(body)).marks));
-  const answer = { word: { serving: home, past: { count: 0n, sum: zeros, own: false }, pending: [], dropped: [], allDropped: 0n, acknowledged: marks.question.streams.map(() => 0n) }, path: [] };
+  const answer = { word: { serving: home, past: { count: 0n, sum: zeros, own: false }, pending: [], dropped: marks.question.streams.map(() => 0n), allDropped: 0n, acknowledged: marks.question.streams.map(() => 0n) }, path: [] };
   const signers = members.map((member) => ({ key: member.key, signature: member.sign(markedDigest(zeros, marks, answer)) }));
   return Response.json({ marked: base64.encode(encode(Marked, [{ ...answer, signers }])) });
 }
@@ -51,9 +52,8 @@ interface Call {
   end(): void;
 }
 
-/** Reads until the wanted letter comes or so many seconds have passed, and returns how many it took. */
-async function secondsToRead(t: TestContext, untilEmpty: boolean, limit: number, serve: (call: Call) => void): Promise<number> {
-  t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+/** Returns an inbox whose members' Reads go to `serve`. */
+function inboxAt(t: TestContext, serve: (call: Call) => void): Inbox {
   t.mock.method(globalThis, "fetch", async (url: string, { body, signal }: { body: Uint8Array; signal: AbortSignal }) => {
     if (url.endsWith("/Marks")) return nothingAcknowledged(body);
     const { pass, seen, device = "", salvage = false } = JSON.parse(new TextDecoder().decode(body.subarray(5)));
@@ -87,9 +87,15 @@ async function secondsToRead(t: TestContext, untilEmpty: boolean, limit: number,
     verifier: { home, network: { revisions: [{ anchors: [] }] } },
     turn: 0, current: () => true, members: listed, listed, find: async () => {}, verify: async () => {},
   });
+  return new Inbox(section, bob, new Map(), true, onlyDevice);
+}
+
+/** Reads until the wanted letter comes or so many seconds have passed, and returns how many it took. */
+async function secondsToRead(t: TestContext, untilEmpty: boolean, limit: number, serve: (call: Call) => void): Promise<number> {
+  t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
   let [seconds, found] = [0, false];
   void (async () => {
-    for await (const { data } of new Inbox(section, bob, new Map(), true, onlyDevice).receive({ untilEmpty })) found ||= new TextDecoder().decode(data) === "wanted";
+    for await (const { data } of inboxAt(t, serve).receive({ untilEmpty })) found ||= new TextDecoder().decode(data) === "wanted";
   })().catch(() => {});
   for (; seconds < limit && !found; seconds += 0.5, t.mock.timers.tick(500)) {
     for (let turns = 0; turns < 5; turns++) await new Promise((resolve) => setImmediate(resolve));
@@ -161,4 +167,42 @@ test("one node cannot hide the way to a survivor", async (t) => {
     call.end();
   });
   assert.ok(seconds < 300);
+});
+
+test("a reader that is ahead of the members is not told that it has missed what it has had", async (t) => {
+  const write = writer("hello");
+  let run = write();
+  const inbox = inboxAt(t, (call) => (call.say({ runs: [run] }), call.caughtUp()));
+  for await (const mail of inbox.receive({ untilEmpty: true })) await mail.acknowledge();
+  run = write();
+  const missed = [];
+  for await (const mail of inbox.receive({ untilEmpty: true })) missed.push(mail.missed);
+  assert.deepEqual(missed, [0]);
+});
+
+test("a drain that has stalled still waits for a stream that it meets afterwards", async (t) => {
+  t.mock.timers.enable({ apis: ["Date"] });
+  const take = (order: Order, sender: string, rank: bigint, number = 1n) => {
+    const stream = { sender: sender.repeat(32), recipient: bob.address, nonce: "00".repeat(8) };
+    return order.take({ data: utf8(sender), place: { stream, position: { number, hash: zeros } } } as Mail, rank);
+  };
+  let drains = 0;
+  // The first is cut off while it passes over a long stream, and the others are complete.
+  async function* drain(order: Order) {
+    order.age();
+    if (++drains === 1) {
+      yield* take(order, "aa", 1n);
+      t.mock.timers.tick(10_000);
+      yield* take(order, "bb", 0n);
+    } else if (drains === 2) {
+      yield* take(order, "bb", 0n);
+      yield* take(order, "cc", 1n);
+    }
+    return drains > 1;
+  }
+  const inbox = inboxAt(t, () => {});
+  Object.assign(inbox, { drain });
+  const read = [];
+  for await (const { data } of inbox.receive({ untilEmpty: true })) read.push(new TextDecoder().decode(data));
+  assert.deepEqual(read, ["bb", "aa", "cc"]);
 });

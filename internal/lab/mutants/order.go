@@ -136,6 +136,11 @@ func orderMutants() []mutant {
 			inPackage("livetest", "TestApplications/skips_no_letter"), "never had 3",
 		},
 		{
+			"order: a drain takes a stall for an earlier complete one",
+			"internal/clientcore/read_policy.go", "again := d.swept", "again := true",
+			client("HasStalledStill"), "the drain is complete with",
+		},
+		{
 			"order: a reader does not ask what is acknowledged",
 			"client/client.go", "Recall: true, ", "",
 			client("CannotBringBack"), "read .*, want",

@@ -1,0 +1,16 @@
+# LD5. A device that got a new number repeated its mail, or dropped mail unread
+
+State: fixed.
+
+**Found by.** A tester of the clients and the gateway, on real processes, three times in three.
+
+**How it showed.** The first of two devices was given up, and the second went on without `--device`. On a machine of its own it printed again all that it had read since. On a shared one it printed nothing, and the letters that only the first had had were dropped.
+
+**Cause.** `recv` names its state by the device's number. With a new number it had no cursors, or another device's.
+
+**Fix.** `recv` cannot know which device it is, so it does not guess. While the machine has the state of a number beyond the count, it stops, and says which directory to rename or remove.
+[operating.md](../../docs/operating.md#using-a-network) says to give the free number to the last device, so that no other changes. This also stops a second device that has lost its flag from acknowledging for all.
+
+**Test.** `TestLive/a_renumbered_device`.
+
+**Cost.** One step by hand when a device is given up. An operator who shifts several numbers, against that advice, is stopped only where the last device has read.
