@@ -117,7 +117,7 @@ paths:
   /v1/senders/{sender}/mail:
     delete:
       operationId: discard
-      summary: Drop a sender's waiting mail without downloading it. Letters that the gateway has already fetched still come.
+      summary: Drop a sender's waiting mail without downloading it. Letters that the gateway has already fetched may still come.
       parameters:
         - $ref: "#/components/parameters/sender"
       responses:

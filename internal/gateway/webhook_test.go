@@ -2,11 +2,14 @@ package gateway
 
 import (
 	"context"
+	"log/slog"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/mail"
 )
 
 // The webhook hangs on the letters of two strangers. A friend's hundred, which it takes at once, come five minutes later.
@@ -24,7 +27,7 @@ func TestLettersOnWhichAWebhookHangsDelayOthersOnlyOnce(t *testing.T) {
 			}
 		})
 		calls := map[client.Identity]int{}
-		_ = offer(ctx, arrived, func(letter *client.Letter) (bool, error) {
+		_ = (&backlog{arrived: arrived}).offer(ctx, func(letter *client.Letter) (bool, error) {
 			if ctx.Err() != nil {
 				return false, ctx.Err()
 			}
@@ -35,6 +38,35 @@ func TestLettersOnWhichAWebhookHangsDelayOthersOnlyOnce(t *testing.T) {
 		})
 		if calls[friend] != many || calls[client.Identity{1}] < 3 || calls[client.Identity{2}] < 3 {
 			t.Errorf("the friend had %d calls, and the strangers %d and %d", calls[friend], calls[client.Identity{1}], calls[client.Identity{2}])
+		}
+	})
+}
+
+// Refused letters take all the room. Three of a stranger's four are discarded, and after a minute the webhook takes anything.
+func TestLettersThatWereDiscardedMakeRoomForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stranger, friend, began := mail.Stream{Sender: [32]byte{1}}, mail.Stream{Sender: [32]byte{2}}, time.Now()
+		b := newBacklog(4*letterOverhead, func(context.Context, []mail.Stream) (map[mail.Stream]uint64, error) {
+			return map[mail.Stream]uint64{stranger: 3}, nil
+		}, slog.New(slog.DiscardHandler))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		go func() {
+			for i, stream := range []mail.Stream{stranger, stranger, stranger, stranger, friend} {
+				b.add(ctx, &client.Letter{From: client.Identity(stream.Sender), Message: mail.Message{Stream: stream}, Position: mail.Position{Number: uint64(i + 1)}})
+			}
+		}()
+		var taken []uint64
+		_ = b.offer(ctx, func(letter *client.Letter) (bool, error) {
+			if letter.Message.Stream == stranger && time.Since(began) < time.Minute {
+				return false, nil
+			}
+			taken = append(taken, letter.Position.Number)
+			b.room.Release(heldSize(letter))
+			return true, nil
+		})
+		if !slices.Equal(taken, []uint64{5, 4}) {
+			t.Errorf("the webhook has taken %v, want the friend's letter and then the last of the stranger's", taken)
 		}
 	})
 }

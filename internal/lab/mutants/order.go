@@ -66,6 +66,11 @@ func orderMutants() []mutant {
 			inPackage("gateway", "TestANewUseOutranks"), "takes the key for deleted",
 		},
 		{
+			"order: a gateway lets go of a letter that is still in the mailbox",
+			"internal/gateway/webhook.go", "<= numbers[letter.Message.Stream]", "<= numbers[letter.Message.Stream]+1",
+			inPackage("gateway", "TestLettersThatWereDiscarded"), "the webhook has taken",
+		},
+		{
 			"order: a gateway's log drops letters that it needs",
 			"internal/gateway/room.go", "return e.Stage != deleted || e.Stamp > l.horizon()", "return e.Stage == deleted && e.Stamp > l.horizon()",
 			inPackage("gateway", "TestOnlyLettersThatNoEntryNeeds"), "bytes are spare",
