@@ -67,7 +67,7 @@ func (c *chores) take() (taken *chores) {
 
 // keepKeys settles chores until ctx ends, or something fails for good.
 func (g *Gateway) keepKeys(ctx context.Context) error {
-	name, err := g.journal.logName(g.config.Client.Device)
+	name, err := g.journal.logName()
 	if err != nil {
 		return g.mustSave(err)
 	}

@@ -116,13 +116,9 @@ func firstPage(entries []entry) page {
 	return entries[:count]
 }
 
-// logName is what the log's identity follows from, besides the gateway's secret.
-type logName struct {
-	// Device is the one that the gateway was when its journal was made, so that each device has keys of its own.
-	Device mail.Device
-	// Try is where to start looking for an address that is near enough.
-	Try uint64
-}
+// logName says where to start looking for an address that is near enough. The log's identity follows from the gateway's
+// secret alone, and from no setting, since a gateway that has lost its state cannot know what those were.
+type logName struct{ Try uint64 }
 
 // search looks for the log's identity for some tenths of a second, and returns it if it is found. That takes about four searches.
 func (n *logName) search(owner *quorum.Secret) *quorum.Secret {
@@ -130,7 +126,7 @@ func (n *logName) search(owner *quorum.Secret) *quorum.Secret {
 	mac := hmac.New(sha256.New, seed[:])
 	for end := n.Try + 1<<sharedBits/4; n.Try < end; n.Try++ {
 		mac.Reset()
-		mac.Write(binary.BigEndian.AppendUint64(append([]byte("lanternet/1/gateway-keys"), n.Device.Number, n.Device.Of), n.Try))
+		mac.Write(binary.BigEndian.AppendUint64([]byte("lanternet/1/gateway-keys"), n.Try))
 		if secret := quorum.NewSecret([32]byte(mac.Sum(nil))); near.Contains(client.IdentityOf(secret).Address()) {
 			return secret
 		}

@@ -151,6 +151,12 @@ func gatewayKeepsItsKeysAsASecondDevice(l *live) {
 	if g.outcome("order-1", bob, "once"); status != http.StatusOK || l.letters() != 1 {
 		l.Errorf("asking after the key gives %d, or posting it again has made a second message", status)
 	}
+	g.kill()
+	l.check(os.RemoveAll(l.stateOf("me", "gateway")))
+	g.start()
+	if g.outcome("order-1", bob, "once"); l.letters() != 0 {
+		l.Error("once its state is lost too, it sends the key again")
+	}
 }
 
 // Two payments of the same amount wait at once.
