@@ -115,3 +115,28 @@ func TestAFoundingReserveThatIsEvictedWithMailJoinsAgain(t *testing.T) {
 		t.Errorf("it is %v, and waits for members that ignore it", w.status(reserve[0]).Stage)
 	}
 }
+
+// The holder's section merges before the source has answered, and there is no seat for the holder. Nobody copies from a reserve.
+func TestAMemberThatBecomesAReserveHandsOnMailThatTheRootLacks(t *testing.T) {
+	t.Parallel()
+	for h := range 4 {
+	t.Run(fmt.Sprint(h), func(t *testing.T) {
+	w := newNetwork(t, 1)
+	home, far := w.nodes[:seats], w.nodes[seats:]
+	holder := far[h]
+	w.run(10 * time.Second)
+	stop(w.nodes)
+	s := w.heldByOne(home, holder)
+	w.reviveWithout(holder, false)
+	w.pass = losing[*peer.Recertified]
+	w.turn(far[(h+1)%4], core.Leave{})
+	w.turn(far[(h+2)%4], core.Leave{})
+	if w.run(5 * time.Minute); w.status(holder).Stage != call.Reserve || w.recordedAt(home, &s) > 0 {
+		t.Fatalf("the holder is %v, and %d members have the mail already", w.status(holder).Stage, w.recordedAt(home, &s))
+	}
+	w.pass = nil
+	if w.run(10 * time.Minute); w.recordedAt(home, &s) < seats {
+		t.Errorf("%d members hold the mail", w.recordedAt(home, &s))
+	}
+	})}
+}

@@ -281,3 +281,75 @@ func TestAMemberVotesForAReceiptInDoubtOnlyAsUnconfirmed(t *testing.T) {
 		}
 	}
 }
+
+// The source holds a rival of each message of a forged chain, so each member asks about one after another.
+// They have come down to different numbers when the answers stop. The forger falls silent, and the key is closed.
+func TestAHandoverInTheMidstOfADenialEnds(t *testing.T) {
+	t.Parallel()
+	w := newQuarantine(t, func(w *quarantine) {
+		rival := w.writer(0)
+		w.record(w.far[seats-1:], &rival, rival.write(8, 2))
+	})
+	s, before := w.writer(0), w.status(w.far[0]).Ref
+	w.call(w.home[0], call.Send{Messages: s.write(8, 1)})
+	w.run(30 * time.Second)
+	w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
+		denial, ok := m.(*peer.Disowned)
+		return !ok || int(denial.Position.Number) > 2+slices.IndexFunc(w.far, func(n *node) bool { return n.Key == to })
+	}
+	w.run(time.Minute)
+	stop(w.far[seats-1:])
+	w.run(3 * time.Minute)
+	w.pass = nil
+	if w.run(10 * time.Minute); w.status(w.far[0]).Ref == before {
+		t.Fatalf("the section is %v under the same key", w.status(w.far[0]).Stage)
+	}
+	w.expect("in the end", 8, true)
+}
+
+// Old disks have made a root without mail that has its receipt, and a forger has put a longer rival in its place. The source denies that.
+func TestHearsayTakesThePlaceOfNoMailThatAMemberHasWitnessed(t *testing.T) {
+	t.Parallel()
+	for name, evicted := range map[string]bool{"it stays": false, "it is evicted": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, 1)
+			home, far := w.nodes[:seats], w.nodes[seats:]
+			w.run(10 * time.Second)
+			stop(w.nodes)
+			again, rival := w.writer(0), w.writer(0)
+			update := stream.Update{Stream: again.stream, Messages: again.write(2, 1)}
+			for _, n := range home {
+				_, _ = stream.Open(w.Network, n.store).Apply(&update, mail.Position{}) // so that it knows each hash
+			}
+			s := w.heldByOne(home, far[0])
+			w.record(far[seats-1:], &rival, rival.write(3, 2))
+			w.run(7 * time.Hour)
+			w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+				return unheard(far[0])(from, to, m) && !is[*peer.Recertified](m) && !is[*peer.Disowned](m)
+			}
+			for _, n := range w.nodes {
+				if n != far[0] || !evicted {
+					w.start(n)
+				}
+			}
+			w.run(2 * time.Minute)
+			if evicted {
+				w.nodes = slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == far[0] })
+				w.reviveAll()
+				w.run(5 * time.Minute)
+				w.nodes = append(w.nodes, far[0])
+				w.startUnder(far[0], s.stream.Owner(mail.Outbox).Prefix(1))
+			} else {
+				w.reviveAll()
+			}
+			if w.run(10 * time.Minute); !w.box(far[1], mail.Inbox, &s).Hearsay {
+				t.Fatal("the root does not have the rival")
+			}
+			w.pass = nil
+			if w.run(10 * time.Minute); w.recordedAt(far[1:3], &s) < 2 {
+				t.Errorf("%d members hold the mail", w.recordedAt(far[1:3], &s))
+			}
+		})
+	}
+}

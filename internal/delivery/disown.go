@@ -58,7 +58,7 @@ func (d *Desk) Disowned(from quorum.PublicKey, m *peer.Disowned) {
 		}
 		inbox := d.Ledger.Get(mail.Inbox, m.Stream)
 		held, known := d.Ledger.Position(inbox, m.Held.Number)
-		if !known || m.Held.Number <= inbox.Witnessed().Number || r.heard[from] {
+		if !known || !d.Ledger.Holds(inbox, m.Position) || m.Held.Number <= inbox.Witnessed().Number || r.heard[from] {
 			return
 		}
 		if r.heard[from] = true; held == m.Held {

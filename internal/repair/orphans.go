@@ -21,9 +21,9 @@ const orphanBatch = 64
 
 var orphansKey = kv.Key(kv.Self, []byte("orphans"))
 
-// orphaned reports whether a box has unread mail, on evidence that was live, beyond another record of it.
+// orphaned reports whether a box has unread mail, on evidence that was live, beyond another record of it. That one's hearsay may be a forged rival.
 func orphaned(box, other *stream.Summary) bool {
-	return box.Box == mail.Inbox && box.Witnessed().Number > max(box.Released.Number, other.Head.Number)
+	return box.Box == mail.Inbox && box.Witnessed().Number > max(box.Released.Number, other.Witnessed().Number)
 }
 
 // orphans returns the tree.
@@ -130,6 +130,10 @@ func (r *Repair) Reclaimed(a *mail.Attestation) {
 	record, live := r.recordIn(r.orphans(), slot), r.ledger.Get(mail.Inbox, a.Stream)
 	if live.Hearsay && r.ledger.Holds(live, a.Position) {
 		_, _ = r.ledger.Apply(&stream.Update{Box: mail.Inbox, Stream: a.Stream, Evidence: stream.Evidence{Attestation: a}}, a.Position) // it has no messages to refuse
+		if live = r.ledger.Get(mail.Inbox, a.Stream); r.undenied(live) != live.Head && r.based() {
+			r.pursue(live)
+			live = r.ledger.Get(mail.Inbox, a.Stream)
+		}
 	}
 	if len(r.recertified) >= maxSkipped || r.recertified == nil {
 		r.recertified = map[stream.Slot]mail.Position{}

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -168,6 +169,10 @@ func (r *Repair) question() {
 		return
 	}
 	inboxes := r.ledger.Doubted()
+	maps.DeleteFunc(r.denied, func(slot stream.Slot, _ mail.Position) bool {
+		e, ok := r.ledger.At(slot)
+		return !ok || !e.Hearsay
+	})
 	if len(inboxes) == 0 {
 		return
 	}
@@ -178,28 +183,42 @@ func (r *Repair) question() {
 	first := r.env.Rand.IntN(len(inboxes))
 	for i := range min(len(inboxes), questionBatch) {
 		if e, ok := r.ledger.At(inboxes[(first+i)%len(inboxes)]); ok && r.atlas.Own().Prefix.Contains(e.Slot()) {
-			r.Question(e.Stream, e.Head)
+			r.pursue(e)
 		}
 	}
 }
 
-// Disowned takes the word of a quorum of a stream's source, that the chain which ends at a position has a rival beyond a number.
-// If that is an inbox's hearsay, it goes, and makes way for the true mail.
-func (r *Repair) Disowned(name mail.Stream, head mail.Position, beyond uint64) {
+// undenied returns how far an inbox goes without the hearsay that its source has disowned.
+func (r *Repair) undenied(e *stream.Entry) mail.Position {
+	denied, ok := r.denied[e.Slot()]
+	if !ok || !e.Hearsay || !r.ledger.Holds(e, denied) {
+		return e.Head
+	}
+	last, _ := r.ledger.Position(e, max(denied.Number-1, owed(e.Record()).Head.Number))
+	return last
+}
+
+// pursue drops an inbox's hearsay that has been disowned, and makes way for the true mail, or else asks about the rest.
+// What is left must have a live certificate first. Nobody could copy a report whose head has none, so the key could never be closed.
+func (r *Repair) pursue(e *stream.Entry) {
+	rest := e.Record()
+	rest.Head, rest.Hearsay, rest.Firsthand = r.undenied(e), false, mail.Position{}
+	if rest.Head == e.Head || rest.Head.Number > 0 && !r.fresh(rest, r.env.Now) {
+		r.Question(e.Stream, rest.Head)
+		return
+	}
+	r.env.Log.Warn("dropping mail that was certified with an expired key, since its source disowns it", "slot", e.Slot(), "after", rest.Head.Number)
+	r.ledger.Set(e.Slot(), rest)
+}
+
+// Disowned takes the word of a quorum of a stream's source, that the chain which passes a position has a rival beyond a number.
+func (r *Repair) Disowned(name mail.Stream, asked mail.Position, beyond uint64) {
 	live := r.ledger.Get(mail.Inbox, name)
-	if !live.Hearsay || live.Head != head || beyond >= head.Number || !r.based() {
+	if !live.Hearsay || !r.ledger.Holds(live, asked) || beyond >= min(asked.Number, r.undenied(live).Number) || !r.based() {
 		return
 	}
-	rest := owed(live.Record())
-	if beyond > rest.Head.Number {
-		rest = live.Record()
-		rest.Head, _ = r.ledger.Position(live, beyond)
-	}
-	if rest.Head.Number >= head.Number || !r.ledger.Holds(live, rest.Head) {
-		return
-	}
-	r.env.Log.Warn("dropping mail that was certified with an expired key, since its source disowns it", "slot", live.Slot(), "after", rest.Head.Number)
-	if r.ledger.Set(live.Slot(), rest); rest.Hearsay {
-		r.Question(name, rest.Head)
+	if denied, known := r.ledger.Position(live, beyond+1); known {
+		r.denied[live.Slot()] = denied
+		r.pursue(live)
 	}
 }
