@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
@@ -63,14 +61,11 @@ func TestMailComesBackAlthoughItsHolderHasMoreThatHadNoReceipt(t *testing.T) {
 			if c.forked {
 				s = receipted
 			}
-			var err error
 			if count, stage := w.recordedAt(far[1:], &s), w.status(far[0]).Stage; count < seats-1 || stage != call.Member {
-				err = fmt.Errorf("%d members hold the mail, and its holder is %v", count, stage)
+				t.Errorf("%d members hold the mail, and its holder is %v", count, stage)
 			}
-			if c.forked && c.evicted {
-				knownbug.Expect(t, "BK7", "^3 members hold the mail, and its holder is knocking", err)
-			} else if err != nil {
-				t.Error(err)
+			if got := w.salvaged(far[0]); c.forked && got != 3 {
+				t.Errorf("a salvage at the holder reads %d messages of 3", got)
 			}
 		})
 	}
@@ -119,24 +114,132 @@ func TestAFoundingReserveThatIsEvictedWithMailJoinsAgain(t *testing.T) {
 // The holder's section merges before the source has answered, and there is no seat for the holder. Nobody copies from a reserve.
 func TestAMemberThatBecomesAReserveHandsOnMailThatTheRootLacks(t *testing.T) {
 	t.Parallel()
-	for h := range 4 {
-	t.Run(fmt.Sprint(h), func(t *testing.T) {
+	for name, evicted := range map[string]bool{"it stays": false, "it is then evicted": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, 1)
+			home, far := w.nodes[:seats], w.nodes[seats:]
+			holder := far[1]
+			w.run(10 * time.Second)
+			stop(w.nodes)
+			s := w.heldByOne(home, holder)
+			w.reviveWithout(holder, false)
+			w.pass = losing[*peer.Recertified]
+			w.turn(far[2], core.Leave{})
+			w.turn(far[3], core.Leave{})
+			if w.run(5 * time.Minute); w.status(holder).Stage != call.Reserve || w.recordedAt(home, &s) > 0 {
+				t.Fatalf("the holder is %v, and %d members have the mail already", w.status(holder).Stage, w.recordedAt(home, &s))
+			}
+			if evicted {
+				holder.machine = nil
+				w.run(5 * time.Minute)
+				w.start(holder)
+			}
+			w.pass = nil
+			if w.run(10 * time.Minute); w.recordedAt(home, &s) < seats || w.status(holder).Stage != call.Reserve {
+				t.Errorf("%d members hold the mail, and its holder is %v", w.recordedAt(home, &s), w.status(holder).Stage)
+			}
+		})
+	}
+}
+
+// salvaged returns how many of a stream's messages a salvage reads at a node, from the first on.
+func (w *network) salvaged(n *node) (count uint64) {
+	pass := mail.NewPass(w.Network, application("recipient", 3), mail.SalvageAt(w.Network, n.API), w.now)
+	id := w.call(n, call.Read{Pass: pass, Salvage: true})
+	for range 10 {
+		w.run(time.Second)
+		w.turn(n, core.Call{ID: id, Request: call.More{}})
+	}
+	for _, event := range w.events[id] {
+		if m, ok := event.(call.Mail); ok {
+			for _, run := range m.Runs {
+				for _, message := range run.Messages {
+					if message.Number() == count+1 {
+						count++
+					}
+				}
+			}
+		}
+	}
+	return count
+}
+
+// The source cannot sign for the holder's head, for one reason or another. The holder must be free to go, with the mail still on its disk.
+func TestMailThatNoSourceCanCertifyHoldsNoNodeBack(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		held, receipts int // of the holder's two messages, and one more
+		leaves         bool
+		taken          uint64
+	}{
+		"the source has forgotten the stream":  {},
+		"it has forgotten the last message":    {held: 1, taken: 1},
+		"it has gone on, and knows no hash":    {receipts: 3},
+		"and the holder's operator has it go":  {receipts: 3, leaves: true},
+		"control, the source has the messages": {held: 2, taken: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, 1)
+			home, far, s := w.nodes[:seats], w.nodes[seats:], w.writer(0)
+			w.run(10 * time.Second)
+			stop(w.nodes)
+			messages := s.write(2, 1)
+			w.record(far[:1], &s, messages)
+			s.write(1, 1)
+			for _, n := range home {
+				ledger := stream.Open(w.Network, n.store)
+				if _, _ = ledger.Apply(&stream.Update{Stream: s.stream, Messages: messages[:c.held]}, mail.Position{}); c.receipts > 0 {
+					_, _ = ledger.Apply(&stream.Update{Stream: s.stream, Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}}, s.at)
+				}
+			}
+			w.reviveWithout(far[0], !c.leaves)
+			w.run(5 * time.Minute)
+			want := call.Member
+			if w.pass = nil; c.leaves {
+				want = call.Left
+				w.turn(far[0], core.Leave{})
+			} else {
+				w.startUnder(far[0], s.stream.Owner(mail.Outbox).Prefix(1))
+			}
+			if w.run(20 * time.Minute); w.status(far[0]).Stage != want || w.box(far[1], mail.Inbox, &s).Head.Number != c.taken {
+				t.Fatalf("the holder is %v, and its section has %d messages", w.status(far[0]).Stage, w.box(far[1], mail.Inbox, &s).Head.Number)
+			}
+			w.startUnder(far[0], s.stream.Owner(mail.Outbox).Prefix(1))
+			w.run(10 * time.Minute)
+			if got := w.salvaged(far[0]); (got == 2) != (c.taken < 2) {
+				t.Errorf("a salvage at the holder reads %d messages", got)
+			}
+		})
+	}
+}
+
+// The source can certify the mail, but its answers are lost. A third of its members deny that, and a third of the holder's old section say that they have left it.
+func TestNoThirdHasMailGivenUpThatItsSourceCanCertify(t *testing.T) {
+	t.Parallel()
 	w := newNetwork(t, 1)
 	home, far := w.nodes[:seats], w.nodes[seats:]
-	holder := far[h]
 	w.run(10 * time.Second)
 	stop(w.nodes)
-	s := w.heldByOne(home, holder)
-	w.reviveWithout(holder, false)
-	w.pass = losing[*peer.Recertified]
-	w.turn(far[(h+1)%4], core.Leave{})
-	w.turn(far[(h+2)%4], core.Leave{})
-	if w.run(5 * time.Minute); w.status(holder).Stage != call.Reserve || w.recordedAt(home, &s) > 0 {
-		t.Fatalf("the holder is %v, and %d members have the mail already", w.status(holder).Stage, w.recordedAt(home, &s))
+	s := w.heldByOne(home, far[0])
+	w.reviveWithout(far[0], true)
+	w.run(5 * time.Minute)
+	lie := &peer.Disowned{Key: w.status(home[0]).Ref, Stream: s.stream, Position: s.at}
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		if offer, ok := m.(*peer.Bequest); ok && !offer.Taken && to == far[1].Key {
+			w.send(to, from.Key, &peer.Bequest{Sat: offer.Sat, Heir: offer.Heir, Root: offer.Root, Taken: true, Left: []stream.Slot{stream.SlotOf(mail.Inbox, s.stream)}})
+		}
+		if is[*peer.Fetch](m) {
+			w.send(home[0].Key, from.Key, lie)
+			w.send(home[1].Key, from.Key, lie)
+		}
+		return !is[*peer.Recertified](m)
 	}
+	w.startUnder(far[0], s.stream.Owner(mail.Outbox).Prefix(1))
+	w.run(5 * time.Minute)
 	w.pass = nil
-	if w.run(10 * time.Minute); w.recordedAt(home, &s) < seats {
-		t.Errorf("%d members hold the mail", w.recordedAt(home, &s))
+	if w.run(5 * time.Minute); w.recordedAt(far[1:], &s) < seats-1 {
+		t.Errorf("%d members hold the mail", w.recordedAt(far[1:], &s))
 	}
-	})}
 }

@@ -34,10 +34,11 @@ func TestGenuineMailOutlastsItsQuarantine(t *testing.T) {
 }
 
 // plantInDoubt gives a few of some members a stream's mail, and the source the receipts or the messages. It returns where the genuine mail ends.
+// The last of those members is the forger.
 func (w *network) plantInDoubt(r *rand.Rand, nonce byte, home, far []*node) writer {
 	s := w.writer(nonce)
 	some := func(count int) (nodes []*node) {
-		for _, i := range r.Perm(len(far))[:count] {
+		for _, i := range r.Perm(len(far) - 1)[:count] {
 			nodes = append(nodes, far[i])
 		}
 		return nodes

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
@@ -93,6 +94,53 @@ func TestAMemberHandsMailThatTheRootLacksToTheOtherHalfOfASplit(t *testing.T) {
 	}
 	if w.box(holder, mail.Inbox, &s).Held() > 0 {
 		t.Error("the holder has not let go of it")
+	}
+}
+
+// As before, but the other half takes nothing until the holder has been evicted from its own, or until the two have merged again.
+func TestAMemberKeepsTheOtherHalfsMailThroughFurtherHandovers(t *testing.T) {
+	t.Parallel()
+	for name, merges := range map[string]bool{"it is evicted": false, "the halves merge": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, 1)
+			home, far, recipient := w.nodes[:seats], w.nodes[seats:], w.writer(0).stream.Recipient
+			holder := far[slices.IndexFunc(far, func(n *node) bool { return !recipient.Prefix(2).Contains(n.Address) })]
+			heirs := func() []*node {
+				return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool {
+					return n.machine == nil || w.status(n).Stage != call.Member || !w.status(n).Key.Prefix.Contains(recipient)
+				})
+			}
+			w.run(10 * time.Second)
+			stop(w.nodes)
+			s := w.heldByOne(home, holder)
+			w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+				offer, ok := m.(*peer.Bequest)
+				return unheard(holder)(from, to, m) && (!ok || !offer.Heir.Prefix.Contains(recipient))
+			}
+			w.revive()
+			for i := 0; w.status(holder).Key.Prefix.Len() < 2; i++ {
+				w.startUnder(w.add(address.Address{}), address.Address{byte(2+i%2) << 6}.Prefix(2))
+				w.run(15 * time.Second)
+			}
+			if w.run(2 * time.Minute); merges {
+				for _, n := range heirs()[2:] {
+					w.turn(n, core.Leave{})
+				}
+				if w.run(5 * time.Minute); w.status(holder).Key.Prefix.Len() != 1 {
+					t.Fatal("there was no merge")
+				}
+			} else {
+				holder.machine = nil
+				w.run(5 * time.Minute)
+				w.startUnder(holder, s.stream.Owner(mail.Outbox).Prefix(1))
+				w.run(5 * time.Minute)
+			}
+			w.pass = nil
+			if w.run(10 * time.Minute); w.recordedAt(heirs(), &s) < seats-1 {
+				t.Errorf("%d members hold the mail", w.recordedAt(heirs(), &s))
+			}
+		})
 	}
 }
 

@@ -34,8 +34,8 @@ type reclaim struct {
 type reclaimed struct {
 	asked time.Time
 	heard map[quorum.PublicKey]bool
-	// denials has, for each key of the source, the number beyond which each of its members has disowned the chain.
-	denials map[chain.Ref]map[quorum.PublicKey]uint64
+	// denials has, for each key of the source, what its members hold instead.
+	denials map[chain.Ref]*denials
 }
 
 // reclaim asks one member of a stream's source for a certificate. The caller comes again if none does.

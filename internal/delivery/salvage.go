@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
@@ -50,4 +51,20 @@ func (d *Desk) nearer(at address.Address) (nodes []chain.Node) {
 	}
 	d.Env.Rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	return nodes[:min(len(nodes), leads)]
+}
+
+// serveOrphan sends a salvage, which has had all that is in the inboxes, a run of what the node has set aside. It reports whether there was any.
+func (d *Desk) serveOrphan(r *reader) bool {
+	for ; len(r.orphans) > 0; r.orphans = r.orphans[1:] {
+		orphan := r.orphans[0]
+		run, read := d.Ledger.Earliest(orphan, max(min((servedBytes-d.serving)/2, mailBytes), leastMailBytes))
+		if d.Env.Charge(r.host, time.Duration(read>>10)*kilobyteWork); len(run) == 0 {
+			continue
+		}
+		r.busy, r.bytes, d.serving = true, sizeOf(run), d.serving+sizeOf(run)
+		d.Env.Reply(r.id, call.Mail{Runs: []call.Run{{Messages: run, Ack: orphan.Ack}}}, false)
+		orphan.Released, orphan.Ack = run[len(run)-1].Position(d.Env.Net), nil
+		return true
+	}
+	return false
 }

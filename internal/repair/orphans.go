@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/merkle"
 	"github.com/lanternet/lanternet/internal/stream"
@@ -15,9 +16,22 @@ import (
 // A new root may lack unread mail that a member holds, with a certificate that the new key does not admit. The member's inbox cannot keep that,
 // or nobody could copy its report. Mostly its source is still offering it. But if the root was made by too many who were hostile or had
 // old disks, it may have a receipt. So the member keeps such orphans in a tree of their own, until its inbox has them again or it has handed them on.
+//
+// If a quorum of its source cannot certify it again, no section can ever take it, though it may still have had a receipt.
+// Then it stays an orphan for good, wherever the node goes, and only a salvage reads it. Nobody waits for it.
 
-// orphanBatch is how many of them are looked at in one turn.
-const orphanBatch = 64
+const (
+	// orphanBatch is how many of them are looked at in one turn.
+	orphanBatch = 64
+	// offerQuestions is how many of the inboxes in one offer all their sources' members are asked about, since anyone who has sat here can invent them.
+	offerQuestions = 8
+)
+
+// offer is the head of an inbox that a former member has brought back.
+type offer struct {
+	slot stream.Slot
+	head mail.Position
+}
 
 var orphansKey = kv.Key(kv.Self, []byte("orphans"))
 
@@ -59,9 +73,35 @@ func (r *Repair) withOrphans(root quorum.Hash, scope address.Prefix) (quorum.Has
 	return r.trees.Update(root, changes)
 }
 
-// ForgetOrphans is for those under a prefix whose section has taken them.
-func (r *Repair) ForgetOrphans(scope address.Prefix) {
-	r.keepOrphans(r.trees.Graft(r.orphans(), quorum.Hash{}, stream.Range(scope)))
+// Bequeathed is for a prefix whose section has taken the node's mail, but for some inboxes. Those are its only orphans there from now on.
+func (r *Repair) Bequeathed(scope address.Prefix, left []stream.Slot) {
+	var kept []merkle.Record
+	for _, slot := range left {
+		if live, ok := r.ledger.At(slot); ok && r.orphan(live, new(stream.Record)) != nil {
+			return
+		}
+		if record := r.recordIn(r.orphans(), slot); !record.Empty() {
+			r.env.Log.Warn("this node keeps mail that no section can take, since its source cannot certify it again; only a salvage at this node reads it", "slot", slot)
+			r.ledger.KeepBodies(record)
+			kept = append(kept, merkle.Record{Key: stream.KeyOf(slot), Value: wire.Encode(record)})
+		}
+	}
+	slices.SortFunc(kept, func(a, b merkle.Record) int { return a.Key.Compare(b.Key) })
+	rest, err := r.trees.Graft(r.orphans(), quorum.Hash{}, stream.Range(scope))
+	if err == nil {
+		r.keepOrphans(r.trees.Update(rest, kept))
+	}
+}
+
+// Orphans returns those of one recipient, as far as they are few enough.
+func (r *Repair) Orphans(recipient address.Address) (records []*stream.Record) {
+	r.trees.Compare(quorum.Hash{}, r.orphans(), stream.Range(recipient.Prefix(chain.MaxDepth)), func(d merkle.Difference) bool {
+		if record, _ := stream.ParseRecord(d.Key, d.To); record.Stream.Recipient == recipient && !record.Stream.IsRule() {
+			records = append(records, record)
+		}
+		return len(records) < maxSkipped
+	})
+	return records
 }
 
 // orphan sets a box aside that is about to start again from a root's record, if it would lose such mail.
@@ -112,6 +152,29 @@ func (r *Repair) reclaimOrphans() {
 		slices.SortFunc(back, func(a, b merkle.Record) int { return a.Key.Compare(b.Key) })
 		r.keepOrphans(r.trees.Update(r.orphans(), back))
 	}
+}
+
+// seek asks the source about an inbox that has been offered, and that could not be taken. It leaves one of which it has all that the source can certify.
+func (r *Repair) seek(c *Copy, w *want) {
+	part, abandoned := r.abandoned[offer{w.slot, w.to.Head}]
+	if abandoned && part <= max(r.live(w).Witnessed().Number, w.to.Released.Number) {
+		c.left = append(c.left, w.slot)
+		return
+	}
+	if c.spurned, c.sought = true, c.sought+1; c.sought <= offerQuestions {
+		r.Question(w.to.Stream, w.to.Head)
+	} else {
+		r.Reclaim(w.to.Stream, w.to.Head)
+	}
+	r.takePart(c, w)
+}
+
+// Abandoned takes the word of a quorum of a stream's source that it cannot certify a position, nor any of that chain beyond a number.
+func (r *Repair) Abandoned(name mail.Stream, head mail.Position, beyond uint64) {
+	if len(r.abandoned) >= maxSkipped || r.abandoned == nil {
+		r.abandoned = map[offer]uint64{}
+	}
+	r.abandoned[offer{stream.SlotOf(mail.Inbox, name), head}] = beyond
 }
 
 // takePart copies of an inbox that has been offered as much as its source has certified again, if that is only a part.

@@ -163,6 +163,38 @@ func (l *Ledger) Page(slot Slot, end mail.Position, after uint64, size int) (run
 	return run
 }
 
+// KeepBodies copies a record's bodies aside, where they outlast its box for as long as a tree names them.
+func (l *Ledger) KeepBodies(r *Record) {
+	slot := r.Slot()
+	for at := r.Head; at.Number > r.Released.Number; {
+		m, aside := l.find(slot, at)
+		if m == nil {
+			return
+		}
+		if !aside {
+			l.keep(slot, at, m)
+		}
+		at = m.After
+	}
+}
+
+// Earliest returns the first messages of a record that may be out of its box, until they pass a size, and how many bytes it had to read.
+func (l *Ledger) Earliest(r *Record, size int) (run []mail.Message, read int) {
+	slot, held := r.Slot(), 0
+	for at := r.Head; at.Number > r.Released.Number; {
+		m, _ := l.find(slot, at)
+		if m == nil {
+			break
+		}
+		run, at, held, read = append(run, *m), m.After, held+Size(m), read+Size(m)
+		for len(run) > MaxRun || held-Size(&run[0]) >= size {
+			run, held = run[1:], held-Size(&run[0])
+		}
+	}
+	slices.Reverse(run)
+	return run, read
+}
+
 // KeepEvidence stores checked evidence until the next sweep.
 func (l *Ledger) KeepEvidence(slot Slot, evidence Evidence) {
 	if a := evidence.Attestation; a != nil {
