@@ -1,15 +1,13 @@
 # BK7. An evicted node never joins again if it holds mail that its source will not certify again
 
-State: open. The rest of [BK6](BK6.md).
+State: fixed. The rest of [BK6](BK6.md).
 
-**How it showed.** In BK6's test, the mail with receipts comes back. But the holder still has the last message, which had none and which the source has dropped, and waits for ever for its section to take that. By reading, it is the same if the source no longer knows the hash of the holder's last message, because a later one has had its receipt ([SR3](SR3.md)) and nobody has that one.
+**How it showed.** In BK6's test, the mail with receipts came back. But the holder still had the last message, which the source had dropped, and waited for ever for its section to take that. It was the same if the source had forgotten the stream, or no longer knew the hash ([SR3](SR3.md)), and for a node that was leaving.
 
-**Cause.** Nothing tells the holder that a source will never answer. A certificate for an earlier position does not, since any member can replay one.
+**Cause.** Nothing told the holder that a source would never answer.
 
-**Fix.** Not yet tried. It takes a statement by the source's quorum that the position has had no receipt.
+**Fix.** No source can say that a message had no receipt, since the receipt may not have reached it. So the node is set free, and drops nothing. The section asks all the source's members, as it does about [hearsay](EX3.md). If a quorum under a live key cannot sign for the position, it takes as much as they can, and names the inbox in its answer. Once a quorum has named the same ones, the node sets them aside for good and goes on. A salvage at that node now reads whatever it has set aside.
 
-**Test.** The case "it is evicted, and the sender has forked" of `TestMailComesBackAlthoughItsHolderHasMoreThatHadNoReceipt`, in `internal/core`, is expected to fail.
+**Test.** The case "it is evicted, and the sender has forked" of `TestMailComesBackAlthoughItsHolderHasMoreThatHadNoReceipt`, `TestMailThatNoSourceCanCertifyHoldsNoNodeBack` and `TestNoThirdHasMailGivenUpThatItsSourceCanCertify`, in `internal/core`.
 
-**Cost.** None.
-
-**Known issue.** A node that was evicted, or is leaving, with a message that its section lacks and whose certificate has expired waits for good if the sender's section cannot certify that message again, as after its sender has signed a rival. `status` says what it waits for, and it joins again with an empty directory.
+**Cost.** A list in `Bequest`, a flag in `Disowned`, and a question to each of a source's members about up to eight inboxes of an offer. Such mail stays on the node's disk, outside its allowance. No reader gets it unasked, as none did before: the shipped clients salvage only when a drain stalls, so it takes a `Read` with `salvage` at that node. A node still waits while the source is down.

@@ -85,8 +85,8 @@ func lapsedMutants() []mutant {
 		"delete(r.disputed, member)", "",
 		machines("TestOldDisksLoseNoMailBehindAGapUnderALiveKey"), "a member holds the messages after",
 	}, {
-		"reclaim: never asking a source again", "internal/repair/copy.go",
-		"r.Reclaim(w.to.Stream, w.to.Head)", "",
+		"reclaim: never asking a source again", "internal/repair/orphans.go",
+		"r.Question(w.to.Stream, w.to.Head)", "",
 		machines("TestAnEvictedMemberKeepsMail"), "nodes hold the message",
 	}, {
 		"reclaim: sweeping away what a root lacks", "internal/repair/repair.go",
@@ -109,7 +109,7 @@ func lapsedMutants() []mutant {
 		"return key.Roster.Has(m.env.Self.Key)", "return key.Roster.Has(m.env.Self.Key) || slices.Contains(m.Held, ref)",
 		machines("TestAFoundingReserve"), "members that ignore it",
 	}, {
-		"reclaim: all or nothing of a forked stream", "internal/repair/copy.go",
+		"reclaim: all or nothing of a forked stream", "internal/repair/orphans.go",
 		"r.takePart(c, w)", "",
 		machines("TestMailComesBackAlthough"), "0 members hold the mail, and its holder is knocking",
 	}, {

@@ -17,11 +17,11 @@ func quarantineMutants() []mutant {
 		machines("TestAMemberVotesForAReceiptInDoubt"), "it votes: true",
 	}, {
 		"quarantine: taking an earlier position for a rival", disown,
-		"true; held == m.Held {", "true; held == m.Held && false {",
+		"if held == m.Held {", "if held == m.Held && false {",
 		machines("TestMailInDoubtWaitsForItsSource"), "after it has answered, a reader gets",
 	}, {
 		"quarantine: a denial by less than a quorum", disown,
-		"r.denials[m.Key][from] = m.Held.Number - 1", "d.Repair.Disowned(m.Stream, m.Position, m.Held.Number-1)",
+		"all.beyond = append(all.beyond, m.Held.Number-1)", "d.Repair.Disowned(m.Stream, m.Position, m.Held.Number-1)",
 		machines("TestOnlyAQuorumDisownsMail"), "it has dropped the mail",
 	}, {
 		"quarantine: a denial by strangers", disown,
@@ -35,5 +35,37 @@ func quarantineMutants() []mutant {
 		"quarantine: accepting mail behind a receipt in doubt", "internal/round/voter.go",
 		" && !e.Unconfirmed", "",
 		machines("TestNothingIsAcceptedOnAReceiptInDoubt"), "accepted on the word of an expired key",
+	}, {
+		"quarantine: a head that has no certificate", quarantine,
+		" || rest.Head.Number > 0 && !r.fresh(rest, r.env.Now)", "",
+		machines("TestAHandoverInTheMidstOfADenial"), "sealed under the same key|in the end",
+	}, {
+		"quarantine: hearsay in the place of witnessed mail", "internal/repair/orphans.go",
+		"other.Witnessed().Number)", "other.Head.Number)",
+		machines("TestHearsayTakesThePlaceOfNoMail"), "members hold the mail",
+	}, {
+		"quarantine: taking an offer that hearsay covers", "internal/repair/want.go",
+		"case c.Stale && r.lacksMail(w) && ", "case false && ",
+		machines("TestHearsayTakesThePlaceOfNoMail"), "members hold the mail",
+	}, {
+		"orphans: a reserve offers its own section nothing", "internal/membership/bequest.go",
+		" && head.Roster.Has(m.env.Self.Key)\n", "\n",
+		machines("TestAMemberThatBecomesAReserve"), "0 members hold the mail",
+	}, {
+		"orphans: a merge overwrites the other half's mail", "internal/repair/want.go",
+		"if live.Attestation != nil {", "if false {",
+		machines("TestAMemberKeepsTheOtherHalfsMail"), "0 members hold the mail",
+	}, {
+		"orphans: only the last key's mail is offered", "internal/membership/bequest.go",
+		"append(slices.Clone(m.Held), m.Adopted)", "[]chain.Ref{m.Adopted}",
+		machines("TestAMemberKeepsTheOtherHalfsMail"), "0 members hold the mail",
+	}, {
+		"orphans: given up on the word of less than a quorum", disown,
+		"len(all.held) != roster.Quorum()", "len(all.held) != roster.Witnesses()",
+		machines("TestNoThirdHasMailGivenUp"), "0 members hold the mail",
+	}, {
+		"orphans: dropping what no source can certify", "internal/repair/orphans.go",
+		"r.ledger.KeepBodies(record)", "",
+		machines("TestMailThatNoSourceCanCertify"), "a salvage at the holder reads 0",
 	}}
 }
