@@ -353,3 +353,36 @@ func TestHearsayTakesThePlaceOfNoMailThatAMemberHasWitnessed(t *testing.T) {
 		})
 	}
 }
+
+// The forger shows its mail as certified. A member has the same as hearsay when it starts to copy that, and drops it before the answer comes.
+func TestMailThatIsDisownedDuringASyncDoesNotComeBackAsCertified(t *testing.T) {
+	t.Parallel()
+	var rival writer
+	w := newQuarantine(t, func(w *quarantine) {
+		rival = w.writer(0)
+		w.record(w.far[seats-1:], &rival, rival.write(3, 2))
+	})
+	forger, denials, raced := w.far[seats-1], map[quorum.PublicKey][]frame{}, false
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		if is[*peer.Disowned](m) {
+			denials[to] = append(denials[to], frame{from.Key, to, peer.Encode(m)})
+			return false
+		}
+		if is[*peer.Fetch](m) && to == forger.Key && len(denials[from.Key]) > 0 {
+			w.flying, denials[from.Key], raced = append(w.flying, denials[from.Key]...), nil, true
+		}
+		return true
+	}
+	s, other := w.writer(0), w.writer(1)
+	w.call(w.home[0], call.Send{Messages: s.write(1, 1)})
+	for range 40 {
+		w.call(w.home[0], call.Send{Messages: other.write(1, 1)}) // so that there is something to fetch
+		w.run(5 * time.Second)
+		if slices.ContainsFunc(w.honest, func(n *node) bool { return w.box(n, mail.Inbox, &s).Witnessed() == rival.at }) {
+			t.Fatal("a member takes the forged mail for certified")
+		}
+	}
+	if !raced {
+		t.Error("nobody has copied from the forger")
+	}
+}

@@ -1,15 +1,14 @@
 package core_test
 
 import (
-	"cmp"
+	"flag"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/kv"
@@ -19,16 +18,16 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
+var quarantineSeeds = flag.Uint64("quarantine-seeds", 4, "how many seeds of faults during a quarantine to run")
+
 // Each stream has genuine mail that few members hold when an outage ends, and some have a forged tail. Faults are drawn while the
 // source cannot be asked. Once all is well again, every genuine message must be served, and every stream must go on.
 func TestGenuineMailOutlastsItsQuarantine(t *testing.T) {
 	t.Parallel()
-	first, _ := strconv.Atoi(os.Getenv("FIRST"))
-	count, _ := strconv.Atoi(os.Getenv("COUNT"))
-	for seed := first; seed < first+cmp.Or(count, 4); seed++ {
+	for seed := range *quarantineSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			outlastQuarantine(t, rand.New(rand.NewPCG(uint64(seed), 0)))
+			outlastQuarantine(t, rand.New(rand.NewPCG(seed, 0)))
 		})
 	}
 }
@@ -43,8 +42,8 @@ func (w *network) plantInDoubt(r *rand.Rand, nonce byte, home, far []*node) writ
 		}
 		return nodes
 	}
-	source := func(u stream.Update, receipted mail.Position) {
-		for _, n := range home {
+	source := func(nodes []*node, u stream.Update, receipted mail.Position) {
+		for _, n := range nodes {
 			_, _ = stream.Open(w.Network, n.store).Apply(&u, receipted)
 		}
 	}
@@ -53,13 +52,16 @@ func (w *network) plantInDoubt(r *rand.Rand, nonce byte, home, far []*node) writ
 		if more := s.write(r.IntN(3), 1); len(more) > 0 {
 			messages = append(messages, more...)
 			w.record(holders, &s, messages)
-			source(stream.Update{Stream: s.stream, Messages: more, Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}}, mail.Position{})
-			source(stream.Update{Stream: s.stream, Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}}, s.at)
+			source(home, stream.Update{Stream: s.stream, Messages: more}, mail.Position{})
+			source(home[:1+r.IntN(len(home))], stream.Update{Stream: s.stream, Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}}, s.at)
 		}
+	}
+	if r.IntN(3) == 0 {
+		return s
 	}
 	rival := s
 	unreceipted := s.write(1+r.IntN(3), 1)
-	source(stream.Update{Stream: s.stream, Messages: unreceipted}, mail.Position{})
+	source(home, stream.Update{Stream: s.stream, Messages: unreceipted}, mail.Position{})
 	switch r.IntN(3) {
 	case 0:
 		w.record(some(1+r.IntN(2)), &s, append(messages, unreceipted...))
@@ -80,10 +82,9 @@ func outlastQuarantine(t *testing.T, r *rand.Rand) {
 	for nonce := range byte(6) {
 		writers = append(writers, w.plantInDoubt(r, nonce, home, far))
 	}
-	gone := map[*node]bool{}
 	start := func() {
 		for _, n := range w.nodes {
-			if n.machine == nil && !gone[n] {
+			if n.machine == nil {
 				w.start(n)
 			}
 		}
@@ -110,7 +111,7 @@ func outlastQuarantine(t *testing.T, r *rand.Rand) {
 	restored, merged := far[r.IntN(size)], false
 	for range 2 + r.IntN(4) {
 		draw()
-		fault := r.IntN(7)
+		fault := r.IntN(8)
 		t.Log("fault", fault)
 		switch n := far[r.IntN(size)]; fault {
 		case 0:
@@ -138,6 +139,11 @@ func outlastQuarantine(t *testing.T, r *rand.Rand) {
 			}
 		case 6:
 			w.run(6 * time.Minute)
+		case 7: // newcomers crowd in around the recipient
+			for i := 0; i < size+1 && len(w.nodes) < 3*size+1 && !merged; i++ {
+				w.startUnder(w.add(address.Address{}), writers[0].stream.Recipient.Prefix(2))
+				w.run(15 * time.Second)
+			}
 		}
 		start()
 		w.run(time.Duration(r.IntN(90)) * time.Second)
@@ -155,6 +161,16 @@ func outlastQuarantine(t *testing.T, r *rand.Rand) {
 			t.Errorf("%s is %v", n.Endpoint, status.Stage)
 		}
 	}
+	for i := range writers {
+		s := &writers[i]
+		sender := slices.IndexFunc(w.nodes, func(n *node) bool {
+			return w.status(n).Stage == call.Member && w.status(n).Ref.Prefix.Contains(s.stream.Owner(mail.Outbox))
+		})
+		if s.at.Number == 0 || r.IntN(2) == 0 {
+			w.call(w.nodes[sender], call.Send{Messages: s.write(1, 1)})
+		}
+	}
+	w.run(time.Minute)
 	total := 0
 	for i := range writers {
 		total += int(writers[i].at.Number)

@@ -43,12 +43,14 @@ func (r *Repair) forgot() bool {
 	return own.Forgot
 }
 
-// noteHearsay marks a box's new record if it rests on evidence that has expired, and refuses it if it is a rival of an inbox's mail.
+// noteHearsay marks a box's new record if it rests on evidence that has expired. It refuses it if that is a rival of an inbox's mail, or if the node is only mending.
 func (r *Repair) noteHearsay(c *Copy, live *stream.Entry, joined *stream.Record) error {
 	switch {
 	case joined.Attested() == live.Attested():
 		joined.Hearsay, joined.Firsthand, joined.Unconfirmed = live.Hearsay, live.Firsthand, live.Unconfirmed
-	case c.Purpose != CatchUp || !r.inDoubt(joined, r.env.Now):
+	case c.Purpose == Adopt || !r.inDoubt(joined, r.env.Now):
+	case c.mends():
+		return errLapsed // the ledger may have had it as hearsay when the copy began, and have dropped it since
 	case joined.Box == mail.Inbox && destroys(r.ledger, joined, live.Record()):
 		return errLapsed
 	default:

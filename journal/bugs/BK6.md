@@ -1,6 +1,6 @@
 # BK6. Mail that a root lacks never comes back if its sender has signed a rival of a later message
 
-State: fixed. [BK7](BK7.md) is what is left.
+State: fixed. [BK7](BK7.md) was what was left.
 
 **How it showed.** As in [BK2](BK2.md), but the sender had signed a rival of the holder's last message, so its section had dropped both. The earlier mail, which had receipts, never came back.
 

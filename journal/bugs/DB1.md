@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The developer who was attacking the fixes of [EX3](EX3.md) and [OD2](OD2.md).
+
 **How it showed.** One member planted eight messages under an expired key, and the source held a rival of each. Three members of four had dropped them down to different numbers when the forger fell silent. They sealed, and never agreed on a state.
 
 **Cause.** The fix of [EX3](EX3.md). A member dropped one message with each denial. The head that was left had no evidence and was not the root's, so nobody with less could copy its report, or vote for it.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The developer who was attacking the fixes of [EX3](EX3.md) and [OD2](OD2.md).
+
 **How it showed.** As in [OD2](OD2.md), one member held mail that the root lacked. A forger had put a longer rival in that root, as hearsay. The holder dropped its mail for the rival or, if it had been evicted, was told that its section had it. Then the source disowned the rival, and nobody had either.
 
 **Cause.** Mail was set aside or offered only if it went beyond the other inbox's head, even if that was hearsay.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The developer who was attacking the fixes of [EX3](EX3.md) and [OD2](OD2.md).
+
 **How it showed.** As in [OD2](OD2.md), but the section merged before the source had answered, and had no seat for the holder. Its mail, which had a receipt, never came back. Drawn faults found it too, with no attacker.
 
 **Cause.** Only a member asked the source, only an evicted member offered its mail, and nobody copies from a reserve.

@@ -91,7 +91,7 @@ func lapsedMutants() []mutant {
 	}, {
 		"reclaim: sweeping away what a root lacks", "internal/repair/repair.go",
 		"r.offered, r.orphans(), ", "r.offered, ",
-		machines("TestAMemberThatKeepsItsSeat"), "members hold the mail",
+		machines("TestMailThatNoSourceCanCertify"), "a salvage at the holder reads 0",
 	}, {
 		"reclaim: dropping the other half's mail unasked", "internal/membership/leave.go",
 		" || keep == t.Prefix && m.bequeath()", "",

@@ -48,6 +48,10 @@ func quarantineMutants() []mutant {
 		"case c.Stale && r.lacksMail(w) && ", "case false && ",
 		machines("TestHearsayTakesThePlaceOfNoMail"), "members hold the mail",
 	}, {
+		"quarantine: a sync that brings back what was disowned meanwhile", "internal/repair/disputes.go",
+		"case c.Purpose == Adopt || !r.inDoubt", "case c.Purpose != CatchUp || !r.inDoubt",
+		machines("TestMailThatIsDisownedDuringASync"), "takes the forged mail for certified",
+	}, {
 		"orphans: a reserve offers its own section nothing", "internal/membership/bequest.go",
 		" && head.Roster.Has(m.env.Self.Key)\n", "\n",
 		machines("TestAMemberThatBecomesAReserve"), "0 members hold the mail",
