@@ -390,7 +390,7 @@ func TestWhatANewKeyWouldNotAdmitIsRolledBack(t *testing.T) {
 		if preview, ok := m.(*peer.Preview); ok && from == victim {
 			preview.State.Pieces = nil
 		}
-		return from != victim || !is[*peer.Fetched](m)
+		return from != victim || !is[*peer.Fetched](m) && !is[*peer.Resend](m)
 	}
 	w.tell(victim, w.nodes[0].Key, &peer.Propose{Key: w.status(victim).Ref, Items: []peer.Item{item}})
 	if w.status(victim).Held == 0 && w.status(victim).Bytes == 0 {

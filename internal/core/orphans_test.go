@@ -170,13 +170,14 @@ func TestMailThatNoSourceCanCertifyHoldsNoNodeBack(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		held, receipts int // of the holder's two messages, and one more
-		leaves         bool
+		leaves, away   bool
 		taken          uint64
 	}{
-		"the source has forgotten the stream":  {},
-		"it has forgotten the last message":    {held: 1, taken: 1},
+		"the source has forgotten the stream":  {taken: 2},
+		"it has forgotten the last message":    {held: 1, taken: 2},
 		"it has gone on, and knows no hash":    {receipts: 3},
 		"and the holder's operator has it go":  {receipts: 3, leaves: true},
+		"and the holder was away all the time": {receipts: 3, away: true},
 		"control, the source has the messages": {held: 2, taken: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -194,8 +195,13 @@ func TestMailThatNoSourceCanCertifyHoldsNoNodeBack(t *testing.T) {
 					_, _ = ledger.Apply(&stream.Update{Stream: s.stream, Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}}, s.at)
 				}
 			}
+			all := w.nodes
+			if c.away { // so that the mail is still in its box
+				w.nodes = slices.Concat(home, far[1:])
+			}
 			w.reviveWithout(far[0], !c.leaves)
 			w.run(5 * time.Minute)
+			w.nodes = all
 			want := call.Member
 			if w.pass = nil; c.leaves {
 				want = call.Left
@@ -208,7 +214,7 @@ func TestMailThatNoSourceCanCertifyHoldsNoNodeBack(t *testing.T) {
 			}
 			w.startUnder(far[0], s.stream.Owner(mail.Outbox).Prefix(1))
 			w.run(10 * time.Minute)
-			if got := w.salvaged(far[0]); (got == 2) != (c.taken < 2) {
+			if got := w.salvaged(far[0]); got != 2 && c.taken < 2 || got > 0 && c.held == 2 {
 				t.Errorf("a salvage at the holder reads %d messages", got)
 			}
 		})

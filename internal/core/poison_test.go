@@ -74,6 +74,7 @@ func TestANewcomerSurvivesAnEmptyMessageOfAnyKind(t *testing.T) {
 		new(peer.Join), new(peer.Leave), new(peer.Prepare), new(peer.Ready), new(peer.Close), new(peer.Report), new(peer.Preview),
 		new(peer.Ballot), new(peer.LinkVote), new(peer.Linked), new(peer.Compact), new(peer.RollCall), new(peer.Present),
 		new(peer.Hello), new(peer.Compare), new(peer.Contents), new(peer.Fetch), new(peer.Fetched), new(peer.SlowDisk),
+		new(peer.Bequest), new(peer.Disowned), new(peer.Resend),
 	} {
 		w := newNetwork(t, 0)
 		newcomer := w.add(address.Address{})

@@ -82,6 +82,13 @@ func (w *quarantine) renew() {
 	}
 }
 
+// forgerSendsNothing leaves the forger its expired key alone. Whoever has signed messages can have them delivered by sending them.
+func forgerSendsNothing(w *quarantine) func(*node, quorum.PublicKey, peer.Message) bool {
+	return func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		return from != w.far[seats-1] || !is[*peer.Resend](m)
+	}
+}
+
 // One report has three messages. The source has had a receipt for some of them, and has never seen the rest, until the sender signs another.
 func TestMailInDoubtWaitsForItsSource(t *testing.T) {
 	t.Parallel()
@@ -107,7 +114,7 @@ func TestMailInDoubtWaitsForItsSource(t *testing.T) {
 			w.expect("before the source answers", 0, false)
 			w.renew()
 			w.expect("after another handover", 0, false)
-			w.pass = nil
+			w.pass = forgerSendsNothing(w)
 			w.run(time.Minute)
 			w.expect("after it has answered", genuine, genuine == 3)
 			w.call(w.home[0], call.Send{Messages: honest.write(1, 2)})

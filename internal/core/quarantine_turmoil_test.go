@@ -51,7 +51,9 @@ func (w *network) plantInDoubt(r *rand.Rand, nonce byte, home, far []*node) writ
 	for _, holders := range [][]*node{far, some(1 + r.IntN(3))} {
 		if more := s.write(r.IntN(3), 1); len(more) > 0 {
 			messages = append(messages, more...)
-			w.record(holders, &s, messages)
+			if w.record(holders, &s, messages); len(holders) < 3 && r.IntN(3) == 0 {
+				return s // the source has forgotten them, and too few witness them
+			}
 			source(home, stream.Update{Stream: s.stream, Messages: more}, mail.Position{})
 			source(home[:1+r.IntN(len(home))], stream.Update{Stream: s.stream, Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}}, s.at)
 		}

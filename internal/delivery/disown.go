@@ -20,6 +20,7 @@ import (
 // denials are the answers of one key's members.
 type denials struct {
 	held   []mail.Position
+	forked int
 	beyond []uint64 // for those that have a rival, the number up to which they may agree
 }
 
@@ -52,7 +53,7 @@ func (d *Desk) disown(m *peer.Recertify) {
 	if !serving || e.Hearsay || held == m.Position {
 		return
 	}
-	answer := &peer.Disowned{Key: own.Ref, Stream: m.Stream, Position: m.Position, Held: held, Unconfirmed: e.Unconfirmed}
+	answer := &peer.Disowned{Key: own.Ref, Stream: m.Stream, Position: m.Position, Held: held, Unconfirmed: e.Unconfirmed, Forked: e.Forked}
 	d.Env.Send(d.vetContact(m.From, m.Signed), answer)
 }
 
@@ -97,11 +98,17 @@ func (d *Desk) noteRival(all *denials, roster quorum.Roster, m *peer.Disowned) {
 
 // noteHeld counts any answer. Once a quorum cannot sign for a position, it asks for as much as over a third have, since one of those is honest.
 func (d *Desk) noteHeld(all *denials, roster quorum.Roster, m *peer.Disowned) {
-	if all.held = append(all.held, m.Held); len(all.held) != roster.Quorum() || d.Ledger.Holds(d.Ledger.Get(mail.Inbox, m.Stream), m.Position) {
+	if m.Forked {
+		all.forked++
+	}
+	if all.held = append(all.held, m.Held); len(all.held) != roster.Quorum() {
 		return
 	}
 	slices.SortStableFunc(all.held, func(a, b mail.Position) int { return cmp.Compare(b.Number, a.Number) })
 	part := all.held[roster.Witnesses()-1].Number
+	if all.forked < roster.Witnesses() {
+		d.handBack(m.Stream, all.held[roster.Witnesses()-1])
+	}
 	if part >= m.Position.Number {
 		part = 0 // the source has another chain, or has gone on and forgotten this part of it
 	}

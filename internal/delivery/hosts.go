@@ -16,6 +16,9 @@ const (
 	hostStreamsPerSecond, hostStreamBurst = 5, 100
 	streamsPerSecond, streamBurst         = 500, 10_000
 
+	// Mail that is handed back has a ration of calls, which is less than a client's.
+	resendEvery, resendBurst, resenders = time.Second, 64, 16
+
 	// An acknowledgement that has overtaken its mail waits earlyFor, and earlyBytes of them may.
 	earlyFor   = time.Second
 	earlyBytes = 8 << 20
@@ -30,6 +33,7 @@ type hosts struct {
 	streams    *quota.Meter[quota.Host]
 	allStreams *quota.Meter[struct{}]
 	delayed    *quota.Pool[quota.Host]
+	resends    *quota.Meter[asker]
 }
 
 func newHosts() hosts {
@@ -37,6 +41,7 @@ func newHosts() hosts {
 		streams:    quota.NewMeter[quota.Host](time.Second/hostStreamsPerSecond, hostStreamBurst, streamsPerSecond/hostStreamsPerSecond/2),
 		allStreams: quota.NewMeter[struct{}](time.Second/streamsPerSecond, streamBurst, 1),
 		delayed:    quota.NewPool[quota.Host](earlyBytes, earlyBytes, 0),
+		resends:    quota.NewMeter[asker](resendEvery, resendBurst, resenders),
 	}
 }
 

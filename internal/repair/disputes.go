@@ -50,7 +50,7 @@ func (r *Repair) noteHearsay(c *Copy, live *stream.Entry, joined *stream.Record)
 		joined.Hearsay, joined.Firsthand, joined.Unconfirmed = live.Hearsay, live.Firsthand, live.Unconfirmed
 	case c.Purpose == Adopt || !r.inDoubt(joined, r.env.Now):
 	case c.mends():
-		return errLapsed // the ledger may have had it as hearsay when the copy began, and have dropped it since
+		return errLapsed // the root may have it as hearsay, or the ledger when the copy began, and its source have disowned it since
 	case joined.Box == mail.Inbox && destroys(r.ledger, joined, live.Record()):
 		return errLapsed
 	default:

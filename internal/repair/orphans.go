@@ -17,8 +17,9 @@ import (
 // or nobody could copy its report. Mostly its source is still offering it. But if the root was made by too many who were hostile or had
 // old disks, it may have a receipt. So the member keeps such orphans in a tree of their own, until its inbox has them again or it has handed them on.
 //
-// If a quorum of its source cannot certify it again, no section can ever take it, though it may still have had a receipt.
-// Then it stays an orphan for good, wherever the node goes, and only a salvage reads it. Nobody waits for it.
+// If a quorum of its source cannot certify it again, no section can take it, though it may still have had a receipt. Then it stays an orphan
+// wherever the node goes, and nobody waits for it. The node hands it back to a source that has only forgotten it, and otherwise only a salvage reads it.
+// So mail that the node has witnessed is an orphan too for as long as its section has it only as hearsay.
 
 const (
 	// orphanBatch is how many of them are looked at in one turn.
@@ -81,7 +82,7 @@ func (r *Repair) Bequeathed(scope address.Prefix, left []stream.Slot) {
 			return
 		}
 		if record := r.recordIn(r.orphans(), slot); !record.Empty() {
-			r.env.Log.Warn("this node keeps mail that no section can take, since its source cannot certify it again; only a salvage at this node reads it", "slot", slot)
+			r.env.Log.Warn("this node keeps mail that its source cannot certify again; unless the source takes it back, only a salvage at this node reads it", "slot", slot)
 			r.ledger.KeepBodies(record)
 			kept = append(kept, merkle.Record{Key: stream.KeyOf(slot), Value: wire.Encode(record)})
 		}
@@ -91,6 +92,11 @@ func (r *Repair) Bequeathed(scope address.Prefix, left []stream.Slot) {
 	if err == nil {
 		r.keepOrphans(r.trees.Update(rest, kept))
 	}
+}
+
+// Orphan returns that of one stream, which may be empty.
+func (r *Repair) Orphan(name mail.Stream) *stream.Record {
+	return r.recordIn(r.orphans(), stream.SlotOf(mail.Inbox, name))
 }
 
 // Orphans returns those of one recipient, as far as they are few enough.
@@ -122,14 +128,14 @@ func (r *Repair) reclaimLater() {
 		return
 	}
 	r.env.Set(&r.reclaiming, r.env.Jitter(backgroundEvery), func() {
-		if r.based() && r.atlas.Seated() {
+		if r.based() && r.atlas.Settled() {
 			r.reclaimOrphans()
 		}
 		r.reclaimLater()
 	})
 }
 
-// reclaimOrphans forgets some orphans that have come back, and asks the sources of the others for certificates. It goes on where it last stopped.
+// reclaimOrphans forgets some orphans that have come back, and asks the sources about the others. It goes on where it last stopped.
 func (r *Repair) reclaimOrphans() {
 	var back []merkle.Record
 	count, within := 0, merkle.Everything
@@ -140,11 +146,12 @@ func (r *Repair) reclaimOrphans() {
 			return false
 		}
 		record, _ := stream.ParseRecord(d.Key, d.To)
+		home := r.atlas.Seated() && r.atlas.Own().Prefix.Contains(record.Slot()) // so that others copy the box from this node
 		switch live := r.ledger.Get(mail.Inbox, record.Stream); {
-		case live.Witnessed().Number >= record.Head.Number:
+		case home && live.Witnessed().Number >= record.Head.Number && !r.inDoubt(live.Record(), r.env.Now):
 			back = append(back, merkle.Record{Key: d.Key})
-		case r.atlas.Own().Prefix.Contains(record.Slot()):
-			r.Reclaim(record.Stream, record.Head)
+		case home || r.recertified[record.Slot()].Number < record.Head.Number:
+			r.Question(record.Stream, record.Head)
 		}
 		return true
 	})

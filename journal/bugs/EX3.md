@@ -15,3 +15,5 @@ An inbox's mail is then hearsay: nobody signs for it or serves it, and no drain 
 **Cost.** One new message, and a flag each in `Recertify` and in an outbox's record. Genuine mail that few reports have, under an expired key, is unreadable except by a salvage for as long as its source is down. The sender of a stream whose last receipt few reports have is not told "accepted" before its next receipt. A forger can have the same mail questioned again at the next handover, until a root is made without its report.
 
 **Tries that failed.** The leader kept mail in doubt only if over a third witnessed it, and left it out if a quorum lacked it, for its holders to [have certified again](OD2.md). But a section of seven was then never revived, with no attacker, if two members had a message that was on its way and one other was dead. A source that merely lacked the mail was at first taken to deny it. That passed the tests, but by reading it loses mail with a receipt if old disks have made the source forget that.
+
+**Attacked.** It failed three times: a handover during a denial never ended ([DB1](DB1.md)), hearsay took the place of witnessed mail ([DB2](DB2.md)), and a sync brought disowned mail back as certified ([DB5](DB5.md)). `TestGenuineMailOutlastsItsQuarantine` plants genuine and forged mail at a few members of seven, and draws outages, evictions, restarts, an old disk, leaves and joins while the source's answers are lost. With those fixes, 200 seeds lost nothing and served nothing forged.

@@ -12,4 +12,4 @@ State: fixed. It was what was left of OD1.
 
 **Cost.** Two new messages. After a split, a member that has not seen the closing state cover its own has its state compared by the other half. An evicted member that has mail which its section lacks does not join again until the sender's section has answered, and no timer ends that. Until then the mail stays on its holder's disk, and no reader gets it. Accepted mail is offered, but not waited for.
 
-**Attacked.** It failed for a holder with a later message ([BK2](BK2.md), [BK3](BK3.md), [BK6](BK6.md), [BK7](BK7.md)), for a leaver ([BK4](BK4.md)) and for a founding reserve ([BK5](BK5.md)). Mail came back to a section two splits away, which was no neighbour of its holder's, also after 30 hours. It came back too while a member offered 600 invented inboxes ten times a second, begun at five different moments.
+**Attacked.** It failed for a holder with a later message ([BK2](BK2.md), [BK3](BK3.md), [BK6](BK6.md), [BK7](BK7.md)), for a leaver ([BK4](BK4.md)) and for a founding reserve ([BK5](BK5.md)). Mail came back to a section two splits away, which was no neighbour of its holder's, also after 30 hours. It came back too while a member offered 600 invented inboxes ten times a second, begun at five different moments. It failed again for a member that became a reserve ([DB3](DB3.md)), after a second handover ([DB4](DB4.md)), and where the source had forgotten the mail ([DB6](DB6.md)).

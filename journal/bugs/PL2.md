@@ -6,7 +6,9 @@ State: open. The rest of [EX3](EX3.md).
 
 **Cause.** The root marks the release as unconfirmed, but nothing takes it back.
 
-**Fix.** None was tried. The recipient's section would have to deny the receipt, as a source denies mail, and to name the position to which the outbox goes back. But the outbox has gone on certifying meanwhile, and must not then certify a rival.
+**Fix.** None that was tried is both safe and whole. What is left to try has two parts. An outbox would keep its sender's signature for the last message that it has released, and a release in doubt would count only with that, so that a forger could name only what the sender can send again. The outbox would then hold those messages again, as in the first try. That changes the rule of `scales.go` and its model, and every outbox's record.
+
+**Tries that failed.** An unconfirmed outbox held again the messages that lead to its release, when their sender sent them once more. The message of this bug's test was then delivered, but not if the forger had named a hash that nobody has signed. Then the outbox went back to wherever the sender began. That cured both, but where the receipt was genuine the section certified a rival of a delivered message. To go back only once the recipient's section says that it lacks the mail was not built: by reading it does the same if old disks have made that section forget.
 
 **Test.** The last check of the case "forged" of `TestNothingIsAcceptedOnAReceiptInDoubt`, in `internal/core`, is expected to fail.
 

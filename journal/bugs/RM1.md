@@ -10,4 +10,4 @@ State: open.
 
 **Test.** `TestAReportThatAQuorumNeedsFillsNoDisk`, which is expected to fail.
 
-**Tries that failed.** DX5's fix only puts such a state off. To refuse it for good would let one member stop the section, and to leave its mail out could lose some that has a receipt.
+**Tries that failed.** DX5's fix only puts such a state off. To refuse it for good was tried: the disks then kept to their allowance, but in this bug's test the section made two handovers in 20 minutes, where over ten were due. To leave its mail out could lose some that has a receipt.

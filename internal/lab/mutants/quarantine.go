@@ -28,10 +28,6 @@ func quarantineMutants() []mutant {
 		" || !key.Roster.Has(from)", "",
 		machines("TestOnlyAQuorumDisownsMail"), "it has dropped the mail",
 	}, {
-		"quarantine: a sync that brings back what is disowned", "internal/repair/want.go",
-		"if c.mends() && quarantined(root) {", "if false {",
-		machines("TestMailThatWasDisownedDoesNotComeBack"), "the forged mail is back",
-	}, {
 		"quarantine: accepting mail behind a receipt in doubt", "internal/round/voter.go",
 		" && !e.Unconfirmed", "",
 		machines("TestNothingIsAcceptedOnAReceiptInDoubt"), "accepted on the word of an expired key",
@@ -51,6 +47,14 @@ func quarantineMutants() []mutant {
 		"quarantine: a sync that brings back what was disowned meanwhile", "internal/repair/disputes.go",
 		"case c.Purpose == Adopt || !r.inDoubt", "case c.Purpose != CatchUp || !r.inDoubt",
 		machines("TestMailThatIsDisownedDuringASync"), "takes the forged mail for certified",
+	}, {
+		"orphans: never handed back to a source that has forgotten them", disown,
+		"d.handBack(m.Stream, all.held[roster.Witnesses()-1])", "",
+		machines("TestMailThatItsSourceHasForgotten"), "a reader gets",
+	}, {
+		"orphans: handed back without a ration", "internal/delivery/resend.go",
+		"d.hosts.resends.Charge(d.Env.Now, payer, 1)", "",
+		machines("TestMailThatIsHandedBackIsChecked"), "it has opened",
 	}, {
 		"orphans: a reserve offers its own section nothing", "internal/membership/bequest.go",
 		" && head.Roster.Has(m.env.Self.Key)\n", "\n",
