@@ -96,6 +96,26 @@ func TestAMemberCannotHaveTheKeyRenewedMoreOftenByAskingFew(t *testing.T) {
 	}
 }
 
+// Each request reaches its few from an accomplice, as if that had granted it and told everybody.
+func TestAMemberCannotHaveTheKeyRenewedMoreOftenThroughAnAccomplice(t *testing.T) {
+	t.Parallel()
+	w := restoringNetwork(t, 0, 7)
+	hostile, accomplice, first := w.nodes[6], w.nodes[5], w.status(w.nodes[0]).Ref
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		return from != hostile && from != accomplice || !is[*peer.Renew](m)
+	}
+	for i := range 60 {
+		for _, n := range []*node{w.nodes[i%5], w.nodes[(i+1)%5]} {
+			w.send(accomplice.Key, n.Key, w.plea(hostile))
+		}
+		w.send(w.nodes[i%5].Key, hostile.Key, w.plea(w.nodes[i%5])) // which only has the ordinary code go along
+		w.run(5 * time.Second)
+	}
+	if renewals := w.status(w.nodes[0]).Ref.Generation - first.Generation; renewals < 1 || renewals > 5 {
+		t.Errorf("there were %d renewals", renewals)
+	}
+}
+
 // plea is a member's request for a new key.
 func (w *network) plea(n *node) *peer.Renew {
 	m := &peer.Renew{Key: w.status(n).Ref, Node: n.Key}

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestAMemberCannotHaveTheKeyRenewedMoreOftenByAskingFew`, in `internal/core`.
 
 **Cost.** Two fields in `Renew`, and some 600 small messages for each request.
+
+**Attacked.** It failed if an accomplice brought the requests ([DB7](DB7.md)).
