@@ -27,7 +27,7 @@ Earlier receipts are in its root. And it had no successor when the drain began, 
 
 A drain makes 17 calls where it made 9, still in two steps, and each letter is still served once. It waits for the 17th nearest member, and for the end of a handover.
 In the simulator, with 25 members and 50 letters, a reader that has just started takes 0.5 s. With 8 members crashed it takes 1.5 s, and with 8 silent 2.2 s.
-Members that have turned their API off count as not answering, so a section with a third of those completes no drain.
+Members that had turned their API off counted as not answering, so a section with a third of those completed no drain. [That setting is gone.](bugs/LD9.md)
 
 A drain without a quorum used to succeed with 9 members, and to wait for ever with fewer. Both now end as incomplete after the 30 s that a salvage already waited, so there is no new timer.
 Those 30 s now count from the last new letter, or a large mailbox on a slow section would be given up half read.

@@ -71,7 +71,7 @@ func (s *settings) register(cmd *cobra.Command) {
 	f.StringVar(&s.peers, "listen", ":"+peerPort, "`address` to listen on for other nodes")
 	f.StringVar(&s.endpoint, "endpoint", "", "`host:port` at which other nodes reach this one (default: this machine's address)")
 	f.StringVar(&s.router, "router", "auto", "home router to open the ports on by UPnP, if no endpoint is given and this machine's address is private: \"auto\", \"off\" or the `URL` of its description")
-	f.StringVar(&s.api, "api", ":"+apiPort, "`address` to listen on for applications, or \"off\"")
+	f.StringVar(&s.api, "api", ":"+apiPort, "`address` to listen on for applications")
 	f.StringVar(&s.apiURL, "api-url", "", "`URL` at which applications reach this node (default: the endpoint's host)")
 	// TLS hides the API's calls from those on the way, and lets a page from an HTTPS origin reach the node; no gain was measured. It is off
 	// because it takes a name and a certificate, and answers are signed anyway. Turn it on to forward for browsers. See journal/forwarding.md.
@@ -180,6 +180,9 @@ func (s *settings) parse() (config node.Config, err error) {
 		}
 		config.Seeds = append(config.Seeds, contact)
 	}
+	if s.api == "off" {
+		return config, errors.New("every node must serve applications, since a reader has to hear from over two thirds of its section")
+	}
 	if host, _, _ := net.SplitHostPort(s.admin); s.admin != "off" && host != "localhost" && !net.ParseIP(host).IsLoopback() {
 		return config, fmt.Errorf("admin: %q is not a loopback address and port, and anyone who reaches it can use it", s.admin)
 	}
@@ -195,7 +198,7 @@ func (s *settings) parse() (config node.Config, err error) {
 
 func (s *settings) listen(config *node.Config) (err error) {
 	config.Peers, err = net.Listen("tcp", s.peers)
-	if err == nil && s.api != "off" {
+	if err == nil {
 		config.API, err = rawio.Listen(s.api)
 	}
 	if err == nil && s.admin != "off" {

@@ -139,6 +139,9 @@ func verdict(s *call.Status) string {
 	if len(s.Awaited) > 0 && s.Stage == call.Leaving && !s.Key.Roster.Has(s.Node.Key) {
 		return fmt.Sprintf("released from %s with unread mail; it exits once a quorum there has that", section)
 	}
+	if s.Stage.Ready() && s.Lacks != "" {
+		return fmt.Sprintf("%s of %s, and still copying its %s; wipe no other disk there meanwhile", s.Stage, section, s.Lacks)
+	}
 	switch s.Stage {
 	case call.Applying:
 		return "joining, step 1 of 3: needs a ticket, and " + awaited(s)

@@ -65,6 +65,9 @@ func summary(s *call.Status) string {
 		return string(s.Stage)
 	}
 	text := fmt.Sprintf("%s; %v", s.Stage, s.Headcount())
+	if s.Stage.Ready() && s.Lacks != "" {
+		text += fmt.Sprintf("; still copies the section's %s", s.Lacks)
+	}
 	var endpoints []string
 	for _, member := range s.AwaitedContacts() {
 		endpoints = append(endpoints, member.Endpoint)

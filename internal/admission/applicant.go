@@ -166,17 +166,21 @@ func (a *Applicant) Dialled(from quorum.PublicKey, m *peer.Dialled) {
 
 // certify returns a ticket without proofs, if most anchors have signed a claim that outlasts the one in hand.
 func (a *Applicant) certify(claim *ticket.Claim) *ticket.Ticket {
-	e, terms := a.env, a.env.Net.Latest()
-	if claim == nil || claim.Under != a.under || claim.Node != e.Self.Key || !claim.Current(e.Net, e.Now) {
+	e := a.env
+	if claim == nil || claim.Node != e.Self.Key || !claim.Current(e.Net, e.Now) {
 		return nil
 	}
 	if a.holds() && !claim.Expires.After(a.Ticket.Expires) {
 		return nil
 	}
+	terms, rules := claim.Rules(e.Net, e.Now) // of an earlier revision, if the node has lost its disk since
+	if rules == nil {
+		return nil
+	}
 	tally := e.Net.NewTally(terms.Signers(), claim.Digest(e.Net))
 	for seat, answer := range a.answers {
 		if answer.Claim != nil && *answer.Claim == *claim {
-			tally.Add(terms.Anchors[seat].Signer, answer.Signature)
+			tally.Add(e.Net.Latest().Anchors[seat].Signer, answer.Signature)
 		}
 	}
 	if certificate, ok := tally.Certificate(terms.Threshold); ok {
@@ -212,7 +216,10 @@ func (a *Applicant) soonest() (best int, wait time.Duration, ok bool) {
 // Drawn takes an anchor's proofs.
 func (a *Applicant) Drawn(from quorum.PublicKey, m *peer.Drawn) {
 	e := a.env
-	if a.seat(from) < 0 || a.certified == nil || !a.certified.Gather(e.Net, a.rules, m.Proofs) {
+	if a.seat(from) < 0 || a.certified == nil {
+		return
+	}
+	if _, rules := a.certified.Rules(e.Net, e.Now); rules == nil || !a.certified.Gather(e.Net, rules, m.Proofs) {
 		return
 	}
 	if place, err := a.certified.Place(e.Net, e.Now); err == nil {

@@ -42,6 +42,8 @@ type Issuer struct {
 	under   quorum.Hash // the revision that the rest is for
 	rules   *ticket.Rules
 	secrets ticket.Secrets // nil unless that revision has tickets, and names this anchor
+	// opened are its secrets for the revisions of the claims that it has been asked to draw.
+	opened map[quorum.Hash]ticket.Secrets
 }
 
 type application struct {
@@ -50,7 +52,7 @@ type application struct {
 }
 
 // NewIssuer returns the part, which does nothing unless the node is an anchor.
-func NewIssuer(e *env.Env) *Issuer { return &Issuer{env: e} }
+func NewIssuer(e *env.Env) *Issuer { return &Issuer{env: e, opened: map[quorum.Hash]ticket.Secrets{}} }
 
 func accountKey(ip ticket.IP) []byte { return kv.Key(kv.Accounts, ip[:]) }
 
@@ -71,6 +73,20 @@ func (s *Issuer) named() bool {
 		}
 	}
 	return s.secrets != nil && !n.Latest().Expired(s.env.Now)
+}
+
+// secretsFor returns this anchor's secrets for a claim, or nil. A node that has lost its disk may have paid under an earlier revision.
+func (s *Issuer) secretsFor(claim *ticket.Claim) ticket.Secrets {
+	if _, tried := s.opened[claim.Under]; !tried {
+		terms, rules := claim.Rules(s.env.Net, s.env.Now)
+		if rules == nil {
+			return nil
+		}
+		if seat := terms.Signers().Seat(s.env.Anchor.Public()); seat >= 0 {
+			s.opened[claim.Under], _ = rules.Open(seat, s.env.Anchor)
+		}
+	}
+	return s.opened[claim.Under]
 }
 
 // Apply has an applicant dialled back.

@@ -186,10 +186,14 @@ func (s *Issuer) keep(t ticket.Ticket) bool {
 
 // Draw gives the holder of a certified claim this anchor's proofs, once most anchors keep that claim.
 func (s *Issuer) Draw(from quorum.PublicKey, m *peer.Draw) {
-	if !s.serving() || m.Node != from || m.Under != s.under {
+	if !s.serving() || m.Node != from {
 		return
 	}
-	drawn, err := s.secrets.Draw(s.env.Net, s.env.Now, m.Ticket)
+	secrets := s.secretsFor(&m.Claim)
+	if secrets == nil {
+		return
+	}
+	drawn, err := secrets.Draw(s.env.Net, s.env.Now, m.Ticket)
 	if err != nil {
 		s.env.Reject("claim", err)
 		return

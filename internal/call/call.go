@@ -43,6 +43,8 @@ type Send struct {
 	// Recount is for a sender that has found messages in its stream of which it knows nothing. It hands over one message, and is told
 	// what was delivered from that number on. The refusal is mail.ErrPending while that is open, and mail.ErrConflict if the member cannot say.
 	Recount bool
+	// Capped is the node's own word, and no client's, that it has used up its bandwidth. It then takes no message that it does not hold.
+	Capped bool
 }
 
 // Receipt asks a member what has become of a message that was handed to another. It
@@ -268,8 +270,17 @@ const (
 	Left       Stage = "left"        // free to exit
 )
 
-// Ready reports whether a node has its place and has caught up.
+// Ready reports whether a node has its place and, if that is a seat, signs.
 func (s Stage) Ready() bool { return s == Member || s == Reserve }
+
+// Lack is a part of what a section keeps, or empty for none.
+type Lack string
+
+// The parts, in the order in which they are copied.
+const (
+	LacksMail    Lack = "mail"
+	LacksHistory Lack = "history" // the links back to the first key
+)
 
 // Awaited is what stands between a node and its next ticket.
 type Awaited string
@@ -305,6 +316,8 @@ type Status struct {
 	Down   int         // members of that key that do not answer the node
 	// Awaited are the members that the node has to hear from before it has caught up or, once evicted, has handed its mail back.
 	Awaited []quorum.PublicKey
+	// Lacks is what a node that is listed has yet to copy from its section.
+	Lacks Lack
 	// AwaitedAnchors are those that an anchor has to hear from before it issues tickets.
 	AwaitedAnchors []chain.Contact
 	Expiry         time.Time

@@ -38,4 +38,5 @@ func (s *Status) AwaitedContacts() (contacts []chain.Contact) {
 }
 
 // Ready reports whether the node has its place, has caught up, and hears a quorum of its section.
-func (s *Status) Ready() bool { return s.Stage.Ready() && !s.Headcount().Short() }
+// Operators wait for this before they take the next disk away, so the node must hold all that its section keeps.
+func (s *Status) Ready() bool { return s.Stage.Ready() && s.Lacks == "" && !s.Headcount().Short() }

@@ -324,3 +324,16 @@ func TestAReaderGetsItsMailOnceAfterWitnessesHaveFailed(t *testing.T) {
 		t.Errorf("the reader got %d messages, and caught up: %v", len(got), caughtUp)
 	}
 }
+
+func TestAMemberOverItsBandwidthRefusesOnlyNewMail(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0)
+	s := w.writer(0)
+	old := s.write(1, 10)
+	w.call(w.nodes[0], call.Send{Messages: old})
+	w.run(5 * time.Second)
+	again, fresh := w.call(w.nodes[0], call.Send{Messages: old, Capped: true}), w.call(w.nodes[0], call.Send{Messages: s.write(1, 10), Capped: true})
+	if w.run(5 * time.Second); w.outcome(again) != nil || !errors.Is(w.outcome(fresh), mail.ErrUnavailable) {
+		t.Errorf("a message that it holds ends with %v, and a new one with %v", w.outcome(again), w.outcome(fresh))
+	}
+}

@@ -154,6 +154,8 @@ func (c *caller) section(ctx context.Context) Finding {
 		return Finding{"section", Warning, detail, ""}
 	case !c.status.Stage.Ready():
 		return Finding{"section", Warning, fmt.Sprintf("%s, but the node is not ready: %s", detail, c.status.Stage), "see `lanternet status`"}
+	case c.status.Lacks != "":
+		return Finding{"section", Warning, fmt.Sprintf("%s, but the node is still copying the section's %s", detail, c.status.Lacks), ""}
 	}
 	return Finding{"section", OK, detail, ""}
 }

@@ -96,7 +96,7 @@ func TestTheNetworkIsUpgradedUnderLoad(t *testing.T) {
 	l.install(filepath.Join(l.bin, "lanternet"), "first")
 	l.install(third, "third")
 	refuses := func(program, dir, want string) {
-		output, _ := l.command(program, "node", "--dir", dir, "--network", founding, "--listen", "127.0.0.1:0", "--api", "off", "--admin", "off").CombinedOutput()
+		output, _ := l.command(program, "node", "--dir", dir, "--network", founding, "--listen", "127.0.0.1:0", "--api", "127.0.0.1:0", "--admin", "off").CombinedOutput()
 		l.contains(string(output), want)
 	}
 	end := l.load()

@@ -43,7 +43,10 @@ type finder struct {
 func newFinder(ctx context.Context, c Config, self quorum.PublicKey) *finder {
 	anchors := c.Network.Latest().Contacts()
 	if i := slices.IndexFunc(anchors, func(a chain.Contact) bool { return a.Key == self }); i >= 0 {
-		c.Endpoint, c.APIURL = cmp.Or(c.Endpoint, anchors[i].Endpoint), cmp.Or(c.APIURL, anchors[i].API)
+		// An anchor that has moved has left the API in the file behind too.
+		if c.Endpoint = cmp.Or(c.Endpoint, anchors[i].Endpoint); hostOf(c.Endpoint) == hostOf(anchors[i].Endpoint) {
+			c.APIURL = cmp.Or(c.APIURL, anchors[i].API)
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookupTime)
 	defer cancel()
@@ -64,6 +67,11 @@ func newFinder(ctx context.Context, c Config, self quorum.PublicKey) *finder {
 		f.anchor = net.JoinHostPort(ips[i].Unmap().String(), port)
 	}
 	return f
+}
+
+func hostOf(endpoint string) string {
+	host, _, _ := net.SplitHostPort(endpoint)
+	return host
 }
 
 // unreachable reports whether a host is of no use to the network's other nodes. A name is

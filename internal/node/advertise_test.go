@@ -14,9 +14,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/router"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // publicAnchor is an address kept for documentation. The machine below sends nothing, so it is never dialled.
@@ -158,6 +160,19 @@ func TestAPrivateAddressIsAnErrorOnAPublicNetworkOnly(t *testing.T) {
 		_, told, _ := runAtHome(t, config)
 		if at := next(t, told); config.Endpoint == "" && !strings.HasPrefix(at.Endpoint, "127.0.0.1:") {
 			t.Errorf("on a local network the node is at %v", at)
+		}
+	}
+}
+
+func TestAnAnchorThatHasMovedListsItsNewAPI(t *testing.T) {
+	charter := networkAt(t, "local", "10.0.0.1:7420").Charter
+	charter.Founders[0].API, charter.First.Anchors[0].API = "https://old.example", "https://old.example"
+	network, err := chain.NewNetwork(charter, quorum.Ed25519())
+	must(t, err)
+	for endpoint, want := range map[string]string{"": "https://old.example", "10.0.0.1:7420": "https://old.example", "10.0.0.2:7420": "http://127.0.0.1:"} {
+		at, err := newFinder(t.Context(), Config{Network: network, Endpoint: endpoint, Peers: listen(t), API: listen(t)}, charter.Founders[0].Key).find(t.Context())
+		if err != nil || !strings.HasPrefix(at.API, want) {
+			t.Errorf("at %q it lists %q: %v", endpoint, at.API, err)
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -14,7 +13,6 @@ import (
 	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/transport"
-	"github.com/lanternet/lanternet/mail"
 )
 
 // backend is the node as its API and its operator see it.
@@ -37,20 +35,12 @@ func (b *backend) Tunnel(ctx context.Context, to chain.Contact) (net.Conn, error
 }
 
 func (b *backend) Call(ctx context.Context, request call.Request) api.Call {
-	switch request.(type) {
-	case call.Send, call.Receipt:
-		if b.OverBandwidth() {
-			return refusal{fmt.Errorf("%w: it has used up its bandwidth", mail.ErrUnavailable)}
-		}
+	if send, ok := request.(call.Send); ok {
+		send.Capped = b.OverBandwidth()
+		request = send
 	}
 	return b.calls.start(ctx, request)
 }
-
-// refusal is a call that ends before it reaches the protocol.
-type refusal struct{ reason error }
-
-func (r refusal) Next() (call.Event, bool, error) { return call.Refused{Reason: r.reason}, true, nil }
-func (refusal) Tell(call.Request)                 {}
 
 // secured puts a listener behind TLS, if that is configured. The server cannot see that through
 // the guard, and so knows HTTP/2 by its preface, which clients send with TLS as they do without.

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -14,9 +13,9 @@ import (
 
 	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/rawio"
 	"github.com/lanternet/lanternet/internal/transport"
-	"github.com/lanternet/lanternet/mail"
 )
 
 func TestAPIOverTLS(t *testing.T) {
@@ -98,11 +97,9 @@ func TestOverBandwidthOnlySendersAreRefused(t *testing.T) {
 	b := &backend{calls: newCalls(newInbox()), gate: newGate(Rate{1, time.Hour}, flood, time.Now())}
 	b.Call(t.Context(), call.Read{})
 	b.Call(t.Context(), call.Receipt{})
-	sending := b.Call(t.Context(), call.Send{})
-	if n := len(b.calls.inbox.take(nil)); n != 1 {
-		t.Fatalf("%d calls reached the protocol", n)
-	}
-	if event, _, _ := sending.Next(); !errors.Is(event.(call.Refused).Reason, mail.ErrUnavailable) {
-		t.Errorf("got %v", event)
+	b.Call(t.Context(), call.Send{})
+	inputs := b.calls.inbox.take(nil)
+	if len(inputs) != 3 || !inputs[2].(core.Call).Request.(call.Send).Capped {
+		t.Errorf("the protocol is given %+v", inputs)
 	}
 }

@@ -67,13 +67,22 @@ func (m *Claim) Current(n *chain.Network, at time.Time) bool {
 	return inForce && at.Before(m.Expires)
 }
 
+// Rules returns the revision that the claim is under, and its rules. Those are nil unless it is in force, and has tickets.
+func (m *Claim) Rules(n *chain.Network, at time.Time) (*chain.Terms, *Rules) {
+	terms, inForce := n.InForce(at, m.Under)
+	if !inForce {
+		return nil, nil
+	}
+	rules, _ := Of(terms)
+	return terms, rules
+}
+
 // certified checks all of a ticket but its proofs, and returns the rules that it is under.
 func (t *Ticket) certified(n *chain.Network, at time.Time) (*Rules, error) {
 	if !t.Current(n, at) {
 		return nil, errors.New("the ticket has expired, or its revision is not in force")
 	}
-	terms, _ := n.InForce(at, t.Under)
-	rules, _ := Of(terms)
+	terms, rules := t.Rules(n, at)
 	if rules == nil {
 		return nil, errors.New("the ticket's revision has no tickets")
 	}

@@ -275,6 +275,7 @@ func EncodeStatus(s *call.Status) *pb.StatusResponse {
 		Down: uint32(s.Down), StoredBytes: s.Bytes, StoredBoxes: uint64(s.Boxes), Counters: map[string]uint64{},
 		Node: wire.Encode(&s.Node), Key: wire.Encode(&s.Key), Ref: wire.Encode(&s.Ref), Census: wire.Encode(&s.Census),
 		Neighbours: EncodeAll(s.Neighbours), Renewal: EncodeOptional(s.Renewal), Leader: s.Leader[:], Awaited: EncodeAll(s.Awaited),
+		Lacks:          string(s.Lacks),
 		AwaitedAnchors: EncodeAll(s.AwaitedAnchors),
 		Revision:       wire.Encode(&s.Revision), RivalRevisions: EncodeAll(s.RivalRevisions), Wire: uint32(s.Wire), Moves: EncodeMoves(s.Moves),
 		Admission: &pb.Admission{
@@ -304,6 +305,7 @@ func DecodeStatus(d *Decoder, response *pb.StatusResponse) call.Status {
 		Neighbours: DecodeAll[chain.Ref](d, response.GetNeighbours()), Renewal: DecodeOptional[chain.Ref](d, response.GetRenewal()),
 		Revision: Decode[chain.Terms](d, response.GetRevision()), RivalRevisions: DecodeAll[chain.Revision](d, response.GetRivalRevisions()),
 		Wire: int(response.GetWire()), Moves: DecodeOrZero[chain.Moves](d, response.GetMoves()), Awaited: DecodeAll[quorum.PublicKey](d, response.GetAwaited()),
+		Lacks:          call.Lack(response.GetLacks()),
 		AwaitedAnchors: DecodeAll[chain.Contact](d, response.GetAwaitedAnchors()),
 	}
 	a := response.GetAdmission()

@@ -16,6 +16,10 @@ func seatingMutants() []mutant {
 		"return before < old.Witnesses() ||", "return before >= 0 ||",
 		simulated("TestTheAncestrySurvivesCrashes"), "no node of the network holds",
 	}, {
+		"seating: ready without the ancestry", "internal/call/headcount.go",
+		` && s.Lacks == ""`, "",
+		simulated("TestTheAncestrySurvivesARollingWipe"), "hold the section's ancestry",
+	}, {
 		"seating: a leader that chooses the heirs", merge,
 		"!fairTo(sibling, m.demanded(t), p.Heirs)", "!fairTo(sibling, nil, p.Heirs)",
 		simulated("TestALeaderCannotChooseWhich"), "are hostile",

@@ -464,3 +464,26 @@ func TestSixteenAddressesAgainstAChosenSection(t *testing.T) {
 		t.Errorf("it held %.0f%%, among at least %d sections; %v", 100*worst, fewest, w.violation)
 	}
 }
+
+func TestANodeThatLosesItsDiskAfterARevisionGetsItsTicketBack(t *testing.T) {
+	t.Parallel()
+	w := ticketed(quick, Section{Prefix("0"), 7}, Section{Prefix("1"), 7})
+	n := w.Join()
+	at := w.awaitPlace(n, quick.DialBack+time.Minute)
+	w.publish(n, func(terms *chain.Terms) {
+		terms.Retires = w.Now().Add(quick.Lifetime)
+		if err := ticket.Deal(terms, quick, w.dice.seed()); err != nil {
+			t.Fatal(err)
+		}
+	})
+	w.awaitRevision(time.Minute)
+	off := w.PowerOff(n)
+	w.awaitEviction(at)
+	n.Wipe()
+	off.Heal()
+	w.Await("its return", 30*time.Second, func() bool { return w.lists(at) })
+	if again := w.awaitPlace(n, time.Minute); !samePlace(at, again) {
+		t.Errorf("it is %+v, and not %+v", again, at)
+	}
+	w.mustPass(t)
+}

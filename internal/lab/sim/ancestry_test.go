@@ -126,3 +126,47 @@ func TestTheAncestrySurvivesOneMinorityAfterTwoSplits(t *testing.T) {
 	attempt(t, "control", script(false))
 	attempt(t, "the old members crash", script(true))
 }
+
+// An operator wipes one member after another, and waits only until each is ready.
+func TestTheAncestrySurvivesARollingWipe(t *testing.T) {
+	t.Parallel()
+	w := New(Setup{Seed: 1, Params: Small(), Anchors: 4, Latency: 50 * time.Millisecond, Sync: 2 * time.Millisecond, Links: 5000, Sections: []Section{{Prefix(""), 4}}})
+	w.Run(3 * time.Second)
+	for _, n := range w.Nodes() {
+		outage := w.Kill(n)
+		n.Wipe()
+		n.forgot = -1 // or the checks would take it for hostile, and end the run
+		outage.Heal()
+		w.Await("a wiped member to be ready", 5*time.Minute, func() bool {
+			status, ok := n.Status()
+			return ok && status.Ready()
+		})
+	}
+	if holders := w.ancestryHolders(""); holders != 4 || w.failed() {
+		t.Errorf("%d of four hold the section's ancestry; the checks say %v", holders, w.violation)
+	}
+}
+
+func TestAReserveIsNotReadyUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	params := Small()
+	params.SplitSeats = params.MaxSeats // so that a full section does not split
+	w := New(Setup{Seed: 1, Params: params, Anchors: 1, Latency: 50 * time.Millisecond, Sync: 2 * time.Millisecond, Sections: []Section{{Prefix(""), params.MaxSeats}}})
+	members, reserve := w.Nodes(), w.Join()
+	ready := func() bool {
+		status, ok := reserve.Status()
+		return ok && status.Stage == call.Reserve && status.Ready()
+	}
+	w.Await("a reserve", time.Minute, ready)
+	outage := w.Kill(members...)
+	w.Kill(reserve).Heal()
+	for range 20 {
+		if w.Run(500 * time.Millisecond); ready() {
+			t.Fatal("it has restarted and heard from nobody, and is ready")
+		}
+	}
+	outage.Heal()
+	if w.Await("the reserve to catch up", time.Minute, ready); w.failed() {
+		t.Error(w.violation)
+	}
+}
