@@ -32,6 +32,8 @@ type client struct {
 	via     *Node // to which it last gave a message
 	memory  disk  // of its verifier
 	learned learning
+	// keep, unless nil, takes the records and syncs of a turn. Such a client's streams are not in the post's books.
+	keep func(*clientcore.Effects)
 }
 
 // clientCall is a call of the machine's.
@@ -159,6 +161,9 @@ func (c *client) wakeBy(t time.Time) {
 }
 
 func (c *client) carryOut(effects *clientcore.Effects, asked time.Duration) {
+	if c.keep != nil {
+		c.keep(effects)
+	}
 	for _, request := range effects.Calls {
 		c.start(request, asked)
 	}
@@ -250,7 +255,7 @@ func (c *client) connect(node *Node) (ready time.Duration, connects bool) {
 // receive queues an event as the real transport would give it: a refusal is an error, and so is the end of a stream.
 func (c *client) receive(id call.ID, x *clientCall, event call.Event, last bool) {
 	c.owed[cost.Reply]++
-	if !x.node.hostile {
+	if !x.node.hostile && c.keep == nil {
 		c.checkAnswer(x, event)
 	}
 	refused, failed := event.(call.Refused)

@@ -255,7 +255,7 @@ func (n *Node) fit() bool {
 	if !n.Up() || n.paused {
 		return false
 	}
-	return n.drag == 0 && n.skew.Abs() <= n.w.Network.Params.Skew
+	return n.drag == 0 && !n.room.Full && n.skew.Abs() <= n.w.Network.Params.Skew
 }
 
 // Twin starts a second copy of a node from a copy of its disk. Each runs the

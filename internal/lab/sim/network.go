@@ -134,6 +134,9 @@ func (n *Node) send(send core.Send) {
 	}
 	p := n.process
 	arrive := func() { c.peer.arrive(n, p, c, data) }
+	if w.saboteur != nil && !w.saboteur.intercept(n, c.peer, data, arrive) {
+		return
+	}
 	h.post(c.peer.host, at, arrive)
 	if h.dice.chance(w.weather.Duplication) {
 		h.post(c.peer.host, at+h.dice.between(0, w.weather.Delay), arrive)

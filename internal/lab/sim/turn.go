@@ -145,7 +145,9 @@ func (n *Node) compute(inputs []core.Input) (effects core.Effects, sprung *trap)
 	if sprung != nil && !sprung.commit {
 		return core.Effects{}, sprung
 	}
-	n.process.rest = effects.Rest
+	if n.process.rest = effects.Rest; effects.Listed && n.w.placed {
+		n.listedAt = new(effects.Place)
+	}
 	n.checkTurn(n.disk.commit(), effects.Sends, effects.Replies)
 	return effects, sprung
 }

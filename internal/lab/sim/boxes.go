@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// Damage to one node's boxes shows in no answer for as long as its fellows make up for it, so this file looks at the disks themselves.
+
+// tidyLimit allows for shedding the other half of a split, and for two sweeps.
+const tidyLimit = 15 * time.Minute
+
+func (n *Node) boxes() (*stream.Ledger, []*stream.Entry) {
+	var boxes []*stream.Entry
+	ledger := stream.Open(n.w.Network, kv.ReadOnly(n.disk.settled().Memory))
+	ledger.Each(address.Prefix{}, func(_ stream.Slot, e *stream.Entry) bool {
+		boxes = append(boxes, e)
+		return true
+	})
+	return ledger, boxes
+}
+
+func describeBox(e *stream.Entry) string {
+	return fmt.Sprintf("box %d of #%x from %d to %d, certified %d, forked %v, hearsay %v, unconfirmed %v, %d parts",
+		e.Box, e.Stream.Nonce[:2], e.Released.Number, e.Head.Number, e.Certified.Number, e.Forked, e.Hearsay, e.Unconfirmed, len(e.Parts))
+}
+
+// checkBoxes checks that each of a node's boxes has the messages that it says it has.
+func (w *World) checkBoxes(n *Node) {
+	if n.hostile || len(n.disk.open) > 0 {
+		return
+	}
+	ledger, boxes := n.boxes()
+	pasts := map[mail.Stream]uint64{}
+	for _, e := range boxes {
+		at, size, certified := e.Released, 0, e.Certified == mail.Position{}
+		for _, m := range ledger.First(e, 0, e.Head.Number, 1<<40) {
+			if m.After == at && m.Stream == e.Stream {
+				at, size = m.Position(w.Network), size+stream.Size(&m)
+				certified = certified || at == e.Certified
+			}
+		}
+		excused := e.Box == mail.Outbox || e.Released.Number == 0 || e.Ack != nil && e.Ack.Position == e.Released
+		if e.Held() <= stream.MaxRun && (at != e.Head || int64(size) != e.Bytes || !certified || !excused) {
+			w.fail(Durable, "%v has %s with %d bytes, but its messages reach %d with %d, or its marks are astray", n, describeBox(e), e.Bytes, at.Number, size)
+		}
+		if e.Box == mail.Outbox && e.Released.Number > 0 && !e.Stream.IsRule() {
+			pasts[mail.Stream{Sender: e.Stream.Sender, Recipient: e.Stream.Recipient}]++
+		}
+	}
+	for pair, count := range pasts {
+		if ledger.Past(&pair).Count != count {
+			w.fail(Durable, "%v has miscounted the streams that have had a receipt", n)
+		}
+	}
+}
+
+// checkTidy checks that a network that is left alone, with all its mail acknowledged, comes to hold none.
+func (w *World) checkTidy() {
+	for end := w.now + tidyLimit; !w.failed(); w.Run(30 * time.Second) {
+		w.attend()
+		problem := ""
+		for _, n := range w.Nodes() {
+			if w.checkBoxes(n); problem == "" && !n.hostile {
+				problem = w.untidy(n)
+			}
+		}
+		if problem == "" {
+			return
+		}
+		if w.now > end {
+			w.fail(Bounded, "after %v of rest, %s", tidyLimit, problem)
+		}
+	}
+}
+
+func (w *World) untidy(n *Node) string {
+	status, _ := n.Status()
+	if !status.Key.Roster.Has(n.Contact.Key) {
+		return ""
+	}
+	_, boxes := n.boxes()
+	for _, e := range boxes {
+		_, unread := w.post.byName[e.Stream]
+		switch {
+		case e.Empty():
+		case !status.Key.Prefix.Contains(e.Slot()):
+			return fmt.Sprintf("%v of %v has another section's %s", n, status.Ref, describeBox(e))
+		case e.Held() > 0 && (e.Box == mail.Outbox || !unread && w.acknowledged(n, e)):
+			return fmt.Sprintf("%v of %v has %s", n, status.Ref, describeBox(e))
+		}
+	}
+	return ""
+}
+
+// acknowledged reports whether all of a person's devices have acknowledged the first message in an inbox.
+func (w *World) acknowledged(n *Node, e *stream.Entry) bool {
+	ledger, _ := n.boxes()
+	first := ledger.First(e, 0, e.Head.Number, 1)[0]
+	for _, p := range w.people {
+		if p.address == e.Stream.Recipient {
+			for _, d := range p.devices {
+				if !d.flushed[w.noteIn(&first)] {
+					return false
+				}
+			}
+			return true
+		}
+	}
+	return false
+}
