@@ -8,6 +8,7 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/genesis"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
@@ -200,5 +201,23 @@ func TestOnlyWhatASectionHasTakenIsCertifiedAgain(t *testing.T) {
 	}
 	if !slices.Equal(certified, []mail.Position{first, second, third}) {
 		t.Errorf("it certified %v", certified)
+	}
+}
+
+func TestTheOtherHalfOfASplitIsShedThoughKeysChangeOften(t *testing.T) {
+	t.Parallel()
+	w := newAlteredNetwork(t, 1, func(config *genesis.Config) { config.Params.Renewal = 20 * time.Second })
+	s := w.writer(0)
+	holder := w.nodes[seats+slices.IndexFunc(w.nodes[seats:], func(n *node) bool { return !s.stream.Recipient.Prefix(2).Contains(n.Address) })]
+	w.call(w.nodes[0], call.Send{Messages: s.write(1, 1)})
+	if w.run(10 * time.Second); w.box(holder, mail.Inbox, &s).Held() == 0 {
+		t.Fatal("the mail has not come")
+	}
+	for i := 0; w.status(holder).Key.Prefix.Len() < 2; i++ {
+		w.startUnder(w.add(address.Address{}), address.Address{byte(2+i%2) << 6}.Prefix(2))
+		w.run(15 * time.Second)
+	}
+	if w.run(3 * time.Minute); w.box(holder, mail.Inbox, &s).Held() > 0 {
+		t.Error("it still holds the other half's mail")
 	}
 }

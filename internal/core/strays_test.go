@@ -11,6 +11,7 @@ import (
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/genesis"
 	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -87,6 +88,37 @@ func TestAWipedMemberThatIsToldToLeaveGivesNotice(t *testing.T) {
 			}
 		})
 	}
+}
+
+// It knows from its address file where it was listed, and is cut off for longer than its fellows would take to probe it.
+func TestAWipedMemberThatHearsNobodyDoesNotSayThatItHasLeft(t *testing.T) {
+	t.Parallel()
+	w := newAlteredNetwork(t, 1, func(config *genesis.Config) { config.Links = 20 })
+	leaver, fellow := w.nodes[1], w.nodes[2]
+	leaver.store = kv.NewMemory()
+	w.pass = func(from *node, to quorum.PublicKey, _ peer.Message) bool { return from != leaver && to != leaver.Key }
+	w.startWith(leaver, core.Config{Place: &leaver.Address})
+	w.turn(leaver, core.Leave{})
+	if w.run(w.Params.Silence * 3 / 4); w.status(leaver).Stage == call.Left {
+		t.Fatalf("it has left, and has its seat: %v", w.status(fellow).Key.Roster.Has(leaver.Key))
+	}
+	w.pass = nil
+	if w.run(2 * time.Minute); w.status(leaver).Stage != call.Left || w.status(fellow).Key.Roster.Has(leaver.Key) {
+		t.Errorf("after the healing it is %s", w.status(leaver).Stage)
+	}
+}
+
+func TestAMemberWithOnlyItsKeyThatHearsNobodyDoesNotSayThatItHasLeft(t *testing.T) {
+	t.Parallel()
+	w := newAlteredNetwork(t, 1, func(config *genesis.Config) { config.Links = 20 })
+	leaver := w.nodes[1]
+	leaver.store = kv.NewMemory()
+	w.pass = func(from *node, to quorum.PublicKey, _ peer.Message) bool { return from != leaver && to != leaver.Key }
+	w.start(leaver)
+	w.turn(leaver, core.Leave{})
+	w.run(w.Params.Silence * 3 / 4)
+	wrong := w.status(leaver).Stage == call.Left && w.status(w.nodes[2]).Key.Roster.Has(leaver.Key)
+	knownbug.Expect(t, "CH3", "has its seat", knownbug.If(wrong, "it has left, and has its seat"))
 }
 
 func TestANewNodeThatIsToldToLeaveGoes(t *testing.T) {

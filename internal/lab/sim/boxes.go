@@ -15,7 +15,7 @@ import (
 // tidyLimit allows for shedding the other half of a split, and for two sweeps.
 const tidyLimit = 15 * time.Minute
 
-func (n *Node) boxes() (*stream.Ledger, []*stream.Entry) {
+func (n *Node) storedBoxes() (*stream.Ledger, []*stream.Entry) {
 	var boxes []*stream.Entry
 	ledger := stream.Open(n.w.Network, kv.ReadOnly(n.disk.settled().Memory))
 	ledger.Each(address.Prefix{}, func(_ stream.Slot, e *stream.Entry) bool {
@@ -35,7 +35,7 @@ func (w *World) checkBoxes(n *Node) {
 	if n.hostile || len(n.disk.open) > 0 {
 		return
 	}
-	ledger, boxes := n.boxes()
+	ledger, boxes := n.storedBoxes()
 	pasts := map[mail.Stream]uint64{}
 	for _, e := range boxes {
 		at, size, certified := e.Released, 0, e.Certified == mail.Position{}
@@ -84,7 +84,7 @@ func (w *World) untidy(n *Node) string {
 	if !status.Key.Roster.Has(n.Contact.Key) {
 		return ""
 	}
-	_, boxes := n.boxes()
+	_, boxes := n.storedBoxes()
 	for _, e := range boxes {
 		_, unread := w.post.byName[e.Stream]
 		switch {
@@ -100,7 +100,7 @@ func (w *World) untidy(n *Node) string {
 
 // acknowledged reports whether all of a person's devices have acknowledged the first message in an inbox.
 func (w *World) acknowledged(n *Node, e *stream.Entry) bool {
-	ledger, _ := n.boxes()
+	ledger, _ := n.storedBoxes()
 	first := ledger.First(e, 0, e.Head.Number, 1)[0]
 	for _, p := range w.people {
 		if p.address == e.Stream.Recipient {

@@ -310,7 +310,7 @@ func (l *life) lacks(n *note) bool { return !l.had[n] && !l.acked[n] }
 func (l *life) take(letter *clientcore.Arrived, acknowledges float64) {
 	w, n, name := l.w, l.w.noteIn(&letter.Message), l.device.name
 	w.log.Info("sim: read", "device", name, "note", n, "rank", letter.Message.Rank, "unchecked", letter.Unchecked, "missed", letter.Missed)
-	switch i := slices.IndexFunc(n.follows, func(before *note) bool { return l.lacks(before) && !(before.from.forgetful && !before.accepted) }); {
+	switch i := slices.IndexFunc(n.follows, func(before *note) bool { return l.lacks(before) && (before.accepted || !before.from.forgetful) }); {
 	case n.to != l.person:
 		w.fail(Genuine, "%s read %v", name, n)
 	case l.had[n], n.place.Number > 0 && n.place != letter.Position:

@@ -57,6 +57,16 @@ func TestSeedsAsTheCampaignDrawsThem(t *testing.T) {
 	}
 }
 
+func TestSeedsOfTurmoil(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 9; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			check(t, sim.Random(seed, sim.Draw{Turmoil: true}))
+		})
+	}
+}
+
 func TestSeedsWithRankedStreams(t *testing.T) {
 	t.Parallel()
 	for seed := uint64(1); seed <= 12; seed++ {
