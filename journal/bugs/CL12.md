@@ -10,6 +10,6 @@ State: fixed.
 
 **Test.** "two clients on one directory lose no saved message", "a drain that is cut short does not end as complete", "a send ends although the store fails once", and store.test.ts. Only Linux was run, and the browser's lock only against a stand-in.
 
-**Cost.** An application's own store must add `lock`. On Linux, two containers that share a directory but not a network namespace do not see each other's lock.
+**Cost.** An application's own store must add `lock`. On Linux, two containers that share a directory but not a network namespace did not see each other's lock: [GA6](GA6.md).
 
 **Attacked.** A closed client still wrote to a store that another had: see [BH3](BH3.md). 40 random runs of the TypeScript client on real nodes had a quarter or more of its store's calls fail, before or after they took effect, over several restarts of sender and reader. No letter came again once its acknowledgement was saved.

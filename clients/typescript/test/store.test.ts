@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
-import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { spawn, spawnSync } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp, readdir, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -22,6 +24,25 @@ test("a directory has one client at a time", async (t) => {
   const directory = await mkdtemp(join(tmpdir(), "lanternet-"));
   t.after(() => rm(directory, { recursive: true }));
   await excludes(directoryStore(directory).lock, directoryStore(`${directory}/.`).lock);
+});
+
+const apart = ["--user", "--map-root-user", "--net"];
+
+test("a directory has one client though they are in different containers", { skip: spawnSync("unshare", [...apart, "true"]).status !== 0 }, async (t) => {
+  const base = await mkdtemp(join(tmpdir(), "lanternet-"));
+  t.after(() => rm(base, { recursive: true }));
+  const directory = join(base, "long".repeat(40));
+  const program = `const { directoryStore } = await import("${new URL("../src/directory.js", import.meta.url)}");
+    await directoryStore(process.argv[1]).lock(); console.log("locked"); process.stdin.resume();`;
+  const other = spawn("unshare", [...apart, process.execPath, "--input-type=module", "-e", program, directory], { stdio: ["pipe", "pipe", "inherit"] });
+  t.after(() => other.kill("SIGKILL"));
+  await once(other.stdout, "data");
+  other.kill("SIGSTOP");
+  await assert.rejects(directoryStore(directory).lock(), /another client/);
+  other.kill("SIGKILL");
+  await once(other, "exit");
+  await (await directoryStore(directory).lock())();
+  assert.deepEqual(await readdir(directory), []);
 });
 
 test("a store in a browser has one client at a time", async () => {
