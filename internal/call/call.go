@@ -30,6 +30,8 @@ type Reply struct {
 	Call  ID
 	Event Event
 	Last  bool
+	// Durable replies wait until every write so far is synced, as such frames do. One must be its call's only reply.
+	Durable bool
 }
 
 // Send hands over consecutive messages of one stream. The events are Waiting and Accepted,

@@ -177,3 +177,13 @@ func TestAnUnrankedMessageOnlyAsksForItsReceipt(t *testing.T) {
 		}
 	}
 }
+
+func TestAListingIsGivenOnlyAfterASync(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	member := w.nodes[seats]
+	request := call.List{Pass: mail.NewPass(w.Network, application("recipient", 3), member.Key, w.now)}
+	if replies := w.turn(member, core.Call{ID: 1000, Request: request}).Replies; !has[call.Listed](w, 1000) || !replies[0].Durable {
+		t.Errorf("it answered %v without waiting for the disk", replies)
+	}
+}

@@ -45,5 +45,5 @@ func (d *Desk) List(id call.ID, request call.List) {
 		page.Next = listing.Last()
 	}
 	d.Env.Charge(d.Env.Cause.Host, time.Duration(looked)*listWork)
-	d.Env.Reply(id, page, true)
+	d.Env.ReplySynced(id, page) // or what it leaves out as discarded could come back in a crash
 }

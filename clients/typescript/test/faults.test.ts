@@ -211,6 +211,27 @@ describe("with faults at the client", { timeout: 600_000 }, () => {
     assert.deepEqual((await reader.mailbox()).unread.map(({ messages }) => messages), [1]);
   });
 
+  test("a discard outlasts a crash after its acknowledgements", async (t) => {
+    const [reader, secrets] = [await open(t, new Identity()), await local.secrets()];
+    const sender = await open(t, new Identity());
+    await sender.send(reader.identity.toString(), "spam");
+    const members = await reader["section"].inTurn();
+    for (const member of members) {
+      while ((await reader["contents"]["tally"](member, t.signal).catch(() => new Map())).size === 0) await sleep(100); // until it has the message
+    }
+    const [honest, crashed] = [globalThis.fetch, new Set<string>()];
+    t.mock.method(globalThis, "fetch", async (url: string, request: RequestInit) => {
+      const member = members.find(({ api }) => url.startsWith(`${api}/`));
+      if (!member || !url.endsWith("Acknowledge") || crashed.has(member.key)) return honest(url, request);
+      crashed.add(member.key);
+      const { acks } = JSON.parse(new TextDecoder().decode(request.body as Uint8Array)) as { acks: string[] };
+      const sum = acks.reduce((sum, field) => hash(Buffer.concat([hex.decode(sum), base64.decode(field)])), zeros);
+      return Response.json({ signature: base64.encode(hex.decode(secrets.find(({ key }) => key === member.key)!.sign(digest(network.id, "acknowledged", Hash, sum)))) });
+    });
+    await reader.discard(() => true);
+    assert.deepEqual((await reader.mailbox()).unread, []);
+  });
+
   test("a hostile third cannot hide mail that some honest members lack", async (t) => {
     const reader = await open(t, new Identity());
     const members = await reader["section"].inTurn();

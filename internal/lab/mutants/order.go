@@ -71,6 +71,16 @@ func orderMutants() []mutant {
 			inPackage("gateway", "TestLettersThatWereDiscarded"), "the webhook has taken",
 		},
 		{
+			"order: a member lists its mail before that is on disk",
+			"internal/delivery/mailbox.go", "d.Env.ReplySynced(id, page)", "d.Env.Reply(id, page, true)",
+			inPackage("core", "TestAListingIsGivenOnly"), "without waiting for the disk",
+		},
+		{
+			"order: a discard ends before it is on disk",
+			"client/mailbox.go", "err != nil || len(dropped) == 0", "true",
+			client("ADiscardOutlastsACrash"), "the discarded mail is back",
+		},
+		{
 			"order: a gateway's log drops letters that it needs",
 			"internal/gateway/room.go", "return e.Stage != deleted || e.Stamp > l.horizon()", "return e.Stage == deleted && e.Stamp > l.horizon()",
 			inPackage("gateway", "TestOnlyLettersThatNoEntryNeeds"), "bytes are spare",

@@ -203,14 +203,21 @@ func (n *Node) end(p *process, left bool, sprung *trap) {
 func (n *Node) carryOut(effects *core.Effects) {
 	for _, send := range effects.Sends {
 		if send.Durable && len(n.disk.unsynced) > 0 {
-			n.waiting = append(n.waiting, durable{send, n.disk.turns()})
+			n.waiting = append(n.waiting, durable{send: send, turns: n.disk.turns()})
 			n.backlog += len(send.Data) + core.FrameCost
 		} else {
 			n.send(send)
 		}
 	}
+	held := func(reply call.Reply) bool { return reply.Durable && len(n.disk.unsynced) > 0 }
+	for i, reply := range effects.Replies {
+		if held(reply) {
+			n.waiting, n.backlog = append(n.waiting, durable{reply: new(effects.Replies[i]), turns: n.disk.turns()}), n.backlog+core.FrameCost
+		}
+	}
+	replies := slices.DeleteFunc(effects.Replies, held)
 	n.startSync()
-	for _, reply := range effects.Replies {
+	for _, reply := range replies {
 		n.reply(reply)
 	}
 	for _, pause := range effects.Pauses {
@@ -267,7 +274,11 @@ func (n *Node) release() {
 	ready, behind := 0, !n.runnable()
 	for ; ready < len(n.waiting) && n.waiting[ready].turns <= n.disk.synced; ready++ {
 		n.backlog -= len(n.waiting[ready].send.Data) + core.FrameCost
-		n.send(n.waiting[ready].send)
+		if reply := n.waiting[ready].reply; reply != nil {
+			n.reply(*reply)
+		} else {
+			n.send(n.waiting[ready].send)
+		}
 	}
 	n.waiting = slices.Delete(n.waiting, 0, ready)
 	n.startSync()
