@@ -299,7 +299,7 @@ func (g *Gateway) lookUp(ctx context.Context, key string) (*record, error) {
 }
 
 // refresh sees to it that a post is not taken for a repeat or a mistake, if another copy has deleted its key.
-// It returns the ticket of the key's record, if the log has confirmed that. A mistake about a pending key waits only while patience lasts.
+// It returns the ticket of the record that the post repeats, if the log has confirmed that. A mistake about a pending key waits only while patience lasts.
 func (g *Gateway) refresh(ctx, patience context.Context, key string, same func(*record) bool) (confirmed uint64, err error) {
 	for read := false; ; read = true {
 		wait := ctx
@@ -311,8 +311,10 @@ func (g *Gateway) refresh(ctx, patience context.Context, key string, same func(*
 		case err != nil:
 			return 0, err
 		case r.onlyReposted || r.reposts >= maxPosts:
-		case read && !g.keys.gone(r):
+		case read && !g.keys.gone(r) && same(r):
 			return r.Ticket, nil
+		case read && !g.keys.gone(r):
+			return 0, nil
 		case r.State != pending:
 		case same(r):
 			return 0, nil

@@ -42,7 +42,11 @@ func open(t *testing.T, config Config) *Gateway {
 }
 
 func (g *Gateway) call(method, target, body string, headers ...string) *httptest.ResponseRecorder {
-	request, response := httptest.NewRequest(method, target, strings.NewReader(body)), httptest.NewRecorder()
+	return g.callWithin(context.Background(), method, target, body, headers...)
+}
+
+func (g *Gateway) callWithin(ctx context.Context, method, target, body string, headers ...string) *httptest.ResponseRecorder {
+	request, response := httptest.NewRequestWithContext(ctx, method, target, strings.NewReader(body)), httptest.NewRecorder()
 	for pair := range slices.Chunk(headers, 2) {
 		request.Header.Set(pair[0], pair[1])
 	}

@@ -81,6 +81,11 @@ func orderMutants() []mutant {
 			client("ADiscardOutlastsACrash"), "the discarded mail is back",
 		},
 		{
+			"order: a repeat that a deletion overtakes is sent",
+			"internal/gateway/journal.go", "errNoSuchKey) && confirmed != 0", "errNoSuchKey) && false",
+			inPackage("gateway", "TestARepeatIsNotSent"), "2 messages were sent",
+		},
+		{
 			"order: a gateway's log drops letters that it needs",
 			"internal/gateway/room.go", "return e.Stage != deleted || e.Stamp > l.horizon()", "return e.Stage == deleted && e.Stamp > l.horizon()",
 			inPackage("gateway", "TestOnlyLettersThatNoEntryNeeds"), "bytes are spare",
