@@ -193,7 +193,7 @@ func (g *Gateway) clear(all []held) (cleared, behind []held, entries []entry, er
 				e.Use++
 				entries = append(entries, spentEntry(e.Ticket, g.journal.stamp()))
 			}
-			use := entry{Key: r.Key, Use: max(e.Use, g.keys.horizon()), Ticket: r.Ticket, Salt: salt, To: r.To, Digest: r.Digest}
+			use := entry{Key: r.Key, Use: max(e.Use, g.keys.horizon()), Ticket: r.Ticket, Salt: salt, To: r.To, Digest: r.Digest, Stamp: e.Stamp}
 			cleared, entries, room = append(cleared, h), append(entries, use), room-use.size()
 		case e.Ticket == r.Ticket && e.Salt == salt:
 			cleared = append(cleared, h)

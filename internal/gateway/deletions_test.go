@@ -73,3 +73,18 @@ func TestOnlyLettersThatNoEntryNeedsAreSpare(t *testing.T) {
 		}
 	}
 }
+
+func TestANewUseKeepsWhatTheDeletionSaid(t *testing.T) {
+	entries, _ := clearAfter(t, open(t, offline(t)), func(uint64) entry { return entry{Key: "a", Ticket: 7, Stage: deleted, Stamp: 900} })
+	l := newKeyLog(nil)
+	if l.merge(entries, 1); !l.gone(&record{Key: "a", Ticket: 7, Stamp: 1000, State: pending}) {
+		t.Error("the ticket of the earlier use is forgotten")
+	}
+	e, _ := l.get("a")
+	for stamp, want := range map[uint64]bool{899: false, 901: true} {
+		r := &record{Key: "a", Ticket: 8, Stamp: stamp, State: pending}
+		if r.adopt(&e); r.Contested != want {
+			t.Errorf("a post of other content at %d contests the key: %v", stamp, r.Contested)
+		}
+	}
+}

@@ -51,7 +51,7 @@ type entry struct {
 	To                client.Identity
 	Digest            quorum.Hash
 	Receipt           *receipt
-	Stamp             uint64 // of its deletion
+	Stamp             uint64 // of the key's last deletion
 
 	letter uint64 // the serial number of the last that has it
 }
@@ -62,8 +62,8 @@ func (e *entry) Code(c *wire.Coder) {
 	c.Uint(&e.Use)
 	c.Uint(&e.Ticket)
 	c.Uint(&e.Salt)
+	c.Uint(&e.Stamp)
 	if wire.Small(c, &e.Stage, deleted); e.Stage == deleted {
-		c.Uint(&e.Stamp)
 		return
 	}
 	c.Fixed(e.To[:])

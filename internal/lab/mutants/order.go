@@ -43,7 +43,7 @@ func orderMutants() []mutant {
 		{
 			"order: a gateway forgets the earlier uses of a key",
 			"internal/gateway/clearance.go", "entries = append(entries, spentEntry(e.Ticket, g.journal.stamp()))", "",
-			inPackage("livetest", "TestApplications/repeats_no_key"), "the mailbox has [67]|GET a gives 422",
+			inPackage("gateway", "TestANewUseKeeps"), "is forgotten",
 		},
 		{
 			"order: a gateway takes every repost for a repeat",
