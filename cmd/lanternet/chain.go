@@ -136,6 +136,9 @@ func (r *chainRun) sections(ctx context.Context, c *client.Client, scope address
 		if err != nil {
 			return nil, fail(exitUnreachable, fmt.Errorf("no proof of section %v: %w", next, err), "try a longer --timeout, or another prefix")
 		}
+		if err := c.Ancestry(ctx, head.Ref); err != nil {
+			return nil, fail(exitUnreachable, fmt.Errorf("the history of section %v: %w", head.Prefix, err), "try a longer --timeout")
+		}
 		heads = append(heads, head)
 		for depth := next.Len() + 1; depth <= head.Prefix.Len(); depth++ {
 			todo = append(todo, head.Prefix.Shorten(depth).Sibling())
@@ -177,7 +180,7 @@ func ancestry(network *chain.Network, v *chain.Verifier, heads []chain.Trusted, 
 			Cause: "first", Parents: []quorum.Hash{}, Newest: i < len(heads),
 			Forked: slices.ContainsFunc(forks, func(f *chain.Fork) bool { return f.Key.ID(network) == key.Ref.ID }),
 		}
-		parents, _ := v.Parents(key.Key) // a client that starts from nothing has them all
+		parents, _ := v.Parents(key.Key) // the client has fetched them all
 		for _, parent := range parents {
 			link, _ := v.Successor(parent.Ref.ID)
 			result.Cause, result.Parents = link.Kind.Cause(), append(result.Parents, parent.Ref.ID)

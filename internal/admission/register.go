@@ -133,7 +133,7 @@ func (s *Issuer) AskTickets(from quorum.PublicKey, m *peer.AskTickets) {
 	if !ok {
 		return
 	}
-	page, seen := &peer.Tickets{AskTickets: *m, Sure: s.sure}, 0
+	page, seen := &peer.Tickets{AskTickets: *m, Sure: s.sure, Under: s.under}, 0
 	s.env.Store.Scan(accountKey(m.From), kv.Beyond(kv.Key(kv.Accounts)), func(key, value []byte) bool {
 		if seen++; seen > pageAccounts || len(page.Tickets) >= peer.PageTickets {
 			page.Next = ticket.IP(key[len(key)-len(page.Next):])
@@ -155,7 +155,8 @@ func (s *Issuer) Tickets(from quorum.PublicKey, m *peer.Tickets) {
 		return
 	}
 	// It cannot check those of a revision that it has yet to hear of, and must not go on without them. The page will be asked for again.
-	if slices.ContainsFunc(m.Tickets, func(t ticket.Ticket) bool { return !s.env.Net.Knows(t.Under) }) {
+	// But if it has the sender's latest, any other is a rival's, of which it will never hear.
+	if !s.env.Net.Knows(m.Under) && slices.ContainsFunc(m.Tickets, func(t ticket.Ticket) bool { return !s.env.Net.Knows(t.Under) }) {
 		return
 	}
 	for _, t := range m.Tickets {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
@@ -219,4 +220,41 @@ func TestAnAnchorWithAnOldNetworkFileSignsNoSlotTwice(t *testing.T) {
 	if !s.signs(quorum.PublicKey{2}, ticket.IP{198, 51, 100, 2}) {
 		t.Error("it does not serve")
 	}
+}
+
+// rivals gives the first anchor another revision than the rest, who issue a ticket under theirs. All then take the next.
+func (b *bench) rivals() (issued ticket.Ticket, misled *chain.Network) {
+	old := b.Network
+	b.Revise(func(terms *chain.Terms) { terms.Expires = terms.Expires.Add(-time.Hour) })
+	misled, b.Network = b.Network, old
+	b.Revise()
+	for _, s := range b.anchors {
+		s.env.Net = b.Network
+	}
+	issued = b.certify(quorum.PublicKey{1}, ticket.IP{198, 51, 100, 1}, 3)
+	b.anchors[holder].keep(issued)
+	misled, _ = misled.Revise(b.Revise(func(terms *chain.Terms) { terms.Retires = b.Now.Add(24 * time.Hour) }))
+	for _, s := range b.anchors {
+		s.env.Net = b.Network
+	}
+	return issued, misled
+}
+
+func TestAnAnchorThatHadARivalRevisionCatchesUpAfterTheCure(t *testing.T) {
+	b := newBench(t)
+	_, b.Network = b.rivals()
+	b.cut = absent // so that it cannot do without the holder
+	b.start(forgetful, kv.NewMemory())
+	if b.exchange(); len(b.anchors[forgetful].unheard()) > 1 {
+		t.Errorf("it has yet to copy %v", b.anchors[forgetful].unheard())
+	}
+}
+
+func TestATicketUnderARivalRevisionCountsEverywhereAfterTheCure(t *testing.T) {
+	b := newBench(t)
+	issued, misled := b.rivals()
+	if !issued.Current(b.Network, b.Now) {
+		t.Fatal("its holder would apply again")
+	}
+	knownbug.Expect(t, "LD16", "refuse", knownbug.If(!issued.Current(misled, b.Now), "those who had the other revision refuse it"))
 }

@@ -65,7 +65,7 @@ func Examine(ctx context.Context, config node.Config, url string) ([]Finding, er
 	witnesses = slices.DeleteFunc(witnesses, func(w chain.Contact) bool { return w.Key == c.status.Node.Key || w.API == "" })
 
 	checks := []check{
-		func(context.Context) Finding { return key(config.Dir) },
+		func(context.Context) Finding { return key(config.Dir, config.Network) },
 		func(context.Context) Finding { return space(string(config.Dir), config.DiskBytes-c.status.Bytes) },
 		func(context.Context) Finding { return syncs(string(config.Dir)) },
 		func(ctx context.Context) Finding {
@@ -94,13 +94,18 @@ func runAll(ctx context.Context, checks ...check) []Finding {
 	return findings
 }
 
-func key(dir node.Dir) Finding {
+func key(dir node.Dir, network *chain.Network) Finding {
 	switch secret, err := node.ReadKey(dir.KeyFile()); {
 	case errors.Is(err, os.ErrNotExist):
 		return Finding{"key", OK, "none yet; the node makes one when it starts", ""}
 	case err != nil:
 		return Finding{"key", Failed, err.Error(), ""}
 	default:
+		for _, anchor := range network.Latest().Anchors {
+			if signer, err := node.ReadKey(dir.AnchorFile()); anchor.Key == secret.Public() && (err != nil || signer.Public() != anchor.Signer) {
+				return Finding{"key", Failed, "this node is an anchor, but lacks that anchor's key", "put it back as " + dir.AnchorFile() + ", or revise the network file"}
+			}
+		}
 		return Finding{"key", OK, fmt.Sprintf("%.8s, private to its owner", secret.Public()), ""}
 	}
 }

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/node"
 )
 
 func TestClockGoesByTheMedian(t *testing.T) {
@@ -74,5 +76,16 @@ func TestANewcomerBehindARouterGoesByTheAnchors(t *testing.T) {
 		if got := c.api(t.Context()); strings.Contains(got.Detail, "section lists") {
 			t.Errorf("no section has admitted it, but got %+v", got)
 		}
+	}
+}
+
+func TestAnAnchorWithoutItsSigningKeyFails(t *testing.T) {
+	b, dir := chaintest.New(chaintest.Config{}), node.Dir(t.TempDir())
+	anchor := b.Network.Latest().Anchors[0]
+	if err := node.WriteKey(dir.KeyFile(), b.Secret(anchor.Key)); err != nil || key(dir, b.Network).Verdict != Failed {
+		t.Errorf("without it: %+v, %v", key(dir, b.Network), err)
+	}
+	if err := node.WriteKey(dir.AnchorFile(), b.Secret(anchor.Signer)); err != nil || key(dir, b.Network).Verdict != OK {
+		t.Errorf("with it: %+v, %v", key(dir, b.Network), err)
 	}
 }

@@ -77,8 +77,9 @@ const PageTickets = 64
 type Tickets struct {
 	AskTickets
 	Tickets []ticket.Ticket
-	Next    ticket.IP // where the next page begins, or zero
-	Sure    bool      // it has copied enough of the others since it started
+	Next    ticket.IP   // where the next page begins, or zero
+	Sure    bool        // it has copied enough of the others since it started
+	Under   quorum.Hash // the latest revision that it has
 }
 
 // Code implements the canonical encoding.
@@ -87,4 +88,5 @@ func (m *Tickets) Code(c *wire.Coder) {
 	wire.List(c, &m.Tickets, PageTickets+ticket.MaxSlots)
 	c.Fixed(m.Next[:])
 	c.Bool(&m.Sure)
+	m.Under.Code(c)
 }

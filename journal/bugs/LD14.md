@@ -1,0 +1,15 @@
+# LD14. `lanternet chain` left out the early keys of an old network, and called a late one the first
+
+State: fixed.
+
+**Found by.** A tester of the operator's tools, on real processes, seven times in seven.
+
+**How it showed.** Of 4,388 keys it printed 1,061, beginning with key 3,328 as `first`, and exited with 0.
+
+**Cause.** A walk checks every link but keeps only the last 1,024, and the command took any key without parents for the first.
+
+**Fix.** The command fetches the rest from the section (`Client.Ancestry`), and fails if no member has them.
+
+**Test.** `TestALongAncestryIsFetchedWhole`.
+
+**Cost.** The early links are fetched twice.
