@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was hunting for new bugs, on real processes.
+
 **How it showed.** Files were damaged between runs of the real commands. One flipped bit in a reader's `client.db` moved a cursor on, and `recv --drain` exited with 0
 and gave none of eight letters that had receipts. Other bits stopped that reader for good. A file that was cut short, or had a page of zeros, crashed every start with SIGBUS or a panic,
 and an empty one was taken for new. A gateway signed "pay 900" where its journal had been given "pay 100". The TypeScript client's files had no check either.
