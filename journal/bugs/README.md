@@ -7,22 +7,20 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 
 | Id | What happens | See also |
 |---|---|---|
-| [BI7](BI7.md) | A running gateway takes the new use of a key for a repeat, if it is pending there and another copy has deleted it | BI5 |
-| [BI8](BI8.md) | A backup that is put back after another copy has run sends a post again, if its key was deleted meanwhile | BI4 |
 | [BJ5](BJ5.md) | A section's first start waits for more founders than a quorum | DX1 |
 | [BJ6](BJ6.md) | A silent third and one ordinary restart stop a section until an operator speaks | DX1 |
-| [BK7](BK7.md) | An evicted node never joins again if it holds mail that its source will not certify again | BK6 |
-| [BL2](BL2.md) | A stranger with a hundred hosts can keep new clients from starting | K9, BL1 |
 | [BM4](BM4.md) | A third can prolong a rest for those who were already waiting in an overload | BM1 |
+| [CH3](CH3.md) | A member with nothing but its key says that it has left, if no fellow can reach it | DK4, CH2 |
 | [CO4](CO4.md) | A network in which every section is stale can collapse while it catches up | RC5, CP1, CP2 |
-| [CX2](CX2.md) | On full machines, a section in which over a third have old disks stayed sealed though all its members were up | RC1 |
 | [DK1](DK1.md) | If most of a section comes back from snapshots or lies, a drain can end early, or the key can fork | DX1 |
 | [DK2](DK2.md) | A member that comes back from a snapshot can vote against a vote of its own that only liars hold | DX1 |
 | [DK5](DK5.md) | A node whose disk gives it no room for long enough serves no reader until there is some | RM4 |
 | [DK7](DK7.md) | If all the anchors that are up restart, one that has lost its disk can sign again for a slot that is taken | BA11 |
+| [DS3](DS3.md) | A founder whose whole directory is restored from when it was alone starts a network of its own | DS2, DK1 |
 | [DX4](DX4.md) | A section that is full of mail which nobody reads refuses new mail for good |  |
 | [EG2](EG2.md) | A stored message or link on which the protocol panics at every start would keep a node from serving |  |
 | [EX2](EX2.md) | A captured section can make another's handover wait for a member that is dead | BC2 |
+| [GA1](GA1.md) | Two copies of a gateway whose clocks disagree can mistake the order of a post and a deletion | BI8 |
 | [K3](K3.md) | A section that loses over a third of its members for good never signs again |  |
 | [K19](K19.md) | A stranger can make a node connect to any endpoint |  |
 | [K24](K24.md) | A hostile third and one more fault stop a section |  |
@@ -36,6 +34,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [LA2](LA2.md) | A hostile leader that relays only its accomplices' mail keeps its place | K42 |
 | [LA3](LA3.md) | Forgers and constant handovers fill the cores of a small machine, and mail is then late | PR8 |
 | [LA5](LA5.md) | A member that falsely claims to be central leads, and makes mail 1.7 times as slow | K42, K45 |
+| [LD16](LD16.md) | A ticket that was issued under one of two rival revisions is refused by those who had the other | LD15 |
 | [PL1](PL1.md) | Mail in doubt that its source can neither confirm nor deny keeps a mailbox's drains from ending | EX3 |
 | [PL2](PL2.md) | A receipt that is forged with an expired key ends a stream that holds no mail | EX3 |
 | [PT2](PT2.md) | Accepted mail stays in a section that has lost its quorum for good, if its destination is out of reach until the certificate's key has retired |  |
@@ -44,7 +43,6 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [RM1](RM1.md) | A hostile member's report can still take its fellows past their allowance |  |
 | [RM2](RM2.md) | Identities that were made known beforehand can keep everyone from opening a stream |  |
 | [SR1](SR1.md) | An old copy of a sender cannot learn the fate of a message that its stream has left far behind | ST3, BE4 |
-| [SR2](SR2.md) | A restored gateway does not know the keys for which the network had no room | K11 |
 | [ST1](ST1.md) | The heads of finished streams stay on disk for good, and in the end no new stream is taken |  |
 | [TU1](TU1.md) | A client whose clock an attacker sets back to its last run believes the keys of that day | K9 |
 
@@ -116,6 +114,8 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [BI4](BI4.md) | A restored gateway sends a message twice if its key has been deleted and used again | K11 |
 | [BI5](BI5.md) | A restored gateway takes the new use of a deleted key for a repeat, and never sends it | K11 |
 | [BI6](BI6.md) | A gateway whose backup has an older journal than its client sends a message twice, or nothing more | K11 |
+| [BI7](BI7.md) | A running gateway took the new use of a key for a repeat, if it was pending there and another copy had deleted it | BI5 |
+| [BI8](BI8.md) | A backup that was put back after another copy had run sent a post again, if its key had been deleted meanwhile | BI4 |
 | [BI9](BI9.md) | `gateway` does not end on a signal while nobody reads its output | BH5 |
 | [BJ1](BJ1.md) | An operator's old word, and a hostile third, let a later restart end a drain early | DX1 |
 | [BJ2](BJ2.md) | Liars keep every restart in store, and stop their section at a later change of key | DX1 |
@@ -128,8 +128,10 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [BK4](BK4.md) | A member that leaves takes with it mail that the root lacks |  |
 | [BK5](BK5.md) | A founder that was only a reserve never joins again once it is evicted with mail |  |
 | [BK6](BK6.md) | Mail that a root lacks never comes back if its sender has signed a rival of a later message | BK7 |
+| [BK7](BK7.md) | An evicted node never joins again if it holds mail that its source will not certify again | BK6 |
 | [BK8](BK8.md) | A client waits long for a receipt that members owe it which have lost power |  |
 | [BL1](BL1.md) | One host's challenges kept every new client from starting | K9, BL2 |
+| [BL2](BL2.md) | A stranger with a hundred hosts could keep new clients from starting | K9, BL1 |
 | [BL3](BL3.md) | The test of a kept receipt hung now and then |  |
 | [BL4](BL4.md) | A dark section on one of the two ways held up other sections' mail for 51 s | K48 |
 | [BL5](BL5.md) | A node that moved counted one captured section as two witnesses | K48 |
@@ -138,6 +140,8 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [BM2](BM2.md) | Two nodes of other sections can depose a section's honest leaders without end | K42 |
 | [BM3](BM3.md) | A third can depose any honest leader by hiding a message from it | K42 |
 | [BM5](BM5.md) | A hostile coordinator can reopen the throttle with rounds that took nothing from it | HN4 |
+| [CH1](CH1.md) | A section whose key changed every minute never let go of the other half of a split |  |
+| [CH2](CH2.md) | A wiped member that could hear nobody said that it had left, though it had its seat | DK4, CH3 |
 | [CL1](CL1.md) | `send` says "saved, do not send it again" of a message that it could not save | PR3 |
 | [CL2](CL2.md) | A restarted gateway drops messages that it answered with 202 |  |
 | [CL3](CL3.md) | A gateway survives a failed write to its journal, and then loses, misreports and repeats mail |  |
@@ -162,12 +166,22 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [CP1](CP1.md) | Clients that waited were a load that kept full machines full | RC1, CO4 |
 | [CP2](CP2.md) | A reader that waited for its marks read from every member, and each ran a round for it | CO4, RC1 |
 | [CX1](CX1.md) | A restored gateway said "unknown" of a message for which it had answered 200 |  |
+| [CX2](CX2.md) | On full machines, a section in which over a third have old disks stayed sealed though all its members were up | RC1 |
+| [DB1](DB1.md) | A handover while forged mail is being disowned leaves its section sealed for good |  |
+| [DB2](DB2.md) | Forged hearsay takes the place of mail with a receipt that a root lacks |  |
+| [DB3](DB3.md) | A member that a merge makes a reserve never hands back mail that the root lacks |  |
+| [DB4](DB4.md) | A member drops the other half's mail after a split if it is evicted, or the halves merge again, before they have taken it |  |
+| [DB5](DB5.md) | Forged mail that is disowned during a sync comes back as certified |  |
+| [DB6](DB6.md) | Mail whose source has forgotten it is never delivered, though a node holds it | PL1, BK7 |
+| [DB7](DB7.md) | Two members could still have their section's key renewed more often than is allowed | EX4 |
 | [DI2](DI2.md) | A member that comes back forgets its votes, its lock and its seal | DX2 |
 | [DI3](DI3.md) | A full disk stopped a node, which could then not start again | K21 |
 | [DI5](DI5.md) | A log that had lost its end opened without a word |  |
 | [DI6](DI6.md) | Some signatures and claims left before the sync |  |
 | [DK3](DK3.md) | Another section's ballots keep a member that has strayed from being evicted |  |
 | [DK4](DK4.md) | A wiped member that is told to leave before it has found its seat goes like a crash |  |
+| [DS1](DS1.md) | At a lag of two seconds or more, a key's renewal takes minutes, or never comes |  |
+| [DS2](DS2.md) | A founder with a store from when it was alone loses mail with a receipt, and forks the network | DS3 |
 | [DX1](DX1.md) | Hostile members and snapshots that nobody can tell from current disks end a drain early, or fork the key | DK1, DK2, BJ5, BJ6 |
 | [DX3](DX3.md) | Members that have forgotten keep out of the agreement, and the section stops for good | DI2 |
 | [DX5](DX5.md) | One member filled its fellows' disks through handovers |  |
@@ -191,6 +205,14 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [EX5](EX5.md) | A captured section fills its sibling's disks by asking to merge |  |
 | [FC1](FC1.md) | Liars can make honest members look slow, and so put a client's next question off by two minutes | RC5 |
 | [FC2](FC2.md) | `up` can fail if it is started right after it was killed |  |
+| [GA2](GA2.md) | The TypeScript client lacked two of the Go client's rules for the time after an outage |  |
+| [GA3](GA3.md) | A gateway that was given `--device` later, and then lost its state, sent its keys again | K11 |
+| [GA4](GA4.md) | Mail that had been discarded stayed in a gateway's memory, and in the end stopped all mail to its webhook | CL13 |
+| [GA5](GA5.md) | A discard or a reset that had succeeded was undone if the section crashed just afterwards |  |
+| [GA6](GA6.md) | Two TypeScript clients in different containers both opened one store, and a saved message was lost | CL12 |
+| [GA7](GA7.md) | A post whose caller had gone sent its message again, once its key was deleted | BI5 |
+| [GA8](GA8.md) | A gateway that was being stopped answered a waiting call with 500 |  |
+| [GA9](GA9.md) | A restored gateway answered 422 for a key that had been deleted and used again | BI8 |
 | [GW1](GW1.md) | Two strangers' letters on which a webhook hangs slow all other mail to a trickle | CL13 |
 | [GW2](GW2.md) | A later release with over 128 kinds of message could not read its own frames |  |
 | [GW3](GW3.md) | Two liars of seven could keep a question from the honest members for over 30 s after an outage | RC5 |
@@ -204,6 +226,8 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [HN2](HN2.md) | A certificate that is forged with an expired key replaces mail in an inbox at a handover | K8, EX3 |
 | [HN3](HN3.md) | Junk on many streams makes a handover pause mail for about 15 s | K35 |
 | [HN4](HN4.md) | One member that says that it is behind slows a busy section's mail during a handover | K35 |
+| [HU1](HU1.md) | Damage to a client's or a gateway's file ended a drain without its mail, changed a message, or crashed the program |  |
+| [HU2](HU2.md) | A member that had its section's key but no fellow's present address never caught up |  |
 | [K5](K5.md) | A device that was not told of the others could miss mail without a word |  |
 | [K9](K9.md) | A new client whose clock an attacker set back could be shown a replayed checkpoint | TU1 |
 | [K11](K11.md) | A gateway that was restored from a backup sent a used idempotency key again |  |
@@ -216,6 +240,21 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [K46](K46.md) | Some of the checks excused more than the promises do |  |
 | [K48](K48.md) | A captured section with an expired quorum misled sections whose keys were stale |  |
 | [LA4](LA4.md) | After a handover, a further message on its stream locks out accepted mail |  |
+| [LD1](LD1.md) | After a gateway's restart, an acknowledgement dropped a letter that the program had never had | CL9 |
+| [LD2](LD2.md) | Two blocks of one sender at once both succeeded, and left no rule |  |
+| [LD3](LD3.md) | A drain that had been cut off for a while ended as complete without mail that had receipts |  |
+| [LD4](LD4.md) | A reader was told that it had missed mail which it had had |  |
+| [LD5](LD5.md) | A device that got a new number repeated its mail, or dropped mail unread |  |
+| [LD6](LD6.md) | The chat example lost lines that were typed during an outage |  |
+| [LD7](LD7.md) | The documented rolling wipe lost a section's ancestry for good |  |
+| [LD8](LD8.md) | A reserve was called ready before it had caught up, and when it heard nobody |  |
+| [LD9](LD9.md) | With a third of a section's members on `--api off`, its readers got no mail |  |
+| [LD10](LD10.md) | An anchor that had moved went on listing its old API |  |
+| [LD11](LD11.md) | Nodes over their bandwidth refused the receipts of mail that they had delivered |  |
+| [LD12](LD12.md) | After any revision of the network file, a node that lost its disk could not get its ticket back |  |
+| [LD13](LD13.md) | A node's own advice deleted an anchor's key, and `doctor` then passed it |  |
+| [LD14](LD14.md) | `lanternet chain` left out the early keys of an old network, and called a late one the first |  |
+| [LD15](LD15.md) | After rival revisions had been cured, a restarted anchor waited for good for anchors that were up |  |
 | [LE1](LE1.md) | A minority's crashes lose a section's ancestry | K4 |
 | [LE2](LE2.md) | One member kept a reader from its confirmed mail | K32 |
 | [LE3](LE3.md) | A flood of false links keeps a section from being revived |  |
@@ -263,6 +302,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [RW2](RW2.md) | A network's limit dropped unread mail that had a receipt |  |
 | [RW3](RW3.md) | Blocks and shares held back mail that had been accepted |  |
 | [SG1](SG1.md) | On disks whose syncs take two seconds a handover never ends, and the section stays sealed |  |
+| [SR2](SR2.md) | A restored gateway did not know the keys for which the network had no room | K11 |
 | [SR3](SR3.md) | Long streams closed a section to new ones twenty times sooner than short ones | ST1 |
 | [ST2](ST2.md) | A member served a message twice in one call after a handover had rolled its inbox back |  |
 | [ST3](ST3.md) | A copy of a running sender got no receipt for a message that had arrived |  |
@@ -276,6 +316,10 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [TR8](TR8.md) | TypeScript called a genuine receipt file invalid past 16,384 links |  |
 | [TR10](TR10.md) | Forks of expired keys make a node's status unreadable for good |  |
 | [TR11](TR11.md) | No receipt file could be made for another section past 32,768 links |  |
+| [TS1](TS1.md) | A node whose chain ended in half of a merge, or was pruned, was sent that chain again from its first link | K43 |
+| [TS2](TS2.md) | Thirty-two hosts whose challenges had wrong times kept every new client from starting | BL1 |
+| [TS3](TS3.md) | A sender with several calls open was sent the same links with each receipt | K43 |
+| [TS4](TS4.md) | A stranger could aim a node's or a client's connections at its own machine or private network | K19 |
 | [VO1](VO1.md) | A member that may have signed under the next key says that it is sure, and another then serves there without catching up |  |
 | [VO2](VO2.md) | A member that has forgotten its seal serves under a key that it knows to be decided |  |
 
