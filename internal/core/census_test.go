@@ -15,7 +15,9 @@ import (
 // The anchor's disk is older than a key lives, and all whom it lists have gone. The operator's checkpoint gives it the present key, but no addresses.
 func TestAMemberThatKnowsNoFellowsAddressAsksThoseThatGreetIt(t *testing.T) {
 	t.Parallel()
-	w := newAlteredNetwork(t, 0, func(config *genesis.Config) { config.Params.Lifetime, config.Params.Renewal = 3*time.Minute, 30*time.Second })
+	w := newAlteredNetwork(t, 0, func(config *genesis.Config) {
+		config.Params.Lifetime, config.Params.Renewal = 3*time.Minute, 30*time.Second
+	})
 	anchor, old := w.nodes[0], w.nodes[0].store.Clone()
 	for _, leaver := range w.nodes[1:seats] {
 		w.start(w.add(address.Address{}))
