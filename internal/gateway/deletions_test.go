@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
@@ -86,5 +88,17 @@ func TestANewUseKeepsWhatTheDeletionSaid(t *testing.T) {
 		if r.adopt(&e); r.Contested != want {
 			t.Errorf("a post of other content at %d contests the key: %v", stamp, r.Contested)
 		}
+	}
+}
+
+// The caller asks while the key is pending in a backup. The client then gets the old receipt again, but the key has been deleted.
+func TestNoOutcomeIsToldOfAUseThatWasDeleted(t *testing.T) {
+	g := open(t, offline(t))
+	g.submit("a", bob, []byte("hello"), 0)
+	r, _ := g.journal.get("a")
+	g.keys.merge([]entry{{Key: "a", Ticket: r.Ticket, Stage: deleted}}, 1)
+	g.journal.end([]client.Outcome{{Message: g.client.Pending()[0].Message}}, func(r *record, _ *client.Outcome) { r.State = delivered })
+	if r, err := g.await(expired(errBacklog), "a"); !errors.Is(err, errNoSuchKey) {
+		t.Errorf("the caller is told %+v, %v", r, err)
 	}
 }

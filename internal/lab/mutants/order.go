@@ -86,6 +86,11 @@ func orderMutants() []mutant {
 			inPackage("gateway", "TestARepeatIsNotSent"), "2 messages were sent",
 		},
 		{
+			"order: a gateway tells the outcome of a deleted use",
+			"internal/gateway/gateway.go", "r, err := g.current(key)", "r, err := g.journal.get(key)",
+			inPackage("gateway", "TestNoOutcomeIsTold"), "the caller is told",
+		},
+		{
 			"order: a gateway's log drops letters that it needs",
 			"internal/gateway/room.go", "return e.Stage != deleted || e.Stamp > l.horizon()", "return e.Stage == deleted && e.Stamp > l.horizon()",
 			inPackage("gateway", "TestOnlyLettersThatNoEntryNeeds"), "bytes are spare",
