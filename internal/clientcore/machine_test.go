@@ -42,8 +42,9 @@ type rig struct {
 	// proves has the members answer a Prove too, which they would otherwise be blamed for ignoring.
 	proves bool
 	// dead members answer no pings.
-	dead  map[chain.Contact]bool
-	rests map[chain.Contact]time.Duration // that members ask for
+	dead       map[chain.Contact]bool
+	rests      map[chain.Contact]time.Duration // that members ask for
+	unanswered []call.ID                       // the pings to the dead
 }
 
 func newRig(t *testing.T, id clientcore.Identity, entropy uint64) *rig {
@@ -84,6 +85,8 @@ func (r *rig) step(inputs ...clientcore.Input) {
 			if _, ping := c.Request.(call.Ping); ping {
 				if !r.dead[c.To] {
 					inputs = append(inputs, clientcore.Answer{Call: c.ID, Event: call.Pong{Rest: r.rests[c.To]}})
+				} else {
+					r.unanswered = append(r.unanswered, c.ID)
 				}
 				continue
 			}

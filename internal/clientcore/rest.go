@@ -91,7 +91,7 @@ func (s *section) sound() {
 	if now.Before(s.calm) || s.pinging() || s.asked() > 0 {
 		return
 	}
-	if m := s.best(func(m *member) bool { return m.weary(now) || now.Sub(m.lost) < longestRest }); m != nil {
+	if m := s.best(func(m *member) bool { return m.weary(now) || m.watch.open || now.Sub(m.lost) < longestRest }); m != nil {
 		s.knock(m, func(err error) {
 			if err == nil && !m.weary(s.m.now) {
 				s.calm = s.m.now.Add(upkeepEvery)
@@ -102,7 +102,7 @@ func (s *section) sound() {
 }
 
 func (s *section) pinging() bool {
-	return slices.ContainsFunc(s.members, func(m *member) bool { return m.watch.open })
+	return slices.ContainsFunc(s.members, func(m *member) bool { return m.watch.open && !m.watch.overdue })
 }
 
 // listen pings a member for its rest, unless it has one or is being pinged.

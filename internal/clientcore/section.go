@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -43,6 +44,7 @@ type section struct {
 	members     []*member     // those with an API, in seat order
 	moves       chain.Moves
 	accepting   estimate
+	lot         uint64 // orders the members for scattered; zero until it is drawn
 
 	race      *race // nil unless a refresh is under way
 	refreshed time.Time
@@ -166,6 +168,22 @@ func (s *section) best(ruledOut func(*member) bool) (best *member) {
 		}
 	}
 	return best
+}
+
+// scattered is best in an order of this client's own, with the benched last. If all who wait called the same
+// third of the members, they would starve just enough of those to leave the section without a quorum.
+func (s *section) scattered(ruledOut func(*member) bool) *member {
+	if s.lot == 0 {
+		s.lot = s.m.rand.Uint64() | 1
+	}
+	var drawn *member
+	lot := func(m *member) uint64 { return (binary.BigEndian.Uint64(m.Key[:]) | 1) * s.lot }
+	for _, m := range s.members {
+		if !ruledOut(m) && !m.benched(s.m.now) && (drawn == nil || lot(m) < lot(drawn)) {
+			drawn = m
+		}
+	}
+	return cmp.Or(drawn, s.best(ruledOut))
 }
 
 // whenReady goes on once best can be asked: the census is of a live key, and some member has answered or none will.

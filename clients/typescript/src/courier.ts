@@ -132,7 +132,7 @@ export class Courier<T> {
     let open = chosen.length;
     for (const member of chosen) {
       const call = new Deadline(Infinity, over);
-      if (this.calls.push(call) > witnesses(section.verifier.home.roster) + 1) this.calls.shift()!.end();
+      if (this.calls.push(call) > witnesses(section.verifier.home.roster) + 1) this.hangUp();
       void this.watch(member, call);
       void this.follow(member, hand(member, call.signal), call).then((error) => {
         if (this.outcome) this.over.end();
@@ -146,6 +146,13 @@ export class Courier<T> {
       await sleep(pingTime, over);
     }
     return why;
+  }
+
+  /** Ends a call that no longer counts, or else the oldest. Otherwise each call that replaced one at a starved member would push out one that counts. */
+  private hangUp(): void {
+    const [call] = this.calls.splice(Math.max(this.calls.findIndex((call) => this.lost.has(call)), 0), 1);
+    this.lost.delete(call!);
+    call!.end();
   }
 
   /**

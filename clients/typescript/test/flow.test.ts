@@ -161,6 +161,14 @@ for (const [asking, sends, pings] of [[25, [1, 2], [1, 48]], [8, [12, 12], [1, I
   });
 }
 
+test("a starved member costs one further call", async (t) => {
+  const { calls, dead, resting, backlog, wait } = rig(t);
+  for (let seat = 0; seat < 25; seat++) (seat % 4 === 1 ? dead : resting).add(`member${seat}`);
+  await backlog(1);
+  for (let told = 0, seconds = 0; seconds < 120; seconds++, await wait(1_000)) while (told < calls.length) await calls[told++]!.say({ waiting: { full: true } });
+  assert.ok(calls.length <= 16, `${calls.length} calls in two minutes`);
+});
+
 test("an earlier overload buys liars no time", async (t) => {
   const { calls, backlog, wait } = rig(t);
   let told = 0;

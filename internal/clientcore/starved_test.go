@@ -1,0 +1,66 @@
+package clientcore_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/clientcore"
+)
+
+// A quarter of the members are too starved to answer a ping, and the others ask for rest.
+func TestAStarvedMemberCostsOneFurtherCall(t *testing.T) {
+	for entropy := range uint64(5) {
+		r, answered := newRigOf(t, 25, clientcore.Identity{Resend: time.Second}, entropy), 0
+		r.proves, r.rests, r.dead = true, map[chain.Contact]time.Duration{}, map[chain.Contact]bool{}
+		for seat, member := range r.chain.Census(r.chain.Genesis()).Members {
+			r.rests[member.Contact], r.dead[member.Contact] = 5*time.Minute, seat%4 == 1
+		}
+		r.backlog(0, 1)
+		if r.keepWaiting(&answered, 4*time.Minute); answered > 17 {
+			t.Errorf("%d calls in four minutes", answered)
+		}
+	}
+}
+
+// All the pings to those whom it has called take 5 s, once.
+func TestAMemberThatAnswersLateCountsAgain(t *testing.T) {
+	r, answered := newRigOf(t, 25, clientcore.Identity{Resend: time.Second}, 1), 0
+	r.proves, r.dead = true, map[chain.Contact]bool{}
+	r.backlog(0, 1)
+	r.keepWaiting(&answered, time.Minute)
+	for _, c := range made[call.Send](r) {
+		r.dead[c.To] = true
+	}
+	for before := answered; len(r.unanswered) < 5; r.keepWaiting(&answered, time.Second) {
+		if answered > before+5 {
+			t.Fatal("it has not pinged them")
+		}
+	}
+	r.keepWaiting(&answered, 5*time.Second)
+	clear(r.dead)
+	for _, id := range r.unanswered {
+		r.step(clientcore.Answer{Call: id, Event: call.Pong{}})
+	}
+	before := answered
+	if r.keepWaiting(&answered, 30*time.Second); answered-before > 3 {
+		t.Errorf("it made %d more calls in 30 s", answered-before)
+	}
+}
+
+func TestClientsThatWaitDoNotAllCallTheSameThird(t *testing.T) {
+	called := map[chain.Contact]bool{}
+	for entropy := range uint64(10) {
+		r, answered := newRigOf(t, 25, clientcore.Identity{Resend: time.Second}, entropy), 0
+		r.proves = true
+		r.backlog(0, 1)
+		r.keepWaiting(&answered, 30*time.Second)
+		for _, c := range made[call.Send](r) {
+			called[c.To] = true
+		}
+	}
+	if len(called) < 20 {
+		t.Errorf("ten clients called the same %d members", len(called))
+	}
+}
