@@ -16,7 +16,7 @@ import (
 )
 
 // A section's window, at first and at its least, in messages.
-const firstWindow, leastWindow = 48, 12
+const firstWindow, leastWindow = 48, 36
 
 // admits returns how many calls of a burst the first node takes before any receipt comes.
 func (w *network) admits(count int) int {

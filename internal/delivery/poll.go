@@ -33,6 +33,8 @@ const (
 	pollTimeouts = 15
 	// A member charges its fellow for a poll. That one charges its clients pollPrice times as much, so that no stranger can have it slowed.
 	pollPrice = 8
+	// So many of the questions that other members have put are remembered.
+	maxOverheard = 1 << 13
 )
 
 // polls is a member's gathering of words for its clients.
@@ -45,13 +47,15 @@ type polls struct {
 	latest  time.Time // when one last left
 	spacing env.Timer
 	pollers map[quorum.PublicKey]time.Time // the other members that have polled lately, and when
+	// overheard is when each question was first put by another member, while the machine was full.
+	overheard map[quorum.Hash]time.Time
 }
 
 func newPolls(e *env.Env) polls {
 	return polls{
 		calls: map[call.ID]*question{}, room: quota.NewPool[quota.Host](questionBytes, questionBytes/2, 0),
-		pollers: map[quorum.PublicKey]time.Time{},
-		next:    uint64(e.Now.UnixMilli()), // so that words from before a restart match nothing
+		pollers: map[quorum.PublicKey]time.Time{}, overheard: map[quorum.Hash]time.Time{},
+		next: uint64(e.Now.UnixMilli()), // so that words from before a restart match nothing
 	}
 }
 
@@ -77,6 +81,7 @@ type poll struct {
 	signed    int          // have answered rightly
 	versions  []*version
 	timeouts  int
+	sent      time.Time // when it last was
 	timer     env.Timer
 }
 
@@ -167,36 +172,57 @@ func (d *Desk) startPolls() {
 				young++
 			}
 		}
-		if young >= maxYoungPolls {
+		if young >= maxYoungPolls || young > 0 && d.Env.Backoff() >= lag.Timeout(0) {
 			return
 		}
 		due := ps.latest.Add(d.pollGap())
-		if len(ps.waiting) < maxQuestions && due.After(d.Env.Now) && !ps.latest.After(d.Env.Now) {
+		if (len(ps.waiting) < maxQuestions || d.Env.Strained()) && due.After(d.Env.Now) && !ps.latest.After(d.Env.Now) {
 			d.Env.Set(&ps.spacing, due.Sub(d.Env.Now), func() {}) // the turn ends in another Flush
 			return
 		}
-		d.startPoll()
+		if !d.startPoll() {
+			if len(ps.waiting) > 0 {
+				d.onTheSecond(&ps.spacing, func() {})
+			}
+			return
+		}
 	}
 }
+
+// overhear notes a question that another member has put. A client that waits gives it to over a third of
+// them, and all would poll for it. So on a full machine it is left to the first for a while, whose answer ends the other calls.
+func (d *Desk) overhear(asked quorum.Hash) {
+	if _, known := d.polls.overheard[asked]; !known && len(d.polls.overheard) < maxOverheard && d.Env.Strained() {
+		d.polls.overheard[asked] = d.Env.Now
+	}
+}
+
+// pollRepeat is how long a poll has to find its quorum, before the same is asked again by this member or another.
+func (d *Desk) pollRepeat() time.Duration { return d.Env.Timeout() + d.Env.Backoff() }
 
 // pollGap returns how far apart this member's polls are. Impatient clients spread their questions
 // over all the members, so on full machines those that poll share one pace, and do not each have their own.
 func (d *Desk) pollGap() time.Duration {
-	gap := lag.Stretch(d.Env.Peak()) / pollShare
+	gap := lag.Stretch(d.Env.Peak())/pollShare + d.Env.Backoff()/16
 	if d.Env.Strained() {
 		gap *= time.Duration(1 + len(d.polls.pollers))
 	}
 	return gap
 }
 
-// startPoll puts the questions that have waited longest to all the members.
-func (d *Desk) startPoll() {
+// startPoll puts the questions that have waited longest to all the members, and reports whether there were any that are not left to another.
+func (d *Desk) startPoll() bool {
 	ps, own := &d.polls, d.Atlas.Own()
-	p := &poll{members: own.Members, roster: own.Roster}
+	p := &poll{members: own.Members, roster: own.Roster, sent: d.Env.Now}
 	var questions []call.Marks
+	var left []*question
 	for work := time.Duration(0); len(ps.waiting) > 0 && p.left < maxQuestions; ps.waiting[0], ps.waiting = nil, ps.waiting[1:] {
 		q := ps.waiting[0]
 		if q.ended {
+			continue
+		}
+		if at, ok := ps.overheard[q.asked]; ok && d.Env.Now.Sub(at) < d.pollRepeat() {
+			left = append(left, q)
 			continue
 		}
 		if work += marksWork(&q.Question); work > batchWork && p.left > 0 {
@@ -204,8 +230,11 @@ func (d *Desk) startPoll() {
 		}
 		q.poll, p.questions, p.left, questions = p, append(p.questions, q), p.left+1, append(questions, q.Marks)
 	}
+	if len(left) > 0 {
+		ps.waiting = append(left, ps.waiting...)
+	}
 	if p.left == 0 {
-		return
+		return false
 	}
 	for _, q := range p.questions {
 		d.Env.Charge(q.host, pollPrice*quota.Signature/time.Duration(p.left))
@@ -215,13 +244,15 @@ func (d *Desk) startPoll() {
 	d.Env.Set(&p.timer, d.Env.Timeout(), func() { d.pollOverdue(p) })
 	d.Env.SendAll(p.members, p.ask)
 	d.tellMarks(d.Env.Self, p.ask.Batch, questions)
+	return true
 }
 
 // pollOverdue answers those who have waited long enough for the last words, and asks again for those if there are too few.
 func (d *Desk) pollOverdue(p *poll) {
 	p.timeouts++
 	d.Env.Set(&p.timer, d.Env.Timeout(), func() { d.pollOverdue(p) })
-	if d.answerPoll(p); p.left > 0 && p.signed < p.roster.Quorum() {
+	if d.answerPoll(p); p.left > 0 && p.signed < p.roster.Quorum() && !d.backsOff(p.sent) {
+		p.sent = d.Env.Now
 		d.Env.SendAll(slices.DeleteFunc(slices.Clone(p.members), func(n chain.Node) bool { return p.heard.Has(p.roster.Seat(n.Key)) }), p.ask)
 	}
 }

@@ -95,6 +95,17 @@ func (q *queue) charge(weight int) {
 	q.ahead += q.lastKind * extra
 }
 
+// prune takes out the streams that have nothing left to wait for.
+func (q *queue) prune(idle func(*errand) bool) {
+	q.places = slices.DeleteFunc(q.places, func(p place) bool {
+		if !idle(p.errand) {
+			return false
+		}
+		delete(q.has, p.errand)
+		return true
+	})
+}
+
 func (q *queue) remove(e *errand) {
 	if q.has[e] {
 		delete(q.has, e)

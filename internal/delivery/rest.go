@@ -45,5 +45,7 @@ func (d *Desk) Rest() time.Duration {
 		p.refused, p.before, p.counted = d.Env.Counters.Refused-p.before, d.Env.Counters.Refused, d.Env.Now
 	}
 	open := len(d.sends) + len(d.readers) + len(d.polls.calls) + int(min(p.refused, mail.Window))
-	return min(time.Duration(open)*restPerCall*(p.full/time.Second), call.MaxRest)
+	// A starved member has too few turns to count the time by, and one with few calls must speak for those that have many.
+	backoff := d.Env.Backoff()
+	return min(max(time.Duration(open)*restPerCall*(max(p.full, backoff)/time.Second), backoff), call.MaxRest)
 }

@@ -9,6 +9,7 @@
 //	started    -> throttled  Levels from a quorum
 //	throttled  -> open       every member holds the leader's final snapshot and little else
 //	throttled  -> copying    some member does not, or the key is still unsealed after a while
+//	throttled  -> open       the same on full machines, unless the member's own difference is heavy
 //	copying    -> open       every member holds what every other offers, or the deadline has passed
 //
 // An ordinary handover never gets to copying, which is in exchange.go. One that does goes on with it until the seal, open or not.
@@ -21,6 +22,7 @@ import (
 	"github.com/lanternet/lanternet/internal/allowance"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/env"
+	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/repair"
 	"github.com/lanternet/lanternet/quorum"
@@ -62,6 +64,7 @@ type Precopy struct {
 	timer env.Timer
 	// dirty says that something has happened since the last Flush, and ticked that a tick has.
 	dirty, ticked bool
+	late          bool // it has done without the copying, and looks only now and then whether it still can
 
 	own      peer.Level
 	fellows  []fellow // by seat, with this member
@@ -194,6 +197,9 @@ func (p *Precopy) gather() {
 
 // compare is all that an ordinary handover needs: members that are near one snapshot are near each other.
 func (p *Precopy) compare() {
+	if due := p.ticked && p.ticks%patientTicks == 0; p.late && p.env.Strained() && !due {
+		return
+	}
 	far := p.ticks >= patientTicks
 	if c := p.mend; c != nil && p.own.Stage == peer.Started {
 		far = far || c.Weight() > allowance.Window || !c.Running() && !c.Whole()
@@ -211,12 +217,24 @@ func (p *Precopy) compare() {
 	differs := func(f *fellow) bool {
 		return f.Stage >= peer.Copying || f.Stage == peer.Near && p.own.Stage == peer.Near && f.Root != p.own.Root
 	}
-	if far || p.count(differs) > 0 {
+	far = far || p.count(differs) > 0
+	if far && p.onlyLate() {
+		p.own.Open, p.late = true, true
+		p.announce()
+		return
+	}
+	if far {
 		p.enter(copying)
 		p.begin()
 		return
 	}
 	p.openIf(func(f *fellow) bool { return f.Stage == peer.Near || !f.heard && p.ticks >= stragglerTicks })
+}
+
+// onlyLate reports whether to do without the copying. On full machines members always differ by what is on its way,
+// and for each to copy each takes far longer than for a leader to gather their reports. So it must be worth that.
+func (p *Precopy) onlyLate() bool {
+	return p.env.Strained() && p.mend.Weight() <= heavy && (p.snapshot == nil || p.excess(*p.snapshot, heavy) <= heavy)
 }
 
 // openIf lets the member ask to close if something is true of all who are present.
@@ -260,10 +278,12 @@ func (p *Precopy) enter(next phase) {
 }
 
 func (p *Precopy) tickEvery() time.Duration {
+	// The others wait for this member's request to close, so its own starvation is no reason to hold that back for longer than they do.
+	tick := min(p.env.Timeout(), lag.Timeout(2*lag.Busy)) / ticksPerTimeout
 	if p.Hurried {
-		return p.env.Timeout() / ticksPerTimeout / hurry
+		return tick / hurry
 	}
-	return p.env.Timeout() / ticksPerTimeout
+	return tick
 }
 
 func (p *Precopy) tick() {

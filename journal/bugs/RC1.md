@@ -1,21 +1,27 @@
-# RC1. Handovers on full machines cut the mail to a fraction, and on very small ones a backlog does not drain
+# RC1. On machines with no CPU to spare, lateness made more work, and a backlog did not drain
 
-State: open. It is what is left of [CO1](CO1.md), of [RC3](RC3.md) and of K28. The load of waiting clients is fixed: see [CP1](CP1.md) and [CP2](CP2.md).
+State: fixed. It was what was left of [CO1](CO1.md), of [RC3](RC3.md) and of K28. The sags that remain are [CR1](CR1.md).
 
-**How it showed.** In the simulator, 950 messages of 300 senders pile up in a partition. With 0.15 of a core for the 50 nodes they all arrive after the healing, where half did. With 0.1, which is not much over what their rate needs, 352 of 1,019 have after four minutes, where next to none had.
-On real processes the backlogs of `make collapse` have drained in single runs, but not in all: see below. Even then, while all the sections evict their dead, goodput falls from about 200 a second to 53 for 30 s. With 320 nodes it fell to 43 and to 19, and came back only to 50 or 70. [The runs](../flow-control.md#waiting-clients) have the figures.
+**How it showed.** `collapse-kill` on two cores had delivered 1,996 of 14,844 messages after 200 s, at 1 to 20 a second, with the cores full. On three it did so whenever the host's other cores were busy enough.
+In the simulator, on 0.1 of a core for 50 nodes, a backlog of 950 had not drained four minutes after a healing.
 
-**Cause.** A handover competes with the backlog for the CPU, so its pause lasts 20 s and more. All mail that is on its way is then overdue at once. It is offered again, taken over and kept by a second round, and members pass over their leaders, so that dozens coordinate. The simulated run has a merge after the healing.
+**Cause.** Every wait had a limit, so some machine was always too slow for it, and what was then repeated made the rest later. [Counters](../flow-control.md#backoff) showed these loops.
 
-That is not all. On a host whose other cores were full too, `collapse-kill` did not drain in either of two runs, and goodput was about 5 a second before the evictions began. A quarter of the nodes were starved for long stretches, and those hold up a handover for minutes, because each times the copying before the seal by its own lag. [The runs](../flow-control.md#starved-members) say more.
+- Members overruled their leaders, took mail over and repeated rounds and polls, until 100 coordinated in 8 sections. One that had led for a moment went on serving its whole backlog.
+- Each member that a waiting client had called polled for the same question. That took a third of the CPU for the first minute.
+- A handover that was late had each member copy each, before the seal and again after it. A starved member timed the copying by its own lag, and was then evicted for its silence.
+- Waiting clients all called the same third of the members, and starved just enough to deny a quorum: [CR2](CR2.md).
+- With batches of 2.3 s, a leader at its least window of 12 carried under three messages a second, however much CPU that left.
 
-**Fix.** None yet for that.
+**Fix.** A node whose lag has passed 120 ms has a [backoff](../../docs/peer-protocol.md#5-flow-control), which grows with the time for which it stays busy, up to a minute. It adds that to each wait before it repeats anything or does another's work, and asks its clients for as much rest.
+A real failure leaves the machine idle, which ends the backoff within seconds. A former leader gives up its backlog, unused credit lapses, and a question is left to the first member that polls for it.
+On strained machines members copy each other only for a heavy difference, and the first leader after the seal has longer. The least window is 36.
 
-**Test.** `TestABacklogDrainsOnAMachineOfAnySize`, in the simulator, is expected to fail. `make collapse` runs four workloads on real processes, and demands that they drain.
+**Test.** `internal/core/backoff_test.go`, `internal/lag/backoff_test.go`, `TestABacklogDrainsOnAMachineOfAnySize` in the simulator, and `make collapse`. [The runs](../flow-control.md#backoff) are in the journal.
 
-**Cost.** None.
+**Cost.** None on calm machines. While machines are swamped, a hostile or dead leader can hold mail for up to a minute longer, and a silent node is evicted as much later. The backoff outlasts the overload by about 10 s on a machine that goes idle, and by a minute or two on one that stays at a lag of 20 ms.
+On strained machines a hostile first leader adds up to 9 s to a handover's pause, and up to 6 MiB from each member may be left to copy in it. A question whose first member lies waits one timeout more there.
 
-**Tries that failed.** Taking the pause out of the 16 s that a leader has to give a call its turn: the run with 320 nodes did no better, since members had begun to leave their leaders before the handover. A further call to a full section every 160 s, and not every 20, changed nothing.
-Longer waits before takeovers [helped in another simulation](../flow-control.md#many-sections-on-few-cores), and have not been tried here.
-
-**Known issue.** The network can still collapse. On nodes with no CPU to spare, mail can slow to a quarter or far less for minutes, above all while sections change their keys, and a large backlog may not drain until CPU is added. Accepted mail is kept. Fixes were tried, and cured only a part of it.
+**Tries that failed.** A backoff that began on any strained machine let one hostile leader hold mail for 80 s on machines that could carry it, and failed 14 tests. One that spared the first overruling and the first takeover kept those tests, but had 55 coordinators and half the goodput.
+To overrule nothing while too few members answer their probes came too late in a partition: 113 coordinated all the same.
+Earlier: taking the pause out of the 16 s that a leader has, and a further call every 160 s in place of 20.

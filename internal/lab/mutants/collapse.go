@@ -4,8 +4,20 @@ package main
 func collapseBugs() []mutant {
 	return []mutant{{
 		"collapse: a whole backlog for the deputy", "internal/delivery/forward.go",
-		"d.credit.restart()", "",
+		"if !d.Env.Strained() || d.Leaders.Leads() || s.forwards == maxForwards {", "if s != nil {",
 		inPackage("core", "MovesItsBacklog"), "it gave the deputy",
+	}, {
+		"collapse: no backoff", "internal/lag/lag.go",
+		"return mean > most || mean > Busy && g.backoff.lag >= baseTimeout", "return mean < 0",
+		inPackage("core", "Swamped"), "calls itself",
+	}, {
+		"collapse: a backoff that never ends", "internal/lag/lag.go",
+		"if g.backoff.lag == 0 || g.swamped(now) {", "if g.backoff.lag >= 0 {",
+		inPackage("core", "Swamped"), "within 30 s of the end of the load",
+	}, {
+		"collapse: a former leader that serves its backlog", "internal/delivery/entrance.go",
+		"d.abdicate()", "",
+		inPackage("core", "NoLongerLeads"), "it passed on",
 	}, {
 		"collapse: leaving a leader that is only behind", "internal/leader/leader.go",
 		" && !l.behind(h)", "",

@@ -192,7 +192,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: polls multiply with the questions",
-			"internal/delivery/poll.go", "if young >= maxYoungPolls {", "if young < 0 {",
+			"internal/delivery/poll.go", "if young >= maxYoungPolls ||", "if young < 0 ||",
 			inPackage("core", "TakesAFewPolls"), "questions took",
 		},
 		{

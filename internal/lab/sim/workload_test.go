@@ -109,5 +109,12 @@ func TestABacklogDrainsOnAMachineOfAnySize(t *testing.T) {
 	if r.Delivered == 0 || r.ViolationCounts[judge.Broken] > 0 {
 		t.Error("the run went wrong")
 	}
-	knownbug.Expect(t, "RC1", "no receipt", knownbug.If(r.Delivered < r.Sent, "%d of %d messages had no receipt", r.Sent-r.Delivered, r.Sent))
+	if r.Delivered < r.Sent {
+		t.Errorf("%d of %d messages had no receipt", r.Sent-r.Delivered, r.Sent)
+	}
+	var early int64
+	for _, moment := range r.Timeline[19:25] { // the minute after the healing
+		early += moment.Receipts
+	}
+	knownbug.Expect(t, "CR1", "in the first minute", knownbug.If(early < 150, "%d messages had their receipts in the first minute", early))
 }

@@ -1,0 +1,218 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// On machines that are swamped everything is late. These tests guard the rule that lateness then makes no more work.
+
+const swamped = 4 * lag.Busy
+
+func TestASwampedMemberLeavesItsCallsToALateLeaderUntilItHasTimeToSpare(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	member := w.nodes[2]
+	w.stall(peer.Full)
+	w.runStrained(swamped, 2*time.Second, member)
+	ids := w.burst(member, 10, 3)
+	if w.runStrained(swamped, time.Minute, member); having[call.Accepted](w, ids) > 0 {
+		t.Errorf("it served %d calls itself", having[call.Accepted](w, ids))
+	}
+	if w.runRelieved(30*time.Second, member); having[call.Delivered](w, ids) != len(ids) {
+		t.Errorf("%d of %d calls were served within 30 s of the end of the load", having[call.Delivered](w, ids), len(ids))
+	}
+}
+
+// The leader has the mail certified, and its parcels get nowhere.
+func TestSwampedMembersLeaveLateMailToItsCoordinatorUntilTheyHaveTimeToSpare(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	leader, members, offers := w.nodes[0], w.nodes[1:seats], 0
+	w.runStrained(swamped, 2*time.Second, members...)
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		if isOffer(m) && among(members, from.Key) {
+			offers++
+		}
+		return from != leader || parcelIn(m) == nil
+	}
+	ids := w.burst(members[1], 20, 3)
+	if w.runStrained(swamped, time.Minute, members...); offers > 0 {
+		t.Errorf("the members made %d offers", offers)
+	}
+	if w.runRelieved(30*time.Second, members...); having[call.Delivered](w, ids) != len(ids) {
+		t.Errorf("%d of %d calls were served within 30 s of the end of the load", having[call.Delivered](w, ids), len(ids))
+	}
+}
+
+// All but one of the leaders go quiet for a while, so a member with a backlog finds itself leading. Then they are back.
+func TestALoadedMemberThatNoLongerLeadsGivesUpItsBacklog(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	leader, deputy := w.nodes[0], w.nodes[1]
+	w.runBusy(deputy, 2*time.Second)
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		return !is[*peer.Confirm](m) || from != leader || to != deputy.Key
+	}
+	w.turn(deputy, core.Lost{Peer: leader.Key})
+	if w.run(0); w.status(deputy).Leader != deputy.Key {
+		t.Fatal("the deputy does not lead")
+	}
+	w.runBusy(deputy, 15*time.Second)
+	w.pass = nil
+	ids := w.burst(deputy, 400, 3)
+	w.send(leader.Key, deputy.Key, &peer.Confirm{Leader: leader.Key})
+	w.runBusy(deputy, time.Minute)
+	if got := w.status(deputy).Counters.Forwarded; got < 300 || having[call.Delivered](w, ids) != len(ids) {
+		t.Errorf("it passed on %d calls of %d, and %d were served", got, len(ids), having[call.Delivered](w, ids))
+	}
+}
+
+func TestCreditThatWasEarnedOnAnIdleMachineIsNotSpentOnAFullOne(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	member := w.nodes[2]
+	w.pass = dropping[*peer.Forward]()
+	w.runBusy(member, 2*time.Second)
+	if w.burst(member, 200, 3); w.status(member).Counters.Forwarded > 20 {
+		t.Errorf("it gave a silent leader %d calls", w.status(member).Counters.Forwarded)
+	}
+}
+
+// Its batches wait for seconds, so the least window also sets the least that a section carries, however much CPU that leaves unused.
+func TestALeaderAtItsLeastWindowStillWorksOffABacklog(t *testing.T) {
+	t.Parallel()
+	w := newRealNetwork(t, 1, 1).warm()
+	members := w.nodes[:realSeats]
+	w.runLoaded(w.nodes, 2*lag.Busy, 5*time.Second)
+	var ids []call.ID
+	for _, n := range members[1:] {
+		ids = append(ids, w.callFrom(1, n, w.runs(20, 1, 1)...)...)
+	}
+	if w.runLoaded(w.nodes, 2*lag.Busy, 100*time.Second); w.passedOver(members) > 0 || having[call.Delivered](w, ids) != len(ids) {
+		t.Errorf("%d members passed their leader over, and %d of %d calls were served", w.passedOver(members), having[call.Delivered](w, ids), len(ids))
+	}
+}
+
+// A client that waits gives its question to further members, and hangs up once one has answered. Here it does not, as if the first were a liar.
+func TestOnFullMachinesAQuestionIsLeftForAWhileToTheFirstMemberThatPollsForIt(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0).warm()
+	members, s := w.nodes[:seats], w.writer(0)
+	w.runStrained(2*lag.Busy, 2*time.Second, members...)
+	pollers := map[*node]bool{}
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		if is[*peer.AskMarks](m) {
+			pollers[from] = true
+		}
+		return true
+	}
+	request := w.marks(members[0], s.secret, call.Question{Streams: []mail.Stream{s.stream}})
+	var last call.ID
+	for _, n := range members {
+		last = w.call(n, request)
+		w.runStrained(2*lag.Busy, timeout, members...)
+	}
+	if len(pollers) != 1 {
+		t.Errorf("%d members polled for one question", len(pollers))
+	}
+	if w.runStrained(2*lag.Busy, busyTimeout, members...); w.signersOf(last, request) <= 2*seats/3 {
+		t.Errorf("two timeouts later the last call has the words of %d members", w.signersOf(last, request))
+	}
+}
+
+func TestASwampedMemberAsksForRestThoughItHasFewCalls(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0).warm()
+	if w.runStrained(swamped, 20*time.Second, w.nodes[1]); w.turn(w.nodes[1]).Rest < 15*time.Second {
+		t.Errorf("it asks for %v", w.turn(w.nodes[1]).Rest)
+	}
+}
+
+// Its connections hold, and nothing comes from it for a minute and a half.
+func TestSwampedMembersWaitLongerBeforeTheyEvictOneThatMayBeStarved(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0).warm()
+	members, starved, prepared := w.nodes[:seats-1], w.nodes[seats-1], false
+	w.runStrained(swamped, time.Minute, members...)
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		prepared = prepared || from != starved && is[*peer.Ballot](m)
+		return from != starved
+	}
+	if w.runStrained(swamped, 80*time.Second, members...); prepared {
+		t.Error("they began a handover")
+	}
+	if w.runStrained(swamped, 2*time.Minute, members...); !prepared {
+		t.Error("they never began one")
+	}
+}
+
+// The reports take 9 s to reach the leader that has asked for them, as they do to be copied by one that is starved.
+func TestOnFullMachinesASlowLeaderDoesNotHaveEachMemberReportToEach(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0).warm()
+	members, before := w.nodes[:seats], w.status(w.nodes[0]).Ref
+	w.runStrained(2*lag.Busy, 4*time.Second, members...)
+	var sealed time.Time
+	closers := map[*node]bool{}
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		if is[*peer.Close](m) {
+			if closers[from] = true; sealed.IsZero() {
+				sealed = w.now
+			}
+		}
+		return !is[*peer.Report](m) || w.now.Sub(sealed) > 9*time.Second
+	}
+	w.turn(members[seats-1], core.Leave{})
+	for start := w.now; w.status(members[0]).Ref == before && w.now.Sub(start) < time.Minute; {
+		w.runStrained(2*lag.Busy, time.Second, members...)
+	}
+	if len(closers) != 1 || w.status(members[0]).Ref == before {
+		t.Errorf("%d members gathered reports, and the key is %v", len(closers), w.status(members[0]).Ref)
+	}
+}
+
+// One member holds a little more than the throttle's window beyond the others, as all do on full machines after a few seconds of mail.
+func TestOnFullMachinesMembersCopyEachOtherOnlyForAHeavyDifference(t *testing.T) {
+	t.Parallel()
+	for runs, want := range map[int]bool{2: false, 9: true} {
+		c, copying := newClosing(t), false
+		for nonce := range byte(runs) {
+			c.tell(c.victim, c.holders[1].Key, c.large(9+nonce, heavyRun))
+		}
+		c.runStrained(2*lag.Busy, 2*time.Second, c.nodes...)
+		c.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
+			level, ok := m.(*peer.Level)
+			copying = copying || ok && level.Stage >= peer.Copying
+			return true
+		}
+		c.want()
+		if c.runStrained(2*lag.Busy, time.Minute, c.nodes...); copying != want || !c.handedOver() {
+			t.Errorf("with %d runs: copying is %v, and the handover %v", runs, copying, c.handedOver())
+		}
+	}
+}
+
+// Half of the members are starved, and hear no Levels. The others cannot seal the key without them.
+func TestAStarvedMemberHoldsBackItsRequestToCloseNoLongerThanABusyOne(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0).warm()
+	starved := w.nodes[1:3]
+	w.runStrained(5*time.Second, 2*time.Second, starved...)
+	asked := false
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		asked = asked || is[*peer.Ready](m) && among(starved, from.Key)
+		return !is[*peer.Level](m) || !among(starved, to)
+	}
+	w.turn(w.nodes[seats-1], core.Leave{})
+	if w.runStrained(5*time.Second, 20*time.Second, starved...); !asked {
+		t.Error("after 20 s neither has asked to close")
+	}
+}
