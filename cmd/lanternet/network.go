@@ -85,7 +85,7 @@ func endpointFlag(cmd *cobra.Command, contact *chain.Contact) {
 
 func defaultAPI(endpoint string) string {
 	host, _, _ := net.SplitHostPort(endpoint)
-	return "http://" + net.JoinHostPort(host, apiPort)
+	return node.DefaultAPI(host)
 }
 
 // parseNode gives every node an API, since a new client starts from whichever anchor answers.

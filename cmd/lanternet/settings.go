@@ -31,7 +31,7 @@ import (
 // A node's default ports.
 const (
 	peerPort  = "7420"
-	apiPort   = "7421"
+	apiPort   = node.APIPort
 	adminPort = "7422"
 )
 

@@ -258,3 +258,15 @@ func TestATicketUnderARivalRevisionCountsEverywhereAfterTheCure(t *testing.T) {
 	}
 	knownbug.Expect(t, "LD16", "refuse", knownbug.If(!issued.Current(misled, b.Now), "those who had the other revision refuse it"))
 }
+
+// The anchor never signed the claim, and only keeps its certificate.
+func TestAnyAnchorThatKeepsATicketHelpsToGiveItBack(t *testing.T) {
+	b, node, ip := newBench(t), quorum.PublicKey{1}, ticket.IP{198, 51, 100, 1}
+	b.draws(b.certify(node, ip, 3), holder)
+	if b.anchors[absent].visit(node, &peer.Apply{IP: ip}, true) == nil {
+		t.Error("it does not sign for the ticket's holder")
+	}
+	if b.anchors[absent].visit(quorum.PublicKey{2}, &peer.Apply{IP: ip}, true) != nil {
+		t.Error("it signs for another node")
+	}
+}

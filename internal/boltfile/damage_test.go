@@ -133,3 +133,20 @@ func TestADamagedFileIsRefusedOrHoldsWhatWasWritten(t *testing.T) {
 	}
 	t.Logf("%d pages; %d files were refused", used/pageBytes, refused)
 }
+
+// A small bucket lies inline, after its name and a header of 16 bytes, in a page whose id is zero.
+func TestAnInlinePageThatNamesAnotherIsRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	db := mustOpen(t, path)
+	if err := errors.Join(change(db, rand.New(rand.NewPCG(3, 3)), 0, 1), db.Close()); err != nil {
+		t.Fatal(err)
+	}
+	data, _ := os.ReadFile(path)
+	data[bytes.LastIndex(data, names[1])+len(names[1])+16] ^= 2
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Open(path); !errors.Is(err, ErrDamaged) {
+		t.Errorf("it opens with %v", err)
+	}
+}

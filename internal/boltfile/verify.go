@@ -116,6 +116,8 @@ func (w *walk) buckets(root uint64) bool {
 		page, sequence := bucket[16:], native.Uint64(bucket[8:])
 		if id := native.Uint64(bucket); id != 0 {
 			page = w.page(id)
+		} else if len(page) < headerBytes || native.Uint64(page) != 0 || native.Uint32(page[12:]) != 0 {
+			return false // bbolt would free the pages that this names, once the bucket has outgrown its place
 		}
 		if bytes.Equal(name, sumBucket) {
 			said = &sequence

@@ -43,8 +43,9 @@ type finder struct {
 func newFinder(ctx context.Context, c Config, self quorum.PublicKey) *finder {
 	anchors := c.Network.Latest().Contacts()
 	if i := slices.IndexFunc(anchors, func(a chain.Contact) bool { return a.Key == self }); i >= 0 {
-		// An anchor that has moved has left the API in the file behind too.
-		if c.Endpoint = cmp.Or(c.Endpoint, anchors[i].Endpoint); hostOf(c.Endpoint) == hostOf(anchors[i].Endpoint) {
+		// An anchor that has moved has left the API in the file behind too. And if that is only the default, the listener knows better.
+		host := hostOf(anchors[i].Endpoint)
+		if c.Endpoint = cmp.Or(c.Endpoint, anchors[i].Endpoint); hostOf(c.Endpoint) == host && anchors[i].API != DefaultAPI(host) {
 			c.APIURL = cmp.Or(c.APIURL, anchors[i].API)
 		}
 	}
@@ -68,6 +69,12 @@ func newFinder(ctx context.Context, c Config, self quorum.PublicKey) *finder {
 	}
 	return f
 }
+
+// APIPort is where a node serves applications, unless it is told otherwise.
+const APIPort = "7421"
+
+// DefaultAPI returns the URL of that port at a host.
+func DefaultAPI(host string) string { return "http://" + net.JoinHostPort(host, APIPort) }
 
 func hostOf(endpoint string) string {
 	host, _, _ := net.SplitHostPort(endpoint)

@@ -165,14 +165,17 @@ func TestAPrivateAddressIsAnErrorOnAPublicNetworkOnly(t *testing.T) {
 }
 
 func TestAnAnchorThatHasMovedListsItsNewAPI(t *testing.T) {
-	charter := networkAt(t, "local", "10.0.0.1:7420").Charter
-	charter.Founders[0].API, charter.First.Anchors[0].API = "https://old.example", "https://old.example"
-	network, err := chain.NewNetwork(charter, quorum.Ed25519())
-	must(t, err)
-	for endpoint, want := range map[string]string{"": "https://old.example", "10.0.0.1:7420": "https://old.example", "10.0.0.2:7420": "http://127.0.0.1:"} {
-		at, err := newFinder(t.Context(), Config{Network: network, Endpoint: endpoint, Peers: listen(t), API: listen(t)}, charter.Founders[0].Key).find(t.Context())
-		if err != nil || !strings.HasPrefix(at.API, want) {
-			t.Errorf("at %q it lists %q: %v", endpoint, at.API, err)
+	const named, listening = "https://old.example", "http://127.0.0.1:"
+	for _, c := range []struct{ filed, endpoint, want string }{
+		{named, "", named}, {named, "10.0.0.1:7420", named}, {named, "10.0.0.2:7420", listening}, {"http://10.0.0.1:7421", "10.0.0.1:8420", listening},
+	} {
+		charter := networkAt(t, "local", "10.0.0.1:7420").Charter
+		charter.Founders[0].API, charter.First.Anchors[0].API = c.filed, c.filed
+		network, err := chain.NewNetwork(charter, quorum.Ed25519())
+		must(t, err)
+		at, err := newFinder(t.Context(), Config{Network: network, Endpoint: c.endpoint, Peers: listen(t), API: listen(t)}, charter.Founders[0].Key).find(t.Context())
+		if err != nil || !strings.HasPrefix(at.API, c.want) {
+			t.Errorf("%+v: it lists %q: %v", c, at.API, err)
 		}
 	}
 }

@@ -106,13 +106,19 @@ func (a *Account) Wait(limits Limits, now time.Time, slot int) time.Duration {
 }
 
 // Paid returns the last claim that a node has paid for. So one that has lost its disk gets its ticket back.
-func (a *Account) Paid(node quorum.PublicKey) (Claim, bool) {
-	for _, s := range slices.Backward(a.Spent) {
+// One that the others have certified counts too, since this anchor may have been the last to be asked, or have lost its own disk.
+func (a *Account) Paid(node quorum.PublicKey) (last Claim, paid bool) {
+	for _, s := range a.Spent {
 		if s.Node == node {
-			return s.Claim, true
+			last, paid = s.Claim, true
 		}
 	}
-	return Claim{}, false
+	for _, t := range a.Kept {
+		if t.Node == node && (!paid || t.Expires.After(last.Expires)) {
+			last, paid = t.Claim, true
+		}
+	}
+	return last, paid
 }
 
 // Idle reports whether the account may be forgotten.

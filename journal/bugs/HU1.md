@@ -17,3 +17,5 @@ Damage to the page that ends the last commit looks like a power cut before that,
 **Test.** `TestADamagedFileIsRefusedOrHoldsWhatWasWritten`, `TestASoundFileIsNeverCalledDamaged`, `TestAGatewayDoesNotSendWhatHasRottedInItsJournal`, and "a directory refuses a record that is not as it was written".
 
 **Cost.** The formats of those files, so that older ones are refused. A hash for each write. A gateway reads its whole journal at each start.
+
+**Attacked.** A tester flipped a bit in the id of an inline bucket's page. The file passed, and bbolt then panicked at every large write. That id is now checked (`TestAnInlinePageThatNamesAnotherIsRefused`).

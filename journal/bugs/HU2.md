@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestAMemberThatKnowsNoFellowsAddressAsksThoseThatGreetIt`.
 
 **Cost.** A node that is still fetching a new census may ask each member that greets it meanwhile, once.
+
+**Attacked.** A tester of the operator's tools found the same bug independently, in a build without this fix: a network's only anchor lost `store/`, and stayed without a census after `checkpoint`. With the fix that script's anchor is ready in 10 s.

@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestAnAnchorThatHasMovedListsItsNewAPI`.
 
 **Cost.** An anchor that moves and keeps a name for its API must give that as `--api-url`.
+
+**Attacked.** A tester moved anchors to new ports on the same host, and they again listed a dead API. The file's API is now not taken either if it is only the default for that host.

@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestANodeThatLosesItsDiskAfterARevisionGetsItsTicketBack`, in the simulator.
 
 **Cost.** None. A ticket cannot come back once most of the anchors that signed it have been replaced.
+
+**Attacked.** A tester found that a ticket also did not come back if one anchor was away: see [LD17](LD17.md).

@@ -15,8 +15,8 @@ const [receiptTime, listenTime] = [5_000, 45_000];
 /** Milliseconds for each byte, as on a link of 8 Mbit/s. */
 const uploadTime = 0.001;
 
-/** The refusals that no retry will change. */
-const final = ["conflict", "signature", "too large", "malformed"];
+/** The refusals that no retry will change. "malformed" is not one: a forwarder can make a request so, and leave its transcript the same. */
+const final = ["conflict", "signature", "too large"];
 
 /** Makes one call, and resolves with a verified receipt. */
 type Hand<T> = (member: Member, signal: AbortSignal) => Promise<T>;

@@ -335,6 +335,18 @@ test("a message is given up only once every member has been asked for a recount"
   assert.equal(new Set(calls.filter(({ recount }) => recount).map(({ member }) => member)).size, roster.length);
 });
 
+// The flag of a recount and a last message with the bytes "recount" give the same transcript, and the second does not decode.
+test("a forwarder that spoils a request cannot have its message given up", async (t) => {
+  const { calls, outbox, wait } = rig(t);
+  let outcome: unknown;
+  outbox().send(zeros, new Uint8Array(), { raw: true }).catch((error) => (outcome = error));
+  for (let at = 0; at < 2 * roster.length && !outcome; at++) {
+    while (!calls[at] && !outcome) await wait(100);
+    await (calls[at]?.recount ? calls[at]?.refuse("REASON_MALFORMED", 10n) : calls[at]?.refuse("REASON_CONFLICT", 3n));
+  }
+  assert.equal(outcome, undefined);
+});
+
 test("nobody on the path can have a message given up", async (t) => {
   const { calls, outbox, wait } = rig(t);
   let outcome: unknown;
