@@ -9,12 +9,14 @@ import "github.com/lanternet/lanternet/quorum"
 //   - Once they have all left r, any value that its precommit can help to decide has an honest member locked on it, which shows that polka or a later one.
 //
 // So from r+2 on it votes as if it were locked on the latest polka. This holds while the hostile and the forgetful together are fewer than a quorum.
+// It can spare some of the others in both steps, if those too are still fewer: all that it needs is one in each quorum that is honest and remembers.
 
 // wariness is what such a member has learned so far.
 type wariness struct {
 	asked   bool
 	others  quorum.Seats
-	reached uint32 // the latest round that any of them was in
+	spare   int    // of those
+	reached uint32 // the latest round that any of the rest was in
 }
 
 // Beware says that this member may have lost some of its record.
@@ -27,7 +29,17 @@ func (a *Agreement) Furthest(others quorum.Seats, round uint32) {
 	}
 }
 
-// Wary reports whether the member still votes for no value. If it has ceased to be, no honest member had decided when it was asked.
+// Bound is Furthest for a member that can spare some of the others. It may be called again as more of them are heard.
+func (a *Agreement) Bound(others quorum.Seats, spare int, round uint32) {
+	if a.wary != nil {
+		*a.wary = wariness{asked: true, others: others, spare: spare, reached: round}
+	}
+}
+
+// Reassure says that the member cannot have voted after all.
+func (a *Agreement) Reassure() { a.wary = nil }
+
+// Wary reports whether the member still votes for no value. If it has ceased to be after Furthest, no honest member had decided when it was asked.
 func (a *Agreement) Wary() bool { return a.wary != nil }
 
 // Awaited returns the members that keep this one wary, once it has itself come far enough.
@@ -40,6 +52,9 @@ func (a *Agreement) Awaited() quorum.Seats {
 		if proof := a.peers[seat].latest.Proof; proof != nil && proof.improves(a.own.Proof) && a.verified(proof) {
 			awaited = awaited.With(seat) // its value has been asked for
 		}
+	}
+	if awaited.Len() <= a.wary.spare {
+		return 0
 	}
 	return awaited
 }

@@ -60,3 +60,18 @@ func TestNobodyWaitsForAPolkaOnceOverAThirdHaveRefused(t *testing.T) {
 	s.hear(2, &Message{Status: Status{Position: Position{0, Prevote}}})
 	s.expect(Position{0, Precommit}, "")
 }
+
+// Seats 1 and 2 may both be locked on x by the member's forgotten vote, and it can do without only one of them.
+func TestAWaryMemberSparesNoMoreThanItMay(t *testing.T) {
+	s := newScript(t)
+	s.member.Beware()
+	s.member.Bound(0b111, 1, 0)
+	polka := s.proof(Position{0, Prevote}, "x", 1, 2, 3)
+	s.hear(0, &Message{Status: Status{Position: Position{Round: 2}}})
+	if s.hear(1, &Message{Status: Status{Position: Position{Round: 2}, Proof: polka}}); s.member.own.Round != 2 || s.member.Awaited() != 0b110 {
+		t.Fatalf("in round %d it waits for %b", s.member.own.Round, s.member.Awaited())
+	}
+	s.hear(1, &Message{Status: Status{Position: Position{Round: 2}, Proof: polka}, Value: []byte("x")})
+	s.propose(2, "y", nil)
+	s.expect(Position{2, Prevote}, "")
+}

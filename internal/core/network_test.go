@@ -179,11 +179,39 @@ func (w *network) land(by time.Time) bool {
 
 // send puts a frame on its way, in anybody's name.
 func (w *network) send(from, to quorum.PublicKey, messages ...peer.Message) {
+	w.nameTokens(messages...)
 	w.flying = append(w.flying, frame{from, to, peer.Encode(messages...)})
+}
+
+// nameTokens gives proposals that ask for votes, and name no tokens, those that the voters now have. Any member could have asked for them.
+func (w *network) nameTokens(messages ...peer.Message) {
+	for _, m := range only[*peer.Propose](messages) {
+		if m.Tokens != nil || m.Voters == 0 || m.Reader {
+			continue
+		}
+		for _, n := range w.nodes {
+			if n.machine == nil {
+				continue
+			}
+			if roster, token := core.Token(n.machine, m.Key); roster.Has(n.Key) && token != (peer.Token{}) {
+				m.Tokens = append(m.Tokens, make([]peer.Token, len(roster)-len(m.Tokens))...)
+				m.Tokens[roster.Seat(n.Key)] = token
+			}
+		}
+	}
+}
+
+// attempt returns a proposal of one item with the voters' tokens, and the attestation that a certificate will complete.
+func (w *network) attempt(key chain.Ref, voters int, item peer.Item) (*peer.Propose, *mail.Attestation) {
+	m := &peer.Propose{Key: key, Items: []peer.Item{item}, Voters: 1<<voters - 1}
+	w.nameTokens(m)
+	_, paths := m.Batch(w.Network)
+	return m, &mail.Attestation{Claim: item.Claim(), Key: key, Path: paths[0]}
 }
 
 // tell gives a node a frame at once, and returns what it then sends back.
 func (w *network) tell(n *node, from quorum.PublicKey, messages ...peer.Message) (answers []peer.Message) {
+	w.nameTokens(messages...)
 	for _, send := range w.turn(n, core.Frame{From: from, Data: peer.Encode(messages...)}).Sends {
 		if decoded, _ := peer.Decode(send.Data); send.To.Key == from {
 			answers = append(answers, decoded...)

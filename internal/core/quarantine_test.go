@@ -382,7 +382,7 @@ func TestMailThatIsDisownedDuringASyncDoesNotComeBackAsCertified(t *testing.T) {
 	}
 	s, other := w.writer(0), w.writer(1)
 	w.call(w.home[0], call.Send{Messages: s.write(1, 1)})
-	for range 40 {
+	for i := 0; i < 40 || !raced && i < 400; i++ { // a sync in the background draws its member at random
 		w.call(w.home[0], call.Send{Messages: other.write(1, 1)}) // so that there is something to fetch
 		w.run(5 * time.Second)
 		if slices.ContainsFunc(w.honest, func(n *node) bool { return w.box(n, mail.Inbox, &s).Witnessed() == rival.at }) {

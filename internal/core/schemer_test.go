@@ -178,11 +178,11 @@ func (s *schemer) propose(item peer.Item) {
 	liar, honest := s.liars[item.Box], s.honest(item.Box)
 	s.random.Shuffle(len(honest), func(i, j int) { honest[i], honest[j] = honest[j], honest[i] })
 	status := s.status(honest[0])
-	a := &mail.Attestation{Claim: item.Claim(), Key: status.Ref}
+	m, a := s.attempt(status.Ref, seats, item)
 	tally := s.NewTally(status.Key.Roster, a.Digest(s.Network))
 	tally.Add(liar.Key, s.Sign(liar.secret, a.Digest(s.Network)))
 	for _, n := range honest[:1+s.random.IntN(len(honest))] {
-		for _, vote := range only[*peer.Vote](s.tell(n, liar.Key, &peer.Propose{Key: a.Key, Items: []peer.Item{item}, Voters: 1<<seats - 1})) {
+		for _, vote := range only[*peer.Vote](s.tell(n, liar.Key, m)) {
 			tally.Add(n.Key, vote.Signature)
 		}
 	}

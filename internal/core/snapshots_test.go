@@ -147,7 +147,9 @@ func TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer(t *testing.T) {
 
 func TestAVoteThatOnlyLiarsHoldMakesNoRivalCertificate(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "DK2", "each have a quorum", rivalsAfterARestore(t, 0))
+	if err := rivalsAfterARestore(t, 0); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAMembersProbesGiveAwayAVoteThatOnlyLiarsHold(t *testing.T) {
@@ -178,16 +180,21 @@ func rivalsAfterARestore(t *testing.T, runs time.Duration) error {
 		}
 		return !slices.Contains(hostile, from) || !is[*peer.Marked](m)
 	}
+	rounds := map[int]*peer.Propose{} // votes count together only if they are for the same round, with the same tokens
 	propose := func(size int, to ...*node) {
-		s := w.writer(7)
-		item := peer.Item{Update: stream.Update{Stream: s.stream, Messages: s.write(1, size)}, Position: s.at}
+		if s := w.writer(7); rounds[size] == nil {
+			rounds[size], _ = w.attempt(key, 7, peer.Item{Update: stream.Update{Stream: s.stream, Messages: s.write(1, size)}, Position: s.at})
+			rounds[size].Round = uint64(size)
+		}
 		for _, n := range to {
-			w.send(hostile[0].Key, n.Key, &peer.Propose{Key: key, Round: uint64(size), Voters: 1<<7 - 1, Items: []peer.Item{item}})
+			w.send(hostile[0].Key, n.Key, rounds[size])
 		}
 		w.run(time.Millisecond)
 	}
 	backup := member.store.Clone()
-	propose(1, member)
+	if propose(1, member); votes[1] != 1 {
+		t.Fatal("the member does not vote")
+	}
 	w.run(runs)
 	member.store = backup
 	w.start(member)

@@ -25,11 +25,11 @@ func (w *network) hostileRound(coordinator *node, voters []*node, u stream.Updat
 	w.Helper()
 	status := w.status(voters[0])
 	item := peer.Item{Update: u, Position: at, Kept: u.Certificate != nil}
-	a := &mail.Attestation{Claim: item.Claim(), Key: status.Ref}
+	m, a := w.attempt(status.Ref, len(status.Key.Roster), item)
 	tally := w.NewTally(status.Key.Roster, a.Digest(w.Network))
 	tally.Add(coordinator.Key, w.Sign(coordinator.secret, a.Digest(w.Network)))
 	for _, n := range voters {
-		for _, vote := range only[*peer.Vote](w.tell(n, coordinator.Key, &peer.Propose{Key: a.Key, Items: []peer.Item{item}, Voters: 1<<len(status.Key.Roster) - 1})) {
+		for _, vote := range only[*peer.Vote](w.tell(n, coordinator.Key, m)) {
 			tally.Add(n.Key, vote.Signature)
 		}
 	}

@@ -58,7 +58,9 @@ func (m *Membership) Listed() (address.Address, bool) {
 func (m *Membership) Intact() { m.innocent = m.Placed }
 
 // Sure reports whether the node has no doubt of its disk.
-func (m *Membership) Sure() bool { return !m.Forgot && (m.innocent || m.current) }
+func (m *Membership) Sure() bool {
+	return !m.Forgot && (m.innocent || m.current) && m.term.qualms == nil
+}
 
 // GoWithout takes the operator's word that some members hold nothing that this node has to hear of.
 func (m *Membership) GoWithout(members []quorum.PublicKey) {
@@ -68,7 +70,7 @@ func (m *Membership) GoWithout(members []quorum.PublicKey) {
 // condition is what the node says of itself to one that copies from it. To have caught up does not make it sure while it may have signed for a successor.
 func (m *Membership) condition() peer.Condition {
 	t := m.term
-	c := peer.Condition{Unsure: !m.innocent && !m.current, Forgot: m.Forgot, Sealed: m.Frozen != nil}
+	c := peer.Condition{Unsure: !m.innocent && !m.current || t.qualms != nil, Forgot: m.Forgot, Requested: m.Requested, Sealed: m.Frozen != nil}
 	// The word is for that catching up, and not for all that the named may sign later. An innocent node has it from an earlier start.
 	if t.survey != nil && !m.innocent {
 		c.Without = m.named(t)
@@ -117,7 +119,11 @@ func (m *Membership) survey(t *term) {
 	if t.member {
 		need = t.Roster.Quorum() - 1 // with this one, they have all that was ever certified, unless they have forgotten it
 	}
-	t.survey = m.repair.Canvass(need, func(s *repair.Survey) bool {
+	back := t.member && !m.innocent
+	if back {
+		m.repair.Fence()
+	}
+	t.survey = m.repair.Canvass(need, back, func(s *repair.Survey) bool {
 		own := peer.Condition{Unsure: !m.innocent, Forgot: m.Forgot}
 		return !m.hides(t, s, own, func(peer.Condition) bool { return false })
 	})
@@ -188,6 +194,8 @@ func (m *Membership) Awaited() []quorum.PublicKey {
 		return t.reports.lacking(t.Roster)
 	case t.member && t.inquest != nil:
 		return t.Roster.Members(m.awaitedByInquest(t))
+	case t.qualms != nil:
+		return t.Roster.Members(m.awaitedByQualms(t))
 	case !m.watching():
 		return m.awaitedByEstate()
 	case t.phase != catchingUp:

@@ -1,6 +1,6 @@
 # DX1. Hostile members and snapshots that nobody can tell from current disks end a drain early, or fork the key
 
-State: fixed. What is left is DK1 and DK2, and its price is BJ5 and BJ6.
+State: fixed. What is left is DK1, and its price is BJ5 and BJ6.
 
 **How it showed.** Eight hostile members, one member that is then restored from a snapshot twelve seconds old, and eight others sign a receipt. Those eight are cut off, and the rest say that the mailbox is empty.
 One hostile member is enough beside snapshots from during a cut. With no attacker, founders that start afresh from their founding directories do the same, beside a third that start for the first time.

@@ -51,9 +51,24 @@ func (a *agent) sendAll(what string, nodes []chain.Node, messages ...peer.Messag
 	}
 }
 
-// proposal asks every member of a section to vote for one item.
-func proposal(section *atlas.Section, round uint64, item peer.Item) *peer.Propose {
-	return &peer.Propose{Key: section.Ref, Round: round, Items: []peer.Item{item}, Voters: 1<<len(section.Roster) - 1}
+// proposal asks every member of a section to vote for some items.
+func (a *agent) proposal(section *atlas.Section, round uint64, items ...peer.Item) *peer.Propose {
+	return &peer.Propose{Key: section.Ref, Round: round, Items: items, Voters: 1<<len(section.Roster) - 1, Tokens: a.tokensOf(section)}
+}
+
+// tokensOf returns those that a section's members have told the attacker, or nil if all are zero.
+func (a *agent) tokensOf(section *atlas.Section) []peer.Token {
+	if a.tokensUnder != section.Ref {
+		return nil
+	}
+	tokens := make([]peer.Token, len(section.Roster))
+	for seat, member := range section.Roster {
+		tokens[seat] = a.tokens[member]
+	}
+	if !slices.ContainsFunc(tokens, func(token peer.Token) bool { return token != peer.Token{} }) {
+		return nil
+	}
+	return tokens
 }
 
 // Deposit returns what makes any member read a proof: a parcel that it cannot pass to its leader, and the answer to its greeting.

@@ -155,8 +155,10 @@ type Machine struct {
 	now, tickAt time.Time
 	home        address.Address
 	located     bool
-	leader      quorum.PublicKey // that its node follows
-	view        *atlas.Atlas     // nil until it is needed after a tick
+	leader      quorum.PublicKey                // that its node follows
+	view        *atlas.Atlas                    // nil until it is needed after a tick
+	tokens      map[quorum.PublicKey]peer.Token // that voters have told it
+	tokensUnder chain.Ref
 	sends       []core.Send
 	replies     []call.Reply
 
@@ -262,13 +264,26 @@ func (m *Machine) Breach() (Kind, bool) {
 	return "", false
 }
 
+// noteToken keeps up with a voter's token, without which the attacker's own rounds would get no votes.
+func (m *Machine) noteToken(from quorum.PublicKey, message peer.Message) {
+	if fenced, ok := message.(*peer.Fenced); ok {
+		if m.tokens == nil || m.tokensUnder != fenced.Key {
+			m.tokens, m.tokensUnder = map[quorum.PublicKey]peer.Token{}, fenced.Key
+		}
+		m.tokens[from] = fenced.Token
+	}
+}
+
 // Step implements core.Machine.
 func (m *Machine) Step(now time.Time, in core.Input) {
 	m.now = now
 	switch input := in.(type) {
 	case core.Frame:
 		if m.located && input.From != m.self.Key {
-			input.Data = m.filter(input.Data, func(t tactic, message peer.Message) peer.Message { return t.hear(input.From, message) })
+			input.Data = m.filter(input.Data, func(t tactic, message peer.Message) peer.Message {
+				m.noteToken(input.From, message)
+				return t.hear(input.From, message)
+			})
 			in = input
 		}
 	case core.Call:

@@ -1,6 +1,7 @@
 package attack
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
@@ -43,7 +44,8 @@ type duel struct {
 	tallies   [2]*quorum.Tally
 	certified [2]bool
 	key       chain.Trusted
-	tries     int // under that key
+	tokens    []peer.Token
+	tries     int // under that key, and with those tokens
 }
 
 func newEquivocator(a *agent) *equivocator {
@@ -178,13 +180,13 @@ func (e *equivocator) tick() {
 	}
 }
 
-// fight offers each side its own message, and then the other's, again under each new key.
+// fight offers each side its own message, and then the other's, again under each new key, and whenever the voters have new tokens.
 func (e *equivocator) fight(d *duel) {
 	own := e.own()
-	if d.key.Ref != own.Ref {
-		d.key, d.tries = own.Trusted, 0
+	if tokens := e.tokensOf(own); d.key.Ref != own.Ref || !slices.Equal(d.tokens, tokens) {
+		d.key, d.tokens, d.tries = own.Trusted, tokens, 0
 		for i := range d.items {
-			digest, _ := mail.Batch(e.net, own.Ref.ID, []mail.Claim{d.items[i].Claim()})
+			digest, _ := e.proposal(own, 0, d.items[i]).Batch(e.net)
 			d.rounds[i], d.tallies[i] = e.random.Uint64(), e.collect(own.Trusted, digest)
 		}
 	}
@@ -193,7 +195,7 @@ func (e *equivocator) fight(d *duel) {
 	}
 	for _, member := range own.Members {
 		i := (side(member.Key) + d.tries) % len(d.items)
-		e.send("rival messages", member.Contact, proposal(own, d.rounds[i], d.items[i]))
+		e.send("rival messages", member.Contact, e.proposal(own, d.rounds[i], d.items[i]))
 	}
 }
 

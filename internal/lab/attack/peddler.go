@@ -213,7 +213,7 @@ func (p *peddler) propose(item peer.Item, proofs ...chain.Proof) {
 	if seat := own.Roster.Seat(p.self.Key); seat >= 0 {
 		round := &falseRound{id: p.random.Uint64(), roster: own.Roster, voters: quorum.Seats(0).With(seat)}
 		p.rounds.add(round)
-		m := proposal(own, round.id, item)
+		m := p.proposal(own, round.id, item)
 		m.Proofs = proofs
 		p.sendAll("proposals", own.Members, m)
 	}

@@ -63,6 +63,7 @@ type bait struct {
 type ballotBox struct {
 	id     uint64
 	claims []mail.Claim
+	paths  [][]mail.Branch
 	tally  *quorum.Tally // nil once it has a quorum
 }
 
@@ -124,10 +125,9 @@ func (w *withholder) coordinate(what string, items ...peer.Item) ballotBox {
 	for i := range items {
 		box.claims = append(box.claims, items[i].Claim())
 	}
-	digest, _ := mail.Batch(w.net, own.Ref.ID, box.claims)
-	box.tally = w.collect(own.Trusted, digest)
-	m := proposal(own, box.id, items[0])
-	m.Items = items
+	m := w.proposal(own, box.id, items...)
+	digest, paths := m.Batch(w.net)
+	box.tally, box.paths = w.collect(own.Trusted, digest), paths
 	w.sendAll(what, own.Members, m)
 	return box
 }
@@ -168,9 +168,8 @@ func (w *withholder) say(_ chain.Contact, message peer.Message) peer.Message {
 // withhold keeps a bait's certificates, seeks another for a rival of one of its messages, and shows everyone the two.
 func (w *withholder) withhold(b *bait, certificate quorum.Certificate) {
 	w.count("certificates withheld")
-	_, paths := mail.Batch(w.net, b.key.Ref.ID, b.round.claims)
 	for i, claim := range b.round.claims {
-		b.attestations = append(b.attestations, &mail.Attestation{Claim: claim, Key: b.key.Ref, Path: paths[i], Certificate: certificate})
+		b.attestations = append(b.attestations, &mail.Attestation{Claim: claim, Key: b.key.Ref, Path: b.round.paths[i], Certificate: certificate})
 	}
 	genuine := pick(w.agent, b.messages)
 	rival, position := mail.NewMessage(w.net, w.sender(b.key.Prefix), b.stream, genuine.After, []byte("rival"))

@@ -20,6 +20,34 @@ func oldDiskMutants() []mutant {
 		"!m.innocent && m.outgrown(t)", "false",
 		machines("TestAFounderWithAStoreFromWhenItWasAlone"), "a network of its own",
 	}, {
+		"fence: a voter signs a round whatever token it names", "internal/round/tokens.go",
+		"return r.repair.Honours(named)", "return true",
+		machines("TestAVoteThatOnlyLiarsHoldMakesNoRival"), "each have a quorum",
+	}, {
+		"fence: a voter answers a restarted member while its former token counts", "internal/repair/fence.go",
+		"f.former, f.leaving = nil, 0;", "f.leaving = 0;",
+		machines("TestAVoterSignsNoEarlierRound"), "a round from before",
+	}, {
+		"fence: a member that restarts keeps its first token", doubt,
+		"		m.repair.Fence()\n", "",
+		machines("TestAVoterSignsNoEarlierRound"), "a round from before",
+	}, {
+		"fence: tokens are not signed", "internal/peer/streams.go",
+		"if len(m.Tokens) > 0 {", "if false {",
+		machines("TestVotesUnderDifferentTokens"), "count together",
+	}, {
+		"qualms: a member that may have sealed signs mail", "internal/membership/term.go",
+		"!m.current || t.qualms != nil", "!m.current",
+		machines("TestASealThatOnlyLiarsKnowOf"), "its report does not cover",
+	}, {
+		"qualms: a member that may have voted votes at once", "internal/membership/term.go",
+		"m.Forgot || t.qualms != nil", "m.Forgot",
+		machines("TestABallotThatOnlyLiarsHold"), "two values in one round",
+	}, {
+		"qualms: a member does without one too many", "internal/membership/qualms.go",
+		"t.Roster.Quorum() - 1 -", "t.Roster.Quorum() -",
+		machines("TestASealThatOnlyLiarsKnowOf"), "its report does not cover",
+	}, {
 		"one member's word excuses another from being waited for", doubt,
 		"words[seat] >= t.Roster.Witnesses()", "words[seat] > 0",
 		machines("TestAHostileThirdCannotExcuse"), "and waits for",
@@ -77,11 +105,11 @@ func oldDiskMutants() []mutant {
 		machines("TestAMemberThatChangesItsPads"), "were not joint",
 	}, {
 		"a member that has caught up under a decided key says that it is sure", doubt,
-		"Unsure: !m.innocent && !m.current,", "Unsure: !m.innocent && !m.current && !t.synced(),",
-		machines("TestAMemberThatMayHaveSignedUnderTheNextKey"), "completes a drain",
+		"Unsure: !m.innocent && !m.current || t.qualms != nil,", "Unsure: !m.innocent && !m.current && !t.synced(),",
+		machines("TestAMemberThatMayHaveSignedUnderTheNextKey"), "is catching-up", // the second takes the key for the newest, and has only qualms
 	}, {
 		"a member that has caught up under a decided key serves", "internal/membership/term.go",
-		"m.atlas.Activate(); !m.current", "m.atlas.Activate(); false",
+		"m.atlas.Activate(); !m.current || t.qualms != nil", "m.atlas.Activate(); false",
 		machines("TestAMemberThatMayHaveSealed"), "completes a drain",
 	}, {
 		"promises without marks", marks,
