@@ -46,35 +46,48 @@ func TestMembersThatCopyARivalAreNoWitnessesToIt(t *testing.T) {
 	for name, vote := range map[string]bool{"the hostile vote": true, "they fall silent": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := restoringNetwork(t, 1, 7)
-			holders, absent, hostile := w.nodes[7:10], w.nodes[10:12], w.nodes[12:]
-			w.run(10 * time.Second)
-			stop(w.nodes)
-			s, rival := w.writer(0), w.writer(0)
-			w.record(holders, &s, s.write(1, 1))
-			w.record(hostile, &rival, rival.write(2, 2))
-			w.run(7 * time.Hour)
-			back, copied := w.now, false
-			w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
-				switch since := w.now.Sub(back); {
-				case slices.Contains(holders, from) && among(absent, to) && is[*peer.Contents](m):
-					return since > 5*time.Second
-				case slices.Contains(absent, from) && is[*peer.Ready](m):
-					copied = copied || w.box(from, mail.Inbox, &s).Head == rival.at
-				case slices.Contains(holders[1:], from) && is[*peer.Report](m):
-					return since > time.Minute
-				}
-				return vote || !slices.Contains(hostile, from) || !is[*peer.Report](m) && !is[*peer.Ballot](m)
-			}
-			for _, n := range w.nodes {
-				w.start(n)
-			}
-			w.run(5 * time.Minute)
-			w.reviveAll()
-			if count, stage := w.recordedAt(w.nodes[7:12], &s), w.status(holders[0]).Stage; !copied || count < 5 || stage != call.Member {
-				t.Errorf("the section is %v, and %d members hold the message with the receipt (the rival was copied: %v)", stage, count, copied)
-			}
+			reviveBesideARival(t, vote, false)
 		})
+	}
+}
+
+// The operator of the holder whose report comes has once given up one of the other two, which has since come back.
+func TestAMemberThatHasComeBackIsNoLongerGivenUp(t *testing.T) {
+	t.Parallel()
+	reviveBesideARival(t, true, true)
+}
+
+func reviveBesideARival(t *testing.T, vote, givenUp bool) {
+	w := restoringNetwork(t, 1, 7)
+	holders, absent, hostile := w.nodes[7:10], w.nodes[10:12], w.nodes[12:]
+	w.run(10 * time.Second)
+	stop(w.nodes)
+	s, rival := w.writer(0), w.writer(0)
+	w.record(holders, &s, s.write(1, 1))
+	w.record(hostile, &rival, rival.write(2, 2))
+	w.run(7 * time.Hour)
+	back, copied := w.now, false
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		switch since := w.now.Sub(back); {
+		case slices.Contains(holders, from) && among(absent, to) && is[*peer.Contents](m):
+			return since > 5*time.Second
+		case slices.Contains(absent, from) && is[*peer.Ready](m):
+			copied = copied || w.box(from, mail.Inbox, &s).Head == rival.at
+		case slices.Contains(holders[1:], from) && is[*peer.Report](m):
+			return since > time.Minute
+		}
+		return vote || !slices.Contains(hostile, from) || !is[*peer.Report](m) && !is[*peer.Ballot](m)
+	}
+	for _, n := range w.nodes {
+		w.start(n)
+	}
+	if givenUp {
+		w.startWith(holders[0], core.Config{Without: keysOf(holders[1:2])})
+	}
+	w.run(5 * time.Minute)
+	w.reviveAll()
+	if count, stage := w.recordedAt(w.nodes[7:12], &s), w.status(holders[0]).Stage; !copied || count < 5 || stage != call.Member {
+		t.Errorf("the section is %v, and %d members hold the message with the receipt (the rival was copied: %v)", stage, count, copied)
 	}
 }
 

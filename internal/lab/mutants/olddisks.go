@@ -48,6 +48,10 @@ func oldDiskMutants() []mutant {
 		"t.Roster.Quorum() - 1 -", "t.Roster.Quorum() -",
 		machines("TestASealThatOnlyLiarsKnowOf"), "its report does not cover",
 	}, {
+		"a member that has come back stays given up", "internal/membership/closing.go",
+		"f != nil && f.heard.IsZero()", "f != nil",
+		machines("TestAMemberThatHasComeBackIsNoLongerGivenUp"), "members hold the message",
+	}, {
 		"one member's word excuses another from being waited for", doubt,
 		"words[seat] >= t.Roster.Witnesses()", "words[seat] > 0",
 		machines("TestAHostileThirdCannotExcuse"), "and waits for",
