@@ -43,3 +43,22 @@ func TestSlowDisksLengthenAHandoverOnlyByTheirSyncs(t *testing.T) {
 		})
 	}
 }
+
+// Every quorum needs a slow member only because others are dead.
+func TestOneSlowDiskBesideADeadThirdHoldsUpNoHandover(t *testing.T) {
+	t.Parallel()
+	const sync = 8 * time.Second
+	w := New(Setup{Seed: 1, Params: Full(), Sections: []Section{{Prefix("*"), 22}}, Anchors: 1, Latency: 50 * time.Millisecond, Sync: 2 * time.Millisecond, untimed: true})
+	w.nodes[0].SlowDisk(sync)
+	w.Run(20 * time.Second)
+	before, start := w.Section(address.Address{}).Ref, w.now
+	for _, n := range w.nodes[15:22] {
+		w.Kill(n)
+	}
+	for most := time.Minute + 24*sync; w.Section(address.Address{}).Ref == before; w.Run(time.Second) {
+		if w.failed() || w.now-start > most {
+			t.Fatalf("the key has no successor after %v: %v", w.now-start, w.violation)
+		}
+	}
+	t.Logf("the handover took %v", w.now-start)
+}
