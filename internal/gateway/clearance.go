@@ -257,16 +257,20 @@ func (g *Gateway) awaitKeys(ctx context.Context, step <-chan struct{}) error {
 	}
 }
 
-// awaitLogged waits until the log no longer has a delivered message as on its way.
+// logged reports whether a record may be told. It may not while the log has a delivered message as on its way.
+func (g *Gateway) logged(r *record) bool {
+	e, ok := g.keys.get(r.Key)
+	return r.State != delivered || !ok || e.Ticket != r.Ticket || e.Stage >= arrived
+}
+
+// awaitLogged waits until it may.
 func (g *Gateway) awaitLogged(ctx context.Context, r *record) error {
-	for {
-		if e, ok := g.keys.get(r.Key); r.State != delivered || !ok || e.Ticket != r.Ticket || e.Stage >= arrived {
-			return nil
-		}
+	for !g.logged(r) {
 		if err := g.awaitKeys(ctx, g.chores.add(func() {})); err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
 // awaitReading waits until the log has been read, and all posts so far are judged by it.

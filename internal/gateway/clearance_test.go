@@ -25,7 +25,7 @@ func TestNoDeliveryIsToldBeforeTheLogHasIt(t *testing.T) {
 	g.submit("a", bob, []byte("hello"), 0)
 	r, _ := g.journal.get("a")
 	logged := entry{Key: r.Key, Ticket: r.Ticket, To: r.To, Digest: r.Digest}
-	g.journal.end([]client.Outcome{{Message: g.client.Pending()[0].Message}}, func(r *record, _ *client.Outcome) { r.State = delivered })
+	g.journal.end([]client.Outcome{{Message: g.client.Pending()[0].Message}}, func(r *record, _ *client.Outcome) { r.State, r.Dossier = delivered, []byte("{}") })
 	for _, step := range []struct {
 		stage  stage
 		status int
@@ -34,6 +34,10 @@ func TestNoDeliveryIsToldBeforeTheLogHasIt(t *testing.T) {
 		g.keys.merge([]entry{logged}, 1)
 		if got := g.call("GET", "http://localhost/v1/messages/a?wait=0", ""); got.Code != step.status {
 			t.Errorf("it answers %d, want %d: %s", got.Code, step.status, got.Body)
+		}
+		// The file is no real one, so it is enough that it is looked at.
+		if got := g.call("GET", "http://localhost/v1/messages/a/receipt", ""); (got.Code == http.StatusConflict) != (step.stage == leaving) {
+			t.Errorf("for the receipt it answers %d: %s", got.Code, got.Body)
 		}
 	}
 }
