@@ -19,3 +19,5 @@ What is left takes over a third while the key lives: every honest signer of the 
 
 **Cost.** A new message, `Padded`, of about 36 bytes: one each way for each member after a start or on taking a seat, and with each probe. The simulator's stand-in for signatures has no masks, so it sends none unless a test uses Ed25519.
 If a pad is lost, rounds with both members are lists until the next beat or probe, and both may be passed over for a minute. A liar that holds a spoilt round open for 32 more can still have the others passed over, which costs lists and nothing else.
+
+**Attacked.** A thief with a fellow's key asked for pads once the key had expired: naming old, future and overflowing epochs, after the member's clock was set back by three hours, after its machine was made anew in the same process, and as the first thing after a sleep of eight hours. It never got a pad from while the key lived.

@@ -9,6 +9,9 @@ The simulator does not show this: it sets `core.Config.Intact` for the nodes tha
 
 **No fix is possible** that keeps DX1 fixed. Three founders that start afresh from their founding directories, beside two that start for the first time, have the same disks and get the same messages as these five, while the two that are cut off hold mail with a receipt (`TestFoundersThatStartAfreshBesideLateOnesGiveNoWrongAnswer`).
 
+Founding cannot say truthfully that a disk is new. Whatever it writes is in each copy that is taken before the first start, and the start's wiping it out does not reach those. A file's inode shows a copy, but not a snapshot, and the founding's date does not help, since that test takes seconds.
+Only the operator can know that a start is the first, and `--without` is how they say so.
+
 **Test.** `TestASectionIsFoundedBesideASilentThird`, which is expected to fail.
 
 **Known issue.** A new network's section of 25 begins only once 21 of its founders are up, so five that are absent or hostile keep it waiting until the others are started with `--without`. `status` names them, and nothing is lost.

@@ -3,12 +3,14 @@
 State: open. It is part of the price of DX1.
 
 **How it showed.** Two of seven fall silent, and before they are evicted one honest member restarts with the disk that it had. Five honest members are up, which is a quorum, but ten minutes later the one still waits for the two, and without it nobody can be evicted.
-A hostile third can choose that moment, since it sees the restart. Of 25 it takes eight silent and one restart, seven and two, six and three, or five and four.
+A hostile third can choose that moment, since it sees the restart. Of 25 it takes eight silent and one restart, seven and two, six and three, or five and four. Since [DK2](DK2.md) was fixed, a restart counts until the section has a new key, which takes some seconds longer, and liars that answer falsely do as well as silent ones.
 
 **Cause.** The member cannot tell its disk from a snapshot, nor a hostile third that is silent from an honest one that is cut off while the hostile deny a receipt.
 
 **No fix is possible** that keeps DX1 fixed. The member has the same disk and gets the same messages as in `TestAHostileThirdAndAFreshSnapshotGiveNoWrongAnswer`, where to go on is to deny mail that has a receipt.
 
+Nor does it help to go on and abstain: five honest members of seven are a quorum only with the one that is in doubt.
+
 **Test.** `TestASectionOutlivesASilentThirdAndOneRestart`, which is expected to fail.
 
-**Known issue.** If five or more of 25 are dead or hostile and silent, and they and those that restart meanwhile are over a third, the section stops though a quorum is up, until one returns or the restarted are started with `--without`. Likewise no tickets are issued if one anchor of four is silent when another restarts by itself. `status` names them, and nothing is lost.
+**Known issue.** If five or more of 25 are dead or hostile, and they and those that restart before the next handover are over a third, the section stops though a quorum is up, until one returns or the restarted are started with `--without`. Likewise no tickets are issued if one anchor of four is silent when another restarts by itself. `status` names them, and nothing is lost.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The outside checker, on real processes.
+
 **How it showed.** Once in three runs of the outsider's `old`, on cores that were 99% busy, where a receipt took 3.4 s before any fault. Nine of 25 came back from old disks, and eight others were down for 10 s. Some 45 s after all were up, 16 were sealed and the nine still catching up.
 
 **Cause.** The nine seemed to wait for one member each, but only because the log did not say when a wait had ended. With each step of the agreement logged, the time went elsewhere. Members that have forgotten must sit out two rounds, and every quorum needed one of them.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestAnotherSectionsBusinessKeepsNoMemberFromEviction`.
 
 **Cost.** None.
+
+**Attacked.** With another section's `Hello`, `Compare` and `Prepare`, the member was evicted in 45 s. With bare votes, or ballots and proposals under an ancestor's key, and no answer to any probe, it took 28 minutes. No honest member does that, and a hostile one can do as well by answering.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestAWipedMemberThatIsToldToLeaveGivesNotice` and `TestANewNodeThatIsToldToLeaveGoes`.
 
 **Cost.** A new node that has no address yet cannot know that it is new, so it obeys SIGTERM no sooner than 15 s after its start. SIGINT stops it at once.
+
+**Attacked.** The signal came 0 to 20 s after the start, after a second start, and during cuts. With its `address` file it always gave notice, unless it was cut off for those 15 s. It still goes like a crash if only its key is kept, the network is open, and it has been admitted elsewhere before its old fellows call: it then gives notice only there. That costs an eviction, and no mail.

@@ -2,7 +2,9 @@
 
 State: fixed.
 
-**How it showed.** While looking for the cause of [CX2](CX2.md). At a lag of 4 s, and beside one member whose `Ready` was lost, a key that was due was not renewed in four minutes. At 2 s, a renewal that members with old disks had asked for took over a dozen rounds.
+**Found by.** The developer who was looking for the cause of [CX2](CX2.md).
+
+**How it showed.** At a lag of 4 s, and beside one member whose `Ready` was lost, a key that was due was not renewed in four minutes. At 2 s, a renewal that members with old disks had asked for took over a dozen rounds.
 
 **Cause.** A leader that can only renew the key waits a while for stragglers, or for a better reason. That wait grew with the lag without limit, but the time that the members allow it stops at five seconds. So each leader waited out its own turn.
 

@@ -14,3 +14,5 @@ If only 9 took 2 s, the handover took 58 s.
 **Cost.** A new message between members, and nothing while syncs are quick. While they are slow, a dead or hostile leader is waited for longer too. A sync counts up to 10 s, so far slower disks can still stop a handover until they recover.
 
 **Tries that failed.** Going by a member's own disk alone. With 14 of 22 slow, the other 8 refused each proposal before it came, and that was enough to spoil every round.
+
+**Attacked.** With one to seven slow disks beside dead members. Beside a dead third, one slow disk could keep a handover from ever ending ([DS6](DS6.md), fixed).

@@ -12,3 +12,5 @@ The second takes its word that it knows of none, so it does not catch up under t
 **Test.** `TestAMemberThatMayHaveSignedUnderTheNextKeyDoesNotSayThatItIsSure`.
 
 **Cost.** Members that restart one after another under a key that is decided count as unsure together, as they would under the next.
+
+**Attacked.** In 24 random continuations of that test, the hostile denied every decision and request. The two were restarted, restored again or had their clocks put right, others restarted, and the link reached random members. No drain ended early, and the section always went on. That was with the fix of [DK2](DK2.md), whose qualms now cover the same case.

@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `TestAMemberThatMayHaveSealedDoesNotServeUnderADecidedKey`.
 
 **Cost.** None but for readers, who find one more member sealed until the link comes.
+
+**Attacked.** With the same 24 runs as [VO1](VO1.md), in about half of whose steps the one member that had decided was cut off too. It held.

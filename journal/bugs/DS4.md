@@ -1,4 +1,4 @@
-# DS7. A gateway gives a receipt file before its log of keys has the delivery
+# DS4. A gateway gives a receipt file before its log of keys has the delivery
 
 State: fixed. It was what was left of CX1.
 
