@@ -75,6 +75,8 @@ func reviveBesideARival(t *testing.T, vote, givenUp bool) {
 			copied = copied || w.box(from, mail.Inbox, &s).Head == rival.at
 		case slices.Contains(holders[1:], from) && is[*peer.Report](m):
 			return since > time.Minute
+		case givenUp && (is[*peer.Resend](m) || is[*peer.Recertify](m) || is[*peer.Bequest](m)): // or the mail would come back by way of its source
+			return false
 		}
 		return vote || !slices.Contains(hostile, from) || !is[*peer.Report](m) && !is[*peer.Ballot](m)
 	}

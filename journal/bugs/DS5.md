@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** It counts only if the node has not heard from it since it started (`givenUp` in `membership/closing.go`).
 
-**Test.** `TestAMemberThatHasComeBackIsNoLongerGivenUp`, and a planted bug.
+**Test.** `TestAMemberThatHasComeBackIsNoLongerGivenUp`, and a planted bug. The test loses the frames by which mail is [handed back](DB6.md), since those would also save it.
 
 **Cost.** `--without` does not end the wait of EX2 for a member that answers probes and withholds its report.

@@ -13,4 +13,4 @@ It would leave the anchors, who must dial any applicant where it says to count i
 
 **Cost.** None.
 
-**Known issue.** A stranger can have a node, or a client that is salvaging mail, open connections to public addresses of the stranger's choice, and a TypeScript client to private ones too. A node sends only the start of a TLS handshake, and no mail is at risk.
+**Known issue.** A stranger can have a node, or a client that is salvaging mail, open connections to public addresses of the stranger's choice, and a TypeScript client or `lanternet doctor` to private ones too. A node sends only the start of a TLS handshake, and no mail is at risk.
