@@ -12,8 +12,8 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [BM4](BM4.md) | A third can prolong a rest for those who were already waiting in an overload | BM1 |
 | [CH3](CH3.md) | A member with nothing but its key says that it has left, if no fellow can reach it | DK4, CH2 |
 | [CO4](CO4.md) | A network in which every section is stale can collapse while it catches up | RC5, CP1, CP2 |
+| [CR1](CR1.md) | A burst or a healing on full machines stalls the mail before it drains | RC1 |
 | [DK1](DK1.md) | If most of a section comes back from snapshots or lies, a drain can end early, or the key can fork | DX1 |
-| [DK2](DK2.md) | A member that comes back from a snapshot can vote against a vote of its own that only liars hold | DX1 |
 | [DK5](DK5.md) | A node whose disk gives it no room for long enough serves no reader until there is some | RM4 |
 | [DK7](DK7.md) | If all the anchors that are up restart, one that has lost its disk can sign again for a slot that is taken | BA11 |
 | [DS3](DS3.md) | A founder whose whole directory is restored from when it was alone starts a network of its own | DS2, DK1 |
@@ -38,7 +38,6 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [PL1](PL1.md) | Mail in doubt that its source can neither confirm nor deny keeps a mailbox's drains from ending | EX3 |
 | [PL2](PL2.md) | A receipt that is forged with an expired key ends a stream that holds no mail | EX3 |
 | [PT2](PT2.md) | Accepted mail stays in a section that has lost its quorum for good, if its destination is out of reach until the certificate's key has retired |  |
-| [RC1](RC1.md) | Handovers on full machines cut the mail to a fraction, and on very small ones a backlog does not drain | CO1, RC3, K28, CP1, CP2 |
 | [RC2](RC2.md) | A backlog of more than 30 s of capacity does not arrive within 30 s of a heal |  |
 | [RM1](RM1.md) | A hostile member's report can still take its fellows past their allowance |  |
 | [RM2](RM2.md) | Identities that were made known beforehand can keep everyone from opening a stream |  |
@@ -165,6 +164,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [CO3](CO3.md) | A Go client that was short of CPU piled up goroutines without a bound |  |
 | [CP1](CP1.md) | Clients that waited were a load that kept full machines full | RC1, CO4 |
 | [CP2](CP2.md) | A reader that waited for its marks read from every member, and each ran a round for it | CO4, RC1 |
+| [CR2](CR2.md) | Waiting clients starved a third of a section, and then called ever more members | RC1 |
 | [CX1](CX1.md) | A restored gateway said "unknown" of a message for which it had answered 200 |  |
 | [CX2](CX2.md) | On full machines, a section in which over a third have old disks stayed sealed though all its members were up | RC1 |
 | [DB1](DB1.md) | A handover while forged mail is being disowned leaves its section sealed for good |  |
@@ -178,10 +178,14 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [DI3](DI3.md) | A full disk stopped a node, which could then not start again | K21 |
 | [DI5](DI5.md) | A log that had lost its end opened without a word |  |
 | [DI6](DI6.md) | Some signatures and claims left before the sync |  |
+| [DK2](DK2.md) | A member that comes back from a snapshot can vote against a vote of its own that only liars hold | DX1 |
 | [DK3](DK3.md) | Another section's ballots keep a member that has strayed from being evicted |  |
 | [DK4](DK4.md) | A wiped member that is told to leave before it has found its seat goes like a crash |  |
 | [DS1](DS1.md) | At a lag of two seconds or more, a key's renewal takes minutes, or never comes |  |
 | [DS2](DS2.md) | A founder with a store from when it was alone loses mail with a receipt, and forks the network | DS3 |
+| [DS4](DS4.md) | A gateway gives a receipt file before its log of keys has the delivery | CX1 |
+| [DS5](DS5.md) | A member that was given up and has come back still counts for a state that drops mail with a receipt |  |
+| [DS6](DS6.md) | Beside a dead third, one slow disk keeps a handover from ever ending | SG1 |
 | [DX1](DX1.md) | Hostile members and snapshots that nobody can tell from current disks end a drain early, or fork the key | DK1, DK2, BJ5, BJ6 |
 | [DX3](DX3.md) | Members that have forgotten keep out of the agreement, and the section stops for good | DI2 |
 | [DX5](DX5.md) | One member filled its fellows' disks through handovers |  |
@@ -213,6 +217,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [GA7](GA7.md) | A post whose caller had gone sent its message again, once its key was deleted | BI5 |
 | [GA8](GA8.md) | A gateway that was being stopped answered a waiting call with 500 |  |
 | [GA9](GA9.md) | A restored gateway answered 422 for a key that had been deleted and used again | BI8 |
+| [GA10](GA10.md) | A restored gateway answered a GET with the receipt of a use that had been deleted | K11 |
 | [GW1](GW1.md) | Two strangers' letters on which a webhook hangs slow all other mail to a trickle | CL13 |
 | [GW2](GW2.md) | A later release with over 128 kinds of message could not read its own frames |  |
 | [GW3](GW3.md) | Two liars of seven could keep a question from the honest members for over 30 s after an outage | RC5 |
@@ -255,6 +260,8 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [LD13](LD13.md) | A node's own advice deleted an anchor's key, and `doctor` then passed it |  |
 | [LD14](LD14.md) | `lanternet chain` left out the early keys of an old network, and called a late one the first |  |
 | [LD15](LD15.md) | After rival revisions had been cured, a restarted anchor waited for good for anchors that were up |  |
+| [LD17](LD17.md) | One anchor that was down, or had been wiped, kept a node from getting its ticket back |  |
+| [LD18](LD18.md) | A forwarder could have the TypeScript client give up a message that it was asking about |  |
 | [LE1](LE1.md) | A minority's crashes lose a section's ancestry | K4 |
 | [LE2](LE2.md) | One member kept a reader from its confirmed mail | K32 |
 | [LE3](LE3.md) | A flood of false links keeps a section from being revived |  |
@@ -291,6 +298,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [PR9](PR9.md) | `send --resume` exits with 0 and gives no outcome |  |
 | [PT1](PT1.md) | Accepted mail of over 768 KiB on one stream waits for a handover that is put off, at either end |  |
 | [PT3](PT3.md) | A backlog drains slowly if a section's new leader is on a machine with no CPU to spare |  |
+| [RC1](RC1.md) | On machines with no CPU to spare, lateness made more work, and a backlog did not drain | CO1, RC3, K28, CP1, CP2 |
 | [RC3](RC3.md) | The pings of Go clients that waited could keep a section full for good | RC1 |
 | [RC4](RC4.md) | A Go client that has waited long is slow to notice a power loss |  |
 | [RC5](RC5.md) | A burst of new streams slows the network to a crawl, since each first asks every member for its rank |  |
