@@ -291,12 +291,12 @@ func (g *Gateway) current(key string) (*record, error) {
 	}
 }
 
-// lookUp returns a key's record. Unless that is pending, it first waits until the journal has caught up with the log.
+// lookUp returns a key's record. Unless that is pending, it first waits for a reading of the log, since another copy may have used or deleted the key.
 func (g *Gateway) lookUp(ctx context.Context, key string) (*record, error) {
 	if r, err := g.journal.get(key); err == nil && r.State == pending {
 		return r, nil
 	}
-	if err := g.awaitKeys(ctx, g.caughtUp); err != nil {
+	if err := g.reread(ctx); err != nil {
 		return nil, err
 	}
 	return g.current(key)

@@ -13,7 +13,7 @@ func TestTheLogGivesTheOutcomeThatTheClientCannotLearn(t *testing.T) {
 	g := open(t, offline(t))
 	g.submit("a", bob, []byte("hello"), 0)
 	r, _ := g.journal.get("a")
-	g.keys.merge([]entry{{Key: r.Key, Ticket: r.Ticket, Stage: arrived, To: r.To, Digest: r.Digest, Receipt: &receipt{Number: 1}}}, 1)
+	g.keys.merge(page{entries: []entry{{Key: r.Key, Ticket: r.Ticket, Stage: arrived, To: r.To, Digest: r.Digest, Receipt: &receipt{Number: 1}}}}, 1)
 	g.ended([]client.Outcome{{Message: g.client.Pending()[0].Message, Err: mail.ErrConflict}})
 	if r, _ := g.journal.get("a"); r.State != delivered || r.Receipt.Number != 1 || r.Contested {
 		t.Errorf("got %+v", r)
@@ -31,7 +31,7 @@ func TestNoDeliveryIsToldBeforeTheLogHasIt(t *testing.T) {
 		status int
 	}{{leaving, http.StatusAccepted}, {arrived, http.StatusOK}} {
 		logged.Stage = step.stage
-		g.keys.merge([]entry{logged}, 1)
+		g.keys.merge(page{entries: []entry{logged}}, 1)
 		if got := g.call("GET", "http://localhost/v1/messages/a?wait=0", ""); got.Code != step.status {
 			t.Errorf("it answers %d, want %d: %s", got.Code, step.status, got.Body)
 		}

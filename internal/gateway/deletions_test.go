@@ -15,7 +15,7 @@ func clearAfter(t *testing.T, g *Gateway, log func(stamp uint64) entry) (entries
 	t.Helper()
 	g.submit("a", bob, []byte("hello"), 0)
 	r, _ := g.journal.get("a")
-	g.keys.merge([]entry{log(r.Stamp)}, 1)
+	g.keys.merge(page{entries: []entry{log(r.Stamp)}}, 1)
 	cleared, _, entries, err := g.clear([]held{{r, g.client.Pending()[0]}})
 	if err != nil {
 		t.Fatal(err)
@@ -46,9 +46,9 @@ func TestAPostFromBeforeADeletionByASlowClockIsNotSent(t *testing.T) {
 // Both copies know the horizon. The old one read the log while that still had a deletion from before it.
 func TestANewUseOutranksADeletionThatHasLeftTheLog(t *testing.T) {
 	old := newKeyLog(nil)
-	old.merge([]entry{deletion(900), horizonEntry(1000)}, 1)
+	old.merge(page{entries: []entry{deletion(900), horizonEntry(1000)}}, 1)
 	entries, _ := clearAfter(t, open(t, offline(t)), func(uint64) entry { return horizonEntry(1000) })
-	old.merge(entries, 2)
+	old.merge(page{entries: entries}, 2)
 	if e, _ := old.get("a"); e.Stage == deleted {
 		t.Error("the old copy takes the key for deleted, and would send it again")
 	}
@@ -69,7 +69,7 @@ func TestOnlyLettersThatNoEntryNeedsAreSpare(t *testing.T) {
 	} {
 		serial := uint64(i + 1)
 		l.letters = append(l.letters, logLetter{serial: serial, size: 1})
-		l.merge([]entry{step.entry}, serial)
+		l.merge(page{edition{Count: serial}, []entry{step.entry}}, serial)
 		if l.countSpare(); l.spare != step.spare {
 			t.Errorf("after letter %d, %d bytes are spare, want %d", serial, l.spare, step.spare)
 		}
@@ -79,7 +79,7 @@ func TestOnlyLettersThatNoEntryNeedsAreSpare(t *testing.T) {
 func TestANewUseKeepsWhatTheDeletionSaid(t *testing.T) {
 	entries, _ := clearAfter(t, open(t, offline(t)), func(uint64) entry { return entry{Key: "a", Ticket: 7, Stage: deleted, Stamp: 900} })
 	l := newKeyLog(nil)
-	if l.merge(entries, 1); !l.gone(&record{Key: "a", Ticket: 7, Stamp: 1000, State: pending}) {
+	if l.merge(page{entries: entries}, 1); !l.gone(&record{Key: "a", Ticket: 7, Stamp: 1000, State: pending}) {
 		t.Error("the ticket of the earlier use is forgotten")
 	}
 	e, _ := l.get("a")
@@ -96,7 +96,7 @@ func TestNoOutcomeIsToldOfAUseThatWasDeleted(t *testing.T) {
 	g := open(t, offline(t))
 	g.submit("a", bob, []byte("hello"), 0)
 	r, _ := g.journal.get("a")
-	g.keys.merge([]entry{{Key: "a", Ticket: r.Ticket, Stage: deleted}}, 1)
+	g.keys.merge(page{entries: []entry{{Key: "a", Ticket: r.Ticket, Stage: deleted}}}, 1)
 	g.journal.end([]client.Outcome{{Message: g.client.Pending()[0].Message}}, func(r *record, _ *client.Outcome) { r.State = delivered })
 	if r, err := g.await(expired(errBacklog), "a"); !errors.Is(err, errNoSuchKey) {
 		t.Errorf("the caller is told %+v, %v", r, err)

@@ -38,6 +38,7 @@ func open(t *testing.T, config Config) *Gateway {
 	}
 	t.Cleanup(func() { g.Close() })
 	g.catchUp() // there is no network to have other keys
+	g.reread = func(context.Context) error { return nil }
 	return g
 }
 

@@ -53,7 +53,9 @@ type entry struct {
 	Receipt           *receipt
 	Stamp             uint64 // of the key's last deletion
 
-	letter uint64 // the serial number of the last that has it
+	// letter is the serial number of the one with the highest edition that has it. outdated is that of the last that has an earlier entry for its key.
+	letter, outdated uint64
+	edition          edition
 }
 
 // Code implements the canonical encoding.
@@ -97,18 +99,31 @@ func (e *entry) compare(other *entry) int {
 	return cmp.Or(cmp.Compare(e.Use, other.Use), cmp.Compare(e.Stage, other.Stage))
 }
 
-// page is the entries of one letter.
-type page []entry
+// edition puts letters in an order on which all copies agree. Two copies write two streams, which each may read in another order.
+// If they went by that, each could acknowledge the letter that the other keeps.
+type edition struct{ Count, Lot uint64 }
+
+func (e edition) compare(other edition) int {
+	return cmp.Or(cmp.Compare(e.Count, other.Count), cmp.Compare(e.Lot, other.Lot))
+}
+
+// page is what one letter says.
+type page struct {
+	edition edition
+	entries []entry
+}
 
 // Code implements the canonical encoding.
-func (p *page) Code(c *wire.Coder) { wire.List(c, (*[]entry)(p), mail.MaxPayload) }
-
-func (p page) encode() []byte { return wire.Encode(&p) }
+func (p *page) Code(c *wire.Coder) {
+	c.Uint(&p.edition.Count)
+	c.Uint(&p.edition.Lot)
+	wire.List(c, &p.entries, mail.MaxPayload)
+}
 
 // firstPage returns as many entries as fit in a letter.
-func firstPage(entries []entry) page {
+func firstPage(entries []entry) []entry {
 	count := 0
-	for room := pageSize - letterRoom - binary.MaxVarintLen64; count < len(entries); count++ {
+	for room := pageSize - letterRoom - 3*binary.MaxVarintLen64; count < len(entries); count++ {
 		if room -= entries[count].size(); room < 0 {
 			break
 		}
@@ -145,9 +160,10 @@ type keyLog struct {
 
 	full atomic.Bool // it takes no new keys
 
-	news    map[string]bool // keys whose entries have changed since it was last emptied
-	letters []logLetter     // that are read and not acknowledged, in order
-	serial  uint64          // of the last of those
+	news     map[string]bool // keys whose entries have changed since it was last emptied
+	letters  []logLetter     // that are read and not acknowledged, in order
+	serial   uint64          // of the last of those
+	editions uint64          // the highest count that it has seen
 	room
 	// beforeHorizon is called before the horizon is moved. ownHorizon is the last up to which this gateway has seen every deletion.
 	beforeHorizon func(uint64) error
@@ -217,17 +233,21 @@ func (l *keyLog) answer(r *record) (e entry, stands bool) {
 	return e, e.Stage != deleted || known && e.Ticket == r.Ticket || l.spent(r.Ticket)
 }
 
-// merge takes in entries that the network has. Their order does not matter.
-func (l *keyLog) merge(entries []entry, letter uint64) {
+// merge takes in a page that the network has. Their order does not matter. One that has been written and not yet read has the highest serial number.
+func (l *keyLog) merge(p page, letter uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, e := range entries {
+	l.editions = max(l.editions, p.edition.Count)
+	for _, e := range p.entries {
 		switch old, known := l.entries[e.Key]; {
 		case !known || e.compare(&old) > 0:
-			e.letter, l.news[e.Key] = letter, true
+			e.letter, e.outdated, e.edition, l.news[e.Key] = letter, 0, p.edition, true
 			l.entries[e.Key], l.live = e, l.live+e.liveSize()-old.liveSize()
-		case e.compare(&old) == 0:
-			old.letter = letter
+		case e.compare(&old) < 0:
+			old.outdated = letter
+			l.entries[e.Key] = old
+		case cmp.Or(p.edition.compare(old.edition), cmp.Compare(old.letter, letter)) > 0:
+			old.letter, old.edition = letter, p.edition
 			l.entries[e.Key] = old
 		}
 	}
@@ -236,7 +256,10 @@ func (l *keyLog) merge(entries []entry, letter uint64) {
 // read returns once it has all that had been written when it began, by this gateway or by any other copy of it.
 func (l *keyLog) read(ctx context.Context) error {
 	for {
-		err := l.drain(ctx)
+		missed, err := l.drain(ctx)
+		if err == nil && missed { // another copy has acknowledged letters, and may have written them anew only after the drain began
+			continue
+		}
 		if err == nil {
 			l.unread, l.capacity = 0, max(l.capacity, l.size)
 		}
@@ -268,7 +291,7 @@ func (l *keyLog) catchUp(ctx context.Context) error {
 	l.client, l.news, l.letters, l.serial, l.room, l.ownHorizon = fresh.client, fresh.news, fresh.letters, fresh.serial, fresh.room, fresh.horizon()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.entries = fresh.entries
+	l.entries, l.editions = fresh.entries, fresh.editions
 	return nil
 }
 
@@ -278,26 +301,26 @@ func (l *keyLog) close() {
 	}
 }
 
-func (l *keyLog) drain(ctx context.Context) error {
+func (l *keyLog) drain(ctx context.Context) (missed bool, err error) {
 	for letter, err := range l.client.Drain(ctx) {
 		if err != nil {
-			return err
+			return false, err
 		}
 		if letter.From != l.client.Identity() { // anyone can write to the address
 			if err := l.client.Ack(letter); err != nil {
-				return err
+				return false, err
 			}
 			continue
 		}
-		var entries page
-		if err := wire.Decode(letter.Payload, &entries); err != nil {
-			return fmt.Errorf("the network holds keys of this gateway in another format: %w", err)
+		var p page
+		if err := wire.Decode(letter.Payload, &p); err != nil {
+			return false, fmt.Errorf("the network holds keys of this gateway in another format: %w", err)
 		}
-		l.serial++
-		l.merge(entries, l.serial)
+		l.serial, missed = l.serial+1, missed || letter.Missed > 0
+		l.merge(p, l.serial)
 		size := len(letter.Payload) + letterRoom
 		letter.Payload, letter.Message.Payload = nil, nil
 		l.letters, l.size = append(l.letters, logLetter{letter, l.serial, size}), l.size+size
 	}
-	return nil
+	return missed, nil
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -80,18 +81,22 @@ func (l *keyLog) writeStep(ctx context.Context, entries []entry) (rest []entry, 
 	var sendings []*client.Sending
 	var pages []page
 	for room := l.step(); room >= pageSize && len(entries) > 0; room -= pageSize {
-		first := firstPage(entries)
-		sending, err := l.client.Send(ctx, l.client.Identity(), first.encode())
+		l.editions++
+		first := page{edition{l.editions, newTicket()}, firstPage(entries)}
+		sending, err := l.client.Send(ctx, l.client.Identity(), wire.Encode(&first))
 		if errors.Is(err, mail.ErrMailboxFull) && len(sendings) > 0 {
 			break
 		} else if err != nil {
 			return nil, err
 		}
-		sendings, pages, entries = append(sendings, sending), append(pages, first), entries[len(first):]
+		sendings, pages, entries = append(sendings, sending), append(pages, first), entries[len(first.entries):]
 	}
 	for i, sending := range sendings {
 		if err := l.await(ctx, sending); errors.Is(err, mail.ErrConflict) {
-			return append(slices.Concat(pages[i:]...), entries...), nil // they do no harm twice
+			for _, p := range pages[i:] { // they do no harm twice
+				rest = append(rest, p.entries...)
+			}
+			return append(rest, entries...), nil
 		} else if err != nil {
 			return nil, err
 		}
@@ -124,7 +129,12 @@ func (l *keyLog) await(ctx context.Context, sending *client.Sending) error {
 }
 
 // needs reports whether an entry must stay in the log.
-func (l *keyLog) needs(e *entry) bool { return e.Stage != deleted || e.Stamp > l.horizon() }
+func (l *keyLog) needs(e *entry) bool { return e.outlasts(l.horizon()) }
+
+// outlasts reports whether an entry is needed beyond a horizon. An old deletion is, while a later letter still has the use that it ended.
+func (e *entry) outlasts(horizon uint64) bool {
+	return e.Stage != deleted || e.Stamp > horizon || e.outdated > e.letter
+}
 
 // countSpare finds the oldest letters that no entry needs.
 func (l *keyLog) countSpare() {
@@ -183,7 +193,7 @@ func (l *keyLog) compact(ctx context.Context) error {
 	}
 	began, horizon := time.Now(), l.nextHorizon()
 	entries := slices.SortedFunc(maps.Values(l.entries), func(a, b entry) int { return cmp.Compare(a.letter, b.letter) })
-	entries = slices.DeleteFunc(entries, func(e entry) bool { return e.Stage == deleted && e.Stamp <= horizon || e.Key == horizonKey })
+	entries = slices.DeleteFunc(entries, func(e entry) bool { return !e.outlasts(horizon) || e.Key == horizonKey })
 	if horizon > 0 {
 		entries = slices.Insert(entries, 0, horizonEntry(horizon))
 	}

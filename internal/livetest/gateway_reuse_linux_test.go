@@ -170,3 +170,22 @@ func gatewayIsRestoredFromATornBackup(l *live) {
 	g.answers(http.StatusOK, http.MethodPost, "b", bob)
 	l.holds(secrets[0], "a", "b")
 }
+
+// One caller's calls go to two gateways in turn, as behind a load balancer.
+func eitherGatewayAnswersForAKey(l *live) {
+	secret, others := secretIn("10"), l.TempDir()
+	bob := client.IdentityOf(secret)
+	l.check(node.WriteKey(filepath.Join(others, "me", "identity.key"), l.name("me", "01")))
+	a, b := l.gateway(), l.gateway("--identities", others)
+	b.answers(http.StatusOK, http.MethodPost, "tick", bob)
+	a.answers(http.StatusOK, http.MethodPost, "tock", bob)
+	b.answers(http.StatusOK, http.MethodGet, "tock", bob)
+	a.answers(http.StatusNoContent, http.MethodDelete, "tick", bob)
+	a.answers(http.StatusOK, http.MethodPost, "tick", bob)
+	b.answers(http.StatusNoContent, http.MethodDelete, "tick", bob)
+	a.answers(http.StatusNotFound, http.MethodGet, "tick", bob)
+	b.answers(http.StatusOK, http.MethodPost, "tick", bob)
+	if got := slices.Sorted(slices.Values(l.drain(secret))); !slices.Equal(got, []string{"tick", "tick", "tick", "tock"}) {
+		l.Errorf("the mailbox has %q", got)
+	}
+}

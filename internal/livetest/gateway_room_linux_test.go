@@ -47,11 +47,14 @@ func gatewayOutgrowsItsMailbox(l *live) {
 			}
 		})
 		g.restart(false, func() { l.check(os.RemoveAll(state)) })
-		for _, key := range slices.Concat(keys...) {
-			if status, _ := g.ask(http.MethodGet, "/v1/messages/"+key, "", ""); status != http.StatusOK {
-				l.Fatalf("of %d keys, %s is forgotten: %d", len(slices.Concat(keys...)), strings.TrimLeft(key, "k"), status)
+		each(func(caller int, _ string) {
+			for _, key := range keys[caller] {
+				if status, _ := g.ask(http.MethodGet, "/v1/messages/"+key, "", ""); status != http.StatusOK {
+					l.Errorf("of %d keys, %s is forgotten: %d", len(slices.Concat(keys...)), strings.TrimLeft(key, "k"), status)
+					return
+				}
 			}
-		}
+		})
 	}
 
 	for _, key := range []string{"on-disk", "in-memory"} {

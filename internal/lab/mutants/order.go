@@ -91,8 +91,23 @@ func orderMutants() []mutant {
 			inPackage("gateway", "TestNoOutcomeIsTold"), "the caller is told",
 		},
 		{
+			"order: a gateway's log keeps the copy that it read last",
+			"internal/gateway/keylog.go", "cmp.Or(p.edition.compare(old.edition), cmp.Compare(old.letter, letter)) > 0", "true",
+			inPackage("gateway", "TestTwoCopiesKeep|TestALetterThatIsRead"), "would acknowledge",
+		},
+		{
+			"order: a gateway's log drops a deletion before its key",
+			"internal/gateway/room.go", " || e.outdated > e.letter", "",
+			inPackage("gateway", "TestADeletionOutlasts"), "the key come back",
+		},
+		{
+			"order: a gateway's log is not read for a GET or a DELETE",
+			"internal/gateway/clearance.go", "g.reread(ctx)", "g.awaitKeys(ctx, g.caughtUp)",
+			inPackage("livetest", "TestApplications/either_gateway"), "gives 404",
+		},
+		{
 			"order: a gateway's log drops letters that it needs",
-			"internal/gateway/room.go", "return e.Stage != deleted || e.Stamp > l.horizon()", "return e.Stage == deleted && e.Stamp > l.horizon()",
+			"internal/gateway/room.go", "return e.Stage != deleted || e.Stamp > horizon", "return e.Stage == deleted && e.Stamp > horizon",
 			inPackage("gateway", "TestOnlyLettersThatNoEntryNeeds"), "bytes are spare",
 		},
 		{
