@@ -66,11 +66,7 @@ func (c *chores) take() (taken *chores) {
 }
 
 // keepKeys settles chores until ctx ends, or something fails for good.
-func (g *Gateway) keepKeys(ctx context.Context) error {
-	name, err := g.journal.logName()
-	if err != nil {
-		return g.mustSave(err)
-	}
+func (g *Gateway) keepKeys(ctx context.Context, name logName) error {
 	var secret *quorum.Secret
 	for secret == nil { // each step is saved, or a gateway that keeps being killed might never get there
 		secret = name.search(g.config.Client.Secret)
@@ -114,7 +110,6 @@ func (g *Gateway) settleChores(ctx context.Context, first bool) error {
 	if err := g.learn(); err != nil {
 		return err
 	}
-	g.catchUp()
 	if err := g.keys.tend(ctx); err != nil {
 		return err
 	}
@@ -303,11 +298,15 @@ func (g *Gateway) lookUp(ctx context.Context, key string) (*record, error) {
 }
 
 // refresh sees to it that a post is not taken for a repeat or a mistake, if another copy has deleted its key.
-// It returns the ticket of the record that the post repeats, if the log has confirmed that. A mistake about a pending key waits only while patience lasts.
-func (g *Gateway) refresh(ctx, patience context.Context, key string, same func(*record) bool) (confirmed uint64, err error) {
+// It returns the ticket of the record that the post repeats, if the log has confirmed that, and errOvertaken if the key is deleted while a repeat waits.
+func (g *Gateway) refresh(ctx context.Context, key string, same func(*record) bool) (confirmed uint64, err error) {
+	came, repeats := g.journal.stamp(), false
 	for read := false; ; read = true {
-		wait := ctx
-		switch r, err := g.current(key); {
+		r, err := g.current(key)
+		if e, _ := g.keys.get(key); repeats && e.Stamp > came {
+			return 0, errOvertaken
+		}
+		switch {
 		case errors.Is(err, errNoSuchKey) || err == nil && r.State == refused:
 			if read || !g.keys.full.Load() { // or it would be told that nothing was sent
 				return 0, nil
@@ -324,24 +323,11 @@ func (g *Gateway) refresh(ctx, patience context.Context, key string, same func(*
 			return 0, nil
 		case g.keys.gone(r):
 			_, _ = g.await(ctx, key) // it goes once it has ended
-		case r.Place > g.journal.restored || !g.lagging():
-			wait = patience
 		}
-		if err := g.awaitReading(wait); errors.Is(err, errNoReceiptYet) {
-			return 0, nil
-		} else if err != nil {
+		repeats = repeats || err == nil && r.State != refused && same(r)
+		if err := g.reread(ctx); err != nil {
 			return 0, err
 		}
-	}
-}
-
-// lagging reports whether the log has yet to be read for the first time.
-func (g *Gateway) lagging() bool {
-	select {
-	case <-g.caughtUp:
-		return false
-	default:
-		return true
 	}
 }
 

@@ -3,6 +3,8 @@ package gateway
 import (
 	"math"
 	"testing"
+
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 // logOf reads some pages, each of one byte, and finds which are spare.
@@ -38,4 +40,11 @@ func TestADeletionOutlastsALateCopyOfItsKey(t *testing.T) {
 	if logOf(page{entries: []entry{deletion(900)}}, page{entries: []entry{{Key: "a", Use: 3}, horizonEntry(1000)}}).spare != 0 {
 		t.Error("the deletion would go, and the key come back")
 	}
+}
+
+// Two running copies have read the same letters. Each counts the whole reserve as its own, and writes on the strength of it.
+func TestTwoCopiesDoNotSpendOneReserveTwice(t *testing.T) {
+	pages := []page{{edition{Count: 1}, []entry{{Key: "kept"}}}, {edition{Count: 2}, []entry{{Key: "kept"}}}}
+	first, second := logOf(pages...), logOf(pages...)
+	knownbug.Expect(t, "GA15", "count on 2 bytes", knownbug.If(first.spare+second.spare > 1, "they count on %d bytes, and there is 1", first.spare+second.spare))
 }

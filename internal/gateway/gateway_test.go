@@ -37,8 +37,7 @@ func open(t *testing.T, config Config) *Gateway {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { g.Close() })
-	g.catchUp() // there is no network to have other keys
-	g.reread = func(context.Context) error { return nil }
+	g.reread = func(context.Context) error { return nil } // there is no network to have other keys
 	return g
 }
 

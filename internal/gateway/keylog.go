@@ -131,9 +131,13 @@ func firstPage(entries []entry) []entry {
 	return entries[:count]
 }
 
-// logName says where to start looking for an address that is near enough. The log's identity follows from the gateway's
-// secret alone, and from no setting, since a gateway that has lost its state cannot know what those were.
-type logName struct{ Try uint64 }
+// logName is what the log's identity follows from, besides the gateway's secret.
+type logName struct {
+	// Device is the gateway's number, so that each device has keys of its own. It never changes, since a gateway that has lost its state could not know that it had.
+	Device uint8
+	// Try is where to start looking for an address that is near enough.
+	Try uint64
+}
 
 // search looks for the log's identity for some tenths of a second, and returns it if it is found. That takes about four searches.
 func (n *logName) search(owner *quorum.Secret) *quorum.Secret {
@@ -141,7 +145,7 @@ func (n *logName) search(owner *quorum.Secret) *quorum.Secret {
 	mac := hmac.New(sha256.New, seed[:])
 	for end := n.Try + 1<<sharedBits/4; n.Try < end; n.Try++ {
 		mac.Reset()
-		mac.Write(binary.BigEndian.AppendUint64([]byte("lanternet/1/gateway-keys"), n.Try))
+		mac.Write(binary.BigEndian.AppendUint64(append([]byte("lanternet/1/gateway-keys"), n.Device), n.Try))
 		if secret := quorum.NewSecret([32]byte(mac.Sum(nil))); near.Contains(client.IdentityOf(secret).Address()) {
 			return secret
 		}

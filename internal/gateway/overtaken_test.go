@@ -62,3 +62,31 @@ func TestAGatewayThatStopsGivesAWaitingCallerNoAnswer(t *testing.T) {
 		t.Errorf("it answers %s", response.Status)
 	}
 }
+
+// The deletion is settled together with the reading that the repeat waits for.
+func TestARepeatIsNotSentIfItsKeyIsDeletedDuringItsReading(t *testing.T) {
+	g := open(t, offline(t))
+	g.submit("a", bob, []byte("hello"), 0)
+	r, _ := g.journal.get("a")
+	g.journal.end([]client.Outcome{{Message: g.client.Pending()[0].Message}}, func(r *record, _ *client.Outcome) { r.State = delivered })
+	g.reread = func(context.Context) error {
+		g.keys.merge(page{entries: []entry{{Key: "a", Ticket: r.Ticket, Stage: deleted, Stamp: g.journal.stamp()}}}, 1)
+		return nil
+	}
+	got := g.call("POST", "http://localhost/v1/messages?wait=0&to="+bob.String(), "hello", "Idempotency-Key", "a")
+	if sent := len(g.client.Pending()); sent != 1 || got.Code != http.StatusGone {
+		t.Errorf("%d messages were sent, and the answer is %d", sent, got.Code)
+	}
+}
+
+// Another copy may have deleted the key, so only the log can say that other content is a mistake.
+func TestNoPostIsCalledAMistakeBeforeTheLogIsRead(t *testing.T) {
+	g := open(t, offline(t))
+	g.submit("a", bob, []byte("hello"), 0)
+	g.reread = g.awaitReading
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	if _, err := g.refresh(ctx, "a", func(*record) bool { return false }); err == nil {
+		t.Error("it goes on to answer 422")
+	}
+}

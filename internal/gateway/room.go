@@ -114,10 +114,10 @@ func (l *keyLog) await(ctx context.Context, sending *client.Sending) error {
 		if cancel(); !errors.Is(err, errNoReceiptYet) {
 			return err
 		}
-		if errors.Is(err, mail.ErrMailboxFull) {
-			if !refused {
-				refused, l.capacity, l.limited = true, l.size+l.unread, time.Now().Add(leastLimited)
-			}
+		if errors.Is(err, mail.ErrMailboxFull) && !refused {
+			refused, l.capacity, l.limited = true, l.size+l.unread, time.Now().Add(leastLimited)
+		}
+		if refused || waits > 1 { // it may be behind an earlier run's letter that has no room, and is then told of no refusal
 			if err := l.dropSpare(ctx, 0); err != nil {
 				return err
 			}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/node"
@@ -20,6 +21,7 @@ func gatewayOutgrowsItsMailbox(l *live) {
 	g, others, keys := l.fickleGateway(), l.TempDir(), make([][]string, callers)
 	secret, state := secretIn("10"), l.stateOf("me", "gateway")
 	bob, to := client.IdentityOf(secret), client.IdentityOf(secretIn("11"))
+	var refusals atomic.Int64
 	each := func(do func(caller int, stem string)) {
 		var group sync.WaitGroup
 		for caller := range callers {
@@ -41,6 +43,9 @@ func gatewayOutgrowsItsMailbox(l *live) {
 					answer = g.post(key, to, "", 30)
 				}
 				if answer.State != "delivered" {
+					if strings.Contains(answer.Reason, "no room for more of the gateway's keys") {
+						refusals.Add(1)
+					}
 					return
 				}
 				keys[caller] = append(keys[caller], key)
@@ -72,7 +77,9 @@ func gatewayOutgrowsItsMailbox(l *live) {
 
 	add(2, 32)
 	add(300, 1)
-	l.Logf("it took %d keys", len(slices.Concat(keys...)))
+	if took := len(slices.Concat(keys...)); refusals.Load() == 0 || took < 1000 { // those fill about a third of the mailbox
+		l.Fatalf("it took %d keys, and refused %d for lack of room", took, refusals.Load())
+	}
 	each(func(caller int, _ string) {
 		for _, key := range keys[caller] {
 			if status, _ := g.ask(http.MethodDelete, "/v1/messages/"+key, "", ""); status != http.StatusNoContent {
@@ -87,32 +94,4 @@ func gatewayOutgrowsItsMailbox(l *live) {
 	old.answers(http.StatusOK, http.MethodPost, "in-memory", bob)
 	l.holds(secret, "on-disk", "in-memory", "unsent", "after", "on-disk", "in-memory")
 	g.answers(http.StatusGone, http.MethodGet, "unsent", bob)
-}
-
-// Two devices write more than the mailbox holds, so each writes the log anew under the other. Each keeps a key of every round.
-func twoGatewaysShareTheirKeys(l *live) {
-	const callers, rounds = 16, 5
-	others, bob := l.TempDir(), client.IdentityOf(secretIn("10"))
-	l.check(node.WriteKey(filepath.Join(others, "me", "identity.key"), l.name("me", "01")))
-	gateways := []*gatewayProcess{l.gateway("--device", "1/2"), l.gateway("--device", "2/2", "--identities", others)}
-	var group sync.WaitGroup
-	for caller := range callers {
-		group.Go(func() {
-			own, other, stem := gateways[caller%2], gateways[1-caller%2], fmt.Sprint(strings.Repeat("k", 190), caller, "-")
-			var ids []string
-			for round := range rounds {
-				ids = append(ids, own.outcome(fmt.Sprint(stem, round), bob, "").Receipt.ID)
-				for range 12 {
-					own.outcome(stem, bob, "")
-					own.ask(http.MethodDelete, "/v1/messages/"+stem, "", "")
-				}
-				for i, id := range ids {
-					if again := other.outcome(fmt.Sprint(stem, i), bob, ""); id == "" || again.Receipt.ID != id {
-						l.Errorf("key %d of caller %d was delivered as %q, and the other gateway says %+v", i, caller, id, again)
-					}
-				}
-			}
-		})
-	}
-	group.Wait()
 }

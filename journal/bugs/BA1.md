@@ -6,7 +6,7 @@ State: fixed.
 
 **Cause.** The name of its directory had the device's number, as that of `recv` does. So it began with an empty journal, and nobody sent what was pending in the old one.
 
-**Fix.** A gateway's directory is the same whatever its device.
+**Fix.** A gateway's directory is the same whatever its device. Since [GA3](GA3.md) it refuses to start under another number.
 
 **Test.** In `internal/livetest`, `TestHowCommandsEnd/a_gateway_keeps_its_keys_when_it_becomes_a_second_device`.
 

@@ -1,6 +1,6 @@
 # GA11. One of two gateways answered a GET or a DELETE from its old journal, and a message was never sent
 
-State: fixed. It was left by BI5, and [GA3](GA3.md) made it likelier.
+State: fixed. It was left by BI5, and the first fix of [GA3](GA3.md) made it likelier.
 
 **Found by.** A tester who was attacking the gateway's fixes, on real processes, three times in three.
 

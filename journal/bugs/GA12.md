@@ -1,6 +1,6 @@
 # GA12. Two gateways each acknowledged the copy of a key that the other kept, and the key was sent again
 
-State: fixed. It was left by [SR2](SR2.md), and [GA3](GA3.md) made it likelier.
+State: fixed. It was left by [SR2](SR2.md), and the first fix of [GA3](GA3.md) made it likelier.
 
 **Found by.** A tester who was attacking those fixes, on real processes, twice in five runs.
 
@@ -11,7 +11,8 @@ By reading, the tester also found that a letter which was read before its receip
 
 **Fix.** Each letter has an edition, which is higher than any that its writer has seen, with a lot for ties. All copies keep the highest edition of an entry.
 Two more hazards of a second writer are closed with it. A deletion stays while a later letter has the use that it ended, and a drain that has missed letters is followed by another.
+A letter that has waited 10 s has the reserve give way even without a refusal, since it may be behind one of a stopped copy that has no room.
 
-**Test.** `TestTwoCopiesKeepTheSameLetter`, `TestALetterThatIsReadBeforeItsReceiptIsKept` and `TestADeletionOutlastsALateCopyOfItsKey`, in `internal/gateway`. The further drain has no test.
+**Test.** `TestTwoCopiesKeepTheSameLetter`, `TestALetterThatIsReadBeforeItsReceiptIsKept` and `TestADeletionOutlastsALateCopyOfItsKey`, in `internal/gateway`. The further drain and that wait have no tests.
 
 **Cost.** About twelve bytes in each letter of the log, and one more drain at most starts.

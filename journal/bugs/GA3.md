@@ -8,10 +8,10 @@ State: fixed. It came with the fix of [K11](K11.md).
 
 **Cause.** The address of its log of keys followed from the device of its first start, which only the lost journal had.
 
-**Fix.** The address follows from the identity's secret alone.
+**Fix.** The address follows from the device's number alone, and a gateway without a device is number 1. A gateway does not start under another number than its state has.
 
-**Test.** `TestHowCommandsEnd/a_gateway_keeps_its_keys_when_it_becomes_a_second_device` and `TestApplications/two_gateways_share_their_keys`, in `internal/livetest`.
+**Test.** `TestHowCommandsEnd/a_gateway_keeps_its_keys_when_it_becomes_a_second_device`, in `internal/livetest`.
 
-**Cost.** Gateways that are different devices of one identity now share their keys, and the room for them. Each reads all that the other writes there.
+**Cost.** A gateway cannot change its number, as [BA1](BA1.md) let it. One that has no state cannot check it, and under another number is another gateway, with other keys.
 
-**Tries that failed.** To go by the device's number was ruled out. A gateway may change that too ([BA1](BA1.md)), and perhaps just as its state is lost.
+**Tries that failed.** At first all gateways of an identity had one log. That made two running writers of it the usual case, and a tester soon found [GA11](GA11.md), [GA12](GA12.md) and [GA15](GA15.md).

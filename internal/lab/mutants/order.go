@@ -102,8 +102,13 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a gateway's log is not read for a GET or a DELETE",
-			"internal/gateway/clearance.go", "g.reread(ctx)", "g.awaitKeys(ctx, g.caughtUp)",
+			"internal/gateway/clearance.go", "g.reread(ctx); err != nil {\n\t\treturn nil,", "ctx.Err(); err != nil {\n\t\treturn nil,",
 			inPackage("livetest", "TestApplications/either_gateway"), "gives 404",
+		},
+		{
+			"order: a repeat that a deletion overtakes during its reading is sent",
+			"internal/gateway/clearance.go", "repeats && e.Stamp > came", "repeats && e.Stamp > came && false",
+			inPackage("gateway", "TestARepeatIsNotSent"), "2 messages were sent",
 		},
 		{
 			"order: a gateway's log drops letters that it needs",
