@@ -21,6 +21,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [EG2](EG2.md) | A stored message or link on which the protocol panics at every start would keep a node from serving |  |
 | [EX2](EX2.md) | A captured section can make another's handover wait for a member that is dead | BC2 |
 | [GA1](GA1.md) | Two copies of a gateway whose clocks disagree can mistake the order of a post and a deletion | BI8 |
+| [GA15](GA15.md) | Two running gateways with one device number can fill their log so that neither can write | SR2 |
 | [K3](K3.md) | A section that loses over a third of its members for good never signs again |  |
 | [K19](K19.md) | A stranger can make a node connect to any endpoint |  |
 | [K24](K24.md) | A hostile third and one more fault stop a section |  |
@@ -218,6 +219,10 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [GA8](GA8.md) | A gateway that was being stopped answered a waiting call with 500 |  |
 | [GA9](GA9.md) | A restored gateway answered 422 for a key that had been deleted and used again | BI8 |
 | [GA10](GA10.md) | A restored gateway answered a GET with the receipt of a use that had been deleted | K11 |
+| [GA11](GA11.md) | One of two gateways answered a GET or a DELETE from its old journal, and a message was never sent | BI5, GA3 |
+| [GA12](GA12.md) | Two gateways each acknowledged the copy of a key that the other kept, and the key was sent again | SR2, GA3 |
+| [GA13](GA13.md) | A repeat that waited for the log was sent again if its key was deleted meanwhile | GA7 |
+| [GA14](GA14.md) | A gateway with an old memory answered a right post with 422 | BI7 |
 | [GW1](GW1.md) | Two strangers' letters on which a webhook hangs slow all other mail to a trickle | CL13 |
 | [GW2](GW2.md) | A later release with over 128 kinds of message could not read its own frames |  |
 | [GW3](GW3.md) | Two liars of seven could keep a question from the honest members for over 30 s after an outage | RC5 |
