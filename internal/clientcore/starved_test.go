@@ -64,3 +64,30 @@ func TestClientsThatWaitDoNotAllCallTheSameThird(t *testing.T) {
 		t.Errorf("ten clients called the same %d members", len(called))
 	}
 }
+
+// Every ping takes 8 s, so each member that it calls for the first time seems at first to have lost power.
+func TestAClientLearnsFromAThirdOfItsSectionThatTheRestAreSlowToo(t *testing.T) {
+	r, answered := newRigOf(t, 25, clientcore.Identity{Resend: time.Second}, 1), 0
+	r.proves, r.dead = true, map[chain.Contact]bool{}
+	r.backlog(0, 1)
+	r.keepWaiting(&answered, 2*time.Second)
+	for _, member := range r.chain.Census(r.chain.Genesis()).Members {
+		r.dead[member.Contact] = true
+	}
+	var pings []int // how many there had been, at each second
+	run := func(seconds int) {
+		for range seconds {
+			r.keepWaiting(&answered, time.Second)
+			if pings = append(pings, len(r.unanswered)); len(pings) > 9 {
+				for _, id := range r.unanswered[pings[len(pings)-10]:pings[len(pings)-9]] {
+					r.step(clientcore.Answer{Call: id, Event: call.Pong{}})
+				}
+			}
+		}
+	}
+	run(60)
+	before := answered
+	if run(100); answered-before > 6 {
+		t.Errorf("it made %d more calls in 100 s", answered-before)
+	}
+}

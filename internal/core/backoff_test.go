@@ -216,3 +216,40 @@ func TestAStarvedMemberHoldsBackItsRequestToCloseNoLongerThanABusyOne(t *testing
 		t.Error("after 20 s neither has asked to close")
 	}
 }
+
+// The machines are strained until the seal. Then the members have little to do, and wait little, but every step comes seconds late.
+func TestMembersRememberTheStrainWhileTheirKeyIsSealed(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0).warm()
+	members, before, sealed := w.nodes[:seats], w.status(w.nodes[0]).Ref, false
+	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
+		sealed = sealed || is[*peer.Report](m)
+		return !is[*peer.Report](m)
+	}
+	w.runStrained(2*lag.Busy, 4*time.Second, members...)
+	w.turn(members[seats-1], core.Leave{})
+	for start := w.now; !sealed && w.now.Sub(start) < time.Minute; {
+		w.runStrained(2*lag.Busy, time.Second, members...)
+	}
+	w.runStrained(2*lag.Calm, 30*time.Second, members...)
+	w.pass, w.delays = nil, func(*node, quorum.PublicKey) []time.Duration { return []time.Duration{5 * time.Second} }
+	if w.runStrained(2*lag.Calm, 2*time.Minute, members...); w.status(members[0]).Ref == before {
+		t.Error("two minutes later the key is still sealed")
+	}
+}
+
+// Followers on a full machine often feel less than a strain, and the destination's leader would have all their offers.
+func TestALoadedMemberOffersOnlyAFewOutboxesInItsTurn(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	coordinator, member := w.nodes[0], w.nodes[2]
+	w.runStrained(lag.Busy/3, 2*time.Second, w.nodes[1:seats]...)
+	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool { return parcelIn(m) == nil }
+	w.burst(coordinator, 40, 3)
+	for w.status(member).Counters.Takeovers == 0 && w.status(member).OldestHeld < time.Minute {
+		w.runStrained(lag.Busy/3, timeout, w.nodes[1:seats]...)
+	}
+	if got := w.status(member).Counters.Takeovers; got == 0 || got > 12 {
+		t.Errorf("it offered %d of the 40 outboxes that their coordinator was offering too", got)
+	}
+}

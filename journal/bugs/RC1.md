@@ -15,12 +15,12 @@ In the simulator, on 0.1 of a core for 50 nodes, a backlog of 950 had not draine
 
 **Fix.** A node whose lag has passed 120 ms has a [backoff](../../docs/peer-protocol.md#5-flow-control), which grows with the time for which it stays busy, up to a minute. It adds that to each wait before it repeats anything or does another's work, and asks its clients for as much rest.
 A real failure leaves the machine idle, which ends the backoff within seconds. A former leader gives up its backlog, unused credit lapses, and a question is left to the first member that polls for it.
-On strained machines members copy each other only for a heavy difference, and the first leader after the seal has longer. The least window is 36.
+On strained machines members copy each other only for a heavy difference, the first leader after the seal has longer, and each later one longer than the last. Sealed members remember the strain, since they are idle while their leaders starve. A turn begins small once a member is loaded. The least window is 36.
 
 **Test.** `internal/core/backoff_test.go`, `internal/lag/backoff_test.go`, `TestABacklogDrainsOnAMachineOfAnySize` in the simulator, and `make collapse`. [The runs](../flow-control.md#backoff) are in the journal.
 
 **Cost.** None on calm machines. While machines are swamped, a hostile or dead leader can hold mail for up to a minute longer, and a silent node is evicted as much later. The backoff outlasts the overload by about 10 s on a machine that goes idle, and by a minute or two on one that stays at a lag of 20 ms.
-On strained machines a hostile first leader adds up to 9 s to a handover's pause, and up to 6 MiB from each member may be left to copy in it. A question whose first member lies waits one timeout more there.
+On strained machines each hostile leader adds up to 9 s to a handover's pause, and up to 6 MiB from each member may be left to copy in it. A question whose first member lies waits one timeout more there.
 
 **Tries that failed.** A backoff that began on any strained machine let one hostile leader hold mail for 80 s on machines that could carry it, and failed 14 tests. One that spared the first overruling and the first takeover kept those tests, but had 55 coordinators and half the goodput.
 To overrule nothing while too few members answer their probes came too late in a partition: 113 coordinated all the same.
