@@ -222,6 +222,25 @@ Each row is one run on real processes, with those counters and the stores in mem
 | `collapse-heal` | 3 | And a backoff that grows only while the node is busy | All 12,936 in 210 s | 48 |
 | `collapse-kill-silent` | 3 | And no copying for a light difference | All in 135 s | 102 |
 
+## Stale sections
+
+**Decision.** On full machines one member fetches a long chain for its section, and only about a quorum walk it: [CO4](bugs/CO4.md).
+
+Each row is one run of `stale-sections.json` with a burst at the start, on three cores, with the stores in memory and the host's other cores busy. All counted their messages, which slowed them. From the third on they had an early form of [the backoff](#backoff).
+
+| Code | Of 11,025, delivered |
+|---|---|
+| Before | 92 in 80 s; stopped |
+| One scout, and mail kept at the entrance meanwhile | 377 in 190 s; stopped |
+| And questions that wait for the whole backoff | 3,215 in 260 s; stopped |
+| Scouts in turn, which by mistake routed their fellows' questions again | 587 in 210 s; stopped |
+| Narrow retries, and clients that spare the seeds | 4,015 in 225 s; stopped |
+| And a scout for the census, with no mail kept back | All in 305 s |
+| And only a quorum and one more asked to sign | All in 250 s |
+| The same by `make collapse`, with the backoff as it is now, and no counting | 7,933 when it gave up at 270 s, and then 77 a second |
+
+A walk of 400 links takes a member about 65 ms there, under a third of it for signatures, and a quorum of each section must make seven. That is over 100 s of CPU before most mail can move, so under 400 messages arrive in the first 90 s.
+
 ## What we got wrong
 
 - **The lag fell by a sixteenth in each turn.** An idle member takes three turns a second, so it took 21 s to notice that an overload had ended. It now also falls with time.

@@ -1,12 +1,14 @@
 package clientcore_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/clientcore"
+	"github.com/lanternet/lanternet/mail"
 )
 
 // resting returns a client that has waited for a minute in a section of 25, of whose members the first so many ask for two minutes of rest.
@@ -73,6 +75,38 @@ func TestASlowProofFromAFullSectionIsAskedOfNobodyElse(t *testing.T) {
 	r.proves = false
 	r.keepWaiting(&answered, 4*time.Minute)
 	if proves := len(made[call.Prove](r)); proves == 0 || proves > 4 {
+		t.Errorf("it has asked for %d proofs in four minutes", proves)
+	}
+}
+
+// Nothing has made it ping the members since they became full.
+func TestAClientFindsOutThatAMemberIsFullBeforeItAsksTheSeeds(t *testing.T) {
+	r := newRigOf(t, 25, clientcore.Identity{}, 1)
+	r.rests = map[chain.Contact]time.Duration{}
+	for _, member := range r.chain.Census(r.chain.Genesis()).Members {
+		r.rests[member.Contact] = time.Second
+	}
+	r.step(clientcore.Connect{Task: new(clientcore.Task)})
+	if r.wait(clientcore.PageTime + time.Second); len(made[call.Prove](r)) > 2 {
+		t.Errorf("it has asked %d nodes for a proof", len(made[call.Prove](r)))
+	}
+}
+
+// No member answers a reader in time, so each gets a strike. But all answer pings.
+func TestTheAnchorsAreAskedForNoOpinionOfASectionThatAsksForRest(t *testing.T) {
+	answered := 0
+	r := resting(t, 25, &answered)
+	r.serve = func(clientcore.Call) error { return mail.ErrUnavailable }
+	r.follow()
+	before := len(r.trace)
+	r.wait(4 * time.Minute)
+	proves := 0
+	for _, line := range r.trace[before:] {
+		if strings.Contains(line, "call.Prove") {
+			proves++
+		}
+	}
+	if proves > 3 {
 		t.Errorf("it has asked for %d proofs in four minutes", proves)
 	}
 }

@@ -130,8 +130,12 @@ func (t *Table) makers(d *descent, key chain.Trusted) ([]chain.Step, error) {
 }
 
 // archived returns all the steps that made a key, if the verifier has them, or else none.
-func (t *Table) archived(key *chain.Key) (steps []chain.Step) {
+func (t *Table) archived(key *chain.Key) []chain.Step {
 	parents, _ := t.verifier.Parents(key)
+	return t.linksFrom(parents)
+}
+
+func (t *Table) linksFrom(parents []chain.Trusted) (steps []chain.Step) {
 	for _, parent := range parents {
 		link, ok := t.verifier.Successor(parent.Ref.ID)
 		if !ok {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/atlas"
+	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/quota"
@@ -56,10 +57,22 @@ func (t *Trust) forward(ask *peer.Ask, reply func(*peer.Tell)) {
 		return
 	}
 	t.forwardingFor[host]++
+	if f.cause.Call != 0 {
+		t.forwardingCalls[f.cause.Call] = f
+	}
 	t.press(f, 0)
 }
 
+// Hangup ends the routing of a client's question. One that finds a node slow asks the next, and its questions would otherwise outlast it, and go ever wider.
+func (t *Trust) Hangup(id call.ID) {
+	if f, ok := t.forwardingCalls[id]; ok {
+		f.reply = func(*peer.Tell) {}
+		t.finish(f, nil)
+	}
+}
+
 func (t *Trust) finish(f *forwarded, tell *peer.Tell) {
+	delete(t.forwardingCalls, f.cause.Call)
 	reply := f.reply
 	f.reply = nil
 	t.forwarding.Release(&f.place)
@@ -81,10 +94,18 @@ func (t *Trust) press(f *forwarded, attempt int) {
 		t.env.Set(&f.timer, t.backfilling.Wait(t.env.Now, f.cause.Host), func() { t.press(f, attempt) })
 		return
 	}
-	t.env.Set(&f.timer, t.patience(), func() { t.press(f, attempt+1) })
-	if f.believed {
+	t.env.Set(&f.timer, t.patienceAt(f.ask.Address), func() { t.press(f, attempt+1) })
+	switch question := f.question; {
+	case f.believed:
 		t.askPast(f, attempt)
-	} else {
+	case t.env.Strained() && t.lapsed(t.atlas.Head(f.ask.Address)) && !f.ask.Start:
+		// No answer could be believed before the walk, and each would be taken for a reason to ask more widely.
+		t.Poll(f.ask.Address, func() {
+			if f.reply != nil && f.question == question {
+				t.askKey(f, 0)
+			}
+		})
+	default:
 		t.askKey(f, attempt)
 	}
 }
@@ -188,7 +209,7 @@ func (t *Trust) askPast(f *forwarded, attempt int) {
 	question := f.question
 	gap, _ := t.atlas.Gap(t.atlas.Head(f.ask.Address).Ref)
 	ask := &peer.AskHistory{Key: gap, Since: oldestBefore(f.ask.Known, gap)}
-	t.relay.Send(f.ask.Address, ask, nil, attempt, func(answer *peer.Answer) {
+	t.relay.Send(f.ask.Address, ask, nil, t.widening(attempt), func(answer *peer.Answer) {
 		if f.reply == nil {
 			return
 		}

@@ -1,6 +1,8 @@
 package trust
 
 import (
+	"time"
+
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/peer"
@@ -13,7 +15,14 @@ const longAnswers = 3
 
 // Ask answers a peer.
 func (t *Trust) Ask(from quorum.PublicKey, m *peer.Ask) {
-	asked := t.env.Now
+	if _, fellow := t.atlas.Own().Find(from); fellow && m.Brief && m.Forward {
+		t.scoutFor(from, m)
+	} else {
+		t.answer(from, m, t.env.Now)
+	}
+}
+
+func (t *Trust) answer(from quorum.PublicKey, m *peer.Ask, asked time.Time) {
 	if m.Brief {
 		t.spareWalk(from, m)
 	}
@@ -22,13 +31,17 @@ func (t *Trust) Ask(from quorum.PublicKey, m *peer.Ask) {
 			return
 		}
 		// By now the peer has asked others, so what it said it lacked may no longer be so.
-		if t.env.Now.Sub(asked) > t.patience() && len(tell.Proof.Links) > 0 {
+		if t.env.Now.Sub(asked) > t.patienceAt(m.Address) && len(tell.Proof.Links) > 0 {
 			if _, archived := t.atlas.Prove(tell.Key, m.Known); archived {
 				tell.Earlier, tell.Proof.Links, tell.Late = nil, nil, true
 			}
 		}
 		if _, fellow := t.atlas.Own().Find(from); fellow && atlas.LastPage(&tell.Proof) && atlas.Lacks(m.Known, tell.Key) {
 			tell.Trails = t.atlas.Trails(tell.Key)
+		}
+		if m.Brief && m.Census && tell.Census == nil && atlas.LastPage(&tell.Proof) {
+			l := t.listed(t.atlas.Head(m.Address))
+			tell.Census, tell.Moves = l.census, l.moves
 		}
 		t.offerRevisions(from, m.Revision) // first, since a checkpoint may need them
 		t.env.Send(chain.Contact{Key: from}, tell)

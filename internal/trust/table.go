@@ -29,13 +29,14 @@ const (
 
 // petition is this node's wish to have some keys in the table.
 type petition struct {
-	keys   []chain.Trusted // which the verifier has accepted
-	former bool            // the table may have passed the key
-	itself bool            // it is not enough that the table admits the key: a client needs it there
-	until  time.Time
-	hinted []quorum.PublicKey // fellows who have been asked for their proof
-	digest quorum.Hash        // of the certificate being gathered
-	timer  env.Timer
+	keys    []chain.Trusted // which the verifier has accepted
+	former  bool            // the table may have passed the key
+	itself  bool            // it is not enough that the table admits the key: a client needs it there
+	until   time.Time
+	pressed int                // how often, if it is for one key
+	hinted  []quorum.PublicKey // fellows who have been asked for their proof
+	digest  quorum.Hash        // of the certificate being gathered
+	timer   env.Timer
 }
 
 // Admit is Await for a key whose attestation is to be stored: it also waits until the table admits the key.
@@ -48,12 +49,12 @@ func (t *Trust) Admit(ref chain.Ref, hint quorum.PublicKey, then func()) {
 		}
 		t.env.Wait(&t.unlisted, func() { t.Admit(ref, hint, then) })
 		if !t.fellow(hint) || hint == t.env.Self.Key {
-			t.petition(key, 0).until = t.env.Now.Add(petitionFor)
+			t.petition(key, t.scoutsTurn(key)).until = t.wantedUntil()
 			return
 		}
 		// A fellow that has stored the attestation can show why it may.
-		p := t.petition(key, t.turnOf(1))
-		if p.until = t.env.Now.Add(petitionFor); !slices.Contains(p.hinted, hint) {
+		p := t.petition(key, t.petitionTurn())
+		if p.until = t.wantedUntil(); !slices.Contains(p.hinted, hint) {
 			p.hinted = append(p.hinted, hint)
 			t.env.Send(chain.Contact{Key: hint}, &peer.AskListed{IDs: []quorum.Hash{ref.ID}})
 		}
@@ -66,9 +67,28 @@ func (t *Trust) Readmit(ref chain.Ref, hint quorum.PublicKey) {
 	t.Await(ref, hint, func() {
 		if key, ok := t.atlas.Lookup(ref.ID); ok && t.atlas.Live(key.Key) && errors.Is(t.atlas.Table.Admits(key), table.ErrUnlisted) {
 			p := t.petition(key, t.turnOf(Rank(t.atlas.Own().Roster, t.env.Self.Key, hint)))
-			p.former, p.until = true, t.env.Now.Add(petitionFor)
+			p.former, p.until = true, t.wantedUntil()
 		}
 	})
+}
+
+// wantedUntil is until when a petition that is needed now is pressed. It must get its turn.
+func (t *Trust) wantedUntil() time.Time { return t.env.Now.Add(max(petitionFor, 2*t.petitionTurn())) }
+
+// petitionTurn is how long a petition is given, this node's or another's. On full machines the walks take a while.
+func (t *Trust) petitionTurn() time.Duration {
+	if t.env.Strained() {
+		return max(t.turnOf(1), t.env.Timeout()*3/2+t.env.Backoff()/4)
+	}
+	return t.turnOf(1)
+}
+
+// scoutsTurn is how long this node leaves the petition for a key to the scout.
+func (t *Trust) scoutsTurn(key chain.Trusted) time.Duration {
+	if _, other := t.scout(key, 0); other {
+		return t.petitionTurn()
+	}
+	return 0
 }
 
 // passed reports whether a key is live, and has a successor here, though the table holds a later one in its place.
@@ -96,8 +116,8 @@ func (t *Trust) renew(p *petition) {
 		delete(t.vouching, p.digest)
 		return
 	}
-	p.hinted = nil
-	t.env.Set(&p.timer, t.env.Jitter(t.turnOf(1)), func() { t.renew(p) })
+	p.hinted, p.pressed = nil, p.pressed+1
+	t.env.Set(&p.timer, t.env.Jitter(t.petitionTurn()), func() { t.renew(p) })
 	t.canvass(p)
 }
 
@@ -117,7 +137,9 @@ func (t *Trust) canvass(p *petition) {
 		t.vouching[digest] = &vouching{by: own.Ref, table: draft, tally: t.env.Net.NewTally(own.Roster, digest)}
 	}
 	signed := t.vouching[p.digest].tally.Seats()
-	silent := slices.DeleteFunc(slices.Clone(own.Members), func(node chain.Node) bool { return signed.Has(own.Roster.Seat(node.Key)) })
+	silent := slices.DeleteFunc(slices.Clone(own.Members), func(node chain.Node) bool {
+		return signed.Has(own.Roster.Seat(node.Key)) || t.spared(p, node.Key)
+	})
 	t.env.SendAll(silent, &peer.AskEntries{By: own.Ref, Entries: draft.Entries, Former: p.former})
 	t.VouchVote(t.env.Self.Key, &peer.VouchVote{For: p.digest, Signature: t.env.Sign(p.digest)})
 }
@@ -177,10 +199,10 @@ func (t *Trust) AskEntries(from quorum.PublicKey, m *peer.AskEntries) {
 		}
 	}
 	if key, ok := t.atlas.Lookup(news[0].ID); ok {
-		t.petition(key, t.turnOf(1)) // so that mail which comes here next waits for this certificate
+		t.petition(key, t.petitionTurn()) // so that mail which comes here next waits for this certificate
 	}
 	digest := (&chain.TableCertificate{By: m.By.ID, Entries: m.Entries}).Digest(t.env.Net)
-	t.env.Promise(chain.Contact{Key: from}, &peer.VouchVote{For: digest, Signature: t.env.Sign(digest)})
+	t.env.Promise(chain.Contact{Key: from}, &peer.VouchVote{For: digest, Signature: t.env.Repeat(digest)})
 }
 
 // checked reports whether the walk to a key is good. That is remembered

@@ -1,19 +1,31 @@
-# CO4. A network in which every section is stale can collapse while it catches up
+# CO4. A network in which every section is stale is slow to catch up on full machines, and used to collapse
 
-State: open. Where only nodes and clients are stale, it is fixed by [RC5](RC5.md), [CP1](CP1.md) and [CP2](CP2.md).
+State: open. The collapse is cured, but the backlog does not always go within the 270 s that its test allows. Where only nodes and clients are stale, it was fixed by [RC5](RC5.md), [CP1](CP1.md) and [CP2](CP2.md).
 
 **How it showed.** With 1,150 nodes on 24 cores, over half of them and of 92,000 clients 640 links behind, and forks under old keys on offer, 5,776 of 37,608 messages had arrived after 150 s. Memory then ran out.
-With 400 nodes on three cores and a burst at the start, `stale-storm.json` delivered 1,685 of 11,083. It now delivers all. But `stale-sections.json`, in which all 15 sections are 400 links behind as a whole, had delivered 1,172 of 11,025 after seven minutes, at 3 a second. On seven cores it delivers all in 130 s.
+With 400 nodes on three cores and a burst at the start, `stale-sections.json`, in which all sections are 400 links behind as a whole, had delivered 1,172 of 11,025 after seven minutes, at 3 a second. In another run, 2,400 of the 2,908 keys that nodes lacked were still lacking after 100 s.
 
-**Cause.** In the first workload it was the clients' questions, pings and audits, and not the catching up. In the second, every member must walk the chain of each distant section before its mail can be stored. The walks had only about a tenth of the three cores.
-Meanwhile about 1,800 messages become overdue, and are offered, taken over and kept again and again, and sections begin handovers that do not end. That goes on after the clients have fallen quiet, so it is the loop of [RC1](RC1.md).
+**Cause.** Each member routed its own question for each distant chain, so 25 copies of 85 KB went through the leaders, who have the least time. The answers came late, and every node then spent its one wide packet, of about 100 frames. In 110 s the relays carried 82,000 questions and 563 MiB of answers, for under 900 walks.
+Every member walked, though a quorum's signatures are enough, every one gathered its own certificate, and every one routed a question for the destination's members.
+A walk kept a member from its clients for seconds. Those took it for gone, and asked seeds and anchors about their section. Those routed each question up to four times, long after the client had hung up. The retries of [RC1](RC1.md) took what was left.
 
-**Fix.** None yet for that.
+**Fix.** All but the third change nothing unless the machines are full.
 
-**Test.** `make collapse ONLY=stale-sections`, which needs cores of its own. `ONLY=stale-storm` must drain.
+- One member, [the scout](../../docs/peer-protocol.md#scouts), fetches a chain or a first census for its section, and gathers the certificate. It asks a quorum and one more, and three more each time that those are too few. The rest take the key from the table.
+- A question about a distant section has 1.5*T* by the peak. Any question goes wide only at its fourth attempt.
+- A node stops routing a question whose client has hung up.
+- A Go client pings a member whose proof is slow, and asks no seed while that needs rest. It asks the anchors for no second opinion while over a third need rest.
 
-**Cost.** None.
+The workload now drains, in four to five minutes: [the runs](../flow-control.md#stale-sections). What is left is that the walks which must be made take the first 100 s, and the mail that has become overdue by then is delivered by offers, at about 40 a second, before the rate rises. The run of 1,150 nodes has not been repeated.
 
-**Tries that failed.** Having a full node route only four clients' questions about other sections at once delivered no more. It would also have let a few hosts shut new clients out. Having clients ask nobody else for a proof that is only slow was kept, and did not cure it either.
+**Test.** `internal/core/scout_test.go`, the last two of `internal/clientcore/rest_test.go`, and `make collapse ONLY=stale-sections`, which needs cores of its own. That names this bug if mail is still on its way at the end, but no longer excuses mailboxes that cannot be read.
 
-**Known issue.** When all sections are hundreds of keys behind each other at once, and the machines have little CPU to spare, mail can all but stop, and has not been seen to recover. Fixes were tried, and cured only the case in which single nodes and clients are behind.
+**Cost.** On full machines, each hostile or dead scout holds a long chain back for 4.5*T* and three quarters of the backoff, which is 25 to 70 s, and a silent third holds up a certificate for about as long. A hostile relay holds a question up for three attempts there, and one that a client has asked gets no wide packet in time.
+A node keeps a distant section's whole census, and not only its members. No format has changed. The TypeScript client is as it was.
+
+**Tries that failed.** Having a full node route only four clients' questions about other sections at once delivered no more. It would also have let a few hosts shut new clients out.
+Keeping mail at the entrance until its destination's chain was walked made fewer offers, but cured nothing before the rest was in place, and was dropped. It has not been tried with the rest, and may shorten what is left.
+Giving every question that patience kept an anchor that had been paused from returning within 30 s.
+Longer waits for questions, with one scout and no other change, had delivered under a third after 260 s.
+
+**Known issue.** When all sections are hundreds of keys behind each other at once, and the machines have no CPU to spare, next to no mail arrives until they have caught up, which took 100 s with 400 nodes on three cores. The backlog then drains over some minutes, and nothing is lost.

@@ -1,10 +1,7 @@
 package bench_test
 
 import (
-	"fmt"
-	"maps"
 	"runtime"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -42,9 +39,6 @@ func TestCollapse(t *testing.T) {
 				w.Bursts = []workload.Burst{{For: 10, Times: 3}}
 			}
 			switch r := run(t, w, options); {
-			case name == "stale-sections" && r.ViolationCounts[check.Unreadable] > 0:
-				// Its mailboxes cannot be read either, so what had its receipt counts as lost too.
-				knownbug.Expect(t, "CO4", `^\[(late )?lost undelivered unreadable\]$`, fmt.Errorf("%v", slices.Sorted(maps.Keys(r.ViolationCounts))))
 			case name == "stale-sections" && r.ViolationCounts[check.Undelivered] > 0:
 				knownbug.Expect(t, "CO4", onlyLate, violations(r))
 			case !r.Pass:

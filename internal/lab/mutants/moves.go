@@ -38,7 +38,7 @@ func moves() []mutant {
 		replays, "still holds a move",
 	}, {
 		"move: a distant section ignores them", "internal/trust/locate.go",
-		"l.moves.Apply(l.members)", "l.members",
+		"l.moves.Apply(l.census.Members)", "l.census.Members",
 		simulated("TestADistantSectionFinds"), "the receipt",
 	}, {
 		"move: a client takes a forgery", move,

@@ -1,0 +1,22 @@
+package main
+
+// scoutBugs have a question about a distant section routed many times over on full machines, or leave it to a liar.
+func scoutBugs() []mutant {
+	return []mutant{{
+		"scouts: a chain for each member", "internal/trust/fetch.go",
+		"t.enlist(f)", "",
+		inPackage("core", "FetchesALongChainOnce"), "the chain was asked for",
+	}, {
+		"scouts: a walk for each member", "internal/trust/table.go",
+		" || t.spared(p, node.Key)", "",
+		inPackage("core", "FetchesALongChainOnce"), "members have walked it",
+	}, {
+		"scouts: no further signers", "internal/trust/scout.go",
+		"furtherSigners = 3", "furtherSigners = 0",
+		inPackage("core", "SilentThirdCannotKeepASection"), "still lacks the key",
+	}, {
+		"scouts: one that says that nothing is new is believed", "internal/trust/fetch.go",
+		"case reached && f.scouting &&", "case false &&",
+		inPackage("core", "HostileScouts"), "still lacks the key",
+	}}
+}
