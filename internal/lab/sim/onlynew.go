@@ -41,7 +41,7 @@ type forward struct {
 
 // dealings is what one process has shown that it knows about others' trust.
 type dealings struct {
-	met    map[address.Address]uint64 // the newest generation under which it has dealt with the section there
+	met    map[address.Address]chain.Ref // the newest key under which it has dealt with the section there
 	handed map[handing]bool
 }
 
@@ -119,7 +119,9 @@ func (w *World) takeSteps(p *process, steps []step) {
 	// Afterwards, since a turn's frames are not in the order in which they were made.
 	for _, d := range met {
 		at := w.dealtWith(d.far).First()
-		p.met[at] = max(p.met[at], d.generation)
+		if met := p.met[at]; !met.Prefix.Overlaps(d.key.Prefix) || met.Generation < d.key.Generation {
+			p.met[at] = d.key
+		}
 	}
 }
 
@@ -135,8 +137,8 @@ func (w *World) dealtWith(far address.Address) address.Prefix {
 
 // dealing is mail under one of a node's keys, with the section at an address.
 type dealing struct {
-	far        address.Address
-	generation uint64
+	far address.Address
+	key chain.Ref
 }
 
 func (w *World) checkSent(n *Node, to quorum.PublicKey, message peer.Message) step {
@@ -214,7 +216,7 @@ func (w *World) checkParcel(n *Node, m *peer.Packet, parcel *peer.Parcel) step {
 			return nil // it has no trail, and only its certificate will show the key
 		}
 		w.checkPushed(n, p, parcel, *m.Subject)
-		return []dealing{{m.To, m.Subject.Generation}}
+		return []dealing{{m.To, *m.Subject}}
 	}
 }
 
@@ -262,7 +264,7 @@ func (w *World) checkOutcome(n *Node, m *peer.Answer, outcome *peer.Outcome) ste
 
 // dealt notes that a node has shown the far end of a stream a certificate of its own section.
 func dealt(a *mail.Attestation) step {
-	return func(*process) []dealing { return []dealing{{a.Stream.Owner(1 - a.Box), a.Key.Generation}} }
+	return func(*process) []dealing { return []dealing{{a.Stream.Owner(1 - a.Box), a.Key}} }
 }
 
 func askName(id uint64) (name quorum.Hash) {
@@ -315,7 +317,8 @@ func (w *World) checkPushed(n *Node, p *process, parcel *peer.Parcel, key chain.
 	to := parcel.Stream.Recipient
 	// While the node has yet to hear of a split or a merge there, it cannot tell whom it has dealt with.
 	section := w.Section(to).Prefix
-	if section == parcel.Knows.Prefix && key.Generation <= p.met[section.First()] {
+	met := p.met[section.First()] // which says nothing of this key if the node sat elsewhere then
+	if section == parcel.Knows.Prefix && met.Prefix.Overlaps(key.Prefix) && key.Generation <= met.Generation {
 		w.fail(OnlyNew, "%v set out to prove %v to section %v, having dealt with it under that key or a later one", n, key, section)
 	}
 }
