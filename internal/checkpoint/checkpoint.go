@@ -205,13 +205,20 @@ func Private(node string) bool {
 	return err == nil && (u.Scheme == "https" || u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback())
 }
 
-// Lagging returns the nodes that hold something older than a key, for their own section or a neighbour.
+// Lagging returns the nodes that hold something older than a key, for their own section or a neighbour, and those of its members that are in another section.
 // If any reports a fork, it adds the key's own nodes. Whoever has taken the false branch asks those for a checkpoint, and misled anchors would give them none.
 func (r Reports) Lagging(key chain.Ref) (urls []string) {
 	older := func(held chain.Ref) bool { return held.Prefix.Overlaps(key.Prefix) && held.Generation < key.Generation }
 	forked := slices.ContainsFunc(slices.Collect(maps.Values(r)), func(s call.Status) bool { return len(s.Forks) > 0 || s.Counters.Rivals > 0 })
+	var roster quorum.Roster
+	for _, status := range r {
+		if status.Ref == key {
+			roster = append(roster, status.Key.Roster...)
+		}
+	}
 	for url, status := range r {
-		if older(status.Ref) || slices.ContainsFunc(status.Neighbours, older) || forked && status.Ref == key {
+		strayed := roster.Has(status.Node.Key) && !status.Ref.Prefix.Overlaps(key.Prefix) && !slices.Contains(status.Neighbours, key)
+		if older(status.Ref) || slices.ContainsFunc(status.Neighbours, older) || strayed || forked && status.Ref == key {
 			urls = append(urls, url)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/quorum"
@@ -164,5 +165,22 @@ func TestASectionIsGivenACheckpointIfSomeNodeReportsARival(t *testing.T) {
 	drafts, err := reports.Agreed([]string{"0"})
 	if err != nil || len(drafts) != 1 || len(reports.Lagging(drafts[0].Key)) != 7 {
 		t.Errorf("got %v, %v", drafts, err)
+	}
+}
+
+// It has lost its disk, and is in a distant section. It goes back to no key that it cannot trust.
+func TestAMemberThatHasStrayedIsGivenItsSectionsKey(t *testing.T) {
+	var root address.Prefix
+	present := chain.Ref{Prefix: root.Child(1).Child(1), Generation: 5, ID: quorum.Hash{'a'}}
+	reports := section(".......")
+	for url, status := range reports {
+		if status.Ref, status.Key.Roster = present, status.Census.Roster(); url == "6" {
+			status = call.Status{Node: status.Node, Ref: chain.Ref{Prefix: root.Child(0).Child(0), Generation: 9}}
+		}
+		reports[url] = status
+	}
+	drafts, err := reports.Agreed([]string{"0"})
+	if lagging := reports.Lagging(present); err != nil || len(drafts) != 1 || drafts[0].Key != present || !slices.Equal(lagging, []string{"6"}) {
+		t.Errorf("%d checkpoints go to %v: %v", len(drafts), lagging, err)
 	}
 }

@@ -32,7 +32,10 @@ type restoring struct {
 
 // restoringNetwork starts sections of some size under each prefix of some length.
 func restoringNetwork(t *testing.T, depth, size int) *network {
-	params := chain.DefaultParams()
+	return restoringNetworkWith(t, depth, size, chain.DefaultParams())
+}
+
+func restoringNetworkWith(t *testing.T, depth, size int, params chain.Params) *network {
 	if params.Batch = 0; size < params.MinSeats {
 		params.MinSeats, params.SplitSeats, params.MaxSeats = size-2, size, size+1
 	}

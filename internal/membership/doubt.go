@@ -37,6 +37,8 @@ type doubt struct {
 	attained *uint64
 	// calledFirst and called are when a section began to call it back from a seat in another, and when it last did.
 	calledFirst, called time.Time
+	// summoned is when each expired key first called it back.
+	summoned map[chain.Ref]time.Time
 	// loggedAwaited is how many members it waited for when that was last logged.
 	loggedAwaited int
 }
@@ -252,23 +254,24 @@ func (m *Membership) Disown(from quorum.PublicKey, compare *peer.Compare) bool {
 // calledBack returns a node to a seat of which its disk knows nothing, when a fellow probes it. Otherwise its section would
 // lose it, and with over a third of its members its quorum. One that has been admitted elsewhere meanwhile
 // goes back only if it should have been evicted by now, and only to a key that is about as old as its new address.
+// It takes along any mail that it has yet to hand on, and offers that from there: the heirs may have no quorum until it is back.
 func (m *Membership) calledBack(from quorum.PublicKey, hello *peer.Hello) {
 	params, self := &m.env.Net.Params, m.env.Self.Key
 	astray := func() bool {
-		if m.leaving && !m.unfound() || m.Placed && hello.Head.Prefix.Contains(m.Address) || !m.atlas.Settled() && len(m.successors()) > 0 {
+		going := m.leaving && !m.unfound() && (m.watching() || len(m.successors()) == 0)
+		if going || m.Placed && hello.Head.Prefix.Contains(m.Address) {
 			return false
 		}
-		away := m.env.Now.Sub(m.Drawn)
-		return !m.watching() || away >= 2*params.Silence && away < 2*params.Lifetime && slices.Contains(hello.Missing, self)
+		return !m.watching() || m.hasDrawn() && m.env.Now.Sub(m.Drawn) >= 2*params.Silence && slices.Contains(hello.Missing, self)
 	}
 	if !hello.Answer || hello.Stamp == 0 || !astray() {
 		return
 	}
 	m.trust.Await(hello.Head, from, func() {
 		key := m.atlas.Head(hello.Head.Prefix.First())
-		seated := key.Ref == hello.Head && key.Roster.Has(self) && key.Roster.Has(from) && m.atlas.Live(key.Key)
+		seated := key.Ref == hello.Head && key.Roster.Has(self) && key.Roster.Has(from)
 		if seated && astray() && (!m.watching() || key.Birth.Before(m.Drawn.Add(params.Skew+2*params.Silence))) {
-			if m.awaitsRelease() {
+			if m.awaitsSuccessor(key) || m.awaitsRelease() {
 				return
 			}
 			m.env.Log.Info("going back to the section in which it still has a seat", "key", key.Ref)
@@ -278,6 +281,20 @@ func (m *Membership) calledBack(from quorum.PublicKey, hello *peer.Hello) {
 			m.useAddress()
 		}
 	})
+}
+
+// awaitsSuccessor reports whether to put off the call of a key that has expired. Its section may be unable to make a live one without the node.
+// But the key may as well be an old one whose secrets have been stolen, so the node first looks for a later one, and gives its true section time to call.
+// If it is misled all the same, it signs no mail there, and is free again once it has the present key, which is also what a seat under an expired key has to wait for.
+func (m *Membership) awaitsSuccessor(key chain.Trusted) bool {
+	if m.atlas.Live(key.Key) {
+		return false
+	}
+	if m.summoned[key.Ref].IsZero() {
+		m.summoned[key.Ref] = m.env.Now
+	}
+	m.trust.Poll(key.Prefix.First(), nil)
+	return m.env.Now.Sub(m.summoned[key.Ref]).Abs() < m.env.Net.Params.Silence || m.watching() && !m.atlas.Live(m.atlas.Own().Key)
 }
 
 // awaitsRelease has a member that is called back leave its present section in good order, since that one may need its word too.

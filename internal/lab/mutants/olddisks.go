@@ -169,8 +169,24 @@ func oldDiskMutants() []mutant {
 		inPackage("admission", "TestOfTwoCertificates"), "have been drawn",
 	}, {
 		"a stray goes back without giving notice", doubt,
-		"if m.awaitsRelease() {", "if false {",
+		" || m.awaitsRelease() {", " {",
 		machines("TestAStrayThatIsCalledBack"), "mail gets no receipt",
+	}, {
+		"a member is not called back until its heirs have its mail", doubt,
+		"if going || ", "if going || !m.watching() && len(m.successors()) > 0 || ",
+		machines("TestMembersWithStoresFromAnotherAddress"), "is not back",
+	}, {
+		"a member that is called back drops the mail from its other seat", "internal/membership/bequest.go",
+		" && m.hasDrawn() ||", " ||",
+		machines("TestMembersThatAreCalledBackHandOn"), "0 nodes of the recipient's section",
+	}, {
+		"no member goes back to a key that has expired", doubt,
+		"key.Roster.Has(from)\n", "key.Roster.Has(from) && m.atlas.Live(key.Key)\n",
+		machines("TestWipedMembersGoBackToAKeyThatHasExpired"), "is not back",
+	}, {
+		"any expired key calls a member away", doubt,
+		"m.awaitsSuccessor(key) || ", "",
+		machines("TestAnExpiredKeyThatHasASuccessor"), "lured away",
 	}, {
 		"a stray that is wiped again is not called back", doubt,
 		"true, place, m.env.Now", "true, place, time.Time{}",
