@@ -28,8 +28,8 @@ their branch is the real one. Nodes that lag behind those sections, such as an
 anchor that was away, get a checkpoint for their present keys.
 
 It signs only what a named node itself reports, and over a third of that node's
-section with it. A node's answer is not signed, so each must be on this machine, at
-the end of an SSH tunnel, or behind HTTPS.
+section with it or, for a present key, behind it. A node's answer is not signed, so
+each must be on this machine, at the end of an SSH tunnel, or behind HTTPS.
 
 If several anchors must sign, the signatures so far are saved in --file. Take it
 to the next anchor's machine, and run the same command there.`

@@ -67,7 +67,7 @@ func Survey(ctx context.Context, transport http.RoundTripper, urls []string) Rep
 //
 // Nobody else can propose a key. The others are the members of a roster that may have expired, and
 // their reports are not signed. But they can stop one, since a trusted node that was away may be out of date
-// or misled: over a third of its section must report the same key, and it is an error if as many contradict it.
+// or misled: over a third of its section must report the same key, or for a present key be behind it, and it is an error if as many contradict it.
 func (r Reports) Agreed(trusted []string) ([]*Draft, error) {
 	renewals, present := r.witnessed(trusted, renewalOf), r.witnessed(trusted, keyOf)
 	views := r.only(trusted)
@@ -173,7 +173,7 @@ func (r Reports) witnessed(trusted []string, named func(*call.Status) *chain.Ref
 			}
 			is := func(other *chain.Ref) bool { return other != nil && *other == *key }
 			for j := range members {
-				if is(named(&members[j])) || is(members[j].Renewal) {
+				if is(named(&members[j])) || is(members[j].Renewal) || *key == view.Ref && behind(&members[j], *key) {
 					votes++
 				}
 			}
@@ -184,6 +184,12 @@ func (r Reports) witnessed(trusted []string, named func(*call.Status) *chain.Ref
 	}
 	slices.SortStableFunc(keys, inTreeOrder)
 	return keys
+}
+
+// behind reports whether a member holds only an earlier key, and has agreed on no successor. It has nothing against a key that a trusted
+// node holds, and must count for that: of the quorum that made it, a third or fewer may remember it if the others have old disks.
+func behind(member *call.Status, key chain.Ref) bool {
+	return member.Renewal == nil && member.Ref.Prefix.Overlaps(key.Prefix) && member.Ref.Generation < key.Generation
 }
 
 // Source returns the first trusted node that reports a key, and whether it does so as a renewal.

@@ -184,3 +184,29 @@ func TestAMemberThatHasStrayedIsGivenItsSectionsKey(t *testing.T) {
 		t.Errorf("%d checkpoints go to %v: %v", len(drafts), lagging, err)
 	}
 }
+
+// Five of seven made a key just before an outage, and three of those have old disks. Neither side can catch up without the other.
+func TestAKeyThatFewRememberIsGivenToThoseWhoAreBehind(t *testing.T) {
+	parent, latest := chain.Ref{Generation: 3, ID: quorum.Hash{'p'}}, chain.Ref{Generation: 4, ID: quorum.Hash{'a'}}
+	for name, c := range map[string]struct {
+		named string
+		rest  call.Status
+		want  bool
+	}{
+		"a node that has it is named":     {"0", call.Status{Ref: parent}, true},
+		"only the others' word is for it": {"6", call.Status{Ref: parent}, false},
+		"the rest have agreed on another": {"0", call.Status{Ref: parent, Renewal: &chain.Ref{Generation: 4, ID: quorum.Hash{'x'}}}, false},
+	} {
+		reports := section(".......")
+		for url, status := range reports {
+			if status.Ref = latest; url > "1" {
+				status.Ref, status.Renewal = c.rest.Ref, c.rest.Renewal
+			}
+			reports[url] = status
+		}
+		drafts, _ := reports.Agreed([]string{c.named})
+		if got := slices.ContainsFunc(drafts, func(d *Draft) bool { return d.Key == latest }); got != c.want {
+			t.Errorf("%s: the key is signed: %v", name, got)
+		}
+	}
+}
