@@ -249,3 +249,33 @@ func TestNoThirdHasMailGivenUpThatItsSourceCanCertify(t *testing.T) {
 		t.Errorf("%d members hold the mail", w.recordedAt(far[1:], &s))
 	}
 }
+
+// Mail that has come back to its inbox is an orphan too until the node next looks at those.
+func TestASalvageServesNoMessageTwice(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	home, far := w.nodes[:seats], w.nodes[seats:]
+	w.run(10 * time.Second)
+	stop(w.nodes)
+	w.heldByOne(home, far[0])
+	w.reviveWithout(far[0], false)
+	w.pass = nil
+	for range 40 {
+		pass := mail.NewPass(w.Network, application("recipient", 3), mail.SalvageAt(w.Network, far[0].API), w.now)
+		id, served := w.call(far[0], call.Read{Pass: pass, Salvage: true}), 0
+		for range 5 {
+			w.run(time.Second)
+			w.turn(far[0], core.Call{ID: id, Request: call.More{}})
+		}
+		for _, event := range w.events[id] {
+			if m, ok := event.(call.Mail); ok {
+				for _, run := range m.Runs {
+					served += len(run.Messages)
+				}
+			}
+		}
+		if served != 2 {
+			t.Fatalf("a salvage is served %d messages of 2", served)
+		}
+	}
+}

@@ -7,6 +7,8 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/mail"
 )
 
 // A section that has lost its quorum may be unable to attest anything: its members have sealed, or their key
@@ -51,6 +53,21 @@ func (d *Desk) nearer(at address.Address) (nodes []chain.Node) {
 	}
 	d.Env.Rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	return nodes[:min(len(nodes), leads)]
+}
+
+// beyondInboxes leaves out of some orphans what the inboxes have too, or what has been acknowledged.
+func (d *Desk) beyondInboxes(orphans []*stream.Record) (rest []*stream.Record) {
+	for _, orphan := range orphans {
+		inbox := d.Ledger.Get(mail.Inbox, orphan.Stream)
+		if orphan.Head.Number <= inbox.Released.Number || d.Ledger.Holds(inbox, orphan.Head) {
+			continue
+		}
+		if inbox.Head.Number > orphan.Released.Number && d.Ledger.Passes(orphan, inbox.Head) {
+			orphan.Released, orphan.Ack = inbox.Head, nil
+		}
+		rest = append(rest, orphan)
+	}
+	return rest
 }
 
 // serveOrphan sends a salvage, which has had all that is in the inboxes, a run of what the node has set aside. It reports whether there was any.
