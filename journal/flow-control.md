@@ -221,6 +221,14 @@ Each row is one run on real processes, with those counters and the stores in mem
 | | | And clients that scatter, and longer for the first leader after a seal | All in 145 s | 89 |
 | `collapse-heal` | 3 | And a backoff that grows only while the node is busy | All 12,936 in 210 s | 48 |
 | `collapse-kill-silent` | 3 | And no copying for a light difference | All in 135 s | 102 |
+| `collapse-heal` | 3 | And the coordinator has certificates kept as usual | All in 180 s | 90 |
+| `heal-backlog` | 3 | The same | All, three of them 0.3 s late, from a backlog of 4,750 | |
+| `collapse-kill` at seed 90210, with 320 nodes and 120 links | 3 | The same | All 14,819 in 235 s, with one section sealed for 90 s | 25 |
+| | | And sealed members remember the strain, and turns are small once loaded | All in 175 s | 46 |
+| `collapse-kill-silent` at seed 4242 | 2 | The same | **10,709 of 14,688** when its clients gave up after 270 s | 27 |
+
+Every run that drained failed only as `late`, and no node passed 135 MiB. The last had a section of 50 nodes, with a quarter of the mail, whose handover took 90 s and whose leaders then starved one after another: [CR1](bugs/CR1.md).
+In the simulator, the backlog on 0.1 of a core drains at six seeds of six, with 30 s or more to spare. Of the twelve overloads, the one with the least margin takes 31 s of its 49, where it was 54 of 78.
 
 ## Stale sections
 

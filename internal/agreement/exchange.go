@@ -161,7 +161,7 @@ func (a *Agreement) broadcast(now time.Time) {
 			a.repeatAt = now.Add(a.patience() + a.allowance)
 			return
 		}
-	case !now.Before(a.repeatAt), a.hushed && !relied:
+	case a.due(now, a.repeatAt), a.hushed && !relied:
 		a.open, a.repeated = a.open || a.own.Step != Waiting, a.repeated || relied
 		a.announce(true)
 		a.pause = min(2*a.pause, maxPause)

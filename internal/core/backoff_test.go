@@ -253,3 +253,61 @@ func TestALoadedMemberOffersOnlyAFewOutboxesInItsTurn(t *testing.T) {
 		t.Errorf("it offered %d of the 40 outboxes that their coordinator was offering too", got)
 	}
 }
+
+// The members have been swamped for a minute when they seal their key. Its first leader then does nothing more, and the load ends.
+func TestAHandoverWaitsOutNoBackoffThatHasEnded(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0).warm()
+	members, before := w.nodes[:seats], w.status(w.nodes[0]).Ref
+	var leader *node
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		if leader == nil && is[*peer.Close](m) {
+			leader = from
+		}
+		return from != leader || is[*peer.Close](m)
+	}
+	w.runStrained(swamped, time.Minute, members...)
+	w.turn(members[seats-1], core.Leave{})
+	for start := w.now; leader == nil && w.now.Sub(start) < time.Minute; {
+		w.runStrained(swamped, time.Second, members...)
+	}
+	w.runStrained(swamped, 2*time.Second, members...)
+	w.runRelieved(25*time.Second, members...)
+	for _, n := range members[:seats-1] {
+		if n != leader && w.status(n).Ref == before {
+			t.Fatal("25 s after the end of the load the key is still sealed")
+		}
+	}
+}
+
+// The leader's proposal is lost at the end of a minute in which it was swamped.
+func TestARoundWaitsOutNoBackoffThatHasEnded(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0).warm()
+	leader := w.nodes[0]
+	w.runStrained(swamped, time.Minute, leader)
+	w.pass = dropping[*peer.Propose]()
+	id := w.post(leader)
+	w.runStrained(swamped, 6*time.Second, leader)
+	w.pass = nil
+	if w.runRelieved(10*time.Second, leader); !has[call.Accepted](w, id) {
+		t.Error("10 s after the end of the load the call has no certificate")
+	}
+}
+
+// As TestABusyMemberMovesItsBacklogToAnotherLeaderALittleAtATime, but the leader was given the whole backlog before the machine became full.
+func TestABacklogFromBeforeTheStrainMovesALittleAtATimeToo(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	leader, member := w.nodes[0], w.nodes[2]
+	w.stall(peer.Full)
+	ids := w.burst(member, 200, 3)
+	w.runBusy(member, 2*time.Second)
+	moved := record[*peer.Forward](w, member)
+	for start := w.now; w.status(member).Leader == leader.Key && w.now.Sub(start) < time.Minute; {
+		w.runBusy(member, timeout)
+	}
+	if w.runBusy(member, 2*busyTimeout); len(*moved) == 0 || len(*moved) > 30 {
+		t.Errorf("it gave the deputy %d of %d calls within two timeouts", len(*moved), len(ids))
+	}
+}

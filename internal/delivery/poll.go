@@ -177,7 +177,7 @@ func (d *Desk) startPolls() {
 		}
 		due := ps.latest.Add(d.pollGap())
 		if (len(ps.waiting) < maxQuestions || d.Env.Strained()) && due.After(d.Env.Now) && !ps.latest.After(d.Env.Now) {
-			d.Env.Set(&ps.spacing, due.Sub(d.Env.Now), func() {}) // the turn ends in another Flush
+			d.Env.Set(&ps.spacing, min(due.Sub(d.Env.Now), d.Env.Timeout()), func() {}) // the turn ends in another Flush
 			return
 		}
 		if !d.startPoll() {

@@ -94,7 +94,8 @@ func (t *Trust) press(f *forwarded, attempt int) {
 		t.env.Set(&f.timer, t.backfilling.Wait(t.env.Now, f.cause.Host), func() { t.press(f, attempt) })
 		return
 	}
-	t.env.Set(&f.timer, t.patienceAt(f.ask.Address), func() { t.press(f, attempt+1) })
+	place := f.ask.Address
+	t.env.SetBy(&f.timer, func() time.Duration { return t.patienceAt(place) }, func() { t.press(f, attempt+1) })
 	switch question := f.question; {
 	case f.believed:
 		t.askPast(f, attempt)

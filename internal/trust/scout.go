@@ -2,6 +2,7 @@ package trust
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/atlas"
@@ -68,7 +69,8 @@ func (t *Trust) enlist(f *fetch) {
 // overdue ends an attempt that has had no answer. But for as long as the machine is full, a fellow has longer for a long chain.
 func (t *Trust) overdue(f *fetch, times int) {
 	if f.source != nil && t.fellow(f.source.Key) && times < scoutPatience && t.env.Strained() && t.lapsed(t.atlas.Head(f.asking.place)) {
-		t.env.Set(&f.timer, t.patienceAt(f.asking.place), func() { t.overdue(f, times+1) })
+		place := f.asking.place
+		t.env.SetBy(&f.timer, func() time.Duration { return t.patienceAt(place) }, func() { t.overdue(f, times+1) })
 	} else {
 		t.conclude(f)
 	}

@@ -22,6 +22,8 @@ On strained machines members copy each other only for a heavy difference, the fi
 **Cost.** None on calm machines. While machines are swamped, a hostile or dead leader can hold mail for up to a minute longer, and a silent node is evicted as much later. The backoff outlasts the overload by about 10 s on a machine that goes idle, and by a minute or two on one that stays at a lag of 20 ms.
 On strained machines each hostile leader adds up to 9 s to a handover's pause, and up to 6 MiB from each member may be left to copy in it. A question whose first member lies waits one timeout more there.
 
+**Attacked.** Timers that had been set by the backoff outlasted it: see [CR3](CR3.md).
+
 **Tries that failed.** A backoff that began on any strained machine let one hostile leader hold mail for 80 s on machines that could carry it, and failed 14 tests. One that spared the first overruling and the first takeover kept those tests, but had 55 coordinators and half the goodput.
 To overrule nothing while too few members answer their probes came too late in a partition: 113 coordinated all the same.
 Earlier: taking the pause out of the 16 s that a leader has, and a further call every 160 s in place of 20.

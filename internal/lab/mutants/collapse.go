@@ -5,7 +5,11 @@ func collapseBugs() []mutant {
 	return []mutant{{
 		"collapse: a whole backlog for the deputy", "internal/delivery/forward.go",
 		"if !d.Env.Strained() || d.Leaders.Leads() || s.forwards == maxForwards {", "if s != nil {",
-		inPackage("core", "MovesItsBacklog"), "it gave the deputy",
+		inPackage("core", "MovesALittleAtATimeToo"), "it gave the deputy",
+	}, {
+		"collapse: a handover that waits out a backoff that has ended", "internal/agreement/agreement.go",
+		"a.delay = extra", "a.delay = max(a.delay, extra)",
+		inPackage("core", "AHandoverWaitsOutNo"), "still sealed",
 	}, {
 		"collapse: no backoff", "internal/lag/lag.go",
 		"return mean > most || mean > Busy && g.backoff.lag >= baseTimeout", "return mean < 0",
