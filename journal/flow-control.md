@@ -246,7 +246,9 @@ Each row is one run of `stale-sections.json` with a burst at the start, on three
 | And a scout for the census, with no mail kept back | All in 305 s |
 | And only a quorum and one more asked to sign | All in 250 s |
 | The same by `make collapse`, with the backoff as it is now, and no counting | 7,933 when it gave up at 270 s, and then 77 a second |
+| The same with more patience, and [SL1](bugs/SL1.md) and [SL2](bugs/SL2.md) | All in 415 s |
 
+The host differed: the same seeding took 11 s of CPU before the fastest run, 14 s before the last, and 20 s before the first.
 A walk of 400 links takes a member about 65 ms there, under a third of it for signatures, and a quorum of each section must make seven. That is over 100 s of CPU before most mail can move, so under 400 messages arrive in the first 90 s.
 
 ## What we got wrong

@@ -16,7 +16,7 @@ A walk kept a member from its clients for seconds. Those took it for gone, and a
 - A node stops routing a question whose client has hung up.
 - A Go client pings a member whose proof is slow, and asks no seed while that needs rest. It asks the anchors for no second opinion while over a third need rest.
 
-The workload now drains, in four to five minutes: [the runs](../flow-control.md#stale-sections). What is left is that the walks which must be made take the first 100 s, and the mail that has become overdue by then is delivered by offers, at about 40 a second, before the rate rises. The run of 1,150 nodes has not been repeated.
+The workload now drains, in four to seven minutes, by how busy the host is: [the runs](../flow-control.md#stale-sections). What is left is that the walks which must be made take the first 100 s or more, and the mail that has become overdue by then is delivered by offers, at about 40 a second, before the rate rises. The run of 1,150 nodes has not been repeated.
 
 **Test.** `internal/core/scout_test.go`, the last two of `internal/clientcore/rest_test.go`, and `make collapse ONLY=stale-sections`, which needs cores of its own. That names this bug if mail is still on its way at the end, but no longer excuses mailboxes that cannot be read.
 
@@ -28,4 +28,4 @@ Keeping mail at the entrance until its destination's chain was walked made fewer
 Giving every question that patience kept an anchor that had been paused from returning within 30 s.
 Longer waits for questions, with one scout and no other change, had delivered under a third after 260 s.
 
-**Known issue.** When all sections are hundreds of keys behind each other at once, and the machines have no CPU to spare, next to no mail arrives until they have caught up, which took 100 s with 400 nodes on three cores. The backlog then drains over some minutes, and nothing is lost.
+**Known issue.** When all sections are hundreds of keys behind each other at once, and the machines have no CPU to spare, next to no mail arrives until they have caught up, which took about two minutes with 400 nodes on three cores. The backlog then drains over some minutes, and nothing is lost.

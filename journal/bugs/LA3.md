@@ -8,10 +8,11 @@ The cores were full from the twentieth second, and carried about 25 messages a s
 **Cause.** A message costs 55 ms of CPU there before most of the attacks begin, which is over three cores. A profile shows no one loop. The largest parts are the checking of forged receipts and links, searches for keys that are made up, and the attackers' own signing.
 With the cores full, timeouts are five times as long, and one handover took four minutes.
 
-**Fix.** None was tried beyond those of PR8. It was not run on eight cores. A member could stop listening to a fellow whose signatures have often been false.
+**Fix.** Two causes are gone: [SL1](SL1.md) and [SL2](SL2.md). With neither, but with [the backoff](../flow-control.md#backoff), 5,149 had receipts when it gave up, with the first 7,355, and with both about 8,900. It was not run on eight cores.
+What is left is that the mail and the handovers, one in each section every 20 s, take 2.5 of the four cores before most attacks begin, and all four with them. So the backlog of the partition finds no capacity to spare.
 
 **Test.** `make workloads ONLY=harsh-attack`, which names this bug when mail is only late. It needs cores of its own.
 
 **Cost.** None.
 
-**Known issue.** If a third of the nodes forge and lie while others keep joining, machines that would otherwise cope can run out of CPU, and receipts then take minutes. No fix has been tried.
+**Known issue.** If a third of the nodes forge and lie while others keep joining, machines that would otherwise cope can run out of CPU, and receipts then take minutes. Fixes were tried, and cured only a part of it.
