@@ -68,17 +68,25 @@ func TestForksAreNoWayRoundTheThrottle(t *testing.T) {
 // They use up the window, and leave nothing to be copied.
 func TestMessagesThatAreNotStoredDoNotShutTheThrottleForGood(t *testing.T) {
 	t.Parallel()
-	c := newClosing(t)
-	c.deposit(16)
-	c.lie(c.leader)
-	c.want()
-	c.run(5 * time.Second)
-	gap := c.large(1, 2)
-	gap.Items[0].Messages = gap.Items[0].Messages[1:]
-	gap.Items = slices.Repeat(gap.Items, heavyRun)
-	c.tell(c.victim, c.leader.Key, gap)
-	if c.run(time.Second); c.handedOver() || !c.takes(c.victim, c.holders[0], c.large(2, heavyRun-2)) {
-		t.Error("the window has not reopened, though nothing is left to copy")
+	for name, spoil := range map[string]func(*peer.Item){
+		"they follow a gap":   func(item *peer.Item) { item.Messages = item.Messages[1:] },
+		"they are not signed": func(item *peer.Item) { item.Messages[0].Signature[0]++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newClosing(t)
+			c.deposit(16)
+			c.lie(c.leader)
+			c.want()
+			c.run(5 * time.Second)
+			junk := c.large(1, 2)
+			spoil(&junk.Items[0])
+			junk.Items = slices.Repeat(junk.Items, heavyRun)
+			c.tell(c.victim, c.leader.Key, junk)
+			if c.run(time.Second); c.handedOver() || !c.takes(c.victim, c.holders[0], c.large(2, heavyRun-2)) {
+				t.Error("the window has not reopened, though nothing is left to copy")
+			}
+		})
 	}
 }
 
