@@ -9,6 +9,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/genesis"
+	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -36,5 +37,20 @@ func TestAMemberThatKnowsNoFellowsAddressAsksThoseThatGreetIt(t *testing.T) {
 	w.run(20 * time.Second)
 	if status := w.status(anchor); status.Stage != call.Member || len(status.Census.Members) != seats {
 		t.Errorf("it is %v under key %d, and knows %d members; the checkpoint was for key %d", status.Stage, status.Ref.Generation, len(status.Census.Members), present.Generation)
+	}
+}
+
+// It has only the first key, which has expired, and nobody else can sign a checkpoint.
+func TestANetworksOnlyAnchorComesBackFromAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	w := newAlteredNetwork(t, 0, func(config *genesis.Config) {
+		config.Params.Lifetime, config.Params.Renewal = 3*time.Minute, 30*time.Second
+	})
+	anchor := w.nodes[0]
+	w.run(10 * time.Minute)
+	anchor.store = kv.NewMemory()
+	w.startWith(anchor, core.Config{Place: &anchor.Address, Anchor: w.genesis.Anchor(anchor.Key)})
+	if w.run(time.Minute); w.status(anchor).Stage != call.Member {
+		t.Errorf("it is %v under key %d", w.status(anchor).Stage, w.status(anchor).Ref.Generation)
 	}
 }
