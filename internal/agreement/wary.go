@@ -15,8 +15,8 @@ import "github.com/lanternet/lanternet/quorum"
 type wariness struct {
 	asked   bool
 	others  quorum.Seats
-	spare   int    // of those
-	reached uint32 // the latest round that any of the rest was in
+	spares  func(quorum.Seats) bool // whether it can do without some of those
+	reached uint32                  // the latest round that any of the rest was in
 }
 
 // Beware says that this member may have lost some of its record.
@@ -25,14 +25,17 @@ func (a *Agreement) Beware() { a.wary = new(wariness) }
 // Furthest tells a wary member the latest round that any of the others has been in. Only those that are known to be gone for good may be left out.
 func (a *Agreement) Furthest(others quorum.Seats, round uint32) {
 	if a.wary != nil && !a.wary.asked {
-		*a.wary = wariness{asked: true, others: others, reached: round}
+		*a.wary = wariness{asked: true, others: others, spares: func(quorum.Seats) bool { return false }, reached: round}
 	}
 }
 
 // Bound is Furthest for a member that can spare some of the others. It may be called again as more of them are heard.
-func (a *Agreement) Bound(others quorum.Seats, spare int, round uint32) {
-	if a.wary != nil {
-		*a.wary = wariness{asked: true, others: others, spare: spare, reached: round}
+func (a *Agreement) Bound(others quorum.Seats, spares func(quorum.Seats) bool, round uint32) {
+	if w := a.wary; w != nil {
+		if w.asked {
+			round = min(round, w.reached)
+		}
+		*w = wariness{asked: true, others: others, spares: spares, reached: round}
 	}
 }
 
@@ -53,7 +56,7 @@ func (a *Agreement) Awaited() quorum.Seats {
 			awaited = awaited.With(seat) // its value has been asked for
 		}
 	}
-	if awaited.Len() <= a.wary.spare {
+	if a.wary.spares(awaited) {
 		return 0
 	}
 	return awaited

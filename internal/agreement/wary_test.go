@@ -1,6 +1,10 @@
 package agreement
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/lanternet/lanternet/quorum"
+)
 
 // The member has precommitted x in round 0, and so has seat 2, which is the last to leave that round.
 func TestAWaryMemberVotesOnlyOnceItCanContradictNothing(t *testing.T) {
@@ -65,7 +69,7 @@ func TestNobodyWaitsForAPolkaOnceOverAThirdHaveRefused(t *testing.T) {
 func TestAWaryMemberSparesNoMoreThanItMay(t *testing.T) {
 	s := newScript(t)
 	s.member.Beware()
-	s.member.Bound(0b111, 1, 0)
+	s.member.Bound(0b111, func(seats quorum.Seats) bool { return seats.Len() <= 1 }, 0)
 	polka := s.proof(Position{0, Prevote}, "x", 1, 2, 3)
 	s.hear(0, &Message{Status: Status{Position: Position{Round: 2}}})
 	if s.hear(1, &Message{Status: Status{Position: Position{Round: 2}, Proof: polka}}); s.member.own.Round != 2 || s.member.Awaited() != 0b110 {

@@ -4,6 +4,7 @@ State: open. It is part of the price of DX1.
 
 **How it showed.** Two of seven fall silent, and before they are evicted one honest member restarts with the disk that it had. Five honest members are up, which is a quorum, but ten minutes later the one still waits for the two, and without it nobody can be evicted.
 A hostile third can choose that moment, since it sees the restart. Of 25 it takes eight silent and one restart, seven and two, six and three, or five and four. Since [DK2](DK2.md) was fixed, a restart counts until the section has a new key, which takes some seconds longer, and liars that answer falsely do as well as silent ones.
+Unless its size is one more than a multiple of three, it takes two restarts to stop a section that has a quorum up. The rest go on serving readers ([QU1](QU1.md)), unless the key is sealed: a handover was under way, a member failed after it had asked for the seal, or liars asked for it and then cast no ballot.
 
 **Cause.** The member cannot tell its disk from a snapshot, nor a hostile third that is silent from an honest one that is cut off while the hostile deny a receipt.
 
@@ -13,4 +14,4 @@ Nor does it help to go on and abstain: five honest members of seven are a quorum
 
 **Test.** `TestASectionOutlivesASilentThirdAndOneRestart`, which is expected to fail.
 
-**Known issue.** If five or more of 25 are dead or hostile, and they and those that restart before the next handover are over a third, the section stops though a quorum is up, until one returns or the restarted are started with `--without`. Likewise no tickets are issued if one anchor of four is silent when another restarts by itself. `status` names them, and nothing is lost.
+**Known issue.** If five or more of 25 are dead or hostile, and they and those that restart before the next handover are over a third, the section gives no receipts though a quorum is up, until enough return or the restarted are started with `--without`. One that returns by a restart counts as restarted. If the section is in a handover then, which hostile members can arrange, its mail cannot be read meanwhile either. Likewise no tickets are issued if one anchor of four is silent when another restarts by itself. `status` names them, and nothing is lost.

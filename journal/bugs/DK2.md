@@ -10,17 +10,18 @@ In the same way it could sign mail after a seal, or vote for two successors in o
 **Fix.** [The protocol](../../docs/peer-protocol.md#votes-that-only-liars-hold) has the rules, and `model/restoring_test.go` searches them.
 
 - Mail has a fence (`repair/fence.go`, `round/tokens.go`). A round's digest names a random token of each voter's, as one more leaf of its tree, so that clients see only a longer path. A voter retires its token before it lets a restarted member copy it. So a round from before the restart gets no more votes from those that the member has heard.
-- Seals and ballots need none (`membership/qualms.go`). A member gives neither before a quorum has asked to close the key, and those remember that. Until enough have said that they have not asked, a restarted member signs no mail, and votes in the agreement as one that knows that it has forgotten.
+- Seals and ballots need none (`membership/qualms.go`). A member gives neither before a quorum has asked to close the key, and those remember that. Until enough have said that they have not asked, a restarted member signs no mail, and votes in the agreement as one that knows that it has forgotten. It can do without as many there as when it catches up, and asks for no seal unless it can vote ([QU1](QU1.md), which the first form of this fix caused).
 
 **Test.** `TestAVoteThatOnlyLiarsHoldMakesNoRivalCertificate`, those of `fence_test.go` and `qualms_test.go`, three models and seven planted bugs. Tests that make proposals by hand get the voters' tokens from `send` and `tell`. In a run that logged each such proposal that was declined for its token, only the tests of the fence itself had any. The lab's attackers learn tokens as any coordinator does.
 
-**Cost.** A new message, `Fenced`, and a flag each in `Compare` and `Contents`. Under a key under which anyone has restarted, a proposal has 8 more bytes for each seat, and an attestation's path has up to one more hash.
+**Cost.** A new message, `Fenced`, and a flag each in `Compare`, `Contents` and `Ballot`. Under a key under which anyone has restarted, a proposal has 8 more bytes for each seat, and an attestation's path has up to one more hash.
 A restart takes one or two timeouts longer if the section has had mail in the last twenty, and four times that from the member's fourth restart under one key.
-If five or more of 25 are away or lie, or a handover has begun, a restarted member serves only under the next key, which it asks for. That took 4 to 6 s. Until then it counts among the restarted of [BJ6](BJ6.md). A member gets four such keys in an hour, and after that waits for the next handover.
+If five or more of 25 are away or lie, or a handover has begun, a restarted member serves only under the next key, which it asks for. That took 4 to 6 s, and takes three more rounds of the agreement if the quorum needs its vote. Until then it counts among the restarted of [BJ6](BJ6.md). A member gets four such keys in an hour, and after that waits for the next handover.
 Liars that keep saying that they have restarted can have rounds made again for as long as a member that the quorum needs is over four timeouts away, there and back.
 
 **Tries that failed.**
 
+- In the agreement too, a member allowed for any minority to be wrong, and it asked for the seal whether or not it could vote. That was [QU1](QU1.md).
 - Every restart counts as having forgotten. A section that restarts whole then stops beside one dead member, and `TestASectionThatRestartsWholeWaitsForAllButFourOrForItsOperators` fails in all its cases.
 - A vote leaves only once a quorum has said that it has the voter's mark. In the simulator a message then took 693 frames for 34, 71 ms of CPU for 18, and 560 ms for 424, and the tests of overload did not end in seven minutes.
   That covered only votes on mail, not ballots or seals, and it leaves a section without a quorum no way to confirm mail to readers.

@@ -48,6 +48,22 @@ func oldDiskMutants() []mutant {
 		"t.Roster.Quorum() - 1 -", "t.Roster.Quorum() -",
 		machines("TestASealThatOnlyLiarsKnowOf"), "its report does not cover",
 	}, {
+		"qualms: a member asks for a seal that it cannot vote under", "internal/membership/closing.go",
+		"!m.mayRequest(t)", "false",
+		machines("TestNoKeyIsSealedForAHandover"), "that is sealed",
+	}, {
+		"qualms: a ballot's word that its sender is unsure is ignored", "internal/membership/successor.go",
+		"if b.Unsure {", "if false {",
+		machines("TestABallotThatSaysUnsure"), "votes for a value: true",
+	}, {
+		"qualms: a member that is sure has forgotten no round", "internal/membership/qualms.go",
+		"lapsedRound = 1", "lapsedRound = 0",
+		machines("TestABallotThatSaysUnsure"), "helped it to reach",
+	}, {
+		"qualms: they end whatever the rounds", "internal/membership/qualms.go",
+		" && c.Round == 0", "",
+		machines("TestQualmsLastIfAQuorum"), "sure of its rounds",
+	}, {
 		"a member that has come back stays given up", "internal/membership/closing.go",
 		"f != nil && f.heard.IsZero()", "f != nil",
 		machines("TestAMemberThatHasComeBackIsNoLongerGivenUp"), "members hold the message",
