@@ -226,8 +226,9 @@ Each row is one run on real processes, with those counters and the stores in mem
 | `collapse-kill` at seed 90210, with 320 nodes and 120 links | 3 | The same | All 14,819 in 235 s, with one section sealed for 90 s | 25 |
 | | | And sealed members remember the strain, and turns are small once loaded | All in 175 s | 46 |
 | `collapse-kill-silent` at seed 4242 | 2 | The same | **10,709 of 14,688** when its clients gave up after 270 s | 27 |
+| `collapse-kill` | 3 | And [waits that end with the backoff](bugs/CR3.md) | All in 150 s | 45 |
 
-Every run that drained failed only as `late`, and no node passed 135 MiB. The last had a section of 50 nodes, with a quarter of the mail, whose handover took 90 s and whose leaders then starved one after another: [CR1](bugs/CR1.md).
+Every run that drained failed only as `late`, and no node passed 135 MiB. The run at seed 4242 had a section of 50 nodes, with a quarter of the mail, whose handover took 90 s and whose leaders then starved one after another: [CR1](bugs/CR1.md).
 In the simulator, the backlog on 0.1 of a core drains at six seeds of six, with 30 s or more to spare. Of the twelve overloads, the one with the least margin takes 31 s of its 49, where it was 54 of 78.
 
 ## Stale sections
