@@ -28,7 +28,7 @@ type chores struct {
 	held     []held    // in order for each recipient
 	finished []*record // whose outcomes are to be written
 	deleted  []*record
-	asked    bool          // a caller waits for the log to be read
+	spent    []entry       // of records that were taken back, and so are not judged again
 	done     chan struct{} // is closed once those are settled
 	wake     chan struct{}
 }
@@ -60,8 +60,8 @@ func (c *chores) putBack(behind []held, now bool) {
 func (c *chores) take() (taken *chores) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	taken = &chores{held: c.held, finished: c.finished, deleted: c.deleted, asked: c.asked, done: c.done}
-	c.held, c.finished, c.deleted, c.asked, c.done = nil, nil, nil, false, make(chan struct{})
+	taken = &chores{held: c.held, finished: c.finished, deleted: c.deleted, done: c.done}
+	c.held, c.finished, c.deleted, c.done = nil, nil, nil, make(chan struct{})
 	return taken
 }
 
@@ -79,8 +79,8 @@ func (g *Gateway) keepKeys(ctx context.Context, name logName) error {
 	}
 	g.keys.beforeHorizon = func(horizon uint64) error { return g.mustSave(g.journal.restamp(horizon, g.keys)) }
 	defer g.keys.close()
-	for first := true; ; first = false {
-		if err := g.settleChores(ctx, first); err != nil {
+	for {
+		if err := g.settleChores(ctx); err != nil {
 			return err
 		}
 		var retry <-chan time.Time
@@ -96,16 +96,23 @@ func (g *Gateway) keepKeys(ctx context.Context, name logName) error {
 	}
 }
 
-func (g *Gateway) settleChores(ctx context.Context, first bool) error {
+func (g *Gateway) settleChores(ctx context.Context) error {
 	chores := g.chores.take() // before the reading, which must begin after these messages were signed
+	for {
+		if err := g.tryChores(ctx, chores); !errors.Is(err, errMoved) {
+			return err
+		}
+	}
+}
+
+// tryChores reads the log, and settles some chores by what it says.
+func (g *Gateway) tryChores(ctx context.Context, chores *chores) error {
 	reposts, err := g.journal.reposts()
 	if err != nil {
 		return g.mustSave(err)
 	}
-	if first || chores.asked || len(chores.held)+len(chores.deleted)+len(reposts) > 0 {
-		if err := g.keys.catchUp(ctx); err != nil {
-			return err
-		}
+	if err := g.keys.catchUp(ctx); err != nil {
+		return err
 	}
 	if err := g.learn(); err != nil {
 		return err
@@ -116,7 +123,7 @@ func (g *Gateway) settleChores(ctx context.Context, first bool) error {
 	if err := g.judge(ctx, reposts); err != nil {
 		return err
 	}
-	cleared, behind, entries, err := g.clear(chores.held)
+	cleared, behind, entries, err := g.clear(chores)
 	if err != nil {
 		return err
 	}
@@ -168,11 +175,11 @@ func (g *Gateway) learn() error {
 }
 
 // clear returns the messages that may go once some entries are written, and those that must wait. It takes back the others.
-func (g *Gateway) clear(all []held) (cleared, behind []held, entries []entry, err error) {
+func (g *Gateway) clear(chores *chores) (cleared, behind []held, entries []entry, err error) {
 	// stopped has the recipients whose further messages wait. It has the first whose key has or may have another message, if that is why.
 	stopped := map[client.Identity]*client.Sending{}
 	room := g.keys.step()
-	for _, h := range all {
+	for _, h := range chores.held {
 		r, salt := h.record, h.sending.Message.Salt
 		_, waits := stopped[r.To]
 		switch e, stands := g.keys.answer(r); {
@@ -199,10 +206,10 @@ func (g *Gateway) clear(all []held) (cleared, behind []held, entries []entry, er
 	for to, first := range stopped {
 		if first != nil { // those behind it are taken back too, unless it has just ended by itself
 			spent, failure := g.takeBack(to, first)
-			entries, err = append(entries, spent...), errors.Join(err, failure)
+			chores.spent, err = append(chores.spent, spent...), errors.Join(err, failure)
 		}
 	}
-	return cleared, behind, entries, err
+	return cleared, behind, append(entries, chores.spent...), err
 }
 
 // doubts is keyLog.doubts, for a record whose stamp the journal may have moved.
@@ -261,7 +268,7 @@ func (g *Gateway) logged(r *record) bool {
 // awaitLogged waits until it may.
 func (g *Gateway) awaitLogged(ctx context.Context, r *record) error {
 	for !g.logged(r) {
-		if err := g.awaitKeys(ctx, g.chores.add(func() {})); err != nil {
+		if err := g.awaitReading(ctx); err != nil {
 			return err
 		}
 	}
@@ -270,14 +277,14 @@ func (g *Gateway) awaitLogged(ctx context.Context, r *record) error {
 
 // awaitReading waits until the log has been read, and all posts so far are judged by it.
 func (g *Gateway) awaitReading(ctx context.Context) error {
-	return g.awaitKeys(ctx, g.chores.add(func() { g.chores.asked = true }))
+	return g.awaitKeys(ctx, g.chores.add(func() {}))
 }
 
 // current returns a key's record, unless that has its outcome and has been deleted in the log.
 func (g *Gateway) current(key string) (*record, error) {
 	for {
 		r, err := g.journal.get(key)
-		if err != nil || r.State == pending || r.State == refused || !g.keys.gone(r) {
+		if err != nil || r.State == pending || !g.keys.gone(r) {
 			return r, err
 		}
 		if err := g.journal.forget(r); err != nil {
@@ -295,6 +302,23 @@ func (g *Gateway) lookUp(ctx context.Context, key string) (*record, error) {
 		return nil, err
 	}
 	return g.current(key)
+}
+
+// follow is like lookUp, but also waits for a pending record's outcome until patience ends.
+// An old memory can learn the outcome of a use that has long been deleted, so the log is read before that is told.
+func (g *Gateway) follow(ctx, patience context.Context, key string) (*record, error) {
+	before, err := g.lookUp(ctx, key)
+	if err != nil || before.State != pending {
+		return before, err
+	}
+	if r, err := g.await(patience, key); err == nil && r.State == pending {
+		return r, nil
+	}
+	if err := g.reread(patience); err != nil {
+		before.Reason = "the gateway's own section has yet to confirm its outcome: " + err.Error()
+		return before, nil
+	}
+	return g.await(patience, key)
 }
 
 // refresh sees to it that a post is not taken for a repeat or a mistake, if another copy has deleted its key.

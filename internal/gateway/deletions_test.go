@@ -16,7 +16,7 @@ func clearAfter(t *testing.T, g *Gateway, log func(stamp uint64) entry) (entries
 	g.submit("a", bob, []byte("hello"), 0)
 	r, _ := g.journal.get("a")
 	g.keys.merge(page{entries: []entry{log(r.Stamp)}}, 1)
-	cleared, _, entries, err := g.clear([]held{{r, g.client.Pending()[0]}})
+	cleared, _, entries, err := g.clear(&chores{held: []held{{r, g.client.Pending()[0]}}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -69,7 +69,7 @@ func TestOnlyLettersThatNoEntryNeedsAreSpare(t *testing.T) {
 	} {
 		serial := uint64(i + 1)
 		l.letters = append(l.letters, logLetter{serial: serial, size: 1})
-		l.merge(page{edition{Count: serial}, []entry{step.entry}}, serial)
+		l.merge(page{edition: edition{Count: serial}, entries: []entry{step.entry}}, serial)
 		if l.countSpare(); l.spare != step.spare {
 			t.Errorf("after letter %d, %d bytes are spare, want %d", serial, l.spare, step.spare)
 		}

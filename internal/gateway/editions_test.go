@@ -19,7 +19,7 @@ func logOf(pages ...page) *keyLog {
 }
 
 func TestTwoCopiesKeepTheSameLetter(t *testing.T) {
-	a, b := page{edition{5, 1}, []entry{{Key: "kept"}}}, page{edition{5, 2}, []entry{{Key: "kept"}}}
+	a, b := page{edition: edition{5, 1}, entries: []entry{{Key: "kept"}}}, page{edition: edition{5, 2}, entries: []entry{{Key: "kept"}}}
 	if first, second := logOf(a, b).spare, logOf(b, a).spare; first != 1 || second != 0 {
 		t.Errorf("one copy would acknowledge %d letters, and the other %d", first, second)
 	}
@@ -27,7 +27,7 @@ func TestTwoCopiesKeepTheSameLetter(t *testing.T) {
 
 // A full mailbox has the log read while a letter waits for its receipt.
 func TestALetterThatIsReadBeforeItsReceiptIsKept(t *testing.T) {
-	p := page{edition{5, 1}, []entry{{Key: "kept"}}}
+	p := page{edition: edition{5, 1}, entries: []entry{{Key: "kept"}}}
 	l := logOf(p)
 	l.merge(p, math.MaxUint64)
 	if l.countSpare(); l.spare != 0 {
@@ -44,7 +44,7 @@ func TestADeletionOutlastsALateCopyOfItsKey(t *testing.T) {
 
 // Two running copies have read the same letters. Each counts the whole reserve as its own, and writes on the strength of it.
 func TestTwoCopiesDoNotSpendOneReserveTwice(t *testing.T) {
-	pages := []page{{edition{Count: 1}, []entry{{Key: "kept"}}}, {edition{Count: 2}, []entry{{Key: "kept"}}}}
+	pages := []page{{edition: edition{Count: 1}, entries: []entry{{Key: "kept"}}}, {edition: edition{Count: 2}, entries: []entry{{Key: "kept"}}}}
 	first, second := logOf(pages...), logOf(pages...)
 	knownbug.Expect(t, "GA15", "count on 2 bytes", knownbug.If(first.spare+second.spare > 1, "they count on %d bytes, and there is 1", first.spare+second.spare))
 }

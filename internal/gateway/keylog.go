@@ -111,19 +111,21 @@ func (e edition) compare(other edition) int {
 type page struct {
 	edition edition
 	entries []entry
+	epoch   uint64 // in which its writer had read the log
 }
 
 // Code implements the canonical encoding.
 func (p *page) Code(c *wire.Coder) {
 	c.Uint(&p.edition.Count)
 	c.Uint(&p.edition.Lot)
+	c.Uint(&p.epoch)
 	wire.List(c, &p.entries, mail.MaxPayload)
 }
 
 // firstPage returns as many entries as fit in a letter.
 func firstPage(entries []entry) []entry {
 	count := 0
-	for room := pageSize - letterRoom - 3*binary.MaxVarintLen64; count < len(entries); count++ {
+	for room := pageSize - letterRoom - 4*binary.MaxVarintLen64; count < len(entries); count++ {
 		if room -= entries[count].size(); room < 0 {
 			break
 		}
@@ -169,9 +171,10 @@ type keyLog struct {
 	serial   uint64          // of the last of those
 	editions uint64          // the highest count that it has seen
 	room
-	// beforeHorizon is called before the horizon is moved. ownHorizon is the last up to which this gateway has seen every deletion.
+	// beforeHorizon is called before the horizon is moved.
 	beforeHorizon func(uint64) error
-	ownHorizon    uint64
+	own           bounds // that this gateway has set, or found when it read the log from its start
+	floor         uint64 // the earliest epoch whose letters count
 }
 
 type logLetter struct {
@@ -207,17 +210,16 @@ func (l *keyLog) spent(ticket uint64) bool {
 // horizonKey names the entry which says that deletions up to a stamp may have left the log.
 const horizonKey = "#"
 
-func horizonEntry(stamp uint64) entry {
-	return entry{Key: horizonKey, Use: stamp, Stage: deleted, Stamp: stamp + 1}
-}
+func horizonEntry(stamp uint64) entry { return boundEntry(horizonKey, stamp) }
 
-func (l *keyLog) horizon() uint64 {
-	e, _ := l.get(horizonKey)
-	return e.Use
-}
+func (l *keyLog) horizon() uint64 { return l.bound(horizonKey) }
 
 // gone reports whether a record's use of its key is over. One that has an outcome was in the log, and nothing but its deletion takes it away.
+// One that was refused never was in the log, so any later deletion of its key ends it.
 func (l *keyLog) gone(r *record) bool {
+	if r.State == refused {
+		return !r.Doubted && l.doubts(r)
+	}
 	e, known := l.get(r.Key)
 	return e.Ticket == r.Ticket && e.Stage == deleted || l.spent(r.Ticket) || !known && r.State != pending && r.Stamp < l.horizon()
 }
@@ -259,12 +261,14 @@ func (l *keyLog) merge(p page, letter uint64) {
 
 // read returns once it has all that had been written when it began, by this gateway or by any other copy of it.
 func (l *keyLog) read(ctx context.Context) error {
+	var pages []page
 	for {
-		missed, err := l.drain(ctx)
+		missed, err := l.drain(ctx, &pages)
 		if err == nil && missed { // another copy has acknowledged letters, and may have written them anew only after the drain began
 			continue
 		}
 		if err == nil {
+			l.takeIn(pages)
 			l.unread, l.capacity = 0, max(l.capacity, l.size)
 		}
 		if !errors.Is(err, client.ErrIncomplete) {
@@ -274,10 +278,10 @@ func (l *keyLog) read(ctx context.Context) error {
 	}
 }
 
-// catchUp is like read. If another copy has moved the horizon, there may be deletions that this one never saw, so it reads from the start.
+// catchUp is like read. If another copy has moved the bounds, there may be deletions that this one never saw, so it reads from the start.
 func (l *keyLog) catchUp(ctx context.Context) error {
 	if l.client != nil {
-		if err := l.read(ctx); err != nil || l.horizon() == l.ownHorizon {
+		if err := l.confirm(ctx); !errors.Is(err, errMoved) {
 			return err
 		}
 	}
@@ -292,7 +296,8 @@ func (l *keyLog) catchUp(ctx context.Context) error {
 	}
 	fresh.countSpare()
 	l.close()
-	l.client, l.news, l.letters, l.serial, l.room, l.ownHorizon = fresh.client, fresh.news, fresh.letters, fresh.serial, fresh.room, fresh.horizon()
+	l.client, l.news, l.letters, l.serial, l.room = fresh.client, fresh.news, fresh.letters, fresh.serial, fresh.room
+	l.own, l.floor = fresh.bounds(), fresh.floor
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.entries, l.editions = fresh.entries, fresh.editions
@@ -305,7 +310,7 @@ func (l *keyLog) close() {
 	}
 }
 
-func (l *keyLog) drain(ctx context.Context) (missed bool, err error) {
+func (l *keyLog) drain(ctx context.Context, pages *[]page) (missed bool, err error) {
 	for letter, err := range l.client.Drain(ctx) {
 		if err != nil {
 			return false, err
@@ -321,7 +326,7 @@ func (l *keyLog) drain(ctx context.Context) (missed bool, err error) {
 			return false, fmt.Errorf("the network holds keys of this gateway in another format: %w", err)
 		}
 		l.serial, missed = l.serial+1, missed || letter.Missed > 0
-		l.merge(p, l.serial)
+		*pages = append(*pages, p)
 		size := len(letter.Payload) + letterRoom
 		letter.Payload, letter.Message.Payload = nil, nil
 		l.letters, l.size = append(l.letters, logLetter{letter, l.serial, size}), l.size+size

@@ -89,4 +89,13 @@ func TestNoPostIsCalledAMistakeBeforeTheLogIsRead(t *testing.T) {
 	if _, err := g.refresh(ctx, "a", func(*record) bool { return false }); err == nil {
 		t.Error("it goes on to answer 422")
 	}
+	ctx, cancel = context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	defer func() {
+		if reason := recover(); reason != nil && reason != any(http.ErrAbortHandler) { // which is how a caller gets no answer
+			panic(reason)
+		}
+	}()
+	got := g.callWithin(ctx, "POST", "http://localhost/v1/messages?wait=0&to="+bob.String(), "other", "Idempotency-Key", "a")
+	t.Errorf("a post that is not to wait gets %d", got.Code)
 }

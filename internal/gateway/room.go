@@ -55,13 +55,20 @@ func (r *room) isShort() bool   { return r.slack() < min(r.reserve(), r.low) }
 // step is how much may be written before the slack is looked at again.
 func (r *room) step() int { return max(min(r.slack(), r.reserve())/4, pageSize) }
 
-// write returns once some entries have their receipts.
+// write returns once some entries are in the log, and are known to count. After errMoved they must be judged anew.
 func (l *keyLog) write(ctx context.Context, entries []entry) error {
 	for len(entries) > 0 {
 		var err error
 		if entries, err = l.writeStep(ctx, entries); err != nil {
 			return err
 		}
+		if err := l.confirm(ctx); err != nil {
+			return err
+		}
+		entries = slices.DeleteFunc(entries, func(e entry) bool { // what outranks it may be about to leave the log
+			now, known := l.get(e.Key)
+			return known && e.compare(&now) < 0
+		})
 		if len(entries) > 0 && l.isShort() {
 			if err := l.compact(ctx); err != nil {
 				return err
@@ -69,6 +76,14 @@ func (l *keyLog) write(ctx context.Context, entries []entry) error {
 		}
 	}
 	return nil
+}
+
+// writeAll is like write, but neither makes room ahead nor reads what has come of it.
+func (l *keyLog) writeAll(ctx context.Context, entries ...entry) (err error) {
+	for len(entries) > 0 && err == nil {
+		entries, err = l.writeStep(ctx, entries)
+	}
+	return err
 }
 
 // writeStep writes the first of some entries, and returns the rest.
@@ -82,7 +97,7 @@ func (l *keyLog) writeStep(ctx context.Context, entries []entry) (rest []entry, 
 	var pages []page
 	for room := l.step(); room >= pageSize && len(entries) > 0; room -= pageSize {
 		l.editions++
-		first := page{edition{l.editions, newTicket()}, firstPage(entries)}
+		first := page{edition{l.editions, newTicket()}, firstPage(entries), l.own.epoch}
 		sending, err := l.client.Send(ctx, l.client.Identity(), wire.Encode(&first))
 		if errors.Is(err, mail.ErrMailboxFull) && len(sendings) > 0 {
 			break
@@ -152,7 +167,7 @@ func (l *keyLog) countSpare() {
 
 // dropSpare acknowledges the spare letters but for so many bytes. It waits for a quorum, or their deletions might come back and outrank a new use of their keys.
 func (l *keyLog) dropSpare(ctx context.Context, keep int) error {
-	if err := l.read(ctx); err != nil {
+	if err := l.confirm(ctx); err != nil {
 		return err
 	}
 	count := 0
@@ -175,7 +190,7 @@ func (l *keyLog) tend(ctx context.Context) error {
 	if l.isFull() && time.Now().After(l.limited) {
 		l.limited, l.low = time.Time{}, math.MaxInt
 	}
-	if l.isShort() || l.size+l.unread > l.review {
+	if l.isShort() || l.size+l.unread > l.review || l.own.isOpen() {
 		if err := l.compact(ctx); err != nil {
 			return err
 		}
@@ -186,35 +201,42 @@ func (l *keyLog) tend(ctx context.Context) error {
 	return nil
 }
 
-// compact writes the log anew, if that saves enough or its reserve is short.
-func (l *keyLog) compact(ctx context.Context) error {
-	if err := l.catchUp(ctx); err != nil {
-		return err
-	}
-	began, horizon := time.Now(), l.nextHorizon()
-	entries := slices.SortedFunc(maps.Values(l.entries), func(a, b entry) int { return cmp.Compare(a.letter, b.letter) })
+// needed returns the entries that outlast a horizon, oldest first, and their size.
+func (l *keyLog) needed(horizon uint64) (entries []entry, size int) {
+	entries = slices.SortedFunc(maps.Values(l.entries), func(a, b entry) int { return cmp.Compare(a.letter, b.letter) })
 	entries = slices.DeleteFunc(entries, func(e entry) bool { return !e.outlasts(horizon) || e.Key == horizonKey })
 	if horizon > 0 {
 		entries = slices.Insert(entries, 0, horizonEntry(horizon))
 	}
-	size := 0
 	for i := range entries {
 		size += entries[i].size()
 	}
-	if l.review = 2*size + 3*leastReserve; l.size <= l.review && !l.isShort() {
+	return entries, size
+}
+
+// compact writes the log anew, if that saves enough, its reserve is short, or another copy has left that unfinished. The log has just been read.
+func (l *keyLog) compact(ctx context.Context) error {
+	began := time.Now()
+	_, size := l.needed(l.nextHorizon())
+	if l.review = 2*size + 3*leastReserve; l.size <= l.review && !l.isShort() && !l.own.isOpen() {
 		return nil
 	}
+	if err := l.openEpoch(ctx); err != nil {
+		return err
+	}
+	horizon := l.safeHorizon()
+	entries, size := l.needed(horizon)
 	if horizon > l.horizon() {
 		if err := l.beforeHorizon(horizon); err != nil {
 			return err
 		}
-		l.ownHorizon = horizon
+		l.own.horizon = horizon
 	}
-	for len(entries) > 0 {
-		var err error
-		if entries, err = l.writeStep(ctx, entries); err != nil {
-			return err
-		}
+	if err := l.writeAll(ctx, entries...); err != nil {
+		return err
+	}
+	if err := l.sealEpoch(ctx); err != nil {
+		return err
 	}
 	if err := l.dropSpare(ctx, 2*max(leastReserve, size/4)); err != nil {
 		return err
@@ -229,7 +251,7 @@ func (l *keyLog) compact(ctx context.Context) error {
 func (l *keyLog) nextHorizon() uint64 {
 	var stamps []uint64
 	for _, e := range l.entries {
-		if e.Stage == deleted && e.Key != horizonKey {
+		if e.isDeletion() {
 			stamps = append(stamps, e.Stamp)
 		}
 	}

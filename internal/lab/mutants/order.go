@@ -32,7 +32,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a gateway reads its keys only as it starts",
-			"internal/gateway/clearance.go", "first || chores.asked || len(chores.held)+len(chores.deleted)+len(reposts) > 0", "first",
+			"internal/gateway/keylog.go", "l.confirm(ctx); !errors.Is(err, errMoved)", "ctx.Err(); !errors.Is(err, errMoved)",
 			inPackage("livetest", "TestApplications/a_gateway_with_an_old_memory_catches"), "the mailbox has 4",
 		},
 		{
@@ -59,6 +59,41 @@ func orderMutants() []mutant {
 			"order: a gateway sends a post from before the deletions that its log has",
 			"internal/gateway/keylog.go", "max(e.Stamp, l.horizon())", "e.Stamp",
 			inPackage("gateway", "TestAPostFromBeforeADeletion"), "is sent: true",
+		},
+		{
+			"order: a late letter brings a gateway's deleted key back",
+			"internal/gateway/epochs.go", "p.epoch >= l.floor", "p.epoch >= 0*l.floor",
+			inPackage("gateway", "TestALateLetter"), "the key is back",
+		},
+		{
+			"order: a gateway drops letters before their keys are written anew",
+			"internal/gateway/epochs.go", "e.Key == sealKey {", "e.Key == epochKey {",
+			inPackage("gateway", "TestEarlierLettersCount"), "is kept: false",
+		},
+		{
+			"order: a gateway's horizon passes its seal",
+			"internal/gateway/epochs.go", "min(l.nextHorizon(), l.own.seal)", "l.nextHorizon()",
+			inPackage("gateway", "TestNoDeletionLeavesTheLog"), "the horizon moves",
+		},
+		{
+			"order: a gateway tells an outcome from an old memory",
+			"internal/gateway/clearance.go", "g.reread(patience); err != nil", "ctx.Err(); err != nil",
+			inPackage("gateway", "TestAnOutcomeThatComesDuringACall"), "gets 200",
+		},
+		{
+			"order: a gateway's refusal outlives its key's deletion",
+			"internal/gateway/keylog.go", "!r.Doubted && l.doubts(r)", "false",
+			inPackage("gateway", "TestARefusalDoesNotOutlive"), "gets 429",
+		},
+		{
+			"order: a gateway calls other content for a refused key a mistake",
+			"internal/gateway/journal.go", "err == nil && old.State == refused {", "err == nil && old.Doubted {",
+			inPackage("gateway", "TestARefusedKeyIsFree"), "answers 422",
+		},
+		{
+			"order: a post that is not to wait is answered before the log is read",
+			"internal/gateway/http.go", "g.refresh(r.Context(), key, same)", "g.refresh(ctx, key, same)",
+			inPackage("gateway", "TestNoPostIsCalledAMistake"), "not to wait gets",
 		},
 		{
 			"order: a deletion that has left the log outranks a new use",
