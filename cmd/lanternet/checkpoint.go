@@ -28,8 +28,8 @@ their branch is the real one. Nodes that lag behind those sections, such as an
 anchor that was away, get a checkpoint for their present keys.
 
 It signs only what a named node itself reports, and over a third of that node's
-section with it or, for a present key, behind it. A node's answer is not signed, so
-each must be on this machine, at the end of an SSH tunnel, or behind HTTPS.
+section with it, unless you give --few. A node's answer is not signed, so each must
+be on this machine, at the end of an SSH tunnel, or behind HTTPS.
 
 If several anchors must sign, the signatures so far are saved in --file. Take it
 to the next anchor's machine, and run the same command there.`
@@ -38,7 +38,7 @@ type checkpointRun struct {
 	*app
 	dir, network, file string
 	urls, keys         []string
-	yes                bool
+	yes, few           bool
 }
 
 // checkpointResult is what became of one section's checkpoint.
@@ -62,6 +62,9 @@ func (a *app) checkpointCommand() *cobra.Command {
 	// This lets a script sign; no gain was measured. It is off because a signature cannot be taken back, so a person should see what it is for.
 	// Turn it on only when that has been checked in another way. See journal/long-range-attacks.md.
 	cmd.Flags().BoolVar(&c.yes, "yes", false, "sign without asking")
+	// This revives a section whose last key too few remember, a gain that has no figure. It is off because one node's word then decides.
+	// Turn it on only if an expired section's members hold different keys, and its disks were restored. See journal/bugs/SY3.md.
+	cmd.Flags().BoolVar(&c.few, "few", false, "sign a named node's present key also if its fellows are only behind it")
 	return cmd
 }
 
@@ -81,13 +84,17 @@ func (c *checkpointRun) run(ctx context.Context) error {
 	if len(reports) == 0 {
 		return fail(exitUnreachable, errors.New("no node answers"), "start the nodes first, and name one with --node")
 	}
-	drafts, err := reports.Agreed(c.urls)
+	agreed := reports.Agreed
+	if c.few {
+		agreed = reports.AgreedByFew
+	}
+	drafts, err := agreed(c.urls)
 	if err != nil {
 		return fail(exitInvalid, err, "nothing was signed; try again in a minute, and if it lasts, find out which branch is real, and name a node that is on it")
 	}
 	if len(drafts) == 0 {
 		return fail(exitUnhealthy, fmt.Errorf("none of %s has a renewal that waits for a checkpoint", count(len(reports), "node")),
-			"an expired section agrees on one once more than two thirds of it are back; see `lanternet status`")
+			"an expired section agrees on one once more than two thirds of it are back; see `lanternet status`, and if its members hold different keys, --few")
 	}
 	if err := c.confirm(reports, drafts); err != nil {
 		return err

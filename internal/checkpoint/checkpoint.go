@@ -67,9 +67,15 @@ func Survey(ctx context.Context, transport http.RoundTripper, urls []string) Rep
 //
 // Nobody else can propose a key. The others are the members of a roster that may have expired, and
 // their reports are not signed. But they can stop one, since a trusted node that was away may be out of date
-// or misled: over a third of its section must report the same key, or for a present key be behind it, and it is an error if as many contradict it.
-func (r Reports) Agreed(trusted []string) ([]*Draft, error) {
-	renewals, present := r.witnessed(trusted, renewalOf), r.witnessed(trusted, keyOf)
+// or misled: over a third of its section must report the same key, and it is an error if as many contradict it.
+func (r Reports) Agreed(trusted []string) ([]*Draft, error) { return r.agreed(trusted, false) }
+
+// AgreedByFew is like Agreed, but members that are only behind a trusted node count for its present key. Of the quorum
+// that made that key, a third or fewer may remember it if the others have old disks. So that node's word may be all there is.
+func (r Reports) AgreedByFew(trusted []string) ([]*Draft, error) { return r.agreed(trusted, true) }
+
+func (r Reports) agreed(trusted []string, few bool) ([]*Draft, error) {
+	renewals, present := r.witnessed(trusted, renewalOf, false), r.witnessed(trusted, keyOf, few)
 	views := r.only(trusted)
 	held := slices.Clone(present)
 	for _, view := range views {
@@ -156,7 +162,7 @@ func overlapping(keys []chain.Ref, clash func(a, b chain.Ref) bool) (a, b chain.
 
 // witnessed returns, in tree order, the keys that some member names, and that more than a third of its section name or would renew to.
 // A link made as its parent expires is taken by some members and not by others. Each speaks only at the URL that a trusted node gives for it.
-func (r Reports) witnessed(trusted []string, named func(*call.Status) *chain.Ref) (keys []chain.Ref) {
+func (r Reports) witnessed(trusted []string, named func(*call.Status) *chain.Ref, few bool) (keys []chain.Ref) {
 	for _, view := range r.only(trusted) {
 		var members statuses
 		for _, member := range view.Members() {
@@ -173,7 +179,7 @@ func (r Reports) witnessed(trusted []string, named func(*call.Status) *chain.Ref
 			}
 			is := func(other *chain.Ref) bool { return other != nil && *other == *key }
 			for j := range members {
-				if is(named(&members[j])) || is(members[j].Renewal) || *key == view.Ref && behind(&members[j], *key) {
+				if is(named(&members[j])) || is(members[j].Renewal) || few && *key == view.Ref && behind(&members[j], &view) {
 					votes++
 				}
 			}
@@ -186,10 +192,10 @@ func (r Reports) witnessed(trusted []string, named func(*call.Status) *chain.Ref
 	return keys
 }
 
-// behind reports whether a member holds only an earlier key, and has agreed on no successor. It has nothing against a key that a trusted
-// node holds, and must count for that: of the quorum that made it, a third or fewer may remember it if the others have old disks.
-func behind(member *call.Status, key chain.Ref) bool {
-	return member.Renewal == nil && member.Ref.Prefix.Overlaps(key.Prefix) && member.Ref.Generation < key.Generation
+// behind reports whether a member's key may be an ancestor of another node's, and it has agreed on no successor and knows of no fork.
+func behind(member, view *call.Status) bool {
+	earlier := member.Ref.Prefix.Overlaps(view.Ref.Prefix) && member.Ref.Generation < view.Ref.Generation && !member.Key.Birth.After(view.Key.Birth)
+	return earlier && member.Renewal == nil && len(member.Forks) == 0
 }
 
 // Source returns the first trusted node that reports a key, and whether it does so as a renewal.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
@@ -196,16 +197,22 @@ func TestAKeyThatFewRememberIsGivenToThoseWhoAreBehind(t *testing.T) {
 		"a node that has it is named":     {"0", call.Status{Ref: parent}, true},
 		"only the others' word is for it": {"6", call.Status{Ref: parent}, false},
 		"the rest have agreed on another": {"0", call.Status{Ref: parent, Renewal: &chain.Ref{Generation: 4, ID: quorum.Hash{'x'}}}, false},
+		"theirs is a younger branch":      {"0", call.Status{Ref: parent, Key: chain.Key{Birth: time.Unix(1, 0)}}, false},
+		"they know of a fork":             {"0", call.Status{Ref: parent, Forks: []*chain.Fork{{}}}, false},
 	} {
 		reports := section(".......")
 		for url, status := range reports {
 			if status.Ref = latest; url > "1" {
-				status.Ref, status.Renewal = c.rest.Ref, c.rest.Renewal
+				status.Ref, status.Renewal, status.Key.Birth, status.Forks = c.rest.Ref, c.rest.Renewal, c.rest.Key.Birth, c.rest.Forks
 			}
 			reports[url] = status
 		}
-		drafts, _ := reports.Agreed([]string{c.named})
-		if got := slices.ContainsFunc(drafts, func(d *Draft) bool { return d.Key == latest }); got != c.want {
+		isLatest := func(d *Draft) bool { return d.Key == latest }
+		if drafts, _ := reports.Agreed([]string{c.named}); slices.ContainsFunc(drafts, isLatest) {
+			t.Errorf("%s: the key is signed without the operator's word", name)
+		}
+		drafts, _ := reports.AgreedByFew([]string{c.named})
+		if got := slices.ContainsFunc(drafts, isLatest); got != c.want {
 			t.Errorf("%s: the key is signed: %v", name, got)
 		}
 	}

@@ -8,8 +8,10 @@ State: fixed.
 
 **Cause.** It signed a named node's present key only if over a third of the section reported that key too.
 
-**Fix.** A member that holds an earlier key, and has agreed on no successor, counts for a key that a named node holds. A liar gains nothing, since it could report that key anyway. The rule for renewals is as it was.
+**Fix.** With `--few`, a member that holds an earlier and older key, has agreed on no successor and knows of no fork counts for a key that a named node holds. Without it the rule is as it was, and the command's hint names it.
 
 **Test.** `TestAKeyThatFewRememberIsGivenToThoseWhoAreBehind`, in `internal/checkpoint`.
 
-**Cost.** The operator has to name a node that holds the latest key. If a captured section has forked, and too few hold either branch, that node's word decides between them.
+**Cost.** The operator has to name a node that holds the latest key, and to say that its word is enough.
+
+**Tries that failed.** At first the rule held without a flag, and went by generations alone. A tester forked a section, and the command then signed a key that one node held against its whole live section, five times in five. That broke promise 71.
