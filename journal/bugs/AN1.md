@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** Within 3 ms a message was given up as a conflict, although it arrived.
 
 **Cause.** Only refusals of `Send` were signed. The forwarder named an unknown key and refused the `Prove` that followed, or refused a `Ping`, and the client counted that as the member's refusal of the message.

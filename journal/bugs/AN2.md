@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** An answer of 8 MiB made the Go client allocate 7,400 MiB.
 
 **Cause.** An empty element takes two bytes to send and hundreds to hold, and clients did not count them.

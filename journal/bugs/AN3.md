@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** No receipt came in 90 s, and a drain was incomplete.
 
 **Cause.** A missing key of the client's own section was sought from the member in use, which said that nothing had changed.

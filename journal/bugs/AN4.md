@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** Under a limit of 1,024 strangers, and under any limit a process on the same machine, made the store fail with "too many open files".
 
 **Cause.** Nothing kept descriptors for the store.

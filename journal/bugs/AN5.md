@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A drain that salvages had not ended after an hour.
 
 **Cause.** In Go any answer, even an empty one, earned a node another 8 s. TypeScript has always given each visit 10 s in all.

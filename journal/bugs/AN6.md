@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** Nothing was salvaged, although an honest node named the survivor that held both letters.
 
 **Cause.** All nodes shared one limit of 1,024 names, which the liar filled first.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** `Mailbox` listed nothing, and `Discard` returned although the mail was still there. `Reset` and `Flush` rested on the same answers.
 
 **Cause.** Nobody signed the answers to `List` and `Acknowledge`, even in forwarded calls. The TypeScript client also counted the members of an outdated census.

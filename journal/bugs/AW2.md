@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** The application was given its own rule as a letter. Acknowledging that, as `recv` does, drops the rule.
 
 **Cause.** Honest members never serve a rule, but neither client refused one.

@@ -2,6 +2,8 @@
 
 State: fixed. It was left by TR11.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** After a merge, the file held the links of the other half back to the first key. So in a network over three years old there could be no file, for a receipt or for the evidence of a fork.
 
 **Cause.** A merged key is worked out from both halves, and `Prove` gives a half only with all that led to it. A member fetches at most 32,768 links of another section.

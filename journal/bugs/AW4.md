@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** Campaign seeds 2096 and 6878 missed P4's 30 s: the client called liars one at a time, for up to 20 s each. They have drawn other runs since.
 
 **Cause.** A member that loses power breaks no connection. So its call passed for open, and its word to wait for good.

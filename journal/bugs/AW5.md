@@ -2,6 +2,8 @@
 
 State: fixed. It was part of K15.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** It refused every such file as "not a receipt".
 
 **Cause.** It had no code for them.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** With the nearest member hostile, `Mailbox` listed nothing while mail waited, or listed a thousand messages that did not exist.
 
 **Cause.** A listing was one member's word.

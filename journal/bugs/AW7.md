@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** `Discard` never returned: "it gave no census of the newest key".
 
 **Cause.** The Go client fixed the key on one member's word, and then refused every census of a later key. A handover between those two calls did the same with no attacker.

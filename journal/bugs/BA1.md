@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** Started again with `--device 2/2`, it gave 404 for a key that it had delivered. Posting that again made a second message.
 
 **Cause.** The name of its directory had the device's number, as that of `recv` does. So it began with an empty journal, and nobody sent what was pending in the old one.

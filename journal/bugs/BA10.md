@@ -2,6 +2,8 @@
 
 State: fixed. Part of BA9.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** 300 hosts that each named one made-up key pushed out the search that an honest distant node had joined.
 
 **Cause.** A distant node is a stranger until its key is proved, and strangers share 256 places. Nothing tells that node from the others before the search has ended.

@@ -2,6 +2,8 @@
 
 State: fixed. What is left is DK7.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** An anchor gave a slot to one node and refused it to a second. Once its disk was wiped, it gave it to the second too.
 
 **Cause.** What an anchor had signed for was on its disk alone, and it did not catch up as a member does.

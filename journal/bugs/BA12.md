@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** Four messages had 4,096 signatures checked and as many moves stored, and their sender paid for under a millisecond. A full frame would have taken seconds.
 
 **Cause.** A message may hold 1,024 moves, and each that was later than the one before was news, though all were of one node.

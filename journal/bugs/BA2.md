@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** The disk failed after the message had left. The recipient had it, and the exit code told a script to send it again.
 
 **Cause.** The fix of [CL17](CL17.md) ended the process on the spot, without asking what was saved.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** Two equal payments waited at once. Both files had the first one's receipt, and the second's was gone for good.
 
 **Cause.** The note of a wanted receipt named only the recipient and the content.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** The store failed once. `send` rejected as it does for a message that is saved, which must not be sent again, and the message never arrived. It is [CL1](CL1.md) in the other client.
 
 **Cause.** Every failure was the same kind of rejection. After a put that had failed half-way, the message was also overwritten by the next, or else sent by a later client.

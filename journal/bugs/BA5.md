@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** `send --lines | head -1` ended by SIGPIPE, with no exit code of its own and no count of the lines that it had taken.
 
 **Cause.** A write to a closed standard output or error ends a Go program.

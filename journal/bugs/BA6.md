@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** Both still ran a minute after the signal, and kept their directory locked. `recv --timeout` did not end it either.
 
 **Cause.** They catch the signal, and were blocked in a write to a full pipe.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** Each frame of 8,000 parcels or inquiries with bad signatures made a turn of 0.3 s or more, and the member was never slowed. The others pass such packets on, so it could do the same to any leader.
 
 **Cause.** Since [ME6](ME6.md) no known node pays for what is inside a packet, which also lifted the bound on what one frame may waste.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** A parcel whose endpoint was signed a day ahead had it dialled. Whoever got that endpoint after the node had moved could have stood in between, as in [ED1](ED1.md).
 
 **Cause.** Only the signature's age was bounded.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** One host took all places, the last for a section about which a fellow then asked too. Ten more hosts asked about others, and the search ended with all that waited for it.
 
 **Cause.** Since [ED5](ED5.md) a search can lose its place, but the place stayed with whoever had begun it. And enough hosts could displace even a member's only search.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** Nine members came back with old disks, eight that lacked a letter restarted, and the other holders were cut off. All 17 signed an empty listing, which ends `Mailbox`, `Discard` and `Reset`, although the letter had a receipt.
 
 **Cause.** A member that only witnesses never tells a reader that it has caught up, but it answered `List`.

@@ -2,6 +2,8 @@
 
 State: fixed. It was left by AW6.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** Two hostile members of seven had signed a receipt with three honest ones. They and the two that lacked the letter answered first, and both clients listed nothing.
 
 **Cause.** The first quorum to answer settled the listing, and it need have only one honest holder.

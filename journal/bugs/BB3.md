@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** One honest member was down for two seconds, and the hostile ones gave an empty page every five. The Go client would have waited for 4,096 of those.
 
 **Cause.** A member that had failed was asked again only in the next round, and a round had no limit. The TypeScript client always had one.

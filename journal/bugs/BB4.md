@@ -2,6 +2,8 @@
 
 State: fixed. It was left by AN5.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** A node with no mail and no accomplice sent junk that bore the numbers of letters which the reader had had. Each earned it 8 s, so a stream of 100,000 letters would have held the Go client for nine days.
 
 **Cause.** Such a letter counted by its number alone, and as much as a new one.

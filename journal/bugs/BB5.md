@@ -2,6 +2,8 @@
 
 State: fixed. It was what was left of AN6.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** An honest node named one that knew the survivor. A liar had named that one first and used up its own room, so the survivor was never asked. So too if the honest node named a liar that answered first.
 
 **Cause.** A name was charged to the known node that led to it first, and room went to whoever answered first.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** Something else had filled the disk when mail was deleted. Once there was room to compact, the store never did, so the node would have gone on refusing mail.
 
 **Cause.** `Reclaim` forgot what had been deleted as it began, and a full node writes too little to bring on a compaction otherwise.

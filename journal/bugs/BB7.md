@@ -2,6 +2,8 @@
 
 State: fixed. It was left by AW7.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** The nearest member gave an old key with its census. With three of that key's members gone, the Go client never ended a listing or a discard. With two hostile members, two that were cut off and one that lacked the letter, it listed nothing.
 
 **Cause.** A listing did not say under which key its member served, so nothing showed the handover, and a quorum of the old members need not meet the signers of a later receipt.

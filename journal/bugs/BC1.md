@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** Five members of seven signed a receipt, and the network stopped for seven hours. Three of the five came back with old disks. They caught up, and with the two that had never had the mail they closed the key without it. After the checkpoint no node held it. The same befell accepted mail behind a receipt that had expired. It took no attacker.
 
 **Cause.** Under an expired key, a member that was catching up passed over every record that needs evidence, since the next root would bring it. But that root is made from the reports of such members.

@@ -2,6 +2,8 @@
 
 State: fixed. [EX2](EX2.md) is what is left.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** Just before its key expired, a section gave three members of seven in another section a different receipt each, for mail that nobody had. The other four held a message of that stream. At their next handover they sealed, and never agreed on a state.
 
 **Cause.** The fix of [TR2](TR2.md). A receipt under an expired key may erase mail only if over a third report it, and the reports that cannot be joined without it are left out. That always leaves a quorum if the receipts are honest ones. Here it does not. TR2 was worse, since it lost accepted mail to one member with an expired key, so its fix stays.

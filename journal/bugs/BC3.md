@@ -2,6 +2,8 @@
 
 State: fixed. Also seed 7571.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** One run in 10,000 failed the check of P1, for a key that its section had decided and the anchors had confirmed.
 
 **Cause.** The check was wrong, and the node was right. A verifier that has checked a link may drop it from its pool and keep a marker, from which it takes the key when a checkpoint comes. If it was the first to do so, no honest disk had the link yet, and the check looked nowhere else.

@@ -2,6 +2,8 @@
 
 State: fixed. The rest of [BC1](BC1.md).
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** As in BC1, but no member had kept a mark that showed the three disks to be old, and those disks held an earlier message of the stream, with a gap after it. The accepted message was lost.
 
 **Cause.** The receipt would erase the earlier message, too few members have it to be witnesses, and nobody has the messages between. A member that does not know that it has forgotten then passes over the outbox. By reading, it does so too while its own key is live and the receipt's is not.

@@ -2,6 +2,8 @@
 
 State: fixed. It was left over from HA10.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** Half of a section was lost while the destination was cut off. The mail never left if its client sent it again, if it was larger than an offer, or if the key had just changed. Nobody was hostile.
 
 **Cause.** In each case a survivor asked for a round for the outbox, which could never end. Its turns passed over an outbox for which it was the coordinator or awaited a round, so the certificate on its disk was not used.

@@ -2,6 +2,8 @@
 
 State: fixed. The fixes of TR2 and PA3 caused it.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** One member reported a receipt under an expired key. Another reported a certified mark with no certificate, or a forked outbox's head with no messages. Every honest leader then proposed a state that no voter could copy.
 
 **Cause.** A leader checks only those records of a report that add to its own. But where a receipt is in doubt it joins all the reports' records again, and so took the mark or the head from one that it had passed over.

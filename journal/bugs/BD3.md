@@ -2,6 +2,8 @@
 
 State: fixed. It was left over from HA10.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** After a handover a member gave the others a certificate for only the first message of an accepted run. Minutes later the section lost its quorum, and none of the run arrived.
 
 **Cause.** Any certificate under the present key did for a turn, so nobody had the whole run certified again, and the stored certificate stopped counting.

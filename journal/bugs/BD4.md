@@ -2,6 +2,8 @@
 
 State: fixed. It was left over from PA8.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** A leader said `Crowded` to every call but one of its own in each ten seconds. In 90 s none of 45 honest calls was served.
 
 **Cause.** A loaded member believed that word for 16 s after any call was accepted, whoever had made it.

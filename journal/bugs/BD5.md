@@ -2,6 +2,8 @@
 
 State: fixed. It was one cause of PT3.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** In the simulator's overload 12, a leader with no lag took 4 to 5 s for each round, while 130 messages waited for it.
 
 **Cause.** A coordinator holds a proposal back from near members by the time that its farthest voter takes. That time is drawn anew only every 30 s, from up to a minute before. Taken during the overload, it was up to 21 s.

@@ -2,6 +2,8 @@
 
 State: fixed. It came with the fix of CL9.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** A stranger sent faster than the application read. In five minutes the application was given nothing of another sender's second stream.
 
 **Cause.** A reader holds a new stream until a drain is complete, and the drain never was. A member said `caughtUp` only once each box was empty, and did not go on listing while new mail was due. And a drain went no faster than the application.

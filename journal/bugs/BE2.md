@@ -2,6 +2,8 @@
 
 State: fixed. It was left by PR6.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** A reader acknowledged a letter while its section was down, and was opened again. `Flush` returned at once, and a reader with no directory was then given the letter.
 
 **Cause.** Only memory knew which acknowledgements a quorum had yet to confirm.

@@ -2,6 +2,8 @@
 
 State: fixed. It was what was left of CL10.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** The next message of a running client's stream was delivered without its knowing, as after the return to a snapshot. Sent the same text, it had a receipt, and nothing new came to the recipient. Sent other text, it was told that the message may have arrived, and it had not.
 
 **Cause.** The same text in the same place was the same message. And a client had no way to learn what holds a number.

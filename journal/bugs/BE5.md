@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** A member kept back a revision that the Go client had had from others, and gave the old anchors' checkpoint. The client saved a file that was no proof to anyone with the revised network file.
 
 **Cause.** It made the file from the network file with which it was opened, and not from the revisions that it knew. The TypeScript client did not.

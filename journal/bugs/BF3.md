@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** Three of seven restart while two are cut off, and wait for those. A coordinator marks an ordinary round as a reader's. The three sign, and the sender has its receipt.
 
 **Cause.** Members that wait still confirm mail to readers, and that signature was the same as one toward a receipt. They do hold the mail. But one whose old disk has not been found out may have sealed the key, and then the mail is in no closing state.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** In random runs of restores, wipes and cuts. A member that had only its key was seated in another section, and was called back. It went without a word, so that section's own wiped members waited for it for good. And one that was wiped again after it had strayed was never called back.
 
 **Cause.** To the section that it left it was a dead member, and old disks beside one dead member wait (DX3). A node that had its address from the file did not count as one that might have strayed.

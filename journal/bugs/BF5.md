@@ -2,6 +2,8 @@
 
 State: fixed. It was what was left of BF4.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** One member of each of two sections is wiped, keeps only its key, and is seated in the other before it is evicted. Then two more of the seven in each are wiped. Neither section can release its stray, and a node serves in one section at a time.
 
 **Cause.** Members that have forgotten need the word of all the others (DX3), and a stray gave its word only by coming back. But all that it has to say is that it has forgotten too.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** All the members held a message. Just before an outage of seven hours, a hostile member gave one fellow its genuine receipt, and the 4,096 messages after it. Two members of seven then took no part in the handover, and the section was never revived. With one message fewer it was.
 
 **Cause.** The fix of [TR2](TR2.md). Too few report the receipt for it to erase the first message, and a record could not hold that message and 4,096 more. So the fellow's report was left out, and the rest were no quorum.

@@ -2,6 +2,8 @@
 
 State: fixed. It was left by BB2.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** A sender had three streams, and six members of seven each lacked one. Nobody was hostile. Both clients said that two messages waited.
 
 **Cause.** Members agreed on the sum of a sender's streams. But each stream has its own quorum of signers, so hardly any member need hold them all.

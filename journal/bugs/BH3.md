@@ -2,6 +2,8 @@
 
 State: fixed. It was left by CL12.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** A letter was acknowledged after its client had been closed. That put an old cursor over the one that the next client had saved, and a third was told that it had missed two messages which had been read. `close` also resolved while a write was still under way.
 
 **Cause.** Each writer had to look for itself whether the client was closed, and acknowledgements did not.

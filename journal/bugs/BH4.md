@@ -2,6 +2,8 @@
 
 State: fixed. It was left by HA8.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** 64 strangers answered when they were dialled, but asked each member for another address. None could be admitted, and after nine minutes a newcomer had no place. Where there are tickets, that takes 64 of them in one section.
 
 **Cause.** Only a candidate that had not answered, or whose clock was wrong, gave way at a full door.

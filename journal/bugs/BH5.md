@@ -2,6 +2,8 @@
 
 State: fixed. It was left by BA6.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** With `2>&1` into a full pipe, `recv --timeout 1s` still ran after a minute, and kept its directory locked.
 
 **Cause.** Only writes to standard output were given up. Progress and the last error go to standard error.

@@ -2,6 +2,8 @@
 
 State: fixed. It was left by K11.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** A backup had two pending keys. Both were delivered, deleted and used again, and the second was deleted once more. After the restore the recipient read the second one's first message twice.
 
 **Cause.** The log kept only a key's last use. A pending record whose ticket was not that of the last deletion passed for a new use.

@@ -2,6 +2,8 @@
 
 State: fixed. It was left by K11.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** A key was deleted after a backup, and posted again with the same content after the restore. If it was pending in the backup, the gateway answered 202 and then dropped it. A gateway with an old memory answered 200, with the old receipt. No message came of either. With other content the answer was 422.
 
 **Cause.** A post that met a record was answered from that, without the log.

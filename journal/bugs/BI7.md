@@ -2,6 +2,8 @@
 
 State: fixed. It was left by BI5.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** A key was pending, since its recipient's mailbox was full. A second gateway of that identity called it unknown, and deleted it. It was posted to the first again with the same content, which answered 202. One message came of the two uses.
 
 **Cause.** A gateway that had read its log once answered a post of a pending key without reading it again.

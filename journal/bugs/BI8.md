@@ -2,6 +2,8 @@
 
 State: fixed. It was left by BI4. [GA1](GA1.md) is what remains.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** A key was posted while the gateway was cut off, and the state was backed up and lost. A fresh gateway was given the key, delivered it, and deleted it. Then the backup was put back, and the message arrived twice.
 
 **Cause.** The log had never seen that post, so it passed for a new use of a deleted key.

@@ -2,6 +2,8 @@
 
 State: fixed. It was left by BH5.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** With its output and its errors in a full pipe, it still ran six seconds after SIGTERM, and kept its directory locked. `send` and `recv` ended.
 
 **Cause.** Only those two gave up their writes.

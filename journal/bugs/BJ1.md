@@ -2,6 +2,8 @@
 
 State: fixed. It came with the fix of DX1.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** An operator starts one node of seven with `--without` for two that are away, which is true. They come back, and later sign a receipt with two hostile members and one that is then restored from a snapshot.
 The hostile name the two as well. That makes over a third, so the restored member did not wait for them, and five of seven said that the mailbox was empty.
 

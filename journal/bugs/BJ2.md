@@ -2,6 +2,8 @@
 
 State: fixed. It came with the fix of DX1.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** Six of 25 restart one at a time while all are up, and five hostile members tell each that the key has a successor. Minutes later the five ask for a new key, and fall silent. The section stopped for good, with 20 honest members up.
 In a section of seven, one liar and one crash did it. Founders count as restarted, so it needed no restart at all.
 

@@ -2,6 +2,8 @@
 
 State: fixed. It was left by the fix of BA11.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** An anchor is set up afresh with the file that it was first given, and copies the others' certificates before it has heard of the latest revision. Once it had, it gave a taken slot to a second node.
 
 **Cause.** It could not check certificates under a revision that it did not know, passed over them, and counted the page as copied.

@@ -2,6 +2,8 @@
 
 State: fixed. It was what was left of K13.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** In a section of four, a hostile coordinator gets three copies' shares for one nonce, which tell it nothing, and keeps them. Later it gets the key of the one other member that its plan named, and works out the copied node's key.
 In a section of 25 it needs those of eight members of its own choice, beside its third. They need not have signed, or even have been up.
 

@@ -2,6 +2,8 @@
 
 State: open. It is part of the price of DX1.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** Five founders of seven start for the first time, and two never do. Ten minutes later the five still wait, and name the two. In a section of 25 it takes five that stay away.
 
 **Cause.** A founder's directory may be a copy from before its first start, so a first start is treated as a restart.

@@ -2,6 +2,8 @@
 
 State: open. It is part of the price of DX1.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** Two of seven fall silent, and before they are evicted one honest member restarts with the disk that it had. Five honest members are up, which is a quorum, but ten minutes later the one still waits for the two, and without it nobody can be evicted.
 A hostile third can choose that moment, since it sees the restart. Of 25 it takes eight silent and one restart, seven and two, six and three, or five and four. Since [DK2](DK2.md) was fixed, a restart counts until the section has a new key, which takes some seconds longer, and liars that answer falsely do as well as silent ones.
 Unless its size is one more than a multiple of three, it takes two restarts to stop a section that has a quorum up. The rest go on serving readers ([QU1](QU1.md)), unless the key is sealed: a handover was under way, a member failed after it had asked for the seal, or liars asked for it and then cast no ballot.

@@ -2,6 +2,8 @@
 
 State: fixed. It came with the fix of K13.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** One member of four spoils its share in each round that is not audited, and behaves in the rest. In ten minutes it was never passed over, and honest members showed their masks in 468 votes of 478, which in a section of 25 is eight signatures' work for each.
 
 **Cause.** An audit was of later rounds, for two minutes, and each signer could see that it was on.

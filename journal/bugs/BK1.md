@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** Two members of four held the fifth message of a stream, and one had its receipt and the sixth. After an outage the hostile leader posed as a second witness to that receipt, and the two took it as they caught up. They then voted for a state that had only the stream's first message. Its sender could never have gone on, and the section would have certified the delivered numbers again. No expired key's secrets were needed.
 
 **Cause.** The fixes of [HN2](HN2.md) and [BG2](BG2.md). An outbox that is hearsay and has no certificate is owed to nobody. That went for all of it, also for what the member had signed for before.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** In [BK2](BK2.md)'s test, a holder that kept its seat did not once ask the source in 25 minutes.
 
 **Cause.** It asked when its surveys had rested for a minute. Each offer of a message behind the gap starts a survey.

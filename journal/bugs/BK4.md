@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** As in [OD2](OD2.md), but the holder's operator had it leave before the source had answered. It said that it had handed over, and exited with the only copy of mail that had a receipt.
 
 **Cause.** Only a member that was evicted, or went to one half of a split, offered its mail.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** Simulator seed 20136. Over a third of a section had a client's call for a certified message when they lost power. The message was recorded 7 s after the outage. The client then called one further member in each 10 s, the first three were censors, and it had no receipt after 30 s.
 
 **Cause.** With calls open at over a third, a client takes one of them to be honest and at work, and resends more slowly. It watches those members only until its messages are certified.

@@ -2,6 +2,8 @@
 
 State: fixed. It came with the fix of [K9](K9.md). It left [BL2](BL2.md) and [TS2](TS2.md), whose fix has replaced this one.
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** One host sent challenges to 32 nodes, no faster than each allows. None of the four anchors then got an answer for another host's new client.
 
 **Cause.** A node passed each challenge on at once, and the anchors charge the node for it. Their time for strangers is shared among all who ask, so each flooded node had more than its share.

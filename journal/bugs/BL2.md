@@ -2,6 +2,8 @@
 
 State: fixed. It came with the fix of [K9](K9.md), and was left by [BL1](BL1.md).
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** A hundred hosts used up the anchors' time for strangers, and sixteen sent challenges to the anchors' APIs. No anchor then got an answer for a new client.
 
 **Cause.** Each new client needed signatures of its own, where a checkpoint serves all. The node that asked for them got one host's share of each anchor's time, which was then a few challenges a second, for all its clients together.

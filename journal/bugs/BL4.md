@@ -2,6 +2,8 @@
 
 State: fixed. It came with the fix of [K48](K48.md).
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** In a tree of seven sections whose keys of distant ones had expired, one section was down and the anchor was up. Mail between two of the others took 51 s. On one trail it took under 15.
 
 **Cause.** With one way blocked a node needs a checkpoint. It asked for that only in its fourth attempt, in a routed question that had to get round the same section. And the two ends of the mail's way do so one after the other.

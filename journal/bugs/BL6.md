@@ -2,6 +2,8 @@
 
 State: fixed. It came with the fix of [K9](K9.md).
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** With the only anchor frozen, and a running node given as `--node`, `recv` said only that no node answers and that a call had timed out.
 
 **Cause.** Both clients report the last failure. The node says within seconds that the anchors have not confirmed the clock, and the anchor's own silence ends later.

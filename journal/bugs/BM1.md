@@ -2,6 +2,8 @@
 
 State: fixed. It came with [CP1](CP1.md).
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** All 25 members had asked for rest, and then only eight liars did. A new message, which a liar certified and then sat on, reached an honest member after 281 s in Go, and after 140 s in TypeScript with a shorter rest. A new Go reader took 354 s.
 
 **Cause.** One honest member's old word and the liars' made more than a third. The rechecks go by age, one in each ninth of the rest, and each liar used one up.

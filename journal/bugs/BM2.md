@@ -2,6 +2,8 @@
 
 State: fixed. It came with [K42](K42.md).
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** One node in each of two sections offered certified mail to the members, and ignored the leader's greetings. In two minutes the four members passed over leaders 52 times, though those recorded the same sections' other mail at once.
 
 **Cause.** Such a fault was to count only if most sources fare as badly. But no source was ever noted as served, so those that complained were always all of them.

@@ -2,6 +2,8 @@
 
 State: open. It is what is left of [BM1](BM1.md).
 
+**Found by.** Someone who was attacking other fixes.
+
 **How it showed.** A Go reader began with a silent liar while all members asked for five minutes of rest. Then only eight liars did, and it reached an honest member 300 s later. A message that a liar has certified is held by the same rule, in both clients.
 Without liars, a client whose members lost power as a rest of two minutes ended took 26 to 86 s to call another, since a resting member has a minute to answer a ping.
 

@@ -2,6 +2,8 @@
 
 State: fixed. Also PR3.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** On a full disk `send` exited with 8, `send --resume` then exited with 0, and the message never arrived.
 
 **Cause.** `Client.Send` returns before the sync, and the command took every later error for "saved".

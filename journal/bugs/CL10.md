@@ -2,6 +2,8 @@
 
 State: fixed. PR4, OR1.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** From an old copy of its directory, `send` or the gateway sent the same text as the original had, and got the old receipt. Other text forked the stream, and could cost an accepted message.
 
 **Cause.** The copy went on in a stream whose next numbers were used.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** `send --resume` exited with 4, "refused before acceptance", for a message in the recipient's mailbox. The TypeScript client's `flush` never ended.
 
 **Cause.** The copy was given an attestation beyond what it had signed. The command took that for a refusal, and the TypeScript client for a lie.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** Two clients on one directory overwrote each other's stream, and a saved message never arrived. An aborted drain ended like a complete one. One failed write left `send` waiting although it had its receipt.
 
 **Cause.** Nothing locked a store. The drain returned on an abort. The receipt was handed over only after a write.

@@ -2,6 +2,8 @@
 
 State: fixed. Also AN9.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A letter that was too large for the webhook was offered for ever, and no other letter came.
 
 **Cause.** The gateway had one queue for all senders.

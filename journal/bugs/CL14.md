@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A receipt came 47 minutes after the network was back, twenty tries made no receipt file, and TypeScript's sends and reads waited past every deadline.
 
 **Cause.** A member that gave one real link at a time kept the search open, and those who had failed were not asked again. A dossier took the same page 2,048 times. TypeScript took any `widen` for progress, and read runs past its deadline.

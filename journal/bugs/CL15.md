@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** Ten seconds after a full disk had room again, every acknowledgement still got 500.
 
 **Cause.** Only the loop that reads mail noticed that the client had stopped, and it was waiting for the program.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** `send` died of SIGBUS although the disk had room again.
 
 **Cause.** bbolt maps a file that was cut short while it was being made.

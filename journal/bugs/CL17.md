@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** The message was delivered, the exit code was 1, and no command gave the receipt. A timeout, a kill or absent anchors did the same.
 
 **Cause.** The client forgets a message once it is delivered, and the receipt was only in memory.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A script with an empty variable got "valid receipt" for any recipient and content. `keygen` never ended if the key file was a dangling link.
 
 **Cause.** An empty flag was taken for an absent one. `keygen` tried again for as long as the file both existed and could not be found.

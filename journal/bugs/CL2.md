@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A gateway that was cut off took 3,000 messages and was killed. It came back while the mailbox was full, and called up to 2,762 of them refused.
 
 **Cause.** The 202 was given once the journal had the message. The client had yet to save it, and at the restart was free to refuse it.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** With a disk that was full for a moment, six keys ended as delivered or unknown at random, and one message was read twice.
 
 **Cause.** The gateway meant to crash, but it panicked in an HTTP handler, where `net/http` recovers. Its queue then held a record that the client never had, so later outcomes went to the wrong keys.

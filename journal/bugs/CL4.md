@@ -2,6 +2,8 @@
 
 State: fixed. Also AN8.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** After `recv --count 1 --bare > letter.txt` and a power cut, both the file and the mailbox were empty. A reader that took one line of 100 from a pipe or a socket left none in the mailbox.
 
 **Cause.** A letter was acknowledged as soon as its write had returned.

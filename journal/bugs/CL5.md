@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** With a late receipt, `send --lines` exited with 3 and `--resume` with 0, but 4,098 of 5,000 lines arrived.
 
 **Cause.** The command stops reading when its queue is full, and said nothing of where.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** Of three lines sent with `--raw`, of which one was empty, two were printed and all were acknowledged.
 
 **Cause.** An empty raw message was taken for the probe of `trace`.

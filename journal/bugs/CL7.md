@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A drain ended as complete without a letter that had a receipt.
 
 **Cause.** The member signs the messages that it serves but not their attestations. With the attestation of a stream that had been read, new mail was skipped by that stream's cursor.

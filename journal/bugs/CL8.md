@@ -2,6 +2,8 @@
 
 State: fixed. Also AN7, a flaw of an earlier cure that this one does not have.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A message that arrived was given up as a conflict, and a drain ended as complete and empty while mail waited.
 
 **Cause.** Members signed refusals and `caughtUp` only in forwarded calls.

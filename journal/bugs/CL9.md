@@ -2,6 +2,8 @@
 
 State: fixed. PR5, K7, OR2, OR3.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** Ten messages, each with its receipt before the next client was opened, were read as 2 5 10 7 6 4 3 9 1 8. `send`, the gateway and `send` again were read as 1 3 2.
 
 **Cause.** Each directory, and each client without one, drew a random stream, and nothing ordered streams.

@@ -2,6 +2,8 @@
 
 State: fixed. The workloads that showed it had another cause too: [RC5](RC5.md). See also [RC1](RC1.md).
 
+**Found by.** The review of 273faac.
+
 **How it showed.** After a burst of 12 s and the death of 7% of 240 processes on three cores, goodput fell from about 150 messages a second to between 6 and 30, and stayed there with every core full.
 
 **Cause.** Linux gives a busy leader no more CPU than any other process, so its answers came seconds late. Eight loops made work of that, and the work kept the leaders' share small.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** When a partition of 240 processes healed, 227 coordinators had 11,126 messages in flight, where 8 leaders would have had about 400. That set off [CO1](CO1.md).
 
 **Cause.** A section without a quorum is idle. So its members were calm, and overruled the leader that rightly told them to wait.

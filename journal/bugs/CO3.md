@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A starved load generator went from 90,000 to 175,000 goroutines in 42 s, and was stopped at 3.9 GB. Many were calls that had ended, and waited for a lock to say so.
 
 **Cause.** The policy counts a call as gone when it hangs up, and its timers start others. But the call keeps its goroutine and its request until that goroutine next runs.

@@ -2,6 +2,8 @@
 
 State: open. The collapse is cured, but the backlog does not always go within the 270 s that its test allows. Where only nodes and clients are stale, it was fixed by [RC5](RC5.md), [CP1](CP1.md) and [CP2](CP2.md).
 
+**Found by.** The review of 273faac.
+
 **How it showed.** With 1,150 nodes on 24 cores, over half of them and of 92,000 clients 640 links behind, and forks under old keys on offer, 5,776 of 37,608 messages had arrived after 150 s. Memory then ran out.
 With 400 nodes on three cores and a burst at the start, `stale-sections.json`, in which all sections are 400 links behind as a whole, had delivered 1,172 of 11,025 after seven minutes, at 3 a second. In another run, 2,400 of the 2,908 keys that nodes lacked were still lacking after 100 s.
 

@@ -2,6 +2,8 @@
 
 State: fixed. It was a part of [RC1](RC1.md), and of [CO4](CO4.md).
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** With 14,844 messages waiting on 240 processes, their clients made about 4,500 calls a second, most of them pings and requests for proofs, and 25 messages a second were delivered. In the simulator 950 messages did not drain on 0.15 of a core.
 
 **Cause.** All that a client did while it waited had a fixed pace, so some number of clients filled any machine. A client could not tell a full section from an outage, in which that pace is needed. And a proof that was slow was asked of every member and anchor in turn.

@@ -2,6 +2,8 @@
 
 State: fixed. It was a part of [CO4](CO4.md) and of [RC1](RC1.md).
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** In `stale-storm.json` on three cores, rounds for readers took over half of all votes, and about 20 messages a second were delivered.
 
 **Cause.** A Go reader asks a quorum what it has acknowledged of a new stream. If that took over 2 s it began a drain, which called more members each second. They could not help, and each had its section confirm the same letters. That made the next reader's answer later.

@@ -15,4 +15,4 @@ And a handover costs each member the hashing of all the mail since the last. A l
 
 **Cost.** None.
 
-**Known issue.** On nodes with no CPU to spare, a large burst or the end of a partition can all but stop the mail for tens of seconds, and longer on very small machines, and a change of keys can slow it to a quarter for minutes. Nothing is lost.
+**Known issue.** On nodes with no CPU to spare, a large burst or the end of a partition can all but stop the mail for tens of seconds, and longer on very small machines, and a change of keys can slow it to a quarter for minutes. One run on two cores had delivered only three quarters after four and a half minutes. Nothing is lost.

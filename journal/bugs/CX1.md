@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** An independent check of the promises, on real processes.
+
 **How it showed.** A gateway on real nodes was killed just after its 200, put back to a backup, and posted the key again. It answered 410, and said that the message had been on its way. Nothing was sent twice.
 
 **Cause.** [The log of keys](K11.md) was told of an outcome only after the caller was.

@@ -2,6 +2,8 @@
 
 State: fixed. With it, DX2.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** With one old or empty disk, and nobody cut off, a member signed two messages for one number, and signed mail under a key that it had sealed. Beside a hostile third, one old disk forked the key or lost mail.
 
 **Cause.** No copying brings back a vote that a coordinator keeps to itself, and a node could not tell that its disk was old.

@@ -2,6 +2,8 @@
 
 State: fixed. Also K21.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** One stranger filled a section's disks in 14 s. All its members exited, none could start, and mail that had a receipt could not be read. The allowance for inboxes cured that only where the disk was larger than the allowance, and nothing else filled it.
 
 **Cause.** Any write without room was fatal, and to open the store takes room. So did to acknowledge mail: a body that some tree named was copied aside, and what was deleted was freed only by later writes.

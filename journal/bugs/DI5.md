@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** After a clean stop, a log that was emptied, cut in half or zeroed at its end opened with 0, 50 or 92 of 100 synced turns.
 
 **Cause.** Such a log looks like one that a power cut tore, and `Close` left it as the only copy.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** By reading. No harm was shown.
 
 **Cause.** Votes and shares for vouches, tables and checkpoints were sent at once, and so was the answer that tells a leaver that it may go.

@@ -2,6 +2,8 @@
 
 State: open. It is part of what is left of DX1.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** Four of seven sign a receipt with a fifth, which is then cut off. They are restored from snapshots taken just before, and with the last two say that the mailbox is empty.
 
 **Cause.** Old disks and hostile members together are taken to be at most a minority.

@@ -2,6 +2,8 @@
 
 State: fixed. It was part of what was left of DX1, and it raises the price that BJ6 records.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** Two of seven are hostile. They get one member's vote for a message. It is restored from a snapshot taken just before, and catches up with all the others, of whom no honest one has seen anything. They then get two more votes for that message, and three for a rival.
 In the same way it could sign mail after a seal, or vote for two successors in one round.
 

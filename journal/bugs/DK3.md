@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** A member is gone from its section, but its ballots or proposals under another section's key still reach its fellows, as they do those that have a seat there too. Two minutes later it had its seat.
 
 **Cause.** Only a `Hello` was checked for whose business it was. Any ballot or proposal counted as a sign of life.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** A member starts with an empty store, with or without its `address` file, and gets SIGTERM at once. It said that it had left, and its section kept a dead member until it could evict it.
 
 **Cause.** A node that knew of no seat took itself to have none.

@@ -2,6 +2,8 @@
 
 State: open. It is what is left of RM4.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** In a test of the store, where something else takes all that is freed. After some 2,000 syncs the log's own room has gone.
 
 **Cause.** What a node promises must be on its disk first, and whatever it has set aside comes to an end. A start needs room for a table too.

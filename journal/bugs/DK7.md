@@ -2,6 +2,8 @@
 
 State: open. It is what is left of BA11.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** Three of four anchors keep a ticket. One of those is hostile, one is wiped and one is cut off, and the fourth restarts. The slot is given out again.
 
 **Cause.** Anchors that are all in doubt make do with a majority.

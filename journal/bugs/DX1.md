@@ -2,6 +2,8 @@
 
 State: fixed. What is left is DK1, and its price is BJ5 and BJ6.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** Eight hostile members, one member that is then restored from a snapshot twelve seconds old, and eight others sign a receipt. Those eight are cut off, and the rest say that the mailbox is empty.
 One hostile member is enough beside snapshots from during a cut. With no attacker, founders that start afresh from their founding directories do the same, beside a third that start for the first time.
 

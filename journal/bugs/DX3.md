@@ -2,6 +2,8 @@
 
 State: fixed. It was a bug of the first cure for DI2.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** Nine old disks stopped a section with all 25 up, if they came back in a handover, or if one member claimed to have sealed. With a few dead members, fewer did, and nothing said why.
 
 **Cause.** A member that had forgotten decided by the others' claims whether it was needed, and never joined a handover that had begun.

@@ -2,6 +2,8 @@
 
 State: open.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A stranger fills a section with mail for an address whose key nobody has. Three hours later a new sender's letter for an empty mailbox is still refused. At first it was accepted, and then got no receipt.
 
 **Cause.** Identities are free, disks are finite, and mail that has a receipt is kept until its recipient lets it go. No design with all three can always have room.

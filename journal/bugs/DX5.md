@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A member with no allowance stored all that the others had turned away. After 15 handovers a fellow that was allowed 4 MiB held 12.5.
 
 **Cause.** The copying before a seal took no heed of the disk, a leader chose reports by what they cost to fetch, and members voted for any closing state.

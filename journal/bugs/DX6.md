@@ -2,6 +2,8 @@
 
 State: gone.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** In seed 2084 two members waited for 26 s on a node that had left.
 
 **Cause.** The gauge heard only of waits above zero, and simulated frames wait for exactly none.

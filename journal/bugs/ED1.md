@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** One frame to each member put all 49 connections between two sections through a stranger, who swallowed what they carried. Accepted mail had no receipt after two minutes.
 
 **Cause.** The destination dialled the endpoint in a parcel or an inquiry, which nobody had signed. The stranger passed the handshake on to the real node, and both ends used that connection for everything.

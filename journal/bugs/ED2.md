@@ -2,6 +2,8 @@
 
 State: fixed. Also HA3.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** An empty `RollCall` made a newcomer, or a member with an empty disk, dereference a nil key.
 
 **Cause.** Until a node is placed its term is zero, so the zero `Ref` named it.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A section signed a census with one member too many, and asked to merge. All the sibling's members panicked on a negative seat.
 
 **Cause.** Nothing checked that a census lists its key's roster, though seats index both.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A stranger that dialled twice under one key flooded a section free of charge, and a message took 50 s.
 
 **Cause.** A connection on which the node had said goodbye was dropped from its peer's record though it was still read. When the second connection ended, the record went too, so the first had the zero host and could not be paused.

@@ -2,6 +2,8 @@
 
 State: fixed. Also K29.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** Receipts under made-up keys of 300 sections kept a section from learning its neighbour's new key, so that mail was never recorded. Eight hosts could likewise take all places for routed questions.
 
 **Cause.** Both tables refused whoever came once they held 256.

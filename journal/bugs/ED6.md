@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** `TestGoodbyesThatCrossFramesLoseNothing` failed 41 of 359 runs with twelve copies on two cores, ten of them with frames missing.
 
 **Cause.** In TLS 1.3 the dialler has its connection before the listener has, so one peer's handshakes can end at the listener in any order. `adopt` took a second connection in the same direction for a restart, and closed the one in use. It also closed an earlier spare to which the peer was writing, and `stay` could call off a goodbye that had counted the frame.

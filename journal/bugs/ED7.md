@@ -2,6 +2,8 @@
 
 State: gone.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A URL that was not UTF-8 kept the response to `Prove` from being encoded.
 
 **Cause.** The sibling's URLs were copied into a protobuf string unchecked.

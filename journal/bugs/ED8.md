@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** Members that were led to round 2^32 - 1 never ended their turn, so their mail could not be salvaged.
 
 **Cause.** The next round wrapped to 0, from which the member caught up again.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** HA1, ED2 and ED3 each turned one small oversight into the death of every member.
 
 **Cause.** Nothing stood between a panic in the state machine and the process.

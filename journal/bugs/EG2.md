@@ -2,6 +2,8 @@
 
 State: open.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** Only with a planted panic. No such record is known.
 
 **Cause.** A node that keeps panicking drops only what it can ask for again. Mail, links and votes cannot be dropped: every member would have the same record, and would drop it too.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** ME6 passed every simulated test.
 
 **Cause.** Its frames had no host, so all counted as those of the node's own machine, and it ignored `Effects.Pauses`.

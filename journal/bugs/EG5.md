@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** It seated the key of an honest node and listed it at an endpoint of its own, and the neighbour's members dialled that.
 
 **Cause.** An endpoint in a census is the section's word, and not the node's, and one connection serves all that two nodes say to each other. Nothing in the handshake showed that it had been passed on.

@@ -2,6 +2,8 @@
 
 State: fixed. Part of K29.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** Over 1,024 fake links between two pages of a real proof made the verifier forget the first page.
 
 **Cause.** Until a trail or a checkpoint confirms its end, a real branch looks like a fake, and the verifier kept the ends of the 1,024 branches that it had seen last.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** It seated the key of one of them and listed it at an endpoint of its own, and the others dialled that.
 
 **Cause.** Whichever census a message was addressed from gave the endpoint, and one connection serves all that two nodes say to each other.

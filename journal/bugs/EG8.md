@@ -2,6 +2,8 @@
 
 State: fixed. Part of PA13.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** Relays widened all of a thousand packets that one member sent at once.
 
 **Cause.** Only the node at which a wide packet starts kept to a credit. A relay cannot tell who started one, and junk would use up a plain limit on an honest bearer.

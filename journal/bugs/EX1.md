@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** A message was accepted before an outage. One member then [planted](EX3.md) a rival of it under the expired key. After the revival the sender's section got a receipt for the true message and dropped it, though no inbox held it.
 
 **Cause.** A member signed for any certified position below its inbox's head, since only one chain is ever certified.

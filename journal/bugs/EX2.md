@@ -2,6 +2,8 @@
 
 State: open. The rest of [BC2](BC2.md).
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** As in BC2, but two members of seven were given receipts, and one of the others died. The section stayed sealed. Rival certificates for an inbox can do the same.
 
 **Cause.** Six reports cannot show which side is true. The two may be honest, and have signed for later mail with the dead member and two liars. Or they may be the liars, and the mail that the rest hold is owed.

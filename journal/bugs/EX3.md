@@ -2,6 +2,8 @@
 
 State: fixed. The rest of [HN2](HN2.md). [PL1](PL1.md) and [PL2](PL2.md) are what is left, and cost only time.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** One member of the recipient's section certified a message with the expired key of the sender's section, and put it in its report. After the handover every inbox held it, readers were served it, and an accepted rival was never delivered. With a forged receipt in an outbox, the section told a sender that a message was accepted which it did not hold, or which followed such a one.
 
 **Cause.** One report with the mail, beside others without it, is also what a leader sees of mail with a receipt whose other honest signers are slow. No rule on the members' states can tell the two apart ([BC1](BC1.md)). So the root had to keep it, and whatever a root had was believed.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** In a section of seven, one member asked another two of its fellows for a new key each time. It got 11 in five minutes, where four in an hour are allowed. Each pauses the mail.
 
 **Cause.** Each member counted only the requests that it had been sent, and over a third are enough to start a handover.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** A captured section asked to merge, with a state of its own making. Members of its sibling that were allowed 4 MiB copied all 16.
 
 **Cause.** A state that a link names is checked by its hashes alone, and nothing limited its size. The limit on an outbox's length does not apply to it either, but that stops no handover, since it counts only what lies beyond the root.

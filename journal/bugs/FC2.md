@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** An independent check of the promises, on real processes.
+
 **How it showed.** In `make record`, on busy cores, `up` was killed with SIGKILL and started again at once. It exited with 1, since a node said that another node was using its directory, or that its port was taken. Its hint was to delete the directory, which held all the mail.
 
 **Cause.** The nodes of a killed `up` stop by themselves, which takes a moment. The lock on the network's directory goes with `up`, so the next one started its nodes while the old ones still held their stores.

@@ -2,6 +2,8 @@
 
 State: fixed. It was left by the fix of RC5.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** `TestLiarsCannotPutOffAClientsNextQuestion` failed about once in 75 runs.
 
 **Cause.** Each lap of the members was drawn afresh, so the liars could end one and begin the next. And a late answer that was of no use began a pause as long again, so each such turn cost twice what silence did.

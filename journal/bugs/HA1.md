@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** Of 25 processes, one of them patched, the other 24 had died within 2 s, of an index out of range.
 
 **Cause.** A branch at the last digit of a key could say that a child had nine records. The walk then split a record at a depth beyond the key.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** With nine of 25 gone, an accepted message stayed for good if its coordinator had died first, or if the survivors restarted.
 
 **Cause.** Only the coordinator had the certificate, or others in their memory. Members that had restarted could not catch up, and so took no turns.

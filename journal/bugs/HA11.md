@@ -2,6 +2,8 @@
 
 State: gone. Also K35, of which [HN3](HN3.md) and [HN4](HN4.md) are the rest.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** Eight members gave each of the others 32 messages of 64 KiB that no other had. At the next handover no quorum signed for 64 s.
 
 **Cause.** Mail that one honest member holds may have been certified, so every member fetched all of it while the key was sealed.

@@ -2,6 +2,8 @@
 
 State: gone. Also K52.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** 66 nodes on one machine, which passed over the places that were not near a chosen address, held 26 of its 30 seats after 17 minutes.
 
 **Cause.** A place cost only work, and a newcomer computed its own.

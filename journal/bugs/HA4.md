@@ -2,6 +2,8 @@
 
 State: gone.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** One member gave each fellow 100 certified messages that no other had, and crashed. The next handover paused mail for 3 min 45 s.
 
 **Cause.** Each round of the agreement started a new copy, which fetched every certificate again, and no round was long enough.

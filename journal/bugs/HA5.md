@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** One hostile leader listed only the six hostile nodes of the 19 that had asked. The merged section then had 13 hostile members of 30.
 
 **Cause.** Members checked the heirs that were listed, but neither their order nor who was missing.

@@ -2,6 +2,8 @@
 
 State: fixed. Also TR9.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** With honest clocks two minutes apart, one leader dated a key almost five minutes ahead, and a receipt took two minutes.
 
 **Cause.** Members allowed a birth one skew ahead of their clocks. A verifier may be a further skew behind, but allows only one in all.

@@ -2,6 +2,8 @@
 
 State: fixed. Part of K25.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** 64 strangers knocked with endpoints that never answered, and a newcomer waited for as long as they went on. One key that showed 8,192 proofs of work closed the door for seven hours.
 
 **Cause.** A full door refused everyone, and so did a full table of spent proofs.

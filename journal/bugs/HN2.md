@@ -2,6 +2,8 @@
 
 State: fixed. Also K8, of which [EX3](EX3.md) is the rest.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** A sender signed a rival of a message that had its receipt. One member of the recipient's section certified the rival with the expired key of the sender's section, and put it in its report. After the handover the rival had replaced the message.
 
 **Cause.** Evidence in a closing state is judged as of the closing key's birth, so that one member's genuine certificate cannot stop a handover by expiring. Of two certified heads the higher wins.

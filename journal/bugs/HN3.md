@@ -2,6 +2,8 @@
 
 State: fixed. Part of K35.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** Once the members were level, a third gave each of them 1,536 empty messages, each on a stream of its own. The pause was 16 to 18 s, where the target is 5.
 
 **Cause.** The throttle weighed a message on a new stream like one more on an old one, though it costs several times as much to copy.

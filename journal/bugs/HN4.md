@@ -2,6 +2,8 @@
 
 State: fixed. Part of K35.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** A section held 63 MiB of unread mail and carried 500 messages a second. One member said throughout that it was still copying. The handover took 52 s, and a message waited 15 s, where the target is 5.
 
 **Cause.** Mail is throttled until all members are level or a deadline has passed, and the throttle could not tell mail that a quorum takes from junk that one member gets.

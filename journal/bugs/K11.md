@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac, among what that build's documents and tests already admitted.
+
 **How it showed.** A key was posted, the gateway's state was put back to before that, and the key was posted again. The recipient read the message twice.
 
 **Cause.** Only the gateway's journal knew which keys were used.

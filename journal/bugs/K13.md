@@ -2,6 +2,8 @@
 
 State: fixed. So is BJ4, which was left of it.
 
+**Found by.** The review of 273faac, among what that build's documents and tests already admitted.
+
 **How it showed.** By reading, and then in a test: from three copies' shares for one nonce, a coordinator works out the key.
 
 **Cause.** A joint signature takes two steps, and the nonce of the first waits in memory for the second. No process can tell that it has been copied.

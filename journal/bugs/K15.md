@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac, among what that build's documents and tests already admitted.
+
 **How it showed.** One node was shown a rival revision of the network file, refused it and reported it. No other node heard of it. So too with a branch that steps over a key which the node holds without its chain.
 
 **Cause.** Only the evidence of a fork of an accepted key was passed on. A rival revision was not, and for such a branch a node has no evidence.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac, among what that build's documents and tests already admitted.
+
 **How it showed.** Whoever cut a reader off from its section for 30 s could have `recv` print, with a mark, messages that only their senders had signed.
 
 **Cause.** Output for a person implied `--salvage`.

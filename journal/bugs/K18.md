@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac, among what that build's documents and tests already admitted.
+
 **How it showed.** Whoever had overheard a pass could read the mailbox, or ask after a message, once the member had restarted.
 
 **Cause.** Used passes were kept only in memory.

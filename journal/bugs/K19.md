@@ -2,6 +2,8 @@
 
 State: open.
 
+**Found by.** The review of 273faac, among what that build's documents and tests already admitted.
+
 **How it showed.** A parcel whose source has signed for a third party's endpoint makes a member dial that. A salvage can likewise send a reader to URLs that hostile nodes name.
 
 **Cause.** A destination asks the source for its certificate, so it must dial before it has anything to check, and keys cost nothing.

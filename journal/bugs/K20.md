@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac, among what that build's documents and tests already admitted.
+
 **How it showed.** With the file's seed, a node worked out the key stream and read the content.
 
 **Cause.** The seed was HPKE's randomness itself.

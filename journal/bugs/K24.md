@@ -2,6 +2,8 @@
 
 State: open.
 
+**Found by.** The review of 273faac, among what that build's documents and tests already admitted.
+
 **How it showed.** Eight of 25 answered every probe and roll call, and signed nothing else. Mail went on until one honest member crashed.
 
 **Cause.** Those are nine faults, and a quorum of 25 is 17.

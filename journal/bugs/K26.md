@@ -2,6 +2,8 @@
 
 State: open.
 
+**Found by.** The review of 273faac, among what that build's documents and tests already admitted.
+
 **How it showed.** After a cut or a power loss of over five hours, mail between the two sides had no receipt until the operator signed a checkpoint. A late renewal shortens that time.
 
 **Cause.** Nothing is trusted on the word of a key that has expired, and the other side knows no later one.

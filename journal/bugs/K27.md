@@ -2,6 +2,8 @@
 
 State: open.
 
+**Found by.** The review of 273faac, among what that build's documents and tests already admitted.
+
 **How it showed.** Nobody renewed the network file. Its nodes ran on, but a new client got no receipt.
 
 **Cause.** A newcomer trusts the anchors that its file names, and only until the file expires.

@@ -2,6 +2,8 @@
 
 State: open.
 
+**Found by.** The review of 273faac, among what that build's documents and tests already admitted.
+
 **How it showed.** Twelve of 25 members crashed for good. The other 13 went on serving the mail that they had, but gave no more receipts.
 
 **Cause.** A quorum is over two thirds of the roster, and only a quorum can change the roster.

@@ -2,6 +2,8 @@
 
 State: open.
 
+**Found by.** The review of 273faac, among what that build's documents and tests already admitted.
+
 **How it showed.** While a section is behind, 800 addresses each leave a message waiting at a member. An honest sender's larger one is then refused. The same flood from 16 addresses turns nobody else away.
 
 **Cause.** A member shares its room and its turns equally among addresses, and nothing tells many addresses of one attacker from many senders.

@@ -2,6 +2,8 @@
 
 State: gone.
 
+**Found by.** The review of 273faac, among what that build's documents and tests already admitted.
+
 **How it showed.** Simulator seeds 211 and 533 exceeded the bound.
 
 **Cause.** The cache had 16 MiB, and a smaller one refused honest parcels.

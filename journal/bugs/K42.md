@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac, among what that build's documents and tests already admitted.
+
 **How it showed.** Eight of 25 claimed the best score, and served a crowd of their own clients. After two minutes nearly all honest members still followed one of them, and the slowest hundredth of honest mail took up to 11 s.
 
 **Cause.** A score is only its member's own word. Members left a leader that served nothing, but not one that served some mail, or all of it slowly. Each had to find out by itself, eight times over, and one that no client called never did.

@@ -2,6 +2,8 @@
 
 State: gone.
 
+**Found by.** The review of 273faac, among what that build's documents and tests already admitted.
+
 **How it showed.** `make mutants` failed on 4 of 504.
 
 **Cause.** Two tests no longer reached the rule that they guarded, one patch did not compile, and one bug was caught by another check than the one named.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac, among what that build's documents and tests already admitted.
+
 **How it showed.** On real processes the death of one node on a message's way stopped its 30 s, though the section kept its quorum. Forgers and forkers had been run on paths of 7 sections, and other attackers on 13.
 
 **Cause.** The runner recorded which sections a fault struck, and not whether enough of their members were left.

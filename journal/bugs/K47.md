@@ -2,6 +2,8 @@
 
 State: open.
 
+**Found by.** The review of 273faac, among what that build's documents and tests already admitted.
+
 **How it showed.** A captured section showed its sibling a yield, and the other sections a renewal of the same key. The sibling absorbed it, and no mail from the others then reached the merged section.
 
 **Cause.** The merged key descends from the yield. A verifier that has accepted the renewal cannot take it without accepting two successors of one key, which P2 forbids.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac, among what that build's documents and tests already admitted.
+
 **How it showed.** A captured section vouched for false successors of its neighbours' expired keys. Where those keys were the newest that others held, 174 of 175 honest nodes accepted one, and 14 streams between honest sections had no receipt.
 
 **Cause.** A verifier whose newest key of a section had expired could not tell the branches apart by their links, and believed one trail of vouches, which might pass through the captured section.

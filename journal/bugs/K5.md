@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac, among what that build's documents and tests already admitted.
+
 **How it showed.** Two readers shared an identity, neither with `--device`. One acknowledged a message, and the other's drain ended as complete and empty.
 
 **Cause.** A reader learnt of a miss only from a later letter of the same stream, or from the rank of a later stream, which leaves out the ends of those that it knows.

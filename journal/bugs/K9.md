@@ -2,6 +2,8 @@
 
 State: fixed. [TU1](TU1.md) is what remains.
 
+**Found by.** The review of 273faac, among what that build's documents and tests already admitted.
+
 **How it showed.** A new client with a clock that was a month slow took a key that had expired a month before.
 
 **Cause.** A client that has not seen the present cannot tell a replay from it, since both show it the same bytes. To check only the checkpoint would not do: set back to the founding, it believes the first key with none.

@@ -2,6 +2,8 @@
 
 State: open. Part of EG8.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** Two nodes gave a relay the same thousand wide packets, and it widened them all.
 
 **Cause.** A relay takes two bearers for a sign that a packet is past its first hop.

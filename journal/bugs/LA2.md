@@ -2,6 +2,8 @@
 
 State: open. Part of K42.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** A leader had all mail accepted, and relayed that of one sender alone, to every section. After two minutes its members still followed it.
 
 **Cause.** A late receipt counts against a leader only if it has lately got none from that section.

@@ -2,6 +2,8 @@
 
 State: open. Part of PR8.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** `harsh-attack.json` has 200 nodes, 70 of them hostile, a join every 3 s and 60 messages a second. On four cores it failed twice of twice: 3,630 and 5,223 of 10,764 messages had receipts when it gave up, before and after the fixes of [PR8](PR8.md).
 The cores were full from the twentieth second, and carried about 25 messages a second. In the first run they stayed full for two minutes after the clients had stopped. At half the size, on the same cores, it passed once before those fixes, and after them failed once, with 137 messages late just after the healing, and passed twice.
 

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** The key of an accepted message's certificate had retired. A hostile member gave the holder another message of the same sender's, for which the voters had no room. The accepted one never left.
 
 **Cause.** A turn had the whole outbox certified again, and never only the part that was accepted. The member could do this to each holder just before its turn.

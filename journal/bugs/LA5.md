@@ -2,6 +2,8 @@
 
 State: open. Part of K42 and K45.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** A third claimed the best score, and served all mail. The median went from 0.38 s to 0.65, and p99 from 0.56 to 0.87. The limit is 1.5 times, and p99 alone had met and missed that by chance.
 
 **Cause.** A score is its member's own word, and this leader is no slower than an honest one would be in its place.

@@ -2,6 +2,8 @@
 
 State: fixed. Also K4.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** In a section of seven with a year's history, two members at a time crashed and were replaced, and in the end no node held the history. One crash of three members after two quick splits did the same.
 
 **Cause.** Seating took no account of the ancestry, whose copy takes 100 s for each year.

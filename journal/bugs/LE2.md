@@ -2,6 +2,8 @@
 
 State: fixed. Also K32.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** The reader had none of 50 messages with receipts after 2, 10 and 20 minutes, in a healthy section too.
 
 **Cause.** 32 KB a second of an accomplice's mail kept a drain from asking any other member, any new letter put off a salvage, and a reader that follows was content with a third's answers.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** After an outage, the holder of a neighbour's expired key sent 1,100 false links to each member. The operator's checkpoint then revived nobody.
 
 **Cause.** The agreed renewal was kept only among the candidates, from which the flood pushed it.

@@ -2,6 +2,8 @@
 
 State: gone.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** With five of the sibling's 25 silent in their turns, mail for the section that had yielded took 43 s.
 
 **Cause.** The sibling had not sealed, so each of its leaders had 5 s and not 2.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A stranger sent a newcomer one step of the history every 400 ms. After five minutes it lacked 1,130 of 2,000 links, which otherwise take 13 s.
 
 **Cause.** Each step put off the next question, whether or not it had been asked for.

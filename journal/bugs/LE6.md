@@ -2,6 +2,8 @@
 
 State: fixed. Part of K43.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** In two minutes of a merge that was waiting, the sibling's members were sent 763 links that they had.
 
 **Cause.** Those who had yielded, and the leader of the absorption, repeated the link itself.

@@ -2,6 +2,8 @@
 
 State: fixed. Part of K43.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A section had caught up with a distant one for a client. The next message from there brought it two links that it had.
 
 **Cause.** A source pushed the links since the key under which it had last dealt with that section, and could not know what had come by other ways.

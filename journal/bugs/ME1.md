@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** As its section yielded, one node also knocked at the absorber as a newcomer. Ten minutes later both sections were sealed.
 
 **Cause.** Every honest leader listed it among both the heirs and the newcomers, and every member refused that after it had sealed.

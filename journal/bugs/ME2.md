@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A relay dropped parcels, and named a made-up key of the destination every 5 s. After ten minutes the message had no receipt.
 
 **Cause.** The search for the members went by the attempts of the fetch that it had joined, and so gave up before it had asked. Made-up keys could also crowd out its want.

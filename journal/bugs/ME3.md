@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A relay dropped parcels, and answered each search with an old key and its genuine census. Every offer went to nodes that had left.
 
 **Cause.** Any census of the known key counted as a fresh listing, so the search never widened.

@@ -2,6 +2,8 @@
 
 State: gone.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** After a window of mail for a dark section at each member, none of 25 took a message for any destination.
 
 **Cause.** The entrance's allowance was one for all destinations.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A hostile leader planned a joint signature by itself alone. An honest member made a link of that one share, and stopped repeating its vote. With that vote lost and needed, the section stayed sealed.
 
 **Cause.** Nobody checked that a plan names a quorum.

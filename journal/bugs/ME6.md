@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** With a first fix of ED1, a leader paused its honest members for the bad signatures in parcels that they had passed on unopened. Inquiries did the same to honest relays without that fix.
 
 **Cause.** The work that a packet wasted was charged to the last node that handed it over.

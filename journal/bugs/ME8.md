@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** It named a made-up key with a prefix of 32 bits, and told each member to widen its question, one bit at a time.
 
 **Cause.** Each widening restarted the timer, and real searches waited behind it.

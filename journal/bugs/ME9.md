@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A relay gathered 200 packets with trails of empty vouches into one frame, which the next hop lost whole.
 
 **Cause.** An empty vouch takes 38 bytes to send and 296 to hold, and a full frame of them was beyond what the decoder would make room for.

@@ -2,6 +2,8 @@
 
 State: fixed. It is part of DX1.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** A hostile third, one snapshot twelve seconds old and a cut of a minute make a root without a message that has a receipt. Its eight holders are evicted, join elsewhere, and drop it.
 
 **Cause.** An evicted member took its successors to have all that it had.

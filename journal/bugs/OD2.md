@@ -2,6 +2,8 @@
 
 State: fixed. It was what was left of OD1.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** As in OD1, but the holders stay cut off until their key has expired. They then joined again, and dropped the mail. So did a holder that kept its seat, if the new key did not admit its evidence, or if it went to the other half of a split.
 
 **Cause.** Nobody can believe a certificate under an expired key, so the section could not take the mail.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** With one section paused, half of ten newcomers for another stayed at "seeking" until it woke.
 
 **Cause.** A node with no place learned how the network stands from one section, which its key picked for good.

@@ -2,6 +2,8 @@
 
 State: fixed. The same bug is OU2, DI1, HA2, PR2 and K2, and DX1 where there is no attacker.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** Eight of 25 miss some mail. Nine that have it come back with old or empty disks, while the other eight are paused or cut off. Seventeen then tell a reader that the mailbox is empty, give a second receipt for one number, or give the key a second successor. On real processes twelve wiped members and a pause lost 38 messages for good.
 
 **Cause.** A restarted member copied any 16 others, and counted its own disk as the last of a quorum. Members answered although they were catching up themselves.

@@ -2,6 +2,8 @@
 
 State: fixed. The same bug is DI4, HA9 and PR1.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** Nine of 25 delete `store/`, at once or in turn, as the operators' guide advised. All 25 machines stay up, and the section never has a quorum again.
 
 **Cause.** A node's address was only in its store, so it drew a new one, while its old section had too few members left to evict it.

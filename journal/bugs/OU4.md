@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** Ten of 30 members gave notice, and seven others crashed 0.2 s later. The link let all ten go, and left 13 members of 20, where 14 were needed.
 
 **Cause.** The leader counted the `Ready`s of nodes that had gone since, and was content with a bare quorum of the new roster.

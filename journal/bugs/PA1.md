@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** Ten minutes and a restart after one frame, a section of 25 was still sealed and took no mail.
 
 **Cause.** `Accepted` stored every forwarded send that a certificate covered, and an outbox had no limit of its own. Its record then held more than `MaxRun` messages, which encodes but does not decode.

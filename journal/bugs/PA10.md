@@ -2,6 +2,8 @@
 
 State: gone. Also ME7.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** Senders were told for ten minutes that an empty mailbox was full, when its leader dropped parcels, or a stranger showed an old receipt again.
 
 **Cause.** The source kept a mark that only a relayed parcel could clear, and that any old receipt could set.

@@ -2,6 +2,8 @@
 
 State: fixed. Also K37.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** Campaign seeds 693, 1029, 1077, 500542 and 501283 missed P4's 30 s. They have drawn other runs since.
 
 **Cause.** The slow pace went by what members had said of other calls in the last minute.

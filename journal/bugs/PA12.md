@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** On idle machines a call took 73 s.
 
 **Cause.** A round trip had no upper limit, and the third slowest sets how long a batch waits.

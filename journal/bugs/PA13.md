@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** Honest nodes sent 253 copies of one packet of 1 MiB over three hops.
 
 **Cause.** Relays widened a body of any size.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** In 3 of 12 cases an accepted message arrived 39 to 43 s after the heal.
 
 **Cause.** The coordinator helped the voter with a receipt under a key that had retired. The voter said that it was behind, and waited for its next sync.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** In ten minutes none of three calls for a healthy section was accepted.
 
 **Cause.** A member offered its own branch of a forked stream under a certificate for the rival. That never got a receipt, and kept the circuit breaker open.

@@ -2,6 +2,8 @@
 
 State: fixed. Also K1, OR5, and the second point of PR4.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A message was accepted while its destination was cut off. Its sender then signed a rival, and the coordinator restarted. The message never arrived.
 
 **Cause.** One round made a message accepted, and its certificate was only in the coordinator's memory. Nobody signs for a forked outbox again, since with a third silent either branch may be the certified one.

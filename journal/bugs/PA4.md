@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A member had its fellows use up their allowances at each other, had a message accepted by them, and kept the certificate. After 600 s the message had not arrived.
 
 **Cause.** The holders had to have the message certified again, and the other voters had no room to take it from them.

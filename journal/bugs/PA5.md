@@ -2,6 +2,8 @@
 
 State: fixed. Also OU5.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** With 6,000 stuffed streams, 15 of 20 accepted messages had not arrived after 30 s. After restarts in a partition, mail took up to 33 s on idle cores.
 
 **Cause.** A turn certified only 48 outboxes, however fast their receipts came. And the next turn was fixed by the timeout of the moment, which a restart or a pause inflates.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** On idle machines, none of 23 calls was accepted in five minutes.
 
 **Cause.** A member forwarded a call again whenever its leader had changed, and two liars changed it at will by their scores. So it never served the call, and blamed nobody.

@@ -2,6 +2,8 @@
 
 State: gone.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** At 13 bits, two overdue messages for a dark section kept out all mail for its sibling.
 
 **Cause.** The breaker's limit rounded up to the same number for a section and for its parent.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** At a lag of 10 ms, none of 90 calls was served in five minutes.
 
 **Cause.** A member with any lag over 5 ms believed `Crowded` outright, for ever, and blamed nobody.

@@ -2,6 +2,8 @@
 
 State: gone.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A call was accepted after 2 min 19 s.
 
 **Cause.** A busy member served a call itself only in a turn of its own, once in 125 s.

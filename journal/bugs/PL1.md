@@ -2,6 +2,8 @@
 
 State: open. A cost of [EX3](EX3.md)'s fix. Genuine mail that its source has only forgotten now comes back ([DB6](DB6.md)).
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** A sender closed its stream by signing two messages for one number. One member of the recipient's section certified one of them with an expired key. After the handover nobody served it, but nobody said that the mailbox was drained either.
 
 **Cause.** Only a rival denies such mail, and the sender's next message is one only if the stream is still in use. A source that lacks the mail may have forgotten it, through old disks or because the stream is forked. By reading, a denial also removes nothing that the recipient has acknowledged, and a source that is down for good gives no answer at all.

@@ -2,6 +2,8 @@
 
 State: open. The rest of [EX3](EX3.md).
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** One member of the sender's section reported a receipt, under the expired key of the recipient's section, for a message that no section had. After the handover the outbox took no copy of that message, so neither it nor any later one of the stream was delivered. None was called accepted.
 
 **Cause.** The root marks the release as unconfirmed, but nothing takes it back.

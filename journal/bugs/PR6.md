@@ -2,6 +2,8 @@
 
 State: fixed. OR4.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A reader with no directory drained, acknowledged, flushed and was opened again, and was given 1 2 3 1 2 3 4 5.
 
 **Cause.** One member took an acknowledgement, before any sync, and told the others later. A reader yielded whatever any member served.

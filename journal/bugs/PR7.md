@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** The recorder saw "missed 1" ten times, in `recv`, the webhook and the library.
 
 **Cause.** The client told the section of an acknowledgement before its cursor was on disk.

@@ -2,6 +2,8 @@
 
 State: fixed. Also K38 and K40.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** `make audit` failed twice on three cores, with 14 and 28 of 5,354 messages late, and once in three runs on four. In one run three accepted messages had no receipt after 33 s on idle cores.
 That run kept no logs and has not recurred, so it is not certain which of these causes was theirs.
 

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** In 19 runs of 288 it printed nothing, and it made `TestScripts/health` fail once.
 
 **Cause.** The command listed the pending messages after it had connected, and some had ended by then.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** While a member put a handover off by saying that it was behind, a large outbox was not taken over if its coordinator had failed. And a run of that size for such a section had not arrived after 30 s, though nobody had failed. Either could last an hour.
 
 **Cause.** The throttle before a handover lets in 768 KiB at a time. A takeover was weighed as the whole outbox, and an offer was of just over that much, so neither ever fitted.

@@ -2,6 +2,8 @@
 
 State: open.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** Nine of 25 are lost for good while the destination is cut off, and the cut outlasts the section's key. The message stays on the survivors' disks.
 
 **Cause.** A destination takes mail only with a certificate under a key that counts, and sixteen of 25 can make neither a certificate nor a key. The same holds if the quorum is lost within seconds of a handover,

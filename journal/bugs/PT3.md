@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** In one of 24 runs of the simulator's overload 12, which differed only in which nodes went, 324 messages had not drained in 50 s. The others took 15 to 35 s. It failed alike with the second round of acceptance switched off.
 
 **Cause.** As far as it is known: the crash moved the lead of two sections to hosts that had just enough CPU for followers, and those stayed at 85% of it. Leaders are chosen by their round trips, and one that is slow but at work keeps its place.

@@ -2,6 +2,8 @@
 
 State: fixed. It was what was left of [CO1](CO1.md), of [RC3](RC3.md) and of K28. The sags that remain are [CR1](CR1.md).
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** `collapse-kill` on two cores had delivered 1,996 of 14,844 messages after 200 s, at 1 to 20 a second, with the cores full. On three it did so whenever the host's other cores were busy enough.
 In the simulator, on 0.1 of a core for 50 nodes, a backlog of 950 had not drained four minutes after a healing.
 

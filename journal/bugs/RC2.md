@@ -2,6 +2,8 @@
 
 State: open.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** After a partition, 240 processes on three cores had 12,000 messages waiting, and carried about 150 a second. The last arrived about 150 s after the healing.
 
 **Cause.** Each message costs its nodes some least work: to check its signature, store it and sign for it. So any machines have a greatest rate *C*. While a section has no quorum it can sign nothing, and applications may go on sending at a rate *r*. After an outage of length *t* there are *rt* messages, which take at least *rt*/*C*. For any *r* above zero some *t* makes that over 30 s.

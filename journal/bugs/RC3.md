@@ -2,6 +2,8 @@
 
 State: fixed. What is left is [RC1](RC1.md).
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** In the simulator, 950 messages of 300 senders piled up in a partition. With 0.15 of a core for the 50 nodes, none arrived in the ten minutes after the healing. The clients made 460,000 pings in the first 470 s of the run. Without them all arrived.
 
 **Cause.** Since [AW4](AW4.md) a client pings ten members every 3 s for as long as it waits. A ping that was late also counted as a death, and so brought on further calls.

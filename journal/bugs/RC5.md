@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** `collapse-kill.json` has 6,000 senders send 14,844 messages, nearly all on new streams and within 12 s. These are single runs of 240 processes on three cores, with the load generator on two. Other work kept 26 to 30 of the machine's 32 cores busy, and was not kept off those five.
 
 | Code | Delivered | The load generator's memory |

@@ -2,6 +2,8 @@
 
 State: fixed. The fix of [RC5](RC5.md) has since replaced the rule below, and its cost: a client now calls one member, and gives no call up for being slow.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** After a burst of new streams on 240 processes, about one message a second was delivered, and the load generator took 19 GB. A section whose members took over 10 s to answer could never start a new stream at all.
 
 **Cause.** A question went to all members again every 2 s, and through others to those who had not answered. Each call was given up after 10 s.

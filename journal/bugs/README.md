@@ -11,7 +11,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [BJ6](BJ6.md) | A silent third and one ordinary restart stop a section until an operator speaks | DX1 |
 | [BM4](BM4.md) | A third can prolong a rest for those who were already waiting in an overload | BM1 |
 | [CH3](CH3.md) | A member with nothing but its key says that it has left, if no fellow can reach it | DK4, CH2 |
-| [CO4](CO4.md) | A network in which every section is stale can collapse while it catches up | RC5, CP1, CP2 |
+| [CO4](CO4.md) | A network in which every section is stale is slow to catch up on full machines, and used to collapse | RC5, CP1, CP2 |
 | [CR1](CR1.md) | A burst or a healing on full machines stalls the mail before it drains | RC1 |
 | [DK1](DK1.md) | If most of a section comes back from snapshots or lies, a drain can end early, or the key can fork | DX1 |
 | [DK5](DK5.md) | A node whose disk gives it no room for long enough serves no reader until there is some | RM4 |
@@ -166,6 +166,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [CP1](CP1.md) | Clients that waited were a load that kept full machines full | RC1, CO4 |
 | [CP2](CP2.md) | A reader that waited for its marks read from every member, and each ran a round for it | CO4, RC1 |
 | [CR2](CR2.md) | Waiting clients starved a third of a section, and then called ever more members | RC1 |
+| [CR3](CR3.md) | A handover waited out a backoff that had ended | RC1 |
 | [CX1](CX1.md) | A restored gateway said "unknown" of a message for which it had answered 200 |  |
 | [CX2](CX2.md) | On full machines, a section in which over a third have old disks stayed sealed though all its members were up | RC1 |
 | [DB1](DB1.md) | A handover while forged mail is being disowned leaves its section sealed for good |  |
@@ -249,6 +250,9 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [K42](K42.md) | Hostile leaders are not replaced |  |
 | [K46](K46.md) | Some of the checks excused more than the promises do |  |
 | [K48](K48.md) | A captured section with an expired quorum misled sections whose keys were stale |  |
+| [KL1](KL1.md) | A gateway's snapshot wrote deleted keys into its log again, so their next messages got 200 and were never sent | SR2 |
+| [KL2](KL2.md) | A gateway's snapshot answered a GET with the receipt of a use that had been deleted | GA10, GA11 |
+| [KL3](KL3.md) | A restored gateway answered a right post with 422, if its backup had that key as refused | GA9, GA14 |
 | [LA4](LA4.md) | After a handover, a further message on its stream locks out accepted mail |  |
 | [LD1](LD1.md) | After a gateway's restart, an acknowledgement dropped a letter that the program had never had | CL9 |
 | [LD2](LD2.md) | Two blocks of one sender at once both succeeded, and left no rule |  |
@@ -267,6 +271,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [LD15](LD15.md) | After rival revisions had been cured, a restarted anchor waited for good for anchors that were up |  |
 | [LD17](LD17.md) | One anchor that was down, or had been wiped, kept a node from getting its ticket back |  |
 | [LD18](LD18.md) | A forwarder could have the TypeScript client give up a message that it was asking about |  |
+| [LD19](LD19.md) | A network's only anchor that lost its disk never caught up by itself |  |
 | [LE1](LE1.md) | A minority's crashes lose a section's ancestry | K4 |
 | [LE2](LE2.md) | One member kept a reader from its confirmed mail | K32 |
 | [LE3](LE3.md) | A flood of false links keeps a section from being revived |  |
@@ -303,6 +308,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [PR9](PR9.md) | `send --resume` exits with 0 and gives no outcome |  |
 | [PT1](PT1.md) | Accepted mail of over 768 KiB on one stream waits for a handover that is put off, at either end |  |
 | [PT3](PT3.md) | A backlog drains slowly if a section's new leader is on a machine with no CPU to spare |  |
+| [QU1](QU1.md) | One restart beside dead members that are under a third seals a section for good | DK2 |
 | [RC1](RC1.md) | On machines with no CPU to spare, lateness made more work, and a backlog did not drain | CO1, RC3, K28, CP1, CP2 |
 | [RC3](RC3.md) | The pings of Go clients that waited could keep a section full for good | RC1 |
 | [RC4](RC4.md) | A Go client that has waited long is slow to notice a power loss |  |
@@ -315,10 +321,16 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [RW2](RW2.md) | A network's limit dropped unread mail that had a receipt |  |
 | [RW3](RW3.md) | Blocks and shares held back mail that had been accepted |  |
 | [SG1](SG1.md) | On disks whose syncs take two seconds a handover never ends, and the section stays sealed |  |
+| [SL1](SL1.md) | A member checked every forgery of a fellow, and still followed it as its leader | LA3 |
+| [SL2](SL2.md) | After a split on full machines, members began to copy each bequest again and again | LA3 |
 | [SR2](SR2.md) | A restored gateway did not know the keys for which the network had no room | K11 |
 | [SR3](SR3.md) | Long streams closed a section to new ones twenty times sooner than short ones | ST1 |
 | [ST2](ST2.md) | A member served a message twice in one call after a handover had rolled its inbox back |  |
 | [ST3](ST3.md) | A copy of a running sender got no receipt for a message that had arrived |  |
+| [SY1](SY1.md) | Members with stores from another address, and their section, wait for each other for good |  |
+| [SY2](SY2.md) | Members that have only their keys never find their seats once the section's key has expired |  |
+| [SY3](SY3.md) | `checkpoint` revives no section whose last key is held by a third of its members or fewer |  |
+| [SY4](SY4.md) | A salvage is served the same messages twice in one call | BK7 |
 | [TR1](TR1.md) | One member cuts its section off from a distant section for good |  |
 | [TR2](TR2.md) | A receipt that is forged with an expired key erases accepted mail at a handover | K8, HN2 |
 | [TR3](TR3.md) | `verify` said that a file was delivered which the recipient never sees |  |

@@ -2,6 +2,8 @@
 
 State: open.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** As [DX5](DX5.md), but with one honest member of four whose reports never come. A fellow that was allowed 4 MiB held 21.
 
 **Cause.** A closing state must cover the reports of a quorum. Nobody can tell mail that only a liar holds from mail whose other holders are silent, and which has a receipt.

@@ -2,6 +2,8 @@
 
 State: open.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** Fifty identities open a stream each while there is room, and then more, until the outboxes' part of the disk is full.
 
 **Cause.** A head is kept for good, identities are free, and an identity that is known may always have 64 KiB of heads. [RM5](RM5.md) was the quicker way.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** By reading. Bodies that repair fetched ahead of an inbox's head were in no box, so they were charged to nobody and never deleted.
 
 **Cause.** They go straight to where the box will need them, and a sweep looked only at what had been set aside.

@@ -2,6 +2,8 @@
 
 State: fixed. What is left is DK5.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** In a test of the store, where something else takes each piece of the reserve as soon as it is freed. The first write then had no room.
 
 **Cause.** A reader's mail is attested, and its acknowledgements are kept, only after a sync. The log took its room as it grew, and a reserve has to be freed before it can be used.

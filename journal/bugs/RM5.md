@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** A member proposed streams of fresh identities straight to its fellows, until no sender in the section could open one.
 
 **Cause.** Only the entrance kept the last of the outboxes' part for known senders. Voters and repair took any outbox until the part was full.

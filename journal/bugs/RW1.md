@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** After about an hour away a sender was told "delivered" with no receipt. After a week, or after an hour if a second client or a later copy of itself had sent meanwhile, it was told `FORGOTTEN` and erased its messages, even those that no node had seen.
 
 **Cause.** Streams closed, and sections forgot them.

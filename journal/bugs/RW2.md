@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** On a network founded with `--keep 720h`, as the documents advised, mail went after that time though its sender had set none, and a sender's longer time was cut short. Blocks and allows lapsed with it. A sender's own time did not hold either: once a full section had turned one message away, nothing from that source expired.
 
 **Cause.** A stream expired at the lesser of its sender's time and the network's.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A blocked sender's message got a receipt, but no reader was served it, and a drain called the mailbox empty. And from half of a node's allowance, accepted mail of a sender with no share waited in its outbox, perhaps for good, while others' mail was recorded.
 
 **Cause.** Readers and the inbox's last resort applied the same rules as the entrance.

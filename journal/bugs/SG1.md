@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** It was found while looking for the cause of the audit on a slow disk in [PR8](PR8.md). In the simulator, a section of 22 whose syncs took 2 s sealed its key when one member left, and had no successor after four minutes, during which no mail moved. With 1 s the pause was 8.5 s.
 If only 9 took 2 s, the handover took 58 s.
 

@@ -2,6 +2,8 @@
 
 State: open. It is what is left of ST3 and BE4.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** 299 messages followed a copy's pending one, and the member could give no recount.
 
 **Cause.** Members keep the hashes of a stream's last 256 messages [while they have room](SR3.md), and new members have none from before they came. A stream that two clones have forked at the same moment may be closed with no receipt for either.

@@ -2,6 +2,8 @@
 
 State: fixed. It was left by K11.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** With mailboxes of 1 MiB, a gateway took 4,000 long keys and then lost its disk. It no longer knew the oldest.
 
 **Cause.** The log of its keys is a mailbox. When that was full, the oldest letters gave way. Of deleted keys it kept the last 32,768, and nothing said that there had been more.

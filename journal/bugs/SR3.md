@@ -2,6 +2,8 @@
 
 State: fixed. It was a part of ST1.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** A section with room for about 190 heads refused its eighth stream, after seven of 256 messages each. With the default disk that is some 50,000 such streams, in place of 1.5 million.
 
 **Cause.** An outbox kept the hashes of its last 256 messages for good, and they counted like its head.

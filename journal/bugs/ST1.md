@@ -2,6 +2,8 @@
 
 State: open.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** It is the price of [RW1](RW1.md).
 
 **Cause.** A sender may ask for its receipt at any time, so neither section can drop a head. Heads count against the part of a node's allowance that is for outboxes or for inboxes.

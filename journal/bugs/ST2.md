@@ -2,6 +2,8 @@
 
 State: fixed. Seed 8077.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** The simulator's seed 8077 failed. Both clients dropped the repeat.
 
 **Cause.** The inbox had been acknowledged and was old, so the member took the rollback for its being forgotten, and did not end the call.

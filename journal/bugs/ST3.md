@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** A directory was copied while a message was on its way, and the original then sent more without restarting. The copy was told that the message "may have arrived".
 
 **Cause.** A receipt covers the stream's head, and the copy lacked the hashes from its own message to there.

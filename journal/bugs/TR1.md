@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** After two distant sections had merged and split again, one member had one half listed in the table without the other. No mail then passed to or from the other half. In 72 of 100 random histories some key could never be listed.
 
 **Cause.** Listing one half dropped the entry at which the walk to the other half would have ended, on that side of the merge.

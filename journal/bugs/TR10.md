@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** After 1,060 forks the status had 9 MB, and no client reads more than 8. `lanternet checkpoint` needs it.
 
 **Cause.** Every status carried all the evidence, which is never pruned.

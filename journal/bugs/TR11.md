@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** In a network with 33,000 links, no page of the chain came.
 
 **Cause.** A file held the chain from the first key, and a member fetches only so much of another section's.

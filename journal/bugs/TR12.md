@@ -2,6 +2,8 @@
 
 State: gone.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** After a clock had been five and a half hours fast, a key that was 41 minutes old "has retired".
 
 **Cause.** A client's time never went back, unless its own key had expired.

@@ -2,6 +2,8 @@
 
 State: fixed. Part of K8, of which [HN2](HN2.md) is the rest.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** One member put a receipt in its report that it had signed with the expired key of the recipient's section. After the handover an accepted message was in no outbox and in no inbox. That worked for an hour after the expiry, and after an outage for any time. A member that was catching up took such a receipt too.
 
 **Cause.** All members must judge a closing state alike, so evidence in it is judged as of the closing key's birth. To refuse old receipts outright would stop a section in which only some members hold a genuine one.

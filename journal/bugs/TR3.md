@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A receipt showed a file that held a notice, and the recipient was given noise.
 
 **Cause.** A sender knows the key stream, so it can make a valid ciphertext hold any text, and then show that as a raw payload.

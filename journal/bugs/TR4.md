@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A backdated file exited with 0 for six hours after the retirement, even with the new network file.
 
 **Cause.** The checkpoint was judged at the file's own date, and only the key's expiry was compared with the clock.

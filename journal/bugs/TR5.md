@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** A receipt file held 700 MiB of padding. There was no file in an hour. `Client.Section` took 47 minutes.
 
 **Cause.** Clients kept every page that was not invalid, asked for no progress, and had a deadline only for each page.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** The next node was asked after 1,024 s and 256 pages.
 
 **Cause.** The search asked one node at a time, and any change of `widen` counted as progress.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** 1,200 links after a key, its fork and its receipts were "invalid: no checkpoint confirms key".
 
 **Cause.** The verifier of a file kept only 1,024 unproved links.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** The review of 273faac.
+
 **How it showed.** "no checkpoint confirms the receipt's key", for a file that Go verified.
 
 **Cause.** The same limit as in TR7.

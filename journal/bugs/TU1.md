@@ -2,6 +2,8 @@
 
 State: open. It is what is left of K9.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** A client came back with its directory, and with a clock that said that no time had passed. It took a receipt from the holders of a key that had really expired.
 
 **Cause.** By its clock the key that it has saved is live, so it asks nobody. A clock that is held still under a running client does the same.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** Of 13 members four are hostile. They and two others sign a receipt under a new key, which has seated a reserve, and the two come back with disks from under the old one. The first catches up there, and cannot rule out a successor.
 The second takes its word that it knows of none, so it does not catch up under the new key, and the first then catches up from it. Ten of 13 said that the mailbox was empty.
 

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+**Found by.** A developer who was fixing or checking other bugs in this area.
+
 **How it showed.** As in VO1, but the link does not get out. The two have been shown that a quorum has decided, and serve under the old key all the same. With the four hostile members and four that never heard of the handover, ten of 13 said that the mailbox was empty, while mail had a receipt under the new key.
 
 **Cause.** Catching up gave a member back the mail that it had forgotten, but not its seal. The proof of a decision only made it catch up again later.
