@@ -36,6 +36,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [LA3](LA3.md) | Forgers and constant handovers fill the cores of a small machine, and mail is then late | PR8 |
 | [LA5](LA5.md) | A member that falsely claims to be central leads, and makes mail 1.7 times as slow | K42, K45 |
 | [LD16](LD16.md) | A ticket that was issued under one of two rival revisions is refused by those who had the other | LD15 |
+| [LD20](LD20.md) | After an outage that outlasts a key, a section with a minority of old disks may never be revived |  |
 | [PL1](PL1.md) | Mail in doubt that its source can neither confirm nor deny keeps a mailbox's drains from ending | EX3 |
 | [PL2](PL2.md) | A receipt that is forged with an expired key ends a stream that holds no mail | EX3 |
 | [PT2](PT2.md) | Accepted mail stays in a section that has lost its quorum for good, if its destination is out of reach until the certificate's key has retired |  |
