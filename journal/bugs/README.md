@@ -37,6 +37,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [LA5](LA5.md) | A member that falsely claims to be central leads, and makes mail 1.7 times as slow | K42, K45 |
 | [LD16](LD16.md) | A ticket that was issued under one of two rival revisions is refused by those who had the other | LD15 |
 | [LD20](LD20.md) | After an outage that outlasts a key, a section with a minority of old disks may never be revived |  |
+| [LD21](LD21.md) | After such a revival, a stream can be refused for a gap although all its earlier messages have receipts | LD20 |
 | [PL1](PL1.md) | Mail in doubt that its source can neither confirm nor deny keeps a mailbox's drains from ending | EX3 |
 | [PL2](PL2.md) | A receipt that is forged with an expired key ends a stream that holds no mail | EX3 |
 | [PT2](PT2.md) | Accepted mail stays in a section that has lost its quorum for good, if its destination is out of reach until the certificate's key has retired |  |
@@ -273,6 +274,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [LD17](LD17.md) | One anchor that was down, or had been wiped, kept a node from getting its ticket back |  |
 | [LD18](LD18.md) | A forwarder could have the TypeScript client give up a message that it was asking about |  |
 | [LD19](LD19.md) | A network's only anchor that lost its disk never caught up by itself |  |
+| [LD22](LD22.md) | A client that had been refused for overload could take just over five seconds to notice that there was room |  |
 | [LE1](LE1.md) | A minority's crashes lose a section's ancestry | K4 |
 | [LE2](LE2.md) | One member kept a reader from its confirmed mail | K32 |
 | [LE3](LE3.md) | A flood of false links keeps a section from being revived |  |
