@@ -13,7 +13,7 @@ func clockMutants() []mutant {
 		suite{pkg: "./internal/core", tests: "TestAnOldNonce"}, "gave a share",
 	}, {
 		"clock: a client goes back on any checkpoint", "chain/clock.go",
-		" && answer.For == asked", "",
+		"answer.For == asked", "(answer.For == asked || true)",
 		inPackage("vectors", "TestAttackVectors/checkpoints_that_set_no"), "as the answer: the verdict",
 	}, {
 		"clock: a client goes back on an answer that was kept back", "chain/clock.go",
