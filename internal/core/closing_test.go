@@ -202,6 +202,15 @@ func TestAMemberVotesOnlyForAStateThatItHoldsAndHasChecked(t *testing.T) {
 			f.Add(&stream.Record{Summary: stream.Summary{Stream: c.item.Stream, Head: c.item.Position, Released: c.item.Position}}, stream.Update{})
 			*p = renewal(f.Over(c.empty))
 		},
+		// A mark that is admitted to be in doubt needs no witnesses, so only the lack of evidence speaks against these two.
+		"an unconfirmed receipt is claimed": func(c *closing, f *attack.Facade, p *membership.Proposal) {
+			f.Add(&stream.Record{Summary: stream.Summary{Stream: c.item.Stream, Head: c.item.Position, Released: c.item.Position, Unconfirmed: true}}, stream.Update{})
+			*p = renewal(f.Over(c.empty))
+		},
+		"hearsay has no certificate": func(c *closing, f *attack.Facade, p *membership.Proposal) {
+			f.Add(&stream.Record{Summary: stream.Summary{Box: mail.Inbox, Stream: c.item.Stream, Head: c.item.Position, Hearsay: true}}, c.item.Update)
+			*p = renewal(f.Over(c.empty))
+		},
 		"a fork is claimed": func(c *closing, f *attack.Facade, p *membership.Proposal) {
 			f.Add(&stream.Record{Summary: stream.Summary{Stream: c.item.Stream, Forked: true}}, stream.Update{})
 			*p = renewal(f.Over(c.empty))
@@ -271,17 +280,21 @@ func TestOneMemberCannotSealASectionThatWantsNoHandover(t *testing.T) {
 // It could pass the request on to them, unless it has restarted too.
 func TestMembersThatAskedToCloseStillWantToAfterARestart(t *testing.T) {
 	t.Parallel()
-	for _, restarted := range []func(*closing) []*node{func(c *closing) []*node { return c.holders }, (*closing).honest} {
-		c := newClosing(t)
-		c.request()
-		c.tell(c.victim, c.leader.Key, &peer.Close{Key: c.key.Ref, Readies: c.readies})
-		c.leader.machine, c.pass = nil, nil
-		for _, n := range restarted(c) {
-			c.start(n)
-		}
-		c.run(20 * time.Second)
-		if status := c.status(c.victim); status.Stage != call.Member || status.Ref == c.key.Ref || status.Bytes < 1000 {
-			t.Errorf("the member is %s of %v, with %d bytes", status.Stage, status.Ref, status.Bytes)
+	// One that is unsure of its disk asks for a new key in any case, because of its qualms.
+	intact := func(c *closing, n *node) { c.startWith(n, core.Config{Intact: true}) }
+	for _, start := range []func(*closing, *node){(*closing).start, intact} {
+		for _, restarted := range []func(*closing) []*node{func(c *closing) []*node { return c.holders }, (*closing).honest} {
+			c := newClosing(t)
+			c.request()
+			c.tell(c.victim, c.leader.Key, &peer.Close{Key: c.key.Ref, Readies: c.readies})
+			c.leader.machine, c.pass = nil, nil
+			for _, n := range restarted(c) {
+				start(c, n)
+			}
+			c.run(20 * time.Second)
+			if status := c.status(c.victim); status.Stage != call.Member || status.Ref == c.key.Ref || status.Bytes < 1000 {
+				t.Errorf("the member is %s of %v, with %d bytes", status.Stage, status.Ref, status.Bytes)
+			}
 		}
 	}
 }
