@@ -336,10 +336,15 @@ func TestReceiptsThatHaveExpiredNeitherEraseMailNorStopAHandover(t *testing.T) {
 func TestAMemberVotesForNoStateThatErasesItsMailOnAnExpiredReceipt(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		off    time.Duration
-		copies int
-		votes  bool
-	}{"control, the key is live": {0, 1, true}, "it has expired": {7 * time.Hour, 1, false}, "the leader reports twice": {7 * time.Hour, 2, false}} {
+		off         time.Duration
+		copies      int
+		unconfirmed bool // such a receipt needs no witnesses, so only the mail that it erases speaks against it
+		votes       bool
+	}{
+		"control, the key is live": {0, 1, false, true}, "control, as unconfirmed": {0, 1, true, true},
+		"it has expired": {7 * time.Hour, 1, false, false}, "it has expired, and is unconfirmed": {7 * time.Hour, 1, true, false},
+		"the leader reports twice": {7 * time.Hour, 2, false, false}, "twice, as unconfirmed": {7 * time.Hour, 2, true, false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newClosing(t)
@@ -347,7 +352,8 @@ func TestAMemberVotesForNoStateThatErasesItsMailOnAnExpiredReceipt(t *testing.T)
 			s := w.writer(0)
 			s.at = w.item.Position
 			f := attack.NewFacade(w.victim.store)
-			f.Add(&stream.Record{Summary: stream.Summary{Stream: s.stream, Head: s.at, Released: s.at}}, stream.Update{Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}})
+			summary := stream.Summary{Stream: s.stream, Head: s.at, Released: s.at, Unconfirmed: c.unconfirmed}
+			f.Add(&stream.Record{Summary: summary}, stream.Update{Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}})
 			if votes := w.votesAfter(c.off, f, c.copies); votes != c.votes {
 				t.Errorf("it votes: %v", votes)
 			}
@@ -473,6 +479,12 @@ func forgetBehindAReceipt(t *testing.T, awaited bool) {
 // A sender has forked after its second message was accepted. The leader forges a receipt for a rival of the first, which all have released.
 func TestAnExpiredReceiptErasesNoAcceptedMailOfAForkedStream(t *testing.T) {
 	t.Parallel()
+	t.Run("as confirmed", func(t *testing.T) { forgeARivalReceipt(t, false) })
+	t.Run("as unconfirmed", func(t *testing.T) { forgeARivalReceipt(t, true) })
+}
+
+func forgeARivalReceipt(t *testing.T, unconfirmed bool) {
+	t.Parallel()
 	w := newClosing(t)
 	s, rival := w.writer(0), w.writer(0)
 	s.at = w.item.Position
@@ -490,9 +502,39 @@ func TestAnExpiredReceiptErasesNoAcceptedMailOfAForkedStream(t *testing.T) {
 	w.seal()
 	f := attack.NewFacade(w.victim.store)
 	evidence.Attestation = w.attest(mail.Inbox, &rival)
-	f.Add(&stream.Record{Summary: stream.Summary{Stream: s.stream, Head: rival.at, Released: rival.at, Forked: true}}, stream.Update{Evidence: evidence})
+	f.Add(&stream.Record{Summary: stream.Summary{Stream: s.stream, Head: rival.at, Released: rival.at, Forked: true, Unconfirmed: unconfirmed}}, stream.Update{Evidence: evidence})
 	if w.votesAfter(7*time.Hour, f, 1) {
 		t.Error("a member votes for a state without the accepted message")
+	}
+}
+
+// The leader forges a certificate for a longer chain than two members have signed a receipt for, and admits that it is hearsay.
+func TestAMemberVotesForNoHearsayInPlaceOfItsInbox(t *testing.T) {
+	t.Parallel()
+	for name, rival := range map[string]bool{"control, it extends the inbox": false, "it is a rival": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newClosing(t)
+			s := w.writer(1)
+			messages := s.write(1, 1)
+			update := stream.Update{Box: mail.Inbox, Stream: s.stream, Messages: messages, Evidence: stream.Evidence{Attestation: w.attest(mail.Outbox, &s)}}
+			for _, n := range w.holders {
+				w.tell(n, w.leader.Key, &peer.Propose{Key: w.key.Ref, Items: []peer.Item{{Update: update, Position: s.at}}})
+			}
+			w.seal()
+			if rival {
+				s = w.writer(1)
+				messages = s.write(1, 2)
+			}
+			messages = slices.Concat(messages, s.write(1, 1))
+			f := attack.NewFacade(w.victim.store)
+			f.Add(&stream.Record{Summary: stream.Summary{Stream: w.item.Stream, Head: w.item.Position}}, w.item.Update)
+			record := &stream.Record{Summary: stream.Summary{Box: mail.Inbox, Stream: s.stream, Head: s.at, Hearsay: true}}
+			f.Add(record, stream.Update{Messages: messages, Evidence: stream.Evidence{Attestation: w.attest(mail.Outbox, &s)}})
+			if votes := w.votesAfter(7*time.Hour, f, 1); votes == rival {
+				t.Errorf("it votes: %v", votes)
+			}
+		})
 	}
 }
 

@@ -73,6 +73,8 @@ func reviveBesideARival(t *testing.T, vote, givenUp bool) {
 			return since > 5*time.Second
 		case slices.Contains(absent, from) && is[*peer.Ready](m):
 			copied = copied || w.box(from, mail.Inbox, &s).Head == rival.at
+		case slices.Contains(holders, from) && is[*peer.Ready](m) && w.box(from, mail.Inbox, &s).Head != s.at:
+			t.Fatal("a member has caught up on the rival of a message that it has signed for")
 		case slices.Contains(holders[1:], from) && is[*peer.Report](m):
 			return since > time.Minute
 		case givenUp && (is[*peer.Resend](m) || is[*peer.Recertify](m) || is[*peer.Bequest](m)): // or the mail would come back by way of its source

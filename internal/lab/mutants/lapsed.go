@@ -31,7 +31,7 @@ func lapsedMutants() []mutant {
 	}, {
 		"lapsed: a rival that replaces an inbox's mail", scales,
 		"return ledger.Misses(record, old.Head)", "return false",
-		machines("TestAHandoverTakesNoMailUnderAnExpiredKey"), "has been replaced",
+		machines("TestAMemberVotesForNoHearsayInPlaceOfItsInbox"), "it votes: true",
 	}, {
 		"lapsed: a member that takes hearsay for its own", disputes,
 		"joined.Hearsay, joined.Firsthand = true, live.Witnessed()", "",
@@ -39,7 +39,7 @@ func lapsedMutants() []mutant {
 	}, {
 		"lapsed: catching up on a rival", disputes,
 		"case joined.Box == mail.Inbox && destroys(", "case false && destroys(",
-		machines("TestMembersThatCopyARival"), "hold the message with the receipt",
+		machines("TestMembersThatCopyARival"), "has caught up on the rival",
 	}, {
 		"lapsed: signing for hearsay", "internal/round/voter.go",
 		"if position.Number > e.Witnessed().Number {", "if position.Number > e.Head.Number {",
