@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
@@ -97,6 +98,38 @@ func TestAHostileThirdAndAFreshSnapshotGiveNoWrongAnswer(t *testing.T) {
 	r.run(5 * time.Second)
 	if count := r.emptyMailbox(); count >= 17 {
 		t.Errorf("%d members of 25 say that the mailbox is empty, which completes a drain", count)
+	}
+}
+
+// Qualms keep a restored member from serving and from asking to close the key, but not from reporting once a quorum has asked.
+// The holders' requests may get through though nothing else of theirs does. The others' reports would then be a quorum without the message.
+func TestAFreshSnapshotIsNotReportedWhileTheHoldersAreUnheard(t *testing.T) {
+	t.Parallel()
+	for name, hostile := range map[string]int{"nine snapshots": 0, "a hostile third and one snapshot": 8} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRestoring(t)
+			r.twin(r.forgetful[:hostile])
+			r.snapshot()
+			s := r.receiptWithoutTheAbsent()
+			r.cut = r.holders
+			r.comeBack(true)
+			r.run(5 * time.Second)
+			restored, leader := r.forgetful[8], r.absent[0]
+			request := &peer.Close{Key: r.status(leader).Ref}
+			for _, n := range slices.Concat(r.forgetful[:8], r.holders, r.absent) {
+				ready := peer.Ready{Node: n.Key, Time: chain.Millis(r.now)}
+				ready.Signature = r.Sign(n.secret, ready.Digest(r.Network, request.Key.ID))
+				request.Readies = append(request.Readies, ready)
+			}
+			reports := func(n *node) bool { return len(only[*peer.Report](r.tell(n, leader.Key, request))) > 0 }
+			if !reports(r.absent[1]) || r.box(restored, mail.Inbox, &s).Head == s.at {
+				t.Fatal("the request is not good, or the member has the message, so the test would prove nothing")
+			}
+			if reports(restored) {
+				t.Error("a member reports a state without a message that it has signed for")
+			}
+		})
 	}
 }
 

@@ -6,11 +6,11 @@ func oldDiskMutants() []mutant {
 	return []mutant{{
 		"members that have restarted vouch for each other", doubt,
 		"min(hostile+unsure, minority)", "min(hostile+0*unsure, minority)",
-		machines("TestFreshSnapshotsGiveAKeyNoSecondSuccessor"), "different successors",
+		machines("TestAFreshSnapshotIsNotReported/nine"), "reports a state without",
 	}, {
 		"a member that has restarted counts no hostile third", doubt,
 		"min(hostile+unsure, minority)", "min(0*hostile+unsure, minority)",
-		machines("TestAHostileThirdAndAFreshSnapshot"), "completes a drain",
+		machines("TestAFreshSnapshotIsNotReported/a_hostile"), "reports a state without",
 	}, {
 		"a founder's directory shows that it has never run", "internal/core/core.go",
 		"if config.Intact {\n\t\tn.membership", "if true {\n\t\tn.membership",
