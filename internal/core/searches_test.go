@@ -128,21 +128,26 @@ func TestStrangersCannotEndASearchThatAnotherHasJoined(t *testing.T) {
 			for section := range 255 {
 				name(0, 2+section*2+1)
 			}
-			name(0, wanted)
-			w.turn(n, core.Frame{From: asker, Host: host(1), Data: peer.Encode(madeUpReceipt(resident, wanted))})
-			for from := range c.hosts {
-				name(1+from, 6+from%240*2+from/240*391) // those that the first host has lost come last
-			}
-			asked := false
+			var asks []uint64
 			w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
 				ask, ok := m.(*peer.Ask)
 				if packet, routed := m.(*peer.Packet); routed {
 					ask, ok = peer.DecodeAs[*peer.Ask](packet.Body)
 				}
-				asked = asked || ok && from == n && placeOfSection(wanted).Prefix(wideDepth).Contains(ask.Address)
+				if ok && from == n && placeOfSection(wanted).Prefix(wideDepth).Contains(ask.Address) {
+					asks = append(asks, ask.ID)
+				}
 				return true
 			}
-			if w.run(6 * time.Second); !asked {
+			name(0, wanted)
+			w.turn(n, core.Frame{From: asker, Host: host(1), Data: peer.Encode(madeUpReceipt(resident, wanted))})
+			for from := range c.hosts {
+				name(1+from, 6+from%240*2+from/240*391) // those that the first host has lost come last
+			}
+			// A search numbers its questions in order. The poll that makes up for a lost one starts afresh, and nothing waits for it.
+			before := len(asks)
+			w.run(6 * time.Second)
+			if !slices.ContainsFunc(asks[before:], func(id uint64) bool { return id-asks[0] < uint64(len(asks)) }) {
 				t.Error("the search has ended, though its key is still wanted")
 			}
 		})
