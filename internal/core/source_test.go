@@ -38,32 +38,40 @@ func TestASourceCannotHaveItsEvidenceSweptBeforeItsBodiesCome(t *testing.T) {
 	// The first sweep is due after about five minutes, so one of the delays spans it. The first case has none.
 	const first = 200 * time.Second
 	for start := first; start < 400*time.Second; start += 10 * time.Second {
-		for _, box := range []mail.Box{mail.Outbox, mail.Inbox} {
-			t.Run(fmt.Sprint(box, " at ", start), func(t *testing.T) {
+		for name, mark := range map[string]stream.Summary{
+			"a fork": {Forked: true}, "an inbox": {Box: mail.Inbox}, "a certified outbox": {},
+		} {
+			t.Run(fmt.Sprint(name, " at ", start), func(t *testing.T) {
 				t.Parallel()
 				w := newNetwork(t, 0)
 				w.run(start)
-				w.holdBackBodies(box, min(2*(start-first), 20*time.Second))
+				w.holdBackBodies(mark.Box, mark.Forked, min(2*(start-first), 20*time.Second))
 			})
 		}
 	}
 }
 
-// holdBackBodies has a source show a forked outbox or an inbox with its evidence, and give the message only after a delay.
-func (w *network) holdBackBodies(box mail.Box, delay time.Duration) {
+// holdBackBodies has a source show a forked outbox, a certified one or an inbox with its evidence, and give the message only after a delay.
+func (w *network) holdBackBodies(box mail.Box, forked bool, delay time.Duration) {
 	victim, hostile := w.nodes[1], w.nodes[3]
 	s, cheat := w.writer(0), w.writer(0)
 	messages := s.write(1, 1)
 	evidence := stream.Evidence{Rivals: mail.Headers(slices.Concat(messages, cheat.write(1, 2))...)}
+	summary := stream.Summary{Box: box, Stream: s.stream, Head: s.at, Forked: forked}
 	if box == mail.Inbox {
 		evidence = stream.Evidence{Attestation: w.attest(mail.Outbox, &s)}
+	} else if !forked {
+		evidence, summary.Certified = stream.Evidence{Certificate: w.attest(mail.Outbox, &s)}, s.at
 	}
-	summary := stream.Summary{Box: box, Stream: s.stream, Head: s.at, Forked: box == mail.Outbox}
 	facade, opens, shown := attack.NewFacade(hostile.store), w.now.Add(delay), false
 	facade.Add(&stream.Record{Summary: summary}, stream.Update{Messages: messages, Evidence: evidence})
 	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
 		if from == victim && to == hostile.Key {
 			facade.Hear(m)
+		}
+		// The end would be too late to look, since the receipt does away with the mark.
+		if e := stream.Open(w.Network, victim.store).Get(box, s.stream); e.Certified.Number > 0 && e.Certificate == nil {
+			w.Fatal("the victim has stored the certified mark without its evidence")
 		}
 		if from != hostile || to != victim.Key || facade.Dress(w.Network, hostile.secret, m) != "fetched" || !w.now.Before(opens) {
 			return true
@@ -80,7 +88,7 @@ func (w *network) holdBackBodies(box mail.Box, delay time.Duration) {
 	e := stream.Open(w.Network, victim.store).Get(box, s.stream)
 	if copied := e.Forked || e.Head == s.at; !copied && delay == 0 {
 		w.Fatal("the victim has not copied the record, so the attack would prove nothing")
-	} else if copied && e.Attestation == nil && len(e.Rivals) == 0 {
+	} else if copied && e.Attestation == nil && e.Certificate == nil && len(e.Rivals) == 0 {
 		w.Error("the victim has stored the record without its evidence")
 	}
 	hostile.machine = nil
