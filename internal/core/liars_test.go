@@ -10,6 +10,8 @@ import (
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -94,6 +96,20 @@ func TestACoordinatorGetsNoReceiptFromMembersThatAreUnsureOfTheirDisks(t *testin
 	r.mustWaitFor(r.forgetful, r.holders)
 	if r.sendOnce(0) == nil {
 		t.Error("members that have not caught up have signed a receipt")
+	}
+
+	// That coordinator expects signatures over its tokens too. One that is hostile throughout takes any that a sender would.
+	s, member := r.writer(1), r.forgetful[0]
+	update := stream.Update{Box: mail.Inbox, Stream: s.stream, Messages: s.write(1, 1)}
+	update.Attestation = r.attest(mail.Outbox, &s)
+	item, key := peer.Item{Update: update, Position: s.at}, r.status(member).Ref
+	votes := only[*peer.Vote](r.tell(member, r.absent[0].Key, &peer.Propose{Key: key, Items: []peer.Item{item}, Voters: 1<<7 - 1, Reader: true}))
+	if len(votes) == 0 {
+		t.Fatal("the member confirms nothing to a reader, so the test would prove nothing")
+	}
+	receipt := mail.Attestation{Claim: item.Claim(), Key: key}
+	if r.AllSigned([]quorum.Signed{{Key: member.Key, Digest: receipt.Digest(r.Network), Signature: votes[0].Signature}}) {
+		t.Error("members that have not caught up have signed a receipt, in a reader's round")
 	}
 }
 

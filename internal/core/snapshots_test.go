@@ -231,7 +231,13 @@ func rivalsAfterARestore(t *testing.T, runs time.Duration) error {
 	w.run(runs)
 	member.store = backup
 	w.start(member)
+	w.run(0)
+	said := only[*peer.Contents](w.tell(member, others[0].Key, &peer.Compare{Key: key}))
 	w.run(2 * time.Second)
+	// The tokens keep the two rounds apart in any case, so this is what shows that the probes have done their part.
+	if runs > 0 && (len(said) == 0 || !said[0].Forgot) {
+		t.Error("the member has not found out that its disk is an old one")
+	}
 	propose(1, others[:2]...)
 	propose(2, member, others[2], others[3])
 	if len(hostile)+min(votes[1], votes[2]) >= 5 {

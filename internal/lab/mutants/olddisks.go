@@ -138,7 +138,7 @@ func oldDiskMutants() []mutant {
 	}, {
 		"probes without marks", "internal/membership/watch.go",
 		"m.synced != nil {", "false {",
-		machines("TestAMembersProbesGiveAway"), "each have a quorum",
+		machines("TestAMembersProbesGiveAway"), "has not found out",
 	}, {
 		"a member that has forgotten signs mail", "internal/membership/term.go",
 		"m.atlas.Seal() // it only helps", "m.atlas.Activate() // it only helps",
