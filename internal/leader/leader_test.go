@@ -363,4 +363,14 @@ func TestLeadersThatFailOneAfterAnotherArePassedOverTogether(t *testing.T) {
 			t.Fatalf("member %d is back", w.leaderOf(0))
 		}
 	}
+	// The lead goes by lot now, so one that is no longer barred may show only once others have failed too.
+	for len(failed) < seats {
+		leader := w.leaderOf(0)
+		if failed[leader] {
+			t.Fatalf("member %d is back, though only %d have been tried", leader, len(failed))
+		}
+		failed[leader] = true
+		w.members[0].Failed(w.key(leader))
+		w.run(time.Second)
+	}
 }
