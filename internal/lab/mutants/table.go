@@ -65,9 +65,13 @@ func tableMutants() []mutant {
 		"err = a.Table.Admits(key)", "_ = key",
 		nodes("TestMailUnderAKeyFarFromTheTable"), "could not show",
 	}, {
-		"a background sync that takes all that the table admits", "internal/repair/want.go",
-		"!r.atlas.Table.Fresh(evidence.Key, r.env.Now)", "evidence.Key.Generation == 0",
+		"a background sync that takes all that the table admits", "internal/table/admit.go", // a sync asks twice, before the bodies come and after
+		"key, err := t.Admit(ref)\n\tif err != nil || !key.Live(t.net, now) {\n\t\treturn false", "key, err := t.Admit(ref)\n\tif err != nil || !key.Live(t.net, now) {\n\t\treturn err == nil",
 		nodes("TestASyncTakesNoReceipt"), "dropped an accepted",
+	}, {
+		"a restarted member that takes all that the table admits", "internal/repair/want.go",
+		"!r.atlas.Table.Fresh(evidence.Key, r.env.Now)", "false",
+		machines("TestARestartedMemberTakesNoReceipt"), "holds 0 messages",
 	}, {
 		"a background sync that takes a new branch from an expired key of the table", "internal/table/admit.go",
 		"return !step.Parent.Live(t.net, now)", "return false",
