@@ -71,6 +71,31 @@ func TestAnAnchorSignsOnlyForWhomItHasJustDialledThere(t *testing.T) {
 	}
 }
 
+// Were the anchor to lose power before the sync, it could sign for the slot again.
+func TestAnAnchorsSignatureWaitsForTheSync(t *testing.T) {
+	s, node, ip := newIssuer(t), quorum.PublicKey{1}, ticket.IP{198, 51, 100, 1}
+	for end := s.env.Now.Add(limits.DialBack); !s.env.Now.After(end); s.env.Now = s.env.Now.Add(limits.Every()) {
+		s.visit(node, &peer.Apply{IP: ip}, true)
+	}
+	s.Apply(node, &peer.Apply{IP: ip, Claim: new(limits.NewClaim(s.env.Net, s.env.Now, node, ip, 0))})
+	s.Reached(s.env.Probes[0])
+	signed := false
+	for _, frame := range s.env.Frames(s.env.Now) {
+		messages, _ := peer.Decode(frame.Data)
+		for _, message := range messages {
+			if message.(*peer.Dialled).Claim == nil {
+				continue
+			}
+			if signed = true; !frame.Durable {
+				t.Error("the signature does not wait for the sync")
+			}
+		}
+	}
+	if !signed {
+		t.Error("the anchor has not signed")
+	}
+}
+
 func TestAnAnchorForgetsAddressesThatHaveGone(t *testing.T) {
 	s := newIssuer(t)
 	const each = 100

@@ -40,7 +40,7 @@ func tickets() []mutant {
 	}, {
 		"ticket: an anchor signs before its disk has synced", "internal/admission/issuer.go",
 		"e.Promise(contact, answer)", "e.Send(contact, answer)",
-		simulated("TestAnAnchorRemembers"), "the first has",
+		inPackage("admission", "TestAnAnchorsSignatureWaits"), "does not wait for the sync",
 	}, {
 		"ticket: one address pays for another's slot", "internal/admission/issuer.go",
 		" || m.Claim.IP != m.IP", "",
