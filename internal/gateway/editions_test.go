@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"fmt"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
@@ -47,4 +49,19 @@ func TestTwoCopiesDoNotSpendOneReserveTwice(t *testing.T) {
 	pages := []page{{edition: edition{Count: 1}, entries: []entry{{Key: "kept"}}}, {edition: edition{Count: 2}, entries: []entry{{Key: "kept"}}}}
 	first, second := logOf(pages...), logOf(pages...)
 	knownbug.Expect(t, "GA15", "count on 2 bytes", knownbug.If(first.spare+second.spare > 1, "they count on %d bytes, and there is 1", first.spare+second.spare))
+}
+
+// An earlier run was refused at 1 MiB, and so kept 512 deletions at most. This one has only read the log.
+func TestAGatewayThatHasJustStartedKeepsItsDeletionsWithinItsMailbox(t *testing.T) {
+	var deletions []entry
+	for i := range uint64(2600) {
+		deletions = append(deletions, entry{Key: fmt.Sprint(i), Stage: deleted, Stamp: i + 1})
+	}
+	l := logOf(page{edition: edition{Count: 1}, entries: deletions})
+	l.capacity, l.limited = 1<<20, time.Now()
+	if l.nextHorizon() == 0 {
+		t.Fatal("even the run that was refused keeps them all")
+	}
+	l.limited = time.Time{}
+	knownbug.Expect(t, "KL4", "keeps all", knownbug.If(l.nextHorizon() == 0, "after a restart it keeps all of its deletions"))
 }

@@ -16,3 +16,5 @@ The bundle names its earliest and latest times, and the anchors check both. So t
 **Cost.** What the anchors sign for a challenge has changed, as have `AskAnchor` and the answer of `Prove`. A client may wait for one more round trip to the anchors. The auditor and the outsider's verifier make no challenges, and have not changed.
 
 **Tries that failed.** A limit on the challenges that a node has with the anchors held only against a few hosts.
+
+**Attacked.** A tester attacked it on real processes, and it held: all 46 new clients started beside 128 flooding hosts.

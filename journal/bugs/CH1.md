@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestTheOtherHalfOfASplitIsShedThoughKeysChangeOften`.
 
 **Cost.** None.
+
+**Attacked.** A tester's runs through 13 splits passed, but did not measure the shedding.

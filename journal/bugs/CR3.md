@@ -14,3 +14,5 @@ The tester's two runs now take 22 and 8 s. One timer still keeps what it was set
 **Test.** `TestAHandoverWaitsOutNoBackoffThatHasEnded` and `TestARoundWaitsOutNoBackoffThatHasEnded`, and a planted bug.
 
 **Cost.** A swamped node with such a wait wakes once a second.
+
+**Attacked.** A tester ran four stalls on single, shared cores. The longest waits were 11.1, 28.5, 29.7 and **31.2 s**, so there is no margin, and one run broke the promise. It was not repeated on a quiet machine.

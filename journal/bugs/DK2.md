@@ -28,3 +28,5 @@ Liars that keep saying that they have restarted can have rounds made again for a
 - A vote leaves only once a quorum has said that it has the voter's mark. In the simulator a message then took 693 frames for 34, 71 ms of CPU for 18, and 560 ms for 424, and the tests of overload did not end in seven minutes.
   That covered only votes on mail, not ballots or seals, and it leaves a section without a quorum no way to confirm mail to readers.
 - A voter told its new token only in its answers, and a member could have it changed once in 15 s. Each time that a round was made again, liars then had one that had just voted change its own, and that coordinator never finished (`TestLiarsThatHaveOneTokenAfterAnotherChangedStopNoMail`). A voter now tells all members, and no limit is needed.
+
+**Attacked.** A tester found [QU1](QU1.md). Crash loops and 27 strikes in handovers gave no wrong answer.

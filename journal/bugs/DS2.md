@@ -15,3 +15,5 @@ The file may be one key ahead of a store that has lost its last link in a power 
 **Test.** `TestAFounderWithAStoreFromWhenItWasAloneCatchesUp`, `TestALoneMemberGoesOnWithItsOwnStoreOrOnItsOperatorsWord`, `TestALoneMemberThatLosesOnlyItsLastLinkGoesOn`, the script `wiped`, and a planted bug. The tester's two runs now read both messages, and see no fork.
 
 **Cost.** Such a node syncs one more small file at each handover. If it comes back so after it has been evicted, and knows no other anchor, it needs `--seed`.
+
+**Attacked.** A tester attacked it on real processes, and it held in nine variants, and through 500 kills of a lone founder.

@@ -13,3 +13,5 @@ State: fixed. It was what was left of CX1.
 **Test.** `TestNoDeliveryIsToldBeforeTheLogHasIt`.
 
 **Cost.** None.
+
+**Attacked.** A tester attacked it on real processes, and it held.

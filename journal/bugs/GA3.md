@@ -15,3 +15,5 @@ State: fixed. It came with the fix of [K11](K11.md).
 **Cost.** A gateway cannot change its number, as [BA1](BA1.md) let it. One that has no state cannot check it, and under another number is another gateway, with other keys.
 
 **Tries that failed.** At first all gateways of an identity had one log. That made two running writers of it the usual case, and a tester soon found [GA11](GA11.md), [GA12](GA12.md) and [GA15](GA15.md).
+
+**Attacked.** In its second form a tester attacked it on real processes, and it held.

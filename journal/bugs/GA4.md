@@ -15,3 +15,5 @@ State: fixed. It came with the fix of [CL13](CL13.md).
 **Cost.** Discarded letters are still offered until their room is needed, and other mail then waits 10 s. While the gateway asks, which takes up to 10 s without a quorum, it calls no webhook.
 
 **Tries that failed.** A listing of the mailbox was ruled out. It only counts letters, and need not count one that has no receipt yet, so a letter that is still there could have been let go.
+
+**Attacked.** A tester attacked it on real processes, and it held with 279 MiB of blocked mail.

@@ -15,3 +15,5 @@ State: fixed.
 **Cost.** Each page of a listing may wait for a sync, and a discard lists twice.
 
 **Tries that failed.** Two were ruled out. To make `Acknowledge` wait would slow every reader. And neither that nor a flush covers a repeated discard, which finds nothing left to acknowledge. A test that killed four real nodes was too slow to show the bug.
+
+**Attacked.** A tester attacked it on real processes, and it held.

@@ -18,3 +18,5 @@ A gateway reads before and after every write. If another copy has opened an epoc
 Deletions stay until the log has been written anew twice, and each time takes two more letters. A gateway that was killed during that begins it again before it sends. On a loaded machine, "a gateway outgrows its mailbox" took 85 s, and 69 s before.
 
 **Tries that failed.** Two were dropped on paper. A reading before each write does not stop a letter that is already made. Letting the horizon itself void earlier letters loses every key if the gateway is killed before it has written them anew.
+
+**Attacked.** A tester attacked it on real processes, and it held under snapshots, restores, wipes and kills, but see [KL4](KL4.md).

@@ -13,3 +13,5 @@ State: fixed. It was left by [GA10](GA10.md) and [GA11](GA11.md).
 **Test.** `TestAnOutcomeThatComesDuringACallIsCheckedWithTheLog`, in `internal/gateway`.
 
 **Cost.** One more drain for such a GET, which gets 202 if its `wait` ends first. A new post waits while outcomes are being saved.
+
+**Attacked.** A tester attacked it on real processes, and it held.

@@ -13,3 +13,5 @@ State: fixed. It was left by [GA9](GA9.md) and [GA14](GA14.md).
 **Test.** `TestARefusalDoesNotOutliveItsKeysDeletion` and `TestARefusedKeyIsFreeForOtherContent`, in `internal/gateway`.
 
 **Cost.** A program that reuses a refused key by mistake gets no 422. A GET of a refused key gives 404 once the horizon has passed it.
+
+**Attacked.** A tester attacked it on real processes, and it held.

@@ -18,3 +18,5 @@ So does `Client.Ack` for a letter that an earlier client has yielded. The gatewa
 **Cost.** A program that reads the event stream must acknowledge the last letter of each stream, and not just of each sender. Otherwise the others come again, and count toward the 256.
 
 **Tries that failed.** None was built, but two were ruled out. That a letter has been served since the restart does not show that the program has looked at it. And ranks order streams, but not a later letter of an earlier stream.
+
+**Attacked.** A tester attacked it on real processes, and it held through 55 restarts.

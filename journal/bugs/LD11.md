@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestAMemberOverItsBandwidthRefusesOnlyNewMail`. `TestOverBandwidthOnlySendersAreRefused` demanded that a `Receipt` be refused, and now checks the mark.
 
 **Cost.** A node over its cap still spends bandwidth on receipts.
+
+**Attacked.** A tester attacked it on real processes, and it held, with two, three and four of four nodes over their caps.

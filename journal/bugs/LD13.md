@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestAnAnchorWithoutItsSigningKeyFails`.
 
 **Cost.** None.
+
+**Attacked.** A tester attacked it on real processes, and it held.

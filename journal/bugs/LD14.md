@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestALongAncestryIsFetchedWhole`.
 
 **Cost.** The early links are fetched twice.
+
+**Attacked.** A tester attacked it on real processes, and it held, with a member killed and then wiped.

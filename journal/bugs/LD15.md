@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestAnAnchorThatHadARivalRevisionCatchesUpAfterTheCure`.
 
 **Cost.** `Tickets` has one more field. That anchor may sign for a slot that is taken under the rival, but most of the others will not.
+
+**Attacked.** A tester attacked it on real processes, and it held.

@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestAnyAnchorThatKeepsATicketHelpsToGiveItBack`.
 
 **Cost.** None.
+
+**Attacked.** A tester attacked it on real processes, and it held, with each anchor down in turn.

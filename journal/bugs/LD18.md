@@ -13,3 +13,5 @@ State: fixed.
 **Test.** "a forwarder that spoils a request cannot have its message given up".
 
 **Cost.** None.
+
+**Attacked.** Not yet.

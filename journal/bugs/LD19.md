@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestANetworksOnlyAnchorComesBackFromAnEmptyDisk`.
 
 **Cost.** In such a network the anchor signs a checkpoint for each of its fellows every three hours. An anchor that is away for longer than that may still need `checkpoint`.
+
+**Attacked.** A tester tried seven variants on real processes. Six healed alone, and an anchor that was away for five hours needed `checkpoint`.

@@ -14,3 +14,5 @@ If a block and an allowance both stand, the block holds, and the listing now sho
 **Test.** `TestApplications/rules_that_are_made_at_once_all_stand`, and "rules that are made at once do not undo each other" in TypeScript.
 
 **Cost.** One more listing when a rule replaces another.
+
+**Attacked.** A tester attacked it on real processes, and it held in ten races through the gateway, the command and TypeScript.

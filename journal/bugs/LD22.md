@@ -13,3 +13,5 @@ State: fixed.
 **Test.** That test, unchanged. It showed the bug in about one run of a hundred, and passed 4,000 in a row with the fix.
 
 **Cost.** Such a client asks about 2% more often.
+
+**Attacked.** Not yet.

@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestADrainThatHasStalledStillWaitsForEveryStream`, and "a drain that has stalled still waits for a stream that it meets afterwards".
 
 **Cost.** At most one more drain after a stall.
+
+**Attacked.** A tester ran the first case again with each client, and it held.

@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestAStreamThatIsServedInTwoRunsIsCountedOnce`, and "a reader that is ahead of the members is not told that it has missed what it has had".
 
 **Cost.** None.
+
+**Attacked.** A tester attacked it on real processes, and it held in TypeScript. Go's half was not attacked.

@@ -16,3 +16,5 @@ If the second device has never read on the shared machine, there is only the fir
 **Test.** `TestLive/a_renumbered_device`.
 
 **Cost.** One step by hand when a device is given up. An operator who shifts several numbers, against that advice, is stopped only where the last device has read.
+
+**Attacked.** A tester went from three devices to two, and it held. The case of a second device that has never read on the shared machine is as described above.

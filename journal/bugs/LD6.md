@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestAChatKeepsWhatWasTypedDuringAnOutage`.
 
 **Cost.** A sync for each line.
+
+**Attacked.** A tester ran the first case again, and it held.

@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestTheAncestrySurvivesARollingWipe`, in the simulator.
 
 **Cost.** A wiped or new node is ready 100 s later for each year of its section's age. If a history has been lost, its section's nodes are never ready.
+
+**Attacked.** A tester attacked it on real processes, and it held, with a rolling wipe at 1,500 keys, and six wipes through a split and a merge.

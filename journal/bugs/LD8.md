@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestAReserveIsNotReadyUntilItHasCaughtUp`, in the simulator.
 
 **Cost.** A reserve is not ready for a moment at each handover, as a member is not.
+
+**Attacked.** A tester attacked it on real processes, and it held.

@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestScripts/settings`, in `cmd/lanternet`.
 
 **Cost.** An operator can no longer run a node that serves no applications.
+
+**Attacked.** Only read. A tester saw that the setting is refused.

@@ -22,3 +22,5 @@ A key can still be sealed and not decided if the faulty and the restarted come t
 
 - To end the qualms themselves by the rule for catching up, so that no new key is needed. `TestARequestThatAnotherHasForgotten` shows in seven moves that a member then signs mail after its seal: another, which is sure again, has forgotten its request.
 - To subtract the unsure from the number that it can spare. A liar that says that it is unsure and casts no ballot then counts twice (`TestLiarsThatSayTheyAreUnsureAreNotCountedTwice`).
+
+**Attacked.** A tester attacked it on real processes, and it held beside 6 dead of 21. Smaller sections stalled as [BJ6](BJ6.md) says.

@@ -29,3 +29,5 @@ On strained machines each hostile leader adds up to 9 s to a handover's pause, a
 **Tries that failed.** A backoff that began on any strained machine let one hostile leader hold mail for 80 s on machines that could carry it, and failed 14 tests. One that spared the first overruling and the first takeover kept those tests, but had 55 coordinators and half the goodput.
 To overrule nothing while too few members answer their probes came too late in a partition: 113 coordinated all the same.
 Earlier: taking the pause out of the 16 s that a leader has, and a further call every 160 s in place of 20.
+
+**Attacked.** A tester found [CR3](CR3.md).

@@ -31,6 +31,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [K43](K43.md) | A node can be sent a link that it has, when copies cross in flight or its leader passes one on |  |
 | [K45](K45.md) | The system fails some demands that its tests once made |  |
 | [K47](K47.md) | A captured section that asks to merge and then forks cuts its honest sibling off |  |
+| [KL4](KL4.md) | A gateway that runs in short spells can fill a small mailbox with deletions, and then stops for good | SR2 |
 | [LA1](LA1.md) | Two members together can have any number of small packets multiplied by relays | EG8 |
 | [LA2](LA2.md) | A hostile leader that relays only its accomplices' mail keeps its place | K42 |
 | [LA3](LA3.md) | Forgers and constant handovers fill the cores of a small machine, and mail is then late | PR8 |

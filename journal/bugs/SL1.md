@@ -16,3 +16,5 @@ A voter now checks a stored receipt before it shows that to a coordinator, so th
 **Cost.** One more check when a voter objects because of a receipt. A forger's own clients wait for another member while the machines are loaded.
 
 **Tries that failed.** Looking at only eight of the links that come unasked saved some more, and was in that run. But two tests of captured sections mislead their victims with longer proofs of that kind, and would have had to be replaced, so it was taken out.
+
+**Attacked.** One run on real processes with nine forgers passed.

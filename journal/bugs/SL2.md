@@ -13,3 +13,5 @@ State: fixed. It was a part of [LA3](LA3.md).
 **Test.** `TestASwampedMemberDoesNotStartToCopyABequestAgainAtEachOffer`.
 
 **Cost.** On a swamped machine a copy that has failed is tried again up to a minute later, and its owner waits that much longer for a new place.
+
+**Attacked.** Only read.

@@ -16,3 +16,5 @@ The same now holds for a stray that goes back without being released, which used
 **Cost.** Such a member keeps the old mail on its disk until its heirs answer, and cannot leave before. It may offer mail again that they have taken already.
 
 **Tries that failed.** The first version forgot at a restart that the node had been called back, and dropped the mail, since the zero time comes back from the disk as 1970.
+
+**Attacked.** A tester attacked it on real processes, and it held through 12 splits and 11 merges.

@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestWipedMembersGoBackToAKeyThatHasExpired` and `TestAnExpiredKeyThatHasASuccessorCallsNobodyAway`, in `internal/core`, and `TestAMemberThatHasStrayedIsGivenItsSectionsKey`, in `internal/checkpoint`.
 
 **Cost.** The operators may run `checkpoint` twice, over 30 s apart. By reading, the thief of an old key that lists a wiped node can send it on a detour, if it has an old checkpoint too and the node cannot learn that section's present key within 30 s. The node signs no mail there, and is free once it has that key.
+
+**Attacked.** In a tester's 22 outages members went back to their seats, but see [LD20](LD20.md) and [LD21](LD21.md).

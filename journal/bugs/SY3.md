@@ -15,3 +15,5 @@ State: fixed.
 **Cost.** The operator has to name a node that holds the latest key, and to say that its word is enough.
 
 **Tries that failed.** At first the rule held without a flag, and went by generations alone. A tester forked a section, and the command then signed a key that one node held against its whole live section, five times in five. That broke promise 71.
+
+**Attacked.** With `--few`, a tester's three outages were revived, and in two forks the lone key was not signed.

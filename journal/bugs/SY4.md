@@ -13,3 +13,5 @@ State: fixed. It came with the fix of [BK7](BK7.md).
 **Test.** `TestASalvageServesNoMessageTwice`, in `internal/core`.
 
 **Cost.** None. By reading, mail that comes back to its inbox during the call may still be served twice.
+
+**Attacked.** No salvage in a tester's runs served a message twice.

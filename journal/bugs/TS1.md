@@ -13,3 +13,5 @@ State: fixed. It was part of K43.
 **Test.** `TestAKeyThatWasPassedOverIsStillNamed`, and `TestNoLinkThatIsHeldIsSentAgain` on random histories.
 
 **Cost.** A few more tips in a `Known`.
+
+**Attacked.** A tester's run through a split and a merge passed, but counted no links.

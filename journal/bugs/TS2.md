@@ -14,3 +14,5 @@ If the node's clock is within a tenth of `skew` of the anchors', only the two ou
 **Test.** `TestChallengesWithWrongTimesKeepNoNewClientFromStarting`, in `internal/core`.
 
 **Cost.** A flood can still keep out a client whose clock is over four and a half minutes wrong, or less if the node's is wrong too. A node whose own clock is over `skew` out starts no client, which then tries another.
+
+**Attacked.** A tester attacked it on real processes, and it held beside 128 flooding hosts.

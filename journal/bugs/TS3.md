@@ -13,3 +13,5 @@ State: fixed. It was part of K43.
 **Test.** `TestASendersCallsBringALinkOnlyOnce`.
 
 **Cost.** If the answer with the proof is lost, or two copies of a sender share a stream, the client asks for the links, which takes a round trip.
+
+**Attacked.** A tester's run through a split and a merge passed, but counted no links.
