@@ -18,8 +18,8 @@ import (
 const networkFoundHelp = `Take up this node's seat in a new network whose file lists it as a founder.
 
 Run it once, before the node's first start. A node cannot do this by itself, since
-it cannot tell a first start from a lost disk. Never run it again after a lost disk:
-the node could then sign against what it signed before. Just start the node.`
+it cannot tell a first start from a lost disk. Never run it again after a lost disk,
+which would hide that loss from the node. Just start it.`
 
 func (a *app) networkFoundCommand() *cobra.Command {
 	var dir string

@@ -21,8 +21,7 @@ it. The identity is "me" by default. All of this holds for all its devices.
 
 A blocked sender is told that the mailbox is full. An allowed one has room even
 while a flood has crowded the section, which then takes mail only from those who
-have written lately or are allowed. If the network limits how long mail is kept,
-such a rule lasts only as long: give it again before then.`
+have written before or are allowed. Either rule holds until --reset.`
 
 type mailboxRun struct {
 	*home

@@ -64,7 +64,7 @@ func (out sink) state(s *call.Status) {
 	out.gauge("rival_revisions", "Numbers with which the offline keys are known to have signed two revisions.", float64(len(s.RivalRevisions)))
 	out.gauge("held_messages", "Messages in outboxes that have no receipt yet.", float64(s.Held))
 	out.gauge("held_oldest_seconds", "Age of the oldest of those.", s.OldestHeld.Seconds())
-	out.gauge("lag_seconds", "How much longer than its best a round trip takes to the median member.", s.Lag.Seconds())
+	out.gauge("lag_seconds", "How long work waits for a CPU, here or at the median voter.", s.Lag.Seconds())
 	out.gauge("stored_bytes", "Size of the messages on disk.", float64(s.Bytes))
 	out.gauge("stored_boxes", "Outboxes and inboxes on disk, with or without messages.", float64(s.Boxes))
 }
@@ -80,7 +80,7 @@ func (out sink) counters(c *call.Counters) {
 	out.counter("relayed", "Parcels passed on towards another section.", c.Relayed)
 	out.counter("forwarded", "Clients' calls passed to the section's leader.", c.Forwarded)
 	out.counter("deferred", "Clients' calls that were told to wait.", c.Deferred)
-	out.counter("leaders_passed_over", "Times that a leader left undone what this node then did itself.", c.LeadersPassedOver)
+	out.counter("leaders_passed_over", "Times that this node passed over a leader.", c.LeadersPassedOver)
 	out.counter("retries", "Deliveries tried again.", c.Retries)
 	out.counter("takeovers", "Deliveries taken over from a quiet member.", c.Takeovers)
 	out.counter("proofs", "Proofs received that were not empty.", c.Proofs)

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// A stream's head stays on disk for hours, and may for a week, so opening streams is rationed: for each
+	// A stream's head stays on disk for good, so opening streams is rationed: for each
 	// remote host, and for all clients together. Remote hosts share half of the latter.
 	hostStreamsPerSecond, hostStreamBurst = 5, 100
 	streamsPerSecond, streamBurst         = 500, 10_000

@@ -93,7 +93,7 @@ paths:
       operationId: mail
       summary: Read mail, as server-sent events.
       description: >-
-        Each connection gets all unacknowledged mail, each stream in order, and then mail as it arrives.
+        Each connection gets all unacknowledged mail, each sender's in order, and then mail as it arrives.
         No more comes while 256 letters are unacknowledged. An event's data is a Letter, on one line.
       responses:
         "200": {description: The events., content: {text/event-stream: {}}}
@@ -110,10 +110,10 @@ paths:
   /v1/senders:
     get:
       operationId: senders
-      summary: Whose mail is waiting, and who is blocked or allowed, on one node's word.
+      summary: Whose mail is waiting, and who is blocked or allowed.
       responses:
         "200": {description: The mailbox., content: {application/json: {schema: {$ref: "#/components/schemas/Mailbox"}}}}
-        "503": {$ref: "#/components/responses/Error", description: No member of the section answered.}
+        "503": {$ref: "#/components/responses/Error", description: Too few members of the section answered.}
   /v1/senders/{sender}/mail:
     delete:
       operationId: discard
@@ -159,7 +159,7 @@ webhooks:
     post:
       operationId: letter
       summary: A letter, for a gateway that was started with --webhook.
-      description: Letters come one at a time, and each is repeated until it is taken.
+      description: Letters come one at a time. Each is repeated until it is taken, and holds up only its own sender's later ones.
       parameters:
         - {name: Idempotency-Key, in: header, required: true, description: The letter's ID., schema: {$ref: "#/components/schemas/Hash"}}
       requestBody:
@@ -239,7 +239,7 @@ components:
             It is "section" unless the gateway runs with --salvage and the section has lost its quorum. With "sender", only the
             sender's signature proves the letter, and taking it does not let the network drop it. It comes again, with the same id,
             after a restart and once the section is back.
-        stream: {type: string, description: "Tells apart the streams of a sender that runs twice, or has lost its state."}
+        stream: {type: string, description: "Tells apart a sender's streams. It opens a new one whenever it starts."}
         number: {type: integer, description: Counts from 1 in each stream.}
         missed: {type: integer, description: "How many more of its sender's letters, at least, were discarded, or acknowledged by a reader that was not told of this one, so that they never came here. Left out if none."}
         encrypted: {type: boolean}
