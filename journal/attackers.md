@@ -86,7 +86,7 @@ With that mended, and with attackers that claim the best score, four faults show
 | A destination's hostile leader could use up the four greetings that a parcel's source answers. | Behind black holes mail never arrived, in eight tests. | The member to which the parcel was offered has four of its own. |
 | A client believed one member that said to wait for 5, 10 and then 20 s. | With 8 of 25 saying so, mail missed P4 on an idle network. | It reaches more than a third of the members within 30 s, whatever they say. |
 | New links rode with a receipt's release, which may wait 3 s. The members were asked to certify the key sooner, and fetched them. | P5, in 4 of about 160 seeds. | The links are queued as soon as they are learnt, and so ride ahead of that request. |
-| A leader is blamed only if it has had nothing at all accepted. | [Hostile leaders stay](../docs/testing.md#honest-mail-under-attack). | None yet. |
+| A leader is blamed only if it has had nothing at all accepted. | Hostile leaders stayed. | It is now judged by its faults ([K42](bugs/K42.md)). |
 
 ## Checks that were wrong
 
@@ -101,7 +101,7 @@ few minutes the check allowed that. The rule for seating was mended instead. The
 
 - **A silent reserve that is next in line for a section's last seat** keeps it empty, if seating it would leave fewer than two ready
   members to spare. Passing over it would let a leader choose who sits, by leaving out statements of readiness.
-- **A relay that answers promptly with junk** keeps its good record, so messages through it go on costing a retry.
+- **A relay that answers promptly with junk** keeps its good record, so messages through it go on costing a retry. It is now left once another of its section has answered an offer ([PR8](bugs/PR8.md)).
 - **A made-up key is cheap to name and dear to look for.** With 3 forgers in each section of 10, on a path of 6 sections, the network sent
   504,000 frames where it sent 35,000 with as many silent members. A search now stays narrow while the section keeps answering. On a
   path of 3 that cut 77,000 frames to 44,000, and under old keys 57,000 to 29,000. Nothing was late, but the simulator does not

@@ -107,5 +107,5 @@ in the nodes' loops, and no large part: checking the link at every node 0.16 s, 
 
 ## Left
 
-- A newcomer still fetches two whole chains: its own section's, and before that one for a key to work on.
+- A newcomer fetched two whole chains, until [first contact](first-contact.md) changed.
 - What distant sections do for a link grows with the network, and is the largest part at 1,000 nodes already.

@@ -1,7 +1,7 @@
 # The client
 
 **Decision.** The client batches by waiting a little for each call that it has open, and never takes back a message that it has signed, even if that is refused.
-**Partly replaced.** When to leave a member and how many streams to offer at once are now part of [flow control](flow-control.md). The rest holds.
+**Partly replaced.** When to leave a member and how many streams to offer at once are now part of [flow control](flow-control.md). The rest holds. A client now opens new streams whenever it starts ([CL10](bugs/CL10.md)), and a drain takes [a quorum](drain.md).
 
 ## The problem
 

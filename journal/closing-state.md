@@ -3,6 +3,7 @@
 **Decision.** When a key closes, its members agree on one state as well as on the successor, and the link names that state by its Merkle root.
 Whoever sits under the new key fetches that root from anyone, and checks nothing but hashes. This replaced [the first handover](handover.md), in
 which each new member gathered a quorum's states for itself, and [the inventories](cheap-handovers.md#the-inventory) that had been added to make that cheap.
+Evidence under an expired key has since got rules of its own ([HN2](bugs/HN2.md), [EX3](bugs/EX3.md)).
 
 ## The problem
 

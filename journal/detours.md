@@ -38,5 +38,5 @@ With `collapse-flat.json` on 2 simulated cores that are scheduled as Linux does,
 
 - What a hop is given between its last confirmation and the next request, which is up to a timeout, is still left to the offers.
   In the larger run p99 is 2.5 times the healthy one over the 20 s after the nodes go dark. We have not shown how much of that is these packets, and how much is calls that wait for a dark leader.
-- So is whatever a hop confirms and then drops.
+- So is whatever a hop confirms and then drops, though such a hop is now left ([PR8](bugs/PR8.md)).
 - While a receipt is only slow, its source still makes an offer at each timeout.

@@ -22,7 +22,7 @@ A note may be lost, as when members are replaced. The device is then served that
 
 ## The price
 
-- The user gives the count, and must give it to every device. One that is left at the default drops mail for all, as before.
+- The user gives the count, and must give it to every device. One that is left at the default drops mail for all, as before, but the others are now told ([K5](bugs/K5.md)).
 - A lost device has mail kept until the others are told.
 - A device downloads again, once, what the others have yet to read whenever it meets a member that lacks its note.
 

@@ -36,4 +36,4 @@ The workload `kill-12` had passed by taking 13 members' word that a mailbox was 
 
 The TypeScript client asked one member after another, and gave each 5 s or more. It could not have got past a silent third in time, so it now asks one, and then all the rest at once.
 
-A reader that follows its mailbox still looks only for more than a third before it does so. It claims nothing about what is missing, and a higher bar would let the hostile push it into a salvage with one honest member down.
+A reader that follows its mailbox still looks only for more than a third before it does so. It claims nothing about what is missing, and a higher bar would let the hostile push it into a salvage with one honest member down. That has changed: it too salvages unless a quorum answers ([LE2](bugs/LE2.md)).

@@ -3,7 +3,7 @@
 **Decision.** A proof may give a key without its chain, as a *base*. A new client or node starts at the anchors' checkpoint, and so trusts the anchors alone.
 A client takes distant keys from its own section's table, and so trusts that section's quorum for every key. A newcomer copies its section's ancestry in
 the background, and leavers wait for it. Anchors follow every section and sign only for what they have checked. Keys are ordered by birth, so that a false
-one can be replaced once it has expired.
+one can be replaced once it has expired. A client with no state now also has the anchors confirm its clock ([K9](bugs/K9.md)), and the times below are from before that.
 
 ## The problem
 
@@ -44,7 +44,7 @@ With 25 seats, a start takes 1,078 bytes, and its census 2,488. A base takes 2,7
 
 | Option | Verdict |
 |---|---|
-| Walk from the first key | A deceit takes the anchors *and* an old quorum. But the first key's quorum is one person, so that second lock is weak, and it costs the table above. It remains for receipt files, for `Config.Walk`, and for any node that an old key lists. |
+| Walk from the first key | A deceit takes the anchors *and* an old quorum. But the first key's quorum is one person, so that second lock is weak, and it costs the table above. It remained for receipt files until [TR11](bugs/TR11.md), and remains for `Config.Walk`, and for any node that an old key lists. |
 | Skip links | About three times cheaper in a model, and they opened a way to forge a split. Not built. |
 | Have each section fetch a checkpoint for every key | It would spare some clients one round trip to the anchors, and cost every section that exchange at every handover. Not built. |
 | **Ask the anchors when somebody needs it** | Chosen. A member serves its checkpoint again, with the links since, until that key is overdue for renewal. |

@@ -22,7 +22,7 @@ All but the last were rejected by argument.
 | A flag in the receipt, for the mailbox, as before | It shuts out the friend too. |
 | A flag for each sender | Each fresh identity gets a window of 2 MiB through before its first receipt. 1,500 of them fill 3 GiB. |
 | Strangers trickle through | 64 KiB a minute from each of 8,000 sections is 8 MB a second, and the friend queues with the strangers. |
-| The inbox holds back its receipt | That breaks P4 in every flood. It is kept as the last resort. |
+| The inbox holds back its receipt | That breaks P4 in every flood. It is kept as the last resort, for inboxes that are quite full ([RW3](bugs/RW3.md)). |
 | A quorum signs a permit | Anyone could then set off rounds in a section that is already flooded. |
 | **The source asks one member** | |
 
@@ -70,7 +70,7 @@ under each of four kinds of stuffer the longest wait to be accepted is 1.4 to 2.
 | Attack | Result | Now |
 |---|---|---|
 | A member lists a head that does not exist, at a high number, and a discard signs it. Later it skips that sender's new mail, with the acknowledgement as its excuse. | **One member lost unread mail.** Readers compared only the numbers, so one read message 3 without 2, and its next acknowledgement would have dropped both. | The excuse must be of exactly the position that the run starts after, as an honest member's always is. |
-| It lists the identity's mark, at a time of its choice. | The discard signed that, so the member could have the identity's streams forgotten early. | A discard leaves it out. |
+| It lists the identity's mark, at a time of its choice. | The discard signed that, so the member could have the identity's streams forgotten early. | No stream is forgotten, and such marks are gone ([RW1](bugs/RW1.md)). |
 | A captured source certifies runs, and shows all of each but the first message. | The rest was stored in no box, and so was charged to nobody and never deleted: 20 MiB on a disk of 16. | Nothing of a run is stored until it reaches the inbox's head. |
 | A flood that is kept for an hour goes on until one message is turned away. | It never expired. | [Nothing expires](retention.md). |
 

@@ -98,7 +98,7 @@ Credit also gives a member something to judge its leader by. However full an hon
 |---|---|
 | How long a loaded member waits for its turn | With 8 s, members overruled honest leaders three times a second, and barred them 20 to 65 times in a run. **16 s** about halves that, and is the most that leaves the next leader time for P4. |
 | When a member is loaded | From a peak of 5 ms, a leader that served one call in 5 s held a member with a lag of 10 ms to 35 calls of 180. **From 30 ms, remembered for 10 s,** all 180 are served. Goodput was the same within the noise, in four pairs of runs. |
-| What counts against a leader | At first any two failures 12 s apart did, and late receipts too. Then a destination's leader could have the source's barred every 3 s, and two bursts did the same. **Now only a call that was ignored, or had no turn.** The price is that a leader which never relays, or always says to wait to calm members, keeps its place. It costs them one or two timeouts. |
+| What counts against a leader | At first any two failures 12 s apart did, and late receipts too. Then a destination's leader could have the source's barred every 3 s, and two bursts did the same. **Now only a call that was ignored, or had no turn.** The price was that a leader which never relays, or always says to wait to calm members, kept its place, until [K42](bugs/K42.md). |
 | A new host behind a crowd of 16 | It waited up to 79 s for 16 of its member's turns. A call at the leader for each of 32 addresses cut that to 14 s, but cost a quarter of the goodput when each client had its own address (five pairs, worse in all). That is 0f0a9ca. **A head start in the queue** gives 5 to 14 s, and sends the leader nothing more. |
 
 Shorter batches gained nothing, so they stay as they were. Two special cases went: the members' turns by the clock at overruling, and the rule that a busy member tells its clients `full` whatever the reason.
@@ -111,7 +111,7 @@ Shorter batches gained nothing, so they stay as they were. Two special cases wen
 - All this was measured on seven sections. On [2,000](../docs/scale.md#2000-sections) the simulator still collapses, for [the reasons below](#many-sections-on-few-cores).
 - The lag still has three readings, where the design has one.
 
-Credit did not end the collapse after a burst and some crashes, or after a partition. [CO1](bugs/CO1.md) and [CO2](bugs/CO2.md) have nine more loops and their cures, and [RC1](bugs/RC1.md) what is left.
+Credit did not end the collapse after a burst and some crashes, or after a partition. [CO1](bugs/CO1.md) and [CO2](bugs/CO2.md) have nine more loops and their cures, [RC1](bugs/RC1.md) the backoff, and [CR1](bugs/CR1.md) what is left.
 
 ## Waiting clients
 
@@ -174,7 +174,7 @@ What to try next: bound the tick of `precopy` by the *T* of the section's lag, 5
 
 ## Many sections on few cores
 
-**The cause of this collapse is found, and its cure is not yet built.** With 63 sections on five cores, each section's share is about five messages a second. Its window starts at 48, and narrows only as receipts come, so it was still 43 after 30 s.
+**The cause of this collapse was found, but none of the cures below was kept.** These runs are from before [the backoff](#backoff). With 63 sections on five cores, each section's share is about five messages a second. Its window starts at 48, and narrows only as receipts come, so it was still 43 after 30 s.
 That is ten seconds of work in flight. Leaders lagged by 1.3 s, all mail became overdue, and 340 offers a second with their lookups crowded out the 65 messages that were delivered.
 
 Each row is one simulated run at c3d1e6c, of [the small form of `sections-overload.json`](../docs/scale.md#2000-sections) with 500 offered.
@@ -188,7 +188,7 @@ Each row is one simulated run at c3d1e6c, of [the small form of `sections-overlo
 | The first two, and members leave work to another for 16 batches' waits in place of 4 | 270 to 370 |
 | All four | 360 to 390 |
 
-None has been kept yet. A smaller first window slows every burst on idle machines, and a longer wait for takeovers adds up to 28 s to P4 on full ones, so both need the campaign and real runs first.
+A smaller first window slows every burst on idle machines, and a longer wait for takeovers adds up to 28 s to P4 on full ones, so both need the campaign and real runs first.
 The takeovers are evidently the loop that matters most. A limit on their rate may do what the longer wait does, at less cost.
 
 ## Backoff

@@ -1,7 +1,7 @@
 # Forwarding a client's calls
 
 **Decision.** Any node passes a client's calls on to any member, through that member's peer port and without reading them. The member charges them to the forwarder's address, and divides that by the client's.
-It signs the two answers that are otherwise its bare word. It still holds. [api.md](../docs/api.md#through-another-node) specifies it, and the code is `internal/api/forward.go` and `forwarded.go`.
+It signs the answers that are otherwise its bare word. It still holds. [api.md](../docs/api.md#through-another-node) specifies it, and the code is `internal/api/forward.go` and `forwarded.go`.
 
 ## The problem
 
@@ -30,7 +30,7 @@ Each part has a burst, so thousands of forwarders would still bring thousands of
 
 **"Clients verify everything already."** They do not. A drain ends on the word of a quorum, and a message is given up on the word of a third, and neither word was signed. A forwarder speaks for all members, so it could have
 ended a drain with mail missing. TLS from end to end would cure that, but a page cannot speak it. So members sign those two answers, over everything that led to them: a signature over `caughtUp` alone would let the forwarder drop the mail before it.
-Anyone on the path of plain HTTP can still fake them in a direct call.
+Anyone on the path of plain HTTP can still fake them in a direct call. That has since been closed: members sign those answers in every call ([CL8](bugs/CL8.md)), and listings and acknowledgements too ([AW1](bugs/AW1.md)).
 
 **A forwarder on the member's own machine** first lent its clients that machine's freedom from limits. In a siege, five hosts had 4,706 rounds of questions answered, where they get about 1,100 directly. Such a forwarder is now believed, and they have 965.
 

@@ -1,6 +1,6 @@
 # The gateway, receipt files and honest health
 
-Three decisions, all of which hold:
+Three decisions, all of which hold, though the journal now has [a copy in the network](bugs/K11.md):
 
 1. **The gateway keeps its own journal beside the client's state, and keeps the two in step by order alone.** The client gained one hook for it.
 2. **A sender derives the randomness of its encryption**, so that a receipt file can show a third party what a message held.
@@ -46,6 +46,7 @@ messages, and only grows until the caller deletes keys: a key that expired by it
 
 **What it cannot know.** A copy of the directory that is restored has forgotten the later keys. If the stream's next number has been used, the
 network says so, and the outcome is "unknown". If the copy had no stream to that recipient yet, a repeated key makes a second message.
+That has since been mended: the gateway writes its keys ahead to the network ([K11](bugs/K11.md)), which costs more time than is given above.
 
 ## Receipt files
 

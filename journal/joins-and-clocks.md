@@ -117,8 +117,8 @@ Somebody who wrote none of them then attacked each with running code.
   A knock now comes with the newcomer's time as well.
 - **The simulator's silent attacker did not lie about being able**, so it was evicted after ten minutes and no long run had a silent third. It lies now.
   Eight such members of 25 do not slow a section for long: the slowest receipt took 1.3 s at first and then 0.14 s, against 0.16 s without them. But they use up all its slack.
-  An honest member could not leave, a restart of 20 s held mail for 21, and one crash stopped the section for good. That is open.
-- **Sixty-four tickets fill a section's door**, though their endpoints never answer. A newcomer waited four minutes, until they ran out, where it had waited none. That is open too, and costs only the work.
+  An honest member could not leave, a restart of 20 s held mail for 21, and one crash stopped the section for good. That is [K24](bugs/K24.md).
+- **Sixty-four tickets fill a section's door**, though their endpoints never answer. A newcomer waited four minutes, until they ran out, where it had waited none. Such candidates now give way ([HA8](bugs/HA8.md)).
 - **An old Join passed for an heir's.** A leader could list a node of the absorbed section at the endpoints of any Join that it had ever signed, which somebody else may have by now.
   An heir's request needs no work, so its nonce now holds the first 64 bits of its section's pledge. The reverse replay failed, since members vouch for the digest of the request at their door.
 - **A clock that goes wrong in steps of 8 s.** Each passed for time that had elapsed. After half a minute of them the node was over half an hour ahead (calculated), though its clock was right again, and it was evicted.

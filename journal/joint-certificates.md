@@ -69,13 +69,13 @@ coefficient of 1. The fixes below, and the signing of links, are the reviewer's 
 |---|---|
 | Rogue keys | Each coefficient hashes the whole list and the key. Sound. |
 | Many sessions at once, and a lying coordinator | `b` hashes the joint key, both sums and the digest. The proof allows for both. With two nonces it needs the algebraic group model. |
-| One nonce, two shares: by repeated or parked proposals, names that come round, restarts, old disks, twins | No way found. A nonce is wiped before use, is never encoded, and comes from the system and not from the node's seeded generator. **A copy of a running process's memory would do it**, and nothing here can prevent that. |
+| One nonce, two shares: by repeated or parked proposals, names that come round, restarts, old disks, twins | No way found. A nonce is wiped before use, is never encoded, and comes from the system and not from the node's seeded generator. **A copy of a running process's memory would do it**, until shares came to be masked ([K13](bugs/K13.md)). |
 | Weak randomness | **Fixed.** A nonce was the system's random bytes alone, so anyone who could guess them had the key from one share. Plain Ed25519 never ran that risk. The secret is now hashed in. |
 | One key for shares, plain signatures and TLS | The challenge has no tag, and hashes 96 bytes that include the joint key. The other hashes are tagged and longer, and so is what TLS signs. No attack found, but **no published proof covers the three uses together**. |
 | Points of small order, or spelled oddly | A secret never multiplies a stranger's point. Keys are hashed as spelled and verified with the cofactor. The proof is for a group of prime order, so this is our argument and not the paper's. The document did not say that a key's small part stays in the sum, where clients could have differed. It does now, and three implementations agree on such vectors. |
 | Timing | Secrets meet only constant-time scalar arithmetic and multiplication of the base point. Read, not measured. |
 | Memory and indexes | Ten nonces for each fellow member (since [raised to 69](throughput.md)), five offers from each. The decoder checks a plan's length. A vote's seat was looked up in the present roster and used in the round's; we found no way to make them differ, and removed the possibility. |
-| A voter that spoils its share | **Fixed.** One wrong share made a coordinator give up joint signatures for a minute. No share, no offer or an offer of no point did as much, and the spoiler stayed among the chosen because it was fast. With one spoiler in four, 0 or 1 of 40 rounds were joint in 12 of 15 cases. Now shares are checked when their sum is wrong, and the culprit is passed over for a minute. In all 15, at most 4 rounds are lists. |
+| A voter that spoils its share | **Fixed.** One wrong share made a coordinator give up joint signatures for a minute. No share, no offer or an offer of no point did as much, and the spoiler stayed among the chosen because it was fast. With one spoiler in four, 0 or 1 of 40 rounds were joint in 12 of 15 cases. Now shares are checked when their sum is wrong (since [BJ7](bugs/BJ7.md), in the next round), and the culprit is passed over for a minute. In all 15, at most 4 rounds are lists. |
 | A voter that signs wrongly | **Fixed.** It counted as fast, so a few could cost every round a hedge. And since a wrong vote is forgotten, sending it again and again put off a lost proposal's repeat for as long as the sender liked. |
 | A voter that plays with time | Repeating an old vote made a silent member look alive: **fixed**. One that is fast now and then, and late otherwise, stays among the chosen: **not fixed**. It costs a round a tenth more time and its joint signature, and three of them can cost it a hedge. Passing over the late would punish honest members just when a section is overloaded. |
 

@@ -81,7 +81,7 @@ These follow from the code. None was run.
 - **A reserve copies only the leader's snapshot, within its allowance for syncs.** If it takes a seat and the hostile third stays silent, the new key waits until it has fetched the rest.
 - **Junk in a section that is absorbing its sibling pauses the sibling** for as long as it takes to copy.
 - Receipts, acknowledgements and what a member forwards are not throttled. They count when a member measures how near it is, and not afterwards.
-- A stream with over 768 KiB in one proposal waits until the handover is over, and so does the takeover of such an outbox, though its mail may have been accepted.
+- A stream with over 768 KiB in one proposal waits until the handover is over, and so does the takeover of such an outbox, though its mail may have been accepted. Accepted mail no longer waits ([PT1](bugs/PT1.md)).
 - **Each round checks afresh the acknowledgements that a member lacks.** Some hundreds of thousands, each given to one member just before the seal, would take longer than a round, until syncs had spread them.
 
 ## What a review broke
@@ -100,7 +100,7 @@ These held. False certificates and bodies among a description's pieces count for
 ## What went wrong
 
 - **We believed that junk was bounded, if loosely, and it was not bounded at all.** A forked outbox counts against no account, and a proposal or a sync could carry a stream together with its fork.
-  A voter now empties such an outbox, unless it holds a certificate for it (`TestAForkIsNoWayRoundTheAllowance`).
+  A voter now empties such an outbox, unless it holds a certificate for it (`TestAForkIsNoWayRoundTheAllowance`). What was accepted always stays ([PA3](bugs/PA3.md)).
 - **Emptying every forked outbox dropped mail that had been accepted before the fork**, which an older test caught.
 - **Copying from everyone is itself a way to place junk.** A hostile member would offer each of the others something different. We saw that before building it, and it is why an offer is joined only once a quorum has stored it.
 - **Honest members filled their own lines.** Each took over the junk in its turn, and proposed 100 MB that the throttled voters refused. 72 MiB took 144 s to hand over. Turns now go by the throttle too.

@@ -2,7 +2,7 @@
 
 **Decision.** Each member announces a score, and follows the best member that has not failed it. Clients know nothing of leaders: they call
 their nearest member, which forwards the call. The score is the mean cube of the round trips to the section, with the leaders of up to three
-lower neighbours counted at three quarters of the weight. This holds today. It replaced [hubs](hubs.md) and `--linger`.
+lower neighbours counted at three quarters of the weight. This holds today. It replaced [hubs](hubs.md) and `--linger`. A leader is now also judged by its faults, and by the word of over a third ([K42](bugs/K42.md)).
 
 ## The problem
 
@@ -68,5 +68,5 @@ Squares look best in this table, but on three sites they led about one section i
 ## What is left
 
 - A round trip is the least ever seen, so a member that moves further away keeps its old score.
-- A leader whose own machine is overloaded does not step down. Members with time to spare overrule it, a window at a time.
+- A leader whose own machine is overloaded does not step down. Members with time to spare overrule it, a window at a time. It now resigns ([PT3](bugs/PT3.md)).
 - Landmarks settle one level at a time, and each level takes up to 30 s. Where every member announced its first, poor score, 14 sections of the lopsided tree were led from the far site after 10 s, and one after 30.

@@ -1,7 +1,7 @@
 # Old keys, and a verifier that they cannot fool
 
 **Decision.** Keys expire after six hours. A node follows its neighbours' chains as they grow, and takes any other key only if live keys confirm it by a trail of vouches, or the anchors do.
-This holds. [The table of keys](table-of-keys.md) and [first contact](first-contact.md) have since spared most verifiers the walk along the chain.
+This holds. [The table of keys](table-of-keys.md) and [first contact](first-contact.md) have since spared most verifiers the walk along the chain. A branch from an expired key now takes two trails ([K48](bugs/K48.md)).
 
 ## The problem
 
@@ -40,7 +40,7 @@ along it, and a trail's length depends on distance, never on staleness.
 - **Evidence is stored only about accepted keys.** Anyone can invent a key and fork it, and would fill the disk.
 - **Candidates are forgotten oldest first.** Evicting from whichever proof brought the most looked fairer (it was not built), but
   a pool filled once with single fakes would then starve every real merge for good. With age alone, a flood
-  works only while it lasts. A full pool of the largest splits measures 8.2 MB, and adds nothing to a proof with no news (0.12 µs).
+  works only while it lasts, and since [EG6](bugs/EG6.md) it takes over a thousand hosts. A full pool of the largest splits measures 8.2 MB, and adds nothing to a proof with no news (0.12 µs).
 - **A tip stays a tip when a link extends it.** Otherwise a fake child of each page's last key would send the
   prover back to the start, for ever.
 - **A chain longer than the pool leaves a gap**, which is mended backwards by hash. Each candidate key remembers
@@ -48,7 +48,7 @@ along it, and a trail's length depends on distance, never on staleness.
 - **Heads may nest.** A key taken without its chain leaves the rest of its ancestor's prefix to that ancestor,
   which from then on counts as superseded.
 - **A confirmed rival is held for good**, but only under its own prefix. Holding all under the forked key
-  would let the founders' old secrets and one bad trail stop everything.
+  would let the founders' old secrets and one bad trail stop everything. [A rival now freezes nothing.](unchecked-proofs.md#one-line)
 
 ## What went wrong
 

@@ -39,9 +39,9 @@ What is left:
 
 - A section that has accepted a sibling which then dies goes on serving, but cannot split or ask until the sibling returns.
 - A captured asker that shows one link to its sibling and another to everyone else cuts the merged section off from them. So does one that forks a link before its yield, for all who hear of that first.
-  A verifier would have to follow the absorbing half alone, and give the merged key and all its successors only half of their prefix. That would change every rule about heads and the table, so we have left it.
+  A verifier would have to follow the absorbing half alone, and give the merged key and all its successors only half of their prefix. That would change every rule about heads and the table, so we have left it ([K47](bugs/K47.md)).
   We wrote that nothing heals it, which was wrong: a checkpoint does, once the asker's other branch has expired.
-- Nothing bounds the size of a captured asker's state but the sibling's disk.
+- Nothing bounded the size of a captured asker's state but the sibling's disk, until [EX5](bugs/EX5.md).
 - Nodes of a captured asker are seated in their turn, like any reserves, and may in time be a third of the merged section.
 
 ## An asker that forks

@@ -2,7 +2,7 @@
 
 **Decision.** A parcel is relayed once, from leader to leader, while its outbox round runs. The destination greets the source, and the certificate and the receipt go direct.
 The only retry is an offer straight to one member of the destination. This holds today. [docs/peer-protocol.md](../docs/peer-protocol.md) specifies it,
-[leaders.md](leaders.md) says who coordinates, and [flow-control.md](flow-control.md) what is let in.
+[leaders.md](leaders.md) says who coordinates, and [flow-control.md](flow-control.md) what is let in. Since then "accepted" has come to take a receipt or a second round ([PA3](bugs/PA3.md)), and offers go to the members that face their sender ([PR8](bugs/PR8.md)).
 
 ## The problem
 

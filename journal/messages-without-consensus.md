@@ -38,7 +38,7 @@ once it sees a certificate for one. On paper that fails with three branches: a c
 rival that the member knows of, while a third branch, parting at 7, was certified under the old key and is known only
 to others. Keeping every rival is unbounded. So a fork that shows up in a sync closes the outbox, the sender is told,
 and it opens another stream. A conflict in a mere proposal is refused and closes nothing, so a client that reuses a
-number by mistake usually just gets an error. The price is that a cheating sender may lose its own accepted message.
+number by mistake usually just gets an error. The price was that a cheating sender could lose its own accepted message, until [PA3](bugs/PA3.md).
 
 **Only the entrance refuses.** If members could refuse for a full mailbox, a message that was "refused" would stay on
 some disks and be delivered later. So limits are the coordinator's business, and members object only to what no honest

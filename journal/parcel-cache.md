@@ -30,4 +30,4 @@ These are the milliseconds to a receipt under `junk_parcels`, at p99 and for the
 | 8 MiB | 865, 1,818 | 821, 1,176 | 2,230, 2,914 |
 | **8 MiB, and served without room** | 651, 1,061 | 758, 1,242 | 621, 772 |
 
-A parcel that is forgotten takes its links with it, so if its source's key is new, the destination has to ask for that.
+A parcel that is forgotten takes its links with it, so if its source's key is new, the destination has to ask for that. Links have since moved to the certificate ([LE7](bugs/LE7.md)).

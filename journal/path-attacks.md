@@ -2,7 +2,7 @@
 
 **The new path was attacked with running code before it replaced the old one.** That found twelve holes. All are closed, each with a test that failed first.
 None gave a wrong answer, a loss or a duplicate, and none made a node panic. All but one let a single member, stranger or client hold up other people's mail.
-[Credit was attacked later](#attacks-on-credit) in the same way. Six more holes were closed then, and six are open.
+[Credit was attacked later](#attacks-on-credit) in the same way. Six more holes were closed then, and [six were left](#what-credit-leaves-open), of which four have been closed since.
 
 ## The problem
 
@@ -46,7 +46,7 @@ A read that leaves newer bytes in the socket now seems to have waited less than 
 
 - Mail that a member has planted is still delivered, by offers and turns that no window limits. That work falls on the whole section.
 - The attacks were run in sections of four, frame by frame. None but the fourth and the sixth touched a real socket, and none was run by a hostile third or on loaded machines.
-- Each junk parcel still makes a leader dial an endpoint of its sender's choice. The dials are bounded in number, but the bytes that they send there were not measured.
+- Each junk parcel still makes a leader dial an endpoint of its sender's choice. The dials are bounded in number, but the bytes that they send there were not measured. That is [K19](bugs/K19.md).
 
 ## What held
 

@@ -1,7 +1,7 @@
 # How links travel
 
 **Decision.** A node fetches another section's links when it needs them, and a few ride along with a message if the receiver is known to lack them. Nothing is spread to all ahead of need.
-This holds, except that a section now renews [its table of keys](table-of-keys.md) in the background. The figures are of the first message path.
+This holds, except that a section now renews [its table of keys](table-of-keys.md) in the background. The figures are of the first message path. Links now go with the certificate, once the destination has said what it lacks ([LE7](bugs/LE7.md)).
 
 ## The problem
 

@@ -50,9 +50,9 @@ Paging costs neither, because a reader needs no record of a stream that it has s
 **Acknowledgements.** Dropping false ones silently would hide an honest one that came early. So the call waits a second and is then refused. The rule is the entrance's alone:
 a sync must take an acknowledgement past the head, or mail that was rightly dropped would block a handover.
 
-**Passes.** A challenge from the node would survive restarts and need no memory, but costs a round trip and a new signed format. Remembering passes costs about 10 MB at worst (calculated), and changes no format.
+**Passes.** A challenge from the node would survive restarts and need no memory, but costs a round trip and a new signed format. Remembering passes costs about 10 MB at worst (calculated), and changes no format. They are now stored too ([K18](bugs/K18.md)).
 
-**Order.** The documents promised it for each sender and recipient, but the protocol orders a stream, and a sender can have several. The documents now say so.
+**Order.** The documents promised it for each sender and recipient, but the protocol orders a stream, and a sender can have several. The documents were changed to say so, and then the promise was restored ([CL9](bugs/CL9.md)).
 
 ## What failed, and wrong guesses
 

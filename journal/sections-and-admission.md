@@ -59,7 +59,7 @@ propose it. A link admits at most eight ([at first four](cheap-handovers.md)), t
 
 We did not build ageing and relocation, by which MaidSafe made it slow to gather in one section. So an attacker who
 can afford about 8,000 proofs for each node that it wants in a chosen section can gather there, at the pace at which
-seats fall free. [docs/security.md](../docs/security.md) says so.
+seats fall free. That was [HA12](bugs/HA12.md).
 
 ## What went wrong
 

@@ -63,7 +63,7 @@ one sync, which to its peers is a pause.
 
 A record now takes whole blocks of 4 KiB, each with its own checksum, and ends with one block of parity. Any one block
 may rot or vanish, and is rebuilt. So there is no need to tell torn from rotten: a torn record that can be rebuilt is
-simply a write that got through. **Two bad blocks in the very last record still pass for a torn write.**
+simply a write that got through. **Two bad blocks in the very last record still pass for a torn write.** The node then has an old disk, and catches up ([DI5](bugs/DI5.md)).
 
 We did not build the other two ideas. Two whole copies would double a busy section's writing, where parity adds one block.
 Checksums for each sector would tell rot from tearing but repair nothing, and a disk that leaves rubbish in a torn sector would then stop the node.

@@ -2,7 +2,7 @@
 
 **Decision.** The campaign runs sections of the real size in half its seeds, and gives attackers all that the assumptions allow, in every section at once.
 P4 is judged for each message by the outages that it met. Every seed ends with the attackers gone and every section made to hand over. A run that needed
-help which no real network gets is no pass. What is known to fail stays in the tree behind a named switch, with its attack intact. This holds.
+help which no real network gets is no pass. What is known to fail stays in the tree, with its attack intact. This holds, but such a test now runs, and is [expected to fail](bugs/README.md).
 
 ## The problem
 
@@ -44,7 +44,7 @@ With 8 of 25 hostile, any honest member's departure leaves no honest quorum, and
 That is for 100 plain seeds, from a temporary counter that disturbed three of the runs. Most such networks have so few sections that every one is on every way, and bad weather
 is everywhere. A minority's outage only starts the clock again, as it begins and ends. We expected many failures from that, and 400 plain seeds gave none.
 
-On real processes the lab knows where an outage struck, but not who had a quorum when. So any member's outage on the way still excuses a message for as long as it lasts, as the workloads' format says.
+On real processes the lab knows where an outage struck, but not who had a quorum when. So any member's outage on the way excused a message for as long as it lasted, until [K46](bugs/K46.md).
 
 ### What a seed may cost
 
@@ -72,7 +72,7 @@ from a machine, by reflection. It cannot see into closures, where waiting work i
   excused it, since two anchors were paused. `TestAnApplicationFollowsAMergeWithoutTheAnchors` has it.
 - **Fakes could hide an accepted half of a merge.** A verifier names at most 1,024 tips, and dropped the accepted ones first. An endless false branch filled the list, and the half was sent again, against P5.
 - **Splits seated the dead**, so that one half could start without a quorum. For that and the like, about one small seed in 250 needed the dead raised, and such seeds used to pass. None has with the new handover, in 640.
-- **A captured section misleads nearly everyone whose keys are stale**: see [how far the harm spreads](../docs/security.md#how-far-the-harm-spreads).
+- **A captured section misleads nearly everyone whose keys are stale**, or did until [K48](bugs/K48.md).
 
 Two failures of the campaign were the simulator's own.
 

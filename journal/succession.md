@@ -48,4 +48,4 @@ Within that:
 
 ## What is left
 
-A rival is reported only where it is seen, and is not flooded as a fork is. Nothing stops the holder of an offline key from signing two drafts with one number, but for a warning.
+A rival was reported only where it was seen, until [K15](bugs/K15.md). Nothing stops the holder of an offline key from signing two drafts with one number, but for a warning.

@@ -52,7 +52,7 @@ The simulator's prices were fitted again after these three runs. At the new ones
 
 **With 1,200 nodes on 32 cores it fails.** At 300 messages a second, with half the sections stale, only 556 of the first 5,998 messages had been delivered after 20 s, and we stopped the run there. With the second message path it was 1,820.
 Some 16 sections each have all their members walk some 27 chains at once, which is at least 10 s of every core (calculated), and overload does not end by itself. We did not find out how much of it is repeated work.
-Asking only a quorum and two spares to sign would save about a quarter.
+Asking only a quorum and two spares to sign would save about a quarter. Full machines now ask only a quorum and one more ([CO4](bugs/CO4.md)).
 
 On real processes, 120 nodes in four stale sections had a p99 of 2.0 s in the first 10 s and 1.1 to 1.2 s afterwards, on a machine with three times more work than cores. At the full size, on a host that was short of CPU, [both workloads missed their aims, and with 1,200 nodes both collapsed](../docs/performance.md#catching-up). On a quiet host `stale-storm.json` had a p99 of 711 ms with 400 nodes, and the rest were not run again.
 

@@ -80,7 +80,7 @@ At full size, 2,000 addresses got a third of some section about three times a ye
 ## What is left
 
 - Whoever deals the keys can keep them, and nobody can tell.
-- An anchor that loses its disk forgets which slots are taken. It cannot ask the others, since it would have to believe them.
+- An anchor that lost its disk forgot which slots were taken, until [BA11](bugs/BA11.md). What is left is [DK7](bugs/DK7.md).
 - A node that knocks at only some members causes a needless renewal every two minutes, or every `batch`/2, for as long as its ticket lasts. A proof of work bought that for four minutes.
 - Two nodes at one address can split the anchors over a slot. That wastes the slot, and four hours.
 - A newcomer whose section has stopped, or keeps it out, has no other place for a week, unless it starts again with a new key and another slot.

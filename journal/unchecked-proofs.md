@@ -73,7 +73,7 @@ Freezing protected mail for a section that had really forked, at the price of le
 **A verifier that was misled first stays misled.** A checkpoint might replace a rival that has expired. That is not built: a fake can outrun the real generations, so
 the real key would never be asked for unless keys were ordered by birth, and anchors that do not follow every section can be misled themselves. [All three came later](first-contact.md).
 
-A captured section can still plant a key where the victim's *newest* key has expired and the attacker has its quorum. Only keeping the whole table live will end that. The siblings on such a branch, though older than the real heads,
+A captured section can still plant a key where the victim's *newest* key has expired and the attacker has its quorum. Only keeping the whole table live will end that. It has since come to take two ([K48](bugs/K48.md)). The siblings on such a branch, though older than the real heads,
 also count until the grace after those heads' births.
 
 ### The commands
@@ -116,5 +116,5 @@ and goes back only if they sign that the machine is right. In `TestAClientRecove
 In the first version the checkpoint's key at first did not have to have expired. But anyone can get a checkpoint and attach it unasked, so a client that was up to date could be taken back
 as far as its key's birth, and another section's expired key then counted again, in both clients. `TestACheckpointForALiveKeyRevivesNoOther` has that attack.
 
-A review found no way round the challenge. Of 1,000 from one host, each was charged 23 ms of that host's share. But shares are kept by each node, so a host that calls many nodes can have each of them dial the anchors, which see only honest nodes. That was not run.
+A review found no way round the challenge. Of 1,000 from one host, each was charged 23 ms of that host's share. But shares are kept by each node, so a host that calls many nodes can have each of them dial the anchors, which see only honest nodes. That was not run. A node now asks for all its clients at once, and a challenge costs 0.6 ms ([BL2](bugs/BL2.md)).
 By our reading, an answer that is passed off as a checkpoint can be stored, but names no key, and displaces only a checkpoint for the first key.

@@ -14,4 +14,4 @@ State: fixed.
 
 **Cost.** A 200 waits for one more receipt within the gateway's own section, which was written anyway. If that section loses its quorum just then, the answer stays 202 until it is back.
 
-**Attacked.** By asking for the receipt file instead, which did not wait for the log ([DS4](DS7.md), fixed). By reading, a deletion does wait.
+**Attacked.** By asking for the receipt file instead, which did not wait for the log ([DS4](DS4.md), fixed). By reading, a deletion does wait.
