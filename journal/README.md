@@ -2,6 +2,7 @@
 
 One file for each key decision: the problem and how we knew, the options with their numbers, why one was chosen,
 what failed, and the wrong guesses. Figures are measured unless they are marked as quoted or calculated. [The glossary](../docs/glossary.md) defines the terms that are still in use.
+These notes are history, so a file, flag or test that one names may have gone since. [docs/](../docs) says what is true now.
 
 ## The aim
 
