@@ -33,9 +33,13 @@ func (g *gaps) Code(c *wire.Coder) {
 	c.Uint(&g.told)
 }
 
+// Skip is letters in a row that were acknowledged elsewhere, and not yielded.
+type Skip struct{ after, to uint64 }
+
 // stretch is letters of one stream that were yielded in a row.
 type stretch struct {
 	stream mail.Stream
+	after  uint64 // the number before its first letter
 	end    mail.Position
 	adds   gaps // what its first letter added, until that is acknowledged
 }
@@ -69,13 +73,33 @@ func (c *correspondent) yielded(letter *Signed, skipped, recalled uint64) (misse
 	if last := len(c.unacked) - 1; last >= 0 && c.unacked[last].stream == letter.Message.Stream && adds == (gaps{}) {
 		c.unacked[last].end = letter.Position
 	} else {
-		c.unacked = append(c.unacked, stretch{letter.Message.Stream, letter.Position, adds})
+		c.unacked = append(c.unacked, stretch{letter.Message.Stream, letter.Message.After.Number, letter.Position, adds})
 	}
 	return missed
 }
 
+// inherit notes that an earlier machine has yielded a stream up to a position which this one has not reached, and has told of its skips.
+func (in *inbox) inherit(stream mail.Stream, position mail.Position, skips []Skip) {
+	at, c := in.cursors[stream], in.sender(stream.Sender)
+	after := at.yielded.Number
+	var adds gaps
+	for _, skip := range skips {
+		adds.skipped += beyond(skip.to, max(skip.after, after))
+	}
+	c.passed, c.skipped = c.passed+position.Number-after, c.skipped+adds.skipped
+	adds.told = min(adds.skipped, beyond(c.skipped, c.told))
+	c.missed, c.told = max(c.missed, c.skipped), c.told+adds.told
+	c.unacked = append(c.unacked, stretch{stream, after, position, adds})
+	at.yielded = position
+	in.cursors[stream] = at
+}
+
 // ack acknowledges a letter, and all that were yielded before it from its sender, or else only those in its stream.
-func (in *inbox) ack(stream mail.Stream, position mail.Position, inStream bool) {
+// In that case it may be one that only an earlier machine has yielded.
+func (in *inbox) ack(stream mail.Stream, position mail.Position, inStream bool, skips []Skip) {
+	if inStream && position.Number > in.cursors[stream].yielded.Number {
+		in.inherit(stream, position, skips)
+	}
 	c := in.senders[stream.Sender]
 	if c == nil || position.Number <= in.cursors[stream].acked.Number {
 		return
@@ -92,7 +116,12 @@ func (in *inbox) ack(stream mail.Stream, position mail.Position, inStream bool) 
 				end = position
 			}
 			in.ackOne(s.stream, end)
-			c.saved, s.adds = gaps{c.saved.skipped + s.adds.skipped, c.saved.told + s.adds.told}, gaps{}
+			adds := s.adds
+			if end.Number <= s.after { // this machine has skipped the letter, so the cursor passes only a part of that gap
+				adds = gaps{skipped: beyond(adds.skipped, s.after-end.Number)}
+			}
+			c.saved = gaps{c.saved.skipped + adds.skipped, c.saved.told + adds.told}
+			s.adds = gaps{s.adds.skipped - adds.skipped, s.adds.told - adds.told}
 			if end == s.end {
 				continue
 			}

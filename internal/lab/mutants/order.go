@@ -211,6 +211,11 @@ func orderMutants() []mutant {
 			client("AckFromBeforeARestart"), "read .*, want",
 		},
 		{
+			"order: an acknowledgement from before a restart does nothing",
+			"internal/clientcore/read_senders.go", "in.inherit(stream, position, skips)", "_ = skips",
+			client("LetterOfAnEarlierClient"), "read .*, want",
+		},
+		{
 			"order: a gateway's acknowledgement covers other streams",
 			"internal/gateway/http.go", "g.client.AckInStream(", "g.client.Ack(",
 			inPackage("livetest", "TestApplications/skips_no_letter"), "never had 3",
