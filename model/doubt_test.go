@@ -82,7 +82,7 @@ func (d *doubted) mark(r *stream.Record, number int) {
 // honest returns the honest members' records. Over a third have signed for the true chain up to one
 // number, and keep its certificate up to another. The far end has its receipts, or the reader has had it, up to a third.
 func (d *doubted) honest(signed, kept, done int) (records []*stream.Record) {
-	for i := range d.Roster.Quorum() {
+	for i := range len(d.Roster) - len(d.Roster)/3 {
 		signer, least := i < d.Roster.Witnesses(), 0
 		if signer {
 			least = signed
@@ -129,7 +129,7 @@ func (d *doubted) show(records ...*stream.Record) (shown []string) {
 
 func forEachDoubted(t *testing.T, play func(t *testing.T, d *doubted, signed, kept, done int)) {
 	for name, box := range map[string]mail.Box{"outbox": mail.Outbox, "inbox": mail.Inbox} {
-		for _, seats := range []int{4, 7} {
+		for _, seats := range []int{4, 5, 6, 7, 9} {
 			t.Run(fmt.Sprint(name, " of ", seats), func(t *testing.T) {
 				t.Parallel()
 				d := newDoubted(box, seats)

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/round"
@@ -23,6 +24,8 @@ const (
 type reclaiming struct {
 	reclaims     map[reclaim]*reclaimed
 	recertifying int
+	// sought says when each stream's destination was last asked for its receipt.
+	sought map[mail.Stream]time.Time
 }
 
 type reclaim struct {
@@ -48,23 +51,34 @@ func (d *Desk) reclaim(stream mail.Stream, position mail.Position) {
 		d.reclaims = map[reclaim]*reclaimed{}
 	}
 	d.reclaims[name] = &reclaimed{asked: d.Env.Now}
+	d.askAgain(source, stream, position)
+}
+
+// askAgain asks one member of the section at one end of a stream to sign again.
+func (d *Desk) askAgain(end address.Address, stream mail.Stream, position mail.Position) {
 	self, signed := d.ownContact()
 	m := &peer.Recertify{From: self, Signed: signed, Stream: stream, Position: position}
-	members, listed := d.Trust.Members(source)
+	members, listed := d.Trust.Members(end)
 	if len(members) > 0 {
-		d.Relay.SendTo(source, m, members[d.Env.Rand.IntN(len(members))].Contact)
+		d.Relay.SendTo(end, m, members[d.Env.Rand.IntN(len(members))].Contact)
 	} else {
-		d.Relay.Send(source, m, nil, 0, func(*peer.Answer) {})
+		d.Relay.Send(end, m, nil, 0, func(*peer.Answer) {})
 	}
 	if d.Env.Now.Sub(listed) > strainedListing {
-		d.Trust.Locate(source, func() {})
+		d.Trust.Locate(end, func() {})
 	}
 }
 
 // Recertify answers that. Anyone may ask, since any member could have the same certificate from a round of its own.
 // The position need not have had its receipt: what was brought back may go further than that, and the rest cannot be delivered without it.
-func (d *Desk) Recertify(m *peer.Recertify) {
-	if d.Env.Cause.Overdrawn || d.recertifying >= maxReclaims || d.serves(m.Stream.Owner(mail.Outbox)) != nil {
+func (d *Desk) Recertify(to address.Address, m *peer.Recertify) {
+	if d.Env.Cause.Overdrawn || d.recertifying >= maxReclaims {
+		return
+	}
+	if to == m.Stream.Recipient && !m.Doubt {
+		d.repeatReceipt(m)
+	}
+	if to != m.Stream.Owner(mail.Outbox) || d.serves(to) != nil {
 		return
 	}
 	if m.Doubt {
@@ -79,22 +93,29 @@ func (d *Desk) Recertify(m *peer.Recertify) {
 	if m.Position.Number == 0 || !d.Ledger.Holds(e, m.Position) {
 		return
 	}
+	d.signAgain(m, &round.Request{Stream: m.Stream, After: m.Position.Number, Position: m.Position, Exact: true, Everyone: true, Takeover: true})
+}
+
+// signAgain runs the round for a Recertify, and answers that if it is won.
+func (d *Desk) signAgain(m *peer.Recertify, request *round.Request) {
 	asker := d.vetContact(m.From, m.Signed)
 	d.recertifying++
-	d.Rounds.Ask(&round.Request{
-		Stream: m.Stream, After: m.Position.Number, Position: m.Position, Exact: true, Everyone: true, Takeover: true,
-		Done: func(a *mail.Attestation, err error) {
-			if d.recertifying--; err == nil {
-				d.Env.Send(asker, &peer.Recertified{Attestation: *a})
-			}
-		},
-	})
+	request.Done = func(a *mail.Attestation, err error) {
+		if d.recertifying--; err == nil {
+			d.Env.Send(asker, &peer.Recertified{Attestation: *a})
+		}
+	}
+	d.Rounds.Ask(request)
 }
 
 // Recertified keeps a certificate that this node has asked for, where the next copy of that mail finds it.
 func (d *Desk) Recertified(from quorum.PublicKey, m *peer.Recertified) {
 	a := &m.Attestation
-	if !d.awaitsCertificate(a) || a.Box != mail.Outbox {
+	if a.Box == mail.Inbox {
+		d.receiptRepeated(from, a)
+		return
+	}
+	if !d.awaitsCertificate(a) {
 		return
 	}
 	d.Trust.Admit(a.Key, d.prover(a.Key, from), func() {
@@ -118,4 +139,5 @@ func (d *Desk) awaitsCertificate(a *mail.Attestation) bool {
 
 func (d *Desk) shedReclaims() {
 	maps.DeleteFunc(d.reclaims, func(_ reclaim, r *reclaimed) bool { return d.Env.Now.Sub(r.asked) > reclaimFor })
+	maps.DeleteFunc(d.sought, func(_ mail.Stream, asked time.Time) bool { return d.Env.Now.Sub(asked) > reclaimFor })
 }

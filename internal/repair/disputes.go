@@ -11,7 +11,8 @@ import (
 // A node that is catching up may have signed for mail whose evidence has expired since, and its report must have that mail. So it takes
 // it, but as hearsay, and never in place of mail that may be owed. An inbox it only extends. The messages after a receipt it takes without
 // the receipt, if it holds the ones before them. Otherwise it goes through the trees of enough members, and takes the earliest
-// that it has been shown, or one that over a third witness. One that has forgotten is not level until it has.
+// that it has been shown, or one that over a third witness. One that has forgotten is not level until it has, unless
+// the mail is promised to nobody, and no root can come to settle it.
 
 // disputes are the outboxes that a member's tree has behind such receipts, with mail that the ledger lacks. At most maxSkipped are noted.
 type disputes map[stream.Slot]*stream.Record
@@ -109,13 +110,35 @@ func (r *Repair) undisputed(source quorum.PublicKey, record *stream.Record, live
 	return witnesses >= roster.Witnesses() || !opposed
 }
 
+// mayPassOver reports whether a member that has forgotten may do without the mail of some disputes. While its key is live, the others may
+// yet make a root without it. After that it may, once all their trees show no certificate for more than it holds. A quorum keeps the
+// certificate of accepted mail, so the senders still have the rest. Taken as hearsay, it would be owed to nobody either.
+func (r *Repair) mayPassOver(left disputes) bool {
+	own := r.atlas.Own()
+	if r.atlas.Live(own.Key) {
+		return false
+	}
+	for _, member := range own.Roster {
+		shown, seen := r.disputed[member]
+		if !seen && member != r.env.Self.Key && !slices.Contains(r.Without, member) || len(shown) == maxSkipped {
+			return false
+		}
+		for slot, record := range shown {
+			if left[slot] != nil && record.Certified.Number > r.live(&want{slot: slot, to: record}).Certain().Number {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // conclude ends a copy that has been through all of its tree.
 func (r *Repair) conclude(c *Copy) {
 	if c.Purpose == CatchUp {
 		r.disputed[c.source().Key] = c.disputes
 		r.question()
 	}
-	if len(c.disputes) > 0 && r.forgot() {
+	if len(c.disputes) > 0 && r.forgot() && !r.mayPassOver(c.disputes) {
 		r.fail(c, errDisputed)
 	} else {
 		r.end(c, complete)

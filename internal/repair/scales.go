@@ -12,8 +12,8 @@ import (
 // A closing state must be able to hold a mark whose evidence has expired since it was stored, or one member's could stop a
 // handover. But whoever has kept that key can forge such evidence. So it is in doubt, and by itself destroys nothing.
 //
-// There is one rule, for each box by itself: the state must satisfy the reports of a quorum. Whatever a quorum has signed for is in one
-// of those. A state satisfies a report if it keeps all of its mail, or if what it drops is owed to nobody. That is so if the report has it
+// There is one rule, for each box by itself: the state must satisfy the reports of all but a third of the members. Whatever a quorum has signed for is in one
+// of those, since over a third are honest and have signed. A state satisfies a report if it keeps all of its mail, or if what it drops is owed to nobody. That is so if the report has it
 // only as hearsay, or if over a third of the members have seen live evidence against it, since one of those is honest.
 //
 // The honest members' reports are enough for that. They have seen only one chain certified. And over a third of the members are
@@ -96,6 +96,10 @@ func (s Scales) mayDrop(state, old *stream.Record, reported []*stream.Record) bo
 	return count >= s.Roster.Witnesses()
 }
 
+// needed is how many reports a state must satisfy. That is a quorum, or one less if the roster divides by three. Exactly a third
+// could otherwise be too few to witness a receipt and too many to leave out, and then no state would do.
+func (s Scales) needed() int { return len(s.Roster) - s.Roster.Witnesses() + 1 }
+
 // Weigh counts the reports' records of one box that a state's satisfies, and says whether they are enough.
 // The members that the operator has given up, and that have not reported, count if those that it does not satisfy are on branches of their own, with no accepted mail.
 func (s Scales) Weigh(state *stream.Record, reported []*stream.Record, givenUp int) (satisfied int, enough bool) {
@@ -109,7 +113,7 @@ func (s Scales) Weigh(state *stream.Record, reported []*stream.Record, givenUp i
 			givenUp = 0
 		}
 	}
-	return satisfied, satisfied+givenUp >= s.Roster.Quorum() && s.Ledger.Covers(state, s.Root)
+	return satisfied, satisfied+givenUp >= s.needed() && s.Ledger.Covers(state, s.Root)
 }
 
 // Choose returns the record that satisfies the most of the reports' records, whose bodies must all be on the disk. It returns nil if that is too few.

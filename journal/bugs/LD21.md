@@ -1,6 +1,6 @@
 # LD21. After such a revival, a stream can be refused for a gap although all its earlier messages have receipts
 
-State: open. It has the same root as LD20.
+State: fixed. It has the same root as LD20, and [RV1](RV1.md) is what is left.
 
 **Found by.** A tester who was attacking SY2 and SY3, on real processes: in two of three revived runs with sections of the default size.
 
@@ -8,8 +8,8 @@ State: open. It has the same root as LD20.
 
 **Cause.** If so few remember the receipt that a quorum of the reports is satisfied without it, the closing state takes the outbox back to where the old disks have it. Nothing brings it forward again, and the sender has dropped the messages between.
 
-**Fix.** None has been tried. On a gap the outbox could ask the far section for its receipt, or the client could show its own, or move to a new stream.
+**Fix.** A member at which a send has waited behind a gap for a quarter of a timeout asks the recipient's section, with a `Recertify`. If that has witnessed the stream so far, it signs a new receipt for its head ([`forgotten.go`](../../internal/delivery/forgotten.go)). The receipt is checked like any other, so it needs a live key, and it moves every member's outbox on. The clients need no change.
 
-**Test.** `TestAStreamGoesOnThoughItsSectionHasAllButForgottenAReceipt`, in `internal/core`, which is expected to fail.
+**Test.** `TestAStreamGoesOnThoughItsSectionHasAllButForgottenAReceipt`, in `internal/core`, and the other tests of [LD20](LD20.md), on real processes too.
 
-**Known issue.** If such a section is revived all the same, it can have forgotten a stream's last receipts, and then refuses that stream's next message for good. No mail with a receipt is lost, and the sender is not told that the message was accepted. No fix has been tried.
+**Cost.** Two messages have a second use. A gap costs a packet from each member that meets it, at most one in a timeout for each stream, and a round at the destination if that has the mail. The send is still refused as `GAP` if the answer takes over a quarter of a timeout, and is taken when it comes again.

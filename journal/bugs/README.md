@@ -37,14 +37,13 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [LA3](LA3.md) | Forgers and constant handovers fill the cores of a small machine, and mail is then late | PR8 |
 | [LA5](LA5.md) | A member that falsely claims to be central leads, and makes mail 1.7 times as slow | K42, K45 |
 | [LD16](LD16.md) | A ticket that was issued under one of two rival revisions is refused by those who had the other | LD15 |
-| [LD20](LD20.md) | After an outage that outlasts a key, a section with a minority of old disks may never be revived |  |
-| [LD21](LD21.md) | After such a revival, a stream can be refused for a gap although all its earlier messages have receipts | LD20 |
 | [PL1](PL1.md) | Mail in doubt that its source can neither confirm nor deny keeps a mailbox's drains from ending | EX3 |
 | [PL2](PL2.md) | A receipt that is forged with an expired key ends a stream that holds no mail | EX3 |
 | [PT2](PT2.md) | Accepted mail stays in a section that has lost its quorum for good, if its destination is out of reach until the certificate's key has retired |  |
 | [RC2](RC2.md) | A backlog of more than 30 s of capacity does not arrive within 30 s of a heal |  |
 | [RM1](RM1.md) | A hostile member's report can still take its fellows past their allowance |  |
 | [RM2](RM2.md) | Identities that were made known beforehand can keep everyone from opening a stream |  |
+| [RV1](RV1.md) | A section that has forgotten a stream's last receipts can accept a rival of a delivered message | LD21 |
 | [SR1](SR1.md) | An old copy of a sender cannot learn the fate of a message that its stream has left far behind | ST3, BE4 |
 | [ST1](ST1.md) | The heads of finished streams stay on disk for good, and in the end no new stream is taken |  |
 | [TU1](TU1.md) | A client whose clock an attacker sets back to its last run believes the keys of that day | K9 |
@@ -276,6 +275,8 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [LD17](LD17.md) | One anchor that was down, or had been wiped, kept a node from getting its ticket back |  |
 | [LD18](LD18.md) | A forwarder could have the TypeScript client give up a message that it was asking about |  |
 | [LD19](LD19.md) | A network's only anchor that lost its disk never caught up by itself |  |
+| [LD20](LD20.md) | After an outage that outlasts a key, a section with a minority of old disks may never be revived | RV1 |
+| [LD21](LD21.md) | After such a revival, a stream can be refused for a gap although all its earlier messages have receipts | LD20, RV1 |
 | [LD22](LD22.md) | A client that had been refused for overload could take just over five seconds to notice that there was room |  |
 | [LE1](LE1.md) | A minority's crashes lose a section's ancestry | K4 |
 | [LE2](LE2.md) | One member kept a reader from its confirmed mail | K32 |

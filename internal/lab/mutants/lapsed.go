@@ -54,8 +54,28 @@ func lapsedMutants() []mutant {
 		machines("TestOneMemberCannotStopARevivalThroughOldDisks"), "the section is",
 	}, {
 		"lapsed: passing over an outbox with an empty disk", disputes,
-		"len(c.disputes) > 0 && r.forgot() {", "false {",
+		"len(c.disputes) > 0 && r.forgot() && !r.mayPassOver(c.disputes) {", "false {",
 		machines("TestAMemberThatHasForgottenDoesNotPassOver"), "without the accepted message",
+	}, {
+		"forgotten: passing over what it may have signed for under a live key", disputes,
+		"if r.atlas.Live(own.Key) {", "if false {",
+		machines("TestAMemberThatHasForgottenDoesNotPassOver"), "without the accepted message",
+	}, {
+		"forgotten: waiting for good for mail that was promised to nobody", disputes,
+		" && !r.mayPassOver(c.disputes)", "",
+		machines("TestAllStreamsGoOnAfterAnOutage"), "the section is expired",
+	}, {
+		"forgotten: a state that leaves out over a third", scales,
+		"s.Roster.Witnesses() + 1 }", "s.Roster.Witnesses() }",
+		suite{pkg: "./model", tests: "TestNoStateThatSatisfiesAQuorumLosesMail"}, "is taken for",
+	}, {
+		"forgotten: a receipt for a rival of acknowledged mail", "internal/delivery/forgotten.go",
+		"if inbox.Hearsay || ", "if true || ",
+		machines("TestARivalOfAForgottenMessage"), "the rival has a receipt",
+	}, {
+		"forgotten: no answer to a longer rival", "internal/delivery/inbox.go",
+		"case errors.Is(err, mail.ErrConflict) && ", "case false && errors.Is(err, mail.ErrConflict) && ",
+		machines("TestARivalOfAForgottenMessage"), "the rival is accepted",
 	}, {
 		"lapsed: passing over all evidence under an expired key", "internal/repair/want.go",
 		"careful := c.mends() ||", "careful := c.mends() || !r.atlas.Live(r.atlas.Own().Key) ||",

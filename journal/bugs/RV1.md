@@ -1,0 +1,19 @@
+# RV1. A section that has forgotten a stream's last receipts can accept a rival of a delivered message
+
+State: open. The rest of [LD21](LD21.md), and older than its fix.
+
+**Found by.** The developer who was fixing [LD20](LD20.md) and LD21, by reading and then in a test of the core.
+
+**How it showed.** A revived section had gone back from a stream's fifth message to its second. An old copy of the sender signed another third. That was called accepted, and was never delivered. If the recipient had acknowledged the true one, the rival got a receipt.
+
+**Cause.** Nothing in the root says that the outbox has gone back. An inbox gave no answer to a rival, so its receipt was late and the source promised it. And an inbox takes any certified position below its acknowledgement to be on its chain.
+
+**Fix.** In part. An inbox now answers a certificate that it cannot find on its chain with the receipt for its head (`receiptable` in [`forgotten.go`](../../internal/delivery/forgotten.go)). That takes the rival out of the outbox before it is promised, and the true stream goes on. It does not help while the destination is out of reach. By reading, a hostile member there could still gather a receipt for a rival of acknowledged mail, or have a longer rival replace unread mail at a handover, and a destination that has the true mail only as hearsay may drop it for the rival.
+
+What is left to try is to mark such an outbox as unconfirmed until the destination has signed for its head. That was not built. The reports of a quorum need not show the later receipt at all, an outbox that has gone back to nothing has no record to mark, and a receipt does not say that it is for the head.
+
+**Test.** The case "the destination is down" of `TestARivalOfAForgottenMessageIsNeitherAcceptedNorDelivered`, in `internal/core`, is expected to fail. The other three failed before the part that is fixed.
+
+**Cost.** A parcel that comes again after its mail was acknowledged gets the receipt for the inbox's head, and not for its own position.
+
+**Known issue.** If a network is down for longer than a key lives (six hours), and so many of a section come back with old or empty disks that a third or fewer remember a stream's last receipts, the section may forget those until it next hears from the recipient's. If that is out of reach, and an old copy of the sender signs other messages for the same numbers, they can be called accepted, and are never delivered.
