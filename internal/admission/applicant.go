@@ -62,6 +62,9 @@ type answer struct {
 func NewApplicant(e *env.Env, resolved netip.Addr, within address.Prefix) *Applicant {
 	a := &Applicant{env: e, Resolved: resolved, within: within}
 	kv.Load(e.Store, walletKey, &a.wallet)
+	if a.Ticket != nil && a.Ticket.Node != e.Self.Key || a.Claim != nil && a.Claim.Node != e.Self.Key {
+		a.wallet = wallet{} // the store has outlived the key
+	}
 	return a
 }
 

@@ -138,3 +138,63 @@ func TestAFounderWithAWholeDirectoryFromWhenItWasAloneCatchesUp(t *testing.T) {
 	l.restart(core.Config{})
 	knownbug.Expect(t, "DS3", "a network of its own", l.servesAlone())
 }
+
+// Every network that one founder starts has had such a key. The second member need have had no fault: it may have left, and come back as a newcomer.
+func TestAStoreFromWhenTheNetworkHadTwoMembersCatchesUp(t *testing.T) {
+	t.Parallel()
+	for name, keepsStore := range map[string]bool{"the other has an old store too": true, "the other has none": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := newLone(t)
+			second := l.add(address.Address{})
+			l.start(second)
+			if l.run(time.Minute); len(l.status(second).Key.Roster) != 2 {
+				t.Fatal("the second has not joined")
+			}
+			pair, old, other := l.status(second).Ref, l.founder.store.Clone(), second.store.Clone()
+			for range 5 {
+				l.start(l.add(address.Address{}))
+			}
+			l.run(3 * time.Minute)
+			l.must("a letter", l.sendOnce(0))
+			l.attained = l.turn(l.founder).Attained
+			config := core.Config{Attained: l.turn(second).Attained}
+			if l.founder.store, second.store = old, other; !keepsStore {
+				second.store = kv.NewMemory()
+			}
+			l.pass = func(from *node, to quorum.PublicKey, _ peer.Message) bool {
+				return (from == l.founder || from == second) == (to == l.founder.Key || to == second.Key)
+			}
+			l.restart(core.Config{})
+			l.startWith(second, config)
+			for range 100 {
+				l.run(200 * time.Millisecond)
+				if status := l.status(l.founder); status.Stage == call.Member || status.Ref != pair {
+					t.Fatalf("the two serve as a network of their own, under %v", status.Ref)
+				}
+			}
+			l.pass = nil
+			l.run(3 * time.Minute)
+			if status, rest := l.status(l.founder), l.status(l.nodes[2]); status.Stage != call.Member || status.Ref != rest.Ref || len(rest.Forks) > 0 {
+				t.Errorf("it is %s under %v, and the others are under %v with %d forks", status.Stage, status.Ref, rest.Ref, len(rest.Forks))
+			}
+		})
+	}
+}
+
+func TestAFewMembersThatAllRestartGoOnWithTheirOwnStores(t *testing.T) {
+	t.Parallel()
+	l := newLone(t)
+	l.start(l.add(address.Address{}))
+	l.start(l.add(address.Address{}))
+	l.run(2 * time.Hour)
+	before := l.status(l.founder).Ref
+	for _, n := range l.nodes {
+		l.startWith(n, core.Config{Anchor: l.genesis.Anchor(n.Key), Attained: l.turn(n).Attained})
+	}
+	l.run(10 * time.Second)
+	l.must("a letter", l.sendOnce(0))
+	if after := l.status(l.founder).Ref; after != before {
+		t.Errorf("they have taken their stores for old ones, and gone from %v to %v", before, after)
+	}
+}

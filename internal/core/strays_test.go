@@ -132,3 +132,58 @@ func TestANewNodeThatIsToldToLeaveGoes(t *testing.T) {
 		t.Errorf("it is %s", w.status(n).Stage)
 	}
 }
+
+// Its store says that it has an address, and that no section lists it there. It has been admitted since.
+func TestAMemberWithAStoreFromWhileItKnockedGivesNotice(t *testing.T) {
+	t.Parallel()
+	l := newLone(t)
+	leaver := l.add(address.Address{})
+	l.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool { return !is[*peer.Join](m) }
+	l.start(leaver)
+	l.run(10 * time.Second)
+	knocking := leaver.store.Clone()
+	l.pass = nil
+	if l.run(time.Minute); !l.status(l.founder).Key.Roster.Has(leaver.Key) {
+		t.Fatal("it has not been admitted")
+	}
+	leaver.store = knocking
+	l.pass = func(from *node, to quorum.PublicKey, _ peer.Message) bool { return from.Key == to }
+	l.start(leaver)
+	l.turn(leaver, core.Leave{})
+	if l.run(10 * time.Second); l.status(leaver).Stage == call.Left {
+		t.Fatal("it has left, and has its seat")
+	}
+	l.pass = nil
+	if l.run(2 * time.Minute); l.status(leaver).Stage != call.Left || l.status(l.founder).Key.Roster.Has(leaver.Key) {
+		t.Errorf("after the healing it is %s", l.status(leaver).Stage)
+	}
+}
+
+// The only node that answers has lost its store too, and shows a key from before the leaver came.
+func TestAWipedMemberDoesNotLeaveOnTheWordOfAnother(t *testing.T) {
+	t.Parallel()
+	l := newLone(t)
+	for range 6 {
+		l.start(l.add(address.Address{}))
+	}
+	l.run(3 * time.Minute)
+	leaver, fellow := l.nodes[6], l.nodes[1]
+	place := l.status(leaver).Node.Address
+	l.attained = l.turn(l.founder).Attained
+	for _, n := range l.nodes[1:6] {
+		n.machine = nil
+	}
+	l.founder.store, leaver.store = l.backup, kv.NewMemory()
+	l.restart(core.Config{})
+	l.startWith(leaver, core.Config{Place: &place})
+	l.turn(leaver, core.Leave{})
+	if l.run(2 * time.Minute); l.status(leaver).Stage == call.Left {
+		t.Fatal("it has left, and has its seat")
+	}
+	for _, n := range l.nodes[1:6] {
+		l.start(n)
+	}
+	if l.run(5 * time.Minute); l.status(leaver).Stage != call.Left || l.status(fellow).Key.Roster.Has(leaver.Key) {
+		t.Errorf("once the others are back it is %s", l.status(leaver).Stage)
+	}
+}

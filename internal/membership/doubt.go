@@ -33,8 +33,10 @@ type doubt struct {
 	started time.Time
 	// without are the members that its operator has told it not to wait for.
 	without []quorum.PublicKey
-	// attained is the latest generation that it has known, if it has ever been a key's only member.
+	// attained is the latest generation that it has known, if it has ever been one of a network's few members.
+	// grown says that it was last raised in this run, and under a key with more.
 	attained *uint64
+	grown    bool
 	// calledFirst and called are when a section began to call it back from a seat in another, and when it last did.
 	calledFirst, called time.Time
 	// summoned is when each expired key first called it back.
@@ -47,6 +49,7 @@ type doubt struct {
 func (m *Membership) Recall(place address.Address) {
 	if !m.Placed {
 		m.Placed, m.Address, m.Drawn = true, place, m.env.Now // it may have strayed there
+		m.placedBefore = true
 		m.atlas.Move(place, chain.Neighbourhood)
 	}
 }
@@ -57,7 +60,7 @@ func (m *Membership) Listed() (address.Address, bool) {
 }
 
 // Intact takes the driver's word that the disk lacks nothing. No disk can say so, not even a founder's, which may be a copy from before the first start.
-func (m *Membership) Intact() { m.innocent = m.Placed }
+func (m *Membership) Intact() { m.innocent, m.placedBefore = m.Placed, false }
 
 // Sure reports whether the node has no doubt of its disk.
 func (m *Membership) Sure() bool {

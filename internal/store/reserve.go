@@ -119,6 +119,9 @@ func (r *Reserve) draw(leave int) bool {
 	return len(pieces) > leave && r.fs.Remove(r.fs.PathJoin(r.dir, slices.Max(pieces))) == nil
 }
 
+// Insist repeats a write beside the store for as long as it fails for lack of room.
+func (r *Reserve) Insist(write func() error) error { return r.insist(false, write) }
+
 // insist repeats a step for as long as it fails for lack of room. Nothing waits for a compaction, so that may use only half of the reserve.
 func (r *Reserve) insist(compaction bool, step func() error) error {
 	for waited := false; ; {

@@ -114,7 +114,7 @@ func (a *Account) Paid(node quorum.PublicKey) (last Claim, paid bool) {
 		}
 	}
 	for _, t := range a.Kept {
-		if t.Node == node && (!paid || t.Expires.After(last.Expires)) {
+		if t.Node == node && (!paid || t.Issued.After(last.Issued)) {
 			last, paid = t.Claim, true
 		}
 	}

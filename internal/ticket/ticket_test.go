@@ -305,3 +305,15 @@ func BenchmarkTicket(b *testing.B) {
 		b.ReportMetric(float64(len(wire.Encode(&t))), "bytes")
 	})
 }
+
+// A revision has ended the first ticket, and has shortened the life of the next.
+func TestANodeGetsTheTicketThatItPaidForLast(t *testing.T) {
+	a := newAuthority(0)
+	first := a.ticket()
+	a.anchors[0].accounts[host].Keep(a.Network, a.Now, first)
+	a.Lifetime /= 2
+	a.answer(a.DialBack, host)
+	if _, ok := a.certify(a.claim(1, 1), nobody, 0, 1, 2); !ok {
+		t.Error("an anchor signs for the first, since that expires later")
+	}
+}

@@ -14,4 +14,4 @@ State: fixed. It is part of what was left of DK4, and CH3 is the rest.
 
 **Cost.** Such a node does not obey SIGTERM while it is cut off. SIGINT stops it at once.
 
-**Attacked.** A tester attacked it on real processes, and it held for a cut of 28 s. By reading, a stale node's answer would also let it go.
+**Attacked.** A tester attacked it on real processes, and it held for a cut of 28 s. A stale node's answer let it go too, which was [OP3](OP3.md).

@@ -10,7 +10,7 @@ If the copy's key is due for renewal, it signs a second successor 3 ms after its
 **Cause.** A member catches up with the roster that its store names. A roster of one has nobody else, so the wait was over before it began.
 
 **Fix.** A node that has ever been a key's only member keeps the latest generation that it has reached in a file beside its key (`membership/alone.go`). If its store is alone under an earlier key, it knows that it has forgotten, and does just what it does with an empty one.
-The file may be one key ahead of a store that has lost its last link in a power cut. That store has the decision, so it goes on.
+A store that has that key's decision goes on, since it can sign no other. [OP1](OP1.md) has since widened this to all networks that are smaller than a section.
 
 **Test.** `TestAFounderWithAStoreFromWhenItWasAloneCatchesUp`, `TestALoneMemberGoesOnWithItsOwnStoreOrOnItsOperatorsWord`, `TestALoneMemberThatLosesOnlyItsLastLinkGoesOn`, the script `wiped`, and a planted bug. The tester's two runs now read both messages, and see no fork.
 

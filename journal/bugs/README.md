@@ -294,6 +294,12 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [OD1](OD1.md) | Members that were evicted while they were cut off delete mail that only they hold | DX1 |
 | [OD2](OD2.md) | Mail that a root lacks is lost if its holders cannot hand it back in time | OD1 |
 | [OD3](OD3.md) | A node with an empty disk never joins if the section that it first asks has stopped |  |
+| [OP1](OP1.md) | One store from when the network had two members lost mail with a receipt, and forked the network | DS2 |
+| [OP2](OP2.md) | A full disk kept a node's generation from being saved, so that an old store was believed | DS2, OP1 |
+| [OP3](OP3.md) | A member with an old or empty store said that it had left, on no word or a stale one | CH2, DK4 |
+| [OP4](OP4.md) | A node with a new key and its old store knocked with the old key's ticket |  |
+| [OP5](OP5.md) | A new anchor issued no tickets until the next handover |  |
+| [OP6](OP6.md) | After a revision that shortened tickets and ended the old ones, their holders got no new ones |  |
 | [OU1](OU1.md) | Members with old or empty disks catch up from each other, lose mail that has receipts, and fork the key | OU2, DI1, HA2, PR2, K2, DX1 |
 | [OU3](OU3.md) | A member with an empty disk joins another section, and its own stops for good | DI4, HA9, PR1 |
 | [OU4](OU4.md) | A handover lets leavers go and keeps the dead, and the section stops for good |  |

@@ -20,6 +20,14 @@ func oldDiskMutants() []mutant {
 		"!m.innocent && m.outgrown(t)", "false",
 		machines("TestAFounderWithAStoreFromWhenItWasAlone"), "a network of its own",
 	}, {
+		"only a member that is alone doubts a store from under an earlier key", "internal/membership/alone.go",
+		"len(t.Roster) < max(m.env.Net.Params.MinSeats, 2)", "len(t.Roster) < 2",
+		machines("TestAStoreFromWhenTheNetworkHadTwoMembers"), "a network of their own",
+	}, {
+		"a leaver takes any node's word that it is not listed", "internal/membership/leave.go",
+		"m.leaving && over && m.mayBeListed()", "false",
+		machines("TestAWipedMemberDoesNotLeaveOnTheWordOfAnother"), "has its seat",
+	}, {
 		"fence: a voter signs a round whatever token it names", "internal/round/tokens.go",
 		"return r.repair.Honours(named)", "return true",
 		machines("TestAVoteThatOnlyLiarsHoldMakesNoRival"), "each have a quorum",

@@ -487,3 +487,22 @@ func TestANodeThatLosesItsDiskAfterARevisionGetsItsTicketBack(t *testing.T) {
 	}
 	w.mustPass(t)
 }
+
+// No handover follows the revision, and nobody restarts.
+func TestANewAnchorIssuesTicketsOnceARevisionNamesIt(t *testing.T) {
+	t.Parallel()
+	w := ticketed(quick, Section{Prefix("0"), 7}, Section{Prefix("1"), 7})
+	heir := w.nodes[slices.IndexFunc(w.nodes, func(n *Node) bool { return !n.anchor })]
+	name := w.appoint(heir)
+	w.Run(time.Minute)
+	w.publish(heir, func(terms *chain.Terms) {
+		name(terms)
+		terms.Retires = w.Now().Add(quick.Lifetime)
+		if err := ticket.Deal(terms, quick, w.dice.seed()); err != nil {
+			t.Fatal(err)
+		}
+	})
+	w.awaitRevision(time.Minute)
+	w.awaitPlace(w.Join(), quick.DialBack+time.Minute)
+	w.mustPass(t)
+}

@@ -87,7 +87,7 @@ func (w *World) lapses() (found []lapse) {
 		}
 	}
 	for _, n := range w.nodes {
-		if !n.anchor || !n.Up() || n.paused {
+		if !n.anchor || !n.Up() || n.paused || n.attacking() && n.silent() { // that one drops the answers that it needs
 			continue
 		}
 		if n.followed == nil {

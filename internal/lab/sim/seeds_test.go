@@ -131,3 +131,9 @@ func TestSeedsThatFailedOnTheSecondMessagePath(t *testing.T) {
 		})
 	}
 }
+
+// An attacker that had been made deaf was an anchor, and the check blamed the protocol for its old keys.
+func TestTheSeedInWhichASilentAnchorFellBehind(t *testing.T) {
+	t.Parallel()
+	checkSeed(t, 400083, sim.Draw{})
+}
