@@ -47,6 +47,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [SR1](SR1.md) | An old copy of a sender cannot learn the fate of a message that its stream has left far behind | ST3, BE4 |
 | [ST1](ST1.md) | The heads of finished streams stay on disk for good, and in the end no new stream is taken |  |
 | [TU1](TU1.md) | A client whose clock an attacker sets back to its last run believes the keys of that day | K9 |
+| [WL1](WL1.md) | Once it is told "full", a sender with many streams to a dark section keeps back its other mail |  |
 
 ## Fixed
 
