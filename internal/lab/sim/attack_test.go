@@ -156,10 +156,13 @@ func TestAFalseReceiptReleasesNothing(t *testing.T) {
 	t.Parallel()
 	result := falseReceipt(t, *seed)
 	fired(t, result, attack.Forge, "receipts to members")
-	fired(t, result, attack.LieInSync, "boxes overstated", "pieces spoilt")
+	fired(t, result, attack.LieInSync, "pieces spoilt")
 	for more := range uint64(3) { // a node that believes a liar in a sync is caught in only about half of the seeds
-		falseReceipt(t, *seed+1+more)
+		for what, count := range falseReceipt(t, *seed+1+more).Attacks {
+			result.Attacks[what] += count
+		}
 	}
+	fired(t, result, attack.LieInSync, "boxes overstated") // a liar draws its lie, so one run may go without this one
 }
 
 func falseReceipt(t *testing.T, seed uint64) sim.Result {
