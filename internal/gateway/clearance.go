@@ -74,8 +74,9 @@ func (g *Gateway) keepKeys(ctx context.Context, name logName) error {
 			return err
 		}
 	}
-	g.keys.open = func() (*client.Client, error) {
-		return client.Open(client.Config{Network: g.config.Client.Network, Secret: secret, Beside: g.client, Log: g.log})
+	g.keys.open = func() (logClient, error) {
+		c, err := client.Open(client.Config{Network: g.config.Client.Network, Secret: secret, Beside: g.client, Log: g.log})
+		return selfClient{c}, err
 	}
 	g.keys.beforeHorizon = func(horizon uint64) error { return g.mustSave(g.journal.restamp(horizon, g.keys)) }
 	defer g.keys.close()

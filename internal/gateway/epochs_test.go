@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/lanternet/lanternet/internal/wire"
 )
@@ -63,4 +65,30 @@ func TestNoDeletionLeavesTheLogWhileALetterFromBeforeItWouldCount(t *testing.T) 
 	if horizon := l.safeHorizon(); horizon != 10 {
 		t.Errorf("the horizon moves to %d, and the seal is at 10", horizon)
 	}
+}
+
+// One copy has written all keys anew, and has yet to seal. A late letter then has the outcome of one of them. A second copy reads that,
+// begins to write the log anew too, makes room, and is killed. The first then seals the epoch, which makes the late letter void.
+func TestALetterThatMayBecomeVoidMakesNoneSpare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, ctx := newFakeMailbox(1<<20, 0), t.Context()
+		first, second := b.newLog(), b.newLog()
+		used := mustSettle(t, first, uses(first, "kept", "deleted"))
+		mustSettle(t, first, b.deletes(used[1:]))
+		late, _ := started(t, b)
+		outcome := used[0]
+		outcome.Stage = arrived
+
+		err := first.openEpoch(ctx)
+		entries, _ := first.needed(0)
+		err = errors.Join(err, first.writeAnew(ctx, entries), late.writeAll(ctx, outcome), second.catchUp(ctx), second.openEpoch(ctx))
+		if entries, _ = second.needed(0); entries[0].Key != "kept" {
+			t.Error("it would write other keys anew before the one that keeps their letters from going")
+		}
+		entries = slices.DeleteFunc(entries, func(e entry) bool { return e.Key == "kept" })
+		if err := errors.Join(err, second.writeAnew(ctx, entries), second.dropSpare(ctx, 0), first.sealEpoch(ctx)); err != nil {
+			t.Fatal(err)
+		}
+		b.holds(t, used[:1])
+	})
 }

@@ -8,10 +8,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/wire"
@@ -56,6 +58,7 @@ type entry struct {
 	// letter is the serial number of the one with the highest edition that has it. outdated is that of the last that has an earlier entry for its key.
 	letter, outdated uint64
 	edition          edition
+	epoch            uint64 // of that letter
 }
 
 // Code implements the canonical encoding.
@@ -155,10 +158,33 @@ func (n *logName) search(owner *quorum.Secret) *quorum.Secret {
 	return nil
 }
 
+// logClient is what a log needs of its client. Tests give it a mailbox in memory.
+type logClient interface {
+	Identity() client.Identity
+	Drain(context.Context) iter.Seq2[client.Letter, error]
+	Ack(...client.Letter) error
+	Flush(context.Context) error
+	Acknowledged(context.Context, []mail.Stream) (map[mail.Stream]uint64, error)
+	Close() error
+	post(ctx context.Context, payload []byte) (posting, error)
+}
+
+// posting is a letter on its way.
+type posting interface {
+	Delivered(context.Context) (client.Delivery, error)
+}
+
+// selfClient is a client that writes to itself.
+type selfClient struct{ *client.Client }
+
+func (c selfClient) post(ctx context.Context, payload []byte) (posting, error) {
+	return c.Send(ctx, c.Identity(), payload)
+}
+
 // keyLog is what the network holds of a gateway's keys. One goroutine reads and writes it, and any may call get.
 type keyLog struct {
-	open   func() (*client.Client, error)
-	client *client.Client
+	open   func() (logClient, error)
+	client logClient
 	log    *slog.Logger
 
 	mu      sync.Mutex
@@ -171,6 +197,9 @@ type keyLog struct {
 	serial   uint64          // of the last of those
 	editions uint64          // the highest count that it has seen
 	room
+	stream   mail.Stream // of its last letter
+	others   uint64      // the serial number of the last letter from another stream
+	rivalled time.Time   // when a copy that goes before this one was last seen to write entries anew
 	// beforeHorizon is called before the horizon is moved.
 	beforeHorizon func(uint64) error
 	own           bounds // that this gateway has set, or found when it read the log from its start
@@ -179,8 +208,8 @@ type keyLog struct {
 
 type logLetter struct {
 	client.Letter
-	serial uint64
-	size   int
+	serial, epoch uint64
+	size          int
 }
 
 func newKeyLog(log *slog.Logger) *keyLog {
@@ -247,13 +276,13 @@ func (l *keyLog) merge(p page, letter uint64) {
 	for _, e := range p.entries {
 		switch old, known := l.entries[e.Key]; {
 		case !known || e.compare(&old) > 0:
-			e.letter, e.outdated, e.edition, l.news[e.Key] = letter, 0, p.edition, true
+			e.letter, e.outdated, e.edition, e.epoch, l.news[e.Key] = letter, 0, p.edition, p.epoch, true
 			l.entries[e.Key], l.live = e, l.live+e.liveSize()-old.liveSize()
 		case e.compare(&old) < 0:
 			old.outdated = letter
 			l.entries[e.Key] = old
 		case cmp.Or(p.edition.compare(old.edition), cmp.Compare(old.letter, letter)) > 0:
-			old.letter, old.edition = letter, p.edition
+			old.letter, old.edition, old.epoch = letter, p.edition, p.epoch
 			l.entries[e.Key] = old
 		}
 	}
@@ -262,14 +291,14 @@ func (l *keyLog) merge(p page, letter uint64) {
 // read returns once it has all that had been written when it began, by this gateway or by any other copy of it.
 func (l *keyLog) read(ctx context.Context) error {
 	var pages []page
-	for {
+	for before := l.serial; ; {
 		missed, err := l.drain(ctx, &pages)
 		if err == nil && missed { // another copy has acknowledged letters, and may have written them anew only after the drain began
 			continue
 		}
 		if err == nil {
 			l.takeIn(pages)
-			l.unread, l.capacity = 0, max(l.capacity, l.size)
+			return l.measure(ctx, before)
 		}
 		if !errors.Is(err, client.ErrIncomplete) {
 			return err
@@ -286,6 +315,7 @@ func (l *keyLog) catchUp(ctx context.Context) error {
 		}
 	}
 	fresh := newKeyLog(l.log)
+	fresh.capacity, fresh.limited, fresh.low = l.capacity, l.limited, l.low // it is the same mailbox
 	var err error
 	if fresh.client, err = l.open(); err != nil {
 		return err
@@ -297,7 +327,7 @@ func (l *keyLog) catchUp(ctx context.Context) error {
 	fresh.countSpare()
 	l.close()
 	l.client, l.news, l.letters, l.serial, l.room = fresh.client, fresh.news, fresh.letters, fresh.serial, fresh.room
-	l.own, l.floor = fresh.bounds(), fresh.floor
+	l.own, l.floor, l.stream, l.others = fresh.bounds(), fresh.floor, fresh.stream, fresh.others
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.entries, l.editions = fresh.entries, fresh.editions
@@ -327,9 +357,10 @@ func (l *keyLog) drain(ctx context.Context, pages *[]page) (missed bool, err err
 		}
 		l.serial, missed = l.serial+1, missed || letter.Missed > 0
 		*pages = append(*pages, p)
+		l.noteWriter(letter.Message.Stream, &p)
 		size := len(letter.Payload) + letterRoom
 		letter.Payload, letter.Message.Payload = nil, nil
-		l.letters, l.size = append(l.letters, logLetter{letter, l.serial, size}), l.size+size
+		l.letters, l.size = append(l.letters, logLetter{letter, l.serial, p.epoch, size}), l.size+size
 	}
 	return missed, nil
 }

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -18,10 +17,15 @@ import (
 // and nothing says how much a mailbox has until it refuses. The log therefore keeps a reserve of old letters that it could do without.
 // When the mailbox refuses, those go, and in their room the log is written anew, oldest first, which frees the next ones.
 // While its keys take over half of what the mailbox held then, the gateway takes no new ones. Deletions go on in the rest.
+//
+// What a run knows of the mailbox is lost when it ends, and another copy may be refused in its place. So the log grows only while it has
+// its reserve, or once a rewrite has let go of all that it can. See rivals.go for what else two copies need.
 
 const (
 	// leastReserve is the reserve of a small log. Any mailbox is taken to hold twice that.
 	leastReserve = 256 << 10
+	// leastSlack is where a log is too tight to go by what it believes. It then makes room after each write, and only when it is refused.
+	leastSlack = 4 * pageSize
 	// maxDeleted is how many deletions the log keeps, and deletedRoom is the most that one takes. Its horizon stands for the older ones.
 	maxDeleted, deletedRoom = 1 << 15, 256
 	// fullWait is how long a full mailbox is given to take a letter, before more room is made.
@@ -52,8 +56,8 @@ func (r *room) slack() int      { return r.free() + r.spare }
 func (r *room) reserve() int    { return max(leastReserve, r.size/8) }
 func (r *room) isShort() bool   { return r.slack() < min(r.reserve(), r.low) }
 
-// step is how much may be written before the slack is looked at again.
-func (r *room) step() int { return max(min(r.slack(), r.reserve())/4, pageSize) }
+// step is how much may be written before the slack is looked at again. Another copy may write as much meanwhile.
+func (r *room) step() int { return max(min(r.slack()/2, r.reserve())/4, pageSize) }
 
 // write returns once some entries are in the log, and are known to count. After errMoved they must be judged anew.
 func (l *keyLog) write(ctx context.Context, entries []entry) error {
@@ -64,6 +68,9 @@ func (l *keyLog) write(ctx context.Context, entries []entry) error {
 		}
 		if err := l.confirm(ctx); err != nil {
 			return err
+		}
+		if l.slack() < leastSlack {
+			l.low = math.MaxInt
 		}
 		entries = slices.DeleteFunc(entries, func(e entry) bool { // what outranks it may be about to leave the log
 			now, known := l.get(e.Key)
@@ -88,17 +95,19 @@ func (l *keyLog) writeAll(ctx context.Context, entries ...entry) (err error) {
 
 // writeStep writes the first of some entries, and returns the rest.
 func (l *keyLog) writeStep(ctx context.Context, entries []entry) (rest []entry, err error) {
-	if l.isLimited() && l.free() < l.step() {
-		if err := l.dropSpare(ctx, 0); err != nil {
-			return nil, err
+	if l.isLimited() && l.free() < 2*l.step() {
+		if l.countSpare(); l.slack() >= leastSlack {
+			if err := l.dropSpare(ctx, 0); err != nil {
+				return nil, err
+			}
 		}
 	}
-	var sendings []*client.Sending
+	var sendings []posting
 	var pages []page
 	for room := l.step(); room >= pageSize && len(entries) > 0; room -= pageSize {
 		l.editions++
 		first := page{edition{l.editions, newTicket()}, firstPage(entries), l.own.epoch}
-		sending, err := l.client.Send(ctx, l.client.Identity(), wire.Encode(&first))
+		sending, err := l.client.post(ctx, wire.Encode(&first))
 		if errors.Is(err, mail.ErrMailboxFull) && len(sendings) > 0 {
 			break
 		} else if err != nil {
@@ -116,17 +125,18 @@ func (l *keyLog) writeStep(ctx context.Context, entries []entry) (rest []entry, 
 			return nil, err
 		}
 		l.merge(pages[i], math.MaxUint64)
-		l.unread += len(sending.Message.Payload) + letterRoom
+		l.unread += len(wire.Encode(&pages[i])) + letterRoom
 	}
 	return entries, nil
 }
 
 // await waits for a letter's receipt. If the mailbox has no room for it, the reserve gives way.
-func (l *keyLog) await(ctx context.Context, sending *client.Sending) error {
+func (l *keyLog) await(ctx context.Context, sending posting) error {
 	for waits, refused := 1, false; ; waits++ {
 		patience, cancel := context.WithTimeoutCause(ctx, fullWait, errNoReceiptYet)
-		_, err := sending.Delivered(patience)
+		delivery, err := sending.Delivered(patience)
 		if cancel(); !errors.Is(err, errNoReceiptYet) {
+			l.stream = delivery.Message.Stream
 			return err
 		}
 		if errors.Is(err, mail.ErrMailboxFull) && !refused {
@@ -143,24 +153,22 @@ func (l *keyLog) await(ctx context.Context, sending *client.Sending) error {
 	}
 }
 
-// needs reports whether an entry must stay in the log.
-func (l *keyLog) needs(e *entry) bool { return e.outlasts(l.horizon()) }
-
 // outlasts reports whether an entry is needed beyond a horizon. An old deletion is, while a later letter still has the use that it ended.
 func (e *entry) outlasts(horizon uint64) bool {
 	return e.Stage != deleted || e.Stamp > horizon || e.outdated > e.letter
 }
 
-// countSpare finds the oldest letters that no entry needs.
+// countSpare finds the oldest letters that no entry needs. While one is kept only by a letter of an earlier epoch, none of a later epoch is spare,
+// since another copy may seal that. What it has written for the same key would then be all that counts.
 func (l *keyLog) countSpare() {
-	needed := uint64(math.MaxUint64)
+	needed, epoch, horizon := uint64(math.MaxUint64), uint64(math.MaxUint64), l.horizon()
 	for _, e := range l.entries {
-		if e.letter < needed && l.needs(&e) {
-			needed = e.letter
+		if e.outlasts(horizon) {
+			needed, epoch = min(needed, e.letter), min(epoch, e.epoch)
 		}
 	}
 	l.spare = 0
-	for i := 0; i < len(l.letters) && l.letters[i].serial < needed; i++ {
+	for i := 0; i < len(l.letters) && l.letters[i].serial < needed && l.letters[i].epoch <= epoch; i++ {
 		l.spare += l.letters[i].size
 	}
 }
@@ -188,7 +196,7 @@ func (l *keyLog) dropSpare(ctx context.Context, keep int) error {
 // tend writes the log anew if that is due, and decides whether it takes new keys.
 func (l *keyLog) tend(ctx context.Context) error {
 	if l.isFull() && time.Now().After(l.limited) {
-		l.limited, l.low = time.Time{}, math.MaxInt
+		l.limited, l.low, l.capacity = time.Time{}, math.MaxInt, max(l.capacity, 2*leastReserve)
 	}
 	if l.isShort() || l.size+l.unread > l.review || l.own.isOpen() {
 		if err := l.compact(ctx); err != nil {
@@ -203,7 +211,9 @@ func (l *keyLog) tend(ctx context.Context) error {
 
 // needed returns the entries that outlast a horizon, oldest first, and their size.
 func (l *keyLog) needed(horizon uint64) (entries []entry, size int) {
-	entries = slices.SortedFunc(maps.Values(l.entries), func(a, b entry) int { return cmp.Compare(a.letter, b.letter) })
+	entries = slices.SortedFunc(maps.Values(l.entries), func(a, b entry) int {
+		return cmp.Or(cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.letter, b.letter))
+	})
 	entries = slices.DeleteFunc(entries, func(e entry) bool { return !e.outlasts(horizon) || e.Key == horizonKey })
 	if horizon > 0 {
 		entries = slices.Insert(entries, 0, horizonEntry(horizon))
@@ -221,6 +231,23 @@ func (l *keyLog) compact(ctx context.Context) error {
 	if l.review = 2*size + 3*leastReserve; l.size <= l.review && !l.isShort() && !l.own.isOpen() {
 		return nil
 	}
+	for again := true; again; again = l.isLimited() && l.slack() < l.reserve() && l.safeHorizon() > l.horizon() {
+		if err := l.rewrite(ctx); err != nil {
+			return err
+		}
+		// It would have left its old letters as a reserve, unless the mailbox has refused this copy or another.
+		if l.isLimited() || l.slack() < l.reserve()*3/4 {
+			l.limited = time.Now().Add(leastLimited + 10*time.Since(began))
+		}
+	}
+	if l.isLimited() {
+		l.low = max(l.slack()/2, min(l.slack()*3/4, 2*leastSlack))
+	}
+	return nil
+}
+
+// rewrite writes the log anew once. It may keep more deletions than there is room for, since it chooses its horizon before any refusal, and before its seal.
+func (l *keyLog) rewrite(ctx context.Context) error {
 	if err := l.openEpoch(ctx); err != nil {
 		return err
 	}
@@ -232,7 +259,7 @@ func (l *keyLog) compact(ctx context.Context) error {
 		}
 		l.own.horizon = horizon
 	}
-	if err := l.writeAll(ctx, entries...); err != nil {
+	if err := l.writeAnew(ctx, entries); err != nil {
 		return err
 	}
 	if err := l.sealEpoch(ctx); err != nil {
@@ -241,9 +268,7 @@ func (l *keyLog) compact(ctx context.Context) error {
 	if err := l.dropSpare(ctx, 2*max(leastReserve, size/4)); err != nil {
 		return err
 	}
-	if l.review = l.size + size + leastReserve; l.isLimited() {
-		l.low, l.limited = l.slack()/2, time.Now().Add(leastLimited+10*time.Since(began))
-	}
+	l.review = l.size + size + leastReserve
 	return nil
 }
 

@@ -13,6 +13,6 @@ By reading, the tester also found that a letter which was read before its receip
 Two more hazards of a second writer are closed with it. A deletion stays while a later letter has the use that it ended, and a drain that has missed letters is followed by another.
 A letter that has waited 10 s has the reserve give way even without a refusal, since it may be behind one of a stopped copy that has no room.
 
-**Test.** `TestTwoCopiesKeepTheSameLetter`, `TestALetterThatIsReadBeforeItsReceiptIsKept` and `TestADeletionOutlastsALateCopyOfItsKey`, in `internal/gateway`. The further drain and that wait have no tests.
+**Test.** `TestTwoCopiesKeepTheSameLetter`, `TestALetterThatIsReadBeforeItsReceiptIsKept` and `TestADeletionOutlastsALateCopyOfItsKey`, in `internal/gateway`. The further drain has `TestADrainThatHasMissedLettersIsFollowedByAnother`, and that wait `TestALetterThatOnlyWaitsHasTheReserveGiveWay`.
 
 **Cost.** About twelve bytes in each letter of the log, and one more drain at most starts.

@@ -12,11 +12,11 @@ State: fixed. It was left by [SR2](SR2.md).
 The horizon never passes the seal, so a letter is void before any deletion that its writer missed can go.
 A gateway reads before and after every write. If another copy has opened an epoch, it reads from the start, finishes that epoch if it must, and judges its work anew.
 
-**Test.** `TestALateLetterBringsNoDeletedKeyBack`, `TestEarlierLettersCountUntilAnEpochIsSealed` and `TestNoDeletionLeavesTheLogWhileALetterFromBeforeItWouldCount`, in `internal/gateway`. The reading after a write, and the judging anew, have no test of their own.
+**Test.** `TestALateLetterBringsNoDeletedKeyBack`, `TestEarlierLettersCountUntilAnEpochIsSealed` and `TestNoDeletionLeavesTheLogWhileALetterFromBeforeItWouldCount`, in `internal/gateway`. `TestAGatewayWhoseLetterIsVoidWritesItAgain` has the reading after a write, and the judging anew.
 
 **Cost.** The log has a new format, with up to nine more bytes in each letter. A message waits for one more drain before it leaves, and for up to two more before its 200. A deletion waits for one more.
 Deletions stay until the log has been written anew twice, and each time takes two more letters. A gateway that was killed during that begins it again before it sends. On a loaded machine, "a gateway outgrows its mailbox" took 85 s, and 69 s before.
 
 **Tries that failed.** Two were dropped on paper. A reading before each write does not stop a letter that is already made. Letting the horizon itself void earlier letters loses every key if the gateway is killed before it has written them anew.
 
-**Attacked.** A tester attacked it on real processes, and it held under snapshots, restores, wipes and kills, but see [KL4](KL4.md).
+**Attacked.** A tester attacked it on real processes, and it held under snapshots, restores, wipes and kills, but see [KL4](KL4.md) and [GB1](GB1.md).

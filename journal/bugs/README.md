@@ -21,7 +21,6 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [EG2](EG2.md) | A stored message or link on which the protocol panics at every start would keep a node from serving |  |
 | [EX2](EX2.md) | A captured section can make another's handover wait for a member that is dead | BC2 |
 | [GA1](GA1.md) | Two copies of a gateway whose clocks disagree can mistake the order of a post and a deletion | BI8 |
-| [GA15](GA15.md) | Two running gateways with one device number can fill their log so that neither can write | SR2 |
 | [K3](K3.md) | A section that loses over a third of its members for good never signs again |  |
 | [K19](K19.md) | A stranger can make a node connect to any endpoint |  |
 | [K24](K24.md) | A hostile third and one more fault stop a section |  |
@@ -31,7 +30,6 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [K43](K43.md) | A node can be sent a link that it has, when copies cross in flight or its leader passes one on |  |
 | [K45](K45.md) | The system fails some demands that its tests once made |  |
 | [K47](K47.md) | A captured section that asks to merge and then forks cuts its honest sibling off |  |
-| [KL4](KL4.md) | A gateway that runs in short spells can fill a small mailbox with deletions, and then stops for good | SR2 |
 | [LA1](LA1.md) | Two members together can have any number of small packets multiplied by relays | EG8 |
 | [LA2](LA2.md) | A hostile leader that relays only its accomplices' mail keeps its place | K42 |
 | [LA3](LA3.md) | Forgers and constant handovers fill the cores of a small machine, and mail is then late | PR8 |
@@ -228,6 +226,8 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [GA12](GA12.md) | Two gateways each acknowledged the copy of a key that the other kept, and the key was sent again | SR2, GA3 |
 | [GA13](GA13.md) | A repeat that waited for the log was sent again if its key was deleted meanwhile | GA7 |
 | [GA14](GA14.md) | A gateway with an old memory answered a right post with 422 | BI7 |
+| [GA15](GA15.md) | Two running gateways with one device number could fill their log so that neither could write | SR2 |
+| [GB1](GB1.md) | Two gateways that wrote their log anew at once could forget a key, if a third one's letter came late | KL1 |
 | [GW1](GW1.md) | Two strangers' letters on which a webhook hangs slow all other mail to a trickle | CL13 |
 | [GW2](GW2.md) | A later release with over 128 kinds of message could not read its own frames |  |
 | [GW3](GW3.md) | Two liars of seven could keep a question from the honest members for over 30 s after an outage | RC5 |
@@ -257,6 +257,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [KL1](KL1.md) | A gateway's snapshot wrote deleted keys into its log again, so their next messages got 200 and were never sent | SR2 |
 | [KL2](KL2.md) | A gateway's snapshot answered a GET with the receipt of a use that had been deleted | GA10, GA11 |
 | [KL3](KL3.md) | A restored gateway answered a right post with 422, if its backup had that key as refused | GA9, GA14 |
+| [KL4](KL4.md) | A gateway that ran in short spells could fill a small mailbox with deletions, and then stopped for good | SR2 |
 | [LA4](LA4.md) | After a handover, a further message on its stream locks out accepted mail |  |
 | [LD1](LD1.md) | After a gateway's restart, an acknowledgement dropped a letter that the program had never had | CL9 |
 | [LD2](LD2.md) | Two blocks of one sender at once both succeeded, and left no rule |  |

@@ -146,6 +146,61 @@ func orderMutants() []mutant {
 			inPackage("gateway", "TestARepeatIsNotSent"), "2 messages were sent",
 		},
 		{
+			"order: a gateway's log keeps too many deletions after a start",
+			"internal/gateway/room.go", "again = l.isLimited() &&", "again = false &&",
+			inPackage("gateway", "TestAGatewayThatHasJustStarted"), "without its reserve",
+		},
+		{
+			"order: a gateway's log is written anew by two copies at once",
+			"internal/gateway/rivals.go", "time.Since(l.rivalled) < rivalWait", "time.Since(l.rivalled) < 0",
+			inPackage("gateway", "TestTwoCopiesDoNotSpend"), "can make none",
+		},
+		{
+			"order: a gateway's log counts letters that another copy has acknowledged",
+			"internal/gateway/rivals.go", "letter.Position.Number <= acknowledged[", "letter.Position.Number <= 0*acknowledged[",
+			inPackage("gateway", "TestTwoCopiesDoNotSpend"), "can make none",
+		},
+		{
+			"order: a gateway's log heeds only its own refusals",
+			"internal/gateway/room.go", "l.slack() < l.reserve()*3/4", "false",
+			inPackage("gateway", "TestALogThatIsNeverRefused"), "can make none",
+		},
+		{
+			"order: a gateway's log is written anew by each copy in turn",
+			"internal/gateway/rivals.go", "return known && now.letter > start", "return false && known && now.letter > start",
+			inPackage("gateway", "TestTwoCopiesDoNotSpend"), "can make none",
+		},
+		{
+			"order: a gateway's log forgets a refusal when it is read from its start",
+			"internal/gateway/keylog.go", "= l.capacity, l.limited, l.low", "= fresh.capacity, fresh.limited, fresh.low",
+			inPackage("gateway", "TestARefusalOutlasts"), "forgotten the refusal",
+		},
+		{
+			"order: a gateway's log is not judged anew after a void letter",
+			"internal/gateway/clearance.go", "g.tryChores(ctx, chores); !errors.Is(err, errMoved)", "g.tryChores(ctx, chores); true",
+			inPackage("gateway", "TestAGatewayWhoseLetterIsVoid"), "does not try again",
+		},
+		{
+			"order: a gateway's log is not read after a write",
+			"internal/gateway/room.go", "if err := l.confirm(ctx); err != nil {\n\t\t\treturn err\n\t\t}\n\t\tif l.slack()", "if l.slack()",
+			inPackage("gateway", "TestAGatewayWhoseLetterIsVoid"), "a deleted key is back",
+		},
+		{
+			"order: a gateway's log is not drained again after missed letters",
+			"internal/gateway/keylog.go", "err == nil && missed {", "err == nil && missed && false {",
+			inPackage("gateway", "TestADrainThatHasMissed"), "lacks a key",
+		},
+		{
+			"order: a gateway's log makes room only when it is refused",
+			"internal/gateway/room.go", "refused || waits > 1", "refused",
+			inPackage("gateway", "TestALetterThatOnlyWaits"), "can make none",
+		},
+		{
+			"order: a gateway's log drops a letter for one that may become void",
+			"internal/gateway/room.go", " && l.letters[i].epoch <= epoch", "",
+			inPackage("gateway", "TestALetterThatMayBecomeVoid"), "is forgotten",
+		},
+		{
 			"order: a gateway's log drops letters that it needs",
 			"internal/gateway/room.go", "return e.Stage != deleted || e.Stamp > horizon", "return e.Stage == deleted && e.Stamp > horizon",
 			inPackage("gateway", "TestOnlyLettersThatNoEntryNeeds"), "bytes are spare",
