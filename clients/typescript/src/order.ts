@@ -36,6 +36,14 @@ export const noGaps: Gaps = { skipped: 0n, told: 0n };
 
 export const beyond = (count: bigint, other: bigint): bigint => (count > other ? count - other : 0n);
 
+export const greater = (count: bigint, other: bigint): bigint => (count > other ? count : other);
+
+/** Messages in a row that were acknowledged elsewhere, and not handed out. */
+interface Skip {
+  after: bigint;
+  to: bigint;
+}
+
 /** How far a reading has come with one sender. */
 interface Correspondent {
   /** The sum of the cursors in its streams. */
@@ -62,6 +70,8 @@ export class Order {
   /** Streams that were parked, and have yet to hand out a message. */
   private readonly cleared = new Set<Hex>();
   private readonly senders = new Map<Hex, Correspondent>();
+  /** By stream, until an acknowledgement passes them. */
+  private readonly skips = new Map<Hex, Skip[]>();
   /** The start of the present watch or of the passing, while a drain is under way, and the senders that were served in that watch. */
   private watch?: { since: number; fed: Set<Hex> };
   /** How far the streams are verified that the drain passes over, once it does. */
@@ -84,7 +94,8 @@ export class Order {
 
   /** How far a stream is handed out, parked or passed over. */
   verified(id: Hex): Position {
-    return this.parked.get(id)?.to ?? this.passed?.get(id)?.position ?? this.handedOut.get(id) ?? start;
+    const [held, out] = [this.parked.get(id)?.to ?? this.passed?.get(id)?.position, this.handedOut.get(id) ?? start];
+    return held && held.number > out.number ? held : out;
   }
 
   /**
@@ -110,7 +121,7 @@ export class Order {
   *take(mail: Mail, rank = 0n): Generator<Mail> {
     const { stream, position } = mail.place;
     const id = streamID(stream);
-    if (position.number <= (this.recalled.get(id) ?? 0n)) return;
+    if (position.number <= (this.recalled.get(id) ?? 0n) || this.reached(mail.place)) return;
     if (!this.parked.has(id) && (rank === 0n || this.cleared.has(id))) {
       if (this.hurried()) return void this.passed!.set(id, mail.place);
       this.watch?.fed.add(stream.sender);
@@ -173,7 +184,7 @@ export class Order {
       this.cleared.add(streamID(stream));
       this.bytes -= parked.bytes;
       if (dropped) stopped.add(stream.sender);
-      for (const mail of parked.mail) yield this.handOut(mail);
+      for (const mail of parked.mail) if (!this.reached(mail.place)) yield this.handOut(mail);
     }
     return stopped.size > 0;
   }
@@ -186,6 +197,31 @@ export class Order {
     return { places: [...stretches.slice(0, Math.max(at, 0)), { stream, position }], gaps: stretches[at]?.gaps ?? noGaps };
   }
 
+  /** Returns and forgets the skips before a place that has been acknowledged. */
+  takeSkips({ stream, position }: Place): Skip[] {
+    const skips = this.skips.get(streamID(stream)) ?? [];
+    const later = skips.findIndex(({ to }) => to >= position.number);
+    return skips.splice(0, later < 0 ? skips.length : later);
+  }
+
+  /** Goes on from a place that has been acknowledged through any reading, which had those skips, and had told of so many missed messages. */
+  inherit(place: Place, skips: Skip[], told: bigint): void {
+    const [id, from] = [streamID(place.stream), this.sender(place.stream.sender)];
+    let { skipped } = from.gaps;
+    if (!this.reached(place)) {
+      const { number } = this.handedOut.get(id) ?? start;
+      for (const { after, to } of skips) skipped += beyond(to, greater(after, number));
+      from.passed += place.position.number - number;
+      this.handedOut.set(id, place.position);
+    }
+    if (skipped > from.gaps.skipped || told > from.gaps.told) from.gaps = { skipped, told: greater(told, from.gaps.told) };
+    from.missed = greater(from.missed, told);
+  }
+
+  private reached({ stream, position }: Place): boolean {
+    return position.number <= (this.handedOut.get(streamID(stream)) ?? start).number;
+  }
+
   private handOut(mail: Mail): Mail {
     const { stream, position } = mail.place;
     const [id, from] = [streamID(stream), this.sender(stream.sender)];
@@ -195,6 +231,10 @@ export class Order {
     from.missed += beyond(skipped, beyond(this.recalled.get(id) ?? 0n, position.number - 1n - skipped));
     from.missed += beyond(from.gaps.skipped + skipped, from.missed);
     from.passed += skipped + 1n;
+    if (skipped > 0n) {
+      if (!this.skips.has(id)) this.skips.set(id, []);
+      this.skips.get(id)!.push({ after: position.number - 1n - skipped, to: position.number - 1n });
+    }
     const missed = Number(from.missed - from.gaps.told);
     if (missed > 0 || skipped > 0n) from.gaps = { skipped: from.gaps.skipped + skipped, told: from.missed };
     const last = from.stretches.at(-1);

@@ -166,6 +166,50 @@ describe("across restarts", { timeout: 600_000 }, () => {
     assert.deepEqual([late!.missed, await laptop.missed()], [1, 1]);
   });
 
+  for (const taken of [0, 2]) {
+    test(`what is acknowledged after the next reading has begun is not missed, beside ${taken} that are`, async (t) => {
+      const [alice, bob] = [new Identity(), new Identity()];
+      const [sender, phone, laptop] = [await open(t, alice), await open(t, bob), await open(t, bob)];
+      for (let sent = 0; sent < taken; sent++) await sender.send(bob.toString(), "taken");
+      await (await drain(phone)).at(-1)?.acknowledge();
+      await phone.flush();
+      for (const each of "12") await sender.send(bob.toString(), each);
+      const had = await drain(laptop);
+      assert.deepEqual(had.map(({ missed }) => missed), [taken, 0]);
+      let release!: () => void;
+      const [honest, released] = [globalThis.fetch, new Promise<void>((resolve) => (release = resolve))];
+      t.mock.method(globalThis, "fetch", async (url: string, request: RequestInit) => {
+        if (url.endsWith("Read")) await released;
+        return honest(url, request);
+      });
+      const reading = drain(laptop);
+      await had[1]!.acknowledge();
+      await laptop.flush();
+      await sender.send(bob.toString(), "3");
+      release();
+      const later = await reading;
+      assert.deepEqual(later.map((mail) => [text(mail), mail.missed]), [["3", 0]]);
+      await later[0]!.acknowledge();
+      await laptop.flush();
+      assert.equal(await laptop.missed(), taken);
+    });
+  }
+
+  test("a reading hands out nothing that has been acknowledged through an earlier one", async (t) => {
+    const [alice, bob] = [new Identity(), new Identity()];
+    for (const texts of ["12", "34"]) {
+      const sender = await open(t, alice);
+      for (const each of texts) await sender.send(bob.toString(), each);
+    }
+    const reader = await open(t, bob);
+    const [had, reading, rest] = [await drain(reader), reader.receive({ untilEmpty: true }), [] as [string, number][]];
+    assert.equal(text((await reading.next()).value!), "1");
+    await had[2]!.acknowledge();
+    await reader.flush();
+    for await (const mail of reading) rest.push([text(mail), mail.missed]);
+    assert.deepEqual(rest, [["4", 0]]);
+  });
+
   test("a flush covers what was acknowledged before a restart", async (t) => {
     const [bob, store, copy] = [new Identity(), memoryStore(), memoryStore()];
     await (await open(t, new Identity())).send(bob.toString(), "1");
