@@ -87,11 +87,21 @@ type webhook struct {
 	mu      sync.Mutex
 	ids     []string
 	texts   []string
+	places  []streamPlace
 	repeats int
 }
 
+// streamPlace is where a letter is in its stream.
+type streamPlace struct {
+	Stream string
+	Number int
+}
+
 func (h *webhook) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	var letter struct{ ID, Text string }
+	var letter struct {
+		ID, Text string
+		streamPlace
+	}
 	if json.NewDecoder(r.Body).Decode(&letter) != nil || rand.IntN(100) == 0 {
 		w.WriteHeader(http.StatusInternalServerError)
 		return
@@ -101,7 +111,7 @@ func (h *webhook) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if slices.Contains(h.ids, letter.ID) {
 		h.repeats++
 	} else {
-		h.ids, h.texts = append(h.ids, letter.ID), append(h.texts, letter.Text)
+		h.ids, h.texts, h.places = append(h.ids, letter.ID), append(h.texts, letter.Text), append(h.places, letter.streamPlace)
 	}
 }
 
@@ -189,11 +199,16 @@ func killGateways(l *live, recipient *quorum.Secret, eachTurn func(turnsLeft int
 	if len(hook.texts) != len(all)+1 {
 		l.Fatalf("%d messages were posted, and %d arrived", len(all)+1, len(hook.texts))
 	}
+	for i, at := range hook.places { // each stream comes whole and in order, before the next begins
+		if at.Number != 1 && (i == 0 || hook.places[i-1] != streamPlace{at.Stream, at.Number - 1}) {
+			l.Fatalf("%s is out of its place: %v", hook.texts[i], hook.places[max(i-1, 0):i+1])
+		}
+	}
 	for _, keys := range posted {
 		before := -1
 		for _, key := range keys {
 			place, answer := slices.Index(hook.texts, key), sender.outcome(key, bob, key)
-			if place <= before || answer.Receipt.ID != hook.ids[place] || answer.Receipt.Number != place+1 {
+			if place <= before || answer.Receipt.ID != hook.ids[place] || answer.Receipt.Number != hook.places[place].Number {
 				l.Fatalf("%s arrived at place %d, and the one before it at %d: %+v", key, place, before, answer)
 			}
 			before = place
