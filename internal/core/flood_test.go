@@ -440,3 +440,23 @@ func (w *network) boxes(n *node) (count int) {
 	})
 	return count
 }
+
+func TestAnIdentityThatHasBlockedItselfCanStillMakeRules(t *testing.T) {
+	t.Parallel()
+	w, erin := cramped(t, smallMailbox), application("erin", 3)
+	rule := func(nonce string, rule mail.Rule) {
+		t.Helper()
+		w.must("a rule", w.try(w.from(erin, erin, mail.RuleNonce+nonce).say(rule)))
+	}
+	notes := w.from(erin, erin, "")
+	rule("1", mail.Rule{Block: true, Sender: erin.Public()})
+	rule("2", mail.Rule{Sender: application("friend", 0).Public()})
+	w.must("a note, before the section has heard", w.try(notes.write(1, 100)))
+	second := notes.write(1, 100)
+	for _, nonce := range []string{"3", "4"} {
+		if err := w.try(second); !errors.Is(err, mail.ErrMailboxFull) {
+			t.Errorf("the second note got: %v", err)
+		}
+		rule(nonce, mail.Rule{Block: true, Sender: application("pest", 0).Public()})
+	}
+}

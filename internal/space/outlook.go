@@ -21,8 +21,16 @@ const (
 // mail refused, and the next inquiry goes to another member. So no one member of the destination can keep mail out.
 type Outlook struct {
 	crowded map[address.Prefix]bool
-	pairs   map[pair]answer // a zero answer is only a doubt
+	pairs   map[flow]answer // a zero answer is only a doubt
 }
+
+// flow is what an answer holds for. An identity's rules are apart from its mail to itself, which it may have blocked.
+type flow struct {
+	pair
+	rule bool
+}
+
+func flowOf(s *mail.Stream) flow { return flow{pairOf(s), s.IsRule()} }
 
 type answer struct {
 	room int64
@@ -31,7 +39,7 @@ type answer struct {
 
 // NewOutlook returns that of a node which has heard nothing.
 func NewOutlook() *Outlook {
-	return &Outlook{crowded: map[address.Prefix]bool{}, pairs: map[pair]answer{}}
+	return &Outlook{crowded: map[address.Prefix]bool{}, pairs: map[flow]answer{}}
 }
 
 // Note takes what a section has said of a stream.
@@ -42,9 +50,9 @@ func (o *Outlook) Note(section address.Prefix, s *mail.Stream, full, crowded boo
 		delete(o.crowded, section)
 	}
 	if full {
-		put(o.pairs, pairOf(s), answer{})
+		put(o.pairs, flowOf(s), answer{})
 	} else {
-		delete(o.pairs, pairOf(s))
+		delete(o.pairs, flowOf(s))
 	}
 }
 
@@ -57,20 +65,20 @@ func put[K comparable, V any](m map[K]V, key K, value V) {
 
 // Answered takes the answer to an inquiry.
 func (o *Outlook) Answered(now time.Time, s *mail.Stream, room int64) {
-	put(o.pairs, pairOf(s), answer{room, now})
+	put(o.pairs, flowOf(s), answer{room, now})
 }
 
 // Crowded reports whether a section has said that it is.
 func (o *Outlook) Crowded(section address.Prefix) bool { return o.crowded[section] }
 
 func (o *Outlook) answer(now time.Time, s *mail.Stream) (a answer, holds bool) {
-	a = o.pairs[pairOf(s)]
+	a = o.pairs[flowOf(s)]
 	return a, !a.at.IsZero() && now.Sub(a.at) < answerFor
 }
 
 // Doubts reports whether to inquire before a stream takes more.
 func (o *Outlook) Doubts(now time.Time, section address.Prefix, s *mail.Stream) bool {
-	_, short := o.pairs[pairOf(s)]
+	_, short := o.pairs[flowOf(s)]
 	_, answered := o.answer(now, s)
 	return (short || o.crowded[section]) && !answered
 }
@@ -89,7 +97,7 @@ func (o *Outlook) Fit(now time.Time, run []mail.Message) int {
 
 // Took counts some bytes against an answer.
 func (o *Outlook) Took(s *mail.Stream, bytes int) {
-	if a, ok := o.pairs[pairOf(s)]; ok {
-		o.pairs[pairOf(s)] = answer{a.room - int64(bytes), a.at}
+	if a, ok := o.pairs[flowOf(s)]; ok {
+		o.pairs[flowOf(s)] = answer{a.room - int64(bytes), a.at}
 	}
 }

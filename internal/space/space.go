@@ -170,7 +170,7 @@ func (a *Accounts) Crowded() bool { return a.DiskFull || a.inboxes >= crowdedAt*
 func (a *Accounts) Room(s *mail.Stream) int64 {
 	owner := nameOf(a, pairOf(s))
 	own := a.pairs[owner]
-	if a.rules.blocks[owner] > 0 {
+	if a.rules.blocks[owner] > 0 && !s.IsRule() {
 		return 0
 	}
 	limit, writers := a.limits.Mailbox, int64(a.writers[nameOf(a, s.Recipient)])

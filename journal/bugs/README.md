@@ -144,6 +144,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [CF1](CF1.md) | `Ack` and `Flush` succeeded for a letter of an earlier Client, and acknowledged nothing | LD1 |
 | [CF2](CF2.md) | A TypeScript reader was told that it had missed mail which it had acknowledged itself | LD4 |
 | [CF3](CF3.md) | After a restart, the gateway's `receipt.number` was not the number that the receipt and the letter had |  |
+| [CF4](CF4.md) | An identity that had blocked itself could make no further rule |  |
 | [CH1](CH1.md) | A section whose key changed every minute never let go of the other half of a split |  |
 | [CH2](CH2.md) | A wiped member that could hear nobody said that it had left, though it had its seat | DK4, CH3 |
 | [CL1](CL1.md) | `send` says "saved, do not send it again" of a message that it could not save | PR3 |
