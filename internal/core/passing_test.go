@@ -354,3 +354,18 @@ func TestAMemberCannotHoldUpATurnWithMoves(t *testing.T) {
 		t.Errorf("%d messages have had %d signatures checked, which takes %v", len(frame), checks, time.Duration(checks)*quota.Signature)
 	}
 }
+
+// If all members have moved at once, nothing but the operator's word says where any of them is.
+func TestAMemberDialsAFellowWhereItsSeedSays(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	n, seed := w.nodes[1], chain.Contact{Key: w.nodes[2].Key, Endpoint: "moved:1"}
+	w.pass = func(from *node, to quorum.PublicKey, _ peer.Message) bool { return from.Key == to }
+	n.Endpoint = "moved:2"
+	w.startWith(n, core.Config{Seeds: []chain.Contact{seed}})
+	tap := &tapped{Machine: n.machine}
+	n.machine = tap
+	if w.run(2 * time.Minute); !slices.ContainsFunc(tap.sends, func(send core.Send) bool { return send.To == seed }) {
+		t.Error("it has dialled only where its census says")
+	}
+}

@@ -45,6 +45,9 @@ func (n *Net) create() (err error) {
 	if n.nodes, err = n.allot(n.config.Nodes); err != nil {
 		return err
 	}
+	if err := node.ReplaceFile(n.unfinishedFile(), nil); err != nil {
+		return err
+	}
 	config := genesis.Config{Name: Name, Params: n.config.Params, Scheme: quorum.Ed25519(), Now: time.Now(), Valid: n.config.Valid}
 	if config.Params == (chain.Params{}) {
 		config.Params = chain.DefaultParams()
@@ -81,13 +84,22 @@ func (n *Net) create() (err error) {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return n.save()
+	if err := n.save(); err != nil {
+		return err
+	}
+	return os.Remove(n.unfinishedFile())
 }
+
+// unfinishedFile exists while a network is being created, and so has no mail.
+func (n *Net) unfinishedFile() string { return filepath.Join(n.config.Dir, "unfinished") }
 
 // clear removes what an interrupted create left, and refuses a directory that holds anything else.
 func (n *Net) clear() error {
-	if unfinished, err := node.ReadNetwork(n.NetworkFile()); err == nil && unfinished.Name == Name {
+	if _, err := os.Stat(n.unfinishedFile()); err == nil {
 		return errors.Join(os.RemoveAll(filepath.Join(n.config.Dir, "nodes")), os.RemoveAll(n.offlineFile()))
+	}
+	if found, err := node.ReadNetwork(n.NetworkFile()); err == nil && found.Name == Name {
+		return fmt.Errorf("%s has a local network that has lost its nodes.json: put that back, or remove the directory with its mail", n.config.Dir)
 	}
 	entries, err := os.ReadDir(n.config.Dir)
 	if err == nil && len(entries) > 0 {

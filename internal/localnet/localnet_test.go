@@ -171,3 +171,21 @@ func TestRefusesSomebodyElsesDirectory(t *testing.T) {
 	_, err := os.Stat(filepath.Join(dir, "nodes"))
 	must(t, err)
 }
+
+func TestOnlyAnUnfinishedNetworkIsCleared(t *testing.T) {
+	n := &Net{config: Config{Dir: t.TempDir(), Nodes: 1}}
+	must(t, n.create())
+	first := n.Network.ID
+	must(t, os.Remove(n.manifest()))
+	n = &Net{config: n.config}
+	if err := n.create(); err == nil {
+		t.Fatal("a network that has lost its list of nodes has been replaced")
+	}
+	_, err := os.Stat(n.offlineFile())
+	must(t, err)
+
+	must(t, os.WriteFile(n.unfinishedFile(), nil, 0o600))
+	if must(t, n.create()); n.Network.ID == first {
+		t.Error("an unfinished one has not")
+	}
+}

@@ -305,6 +305,8 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [OP4](OP4.md) | A node with a new key and its old store knocked with the old key's ticket |  |
 | [OP5](OP5.md) | A new anchor issued no tickets until the next handover |  |
 | [OP6](OP6.md) | After a revision that shortened tickets and ended the old ones, their holders got no new ones |  |
+| [OP7](OP7.md) | A seed was ignored if it was a fellow, so a network that had moved whole stayed down |  |
+| [OP8](OP8.md) | `up` deleted a network and its mail if `nodes.json` was missing |  |
 | [OU1](OU1.md) | Members with old or empty disks catch up from each other, lose mail that has receipts, and fork the key | OU2, DI1, HA2, PR2, K2, DX1 |
 | [OU3](OU3.md) | A member with an empty disk joins another section, and its own stops for good | DI4, HA9, PR1 |
 | [OU4](OU4.md) | A handover lets leavers go and keeps the dead, and the section stops for good |  |

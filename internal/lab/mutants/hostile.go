@@ -37,7 +37,7 @@ func hostileMutants() []mutant {
 		inPackage("node", "TestAFrameThatCausesAPanic"), "want",
 	}, {
 		"hostile: a neighbour's word for where a fellow listens", "internal/core/core.go",
-		" || n.atlas.Live(own.Key)) {", ") {",
+		" || n.atlas.Live(own.Key) && !n.given(to)) {", ") {",
 		machines("WhereAFellowMemberListens"), "it dials",
 	}, {
 		"hostile: a restart forgets used passes", "internal/delivery/desk.go",
