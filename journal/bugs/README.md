@@ -145,6 +145,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [CF2](CF2.md) | A TypeScript reader was told that it had missed mail which it had acknowledged itself | LD4 |
 | [CF3](CF3.md) | After a restart, the gateway's `receipt.number` was not the number that the receipt and the letter had |  |
 | [CF4](CF4.md) | An identity that had blocked itself could make no further rule |  |
+| [CF5](CF5.md) | `send --lines` delivered half a line as a whole message when its input failed | CL5 |
 | [CH1](CH1.md) | A section whose key changed every minute never let go of the other half of a split |  |
 | [CH2](CH2.md) | A wiped member that could hear nobody said that it had left, though it had its seat | DK4, CH3 |
 | [CL1](CL1.md) | `send` says "saved, do not send it again" of a message that it could not save | PR3 |
