@@ -455,14 +455,25 @@ func plant(events []Event, verbose bool) bool {
 		return a.stream
 	}
 	receipt := index(func(e Event) bool { return e.Kind == "receipt" })
-	final := index(func(e Event) bool {
-		return e.Kind == "run" && (e.Name == "final" || e.Name == "salvage") && !e.Bad && len(e.Run.Messages) > 2 && e.Run.Ack == nil && streamOf(e).recipient == keeper(events)
-	})
+	acked := map[Stream]bool{}
+	for _, e := range events {
+		if e.Kind == "ack" {
+			acked[must(decode(e.Bytes, (*dec).ack)).stream] = true
+		}
+	}
+	kept := func(e Event) bool {
+		return e.Kind == "run" && (e.Name == "final" || e.Name == "salvage") && !e.Bad && len(e.Run.Messages) > 2 && e.Run.Ack == nil && !acked[streamOf(e)]
+	}
+	final := index(func(e Event) bool { return kept(e) && streamOf(e).recipient == keeper(events) })
+	if final == 0 { // The load draws its streams by lot, and a short run may give the keeper too little.
+		final = index(kept)
+	}
 	proof := index(func(e Event) bool {
 		p, _ := decode(e.Bytes, (*dec).proof)
 		return e.Kind == "proof" && len(p.links) > 0
 	})
 	if receipt == 0 || final == 0 {
+		fmt.Println("no fault can be planted: the record lacks a receipt, or three unacknowledged messages of one stream")
 		return false
 	}
 	editRun := func(f func(m [][]byte) [][]byte) func([]Event) []Event {
