@@ -221,3 +221,40 @@ func TestTheOtherHalfOfASplitIsShedThoughKeysChangeOften(t *testing.T) {
 		t.Error("it still holds the other half's mail")
 	}
 }
+
+// An heir's word holds only under its present key. Among several whose keys change often, one has a new key at every tick.
+func TestTheOtherHalfIsShedAsSoonAsItsHeirHasTakenIt(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	s := w.writer(0)
+	holder := w.nodes[seats+slices.IndexFunc(w.nodes[seats:], func(n *node) bool { return !s.stream.Recipient.Prefix(2).Contains(n.Address) })]
+	w.run(10 * time.Second)
+	stop(w.nodes)
+	s = w.heldByOne(w.nodes[:seats], holder)
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		return unheard(holder)(from, to, m) && !is[*peer.Bequest](m)
+	}
+	w.revive()
+	for i := 0; w.status(holder).Key.Prefix.Len() < 2; i++ {
+		w.startUnder(w.add(address.Address{}), address.Address{byte(2+i%2) << 6}.Prefix(2))
+		w.run(15 * time.Second)
+	}
+	if w.run(2 * time.Minute); w.box(holder, mail.Inbox, &s).Held() == 0 {
+		t.Fatal("it has dropped mail that no heir has taken")
+	}
+	offered := false
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		offered = offered || from == holder && is[*peer.Bequest](m)
+		return true
+	}
+	for end := w.now.Add(time.Minute); !offered && w.now.Before(end); {
+		w.run(time.Second)
+	}
+	if w.run(2 * time.Second); w.box(holder, mail.Inbox, &s).Held() > 0 {
+		t.Error("it waits for its next tick, by when the heir's word may no longer hold")
+	}
+	heirs := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !w.status(n).Key.Prefix.Contains(s.stream.Recipient) })
+	if count := w.recordedAt(heirs, &s); count < seats-1 {
+		t.Errorf("%d nodes of the recipient's half hold the mail", count)
+	}
+}

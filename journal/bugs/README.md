@@ -365,6 +365,8 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [TS2](TS2.md) | Thirty-two hosts whose challenges had wrong times kept every new client from starting | BL1 |
 | [TS3](TS3.md) | A sender with several calls open was sent the same links with each receipt | K43 |
 | [TS4](TS4.md) | A stranger could aim a node's or a client's connections at its own machine or private network | K19 |
+| [TT1](TT1.md) | A late round from before a split brought back mail of the other half | CH1 |
+| [TT2](TT2.md) | A member with several heirs whose keys changed often never let go of their mail | CH1 |
 | [VO1](VO1.md) | A member that may have signed under the next key says that it is sure, and another then serves there without catching up |  |
 | [VO2](VO2.md) | A member that has forgotten its seal serves under a key that it knows to be decided |  |
 
