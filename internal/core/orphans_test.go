@@ -214,7 +214,7 @@ func TestMailThatNoSourceCanCertifyHoldsNoNodeBack(t *testing.T) {
 			}
 			w.startUnder(far[0], s.stream.Owner(mail.Outbox).Prefix(1))
 			w.run(10 * time.Minute)
-			if got := w.salvaged(far[0]); got != 2 && c.taken < 2 || got > 0 && c.held == 2 {
+			if got := w.salvaged(far[0]); got != 2-c.taken {
 				t.Errorf("a salvage at the holder reads %d messages", got)
 			}
 		})

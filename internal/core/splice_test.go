@@ -154,7 +154,7 @@ func splice(t testing.TB, seed uint64) int {
 	s.own(recipient)
 	s.own(writers[0].secret)
 	s.hostile = s.hostile[:len(s.hostile)-2]
-	for range 24 {
+	for range 30 {
 		s.budget, s.seen = 250, append(s.seen, map[uint8][]frame{})
 		n, wr := s.pick(), &writers[random.IntN(2)]
 		if lostKind, deaf = random.IntN(100), (quorum.PublicKey{}); random.IntN(4) == 0 {

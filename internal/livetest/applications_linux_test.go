@@ -41,6 +41,7 @@ func TestApplications(t *testing.T) {
 		{"a gateway is restored from a torn backup", gatewayIsRestoredFromATornBackup},
 		{"a gateway outgrows its mailbox", gatewayOutgrowsItsMailbox},
 		{"either gateway answers for a key", eitherGatewayAnswersForAKey},
+		{"two gateways share their keys", twoGatewaysShareTheirKeys},
 		{"a gateway keeps its word through random faults", gatewayKeepsItsWord},
 		{"a gateway whose client fails exits", gatewayExitsWhenItsClientFails},
 		{"one letter does not block a webhook", oneLetterDoesNotBlockAWebhook},

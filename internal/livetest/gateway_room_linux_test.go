@@ -95,3 +95,31 @@ func gatewayOutgrowsItsMailbox(l *live) {
 	l.holds(secret, "on-disk", "in-memory", "unsent", "after", "on-disk", "in-memory")
 	g.answers(http.StatusGone, http.MethodGet, "unsent", bob)
 }
+
+// Two copies write more than the mailbox holds, so each writes the log anew under the other. Each keeps a key of every round.
+func twoGatewaysShareTheirKeys(l *live) {
+	const callers, rounds = 16, 5
+	others, bob := l.TempDir(), client.IdentityOf(secretIn("10"))
+	l.check(node.WriteKey(filepath.Join(others, "me", "identity.key"), l.name("me", "01")))
+	gateways := []*gatewayProcess{l.gateway(), l.gateway("--identities", others)}
+	var group sync.WaitGroup
+	for caller := range callers {
+		group.Go(func() {
+			own, other, stem := gateways[caller%2], gateways[1-caller%2], fmt.Sprint(strings.Repeat("k", 190), caller, "-")
+			var ids []string
+			for round := range rounds {
+				ids = append(ids, own.outcome(fmt.Sprint(stem, round), bob, "").Receipt.ID)
+				for range 12 {
+					own.outcome(stem, bob, "")
+					own.ask(http.MethodDelete, "/v1/messages/"+stem, "", "")
+				}
+				for i, id := range ids {
+					if again := other.outcome(fmt.Sprint(stem, i), bob, ""); id == "" || again.Receipt.ID != id {
+						l.Errorf("key %d of caller %d was delivered as %q, and the other gateway says %+v", i, caller, id, again)
+					}
+				}
+			}
+		})
+	}
+	group.Wait()
+}

@@ -18,3 +18,5 @@ The bundle names its earliest and latest times, and the anchors check both. So t
 **Tries that failed.** A limit on the challenges that a node has with the anchors held only against a few hosts.
 
 **Attacked.** A tester attacked it on real processes, and it held: all 46 new clients started beside 128 flooding hosts.
+
+**Test checked.** It has the same siege as when it was expected to fail, two more besides, and now verifies the answer. It fails if challenges are passed on at once.

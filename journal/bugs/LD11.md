@@ -15,3 +15,5 @@ State: fixed.
 **Cost.** A node over its cap still spends bandwidth on receipts.
 
 **Attacked.** A tester attacked it on real processes, and it held, with two, three and four of four nodes over their caps.
+
+**Test checked.** The first fails if all or none are refused, and the second without the mark. Nothing shows both halves together.

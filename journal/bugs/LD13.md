@@ -10,8 +10,10 @@ State: fixed.
 
 **Fix.** The advice spares both keys. `doctor` fails a node that the network file names as an anchor, unless it has that anchor's key.
 
-**Test.** `TestAnAnchorWithoutItsSigningKeyFails`.
+**Test.** `TestAnAnchorWithoutItsSigningKeyFails`, and `TestScripts/found`, in `cmd/lanternet`.
 
 **Cost.** None.
 
 **Attacked.** A tester attacked it on real processes, and it held.
+
+**Test checked.** The first fails without the check in `doctor`. The advice had no test, so the second now demands it, and fails with the old words.

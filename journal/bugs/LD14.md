@@ -10,8 +10,10 @@ State: fixed.
 
 **Fix.** The command fetches the rest from the section (`Client.Ancestry`), and fails if no member has them.
 
-**Test.** `TestALongAncestryIsFetchedWhole`.
+**Test.** `TestALongAncestryIsFetchedWhole`, and `TestChainPrintsALongHistoryFromItsFirstKey`, in `cmd/lanternet`.
 
 **Cost.** The early links are fetched twice.
 
 **Attacked.** A tester attacked it on real processes, and it held, with a member killed and then wiped.
+
+**Test checked.** The first fails if `Client.Ancestry` fetches nothing, but does not run the command. The second was added, and prints 1,051 keys for 1,300 links without the fix.

@@ -15,3 +15,5 @@ State: fixed.
 **Cost.** An operator can no longer run a node that serves no applications.
 
 **Attacked.** Only read. A tester saw that the setting is refused.
+
+**Test checked.** It fails without the fix.

@@ -15,3 +15,5 @@ State: fixed. It was the harmful part of K19.
 **Cost.** In a public network, a node that is listed by a name cannot be dialled from where that name leads to a private address.
 
 **Attacked.** A tester attacked it on real processes, and it held for the Go client and nodes. `doctor` and the TypeScript client are part of [K19](K19.md).
+
+**Test checked.** Each of the two fails without its half of the fix.
