@@ -3,6 +3,7 @@ package core_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -198,5 +199,39 @@ func reviveDrawn(t *testing.T, draw *rand.Rand, size int) {
 		if w.run(10 * time.Second); w.outcome(id) != nil {
 			t.Errorf("stream %d does not go on: %v", i, w.outcome(id))
 		}
+	}
+}
+
+// Two members hold the sixth message behind an expired receipt. Two others show rival receipts from further
+// back, so a member with an old disk can believe none. It may do without that message only if nobody has its certificate.
+func TestAMemberThatHasForgottenPassesOverNoCertifiedMail(t *testing.T) {
+	t.Parallel()
+	for name, certified := range map[string]int{"control, it was promised to nobody": 0, "it is certified": 6} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := restoringNetwork(t, 1, 7)
+			victim, holders, behind := w.nodes[1], w.nodes[2:4], w.nodes[5:7]
+			w.run(10 * time.Second)
+			backup := victim.store.Clone()
+			w.run(2 * time.Minute)
+			stop(w.nodes)
+			s, rival := w.writer(0), w.writer(0)
+			messages := s.write(7, 1)
+			for _, n := range holders {
+				w.keep(n, s, messages, 5, certified, 6)
+			}
+			w.keep(behind[0], s, messages, 2, 0, 3)
+			w.keep(behind[1], rival, rival.write(4, 2), 2, 0, 3)
+			w.run(7 * time.Hour)
+			victim.store = backup
+			w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool { // so that each shows what it had
+				return to == victim.Key || !is[*peer.Contents](m)
+			}
+			w.revive()
+			w.run(2 * time.Minute)
+			if waits := slices.Contains(w.status(victim).Awaited, holders[0].Key); waits != (certified > 0) {
+				t.Errorf("it waits for the mail: %v", waits)
+			}
+		})
 	}
 }

@@ -51,7 +51,7 @@ func lapsedMutants() []mutant {
 	}, {
 		"lapsed: hearsay that stops a handover", scales,
 		"return record.Hearsay && record.Certified.Number == 0", "return false",
-		machines("TestOneMemberCannotStopARevivalThroughOldDisks"), "the section is",
+		suite{pkg: "./model", tests: "TestTheHonestReportsSuffice"}, "no state satisfies",
 	}, {
 		"lapsed: passing over an outbox with an empty disk", disputes,
 		"len(c.disputes) > 0 && r.forgot() && !r.mayPassOver(c.disputes) {", "false {",
@@ -60,6 +60,10 @@ func lapsedMutants() []mutant {
 		"forgotten: passing over what it may have signed for under a live key", disputes,
 		"if r.atlas.Live(own.Key) {", "if false {",
 		machines("TestAMemberThatHasForgottenDoesNotPassOver"), "without the accepted message",
+	}, {
+		"forgotten: passing over certified mail", disputes,
+		"if left[slot] != nil && ", "if false && ",
+		machines("TestAMemberThatHasForgottenPassesOverNoCertifiedMail"), "it waits for the mail: false",
 	}, {
 		"forgotten: waiting for good for mail that was promised to nobody", disputes,
 		" && !r.mayPassOver(c.disputes)", "",
