@@ -40,11 +40,12 @@ func TestLive(t *testing.T) {
 	}
 	bin := build(t)
 	net := start(t, bin)
-	run := func(t *testing.T, test func(*live)) {
+	runIn := func(t *testing.T, net *localnet.Net, test func(*live)) {
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		defer cancel()
 		test(&live{T: t, net: net, bin: bin, ctx: ctx, dir: t.TempDir()})
 	}
+	run := func(t *testing.T, test func(*live)) { runIn(t, net, test) }
 	t.Run("healthy", func(t *testing.T) {
 		for name, test := range map[string]func(*live){
 			"bad input":                 badInput,
@@ -72,8 +73,12 @@ func TestLive(t *testing.T) {
 			t.Run(name, func(t *testing.T) { t.Parallel(); run(t, test) })
 		}
 	})
-	t.Run("killed gateways and nodes", func(t *testing.T) { run(t, func(l *live) { killedGatewaysAndNodes(l, true) }) })
-	t.Run("killed without a rest", func(t *testing.T) { run(t, func(l *live) { killedGatewaysAndNodes(l, false) }) })
+	// These post keys for as long as the restarts take, and delete none. A small mailbox rightly refuses them after some 2,900.
+	withRoom := func(t *testing.T, rests bool) {
+		runIn(t, startWith(t, bin, "256MiB"), func(l *live) { killedGatewaysAndNodes(l, rests) })
+	}
+	t.Run("killed gateways and nodes", func(t *testing.T) { withRoom(t, true) })
+	t.Run("killed without a rest", func(t *testing.T) { withRoom(t, false) })
 	t.Run("killed forwarder", func(t *testing.T) { run(t, killedForwarder) })
 	t.Run("two survivors", func(t *testing.T) { run(t, twoSurvivors) })
 	t.Run("section down", func(t *testing.T) { run(t, sectionDown) })
@@ -87,7 +92,10 @@ func build(t testing.TB) (bin string) {
 	return bin
 }
 
-func start(t *testing.T, bin string) *localnet.Net {
+func start(t *testing.T, bin string) *localnet.Net { return startWith(t, bin, mailbox) }
+
+// startWith starts a network whose mailboxes have some size.
+func startWith(t *testing.T, bin, mailbox string) *localnet.Net {
 	config := localnet.Config{Dir: t.TempDir(), Program: filepath.Join(bin, "lanternet"), Nodes: 28, Params: chain.DefaultParams()}
 	config.Params.MinSeats, config.Params.SplitSeats, config.Params.MaxSeats = 4, 6, 8
 	config.Params.Batch = 0
