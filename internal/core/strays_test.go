@@ -187,3 +187,30 @@ func TestAWipedMemberDoesNotLeaveOnTheWordOfAnother(t *testing.T) {
 		t.Errorf("once the others are back it is %s", l.status(leaver).Stage)
 	}
 }
+
+// The section at its store's address says truly that it does not list it.
+func TestAMemberWithAStoreFromAnotherSectionGivesNotice(t *testing.T) {
+	t.Parallel()
+	w := restoringNetwork(t, 1, 7)
+	mover := w.nodes[13]
+	w.run(10 * time.Second)
+	backup := mover.store.Clone()
+	w.turn(mover, core.Leave{})
+	w.run(time.Minute)
+	w.startUnder(mover, address.Prefix{}.Child(0))
+	w.run(5 * time.Minute)
+	listed := func() bool { return w.status(w.nodes[0]).Key.Roster.Has(mover.Key) }
+	if !listed() {
+		t.Fatal("it has not moved")
+	}
+	mover.store = backup
+	w.start(mover)
+	left := w.turn(mover, core.Leave{}).Left
+	for wait := 0; wait < 1800 && !left; wait++ {
+		w.run(100 * time.Millisecond)
+		left = w.status(mover).Stage == call.Left
+	}
+	if !left || listed() {
+		t.Errorf("it has left: %v, and has its seat: %v", left, listed())
+	}
+}

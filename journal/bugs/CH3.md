@@ -12,4 +12,4 @@ State: open. It is what is left of DK4 and CH2.
 
 **Test.** `TestAMemberWithOnlyItsKeyThatHearsNobodyDoesNotSayThatItHasLeft`, which is expected to fail.
 
-**Known issue.** A member that has lost everything but its key, and is told to leave while its section cannot reach it, says after 15 s that it has left. To its section that is a crash. Start it again if the section is short of members.
+**Known issue.** A member that has lost everything but its key, or has a store from another section, and is told to leave while its section cannot reach it, says after 15 s that it has left. To its section that is a crash. Start it again if the section is short of members.

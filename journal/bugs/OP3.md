@@ -9,7 +9,10 @@ State: fixed. What is left is CH3.
 **Cause.** Only a node that knew that it had forgotten asked whether it was listed, and it took any census for an answer.
 
 **Fix.** A leaver that had an address in an earlier run, and has not caught up since, goes only once over a third of the members at its address say that the key which does not list it is the present one (`mayBeListed` in `membership/leave.go`).
+Its store may also be from another section's address, so it first gives its fellows 15 s to call it back, as one with an empty store does.
 
-**Test.** `TestAMemberWithAStoreFromWhileItKnockedGivesNotice`, `TestAWipedMemberDoesNotLeaveOnTheWordOfAnother`, and a planted bug.
+**Test.** `TestAMemberWithAStoreFromWhileItKnockedGivesNotice`, `TestAWipedMemberDoesNotLeaveOnTheWordOfAnother`, `TestAMemberWithAStoreFromAnotherSectionGivesNotice`, and a planted bug.
 
 **Cost.** Such a node does not obey SIGTERM while that section is out of reach or has stopped, nor within a minute of its start if it has no seat. SIGINT stops it at once.
+
+**Attacked.** A tester found, on real processes, that the first fix left out the store from another section.
