@@ -14,6 +14,12 @@ func (n *node) takeAcks(acks []mail.Ack) {
 		if b != nil && slices.Contains(b.positions, ack.Position) && ack.Check(n.chain.Network) == nil && (b.ack == nil || ack.Position.Number > b.ack.Position.Number) {
 			b.ack = &ack
 		}
+		if b != nil && slices.Contains(b.positions, ack.Position) && ack.Device.Shared() && ack.CheckDevice(n.chain.Network) == nil {
+			if b.parts == nil {
+				b.parts = map[mail.Device]uint64{}
+			}
+			b.parts[ack.Device] = max(b.parts[ack.Device], ack.Position.Number)
+		}
 	}
 }
 
@@ -60,6 +66,9 @@ func (n *node) word(r call.Marks) (answer call.Word) {
 		for i, s := range r.Streams {
 			if b := n.boxes[s]; b != nil && b.ack != nil {
 				answer.Acknowledged[i] = call.Number(b.ack.Position.Number)
+			}
+			if b := n.boxes[s]; b != nil {
+				answer.Acknowledged[i] = max(answer.Acknowledged[i], call.Number(b.parts[r.Device]))
 			}
 		}
 		answer.Dropped = make([]call.Number, len(r.Streams))

@@ -1,11 +1,14 @@
 package client_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
+	"github.com/lanternet/lanternet/mail"
 )
 
 func (w *world) hasMissed(c *client.Client, want uint64) {
@@ -81,5 +84,42 @@ func TestAStreamThatIsServedInTwoRunsIsCountedOnce(t *testing.T) {
 		if letter := w.expect(reader.Drain(w.within(time.Minute)), "4", "5")[0]; letter.Missed != 0 {
 			w.Errorf("it is told that it has missed %d", letter.Missed)
 		}
+	})
+}
+
+// deviceAhead returns a device that has missed two letters, and has acknowledged one in each of some streams, which the other device has yet to read.
+func (w *world) deviceAhead(streams int) (*client.Client, client.Config) {
+	w.Helper()
+	w.post("1", "2")
+	other := w.open(client.Config{Secret: bob()})
+	w.ack(other, w.expect(other.Drain(w.within(time.Minute)), "1", "2")...)
+	config := client.Config{Secret: bob(), Dir: w.TempDir(), Device: mail.Device{Number: 1, Of: 2}}
+	device := w.open(config)
+	w.hasMissed(device, 2)
+	var texts []string
+	for range streams {
+		_ = w.post("later").Close()
+		texts = append(texts, "later")
+	}
+	w.ack(device, w.expect(device.Drain(w.within(time.Minute)), texts...)...)
+	return device, config
+}
+
+func TestMailThatWaitsForAnotherDeviceHidesNoMissedMail(t *testing.T) {
+	inWorld(t, func(w *world) {
+		device, config := w.deviceAhead(3)
+		w.hasMissed(device, 2)
+		w.hasMissed(w.reopen(device, config), 2)
+	})
+}
+
+func TestADeviceWithManyStreamsIsToldOfAllThatItHasMissed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		device, _ := w.deviceAhead(call.MaxMarks + 1)
+		missed, err := device.Missed(w.within(time.Minute))
+		if err == nil && missed != 2 {
+			err = fmt.Errorf("it has missed 2, and is told of %d", missed)
+		}
+		knownbug.Expect(w, "CF7", "is told of 1$", err)
 	})
 }

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -72,18 +73,24 @@ type CountMissed struct {
 func (c CountMissed) apply(m *Machine) {
 	in := m.inboxOf(c.Identity)
 	// What it has had of other streams than these is taken to have left, which can only make the count too low.
-	var open, unconfirmed []mail.Stream
+	var open, unconfirmed, waiting []mail.Stream
 	for stream, at := range in.cursors {
 		if at.yielded != at.acked {
 			open = append(open, stream)
 		} else if in.unconfirmed[stream] {
 			unconfirmed = append(unconfirmed, stream)
+		} else if c.Identity.Device.Shared() { // its mail may still be there for another device
+			waiting = append(waiting, stream)
 		}
 	}
 	slices.SortFunc(open, compareStreams)
 	slices.SortFunc(unconfirmed, compareStreams)
-	open = append(open, unconfirmed...)
-	q := call.Question{Box: mail.Inbox, Device: c.Identity.Device, Streams: open[:min(len(open), call.MaxMarks)]}
+	slices.SortFunc(waiting, func(a, b mail.Stream) int {
+		return cmp.Or(cmp.Compare(in.cursors[b].turn, in.cursors[a].turn), compareStreams(a, b))
+	})
+	open = slices.Concat(open, unconfirmed, waiting)
+	// It names no device, and so hears how far the mail has left, and not how far this one has acknowledged it.
+	q := call.Question{Box: mail.Inbox, Streams: open[:min(len(open), call.MaxMarks)]}
 	missed := make([]call.Number, 1)
 	c.Task.trouble = errUncounted
 	m.canvass(&c.Task.scope, c.Identity, q, func(roster quorum.Roster) tally {

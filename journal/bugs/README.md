@@ -10,6 +10,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [BJ5](BJ5.md) | A section's first start waits for more founders than a quorum | DX1 |
 | [BJ6](BJ6.md) | A silent third and one ordinary restart stop a section until an operator speaks | DX1 |
 | [BM4](BM4.md) | A third can prolong a rest for those who were already waiting in an overload | BM1 |
+| [CF7](CF7.md) | With over 256 streams, mail that waits for another device can still hide missed mail | CF6 |
 | [CH3](CH3.md) | A member with nothing but its key says that it has left, if no fellow can reach it | DK4, CH2 |
 | [CO4](CO4.md) | A network in which every section is stale is slow to catch up on full machines, and used to collapse | RC5, CP1, CP2 |
 | [CR1](CR1.md) | A burst or a healing on full machines stalls the mail before it drains | RC1 |
@@ -146,6 +147,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [CF3](CF3.md) | After a restart, the gateway's `receipt.number` was not the number that the receipt and the letter had |  |
 | [CF4](CF4.md) | An identity that had blocked itself could make no further rule |  |
 | [CF5](CF5.md) | `send --lines` delivered half a line as a whole message when its input failed | CL5 |
+| [CF6](CF6.md) | The count of missed mail shrank while another device was behind | CF7 |
 | [CH1](CH1.md) | A section whose key changed every minute never let go of the other half of a split |  |
 | [CH2](CH2.md) | A wiped member that could hear nobody said that it had left, though it had its seat | DK4, CH3 |
 | [CL1](CL1.md) | `send` says "saved, do not send it again" of a message that it could not save | PR3 |

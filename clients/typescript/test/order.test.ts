@@ -210,6 +210,17 @@ describe("across restarts", { timeout: 600_000 }, () => {
     assert.deepEqual(rest, [["4", 0]]);
   });
 
+  test("mail that waits for another device hides no missed mail", async (t) => {
+    const [alice, bob] = [new Identity(), new Identity()];
+    const [sender, phone, laptop] = [await open(t, alice), await open(t, bob), await open(t, bob, { device: { number: 1, of: 2 } })];
+    for (const reader of [phone, laptop]) {
+      await sender.send(bob.toString(), "one each");
+      await (await drain(reader)).at(-1)!.acknowledge();
+      await reader.flush();
+      assert.equal(await laptop.missed(), 1);
+    }
+  });
+
   test("a flush covers what was acknowledged before a restart", async (t) => {
     const [bob, store, copy] = [new Identity(), memoryStore(), memoryStore()];
     await (await open(t, new Identity())).send(bob.toString(), "1");
