@@ -369,6 +369,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [TS4](TS4.md) | A stranger could aim a node's or a client's connections at its own machine or private network | K19 |
 | [TT1](TT1.md) | A late round from before a split brought back mail of the other half | CH1 |
 | [TT2](TT2.md) | A member with several heirs whose keys changed often never let go of their mail | CH1 |
+| [TT3](TT3.md) | A member that had missed the seal stopped a handover for good, if others had old disks |  |
 | [VO1](VO1.md) | A member that may have signed under the next key says that it is sure, and another then serves there without catching up |  |
 | [VO2](VO2.md) | A member that has forgotten its seal serves under a key that it knows to be decided |  |
 

@@ -24,6 +24,10 @@ func oldDiskMutants() []mutant {
 		"len(t.Roster) < max(m.env.Net.Params.MinSeats, 2)", "len(t.Roster) < 2",
 		machines("TestAStoreFromWhenTheNetworkHadTwoMembers"), "a network of their own",
 	}, {
+		"a member that has missed the seal goes on without it", "internal/membership/successor.go",
+		"!decided && t.agreement.Polka()", "false",
+		machines("TestAMemberThatMissedTheSeal"), "it is still sealed",
+	}, {
 		"a leaver takes any node's word that it is not listed", "internal/membership/leave.go",
 		"m.leaving && over && m.mayBeListed()", "false",
 		machines("TestAWipedMemberDoesNotLeaveOnTheWordOfAnother"), "has its seat",
