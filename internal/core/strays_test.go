@@ -214,3 +214,21 @@ func TestAMemberWithAStoreFromAnotherSectionGivesNotice(t *testing.T) {
 		t.Errorf("it has left: %v, and has its seat: %v", left, listed())
 	}
 }
+
+// Its fellows call it at once, but it takes longer than usual to get their key.
+func TestAMemberWithOnlyItsKeyDoesNotLeaveWhileItIsBeingCalled(t *testing.T) {
+	t.Parallel()
+	w := newAlteredNetwork(t, 1, func(config *genesis.Config) { config.Links = 20 })
+	leaver, fellow := w.nodes[1], w.nodes[2]
+	leaver.store = kv.NewMemory()
+	w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool { return to != leaver.Key || !is[*peer.Tell](m) }
+	w.start(leaver)
+	w.turn(leaver, core.Leave{})
+	if w.run(w.Params.Silence * 3 / 4); w.status(leaver).Stage == call.Left {
+		t.Fatalf("it has left, and has its seat: %v", w.status(fellow).Key.Roster.Has(leaver.Key))
+	}
+	w.pass = nil
+	if w.run(2 * time.Minute); w.status(leaver).Stage != call.Left {
+		t.Errorf("in the end it is %s", w.status(leaver).Stage)
+	}
+}

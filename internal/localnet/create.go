@@ -87,8 +87,10 @@ func (n *Net) create() (err error) {
 	if err := n.save(); err != nil {
 		return err
 	}
-	return os.Remove(n.unfinishedFile())
+	return n.finished()
 }
+
+func (n *Net) finished() error { return os.RemoveAll(n.unfinishedFile()) }
 
 // unfinishedFile exists while a network is being created, and so has no mail.
 func (n *Net) unfinishedFile() string { return filepath.Join(n.config.Dir, "unfinished") }

@@ -131,7 +131,7 @@ func (n *Net) load() error {
 		return n.create()
 	}
 	if err == nil {
-		err = json.Unmarshal(file, &n.nodes)
+		err = errors.Join(json.Unmarshal(file, &n.nodes), n.finished()) // a kill may have come just before that
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", n.manifest(), err)

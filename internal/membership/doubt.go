@@ -270,6 +270,9 @@ func (m *Membership) calledBack(from quorum.PublicKey, hello *peer.Hello) {
 	if !hello.Answer || hello.Stamp == 0 || !astray() {
 		return
 	}
+	if m.env.Now.Sub(m.started) < releaseSilences*params.Silence { // anyone can probe, so this must end
+		m.hailed = m.env.Now
+	}
 	m.trust.Await(hello.Head, from, func() {
 		key := m.atlas.Head(hello.Head.Prefix.First())
 		seated := key.Ref == hello.Head && key.Roster.Has(self) && key.Roster.Has(from)

@@ -118,6 +118,15 @@ func (t *Trust) suffices(ask *peer.Ask, head chain.Trusted) bool {
 	return !ask.Checkpoint && atlas.Lacks(ask.Known, head.Ref) && t.atlas.Live(head.Key)
 }
 
+// endsAt reports whether a full page happens to reach the head, so that its receiver may ask for no other.
+func (t *Trust) endsAt(head chain.Ref, known chain.Known, page *chain.Proof) bool {
+	if len(page.Links) == 0 {
+		return false
+	}
+	before, _ := t.atlas.FullPages(head, known, 1)
+	return len(before) == 0
+}
+
 // tell answers from what the node has, and reports whether that is all it takes.
 func (t *Trust) tell(ask *peer.Ask, head chain.Trusted) (*peer.Tell, bool) {
 	tell, known, whole := &peer.Tell{ID: ask.ID, Key: head.Ref}, ask.Known, false
@@ -129,11 +138,12 @@ func (t *Trust) tell(ask *peer.Ask, head chain.Trusted) (*peer.Tell, bool) {
 	} else {
 		tell.Proof, whole = t.atlas.Proof(head.Ref, known)
 	}
-	if !atlas.LastPage(&tell.Proof) {
-		return tell, whole
-	}
-	if ask.Census {
+	last := atlas.LastPage(&tell.Proof)
+	if ask.Census && (last || t.endsAt(head.Ref, known, &tell.Proof)) {
 		tell.Census, tell.Moves = t.census(head.Key)
+	}
+	if !last {
+		return tell, whole
 	}
 	// After a revival the checkpoint is all that can convince anyone, asked for or not.
 	checkpoint := t.atlas.Checkpoint(head.Ref)

@@ -15,4 +15,4 @@ Its store may also be from another section's address, so it first gives its fell
 
 **Cost.** Such a node does not obey SIGTERM while that section is out of reach or has stopped, nor within a minute of its start if it has no seat. SIGINT stops it at once.
 
-**Attacked.** A tester found, on real processes, that the first fix left out the store from another section.
+**Attacked.** A tester found, on real processes, that the first fix left out the store from another section. In that run five of five now hand over.

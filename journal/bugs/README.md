@@ -310,6 +310,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [OP6](OP6.md) | After a revision that shortened tickets and ended the old ones, their holders got no new ones |  |
 | [OP7](OP7.md) | A seed was ignored if it was a fellow, so a network that had moved whole stayed down |  |
 | [OP8](OP8.md) | `up` deleted a network and its mail if `nodes.json` was missing |  |
+| [OP9](OP9.md) | A new client could not start while its proof ended on a full page |  |
 | [OU1](OU1.md) | Members with old or empty disks catch up from each other, lose mail that has receipts, and fork the key | OU2, DI1, HA2, PR2, K2, DX1 |
 | [OU3](OU3.md) | A member with an empty disk joins another section, and its own stops for good | DI4, HA9, PR1 |
 | [OU4](OU4.md) | A handover lets leavers go and keeps the dead, and the section stops for good |  |
@@ -370,6 +371,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [TT1](TT1.md) | A late round from before a split brought back mail of the other half | CH1 |
 | [TT2](TT2.md) | A member with several heirs whose keys changed often never let go of their mail | CH1 |
 | [TT3](TT3.md) | A member that had missed the seal stopped a handover for good, if others had old disks |  |
+| [TT4](TT4.md) | A member with only its key left while its section was calling it back | DK4, OP3 |
 | [VO1](VO1.md) | A member that may have signed under the next key says that it is sure, and another then serves there without catching up |  |
 | [VO2](VO2.md) | A member that has forgotten its seal serves under a key that it knows to be decided |  |
 
