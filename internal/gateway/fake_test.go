@@ -26,6 +26,8 @@ type fakeMailbox struct {
 	acked   map[mail.Stream]uint64
 	rand    *rand.Rand
 	clock   uint64 // the last stamp
+	// ranks counts the streams as they begin. If it is not nil, a drain yields one stream after another, as a section's does.
+	ranks map[mail.Stream]int
 }
 
 func newFakeMailbox(limit int, seed uint64) *fakeMailbox {
@@ -91,6 +93,7 @@ func (c *fakeClient) Drain(ctx context.Context) iter.Seq2[client.Letter, error] 
 		}
 		c.box.mu.Lock()
 		letters := slices.Clone(c.box.letters)
+		slices.SortStableFunc(letters, func(a, b client.Letter) int { return c.box.ranks[a.Message.Stream] - c.box.ranks[b.Message.Stream] })
 		c.box.mu.Unlock()
 		once(&c.draining)
 		for _, letter := range letters {
@@ -119,6 +122,16 @@ func (c *fakeClient) Ack(letters ...client.Letter) error {
 		c.box.acked[l.Message.Stream] = max(c.box.acked[l.Message.Stream], l.Position.Number)
 	}
 	c.unacked = c.unacked[count:]
+	c.box.letters = slices.DeleteFunc(c.box.letters, func(l client.Letter) bool { return l.Position.Number <= c.box.acked[l.Message.Stream] })
+	return nil
+}
+
+func (c *fakeClient) AckInStream(letters ...client.Letter) error {
+	c.box.mu.Lock()
+	defer c.box.mu.Unlock()
+	for _, l := range letters {
+		c.box.acked[l.Message.Stream] = max(c.box.acked[l.Message.Stream], l.Position.Number)
+	}
 	c.box.letters = slices.DeleteFunc(c.box.letters, func(l client.Letter) bool { return l.Position.Number <= c.box.acked[l.Message.Stream] })
 	return nil
 }
@@ -169,6 +182,9 @@ func (b *fakeMailbox) take(letter client.Letter) bool {
 	}
 	if size <= b.limit {
 		b.letters = append(b.letters, letter)
+		if b.ranks != nil && letter.Position.Number == 1 {
+			b.ranks[letter.Message.Stream] = len(b.ranks)
+		}
 	}
 	return size <= b.limit
 }

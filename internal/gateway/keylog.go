@@ -11,6 +11,7 @@ import (
 	"iter"
 	"log/slog"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,6 +60,10 @@ type entry struct {
 	letter, outdated uint64
 	edition          edition
 	epoch            uint64 // of that letter
+	// lastEpoch is the latest of any letter that has its key, and outdatedEpoch that of any that has an earlier entry for it.
+	lastEpoch, outdatedEpoch uint64
+	// standbys are what letters of later epochs have for its key. One of them is all that counts if its own letter becomes void.
+	standbys []entry
 }
 
 // Code implements the canonical encoding.
@@ -163,6 +168,7 @@ type logClient interface {
 	Identity() client.Identity
 	Drain(context.Context) iter.Seq2[client.Letter, error]
 	Ack(...client.Letter) error
+	AckInStream(...client.Letter) error
 	Flush(context.Context) error
 	Acknowledged(context.Context, []mail.Stream) (map[mail.Stream]uint64, error)
 	Close() error
@@ -208,8 +214,9 @@ type keyLog struct {
 
 type logLetter struct {
 	client.Letter
-	serial, epoch uint64
-	size          int
+	serial uint64
+	size   int
+	late   bool // it came after its epoch had ended, and so was not merged
 }
 
 func newKeyLog(log *slog.Logger) *keyLog {
@@ -274,18 +281,39 @@ func (l *keyLog) merge(p page, letter uint64) {
 	defer l.mu.Unlock()
 	l.editions = max(l.editions, p.edition.Count)
 	for _, e := range p.entries {
-		switch old, known := l.entries[e.Key]; {
+		e.letter, e.edition, e.epoch = letter, p.edition, p.epoch
+		old, known := l.entries[e.Key]
+		now := old
+		switch {
 		case !known || e.compare(&old) > 0:
-			e.letter, e.outdated, e.edition, e.epoch, l.news[e.Key] = letter, 0, p.edition, p.epoch, true
-			l.entries[e.Key], l.live = e, l.live+e.liveSize()-old.liveSize()
+			now, l.live, l.news[e.Key] = e, l.live+e.liveSize()-old.liveSize(), true
+			now.outdated, now.outdatedEpoch = 0, old.lastEpoch
 		case e.compare(&old) < 0:
-			old.outdated = letter
-			l.entries[e.Key] = old
-		case cmp.Or(p.edition.compare(old.edition), cmp.Compare(old.letter, letter)) > 0:
-			old.letter, old.edition, old.epoch = letter, p.edition, p.epoch
-			l.entries[e.Key] = old
+			now.outdated, now.outdatedEpoch = letter, max(old.outdatedEpoch, p.epoch)
+		case e.displaces(&old):
+			now.letter, now.edition, now.epoch = letter, p.edition, p.epoch
+		}
+		if now.lastEpoch, now.standbys = max(old.lastEpoch, p.epoch), nil; now.lastEpoch > now.epoch {
+			now.standbys = standbys(now.epoch, slices.Concat(old.standbys, []entry{old, e}))
+		}
+		l.entries[e.Key] = now
+	}
+}
+
+// displaces reports whether an entry's letter is kept rather than that of another for the same key.
+func (e *entry) displaces(other *entry) bool {
+	return cmp.Or(e.compare(other), e.edition.compare(other.edition), cmp.Compare(other.letter, e.letter)) > 0
+}
+
+// standbys returns those of a key's entries that would be kept if the letters of some epoch, or of a later one, became void.
+func standbys(epoch uint64, all []entry) (kept []entry) {
+	for _, e := range all {
+		if e.epoch > epoch && !slices.ContainsFunc(all, func(other entry) bool { return other.epoch >= e.epoch && other.displaces(&e) }) {
+			e.standbys = nil
+			kept = append(kept, e)
 		}
 	}
+	return kept
 }
 
 // read returns once it has all that had been written when it began, by this gateway or by any other copy of it.
@@ -360,7 +388,7 @@ func (l *keyLog) drain(ctx context.Context, pages *[]page) (missed bool, err err
 		l.noteWriter(letter.Message.Stream, &p)
 		size := len(letter.Payload) + letterRoom
 		letter.Payload, letter.Message.Payload = nil, nil
-		l.letters, l.size = append(l.letters, logLetter{letter, l.serial, p.epoch, size}), l.size+size
+		l.letters, l.size = append(l.letters, logLetter{letter, l.serial, size, p.epoch < l.floor}), l.size+size
 	}
 	return missed, nil
 }

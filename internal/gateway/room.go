@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -40,7 +41,7 @@ var errLogFull = errors.New("the network has no room for more of the gateway's k
 type room struct {
 	size     int // of the letters that are read and not acknowledged
 	unread   int // of those that have been written since
-	spare    int // of the oldest, as far as no entry needs them
+	spare    int // of the oldest in each stream, as far as no entry needs them
 	live     int // of the entries that are not deleted
 	capacity int // the most that the mailbox is known to hold
 	// limited says that the mailbox has refused to hold more, until when that is believed.
@@ -158,19 +159,38 @@ func (e *entry) outlasts(horizon uint64) bool {
 	return e.Stage != deleted || e.Stamp > horizon || e.outdated > e.letter
 }
 
-// countSpare finds the oldest letters that no entry needs. While one is kept only by a letter of an earlier epoch, none of a later epoch is spare,
-// since another copy may seal that. What it has written for the same key would then be all that counts.
-func (l *keyLog) countSpare() {
-	needed, epoch, horizon := uint64(math.MaxUint64), uint64(math.MaxUint64), l.horizon()
+// countSpare finds the oldest letters of each stream that no entry needs. It goes by streams, since a reading from the start yields
+// one whole stream after another: what was the oldest for the copy that wrote the log anew may then come behind what it wrote.
+//
+// Another copy may seal a later epoch than that of an entry's letter, so the entry's standbys are needed too. The horizon's own
+// letter may become void like that, so it stands for no deletion in a later epoch.
+//
+// Two kinds of letter go only with all that were read before them. One has an old deletion, whose key an earlier letter that is not void
+// would bring back. The other came late. Another copy may have merged that, and may let go of the earlier letters that it outranks.
+func (l *keyLog) countSpare() (spare []logLetter) {
+	needed, inTurn := map[uint64]bool{}, map[uint64]bool{}
+	horizon, seal := l.entries[horizonKey], l.bound(sealKey)
 	for _, e := range l.entries {
-		if e.outlasts(horizon) {
-			needed, epoch = min(needed, e.letter), min(epoch, e.epoch)
+		if e.outlasts(horizon.Use) || e.lastEpoch > horizon.epoch {
+			needed[e.letter] = true
+			for i := range e.standbys {
+				needed[e.standbys[i].letter] = true
+			}
+		} else if e.outdatedEpoch >= seal {
+			inTurn[e.letter] = true
 		}
 	}
 	l.spare = 0
-	for i := 0; i < len(l.letters) && l.letters[i].serial < needed && l.letters[i].epoch <= epoch; i++ {
-		l.spare += l.letters[i].size
+	stopped := map[mail.Stream]bool{}
+	for _, letter := range l.letters {
+		stream, waits := letter.Message.Stream, len(stopped) > 0 && (inTurn[letter.serial] || letter.late)
+		if stopped[stream] || needed[letter.serial] || waits {
+			stopped[stream] = true
+		} else {
+			spare, l.spare = append(spare, letter), l.spare+letter.size
+		}
 	}
+	return spare
 }
 
 // dropSpare acknowledges the spare letters but for so many bytes. It waits for a quorum, or their deletions might come back and outrank a new use of their keys.
@@ -178,19 +198,26 @@ func (l *keyLog) dropSpare(ctx context.Context, keep int) error {
 	if err := l.confirm(ctx); err != nil {
 		return err
 	}
-	count := 0
-	for l.countSpare(); l.spare > keep; count++ {
-		l.size, l.spare = l.size-l.letters[count].size, l.spare-l.letters[count].size
+	dropped := map[uint64]bool{}
+	var lasts []client.Letter // of each run of one stream's letters
+	for _, letter := range l.countSpare() {
+		if l.spare <= keep {
+			break
+		}
+		dropped[letter.serial], l.size, l.spare = true, l.size-letter.size, l.spare-letter.size
+		if n := len(lasts); n > 0 && lasts[n-1].Message.Stream == letter.Message.Stream {
+			lasts = lasts[:n-1]
+		}
+		lasts = append(lasts, letter.Letter)
 	}
-	if count == 0 {
+	if len(lasts) == 0 {
 		return nil
 	}
-	last := l.letters[count-1]
-	l.letters = slices.Delete(l.letters, 0, count)
+	l.letters = slices.DeleteFunc(l.letters, func(letter logLetter) bool { return dropped[letter.serial] })
 	l.mu.Lock()
-	maps.DeleteFunc(l.entries, func(_ string, e entry) bool { return e.letter <= last.serial })
+	maps.DeleteFunc(l.entries, func(_ string, e entry) bool { return dropped[e.letter] })
 	l.mu.Unlock()
-	return cmp.Or(l.client.Ack(last.Letter), l.client.Flush(ctx))
+	return cmp.Or(l.client.AckInStream(lasts...), l.client.Flush(ctx))
 }
 
 // tend writes the log anew if that is due, and decides whether it takes new keys.

@@ -1,6 +1,6 @@
 # GA15. Two running gateways with one device number could fill their log so that neither could write
 
-State: fixed. It came with the fix of [SR2](SR2.md).
+State: fixed. It came with the fix of [SR2](SR2.md). What a restart could still do is [GB2](GB2.md).
 
 **Found by.** A tester who was attacking that fix, on real processes, four times in four.
 

@@ -8,7 +8,7 @@ State: fixed. It came with the fix of [KL1](KL1.md).
 
 **Cause.** The second copy took the late letter for the one that kept the key, and acknowledged the first copy's. The seal then made the late one void.
 
-**Fix.** While an entry is kept only by a letter of an earlier epoch, no letter of a later one is spare. A rewrite takes such entries first.
+**Fix.** While an entry is kept only by a letter of an earlier epoch, no letter of a later one is spare. A rewrite takes such entries first. [GB3](GB3.md) has since narrowed that to the letters that would keep its key.
 
 **Test.** `TestALetterThatMayBecomeVoidMakesNoneSpare`, in `internal/gateway`.
 

@@ -234,6 +234,8 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [GA14](GA14.md) | A gateway with an old memory answered a right post with 422 | BI7 |
 | [GA15](GA15.md) | Two running gateways with one device number could fill their log so that neither could write | SR2 |
 | [GB1](GB1.md) | Two gateways that wrote their log anew at once could forget a key, if a third one's letter came late | KL1 |
+| [GB2](GB2.md) | A gateway that had shared its log with a copy could lose sight of its reserve at a restart, and then stopped for good | GA15 |
+| [GB3](GB3.md) | A copy's late letter could hide the whole reserve of a gateway's log | GB1 |
 | [GW1](GW1.md) | Two strangers' letters on which a webhook hangs slow all other mail to a trickle | CL13 |
 | [GW2](GW2.md) | A later release with over 128 kinds of message could not read its own frames |  |
 | [GW3](GW3.md) | Two liars of seven could keep a question from the honest members for over 30 s after an outage | RC5 |

@@ -127,7 +127,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a gateway's log keeps the copy that it read last",
-			"internal/gateway/keylog.go", "cmp.Or(p.edition.compare(old.edition), cmp.Compare(old.letter, letter)) > 0", "true",
+			"internal/gateway/keylog.go", "case e.displaces(&old):", "case true:",
 			inPackage("gateway", "TestTwoCopiesKeep|TestALetterThatIsRead"), "would acknowledge",
 		},
 		{
@@ -197,8 +197,33 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a gateway's log drops a letter for one that may become void",
-			"internal/gateway/room.go", " && l.letters[i].epoch <= epoch", "",
+			"internal/gateway/room.go", "needed[e.standbys[i].letter] = true", "_ = i",
 			inPackage("gateway", "TestALetterThatMayBecomeVoid"), "is forgotten",
+		},
+		{
+			"order: a gateway's log drops a deletion for a horizon that may become void",
+			"internal/gateway/room.go", " || e.lastEpoch > horizon.epoch", "",
+			inPackage("gateway", "TestAHorizonThatMayBecomeVoid"), "the deletion is forgotten",
+		},
+		{
+			"order: a gateway's log finds its reserve only in one order of reading",
+			"internal/gateway/room.go", "if stopped[stream] ||", "if len(stopped) > 0 ||",
+			inPackage("gateway", "TestAReserveIsFound"), "can make none",
+		},
+		{
+			"order: a gateway's log drops a deletion before its key",
+			"internal/gateway/room.go", "inTurn[letter.serial] || letter.late", "letter.late",
+			inPackage("gateway", "TestADeletionStaysWhile"), "a deleted key is back",
+		},
+		{
+			"order: a gateway's log drops a late letter that another copy relies on",
+			"internal/gateway/room.go", "inTurn[letter.serial] || letter.late", "inTurn[letter.serial]",
+			inPackage("gateway", "TestALateLetterStays"), "is forgotten",
+		},
+		{
+			"order: a gateway's log acknowledges other streams with the one that it can spare",
+			"internal/gateway/room.go", "l.client.AckInStream(", "l.client.Ack(",
+			inPackage("gateway", "TestASpareLetterTakesNone"), "is forgotten",
 		},
 		{
 			"order: a gateway's log drops letters that it needs",
