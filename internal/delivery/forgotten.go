@@ -39,8 +39,8 @@ func (d *Desk) repeatReceipt(m *peer.Recertify) {
 	}
 	d.Env.Cause.Wasted += resendWork
 	inbox := d.Ledger.Get(mail.Inbox, m.Stream)
-	head := inbox.Witnessed()
-	if head.Number < max(m.Position.Number, 1) {
+	head := inbox.Vouched() // if hearsay follows, this much lets those who have witnessed the rest hand it back
+	if head.Number == 0 || inbox.Head.Number < m.Position.Number {
 		return
 	}
 	d.signAgain(m, &round.Request{
@@ -58,12 +58,13 @@ func (d *Desk) liveEvidence(inbox *stream.Entry) *mail.Attestation {
 
 // receiptable returns the position whose receipt answers a certificate, with its evidence. A source that has forgotten may certify a rival
 // of what the inbox holds, or of what has been acknowledged and can no longer be compared. It gets the receipt for the head, which puts it right.
+// If the head is hearsay, the receipt for what has been acknowledged does that.
 func (d *Desk) receiptable(certificate *mail.Attestation) (mail.Position, *mail.Attestation) {
 	inbox := d.Ledger.Get(mail.Inbox, certificate.Stream)
-	if inbox.Hearsay || d.Ledger.Holds(inbox, certificate.Position) {
+	if d.Ledger.Holds(inbox, certificate.Position) || inbox.Vouched() != inbox.Head && certificate.Position.Number > inbox.Released.Number {
 		return certificate.Position, certificate
 	}
-	return inbox.Head, d.liveEvidence(inbox)
+	return inbox.Vouched(), d.liveEvidence(inbox)
 }
 
 // receiptRepeated takes the answer, and gives it to the other members, who have forgotten as much.

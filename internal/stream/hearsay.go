@@ -12,6 +12,7 @@ import (
 // A member that is catching up must take mail that it may have signed for, even if the evidence has expired. But whoever has kept
 // that key can forge such evidence. So the box says that its mark is hearsay, in the member's tree too. The member neither signs for
 // it nor counts as a witness to it, until live evidence or a root confirms it. A root may have an inbox's mail as hearsay too.
+// The one exception is a position that the recipient has acknowledged, for which a member signs on the recipient's word.
 
 func (s *Summary) codeHearsay(c *wire.Coder) {
 	if c.Bool(&s.Hearsay); s.Hearsay {
@@ -26,6 +27,15 @@ func (s *Summary) Witnessed() mail.Position {
 		return s.Firsthand
 	}
 	return s.Attested()
+}
+
+// Vouched returns the last position of an inbox that a member may sign for: what it has witnessed, or else what the recipient has
+// acknowledged. No expired key can forge that, and the mail before it is owed to nobody. Its bodies are gone, so no source could certify it again.
+func (s *Summary) Vouched() mail.Position {
+	if seen := s.Witnessed(); seen.Number >= s.Released.Number {
+		return seen
+	}
+	return s.Released
 }
 
 // confirm notes that live evidence has been seen for a position, which may be zero.

@@ -1,6 +1,6 @@
 # LD21. After such a revival, a stream can be refused for a gap although all its earlier messages have receipts
 
-State: fixed. It has the same root as LD20, and [RV1](RV1.md) is what is left.
+State: fixed. It has the same root as LD20, and [RV1](RV1.md) is what is left. Mail that had been read needed [RV2](RV2.md)'s fix too.
 
 **Found by.** A tester who was attacking SY2 and SY3, on real processes: in two of three revived runs with sections of the default size.
 

@@ -342,6 +342,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [RM3](RM3.md) | The bodies of a copy that was never finished stayed for good |  |
 | [RM4](RM4.md) | Whatever has filled a node's disk can take its reserve too, and the node then serves no reader | DK5 |
 | [RM5](RM5.md) | One member could use up the known senders' room for streams with fresh identities |  |
+| [RV2](RV2.md) | After a revival with a minority of old disks, a stream whose mail was read stops for good | LD21, RV1 |
 | [RW1](RW1.md) | A sender that returned late got its own section's word in place of a receipt, or gave up what it had saved |  |
 | [RW2](RW2.md) | A network's limit dropped unread mail that had a receipt |  |
 | [RW3](RW3.md) | Blocks and shares held back mail that had been accepted |  |

@@ -12,6 +12,12 @@ State: open. The rest of [LD21](LD21.md), and older than its fix.
 
 What is left to try is to mark such an outbox as unconfirmed until the destination has signed for its head. That was not built. The reports of a quorum need not show the later receipt at all, an outbox that has gone back to nothing has no record to mark, and a receipt does not say that it is for the head.
 
+Since [RV2](RV2.md), an inbox that has acknowledged mail only as hearsay answers a rival of it too, with the receipt for the acknowledgement. Such a rival used to be accepted even with the destination in reach.
+
+**Tries that failed.** The leader marked an outbox as unconfirmed if any report had a later release, and no member took the mark off on its own word. The rival was still accepted, with one, two or three of nine remembering. The outbox offered its first two messages again, and their receipt took the mark off, though it was not for the head.
+
+Then an inbox answered every certificate behind its head with the receipt for the head. That brought the test's outbox forward as soon as both sections were revived, and the rival was refused. But it does nothing for an outbox that holds no mail to offer, or if the destination has been out of reach since the revival. And by reading, a head that few members hold under an expired key would then keep earlier mail from its receipt. So it was not kept. To answer with the head that the root has witnessed might avoid that, and was not built.
+
 **Test.** The case "the destination is down" of `TestARivalOfAForgottenMessageIsNeitherAcceptedNorDelivered`, in `internal/core`, is expected to fail. The other three failed before the part that is fixed.
 
 **Cost.** A parcel that comes again after its mail was acknowledged gets the receipt for the inbox's head, and not for its own position.

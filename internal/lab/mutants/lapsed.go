@@ -74,8 +74,16 @@ func lapsedMutants() []mutant {
 		suite{pkg: "./model", tests: "TestNoStateThatSatisfiesAQuorumLosesMail"}, "is taken for",
 	}, {
 		"forgotten: a receipt for a rival of acknowledged mail", "internal/delivery/forgotten.go",
-		"if inbox.Hearsay || ", "if true || ",
+		"if d.Ledger.Holds(inbox, certificate.Position) || ", "if true || ",
 		machines("TestARivalOfAForgottenMessage"), "the rival has a receipt",
+	}, {
+		"forgotten: no receipt for hearsay that was acknowledged", "internal/stream/hearsay.go",
+		"seen.Number >= s.Released.Number {", "true {",
+		machines("TestAStreamGoesOnThoughFewRemember"), "the next message is refused",
+	}, {
+		"forgotten: a receipt for hearsay beyond the acknowledgement", "internal/round/voter.go",
+		"position == e.Vouched() && e.Ack != nil && e.Ack.Position == position", "e.Ack != nil",
+		machines("TestOfHearsayAMemberSignsOnly"), "message 6 it signs a receipt: true",
 	}, {
 		"forgotten: no answer to a longer rival", "internal/delivery/inbox.go",
 		"case errors.Is(err, mail.ErrConflict) && ", "case false && errors.Is(err, mail.ErrConflict) && ",
