@@ -12,6 +12,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [BM4](BM4.md) | A third can prolong a rest for those who were already waiting in an overload | BM1 |
 | [CF7](CF7.md) | With over 256 streams, mail that waits for another device can still hide missed mail | CF6 |
 | [CH3](CH3.md) | A member with nothing but its key says that it has left, if no fellow can reach it | DK4, CH2 |
+| [CN1](CN1.md) | On slow uplinks a burst of large mail holds up a whole section | K45 |
 | [CO4](CO4.md) | A network in which every section is stale is slow to catch up on full machines, and used to collapse | RC5, CP1, CP2 |
 | [CR1](CR1.md) | A burst or a healing on full machines stalls the mail before it drains | RC1 |
 | [DK1](DK1.md) | If most of a section comes back from snapshots or lies, a drain can end early, or the key can fork | DX1 |

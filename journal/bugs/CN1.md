@@ -1,0 +1,45 @@
+# CN1. On slow uplinks a burst of large mail holds up a whole section
+
+State: open. The jam is a third of what it was, and no longer outlasts the mail by minutes.
+
+**Found by.** A tester who was limiting the nodes' uplinks, on real processes.
+
+**How it showed.** 25 nodes had 10 Mbit/s each, and three senders sent 20 messages of 60 KB each. The nodes sent 4 to 6 GB, where 176 MB do on fast lines.
+Other senders' small messages waited up to 146 s, and the lines stayed full for up to 218 s after the last large message. Nothing was lost.
+
+**Cause.** A coordinator sends each message to all of its section, once for each box. For this burst that is 140 s of the leader's line, and its votes and the small mail wait behind it.
+The lag counts only waits for a CPU, so after a second every member that a client had called served the send itself, and every member that was offered a parcel recorded it.
+Each of those sent all the messages to all the others, and so filled its own line too. Such first proposals were about three quarters of the bytes. Help that was sent twice was a small part.
+
+**Fix.** In part ([pieces.go](../../internal/round/pieces.go)). A member that stands in for another, or widens a round, sends no run of over 32 KiB unasked.
+A voter that is behind gets an outbox's messages in pieces, one for each answer, and what it says before a piece can have reached it is ignored.
+
+| 25 nodes, real processes | Before: sent, longest wait | Now |
+|---|---|---|
+| 10 Mbit/s, 3.6 MB | 3,376 and 3,968 MB; 89 and 98 s | 1,118 and 1,170 MB; 23 s both times |
+| The same, and a member leaves | 5,024 and 5,863 MB; 122 and 123 s | 1,717 and 1,932 MB; **42 and 48 s** |
+| 20 Mbit/s, 3.6 MB, and a member leaves | Not run | 1,201 MB; 10 s |
+| 20 Mbit/s, 6 MB from ten senders | 2,215 MB; 34 s | 1,349 MB; 13 s |
+| 50 Mbit/s, 18 MB, and a member leaves | 5,436 MB; 20 s | 5,081 MB; 23 s |
+
+What is left: the leader's first attempt still fills its line, an inbox's run cannot be divided, nothing is withheld or divided while a handover is near,
+and a member that is behind fetches the same messages from several fellows. A cure would have a coordinator know its line's speed, and keep votes and small mail ahead of large.
+
+**Test.** `TestABurstOnLinesOfTenMegabitsHoldsUpNoOtherMail`, in which a message waited 56 s before, `TestAStandInSendsOnePieceAtATimeAndNoneTwice` and `TestAPieceThatIsLostIsSentAgain`.
+`TestABurstOnSlowerLinesHoldsUpNoOtherMail` has 4 Mbit/s, and is expected to fail: a message waits 125 s there, and waited 252 s before.
+
+**Cost.** A long run that is not a first attempt takes one more round trip for its inbox, and up to seven more for its outbox, or one for each piece where a trip takes over a timeout.
+A piece that is lost on a connection that stays up is sent again after a timeout and up to 10 s more, and no longer after one timeout. Members that a stand-in's round did not need fetch the inbox's messages themselves, so their readers may get those later.
+
+**Tries that failed.** All at 10 Mbit/s, with one run each.
+
+| Try | Result |
+|---|---|
+| Writes that block for over a third of the fellows count as lag | 4,116 MB and 90 s with a leaver. The kernel's buffers hide seconds of queue, so the lag mostly read zero. |
+| Only not helping again while a copy is on its way | 3,892 MB and 123 s without a leaver |
+| That, and leaving large sends to the leader for 16 s | 52 s against 56 in the simulator, and a hostile leader would gain that time |
+| Withholding, but no pieces | 1,940 MB and 46 s without a leaver |
+| Withholding only for outboxes | 1,983 MB and 41 s, or 2,803 MB and 84 s with a leaver |
+| Pieces for inboxes too, and under the throttle | An inbox takes only a run that ends at its certificate, and the throttle is not given back the earlier pieces. Takeovers stalled, and three tests failed. |
+
+**Known issue.** On slow uplinks a burst of large mail makes other mail late. With 25 members at 10 Mbit/s, 3.6 MB at once held it up for 23 s, and for up to 48 s during a handover; slower lines or larger bursts take minutes. Give each node at least 20 Mbit/s upstream, which was enough for 6 MB, or 50 for 18 MB. Nothing is lost.
