@@ -132,7 +132,7 @@ func (d *Desk) tryAck(ack *mail.Ack) (settled bool) {
 	switch {
 	case ack.Position.Number > e.Head.Number:
 		return false
-	case known(e, ack):
+	case known(e, ack), e.Voided(ack): // it may have been on its way since before the count changed
 	case !d.Ledger.Holds(e, ack.Position) || !d.Ledger.Acknowledge(ack):
 		d.Env.Reject("acknowledgement", mail.ErrSignature)
 	}

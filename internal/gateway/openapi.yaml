@@ -104,8 +104,11 @@ paths:
       summary: Acknowledge a letter, and those before it in its stream. The network then drops them.
       parameters:
         - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+        - $ref: "#/components/parameters/wait"
       responses:
-        "204": {description: The letter will not come again.}
+        "202": {description: "The gateway has saved the acknowledgement, but no quorum is known to have it yet. The letter comes again only if the gateway's state is put back or lost first. Go on, or call again to wait for a 204."}
+        "204": {description: "A quorum has the acknowledgement, and the letter will not come again. One that was salvaged or `unchecked` gets this at once, and may."}
+        "400": {$ref: "#/components/responses/Error", description: The wait is malformed.}
         "404": {$ref: "#/components/responses/Error", description: "It was acknowledged before, or else it will come again."}
   /v1/senders:
     get:

@@ -7,6 +7,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 
 | Id | What happens | See also |
 |---|---|---|
+| [AK3](AK3.md) | A device that takes another's number while it is behind can still inherit its acknowledgements | AK1 |
 | [BJ5](BJ5.md) | A section's first start waits for more founders than a quorum | DX1 |
 | [BJ6](BJ6.md) | A silent third and one ordinary restart stop a section until an operator speaks | DX1 |
 | [BM4](BM4.md) | A third can prolong a rest for those who were already waiting in an overload | BM1 |
@@ -53,6 +54,8 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 
 | Id | What happens | See also |
 |---|---|---|
+| [AK1](AK1.md) | A device that replaced another with an overlap inherited its acknowledgements | AK3 |
+| [AK2](AK2.md) | The gateway said that a letter would not come again before a quorum knew | PR6 |
 | [AN1](AN1.md) | A forwarder could have any message given up |  |
 | [AN2](AN2.md) | One answer made a client take 5 GB |  |
 | [AN3](AN3.md) | One member stopped a TypeScript client's sending and draining after a handover |  |

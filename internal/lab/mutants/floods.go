@@ -104,6 +104,18 @@ func floodMutants() []mutant {
 		"ack.CheckDevice(l.net) != nil", "false",
 		machines("UntilEveryDevice"), "is served",
 	}, {
+		"devices: a former holder of a number speaks for the next", "internal/stream/devices.go",
+		"later.Device.Of > e.Parts[i].Device.Of", "false",
+		machines("RenumberedDevice"), "took the number",
+	}, {
+		"devices: a slow member renews a former holder's word", "internal/delivery/ack.go",
+		", e.Voided(ack):", ":",
+		machines("RenumberedDevice"), "took the number",
+	}, {
+		"devices: dropping mail renews a former holder's word", "internal/stream/devices.go",
+		"e.Parts = slices.DeleteFunc(e.validParts(),", "e.Parts = slices.DeleteFunc(slices.Clone(e.Parts),",
+		machines("RevivesNoFormer"), "took the number",
+	}, {
 		"devices: a reader skips what another has acknowledged", "internal/clientcore/inbox.go",
 		"case ack.Device == device:", "case ack.Device == device || true:",
 		suite{pkg: "./client", tests: "BadMembersCannotChange/skips_with_one"}, "FAIL",
