@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -125,20 +126,20 @@ func (h *webhook) has(text string) bool {
 // receipt. The others go on as soon as a message is saved, and never post it again, so only the gateway can keep it.
 func killedGateways(l *live) {
 	l.name("me", "00")
-	killGateways(l, l.name("bob", "11"), func(int) {}, func() {})
+	killGateways(l, l.name("bob", "11"), anyKeys, func(int) {}, func() {})
 }
 
 // killedGatewaysAndNodes also kills two members of each section at each turn, and restarts those of the turn before.
 // Two of seven that have yet to catch up rightly wait for two that are dead. So either they get the time at every other
 // turn, and all mail must arrive while the last two are still dead, or they never do, and it must once those are back.
-func killedGatewaysAndNodes(l *live, rests bool) {
+func killedGatewaysAndNodes(l *live, rests bool, keys int) {
 	alice, bob, restart := l.name("me", "00"), l.name("bob", "11"), func() {}
 	senders, recipients := l.members(alice), l.members(bob)
 	settle := func() {
 		_, err := l.net.Settle(l.ctx, func(int, int) {})
 		l.check(err)
 	}
-	killGateways(l, bob, func(turnsLeft int) {
+	killGateways(l, bob, keys, func(turnsLeft int) {
 		if restart(); rests && turnsLeft%2 == 0 {
 			settle()
 		}
@@ -154,7 +155,11 @@ func killedGatewaysAndNodes(l *live, rests bool) {
 	settle()
 }
 
-func killGateways(l *live, recipient *quorum.Secret, eachTurn func(turnsLeft int), afterTurns func()) {
+// anyKeys sets no limit on how many keys are posted. A small mailbox must take fewKeys, though it fills with their old letters.
+const anyKeys, fewKeys = math.MaxInt, 2000
+
+// killGateways posts at most so many keys, and spreads those over all of its turns.
+func killGateways(l *live, recipient *quorum.Secret, keys int, eachTurn func(turnsLeft int), afterTurns func()) {
 	const callers, kills = 8, 20
 	bob, hook := client.IdentityOf(recipient), new(webhook)
 	server := httptest.NewServer(hook)
@@ -163,11 +168,16 @@ func killGateways(l *live, recipient *quorum.Secret, eachTurn func(turnsLeft int
 
 	var group sync.WaitGroup
 	var stop atomic.Bool
+	var allowed atomic.Int64 // to each caller
 	posted := make([][]string, callers)
 	for caller := range callers {
 		group.Go(func() {
-			for i := 0; !stop.Load() && l.ctx.Err() == nil; i++ {
-				key := fmt.Sprint(caller, "-", i)
+			for !stop.Load() && l.ctx.Err() == nil {
+				if int64(len(posted[caller])) >= allowed.Load() {
+					time.Sleep(5 * time.Millisecond)
+					continue
+				}
+				key := fmt.Sprint(caller, "-", len(posted[caller]))
 				posted[caller] = append(posted[caller], key)
 				if caller%2 == 0 {
 					sender.outcome(key, bob, key)
@@ -179,6 +189,7 @@ func killGateways(l *live, recipient *quorum.Secret, eachTurn func(turnsLeft int
 		})
 	}
 	for turn := range kills {
+		allowed.Store(int64(keys / callers / kills * (turn + 1)))
 		eachTurn(kills - 1 - turn)
 		for _, g := range []*gatewayProcess{sender, reader} {
 			time.Sleep(rand.N(200 * time.Millisecond))

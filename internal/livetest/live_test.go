@@ -75,10 +75,11 @@ func TestLive(t *testing.T) {
 	})
 	// These post keys for as long as the restarts take, and delete none. A small mailbox rightly refuses them after some 2,900.
 	withRoom := func(t *testing.T, rests bool) {
-		runIn(t, startWith(t, bin, "256MiB"), func(l *live) { killedGatewaysAndNodes(l, rests) })
+		runIn(t, startWith(t, bin, "256MiB"), func(l *live) { killedGatewaysAndNodes(l, rests, anyKeys) })
 	}
 	t.Run("killed gateways and nodes", func(t *testing.T) { withRoom(t, true) })
 	t.Run("killed without a rest", func(t *testing.T) { withRoom(t, false) })
+	t.Run("killed with small mailboxes", func(t *testing.T) { run(t, func(l *live) { killedGatewaysAndNodes(l, true, fewKeys) }) })
 	t.Run("killed forwarder", func(t *testing.T) { run(t, killedForwarder) })
 	t.Run("two survivors", func(t *testing.T) { run(t, twoSurvivors) })
 	t.Run("section down", func(t *testing.T) { run(t, sectionDown) })
