@@ -23,6 +23,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/gateway"
 	"github.com/lanternet/lanternet/internal/node"
 	"github.com/lanternet/lanternet/internal/rawio"
 	"github.com/lanternet/lanternet/internal/router"
@@ -166,6 +167,9 @@ func (s *settings) parse() (config node.Config, err error) {
 	}
 	if config.MailboxBytes, err = parseSize(s.mailbox); err != nil {
 		return config, fmt.Errorf("mailbox: %w", err)
+	}
+	if s.mailbox != "" && config.MailboxBytes < gateway.LeastMailbox {
+		return config, fmt.Errorf("mailbox: %q is under %dKiB, which a gateway needs for its keys", s.mailbox, gateway.LeastMailbox>>10)
 	}
 	if config.Bandwidth, err = parseRate(s.bandwidth); err != nil {
 		return config, fmt.Errorf("bandwidth: %w", err)

@@ -220,7 +220,7 @@ type logLetter struct {
 }
 
 func newKeyLog(log *slog.Logger) *keyLog {
-	return &keyLog{log: log, entries: map[string]entry{}, news: map[string]bool{}, room: room{capacity: 2 * leastReserve, low: math.MaxInt}}
+	return &keyLog{log: log, entries: map[string]entry{}, news: map[string]bool{}, room: room{capacity: LeastMailbox, low: math.MaxInt}}
 }
 
 func (l *keyLog) get(key string) (entry, bool) {

@@ -23,8 +23,10 @@ import (
 // its reserve, or once a rewrite has let go of all that it can. See rivals.go for what else two copies need.
 
 const (
-	// leastReserve is the reserve of a small log. Any mailbox is taken to hold twice that.
+	// leastReserve is the reserve of a small log.
 	leastReserve = 256 << 10
+	// LeastMailbox is what any mailbox is taken to hold. A node refuses a lower setting.
+	LeastMailbox = 2 * leastReserve
 	// leastSlack is where a log is too tight to go by what it believes. It then makes room after each write, and only when it is refused.
 	leastSlack = 4 * pageSize
 	// maxDeleted is how many deletions the log keeps, and deletedRoom is the most that one takes. Its horizon stands for the older ones.
@@ -223,7 +225,7 @@ func (l *keyLog) dropSpare(ctx context.Context, keep int) error {
 // tend writes the log anew if that is due, and decides whether it takes new keys.
 func (l *keyLog) tend(ctx context.Context) error {
 	if l.isFull() && time.Now().After(l.limited) {
-		l.limited, l.low, l.capacity = time.Time{}, math.MaxInt, max(l.capacity, 2*leastReserve)
+		l.limited, l.low, l.capacity = time.Time{}, math.MaxInt, max(l.capacity, LeastMailbox)
 	}
 	if l.isShort() || l.size+l.unread > l.review || l.own.isOpen() {
 		if err := l.compact(ctx); err != nil {

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 // seeds is how many timings each test of a full mailbox tries.
@@ -166,4 +168,18 @@ func TestTwoCopiesDoNotSpendOneReserveTwice(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The nodes are given a lower limit than the keys take already, and later the old one again.
+func TestKeysCanBeDeletedFromAMailboxThatHasShrunk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newFakeMailbox(256<<20, 0)
+		kept := keep(t, b.newLog(), 3000)
+		b.limit = 1 << 20
+		_, err := settle(t, b.newLog(), b.deletes(kept[:100]))
+		knownbug.Expect(t, "GB5", "can make none", err)
+		b.limit = 256 << 20
+		mustSettle(t, b.newLog(), b.deletes(kept[:100]))
+		b.holds(t, kept[100:])
+	})
 }

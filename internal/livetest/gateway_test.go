@@ -155,7 +155,7 @@ func killedGatewaysAndNodes(l *live, rests bool, keys int) {
 	settle()
 }
 
-// anyKeys sets no limit on how many keys are posted. A small mailbox must take fewKeys, though it fills with their old letters.
+// anyKeys sets no limit on how many keys are posted. A small mailbox must take fewKeys.
 const anyKeys, fewKeys = math.MaxInt, 2000
 
 // killGateways posts at most so many keys, and spreads those over all of its turns.

@@ -24,6 +24,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [EG2](EG2.md) | A stored message or link on which the protocol panics at every start would keep a node from serving |  |
 | [EX2](EX2.md) | A captured section can make another's handover wait for a member that is dead | BC2 |
 | [GA1](GA1.md) | Two copies of a gateway whose clocks disagree can mistake the order of a post and a deletion | BI8 |
+| [GB5](GB5.md) | A gateway stops while its section's mailboxes are set smaller than its keys | GB4 |
 | [K3](K3.md) | A section that loses over a third of its members for good never signs again |  |
 | [K19](K19.md) | A stranger can make a node connect to any endpoint |  |
 | [K24](K24.md) | A hostile third and one more fault stop a section |  |
@@ -240,6 +241,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [GB1](GB1.md) | Two gateways that wrote their log anew at once could forget a key, if a third one's letter came late | KL1 |
 | [GB2](GB2.md) | A gateway that had shared its log with a copy could lose sight of its reserve at a restart, and then stopped for good | GA15 |
 | [GB3](GB3.md) | A copy's late letter could hide the whole reserve of a gateway's log | GB1 |
+| [GB4](GB4.md) | Nodes took a mailbox size in which a gateway could not keep its reserve | GA15 |
 | [GW1](GW1.md) | Two strangers' letters on which a webhook hangs slow all other mail to a trickle | CL13 |
 | [GW2](GW2.md) | A later release with over 128 kinds of message could not read its own frames |  |
 | [GW3](GW3.md) | Two liars of seven could keep a question from the honest members for over 30 s after an outage | RC5 |
