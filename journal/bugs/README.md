@@ -47,6 +47,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [RM2](RM2.md) | Identities that were made known beforehand can keep everyone from opening a stream |  |
 | [RV1](RV1.md) | A section that has forgotten a stream's last receipts can accept a rival of a delivered message | LD21 |
 | [SD1](SD1.md) | Mail is late if most of a section restarts in a handover, beside a hostile third |  |
+| [SD2](SD2.md) | Mail is late through a merge and a split in a row, beside a hostile third | SD1 |
 | [SR1](SR1.md) | An old copy of a sender cannot learn the fate of a message that its stream has left far behind | ST3, BE4 |
 | [ST1](ST1.md) | The heads of finished streams stay on disk for good, and in the end no new stream is taken |  |
 | [TU1](TU1.md) | A client whose clock an attacker sets back to its last run believes the keys of that day | K9 |

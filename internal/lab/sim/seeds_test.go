@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/lab/sim"
 )
 
@@ -136,4 +137,14 @@ func TestSeedsThatFailedOnTheSecondMessagePath(t *testing.T) {
 func TestTheSeedInWhichASilentAnchorFellBehind(t *testing.T) {
 	t.Parallel()
 	checkSeed(t, 400083, sim.Draw{})
+}
+
+// So many leave that two sections merge and at once split again, each with a hostile third.
+func TestMailIsInTimeThroughAMergeAndASplitUnderSiege(t *testing.T) {
+	t.Parallel()
+	var late error
+	if violation := sim.Random(413452, sim.Draw{}).Violation; violation != nil {
+		late = violation
+	}
+	knownbug.Expect(t, "SD2", "P4 at", late)
 }
