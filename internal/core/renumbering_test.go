@@ -92,3 +92,25 @@ func TestDroppingMailRevivesNoFormerAcknowledgement(t *testing.T) {
 		t.Errorf("the device that took the number is served %d letters of 2", served)
 	}
 }
+
+// One member has missed the acknowledgement that made the device's void. With another down, a reader needs all the rest to agree.
+func TestMembersComeToAgreeOnAVoidAcknowledgement(t *testing.T) {
+	t.Parallel()
+	h, device := newHousehold(t), mail.Device{Number: 1, Of: 2}
+	h.reads(1, 2, 3)
+	absent := h.nodes[seats+1]
+	absent.machine = nil
+	h.reads(3, 3, 1)
+	h.start(absent)
+	h.run(5 * time.Second)
+	for _, member := range h.nodes[seats:] {
+		h.call(member, h.marks(member, application("erin", 3), call.Question{Box: mail.Inbox, Device: device, Streams: []mail.Stream{h.stream}, Again: true}))
+		h.run(time.Second)
+	}
+	numbers := map[uint64]bool{}
+	for _, member := range h.nodes[seats:] {
+		_, number := stream.Open(h.Network, member.store).Get(mail.Inbox, h.stream).Acknowledged(device)
+		numbers[number] = true
+	}
+	knownbug.Expect(t, "AK4", "still differ", knownbug.If(len(numbers) > 1, "after the reader has asked again, they still differ: %v", numbers))
+}

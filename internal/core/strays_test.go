@@ -232,3 +232,42 @@ func TestAMemberWithOnlyItsKeyDoesNotLeaveWhileItIsBeingCalled(t *testing.T) {
 		t.Errorf("in the end it is %s", w.status(leaver).Stage)
 	}
 }
+
+// The only node that answers has an old store, and shows a key from before the member came.
+func TestAWipedMemberKeepsItsAddressThoughAFellowHasAnOldDisk(t *testing.T) {
+	t.Parallel()
+	l := newLone(t)
+	l.grow()
+	wiped := l.nodes[4]
+	place := l.status(wiped).Node.Address
+	for _, n := range l.nodes[1:4] {
+		n.machine = nil
+	}
+	l.founder.store, wiped.store = l.backup, kv.NewMemory()
+	l.restart(core.Config{})
+	l.startWith(wiped, core.Config{Place: &place})
+	l.run(20 * time.Second)
+	knownbug.Expect(t, "OP10", "another address", knownbug.If(l.status(wiped).Node.Address != place, "it has drawn another address"))
+}
+
+// It is admitted to the other section before any fellow has probed it.
+func TestAMemberWithOnlyItsKeyThatHasStrayedLeavesBothSeats(t *testing.T) {
+	t.Parallel()
+	w := restoringNetwork(t, 1, 7)
+	stray, fellow := w.nodes[13], w.nodes[12]
+	stray.store = kv.NewMemory()
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		return to != stray.Key || !slices.Contains(w.nodes[7:13], from) || !is[*peer.Hello](m)
+	}
+	w.startUnder(stray, address.Prefix{}.Child(0))
+	if w.run(8 * time.Second); !w.status(stray).Stage.Ready() {
+		t.Fatal("it has not been admitted")
+	}
+	w.pass = nil
+	left := w.turn(stray, core.Leave{}).Left
+	for wait := 0; wait < 600 && !left; wait++ {
+		w.run(100 * time.Millisecond)
+		left = w.status(stray).Stage == call.Left
+	}
+	knownbug.Expect(t, "OP11", "its first seat", knownbug.If(left && w.status(fellow).Key.Roster.Has(stray.Key), "it has left, and has its first seat"))
+}

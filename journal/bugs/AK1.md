@@ -17,3 +17,5 @@ The notes are kept in the order in which they came, which tells the void ones. A
 **Cost.** While one device has been told of a higher count and another has not, the second may download the waiting mail again. After the count has fallen, an acknowledgement that goes no further than a void one counts only at the members that a device gives it to, as a flush does to all. The others serve that mail once more.
 
 **Tries that failed.** At first members simply forgot those notes. On real processes the case then still showed in two runs of ten, since a member that was slow to pass the old note on brought it back. [AK3](AK3.md) has those that were rejected.
+
+**Attacked.** A tester attacked it on real processes, and found [AK4](AK4.md).

@@ -18,3 +18,5 @@ The TypeScript client was not affected: a letter is acknowledged only through th
 **Cost.** A letter that was read back from a file does not say what was skipped before it in its stream. If the letter that told of that was never acknowledged itself, `Client.Missed` leaves those out.
 
 **Tries that failed.** None.
+
+**Attacked.** A tester attacked it on real processes, with random runs, and it held.

@@ -16,3 +16,5 @@ The Go client has one set of cursors for all its readings, and was not affected.
 **Cost.** A reading that a program drops in the middle, without ending it, keeps its memory for as long as the client does.
 
 **Tries that failed.** None.
+
+**Attacked.** A tester attacked it on real processes, with random runs, and it held.

@@ -15,3 +15,5 @@ State: fixed.
 **Cost.** `receipt.number` starts again at 1 after each start, so it does not tell which of two posts came first.
 
 **Tries that failed.** None.
+
+**Attacked.** A tester tried it again on real processes, briefly, and it held.

@@ -15,3 +15,5 @@ State: fixed.
 **Cost.** An identity whose own mailbox is full can get a first window of rules past it, as well as one of mail.
 
 **Tries that failed.** To exempt rules only at the recipient's section left them refused for 2 s after each refused message.
+
+**Attacked.** A tester tried it again on real processes, briefly, and it held.

@@ -15,3 +15,5 @@ State: fixed.
 **Cost.** None.
 
 **Tries that failed.** None.
+
+**Attacked.** A tester tried it again on real processes, briefly, and it held.

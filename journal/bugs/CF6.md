@@ -15,3 +15,5 @@ State: fixed. [CF7](CF7.md) is what is left.
 **Cost.** Such a device's question names up to 256 streams, where it mostly named none. `recv` and the gateway ask it once a minute.
 
 **Tries that failed.** None.
+
+**Attacked.** A tester attacked it on real processes, with random runs, and it held.

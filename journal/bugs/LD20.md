@@ -20,3 +20,5 @@ A member that has forgotten passes over mail behind a receipt that it cannot bel
 On real processes, `TestMailGoesOnAfterALongOutageWithAMinorityOfOldDisks` in `internal/livetest/record` revived neither a section of nine nor one of ten without the fix, and both with it, three times each. `TestAMemberThatHasForgottenPassesOverNoCertifiedMail` guards accepted mail.
 
 **Cost.** Some delivered mail is offered again, and some that was never accepted is sent again. More sections go back to before a receipt, with the risk of [RV1](RV1.md), where they used to stand still. By reading, if only the far section's key has expired and over a third have forgotten, they still wait until their own has too, since a certificate that they have signed would count until then.
+
+**Attacked.** A tester attacked it on real processes. Of 16 revivals 14 passed, and the other two showed [RV2](RV2.md).

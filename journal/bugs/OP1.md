@@ -15,3 +15,5 @@ The file is now written after the store's sync. If it could be ahead, a power cu
 **Test.** `TestAStoreFromWhenTheNetworkHadTwoMembersCatchesUp`, `TestAFewMembersThatAllRestartGoOnWithTheirOwnStores`, and a planted bug. The tester's three variants now read all their mail, and see no fork.
 
 **Cost.** While a network has under 20 members, each syncs one more small file at a handover, and afterwards once in each run. If most of such a network are restored on purpose from an earlier key, they wait for `--without`, where they went on by themselves.
+
+**Attacked.** A tester attacked it on real processes. It held, and in 709 rounds of kills during handovers no store was wrongly doubted. Power cuts that lose the page cache were not tried.

@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestAGenerationIsKeptAfterTheSyncAndTriedAgain`, which has the second kind of failure. The tester's run on a full file system now reads all its mail.
 
 **Cost.** On a full disk the write may take one of the reserve's 16 pieces.
+
+**Attacked.** A tester attacked it on real processes, with full disks, and it held.

@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestANewAnchorIssuesTicketsOnceARevisionNamesIt`. In the tester's run the newcomer now joins.
 
 **Cost.** None.
+
+**Attacked.** A tester tried it again on real processes, briefly, and it held.

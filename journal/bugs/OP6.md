@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestANodeGetsTheTicketThatItPaidForLast`. In the tester's run the node now comes back.
 
 **Cost.** None.
+
+**Attacked.** A tester tried it again on real processes, briefly, and it held.

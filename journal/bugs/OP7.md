@@ -13,3 +13,5 @@ State: fixed. It came with the rule that a node dials its fellows only where its
 **Test.** `TestAMemberDialsAFellowWhereItsSeedSays`. In the tester's runs seven nodes now found each other in 54 s, and the newcomer joined in 5 s.
 
 **Cost.** A seed that is out of date costs a dial now and then, as it does for a node of another section.
+
+**Attacked.** A tester tried it again on real processes, briefly, and it held.

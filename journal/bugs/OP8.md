@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestOnlyAnUnfinishedNetworkIsCleared`.
 
 **Cost.** None.
+
+**Attacked.** A tester tried it again on real processes, briefly, and it held.

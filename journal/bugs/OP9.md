@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestAFullPageThatEndsAtTheNewestKeyBringsTheCensus`, and the tester's run through 400 keys.
 
 **Cost.** For a full page that may need the census, a node looks up its links twice.
+
+**Attacked.** A tester attacked it on real processes, and it held through 585 keys.

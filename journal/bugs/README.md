@@ -8,6 +8,7 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | Id | What happens | See also |
 |---|---|---|
 | [AK3](AK3.md) | A device that takes another's number while it is behind can still inherit its acknowledgements | AK1 |
+| [AK4](AK4.md) | A renumbered device can have to wait for a member that is down | AK1 |
 | [BJ5](BJ5.md) | A section's first start waits for more founders than a quorum | DX1 |
 | [BJ6](BJ6.md) | A silent third and one ordinary restart stop a section until an operator speaks | DX1 |
 | [BM4](BM4.md) | A third can prolong a rest for those who were already waiting in an overload | BM1 |
@@ -39,6 +40,8 @@ The test of an open bug runs and is expected to fail, and [the README](../../REA
 | [LA3](LA3.md) | Forgers and constant handovers fill the cores of a small machine, and mail is then late | PR8 |
 | [LA5](LA5.md) | A member that falsely claims to be central leads, and makes mail 1.7 times as slow | K42, K45 |
 | [LD16](LD16.md) | A ticket that was issued under one of two rival revisions is refused by those who had the other | LD15 |
+| [OP10](OP10.md) | A wiped member gives up its address on the word of a fellow with an old disk | OP3 |
+| [OP11](OP11.md) | A member with only its key that has strayed leaves only its second seat | CH3 |
 | [PL1](PL1.md) | Mail in doubt that its source can neither confirm nor deny keeps a mailbox's drains from ending | EX3 |
 | [PL2](PL2.md) | A receipt that is forged with an expired key ends a stream that holds no mail | EX3 |
 | [PT2](PT2.md) | Accepted mail stays in a section that has lost its quorum for good, if its destination is out of reach until the certificate's key has retired |  |

@@ -18,3 +18,5 @@ The box stays hearsay until its source confirms it, and the rules for reports an
 By reading, a recipient that acknowledges what it never had, and has the help of someone with a seat in its section and the secrets of the source's expired key, can now get a receipt for that position. The source then drops what it holds of that stream to that recipient. Those two could already stop the stream for good, with that mail undelivered. The receipt proves no message that the sender has not signed, but a sender that helps them too can have one for a message that its section never certified.
 
 **Tries that failed.** None. To demand the sender's signature for the position as well would keep an honest sender's mail from such a recipient's word, but the question that a source asks has no room for one.
+
+**Attacked.** A tester attacked it on real processes, with partly read streams and two devices. All mail came once and in order, though unread mail could not be read for 25 to 90 s after the revival, as before the fix.

@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestALateRoundBringsBackNoMailOfTheOtherHalf`, in `internal/core`. With the fix, that seed passes at 42c6c4f too.
 
 **Cost.** None. Such a round got no vote before either.
+
+**Attacked.** A tester lost disks around the shedding in five runs on real processes. No mail was lost, and one run showed [OP10](OP10.md).

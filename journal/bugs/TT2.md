@@ -13,3 +13,5 @@ State: fixed. It was left by [CH1](CH1.md).
 **Test.** `TestTheOtherHalfIsShedAsSoonAsItsHeirHasTakenIt`, in `internal/core`. That seed passes too.
 
 **Cost.** None.
+
+**Attacked.** A tester lost disks around the shedding in five runs on real processes. No mail was lost, and one run showed [OP10](OP10.md).

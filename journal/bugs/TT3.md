@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `TestAMemberThatMissedTheSealDoesNotStopAHandoverForGood`, and a planted bug. Both seeds pass.
 
 **Cost.** None.
+
+**Attacked.** A tester ran 100 handovers with kills and old or empty disks on real processes, and all ended. The build before stalled in only one of 36, so that is weak evidence.

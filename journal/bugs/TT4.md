@@ -13,3 +13,5 @@ State: fixed. What is left is CH3.
 **Test.** `TestAMemberWithOnlyItsKeyDoesNotLeaveWhileItIsBeingCalled`. Both seeds pass.
 
 **Cost.** A stranger can keep a node that has just started, and has no seat, from obeying SIGTERM for those three minutes.
+
+**Attacked.** A tester attacked it on real processes, and found [OP11](OP11.md). None of some 80 leavers hung.
