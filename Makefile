@@ -49,7 +49,7 @@ browser: build clients/typescript/node_modules browser/node_modules ## Test the 
 model: ## Search the models at larger sizes than `make test` does (needs 5 GB)
 	go test -v -timeout 30m ./model -large
 
-campaign: ## Run 10,000 simulator seeds, and the scenarios at full size (about ten hours of CPU)
+campaign: ## Run 10,000 simulator seeds, and the scenarios at full size (about 16 hours of CPU)
 	go run ./cmd/lanternet-lab sim --seeds 1-10000
 	go test -v ./internal/core -long
 	go test -v -timeout 2h ./internal/lab/sim -long

@@ -18,3 +18,5 @@ A webhook is told nothing after its answer, so it is promised nothing, and no wa
 **Cost.** Each such call waits for a quorum's disks, and in an outage for 30 s. A program that reads much acknowledges only the last letter of each stream, or gives `wait=0`.
 
 **Tries that failed.** None.
+
+**Attacked.** A tester attacked it on real processes, with 6,140 letters and 46 kills of the gateway. None came again after a 204.

@@ -4,7 +4,7 @@ State: open. It came with the fix of [AK1](AK1.md), which stays, since that bug 
 
 **Found by.** A tester who was attacking that fix, on real processes.
 
-**How it showed.** One device acknowledged as 1/2, and another as 3/3. With one member of four down, a drain as 1/2 took 17 s, or failed until that member was back. Before the fix it took no time.
+**How it showed.** One device acknowledged as 1/2, and another as 3/3. With one member of four down, a drain as 1/2 took 17 s, or failed until that member was back. A reading that is no drain gave nothing in 100 s. Before the fix neither waited.
 
 **Cause.** A reader needs enough members to agree on what it has acknowledged, and they level that by passing the acknowledgement on. One for which it is void now ignores that, and does not pass on what made it so.
 
@@ -12,4 +12,4 @@ State: open. It came with the fix of [AK1](AK1.md), which stays, since that bug 
 
 **Test.** `TestMembersComeToAgreeOnAVoidAcknowledgement`, in `internal/core`, is expected to fail.
 
-**Known issue.** After the count of devices has risen and fallen again, a device's reading can stall for as long as a member of its section is down. Nothing is lost, and the drain says that it is incomplete.
+**Known issue.** After the count of devices has risen and fallen again, a device's reading can stall for as long as a member of its section is down. Nothing is lost, and a drain that gives up says so.

@@ -18,3 +18,5 @@ On real processes the old code stalled again twice in two runs, and the new answ
 **Cost.** Sixteen bytes of memory for each entry, and a set of the needed letters each time that the reserve is counted.
 
 **Tries that failed.** One was dropped on paper. Without those two exceptions a deleted key comes back, or a key is forgotten, as their planted bugs show.
+
+**Attacked.** A tester attacked it on real processes, with two and three copies and small mailboxes. In 11,313 posts no key was forgotten, and no gateway stopped.

@@ -15,3 +15,5 @@ State: fixed. It came with the fix of [GB1](GB1.md).
 **Cost.** Twenty-four bytes of memory for each entry, and a second entry for each key in such a letter.
 
 **Tries that failed.** One was dropped on paper. To keep every later letter that has the key would still hide the reserve, if the key is in its first letter.
+
+**Attacked.** A tester attacked it on real processes, with two and three copies and small mailboxes. In 11,313 posts no key was forgotten, and no gateway stopped.
