@@ -12,7 +12,7 @@ for platform in ${PLATFORMS:-linux-amd64 linux-arm64 darwin-amd64 darwin-arm64};
 	mkdir -p "$out/$name"
 	CGO_ENABLED=0 GOOS=${platform%-*} GOARCH=${platform#*-} \
 		go build -trimpath -buildvcs=false -ldflags "-s -w -X main.version=$version" -o "$out/$name/" ./cmd/lanternet
-	cp LICENSE README.md CHANGELOG.md docs/operating.md docs/gateway.md deploy/lanternet.service deploy/*.yml deploy/dashboard.json "$out/$name"
+	cp LICENSE README.md CHANGELOG.md docs/guide.md docs/limits.md docs/operating.md docs/gateway.md deploy/lanternet.service deploy/*.yml deploy/dashboard.json "$out/$name"
 	tar -C $out --sort=name --mtime="@$(git log -1 --format=%ct)" --owner=0 --group=0 --numeric-owner --mode=u+rw,go=rX -cf - "$name" |
 		gzip -n >"$out/$name.tar.gz"
 	rm -r "${out:?}/$name"

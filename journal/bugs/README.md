@@ -1,408 +1,75 @@
-# Bugs
+# Open bugs
 
-One file for each: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The letters of an id say only which review found it.
-The test of an open bug runs and is expected to fail, and [the README](../../README.md#known-issues) lists those bugs, worst first. [earlier.md](earlier.md) has the bugs from before this list.
+These bugs are open, worst first. Do not run Lanternet among strangers while they are. Each has a test that runs and is expected to fail, and a file that says what has been tried.
+What the design cannot do is in [the limits](../../docs/limits.md).
 
-## Open
+Every bug, open or closed, has a file here: how it showed, its cause, its fix, its test, and what the fix cost. `head -qn1 *[0-9].md` lists them all, and [index.md](index.md) those up to the first release.
 
-| Id | What happens | See also |
-|---|---|---|
-| [AK3](AK3.md) | A device that takes another's number while it is behind can still inherit its acknowledgements | AK1 |
-| [AK4](AK4.md) | A renumbered device can have to wait for a member that is down | AK1 |
-| [BJ5](BJ5.md) | A section's first start waits for more founders than a quorum | DX1 |
-| [BJ6](BJ6.md) | A silent third and one ordinary restart stop a section until an operator speaks | DX1 |
-| [BM4](BM4.md) | A third can prolong a rest for those who were already waiting in an overload | BM1 |
-| [CF7](CF7.md) | With over 256 streams, mail that waits for another device can still hide missed mail | CF6 |
-| [CH3](CH3.md) | A member with nothing but its key says that it has left, if no fellow can reach it | DK4, CH2 |
-| [CN1](CN1.md) | On slow uplinks a burst of large mail holds up a whole section | K45 |
-| [CO4](CO4.md) | A network in which every section is stale is slow to catch up on full machines, and used to collapse | RC5, CP1, CP2 |
-| [CR1](CR1.md) | A burst or a healing on full machines stalls the mail before it drains | RC1 |
-| [DK1](DK1.md) | If most of a section comes back from snapshots or lies, a drain can end early, or the key can fork | DX1 |
-| [DK5](DK5.md) | A node whose disk gives it no room for long enough serves no reader until there is some | RM4 |
-| [DK7](DK7.md) | If all the anchors that are up restart, one that has lost its disk can sign again for a slot that is taken | BA11 |
-| [DS3](DS3.md) | A founder whose whole directory is restored from when it was alone starts a network of its own | DS2, DK1 |
-| [DX4](DX4.md) | A section that is full of mail which nobody reads refuses new mail for good |  |
-| [EG2](EG2.md) | A stored message or link on which the protocol panics at every start would keep a node from serving |  |
-| [EX2](EX2.md) | A captured section can make another's handover wait for a member that is dead | BC2 |
-| [GA1](GA1.md) | Two copies of a gateway whose clocks disagree can mistake the order of a post and a deletion | BI8 |
-| [GB5](GB5.md) | A gateway stops while its section's mailboxes are set smaller than its keys | GB4 |
-| [K3](K3.md) | A section that loses over a third of its members for good never signs again |  |
-| [K19](K19.md) | A stranger can make a node connect to any endpoint |  |
-| [K24](K24.md) | A hostile third and one more fault stop a section |  |
-| [K26](K26.md) | A partition or an outage that outlasts a key does not heal by itself |  |
-| [K27](K27.md) | Once the network file has expired, no new client or node can start |  |
-| [K30](K30.md) | A flood of valid mail from many addresses turns honest senders away |  |
-| [K43](K43.md) | A node can be sent a link that it has, when copies cross in flight or its leader passes one on |  |
-| [K45](K45.md) | The system fails some demands that its tests once made |  |
-| [K47](K47.md) | A captured section that asks to merge and then forks cuts its honest sibling off |  |
-| [LA1](LA1.md) | Two members together can have any number of small packets multiplied by relays | EG8 |
-| [LA2](LA2.md) | A hostile leader that relays only its accomplices' mail keeps its place | K42 |
-| [LA3](LA3.md) | Forgers and constant handovers fill the cores of a small machine, and mail is then late | PR8 |
-| [LA5](LA5.md) | A member that falsely claims to be central leads, and makes mail 1.7 times as slow | K42, K45 |
-| [LD16](LD16.md) | A ticket that was issued under one of two rival revisions is refused by those who had the other | LD15 |
-| [OP10](OP10.md) | A wiped member gives up its address on the word of a fellow with an old disk | OP3 |
-| [OP11](OP11.md) | A member with only its key that has strayed leaves only its second seat | CH3 |
-| [PL1](PL1.md) | Mail in doubt that its source can neither confirm nor deny keeps a mailbox's drains from ending | EX3 |
-| [PL2](PL2.md) | A receipt that is forged with an expired key ends a stream that holds no mail | EX3 |
-| [PT2](PT2.md) | Accepted mail stays in a section that has lost its quorum for good, if its destination is out of reach until the certificate's key has retired |  |
-| [RC2](RC2.md) | A backlog of more than 30 s of capacity does not arrive within 30 s of a heal |  |
-| [RM1](RM1.md) | A hostile member's report can still take its fellows past their allowance |  |
-| [RM2](RM2.md) | Identities that were made known beforehand can keep everyone from opening a stream |  |
-| [RV1](RV1.md) | A section that has forgotten a stream's last receipts can accept a rival of a delivered message | LD21 |
-| [SD1](SD1.md) | Mail is late if most of a section restarts in a handover, beside a hostile third |  |
-| [SD2](SD2.md) | Mail is late through a merge and a split in a row, beside a hostile third | SD1 |
-| [SR1](SR1.md) | An old copy of a sender cannot learn the fate of a message that its stream has left far behind | ST3, BE4 |
-| [ST1](ST1.md) | The heads of finished streams stay on disk for good, and in the end no new stream is taken |  |
-| [TU1](TU1.md) | A client whose clock an attacker sets back to its last run believes the keys of that day | K9 |
-| [WL1](WL1.md) | Once it is told "full", a sender with many streams to a dark section keeps back its other mail |  |
+**To close a bug,** turn its `knownbug.Expect` into an ordinary check, change `State: open` in its file to `fixed`, `gone` or `limit`, and delete its line below.
+To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three together.
 
-## Fixed
+## Lost mail and wrong answers
 
-| Id | What happens | See also |
-|---|---|---|
-| [AK1](AK1.md) | A device that replaced another with an overlap inherited its acknowledgements | AK3 |
-| [AK2](AK2.md) | The gateway said that a letter would not come again before a quorum knew | PR6 |
-| [AN1](AN1.md) | A forwarder could have any message given up |  |
-| [AN2](AN2.md) | One answer made a client take 5 GB |  |
-| [AN3](AN3.md) | One member stopped a TypeScript client's sending and draining after a handover |  |
-| [AN4](AN4.md) | Idle connections end a node that is short of descriptors |  |
-| [AN5](AN5.md) | One node kept a salvage from ending |  |
-| [AN6](AN6.md) | One node hid the only copy of mail from a salvage |  |
-| [AW1](AW1.md) | A forwarder or a router could call a mailbox empty, or fake a discard or the undoing of a rule |  |
-| [AW2](AW2.md) | One member could undo a mailbox's rule by serving it as mail |  |
-| [AW3](AW3.md) | A receipt file still needed a whole chain if its section had merged since the receipt | TR11 |
-| [AW4](AW4.md) | After a power loss a client counted on its calls to the dead |  |
-| [AW5](AW5.md) | The TypeScript client could not check the evidence of a fork | K15 |
-| [AW6](AW6.md) | One member could call a mailbox empty, or make up its mail |  |
-| [AW7](AW7.md) | One member could hold up a discard or a rule by keeping a handover back |  |
-| [BA1](BA1.md) | A gateway that is made a second device forgets its keys and the messages that it answered with 202 |  |
-| [BA2](BA2.md) | `send` exits with 1 for a message that was delivered, if it cannot keep the receipt |  |
-| [BA3](BA3.md) | `send --receipt` gives one message the receipt of another with the same content |  |
-| [BA4](BA4.md) | The TypeScript client does not say that a message was not saved |  |
-| [BA5](BA5.md) | `send` dies of a closed pipe without saying what is saved |  |
-| [BA6](BA6.md) | `recv` and `send` ignore SIGTERM while nobody reads their output |  |
-| [BA7](BA7.md) | One member can take all of a fellow's time with junk inside packets |  |
-| [BA8](BA8.md) | An endpoint that was signed by a clock far ahead is believed until then |  |
-| [BA9](BA9.md) | A few strangers can end a search for a distant key that members need |  |
-| [BA10](BA10.md) | Hundreds of hosts could end a search for a key that only a distant node had named | BA9 |
-| [BA11](BA11.md) | An anchor with an old or empty disk signs again for a slot that is taken | DK7 |
-| [BA12](BA12.md) | One member can take all of a fellow's time with moves of its own |  |
-| [BB1](BB1.md) | Members with old disks listed a mailbox as empty |  |
-| [BB2](BB2.md) | A hostile third could still call a mailbox empty | AW6 |
-| [BB3](BB3.md) | A hostile third could hold up a listing, a discard or a rule for hours |  |
-| [BB4](BB4.md) | One node could still keep a salvage from ending | AN5 |
-| [BB5](BB5.md) | A liar could hide from a salvage a survivor that no known node named | AN6 |
-| [BB6](BB6.md) | A full disk stayed full after its mail was read, if the first compaction had no room |  |
-| [BB7](BB7.md) | A member that kept a handover back could have a mailbox called empty, or hold up a discard | AW7 |
-| [BC1](BC1.md) | Old disks lose mail that has a receipt if their section's key has expired |  |
-| [BC2](BC2.md) | A captured section can seal another for good with receipts that expire | EX2 |
-| [BC3](BC3.md) | The simulator took a genuine key for one without a chain |  |
-| [BC4](BC4.md) | Old disks that nobody notices can lose accepted mail behind an expired receipt | BC1 |
-| [BD1](BD1.md) | Accepted mail stays in a section that has lost its quorum, if the survivors do not restart | HA10 |
-| [BD2](BD2.md) | Two members with an expired key stop every handover, by a record that nobody has checked | TR2, PA3 |
-| [BD3](BD3.md) | One member keeps the certificate of accepted mail from being renewed | HA10 |
-| [BD4](BD4.md) | A leader has all honest mail refused for good at busy members, by serving an accomplice now and then | PA8 |
-| [BD5](BD5.md) | After an overload, an idle leader goes on taking seconds for each round | PT3 |
-| [BE1](BE1.md) | Mail that kept coming kept a reader from every new stream | CL9 |
-| [BE2](BE2.md) | After a restart a flush said that acknowledgements were safe which no member had | PR6 |
-| [BE3](BE3.md) | A gateway that was slow to resume could match a key with another's message | CL10 |
-| [BE4](BE4.md) | A client whose memory was rolled back could be given an earlier message's receipt, or fork its stream | CL10 |
-| [BE5](BE5.md) | One member could spoil a receipt file with a checkpoint of retired anchors |  |
-| [BF1](BF1.md) | One member stops a section with old disks for good, and nobody names it |  |
-| [BF2](BF2.md) | A liar keeps members with old disks from serving until they are evicted |  |
-| [BF3](BF3.md) | A hostile coordinator gets a receipt from members that have not caught up |  |
-| [BF4](BF4.md) | A wiped member that has strayed stops one of its two sections, with every node up |  |
-| [BF5](BF5.md) | Sections that each need a node which has strayed between them wait for their operators | BF4 |
-| [BG1](BG1.md) | A full outbox behind an expired receipt lets a silent third keep a section from closing its key |  |
-| [BG2](BG2.md) | One member with an expired key can stop the revival of a section with many old disks |  |
-| [BH1](BH1.md) | A listing left out mail that had a receipt, if members lacked different streams of one sender | BB2 |
-| [BH2](BH2.md) | A relay and a past member keep a source on an old census, with one new move after another | ME3 |
-| [BH3](BH3.md) | A TypeScript client wrote to its store after it had given back the lock | CL12 |
-| [BH4](BH4.md) | Requests that differ at each member's door keep newcomers out | HA8 |
-| [BH5](BH5.md) | `recv` and `send` do not end while nobody reads their errors | BA6 |
-| [BI1](BI1.md) | A member that passes words on out of order gives a stream too low a rank | RC5 |
-| [BI2](BI2.md) | Liars that change their words hold up a reader | RC5 |
-| [BI3](BI3.md) | A TypeScript client that is rolled back to the middle of a burst sends some of it twice | BE4 |
-| [BI4](BI4.md) | A restored gateway sends a message twice if its key has been deleted and used again | K11 |
-| [BI5](BI5.md) | A restored gateway takes the new use of a deleted key for a repeat, and never sends it | K11 |
-| [BI6](BI6.md) | A gateway whose backup has an older journal than its client sends a message twice, or nothing more | K11 |
-| [BI7](BI7.md) | A running gateway took the new use of a key for a repeat, if it was pending there and another copy had deleted it | BI5 |
-| [BI8](BI8.md) | A backup that was put back after another copy had run sent a post again, if its key had been deleted meanwhile | BI4 |
-| [BI9](BI9.md) | `gateway` does not end on a signal while nobody reads its output | BH5 |
-| [BJ1](BJ1.md) | An operator's old word, and a hostile third, let a later restart end a drain early | DX1 |
-| [BJ2](BJ2.md) | Liars keep every restart in store, and stop their section at a later change of key | DX1 |
-| [BJ3](BJ3.md) | An anchor with an empty disk and an old network file signs again for a slot that is taken | BA11 |
-| [BJ4](BJ4.md) | A node whose memory was copied loses its key once its fellows' keys leak, however much later | K13 |
-| [BJ7](BJ7.md) | A member that spoils shares is never found, and has all the others show their masks for good | K13 |
-| [BK1](BK1.md) | A hostile third can take a stream back to before its receipts, by turning it into hearsay |  |
-| [BK2](BK2.md) | Mail that a root lacks never comes back if its holder has a later message too | BK6 |
-| [BK3](BK3.md) | A member never asks for the mail that it has set aside while the stream's next message is being offered |  |
-| [BK4](BK4.md) | A member that leaves takes with it mail that the root lacks |  |
-| [BK5](BK5.md) | A founder that was only a reserve never joins again once it is evicted with mail |  |
-| [BK6](BK6.md) | Mail that a root lacks never comes back if its sender has signed a rival of a later message | BK7 |
-| [BK7](BK7.md) | An evicted node never joins again if it holds mail that its source will not certify again | BK6 |
-| [BK8](BK8.md) | A client waits long for a receipt that members owe it which have lost power |  |
-| [BL1](BL1.md) | One host's challenges kept every new client from starting | K9, BL2 |
-| [BL2](BL2.md) | A stranger with a hundred hosts could keep new clients from starting | K9, BL1 |
-| [BL3](BL3.md) | The test of a kept receipt hung now and then |  |
-| [BL4](BL4.md) | A dark section on one of the two ways held up other sections' mail for 51 s | K48 |
-| [BL5](BL5.md) | A node that moved counted one captured section as two witnesses | K48 |
-| [BL6](BL6.md) | A new client that waited for the anchors did not say so | K9 |
-| [BM1](BM1.md) | A third that goes on asking for rest holds new messages and readers for minutes after an overload | CP1 |
-| [BM2](BM2.md) | Two nodes of other sections can depose a section's honest leaders without end | K42 |
-| [BM3](BM3.md) | A third can depose any honest leader by hiding a message from it | K42 |
-| [BM5](BM5.md) | A hostile coordinator can reopen the throttle with rounds that took nothing from it | HN4 |
-| [CF1](CF1.md) | `Ack` and `Flush` succeeded for a letter of an earlier Client, and acknowledged nothing | LD1 |
-| [CF2](CF2.md) | A TypeScript reader was told that it had missed mail which it had acknowledged itself | LD4 |
-| [CF3](CF3.md) | After a restart, the gateway's `receipt.number` was not the number that the receipt and the letter had |  |
-| [CF4](CF4.md) | An identity that had blocked itself could make no further rule |  |
-| [CF5](CF5.md) | `send --lines` delivered half a line as a whole message when its input failed | CL5 |
-| [CF6](CF6.md) | The count of missed mail shrank while another device was behind | CF7 |
-| [CH1](CH1.md) | A section whose key changed every minute never let go of the other half of a split |  |
-| [CH2](CH2.md) | A wiped member that could hear nobody said that it had left, though it had its seat | DK4, CH3 |
-| [CL1](CL1.md) | `send` says "saved, do not send it again" of a message that it could not save | PR3 |
-| [CL2](CL2.md) | A restarted gateway drops messages that it answered with 202 |  |
-| [CL3](CL3.md) | A gateway survives a failed write to its journal, and then loses, misreports and repeats mail |  |
-| [CL4](CL4.md) | `recv` acknowledges letters that exist only in a buffer | AN8 |
-| [CL5](CL5.md) | `send --lines` says "do not send it again" of lines that it never took |  |
-| [CL6](CL6.md) | `recv` discards empty messages |  |
-| [CL7](CL7.md) | A forwarder could end a drain early |  |
-| [CL8](CL8.md) | Any router on the path could have a message given up, or a mailbox called empty | AN7 |
-| [CL9](CL9.md) | Mail from one honest sender was read out of order | PR5, K7, OR2, OR3 |
-| [CL10](CL10.md) | A restored sender reported "delivered" for a message that never arrived | PR4, OR1 |
-| [CL11](CL11.md) | A restored sender denied a delivery, or waited for ever |  |
-| [CL12](CL12.md) | The TypeScript client's store and drain lost mail or misled |  |
-| [CL13](CL13.md) | One stranger's letter stops all mail to a webhook | AN9 |
-| [CL14](CL14.md) | One member could stall a client |  |
-| [CL15](CL15.md) | A gateway runs on after its client has stopped |  |
-| [CL16](CL16.md) | A first start on a full disk makes every later start crash |  |
-| [CL17](CL17.md) | `send --receipt` loses the receipt if it cannot write the file |  |
-| [CL18](CL18.md) | `verify --to ""` checks nothing, and `keygen` can loop |  |
-| [CO1](CO1.md) | On full machines each late answer made more work, so a burst and a few crashes left the network collapsed | RC5, RC1 |
-| [CO2](CO2.md) | During a partition every member filled a window of its own, and all were let go at the healing |  |
-| [CO3](CO3.md) | A Go client that was short of CPU piled up goroutines without a bound |  |
-| [CP1](CP1.md) | Clients that waited were a load that kept full machines full | RC1, CO4 |
-| [CP2](CP2.md) | A reader that waited for its marks read from every member, and each ran a round for it | CO4, RC1 |
-| [CR2](CR2.md) | Waiting clients starved a third of a section, and then called ever more members | RC1 |
-| [CR3](CR3.md) | A handover waited out a backoff that had ended | RC1 |
-| [CX1](CX1.md) | A restored gateway said "unknown" of a message for which it had answered 200 |  |
-| [CX2](CX2.md) | On full machines, a section in which over a third have old disks stayed sealed though all its members were up | RC1 |
-| [DB1](DB1.md) | A handover while forged mail is being disowned leaves its section sealed for good |  |
-| [DB2](DB2.md) | Forged hearsay takes the place of mail with a receipt that a root lacks |  |
-| [DB3](DB3.md) | A member that a merge makes a reserve never hands back mail that the root lacks |  |
-| [DB4](DB4.md) | A member drops the other half's mail after a split if it is evicted, or the halves merge again, before they have taken it |  |
-| [DB5](DB5.md) | Forged mail that is disowned during a sync comes back as certified |  |
-| [DB6](DB6.md) | Mail whose source has forgotten it is never delivered, though a node holds it | PL1, BK7 |
-| [DB7](DB7.md) | Two members could still have their section's key renewed more often than is allowed | EX4 |
-| [DI2](DI2.md) | A member that comes back forgets its votes, its lock and its seal | DX2 |
-| [DI3](DI3.md) | A full disk stopped a node, which could then not start again | K21 |
-| [DI5](DI5.md) | A log that had lost its end opened without a word |  |
-| [DI6](DI6.md) | Some signatures and claims left before the sync |  |
-| [DK2](DK2.md) | A member that comes back from a snapshot can vote against a vote of its own that only liars hold | DX1 |
-| [DK3](DK3.md) | Another section's ballots keep a member that has strayed from being evicted |  |
-| [DK4](DK4.md) | A wiped member that is told to leave before it has found its seat goes like a crash |  |
-| [DS1](DS1.md) | At a lag of two seconds or more, a key's renewal takes minutes, or never comes |  |
-| [DS2](DS2.md) | A founder with a store from when it was alone loses mail with a receipt, and forks the network | DS3 |
-| [DS4](DS4.md) | A gateway gives a receipt file before its log of keys has the delivery | CX1 |
-| [DS5](DS5.md) | A member that was given up and has come back still counts for a state that drops mail with a receipt |  |
-| [DS6](DS6.md) | Beside a dead third, one slow disk keeps a handover from ever ending | SG1 |
-| [DX1](DX1.md) | Hostile members and snapshots that nobody can tell from current disks end a drain early, or fork the key | DK1, DK2, BJ5, BJ6 |
-| [DX3](DX3.md) | Members that have forgotten keep out of the agreement, and the section stops for good | DI2 |
-| [DX5](DX5.md) | One member filled its fellows' disks through handovers |  |
-| [ED1](ED1.md) | A stranger can cut two sections off from each other |  |
-| [ED2](ED2.md) | One frame from a stranger kills any node that has no place yet | HA3 |
-| [ED3](ED3.md) | A captured section crashes every member of its sibling, again after each restart |  |
-| [ED4](ED4.md) | A stranger has its frames taken for those of the node's own machine, which has no limits |  |
-| [ED5](ED5.md) | A stranger that takes all places for key searches stops accepted mail | K29 |
-| [ED6](ED6.md) | A handshake that ends late is taken for a restart, and frames are lost |  |
-| [ED8](ED8.md) | Just over a third can make every honest member spin for ever |  |
-| [EG1](EG1.md) | Any panic in the protocol ends the process, and so whoever finds one can end a section |  |
-| [EG3](EG3.md) | A section in which nobody has a neighbour's census never gets it |  |
-| [EG4](EG4.md) | The simulator cannot see what follows from pausing a peer or charging a stranger |  |
-| [EG5](EG5.md) | A captured section could have its neighbours dial other honest sections through a middleman |  |
-| [EG6](EG6.md) | An old quorum could delay a catch-up for as long as it kept sending fake branches | K29 |
-| [EG7](EG7.md) | A captured section can have a neighbour's members dial each other through a middleman |  |
-| [EG8](EG8.md) | A member can have any number of small packets multiplied by relays | PA13 |
-| [EX1](EX1.md) | An inbox signs a receipt for a message of which it holds a rival |  |
-| [EX3](EX3.md) | A certificate that is forged with an expired key plants mail where no member holds a rival | HN2, PL1, PL2 |
-| [EX4](EX4.md) | A member could have its section's key renewed more often than is allowed, by asking a few fellows at a time |  |
-| [EX5](EX5.md) | A captured section fills its sibling's disks by asking to merge |  |
-| [FC1](FC1.md) | Liars can make honest members look slow, and so put a client's next question off by two minutes | RC5 |
-| [FC2](FC2.md) | `up` can fail if it is started right after it was killed |  |
-| [GA2](GA2.md) | The TypeScript client lacked two of the Go client's rules for the time after an outage |  |
-| [GA3](GA3.md) | A gateway that was given `--device` later, and then lost its state, sent its keys again | K11 |
-| [GA4](GA4.md) | Mail that had been discarded stayed in a gateway's memory, and in the end stopped all mail to its webhook | CL13 |
-| [GA5](GA5.md) | A discard or a reset that had succeeded was undone if the section crashed just afterwards |  |
-| [GA6](GA6.md) | Two TypeScript clients in different containers both opened one store, and a saved message was lost | CL12 |
-| [GA7](GA7.md) | A post whose caller had gone sent its message again, once its key was deleted | BI5 |
-| [GA8](GA8.md) | A gateway that was being stopped answered a waiting call with 500 |  |
-| [GA9](GA9.md) | A restored gateway answered 422 for a key that had been deleted and used again | BI8 |
-| [GA10](GA10.md) | A restored gateway answered a GET with the receipt of a use that had been deleted | K11 |
-| [GA11](GA11.md) | One of two gateways answered a GET or a DELETE from its old journal, and a message was never sent | BI5, GA3 |
-| [GA12](GA12.md) | Two gateways each acknowledged the copy of a key that the other kept, and the key was sent again | SR2, GA3 |
-| [GA13](GA13.md) | A repeat that waited for the log was sent again if its key was deleted meanwhile | GA7 |
-| [GA14](GA14.md) | A gateway with an old memory answered a right post with 422 | BI7 |
-| [GA15](GA15.md) | Two running gateways with one device number could fill their log so that neither could write | SR2 |
-| [GB1](GB1.md) | Two gateways that wrote their log anew at once could forget a key, if a third one's letter came late | KL1 |
-| [GB2](GB2.md) | A gateway that had shared its log with a copy could lose sight of its reserve at a restart, and then stopped for good | GA15 |
-| [GB3](GB3.md) | A copy's late letter could hide the whole reserve of a gateway's log | GB1 |
-| [GB4](GB4.md) | Nodes took a mailbox size in which a gateway could not keep its reserve | GA15 |
-| [GW1](GW1.md) | Two strangers' letters on which a webhook hangs slow all other mail to a trickle | CL13 |
-| [GW2](GW2.md) | A later release with over 128 kinds of message could not read its own frames |  |
-| [GW3](GW3.md) | Two liars of seven could keep a question from the honest members for over 30 s after an outage | RC5 |
-| [HA1](HA1.md) | One member crashes all the others with one node of a tree |  |
-| [HA5](HA5.md) | The leader of an absorption chooses who is seated |  |
-| [HA6](HA6.md) | After a checkpoint, a merge stands still for up to an hour |  |
-| [HA7](HA7.md) | A leader dates a key so that other sections refuse it for minutes | TR9 |
-| [HA8](HA8.md) | Requests that can never be admitted keep newcomers out | K25 |
-| [HA10](HA10.md) | Accepted mail never leaves a section that has lost its quorum |  |
-| [HN1](HN1.md) | The reserves of a section that merges lose their places |  |
-| [HN2](HN2.md) | A certificate that is forged with an expired key replaces mail in an inbox at a handover | K8, EX3 |
-| [HN3](HN3.md) | Junk on many streams makes a handover pause mail for about 15 s | K35 |
-| [HN4](HN4.md) | One member that says that it is behind slows a busy section's mail during a handover | K35 |
-| [HU1](HU1.md) | Damage to a client's or a gateway's file ended a drain without its mail, changed a message, or crashed the program |  |
-| [HU2](HU2.md) | A member that had its section's key but no fellow's present address never caught up |  |
-| [K5](K5.md) | A device that was not told of the others could miss mail without a word |  |
-| [K9](K9.md) | A new client whose clock an attacker set back could be shown a replayed checkpoint | TU1 |
-| [K11](K11.md) | A gateway that was restored from a backup sent a used idempotency key again |  |
-| [K13](K13.md) | A node that is resumed again and again from one snapshot of its memory can give its key away | BJ4 |
-| [K15](K15.md) | Some forks were reported only where they were seen |  |
-| [K16](K16.md) | `recv` yields by default mail that no section accepted |  |
-| [K18](K18.md) | A restart forgets used passes, so that each works once more |  |
-| [K20](K20.md) | A receipt file let the nodes that stored its message decrypt it |  |
-| [K42](K42.md) | Hostile leaders are not replaced |  |
-| [K46](K46.md) | Some of the checks excused more than the promises do |  |
-| [K48](K48.md) | A captured section with an expired quorum misled sections whose keys were stale |  |
-| [KL1](KL1.md) | A gateway's snapshot wrote deleted keys into its log again, so their next messages got 200 and were never sent | SR2 |
-| [KL2](KL2.md) | A gateway's snapshot answered a GET with the receipt of a use that had been deleted | GA10, GA11 |
-| [KL3](KL3.md) | A restored gateway answered a right post with 422, if its backup had that key as refused | GA9, GA14 |
-| [KL4](KL4.md) | A gateway that ran in short spells could fill a small mailbox with deletions, and then stopped for good | SR2 |
-| [LA4](LA4.md) | After a handover, a further message on its stream locks out accepted mail |  |
-| [LD1](LD1.md) | After a gateway's restart, an acknowledgement dropped a letter that the program had never had | CL9 |
-| [LD2](LD2.md) | Two blocks of one sender at once both succeeded, and left no rule |  |
-| [LD3](LD3.md) | A drain that had been cut off for a while ended as complete without mail that had receipts |  |
-| [LD4](LD4.md) | A reader was told that it had missed mail which it had had |  |
-| [LD5](LD5.md) | A device that got a new number repeated its mail, or dropped mail unread |  |
-| [LD6](LD6.md) | The chat example lost lines that were typed during an outage |  |
-| [LD7](LD7.md) | The documented rolling wipe lost a section's ancestry for good |  |
-| [LD8](LD8.md) | A reserve was called ready before it had caught up, and when it heard nobody |  |
-| [LD9](LD9.md) | With a third of a section's members on `--api off`, its readers got no mail |  |
-| [LD10](LD10.md) | An anchor that had moved went on listing its old API |  |
-| [LD11](LD11.md) | Nodes over their bandwidth refused the receipts of mail that they had delivered |  |
-| [LD12](LD12.md) | After any revision of the network file, a node that lost its disk could not get its ticket back |  |
-| [LD13](LD13.md) | A node's own advice deleted an anchor's key, and `doctor` then passed it |  |
-| [LD14](LD14.md) | `lanternet chain` left out the early keys of an old network, and called a late one the first |  |
-| [LD15](LD15.md) | After rival revisions had been cured, a restarted anchor waited for good for anchors that were up |  |
-| [LD17](LD17.md) | One anchor that was down, or had been wiped, kept a node from getting its ticket back |  |
-| [LD18](LD18.md) | A forwarder could have the TypeScript client give up a message that it was asking about |  |
-| [LD19](LD19.md) | A network's only anchor that lost its disk never caught up by itself |  |
-| [LD20](LD20.md) | After an outage that outlasts a key, a section with a minority of old disks may never be revived | RV1 |
-| [LD21](LD21.md) | After such a revival, a stream can be refused for a gap although all its earlier messages have receipts | LD20, RV1 |
-| [LD22](LD22.md) | A client that had been refused for overload could take just over five seconds to notice that there was room |  |
-| [LE1](LE1.md) | A minority's crashes lose a section's ancestry | K4 |
-| [LE2](LE2.md) | One member kept a reader from its confirmed mail | K32 |
-| [LE3](LE3.md) | A flood of false links keeps a section from being revived |  |
-| [LE5](LE5.md) | A stranger slows the copy of a section's ancestry to a trickle |  |
-| [LE6](LE6.md) | Half of a merge is sent again to nodes that have it | K43 |
-| [LE7](LE7.md) | Mail brings links to a section that has fetched them already | K43 |
-| [ME1](ME1.md) | One node that also knocks as a newcomer stops both sections of a merge |  |
-| [ME2](ME2.md) | One member on the way holds accepted mail by hiding its destination's members |  |
-| [ME3](ME3.md) | A relay keeps a source on an old census |  |
-| [ME5](ME5.md) | A leader's plan makes an honest member hold a false link |  |
-| [ME6](ME6.md) | One member has honest members paused for what they pass on |  |
-| [ME8](ME8.md) | A stranger keeps a neighbour's new key from a section for 46 s |  |
-| [ME9](ME9.md) | An honest relay sends frames that nobody can read |  |
-| [OD1](OD1.md) | Members that were evicted while they were cut off delete mail that only they hold | DX1 |
-| [OD2](OD2.md) | Mail that a root lacks is lost if its holders cannot hand it back in time | OD1 |
-| [OD3](OD3.md) | A node with an empty disk never joins if the section that it first asks has stopped |  |
-| [OP1](OP1.md) | One store from when the network had two members lost mail with a receipt, and forked the network | DS2 |
-| [OP2](OP2.md) | A full disk kept a node's generation from being saved, so that an old store was believed | DS2, OP1 |
-| [OP3](OP3.md) | A member with an old or empty store said that it had left, on no word or a stale one | CH2, DK4 |
-| [OP4](OP4.md) | A node with a new key and its old store knocked with the old key's ticket |  |
-| [OP5](OP5.md) | A new anchor issued no tickets until the next handover |  |
-| [OP6](OP6.md) | After a revision that shortened tickets and ended the old ones, their holders got no new ones |  |
-| [OP7](OP7.md) | A seed was ignored if it was a fellow, so a network that had moved whole stayed down |  |
-| [OP8](OP8.md) | `up` deleted a network and its mail if `nodes.json` was missing |  |
-| [OP9](OP9.md) | A new client could not start while its proof ended on a full page |  |
-| [OU1](OU1.md) | Members with old or empty disks catch up from each other, lose mail that has receipts, and fork the key | OU2, DI1, HA2, PR2, K2, DX1 |
-| [OU3](OU3.md) | A member with an empty disk joins another section, and its own stops for good | DI4, HA9, PR1 |
-| [OU4](OU4.md) | A handover lets leavers go and keeps the dead, and the section stops for good |  |
-| [PA1](PA1.md) | One member stops its section for good, by making the others' reports unreadable |  |
-| [PA2](PA2.md) | One member closes the entrance for a healthy destination, with a certificate for another branch |  |
-| [PA3](PA3.md) | Accepted mail is lost when its stream forks, as it does when a sender is restored from a backup | K1, OR5, PR4 |
-| [PA4](PA4.md) | Stuffing for a dark section locks out accepted mail for a healthy one |  |
-| [PA5](PA5.md) | A backlog of outboxes, stuffed in or left by restarts, holds accepted mail for over 30 s | OU5 |
-| [PA6](PA6.md) | Two members stop all new mail by passing each call to and fro |  |
-| [PA8](PA8.md) | One leader has all new mail refused for good, by saying that it is crowded |  |
-| [PA11](PA11.md) | After an overload a client gave each liar 20 s | K37 |
-| [PA12](PA12.md) | Three members delay mail by over a minute, with late answers to pings |  |
-| [PA13](PA13.md) | One node has its junk multiplied 253 times |  |
-| [PA14](PA14.md) | A voter that has missed a receipt does not catch up, and accepted mail is late |  |
-| [PR6](PR6.md) | Mail that was acknowledged and flushed came again | OR4 |
-| [PR7](PR7.md) | A reader that is killed is told that it missed mail which it has had |  |
-| [PR8](PR8.md) | Under attack and after outages, some receipts come later than 30 s, and three did not come before the run ended | K38, K40 |
-| [PR9](PR9.md) | `send --resume` exits with 0 and gives no outcome |  |
-| [PT1](PT1.md) | Accepted mail of over 768 KiB on one stream waits for a handover that is put off, at either end |  |
-| [PT3](PT3.md) | A backlog drains slowly if a section's new leader is on a machine with no CPU to spare |  |
-| [QU1](QU1.md) | One restart beside dead members that are under a third seals a section for good | DK2 |
-| [RC1](RC1.md) | On machines with no CPU to spare, lateness made more work, and a backlog did not drain | CO1, RC3, K28, CP1, CP2 |
-| [RC3](RC3.md) | The pings of Go clients that waited could keep a section full for good | RC1 |
-| [RC4](RC4.md) | A Go client that has waited long is slow to notice a power loss |  |
-| [RC5](RC5.md) | A burst of new streams slows the network to a crawl, since each first asks every member for its rank |  |
-| [RC6](RC6.md) | Clients asked slow members for their marks over and over, and threw late answers away | RC5 |
-| [RM3](RM3.md) | The bodies of a copy that was never finished stayed for good |  |
-| [RM4](RM4.md) | Whatever has filled a node's disk can take its reserve too, and the node then serves no reader | DK5 |
-| [RM5](RM5.md) | One member could use up the known senders' room for streams with fresh identities |  |
-| [RV2](RV2.md) | After a revival with a minority of old disks, a stream whose mail was read stops for good | LD21, RV1 |
-| [RW1](RW1.md) | A sender that returned late got its own section's word in place of a receipt, or gave up what it had saved |  |
-| [RW2](RW2.md) | A network's limit dropped unread mail that had a receipt |  |
-| [RW3](RW3.md) | Blocks and shares held back mail that had been accepted |  |
-| [SG1](SG1.md) | On disks whose syncs take two seconds a handover never ends, and the section stays sealed |  |
-| [SL1](SL1.md) | A member checked every forgery of a fellow, and still followed it as its leader | LA3 |
-| [SL2](SL2.md) | After a split on full machines, members began to copy each bequest again and again | LA3 |
-| [SR2](SR2.md) | A restored gateway did not know the keys for which the network had no room | K11 |
-| [SR3](SR3.md) | Long streams closed a section to new ones twenty times sooner than short ones | ST1 |
-| [ST2](ST2.md) | A member served a message twice in one call after a handover had rolled its inbox back |  |
-| [ST3](ST3.md) | A copy of a running sender got no receipt for a message that had arrived |  |
-| [SY1](SY1.md) | Members with stores from another address, and their section, wait for each other for good |  |
-| [SY2](SY2.md) | Members that have only their keys never find their seats once the section's key has expired |  |
-| [SY3](SY3.md) | `checkpoint` revives no section whose last key is held by a third of its members or fewer |  |
-| [SY4](SY4.md) | A salvage is served the same messages twice in one call | BK7 |
-| [TR1](TR1.md) | One member cuts its section off from a distant section for good |  |
-| [TR2](TR2.md) | A receipt that is forged with an expired key erases accepted mail at a handover | K8, HN2 |
-| [TR3](TR3.md) | `verify` said that a file was delivered which the recipient never sees |  |
-| [TR4](TR4.md) | `verify` passed a receipt that retired anchors had forged |  |
-| [TR5](TR5.md) | One member exhausted the memory of a client that saves a receipt, or stalled it for hours |  |
-| [TR6](TR6.md) | One node stalled the TypeScript client for 17 minutes |  |
-| [TR7](TR7.md) | Genuine evidence of an old key's fork could not be saved or verified |  |
-| [TR8](TR8.md) | TypeScript called a genuine receipt file invalid past 16,384 links |  |
-| [TR10](TR10.md) | Forks of expired keys make a node's status unreadable for good |  |
-| [TR11](TR11.md) | No receipt file could be made for another section past 32,768 links |  |
-| [TS1](TS1.md) | A node whose chain ended in half of a merge, or was pruned, was sent that chain again from its first link | K43 |
-| [TS2](TS2.md) | Thirty-two hosts whose challenges had wrong times kept every new client from starting | BL1 |
-| [TS3](TS3.md) | A sender with several calls open was sent the same links with each receipt | K43 |
-| [TS4](TS4.md) | A stranger could aim a node's or a client's connections at its own machine or private network | K19 |
-| [TT1](TT1.md) | A late round from before a split brought back mail of the other half | CH1 |
-| [TT2](TT2.md) | A member with several heirs whose keys changed often never let go of their mail | CH1 |
-| [TT3](TT3.md) | A member that had missed the seal stopped a handover for good, if others had old disks |  |
-| [TT4](TT4.md) | A member with only its key left while its section was calling it back | DK4, OP3 |
-| [VO1](VO1.md) | A member that may have signed under the next key says that it is sure, and another then serves there without catching up |  |
-| [VO2](VO2.md) | A member that has forgotten its seal serves under a key that it knows to be decided |  |
+- [DK1](DK1.md): If over half of a section are hostile or are restored at once from snapshots, and no honest member that they hear has dealt with them since those were taken, a drain can end without mail that has a receipt, and the key can fork. No fix is possible, since that looks just like a power cut. (`TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer`)
+- [DS3](DS3.md): If a node's whole directory, and not only its `store/`, is restored from a time in the last six hours when it was its network's only member, it serves as a network of its own: mail with its receipts can be lost, and the key can fork. No fix is possible, since that looks just like its first start. (`TestAFounderWithAWholeDirectoryFromWhenItWasAloneCatchesUp`)
+- [K3](K3.md): If over a third of a section's members are lost at once together with their keys, its addresses can send and receive no more mail, and mail that was accepted for them waits for ever. What it had recorded can still be read. (`TestASectionGoesOnThatHasLostTwelveOfTwentyFive`)
+- [PT2](PT2.md): If a section loses over a third of its members for good, and a recipient's section cannot be reached until the first one's key has expired (up to six hours), mail that was accepted for it does not arrive. No fix is possible without taking the word of an expired key. (`TestAcceptedMailLeavesThoughTheQuorumIsLostAndTheKeyExpires`)
+- [SR1](SR1.md): If a client is put back to a backup or a snapshot, the messages then on their way, and after a snapshot its next ones, can end as "may have arrived", with no receipt. That takes over 256 later messages to the same recipient, a section whose members have all changed since or are short of disk, or two clones that send at once. The answer is true, and nothing arrives twice. (`TestACopyGetsItsReceiptHoweverFarTheOriginalHasGone`)
+- [GA1](GA1.md): If one copy of a gateway saves a post while it is cut off, and another deletes that key, their clocks decide which came first. If those differ by more than the time between the two, the message may come twice, or be called `unknown` and not be sent. Keys that are not deleted are safe. (`TestAPostFromBeforeADeletionByASlowClockIsNotSent`)
+- [TU1](TU1.md): An attacker who controls a client's clock and its connections, and holds a quorum of an expired key, can forge receipts for it. That client must have been away, or its clock held still, since that key was live. No fix is possible unless all mail waits for the anchors. (`TestAClientWhoseClockIsSetBackToItsLastRunTakesNoReceipt`)
+- [AK3](AK3.md): A device that takes another's number while it is behind with its mail can miss letters that the former holder had read, if the count of devices is one that it has been before. It is told so, but only once they are dropped or their sender writes again. Have it drain under its old number first. (`TestADeviceInheritsNoAcknowledgementWhenTheCountRisesAgain`)
 
-## Gone with an earlier change, or not a bug
+## Collapse under overload
 
-| Id | What happens | See also |
-|---|---|---|
-| [DX6](DX6.md) | The lag that a pause leaves does not fall, in the simulator |  |
-| [ED7](ED7.md) | One member's URL makes every proof of a merging section's key fail |  |
-| [HA4](HA4.md) | One member pauses its section for minutes with 2,500 empty messages |  |
-| [HA11](HA11.md) | Large junk pauses mail at a handover for over 30 s | K35, HN3, HN4 |
-| [HA12](HA12.md) | One machine captures the section at a chosen address | K52 |
-| [K34](K34.md) | Junk fills the cache of parcels beyond the bound on a node's memory |  |
-| [K44](K44.md) | Four planted bugs are not caught |  |
-| [LE4](LE4.md) | Five silent leaders stop a section that has yielded for over 30 s |  |
-| [ME4](ME4.md) | One client closes a section's entrance while any one section is dark |  |
-| [PA7](PA7.md) | One dark section blocks mail for its healthy sibling, in a network of 8,000 sections |  |
-| [PA9](PA9.md) | One leader that says to wait holds a call for minutes on busy machines |  |
-| [PA10](PA10.md) | A mailbox that has been emptied is still said to be full | ME7 |
-| [TR12](TR12.md) | Good receipts were refused after a jump of the clock |  |
+- [CO4](CO4.md): When all sections are hundreds of keys behind each other at once, and the machines have no CPU to spare, next to no mail arrives until they have caught up, which took about two minutes with 400 nodes on three cores. The backlog then drains over some minutes, and nothing is lost. (`make collapse ONLY=stale-sections`)
+- [CR1](CR1.md): On nodes with no CPU to spare, a large burst or the end of a partition can all but stop the mail for tens of seconds, and longer on very small machines, and a change of keys can slow it to a quarter for minutes. One run on two cores had delivered only three quarters after four and a half minutes. Nothing is lost. (`TestABacklogDrainsOnAMachineOfAnySize`)
+- [LA3](LA3.md): If a third of the nodes forge and lie while others keep joining, machines that would otherwise cope can run out of CPU, and receipts then take minutes. Fixes were tried, and cured only a part of it. (`make workloads ONLY=harsh-attack`)
+
+## A section stops, or refuses new mail
+
+- [BJ6](BJ6.md): If five or more of 25 are dead or hostile, and they and those that restart before the next handover are over a third, the section gives no receipts though a quorum is up, until enough return or the restarted are started with `--without`. One that returns by a restart counts as restarted. If the section is in a handover then, which hostile members can arrange, its mail cannot be read meanwhile either. Likewise no tickets are issued if one anchor of four is silent when another restarts by itself. `status` names them, and nothing is lost. (`TestASectionOutlivesASilentThirdAndOneRestart`)
+- [RV1](RV1.md): If a network is down for longer than a key lives (six hours), and so many of a section come back with old or empty disks that a third or fewer remember a stream's last receipts, the section may forget those until it next hears from the recipient's. If that is out of reach, and an old copy of the sender signs other messages for the same numbers, they can be called accepted, and are never delivered. (`TestARivalOfAForgottenMessageIsNeitherAcceptedNorDelivered`)
+- [BJ5](BJ5.md): A new network's section of 25 begins only once 21 of its founders are up, so five that are absent or hostile keep it waiting until the others are started with `--without`. `status` names them, and nothing is lost. (`TestASectionIsFoundedBesideASilentThird`)
+- [PL1](PL1.md): Someone who has one seat in a section, and the secrets of another section's key that expired since about the last handover, can keep a mailbox's readers from ever being told that they have all its mail. They have to connect again every few seconds, but get all other mail, and nothing is lost. An outage of over five hours can do the same to genuine mail that few members hold, which only a salvage then reads, if its sender has just forked the stream, or if old disks make the sender's section forget it and no node can hand it back. (`TestForgedMailOfAForkedStreamHoldsUpNoDrain`)
+- [PL2](PL2.md): Someone who has one seat in a section, and the secrets of another section's key that expired since about the last handover, can stop a stream to there while it holds no mail. Its sender is told nothing false, and keeps its messages, but gets no more receipts for that stream. (`TestNothingIsAcceptedOnAReceiptInDoubt`)
+- [ST1](ST1.md): A section with the default 8 GiB takes about 1.5 million streams in all, from honest senders or from a flood. It then refuses new streams, before acceptance and without losing mail, and so all mail from clients that start afterwards, until its operators give their nodes more disk. (`TestFinishedStreamsLeaveTheDisk`)
+- [DX4](DX4.md): With 3 GiB of mail that nobody reads, a stranger can make a section refuse new senders until its operators give it more disk, and with a hostile member of any section, or very many identities, refuse all. Nothing is lost, but what a section had accepted before it heard waits for that room. (`TestMailThatNobodyReadsDoesNotStopOtherMail`)
+- [RM2](RM2.md): A hostile member, or more slowly a stranger, can open some two million streams in a section, after which nobody there can open another until the operators give more disk. Streams that are open go on, and nothing is lost. (`TestIdentitiesThatWereMadeKnownCannotKeepOthersFromOpeningStreams`)
+- [K30](K30.md): Sending is free, so a flood of valid mail slows a section, and from many hundreds of addresses makes it refuse honest mail for as long as it lasts. That is before acceptance, so nothing is lost. (`TestAFloodOfValidMailTurnsNobodyElseAway`)
+- [K26](K26.md): If a section is cut off or switched off for over about five hours, its mail waits until the operator runs `lanternet checkpoint`. None is lost. (`TestAnOutageLongerThanAKeysLifeHealsByItself`)
+- [K27](K27.md): If the holders of the offline keys do not renew the network file before it expires, no new client or node can start, and no expired section can be revived, until they do. If they have lost those keys, that is for good. (`TestANewClientStartsAfterTheNetworkFileHasExpired`)
+- [K24](K24.md): Hostile members and failed ones count toward the same third. A section with a full hostile third stops when one more member fails, until that one returns. (`TestASectionOutlivesAHostileThirdAndOneCrash`)
+- [RM1](RM1.md): In a section that is full, a hostile member can add 768 KiB to every disk at each handover, and all that it has gathered if so many honest members are slow that a quorum needs its report, or to a member that catches up from it. Nothing is lost, but a disk that fills so [makes its node wait](RM4.md). (`TestAReportThatAQuorumNeedsFillsNoDisk`)
+- [DK5](DK5.md): If something else keeps taking all the room that is freed on a node's disk, or a handover brings more than the disk holds, the node uses up what it has set aside and then waits for room, as if it were paused; a file system that reports a full disk only at a sync still stops it. Nothing is lost, but if that befalls over a third of a section, its mail cannot be read meanwhile. (`TestAStoreGoesOnForGoodWithoutAnyRoom`)
+- [EG2](EG2.md): If a bug made a node panic on its own stored mail or keys at every start, it would keep its data, log the panic and refuse calls until its program was mended. No such bug is known. (`TestAPoisonedRecordDoesNotKeepANodeDown/a_message`)
+- [CH3](CH3.md): A member that has lost everything but its key, or has a store from another section, and is told to leave while its section cannot reach it, says after 15 s that it has left. To its section that is a crash. Start it again if the section is short of members. (`TestAMemberWithOnlyItsKeyThatHearsNobodyDoesNotSayThatItHasLeft`)
+- [OP11](OP11.md): In a network without tickets, a member that has lost all but its key, or has a store from another section, can be admitted elsewhere before its fellows call it. If it is then told to leave, it gives notice only there, and to its first section that is a crash. Nothing is lost. No fix has been tried. (`TestAMemberWithOnlyItsKeyThatHasStrayedLeavesBothSeats`)
+- [GB5](GB5.md): If a section's operators lower `mailbox` to about what a gateway's keys already take, or less, that gateway can neither send nor delete, and its calls wait where they should get 429, until the setting is raised again. No key is forgotten. (`TestKeysCanBeDeletedFromAMailboxThatHasShrunk`)
+
+## Late mail
+
+- [CN1](CN1.md): On slow uplinks a burst of large mail makes other mail late. With 25 members at 10 Mbit/s, 3.6 MB at once held it up for 23 s, and for up to 48 s during a handover; slower lines or larger bursts take minutes. Give each node at least 20 Mbit/s upstream, which was enough for 6 MB, or 50 for 18 MB. Nothing is lost. (`TestABurstOnSlowerLinesHoldsUpNoOtherMail`)
+- [SD1](SD1.md): If most of a section restarts during a handover and a third of its members are hostile, mail can take somewhat over 30 s from the restart. Nothing is lost. (`TestMailIsInTimeThoughAllRestartInAHandoverBesideAHostileThird`)
+- [SD2](SD2.md): If so many leave that sections must merge and split again just after an outage, and a third of their members are hostile, mail can take somewhat over 30 s from the healing. Nothing is lost. No fix has been tried. (`TestMailIsInTimeThroughAMergeAndASplitUnderSiege`)
+- [OP10](OP10.md): In a network without tickets, a member that has lost its `store/` can join another section, if fellows come back with old disks at the same time. Those wait for it until it is called back, a minute or more later. Nothing is lost. No fix has been tried. (`TestAWipedMemberKeepsItsAddressThoughAFellowHasAnOldDisk`)
+- [AK4](AK4.md): After the count of devices has risen and fallen again, a device's reading can stall for as long as a member of its section is down. Nothing is lost, and a drain that gives up says so. (`TestMembersComeToAgreeOnAVoidAcknowledgement`)
+- [RC2](RC2.md): If more mail piles up during an outage than the nodes can carry in 30 s, some of it arrives later than 30 s after the healing. No fix is possible but more CPU. (`TestABacklogOfAnySizeArrivesWithin30SecondsOfAHeal`)
+- [WL1](WL1.md): While a section is unreachable, a client with mail waiting for several recipients there can keep back its mail for healthy sections too, for minutes or until the outage ends. That takes a member of its own section that says it is full, falsely or in an overload. Nothing is lost. (`TestStreamsForADarkSectionHoldBackNoOtherThoughSomeMembersSayFull`)
+- [BM4](BM4.md): If a section's machines have been full for long and a third of its members are hostile, a sender or reader that was already waiting can get its receipt or mail up to about five minutes after the overload has ended. Nothing is lost. No fix has been tried for those. (`TestLiarsCannotProlongARestForAReaderThatWasWaiting`)
+- [LA2](LA2.md): A hostile leader that carries its accomplices' mail promptly can keep its place, and make other mail take a few seconds. That still arrives within the 30 s. Its members cannot tell it from an honest leader with hostile destinations. (`TestALeaderCannotKeepItsPlaceByRelayingForAnAccomplice`)
+- [LA5](LA5.md): A badly placed member can take the lead by claiming to be central, and mail then takes about 0.3 s longer. No fix has been tried. (`TestALeaderThatOnlyClaimsToBeCentralCostsAtMostHalfAsMuchAgain`)
+- [K45](K45.md): On full machines a crowd can have an honest leader passed over, and a burst for a section that is cut off may not all be accepted until it is back. These cost time and traffic, and no mail. No fix has been tried. (`former_demands_test.go`)
+- [LA1](LA1.md): Two hostile members together can make the nodes on a route carry a few hundred copies of each junk packet that they send, of up to 128 KiB, which can slow mail there. One alone cannot. (`TestTwoMembersCannotSendAnyNumberOfWidePackets`)
+
+## With a captured section
+
+- [EX2](EX2.md): Someone who has captured a section, which is beyond what the network is meant to bear, can make another section's handover wait until all its members are up. Nothing is lost, and `--without` ends the wait for one that is gone. (`TestACapturedSectionCannotStopAnotherWithReceiptsThatExpire`)
+- [K47](K47.md): An attacker that holds over two thirds of one section can cut the honest section next to it off from the rest of the network, for as long as it keeps that hold. (`TestWhomACapturedAskerThatForksCutsOffFromItsSibling`)
+
+## Lesser ones
+
+- [CF7](CF7.md): Once one of several devices has read over 256 streams, its total of missed mail can be too low, and can shrink, until the other devices have read as much. A sender's next letter still tells of what was missed in its stream, and no mail is lost by this. (`TestADeviceWithManyStreamsIsToldOfAllThatItHasMissed`)
+- [DK7](DK7.md): If an anchor loses its disk, all the others that it can reach have restarted too, and none of them honestly remembers a ticket, that ticket's address can hold more tickets than it has slots, for a week. A network's only anchor needs only to lose its disk. No mail is at risk from that alone. (`TestAnchorsThatAllRestartSignNoSlotTwice`)
+- [LD16](LD16.md): If two revisions of the network file were signed with one number, a node that got its ticket under one may not be admitted where members had the other, even after the next revision, until its ticket expires or that revision retires. No mail is at risk. (`TestATicketUnderARivalRevisionCountsEverywhereAfterTheCure`)
+- [K19](K19.md): A stranger can have a node, or a client that is salvaging mail, open connections to public addresses of the stranger's choice, and a TypeScript client or `lanternet doctor` to private ones too. A node sends only the start of a TLS handshake, and no mail is at risk. (`TestAStrangerCannotAimANodesConnections`)
+- [K43](K43.md): A node, and very rarely a client, is sometimes sent a link that it already has, nearly always one that came within the last second. That costs only bandwidth. (`TestNoLinkComesTwiceInAMerge`)

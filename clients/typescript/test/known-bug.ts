@@ -6,7 +6,7 @@ import type { TestContext } from "node:test";
  * So the test fails once the bug has gone, and also if something else goes wrong.
  */
 export function knownBug(t: TestContext, id: string, symptom: RegExp, failure: string | undefined): void {
-  assert.ok(failure !== undefined, `known bug ${id} no longer shows: make this an ordinary check, and take the bug out of the README`);
+  assert.ok(failure !== undefined, `known bug ${id} no longer shows: make this an ordinary check, and take the bug out of journal/bugs/README.md`);
   assert.match(failure, symptom, `this is not known bug ${id}, which shows as ${symptom}: ${failure}`);
   t.diagnostic(`known bug: ${id}: ${failure}`);
 }

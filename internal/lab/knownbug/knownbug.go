@@ -1,6 +1,6 @@
 // Package knownbug marks a test as expected to fail, because the bug that it
 // shows is still open. Such a test runs like any other. Each bug has a file in
-// journal/bugs, and a line in the README's known issues.
+// journal/bugs, and a line in the list there, journal/bugs/README.md.
 package knownbug
 
 import (
@@ -24,7 +24,7 @@ func Expect(t testing.TB, id, symptom string, failure error) {
 	t.Helper()
 	switch {
 	case failure == nil:
-		t.Errorf("known bug %s no longer shows: make this an ordinary check, and take the bug out of the README", id)
+		t.Errorf("known bug %s no longer shows: make this an ordinary check, and take the bug off the list", id)
 	case !regexp.MustCompile(symptom).MatchString(failure.Error()):
 		t.Errorf("this is not known bug %s, which shows as %q: %v", id, symptom, failure)
 	default:

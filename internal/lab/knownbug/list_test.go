@@ -3,7 +3,6 @@ package knownbug
 import (
 	"io/fs"
 	"os"
-	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -52,13 +51,7 @@ func TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail(t *testing.T) {
 	if shown := slices.Compact(slices.Sorted(slices.Values(slices.Concat(marked, elsewhere)))); !slices.Equal(shown, open) {
 		t.Errorf("the journal's open bugs are\n%v, and tests are expected to fail for\n%v", open, shown)
 	}
-	if listed := ids(t, root, `\(\[`+id+`\]\(journal/bugs/\w+\.md\), `, "README.md"); !slices.Equal(listed, open) {
-		t.Errorf("the journal's open bugs are\n%v, and the README's known issues are\n%v", open, listed)
-	}
-	indexed := ids(t, root, `\| \[`+id+`\]`, "journal/bugs/README.md")
-	for _, name := range bugs {
-		if !slices.Contains(indexed, strings.TrimSuffix(path.Base(name), ".md")) {
-			t.Errorf("the index lacks %s", name)
-		}
+	if listed := ids(t, root, `(?m)^- \[`+id+`\]\(\w+\.md\): `, "journal/bugs/README.md"); !slices.Equal(listed, open) {
+		t.Errorf("the journal's open bugs are\n%v, and journal/bugs/README.md lists\n%v", open, listed)
 	}
 }
