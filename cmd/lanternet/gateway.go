@@ -65,23 +65,40 @@ func (a *app) gatewayCommand() *cobra.Command {
 }
 
 func (g *gatewayRun) config(name string) (config gateway.Config, err error) {
-	if hook, err := url.Parse(g.webhook); g.webhook != "" && (err != nil || !strings.HasPrefix(hook.Scheme, "http")) {
+	if g.webhook != "" && !isHTTP(g.webhook) {
 		return config, fail(exitUsage, errors.New("the webhook is not an HTTP URL"), "give one such as http://127.0.0.1:8000/mail")
 	}
 	config.Webhook = g.webhook
 	if g.tokenFile != "" {
-		token, err := os.ReadFile(g.tokenFile)
-		config.Token = strings.TrimSpace(string(token))
-		if err == nil && len(config.Token) < minToken {
-			err = fmt.Errorf("the token has fewer than %d characters", minToken)
-		}
-		if err != nil {
+		if config.Token, err = readToken(g.tokenFile); err != nil {
 			return config, fail(exitUsage, err, "make one with `openssl rand -hex 32 > %s`", g.tokenFile)
 		}
 	}
 	// Its state must not depend on the device, as that of recv does: it would forget its keys and its messages when that changed.
 	config.Client, err = g.clientConfig(name, "gateway", client.Config{Device: g.device, Salvage: g.salvage, Log: g.logger(slog.LevelInfo)})
 	return config, err
+}
+
+func isHTTP(text string) bool {
+	u, err := url.Parse(text)
+	return err == nil && u.Host != "" && (u.Scheme == "http" || u.Scheme == "https")
+}
+
+// readToken returns a file's token. It refuses one that no header can carry, since no request would ever be admitted.
+func readToken(path string) (string, error) {
+	file, err := os.ReadFile(path)
+	token := strings.TrimSpace(strings.TrimPrefix(string(file), "\uFEFF"))
+	switch {
+	case err != nil:
+		return "", err
+	case strings.Contains(token, "\x00"):
+		return "", errors.New("the token's file is binary or UTF-16, and must be UTF-8 text")
+	case strings.ContainsAny(token, "\r\n"):
+		return "", errors.New("the token's file has more than one line")
+	case len(token) < minToken:
+		return "", fmt.Errorf("the token has fewer than %d characters", minToken)
+	}
+	return token, nil
 }
 
 func (g *gatewayRun) run(cmd *cobra.Command, name string) (err error) {

@@ -48,7 +48,7 @@ func (g *Gateway) call(method, target, body string, headers ...string) *httptest
 func (g *Gateway) callWithin(ctx context.Context, method, target, body string, headers ...string) *httptest.ResponseRecorder {
 	request, response := httptest.NewRequestWithContext(ctx, method, target, strings.NewReader(body)), httptest.NewRecorder()
 	for pair := range slices.Chunk(headers, 2) {
-		request.Header.Set(pair[0], pair[1])
+		request.Header.Add(pair[0], pair[1])
 	}
 	g.handler().ServeHTTP(response, request)
 	return response

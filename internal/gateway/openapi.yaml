@@ -4,7 +4,8 @@ info:
   version: "1"
   description: >-
     Sends and reads as one identity. The gateway verifies every receipt and every letter itself, and trusts no node.
-    Any call may also answer 401 (the token is wrong), 403 (there is no token, and the host is not loopback) or 500.
+    Any call may also answer 400 (it has a parameter or a body that it does not take, or two values for one parameter or
+    header), 401 (the token is wrong), 403 (there is no token, and the host is not loopback) or 500.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:
   - url: http://127.0.0.1:7423
@@ -45,14 +46,17 @@ paths:
         - {name: to, in: query, required: true, schema: {$ref: "#/components/schemas/Identity"}}
         - $ref: "#/components/parameters/wait"
       requestBody:
-        description: The content, of up to 65,484 bytes. It is encrypted to the recipient, and its type is not passed on.
+        description: >-
+          The content, of up to 65,484 bytes once a Content-Encoding of gzip or deflate is undone. It is encrypted to the
+          recipient byte for byte, and its type is not passed on.
         content: {application/octet-stream: {}}
       responses:
         "200": {$ref: "#/components/responses/Delivered"}
         "202": {$ref: "#/components/responses/Pending"}
-        "400": {$ref: "#/components/responses/Error", description: "The key, the recipient or the wait is malformed."}
+        "400": {$ref: "#/components/responses/Error", description: "The key, the recipient, the wait or the body is malformed."}
         "410": {$ref: "#/components/responses/Unknown"}
         "413": {$ref: "#/components/responses/Error", description: The content is too large.}
+        "415": {$ref: "#/components/responses/Error", description: "The body is multipart, or has another Content-Encoding."}
         "422": {$ref: "#/components/responses/Error", description: The key was used for another recipient or other content.}
         "429": {$ref: "#/components/responses/Refused"}
   /v1/messages/{key}:
@@ -108,7 +112,7 @@ paths:
       responses:
         "202": {description: "The gateway has saved the acknowledgement, but no quorum is known to have it yet. The letter comes again only if the gateway's state is put back or lost first. Go on, or call again to wait for a 204."}
         "204": {description: "A quorum has the acknowledgement, and the letter will not come again. One that was salvaged or `unchecked` gets this at once, and may."}
-        "400": {$ref: "#/components/responses/Error", description: The wait is malformed.}
+        "400": {$ref: "#/components/responses/Error", description: The ID or the wait is malformed.}
         "404": {$ref: "#/components/responses/Error", description: "It was acknowledged before, or else it will come again."}
   /v1/senders:
     get:

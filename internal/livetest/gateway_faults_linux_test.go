@@ -37,8 +37,11 @@ func (l *live) fill(secret, recipient *quorum.Secret) *client.Client {
 	return nil
 }
 
-// ask makes one call to a gateway. The status is 0 if there was no answer.
+// ask makes one call to a gateway. Only a post has a text. The status is 0 if there was no answer.
 func (g *gatewayProcess) ask(method, path, key, text string) (status int, answer sent) {
+	if method != http.MethodPost {
+		text = ""
+	}
 	request, _ := http.NewRequestWithContext(g.ctx, method, fmt.Sprint(g.url.Load(), path), strings.NewReader(text))
 	request.Header.Set("Idempotency-Key", key)
 	request.Close = true // or the transport would post again by itself
