@@ -24,8 +24,8 @@ type contacts struct {
 	checked map[chain.Contact]time.Time // when each was signed
 }
 
-// ownContact returns where to answer this node.
-func (d *Desk) ownContact() (chain.Contact, peer.SignedContact) {
+// OwnContact returns where to answer this node.
+func (d *Member) OwnContact() (chain.Contact, peer.SignedContact) {
 	c, self := &d.contacts, chain.Contact{Key: d.Env.Self.Key, Endpoint: d.Env.Self.Endpoint}
 	if c.own != self || d.Env.Now.Sub(c.signed.At) > resignAfter {
 		c.own, c.signed = self, peer.SignContact(d.Env.Net, d.Env.Secret, self.Endpoint, d.Env.Now)
@@ -33,8 +33,8 @@ func (d *Desk) ownContact() (chain.Contact, peer.SignedContact) {
 	return self, c.signed
 }
 
-// vetContact drops a source's endpoint unless it has lately signed that, and then only an open connection will do.
-func (d *Desk) vetContact(from chain.Contact, signed peer.SignedContact) chain.Contact {
+// VetContact drops a source's endpoint unless it has lately signed that, and then only an open connection will do.
+func (d *Member) VetContact(from chain.Contact, signed peer.SignedContact) chain.Contact {
 	c := &d.contacts
 	if from.API = ""; from.Endpoint == "" || d.Env.Now.Sub(c.checked[from]) < contactLife {
 		return from
@@ -50,7 +50,7 @@ func (d *Desk) vetContact(from chain.Contact, signed peer.SignedContact) chain.C
 }
 
 // latelySigned takes no time that is far ahead either. A clock that was once wrong would have signed for good.
-func (d *Desk) latelySigned(from chain.Contact, signed peer.SignedContact) bool {
+func (d *Member) latelySigned(from chain.Contact, signed peer.SignedContact) bool {
 	if d.Env.Cause.Overdrawn {
 		return false
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -20,8 +21,8 @@ const (
 	fullLag, longestGap = 2 * lag.Calm, time.Second
 )
 
-// pressure is for how long the machine has been full, since it last had time to spare.
-type pressure struct {
+// Pressure is for how long the machine has been full, since it last had time to spare.
+type Pressure struct {
 	full time.Duration
 	at   time.Time
 
@@ -31,21 +32,21 @@ type pressure struct {
 	counted time.Time
 }
 
-// Rest returns how long clients should leave this member alone. It is for the end of each turn.
-func (d *Desk) Rest() time.Duration {
-	p := &d.pressure
-	gap := min(max(d.Env.Now.Sub(p.at), 0), longestGap)
-	switch p.at = d.Env.Now; {
-	case d.Env.Lag() > fullLag:
+// Rest returns how long clients should leave a member alone that has so many calls open.
+// It is for the end of each turn.
+func (p *Pressure) Rest(e *env.Env, calls int) time.Duration {
+	gap := min(max(e.Now.Sub(p.at), 0), longestGap)
+	switch p.at = e.Now; {
+	case e.Lag() > fullLag:
 		p.full = min(p.full+gap, time.Hour)
-	case d.Env.Peak() <= lag.Busy/2:
+	case e.Peak() <= lag.Busy/2:
 		p.full = 0
 	}
-	if d.Env.Now.Sub(p.counted) >= refusedFor {
-		p.refused, p.before, p.counted = d.Env.Counters.Refused-p.before, d.Env.Counters.Refused, d.Env.Now
+	if e.Now.Sub(p.counted) >= refusedFor {
+		p.refused, p.before, p.counted = e.Counters.Refused-p.before, e.Counters.Refused, e.Now
 	}
-	open := len(d.sends) + len(d.readers) + len(d.polls.calls) + int(min(p.refused, mail.Window))
+	open := calls + int(min(p.refused, mail.Window))
 	// A starved member has too few turns to count the time by, and one with few calls must speak for those that have many.
-	backoff := d.Env.Backoff()
+	backoff := e.Backoff()
 	return min(max(time.Duration(open)*restPerCall*(max(p.full, backoff)/time.Second), backoff), call.MaxRest)
 }

@@ -10,7 +10,7 @@ State: fixed. The rest of [HN2](HN2.md). [PL1](PL1.md) and [PL2](PL2.md) are wha
 
 **Fix.** A root keeps it, but marks what rests on expired evidence and has no more than a third as witnesses ([`quarantine.go`](../../internal/repair/quarantine.go)). A member votes for a state that leaves such a box unmarked only if it is a witness itself, or enough reports are. The mark outlasts handovers, and only the far section removes it.
 
-An inbox's mail is then hearsay: nobody signs for it or serves it, and no drain ends before it is settled. Each member asks the source ([`disown.go`](../../internal/delivery/disown.go)). A live certificate confirms it. If a quorum under one live key says that it holds a rival, the member drops the mail from there on, and the true message can come. An outbox is marked as unconfirmed. It still certifies, so the two ends never wait for each other, but it says "accepted" of nothing until it has a live receipt.
+An inbox's mail is then hearsay: nobody signs for it or serves it, and no drain ends before it is settled. Each member asks the source ([`disown.go`](../../internal/inbox/disown.go)). A live certificate confirms it. If a quorum under one live key says that it holds a rival, the member drops the mail from there on, and the true message can come. An outbox is marked as unconfirmed. It still certifies, so the two ends never wait for each other, but it says "accepted" of nothing until it has a live receipt.
 
 **Test.** `TestAHandoverPlantsNoMailUnderAnExpiredKey`, and those of `quarantine_test.go`, in `internal/core`.
 

@@ -8,7 +8,7 @@ State: open. The rest of [LD21](LD21.md), and older than its fix.
 
 **Cause.** Nothing in the root says that the outbox has gone back. An inbox gave no answer to a rival, so its receipt was late and the source promised it. And an inbox takes any certified position below its acknowledgement to be on its chain.
 
-**Fix.** In part. An inbox now answers a certificate that it cannot find on its chain with the receipt for its head (`receiptable` in [`forgotten.go`](../../internal/delivery/forgotten.go)). That takes the rival out of the outbox before it is promised, and the true stream goes on. It does not help while the destination is out of reach. By reading, a hostile member there could still gather a receipt for a rival of acknowledged mail, or have a longer rival replace unread mail at a handover, and a destination that has the true mail only as hearsay may drop it for the rival.
+**Fix.** In part. An inbox now answers a certificate that it cannot find on its chain with the receipt for its head (`receiptable` in [`forgotten.go`](../../internal/inbox/forgotten.go)). That takes the rival out of the outbox before it is promised, and the true stream goes on. It does not help while the destination is out of reach. By reading, a hostile member there could still gather a receipt for a rival of acknowledged mail, or have a longer rival replace unread mail at a handover, and a destination that has the true mail only as hearsay may drop it for the rival.
 
 What is left to try is to mark such an outbox as unconfirmed until the destination has signed for its head. That was not built. The reports of a quorum need not show the later receipt at all, an outbox that has gone back to nothing has no record to mark, and a receipt does not say that it is for the head.
 

@@ -36,7 +36,7 @@ func answerMutants() []mutant {
 		},
 		{
 			"answers: a member that only witnesses lists a mailbox",
-			"internal/delivery/mailbox.go", "d.serves(recipient)\n\town, serving := d.Atlas.Serving()", "d.reads(recipient)\n\town, serving := d.Atlas.Own(), true",
+			"internal/mailbox/list.go", "mb.Serves(recipient)\n\town, serving := mb.Atlas.Serving()", "mb.reads(recipient)\n\town, serving := mb.Atlas.Own(), true",
 			suite{pkg: "./internal/core", tests: "DoNotListAMailboxAsEmpty"}, "list the mailbox as empty",
 		},
 		{

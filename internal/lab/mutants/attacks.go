@@ -5,7 +5,7 @@ func pathAttacks() []mutant {
 	return []mutant{
 		{
 			"attack: junk in a forked proposal is kept",
-			"internal/delivery/desk.go", "d.voidForks()", "",
+			"internal/outbox/outbox.go", "o.voidForks()", "",
 			machines("AForkIsNoWayRound"), "forked afterwards: the outbox holds 1024",
 		},
 		{
@@ -15,7 +15,7 @@ func pathAttacks() []mutant {
 		},
 		{
 			"attack: any receipt is progress",
-			"internal/delivery/errand.go", "after.Released.Number >= min(e.owed, after.Head.Number)", "true",
+			"internal/outbox/errand.go", "after.Released.Number >= min(e.owed, after.Head.Number)", "true",
 			machines("ATrickleOfReceipts"), "the run took",
 		},
 		{
@@ -40,53 +40,53 @@ func pathAttacks() []mutant {
 		},
 		{
 			"attack: a failed round leaves its errand in the window",
-			"internal/delivery/errand.go", "(!e.timer.Running() || !d.offerable(e, e.certificate))", "!d.offerable(e, e.certificate)",
+			"internal/outbox/errand.go", "(!e.timer.Running() || !o.offerable(e, e.certificate))", "!o.offerable(e, e.certificate)",
 			machines("ARoundThatFails"), "mail within the section got",
 		},
 		{
 			"attack: a forked run of any length can be offered",
-			"internal/delivery/retry.go", "&& a.Position.Number <= reach", "&& (entry.Forked || a.Position.Number <= d.reach(entry).Number)",
+			"internal/outbox/retry.go", "&& a.Position.Number <= reach", "&& (entry.Forked || a.Position.Number <= o.reach(entry).Number)",
 			machines("AForkedRun"), "other mail for that section got",
 		},
 		{
 			"attack: turns go by count",
-			"internal/delivery/queue.go", "max(weight-1, 0)", "0 * weight",
+			"internal/outbox/queue.go", "max(weight-1, 0)", "0 * weight",
 			machines("LongRunsLeaves"), "honest streams were accepted",
 		},
 		{
 			"attack: whatever is in an outbox skips the queue",
-			"internal/delivery/entrance.go", " && max(e.asked, entry.Released.Number) == entry.Head.Number", "",
+			"internal/outbox/entrance.go", " && max(e.asked, entry.Released.Number) == entry.Head.Number", "",
 			machines("LongRunsLeaves"), "honest streams were accepted",
 		},
 		{
 			"attack: what was planted counts against the window",
-			"internal/delivery/errand.go", "min(e.weight, e.admitted)", "e.weight",
+			"internal/outbox/errand.go", "min(e.weight, e.admitted)", "e.weight",
 			machines("WhatIsPlanted"), "mail within the section got",
 		},
 		{
 			"attack: credit falls far below a burst",
-			"internal/delivery/credit.go", "min(c.limit, len(c.open)-1)", "min(c.limit, len(c.open))-1",
+			"internal/outbox/credit.go", "min(c.limit, len(c.open)-1)", "min(c.limit, len(c.open))-1",
 			machines("ABurstAtTheLeader"), "call took",
 		},
 		{
 			"attack: a blocked burst must all go first",
-			"internal/delivery/credit.go", " || b.gone >= 2", "",
+			"internal/outbox/credit.go", " || b.gone >= 2", "",
 			machines("ABurstBehindTheBreaker"), "call took",
 		},
 		{
 			"attack: new calls take credit that is due to held ones",
-			"internal/delivery/forward.go", "s.remote() || d.Leaders.Leads() {", "s.remote() || d.Leaders.Leads() || d.credit.left() {",
+			"internal/outbox/forward.go", "s.remote() || o.Leaders.Leads() {", "s.remote() || o.Leaders.Leads() || o.credit.left() {",
 			machines("TakesNoCreditAhead"), "was held has place",
 		},
 		{
 			"attack: a leader is blamed for what only goes along",
-			"internal/delivery/forward.go", "if s.overruled && s.leader", "if s.leader",
+			"internal/outbox/forward.go", "if s.overruled && s.leader", "if s.leader",
 			machines("NotBlamedForWhatGoes"), "1 leaders passed over",
 		},
 		{
 			"attack: members' turns are forgotten with the addresses",
-			"internal/delivery/queue.go", "len(q.byMember) > 2*quorum.MaxSeats", "len(q.byAddress) == 0",
-			suite{pkg: "./internal/delivery", tests: "GainsNoTurns"}, "went ahead",
+			"internal/outbox/queue.go", "len(q.byMember) > 2*quorum.MaxSeats", "len(q.byAddress) == 0",
+			suite{pkg: "./internal/outbox", tests: "GainsNoTurns"}, "went ahead",
 		},
 		{
 			"attack: the waits of old rounds never fade",

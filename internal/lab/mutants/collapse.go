@@ -3,8 +3,8 @@ package main
 // collapseBugs make more work of an answer that is only late.
 func collapseBugs() []mutant {
 	return []mutant{{
-		"collapse: a whole backlog for the deputy", "internal/delivery/forward.go",
-		"if !d.Env.Strained() || d.Leaders.Leads() || s.forwards == maxForwards {", "if s != nil {",
+		"collapse: a whole backlog for the deputy", "internal/outbox/forward.go",
+		"if !o.Env.Strained() || o.Leaders.Leads() || s.forwards == maxForwards {", "if s != nil {",
 		inPackage("core", "MovesALittleAtATimeToo"), "it gave the deputy",
 	}, {
 		"collapse: a handover that waits out a backoff that has ended", "internal/agreement/agreement.go",
@@ -19,23 +19,23 @@ func collapseBugs() []mutant {
 		"if g.backoff.lag == 0 || g.swamped(now) {", "if g.backoff.lag >= 0 {",
 		inPackage("core", "Swamped"), "within 30 s of the end of the load",
 	}, {
-		"collapse: a former leader that serves its backlog", "internal/delivery/entrance.go",
-		"d.abdicate()", "",
+		"collapse: a former leader that serves its backlog", "internal/outbox/entrance.go",
+		"o.abdicate()", "",
 		inPackage("core", "NoLongerLeads"), "it passed on",
 	}, {
 		"collapse: leaving a leader that is only behind", "internal/leader/leader.go",
 		" && !l.behind(h)", "",
 		inPackage("core", "AtWorkButFarBehind"), "followed another member",
 	}, {
-		"collapse: an early turn for every call", "internal/delivery/forward.go",
-		"case !d.Env.Strained():", "case true:",
+		"collapse: an early turn for every call", "internal/outbox/forward.go",
+		"case !o.Env.Strained():", "case true:",
 		inPackage("core", "DoNotAllOffer"), "before their turns began",
 	}, {
-		"collapse: early turns that earn no more", "internal/delivery/forward.go",
+		"collapse: early turns that earn no more", "internal/outbox/forward.go",
 		"earlyRefund = 4", "earlyRefund = 0",
 		inPackage("core", "SitsOnAccepted"), "calls were served",
 	}, {
-		"collapse: a window for each member in an outage", "internal/delivery/forward.go",
+		"collapse: a window for each member in an outage", "internal/outbox/forward.go",
 		"afterStall = 5 * time.Second", "afterStall = 0",
 		inPackage("core", "EachFillAWindow"), "by itself",
 	}, {
@@ -71,8 +71,8 @@ func collapseBugs() []mutant {
 		"= 15 * time.Second, 2 * time.Minute", "= time.Second, 10 * time.Second",
 		suite{pkg: "./client", tests: "NoFurtherMembers"}, "deadline exceeded",
 	}, {
-		"collapse: each member polls at its own pace", "internal/delivery/poll.go",
-		"1 + len(d.polls.pollers)", "1",
+		"collapse: each member polls at its own pace", "internal/poll/gather.go",
+		"1 + len(ps.pollers)", "1",
 		inPackage("core", "ShareOnePace"), "polls in",
 	}, {
 		"collapse: a reader that calls everyone while it waits for marks", "internal/clientcore/read_policy.go",

@@ -2,7 +2,7 @@ package main
 
 // floodMutants are bugs in the accounts of space, in recipients' rules, and in the acknowledgements of several devices.
 func floodMutants() []mutant {
-	const space, entrance, inquiry, voter = "internal/space/space.go", "internal/delivery/entrance.go", "internal/delivery/inquiry.go", "internal/round/voter.go"
+	const space, voter = "internal/space/space.go", "internal/round/voter.go"
 	return []mutant{{
 		"floods: a mailbox that is full for all its senders", space,
 		"max(limit-a.ledger.Mailbox(s.Recipient), share-own.unread)", "limit - a.ledger.Mailbox(s.Recipient) + 0*share",
@@ -16,40 +16,40 @@ func floodMutants() []mutant {
 		"(short || o.crowded[section])", "short",
 		machines("AThousandFreshIdentities"), "the strangers have|stranger \\d+",
 	}, {
-		"floods: a whole run for whoever has any room", entrance,
-		"fit := d.outlook.Fit(d.askedAt(s), fresh)", "fit := len(fresh)",
+		"floods: a whole run for whoever has any room", "internal/outbox/entrance.go",
+		"fit := o.outlook.Fit(o.askedAt(s), fresh)", "fit := len(fresh)",
 		machines("KnownSendersCannot"), "a sleeper's run got",
 	}, {
 		"floods: inboxes that never turn mail away", space,
 		"a.DiskFull || a.inboxes >= closedAt*a.part()-a.part()/2", "a.DiskFull",
 		machines("AHostileMemberCannotFill"), "on a disk of",
 	}, {
-		"floods: a share holds up accepted mail", inquiry,
-		"!d.Space.TurnsAway()", "d.Space.Room(&a.Stream) > 0",
+		"floods: a share holds up accepted mail", "internal/inbox/room.go",
+		"!in.Space.TurnsAway()", "in.Space.Room(&a.Stream) > 0",
 		machines("HeldToNoShare"), "the stranger was told",
 	}, {
-		"floods: a block hides mail that has a receipt", "internal/delivery/reader.go",
-		"!ok || e.Stream.IsRule()", "!ok || e.Stream.IsRule() || d.Space.Room(&e.Stream) == 0",
+		"floods: a block hides mail that has a receipt", "internal/mailbox/reader.go",
+		"!ok || e.Stream.IsRule()", "!ok || e.Stream.IsRule() || mb.Space.Room(&e.Stream) == 0",
 		machines("ABlockRefuses"), "the reader got",
 	}, {
-		"floods: mail that is turned away opens the breaker", inquiry,
+		"floods: mail that is turned away opens the breaker", "internal/outbox/inquiry.go",
 		"e.admitted = 0", "",
 		machines("TurnedAwayOpensNo"), "the friend",
 	}, {
-		"floods: an answer that lapses in the queue", inquiry,
-		"s.answered = d.Env.Now", "",
+		"floods: an answer that lapses in the queue", "internal/outbox/inquiry.go",
+		"s.answered = o.Env.Now", "",
 		machines("AnAnswerOutlasts"), "inquiries",
 	}, {
-		"floods: a relay's word that a parcel was turned away", inquiry,
-		"p, ok := d.parcels[m.Token]", "p, ok := d.parcels[m.Token]\n\tif ok && !p.inquiry {\n\t\tp.offer = true\n\t}",
+		"floods: a relay's word that a parcel was turned away", "internal/outbox/inquiry.go",
+		"p, ok := o.parcels[m.Token]", "p, ok := o.parcels[m.Token]\n\tif ok && !p.inquiry {\n\t\tp.offer = true\n\t}",
 		machines("ARelayCannotTake"), "was accepted",
 	}, {
-		"floods: inquiring always of one member", inquiry,
-		"members[d.Env.Rand.IntN(len(members))]", "members[0]",
+		"floods: inquiring always of one member", "internal/outbox/inquiry.go",
+		"members[o.Env.Rand.IntN(len(members))]", "members[0]",
 		machines("OneMemberOfTheDestination"), "the friend",
 	}, {
-		"floods: answering anyone's inquiry", inquiry,
-		"err == nil && d.serves", "(err == nil || true) && d.serves",
+		"floods: answering anyone's inquiry", "internal/inbox/room.go",
+		"err == nil && in.Serves", "(err == nil || true) && in.Serves",
 		machines("AnInquiryNeeds"), "inquiry 0 was answered",
 	}, {
 		"floods: any number of forks", voter,
@@ -60,8 +60,8 @@ func floodMutants() []mutant {
 		"a.opens(sender, a.part()/4)", "a.opens(sender, a.part())",
 		machines("OneMemberCannotKeepKnown"), "the known sender",
 	}, {
-		"disks: a full disk takes more outboxes", entrance,
-		"case d.Space.DiskFull:", "case false:",
+		"disks: a full disk takes more outboxes", "internal/outbox/entrance.go",
+		"case o.Space.DiskFull:", "case false:",
 		machines("WhoseDisksAreFull"), "out of the full section",
 	}, {
 		"disks: a closing state that does not fit", "internal/membership/closing.go",
@@ -80,12 +80,12 @@ func floodMutants() []mutant {
 		"s.turn.Empty() && s.flushed.Load()", "false && s.flushed.Load()",
 		inPackage("store", "LostItsEnd"), "the store opens with",
 	}, {
-		"floods: keeping the bodies of a fork", "internal/delivery/desk.go",
-		"d.voidForks()", "",
+		"floods: keeping the bodies of a fork", "internal/outbox/outbox.go",
+		"o.voidForks()", "",
 		machines("BodiesOfAForkedOutbox"), "the outbox holds",
 	}, {
-		"floods: any number of outboxes", entrance,
-		"entry.Empty() && !d.Space.MayOpen(entry.Stream.Sender)", "false",
+		"floods: any number of outboxes", "internal/outbox/entrance.go",
+		"entry.Empty() && !o.Space.MayOpen(entry.Stream.Sender)", "false",
 		machines("FreshIdentitiesCannotKeep"), "strangers have opened",
 	}, {
 		"floods: anyone's rule for a mailbox", "mail/rule.go",
@@ -108,7 +108,7 @@ func floodMutants() []mutant {
 		"later.Device.Of > e.Parts[i].Device.Of", "false",
 		machines("RenumberedDevice"), "took the number",
 	}, {
-		"devices: a slow member renews a former holder's word", "internal/delivery/ack.go",
+		"devices: a slow member renews a former holder's word", "internal/mailbox/ack.go",
 		", e.Voided(ack):", ":",
 		machines("RenumberedDevice"), "took the number",
 	}, {

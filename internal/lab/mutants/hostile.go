@@ -2,17 +2,17 @@ package main
 
 // hostileMutants are bugs in how a node stands up to what strangers and single members tell it.
 func hostileMutants() []mutant {
-	const contact, fetch = "internal/delivery/contact.go", "internal/trust/fetch.go"
+	const fetch = "internal/trust/fetch.go"
 	return []mutant{{
-		"hostile: dialling an endpoint that its node has not signed", contact,
+		"hostile: dialling an endpoint that its node has not signed", "internal/delivery/contact.go",
 		"return chain.Contact{Key: from.Key}", "return from",
 		machines("CannotSayWhereAnotherNodeListens"), "it dials",
 	}, {
-		"hostile: a signed endpoint is good for ever", contact,
+		"hostile: a signed endpoint is good for ever", "internal/delivery/contact.go",
 		"d.Env.Now.Sub(signed.At).Abs() < contactLife && ", "",
 		machines("OnlyAnEndpointThatItsNode"), "former:1 is dialled",
 	}, {
-		"hostile: an endpoint that was signed in the future", contact,
+		"hostile: an endpoint that was signed in the future", "internal/delivery/contact.go",
 		".Abs() < contactLife", " < contactLife",
 		machines("OnlyAnEndpointThatItsNode"), "postdated:1 is dialled",
 	}, {
@@ -40,8 +40,8 @@ func hostileMutants() []mutant {
 		" || n.atlas.Live(own.Key) && !n.given(to)) {", ") {",
 		machines("WhereAFellowMemberListens"), "it dials",
 	}, {
-		"hostile: a restart forgets used passes", "internal/delivery/desk.go",
-		"d.restorePasses()", "",
+		"hostile: a restart forgets used passes", "internal/passes/passes.go",
+		"r.restore()", "",
 		machines("ReplayedAfterARestart"), "an eavesdropper",
 	}}
 }

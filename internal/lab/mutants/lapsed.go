@@ -73,8 +73,8 @@ func lapsedMutants() []mutant {
 		"s.Roster.Witnesses() + 1 }", "s.Roster.Witnesses() }",
 		suite{pkg: "./model", tests: "TestNoStateThatSatisfiesAQuorumLosesMail"}, "is taken for",
 	}, {
-		"forgotten: a receipt for a rival of acknowledged mail", "internal/delivery/forgotten.go",
-		"if d.Ledger.Holds(inbox, certificate.Position) || ", "if true || ",
+		"forgotten: a receipt for a rival of acknowledged mail", "internal/inbox/forgotten.go",
+		"if in.Ledger.Holds(inbox, certificate.Position) || ", "if true || ",
 		machines("TestARivalOfAForgottenMessage"), "the rival has a receipt",
 	}, {
 		"forgotten: no receipt for hearsay that was acknowledged", "internal/stream/hearsay.go",
@@ -85,7 +85,7 @@ func lapsedMutants() []mutant {
 		"position == e.Vouched() && e.Ack != nil && e.Ack.Position == position", "e.Ack != nil",
 		machines("TestOfHearsayAMemberSignsOnly"), "message 6 it signs a receipt: true",
 	}, {
-		"forgotten: no answer to a longer rival", "internal/delivery/inbox.go",
+		"forgotten: no answer to a longer rival", "internal/inbox/parcel.go",
 		"case errors.Is(err, mail.ErrConflict) && ", "case false && errors.Is(err, mail.ErrConflict) && ",
 		machines("TestARivalOfAForgottenMessage"), "the rival is accepted",
 	}, {
@@ -133,7 +133,7 @@ func lapsedMutants() []mutant {
 		"trimToOwed(w.to, w.from)", "",
 		machines("TestAnEvictedMemberHandsBackAccepted"), "is not delivered",
 	}, {
-		"reclaim: certifying again only what has had its receipt", "internal/delivery/reclaim.go",
+		"reclaim: certifying again only what has had its receipt", "internal/outbox/recertify.go",
 		"m.Position.Number == 0 || ", "m.Position.Number == 0 || m.Position.Number > e.Released.Number || ",
 		machines("TestMailComesBackAlthough"), "0 members hold the mail, and its holder is member",
 	}, {

@@ -107,7 +107,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a member lists its mail before that is on disk",
-			"internal/delivery/mailbox.go", "d.Env.ReplySynced(id, page)", "d.Env.Reply(id, page, true)",
+			"internal/mailbox/list.go", "mb.Env.ReplySynced(id, page)", "mb.Env.Reply(id, page, true)",
 			inPackage("core", "TestAListingIsGivenOnly"), "without waiting for the disk",
 		},
 		{
@@ -237,7 +237,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: the hashes of finished streams keep out new ones",
-			"internal/delivery/desk.go", "d.Space.Trim()", "",
+			"internal/outbox/outbox.go", "o.Space.Trim()", "",
 			inPackage("core", "GiveWayToNewOnes"), "no room for another stream",
 		},
 		{
@@ -327,12 +327,12 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a member counts words that are not signed",
-			"internal/delivery/poll.go", "(from == d.Env.Self.Key || ", "(true || ",
+			"internal/poll/gather.go", "(from == ps.Env.Self.Key || ", "(true || ",
 			inPackage("core", "QuickLiars"), "has the words of",
 		},
 		{
 			"order: polls multiply with the questions",
-			"internal/delivery/poll.go", "if young >= maxYoungPolls ||", "if young < 0 ||",
+			"internal/poll/gather.go", "if young >= maxYoungPolls ||", "if young < 0 ||",
 			inPackage("core", "TakesAFewPolls"), "questions took",
 		},
 		{
@@ -342,12 +342,12 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a member confirms acknowledgements before its sync",
-			"internal/delivery/marks.go", "case acks:", "case acks && false:",
+			"internal/poll/word.go", "case acks:", "case acks && false:",
 			inPackage("core", "OnlyAfterASync"), "without waiting for the disk",
 		},
 		{
 			"order: a member tells anyone of a stream",
-			"internal/delivery/marks.go", "case foreign:", "case foreign && false:",
+			"internal/poll/word.go", "case foreign:", "case foreign && false:",
 			inPackage("core", "OnlyAStreamsOwner"), "is told",
 		},
 	}

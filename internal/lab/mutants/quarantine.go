@@ -2,7 +2,7 @@ package main
 
 // quarantineMutants each break one rule on what few members report under an expired key.
 func quarantineMutants() []mutant {
-	const quarantine, disown = "internal/repair/quarantine.go", "internal/delivery/disown.go"
+	const quarantine = "internal/repair/quarantine.go"
 	return []mutant{{
 		"quarantine: believing a root's hearsay", quarantine,
 		"case record.Box == mail.Inbox && (root.Hearsay || record.Hearsay):", "case false:",
@@ -16,15 +16,15 @@ func quarantineMutants() []mutant {
 		"c.unwitnessed = append(c.unwitnessed, outbox)", "",
 		machines("TestAMemberVotesForAReceiptInDoubt"), "it votes: true",
 	}, {
-		"quarantine: taking an earlier position for a rival", disown,
+		"quarantine: taking an earlier position for a rival", "internal/inbox/disown.go",
 		"if held == m.Held {", "if held == m.Held && false {",
 		machines("TestMailInDoubtWaitsForItsSource"), "after it has answered, a reader gets",
 	}, {
-		"quarantine: a denial by less than a quorum", disown,
-		"all.beyond = append(all.beyond, m.Held.Number-1)", "d.Repair.Disowned(m.Stream, m.Position, m.Held.Number-1)",
+		"quarantine: a denial by less than a quorum", "internal/inbox/disown.go",
+		"all.beyond = append(all.beyond, m.Held.Number-1)", "in.Repair.Disowned(m.Stream, m.Position, m.Held.Number-1)",
 		machines("TestOnlyAQuorumDisownsMail"), "it has dropped the mail",
 	}, {
-		"quarantine: a denial by strangers", disown,
+		"quarantine: a denial by strangers", "internal/inbox/disown.go",
 		" || !key.Roster.Has(from)", "",
 		machines("TestOnlyAQuorumDisownsMail"), "it has dropped the mail",
 	}, {
@@ -48,12 +48,12 @@ func quarantineMutants() []mutant {
 		"case c.Purpose == Adopt || !r.inDoubt", "case c.Purpose != CatchUp || !r.inDoubt",
 		machines("TestMailThatIsDisownedDuringASync"), "takes the forged mail for certified",
 	}, {
-		"orphans: never handed back to a source that has forgotten them", disown,
-		"d.handBack(m.Stream, all.held[roster.Witnesses()-1])", "",
+		"orphans: never handed back to a source that has forgotten them", "internal/inbox/disown.go",
+		"in.handBack(m.Stream, all.held[roster.Witnesses()-1])", "",
 		machines("TestMailThatItsSourceHasForgotten"), "a reader gets",
 	}, {
-		"orphans: handed back without a ration", "internal/delivery/resend.go",
-		"d.hosts.resends.Charge(d.Env.Now, payer, 1)", "",
+		"orphans: handed back without a ration", "internal/outbox/resend.go",
+		"o.hosts.resends.Charge(o.Env.Now, payer, 1)", "",
 		machines("TestMailThatIsHandedBackIsChecked"), "it has opened",
 	}, {
 		"orphans: a reserve offers its own section nothing", "internal/membership/bequest.go",
@@ -68,7 +68,7 @@ func quarantineMutants() []mutant {
 		"append(slices.Clone(m.Held), m.Adopted)", "[]chain.Ref{m.Adopted}",
 		machines("TestAMemberKeepsTheOtherHalfsMail"), "0 members hold the mail",
 	}, {
-		"orphans: given up on the word of less than a quorum", disown,
+		"orphans: given up on the word of less than a quorum", "internal/inbox/disown.go",
 		"len(all.held) != roster.Quorum()", "len(all.held) != roster.Witnesses()",
 		machines("TestNoThirdHasMailGivenUp"), "0 members hold the mail",
 	}, {

@@ -48,7 +48,7 @@ func sendingMutants() []mutant {
 		},
 		{
 			"sending: anyone is told where a message is",
-			"internal/delivery/receipt.go", "pass.Holder != name.Sender", "false",
+			"internal/outbox/receipt.go", "pass.Holder != name.Sender", "false",
 			suite{pkg: "./internal/core", tests: "OnlyTheSenderIsTold"}, "a stranger's",
 		},
 	}

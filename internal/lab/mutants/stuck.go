@@ -11,32 +11,32 @@ func stuckBugs() []mutant {
 		"r.overfull(w.to, 0)", "false",
 		inPackage("core", "CopiesNoOverfullOutbox"), "it has copied",
 	}, {
-		"offering one branch under another's certificate", "internal/delivery/retry.go",
-		"useful && d.Ledger.Holds(entry, a.Position)", "useful",
+		"offering one branch under another's certificate", "internal/outbox/retry.go",
+		"useful && o.Ledger.Holds(entry, a.Position)", "useful",
 		inPackage("core", "ForAnotherBranchOpensNoBreaker"), "in ten minutes",
 	}, {
-		"passing a call from leader to leader for ever", "internal/delivery/forward.go",
+		"passing a call from leader to leader for ever", "internal/outbox/forward.go",
 		"maxForwards = 2", "maxForwards = 1 << 30",
 		inPackage("core", "ToAndFro"), "in five minutes",
 	}, {
-		"believing for ever that a leader is crowded", "internal/delivery/forward.go",
-		"return d.Env.Now.Sub(d.deferral.crowdedAt) < patience", "return true",
+		"believing for ever that a leader is crowded", "internal/outbox/forward.go",
+		"return o.Env.Now.Sub(o.deferral.crowdedAt) < patience", "return true",
 		inPackage("core", "SaysCrowdedToBusyMembers"), "no call was served",
 	}, {
-		"believing afresh each time that a leader is crowded", "internal/delivery/forward.go",
-		"if d.Env.Now.Sub(d.deferral.crowdedLast) > 2*patience {", "if d.Env.Now.Sub(d.deferral.crowdedAt) > patience/2 {",
+		"believing afresh each time that a leader is crowded", "internal/outbox/forward.go",
+		"if o.Env.Now.Sub(o.deferral.crowdedLast) > 2*patience {", "if o.Env.Now.Sub(o.deferral.crowdedAt) > patience/2 {",
 		inPackage("core", "ServingAnAccomplice"), "calls have been served",
 	}, {
 		"holding proposals back by times from an overload", "internal/round/panel.go",
 		"min(takes, longestHold)", "takes",
 		inPackage("core", "RoundsArePromptAgain"), "no certificate",
 	}, {
-		"a backlog that waits for the next lap", "internal/delivery/errand.go",
-		"d.goOn()", "",
+		"a backlog that waits for the next lap", "internal/outbox/errand.go",
+		"o.goOn()", "",
 		inPackage("core", "ABacklogLeaves"), "messages have arrived",
 	}, {
-		"a turn that is fixed by the lag of one moment", "internal/delivery/retry.go",
-		" && 3*step > 2*d.step", "",
+		"a turn that is fixed by the lag of one moment", "internal/outbox/retry.go",
+		" && 3*step > 2*o.step", "",
 		inPackage("core", "ByALagThatHasPassed"), "has had no turn",
 	}}
 }
@@ -88,35 +88,35 @@ func acceptanceBugs() []mutant {
 		"if r.ledger.Strays(w.to) {", "if false {",
 		inPackage("core", "CopiedOnlyWithItsCertificate"), "another branch",
 	}, {
-		"kept: certifying it again only with what has been added", "internal/delivery/retry.go",
-		"d.reach(entry), entry.Forked || e.kept", "d.reach(entry), entry.Forked",
+		"kept: certifying it again only with what has been added", "internal/outbox/retry.go",
+		"o.reach(entry), entry.Forked || e.kept", "o.reach(entry), entry.Forked",
 		inPackage("core", "AFurtherMessageAfterAHandover"), "0 of the destination",
 	}, {
-		"kept: carrying only with a seat", "internal/delivery/retry.go",
+		"kept: carrying only with a seat", "internal/outbox/retry.go",
 		"(able || e.kept)", "able",
 		inPackage("core", "WithoutAQuorum"), "have the accepted messages",
 	}, {
-		"kept: a certificate that is not renewed after a handover", "internal/delivery/kept.go",
+		"kept: a certificate that is not renewed after a handover", "internal/outbox/kept.go",
 		"return mark.Number > 0 && (a == nil", "return false && (a == nil",
 		inPackage("core", "SurvivorsCarry"), "have the accepted messages",
 	}, {
-		"kept: a large outbox that waits for the throttle", "internal/delivery/retry.go",
-		"if e.kept && (!free || e.refused || !serving) && d.carryKept(e) {", "if !free || !serving && false {\ncontinue\n} else if false {",
+		"kept: a large outbox that waits for the throttle", "internal/outbox/retry.go",
+		"if e.kept && (!free || e.refused || !serving) && o.carryKept(e) {", "if !free || !serving && false {\ncontinue\n} else if false {",
 		inPackage("core", "ALargeOutboxIsTakenOver"), "after 30 s",
 	}, {
-		"kept: a second round that holds up new mail", "internal/delivery/kept.go",
+		"kept: a second round that holds up new mail", "internal/outbox/kept.go",
 		"Certificate: a, Everyone: true, Takeover: true", "Certificate: a, Everyone: true",
 		inPackage("core", "ASecondRoundHoldsUp"), "shares the second round",
 	}, {
-		"kept: queueing among what is merely held", "internal/delivery/retry.go",
+		"kept: queueing among what is merely held", "internal/outbox/retry.go",
 		"interleave(errands, func(e *errand) bool { return e.kept })", "",
 		inPackage("core", "GoesAheadOf"), "still wait after",
 	}, {
-		"kept: waiting for a round that cannot end", "internal/delivery/retry.go",
+		"kept: waiting for a round that cannot end", "internal/outbox/retry.go",
 		" || e.kept && (!able || !serving) //", " //",
 		inPackage("core", "ARoundThatCannotEnd"), "have the accepted messages",
 	}, {
-		"kept: making do with a certificate for less", "internal/delivery/retry.go",
+		"kept: making do with a certificate for less", "internal/outbox/retry.go",
 		"if a.Position.Number < min(entry.Certified.Number, reach) {", "if false {",
 		inPackage("core", "ACertificateForLess"), "have the accepted messages",
 	}, {
@@ -124,8 +124,8 @@ func acceptanceBugs() []mutant {
 		"c.Purpose == Report && !c.Thorough &&", "c.Purpose == Report &&",
 		inPackage("core", "ARecordThatWasNotChecked"), "no handover",
 	}, {
-		"kept: no pieces for a destination that is throttled", "internal/delivery/inquiry.go",
-		"d.offerPiece(p.errand, from)", "_ = from",
+		"kept: no pieces for a destination that is throttled", "internal/outbox/inquiry.go",
+		"o.offerPiece(p.errand, from)", "_ = from",
 		inPackage("core", "ALargeRunReaches"), "after 30 s",
 	}}
 }

@@ -1,0 +1,116 @@
+package core
+
+import (
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/delivery"
+	"github.com/lanternet/lanternet/internal/inbox"
+	"github.com/lanternet/lanternet/internal/mailbox"
+	"github.com/lanternet/lanternet/internal/outbox"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/poll"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// messagePath holds the parts of the message path, and routes the events that concern more than one of them.
+type messagePath struct {
+	member   *delivery.Member
+	outbox   *outbox.Outbox
+	inbox    *inbox.Inbox
+	mailbox  *mailbox.Mailbox
+	polls    *poll.Polls
+	pressure delivery.Pressure
+}
+
+// newMessagePath returns a path that has picked up the boxes on disk.
+func newMessagePath(parts delivery.Parts) *messagePath {
+	member := &delivery.Member{Parts: parts}
+	p := &messagePath{member: member, outbox: outbox.New(member), inbox: inbox.New(member), mailbox: mailbox.New(member)}
+	p.polls = poll.New(member, p.mailbox)
+	parts.Ledger.Each(address.Prefix{}, func(slot stream.Slot, e *stream.Entry) bool {
+		p.touched(slot, &stream.Entry{}, e)
+		return true
+	})
+	return p
+}
+
+// touched follows a change of a box.
+func (p *messagePath) touched(slot stream.Slot, before, after *stream.Entry) {
+	if after.Box == mail.Outbox {
+		p.outbox.Touched(slot, before, after)
+		return
+	}
+	p.mailbox.Touched(slot, before, after)
+	p.inbox.Touched(before, after)
+}
+
+// changed follows a change of the atlas.
+func (p *messagePath) changed() {
+	if !p.member.Changed() {
+		return
+	}
+	p.outbox.Changed()
+	p.polls.Changed()
+	p.mailbox.Changed()
+}
+
+func (p *messagePath) flush() {
+	p.outbox.Admit()
+	p.polls.Flush()
+	p.outbox.Flush()
+	p.mailbox.Flush()
+}
+
+func (p *messagePath) shed() {
+	p.inbox.Shed()
+	p.outbox.Shed()
+	p.polls.Shed()
+}
+
+func (p *messagePath) hangup(id call.ID) {
+	p.polls.Hangup(id)
+	p.outbox.Hangup(id)
+	p.mailbox.Hangup(id)
+}
+
+// rest returns how long clients should leave the node alone.
+func (p *messagePath) rest() time.Duration {
+	return p.pressure.Rest(p.member.Env, p.outbox.Calls()+p.mailbox.Calls()+p.polls.Calls())
+}
+
+// release takes a receipt or an acknowledgement from another member.
+func (p *messagePath) release(from quorum.PublicKey, m *peer.Release) {
+	if atlas := p.member.Atlas; !atlas.Own().Prefix.Contains(m.Stream.Owner(m.Box)) || !atlas.Settled() {
+		return
+	}
+	m.Messages, m.Rivals = nil, nil
+	if m.Box == mail.Inbox {
+		p.mailbox.Acknowledged(from, m)
+	} else {
+		p.outbox.Release(from, m)
+	}
+}
+
+// recertify takes a request to sign again, which is addressed to one end of a stream, or to both if they are one.
+func (p *messagePath) recertify(to address.Address, m *peer.Recertify) {
+	if !p.member.MaySignAgain() {
+		return
+	}
+	if to == m.Stream.Recipient && !m.Doubt {
+		p.inbox.RepeatReceipt(m)
+	}
+	p.outbox.Recertify(to, m)
+}
+
+// recertified takes the answer: a receipt that an outbox has asked for, or a certificate that an inbox has.
+func (p *messagePath) recertified(from quorum.PublicKey, m *peer.Recertified) {
+	if m.Attestation.Box == mail.Inbox {
+		p.outbox.ReceiptRepeated(from, &m.Attestation)
+	} else {
+		p.inbox.Recertified(from, m)
+	}
+}

@@ -1,0 +1,157 @@
+package outbox
+
+import (
+	"slices"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	// directBytes bounds the messages that go straight to a stranger, which takes no larger frame. The rest follow their receipt.
+	directBytes = 768 << 10
+	// maxGreetings are answered for one parcel: those of two rival leaders, each twice if it has a gap. Each
+	// member that it was offered to has as many of its own, or a hostile leader could use up that one's.
+	maxGreetings = 4
+	// maxOffers of one errand are remembered. A greeting for an older one comes too late.
+	maxOffers = 8
+)
+
+// parcel is one attempt to get an outbox's messages, up to some number, into the inbox.
+type parcel struct {
+	errand      *errand
+	token       uint64
+	number      uint64
+	offer       bool            // it has no messages with it
+	inquiry     bool            // it only asks whether there is room for them
+	piece       bool            // it is a small part of an outbox, for a destination that is throttled
+	divided     bool            // it was too large for such a one, and a piece has followed
+	to          []chain.Contact // to whom it was offered
+	trailed     bool            // relays add a trail to it, since its destination may lack links
+	certificate *mail.Attestation
+	greetings   []greeting
+	answered    int // of those
+}
+
+type greeting struct {
+	from  quorum.PublicKey
+	after uint64
+	knows chain.Ref
+}
+
+func (o *Outbox) newParcel(e *errand, number uint64) *parcel {
+	p := &parcel{errand: e, token: o.Env.Rand.Uint64(), number: number}
+	e.parcels, o.parcels[p.token] = append(e.parcels, p), p
+	return p
+}
+
+func (o *Outbox) forgetParcels(e *errand, which func(*parcel) bool) {
+	e.parcels = slices.DeleteFunc(e.parcels, func(p *parcel) bool {
+		if !which(p) {
+			return false
+		}
+		delete(o.parcels, p.token)
+		return true
+	})
+}
+
+// label returns a parcel as it travels, so far without messages or proof.
+func (o *Outbox) label(p *parcel) *peer.Parcel {
+	self, signed := o.OwnContact()
+	return &peer.Parcel{From: self, Signed: signed, Token: p.token, Stream: p.errand.stream, Number: p.number}
+}
+
+// relay sends a parcel section by section, with a trail if its destination may lack the key that will certify it. The links follow the greeting, which says what is held.
+func (o *Outbox) relay(e *errand, p *parcel, key chain.Ref) {
+	entry, destination := o.Ledger.Get(mail.Outbox, e.stream), o.Atlas.Head(e.stream.Recipient)
+	if e.relayed >= p.number {
+		e.relayed = 0 // its round has started again under a new key, and the destination may have changed too
+	}
+	m := o.label(p)
+	m.Messages, e.relayed = o.Ledger.First(entry, e.relayed, p.number, 3*mail.WindowBytes), p.number
+	m.Knows, m.WantsTrail = destination.Ref, o.lacksTrail(e, destination.Ref)
+	var subject *chain.Ref
+	if theirs, known := o.Atlas.Tell(destination.Prefix, key); known {
+		if len(o.Atlas.LinksSince(destination.Prefix, theirs, key)) > 0 {
+			subject, p.trailed = &key, true
+		}
+	}
+	o.Relay.Send(e.stream.Recipient, m, subject, 0, func(answer *peer.Answer) {
+		if outcome, ok := peer.DecodeAs[*peer.Outcome](answer.Body); ok && answer.Subject != nil && o.alive(e) {
+			if news := o.learn(e, *answer.Subject, outcome.Links, answer.Trail); news != nil {
+				o.shareNews(e, news)
+			}
+		}
+	})
+}
+
+// learn takes what has come of the proof of a destination's key. If that was news, it returns what the other members will need of it.
+func (o *Outbox) learn(e *errand, key chain.Ref, links []chain.Link, trail []chain.Vouch) *chain.Proof {
+	news := o.Atlas.Arrived(links, trail)
+	if news == nil && len(trail) > 0 && o.lacksTrail(e, key) {
+		o.Atlas.KeepTrail(key, trail)
+	}
+	return news
+}
+
+// Greeting takes a destination's request for a parcel's certificate. Only those whom the parcel has passed know its token.
+func (o *Outbox) Greeting(from quorum.PublicKey, m *peer.Greeting) {
+	p, ok := o.parcels[m.Token]
+	if !ok {
+		return
+	}
+	addressee := func(node quorum.PublicKey) int {
+		return slices.IndexFunc(p.to, func(c chain.Contact) bool { return c.Key == node })
+	}
+	alike := 0
+	for _, g := range p.greetings {
+		if addressee(g.from) == addressee(from) {
+			alike++
+		}
+	}
+	if g := (greeting{from, m.After, m.Knows}); alike < maxGreetings && !slices.Contains(p.greetings, g) {
+		p.greetings = append(p.greetings, g)
+		o.present(p)
+	}
+}
+
+// seal gives a parcel its certificate.
+func (o *Outbox) seal(p *parcel, a *mail.Attestation) {
+	p.certificate = a
+	o.present(p)
+}
+
+// present answers a parcel's greetings, once it has a certificate. Nothing large goes direct unasked.
+func (o *Outbox) present(p *parcel) {
+	if p.certificate == nil || o.parcels[p.token] != p {
+		return
+	}
+	e := p.errand
+	for _, g := range p.greetings[p.answered:] {
+		m := &peer.Certified{Token: p.token, Attestation: *p.certificate, Budget: max(e.prompt.Sub(o.Env.Now), 0)}
+		m.Messages = o.Ledger.First(o.Ledger.Get(mail.Outbox, e.stream), g.after, p.certificate.Position.Number, directBytes)
+		if p.trailed {
+			m.Links = o.Atlas.LinksSince(o.Atlas.Head(e.stream.Recipient).Prefix, g.knows, p.certificate.Key)
+		}
+		if n := len(m.Messages); n == 0 || m.Messages[n-1].Number() == p.certificate.Position.Number {
+			o.Env.Send(chain.Contact{Key: g.from}, m)
+		}
+	}
+	p.answered = len(p.greetings)
+}
+
+// reach returns the furthest position of an outbox whose messages can go direct.
+func (o *Outbox) reach(entry *stream.Entry) mail.Position { return o.within(entry, directBytes) }
+
+// within returns the position at which an outbox's messages pass a size, or its head.
+func (o *Outbox) within(entry *stream.Entry, size int) mail.Position {
+	if entry.Bytes <= int64(size) {
+		return entry.Head
+	}
+	run := o.Ledger.First(entry, 0, entry.Head.Number, size)
+	position, _ := o.Ledger.Position(entry, entry.Released.Number+uint64(len(run)))
+	return position
+}

@@ -1,0 +1,166 @@
+package poll
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/quota"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	// maxQuestions bounds a batch, and batchWork its price. The largest question goes alone.
+	maxQuestions = 256
+	batchWork    = 512 * quota.Lookup
+	// Once the words of a batch name maxSpans pending outboxes, a further one is given only if it has at most fewSpans.
+	maxSpans, fewSpans = 1024, 4
+)
+
+func questionsOf(list *[]call.Marks) wire.Value {
+	return wire.Func(func(c *wire.Coder) { wire.List(c, list, maxQuestions) })
+}
+
+func wordsOf(list *[]call.Word) wire.Value {
+	return wire.Func(func(c *wire.Coder) { wire.List(c, list, maxQuestions) })
+}
+
+// marksWork is the price of a word. Acknowledgements that are news pay for themselves.
+func marksWork(q *call.Question) time.Duration {
+	work := quota.Lookup * time.Duration(1+len(q.Streams)+len(q.Acks))
+	if len(q.Acks) > 0 {
+		work += quota.Signature
+	}
+	return work
+}
+
+// checkQuestion returns nil if a question is for this section, and about its asker's own boxes.
+func (ps *Polls) checkQuestion(q *call.Question) error {
+	asker := mail.AddressOf(q.Asker)
+	if err := ps.Serves(asker); err != nil {
+		return err
+	}
+	foreign := slices.ContainsFunc(q.Streams, func(s mail.Stream) bool { return s.Owner(q.Box) != asker }) ||
+		slices.ContainsFunc(q.Acks, func(a mail.Ack) bool { return a.Stream.Recipient != asker })
+	switch {
+	case foreign:
+		return errNotOwner
+	case q.Box == mail.Outbox && (len(q.Streams) != 1 || len(q.Acks) > 0):
+		return fmt.Errorf("%w: want one stream", wire.ErrMalformed)
+	}
+	return nil
+}
+
+var errNotOwner = fmt.Errorf("%w: the question is not that of the boxes' owner", mail.ErrSignature)
+
+// AskMarks answers another member's batch. The askers' signatures go unchecked, since that member has the same boxes.
+func (ps *Polls) AskMarks(from quorum.PublicKey, m *peer.AskMarks) {
+	var questions []call.Marks
+	// A member that is so far behind catches up by passing over these. If its word is still needed, it has been asked again by now.
+	if ps.Env.Cause.Waited > ps.pollRepeat() {
+		return
+	}
+	if !ps.Fellow(from) || wire.Decode(m.Questions, questionsOf(&questions)) != nil || len(questions) == 0 {
+		return
+	}
+	ps.pollers[from] = ps.Env.Now
+	work := time.Duration(0)
+	for i := range questions {
+		work += marksWork(&questions[i].Question)
+	}
+	if ps.Env.Cause.Wasted += quota.Signature + work; work <= batchWork || len(questions) == 1 {
+		ps.tellMarks(chain.Contact{Key: from}, m.Batch, questions)
+	}
+}
+
+// tellMarks gives this member's words to the one that gathers them, which may be itself.
+func (ps *Polls) tellMarks(to chain.Contact, batch uint64, questions []call.Marks) {
+	words, leaves := make([]call.Word, len(questions)), make([]quorum.Hash, len(questions))
+	spans, acks := 0, false
+	for i := range questions {
+		q := &questions[i]
+		if ps.checkQuestion(&q.Question) == nil {
+			words[i] = ps.word(&q.Question, min(max(maxSpans-spans, fewSpans), call.MaxMarks))
+		}
+		if q.Again && words[i].Serving == q.Key {
+			ps.mailbox.RepeatAcks(&q.Question, []chain.Node{{Contact: to}})
+		}
+		asked := q.Asked(ps.Env.Net)
+		if leaves[i] = words[i].Leaf(ps.Env.Net, asked); to.Key != ps.Env.Self.Key {
+			ps.overhear(asked)
+		}
+		spans, acks = spans+len(words[i].Pending), acks || len(q.Acks) > 0
+	}
+	digest, _ := call.Batch(ps.Env.Net, leaves)
+	reply := &peer.TellMarks{Batch: batch, Words: wire.Encode(wordsOf(&words)), Signature: ps.Env.Sign(digest)}
+	switch {
+	case acks: // by way of the disk
+		ps.Env.Promise(to, reply)
+	case to.Key == ps.Env.Self.Key:
+		ps.TellMarks(to.Key, reply)
+	default:
+		ps.Env.Send(to, reply)
+	}
+}
+
+// servingUnder returns the key under which this member gives its word, if any.
+func (ps *Polls) servingUnder() chain.Ref {
+	if own, serving := ps.Atlas.Serving(); serving {
+		return own.Ref
+	}
+	return chain.Ref{}
+}
+
+// word works out what this member says to a question. That is nothing if it would have to name over so many pending outboxes.
+func (ps *Polls) word(q *call.Question, spans int) call.Word {
+	word := call.Word{Serving: ps.servingUnder()}
+	switch {
+	case word.Serving != q.Key || q.Key == (chain.Ref{}):
+		return word
+	case q.Box == mail.Inbox:
+		ps.markInboxes(q, &word)
+	case len(ps.Ledger.Pending(&q.Streams[0])) > spans:
+		return call.Word{}
+	default:
+		ps.markOutbox(q, &word)
+	}
+	if q.Again {
+		ps.Repair.Nudge()
+	}
+	return word
+}
+
+func (ps *Polls) markOutbox(q *call.Question, answer *call.Word) {
+	asked := q.Streams[0]
+	past, pending := ps.Ledger.Past(&asked), ps.Ledger.Pending(&asked)
+	answer.Past = call.Past{Count: past.Count, Sum: past.Sum, Own: ps.Ledger.Get(mail.Outbox, asked).Released.Number > 0}
+	for _, nonce := range pending {
+		if nonce != asked.Nonce || !answer.Past.Own {
+			e := ps.Ledger.Get(mail.Outbox, mail.Stream{Sender: asked.Sender, Recipient: asked.Recipient, Nonce: nonce})
+			answer.Pending = append(answer.Pending, call.Span{Nonce: nonce, Released: e.Released.Number, Head: e.Deliverable()})
+		}
+	}
+	if past.Count > 0 {
+		ps.Env.Hurry() // the client waits until the others have these receipts too
+	}
+}
+
+func (ps *Polls) markInboxes(q *call.Question, answer *call.Word) {
+	if len(q.Acks) > 0 {
+		_ = ps.mailbox.TakeAcks(quota.Host{}, q.Acks) // the answer shows which were not taken, and its price covers them
+	}
+	answer.AllDropped = call.Number(ps.Space.AllDropped(mail.AddressOf(q.Asker)))
+	for _, s := range q.Streams {
+		ack, number := ps.Ledger.Get(mail.Inbox, s).Acknowledged(q.Device)
+		answer.Acknowledged = append(answer.Acknowledged, call.Number(number))
+		answer.Dropped = append(answer.Dropped, call.Number(ps.Space.Dropped(&s)))
+		if ack != nil && len(q.Acks) == 0 {
+			ps.Env.Hurry() // the client waits until the others have heard of it too
+		}
+	}
+}
