@@ -15,7 +15,5 @@ USER 65532:65532
 ENV XDG_DATA_HOME=/data
 VOLUME /data
 EXPOSE 7420 7421
-# SIGTERM would give up the seat at every restart.
-STOPSIGNAL SIGINT
 ENTRYPOINT ["/lanternet"]
 CMD ["node"]

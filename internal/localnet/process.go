@@ -10,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/lanternet/lanternet/internal/node"
 )
 
 const (
@@ -46,7 +48,7 @@ func (n *Net) spawn(member Node) error {
 	cmd := exec.Command(n.config.Program, "node", "--supervised", "--dir", dir, "--network", n.NetworkFile(),
 		"--listen", member.Endpoint, "--api", strings.TrimPrefix(member.API, "http://"), "--admin", "off")
 	cmd.Stderr, cmd.ExtraFiles = log, []*os.File{n.nodesLock}
-	// In a group of its own, it is spared the SIGTERM that a shell sends to a whole job, and would take for a leave.
+	// In a group of its own, it is spared the signals that a shell sends to a whole job, and stops when Close says so.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	p := &process{cmd: cmd, exited: make(chan struct{})}
 	if p.leash, err = cmd.StdinPipe(); err != nil {
@@ -90,7 +92,7 @@ func (p *process) kill() {
 }
 
 func (p *process) leave(ctx context.Context) error {
-	if err := p.cmd.Process.Signal(syscall.SIGTERM); err != nil {
+	if err := p.cmd.Process.Signal(node.LeaveSignal); err != nil {
 		return err
 	}
 	select {

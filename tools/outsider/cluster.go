@@ -143,14 +143,14 @@ func (p *proc) kill() {
 		<-l.exited
 	}
 }
-func (p *proc) leave()           { p.note("leave"); p.leaving.Store(true); p.signal(syscall.SIGTERM) }
+func (p *proc) leave()           { p.note("leave"); p.leaving.Store(true); p.signal(syscall.SIGUSR1) }
 func (p *proc) note(what string) { note(Event{Kind: "node", Name: what, Node: p.api, Bytes: p.key[:]}) }
 
 // restart starts a node again, and reminds one that was leaving.
 func (p *proc) restart() {
 	p.start()
 	if l := p.life.Load(); p.leaving.Load() {
-		time.AfterFunc(2*time.Second, func() { _ = l.cmd.Process.Signal(syscall.SIGTERM) })
+		time.AfterFunc(2*time.Second, func() { _ = l.cmd.Process.Signal(syscall.SIGUSR1) })
 	}
 }
 

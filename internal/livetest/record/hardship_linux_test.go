@@ -43,7 +43,7 @@ func TestTheTypeScriptClientKeepsThePromises(t *testing.T) {
 	}, func(r *recorder) {
 		crashes(r)
 		members, _ := r.section(sides[1])
-		r.fault("12 members of section 1 leave, so that it merges", func() { r.end(syscall.SIGTERM, members[:12]...) })
+		r.fault("12 members of section 1 leave, so that it merges", func() { r.end(syscall.SIGUSR1, members[:12]...) })
 		r.fault("20 nodes join", func() { r.add(20) })
 	})
 }

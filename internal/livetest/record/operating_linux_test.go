@@ -32,8 +32,8 @@ func TestTheProceduresForOneNodeWork(t *testing.T) {
 	f.check(os.Rename(moved.dir, moved.dir+"-moved"))
 	moved.dir += "-moved"
 	f.start(moved)
-	f.end(syscall.SIGTERM, left)
-	f.signal(syscall.SIGTERM, interrupted)
+	f.end(syscall.SIGUSR1, left)
+	f.signal(syscall.SIGUSR1, interrupted)
 	time.Sleep(20 * time.Millisecond)
 	f.kill(interrupted)
 	f.start(interrupted)

@@ -64,7 +64,7 @@ func TestShippedClientsKeepThePromisesThroughOldAndEmptyDisks(t *testing.T) {
 			r.mustBeReady(r.add(4)...)
 			for side := range sides {
 				members, _ := r.section(sides[side])
-				r.end(syscall.SIGTERM, slices.DeleteFunc(members, func(p *peer) bool { return slices.Contains(old, p) })[0])
+				r.end(syscall.SIGUSR1, slices.DeleteFunc(members, func(p *peer) bool { return slices.Contains(old, p) })[0])
 			}
 		})
 		for _, half := range [][]*peer{old[:len(old)/2], old[len(old)/2:]} {
@@ -79,7 +79,7 @@ func TestShippedClientsKeepThePromisesThroughLeavesMergesAndSplits(t *testing.T)
 	record(t, func(r *recorder) {
 		members, _ := r.section(sides[1])
 		r.fault("12 members of section 1 leave at once, and their disks are deleted", func() {
-			r.end(syscall.SIGTERM, members[:12]...)
+			r.end(syscall.SIGUSR1, members[:12]...)
 			r.wipe(members[:12]...)
 		})
 		members, _ = r.section(sides[0])
@@ -95,9 +95,9 @@ func TestShippedClientsKeepThePromisesThroughLeavesMergesAndSplits(t *testing.T)
 			founders := slices.DeleteFunc(r.running()[1:], func(p *peer) bool { return p.ID >= 50 })
 			founders = founders[:min(19, len(founders))]
 			r.fault(fmt.Sprintf("%d founders leave and their disks are deleted, while as many nodes join", len(founders)), func() {
-				r.signal(syscall.SIGTERM, founders...)
+				r.signal(syscall.SIGUSR1, founders...)
 				r.add(len(founders))
-				r.end(syscall.SIGTERM, founders...)
+				r.end(syscall.SIGUSR1, founders...)
 				r.wipe(founders...)
 			})
 		}

@@ -214,7 +214,7 @@ func (s *storm) tend(now time.Time) {
 			}
 		case p.running():
 			if s.leaving[p] && len(s.statuses(p)) > 0 { // it answers, so it is listening for the signal
-				s.signal(syscall.SIGTERM, p)
+				s.signal(syscall.SIGUSR1, p)
 			}
 		case s.leaving[p] && p.cmd.ProcessState.Success():
 			s.wipe(p)

@@ -1,0 +1,29 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// Holder reports whether another process has the store in dir open, and which.
+// The pid is zero if that process is in another PID namespace.
+//
+// A process must not ask about a store that it has open itself: closing any descriptor of the lock file drops its lock.
+func Holder(dir string) (pid int, held bool, err error) {
+	file, err := os.Open(filepath.Join(dir, "LOCK"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, false, nil
+	}
+	if err != nil {
+		return 0, false, err
+	}
+	defer file.Close()
+	lock := syscall.Flock_t{Type: syscall.F_WRLCK}
+	if err := syscall.FcntlFlock(file.Fd(), syscall.F_GETLK, &lock); err != nil {
+		return 0, false, err
+	}
+	return int(lock.Pid), lock.Type != syscall.F_UNLCK, nil
+}
