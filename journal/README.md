@@ -52,6 +52,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Overload, and why it did not end by itself](overload.md)
 - [Whose mail fills the outboxes](allowance.md)
 - [Streams](streams.md)
+- [Success means saved](saved-means-saved.md)
 - [Floods push back, and pass](floods.md)
 - [How long unread mail is kept](retention.md)
 - [Several devices on one identity](devices.md)

@@ -92,10 +92,6 @@ func (c *chat) talk(ctx context.Context) {
 			fmt.Println("not sent:", err)
 			continue
 		}
-		if err := sending.Save(); err != nil { // Send has only queued it
-			fmt.Println("not saved:", err)
-			continue
-		}
 		go func() { // the next line need not wait for this receipt
 			if _, err := sending.Delivered(ctx); err == nil {
 				fmt.Printf("(line %d delivered)\n", sending.Number)

@@ -90,6 +90,19 @@ describe("with faults at the client", { timeout: 600_000 }, () => {
     assert.deepEqual((await drain(await open(t, bob))).map(text).sort(), [...clients.keys()].map(String));
   });
 
+  test("a message outlasts a crash once it is said to be saved, also offline", async (t) => {
+    const [alice, bob, store, left] = [new Identity(), new Identity(), memoryStore(), memoryStore()];
+    const client = await open(t, alice, { store: { ...store, put: (name, value) => sleep(20).then(() => store.put(name, value)) } });
+    const offline = t.mock.method(globalThis, "fetch", () => Promise.reject(new Error("offline")));
+    const saved = ["1", "2", "3"].map((content) => new Promise<void>((onSaved) => client.send(`${bob}`, content, { onSaved }).catch(() => {})));
+    assert.equal(await outcome(Promise.all(saved), 60), "resolved");
+    for (const [name, value] of await store.load()) await left.put(name, value);
+    await client.close();
+    offline.mock.restore();
+    await (await open(t, alice, { store: left })).flush();
+    assert.deepEqual((await drain(await open(t, bob))).map(text), ["1", "2", "3"]);
+  });
+
   test("a closed client writes nothing to a store that another has", async (t) => {
     const [alice, bob, store] = [await open(t, new Identity()), new Identity(), memoryStore()];
     for (const content of ["1", "2", "3"]) await alice.send(`${bob}`, content);
