@@ -1,0 +1,8 @@
+// Package stored tests that this build opens all that each release has stored.
+//
+// Each archive in testdata was written by a release's own programs, and is never changed. To add a release's:
+//
+//	go test ./internal/livetest/stored -run Make -release CHECKOUT -archive testdata/COMMIT.tar.gz
+//
+// The archives hold keys that protect nothing. Their networks' files and keys last for over 90 years.
+package stored

@@ -1,0 +1,148 @@
+package stored
+
+import (
+	"encoding/json"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts processes")
+	}
+	inOwnNetwork(t, "../../..", func(programs string) {
+		t.Run("aae01a19", func(t *testing.T) { unpack(t, programs, "aae01a19").opensWhole() })
+	})
+}
+
+func unpack(t *testing.T, programs, name string) *site {
+	s := newSite(t, programs)
+	tool(t, "tar", "-xzf", filepath.Join("testdata", name+".tar.gz"), "-C", s.dir)
+	return s
+}
+
+// opensWhole checks what TestMake has left, by what its users are told.
+func (s *site) opensWhole() {
+	s.step("receipt file", func(s *site) {
+		s.run("verify", "receipt.json", "--payload", "large", "--to", "bob")
+		s.must(s.typescript("1", "verify", "receipt.json", "large", s.identity("bob")))
+	})
+	// The second start opens what the first has migrated, after a crash.
+	s.restartNodes(8)
+	s.restartNodes(8)
+	s.step("pending mail of send", (*site).sendResumes)
+	s.step("pending mail of TypeScript", func(s *site) { s.must(s.typescript("1", "flush")) })
+	s.step("gateway", (*site).gatewayKnowsItsKeys)
+	s.step("mailbox", (*site).mailIsWhole)
+	s.step("rules", (*site).rulesHold)
+	s.step("devices", (*site).devicesGoOn)
+	s.step("TypeScript devices", (*site).typescriptDevicesGoOn)
+}
+
+func (s *site) same(what, got, want string) {
+	s.Helper()
+	if got != want {
+		s.Errorf("%s: got\n%.1000s\nwant\n%.1000s", what, got, want)
+	}
+}
+
+func (s *site) sendResumes() {
+	s.run("send", "--resume", "--as", "alice", "--receipt", "owed.json")
+	s.write("content", "alice 21")
+	s.run("verify", "owed.json", "--payload", "content", "--to", "bob")
+	if said := s.run("send", "--resume", "--as", "late", "--json"); strings.Count(said, `"stage":"delivered"`) != 1 {
+		s.Errorf("want one receipt, got %s", said)
+	}
+	s.run("send", "bob", "alice 22", "--as", "alice")
+}
+
+func (s *site) gatewayKnowsItsKeys() {
+	ids := map[string]string{"delivered": s.messageID(s.read("delivered.answer"))}
+	knowsItsKeys := func() {
+		for key, id := range ids {
+			s.same("the message of key "+key, s.messageID(s.post(key, 30, 200)), id)
+			s.call("POST", "?to="+s.identity("bob"), key, "other content", 422)
+		}
+		s.call("GET", "/deleted", "", "", 404, 410)
+	}
+	s.startGateway()
+	for _, key := range []string{"accepted", "pending"} {
+		ids[key] = s.messageID(s.call("GET", "/"+key+"?wait=120", "", "", 200))
+	}
+	knowsItsKeys()
+	s.write("fetched.json", s.call("GET", "/delivered/receipt", "", "", 200))
+	s.write("content", "gateway delivered")
+	s.run("verify", "fetched.json", "--payload", "content", "--to", "bob")
+	ids["new"] = s.messageID(s.post("new", 30, 200))
+
+	// Without its journal, the gateway has only the log in the network.
+	s.kill("gateway")
+	s.forget("shop")
+	s.startGateway()
+	knowsItsKeys()
+}
+
+func (s *site) mailIsWhole() {
+	// Nobody can wait for the receipt of mail whose sender has gone.
+	var mail string
+	s.await("the accepted mail of a sender that has gone arrives", func() bool {
+		mail += s.run("recv", "bob", "--drain")
+		return strings.Contains(mail, "gone 2")
+	})
+	got := map[string]string{}
+	for line := range strings.Lines(mail) {
+		sender, text, _ := strings.Cut(line, ": ")
+		got[sender] += text
+	}
+	for sender, want := range map[string]string{
+		"alice": numbered("alice", 6, 20) + s.read("large") + "\n" + numbered("alice", 21, 22),
+		"gone":  numbered("gone", 1, 2),
+		"late":  numbered("late", 1, 2),
+		"tess":  numbered("tess", 1, 3),
+		"shop":  "gateway deleted\ngateway delivered\ngateway accepted\ngateway pending\ngateway new\n",
+	} {
+		s.same("the mail from "+sender, got[sender], want)
+		delete(got, sender)
+	}
+	if len(got) > 0 {
+		s.Errorf("mail that nobody sent: %v", got)
+	}
+	s.same("a second drain", s.run("recv", "bob", "--drain"), "")
+}
+
+func (s *site) rulesHold() {
+	var rules struct{ Blocked, Allowed []string }
+	check(s.T, json.Unmarshal([]byte(s.run("mailbox", "bob", "--json")), &rules))
+	if !slices.Equal(rules.Blocked, []string{s.identity("spammer")}) {
+		s.Errorf("blocked are %v, want the spammer", rules.Blocked)
+	}
+	if !slices.Equal(rules.Allowed, []string{s.identity("alice")}) {
+		s.Errorf("allowed are %v, want Alice", rules.Allowed)
+	}
+}
+
+// devicesGoOn lets the device that is ahead read first, which must drop nothing that the other has not had.
+func (s *site) devicesGoOn() {
+	first := []string{"recv", "carol", "--drain", "--device", "1/2"}
+	second := []string{"recv", "carol", "--drain", "--device", "2/2", "--identities", "laptop", "--bare"}
+	s.run("send", "carol", "carol 7", "--as", "alice")
+	s.same("the first device's mail", s.run(first...), numbered("alice: carol", 5, 7))
+	s.same("the second device's mail", s.run(second...), strings.ReplaceAll(numbered("carol", 3, 7), "\n", ""))
+
+	s.run("send", "carol", "carol 8", "--as", "alice")
+	s.same("the second device's new mail", s.run(second...), "carol 8")
+	s.same("the first device's new mail", s.run(first...), "alice: carol 8\n")
+	s.await("the mail that both have had is dropped", func() bool {
+		return !strings.Contains(s.run("mailbox", "carol", "--json"), s.identity("alice"))
+	})
+}
+
+// typescriptDevicesGoOn has the second device ahead, and so reads with that first.
+func (s *site) typescriptDevicesGoOn() {
+	s.run("send", "tess", "tess 7", "--as", "alice")
+	s.same("the second device's mail", s.must(s.typescript("2", "drain")), numbered("tess", 5, 7))
+	s.same("the first device's mail", s.must(s.typescript("1", "drain")), numbered("tess", 3, 7))
+	s.same("a second drain", s.must(s.typescript("1", "drain")), "")
+}
