@@ -3,7 +3,6 @@ package bench_test
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -48,14 +47,11 @@ func run(t *testing.T, w *workload.Workload, options bench.Options) *report.Repo
 	return r
 }
 
-// onlyLate matches the violations of a run whose mail was late, or was still on its way when the run gave up.
-const onlyLate = `^\[(late|(late )?(lost )?undelivered)\]$`
+// onlyLate matches the violations of a run whose mail was late, or had no receipt when its sender gave up.
+const onlyLate = `^\[((late|stuck|unaccepted|undelivered) ?)+\]$`
 
-// violations names the kinds that a run has. A message that had its receipt and was not read is never one that is only on its way.
+// violations names the kinds that a run has.
 func violations(r *report.Report) error {
-	if r.ViolationCounts[check.Lost] > r.ViolationCounts[check.Undelivered] {
-		return errors.New("mail with a receipt was lost")
-	}
 	return fmt.Errorf("%v", slices.Sorted(maps.Keys(r.ViolationCounts)))
 }
 
@@ -82,8 +78,12 @@ func TestASectionWithoutAQuorumFailsTheRun(t *testing.T) {
 	t.Parallel()
 	w, half := workloadtest.Shipped(t, "smoke"), 0.5
 	w.Faults = []workload.Fault{{At: 5, Do: workload.Kill, Group: "a", Fraction: &half, Where: "hot"}}
-	if r := run(t, w, bench.Options{}); r.Pass || r.ViolationCounts[check.Undelivered] == 0 || r.Receipt.Max != report.Infinite {
+	r := run(t, w, bench.Options{})
+	if r.Pass || r.ViolationCounts[check.Unaccepted] == 0 || r.Receipt.Max != report.Infinite {
 		t.Error("nobody noticed")
+	}
+	if !r.ReceiptsSafe || r.ViolationCounts[check.Stuck]+r.ViolationCounts[check.Unreadable] > 0 {
+		t.Error("with the faults lifted, mail with a receipt or an acceptance was not all read")
 	}
 }
 
@@ -190,6 +190,7 @@ func TestThreeHostsWithNoController(t *testing.T) {
 	w.Duration, w.Churn = 40, []workload.Churn{{Joins: 900, Leaves: 900}}
 	w.Faults = []workload.Fault{{At: 5, Do: workload.Partition, Group: "a", Fraction: &fifth}, {At: 15, Do: workload.Heal, Group: "a"}}
 	share := bench.Share{LoadHosts: 2, Start: time.Now().Add(40 * time.Second), Warmup: 30 * time.Second, Closing: time.Minute}
+	share.Recovery = 10 * time.Second
 	share.Port = bench.DefaultPort
 	for range 3 {
 		share.Hosts = append(share.Hosts, fmt.Sprintf("127.%d.%d.1", 1+rand.N(254), rand.N(256)))

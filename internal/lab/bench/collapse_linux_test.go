@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lanternet/lanternet/internal/lab/bench"
-	"github.com/lanternet/lanternet/internal/lab/check"
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/lab/trial"
 	"github.com/lanternet/lanternet/internal/lab/workload"
@@ -39,7 +38,7 @@ func TestCollapse(t *testing.T) {
 				w.Bursts = []workload.Burst{{For: 10, Times: 3}}
 			}
 			switch r := run(t, w, options); {
-			case name == "stale-sections" && r.ViolationCounts[check.Undelivered] > 0:
+			case name == "stale-sections" && r.Delivered < r.Sent:
 				knownbug.Expect(t, "CO4", onlyLate, violations(r))
 			case !r.Pass:
 				knownbug.Expect(t, "RC2", `^\[late\]$`, violations(r))

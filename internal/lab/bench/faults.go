@@ -69,15 +69,20 @@ func (f *fleet) act(sections []workload.Section) error {
 	})
 	f.Enacted(action, int(done.Load()), time.Now())
 	if action.Do == workload.Partition || action.Do == workload.Heal || action.Do == workload.Restart {
-		cuts := f.Director.Cuts()
-		for _, l := range f.all(func(l *life) bool { return !l.Exited() }) {
-			l.Cut(cuts)
-		}
+		f.cut()
 	}
 	if action.Do != workload.Join && action.Do != workload.Leave && action.Do != workload.Crash {
 		f.progress("%4.0f s  %s: %d nodes of group %s", action.At.Seconds(), action.Do, len(action.Nodes), f.Plan.Faults[action.Fault].Group)
 	}
 	return err
+}
+
+// cut puts the director's partitions in force.
+func (f *fleet) cut() {
+	cuts := f.Director.Cuts()
+	for _, l := range f.all(func(l *life) bool { return !l.Exited() }) {
+		l.Cut(cuts)
+	}
 }
 
 func (f *fleet) dismiss(n *workload.Node) error {

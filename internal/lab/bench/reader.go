@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"iter"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -56,13 +55,9 @@ func (l *load) awaitReaders(ctx context.Context) {
 	}
 }
 
-// drain has some recipients read whatever is left, and returns
-// those that have read less than they should.
-func (l *load) drain(ctx context.Context, readers []*trial.Reader) []*trial.Reader {
+// drain has some recipients read whatever is left.
+func (l *load) drain(ctx context.Context, readers []*trial.Reader) {
 	l.draining.Store(true)
-	for _, unsubscribe := range l.subscriptions {
-		unsubscribe()
-	}
 	var group errgroup.Group
 	group.SetLimit(trial.Few) // with no delay to hide, more would only queue
 	ctx, cancel := context.WithCancel(ctx)
@@ -71,7 +66,7 @@ func (l *load) drain(ctx context.Context, readers []*trial.Reader) []*trial.Read
 	for _, r := range readers {
 		group.Go(func() error {
 			if err := l.drainOne(ctx, r); err != nil {
-				r.Mailbox.Problem = err.Error()
+				r.Failed(err.Error())
 			} else {
 				stalled.Reset(trial.Stall)
 			}
@@ -79,7 +74,6 @@ func (l *load) drain(ctx context.Context, readers []*trial.Reader) []*trial.Read
 		})
 	}
 	_ = group.Wait() // each problem is in its mailbox
-	return slices.DeleteFunc(readers, func(r *trial.Reader) bool { return len(r.Mailbox.Read) >= len(r.Expected) })
 }
 
 func (l *load) drainOne(ctx context.Context, r *trial.Reader) error {
@@ -88,16 +82,18 @@ func (l *load) drainOne(ctx context.Context, r *trial.Reader) error {
 			return err
 		}
 	}
-	if r.Guide == nil { // it has a table of keys to itself, and will not be asked twice
-		defer l.forget(&r.Party)
-	}
 	for {
 		err := l.take(r, l.client(&r.Party).Drain(ctx), func(...client.Letter) error { return nil })
 		if err != nil && !errors.Is(err, client.ErrIncomplete) {
 			return err
 		}
 		if l.Drained(r, err == nil) {
-			return nil
+			break
 		}
 	}
+	r.Succeeded()
+	if r.Guide == nil && r.Whole() { // it has a table of keys to itself, and will not be asked again
+		l.forget(&r.Party)
+	}
+	return nil
 }

@@ -9,6 +9,7 @@ package check
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lanternet/lanternet/address"
@@ -83,6 +84,7 @@ func between(p address.Prefix, from, to address.Address) bool {
 
 // Sent is one message as its sender saw it.
 type Sent struct {
+	Serial                        int // its index in the plan
 	Stream                        mail.Stream
 	Payload                       quorum.Hash // its SHA-256
 	Salt                          uint64      `json:",omitempty"`
@@ -91,6 +93,7 @@ type Sent struct {
 	Receipt                       *mail.Receipt `json:",omitempty"`
 	Problem                       string        `json:",omitempty"` // why there is no receipt
 	// Acceptance is the first attestation that covered it, if the record is to be saved.
+	// Accepted is set then too, and for any message that was accepted and has no receipt.
 	Acceptance *mail.Attestation `json:",omitempty"`
 	Accepted   time.Time         `json:",omitzero"`
 	Links      int               `json:",omitempty"` // that came with the receipt, or were fetched for it
@@ -102,6 +105,8 @@ type Mailbox struct {
 	Expected  []Letter // in the order of sending
 	Read      []Letter // in the order of reading
 	Problem   string   `json:",omitempty"`
+	// Setback is what was wrong with a reading that was made again after the faults were lifted.
+	Setback string `json:",omitempty"`
 	// Incomplete says that the last drain ended so. It must if, and only if, the recipient
 	// is Stranded in a section that has lost its quorum for good. All mail must be read either way.
 	Incomplete, Stranded bool `json:",omitempty"`
@@ -109,6 +114,7 @@ type Mailbox struct {
 
 // Letter is a message in a mailbox.
 type Letter struct {
+	Serial  int `json:",omitempty"` // its index in the plan, if it is expected
 	Sender  quorum.PublicKey
 	Payload quorum.Hash
 	At      time.Time // of the scheduled send, or of the reading
@@ -121,18 +127,24 @@ type Kind string
 
 // The kinds of violation.
 const (
-	Undelivered Kind = "undelivered" // no receipt at all
-	Late        Kind = "late"
-	Forged      Kind = "forged" // a receipt, link or key that does not verify
-	Lost        Kind = "lost"
-	Duplicate   Kind = "duplicate"
-	Reordered   Kind = "reordered"
-	Foreign     Kind = "foreign" // read, but never sent like that
-	Unreadable  Kind = "unreadable"
-	Rivals      Kind = "rivals" // two successors of one key
-	Unreported  Kind = "unreported"
-	Ownership   Kind = "ownership"
-	Broken      Kind = "broken" // a node crashed, or the run itself went wrong
+	// A message has at most one of these five.
+	Lost        Kind = "lost"        // it had a receipt, and is not in its mailbox
+	Unverified  Kind = "unverified"  // it had a receipt, and nobody could look
+	Stuck       Kind = "stuck"       // it was accepted, had no receipt, and is not in its mailbox
+	Unaccepted  Kind = "unaccepted"  // it was never accepted, and was not read
+	Undelivered Kind = "undelivered" // any other that had no receipt
+
+	Late       Kind = "late"
+	Forged     Kind = "forged" // a receipt, link or key that does not verify
+	Duplicate  Kind = "duplicate"
+	Reordered  Kind = "reordered"
+	Foreign    Kind = "foreign"    // read, but never sent like that
+	Unreadable Kind = "unreadable" // a mailbox that could not be read to its end
+	ReadLate   Kind = "read_late"  // one that was whole only after the faults were lifted
+	Rivals     Kind = "rivals"     // two successors of one key
+	Unreported Kind = "unreported"
+	Ownership  Kind = "ownership"
+	Broken     Kind = "broken" // a node crashed, or the run itself went wrong
 )
 
 // maxExamples of each kind are enough to start on, and keep a report short.
@@ -164,9 +176,24 @@ func (v *Violations) add(kind Kind, count int, examples ...string) {
 	v.Examples[kind] = append(v.Examples[kind], examples[:min(len(examples), maxExamples-len(v.Examples[kind]))]...)
 }
 
-// Check returns every way in which r breaks the promises.
+// Check returns every way in which the record of a whole run breaks the promises.
 func (r *Record) Check() Violations {
-	var v Violations
+	v, gaps := r.CheckShare()
+	sent := map[int]*Sent{}
+	for i := range r.Sent {
+		sent[r.Sent[i].Serial] = &r.Sent[i]
+	}
+	v.Merge(gaps.judge(true, func(index int) string {
+		if s := sent[index]; s != nil {
+			return strings.TrimSuffix(fmt.Sprintf("%v: %s", s, s.Problem), ": ")
+		}
+		return fmt.Sprintf("message %d of the plan, of whose sending there is no record", index)
+	}))
+	return v
+}
+
+// CheckShare is Check for one host of several. It leaves the gaps to be judged with those of the others.
+func (r *Record) CheckShare() (v Violations, gaps Gaps) {
 	keys := r.ledger(&v)
 	for _, head := range r.Heads {
 		if keys[head.ID] == nil {
@@ -175,16 +202,18 @@ func (r *Record) Check() Violations {
 	}
 	r.checkReceipts(keys, &v)
 	for _, s := range r.Sent {
-		if s.Receipt == nil {
-			v.Add(Undelivered, "%v has no receipt: %s", s, s.Problem)
+		if s.Receipt == nil && s.Accepted.IsZero() {
+			gaps.Unaccepted = append(gaps.Unaccepted, s.Serial)
+		} else if s.Receipt == nil {
+			gaps.Unreceipted = append(gaps.Unreceipted, s.Serial)
 		} else if over := s.Delivered.Sub(r.due(&s)); over > 0 {
 			v.Add(Late, "%v had its receipt %v after its deadline", s, over.Round(time.Millisecond))
 		}
 	}
 	for i := range r.Mailboxes {
-		r.Mailboxes[i].check(&v)
+		r.Mailboxes[i].check(&v, &gaps)
 	}
-	return v
+	return v, gaps
 }
 
 func (s Sent) String() string {
@@ -205,11 +234,21 @@ func (r *Record) due(s *Sent) time.Time {
 	return due
 }
 
-func (m *Mailbox) check(v *Violations) {
-	if m.Problem != "" {
-		v.Add(Unreadable, "the mail of %.8s: %s", m.Recipient, m.Problem)
-	} else if m.Incomplete != m.Stranded {
-		v.Add(Unreadable, "the drain of %.8s was complete: %v, and its section had a quorum: %v", m.Recipient, !m.Incomplete, !m.Stranded)
+// Trouble says why a mailbox does not count as read to its end, or is empty if it does.
+func (m *Mailbox) Trouble() string {
+	if m.Problem == "" && m.Incomplete != m.Stranded {
+		return fmt.Sprintf("its drain was complete: %v, and its section had a quorum: %v", !m.Incomplete, !m.Stranded)
+	}
+	return m.Problem
+}
+
+func (m *Mailbox) check(v *Violations, gaps *Gaps) {
+	absent := &gaps.Missing
+	if trouble := m.Trouble(); trouble != "" {
+		v.Add(Unreadable, "the mail of %.8s: %s", m.Recipient, trouble)
+		absent = &gaps.Unread
+	} else if m.Setback != "" {
+		v.Add(ReadLate, "the mail of %.8s, before the faults were lifted: %s", m.Recipient, m.Setback)
 	}
 	type content struct {
 		sender  quorum.PublicKey
@@ -234,9 +273,9 @@ func (m *Mailbox) check(v *Violations) {
 			unread[content{l.Sender, l.Payload}], furthest[l.Sender] = places[1:], max(furthest[l.Sender], places[0])
 		}
 	}
-	for c, places := range unread {
+	for _, places := range unread {
 		for _, i := range places {
-			v.Add(Lost, "%.8s never read the message from %.8s scheduled at %s", m.Recipient, c.sender, m.Expected[i].At.UTC().Format("15:04:05.000"))
+			*absent = append(*absent, m.Expected[i].Serial)
 		}
 	}
 }

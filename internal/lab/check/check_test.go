@@ -50,8 +50,8 @@ func cleanRun() *run {
 		payload := sha256.Sum256([]byte{byte(i)})
 		position = position.Next(b.Network, r.stream, payload)
 		r.positions = append(r.positions, position)
-		r.Sent = append(r.Sent, check.Sent{Stream: r.stream, Payload: payload, Scheduled: b.Now, Delivered: b.Now.Add(time.Second)})
-		box.Expected = append(box.Expected, check.Letter{Sender: r.stream.Sender, Payload: payload})
+		r.Sent = append(r.Sent, check.Sent{Serial: i, Stream: r.stream, Payload: payload, Scheduled: b.Now, Delivered: b.Now.Add(time.Second)})
+		box.Expected = append(box.Expected, check.Letter{Serial: i, Sender: r.stream.Sender, Payload: payload})
 	}
 	box.Read = slices.Clone(box.Expected)
 	r.Mailboxes = []check.Mailbox{box}
@@ -99,6 +99,14 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		{"a failed reading", check.Unreadable, func(_ *run, m *check.Mailbox) { m.Problem = "no" }},
 		{"a missing receipt", check.Undelivered, func(r *run, _ *check.Mailbox) { r.Sent[1].Receipt = nil }},
 
+		{"a reading that had to be made again", check.ReadLate, func(_ *run, m *check.Mailbox) { m.Setback = "no" }},
+		{"a message that was never accepted", check.Unaccepted, func(r *run, m *check.Mailbox) {
+			r.Sent[2].Receipt, m.Read = nil, m.Read[:2]
+		}},
+		{"an accepted message that never came", check.Stuck, func(r *run, m *check.Mailbox) {
+			r.Sent[2].Receipt, r.Sent[2].Accepted, m.Read = nil, r.b.Now, m.Read[:2]
+		}},
+
 		{"a late receipt", check.Late, func(r *run, _ *check.Mailbox) { r.deliverAt(31) }},
 		{"a receipt held up by two outages", "", func(r *run, _ *check.Mailbox) { r.outage(5, 50); r.outage(70, 90); r.deliverAt(120) }},
 		{"a receipt late after an outage", check.Late, func(r *run, _ *check.Mailbox) { r.outage(5, 50); r.deliverAt(81) }},
@@ -128,6 +136,19 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 				t.Errorf("want only %q, got %v", c.want, v.Examples)
 			}
 		})
+	}
+}
+
+func TestAMessageWithAReceiptIsLostOnlyIfItsMailboxWasRead(t *testing.T) {
+	r := cleanRun()
+	r.Sent[2].Receipt, r.Mailboxes[0].Read, r.Mailboxes[0].Problem = nil, r.Mailboxes[0].Read[:1], "no answer"
+	want := map[check.Kind]int{check.Unreadable: 1, check.Unverified: 1, check.Unaccepted: 1}
+	if got := r.Check().Counts; !maps.Equal(got, want) {
+		t.Errorf("with an unreadable mailbox: %v", got)
+	}
+	r.Mailboxes[0].Problem, want = "", map[check.Kind]int{check.Lost: 1, check.Unaccepted: 1}
+	if got := r.Check().Counts; !maps.Equal(got, want) {
+		t.Errorf("with one that was read: %v", got)
 	}
 }
 

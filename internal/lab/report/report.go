@@ -60,7 +60,9 @@ type Report struct {
 	Pass            bool               `json:"pass"`
 	Violations      []string           `json:"violations"`
 	ViolationCounts map[check.Kind]int `json:"violation_counts,omitempty"`
-	Notes           []string           `json:"notes,omitempty"`
+	// ReceiptsSafe says that every message with a receipt was read, once and in order, even if the run failed.
+	ReceiptsSafe bool     `json:"receipts_safe"`
+	Notes        []string `json:"notes,omitempty"`
 	Figures
 	ByCrossed   map[int]Spread     `json:"receipt_ms_by_sections_crossed"`
 	Sections    int                `json:"sections_at_end"`
@@ -76,7 +78,7 @@ type Report struct {
 
 // Merge makes the report from the summaries of all hosts, of which there must be at least one.
 func Merge(summaries []*Summary) *Report {
-	all, seen := NewSummary(summaries[0].Run, 0, summaries[0].Hosts), map[int]bool{}
+	all, seen, finished := NewSummary(summaries[0].Run, 0, summaries[0].Hosts), map[int]bool{}, 0
 	for _, s := range summaries {
 		if s.Run != all.Run || seen[s.Host] {
 			all.Violations.Add(check.Broken, "a summary of host %d is a repeat, or of another run", s.Host)
@@ -85,6 +87,8 @@ func Merge(summaries []*Summary) *Report {
 		seen[s.Host] = true
 		if s.Unfinished != "" {
 			all.Violations.Add(check.Broken, "host %d got no further than %s", s.Host, s.Unfinished)
+		} else {
+			finished++
 		}
 		all.merge(s)
 	}
@@ -93,13 +97,22 @@ func Merge(summaries []*Summary) *Report {
 			all.Violations.Add(check.Broken, "the summary of host %d is missing", host)
 		}
 	}
+	all.Violations.Merge(all.Gaps.Judge(finished == all.Hosts))
 	all.checkForks()
 	all.checkAttacks()
-	return all.report()
+	r := all.report()
+	r.ReceiptsSafe = finished == all.Hosts && !r.breaks(check.Lost, check.Unverified, check.Duplicate, check.Reordered, check.Forged)
+	return r
+}
+
+// breaks reports whether the run has a violation of any of some kinds.
+func (r *Report) breaks(kinds ...check.Kind) bool {
+	return slices.ContainsFunc(kinds, func(kind check.Kind) bool { return r.ViolationCounts[kind] > 0 })
 }
 
 func (s *Summary) merge(other *Summary) {
 	s.Violations.Merge(other.Violations)
+	s.Gaps.Merge(other.Gaps)
 	for _, note := range other.Notes {
 		s.Note(note)
 	}

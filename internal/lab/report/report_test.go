@@ -81,6 +81,32 @@ func TestWhatOnlyTheMergeCanSee(t *testing.T) {
 	}
 }
 
+func TestGapsAreJudgedAcrossHosts(t *testing.T) {
+	s := hosts(2)
+	s[0].Gaps = check.Gaps{Unaccepted: []int{900, 3, 8}, Unreceipted: []int{5, 6}}
+	s[1].Gaps = check.Gaps{Missing: []int{3, 5, 7, 900}, Unread: []int{4, 6}}
+	merge := func() *report.Report {
+		var read []*report.Summary
+		for _, summary := range s {
+			copied, _ := report.ReadSummary(bytes.NewReader(summary.File()))
+			read = append(read, copied)
+		}
+		return report.Merge(read)
+	}
+	want := map[check.Kind]int{check.Unaccepted: 2, check.Stuck: 1, check.Undelivered: 2, check.Unverified: 1, check.Lost: 1}
+	if r := merge(); !maps.Equal(r.ViolationCounts, want) || r.ReceiptsSafe {
+		t.Errorf("got %v", r.Violations)
+	}
+	s[1].Gaps = check.Gaps{Missing: []int{3, 5}}
+	if r := merge(); r.Pass || !r.ReceiptsSafe {
+		t.Errorf("with only mail without a receipt missing: %v", r)
+	}
+	s[0].Gaps, s[0].Unfinished = check.Gaps{}, "sending"
+	if r := merge(); r.ViolationCounts[check.Lost] > 0 || r.ViolationCounts[check.Unverified] != 2 || r.ReceiptsSafe {
+		t.Errorf("without the sender's word: %v", r.Violations)
+	}
+}
+
 func TestStretchesAreReportedApart(t *testing.T) {
 	all := hosts(2)
 	for _, s := range all {

@@ -34,8 +34,10 @@ type Summary struct {
 	// Unfinished says what the host was doing, unless this is its last word.
 	Unfinished string
 	Violations check.Violations
-	Notes      []string
-	Windows    []Window
+	// Gaps are there if the host is one of several, and so cannot judge them.
+	Gaps    check.Gaps `json:",omitzero"`
+	Notes   []string
+	Windows []Window
 	// Startup is what was used before time 0.
 	Startup Counts
 	// NodeWork and ClientWork were done in the windows.

@@ -2,10 +2,13 @@ package report
 
 import (
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/lanternet/lanternet/internal/lab/check"
 )
 
 // String returns the report for a person to read.
@@ -48,10 +51,27 @@ func (r *Report) String() string {
 	for _, line := range slices.Concat(r.Notes, r.Violations) {
 		fmt.Fprintln(&b, line)
 	}
+	r.writeMail(&b)
 	if r.Pass {
 		return b.String() + "PASS\n"
 	}
 	return b.String() + "FAIL\n"
+}
+
+// writeMail says what became of the mail.
+func (r *Report) writeMail(b io.Writer) {
+	n := r.ViolationCounts
+	fmt.Fprintf(b, "\nmail: %d sent, %d with a receipt, of which %d late\n", r.Sent, r.Delivered, n[check.Late])
+	fmt.Fprintf(b, "  with a receipt: %d missing, %d not verified\n", n[check.Lost], n[check.Unverified])
+	fmt.Fprintf(b, "  without: %d accepted and missing, %d never accepted, %d that arrived or may have\n",
+		n[check.Stuck], n[check.Unaccepted], n[check.Undelivered])
+	fmt.Fprintf(b, "  mailboxes: %d could not be read, %d were whole only after the faults were lifted\n",
+		n[check.Unreadable], n[check.ReadLate])
+	if r.ReceiptsSafe {
+		fmt.Fprintln(b, "  every message with a receipt was read, once and in order")
+	} else {
+		fmt.Fprintln(b, "  this run does NOT show that mail with a receipt was safe")
+	}
 }
 
 func wait(ms float64) string {

@@ -56,6 +56,9 @@ func TestAWorkloadWithoutAQuorumFails(t *testing.T) {
 	if r.Pass || r.ViolationCounts[judge.Undelivered] == 0 || r.ViolationCounts[judge.Broken] != 0 || r.Receipt.Max != report.Infinite {
 		t.Error("nobody noticed, or the run was cut short")
 	}
+	if !r.ReceiptsSafe || r.ViolationCounts[judge.Stuck]+r.ViolationCounts[judge.Unreadable] > 0 {
+		t.Error("with the faults lifted, mail with a receipt or an acceptance was not all read")
+	}
 }
 
 func TestFewerCoresMakeAWorkloadSlower(t *testing.T) {

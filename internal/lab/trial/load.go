@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -55,6 +56,11 @@ type Reader struct {
 	Expected []Expected
 	// Mailbox gets what is read.
 	Mailbox check.Mailbox
+
+	// If it had a timely reading, that left it with so many letters before the faults were lifted.
+	timely   bool
+	before   int
+	reopened bool // it reads again, with the faults lifted
 }
 
 // Expected is a message that a Reader should get.
@@ -97,7 +103,7 @@ func (t *Trial) Load(deal *workload.Deal, hosts, host int) *Load {
 			s.Sender.Correspondents = append(s.Sender.Correspondents, to.Address)
 			streams[pair], l.Streams = s, append(l.Streams, s)
 		}
-		sent := check.Sent{Stream: mail.Stream{Sender: from.Key, Recipient: to.Address}}
+		sent := check.Sent{Serial: m.Index, Stream: mail.Stream{Sender: from.Key, Recipient: to.Address}}
 		s.Messages = append(s.Messages, &Message{Message: m, Sent: sent, In: s})
 	}
 	for _, rank := range slices.Sorted(maps.Keys(senders)) {
@@ -280,12 +286,15 @@ func (t *Trial) Enter(l *Load, digest func(workload.Message) quorum.Hash) {
 	}
 	for _, r := range l.Readers {
 		r.Mailbox.Recipient = r.Address
+		if found := len(r.Mailbox.Read) - r.before; r.timely && found > 0 && r.Mailbox.Setback == "" {
+			r.Mailbox.Setback = fmt.Sprintf("%d letters were not there", found)
+		}
 		times := map[quorum.PublicKey][]time.Time{}
 		for _, letter := range r.Mailbox.Read {
 			times[letter.Sender] = append(times[letter.Sender], letter.At)
 		}
 		for _, m := range r.Expected {
-			letter := check.Letter{Sender: m.From, Payload: digest(m.Message), At: t.Zero.Add(m.At)}
+			letter := check.Letter{Serial: m.Index, Sender: m.From, Payload: digest(m.Message), At: t.Zero.Add(m.At)}
 			r.Mailbox.Expected = append(r.Mailbox.Expected, letter)
 			var read time.Time
 			if from := times[letter.Sender]; len(from) > 0 {

@@ -257,9 +257,16 @@ func (t *Trial) VerifyWith(signed check.Signed) { t.record.Signed = signed }
 
 // Judge holds all that has been entered against the promises, and returns the record.
 func (t *Trial) Judge() *check.Record {
-	violations := t.record.Check()
+	var violations check.Violations
+	var gaps check.Gaps
+	if t.record.Hosts == 1 {
+		violations = t.record.Check()
+	} else {
+		violations, gaps = t.record.CheckShare()
+	}
 	t.Update(func(s *report.Summary) {
 		s.Violations.Merge(violations)
+		s.Gaps = gaps
 		for _, shortfall := range t.Director.Shortfalls {
 			s.Note(shortfall)
 		}

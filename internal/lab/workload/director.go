@@ -232,6 +232,20 @@ func (d *Director) afflict(e event, s *survey) []*Node {
 	return nodes
 }
 
+// Lift ends every pause and partition. It returns the nodes that are to be started again with their old disks:
+// all that faults have killed, if that has cost a section its quorum. Attackers and departed nodes stay as they are.
+func (d *Director) Lift() (revived []*Node) {
+	for _, n := range d.Nodes {
+		n.Paused, n.cuts = false, 0
+		if n.Down && !n.Departed && len(d.stranded) > 0 {
+			n.Down, revived = false, append(revived, n)
+		}
+	}
+	clear(d.cut)
+	d.stranded = nil
+	return revived
+}
+
 // Stranded reports whether a fault has killed so many of the section at an address, for good, that no quorum is left.
 func (d *Director) Stranded(a address.Address) bool {
 	return slices.ContainsFunc(d.stranded, func(p address.Prefix) bool { return p.Contains(a) })
