@@ -121,15 +121,15 @@ func (d *duration) UnmarshalText(text []byte) (err error) {
 // ParseNetwork reads a network file. An unknown field is an error, since a
 // misspelt one would otherwise give another network without a word.
 func ParseNetwork(file []byte) (*Network, error) {
+	// Another format would fail on its fields, but its version says more.
+	var mark struct{ Version int }
+	if json.Unmarshal(file, &mark) == nil && mark.Version != fileVersion {
+		return nil, fmt.Errorf("network file: its version is %d, and this program reads version %d", mark.Version, fileVersion)
+	}
 	var f networkFile
 	decoder := json.NewDecoder(bytes.NewReader(file))
 	decoder.DisallowUnknownFields()
-	err := decoder.Decode(&f)
-	// A later format fails on its new fields, but its version says more.
-	if f.Version != fileVersion && (err == nil || f.Version != 0) {
-		return nil, fmt.Errorf("network file: its version is %d, and this program reads version %d", f.Version, fileVersion)
-	}
-	if err != nil {
+	if err := decoder.Decode(&f); err != nil {
 		return nil, fmt.Errorf("network file: %w", err)
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {

@@ -10,10 +10,13 @@ import (
 // Version is the disk format. Whoever raises it adds a migration.
 const Version = 2
 
+// firstReleased is the oldest disk format that must open.
+const firstReleased = 2
+
 // migration rewrites the records that the next format spells otherwise. Its writes are held in memory until all are done.
 type migration func(kv.Store)
 
-// migrations are by the format that they start from. No network has been founded with an older one than the present.
+// migrations are by the format that they start from.
 var migrations = map[int]migration{}
 
 // migrationsFrom returns the steps from a store's format to Version.
@@ -25,7 +28,8 @@ func migrationsFrom(format string) (steps []migration, err error) {
 	for ; from < Version; from++ {
 		step, ok := migrations[from]
 		if !ok {
-			return nil, fmt.Errorf("it has disk format %s, which this program cannot migrate; delete it, and the node joins afresh", format)
+			return nil, fmt.Errorf("it has disk format %s, and this program reads %d to %d; delete it, and the node joins afresh",
+				format, firstReleased, Version)
 		}
 		steps = append(steps, step)
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 
@@ -56,5 +57,17 @@ func TestAMigrationHappensOnceWhereverThePowerFails(t *testing.T) {
 			}
 		}
 		must(t, s.Close())
+	}
+}
+
+func TestAFormatThatCannotBeReadIsRefusedWithBothVersions(t *testing.T) {
+	for _, format := range []string{"1", "99"} {
+		_, err := migrationsFrom(format)
+		if err == nil || !strings.Contains(err.Error(), "disk format "+format+", and this program reads") {
+			t.Fatalf("format %s gives %v", format, err)
+		}
+		if !strings.Contains(err.Error(), "to "+strconv.Itoa(Version)) {
+			t.Errorf("format %s gives %v, which does not name format %d", format, err, Version)
+		}
 	}
 }

@@ -40,8 +40,9 @@ export interface Network {
 
 /** Reads a network file. It is the root of all trust, so it must come from somewhere that the user trusts. */
 export function parseNetwork(text: string): Network {
-  const file = fields(JSON.parse(text), "version", "name", "founded", "params", "founders", "revisions");
-  must(file.version === 2, `the network file has version ${file.version}, and this client reads version 2`);
+  const parsed = JSON.parse(text);
+  must(parsed?.version === 2, `the network file has version ${parsed?.version}, and this client reads version 2`);
+  const file = fields(parsed, "version", "name", "founded", "params", "founders", "revisions");
   const params = parseParams(file.params);
   const founded = Date.parse(file.founded);
   must(founded >= 0, "the network file does not say when it was founded");
