@@ -8,6 +8,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -33,6 +34,18 @@ func DefaultParams() Params {
 	}
 }
 
+// LeastMembers is the smallest roster that survives the loss of one member, and in which no member signs alone.
+const LeastMembers = 4
+
+// Floor returns the number of members under which a section releases and evicts nobody.
+// The only section of a network cannot merge, so its floor is lower.
+func (p *Params) Floor(section address.Prefix) int {
+	if section.Len() == 0 {
+		return min(p.MinSeats, LeastMembers)
+	}
+	return p.MinSeats
+}
+
 // Code implements the canonical encoding. Durations are in nanoseconds.
 func (p *Params) Code(c *wire.Coder) {
 	for _, d := range []*time.Duration{&p.Lifetime, &p.Renewal, &p.Grace, &p.Skew, &p.Silence, &p.Batch} {
@@ -48,7 +61,7 @@ type Charter struct {
 	Name    string
 	Params  Params
 	Founded time.Time
-	// Founders are the members of the first key. Their addresses are given, and they have no tickets.
+	// Founders are the members of the first key. Their addresses are given, and this list is their first ticket.
 	Founders []Node
 	// First is the first revision. Network.Latest says what holds now.
 	First Terms

@@ -54,6 +54,10 @@ func seatFounder(dir node.Dir, network *chain.Network) error {
 	if err := unclaimed(dir); err != nil {
 		return err
 	}
+	if least := network.Params.MinSeats; least < chain.LeastMembers {
+		err := fmt.Errorf("the network file lets a section shrink to %s", count(least, "member"))
+		return fail(exitUsage, err, "min_seats must be at least %d", chain.LeastMembers)
+	}
 	secret, err := node.ReadKey(dir.KeyFile())
 	if err != nil {
 		return fail(exitFailure, err, "give the --dir in which `lanternet network contact` made this node's key")

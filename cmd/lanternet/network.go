@@ -19,9 +19,10 @@ import (
 
 const networkInitHelp = `Start a new network, with this node as a founder, and write its network file.
 
-This node is also an anchor: it signs the checkpoints that newcomers start from,
-with a key of its own. To have several anchors or founders, run "lanternet network
-contact" on each of the others first.
+A network needs four founders, so that no disk has the only copy of a message. Run
+"lanternet network contact" on each of the others first, and give what it prints as
+--founder. This node is also an anchor: it signs the checkpoints that newcomers
+start from, with a key of its own.
 
 Offline keys renew the network file each year, and can replace the anchors. Make
 them elsewhere with "lanternet network keygen". If none is given, one is written
@@ -49,10 +50,11 @@ func (a *app) networkInitCommand() *cobra.Command {
 	var founders []string
 	var founder chain.Contact
 	var m amendments
+	var trial bool
 	charter := chain.Charter{Params: chain.DefaultParams()}
 	cmd := &cobra.Command{
 		Use: "init NAME", Short: "Write the network file of a new network", Long: networkInitHelp, Args: cobra.ExactArgs(1),
-		Example: "  lanternet network init ours --endpoint node.example.org:7420",
+		Example: "  lanternet network init ours --endpoint a.example.org:7420 --founder $B --founder $C --founder $D",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			charter.Name = args[0]
 			for _, text := range founders {
@@ -63,6 +65,11 @@ func (a *app) networkInitCommand() *cobra.Command {
 				}
 				charter.Founders = append(charter.Founders, founderAt(contact))
 			}
+			if all := len(founders) + 1; all < chain.LeastMembers && !trial {
+				return fail(exitUsage,
+					fmt.Errorf("a network needs %d founders to survive the loss of one, and this has %d", chain.LeastMembers, all),
+					"name the others with --founder, or add --trial if you can afford to lose its mail")
+			}
 			return a.found(node.Dir(dir), founder, charter, m)
 		},
 	}
@@ -71,6 +78,9 @@ func (a *app) networkInitCommand() *cobra.Command {
 	m.register(cmd)
 	f, p := cmd.Flags(), &charter.Params
 	f.StringArrayVar(&founders, "founder", nil, "a further founder, as `key@host:port`, with ,URL unless its API is at port "+apiPort+"; may be repeated")
+	// This lets one machine try a network by itself. It is off because one disk may then hold the only copy of a message
+	// that has a receipt. Turn it on only for mail that can be lost. See journal/seats.md.
+	f.BoolVar(&trial, "trial", false, "allow fewer than four founders: until four are members, one failure stops the network")
 	f.DurationVar(&p.Lifetime, "lifetime", p.Lifetime, "how long a section's key is trusted")
 	f.DurationVar(&p.Renewal, "renewal", p.Renewal, "the age at which a section replaces its key")
 	f.DurationVar(&p.Batch, "batch", p.Batch, "how long a join, or one eviction, may wait to share a handover")

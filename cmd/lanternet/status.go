@@ -164,7 +164,7 @@ func verdict(s *call.Status) string {
 		}
 		return fmt.Sprintf("the key of %s has expired; it waits for the anchors, or for enough members to agree on a renewal", section)
 	case call.Leaving:
-		return fmt.Sprintf("leaving %s, once it has handed over", section)
+		return fmt.Sprintf("leaving %s; `lanternet leave` says what it waits for", section)
 	}
 	return "has left the network"
 }
@@ -193,6 +193,10 @@ func warnings(s *call.Status, now time.Time) []string {
 	list := []string{}
 	if headcount := s.Headcount(); s.Down > 0 && (!headcount.Short() || s.Stage == call.Expired) {
 		list = append(list, "some members do not answer: "+headcount.String())
+	}
+	if roster := s.Key.Roster; roster.Has(s.Node.Key) && len(roster) < chain.LeastMembers {
+		list = append(list, fmt.Sprintf("the section has under %d members, so it stops if any one does, and none can leave",
+			chain.LeastMembers))
 	}
 	if a := s.Admission; s.Stage != call.Applying && a.Awaits != "" && (a.Expires.IsZero() || a.Awaits != call.AwaitsTime) {
 		list = append(list, "a newcomer may take this node's place once it has no ticket; it needs a new one, and "+awaited(s))

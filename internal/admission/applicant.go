@@ -72,10 +72,20 @@ func (a *Applicant) save() { a.env.Store.Put(walletKey, wire.Encode(&a.wallet)) 
 
 func (a *Applicant) holds() bool { return a.Ticket != nil && a.Ticket.Current(a.env.Net, a.env.Now) }
 
-// Entry returns the prefix under which the node may join now, and the ticket to show, which is nil if the network is open.
+// founding returns the node's founding ticket, if it has one that is current.
+func (a *Applicant) founding() (ticket.Founding, bool) {
+	founding, ok := ticket.Founder(a.env.Net, a.env.Self.Key)
+	return founding, ok && founding.Current(a.env.Net, a.env.Now)
+}
+
+// Entry returns the prefix under which the node may join now, and the ticket to show.
+// The ticket is nil if the network is open, or the node joins as a founder.
 func (a *Applicant) Entry() (address.Prefix, *ticket.Ticket, bool) {
 	if a.Changed(); len(a.env.Net.Latest().Admission) == 0 {
 		return a.within, nil, true
+	}
+	if founding, ok := a.founding(); ok {
+		return founding.Place, nil, true
 	}
 	return a.Place, a.Ticket, a.holds()
 }
@@ -239,6 +249,8 @@ func (a *Applicant) Progress() (p call.Admission) {
 	terms := a.env.Net.Latest()
 	if a.holds() {
 		p.Expires = a.Ticket.Expires
+	} else if founding, ok := a.founding(); ok {
+		p.Expires = founding.Expires
 	}
 	if _, err := ticket.Of(terms); err != nil {
 		p.Awaits = call.AwaitsUpgrade

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/ticket"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -38,8 +39,10 @@ func NewDoor(e *env.Env) *Door {
 // Check says why a node may not have the address that it asks for, at some time.
 func (d *Door) Check(at time.Time, join *peer.Join) error {
 	n, t := d.env.Net, join.Ticket
+	founding, founder := ticket.Founder(n, join.Contact.Key)
+	founder = founder && founding.Current(n, at) && founding.Place.Contains(join.Address)
 	switch {
-	case t == nil && len(n.Latest().Admission) == 0:
+	case t == nil && (founder || len(n.Latest().Admission) == 0):
 		return nil
 	case t == nil || t.Node != join.Contact.Key || !t.Current(n, at):
 		return errors.New("a node has no current ticket of its own")

@@ -11,8 +11,8 @@ import (
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/genesis"
 	"github.com/lanternet/lanternet/internal/kv"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/ticket"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -127,16 +127,33 @@ func TestALoneMemberThatLosesOnlyItsLastLinkGoesOn(t *testing.T) {
 	}
 }
 
-// It has the same disk as at its first start, and nobody has reason to call it.
-func TestAFounderWithAWholeDirectoryFromWhenItWasAloneCatchesUp(t *testing.T) {
+// Nobody has reason to call it, but no founder is a quorum by itself.
+func TestAFounderWithAWholeDirectoryFromTheFirstDayCatchesUp(t *testing.T) {
 	t.Parallel()
-	l := newLone(t)
-	attained := l.attained
-	l.grow()
-	l.run(2 * time.Minute)
-	l.founder.store, l.attained = l.backup, attained
-	l.restart(core.Config{})
-	knownbug.Expect(t, "DS3", "a network of its own", l.servesAlone())
+	w := newlyFounded(t, chain.LeastMembers, ticket.Limits{})
+	founder := w.nodes[3]
+	backup, attained := founder.store.Clone(), w.turn(founder).Attained
+	for range 4 {
+		w.start(w.add(address.Address{}))
+	}
+	w.run(2 * time.Minute)
+	w.must("a letter", w.sendOnce(0))
+	founder.machine = nil
+	w.run(2 * time.Minute)
+	founder.store = backup
+	w.pass = func(from *node, to quorum.PublicKey, _ peer.Message) bool {
+		return (from == founder) == (to == founder.Key)
+	}
+	w.startWith(founder, core.Config{Attained: attained})
+	if w.run(2 * time.Minute); w.status(founder).Stage != call.CatchingUp {
+		t.Fatalf("cut off, it is %s", w.status(founder).Stage)
+	}
+	w.pass = nil
+	w.run(3 * time.Minute)
+	status, other := w.status(founder), w.status(w.nodes[0])
+	if status.Stage != call.Member || status.Ref != other.Ref || len(other.Forks) > 0 {
+		t.Errorf("it is %s under %v, and the others are under %v", status.Stage, status.Ref, other.Ref)
+	}
 }
 
 // Every network that one founder starts has had such a key. The second member need have had no fault: it may have left, and come back as a newcomer.

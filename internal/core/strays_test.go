@@ -137,6 +137,10 @@ func TestANewNodeThatIsToldToLeaveGoes(t *testing.T) {
 func TestAMemberWithAStoreFromWhileItKnockedGivesNotice(t *testing.T) {
 	t.Parallel()
 	l := newLone(t)
+	for range 3 {
+		l.start(l.add(address.Address{}))
+	}
+	l.run(2 * time.Minute)
 	leaver := l.add(address.Address{})
 	l.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool { return !is[*peer.Join](m) }
 	l.start(leaver)

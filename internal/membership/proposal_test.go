@@ -209,14 +209,14 @@ func TestARosterNeverFallsUnderItsFloor(t *testing.T) {
 		reserve, ready bool
 		seated         []int
 	}{
-		"down to four":                  {prefix: "0", leaving: upTo(3), seated: []int{3, 4, 5, 6}},
-		"the last leaver waits":         {prefix: "0", leaving: []int{3, 2, 1, 0}, seated: []int{0, 4, 5, 6}},
-		"the dead go first":             {prefix: "0", dead: []int{5, 6}, leaving: upTo(2), seated: []int{1, 2, 3, 4}},
-		"the dead stay listed":          {prefix: "0", dead: upTo(5), seated: []int{3, 4, 5, 6}},
-		"a reserve relieves a leaver":   {prefix: "0", leaving: upTo(4), reserve: true, ready: true, seated: []int{4, 5, 6, 7}},
-		"but not if it is not ready":    {prefix: "0", leaving: upTo(4), reserve: true, seated: []int{3, 4, 5, 6}},
-		"there is nobody to merge with": {prefix: "*", leaving: upTo(6), seated: []int{6}},
-		"but the last node stays":       {prefix: "*", leaving: upTo(7), seated: []int{6}},
+		"down to four":                {prefix: "0", leaving: upTo(3), seated: []int{3, 4, 5, 6}},
+		"the last leaver waits":       {prefix: "0", leaving: []int{3, 2, 1, 0}, seated: []int{0, 4, 5, 6}},
+		"the dead go first":           {prefix: "0", dead: []int{5, 6}, leaving: upTo(2), seated: []int{1, 2, 3, 4}},
+		"the dead stay listed":        {prefix: "0", dead: upTo(5), seated: []int{3, 4, 5, 6}},
+		"a reserve relieves a leaver": {prefix: "0", leaving: upTo(4), reserve: true, ready: true, seated: []int{4, 5, 6, 7}},
+		"but not if it is not ready":  {prefix: "0", leaving: upTo(4), reserve: true, seated: []int{3, 4, 5, 6}},
+		"the only section keeps four": {prefix: "*", leaving: upTo(7), seated: []int{3, 4, 5, 6}},
+		"dead or alive":               {prefix: "*", dead: upTo(5), seated: []int{3, 4, 5, 6}},
 	} {
 		reserves, ready, report := 0, members, peer.Ready{}
 		if c.reserve {

@@ -1,6 +1,6 @@
 # DS3. A founder whose whole directory is restored from when it was alone starts a network of its own
 
-State: open. It is what is left of DS2, and a case of DK1: the key's whole roster has come back from a snapshot.
+State: gone. It was what was left of DS2.
 
 **Found by.** The developer who was fixing DS2.
 
@@ -8,8 +8,8 @@ State: open. It is what is left of DS2, and a case of DK1: the key's whole roste
 
 **Cause.** Nothing that it has says that it has ever had fellows, and nobody calls it.
 
-**No fix is possible** while a lone founder starts, or restarts, without its operator's word. It has the same files and gets the same messages as one whose network has not grown. To listen for a while first would help only until it is evicted, half a minute after it stopped, and not if it is cut off.
+**Fix.** No key has one member any more: `network init` demands four founders, and [no section shrinks under four](../seats.md).
 
-**Test.** `TestAFounderWithAWholeDirectoryFromWhenItWasAloneCatchesUp`, which is expected to fail.
+A network of `--trial`, or one that an earlier program founded, can still have had a lone member. That member has the same files and gets the same messages as one whose network has not grown, so nothing can save it. It is a case of [DK1](DK1.md), in which a key's whole roster comes back from a snapshot, and is among the limits.
 
-**Known issue.** If a node's whole directory, and not only its `store/`, is restored from a time in the last six hours when it was its network's only member, it serves as a network of its own: mail with its receipts can be lost, and the key can fork. No fix is possible, since that looks just like its first start.
+**Test.** `TestAFounderWithAWholeDirectoryFromTheFirstDayCatchesUp`, and `leave.txtar` for the four founders.

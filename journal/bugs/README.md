@@ -11,7 +11,6 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 ## Lost mail and wrong answers
 
 - [DK1](DK1.md): If over half of a section are hostile or are restored at once from snapshots, and no honest member that they hear has dealt with them since those were taken, a drain can end without mail that has a receipt, and the key can fork. No fix is possible, since that looks just like a power cut. (`TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer`)
-- [DS3](DS3.md): If a node's whole directory, and not only its `store/`, is restored from a time in the last six hours when it was its network's only member, it serves as a network of its own: mail with its receipts can be lost, and the key can fork. No fix is possible, since that looks just like its first start. (`TestAFounderWithAWholeDirectoryFromWhenItWasAloneCatchesUp`)
 - [K3](K3.md): If over a third of a section's members are lost at once together with their keys, its addresses can send and receive no more mail, and mail that was accepted for them waits for ever. What it had recorded can still be read. (`TestASectionGoesOnThatHasLostTwelveOfTwentyFive`)
 - [PT2](PT2.md): If a section loses over a third of its members for good, and a recipient's section cannot be reached until the first one's key has expired (up to six hours), mail that was accepted for it does not arrive. No fix is possible without taking the word of an expired key. (`TestAcceptedMailLeavesThoughTheQuorumIsLostAndTheKeyExpires`)
 - [SR1](SR1.md): If a client is put back to a backup or a snapshot, the messages then on their way, and after a snapshot its next ones, can end as "may have arrived", with no receipt. That takes over 256 later messages to the same recipient, a section whose members have all changed since or are short of disk, or two clones that send at once. The answer is true, and nothing arrives twice. (`TestACopyGetsItsReceiptHoweverFarTheOriginalHasGone`)

@@ -84,8 +84,11 @@ func (a *audit) take(parent *key, l *link) {
 		made = a.pair(l)
 	}
 	for _, k := range made {
-		enough := k.Prefix.bits() == "" || len(k.Roster) >= a.Params.MinSeats
-		a.hold(floor, enough, "key %d of section %s has %d members", k.Generation, k.Prefix, len(k.Roster))
+		least := a.Params.MinSeats
+		if k.Prefix.bits() == "" {
+			least = min(least, 4, len(parent.Roster))
+		}
+		a.hold(floor, len(k.Roster) >= least, "key %d of section %s has %d members", k.Generation, k.Prefix, len(k.Roster))
 		a.keys[a.network.id(k)] = k
 	}
 }

@@ -25,7 +25,7 @@ test("a client follows a member that has moved, and remembers where", { timeout:
     stop = async () => void (node.kill("SIGINT"), await exited);
     while ((await once(spawn(program, ["status", "--node", `${host}:7421`], { stdio: "ignore" }), "exit"))[0] !== 0) await sleep(100, undefined, { signal: t.signal });
   };
-  execFileSync(program, ["network", "init", "moving", "--dir", dir, "--slots", "0", "--endpoint", `${before}:7420`], { cwd: dir, stdio: "pipe" });
+  execFileSync(program, ["network", "init", "moving", "--trial", "--dir", dir, "--slots", "0", "--endpoint", `${before}:7420`], { cwd: dir, stdio: "pipe" });
   const options = { network: parseNetwork(await readFile(join(dir, "network.json"), "utf8")), identity: new Identity(), store: memoryStore() };
   const send = async (text: string, nodes: string[]) => {
     const client = await Client.open({ ...options, nodes });

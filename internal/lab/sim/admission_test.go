@@ -282,7 +282,10 @@ func TestACapturedSectionSeatsNoInventedNodeByAMerge(t *testing.T) {
 	for accomplice := range 5 {
 		t.Run(fmt.Sprint("with the member in seat ", accomplice), func(t *testing.T) {
 			t.Parallel()
-			w := New(Setup{Seed: 1, Params: Small(), Limits: quick, Latency: 50 * time.Millisecond, Sections: []Section{{Prefix("0"), 5}, {Prefix("1"), 5}}})
+			brief := quick
+			brief.Lifetime = Small().Renewal // so that the founders' tickets have run out
+			sections := []Section{{Prefix("0"), 5}, {Prefix("1"), 5}}
+			w := New(Setup{Seed: 1, Params: Small(), Limits: brief, Latency: 50 * time.Millisecond, Sections: sections})
 			healthy := w.anchors()[0].home().Prefix(1)
 			captured := w.Members(healthy.Sibling().First())
 			w.flout(append(slices.Clone(captured), w.Members(healthy.First())[accomplice])...)

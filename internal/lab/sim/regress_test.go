@@ -422,19 +422,17 @@ func TestANewcomerThatLeavesSeesItsKnockThrough(t *testing.T) {
 }
 
 // It has the only copy of the mail, and to say that it has left is to say that its disk may go.
-func TestTheLastNodeOfANetworkWaitsForAnHeir(t *testing.T) {
+func TestTheLastFourNodesOfANetworkWaitForAnHeir(t *testing.T) {
 	t.Parallel()
 	w := sim.New(network(sim.Small(), 5, "*"))
 	chat(w, both(w, "0", "1"), time.Second, 3*time.Second)
 	w.Run(5 * time.Second)
-	for _, n := range movable(w, w.Nodes()) {
-		n.Leave()
-	}
+	movable(w, w.Nodes())[0].Leave()
 	w.Rest()
 	last := w.Nodes()[0]
 	last.Leave()
 	if w.Run(90 * time.Second); !last.Up() { // by now its notice is urgent
-		t.Fatal("the last node left with the mail")
+		t.Fatal("a node left a network of four")
 	}
 	w.Join()
 	w.Await("the departure", time.Minute, func() bool { return !last.Up() })
