@@ -25,8 +25,8 @@ import (
 // runFlags are what bench and host have in common.
 type runFlags struct {
 	bench.Options
-	record   string
-	lopsided uint8
+	record string
+	shape
 	nodeCPUs string
 }
 
@@ -39,16 +39,40 @@ func (f *runFlags) register(cmd *cobra.Command) {
 	// measured, and it has no journal entry.
 	flags.BoolVar(&f.Verbose, "verbose", false, "have the nodes log at debug level")
 	flags.StringVar(&f.nodeCPUs, "node-cpus", "", "pin the nodes to this `list` of cores, such as 0-1,4, and keep the load generator off them")
-	registerTrial(flags, &f.Options.Options, &f.lopsided)
+	registerTrial(flags, &f.Options.Options, &f.shape)
 }
 
 // registerTrial adds the flags that real and simulated runs have in common.
-func registerTrial(flags *pflag.FlagSet, options *trial.Options, lopsided *uint8) {
+func registerTrial(flags *pflag.FlagSet, options *trial.Options, s *shape) {
 	// This tests the loss of anchors too. It is off because newcomers and new clients need them, so turn it on when they are what is tested. No
 	// gain was measured, and it has no journal entry.
 	flags.BoolVar(&options.MortalAnchors, "mortal-anchors", false, "let churn and faults hit the anchors too")
-	flags.Uint8Var(lopsided, "lopsided", 0, "form a lopsided tree of this `depth`, so that every message crosses one more section than that")
+	flags.Uint8Var(&s.lopsided, "lopsided", 0, "form a lopsided tree of this `depth`, so that every message crosses one more section than that")
+	flags.StringVar(&s.hardware, "hardware", "", "act as this `kind` of real machine, in place of the file's hardware: vm1 or vm2")
 	flags.DurationVar(&options.Patience, "patience", 0, "wait this much beyond the deadline for late receipts")
+}
+
+// shape is what flags change in a workload.
+type shape struct {
+	lopsided uint8
+	hardware string
+}
+
+// read reads a workload, and changes it as the flags say.
+func (s *shape) read(path string) (*workload.Workload, error) {
+	w, err := readWorkload(path)
+	if err != nil {
+		return nil, err
+	}
+	w.Lopsided = int(s.lopsided)
+	if s.hardware == "" {
+		return w, nil
+	}
+	hardware, err := workload.Profile(s.hardware)
+	if err != nil {
+		return nil, err
+	}
+	return w, w.SetHardware(hardware)
 }
 
 func readWorkload(path string) (*workload.Workload, error) {
@@ -67,14 +91,13 @@ func (f *runFlags) run(cmd *cobra.Command, path string) (_ *report.Summary, err 
 	if f.Profiles > 0 && f.Dir == "" {
 		return nil, errors.New("--profile needs --dir")
 	}
-	w, err := readWorkload(path)
+	w, err := f.read(path)
 	if err != nil {
 		return nil, err
 	}
 	if f.Share != nil && w.Machines != 0 && w.Machines != len(f.Share.Hosts) {
 		return nil, fmt.Errorf("%s is for %d machines; `lanternet-lab scale` makes one for %d", path, w.Machines, len(f.Share.Hosts))
 	}
-	w.Lopsided = int(f.lopsided)
 	if f.NodeCPUs, err = parseCPUs(f.nodeCPUs); err != nil {
 		return nil, err
 	}
@@ -134,6 +157,9 @@ func printReport(cmd *cobra.Command, asJSON bool, summaries ...*report.Summary) 
 	} else {
 		_, err = fmt.Fprint(cmd.OutOrStdout(), r)
 	}
+	if err == nil && r.NotMade != "" {
+		return report.ErrNotMade
+	}
 	if err == nil && !r.Pass {
 		return errors.New("the run did not pass")
 	}
@@ -146,7 +172,7 @@ func benchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "bench FILE",
 		Short: "Run a workload on real node processes, and check the promises",
-		Long:  "Run a workload on real node processes, and check the promises.\nThe format is in workloads/README.md. The exit code is 0 only if the run passes.",
+		Long:  "Run a workload on real node processes, and check the promises.\nThe format is in workloads/README.md. The exit code is 0 if the run passes, 1 if it fails, and 2 if the lab itself was the limit.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			summary, err := flags.run(cmd, args[0])

@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternet/lanternet/internal/lab/process"
+	"github.com/lanternet/lanternet/internal/lab/report"
 	"github.com/lanternet/lanternet/internal/lab/siege"
 )
 
@@ -30,6 +32,9 @@ func main() {
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "lanternet-lab:", err)
+		if errors.Is(err, report.ErrNotMade) {
+			os.Exit(2)
+		}
 		os.Exit(1)
 	}
 }

@@ -15,10 +15,10 @@ import (
 // rigFlags say what sim runs a workload file on.
 type rigFlags struct {
 	sim.Rig
-	set      pflag.FlagSet
-	prices   string
-	lopsided uint8
-	memory   uint
+	set    pflag.FlagSet
+	prices string
+	shape
+	memory uint
 }
 
 func (f *rigFlags) register(cmd *cobra.Command) {
@@ -28,7 +28,7 @@ func (f *rigFlags) register(cmd *cobra.Command) {
 	flags.Float64Var(&f.ClientCores, "client-cores", 0, "the cores of a machine's applications (default: plenty, or the nodes' if the file names its machines)")
 	flags.StringVar(&f.prices, "prices", "", "charge the prices in this `file`, which fit wrote")
 	flags.UintVar(&f.memory, "memory", 0, "keep within so many `GiB` if it can, and ask for huge pages, which makes a large run faster")
-	registerTrial(flags, &f.Options, &f.lopsided)
+	registerTrial(flags, &f.Options, &f.shape)
 	cmd.Flags().AddFlagSet(flags)
 }
 
@@ -50,11 +50,11 @@ func (f *rigFlags) check(cmd *cobra.Command, hasFile bool) (err error) {
 }
 
 func (f *rigFlags) run(cmd *cobra.Command, path string, asJSON bool) error {
-	w, err := readWorkload(path)
+	w, err := f.read(path)
 	if err != nil {
 		return err
 	}
-	w.Lopsided, f.Progress = int(f.lopsided), cmd.ErrOrStderr()
+	f.Progress = cmd.ErrOrStderr()
 	if f.prices != "" {
 		file, err := os.ReadFile(f.prices)
 		if err == nil {

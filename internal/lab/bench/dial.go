@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/lab/process"
 	"github.com/lanternet/lanternet/internal/lab/trial"
 )
 
@@ -14,7 +15,7 @@ import (
 func (l *load) transport(p *trial.Party) *client.Transport {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	key, pool := p.Key, l.Pool(p)
+	key, pool := p.Key, [2]int{p.Host, l.Pool(p)}
 	if l.transports[pool] == nil {
 		t := client.NewTransport()
 		t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -34,7 +35,7 @@ func (l *load) dial(ctx context.Context, network, address string, out, back time
 		return nil, err
 	}
 	far = l.packets.Watch(far)
-	if out+back == 0 {
+	if h := &l.Plan.Hardware; out+back == 0 && h.Jitter == 0 && h.Loss == 0 {
 		return far, nil
 	}
 	outer, inner := net.Pipe()
@@ -51,7 +52,7 @@ func (l *load) after(d time.Duration) time.Time {
 	return time.Now().Add(d)
 }
 
-// delay copies bytes, each a fixed time after it came, and then closes both ends.
+// delay copies bytes, each some time after it came and in order, and then closes both ends.
 func (l *load) delay(to, from net.Conn, by time.Duration) {
 	type chunk struct {
 		due  time.Time
@@ -65,7 +66,7 @@ func (l *load) delay(to, from net.Conn, by time.Duration) {
 			if err != nil {
 				return
 			}
-			inFlight <- chunk{l.after(by), bytes.Clone(buf[:n])}
+			inFlight <- chunk{l.after(by + l.Plan.Hardware.Delay(process.Random, 2*by)), bytes.Clone(buf[:n])}
 		}
 	}()
 	for c := range inFlight {

@@ -17,16 +17,30 @@ import (
 
 const surveyTime = 500 * time.Millisecond
 
-// direct carries out the churn and the faults, each at its time.
+// direct carries out the churn and the faults, each at its time. A survey starts shortly before each draw, and
+// nothing waits for it: where nobody has answered in time, the last answer must do.
 func (r *run) direct(ctx context.Context) error {
+	wanted := make(chan struct{}, 1)
+	var surveyor sync.WaitGroup
+	defer surveyor.Wait()
+	defer close(wanted)
+	surveyor.Go(func() {
+		for range wanted {
+			r.fleet.survey(ctx)
+		}
+	})
 	for {
 		at, draws, ok := r.Director.Next()
+		surveyed := draws && !r.dealt() // hosts that share a run would get different answers
+		if surveyed && sleepUntil(ctx, r.Zero.Add(at-surveyTime)) && len(wanted) == 0 {
+			wanted <- struct{}{}
+		}
 		if !ok || !sleepUntil(ctx, r.Zero.Add(at)) {
 			return nil
 		}
 		var sections []workload.Section
-		if draws && r.alone() { // hosts that share a run would get different answers
-			sections = r.fleet.survey(ctx)
+		if surveyed {
+			sections = r.Sections()
 		}
 		if err := r.fleet.act(sections); err != nil && r.alone() {
 			return err
@@ -67,6 +81,9 @@ func (f *fleet) act(sections []workload.Section) error {
 		done.Add(1)
 		return do(n)
 	})
+	if action.Do.Strains() || action.Do == workload.Heal {
+		err = errors.Join(err, f.strain())
+	}
 	f.Enacted(action, int(done.Load()), time.Now())
 	if action.Do == workload.Partition || action.Do == workload.Heal || action.Do == workload.Restart {
 		f.cut()
@@ -141,14 +158,13 @@ func (f *fleet) arm(l *life, n *workload.Node) {
 	}
 }
 
-// survey returns the sections as they are now, after asking one member of each.
-func (f *fleet) survey(ctx context.Context) []workload.Section {
-	// Where nobody answers in time, the last answer must do, or the events would fall behind.
+// survey asks one member of each section, so that the run learns how the sections now stand.
+func (f *fleet) survey(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTime)
 	defer cancel()
 	lives := map[quorum.PublicKey]*life{}
 	for _, l := range f.all(serving) {
-		lives[f.Director.Nodes[l.slot].Secret.Public()] = l
+		lives[l.key] = l
 	}
 	var group sync.WaitGroup
 	for _, section := range f.Sections() {
@@ -162,5 +178,4 @@ func (f *fleet) survey(ctx context.Context) []workload.Section {
 		})
 	}
 	group.Wait()
-	return f.Sections()
 }

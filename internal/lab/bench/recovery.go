@@ -53,7 +53,7 @@ func (f *fleet) lift() error {
 	f.changing.Lock()
 	defer f.changing.Unlock()
 	revive := func(n *workload.Node) error { return f.restart(n, workload.Old) }
-	err := errors.Join(f.each(f.Director.Lift(), revive), f.each(f.Director.Nodes, f.adjust))
+	err := errors.Join(f.each(f.Director.Lift(), revive), f.each(f.Director.Nodes, f.adjust), f.strain())
 	f.cut()
 	return err
 }

@@ -43,6 +43,7 @@ type Spec struct {
 	Seeds                  []chain.Contact
 	Within                 address.Prefix // where a newcomer is to land
 	RTT                    workload.RoundTrips
+	Hardware               workload.Hardware
 	Cuts                   [][]quorum.PublicKey
 	Verbose                bool  // log at debug level
 	CPUs                   []int // the only cores to use, if there are any
@@ -288,9 +289,6 @@ func (p *Process) Killed() bool {
 	return p.Exited() && p.cmd.ProcessState.Sys().(syscall.WaitStatus).Signal() == syscall.SIGKILL
 }
 
-// OwnCPU returns the CPU time of the calling process, without its children's.
-func OwnCPU() time.Duration { return cpuTime(os.Getpid()) }
-
 // OwnPeakBytes returns the most memory that the calling process has had resident.
 func OwnPeakBytes() int64 { return peakBytes(os.Getpid()) }
 
@@ -308,7 +306,11 @@ func peakBytes(pid int) int64 { return memory(pid, "status", "VmHWM:") }
 
 // memory returns the bytes on one line of a process's file in /proc, or 0 if there is none.
 func memory(pid int, file, label string) int64 {
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, file))
+	return kibibytes(fmt.Sprintf("/proc/%d/%s", pid, file), label)
+}
+
+func kibibytes(file, label string) int64 {
+	text, _ := os.ReadFile(file)
 	_, line, _ := strings.Cut(string(text), label)
 	var kib int64
 	_, _ = fmt.Sscan(line, &kib)
@@ -323,6 +325,7 @@ func (p *Process) Sample() cost.Sample {
 // Usage is what a process has used since it started.
 type Usage struct {
 	CPU         time.Duration // the operating system's figure
+	PacketCPU   time.Duration // the part of that which was the hardware's price for packets
 	PeakBytes   int64         // likewise, of resident memory
 	PeerBytes   int64         // sent to other nodes, with TLS's own
 	APIBytes    int64         // to and from applications
@@ -342,6 +345,7 @@ func (p *Process) Usage() Usage {
 	}
 	u.PeakBytes = max(u.PeakBytes, m.peakBytes.Load())
 	u.PeerBytes, u.APIBytes = m.peerBytes.Load(), m.apiBytes.Load()
+	u.PacketCPU = time.Duration(m.packetCPU.Load())
 	u.Work, u.Connections = m.work.Read(), m.connections.Load()
 	return *u
 }

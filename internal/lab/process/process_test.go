@@ -3,6 +3,7 @@ package process
 import (
 	"fmt"
 	"os"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -93,6 +94,35 @@ func TestDelaysAndPartitions(t *testing.T) {
 		const want = "[answer@5ms dialled@200ms same side@1.005s first@1.04s second@1.04s healed@2.04s lost@11s end@1m2s]"
 		if w.note("end"); fmt.Sprint(w.events) != want {
 			t.Errorf("got %v", w.events)
+		}
+	})
+}
+
+func TestAFrameThatIsLostHoldsUpThoseBehindIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const frames = 200
+		peer, w := chain.Contact{Key: quorum.PublicKey{2}}, &wires{start: time.Now()}
+		n := newNetwork(quorum.PublicKey{4}, nil, new(meters))
+		timer := time.AfterFunc(time.Hour, n.release)
+		n.out, n.in, n.setAlarm = w, w, func(after time.Duration) { timer.Reset(after) }
+		n.hardware = workload.Hardware{Jitter: 5, Loss: 0.2}
+		for i := range frames {
+			n.Send(peer, [][]byte{fmt.Append(nil, i)})
+			time.Sleep(time.Millisecond / 10)
+		}
+		time.Sleep(170 * time.Millisecond)
+		w.mu.Lock()
+		early := len(w.events)
+		w.mu.Unlock()
+		time.Sleep(1000 * time.Hour)
+		w.note("end")
+		for i, event := range w.events[:frames] {
+			if !strings.HasPrefix(event, fmt.Sprint(i, "@")) {
+				t.Fatalf("frame %d is %s", i, event)
+			}
+		}
+		if early == frames || len(n.last) > 0 {
+			t.Errorf("%d frames came before any timeout, and %d peers are remembered", early, len(n.last))
 		}
 	})
 }

@@ -7,8 +7,10 @@ import (
 	"os"
 	"runtime"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -29,13 +31,41 @@ func cpuTime(pid int) time.Duration {
 	return time.Duration(t.Nano())
 }
 
-// HostCPU returns the time for which this machine's cores have been busy, with anything, since it started.
-func HostCPU() time.Duration {
+// OwnCPU returns the CPU time of the calling process, without its children's.
+// It bypasses Go's scheduler, which would cost more than the call.
+func OwnCPU() time.Duration {
+	var t unix.Timespec
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&t)), 0) // it cannot fail
+	return time.Duration(t.Nano())
+}
+
+// OwnCPUs returns the cores that the calling process may use.
+func OwnCPUs() (cpus []int) {
+	var own unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &own) // it fails only beyond 1,024 cores, and then there are none
+	for cpu := 0; len(cpus) < own.Count(); cpu++ {
+		if own.IsSet(cpu) {
+			cpus = append(cpus, cpu)
+		}
+	}
+	return cpus
+}
+
+// HostCPU returns the time for which this machine's cores have been busy, with anything, since it started: all, and each.
+func HostCPU() (all time.Duration, cores map[int]time.Duration) {
 	const tick = 10 * time.Millisecond
 	stat, _ := os.ReadFile("/proc/stat")
-	var user, nice, system, idle, disk, hard, soft time.Duration
-	_, _ = fmt.Sscanf(string(stat), "cpu %d %d %d %d %d %d %d", &user, &nice, &system, &idle, &disk, &hard, &soft)
-	return (user + nice + system + hard + soft) * tick
+	cores = map[int]time.Duration{}
+	for line := range strings.Lines(string(stat)) {
+		var name string
+		var user, nice, system, idle, disk, hard, soft time.Duration
+		_, _ = fmt.Sscan(line, &name, &user, &nice, &system, &idle, &disk, &hard, &soft)
+		if cpu, err := strconv.Atoi(strings.TrimPrefix(name, "cpu")); err == nil {
+			cores[cpu] = (user + nice + system + hard + soft) * tick
+			all += cores[cpu]
+		}
+	}
+	return all, cores
 }
 
 // onCPUs calls start, whose child then has only some cores from its first instruction. With none it has the caller's.

@@ -20,4 +20,10 @@ func onCPUs(_ []int, start func() error) error { return start() }
 func KeepOff([]int) (restore func(), err error) { return nil, errors.ErrUnsupported }
 
 // HostCPU is known only on Linux.
-func HostCPU() time.Duration { return 0 }
+func HostCPU() (all time.Duration, cores map[int]time.Duration) { return 0, nil }
+
+// OwnCPU is known only on Linux.
+func OwnCPU() time.Duration { return 0 }
+
+// OwnCPUs are known only on Linux.
+func OwnCPUs() []int { return nil }

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -57,7 +58,9 @@ type Part struct {
 
 // Report is the verdict on a run, and its figures.
 type Report struct {
-	Pass            bool               `json:"pass"`
+	Pass bool `json:"pass"`
+	// NotMade says what the lab ran short of, if that is why the run has not passed.
+	NotMade         string             `json:"not_made,omitempty"`
 	Violations      []string           `json:"violations"`
 	ViolationCounts map[check.Kind]int `json:"violation_counts,omitempty"`
 	// ReceiptsSafe says that every message with a receipt was read, once and in order, even if the run failed.
@@ -102,6 +105,7 @@ func Merge(summaries []*Summary) *Report {
 	all.checkAttacks()
 	r := all.report()
 	r.ReceiptsSafe = finished == all.Hosts && !r.breaks(check.Lost, check.Unverified, check.Duplicate, check.Reordered, check.Forged)
+	r.excuse(all)
 	return r
 }
 
@@ -113,6 +117,10 @@ func (r *Report) breaks(kinds ...check.Kind) bool {
 func (s *Summary) merge(other *Summary) {
 	s.Violations.Merge(other.Violations)
 	s.Gaps.Merge(other.Gaps)
+	s.NotMade = cmp.Or(s.NotMade, other.NotMade)
+	if other.FirstOverdue != nil {
+		s.Overdue(*other.FirstOverdue)
+	}
 	for _, note := range other.Notes {
 		s.Note(note)
 	}

@@ -33,7 +33,11 @@ type Summary struct {
 	Host, Hosts int
 	// Unfinished says what the host was doing, unless this is its last word.
 	Unfinished string
-	Violations check.Violations
+	// NotMade says what the host ran out of, if that ended its run.
+	NotMade string `json:",omitempty"`
+	// FirstOverdue is when the first message was scheduled that took longer than the deadline.
+	FirstOverdue *time.Duration `json:",omitempty"`
+	Violations   check.Violations
 	// Gaps are there if the host is one of several, and so cannot judge them.
 	Gaps    check.Gaps `json:",omitzero"`
 	Notes   []string
@@ -71,8 +75,9 @@ type Window struct {
 	Elsewhere     Histogram // the part of Receipt with neither end in the busiest recipient's section
 	Busy          Histogram // the cores in use on each host, whatever used them
 	Counts        Counts
-	Receipts      int64 // that arrived in it, whenever their messages were scheduled
-	InFlight      int64 // messages sent and without a receipt, at its end
+	Receipts      int64  // that arrived in it, whenever their messages were scheduled
+	InFlight      int64  // messages sent and without a receipt, at its end
+	Limit         *Limit `json:",omitempty"` // the first
 	// These are maxima.
 	Lag, FaultLag time.Duration
 	Memory        Memory
@@ -100,6 +105,7 @@ const (
 	Sent       = "sent"
 	Delivered  = "delivered"
 	CPU        = "cpu_ns"
+	PacketCPU  = "packet_cpu_ns" // the part of CPU that was the hardware's price for packets
 	RunnerCPU  = "runner_cpu_ns"
 	PeerBytes  = "peer_bytes"
 	APIBytes   = "api_bytes"
@@ -167,6 +173,9 @@ func (w *Window) merge(other Window) {
 	w.Lag, w.FaultLag = max(w.Lag, other.Lag), max(w.FaultLag, other.FaultLag)
 	w.Memory.Raise(other.Memory)
 	w.Crossed = max(w.Crossed, other.Crossed)
+	if w.Limit == nil || other.Limit != nil && other.Limit.At < w.Limit.At {
+		w.Limit = other.Limit
+	}
 }
 
 // NewSummary returns an empty summary.

@@ -55,6 +55,9 @@ func (r *Report) String() string {
 	if r.Pass {
 		return b.String() + "PASS\n"
 	}
+	if r.NotMade != "" {
+		return b.String() + "NOT MADE: " + r.NotMade + "\n"
+	}
 	return b.String() + "FAIL\n"
 }
 

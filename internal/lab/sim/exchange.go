@@ -90,7 +90,7 @@ func (n *Node) answerPing(x *exchange) {
 
 func (x *exchange) toNode(arrive func()) {
 	h := x.from.host
-	x.up = max(x.up, h.now+h.latency(x.from.place, x.node.place))
+	x.up = max(x.up, h.now+h.transit(x.from.place, x.node.place))
 	h.post(x.node.host, x.up, arrive)
 }
 
@@ -116,7 +116,7 @@ func (x *exchange) hangUp() {
 
 func (x *exchange) answer(event call.Event, last bool) {
 	h := x.node.host
-	x.down = max(x.down, h.now+h.latency(x.node.place, x.from.place))
+	x.down = max(x.down, h.now+h.transit(x.node.place, x.from.place))
 	h.post(x.from.host, x.down, func() {
 		if !x.closed {
 			x.closed = last

@@ -67,6 +67,12 @@ func (l *lane) latency(a, b place) time.Duration {
 	return time.Duration(float64(w.setup.Latency) * (0.05 + distance + l.dice.Float64()/10))
 }
 
+// transit returns how long one packet takes, with the hardware's jitter and loss.
+func (l *lane) transit(a, b place) time.Duration {
+	latency := l.latency(a, b)
+	return latency + l.w.setup.hardware.Delay(l.dice.Rand, 2*latency)
+}
+
 // conn is one process's end of a connection.
 type conn struct {
 	peer    *Node
@@ -127,7 +133,7 @@ func (n *Node) send(send core.Send) {
 	if h.dice.chance(w.weather.Loss) {
 		return
 	}
-	at := max(n.leaves(len(data))+h.latency(n.place, c.peer.place), c.clear)
+	at := max(n.leaves(len(data))+h.transit(n.place, c.peer.place), c.clear)
 	c.clear = at
 	if h.dice.chance(w.weather.Reordering) {
 		at += h.dice.between(0, w.weather.Delay)
@@ -229,7 +235,7 @@ func (p *process) accept(c *conn) {
 // trim closes the idlest connections, while a process has too many of either kind. The goodbye takes no time here.
 func (n *Node) trim(p *process) {
 	if now := n.host.now; now >= p.idleFrom { // or a node that thousands call would go through them all for each
-		p.idleFrom = n.trimBy(p, len(p.conns)-p.kept-core.Strangers, false)
+		p.idleFrom = n.trimBy(p, len(p.conns)-p.kept-cmp.Or(n.w.setup.hardware.Strangers, core.Strangers), false)
 	}
 	n.trimBy(p, p.kept-core.Near, true)
 }

@@ -62,7 +62,34 @@ func (r *runner) act(action workload.Action) {
 	if slices.Contains([]workload.Verb{workload.Partition, workload.Heal, workload.Restart}, action.Do) {
 		r.cut()
 	}
+	if action.Do.Strains() || action.Do == workload.Heal {
+		r.strain()
+	}
 	r.Enacted(action, len(action.Nodes), r.w.Now())
+}
+
+// starvedShare is about what the nodes of a real machine keep of its CPU beside the lab's busy loops.
+const starvedShare = 0.25
+
+// strain makes the machines as slow as the director's books have them.
+func (r *runner) strain() {
+	for slot, n := range r.bySlot {
+		n.drag = r.strainOf(slot).Sync
+	}
+	if r.rig.CoresFrom > 0 { // they still have plenty
+		return
+	}
+	for machine, h := range r.w.hosts {
+		h.setCores(r.rig.Cores)
+		if r.Director.Strain(machine).Starved {
+			h.speed *= starvedShare
+		}
+	}
+}
+
+func (r *runner) strainOf(slot int) workload.Strain {
+	machine, _ := r.deal.Node(slot)
+	return r.Director.Strain(machine)
 }
 
 // newcomer starts a node with an empty disk, in place of any other at its slot's endpoint.
@@ -71,7 +98,7 @@ func (r *runner) newcomer(booked *workload.Node) *Node {
 	r.slots = append(r.slots, booked.Slot)
 	delete(w.listeners, endpoint)
 	n := w.addNode(booked.Secret, endpoint, w.pool.NewMemory())
-	n.aim = booked.Within
+	n.aim, n.drag = booked.Within, r.strainOf(booked.Slot).Sync
 	n.Start()
 	return n
 }

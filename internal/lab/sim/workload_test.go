@@ -71,6 +71,35 @@ func TestFewerCoresMakeAWorkloadSlower(t *testing.T) {
 	}
 }
 
+func TestHardwareAndStrainsMakeAWorkloadSlower(t *testing.T) {
+	t.Parallel()
+	all := 1.0
+	median := func(h workload.Hardware, faults ...workload.Fault) float64 {
+		w := workloadtest.Shipped(t, "smoke")
+		w.Nodes, w.Duration, w.Rate, w.Machines, w.Hardware, w.Faults = 25, 3, 5, 5, h, faults
+		w.Hardware.Cores = 1
+		r := runWorkload(t, w, sim.Rig{})
+		if !r.Pass || (r.Counts[report.PacketCPU] > 0) != (h.Packet > 0) {
+			t.Errorf("with %+v the run failed, or packets were miscounted", h)
+		}
+		return r.Receipt.P50
+	}
+	none := workload.Hardware{}
+	plain := median(none)
+	for name, slower := range map[string]float64{
+		"packets":   median(workload.Hardware{Packet: 350}),
+		"jitter":    median(workload.Hardware{Jitter: 20}),
+		"loss":      median(workload.Hardware{Loss: 0.2}),
+		"syncs":     median(workload.Hardware{Sync: 30}),
+		"starve":    median(none, workload.Fault{Do: workload.Starve, Group: "a", Fraction: &all, Machines: true}),
+		"slow disk": median(none, workload.Fault{Do: workload.SlowDisk, Group: "a", Fraction: &all, Machines: true, Sync: 50}),
+	} {
+		if slower < 1.5*plain {
+			t.Errorf("p50 is %.1f ms with %s, and %.1f ms without", slower, name, plain)
+		}
+	}
+}
+
 func TestCoresArePlentyUntilTheirTime(t *testing.T) {
 	t.Parallel()
 	w := workloadtest.Shipped(t, "smoke")

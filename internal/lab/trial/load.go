@@ -241,6 +241,9 @@ func (t *Trial) Book(m *Message, path []call.Hop, proofBytes int) float64 {
 	w.Counts.Add(report.Counts{report.Sent: 1}, 1)
 	w.Lag, w.Crossed = max(w.Lag, m.Started.Sub(m.Scheduled)), max(w.Crossed, crossed)
 	w.Receipt.Add(ms)
+	if ms > float64(check.Deadline.Milliseconds()) {
+		t.summary.Overdue(m.At)
+	}
 	if m.In.elsewhere {
 		w.Elsewhere.Add(ms)
 	}

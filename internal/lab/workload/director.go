@@ -81,7 +81,9 @@ type Director struct {
 	stranded []address.Prefix
 	absences []*absence
 	groups   map[string][]*Node
-	cut      map[string]bool // by group
+	cut      map[string]bool   // by group
+	machines map[string][]int  // of each group that was drawn by machine
+	strains  map[string]Strain // by group
 	minted   int
 
 	assumed *survey
@@ -92,6 +94,7 @@ func (p *Plan) Direct(mortalAnchors bool) *Director {
 	d := &Director{
 		plan: p, random: p.Random("victims", 0), end: p.Duration.Duration(),
 		byKey: map[quorum.PublicKey]*Node{}, groups: map[string][]*Node{}, cut: map[string]bool{},
+		machines: map[string][]int{}, strains: map[string]Strain{},
 	}
 	for _, seeded := range p.Seeded {
 		n := d.add(seeded.Secret)
@@ -223,6 +226,7 @@ func (d *Director) afflict(e event, s *survey) []*Node {
 			nodes = append(nodes, n)
 		}
 	}
+	d.strain(f)
 	if f.Do == Partition || f.Do == Heal {
 		d.cut[f.Group] = f.Do == Partition
 	}
@@ -232,7 +236,7 @@ func (d *Director) afflict(e event, s *survey) []*Node {
 	return nodes
 }
 
-// Lift ends every pause and partition. It returns the nodes that are to be started again with their old disks:
+// Lift ends every pause, partition and strain. It returns the nodes that are to be started again with their old disks:
 // all that faults have killed, if that has cost a section its quorum. Attackers and departed nodes stay as they are.
 func (d *Director) Lift() (revived []*Node) {
 	for _, n := range d.Nodes {
@@ -242,6 +246,7 @@ func (d *Director) Lift() (revived []*Node) {
 		}
 	}
 	clear(d.cut)
+	clear(d.strains)
 	d.stranded = nil
 	return revived
 }
@@ -285,7 +290,8 @@ func (d *Director) fillByMachine(f Fault, s *survey) (group []*Node) {
 		}
 	}
 	wanted, dooms := int(*f.Fraction*float64(len(machines))+rounding), d.plan.dooms(f.Group)
-	protected := func(n *Node) bool { return n.spared || (dooms && !s.keepsQuorum(n)) }
+	stops := !d.plan.onlyStrains(f.Group)
+	protected := func(n *Node) bool { return (stops && n.spared) || (dooms && !s.keepsQuorum(n)) }
 	for _, machine := range d.random.Perm(len(machines)) {
 		if wanted == 0 {
 			break
@@ -296,6 +302,7 @@ func (d *Director) fillByMachine(f Fault, s *survey) (group []*Node) {
 		}
 		if !slices.ContainsFunc(nodes, protected) {
 			group, wanted = append(group, nodes...), wanted-1
+			d.machines[f.Group] = append(d.machines[f.Group], machine)
 			continue
 		}
 		for i, n := range nodes {
@@ -327,6 +334,7 @@ func (d *Director) apply(e event, n *Node, s *survey) bool {
 		if n.Paused = false; d.cut[f.Group] {
 			n.cuts--
 		}
+	case Starve, SlowDisk: // which are booked against the machine
 	default:
 		if !slices.Contains(n.Attacks, e.fault) {
 			if n.Attacks = append(n.Attacks, e.fault); !s.mostlyHonest(n) {

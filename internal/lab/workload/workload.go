@@ -41,6 +41,7 @@ type Workload struct {
 	Churn      []Churn     `json:"churn,omitempty"`
 	Faults     []Fault     `json:"faults,omitempty"`
 	Machines   int         `json:"machines,omitempty"`
+	Hardware   Hardware    `json:"hardware,omitzero"`
 	Stretches  []Stretch   `json:"stretches,omitempty"`
 
 	// Lopsided is not part of the format. If set, the nodes form the tree
@@ -97,13 +98,14 @@ type Churn struct {
 
 // Fault is something done to a group of nodes.
 type Fault struct {
-	At       Seconds  `json:"at_s"`
-	Do       Verb     `json:"do"`
-	Group    string   `json:"group"`
-	Fraction *float64 `json:"fraction,omitempty"`
-	Where    Where    `json:"where,omitempty"`
-	Disk     Disk     `json:"disk,omitempty"`
-	Back     int      `json:"back,omitempty"`
+	At       Seconds      `json:"at_s"`
+	Do       Verb         `json:"do"`
+	Group    string       `json:"group"`
+	Fraction *float64     `json:"fraction,omitempty"`
+	Where    Where        `json:"where,omitempty"`
+	Disk     Disk         `json:"disk,omitempty"`
+	Back     int          `json:"back,omitempty"`
+	Sync     Milliseconds `json:"sync_ms,omitempty"` // that SlowDisk adds to each sync
 	// Machines makes Fraction a share of the machines, all of whose nodes join the group.
 	Machines bool `json:"machines,omitempty"`
 }
@@ -118,6 +120,8 @@ const (
 	Pause      Verb = "pause"
 	Partition  Verb = "partition"
 	Heal       Verb = "heal"
+	Starve     Verb = "starve"
+	SlowDisk   Verb = "slow_disk"
 	Silent     Verb = "silent"
 	Forge      Verb = "forge"
 	Equivocate Verb = "equivocate"
@@ -185,14 +189,17 @@ func Parse(file []byte) (*Workload, error) {
 		w.checkLoad(&p)
 		w.checkChurn(&p)
 		w.checkFaults(&p)
+		w.checkHardware(&p)
 	}
 	if len(p) > 0 {
-		return nil, errors.Join(p...)
+		return nil, p.err()
 	}
 	return &w, nil
 }
 
 type problems []error
+
+func (p problems) err() error { return errors.Join(p...) }
 
 func (p *problems) require(ok bool, format string, args ...any) {
 	if !ok {
@@ -251,10 +258,10 @@ func (w *Workload) length(c Churn) Seconds {
 }
 
 func (w *Workload) checkFaults(p *problems) {
-	filled, last := map[string]bool{}, Seconds(0)
+	filled, ofMachines, last := map[string]bool{}, map[string]bool{}, Seconds(0)
 	for i, f := range w.Faults {
 		p.require(f.At >= last, "faults[%d]: out of time order", i)
-		p.require(f.Do.Byzantine() || slices.Contains([]Verb{Kill, Restart, Pause, Partition, Heal}, f.Do), "faults[%d]: cannot do %q", i, f.Do)
+		p.require(f.Do.Byzantine() || f.Do.Strains() || slices.Contains([]Verb{Kill, Restart, Pause, Partition, Heal}, f.Do), "faults[%d]: cannot do %q", i, f.Do)
 		p.require(f.Group != "", "faults[%d]: group is missing", i)
 		p.require(filled[f.Group] || (f.Fraction != nil && share(*f.Fraction)), "faults[%d]: the first fault of a group needs a fraction from 0 to 1", i)
 		p.require(f.Where.valid(), "faults[%d]: where is %q", i, f.Where)
@@ -262,6 +269,11 @@ func (w *Workload) checkFaults(p *problems) {
 			"faults[%d]: a fault of machines needs their number, and can have no where and no attack", i)
 		p.require(f.Disk == "" || (f.Do == Restart && slices.Contains([]Disk{Old, RolledBack, Empty}, f.Disk)), "faults[%d]: %s cannot have disk %q", i, f.Do, f.Disk)
 		p.require(f.Back >= 0 && (f.Back > 0) == (f.Do == OldKeyFork), "faults[%d]: back must be positive for old_key_fork, and absent otherwise", i)
+		if !filled[f.Group] {
+			ofMachines[f.Group] = f.Machines
+		}
+		p.require(!f.Do.Strains() || ofMachines[f.Group], "faults[%d]: %s needs a group of machines", i, f.Do)
+		p.require(f.Sync >= 0 && (f.Sync > 0) == (f.Do == SlowDisk), "faults[%d]: sync_ms must be positive for slow_disk, and absent otherwise", i)
 		filled[f.Group], last = true, f.At
 	}
 }
@@ -297,7 +309,7 @@ func (w *Workload) ending(i int) *Fault {
 // dooms reports whether a group is, sooner or later, lost to its sections for good.
 func (w *Workload) dooms(group string) bool {
 	for i, f := range w.Faults {
-		if f.Group == group && f.Do != Heal && (f.Disk == Empty || w.ending(i) == nil) {
+		if f.Group == group && f.Do != Heal && !f.Do.Strains() && (f.Disk == Empty || w.ending(i) == nil) {
 			return true
 		}
 	}

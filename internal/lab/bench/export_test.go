@@ -1,0 +1,4 @@
+package bench
+
+// LeastDisk lets a test fill any disk.
+var LeastDisk = &leastDisk
