@@ -50,6 +50,9 @@ func (q *Queue) Next() time.Time {
 // Due reports whether a timer is.
 func (q *Queue) Due(now time.Time) bool { return len(q.timers) > 0 && !q.timers[0].at.After(now) }
 
+// First returns the first timer's function.
+func (q *Queue) First() func() { return q.timers[0].run }
+
 // RunFirst stops the first timer, and runs its function.
 func (q *Queue) RunFirst() { heap.Pop(&q.timers).(*Timer).run() }
 

@@ -31,6 +31,19 @@ func TestMachinesOfTheirOwnPayForPacketsAndCanBeStrained(t *testing.T) {
 	if busy := r.Timeline[0].Busy; busy.Count != 2 || math.Abs(busy.Max-1) > 0.15 {
 		t.Errorf("with one of two machines starved, their cores were busy for %+v", busy)
 	}
+	if quick, slow := r.Timeline[0].SyncLength.P50, r.Timeline[1].SyncLength.P99; quick > 100 || slow < 300 {
+		t.Errorf("syncs took %v ms before the disks were slow, and %v ms then", quick, slow)
+	}
+	kinds := map[string]report.Kind{}
+	for _, kind := range r.Kinds {
+		kinds[kind.Name] = kind
+	}
+	if k := kinds["peer Propose"]; min(k.Count, k.Frames, k.Bytes, k.FramesOut) == 0 || k.CPU == 0 {
+		t.Errorf("proposals took %+v", k)
+	}
+	if kinds["call Send"].Count < r.Sent/2 || kinds["timer membership.patrol"].Count == 0 || kinds[report.Outside].CPU <= 0 {
+		t.Errorf("calls, timers or the rest are miscounted: %+v", r.Kinds)
+	}
 	if slow := r.Timeline[1].Receipt.P50; slow < 600 {
 		t.Errorf("with half of the disks slow, two rounds took %v ms", slow)
 	}

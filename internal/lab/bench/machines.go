@@ -16,8 +16,9 @@ type machines struct {
 	// cpus has the cores of each machine, by its number. With none, its nodes have all of the host's.
 	cpus map[int][]int
 	// apart says that a lone host gives each machine cores of its own.
-	apart bool
-	hogs  map[int]func() // each ends the starving of one
+	apart  bool
+	packet time.Duration  // the price at present
+	hogs   map[int]func() // each ends the starving of one
 }
 
 // nodeCPUs returns the cores that the nodes of a run are to use, or none if they may use all.
@@ -96,10 +97,24 @@ func (m *machines) starve(starved func(machine int) bool) error {
 	return nil
 }
 
+// slow gives a node its price for packets, and its disk's delay. The caller holds f.changing.
+func (f *fleet) slow(l *life) {
+	l.PricePackets(f.machines.packet)
+	l.SlowDisk(f.Director.Strain(f.machines.of(l.slot)).Sync)
+}
+
+// charge begins the price for packets. Before time 0 it would only make the start slow.
+func (f *fleet) charge() error {
+	f.changing.Lock()
+	defer f.changing.Unlock()
+	f.machines.packet = f.Plan.Hardware.Packet.Duration()
+	return f.strain()
+}
+
 // strain makes the machines as slow as the director's books have them. The caller holds f.changing.
 func (f *fleet) strain() error {
 	for _, l := range f.all(func(l *life) bool { return !l.Exited() }) {
-		l.SlowDisk(f.Director.Strain(f.machines.of(l.slot)).Sync)
+		f.slow(l)
 	}
 	return f.machines.starve(func(machine int) bool { return f.Director.Strain(machine).Starved })
 }

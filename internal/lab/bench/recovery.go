@@ -48,10 +48,11 @@ func (r *run) recover(ctx context.Context) error {
 	return nil
 }
 
-// lift ends the faults that the director can.
+// lift ends the faults that the director can, and the price for packets.
 func (f *fleet) lift() error {
 	f.changing.Lock()
 	defer f.changing.Unlock()
+	f.machines.packet = 0
 	revive := func(n *workload.Node) error { return f.restart(n, workload.Old) }
 	err := errors.Join(f.each(f.Director.Lift(), revive), f.each(f.Director.Nodes, f.adjust), f.strain())
 	f.cut()

@@ -17,17 +17,25 @@ func (source) Uint64() uint64 { return rand.Uint64() }
 
 // payForPackets keeps the core busy for as long as a real machine's network would. Loopback is nearly free.
 // It goes by the process's own clock, so it costs the same on a core that is shared.
-func (m *meters) payForPackets(count int64, price time.Duration) {
+func (m *meters) payForPackets(count int64) {
+	price := time.Duration(m.packetPrice.Load())
 	if count == 0 || price == 0 {
 		return
 	}
-	began := OwnCPU()
-	spent := time.Duration(0)
-	for spent < time.Duration(count)*price {
-		spent = OwnCPU() - began
+	// A step that takes longer had other goroutines' work in it.
+	const longestStep = 20 * time.Microsecond
+	for owed, last := time.Duration(count)*price, OwnCPU(); owed > 0; {
+		now := OwnCPU()
+		if step := now - last; step < longestStep {
+			owed -= step
+			m.packetCPU.Add(int64(step))
+		}
+		last = now
 	}
-	m.packetCPU.Add(int64(spent))
 }
+
+// protocolCPU is the process's CPU time without the price for packets, which another goroutine may pay during a turn.
+func (m *meters) protocolCPU() time.Duration { return OwnCPU() - time.Duration(m.packetCPU.Load()) }
 
 const (
 	hogArgument = "child-hog"
@@ -59,6 +67,9 @@ func runHog() {
 	}
 	select {}
 }
+
+// PricePackets sets the CPU time that the node pays for each packet from now on.
+func (p *Process) PricePackets(price time.Duration) { p.meters.packetPrice.Store(int64(price)) }
 
 // SlowDisk adds a time to each of the node's syncs from now on, in place of any earlier one.
 func (p *Process) SlowDisk(by time.Duration) { p.meters.slowSync.Store(int64(by)) }

@@ -26,6 +26,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/lab/cost"
+	"github.com/lanternet/lanternet/internal/lab/meter"
 	"github.com/lanternet/lanternet/internal/lab/workload"
 	"github.com/lanternet/lanternet/internal/node"
 	"github.com/lanternet/lanternet/internal/wire"
@@ -320,6 +321,14 @@ func kibibytes(file, label string) int64 {
 // Sample returns the work of a running node so far, with what that took.
 func (p *Process) Sample() cost.Sample {
 	return cost.Sample{Work: p.meters.work.Read(), CPU: cpuTime(p.cmd.Process.Pid), SyncWait: time.Duration(p.meters.syncWait.Load())}
+}
+
+// AddDetail adds a node's work so far by kind, and its syncs by length. Like Usage, it costs the node nothing.
+func (p *Process) AddDetail(kinds *meter.Kinds, syncs *cost.Syncs) {
+	p.meters.kinds.AddTo(kinds)
+	for i := range syncs {
+		syncs[i] += p.meters.syncs[i].Load()
+	}
 }
 
 // Usage is what a process has used since it started.

@@ -46,9 +46,14 @@ func (b *Bins) UnmarshalJSON(data []byte) error {
 }
 
 // Add counts a value. Those under a thousandth share a bin.
-func (h *Histogram) Add(value float64) {
-	h.add(int(math.Ceil(math.Log(max(value, 1e-3))/math.Log(binWidth))), 1)
-	h.Max = max(h.Max, value)
+func (h *Histogram) Add(value float64) { h.AddMany(value, 1) }
+
+// AddMany counts a value so many times.
+func (h *Histogram) AddMany(value float64, times int64) {
+	if times > 0 {
+		h.add(int(math.Ceil(math.Log(max(value, 1e-3))/math.Log(binWidth))), times)
+		h.Max = max(h.Max, value)
+	}
 }
 
 func (h *Histogram) add(bin int, count int64) {

@@ -38,7 +38,10 @@ type Figures struct {
 	Lag           float64 `json:"generator_lag_ms"` // the most by which a send was late
 	FaultLag      float64 `json:"fault_lag_ms"`     // likewise, until churn or a fault had been carried out
 	Busy          Spread  `json:"host_cores_busy"`  // over hosts and periods
+	SyncLength    Spread  `json:"sync_ms"`
+	Seconds       float64 `json:"seconds"` // for which the nodes were measured
 	Counts        Counts  `json:"counts"`
+	Kinds         []Kind  `json:"kinds,omitempty"`
 }
 
 // Moment is one period of the timeline.
@@ -244,8 +247,10 @@ func describe(v check.Violations) []string {
 // figures sums up the windows from first until end.
 func (s *Summary) figures(first, end int) Figures {
 	var w Window
+	var length time.Duration
 	for _, other := range s.Windows[first:end] {
 		w.merge(other)
+		length += other.Length
 	}
 	in := func(window int) bool {
 		// What happened after the last window, while the mail was being read, counts in it.
@@ -266,6 +271,7 @@ func (s *Summary) figures(first, end int) Figures {
 		ProofBytes: each(float64(c[ProofBytes] + c[ClientProofBytes])), Frames: each(float64(c[Frames])), Syncs: each(float64(c[Syncs])),
 		ClientPackets: each(float64(c[ClientPackets])), PeakMiB: mib(w.Memory.Peak), PSSMiB: mib(w.Memory.PSS), RunnerMiB: mib(w.Memory.Runner),
 		Crossed: w.Crossed, Busy: w.Busy.Spread(), Counts: c,
+		SyncLength: w.SyncLength.Spread(), Seconds: round(length.Seconds()), Kinds: w.kinds(),
 		Lag: round(w.Lag.Seconds() * 1000), FaultLag: round(w.FaultLag.Seconds() * 1000),
 	}
 	for _, link := range s.Links {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/lab/check"
+	"github.com/lanternet/lanternet/internal/lab/meter"
 	"github.com/lanternet/lanternet/internal/lab/report"
 )
 
@@ -126,7 +127,7 @@ func TestStretchesAreReportedApart(t *testing.T) {
 // A host of the stand-in sees six minutes of 12.5 messages a second, and up to 4,200 links.
 func TestASummaryIsSmall(t *testing.T) {
 	for links, fits := range map[int]bool{4200: true, 10_000: false} {
-		s, random := hosts(1)[0], rand.New(rand.NewPCG(1, 2))
+		s, random := report.NewSummary("run", 0, 1000), rand.New(rand.NewPCG(1, 2))
 		s.Stretches = []report.Stretch{{}, {First: 6}, {First: 15}, {First: 20}, {First: 28}}
 		for i := range 4500 {
 			w, ms := s.Window(i%36), 200+300*random.ExpFloat64()
@@ -138,6 +139,11 @@ func TestASummaryIsSmall(t *testing.T) {
 			}
 			s.Crossing(i%36, random.IntN(12)).Add(ms)
 		}
+		for i := range 36 * 150 {
+			size := random.Int64N(1 << (i % 150 / 10))
+			row := meter.Row{Count: size, Frames: size / 2, Bytes: 200 * size, FramesOut: size / 3, BytesOut: 90 * size, CPU: 40 * size}
+			s.Window(i/150).Kinds.Add(meter.Kinds{fmt.Sprint("timer package.function", i%150): row}, 1)
+		}
 		for range links {
 			digest := [2]byte{byte(random.Uint32()), byte(random.Uint32())}
 			s.Links[report.Parent(random.Uint64()>>24)] = report.Link{Digest: digest, Window: random.IntN(36), Split: random.IntN(50) == 0, Merge: random.IntN(50) == 0}
@@ -147,12 +153,22 @@ func TestASummaryIsSmall(t *testing.T) {
 		}
 		file := s.File()
 		read, err := report.ReadSummary(bytes.NewReader(file))
-		if err != nil || len(file) > report.MaxBytes || (report.Merge([]*report.Summary{read}).ViolationCounts[check.Broken] == 0) != fits {
+		if err != nil || len(file) > report.MaxBytes || (read.Violations.Counts[check.Broken] == 0) != fits {
 			t.Errorf("%d links: %d bytes, %v, %v", links, len(file), read.Violations, err)
 		}
 		if fits && (!maps.Equal(read.Links, s.Links) || !maps.Equal(read.Windows[0].Receipt.Bins, s.Windows[0].Receipt.Bins)) {
 			t.Error("it did not come back as it was")
 		}
-		t.Logf("%d links: %d bytes", links, len(file))
+		sum := func(kinds meter.Kinds) (all meter.Row) {
+			for _, row := range kinds {
+				all = all.Plus(row, 1)
+			}
+			return all
+		}
+		kinds := read.Windows[0].Kinds
+		if sum(kinds) != sum(s.Windows[0].Kinds) || fits && len(kinds) < 10 {
+			t.Errorf("%d links: its kinds came back as %v", links, kinds)
+		}
+		t.Logf("%d links: %d bytes, with %d kinds", links, len(file), len(kinds))
 	}
 }

@@ -15,14 +15,15 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/lab/check"
 	"github.com/lanternet/lanternet/internal/lab/cost"
+	"github.com/lanternet/lanternet/internal/lab/meter"
 	"github.com/lanternet/lanternet/internal/lab/workload"
 )
 
 // Period is the length of a Window.
 const Period = workload.Period
 
-// MaxBytes bounds a written summary, so that a thousand are easy to collect.
-const MaxBytes = 50_000
+// MaxBytes bounds a written summary of one of a thousand hosts, so that all are easy to collect. Fewer have more each.
+const MaxBytes, manyHosts = 65_000, 1000
 
 // maxNotes keeps a report short when every host has something to say.
 const maxNotes = 20
@@ -74,11 +75,14 @@ type Window struct {
 	Receipt, Read Histogram // milliseconds from the scheduled send
 	Elsewhere     Histogram // the part of Receipt with neither end in the busiest recipient's section
 	Busy          Histogram // the cores in use on each host, whatever used them
+	SyncLength    Histogram // milliseconds, up to 41% too high
 	Counts        Counts
-	Receipts      int64  // that arrived in it, whenever their messages were scheduled
-	InFlight      int64  // messages sent and without a receipt, at its end
-	Limit         *Limit `json:",omitempty"` // the first
+	Kinds         meter.Kinds `json:",omitempty"`
+	Receipts      int64       // that arrived in it, whenever their messages were scheduled
+	InFlight      int64       // messages sent and without a receipt, at its end
+	Limit         *Limit      `json:",omitempty"` // the first
 	// These are maxima.
+	Length        time.Duration // for which the nodes were measured
 	Lag, FaultLag time.Duration
 	Memory        Memory
 	Crossed       int
@@ -102,18 +106,25 @@ type Counts map[string]int64
 
 // The counts from which a report works out its main figures. Any others are passed through.
 const (
-	Sent       = "sent"
-	Delivered  = "delivered"
-	CPU        = "cpu_ns"
-	PacketCPU  = "packet_cpu_ns" // the part of CPU that was the hardware's price for packets
-	RunnerCPU  = "runner_cpu_ns"
-	PeerBytes  = "peer_bytes"
-	APIBytes   = "api_bytes"
-	Frames     = "frames"
-	Syncs      = "fsyncs"
-	Links      = "links_received"
-	Repeated   = "links_repeated"
-	ProofBytes = "proof_bytes"
+	Sent        = "sent"
+	Delivered   = "delivered"
+	CPU         = "cpu_ns"
+	PacketCPU   = "packet_cpu_ns" // the part of CPU that was the hardware's price for packets
+	RunnerCPU   = "runner_cpu_ns"
+	PeerBytes   = "peer_bytes"
+	APIBytes    = "api_bytes"
+	Frames      = "frames"
+	Syncs       = "fsyncs"
+	Rounds      = "rounds"
+	JointRounds = "joint_rounds"
+	Retries     = "retries"
+	Takeovers   = "takeovers"
+	Handshakes  = "handshakes" // each counts at both ends
+	Checks      = "signature_checks"
+	Calls       = "calls"
+	Links       = "links_received"
+	Repeated    = "links_repeated"
+	ProofBytes  = "proof_bytes"
 	// ClientProofBytes and ClientLinks came to senders, with or for their receipts.
 	ClientProofBytes = "client_proof_bytes"
 	ClientLinks      = "client_links"
@@ -168,7 +179,10 @@ func (w *Window) merge(other Window) {
 	w.Read.merge(other.Read)
 	w.Elsewhere.merge(other.Elsewhere)
 	w.Busy.merge(other.Busy)
+	w.SyncLength.merge(other.SyncLength)
 	w.Counts.Add(other.Counts, 1)
+	w.Kinds.Add(other.Kinds, 1)
+	w.Length = max(w.Length, other.Length)
 	w.Receipts, w.InFlight = w.Receipts+other.Receipts, w.InFlight+other.InFlight
 	w.Lag, w.FaultLag = max(w.Lag, other.Lag), max(w.FaultLag, other.FaultLag)
 	w.Memory.Raise(other.Memory)
@@ -186,19 +200,18 @@ func NewSummary(run string, host, hosts int) *Summary {
 	}
 }
 
-// File returns s as gzipped JSON, within MaxBytes. If need be it leaves out links,
-// and so fails the run, since one of them might have had a rival.
+// File returns s as gzipped JSON, within its share of the room. If need be it names fewer kinds of work.
+// Then it leaves out links, and so fails the run, since one of them might have had a rival.
 func (s *Summary) File() []byte {
-	short := *s
-	for keys := slices.Sorted(maps.Keys(s.Links)); ; {
-		var file bytes.Buffer
-		packed := gzip.NewWriter(&file)
-		if err := errors.Join(json.NewEncoder(packed).Encode(&short), packed.Close()); err != nil {
-			panic(err) // there is nothing in it that JSON cannot say
+	short, room := *s, MaxBytes*max(manyHosts/s.Hosts, 1)
+	file := short.pack()
+	for kinds := 64; len(file) > room && kinds > 0; file = short.pack() {
+		kinds, short.Windows = kinds*2/3, slices.Clone(s.Windows)
+		for i := range short.Windows {
+			short.Windows[i].Kinds = fold(short.Windows[i].Kinds, kinds)
 		}
-		if file.Len() <= MaxBytes || len(keys) == 0 {
-			return file.Bytes()
-		}
+	}
+	for keys := slices.Sorted(maps.Keys(s.Links)); len(file) > room && len(keys) > 0; file = short.pack() {
 		keys, short.Links, short.Violations = keys[:len(keys)*3/4], LinkSet{}, check.Violations{}
 		for _, key := range keys {
 			short.Links[key] = s.Links[key]
@@ -206,6 +219,16 @@ func (s *Summary) File() []byte {
 		short.Violations.Add(check.Broken, "host %d had room for only %d of its %d links", s.Host, len(keys), len(s.Links))
 		short.Violations.Merge(s.Violations)
 	}
+	return file
+}
+
+func (s *Summary) pack() []byte {
+	var file bytes.Buffer
+	packed := gzip.NewWriter(&file)
+	if err := errors.Join(json.NewEncoder(packed).Encode(s), packed.Close()); err != nil {
+		panic(err) // there is nothing in it that JSON cannot say
+	}
+	return file.Bytes()
 }
 
 // ReadSummary reads a File.

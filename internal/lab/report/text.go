@@ -29,6 +29,7 @@ func (r *Report) String() string {
 	row("all", &r.Figures)
 	_ = table.Flush() // a Builder takes everything
 
+	r.writeWork(&b)
 	fmt.Fprintf(&b, "\nto reading: %v\n", r.Read)
 	fmt.Fprintf(&b, "to a receipt, away from the busiest recipient's section: %v\n", r.Elsewhere)
 	crossings := func(when string, all map[int]Spread) {
@@ -51,6 +52,7 @@ func (r *Report) String() string {
 	for _, line := range slices.Concat(r.Notes, r.Violations) {
 		fmt.Fprintln(&b, line)
 	}
+	r.writeGist(&b)
 	r.writeMail(&b)
 	if r.Pass {
 		return b.String() + "PASS\n"

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/lab/cost"
+	"github.com/lanternet/lanternet/internal/lab/meter"
 )
 
 // This file runs hosts in parallel, as a conservative discrete-event simulation does.
@@ -46,6 +47,10 @@ type lane struct {
 	running *Node      // whose turn it is
 	pieces  *pieces    // that turn, if it is computed so
 	calls   call.ID
+	// These are counted in a workload.
+	kinds *meter.Table
+	book  *meter.Book
+	syncs cost.Syncs
 
 	figures Figures // a lane hands these to the world at each barrier
 	trace   uint64
@@ -71,11 +76,18 @@ func (l *lane) open() {
 		if l.work != nil {
 			l.work[item] += int64(n)
 		}
+		if l.book != nil && l.running != nil {
+			l.running.signing += time.Duration(l.w.setup.Hosts.Prices.Node[item] * float64(n))
+		}
 		if l.pieces != nil {
 			l.pieces.pause()
 		}
 	})
 	l.network = &network
+	if l.w.setup.metered {
+		l.kinds = new(meter.Table)
+		l.book = meter.NewBook(l.kinds)
+	}
 }
 
 // Now returns the true time.

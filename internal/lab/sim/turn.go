@@ -245,6 +245,7 @@ func (n *Node) startSync() {
 	p.syncing = true
 	h.figures.Syncs++
 	took := n.drag + h.dice.between(n.w.setup.Sync/2, n.w.setup.Sync*3/2) + n.w.setup.hardware.SyncDelay(h.dice.Rand)
+	h.syncs[cost.SyncStep(took)]++
 	synced := func() {
 		if n.process == p {
 			if took > lag.QuickSync {

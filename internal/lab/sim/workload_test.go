@@ -38,6 +38,13 @@ func TestEveryFieldOfAWorkload(t *testing.T) {
 	if r.Links == 0 || r.ForksReported != 1 || len(r.Attacks) != 2 || r.Counts[report.Links] == 0 {
 		t.Error("the churn, an attack or the history had no effect")
 	}
+	var frames int64
+	for _, kind := range r.Kinds {
+		frames += kind.Frames
+	}
+	if sent := r.Counts[report.Frames]; frames < sent*9/10 || frames > sent*101/100 || r.SyncLength.Count == 0 {
+		t.Errorf("of %d frames, %d arrived under a kind; %d syncs were timed", sent, frames, r.SyncLength.Count)
+	}
 	if r.Timeline[1].Receipt.Max < 1500 {
 		t.Error("a partition of 2 s held up no message")
 	}

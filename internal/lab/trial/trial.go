@@ -245,10 +245,10 @@ func (t *Trial) TakeStock(nodes []Stock) (settled bool) {
 func Count(counts *report.Counts, c *call.Counters) {
 	counts.Add(report.Counts{
 		report.Links: int64(c.Links), report.Repeated: int64(c.RepeatedLinks), report.ProofBytes: int64(c.ProofBytes),
-		"refused": int64(c.Refused), "relayed": int64(c.Relayed), "retries": int64(c.Retries),
-		"rounds": int64(c.Rounds), "joint_rounds": int64(c.JointRounds), "hedges": int64(c.Hedges),
+		"refused": int64(c.Refused), "relayed": int64(c.Relayed), report.Retries: int64(c.Retries),
+		report.Rounds: int64(c.Rounds), report.JointRounds: int64(c.JointRounds), "hedges": int64(c.Hedges),
 		"forwarded": int64(c.Forwarded), "deferred": int64(c.Deferred), "leaders_passed_over": int64(c.LeadersPassedOver),
-		"takeovers": int64(c.Takeovers), "rejected": int64(c.Rejected),
+		report.Takeovers: int64(c.Takeovers), "rejected": int64(c.Rejected),
 	}, 1)
 }
 

@@ -1,0 +1,18 @@
+package env
+
+// Tracer is told what a node works on, so that a test can say where its time and its traffic go. The daemon has none.
+type Tracer interface {
+	// Trace says that all work from now until the next call is for a subject: an input, a peer's message of some size,
+	// a timer's function, or the name of a stage of the turn. A nil subject ends the turn. Sent only ever grows within one.
+	Trace(subject any, size int, sent Traffic)
+}
+
+// Traffic is the frames that a node has begun, and the bytes that it has put in frames.
+type Traffic struct{ Frames, Bytes int64 }
+
+// Trace tells the tracer, if there is one.
+func (e *Env) Trace(subject any, size int) {
+	if e.Tracer != nil {
+		e.Tracer.Trace(subject, size, e.sent)
+	}
+}
