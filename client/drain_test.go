@@ -102,3 +102,14 @@ func TestADrainLearnsOfAHandover(t *testing.T) {
 		w.expect(reader.Drain(w.within(5 * time.Second)))
 	})
 }
+
+func TestSilentMembersHoldUpOnlyOneDrain(t *testing.T) {
+	inWorld(t, func(w *world) {
+		members, reader := w.members(bob()), w.connected(client.Config{Secret: bob()})
+		w.do(func() { members[0].frozen, members[2].frozen = true, true })
+		w.expect(reader.Drain(w.within(time.Minute)))
+		for range 5 {
+			w.expect(reader.Drain(w.within(500 * time.Millisecond)))
+		}
+	})
+}

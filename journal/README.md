@@ -73,6 +73,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Rolling upgrades](upgrades.md)
 - [Memory, and garbage](memory.md)
 - [One connection for all of a client's calls](multiplexing.md)
+- [Dead connections, and silent members](dead-connections.md)
 - [Forwarding a client's calls](forwarding.md)
 - [The client](client.md)
 - [The client's policy as a state machine](client-state-machine.md)

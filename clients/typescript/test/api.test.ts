@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
+import os from "node:os";
 import { test } from "node:test";
-import { acknowledge, list } from "../src/api.js";
+import { acknowledge, list, read } from "../src/api.js";
 import { Identity } from "../src/identity.js";
+import { onlyDevice } from "../src/mail.js";
 import { zeros } from "../src/wire.js";
 
 // In Node 20, fetch can stop heeding its signal once the garbage collector has run.
@@ -26,4 +28,20 @@ test("nobody on the path can list a mailbox, or take acknowledgements", async (t
   t.mock.method(globalThis, "fetch", async () => Response.json({}));
   await assert.rejects(acknowledge(zeros, member, [], t.signal), /has not signed/);
   await assert.rejects(list(zeros, member, { holder: zeros, time: 0, signature: zeros + zeros }, "", t.signal), /has not signed/);
+});
+
+test("a silent call ends when the machine loses its address, and only then", async (t) => {
+  t.mock.timers.enable({ apis: ["setInterval"] });
+  let addresses = ["192.0.2.1"];
+  t.mock.method(os, "networkInterfaces", () => ({ eth0: addresses.map((address) => ({ address })) }));
+  t.mock.method(globalThis, "fetch", async () => new Response(new ReadableStream()));
+  let ended = "";
+  const pass = { holder: zeros, time: 0, signature: zeros + zeros };
+  read(zeros, { api: "http://node", key: zeros }, pass, t.signal, onlyDevice).next().catch((error) => (ended = error.message));
+  const after = async (milliseconds: number) => (t.mock.timers.tick(milliseconds), await new Promise(setImmediate), ended);
+  await after(0);
+  addresses = ["192.0.2.1", "192.0.2.2"];
+  assert.equal(await after(60_000), "");
+  addresses = ["192.0.2.2"];
+  assert.match(await after(2_000), /address has changed/);
 });

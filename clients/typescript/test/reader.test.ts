@@ -206,3 +206,18 @@ test("a drain that has stalled still waits for a stream that it meets afterwards
   for await (const { data } of inbox.receive({ untilEmpty: true })) read.push(new TextDecoder().decode(data));
   assert.deepEqual(read, ["bb", "aa", "cc"]);
 });
+
+test("a silent member holds up only one drain", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+  const inbox = inboxAt(t, (call) => void (call.host === "member0" || call.caughtUp()));
+  async function tenthsToDrain(): Promise<number> {
+    let [tenths, done] = [0, false];
+    void inbox.receive({ untilEmpty: true }).next().then(() => (done = true));
+    for (; !done && tenths < 100; tenths++, t.mock.timers.tick(100)) {
+      for (let turns = 0; turns < 5; turns++) await new Promise((resolve) => setImmediate(resolve));
+    }
+    return tenths;
+  }
+  assert.ok((await tenthsToDrain()) >= 10);
+  assert.ok((await tenthsToDrain()) < 5);
+});

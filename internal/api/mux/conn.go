@@ -35,6 +35,9 @@ type conn struct {
 	ctx    context.Context // ends when the connection does
 	cancel context.CancelCauseFunc
 
+	connected time.Time // zero while it is being dialled
+	source    net.IP    // nil unless it is an address that the machine can lose
+
 	last     uint64
 	calls    map[uint64]*exchange
 	unwanted bool
@@ -78,6 +81,7 @@ func (p *Pool) begin(url string) *exchange {
 	c.last++
 	x := &exchange{conn: c, id: c.last, ready: make(chan struct{}, 1)}
 	c.calls[x.id], c.owed, c.unwanted = x, true, false
+	p.watchAddress(c)
 	return x
 }
 
@@ -85,7 +89,7 @@ func (p *Pool) begin(url string) *exchange {
 func (c *conn) expects() bool { return c.owed || len(c.calls) > 0 }
 
 func (c *conn) run() {
-	in, err := c.pool.upgrade(c.ctx, c.url, &c.writer)
+	in, err := c.upgrade()
 	for err == nil {
 		err = c.receive(in)
 	}

@@ -19,12 +19,14 @@ import (
 
 // Pool keeps one connection to each node that is in use. The zero Pool is ready.
 type Pool struct {
-	// Dial and TLS are optional.
-	Dial func(ctx context.Context, network, address string) (net.Conn, error)
-	TLS  *tls.Config
+	// Dial and TLS are optional. So is Addresses, which stands in for net.InterfaceAddrs.
+	Dial      func(ctx context.Context, network, address string) (net.Conn, error)
+	TLS       *tls.Config
+	Addresses func() ([]net.Addr, error)
 
-	mu    sync.Mutex // guards the connections' state too
-	conns map[string]*conn
+	mu       sync.Mutex // guards the connections' state too
+	conns    map[string]*conn
+	watching bool // a look at the machine's addresses is planned
 }
 
 // Call makes a call to the node at a base URL. It yields each response, and then an error, which is io.EOF if the node ended the call well.
@@ -62,14 +64,15 @@ func (p *Pool) CloseIdle() {
 }
 
 // upgrade connects to a node, and asks it for frames. It follows no redirects, by which a node could aim its
-// clients at a third party. The connection is closed when ctx ends.
-func (p *Pool) upgrade(ctx context.Context, url string, w *Writer) (io.Reader, error) {
+// clients at a third party. The connection is closed when c.ctx ends.
+func (c *conn) upgrade() (io.Reader, error) {
 	const maxHeaders = 16 << 10
-	request, err := http.NewRequest(http.MethodPost, url+Path, nil)
+	w := &c.writer
+	request, err := http.NewRequest(http.MethodPost, c.url+Path, nil)
 	if err != nil {
 		return nil, err
 	}
-	conn, err := p.connect(ctx, request)
+	conn, err := c.connect(request)
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +103,8 @@ func (p *Pool) upgrade(ctx context.Context, url string, w *Writer) (io.Reader, e
 	return in, nil
 }
 
-func (p *Pool) connect(ctx context.Context, request *http.Request) (net.Conn, error) {
+func (c *conn) connect(request *http.Request) (net.Conn, error) {
+	p, ctx := c.pool, c.ctx
 	to, dial := request.URL, p.Dial
 	if to.Scheme != "http" && to.Scheme != "https" {
 		return nil, fmt.Errorf("the scheme %.10q is neither http nor https", to.Scheme)
@@ -114,6 +118,7 @@ func (p *Pool) connect(ctx context.Context, request *http.Request) (net.Conn, er
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	c.noteSource(conn)
 	if to.Scheme == "http" {
 		return conn, nil
 	}
