@@ -9,7 +9,7 @@ CORES ?= 0-3
 FIVE_CORES ?= 0-4
 SUDO = $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build release test lint unit race typescript browser model mutants campaign workloads audit record outsider full-disks overload collapse fuzz bench speed vectors generate clean
+.PHONY: build release quick test lint simulated live unit race typescript slow-tests browser model mutants campaign workloads audit record outsider full-disks overload collapse fuzz bench speed vectors generate clean
 
 build: ## Build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -17,15 +17,38 @@ build: ## Build the programs into bin/
 release: ## Make an archive for each platform in bin/release, with checksums; VERSION=v1.2.3 names it
 	deploy/release.sh
 
-test: lint unit race typescript ## Run the linters and all tests
+quick: lint ## Run the linters and the fast tests, in under three minutes of CPU
+	go test -short -vet=off ./...
+
+# A large machine runs all stages at once. A small one runs the first beside each of the others in turn.
+# Each stage's output is printed whole when the stage ends, and a failure stops no other stage.
+STAGES := simulated live race typescript unit lint
+JOBS ?= $(shell [ "$$(nproc)" -ge 16 ] && echo $(words $(STAGES)) || echo 2)
+
+test: ## Run the linters and all tests; JOBS=1 runs the stages in turn
+	@$(MAKE) --no-print-directory --keep-going --output-sync=target --jobs=$(JOBS) $(STAGES)
 
 # A cache shared with another checkout would report findings under that one's paths.
-lint: $(GOLANGCI)
+lint: $(GOLANGCI) clients/typescript/node_modules
 	go mod tidy -diff
 	GOLANGCI_LINT_CACHE=$(CURDIR)/bin/lint-cache $(GOLANGCI) run
+	clients/typescript/node_modules/.bin/oxlint
+	clients/typescript/node_modules/.bin/tsc --noEmit --project clients/typescript
+
+# These packages fill every core, and their results do not depend on the time that they take.
+# So they get only the CPU that the other stages leave, whose tests do run against a real clock.
+SIMULATED := ./internal/lab/sim ./internal/core ./model
+LIVE := ./internal/livetest/...
+
+simulated:
+	nice -n 19 go test -timeout 80m $(SIMULATED)
+
+live: clients/typescript/node_modules
+	go test -timeout 30m $(LIVE)
 
 unit:
-	go test -timeout 30m ./...
+	@echo go test of all packages but $(SIMULATED) $(LIVE)
+	@all=$$(go list ./...) && go test -timeout 30m $$(echo "$$all" | grep -vxF "$$(go list $(SIMULATED) $(LIVE))")
 
 # The packages that start goroutines or share state between them. The protocol does neither, and the simulator only in its lanes.
 CONCURRENT := ./client ./quorum $(addprefix ./internal/,admin api/... checkpoint doctor gateway genesis localnet node quota rawio store transport web lab/dedup lab/process)
@@ -36,6 +59,9 @@ race: ## Run the tests of concurrent code under the race detector, which needs a
 
 typescript: build clients/typescript/node_modules
 	cd clients/typescript && npm test
+
+slow-tests: ## Measure which tests `make quick` must leave out, after adding a slow one
+	go run ./internal/lab/slow/measure
 
 browser: build clients/typescript/node_modules browser/node_modules ## Test the map and the TypeScript client in Chromium, which it installs on Debian; screenshots go to bin/screenshots
 	[ -n "$$CHROMIUM" ] || command -v chromium || $(SUDO) sh -c 'apt-get update && apt-get install -y chromium'

@@ -16,10 +16,19 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"github.com/lanternet/lanternet/internal/lab/slow"
 	"github.com/lanternet/lanternet/internal/localnet"
 )
 
-func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"lanternet": main}) }
+func TestMain(m *testing.M) { testscript.Main(suite{m}, map[string]func(){"lanternet": main}) }
+
+// suite reads the tests' flags only once it is known that this process is not a command of a script.
+type suite struct{ *testing.M }
+
+func (s suite) Run() int {
+	slow.Skip()
+	return s.M.Run()
+}
 
 // TestScripts runs the commands as an operator would. Each script has six free addresses, $A1 to $A6.
 func TestScripts(t *testing.T) {

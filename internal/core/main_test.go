@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"testing"
 
+	"github.com/lanternet/lanternet/internal/lab/slow"
 	"github.com/lanternet/lanternet/internal/wire"
 )
 
@@ -17,5 +18,6 @@ func TestMain(m *testing.M) {
 			panic("a machine encodes what cannot be decoded: " + problem)
 		}
 	}
+	slow.Skip()
 	os.Exit(m.Run())
 }

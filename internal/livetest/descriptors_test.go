@@ -36,6 +36,7 @@ func fourNodesUnderLimit(t *testing.T, descriptors int) *live {
 }
 
 func TestIdleConnectionsCannotEndANode(t *testing.T) {
+	besideIfRoom(t)
 	for name, c := range map[string]struct {
 		descriptors, connections int
 		local                    bool

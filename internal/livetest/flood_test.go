@@ -17,6 +17,7 @@ import (
 
 // Strangers fill the spare room of a section whose nodes have 8 MiB.
 func TestAFloodIsPushedBackAndPasses(t *testing.T) {
+	besideIfRoom(t)
 	if testing.Short() {
 		t.Skip("it starts 12 processes")
 	}

@@ -35,6 +35,7 @@ type live struct {
 }
 
 func TestLive(t *testing.T) {
+	besideIfRoom(t)
 	if testing.Short() {
 		t.Skip("it starts 28 processes")
 	}

@@ -64,6 +64,7 @@ func (m *tcpMiddleman) pass(to io.Writer, from io.Reader, end func()) {
 // A stranger, with no seat, no secret and no place on any route, sends each member of a section one frame. It holds an empty parcel
 // in the name of each member of a distant section, with an endpoint of the stranger's that passes the handshake on to that member.
 func TestAStrangerCannotGetBetweenTwoSections(t *testing.T) {
+	besideIfRoom(t)
 	if testing.Short() {
 		t.Skip("it starts 28 processes")
 	}

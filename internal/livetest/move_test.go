@@ -13,6 +13,7 @@ import (
 )
 
 func TestEveryMemberMovesUnderLoad(t *testing.T) {
+	besideIfRoom(t)
 	if localnet.Loopback() == "127.0.0.1" {
 		t.Skip("it needs several loopback addresses")
 	}

@@ -23,6 +23,7 @@ func readme(t *testing.T, language string) (blocks []string) {
 
 // TestReadme runs the README's commands, and the example that its code is from, in a directory of their own.
 func TestReadme(t *testing.T) {
+	besideIfRoom(t)
 	if testing.Short() {
 		t.Skip("it starts 100 processes")
 	}

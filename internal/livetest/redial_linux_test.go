@@ -32,6 +32,7 @@ import (
 // A stranger at one address floods a section with false receipts. First it has each member say goodbye to some of its connections,
 // makes a second one under the same key, and closes that. Whether it does or not, it must be charged for the flood.
 func TestAStrangerThatDialsTwiceIsStillChargedForItsFlood(t *testing.T) {
+	besideIfRoom(t)
 	if testing.Short() {
 		t.Skip("it starts 28 processes")
 	}

@@ -26,6 +26,7 @@ func (deaf) Reached(chain.Contact)                            {}
 // A stranger, with no seat and no secret, sends each member of a section one frame. It holds
 // the public trail to a far section's new key, and then that key's link with an unsigned vouch.
 func TestAStrangersTrailDoesNotStopReceipts(t *testing.T) {
+	besideIfRoom(t)
 	if testing.Short() {
 		t.Skip("it starts 28 processes")
 	}

@@ -125,6 +125,7 @@ func (l *live) signed(draft, from string, keys []string, flags ...string) string
 }
 
 func TestTheAnchorsAreReplacedUnderLoad(t *testing.T) {
+	besideIfRoom(t)
 	if localnet.Loopback() == "127.0.0.1" {
 		t.Skip("it needs several loopback addresses")
 	}

@@ -88,6 +88,7 @@ func (l *live) roll(version int) {
 }
 
 func TestTheNetworkIsUpgradedUnderLoad(t *testing.T) {
+	besideIfRoom(t)
 	if localnet.Loopback() == "127.0.0.1" {
 		t.Skip("it needs several loopback addresses")
 	}

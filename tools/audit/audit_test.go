@@ -62,6 +62,9 @@ func loneLink(r *record, birth time.Duration) (key, link) {
 }
 
 func TestPlantedFaultsAreCaught(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes seconds")
+	}
 	for name, c := range map[string]struct {
 		plant func(r *record)
 		want  []promise

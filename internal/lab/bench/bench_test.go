@@ -22,6 +22,7 @@ import (
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/lab/process"
 	"github.com/lanternet/lanternet/internal/lab/report"
+	"github.com/lanternet/lanternet/internal/lab/slow"
 	"github.com/lanternet/lanternet/internal/lab/trial"
 	"github.com/lanternet/lanternet/internal/lab/workload"
 	"github.com/lanternet/lanternet/internal/lab/workload/workloadtest"
@@ -33,6 +34,7 @@ var long = flag.Bool("workloads", false, "run all the workloads, for minutes eac
 
 func TestMain(m *testing.M) {
 	process.BecomeChild()
+	slow.Skip()
 	os.Exit(m.Run())
 }
 

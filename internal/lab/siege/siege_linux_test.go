@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/lab/process"
+	"github.com/lanternet/lanternet/internal/lab/slow"
 )
 
 func TestMain(m *testing.M) {
 	process.BecomeChild()
 	BecomeAttacker()
+	slow.Skip()
 	os.Exit(m.Run())
 }
 

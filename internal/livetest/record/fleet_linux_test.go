@@ -44,7 +44,8 @@ const (
 	patience = 3 * time.Minute
 )
 
-var production string
+// production builds the program, the first time that a test needs it.
+var production func() string
 
 func TestMain(m *testing.M) {
 	if role := os.Getenv(roleVariable); role != "" {
@@ -54,10 +55,12 @@ func TestMain(m *testing.M) {
 	flag.Parse()
 	bin := must(os.MkdirTemp("", "record"))
 	defer os.RemoveAll(bin)
-	production = filepath.Join(bin, "lanternet")
-	if output, err := exec.Command("go", "build", "-o", production, "../../../cmd/lanternet").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("%v\n%s", err, output))
-	}
+	production = sync.OnceValue(func() string {
+		if output, err := exec.Command("go", "build", "-o", bin, "../../../cmd/lanternet").CombinedOutput(); err != nil {
+			panic(fmt.Sprintf("%v\n%s", err, output))
+		}
+		return filepath.Join(bin, "lanternet")
+	})
 	m.Run()
 }
 
@@ -103,7 +106,10 @@ func long(t *testing.T) {
 }
 
 func emptyFleet(t *testing.T) *fleet {
-	f := &fleet{T: t, program: production, dir: t.TempDir(), transport: api.NewTransport(), began: time.Now()}
+	if testing.Short() {
+		t.Skip("it starts processes")
+	}
+	f := &fleet{T: t, program: production(), dir: t.TempDir(), transport: api.NewTransport(), began: time.Now()}
 	if *keep != "" {
 		f.dir = filepath.Join(*keep, strings.ReplaceAll(t.Name(), "/", "-"))
 		f.check(errors.Join(os.RemoveAll(f.dir), os.MkdirAll(f.dir, 0o700)))
