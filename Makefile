@@ -9,7 +9,7 @@ CORES ?= 0-3
 FIVE_CORES ?= 0-4
 SUDO = $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build release quick test lint simulated live unit race typescript slow-tests browser model mutants campaign workloads audit record outsider full-disks overload collapse fuzz bench speed vectors generate clean
+.PHONY: build release quick test lint simulated live unit race typescript slow-tests browser model mutants campaign workloads audit record everyday outsider full-disks overload collapse fuzz bench speed vectors generate clean
 
 build: ## Build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -98,6 +98,9 @@ audit: build ## Record workloads/audit.json (4 minutes, 4 cores) and check it wi
 
 record: clients/typescript/node_modules ## Check what the shipped clients are told while real processes fail (about 20 minutes, 6 cores); ONLY=name picks some, KEEP=dir keeps the logs
 	go test -v -timeout 0 ./internal/livetest/record -record $(if $(ONLY),-run '$(ONLY)') $(if $(KEEP),-keep $(abspath $(KEEP)))
+
+everyday: ## Put the shipped clients through reboots, power cuts, sleep and restores (root); ONLY=name picks some, PARALLEL=n runs so many at once, KEEP=dir keeps the logs
+	$(SUDO) env PATH="$$PATH" go test -v -timeout 0 ./internal/livetest/record -everyday -run 'TestEveryday/$(ONLY)' $(if $(PARALLEL),-parallel $(PARALLEL)) $(if $(KEEP),-keep $(abspath $(KEEP)))
 
 outsider: build ## Check the promises with a client that shares no code with the project (10 minutes, 6 cores, root); ONLY=names picks some runs, or `more`; KEEP=dir keeps the logs
 	$(SUDO) env PATH="$$PATH" KEEP=$(abspath $(KEEP)) tools/outsider/run.sh bin/lanternet $(ONLY)

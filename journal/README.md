@@ -87,6 +87,8 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [The simulator at scale: hosts, lanes and shared disks](simulator-at-scale.md)
 - [Modelling the handover](handover-model.md)
 - [Why 10,000 seeds missed the holes, and what was done about it](stronger-tests.md)
+- [Pinning what a release has stored](stored-data.md)
+- [Everyday faults, and one judge for them](everyday.md)
 - [What computing costs in the simulator](cost-model.md)
 - [The workload runner](workload-runner.md)
 - [Fitting the runner to a thousand hosts](many-hosts.md)

@@ -30,28 +30,6 @@ const (
 	viaVariable  = "LANTERNET_RECORD_VIA"
 )
 
-// What an event can be.
-const (
-	posted    = "posted"    // the application has handed the message over
-	promised  = "promised"  // it was told that the message is accepted, or saved and not to be sent again
-	receipted = "receipted" // it has a verified receipt
-	unsent    = "unsent"    // it was told that nothing was sent
-	read      = "read"
-	restarted = "restarted"
-	drained   = "drained" // a drain that began at Since was complete
-	outage    = "outage"  // from Since, some section had no quorum
-	wrong     = "wrong"   // an answer that is wrong by itself
-	note      = "note"
-)
-
-type event struct {
-	At, Since time.Time `json:",omitzero"`
-	Actor     string
-	What      string
-	Message   label  `json:",omitzero"`
-	Detail    string `json:",omitempty"`
-}
-
 // label names a message, and determines its payload. Run tells apart what a sender signed for one number before and after a kill.
 type label struct {
 	From, To string
@@ -87,6 +65,10 @@ type letter struct {
 
 // playRole is the main function of a child process that uses package client. Its arguments are its identity's directory, its run, and for a sender NAME=IDENTITY for each recipient.
 func playRole(role string, args []string) {
+	if role == "application" {
+		playApplication(args[0])
+		return
+	}
 	dir, run, ctx := args[0], must(strconv.Atoi(args[1])), context.Background()
 	c := must(client.Open(client.Config{
 		Network: must(node.ReadNetwork(os.Getenv("LANTERNET_NETWORK"))),
@@ -144,7 +126,9 @@ type recorder struct {
 func (r *recorder) log(e event) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	e.At = time.Now()
+	if e.At.IsZero() {
+		e.At = time.Now()
+	}
 	r.events = append(r.events, e)
 }
 
@@ -474,17 +458,11 @@ func (r *recorder) absentReader(name string) {
 			}
 			continue
 		}
-		found := map[label]bool{}
+		peek := event{Actor: name, What: peeked, Since: began}
 		for _, text := range texts {
 			l, _ := parseLabel(text)
-			found[l] = true
+			peek.Found = append(peek.Found, l)
 		}
-		r.mu.Lock()
-		missing := lacking(r.events, name, began, found)
-		r.mu.Unlock()
-		if len(missing) > 0 || len(found) != len(texts) {
-			r.wrong(name, "a complete drain had %d letters, %d different, and lacked these with receipts: %v", len(texts), len(found), missing)
-		}
-		r.log(event{Actor: name, What: note, Detail: "peeked"})
+		r.log(peek)
 	}
 }

@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"net/http"
 	"os/exec"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -30,18 +28,6 @@ func (r *recorder) twoDevices(name string) {
 		})
 	}
 	devices.Wait()
-}
-
-// byDevice returns a record with only the first devices, and one with the second ones in their place.
-func byDevice(events []event) (first, second []event) {
-	doubled := map[string]bool{}
-	for _, e := range events {
-		if name, ok := strings.CutSuffix(e.Actor, secondDevice); ok {
-			doubled[name] = true
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(events), func(e event) bool { return strings.HasSuffix(e.Actor, secondDevice) }),
-		slices.DeleteFunc(slices.Clone(events), func(e event) bool { return doubled[e.Actor] })
 }
 
 // eventReader takes its mail from the event stream of a gateway that is killed, and acknowledges each letter before it takes the next.

@@ -56,6 +56,9 @@ func TestMain(m *testing.M) {
 	bin := must(os.MkdirTemp("", "record"))
 	defer os.RemoveAll(bin)
 	production = sync.OnceValue(func() string {
+		if built := os.Getenv(programVariable); built != "" {
+			return built
+		}
 		if output, err := exec.Command("go", "build", "-o", bin, "../../../cmd/lanternet").CombinedOutput(); err != nil {
 			panic(fmt.Sprintf("%v\n%s", err, output))
 		}

@@ -1,0 +1,42 @@
+# Everyday faults, and one judge for them
+
+**Decision.** The schedules that first showed the faults below, in a Python driver with a checker of its own, are part of `internal/livetest/record`, and share its judge.
+
+## The problem
+
+The outside checker passed at aae01a19, and plain use still lost mail. That checker has its own client and a short dial-back, so it tries neither the shipped clients nor the default admission.
+
+## The options
+
+| | |
+|---|---|
+| Keep the Python checker | It would be the fifth that judges real processes. |
+| `tools/outsider` | It has namespaces and disks, but its checker verifies signed bytes, which the shipped commands do not print. |
+| **`livetest/record`** | It already judges what the shipped clients are told. It lacked machines, and rules for restores and for late letters. |
+
+The code that makes a namespace and a disk is now in both `record` and the outsider, which shares none on purpose.
+
+Where the two sets of rules differed, the stricter stayed:
+
+- An outage excuses a wait only if it began before the deadline was over.
+- Order is also demanded of messages whose sender was killed before it answered.
+- A restore excuses missed or given-up mail only after it has happened.
+- Mail for the audited mailbox that was only saved must arrive too.
+- The application calls `Send` and not `Save`.
+
+Three limits are new, since the first driver only measured: no section under four members, 5 s for a receipt after a change of address, and 1 s for the median POST beside silent members.
+In `four-young-loss` the operator names those whom `status` lists, where the first driver always named the node itself.
+
+## At aae01a19
+
+| Schedule | Failure |
+|---|---|
+| `defaults-devices` | In all five cases a device got no mail, and its drain exited with 0. |
+| `shutdown` | 24 of 25 left, one served alone, and no new client could start. |
+| `four-sigterm`, `four-young-loss` | The section shrank to one member, whose store had the only copy of 97 messages with receipts. |
+| `four-reboots` | Three members were left, and a receipt took 51 s. |
+| `roaming` | A receipt took 77 s, and a letter 113 s. |
+| `silent-members` | The median POST took 5.1 s with one or three silent, and 10 s with seven. |
+| `defaults-order` | Messages were read as 1, 3, 5, 2, 4, 6. |
+| `restore-all-four` | Nobody reported the rollback, and the gateway and the application got no more receipts. |
+| `defaults-saving` | None of five messages was pending. |
