@@ -7,9 +7,10 @@ FUZZTIME ?= 10s
 SCHEMES ?= 1000
 CORES ?= 0-3
 FIVE_CORES ?= 0-4
+SEVEN_CORES ?= 0-6
 SUDO = $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build release quick test lint simulated live unit race typescript slow-tests browser model mutants campaign workloads audit record everyday outsider full-disks overload collapse fuzz bench speed vectors generate clean
+.PHONY: build release quick test lint simulated live unit race typescript slow-tests browser model mutants campaign workloads audit record everyday outsider full-disks overload collapse gates tipping heal flat fuzz bench speed vectors generate clean
 
 build: ## Build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -91,6 +92,17 @@ overload: ## Offer four cores more than three times what they can carry, and see
 
 collapse: ## Give three cores a backlog of minutes, and see it drain (half an hour); FIVE_CORES names those and the load generator's, ONLY=name picks some
 	taskset -c $(FIVE_CORES) go test -v -timeout 0 ./internal/lab/bench -workloads -run 'Collapse/$(ONLY)'
+
+gates: heal flat tipping ## Run the three gates of load control
+
+tipping: ## See whether six busy machines recover from 8 s with little CPU, and with slow disks (15 minutes); SEVEN_CORES names their cores and the load generator's, ONLY=cpu or disk picks one, RATE= replaces the load
+	taskset -c $(SEVEN_CORES) go test -v -count=1 -timeout 0 ./internal/lab/gate -gates $(if $(RATE),-rate $(RATE)) -run '^TestTipping/$(ONLY)'
+
+heal: ## See whether a simulated tenth of a core works off the backlog of a long partition (30 s)
+	go test -v -count=1 ./internal/lab/sim -run TestABacklogDrainsOnAMachineOfAnySize
+
+flat: ## See what two simulated cores deliver when they are offered several times their capacity (a minute)
+	go test -v -count=1 ./internal/lab/gate -gates -run TestFlat
 
 audit: build ## Record workloads/audit.json (4 minutes, 4 cores) and check it with tools/audit; RECORDS=files checks those instead
 	$(if $(RECORDS),,bin/lanternet-lab bench workloads/audit.json --record bin/audit.json)

@@ -11,7 +11,7 @@ And a handover costs each member the hashing of all the mail since the last. A l
 
 **Fix.** None. A quorum's signed word that it is full would spare the further calls, but would leave mail with one member that may lie, for as long as that word lasts.
 
-**Test.** `TestABacklogDrainsOnAMachineOfAnySize` has a second demand, that half of the machine's rate arrives in the first minute, which is expected to fail.
+**Test.** `TestABacklogDrainsOnAMachineOfAnySize` has a second demand, that half of the machine's rate arrives in the first minute, which is expected to fail. `make flat` and `make tipping` are expected to fail too: see [the gates](../honest-lab.md#the-gates).
 
 **Cost.** None.
 

@@ -95,7 +95,7 @@ type Latency struct {
 // Measure runs a load. Every receipt is verified, and held against its signers' disks.
 func Measure(load Load) Measurement {
 	plan := load.plan()
-	w := New(Setup{Seed: load.Seed, Params: plan.Params, Plan: plan, Links: load.History.Links, Sync: 2 * time.Millisecond, Resend: true})
+	w := New(Setup{Seed: load.Seed, Params: plan.Params, Plan: plan, Links: load.History.Links, Sync: 2 * time.Millisecond, Resend: true, Options: Options{Ranked: true}})
 	m := Measurement{Load: load, Sections: len(w.ledger.heads)}
 	for _, head := range w.ledger.heads {
 		m.Depth = max(m.Depth, head.Prefix.Len())

@@ -141,7 +141,7 @@ func TestABacklogOfAnySizeArrivesWithin30SecondsOfAHeal(t *testing.T) {
 	knownbug.Expect(t, "RC2", "were late", knownbug.If(late > 0, "%d of %d messages were late", late, r.Sent))
 }
 
-// The calls that wait cost more than all that the machine has.
+// The calls that wait cost more than all that the machine has. This is `make heal`.
 func TestABacklogDrainsOnAMachineOfAnySize(t *testing.T) {
 	t.Parallel()
 	r := healBacklog(t, 0.1)
@@ -149,11 +149,11 @@ func TestABacklogDrainsOnAMachineOfAnySize(t *testing.T) {
 		t.Error("the run went wrong")
 	}
 	if r.Delivered < r.Sent {
-		t.Errorf("%d of %d messages had no receipt", r.Sent-r.Delivered, r.Sent)
+		t.Errorf("GATE FAILED: %d of %d messages had no receipt", r.Sent-r.Delivered, r.Sent)
 	}
 	var early int64
 	for _, moment := range r.Timeline[19:25] { // the minute after the healing
 		early += moment.Receipts
 	}
-	knownbug.Expect(t, "CR1", "in the first minute", knownbug.If(early < 150, "%d messages had their receipts in the first minute", early))
+	knownbug.Expect(t, "CR1", "in the first minute", knownbug.If(early < 150, "GATE FAILED: %d messages had their receipts in the first minute", early))
 }
