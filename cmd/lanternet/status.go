@@ -120,7 +120,7 @@ func describe(s *call.Status, now time.Time) *statusReport {
 		r.Leader = formatContact(s.Members()[i].Contact)
 	}
 	for _, member := range s.AwaitedContacts() {
-		r.WaitsFor = append(r.WaitsFor, formatContact(member))
+		r.WaitsFor = append(r.WaitsFor, formatAwaited(member, s.Ref.Generation))
 	}
 	for _, neighbour := range s.Neighbours {
 		r.Neighbours = append(r.Neighbours, neighbour.Prefix.String())
@@ -202,7 +202,8 @@ func warnings(s *call.Status, now time.Time) []string {
 		list = append(list, "a newcomer may take this node's place once it has no ticket; it needs a new one, and "+awaited(s))
 	}
 	for _, anchor := range s.AwaitedAnchors {
-		list = append(list, fmt.Sprintf("this anchor has restarted, and issues no tickets until it hears from the anchor %s@%s, or is started --without that one", anchor.Key, anchor.Endpoint))
+		list = append(list, "this anchor has restarted, and issues no tickets until it hears from another anchor, "+
+			"or is started --without "+formatAwaited(anchor, s.Ref.Generation))
 	}
 	if s.OldestHeld > heldTooLong {
 		list = append(list, fmt.Sprintf("%s held without a receipt, the oldest for %s", count(s.Held, "message"), span(s.OldestHeld)))

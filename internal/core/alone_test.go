@@ -96,7 +96,7 @@ func TestALoneMemberGoesOnWithItsOwnStoreOrOnItsOperatorsWord(t *testing.T) {
 	l.founder.store = l.backup
 	l.restart(core.Config{})
 	l.must("with an old store", l.servesAlone())
-	if l.restart(core.Config{Without: []quorum.PublicKey{l.founder.Key}}); l.servesAlone() == nil {
+	if l.restart(core.Config{Without: l.without(l.founder)}); l.servesAlone() == nil {
 		t.Fatal("it waits in spite of its operator")
 	}
 	l.attained = l.turn(l.founder).Attained

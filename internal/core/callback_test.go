@@ -107,7 +107,7 @@ func TestMembersWithStoresFromAnotherAddressGoBackToAnHeir(t *testing.T) {
 			}
 			for _, n := range movers[:c.restored] {
 				n.store = backups[n]
-				w.startWith(n, core.Config{Without: keysOf(dead)})
+				w.startWith(n, core.Config{Without: w.without(dead...)})
 			}
 			if c.leave {
 				w.turn(movers[0], core.Leave{})

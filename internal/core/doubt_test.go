@@ -52,7 +52,7 @@ func TestASectionThatRestartsWholeWaitsForAllButFourOrForItsOperators(t *testing
 				w.mustWaitFor(up, dead)
 				// Over a third are enough to vouch for the rest.
 				for _, n := range up[1:10] {
-					w.startWith(n, core.Config{Without: keysOf(dead)})
+					w.startWith(n, core.Config{Without: w.without(dead...)})
 				}
 			}
 			if w.run(10 * time.Second); w.sendOnce(0) != nil {
@@ -67,7 +67,7 @@ func TestOperatorsWordIsPassedOnOnlyUnderItsKey(t *testing.T) {
 	t.Parallel()
 	r := restoringSeven(t, 1)
 	for _, n := range r.absent[:3] {
-		r.startWith(n, core.Config{Without: keysOf(r.holders)})
+		r.startWith(n, core.Config{Without: r.without(r.holders...)})
 		r.run(time.Second)
 	}
 	for first := r.status(r.holders[0]).Ref; r.status(r.holders[0]).Ref == first; {
@@ -110,7 +110,7 @@ func TestAQuorumOfEmptyDisksWaitsForItsOperators(t *testing.T) {
 	}
 	w.run(5 * time.Minute)
 	w.mustWaitFor(wiped, wiped)
-	w.startWith(wiped[0], core.Config{Without: keysOf(wiped)})
+	w.startWith(wiped[0], core.Config{Without: w.without(wiped...)})
 	if w.run(time.Minute); w.sendOnce(0) != nil {
 		t.Errorf("the section does not go on, and its last member is %s", w.status(w.nodes[24]).Stage)
 	}

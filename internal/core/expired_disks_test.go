@@ -230,7 +230,7 @@ func TestACapturedSectionCannotStopAnotherWithReceiptsThatExpire(t *testing.T) {
 			}
 			for _, n := range home {
 				if c.givenUp && n.machine != nil {
-					w.startWith(n, core.Config{Without: []quorum.PublicKey{home[2].Key}})
+					w.startWith(n, core.Config{Without: w.without(home[2])})
 					w.run(5 * time.Second)
 				}
 			}

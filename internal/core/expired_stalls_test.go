@@ -156,7 +156,7 @@ func TestOneMemberCannotStopARevivalThroughOldDisks(t *testing.T) {
 				if c.again {
 					n.store = backups[i]
 				}
-				w.startWith(n, core.Config{Without: []quorum.PublicKey{hostile.Key}})
+				w.startWith(n, core.Config{Without: w.without(hostile)})
 			}
 			w.run(10 * time.Minute)
 			w.reviveAll()

@@ -86,7 +86,7 @@ func reviveBesideARival(t *testing.T, vote, givenUp bool) {
 		w.start(n)
 	}
 	if givenUp {
-		w.startWith(holders[0], core.Config{Without: keysOf(holders[1:2])})
+		w.startWith(holders[0], core.Config{Without: w.without(holders[1:2]...)})
 	}
 	w.run(5 * time.Minute)
 	w.reviveAll()

@@ -32,7 +32,7 @@ func TestAMemberThatKeepsOldDisksFromVotingIsNamed(t *testing.T) {
 	r.run(time.Minute)
 	r.mustWaitFor(r.forgetful, mute)
 	for _, n := range r.forgetful {
-		r.startWith(n, core.Config{Without: keysOf(mute)})
+		r.startWith(n, core.Config{Without: r.without(mute...)})
 	}
 	if r.run(time.Minute); r.sendOnce(1) != nil {
 		t.Error("the section does not go on at its operators' word")

@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/genesis"
 	"github.com/lanternet/lanternet/internal/kv"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -117,8 +117,13 @@ func TestAMemberWithOnlyItsKeyThatHearsNobodyDoesNotSayThatItHasLeft(t *testing.
 	w.start(leaver)
 	w.turn(leaver, core.Leave{})
 	w.run(w.Params.Silence * 3 / 4)
-	wrong := w.status(leaver).Stage == call.Left && w.status(w.nodes[2]).Key.Roster.Has(leaver.Key)
-	knownbug.Expect(t, "CH3", "has its seat", knownbug.If(wrong, "it has left, and has its seat"))
+	if w.status(leaver).Stage == call.Left {
+		t.Fatalf("it has left, and has its seat: %v", w.status(w.nodes[2]).Key.Roster.Has(leaver.Key))
+	}
+	w.pass = nil
+	if w.run(2 * time.Minute); w.status(leaver).Stage != call.Left || w.status(w.nodes[2]).Key.Roster.Has(leaver.Key) {
+		t.Errorf("after the healing it is %s", w.status(leaver).Stage)
+	}
 }
 
 func TestANewNodeThatIsToldToLeaveGoes(t *testing.T) {
@@ -126,10 +131,46 @@ func TestANewNodeThatIsToldToLeaveGoes(t *testing.T) {
 	w := newNetwork(t, 1)
 	n := w.add(address.Address{})
 	w.pass = func(from *node, _ quorum.PublicKey, _ peer.Message) bool { return from != n }
-	w.start(n)
-	w.turn(n, core.Leave{})
-	if w.run(w.Params.Silence); w.status(n).Stage != call.Left {
+	w.startWith(n, core.Config{NeverSeated: true})
+	if !w.turn(n, core.Leave{}).Left {
 		t.Errorf("it is %s", w.status(n).Stage)
+	}
+}
+
+// Its key has no mark, as none of the last release has. It has never had a seat, but cannot know that.
+func TestANodeThatMayHaveASeatLeavesOnceEverySectionHasConfirmed(t *testing.T) {
+	t.Parallel()
+	for name, place := range map[string]*address.Address{"only its key": nil, "an address too": {0x40}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newAlteredNetwork(t, 3, func(config *genesis.Config) { config.Links = 20 })
+			n, silent := w.add(address.Address{}), w.nodes[5*seats:6*seats]
+			w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+				return to != n.Key || !among(silent, from.Key) || !is[*peer.Hello](m)
+			}
+			w.startWith(n, core.Config{Place: place})
+			w.turn(n, core.Leave{})
+			w.run(10 * time.Minute)
+			if effects := w.turn(n); effects.Left || !strings.HasSuffix(effects.Obstacle, "waits for section 101") {
+				t.Fatalf("it has left: %v, and says %q", effects.Left, effects.Obstacle)
+			}
+			w.pass = nil
+			if w.run(30 * time.Second); w.status(n).Stage != call.Left {
+				t.Errorf("in the end it says %q", w.turn(n).Obstacle)
+			}
+		})
+	}
+}
+
+// The first key seats a founder, even one whose operator never ran `network found`.
+func TestAFounderDoesNotTakeItselfForNeverSeated(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0)
+	founder := w.nodes[slices.IndexFunc(w.nodes[1:], func(n *node) bool { return w.Genesis().Roster.Has(n.Key) })+1]
+	founder.store = kv.NewMemory()
+	w.startWith(founder, core.Config{NeverSeated: true})
+	if w.turn(founder, core.Leave{}).Left {
+		t.Error("it has left, and has its seat")
 	}
 }
 
@@ -251,7 +292,9 @@ func TestAWipedMemberKeepsItsAddressThoughAFellowHasAnOldDisk(t *testing.T) {
 	l.restart(core.Config{})
 	l.startWith(wiped, core.Config{Place: &place})
 	l.run(20 * time.Second)
-	knownbug.Expect(t, "OP10", "another address", knownbug.If(l.status(wiped).Node.Address != place, "it has drawn another address"))
+	if l.status(wiped).Node.Address != place {
+		t.Error("it has drawn another address")
+	}
 }
 
 // It is admitted to the other section before any fellow has probed it.
@@ -273,5 +316,9 @@ func TestAMemberWithOnlyItsKeyThatHasStrayedLeavesBothSeats(t *testing.T) {
 		w.run(100 * time.Millisecond)
 		left = w.status(stray).Stage == call.Left
 	}
-	knownbug.Expect(t, "OP11", "its first seat", knownbug.If(left && w.status(fellow).Key.Roster.Has(stray.Key), "it has left, and has its first seat"))
+	for _, member := range []*node{fellow, w.nodes[0]} {
+		if seated := w.status(member).Key.Roster.Has(stray.Key); !left || seated {
+			t.Errorf("it has left: %v, and sits with %s: %v", left, member.Endpoint, seated)
+		}
+	}
 }

@@ -17,7 +17,7 @@ func TestAnOperatorsWordExcusesNobodyAtALaterRestart(t *testing.T) {
 	t.Parallel()
 	r := restoringSeven(t, 3)
 	r.cut = r.holders
-	r.startWith(r.absent[0], core.Config{Without: keysOf(r.holders)})
+	r.startWith(r.absent[0], core.Config{Without: r.without(r.holders...)})
 	r.run(5 * time.Second)
 	r.cut = nil
 	r.run(time.Minute)
@@ -52,7 +52,7 @@ func TestMembersThatWaitTakeTheWordOfOverAThird(t *testing.T) {
 	for _, n := range up[2:] {
 		w.run(20 * time.Second)
 		w.mustWaitFor(up[:2], dead)
-		w.startWith(n, core.Config{Without: keysOf(dead)})
+		w.startWith(n, core.Config{Without: w.without(dead...)})
 	}
 	if w.run(time.Minute); w.sendOnce(0) != nil {
 		t.Errorf("the section does not go on, and a member that had no word is %s", w.status(up[0]).Stage)

@@ -30,13 +30,10 @@ type doubt struct {
 	// drew says that it has drawn its address in this run.
 	drew bool
 	// started is when this run began.
-	started time.Time
-	// without are the members that its operator has told it not to wait for.
-	without []quorum.PublicKey
-	// attained is the latest generation that it has known, if it has ever been one of a network's few members.
-	// grown says that it was last raised in this run, and under a key with more.
-	attained *uint64
-	grown    bool
+	started    time.Time
+	without    Without
+	attainment attainment
+	keyCheck   keyCheck
 	// calledFirst and called are when a section began to call it back from a seat in another, and when it last did.
 	calledFirst, called time.Time
 	// summoned is when each expired key first called it back.
@@ -45,37 +42,24 @@ type doubt struct {
 	loggedAwaited int
 }
 
-// Recall gives a node that has lost its store the address at which it was last listed. If it still is, it takes its seat again.
-func (m *Membership) Recall(place address.Address) {
-	if !m.Placed {
-		m.Placed, m.Address, m.Drawn = true, place, m.env.Now // it may have strayed there
-		m.placedBefore = true
-		m.atlas.Move(place, chain.Neighbourhood)
-	}
-}
+// Attained returns the generation that is to be kept outside the store, or nil.
+func (m *Membership) Attained() *uint64 { return m.attainment.update(m.term, m.Forgot) }
 
 // Listed returns the node's address, if a section lists it there.
 func (m *Membership) Listed() (address.Address, bool) {
 	return m.Address, m.watching() && m.term.Census != nil
 }
 
-// Intact takes the driver's word that the disk lacks nothing. No disk can say so, not even a founder's, which may be a copy from before the first start.
-func (m *Membership) Intact() { m.innocent, m.placedBefore = m.Placed, false }
-
 // Sure reports whether the node has no doubt of its disk.
 func (m *Membership) Sure() bool {
-	return !m.Forgot && (m.innocent || m.current) && m.term.qualms == nil
-}
-
-// GoWithout takes the operator's word that some members hold nothing that this node has to hear of.
-func (m *Membership) GoWithout(members []quorum.PublicKey) {
-	m.without, m.repair.Without, m.repair.Told = members, members, m.env.Now
+	return !m.Forgot && (m.innocent || m.current) && m.term.qualms == nil && m.keyCheck.passed
 }
 
 // condition is what the node says of itself to one that copies from it. To have caught up does not make it sure while it may have signed for a successor.
 func (m *Membership) condition() peer.Condition {
 	t := m.term
 	c := peer.Condition{Unsure: !m.innocent && !m.current || t.qualms != nil, Forgot: m.Forgot, Requested: m.Requested, Sealed: m.Frozen != nil}
+	c.Unchecked = !m.keyCheck.passed
 	// The word is for that catching up, and not for all that the named may sign later. An innocent node has it from an earlier start.
 	if t.survey != nil && !m.innocent {
 		c.Without = m.named(t)
@@ -137,7 +121,7 @@ func (m *Membership) survey(t *term) {
 // named returns the seats of the members that the node's operator has told it not to wait for.
 func (m *Membership) named(t *term) (seats quorum.Seats) {
 	for seat, member := range t.Roster {
-		if slices.Contains(m.without, member) {
+		if slices.Contains(m.without.Under(t.Generation), member) {
 			seats = seats.With(seat)
 		}
 	}
@@ -188,6 +172,30 @@ func (m *Membership) hides(t *term, s *repair.Survey, own peer.Condition, void f
 // successor, the node may have signed under that one too, so it stays unsure, signs no mail, and will have to catch up again.
 func (m *Membership) assure(t *term) {
 	m.current = m.current || m.innocent || !m.hides(t, t.survey, m.condition(), func(c peer.Condition) bool { return c.Decided })
+}
+
+// checkKey begins the check of a key with which the node has just caught up.
+func (m *Membership) checkKey(t *term) {
+	vouchers := 0
+	for _, member := range t.Roster {
+		if t.survey == nil {
+			break
+		}
+		if c, heard := t.survey.Heard(member); heard && !c.Unchecked {
+			vouchers++
+		}
+	}
+	if slices.Contains(m.without.Under(t.Generation), m.env.Self.Key) {
+		vouchers = len(t.Roster)
+	}
+	m.keyCheck.begin(vouchers, func() { m.stirred = true })
+}
+
+// Tell takes a neighbour's word on the section's latest key.
+func (m *Membership) Tell(from quorum.PublicKey, answer *peer.Tell) {
+	if m.keyCheck.answered(from, answer) {
+		m.stirred = true
+	}
 }
 
 // Awaited returns the members that keep the node from catching up: those that it has not heard or, if it has heard all, those that have lost their disks.
@@ -250,7 +258,8 @@ func (m *Membership) Disown(from quorum.PublicKey, compare *peer.Compare) bool {
 	if !m.watching() || m.Roamed || compare.Key.Prefix.Contains(m.Address) {
 		return false
 	}
-	m.env.Send(chain.Contact{Key: from}, &peer.Contents{Session: compare.Session, Condition: peer.Condition{Unsure: true, Forgot: true, Away: true}})
+	away := peer.Condition{Unsure: true, Forgot: true, Away: true, Unchecked: true}
+	m.env.Send(chain.Contact{Key: from}, &peer.Contents{Session: compare.Session, Condition: away})
 	return true
 }
 
@@ -261,7 +270,7 @@ func (m *Membership) Disown(from quorum.PublicKey, compare *peer.Compare) bool {
 func (m *Membership) calledBack(from quorum.PublicKey, hello *peer.Hello) {
 	params, self := &m.env.Net.Params, m.env.Self.Key
 	astray := func() bool {
-		going := m.leaving && !m.unfound() && (m.watching() || len(m.successors()) == 0)
+		going := m.leaving && (m.watching() || m.search.over && len(m.successors()) == 0)
 		if going || m.Placed && hello.Head.Prefix.Contains(m.Address) {
 			return false
 		}
@@ -269,9 +278,6 @@ func (m *Membership) calledBack(from quorum.PublicKey, hello *peer.Hello) {
 	}
 	if !hello.Answer || hello.Stamp == 0 || !astray() {
 		return
-	}
-	if m.env.Now.Sub(m.started) < releaseSilences*params.Silence { // anyone can probe, so this must end
-		m.hailed = m.env.Now
 	}
 	m.trust.Await(hello.Head, from, func() {
 		key := m.atlas.Head(hello.Head.Prefix.First())

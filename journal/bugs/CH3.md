@@ -1,6 +1,6 @@
 # CH3. A member with nothing but its key says that it has left, if no fellow can reach it
 
-State: open. It is what is left of DK4 and CH2.
+State: fixed. It was what was left of DK4 and CH2.
 
 **Found by.** The simulator, with `--turmoil`.
 
@@ -8,8 +8,8 @@ State: open. It is what is left of DK4 and CH2.
 
 **Cause.** It cannot tell itself from a new node, which has no seat to give up.
 
-**Fix.** None was built. No answer from outside can show that no section lists it, so it would have to wait for ever, and so would every new node that is stopped.
+**Fix.** A key is marked as never seated when it is made. Without that mark, a leaver that has not found its seat has every section confirm that it is not listed. See [the journal](../seats.md#knowing-whether-a-node-has-a-seat).
 
-**Test.** `TestAMemberWithOnlyItsKeyThatHearsNobodyDoesNotSayThatItHasLeft`, which is expected to fail.
+**Test.** `TestAMemberWithOnlyItsKeyThatHearsNobodyDoesNotSayThatItHasLeft`, `TestANodeThatMayHaveASeatLeavesOnceEverySectionHasConfirmed` and `TestANewNodeThatIsToldToLeaveGoes`.
 
-**Known issue.** A member that has lost everything but its key, or has a store from another section, and is told to leave while its section cannot reach it, says after 15 s that it has left. To its section that is a crash. Start it again if the section is short of members.
+**Cost.** Such a node does not say that it has left while any section is out of its reach.

@@ -1,6 +1,6 @@
 # DK1. If most of a section comes back from snapshots or lies, a drain can end early, or the key can fork
 
-State: open. It is part of what is left of DX1.
+State: limit. It is part of what is left of DX1.
 
 **Found by.** A developer who was fixing or checking other bugs in this area.
 
@@ -13,6 +13,18 @@ In the first, all lose power at some moment, and all but D start again. In the s
 Each of the rest has the same disk and gets the same messages in both runs, so it does the same. If the section goes on in the first, it denies the receipt in the second. A hostile member can act as one whose disk is old, so any mix of 13 will do.
 To wait for all 25 would break the demand that a section survive a power cut with about 21, and would not be enough: with D empty the two runs are the same for everyone. Only a counter that snapshots cannot roll back tells them apart, and volunteers' machines have none.
 
-**Test.** `TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer`, which is expected to fail.
+**An attempt to beat that,** by a developer who did not write it. The argument is about what members hear from each other, so each idea looks for a witness outside.
 
-**Known issue.** If over half of a section are hostile or are restored at once from snapshots, and no honest member that they hear has dealt with them since those were taken, a drain can end without mail that has a receipt, and the key can fork. No fix is possible, since that looks just like a power cut.
+| Idea | Result |
+|---|---|
+| Ask the neighbours for the section's latest key | **It works, and is built** (`membership/neighbours.go`). A key that a quorum of each neighbour holds is not forked, unless they stay out of reach for five minutes. It does nothing within one key, or in a network of one section. The section then stops: [RB1](RB1.md). |
+| Ask the sources for the receipts that they hold | "Nobody knows all the sources" is untrue, since the prefixes list every section. But in the second run D can lead the round, and give the receipt to the client alone. And one dead section would stop every restart. |
+| Have sources keep bodies until the destination's next key | That restores mail from other sections later. The drain in between is still wrong, and mail within one section has no other source. |
+| Give the disk's marks to neighbours too | Not built. It would expose every snapshot that is over about ten seconds old, in a network of several sections. A fresher one passes, and the restart would have to wait for a neighbour before it served any reader. |
+| Have a neighbour countersign each receipt | This does tell the two runs apart. It adds a round between sections to every message, stops a section whenever its neighbours are down, and fails again if those are restored too, as on one host they are. |
+| Go by clocks, or by the kernel's boot ID | A restored disk shows the same gap and the same new boot as a power cut. |
+| Have the reader remember | A reader cannot miss a letter that it has never seen. The sender can, and its client reports that. |
+
+So the argument stands for receipts within one key, and for a network of one section: no witness outside the section need have seen the receipt, unless every receipt waits for one.
+
+**Test.** `TestAMajorityOfFreshSnapshotsLooksLikeAPowerCut` shows the limit, and that the mail returns with its holder. `TestWholeRestart` is for the neighbours.

@@ -1,6 +1,6 @@
 # OP10. A wiped member gives up its address on the word of a fellow with an old disk
 
-State: open.
+State: fixed.
 
 **Found by.** A tester who was attacking TT2, on real processes: six of 35 wiped members. It held a section up once. A network with tickets was not run.
 
@@ -8,8 +8,8 @@ State: open.
 
 **Cause.** A node draws a new address as soon as one answer shows it a live key whose census lacks it. A fellow with an old disk gives just that.
 
-**Fix.** None has been tried. It could first have that key confirmed by over a third of its members, as a leaver does since [OP3](OP3.md).
+**Fix.** A node that has restarted, and has not caught up since, gives up its address only once over a third of the members there have said that the key which lacks it is the present one.
 
-**Test.** `TestAWipedMemberKeepsItsAddressThoughAFellowHasAnOldDisk`, in `internal/core`, is expected to fail.
+**Test.** `TestAWipedMemberKeepsItsAddressThoughAFellowHasAnOldDisk`.
 
-**Known issue.** In a network without tickets, a member that has lost its `store/` can join another section, if fellows come back with old disks at the same time. Those wait for it until it is called back, a minute or more later. Nothing is lost. No fix has been tried.
+**Cost.** One round trip before an evicted node joins again. It waits for as long as two thirds of its old section are down.

@@ -10,7 +10,6 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 
 ## Lost mail and wrong answers
 
-- [DK1](DK1.md): If over half of a section are hostile or are restored at once from snapshots, and no honest member that they hear has dealt with them since those were taken, a drain can end without mail that has a receipt, and the key can fork. No fix is possible, since that looks just like a power cut. (`TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer`)
 - [K3](K3.md): If over a third of a section's members are lost at once together with their keys, its addresses can send and receive no more mail, and mail that was accepted for them waits for ever. What it had recorded can still be read. (`TestASectionGoesOnThatHasLostTwelveOfTwentyFive`)
 - [PT2](PT2.md): If a section loses over a third of its members for good, and a recipient's section cannot be reached until the first one's key has expired (up to six hours), mail that was accepted for it does not arrive. No fix is possible without taking the word of an expired key. (`TestAcceptedMailLeavesThoughTheQuorumIsLostAndTheKeyExpires`)
 - [SR1](SR1.md): If a client is put back to a backup or a snapshot, the messages then on their way, and after a snapshot its next ones, can end as "may have arrived", with no receipt. That takes over 256 later messages to the same recipient, a section whose members have all changed since or are short of disk, or two clones that send at once. The answer is true, and nothing arrives twice. (`TestACopyGetsItsReceiptHoweverFarTheOriginalHasGone`)
@@ -28,6 +27,7 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 
 - [BJ6](BJ6.md): If five or more of 25 are dead or hostile, and they and those that restart before the next handover are over a third, the section gives no receipts though a quorum is up, until enough return or the restarted are started with `--without`. One that returns by a restart counts as restarted. If the section is in a handover then, which hostile members can arrange, its mail cannot be read meanwhile either. Likewise no tickets are issued if one anchor of four is silent when another restarts by itself. `status` names them, and nothing is lost. (`TestASectionOutlivesASilentThirdAndOneRestart`)
 - [RV1](RV1.md): If a network is down for longer than a key lives (six hours), and so many of a section come back with old or empty disks that a third or fewer remember a stream's last receipts, the section may forget those until it next hears from the recipient's. If that is out of reach, and an old copy of the sender signs other messages for the same numbers, they can be called accepted, and are never delivered. (`TestARivalOfAForgottenMessageIsNeitherAcceptedNorDelivered`)
+- [RB1](RB1.md): If every disk of a section is restored from before its last handover, and its neighbours know the later key, the section stops until a disk with that key's state returns, or its operators fork the key on purpose. (`TestASectionThatHasLostItsLatestRootTakesMailAgain`)
 - [BJ5](BJ5.md): A new network's section of 25 begins only once 21 of its founders are up, so five that are absent or hostile keep it waiting until the others are started with `--without`. `status` names them, and nothing is lost. (`TestASectionIsFoundedBesideASilentThird`)
 - [PL1](PL1.md): Someone who has one seat in a section, and the secrets of another section's key that expired since about the last handover, can keep a mailbox's readers from ever being told that they have all its mail. They have to connect again every few seconds, but get all other mail, and nothing is lost. An outage of over five hours can do the same to genuine mail that few members hold, which only a salvage then reads, if its sender has just forked the stream, or if old disks make the sender's section forget it and no node can hand it back. (`TestForgedMailOfAForkedStreamHoldsUpNoDrain`)
 - [PL2](PL2.md): Someone who has one seat in a section, and the secrets of another section's key that expired since about the last handover, can stop a stream to there while it holds no mail. Its sender is told nothing false, and keeps its messages, but gets no more receipts for that stream. (`TestNothingIsAcceptedOnAReceiptInDoubt`)
@@ -41,8 +41,6 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 - [RM1](RM1.md): In a section that is full, a hostile member can add 768 KiB to every disk at each handover, and all that it has gathered if so many honest members are slow that a quorum needs its report, or to a member that catches up from it. Nothing is lost, but a disk that fills so [makes its node wait](RM4.md). (`TestAReportThatAQuorumNeedsFillsNoDisk`)
 - [DK5](DK5.md): If something else keeps taking all the room that is freed on a node's disk, or a handover brings more than the disk holds, the node uses up what it has set aside and then waits for room, as if it were paused; a file system that reports a full disk only at a sync still stops it. Nothing is lost, but if that befalls over a third of a section, its mail cannot be read meanwhile. (`TestAStoreGoesOnForGoodWithoutAnyRoom`)
 - [EG2](EG2.md): If a bug made a node panic on its own stored mail or keys at every start, it would keep its data, log the panic and refuse calls until its program was mended. No such bug is known. (`TestAPoisonedRecordDoesNotKeepANodeDown/a_message`)
-- [CH3](CH3.md): A member that has lost everything but its key, or has a store from another section, and is told to leave while its section cannot reach it, says after 15 s that it has left. To its section that is a crash. Start it again if the section is short of members. (`TestAMemberWithOnlyItsKeyThatHearsNobodyDoesNotSayThatItHasLeft`)
-- [OP11](OP11.md): In a network without tickets, a member that has lost all but its key, or has a store from another section, can be admitted elsewhere before its fellows call it. If it is then told to leave, it gives notice only there, and to its first section that is a crash. Nothing is lost. No fix has been tried. (`TestAMemberWithOnlyItsKeyThatHasStrayedLeavesBothSeats`)
 - [GB5](GB5.md): If a section's operators lower `mailbox` to about what a gateway's keys already take, or less, that gateway can neither send nor delete, and its calls wait where they should get 429, until the setting is raised again. No key is forgotten. (`TestKeysCanBeDeletedFromAMailboxThatHasShrunk`)
 
 ## Late mail
@@ -50,7 +48,6 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 - [CN1](CN1.md): On slow uplinks a burst of large mail makes other mail late. With 25 members at 10 Mbit/s, 3.6 MB at once held it up for 23 s, and for up to 48 s during a handover; slower lines or larger bursts take minutes. Give each node at least 20 Mbit/s upstream, which was enough for 6 MB, or 50 for 18 MB. Nothing is lost. (`TestABurstOnSlowerLinesHoldsUpNoOtherMail`)
 - [SD1](SD1.md): If most of a section restarts during a handover and a third of its members are hostile, mail can take somewhat over 30 s from the restart. Nothing is lost. (`TestMailIsInTimeThoughAllRestartInAHandoverBesideAHostileThird`)
 - [SD2](SD2.md): If so many leave that sections must merge and split again just after an outage, and a third of their members are hostile, mail can take somewhat over 30 s from the healing. Nothing is lost. No fix has been tried. (`TestMailIsInTimeThroughAMergeAndASplitUnderSiege`)
-- [OP10](OP10.md): In a network without tickets, a member that has lost its `store/` can join another section, if fellows come back with old disks at the same time. Those wait for it until it is called back, a minute or more later. Nothing is lost. No fix has been tried. (`TestAWipedMemberKeepsItsAddressThoughAFellowHasAnOldDisk`)
 - [AK4](AK4.md): After the count of devices has risen and fallen again, a device's reading can stall for as long as a member of its section is down. Nothing is lost, and a drain that gives up says so. (`TestMembersComeToAgreeOnAVoidAcknowledgement`)
 - [RC2](RC2.md): If more mail piles up during an outage than the nodes can carry in 30 s, some of it arrives later than 30 s after the healing. No fix is possible but more CPU. (`TestABacklogOfAnySizeArrivesWithin30SecondsOfAHeal`)
 - [WL1](WL1.md): While a section is unreachable, a client with mail waiting for several recipients there can keep back its mail for healthy sections too, for minutes or until the outage ends. That takes a member of its own section that says it is full, falsely or in an overload. Nothing is lost. (`TestStreamsForADarkSectionHoldBackNoOtherThoughSomeMembersSayFull`)

@@ -13,23 +13,23 @@ func oldDiskMutants() []mutant {
 		machines("TestAFreshSnapshotIsNotReported/a_hostile"), "reports a state without",
 	}, {
 		"a founder's directory shows that it has never run", "internal/core/core.go",
-		"if config.Intact {\n\t\tn.membership", "if true {\n\t\tn.membership",
+		"Intact: config.Intact,", "Intact: true,",
 		machines("TestFoundersThatStartAfresh"), "completes a drain",
 	}, {
 		"a member that is alone believes a store from under an earlier key", "internal/membership/term.go",
-		"!m.innocent && m.outgrown(t)", "false",
+		"!m.innocent && m.attainment.outgrown(t, decided)", "decided == nil",
 		machines("TestAFounderWithAStoreFromWhenItWasAlone"), "a network of its own",
 	}, {
 		"only a member that is alone doubts a store from under an earlier key", "internal/membership/alone.go",
-		"len(t.Roster) < max(m.env.Net.Params.MinSeats, 2)", "len(t.Roster) < 2",
+		"len(t.Roster) < max(a.minSeats, 2)", "len(t.Roster) < 2",
 		machines("TestAStoreFromWhenTheNetworkHadTwoMembers"), "a network of their own",
 	}, {
 		"a member that has missed the seal goes on without it", "internal/membership/successor.go",
 		"!decided && t.agreement.Polka()", "false",
 		machines("TestAMemberThatMissedTheSeal"), "it is still sealed",
 	}, {
-		"a leaver takes any node's word that it is not listed", "internal/membership/leave.go",
-		"m.leaving && over && m.mayBeListed()", "false",
+		"a leaver takes any node's word that it is not listed", "internal/membership/search.go",
+		"s.confirmation.holds(own.Trusted) && ", "",
 		machines("TestAWipedMemberDoesNotLeaveOnTheWordOfAnother"), "has its seat",
 	}, {
 		"fence: a voter signs a round whatever token it names", "internal/round/tokens.go",
@@ -177,7 +177,7 @@ func oldDiskMutants() []mutant {
 		machines("TestASectionGoesOnWhenAMinorityComesBackWithEmptyDisks"), "mail gets no receipt",
 	}, {
 		"a wiped member ignores the address that it has kept", "internal/core/core.go",
-		"if config.Place != nil {", "if false {",
+		"Place: config.Place,", "",
 		machines("TestAWipedMemberGoesBackToItsSeat"), "its_store_is_deleted",
 	}, {
 		"a member that has forgotten takes any decision for a new one", "internal/membership/forget.go",
@@ -216,8 +216,8 @@ func oldDiskMutants() []mutant {
 		"m.awaitsSuccessor(key) || ", "",
 		machines("TestAnExpiredKeyThatHasASuccessor"), "lured away",
 	}, {
-		"a stray that is wiped again is not called back", doubt,
-		"true, place, m.env.Now", "true, place, time.Time{}",
+		"a stray that is wiped again is not called back", "internal/membership/membership.go",
+		"true, *start.Place, e.Now", "true, *start.Place, time.Time{}",
 		machines("TestAStrayThatIsWipedAgain"), "does not go on",
 	}}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -21,7 +22,7 @@ type catchingUp struct {
 	restored  bool // and its disk was replaced
 	replaced  bool // its disk ever was, so it may yet be called back from another section
 	startedAt time.Duration
-	without   []quorum.PublicKey // whom its operator has told it not to wait for
+	without   core.Without // whom its operator has told it not to wait for
 }
 
 // mayWait reports whether the members of a key that are present have reason to wait for the rest.
@@ -65,7 +66,8 @@ func (w *World) reassure() {
 		present := slices.DeleteFunc(w.members(&status.Key), func(other *Node) bool { return slices.Contains(lost, other.Contact.Key) })
 		if len(lost) > 0 && len(present) >= roster.Quorum() && mayWait(roster, present) {
 			w.note("operator's word", "node", n, "without", lost)
-			n.without = append(n.without, lost...)
+			generation := status.Ref.Generation
+			n.without = core.Without{Members: append(n.without.Under(generation), lost...), Generation: generation}
 			w.Kill(n).Heal()
 		}
 	}
