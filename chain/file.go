@@ -9,6 +9,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/textfile"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -121,10 +122,14 @@ func (d *duration) UnmarshalText(text []byte) (err error) {
 // ParseNetwork reads a network file. An unknown field is an error, since a
 // misspelt one would otherwise give another network without a word.
 func ParseNetwork(file []byte) (*Network, error) {
+	file = textfile.Decode(file)
 	// Another format would fail on its fields, but its version says more.
 	var mark struct{ Version int }
 	if json.Unmarshal(file, &mark) == nil && mark.Version != fileVersion {
 		return nil, fmt.Errorf("network file: its version is %d, and this program reads version %d", mark.Version, fileVersion)
+	}
+	if len(bytes.TrimSpace(file)) == 0 {
+		return nil, errors.New("network file: it is empty")
 	}
 	var f networkFile
 	decoder := json.NewDecoder(bytes.NewReader(file))

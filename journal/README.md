@@ -95,4 +95,5 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Attackers, and what they broke](attackers.md)
 - [The checks of the promises, run by run](audits.md)
 - [What changed between the first version and aae01a19](changes-until-aae01a19.md)
+- [Input that was silently misread](mistakes-in-input.md)
 - [Every bug, with its cause, its fix and its test](bugs/README.md)

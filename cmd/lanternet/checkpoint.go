@@ -16,6 +16,7 @@ import (
 	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/checkpoint"
 	"github.com/lanternet/lanternet/internal/node"
+	"github.com/lanternet/lanternet/internal/textfile"
 )
 
 const checkpointHelp = `Revive sections that were stopped for longer than a key's lifetime.
@@ -145,7 +146,7 @@ func (c *checkpointRun) confirm(reports checkpoint.Reports, drafts []*checkpoint
 // sign gives the drafts the signatures from the file, and then this machine's.
 func (c *checkpointRun) sign(network *chain.Network, drafts []*checkpoint.Draft) error {
 	var earlier []checkpoint.Draft
-	file, err := os.ReadFile(c.file)
+	file, err := textfile.Read(c.file)
 	if err == nil {
 		err = json.Unmarshal(file, &earlier)
 	}

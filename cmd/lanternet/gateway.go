@@ -18,7 +18,8 @@ import (
 )
 
 const gatewayHelp = `Send and read as an identity over plain HTTP, for programs in any language. The
-identity is "me" by default, and is made if need be.
+identity is "me" by default, which is made if need be. Any other is made by
+"lanternet keygen".
 
 A POST with an idempotency key returns the verified receipt, and can be repeated
 without making a second message, even after a crash. Mail goes to a webhook, or

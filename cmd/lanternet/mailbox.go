@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"time"
 
@@ -56,8 +55,8 @@ func (a *app) mailboxCommand() *cobra.Command {
 }
 
 func (m *mailboxRun) run(ctx context.Context, name string) (err error) {
-	if _, err := os.Stat(m.keyFile(name)); errors.Is(err, os.ErrNotExist) {
-		return fail(exitUsage, fmt.Errorf("no identity here is called %s", name), "make one with `lanternet keygen %s`", name)
+	if err := m.mustExist(name); err != nil {
+		return err
 	}
 	named := map[string]client.Identity{}
 	for _, text := range slices.Concat(m.block, m.allow, m.reset, m.discard, m.discardExcept) {

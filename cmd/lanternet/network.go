@@ -146,11 +146,13 @@ func anchorIn(dir node.Dir, contact chain.Contact) (chain.Anchor, error) {
 
 // identify fills in a contact's key from a directory, making the key if need be.
 func identify(dir node.Dir, contact *chain.Contact) error {
-	host, _, err := net.SplitHostPort(contact.Endpoint)
-	if err != nil || host == "" || max(len(contact.Endpoint), len(contact.API)) > chain.MaxEndpoint {
-		return fail(exitUsage, fmt.Errorf("%q is not a host and port", contact.Endpoint), "give one such as node.example.org:%s", peerPort)
+	if err := checkEndpoint(contact.Endpoint); err != nil {
+		return fail(exitUsage, fmt.Errorf("endpoint: %w", err), "")
 	}
 	contact.API = cmp.Or(contact.API, defaultAPI(contact.Endpoint))
+	if err := checkAPIURL(contact.API); err != nil {
+		return fail(exitUsage, fmt.Errorf("api-url: %w", err), "")
+	}
 	secret, err := dir.Identity()
 	if err == nil {
 		contact.Key = secret.Public()

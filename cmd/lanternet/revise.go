@@ -19,6 +19,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/node"
+	"github.com/lanternet/lanternet/internal/textfile"
 	"github.com/lanternet/lanternet/internal/ticket"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -48,7 +49,7 @@ type draftFile struct {
 
 func readDraft(path string) (*chain.Network, *chain.Revision, error) {
 	var draft draftFile
-	file, err := os.ReadFile(path)
+	file, err := textfile.Read(path)
 	if err == nil {
 		err = json.Unmarshal(file, &draft)
 	}

@@ -8,17 +8,14 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
-	"math"
 	"net"
 	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/BurntSushi/toml"
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -27,6 +24,7 @@ import (
 	"github.com/lanternet/lanternet/internal/node"
 	"github.com/lanternet/lanternet/internal/rawio"
 	"github.com/lanternet/lanternet/internal/router"
+	"github.com/lanternet/lanternet/internal/textfile"
 )
 
 // A node's default ports.
@@ -84,7 +82,7 @@ func (s *settings) register(cmd *cobra.Command) {
 	f.StringVar(&s.mailbox, "mailbox", "", "`size` of a mailbox from which its senders are held to their shares (default 256MiB)")
 	// A limit spares a metered line. It is off because the node then turns senders away, so turn it on only where traffic is paid for. No gain was
 	// measured, and it has no journal entry.
-	f.StringVar(&s.bandwidth, "bandwidth", "", "`rate` of traffic above which new messages are refused, such as 2MB/s or 500GB/month")
+	f.StringVar(&s.bandwidth, "bandwidth", "", "`rate` of traffic above which new messages are refused, such as 2MB/s, 20Mbit/s or 500GB/month")
 	f.TextVar(&s.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	s.flags = f
 	cmd.Flags().AddFlagSet(f)
@@ -129,10 +127,14 @@ func (s *settings) saveEndpoint() error {
 }
 
 func (s *settings) readFile(path string) error {
-	var file map[string]any
-	if _, err := toml.DecodeFile(path, &file); errors.Is(err, fs.ErrNotExist) {
+	saved, err := textfile.Read(path)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
+		return err
+	}
+	var file map[string]any
+	if err := toml.Unmarshal(saved, &file); err != nil {
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(file)) {
@@ -187,6 +189,9 @@ func (s *settings) parse() (config node.Config, err error) {
 	if s.api == "off" {
 		return config, errors.New("every node must serve applications, since a reader has to hear from over two thirds of its section")
 	}
+	if err := s.checkAddresses(); err != nil {
+		return config, err
+	}
 	if host, _, _ := net.SplitHostPort(s.admin); s.admin != "off" && host != "localhost" && !net.ParseIP(host).IsLoopback() {
 		return config, fmt.Errorf("admin: %q is not a loopback address and port, and anyone who reaches it can use it", s.admin)
 	}
@@ -225,34 +230,10 @@ func parseRouter(text string) (*router.Router, error) {
 	return router.New(description), nil
 }
 
-func parseSize(text string) (int64, error) {
-	if text == "" {
-		return 0, nil
-	}
-	size, err := humanize.ParseBytes(text)
-	if err != nil || size == 0 || size > math.MaxInt64 {
-		return 0, fmt.Errorf("%q is not a size such as 500MB or 2GiB", text)
-	}
-	return int64(size), nil
-}
-
-func parseRate(text string) (node.Rate, error) {
-	if text == "" {
-		return node.Rate{}, nil
-	}
-	periods := map[string]time.Duration{"s": time.Second, "h": time.Hour, "day": 24 * time.Hour, "month": 30 * 24 * time.Hour}
-	size, period, _ := strings.Cut(text, "/")
-	bytes, err := parseSize(size)
-	if err != nil || bytes == 0 || periods[period] == 0 {
-		return node.Rate{}, fmt.Errorf("%q is not a size followed by /s, /h, /day or /month", text)
-	}
-	return node.Rate{Bytes: bytes, Per: periods[period]}, nil
-}
-
 func parseContact(text string) (contact chain.Contact, err error) {
 	key, endpoint, _ := strings.Cut(text, "@")
 	contact.Endpoint = endpoint
-	if _, _, err = net.SplitHostPort(endpoint); err != nil || contact.Key.UnmarshalText([]byte(key)) != nil {
+	if checkEndpoint(endpoint) != nil || contact.Key.UnmarshalText([]byte(key)) != nil {
 		return contact, fmt.Errorf("%q is not key@host:port, as `lanternet status` prints it", text)
 	}
 	return contact, nil

@@ -205,7 +205,7 @@ func (u *upRun) write(w io.Writer, r *upResult) {
 	}
 	fmt.Fprintf(w, "\nWatch it live: %s\n", r.Map)
 	fmt.Fprintf(w, "\nTry these in another terminal, in this directory:\n")
-	if u.config.Dir != localDir {
+	if u.config.Dir != localDir || !findsLocalNetwork() {
 		fmt.Fprintf(w, "  export LANTERNET_NETWORK=%s\n", r.Network)
 	}
 	for _, next := range []string{"recv bob", "send bob hello again", "trace bob --as alice", "status --node " + r.Nodes[0]} {

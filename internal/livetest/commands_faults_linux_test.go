@@ -87,7 +87,9 @@ func recvShowsAnEmptyMessage(l *live) {
 	l.name("me", "00")
 	l.name("bob", "11")
 	for _, flag := range []string{"--raw=false", "--raw"} { // the first is the control
-		l.lanternet(0, "one\n\nthree\n", "send", "bob", "--lines", flag)
+		for _, text := range []string{"one", "", "three"} {
+			l.lanternet(0, text, "send", "bob", flag)
+		}
 		l.lanternet(0, "", "trace", "bob")
 		if out, _ := l.lanternet(0, "", "recv", "bob", "--drain", "--json"); strings.Count(out, "\n") != 3 {
 			l.Errorf("with %s three messages were delivered, and recv acknowledged all after printing:\n%s", flag, out)

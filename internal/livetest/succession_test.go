@@ -132,7 +132,9 @@ func TestTheAnchorsAreReplacedUnderLoad(t *testing.T) {
 	l := ownNetwork(t)
 	founding, nodes, end := l.net.NetworkFile(), l.net.Nodes(), l.load()
 	oldKey, door, revised := filepath.Join(filepath.Dir(founding), "offline.key"), nodes[1].API, l.net.Dir(1).NetworkFile()
-	l.word("keygen", "bob")
+	for _, name := range []string{"bob", "carol", "dave"} {
+		l.word("keygen", name)
+	}
 	l.word("send", "bob", "before", "--receipt", "before.json")
 
 	// Three anchors and two offline keys take the place of one of each. Two nodes are down when that is published.

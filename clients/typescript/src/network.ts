@@ -40,7 +40,7 @@ export interface Network {
 
 /** Reads a network file. It is the root of all trust, so it must come from somewhere that the user trusts. */
 export function parseNetwork(text: string): Network {
-  const parsed = JSON.parse(text);
+  const parsed = JSON.parse(text.trimStart()); // which drops a byte order mark
   must(parsed?.version === 2, `the network file has version ${parsed?.version}, and this client reads version 2`);
   const file = fields(parsed, "version", "name", "founded", "params", "founders", "revisions");
   const params = parseParams(file.params);

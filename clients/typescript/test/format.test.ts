@@ -54,3 +54,9 @@ test("a file of another version is refused with both versions named, whatever it
     await assert.rejects(verifyReceiptFile({} as Network, file), both);
   }
 });
+
+test("a file is read past a byte order mark", async () => {
+  const file = `\uFEFF${JSON.stringify({ version: 99 })}\r\n`;
+  assert.throws(() => parseNetwork(file), /has version 99/);
+  await assert.rejects(verifyReceiptFile({} as Network, file), /has version 99/);
+});

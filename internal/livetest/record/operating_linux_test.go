@@ -59,6 +59,7 @@ func TestTheProceduresForOneNodeWork(t *testing.T) {
 	f.kill(f.peers[0])
 	f.wipe(f.peers[0])
 	comesBack("the anchor's store deleted", f.peers[0])
+	f.identity("newcomer", "*")
 	if code, _, stderr := f.lanternet("send", "bob", "2", "--as", "newcomer", "--timeout", deadline.String()); code != 0 {
 		t.Errorf("a new client's send ended with %d: %s", code, stderr)
 	}

@@ -20,6 +20,7 @@ func TestASenderWithAnOldDiskIsToldTheTruth(t *testing.T) {
 	}
 	f.run("a new message with the same text", func(f *fleet) {
 		to := f.identity("bank", "*")
+		f.identity("a", "*")
 		f.succeed("send", "bank", "hello", "--as", "a")
 		restore := backUp("a")
 		f.succeed("send", "bank", "pay 10", "--as", "a")
@@ -48,6 +49,7 @@ func TestASenderWithAnOldDiskIsToldTheTruth(t *testing.T) {
 	})
 	f.run("a message that was accepted before the copy", func(f *fleet) {
 		to := f.identity("carol", "*")
+		f.identity("c", "*")
 		f.succeed("send", "carol", "1", "--as", "c", "--accepted")
 		restore := backUp("c")
 		f.succeed("send", "carol", "2", "--as", "c")

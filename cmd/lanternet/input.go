@@ -1,0 +1,90 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+
+	"github.com/lanternet/lanternet/internal/textfile"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// refuseFileNames refuses a message whose words all name files, since its sender most likely meant their contents.
+func refuseFileNames(to string, words []string) error {
+	notAFile := func(word string) bool {
+		info, err := os.Stat(word)
+		return err != nil || !info.Mode().IsRegular()
+	}
+	if len(words) == 0 || slices.ContainsFunc(words, notAFile) {
+		return nil
+	}
+	return fail(exitUsage, fmt.Errorf("%q is a file, and only its name would be sent", words[0]),
+		"send its contents with `lanternet send %s < FILE`, or put -- before a text that is meant as it is", to)
+}
+
+// lineInput reads the messages of `send --lines`: the lines of a text, but for the blank ones.
+type lineInput struct {
+	mutex  sync.Mutex
+	blanks []int // for each blank line, how many messages came before it
+}
+
+// linesThrough returns how many lines of the input hold its first messages, blank ones included.
+func (in *lineInput) linesThrough(messages int) int {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	blanks, _ := slices.BinarySearch(in.blanks, messages+1)
+	return messages + blanks
+}
+
+func (in *lineInput) skip(messages int) {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	in.blanks = append(in.blanks, messages)
+}
+
+// read yields each message, and then the error if the input ends with one.
+func (in *lineInput) read(r io.Reader, yield func([]byte, error) bool) {
+	text, err := textfile.NewReader(r)
+	if err != nil {
+		if !errors.Is(err, io.EOF) {
+			yield(nil, err)
+		}
+		return
+	}
+	lines := bufio.NewScanner(text)
+	lines.Buffer(nil, mail.MaxPayload+len("\r\n"))
+	// A scanner takes a failure for the end, and would give half a line as the last.
+	lines.Split(func(data []byte, ended bool) (int, []byte, error) { return scanLine(data, ended && lines.Err() == nil) })
+	for messages := 0; lines.Scan(); {
+		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
+			in.skip(messages)
+			continue
+		}
+		if !yield(lines.Bytes(), nil) {
+			return
+		}
+		messages++
+	}
+	if err := lines.Err(); errors.Is(err, bufio.ErrTooLong) {
+		yield(nil, mail.ErrTooLarge)
+	} else if err != nil {
+		yield(nil, err)
+	}
+}
+
+var errLoneCR = errors.New(`a carriage return is inside a line, and may or may not end it (tr '\r' '\n' converts them)`)
+
+// scanLine splits at LF and CRLF, and refuses a CR that has more text after it.
+func scanLine(data []byte, ended bool) (advance int, line []byte, err error) {
+	start, _, _ := bytes.Cut(data, []byte("\n"))
+	if bytes.ContainsRune(bytes.TrimRight(start, "\r"), '\r') {
+		return 0, nil, errLoneCR
+	}
+	advance, line, err = bufio.ScanLines(data, ended)
+	return advance, line[:len(bytes.TrimRight(line, "\r"))], err
+}
