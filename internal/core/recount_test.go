@@ -3,13 +3,12 @@ package core_test
 import (
 	"crypto/sha256"
 	"errors"
-	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -81,15 +80,33 @@ func TestASaltedMessageSharesItsPositionWithNoOther(t *testing.T) {
 	}
 }
 
-func TestACopyGetsItsReceiptHoweverFarTheOriginalHasGone(t *testing.T) {
+// Members cannot keep the hash of every message. Where they lack it, they must not guess: the message that arrived and
+// its rival get the same refusal, and neither is recorded again.
+func TestACopyThatIsFarBehindIsToldThatNoMemberCanTell(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1)
 	s := w.writer(0)
-	all := s.write(300, 10)
+	old := s
+	all, rival := s.write(300, 10), old.write(1, 11)[0]
 	w.must("the messages", w.try(all))
-	_, err := w.recount(w.nodes[0], all[0], chain.Known{})
-	if err != nil {
-		err = fmt.Errorf("299 messages later: %w", err)
+	for i, member := range w.nodes[:seats] {
+		for name, m := range map[string]mail.Message{"delivered": all[0], "rival": rival} {
+			_, err := w.recount(member, m, chain.Known{})
+			if !errors.Is(err, mail.ErrConflict) || !strings.Contains(err.Error(), "this node cannot tell") {
+				t.Errorf("member %d says of the %s message: %v", i, name, err)
+			}
+		}
 	}
-	knownbug.Expect(t, "SR1", "this node cannot tell", err)
+	recent := len(all) - 256 + 1
+	if at, err := w.recount(w.nodes[0], all[recent], chain.Known{}); err != nil || at != all[recent+1].After {
+		t.Errorf("for one of the last 256 messages it proves %v: %v", at, err)
+	}
+	if letters, complete := w.drain(w.nodes[seats]); letters != len(all) || !complete {
+		t.Errorf("the recipient gets %d letters (and is told that those are all: %v)", letters, complete)
+	}
+	next := s.write(1, 10)
+	w.must("the original's next message", w.try(next))
+	if at, err := w.recount(w.nodes[0], next[0], chain.Known{}); err != nil || at != s.at {
+		t.Errorf("the stream has gone on to %v, and not %v: %v", at, s.at, err)
+	}
 }

@@ -12,9 +12,7 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 
 - [K3](K3.md): If over a third of a section's members are lost at once together with their keys, its addresses can send and receive no more mail, and mail that was accepted for them waits for ever. What it had recorded can still be read. (`TestASectionGoesOnThatHasLostTwelveOfTwentyFive`)
 - [PT2](PT2.md): If a section loses over a third of its members for good, and a recipient's section cannot be reached until the first one's key has expired (up to six hours), mail that was accepted for it does not arrive. No fix is possible without taking the word of an expired key. (`TestAcceptedMailLeavesThoughTheQuorumIsLostAndTheKeyExpires`)
-- [SR1](SR1.md): If a client is put back to a backup or a snapshot, the messages then on their way, and after a snapshot its next ones, can end as "may have arrived", with no receipt. That takes over 256 later messages to the same recipient, a section whose members have all changed since or are short of disk, or two clones that send at once. The answer is true, and nothing arrives twice. (`TestACopyGetsItsReceiptHoweverFarTheOriginalHasGone`)
 - [GA1](GA1.md): If one copy of a gateway saves a post while it is cut off, and another deletes that key, their clocks decide which came first. If those differ by more than the time between the two, the message may come twice, or be called `unknown` and not be sent. Keys that are not deleted are safe. (`TestAPostFromBeforeADeletionByASlowClockIsNotSent`)
-- [TU1](TU1.md): An attacker who controls a client's clock and its connections, and holds a quorum of an expired key, can forge receipts for it. That client must have been away, or its clock held still, since that key was live. No fix is possible unless all mail waits for the anchors. (`TestAClientWhoseClockIsSetBackToItsLastRunTakesNoReceipt`)
 - [AK3](AK3.md): A device that takes another's number while it is behind with its mail can miss letters that the former holder had read, if the count of devices is one that it has been before. It is told so, but only once they are dropped or their sender writes again. Have it drain under its old number first. (`TestADeviceInheritsNoAcknowledgementWhenTheCountRisesAgain`)
 
 ## Collapse under overload

@@ -1,6 +1,6 @@
 # TU1. A client whose clock an attacker sets back to its last run believes the keys of that day
 
-State: open. It is what is left of K9.
+State: limit. It is in [the limits](../../docs/limits.md#a-client-whose-clock-is-controlled). It is what is left of K9.
 
 **Found by.** A developer who was fixing or checking other bugs in this area.
 
@@ -12,6 +12,19 @@ State: open. It is what is left of K9.
 In the other a month has passed, and an attacker holds the client's clock, its connections and every key of that day. It can show the client exactly the bytes of the first, at the same readings of its clock. So a client that takes the receipt in the first takes it in the second.
 Only the anchors' fresh word differs, and to wait for that at every start, and every few hours after, would put them on the path of all mail. A client with no state needs them anyway, and [does wait](K9.md).
 
-**Test.** `TestAClientWhoseClockIsSetBackToItsLastRunTakesNoReceipt`, which is expected to fail.
+**Challenged** by someone who had not written that argument. It stands for a client that starts again, and it lies outside the assumption that clocks are within five minutes. These were tried on paper, and none was built.
 
-**Known issue.** An attacker who controls a client's clock and its connections, and holds a quorum of an expired key, can forge receipts for it. That client must have been away, or its clock held still, since that key was live. No fix is possible unless all mail waits for the anchors.
+| Idea | Why it fails |
+|---|---|
+| Ask the anchors at each start, but go on if they are silent | The attacker holds the connections, so they are silent. |
+| Go on without the anchors for only so many starts or messages | It bounds the forgeries, but stops honest mail in an outage of the anchors, and the first forgery still passes. |
+| Ask other sections, or many nodes | Every key that the client knows is from that day, and all may be hostile once expired. Only the anchors are trusted for longer. |
+| Ask a time service, or trust the dates of files | The first is one more anchor that can be cut off. The second is the same clock. |
+| Have members erase old keys | A member can keep a copy while it behaves well, and the assumptions allow that. |
+| A proof of sequential work | It shows that at least so much time has passed. The client needs to know that at most so much has. |
+
+**One part can be beaten:** a clock that is held still under a *running* client. An attacker who sets the clock through the network does not hold the monotonic clock, so the two histories differ there.
+A node already counts time by it (`internal/node/clock.go`), and `Verifier.Clock` deliberately drops that reading. Both clients could advance their time by at least what the monotonic clock has counted.
+That is not built. It must be reconciled with `Rewind`, since a clock that was wrongly ahead would no longer be caught up with, and a reboot defeats it.
+
+**Test.** `TestAClockThatIsSetBackDeceivesAClientOnlyUntilItIsRight` in `client`, which replaced the expected failure `TestAClientWhoseClockIsSetBackToItsLastRunTakesNoReceipt`.
