@@ -35,6 +35,7 @@ func TestASenderWithAnOldDiskIsToldTheTruth(t *testing.T) {
 	})
 	f.run("a new key of the gateway with the same text", func(f *fleet) {
 		to := f.identity("shop", "*")
+		f.identity("b", "*")
 		f.post("b", "order-1", to, "hello")
 		restore := backUp("b")
 		f.post("b", "order-2", to, "pay 10")
