@@ -204,7 +204,7 @@ func TestAMemberVotesOnlyForAStateThatItHoldsAndHasChecked(t *testing.T) {
 		},
 		// A mark that is admitted to be in doubt needs no witnesses, so only the lack of evidence speaks against these two.
 		"an unconfirmed receipt is claimed": func(c *closing, f *attack.Facade, p *membership.Proposal) {
-			f.Add(&stream.Record{Summary: stream.Summary{Stream: c.item.Stream, Head: c.item.Position, Released: c.item.Position, Unconfirmed: true}}, stream.Update{})
+			f.Add(&stream.Record{Summary: stream.Summary{Stream: c.item.Stream, Head: c.item.Position, Released: c.item.Position, Doubt: stream.Unconfirmed}}, stream.Update{})
 			*p = renewal(f.Over(c.empty))
 		},
 		"hearsay has no certificate": func(c *closing, f *attack.Facade, p *membership.Proposal) {

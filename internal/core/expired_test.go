@@ -352,7 +352,7 @@ func TestAMemberVotesForNoStateThatErasesItsMailOnAnExpiredReceipt(t *testing.T)
 			s := w.writer(0)
 			s.at = w.item.Position
 			f := attack.NewFacade(w.victim.store)
-			summary := stream.Summary{Stream: s.stream, Head: s.at, Released: s.at, Unconfirmed: c.unconfirmed}
+			summary := stream.Summary{Stream: s.stream, Head: s.at, Released: s.at, Doubt: doubtIf(c.unconfirmed)}
 			f.Add(&stream.Record{Summary: summary}, stream.Update{Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}})
 			if votes := w.votesAfter(c.off, f, c.copies); votes != c.votes {
 				t.Errorf("it votes: %v", votes)
@@ -502,7 +502,7 @@ func forgeARivalReceipt(t *testing.T, unconfirmed bool) {
 	w.seal()
 	f := attack.NewFacade(w.victim.store)
 	evidence.Attestation = w.attest(mail.Inbox, &rival)
-	f.Add(&stream.Record{Summary: stream.Summary{Stream: s.stream, Head: rival.at, Released: rival.at, Forked: true, Unconfirmed: unconfirmed}}, stream.Update{Evidence: evidence})
+	f.Add(&stream.Record{Summary: stream.Summary{Stream: s.stream, Head: rival.at, Released: rival.at, Forked: true, Doubt: doubtIf(unconfirmed)}}, stream.Update{Evidence: evidence})
 	if w.votesAfter(7*time.Hour, f, 1) {
 		t.Error("a member votes for a state without the accepted message")
 	}

@@ -106,7 +106,7 @@ func TestOfHearsayAMemberSignsOnlyForWhatWasAcknowledged(t *testing.T) {
 	}
 	rival.write(4, 2)
 	for _, position := range []mail.Position{messages[4].After, messages[5].After, s.at, rival.at} {
-		item := peer.Item{Update: stream.Update{Box: mail.Inbox, Stream: s.stream}, Position: position}
+		item := peer.Item{Update: stream.Update{Box: mail.Inbox, Stream: s.stream}, Position: position, Full: true}
 		answers := w.tell(victim, w.nodes[9].Key, &peer.Propose{Key: w.status(victim).Ref, Items: []peer.Item{item}, Voters: 1<<9 - 1})
 		if signs := len(only[*peer.Vote](answers)) > 0; signs != (position == messages[4].After) {
 			t.Errorf("for message %d it signs a receipt: %v", position.Number, signs)

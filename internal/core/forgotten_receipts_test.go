@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/kv"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
@@ -99,8 +98,13 @@ func TestARivalOfAForgottenMessageIsNeitherAcceptedNorDelivered(t *testing.T) {
 			id := w.call(w.nodes[0], call.Send{Messages: rival.write(c.rivals, 2)})
 			w.run(time.Minute)
 			if c.down {
-				knownbug.Expect(t, "RV1", "is accepted", knownbug.If(w.promised(id), "the rival is accepted"))
-				return
+				if w.promised(id) {
+					t.Fatal("the rival is accepted while the destination is down")
+				}
+				for _, n := range far {
+					w.start(n)
+				}
+				w.run(time.Minute)
 			}
 			for _, event := range w.events[id] {
 				if delivered, ok := event.(call.Delivered); ok && delivered.Attestation.Position != s.at {

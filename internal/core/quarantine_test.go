@@ -281,7 +281,7 @@ func TestAMemberVotesForAReceiptInDoubtOnlyAsUnconfirmed(t *testing.T) {
 		s, f := w.writer(1), attack.NewFacade(w.victim.store)
 		s.write(1, 1)
 		f.Add(&stream.Record{Summary: stream.Summary{Stream: w.item.Stream, Head: w.item.Position}}, w.item.Update)
-		record := &stream.Record{Summary: stream.Summary{Stream: s.stream, Head: s.at, Released: s.at, Unconfirmed: unconfirmed}}
+		record := &stream.Record{Summary: stream.Summary{Stream: s.stream, Head: s.at, Released: s.at, Doubt: doubtIf(unconfirmed)}}
 		f.Add(record, stream.Update{Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}})
 		if votes := w.votesAfter(7*time.Hour, f, 1); votes != unconfirmed {
 			t.Errorf("it votes: %v", votes)

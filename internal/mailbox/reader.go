@@ -376,7 +376,7 @@ func (mb *Mailbox) prepare(r *reader, room int) {
 		if end == e.Head {
 			request.Evidence = e.Attestation
 		}
-		if a := request.Evidence; a != nil && !box.backlog && mb.Atlas.Attested(a) == nil {
+		if a := request.Evidence; a != nil && !a.Provisional && !box.backlog && mb.Atlas.Attested(a) == nil {
 			run.Attestation = *a
 			runs = append(runs, run)
 			continue

@@ -18,7 +18,7 @@ import (
 func (o *Outbox) keepCertificate(e *errand) {
 	a, now := e.certificate, o.Env.Now
 	waits := func(s *send) bool { return s.state == accepted && !s.toldKept && s.last <= a.Position.Number }
-	if a == nil || e.keeping || a.Key != o.Atlas.Own().Ref || !slices.ContainsFunc(e.sends, waits) {
+	if a == nil || a.Provisional || e.keeping || a.Key != o.Atlas.Own().Ref || !slices.ContainsFunc(e.sends, waits) {
 		return
 	}
 	if e.state == watched && o.BacksOff(e.since) || now.Sub(o.breaker.answered[o.destination(e)]) < o.Deferring(o.Env.Timeout()) && now.Sub(e.since) < o.Deferring(patience/2) {

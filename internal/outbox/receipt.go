@@ -134,7 +134,7 @@ func (o *Outbox) release(from quorum.PublicKey, m *peer.Release, path []peer.Hop
 	entry := o.Ledger.Get(mail.Outbox, m.Stream)
 	news := receipt.Position.Number > entry.Released.Number
 	awaited := e != nil && (e.state != watched && e.held == 0 || slices.ContainsFunc(e.sends, func(s *send) bool { return s.last <= receipt.Position.Number }))
-	if !news && !awaited {
+	if !news && !awaited && entry.Doubt == stream.Sure {
 		return false
 	}
 	o.Atlas.TakeHint(receipt, m.Hint)
@@ -149,10 +149,11 @@ func (o *Outbox) release(from quorum.PublicKey, m *peer.Release, path []peer.Hop
 		o.deliver(e, receipt, path)
 	}
 	_, _ = o.Ledger.Apply(&m.Update, receipt.Position) // with no messages there is nothing to refuse
+	o.Repair.Confirm(receipt)
 	if e != nil {
 		o.retire(e)
 	}
-	return news
+	return news || entry.Doubt != o.Ledger.Get(mail.Outbox, m.Stream).Doubt
 }
 
 // deliver answers the sends that a receipt covers. Each asker gets the proof that it lacks only once.

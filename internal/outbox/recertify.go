@@ -21,7 +21,8 @@ func (o *Outbox) disown(m *peer.Recertify) {
 	if !serving || e.Hearsay || held == m.Position {
 		return
 	}
-	answer := &peer.Disowned{Key: own.Ref, Stream: m.Stream, Position: m.Position, Held: held, Unconfirmed: e.Unconfirmed, Forked: e.Forked}
+	answer := &peer.Disowned{Key: own.Ref, Stream: m.Stream, Position: m.Position, Held: held, Forked: e.Forked}
+	answer.Unconfirmed = !e.Guarantees(held.Number)
 	o.Env.Send(o.VetContact(m.From, m.Signed), answer)
 }
 

@@ -73,6 +73,9 @@ func (o *Outbox) offerable(e *errand, a *mail.Attestation) bool {
 	if a.Position.Number < min(entry.Certified.Number, reach) {
 		return false // while it did for the turns, what is accepted would get no certificate under the present key
 	}
+	if a.Provisional && entry.Guarantees(a.Position.Number) {
+		return false // no second round could make its messages accepted
+	}
 	useful := a.Position.Number > entry.Released.Number || a.Position == entry.Head
 	last := entry.Forked && a.Position.Number > entry.Certain().Number // there will be no other
 	// A certificate for a rival branch would never get a receipt with these messages, and would keep the breaker open.

@@ -44,7 +44,7 @@ func (r *Repair) proveCertified(c *Copy, w *want) error {
 }
 
 func (r *Repair) keepCertificate(c *Copy, w *want, a *mail.Attestation) error {
-	fits := a != nil && a.Box == mail.Outbox && a.Stream == w.to.Stream && a.Position == w.to.Certified
+	fits := a != nil && a.Box == mail.Outbox && a.Stream == w.to.Stream && a.Position == w.to.Certified && !a.Provisional
 	if !fits || a.Key != r.atlas.Own().Ref || r.atlas.Admits(a) != nil {
 		return errUnproved
 	}

@@ -48,7 +48,9 @@ func (r *Repair) forgot() bool {
 func (r *Repair) noteHearsay(c *Copy, live *stream.Entry, joined *stream.Record) error {
 	switch {
 	case joined.Attested() == live.Attested():
-		joined.Hearsay, joined.Firsthand, joined.Unconfirmed = live.Hearsay, live.Firsthand, live.Unconfirmed
+		joined.Hearsay, joined.Firsthand = live.Hearsay, live.Firsthand
+	case c.Purpose != Adopt && r.provisional(joined) && destroys(r.ledger, joined, live.Record()):
+		return errLapsed // only a root decides between the two
 	case c.Purpose == Adopt || !r.inDoubt(joined, r.env.Now):
 	case c.mends():
 		return errLapsed // the root may have it as hearsay, or the ledger when the copy began, and its source have disowned it since
@@ -56,7 +58,9 @@ func (r *Repair) noteHearsay(c *Copy, live *stream.Entry, joined *stream.Record)
 		return errLapsed
 	default:
 		joined.Hearsay, joined.Firsthand = true, live.Witnessed()
-		joined.Unconfirmed = joined.Box == mail.Outbox
+		if joined.Box == mail.Outbox {
+			joined.Doubt = stream.Unconfirmed
+		}
 	}
 	return nil
 }

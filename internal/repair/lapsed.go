@@ -25,12 +25,21 @@ func (r *Repair) inDoubt(record *stream.Record, at time.Time) bool {
 
 // fresh reports whether the ledger has evidence for a record's attested mark, under a key that is live at some time.
 func (r *Repair) fresh(record *stream.Record, at time.Time) bool {
-	a := r.ledger.Evidence(record.Slot(), record.Attested(), false).Attestation
+	a := r.evidenceFor(record)
 	return a != nil && r.atlas.Table.Fresh(a.Key, at)
 }
 
 // soon is the time by which a leader judges, who must doubt whatever any honest member will.
-func (r *Repair) soon() time.Time { return r.env.Now.Add(2 * r.env.Net.Params.Skew) }
+func (r *Repair) soon() time.Time { return r.after(leadersMargin) }
+
+func (r *Repair) after(skews time.Duration) time.Time {
+	return r.env.Now.Add(skews * r.env.Net.Params.Skew)
+}
+
+// weak reports whether a record's attested mark may do away with no mail by itself.
+func (r *Repair) weak(record *stream.Record, at time.Time) bool {
+	return r.inDoubt(record, at) || r.provisional(record)
+}
 
 // recordIn returns what a tree that is on the disk has in a slot.
 func (r *Repair) recordIn(root quorum.Hash, slot stream.Slot) *stream.Record {
@@ -56,7 +65,7 @@ func rootsOf(copies []*Copy) (roots []quorum.Hash) {
 // scales returns those for a box, as of some time.
 func (r *Repair) scales(slot stream.Slot, at time.Time) Scales {
 	own := r.atlas.Own()
-	inDoubt := func(record *stream.Record) bool { return r.inDoubt(record, at) }
+	inDoubt := func(record *stream.Record) bool { return r.weak(record, at) }
 	return Scales{Ledger: r.ledger, Roster: own.Roster, Root: owed(r.recordIn(own.Root, slot)), InDoubt: inDoubt}
 }
 
@@ -86,7 +95,7 @@ func (r *Repair) Contested(union quorum.Hash, reports []quorum.Hash) (boxes []me
 			joined, box := stream.ParseRecord(d.Key, d.From)
 			old, _ := stream.ParseRecord(d.Key, d.To)
 			if box && !seen[d.Key] && destroys(r.ledger, joined, old) {
-				if seen[d.Key] = true; r.inDoubt(joined, r.soon()) {
+				if seen[d.Key] = true; r.weak(joined, r.soon()) {
 					boxes = append(boxes, d.Key)
 				}
 			}

@@ -17,8 +17,7 @@ import (
 // old disks. Only its source can tell. So a closing state keeps it, but as hearsay, as far as no more than a third of the members witness it.
 // Nobody signs for it or serves it. Each member asks the source, and either gets a live certificate or hears from a quorum that it has a rival.
 //
-// A receipt that few reports have is marked too, as unconfirmed. The outbox goes on signing, since only that can bring it a live
-// receipt, and the inbox may itself be waiting for a certificate. But until then it tells no sender that a message is accepted.
+// A receipt that few reports have puts its outbox in doubt: see doubt.go.
 
 const (
 	// A member asks about questionBatch of its inboxes in each questionEvery.
@@ -59,7 +58,7 @@ func (r *Repair) believe(inbox *stream.Record, firsthand mail.Position, at time.
 // confirms reports whether a record has had a receipt that was live, for all that an outbox has released.
 func confirms(witness, outbox *stream.Record) bool {
 	seen := witness.Witnessed()
-	return !witness.Unconfirmed && (seen == outbox.Released || seen.Number > outbox.Released.Number)
+	return witness.Doubt != stream.Unconfirmed && (seen == outbox.Released || seen.Number > outbox.Released.Number)
 }
 
 // unconfirmed reports whether an outbox's release has the word neither of the key's root, nor of a live key, nor of so many reports that one is honest.
@@ -84,9 +83,12 @@ func (r *Repair) Quarantine(state quorum.Hash, reports []quorum.Hash) (quorum.Ha
 			}
 			seen[d.Key] = true
 			before := record.Summary
-			if record.Box == mail.Outbox {
-				record.Unconfirmed = r.unconfirmed(record, reports, r.soon())
-			} else if record.Hearsay || r.inDoubt(record, r.soon()) {
+			switch {
+			case record.Box == mail.Outbox:
+				if record.Doubt != stream.Sure || r.unconfirmed(record, reports, r.soon()) {
+					record.Doubt = stream.Unconfirmed
+				}
+			case record.Hearsay || r.inDoubt(record, r.soon()):
 				r.believe(record, r.witnessed(record, reports), r.soon())
 			}
 			if record.Summary != before {
@@ -105,7 +107,7 @@ func (r *Repair) Quarantine(state quorum.Hash, reports []quorum.Hash) (quorum.Ha
 // review checks the marks of a proposed box. It notes one that leaves unmarked what this node cannot vouch for itself.
 func (r *Repair) review(c *Copy, w *want) error {
 	if outbox := w.to; outbox.Box == mail.Outbox {
-		if !outbox.Unconfirmed && !confirms(w.from, outbox) && r.unconfirmed(outbox, nil, r.env.Now) {
+		if outbox.Doubt != stream.Unconfirmed && !confirms(w.from, outbox) && r.unconfirmed(outbox, nil, r.env.Now) {
 			c.unwitnessed = append(c.unwitnessed, outbox)
 		}
 		return nil
@@ -141,8 +143,9 @@ func (r *Repair) Witnessed(proposal *Copy, reports []*Copy) bool {
 // inherit marks a box that starts again from a root. What the member has witnessed itself stays so.
 func (r *Repair) inherit(record, root *stream.Record, live *stream.Entry) {
 	switch {
-	case record.Box == mail.Outbox && record.Released == root.Released:
-		record.Unconfirmed = root.Unconfirmed && !confirms(live.Record(), record) && !r.fresh(record, r.env.Now)
+	case record.Box == mail.Outbox:
+		record.Doubt = root.Doubt
+		r.settleDoubt(record)
 	case record.Box == mail.Inbox && (root.Hearsay || record.Hearsay):
 		r.believe(record, slices.MaxFunc([]mail.Position{r.reach(record, root), r.reach(record, live.Record())}, byNumber), r.env.Now)
 	}
@@ -150,12 +153,12 @@ func (r *Repair) inherit(record, root *stream.Record, live *stream.Entry) {
 
 func quarantined(record *stream.Record) bool { return record.Box == mail.Inbox && record.Hearsay }
 
-// owed returns a record without the mail that an inbox may yet be told to drop.
+// owed returns a record without what it may yet be told to drop: an inbox's hearsay, or an outbox's doubt.
 func owed(record *stream.Record) *stream.Record {
-	if !quarantined(record) {
-		return record
-	}
 	rest := *record
+	if rest.Doubt = stream.Sure; !quarantined(record) {
+		return &rest
+	}
 	rest.Head = slices.MaxFunc([]mail.Position{record.Released, record.Firsthand}, byNumber)
 	if rest.Head == record.Firsthand {
 		rest.Hearsay, rest.Firsthand = false, mail.Position{}

@@ -26,7 +26,7 @@ type Scales struct {
 	Roster quorum.Roster
 	// Root is what the root of the closing key has in the box.
 	Root *stream.Record
-	// InDoubt reports whether a record's attested mark may rest on a key that has expired.
+	// InDoubt reports whether a record's attested mark may rest on a key that has expired, or is provisional.
 	InDoubt func(*stream.Record) bool
 }
 
@@ -77,7 +77,7 @@ func (s Scales) mayDrop(state, old *stream.Record, reported []*stream.Record) bo
 		}
 	} else {
 		if rumour(old) || !s.covers(state, old) {
-			return rumour(old)
+			return rumour(old) && state.Doubt.Covers(old.Doubt)
 		}
 		last := old.Head.Number
 		if s.Ledger.Passes(old, state.Released) {
@@ -147,7 +147,11 @@ func (s Scales) choices(reported []*stream.Record) (choices []*stream.Record) {
 				fitting = append(fitting, &acknowledged)
 			}
 		}
-		choices = append(choices, s.Ledger.Join(fitting...))
+		choice := s.Ledger.Join(fitting...)
+		for _, record := range reported {
+			choice.Doubt = choice.Doubt.Join(record.Doubt)
+		}
+		choices = append(choices, choice)
 	}
 	return choices
 }

@@ -102,7 +102,7 @@ func (l *Ledger) Join(records ...*Record) *Record {
 	}
 	// The furthest attested mark is settled first, since it decides which of the others' branches are dead.
 	joined := *slices.MaxFunc(records, func(a, b *Record) int { return order(a.Attested(), b.Attested()) })
-	joined.Hearsay, joined.Firsthand, joined.Unconfirmed = false, mail.Position{}, false
+	joined.Hearsay, joined.Firsthand = false, mail.Position{}
 	for _, r := range records {
 		if r.Certified.Number > joined.Certain().Number && l.passes(r, joined.Released) {
 			joined.Certified, joined.Head = r.Certified, r.Head
@@ -119,7 +119,7 @@ func (l *Ledger) Join(records ...*Record) *Record {
 }
 
 func (l *Ledger) joinOutbox(joined, r *Record) {
-	joined.Forked = joined.Forked || r.Forked
+	joined.Forked, joined.Doubt = joined.Forked || r.Forked, joined.Doubt.Join(r.Doubt)
 	switch {
 	case r.Head.Number <= joined.Certain().Number || !l.passes(r, joined.Certain()):
 	case l.passes(r, joined.Head):
@@ -152,7 +152,7 @@ func (l *Ledger) Set(slot Slot, r *Record) {
 	l.extend(slot, e, r.Head)
 	l.release(slot, e, r.Released)
 	e.Forked, e.Ack, e.Certified, e.Certificate = r.Forked, r.Ack, r.Certified, certificate
-	e.Hearsay, e.Firsthand, e.Unconfirmed = r.Hearsay, r.Firsthand, r.Unconfirmed
+	e.Hearsay, e.Firsthand, e.Doubt = r.Hearsay, r.Firsthand, r.Doubt
 	if !e.Empty() || !before.Empty() {
 		l.save(slot, before, e)
 	}
@@ -227,7 +227,7 @@ func (l *Ledger) Covers(r, old *Record) bool {
 	case r.Box == mail.Inbox:
 		released := r.Released.Number >= old.Released.Number || l.misses(r, old.Released)
 		return order(r.Head, old.Head) >= 0 && released
-	case r.Released.Number < old.Released.Number:
+	case r.Released.Number < old.Released.Number, !r.Doubt.Covers(old.Doubt):
 		return false
 	case old.Certified.Number > r.Certain().Number && !l.misses(old, r.Released):
 		return false

@@ -56,24 +56,21 @@ func (r *Record) Code(c *wire.Coder) {
 		r.Ack.CodeSigned(c)
 	}
 	r.codeHearsay(c)
-	c.Require(r.Head.Number > 0 || r.Forked && r.Head == mail.Position{}, "the box is empty")
+	c.Require(r.Head.Number > 0 || !r.Empty() && r.Head == mail.Position{}, "the box is empty")
 }
 
 // codeOutbox gives what only an outbox has. Most have none of it, and then it is one byte.
 func (r *Record) codeOutbox(c *wire.Coder) {
-	const forked, certified, unconfirmed = 1, 2, 4
-	var flags uint8
+	const forked, certified, doubted = 1, 2, 4
+	flags := doubted * uint8(r.Doubt)
 	if r.Forked {
 		flags |= forked
 	}
 	if r.Certified.Number > 0 {
 		flags |= certified
 	}
-	if r.Unconfirmed {
-		flags |= unconfirmed
-	}
-	if wire.Small(c, &flags, forked|certified|unconfirmed); c.Reading() {
-		r.Forked, r.Unconfirmed = flags&forked != 0, flags&unconfirmed != 0
+	if wire.Small(c, &flags, forked|certified|doubted*uint8(Suspected)); c.Reading() {
+		r.Forked, r.Doubt = flags&forked != 0, Doubt(flags/doubted)
 	}
 	if flags&certified != 0 {
 		r.Certified.Code(c)
@@ -82,7 +79,7 @@ func (r *Record) codeOutbox(c *wire.Coder) {
 }
 
 // Empty reports whether there is nothing to store about the box.
-func (s *Summary) Empty() bool { return s.Head.Number == 0 && !s.Forked }
+func (s *Summary) Empty() bool { return s.Head.Number == 0 && !s.Forked && s.Doubt == Sure }
 
 // value returns r as the tree holds it.
 func (r *Record) value() []byte {

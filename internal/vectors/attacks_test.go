@@ -177,6 +177,9 @@ func weakMail(s *stage) {
 		s.show(note, want, &a)
 	}
 	show("two of four in an outbox", invalid, outbox, 2)
+	provisional := outbox
+	provisional.Provisional = true
+	show("a provisional certificate is not for readers", invalid, provisional, 4)
 	show("two of four in an inbox, enough for a reader", accepted, inbox, 2)
 	show("one of four in an inbox", invalid, inbox, 1)
 	s.show("two of four make no receipt", invalid, &mail.Receipt{Message: position, Attestation: attest(s.Builder, key, inbox, 2)})

@@ -564,13 +564,15 @@ type Attestation struct {
 	key    Ref
 	root   H
 	cert   Cert
+
+	provisional bool
 }
 
 func (d *dec) attestation() Attestation {
 	all := d.b
 	a := Attestation{inbox: d.flag(), stream: d.stream(), pos: d.pos()}
-	a.kept = d.flag() && !a.inbox // or else full
-	d.flag()                      // crowded
+	a.kept = d.flag() && !a.inbox        // or else full
+	a.provisional = d.flag() && !a.inbox // or else crowded
 	a.root = digest("claim", all[:len(all)-len(d.b)])
 	a.key = d.ref()
 	for range d.u(16) {
@@ -586,6 +588,9 @@ func (d *dec) attestation() Attestation {
 
 // signedBy checks steps 2 to 4. A reader makes do with witnesses of the inbox.
 func (a Attestation) signedBy(k *Key, reader bool) bool {
+	if reader && a.provisional {
+		return false
+	}
 	owner, need := addressOf(a.stream.sender), quorum(len(k.roster))
 	if a.inbox {
 		owner = a.stream.recipient

@@ -26,8 +26,8 @@ func (n *Node) storedBoxes() (*stream.Ledger, []*stream.Entry) {
 }
 
 func describeBox(e *stream.Entry) string {
-	return fmt.Sprintf("box %d of #%x from %d to %d, certified %d, forked %v, hearsay %v, unconfirmed %v, %d parts",
-		e.Box, e.Stream.Nonce[:2], e.Released.Number, e.Head.Number, e.Certified.Number, e.Forked, e.Hearsay, e.Unconfirmed, len(e.Parts))
+	return fmt.Sprintf("box %d of #%x from %d to %d, certified %d, forked %v, hearsay %v, doubt %v, %d parts",
+		e.Box, e.Stream.Nonce[:2], e.Released.Number, e.Head.Number, e.Certified.Number, e.Forked, e.Hearsay, e.Doubt, len(e.Parts))
 }
 
 // checkBoxes checks that each of a node's boxes has the messages that it says it has.
@@ -49,7 +49,7 @@ func (w *World) checkBoxes(n *Node) {
 		if e.Held() <= stream.MaxRun && (at != e.Head || int64(size) != e.Bytes || !certified || !excused) {
 			w.fail(Durable, "%v has %s with %d bytes, but its messages reach %d with %d, or its marks are astray", n, describeBox(e), e.Bytes, at.Number, size)
 		}
-		if e.Box == mail.Outbox && e.Released.Number > 0 && !e.Stream.IsRule() {
+		if e.Box == mail.Outbox && (e.Released.Number > 0 || e.Doubt == stream.Unconfirmed) && !e.Stream.IsRule() {
 			pasts[mail.Stream{Sender: e.Stream.Sender, Recipient: e.Stream.Recipient}]++
 		}
 	}
