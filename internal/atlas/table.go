@@ -1,6 +1,7 @@
 package atlas
 
 import (
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/table"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -12,6 +13,14 @@ func (a *Atlas) Admits(attestation *mail.Attestation) error {
 	key, err := a.Table.Admit(attestation.Key)
 	if err != nil {
 		return err
+	}
+	return a.evident(key, attestation)
+}
+
+// evident is certified for the far end's evidence, which may be a neighbour's in place of the source's.
+func (a *Atlas) evident(key chain.Trusted, attestation *mail.Attestation) error {
+	if attestation.ByNeighbour() {
+		return attestation.CheckNeighbour(a.env.Net, key)
 	}
 	return a.certified(key, attestation)
 }
@@ -26,7 +35,10 @@ func (a *Atlas) Storable(attestation *mail.Attestation) error {
 	if err != nil {
 		return err
 	}
-	return a.certified(key, attestation)
+	if a.displaces(attestation) {
+		return errNotStranded
+	}
+	return a.evident(key, attestation)
 }
 
 // TrustsTable reports whether the node takes keys on its section's word. The members of an expired

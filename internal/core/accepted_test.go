@@ -12,7 +12,6 @@ import (
 	"github.com/lanternet/lanternet/internal/genesis"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/lab/attack"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
@@ -471,11 +470,9 @@ func TestAcceptedMailLeavesThoughTheQuorumIsLostAndTheKeyExpires(t *testing.T) {
 	stop(source[2:])
 	w.run(w.Params.Lifetime)
 	w.pass = nil
-	var failure error
 	if w.run(time.Minute); w.recordedAt(destination, &s) < 3 {
-		failure = errors.New("the accepted message has not arrived")
+		t.Error("the accepted message has not arrived")
 	}
-	knownbug.Expect(t, "PT2", "has not arrived", failure)
 }
 
 // A client calls at the very moment at which the leader asks for a second round, in which nobody will vote.

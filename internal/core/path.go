@@ -100,17 +100,20 @@ func (p *messagePath) recertify(to address.Address, m *peer.Recertify) {
 	if !p.member.MaySignAgain() {
 		return
 	}
-	if to == m.Stream.Recipient && !m.Doubt {
+	if to == m.Stream.Recipient && !m.Doubt && m.Expired == nil {
 		p.inbox.RepeatReceipt(m)
 	}
 	p.outbox.Recertify(to, m)
 }
 
-// recertified takes the answer: a receipt that an outbox has asked for, or a certificate that an inbox has.
+// recertified takes the answer: a receipt or a neighbour's certificate for an outbox, or a certificate for an inbox.
 func (p *messagePath) recertified(from quorum.PublicKey, m *peer.Recertified) {
-	if m.Attestation.Box == mail.Inbox {
-		p.outbox.ReceiptRepeated(from, &m.Attestation)
-	} else {
+	switch a := &m.Attestation; {
+	case a.Box == mail.Inbox:
+		p.outbox.ReceiptRepeated(from, a)
+	case a.ByNeighbour():
+		p.outbox.NeighbourCertified(from, a)
+	default:
 		p.inbox.Recertified(from, m)
 	}
 }

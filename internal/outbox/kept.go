@@ -75,12 +75,13 @@ func (o *Outbox) renewLarge(e *errand) {
 // carryKept sends accepted mail on with the certificate on the disk, for when no round
 // can be had, and reports whether it could. What is too large for an offer goes by the relays, one outbox in a turn.
 func (o *Outbox) carryKept(e *errand) bool {
-	entry := o.Ledger.Get(mail.Outbox, e.stream)
-	a := entry.Certificate
+	a := o.Ledger.Get(mail.Outbox, e.stream).Certificate
+	return a != nil && o.Atlas.Counts(a.Key) && o.carryWith(e, a)
+}
+
+func (o *Outbox) carryWith(e *errand, a *mail.Attestation) bool {
 	switch {
-	case a == nil || !o.Atlas.Counts(a.Key):
-		return false
-	case a.Position.Number <= o.reach(entry).Number:
+	case a.Position.Number <= o.reach(o.Ledger.Get(mail.Outbox, e.stream)).Number:
 		o.offerWith(e, a, nil)
 	case o.relayed:
 		return false

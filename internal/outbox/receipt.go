@@ -22,6 +22,9 @@ func (o *Outbox) Receipted(from quorum.PublicKey, m *peer.Receipt) {
 		return
 	}
 	e, release := p.errand, releaseFor(receipt, nil)
+	if o.stranded() {
+		e.stranding.receipted = o.Env.Now
+	}
 	o.Trust.Admit(receipt.Key, o.Prover(receipt.Key, from), func() {
 		if !o.alive(e) {
 			return

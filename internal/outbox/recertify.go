@@ -30,6 +30,10 @@ func (o *Outbox) disown(m *peer.Recertify) {
 // Anyone may ask, since any member could have the same certificate from a round of its own.
 // The position need not have had its receipt: what was brought back may go further than that, and the rest cannot be delivered without it.
 func (o *Outbox) Recertify(to address.Address, m *peer.Recertify) {
+	if m.Expired != nil {
+		o.certifyStranded(to, m)
+		return
+	}
 	if to != m.Stream.Owner(mail.Outbox) || o.Serves(to) != nil {
 		return
 	}

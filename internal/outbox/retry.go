@@ -321,6 +321,10 @@ func (o *Outbox) takeOver(most int) {
 	interleave(errands, o.destination)
 	interleave(errands, func(e *errand) allowance.Account { return o.Book.Payer(e.slot) })
 	interleave(errands, func(e *errand) bool { return e.kept }) // half of the turn is for what a client has been promised
+	if o.stranded() {
+		o.askNeighbours(errands)
+		return
+	}
 	certified := 0
 	for _, e := range errands[:min(len(errands), most)] {
 		// With a handover near, the voters would not take all of it.
