@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 // One stream passes from a source to a destination and its reader. Each section is three honest members and a liar,
@@ -395,9 +397,15 @@ func TestTheDestinationJudges(t *testing.T) {
 	check(t, string(neighbourSignsIt), judging{flaw: neighbourSignsIt, rivals: true, dies: true}, rivalRead)
 }
 
-// These are what the rules cannot do. docs/limits.md states both.
-func TestWhatTheDestinationCannotJudge(t *testing.T) {
+// A reader takes mail on the source's certificate, before any inbox need have it.
+func TestNoRivalOfMailThatWasReadIsPromisedAfterALostDisk(t *testing.T) {
 	t.Parallel()
-	check(t, "mail that was read and never recorded", judging{rivals: true, loses: true, hindsight: true}, rivalRead)
+	_, verdict, _ := search(judging{rivals: true, loses: true, hindsight: true})
+	knownbug.Expect(t, "RV3", rivalRead, knownbug.If(verdict != "", "%s", verdict))
+}
+
+// This is a limit: to all but the source, such a history looks like one in which the rival was accepted.
+func TestAStrandedSectionThatTurnsHostileChoosesBetweenRivals(t *testing.T) {
+	t.Parallel()
 	check(t, string(lastKeyLeaks), judging{flaw: lastKeyLeaks, rivals: true, dies: true}, rivalRead)
 }

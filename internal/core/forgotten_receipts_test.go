@@ -18,19 +18,23 @@ import (
 // reviveRemembering has some of nine release five messages on a receipt, while the rest hold only the first two, as after a cut or from
 // an old disk. The network is then down until the receipt's key has expired, and its operator signs every renewal that is agreed.
 func reviveRemembering(t *testing.T, remembering int) (*network, *writer) {
-	w := restoringNetwork(t, 1, 9)
+	return restoringNetwork(t, 1, 9).reviveRemembering(remembering, 2)
+}
+
+// reviveRemembering is that for a network that the caller has made, in which the rest hold so many messages.
+func (w *network) reviveRemembering(remembering, held int) (*network, *writer) {
 	home, far, s := w.nodes[:9], w.nodes[9:], w.writer(0)
 	w.run(10 * time.Second)
 	stop(w.nodes)
 	messages := s.write(5, 1)
 	w.record(far, &s, messages)
 	for i, n := range home {
-		update, to := &stream.Update{Stream: s.stream, Messages: messages[:2]}, mail.Position{}
+		update, to := &stream.Update{Stream: s.stream, Messages: messages[:held]}, mail.Position{}
 		if i < remembering {
 			update, to = &stream.Update{Stream: s.stream, Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}}, s.at
 		}
 		if _, err := stream.Open(w.Network, n.store).Apply(update, to); err != nil {
-			t.Fatal(err)
+			w.Fatal(err)
 		}
 	}
 	w.run(7 * time.Hour)

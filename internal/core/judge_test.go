@@ -28,6 +28,42 @@ func (w *network) attestProvisionally(s *writer) *mail.Attestation {
 	return a
 }
 
+// Two of nine remember the receipt for five messages. No mail has reached the destination since the revival, or
+// only earlier messages have.
+func TestASourceThatHasForgottenAcceptsNoRival(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		held     int
+		answered bool
+	}{
+		"the others hold nothing":      {},
+		"they hold two":                {held: 2},
+		"those have had their receipt": {held: 2, answered: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := restoringNetwork(t, 1, 9)
+			if !c.answered {
+				w.pass = losing[*peer.Certified]
+			}
+			_, s := w.reviveRemembering(2, c.held)
+			w.pass = losing[*peer.Certified]
+			rival := w.writer(0)
+			rival.write(c.held, 1)
+			id := w.call(w.nodes[0], call.Send{Messages: rival.write(1, 2)})
+			if w.run(time.Minute); w.promised(id) {
+				t.Fatal("the rival is accepted")
+			}
+			w.pass = nil
+			w.run(time.Minute)
+			next := w.call(w.nodes[0], call.Send{Messages: s.write(1, 1)})
+			if w.run(time.Minute); w.outcome(next) != nil || w.box(w.nodes[9], mail.Inbox, s).Head != s.at {
+				t.Errorf("the true stream does not go on: %v", w.outcome(next))
+			}
+		})
+	}
+}
+
 // Half of the members are in doubt, so a coordinator may be sure while too many of its voters are not.
 func TestAnOutboxInDoubtDeliversButAcceptsNothingBeforeAReceipt(t *testing.T) {
 	t.Parallel()

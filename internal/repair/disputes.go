@@ -150,9 +150,14 @@ func (r *Repair) conclude(c *Copy) {
 }
 
 // revisit is for a survey that has copied enough. A member whose disputed mail can be taken now
-// counts only once it has been copied again. Until then it opposes nothing, since the survey may end without it.
+// counts only once it has been copied again. It still opposes other records, unless the survey would end without it.
 func (r *Repair) revisit(s *Survey) {
 	r.surveyed = true
+	for _, member := range s.revisited {
+		if _, heard := s.heard[member]; !heard {
+			delete(r.disputed, member)
+		}
+	}
 	var again []quorum.PublicKey
 	for member := range s.heard {
 		for slot, record := range r.disputed[member] {
@@ -167,9 +172,8 @@ func (r *Repair) revisit(s *Survey) {
 		r.Stop(s.copies[member])
 		delete(s.heard, member)
 		delete(s.copies, member)
-		delete(r.disputed, member)
 	}
-	if len(again) > 0 && s.Complete() {
+	if s.revisited = again; len(again) > 0 && s.Complete() {
 		r.revisit(s)
 	}
 }

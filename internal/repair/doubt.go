@@ -1,8 +1,10 @@
 package repair
 
 import (
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // Only the destination judges which message has a number, whenever the source is in doubt (stream.Doubt).
@@ -42,6 +44,18 @@ func (r *Repair) settleDoubt(record *stream.Record) {
 	if record.Doubt != stream.Sure && r.settles(r.evidenceFor(record)) {
 		record.Doubt = stream.Sure
 	}
+}
+
+// scan looks through a member's tree once, if the key has expired. A survey ends before it has copied all who answer,
+// and the last are those that differ, which may remember what all the others have forgotten. Nothing waits for this.
+func (r *Repair) scan(member quorum.PublicKey, root quorum.Hash) {
+	own := r.atlas.Own()
+	seat := own.Roster.Seat(member)
+	if seat < 0 || r.scanned.Has(seat) || r.atlas.Live(own.Key) || !r.based() {
+		return
+	}
+	r.scanned = r.scanned.With(seat)
+	r.Start(&Copy{Purpose: Scan, Root: root, Scope: own.Prefix, Sources: []chain.Contact{{Key: member}}})
 }
 
 // passOver is for a record that a member which is catching up cannot take. The member may have signed for its mail.

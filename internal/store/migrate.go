@@ -8,7 +8,7 @@ import (
 )
 
 // Version is the disk format. Whoever raises it adds a migration.
-const Version = 2
+const Version = 3
 
 // firstReleased is the oldest disk format that must open.
 const firstReleased = 2
@@ -17,7 +17,10 @@ const firstReleased = 2
 type migration func(kv.Store)
 
 // migrations are by the format that they start from.
-var migrations = map[int]migration{}
+var migrations = map[int]migration{
+	// Format 3 adds kinds of outbox that format 2 cannot read, and spells all others as before.
+	2: func(kv.Store) {},
+}
 
 // migrationsFrom returns the steps from a store's format to Version.
 func migrationsFrom(format string) (steps []migration, err error) {

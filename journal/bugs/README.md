@@ -11,7 +11,7 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 ## Lost mail and wrong answers
 
 - [K3](K3.md): If over a third of a section's members are lost at once together with their keys, its addresses can send and receive no more mail, and mail that was accepted for them waits for ever. What it had recorded can still be read. (`TestASectionGoesOnThatHasLostTwelveOfTwentyFive`)
-- [PT2](PT2.md): If a section loses over a third of its members for good, and a recipient's section cannot be reached until the first one's key has expired (up to six hours), mail that was accepted for it does not arrive. No fix is possible without taking the word of an expired key. (`TestAcceptedMailLeavesThoughTheQuorumIsLostAndTheKeyExpires`)
+- [RV3](RV3.md): A reader can be served a message that no honest member of its section ever records. If the network is then down for over five hours, old disks make the sender's section forget that message, and an old copy of the sender signs another for its number, the other gets a receipt and that reader cannot take it. (`TestNoRivalOfMailThatWasReadIsPromisedAfterALostDisk`)
 - [GA1](GA1.md): If one copy of a gateway saves a post while it is cut off, and another deletes that key, their clocks decide which came first. If those differ by more than the time between the two, the message may come twice, or be called `unknown` and not be sent. Keys that are not deleted are safe. (`TestAPostFromBeforeADeletionByASlowClockIsNotSent`)
 - [AK3](AK3.md): A device that takes another's number while it is behind with its mail can miss letters that the former holder had read, if the count of devices is one that it has been before. It is told so, but only once they are dropped or their sender writes again. Have it drain under its old number first. (`TestADeviceInheritsNoAcknowledgementWhenTheCountRisesAgain`)
 
@@ -24,7 +24,6 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 ## A section stops, or refuses new mail
 
 - [BJ6](BJ6.md): If five or more of 25 are dead or hostile, and they and those that restart before the next handover are over a third, the section gives no receipts though a quorum is up, until enough return or the restarted are started with `--without`. One that returns by a restart counts as restarted. If the section is in a handover then, which hostile members can arrange, its mail cannot be read meanwhile either. Likewise no tickets are issued if one anchor of four is silent when another restarts by itself. `status` names them, and nothing is lost. (`TestASectionOutlivesASilentThirdAndOneRestart`)
-- [RV1](RV1.md): If a network is down for longer than a key lives (six hours), and so many of a section come back with old or empty disks that a third or fewer remember a stream's last receipts, the section may forget those until it next hears from the recipient's. If that is out of reach, and an old copy of the sender signs other messages for the same numbers, they can be called accepted, and are never delivered. (`TestARivalOfAForgottenMessageIsNeitherAcceptedNorDelivered`)
 - [RB1](RB1.md): If every disk of a section is restored from before its last handover, and its neighbours know the later key, the section stops until a disk with that key's state returns, or its operators fork the key on purpose. (`TestASectionThatHasLostItsLatestRootTakesMailAgain`)
 - [BJ5](BJ5.md): A new network's section of 25 begins only once 21 of its founders are up, so five that are absent or hostile keep it waiting until the others are started with `--without`. `status` names them, and nothing is lost. (`TestASectionIsFoundedBesideASilentThird`)
 - [PL1](PL1.md): Someone who has one seat in a section, and the secrets of another section's key that expired since about the last handover, can keep a mailbox's readers from ever being told that they have all its mail. They have to connect again every few seconds, but get all other mail, and nothing is lost. An outage of over five hours can do the same to genuine mail that few members hold, which only a salvage then reads, if its sender has just forked the stream, or if old disks make the sender's section forget it and no node can hand it back. (`TestForgedMailOfAForkedStreamHoldsUpNoDrain`)

@@ -18,7 +18,7 @@ func lapsedMutants() []mutant {
 		voting, "it votes: true",
 	}, {
 		"lapsed: a leader that spares nothing", lapsed,
-		"seen[d.Key] = true; r.inDoubt(joined, r.soon()) {", "seen[d.Key] = true; false {",
+		"seen[d.Key] = true; r.weak(joined, r.soon()) {", "seen[d.Key] = true; false {",
 		sparing, "and holds the messages after",
 	}, {
 		"lapsed: catching up on an expired receipt", "internal/repair/want.go",

@@ -49,6 +49,7 @@ func all() []mutant {
 		forkedAsker(),
 		handoverMutants(),
 		hostileMutants(),
+		judgeMutants(),
 		lapsedMutants(),
 		quarantineMutants(),
 		oldDiskMutants(),

@@ -29,7 +29,7 @@ func quarantineMutants() []mutant {
 		machines("TestOnlyAQuorumDisownsMail"), "it has dropped the mail",
 	}, {
 		"quarantine: accepting mail behind a receipt in doubt", "internal/round/voter.go",
-		" && !e.Unconfirmed", "",
+		" && e.Doubt == stream.Sure && !item.Provisional", "",
 		machines("TestNothingIsAcceptedOnAReceiptInDoubt"), "accepted on the word of an expired key",
 	}, {
 		"quarantine: a head that has no certificate", quarantine,

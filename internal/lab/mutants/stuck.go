@@ -53,7 +53,7 @@ func acceptanceBugs() []mutant {
 		suite{pkg: "./client", tests: "NoQuorumKeeps"}, "the application has",
 	}, {
 		"kept: saying so without the certificate", "internal/round/voter.go",
-		" || !keeps(e, item)", "",
+		"case !keeps(e, item):", "case false:",
 		inPackage("core", "ThatItLacks"), "says that it keeps",
 	}, {
 		"kept: storing a certificate unchecked", "internal/round/voter.go",

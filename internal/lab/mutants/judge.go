@@ -1,0 +1,55 @@
+package main
+
+// judgeMutants each break one rule by which the destination judges which message has a number.
+func judgeMutants() []mutant {
+	const doubt, voter, stranded = "internal/repair/doubt.go", "internal/round/voter.go", "internal/atlas/stranded.go"
+	return []mutant{{
+		"judge: passing over an expired receipt without a doubt", doubt,
+		"r.ledger.Suspect(w.to.Stream)", "",
+		machines("TestASourceThatHasForgottenAccepts"), "the rival is accepted",
+	}, {
+		"judge: catching up without those who could raise a doubt", "internal/repair/survey.go",
+		"r.scan(from, m.Root)", "",
+		machines("TestASourceThatHasForgottenAccepts"), "the rival is accepted",
+	}, {
+		"judge: any receipt ends a doubt", doubt,
+		" && !receipt.Full", "",
+		machines("TestASourceThatHasForgottenAccepts"), "the rival is accepted",
+	}, {
+		"judge: a final receipt for less than the root has", voter,
+		"!item.Full && !r.repair.Final(e, item.Position)", "false",
+		machines("TestAReceiptForLessThanTheRoot"), "full=false it votes: true",
+	}, {
+		"judge: judging by heads", voter,
+		" && !evidence.Provisional", "",
+		machines("TestAnInboxSignsForNoProvisionalRival"), "it votes: true",
+	}, {
+		"judge: no provisional round for voters in doubt", "internal/round/round.go",
+		"round.requests[o.Item].doubted = true", "",
+		machines("TestAnOutboxInDoubtDelivers"), "it is not delivered",
+	}, {
+		"judge: a provisional rival wins a sync", "internal/repair/disputes.go",
+		"case c.Purpose != Adopt && r.provisional(joined)", "case false && r.provisional(joined)",
+		machines("TestProvisionalMailTakesThePlace"), "a sync has replaced the mail",
+	}, {
+		"judge: a provisional rival wins a handover", "internal/repair/lapsed.go",
+		" || r.provisional(record)", "",
+		machines("TestProvisionalMailTakesThePlace"), "after a handover",
+	}, {
+		"judge: a provisional rival outlasts a root", "internal/repair/want.go",
+		"r.provisional(own) && ", "false && ",
+		machines("TestProvisionalMailTakesThePlace"), "after a handover",
+	}, {
+		"judge: a neighbour certifies for a source that lives", stranded,
+		" || a.Live(last.Key)", "",
+		machines("TestANeighbourCertifiesOnly"), "it votes: true",
+	}, {
+		"judge: a neighbour certifies any position", stranded,
+		"return a.certified(keys[i], expired)", "return nil",
+		machines("TestANeighbourCertifiesOnly"), "it votes: true",
+	}, {
+		"judge: an inbox believes a neighbour of a source that lives", "internal/atlas/table.go",
+		"if a.displaces(attestation) {", "if false {",
+		machines("TestAnInboxTakesNoNeighboursCertificate"), "records the mail",
+	}}
+}

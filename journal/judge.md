@@ -1,0 +1,49 @@
+# Who judges which message has a number
+
+## The problem
+
+The source section promised two things that only the destination can know: that a message is the only one with its number, and that the earlier ones have arrived.
+That is sound while receipts can be believed. Once their key has expired it failed in three ways.
+
+| Bug | What happened |
+|---|---|
+| [RV1](bugs/RV1.md) | A source that had forgotten a receipt accepted a rival of delivered mail. |
+| [PL2](bugs/PL2.md) | A source that held a forged receipt never carried the messages before it. |
+| [PT2](bugs/PT2.md) | A source without a quorum could give its accepted mail no certificate that counts. |
+
+Cures had been argued and not built. They were put to [a model](../model/README.md#which-message-has-a-number) first.
+
+## What was argued, and what became of it
+
+| Argued | Result |
+|---|---|
+| If the destination judges, a rival in an outbox is harmless. | **Refuted in 10 moves.** A reader takes new mail on the source's certificate, so one hostile member can serve it the rival, and it then never takes the mail that has the receipt. Readers that took only the inbox's word would cost each message a round. So a certificate that is made in doubt says so, and only an inbox takes it. |
+| The inbox can judge by its head. | **Refuted in 14 moves**, as in an earlier model: it signs for a rival below an acknowledgement. It need not keep every hash, though. It signs there only for a certificate that is not provisional, and otherwise answers with its head. |
+| The outbox may go back whenever it is in doubt. | **Refuted in 14 moves** if it drops messages, since a reader may have had those. This was our own guess too, for a source whose key had expired. A root may take back only a receipt behind which nothing is held. |
+| Put the generation into a stream's name, and accept no older stream's mail after a revival. | Not built. Stored streams have random names, and a client that is offline knows no generation. By reading, a source also forgets when only the destination's key has expired, which is no revival. |
+| A neighbour certifies stranded mail on its sender's signature. | **Refuted in 7 moves**: a restored sender's rival then takes the place of accepted mail. The neighbour must also see the expired certificate. |
+
+## The design
+
+**A doubt comes from evidence.** An earlier try had the leader mark an outbox, and failed for three reasons. Each now has a rule.
+
+| Why it failed | Rule |
+|---|---|
+| A quorum's reports need not show the later receipt. | The member that has forgotten sees it when it catches up, and doubts the outbox itself. |
+| An outbox that has gone back to nothing has no record to mark. | A doubt is a record by itself. |
+| A receipt does not say that it is for the head. | One for less than the destination's root has must say `full`. Any live key's root is younger than the forgotten mail. |
+
+The first build passed RV1's test for a wrong reason, which two planted bugs showed by surviving: a receipt that said `full` had the rival wait for an inquiry.
+No member was in doubt. Only two of nine remembered, which is one fewer than catching up is sure to reach, and those who differ are copied last. So under an expired key a member also scans the tree of each member that answers, for doubts alone.
+To have the survey wait three more seconds for them was tried first. With exactly a quorum alive, one member then finished after the others had asked to close the key, had qualms, and stopped the revival.
+That try also showed an older race: while the holders of disputed mail were being copied again they opposed nothing, so a forger's record could be taken meanwhile. They now oppose it until the survey would end without them.
+
+`full` already meant "ask before you accept more", and `crowded` had no meaning in an outbox's claim. So no signed format grew, and a healthy message has no further byte, round or read of the disk.
+
+A doubt has no evidence of its own. To carry the expired receipt with it would have been a fourth mark, with its own proofs in every copy. The price is that a hostile member can put any outbox in doubt at a handover.
+The stream's next message is then not called accepted before its receipt, and its reader needs a round of witnesses.
+
+**A source that certifies nothing in doubt**, until the destination says how far it has come, would have kept every certificate unique. It was dropped by reading: an inbox's hearsay waits for the source, so the two ends would wait for each other.
+
+**The neighbour, and not the destination, certifies stranded mail.** It follows the source's chain at every beat, so it knows whether a key is the last. A distant section's head is often stale, and hostile relays could keep it so.
+If the last key's quorum turns hostile, it can choose between a sender's rivals. A revival trusts that quorum with much more, but the key before and a neighbour that was cut off are new exposure. It is in [the limits](../docs/limits.md#sending-and-reading).
