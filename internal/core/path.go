@@ -111,6 +111,7 @@ func (p *messagePath) recertified(from quorum.PublicKey, m *peer.Recertified) {
 	switch a := &m.Attestation; {
 	case a.Box == mail.Inbox:
 		p.outbox.ReceiptRepeated(from, a)
+		p.inbox.Receipted(from, a)
 	case a.ByNeighbour():
 		p.outbox.NeighbourCertified(from, a)
 	default:

@@ -52,6 +52,21 @@ func (in *Inbox) Recertified(from quorum.PublicKey, m *peer.Recertified) {
 			return
 		}
 		in.Repair.Reclaimed(a)
+		if in.Repair.AwaitsReceipt(a.Stream) {
+			in.AskAgain(a.Stream.Recipient, a.Stream, a.Position)
+		}
+	})
+}
+
+// Receipted takes the receipt for mail that this node had set aside when it left the recipient's section.
+func (in *Inbox) Receipted(from quorum.PublicKey, receipt *mail.Attestation) {
+	if !in.Repair.AwaitsReceipt(receipt.Stream) {
+		return
+	}
+	in.Trust.Await(receipt.Key, in.Prover(receipt.Key, from), func() {
+		if in.Atlas.Attested(receipt) == nil {
+			in.Repair.Receipted(receipt)
+		}
 	})
 }
 

@@ -147,10 +147,10 @@ func (r *Repair) reclaimOrphans() {
 		}
 		record, _ := stream.ParseRecord(d.Key, d.To)
 		home := r.atlas.Seated() && r.atlas.Own().Prefix.Contains(record.Slot()) // so that others copy the box from this node
-		switch live := r.ledger.Get(mail.Inbox, record.Stream); {
-		case home && live.Witnessed().Number >= record.Head.Number && !r.inDoubt(live.Record(), r.env.Now):
+		live := r.ledger.Get(mail.Inbox, record.Stream)
+		if home && live.Witnessed().Number >= record.Head.Number && !r.inDoubt(live.Record(), r.env.Now) {
 			back = append(back, merkle.Record{Key: d.Key})
-		case home || r.recertified[record.Slot()].Number < record.Head.Number:
+		} else {
 			r.Question(record.Stream, record.Head)
 		}
 		return true
@@ -158,6 +158,20 @@ func (r *Repair) reclaimOrphans() {
 	if len(back) > 0 {
 		slices.SortFunc(back, func(a, b merkle.Record) int { return a.Key.Compare(b.Key) })
 		r.keepOrphans(r.trees.Update(r.orphans(), back))
+	}
+}
+
+// AwaitsReceipt reports whether a stream has an orphan that its source has certified again, in another section's care.
+func (r *Repair) AwaitsReceipt(name mail.Stream) bool {
+	orphan := r.Orphan(name)
+	away := !r.atlas.Own().Prefix.Contains(name.Recipient)
+	return away && !orphan.Empty() && r.recertified[orphan.Slot()] == orphan.Head
+}
+
+// Receipted forgets such an orphan, if a receipt that the caller has checked covers it.
+func (r *Repair) Receipted(receipt *mail.Attestation) {
+	if orphan := r.Orphan(receipt.Stream); r.AwaitsReceipt(receipt.Stream) && receipt.Position.Number >= orphan.Head.Number {
+		r.keepOrphans(r.trees.Update(r.orphans(), []merkle.Record{{Key: stream.KeyOf(orphan.Slot())}}))
 	}
 }
 
