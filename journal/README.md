@@ -29,6 +29,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Joins, storms of handovers, and wrong clocks](joins-and-clocks.md)
 - [Agreement on a key's successor](agreement.md)
 - [The closing state](closing-state.md)
+- [Who judges which message has a number](judge.md)
 - [Junk in a handover's pause](junk.md)
 - [The first handover](handover.md)
 - [Cheap handovers](cheap-handovers.md)
