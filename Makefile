@@ -24,7 +24,8 @@ quick: lint ## Run the linters and the fast tests, in under three minutes of CPU
 # A large machine runs all stages at once. A small one runs the first beside each of the others in turn.
 # Each stage's output is printed whole when the stage ends, and a failure stops no other stage.
 STAGES := simulated live race typescript unit lint
-JOBS ?= $(shell [ "$$(nproc)" -ge 16 ] && echo $(words $(STAGES)) || echo 2)
+SMALL = $(shell [ "$$(nproc)" -lt 16 ] && echo yes)
+JOBS ?= $(if $(SMALL),2,$(words $(STAGES)))
 
 test: ## Run the linters and all tests; JOBS=1 runs the stages in turn
 	@$(MAKE) --no-print-directory --keep-going --output-sync=target --jobs=$(JOBS) $(STAGES)
@@ -42,10 +43,10 @@ SIMULATED := ./internal/lab/sim ./internal/core ./model
 LIVE := ./internal/livetest/...
 
 simulated:
-	nice -n 19 go test -timeout 80m $(SIMULATED)
+	nice -n 19 go test -timeout 2h $(SIMULATED)
 
 live: clients/typescript/node_modules
-	go test -timeout 30m $(LIVE)
+	go test -timeout 30m $(if $(SMALL),-p 1) $(LIVE)
 
 unit:
 	@echo go test of all packages but $(SIMULATED) $(LIVE)

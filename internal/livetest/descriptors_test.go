@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/lab/slow"
 	"github.com/lanternet/lanternet/internal/localnet"
 )
 
@@ -36,7 +37,7 @@ func fourNodesUnderLimit(t *testing.T, descriptors int) *live {
 }
 
 func TestIdleConnectionsCannotEndANode(t *testing.T) {
-	besideIfRoom(t)
+	slow.BesideIfRoom(t)
 	for name, c := range map[string]struct {
 		descriptors, connections int
 		local                    bool

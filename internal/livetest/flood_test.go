@@ -11,13 +11,14 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/lab/slow"
 	"github.com/lanternet/lanternet/internal/localnet"
 	"github.com/lanternet/lanternet/mail"
 )
 
 // Strangers fill the spare room of a section whose nodes have 8 MiB.
 func TestAFloodIsPushedBackAndPasses(t *testing.T) {
-	besideIfRoom(t)
+	slow.BesideIfRoom(t)
 	if testing.Short() {
 		t.Skip("it starts 12 processes")
 	}

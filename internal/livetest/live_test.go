@@ -14,6 +14,7 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/lab/slow"
 	"github.com/lanternet/lanternet/internal/localnet"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -35,7 +36,7 @@ type live struct {
 }
 
 func TestLive(t *testing.T) {
-	besideIfRoom(t)
+	slow.BesideIfRoom(t)
 	if testing.Short() {
 		t.Skip("it starts 28 processes")
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/lab/slow"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/transport"
 	"github.com/lanternet/lanternet/quorum"
@@ -64,7 +65,7 @@ func (m *tcpMiddleman) pass(to io.Writer, from io.Reader, end func()) {
 // A stranger, with no seat, no secret and no place on any route, sends each member of a section one frame. It holds an empty parcel
 // in the name of each member of a distant section, with an endpoint of the stranger's that passes the handshake on to that member.
 func TestAStrangerCannotGetBetweenTwoSections(t *testing.T) {
-	besideIfRoom(t)
+	slow.BesideIfRoom(t)
 	if testing.Short() {
 		t.Skip("it starts 28 processes")
 	}

@@ -9,11 +9,12 @@ import (
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/lab/slow"
 	"github.com/lanternet/lanternet/internal/localnet"
 )
 
 func TestEveryMemberMovesUnderLoad(t *testing.T) {
-	besideIfRoom(t)
+	slow.BesideIfRoom(t)
 	if localnet.Loopback() == "127.0.0.1" {
 		t.Skip("it needs several loopback addresses")
 	}

@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/lanternet/lanternet/internal/lab/slow"
 )
 
 // readme returns the README's blocks of code in one language.
@@ -23,7 +25,7 @@ func readme(t *testing.T, language string) (blocks []string) {
 
 // TestReadme runs the README's commands, and the example that its code is from, in a directory of their own.
 func TestReadme(t *testing.T) {
-	besideIfRoom(t)
+	slow.BesideIfRoom(t)
 	if testing.Short() {
 		t.Skip("it starts 100 processes")
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/lab/slow"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/internal/wire"
@@ -32,7 +33,7 @@ import (
 // A stranger at one address floods a section with false receipts. First it has each member say goodbye to some of its connections,
 // makes a second one under the same key, and closes that. Whether it does or not, it must be charged for the flood.
 func TestAStrangerThatDialsTwiceIsStillChargedForItsFlood(t *testing.T) {
-	besideIfRoom(t)
+	slow.BesideIfRoom(t)
 	if testing.Short() {
 		t.Skip("it starts 28 processes")
 	}

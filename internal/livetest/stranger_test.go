@@ -11,6 +11,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/lab/slow"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/transport"
 	"github.com/lanternet/lanternet/quorum"
@@ -26,7 +27,7 @@ func (deaf) Reached(chain.Contact)                            {}
 // A stranger, with no seat and no secret, sends each member of a section one frame. It holds
 // the public trail to a far section's new key, and then that key's link with an unsigned vouch.
 func TestAStrangersTrailDoesNotStopReceipts(t *testing.T) {
-	besideIfRoom(t)
+	slow.BesideIfRoom(t)
 	if testing.Short() {
 		t.Skip("it starts 28 processes")
 	}

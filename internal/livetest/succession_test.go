@@ -17,6 +17,7 @@ import (
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/lab/slow"
 	"github.com/lanternet/lanternet/internal/localnet"
 	"github.com/lanternet/lanternet/internal/node"
 	"github.com/lanternet/lanternet/mail"
@@ -125,7 +126,7 @@ func (l *live) signed(draft, from string, keys []string, flags ...string) string
 }
 
 func TestTheAnchorsAreReplacedUnderLoad(t *testing.T) {
-	besideIfRoom(t)
+	slow.BesideIfRoom(t)
 	if localnet.Loopback() == "127.0.0.1" {
 		t.Skip("it needs several loopback addresses")
 	}

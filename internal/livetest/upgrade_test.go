@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/lab/slow"
 	"github.com/lanternet/lanternet/internal/localnet"
 	"github.com/lanternet/lanternet/internal/store"
 	"github.com/lanternet/lanternet/internal/wire"
@@ -88,7 +89,7 @@ func (l *live) roll(version int) {
 }
 
 func TestTheNetworkIsUpgradedUnderLoad(t *testing.T) {
-	besideIfRoom(t)
+	slow.BesideIfRoom(t)
 	if localnet.Loopback() == "127.0.0.1" {
 		t.Skip("it needs several loopback addresses")
 	}

@@ -1,6 +1,6 @@
 // Package slow leaves the slow tests out of `go test -short`. They are named in
 // slow.txt, which `make slow-tests` measures and writes. A package that has one
-// calls [Skip] in its TestMain.
+// calls [Skip] in its TestMain. [BesideIfRoom] shortens the wait for them.
 package slow
 
 import (

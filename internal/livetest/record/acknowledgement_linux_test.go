@@ -7,9 +7,11 @@ import (
 	"testing"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/lab/slow"
 )
 
 func TestMailThatWasAcknowledgedAndFlushedIsNotReadAgain(t *testing.T) {
+	slow.BesideIfRoom(t)
 	f := newFleet(t, 25, realParams())
 	readInTurns := func(f *fleet, name, dir string, after func()) error {
 		from, to := f.open(client.Config{}), f.identity(name, "*")

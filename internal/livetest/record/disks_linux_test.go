@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/lab/slow"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/quorum"
@@ -16,6 +17,7 @@ import (
 
 // Eight members are down while a message is delivered. Then some of its 17 holders lose their disks, and the others are slow for a while.
 func TestDeliveredMailSurvivesAMinorityThatComesBackWithoutIt(t *testing.T) {
+	slow.BesideIfRoom(t)
 	for _, c := range []struct {
 		name string
 		lose int

@@ -8,10 +8,13 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/lanternet/lanternet/internal/lab/slow"
 )
 
 // The sender's disk is put back to an earlier state, as after a restore or the rollback of a virtual machine.
 func TestASenderWithAnOldDiskIsToldTheTruth(t *testing.T) {
+	slow.BesideIfRoom(t)
 	f := newFleet(t, 25, realParams())
 	backUp := func(name string) (restore func()) {
 		copied := filepath.Join(f.dir, name+".old")

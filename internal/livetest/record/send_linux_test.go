@@ -7,10 +7,12 @@ import (
 	"testing"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/lab/slow"
 	"github.com/lanternet/lanternet/internal/node"
 )
 
 func TestSendSaysSavedOnlyOfWhatItSaved(t *testing.T) {
+	slow.BesideIfRoom(t)
 	f := newFleet(t, 25, realParams())
 	to, large := f.identity("bob", "*"), strings.Repeat("x", 60_000)
 	f.succeed("send", "bob", "first")
@@ -30,6 +32,7 @@ func TestSendSaysSavedOnlyOfWhatItSaved(t *testing.T) {
 
 // The client resumes as soon as it is opened, so a message may end while the command still looks for its section.
 func TestResumeSaysWhatBecameOfEachMessage(t *testing.T) {
+	slow.BesideIfRoom(t)
 	f := newFleet(t, 25, realParams())
 	to := client.IdentityOf(f.identity("bob", "*"))
 	f.succeed("send", "bob", "first")
