@@ -8,25 +8,13 @@ import (
 	"github.com/lanternet/lanternet/mail"
 )
 
-func (n *node) takeAcks(acks []mail.Ack) {
-	for _, ack := range acks {
-		b := n.boxes[ack.Stream]
-		if b != nil && slices.Contains(b.positions, ack.Position) && ack.Check(n.chain.Network) == nil && (b.ack == nil || ack.Position.Number > b.ack.Position.Number) {
-			b.ack = &ack
-		}
-		if b != nil && slices.Contains(b.positions, ack.Position) && ack.Device.Shared() && ack.CheckDevice(n.chain.Network) == nil {
-			if b.parts == nil {
-				b.parts = map[mail.Device]uint64{}
-			}
-			b.parts[ack.Device] = max(b.parts[ack.Device], ack.Position.Number)
-		}
-	}
-}
-
 // marks gathers the words of some members, or of all that are there.
 func (n *node) marks(r call.Marks, from ...*node) call.Event {
 	if !n.serves(mail.AddressOf(r.Asker)) {
 		return call.Refused{Reason: mail.ErrElsewhere}
+	}
+	if len(r.Acks) > 0 && !n.current(mail.AddressOf(r.Asker), r.Device) {
+		return call.Refused{Reason: mail.ErrDevices}
 	}
 	var marked call.Marked
 	own, _ := n.seat()
@@ -61,25 +49,20 @@ func (n *node) gathering(from ...*node) conduct {
 }
 
 func (n *node) word(r call.Marks) (answer call.Word) {
-	if n.takeAcks(r.Acks); r.Box == mail.Inbox {
-		answer.Acknowledged = make([]call.Number, len(r.Streams))
-		for i, s := range r.Streams {
-			if b := n.boxes[s]; b != nil && b.ack != nil {
-				answer.Acknowledged[i] = call.Number(b.ack.Position.Number)
-			}
-			if b := n.boxes[s]; b != nil {
-				answer.Acknowledged[i] = max(answer.Acknowledged[i], call.Number(b.parts[r.Device]))
-			}
-		}
-		answer.Dropped = make([]call.Number, len(r.Streams))
+	if _ = n.takeAcks(r.Acks); r.Box == mail.Inbox {
+		answer.Acknowledged, answer.Dropped = make([]call.Number, len(r.Streams)), make([]call.Number, len(r.Streams))
 		for s, b := range n.boxes {
-			if b.ack == nil || s.IsRule() || s.Recipient != mail.AddressOf(r.Asker) {
+			if s.IsRule() || s.Recipient != mail.AddressOf(r.Asker) {
 				continue
 			}
-			answer.AllDropped += call.Number(b.ack.Position.Number)
+			number := call.Number(b.acknowledged(r.Device))
+			answer.AllDropped += number
 			for i, asked := range r.Streams {
+				if asked == s {
+					answer.Acknowledged[i] = number
+				}
 				if asked.Sender == s.Sender {
-					answer.Dropped[i] += call.Number(b.ack.Position.Number)
+					answer.Dropped[i] += number
 				}
 			}
 		}

@@ -46,8 +46,8 @@ type spoiler struct {
 }
 
 var responseOf = map[string]proto.Message{
-	"Marks": new(pb.MarksResponse),
-	"Send":  new(pb.SendResponse), "Read": new(pb.ReadResponse), "Prove": new(pb.ProveResponse), "Receipt": new(pb.ReceiptResponse),
+	"List": new(pb.ListResponse), "Marks": new(pb.MarksResponse),
+	"Send": new(pb.SendResponse), "Read": new(pb.ReadResponse), "Prove": new(pb.ProveResponse), "Receipt": new(pb.ReceiptResponse),
 	"Explain": new(pb.ExplainResponse), "Ping": new(pb.PingResponse), "Acknowledge": new(pb.AcknowledgeResponse),
 }
 

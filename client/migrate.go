@@ -9,7 +9,10 @@ import (
 
 // migrations rewrite a store's records from one format to the next. The first starts from format 1.
 // Adding one raises the version.
-var migrations []func(*boltfile.Bucket) error
+var migrations = []func(*boltfile.Bucket) error{
+	// Format 2 adds the device's key. A client of format 1 would ignore that, and acknowledge for all devices.
+	func(*boltfile.Bucket) error { return nil },
+}
 
 // stateVersion is the format that this client writes.
 func stateVersion() byte { return byte(len(migrations) + 1) }

@@ -1,13 +1,11 @@
 package client_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/call"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -116,10 +114,6 @@ func TestMailThatWaitsForAnotherDeviceHidesNoMissedMail(t *testing.T) {
 func TestADeviceWithManyStreamsIsToldOfAllThatItHasMissed(t *testing.T) {
 	inWorld(t, func(w *world) {
 		device, _ := w.deviceAhead(call.MaxMarks + 1)
-		missed, err := device.Missed(w.within(time.Minute))
-		if err == nil && missed != 2 {
-			err = fmt.Errorf("it has missed 2, and is told of %d", missed)
-		}
-		knownbug.Expect(w, "CF7", "is told of 1$", err)
+		w.hasMissed(device, 2)
 	})
 }

@@ -77,6 +77,7 @@ func (g *gatewayRun) config(name string) (config gateway.Config, err error) {
 	}
 	// Its state must not depend on the device, as that of recv does: it would forget its keys and its messages when that changed.
 	config.Client, err = g.clientConfig(name, "gateway", client.Config{Device: g.device, Salvage: g.salvage, Log: g.logger(slog.LevelInfo)})
+	config.Client.DeviceName = "gateway"
 	return config, err
 }
 

@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/mail"
 )
 
 const mailboxHelp = `Show whose mail is waiting for an identity, and deal with it without downloading
@@ -72,6 +72,9 @@ func (m *mailboxRun) run(ctx context.Context, name string) (err error) {
 	if err := m.connect(ctx, c); err != nil {
 		return err
 	}
+	if len(m.block)+len(m.discard)+len(m.discardExcept) > 0 {
+		defer excuseMissed(filepath.Join(m.dir, name))
+	}
 	if err := m.change(ctx, c, named); err != nil {
 		return fail(exitFailure, err, "run it again")
 	}
@@ -118,22 +121,4 @@ func (m *mailboxRun) show(box client.Mailbox) error {
 			}
 		}
 	})
-}
-
-// deviceFlag adds --device to a command that reads.
-func deviceFlag(cmd *cobra.Command, device *mail.Device) {
-	// With this each of several readers gets all the mail, a gain that has no figure. It is off because mail is then kept until all
-	// have had it, even one that is lost. Turn it on at every reader that shares an identity. See journal/devices.md.
-	cmd.Flags().Func("device", "which of the identity's devices this is, as `n/count`; mail is kept until each has had it", func(text string) (err error) {
-		*device, err = mail.ParseDevice(text)
-		return err
-	})
-}
-
-// useBy names the state of one use of an identity. Each device has its own, in case they share a machine.
-func useBy(use string, device mail.Device) string {
-	if device.Number <= 1 {
-		return use
-	}
-	return fmt.Sprintf("%s%d", use, device.Number)
 }

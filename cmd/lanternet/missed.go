@@ -17,22 +17,39 @@ import (
 // missedEvery is how often a reader that waits for mail asks whether another has taken some.
 const missedEvery = time.Minute
 
+// missedFile, in a reader's state, has the total of missed mail at the last check.
+const missedFile = "missed"
+
 // missedMail warns of mail that has left the mailbox without coming here, whenever there is more of that than the user has been told.
 type missedMail struct {
 	client *client.Client
-	path   string // of the total at the last check
+	path   string
 	out    io.Writer
 
 	mu    sync.Mutex
 	told  uint64
 	noted uint64 // by this run's letters
+	// watched says that there was a last check. What a reader finds at its first went before its time.
+	watched bool
 }
 
 func newMissedMail(c *client.Client, dir string, out io.Writer) *missedMail {
-	m := &missedMail{client: c, path: filepath.Join(dir, "missed"), out: out}
-	text, _ := os.ReadFile(m.path) // without it the user is told again
+	m := &missedMail{client: c, path: filepath.Join(dir, missedFile), out: out}
+	text, err := os.ReadFile(m.path) // without it the user is told again
 	m.told, _ = strconv.ParseUint(string(text), 10, 64)
+	m.watched = err == nil
 	return m
+}
+
+// excuse makes the next check a first one.
+func (m *missedMail) excuse() { _ = os.Remove(m.path) }
+
+// excuseMissed does that for the readers in an identity's directory, whose user is discarding mail.
+func excuseMissed(dir string) {
+	states, _ := os.ReadDir(dir)
+	for _, state := range states {
+		_ = os.Remove(filepath.Join(dir, state.Name(), missedFile))
+	}
 }
 
 // note counts what a letter has told of. If that is all that was ever missed, no more need be said.
@@ -42,32 +59,45 @@ func (m *missedMail) note(missed uint64) {
 	m.noted += missed
 }
 
-func (m *missedMail) check(ctx context.Context) error {
+// check returns how much mail has been missed since the last check, if there was one.
+func (m *missedMail) check(ctx context.Context) (more uint64, err error) {
 	total, err := m.client.Missed(ctx)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if err != nil || total <= m.told {
-		return err
+	if err != nil || m.watched && total <= m.told {
+		return 0, err
 	}
 	if total > m.noted {
-		fmt.Fprintf(m.out, "warning: another reader has taken or discarded mail that never came here, %s in all; to share an identity, give each reader its --device\n", count(int(total), "message"))
+		fmt.Fprintf(m.out, "warning: another reader has taken or discarded mail that never came here, %s in all\n",
+			count(int(total), "message"))
 	}
-	m.told = total
+	if m.watched {
+		more = total - m.told
+	}
+	m.told, m.watched = total, true
 	_ = node.ReplaceFile(m.path, strconv.AppendUint(nil, total, 10))
-	return nil
+	return more, nil
 }
 
 // finish checks once more. After a drain that is worth a wait, since a quorum has just answered.
-func (m *missedMail) finish(ctx context.Context, drained bool) {
+// A run that is strict fails if mail has newly been missed, which a script would not otherwise notice.
+func (m *missedMail) finish(ctx context.Context, drained, strict bool) error {
 	limit := flushTime
 	if drained {
 		limit = missedEvery
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	if err := m.check(ctx); err != nil {
+	more, err := m.check(ctx)
+	if err != nil {
 		fmt.Fprintf(m.out, "warning: it is not known whether another reader has taken mail: %v\n", err)
 	}
+	if more == 0 || !strict {
+		return nil
+	}
+	return fail(exitFailure, fmt.Errorf("the mailbox is empty, but %s went without coming here", count(int(more), "message")),
+		"that is expected after a discard or a restored backup; but if %s is a copy that another machine also uses, "+
+			"remove it here, and this reader becomes a device of its own", filepath.Dir(m.path))
 }
 
 // watch checks now and then, until stop.
@@ -77,7 +107,7 @@ func (m *missedMail) watch(ctx context.Context) (stop func()) {
 	group.Go(func() {
 		for ctx.Err() == nil {
 			turn, over := context.WithTimeout(ctx, missedEvery)
-			_ = m.check(turn) // the next turn tries again
+			_, _ = m.check(turn) // the next turn tries again
 			<-turn.Done()
 			over()
 		}

@@ -12,6 +12,8 @@ type List struct {
 	Pass mail.Pass
 	// After is zero, or the Next of the page before.
 	After address.Address
+	// Devices asks only for the rules about devices, which come in one page.
+	Devices bool
 }
 
 // Listed is a page of one member's word.

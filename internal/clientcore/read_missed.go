@@ -1,7 +1,6 @@
 package clientcore
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -10,8 +9,9 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// Members count the letters that have ever left a mailbox, and a reader those that it has had. Any more that have left were acknowledged
-// elsewhere. What an honest member says gives no more than the truth, so a reader takes a count that more than a third reach.
+// Members count the letters that they serve a device no more, and the device those that it has had. The difference was
+// discarded, was read before the device was listed, or was acknowledged by a copy of the device's state.
+// What an honest member says gives no more than the truth, so a reader takes a count that more than a third reach.
 
 var errUncounted = errors.New("too few members agree on how much mail has been acknowledged")
 
@@ -72,25 +72,19 @@ type CountMissed struct {
 
 func (c CountMissed) apply(m *Machine) {
 	in := m.inboxOf(c.Identity)
-	// What it has had of other streams than these is taken to have left, which can only make the count too low.
-	var open, unconfirmed, waiting []mail.Stream
+	// What it has had of other streams than these is acknowledged, and so is in the members' counts.
+	var open, unconfirmed []mail.Stream
 	for stream, at := range in.cursors {
 		if at.yielded != at.acked {
 			open = append(open, stream)
 		} else if in.unconfirmed[stream] {
 			unconfirmed = append(unconfirmed, stream)
-		} else if c.Identity.Device.Shared() { // its mail may still be there for another device
-			waiting = append(waiting, stream)
 		}
 	}
 	slices.SortFunc(open, compareStreams)
 	slices.SortFunc(unconfirmed, compareStreams)
-	slices.SortFunc(waiting, func(a, b mail.Stream) int {
-		return cmp.Or(cmp.Compare(in.cursors[b].turn, in.cursors[a].turn), compareStreams(a, b))
-	})
-	open = slices.Concat(open, unconfirmed, waiting)
-	// It names no device, and so hears how far the mail has left, and not how far this one has acknowledged it.
-	q := call.Question{Box: mail.Inbox, Streams: open[:min(len(open), call.MaxMarks)]}
+	open = append(open, unconfirmed...)
+	q := call.Question{Box: mail.Inbox, Device: c.Identity.Device, Streams: open[:min(len(open), call.MaxMarks)]}
 	missed := make([]call.Number, 1)
 	c.Task.trouble = errUncounted
 	m.canvass(&c.Task.scope, c.Identity, q, func(roster quorum.Roster) tally {

@@ -75,7 +75,8 @@ func (g *Gateway) keepKeys(ctx context.Context, name logName) error {
 		}
 	}
 	g.keys.open = func() (logClient, error) {
-		c, err := client.Open(client.Config{Network: g.config.Client.Network, Secret: secret, Beside: g.client, Log: g.log})
+		c, err := client.Open(client.Config{Network: g.config.Client.Network, Secret: secret, Beside: g.client, Log: g.log,
+			Reader: client.Sole})
 		return selfClient{c}, err
 	}
 	g.keys.beforeHorizon = func(horizon uint64) error { return g.mustSave(g.journal.restamp(horizon, g.keys)) }

@@ -101,7 +101,7 @@ paths:
         No more comes while 256 letters are unacknowledged. An event's data is a Letter, on one line.
       responses:
         "200": {description: The events., content: {text/event-stream: {}}}
-        "409": {$ref: "#/components/responses/Error", description: The mail goes to a webhook.}
+        "409": {$ref: "#/components/responses/Error", description: "The mail goes to a webhook, or the gateway is not among the identity's devices."}
   /v1/mail/{id}:
     delete:
       operationId: acknowledge
@@ -114,6 +114,7 @@ paths:
         "204": {description: "A quorum has the acknowledgement, and the letter will not come again. One that was salvaged or `unchecked` gets this at once, and may."}
         "400": {$ref: "#/components/responses/Error", description: The ID or the wait is malformed.}
         "404": {$ref: "#/components/responses/Error", description: "It was acknowledged before, or else it will come again."}
+        "409": {$ref: "#/components/responses/Error", description: "The gateway has been removed from the identity's devices."}
   /v1/senders:
     get:
       operationId: senders

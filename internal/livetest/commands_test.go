@@ -212,6 +212,7 @@ func missedInSilence(l *live) {
 	for errs := "acknowledgements"; strings.Contains(errs, "acknowledgements"); { // until they are flushed
 		_, errs = l.lanternet(0, "", "recv", "phone", "--drain")
 	}
+	l.takeStep(l.drains(2, "", "laptop"), 0)
 	for i, reader := range []string{"phone", "laptop", "laptop"} {
 		if _, errs := l.lanternet(0, "", "recv", reader, "--drain"); strings.Contains(errs, "never came here, 2 messages in all") != (i == 1) {
 			l.Errorf("reading %d is told %q", i, errs)

@@ -23,7 +23,7 @@ func (l *live) behindFirewall(secret *quorum.Secret, via string) *client.Client 
 		return new(net.Dialer).DialContext(ctx, network, address)
 	}}
 	l.Cleanup(transport.CloseIdleConnections)
-	return l.open(client.Config{Secret: secret, Via: via, Transport: transport})
+	return l.open(client.Config{Secret: secret, Via: via, Transport: transport, Reader: client.Onlooker})
 }
 
 func forwarded(l *live) {

@@ -60,7 +60,9 @@ func TestLive(t *testing.T) {
 			"forwarded":                 forwarded,
 			"second device":             secondDevice,
 			"missed in silence":         missedInSilence,
-			"a renumbered device":       renumberedDevice,
+			"numbered devices":          numberedDevices,
+			"a copied device":           copiedDevice,
+			"a gateway as a device":     gatewayDevice,
 			"several devices":           severalDevices,
 			"devices at once":           devicesAtOnce,
 			"flooded mailbox":           floodedMailbox,
@@ -151,7 +153,7 @@ func (l *live) open(config client.Config) *client.Client {
 // drain reads a mailbox as a client with no state, and acknowledges nothing.
 func (l *live) drain(secret *quorum.Secret) (texts []string) {
 	l.Helper()
-	for letter, err := range l.open(client.Config{Secret: secret}).Drain(l.ctx) {
+	for letter, err := range l.open(client.Config{Secret: secret, Reader: client.Onlooker}).Drain(l.ctx) {
 		l.check(err)
 		texts = append(texts, string(letter.Payload))
 	}

@@ -2,18 +2,14 @@ package livetest
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/node"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -25,52 +21,6 @@ func (l *live) listed(name, want string) {
 			l.Fatalf("the mailbox has:\n%swant:\n%s", out, want)
 		}
 		out, _ = l.lanternet(0, "", "mailbox", name)
-	}
-}
-
-func severalDevices(l *live) {
-	l.name("me", "00")
-	l.check(node.WriteKey(filepath.Join(l.dir, "lanternet", "identities", "laptop", "identity.key"), l.name("phone", "11")))
-	read := func(want string, args ...string) {
-		l.Helper()
-		if out, errs := l.lanternet(0, "", append([]string{"recv", "--drain", "--bare"}, args...)...); out != want || strings.Contains(errs, "missed") {
-			l.Fatalf("%v read %q, want %q\n%s", args, out, want, errs)
-		}
-	}
-	l.lanternet(0, "1\n2\n", "send", "phone", "--lines")
-	read("12", "phone", "--device", "1/2")
-	l.lanternet(0, "", "send", "phone", "3")
-	read("3", "phone", "--device", "1/2")
-	l.listed("phone", "me: 3 messages, 1 KiB\n")
-	read("123", "laptop", "--device", "2/2")
-	l.listed("phone", "no mail is waiting\n")
-
-	// A device that is lost holds mail up only until the other is told that it is the only one.
-	l.lanternet(0, "", "send", "phone", "4")
-	read("4", "phone", "--device", "1/2")
-	read("", "phone")
-	l.listed("phone", "no mail is waiting\n")
-	l.lanternet(2, "", "recv", "phone", "--device", "3/2")
-}
-
-// The first of two devices is given up, and the second goes on alone. It has had less than the first, or more.
-func renumberedDevice(l *live) {
-	l.name("me", "00")
-	for name, ahead := range map[string]string{"bob": "1/2", "carol": "2/2"} {
-		l.name(name, "11")
-		l.lanternet(0, "", "recv", name, "--drain", "--device", "2/2")
-		l.lanternet(0, "", "send", name, "1")
-		l.lanternet(0, "", "recv", name, "--drain", "--device", ahead)
-		if out, errs := l.lanternet(2, "", "recv", name, "--drain"); out != "" || !strings.Contains(errs, "device 2") {
-			l.Fatalf("with a new number it says %q and %q", out, errs)
-		}
-		state := func(use string) string {
-			return filepath.Join(l.dir, "lanternet", "identities", name, fmt.Sprintf("%s-%.8s", use, l.net.Network.ID))
-		}
-		l.check(errors.Join(os.RemoveAll(state("recv")), os.Rename(state("recv2"), state("recv"))))
-		if out, _ := l.lanternet(0, "", "recv", name, "--drain", "--bare"); (out == "1") != (ahead == "1/2") {
-			l.Errorf("device %s has had the letter, and the second now reads %q", ahead, out)
-		}
 	}
 }
 

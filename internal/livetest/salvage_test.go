@@ -48,7 +48,8 @@ func twoSurvivors(l *live) {
 	group.Go(func() {
 		var texts []string
 		var last error
-		for letter, err := range l.open(client.Config{Secret: bob, Salvage: true}).Drain(l.ctx) {
+		onlooker := l.open(client.Config{Secret: bob, Salvage: true, Reader: client.Onlooker})
+		for letter, err := range onlooker.Drain(l.ctx) {
 			if last = err; err == nil {
 				texts = append(texts, string(letter.Payload)+" by "+letter.Proof.String())
 			}

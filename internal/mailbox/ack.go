@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/delivery"
@@ -76,6 +77,8 @@ func (mb *Mailbox) TakeAcks(host quota.Host, acks []mail.Ack) (err error) {
 		e := mb.Ledger.Get(mail.Inbox, ack.Stream)
 		switch {
 		case known(e, ack):
+		case mb.CheckDevice(ack.Stream.Recipient, ack.Device) != nil:
+			return mail.ErrDevices
 		case !mb.Ledger.Holds(e, ack.Position):
 			err = errNotHeld
 		case !mb.Ledger.Acknowledge(ack):
@@ -87,6 +90,15 @@ func (mb *Mailbox) TakeAcks(host quota.Host, acks []mail.Ack) (err error) {
 			}
 			mb.Env.Charge(host, -delivery.UsefulCall-quota.Bytes(AckBytes))
 		}
+	}
+	return err
+}
+
+// CheckDevice refuses a client's device that goes by another list than this member holds.
+func (mb *Mailbox) CheckDevice(recipient address.Address, device mail.Device) error {
+	err := mb.Space.CheckDevice(recipient, device)
+	if err != nil {
+		mb.Repair.Nudge() // it may be this member's list that is old
 	}
 	return err
 }
@@ -134,7 +146,8 @@ func (mb *Mailbox) tryAck(ack *mail.Ack) (settled bool) {
 	switch {
 	case ack.Position.Number > e.Head.Number:
 		return false
-	case known(e, ack), e.Voided(ack): // it may have been on its way since before the count changed
+	case known(e, ack):
+	case mb.Space.CheckDevice(ack.Stream.Recipient, ack.Device) != nil: // it may be from before the list changed
 	case !mb.Ledger.Holds(e, ack.Position) || !mb.Ledger.Acknowledge(ack):
 		mb.Env.Reject("acknowledgement", mail.ErrSignature)
 	}

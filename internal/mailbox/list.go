@@ -30,20 +30,32 @@ func (mb *Mailbox) List(id call.ID, request call.List) {
 		return
 	}
 	page := call.Listed{Serving: own.Ref}
-	listing := stream.ListingAfter(recipient, request.After)
-	looked := mb.Ledger.Unread(&listing, pageBoxes, func(e *stream.Entry) bool {
-		page.Boxes = append(page.Boxes, call.Unread{Stream: e.Stream, Head: e.Head, Messages: uint64(e.Held()), Bytes: uint64(e.Bytes)})
-		return true
-	})
+	if request.Devices {
+		for _, slot := range mb.Space.DeviceRules(recipient) {
+			if e, ok := mb.Ledger.At(slot); ok {
+				page.Boxes = append(page.Boxes, unreadOf(e))
+			}
+		}
+	} else {
+		listing := stream.ListingAfter(recipient, request.After)
+		looked := mb.Ledger.Unread(&listing, pageBoxes, func(e *stream.Entry) bool {
+			page.Boxes = append(page.Boxes, unreadOf(e))
+			return true
+		})
+		if !listing.Done() {
+			page.Next = listing.Last()
+		}
+		mb.Env.Charge(mb.Env.Cause.Host, time.Duration(looked)*listWork)
+	}
 	for i := range page.Boxes {
 		if box := &page.Boxes[i]; box.Stream.IsRule() {
-			box.Rule, _ = space.RuleIn(mb.Ledger, mb.Ledger.Get(mail.Inbox, box.Stream))
+			box.Rule = space.RuleIn(mb.Ledger, mb.Ledger.Get(mail.Inbox, box.Stream))
 			mb.Env.Charge(mb.Env.Cause.Host, 2*quota.Lookup)
 		}
 	}
-	if !listing.Done() {
-		page.Next = listing.Last()
-	}
-	mb.Env.Charge(mb.Env.Cause.Host, time.Duration(looked)*listWork)
 	mb.Env.ReplySynced(id, page) // or what it leaves out as discarded could come back in a crash
+}
+
+func unreadOf(e *stream.Entry) call.Unread {
+	return call.Unread{Stream: e.Stream, Head: e.Head, Messages: uint64(e.Held()), Bytes: uint64(e.Bytes)}
 }

@@ -128,7 +128,11 @@ func (mb *Mailbox) admitReader(id call.ID, request *call.Read) error {
 	if err := mb.Passes.Spend(&request.Pass, mb.Env.Self.Key); err != nil {
 		return err
 	}
-	return mb.reads(recipient)
+	if err := mb.reads(recipient); err != nil {
+		return err
+	}
+	// So a complete drain shows that its reader's list of devices is still the section's.
+	return mb.CheckDevice(recipient, request.Device)
 }
 
 // list looks through a page of a reader's mailbox for up to so many boxes with mail that it has not seen.

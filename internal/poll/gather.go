@@ -88,6 +88,9 @@ func (ps *Polls) Marks(id call.ID, request call.Marks) {
 			err = errNotOwner
 		}
 	}
+	if err == nil && len(q.Acks) > 0 { // or a member that lags or lies would get acknowledgements under an old list
+		err = ps.mailbox.CheckDevice(q.Acks[0].Stream.Recipient, q.Device)
+	}
 	if err != nil {
 		ps.refuseQuestion(q, err)
 		return

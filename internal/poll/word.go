@@ -154,11 +154,15 @@ func (ps *Polls) markInboxes(q *call.Question, answer *call.Word) {
 	if len(q.Acks) > 0 {
 		_ = ps.mailbox.TakeAcks(quota.Host{}, q.Acks) // the answer shows which were not taken, and its price covers them
 	}
-	answer.AllDropped = call.Number(ps.Space.AllDropped(mail.AddressOf(q.Asker)))
+	asker, device := mail.AddressOf(q.Asker), q.Device
+	if len(q.Acks) == 0 && ps.Space.CheckDevice(asker, device) != nil {
+		device = mail.Device{} // members pass on no acknowledgement under an old list, and so might never agree on one
+	}
+	answer.AllDropped = call.Number(ps.Space.AllDropped(asker, device))
 	for _, s := range q.Streams {
-		ack, number := ps.Ledger.Get(mail.Inbox, s).Acknowledged(q.Device)
+		ack, number := ps.Ledger.Get(mail.Inbox, s).Acknowledged(device)
 		answer.Acknowledged = append(answer.Acknowledged, call.Number(number))
-		answer.Dropped = append(answer.Dropped, call.Number(ps.Space.Dropped(&s)))
+		answer.Dropped = append(answer.Dropped, call.Number(ps.Space.Dropped(&s, device)))
 		if ack != nil && len(q.Acks) == 0 {
 			ps.Env.Hurry() // the client waits until the others have heard of it too
 		}

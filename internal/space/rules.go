@@ -22,16 +22,18 @@ func newRules() rules {
 
 func isRule(e *stream.Entry) bool { return e.Box == mail.Inbox && e.Stream.IsRule() }
 
-// RuleIn returns the rule that a rule's inbox holds, and its message. That is nil if there is none.
-func RuleIn(ledger *stream.Ledger, e *stream.Entry) (*mail.Message, mail.Rule) {
-	if e.Bytes == int64(stream.Size(&mail.Message{Payload: mail.Rule{}.Payload()})) { // nothing larger need be read
-		for _, m := range ledger.First(e, 0, 1, 1) {
-			if rule, ok := mail.ParseRule(m.Payload); ok {
-				return &m, rule
-			}
-		}
+// largestRule is what the longest rule's message counts as.
+var largestRule = int64(stream.Size(&mail.Message{Payload: mail.DeviceRule{}.Payload()}) + mail.MaxDeviceName)
+
+// RuleIn returns the message that a rule's inbox holds, or nil if it holds nothing that could be a rule.
+func RuleIn(ledger *stream.Ledger, e *stream.Entry) *mail.Message {
+	if e.Held() != 1 || e.Bytes > largestRule {
+		return nil
 	}
-	return nil, mail.Rule{}
+	if run := ledger.First(e, 0, 1, 1); len(run) > 0 {
+		return &run[0]
+	}
+	return nil
 }
 
 func (a *Accounts) noteRule(e *stream.Entry) {
@@ -40,7 +42,11 @@ func (a *Accounts) noteRule(e *stream.Entry) {
 		a.rules.count(old, -1)
 		delete(a.rules.held, slot)
 	}
-	if m, said := RuleIn(a.ledger, e); m != nil {
+	m := RuleIn(a.ledger, e)
+	if a.noteDeviceRule(e, m); m == nil {
+		return
+	}
+	if said, ok := mail.ParseRule(m.Payload); ok {
 		now := rule{nameOf(a, pair{said.Sender, e.Stream.Recipient}), said.Block}
 		a.rules.held[slot] = now
 		a.rules.count(now, 1)

@@ -83,6 +83,7 @@ type Accounts struct {
 	writers map[name]int   // by recipient: the senders that have unread mail there
 	dropped map[name]int64 // by recipient: the sum of its accounts'
 	rules   rules
+	devices devices
 
 	outboxes int64
 	hashes   int64 // the part of that which the ledger can do without
@@ -95,6 +96,7 @@ func Open(ledger *stream.Ledger, limits Limits) *Accounts {
 	a := &Accounts{
 		limits: limits, ledger: ledger, seed: maphash.MakeSeed(),
 		pairs: map[name]account{}, writers: map[name]int{}, dropped: map[name]int64{}, senders: map[name]int64{}, rules: newRules(),
+		devices: devices{lists: map[address.Address]*deviceList{}, ahead: map[name]int64{}},
 	}
 	var ruling []*stream.Entry
 	ledger.Each(address.Prefix{}, func(_ stream.Slot, e *stream.Entry) bool {
@@ -132,6 +134,8 @@ func (a *Accounts) charge(before, after *stream.Entry) {
 	if !after.Stream.IsRule() {
 		now.dropped += int64(after.Released.Number - before.Released.Number)
 		add(a.dropped, nameOf(a, after.Stream.Recipient), now.dropped-old.dropped)
+		a.countAhead(before, -1)
+		a.countAhead(after, 1)
 	}
 	if a.pairs[owner] = now; now.total == 0 {
 		delete(a.pairs, owner)
@@ -151,14 +155,6 @@ func add[T int | int64](sums map[name]T, owner name, more T) {
 // Overrun reports whether the boxes, or so many bytes of messages, are more than two sections would hold that had this node's allowance.
 func (a *Accounts) Overrun(bytes int64) bool {
 	return max(a.inboxes+a.outboxes, bytes)/2 > a.limits.Disk
-}
-
-// Dropped returns how many messages from a stream's sender have ever left its recipient's mailbox. Heads stay for good, so it follows from the ledger.
-func (a *Accounts) Dropped(s *mail.Stream) int64 { return a.pairs[nameOf(a, pairOf(s))].dropped }
-
-// AllDropped is Dropped for all of a recipient's senders.
-func (a *Accounts) AllDropped(recipient address.Address) int64 {
-	return a.dropped[nameOf(a, recipient)]
 }
 
 func (a *Accounts) part() int64 { return a.limits.Disk / parts }

@@ -5,10 +5,11 @@ import (
 	"strconv"
 
 	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/stream"
 )
 
 // Version is the disk format. Whoever raises it adds a migration.
-const Version = 3
+const Version = 4
 
 // firstReleased is the oldest disk format that must open.
 const firstReleased = 2
@@ -20,6 +21,7 @@ type migration func(kv.Store)
 var migrations = map[int]migration{
 	// Format 3 adds kinds of outbox that format 2 cannot read, and spells all others as before.
 	2: func(kv.Store) {},
+	3: stream.DropVoidParts,
 }
 
 // migrationsFrom returns the steps from a store's format to Version.

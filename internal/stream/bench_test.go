@@ -1,10 +1,11 @@
-package stream
+package stream_test
 
 import (
 	"math/rand/v2"
 	"testing"
 
 	"github.com/lanternet/lanternet/internal/store"
+	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -16,11 +17,11 @@ func BenchmarkCommitABusyLedger(b *testing.B) {
 		b.Fatal(err)
 	}
 	defer disk.Close()
-	l, random := Open(network(), disk), rand.New(rand.NewPCG(1, 2))
+	l, random := stream.Open(stream.NetworkForTests(), disk), rand.New(rand.NewPCG(1, 2))
 	write := func(boxes int) {
 		for range boxes {
 			s := mail.Stream{Sender: quorum.PublicKey{byte(random.IntN(60))}, Nonce: [8]byte{byte(random.IntN(50))}}
-			l.Apply(&Update{Stream: s}, mail.Position{Number: l.Get(mail.Outbox, s).Head.Number + 1})
+			l.Apply(&stream.Update{Stream: s}, mail.Position{Number: l.Get(mail.Outbox, s).Head.Number + 1})
 		}
 		disk.Commit()
 	}

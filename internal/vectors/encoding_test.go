@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"runtime"
 	"slices"
 	"testing"
@@ -227,6 +228,20 @@ func (e *encodings) addMail(b *chaintest.Builder) {
 	e.add("the first of three", "Device", &parts[0].Device, quorum.Hash{})
 	e.add("of the first of bob's three devices, of both", "Ack", &parts[0], n.Digest("ack", &stream, &second, &parts[0].Device))
 	e.add("of all three, of the first message", "Ack", new(mail.CombineAcks(parts)), n.Digest("ack", &stream, &first, &parts[1].Device))
+	rules := []mail.DeviceRule{
+		{Kind: mail.DeviceListed, Key: mail.DeviceKey{0xb0, 1}, Number: 1, Of: 3, Name: "phone"},
+		{Kind: mail.DeviceJoining, Key: mail.DeviceKey{0xa0, 2}, Name: "café"},
+		{Kind: mail.DeviceWelcomed, Key: mail.DeviceKey{0xa0, 2}},
+		{Kind: mail.NumberClosed, Number: 2},
+	}
+	for i := range rules {
+		list := mail.ListDevices(n, rules[:i+1])
+		e.add(fmt.Sprintf("bob's rule %d, and the version of his list after it", i+1), "DeviceRule", &rules[i], list.Version)
+	}
+	list := mail.ListDevices(n, rules)
+	device, _ := list.Place(rules[1].Key)
+	e.add("the place of café in that list", "Device", &device, quorum.Hash{})
+	e.add("café's, of both", "Ack", new(device.Ack(n, bob, stream, second)), n.Digest("ack", &stream, &second, &device))
 	pass := mail.NewPass(n, bob, node, b.Now)
 	e.add("bob's, for node", "Pass", &pass, n.Digest("pass", &node, wire.Func(func(c *wire.Coder) { c.Time(&pass.Time) })))
 	api := url("https://node.example:7422")
@@ -268,6 +283,9 @@ func malformed() []value {
 		{Name: "born after the year 9999", Type: "Link", Bytes: slices.Concat(hash, blob{0, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x40}, hash, blob{0})},
 		{Name: "the third of two", Type: "Device", Bytes: blob{3, 2}},
 		{Name: "the first of one", Type: "Device", Bytes: blob{1, 1}},
+		{Name: "a version of zeros", Type: "Device", Bytes: slices.Concat(blob{17, 2}, make(blob, 32))},
+		{Name: "a device with no key", Type: "DeviceRule", Bytes: slices.Concat(blob{2}, make(blob, 11))},
+		{Name: "a name of two lines", Type: "DeviceRule", Bytes: slices.Concat(blob{2, 1}, make(blob, 9), blob{1, '\n'})},
 		{Name: "a boolean of 2", Type: "Proof", Bytes: blob{0, 0, 0, 2, 0}},
 		{Name: "128 links that are not there", Type: "Proof", Bytes: blob{0x80, 1, 0, 0, 0}},
 	}

@@ -92,7 +92,7 @@ func (p *post) resident(prefix address.Prefix) (*client.Client, error) {
 			return resident, nil
 		}
 	}
-	config := client.Config{Network: p.local.Network, Transport: p.transport}
+	config := client.Config{Network: p.local.Network, Transport: p.transport, Reader: client.Sole}
 	for config.Secret == nil || !prefix.Contains(client.IdentityOf(config.Secret).Address()) {
 		config.Secret = quorum.GenerateSecret()
 	}

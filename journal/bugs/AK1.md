@@ -19,3 +19,5 @@ The notes are kept in the order in which they came, which tells the void ones. A
 **Tries that failed.** At first members simply forgot those notes. On real processes the case then still showed in two runs of ten, since a member that was slow to pass the old note on brought it back. [AK3](AK3.md) has those that were rejected.
 
 **Attacked.** A tester attacked it on real processes, and found [AK4](AK4.md).
+
+**Since then,** [a list of keys](../devices.md) has replaced this fix and its tests.

@@ -1,6 +1,6 @@
 # AK3. A device that takes another's number while it is behind can still inherit its acknowledgements
 
-State: open. It is what [AK1](AK1.md) left.
+State: fixed. It is what [AK1](AK1.md) left.
 
 **Found by.** The developer who fixed AK1.
 
@@ -9,7 +9,7 @@ By the code, AK1's own history does the same if no device acknowledges that stre
 
 **Cause.** An acknowledgement signs a stream, a position, a number and a count. The former holder's is byte for byte what the next would sign.
 
-**No whole fix is possible** in the present format. The former holder's note and those of the other devices make a complete acknowledgement, on which every member must drop the mail, perhaps before the renumbered device has made any call. The acknowledgement would have to sign which set of devices it belongs to.
+**No whole fix was possible** in that format. The former holder's note and those of the other devices make a complete acknowledgement, on which every member must drop the mail, perhaps before the renumbered device has made any call. The acknowledgement would have to sign which set of devices it belongs to.
 
 **Tries that failed.** Making the notes under lower counts void was built, and cures AK1. These were rejected by argument:
 
@@ -17,6 +17,6 @@ By the code, AK1's own history does the same if no device acknowledges that stre
 - **A client that ignores notes beyond its own cursor.** Its state does not say which number it had, so a device that is restored from a backup would be given flushed mail again ([PR6](PR6.md)). It would not help if the other devices read first.
 - **Counting such letters as missed at once.** They may still come, if the note is lost or the count changes, and members that differ in their notes might never agree on the count.
 
-**Test.** `TestADeviceInheritsNoAcknowledgementWhenTheCountRisesAgain` in `internal/core`, which is expected to fail.
+**Fix.** An acknowledgement signs the version of [a list of keys](../devices.md), and no place in that passes from one reader to another.
 
-**Known issue.** A device that takes another's number while it is behind with its mail can miss letters that the former holder had read, if the count of devices is one that it has been before. It is told so, but only once they are dropped or their sender writes again. Have it drain under its old number first.
+**Test.** `TestADeviceInheritsNoAcknowledgement` in `internal/core`, `TestNoTwoReadersHaveTheSamePlace` in `mail`, and `TestDevices/Numbers` in `client`.

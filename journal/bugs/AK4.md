@@ -1,6 +1,6 @@
 # AK4. A renumbered device can have to wait for a member that is down
 
-State: open. It came with the fix of [AK1](AK1.md), which stays, since that bug dropped unread mail.
+State: fixed. It came with the fix of [AK1](AK1.md), which stays, since that bug dropped unread mail.
 
 **Found by.** A tester who was attacking that fix, on real processes.
 
@@ -8,8 +8,8 @@ State: open. It came with the fix of [AK1](AK1.md), which stays, since that bug 
 
 **Cause.** A reader needs enough members to agree on what it has acknowledged, and they level that by passing the acknowledgement on. One for which it is void now ignores that, and does not pass on what made it so.
 
-**Fix.** None was built. To take it from a fellow would bring AK1 back. To pass on the acknowledgement under the higher count would level only a member that has missed it, and not one at which the device has since renewed its own. For that, the reader's question would have to carry its acknowledgements to all.
+**At first** none was built. To take it from a fellow would bring AK1 back. To pass on the acknowledgement under the higher count would level only a member that has missed it, and not one at which the device has since renewed its own. For that, the reader's question would have to carry its acknowledgements to all.
 
-**Test.** `TestMembersComeToAgreeOnAVoidAcknowledgement`, in `internal/core`, is expected to fail.
+**Fix.** No acknowledgement is void any more: see [the list of devices](../devices.md).
 
-**Known issue.** After the count of devices has risen and fallen again, a device's reading can stall for as long as a member of its section is down. Nothing is lost, and a drain that gives up says so.
+**Test.** `TestMembersComeToAgreeOnADevicesAcknowledgement` in `internal/core`.

@@ -18,3 +18,5 @@ If the second device has never read on the shared machine, there is only the fir
 **Cost.** One step by hand when a device is given up. An operator who shifts several numbers, against that advice, is stopped only where the last device has read.
 
 **Attacked.** A tester went from three devices to two, and it held. The case of a second device that has never read on the shared machine is as described above.
+
+**Since then,** [a list of keys](../devices.md) has replaced this fix and its tests.

@@ -13,7 +13,6 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 - [K3](K3.md): If over a third of a section's members are lost at once together with their keys, its addresses can send and receive no more mail, and mail that was accepted for them waits for ever. What it had recorded can still be read. (`TestASectionGoesOnThatHasLostTwelveOfTwentyFive`)
 - [RV3](RV3.md): A reader can be served a message that no honest member of its section ever records. If the network is then down for over five hours, old disks make the sender's section forget that message, and an old copy of the sender signs another for its number, the other gets a receipt and that reader cannot take it. (`TestNoRivalOfMailThatWasReadIsPromisedAfterALostDisk`)
 - [GA1](GA1.md): If one copy of a gateway saves a post while it is cut off, and another deletes that key, their clocks decide which came first. If those differ by more than the time between the two, the message may come twice, or be called `unknown` and not be sent. Keys that are not deleted are safe. (`TestAPostFromBeforeADeletionByASlowClockIsNotSent`)
-- [AK3](AK3.md): A device that takes another's number while it is behind with its mail can miss letters that the former holder had read, if the count of devices is one that it has been before. It is told so, but only once they are dropped or their sender writes again. Have it drain under its old number first. (`TestADeviceInheritsNoAcknowledgementWhenTheCountRisesAgain`)
 
 ## Collapse under overload
 
@@ -45,7 +44,6 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 - [CN1](CN1.md): On slow uplinks a burst of large mail makes other mail late. With 25 members at 10 Mbit/s, 3.6 MB at once held it up for 23 s, and for up to 48 s during a handover; slower lines or larger bursts take minutes. Give each node at least 20 Mbit/s upstream, which was enough for 6 MB, or 50 for 18 MB. Nothing is lost. (`TestABurstOnSlowerLinesHoldsUpNoOtherMail`)
 - [SD1](SD1.md): If most of a section restarts during a handover and a third of its members are hostile, mail can take somewhat over 30 s from the restart. Nothing is lost. (`TestMailIsInTimeThoughAllRestartInAHandoverBesideAHostileThird`)
 - [SD2](SD2.md): If so many leave that sections must merge and split again just after an outage, and a third of their members are hostile, mail can take somewhat over 30 s from the healing. Nothing is lost. No fix has been tried. (`TestMailIsInTimeThroughAMergeAndASplitUnderSiege`)
-- [AK4](AK4.md): After the count of devices has risen and fallen again, a device's reading can stall for as long as a member of its section is down. Nothing is lost, and a drain that gives up says so. (`TestMembersComeToAgreeOnAVoidAcknowledgement`)
 - [RC2](RC2.md): If more mail piles up during an outage than the nodes can carry in 30 s, some of it arrives later than 30 s after the healing. No fix is possible but more CPU. (`TestABacklogOfAnySizeArrivesWithin30SecondsOfAHeal`)
 - [WL1](WL1.md): While a section is unreachable, a client with mail waiting for several recipients there can keep back its mail for healthy sections too, for minutes or until the outage ends. That takes a member of its own section that says it is full, falsely or in an overload. Nothing is lost. (`TestStreamsForADarkSectionHoldBackNoOtherThoughSomeMembersSayFull`)
 - [BM4](BM4.md): If a section's machines have been full for long and a third of its members are hostile, a sender or reader that was already waiting can get its receipt or mail up to about five minutes after the overload has ended. Nothing is lost. No fix has been tried for those. (`TestLiarsCannotProlongARestForAReaderThatWasWaiting`)
@@ -61,7 +59,6 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 
 ## Lesser ones
 
-- [CF7](CF7.md): Once one of several devices has read over 256 streams, its total of missed mail can be too low, and can shrink, until the other devices have read as much. A sender's next letter still tells of what was missed in its stream, and no mail is lost by this. (`TestADeviceWithManyStreamsIsToldOfAllThatItHasMissed`)
 - [DK7](DK7.md): If an anchor loses its disk, all the others that it can reach have restarted too, and none of them honestly remembers a ticket, that ticket's address can hold more tickets than it has slots, for a week. A network's only anchor needs only to lose its disk. No mail is at risk from that alone. (`TestAnchorsThatAllRestartSignNoSlotTwice`)
 - [LD16](LD16.md): If two revisions of the network file were signed with one number, a node that got its ticket under one may not be admitted where members had the other, even after the next revision, until its ticket expires or that revision retires. No mail is at risk. (`TestATicketUnderARivalRevisionCountsEverywhereAfterTheCure`)
 - [K19](K19.md): A stranger can have a node, or a client that is salvaging mail, open connections to public addresses of the stranger's choice, and a TypeScript client or `lanternet doctor` to private ones too. A node sends only the start of a TLS handshake, and no mail is at risk. (`TestAStrangerCannotAimANodesConnections`)

@@ -611,7 +611,7 @@ type Ack struct {
 	sig    []byte
 }
 
-// onlyDevice is the Device of an identity that has one, as all of ours do.
+// onlyDevice is the Device that speaks for a whole identity. Ours have one reader each, and list no devices.
 var onlyDevice = []byte{0, 0}
 
 func (d *dec) ack() Ack {

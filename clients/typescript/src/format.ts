@@ -13,6 +13,7 @@ export type Migration = (records: Records) => void;
 /** The first starts from format 1. Adding one raises the version. */
 const migrations: Migration[] = [
   () => {}, // format 2 only adds the version
+  () => {}, // format 3 adds the device's key, which a client of format 2 would ignore, and acknowledge for all devices
 ];
 
 /** A record's new value in hexadecimal, or null if it is deleted. */

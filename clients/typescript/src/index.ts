@@ -1,6 +1,8 @@
 export { type Hop, RefusedError } from "./api.js";
 export { checkFork, Fork, Proof, Ref, Rival } from "./chain.js";
 export { Client, type Options } from "./client.js";
+export type { ListedDevice } from "./devicelist.js";
+export { UnlistedError } from "./devices.js";
 export { type Claimed, type Finding, verifyForkFile, verifyReceiptFile } from "./dossier.js";
 export { formatIdentity, Identity, maxPlaintext, parseIdentity } from "./identity.js";
 export { IncompleteError, type Mail, type ReceiveOptions } from "./inbox.js";

@@ -58,6 +58,7 @@ async function canvass<T>(section: Section, identity: Identity, topic: Topic, ne
   /** The members that have had a turn, the latest last. After the first lap they keep that order. */
   const called = new Set<Hex>();
   let result: T | undefined;
+  let outdated: Error | undefined;
   let term: { id: Hex; tally: Tally<T>; first?: Member } | undefined;
   let [pause, overdue, waited] = [soonest, 0, 0];
   /** Ends with the next answer or failure. */
@@ -87,6 +88,10 @@ async function canvass<T>(section: Section, identity: Identity, topic: Topic, ne
     called.add(via.key);
     const answers = await api.marks(via.api, marks, call.signal).catch((error) => {
       if (error instanceof api.RefusedError && error.reason === "overloaded") waited = Math.max(waited, 5 * pause);
+      if (error instanceof api.RefusedError && error.reason === "devices" && topic.acks[0]?.device.of) {
+        outdated = error;
+        over.end();
+      }
       return []; // another is asked, and no one member is needed
     });
     call.end();
@@ -152,6 +157,7 @@ async function canvass<T>(section: Section, identity: Identity, topic: Topic, ne
     if (pause === latest && !over.signal.aborted) section.find().catch(() => {}); // the section may have moved on
     await Promise.all([sleep(pause, over.signal), lately && sleep(waited, lately.signal)]); // so a slow section is asked more rarely
   }
+  if (outdated) throw outdated;
   return result;
 }
 
@@ -223,7 +229,7 @@ export async function agreedCount(section: Section, identity: Identity, device: 
   return (await canvass(section, identity, { box: "inbox", streams, device, acks: [] }, newTally, signal))?.[0];
 }
 
-/** Has a quorum put some acknowledgements on disk. */
+/** Has a quorum put some acknowledgements on disk. It throws the refusal of a member that has another list of devices. */
 export function confirm(section: Section, identity: Identity, device: Device, acks: Ack[], signal?: AbortSignal): Promise<true | undefined> {
   const newTally = (roster: Hex[]): Tally<true> => {
     const stored = new Set<Hex>();

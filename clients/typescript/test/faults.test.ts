@@ -10,7 +10,7 @@ import { Client, decode, encode, Identity, type Mail, memoryStore, type Network,
 import { Attestation } from "../src/mail.js";
 import { quorum } from "../src/quorum.js";
 import { digest, Hash, hash, zeros } from "../src/wire.js";
-import { startNetwork } from "./network.js";
+import { readerFor, startNetwork } from "./network.js";
 
 const text = (mail: Mail) => new TextDecoder().decode(mail.data);
 
@@ -69,7 +69,7 @@ describe("with faults at the client", { timeout: 600_000 }, () => {
   after(() => local.stop());
 
   async function open(t: TestContext, identity: Identity, options: Partial<Options> = {}): Promise<Client> {
-    const client = await Client.open({ network, identity, ...options });
+    const client = await Client.open({ network, identity, ...readerFor(options), ...options });
     t.after(() => client.close());
     return client;
   }

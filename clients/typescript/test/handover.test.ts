@@ -6,7 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { base64 } from "@scure/base";
 import { Client, Identity, type Network, type Options, parseNetwork } from "../src/index.js";
 import { contains } from "../src/prefix.js";
-import { startNetwork } from "./network.js";
+import { readerFor, startNetwork } from "./network.js";
 
 function identityIn(half: "0" | "1"): Identity {
   for (;;) {
@@ -27,7 +27,7 @@ describe("with hostile answers", { timeout: 600_000 }, () => {
   after(() => local.stop());
 
   async function open(t: TestContext, identity: Identity, options: Partial<Options> = {}): Promise<Client> {
-    const client = await Client.open({ network, identity, ...options });
+    const client = await Client.open({ network, identity, ...readerFor(options), ...options });
     t.after(() => client.close());
     return client;
   }

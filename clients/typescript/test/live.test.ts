@@ -14,7 +14,7 @@ import { addressOf, contains } from "../src/prefix.js";
 import { Section } from "../src/section.js";
 import { memoryStore, sortable } from "../src/store.js";
 import { digest, Hash, hash, zeros } from "../src/wire.js";
-import { startNetwork } from "./network.js";
+import { readerFor, startNetwork } from "./network.js";
 
 const text = (mail: Mail) => new TextDecoder().decode(mail.data);
 
@@ -132,7 +132,7 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     assert.deepEqual(all.map((mail) => [text(mail), mail.missed]), [["one", 0], ["two", 0], ["three", 0]]);
     await all.at(-1)!.acknowledge();
     while ((await laptop.mailbox()).unread[0]!.messages !== 1) await sleep(200);
-    // A third that nobody was told of takes the two devices' word together for what it has missed.
+    // A reader that is not listed takes the two devices' word together for what it has missed.
     const late = await drain(await open(t, bob));
     assert.ok(late.map(text).join() === "three" ? late[0]!.missed === 2 : late.length === 3);
   });
@@ -188,7 +188,7 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
       options.onTrouble?.(error);
       if (error instanceof InvalidError && ++refused === 10) void client.close();
     };
-    const client: Client = await Client.open({ network, identity, ...options, onTrouble });
+    const client: Client = await Client.open({ network, identity, ...readerFor(options), ...options, onTrouble });
     t.after(() => client.close());
     return client;
   }

@@ -9,6 +9,7 @@ import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { hex } from "@scure/base";
+import type { Options } from "../src/client.js";
 import { Identity } from "../src/identity.js";
 
 export const program = fileURLToPath(new URL("../../../../bin/lanternet", import.meta.url));
@@ -32,6 +33,10 @@ export async function startNetwork(nodes: number) {
       const env = { ...process.env, LANTERNET_NETWORK: networkFile };
       const { stdout } = await promisify(execFile)(program, [...args, ...shared], { env, maxBuffer: 64 << 20 });
       return stdout.split("\n").filter(Boolean).map((line) => JSON.parse(line));
+    },
+    /** Returns an identity that the Go client has made. */
+    async identity(name: string): Promise<Identity> {
+      return new Identity(hex.decode((await readFile(join(dir, "identities", name, "identity.key"), "utf8")).trim()));
     },
     /** The nodes' own keys, with which a test can answer as a hostile member would. */
     async secrets(): Promise<Identity[]> {
@@ -57,3 +62,6 @@ export async function startNetwork(nodes: number) {
     },
   };
 }
+
+/** A test's client with no store or number stands for any reader of its identity, so that several can be opened. */
+export const readerFor = ({ store, device }: Partial<Options>): Partial<Options> => (store || device ? {} : { reader: "sole" });

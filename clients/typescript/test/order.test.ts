@@ -7,7 +7,7 @@ import { Client, Identity, type Mail, memoryStore, type Network, type Options, p
 import { tallyAcknowledged, tallyPast } from "../src/marks.js";
 import { Order } from "../src/order.js";
 import { zeros } from "../src/wire.js";
-import { startNetwork } from "./network.js";
+import { readerFor, startNetwork } from "./network.js";
 
 const roster = ["a", "b", "c", "d", "e", "f", "g"];
 const streamOf = (nonce: number) => ({ sender: zeros, recipient: zeros, nonce: nonce.toString(16).padStart(16, "0") });
@@ -99,7 +99,7 @@ describe("across restarts", { timeout: 600_000 }, () => {
   after(() => local.stop());
 
   async function open(t: TestContext, identity: Identity, options: Partial<Options> = {}): Promise<Client> {
-    const client = await Client.open({ network, identity, ...options });
+    const client = await Client.open({ network, identity, ...readerFor(options), ...options });
     t.after(() => client.close());
     return client;
   }

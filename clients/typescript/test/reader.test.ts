@@ -7,7 +7,8 @@ import { base64, hex } from "@scure/base";
 import { Ref } from "../src/chain.js";
 import { Identity } from "../src/identity.js";
 import { Inbox, type Mail } from "../src/inbox.js";
-import { Attestation, Marked, markedDigest, Marks, Message, onlyDevice, positionOf, start } from "../src/mail.js";
+import { unlisted } from "../src/devices.js";
+import { Attestation, Marked, markedDigest, Marks, Message, positionOf, start } from "../src/mail.js";
 import type { Order } from "../src/order.js";
 import { Section } from "../src/section.js";
 import { memoryStore } from "../src/store.js";
@@ -87,7 +88,7 @@ function inboxAt(t: TestContext, serve: (call: Call) => void): Inbox {
     verifier: { home, network: { revisions: [{ anchors: [] }] } },
     turn: 0, current: () => true, members: listed, listed, find: async () => {}, verify: async () => {},
   });
-  return new Inbox(section, bob, new Map(), true, onlyDevice);
+  return new Inbox(section, bob, new Map(), true, unlisted(true));
 }
 
 /** Reads until the wanted letter comes or so many seconds have passed, and returns how many it took. */

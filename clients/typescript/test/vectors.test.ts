@@ -4,6 +4,7 @@ import { describe, test } from "node:test";
 import { hex } from "@scure/base";
 import * as chain from "../src/chain.js";
 import { formatIdentity, Identity, parseIdentity, seal } from "../src/identity.js";
+import { DeviceRule, listDevices } from "../src/devicelist.js";
 import * as mail from "../src/mail.js";
 import { mergeMoves, Move, moveDigest, Moves } from "../src/move.js";
 import { Census, Params, parseNetwork } from "../src/network.js";
@@ -15,7 +16,7 @@ import { bytes, type Codec, decode, encode, InvalidError, uint, utf8 } from "../
 
 const vectors = (name: string) => JSON.parse(readFileSync(new URL(`../../../../testdata/vectors/${name}.json`, import.meta.url), "utf8"));
 
-const codecs = { ...chain, ...mail, uint, Prefix, Params, Revision, Census, Move, Moves, Roster, Certificate, URL: bytes(Infinity) } as unknown as Record<string, Codec<any>>;
+const codecs = { ...chain, ...mail, DeviceRule, uint, Prefix, Params, Revision, Census, Move, Moves, Roster, Certificate, URL: bytes(Infinity) } as unknown as Record<string, Codec<any>>;
 const read = ({ type, bytes }: { type: string; bytes: string }) => decode(codecs[type]!, hex.decode(bytes));
 
 describe("encoding", () => {
@@ -34,6 +35,10 @@ describe("encoding", () => {
     Marks: ({ question }) => mail.questionDigest(network.id, question),
     Marked: ([answer]) => mail.markedDigest(network.id, read(golden.values.find(({ type }: { type: string }) => type === "Marks")), answer),
     Ack: (ack) => mail.ackDigest(network.id, ack),
+    DeviceRule: (rule) => {
+      const rules = golden.values.filter(({ type }: { type: string }) => type === "DeviceRule").map(read);
+      return listDevices(network.id, rules.slice(0, 1 + rules.findIndex(({ kind }: DeviceRule) => kind === rule.kind))).version!;
+    },
     Pass: (pass) => mail.passDigest(network.id, golden.identities[2].key, pass.time),
     URL: (url) => mail.salvageAt(network.id, new TextDecoder().decode(url)),
     Claim: (claim) => mail.claimDigest(network.id, claim),

@@ -31,6 +31,7 @@ func Refusals() []Refusal {
 		{mail.ErrUnavailable, pb.Reason_REASON_UNAVAILABLE, "unavailable"},
 		{wire.ErrMalformed, pb.Reason_REASON_MALFORMED, "invalid_argument"},
 		{mail.ErrPending, pb.Reason_REASON_PENDING, "unavailable"},
+		{mail.ErrDevices, pb.Reason_REASON_DEVICES, "failed_precondition"},
 	}
 }
 

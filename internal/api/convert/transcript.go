@@ -37,7 +37,11 @@ func WordDigest(n *chain.Network, purpose quorum.Purpose, fields ...[]byte) quor
 
 // ListedDigest is what a member signs for a page of a listing.
 func ListedDigest(n *chain.Network, request *pb.ListRequest, response *pb.ListResponse) quorum.Hash {
-	return WordDigest(n, "listed", append([][]byte{request.GetPass(), request.GetAfter(), response.GetNext(), response.GetServing()}, response.GetBoxes()...)...)
+	fields := [][]byte{request.GetPass(), request.GetAfter(), response.GetNext(), response.GetServing()}
+	if request.GetDevices() {
+		return WordDigest(n, "listed-devices", append(fields, response.GetBoxes()...)...)
+	}
+	return WordDigest(n, "listed", append(fields, response.GetBoxes()...)...)
 }
 
 // AcknowledgedDigest is what a member signs to say that it has taken acknowledgements, or that it lacks some of their mail.

@@ -22,6 +22,7 @@ func (l *load) client(p *trial.Party) *client.Client {
 // open makes a party's client.
 func (l *load) open(p *trial.Party) error {
 	config := client.Config{Network: l.network, Secret: quorum.NewSecret(p.Seed), Raw: true, Resend: client.Never, Transport: l.transport(p)}
+	config.Reader = client.Sole // or each reader would add a message of its own to the load
 	if l.Plan.Retry > 0 {
 		config.Resend = l.Plan.Retry.Duration()
 	}

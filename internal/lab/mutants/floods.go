@@ -104,17 +104,21 @@ func floodMutants() []mutant {
 		"ack.CheckDevice(l.net) != nil", "false",
 		machines("UntilEveryDevice"), "is served",
 	}, {
-		"devices: a former holder of a number speaks for the next", "internal/stream/devices.go",
-		"later.Device.Of > e.Parts[i].Device.Of", "false",
-		machines("RenumberedDevice"), "took the number",
+		"devices: one list's acknowledgement counts in the next", "internal/stream/devices.go",
+		"return part.Device == device })", "return part.Device.Number == device.Number && part.Device.Of == device.Of })",
+		machines("InheritsNoAck"), "is served",
 	}, {
-		"devices: a slow member renews a former holder's word", "internal/mailbox/ack.go",
-		", e.Voided(ack):", ":",
-		machines("RenumberedDevice"), "took the number",
+		"devices: a member takes an old list from a fellow", "internal/mailbox/ack.go",
+		"ack.Device) != nil: // it may be from", "ack.Device) != nil && false: // it may be from",
+		machines("RefuseAnOldList"), "is served",
 	}, {
-		"devices: dropping mail renews a former holder's word", "internal/stream/devices.go",
-		"e.Parts = slices.DeleteFunc(e.validParts(),", "e.Parts = slices.DeleteFunc(slices.Clone(e.Parts),",
-		machines("RevivesNoFormer"), "took the number",
+		"devices: both of two first readers stay", "client/place.go",
+		"rules); admits(&others, given.Number)", "rules); admits(&others, given.Number) || true",
+		suite{pkg: "./client", tests: "Devices/FirstReadersRace"}, "FAIL",
+	}, {
+		"devices: a refused reader signs the same for another member", "internal/clientcore/read_device.go",
+		"if news && in.standing == placed", "if false && news && in.standing == placed",
+		suite{pkg: "./client", tests: "Devices/RunningReader"}, "FAIL",
 	}, {
 		"devices: a reader skips what another has acknowledged", "internal/clientcore/inbox.go",
 		"case ack.Device == device:", "case ack.Device == device || true:",

@@ -18,7 +18,11 @@ func TestMailThatWasAcknowledgedAndFlushedIsNotReadAgain(t *testing.T) {
 		var got []string
 		for _, text := range numbers(5) {
 			f.deliver(from, to, text)
-			c := f.open(client.Config{Secret: to, Dir: dir})
+			config := client.Config{Secret: to, Dir: dir}
+			if dir == "" {
+				config.Reader = client.Sole
+			}
+			c := f.open(config)
 			for letter, err := range c.Drain(f.within(patience)) {
 				f.check(err)
 				f.check(c.Ack(letter))

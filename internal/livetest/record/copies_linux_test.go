@@ -144,9 +144,12 @@ func (r *recorder) copiedSender(name string) {
 	}
 }
 
-// rivalReaders share an identity, and neither is told of the other. They take turns, and each must learn just how many letters the other has had.
+// rivalReaders are two copies of one device. They take turns, and each must learn just how many letters the other has had.
 func (r *recorder) rivalReaders(name string) {
 	var had, hinted [2]uint64
+	original := filepath.Join(r.dir, name+"-0")
+	must(0, must(client.Open(client.Config{Network: r.network, Secret: r.secret(name), Dir: original})).Close())
+	r.copyDir(original, filepath.Join(r.dir, name+"-1"))
 	for last := false; !last; {
 		last = !pause(r.reading, time.Second)
 		me, began := rand.N(2), time.Now()

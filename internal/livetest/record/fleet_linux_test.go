@@ -415,7 +415,7 @@ func (f *fleet) open(config client.Config) *client.Client {
 
 // peek drains a mailbox as a client with no state, and acknowledges nothing.
 func (f *fleet) peek(secret *quorum.Secret) (texts []string, err error) {
-	c := must(client.Open(client.Config{Network: f.network, Secret: secret}))
+	c := must(client.Open(client.Config{Network: f.network, Secret: secret, Reader: client.Onlooker}))
 	defer c.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), 2*deadline)
 	defer cancel()

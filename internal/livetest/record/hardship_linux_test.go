@@ -153,7 +153,8 @@ func (r *recorder) statelessSender(name string) {
 func (r *recorder) statelessReader(name string) {
 	for last := false; !last; {
 		last = !pause(r.reading, time.Second)
-		began, c := time.Now(), must(client.Open(client.Config{Network: r.network, Secret: r.secret(name)}))
+		began := time.Now()
+		c := must(client.Open(client.Config{Network: r.network, Secret: r.secret(name), Reader: client.Sole}))
 		ctx, cancel := context.WithTimeout(context.Background(), patience)
 		complete := true
 		for l, err := range c.Drain(ctx) {

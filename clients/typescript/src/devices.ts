@@ -1,0 +1,222 @@
+// Editing the list of devices, and finding this client's place in it: docs/api.md, "Several devices".
+
+import { randomBytes } from "@noble/hashes/utils.js";
+import { hex } from "@scure/base";
+import { RefusedError } from "./api.js";
+import {
+  checkedName, closed, type DeviceList, DeviceRule, find, isPlace, joining, listDevices, listed, type ListedDevice,
+  placeIn, placeKey, welcomed,
+} from "./devicelist.js";
+import { Device, maxDevices, onlyDevice, sameDevice } from "./mail.js";
+import type { Mailbox } from "./mailbox.js";
+import { Deadline, sleep } from "./patience.js";
+import type { Section } from "./section.js";
+import type { Store } from "./store.js";
+import { decode, encode, type Hex, must } from "./wire.js";
+
+/**
+ * Ends a reading or a flush of a client for which no mail is kept: a further reader of an identity, one that has lost
+ * its store, or one that was removed. It has acknowledged nothing since. `addDevice` lets it go on.
+ */
+export class UnlistedError extends Error {
+  override name = "UnlistedError";
+  constructor(readonly key: Hex, readonly devices: ListedDevice[]) {
+    const names = devices.map(({ key, name }) => (name ? `${key} (${name})` : key)).join(", ");
+    super(`this reader is not among the identity's devices: it is ${key}, and they are ${names}; ` +
+      `add it with addDevice or \`lanternet devices NAME --add ${key}\`, and remove any that it replaces`);
+  }
+}
+
+/** Returns the key that a store has, or saves a new one. */
+export async function deviceKeyIn(store: Store, records: Map<string, Uint8Array>): Promise<Hex> {
+  let key = records.get("device");
+  if (!key) {
+    do key = randomBytes(8);
+    while (key[0] === 0);
+    await store.put("device", key);
+  }
+  return hex.encode(key);
+}
+
+/** An identity's list of devices. */
+export class Devices {
+  constructor(
+    private readonly network: Hex,
+    private readonly mailbox: Mailbox,
+    private readonly sendRule: (payload: Uint8Array) => Promise<void>,
+  ) {}
+
+  listOf = (rules: DeviceRule[]) => listDevices(this.network, rules);
+
+  rules = () => this.mailbox.deviceRules();
+
+  list = async () => this.listOf(await this.rules());
+
+  write(rule: Pick<DeviceRule, "kind"> & Partial<DeviceRule>): Promise<void> {
+    return this.sendRule(encode(DeviceRule, { key: placeKey(0), number: 0, of: 0, name: "", ...rule }));
+  }
+
+  erase = (key: Hex) => this.mailbox.dropDeviceRules(key);
+
+  async add(key: Hex, name: string, replaced: Hex[]): Promise<void> {
+    checkedName(name);
+    must(/^[0-9a-f]{16}$/.test(key), `${key} is not a device's key, which has 16 hexadecimal digits`);
+    must(!isPlace(key) && !replaced.includes(key), `${key} cannot be added`);
+    const list = await this.list();
+    const old = findAll(list, replaced);
+    if (!find(list, key)) {
+      const room = list.devices.length - old.length < maxDevices;
+      must(room, `there may be up to ${maxDevices} devices, so remove one first`);
+      await this.write({ kind: joining, key, name });
+    }
+    await this.unlist(old);
+  }
+
+  async remove(keys: Hex[]): Promise<void> {
+    await this.unlist(findAll(await this.list(), keys));
+  }
+
+  /** Closes a device's number first, or another reader could take it, and with it that one's acknowledgements. */
+  private async unlist(devices: ListedDevice[]): Promise<void> {
+    for (const { key, number } of devices) {
+      if (number > 0) await this.write({ kind: closed, number });
+      await this.erase(key);
+    }
+  }
+}
+
+/** Throws if any key is not listed, so that a mistyped one changes nothing. */
+function findAll(list: DeviceList, keys: Hex[]): ListedDevice[] {
+  return [...new Set(keys)].map((key) => {
+    const device = find(list, key);
+    must(device, `${key} is not listed`);
+    return device;
+  });
+}
+
+/** Says whom a reader's acknowledgements speak for. */
+export interface Standing {
+  /** False for an onlooker. */
+  readonly acknowledges: boolean;
+  /** The device for which members are to leave mail out. There is none until a quorum has confirmed the list. */
+  readonly device: Device | undefined;
+  /** The latest that it has been, by which missed mail is counted. */
+  readonly latest: Device;
+  /** Aborts when the reader next turns out to have no place. */
+  readonly refused: AbortSignal | undefined;
+  /** Resolves with the device for which it may sign now. */
+  signing(): Promise<Device>;
+  /** Hears of a member's refusal of a device, and says whether that named another list. */
+  doubt(device: Device, error: unknown): boolean;
+}
+
+/** The standing of a reader that ignores the list. */
+export const unlisted = (acknowledges: boolean): Standing => ({
+  acknowledges, device: onlyDevice, latest: onlyDevice, refused: undefined,
+  signing: async () => onlyDevice, doubt: () => false,
+});
+
+/** Spaces the fetchings of the list, which any member can prompt. */
+const relistPause = 1_000;
+
+/** How long a reader waits for the receipt of its own rule. A section whose disks are full gives none until it is read. */
+const ownRuleWait = 10_000;
+
+/**
+ * The standing of a device. An acknowledgement under an old list would drop mail that a newer device has not had. So
+ * it signs none until a quorum has given the list, and none after a member has named another, until a quorum has again.
+ */
+export class Listed implements Standing {
+  readonly acknowledges = true;
+  device: Device | undefined;
+  latest: Device;
+  private refusal = new AbortController();
+  private placing: Promise<Device> | undefined;
+  /** True while `placing` has resolved, and nobody has doubted it. */
+  private placed = false;
+  /** The sending of its own rule. */
+  private offer: Promise<unknown> | undefined;
+  private rested: Promise<void> | undefined;
+
+  /** `own` is the rule with which it lists itself. */
+  constructor(
+    private readonly section: Section,
+    private readonly devices: Devices,
+    private readonly own: DeviceRule,
+    records: Map<string, Uint8Array>,
+  ) {
+    this.latest = records.has("place") ? decode(Device, records.get("place")!) : onlyDevice;
+  }
+
+  get refused(): AbortSignal {
+    return this.refusal.signal;
+  }
+
+  signing(): Promise<Device> {
+    return (this.placing ??= this.place());
+  }
+
+  doubt(device: Device, error: unknown): boolean {
+    if (!(error instanceof RefusedError) || error.reason !== "devices") return false;
+    if (this.placed && sameDevice(device, this.latest)) {
+      [this.placed, this.placing] = [false, undefined];
+      this.signing().catch(() => {}); // `refused` tells the readings
+    }
+    return true;
+  }
+
+  private async place(): Promise<Device> {
+    const { store, closed, onTrouble } = this.section.around;
+    try {
+      await this.rested;
+      const list = await this.listSelf();
+      const device = placeIn(list, this.own.key);
+      if (!sameDevice(device, this.latest)) await store.put("place", encode(Device, device));
+      else if (this.device) this.rested = sleep(relistPause, closed);
+      [this.device, this.latest, this.placed] = [device, device, true];
+      this.welcome(list).catch((error) => closed.aborted || onTrouble(error));
+      return device;
+    } catch (error) {
+      const { refusal } = this;
+      [this.device, this.placing, this.refusal] = [undefined, undefined, new AbortController()];
+      refusal.abort(error);
+      throw error;
+    }
+  }
+
+  /**
+   * Returns a list that has this client, which it adds if the list admits it. Two readers may do that at once. Each
+   * looks again after its rule has a receipt, so at least one sees the other, and withdraws before it has read.
+   * One whose rule gets no receipt goes on as if it had: members refuse it as soon as they hold any other list.
+   */
+  private async listSelf(): Promise<DeviceList> {
+    const { devices, own } = this;
+    const { closed, onTrouble } = this.section.around;
+    const admits = (list: DeviceList) => list.devices.length === 0 || find(list, placeKey(own.number));
+    for (;;) {
+      const before = await devices.list();
+      if (find(before, own.key)) return before;
+      if (!admits(before)) throw new UnlistedError(own.key, before.devices);
+      const wait = new Deadline(ownRuleWait, closed);
+      this.offer ??= devices.write(own).catch((error) => closed.aborted || onTrouble(error)).finally(() => (this.offer = undefined));
+      await Promise.race([this.offer, wait.ended()]);
+      wait.end();
+      const others = (await devices.rules()).filter(({ key }) => key !== own.key);
+      if (admits(devices.listOf(others))) return devices.listOf([...others, own]);
+      await this.offer; // a message cannot be taken back
+      await devices.erase(own.key);
+      await sleep(Math.random() * relistPause, closed);
+    }
+  }
+
+  /** Records that this client has heard of the joining devices. One that is joining leaves that to any others. */
+  private async welcome(list: DeviceList): Promise<void> {
+    const settled = list.devices.some((device) => !device.joining && !isPlace(device.key));
+    if (settled && find(list, this.own.key)!.joining) return;
+    for (const device of list.devices) if (device.joining) await this.devices.write({ kind: welcomed, key: device.key });
+  }
+}
+
+/** Returns the rule with which a reader lists itself. */
+export const ownRule = (key: Hex, name: string, { number, of }: Device): DeviceRule =>
+  ({ kind: listed, key, number, of, name: checkedName(name) });

@@ -1,0 +1,93 @@
+import assert from "node:assert/strict";
+import { after, before, suite, test, type TestContext } from "node:test";
+import { Client, Identity, type Mail, memoryStore, type Network, type Options, parseNetwork, UnlistedError } from "../src/index.js";
+import { startNetwork } from "./network.js";
+
+suite("several devices", { timeout: 120_000 }, () => {
+  let local: Awaited<ReturnType<typeof startNetwork>>;
+  let network: Network;
+  before(async () => {
+    local = await startNetwork(4);
+    network = parseNetwork(local.file);
+  });
+  after(() => local.stop());
+
+  async function open(t: TestContext, identity: Identity, options: Partial<Options> = {}): Promise<Client> {
+    const client = await Client.open({ network, identity, ...options });
+    t.after(() => client.close());
+    return client;
+  }
+
+  async function drain(client: Client): Promise<Mail[]> {
+    const read = [];
+    for await (const mail of client.receive({ untilEmpty: true })) read.push(mail);
+    return read;
+  }
+
+  /** Reads and acknowledges all that waits. */
+  async function take(client: Client): Promise<string> {
+    const read = await drain(client);
+    await read.at(-1)?.acknowledge();
+    await client.flush();
+    return read.map(({ data }) => new TextDecoder().decode(data)).join();
+  }
+
+  const waiting = async (client: Client) => (await client.mailbox()).unread[0]?.messages ?? 0;
+
+  test("a second reader stops until it is added, and the first then keeps mail for it", async (t) => {
+    const [sender, bob] = [await open(t, new Identity()), new Identity()];
+    const [phone, laptop] = [await open(t, bob, { deviceName: "phone" }), await open(t, bob)];
+    await sender.send(bob.toString(), "1");
+    const [inHand] = await drain(phone);
+    await assert.rejects(drain(laptop), (error) => error instanceof UnlistedError && error.devices[0]!.name === "phone");
+    await assert.rejects(laptop.receive().next(), UnlistedError);
+    await laptop.addDevice(laptop.deviceKey, { name: "laptop" });
+    await inHand!.acknowledge();
+    await phone.flush();
+    assert.equal(await take(laptop), "1");
+    assert.equal(await waiting(phone), 0);
+
+    await phone.removeDevice(laptop.deviceKey);
+    await assert.rejects(phone.removeDevice(laptop.deviceKey), /is not listed/);
+    await assert.rejects(drain(laptop), UnlistedError);
+  });
+
+  test("a device outlives its client, and one that has lost its store is replaced in one step", async (t) => {
+    const [sender, bob, store] = [await open(t, new Identity()), new Identity(), memoryStore()];
+    for (const word of ["1", "2"]) {
+      await sender.send(bob.toString(), word);
+      const reader = await open(t, bob, { store });
+      assert.equal(await take(reader), word);
+      await reader.close();
+    }
+    await sender.send(bob.toString(), "3");
+    assert.equal((await drain(await open(t, bob, { reader: "onlooker" }))).length, 1);
+    const fresh = await open(t, bob);
+    const error: UnlistedError = await drain(fresh).then(() => assert.fail("it reads"), (error) => error);
+    await fresh.addDevice(error.key, { replaces: [error.devices[0]!.key] });
+    assert.equal(await take(fresh), "3");
+    assert.equal(await waiting(fresh), 0);
+  });
+
+  test("of first readers that race, one reads and the others stop", async (t) => {
+    const bob = new Identity();
+    await (await open(t, new Identity())).send(bob.toString(), "1");
+    const readers = await Promise.all([open(t, bob), open(t, bob), open(t, bob)]);
+    const outcomes = await Promise.all(readers.map((reader) => take(reader).catch((error: Error) => error.name)));
+    assert.deepEqual(outcomes.sort(), ["1", "UnlistedError", "UnlistedError"]);
+    assert.equal((await readers[0].devices()).length, 1);
+  });
+
+  test("the two clients share a list", async (t) => {
+    await local.go("keygen", "shared");
+    const bob = await local.identity("shared");
+    const [sender, page] = [await open(t, new Identity()), await open(t, bob)];
+    await local.go("recv", "shared", "--drain", "--device", "1/2");
+    await local.go("devices", "shared", "--add", page.deviceKey, "--name", "pâge", "--remove", "0000000000000002");
+    await sender.send(bob.toString(), "1");
+    assert.equal((await local.go("recv", "shared", "--drain")).length, 1);
+    assert.deepEqual((await page.devices()).map(({ name }) => name), ["recv", "pâge"]);
+    assert.equal(await take(page), "1");
+    assert.equal(await waiting(page), 0);
+  });
+});

@@ -1,0 +1,123 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// A gateway is one of its identity's devices only once its program has asked for mail. One that only sends must not
+// be listed, or mail would be kept for it until the mailbox was full. One that is not listed still sends.
+
+const (
+	// unlistedRetry is how often a gateway with a webhook looks whether it has been added.
+	unlistedRetry = 5 * time.Second
+	// enrolWait is how long GET /v1/mail waits to hear whether the gateway is listed. Without a quorum it goes on.
+	enrolWait = 2 * time.Second
+)
+
+// reading starts and ends a gateway's reading.
+type reading struct {
+	wanted chan struct{} // has an element if the program has asked for mail
+	begun  chan struct{} // is closed when it first has
+	begin  sync.Once
+
+	mu      sync.Mutex
+	refused chan struct{} // is closed, and replaced, when a reading ends because the gateway is not listed
+}
+
+func newReading() *reading {
+	return &reading{wanted: make(chan struct{}, 1), begun: make(chan struct{}), refused: make(chan struct{})}
+}
+
+// want has the reading begin, and returns a channel that is closed if it is refused.
+func (r *reading) want() <-chan struct{} {
+	r.begin.Do(func() { close(r.begun) })
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	select {
+	case r.wanted <- struct{}{}:
+	default:
+	}
+	return r.refused
+}
+
+func (r *reading) refuse() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	close(r.refused)
+	r.refused = make(chan struct{})
+}
+
+// receive passes mail on until ctx ends. Nothing is acknowledged to the network before the program has taken it.
+func (g *Gateway) receive(ctx context.Context) error {
+	if g.config.Webhook != "" {
+		return g.post(ctx)
+	}
+	return g.eachLetter(ctx, g.mailbox.add)
+}
+
+// resumeReading has a gateway read from the start if mail is kept for it anyway.
+func (g *Gateway) resumeReading(ctx context.Context) error {
+	reads := g.config.Webhook != "" || g.config.Client.Device.Shared()
+	if !reads {
+		devices, _ := g.client.Devices(ctx) // it fails only as the gateway ends
+		reads = slices.ContainsFunc(devices, func(d mail.ListedDevice) bool { return d.Key == g.client.DeviceKey() })
+	}
+	if reads {
+		g.reading.want()
+	}
+	return nil
+}
+
+// eachLetter reads while that is wanted, and the gateway is listed.
+func (g *Gateway) eachLetter(ctx context.Context, pass func(context.Context, *client.Letter) error) error {
+	var retry <-chan time.Time
+	for told := ""; ; {
+		select {
+		case <-g.reading.wanted:
+		case <-retry:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		err := g.readOnce(ctx, pass)
+		if !errors.Is(err, client.ErrUnlisted) {
+			return err
+		}
+		if err.Error() != told {
+			told = err.Error()
+			g.log.Error("the gateway reads no mail", "reason", told)
+		}
+		if g.reading.refuse(); g.config.Webhook != "" {
+			retry = time.After(unlistedRetry)
+		}
+	}
+}
+
+func (g *Gateway) readOnce(ctx context.Context, pass func(context.Context, *client.Letter) error) error {
+	for letter, err := range g.client.Receive(ctx) {
+		if err == nil {
+			err = pass(ctx, &letter)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// startReading is for a request for mail. It returns a channel that is closed if the gateway turns out not to be listed.
+func (g *Gateway) startReading(ctx context.Context) (refused <-chan struct{}, err error) {
+	ctx, cancel := context.WithTimeout(ctx, enrolWait)
+	defer cancel()
+	if err := g.client.Enrol(ctx); errors.Is(err, client.ErrUnlisted) {
+		return nil, problem{err, http.StatusConflict}
+	}
+	return g.reading.want(), nil
+}
