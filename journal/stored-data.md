@@ -23,7 +23,8 @@ The test passed once with the clocks of all Go programs and of Node five years a
 | Moving every node with `--endpoint` and `--seed` | It would test a network that has moved, and not one that was upgraded. Not built. |
 | **A user and network namespace** | All ports are free, and nothing can leave. It needs a kernel that allows those, or root. |
 
-The archive has 400 kB. Making it takes 35 s, and opening it 8 s after the build.
+Two more archives hold the networks that the manual founds, of one host and of five with tickets. Their tickets expire after a week, so the test passed with live tickets and, five years ahead, with expired ones.
+All three have 520 kB. Opening them takes 20 s after the build.
 
 ## Migrations
 

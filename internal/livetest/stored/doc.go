@@ -4,5 +4,6 @@
 //
 //	go test ./internal/livetest/stored -run Make -release CHECKOUT -archive testdata/COMMIT.tar.gz
 //
+// With -hosts N that stores a small network with tickets instead, as the manual founds one.
 // The archives hold keys that protect nothing. Their networks' files and keys last for over 90 years.
 package stored

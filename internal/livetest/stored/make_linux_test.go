@@ -13,6 +13,7 @@ import (
 var (
 	release = flag.String("release", "", "a checkout of the release whose programs TestMake runs")
 	archive = flag.String("archive", "", "the file that TestMake writes")
+	hosts   = flag.Int("hosts", 0, "have TestMake store a network of so many hosts, with tickets, and not two sections")
 )
 
 // TestMake has a release write one of each thing that it stores.
@@ -22,10 +23,14 @@ func TestMake(t *testing.T) {
 	}
 	inOwnNetwork(t, *release, func(programs string) {
 		s := newSite(t, programs)
-		sending, receiving := s.foundTwoSections()
-		s.makeUsers()
-		s.storeDeliveredMail()
-		s.storePendingMail(sending, receiving)
+		if *hosts > 0 {
+			s.storeTicketed(*hosts)
+		} else {
+			sending, receiving := s.foundTwoSections()
+			s.makeUsers()
+			s.storeDeliveredMail()
+			s.storePendingMail(sending, receiving)
+		}
 		s.killAll()
 		s.write("made-by", s.run("version"))
 		// A node makes its reserve again.
@@ -34,36 +39,46 @@ func TestMake(t *testing.T) {
 	})
 }
 
-// foundTwoSections starts eight nodes, and returns the four of section 0 and the four of section 1.
-func (s *site) foundTwoSections() (zero, one []string) {
-	// The keys are due for renewal whenever the data is opened, so what was stored is handed over too.
-	args := place(0, "network", "init", "stored", "--slots=0", "--batch=1s", "--renewal=2m", "--lifetime=800000h")
-	for i := 1; i < 8; i++ {
-		args = append(args, "--founder", strings.TrimSpace(s.run(place(i, "network", "contact")...)))
-	}
-	s.exits(0, s.lanternet(args...))
+// initArgs make a network whose keys are due for renewal whenever it is opened, so what was stored is handed over too.
+func initArgs(flags ...string) []string {
+	return append(place(0, "network", "init", "stored", "--batch=1s", "--renewal=2m", "--lifetime=800000h"), flags...)
+}
 
-	// No flag sets the sizes of sections or a distant expiry, so the file is edited before anybody takes a seat.
+// found edits the file that `network init` has written, and starts the founders.
+// No flag sets a distant expiry, or the sizes of sections.
+func (s *site) found(founders int, edit func(file map[string]any)) {
 	var file map[string]any
 	check(s.T, json.Unmarshal([]byte(s.read("node0/network.json")), &file))
-	params := file["params"].(map[string]any)
-	params["min_seats"], params["split_seats"], params["max_seats"] = 4, 4, 8
 	file["revisions"].([]any)[0].(map[string]any)["expires"] = "2120-01-01T00:00:00Z"
-	for i, founder := range file["founders"].([]any) {
-		founder := founder.(map[string]any)
-		founder["address"] = fmt.Sprintf("%x%s", 2*i, founder["address"].(string)[1:])
-	}
+	edit(file)
 	edited, err := json.MarshalIndent(file, "", "  ")
 	check(s.T, err)
 	s.write("network.json", string(edited))
 	check(s.T, os.Remove(s.path("node0/network.json")))
 	check(s.T, os.RemoveAll(s.path("node0/store")))
-
-	for i := range 8 {
+	for i := range founders {
 		s.run("network", "found", "network.json", "--dir", node(i))
 		s.startNode(i, place(i)...)
 	}
-	s.awaitNodes(8)
+}
+
+// foundTwoSections starts eight nodes, and returns the four of section 0 and the four of section 1.
+func (s *site) foundTwoSections() (zero, one []string) {
+	args := initArgs("--slots=0")
+	for i := 1; i < 8; i++ {
+		args = append(args, "--founder", strings.TrimSpace(s.run(place(i, "network", "contact")...)))
+	}
+	s.exits(0, s.lanternet(args...))
+
+	s.found(8, func(file map[string]any) {
+		params := file["params"].(map[string]any)
+		params["min_seats"], params["split_seats"], params["max_seats"] = 4, 4, 8
+		for i, founder := range file["founders"].([]any) {
+			founder := founder.(map[string]any)
+			founder["address"] = fmt.Sprintf("%x%s", 2*i, founder["address"].(string)[1:])
+		}
+	})
+	s.awaitNodes(8, 4)
 	for i := range 8 {
 		if inSectionZero(s.status(i)) {
 			zero = append(zero, node(i))
@@ -112,7 +127,7 @@ func (s *site) storeDeliveredMail() {
 	s.must(s.typescript("1", "take", "2"))
 	s.must(s.typescript("2", "take", "4"))
 
-	s.restartNodes(8) // so that a store has the mail so far in its tables, and the rest in its log
+	s.restartNodes(8, 4) // so that a store has the mail so far in its tables, and the rest in its log
 	s.startGateway()
 	s.post("deleted", 30, 200)
 	s.call("DELETE", "/deleted", "", "", 204)

@@ -14,6 +14,8 @@ func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 	}
 	inOwnNetwork(t, "../../..", func(programs string) {
 		t.Run("aae01a19", func(t *testing.T) { unpack(t, programs, "aae01a19").opensWhole() })
+		t.Run("aae01a19-one-host", func(t *testing.T) { unpack(t, programs, "aae01a19-one-host").ticketedGoesOn(1) })
+		t.Run("aae01a19-five-hosts", func(t *testing.T) { unpack(t, programs, "aae01a19-five-hosts").ticketedGoesOn(5) })
 	})
 }
 
@@ -30,8 +32,8 @@ func (s *site) opensWhole() {
 		s.must(s.typescript("1", "verify", "receipt.json", "large", s.identity("bob")))
 	})
 	// The second start opens what the first has migrated, after a crash.
-	s.restartNodes(8)
-	s.restartNodes(8)
+	s.restartNodes(8, 4)
+	s.restartNodes(8, 4)
 	s.step("pending mail of send", (*site).sendResumes)
 	s.step("pending mail of TypeScript", func(s *site) { s.must(s.typescript("1", "flush")) })
 	s.step("gateway", (*site).gatewayKnowsItsKeys)

@@ -276,13 +276,13 @@ func (s *site) startNode(i int, flags ...string) {
 }
 
 // restartNodes kills all programs, and starts some nodes.
-func (s *site) restartNodes(count int) {
+func (s *site) restartNodes(count, members int) {
 	s.Helper()
 	s.killAll()
 	for i := range count {
 		s.startNode(i)
 	}
-	s.awaitNodes(count)
+	s.awaitNodes(count, members)
 }
 
 func (s *site) status(i int) string {
@@ -290,12 +290,12 @@ func (s *site) status(i int) string {
 	return string(output)
 }
 
-// awaitNodes waits until some nodes are ready, in sections of four that have seen no fork.
-func (s *site) awaitNodes(count int) {
+// awaitNodes waits until some nodes are ready, in sections of some size that have seen no fork.
+func (s *site) awaitNodes(count, members int) {
 	s.Helper()
 	for i := range count {
 		s.await(node(i)+" is ready", func() bool {
-			return hasAll(s.status(i), `"ready":true`, `"members":4,`, `"forks":0,`)
+			return hasAll(s.status(i), `"ready":true`, fmt.Sprintf(`"members":%d,`, members), `"forks":0,`)
 		})
 	}
 }
