@@ -14,7 +14,7 @@ type span struct {
 	*Figures
 }
 
-// moments, parts and whole leave out spans in which no time was measured.
+// moments and parts leave out spans in which no time was measured.
 func (r *Report) moments() (spans []span) {
 	for i, m := range r.Timeline {
 		if m.Seconds >= 1 {
@@ -39,18 +39,53 @@ func (f *Figures) JointShare() float64 {
 	return float64(f.Counts[JointRounds]) / float64(max(f.Counts[Rounds], 1))
 }
 
-// writeRates says what all nodes did in each second of some spans.
-func writeRates(out io.Writer, spans []span) {
+// column is a figure of all nodes together. Counts are for each second.
+type column struct {
+	title, format string
+	of            func(span) any
+}
+
+func counted(title, format, name string) column {
+	return column{title, format, func(s span) any { return s.rate(s.Counts[name]) }}
+}
+
+// The first gistColumns fit in a terminal.
+const gistColumns = 11
+
+var columns = []column{
+	{"a second", "%s", func(s span) any { return s.name }},
+	{"receipts", "%.1f", func(s span) any { return s.rate(s.Receipts) }},
+	{"p50", "%s", func(s span) any { return wait(s.Receipt.P50) }},
+	{"p99 ms", "%s", func(s span) any { return wait(s.Receipt.P99) }},
+	{"CPU/receipt", "%.1f", func(s span) any { return float64(s.Counts[CPU]) / 1e6 / float64(max(s.Receipts, 1)) }},
+	{"cores", "%.2f", func(s span) any { return s.rate(s.Counts[CPU]) / 1e9 }},
+	counted("frames", "%.0f", Frames),
+	counted("rounds", "%.1f", Rounds),
+	{"joint", "%.0f%%", func(s span) any { return 100 * s.JointShare() }},
+	counted("retries", "%.1f", Retries),
+	counted("takeovers", "%.1f", Takeovers),
+	{"busiest", "%.2f", func(s span) any { return s.Busy.Max }},
+	counted("handshakes", "%.0f", Handshakes),
+	counted("checks", "%.0f", Checks),
+	counted("calls", "%.0f", Calls),
+	counted("syncs", "%.0f", Syncs),
+	{"sync p50", "%.2f", func(s span) any { return s.SyncLength.P50 }},
+	{"p99 ms", "%.1f", func(s span) any { return s.SyncLength.P99 }},
+}
+
+// writeRates says what all nodes did in some spans.
+func writeRates(out io.Writer, spans []span, columns []column) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "a second\treceipts\tp99 ms\tCPU ms/receipt\tcores\tbusiest\tframes\trounds\tjoint\tretries\ttakeovers\t"+
-		"handshakes\tchecks\tcalls\tsyncs\tsync p50\tp99 ms\t")
-	for _, s := range spans {
-		c := func(name string) float64 { return s.rate(s.Counts[name]) }
-		fmt.Fprintf(table, "%s\t%.1f\t%s\t%.1f\t%.2f\t%.2f\t%.0f\t%.1f\t%.0f%%\t%.1f\t%.1f\t%.0f\t%.0f\t%.0f\t%.0f\t%.2f\t%.1f\t\n",
-			s.name, s.rate(s.Receipts), wait(s.Receipt.P99), float64(s.Counts[CPU])/1e6/float64(max(s.Receipts, 1)), c(CPU)/1e9, s.Busy.Max,
-			c(Frames), c(Rounds), 100*s.JointShare(), c(Retries), c(Takeovers),
-			c(Handshakes), c(Checks), c(Calls), c(Syncs), s.SyncLength.P50, s.SyncLength.P99)
+	for _, c := range columns {
+		fmt.Fprint(table, c.title, "\t")
 	}
+	for _, s := range spans {
+		fmt.Fprintln(table)
+		for _, c := range columns {
+			fmt.Fprintf(table, c.format+"\t", c.of(s))
+		}
+	}
+	fmt.Fprintln(table)
 	_ = table.Flush() // the caller's Builder takes everything
 }
 
@@ -91,7 +126,7 @@ func writeKinds(out io.Writer, s span) {
 // writeWork says what the nodes did, span by span.
 func (r *Report) writeWork(out io.Writer) {
 	fmt.Fprintln(out)
-	writeRates(out, r.moments())
+	writeRates(out, r.moments(), columns)
 	writeLeaders(out, "frames received in a second", r.moments(), framesIn)
 	writeLeaders(out, "frames sent in a second, by cause", r.moments(), framesOut)
 	writeLeaders(out, "ms of CPU in a second", r.moments(), cpu)
@@ -103,5 +138,16 @@ func (r *Report) writeWork(out io.Writer) {
 // writeGist is for whoever sees only the last lines.
 func (r *Report) writeGist(out io.Writer) {
 	fmt.Fprintln(out)
-	writeRates(out, r.parts())
+	writeRates(out, r.parts(), columns[:gistColumns])
+	var worst []span
+	var backlog int64
+	for i, m := range r.Timeline {
+		if m.InFlight > backlog && m.Seconds >= 1 {
+			worst, backlog = []span{{fmt.Sprintf("%.0f s", m.At), &r.Timeline[i].Figures}}, m.InFlight
+		}
+	}
+	if worst != nil {
+		writeLeaders(out, fmt.Sprintf("with the most in flight (%d), frames received in a second", backlog), worst, framesIn)
+		writeLeaders(out, "and ms of CPU", worst, cpu)
+	}
 }

@@ -42,8 +42,8 @@ func (m Microseconds) Duration() time.Duration { return time.Duration(m * 1e3) }
 // profiles are fitted to runs on separate virtual machines: see journal/honest-lab.md.
 var profiles = map[string]Hardware{
 	// The second core of such a machine went to its tunnels and its hypervisor.
-	"vm2": {Cores: 1, Packet: 60, Jitter: 8, Loss: 0.001, Sync: 2},
-	"vm1": {Cores: 1, Packet: 350, Jitter: 8, Loss: 0.001, Sync: 2},
+	"vm2": {Cores: 1, Packet: 20, Jitter: 2, Loss: 0.004, Sync: 1},
+	"vm1": {Cores: 1, Packet: 350, Jitter: 2, Loss: 0.004, Sync: 1},
 }
 
 // Profile returns the hardware of a kind of real machine.
