@@ -85,6 +85,7 @@ func TestLive(t *testing.T) {
 	t.Run("killed without a rest", func(t *testing.T) { withRoom(t, false) })
 	t.Run("killed with small mailboxes", func(t *testing.T) { run(t, func(l *live) { killedGatewaysAndNodes(l, true, fewKeys) }) })
 	t.Run("killed forwarder", func(t *testing.T) { run(t, killedForwarder) })
+	t.Run("devices come and go", func(t *testing.T) { run(t, devicesComeAndGo) })
 	t.Run("two survivors", func(t *testing.T) { run(t, twoSurvivors) })
 	t.Run("section down", func(t *testing.T) { run(t, sectionDown) })
 }
