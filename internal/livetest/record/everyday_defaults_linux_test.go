@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -76,6 +77,16 @@ func (w *world) all(what string, got outcome, want ...string) {
 	}
 }
 
+// followHint runs the command with some flags that an error names.
+func (w *world) followHint(m *machine, refused outcome, flags string) {
+	step := regexp.MustCompile("`lanternet (devices \\w+ " + flags + ")`").FindStringSubmatch(refused.stderr)
+	if step == nil {
+		w.Errorf("no step is named in %v", refused)
+	} else if code, _, stderr := m.run(m.user(strings.Fields(step[1])...)); code != 0 {
+		w.Errorf("%s ended with %d: %s", step[0], code, stderr)
+	}
+}
+
 // defaultDevices makes the mistakes that people make with an identity on several machines.
 func defaultDevices(w *world) {
 	w.foundOn(4, 4)
@@ -83,9 +94,29 @@ func defaultDevices(w *world) {
 	w.keygen("sender", c)
 	send := func(to string, texts ...string) { w.sendAll(c, "sender", to, texts...) }
 
-	send(w.keygen("copied", a, b), "1", "2", "3")
+	copied := w.keygen("copied", a, b)
+	send(copied, "1", "2", "3")
 	w.all("the first device at the default", a.drain("copied"), "1", "2", "3")
-	w.allOrFails("a second device at the default", b.drain("copied"), "1", "2", "3")
+	second := b.drain("copied")
+	w.allOrFails("a second device at the default", second, "1", "2", "3")
+	w.followHint(b, second, `--add \w+`)
+	send(copied, "4", "5")
+	w.all("the first, once the second is added", a.drain("copied"), "4", "5")
+	w.all("the second", b.drain("copied"), "4", "5")
+
+	lost := w.keygen("lost", a)
+	send(lost, "1", "2", "3")
+	w.all("a reader", a.recv("lost", "--count", "1"), "1")
+	shell("rm -r %s/lost/recv-*", a.data())
+	w.followHint(a, a.drain("lost"), `--add \w+ --remove \w+`)
+	w.all("that reader, once it has lost its state and taken the step", a.drain("lost"), "2", "3")
+
+	cloned := w.keygen("cloned", a)
+	a.drain("cloned")
+	shell("cp -a %s/cloned %s", a.data(), b.data())
+	send(cloned, "1", "2", "3")
+	w.all("a device", a.drain("cloned"), "1", "2", "3")
+	w.allOrFails("a copy of its whole directory", b.drain("cloned"), "1", "2", "3")
 
 	forgot := w.keygen("forgot", a, b)
 	send(forgot, "1")
