@@ -43,6 +43,10 @@ That try also showed an older race: while the holders of disputed mail were bein
 A doubt has no evidence of its own. To carry the expired receipt with it would have been a fourth mark, with its own proofs in every copy. The price is that a hostile member can put any outbox in doubt at a handover.
 The stream's next message is then not called accepted before its receipt, and its reader needs a round of witnesses.
 
+**A forged receipt is kept out of the root**, and not undone afterwards. An outbox that went back at its sender's word would make a release no longer only advance, on which every join rests.
+The stream still counts toward its sender's ranks, so that no later stream overtakes it. A voter must see that the receipt has lapsed: else a leader could take back a live one, and end the doubt with an earlier one of the same key.
+This also ended the case of [EX2](bugs/EX2.md) that had a test, so that test now has a harder one.
+
 **A source that certifies nothing in doubt**, until the destination says how far it has come, would have kept every certificate unique. It was dropped by reading: an inbox's hearsay waits for the source, so the two ends would wait for each other.
 
 **The neighbour, and not the destination, certifies stranded mail.** It follows the source's chain at every beat, so it knows whether a key is the last. A distant section's head is often stale, and hostile relays could keep it so.

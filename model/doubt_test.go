@@ -38,6 +38,7 @@ func newDoubted(box mail.Box, seats int) *doubted {
 		Ledger: stream.Open(network, kv.NewMemory()), Roster: make(quorum.Roster, seats), Root: new(stream.Record),
 		InDoubt: func(r *stream.Record) bool { return r.Attested().Number > 0 },
 	}
+	d.Lapsed = d.InDoubt
 	for _, branch := range branches {
 		for i := range branch {
 			message, at := mail.NewMessage(network, sender, d.stream, d.at[branch[:i]], []byte{branch[i]})
@@ -150,6 +151,12 @@ func TestNoStateThatSatisfiesAQuorumLosesMail(t *testing.T) {
 			reports = append(reports, lie)
 		}
 		states := append(slices.Clone(reports), d.anything(signed), d.anything(signed))
+		for _, state := range states {
+			doubted := *state
+			if doubted.Stream = d.stream; d.box == mail.Outbox {
+				doubted.Doubt, states = stream.Unconfirmed, append(states, &doubted)
+			}
+		}
 		d.Shuffle(len(reports), func(i, j int) { reports[i], reports[j] = reports[j], reports[i] })
 		reports = reports[:d.between(d.Roster.Quorum(), len(reports))]
 		for _, state := range states {
@@ -167,8 +174,12 @@ func allEmpty(records []*stream.Record) bool {
 func TestTheHonestReportsSufficeWhateverElseIsReported(t *testing.T) {
 	forEachDoubted(t, func(t *testing.T, d *doubted, signed, kept, done int) {
 		for reports := d.honest(signed, kept, done); len(reports) <= len(d.Roster); reports = append(reports, d.anything(signed)) {
-			if !allEmpty(reports) && d.Choose(reports, 0) == nil {
+			switch state := d.Choose(reports, 0); {
+			case allEmpty(reports):
+			case state == nil:
 				t.Fatalf("signed %d, done %d: no state satisfies\n%v", signed, done, d.show(reports...))
+			case d.Unfounded(state, reports):
+				t.Fatalf("no member would vote for %v, given\n%v", d.show(state), d.show(reports...))
 			}
 		}
 	})

@@ -196,12 +196,15 @@ func TestACapturedSectionCannotStopAnotherWithReceiptsThatExpire(t *testing.T) {
 	for name, c := range map[string]struct {
 		given         int
 		dead, givenUp bool
+		holding       bool // a sender helps, and gives them a message after each receipt
 	}{
-		"control, a third":                          {given: 2},
-		"over a third":                              {given: 3},
-		"over a third, and one is dead":             {given: 3, dead: true},
-		"a third, and one is dead":                  {given: 2, dead: true},
-		"a third, and the operators give up on one": {given: 2, dead: true, givenUp: true},
+		"a third with messages, and one is dead":     {given: 2, dead: true, holding: true},
+		"the same, and the operators give up on one": {given: 2, dead: true, holding: true, givenUp: true},
+		"control, a third":                           {given: 2},
+		"over a third":                               {given: 3},
+		"over a third, and one is dead":              {given: 3, dead: true},
+		"a third, and one is dead":                   {given: 2, dead: true},
+		"a third, and the operators give up on one":  {given: 2, dead: true, givenUp: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -220,6 +223,10 @@ func TestACapturedSectionCannotStopAnotherWithReceiptsThatExpire(t *testing.T) {
 				w.tell(n, home[0].Key, &peer.Release{Update: stream.Update{Stream: s.stream, Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}}})
 				if stream.Open(w.Network, n.store).Get(mail.Outbox, s.stream).Released != s.at {
 					t.Fatal("the receipt was not taken")
+				}
+				if c.holding {
+					item := peer.Item{Update: stream.Update{Stream: s.stream, Messages: s.write(1, 1)}, Position: s.at}
+					w.tell(n, home[0].Key, &peer.Propose{Key: w.status(n).Ref, Items: []peer.Item{item}})
 				}
 			}
 			w.run(2 * time.Second)
@@ -240,7 +247,7 @@ func TestACapturedSectionCannotStopAnotherWithReceiptsThatExpire(t *testing.T) {
 			if status := w.status(home[0]); status.Ref == before {
 				err = fmt.Errorf("after ten minutes the section is %v, and waits for %d", status.Stage, len(status.Awaited))
 			}
-			if c.given == 2 && c.dead && !c.givenUp {
+			if c.holding && !c.givenUp {
 				knownbug.Expect(t, "EX2", "the section is sealed, and waits for 1", err)
 			} else if err != nil {
 				t.Error(err)

@@ -228,63 +228,98 @@ func TestForgedMailOfAForkedStreamHoldsUpNoDrain(t *testing.T) {
 	}
 }
 
-// The hostile member has been handed a message, and has proposed it to nobody. It reports a receipt for that under the expired key. The recipient's
-// section is down after the revival. A promise of that message, or of one that follows it, could never be kept, since no section has the first.
+// The hostile member has been handed some messages, and has proposed them to nobody. It reports a receipt under the expired key. The recipient's
+// section is down after the revival. A promise of the first message, or of one that follows it, might never be kept, since no section has the first.
 func TestNothingIsAcceptedOnAReceiptInDoubt(t *testing.T) {
 	t.Parallel()
-	for name, genuine := range map[string]bool{"forged": false, "genuine": true} {
+	for name, c := range map[string]struct {
+		genuine, holds bool
+		invented       uint64 // the number of a position that nobody has signed
+	}{
+		"forged":                      {},
+		"genuine":                     {genuine: true},
+		"forged, with a message held": {holds: true},
+		"for an invented hash":        {invented: 1},
+		"for one far ahead":           {invented: 1000},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var s writer
-			var first []mail.Message
+			var messages []mail.Message
 			w := newQuarantine(t, func(w *quarantine) {
 				s = w.writer(0)
-				if first = s.write(1, 1); genuine {
-					w.record(w.far, &s, first)
+				if messages = s.write(1, 1); c.genuine {
+					w.record(w.far, &s, messages)
 				}
-				receipt := stream.Update{Stream: s.stream, Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}}
-				_, _ = stream.Open(w.Network, w.home[seats-1].store).Apply(&receipt, s.at)
+				claimed := s
+				if c.invented > 0 {
+					claimed.at = mail.Position{Number: c.invented, Hash: quorum.Hash{1}}
+				}
+				report := stream.Update{Stream: s.stream, Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &claimed)}}
+				if messages = append(messages, s.write(1, 1)...); c.holds {
+					report.Messages = messages[1:]
+				}
+				_, _ = stream.Open(w.Network, w.home[seats-1].store).Apply(&report, claimed.at)
 			})
 			w.renew()
-			if w.pass = losing[*peer.Certified]; w.box(w.home[0], mail.Outbox, &s).Released != s.at {
-				t.Fatal("the root does not have the receipt")
+			if w.pass = losing[*peer.Certified]; w.box(w.home[0], mail.Outbox, &s).Doubt != stream.Unconfirmed {
+				t.Fatal("the root knows nothing of the receipt")
 			}
-			again, second := w.call(w.home[0], call.Send{Messages: first}), w.call(w.home[0], call.Send{Messages: s.write(1, 1)})
+			again, second := w.call(w.home[0], call.Send{Messages: messages[:1]}), w.call(w.home[0], call.Send{Messages: messages[1:]})
 			if w.run(time.Minute); w.promised(again) || w.promised(second) {
 				t.Fatal("a message is accepted on the word of an expired key")
 			}
 			w.pass = nil
-			w.run(time.Minute)
+			if w.run(30 * time.Second); w.outcome(again) != nil || w.outcome(second) != nil || w.recordedAt(w.far, &s) < 3 {
+				t.Fatalf("the stream gets no more receipts: %v, %v", w.outcome(again), w.outcome(second))
+			}
 			w.pass = losing[*peer.Certified]
 			third := w.call(w.home[0], call.Send{Messages: s.write(1, 1)})
-			if w.run(time.Minute); w.promised(third) != genuine {
+			if w.run(time.Minute); !w.promised(third) {
 				t.Fatalf("once the recipient's section has answered, the sender is told %v", w.events[third])
-			}
-			if w.pass = nil; !genuine {
-				id := w.call(w.home[0], call.Send{Messages: first})
-				var err error
-				if w.run(2 * time.Minute); !has[call.Delivered](w.network, id) {
-					err = errors.New("the stream gets no more receipts")
-				}
-				knownbug.Expect(t, "PL2", "no more receipts", err)
 			}
 		})
 	}
 }
 
 // The leader itself forges the receipt.
-func TestAMemberVotesForAReceiptInDoubtOnlyAsUnconfirmed(t *testing.T) {
+func TestAMemberVotesForAReceiptInDoubtOnlyAsUnconfirmedAndBeforeMail(t *testing.T) {
 	t.Parallel()
 	for _, unconfirmed := range []bool{true, false} {
+		for held := range 2 {
+			w := newClosing(t)
+			w.seal()
+			s, f := w.writer(1), attack.NewFacade(w.victim.store)
+			s.write(1, 1)
+			f.Add(&stream.Record{Summary: stream.Summary{Stream: w.item.Stream, Head: w.item.Position}}, w.item.Update)
+			record := &stream.Record{Summary: stream.Summary{Stream: s.stream, Released: s.at, Doubt: doubtIf(unconfirmed)}}
+			update := stream.Update{Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}}
+			update.Messages = s.write(held, 1)
+			record.Head = s.at
+			f.Add(record, update)
+			if votes := w.votesAfter(7*time.Hour, f, 1); votes != (unconfirmed && held > 0) {
+				t.Errorf("unconfirmed %v, before %d messages, it votes: %v", unconfirmed, held, votes)
+			}
+		}
+	}
+}
+
+// The leader has a doubt in place of the receipt that the member has. Another receipt could end that doubt too early.
+func TestAMemberLetsAStateTakeBackOnlyAReceiptThatHasLapsed(t *testing.T) {
+	t.Parallel()
+	for _, off := range []time.Duration{0, 7 * time.Hour} {
 		w := newClosing(t)
+		s := w.writer(0)
+		s.at = w.item.Position
+		receipt := stream.Update{Stream: s.stream, Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}}
+		for _, n := range w.holders {
+			w.tell(n, w.leader.Key, &peer.Release{Update: receipt})
+		}
 		w.seal()
-		s, f := w.writer(1), attack.NewFacade(w.victim.store)
-		s.write(1, 1)
-		f.Add(&stream.Record{Summary: stream.Summary{Stream: w.item.Stream, Head: w.item.Position}}, w.item.Update)
-		record := &stream.Record{Summary: stream.Summary{Stream: s.stream, Head: s.at, Released: s.at, Doubt: doubtIf(unconfirmed)}}
-		f.Add(record, stream.Update{Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}})
-		if votes := w.votesAfter(7*time.Hour, f, 1); votes != unconfirmed {
-			t.Errorf("it votes: %v", votes)
+		f := attack.NewFacade(w.victim.store)
+		f.Add(&stream.Record{Summary: stream.Summary{Stream: s.stream, Doubt: stream.Unconfirmed}}, stream.Update{})
+		if votes := w.votesAfter(off, f, 1); votes != (off > 0) {
+			t.Errorf("after %v it votes: %v", off, votes)
 		}
 	}
 }

@@ -133,6 +133,7 @@ func (o *Outbox) present(p *parcel) {
 	for _, g := range p.greetings[p.answered:] {
 		m := &peer.Certified{Token: p.token, Attestation: *p.certificate, Budget: max(e.prompt.Sub(o.Env.Now), 0)}
 		m.Messages = o.Ledger.First(o.Ledger.Get(mail.Outbox, e.stream), g.after, p.certificate.Position.Number, directBytes)
+		m.Messages = e.withEarlier(g.after, m.Messages)
 		if p.trailed {
 			m.Links = o.Atlas.LinksSince(o.Atlas.Head(e.stream.Recipient).Prefix, g.knows, p.certificate.Key)
 		}

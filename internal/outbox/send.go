@@ -49,6 +49,7 @@ type send struct {
 	since    time.Time
 	answered time.Time      // when its inquiry was, if it made one
 	messages []mail.Message // until they are accepted
+	earlier  []mail.Message // those that lead to an unconfirmed release, until the receipt
 	hold     quota.Hold     // for those
 	last     uint64
 	count    int
@@ -213,6 +214,7 @@ func (o *Outbox) receive(s *send) {
 			return
 		}
 	}
+	s.earlier = o.earlier(entry, s.messages)
 	if s.last > entry.Head.Number {
 		o.route(s)
 		return
@@ -275,7 +277,10 @@ func (o *Outbox) accept(e *errand, a *mail.Attestation) {
 			continue
 		}
 		o.Env.Stop(&s.timer)
-		if o.waiting.Release(&s.hold); !s.remote() {
+		if s.earlier == nil {
+			o.waiting.Release(&s.hold)
+		}
+		if !s.remote() {
 			o.Env.Counters.Accepted += uint64(s.count)
 			o.Env.Charge(s.host, -s.refund)
 		}

@@ -62,11 +62,27 @@ func rootsOf(copies []*Copy) (roots []quorum.Hash) {
 	return roots
 }
 
-// scales returns those for a box, as of some time.
-func (r *Repair) scales(slot stream.Slot, at time.Time) Scales {
+// hasLapsed reports whether the ledger has evidence for a record's attested mark, under a key that is not fresh at some time.
+func (r *Repair) hasLapsed(record *stream.Record, at time.Time) bool {
+	a := r.evidenceFor(record)
+	return a != nil && !r.atlas.Table.Fresh(a.Key, at)
+}
+
+// votersScales returns those by which a member judges a box. They allow whatever an honest leader's do.
+func (r *Repair) votersScales(slot stream.Slot) Scales {
+	return r.scales(slot, r.env.Now, r.after(votersMargin))
+}
+
+func (r *Repair) leadersScales(slot stream.Slot) Scales { return r.scales(slot, r.soon(), r.soon()) }
+
+// scales returns those for a box. Evidence is in doubt as of one time, and has lapsed as of another.
+func (r *Repair) scales(slot stream.Slot, doubtAt, lapseAt time.Time) Scales {
 	own := r.atlas.Own()
-	inDoubt := func(record *stream.Record) bool { return r.weak(record, at) }
-	return Scales{Ledger: r.ledger, Roster: own.Roster, Root: owed(r.recordIn(own.Root, slot)), InDoubt: inDoubt}
+	return Scales{
+		Ledger: r.ledger, Roster: own.Roster, Root: owed(r.recordIn(own.Root, slot)),
+		InDoubt: func(record *stream.Record) bool { return r.weak(record, doubtAt) },
+		Lapsed:  func(record *stream.Record) bool { return r.hasLapsed(record, lapseAt) },
+	}
 }
 
 // Satisfies reports whether the state from which some thorough copies for the purpose Cover have started may close the key.
@@ -79,7 +95,7 @@ func (r *Repair) Satisfies(reports []*Copy, givenUp int) bool {
 				continue
 			}
 			checked[slot] = true
-			if _, enough := r.scales(slot, r.env.Now).Weigh(r.recordIn(c.From, slot), r.recordsIn(roots, slot), givenUp); !enough {
+			if _, enough := r.votersScales(slot).Weigh(r.recordIn(c.From, slot), r.recordsIn(roots, slot), givenUp); !enough {
 				return false
 			}
 		}
@@ -87,7 +103,8 @@ func (r *Repair) Satisfies(reports []*Copy, givenUp int) bool {
 	return true
 }
 
-// Contested returns the boxes in which the union of some reports destroys mail of theirs, on evidence that is in doubt.
+// Contested returns the boxes in which the union of some reports destroys mail of theirs, on evidence that is in doubt,
+// or has a receipt that is unfounded.
 func (r *Repair) Contested(union quorum.Hash, reports []quorum.Hash) (boxes []merkle.Key, err error) {
 	seen := map[merkle.Key]bool{}
 	for _, report := range reports {
@@ -99,6 +116,9 @@ func (r *Repair) Contested(union quorum.Hash, reports []quorum.Hash) (boxes []me
 					boxes = append(boxes, d.Key)
 				}
 			}
+			if box && !seen[d.Key] && r.unfounded(joined, reports) {
+				seen[d.Key], boxes = true, append(boxes, d.Key)
+			}
 			return true
 		})
 		if !whole {
@@ -109,13 +129,20 @@ func (r *Repair) Contested(union quorum.Hash, reports []quorum.Hash) (boxes []me
 	return boxes, nil
 }
 
+func (r *Repair) unfounded(record *stream.Record, reports []quorum.Hash) bool {
+	if record.Box != mail.Outbox || !r.hasLapsed(record, r.soon()) {
+		return false // as is nearly every box, so the reports need not be read
+	}
+	return r.leadersScales(record.Slot()).Unfounded(record, r.recordsIn(reports, record.Slot()))
+}
+
 // Spare returns a union in which each contested box has the record that satisfies the most reports, which
 // must have been copied thoroughly. It reports false if that is too few for some box, and more reports are needed.
 func (r *Repair) Spare(union quorum.Hash, contested []merkle.Key, reports []quorum.Hash, givenUp int) (state quorum.Hash, ok bool, err error) {
 	var changes []merkle.Record
 	for _, key := range contested {
 		slot := stream.SlotAt(key)
-		best := r.scales(slot, r.soon()).Choose(r.recordsIn(reports, slot), givenUp)
+		best := r.leadersScales(slot).Choose(r.recordsIn(reports, slot), givenUp)
 		if best == nil {
 			return state, false, nil
 		}

@@ -17,7 +17,7 @@ import (
 // old disks. Only its source can tell. So a closing state keeps it, but as hearsay, as far as no more than a third of the members witness it.
 // Nobody signs for it or serves it. Each member asks the source, and either gets a live certificate or hears from a quorum that it has a rival.
 //
-// A receipt that few reports have puts its outbox in doubt: see doubt.go.
+// A receipt that few reports have puts its outbox in doubt (doubt.go), and stays only if messages are held behind it.
 
 const (
 	// A member asks about questionBatch of its inboxes in each questionEvery.
@@ -58,7 +58,17 @@ func (r *Repair) believe(inbox *stream.Record, firsthand mail.Position, at time.
 // confirms reports whether a record has had a receipt that was live, for all that an outbox has released.
 func confirms(witness, outbox *stream.Record) bool {
 	seen := witness.Witnessed()
-	return witness.Doubt != stream.Unconfirmed && (seen == outbox.Released || seen.Number > outbox.Released.Number)
+	return seen == outbox.Released || seen.Number > outbox.Released.Number
+}
+
+// confirming counts the records that do.
+func confirming(records []*stream.Record, outbox *stream.Record) (count int) {
+	for _, witness := range records {
+		if confirms(witness, outbox) {
+			count++
+		}
+	}
+	return count
 }
 
 // unconfirmed reports whether an outbox's release has the word neither of the key's root, nor of a live key, nor of so many reports that one is honest.
@@ -67,8 +77,7 @@ func (r *Repair) unconfirmed(outbox *stream.Record, reports []quorum.Hash, at ti
 	if outbox.Released.Number == 0 || r.fresh(outbox, at) || confirms(r.recordIn(own.Root, outbox.Slot()), outbox) {
 		return false
 	}
-	witnesses := slices.DeleteFunc(r.recordsIn(reports, outbox.Slot()), func(witness *stream.Record) bool { return !confirms(witness, outbox) })
-	return len(witnesses) < own.Roster.Witnesses()
+	return confirming(r.recordsIn(reports, outbox.Slot()), outbox) < own.Roster.Witnesses()
 }
 
 // Quarantine returns a closing state in which whatever some reports leave in doubt is marked.
@@ -107,7 +116,8 @@ func (r *Repair) Quarantine(state quorum.Hash, reports []quorum.Hash) (quorum.Ha
 // review checks the marks of a proposed box. It notes one that leaves unmarked what this node cannot vouch for itself.
 func (r *Repair) review(c *Copy, w *want) error {
 	if outbox := w.to; outbox.Box == mail.Outbox {
-		if outbox.Doubt != stream.Unconfirmed && !confirms(w.from, outbox) && r.unconfirmed(outbox, nil, r.env.Now) {
+		excused := outbox.Doubt == stream.Unconfirmed && outbox.Held() > 0
+		if !excused && !confirms(w.from, outbox) && r.unconfirmed(outbox, nil, r.env.Now) {
 			c.unwitnessed = append(c.unwitnessed, outbox)
 		}
 		return nil

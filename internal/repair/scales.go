@@ -28,6 +28,8 @@ type Scales struct {
 	Root *stream.Record
 	// InDoubt reports whether a record's attested mark may rest on a key that has expired, or is provisional.
 	InDoubt func(*stream.Record) bool
+	// Lapsed reports whether the evidence for that mark is at hand, and is under such a key.
+	Lapsed func(*stream.Record) bool
 }
 
 // destroys reports whether a record's attested mark does away with mail of another: by releasing it, or by being its rival.
@@ -76,6 +78,9 @@ func (s Scales) mayDrop(state, old *stream.Record, reported []*stream.Record) bo
 			return seen.Number <= own.Number && s.Ledger.Misses(old, seen) || seen.Number > own.Number && s.Ledger.Misses(witness, own)
 		}
 	} else {
+		if s.takesBack(state, old) {
+			return true
+		}
 		if rumour(old) || !s.covers(state, old) {
 			return rumour(old) && state.Doubt.Covers(old.Doubt)
 		}
@@ -94,6 +99,39 @@ func (s Scales) mayDrop(state, old *stream.Record, reported []*stream.Record) bo
 		}
 	}
 	return count >= s.Roster.Witnesses()
+}
+
+// bare reports whether an outbox holds nothing, behind a receipt that has lapsed and that the root lacks.
+func (s Scales) bare(record *stream.Record) bool {
+	empty := record.Box == mail.Outbox && record.Held() == 0
+	return empty && record.Released != s.Root.Released && s.Lapsed(record)
+}
+
+// takesBack reports whether a state has a doubt in place of a report's bare receipt. If that receipt is genuine, the
+// inbox will give another. Messages behind a receipt must stay, since a reader may have had them on their certificate.
+func (s Scales) takesBack(state, old *stream.Record) bool {
+	doubts := state.Doubt == stream.Unconfirmed && (state.Forked || !old.Forked)
+	return doubts && state.Released.Number < old.Released.Number && s.bare(old)
+}
+
+// Unfounded reports whether a record has a bare receipt that no honest member need have witnessed. No state may have
+// such a one: if it is forged, the section would never carry the messages before it.
+func (s Scales) Unfounded(record *stream.Record, reported []*stream.Record) bool {
+	return s.bare(record) && confirming(reported, record) < s.Roster.Witnesses()
+}
+
+// founded returns the reports' records, with a doubt in place of each receipt that is unfounded.
+func (s Scales) founded(reported []*stream.Record) []*stream.Record {
+	founded := slices.Clone(reported)
+	for i, record := range reported {
+		if s.Unfounded(record, reported) {
+			founded[i] = &stream.Record{Summary: stream.Summary{
+				Stream: record.Stream, Head: s.Root.Released, Released: s.Root.Released,
+				Forked: record.Forked, Doubt: stream.Unconfirmed,
+			}}
+		}
+	}
+	return founded
 }
 
 // needed is how many reports a state must satisfy. That is a quorum, or one less if the roster divides by three. Exactly a third
@@ -119,7 +157,7 @@ func (s Scales) Weigh(state *stream.Record, reported []*stream.Record, givenUp i
 // Choose returns the record that satisfies the most of the reports' records, whose bodies must all be on the disk. It returns nil if that is too few.
 func (s Scales) Choose(reported []*stream.Record, givenUp int) (best *stream.Record) {
 	most := 0
-	for _, record := range s.choices(reported) {
+	for _, record := range s.choices(s.founded(reported)) {
 		if satisfied, enough := s.Weigh(record, reported, givenUp); enough && satisfied > most {
 			best, most = record, satisfied
 		}

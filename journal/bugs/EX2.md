@@ -8,11 +8,11 @@ State: open. The rest of [BC2](BC2.md).
 
 **Cause.** Six reports cannot show which side is true. The two may be honest, and have signed for later mail with the dead member and two liars. Or they may be the liars, and the mail that the rest hold is owed.
 
-**Fix.** None is possible while a state has one record for a box: in the one case it must keep the later record, in the other the earlier, and the reports are the same. A state that holds both was not built. The section waits, since either guess loses mail, and `status` names the member. It goes on when that member is back, or once the others are restarted with `--without` for it.
+**Fix.** In part, with [PL2](PL2.md): a receipt with no mail behind it is taken back, and its outbox is in doubt, which answers the try below. If the two members also hold messages behind their receipts, no fix is possible while a state has one record for a box: in the one case it must keep the later record, in the other the earlier, and the reports are the same. A state that holds both was not built. The section waits, since either guess loses mail, and `status` names the member. It goes on when that member is back, or once the others are restarted with `--without` for it.
 
 **Tries that failed.** A release in doubt with no mail behind it was taken to be owed to nobody, since to leave it out loses no message. The section then went on. But with genuine receipts at the two members, it went back from the fifth message to the first, and three members took a rival of the second, as in [BK1](BK1.md). The model of the closing state did not object to that rule.
 
-**Test.** The case "a third, and one is dead" of `TestACapturedSectionCannotStopAnotherWithReceiptsThatExpire`, in `internal/core`, is expected to fail. The next case shows the way out.
+**Test.** The case "a third with messages, and one is dead" of `TestACapturedSectionCannotStopAnotherWithReceiptsThatExpire`, in `internal/core`, is expected to fail. The next case shows the way out.
 
 **Cost.** None.
 

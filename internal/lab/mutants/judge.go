@@ -40,6 +40,22 @@ func judgeMutants() []mutant {
 		"r.provisional(own) && ", "false && ",
 		machines("TestProvisionalMailTakesThePlace"), "after a handover",
 	}, {
+		"judge: a root keeps a bare receipt that nobody witnesses", "internal/repair/scales.go",
+		"s.choices(s.founded(reported))", "s.choices(reported)",
+		machines("TestNothingIsAcceptedOnAReceiptInDoubt"), "no more receipts|no handover|knows nothing",
+	}, {
+		"judge: voting for a bare receipt that nobody witnesses", "internal/repair/quarantine.go",
+		" && outbox.Held() > 0", "",
+		machines("TestAMemberVotesForAReceiptInDoubt"), "it votes: true",
+	}, {
+		"judge: taking back a bare receipt that is live", "internal/repair/scales.go",
+		" && s.Lapsed(record)", "",
+		machines("TestAMemberLetsAStateTakeBack"), "it votes: true",
+	}, {
+		"judge: nothing before a receipt, bare or not, comes from the call", "internal/outbox/parcel.go",
+		"m.Messages = e.withEarlier(g.after, m.Messages)", "",
+		machines("TestNothingIsAcceptedOnAReceiptInDoubt"), "no more receipts",
+	}, {
 		"judge: a neighbour certifies for a source that lives", stranded,
 		" || a.Live(last.Key)", "",
 		machines("TestANeighbourCertifiesOnly"), "it votes: true",
