@@ -51,3 +51,11 @@ This also ended the case of [EX2](bugs/EX2.md) that had a test, so that test now
 
 **The neighbour, and not the destination, certifies stranded mail.** It follows the source's chain at every beat, so it knows whether a key is the last. A distant section's head is often stale, and hostile relays could keep it so.
 If the last key's quorum turns hostile, it can choose between a sender's rivals. A revival trusts that quorum with much more, but the key before and a neighbour that was cut off are new exposure. It is in [the limits](../docs/limits.md#sending-and-reading).
+
+**A drain names what it lacks** ([PL1](bugs/PL1.md)). Mail that an inbox has only as hearsay may be forged or may have a receipt, and its source may never say which. The drain used to stay open, and every ranked stream of every sender waited with it.
+Each stream now has its own quorum. To name whatever any member names lets one liar fail every drain, and to name only what a third name misses mail, as the model shows. The answer has a field and a signed purpose of its own, so that a reader which knows nothing of it never takes it for "complete".
+
+## What was not deleted
+
+The cures were expected to make some of hearsay, quarantine, orphans and bequests needless. They made none of them so. All four serve the inbox, which is now the judge, and so must neither lose mail nor believe an expired key.
+The outbox's disputes keep accepted mail that lies behind an expired receipt, which no inbox has yet. Only the rules by which an unconfirmed outbox was cleared, or was no witness, went.

@@ -389,6 +389,27 @@ func TestAForwarderCannotFakeARefusal(t *testing.T) {
 	})
 }
 
+func TestAForwarderCannotHideWhatIsWithheld(t *testing.T) {
+	withheld := []mail.Stream{{Nonce: [8]byte{1}}, {Nonce: [8]byte{2}}}
+	inRelays(t, []call.Event{call.CaughtUp{Withheld: withheld}}, func(r *relays) {
+		for _, carrier := range carriers(r.forwarder(0), 1) {
+			for keep := range len(withheld) + 1 {
+				lie := tampering{carrier, nil, func(all [][]byte) [][]byte {
+					response := new(pb.ReadResponse)
+					_ = proto.Unmarshal(all[0], response)
+					response.Withheld, response.CaughtUp = response.GetWithheld()[:keep], keep == 0
+					all[0], _ = proto.Marshal(response)
+					return all
+				}}
+				event, _ := last(r.over(lie).Read(r.Context(), call.Read{Salvage: true}))
+				if _, believed := event.(call.CaughtUp); believed != (keep == len(withheld)) {
+					r.Errorf("a forwarder that passes on %d of the streams is believed: %v", keep, believed)
+				}
+			}
+		}
+	})
+}
+
 func TestAForwarderCannotEndADrainEarly(t *testing.T) {
 	letter := call.Mail{Runs: []call.Run{{Messages: make([]mail.Message, 1)}}}
 	inRelays(t, []call.Event{letter, letter, call.CaughtUp{}}, func(r *relays) {

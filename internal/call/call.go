@@ -209,7 +209,12 @@ type CaughtUp struct {
 	// Serving is the key under which the node was serving then, so that it held that key's root and all
 	// that it had signed since. It is zero if a handover had paused the node, which may then lack any mail.
 	Serving chain.Ref
+	// Withheld are the streams of which it holds further mail, but only as hearsay. The reader has caught up but for those.
+	Withheld []mail.Stream
 }
+
+// MaxWithheld keeps a CaughtUp to about the size of a message. A member that withholds more does not say it.
+const MaxWithheld = 1024
 
 // Holders names, on one node's word, the APIs of nodes that may hold a mailbox or lie nearer to it.
 type Holders struct {

@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/lab/attack"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
@@ -43,6 +41,12 @@ func newQuarantine(t *testing.T, prepare func(*quarantine)) *quarantine {
 
 // drain returns how many letters a member serves, and whether it says that those are all.
 func (w *network) drain(member *node) (letters int, complete bool) {
+	letters, end := w.drainToEnd(member)
+	return letters, end != nil && len(end.Withheld) == 0
+}
+
+// drainToEnd returns how many letters a member serves, and what it says after those, if anything.
+func (w *network) drainToEnd(member *node) (letters int, end *call.CaughtUp) {
 	id := w.call(member, call.Read{Pass: mail.NewPass(w.Network, application("recipient", 3), member.Key, w.now)})
 	for range 10 {
 		w.run(3 * time.Second)
@@ -52,12 +56,14 @@ func (w *network) drain(member *node) (letters int, complete bool) {
 					letters += len(run.Messages)
 				}
 			}
+			if caughtUp, ok := event.(call.CaughtUp); ok {
+				end = &caughtUp
+			}
 		}
-		complete = complete || has[call.CaughtUp](w, id)
 		delete(w.events, id)
 		w.turn(member, core.Call{ID: id, Request: call.More{}})
 	}
-	return letters, complete
+	return letters, end
 }
 
 func (w *quarantine) expect(when string, letters int, complete bool) {
@@ -217,13 +223,18 @@ func TestForgedMailOfAForkedStreamHoldsUpNoDrain(t *testing.T) {
 				w.expect("in the end", accepted, true)
 				return
 			}
-			var err error
-			if letters, complete := w.drain(w.far[0]); letters > 0 {
-				t.Error("forged mail is served")
-			} else if !complete {
-				err = errors.New("the drain never ends")
+			w.call(w.home[0], call.Send{Messages: new(w.writer(1)).write(1, 1)})
+			w.run(5 * time.Second)
+			for _, n := range w.honest {
+				switch letters, end := w.drainToEnd(n); {
+				case letters != 1:
+					t.Errorf("a reader gets %d letters, of which one is genuine", letters)
+				case end == nil:
+					t.Error("the drain never ends")
+				case !slices.Equal(end.Withheld, []mail.Stream{w.writer(0).stream}):
+					t.Errorf("the drain ends, and names %d streams", len(end.Withheld))
+				}
 			}
-			knownbug.Expect(t, "PL1", "never ends", err)
 		})
 	}
 }

@@ -50,20 +50,21 @@ const (
 // reader is a client's subscription to a mailbox. It knows only of the boxes that it is owed
 // mail from: any other that its listing has passed has been served up to its head.
 type reader struct {
-	id      call.ID
-	host    quota.Host
-	device  mail.Device
-	salvage bool      // it takes what the node holds, without attestations
-	serving chain.Ref // the node's key before the listing began, unless a handover had paused it
-	listing stream.Listing
-	seen    call.Seen // in order, until the listing is done
-	boxes   map[stream.Slot]*unread
-	places  int        // the most of those since there were none, since a map does not shrink
-	hold    quota.Hold // for the places
-	due     []stream.Slot
-	failed  []stream.Slot    // to be tried again when the timer runs out
-	backlog int              // boxes that must be sent before CaughtUp
-	orphans []*stream.Record // that a salvage has yet to be sent, each without what it has had
+	id       call.ID
+	host     quota.Host
+	device   mail.Device
+	salvage  bool      // it takes what the node holds, without attestations
+	serving  chain.Ref // the node's key before the listing began, unless a handover had paused it
+	listing  stream.Listing
+	seen     call.Seen // in order, until the listing is done
+	boxes    map[stream.Slot]*unread
+	places   int        // the most of those since there were none, since a map does not shrink
+	hold     quota.Hold // for the places
+	due      []stream.Slot
+	failed   []stream.Slot    // to be tried again when the timer runs out
+	backlog  int              // boxes that must be sent before CaughtUp
+	withheld []mail.Stream    // boxes that were among those
+	orphans  []*stream.Record // that a salvage has yet to be sent, each without what it has had
 
 	busy     bool // it waits for its turn, or a Mail is being prepared or has not been taken yet
 	bytes    int  // of that Mail
@@ -293,7 +294,7 @@ func (mb *Mailbox) attend(r *reader) {
 	}
 	if !behind && !r.caughtUp {
 		r.caughtUp = true
-		mb.Env.Reply(r.id, call.CaughtUp{Serving: r.serving}, false)
+		mb.Env.Reply(r.id, call.CaughtUp{Serving: r.serving, Withheld: r.withheld}, false)
 	}
 	switch {
 	case len(r.due) > 0 && (!behind || r.salvage || mb.witnessing < maxWitnessing):
@@ -421,6 +422,7 @@ func (mb *Mailbox) hand(r *reader, runs []call.Run, failed []stream.Slot) {
 	}
 	for _, slot := range failed {
 		box := r.boxes[slot]
+		mb.withhold(r, slot)
 		if box.fails++; box.backlog && box.fails >= witnessTries && len(runs) == 0 {
 			mb.expel(r, fmt.Errorf("%w: too few members confirm the mail that it holds", mail.ErrUnavailable))
 			return

@@ -25,7 +25,6 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 - [BJ6](BJ6.md): If five or more of 25 are dead or hostile, and they and those that restart before the next handover are over a third, the section gives no receipts though a quorum is up, until enough return or the restarted are started with `--without`. One that returns by a restart counts as restarted. If the section is in a handover then, which hostile members can arrange, its mail cannot be read meanwhile either. Likewise no tickets are issued if one anchor of four is silent when another restarts by itself. `status` names them, and nothing is lost. (`TestASectionOutlivesASilentThirdAndOneRestart`)
 - [RB1](RB1.md): If every disk of a section is restored from before its last handover, and its neighbours know the later key, the section stops until a disk with that key's state returns, or its operators fork the key on purpose. (`TestASectionThatHasLostItsLatestRootTakesMailAgain`)
 - [BJ5](BJ5.md): A new network's section of 25 begins only once 21 of its founders are up, so five that are absent or hostile keep it waiting until the others are started with `--without`. `status` names them, and nothing is lost. (`TestASectionIsFoundedBesideASilentThird`)
-- [PL1](PL1.md): Someone who has one seat in a section, and the secrets of another section's key that expired since about the last handover, can keep a mailbox's readers from ever being told that they have all its mail. They have to connect again every few seconds, but get all other mail, and nothing is lost. An outage of over five hours can do the same to genuine mail that few members hold, which only a salvage then reads, if its sender has just forked the stream, or if old disks make the sender's section forget it and no node can hand it back. (`TestForgedMailOfAForkedStreamHoldsUpNoDrain`)
 - [ST1](ST1.md): A section with the default 8 GiB takes about 1.5 million streams in all, from honest senders or from a flood. It then refuses new streams, before acceptance and without losing mail, and so all mail from clients that start afterwards, until its operators give their nodes more disk. (`TestFinishedStreamsLeaveTheDisk`)
 - [DX4](DX4.md): With 3 GiB of mail that nobody reads, a stranger can make a section refuse new senders until its operators give it more disk, and with a hostile member of any section, or very many identities, refuse all. Nothing is lost, but what a section had accepted before it heard waits for that room. (`TestMailThatNobodyReadsDoesNotStopOtherMail`)
 - [RM2](RM2.md): A hostile member, or more slowly a stranger, can open some two million streams in a section, after which nobody there can open another until the operators give more disk. Streams that are open go on, and nothing is lost. (`TestIdentitiesThatWereMadeKnownCannotKeepOthersFromOpeningStreams`)

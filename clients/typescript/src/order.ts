@@ -65,6 +65,8 @@ export class Order {
   readonly recalled = new Map<Hex, bigint>();
   /** The reading has stopped waiting for a quorum. */
   unchecked = false;
+  /** The last drain was complete but for these. */
+  withheld: Stream[] | undefined;
   private readonly parked = new Map<Hex, Parked>();
   private bytes = 0;
   /** Streams that were parked, and have yet to hand out a message. */
@@ -90,6 +92,22 @@ export class Order {
 
   get stuck(): boolean {
     return this.parked.size > 0;
+  }
+
+  /** Says whether mail is parked for whose sender the last drain was complete. */
+  get mayPassWithheld(): boolean {
+    return this.withheld !== undefined && [...this.parked.values()].some((parked) => !this.awaitsWithheld(parked));
+  }
+
+  /** Is like drained, for that mail alone. */
+  *passWithheld(): Generator<Mail> {
+    for (const parked of this.parked.values()) if (this.awaitsWithheld(parked)) parked.aged = false;
+    this.unchecked = false;
+    yield* this.drained();
+  }
+
+  private awaitsWithheld({ stream }: Parked): boolean {
+    return this.withheld?.some(({ sender }) => sender === stream.sender) ?? false;
   }
 
   /** How far a stream is handed out, parked or passed over. */

@@ -6,9 +6,9 @@ import { concatBytes } from "@noble/hashes/utils.js";
 import { base64, hex } from "@scure/base";
 import { Ref } from "../src/chain.js";
 import { Identity } from "../src/identity.js";
-import { Inbox, type Mail } from "../src/inbox.js";
+import { Inbox, type Mail, WithheldError } from "../src/inbox.js";
 import { unlisted } from "../src/devices.js";
-import { Attestation, Marked, markedDigest, Marks, Message, positionOf, start } from "../src/mail.js";
+import { Attestation, Marked, markedDigest, Marks, Message, messageDigest, positionOf, start, Stream } from "../src/mail.js";
 import type { Order } from "../src/order.js";
 import { Section } from "../src/section.js";
 import { memoryStore } from "../src/store.js";
@@ -21,15 +21,14 @@ const home = { prefix: "", generation: 0n, id: zeros, roster };
 const bob = new Identity();
 
 /** Returns what makes a sender's next so many messages into a run. */
-function writer(text: string) {
-  const sender = new Identity();
+function writer(text: string, sender = new Identity(), rank = 0n) {
   const stream = { sender: sender.key, recipient: bob.address, nonce: "00".repeat(8) };
   let position = start;
   return (count = 1) => {
     const messages = Array.from({ length: count }, () => {
       const unsigned = { stream, after: position, payload: utf8(text), salt: 0n };
       position = positionOf(zeros, unsigned);
-      return base64.encode(encode(Message, { ...unsigned, signature: sender.sign(position.hash) }));
+      return base64.encode(encode(Message, { ...unsigned, rank, signature: sender.sign(messageDigest(zeros, position, rank)) }));
     });
     const claim = { box: "inbox" as const, stream, position, full: false, crowded: false };
     return { messages, attestation: base64.encode(encode(Attestation, { claim, key: home, path: [], certificate: { signers: [0], joint: false, signatures: [zeros + zeros] } })) };
@@ -49,7 +48,7 @@ interface Call {
   host: string;
   salvage: boolean;
   say(response: { runs?: { messages: string[] }[]; holders?: string[] }): boolean;
-  caughtUp(): void;
+  caughtUp(withheld?: Stream[]): void;
   end(): void;
 }
 
@@ -71,10 +70,11 @@ function inboxAt(t: TestContext, serve: (call: Call) => void): Inbox {
     serve({
       host, salvage,
       say: (value) => (fields.push(...(value.runs ?? []).flatMap(({ messages }) => messages)), say(value)),
-      caughtUp() {
+      caughtUp(streams = []) {
+        const withheld = streams.map((stream) => base64.encode(encode(Stream, stream)));
         const serving = base64.encode(encode(Ref, home));
-        const sum = [...fields, serving].reduce((sum, field) => hash(concatBytes(hex.decode(sum), base64.decode(field))), zeros);
-        say({ caughtUp: true, serving, signature: base64.encode(hex.decode(members[Number(host.at(-1))]!.sign(digest(zeros, "caught-up", Hash, sum)))) });
+        const sum = [...fields, serving, ...withheld].reduce((sum, field) => hash(concatBytes(hex.decode(sum), base64.decode(field))), zeros);
+        say({ caughtUp: !streams.length, withheld, serving, signature: base64.encode(hex.decode(members[Number(host.at(-1))]!.sign(digest(zeros, streams.length ? "withheld" : "caught-up", Hash, sum)))) });
       },
       end: () => void say({ error: { code: "unavailable" } }, 2),
     });
@@ -121,6 +121,36 @@ test("a member cannot keep a reader to itself", async (t) => {
   const seconds = await secondsToRead(t, true, 20, (call) => (call.host === "member0" ? feed(call) : (call.say({ runs: [wanted] }), call.caughtUp())));
   assert.ok(seconds < 20);
 });
+
+const streamOf = ({ key }: Identity, nonce = "01"): Stream => ({ sender: key, recipient: bob.address, nonce: nonce.repeat(8) });
+
+test("a drain is complete but for the streams that over a third withhold", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+  const [doubted, invented] = [streamOf(new Identity()), streamOf(new Identity())];
+  for (const naming of [2, 3]) {
+    const inbox = inboxAt(t, (call) => {
+      const seat = Number(call.host.at(-1));
+      if (call.salvage) call.end();
+      else call.caughtUp(seat === 0 ? [doubted, invented, invented, invented] : seat < naming ? [doubted] : []);
+    });
+    let outcome: unknown;
+    void inbox.receive({ untilEmpty: true }).next().then(() => (outcome = "complete"), (error: unknown) => (outcome = error));
+    for (let seconds = 0; seconds < 200 && !outcome; seconds++, t.mock.timers.tick(1000)) {
+      for (let turns = 0; turns < 5; turns++) await new Promise((resolve) => setImmediate(resolve));
+    }
+    if (naming === 2) assert.equal(outcome, "complete");
+    else assert.deepEqual(outcome instanceof WithheldError ? outcome.streams : outcome, [doubted]);
+  }
+});
+
+for (const own of [false, true]) {
+  test(`a withheld stream holds up ${own ? "its own sender's" : "no other sender's"} later streams`, async (t) => {
+    const sender = new Identity();
+    const [ranked, withheld] = [writer("wanted", sender, 1n)(), [streamOf(own ? sender : new Identity())]];
+    const seconds = await secondsToRead(t, true, 20, (call) => (call.say({ runs: [ranked] }), call.caughtUp(withheld)));
+    assert.equal(seconds < 10, !own);
+  });
+}
 
 test("a member cannot put off a salvage", async (t) => {
   const [wanted, feed] = [writer("wanted")(), feeder(1, 7_000)];

@@ -194,7 +194,10 @@ func EncodeMail(e call.Mail) *pb.ReadResponse {
 
 // EncodeCaughtUp returns the response that says so.
 func EncodeCaughtUp(e call.CaughtUp) *pb.ReadResponse {
-	response := &pb.ReadResponse{CaughtUp: true}
+	response := &pb.ReadResponse{CaughtUp: len(e.Withheld) == 0}
+	for i := range e.Withheld {
+		response.Withheld = append(response.Withheld, wire.Encode(&e.Withheld[i]))
+	}
 	if e.Serving != (chain.Ref{}) {
 		response.Serving = wire.Encode(&e.Serving)
 	}
@@ -221,8 +224,9 @@ func decodeHolders(apis [][]byte) (e call.Holders) {
 
 // DecodeReadResponse returns an event of a call.Read.
 func DecodeReadResponse(d *Decoder, response *pb.ReadResponse) call.Event {
-	if response.GetCaughtUp() {
-		return call.CaughtUp{Serving: DecodeOrZero[chain.Ref](d, response.GetServing())}
+	if withheld := response.GetWithheld(); response.GetCaughtUp() || len(withheld) > 0 {
+		serving := DecodeOrZero[chain.Ref](d, response.GetServing())
+		return call.CaughtUp{Serving: serving, Withheld: DecodeAll[mail.Stream](d, withheld)}
 	}
 	if apis := response.GetHolders(); len(apis) > 0 {
 		return decodeHolders(apis)

@@ -78,6 +78,11 @@ func NewTranscript(request *pb.ReadRequest) *Transcript {
 // Such a response has no mail, and a reader takes none from one with holders. So neither can hide any.
 func (t *Transcript) Add(n *chain.Network, response *pb.ReadResponse) (digest quorum.Hash, caughtUp bool) {
 	switch {
+	case len(response.GetWithheld()) > 0:
+		t.over = true
+		t.add(response.GetServing())
+		t.add(response.GetWithheld()...)
+		return n.Digest("withheld", &t.sum), true
 	case response.GetCaughtUp():
 		t.over = true
 		t.add(response.GetServing())

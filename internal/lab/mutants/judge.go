@@ -56,6 +56,14 @@ func judgeMutants() []mutant {
 		"m.Messages = e.withEarlier(g.after, m.Messages)", "",
 		machines("TestNothingIsAcceptedOnAReceiptInDoubt"), "no more receipts",
 	}, {
+		"judge: a drain that does not name what is withheld", "internal/mailbox/reader.go",
+		", Withheld: r.withheld}", "}",
+		machines("TestForgedMailOfAForkedStream"), "names 0 streams",
+	}, {
+		"judge: a drain is complete though mail is withheld", "internal/clientcore/read_policy.go",
+		" && d.named[m] == nil", "",
+		suite{pkg: "./client", tests: "TestADrainIsCompleteButFor"}, "the drain ends with",
+	}, {
 		"judge: a neighbour certifies for a source that lives", stranded,
 		" || a.Live(last.Key)", "",
 		machines("TestANeighbourCertifiesOnly"), "it votes: true",
