@@ -25,7 +25,9 @@ const (
 	mostLate, mostBusy = time.Second, 0.95
 	// The disk is the limit if a sync takes this long, twice in a row.
 	slowestSync = 200 * time.Millisecond
-	lookEvery   = 2 * time.Second
+	// The host is the limit if its hypervisor withholds this share of the nodes' cores.
+	mostStolen = 0.15
+	lookEvery  = 2 * time.Second
 )
 
 // exhausted returns an error if the disk or the memory is about to run out.
@@ -58,6 +60,18 @@ func (r *run) watchGenerator(ctx context.Context) {
 			r.limited("the load generator was over a second late")
 		} else if cores > mostBusy*float64(runtime.GOMAXPROCS(0)) {
 			r.limited("the load generator had no CPU to spare")
+		}
+	}
+}
+
+// watchHypervisor notes when a lone host is not given its cores, until ctx ends. For one of many that is part of the test.
+func (r *run) watchHypervisor(ctx context.Context) {
+	for at := time.Now(); ctx.Err() == nil; at = time.Now() {
+		before, cores := r.stolen()
+		whole := sleepUntil(ctx, at.Add(lookEvery))
+		after, _ := r.stolen()
+		if whole && float64(after-before) > mostStolen*float64(cores)*float64(time.Since(at)) {
+			r.limited("the hypervisor withheld over 15% of the nodes' cores")
 		}
 	}
 }

@@ -3,6 +3,7 @@ package bench
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,6 +18,7 @@ type machines struct {
 	cpus map[int][]int
 	// apart says that a lone host gives each machine cores of its own.
 	apart  bool
+	began  time.Time
 	packet time.Duration  // the price at present
 	hogs   map[int]func() // each ends the starving of one
 }
@@ -43,7 +45,7 @@ func nodeCPUs(w *workload.Workload, options *Options) ([]int, error) {
 }
 
 func newMachines(r *run) *machines {
-	m := &machines{deal: r.share.deal, cpus: map[int][]int{r.share.Index: r.NodeCPUs}, hogs: map[int]func(){}}
+	m := &machines{began: time.Now(), deal: r.share.deal, cpus: map[int][]int{r.share.Index: r.NodeCPUs}, hogs: map[int]func(){}}
 	if !r.alone() {
 		return m
 	}
@@ -64,19 +66,31 @@ func (m *machines) of(slot int) int {
 	return machine
 }
 
-// busy returns for how long the cores of each machine have been busy, with anything. Machines that share theirs count as one.
+// busy returns a clock for each machine that runs while its cores are not idle, whatever has them, a hypervisor included.
+// Machines that share their cores count as one.
 func (m *machines) busy() []time.Duration {
-	all, cores := process.HostCPU()
-	if !m.apart {
-		return []time.Duration{all}
+	cores, now := process.Cores(), time.Since(m.began)
+	groups := map[int][]int{0: slices.Collect(maps.Keys(cores))}
+	if m.apart {
+		groups = m.cpus
 	}
-	times := make([]time.Duration, len(m.cpus))
-	for machine, cpus := range m.cpus {
+	times := make([]time.Duration, len(groups))
+	for machine, cpus := range groups {
 		for _, cpu := range cpus {
-			times[machine] += cores[cpu]
+			times[machine] += now - cores[cpu].Idle
 		}
 	}
 	return times
+}
+
+// stolen returns the time that a hypervisor has withheld from the nodes' cores, and how many those are.
+func (r *run) stolen() (sum time.Duration, count int) {
+	for cpu, core := range process.Cores() {
+		if len(r.NodeCPUs) == 0 || slices.Contains(r.NodeCPUs, cpu) {
+			sum, count = sum+core.Stolen, count+1
+		}
+	}
+	return sum, count
 }
 
 // starve starts or ends the starving of each machine.

@@ -71,3 +71,11 @@ func TestAFullTableLosesNothing(t *testing.T) {
 		t.Errorf("%d kinds, and %+v", len(got), got[Other])
 	}
 }
+
+// BenchmarkTrace leaves out the clock, which is a system call on real processes.
+func BenchmarkTrace(b *testing.B) {
+	m, vote := New(NewBook(new(Table)), quorum.PublicKey{}, func() time.Duration { return 0 }), &peer.Vote{}
+	for b.Loop() {
+		m.Trace(vote, 100, env.Traffic{})
+	}
+}

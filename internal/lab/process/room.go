@@ -4,9 +4,16 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// Core is how one of this machine's cores has spent its time since the machine started.
+type Core struct {
+	Idle   time.Duration
+	Stolen time.Duration // it had work, and the hypervisor ran something else
+}
 
 // FreeDisk returns the bytes that are left on the disk that holds a directory.
 func FreeDisk(dir string) (uint64, error) {

@@ -51,21 +51,20 @@ func OwnCPUs() (cpus []int) {
 	return cpus
 }
 
-// HostCPU returns the time for which this machine's cores have been busy, with anything, since it started: all, and each.
-func HostCPU() (all time.Duration, cores map[int]time.Duration) {
+// Cores returns the times of each of this machine's cores, by its number.
+func Cores() map[int]Core {
 	const tick = 10 * time.Millisecond
 	stat, _ := os.ReadFile("/proc/stat")
-	cores = map[int]time.Duration{}
+	cores := map[int]Core{}
 	for line := range strings.Lines(string(stat)) {
 		var name string
-		var user, nice, system, idle, disk, hard, soft time.Duration
-		_, _ = fmt.Sscan(line, &name, &user, &nice, &system, &idle, &disk, &hard, &soft)
+		var user, nice, system, idle, disk, hard, soft, stolen time.Duration
+		_, _ = fmt.Sscan(line, &name, &user, &nice, &system, &idle, &disk, &hard, &soft, &stolen)
 		if cpu, err := strconv.Atoi(strings.TrimPrefix(name, "cpu")); err == nil {
-			cores[cpu] = (user + nice + system + hard + soft) * tick
-			all += cores[cpu]
+			cores[cpu] = Core{Idle: (idle + disk) * tick, Stolen: stolen * tick}
 		}
 	}
-	return all, cores
+	return cores
 }
 
 // onCPUs calls start, whose child then has only some cores from its first instruction. With none it has the caller's.

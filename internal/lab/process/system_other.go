@@ -19,8 +19,8 @@ func onCPUs(_ []int, start func() error) error { return start() }
 // KeepOff works only on Linux.
 func KeepOff([]int) (restore func(), err error) { return nil, errors.ErrUnsupported }
 
-// HostCPU is known only on Linux.
-func HostCPU() (all time.Duration, cores map[int]time.Duration) { return 0, nil }
+// Cores are known only on Linux.
+func Cores() map[int]Core { return nil }
 
 // OwnCPU is known only on Linux.
 func OwnCPU() time.Duration { return 0 }

@@ -110,6 +110,7 @@ const (
 	Delivered   = "delivered"
 	CPU         = "cpu_ns"
 	PacketCPU   = "packet_cpu_ns" // the part of CPU that was the hardware's price for packets
+	Stolen      = "stolen_ns"     // from the nodes' cores, by a hypervisor
 	RunnerCPU   = "runner_cpu_ns"
 	PeerBytes   = "peer_bytes"
 	APIBytes    = "api_bytes"

@@ -50,7 +50,7 @@ func counted(title, format, name string) column {
 }
 
 // The first gistColumns fit in a terminal.
-const gistColumns = 11
+const gistColumns = 12
 
 var columns = []column{
 	{"a second", "%s", func(s span) any { return s.name }},
@@ -59,6 +59,7 @@ var columns = []column{
 	{"p99 ms", "%s", func(s span) any { return wait(s.Receipt.P99) }},
 	{"CPU/receipt", "%.1f", func(s span) any { return float64(s.Counts[CPU]) / 1e6 / float64(max(s.Receipts, 1)) }},
 	{"cores", "%.2f", func(s span) any { return s.rate(s.Counts[CPU]) / 1e9 }},
+	{"stolen", "%.2f", func(s span) any { return s.rate(s.Counts[Stolen]) / 1e9 }},
 	counted("frames", "%.0f", Frames),
 	counted("rounds", "%.1f", Rounds),
 	{"joint", "%.0f%%", func(s span) any { return 100 * s.JointShare() }},
