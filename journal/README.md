@@ -80,6 +80,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [The client's policy as a state machine](client-state-machine.md)
 - [A second client, from the documents alone](second-client.md)
 - [The gateway, receipt files and honest health](gateway.md)
+- [The gateway's log of keys](gateway-keys.md)
 - [The map](map.md)
 
 ## Finding out whether it works

@@ -1,6 +1,6 @@
 # The gateway, receipt files and honest health
 
-Three decisions, all of which hold, though the journal now has [a copy in the network](bugs/K11.md):
+Three decisions, all of which hold, though the journal now has [a copy in the network](gateway-keys.md):
 
 1. **The gateway keeps its own journal beside the client's state, and keeps the two in step by order alone.** The client gained one hook for it.
 2. **A sender derives the randomness of its encryption**, so that a receipt file can show a third party what a message held.

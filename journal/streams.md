@@ -61,7 +61,7 @@ Any rule that forgets has a sender that returns later still. So bounded disks an
 | What is old | What catches it up |
 |---|---|
 | A stream's tail, on disk or in memory | A [recount](../docs/api.md#old-copies), and a salt so that no old receipt fits ([BE4](bugs/BE4.md), [ST3](bugs/ST3.md)). |
-| A gateway's keys | A log of them in the network, which is read and written before each message leaves ([K11](bugs/K11.md)). |
+| A gateway's keys | A log of them in the network, in which copies [agree on each key's message](gateway-keys.md) before it leaves. |
 | A reader's cursors | The members' count of what has left the mailbox ([K5](bugs/K5.md)). |
 
 To take a later receipt for an earlier message's would spare the hashes. But a client whose memory was rolled back has signed a rival, and would be told that it had arrived.

@@ -37,6 +37,7 @@ type gatewayRun struct {
 	*home
 	listen, tokenFile, webhook string
 	salvage                    bool
+	keyLog                     uint8
 	device                     mail.Device
 }
 
@@ -59,6 +60,7 @@ func (a *app) gatewayCommand() *cobra.Command {
 	// With it mail was read in all 28 tested losses of a quorum, and without it in 6. It is off because such a letter has only its sender's
 	// signature, may never have been accepted, and comes again. Turn it on when a section is gone for good. See journal/salvage.md.
 	f.BoolVar(&g.salvage, "salvage", false, "if the section has no quorum, pass on mail that only its sender's signature proves")
+	f.Uint8Var(&g.keyLog, "key-log", 0, "`number` of the log in the network that has the gateway's keys (default 1)")
 	deviceFlag(cmd, &g.device)
 	cmd.ValidArgsFunction = g.completeName
 	cmd.RunE = func(cmd *cobra.Command, args []string) error { return g.run(cmd, append(args, ownName)[0]) }
@@ -69,7 +71,7 @@ func (g *gatewayRun) config(name string) (config gateway.Config, err error) {
 	if g.webhook != "" && !isHTTP(g.webhook) {
 		return config, fail(exitUsage, errors.New("the webhook is not an HTTP URL"), "give one such as http://127.0.0.1:8000/mail")
 	}
-	config.Webhook = g.webhook
+	config.Webhook, config.KeyLog = g.webhook, g.keyLog
 	if g.tokenFile != "" {
 		if config.Token, err = readToken(g.tokenFile); err != nil {
 			return config, fail(exitUsage, err, "make one with `openssl rand -hex 32 > %s`", g.tokenFile)

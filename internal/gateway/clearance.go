@@ -1,22 +1,20 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"math"
+	"slices"
 	"sync"
-	"time"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/quorum"
 )
 
-// The client saves each message and holds it. The gateway then reads the log of its keys, and only if that has no other message for
-// the key does it write this one there, and let it go. So whatever has left is in the log, however old the disk or the memory
-// that the gateway goes on from. Outcomes and deletions follow, so that such a copy can also say what became of a key.
-// No caller is told of a delivery or a deletion before it is there.
+// The client saves each message and holds it, and the gateway lets it go once the log has granted it its key. So
+// whatever has left is in the log, however old the disk or the memory that the gateway goes on from. Receipts and
+// deletions follow, so that such a copy can also say what became of a key.
 
-// held is a message that awaits its clearance.
+// held is a message that awaits its verdict.
 type held struct {
 	record  *record
 	sending *client.Sending
@@ -24,205 +22,128 @@ type held struct {
 
 // chores are what is yet to be settled with the log.
 type chores struct {
-	mu       sync.Mutex
-	held     []held    // in order for each recipient
-	finished []*record // whose outcomes are to be written
-	deleted  []*record
-	spent    []entry       // of records that were taken back, and so are not judged again
-	done     chan struct{} // is closed once those are settled
-	wake     chan struct{}
+	held      []held // in order for each recipient
+	receipts  []entry
+	deletions []string
+	asked     bool          // somebody waits for a reading
+	done      chan struct{} // is closed once they are settled
 }
 
-func newChores() *chores { return &chores{done: make(chan struct{}), wake: make(chan struct{}, 1)} }
-
-// add changes the chores, and returns a channel that is closed once they are settled.
-func (c *chores) add(change func()) <-chan struct{} {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	change()
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
-	return c.done
+// choreList gathers chores for keepKeys.
+type choreList struct {
+	mu   sync.Mutex
+	next *chores
+	wake chan struct{}
 }
 
-// putBack returns messages that were taken and not settled, to be tried again now or with the next chores.
-func (c *chores) putBack(behind []held, now bool) {
-	c.mu.Lock()
-	c.held = append(behind, c.held...)
-	c.mu.Unlock()
-	if now && len(behind) > 0 {
-		c.add(func() {})
-	}
+func newChoreList() *choreList {
+	return &choreList{next: &chores{done: make(chan struct{})}, wake: make(chan struct{}, 1)}
 }
 
-func (c *chores) take() (taken *chores) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	taken = &chores{held: c.held, finished: c.finished, deleted: c.deleted, done: c.done}
-	c.held, c.finished, c.deleted, c.done = nil, nil, nil, make(chan struct{})
+// add changes the next chores, and returns a channel that is closed once they are settled.
+func (l *choreList) add(change func(*chores)) <-chan struct{} {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	change(l.next)
+	signal(l.wake)
+	return l.next.done
+}
+
+func (l *choreList) take() (taken *chores) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	taken, l.next = l.next, &chores{done: make(chan struct{})}
 	return taken
 }
 
 // keepKeys settles chores until ctx ends, or something fails for good.
-func (g *Gateway) keepKeys(ctx context.Context, name logName) error {
-	var secret *quorum.Secret
-	for secret == nil { // each step is saved, or a gateway that keeps being killed might never get there
-		secret = name.search(g.config.Client.Secret)
-		if err := cmp.Or(g.mustSave(g.journal.saveLogName(name)), context.Cause(ctx)); err != nil {
-			return err
-		}
+func (g *Gateway) keepKeys(ctx context.Context, name logName) (err error) {
+	disconnect, err := g.connectLog(ctx, name)
+	if err != nil {
+		return err
 	}
-	g.keys.open = func() (logClient, error) {
-		c, err := client.Open(client.Config{Network: g.config.Client.Network, Secret: secret, Beside: g.client, Log: g.log,
-			Reader: client.Sole})
-		return selfClient{c}, err
+	defer func() { err = errors.Join(err, disconnect()) }()
+	if err := g.catchUp(ctx); err != nil {
+		return err
 	}
-	g.keys.beforeHorizon = func(horizon uint64) error { return g.mustSave(g.journal.restamp(horizon, g.keys)) }
-	defer g.keys.close()
+	var waiting []held
 	for {
-		if err := g.settleChores(ctx); err != nil {
+		chores := g.chores.take()
+		chores.held = append(waiting, chores.held...)
+		if waiting, err = g.settleChores(ctx, chores); err != nil {
 			return err
 		}
-		var retry <-chan time.Time
-		if g.keys.isFull() {
-			retry = time.After(time.Until(g.keys.limited))
+		close(chores.done)
+		cleaned, err := g.keyLog.tidy(ctx)
+		if err != nil {
+			return err
+		}
+		if cleaned || len(waiting) > 0 && !g.keyLog.isFull() {
+			continue
 		}
 		select {
 		case <-g.chores.wake:
-		case <-retry:
+		case <-g.keyLog.room:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
 	}
 }
 
-func (g *Gateway) settleChores(ctx context.Context) error {
-	chores := g.chores.take() // before the reading, which must begin after these messages were signed
-	for {
-		if err := g.tryChores(ctx, chores); !errors.Is(err, errMoved) {
-			return err
+// catchUp reads the log, and tells it what only the journal knows, as after a kill.
+func (g *Gateway) catchUp(ctx context.Context) error {
+	if err := g.keyLog.read(ctx); err != nil {
+		return err
+	}
+	keys := g.keyLog.keys
+	ahead := &chores{deletions: g.keyLog.former.doubted(keys)}
+	claims := keys.claimsUpTo(math.MaxUint64)
+	for _, e := range claims.Entries {
+		if r, err := g.journal.get(e.Key); err == nil && r.State == delivered {
+			ahead.receipts = append(ahead.receipts, r.entry())
 		}
 	}
-}
-
-// tryChores reads the log, and settles some chores by what it says.
-func (g *Gateway) tryChores(ctx context.Context, chores *chores) error {
-	reposts, err := g.journal.reposts()
+	deleted, err := g.journal.spentAmong(claims.and(keys.factsUpTo(math.MaxUint64)).Entries)
 	if err != nil {
 		return g.mustSave(err)
 	}
-	if err := g.keys.catchUp(ctx); err != nil {
-		return err
+	ahead.deletions = append(ahead.deletions, deleted...)
+	_, err = g.settleChores(ctx, ahead)
+	return err
+}
+
+// settleChores returns the messages that have no verdict yet.
+func (g *Gateway) settleChores(ctx context.Context, c *chores) (waiting []held, err error) {
+	for _, e := range c.receipts {
+		g.keyLog.receipts[e.Key] = e
 	}
-	if err := g.learn(); err != nil {
-		return err
+	for _, key := range c.deletions {
+		g.keyLog.deletions[key] = true
 	}
-	if err := g.keys.tend(ctx); err != nil {
-		return err
+	c.held = slices.DeleteFunc(c.held, func(h held) bool { return hasEnded(h.sending) })
+	offers := make([]offer, len(c.held))
+	for i, h := range c.held {
+		m, r := &h.sending.Message, h.record
+		offers[i] = offer{entry{Key: r.Key, Salt: m.Salt, To: r.To, Digest: r.Digest}, m.Stream}
 	}
-	if err := g.judge(ctx, reposts); err != nil {
-		return err
-	}
-	cleared, behind, entries, err := g.clear(chores)
+	verdicts, err := g.keyLog.settle(ctx, offers, c.asked)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for _, r := range chores.finished {
-		if e, ok := g.keys.get(r.Key); ok && e.Ticket == r.Ticket && e.Stage < r.stage() {
-			e.Stage, e.Receipt = r.stage(), r.Receipt
-			entries = append(entries, e)
-		} else {
-			g.keys.news[r.Key] = true // the log may be ahead, which did not count while the record was pending
+	for i, h := range c.held {
+		switch verdicts[i] {
+		case granted:
+			h.sending.Release()
+		case taken:
+			err = errors.Join(err, g.takeBack(h.record.To, h.sending))
+		case undecided:
+			waiting = append(waiting, h)
 		}
 	}
-	for _, r := range chores.deleted {
-		if e, ok := g.keys.get(r.Key); !ok || e.Ticket == r.Ticket {
-			entries = append(entries, entry{Key: r.Key, Use: e.Use, Ticket: r.Ticket, Salt: e.Salt, Stage: deleted, Stamp: g.journal.stamp()})
-		}
-	}
-	if err := g.keys.write(ctx, entries); err != nil {
-		return err
-	}
-	for _, h := range cleared {
-		h.sending.Release()
-	}
-	if err := g.learn(); err != nil {
-		return err
-	}
-	wasFull := g.keys.full.Swap(g.keys.isFull())
-	g.chores.putBack(behind, !wasFull || !g.keys.isFull())
-	close(chores.done)
-	return nil
+	return waiting, err
 }
 
-// learn brings the records that have outcomes level with the log's news, and has the log told of any that are ahead of it.
-func (g *Gateway) learn() error {
-	if len(g.keys.news) == 0 {
-		return nil
-	}
-	var news []entry
-	for key := range g.keys.news {
-		if e, ok := g.keys.get(key); ok {
-			news = append(news, e)
-		}
-	}
-	clear(g.keys.news)
-	ahead, err := g.journal.learn(news)
-	if len(ahead) > 0 {
-		g.chores.add(func() { g.chores.finished = append(g.chores.finished, ahead...) })
-	}
-	return g.mustSave(err)
-}
-
-// clear returns the messages that may go once some entries are written, and those that must wait. It takes back the others.
-func (g *Gateway) clear(chores *chores) (cleared, behind []held, entries []entry, err error) {
-	// stopped has the recipients whose further messages wait. It has the first whose key has or may have another message, if that is why.
-	stopped := map[client.Identity]*client.Sending{}
-	room := g.keys.step()
-	for _, h := range chores.held {
-		r, salt := h.record, h.sending.Message.Salt
-		_, waits := stopped[r.To]
-		switch e, stands := g.keys.answer(r); {
-		case hasEnded(h.sending):
-		case waits:
-			behind = append(behind, h)
-		case !stands && g.doubts(r):
-			stopped[r.To] = h.sending
-		case !stands && (room < 0 || g.keys.full.Load()):
-			stopped[r.To], behind = nil, append(behind, h)
-		case !stands:
-			if e.Key != "" {
-				e.Use++
-				entries = append(entries, spentEntry(e.Ticket, g.journal.stamp()))
-			}
-			use := entry{Key: r.Key, Use: max(e.Use, g.keys.horizon()), Ticket: r.Ticket, Salt: salt, To: r.To, Digest: r.Digest, Stamp: e.Stamp}
-			cleared, entries, room = append(cleared, h), append(entries, use), room-use.size()
-		case e.Ticket == r.Ticket && e.Salt == salt:
-			cleared = append(cleared, h)
-		default:
-			stopped[r.To] = h.sending
-		}
-	}
-	for to, first := range stopped {
-		if first != nil { // those behind it are taken back too, unless it has just ended by itself
-			spent, failure := g.takeBack(to, first)
-			chores.spent, err = append(chores.spent, spent...), errors.Join(err, failure)
-		}
-	}
-	return cleared, behind, append(entries, chores.spent...), err
-}
-
-// doubts is keyLog.doubts, for a record whose stamp the journal may have moved.
-func (g *Gateway) doubts(r *record) bool {
-	if !g.keys.doubts(r) {
-		return false
-	}
-	now, err := g.journal.stored(r.Key)
-	return err != nil || g.keys.doubts(now)
-}
-
+// hasEnded reports whether a message has its outcome, or has been withdrawn.
 func hasEnded(sending *client.Sending) bool {
 	_, err := sending.Delivered(expired(errNoReceiptYet))
 	return !errors.Is(err, errNoReceiptYet)
@@ -235,18 +156,19 @@ func expired(cause error) context.Context {
 	return ctx
 }
 
-// takeBack withdraws a message whose key has been used, and with it all later ones to its recipient. Those of them whose keys have not are signed anew.
-func (g *Gateway) takeBack(to client.Identity, first *client.Sending) (spent []entry, err error) {
+// takeBack withdraws a message whose key is taken, and with it all later ones to its recipient.
+// Those of them whose keys are free are signed anew.
+func (g *Gateway) takeBack(to client.Identity, first *client.Sending) error {
 	defer g.takeTurn(to)()
 	withdrawn, err := first.Withdraw()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	records, spent, err := g.journal.takeBack(to, len(withdrawn)+len(g.turnOf(to).unsent[to]), g.keys)
+	records, err := g.journal.takeBack(to, len(withdrawn)+len(g.turnOf(to).unsent[to]), g.keyLog.keys)
 	if err != nil {
-		return nil, g.mustSave(err)
+		return g.mustSave(err)
 	}
-	return spent, g.handOn(to, records)
+	return g.handOn(to, records)
 }
 
 // awaitKeys waits for a step of keepKeys.
@@ -261,43 +183,65 @@ func (g *Gateway) awaitKeys(ctx context.Context, step <-chan struct{}) error {
 	}
 }
 
-// logged reports whether a record may be told. It may not while the log has a delivered message as on its way.
-func (g *Gateway) logged(r *record) bool {
-	e, ok := g.keys.get(r.Key)
-	return r.State != delivered || !ok || e.Ticket != r.Ticket || e.Stage >= arrived
+// awaitReading waits until the log has been read.
+func (g *Gateway) awaitReading(ctx context.Context) error {
+	return g.awaitKeys(ctx, g.chores.add(func(c *chores) { c.asked = true }))
 }
 
-// awaitLogged waits until it may.
+// logged reports whether a record may be told. A delivery may not before the log has it, or a copy would deny it.
+func (g *Gateway) logged(r *record) bool {
+	_, stage := g.keyLog.keys.get(r.Key)
+	return r.State != delivered || stage >= arrived
+}
+
+// awaitLogged waits until a record may be told.
 func (g *Gateway) awaitLogged(ctx context.Context, r *record) error {
-	for !g.logged(r) {
-		if err := g.awaitReading(ctx); err != nil {
+	for noted := false; ; noted = true {
+		change := g.keyLog.keys.nextChange()
+		if g.logged(r) {
+			return nil
+		}
+		if !noted { // the log may be a new one
+			g.chores.add(func(c *chores) { c.receipts = append(c.receipts, r.entry()) })
+		}
+		if err := g.awaitKeys(ctx, change); err != nil {
 			return err
 		}
 	}
-	return nil
 }
 
-// awaitReading waits until the log has been read, and all posts so far are judged by it.
-func (g *Gateway) awaitReading(ctx context.Context) error {
-	return g.awaitKeys(ctx, g.chores.add(func() {}))
-}
-
-// current returns a key's record, unless that has its outcome and has been deleted in the log.
+// current returns a key's record, with whatever more the log is known to say of it.
 func (g *Gateway) current(key string) (*record, error) {
-	for {
-		r, err := g.journal.get(key)
-		if err != nil || r.State == pending || !g.keys.gone(r) {
-			return r, err
+	r, err := g.journal.get(key)
+	e, stage := g.keyLog.keys.get(key)
+	switch {
+	case stage == free, err == nil && r.State == pending:
+	case stage == spent:
+		if err == nil { // another copy has deleted it
+			_ = g.journal.forget(key) // which only saves room
 		}
-		if err := g.journal.forget(r); err != nil {
-			return nil, err
-		}
+		return nil, errSpent
+	case isUnused(r, err):
+		r, err = &record{Key: key}, nil
+		r.adopt(&e)
+	case err == nil && r.State == unknown && stage == arrived:
+		r.adopt(&e)
 	}
+	return r, err
 }
 
-// lookUp returns a key's record. Unless that is pending, it first waits for a reading of the log, since another copy may have used or deleted the key.
+// isUnused reports whether a post may send a message under a key, given what current has returned for it.
+func isUnused(r *record, err error) bool {
+	return errors.Is(err, errNoSuchKey) || err == nil && r.State == refused
+}
+
+// lookUp is like current. If another copy may have made that untrue, it first waits for a reading of the log.
 func (g *Gateway) lookUp(ctx context.Context, key string) (*record, error) {
-	if r, err := g.journal.get(key); err == nil && r.State == pending {
+	r, err := g.current(key)
+	if errors.Is(err, errSpent) {
+		return nil, err
+	}
+	if err == nil && (r.State == pending || r.State == delivered && g.logged(r)) {
 		return r, nil
 	}
 	if err := g.reread(ctx); err != nil {
@@ -306,74 +250,27 @@ func (g *Gateway) lookUp(ctx context.Context, key string) (*record, error) {
 	return g.current(key)
 }
 
-// follow is like lookUp, but also waits for a pending record's outcome until patience ends.
-// An old memory can learn the outcome of a use that has long been deleted, so the log is read before that is told.
+// follow waits for a pending key's outcome until patience ends. Another copy may know an outcome that is unknown here.
 func (g *Gateway) follow(ctx, patience context.Context, key string) (*record, error) {
-	before, err := g.lookUp(ctx, key)
-	if err != nil || before.State != pending {
-		return before, err
+	r, err := g.await(patience, key)
+	if err == nil && r.State == unknown {
+		return g.lookUp(ctx, key)
 	}
-	if r, err := g.await(patience, key); err == nil && r.State == pending {
-		return r, nil
-	}
-	if err := g.reread(patience); err != nil {
-		before.Reason = "the gateway's own section has yet to confirm its outcome: " + err.Error()
-		return before, nil
-	}
-	return g.await(patience, key)
+	return r, err
 }
 
-// refresh sees to it that a post is not taken for a repeat or a mistake, if another copy has deleted its key.
-// It returns the ticket of the record that the post repeats, if the log has confirmed that, and errOvertaken if the key is deleted while a repeat waits.
-func (g *Gateway) refresh(ctx context.Context, key string, same func(*record) bool) (confirmed uint64, err error) {
-	came, repeats := g.journal.stamp(), false
-	for read := false; ; read = true {
-		r, err := g.current(key)
-		if e, _ := g.keys.get(key); repeats && e.Stamp > came {
-			return 0, errOvertaken
-		}
-		switch {
-		case errors.Is(err, errNoSuchKey) || err == nil && r.State == refused:
-			if read || !g.keys.full.Load() { // or it would be told that nothing was sent
-				return 0, nil
-			}
-		case err != nil:
-			return 0, err
-		case r.onlyReposted || r.reposts >= maxPosts:
-		case read && !g.keys.gone(r) && same(r):
-			return r.Ticket, nil
-		case read && !g.keys.gone(r):
-			return 0, nil
-		case r.State != pending:
-		case same(r):
-			return 0, nil
-		case g.keys.gone(r):
-			_, _ = g.await(ctx, key) // it goes once it has ended
-		}
-		repeats = repeats || err == nil && r.State != refused && same(r)
-		if err := g.reread(ctx); err != nil {
-			return 0, err
-		}
-	}
-}
-
-// forget drops a record that has its outcome, after which its key is as good as new, here and in any copy.
+// forget drops a record that has its outcome. Its key is spent, unless it was refused.
+// It waits until the log has that too, unless the log is full.
 func (g *Gateway) forget(ctx context.Context, key string) error {
 	r, err := g.lookUp(ctx, key)
-	for err == nil && r.onlyReposted {
-		if err = g.awaitReading(ctx); err == nil {
-			r, err = g.current(key)
-		}
-	}
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case r.State == pending:
-		return errPending
-	case r.State != refused:
-		if err := g.awaitKeys(ctx, g.chores.add(func() { g.chores.deleted = append(g.chores.deleted, r) })); err != nil {
-			return err
-		}
 	}
-	return g.journal.forget(r)
+	if r.State == refused {
+		return g.journal.forgetRefused(key)
+	}
+	if err := g.journal.forget(key); err != nil {
+		return err
+	}
+	return g.awaitKeys(ctx, g.chores.add(func(c *chores) { c.deletions = append(c.deletions, key) }))
 }

@@ -1,43 +1,142 @@
 package gateway
 
 import (
+	"context"
+	"crypto/sha256"
+	"net"
 	"net/http"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/mail"
 )
 
+// end gives the first pending message an outcome.
+func (g *Gateway) end(outcome state) {
+	g.journal.end([]client.Outcome{{Message: g.client.Pending()[0].Message}}, func(r *record, _ *client.Outcome) {
+		r.State, r.Dossier = outcome, []byte("{}")
+	})
+}
+
+// hear has the gateway know what some page says.
+func (g *Gateway) hear(c contents) { g.keyLog.keys.merge(page{Kind: whole, contents: c}, [8]byte{}) }
+
+// The key in these tests is "a", and its content "hello".
+var (
+	hello      = sha256.Sum256([]byte("hello"))
+	claimOfA   = contents{Entries: []entry{{Key: "a", To: bob, Digest: hello}}}
+	receiptOfA = contents{Entries: []entry{{Key: "a", To: bob, Digest: hello, Receipt: &receipt{}}}}
+	deletedA   = contents{Spent: blocksOf([]string{"a"})}
+)
+
+// expect makes a call about the key. A post has some content.
+func (g *Gateway) expect(t *testing.T, status int, method string, content ...string) {
+	t.Helper()
+	target := map[string]string{"POST": "?wait=0&to=" + bob.String(), "GET": "/a?wait=0", "DELETE": "/a"}[method]
+	got := g.call(method, "http://localhost/v1/messages"+target, strings.Join(content, ""), "Idempotency-Key", "a")
+	if got.Code != status {
+		t.Errorf("%s %q gets %d, want %d: %s", method, content, got.Code, status, got.Body)
+	}
+}
+
 // The gateway is a copy, and the original has sent so much since that no member can give a recount.
 func TestTheLogGivesTheOutcomeThatTheClientCannotLearn(t *testing.T) {
 	g := open(t, offline(t))
-	g.submit("a", bob, []byte("hello"), 0)
-	r, _ := g.journal.get("a")
-	g.keys.merge(page{entries: []entry{{Key: r.Key, Ticket: r.Ticket, Stage: arrived, To: r.To, Digest: r.Digest, Receipt: &receipt{Number: 1}}}}, 1)
+	g.submit("a", bob, []byte("hello"))
 	g.ended([]client.Outcome{{Message: g.client.Pending()[0].Message, Err: mail.ErrConflict}})
-	if r, _ := g.journal.get("a"); r.State != delivered || r.Receipt.Number != 1 || r.Contested {
-		t.Errorf("got %+v", r)
+	g.reread = func(context.Context) error { g.hear(receiptOfA); return nil }
+	r, err := g.follow(t.Context(), expired(errNoReceiptYet), "a")
+	if err != nil || r.State != delivered || r.Contested {
+		t.Errorf("got %+v, %v", r, err)
 	}
 }
 
 func TestNoDeliveryIsToldBeforeTheLogHasIt(t *testing.T) {
 	g := open(t, offline(t))
-	g.submit("a", bob, []byte("hello"), 0)
-	r, _ := g.journal.get("a")
-	logged := entry{Key: r.Key, Ticket: r.Ticket, To: r.To, Digest: r.Digest}
-	g.journal.end([]client.Outcome{{Message: g.client.Pending()[0].Message}}, func(r *record, _ *client.Outcome) { r.State, r.Dossier = delivered, []byte("{}") })
-	for _, step := range []struct {
-		stage  stage
-		status int
-	}{{leaving, http.StatusAccepted}, {arrived, http.StatusOK}} {
-		logged.Stage = step.stage
-		g.keys.merge(page{entries: []entry{logged}}, 1)
-		if got := g.call("GET", "http://localhost/v1/messages/a?wait=0", ""); got.Code != step.status {
-			t.Errorf("it answers %d, want %d: %s", got.Code, step.status, got.Body)
-		}
+	g.submit("a", bob, []byte("hello"))
+	g.end(delivered)
+	for i, said := range []contents{claimOfA, receiptOfA} {
+		g.hear(said)
+		g.expect(t, []int{http.StatusAccepted, http.StatusOK}[i], "GET")
 		// The file is no real one, so it is enough that it is looked at.
-		if got := g.call("GET", "http://localhost/v1/messages/a/receipt", ""); (got.Code == http.StatusConflict) != (step.stage == leaving) {
+		got := g.call("GET", "http://localhost/v1/messages/a/receipt", "")
+		if (got.Code == http.StatusConflict) != (i == 0) {
 			t.Errorf("for the receipt it answers %d: %s", got.Code, got.Body)
 		}
+	}
+}
+
+func TestADeletedKeyIsSpent(t *testing.T) {
+	for name, remove := range map[string]func(*Gateway){
+		"here":            func(g *Gateway) { g.journal.forget("a") },
+		"by another copy": func(g *Gateway) { g.hear(deletedA); g.expect(t, http.StatusNotFound, "GET") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := offline(t)
+			g := open(t, config)
+			g.submit("a", bob, []byte("hello"))
+			g.end(delivered)
+			remove(g)
+			g.Close()
+			g = open(t, config)
+			g.expect(t, http.StatusUnprocessableEntity, "POST", "hello")
+			g.expect(t, http.StatusUnprocessableEntity, "POST", "other")
+			g.expect(t, http.StatusNotFound, "GET")
+			g.submit("a", bob, []byte("hello")) // as a repeat does that the deletion has overtaken
+			if sent := g.client.Sent(bob); sent != 1 {
+				t.Errorf("%d messages were sent", sent)
+			}
+		})
+	}
+}
+
+func TestARefusedKey(t *testing.T) {
+	refusing := func(t *testing.T) *Gateway {
+		g := open(t, offline(t))
+		g.keyLog.refused[0].Store(true)
+		g.expect(t, http.StatusTooManyRequests, "POST", "hello")
+		g.keyLog.refused[0].Store(false)
+		return g
+	}
+	t.Run("IsFreeForOtherContent", func(t *testing.T) { refusing(t).expect(t, http.StatusAccepted, "POST", "other") })
+	t.Run("IsNotSpentByItsDeletion", func(t *testing.T) {
+		g := refusing(t)
+		g.expect(t, http.StatusNoContent, "DELETE")
+		g.expect(t, http.StatusAccepted, "POST", "hello")
+	})
+	t.Run("MayHaveBeenUsedByAnotherCopy", func(t *testing.T) {
+		for status, said := range map[int]contents{410: claimOfA, 200: receiptOfA, 404: deletedA} {
+			g := refusing(t)
+			g.reread = func(context.Context) error { g.hear(said); return nil }
+			g.expect(t, status, "GET")
+		}
+	})
+}
+
+func TestAFullLogIsReadBeforeAKeyIsRefused(t *testing.T) {
+	g := open(t, offline(t))
+	g.keyLog.refused[0].Store(true)
+	g.reread = func(context.Context) error { g.hear(receiptOfA); return nil }
+	g.expect(t, http.StatusOK, "POST", "hello")
+}
+
+// The deletion waits for a network that there is not.
+func TestAGatewayThatStopsGivesAWaitingCallerNoAnswer(t *testing.T) {
+	g := open(t, offline(t))
+	g.submit("a", bob, []byte("hello"))
+	g.end(delivered)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithTimeout(t.Context(), time.Second)
+	defer stop()
+	go g.Serve(ctx, listener)
+	request, _ := http.NewRequest(http.MethodDelete, "http://"+listener.Addr().String()+"/v1/messages/a", nil)
+	if response, err := http.DefaultClient.Do(request); err == nil {
+		response.Body.Close()
+		t.Errorf("it answers %s", response.Status)
 	}
 }

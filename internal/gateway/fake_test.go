@@ -4,260 +4,259 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"iter"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
-	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/mail"
 )
 
-// fakeMailbox holds the letters of a log in memory, up to a limit. It is for a bubble of package synctest, in which waiting costs nothing.
+// fakeMailbox holds the letters of a log in memory, and promises no more than a section does.
+// It is for a bubble of package synctest, in which waiting costs nothing.
 type fakeMailbox struct {
+	ctx     context.Context // ends the letters that are on their way
 	mu      sync.Mutex
+	rand    *rand.Rand
 	limit   int
 	letters []client.Letter // that are not acknowledged
+	heads   map[mail.Stream]uint64
 	acked   map[mail.Stream]uint64
-	rand    *rand.Rand
-	clock   uint64 // the last stamp
-	// ranks counts the streams as they begin. If it is not nil, a drain yields one stream after another, as a section's does.
-	ranks map[mail.Stream]int
+	sizes   map[client.Identity]int // by sender
+	stalls  int                     // of a hundred steps, how many take up to stall
 }
 
-func newFakeMailbox(limit int, seed uint64) *fakeMailbox {
-	return &fakeMailbox{limit: limit, acked: map[mail.Stream]uint64{}, rand: rand.New(rand.NewPCG(seed, 0))}
+const stall = 5 * time.Second
+
+func newFakeMailbox(ctx context.Context, limit int, seed uint64) *fakeMailbox {
+	return &fakeMailbox{
+		ctx: ctx, limit: limit, rand: rand.New(rand.NewPCG(seed, 0)),
+		heads: map[mail.Stream]uint64{}, acked: map[mail.Stream]uint64{}, sizes: map[client.Identity]int{},
+	}
 }
 
-// travel takes the time of a call.
-func (b *fakeMailbox) travel(ctx context.Context) error {
-	b.mu.Lock()
-	delay := time.Duration(10e6 + b.rand.IntN(40e6))
-	b.mu.Unlock()
-	return pause(ctx, delay)
-}
-
-func (b *fakeMailbox) stamp() uint64 {
+func (b *fakeMailbox) locked(do func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.clock++
-	return 1<<60 + b.clock
+	do()
+}
+
+func (b *fakeMailbox) draw(below int) (n int) {
+	b.locked(func() { n = b.rand.IntN(below) })
+	return n
+}
+
+func (b *fakeMailbox) nonce() (nonce [8]byte) {
+	binary.BigEndian.PutUint64(nonce[:], uint64(b.draw(1<<62)))
+	return nonce
+}
+
+// travel takes the time of a step, which now and then is as long as a partition or a pause.
+func (b *fakeMailbox) travel(ctx context.Context) error {
+	longest := 50 * time.Millisecond
+	if b.draw(100) < b.stalls {
+		longest = stall
+	}
+	return pause(ctx, time.Duration(1+b.draw(int(longest))))
 }
 
 // newLog returns the log of a gateway that has just started.
 func (b *fakeMailbox) newLog() *keyLog {
 	l := newKeyLog(slog.New(slog.DiscardHandler))
-	l.beforeHorizon = func(uint64) error { return nil }
-	l.open = func() (logClient, error) {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		c := &fakeClient{box: b, yielded: map[mail.Stream]uint64{}}
-		binary.BigEndian.PutUint64(c.stream.Nonce[:], b.rand.Uint64())
-		return c, nil
+	l.reader = &fakeReader{box: b, yielded: map[mail.Stream]uint64{}}
+	for i := range l.writers {
+		l.writers[i] = &fakeWriter{box: b, stream: mail.Stream{Sender: [32]byte{byte(i)}, Nonce: b.nonce()}}
 	}
 	return l
 }
 
-type fakeClient struct {
-	box     *fakeMailbox
-	stream  mail.Stream
-	sent    uint64
-	yielded map[mail.Stream]uint64
-	unacked []client.Letter
-	// silent has it tell of no refusal. Each of the hooks is called once: as a letter sets out, and when a drain has found where it is to end.
-	silent            bool
-	posting, draining func()
-}
-
-func once(hook *func()) {
-	if do := *hook; do != nil {
-		*hook = nil
-		do()
+// snapshot returns a copy of the memory of a log that is at rest, with the same term and the same streams.
+func (b *fakeMailbox) snapshot(l *keyLog) *keyLog {
+	c := b.newLog()
+	c.term, c.receipts, c.deletions = l.term, maps.Clone(l.receipts), maps.Clone(l.deletions)
+	c.letters, c.heads, c.missed = l.letters, maps.Clone(l.heads), l.missed
+	c.letters.all, c.letters.streams = slices.Clone(l.letters.all), maps.Clone(l.letters.streams)
+	c.letters.sizes = maps.Clone(l.letters.sizes)
+	reader := l.reader.(*fakeReader)
+	c.posted, c.reader = l.posted, &fakeReader{box: b, yielded: maps.Clone(reader.yielded), lost: reader.lost}
+	for i, w := range l.writers {
+		b.locked(func() { c.writers[i] = new(*w.(*fakeWriter)) })
 	}
+	from, to := l.keys, c.keys
+	to.spent, to.factSize = maps.Clone(from.spent), from.factSize
+	to.newest, to.whole, to.edition = from.head()
+	for t, claims := range from.claims {
+		to.claims[t] = maps.Clone(claims)
+	}
+	for id, receipts := range from.receipts {
+		to.receipts[id] = slices.Clone(receipts)
+	}
+	return c
 }
 
-func (c *fakeClient) Identity() client.Identity       { return client.Identity{} }
-func (c *fakeClient) Close() error                    { return nil }
-func (c *fakeClient) Flush(ctx context.Context) error { return c.box.travel(ctx) }
+type fakeReader struct {
+	box     *fakeMailbox
+	yielded map[mail.Stream]uint64
+	lost    uint64 // letters before those, that it has never had
+}
 
-func (c *fakeClient) Drain(ctx context.Context) iter.Seq2[client.Letter, error] {
+// Drain yields what was there when it began, a stream at a time, and says nothing of what is acknowledged meanwhile.
+func (r *fakeReader) Drain(ctx context.Context) iter.Seq2[client.Letter, error] {
 	return func(yield func(client.Letter, error) bool) {
-		if err := c.box.travel(ctx); err != nil {
-			yield(client.Letter{}, err)
-			return
-		}
-		c.box.mu.Lock()
-		letters := slices.Clone(c.box.letters)
-		slices.SortStableFunc(letters, func(a, b client.Letter) int { return c.box.ranks[a.Message.Stream] - c.box.ranks[b.Message.Stream] })
-		c.box.mu.Unlock()
-		once(&c.draining)
-		for _, letter := range letters {
-			stream, number := letter.Message.Stream, letter.Position.Number
-			c.box.mu.Lock()
-			gone := number <= c.box.acked[stream]
-			c.box.mu.Unlock()
-			if gone || number <= c.yielded[stream] {
-				continue
+		streams := map[mail.Stream][]client.Letter{}
+		r.box.locked(func() {
+			for _, letter := range r.box.letters {
+				if stream := letter.Message.Stream; letter.Position.Number > r.yielded[stream] {
+					streams[stream] = append(streams[stream], letter)
+				}
 			}
-			letter.Missed, c.yielded[stream] = number-c.yielded[stream]-1, number
-			if c.unacked = append(c.unacked, letter); !yield(letter, nil) {
+		})
+		for stream, letters := range streams {
+			if err := r.box.travel(ctx); err != nil {
+				yield(client.Letter{}, err)
 				return
 			}
+			var acked uint64
+			r.box.locked(func() { acked = r.box.acked[stream] })
+			for _, letter := range letters {
+				if number := letter.Position.Number; number > acked {
+					r.lost, r.yielded[stream] = r.lost+number-r.yielded[stream]-1, number
+					if !yield(letter, nil) {
+						return
+					}
+				}
+			}
 		}
 	}
 }
 
-func (c *fakeClient) Ack(letters ...client.Letter) error {
-	c.box.mu.Lock()
-	defer c.box.mu.Unlock()
-	count := 1 + slices.IndexFunc(c.unacked, func(l client.Letter) bool {
-		return l.Message.Stream == letters[0].Message.Stream && l.Position == letters[0].Position
+func (r *fakeReader) Missed(ctx context.Context) (uint64, error) {
+	missed := r.lost
+	r.box.locked(func() {
+		for stream, acked := range r.box.acked {
+			missed += acked - min(acked, r.yielded[stream])
+		}
 	})
-	for _, l := range c.unacked[:count] {
-		c.box.acked[l.Message.Stream] = max(c.box.acked[l.Message.Stream], l.Position.Number)
+	return missed, r.box.travel(ctx)
+}
+
+func (r *fakeReader) HasMore(ctx context.Context, known map[mail.Stream]uint64) (more bool, err error) {
+	r.box.locked(func() {
+		for stream, head := range r.box.heads {
+			more = more || head > max(known[stream], r.box.acked[stream])
+		}
+	})
+	return more, r.box.travel(ctx)
+}
+
+// AckInStream has each stream's letters go at a time of their own.
+func (r *fakeReader) AckInStream(letters ...client.Letter) error {
+	b := r.box
+	for _, last := range letters {
+		if stream := last.Message.Stream; b.travel(b.ctx) == nil {
+			b.locked(func() {
+				b.acked[stream] = max(b.acked[stream], last.Position.Number)
+				b.letters = slices.DeleteFunc(b.letters, func(l client.Letter) bool {
+					gone := l.Message.Stream == stream && l.Position.Number <= last.Position.Number
+					if gone {
+						b.sizes[l.From] -= len(l.Payload) + letterRoom
+					}
+					return gone
+				})
+			})
+		}
 	}
-	c.unacked = c.unacked[count:]
-	c.box.letters = slices.DeleteFunc(c.box.letters, func(l client.Letter) bool { return l.Position.Number <= c.box.acked[l.Message.Stream] })
 	return nil
 }
 
-func (c *fakeClient) AckInStream(letters ...client.Letter) error {
-	c.box.mu.Lock()
-	defer c.box.mu.Unlock()
-	for _, l := range letters {
-		c.box.acked[l.Message.Stream] = max(c.box.acked[l.Message.Stream], l.Position.Number)
-	}
-	c.box.letters = slices.DeleteFunc(c.box.letters, func(l client.Letter) bool { return l.Position.Number <= c.box.acked[l.Message.Stream] })
-	return nil
+func (r *fakeReader) Flush(ctx context.Context) error { return r.box.travel(ctx) }
+
+// fakeWriter's letters arrive in order, even after it has been killed. The mailbox's lock guards it.
+type fakeWriter struct {
+	box    *fakeMailbox
+	stream mail.Stream
+	sent   uint64
+	last   *fakePosting
 }
 
-func (c *fakeClient) Acknowledged(ctx context.Context, streams []mail.Stream) (map[mail.Stream]uint64, error) {
-	err := c.box.travel(ctx)
-	c.box.mu.Lock()
-	defer c.box.mu.Unlock()
-	numbers := map[mail.Stream]uint64{}
-	for _, stream := range streams {
-		numbers[stream] = c.box.acked[stream]
-	}
-	return numbers, err
-}
-
-func (c *fakeClient) post(_ context.Context, payload []byte) (posting, error) {
-	once(&c.posting)
-	c.sent++
-	return &fakePosting{c, client.Letter{Payload: payload, Message: mail.Message{Stream: c.stream}, Position: mail.Position{Number: c.sent}}}, nil
-}
-
-// fakePosting is offered for as long as it is waited for.
 type fakePosting struct {
-	client *fakeClient
-	letter client.Letter
+	box      *fakeMailbox
+	ended    chan struct{}
+	refused  bool
+	delivery client.Delivery
+	err      error
+}
+
+func (w *fakeWriter) Identity() (id client.Identity) {
+	w.box.locked(func() { id = client.Identity(w.stream.Sender) })
+	return id
+}
+
+func (w *fakeWriter) post(_ context.Context, payload []byte) (posting, error) {
+	b, before := w.box, w.last
+	p := &fakePosting{box: b, ended: make(chan struct{})}
+	w.last = p
+	go func() {
+		defer close(p.ended)
+		if before != nil {
+			select {
+			case <-before.ended:
+			default:
+				if <-before.ended; before.err != nil {
+					p.err = before.err
+					return
+				}
+			}
+		}
+		for p.err = b.travel(b.ctx); p.err == nil && !w.offer(p, payload); {
+			p.err = pause(b.ctx, time.Second)
+		}
+	}()
+	return p, nil
+}
+
+// offer reports whether a letter has ended. If a copy has taken its place, it moves to a new stream or is given up.
+func (w *fakeWriter) offer(p *fakePosting, payload []byte) bool {
+	b, nonce := w.box, w.box.nonce()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.heads[w.stream] != w.sent {
+		if w.stream.Nonce, w.sent = nonce, 0; b.rand.IntN(4) == 0 {
+			p.err = mail.ErrConflict
+			return true
+		}
+	}
+	from, total, senders := client.Identity(w.stream.Sender), 0, 0
+	for _, size := range b.sizes {
+		total, senders = total+size, senders+min(size, 1)
+	}
+	if p.refused = total >= b.limit && b.sizes[from] >= b.limit/senders; p.refused {
+		return false
+	}
+	p.delivery.Message = mail.Message{Stream: w.stream, After: mail.Position{Number: w.sent}, Payload: payload}
+	w.sent++
+	b.heads[w.stream] = w.sent
+	letter := client.Letter{From: from, Payload: payload, Message: p.delivery.Message}
+	letter.Position.Number = w.sent
+	b.letters, b.sizes[from] = append(b.letters, letter), b.sizes[from]+len(payload)+letterRoom
+	return true
 }
 
 func (p *fakePosting) Delivered(ctx context.Context) (client.Delivery, error) {
-	for refused := false; ; refused = !p.client.silent {
-		if err := p.client.box.travel(ctx); err != nil && refused {
-			return client.Delivery{}, errors.Join(err, mail.ErrMailboxFull)
-		} else if err != nil {
-			return client.Delivery{}, err
+	select {
+	case <-p.ended:
+		return p.delivery, p.err
+	case <-ctx.Done():
+	}
+	err := context.Cause(ctx)
+	p.box.locked(func() {
+		if p.refused {
+			err = errors.Join(err, mail.ErrMailboxFull)
 		}
-		if p.client.box.take(p.letter) {
-			return client.Delivery{Message: p.letter.Message}, nil
-		}
-		_ = pause(ctx, time.Second)
-	}
-}
-
-func (b *fakeMailbox) take(letter client.Letter) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	size := len(letter.Payload) + letterRoom
-	for i := range b.letters {
-		size += len(b.letters[i].Payload) + letterRoom
-	}
-	if size <= b.limit {
-		b.letters = append(b.letters, letter)
-		if b.ranks != nil && letter.Position.Number == 1 {
-			b.ranks[letter.Message.Stream] = len(b.ranks)
-		}
-	}
-	return size <= b.limit
-}
-
-// settle does with a log what a round of chores does, and fails if that takes an hour. It returns the entries that it has written.
-func settle(t *testing.T, l *keyLog, chores func() []entry) (written []entry, err error) {
-	ctx, cancel := context.WithTimeoutCause(t.Context(), time.Hour, errors.New("the log has no room, and can make none"))
-	defer cancel()
-	return settleWithin(ctx, l, chores)
-}
-
-func settleWithin(ctx context.Context, l *keyLog, chores func() []entry) (written []entry, err error) {
-	for err = errMoved; errors.Is(err, errMoved); {
-		if err = l.catchUp(ctx); err == nil {
-			err = l.tend(ctx)
-		}
-		if err == nil {
-			written = chores()
-			err = l.write(ctx, slices.Clone(written))
-		}
-	}
-	return written, err
-}
-
-// longKeys returns some keys that take much room.
-func longKeys(name string, count int) (keys []string) {
-	for i := range count {
-		keys = append(keys, fmt.Sprint(strings.Repeat("k", 190), name, "-", i))
-	}
-	return keys
-}
-
-// uses returns chores that use as many of some keys as a gateway would in one round.
-func uses(l *keyLog, keys ...string) func() []entry {
-	return func() (entries []entry) {
-		room := l.step()
-		for _, key := range keys {
-			if e, known := l.get(key); known {
-				entries = append(entries, e)
-			} else if room >= 0 && !l.full.Load() {
-				e = entry{Key: key, Use: l.horizon(), Ticket: 1 << 63, Salt: 1 << 63}
-				entries, room = append(entries, e), room-e.size()
-			}
-		}
-		return entries
-	}
-}
-
-// deletes returns chores that delete the keys of some entries.
-func (b *fakeMailbox) deletes(used []entry) func() []entry {
-	return func() (entries []entry) {
-		for _, e := range used {
-			entries = append(entries, entry{Key: e.Key, Use: e.Use, Ticket: e.Ticket, Salt: e.Salt, Stage: deleted, Stamp: b.stamp()})
-		}
-		return entries
-	}
-}
-
-// holds checks that a gateway without state finds these keys in use, and no others.
-func (b *fakeMailbox) holds(t *testing.T, kept []entry) {
-	t.Helper()
-	l := b.newLog()
-	if err := l.catchUp(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-	size := 0
-	for _, want := range kept {
-		if e, known := l.get(want.Key); !known || e.Stage == deleted {
-			t.Fatalf("the key %s is forgotten", want.Key)
-		}
-		size += want.size()
-	}
-	if l.live != size {
-		t.Errorf("a deleted key is back: the keys take %d bytes, want %d", l.live, size)
-	}
+	})
+	return client.Delivery{}, err
 }

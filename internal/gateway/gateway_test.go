@@ -90,13 +90,13 @@ func TestResumingSendsOnlyWhatTheClientLacks(t *testing.T) {
 	config := offline(t)
 	g := open(t, config)
 	for _, key := range []string{"ended", "held"} {
-		if err := g.submit(key, bob, []byte("the same"), 0); err != nil {
+		if err := g.submit(key, bob, []byte("the same")); err != nil {
 			t.Fatal(err)
 		}
 	}
 	first := []client.Outcome{{Message: g.client.Pending()[0].Message, Err: mail.ErrConflict}}
 	g.ended(first)
-	g.journal.begin(&record{Key: "unseen", To: bob, Digest: sha256.Sum256(nil), State: pending}, 0)
+	g.journal.begin(&record{Key: "unseen", To: bob, Digest: sha256.Sum256(nil), State: pending})
 	g.Close()
 
 	g = open(t, config)
@@ -113,7 +113,7 @@ func TestResumingSendsOnlyWhatTheClientLacks(t *testing.T) {
 
 func TestAReceiptForOtherContentIsNotGiven(t *testing.T) {
 	g := open(t, offline(t))
-	g.submit("a", bob, []byte("hello"), 0)
+	g.submit("a", bob, []byte("hello"))
 	outcome := client.Outcome{Message: g.client.Pending()[0].Message}
 	outcome.Delivery.Receipt.Attestation.Stream = outcome.Message.Stream
 	g.ended([]client.Outcome{outcome})
@@ -126,7 +126,7 @@ func TestHalfADirectoryIsRefused(t *testing.T) {
 	for _, lost := range []string{"journal.db", "client"} {
 		config := offline(t)
 		g := open(t, config)
-		g.submit("a", bob, nil, 0)
+		g.submit("a", bob, nil)
 		g.Close()
 		os.RemoveAll(filepath.Join(config.Client.Dir, lost))
 		if _, err := Open(config); err == nil || !strings.Contains(err.Error(), "unknown") {

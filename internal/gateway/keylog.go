@@ -1,394 +1,278 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
-	"fmt"
-	"iter"
 	"log/slog"
+	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
-	"github.com/lanternet/lanternet/quorum"
 )
 
-// A gateway's disk may be old, so the network keeps its keys too. They are letters that an identity of
-// their own sends to itself, encrypted, and acknowledges once what they say is written anew or of no more use.
+// A gateway's disk may be old, and copies of it may run at once. So the network keeps its keys too, as unread mail
+// of an identity that follows from its secret. The copies agree there on one signed message for each key.
+//
+// The agreement is Paxos, with the mailbox as the acceptors. No clock has a part in it.
+//
+//  1. A copy opens a term above all that it knows, and reads the log.
+//  2. It writes the claims that count again in its own term, which makes the term whole and all earlier terms void.
+//  3. It writes new claims, and reads the log. If no later term has been opened, those claims are decided.
+//
+// Whoever opens a later term after that reading finds the claims, and carries them on. A gateway that has no
+// rival takes the first two steps once. Receipts and deletions need no term, since nothing undoes them.
 
 const (
-	// sharedBits of that identity's address are the gateway's. So the two have one section, in a network of up to a million nodes.
-	sharedBits = 16
-	// pageSize is the most that a letter takes of a mailbox, and letterRoom what it takes besides its entries.
-	pageSize, letterRoom = 16 << 10, 256
-	// receiptRoom is kept free in an entry for its receipt, so that no outcome makes the log larger.
-	receiptRoom = 96
+	// LeastMailbox is what a log needs to be cleaned before it is full. A node refuses a lower setting.
+	LeastMailbox = 4 * leastCleaned
+	// The log is cleaned while it is larger than leastCleaned + slack × what it says. A step takes an eighth.
+	leastCleaned, slack = 128 << 10, 3
+	// maxCleaned bounds a step, since new messages wait for it.
+	maxCleaned = 4 << 20
+	// maxStreams is well within the 256 over which a client's count of missed letters is exact.
+	maxStreams = 64
+	// maxClaims is how many new claims are written at once, and so how far they can overrun a mailbox's limit.
+	maxClaims = 512
+	// A full log records deletions only deletionBatch at a time, since a letter for each would free no room.
+	deletionBatch = 64
+	// A copy that loses its term waits for up to backoff × the time of its attempt, which counts as at most maxAttempt.
+	backoff, maxAttempt = 6, 2 * time.Second
 )
 
-// stage is how far one use of a key has come. It only grows.
-type stage uint8
+var errDeposed = errors.New("another copy of the gateway has opened a later term")
 
-const (
-	leaving stage = iota // its message may have left
-	givenUp
-	arrived
-	deleted
-)
-
-// entry is what the log says of a key.
-type entry struct {
-	Key string
-	// Use grows with each use of the key. It starts at the horizon, to outrank a deletion that only an old copy still has.
-	// Ticket is that of its record, and Salt that of its message.
-	Use, Ticket, Salt uint64
-	Stage             stage
-	To                client.Identity
-	Digest            quorum.Hash
-	Receipt           *receipt
-	Stamp             uint64 // of the key's last deletion
-
-	// letter is the serial number of the one with the highest edition that has it. outdated is that of the last that has an earlier entry for its key.
-	letter, outdated uint64
-	edition          edition
-	epoch            uint64 // of that letter
-	// lastEpoch is the latest of any letter that has its key, and outdatedEpoch that of any that has an earlier entry for it.
-	lastEpoch, outdatedEpoch uint64
-	// standbys are what letters of later epochs have for its key. One of them is all that counts if its own letter becomes void.
-	standbys []entry
-}
-
-// Code implements the canonical encoding.
-func (e *entry) Code(c *wire.Coder) {
-	c.String(&e.Key, math.MaxUint8)
-	c.Uint(&e.Use)
-	c.Uint(&e.Ticket)
-	c.Uint(&e.Salt)
-	c.Uint(&e.Stamp)
-	if wire.Small(c, &e.Stage, deleted); e.Stage == deleted {
-		return
-	}
-	c.Fixed(e.To[:])
-	e.Digest.Code(c)
-	if wire.Optional(c, &e.Receipt); e.Receipt == nil {
-		c.Fixed(make([]byte, receiptRoom))
-	}
-}
-
-func (e *entry) size() int { return len(wire.Encode(e)) }
-
-// liveSize is the size of an entry that is not deleted, and otherwise 0.
-func (e *entry) liveSize() int {
-	if e.Key == "" || e.Stage == deleted {
-		return 0
-	}
-	return e.size()
-}
-
-// Code implements the canonical encoding.
-func (r *receipt) Code(c *wire.Coder) {
-	r.ID.Code(c)
-	c.Uint(&r.Number)
-	c.String(&r.Key, math.MaxUint16)
-	wire.Small(c, &r.Signers, math.MaxUint16)
-	wire.Small(c, &r.Members, math.MaxUint16)
-	c.Time(&r.Verified)
-}
-
-func (e *entry) compare(other *entry) int {
-	return cmp.Or(cmp.Compare(e.Use, other.Use), cmp.Compare(e.Stage, other.Stage))
-}
-
-// edition puts letters in an order on which all copies agree. Two copies write two streams, which each may read in another order.
-// If they went by that, each could acknowledge the letter that the other keeps.
-type edition struct{ Count, Lot uint64 }
-
-func (e edition) compare(other edition) int {
-	return cmp.Or(cmp.Compare(e.Count, other.Count), cmp.Compare(e.Lot, other.Lot))
-}
-
-// page is what one letter says.
-type page struct {
-	edition edition
-	entries []entry
-	epoch   uint64 // in which its writer had read the log
-}
-
-// Code implements the canonical encoding.
-func (p *page) Code(c *wire.Coder) {
-	c.Uint(&p.edition.Count)
-	c.Uint(&p.edition.Lot)
-	c.Uint(&p.epoch)
-	wire.List(c, &p.entries, mail.MaxPayload)
-}
-
-// firstPage returns as many entries as fit in a letter.
-func firstPage(entries []entry) []entry {
-	count := 0
-	for room := pageSize - letterRoom - 4*binary.MaxVarintLen64; count < len(entries); count++ {
-		if room -= entries[count].size(); room < 0 {
-			break
-		}
-	}
-	return entries[:count]
-}
-
-// logName is what the log's identity follows from, besides the gateway's secret.
-type logName struct {
-	// Device is the gateway's number, so that each device has keys of its own. It never changes, since a gateway that has lost its state could not know that it had.
-	Device uint8
-	// Try is where to start looking for an address that is near enough.
-	Try uint64
-}
-
-// search looks for the log's identity for some tenths of a second, and returns it if it is found. That takes about four searches.
-func (n *logName) search(owner *quorum.Secret) *quorum.Secret {
-	seed, near := owner.Seed(), client.IdentityOf(owner).Address().Prefix(sharedBits)
-	mac := hmac.New(sha256.New, seed[:])
-	for end := n.Try + 1<<sharedBits/4; n.Try < end; n.Try++ {
-		mac.Reset()
-		mac.Write(binary.BigEndian.AppendUint64(append([]byte("lanternet/1/gateway-keys"), n.Device), n.Try))
-		if secret := quorum.NewSecret([32]byte(mac.Sum(nil))); near.Contains(client.IdentityOf(secret).Address()) {
-			return secret
-		}
-	}
-	return nil
-}
-
-// logClient is what a log needs of its client. Tests give it a mailbox in memory.
-type logClient interface {
-	Identity() client.Identity
-	Drain(context.Context) iter.Seq2[client.Letter, error]
-	Ack(...client.Letter) error
-	AckInStream(...client.Letter) error
-	Flush(context.Context) error
-	Acknowledged(context.Context, []mail.Stream) (map[mail.Stream]uint64, error)
-	Close() error
-	post(ctx context.Context, payload []byte) (posting, error)
-}
-
-// posting is a letter on its way.
-type posting interface {
-	Delivered(context.Context) (client.Delivery, error)
-}
-
-// selfClient is a client that writes to itself.
-type selfClient struct{ *client.Client }
-
-func (c selfClient) post(ctx context.Context, payload []byte) (posting, error) {
-	return c.Send(ctx, c.Identity(), payload)
-}
-
-// keyLog is what the network holds of a gateway's keys. One goroutine reads and writes it, and any may call get.
+// keyLog is one copy's part in that agreement. One goroutine uses it.
 type keyLog struct {
-	open   func() (logClient, error)
-	client logClient
-	log    *slog.Logger
-
-	mu      sync.Mutex
-	entries map[string]entry
-
-	full atomic.Bool // it takes no new keys
-
-	news     map[string]bool // keys whose entries have changed since it was last emptied
-	letters  []logLetter     // that are read and not acknowledged, in order
-	serial   uint64          // of the last of those
-	editions uint64          // the highest count that it has seen
-	room
-	stream   mail.Stream // of its last letter
-	others   uint64      // the serial number of the last letter from another stream
-	rivalled time.Time   // when a copy that goes before this one was last seen to write entries anew
-	// beforeHorizon is called before the horizon is moved.
-	beforeHorizon func(uint64) error
-	own           bounds // that this gateway has set, or found when it read the log from its start
-	floor         uint64 // the earliest epoch whose letters count
-}
-
-type logLetter struct {
-	client.Letter
-	serial uint64
-	size   int
-	late   bool // it came after its epoch had ended, and so was not merged
+	*logMailbox
+	term term // its own, or zero once a page of it is in doubt
+	// These facts are yet to be written.
+	receipts  map[string]entry
+	deletions map[string]bool
 }
 
 func newKeyLog(log *slog.Logger) *keyLog {
-	return &keyLog{log: log, entries: map[string]entry{}, news: map[string]bool{}, room: room{capacity: LeastMailbox, low: math.MaxInt}}
+	m := &logMailbox{keys: newKeySet(), room: make(chan struct{}, 1), log: log, heads: map[mail.Stream]uint64{}}
+	m.letters.sizes, m.letters.streams = map[client.Identity]int{}, map[mail.Stream]bool{}
+	return &keyLog{logMailbox: m, receipts: map[string]entry{}, deletions: map[string]bool{}}
 }
 
-func (l *keyLog) get(key string) (entry, bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	e, ok := l.entries[key]
-	return e, ok
+// offer is the claim of a message that is saved and held.
+type offer struct {
+	entry
+	stream mail.Stream // in which it was saved
 }
 
-// spentKey names a ticket in the log. No caller's key is spelt so.
-func spentKey(ticket uint64) string { return fmt.Sprintf("#%x", ticket) }
+// verdict is what becomes of an offer.
+type verdict uint8
 
-// spentEntry says that a record's ticket is done with, where the entry of its key says so no longer.
-func spentEntry(ticket, stamp uint64) entry {
-	return entry{Key: spentKey(ticket), Ticket: ticket, Stage: deleted, Stamp: stamp}
-}
+const (
+	undecided verdict = iota // it is to be offered again
+	granted                  // it is its key's message, and may leave
+	taken                    // its key has another message, or is spent, so it must not leave
+)
 
-func (l *keyLog) spent(ticket uint64) bool {
-	_, ok := l.get(spentKey(ticket))
-	return ok
-}
-
-// horizonKey names the entry which says that deletions up to a stamp may have left the log.
-const horizonKey = "#"
-
-func horizonEntry(stamp uint64) entry { return boundEntry(horizonKey, stamp) }
-
-func (l *keyLog) horizon() uint64 { return l.bound(horizonKey) }
-
-// gone reports whether a record's use of its key is over. One that has an outcome was in the log, and nothing but its deletion takes it away.
-// One that was refused never was in the log, so any later deletion of its key ends it.
-func (l *keyLog) gone(r *record) bool {
-	if r.State == refused {
-		return !r.Doubted && l.doubts(r)
-	}
-	e, known := l.get(r.Key)
-	return e.Ticket == r.Ticket && e.Stage == deleted || l.spent(r.Ticket) || !known && r.State != pending && r.Stamp < l.horizon()
-}
-
-// doubts reports whether a post that the log lacks may be from before its key was last deleted. Another copy may then have sent its message.
-func (l *keyLog) doubts(r *record) bool {
-	e, known := l.get(r.Key)
-	return (!known || e.Stage == deleted) && r.Stamp <= max(e.Stamp, l.horizon())
-}
-
-// answer returns the entry of a pending record's key, and whether that stands for the record. It does unless that uses the key anew, after a deletion.
-func (l *keyLog) answer(r *record) (e entry, stands bool) {
-	e, known := l.get(r.Key)
-	if !known {
-		e.Stage = deleted
-	}
-	return e, e.Stage != deleted || known && e.Ticket == r.Ticket || l.spent(r.Ticket)
-}
-
-// merge takes in a page that the network has. Their order does not matter. One that has been written and not yet read has the highest serial number.
-func (l *keyLog) merge(p page, letter uint64) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.editions = max(l.editions, p.edition.Count)
-	for _, e := range p.entries {
-		e.letter, e.edition, e.epoch = letter, p.edition, p.epoch
-		old, known := l.entries[e.Key]
-		now := old
-		switch {
-		case !known || e.compare(&old) > 0:
-			now, l.live, l.news[e.Key] = e, l.live+e.liveSize()-old.liveSize(), true
-			now.outdated, now.outdatedEpoch = 0, old.lastEpoch
-		case e.compare(&old) < 0:
-			now.outdated, now.outdatedEpoch = letter, max(old.outdatedEpoch, p.epoch)
-		case e.displaces(&old):
-			now.letter, now.edition, now.epoch = letter, p.edition, p.epoch
-		}
-		if now.lastEpoch, now.standbys = max(old.lastEpoch, p.epoch), nil; now.lastEpoch > now.epoch {
-			now.standbys = standbys(now.epoch, slices.Concat(old.standbys, []entry{old, e}))
-		}
-		l.entries[e.Key] = now
-	}
-}
-
-// displaces reports whether an entry's letter is kept rather than that of another for the same key.
-func (e *entry) displaces(other *entry) bool {
-	return cmp.Or(e.compare(other), e.edition.compare(other.edition), cmp.Compare(other.letter, e.letter)) > 0
-}
-
-// standbys returns those of a key's entries that would be kept if the letters of some epoch, or of a later one, became void.
-func standbys(epoch uint64, all []entry) (kept []entry) {
-	for _, e := range all {
-		if e.epoch > epoch && !slices.ContainsFunc(all, func(other entry) bool { return other.epoch >= e.epoch && other.displaces(&e) }) {
-			e.standbys = nil
-			kept = append(kept, e)
+// judgeEach returns what the log says of each offer. They are in order for each recipient.
+func (l *keyLog) judgeEach(offers []offer) []verdict {
+	verdicts, later := make([]verdict, len(offers)), map[mail.Stream]bool{}
+	for i, o := range slices.Backward(offers) {
+		// A spent key does not say which message it had. But offers are claimed in their streams' order.
+		switch e, stage := l.keys.get(o.Key); {
+		case stage == free:
+		case stage == spent && later[o.stream], stage != spent && e.Salt == o.Salt:
+			verdicts[i], later[o.stream] = granted, true
+		default:
+			verdicts[i] = taken
 		}
 	}
-	return kept
+	return verdicts
 }
 
-// read returns once it has all that had been written when it began, by this gateway or by any other copy of it.
-func (l *keyLog) read(ctx context.Context) error {
+// judge is like judgeEach, but the offers behind one that is not granted are undecided.
+func (l *keyLog) judge(offers []offer) []verdict {
+	verdicts, stopped := l.judgeEach(offers), map[client.Identity]bool{}
+	for i, o := range offers {
+		if stopped[o.To] {
+			verdicts[i] = undecided
+		}
+		stopped[o.To] = verdicts[i] != granted
+	}
+	return verdicts
+}
+
+// newClaims returns the claims of offers whose keys are free. It leaves out those behind an offer that is taken,
+// which will be signed anew.
+func (l *keyLog) newClaims(offers []offer) (c contents) {
+	stopped := map[client.Identity]bool{}
+	for i, verdict := range l.judgeEach(offers) {
+		o := &offers[i]
+		stopped[o.To] = stopped[o.To] || verdict == taken
+		if verdict == undecided && !stopped[o.To] && len(c.Entries) < maxClaims {
+			c.Entries = append(c.Entries, o.entry)
+		}
+	}
+	return c
+}
+
+// facts returns those that are due to be written, and forgets those that the log has.
+func (l *keyLog) facts() (c contents) {
+	for key, e := range l.receipts {
+		if claim, stage := l.keys.get(key); stage >= arrived {
+			delete(l.receipts, key)
+		} else {
+			e.Salt = claim.Salt
+			c.Entries = append(c.Entries, e)
+		}
+	}
+	maps.DeleteFunc(l.deletions, func(key string, _ bool) bool {
+		_, stage := l.keys.get(key)
+		return stage == spent
+	})
+	if !l.isFull() || len(l.deletions) >= deletionBatch {
+		c.Spent = blocksOf(slices.Sorted(maps.Keys(l.deletions)))
+	}
+	return c
+}
+
+// settle writes the facts that are due, and has the log decide on offers. If asked, it also sees to it that the log
+// is read. While the log is full, no new claim is made.
+func (l *keyLog) settle(ctx context.Context, offers []offer, asked bool) ([]verdict, error) {
+	if len(offers) > 0 && (!l.isFull() || slices.Max(l.judge(offers)) != undecided) {
+		err := l.commit(ctx, func() contents {
+			if l.isFull() {
+				return l.facts()
+			}
+			return l.facts().and(l.newClaims(offers))
+		})
+		if !errors.Is(err, errLogFull) {
+			return l.judge(offers), err
+		}
+	}
+	for facts := l.facts(); !facts.isEmpty(); facts = l.facts() {
+		if err := l.writeAs(ctx, termless, facts); errors.Is(err, errLogFull) {
+			break
+		} else if err != nil && !errors.Is(err, errNotWritten) {
+			return nil, err
+		}
+	}
+	verdicts := make([]verdict, len(offers))
+	if asked {
+		return verdicts, l.refresh(ctx)
+	}
+	return verdicts, nil
+}
+
+// writeAs writes one page or more of some kind. A term that is not yet whole becomes so only with the last.
+func (l *keyLog) writeAs(ctx context.Context, kind pageKind, c contents) error {
 	var pages []page
-	for before := l.serial; ; {
-		missed, err := l.drain(ctx, &pages)
-		if err == nil && missed { // another copy has acknowledged letters, and may have written them anew only after the drain began
-			continue
+	_, latest, _ := l.keys.head()
+	parts := c.split()
+	for i, part := range parts {
+		pages = append(pages, page{Kind: kind, Term: l.term, contents: part})
+		if kind == whole && latest != l.term && i < len(parts)-1 {
+			pages[i].Kind = restating
 		}
-		if err == nil {
-			l.takeIn(pages)
-			return l.measure(ctx, before)
-		}
-		if !errors.Is(err, client.ErrIncomplete) {
+	}
+	stream, err := l.write(ctx, pages)
+	if kind == opening {
+		l.term.Stream = stream
+	}
+	if err != nil || stream != l.term.Stream {
+		l.term = term{}
+	}
+	return err
+}
+
+// leads reports whether its term is the newest that it knows of.
+func (l *keyLog) leads() bool {
+	newest, _, _ := l.keys.head()
+	return l.term.Count > 0 && l.term == newest
+}
+
+// commit returns once what propose gives is decided, and so is every claim that counts. It may call propose again.
+func (l *keyLog) commit(ctx context.Context, propose func() contents) error {
+	for {
+		began := time.Now()
+		switch err := l.attempt(ctx, propose); {
+		case errors.Is(err, errNotWritten):
+		case errors.Is(err, errDeposed): // the other copy needs some time in which it is left alone
+			if err := pause(ctx, rand.N(backoff*min(time.Since(began), maxAttempt)+1)); err != nil {
+				return err
+			}
+		default:
 			return err
 		}
-		l.log.Warn("the gateway cannot read the keys that it has used, and sends nothing until it has", "reason", err)
 	}
 }
 
-// catchUp is like read. If another copy has moved the bounds, there may be deletions that this one never saw, so it reads from the start.
-func (l *keyLog) catchUp(ctx context.Context) error {
-	if l.client != nil {
-		if err := l.confirm(ctx); !errors.Is(err, errMoved) {
+func (l *keyLog) attempt(ctx context.Context, propose func() contents) error {
+	var restated contents
+	if !l.leads() {
+		newest, _, _ := l.keys.head()
+		l.term = term{Count: newest.Count + 1}
+		if err := l.confirm(ctx, opening, contents{}); err != nil {
 			return err
 		}
+		restated = l.keys.claimsUpTo(math.MaxUint64)
 	}
-	fresh := newKeyLog(l.log)
-	fresh.capacity, fresh.limited, fresh.low = l.capacity, l.limited, l.low // it is the same mailbox
-	var err error
-	if fresh.client, err = l.open(); err != nil {
+	return l.confirm(ctx, whole, restated.and(propose()))
+}
+
+// confirm writes in its term, and then makes sure that no later term has been opened.
+func (l *keyLog) confirm(ctx context.Context, kind pageKind, c contents) error {
+	if err := l.writeAs(ctx, kind, c); err != nil {
 		return err
 	}
-	if err := fresh.read(ctx); err != nil {
-		fresh.close()
+	if err := l.refresh(ctx); err != nil {
 		return err
 	}
-	fresh.countSpare()
-	l.close()
-	l.client, l.news, l.letters, l.serial, l.room = fresh.client, fresh.news, fresh.letters, fresh.serial, fresh.room
-	l.own, l.floor, l.stream, l.others = fresh.bounds(), fresh.floor, fresh.stream, fresh.others
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.entries, l.editions = fresh.entries, fresh.editions
+	if !l.leads() {
+		return errDeposed
+	}
 	return nil
 }
 
-func (l *keyLog) close() {
-	if l.client != nil {
-		_ = l.client.Close() // it has no directory
-	}
-}
-
-func (l *keyLog) drain(ctx context.Context, pages *[]page) (missed bool, err error) {
-	for letter, err := range l.client.Drain(ctx) {
-		if err != nil {
+// tidy takes a step of cleaning if one is due, and reports whether it has.
+func (l *keyLog) tidy(ctx context.Context) (cleaned bool, err error) {
+	letters := &l.letters
+	step := min(max(letters.size/8, leastCleaned/2), maxCleaned)
+	if letters.unread > step || letters.unread > 0 && l.isFull() {
+		if err := l.read(ctx); err != nil {
 			return false, err
 		}
-		if letter.From != l.client.Identity() { // anyone can write to the address
-			if err := l.client.Ack(letter); err != nil {
-				return false, err
-			}
-			continue
-		}
-		var p page
-		if err := wire.Decode(letter.Payload, &p); err != nil {
-			return false, fmt.Errorf("the network holds keys of this gateway in another format: %w", err)
-		}
-		l.serial, missed = l.serial+1, missed || letter.Missed > 0
-		*pages = append(*pages, p)
-		l.noteWriter(letter.Message.Stream, &p)
-		size := len(letter.Payload) + letterRoom
-		letter.Payload, letter.Message.Payload = nil, nil
-		l.letters, l.size = append(l.letters, logLetter{letter, l.serial, size, p.epoch < l.floor}), l.size+size
 	}
-	return missed, nil
+	if len(letters.streams) <= maxStreams && !l.keys.fitsIn((letters.size-leastCleaned)/slack) {
+		return false, nil
+	}
+	if err = l.clean(ctx, step); errors.Is(err, errLogFull) {
+		return false, nil
+	}
+	return true, err
+}
+
+// clean writes again what only the oldest letters say, and then acknowledges them. It relies only on pages of higher
+// editions, so no two copies can each drop the page that the other relies on.
+func (l *keyLog) clean(ctx context.Context, size int) error {
+	var old int
+	err := l.commit(ctx, func() contents {
+		var edition uint64
+		edition, old = l.letters.oldest(size)
+		return l.keys.claimsUpTo(edition).and(l.keys.factsUpTo(edition))
+	})
+	if err != nil {
+		return err
+	}
+	return l.drop(ctx, old)
+}
+
+func pause(ctx context.Context, wait time.Duration) error {
+	select {
+	case <-time.After(wait):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }

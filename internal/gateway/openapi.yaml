@@ -57,7 +57,7 @@ paths:
         "410": {$ref: "#/components/responses/Unknown"}
         "413": {$ref: "#/components/responses/Error", description: The content is too large.}
         "415": {$ref: "#/components/responses/Error", description: "The body is multipart, or has another Content-Encoding."}
-        "422": {$ref: "#/components/responses/Error", description: The key was used for another recipient or other content.}
+        "422": {$ref: "#/components/responses/Error", description: "The key was used for another recipient or other content, or has been deleted."}
         "429": {$ref: "#/components/responses/Refused"}
   /v1/messages/{key}:
     parameters:
@@ -70,16 +70,16 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Delivered"}
         "202": {$ref: "#/components/responses/Pending"}
-        "404": {$ref: "#/components/responses/Error", description: No message has this key.}
+        "404": {$ref: "#/components/responses/Error", description: "No message has this key, or it has been deleted."}
         "410": {$ref: "#/components/responses/Unknown"}
         "422": {$ref: "#/components/responses/Error", description: "The gateway was restored, and has since found that the key had been used for other content."}
         "429": {$ref: "#/components/responses/Refused"}
     delete:
       operationId: forget
-      summary: Forget a message and its receipt. Its key would then send a new message. It waits until the network has that.
+      summary: Forget a message and its receipt. Its key is then spent, unless it was refused. It waits until the network has that.
       responses:
         "204": {description: It is forgotten.}
-        "404": {$ref: "#/components/responses/Error", description: No message has this key.}
+        "404": {$ref: "#/components/responses/Error", description: "No message has this key, or it has been deleted."}
         "409": {$ref: "#/components/responses/Error", description: "It is pending, and cannot be taken back."}
   /v1/messages/{key}/receipt:
     parameters:
@@ -89,7 +89,7 @@ paths:
       summary: The receipt file, which a third party checks with `lanternet verify`.
       responses:
         "200": {description: The file., content: {application/json: {schema: {type: object}}}}
-        "404": {$ref: "#/components/responses/Error", description: No message has this key.}
+        "404": {$ref: "#/components/responses/Error", description: "No message has this key, or it has been deleted."}
         "409": {$ref: "#/components/responses/Error", description: "The message is not delivered, or the gateway was restored from before it was."}
         "503": {$ref: "#/components/responses/Error", description: The anchors did not confirm the key that signed.}
   /v1/mail:
@@ -192,7 +192,7 @@ components:
       description: "Refused: nothing was sent. Post it again later, with the same key."
       content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
     Unknown:
-      description: "Outcome unknown: the message was signed, but can get no receipt. The gateway will not send it again, unless the reason says that a post sends anew."
+      description: "Outcome unknown: the message can get no receipt, or another copy of the gateway has it. The gateway will not send it again."
       content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
     Error:
       description: The call failed.

@@ -60,7 +60,7 @@ func TestNoPartOfARequestIsIgnored(t *testing.T) {
 		headers := append([]string{"Idempotency-Key", "a"}, c.headers...)
 		got := g.call(c.method, "http://localhost"+c.target, c.body, headers...)
 		if got.Code != c.status || !strings.Contains(got.Body.String(), c.cause) {
-			t.Errorf("%s %s %q gives %d %s, want %d %s", c.method, c.target, c.headers, got.Code, got.Body, c.status, c.cause)
+			t.Errorf("%s %q gives %d %s, want %d %s", c.target, c.headers, got.Code, got.Body, c.status, c.cause)
 		}
 	}
 	if got := g.call("GET", "http://localhost/v1/messages/a?wait=0", ""); got.Code != http.StatusNotFound {
@@ -73,10 +73,12 @@ func TestAnEncodedBodyIsTheSameMessage(t *testing.T) {
 	g := open(t, offline(t))
 	for i, text := range []string{"", "a=b&c=%20", strings.Repeat("x", client.MaxPlaintext)} {
 		for _, c := range [][2]string{
-			{"identity", text}, {"GZIP", compressed(gzip.NewWriter, text)}, {"deflate", compressed(zlib.NewWriter, text)},
+			{"identity", text},
+			{"GZIP", compressed(gzip.NewWriter, text)}, {"deflate", compressed(zlib.NewWriter, text)},
 		} {
 			got := g.call("POST", fmt.Sprintf("http://localhost/v1/messages?wait=0&to=%v&to=%[1]v", bob), c[1],
-				"Idempotency-Key", fmt.Sprint(i), "Content-Encoding", c[0], "Content-Type", "application/x-www-form-urlencoded")
+				"Idempotency-Key", fmt.Sprint(i), "Content-Encoding", c[0],
+				"Content-Type", "application/x-www-form-urlencoded")
 			if got.Code != http.StatusAccepted {
 				t.Errorf("%d bytes as %s give %d: %s", len(text), c[0], got.Code, got.Body)
 			}

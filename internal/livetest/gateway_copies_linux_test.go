@@ -70,13 +70,13 @@ func restoredGatewayCatchesUp(l *live) {
 	g.answers(http.StatusUnprocessableEntity, http.MethodGet, "contested", bob)
 	g.answers(http.StatusOK, http.MethodPost, "contested", bob)
 	g.answers(http.StatusOK, http.MethodGet, "saved", bob)
-	g.answers(http.StatusOK, http.MethodPost, "reused", bob)
+	g.answers(http.StatusUnprocessableEntity, http.MethodPost, "reused", bob)
 
 	restart(false, func() { l.check(os.RemoveAll(state)) })
 	g.answers(http.StatusOK, http.MethodGet, "used", bob)
 	g.answers(http.StatusNotFound, http.MethodGet, "deleted", bob)
 	g.answers(http.StatusOK, http.MethodPost, "b", bob)
-	l.holds(secret, "reused", "saved", "deleted", "used", "contested", "a", "b", "c", "reused")
+	l.holds(secret, "reused", "saved", "deleted", "used", "contested", "a", "b", "c")
 }
 
 // ownGateway runs a gateway within the test's process, where bugs can be planted.
@@ -119,5 +119,30 @@ func gatewaysCopyRepeatsADelivery(l *live) {
 		if again := copied.answers(http.StatusOK, http.MethodPost, key, bob); again.Receipt != told.Receipt {
 			l.Errorf("its receipt was %+v, and is %+v", told, again)
 		}
+	}
+}
+
+// Each key is posted to both copies at the same moment. One may call it unknown while the other has it on its way.
+func twoGatewaysSendAKeyOnce(l *live) {
+	alice, secret := secretIn("01"), secretIn("10")
+	bob, copies := client.IdentityOf(secret), []*gatewayProcess{l.ownGateway(alice), l.ownGateway(alice)}
+	keys := numbers(30)
+	for some := range slices.Chunk(keys, 3) {
+		var group sync.WaitGroup
+		for _, key := range some {
+			for _, g := range copies {
+				group.Go(func() { g.outcome(key, bob, key) })
+			}
+		}
+		group.Wait()
+	}
+	for _, key := range keys {
+		first, second := copies[0].outcome(key, bob, key), copies[1].outcome(key, bob, key)
+		if first.State != "delivered" || first.Receipt != second.Receipt {
+			l.Errorf("%s is %+v and %+v", key, first, second)
+		}
+	}
+	if read := slices.Sorted(slices.Values(l.drain(secret))); !slices.Equal(read, slices.Sorted(slices.Values(keys))) {
+		l.Errorf("the mailbox has %d messages: %q", len(read), read)
 	}
 }

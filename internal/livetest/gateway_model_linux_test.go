@@ -12,7 +12,7 @@ import (
 	"github.com/lanternet/lanternet/client"
 )
 
-// keyUse is what a caller knows of one use of a key, from its first post to its deletion.
+// keyUse is what a caller knows of a key, from its first post to its deletion. The key is its text.
 type keyUse struct {
 	text string
 	// saved says that a 202 was given since the gateway was last restored.
@@ -21,7 +21,7 @@ type keyUse struct {
 }
 
 // A caller posts, polls and deletes a few keys, while the gateway is killed, cut off, and put back to any of its backups or to nothing.
-// Half of the keys have the same content at each use. No use makes two messages, and each that was delivered or is still saved makes one.
+// Deleted keys are posted again too. No key makes two messages, and each that is delivered or saved makes one.
 func gatewayKeepsItsWord(l *live) { gatewayHistory(l, 1, 120) }
 
 func gatewayHistory(l *live, seed uint64, steps int) {
@@ -29,15 +29,20 @@ func gatewayHistory(l *live, seed uint64, steps int) {
 	bob, state := client.IdentityOf(secret), l.stateOf("me", "gateway")
 	backups, current := []string{l.TempDir()}, map[string]*keyUse{}
 	var uses []*keyUse
-	var history []string
+	var history, deleted []string
 	fail := func(format string, args ...any) {
 		l.Fatalf("%s\n%s", fmt.Sprintf(format, args...), strings.Join(history, "\n"))
 	}
 	// call takes down an answer. A gateway that is cut off may keep its caller waiting, so it is then let through.
-	call := func(method, key string, wait int) int {
-		path, use, text := fmt.Sprintf("/v1/messages/%s?wait=%d", key, wait), current[key], ""
-		if method == http.MethodPost {
+	call := func(method, slot string, wait int) int {
+		use := current[slot]
+		key, text := use.text, ""
+		path := fmt.Sprintf("/v1/messages/%s?wait=%d", key, wait)
+		switch method {
+		case http.MethodPost:
 			path, text = fmt.Sprintf("/v1/messages?to=%v&wait=%d", bob, wait), use.text
+		case http.MethodDelete:
+			path = "/v1/messages/" + key
 		}
 		through := time.AfterFunc(300*time.Millisecond, func() { g.cutOff.Store(false) })
 		status, _ := g.ask(method, path, key, text)
@@ -52,7 +57,8 @@ func gatewayHistory(l *live, seed uint64, steps int) {
 			if use.saved = false; use.delivered || !use.restored {
 				fail("%s is unknown", key)
 			}
-		case status == http.StatusNotFound && (use.delivered || use.saved), status == 0, status > http.StatusGone:
+		case status == http.StatusNotFound && (use.delivered || use.saved), status == 0, status > http.StatusGone,
+			status == http.StatusBadRequest:
 			fail("%s is lost or refused", key)
 		}
 		return status
@@ -63,10 +69,7 @@ func gatewayHistory(l *live, seed uint64, steps int) {
 		switch step := random.IntN(12); {
 		case step < 6:
 			if use == nil {
-				use = &keyUse{text: key}
-				if key < "2" {
-					use.text = fmt.Sprint(key, "-", len(uses))
-				}
+				use = &keyUse{text: fmt.Sprint(key, "-", len(uses))}
 				current[key], uses = use, append(uses, use)
 			}
 			call(http.MethodPost, key, 0)
@@ -75,7 +78,13 @@ func gatewayHistory(l *live, seed uint64, steps int) {
 			}
 			if call(http.MethodDelete, key, 0) == http.StatusNoContent {
 				delete(current, key)
+				deleted = append(deleted, use.text)
 			}
+		case step < 9 && len(deleted) > 0:
+			text := deleted[random.IntN(len(deleted))]
+			g.cutOff.Store(false)
+			status, _ := g.ask(http.MethodPost, fmt.Sprintf("/v1/messages?to=%v&wait=0", bob), text, text)
+			history = append(history, fmt.Sprint("POST of the deleted ", text, ": ", status))
 		case step == 9 || step == 10:
 			history = append(history, fmt.Sprint("backup ", len(backups), ", offline: ", offline))
 			g.restart(offline, func() {

@@ -9,13 +9,14 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/node"
 )
 
 // The nodes' mailboxes hold 1 MiB. More than that is written of keys that come and go, and then there are more keys than fit.
-// At last they are all deleted, which is more than the log remembers, and copies from before that go on.
+// At last they are all deleted, and copies from before that go on.
 func gatewayOutgrowsItsMailbox(l *live) {
 	const callers = 40
 	g, others, keys := l.fickleGateway(), l.TempDir(), make([][]string, callers)
@@ -29,12 +30,14 @@ func gatewayOutgrowsItsMailbox(l *live) {
 		}
 		group.Wait()
 	}
-	// add has each caller add keys until one is refused, and use one more for some rounds. Then the gateway's disk is lost.
+	// add has each caller add keys until one is refused, and use and delete one more in each of some rounds.
+	// Then the gateway's disk is lost.
 	add := func(more, rounds int) {
 		each(func(caller int, stem string) {
-			for range rounds {
-				g.outcome(stem, to, "")
-				g.ask(http.MethodDelete, "/v1/messages/"+stem, "", "")
+			for round := range rounds {
+				key := fmt.Sprint(stem, rounds, "-", round)
+				g.outcome(key, to, "")
+				g.ask(http.MethodDelete, "/v1/messages/"+key, "", "")
 			}
 			for range more {
 				key := fmt.Sprint(stem, len(keys[caller]))
@@ -87,13 +90,16 @@ func gatewayOutgrowsItsMailbox(l *live) {
 			}
 		}
 	})
-	g.answers(http.StatusOK, http.MethodPost, "after", bob)
+	for g.outcome("after", bob, "after").State == "refused" { // the section tells of room within seconds
+		time.Sleep(100 * time.Millisecond)
+	}
 
 	g.restart(false, restore)
-	g.answers(http.StatusOK, http.MethodPost, "on-disk", bob)
-	old.answers(http.StatusOK, http.MethodPost, "in-memory", bob)
-	l.holds(secret, "on-disk", "in-memory", "unsent", "after", "on-disk", "in-memory")
-	g.answers(http.StatusGone, http.MethodGet, "unsent", bob)
+	g.answers(http.StatusUnprocessableEntity, http.MethodPost, "on-disk", bob)
+	old.answers(http.StatusNotFound, http.MethodGet, "unsent", bob)
+	old.answers(http.StatusUnprocessableEntity, http.MethodPost, "in-memory", bob)
+	g.answers(http.StatusNotFound, http.MethodGet, "unsent", bob)
+	l.holds(secret, "on-disk", "in-memory", "unsent", "after")
 }
 
 // Two copies write more than the mailbox holds, so each writes the log anew under the other. Each keeps a key of every round.
@@ -109,9 +115,10 @@ func twoGatewaysShareTheirKeys(l *live) {
 			var ids []string
 			for round := range rounds {
 				ids = append(ids, own.outcome(fmt.Sprint(stem, round), bob, "").Receipt.ID)
-				for range 12 {
-					own.outcome(stem, bob, "")
-					own.ask(http.MethodDelete, "/v1/messages/"+stem, "", "")
+				for i := range 12 {
+					key := fmt.Sprint(stem, round, "-", i)
+					own.outcome(key, bob, "")
+					own.ask(http.MethodDelete, "/v1/messages/"+key, "", "")
 				}
 				for i, id := range ids {
 					if again := other.outcome(fmt.Sprint(stem, i), bob, ""); id == "" || again.Receipt.ID != id {

@@ -1,6 +1,6 @@
 # GA1. Two copies of a gateway whose clocks disagree can mistake the order of a post and a deletion
 
-State: open. It is what is left of [BI8](BI8.md).
+State: fixed. It was what is left of [BI8](BI8.md).
 
 **Found by.** The developer who was fixing BI8.
 
@@ -8,9 +8,11 @@ State: open. It is what is left of [BI8](BI8.md).
 
 **Cause.** Neither copy had heard from the other, so only their clocks say which came first.
 
-**Fix.** None is possible while a gateway that is cut off answers 202. A post from before the deletion must not be sent, and one from after it must. With a wrong clock the two leave the same disk and the same log.
+**At first** no fix seemed possible while a gateway that is cut off answers 202. A post from before the deletion must not be sent, and one from after it must. With a wrong clock the two leave the same disk and the same log.
 A margin would only turn repeats into messages that are never sent. To give no 202 without the network would do, but to save mail in an outage is what the gateway is for, and `TestOneKeyMakesOneMessage` demands it.
 
-**Test.** `TestAPostFromBeforeADeletionByASlowClockIsNotSent`, in `internal/gateway`, which is expected to fail.
+**Fix.** That proof assumes that a post after a deletion must be sent. A deleted key is now spent, so the order does not matter: see [the log of keys](../gateway-keys.md).
 
-**Known issue.** If one copy of a gateway saves a post while it is cut off, and another deletes that key, their clocks decide which came first. If those differ by more than the time between the two, the message may come twice, or be called `unknown` and not be sent. Keys that are not deleted are safe.
+**Test.** `TestALatePostOfADeletedKeyIsNotSentAndLosesNoLaterOne`, `TestADeletedKeyIsSpent` and `TestCopiesAgreeOnOneMessageForEachKey`, in `internal/gateway`. "a gateway that is restored late repeats nothing" in `TestApplications`.
+
+**Cost.** A key cannot be used again, and spent keys take room for good: about 16 bytes each, or for each 1,000 that count up.

@@ -1,6 +1,6 @@
 # GB5. A gateway stops while its section's mailboxes are set smaller than its keys
 
-State: open.
+State: fixed.
 
 **Found by.** A tester who was attacking the fix of [GA15](GA15.md), on real processes, twice in two.
 
@@ -11,6 +11,8 @@ State: open.
 **Tries that failed.** Three were dropped on paper, and none was built. To acknowledge a letter before its other keys are written anew forgets them, if the gateway is killed in between and its disk is lost.
 A second sender would have room, by the rule of shares, but that is a new format. To answer 429 meanwhile would free nothing, and deletions would still wait.
 
-**Test.** `TestKeysCanBeDeletedFromAMailboxThatHasShrunk`, in `internal/gateway`, which is expected to fail. It also shows that all keys are there once the limit is raised.
+**Fix.** [The log's new format](../gateway-keys.md) has the second sender. A refusal makes the log full at once, so new keys get 429, and a deletion no longer waits for room.
 
-**Known issue.** If a section's operators lower `mailbox` to about what a gateway's keys already take, or less, that gateway can neither send nor delete, and its calls wait where they should get 429, until the setting is raised again. No key is forgotten.
+**Test.** `TestRoom/AMailboxThatHasShrunk`, in `internal/gateway`.
+
+**Cost.** If the keys take far more than the new limit, cleaning can use up the second sender's share before it frees any room. The answer then stays 429 until the setting is raised, or the gateway is given a new log. No key is forgotten.

@@ -12,7 +12,6 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 
 - [K3](K3.md): If over a third of a section's members are lost at once together with their keys, its addresses can send and receive no more mail, and mail that was accepted for them waits for ever. What it had recorded can still be read. (`TestASectionGoesOnThatHasLostTwelveOfTwentyFive`)
 - [RV3](RV3.md): A reader can be served a message that no honest member of its section ever records. If the network is then down for over five hours, old disks make the sender's section forget that message, and an old copy of the sender signs another for its number, the other gets a receipt and that reader cannot take it. (`TestNoRivalOfMailThatWasReadIsPromisedAfterALostDisk`)
-- [GA1](GA1.md): If one copy of a gateway saves a post while it is cut off, and another deletes that key, their clocks decide which came first. If those differ by more than the time between the two, the message may come twice, or be called `unknown` and not be sent. Keys that are not deleted are safe. (`TestAPostFromBeforeADeletionByASlowClockIsNotSent`)
 
 ## Collapse under overload
 
@@ -35,7 +34,6 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 - [RM1](RM1.md): In a section that is full, a hostile member can add 768 KiB to every disk at each handover, and all that it has gathered if so many honest members are slow that a quorum needs its report, or to a member that catches up from it. Nothing is lost, but a disk that fills so [makes its node wait](RM4.md). (`TestAReportThatAQuorumNeedsFillsNoDisk`)
 - [DK5](DK5.md): If something else keeps taking all the room that is freed on a node's disk, or a handover brings more than the disk holds, the node uses up what it has set aside and then waits for room, as if it were paused; a file system that reports a full disk only at a sync still stops it. Nothing is lost, but if that befalls over a third of a section, its mail cannot be read meanwhile. (`TestAStoreGoesOnForGoodWithoutAnyRoom`)
 - [EG2](EG2.md): If a bug made a node panic on its own stored mail or keys at every start, it would keep its data, log the panic and refuse calls until its program was mended. No such bug is known. (`TestAPoisonedRecordDoesNotKeepANodeDown/a_message`)
-- [GB5](GB5.md): If a section's operators lower `mailbox` to about what a gateway's keys already take, or less, that gateway can neither send nor delete, and its calls wait where they should get 429, until the setting is raised again. No key is forgotten. (`TestKeysCanBeDeletedFromAMailboxThatHasShrunk`)
 
 ## Late mail
 

@@ -47,6 +47,7 @@ func all() []mutant {
 		firstContact(),
 		floodMutants(),
 		forkedAsker(),
+		gatewayMutants(),
 		handoverMutants(),
 		hostileMutants(),
 		judgeMutants(),

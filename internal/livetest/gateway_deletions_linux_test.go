@@ -45,45 +45,40 @@ func (g *fickleGateway) backUpPending(to client.Identity, keys ...string) (resto
 	return restore
 }
 
-// After the backup its two pending keys are deleted and used again, and the second is deleted once more.
-func restoredGatewayRepeatsNoKeyThatWasReused(l *live) {
+// The backup has three pending keys. The first and the last are deleted after it.
+func restoredGatewayRepeatsNoDeletedKey(l *live) {
 	secret, g := secretIn("11"), l.fickleGateway()
 	bob := client.IdentityOf(secret)
-	restore := g.backUpPending(bob, "a", "b")
-	for _, key := range []string{"a", "b"} {
+	restore := g.backUpPending(bob, "a", "b", "c")
+	for _, key := range []string{"a", "c"} {
 		g.answers(http.StatusNoContent, http.MethodDelete, key, bob)
-		g.answers(http.StatusOK, http.MethodPost, key, bob, key+" anew")
+		g.answers(http.StatusUnprocessableEntity, http.MethodPost, key, bob, key+" anew")
 	}
-	g.answers(http.StatusNoContent, http.MethodDelete, "b", bob)
 	g.restart(false, restore)
-	g.answers(http.StatusOK, http.MethodPost, "c", bob)
-	l.holds(secret, "a", "b", "a anew", "b anew", "c")
-	g.answers(http.StatusOK, http.MethodGet, "a", bob)
-	g.answers(http.StatusNotFound, http.MethodGet, "b", bob)
+	g.answers(http.StatusOK, http.MethodPost, "d", bob)
+	l.holds(secret, "a", "b", "c", "d")
+	g.answers(http.StatusNotFound, http.MethodGet, "a", bob)
+	g.answers(http.StatusOK, http.MethodGet, "b", bob)
+	g.answers(http.StatusUnprocessableEntity, http.MethodPost, "c", bob)
 }
 
-// The key is pending in the backup, is deleted after it, and is used again before the restored gateway can know that.
-func restoredGatewayLosesNoKeyThatIsReused(l *live) {
+// The key is pending in the backup, is deleted after it, and is posted again before the restored gateway can know that.
+func restoredGatewayLosesNothingBehindADeletedKey(l *live) {
 	secret, g := secretIn("11"), l.fickleGateway()
 	bob := client.IdentityOf(secret)
 	restore := g.backUpPending(bob, "ping")
 	g.answers(http.StatusNoContent, http.MethodDelete, "ping", bob)
 	g.restart(true, restore)
-	g.post("between", bob, "between", 0)
-	g.post("ping", bob, "ping", 0)
+	for _, key := range []string{"between", "ping", "after"} {
+		g.post(key, bob, key, 0)
+	}
 	g.restart(false, func() {})
 	g.answers(http.StatusOK, http.MethodPost, "last", bob)
-	l.holds(secret, "ping", "between", "ping", "last")
-
-	restore = g.backUpPending(bob, "other")
-	g.answers(http.StatusNoContent, http.MethodDelete, "other", bob)
-	g.restart(true, restore)
-	time.AfterFunc(500*time.Millisecond, func() { g.cutOff.Store(false) })
-	g.answers(http.StatusOK, http.MethodPost, "other", bob, "other content")
+	l.holds(secret, "ping", "between", "after", "last")
 }
 
 // The key stays pending since the mailbox is full. Another copy can only call it unknown, and deletes it.
-func gatewayWithAnOldMemoryLosesNoPendingKeyThatIsReused(l *live) {
+func keyThatACopyDeletesOnItsWayArrivesOnce(l *live) {
 	me, secret, others := l.name("me", "01"), secretIn("10"), l.TempDir()
 	bob := client.IdentityOf(secret)
 	l.check(node.WriteKey(filepath.Join(others, "me", "identity.key"), me))
@@ -110,7 +105,8 @@ func gatewayWithAnOldMemoryLosesNoPendingKeyThatIsReused(l *live) {
 		status, _ = old.ask(http.MethodGet, "/v1/messages/ping", "", "")
 	}
 	old.answers(http.StatusOK, http.MethodPost, "last", bob)
-	if got := slices.DeleteFunc(l.drain(secret), func(text string) bool { return text[0] == 0 }); !slices.Equal(got, []string{text, text, "last"}) {
+	got := slices.DeleteFunc(l.drain(secret), func(text string) bool { return text[0] == 0 })
+	if !slices.Equal(got, []string{text, "last"}) {
 		l.Errorf("the mailbox has %.4q", got)
 	}
 }
@@ -131,9 +127,9 @@ func gatewayRestoredLateRepeatsNothing(l *live) {
 	g.restart(false, restore)
 	g.answers(http.StatusOK, http.MethodPost, "b", bob)
 	l.holds(secret, "a", "b")
-	g.answers(http.StatusGone, http.MethodGet, "a", bob)
-	g.answers(http.StatusOK, http.MethodPost, "a", bob, "a anew")
-	l.holds(secret, "a", "b", "a anew")
+	g.answers(http.StatusNotFound, http.MethodGet, "a", bob)
+	g.answers(http.StatusUnprocessableEntity, http.MethodPost, "a", bob, "a anew")
+	l.holds(secret, "a", "b")
 }
 
 func gatewayWithAnOldMemoryKnowsOfDeletions(l *live) {
@@ -145,9 +141,13 @@ func gatewayWithAnOldMemoryKnowsOfDeletions(l *live) {
 	old.answers(http.StatusOK, http.MethodPost, "1", bob)
 	original := l.gateway("--identities", others)
 	original.answers(http.StatusNoContent, http.MethodDelete, "ping", bob)
+	original.answers(http.StatusOK, http.MethodPost, "pong", bob)
+	original.answers(http.StatusNoContent, http.MethodDelete, "pong", bob)
 	original.kill()
-	old.answers(http.StatusOK, http.MethodPost, "ping", bob)
-	l.holds(secret, "ping", "1", "ping")
+	for _, key := range []string{"pong", "ping"} {
+		old.answers(http.StatusUnprocessableEntity, http.MethodPost, key, bob)
+	}
+	l.holds(secret, "ping", "1", "pong")
 }
 
 // A backup of a running gateway takes its files one by one. Here the journal is the older, and lacks a key that the client has saved.
@@ -181,11 +181,14 @@ func eitherGatewayAnswersForAKey(l *live) {
 	a.answers(http.StatusOK, http.MethodPost, "tock", bob)
 	b.answers(http.StatusOK, http.MethodGet, "tock", bob)
 	a.answers(http.StatusNoContent, http.MethodDelete, "tick", bob)
-	a.answers(http.StatusOK, http.MethodPost, "tick", bob)
-	b.answers(http.StatusNoContent, http.MethodDelete, "tick", bob)
-	a.answers(http.StatusNotFound, http.MethodGet, "tick", bob)
-	b.answers(http.StatusOK, http.MethodPost, "tick", bob)
-	if got := slices.Sorted(slices.Values(l.drain(secret))); !slices.Equal(got, []string{"tick", "tick", "tick", "tock"}) {
+	b.answers(http.StatusNoContent, http.MethodDelete, "tock", bob)
+	b.answers(http.StatusOK, http.MethodPost, "next", bob)
+	a.answers(http.StatusOK, http.MethodGet, "next", bob)
+	for _, key := range []string{"tick", "tock"} { // both have read the log since
+		a.answers(http.StatusNotFound, http.MethodGet, key, bob)
+		b.answers(http.StatusUnprocessableEntity, http.MethodPost, key, bob)
+	}
+	if got := slices.Sorted(slices.Values(l.drain(secret))); !slices.Equal(got, []string{"next", "tick", "tock"}) {
 		l.Errorf("the mailbox has %q", got)
 	}
 }

@@ -1,0 +1,119 @@
+package gateway
+
+import (
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lanternet/lanternet/internal/boltfile"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// Package livetest/stored opens what a release really wrote. These tests have the cases that its data lacks.
+
+func TestWhatALogOfFormat1SaysOfEachKey(t *testing.T) {
+	used := func(key string, count uint64) formerEntry {
+		return formerEntry{entry: entry{Key: key, Receipt: &receipt{}}, count: count, stage: 2}
+	}
+	deleted := func(key string, count uint64) formerEntry {
+		return formerEntry{entry{Key: key}, formerUse{Ticket: 1, Stamp: 200}, count, formerDeleted}
+	}
+	pages := []formerPage{
+		{epoch: 7, entries: []formerEntry{
+			deleted(formerSeal, 7), deleted(formerHorizon, 100), {entry: entry{Key: "leaving"}}, used("reused", 1),
+			deleted("deleted", 0), deleted("pending anew", 0), deleted("pending before", 0), deleted("the same use", 0),
+			deleted("a repeat", 0), deleted("#3", 0), deleted("used since", 0),
+		}},
+		{epoch: 7, entries: []formerEntry{used("reused", 0), deleted("reused", 0), used("deleted", 0)}},
+		{epoch: 6, entries: []formerEntry{used("void", 0)}},
+	}
+	pending := formerUses{
+		"pending anew": {2, 300}, "pending before": {2, 150}, "the same use": {1, 300}, "a repeat": {3, 300},
+		"ancient": {2, 50}, "new": {2, 150},
+	}
+	keys := newKeySet()
+	keys.merge(page{contents: contents{Entries: []entry{{Key: "used since", Receipt: &receipt{}}}}}, [8]byte{})
+	pending.convert(pages, keys)
+	for key, want := range map[string]stage{
+		"leaving": claimed, "reused": arrived, "used since": arrived, "void": free, "pending anew": free,
+		"deleted": spent, "pending before": spent, "the same use": spent, "a repeat": spent,
+	} {
+		if _, got := keys.get(key); got != want {
+			t.Errorf("%s has stage %d, want %d", key, got, want)
+		}
+	}
+	if doubted := pending.doubted(keys); !slices.Equal(doubted, []string{"ancient"}) {
+		t.Errorf("it doubts %q", doubted)
+	}
+}
+
+// editJournal changes the journal of a gateway that is closed.
+func editJournal(t *testing.T, config Config, edit func(*boltfile.Tx)) {
+	t.Helper()
+	db, err := boltfile.Open(filepath.Join(config.Client.Dir, "journal.db"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	if err := db.Update(func(tx *boltfile.Tx) error { edit(tx); return nil }); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAJournalOfFormat1IsMigrated(t *testing.T) {
+	config := offline(t)
+	g := open(t, config)
+	g.submit("pending", bob, nil)
+	g.Close()
+	editJournal(t, config, func(tx *boltfile.Tx) {
+		tx.Bucket(formatBucket).Delete(formatBucket)
+		doubted := map[string]any{"Key": "doubted", "State": refused, "Doubted": true}
+		put(tx.Bucket(recordBucket), []byte("doubted"), doubted)
+		for _, key := range []string{"pending", "reposted"} {
+			repost := map[string]any{"Record": record{Key: key, To: bob, State: pending}, "Posts": []formerUse{{1, 2}}}
+			put(tx.Bucket([]byte("reposts")), []byte(key), repost)
+		}
+	})
+	g = open(t, config)
+	for key, want := range map[string]int{"pending": 202, "reposted": 202, "doubted": http.StatusGone} {
+		if got := g.call("GET", "http://localhost/v1/messages/"+key+"?wait=0", ""); got.Code != want {
+			t.Errorf("%s gives %d, want %d: %s", key, got.Code, want, got.Body)
+		}
+	}
+	if sent := g.client.Sent(bob); sent != 2 {
+		t.Errorf("%d messages are signed", sent)
+	}
+}
+
+func TestAJournalOfALaterFormatIsRefused(t *testing.T) {
+	config := offline(t)
+	open(t, config).Close()
+	editJournal(t, config, func(tx *boltfile.Tx) { put(tx.Bucket(formatBucket), formatBucket, 3) })
+	_, err := Open(config)
+	if err == nil || !strings.Contains(err.Error(), "has format 3, and this build reads 1 and 2") {
+		t.Error(err)
+	}
+}
+
+// A gateway that has lost its state has only its configuration to find its keys by.
+func TestAGatewayStartsOnlyWithTheNumberOfItsLog(t *testing.T) {
+	config := offline(t)
+	for _, c := range []struct {
+		device, keyLog uint8
+		cause          string
+	}{
+		{0, 0, ""}, {1, 0, ""}, {2, 0, "--key-log 1"}, {2, 1, ""},
+		{0, 2, ""}, {2, 0, ""}, {0, 0, "--key-log 2"}, {0, 1, "--key-log 2"},
+	} {
+		config.Client.Device, config.KeyLog = mail.Device{Number: c.device, Of: min(c.device, 1) * 2}, c.keyLog
+		g, err := Open(config)
+		if err == nil {
+			g.Close()
+		}
+		if (err == nil) != (c.cause == "") || err != nil && !strings.Contains(err.Error(), c.cause) {
+			t.Fatalf("%+v: %v", c, err)
+		}
+	}
+}

@@ -1,0 +1,303 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/wire"
+)
+
+// user keeps the books of one gateway's keys.
+type user struct {
+	*fakeMailbox
+	t     *testing.T
+	log   *keyLog
+	live  []string
+	spent []string
+}
+
+func withUser(t *testing.T, limit int, do func(*user)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeoutCause(t.Context(), 24*time.Hour, errors.New("the log is stuck"))
+		defer cancel()
+		u := &user{fakeMailbox: newFakeMailbox(ctx, limit, 1), t: t}
+		u.restart()
+		do(u)
+	})
+}
+
+func (u *user) check(err error) {
+	if u.t.Helper(); err != nil {
+		u.t.Fatal(err)
+	}
+}
+
+// restart starts a new log, which is told of the deletions that the journal has and the network lacks.
+func (u *user) restart() {
+	old := u.log
+	u.log = u.newLog()
+	if u.check(u.log.read(u.ctx)); old != nil {
+		u.log.deletions = old.deletions
+	}
+}
+
+func (u *user) settle(offers []offer) []verdict {
+	verdicts, err := u.log.settle(u.ctx, offers, false)
+	for again := err == nil; again && err == nil; {
+		again, err = u.log.tidy(u.ctx)
+	}
+	u.check(err)
+	return verdicts
+}
+
+// use sends as many of some keys as the log grants, and returns how many that is.
+func (u *user) use(keys ...string) (count int) {
+	offers := make([]offer, len(keys))
+	for i, key := range keys {
+		offers[i].entry = entry{Key: key, Salt: rand.Uint64()}
+	}
+	for i, verdict := range u.settle(offers) {
+		if verdict == granted {
+			u.log.receipts[keys[i]] = entry{Key: keys[i], Receipt: &receipt{Verified: time.Now()}}
+			u.live, count = append(u.live, keys[i]), count+1
+		}
+	}
+	u.settle(nil)
+	return count
+}
+
+// fill uses new keys, so many at a time, until the log takes no more.
+func (u *user) fill(batch int) {
+	for u.use(randomKeys(batch)...) > 0 {
+	}
+	if !u.log.isFull() {
+		u.t.Fatal("it refuses keys, and is not full")
+	}
+}
+
+// forget deletes the last keys that are in use.
+func (u *user) forget(count int) {
+	for _, key := range u.live[len(u.live)-count:] {
+		u.log.deletions[key], u.spent = true, append(u.spent, key)
+	}
+	u.live = u.live[:len(u.live)-count]
+	u.settle(nil)
+}
+
+func randomKeys(count int) (keys []string) {
+	for range count {
+		keys = append(keys, fmt.Sprintf("%016x%016x", rand.Uint64(), rand.Uint64()))
+	}
+	return keys
+}
+
+// isWhole checks what a gateway with no state finds.
+func (u *user) isWhole() {
+	u.t.Helper()
+	time.Sleep(time.Minute)
+	u.settle(nil)
+	u.restart()
+	for want, keys := range map[stage][]string{arrived: u.live, spent: u.spent} {
+		for _, key := range keys {
+			if _, stage := u.log.keys.get(key); stage != want {
+				u.t.Fatalf("%s is forgotten: its stage is %d, want %d", key, stage, want)
+			}
+		}
+	}
+}
+
+func TestRoom(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it fills mailboxes")
+	}
+	// The newest keys go first and one at a time, which frees room most slowly.
+	for _, batch := range []int{1, 50, 1000} {
+		t.Run(fmt.Sprint("DeletionsFreeAFullLog/", batch), func(t *testing.T) {
+			withUser(t, 1<<20, func(u *user) {
+				for round := range 3 {
+					u.fill(batch)
+					t.Logf("it is full with %d keys in use, and %d spent", len(u.live), len(u.spent))
+					for len(u.live) > 500 {
+						if u.forget(1); len(u.live)%900 == 0 {
+							u.restart()
+						}
+					}
+					if time.Sleep(time.Minute); u.use(randomKeys(1)...) == 0 {
+						t.Fatalf("in round %d the log can make no room", round)
+					}
+				}
+				u.isWhole()
+			})
+		})
+	}
+	// GB5. Keys that take far more than the new limit may need it raised again, but no call waits for that.
+	for count, raised := range map[int]bool{6000: false, 10000: true} {
+		t.Run(fmt.Sprint("AMailboxThatHasShrunk/", count), func(t *testing.T) {
+			withUser(t, 256<<20, func(u *user) {
+				for range count / 500 {
+					u.use(randomKeys(500)...)
+				}
+				u.locked(func() { u.limit = 1 << 20 })
+				if u.use("more") > 0 || !u.log.isFull() {
+					t.Fatal("it takes more keys")
+				}
+				for len(u.live) > 0 {
+					u.forget(10)
+				}
+				if raised {
+					u.locked(func() { u.limit = 256 << 20 })
+				}
+				if time.Sleep(time.Minute); u.use("after") == 0 {
+					t.Fatal("the log can make no room")
+				}
+				u.isWhole()
+			})
+		})
+	}
+	t.Run("KeysThatCountUpNeverFillIt", func(t *testing.T) {
+		withUser(t, LeastMailbox, func(u *user) {
+			for round := range 200 {
+				keys := make([]string, 500)
+				for i := range keys {
+					keys[i] = fmt.Sprint("order-", round*len(keys)+i)
+				}
+				if u.use(keys...) < len(keys) {
+					t.Fatalf("the log can make no room after %d keys", len(u.spent))
+				}
+				u.forget(len(keys))
+			}
+			u.isWhole()
+		})
+	})
+	t.Run("OtherKeysFillAThirdOfIt", func(t *testing.T) {
+		withUser(t, 1<<20, func(u *user) {
+			for u.use(randomKeys(200)...) > 0 {
+				u.forget(len(u.live))
+			}
+			if t.Logf("it is full with %d spent keys", len(u.spent)); len(u.spent) < 15000 {
+				t.Error("that is too few")
+			}
+			u.live = nil // whose receipts may have found no room
+			u.isWhole()
+		})
+	})
+	t.Run("RestartsLeaveFewStreams", func(t *testing.T) {
+		withUser(t, 256<<20, func(u *user) {
+			for range 3 * maxStreams {
+				u.restart()
+				u.use(randomKeys(1)...)
+			}
+			if u.isWhole(); len(u.log.letters.streams) > maxStreams+1 {
+				t.Errorf("the log has %d streams", len(u.log.letters.streams))
+			}
+		})
+	})
+}
+
+// GA1: the copy has saved its post while it was cut off, and its claim reaches the log after the key's deletion.
+func TestALatePostOfADeletedKeyIsNotSentAndLosesNoLaterOne(t *testing.T) {
+	withUser(t, 1<<20, func(u *user) {
+		u.use("first")
+		late := u.log
+		u.restart()
+		u.use("a")
+		u.forget(1)
+		offers := []offer{{entry: entry{Key: "a", Salt: 1}}, {entry: entry{Key: "b", Salt: 2}}}
+		verdicts, err := late.settle(u.ctx, offers, false)
+		if _, stage := late.keys.get("b"); err != nil || verdicts[0] != taken || stage != free {
+			t.Errorf("the verdicts are %v, and the later key's stage is %d: %v", verdicts, stage, err)
+		}
+	})
+}
+
+// The original has sent the first message and deleted its key, and was lost before it sent the second.
+func TestAMessageBehindADeletedKeyIsSentFromABackup(t *testing.T) {
+	withUser(t, 1<<20, func(u *user) {
+		offers := []offer{{entry: entry{Key: "a", Salt: 1}}, {entry: entry{Key: "b", Salt: 2}}}
+		u.settle(offers)
+		u.live = []string{"a"}
+		u.forget(1)
+		u.restart()
+		if verdicts := u.settle(offers); !slices.Equal(verdicts, []verdict{granted, granted}) {
+			t.Errorf("the verdicts are %v", verdicts)
+		}
+	})
+}
+
+// The claims take several pages, and the copy that restates them is killed when only the first has arrived.
+func TestATermCountsOnlyOnceItIsWhole(t *testing.T) {
+	withUser(t, 1<<30, func(u *user) {
+		var offers []offer
+		for _, key := range randomKeys(2 * maxClaims) {
+			offers = append(offers, offer{entry: entry{Key: key}})
+		}
+		u.settle(offers)
+		u.settle(offers)
+		u.restart()
+		u.settle(offers[:1])
+		u.locked(func() { u.letters = u.letters[:len(u.letters)-1] })
+		u.restart()
+		if slices.Contains(u.log.judge(offers), undecided) {
+			t.Error("a claim is forgotten")
+		}
+	})
+}
+
+func TestAStrangersLetterIsDropped(t *testing.T) {
+	withUser(t, 1<<20, func(u *user) {
+		stranger := &fakeWriter{box: u.fakeMailbox}
+		stranger.stream.Sender[0] = 9
+		letter, _ := stranger.post(u.ctx, (&page{contents: contents{Spent: blocksOf([]string{"a"})}}).encode())
+		letter.Delivered(u.ctx)
+		if u.use("a") != 1 || u.sizes[client.Identity{9}] > 0 {
+			t.Error("the letter counts, or still takes room")
+		}
+	})
+}
+
+func TestOnlyTheDeletedKeysOfABlockAreSpent(t *testing.T) {
+	keys := []string{"a", "a0", "a00", "a000", "a0000", "a1", "a01", "a1000", "a2000", "7", "07", "1007", "a1b"}
+	for _, deleted := range keys {
+		set := newKeySet()
+		set.merge(page{contents: contents{Spent: blocksOf([]string{deleted})}}, [8]byte{})
+		for _, key := range keys {
+			if _, stage := set.get(key); (stage == spent) != (key == deleted) {
+				t.Errorf("%s is deleted, and the stage of %s is %d", deleted, key, stage)
+			}
+		}
+	}
+	numbers := map[string]bool{}
+	for _, n := range rand.Perm(blockSize) {
+		numbers[fmt.Sprintf("a%03d", n)] = true
+	}
+	if blocks := blocksOf(slices.Collect(maps.Keys(numbers))); len(blocks) != 1 || len(wire.Encode(&blocks[0])) != 16 {
+		t.Errorf("a whole block is %v", blocks)
+	}
+}
+
+func TestALogOfAnotherFormatIsRefused(t *testing.T) {
+	// Format 0 has no epoch between a page's edition and its entries.
+	entries := []formerEntry{{entry: entry{Key: "invoice-17"}}}
+	format0 := wire.Join([]byte{1, 1}, wire.Func(func(c *wire.Coder) { wire.List(c, &entries, 1) }))
+	for want, payload := range map[string][]byte{
+		"have format 0, and this build reads 1 and 2; to begin a new log, start it with a higher --key-log": format0,
+		"have format 3, and this build reads 1 and 2":                                                       {0, 3, 1},
+	} {
+		withUser(t, 1<<20, func(u *user) {
+			letter, _ := u.log.writers[0].post(u.ctx, payload)
+			letter.Delivered(u.ctx)
+			if err := u.log.read(u.ctx); err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("got %v, want %s", err, want)
+			}
+		})
+	}
+}

@@ -1,0 +1,101 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/boltfile"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// sharedBits of the log's address are the gateway's. So the two have one section, with up to a million nodes.
+const sharedBits = 16
+
+// logName is what the log's identity follows from, besides the gateway's secret.
+type logName struct {
+	Number uint8  `json:"Device"` // see Config.KeyLog
+	Try    uint64 // where to start looking for an address that is near enough
+}
+
+// search looks for the log's identity for some tenths of a second, and returns it if it is found.
+// That takes about four searches.
+func (n *logName) search(owner *quorum.Secret) *quorum.Secret {
+	seed, near := owner.Seed(), client.IdentityOf(owner).Address().Prefix(sharedBits)
+	mac := hmac.New(sha256.New, seed[:])
+	for end := n.Try + 1<<sharedBits/4; n.Try < end; n.Try++ {
+		mac.Reset()
+		mac.Write(binary.BigEndian.AppendUint64(append([]byte("lanternet/1/gateway-keys"), n.Number), n.Try))
+		if secret := quorum.NewSecret([32]byte(mac.Sum(nil))); near.Contains(client.IdentityOf(secret).Address()) {
+			return secret
+		}
+	}
+	return nil
+}
+
+// logName returns the name of the log that a configuration asks for. It refuses any but the saved one, unless it is
+// asked for a higher number outright. So the configuration, which is all that a lost state leaves, names the log.
+func (j *journal) logName(config *Config) (name logName, err error) {
+	number := cmp.Or(config.KeyLog, config.Client.Device.Number, 1)
+	err = j.db.Update(func(tx *boltfile.Tx) error {
+		if value := tx.Bucket(logBucket).Get(logBucket); value != nil {
+			if err := json.Unmarshal(value, &name); err != nil {
+				return err
+			}
+		}
+		if name.Number == 0 || config.KeyLog > name.Number {
+			name = logName{Number: number}
+		}
+		if name.Number != number {
+			const text = "this gateway's keys are in log %d, and not in log %d; start it with --key-log %[1]d"
+			return fmt.Errorf(text, name.Number, number)
+		}
+		return put(tx.Bucket(logBucket), logBucket, name)
+	})
+	return name, err
+}
+
+func (j *journal) saveLogName(name logName) error {
+	return j.db.Update(func(tx *boltfile.Tx) error { return put(tx.Bucket(logBucket), logBucket, name) })
+}
+
+// logWriter is a client that writes to the log's identity.
+type logWriter struct {
+	*client.Client
+	to client.Identity
+}
+
+func (w logWriter) post(ctx context.Context, payload []byte) (posting, error) {
+	return w.Send(ctx, w.to, payload)
+}
+
+// connectLog gives the log its clients, which have no directories, and returns what closes them.
+func (g *Gateway) connectLog(ctx context.Context, name logName) (disconnect func() error, err error) {
+	var secret *quorum.Secret
+	for secret == nil { // each step is saved, or a gateway that keeps being killed might never get there
+		secret = name.search(g.config.Client.Secret)
+		if err := cmp.Or(g.mustSave(g.journal.saveLogName(name)), context.Cause(ctx)); err != nil {
+			return nil, err
+		}
+	}
+	config := client.Config{Network: g.config.Client.Network, Secret: secret, Beside: g.client, Log: g.log}
+	config.Reader = client.Sole // every copy of the gateway reads the whole log, and acknowledges for all
+	first, err := client.Open(config)
+	if err != nil {
+		return nil, err
+	}
+	config.Secret = g.config.Client.Secret
+	second, err := client.Open(config)
+	if err != nil {
+		return nil, errors.Join(err, first.Close())
+	}
+	to := first.Identity()
+	g.keyLog.reader, g.keyLog.writers = first, [2]pageWriter{logWriter{first, to}, logWriter{second, to}}
+	return func() error { return errors.Join(first.Close(), second.Close()) }, nil
+}

@@ -1,0 +1,156 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	// logFormat follows a zero byte at the start of each page. No page of an earlier format starts with that byte.
+	logFormat = 2
+	// pageRoom is what a page has for entries and blocks. The rest of a letter is ample for its other fields.
+	pageRoom = client.MaxPlaintext - 64
+)
+
+func logFormatError(format byte, advice string) error {
+	const text = "the gateway's keys in the network have format %d, and this build reads 1 and %d; %s"
+	return fmt.Errorf(text, format, logFormat, advice)
+}
+
+// stage is how far a key has come. It only grows.
+type stage uint8
+
+const (
+	free    stage = iota // the log has nothing about it
+	claimed              // one signed message may leave under it
+	arrived              // that message has its receipt
+	spent                // it has been deleted
+)
+
+// entry is what the log says of a key.
+type entry struct {
+	Key     string
+	Salt    uint64 // of the key's message, which it tells from any other that was signed for the key
+	To      client.Identity
+	Digest  quorum.Hash // of the content
+	Receipt *receipt    // nil in a claim
+}
+
+// Code implements the canonical encoding.
+func (e *entry) Code(c *wire.Coder) {
+	c.String(&e.Key, math.MaxUint8)
+	c.Uint(&e.Salt)
+	c.Fixed(e.To[:])
+	e.Digest.Code(c)
+	wire.Optional(c, &e.Receipt)
+}
+
+// Code implements the canonical encoding.
+func (r *receipt) Code(c *wire.Coder) {
+	r.ID.Code(c)
+	c.Uint(&r.Number)
+	c.String(&r.Key, math.MaxUint16)
+	wire.Small(c, &r.Signers, math.MaxUint16)
+	wire.Small(c, &r.Members, math.MaxUint16)
+	c.Time(&r.Verified)
+}
+
+// term is one copy's turn to make claims. It belongs to the stream in which it was opened.
+type term struct {
+	Count  uint64
+	Stream [8]byte // its nonce
+}
+
+func (t term) compare(other term) int {
+	return cmp.Or(cmp.Compare(t.Count, other.Count), bytes.Compare(t.Stream[:], other.Stream[:]))
+}
+
+// pageKind is what a page does for its term.
+type pageKind uint8
+
+const (
+	termless  pageKind = iota // it has only receipts and spent keys, which any copy may write
+	opening                   // it opens a term, whose Stream is that of its own letter
+	restating                 // more of the claims with which the term begins are to come
+	whole                     // the term's pages so far have all claims that count
+)
+
+// contents are what a page says of keys.
+type contents struct {
+	Entries []entry
+	Spent   []block
+}
+
+func (c contents) isEmpty() bool { return len(c.Entries) == 0 && len(c.Spent) == 0 }
+
+func (c contents) and(more contents) contents {
+	return contents{slices.Concat(c.Entries, more.Entries), slices.Concat(c.Spent, more.Spent)}
+}
+
+// split returns the contents of one page or more, with the entries in order.
+func (c contents) split() (pages []contents) {
+	for first := true; first || !c.isEmpty(); first = false {
+		var next contents
+		room := pageRoom
+		next.Entries, c.Entries = cut(c.Entries, &room)
+		next.Spent, c.Spent = cut(c.Spent, &room)
+		pages = append(pages, next)
+	}
+	return pages
+}
+
+// cut takes as many values as fit in some room.
+func cut[T any, P interface {
+	*T
+	wire.Value
+}](values []T, room *int) (taken, rest []T) {
+	for i := range values {
+		size := len(wire.Encode(P(&values[i])))
+		if size > *room {
+			return values[:i], values[i:]
+		}
+		*room -= size
+	}
+	return values, nil
+}
+
+// page is what one letter of the log says.
+type page struct {
+	Edition uint64 // is above that of every page that its writer knew
+	Kind    pageKind
+	Term    term
+	contents
+}
+
+// Code implements the canonical encoding, after the mark.
+func (p *page) Code(c *wire.Coder) {
+	c.Uint(&p.Edition)
+	wire.Small(c, &p.Kind, whole)
+	c.Uint(&p.Term.Count)
+	c.Fixed(p.Term.Stream[:])
+	wire.List(c, &p.Entries, mail.MaxPayload)
+	wire.List(c, &p.Spent, mail.MaxPayload)
+}
+
+func (p *page) encode() []byte { return wire.Join([]byte{0, logFormat}, p) }
+
+func isMarked(payload []byte) bool { return len(payload) >= 2 && payload[0] == 0 }
+
+// decodePage reads a page that is marked.
+func decodePage(payload []byte) (p page, err error) {
+	if format := payload[1]; format != logFormat {
+		return p, logFormatError(format, "run a later build")
+	}
+	if err := wire.Decode(payload[2:], &p); err != nil {
+		return p, fmt.Errorf("a page of the gateway's keys in the network is damaged: %w", err)
+	}
+	return p, nil
+}

@@ -1,0 +1,92 @@
+package main
+
+// gatewayMutants are ways for a gateway's copies to send a key twice, to lose it, or to run out of room for keys.
+func gatewayMutants() []mutant {
+	const (
+		log, set  = "internal/gateway/keylog.go", "internal/gateway/keyset.go"
+		box       = "internal/gateway/logmailbox.go"
+		clearance = "internal/gateway/clearance.go"
+		journal   = "internal/gateway/journal.go"
+	)
+	model := inPackage("gateway", "TestCopiesAgree")
+	return []mutant{
+		{
+			"gateway: it clears a message whose key has another",
+			log, "stage != spent && e.Salt == o.Salt", "stage != spent && e.Salt|1 != 0", model, "is sent twice",
+		},
+		{
+			"gateway: it does not look for a later term after its claims",
+			log, "if err := l.refresh(ctx); err != nil {",
+			"if err := ctx.Err(); kind == opening && l.refresh(ctx) != nil {",
+			model, "is sent twice",
+		},
+		{
+			"gateway: a term forgets the claims before it",
+			log, "restated = l.keys.claimsUpTo(math.MaxUint64)", "_ = uint64(math.MaxUint64)",
+			model, "is sent twice|is lost",
+		},
+		{
+			"gateway: a term counts before it is whole",
+			log, "pages[i].Kind = restating", "_ = restating", inPackage("gateway", "TestATermCounts"), "is forgotten",
+		},
+		{
+			"gateway: a page counts in another stream than its term's",
+			set, "p.Kind != termless && p.Term.Stream == stream", "p.Kind != termless", model, "is sent twice|is lost",
+		},
+		{
+			"gateway: it claims a message that it must sign anew",
+			log, "range l.judgeEach(offers) {", "range l.judge(offers) {", model, "is sent twice|is lost",
+		},
+		{
+			"gateway: it takes back a granted message behind a deleted key",
+			log, "stage == spent && later[o.stream]", "false && later[o.stream]",
+			inPackage("gateway", "TestAMessageBehindADeletedKey"), "the verdicts are",
+		},
+		{
+			"gateway: it believes a drain that has missed letters",
+			box, "m.missed == before && !gap", "before >= 0 && !gap", model, "is sent twice",
+		},
+		{
+			"gateway: cleaning drops claims",
+			log, "l.keys.claimsUpTo(edition).and(l.keys.factsUpTo(edition))", "l.keys.factsUpTo(edition)",
+			model, "is sent twice|is forgotten",
+		},
+		{
+			"gateway: cleaning drops a part of a block",
+			set, "edition = min(edition, old.edition)", "edition = max(edition, old.edition)", model, "is forgotten",
+		},
+		{
+			"gateway: a full log has no second writer",
+			box, "writer = 1 - writer", "_ = writer", inPackage("gateway", "TestRoom"), "can make no room",
+		},
+		{
+			"gateway: a full log writes each deletion by itself",
+			log, "len(l.deletions) >= deletionBatch", "len(l.deletions) >= deletionBatch/64",
+			inPackage("gateway", "TestRoom"), "can make no room",
+		},
+		{
+			"gateway: it tells of a delivery that its log lacks",
+			clearance, "stage >= arrived", "stage >= claimed", inPackage("gateway", "TestNoDeliveryIsTold"), "gets 200",
+		},
+		{
+			"gateway: it tells an unknown outcome without a reading",
+			clearance, "if err == nil && r.State == unknown {", "if false {",
+			inPackage("gateway", "TestTheLogGivesTheOutcome"), "unknown",
+		},
+		{
+			"gateway: its log is not read for a GET or a DELETE",
+			clearance, "g.reread(ctx); err != nil", "ctx.Err(); err != nil",
+			inPackage("livetest", "TestApplications/either_gateway"), "gives 404",
+		},
+		{
+			"gateway: a refusal outlives another copy's use of its key",
+			clearance, "case isUnused(r, err):", "case errors.Is(err, errNoSuchKey):",
+			inPackage("gateway", "TestARefusedKey"), "gets 429",
+		},
+		{
+			"gateway: its journal forgets a deleted key",
+			journal, "cmp.Or(checkUnspent(tx, string(key)), errNoSuchKey)", "errNoSuchKey",
+			inPackage("gateway", "TestADeletedKeyIsSpent"), "gets 202",
+		},
+	}
+}

@@ -1,0 +1,69 @@
+# The gateway's log of keys
+
+**Decision.** A deleted key is spent. Copies of a gateway agree on one signed message for each key by Paxos, with a mailbox as the acceptors. Receipts and deletions only grow, and need no agreement.
+
+## The problem
+
+The [first log](bugs/K11.md) let a deleted key be used again. So it had to tell a repeat from a new use, which between copies went by clocks ([GA1](bugs/GA1.md)), and it had to forget deletions without a late letter bringing a key back.
+That took stamps, tickets, use counts, reposts, a horizon, epochs, standbys, a reserve and rules for rivals, and at least 18 bugs. It read before it wrote, so one key that was posted to two copies at once could make two messages. A POST took 4.5 times the Go client's wait.
+
+## Options
+
+The histories are those of `TestCopiesAgreeOnOneMessageForEachKey`. Three copies with the real log are given the same keys, and are killed and stalled. In every other history they are also put back to backups, to nothing, or to snapshots of each other's memories.
+
+| Design | Of 300 histories | |
+|---|---|---|
+| The key in the payload, for readers to drop repeats | | The network records the message twice, and every reader must keep keys for good. Not built. |
+| A stream for each key | | Each message leaves a head on 50 disks for good. It was [built once](bugs/K11.md), and was ten times as slow. |
+| One stream for the whole log, whose next position is a compare-and-swap | | It would need no reading. But two copies that write at once can close the stream with no receipt for either, and no client can prove where a closed stream ends. Not built. |
+| Read, then write a claim, as the first log did | 283 send twice | |
+| Write a claim, then read, and send if no rival has one ([patch](gateway-keys-without-terms.patch)) | 81 lose a message, 12 send twice | When both see both, neither can know that the other has not sent. |
+| The same, and the loser writes that it yields | | A snapshot yields a claim under which its original has sent. Not built. |
+| **Terms** | **none**, nor of 20,000 | Chosen. |
+
+Three things were not obvious.
+
+- **A term's claims must become void together.** A message that loses its key takes the later ones to its recipient with it, and those are signed anew. With a ballot for each key, their old claims would stand, and they would be lost. So a new term restates all claims, and voids the rest.
+- **Two copies of one memory have one term.** Here the network decides for us: a stream's position holds one message, so a page counts only in the stream in which its term was opened.
+- **A drain can miss a letter and its replacement,** if another copy cleans meanwhile. So a reading is repeated until the count of missed letters stands still.
+
+The histories found one bug in our first version: a claim was made for a message behind a taken one, if a free one came before both.
+They do not have liars. A listing, like a drain, says nothing of a letter that is being acknowledged. To hide a new term, a hostile member would need a third of the section to lack its first page, and nearly another third to have that page's acknowledgement without the next page, all during one call.
+
+## Room
+
+| Spent keys are | |
+|---|---|
+| Forgotten after so many, and older posts called unknown | A gateway that starts with no state and no network cannot date its posts, and would lose them. |
+| A floor under the application's own sequence number | Every program must change, and must delete in order. |
+| **Kept, as a hash for each block of 1,000, with ranges** | Chosen. Keys that count up get the floor's gain with no new interface. 1 MiB held 17,400 random keys, and 100,000 counted ones fit in 512 KiB with no refusal. |
+
+The log is cleaned oldest first, while it is over three times what it says. A full mailbox still has a share for a second sender, so the log needs no reserve, and no guess at the limit.
+At first the second sender was always the same one. It then kept what it had written in one emergency, and had no room in the next. Now it is whichever holds less.
+With 1,024 claims at a time, 16 of 150 random patterns of filling and deleting left both senders refused, all in mailboxes of 512 KiB. With 512, and steps of 64 KiB, none of 600 did.
+
+`--key-log` begins a new log. It is also the way on from a log of format 0, which builds before the first release wrote.
+
+## What it costs
+
+Fifty nodes of the lab at three sites, with round trips of 10 to 220 ms between them and none to the client, shared two cores with the gateway. Disks were in memory. The Go client's receipt took 461 to 464 ms.
+
+| | First log | Terms, checked by a reading | Terms, checked by a listing |
+|---|---|---|---|
+| One POST, median of 21 | 2,056 to 2,071 ms | 1,931 and 1,934 ms | 1,406 ms |
+| 10,000 POSTs, 1,000 at a time | 150.5 s | | 36.3 s |
+| Their median and p99 | 12.9 and 43.2 s | | 3.4 and 4.6 s |
+| Deleting them | 69.2 s | | 15.0 s |
+
+We guessed that the first log's four drains were the cost. A drain that finds nothing is nearly free, but one that finds the gateway's own letter took 317 ms, and the count of missed letters 223 more. `Client.HasMore` asks only whether there is anything else.
+
+The code is not much shorter: about 1,400 lines for 1,498, though narrower ones, and 200 more that read the first format. What has gone is mechanisms.
+
+## What is left
+
+A POST is three receipts in a row: the claim's, the message's, and that of the log's copy of the receipt.
+
+- The third could go if a claim named its message's place, and a copy could ask the recipient's section for a receipt without the message's bytes.
+- The first could overlap the second if a copy could always learn what a lost original had sent. Members keep only [a stream's last 256 hashes](bugs/SR1.md).
+- Claims and receipts already share pages. What limits a batch is the two syncs for each POST, one at a time for each recipient.
+- Each identity has a log, whose address takes about a second of CPU to find. Thousands of identities could share one, with the identity as a part of the key.
