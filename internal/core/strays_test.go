@@ -162,6 +162,28 @@ func TestANodeThatMayHaveASeatLeavesOnceEverySectionHasConfirmed(t *testing.T) {
 	}
 }
 
+// Nobody calls a reserve back. One that stayed listed and gave no Ready would keep those behind it from their seats.
+func TestAReserveWithOnlyItsKeyGivesNotice(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0)
+	for range 2 {
+		w.startUnder(w.add(address.Address{}), half(0))
+		w.run(time.Minute)
+	}
+	reserve := w.nodes[seats+1]
+	if stage := w.status(reserve).Stage; stage != call.Reserve {
+		t.Fatalf("it is %s", stage)
+	}
+	reserve.store = kv.NewMemory()
+	w.start(reserve)
+	w.turn(reserve, core.Leave{})
+	w.run(time.Minute)
+	census := w.status(w.nodes[0]).Census
+	if _, listed := census.Find(reserve.Key); listed || w.status(reserve).Stage != call.Left {
+		t.Errorf("it is %s, and is listed: %v", w.status(reserve).Stage, listed)
+	}
+}
+
 // The first key seats a founder, even one whose operator never ran `network found`.
 func TestAFounderDoesNotTakeItselfForNeverSeated(t *testing.T) {
 	t.Parallel()
