@@ -1,0 +1,34 @@
+# A quick tier, and stages side by side
+
+**The problem.** `make test` took about 21 minutes on 32 cores, mostly waiting: its four stages ran in turn, and so did the tests of real processes. `-short` skipped 11 tests, so there was nothing faster to run while working.
+
+## Which tests are skipped
+
+| Option | Verdict |
+|---|---|
+| A skip in each slow test | Over 500 edits, and nothing would say when one is missing. |
+| A skip in the shared constructors | The fast tests of `core` use the same ones, so all would go. |
+| Stop a test when it has run for a second | What runs would depend on the machine, and 500 tests would each spend their second. |
+| **One measured list, which `TestMain` adds to `-skip`** | Chosen. It has names without packages, so a test can move. |
+
+Of the first 1,414 tests, each run alone, 341 took over a second. The others took 159 s of CPU, which is too much beside linking some 60 programs. Those under 0.5 s took 86 s, and those under 0.3 s took 52, so that is the limit.
+`make quick` then took 148 s of CPU and 78 s on two cores, with a warm build cache and no cached results.
+
+The test of the list fails only when a fifth of its names are gone. A stale name skips nothing, and failing on each would make every deletion of a test an edit of one shared file.
+
+## The stages
+
+One run, from a fresh clone, on 32 cores that other work kept at a load of 150. It took 144 minutes of CPU, which is 4.5 minutes of 32 cores.
+
+| Stage | Ended after |
+|---|---|
+| `lint`, `unit` | 2.5 minutes |
+| `typescript` | 4.5 |
+| `race` | 7.5 |
+| `live` | 8 |
+| `simulated` | 15, since under `nice` it gave way to the other work too |
+
+No test of real processes failed beside the simulator. The longest wait in `live` was the recorded scenarios, 464 s in turn, which have run side by side since. No run on a quiet machine was made.
+On two cores, beside `core` under `nice`, the main package of `live` passed in 18 minutes. By the CPU, the whole takes about an hour there (calculated).
+
+**A wrong guess.** The recorded scenarios seemed to be off without `-record`. Seven of them are not, and they held the first `make quick` for over ten minutes.
