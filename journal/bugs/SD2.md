@@ -10,6 +10,6 @@ State: open.
 
 **Fix.** None has been tried.
 
-**Test.** `TestMailIsInTimeThroughAMergeAndASplitUnderSiege` is expected to fail. It replays that seed, so any change to the protocol may hide the bug without mending it.
+**Test.** `make campaign` can meet it, rarely. No test shows it at present, though nothing has mended it. The seed fails at aae01a19 and at bef4af26, and changes to the clients then made it draw another run, so `TestMailIsInTimeThroughAMergeAndASplitUnderSiege` is now an ordinary check of that seed. A script was tried: sections of 20 and 28 under the same siege, a partition, two leavers and one or four joiners. In 24 seeds its longest wait was 9.5 s, so the seed's other faults matter.
 
 **Known issue.** If so many leave that sections must merge and split again just after an outage, and a third of their members are hostile, mail can take somewhat over 30 s from the healing. Nothing is lost. No fix has been tried.

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/lab/sim"
 )
 
@@ -142,9 +141,5 @@ func TestTheSeedInWhichASilentAnchorFellBehind(t *testing.T) {
 // So many leave that two sections merge and at once split again, each with a hostile third.
 func TestMailIsInTimeThroughAMergeAndASplitUnderSiege(t *testing.T) {
 	t.Parallel()
-	var late error
-	if violation := sim.Random(413452, sim.Draw{}).Violation; violation != nil {
-		late = violation
-	}
-	knownbug.Expect(t, "SD2", "P4 at", late)
+	checkSeed(t, 413452, sim.Draw{})
 }
