@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -338,26 +339,31 @@ func TestAMemberVotesForNoStateThatErasesItsMailOnAnExpiredReceipt(t *testing.T)
 	for name, c := range map[string]struct {
 		off         time.Duration
 		copies      int
-		unconfirmed bool // such a receipt needs no witnesses, so only the mail that it erases speaks against it
+		unconfirmed bool // before a message such a receipt needs no witnesses, so only the mail that it erases speaks against it
 		votes       bool
 	}{
 		"control, the key is live": {0, 1, false, true}, "control, as unconfirmed": {0, 1, true, true},
 		"it has expired": {7 * time.Hour, 1, false, false}, "it has expired, and is unconfirmed": {7 * time.Hour, 1, true, false},
 		"the leader reports twice": {7 * time.Hour, 2, false, false}, "twice, as unconfirmed": {7 * time.Hour, 2, true, false},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			w := newClosing(t)
-			w.seal()
-			s := w.writer(0)
-			s.at = w.item.Position
-			f := attack.NewFacade(w.victim.store)
-			summary := stream.Summary{Stream: s.stream, Head: s.at, Released: s.at, Doubt: doubtIf(c.unconfirmed)}
-			f.Add(&stream.Record{Summary: summary}, stream.Update{Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}})
-			if votes := w.votesAfter(c.off, f, c.copies); votes != c.votes {
-				t.Errorf("it votes: %v", votes)
-			}
-		})
+		for held := range 2 {
+			t.Run(fmt.Sprint(name, ", before ", held), func(t *testing.T) {
+				t.Parallel()
+				w := newClosing(t)
+				w.seal()
+				s := w.writer(0)
+				s.at = w.item.Position
+				f := attack.NewFacade(w.victim.store)
+				summary := stream.Summary{Stream: s.stream, Released: s.at, Doubt: doubtIf(c.unconfirmed)}
+				shown := stream.Update{Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}}
+				shown.Messages = s.write(held, 1)
+				summary.Head = s.at
+				f.Add(&stream.Record{Summary: summary}, shown)
+				if votes := w.votesAfter(c.off, f, c.copies); votes != c.votes {
+					t.Errorf("it votes: %v", votes)
+				}
+			})
+		}
 	}
 }
 
@@ -479,11 +485,12 @@ func forgetBehindAReceipt(t *testing.T, awaited bool) {
 // A sender has forked after its second message was accepted. The leader forges a receipt for a rival of the first, which all have released.
 func TestAnExpiredReceiptErasesNoAcceptedMailOfAForkedStream(t *testing.T) {
 	t.Parallel()
-	t.Run("as confirmed", func(t *testing.T) { forgeARivalReceipt(t, false) })
-	t.Run("as unconfirmed", func(t *testing.T) { forgeARivalReceipt(t, true) })
+	t.Run("as confirmed", func(t *testing.T) { forgeARivalReceipt(t, false, 0) })
+	t.Run("as unconfirmed", func(t *testing.T) { forgeARivalReceipt(t, true, 0) })
+	t.Run("as unconfirmed, before a message", func(t *testing.T) { forgeARivalReceipt(t, true, 1) })
 }
 
-func forgeARivalReceipt(t *testing.T, unconfirmed bool) {
+func forgeARivalReceipt(t *testing.T, unconfirmed bool, held int) {
 	t.Parallel()
 	w := newClosing(t)
 	s, rival := w.writer(0), w.writer(0)
@@ -502,7 +509,10 @@ func forgeARivalReceipt(t *testing.T, unconfirmed bool) {
 	w.seal()
 	f := attack.NewFacade(w.victim.store)
 	evidence.Attestation = w.attest(mail.Inbox, &rival)
-	f.Add(&stream.Record{Summary: stream.Summary{Stream: s.stream, Head: rival.at, Released: rival.at, Forked: true, Doubt: doubtIf(unconfirmed)}}, stream.Update{Evidence: evidence})
+	summary := stream.Summary{Stream: s.stream, Released: rival.at, Forked: true, Doubt: doubtIf(unconfirmed)}
+	shown := stream.Update{Messages: rival.write(held, 1), Evidence: evidence}
+	summary.Head = rival.at
+	f.Add(&stream.Record{Summary: summary}, shown)
 	if w.votesAfter(7*time.Hour, f, 1) {
 		t.Error("a member votes for a state without the accepted message")
 	}

@@ -96,6 +96,25 @@ func TestAnOutboxInDoubtDeliversButAcceptsNothingBeforeAReceipt(t *testing.T) {
 	}
 }
 
+// A hostile coordinator needs no certificate to have a message called accepted that has had its receipt.
+func TestAMemberInDoubtCallsNothingAccepted(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	s, voter, liar := w.writer(1), w.nodes[0], w.nodes[1]
+	w.call(voter, call.Send{Messages: s.write(1, 1)})
+	w.run(5 * time.Second)
+	item := peer.Item{Update: stream.Update{Stream: s.stream}, Position: s.at, Kept: true}
+	if !w.votesFor(voter, liar, item) {
+		t.Fatal("it does not vote even when it is sure")
+	}
+	core.Suspect(voter.machine, s.stream)
+	for _, item.Provisional = range []bool{false, true} {
+		if w.votesFor(voter, liar, item) {
+			t.Errorf("it votes in doubt, for a claim with provisional=%v", item.Provisional)
+		}
+	}
+}
+
 // expectGenuineMail checks that a reader has been served, and with nothing that it would refuse.
 func (w *network) expectGenuineMail(reading call.ID) {
 	w.Helper()

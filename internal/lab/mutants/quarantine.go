@@ -30,7 +30,7 @@ func quarantineMutants() []mutant {
 	}, {
 		"quarantine: accepting mail behind a receipt in doubt", "internal/round/voter.go",
 		" && e.Doubt == stream.Sure && !item.Provisional", "",
-		machines("TestNothingIsAcceptedOnAReceiptInDoubt"), "accepted on the word of an expired key",
+		machines("TestAMemberInDoubtCallsNothing"), "it votes in doubt",
 	}, {
 		"quarantine: a head that has no certificate", quarantine,
 		" || rest.Head.Number > 0 && !r.fresh(rest, r.env.Now)", "",
