@@ -19,7 +19,7 @@ The histories are those of `TestCopiesAgreeOnOneMessageForEachKey`. Three copies
 | Read, then write a claim, as the first log did | 283 send twice | |
 | Write a claim, then read, and send if no rival has one ([patch](gateway-keys-without-terms.patch)) | 81 lose a message, 12 send twice | When both see both, neither can know that the other has not sent. |
 | The same, and the loser writes that it yields | | A snapshot yields a claim under which its original has sent. Not built. |
-| **Terms** | **none**, nor of 20,000 | Chosen. |
+| **Terms** | **none**, nor of 1,000 | Chosen. |
 
 Three things were not obvious.
 
