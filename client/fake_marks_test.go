@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"crypto/subtle"
 	"slices"
 
@@ -49,6 +50,10 @@ func (n *node) gathering(from ...*node) conduct {
 }
 
 func (n *node) word(r call.Marks) (answer call.Word) {
+	for i, reached := range r.Reached {
+		b := cmp.Or(n.boxes[r.Streams[i]], new(box))
+		answer.Heads = append(answer.Heads, min(reached, call.Number(len(b.messages))))
+	}
 	if _ = n.takeAcks(r.Acks); r.Box == mail.Inbox {
 		answer.Acknowledged, answer.Dropped = make([]call.Number, len(r.Streams)), make([]call.Number, len(r.Streams))
 		for s, b := range n.boxes {
@@ -68,16 +73,18 @@ func (n *node) word(r call.Marks) (answer call.Word) {
 		}
 		return answer
 	}
-	asked, past := r.Streams[0], &answer.Past
+	asked, after, past := r.Streams[0], int(r.Reached[0]), &answer.Past
 	for s, b := range n.boxes {
 		if s.Sender != asked.Sender || s.Recipient != asked.Recipient {
 			continue
 		}
-		if b.delivered > 0 {
+		if s == asked {
+			past.Own = b.delivered > after
+		} else if b.delivered > 0 {
 			subtle.XORBytes(past.Sum[:], past.Sum[:], s.Nonce[:])
-			past.Count, past.Own = past.Count+1, past.Own || s == asked
+			past.Count++
 		}
-		if b.delivered < len(b.messages) && (s != asked || b.delivered == 0) {
+		if b.delivered < len(b.messages) && (s != asked || !past.Own && len(b.messages) > after) {
 			answer.Pending = append(answer.Pending, call.Span{Nonce: s.Nonce, Released: uint64(b.delivered), Head: uint64(len(b.messages))})
 		}
 	}

@@ -212,7 +212,7 @@ func TestAReaderLeavesAMemberThatWithholds(t *testing.T) {
 		reader := w.connected(client.Config{Secret: bob()})
 		w.do(func() { members[0].conduct = altering(func(call.Mail) call.Event { return nil }) })
 		// The second letter must come well before another audit could bring it.
-		time.AfterFunc(20*time.Second, func() { w.send(sender, "2") })
+		time.AfterFunc(20*time.Second-100*time.Millisecond, func() { w.send(sender, "2") }) // it leaves a round trip later, with its rank
 		w.expect(first(2, reader.Receive(w.within(20*time.Second+400*time.Millisecond))), "1", "2")
 	})
 }

@@ -13,12 +13,16 @@ import (
 // starving is a carrier in a process that has no CPU for its calls. They get nowhere, and do not even see that they have been hung up on.
 type starving struct {
 	*world
+	doomed  atomic.Bool // it starves from its next Send on
 	starved atomic.Bool
 	fed     chan struct{}
 	calls   atomic.Int64
 }
 
 func (s *starving) Call(ctx context.Context, url, method string, request []byte) iter.Seq2[[]byte, error] {
+	if method == "Send" && s.doomed.Load() {
+		s.starved.Store(true)
+	}
 	if s.starved.Load() {
 		s.calls.Add(1)
 		<-s.fed
@@ -36,7 +40,7 @@ func TestAStarvedClientDoesNotPileUpCalls(t *testing.T) {
 		}
 		defer c.Close()
 		w.delivered(w.send(c, "first"), 5*time.Second)
-		carrier.starved.Store(true)
+		carrier.doomed.Store(true)
 		pending := w.send(c, "second")
 		time.Sleep(10 * time.Minute)
 		if calls := carrier.calls.Load(); calls > 16+2*seats {

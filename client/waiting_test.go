@@ -33,8 +33,8 @@ func TestSeveralSilentMembersCostOneWait(t *testing.T) {
 		w.do(func() {
 			members[0].conduct, members[1].conduct = answering[call.Request](nil), answering[call.Request](nil)
 		})
-		w.delivered(w.send(c, "meets both"), 800*time.Millisecond)
-		w.delivered(w.send(c, "meets neither"), members[2].roundTrip+acceptTime+deliverTime+time.Millisecond)
+		w.delivered(w.send(c, "meets both"), members[2].roundTrip+800*time.Millisecond)
+		w.delivered(w.send(c, "meets neither"), 2*members[2].roundTrip+acceptTime+deliverTime+time.Millisecond)
 	})
 }
 
@@ -77,7 +77,7 @@ func TestAMemberThatLiesWithWaitCostsFiveSecondsOnce(t *testing.T) {
 				members := w.members(alice())
 				c := w.connected(client.Config{Secret: alice()})
 				w.do(func() { members[0].conduct = answering[call.Send](lie) })
-				honest := members[1].roundTrip + acceptTime + deliverTime + time.Millisecond
+				honest := 2*members[1].roundTrip + acceptTime + deliverTime + time.Millisecond
 				w.delivered(w.send(c, "meets the liar"), members[0].roundTrip+5*time.Second+honest)
 				for range 30 {
 					w.delivered(w.send(c, "does not"), honest)

@@ -54,6 +54,8 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Whose mail fills the outboxes](allowance.md)
 - [Streams](streams.md)
 - [Success means saved](saved-means-saved.md)
+- [A client that lasts, and one-offs](turns.md)
+- [Clients and a rolled-back section](rollbacks.md)
 - [Floods push back, and pass](floods.md)
 - [How long unread mail is kept](retention.md)
 - [Several devices on one identity](devices.md)

@@ -65,7 +65,7 @@ func (d *drainer) passWithheld() bool {
 		return false
 	}
 	d.stop()
-	for _, p := range d.parked {
+	for _, p := range d.byRank() {
 		p.aged = p.aged && !waits(p)
 	}
 	d.unchecked = false

@@ -100,7 +100,9 @@ func TestOnlyAStreamsOwnerIsToldItsMarks(t *testing.T) {
 	s, n := w.writer(0), w.nodes[0]
 	w.call(n, call.Send{Messages: s.write(1, 1)})
 	w.run(10 * time.Second)
-	question := call.Question{Streams: []mail.Stream{s.stream}}
+	next := s.stream
+	next.Nonce[0]++
+	question := call.Question{Streams: []mail.Stream{next}}
 	forged := w.marks(n, s.secret, question)
 	forged.Nonce++
 	for name, request := range map[string]call.Marks{"a stranger": w.marks(n, application("stranger", 0), question), "a forger": forged} {
@@ -185,5 +187,21 @@ func TestAListingIsGivenOnlyAfterASync(t *testing.T) {
 	request := call.List{Pass: mail.NewPass(w.Network, application("recipient", 3), member.Key, w.now)}
 	if replies := w.turn(member, core.Call{ID: 1000, Request: request}).Replies; !has[call.Listed](w, 1000) || !replies[0].Durable {
 		t.Errorf("it answered %v without waiting for the disk", replies)
+	}
+}
+
+func TestAWordTellsOfTheMessageAfterTheNumberAskedAbout(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0)
+	s, n := w.writer(0), w.nodes[0]
+	w.call(n, call.Send{Messages: s.write(2, 1)})
+	w.run(10 * time.Second)
+	for reached, head := range []call.Number{0, 1, 2, 2} {
+		request := w.marks(n, s.secret, call.Question{Streams: []mail.Stream{s.stream}, Reached: []call.Number{call.Number(reached)}})
+		id := w.call(n, request)
+		w.run(time.Second)
+		if word, _ := w.wordOf(n, id, request); len(word.Heads) != 1 || word.Heads[0] != head || word.Past != (call.Past{Own: reached < 2}) {
+			t.Errorf("after %d of 2 messages the word is %+v", reached, word)
+		}
 	}
 }

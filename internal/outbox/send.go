@@ -153,7 +153,7 @@ func (o *Outbox) authentic(s *send) error {
 		if _, err := first.CheckUnranked(o.Env.Net); err != nil {
 			return err
 		}
-		if entry.Released.Number == 0 {
+		if entry.Released.Number < first.Number() {
 			return fmt.Errorf("%w: the first has no rank, and no receipt here", mail.ErrGap)
 		}
 		if s.count == 1 {

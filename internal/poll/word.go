@@ -50,8 +50,10 @@ func (ps *Polls) checkQuestion(q *call.Question) error {
 	switch {
 	case foreign:
 		return errNotOwner
-	case q.Box == mail.Outbox && (len(q.Streams) != 1 || len(q.Acks) > 0):
-		return fmt.Errorf("%w: want one stream", wire.ErrMalformed)
+	case q.Box == mail.Outbox && (len(q.Streams) == 0 || len(q.Acks) > 0):
+		return fmt.Errorf("%w: want a stream, and no acknowledgement", wire.ErrMalformed)
+	case len(q.Reached) > 0 && len(q.Reached) != len(q.Streams):
+		return fmt.Errorf("%w: want a number for each stream", wire.ErrMalformed)
 	}
 	return nil
 }
@@ -129,6 +131,9 @@ func (ps *Polls) word(q *call.Question, spans int) call.Word {
 	default:
 		ps.markOutbox(q, &word)
 	}
+	for i, reached := range q.Reached {
+		word.Heads = append(word.Heads, min(reached, call.Number(ps.Ledger.Get(q.Box, q.Streams[i]).Head.Number)))
+	}
 	if q.Again {
 		ps.Repair.Nudge()
 	}
@@ -136,12 +141,15 @@ func (ps *Polls) word(q *call.Question, spans int) call.Word {
 }
 
 func (ps *Polls) markOutbox(q *call.Question, answer *call.Word) {
-	asked := q.Streams[0]
-	past, pending := ps.Ledger.Past(&asked), ps.Ledger.Pending(&asked)
-	answer.Past = call.Past{Count: past.Count, Sum: past.Sum, Own: ps.Ledger.Get(mail.Outbox, asked).Released.Number > 0}
-	for _, nonce := range pending {
-		if nonce != asked.Nonce || !answer.Past.Own {
-			e := ps.Ledger.Get(mail.Outbox, mail.Stream{Sender: asked.Sender, Recipient: asked.Recipient, Nonce: nonce})
+	asked, after := q.Streams[0], uint64(0)
+	if len(q.Reached) > 0 {
+		after = uint64(q.Reached[0])
+	}
+	past := ps.Ledger.PastBeside(&asked)
+	answer.Past = call.Past{Count: past.Count, Sum: past.Sum, Own: ps.Ledger.Get(mail.Outbox, asked).Released.Number > after}
+	for _, nonce := range ps.Ledger.Pending(&asked) {
+		e := ps.Ledger.Get(mail.Outbox, mail.Stream{Sender: asked.Sender, Recipient: asked.Recipient, Nonce: nonce})
+		if nonce != asked.Nonce || !answer.Past.Own && e.Deliverable() > after {
 			answer.Pending = append(answer.Pending, call.Span{Nonce: nonce, Released: e.Released.Number, Head: e.Deliverable()})
 		}
 	}

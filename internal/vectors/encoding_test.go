@@ -207,13 +207,15 @@ func (e *encodings) addMail(b *chaintest.Builder) {
 	e.add("a first one, with the rank 300", "Message", &ranked, ranked.Signs(n, ranked.Position(n)))
 	ranked.SetRank(n, alice, mail.Unranked)
 	e.add("the same, unranked", "Message", &ranked, n.Digest("unranked", new(ranked.Position(n))))
+	empty.SetRank(n, alice, 300)
+	e.add("the empty second, with the rank 300", "Message", &empty, empty.Signs(n, second))
 	ack := mail.NewAck(n, bob, stream, second)
 	serving := b.Head(stream.Recipient).Ref
-	question := call.Question{Asker: bob.Public(), Key: serving, Nonce: 1 << 63, Box: mail.Inbox, Streams: []mail.Stream{stream}, Acks: []mail.Ack{ack}, Again: true}
+	question := call.Question{Asker: bob.Public(), Key: serving, Nonce: 1 << 63, Box: mail.Inbox, Streams: []mail.Stream{stream}, Reached: []call.Number{2}, Acks: []mail.Ack{ack}, Again: true}
 	marks := call.Marks{Question: question, Signature: n.Sign(bob, question.Digest(n))}
 	e.add("bob's, with an acknowledgement", "Marks", &marks, question.Digest(n))
 	answer := call.Answer{
-		Word: call.Word{Serving: serving, Past: call.Past{Count: 3, Sum: first.Hash, Own: true}, Pending: []call.Span{{Nonce: stream.Nonce, Released: 1, Head: 200}}, Acknowledged: []call.Number{2}, Dropped: []call.Number{130}, AllDropped: 300},
+		Word: call.Word{Serving: serving, Heads: []call.Number{2}, Past: call.Past{Count: 3, Sum: first.Hash, Own: true}, Pending: []call.Span{{Nonce: stream.Nonce, Released: 1, Head: 200}}, Acknowledged: []call.Number{2}, Dropped: []call.Number{130}, AllDropped: 300},
 		Path: []mail.Branch{{Left: true, Hash: second.Hash}},
 	}
 	answered := answer.Digest(n, marks.Asked(n))

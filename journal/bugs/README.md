@@ -12,6 +12,7 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 
 - [K3](K3.md): If over a third of a section's members are lost at once together with their keys, its addresses can send and receive no more mail, and mail that was accepted for them waits for ever. What it had recorded can still be read. (`TestASectionGoesOnThatHasLostTwelveOfTwentyFive`)
 - [RV3](RV3.md): A reader can be served a message that no honest member of its section ever records. If the network is then down for over five hours, old disks make the sender's section forget that message, and an old copy of the sender signs another for its number, the other gets a receipt and that reader cannot take it. (`TestNoRivalOfMailThatWasReadIsPromisedAfterALostDisk`)
+- [OR1](OR1.md): If two clients of one identity both go on sending to one recipient, or one sends while its own earlier mail is still on its way, a message can be read before the other client's that had a receipt first. Nothing is lost or repeated. (`TestTwoClientsThatGoOnSendingAreReadInOrder`)
 
 ## Collapse under overload
 
@@ -23,6 +24,7 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 
 - [BJ6](BJ6.md): If five or more of 25 are dead or hostile, and they and those that restart before the next handover are over a third, the section gives no receipts though a quorum is up, until enough return or the restarted are started with `--without`. One that returns by a restart counts as restarted. If the section is in a handover then, which hostile members can arrange, its mail cannot be read meanwhile either. Likewise no tickets are issued if one anchor of four is silent when another restarts by itself. `status` names them, and nothing is lost. (`TestASectionOutlivesASilentThirdAndOneRestart`)
 - [RB1](RB1.md): If every disk of a section is restored from before its last handover, and its neighbours know the later key, the section stops until a disk with that key's state returns, or its operators fork the key on purpose. (`TestASectionThatHasLostItsLatestRootTakesMailAgain`)
+- [RB2](RB2.md): If every disk of a recipient's section is restored and its senders' sections are not, those who had written to it since the backup get no more receipts for that recipient, and are not told why. (`TestAStreamHasAnOutcomeAfterOnlyItsRecipientsSectionIsRolledBack`)
 - [BJ5](BJ5.md): A new network's section of 25 begins only once 21 of its founders are up, so five that are absent or hostile keep it waiting until the others are started with `--without`. `status` names them, and nothing is lost. (`TestASectionIsFoundedBesideASilentThird`)
 - [ST1](ST1.md): A section with the default 8 GiB takes about 1.5 million streams in all, from honest senders or from a flood. It then refuses new streams, before acceptance and without losing mail, and so all mail from clients that start afterwards, until its operators give their nodes more disk. (`TestFinishedStreamsLeaveTheDisk`)
 - [DX4](DX4.md): With 3 GiB of mail that nobody reads, a stranger can make a section refuse new senders until its operators give it more disk, and with a hostile member of any section, or very many identities, refuse all. Nothing is lost, but what a section had accepted before it heard waits for that room. (`TestMailThatNobodyReadsDoesNotStopOtherMail`)

@@ -28,6 +28,7 @@ type Hand<T> = (member: Member, signal: AbortSignal) => Promise<T>;
 export class Courier<T> {
   /** Whether all has gone as it should so far. */
   smooth = true;
+  private failures = 0;
   private told = false;
   private full = false;
   private waits = 0;
@@ -60,7 +61,7 @@ export class Courier<T> {
   /** Ends with a receipt, with a refusal that more than a third have given for good, or when the client is closed. */
   async run(since: number, bytes: number, hand: Hand<T>): Promise<{ receipt: T } | { refusal: unknown }> {
     let error: unknown;
-    for (let failures = 0; !this.over.signal.aborted; failures++) {
+    for (; !this.over.signal.aborted; this.failures++) {
       if (this.section.verifier.stranded(Date.now())) this.startOver();
       let count = (error instanceof LateError || this.told) && !this.enoughAtWork() && !this.believed() ? 2 : 1;
       // A stream that is owed a receipt needs no place, since asking for that adds no mail.
@@ -69,10 +70,26 @@ export class Courier<T> {
         if (this.accepted) count = 0; // an earlier call has done it meanwhile
       }
       error = await this.callNext(count, bytes * uploadTime, hand).catch((error) => error);
-      if (!this.over.signal.aborted) await this.moveOn(error, failures);
+      if (!this.over.signal.aborted) await this.moveOn(error);
     }
     if (!this.outcome) throw this.over.signal.reason;
     return this.outcome;
+  }
+
+  /** Ends once there is an outcome, or the client is closed. */
+  get signal(): AbortSignal {
+    return this.over.signal;
+  }
+
+  /** Whether the section fails with what it has been shown. */
+  get failing(): boolean {
+    return !this.accepted && this.failures >= witnesses(this.section.verifier.home.roster);
+  }
+
+  /** Ends with a refusal that a quorum has given to a question. */
+  refuse(refusal: unknown): void {
+    this.outcome ??= { refusal };
+    this.over.end();
   }
 
   /** Takes a member's word that the messages will take a while. */
@@ -203,7 +220,7 @@ export class Courier<T> {
   }
 
   /** Draws the consequences of members that were late or have failed, and pauses if they have failed. */
-  private async moveOn(error: unknown, failures: number): Promise<void> {
+  private async moveOn(error: unknown): Promise<void> {
     const { section, window } = this;
     const { onTrouble } = section.around;
     this.smooth = false;
@@ -220,6 +237,6 @@ export class Courier<T> {
       window.leave(this.stream);
       await Promise.race([section.find().catch(onTrouble), this.over.ended()]);
     }
-    await backOff(failures, this.over.signal);
+    await backOff(this.failures, this.over.signal);
   }
 }

@@ -9,6 +9,7 @@ export { IncompleteError, type Mail, type ReceiveOptions, WithheldError } from "
 export type { Contents } from "./mailbox.js";
 export { type Device, maxPayload, Receipt, verifyReceipt } from "./mail.js";
 export { type Network, parseNetwork } from "./network.js";
+export { RollbackError } from "./rollback.js";
 export { type Delivery, NotSavedError, type SendOptions } from "./outbox.js";
 export { Revision } from "./revision.js";
 export { browserLock, memoryStore, type Store } from "./store.js";

@@ -4,9 +4,10 @@ import { randomBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import * as api from "./api.js";
 import type { Identity } from "./identity.js";
-import { type Ack, type Device, markedDigest, type Marks, onlyDevice, type Question, questionDigest, type Stream, type Word } from "./mail.js";
+import { type Ack, type Device, markedDigest, type Marks, onlyDevice, type Place, type Question, questionDigest, type Stream, type Word } from "./mail.js";
 import { Deadline, sleep } from "./patience.js";
 import { quorum, signedBy, witnesses } from "./quorum.js";
+import { Heads, RollbackError } from "./rollback.js";
 import type { Member, Section } from "./section.js";
 import type { Hex } from "./wire.js";
 
@@ -45,7 +46,7 @@ async function inTurn(section: Section, round: () => Promise<unknown>): Promise<
 /** Takes the words that members have signed while serving under one key, and gives the result once they are enough. */
 export type Tally<T> = (from: Hex, answer: Word) => T | undefined;
 
-type Topic = Pick<Question, "box" | "streams" | "device" | "acks">;
+type Topic = Pick<Question, "box" | "streams" | "device" | "acks"> & { reached?: bigint[] };
 
 const draw = <T>(some: T[]): T | undefined => some[Math.floor(Math.random() * some.length)];
 
@@ -128,7 +129,7 @@ async function canvass<T>(section: Section, identity: Identity, topic: Topic, ne
     }
     lately?.end();
     lately = new Deadline(longestWait, over.signal);
-    const question = { ...topic, asker: identity.key, key: { prefix, generation, id }, nonce, again: pause > late };
+    const question = { reached: [], ...topic, asker: identity.key, key: { prefix, generation, id }, nonce, again: pause > late };
     const marks = { question, signature: identity.sign(questionDigest(network.id, question)) };
     for (; count > 0; count--, first = undefined) {
       const member = first ?? next();
@@ -161,7 +162,7 @@ async function canvass<T>(section: Section, identity: Identity, topic: Topic, ne
   return result;
 }
 
-/** Finds the account of a sender's earlier streams that a quorum gives, each member once all that it held when first asked has a receipt. */
+/** Finds the account of a sender's other streams that a quorum gives, each member once all that it held when first asked has a receipt. */
 export function tallyPast(roster: Hex[], stream: Stream): Tally<Word["past"]> {
   const first = new Map<Hex, Word>();
   const said = new Map<Hex, Word["past"]>();
@@ -169,7 +170,7 @@ export function tallyPast(roster: Hex[], stream: Stream): Tally<Word["past"]> {
     const { past, pending } = word;
     // Words may be passed on in any order. One that counts fewer streams is older, and what a later one has cleared is not in its count.
     if (!first.has(from) || past.count < first.get(from)!.past.count) first.set(from, word);
-    // If a member holds this very stream, a copy of the store has given it a rank, and others may count on that.
+    // If a member holds this very message, a copy of the store has given it a rank, and others may count on that.
     const owes = pending.some(({ nonce, released }) => nonce === stream.nonce || first.get(from)!.pending.some((then) => then.nonce === nonce && released < then.head));
     if (owes) said.delete(from);
     else said.set(from, past);
@@ -196,9 +197,32 @@ export function tallyAcknowledged(roster: Hex[], streams: number): Tally<bigint[
   };
 }
 
-/** Learns what comes before a new stream. */
-export const askPast = (section: Section, identity: Identity, stream: Stream) =>
-  canvass(section, identity, { box: "outbox", streams: [stream], device: onlyDevice, acks: [] }, (roster) => tallyPast(roster, stream));
+/** Asks about some of an identity's streams to one recipient, which have receipts up to some places, until a tally has a result too. */
+function askOutboxes<T>(section: Section, identity: Identity, places: Place[], newTally: (roster: Hex[]) => Tally<T>, signal?: AbortSignal) {
+  const [streams, reached] = [places.map(({ stream }) => stream), places.map(({ position }) => position.number)];
+  return canvass(section, identity, { box: "outbox", streams, reached, device: onlyDevice, acks: [] }, (roster) => {
+    const [heads, tally] = [new Heads(roster, places.length), newTally(roster)];
+    let result: T | undefined;
+    return (from, word) => {
+      heads.add(from, word);
+      result ??= tally(from, word);
+      if (result === undefined || !reached.every((number, at) => heads.settled(at, number))) return undefined;
+      const losses = reached.map((number, at) => {
+        const head = heads.lost(at, number);
+        return head === undefined ? undefined : new RollbackError(streams[at]!, head + 1n, number, false);
+      });
+      return { result, losses };
+    };
+  }, signal);
+}
+
+/** Learns what comes before the message after the first of some places, and for each place whether the section has lost it. */
+export const askPast = (section: Section, identity: Identity, places: Place[]) =>
+  askOutboxes(section, identity, places, (roster) => tallyPast(roster, places[0]!.stream));
+
+/** Learns whether the section has lost a place that has a receipt. */
+export const askLoss = async (section: Section, identity: Identity, place: Place, signal: AbortSignal) =>
+  (await askOutboxes(section, identity, [place], () => () => true, signal))?.losses[0];
 
 /** How far some streams are acknowledged, with the words by which that is known, and how many of them include an honest one. */
 export interface Recalled {

@@ -12,17 +12,21 @@ const overhead = 512;
 /** For so long at least, a drain hands out some senders' mail while another's is parked. */
 const shortestWatch = 10_000;
 
-/** A stream that waits for those before it. */
+/** A flight that waits for the mail before it: a message with a rank, and those that follow it in its stream. */
 interface Parked {
   stream: Stream;
-  rank: bigint;
+  /** Twice the rank, and one more for a stream's first flight. A stream that begins with the rank of another's later flight has come after that. */
+  place: bigint;
+  /** The number of its first message. */
+  first: bigint;
   mail: Mail[];
   bytes: number;
-  /** How far it is verified. */
+  /** How far the stream was verified before it, and is with it. */
+  from: Position;
   to: Position;
   /** It was parked before the present drain began. */
   aged?: boolean;
-  /** Its mail has been dropped, in the present drain. */
+  /** Its mail has been dropped, in the present drain. It is then its stream's last, and takes in any later flights. */
   dropped?: boolean;
 }
 
@@ -56,8 +60,8 @@ interface Correspondent {
 }
 
 /**
- * A stream with a rank follows others of its sender's, which a member may be keeping back. They all had their receipts
- * before it began. So it is parked until a drain that started afterwards is complete, and then handed out by rank.
+ * A message with a rank starts a flight of its stream, and follows mail in others of its sender's, which a member may be keeping back. All that had
+ * its receipts before the flight began. So the flight is parked until a drain that started afterwards is complete, and then handed out by rank.
  */
 export class Order {
   readonly handedOut = new Map<Hex, Position>();
@@ -67,10 +71,11 @@ export class Order {
   unchecked = false;
   /** The last drain was complete but for these. */
   withheld: Stream[] | undefined;
-  private readonly parked = new Map<Hex, Parked>();
+  /** Each stream's flights, in order. */
+  private readonly parked = new Map<Hex, Parked[]>();
   private bytes = 0;
-  /** Streams that were parked, and have yet to hand out a message. */
-  private readonly cleared = new Set<Hex>();
+  /** By stream, the first message of the last flight that has left those. */
+  private readonly cleared = new Map<Hex, bigint>();
   private readonly senders = new Map<Hex, Correspondent>();
   /** By stream, until an acknowledgement passes them. */
   private readonly skips = new Map<Hex, Skip[]>();
@@ -90,18 +95,23 @@ export class Order {
     }
   }
 
+  /** Whether the present drain has dropped or passed over mail, in which flights may be hidden. */
+  get incomplete(): boolean {
+    return this.passed !== undefined || this.byRank().some(({ dropped }) => dropped);
+  }
+
   get stuck(): boolean {
     return this.parked.size > 0;
   }
 
   /** Says whether mail is parked for whose sender the last drain was complete. */
   get mayPassWithheld(): boolean {
-    return this.withheld !== undefined && [...this.parked.values()].some((parked) => !this.awaitsWithheld(parked));
+    return this.withheld !== undefined && this.byRank().some((parked) => !this.awaitsWithheld(parked));
   }
 
   /** Is like drained, for that mail alone. */
   *passWithheld(): Generator<Mail> {
-    for (const parked of this.parked.values()) if (this.awaitsWithheld(parked)) parked.aged = false;
+    for (const parked of this.byRank()) if (this.awaitsWithheld(parked)) parked.aged = false;
     this.unchecked = false;
     yield* this.drained();
   }
@@ -112,7 +122,7 @@ export class Order {
 
   /** How far a stream is handed out, parked or passed over. */
   verified(id: Hex): Position {
-    const [held, out] = [this.parked.get(id)?.to ?? this.passed?.get(id)?.position, this.handedOut.get(id) ?? start];
+    const [held, out] = [this.parked.get(id)?.at(-1)!.to ?? this.passed?.get(id)?.position, this.handedOut.get(id) ?? start];
     return held && held.number > out.number ? held : out;
   }
 
@@ -140,19 +150,31 @@ export class Order {
     const { stream, position } = mail.place;
     const id = streamID(stream);
     if (position.number <= (this.recalled.get(id) ?? 0n) || this.reached(mail.place)) return;
-    if (!this.parked.has(id) && (rank === 0n || this.cleared.has(id))) {
+    // One that follows mail which was passed over is passed over too, or that would not be served again.
+    const starts = rank > 0n && position.number > (this.cleared.get(id) ?? 0n) && !this.passed?.has(id);
+    if (!this.parked.has(id) && !starts) {
       if (this.hurried()) return void this.passed!.set(id, mail.place);
       this.watch?.fed.add(stream.sender);
       return yield this.handOut(mail);
     }
-    const parked = this.parked.get(id) ?? { stream, rank, mail: [], bytes: 0, to: start };
-    this.parked.set(id, parked);
+    const parked = this.flightOf(mail.place, rank);
     parked.to = position;
     if (parked.dropped) return;
     parked.mail.push(mail);
     parked.bytes += mail.data.length + overhead;
     this.bytes += mail.data.length + overhead;
     if (this.bytes > maxParked) this.shed();
+  }
+
+  /** Returns the flight of a message that must wait, which it starts if need be. A stream's flights keep their order, whatever their ranks. */
+  private flightOf({ stream, position }: Place, rank: bigint): Parked {
+    const id = streamID(stream);
+    const [flights, place] = [this.parked.get(id) ?? [], 2n * rank + (position.number === 1n ? 1n : 0n)];
+    const last = flights.at(-1);
+    if (last && (last.dropped || place <= last.place)) return last;
+    flights.push({ stream, place, first: position.number, mail: [], bytes: 0, from: this.verified(id), to: position });
+    this.parked.set(id, flights);
+    return flights.at(-1)!;
   }
 
   /**
@@ -162,7 +184,7 @@ export class Order {
   private hurried(): boolean {
     const { watch } = this;
     if (!this.passed && watch && !this.unchecked && Math.abs(Date.now() - watch.since) >= Math.max(shortestWatch, this.took)) {
-      if ([...this.parked.values()].some(({ stream }) => !watch.fed.has(stream.sender))) this.passed = new Map();
+      if (this.byRank().some(({ stream }) => !watch.fed.has(stream.sender))) this.passed = new Map();
       this.watch = { since: Date.now(), fed: new Set() };
     }
     return this.passed !== undefined;
@@ -179,27 +201,29 @@ export class Order {
   /** Notes that a drain begins, and returns how far the streams that it has met are verified. */
   age(): Place[] {
     this.watch = { since: Date.now(), fed: new Set() };
-    for (const parked of this.parked.values()) parked.aged = true;
-    return [...[...this.senders.values()].flatMap(({ stretches }) => stretches), ...[...this.parked.values()].map(({ stream, to }) => ({ stream, position: to }))];
+    for (const parked of this.byRank()) parked.aged = true;
+    return [...[...this.senders.values()].flatMap(({ stretches }) => stretches), ...this.byRank().map(({ stream, to }) => ({ stream, position: to }))];
   }
 
   /**
-   * Hands out the streams that were parked before a drain, once that is complete, and any of lower rank. It says
+   * Hands out the flights that were parked before a drain, once that is complete, and any of lower rank. It says
    * whether one had been dropped or passed over. That sender's later ones then wait for the drain that brings it again.
    */
   *drained(): Generator<Mail, boolean> {
     const all = this.byRank();
-    const due = new Map(all.filter(({ aged }) => aged).map(({ stream, rank }) => [stream.sender, rank]));
+    const due = new Map(all.filter(({ aged }) => aged).map(({ stream, place }) => [stream.sender, place]));
     const stopped = new Set([...(this.passed?.values() ?? [])].map(({ stream }) => stream.sender));
     this.endHaste();
     for (const parked of all) {
-      const { stream, rank, dropped } = parked;
-      if (rank > (due.get(stream.sender) ?? 0n) || stopped.has(stream.sender)) {
-        if (dropped) Object.assign(parked, { to: start, dropped: false });
+      const { stream, place, dropped } = parked;
+      if (place > (due.get(stream.sender) ?? 0n) || stopped.has(stream.sender)) {
+        if (dropped) Object.assign(parked, { to: parked.from, dropped: false });
         continue;
       }
-      this.parked.delete(streamID(stream));
-      this.cleared.add(streamID(stream));
+      const id = streamID(stream);
+      this.parked.get(id)!.shift();
+      if (this.parked.get(id)!.length === 0) this.parked.delete(id);
+      this.cleared.set(id, parked.first);
       this.bytes -= parked.bytes;
       if (dropped) stopped.add(stream.sender);
       for (const mail of parked.mail) if (!this.reached(mail.place)) yield this.handOut(mail);
@@ -259,7 +283,6 @@ export class Order {
     if (last?.stream.nonce === stream.nonce && last.gaps === from.gaps) last.position = position;
     else from.stretches.push({ stream, position, gaps: from.gaps });
     this.handedOut.set(id, position);
-    this.cleared.delete(id);
     return { ...mail, missed, unchecked };
   }
 
@@ -269,12 +292,14 @@ export class Order {
       if (this.bytes <= maxParked / 2) return;
       if (parked.bytes === 0) continue;
       this.bytes -= parked.bytes;
-      Object.assign(parked, { mail: [], bytes: 0, dropped: true });
+      const flights = this.parked.get(streamID(parked.stream))!;
+      Object.assign(parked, { mail: [], bytes: 0, dropped: true, to: flights.at(-1)!.to });
+      flights.length = flights.lastIndexOf(parked) + 1;
     }
   }
 
   private byRank(): Parked[] {
-    return [...this.parked.values()].sort((a, b) => Number(a.rank - b.rank));
+    return [...this.parked.values()].flat().sort((a, b) => Number(a.place - b.place));
   }
 
   private sender(key: Hex): Correspondent {

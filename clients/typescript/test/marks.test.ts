@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { base64 } from "@scure/base";
 import { Identity } from "../src/identity.js";
-import { Marked, markedDigest, Marks, type Word } from "../src/mail.js";
+import { Marked, markedDigest, Marks, start, type Word } from "../src/mail.js";
 import { askPast } from "../src/marks.js";
 import type { Section } from "../src/section.js";
 import { decode, encode, zeros } from "../src/wire.js";
@@ -26,7 +26,7 @@ async function ask(t: TestContext, size: number, seconds: number, conduct: Condu
     const marks = decode(Marks, base64.decode(JSON.parse(new TextDecoder().decode(body)).marks));
     outcome.asked++;
     const marked = await conduct(Number(new URL(url).host.slice("member".length)), (count, seats) => {
-      const answer = { word: { serving: marks.question.key, past: { count, sum: zeros, own: false }, pending: [], acknowledged: [], dropped: [], allDropped: 0n }, path: [] };
+      const answer = { word: { serving: marks.question.key, heads: [0n], past: { count, sum: zeros, own: false }, pending: [], acknowledged: [], dropped: [], allDropped: 0n }, path: [] };
       return { ...answer, signers: seats.map((seat) => ({ key: roster[seat]!, signature: members[seat]!.sign(markedDigest(zeros, marks, answer)) })) };
     }, now);
     signal.throwIfAborted();
@@ -45,7 +45,8 @@ async function ask(t: TestContext, size: number, seconds: number, conduct: Condu
     find: async () => {},
   } as unknown as Section;
   const sender = new Identity();
-  void askPast(section, sender, { sender: sender.key, recipient: zeros, nonce: "00".repeat(8) }).then((past) => (outcome.past = past));
+  const stream = { sender: sender.key, recipient: zeros, nonce: "00".repeat(8) };
+  void askPast(section, sender, [{ stream, position: start }]).then((answer) => (outcome.past = answer?.result));
   for (; now < 1_000 * seconds && !outcome.past; now += 100) {
     t.mock.timers.tick(100);
     await new Promise((resolve) => setImmediate(resolve));

@@ -18,11 +18,15 @@ export async function startNetwork(nodes: number) {
   const dir = await mkdtemp(join(tmpdir(), "lanternet-"));
   const networkFile = join(dir, "network", "network.json");
   const shared = ["--json", "--identities", join(dir, "identities")];
-  const up = spawn(program, ["up", "--nodes", String(nodes), "--dir", join(dir, "network"), ...shared], { stdio: ["ignore", "pipe", "inherit"] });
-  const exited = once(up, "exit");
-  const { value: announcement } = await createInterface(up.stdout)[Symbol.asyncIterator]().next();
-  if (!announcement) throw new Error("the network did not come up");
-  const printed = JSON.parse(announcement);
+  async function start() {
+    const up = spawn(program, ["up", "--nodes", String(nodes), "--dir", join(dir, "network"), ...shared], { stdio: ["ignore", "pipe", "inherit"] });
+    const exited = once(up, "exit");
+    const { value: announcement } = await createInterface(up.stdout)[Symbol.asyncIterator]().next();
+    if (!announcement) throw new Error("the network did not come up");
+    return { printed: JSON.parse(announcement), halt: () => (up.kill("SIGINT"), exited) };
+  }
+  let running = await start();
+  const { printed } = running;
   return {
     dir,
     /** What `lanternet up` printed. */
@@ -55,9 +59,14 @@ export async function startNetwork(nodes: number) {
       if (!response.ok) throw new Error(await response.text());
       return response.json();
     },
+    /** Stops all nodes, does something, and starts them again. */
+    async whileDown(work: () => Promise<unknown>): Promise<void> {
+      await running.halt();
+      await work();
+      running = await start();
+    },
     async stop() {
-      up.kill("SIGINT");
-      await exited;
+      await running.halt();
       await rm(dir, { recursive: true });
     },
   };

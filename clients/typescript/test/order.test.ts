@@ -69,6 +69,31 @@ test("a reader holds little of the mail that waits its turn", () => {
   assert.ok(taken - read.length >= read.length - (16 << 20) / data.length, "what it was not served again, it has held");
 });
 
+test("a stream's flights wait for what a member has left out, also beyond what a reader holds", () => {
+  for (const size of [1, 5 << 20]) {
+    const [order, data, read] = [new Order([]), new Uint8Array(size), [] as string[]];
+    // The stream, number and rank of each message, in the order of sending.
+    const sent = [[0, 1, 0], [1, 1, 1], [0, 2, 2], [0, 3, 0], [2, 1, 2], [3, 1, 3], [0, 4, 4], [4, 1, 4], [0, 5, 5]] as const;
+    const note = ({ place: { stream, position } }: Mail) => read.push(`${Number(stream.nonce)},${position.number}`);
+    const serve = (nonce: number) => {
+      for (const [, number, rank] of sent.filter(([of]) => of === nonce)) {
+        const place = { stream: streamOf(nonce), position: { number: BigInt(number), hash: zeros } };
+        if (number > order.verified(streamID(place.stream)).number) [...order.take({ place, data } as Mail, BigInt(rank))].forEach(note);
+      }
+    };
+    serve(0);
+    for (let drains = 0; order.stuck; drains++) {
+      assert.ok(drains < 9);
+      order.age();
+      [0, 4, 3, 2, 1].forEach(serve);
+      [...order.drained()].forEach(note);
+    }
+    order.age();
+    serve(0);
+    assert.deepEqual(read, sent.map(([nonce, number]) => `${nonce},${number}`));
+  }
+});
+
 test("a drain that a stranger keeps going passes over its mail, and then hands out the other senders'", (t) => {
   t.mock.timers.enable({ apis: ["Date"] });
   const order = new Order([]);
@@ -136,6 +161,23 @@ describe("across restarts", { timeout: 600_000 }, () => {
     assert.deepEqual(all.map(text), texts);
     assert.ok(all.every(({ missed, unchecked }) => missed === 0 && !unchecked));
     for (const wanted of texts) assert.equal(text((await following.next()).value!), wanted);
+  });
+
+  test("a client that lasts and one-offs are read in the order of their turns", async (t) => {
+    const [alice, bob, script] = [new Identity(), new Identity(), [..."GoGoooGGoG"]];
+    const [lasting, reader] = [await open(t, alice), await open(t, bob)];
+    const texts = script.map((_, at) => String(at));
+    const following = (async () => {
+      const read = [];
+      for await (const mail of reader.receive({ signal: t.signal })) if (read.push(text(mail)) === texts.length) break;
+      return read;
+    })();
+    for (const [at, who] of script.entries()) await (who === "G" ? lasting : await open(t, alice)).send(`${bob}`, texts[at]!);
+    assert.deepEqual(await following, texts);
+    const all = await drain(reader);
+    assert.deepEqual(all.map(text), texts);
+    await all[3]!.acknowledge();
+    assert.deepEqual((await drain(reader)).map(text), texts.slice(4));
   });
 
   test("mail that was acknowledged and flushed does not come again, even to a reader with no store", async (t) => {

@@ -62,8 +62,23 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a sender believes one member",
-			rank, "agreed >= roster.Quorum()", "agreed >= 1",
+			rank, "agreed >= t.roster.Quorum()", "agreed >= 1",
 			client("CannotReorder"), "read .*, want",
+		},
+		{
+			"order: a client that lasts ranks only its first message",
+			rank, "case past.Count == s.others:", "case true:",
+			client("Turns/Honest"), "read .*, want",
+		},
+		{
+			"order: a sender takes a third's word for a rollback",
+			"internal/clientcore/rollback.go", "if len(short) < h.roster.Quorum() {", "if len(short) < h.roster.Witnesses() {",
+			client("Rollback/IsNotFeigned"), "has reported|bad receipt",
+		},
+		{
+			"order: after a rollback a sender repeats what a node has seen",
+			"internal/clientcore/rollback.go", "q.Position.Number > s.shown && ", "",
+			client("Rollback/ABusySender"), "message 4: <nil>",
 		},
 		{
 			"order: a copy ranks a delivered stream again",

@@ -34,6 +34,7 @@ type note struct {
 	size     int
 	follows  []*note       // which must be read before it
 	place    mail.Position // at which it was first read
+	opens    bool          // its stream
 	accepted bool
 	receipt  bool
 }
@@ -209,7 +210,11 @@ func (l *life) write(to *person, size int) {
 			o.follows = append(o.follows, last.follows...)
 		}
 	}
-	n := &note{id: len(w.notes), from: l.device, to: to, size: size, follows: o.follows}
+	if waiting, _ := o.core.Backlog(); waiting == 0 { // it starts a flight, which follows every stream that has begun
+		begun := func(n *note) bool { return n.from.person == l.person && n.opens && n.accepted }
+		o.follows = slices.Concat(o.follows, slices.DeleteFunc(slices.Clone(to.inbound), func(n *note) bool { return !begun(n) }))
+	}
+	n := &note{id: len(w.notes), from: l.device, to: to, size: size, follows: o.follows, opens: o.core.Tail().Number == 0}
 	w.notes, to.inbound, o.queue, o.follows = append(w.notes, n), append(to.inbound, n), append(o.queue, n), []*note{n}
 	salt := w.dice.Uint64()
 	sign := func(name mail.Stream, after mail.Position) (signed clientcore.Signed) {

@@ -1,0 +1,15 @@
+# OR1. Two clients that both go on sending as one identity can be read out of order
+
+State: open.
+
+**Found by.** The fix for a gateway and one-off sends that [took turns](../turns.md).
+
+**How it showed.** Two clients alternate, each after the other's receipt, and 1, 2, 3, 4 are read as 1, 2, 4, 3. Or a client sends 3 while its 1 still awaits a receipt, and that is read before another client's 2.
+
+**Cause.** A rank counts streams, and that count does not change when two old ones alternate. A stream that is busy asks for no rank.
+
+**Fix.** None yet. [The journal](../turns.md#what-is-left-two-clients-that-both-go-on) has a design.
+
+**Test.** `TestTwoClientsThatGoOnSendingAreReadInOrder`, which is expected to fail.
+
+**Known issue.** If two clients of one identity both go on sending to one recipient, or one sends while its own earlier mail is still on its way, a message can be read before the other client's that had a receipt first. Nothing is lost or repeated.
