@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -151,6 +152,68 @@ func TestRollback(t *testing.T) {
 		told.expect(w, "messages 2 to 3 ")
 		w.mailboxHas("1", "5")
 	})
+	// The reader has acknowledged three letters, of which the mailbox is left with the first.
+	ahead := func(w *world, config client.Config, flushed bool) (client.Config, *client.Client) {
+		sender, restore := w.rolledBackSender(client.Config{Secret: alice(), RolledBack: func(client.Rollback) {}})
+		config.Secret, config.Reader = bob(), client.Sole
+		reader := w.open(config)
+		letters := w.expect(reader.Drain(w.within(time.Minute)), "1", "2", "3")
+		if flushed {
+			w.ack(reader, letters...)
+		}
+		if err := errors.Join(reader.Ack(letters...), reader.Close()); err != nil {
+			w.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		restore()
+		return config, sender
+	}
+	run("AReaderThatHadFlushed", func(w *world, config client.Config, told *reports) {
+		config, sender := ahead(w, config, true)
+		w.arrives(w.send(sender, "4"))
+		reader := w.open(config)
+		err := reader.Ack(w.expect(reader.Drain(w.within(time.Minute)), "4")...)
+		if err := errors.Join(err, reader.Flush(w.within(time.Second))); err != nil {
+			w.Fatal(err)
+		}
+		told.expect(w, "letters 2 to 3 ")
+		w.mailboxHas()
+	})
+	run("AReaderWhoseFlushesAreShort", func(w *world, config client.Config, told *reports) {
+		config, _ = ahead(w, config, false)
+		for _, want := range []error{context.DeadlineExceeded, nil, nil} {
+			reader := w.open(config)
+			if err := errors.Join(reader.Flush(w.within(3*time.Second)), reader.Close()); !errors.Is(err, want) {
+				w.Fatalf("got %v, want %v", err, want)
+			}
+			time.Sleep(time.Minute)
+		}
+		told.expect(w, "letters 2 to 3 ")
+	})
+	// One member has served a letter that no other has yet, for a minute if it says so, and else until the source has repeated it.
+	for name, delay := range map[string]time.Duration{"ALetterThatOneMemberHolds": time.Minute, "ALetterThatALiarHasServed": 25 * time.Second} {
+		run(name, func(w *world, config client.Config, told *reports) {
+			w.post("1")
+			config.Secret = bob()
+			reader, members, arrives := w.open(config), w.members(bob()), time.Now().Add(delay)
+			letters := w.expect(reader.Drain(w.within(time.Minute)), "1")
+			w.do(func() {
+				for _, n := range members[int(delay/time.Minute):] {
+					n.says = func(word *call.Word) bool {
+						if time.Now().Before(arrives) {
+							clear(word.Heads)
+							clear(word.Acknowledged)
+						}
+						return true
+					}
+				}
+			})
+			if err := errors.Join(reader.Ack(letters...), reader.Flush(w.within(2*time.Minute))); err != nil || time.Now().Before(arrives) {
+				w.Errorf("the flush ended %v before a quorum had the letter: %v", time.Until(arrives), err)
+			}
+			told.expect(w)
+		})
+	}
 	// Two liars and two members that lag are one short of a quorum.
 	run("IsNotFeignedByLessThanAQuorum", func(w *world, config client.Config, told *reports) {
 		c, _ := w.rolledBackSender(config)

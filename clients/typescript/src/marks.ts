@@ -7,7 +7,7 @@ import type { Identity } from "./identity.js";
 import { type Ack, type Device, markedDigest, type Marks, onlyDevice, type Place, type Question, questionDigest, type Stream, type Word } from "./mail.js";
 import { Deadline, sleep } from "./patience.js";
 import { quorum, signedBy, witnesses } from "./quorum.js";
-import { Heads, RollbackError } from "./rollback.js";
+import { Heads, RollbackError, type Shortfalls } from "./rollback.js";
 import type { Member, Section } from "./section.js";
 import type { Hex } from "./wire.js";
 
@@ -253,14 +253,20 @@ export async function agreedCount(section: Section, identity: Identity, device: 
   return (await canvass(section, identity, { box: "inbox", streams, device, acks: [] }, newTally, signal))?.[0];
 }
 
-/** Has a quorum put some acknowledgements on disk. It throws the refusal of a member that has another list of devices. */
-export function confirm(section: Section, identity: Identity, device: Device, acks: Ack[], signal?: AbortSignal): Promise<true | undefined> {
-  const newTally = (roster: Hex[]): Tally<true> => {
-    const stored = new Set<Hex>();
-    return (from, { acknowledged }) => {
-      if (acks.every(({ position }, at) => (acknowledged[at] ?? 0n) >= position.number)) stored.add(from);
-      return stored.size >= quorum(roster) || undefined;
+/** Has a quorum put some acknowledgements on disk, and returns the losses of any whose mail was rolled back. It throws the refusal of a member that has another list of devices. */
+export function confirm(section: Section, identity: Identity, device: Device, acks: Ack[], shortfalls: Shortfalls, signal?: AbortSignal): Promise<RollbackError[] | undefined> {
+  const [streams, reached] = [acks.map(({ stream }) => stream), acks.map(({ position }) => position.number)];
+  const newTally = (roster: Hex[]): Tally<RollbackError[]> => {
+    const [heads, stored] = [new Heads(roster, acks.length), new Map<Hex, bigint[]>()];
+    const isStored = (at: number) => [...stored.values()].filter((numbers) => numbers[at]! >= reached[at]!).length >= quorum(roster);
+    return (from, word) => {
+      if (word.acknowledged.length !== acks.length) return undefined;
+      stored.set(from, word.acknowledged);
+      heads.add(from, word);
+      if (stored.size < quorum(roster)) return undefined;
+      const losses = acks.map((ack, at) => shortfalls.judge(heads, at, ack));
+      return losses.every((loss, at) => loss || isStored(at)) ? losses.filter((loss) => loss !== undefined) : undefined;
     };
   };
-  return canvass(section, identity, { box: "inbox", streams: acks.map(({ stream }) => stream), device, acks }, newTally, signal);
+  return canvass(section, identity, { box: "inbox", streams, reached, device, acks }, newTally, signal);
 }

@@ -1,9 +1,10 @@
 // Telling that a section has lost what it had: docs/api.md, "Rollbacks".
 
 import { formatIdentity } from "./identity.js";
-import type { Stream, Word } from "./mail.js";
+import { type Place, Stream, streamID, type Word } from "./mail.js";
 import { quorum, witnesses } from "./quorum.js";
-import type { Hex } from "./wire.js";
+import { Queue, recordsOf, type Store } from "./store.js";
+import { decode, encode, type Hex, struct, time } from "./wire.js";
 
 /**
  * Says that a quorum of the client's section lacks messages that a quorum once had, as after its members were restored from backups.
@@ -58,5 +59,52 @@ export class Heads {
 
   private below(box: number, number: bigint): bigint[] {
     return [...this.said.values()].map((heads) => heads[box]!).filter((head) => head < number).sort((a, b) => Number(a - b));
+  }
+}
+
+/** The 30 s of the fourth promise. */
+const arrivalTime = 30_000;
+
+const Lacking = struct({ stream: Stream, since: time });
+
+/**
+ * Judges whether a reader is ahead of a mailbox that was rolled back. A quorum that lacks what a quorum has confirmed proves that.
+ * Any other message may have been served before its section had recorded it. Such a one arrives within arrivalTime,
+ * so it counts as lost only once no member has had it for longer.
+ */
+export class Shortfalls {
+  /** How far a quorum is known to have held each stream. */
+  private readonly confirmed = new Map<Hex, bigint>();
+  /** Since when no member has held a stream's acknowledged message. That is saved, since `close` waits only for seconds. */
+  private readonly lacking = new Map<Hex, number>();
+  private readonly writing = new Queue();
+
+  constructor(private readonly around: { store: Store; onTrouble: (error: unknown) => void }, records: Map<string, Uint8Array>) {
+    for (const { stream, since } of recordsOf(records, "lacking").map((record) => decode(Lacking, record))) this.lacking.set(streamID(stream), since);
+  }
+
+  /** Notes that a quorum has held a place, or that its loss has been reported. */
+  confirm({ stream, position }: Place): void {
+    if (position.number > (this.confirmed.get(streamID(stream)) ?? 0n)) this.confirmed.set(streamID(stream), position.number);
+    this.setLacking(stream, undefined);
+  }
+
+  /** Takes what the members have said of an acknowledged place, and returns its loss if that is certain by now. */
+  judge(heads: Heads, box: number, { stream, position: { number } }: Place): RollbackError | undefined {
+    const [id, head] = [streamID(stream), heads.lost(box, number)];
+    if (heads.holders(box, number) > 0) this.setLacking(stream, undefined);
+    else if (head !== undefined && !this.lacking.has(id)) this.setLacking(stream, Date.now());
+    if (head === undefined) return undefined;
+    const proved = heads.lost(box, this.confirmed.get(id) ?? 0n) !== undefined;
+    const overdue = Date.now() - (this.lacking.get(id) ?? Infinity) > arrivalTime;
+    return proved || overdue ? new RollbackError(stream, head + 1n, number, true) : undefined;
+  }
+
+  private setLacking(stream: Stream, since: number | undefined): void {
+    const [id, { store, onTrouble }] = [streamID(stream), this.around];
+    if (since !== undefined) this.lacking.set(id, since);
+    else if (!this.lacking.delete(id)) return;
+    const write = () => (since === undefined ? store.delete(`lacking-${id}`) : store.put(`lacking-${id}`, encode(Lacking, { stream, since })));
+    this.writing.run(write).catch(onTrouble);
   }
 }

@@ -4,7 +4,11 @@ import assert from "node:assert/strict";
 import { cp, rm } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Client, Identity, memoryStore, type Options, parseNetwork, RollbackError } from "../src/index.js";
+import type { Word } from "../src/mail.js";
+import { Heads, Shortfalls } from "../src/rollback.js";
+import { zeros } from "../src/wire.js";
 import { startNetwork } from "./network.js";
 
 async function drain(client: Client): Promise<string[]> {
@@ -38,6 +42,8 @@ test("clients report that their network is rolled back, and go on", { timeout: 6
   await local.whileDown(() => cp(live, backup, { recursive: true, filter: (path) => !path.endsWith(".sock") }));
   await sendAll(2);
   await sendAll(3);
+  assert.equal((await drain(bob)).length, 9);
+  await bob.flush();
   await senders.later.close();
   await local.whileDown(async () => {
     await new Promise<void>((onSaved) => senders.stopped.send(to, "stopped 4", { onSaved }).catch(() => {}));
@@ -50,5 +56,30 @@ test("clients report that their network is rolled back, and go on", { timeout: 6
   await assert.rejects(senders.stopped.flush(), /may have arrived.*rolled back/);
   await sendAll(5);
   assert.deepEqual(reports.sort(), ["idle 2-3", "later 2-3", "stopped 2-3"]);
-  assert.deepEqual((await drain(bob)).sort(), ["idle 1", "idle 5", "later 1", "later 5", "stopped 1", "stopped 5"]);
+  assert.deepEqual((await drain(bob)).sort(), ["idle 5", "later 5", "stopped 5"]);
+  await bob.flush();
+  assert.deepEqual(reports.slice(3), ["bob 2-3", "bob 2-3", "bob 2-3"]);
+  while ((await bob.mailbox()).unread.length > 0) await sleep(100); // what is left of the old streams leaves too
+});
+
+test("a message that no quorum has confirmed is lost only once nobody has held it for 30 s, across restarts", async (t) => {
+  let now = 1_000;
+  t.mock.method(Date, "now", () => now);
+  const [roster, store] = [[..."abcdefg"], memoryStore()];
+  const place = { stream: { sender: zeros, recipient: zeros, nonce: "00".repeat(8) }, position: { number: 3n, hash: zeros } };
+  async function judged(seconds: number, said: number[]): Promise<bigint | undefined> {
+    now += 1_000 * seconds;
+    const heads = new Heads(roster, 1);
+    said.forEach((head, at) => heads.add(roster[at]!, { heads: [BigInt(head)] } as Word));
+    const loss = new Shortfalls({ store, onTrouble: assert.ifError }, await store.load()).judge(heads, 0, place);
+    await sleep(0);
+    return loss?.first;
+  }
+  const short = [0, 0, 1, 1, 1];
+  assert.equal(await judged(0, short), undefined);
+  assert.equal(await judged(60, [...short, 3]), undefined);
+  assert.equal(await judged(60, short), undefined);
+  assert.equal(await judged(25, short), undefined);
+  assert.equal(await judged(10, short.slice(1)), undefined);
+  assert.equal(await judged(0, short), 2n);
 });

@@ -162,7 +162,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a flush waits for one member",
-			recall, "len(stored) >= roster.Quorum()", "len(stored) >= 1",
+			"internal/clientcore/read_rollback.go", "count >= t.said.roster.Quorum()", "count >= 1",
 			client("FlushWaits"), "the flush ended",
 		},
 		{
