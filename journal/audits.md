@@ -382,6 +382,27 @@ Someone who wrote none of these changes read them, and undid the fixes by a buil
 | `killGateways` demands the letter's number in its stream, where it demanded a count through all streams ([CF3](bugs/CF3.md)). | The old was wrong, by `openapi.yaml`. The new still demands each message once, each caller's order, and the receipt's id, and now whole streams. **It is a little weaker:** the count also fixed the order of two callers' messages in different streams. No answer tells that order now, so it is checked only where a caller's own messages span the streams. |
 | The two tests that kill gateways and nodes got mailboxes of 256 MiB, for 1 MiB, after a 429 had made them hang (6f029a15). | The old were wrong: they keep more keys than fit, so the 429 was right. The fix before it had not lowered how many fit. On real processes the first 429 came after 3,528 short keys before it and 3,513 with it, and with kills after about 3,470 and 3,440 to 3,510. The test's own figure of 2,900 was not measured again. **Not as strict**, since those kills no longer met a small mailbox. **Partly restored** by `killed with small mailboxes`, which spreads up to 2,000 keys over the same kills, with rests. Not every run of it fills the mailbox, and the run without rests stays at 256 MiB. |
 
+### Since aae01a19
+
+Someone who wrote none of these changes read the differences. Only one old test was run again, as its row says.
+
+| Change | Is the new test as strict? |
+|---|---|
+| The lab's verdict `NOT MADE`, and its five fates of a message in place of two. | Yes. A run passes only with no violation, every gap is one, and a run that is cut short has one. `NOT MADE` only renames a failure, exits with 2, and fails a gate. Mail that is read only once the faults are lifted fails the run. **The name can mislead:** a run with `stuck`, `ownership` or `unreported` violations can get it too. |
+| The recorder's judge was written anew. | Yes. Only the everyday schedules log the events that excuse anything. It now also checks the order of a peek. |
+| SR1, TU1 and DK1 became limits. | The promises are no stronger than before, but the tests are: each expected failure became a check of the answer that is given, and of the recovery. |
+| DS3's test has four founders, where it had one. | Yes for a network of four. **The old case has no test:** a founder that was once alone, and is restored from then. It is a limit. |
+| [SD2](bugs/SD2.md)'s seed no longer fails, and is an ordinary check. | **No.** The bug is open, and nothing shows it. |
+| RV1, PL1, PL2, PT2, CH3, OP10, OP11 and CF7 are no longer expected to fail. | Yes, and most gained cases. EX2's expected failure moved to a new case, and the old case must now pass. |
+| A member signs for hearsay only in a claim that is `Full`. | Yes. The old test fails because the member now refuses more. |
+| Tests of the floor, of leaving by SIGUSR1, of `--without` and of `--trial`. The merge with a captured section has tickets that run out. | Yes. They follow the new rules. Founders now have tickets, so the merge's premise needed those to end. `tools/audit` demands more. |
+| The five tests of renumbered devices, and one on real processes, went. | Yes. The mechanism went, and `devicelist_test.go` and `TestDevices` demand the outcomes. `rivalReaders` are now copies of one device. |
+| Readers with no directory became `Sole` or `Onlooker`, in the tests of both clients, the lab and the recorder. | Yes for what they asserted, since `Sole` is the old default. **But the default reader meets fewer faults:** those of `TestDevices`, its TypeScript twin, `devices come and go`, `make record` and `make everyday`. The outsider lists no devices, and its ranks are all 0. |
+| Some thirty tests of the gateway's log went, with their planted bugs. | Yes. Epochs, horizons, reserves and reused keys are gone. `TestCopiesAgreeOnOneMessageForEachKey`, `TestRoom` and the live tests demand the outcomes. |
+| `a gateway outgrows its mailbox` posts again after a 429. | **No.** It demanded a 200 at once after the deletions. The wait now has no bound but the test's own. |
+| `either gateway answers for a key` asks about a deleted key only once both have read the log. | **No.** A copy may now give the receipt of a key that another has deleted, as gateway.md says. |
+| Six tests of the Go client allow an idle stream's message one more round trip, and two start their fault or their message at another moment. | Yes for what a fault may cost, which is unchanged. **The message is slower** by that round trip, and the pinned frames for a message rose from 102 to 115. |
+
 ### The first review's proofs
 
 Of the 26 proofs that were run again on bfa52d6, 24 fail there. The storm's only prints its 783 handovers, and that of the tree's cache passed, at the edge of its limit.
