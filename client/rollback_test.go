@@ -129,6 +129,21 @@ func TestRollback(t *testing.T) {
 		told.expect(w, "messages 2 to 3 ")
 		w.mailboxHas("1", "5", "6")
 	})
+	// Members wait a while for a gap to be filled, so the sender has turned to another before each refuses.
+	run("ASenderThatIsRefusedLate", func(w *world, config client.Config, told *reports) {
+		config.Unordered = true
+		c, restore := w.rolledBackSender(config)
+		restore()
+		for _, n := range w.members(alice()) {
+			w.do(func() {
+				n.conduct = altering(func(e call.Refused) call.Event { time.Sleep(3 * time.Second); return e })
+			})
+		}
+		w.isInDoubt(w.send(c, "4"))
+		w.arrives(w.send(c, "5"))
+		told.expect(w, "messages 2 to 3 ")
+		w.mailboxHas("1", "5")
+	})
 	run("ASenderThatStartsAfterwards", func(w *world, config client.Config, told *reports) {
 		c, restore := w.rolledBackSender(config)
 		restore()

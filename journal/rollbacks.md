@@ -21,7 +21,9 @@ A courier used to add each new message to its next call, so all that was sent du
 
 An outbox can also forget receipts when nothing is lost, after an outage that outlasts a key. A gap makes members ask the destination, which mends that. An idle sender does not wait for it, so its report can be needless. Its words are "may be lost", and the move is harmless.
 
-The first build told only `Config.RolledBack` and `Config.Log`. The schedule's plain Go application has neither, and lost twelve letters in silence. Now the program's default logger hears of it.
+A real member waits half a second for a gap to be filled, by when the Go courier has turned to another. The first build counted only the present member's refusal, passed against fake members, and left a gateway's key log hanging.
+
+It also told only `Config.RolledBack` and `Config.Log`. The schedule's plain Go application has neither, and lost twelve letters in silence. Now the program's default logger hears of it.
 
 ## Readers
 

@@ -110,6 +110,17 @@ func (s *Stream) reportLoss(said *heads, box int, r receipted) bool {
 	return lost
 }
 
+// noteGap counts a member's refusal, which may come long after the courier has turned to another.
+func (k *courier) noteGap(from *member) {
+	if !slices.Contains(k.gaps, from) {
+		k.gaps = append(k.gaps, from)
+	}
+	if len(k.gaps) >= k.m.section.witnesses() {
+		k.gaps = nil
+		k.askHead()
+	}
+}
+
 // askHead finds out whether a gap that over a third have refused the stream for is a rollback. The courier goes on meanwhile.
 // Those refusals have had the members ask the recipient's section, which mends an outbox that alone has forgotten.
 func (k *courier) askHead() {
