@@ -158,6 +158,7 @@ func (c *Client) listSelf(wait time.Duration) (mail.DeviceList, error) {
 			c.device.withdraw()
 			return list, &UnlistedError{key, list.Devices}
 		}
+		c.driver.step(clientcore.Enrolling{Identity: &c.identity})
 		c.offer(own)
 		rules, err := c.deviceRules(c.ctx)
 		if err != nil {

@@ -25,7 +25,7 @@ both were `1/2`; it was a third of which the others were not told; and [AK3](bug
 | A copied directory | It is the same device. Members count what a device has acknowledged, so each copy is told what the other took, and `recv --drain` fails once. |
 | A gateway that only sends | It is not listed, or mail would be kept for it for ever. |
 | No room for the rule | After 10 s a first reader goes on as if it were listed, and keeps offering the rule. |
-| No quorum | After 27 s the reading goes on, holds its acknowledgements, and a drain ends as incomplete. |
+| No quorum | A reader that was listed reads at once, and a new one after 3 s. It holds its acknowledgements, and a drain ends as incomplete. |
 
 ## What is left
 
@@ -35,6 +35,9 @@ Meanwhile up-to-date members refuse the old list, and the new device is told of 
 
 At first a reader acknowledged nothing until its rule had a receipt. But then no first reader could empty a full disk, and after an upgrade every reader is a first one.
 A reserve for such rules would have to pass the entrance, the voters, the inbox and repair. So the reader goes on unlisted, and while there is no room two first readers are not kept apart.
+
+At first every reading waited 27 s for the list, and a drain then had only 3 s of its patience left. A forwarder that spoilt listings for half a minute thereby made it yield unchecked letters out of order, which
+`TestLiarsChangeNothingThatAClientReports` caught. Only acknowledgements and a drain's success need the list, so now only those wait.
 
 ## Options that lost
 

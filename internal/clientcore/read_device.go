@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"errors"
+	"time"
 
 	"github.com/lanternet/lanternet/internal/timer"
 	"github.com/lanternet/lanternet/internal/wire"
@@ -36,6 +37,15 @@ type SetDevice struct {
 	Err      error
 }
 
+// Enrolling says that a quorum has given the list, and that the driver is adding the identity to it.
+type Enrolling struct{ Identity *Identity }
+
+func (in Enrolling) apply(m *Machine) {
+	if inbox := m.inboxOf(in.Identity); inbox.standing == placing {
+		inbox.standing = enrolling
+	}
+}
+
 // Enrol is finished once an identity may sign acknowledgements, or with the reason why it may not.
 type Enrol struct {
 	Task     *Task
@@ -51,11 +61,15 @@ func (in Enrol) apply(m *Machine) {
 type standing uint8
 
 const (
-	placed   standing = iota // it may sign
-	unplaced                 // it has no word of the list, and has not asked
-	placing                  // it has asked
-	doubted                  // it was placed, and has asked again
+	placed    standing = iota // it may sign
+	unplaced                  // it has no word of the list, and has not asked
+	placing                   // it has asked
+	enrolling                 // and the driver is adding it
+	doubted                   // it was placed, and has asked again
 )
+
+// listWait is how long a reading may wait for a quorum to give the list.
+const listWait = lastStalls * readPatience
 
 var errUnplaced = errors.New("too few members of the section have confirmed the list of devices")
 
@@ -68,7 +82,7 @@ func (in SetDevice) apply(m *Machine) {
 			m.save(in.Identity, []byte{tableDevice}, wire.Encode(&in.Device))
 		}
 	} else {
-		inbox.standing = unplaced
+		inbox.standing, in.Identity.Device = unplaced, mail.Device{}
 		if r := inbox.reader; r != nil {
 			r.end(in.Err)
 		}
@@ -84,9 +98,9 @@ func (in *inbox) whenPlaced(sc *scope, then func(error)) {
 		then(nil)
 		return
 	case unplaced:
-		in.standing = placing
+		in.standing, in.asked = placing, in.m.now
 		in.m.report(NeedsDevice{in.identity})
-	case placing, doubted:
+	case placing, enrolling, doubted:
 	}
 	in.awaitingPlace = append(in.awaitingPlace, waiter{scope: sc, then: then})
 }
@@ -94,6 +108,9 @@ func (in *inbox) whenPlaced(sc *scope, then func(error)) {
 // doubt has the list fetched again, if a member has refused a device with mail.ErrDevices.
 func (in *inbox) doubt(device mail.Device, refusal error) {
 	news := errors.Is(refusal, mail.ErrDevices) && device == in.identity.Device
+	if news && !in.listed() && in.m.now.Sub(in.asked) >= listWait {
+		in.identity.Device = mail.Device{} // the saved one is old, and no quorum gives the list
+	}
 	if news && in.standing == placed && in.identity.Acking == AsListed {
 		in.standing = doubted
 		in.m.report(NeedsDevice{in.identity})
@@ -103,17 +120,33 @@ func (in *inbox) doubt(device mail.Device, refusal error) {
 // listed reports whether a quorum has confirmed Identity.Device since the machine began.
 func (in *inbox) listed() bool { return in.standing == placed || in.standing == doubted }
 
-// readingAs returns the device for which members are to leave mail out.
+// readingAs returns the device for which members are to leave mail out. To read, the saved one will do.
 func (in *inbox) readingAs() mail.Device {
-	if in.listed() && in.identity.Acking != AsNobody {
+	if in.identity.Acking != AsNobody {
 		return in.identity.Device
 	}
 	return mail.Device{}
 }
 
-// awaitPlace goes on once the device is known, or else after nearly as long as a drain may stall. So a section that has
-// no quorum can still be read.
-func (r *reader) awaitPlace(then func()) {
+// enter begins the reading. A reader that has never been listed first waits a little, so that it is given no mail if it
+// is refused. It cannot wait for long, since a section that has no quorum must still be read.
+func (r *reader) enter() {
+	if r.identity.Device == (mail.Device{}) {
+		r.awaitPlace(listWait, func() {
+			if r.standing == enrolling {
+				r.awaitPlace(stalls*readPatience, r.begin)
+			} else {
+				r.begin()
+			}
+		})
+		return
+	}
+	r.whenPlaced(&r.task.scope, func(error) {})
+	r.begin()
+}
+
+// awaitPlace goes on once the device is listed, or else after some time.
+func (r *reader) awaitPlace(limit time.Duration, then func()) {
 	if r.listed() {
 		then()
 		return
@@ -125,13 +158,13 @@ func (r *reader) awaitPlace(then func()) {
 		}
 	}
 	r.task.trouble = errUnplaced
-	r.m.set(new(timer.Timer), waiting, (stalls-lastStalls)*readPatience, func() { goOn(nil) })
+	r.m.set(new(timer.Timer), waiting, limit, func() { goOn(nil) })
 	r.whenPlaced(waiting, goOn)
 }
 
 // complete ends a drain for which a quorum has nothing more. Unless the device is listed, another may have taken mail.
 func (r *reader) complete() {
-	r.awaitPlace(func() {
+	r.awaitPlace(stalls*readPatience, func() {
 		if r.listed() {
 			r.end(nil)
 		} else {

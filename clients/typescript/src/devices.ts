@@ -98,9 +98,11 @@ function findAll(list: DeviceList, keys: Hex[]): ListedDevice[] {
 export interface Standing {
   /** False for an onlooker. */
   readonly acknowledges: boolean;
-  /** The device for which members are to leave mail out. There is none until a quorum has confirmed the list. */
-  readonly device: Device | undefined;
-  /** The latest that it has been, by which missed mail is counted. */
+  /** True once a quorum has confirmed its place. */
+  readonly listed: boolean;
+  /** True once a quorum has given the list, and the reader has begun to add itself. */
+  readonly enrolling?: boolean;
+  /** The device for which members are to leave mail out. To read, the saved one will do. */
   readonly latest: Device;
   /** Aborts when the reader next turns out to have no place. */
   readonly refused: AbortSignal | undefined;
@@ -112,12 +114,15 @@ export interface Standing {
 
 /** The standing of a reader that ignores the list. */
 export const unlisted = (acknowledges: boolean): Standing => ({
-  acknowledges, device: onlyDevice, latest: onlyDevice, refused: undefined,
+  acknowledges, listed: true, latest: onlyDevice, refused: undefined,
   signing: async () => onlyDevice, doubt: () => false,
 });
 
 /** Spaces the fetchings of the list, which any member can prompt. */
 const relistPause = 1_000;
+
+/** How long a reading may wait for a quorum to give the list. */
+export const listWait = 3_000;
 
 /** How long a reader waits for the receipt of its own rule. A section whose disks are full gives none until it is read. */
 const ownRuleWait = 10_000;
@@ -128,7 +133,10 @@ const ownRuleWait = 10_000;
  */
 export class Listed implements Standing {
   readonly acknowledges = true;
-  device: Device | undefined;
+  listed = false;
+  enrolling = false;
+  /** When it last asked for the list. */
+  private asked = 0;
   latest: Device;
   private refusal = new AbortController();
   private placing: Promise<Device> | undefined;
@@ -158,6 +166,8 @@ export class Listed implements Standing {
 
   doubt(device: Device, error: unknown): boolean {
     if (!(error instanceof RefusedError) || error.reason !== "devices") return false;
+    // The saved one is old, and no quorum gives the list.
+    if (!this.listed && performance.now() - this.asked >= listWait) this.latest = onlyDevice;
     if (this.placed && sameDevice(device, this.latest)) {
       [this.placed, this.placing] = [false, undefined];
       this.signing().catch(() => {}); // `refused` tells the readings
@@ -168,17 +178,18 @@ export class Listed implements Standing {
   private async place(): Promise<Device> {
     const { store, closed, onTrouble } = this.section.around;
     try {
+      this.asked = performance.now();
       await this.rested;
       const list = await this.listSelf();
       const device = placeIn(list, this.own.key);
       if (!sameDevice(device, this.latest)) await store.put("place", encode(Device, device));
-      else if (this.device) this.rested = sleep(relistPause, closed);
-      [this.device, this.latest, this.placed] = [device, device, true];
+      else if (this.listed) this.rested = sleep(relistPause, closed);
+      [this.latest, this.listed, this.placed] = [device, true, true];
       this.welcome(list).catch((error) => closed.aborted || onTrouble(error));
       return device;
     } catch (error) {
       const { refusal } = this;
-      [this.device, this.placing, this.refusal] = [undefined, undefined, new AbortController()];
+      [this.latest, this.listed, this.placing, this.refusal] = [onlyDevice, false, undefined, new AbortController()];
       refusal.abort(error);
       throw error;
     }
@@ -197,6 +208,7 @@ export class Listed implements Standing {
       const before = await devices.list();
       if (find(before, own.key)) return before;
       if (!admits(before)) throw new UnlistedError(own.key, before.devices);
+      this.enrolling = true;
       const wait = new Deadline(ownRuleWait, closed);
       this.offer ??= devices.write(own).catch((error) => closed.aborted || onTrouble(error)).finally(() => (this.offer = undefined));
       await Promise.race([this.offer, wait.ended()]);
