@@ -45,13 +45,24 @@ func (r *Report) excuse(s *Summary) {
 		if !slices.Contains(noted, w.Limit.By) {
 			noted, r.Notes = append(noted, w.Limit.By), append(r.Notes, text+", for the first time")
 		}
-		if cause == "" && s.FirstOverdue != nil && w.Limit.precedes(*s.FirstOverdue) && !r.breaks(check.Broken) {
+		if cause == "" && s.FirstOverdue != nil && w.Limit.precedes(*s.FirstOverdue) && r.onlySlow() {
 			cause = text + ", just before the first mail that was overdue"
 		}
 	}
 	if !r.Pass && !r.breaks(check.Lost, check.Duplicate, check.Reordered, check.Foreign, check.Forged, check.Rivals) {
 		r.NotMade = cause
 	}
+}
+
+// onlySlow reports whether a want of speed can explain every violation.
+func (r *Report) onlySlow() bool {
+	slow := []check.Kind{check.Late, check.Unaccepted, check.Undelivered, check.Unverified, check.Unreadable, check.ReadLate}
+	for kind := range r.ViolationCounts {
+		if !slices.Contains(slow, kind) {
+			return false
+		}
+	}
+	return true
 }
 
 func (l *Limit) precedes(at time.Duration) bool { return l.At <= at && at-l.At <= check.Deadline }

@@ -14,12 +14,14 @@ func TestOnlyALimitThatCameJustBeforeExcusesAFailure(t *testing.T) {
 		violated check.Kind
 		notMade  bool
 	}{
-		"just before": {95 * time.Second, check.Late, true},
-		"long before": {5 * time.Second, check.Late, false},
-		"afterwards":  {105 * time.Second, check.Late, false},
-		"lost mail":   {95 * time.Second, check.Lost, false},
-		"a crash":     {95 * time.Second, check.Broken, false},
-		"a pass":      {95 * time.Second, "", false},
+		"just before":   {95 * time.Second, check.Late, true},
+		"long before":   {5 * time.Second, check.Late, false},
+		"afterwards":    {105 * time.Second, check.Late, false},
+		"lost mail":     {95 * time.Second, check.Lost, false},
+		"stuck mail":    {95 * time.Second, check.Stuck, false},
+		"a silent fork": {95 * time.Second, check.Unreported, false},
+		"a crash":       {95 * time.Second, check.Broken, false},
+		"a pass":        {95 * time.Second, "", false},
 	} {
 		s := hosts(2)
 		s[0].Limited(c.limit, "the generator")
