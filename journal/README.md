@@ -96,6 +96,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [What computing costs in the simulator](cost-model.md)
 - [The workload runner](workload-runner.md)
 - [Fitting the runner to a thousand hosts](many-hosts.md)
+- [A lab that fails as real machines do, and what fills them in a collapse](honest-lab.md)
 - [Attackers, and what they broke](attackers.md)
 - [The checks of the promises, run by run](audits.md)
 - [What changed between the first version and aae01a19](changes-until-aae01a19.md)

@@ -17,12 +17,14 @@ const (
 	backlog = 2 * time.Second
 	// Before its trigger the median machine must be leastBusy, or there is no tipping point to pass.
 	leastBusy = 0.65
-	// It must be well again at the first whole period that ends recovery after the trigger, and stay so.
+	// A hypervisor that withholds more than mostStolen of the cores is a trigger of its own.
+	mostStolen = 0.05
+	// The network must be well again at the first whole period that ends recovery after the trigger, and stay so.
 	recovery = 40 * time.Second
 )
 
-// ErrTooLight says that a workload's rate is too low for the build or the cores, so that its run has no verdict.
-var ErrTooLight = errors.New("the rate is too low")
+// ErrNoVerdict says that a run was not the test that it was meant to be.
+var ErrNoVerdict = errors.New("NO VERDICT")
 
 // Recovered judges a workload whose first fault is a trigger, and whose last ends it.
 // It returns the time from which the network was well again.
@@ -32,13 +34,16 @@ func Recovered(w *workload.Workload, r *report.Report) (time.Duration, error) {
 	if len(r.Timeline) < periods {
 		return 0, errors.New("the run was cut short")
 	}
+	if stolen := float64(r.Counts[report.Stolen]) / 1e9; stolen > mostStolen*r.Seconds*float64(w.Machines*w.Hardware.Cores) {
+		return 0, fmt.Errorf("%w: a hypervisor withheld %.0f s of the nodes' CPU", ErrNoVerdict, stolen)
+	}
 	well := func(m report.Moment) bool { return float64(m.InFlight) < w.Rate*backlog.Seconds() }
 	before := r.Timeline[report.WindowAt(trigger)-1]
 	if !well(before) {
 		return 0, fmt.Errorf("overloaded before the trigger, with %d messages in flight", before.InFlight)
 	}
 	if busy := before.Busy.P50 / float64(w.Hardware.Cores); busy < leastBusy {
-		return 0, fmt.Errorf("%w: the machines were %.0f%% busy before the trigger", ErrTooLight, 100*busy)
+		return 0, fmt.Errorf("%w: the rate is too low, with the machines %.0f%% busy before the trigger", ErrNoVerdict, 100*busy)
 	}
 	from := periods
 	for from > report.WindowAt(trigger) && well(r.Timeline[from-1]) {

@@ -61,8 +61,8 @@ func TestTipping(t *testing.T) {
 			switch by, err := gate.Recovered(w, r); {
 			case err == nil:
 				t.Logf("GATE PASSED: well again by %v", by)
-			case errors.Is(err, gate.ErrTooLight):
-				t.Fatal("NO VERDICT: ", err)
+			case errors.Is(err, gate.ErrNoVerdict):
+				t.Fatal(err)
 			default:
 				t.Log("GATE FAILED: ", err)
 				knownbug.Expect(t, "CR1", "not recovered|overloaded before", err)

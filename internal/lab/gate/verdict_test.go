@@ -12,7 +12,7 @@ import (
 )
 
 func TestTheVerdictOnTipping(t *testing.T) {
-	w := &workload.Workload{Rate: 100, Duration: 90, Faults: []workload.Fault{{At: 30}, {At: 38}}, Hardware: workload.Hardware{Cores: 1}}
+	w := &workload.Workload{Rate: 100, Duration: 90, Machines: 6, Faults: []workload.Fault{{At: 30}, {At: 38}}, Hardware: workload.Hardware{Cores: 1}}
 	for name, c := range map[string]struct {
 		inFlight []int64
 		busy     float64
@@ -35,8 +35,12 @@ func TestTheVerdictOnTipping(t *testing.T) {
 		if err != nil {
 			got = err.Error()
 		}
-		if !strings.Contains(got, c.want) || errors.Is(err, gate.ErrTooLight) != (c.want == "too low") {
+		if !strings.Contains(got, c.want) || errors.Is(err, gate.ErrNoVerdict) != (c.want == "too low") {
 			t.Errorf("%s: %s", name, got)
+		}
+		r.Seconds, r.Counts = 90, report.Counts{report.Stolen: int64(30 * time.Second)}
+		if _, err := gate.Recovered(w, r); name != "cut short" && !errors.Is(err, gate.ErrNoVerdict) {
+			t.Errorf("%s, with stolen cores: %v", name, err)
 		}
 	}
 }
