@@ -49,7 +49,7 @@ func (c *Client) AddDevice(ctx context.Context, key mail.DeviceKey, name string,
 			return err
 		}
 	}
-	return c.unlist(ctx, old)
+	return c.unlist(ctx, &list, old)
 }
 
 // RemoveDevice has mail kept for some devices no longer, and ends their reading. Mail that waited only for them is
@@ -63,7 +63,7 @@ func (c *Client) RemoveDevice(ctx context.Context, keys ...mail.DeviceKey) error
 	if err != nil {
 		return err
 	}
-	return c.unlist(ctx, old)
+	return c.unlist(ctx, &list, old)
 }
 
 // find returns the devices that have some keys. It fails if any has none, so that a mistyped key changes nothing.
@@ -81,10 +81,16 @@ func find(list *mail.DeviceList, keys []mail.DeviceKey) (found []mail.ListedDevi
 }
 
 // unlist closes a device's number first, or another reader could take it, and with it that one's acknowledgements.
-func (c *Client) unlist(ctx context.Context, devices []mail.ListedDevice) error {
+// The other numbers stay reserved.
+func (c *Client) unlist(ctx context.Context, list *mail.DeviceList, devices []mail.ListedDevice) error {
+	closing := mail.DeviceRule{Kind: mail.NumberClosed}
+	for _, d := range list.Devices {
+		closing.Of = max(closing.Of, d.Number)
+	}
 	for _, d := range devices {
 		if d.Number > 0 {
-			if err := c.sendRule(ctx, mail.DeviceRule{Kind: mail.NumberClosed, Number: d.Number}.Payload()); err != nil {
+			closing.Number = d.Number
+			if err := c.sendRule(ctx, closing.Payload()); err != nil {
 				return err
 			}
 		}

@@ -19,6 +19,7 @@ func TestDevices(t *testing.T) {
 		"RunningReader": runningReader, "RestoredBackup": restoredBackup, "CopiedDirectory": copiedDirectory,
 		"HiddenList": hiddenList, "EditsAtOnce": editsAtOnce, "RemovedReader": removedReader, "Numbers": numbers,
 		"Onlooker": onlooker, "BadEdits": badEdits, "SteadyReader": steadyReader, "NoRoom": noRoom,
+		"ReserverReplaced": reserverReplaced,
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -121,6 +122,22 @@ func lostState(w *world) {
 	unlisted := w.isUnlisted(fresh)
 	w.must(fresh.AddDevice(w.within(time.Minute), unlisted.Key, "", unlisted.Devices[0].Key))
 	w.takes(fresh, "2")
+	w.holds(0)
+}
+
+// The device whose rule reserved a number is replaced before that number's holder has ever read.
+func reserverReplaced(w *world) {
+	numbered := func(number uint8) *client.Client {
+		return w.open(client.Config{Secret: bob(), Device: mail.Device{Number: number, Of: 2}})
+	}
+	w.post("1")
+	lost := w.takes(numbered(1), "1")
+	w.must(lost.Close())
+	fresh := numbered(1)
+	w.must(fresh.AddDevice(w.within(time.Minute), fresh.DeviceKey(), "", lost.DeviceKey()))
+	w.takes(fresh, "1")
+	w.holds(1)
+	w.takes(numbered(2), "1")
 	w.holds(0)
 }
 

@@ -19,6 +19,7 @@ both were `1/2`; it was a third of which the others were not told; and [AK3](bug
 | Case | What happens |
 |---|---|
 | Two first readers race | Each writes its rule, and then lists again. At least one sees the other, and withdraws before it has read. If both do, the later finds the list empty, and tries again. |
+| The device that reserved numbers is removed | The rule that closes its number reserves the others again. At first they went with it, and on real processes its replacement dropped three letters that waited for device 2. |
 | Two edits at once | Both hold. Two additions may make nine, and then readers stop until one is removed. |
 | A member hides or invents a device | A listing needs more than a third for, and a quorum against. |
 | A restored backup | It saves no list that it would sign under, so it cannot drop a newer device's mail. |

@@ -80,6 +80,7 @@ const (
 	// DeviceWelcomed says that a listed device has heard of a joining key. It lists nothing by itself.
 	DeviceWelcomed
 	// NumberClosed says that a number is reserved no longer. It stays for good, so that no number has two holders.
+	// Its Of keeps the other numbers reserved, since the rule that reserved them may go with this number's holder.
 	NumberClosed
 )
 
@@ -167,7 +168,7 @@ func ListDevices(n *chain.Network, rules []DeviceRule) (list DeviceList) {
 	for _, r := range rules {
 		switch i := list.index(r.Key); {
 		case r.Kind == NumberClosed:
-			closed[r.Number] = true
+			closed[r.Number], reserved = true, max(reserved, r.Of)
 		case r.Kind == DeviceWelcomed && i >= 0:
 			list.Devices[i].Joining = false
 		case r.Kind != DeviceWelcomed:

@@ -234,7 +234,7 @@ func (e *encodings) addMail(b *chaintest.Builder) {
 		{Kind: mail.DeviceListed, Key: mail.DeviceKey{0xb0, 1}, Number: 1, Of: 3, Name: "phone"},
 		{Kind: mail.DeviceJoining, Key: mail.DeviceKey{0xa0, 2}, Name: "café"},
 		{Kind: mail.DeviceWelcomed, Key: mail.DeviceKey{0xa0, 2}},
-		{Kind: mail.NumberClosed, Number: 2},
+		{Kind: mail.NumberClosed, Number: 2, Of: 4},
 	}
 	for i := range rules {
 		list := mail.ListDevices(n, rules[:i+1])

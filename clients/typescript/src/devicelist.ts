@@ -64,9 +64,9 @@ export function listDevices(network: Hex, all: DeviceRule[]): DeviceList {
   let reserved = 0;
   for (const { kind, key, name, number, of } of rules) {
     if (kind === welcomed && byKey.has(key)) byKey.get(key)!.joining = false;
-    if (kind !== listed && kind !== joining) continue;
+    if (kind === welcomed) continue;
     reserved = Math.max(reserved, of);
-    if (!byKey.has(key)) byKey.set(key, { key, name, number, joining: kind === joining });
+    if (kind !== closed && !byKey.has(key)) byKey.set(key, { key, name, number, joining: kind === joining });
   }
   const devices = [...byKey.values()];
   const holders = (number: number) => devices.filter((device) => device.number === number).length;

@@ -69,17 +69,22 @@ export class Devices {
       must(room, `there may be up to ${maxDevices} devices, so remove one first`);
       await this.write({ kind: joining, key, name });
     }
-    await this.unlist(old);
+    await this.unlist(list, old);
   }
 
   async remove(keys: Hex[]): Promise<void> {
-    await this.unlist(findAll(await this.list(), keys));
+    const list = await this.list();
+    await this.unlist(list, findAll(list, keys));
   }
 
-  /** Closes a device's number first, or another reader could take it, and with it that one's acknowledgements. */
-  private async unlist(devices: ListedDevice[]): Promise<void> {
+  /**
+   * Closes a device's number first, or another reader could take it, and with it that one's acknowledgements.
+   * The other numbers stay reserved.
+   */
+  private async unlist(list: DeviceList, devices: ListedDevice[]): Promise<void> {
+    const of = Math.max(0, ...list.devices.map(({ number }) => number));
     for (const { key, number } of devices) {
-      if (number > 0) await this.write({ kind: closed, number });
+      if (number > 0) await this.write({ kind: closed, number, of });
       await this.erase(key);
     }
   }

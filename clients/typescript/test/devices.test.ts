@@ -78,6 +78,17 @@ suite("several devices", { timeout: 120_000 }, () => {
     assert.equal((await readers[0].devices()).length, 1);
   });
 
+  test("a number stays reserved when the device that reserved it is replaced", async (t) => {
+    const bob = new Identity();
+    const numbered = (number: number) => open(t, bob, { device: { number, of: 2 } });
+    const [sender, lost, fresh] = [await open(t, new Identity()), await numbered(1), await numbered(1)];
+    await sender.send(bob.toString(), "1");
+    assert.equal(await take(lost), "1");
+    await fresh.addDevice(fresh.deviceKey, { replaces: [lost.deviceKey] });
+    assert.equal(await take(fresh), "1");
+    assert.equal(await take(await numbered(2)), "1");
+  });
+
   test("the two clients share a list", async (t) => {
     await local.go("keygen", "shared");
     const bob = await local.identity("shared");
