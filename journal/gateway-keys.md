@@ -19,7 +19,7 @@ The histories are those of `TestCopiesAgreeOnOneMessageForEachKey`. Three copies
 | Read, then write a claim, as the first log did | 283 send twice | |
 | Write a claim, then read, and send if no rival has one ([patch](gateway-keys-without-terms.patch)) | 81 lose a message, 12 send twice | When both see both, neither can know that the other has not sent. |
 | The same, and the loser writes that it yields | | A snapshot yields a claim under which its original has sent. Not built. |
-| **Terms** | **none**, nor of 1,000 | Chosen. |
+| **Terms** | **none** | Chosen. |
 
 Three things were not obvious.
 
@@ -27,8 +27,12 @@ Three things were not obvious.
 - **Two copies of one memory have one term.** Here the network decides for us: a stream's position holds one message, so a page counts only in the stream in which its term was opened.
 - **A drain can miss a letter and its replacement,** if another copy cleans meanwhile. So a reading is repeated until the count of missed letters stands still.
 
-The histories found one bug in our first version: a claim was made for a message behind a taken one, if a free one came before both.
-They do not have liars. A listing, like a drain, says nothing of a letter that is being acknowledged. To hide a new term, a hostile member would need a third of the section to lack its first page, and nearly another third to have that page's acknowledgement without the next page, all during one call.
+The histories found two bugs of ours. A claim was made for a message behind a taken one, if a free one came before both.
+And 3 of 20,000 lost a message, with no seed that repeated it. A spent key does not name its message, so we inferred that from a later claim, but only within one stream. A granted message in the next stream was then taken back with it.
+The inference now covers the recipient. With five times the faults, 5 of 4,124 histories had lost a message, and none of 4,137 did. The 20,000 have not been run again.
+The wider rule assumes that the earlier message was not given up unclaimed, in a stream that a copy had forked. Such a message cannot take its place there, though a snapshot that still has its content could move it.
+
+The histories do not have liars. A listing, like a drain, says nothing of a letter that is being acknowledged. To hide a new term, a hostile member would need a third of the section to lack its first page, and nearly another third to have that page's acknowledgement without the next page, all during one call.
 
 ## Room
 

@@ -123,8 +123,8 @@ func (g *Gateway) settleChores(ctx context.Context, c *chores) (waiting []held, 
 	c.held = slices.DeleteFunc(c.held, func(h held) bool { return hasEnded(h.sending) })
 	offers := make([]offer, len(c.held))
 	for i, h := range c.held {
-		m, r := &h.sending.Message, h.record
-		offers[i] = offer{entry{Key: r.Key, Salt: m.Salt, To: r.To, Digest: r.Digest}, m.Stream}
+		r := h.record
+		offers[i] = offer{entry{Key: r.Key, Salt: h.sending.Message.Salt, To: r.To, Digest: r.Digest}}
 	}
 	verdicts, err := g.keyLog.settle(ctx, offers, c.asked)
 	if err != nil {

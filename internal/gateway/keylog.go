@@ -61,10 +61,7 @@ func newKeyLog(log *slog.Logger) *keyLog {
 }
 
 // offer is the claim of a message that is saved and held.
-type offer struct {
-	entry
-	stream mail.Stream // in which it was saved
-}
+type offer struct{ entry }
 
 // verdict is what becomes of an offer.
 type verdict uint8
@@ -77,13 +74,13 @@ const (
 
 // judgeEach returns what the log says of each offer. They are in order for each recipient.
 func (l *keyLog) judgeEach(offers []offer) []verdict {
-	verdicts, later := make([]verdict, len(offers)), map[mail.Stream]bool{}
+	verdicts, later := make([]verdict, len(offers)), map[client.Identity]bool{}
 	for i, o := range slices.Backward(offers) {
-		// A spent key does not say which message it had. But offers are claimed in their streams' order.
+		// A spent key does not say which message it had. But a recipient's offers are claimed in order.
 		switch e, stage := l.keys.get(o.Key); {
 		case stage == free:
-		case stage == spent && later[o.stream], stage != spent && e.Salt == o.Salt:
-			verdicts[i], later[o.stream] = granted, true
+		case stage == spent && later[o.To], stage != spent && e.Salt == o.Salt:
+			verdicts[i], later[o.To] = granted, true
 		default:
 			verdicts[i] = taken
 		}

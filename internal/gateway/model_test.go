@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/mail"
 )
 
 var histories = flag.Int("histories", 300, "how many random histories of a key log to try")
@@ -37,13 +36,12 @@ type gatewayCopy struct {
 	*world
 	disk   []offer // the pending messages
 	posted []string
-	stream [8]byte
 	kill   func()
 }
 
 func (c *gatewayCopy) sign(key string) offer {
 	to := client.Identity{key[len(key)-1] % 2}
-	return offer{entry{Key: key, Salt: c.rand.Uint64(), To: to}, mail.Stream{Recipient: to.Address(), Nonce: c.stream}}
+	return offer{entry{Key: key, Salt: c.rand.Uint64(), To: to}}
 }
 
 func (c *gatewayCopy) post(key string) {
@@ -58,7 +56,7 @@ func (c *gatewayCopy) post(key string) {
 func (c *gatewayCopy) start(memory *keyLog) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	var running sync.WaitGroup
-	c.kill, c.stream = func() { cancel(); running.Wait() }, c.nonce()
+	c.kill = func() { cancel(); running.Wait() }
 	running.Go(func() {
 		var err error
 		l := c.newLog()
@@ -91,8 +89,7 @@ func (c *gatewayCopy) step(ctx context.Context, l *keyLog) error {
 		if err := c.travel(ctx); err != nil { // it may be killed between any two
 			return err
 		}
-		nonce := c.nonce()
-		c.locked(func() { c.obey(l, offers[i], verdict, nonce) })
+		c.locked(func() { c.obey(l, offers[i], verdict) })
 	}
 	c.locked(func() {
 		for _, key := range receipts {
@@ -127,7 +124,7 @@ func keysOf[T any](m map[string]T) (keys []string) {
 }
 
 // obey sends a message, or takes it back with those behind it, and signs those anew whose keys are free.
-func (c *gatewayCopy) obey(l *keyLog, o offer, verdict verdict, nonce [8]byte) {
+func (c *gatewayCopy) obey(l *keyLog, o offer, verdict verdict) {
 	if verdict == granted {
 		if salt, ok := c.sent[o.Key]; ok && salt != o.Salt {
 			c.t.Errorf("%s is sent twice", o.Key)
@@ -137,7 +134,6 @@ func (c *gatewayCopy) obey(l *keyLog, o offer, verdict verdict, nonce [8]byte) {
 		return
 	}
 	var kept []offer
-	c.stream = nonce
 	for _, other := range c.disk {
 		if other.To != o.To {
 			kept = append(kept, other)
@@ -171,12 +167,16 @@ func TestCopiesAgreeOnOneMessageForEachKey(t *testing.T) {
 	}
 	for seed := range count {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { tryHistory(t, uint64(seed), seed%2 == 1) })
+			synctest.Test(t, func(t *testing.T) { tryHistory(t, uint64(seed), seed%2 == 1, 40) })
+		})
+		t.Run(fmt.Sprint("Storm", seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { tryHistory(t, uint64(seed), true, 8) })
 		})
 	}
 }
 
-func tryHistory(t *testing.T, seed uint64, restores bool) {
+// tryHistory has a kill, a backup and two restores in so many steps. A seed does not fix the order of goroutines.
+func tryHistory(t *testing.T, seed uint64, restores bool, steps int) {
 	w := &world{
 		fakeMailbox: newFakeMailbox(t.Context(), 1<<30, seed), t: t, backups: []backup{{}},
 		sent: map[string]uint64{}, lost: map[uint64]bool{}, told: map[string]stage{},
@@ -187,7 +187,7 @@ func tryHistory(t *testing.T, seed uint64, restores bool) {
 		c.start(nil)
 	}
 	for step := range 200 {
-		switch c, what := copies[w.draw(len(copies))], w.draw(40); {
+		switch c, what := copies[w.draw(len(copies))], w.draw(steps); {
 		case what == 0:
 			c.kill()
 			c.start(nil)
