@@ -100,12 +100,14 @@ The simulator seems kinder than real processes once a network is overloaded, by 
 
 ## The gates
 
-| Gate | Today |
+| Gate | The tree |
 |---|---|
 | `make tipping` | The tree is overloaded before the trigger, as above. |
 | `make heal` | All 1,019 arrive, but 103 in the first minute, of the 150 demanded. |
 | `make flat`, free packets | 102 receipts a second in the worst 30 s, and 162 in the best. That is 7,917 in the minute, where it was 12,968 while the simulator left the polls out. |
 | `make flat`, packets of 350 µs | **No receipt at all.** About 3,300 calls a second from clients take both cores. |
+
+Since f5a9cfc6 a client also polls when it resumes an idle stream, which took a message from 102 frames to 115. Soon after it `make heal` had 27 in the first minute, and `make flat` 95 and 159. That was not bisected.
 
 With the polls, the simulator counts 102 frames, 1.07 rounds and 21 syncs for a message. Real processes had 105, 1.09 and 21.
 
