@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,9 +17,13 @@ const leaveHelp = `Make the node that runs in a directory hand over its seat and
 Run this on its machine, as its user or as root. To stop a node for a while, send
 its process SIGTERM.
 
-The exit code is 0 only once the node has left, and then its directory may go.
+The exit code is 0 only once the node has left, and then its directory may go,
+unless it is an anchor: that must also be replaced in the network file.
 It is 7 if the node has not left in time. The node then goes on serving, and leaves
 as soon as it can, unless it is restarted. It is 6 if the node is not running.`
+
+const anchorHasLeft = "it is an anchor, so keep its directory until `lanternet network revise` has replaced it: " +
+	"while too few anchors run, no new client can start and no node can join"
 
 // leavePoll is how often leave reads the node's answer.
 const leavePoll = 50 * time.Millisecond
@@ -32,8 +37,15 @@ func (a *app) leaveCommand() *cobra.Command {
 			if err := a.leave(node.Dir(dir), timeout); err != nil {
 				return err
 			}
-			return a.print(map[string]bool{"left": true}, func(w io.Writer) {
+			result := map[string]bool{"left": true}
+			if _, err := os.Stat(node.Dir(dir).AnchorFile()); err == nil {
+				result["anchor"] = true
+			}
+			return a.print(result, func(w io.Writer) {
 				fmt.Fprintln(w, "the node has left the network; if it is started again, it joins again")
+				if result["anchor"] {
+					fmt.Fprintln(w, anchorHasLeft)
+				}
 			})
 		},
 	}
