@@ -19,7 +19,7 @@ func TestDevices(t *testing.T) {
 		"RunningReader": runningReader, "RestoredBackup": restoredBackup, "CopiedDirectory": copiedDirectory,
 		"HiddenList": hiddenList, "EditsAtOnce": editsAtOnce, "RemovedReader": removedReader, "Numbers": numbers,
 		"Onlooker": onlooker, "BadEdits": badEdits, "SteadyReader": steadyReader, "NoRoom": noRoom,
-		"ReserverReplaced": reserverReplaced,
+		"ReserverReplaced": reserverReplaced, "RaisedCount": raisedCount,
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -138,6 +138,22 @@ func reserverReplaced(w *world) {
 	w.takes(fresh, "1")
 	w.holds(1)
 	w.takes(numbered(2), "1")
+	w.holds(0)
+}
+
+// A listed reader is told of a further device, for which no mail is kept.
+func raisedCount(w *world) {
+	config := client.Config{Secret: bob(), Dir: w.TempDir()}
+	phone := w.takes(w.open(config))
+	w.post("1")
+	config.Device = mail.Device{Number: 1, Of: 2}
+	phone = w.reopen(phone, config)
+	if err := phone.Enrol(w.within(time.Minute)); err == nil {
+		w.Fatal("the first of two reads as the only device")
+	}
+	laptop := w.added(client.Config{})
+	w.takes(phone, "1")
+	w.takes(laptop, "1")
 	w.holds(0)
 }
 

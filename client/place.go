@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -147,9 +148,10 @@ func (c *Client) listSelf(wait time.Duration) (mail.DeviceList, error) {
 		if pause(c.ctx, wait); c.ctx.Err() != nil {
 			return mail.DeviceList{}, context.Cause(c.ctx)
 		}
-		list, err := c.deviceList(c.ctx)
+		rules, err := c.deviceRules(c.ctx)
+		list := mail.ListDevices(c.network, rules)
 		if _, listed := list.Find(key); listed || err != nil {
-			return list, err
+			return list, cmp.Or(err, checkCount(&list, rules, own))
 		}
 		if err := c.sync(); err != nil { // the key is about to be known outside
 			return list, err
@@ -160,8 +162,7 @@ func (c *Client) listSelf(wait time.Duration) (mail.DeviceList, error) {
 		}
 		c.driver.step(clientcore.Enrolling{Identity: &c.identity})
 		c.offer(own)
-		rules, err := c.deviceRules(c.ctx)
-		if err != nil {
+		if rules, err = c.deviceRules(c.ctx); err != nil {
 			return list, err
 		}
 		rules = slices.DeleteFunc(rules, func(r mail.DeviceRule) bool { return r == own })
@@ -173,6 +174,21 @@ func (c *Client) listSelf(wait time.Duration) (mail.DeviceList, error) {
 			return list, err
 		}
 	}
+}
+
+// checkCount refuses a reader that has listed itself, and is now told of more devices than are listed or were ever
+// reserved. The reader would drop mail that its user believes to be kept for those devices.
+func checkCount(list *mail.DeviceList, rules []mail.DeviceRule, own mail.DeviceRule) error {
+	known, listedItself := len(list.Devices), false
+	for _, r := range rules {
+		known = max(known, int(r.Of))
+		listedItself = listedItself || r.Kind == mail.DeviceListed && r.Key == own.Key
+	}
+	if !listedItself || int(own.Of) <= known {
+		return nil
+	}
+	return fmt.Errorf("this reader is already listed, so its count of %d devices reserves nothing: start the new device, "+
+		"and add it as its error says, or else start this reader as before", own.Of)
 }
 
 // offer sends the client's own rule, and waits for its receipt for up to ownRuleWait.

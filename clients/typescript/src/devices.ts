@@ -99,6 +99,17 @@ function findAll(list: DeviceList, keys: Hex[]): ListedDevice[] {
   });
 }
 
+/**
+ * Throws if a reader has listed itself, and is now told of more devices than are listed or were ever reserved.
+ * The reader would drop mail that its user believes to be kept for those devices.
+ */
+function checkCount(list: DeviceList, rules: DeviceRule[], own: DeviceRule): void {
+  const known = Math.max(list.devices.length, ...rules.map(({ of }) => of));
+  const listedItself = rules.some(({ kind, key }) => kind === listed && key === own.key);
+  const step = "add the new device with addDevice, or else open this reader as before";
+  must(!listedItself || own.of <= known, `this reader is already listed, so its count reserves nothing: ${step}`);
+}
+
 /** Says whom a reader's acknowledgements speak for. */
 export interface Standing {
   /** False for an onlooker. */
@@ -210,8 +221,12 @@ export class Listed implements Standing {
     const { closed, onTrouble } = this.section.around;
     const admits = (list: DeviceList) => list.devices.length === 0 || find(list, placeKey(own.number));
     for (;;) {
-      const before = await devices.list();
-      if (find(before, own.key)) return before;
+      const rules = await devices.rules();
+      const before = devices.listOf(rules);
+      if (find(before, own.key)) {
+        checkCount(before, rules, own);
+        return before;
+      }
       if (!admits(before)) throw new UnlistedError(own.key, before.devices);
       this.enrolling = true;
       const wait = new Deadline(ownRuleWait, closed);

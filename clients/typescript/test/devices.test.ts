@@ -89,6 +89,17 @@ suite("several devices", { timeout: 120_000 }, () => {
     assert.equal(await take(await numbered(2)), "1");
   });
 
+  test("a listed reader that is told of a further device stops until that is added", async (t) => {
+    const [bob, store] = [new Identity(), memoryStore()];
+    const first = await open(t, bob, { store });
+    await drain(first);
+    await first.close();
+    const [phone, laptop] = [await open(t, bob, { store, device: { number: 1, of: 2 } }), await open(t, bob)];
+    await assert.rejects(drain(phone), /its count reserves nothing/);
+    await laptop.addDevice(laptop.deviceKey);
+    assert.equal((await drain(phone)).length, 0);
+  });
+
   test("the two clients share a list", async (t) => {
     await local.go("keygen", "shared");
     const bob = await local.identity("shared");
