@@ -145,7 +145,8 @@ func gatewayKeepsItsKeysAsASecondDevice(l *live) {
 	g := l.gateway()
 	g.outcome("order-1", bob, "once")
 	g.kill()
-	if code, said := l.attempt("", nil, "gateway", "--listen", "127.0.0.1:0", "--device", "2/2"); code == 0 || !strings.Contains(said, "keep its number") {
+	code, said := l.attempt("", nil, "gateway", "--listen", "127.0.0.1:0", "--device", "2/2")
+	if code == 0 || !strings.Contains(said, "start it with --key-log 1") {
 		l.Errorf("under another number it exits with %d: %s", code, said)
 	}
 	g.args = append(g.args, "--device", "1/2")
