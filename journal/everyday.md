@@ -40,3 +40,23 @@ In `four-young-loss` the operator names those whom `status` lists, where the fir
 | `defaults-order` | Messages were read as 1, 3, 5, 2, 4, 6. |
 | `restore-all-four` | Nobody reported the rollback, and the gateway and the application got no more receipts. |
 | `defaults-saving` | None of five messages was pending. |
+
+## After the fixes
+
+The host withheld 30 to 70% of the cores during the later runs, and other tests filled them during the first.
+
+| Commit | Passed | Failed |
+|---|---|---|
+| 42650112 | 16 | `roaming`: a receipt took 9.1 s. |
+| 7cbe8adb | 10 | `defaults-order`, before its fix. |
+| a173ff7b | 6 | |
+| a8e0d25a | 1 | `backups`: while the network grew, the gateway had no receipt for 47 s, and the other senders waited up to 13 s. The cause was not found. |
+| f5a9cfc6 | 2 | `restore-all-four`: the writer of the gateway's key log never noticed the rollback. 9c7f3655 fixed that. |
+| e37dad4e | 30 of all 31 | `roaming`: a receipt took 7.5 s. |
+
+Both times `roaming`'s slow receipts were of the gateway's first posts, from before any address had changed. Its limit holds for the whole run, and has been left so.
+
+Two things passed the rules, and should not be so:
+
+- At e37dad4e a `send` with state was refused for 20 s in both `reboots*`, while all four anchors were off and the section was serving. The earlier runs had no such refusal. Stopping only the four anchors does not reproduce it.
+- After a rollback at f5a9cfc6, `send` named only its last message to each recipient as perhaps lost, though 13 were. The judge asks for a report from each sender, and not for each message.
