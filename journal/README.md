@@ -35,6 +35,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Cheap handovers](cheap-handovers.md)
 - [Merging](merging.md)
 - [Nodes that move](moving.md)
+- [Stopping, leaving, and the floor of four](seats.md)
 
 ## Messages
 
@@ -98,6 +99,8 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Fitting the runner to a thousand hosts](many-hosts.md)
 - [A lab that fails as real machines do, and what fills them in a collapse](honest-lab.md)
 - [Attackers, and what they broke](attackers.md)
+- [The tiers of tests](test-tiers.md)
+- [The promises at aae01a19](promises-at-aae01a19.md)
 - [The checks of the promises, run by run](audits.md)
 - [What changed between the first version and aae01a19](changes-until-aae01a19.md)
 - [Input that was silently misread](mistakes-in-input.md)

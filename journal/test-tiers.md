@@ -32,3 +32,8 @@ No test of real processes failed beside the simulator. The longest wait in `live
 On two cores, beside `core` under `nice`, the main package of `live` passed in 18 minutes. By the CPU, the whole takes about an hour there (calculated).
 
 **A wrong guess.** The recorded scenarios seemed to be off without `-record`. Seven of them are not, and they held the first `make quick` for over ten minutes.
+
+## CI runs the stages in turn
+
+A whole run side by side, at f5a9cfc6, met a hypervisor that withheld 35 to 76% of the cores. It does so from all of a guest's processors alike, so `nice` protected nothing.
+`TestSmoke`, two tests of `livetest` and one of `record` ran out of time; the first had 24 of 32 cores stolen, and syncs of up to 4 s. CI has time to spare, so it passes `JOBS=1`. No test's limit was changed.

@@ -1,6 +1,6 @@
 # Open bugs
 
-These bugs are open, worst first. Do not run Lanternet among strangers while they are. Each has a test that runs and is expected to fail, and a file that says what has been tried.
+These bugs are open, worst first. Do not run Lanternet among strangers while they are. Each has a test that is expected to fail, or names the longer run that has met it, and a file that says what has been tried.
 What the design cannot do is in [the limits](../../docs/limits.md).
 
 Every bug, open or closed, has a file here: how it showed, its cause, its fix, its test, and what the fix cost. `head -qn1 *[0-9].md` lists them all, and [index.md](index.md) those up to the first release.
@@ -39,9 +39,13 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 
 ## Late mail
 
+- [UG1](UG1.md): If the nodes of aae01a19 are upgraded one at a time, mail waits until enough are new, and nothing names the cause. Nothing is lost. (`make everyday ONLY=upgrade`, from aae01a19)
+- [EV1](EV1.md): During rolling reboots a `send` that has state can be refused while all anchors are off, though its section is serving. It says so, and nothing is lost. (`make everyday ONLY=reboots`)
+- [EV2](EV2.md): On an overloaded machine whose section is changing, a gateway can get no receipt for over 30 s while other senders do. Nothing is lost. (`make everyday ONLY=backups`)
+- [SD3](SD3.md): In rare simulated runs a section stays sealed for over 30 s after an outage. No mail was seen to be lost. (`make campaign`, rarely)
 - [CN1](CN1.md): On slow uplinks a burst of large mail makes other mail late. With 25 members at 10 Mbit/s, 3.6 MB at once held it up for 23 s, and for up to 48 s during a handover; slower lines or larger bursts take minutes. Give each node at least 20 Mbit/s upstream, which was enough for 6 MB, or 50 for 18 MB. Nothing is lost. (`TestABurstOnSlowerLinesHoldsUpNoOtherMail`)
 - [SD1](SD1.md): If most of a section restarts during a handover and a third of its members are hostile, mail can take somewhat over 30 s from the restart. Nothing is lost. (`TestMailIsInTimeThoughAllRestartInAHandoverBesideAHostileThird`)
-- [SD2](SD2.md): If so many leave that sections must merge and split again just after an outage, and a third of their members are hostile, mail can take somewhat over 30 s from the healing. Nothing is lost. No fix has been tried. (`TestMailIsInTimeThroughAMergeAndASplitUnderSiege`)
+- [SD2](SD2.md): If so many leave that sections must merge and split again just after an outage, and a third of their members are hostile, mail can take somewhat over 30 s from the healing. Nothing is lost. No fix has been tried. (`make campaign`, rarely)
 - [RC2](RC2.md): If more mail piles up during an outage than the nodes can carry in 30 s, some of it arrives later than 30 s after the healing. No fix is possible but more CPU. (`TestABacklogOfAnySizeArrivesWithin30SecondsOfAHeal`)
 - [WL1](WL1.md): While a section is unreachable, a client with mail waiting for several recipients there can keep back its mail for healthy sections too, for minutes or until the outage ends. That takes a member of its own section that says it is full, falsely or in an overload. Nothing is lost. (`TestStreamsForADarkSectionHoldBackNoOtherThoughSomeMembersSayFull`)
 - [BM4](BM4.md): If a section's machines have been full for long and a third of its members are hostile, a sender or reader that was already waiting can get its receipt or mail up to about five minutes after the overload has ended. Nothing is lost. No fix has been tried for those. (`TestLiarsCannotProlongARestForAReaderThatWasWaiting`)

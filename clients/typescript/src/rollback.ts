@@ -21,7 +21,7 @@ export class RollbackError extends Error {
     const which = `messages ${first} to ${last} of stream ${stream.nonce}`;
     const loss = incoming
       ? `it lacks ${which} from ${formatIdentity(stream.sender)}, so other mail from that time may be lost unread`
-      : `${which} to address ${stream.recipient} may be lost, in spite of any receipt`;
+      : `${which} to address ${stream.recipient} may be lost, in spite of any receipt, and so may all other mail from that time`;
     super(`the section has been rolled back: ${loss}`);
   }
 }

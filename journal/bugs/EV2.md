@@ -1,0 +1,15 @@
+# EV2. A gateway can wait far longer for receipts than other senders
+
+State: open.
+
+**Found by.** `backups` at a8e0d25a, and `roaming` at 42650112 and e37dad4e. The machine was overloaded each time.
+
+**How it showed.** While 32 nodes joined and the section split, the gateway had no receipt for 47 s, and other senders waited up to 13 s. In `roaming` its first posts took 9.1 and 7.5 s, before any address had changed.
+
+**Cause.** Not found. A post waits for two writes to the log of keys before its own receipt, so it meets each delay three times.
+
+**Fix.** None has been tried.
+
+**Test.** `make everyday ONLY=backups` has met it once in four runs.
+
+**Known issue.** On an overloaded machine whose section is changing, a gateway can get no receipt for over 30 s while other senders do. Nothing is lost.
