@@ -8,6 +8,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 
 - [The main job, and its target](main-job.md)
 - [The baseline](baseline.md)
+- [What the fixes have cost a healthy network](cost-of-fixes.md)
 
 ## Trust
 

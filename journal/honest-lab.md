@@ -10,7 +10,7 @@ Every figure is from one run, on seven cores of a shared 2.1 GHz virtual machine
 
 ## What the 24,000 frames were
 
-**They were handovers and searches. The rounds of mail were a ninth of them.** No real run of 25 machines has been counted by kind, so this is from two stand-ins for it, which both collapsed as it did.
+**They were handovers and searches. The rounds of mail were a ninth of them.** No run on 25 separate machines has been counted by kind, so this is from two stand-ins for it, which both collapsed as it did.
 
 The first is the simulator: the prototype with the rules, the stand-in on 25 machines, `--hardware vm1 --cores 0.82`, since a real machine was full at 82%.
 
@@ -63,6 +63,25 @@ Once the faults were lifted, every message that had a receipt or had been accept
 With cheap packets it is CPU that fills the machines, and copying tips them over: at 190 s `Fetch` and `Fetched` took 1.9 of the six cores, and `Propose` 0.7.
 Later the offers of evicted or split members' mail take over. A `Bequest` cost 2.8 ms, and a run of `shed` 15 ms. Both went on for minutes after the waves.
 In the quiet stretch, lists are the largest cost: 660 signature checks for a message, against about 150 with joint rounds.
+
+## The stand-in on 25 machines
+
+Commit 601cc4a8 ran three times with `vm2` on a quiet host of 32 AMD EPYC cores, with 25 of them as machines and the disks in memory. Under 0.1 core was stolen. **All three failed, as the real machines had.**
+That build does not yet poll when an idle stream resumes.
+
+| | Run 1 | Run 2 | Run 3 | 25 real machines of two cores, aae01a19 |
+|---|---|---|---|---|
+| Receipts, of 97,277 | 87,451 | 89,292 | 87,364 | 90,760 of 97,219 |
+| Of those, late | 5,509 | 6,421 | 5,993 | 5,949 |
+| Quiet p50, p99 (ms) | 868, 2,837 | 786, 2,063 | 763, 2,084 | 711, 1,759 |
+| Quiet CPU for a message (ms) | 68 | 63 | 62 | 57 |
+| Quiet rounds a second, and their joint share | 316, 44% | 330, 48% | 338, 49% | 351, 50% |
+| Receipts a second in the loss, and in the partition | 261, 137 | 242, 160 | 234, 152 | 265, 171 |
+| Takeovers a second at the end | 583 | 665 | 673 | 265 |
+
+In each run every message with a receipt was read once and in order, and no accepted message was missing, which the real run could not show.
+At 320 s, with 15,000 messages in flight, **searches sent as many frames as rounds did**: 5,600 to 6,500 frames a second of later attempts and 5,200 to 6,300 of answers. Rounds had 9,700 to 11,200, and polls 6,000 to 7,400.
+Most CPU was outside turns (8.1 to 8.7 cores), and then in `Propose` (2.8 to 3.9), packets (2.2), `Release` (1.2 to 1.6) and the timer `membership.shed` (0.7 to 1.1).
 
 ## Tipping
 
