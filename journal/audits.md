@@ -252,6 +252,24 @@ No run had a wrong answer, a loss, a duplicate, a reordering or an accepted fork
 unread mail dropped after a discard (mended in a07f22a), and anyone on a client's path could say falsely where its stream had ended (078f5ad). Reading found those, and no workload tries either.
 Nor does a pass mean that P4 always holds: [some seeds of the simulator still miss it](../docs/testing.md#open-failures).
 
+### After devices, the floor, spent keys and ranked flights
+
+The hypervisor withheld much of every core, which is given as *steal*, and other work ran beside these. **No run lost, repeated, reordered or forged a message, or forked a key. The 30 s were not shown.**
+Only one scenario had the release as a control, so the failures of time cannot be laid on the steal alone. No run was repeated on the same commit.
+
+| Commit | Command | Steal | Result |
+|---|---|---|---|
+| f0f8ea33 | `make outsider`, on eight cores | 30 to 60% | `empty` and `thin` passed. `old` **failed** on time: its section was still sealed when the run gave up, with 224 of 669 delivered. `crashes` **failed** on time: two nodes with empty disks were not ready within 40 s. The other four were stopped for a newer commit, and have no verdict. |
+| f5a9cfc6 | `make outsider`, two runs at a time, on eight cores | 30 to 75% | Six passed. `sections` and `crashes` **failed** only the 30 s, with 140.6 and 31.5 s. All 16,747 messages were delivered. |
+| f5a9cfc6 | `make audit`, on eight cores, of which the nodes got 1.5 | 40 to 60% | **Failed 12 and 13.** Of 5,354 messages 2,009 had receipts, and 1,133 of those were late. The other 14 checks held, and all that was accepted was read. |
+| f5a9cfc6 | `make record`, on six cores | 10 to 75% | 19 of 25 passed. Three **failed** on time: `KillsAndPauses` with 38.2 s, `Crowds` with 49.3 s and `WrongClocks` with 54.3 s. `TypeScript` and `HostileForwarder` **failed** since TypeScript readers were hundreds of letters behind at the end. They had skipped none, but had handed out nothing for 60 to 90 s. Nobody looked whether the rest was still in the mailboxes. `Storms` **failed**, and not on time: see below. |
+| dcfb4a1f | `make record ONLY=TypeScriptClient`, on four cores, beside aae01a19 on four | 10 to 70% | Both passed. The longest wait with all quorums up was 14.9 s, and 6.2 s for the release. |
+| dcfb4a1f | `make audit`, on six cores, of which the nodes got 2.1 | 30 to 70% | **Failed 12 and 13.** 4,977 had receipts, and 1,959 of those were late. The other 14 checks held. |
+| dcfb4a1f | `make outsider ONLY='sections crashes'`, on eight cores | 30 to 70% | `crashes` passed. `sections` **failed** only the 30 s, with 32.1 s. |
+
+In `Storms`, one restored sender of 76 was told that a message "may have arrived", where the test demands its receipt. The original had had that receipt, and two merges followed within 16 s.
+That fits [the limit on old copies](../docs/limits.md#old-copies-of-a-sender), but it was not traced, and ranks on later messages are new.
+
 ## Fault tests that were changed
 
 Every change to the simulator, the runner, the attackers, the workloads and the store's tests was read. Where an old check
@@ -388,7 +406,7 @@ Someone who wrote none of these changes read the differences. Only one old test 
 
 | Change | Is the new test as strict? |
 |---|---|
-| The lab's verdict `NOT MADE`, and its five fates of a message in place of two. | Yes. A run passes only with no violation, every gap is one, and a run that is cut short has one. `NOT MADE` only renames a failure, exits with 2, and fails a gate. Mail that is read only once the faults are lifted fails the run. **The name can mislead:** a run with `stuck`, `ownership` or `unreported` violations can get it too. |
+| The lab's verdict `NOT MADE`, and its five fates of a message in place of two. | Yes. A run passes only with no violation, every gap is one, and a run that is cut short has one. `NOT MADE` only renames a failure, exits with 2, and fails a gate. Mail that is read only once the faults are lifted fails the run. At first a slow lab could also excuse `stuck`, `ownership` and `unreported` violations. That is **mended**. |
 | The recorder's judge was written anew. | Yes. Only the everyday schedules log the events that excuse anything. It now also checks the order of a peek. |
 | SR1, TU1 and DK1 became limits. | The promises are no stronger than before, but the tests are: each expected failure became a check of the answer that is given, and of the recovery. |
 | DS3's test has four founders, where it had one. | Yes for a network of four. **The old case has no test:** a founder that was once alone, and is restored from then. It is a limit. |
@@ -398,7 +416,7 @@ Someone who wrote none of these changes read the differences. Only one old test 
 | Tests of the floor, of leaving by SIGUSR1, of `--without` and of `--trial`. The merge with a captured section has tickets that run out. | Yes. They follow the new rules. Founders now have tickets, so the merge's premise needed those to end. `tools/audit` demands more. |
 | The five tests of renumbered devices, and one on real processes, went. | Yes. The mechanism went, and `devicelist_test.go` and `TestDevices` demand the outcomes. `rivalReaders` are now copies of one device. |
 | Readers with no directory became `Sole` or `Onlooker`, in the tests of both clients, the lab and the recorder. | Yes for what they asserted, since `Sole` is the old default. **But the default reader meets fewer faults:** those of `TestDevices`, its TypeScript twin, `devices come and go`, `make record` and `make everyday`. The outsider lists no devices, and its ranks are all 0. |
-| Some thirty tests of the gateway's log went, with their planted bugs. | Yes. Epochs, horizons, reserves and reused keys are gone. `TestCopiesAgreeOnOneMessageForEachKey`, `TestRoom` and the live tests demand the outcomes. |
+| Some thirty tests of the gateway's log went, with their planted bugs. | Yes. Epochs, horizons, reserves and reused keys are gone. `TestCopiesAgreeOnOneMessageForEachKey`, `TestRoom` and the live tests demand the outcomes. The first found lost messages at f5a9cfc6, and gained cases with the fix. The history that had failed then passed 60 times in 60. |
 | `a gateway outgrows its mailbox` posts again after a 429. | **No.** It demanded a 200 at once after the deletions. The wait now has no bound but the test's own. |
 | `either gateway answers for a key` asks about a deleted key only once both have read the log. | **No.** A copy may now give the receipt of a key that another has deleted, as gateway.md says. |
 | Six tests of the Go client allow an idle stream's message one more round trip, and two start their fault or their message at another moment. | Yes for what a fault may cost, which is unchanged. **The message is slower** by that round trip, and the pinned frames for a message rose from 102 to 115. |
