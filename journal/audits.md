@@ -254,7 +254,7 @@ Nor does a pass mean that P4 always holds: [some seeds of the simulator still mi
 
 ### After devices, the floor, spent keys and ranked flights
 
-The hypervisor withheld much of every core, which is given as *steal*, and other work ran beside these. **No run lost, repeated, reordered or forged a message, or forked a key. The 30 s were not shown.**
+The hypervisor withheld much of every core, which is given as *steal*, and other work ran beside these. **No run was seen to lose, repeat, reorder or forge a message, or to fork a key. `make audit` never passed: it missed the 30 s in all three runs.**
 Only one scenario had the release as a control, so the failures of time cannot be laid on the steal alone. No run was repeated on the same commit.
 
 | Commit | Command | Steal | Result |
@@ -266,9 +266,14 @@ Only one scenario had the release as a control, so the failures of time cannot b
 | dcfb4a1f | `make record ONLY=TypeScriptClient`, on four cores, beside aae01a19 on four | 10 to 70% | Both passed. The longest wait with all quorums up was 14.9 s, and 6.2 s for the release. |
 | dcfb4a1f | `make audit`, on six cores, of which the nodes got 2.1 | 30 to 70% | **Failed 12 and 13.** 4,977 had receipts, and 1,959 of those were late. The other 14 checks held. |
 | dcfb4a1f | `make outsider ONLY='sections crashes'`, on eight cores | 30 to 70% | `crashes` passed. `sections` **failed** only the 30 s, with 32.1 s. |
+| dcfb4a1f | `make record`, the five other scenarios that had failed, on 14 cores | 10 to 60% | All passed, with 16,147 messages. The longest wait with all quorums up was 10.6 s. The TypeScript reader had changed in between. Nothing had been done about the other failures. |
+| e8106869 | `make outsider ONLY='sections empty old'`, on six cores | 5 to 50% | All passed. The longest wait outside outages was 21.6 s. Only an error's words had changed since dcfb4a1f. |
+| e8106869 | `make audit`, on eight cores, of which the nodes got 2.3 | 5 to 50% | The lab said `NOT MADE`, and its record **fails 13**: all 5,354 had receipts, but 33 were late, with 46.0 s at most. The other 15 checks held. |
 
 In `Storms`, one restored sender of 76 was told that a message "may have arrived", where the test demands its receipt. The original had had that receipt, and two merges followed within 16 s.
 That fits [the limit on old copies](../docs/limits.md#old-copies-of-a-sender), but it was not traced, and ranks on later messages are new.
+
+Every scenario of `make outsider` and `make record` has passed at one of these commits, but neither passed whole at any one.
 
 ## Fault tests that were changed
 
