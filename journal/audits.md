@@ -275,6 +275,14 @@ That fits [the limit on old copies](../docs/limits.md#old-copies-of-a-sender), b
 
 Every scenario of `make outsider` and `make record` has passed at one of these commits, but neither passed whole at any one.
 
+Once the host withheld less, 0 to 45%, these ran once each at f3c04f16, which has the code of e8106869. Stages of `make test` ran beside them.
+
+| Command | Result |
+|---|---|
+| `make audit` | **Passed** all 16 checks, with 5,354 messages. The longest wait outside outages was 11.2 s. |
+| `make outsider` | **Passed** all eight runs, with 20,665 messages. The longest wait outside outages was 16.6 s. |
+| `make everyday ONLY='^roaming$'` | **Passed**, with a longest wait of 1.6 s. It had failed twice on an overloaded machine, and nothing had been changed for it. |
+
 ## Fault tests that were changed
 
 Every change to the simulator, the runner, the attackers, the workloads and the store's tests was read. Where an old check
