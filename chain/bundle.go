@@ -47,11 +47,7 @@ func (a *Among) bundleOf(n *Network, c *Challenge) *Bundle {
 	if c.Time.Before(a.Earliest) || c.Time.After(a.Latest) {
 		return nil
 	}
-	root := c.digest(n)
-	for _, other := range a.Path {
-		root = joinHashes(n, root, other)
-	}
-	return &Bundle{root, a.Earliest, a.Latest}
+	return &Bundle{Path(a.Path).Root(n, c.digest(n)), a.Earliest, a.Latest}
 }
 
 // hashPair is two hashes, the lesser first.
@@ -74,23 +70,14 @@ func joinHashes(n *Network, a, b quorum.Hash) quorum.Hash {
 func NewBundle(n *Network, challenges []*Challenge) (*Bundle, []Among) {
 	byTime := func(a, b *Challenge) int { return a.Time.Compare(b.Time) }
 	bundle := &Bundle{Earliest: slices.MinFunc(challenges, byTime).Time, Latest: slices.MaxFunc(challenges, byTime).Time}
-	among := make([]Among, len(challenges))
-	var root func(from, to int) quorum.Hash
-	root = func(from, to int) quorum.Hash {
-		if to-from == 1 {
-			among[from] = Among{Earliest: bundle.Earliest, Latest: bundle.Latest}
-			return challenges[from].digest(n)
-		}
-		middle := (from + to) / 2
-		left, right := root(from, middle), root(middle, to)
-		for i := from; i < middle; i++ {
-			among[i].Path = append(among[i].Path, right)
-		}
-		for i := middle; i < to; i++ {
-			among[i].Path = append(among[i].Path, left)
-		}
-		return joinHashes(n, left, right)
+	digests, among := make([]quorum.Hash, len(challenges)), make([]Among, len(challenges))
+	for i, c := range challenges {
+		digests[i] = c.digest(n)
 	}
-	bundle.Root = root(0, len(challenges))
+	var paths []Path
+	bundle.Root, paths = NewTree(n, digests)
+	for i, path := range paths {
+		among[i] = Among{bundle.Earliest, bundle.Latest, path}
+	}
 	return bundle, among
 }

@@ -7,14 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/textfile"
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// fileVersion is the version of the network file's format.
-const fileVersion = 2
+// The versions of the network file's format. A file has the later one once a revision lists logs.
+const fileVersion, fileVersionWithLogs = 2, 3
 
 // networkFile is a Network as people read it.
 type networkFile struct {
@@ -36,6 +37,7 @@ type fileRevision struct {
 	Offline          quorum.Roster   `json:"offline"`
 	LeastWire        int             `json:"least_wire"`
 	Admission        hexBytes        `json:"admission,omitempty"`
+	Logs             []LogHead       `json:"logs,omitempty"`
 	Signatures       []fileSignature `json:"signatures,omitempty"`
 }
 
@@ -57,7 +59,10 @@ func (b *hexBytes) UnmarshalText(text []byte) (err error) {
 
 // MarshalJSON writes a revision as the network file has it.
 func (r Revision) MarshalJSON() ([]byte, error) {
-	f := fileRevision{r.Number, asEncoded(r.Expires), asEncoded(r.Retires), r.Threshold, r.Anchors, r.OfflineThreshold, r.Offline, r.LeastWire, r.Admission, nil}
+	f := fileRevision{
+		r.Number, asEncoded(r.Expires), asEncoded(r.Retires), r.Threshold, r.Anchors,
+		r.OfflineThreshold, r.Offline, r.LeastWire, r.Admission, r.Logs, nil,
+	}
 	for _, e := range r.Signatures {
 		f.Signatures = append(f.Signatures, fileSignature{e.Key, e.Signature[:]})
 	}
@@ -75,7 +80,10 @@ func (r *Revision) UnmarshalJSON(text []byte) error {
 	if f.Expires.UnixMilli() < 0 || f.Retires.UnixMilli() < 0 || len(f.Signatures) > maxEndorsements {
 		return fmt.Errorf("revision %d lacks one of its times, or has too many signatures", f.Number)
 	}
-	*r = Revision{Terms: Terms{f.Number, Millis(f.Expires), Millis(f.Retires), f.Anchors, f.Threshold, f.Offline, f.OfflineThreshold, f.LeastWire, f.Admission}}
+	*r = Revision{Terms: Terms{
+		f.Number, Millis(f.Expires), Millis(f.Retires), f.Anchors, f.Threshold,
+		f.Offline, f.OfflineThreshold, f.LeastWire, f.Admission, f.Logs,
+	}}
 	for _, s := range f.Signatures {
 		if len(s.Signature) != len(quorum.Signature{}) {
 			return errors.New("a signature must have 128 hexadecimal digits")
@@ -125,8 +133,9 @@ func ParseNetwork(file []byte) (*Network, error) {
 	file = textfile.Decode(file)
 	// Another format would fail on its fields, but its version says more.
 	var mark struct{ Version int }
-	if json.Unmarshal(file, &mark) == nil && mark.Version != fileVersion {
-		return nil, fmt.Errorf("network file: its version is %d, and this program reads version %d", mark.Version, fileVersion)
+	if json.Unmarshal(file, &mark) == nil && mark.Version != fileVersion && mark.Version != fileVersionWithLogs {
+		return nil, fmt.Errorf("network file: its version is %d, and this program reads versions %d and %d",
+			mark.Version, fileVersion, fileVersionWithLogs)
 	}
 	if len(bytes.TrimSpace(file)) == 0 {
 		return nil, errors.New("network file: it is empty")
@@ -167,9 +176,12 @@ func ParseNetwork(file []byte) (*Network, error) {
 
 // File returns the network file that ParseNetwork reads.
 func (n *Network) File() []byte {
-	p := n.Params
+	p, version := n.Params, fileVersion
+	if slices.ContainsFunc(n.revisions, func(r Revision) bool { return len(r.Logs) > 0 }) {
+		version = fileVersionWithLogs
+	}
 	file, err := json.MarshalIndent(networkFile{
-		Version: fileVersion, Name: n.Name, Founded: n.Founded, Founders: n.Founders, Revisions: n.revisions,
+		Version: version, Name: n.Name, Founded: n.Founded, Founders: n.Founders, Revisions: n.revisions,
 		Params: fileParams{
 			duration{p.Lifetime}, duration{p.Renewal}, duration{p.Grace}, duration{p.Skew}, duration{p.Silence}, duration{p.Batch},
 			p.MinSeats, p.MaxSeats, p.SplitSeats,

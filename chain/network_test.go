@@ -23,7 +23,7 @@ func TestNetworkFile(t *testing.T) {
 		{founder.Endpoint, "elsewhere:1", "another"},
 		{`"2030-`, `"2031-`, "another"},
 		{`"grace"`, `"grase"`, `unknown field "grase"`},
-		{`"version": 2`, `"version": 3, "novelty": 1`, "version is 3"},
+		{`"version": 2`, `"version": 4, "novelty": 1`, "version is 4"},
 		{`"version": 2,`, ``, "version is 0"},
 		{`"6h"`, `6`, "lifetime"},
 		{`"6h"`, `"1h"`, "renewed before they expire"},

@@ -42,6 +42,7 @@ func (a *app) networkCommand() *cobra.Command {
 	}
 	cmd.AddCommand(a.networkInitCommand(), a.networkFoundCommand(), a.networkContactCommand())
 	cmd.AddCommand(a.networkKeygenCommand(), a.networkReviseCommand(), a.networkSignCommand(), a.networkPublishCommand())
+	cmd.AddCommand(a.networkStampsCommand())
 	return cmd
 }
 

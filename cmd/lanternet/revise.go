@@ -35,6 +35,8 @@ network publish").
 Draft from a running node's file, which has every revision so far, and never let
 two drafts with one number be signed.
 
+The draft seals the anchors' logs of stamps, so it asks them for their heads.
+
 A change of the anchors or of the tickets' limits deals new keys for drawing places.
 Make such a draft on a machine that you trust as you do the offline keys.`
 
@@ -202,6 +204,7 @@ func (m *amendments) deal(old, t *chain.Terms) error {
 
 func (a *app) networkReviseCommand() *cobra.Command {
 	var m amendments
+	var seals sealing
 	var from, path string
 	var overlap time.Duration
 	var leastWire int
@@ -221,14 +224,21 @@ func (a *app) networkReviseCommand() *cobra.Command {
 			if cmd.Flags().Changed("least-wire") {
 				r.LeastWire = leastWire
 			}
-			if err := m.apply(&r.Terms, now); err != nil {
+			if err = m.apply(&r.Terms, now); err == nil {
+				_, _, err = network.Lacking(r)
+			}
+			if err != nil {
 				return fail(exitUsage, err, "see `lanternet network revise --help`")
+			}
+			if err := a.seal(cmd.Context(), seals, network, &r.Terms); err != nil {
+				return err
 			}
 			describeRevision(a.stderr, network, r)
 			return a.saveDraft(path, network, r)
 		},
 	}
 	m.register(cmd)
+	seals.register(cmd)
 	f := cmd.Flags()
 	f.StringVar(&from, "network", node.Dir(dataPath("node")).NetworkFile(), "the network `file` to revise")
 	f.StringVar(&path, "file", "revision.json", "`file` in which signatures gather")
@@ -248,6 +258,7 @@ func describeRevision(w io.Writer, network *chain.Network, r *chain.Revision) {
 	fmt.Fprintf(w, "  %d of these offline keys sign the next revision:\n", r.OfflineThreshold)
 	listChanges(w, old.Offline, r.Offline, quorum.PublicKey.String)
 	fmt.Fprintf(w, "  a node needs wire format %d or later to join\n", max(r.LeastWire, 1))
+	describeSeals(w, r.Logs)
 	switch rules, err := ticket.Of(&r.Terms); {
 	case err != nil:
 		fmt.Fprintf(w, "  rules of admission that this program cannot read: %x\n", r.Admission)

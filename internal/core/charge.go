@@ -88,6 +88,10 @@ func (b *bill) add(m peer.Message, answered int, reading time.Duration, cause en
 	switch m.(type) {
 	case *peer.Ask, *peer.AskHistory, *peer.Moved:
 		b.work += questionWork + reading
+	case *peer.AskSeal, *peer.AskLogPage, *peer.AskLogged, *peer.Logged:
+		b.work += sealWork
+	case *peer.AskCosign, *peer.LogPage, *peer.AskClosedLogs:
+		b.work += questionWork
 	}
 	if !b.stranger {
 		return
@@ -156,7 +160,9 @@ func callWork(request call.Request, answered bool) time.Duration {
 	switch request := request.(type) {
 	case call.Inspect, call.History:
 		return statusWork
-	case call.Revive, call.Revise:
+	case call.Stamp:
+		return questionWork
+	case call.Revive, call.Revise, call.Seal, call.StampLog:
 		return networkWork
 	case call.Prove:
 		if !answered && request.Challenge == nil {

@@ -16,6 +16,7 @@ const (
 	Grounds  = 'g' // the certificates and links on which keys count as evidence, by the closing key
 	Aside    = 'a' // keys that the table names or admits, and that the chain's archive lacks, by ID
 	Accounts = 'i' // an anchor's, of tickets, by IP address
+	Stamps   = 'l' // an anchor's logs of stamps
 	Self     = 'm' // the node's address, clock, votes and standing, by name
 )
 

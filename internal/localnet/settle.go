@@ -12,6 +12,7 @@ import (
 	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/checkpoint"
 	"github.com/lanternet/lanternet/internal/node"
+	"github.com/lanternet/lanternet/internal/stamplog"
 	"github.com/lanternet/lanternet/internal/wire"
 )
 
@@ -73,6 +74,10 @@ func (n *Net) renew() (*chain.Network, error) {
 		next := &chain.Revision{Terms: *network.Latest()}
 		next.Number, next.Expires, next.Retires = next.Number+1, now.Add(chain.RevisionLifetime), now.Add(network.Params.Lifetime)
 		next.LeastWire = max(next.LeastWire, wire.Version)
+		if len(n.urls()) > 0 { // or else the next revision seals the stamps, which count meanwhile
+			reports, _ := stamplog.Ask(context.Background(), network, next.Anchors)
+			next.Logs, _ = reports.Heads(network, now)
+		}
 		next.Sign(network, offline)
 		if network, err = network.Revise(next); err != nil {
 			return nil, err

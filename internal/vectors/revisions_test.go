@@ -58,6 +58,7 @@ func offlineReplaced(s *stage) {
 	s.show("signed by enough of both", accepted, s.Revise(func(t *chain.Terms) { *t = terms }))
 	s.show("the next, by the retired keys", invalid, s.Endorse(s.Draft(func(t *chain.Terms) { t.Offline = old }), old...))
 	s.show("the next, with rules of admission", accepted, s.Revise(func(t *chain.Terms) { t.LeastWire, t.Admission = 7, []byte("not yet") }))
+	s.show("the next, which seals a log of stamps", accepted, s.Revise(chaintest.Sealing([32]byte{1})))
 }
 
 func outOfSequence(s *stage) {

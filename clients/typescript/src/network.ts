@@ -41,7 +41,8 @@ export interface Network {
 /** Reads a network file. It is the root of all trust, so it must come from somewhere that the user trusts. */
 export function parseNetwork(text: string): Network {
   const parsed = JSON.parse(text.trimStart()); // which drops a byte order mark
-  must(parsed?.version === 2, `the network file has version ${parsed?.version}, and this client reads version 2`);
+  const version = parsed?.version;
+  must([2, 3].includes(version), `the network file has version ${version}, and this client reads version 2 or 3`);
   const file = fields(parsed, "version", "name", "founded", "params", "founders", "revisions");
   const params = parseParams(file.params);
   const founded = Date.parse(file.founded);
@@ -77,13 +78,17 @@ function parseFounder(value: unknown): Node {
 }
 
 function parseRevision(value: unknown, index: number): Revision {
-  const r = fields(value, "number", "expires", "retires", "threshold", "anchors", "offline_threshold", "offline", "least_wire", "admission", "signatures");
+  const r = fields(
+    value, "number", "expires", "retires", "threshold", "anchors", "offline_threshold", "offline", "least_wire",
+    "admission", "logs", "signatures",
+  );
   must(r.number === index + 1, "the network file's revisions must be numbered in order");
   const revision = {
     number: BigInt(r.number), expires: Date.parse(r.expires), retires: Date.parse(r.retires),
     anchors: (r.anchors as unknown[]).map(parseAnchor), threshold: r.threshold,
     offline: (r.offline as string[]).map((key) => key.toLowerCase()), offlineThreshold: r.offline_threshold,
     leastWire: r.least_wire ?? 0, admission: hex.decode(r.admission ?? ""),
+    ...(r.logs && { logs: (r.logs as unknown[]).map(parseLogHead) }),
     signatures: ((r.signatures ?? []) as unknown[]).map(parseSignature),
   };
   encode(Revision, revision); // which throws if anything is out of range
@@ -93,6 +98,11 @@ function parseRevision(value: unknown, index: number): Revision {
 function parseAnchor(value: unknown): Revision["anchors"][0] {
   const { signer, key, endpoint, api = "" } = fields(value, "signer", "key", "endpoint", "api");
   return { signer: signer.toLowerCase(), key: key.toLowerCase(), endpoint: utf8(endpoint), api: utf8(api) };
+}
+
+function parseLogHead(value: unknown): { size: number; root: Hex } {
+  const { size, root } = fields(value, "size", "root");
+  return { size, root: root.toLowerCase() };
 }
 
 function parseSignature(value: unknown): Revision["signatures"][0] {

@@ -2,21 +2,51 @@
 
 import type { Network } from "./network.js";
 import { Roster, signedBy, soundKey, validRoster } from "./quorum.js";
-import { atMost, bytes, type Decoded, digest, Hash, type Hex, list, must, Signature, struct, time, uint } from "./wire.js";
+import {
+  atMost, bytes, type Codec, convert, type Decoded, digest, Hash, type Hex, list, must, Signature, struct, time, uint,
+} from "./wire.js";
 
 /** The most revisions in one answer. */
 export const maxRevisions = 32;
 
 const Anchor = struct({ signer: Hash, key: Hash, endpoint: bytes(128), api: bytes(128) });
 
-const terms = {
-  number: uint, expires: time, retires: time, anchors: list(Anchor, 32), threshold: atMost(32),
-  offline: Roster, offlineThreshold: atMost(32), leastWire: atMost(65535), admission: bytes(4096),
-};
-export const Terms = struct(terms);
-export type Terms = Decoded<typeof Terms>;
+/** Is added to the threshold in the encoding of terms that list logs. */
+const hasLogs = 64;
 
-export const Revision = struct({ ...terms, signatures: list(struct({ key: Hash, signature: Signature }), 64) });
+const Fields = struct({
+  number: uint, expires: time, retires: time, anchors: list(Anchor, 32), threshold: atMost(hasLogs + 32),
+  offline: Roster, offlineThreshold: atMost(32), leastWire: atMost(65535), admission: bytes(4096),
+});
+
+/** The heads of the anchors' logs of stamps, which a revision seals. */
+const Logs = list(struct({ size: atMost(2 ** 40), root: Hash }), 32);
+
+export type Terms = Decoded<typeof Fields> & { logs?: Decoded<typeof Logs> };
+export const Terms: Codec<Terms> = {
+  read(from) {
+    const fields = Fields.read(from);
+    const threshold = fields.threshold % hasLogs;
+    must(threshold <= 32, "the threshold is too large");
+    if (fields.threshold < hasLogs) return fields;
+    const logs = Logs.read(from);
+    must(logs.length > 0, "the list of logs is empty");
+    return { ...fields, threshold, logs };
+  },
+  write(to, { logs = [], ...fields }) {
+    must(fields.threshold <= 32, "the threshold is too large");
+    Fields.write(to, { ...fields, threshold: fields.threshold + (logs.length > 0 ? hasLogs : 0) });
+    if (logs.length > 0) Logs.write(to, logs);
+  },
+};
+
+export const Endorsement = struct({ key: Hash, signature: Signature });
+
+export const Revision = convert(
+  struct({ terms: Terms, signatures: list(Endorsement, 64) }),
+  ({ terms, signatures }) => ({ ...terms, signatures }),
+  ({ signatures, ...terms }) => ({ terms, signatures }),
+);
 export type Revision = Decoded<typeof Revision>;
 
 export const revisionID = (network: Pick<Network, "id">, revision: Terms): Hex => digest(network.id, "revision", Terms, revision);
@@ -60,6 +90,11 @@ export function revise(network: Network, revision: Revision): Network | undefine
   }
   checkTerms(network, revision);
   return before === latest(network) ? { ...network, revisions: [...network.revisions, { ...revision, id }] } : undefined;
+}
+
+/** Returns when the anchors of a revision stop counting. */
+export function endOf({ revisions }: Network, { number, expires }: Terms): number {
+  return Math.min(expires, ...revisions.filter((later) => later.number > number).map(({ retires }) => retires));
 }
 
 /** Returns a revision if its checkpoints count: it is known, has not expired, and no later one has retired it. */

@@ -49,7 +49,7 @@ describe("encoding", () => {
 
   test("a network file with anything unknown is refused", () => {
     const { params, revisions: [first, second] } = golden.network;
-    for (const change of [{ version: 3 }, { extra: 1 }, { revisions: [{ ...first, threshold: 1 }] }, { revisions: [second] }, { revisions: [first, { ...second, least_wire: 9 }] }, { params: { ...params, grace: "2 m" } }]) {
+    for (const change of [{ version: 4 }, { extra: 1 }, { revisions: [{ ...first, threshold: 1 }] }, { revisions: [second] }, { revisions: [first, { ...second, least_wire: 9 }] }, { params: { ...params, grace: "2 m" } }]) {
       assert.throws(() => parseNetwork(JSON.stringify({ ...golden.network, ...change })), InvalidError);
     }
   });

@@ -1,0 +1,162 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/node"
+	"github.com/lanternet/lanternet/internal/stamplog"
+	"github.com/lanternet/lanternet/internal/textfile"
+	"github.com/lanternet/lanternet/internal/wire"
+)
+
+const networkStampsHelp = `Show whether each anchor has its copy of the sealed logs of stamps, without which
+old receipt files cannot outlast their anchors. After a change of the anchors, keep
+the old ones running until this exits with 0. It exits with 7 while a copy lacks.`
+
+// reportsFile carries the anchors' reports to a machine that drafts offline.
+type reportsFile struct {
+	Reports []byte `json:"stamp_logs"`
+}
+
+type anchorLog struct {
+	Endpoint string `json:"endpoint"`
+	Former   bool   `json:"former"`
+	Stamps   int64  `json:"stamps"`
+	State    string `json:"state"`
+	Done     bool   `json:"done"`
+}
+
+func (a *app) networkStampsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "stamps", Short: "Check the anchors' logs of stamps", Long: networkStampsHelp, Args: cobra.NoArgs,
+	}
+	h := a.newHome(cmd)
+	h.networkFlag(cmd)
+	save := cmd.Flags().String("save", "", "also write their heads to this `file`, for \"network revise --stamps\"")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		network, err := h.network()
+		if err != nil {
+			return err
+		}
+		anchors := slices.Concat(network.Latest().Anchors, network.DepartedAnchors())
+		reports, err := stamplog.Ask(cmd.Context(), network, anchors)
+		if err != nil {
+			a.progress("%v", err)
+		}
+		if *save != "" {
+			file, _ := json.Marshal(reportsFile{wire.Encode(&reports)}) // JSON can say any bytes
+			if err := node.ReplaceFile(*save, append(file, '\n')); err != nil {
+				return err
+			}
+		}
+		var logs []anchorLog
+		for _, anchor := range anchors {
+			logs = append(logs, describeLog(network, reports, anchor))
+		}
+		err = a.print(logs, func(w io.Writer) {
+			for _, log := range logs {
+				fmt.Fprintf(w, "%s: %s\n", log.Endpoint, log.State)
+			}
+		})
+		if err == nil && slices.ContainsFunc(logs, func(log anchorLog) bool { return !log.Done }) {
+			return fail(exitUnhealthy, errors.New("not every anchor has every log"), "keep all running, and ask again")
+		}
+		return err
+	}
+	return cmd
+}
+
+func describeLog(network *chain.Network, reports stamplog.Reports, anchor chain.Anchor) anchorLog {
+	terms, r := network.Latest(), reports.Of(anchor)
+	log := anchorLog{Endpoint: anchor.Endpoint, Former: !slices.Contains(terms.Anchors, anchor)}
+	if r == nil {
+		log.State, log.Done = "does not answer", log.Former
+		return log
+	}
+	log.Stamps = r.Head.Size
+	switch uncopied := reports.Uncopied(r); {
+	case r.Revision != terms.Number:
+		log.State = fmt.Sprintf("has revision %d, and this network file has %d", r.Revision, terms.Number)
+	case r.Closing:
+		log.State = "waits for the new anchors to stamp its log"
+	case log.Former:
+		log.State, log.Done = "is no longer an anchor", true
+	case uncopied > 0:
+		log.State = "has yet to copy " + count(uncopied, "log")
+	default:
+		const text = "has logged %s, and holds all that are sealed"
+		log.State, log.Done = fmt.Sprintf(text, count(int(log.Stamps), "stamp")), true
+	}
+	return log
+}
+
+// sealing is the flags that say where a draft gets the heads of the anchors' logs.
+type sealing struct {
+	file    string
+	abandon bool
+}
+
+func (s *sealing) register(cmd *cobra.Command) {
+	f := cmd.Flags()
+	f.StringVar(&s.file, "stamps", "", "the `file` from \"network stamps --save\" (default: ask the anchors)")
+	// This lets anchors that are lost for good be replaced, a gain that has no figure. It is off because receipt files
+	// since the last revision may then stop being proof. Turn it on only if the logs are gone. See journal/stamps.md.
+	f.BoolVar(&s.abandon, "abandon-stamps", false, "change the anchors though too few of their logs can be sealed")
+}
+
+// seal puts the heads of the anchors' logs in a draft. A draft that keeps
+// the anchors can do without, since the next revision then seals the same stamps.
+func (a *app) seal(ctx context.Context, s sealing, network *chain.Network, draft *chain.Terms) error {
+	var reports stamplog.Reports
+	var err error
+	if s.file == "" {
+		reports, err = stamplog.Ask(ctx, network, network.Latest().Anchors)
+	} else if reports, err = readReports(network, s.file); err != nil {
+		return fail(exitUsage, fmt.Errorf("%s: %w", s.file, err), "make it with `lanternet network stamps --save FILE`")
+	}
+	if err != nil {
+		a.progress("%v", err)
+	}
+	var short int
+	draft.Logs, short = reports.Heads(network, time.Now())
+	switch {
+	case short == 0:
+	case draft.SameAnchors(network.Latest()):
+		a.progress("too few anchors answer, so some stamps stay unsealed until the next revision")
+	case !s.abandon:
+		const text = "sealing every stamp takes the logs of %s, and unsealed receipt files end with their anchors"
+		return fail(exitUnreachable, fmt.Errorf(text, count(short, "more anchor")),
+			"start them, or give --stamps on a machine that is offline, or --abandon-stamps if they are lost for good")
+	}
+	return nil
+}
+
+func readReports(network *chain.Network, path string) (stamplog.Reports, error) {
+	text, err := textfile.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	var file reportsFile
+	if err := json.Unmarshal(text, &file); err != nil {
+		return nil, err
+	}
+	return stamplog.Decode(network, file.Reports)
+}
+
+func describeSeals(w io.Writer, heads []chain.LogHead) {
+	if len(heads) == 0 {
+		fmt.Fprintln(w, "  it seals no stamps of receipts")
+	}
+	for _, head := range heads {
+		fmt.Fprintf(w, "  it seals a log of %s, with the head %v\n", count(int(head.Size), "stamp"), head.Root)
+	}
+}
