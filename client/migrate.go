@@ -12,6 +12,8 @@ import (
 var migrations = []func(*boltfile.Bucket) error{
 	// Format 2 adds the device's key. A client of format 1 would ignore that, and acknowledge for all devices.
 	func(*boltfile.Bucket) error { return nil },
+	// The next adds envelopes and files. An earlier client would take a file's parts for letters, and never finish it.
+	func(*boltfile.Bucket) error { return nil },
 }
 
 // stateVersion is the format that this client writes.

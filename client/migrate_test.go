@@ -58,7 +58,7 @@ func TestAStoreIsMigratedWhollyOrNotAtAll(t *testing.T) {
 func TestAReceiptFileOfAnotherVersionIsRefusedWhateverItsFields(t *testing.T) {
 	for _, version := range []int{1, 99} {
 		_, err := ParseDossier(fmt.Appendf(nil, `{"network": "other", "version": %d}`, version))
-		both := fmt.Sprintf("version is %d, and this program reads version %d", version, dossierVersion)
+		both := fmt.Sprintf("version is %d, and this program reads versions 2 to %d", version, dossierVersion)
 		if err == nil || !strings.Contains(err.Error(), both) {
 			t.Errorf("got %v, want %q", err, both)
 		}

@@ -22,7 +22,12 @@ func TestVectors(t *testing.T) {
 			Identity, X25519 string
 		}
 		NotIdentities []string `json:"not_identities"`
-		Messages      []struct {
+		Parts         []struct {
+			About, Plaintext, Name string
+			Size                   int64
+			Index                  int
+		}
+		Messages []struct {
 			About, Message, Info, Plaintext string
 			Encrypted                       bool
 		}
@@ -42,6 +47,13 @@ func TestVectors(t *testing.T) {
 	for _, text := range vectors.NotIdentities {
 		if _, err := ParseIdentity(text); err == nil {
 			t.Errorf("%q was taken for an identity", text)
+		}
+	}
+	for _, v := range vectors.Parts {
+		plaintext, _ := hex.DecodeString(v.Plaintext)
+		p, ok := mail.ParsePart(plaintext)
+		if same := p.Envelope.Name == v.Name && p.Envelope.Size == v.Size && p.Index == v.Index; ok != (v.Name != "") || ok && !same {
+			t.Errorf("%s: got %+v, %v", v.About, p, ok)
 		}
 	}
 	n := &chain.Network{Domain: quorum.Domain{ID: vectors.Network}}

@@ -85,6 +85,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [A second client, from the documents alone](second-client.md)
 - [The gateway, receipt files and honest health](gateway.md)
 - [The gateway's log of keys](gateway-keys.md)
+- [Envelopes, whole files and answers](files.md)
 - [The map](map.md)
 
 ## Finding out whether it works

@@ -24,7 +24,7 @@ func refuseFileNames(to string, words []string) error {
 		return nil
 	}
 	return fail(exitUsage, fmt.Errorf("%q is a file, and only its name would be sent", words[0]),
-		"send its contents with `lanternet send %s < FILE`, or put -- before a text that is meant as it is", to)
+		"send it with `lanternet send %s --file FILE`, or put -- before a text that is meant as it is", to)
 }
 
 // lineInput reads the messages of `send --lines`: the lines of a text, but for the blank ones.

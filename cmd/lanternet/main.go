@@ -25,8 +25,8 @@ func (a *app) addCommands(root *cobra.Command) {
 		}
 	}
 	group("Trying it:", a.upCommand())
-	group("Mail:", a.keygenCommand(), a.sendCommand(), a.recvCommand(), a.mailboxCommand(), a.devicesCommand(),
-		a.gatewayCommand())
+	group("Mail:", a.keygenCommand(), a.sendCommand(), a.awaitCommand(), a.recvCommand(), a.mailboxCommand(),
+		a.devicesCommand(), a.gatewayCommand())
 	group("Looking closer:", a.traceCommand(), a.chainCommand(), a.verifyCommand())
 	group("Running nodes:", a.nodeCommand(), a.statusCommand(), a.leaveCommand(), a.doctorCommand(),
 		a.networkCommand(), a.checkpointCommand())
@@ -54,7 +54,7 @@ Exit codes:
   0  success
   1  failure
   2  bad usage
-  3  accepted, but its receipt is yet to come or to be written: do not send it again
+  3  accepted, but its receipt or answer is yet to come or be written: do not send it again
   4  refused before acceptance
   5  a receipt, proof or piece of evidence is invalid
   6  no node could be reached

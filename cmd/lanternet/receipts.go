@@ -24,6 +24,7 @@ type owedReceipt struct {
 	To      client.Identity
 	Number  uint64 // as in client.Sending
 	Content []byte
+	Sent    time.Time       `json:",omitzero"`  // as in its envelope, if it has one
 	Dossier json.RawMessage `json:",omitempty"` // once it is delivered: a receipt file that lacks the proof of its key
 }
 
@@ -38,8 +39,9 @@ func (r *owedReceipt) save() error {
 func (o owedReceipts) dir() string { return filepath.Join(o.config.Dir, "receipts") }
 
 // add notes that a receipt is wanted, before its message is signed.
-func (o owedReceipts) add(to client.Identity, number uint64, content []byte) (path string, err error) {
+func (o owedReceipts) add(to client.Identity, number uint64, content []byte, sent time.Time) (path string, err error) {
 	r := owedReceipt{path: filepath.Join(o.dir(), fmt.Sprintf("%020d.json", time.Now().UnixNano())), To: to, Number: number, Content: content}
+	r.Sent = sent
 	return r.path, r.save()
 }
 
@@ -78,16 +80,32 @@ func (o owedReceipts) keep(outcomes []client.Outcome) error {
 	all, err := o.list()
 	for _, r := range all {
 		for i := 0; i < len(outcomes) && r.Dossier == nil; i++ {
-			if outcomes[i].Number != r.Number { // another message may have the same content
-				continue
-			}
-			if dossier, unfit := outcomes[i].Dossier(o.config.Network, o.config.Secret, r.To, r.Content); unfit == nil {
+			if dossier := o.dossierFor(r, &outcomes[i]); dossier != nil {
 				r.Content, r.Dossier = nil, dossier.File()
 				err = errors.Join(err, r.save())
 			}
 		}
 	}
 	return err
+}
+
+// dossierFor returns an outcome's receipt, if that is the one which is wanted.
+func (o owedReceipts) dossierFor(r *owedReceipt, outcome *client.Outcome) *client.Dossier {
+	if !r.Sent.IsZero() { // sends take turns, so no two have the same time
+		d := outcome.Delivery.Dossier()
+		d.Network = o.config.Network.ID
+		if d.Opening == nil || !d.Opening.Envelope.Sent.Equal(r.Sent) || d.IsTo(r.To) != nil {
+			return nil
+		}
+		return d
+	}
+	if outcome.Number != r.Number { // another message may have the same content
+		return nil
+	}
+	if d, unfit := outcome.Dossier(o.config.Network, o.config.Secret, r.To, r.Content); unfit == nil {
+		return d
+	}
+	return nil
 }
 
 // oldest returns the path of the first receipt that is kept, and how many more there are. It must be

@@ -44,7 +44,7 @@ func (g *Gateway) expect(t *testing.T, status int, method string, content ...str
 // The gateway is a copy, and the original has sent so much since that no member can give a recount.
 func TestTheLogGivesTheOutcomeThatTheClientCannotLearn(t *testing.T) {
 	g := open(t, offline(t))
-	g.submit("a", bob, []byte("hello"))
+	g.submit(posted("a", bob, []byte("hello")))
 	g.ended([]client.Outcome{{Message: g.client.Pending()[0].Message, Err: mail.ErrConflict}})
 	g.reread = func(context.Context) error { g.hear(receiptOfA); return nil }
 	r, err := g.follow(t.Context(), expired(errNoReceiptYet), "a")
@@ -55,7 +55,7 @@ func TestTheLogGivesTheOutcomeThatTheClientCannotLearn(t *testing.T) {
 
 func TestNoDeliveryIsToldBeforeTheLogHasIt(t *testing.T) {
 	g := open(t, offline(t))
-	g.submit("a", bob, []byte("hello"))
+	g.submit(posted("a", bob, []byte("hello")))
 	g.end(delivered)
 	for i, said := range []contents{claimOfA, receiptOfA} {
 		g.hear(said)
@@ -76,7 +76,7 @@ func TestADeletedKeyIsSpent(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			config := offline(t)
 			g := open(t, config)
-			g.submit("a", bob, []byte("hello"))
+			g.submit(posted("a", bob, []byte("hello")))
 			g.end(delivered)
 			remove(g)
 			g.Close()
@@ -84,7 +84,7 @@ func TestADeletedKeyIsSpent(t *testing.T) {
 			g.expect(t, http.StatusUnprocessableEntity, "POST", "hello")
 			g.expect(t, http.StatusUnprocessableEntity, "POST", "other")
 			g.expect(t, http.StatusNotFound, "GET")
-			g.submit("a", bob, []byte("hello")) // as a repeat does that the deletion has overtaken
+			g.submit(posted("a", bob, []byte("hello"))) // as a repeat does that the deletion has overtaken
 			if sent := g.client.Sent(bob); sent != 1 {
 				t.Errorf("%d messages were sent", sent)
 			}
@@ -125,7 +125,7 @@ func TestAFullLogIsReadBeforeAKeyIsRefused(t *testing.T) {
 // The deletion waits for a network that there is not.
 func TestAGatewayThatStopsGivesAWaitingCallerNoAnswer(t *testing.T) {
 	g := open(t, offline(t))
-	g.submit("a", bob, []byte("hello"))
+	g.submit(posted("a", bob, []byte("hello")))
 	g.end(delivered)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

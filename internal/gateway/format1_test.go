@@ -65,7 +65,7 @@ func editJournal(t *testing.T, config Config, edit func(*boltfile.Tx)) {
 func TestAJournalOfFormat1IsMigrated(t *testing.T) {
 	config := offline(t)
 	g := open(t, config)
-	g.submit("pending", bob, nil)
+	g.submit(posted("pending", bob, nil))
 	g.Close()
 	editJournal(t, config, func(tx *boltfile.Tx) {
 		tx.Bucket(formatBucket).Delete(formatBucket)
@@ -90,9 +90,9 @@ func TestAJournalOfFormat1IsMigrated(t *testing.T) {
 func TestAJournalOfALaterFormatIsRefused(t *testing.T) {
 	config := offline(t)
 	open(t, config).Close()
-	editJournal(t, config, func(tx *boltfile.Tx) { put(tx.Bucket(formatBucket), formatBucket, 3) })
+	editJournal(t, config, func(tx *boltfile.Tx) { put(tx.Bucket(formatBucket), formatBucket, 4) })
 	_, err := Open(config)
-	if err == nil || !strings.Contains(err.Error(), "has format 3, and this build reads 1 and 2") {
+	if err == nil || !strings.Contains(err.Error(), "has format 4, and this build reads 1 to 3") {
 		t.Error(err)
 	}
 }

@@ -90,7 +90,7 @@ func TestResumingSendsOnlyWhatTheClientLacks(t *testing.T) {
 	config := offline(t)
 	g := open(t, config)
 	for _, key := range []string{"ended", "held"} {
-		if err := g.submit(key, bob, []byte("the same")); err != nil {
+		if err := g.submit(posted(key, bob, []byte("the same"))); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -113,7 +113,7 @@ func TestResumingSendsOnlyWhatTheClientLacks(t *testing.T) {
 
 func TestAReceiptForOtherContentIsNotGiven(t *testing.T) {
 	g := open(t, offline(t))
-	g.submit("a", bob, []byte("hello"))
+	g.submit(posted("a", bob, []byte("hello")))
 	outcome := client.Outcome{Message: g.client.Pending()[0].Message}
 	outcome.Delivery.Receipt.Attestation.Stream = outcome.Message.Stream
 	g.ended([]client.Outcome{outcome})
@@ -126,7 +126,7 @@ func TestHalfADirectoryIsRefused(t *testing.T) {
 	for _, lost := range []string{"journal.db", "client"} {
 		config := offline(t)
 		g := open(t, config)
-		g.submit("a", bob, nil)
+		g.submit(posted("a", bob, nil))
 		g.Close()
 		os.RemoveAll(filepath.Join(config.Client.Dir, lost))
 		if _, err := Open(config); err == nil || !strings.Contains(err.Error(), "unknown") {

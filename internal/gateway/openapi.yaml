@@ -45,10 +45,15 @@ paths:
         - {name: Idempotency-Key, in: header, required: true, schema: {$ref: "#/components/schemas/Key"}}
         - {name: to, in: query, required: true, schema: {$ref: "#/components/schemas/Identity"}}
         - $ref: "#/components/parameters/wait"
+        - {name: type, in: query, description: The content's media type., schema: {type: string, maxLength: 255}}
+        - {name: name, in: query, description: The content's file name., schema: {type: string, maxLength: 255}}
+        - {name: answers, in: query, description: The letter that this answers., schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: deadline, in: query, description: When the letter lapses., schema: {type: string, format: date-time}}
+        - {name: confirm, in: query, description: Asks for the recipient's confirmation., schema: {type: boolean}}
       requestBody:
         description: >-
-          The content, of up to 65,484 bytes once a Content-Encoding of gzip or deflate is undone. It is encrypted to the
-          recipient byte for byte, and its type is not passed on.
+          The content, of up to 65,484 bytes once a Content-Encoding of gzip or deflate is undone, or of up to 64 MiB with
+          any of the last five parameters. It is encrypted to the recipient byte for byte. No header is passed on.
         content: {application/octet-stream: {}}
       responses:
         "200": {$ref: "#/components/responses/Delivered"}
@@ -92,6 +97,41 @@ paths:
         "404": {$ref: "#/components/responses/Error", description: "No message has this key, or it has been deleted."}
         "409": {$ref: "#/components/responses/Error", description: "The message is not delivered, or the gateway was restored from before it was."}
         "503": {$ref: "#/components/responses/Error", description: The anchors did not confirm the key that signed.}
+  /v1/messages/{key}/reply:
+    parameters:
+      - $ref: "#/components/parameters/key"
+    get:
+      operationId: reply
+      summary: Wait for the recipient's first reply. That is ordinary mail too, and stays until it is acknowledged.
+      parameters:
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200": {description: The reply., content: {application/json: {schema: {$ref: "#/components/schemas/Letter"}}}}
+        "204": {description: None has come yet. Ask again.}
+        "404": {$ref: "#/components/responses/Error", description: "No message has this key, or it has been deleted."}
+        "409": {$ref: "#/components/responses/Error", description: The message is not delivered.}
+  /v1/messages/{key}/confirmation:
+    parameters:
+      - $ref: "#/components/parameters/key"
+    get:
+      operationId: confirmation
+      summary: Wait for the recipient's signed confirmation. From then on the receipt file holds it.
+      parameters:
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: The message's ID, and the time on the recipient's clock.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, confirmed]
+                properties:
+                  id: {$ref: "#/components/schemas/Hash"}
+                  confirmed: {type: string, format: date-time}
+        "204": {description: It has not come yet. Ask again.}
+        "404": {$ref: "#/components/responses/Error", description: "No message has this key, or it has been deleted."}
+        "409": {$ref: "#/components/responses/Error", description: "The message is not delivered, or did not ask for one."}
   /v1/mail:
     get:
       operationId: mail
@@ -251,5 +291,15 @@ components:
         number: {type: integer, description: Counts from 1 in each stream.}
         missed: {type: integer, description: "How many more of its sender's letters, at least, were discarded, or acknowledged by a reader that was not told of this one, so that they never came here. Left out if none."}
         encrypted: {type: boolean}
+        type: {type: string, description: "This and the next six are the sender's word, and left out if not given."}
+        name: {type: string, description: "Any text, and so not safe as a path."}
+        sent: {type: string, format: date-time}
+        answers: {$ref: "#/components/schemas/Hash"}
+        deadline: {type: string, format: date-time}
+        confirm: {type: boolean, description: The gateway signs a confirmation once the letter is taken.}
+        size: {type: integer}
+        lapsed: {type: boolean, description: "The deadline has passed. Take the letter, but do not act on it."}
+        incomplete: {type: boolean, description: "A file without its payload, since its start was discarded or never sent."}
+        confirmed: {type: string, format: date-time, description: The letter is the verified confirmation of the one that it answers.}
         payload: {type: string, contentEncoding: base64}
-        text: {type: string, description: "The payload again, if it is UTF-8 and not empty."}
+        text: {type: string, description: "The payload again, if it is UTF-8, not empty, and came in one message."}

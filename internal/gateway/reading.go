@@ -103,6 +103,9 @@ func (g *Gateway) eachLetter(ctx context.Context, pass func(context.Context, *cl
 func (g *Gateway) readOnce(ctx context.Context, pass func(context.Context, *client.Letter) error) error {
 	for letter, err := range g.client.Receive(ctx) {
 		if err == nil {
+			err = g.journal.keepConfirmation(letter.Confirmation)
+		}
+		if err == nil {
 			err = pass(ctx, &letter)
 		}
 		if err != nil {

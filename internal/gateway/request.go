@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"net/http"
 	"net/url"
@@ -19,6 +20,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/mail"
 )
 
 // No part of a request is ignored if its caller may rely on it: it has its effect, or the request is refused.
@@ -27,8 +29,6 @@ const (
 	// defaultWait is the time within which the network promises a receipt.
 	defaultWait = 30 * time.Second
 	maxWait     = time.Hour
-	// maxEncoded bounds a compressed body, which can be of any length and still hold nothing.
-	maxEncoded = 2 * client.MaxPlaintext
 )
 
 var validKey = regexp.MustCompile(`^\w[\w.:-]{0,199}$`)
@@ -48,7 +48,7 @@ func checkRequest(r *http.Request, parameters []string) error {
 	}
 	for _, name := range slices.Sorted(maps.Keys(query)) {
 		if !slices.Contains(parameters, name) {
-			taken := cmp.Or(strings.Join(parameters, " and "), "none")
+			taken := cmp.Or(strings.Join(parameters, ", "), "none")
 			return badRequest("this call has no parameter %q: it takes %s", name, taken)
 		}
 		if differ(query[name]) {
@@ -87,34 +87,46 @@ func waiting(r *http.Request) (context.Context, context.CancelFunc, error) {
 	return ctx, cancel, nil
 }
 
-// readPost returns the key, the recipient and the content of a POST.
-func readPost(w http.ResponseWriter, r *http.Request) (key string, to client.Identity, content []byte, err error) {
-	key = strings.Trim(r.Header.Get("Idempotency-Key"), `"`)
-	if !validKey.MatchString(key) {
+// readPost returns the record that a POST asks for. After an error too, that may have a body to drop.
+func readPost(w http.ResponseWriter, r *http.Request, large bodies) (posted *record, err error) {
+	posted = &record{Key: strings.Trim(r.Header.Get("Idempotency-Key"), `"`), State: pending}
+	if !validKey.MatchString(posted.Key) {
 		const rule = "of up to 200 letters, digits and _ . : - that starts with a letter or digit"
-		return key, to, nil, badRequest("give an Idempotency-Key %s", rule)
+		return posted, badRequest("give an Idempotency-Key %s", rule)
 	}
 	if !r.URL.Query().Has("to") {
-		return key, to, nil, badRequest("give the recipient in the URL, as in /v1/messages?to=IDENTITY")
+		return posted, badRequest("give the recipient in the URL, as in /v1/messages?to=IDENTITY")
 	}
-	if to, err = client.ParseIdentity(r.URL.Query().Get("to")); err != nil {
-		return key, to, nil, badRequest("to: %w", err)
+	if posted.To, err = client.ParseIdentity(r.URL.Query().Get("to")); err != nil {
+		return posted, badRequest("to: %w", err)
 	}
-	content, err = readContent(w, r)
-	return key, to, content, err
+	if posted.Envelope, err = readEnvelope(r.URL.Query()); err != nil {
+		return posted, err
+	}
+	return posted, readContent(w, r, posted, large)
 }
 
-// readContent returns a body without its Content-Encoding. The recipient gets no headers, so a body that means
+// readContent gives a record a body without its Content-Encoding. The recipient gets no headers, so a body that means
 // nothing without its headers is refused.
-func readContent(w http.ResponseWriter, r *http.Request) ([]byte, error) {
+func readContent(w http.ResponseWriter, r *http.Request, posted *record, large bodies) error {
 	if strings.HasPrefix(strings.ToLower(r.Header.Get("Content-Type")), "multipart/") {
 		const advice = "post the content itself as the body, as with curl --data-binary @FILE"
-		return nil, problem{errors.New("the body is multipart: " + advice), http.StatusUnsupportedMediaType}
+		return problem{errors.New("the body is multipart: " + advice), http.StatusUnsupportedMediaType}
 	}
 	if r.Header.Get("Content-Range") != "" {
-		return nil, badRequest("a message cannot be posted in parts, so it takes no Content-Range")
+		return badRequest("a message cannot be posted in parts, so it takes no Content-Range")
 	}
-	encoded := bufio.NewReader(http.MaxBytesReader(w, r.Body, int64(maxEncoded)))
+	limit := int64(client.MaxPlaintext)
+	if posted.Envelope != nil {
+		limit = mail.MaxFile
+	}
+	const limits = "a message has at most %d bytes, without its Content-Encoding, or %d if it has a name or a type"
+	tooLarge := problem{fmt.Errorf(limits, client.MaxPlaintext, mail.MaxFile), http.StatusRequestEntityTooLarge}
+	if r.ContentLength > mail.MaxFile && r.Header.Get("Content-Encoding") == "" {
+		return tooLarge
+	}
+	// A compressed body is bounded too, since it can be of any length and still hold nothing.
+	encoded := bufio.NewReader(http.MaxBytesReader(w, r.Body, 2*limit))
 	var body io.Reader = encoded
 	var err error
 	encoding := strings.ToLower(strings.Join(r.Header.Values("Content-Encoding"), ", "))
@@ -127,23 +139,24 @@ func readContent(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	default:
 		w.Header().Set("Accept-Encoding", "gzip, deflate")
 		err = fmt.Errorf("the Content-Encoding is %q, and the gateway takes gzip, deflate or none", encoding)
-		return nil, problem{err, http.StatusUnsupportedMediaType}
+		return problem{err, http.StatusUnsupportedMediaType}
 	}
-	var content []byte
+	var size int64
 	if err == nil {
-		content, err = io.ReadAll(io.LimitReader(body, int64(client.MaxPlaintext)+1))
+		size, err = large.fill(posted, io.LimitReader(body, limit+1))
 	}
 	if rest, _ := encoded.Peek(1); err == nil && len(rest) > 0 {
 		err = errors.New("more follows its end")
 	}
 	switch {
-	case len(content) > client.MaxPlaintext || errors.As(err, new(*http.MaxBytesError)):
-		err = fmt.Errorf("a message has at most %d bytes, without its Content-Encoding", client.MaxPlaintext)
-		return nil, problem{err, http.StatusRequestEntityTooLarge}
+	case size > limit || errors.As(err, new(*http.MaxBytesError)):
+		return tooLarge
+	case errors.As(err, new(*fs.PathError)):
+		return fmt.Errorf("the gateway cannot save the body, and has sent nothing: %w", err)
 	case err != nil && encoding != "":
-		return nil, badRequest("the body is not whole %s, as its Content-Encoding says: %w", encoding, err)
+		return badRequest("the body is not whole %s, as its Content-Encoding says: %w", encoding, err)
 	case err != nil:
-		return nil, badRequest("the body is not whole: %w", err)
+		return badRequest("the body is not whole: %w", err)
 	}
-	return content, nil
+	return nil
 }

@@ -21,6 +21,12 @@ func compressed[W io.WriteCloser](newWriter func(io.Writer) W, text string) stri
 	return out.String()
 }
 
+func posted(key string, to client.Identity, content []byte) *record {
+	r := &record{Key: key, To: to, State: pending}
+	bodies("").fill(r, bytes.NewReader(content))
+	return r
+}
+
 func TestNoPartOfARequestIsIgnored(t *testing.T) {
 	g := open(t, offline(t))
 	send, zipped := "/v1/messages?wait=0&to="+bob.String(), compressed(gzip.NewWriter, "hello")
@@ -36,7 +42,11 @@ func TestNoPartOfARequestIsIgnored(t *testing.T) {
 		{"POST", send + "&to=" + g.Identity().String(), "", nil, 400, "parameter to is given more than once"},
 		{"POST", send + "," + g.Identity().String(), "", nil, 400, "to: "},
 		{"POST", send + "&wait=1", "", nil, 400, "parameter wait is given more than once"},
-		{"POST", send + "&ttl=60", "", nil, 400, `no parameter \"ttl\": it takes to and wait`},
+		{"POST", send + "&ttl=60", "", nil, 400, `no parameter \"ttl\": it takes to, wait, type`},
+		{"POST", send + "&answers=17", "", nil, 400, "not the ID of a letter"},
+		{"POST", send + "&deadline=5m", "", nil, 400, "not a time"},
+		{"POST", send + "&confirm=", "", nil, 400, "neither true nor false"},
+		{"POST", send + "&name=%ff", "", nil, 400, "bytes of UTF-8"},
 		{"POST", send + "&ttl=%zz", "", nil, 400, "query is malformed"},
 		{"POST", send + "&a=1;b=2", "", nil, 400, "query is malformed"},
 		{"POST", "/v1/messages?wait=&to=" + bob.String(), "", nil, 400, "whole number of seconds"},

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -39,7 +38,7 @@ type line struct {
 
 func (l *line) isEmpty() bool { return len(l.letters) == 0 }
 
-func heldSize(letter *client.Letter) int64 { return int64(len(letter.Payload)) + letterOverhead }
+func heldSize(letter *client.Letter) int64 { return letter.Content().Size() + letterOverhead }
 
 // post passes mail to the webhook until ctx ends.
 func (g *Gateway) post(ctx context.Context) error {
@@ -53,6 +52,9 @@ func (g *Gateway) post(ctx context.Context) error {
 				return false, nil
 			}
 			b.room.Release(heldSize(letter))
+			if err := g.confirmer.confirm(letter); err != nil {
+				return true, err
+			}
 			return true, g.client.Ack(*letter)
 		})
 	})
@@ -184,14 +186,15 @@ func (b *backlog) offer(ctx context.Context, post func(*client.Letter) (taken bo
 }
 
 func callWebhook(ctx context.Context, url string, letter *client.Letter) error {
-	body, err := encodeLetter(letter)
+	body, size, err := encodeLetter(letter)
 	if err != nil {
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, body)
 	if err != nil {
 		return err
 	}
+	request.ContentLength = size
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("Idempotency-Key", letter.Position.Hash.String())
 	// A redirect would turn the POST into a GET, whose success would lose the letter.

@@ -14,6 +14,7 @@ export type Migration = (records: Records) => void;
 const migrations: Migration[] = [
   () => {}, // format 2 only adds the version
   () => {}, // format 3 adds the device's key, which a client of format 2 would ignore, and acknowledge for all devices
+  () => {}, // the next adds files, which an earlier client would never finish
 ];
 
 /** A record's new value in hexadecimal, or null if it is deleted. */

@@ -1,9 +1,11 @@
 export { type Hop, RefusedError } from "./api.js";
+export type { Bulk } from "./bulk.js";
 export { checkFork, Fork, Proof, Ref, Rival } from "./chain.js";
-export { Client, type Options } from "./client.js";
+export { Client, type Options, type PostOptions } from "./client.js";
 export type { ListedDevice } from "./devicelist.js";
 export { UnlistedError } from "./devices.js";
 export { type Claimed, type Finding, verifyForkFile, verifyReceiptFile } from "./dossier.js";
+export { Confirmation, type Envelope, maxFile } from "./envelope.js";
 export { formatIdentity, Identity, maxPlaintext, parseIdentity } from "./identity.js";
 export { IncompleteError, type Mail, type ReceiveOptions, WithheldError } from "./inbox.js";
 export type { Contents } from "./mailbox.js";

@@ -49,7 +49,7 @@ test("a store of a later format or another owner is refused, and left as it is",
 test("a file of another version is refused with both versions named, whatever its fields", async () => {
   for (const version of [1, 99]) {
     const file = JSON.stringify({ other: true, version });
-    const both = new RegExp(`has version ${version}, and this client reads version \\d`);
+    const both = new RegExp(`has version ${version}, and this client reads versions? \\d`);
     assert.throws(() => parseNetwork(file), both);
     await assert.rejects(verifyReceiptFile({} as Network, file), both);
   }

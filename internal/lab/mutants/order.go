@@ -12,7 +12,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a message has no salt",
-			"client/outgoing.go", "salt := newSalt()", "salt := newSalt() & 0",
+			"client/outgoing.go", "Salt: d.salt", "Salt: 0",
 			client("MemoryIsRolledBack"), "is not in the mailbox",
 		},
 		{

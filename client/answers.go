@@ -1,0 +1,217 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	// maxAnswers bounds the bytes of the latest answers that a client keeps, of which each counts answerOverhead more.
+	maxAnswers, answerOverhead = 8 << 20, 1 << 10
+	// lookAgain is how soon the mailbox is read from its start again, for an answer that may no longer be kept.
+	lookAgain = 30 * time.Second
+)
+
+var errIncompleteLetter = errors.New("a file that has not come whole cannot be confirmed")
+
+// Reply posts an answer to a letter.
+func (c *Client) Reply(ctx context.Context, to Letter, envelope mail.Envelope, content []byte) (*Sending, error) {
+	envelope.Answers = to.ID()
+	return c.Post(ctx, to.From, envelope, bytes.NewReader(content))
+}
+
+// Confirm sends a letter's sender this identity's signed word that it has had the letter, which the sender can show
+// to anyone. Call it for a letter whose Confirm is set, once the letter is safe, and before you acknowledge it.
+func (c *Client) Confirm(ctx context.Context, letter Letter) (*Sending, error) {
+	if !c.owns(&letter) {
+		return nil, errForeignLetter
+	}
+	if letter.Incomplete {
+		return nil, errIncompleteLetter
+	}
+	confirmation := mail.NewConfirmation(c.network, c.config.Secret, letter.ID(), time.Now())
+	return c.Reply(ctx, letter, mail.Envelope{Type: mail.ConfirmationType}, wire.Encode(confirmation))
+}
+
+// confirmationIn returns a letter's content, if that is its sender's confirmation of the letter that it answers.
+func (c *Client) confirmationIn(l *Letter) *mail.Confirmation {
+	if l.Type != mail.ConfirmationType {
+		return nil
+	}
+	f := new(mail.Confirmation)
+	if wire.Decode(l.Payload, f) != nil || f.Check(c.network) != nil {
+		return nil
+	}
+	if f.Letter != l.Answers || Identity(f.Recipient) != l.From {
+		return nil
+	}
+	return f
+}
+
+// AwaitReply waits for the first reply to a letter that this identity has sent, given its recipient and Delivery.ID.
+//
+// The reply is ordinary mail too: Receive yields it, and it stays in the mailbox until it is acknowledged there. The
+// wait needs no Receive, and holds none up. It misses a reply that only another client has read, and has acknowledged.
+func (c *Client) AwaitReply(ctx context.Context, from Identity, id quorum.Hash) (Letter, error) {
+	letter, err := c.awaitAnswer(ctx, question{from, id, false})
+	if err == nil {
+		err = c.load(&letter)
+	}
+	return letter, err
+}
+
+// AwaitConfirmation is AwaitReply for the confirmation that Envelope.Confirm has asked for. A Dossier can hold it.
+func (c *Client) AwaitConfirmation(ctx context.Context, from Identity, id quorum.Hash) (*mail.Confirmation, error) {
+	letter, err := c.awaitAnswer(ctx, question{from, id, true})
+	return letter.Confirmation, err
+}
+
+// question says which answer is wanted.
+type question struct {
+	from         Identity
+	id           quorum.Hash
+	confirmation bool
+}
+
+// answers are the latest that the client has read, or that its onlooker has. One may come before it is waited for.
+type answers struct {
+	mu      sync.Mutex
+	letters map[question]Letter
+	order   []question
+	bytes   int
+	waiters map[question]*answerWait
+	look    *look // nil while nobody waits
+}
+
+type answerWait struct {
+	count  int
+	letter Letter
+	come   chan struct{}
+}
+
+// look is one reading of the mailbox from its start, as an onlooker.
+type look struct {
+	ctx     context.Context
+	end     context.CancelCauseFunc
+	forgets bool // it has passed answers that are kept no longer
+}
+
+var errLookAgain = errors.New("the mailbox must be read again")
+
+func answerSize(l *Letter) int { return 2*int(l.Size) + answerOverhead }
+
+// add takes a letter, if it is an answer.
+func (a *answers) add(l *Letter) {
+	if l.Answers == (quorum.Hash{}) || l.Incomplete {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	q := question{l.From, l.Answers, l.Confirmation != nil}
+	if _, had := a.letters[q]; had {
+		return
+	}
+	if w := a.waiters[q]; w != nil && w.letter.yieldedBy == nil {
+		w.letter = *l
+		close(w.come)
+	}
+	if a.letters == nil {
+		a.letters = map[question]Letter{}
+	}
+	a.letters[q], a.order, a.bytes = *l, append(a.order, q), a.bytes+answerSize(l)
+	for a.bytes > maxAnswers && len(a.order) > 1 {
+		a.bytes -= answerSize(new(a.letters[a.order[0]]))
+		delete(a.letters, a.order[0])
+		a.order = a.order[1:]
+		if a.look != nil {
+			a.look.forgets = true
+		}
+	}
+}
+
+func (c *Client) awaitAnswer(ctx context.Context, q question) (Letter, error) {
+	a := &c.answers
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if letter, ok := a.letters[q]; ok {
+		return letter, nil
+	}
+	w := a.join(q)
+	defer a.leave(q)
+	for c.ended(ctx) == nil {
+		if a.look == nil || a.look.ctx.Err() != nil {
+			a.look = c.startLook()
+		}
+		l := a.look
+		a.mu.Unlock()
+		select {
+		case <-w.come:
+		case <-l.ctx.Done():
+		case <-ctx.Done():
+		}
+		a.mu.Lock()
+		if w.letter.yieldedBy != nil {
+			return w.letter, nil
+		}
+		if err := context.Cause(l.ctx); err != nil && !errors.Is(err, errLookAgain) {
+			return Letter{}, err
+		}
+	}
+	return Letter{}, c.ended(ctx)
+}
+
+func (a *answers) join(q question) *answerWait {
+	if a.waiters == nil {
+		a.waiters = map[question]*answerWait{}
+	}
+	if a.waiters[q] == nil {
+		a.waiters[q] = &answerWait{come: make(chan struct{})}
+	}
+	if l := a.look; l != nil && l.forgets {
+		l.forgets = false
+		time.AfterFunc(lookAgain, func() { l.end(errLookAgain) })
+	}
+	a.waiters[q].count++
+	return a.waiters[q]
+}
+
+func (a *answers) leave(q question) {
+	a.waiters[q].count--
+	if a.waiters[q].count == 0 {
+		delete(a.waiters, q)
+	}
+	if len(a.waiters) == 0 && a.look != nil {
+		a.look.end(errLookAgain)
+		a.look = nil
+	}
+}
+
+func (c *Client) startLook() *look {
+	l := new(look)
+	l.ctx, l.end = context.WithCancelCause(c.ctx)
+	go func() { l.end(c.lookOn(l.ctx)) }()
+	return l
+}
+
+// lookOn reads the answers in the mailbox, and acknowledges nothing.
+func (c *Client) lookOn(ctx context.Context) error {
+	onlooker, err := Open(Config{
+		Network: c.network, Secret: c.config.Secret, Beside: c, Reader: Onlooker, FilesOnDisk: true, Log: c.config.Log,
+	})
+	if err != nil {
+		return err
+	}
+	err = onlooker.eachLetter(ctx, false, func(letter Letter) bool {
+		c.answers.add(&letter)
+		return true
+	})
+	return cmp.Or(err, onlooker.Close())
+}

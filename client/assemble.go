@@ -1,0 +1,165 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/clientcore"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// A file's parts stay in the mailbox until its letter is acknowledged, so a reader may be killed or lose its disk at
+// any time. That also bounds the unfinished files by the mailbox, but for those that have been discarded from it.
+// Those are dropped each time that siftParts more have come, if a quorum answers within siftTime.
+const (
+	siftParts = 4 * mail.MaxFile / mail.PartSize
+	siftTime  = 10 * time.Second
+)
+
+// assembler turns the messages with one Proof into letters. The client's reading guards it.
+type assembler struct {
+	proof      Proof
+	c          *Client
+	spool      *spool
+	unfinished map[mail.Stream]*incoming
+	missed     map[Identity]uint64 // that parts have reported, until the sender's next letter
+	taken      int                 // parts, since the unfinished files were sifted
+}
+
+// incoming is a file of which the first parts have come.
+type incoming struct {
+	envelope mail.Envelope
+	after    mail.Position
+	content  *spooled
+}
+
+func (c *Client) assembler(proof Proof) *assembler {
+	if c.assemblers == nil {
+		c.assemblers = map[Proof]*assembler{}
+	}
+	if c.assemblers[proof] == nil {
+		c.assemblers[proof] = &assembler{
+			proof: proof, c: c, spool: &spool{dir: c.config.Dir},
+			unfinished: map[mail.Stream]*incoming{}, missed: map[Identity]uint64{},
+		}
+	}
+	return c.assemblers[proof]
+}
+
+// ID names the letter. It is also the hash in its receipt, and the Answers of its replies.
+func (l *Letter) ID() quorum.Hash { return l.Position.Hash }
+
+// Content returns a new reader of the letter's content, whether that is in Payload or on disk.
+func (l *Letter) Content() *io.SectionReader {
+	if l.spooled != nil {
+		return io.NewSectionReader(l.spooled, 0, l.Size)
+	}
+	return io.NewSectionReader(bytes.NewReader(l.Payload), 0, int64(len(l.Payload)))
+}
+
+// load puts a file in its letter's Payload, unless the application takes it on disk.
+func (c *Client) load(l *Letter) error {
+	if l.spooled == nil || c.config.FilesOnDisk {
+		return nil
+	}
+	l.Payload = make([]byte, l.Size)
+	_, err := io.ReadFull(l.Content(), l.Payload)
+	l.spooled = nil
+	return err
+}
+
+// open takes a message out of its envelope, if it has one, and reports whether it is now a whole letter.
+func (a *assembler) open(ctx context.Context, l *Letter) (whole bool, err error) {
+	stream := l.Message.Stream
+	part, enveloped := mail.ParsePart(l.Payload)
+	if f := a.unfinished[stream]; f != nil && (!enveloped || !f.goesOnWith(&l.Message, &part)) {
+		a.drop(stream)
+	}
+	if enveloped {
+		l.Envelope, l.Payload = part.Envelope, part.Bytes
+	}
+	l.Missed += a.missed[l.From]
+	delete(a.missed, l.From)
+	if l.Parts() == 1 {
+		return true, nil
+	}
+	if err := a.add(ctx, l, &part); err != nil {
+		// The part will not come again to this client, whose acknowledgements could then drop the file.
+		err = fmt.Errorf("keeping a file that is being read: %w", err)
+		a.c.halt(err)
+		return false, err
+	}
+	whole = part.Index == l.Parts()-1
+	if !whole && l.Missed > 0 {
+		a.missed[l.From] = l.Missed
+	}
+	return whole, nil
+}
+
+func (f *incoming) goesOnWith(m *mail.Message, part *mail.Part) bool {
+	next := f.content.parts()
+	return part.Envelope == f.envelope && part.Index == next && m.After.Number == f.after.Number+uint64(next)
+}
+
+// add takes a part of a file. The letter of the last part gets the content.
+func (a *assembler) add(ctx context.Context, l *Letter, part *mail.Part) error {
+	stream, after := l.Message.Stream, l.Message.After
+	if part.Index == 0 {
+		a.sift(ctx)
+		a.unfinished[stream] = &incoming{part.Envelope, after, a.spool.newContent()}
+		a.bind(stream, after, l.Parts())
+	}
+	l.Payload = nil
+	f := a.unfinished[stream]
+	if f == nil {
+		l.Incomplete = true
+		return nil
+	}
+	a.taken++
+	if err := f.content.add(part.Bytes); err != nil {
+		return err
+	}
+	if report := a.c.config.Receiving; report != nil {
+		report(l.From, f.envelope, min(int64(f.content.parts())*mail.PartSize, l.Size))
+	}
+	if f.content.parts() < l.Parts() {
+		return nil
+	}
+	delete(a.unfinished, stream)
+	l.spooled = f.content
+	return a.c.load(l)
+}
+
+// bind keeps the acknowledgement of another letter of the sender's from covering only some parts of a file.
+func (a *assembler) bind(stream mail.Stream, after mail.Position, parts int) {
+	if a.proof == BySection && a.c.config.Reader != Onlooker {
+		a.c.driver.step(clientcore.Bind{Identity: &a.c.identity, Stream: stream, After: after, Count: uint64(parts)})
+	}
+}
+
+// drop forgets a file that will never be finished.
+func (a *assembler) drop(stream mail.Stream) {
+	a.bind(stream, a.unfinished[stream].after, 0)
+	delete(a.unfinished, stream)
+}
+
+func (a *assembler) sift(ctx context.Context) {
+	if a.taken < siftParts {
+		return
+	}
+	a.taken = 0
+	ctx, cancel := context.WithTimeout(ctx, siftTime)
+	defer cancel()
+	gone, _ := a.c.Acknowledged(ctx, slices.Collect(maps.Keys(a.unfinished))) // it is asked again about the rest
+	for stream, number := range gone {
+		if number > a.unfinished[stream].after.Number {
+			a.drop(stream)
+		}
+	}
+}

@@ -1,0 +1,276 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/clientcore"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+)
+
+const (
+	// tablePost has, by salt, each letter with an envelope that has not ended.
+	tablePost = 'E'
+	// copiesDir has, by salt, the content of each such letter that has several parts.
+	copiesDir = "sending"
+)
+
+// Post is Send for a letter with an envelope, whose content may be a whole file of up to mail.MaxFile bytes. It sets
+// the envelope's Size, and its Sent unless that is given. Larger content fails with mail.ErrFileTooLarge.
+//
+// A file is copied to the client's directory before Post returns, and goes on from where it was after a crash. It has
+// one receipt, and arrives as one letter. Until it has ended, Send and Post to the same recipient wait.
+func (c *Client) Post(ctx context.Context, to Identity, envelope mail.Envelope, content io.Reader) (*Sending, error) {
+	return saved(c.QueuePost(ctx, to, envelope, content))
+}
+
+// QueuePost is to Post what Queue is to Send.
+func (c *Client) QueuePost(ctx context.Context, to Identity, e mail.Envelope, content io.Reader) (*Sending, error) {
+	if e.Sent.IsZero() {
+		e.Sent = chain.Millis(time.Now())
+	}
+	return c.queuePost(ctx, to, e, content)
+}
+
+func (c *Client) queuePost(ctx context.Context, to Identity, e mail.Envelope, content io.Reader) (*Sending, error) {
+	if err := e.Check(); err != nil {
+		return nil, err
+	}
+	p := &post{c: c, to: to, opening: Opening{Salt: newSalt(), Envelope: &e}}
+	if !c.config.Raw {
+		p.opening.Seed = new(postSeed(c.network, c.config.Secret, to.Address(), p.opening.Salt))
+	}
+	sending, err := p.start(ctx, content)
+	if err != nil {
+		p.removeCopy()
+	}
+	return sending, err
+}
+
+// post is a letter with an envelope, on its way. Once its first part is queued, the driver's lock guards it.
+type post struct {
+	c       *Client
+	to      Identity
+	opening Opening
+	stream  mail.Stream // of its first part
+	first   uint64      // the Sending.Number of that part
+
+	content io.ReaderAt
+	sending *Sending // that the application holds, and that stands in the queue for the last part
+	transfer
+}
+
+func (p *post) code(c *wire.Coder) {
+	c.Fixed(p.to[:])
+	(*codedOpening)(&p.opening).Code(c)
+	wire.Optional(c, &p.opening.Envelope)
+	c.Require(p.opening.Envelope != nil, "the envelope is missing")
+	p.stream.Code(c)
+	c.Uint(&p.first)
+}
+
+func (p *post) parts() int { return p.opening.Envelope.Parts() }
+
+func (p *post) last() uint64 { return p.first + uint64(p.parts()) - 1 }
+
+func (p *post) path() string {
+	return filepath.Join(p.c.config.Dir, copiesDir, fmt.Sprintf("%016x", p.opening.Salt))
+}
+
+// save has the post's record written, or deleted if value is nil, together with the machine's next records.
+func (p *post) save(value []byte) {
+	if p.c.config.Dir != "" {
+		key := binary.BigEndian.AppendUint64([]byte{tablePost}, p.opening.Salt)
+		p.c.store.attach(clientcore.Record{Key: key, Value: value})
+	}
+}
+
+// copy reads the content: into memory if it has one part, and else into a file.
+func (p *post) copy(content io.Reader) error {
+	e := p.opening.Envelope
+	start, err := io.ReadAll(io.LimitReader(content, mail.MaxSingle+1))
+	if err != nil || len(start) <= mail.MaxSingle {
+		p.content, e.Size = bytes.NewReader(start), int64(len(start))
+		return err
+	}
+	file, err := p.createCopy()
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrNotSaved, err)
+	}
+	p.content = file
+	e.Size, err = io.Copy(file, io.LimitReader(io.MultiReader(bytes.NewReader(start), content), mail.MaxFile+1))
+	if dir := p.c.config.Dir; err == nil && dir != "" {
+		err = errors.Join(file.Sync(), syncDir(filepath.Dir(p.path())), syncDir(dir))
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrNotSaved, err)
+	}
+	return e.Check()
+}
+
+func (p *post) createCopy() (*os.File, error) {
+	if p.c.config.Dir == "" {
+		return namelessFile("")
+	}
+	if err := os.MkdirAll(filepath.Dir(p.path()), 0o700); err != nil {
+		return nil, err
+	}
+	return os.OpenFile(p.path(), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+}
+
+// removeCopy frees the content's file, if it has one. A copy that is left is removed at the next Open.
+func (p *post) removeCopy() {
+	if file, ok := p.content.(*os.File); ok {
+		_ = file.Close()
+		if p.c.config.Dir != "" {
+			_ = os.Remove(p.path())
+		}
+	}
+}
+
+// start queues the first part.
+func (p *post) start(ctx context.Context, content io.Reader) (*Sending, error) {
+	if err := p.copy(content); err != nil {
+		return nil, err
+	}
+	d, err := p.draft(0)
+	if err != nil {
+		return nil, err
+	}
+	return p.c.queue(ctx, p.to, d)
+}
+
+// draft returns a part, ready to be signed. Its bytes depend only on the post's record, its content and its place.
+func (p *post) draft(index int) (draft, error) {
+	plaintext, err := p.opening.plaintext(p.content, index)
+	payloadAt := func(stream mail.Stream, after mail.Position) ([]byte, error) {
+		if index > 0 && (stream != p.stream || after.Number != p.opening.After.Number+uint64(index)) {
+			return nil, errAbandoned
+		}
+		return p.opening.payload(p.c.network, p.to, stream, after, plaintext)
+	}
+	return draft{payloadAt: payloadAt, salt: p.opening.Salt, post: p, continues: index > 0}, err
+}
+
+// enqueue notes a part that is about to be submitted, and returns what stands for it in the queue.
+func (p *post) enqueue(o *outgoing, part *Sending) *Sending {
+	if p.sending == nil {
+		p.first = part.Number
+		p.settle(&part.Message)
+		p.begin(o)
+	}
+	return p.adopt(part)
+}
+
+// settle saves the place of the first part, which may move until it is delivered.
+func (p *post) settle(first *mail.Message) {
+	p.stream, p.opening.After = first.Stream, first.After
+	p.save(wire.Encode(wire.Func(p.code)))
+}
+
+// begin makes what the application holds, and starts the transfer of a file.
+func (p *post) begin(o *outgoing) {
+	first := mail.Message{Stream: p.stream, After: p.opening.After, Salt: p.opening.Salt}
+	p.sending = o.newSending(clientcore.Signed{Message: first}, first.Content())
+	p.sending.Number, p.sending.post = p.last(), p
+	if p.parts() > 1 {
+		p.startTransfer(o)
+	}
+}
+
+func (p *post) adopt(part *Sending) *Sending {
+	s := p.sending
+	part.post, part.queuedAt = p, time.Now()
+	s.current, s.digest = part.current, part.digest
+	if p.parts() == 1 {
+		s.Message, s.Position = part.Message, part.Position
+	}
+	if part.Number == s.Number {
+		return s
+	}
+	return part
+}
+
+// ended takes a part that has left the queue, and reports whether that ends the letter.
+func (p *post) ended(o *outgoing, part *Sending) bool {
+	if p.parts() > 1 && o.file != p {
+		return false // an earlier part has failed
+	}
+	if part.Number == p.first {
+		p.settle(&part.current.Message)
+	}
+	if part.err == nil && part != p.sending {
+		p.partDelivered(time.Since(part.queuedAt))
+		return false
+	}
+	p.end(o, part.err)
+	return true
+}
+
+func (p *post) end(o *outgoing, err error) {
+	p.save(nil)
+	p.sending.err = err
+	if err == nil {
+		p.delivered, p.sending.delivery.Opening = p.parts(), &p.opening
+	}
+	if o.file == p {
+		o.file = nil
+	}
+}
+
+// restorePosts gives the restored messages their envelopes, and goes on with the files.
+func (c *Client) restorePosts(saved []clientcore.Record) error {
+	posts, needed := map[uint64]*post{}, map[string]bool{}
+	for _, r := range saved {
+		if r.Key[0] != tablePost {
+			continue
+		}
+		p := &post{c: c}
+		if err := wire.Decode(r.Value, wire.Func(p.code)); err != nil {
+			return err
+		}
+		posts[p.opening.Salt], needed[p.path()] = p, true
+		if p.parts() == 1 {
+			continue
+		}
+		if err := p.resumeTransfer(c.streams[p.to.Address()]); err != nil {
+			return err
+		}
+	}
+	for _, latest := range c.streams {
+		for _, o := range latest.all() {
+			o.adoptParts(posts)
+		}
+	}
+	if c.config.Dir == "" {
+		return nil
+	}
+	dir := filepath.Join(c.config.Dir, copiesDir)
+	copies, _ := os.ReadDir(dir) // with no directory there are none
+	for _, entry := range copies {
+		if path := filepath.Join(dir, entry.Name()); !needed[path] {
+			_ = os.Remove(path) // which only saves room
+		}
+	}
+	return nil
+}
+
+func (o *outgoing) adoptParts(posts map[uint64]*post) {
+	for i, part := range o.queue {
+		if p := posts[part.Message.Salt]; p != nil {
+			if p.sending == nil {
+				p.begin(o)
+			}
+			o.queue[i] = p.adopt(part)
+		}
+	}
+}

@@ -1,0 +1,152 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/clientcore"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// A file's parts are signed a few at a time, as earlier ones are delivered. They follow each other in one stream, so
+// the receipt of the last proves all. That stream may be a restored one, which takes nothing else: every copy of the
+// directory signs the same bytes for each part.
+
+const (
+	// maxParts bounds a file's parts that have no receipt, to half of mail.WindowBytes.
+	maxParts = 32
+	// A part that takes over queueing times as long as the quickest has waited in a queue, and so has other mail.
+	queueing = 1.5
+)
+
+// transfer is how far a file has come, and how fast it may go.
+type transfer struct {
+	delivered int  // parts
+	released  bool // Config.Hold keeps the parts back no longer
+	window    float64
+	quickest  time.Duration
+}
+
+// partDelivered widens the window by a part in each round trip without queueing, and halves it in each with.
+func (t *transfer) partDelivered(took time.Duration) {
+	t.delivered++
+	if t.quickest == 0 || took < t.quickest {
+		t.quickest = took
+	}
+	if float64(took) <= queueing*float64(t.quickest) {
+		t.window = min(t.window+1/t.window, maxParts)
+	} else {
+		t.window = max(t.window-0.5, 1)
+	}
+}
+
+// Progress returns how many bytes of a letter of Client.Post have a receipt, and how many it has.
+// Both are zero for any other message.
+func (s *Sending) Progress() (delivered, size int64) {
+	if s.post == nil {
+		return 0, 0
+	}
+	s.stream.c.driver.mu.Lock()
+	defer s.stream.c.driver.mu.Unlock()
+	size = s.post.opening.Envelope.Size
+	if s.post.delivered == s.post.parts() {
+		return size, size
+	}
+	return int64(s.post.delivered) * mail.PartSize, size
+}
+
+// startTransfer gives the file its stream until it ends. The window starts at one part, so only the first can move.
+func (p *post) startTransfer(o *outgoing) {
+	o.file, p.window, p.released = p, 1, !p.c.config.Hold
+	p.c.transfers.Go(func() {
+		if p.feed(o) && p.c.sync() == nil {
+			p.removeCopy()
+		} else {
+			_ = p.content.(*os.File).Close()
+		}
+	})
+}
+
+func (p *post) resumeTransfer(o *outgoing) error {
+	info, err := os.Stat(p.path())
+	if err != nil || info.Size() != p.opening.Envelope.Size || o == nil {
+		return fmt.Errorf("%w: a file is being sent, and %s is not its copy", ErrDamaged, p.path())
+	}
+	if p.content, err = os.Open(p.path()); err != nil {
+		return err
+	}
+	p.delivered = p.queued(o) - len(o.queue)
+	p.delivered = max(p.delivered, 0) // earlier messages may be in the queue too
+	p.begin(o)
+	return nil
+}
+
+// queued counts the parts that have been signed, while the file has its stream.
+func (p *post) queued(o *outgoing) int { return int(o.stream.Count() + 1 - p.first) }
+
+// feed queues the parts after the first. It reports whether the file has ended, and else the client has.
+func (p *post) feed(o *outgoing) (ended bool) {
+	c := p.c
+	for {
+		c.driver.mu.Lock()
+		ended, next, change := o.file != p, p.queued(o), o.room.next()
+		due := p.released && next < min(p.delivered+int(p.window), p.parts())
+		c.driver.mu.Unlock()
+		switch {
+		case ended || c.ctx.Err() != nil:
+			return ended
+		case due:
+			p.queueNext(o, next)
+		default:
+			_ = c.await(c.ctx, change) // the next round sees that the client has ended
+		}
+	}
+}
+
+func (p *post) queueNext(o *outgoing, index int) {
+	c := p.c
+	d, err := p.draft(index)
+	if err != nil {
+		c.halt(fmt.Errorf("reading the copy of a file that is being sent: %w", err))
+		return
+	}
+	_, err = o.append(c.ctx, d)
+	c.driver.mu.Lock()
+	defer c.driver.mu.Unlock()
+	switch {
+	case o.file != p || c.ctx.Err() != nil:
+	case err == nil:
+		c.driver.turn(clientcore.Release{Stream: o.stream})
+	default:
+		if errors.Is(err, errAbandoned) { // another copy of the directory has gone on in the stream
+			err = mail.ErrConflict
+		}
+		p.end(o, err)
+		o.finish([]*Sending{p.sending})
+		c.store.add(nil)
+	}
+}
+
+// letters returns what the application holds for some of the last messages in the queue, and for the file.
+func (o *outgoing) letters(queue []*Sending) (letters []*Sending) {
+	for _, s := range queue {
+		if s.post == nil || s.post != o.file {
+			letters = append(letters, s)
+		}
+	}
+	if o.file != nil {
+		letters = append(letters, o.file.sending)
+	}
+	return letters
+}
+
+// extent returns where a letter's messages are in the queue, unless it has ended.
+func (o *outgoing) extent(s *Sending) (from, to int, ok bool) {
+	if p := o.file; p != nil && p.sending == s {
+		return len(o.queue) - (p.queued(o) - p.delivered), len(o.queue), true
+	}
+	i, ok := o.find(s)
+	return i, i + 1, ok
+}

@@ -1,0 +1,87 @@
+import type { Mail } from "./inbox.js";
+import { Deadline, sleep } from "./patience.js";
+import type { Hex } from "./wire.js";
+
+/** The bytes of the latest answers that a client keeps, and what each counts besides its data. */
+const maxAnswers = 8 << 20;
+const overhead = 1 << 10;
+
+/** How soon the mailbox is read from its start again, for an answer that may no longer be kept. */
+const lookAgain = 30_000;
+
+/** Says which answer is wanted. */
+export const question = (from: Hex, id: Hex, confirmation: boolean): string => `${from}/${id}/${confirmation}`;
+
+interface Waiter {
+  resolve(letter: Mail): void;
+  reject(error: unknown): void;
+}
+
+/** The latest answers that a client has read, or that its onlooker has. One may come before it is waited for. */
+export class Answers {
+  private readonly letters = new Map<string, Mail>();
+  private bytes = 0;
+  private readonly waiters = new Map<string, Set<Waiter>>();
+  /** The onlooker's reading, while anyone waits. It `forgets` once it has passed answers that are kept no longer. */
+  private look?: { reading: Deadline; forgets: boolean };
+
+  constructor(private readonly lookOn: (signal: AbortSignal) => AsyncIterable<Mail>) {}
+
+  /** Takes a letter, if it is an answer. */
+  add(letter: Mail): void {
+    if (!letter.envelope?.answers || letter.incomplete) return;
+    const asked = question(letter.place.stream.sender, letter.envelope.answers, letter.confirmation !== undefined);
+    if (this.letters.has(asked)) return;
+    for (const waiter of this.waiters.get(asked) ?? []) waiter.resolve(letter);
+    this.letters.set(asked, letter);
+    this.bytes += letter.envelope.size + overhead;
+    for (const [oldest, { envelope }] of this.letters) {
+      if (this.bytes <= maxAnswers || oldest === asked) break;
+      this.letters.delete(oldest);
+      this.bytes -= envelope!.size + overhead;
+      if (this.look) this.look.forgets = true;
+    }
+  }
+
+  async wait(asked: string, closed: AbortSignal, signal?: AbortSignal): Promise<Mail> {
+    const letter = this.letters.get(asked);
+    if (letter) return letter;
+    const [waiting, waiters] = [new Deadline(Infinity, closed, signal), this.waiters.get(asked) ?? new Set<Waiter>()];
+    let waiter: Waiter;
+    try {
+      return await new Promise<Mail>((resolve, reject) => {
+        this.waiters.set(asked, waiters.add((waiter = { resolve, reject })));
+        void waiting.ended().then(() => reject(signal?.reason ?? closed.reason));
+        this.keepLooking();
+      });
+    } finally {
+      waiting.end();
+      waiters.delete(waiter!);
+      if (waiters.size === 0) this.waiters.delete(asked);
+      if (this.waiters.size === 0) this.look?.reading.end();
+    }
+  }
+
+  private keepLooking(): void {
+    const { look } = this;
+    if (!look || look.reading.signal.aborted) {
+      this.look = { reading: new Deadline(Infinity), forgets: false };
+      void this.read(this.look.reading);
+    } else if (look.forgets) {
+      look.forgets = false;
+      void sleep(lookAgain, look.reading.signal).then(() => {
+        look.reading.end();
+        if (this.waiters.size > 0) this.keepLooking();
+      });
+    }
+  }
+
+  private async read(reading: Deadline): Promise<void> {
+    try {
+      for await (const letter of this.lookOn(reading.signal)) this.add(letter);
+    } catch (error) {
+      if (!reading.signal.aborted) for (const waiters of this.waiters.values()) for (const { reject } of waiters) reject(error);
+    }
+    reading.end();
+  }
+}

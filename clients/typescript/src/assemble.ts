@@ -1,0 +1,110 @@
+// Reading envelopes and files: docs/api.md, section 7.
+
+import { randomBytes } from "@noble/hashes/utils.js";
+import { hex } from "@scure/base";
+import type { Bulk } from "./bulk.js";
+import { Confirmation, confirmationType, confirms, Envelope, parsePart, type Part, partSize, partsOf } from "./envelope.js";
+import type { Mail } from "./inbox.js";
+import { type Place, type Position, streamID } from "./mail.js";
+import { decode, encode, type Hex } from "./wire.js";
+
+/** The parts of each file, which are acknowledged together or not at all. So they stay in the mailbox until it is whole. */
+export class Bindings {
+  private readonly byStream = new Map<Hex, { after: Position; count: bigint }[]>();
+
+  /** Binds so many messages after a place. A count of 0 undoes that. */
+  bind({ stream, position: after }: Place, count: number): void {
+    const others = this.byStream.get(streamID(stream))?.filter((bound) => bound.after.number !== after.number) ?? [];
+    this.byStream.set(streamID(stream), [...others, { after, count: BigInt(count) }]);
+  }
+
+  /** Returns the latest place, up to a given one, that divides no file. It forgets the files up to `acknowledged`. */
+  whole({ stream, position }: Place, acknowledged = 0n): Place {
+    const files = this.byStream.get(streamID(stream))?.filter(({ after, count }) => after.number + count > acknowledged);
+    if (files) this.byStream.set(streamID(stream), files);
+    const divided = files?.find(({ after, count }) => after.number < position.number && position.number < after.number + count);
+    return { stream, position: divided?.after ?? position };
+  }
+}
+
+/** A file of which the first parts have come. */
+interface Incoming {
+  name: string;
+  envelope: Hex;
+  first: Place;
+  parts: number;
+}
+
+const spelling = (envelope: Envelope) => hex.encode(encode(Envelope, envelope));
+
+/** Turns one reading's messages into letters. */
+export class Assembler {
+  private readonly unfinished = new Map<string, Incoming>();
+  /** By sender: what parts have reported, until the next letter. */
+  private readonly missed = new Map<string, number>();
+
+  constructor(private readonly network: Hex, private readonly bulk: Bulk, private readonly bindings: Bindings) {}
+
+  /** Takes a message out of its envelope, if it has one. It returns nothing for a part of a file but the last. */
+  async open(mail: Mail): Promise<Mail | undefined> {
+    const key = mail.proof + streamID(mail.place.stream);
+    const [part, file] = [parsePart(mail.data), this.unfinished.get(key)];
+    if (file && !goesOn(file, mail, part)) {
+      if (mail.proof === "section") this.bindings.bind(file.first, 0);
+      await this.drop(key);
+    }
+    const missed = mail.missed + (this.missed.get(mail.from) ?? 0);
+    this.missed.delete(mail.from);
+    if (!part) return { ...mail, missed };
+    const { envelope, index } = part;
+    const data = partsOf(envelope) === 1 ? part.data : await this.add(key, mail, part);
+    if (index < partsOf(envelope) - 1) return void (missed > 0 && this.missed.set(mail.from, missed));
+    const lapsed = envelope.deadline !== undefined && envelope.deadline < new Date();
+    const letter = { ...mail, missed, envelope, lapsed, incomplete: !data, data: data ?? new Uint8Array() };
+    return { ...letter, confirmation: this.confirmationIn(letter) };
+  }
+
+  /** Frees what it holds of unfinished files. The next reading is served those again. */
+  async close(): Promise<void> {
+    for (const key of this.unfinished.keys()) await this.drop(key);
+  }
+
+  /** Takes a part of a file, and returns the content if that is now whole. */
+  private async add(key: string, mail: Mail, { envelope, index, data }: Part): Promise<Uint8Array | undefined> {
+    if (index === 0) {
+      const first = { stream: mail.place.stream, position: mail.after };
+      this.unfinished.set(key, { name: `part-${hex.encode(randomBytes(8))}`, envelope: spelling(envelope), first, parts: 0 });
+      if (mail.proof === "section") this.bindings.bind(first, partsOf(envelope));
+    }
+    const file = this.unfinished.get(key);
+    if (!file) return undefined;
+    await this.bulk.put(`${file.name}-${file.parts++}`, data, false);
+    if (file.parts < partsOf(envelope)) return undefined;
+    const content = new Uint8Array(envelope.size);
+    for (let at = 0; at < file.parts; at++) content.set(await this.bulk.get(`${file.name}-${at}`), at * partSize);
+    await this.drop(key);
+    return content;
+  }
+
+  private async drop(key: string): Promise<void> {
+    const { name, parts } = this.unfinished.get(key)!;
+    this.unfinished.delete(key);
+    for (let at = 0; at < parts; at++) await this.bulk.delete(`${name}-${at}`);
+  }
+
+  private confirmationIn({ envelope, data, place }: Mail): Confirmation | undefined {
+    if (envelope?.type !== confirmationType) return undefined;
+    try {
+      const confirmation = decode(Confirmation, data);
+      const sound = confirmation.recipient === place.stream.sender && confirms(this.network, confirmation, envelope.answers);
+      return sound ? confirmation : undefined;
+    } catch {
+      return undefined;
+    }
+  }
+}
+
+function goesOn(file: Incoming, mail: Mail, part: Part | undefined): boolean {
+  const next = mail.after.number === file.first.position.number + BigInt(file.parts);
+  return next && part?.index === file.parts && spelling(part.envelope) === file.envelope;
+}

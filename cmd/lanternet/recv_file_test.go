@@ -1,0 +1,36 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/lanternet/lanternet/quorum"
+)
+
+func TestASendersNameLeavesNoDirectoryAndReplacesNoFile(t *testing.T) {
+	outer := t.TempDir()
+	dir := filepath.Join(outer, "inbox")
+	os.Mkdir(dir, 0o700)
+	os.Symlink(filepath.Join(outer, "target"), filepath.Join(dir, "link"))
+	cases := [][2]string{
+		{"März 2027.pdf", "März 2027.pdf"}, {"März 2027.pdf", "März 2027-01000000.pdf"}, {"link", "link-02000000"},
+		{"../up", "up"}, {outer + "/absolute", "absolute"}, {`..\..\back`, "back"}, {"..", "file"},
+		{"", "file-07000000"}, {".profile", "profile"}, {"--force", "force"}, {"a\x00\n\u202e.txt", "a___.txt"},
+		{strings.Repeat("€", 80) + ".txt", strings.Repeat("€", 53) + ".txt"},
+	}
+	for range 2 { // as after a kill
+		for i, c := range cases {
+			id := quorum.Hash{byte(i)}
+			path, err := saveFile(dir, c[0], id, strings.NewReader(id.String()))
+			if saved, _ := os.ReadFile(path); path != filepath.Join(dir, c[1]) || string(saved) != id.String() {
+				t.Errorf("%q is saved as %q: %v", c[0], path, err)
+			}
+		}
+	}
+	inside, _ := os.ReadDir(dir)
+	if outside, _ := os.ReadDir(outer); len(inside) != len(cases)+1 || len(outside) != 1 {
+		t.Errorf("the directory has %v, and its parent %v", inside, outside)
+	}
+}

@@ -1,0 +1,146 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/rawio"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// envelopeParameters each give a message an envelope, with which its content may be a whole file.
+var envelopeParameters = []string{"type", "name", "answers", "deadline", "confirm"}
+
+// readEnvelope returns the envelope that a query asks for, or nil.
+func readEnvelope(query url.Values) (e *mail.Envelope, err error) {
+	if !slices.ContainsFunc(envelopeParameters, query.Has) {
+		return nil, nil
+	}
+	e = &mail.Envelope{Type: query.Get("type"), Name: query.Get("name")}
+	if query.Has("answers") && e.Answers.UnmarshalText([]byte(query.Get("answers"))) != nil {
+		return nil, badRequest("answers is not the ID of a letter, which has 64 hexadecimal digits")
+	}
+	if query.Has("deadline") && e.Deadline.UnmarshalText([]byte(query.Get("deadline"))) != nil {
+		return nil, badRequest("deadline is %q, and not a time such as 2027-01-08T17:00:00Z", query.Get("deadline"))
+	}
+	if e.Confirm, err = strconv.ParseBool(query.Get("confirm")); err != nil && query.Has("confirm") {
+		return nil, badRequest("confirm is %q, and neither true nor false", query.Get("confirm"))
+	}
+	if err := e.Check(); err != nil {
+		return nil, badRequest("%w", err)
+	}
+	return e, nil
+}
+
+// bodies is the directory that has the contents of the pending records, if they are too large for the journal.
+type bodies string
+
+func (g *Gateway) bodies() bodies { return bodies(filepath.Join(g.config.Client.Dir, "bodies")) }
+
+func (b bodies) path(name string) string { return filepath.Join(string(b), name) }
+
+// fill gives a record its content and its digest, and returns the content's size.
+func (b bodies) fill(r *record, content io.Reader) (size int64, err error) {
+	hash := sha256.New()
+	if r.Envelope != nil {
+		hash.Write(wire.Encode(r.Envelope)) // as the caller gave it, so that a repeat has the same digest
+	}
+	content = io.TeeReader(content, hash)
+	r.Content, err = io.ReadAll(io.LimitReader(content, mail.MaxPayload))
+	size = int64(len(r.Content))
+	if err == nil && size == mail.MaxPayload {
+		size, err = b.write(r, io.MultiReader(bytes.NewReader(r.Content), content))
+	}
+	r.Digest = quorum.Hash(hash.Sum(nil))
+	if r.Envelope != nil {
+		r.Envelope.Sent, r.Envelope.Size = chain.Millis(time.Now()), size
+	}
+	return size, err
+}
+
+func (b bodies) write(r *record, content io.Reader) (int64, error) {
+	dir := string(b)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return 0, err
+	}
+	file, err := os.CreateTemp(dir, "")
+	if err != nil {
+		return 0, err
+	}
+	r.Content, r.Body = nil, filepath.Base(file.Name())
+	size, err := io.Copy(file, content)
+	return size, errors.Join(err, file.Sync(), file.Close(), rawio.SyncDir(dir), rawio.SyncDir(filepath.Dir(dir)))
+}
+
+// sweep removes the bodies that no pending record has.
+func (b bodies) sweep(queues map[address.Address]queue) {
+	needed := map[string]bool{}
+	for _, q := range queues {
+		for _, r := range q.records {
+			needed[r.Body] = true
+		}
+	}
+	entries, _ := os.ReadDir(string(b)) // with no directory there are none
+	for _, entry := range entries {
+		if !needed[entry.Name()] {
+			_ = os.Remove(b.path(entry.Name())) // which only saves room
+		}
+	}
+}
+
+// dropBody removes a body, unless the key's record is pending with it. One that is left is swept at the next start.
+func (g *Gateway) dropBody(key, body string) {
+	if body == "" {
+		return
+	}
+	r, err := g.journal.get(key)
+	gone := errors.Is(err, errNoSuchKey) || errors.Is(err, errSpent)
+	if gone || err == nil && r.Body != body {
+		_ = os.Remove(g.bodies().path(body))
+	}
+}
+
+// queue gives the client a record's message.
+func (g *Gateway) queue(ctx context.Context, r *record) (*client.Sending, error) {
+	switch {
+	case r.Envelope == nil:
+		return g.client.Queue(ctx, r.To, r.Content)
+	case r.Body == "":
+		return g.client.QueuePost(ctx, r.To, *r.Envelope, bytes.NewReader(r.Content))
+	}
+	body, err := os.Open(g.bodies().path(r.Body))
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return g.client.QueuePost(ctx, r.To, *r.Envelope, body)
+}
+
+// dossierOf returns an outcome's receipt, if that is for a record's message. A file is known by its envelope, which
+// has its size and the millisecond of its post: all the client's work would wait while it was encrypted again.
+func (g *Gateway) dossierOf(r *record, outcome *client.Outcome) (*client.Dossier, error) {
+	config := &g.config.Client
+	if r.Body == "" || outcome.Err != nil {
+		return outcome.Dossier(config.Network, config.Secret, r.To, r.Content)
+	}
+	d := outcome.Delivery.Dossier()
+	d.Network = config.Network.ID
+	if d.Opening == nil || !bytes.Equal(wire.Encode(d.Opening.Envelope), wire.Encode(r.Envelope)) {
+		return nil, errors.New("the receipt is for other content")
+	}
+	return d, nil
+}

@@ -1,0 +1,39 @@
+# Envelopes, whole files and answers
+
+**The problem.** A user who wanted to send a 20 MB invoice had to cut it into 306 messages, and keep 306 receipts. Sent at once, those took a bystander's slowest receipt from 49 to 855 ms.
+A user with 2,000 devices had to invent a format for replies. Nothing said what a message was, or that its recipient had had it. Nodes are unchanged by all that follows.
+
+Only the chosen designs were built. The others were rejected by reasoning.
+
+## The envelope
+
+It is a mark and a header at the start of the plaintext. A second outer mark beside `LNT\x01` would have needed no escaping, but would tell nodes which letters have one, and would not serve raw mail.
+Content that starts with the mark is wrapped, so a program that passes on a stranger's bytes cannot be made to send an envelope. A plain `send` has none, so older readers read it.
+
+## What a file's receipt proves
+
+| Design | Why not |
+|---|---|
+| Parts, and then a manifest with the file's hash | The manifest's receipt does not show that any part was sent. |
+| A receipt for each stream that holds some parts | Each must be completed and stamped while its key lives. |
+| The whole file signed and saved at once | The client holds every pending message in memory, several times over during the commit. |
+| Starting again after a kill | On a slow line a file might never end, and the first attempt would stay in the mailbox. |
+| **Consecutive parts with one salt and one seed** | Chosen. The verifier encrypts the file again and arrives at the last receipt. A 64 MiB file's receipt has 2 KB. |
+
+A restored stream takes nothing new, since a copy of the directory may have used its next numbers. A file's parts are the exception, because every copy signs the same bytes.
+The cost is that other mail to that recipient waits for the file. It would anyway, to keep its order, but it is not saved meanwhile.
+
+## Who keeps an unfinished file
+
+A reader could acknowledge each part once it is on its disk. A killed reader would then go on from where it was, and files could be larger than a mailbox.
+But a reader that lost its disk, or was restored, would lose a file that has a receipt, and strangers could fill that disk. So the parts stay in the network until the letter is acknowledged.
+An acknowledgement covers a sender's other streams too, so the reader binds a file's parts together. Without that, `TestAFileGoesOnAfterARestartAtEitherEnd` loses the file.
+[The limits](../docs/limits.md#sending-and-reading) have what this costs.
+
+`Payload` and a gateway's event hold the whole file. With a reference in its place, a program from before files would see an empty letter, and acknowledge it.
+
+## Answers
+
+A waiting sender looks on in its own mailbox. A mailbox for each request, as other systems have, would not race with the identity's reader. But it opens a stream for each reply, and a late reply would reach nobody.
+A confirmation is signed on its own, and not just as a letter, so that a receipt file holds it in 134 bytes. The libraries sign one only when told to: their `Ack` may mean that a letter was thrown away.
+The gateway sends its confirmations from a second client, since strangers could otherwise use up its keys.
