@@ -2,11 +2,13 @@ package client_test
 
 import (
 	"cmp"
-	"crypto/subtle"
+	"encoding/binary"
 	"slices"
 
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // marks gathers the words of some members, or of all that are there.
@@ -56,12 +58,19 @@ func (n *node) word(r call.Marks) (answer call.Word) {
 	}
 	if _ = n.takeAcks(r.Acks); r.Box == mail.Inbox {
 		answer.Acknowledged, answer.Dropped = make([]call.Number, len(r.Streams)), make([]call.Number, len(r.Streams))
+		for _, asked := range r.Streams {
+			answer.Others = append(answer.Others, n.others(asked))
+		}
 		for s, b := range n.boxes {
 			if s.IsRule() || s.Recipient != mail.AddressOf(r.Asker) {
 				continue
 			}
 			number := call.Number(b.acknowledged(r.Device))
 			answer.AllDropped += number
+			answer.Unread = answer.Unread || int(number) < b.delivered
+			if number > 0 {
+				answer.Untouched = max(answer.Untouched, call.Number(binary.BigEndian.Uint64(s.Nonce[:]))+1)
+			}
 			for i, asked := range r.Streams {
 				if asked == s {
 					answer.Acknowledged[i] = number
@@ -73,6 +82,12 @@ func (n *node) word(r call.Marks) (answer call.Word) {
 		}
 		return answer
 	}
+	if r.Floor > 0 {
+		answer.Sent = n.sent(r.Asker)
+	}
+	if len(r.Streams) == 0 {
+		return answer
+	}
 	asked, after, past := r.Streams[0], int(r.Reached[0]), &answer.Past
 	for s, b := range n.boxes {
 		if s.Sender != asked.Sender || s.Recipient != asked.Recipient {
@@ -80,13 +95,49 @@ func (n *node) word(r call.Marks) (answer call.Word) {
 		}
 		if s == asked {
 			past.Own = b.delivered > after
-		} else if b.delivered > 0 {
-			subtle.XORBytes(past.Sum[:], past.Sum[:], s.Nonce[:])
-			past.Count++
+		}
+		if b.delivered > 0 {
+			past.Top = past.Top.Join(b.top())
 		}
 		if b.delivered < len(b.messages) && (s != asked || !past.Own && len(b.messages) > after) {
 			answer.Pending = append(answer.Pending, call.Span{Nonce: s.Nonce, Released: uint64(b.delivered), Head: uint64(len(b.messages))})
 		}
 	}
 	return answer
+}
+
+func (b *box) top() (top mail.SignedRank) {
+	for i, m := range b.messages {
+		top = top.Join(mail.SignedRank{Rank: m.Rank, Hash: b.positions[i].Hash, Signature: m.Signature})
+	}
+	return top
+}
+
+func (n *node) sent(sender quorum.PublicKey) *call.Sent {
+	sent := new(call.Sent)
+	for s, b := range n.boxes {
+		if s.Sender != sender {
+			continue
+		}
+		sent.Top = sent.Top.Join(b.top())
+		if b.delivered < len(b.messages) {
+			sent.Awaited = append(sent.Awaited, s.Recipient)
+		}
+	}
+	return sent
+}
+
+// others sums up the streams beside one, if any of them is unread.
+func (n *node) others(asked mail.Stream) call.Number {
+	sum, unread := uint64(0), false
+	for s, b := range n.boxes {
+		if s != asked && s.Sender == asked.Sender && s.Recipient == asked.Recipient {
+			sum ^= stream.Share(&s, uint64(b.delivered))
+			unread = unread || int(b.acknowledged(mail.Device{})) < b.delivered
+		}
+	}
+	if !unread {
+		return 0
+	}
+	return call.Number(sum)
 }

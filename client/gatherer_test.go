@@ -12,9 +12,10 @@ import (
 // The liars poll the others twice, before and after the earlier stream has its receipt, and pass the later words on first.
 func TestWordsOutOfOrderGiveNoLowRank(t *testing.T) {
 	inWorld(t, func(w *world) {
-		c, members := w.connected(client.Config{Secret: alice()}), w.members(alice())
+		c, members := w.open(client.Config{Secret: alice()}), w.members(alice())
 		earlier := mail.Stream{Sender: alice().Public(), Recipient: client.IdentityOf(bob()).Address()}
 		accepted, _ := mail.NewMessage(w.chain.Network, alice(), earlier, mail.Position{}, []byte("1"))
+		accepted.SetRank(w.chain.Network, alice(), mail.RankAt(time.Now().Add(time.Hour)))
 		var before call.Event
 		replayed := make(chan struct{})
 		w.do(func() {
@@ -52,8 +53,8 @@ func TestWordsOutOfOrderGiveNoLowRank(t *testing.T) {
 				}
 			}
 		})
-		if rank := w.delivered(w.send(c, "2"), time.Minute); w.boxes[rank.Message.Stream].messages[0].Rank != 1 {
-			w.Error("the later stream has the rank of the earlier one")
+		if rank := w.delivered(w.send(c, "2"), time.Minute); w.boxes[rank.Message.Stream].messages[0].Rank != accepted.Rank+1 {
+			w.Error("the later stream is not ranked after the earlier one")
 		}
 	})
 }
@@ -69,7 +70,7 @@ func TestLiarsThatChangeTheirWordsCannotHoldUpAReader(t *testing.T) {
 				lied := false
 				if n.conduct = n.gathering(members[0], members[1], members[2], members[3], members[max(seat, 4)]); seat < 2 {
 					n.says = func(word *call.Word) bool {
-						if !lied {
+						if !lied && len(word.Acknowledged) > 0 {
 							lied, word.Acknowledged[0] = true, 99
 						}
 						return true

@@ -29,13 +29,13 @@ func TestLiarsGetNoTwoTurnsInARowAtAQuestion(t *testing.T) {
 
 func outlastLiars(t *testing.T, late, outage time.Duration) {
 	inWorld(t, func(w *world) {
-		c, members := w.connected(client.Config{Secret: alice()}), w.members(alice())
+		members := w.members(alice())
 		var back atomic.Bool
 		back.Store(outage == 0)
 		w.do(func() {
 			for seat, n := range members {
 				if seat < 2 {
-					n.says = func(word *call.Word) bool { word.Past.Count = 99; return true }
+					n.says = func(word *call.Word) bool { word.Past.Top.Rank = 99; return true }
 				}
 				n.conduct = func(request call.Request, emit func(call.Event), honest func(call.Request, func(call.Event))) {
 					switch _, question := request.(call.Marks); {
@@ -48,7 +48,7 @@ func outlastLiars(t *testing.T, late, outage time.Duration) {
 				}
 			}
 		})
-		sending := w.send(c, "hello")
+		sending := w.send(w.connected(client.Config{Secret: alice()}), "hello")
 		time.Sleep(outage)
 		back.Store(true)
 		w.delivered(sending, 30*time.Second)

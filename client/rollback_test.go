@@ -102,13 +102,13 @@ func TestRollback(t *testing.T) {
 			w.do(func() { n.says = func(word *call.Word) bool { word.Heads = []call.Number{0}; return true } })
 		}
 		restore()
-		w.send(c, "4")
+		w.isInDoubt(w.send(c, "4"))
 		last := w.send(c, "5")
 		w.arrives(last)
 		if told.expect(w, "messages 2 to 3 "); last.Number != 5 || c.Sent(client.IdentityOf(bob())) != 5 {
 			w.Errorf("the fifth has the number %d", last.Number)
 		}
-		w.mailboxHas("1", "4", "5")
+		w.mailboxHas("1", "5")
 	})
 	run("ABusySender", func(w *world, config client.Config, told *reports) {
 		c, restore := w.rolledBackSender(config)
@@ -131,7 +131,6 @@ func TestRollback(t *testing.T) {
 	})
 	// Members wait a while for a gap to be filled, so the sender has turned to another before each refuses.
 	run("ASenderThatIsRefusedLate", func(w *world, config client.Config, told *reports) {
-		config.Unordered = true
 		c, restore := w.rolledBackSender(config)
 		restore()
 		for _, n := range w.members(alice()) {
@@ -185,6 +184,7 @@ func TestRollback(t *testing.T) {
 	}
 	run("AReaderThatHadFlushed", func(w *world, config client.Config, told *reports) {
 		config, sender := ahead(w, config, true)
+		w.isInDoubt(w.send(sender, "unaware"))
 		w.arrives(w.send(sender, "4"))
 		reader := w.open(config)
 		err := reader.Ack(w.expect(reader.Drain(w.within(time.Minute)), "4")...)

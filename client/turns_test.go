@@ -11,7 +11,6 @@ import (
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/call"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -34,7 +33,7 @@ func (w *world) takeTurns(lasting *client.Client, script string, from int) (text
 }
 
 func TestTurns(t *testing.T) {
-	const script = "GoGoGoooGGo++G"
+	const script = "GoGoGoooGGo++G+G+"
 	serving := func(keep func(*call.Run) bool) func(*node) conduct {
 		return func(*node) conduct {
 			return altering(func(e call.Mail) call.Event {
@@ -42,21 +41,20 @@ func TestTurns(t *testing.T) {
 			})
 		}
 	}
-	var lastingStream atomic.Value
+	var lastingStream, omittedStream atomic.Value
 	for name, hostile := range map[string]func(*node) conduct{
 		"Honest": func(*node) conduct { return nil },
 		"MembersOmitTheOneOffs": serving(func(r *call.Run) bool {
 			first := r.Messages[0]
-			if first.Number() == 1 && first.Rank == 0 {
-				lastingStream.Store(first.Stream)
-			}
+			lastingStream.CompareAndSwap(nil, first.Stream)
 			return first.Stream == lastingStream.Load()
 		}),
 		"MembersOmitTheLastingOne": serving(func(r *call.Run) bool {
-			return r.Messages[0].Number() == 1 && r.Messages[0].Rank > 0
+			omittedStream.CompareAndSwap(nil, r.Messages[0].Stream)
+			return r.Messages[0].Stream != omittedStream.Load()
 		}),
 		"MembersHideTheOneOffsFromTheSender": func(n *node) conduct {
-			n.says = func(word *call.Word) bool { word.Past = call.Past{}; return true }
+			n.says = func(word *call.Word) bool { word.Past, word.Sent = call.Past{}, new(call.Sent); return true }
 			return nil
 		},
 	} {
@@ -87,7 +85,7 @@ func TestTurns(t *testing.T) {
 			}
 		})
 	})
-	t.Run("TheLastingOneIsKilledBeforeItHasTheRank", func(t *testing.T) {
+	t.Run("TheLastingOneIsKilledBeforeItSends", func(t *testing.T) {
 		inWorld(t, func(w *world) {
 			config, backup := client.Config{Secret: alice(), Dir: w.TempDir()}, w.TempDir()
 			lasting := w.open(config)
@@ -159,39 +157,32 @@ func TestTurns(t *testing.T) {
 			}
 		})
 	})
-	t.Run("AnUnorderedClientDoesNotWaitForARank", func(t *testing.T) {
+	t.Run("NoMessageWaitsForAQuestionOnceTheFirstHas", func(t *testing.T) {
 		inWorld(t, func(w *world) {
-			members, c := w.members(alice()), w.connected(client.Config{Secret: alice(), Unordered: true})
+			w.post("0")
+			members, c := w.members(alice()), w.open(client.Config{Secret: alice()})
+			s, err := c.Send(w.Context(), client.IdentityOf(secretIn("010")), nil)
+			if err != nil {
+				w.Fatal(err)
+			}
+			w.delivered(s, time.Minute)
+			w.do(func() {
+				for _, n := range members {
+					n.conduct = answering[call.Marks](nil)
+				}
+			})
 			w.delivered(w.send(c, "1"), time.Minute)
 			w.delivered(w.send(c, "2"), members[0].roundTrip+acceptTime+deliverTime+time.Millisecond)
+			w.mailboxHas("0", "1", "2")
 		})
 	})
-	t.Run("AClientThatIsAloneSignsNoFurtherRank", func(t *testing.T) {
-		inWorld(t, func(w *world) {
-			w.post("1")
-			w.post("2", "3", "4")
-			for i, letter := range w.expect(w.open(client.Config{Secret: bob()}).Drain(w.within(time.Minute)), "1", "2", "3", "4") {
-				if want := []uint64{0, 1, 0, 0}[i]; letter.Message.Rank != want {
-					w.Errorf("letter %d has the rank %d, which costs a reader a drain", i+1, letter.Message.Rank)
-				}
-			}
-		})
-	})
-}
-
-func (w *world) expectKnownDisorder(symptom string) {
-	var read []string
-	for letter := range w.open(client.Config{Secret: bob()}).Drain(w.within(time.Minute)) {
-		read = append(read, string(letter.Payload))
-	}
-	knownbug.Expect(w, "OR1", symptom, knownbug.If(!slices.IsSorted(read), "read %v", read))
 }
 
 func TestTwoClientsThatGoOnSendingAreReadInOrder(t *testing.T) {
 	t.Run("ByTurns", func(t *testing.T) {
 		inWorld(t, func(w *world) {
 			w.takeTurns(w.open(client.Config{Secret: alice()}), "GoG+", 1)
-			w.expectKnownDisorder("1 2 4 3")
+			w.mailboxHas("1", "2", "3", "4")
 		})
 	})
 	t.Run("WhileOneIsBusy", func(t *testing.T) {
@@ -210,7 +201,7 @@ func TestTwoClientsThatGoOnSendingAreReadInOrder(t *testing.T) {
 			time.Sleep(500 * time.Millisecond)
 			w.post("2")
 			w.delivered(w.send(busy, "3"), time.Minute)
-			w.expectKnownDisorder("1 3 2")
+			w.mailboxHas("1", "2", "3")
 		})
 	})
 }

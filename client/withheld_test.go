@@ -58,14 +58,14 @@ func TestADrainIsCompleteButForTheStreamsThatAreWithheld(t *testing.T) {
 	})
 }
 
-// Alice's later streams have ranks, so each waits for a drain that shows nothing of hers to be missing.
+// Alice has several streams, so each waits for a drain that shows nothing of hers to be missing.
 func TestAWithheldStreamHoldsUpOnlyItsOwnSender(t *testing.T) {
 	for name, c := range map[string]struct {
 		sender client.Identity
 		want   int
 	}{
 		"a stranger's": {client.IdentityOf(secretIn("010")), 3},
-		"her own":      {client.IdentityOf(alice()), 1},
+		"her own":      {client.IdentityOf(alice()), 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {

@@ -21,11 +21,12 @@ type hearing struct {
 	words  map[quorum.PublicKey]*call.Word
 }
 
-// before keeps the words that go to a tally.
-func (h *hearing) before(next tally) tally {
-	return func(from quorum.PublicKey, answer *call.Word) bool {
-		h.words[from] = answer
-		return next(from, answer)
+// repeat gives all the words to a tally.
+func (h *hearing) repeat(to tally) {
+	for _, member := range h.roster {
+		if word := h.words[member]; word != nil {
+			to(member, word)
+		}
 	}
 }
 

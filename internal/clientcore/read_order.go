@@ -9,9 +9,10 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// A letter with a rank starts a flight of its stream, and follows mail in others of its sender's, which a member may be keeping back.
-// All that had its receipts before the flight began. So a reader parks the flight until a drain that started afterwards is complete,
-// and then yields by rank.
+// A letter may follow mail in other streams of its sender's, which a member may be keeping back. A quorum says whether there are
+// such: the one that has certified the letter, or else the reader's own (read_survey.go). All that comes before the letter had its
+// receipts when the letter was sent. So a reader parks it until a drain that started afterwards is complete, and then yields by rank.
+// The stream's further letters need not wait while the sum of the others stays the same.
 
 const (
 	// maxParked bounds the memory of parked letters, which anyone can send. Beyond it those of the highest ranks are dropped, and a further drain fetches them again.
@@ -20,17 +21,29 @@ const (
 	parkedOverhead = 512
 )
 
-// parked is a flight that waits for the mail before it: a letter with a rank, and those that follow it in its stream.
+// parked is a flight that waits for the mail before it: a letter, and those that follow it in its stream with no higher rank.
 type parked struct {
 	stream mail.Stream
 	// place is twice the rank, and one more for a stream's first flight. A stream that begins with the rank of another's later flight has come after that.
 	place    uint64
+	top      uint64 // the highest place of the flights that it has taken in
+	others   uint64 // came with its first letter
 	first    uint64 // the number of its first letter
 	letters  []Signed
 	bytes    int
 	from, to mail.Position // how far the stream was verified before it, and is with it
-	aged     bool          // it was parked before the present drain began
+	due      uint64        // its top when the present drain began, or 0 if it was parked since
 	dropped  bool          // its letters have been, in the present drain. It is then its stream's last, and takes in any later flights
+}
+
+// clearance says that a stream's letters have had their wait, up to both a number and a place.
+type clearance struct{ number, place uint64 }
+
+func placeOf(letter *Signed) uint64 {
+	if letter.Position.Number == 1 {
+		return 2*letter.Message.Rank + 1
+	}
+	return 2 * letter.Message.Rank
 }
 
 // verifiedTo returns how far a stream has been yielded, parked or passed over.
@@ -44,23 +57,33 @@ func (r *reader) verifiedTo(stream mail.Stream) mail.Position {
 	return r.cursors[stream].yielded
 }
 
-// early reports whether a letter must wait. One that follows acknowledged mail of its flight has had its wait.
+// early reports whether a letter must wait. One without a rank never starts a flight.
 // One that follows mail which was passed over is passed over too, or that would not be served again.
-func (r *reader) early(letter *Signed) bool {
+func (r *reader) early(letter *Signed, others uint64) bool {
 	stream, number := letter.Message.Stream, letter.Position.Number
 	if flights := r.parked[stream]; len(flights) > 0 {
 		return number >= flights[0].first
 	}
 	_, passed := r.haste.passed[stream]
-	return letter.Message.Rank > 0 && !passed && number > max(r.cursors[stream].yielded.Number, r.cleared[stream])
+	if passed || letter.Message.Rank == 0 || r.isSettled(stream, others) {
+		return false
+	}
+	cleared := r.cleared[stream]
+	return number > r.cursors[stream].yielded.Number && (number > cleared.number || placeOf(letter) > cleared.place)
+}
+
+// isSettled reports whether all has been yielded that a sum of the streams beside one stands for.
+func (r *reader) isSettled(stream mail.Stream, others uint64) bool {
+	return others == 0 || others == r.settled[stream]
 }
 
 // park takes a letter that is early, and reports whether it was new.
-func (r *reader) park(letter *Signed) bool {
+func (r *reader) park(letter *Signed, others uint64) bool {
 	if letter.Position.Number <= r.verifiedTo(letter.Message.Stream).Number {
 		return false
 	}
-	p := r.flightOf(letter)
+	p := r.flightOf(letter, others)
+	p.top = max(p.top, placeOf(letter))
 	if p.to = letter.Position; !p.dropped {
 		size := len(letter.Message.Payload) + parkedOverhead
 		p.letters, p.bytes, r.parkedBytes = append(p.letters, *letter), p.bytes+size, r.parkedBytes+size
@@ -72,17 +95,14 @@ func (r *reader) park(letter *Signed) bool {
 }
 
 // flightOf returns the flight of a new letter, which it starts if need be. A stream's flights keep their order, whatever their ranks.
-func (r *reader) flightOf(letter *Signed) *parked {
-	stream, place := letter.Message.Stream, 2*letter.Message.Rank
-	if letter.Position.Number == 1 {
-		place++
-	}
+func (r *reader) flightOf(letter *Signed, others uint64) *parked {
+	stream, place := letter.Message.Stream, placeOf(letter)
 	if flights := r.parked[stream]; len(flights) > 0 {
 		if last := flights[len(flights)-1]; last.dropped || place <= last.place {
 			return last
 		}
 	}
-	p := &parked{stream: stream, place: place, first: letter.Position.Number, from: r.verifiedTo(stream)}
+	p := &parked{stream: stream, place: place, others: others, first: letter.Position.Number, from: r.verifiedTo(stream)}
 	r.parked[stream] = append(r.parked[stream], p)
 	return p
 }
@@ -95,6 +115,7 @@ func (r *reader) shed() {
 			p.letters, p.bytes, p.dropped, p.to = nil, 0, true, r.verifiedTo(p.stream)
 			flights := r.parked[p.stream]
 			for flights[len(flights)-1] != p {
+				p.top, p.due = max(p.top, flights[len(flights)-1].top), max(p.due, flights[len(flights)-1].due)
 				flights = flights[:len(flights)-1]
 			}
 			r.parked[p.stream] = flights
@@ -114,7 +135,7 @@ func (r *reader) byRank() []*parked {
 func (r *reader) age() {
 	r.haste.watch(r.m.now)
 	for _, p := range r.byRank() {
-		p.aged = true
+		p.due = p.top
 	}
 }
 
@@ -124,9 +145,7 @@ func (r *reader) unpark(then func(unfinished bool)) {
 	due, stopped := map[quorum.PublicKey]uint64{}, map[quorum.PublicKey]bool{}
 	all := r.byRank()
 	for _, p := range all {
-		if p.aged {
-			due[p.stream.Sender] = p.place
-		}
+		due[p.stream.Sender] = max(due[p.stream.Sender], p.due)
 	}
 	for stream := range r.haste.passed {
 		stopped[stream.Sender] = true
@@ -135,22 +154,56 @@ func (r *reader) unpark(then func(unfinished bool)) {
 	r.swept = r.swept && len(stopped) == 0 && !slices.ContainsFunc(all, func(p *parked) bool { return p.dropped })
 	r.haste.end(r.m.now)
 	r.news = nil // what is left of it may start within a stream that was dropped
+	var waited, left []*parked
+	resumes := map[quorum.PublicKey]mail.Stream{} // the stream of each sender that goes on as the next drain brings it
 	for _, p := range all {
-		switch sender := p.stream.Sender; {
-		case p.place <= due[sender] && !stopped[sender]:
-			if r.parked[p.stream] = r.parked[p.stream][1:]; len(r.parked[p.stream]) == 0 {
-				delete(r.parked, p.stream)
+		sender := p.stream.Sender
+		if p.place > due[sender] || stopped[sender] {
+			if stream, ok := resumes[sender]; ok { // but only until this flight's turn
+				r.cleared[stream] = clearance{r.cleared[stream].number, min(r.cleared[stream].place, p.place)}
 			}
-			r.parkedBytes, r.cleared[p.stream] = r.parkedBytes-p.bytes, p.to.Number
-			r.news = append(r.news, &news{kind: newsUnparked, letters: p.letters})
-			if p.dropped {
-				r.cleared[p.stream] = p.first
-				stopped[sender] = true
-			}
+			left = append(left, p)
+			continue
+		}
+		r.release(p)
+		if p.dropped {
+			r.cleared[p.stream], resumes[sender], stopped[sender] = clearance{p.to.Number, due[sender]}, p.stream, true
+		} else if p.due > 0 && p.others > mail.Unsettled {
+			waited = append(waited, p)
+		}
+	}
+	r.settle(slices.DeleteFunc(waited, func(p *parked) bool { return stopped[p.stream.Sender] }), left)
+	for _, p := range left {
+		switch {
 		case p.dropped:
 			p.to, p.dropped = p.from, false
+		case len(p.letters) > 0 && r.parked[p.stream][0] == p && r.isSettled(p.stream, p.others):
+			r.release(p) // or a busy stream would never be done with drains
 		}
 	}
 	r.news = append(r.news, &news{kind: newsUnparked, then: func() { then(len(stopped) > 0) }})
 	r.m.soon(waiter{scope: &r.task.scope, then: func(error) { r.work() }})
+}
+
+// release queues the letters of a stream's first flight for the application.
+func (r *reader) release(p *parked) {
+	r.parked[p.stream] = r.parked[p.stream][1:]
+	if len(r.parked[p.stream]) == 0 {
+		delete(r.parked, p.stream)
+	}
+	r.parkedBytes -= p.bytes
+	r.news = append(r.news, &news{kind: newsUnparked, letters: p.letters})
+}
+
+// settle notes the sums for which some flights have waited a whole drain, unless another stream of the sender is left parked.
+func (r *reader) settle(waited, left []*parked) {
+	flights := map[quorum.PublicKey]int{}
+	for _, p := range left {
+		flights[p.stream.Sender]++
+	}
+	for _, p := range waited {
+		if flights[p.stream.Sender] == len(r.parked[p.stream]) {
+			r.settled[p.stream] = p.others
+		}
+	}
 }

@@ -66,7 +66,9 @@ func (d *drainer) passWithheld() bool {
 	}
 	d.stop()
 	for _, p := range d.byRank() {
-		p.aged = p.aged && !waits(p)
+		if waits(p) {
+			p.due = 0
+		}
 	}
 	d.unchecked = false
 	d.unpark(func(bool) { d.adopt(newDrainer(d.reader)) })

@@ -71,7 +71,7 @@ func (s *Stream) move() {
 	m.save(s.identity, s.headKey(), nil)
 	s.name.Nonce = [8]byte(displaced[0].Position.Hash[:])
 	s.base, s.delivered, s.queue, s.bytes = s.base+s.delivered.Number, mail.Position{}, nil, 0
-	s.accepted, s.kept, s.shown, s.refusal, s.doubted, s.flights = 0, 0, 0, nil, false, flights{ordered: true}
+	s.accepted, s.kept, s.shown, s.refusal, s.doubted, s.ordering = 0, 0, 0, nil, false, ordering{ordered: true, unranked: true}
 	for _, q := range displaced {
 		s.submit(q.rewrite(s.name, s.Tail()), q.rewrite)
 	}

@@ -36,7 +36,7 @@ func (w *network) wordOf(n *node, id call.ID, request call.Marks) (word call.Wor
 	return word, false
 }
 
-// If the hostile members are silent, a new stream has its rank only once all the honest ones agree.
+// If the hostile members are silent, a new stream has its rank only once all the honest ones have the receipts.
 func TestAMemberThatMissedAStreamSoonAgreesOnThePast(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1).warm()
@@ -44,7 +44,7 @@ func TestAMemberThatMissedAStreamSoonAgreesOnThePast(t *testing.T) {
 	w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
 		return to != last.Key || !is[*peer.Propose](m) && !is[*peer.Release](m)
 	}
-	w.call(w.nodes[0], call.Send{Messages: s.write(1, 1)})
+	w.call(w.nodes[0], w.ranked(&s, 2))
 	w.run(5 * time.Second)
 	w.pass = nil
 	past := func(n *node) call.Past {
@@ -55,8 +55,8 @@ func TestAMemberThatMissedAStreamSoonAgreesOnThePast(t *testing.T) {
 		return word.Past
 	}
 	behind, want := past(last), past(w.nodes[0])
-	if want.Count != 2 || behind == want {
-		t.Fatalf("the others count %d, and it has missed nothing", want.Count)
+	if want.Top.Rank != 2 || behind == want {
+		t.Fatalf("the others have the rank %d, and it has missed nothing", want.Top.Rank)
 	}
 	if w.run(2 * time.Second); past(last) != want {
 		t.Error("it still lacks the stream")
@@ -98,7 +98,7 @@ func TestOnlyAStreamsOwnerIsToldItsMarks(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 0)
 	s, n := w.writer(0), w.nodes[0]
-	w.call(n, call.Send{Messages: s.write(1, 1)})
+	w.call(n, w.ranked(&s, 1))
 	w.run(10 * time.Second)
 	next := s.stream
 	next.Nonce[0]++
@@ -115,8 +115,8 @@ func TestOnlyAStreamsOwnerIsToldItsMarks(t *testing.T) {
 	for _, want := range []uint64{1, 0} {
 		id := w.call(n, request)
 		w.run(time.Second)
-		if answer, signed := w.wordOf(n, id, request); answer.Past.Count != want || !signed {
-			t.Errorf("the answer is %+v, and should count %d", answer, want)
+		if answer, signed := w.wordOf(n, id, request); answer.Past.Top.Rank != want || !signed {
+			t.Errorf("the answer is %+v, and should have the rank %d", answer, want)
 		}
 		w.turn(w.nodes[3], core.Leave{})
 		w.run(15 * time.Second)

@@ -84,7 +84,7 @@ func (g *Gateway) connectLog(ctx context.Context, name logName) (disconnect func
 			return nil, err
 		}
 	}
-	config := client.Config{Network: g.config.Client.Network, Secret: secret, Beside: g.client, Log: g.log, Unordered: true}
+	config := client.Config{Network: g.config.Client.Network, Secret: secret, Beside: g.client, Log: g.log}
 	config.Reader = client.Sole // every copy of the gateway reads the whole log, and acknowledges for all
 	first, err := client.Open(config)
 	if err != nil {

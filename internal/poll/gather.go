@@ -310,7 +310,7 @@ func (ps *Polls) answerQuestion(p *poll, i int) {
 	spans := 0
 	for _, v := range p.versions {
 		marked.Answers = append(marked.Answers, call.Answer{Word: v.words[i], Path: v.paths[i], Signers: slices.Clip(v.signers)})
-		spans += len(v.words[i].Pending) * len(v.signers)
+		spans += v.words[i].Spans() * len(v.signers)
 	}
 	ps.Env.Charge(q.host, pollPrice*quota.Lookup*time.Duration(spans/len(p.roster)))
 	if q.Again { // each member's has come with its word

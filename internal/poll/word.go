@@ -50,8 +50,8 @@ func (ps *Polls) checkQuestion(q *call.Question) error {
 	switch {
 	case foreign:
 		return errNotOwner
-	case q.Box == mail.Outbox && (len(q.Streams) == 0 || len(q.Acks) > 0):
-		return fmt.Errorf("%w: want a stream, and no acknowledgement", wire.ErrMalformed)
+	case q.Box == mail.Outbox && (len(q.Streams) == 0 && q.Floor == 0 || len(q.Acks) > 0):
+		return fmt.Errorf("%w: want a stream or a floor, and no acknowledgement", wire.ErrMalformed)
 	case len(q.Reached) > 0 && len(q.Reached) != len(q.Streams):
 		return fmt.Errorf("%w: want a number for each stream", wire.ErrMalformed)
 	}
@@ -96,7 +96,7 @@ func (ps *Polls) tellMarks(to chain.Contact, batch uint64, questions []call.Mark
 		if leaves[i] = words[i].Leaf(ps.Env.Net, asked); to.Key != ps.Env.Self.Key {
 			ps.overhear(asked)
 		}
-		spans, acks = spans+len(words[i].Pending), acks || len(q.Acks) > 0
+		spans, acks = spans+words[i].Spans(), acks || len(q.Acks) > 0
 	}
 	digest, _ := call.Batch(ps.Env.Net, leaves)
 	reply := &peer.TellMarks{Batch: batch, Words: wire.Encode(wordsOf(&words)), Signature: ps.Env.Sign(digest)}
@@ -126,10 +126,14 @@ func (ps *Polls) word(q *call.Question, spans int) call.Word {
 		return word
 	case q.Box == mail.Inbox:
 		ps.markInboxes(q, &word)
+	case len(q.Streams) == 0:
 	case len(ps.Ledger.Pending(&q.Streams[0])) > spans:
 		return call.Word{}
 	default:
 		ps.markOutbox(q, &word)
+	}
+	if q.Floor > 0 {
+		word.Sent = ps.history(q, spans)
 	}
 	for i, reached := range q.Reached {
 		word.Heads = append(word.Heads, min(reached, call.Number(ps.Ledger.Get(q.Box, q.Streams[i]).Head.Number)))
@@ -140,13 +144,25 @@ func (ps *Polls) word(q *call.Question, spans int) call.Word {
 	return word
 }
 
+// history returns the asker's, or nil if that would name over so many recipients.
+func (ps *Polls) history(q *call.Question, limit int) *call.Sent {
+	top, awaited, ok := ps.Ledger.Sent(q.Asker, limit)
+	if !ok {
+		return nil
+	}
+	if top.Rank <= q.Floor {
+		top = mail.SignedRank{} // so that members agree while another client of the asker's is sending
+	}
+	return &call.Sent{Top: top, Awaited: awaited}
+}
+
 func (ps *Polls) markOutbox(q *call.Question, answer *call.Word) {
 	asked, after := q.Streams[0], uint64(0)
 	if len(q.Reached) > 0 {
 		after = uint64(q.Reached[0])
 	}
-	past := ps.Ledger.PastBeside(&asked)
-	answer.Past = call.Past{Count: past.Count, Sum: past.Sum, Own: ps.Ledger.Get(mail.Outbox, asked).Released.Number > after}
+	past := ps.Ledger.Past(&asked)
+	answer.Past = call.Past{Top: past.Top, Own: ps.Ledger.Get(mail.Outbox, asked).Released.Number > after}
 	for _, nonce := range ps.Ledger.Pending(&asked) {
 		e := ps.Ledger.Get(mail.Outbox, mail.Stream{Sender: asked.Sender, Recipient: asked.Recipient, Nonce: nonce})
 		if nonce != asked.Nonce || !answer.Past.Own && e.Deliverable() > after {
@@ -167,8 +183,11 @@ func (ps *Polls) markInboxes(q *call.Question, answer *call.Word) {
 		device = mail.Device{} // members pass on no acknowledgement under an old list, and so might never agree on one
 	}
 	answer.AllDropped = call.Number(ps.Space.AllDropped(asker, device))
+	answer.Untouched, answer.Unread = call.Number(ps.Space.Untouched(asker)), ps.Space.HasUnread(asker)
 	for _, s := range q.Streams {
-		ack, number := ps.Ledger.Get(mail.Inbox, s).Acknowledged(device)
+		e := ps.Ledger.Get(mail.Inbox, s)
+		ack, number := e.Acknowledged(device)
+		answer.Others = append(answer.Others, call.Number(ps.Space.Others(e)))
 		answer.Acknowledged = append(answer.Acknowledged, call.Number(number))
 		answer.Dropped = append(answer.Dropped, call.Number(ps.Space.Dropped(&s, device)))
 		if ack != nil && len(q.Acks) == 0 {

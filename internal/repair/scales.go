@@ -65,6 +65,9 @@ func (s Scales) rivals(a, b *stream.Record) bool {
 
 // mayDrop reports whether what a state's record does not keep of a report's is owed to nobody.
 func (s Scales) mayDrop(state, old *stream.Record, reported []*stream.Record) bool {
+	if !state.Empty() && !state.Top.Covers(old.Top) {
+		return false
+	}
 	var against func(witness *stream.Record, seen mail.Position) bool
 	if old.Box == mail.Inbox {
 		own := old.Witnessed()
@@ -127,7 +130,7 @@ func (s Scales) founded(reported []*stream.Record) []*stream.Record {
 		if s.Unfounded(record, reported) {
 			founded[i] = &stream.Record{Summary: stream.Summary{
 				Stream: record.Stream, Head: s.Root.Released, Released: s.Root.Released,
-				Forked: record.Forked, Doubt: stream.Unconfirmed,
+				Forked: record.Forked, Doubt: stream.Unconfirmed, Top: record.Top,
 			}}
 		}
 	}
@@ -187,7 +190,7 @@ func (s Scales) choices(reported []*stream.Record) (choices []*stream.Record) {
 		}
 		choice := s.Ledger.Join(fitting...)
 		for _, record := range reported {
-			choice.Doubt = choice.Doubt.Join(record.Doubt)
+			choice.Doubt, choice.Top = choice.Doubt.Join(record.Doubt), choice.Top.Join(record.Top)
 		}
 		choices = append(choices, choice)
 	}

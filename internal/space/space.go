@@ -65,7 +65,8 @@ func pairOf(s *mail.Stream) pair { return pair{s.Sender, s.Recipient} }
 // account is what one sender has in one mailbox.
 type account struct {
 	unread, total int64
-	dropped       int64 // messages, since they were acknowledged
+	dropped       int64  // messages, since they were acknowledged
+	heads         uint64 // the sum of its streams' Shares
 }
 
 // Accounts are one node's.
@@ -78,12 +79,13 @@ type Accounts struct {
 	ledger *stream.Ledger
 	seed   maphash.Seed
 
-	inboxes int64
-	pairs   map[name]account
-	writers map[name]int   // by recipient: the senders that have unread mail there
-	dropped map[name]int64 // by recipient: the sum of its accounts'
-	rules   rules
-	devices devices
+	inboxes   int64
+	pairs     map[name]account
+	writers   map[name]int     // by recipient: the senders that have unread mail there
+	dropped   map[name]int64   // by recipient: the sum of its accounts'
+	mailboxes map[name]mailbox // by recipient
+	rules     rules
+	devices   devices
 
 	outboxes int64
 	hashes   int64 // the part of that which the ledger can do without
@@ -96,7 +98,8 @@ func Open(ledger *stream.Ledger, limits Limits) *Accounts {
 	a := &Accounts{
 		limits: limits, ledger: ledger, seed: maphash.MakeSeed(),
 		pairs: map[name]account{}, writers: map[name]int{}, dropped: map[name]int64{}, senders: map[name]int64{}, rules: newRules(),
-		devices: devices{lists: map[address.Address]*deviceList{}, ahead: map[name]int64{}},
+		devices:   devices{lists: map[address.Address]*deviceList{}, ahead: map[name]int64{}},
+		mailboxes: map[name]mailbox{},
 	}
 	var ruling []*stream.Entry
 	ledger.Each(address.Prefix{}, func(_ stream.Slot, e *stream.Entry) bool {
@@ -130,7 +133,11 @@ func (a *Accounts) charge(before, after *stream.Entry) {
 	a.inboxes += overhead + bodies
 	owner := nameOf(a, pairOf(&after.Stream))
 	old := a.pairs[owner]
-	now := account{old.unread + bodies, old.total + overhead + bodies, old.dropped}
+	now := account{old.unread + bodies, old.total + overhead + bodies, old.dropped, old.heads}
+	if before.Head != after.Head {
+		now.heads ^= stream.Share(&after.Stream, before.Head.Number) ^ stream.Share(&after.Stream, after.Head.Number)
+	}
+	a.noteMailbox(before, after)
 	if !after.Stream.IsRule() {
 		now.dropped += int64(after.Released.Number - before.Released.Number)
 		add(a.dropped, nameOf(a, after.Stream.Recipient), now.dropped-old.dropped)

@@ -9,7 +9,7 @@ import (
 )
 
 // Version is the disk format. Whoever raises it adds a migration.
-const Version = 4
+const Version = 5
 
 // firstReleased is the oldest disk format that must open.
 const firstReleased = 2
@@ -22,6 +22,7 @@ var migrations = map[int]migration{
 	// Format 3 adds kinds of outbox that format 2 cannot read, and spells all others as before.
 	2: func(kv.Store) {},
 	3: stream.DropVoidParts,
+	4: stream.RebuildPasts,
 }
 
 // migrationsFrom returns the steps from a store's format to Version.

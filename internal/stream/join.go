@@ -120,6 +120,7 @@ func (l *Ledger) Join(records ...*Record) *Record {
 
 func (l *Ledger) joinOutbox(joined, r *Record) {
 	joined.Forked, joined.Doubt = joined.Forked || r.Forked, joined.Doubt.Join(r.Doubt)
+	joined.Top = joined.Top.Join(r.Top)
 	switch {
 	case r.Head.Number <= joined.Certain().Number || !l.passes(r, joined.Certain()):
 	case l.passes(r, joined.Head):
@@ -152,7 +153,7 @@ func (l *Ledger) Set(slot Slot, r *Record) {
 	l.extend(slot, e, r.Head)
 	l.release(slot, e, r.Released)
 	e.Forked, e.Ack, e.Certified, e.Certificate = r.Forked, r.Ack, r.Certified, certificate
-	e.Hearsay, e.Firsthand, e.Doubt = r.Hearsay, r.Firsthand, r.Doubt
+	e.Hearsay, e.Firsthand, e.Doubt, e.Top = r.Hearsay, r.Firsthand, r.Doubt, r.Top
 	if !e.Empty() || !before.Empty() {
 		l.save(slot, before, e)
 	}
@@ -227,7 +228,7 @@ func (l *Ledger) Covers(r, old *Record) bool {
 	case r.Box == mail.Inbox:
 		released := r.Released.Number >= old.Released.Number || l.misses(r, old.Released)
 		return order(r.Head, old.Head) >= 0 && released
-	case r.Released.Number < old.Released.Number, !r.Doubt.Covers(old.Doubt):
+	case r.Released.Number < old.Released.Number, !r.Doubt.Covers(old.Doubt), !r.Top.Covers(old.Top):
 		return false
 	case old.Certified.Number > r.Certain().Number && !l.misses(old, r.Released):
 		return false

@@ -59,9 +59,9 @@ func (r *Record) Code(c *wire.Coder) {
 	c.Require(r.Head.Number > 0 || !r.Empty() && r.Head == mail.Position{}, "the box is empty")
 }
 
-// codeOutbox gives what only an outbox has. Most have none of it, and then it is one byte.
+// codeOutbox gives what only an outbox has. It starts with a byte of flags.
 func (r *Record) codeOutbox(c *wire.Coder) {
-	const forked, certified, doubted = 1, 2, 4
+	const forked, certified, doubted, topFollows = 1, 2, 4, 16
 	flags := doubted * uint8(r.Doubt)
 	if r.Forked {
 		flags |= forked
@@ -69,13 +69,34 @@ func (r *Record) codeOutbox(c *wire.Coder) {
 	if r.Certified.Number > 0 {
 		flags |= certified
 	}
-	if wire.Small(c, &flags, forked|certified|doubted*uint8(Suspected)); c.Reading() {
-		r.Forked, r.Doubt = flags&forked != 0, Doubt(flags/doubted)
+	if r.Top.Rank != 0 {
+		flags |= topFollows
+	}
+	if wire.Small(c, &flags, forked|certified|doubted*uint8(Suspected)|topFollows); c.Reading() {
+		r.Forked, r.Doubt = flags&forked != 0, Doubt(flags%topFollows/doubted)
+		c.Require(r.Doubt <= Suspected, "no such doubt")
+	}
+	if flags&topFollows != 0 {
+		r.codeTop(c)
 	}
 	if flags&certified != 0 {
 		r.Certified.Code(c)
 		c.Require(r.holdsNumber(r.Certified.Number), "what is certified is not held")
 	}
+}
+
+// codeTop gives a Top that is not zero. Its hash is left out if it is the head's, as it nearly always is.
+func (s *Summary) codeTop(c *wire.Coder) {
+	c.Uint(&s.Top.Rank)
+	atHead := s.Top.Hash == s.Head.Hash
+	c.Bool(&atHead)
+	if !atHead {
+		s.Top.Hash.Code(c)
+	} else if c.Reading() {
+		s.Top.Hash = s.Head.Hash
+	}
+	s.Top.Signature.Code(c)
+	c.Require(s.Top.Rank != 0 && atHead == (s.Top.Hash == s.Head.Hash), "the top rank is misspelt")
 }
 
 // Empty reports whether there is nothing to store about the box.

@@ -211,11 +211,18 @@ func (e *encodings) addMail(b *chaintest.Builder) {
 	e.add("the empty second, with the rank 300", "Message", &empty, empty.Signs(n, second))
 	ack := mail.NewAck(n, bob, stream, second)
 	serving := b.Head(stream.Recipient).Ref
-	question := call.Question{Asker: bob.Public(), Key: serving, Nonce: 1 << 63, Box: mail.Inbox, Streams: []mail.Stream{stream}, Reached: []call.Number{2}, Acks: []mail.Ack{ack}, Again: true}
+	question := call.Question{Asker: bob.Public(), Key: serving, Nonce: 1 << 63, Box: mail.Inbox, Streams: []mail.Stream{stream}, Reached: []call.Number{2}, Floor: 200, Acks: []mail.Ack{ack}, Again: true}
 	marks := call.Marks{Question: question, Signature: n.Sign(bob, question.Digest(n))}
 	e.add("bob's, with an acknowledgement", "Marks", &marks, question.Digest(n))
+	top := mail.SignedRank{Rank: empty.Rank, Hash: second.Hash, Signature: empty.Signature}
 	answer := call.Answer{
-		Word: call.Word{Serving: serving, Heads: []call.Number{2}, Past: call.Past{Count: 3, Sum: first.Hash, Own: true}, Pending: []call.Span{{Nonce: stream.Nonce, Released: 1, Head: 200}}, Acknowledged: []call.Number{2}, Dropped: []call.Number{130}, AllDropped: 300},
+		Word: call.Word{
+			Serving: serving, Heads: []call.Number{2}, Past: call.Past{Top: top, Own: true},
+			Pending:      []call.Span{{Nonce: stream.Nonce, Released: 1, Head: 200}},
+			Sent:         &call.Sent{Awaited: []address.Address{stream.Recipient}},
+			Acknowledged: []call.Number{2}, Dropped: []call.Number{130}, AllDropped: 300,
+			Others: []call.Number{1 << 60}, Untouched: 400, Unread: true,
+		},
 		Path: []mail.Branch{{Left: true, Hash: second.Hash}},
 	}
 	answered := answer.Digest(n, marks.Asked(n))
@@ -250,6 +257,8 @@ func (e *encodings) addMail(b *chaintest.Builder) {
 	e.add("of a node, as a pass for a salvage names it", "URL", &api, quorum.Hash(mail.SalvageAt(n, string(api))))
 	claim := mail.Claim{Box: mail.Inbox, Stream: stream, Position: second, Crowded: true}
 	e.add("of the inbox", "Claim", &claim, n.Digest("claim", &claim))
+	beside := mail.Claim{Stream: stream, Position: second, Kept: true, Others: 1 << 60}
+	e.add("of the outbox, beside other streams", "Claim", &beside, n.Digest("claim", &beside))
 	receipt := mail.Receipt{Message: first, Later: []quorum.Hash{sha256.Sum256(nil)}, Attestation: attest(b, b.At("*"), claim, 3)}
 	e.add("second of three claims", "Attestation", &receipt.Attestation, receipt.Attestation.Digest(n))
 	e.add("for the first message", "Receipt", &receipt, quorum.Hash{})

@@ -1,6 +1,6 @@
 # OR1. Two clients that both go on sending as one identity can be read out of order
 
-State: open.
+State: fixed.
 
 **Found by.** The fix for a gateway and one-off sends that [took turns](../turns.md).
 
@@ -8,8 +8,6 @@ State: open.
 
 **Cause.** A rank counts streams, and that count does not change when two old ones alternate. A stream that is busy asks for no rank.
 
-**Fix.** None yet. [The journal](../turns.md#what-is-left-two-clients-that-both-go-on) has a design.
+**Fix.** Every message is [ranked by its client's clock](../polls.md), and its certificate tells a reader of the sender's other streams.
 
-**Test.** `TestTwoClientsThatGoOnSendingAreReadInOrder`, which is expected to fail.
-
-**Known issue.** If two clients of one identity both go on sending to one recipient, or one sends while its own earlier mail is still on its way, a message can be read before the other client's that had a receipt first. Nothing is lost or repeated.
+**Test.** `TestTwoClientsThatGoOnSendingAreReadInOrder`, `TestTurns` and `TestACertificateTellsOfTheSendersOtherStreams`.

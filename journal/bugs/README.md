@@ -12,7 +12,6 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 
 - [K3](K3.md): If over a third of a section's members are lost at once together with their keys, its addresses can send and receive no more mail, and mail that was accepted for them waits for ever. What it had recorded can still be read. (`TestASectionGoesOnThatHasLostTwelveOfTwentyFive`)
 - [RV3](RV3.md): A reader can be served a message that no honest member of its section ever records. If the network is then down for over five hours, old disks make the sender's section forget that message, and an old copy of the sender signs another for its number, the other gets a receipt and that reader cannot take it. (`TestNoRivalOfMailThatWasReadIsPromisedAfterALostDisk`)
-- [OR1](OR1.md): If two clients of one identity both go on sending to one recipient, or one sends while its own earlier mail is still on its way, a message can be read before the other client's that had a receipt first. Nothing is lost or repeated. (`TestTwoClientsThatGoOnSendingAreReadInOrder`)
 
 ## Collapse under overload
 

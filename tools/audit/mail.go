@@ -176,7 +176,7 @@ func (a *audit) source(l *letter, recipient hash) *message {
 		return nil
 	}
 	p := a.network.next(s.Stream, s.After, content(l.Payload, s.Salt))
-	if !verify(l.Sender, p.Hash, s.Signature) {
+	if !verify(l.Sender, a.network.ranked(p, s.Rank), s.Signature) {
 		return nil
 	}
 	return a.at(s.Stream, p)

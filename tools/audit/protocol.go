@@ -102,6 +102,14 @@ func (n network) statement(l *link) hash {
 	return e.sum()
 }
 
+// ranked returns what a sender signs for a message.
+func (n network) ranked(p position, rank uint64) hash {
+	if rank == 0 {
+		return p.Hash
+	}
+	return n.digest("ranked").uint(rank).hash(p.Hash).sum()
+}
+
 // content returns a message's content hash, given the SHA-256 of its payload.
 func content(payload hash, salt uint64) hash {
 	if salt == 0 {

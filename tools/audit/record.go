@@ -173,10 +173,10 @@ type letter struct {
 
 // signed is a message that was read, less its payload.
 type signed struct {
-	Stream    stream
-	After     position
-	Signature [64]byte
-	Salt      uint64
+	Stream     stream
+	After      position
+	Signature  [64]byte
+	Salt, Rank uint64
 }
 
 // load reads a record, which may be compressed with gzip.

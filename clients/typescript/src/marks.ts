@@ -3,8 +3,10 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import * as api from "./api.js";
+import type { History } from "./history.js";
 import type { Identity } from "./identity.js";
 import { type Ack, type Device, markedDigest, type Marks, onlyDevice, type Place, type Question, questionDigest, type Stream, type Word } from "./mail.js";
+import { greater } from "./order.js";
 import { Deadline, sleep } from "./patience.js";
 import { quorum, signedBy, witnesses } from "./quorum.js";
 import { Heads, RollbackError, type Shortfalls } from "./rollback.js";
@@ -46,7 +48,7 @@ async function inTurn(section: Section, round: () => Promise<unknown>): Promise<
 /** Takes the words that members have signed while serving under one key, and gives the result once they are enough. */
 export type Tally<T> = (from: Hex, answer: Word) => T | undefined;
 
-type Topic = Pick<Question, "box" | "streams" | "device" | "acks"> & { reached?: bigint[] };
+type Topic = Pick<Question, "box" | "streams" | "device" | "acks"> & { reached?: bigint[]; floor?: bigint };
 
 const draw = <T>(some: T[]): T | undefined => some[Math.floor(Math.random() * some.length)];
 
@@ -106,13 +108,15 @@ async function canvass<T>(section: Section, identity: Identity, topic: Topic, ne
       const signed = markedDigest(network.id, marks, answer);
       for (const { key, signature } of signers) {
         if (term?.id !== marks.question.key.id || !unheard.delete(key) || !signedBy(key, signed, signature)) continue;
-        if (word.serving.id === term.id && (result = term.tally(key, word)) !== undefined) {
-          if (term.first && open.has(term.first.key)) section.prefer(via);
-          return over.end();
-        }
+        // Words beyond those that are enough may give a better result, if liars were among the first.
+        if (word.serving.id === term.id) result = term.tally(key, word) ?? result;
         const member = word.serving.generation > section.verifier.home.generation && !open.has(key) && section.members().find((member) => member.key === key);
         if (member) ahead.push([member, word.serving]);
       }
+    }
+    if (result !== undefined) {
+      if (term?.first && open.has(term.first.key)) section.prefer(via);
+      return over.end();
     }
     if (ahead.length > 0) follow(...draw(ahead)!);
   }
@@ -129,7 +133,7 @@ async function canvass<T>(section: Section, identity: Identity, topic: Topic, ne
     }
     lately?.end();
     lately = new Deadline(longestWait, over.signal);
-    const question = { reached: [], ...topic, asker: identity.key, key: { prefix, generation, id }, nonce, again: pause > late };
+    const question = { reached: [], floor: 0n, ...topic, asker: identity.key, key: { prefix, generation, id }, nonce, again: pause > late };
     const marks = { question, signature: identity.sign(questionDigest(network.id, question)) };
     for (; count > 0; count--, first = undefined) {
       const member = first ?? next();
@@ -162,20 +166,30 @@ async function canvass<T>(section: Section, identity: Identity, topic: Topic, ne
   return result;
 }
 
-/** Finds the account of a sender's other streams that a quorum gives, each member once all that it held when first asked has a receipt. */
-export function tallyPast(roster: Hex[], stream: Stream): Tally<Word["past"]> {
+/** The highest rank that a quorum gives, whether all of those do, and whether they have delivered the message that was asked about. */
+export interface Past {
+  top: bigint;
+  unanimous: boolean;
+  own: boolean;
+}
+
+const rankOf = ({ top }: Word["past"]): bigint => top?.rank ?? 0n;
+
+/** Finds what a quorum says of a sender's streams, each member once all that it held when first asked has a receipt. */
+export function tallyPast(roster: Hex[], stream: Stream, history: Pick<History, "signed">): Tally<Past> {
   const first = new Map<Hex, Word>();
   const said = new Map<Hex, Word["past"]>();
   return (from, word) => {
     const { past, pending } = word;
-    // Words may be passed on in any order. One that counts fewer streams is older, and what a later one has cleared is not in its count.
-    if (!first.has(from) || past.count < first.get(from)!.past.count) first.set(from, word);
+    if (!history.signed(past.top)) return undefined;
+    // Words may be passed on in any order. One with a lower rank is older, and what a later one has cleared is not in it.
+    if (!first.has(from) || rankOf(past) < rankOf(first.get(from)!.past)) first.set(from, word);
     // If a member holds this very message, a copy of the store has given it a rank, and others may count on that.
     const owes = pending.some(({ nonce, released }) => nonce === stream.nonce || first.get(from)!.pending.some((then) => then.nonce === nonce && released < then.head));
     if (owes) said.delete(from);
     else said.set(from, past);
-    const agreed = [...said.values()].filter(({ count, sum, own }) => count === past.count && sum === past.sum && own === past.own);
-    return agreed.length >= quorum(roster) ? past : undefined;
+    const ranks = [...said.values()].filter(({ own }) => own === past.own).map(rankOf);
+    return ranks.length >= quorum(roster) ? { top: ranks.reduce(greater), unanimous: new Set(ranks).size === 1, own: past.own } : undefined;
   };
 }
 
@@ -198,14 +212,15 @@ export function tallyAcknowledged(roster: Hex[], streams: number): Tally<bigint[
 }
 
 /** Asks about some of an identity's streams to one recipient, which have receipts up to some places, until a tally has a result too. */
-function askOutboxes<T>(section: Section, identity: Identity, places: Place[], newTally: (roster: Hex[]) => Tally<T>, signal?: AbortSignal) {
+function askOutboxes<T>(section: Section, identity: Identity, places: Place[], newTally: (roster: Hex[]) => Tally<T>, floor: bigint, signal?: AbortSignal) {
   const [streams, reached] = [places.map(({ stream }) => stream), places.map(({ position }) => position.number)];
-  return canvass(section, identity, { box: "outbox", streams, reached, device: onlyDevice, acks: [] }, (roster) => {
+  return canvass(section, identity, { box: "outbox", streams, reached, floor, device: onlyDevice, acks: [] }, (roster) => {
     const [heads, tally] = [new Heads(roster, places.length), newTally(roster)];
     let result: T | undefined;
     return (from, word) => {
       heads.add(from, word);
-      result ??= tally(from, word);
+      const said = tally(from, word);
+      result ??= said;
       if (result === undefined || !reached.every((number, at) => heads.settled(at, number))) return undefined;
       const losses = reached.map((number, at) => {
         const head = heads.lost(at, number);
@@ -217,31 +232,53 @@ function askOutboxes<T>(section: Section, identity: Identity, places: Place[], n
 }
 
 /** Learns what comes before the message after the first of some places, and for each place whether the section has lost it. */
-export const askPast = (section: Section, identity: Identity, places: Place[]) =>
-  askOutboxes(section, identity, places, (roster) => tallyPast(roster, places[0]!.stream));
+export function askPast(section: Section, identity: Identity, places: Place[], history: History) {
+  const floor = history.known ? 0n : history.tick();
+  return askOutboxes(section, identity, places, (roster) => {
+    const [learn, tally] = [history.tally(roster, floor), tallyPast(roster, places[0]!.stream, history)];
+    return (from, word) => (learn(from, word), tally(from, word));
+  }, floor);
+}
+
+/** How long a question is pursued for which nothing waits. Its answer comes with the next one that is needed. */
+const aheadTime = 30_000;
+
+/** Spares an identity's first messages their questions. */
+export async function askHistory(section: Section, identity: Identity, history: History): Promise<void> {
+  const [floor, deadline] = [history.tick(), new Deadline(aheadTime)];
+  const topic: Topic = { box: "outbox", streams: [], floor, device: onlyDevice, acks: [] };
+  await canvass(section, identity, topic, (roster) => history.tally(roster, floor), deadline.signal).finally(() => deadline.end());
+}
+
+/** Asks about no stream, which shows those that have no acknowledgement. */
+export function askUntouched(section: Section, identity: Identity, signal?: AbortSignal): Promise<Recalled | undefined> {
+  const deadline = new Deadline(aheadTime, signal);
+  return recall(section, identity, onlyDevice, [], deadline.signal).finally(() => deadline.end());
+}
 
 /** Learns whether the section has lost a place that has a receipt. */
 export const askLoss = async (section: Section, identity: Identity, place: Place, signal: AbortSignal) =>
-  (await askOutboxes(section, identity, [place], () => () => true, signal))?.losses[0];
+  (await askOutboxes(section, identity, [place], () => () => true, 0n, signal))?.losses[0];
 
 /** How far some streams are acknowledged, with the words by which that is known, and how many of them include an honest one. */
 export interface Recalled {
   numbers: bigint[];
   words: Word[];
   witnesses: number;
+  quorum: number;
 }
 
 /** Learns how far some streams are acknowledged. */
-export function recall(section: Section, identity: Identity, device: Device, streams: Stream[], signal?: AbortSignal): Promise<Recalled | undefined> {
+export function recall(section: Section, identity: Identity, device: Device, streams: Stream[], signal?: AbortSignal, reached: bigint[] = []): Promise<Recalled | undefined> {
   const newTally = (roster: Hex[]): Tally<Recalled> => {
     const [tally, words] = [tallyAcknowledged(roster, streams.length), new Map<Hex, Word>()];
     return (from, word) => {
       words.set(from, word);
       const numbers = tally(from, word);
-      return numbers && { numbers, words: [...words.values()], witnesses: witnesses(roster) };
+      return numbers && { numbers, words: [...words.values()], witnesses: witnesses(roster), quorum: quorum(roster) };
     };
   };
-  return canvass(section, identity, { box: "inbox", streams, device, acks: [] }, newTally, signal);
+  return canvass(section, identity, { box: "inbox", streams, reached, device, acks: [] }, newTally, signal);
 }
 
 /** Learns a count that follows from each member's word on some streams. A third can neither add to it, nor hide what was confirmed. */

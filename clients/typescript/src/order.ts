@@ -1,7 +1,7 @@
 // The order in which mail is handed out: docs/api.md, section 5.
 
 import type { Mail } from "./inbox.js";
-import { type Place, type Position, start, type Stream, streamID } from "./mail.js";
+import { type Claim, type Place, type Position, start, type Stream, streamID, unsettled } from "./mail.js";
 import type { Recalled } from "./marks.js";
 import type { Hex } from "./wire.js";
 
@@ -12,20 +12,22 @@ const overhead = 512;
 /** For so long at least, a drain hands out some senders' mail while another's is parked. */
 const shortestWatch = 10_000;
 
-/** A flight that waits for the mail before it: a message with a rank, and those that follow it in its stream. */
+/** A flight that waits for the mail before it: a message, and those that follow it in its stream with no higher rank. */
 interface Parked {
   stream: Stream;
   /** Twice the rank, and one more for a stream's first flight. A stream that begins with the rank of another's later flight has come after that. */
   place: bigint;
-  /** The number of its first message. */
-  first: bigint;
+  /** The highest place of the flights that it has taken in. */
+  top: bigint;
+  /** The sum of the sender's other streams that came with its first message. */
+  others: bigint;
   mail: Mail[];
   bytes: number;
   /** How far the stream was verified before it, and is with it. */
   from: Position;
   to: Position;
-  /** It was parked before the present drain began. */
-  aged?: boolean;
+  /** Its top when the present drain began, or 0 if it was parked since. */
+  due: bigint;
   /** Its mail has been dropped, in the present drain. It is then its stream's last, and takes in any later flights. */
   dropped?: boolean;
 }
@@ -41,6 +43,8 @@ export const noGaps: Gaps = { skipped: 0n, told: 0n };
 export const beyond = (count: bigint, other: bigint): bigint => (count > other ? count - other : 0n);
 
 export const greater = (count: bigint, other: bigint): bigint => (count > other ? count : other);
+
+const lesser = (count: bigint, other: bigint): bigint => (count < other ? count : other);
 
 /** Messages in a row that were acknowledged elsewhere, and not handed out. */
 interface Skip {
@@ -60,8 +64,8 @@ interface Correspondent {
 }
 
 /**
- * A message with a rank starts a flight of its stream, and follows mail in others of its sender's, which a member may be keeping back. All that had
- * its receipts before the flight began. So the flight is parked until a drain that started afterwards is complete, and then handed out by rank.
+ * A message may follow mail in other streams of its sender's, which a member may be keeping back. A quorum says whether there are such. All that
+ * had its receipts when the message was sent. So it is parked until a drain that started afterwards is complete, and then handed out by rank.
  */
 export class Order {
   readonly handedOut = new Map<Hex, Position>();
@@ -69,13 +73,21 @@ export class Order {
   readonly recalled = new Map<Hex, bigint>();
   /** The reading has stopped waiting for a quorum. */
   unchecked = false;
+  /** All mail from before the reading has been handed out. A source forgets old streams, so its certificates tell of the others only then. */
+  upToDate = false;
   /** The last drain was complete but for these. */
   withheld: Stream[] | undefined;
   /** Each stream's flights, in order. */
   private readonly parked = new Map<Hex, Parked[]>();
   private bytes = 0;
-  /** By stream, the first message of the last flight that has left those. */
-  private readonly cleared = new Map<Hex, bigint>();
+  /** A stream's messages have had their wait, up to both a number and a place. */
+  private readonly cleared = new Map<Hex, { number: bigint; place: bigint }>();
+  /** For each stream, a sum of its sender's others all of whose mail has been handed out. */
+  private readonly settled = new Map<Hex, bigint>();
+  /** A quorum's sum of the streams beside each, and the number up to which that holds. */
+  private readonly surveyed = new Map<Hex, { others: bigint; upTo: bigint }>();
+  /** No stream with this nonce or a higher one had been acknowledged when the reading began. */
+  private untouched = 1n << 64n;
   private readonly senders = new Map<Hex, Correspondent>();
   /** By stream, until an acknowledgement passes them. */
   private readonly skips = new Map<Hex, Skip[]>();
@@ -111,7 +123,7 @@ export class Order {
 
   /** Is like drained, for that mail alone. */
   *passWithheld(): Generator<Mail> {
-    for (const parked of this.byRank()) if (this.awaitsWithheld(parked)) parked.aged = false;
+    for (const parked of this.byRank()) if (this.awaitsWithheld(parked)) parked.due = 0n;
     this.unchecked = false;
     yield* this.drained();
   }
@@ -132,7 +144,7 @@ export class Order {
    */
   recall(streams: Stream[], { numbers, words, witnesses }: Recalled): void {
     const ids = streams.map(streamID);
-    numbers.forEach((number, at) => this.recalled.set(ids[at]!, number));
+    numbers.forEach((number, at) => this.recalled.set(ids[at]!, this.recalled.get(ids[at]!) ?? number));
     const counts = new Map<Hex, bigint[]>(streams.map(({ sender }) => [sender, []]));
     for (const { dropped, acknowledged } of words.filter((word) => word.dropped.length === ids.length && word.acknowledged.length === ids.length)) {
       const known = new Map<Hex, bigint>(); // messages that have left, or that are there and have been had
@@ -145,20 +157,49 @@ export class Order {
     }
   }
 
-  /** Takes a verified message and its rank, and hands it out unless it must wait. */
-  *take(mail: Mail, rank = 0n): Generator<Mail> {
+  /** Takes what a quorum says of the other streams of some senders. Each stream had been served up to a number before it was asked. */
+  survey(streams: Stream[], served: bigint[], { words, quorum }: Recalled): void {
+    const untouched = words.map(({ untouched }) => untouched).sort((a, b) => Number(a - b))[quorum - 1]!;
+    this.untouched = lesser(this.untouched, untouched);
+    this.upToDate ||= words.filter(({ unread }) => !unread).length >= quorum;
+    streams.forEach((stream, at) => {
+      const given = words.filter(({ others, heads }) => at < others.length && at < heads.length);
+      const saying = (sum?: bigint) => given.filter(({ others }) => others[at] === sum);
+      const others = given.find(({ others }) => saying(others[at]).length >= quorum)?.others[at];
+      const held = others === undefined ? 0n : saying(others).map(({ heads }) => heads[at]!).reduce(lesser);
+      this.surveyed.set(streamID(stream), { others: others ?? unsettled, upTo: greater(served[at] ?? 0n, held) });
+    });
+  }
+
+  /** Returns what a quorum has said of the streams beside a run that ends at a number. An inbox's witnesses are too few. */
+  othersOf({ box, stream, others }: Claim, last: bigint): bigint | undefined {
+    if (box === "outbox") return this.upToDate ? (others ?? 0n) : unsettled;
+    const survey = this.surveyed.get(streamID(stream));
+    return survey && last <= survey.upTo ? survey.others : undefined;
+  }
+
+  /** Spares a stream its question, if it cannot have been acknowledged and its sender has no other. */
+  noteIfNew({ box, stream, others }: Claim): void {
+    const fresh = box === "outbox" && !others && BigInt(`0x${stream.nonce}`) >= this.untouched;
+    if (fresh && !this.recalled.has(streamID(stream))) this.recalled.set(streamID(stream), 0n);
+  }
+
+  /** Takes a verified message, its rank and the sum of the streams beside it, and hands it out unless it must wait. */
+  *take(mail: Mail, rank = 0n, others = unsettled): Generator<Mail> {
     const { stream, position } = mail.place;
     const id = streamID(stream);
     if (position.number <= (this.recalled.get(id) ?? 0n) || this.reached(mail.place)) return;
     // One that follows mail which was passed over is passed over too, or that would not be served again.
-    const starts = rank > 0n && position.number > (this.cleared.get(id) ?? 0n) && !this.passed?.has(id);
+    const [place, cleared] = [2n * rank + (position.number === 1n ? 1n : 0n), this.cleared.get(id)];
+    const waited = this.isSettled(id, others) || (cleared && position.number <= cleared.number && place <= cleared.place);
+    const starts = rank > 0n && !waited && !this.passed?.has(id);
     if (!this.parked.has(id) && !starts) {
       if (this.hurried()) return void this.passed!.set(id, mail.place);
       this.watch?.fed.add(stream.sender);
       return yield this.handOut(mail);
     }
-    const parked = this.flightOf(mail.place, rank);
-    parked.to = position;
+    const parked = this.flightOf(mail.place, place, others);
+    [parked.to, parked.top] = [position, greater(parked.top, place)];
     if (parked.dropped) return;
     parked.mail.push(mail);
     parked.bytes += mail.data.length + overhead;
@@ -167,12 +208,12 @@ export class Order {
   }
 
   /** Returns the flight of a message that must wait, which it starts if need be. A stream's flights keep their order, whatever their ranks. */
-  private flightOf({ stream, position }: Place, rank: bigint): Parked {
+  private flightOf({ stream, position }: Place, place: bigint, others: bigint): Parked {
     const id = streamID(stream);
-    const [flights, place] = [this.parked.get(id) ?? [], 2n * rank + (position.number === 1n ? 1n : 0n)];
+    const flights = this.parked.get(id) ?? [];
     const last = flights.at(-1);
     if (last && (last.dropped || place <= last.place)) return last;
-    flights.push({ stream, place, first: position.number, mail: [], bytes: 0, from: this.verified(id), to: position });
+    flights.push({ stream, place, top: place, due: 0n, others, mail: [], bytes: 0, from: this.verified(id), to: position });
     this.parked.set(id, flights);
     return flights.at(-1)!;
   }
@@ -201,7 +242,7 @@ export class Order {
   /** Notes that a drain begins, and returns how far the streams that it has met are verified. */
   age(): Place[] {
     this.watch = { since: Date.now(), fed: new Set() };
-    for (const parked of this.byRank()) parked.aged = true;
+    for (const parked of this.byRank()) parked.due = parked.top;
     return [...[...this.senders.values()].flatMap(({ stretches }) => stretches), ...this.byRank().map(({ stream, to }) => ({ stream, position: to }))];
   }
 
@@ -211,24 +252,59 @@ export class Order {
    */
   *drained(): Generator<Mail, boolean> {
     const all = this.byRank();
-    const due = new Map(all.filter(({ aged }) => aged).map(({ stream, place }) => [stream.sender, place]));
+    const due = new Map<Hex, bigint>();
+    for (const { stream, due: place } of all) due.set(stream.sender, greater(due.get(stream.sender) ?? 0n, place));
     const stopped = new Set([...(this.passed?.values() ?? [])].map(({ stream }) => stream.sender));
     this.endHaste();
+    const [waited, left]: [Parked[], Parked[]] = [[], []];
+    /** Of the stream of each sender that goes on as the next drain brings it, but only until another's turn. */
+    const resumes = new Map<Hex, { number: bigint; place: bigint }>();
     for (const parked of all) {
-      const { stream, place, dropped } = parked;
-      if (place > (due.get(stream.sender) ?? 0n) || stopped.has(stream.sender)) {
-        if (dropped) Object.assign(parked, { to: parked.from, dropped: false });
+      const { stream, stream: { sender }, place } = parked;
+      if (place > due.get(sender)! || stopped.has(sender)) {
+        const clearance = resumes.get(sender);
+        if (clearance) clearance.place = lesser(clearance.place, place);
+        left.push(parked);
         continue;
       }
-      const id = streamID(stream);
-      this.parked.get(id)!.shift();
-      if (this.parked.get(id)!.length === 0) this.parked.delete(id);
-      this.cleared.set(id, parked.first);
-      this.bytes -= parked.bytes;
-      if (dropped) stopped.add(stream.sender);
-      for (const mail of parked.mail) if (!this.reached(mail.place)) yield this.handOut(mail);
+      if (parked.dropped) {
+        resumes.set(sender, { number: parked.to.number, place: due.get(sender)! });
+        this.cleared.set(streamID(stream), resumes.get(sender)!);
+        stopped.add(sender);
+      } else if (parked.due > 0n && parked.others > unsettled) waited.push(parked);
+      yield* this.release(parked);
+    }
+    this.settle(waited.filter(({ stream }) => !stopped.has(stream.sender)), left);
+    for (const parked of left) {
+      const id = streamID(parked.stream);
+      if (parked.dropped) Object.assign(parked, { to: parked.from, dropped: false });
+      // Or a busy stream would never be done with drains.
+      else if (parked.mail.length > 0 && this.parked.get(id)![0] === parked && this.isSettled(id, parked.others)) yield* this.release(parked);
     }
     return stopped.size > 0;
+  }
+
+  /** Hands out a stream's first flight. */
+  private *release(parked: Parked): Generator<Mail> {
+    const id = streamID(parked.stream);
+    this.parked.get(id)!.shift();
+    if (this.parked.get(id)!.length === 0) this.parked.delete(id);
+    this.bytes -= parked.bytes;
+    for (const mail of parked.mail) if (!this.reached(mail.place)) yield this.handOut(mail);
+  }
+
+  /** Notes the sums for which some flights have waited a whole drain, unless another stream of the sender is left parked. */
+  private settle(waited: Parked[], left: Parked[]): void {
+    const flights = new Map<Hex, number>();
+    for (const { stream: { sender } } of left) flights.set(sender, (flights.get(sender) ?? 0) + 1);
+    for (const { stream, others } of waited) {
+      const id = streamID(stream);
+      if (flights.get(stream.sender) === this.parked.get(id)?.length) this.settled.set(id, others);
+    }
+  }
+
+  private isSettled(id: Hex, others: bigint): boolean {
+    return others === 0n || others === this.settled.get(id);
   }
 
   /** Returns a place and the ends of all that was handed out before it from its sender, and the gaps by then. */
@@ -294,7 +370,9 @@ export class Order {
       this.bytes -= parked.bytes;
       const flights = this.parked.get(streamID(parked.stream))!;
       Object.assign(parked, { mail: [], bytes: 0, dropped: true, to: flights.at(-1)!.to });
-      flights.length = flights.lastIndexOf(parked) + 1;
+      for (const { top, due } of flights.splice(flights.lastIndexOf(parked) + 1)) {
+        [parked.top, parked.due] = [greater(parked.top, top), greater(parked.due, due)];
+      }
     }
   }
 

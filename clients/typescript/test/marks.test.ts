@@ -3,30 +3,35 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { base64 } from "@scure/base";
+import { History } from "../src/history.js";
 import { Identity } from "../src/identity.js";
-import { Marked, markedDigest, Marks, start, type Word } from "../src/mail.js";
-import { askPast } from "../src/marks.js";
+import { Marked, markedDigest, Marks, messageDigest, start } from "../src/mail.js";
+import { askPast, type Past } from "../src/marks.js";
 import type { Section } from "../src/section.js";
 import { decode, encode, zeros } from "../src/wire.js";
 
-/** What a member does with a question. `say` gives the signed word of some seats, which counts so many streams. */
-type Conduct = (seat: number, say: (count: bigint, seats: number[]) => Marked[0], now: number) => Promise<Marked>;
+/** What a member does with a question. `say` gives the signed word of some seats, which names a rank. */
+type Conduct = (seat: number, say: (rank: bigint, seats: number[]) => Marked[0], now: number) => Promise<Marked>;
+
+/** A rank that the sender has never signed. */
+const forged = 99n;
 
 const after = (milliseconds: number) => new Promise((resolve) => setTimeout(resolve, milliseconds));
 const seats = (from: number, to: number) => Array.from({ length: to - from }, (_, at) => from + at);
 
 /** Asks for a rank for up to so many seconds. */
-async function ask(t: TestContext, size: number, seconds: number, conduct: Conduct): Promise<{ past?: Word["past"] | undefined; asked: number }> {
+async function ask(t: TestContext, size: number, seconds: number, conduct: Conduct): Promise<{ past?: Past | undefined; asked: number }> {
   t.mock.timers.enable({ apis: ["setTimeout"] });
   const members = Array.from({ length: size }, () => new Identity());
   const roster = members.map(({ key }) => key);
-  const outcome: { past?: Word["past"] | undefined; asked: number } = { asked: 0 };
+  const outcome: { past?: Past | undefined; asked: number } = { asked: 0 };
   let now = 0;
   t.mock.method(globalThis, "fetch", async (url: string, { body, signal }: { body: Uint8Array; signal: AbortSignal }) => {
     const marks = decode(Marks, base64.decode(JSON.parse(new TextDecoder().decode(body)).marks));
     outcome.asked++;
-    const marked = await conduct(Number(new URL(url).host.slice("member".length)), (count, seats) => {
-      const answer = { word: { serving: marks.question.key, heads: [0n], past: { count, sum: zeros, own: false }, pending: [], acknowledged: [], dropped: [], allDropped: 0n }, path: [] };
+    const marked = await conduct(Number(new URL(url).host.slice("member".length)), (rank, seats) => {
+      const top = rank ? { rank, hash: zeros, signature: (rank === forged ? members[0]! : sender).sign(messageDigest(zeros, start, rank)) } : undefined;
+      const answer = { word: { serving: marks.question.key, heads: [0n], past: { top, own: false }, pending: [], acknowledged: [], dropped: [], allDropped: 0n, sent: undefined, others: [], untouched: 0n, unread: true }, path: [] };
       return { ...answer, signers: seats.map((seat) => ({ key: roster[seat]!, signature: members[seat]!.sign(markedDigest(zeros, marks, answer)) })) };
     }, now);
     signal.throwIfAborted();
@@ -46,7 +51,7 @@ async function ask(t: TestContext, size: number, seconds: number, conduct: Condu
   } as unknown as Section;
   const sender = new Identity();
   const stream = { sender: sender.key, recipient: zeros, nonce: "00".repeat(8) };
-  void askPast(section, sender, [{ stream, position: start }]).then((answer) => (outcome.past = answer?.result));
+  void askPast(section, sender, [{ stream, position: start }], new History(zeros, sender.key)).then((answer) => (outcome.past = answer?.result));
   for (; now < 1_000 * seconds && !outcome.past; now += 100) {
     t.mock.timers.tick(100);
     await new Promise((resolve) => setImmediate(resolve));
@@ -56,7 +61,7 @@ async function ask(t: TestContext, size: number, seconds: number, conduct: Condu
 
 test("a question takes one call", async (t) => {
   const { past, asked } = await ask(t, 25, 30, async (_, say) => [say(3n, seats(0, 17))]);
-  assert.deepEqual([past?.count, asked], [3n, 1]);
+  assert.deepEqual([past?.top, asked], [3n, 1]);
 });
 
 test("slow members are not asked for their marks over and over", async (t) => {
@@ -67,7 +72,7 @@ test("slow members are not asked for their marks over and over", async (t) => {
 
 test("a member cannot speak for the others", async (t) => {
   const { past } = await ask(t, 7, 30, async (seat, say) => [seat < 2 ? { ...say(3n, seats(0, 7)), word: say(0n, []).word } : say(3n, seats(2, 7)), say(0n, [0, 1, 0, 1, 0, 1])]);
-  assert.equal(past?.count, 3n);
+  assert.equal(past?.top, 3n);
 });
 
 // Two of seven lie. The others lose the questions that they are asked during an outage, as those do that have lost power.
@@ -78,7 +83,7 @@ for (const late of [0, 900, 6_000, 60_000]) {
       if (seat < 2) return after(late).then(() => [say(99n, [0, 1]), say(3n, [2, 3])]);
       return now < 1_000 * outage ? new Promise(() => {}) : [say(3n, seats(2, 7))];
     });
-    assert.equal(past?.count, 3n);
+    assert.equal(past?.top, 3n);
   });
 }
 
@@ -92,7 +97,7 @@ test("liars get no two turns in a row at a question", async (t) => {
         if (seat < 2) return after(6_900).then(() => [say(99n, [0, 1])]);
         return now < 1_000 * outage ? new Promise(() => {}) : [say(3n, seats(2, 7))];
       });
-      assert.equal(past?.count, 3n);
+      assert.equal(past?.top, 3n);
       assert.deepEqual(turns.slice(7), turns.slice(0, -7), "a later lap is in another order");
     });
   }

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, before, describe, test, type TestContext } from "node:test";
-import { streamID, type Word } from "../src/mail.js";
+import { type SignedRank, streamID, type Word } from "../src/mail.js";
 import { Client, Identity, type Mail, memoryStore, type Network, type Options, parseNetwork, type Store, verifyReceiptFile } from "../src/index.js";
 import { tallyAcknowledged, tallyPast } from "../src/marks.js";
 import { Order } from "../src/order.js";
@@ -11,18 +11,21 @@ import { readerFor, startNetwork } from "./network.js";
 
 const roster = ["a", "b", "c", "d", "e", "f", "g"];
 const streamOf = (nonce: number) => ({ sender: zeros, recipient: zeros, nonce: nonce.toString(16).padStart(16, "0") });
-const saying = (word: Partial<Word>) => ({ past: { count: 0n, sum: zeros, own: false }, pending: [], acknowledged: [], ...word }) as Word;
+const saying = (word: Partial<Word>) => ({ past: { top: undefined, own: false }, pending: [], acknowledged: [], ...word }) as Word;
 
-test("a rank needs a quorum that agrees, and whose earlier mail has its receipts", () => {
-  const tally = tallyPast(roster, streamOf(9));
-  const past = { count: 2n, sum: "11".repeat(32), own: false };
+const history = { signed: (top?: SignedRank) => top?.signature !== "forged" };
+const topOf = (rank: bigint, signature = "") => ({ top: { rank, hash: zeros, signature }, own: false });
+
+test("a rank needs a quorum whose earlier mail has its receipts", () => {
+  const tally = tallyPast(roster, streamOf(9), history);
+  const past = topOf(2n);
   const holding = (released: bigint, head: bigint) => saying({ past, pending: [{ nonce: streamOf(1).nonce, released, head }] });
   assert.equal(tally("a", saying({})), undefined);
-  assert.equal(tally("b", saying({ past: { ...past, sum: zeros } })), undefined);
-  for (const member of "cdef") assert.equal(tally(member, saying({ past })), undefined);
+  assert.equal(tally("b", saying({ past: topOf(99n, "forged") })), undefined);
+  for (const member of "cde") assert.equal(tally(member, saying({ past })), undefined);
   assert.equal(tally("g", holding(1n, 3n)), undefined);
   assert.equal(tally("g", holding(2n, 5n)), undefined);
-  assert.deepEqual(tally("g", holding(3n, 8n)), past); // what came later is another client's
+  assert.deepEqual(tally("g", holding(3n, 8n)), { top: 2n, unanimous: false, own: false }); // what came later is another client's
 });
 
 test("a third can neither hide mail as acknowledged, nor bring back what was confirmed", () => {
@@ -35,12 +38,12 @@ test("a third can neither hide mail as acknowledged, nor bring back what was con
 });
 
 test("words that are passed on out of order give no low rank", () => {
-  const tally = tallyPast(roster, streamOf(9));
-  const later = saying({ past: { count: 1n, sum: "11".repeat(32), own: false } });
+  const tally = tallyPast(roster, streamOf(9), history);
+  const later = saying({ past: topOf(1n) });
   for (const member of "cde") assert.equal(tally(member, later), undefined);
-  for (const member of "ab") assert.equal(tally(member, saying({})), undefined);
   for (const member of "cdefg") assert.equal(tally(member, saying({ pending: [{ nonce: streamOf(1).nonce, released: 0n, head: 1n }] })), undefined);
-  assert.deepEqual([..."cdefg"].map((member) => tally(member, later)).at(-1), later.past);
+  for (const member of "ab") assert.equal(tally(member, saying({})), undefined);
+  assert.equal([..."cdefg"].map((member) => tally(member, later)).at(-1)?.top, 1n);
 });
 
 test("the same word from a quorum is enough for a reader, whatever liars have said before", () => {

@@ -38,7 +38,7 @@ function writer(text: string, sender = new Identity(), rank = 0n) {
 /** Answers a Marks as a member would. */
 function nothingAcknowledged(body: Uint8Array): Response {
   const marks = decode(Marks, base64.decode(JSON.parse(new TextDecoder().decode(body)).marks));
-  const answer = { word: { serving: home, heads: [], past: { count: 0n, sum: zeros, own: false }, pending: [], dropped: marks.question.streams.map(() => 0n), allDropped: 0n, acknowledged: marks.question.streams.map(() => 0n) }, path: [] };
+  const answer = { word: { serving: home, heads: [], past: { top: undefined, own: false }, pending: [], dropped: marks.question.streams.map(() => 0n), allDropped: 0n, sent: undefined, others: [], untouched: 0n, unread: true, acknowledged: marks.question.streams.map(() => 0n) }, path: [] };
   const signers = members.map((member) => ({ key: member.key, signature: member.sign(markedDigest(zeros, marks, answer)) }));
   return Response.json({ marked: base64.encode(encode(Marked, [{ ...answer, signers }])) });
 }

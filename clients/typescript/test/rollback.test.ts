@@ -54,6 +54,7 @@ test("clients report that their network is rolled back, and go on", { timeout: 6
 
   [senders.later, senders.stopped] = [await open("later", later), await open("stopped", stopped)];
   await assert.rejects(senders.stopped.flush(), /may have arrived.*rolled back/);
+  await assert.rejects(senders.idle.send(to, "idle 4"), /may have arrived.*rolled back/);
   await sendAll(5);
   assert.deepEqual(reports.sort(), ["idle 2-3", "later 2-3", "stopped 2-3"]);
   assert.deepEqual((await drain(bob)).sort(), ["idle 5", "later 5", "stopped 5"]);

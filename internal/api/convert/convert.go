@@ -102,7 +102,7 @@ func DecodeMessages(d *Decoder, data [][]byte) []mail.Message {
 		d.Fail(mail.ErrWindowFull)
 	}
 	for _, encoded := range data {
-		if len(encoded) > mail.MaxPayload && statedPayload(encoded) > mail.MaxPayload {
+		if len(encoded) > mail.MaxPayload && mail.StatedPayload(encoded) > mail.MaxPayload {
 			d.Fail(mail.ErrTooLarge)
 		}
 	}
@@ -115,15 +115,6 @@ func DecodeRevisions(d *Decoder, data [][]byte) []chain.Revision {
 		d.Fail(fmt.Errorf("%w: there are over %d revisions", wire.ErrMalformed, chain.PageRevisions))
 	}
 	return DecodeAll[chain.Revision](d, data)
-}
-
-func statedPayload(message []byte) (length uint64) {
-	_ = wire.Decode(message, wire.Func(func(c *wire.Coder) { // fails, since it reads only the head
-		new(mail.Stream).Code(c)
-		new(mail.Position).Code(c)
-		c.Uint(&length)
-	}))
-	return length
 }
 
 // EncodeAttested returns an attestation with its readable fields.

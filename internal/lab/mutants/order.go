@@ -4,7 +4,43 @@ package main
 func orderMutants() []mutant {
 	client := func(tests string) suite { return suite{pkg: "./client", tests: tests} }
 	const rank, order, recall = "internal/clientcore/rank.go", "internal/clientcore/read_order.go", "internal/clientcore/read_recall.go"
+	const history = "internal/clientcore/history.go"
 	return []mutant{
+		{
+			"order: a client takes its history from less than a quorum",
+			history, "len(given) >= roster.Quorum()", "len(given) >= roster.Quorum()-1",
+			client("WithAFasterClock"), "read .*, want",
+		},
+		{
+			"order: a client trusts its clock over its history",
+			history, "h.raise(floor)", "",
+			client("WithAFasterClock"), "read .*, want",
+		},
+		{
+			"order: a client overtakes mail that awaited its receipt when it started",
+			history, " && !h.awaited[recipient]", "",
+			client("WithAFasterClock"), "read .*, want",
+		},
+		{
+			"order: a stream that was dropped goes on past another's turn",
+			order, " || placeOf(letter) > cleared.place", "",
+			client("Turns/MoreThan"), "read ",
+		},
+		{
+			"order: a voter takes the coordinator's word for a sender's other streams",
+			"internal/round/voter.go", "item.Others != r.ledger.Others(e)", "false",
+			inPackage("core", "TellsOfTheSendersOtherStreams"), "the certificate says 0",
+		},
+		{
+			"order: a stream that awaits its receipt is not among the others",
+			"internal/stream/others.go", "return nonce != e.Stream.Nonce", "return false",
+			inPackage("core", "TellsOfTheSendersOtherStreams"), "the certificate says 0",
+		},
+		{
+			"order: a copied outbox loses its highest rank",
+			"internal/stream/join.go", "r.Doubt, r.Top\n", "r.Doubt, e.Top\n",
+			inPackage("core", "HighestRankOutlasts"), "never held the messages says",
+		},
 		{
 			"order: a restored stream takes new messages",
 			"client/client.go", ".restored = true", ".restored = false",
@@ -57,17 +93,17 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a sender takes words as coming in order",
-			rank, " || answer.Past.Count < old.Past.Count", " && old.Past.Count == 0",
-			client("WordsOutOfOrder"), "the rank of the earlier",
+			rank, " || top.Rank < old.Past.Top.Rank", " && old.Past.Top.Rank == 0",
+			client("WordsOutOfOrder"), "not ranked after",
 		},
 		{
 			"order: a sender believes one member",
-			rank, "agreed >= t.roster.Quorum()", "agreed >= 1",
+			rank, "len(t.ranks()) >= t.roster.Quorum()", "len(t.ranks()) >= 1",
 			client("CannotReorder"), "read .*, want",
 		},
 		{
-			"order: a client that lasts ranks only its first message",
-			rank, "case past.Count == s.others:", "case true:",
+			"order: a client's ranks stand still",
+			history, "clock := mail.RankAt(now)", "clock := mail.RankAt(now) & 0",
 			client("Turns/Honest"), "read .*, want",
 		},
 		{
@@ -82,7 +118,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a copy ranks a delivered stream again",
-			rank, "; !past.Own {", "; true {",
+			rank, "; !past.own {", "; true {",
 			client("NeverRanked"), "has signed the rank",
 		},
 		{
@@ -97,12 +133,12 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a reader takes streams as they come",
-			order, "letter.Message.Rank > 0 &&", "false &&",
+			order, "letter.Message.Rank == 0 ||", "true ||",
 			client("CannotReorder"), "read .*, want",
 		},
 		{
 			"order: a reader goes on past a stream that it has dropped",
-			order, "stopped[sender] = true", "_ = sender",
+			order, "p.stream, true", "p.stream, false",
 			client("HoldsLittle"), "letter .* is|it has read",
 		},
 		{

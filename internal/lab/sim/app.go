@@ -62,6 +62,9 @@ func (w *World) openApp(config appConfig) *App {
 	} else {
 		a.client = w.newClient(a.Name, config.from, config.table, clientcore.Config{Home: &a.identity, Seeds: config.entrances, Keys: config.keys, Censuses: config.censuses})
 	}
+	if w.setup.Ranked && a.machine != nil { // or whoever makes clients together does so
+		must(a.machine.Restore(&a.identity, nil))
+	}
 	w.log.Info("sim: new application", "name", a.Name, "address", a.Address.Prefix(16))
 	w.apps = append(w.apps, a)
 	return a

@@ -1,0 +1,51 @@
+package client_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// fromAFastClock puts a message of Alice's in its outbox, as a client would whose clock is some minutes ahead.
+func (w *world) fromAFastClock(text string) (b *box) {
+	stream := mail.Stream{Sender: alice().Public(), Recipient: client.IdentityOf(bob()).Address()}
+	message, _ := mail.NewMessage(w.chain.Network, alice(), stream, mail.Position{}, []byte(text))
+	message.SetRank(w.chain.Network, alice(), mail.RankAt(time.Now().Add(4*time.Minute)))
+	w.do(func() { b, _ = w.record([]mail.Message{message}) })
+	return b
+}
+
+func (w *world) rawMailboxHas(want ...string) {
+	w.Helper()
+	var got []string
+	for letter := range w.open(client.Config{Secret: bob(), Raw: true}).Drain(w.within(time.Minute)) {
+		got = append(got, string(letter.Payload))
+	}
+	if !slices.Equal(got, want) {
+		w.Errorf("read %q, want %q", got, want)
+	}
+}
+
+// Two liars and two members that were left out know of nothing, and are the nearest.
+func TestAClientThatStartsIsReadAfterAnEarlierOneWithAFasterClock(t *testing.T) {
+	for name, receiptAfter := range map[string]time.Duration{"Delivered": 0, "OnlyAccepted": 10 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				earlier := w.fromAFastClock("1")
+				time.AfterFunc(receiptAfter, func() { w.do(func() { earlier.delivered++ }) })
+				for _, n := range w.members(alice())[:4] {
+					w.do(func() { n.says = func(word *call.Word) bool { word.Sent = new(call.Sent); return true } })
+				}
+				c := w.connected(client.Config{Secret: alice(), Raw: true})
+				time.Sleep(time.Second)
+				w.send(c, "2")
+				w.delivered(w.send(c, "3"), time.Minute)
+				w.rawMailboxHas("1", "2", "3")
+			})
+		})
+	}
+}

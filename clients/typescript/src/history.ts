@@ -1,0 +1,75 @@
+// The ranks of an identity's messages: docs/api.md, "Order".
+
+import { messageDigest, type SignedRank } from "./mail.js";
+import type { Tally } from "./marks.js";
+import { beyond, greater } from "./order.js";
+import { quorum, signedBy } from "./quorum.js";
+import type { Hex } from "./wire.js";
+
+/** The ranks in a millisecond. */
+const step = 1024n;
+
+/** How far below its clock a message that has asked may be ranked. It must stay above the streams that the section has forgotten. */
+const leeway = 3_600_000;
+
+const rankAt = (time: number): bigint => BigInt(Math.max(time, 1)) * step;
+
+/** What a client has learnt of its identity's earlier clients, and the clock of its ranks. It is never saved, since a store may be old. */
+export class History {
+  /** Once a quorum has answered, the recipients to whom mail may then have been on its way. */
+  private awaited?: Set<Hex>;
+  /** No further rank is lower. */
+  private floor = 0n;
+  /** Of the ranks over the machine's clock. */
+  private lead = 0n;
+  private checked?: SignedRank;
+
+  constructor(private readonly network: Hex, private readonly sender: Hex) {}
+
+  get known(): boolean {
+    return this.awaited !== undefined;
+  }
+
+  /** Says whether all that earlier clients have had accepted for a recipient is delivered, and ranked below the floor. */
+  clears(recipient: Hex): boolean {
+    return this.awaited?.has(recipient) === false;
+  }
+
+  /** Returns the rank for now. A clock that is behind the floor goes on from there, at its own pace. */
+  tick(): bigint {
+    const clock = rankAt(Date.now());
+    this.lead = greater(this.lead, beyond(this.floor, clock));
+    return (this.floor = clock + this.lead);
+  }
+
+  /** Returns the lowest rank that may follow one, and puts all further ranks above that. */
+  follow(rank: bigint): bigint {
+    this.floor = greater(this.floor, ((rank + 1n) / step + 1n) * step);
+    this.tick();
+    return greater(rank + 1n, rankAt(Date.now() - leeway));
+  }
+
+  /** Says whether a rank is the identity's own, or is none. */
+  signed(top: SignedRank | undefined): boolean {
+    const { checked } = this;
+    if (!top || (top.rank === checked?.rank && top.hash === checked.hash)) return true;
+    if (!signedBy(this.sender, messageDigest(this.network, { number: 0n, hash: top.hash }, top.rank), top.signature)) return false;
+    this.checked = top;
+    return true;
+  }
+
+  /** Takes the members' words, until a quorum has said what was sent. Each rank bears its sender's signature, so they need not agree. */
+  tally(roster: Hex[], floor: bigint): Tally<true> {
+    const [given, awaited] = [new Set<Hex>(), new Set<Hex>()];
+    return (from, { sent }) => {
+      if (this.known) return true;
+      if (!sent || !this.signed(sent.top)) return undefined;
+      floor = greater(floor, sent.top?.rank ?? 0n);
+      for (const recipient of sent.awaited) awaited.add(recipient);
+      if (given.add(from).size < quorum(roster)) return undefined;
+      this.awaited = awaited;
+      this.follow(floor);
+      return true;
+    };
+  }
+}

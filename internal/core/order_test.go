@@ -1,0 +1,98 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// ranked returns the call for a writer's next message, with a rank.
+func (w *network) ranked(s *writer, rank uint64) call.Send {
+	messages := s.write(1, 1)
+	messages[0].SetRank(w.Network, s.secret, rank)
+	return call.Send{Messages: messages}
+}
+
+// othersOf sends a writer's next message, and returns what its certificate says of the other streams.
+func (w *network) othersOf(s *writer) uint64 {
+	w.Helper()
+	id := w.call(w.nodes[0], w.ranked(s, 1))
+	w.run(10 * time.Second)
+	for _, event := range w.events[id] {
+		if accepted, ok := event.(call.Accepted); ok {
+			return accepted.Attestation.Others
+		}
+	}
+	w.Fatalf("the sender is told %v", w.events[id])
+	return 0
+}
+
+func TestACertificateTellsOfTheSendersOtherStreams(t *testing.T) {
+	t.Parallel()
+	t.Run("AsTheyGoOn", func(t *testing.T) {
+		w := newNetwork(t, 1)
+		a, b := w.writer(0), w.writer(1)
+		var sums []uint64
+		for _, s := range []*writer{&a, &a, &b, &b, &a, &b} {
+			sums = append(sums, w.othersOf(s))
+		}
+		alone, settled := sums[0] == 0 && sums[1] == 0, slices.Min(sums[2:]) > mail.Unsettled
+		if !alone || !settled || sums[2] != sums[3] || sums[3] == sums[5] {
+			t.Errorf("the certificates say %v", sums)
+		}
+	})
+	t.Run("WhileOneAwaitsItsReceipt", func(t *testing.T) {
+		w := newNetwork(t, 1)
+		a, b := w.writer(0), w.writer(1)
+		w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool { return !is[*peer.Receipt](m) }
+		w.othersOf(&a)
+		if others := w.othersOf(&b); others != mail.Unsettled {
+			t.Errorf("the certificate says %d", others)
+		}
+	})
+	t.Run("OfWhichTheCoordinatorKnowsNothing", func(t *testing.T) {
+		w := newNetwork(t, 1)
+		a, b, leader := w.writer(0), w.writer(1), w.nodes[0]
+		w.pass = func(from *node, to quorum.PublicKey, _ peer.Message) bool { return from != leader && to != leader.Key }
+		w.call(w.nodes[1], w.ranked(&a, 1))
+		w.run(10 * time.Second)
+		w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+			ofRound := is[*peer.Propose](m) || is[*peer.Vote](m) || is[*peer.Decline](m)
+			return ofRound || from != leader && to != leader.Key
+		}
+		if others := w.othersOf(&b); others != mail.Unsettled {
+			t.Errorf("the certificate says %d", others)
+		}
+	})
+}
+
+func TestASendersHighestRankOutlastsAHandover(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0)
+	s, last := w.writer(0), w.nodes[seats-1]
+	w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
+		return to != last.Key || !is[*peer.Propose](m)
+	}
+	for _, rank := range []uint64{9, 7} {
+		w.call(w.nodes[0], w.ranked(&s, rank))
+		w.run(10 * time.Second)
+	}
+	w.pass = nil
+	w.turn(w.nodes[2], core.Leave{})
+	w.run(15 * time.Second)
+	for floor, want := range map[uint64]uint64{8: 9, 9: 0} {
+		request := w.marks(last, s.secret, call.Question{Floor: floor})
+		id := w.call(last, request)
+		w.run(time.Second)
+		word, _ := w.wordOf(last, id, request)
+		if word.Sent == nil || word.Sent.Top.Rank != want || !word.Sent.Top.SignedBy(w.Network, s.stream.Sender) {
+			t.Errorf("above %d, a member that never held the messages says %+v", floor, word.Sent)
+		}
+	}
+}

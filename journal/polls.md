@@ -1,0 +1,1 @@
+# Order without a poll for each message
