@@ -49,3 +49,38 @@ func TestAClientThatStartsIsReadAfterAnEarlierOneWithAFasterClock(t *testing.T) 
 		})
 	}
 }
+
+// refusingClocks is the conduct of a member that calls every rank from a clock too low.
+func refusingClocks(request call.Request, emit func(call.Event), honest func(call.Request, func(call.Event))) {
+	if send, ok := request.(call.Send); ok && send.Messages[0].RankedByClock() {
+		emit(call.Refused{Reason: mail.ErrOutranked})
+		return
+	}
+	honest(request, emit)
+}
+
+func TestAClientThatIsOutranked(t *testing.T) {
+	t.Run("AsksAndIsReadInOrder", func(t *testing.T) {
+		inWorld(t, func(w *world) {
+			c, nearest := w.connected(client.Config{Secret: alice(), Raw: true}), w.members(alice())[0]
+			w.delivered(w.send(c, "1"), time.Minute)
+			other := w.fromAFastClock("2")
+			w.do(func() { other.delivered, nearest.conduct = 1, refusingClocks })
+			w.delivered(w.send(c, "3"), time.Second)
+			w.rawMailboxHas("1", "2", "3")
+		})
+	})
+	t.Run("OnlyByALiarLeavesThat", func(t *testing.T) {
+		inWorld(t, func(w *world) {
+			c, nearest := w.post("1"), w.members(alice())[0]
+			w.do(func() { nearest.conduct = refusingClocks })
+			before := w.sendsTo(nearest)
+			w.delivered(w.send(c, "2"), time.Second)
+			w.delivered(w.send(c, "3"), time.Second)
+			if calls := w.sendsTo(nearest) - before; calls > 1 {
+				w.Errorf("the liar has had %d calls", calls)
+			}
+			w.mailboxHas("1", "2", "3")
+		})
+	})
+}

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -94,5 +95,22 @@ func TestASendersHighestRankOutlastsAHandover(t *testing.T) {
 		if word.Sent == nil || word.Sent.Top.Rank != want || !word.Sent.Top.SignedBy(w.Network, s.stream.Sender) {
 			t.Errorf("above %d, a member that never held the messages says %+v", floor, word.Sent)
 		}
+	}
+}
+
+func TestAMemberRefusesASlowClocksRankUntilItsSenderHasAsked(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0)
+	fast, slow := w.writer(0), w.writer(1)
+	w.call(w.nodes[0], w.ranked(&fast, 100))
+	w.run(10 * time.Second)
+	request := w.ranked(&slow, 50)
+	for _, want := range []error{mail.ErrOutranked, nil} {
+		id := w.call(w.nodes[1], request)
+		w.run(10 * time.Second)
+		if !errors.Is(w.outcome(id), want) {
+			t.Errorf("for the rank %d the sender is told %v", request.Messages[0].Rank, w.events[id])
+		}
+		request.Messages[0].SetRank(w.Network, slow.secret, 51)
 	}
 }

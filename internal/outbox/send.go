@@ -167,6 +167,9 @@ func (o *Outbox) authentic(s *send) error {
 	if len(fresh) == 0 {
 		return nil
 	}
+	if o.Ledger.Outranked(entry, &s.messages[0]) {
+		return mail.ErrOutranked
+	}
 	if err := o.room(s, entry, fresh); err != nil {
 		return err
 	}

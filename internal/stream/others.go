@@ -8,6 +8,9 @@ import (
 	"github.com/lanternet/lanternet/mail"
 )
 
+// maxCompared bounds the pending outboxes whose ranks are looked up for one call.
+const maxCompared = 8
+
 // Share returns what a stream that has come so far adds to a sum of streams, which is their exclusive or.
 // Only their sender could make two sums agree, to its own harm.
 func Share(s *mail.Stream, number uint64) uint64 {
@@ -29,4 +32,17 @@ func (l *Ledger) Others(e *Entry) uint64 {
 		return mail.Unsettled
 	}
 	return l.Past(&e.Stream).Sum ^ e.share()
+}
+
+// Outranked reports whether a message finds its outbox idle, and would be read before mail that another stream has had.
+func (l *Ledger) Outranked(e *Entry, m *mail.Message) bool {
+	if e.Held() > 0 || m.After != e.Head || !m.RankedByClock() {
+		return false
+	}
+	top, pending := l.Past(&e.Stream).Top.Rank, l.Pending(&e.Stream)
+	for _, nonce := range pending[:min(len(pending), maxCompared)] {
+		other := mail.Stream{Sender: e.Stream.Sender, Recipient: e.Stream.Recipient, Nonce: nonce}
+		top = max(top, l.Get(mail.Outbox, other).Top.Rank)
+	}
+	return top > max(m.Rank, e.Top.Rank)
 }

@@ -42,11 +42,12 @@ export class History {
     return (this.floor = clock + this.lead);
   }
 
-  /** Returns the lowest rank that may follow one, and puts all further ranks above that. */
-  follow(rank: bigint): bigint {
-    this.floor = greater(this.floor, ((rank + 1n) / step + 1n) * step);
+  /** Returns the lowest odd rank that follows one and is at least another, and puts all further ranks above that. */
+  follow(above: bigint, least = rankAt(Date.now() - leeway)): bigint {
+    const rank = greater(above + 1n, least) | 1n;
+    this.floor = greater(this.floor, (rank / step + 1n) * step);
     this.tick();
-    return greater(rank + 1n, rankAt(Date.now() - leeway));
+    return rank;
   }
 
   /** Says whether a rank is the identity's own, or is none. */

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, before, describe, test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { type SignedRank, streamID, type Word } from "../src/mail.js";
 import { Client, Identity, type Mail, memoryStore, type Network, type Options, parseNetwork, type Store, verifyReceiptFile } from "../src/index.js";
 import { tallyAcknowledged, tallyPast } from "../src/marks.js";
@@ -277,6 +278,18 @@ describe("across restarts", { timeout: 600_000 }, () => {
     await assert.rejects(mail!.acknowledge(), /killed/);
     await (await open(t, bob, { store: copy })).flush();
     assert.deepEqual(await drain(await open(t, bob)), []);
+  });
+
+  test("two clients that both go on are read in order, also if one's clock is ahead", async (t) => {
+    const [alice, bob, texts] = [new Identity(), await open(t, new Identity()), [..."123456"]];
+    const clients = [await open(t, alice), await open(t, alice)];
+    for (const [at, text] of texts.entries()) {
+      const { now } = Date;
+      const clock = t.mock.method(Date, "now", () => now() + (at === 2 ? 60_000 : 0));
+      await clients[at % 2]!.send(`${bob.identity}`, text, { onSaved: () => clock.mock.restore() });
+      await sleep(1_000); // by when every member has it
+    }
+    assert.deepEqual((await drain(bob)).map(({ data }) => new TextDecoder().decode(data)), texts);
   });
 
   test("a copy gets the receipt of a message that it never ranked", async (t) => {

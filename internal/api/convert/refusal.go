@@ -32,6 +32,7 @@ func Refusals() []Refusal {
 		{wire.ErrMalformed, pb.Reason_REASON_MALFORMED, "invalid_argument"},
 		{mail.ErrPending, pb.Reason_REASON_PENDING, "unavailable"},
 		{mail.ErrDevices, pb.Reason_REASON_DEVICES, "failed_precondition"},
+		{mail.ErrOutranked, pb.Reason_REASON_OUTRANKED, "failed_precondition"},
 	}
 }
 

@@ -7,6 +7,11 @@ func orderMutants() []mutant {
 	const history = "internal/clientcore/history.go"
 	return []mutant{
 		{
+			"order: a member lets a slow clock's rank pass",
+			"internal/stream/others.go", "top > max(m.Rank, e.Top.Rank)", "top < min(m.Rank, e.Top.Rank)",
+			inPackage("core", "RefusesASlowClock"), "is told",
+		},
+		{
 			"order: a client takes its history from less than a quorum",
 			history, "len(given) >= roster.Quorum()", "len(given) >= roster.Quorum()-1",
 			client("WithAFasterClock"), "read .*, want",
@@ -118,7 +123,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a copy ranks a delivered stream again",
-			rank, "; !past.own {", "; true {",
+			rank, "if !past.own {", "if true {",
 			client("NeverRanked"), "has signed the rank",
 		},
 		{

@@ -1,0 +1,26 @@
+package clientcore
+
+import (
+	"errors"
+
+	"github.com/lanternet/lanternet/mail"
+)
+
+// Two clients that are open at once may have clocks that differ. A member therefore refuses a message that is ranked
+// below mail which it already has from that sender, and the client then asks a quorum, as for a new stream.
+// A false refusal costs that question. A member that lies or lags may also let the message pass.
+
+var errNotOutranked = errors.New("it has refused a rank that a quorum finds high enough")
+
+// heedOutranked has the first of the queue ask for its rank, if a refusal calls for that, and reports whether.
+func (k *courier) heedOutranked(from *member, refusal error) bool {
+	if !errors.Is(refusal, mail.ErrOutranked) || len(k.queue) == 0 {
+		return false
+	}
+	if k.accepted > k.delivered.Number || !k.queue[0].Message.RankedByClock() {
+		return false
+	}
+	k.unranked, k.refuser = true, from
+	k.restart()
+	return true
+}
