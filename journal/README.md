@@ -75,7 +75,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Datagrams beside the connection](datagrams.md), since removed
 - [What goes direct takes TLS](direct.md)
 - [Storage](storage.md)
-- [Rolling upgrades](upgrades.md)
+- [Upgrades](upgrades.md)
 - [Memory, and garbage](memory.md)
 - [One connection for all of a client's calls](multiplexing.md)
 - [Dead connections, and silent members](dead-connections.md)

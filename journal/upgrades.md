@@ -1,7 +1,15 @@
 # Rolling upgrades
 
-**Decision.** Nothing is negotiated. A release sends only what the release before it can read, and talks only to the wire formats next to its own. So a message changes over two releases:
-the first reads a new kind, and the second sends it. The network file's `least_wire` says when the second may be run. A store is migrated as it is opened, in the same write that changes its version. This holds.
+**Decision.** A node talks only to its own wire format, so a release that changes it is installed on all nodes together. A store is migrated as it is opened.
+
+The rule below stood until the first change after a release, which did not keep it: [UG1](bugs/UG1.md). Signed claims, the records of the Merkle tree and clients' questions all changed,
+and a release that read both and sent the old would have needed two of each. So the rule only let nodes accept each other that could not work together, and it is gone.
+The price is the problem below. A network of volunteers will need some answer to it again, once formats have settled.
+
+## The first decision
+
+Nothing is negotiated. A release sends only what the release before it can read, and talks only to the wire formats next to its own. So a message changes over two releases:
+the first reads a new kind, and the second sends it. The network file's `least_wire` says when the second may be run. A store is migrated as it is opened, in the same write that changes its version.
 
 ## The problem
 

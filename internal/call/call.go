@@ -336,7 +336,7 @@ type Status struct {
 	Revision       chain.Terms
 	RivalRevisions []chain.Revision
 	Admission      Admission
-	Wire           int // the newest wire format that it speaks
+	Wire           int // the wire format that it speaks
 	// Held counts the accepted or pending messages that have no receipt yet.
 	Held       int
 	OldestHeld time.Duration

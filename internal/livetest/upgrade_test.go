@@ -17,18 +17,8 @@ import (
 	"github.com/lanternet/lanternet/internal/wire"
 )
 
-// The later releases give every message a new number. The first reads those, and the second sends them too.
-// Both keep a node's standing under a new name, so without the migration it would lose its seat.
+// The later release keeps a node's standing under a new name, so without the migration it would lose its seat.
 const (
-	laterPeer = `package peer
-func init() {
-	for kind := range kindOf {
-		if %v {
-			kindOf[kind] += uint8(len(kinds))
-		}
-	}
-	kinds = append(kinds, kinds...)
-}`
 	laterMembership = `package membership
 func init() { standingKey = append(standingKey, '2') }`
 	laterStore = `package store
@@ -43,8 +33,8 @@ func init() {
 }`
 )
 
-// buildLater builds the program as it might be one release ahead, or two.
-func (l *live) buildLater(releases int) (program string) {
+// buildLater builds the program as it might be one release ahead.
+func (l *live) buildLater() (program string) {
 	dir, replace := l.TempDir(), map[string]string{}
 	overlay := func(path, source string) {
 		path, err := filepath.Abs(path)
@@ -56,9 +46,8 @@ func (l *live) buildLater(releases int) (program string) {
 		l.check(err)
 		overlay(path, regexp.MustCompile(`const Version = \d+`).ReplaceAllString(string(source), fmt.Sprint("const Version = ", version)))
 	}
-	raise("../wire/wire.go", wire.Version+releases)
+	raise("../wire/wire.go", wire.Version+1)
 	raise("../store/migrate.go", store.Version+1)
-	overlay("../peer/later.go", fmt.Sprintf(laterPeer, releases == 2))
 	overlay("../membership/later.go", laterMembership)
 	overlay("../store/later.go", laterStore)
 	file, err := json.Marshal(map[string]any{"Replace": replace})
@@ -76,14 +65,21 @@ func (l *live) install(program, as string) {
 	l.check(errors.Join(os.Link(program, as+".new"), os.Rename(as+".new", as)))
 }
 
-// roll kills each node in turn, and demands that it comes back to its place with a wire format.
-func (l *live) roll(version int) {
+// upgradeAll kills all nodes, and demands that each comes back to its place with a wire format.
+func (l *live) upgradeAll(version int) {
+	var before []call.Status
 	for _, n := range l.net.Nodes() {
-		before := l.awaitStatus(n.API, "answered", func(call.Status) bool { return true })
-		l.check(errors.Join(l.net.Kill(n.ID), l.net.Restart(n.ID)))
+		before = append(before, l.awaitStatus(n.API, "answered", func(call.Status) bool { return true }))
+	}
+	for _, step := range []func(int) error{l.net.Kill, l.net.Restart} {
+		for _, n := range l.net.Nodes() {
+			l.check(step(n.ID))
+		}
+	}
+	for i, n := range l.net.Nodes() {
 		after := l.awaitStatus(n.API, "came back", func(s call.Status) bool { return s.Ready() && s.Down == 0 })
-		if after.Wire != version || after.Node != before.Node || before.Counters.Rejected > 0 {
-			l.Errorf("node %d rejected %d things, and has gone from %v to %v, with wire format %d", n.ID, before.Counters.Rejected, before.Node, after.Node, after.Wire)
+		if after.Wire != version || after.Node != before[i].Node {
+			l.Errorf("node %d has gone from %v to %v, with wire format %d", n.ID, before[i].Node, after.Node, after.Wire)
 		}
 	}
 }
@@ -94,9 +90,8 @@ func TestTheNetworkIsUpgradedUnderLoad(t *testing.T) {
 		t.Skip("it needs several loopback addresses")
 	}
 	l := ownNetwork(t)
-	second, third, founding := l.buildLater(1), l.buildLater(2), l.net.NetworkFile()
+	second, founding := l.buildLater(), l.net.NetworkFile()
 	l.install(filepath.Join(l.bin, "lanternet"), "first")
-	l.install(third, "third")
 	refuses := func(program, dir, want string) {
 		output, _ := l.command(program, "node", "--dir", dir, "--network", founding, "--listen", "127.0.0.1:0", "--api", "127.0.0.1:0", "--admin", "off").CombinedOutput()
 		l.contains(string(output), want)
@@ -104,16 +99,7 @@ func TestTheNetworkIsUpgradedUnderLoad(t *testing.T) {
 	end := l.load()
 
 	l.install(second, "lanternet")
-	l.roll(wire.Version + 1)
-	refuses("third", "early", "too new for the network")
-
-	offline := filepath.Join(filepath.Dir(founding), "offline.key")
-	l.word("network", "publish", l.signed("draft.json", founding, []string{offline}, "--least-wire", fmt.Sprint(wire.Version+1)), "--node", l.net.Nodes()[0].API)
-	for _, n := range l.net.Nodes() {
-		l.awaitStatus(n.API, "got the revision", func(s call.Status) bool { return s.Revision.Number == 2 })
-	}
-	l.install(third, "lanternet")
-	l.roll(wire.Version + 2)
+	l.upgradeAll(wire.Version + 1)
 	end()
 
 	// The first release can now neither reach a node nor open its store, and says why.

@@ -13,7 +13,6 @@ import (
 	"github.com/lanternet/lanternet/internal/checkpoint"
 	"github.com/lanternet/lanternet/internal/node"
 	"github.com/lanternet/lanternet/internal/stamplog"
-	"github.com/lanternet/lanternet/internal/wire"
 )
 
 const settlePoll = 250 * time.Millisecond
@@ -59,21 +58,20 @@ func (n *Net) Settle(ctx context.Context, progress func(ready, all int)) (checkp
 }
 
 // renew returns the network with the revisions that its anchor has been given, and with one more if they are
-// about to expire. It also makes one if they admit programs that this one cannot talk to, since all its nodes run the same.
+// about to expire.
 func (n *Net) renew() (*chain.Network, error) {
 	filed, err := node.ReadNetwork(n.NetworkFile())
 	if err != nil {
 		return nil, err
 	}
 	network, now := n.Dir(anchor).WithRevisions(filed), chain.Millis(time.Now())
-	if network.Latest().Due(now) || network.Latest().LeastWire < wire.Version-1 {
+	if network.Latest().Due(now) {
 		offline, err := node.ReadKey(n.offlineFile())
 		if err != nil {
 			return nil, err
 		}
 		next := &chain.Revision{Terms: *network.Latest()}
 		next.Number, next.Expires, next.Retires = next.Number+1, now.Add(chain.RevisionLifetime), now.Add(network.Params.Lifetime)
-		next.LeastWire = max(next.LeastWire, wire.Version)
 		if len(n.urls()) > 0 { // or else the next revision seals the stamps, which count meanwhile
 			reports, _ := stamplog.Ask(context.Background(), network, next.Anchors)
 			next.Logs, _ = reports.Heads(network, now)

@@ -206,8 +206,12 @@ func TestNewConnectionReplacesOneThatLooksAlive(t *testing.T) {
 
 func TestMismatchesAreExplained(t *testing.T) {
 	a := newParty(t, nil)
+	ofFormat := func(version int) func() (*Identity, error) {
+		return func() (*Identity, error) { return newIdentity(version, quorum.Hash{1}, quorum.GenerateSecret()) }
+	}
 	for want, identity := range map[string]func() (*Identity, error){
-		"this program is too old": func() (*Identity, error) { return newIdentity(wire.Version+2, quorum.Hash{1}, quorum.GenerateSecret()) },
+		"this program is too old": ofFormat(wire.Version + 1),
+		"its program is too old":  ofFormat(wire.Version - 1),
 		"network \"0200":          func() (*Identity, error) { return NewIdentity(quorum.Hash{2}, quorum.GenerateSecret()) },
 		"its key is":              func() (*Identity, error) { return NewIdentity(quorum.Hash{1}, quorum.GenerateSecret()) },
 	} {
@@ -221,16 +225,6 @@ func TestMismatchesAreExplained(t *testing.T) {
 			t.Errorf("got %v, want %s", err, want)
 		}
 	}
-}
-
-func TestTheNextWireFormatIsWelcome(t *testing.T) {
-	a := newParty(t, nil)
-	newer, err := newIdentity(wire.Version+1, quorum.Hash{1}, quorum.GenerateSecret())
-	must(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	defer New(newer, listener, a, slog.New(slog.DiscardHandler)).Close()
-	must(t, a.identity.Check(t.Context(), chain.Contact{Key: newer.key, Endpoint: listener.Addr().String()}))
 }
 
 func TestCertificateWithoutItsKeyIsRefused(t *testing.T) {

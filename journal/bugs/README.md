@@ -38,7 +38,6 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 
 ## Late mail
 
-- [UG1](UG1.md): If the nodes of aae01a19 are upgraded one at a time, mail waits until enough are new, and nothing names the cause. Nothing is lost. (`make everyday ONLY=upgrade`, from aae01a19)
 - [EV1](EV1.md): During rolling reboots a `send` that has state can be refused while all anchors are off, though its section is serving. It says so, and nothing is lost. (`make everyday ONLY=reboots`)
 - [EV2](EV2.md): On an overloaded machine whose section is changing, a gateway can get no receipt for over 30 s while other senders do. Nothing is lost. (`make everyday ONLY=backups`)
 - [SD3](SD3.md): In rare simulated runs a section stays sealed for over 30 s after an outage. No mail was seen to be lost. (`make campaign`, rarely)

@@ -1,6 +1,6 @@
 # UG1. Nodes of aae01a19 and later ones accept each other, and cannot work together
 
-State: open.
+State: fixed.
 
 **Found by.** An upgrade of four real processes, one at a time.
 
@@ -8,8 +8,6 @@ State: open.
 
 **Cause.** The wire format changed, and `wire.Version` is still 1. Raising it would not help as things stand: a node talks to the format before its own, and refuses to start on a network file that admits one older still.
 
-**Fix.** None yet. The handshake should demand an equal version and name both, and the rules for neighbouring formats should go. The changelog says to upgrade all nodes together.
+**Fix.** The wire format is 2. The handshake demands an equal one and names both, and [the rules for neighbouring formats](../upgrades.md) are gone.
 
-**Test.** `make everyday ONLY=upgrade` would show it, if it were given the program of aae01a19. It uses two builds of one format.
-
-**Known issue.** If the nodes of aae01a19 are upgraded one at a time, mail waits until enough are new, and nothing names the cause. Nothing is lost.
+**Test.** `TestMismatchesAreExplained` and `TestTheNetworkIsUpgradedUnderLoad`.
