@@ -42,6 +42,11 @@ func (s *SignedRank) Code(c *wire.Coder) {
 	}
 }
 
+// By returns what must hold if s is a sender's.
+func (s SignedRank) By(n *chain.Network, sender quorum.PublicKey) quorum.Signed {
+	return quorum.Signed{Key: sender, Digest: signs(n, Position{Hash: s.Hash}, s.Rank), Signature: s.Signature}
+}
+
 // SignedBy reports whether s is a sender's, or is none.
 func (s SignedRank) SignedBy(n *chain.Network, sender quorum.PublicKey) bool {
 	return s.Rank == 0 || n.Signed(sender, signs(n, Position{Hash: s.Hash}, s.Rank), s.Signature)

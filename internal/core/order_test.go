@@ -9,6 +9,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -102,8 +103,10 @@ func TestAMemberRefusesASlowClocksRankUntilItsSenderHasAsked(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 0)
 	fast, slow := w.writer(0), w.writer(1)
+	w.pass = func(_ *node, to quorum.PublicKey, _ peer.Message) bool { return to != w.nodes[1].Key }
 	w.call(w.nodes[0], w.ranked(&fast, 100))
-	w.run(10 * time.Second)
+	w.run(time.Second)
+	w.pass = nil // so the member has it only from its leader
 	request := w.ranked(&slow, 50)
 	for _, want := range []error{mail.ErrOutranked, nil} {
 		id := w.call(w.nodes[1], request)
@@ -112,5 +115,18 @@ func TestAMemberRefusesASlowClocksRankUntilItsSenderHasAsked(t *testing.T) {
 			t.Errorf("for the rank %d the sender is told %v", request.Messages[0].Rank, w.events[id])
 		}
 		request.Messages[0].SetRank(w.Network, slow.secret, 51)
+	}
+}
+
+// Otherwise repair would copy every outbox to a third of the section.
+func TestAMemberThatHasNotVotedGetsTheRankWithTheReceipt(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	s, last := w.writer(0), w.nodes[seats-1]
+	w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool { return to != last.Key || is[*peer.Release](m) }
+	w.call(w.nodes[0], w.ranked(&s, 9))
+	w.run(10 * time.Second)
+	if top := stream.Open(w.Network, last.store).Get(mail.Outbox, s.stream).Top; top.Rank != 9 {
+		t.Errorf("it has the rank %d", top.Rank)
 	}
 }

@@ -188,6 +188,9 @@ func (o *Outbox) Forward(from quorum.PublicKey, m *peer.Forward) {
 		o.Env.Send(chain.Contact{Key: from}, &peer.Deferred{Stream: last.Stream, Number: last.Number(), Delay: peer.Returned})
 		return
 	}
+	if o.returnOutranked(from, m.Messages) {
+		return
+	}
 	o.receive(&send{
 		trial: trial, timed: m.Purpose == peer.Timed, via: from, address: m.Host, messages: m.Messages, count: len(m.Messages),
 		known: chain.Known{Scope: m.Knows.Prefix, Heads: []chain.Ref{m.Knows}}, wantsTrail: m.WantsTrail,
@@ -203,6 +206,8 @@ func (o *Outbox) Deferred(from quorum.PublicKey, m *peer.Deferred) {
 	for _, s := range slices.Clone(e.sends) {
 		switch {
 		case s.state != forwarded || s.leader != from || s.last != m.Number:
+		case o.outranks(m.Top, s):
+			o.refuse(s, mail.ErrOutranked)
 		case m.Delay == peer.Crowded && o.believesCrowded():
 			o.refuse(s, delivery.ErrCrowded)
 		case m.Delay > peer.Crowded, m.Delay == peer.Crowded && o.Env.Lag() <= lag.Calm:

@@ -22,6 +22,7 @@ func (o *Outbox) Receipted(from quorum.PublicKey, m *peer.Receipt) {
 		return
 	}
 	e, release := p.errand, releaseFor(receipt, nil)
+	release.Top = o.topOf(e)
 	if o.stranded() {
 		e.stranding.receipted = o.Env.Now
 	}
@@ -91,7 +92,9 @@ func (o *Outbox) Delivered(from quorum.PublicKey, m *peer.Delivered) {
 	o.learn(e, m.Receipt.Key, m.Proof.Links, m.Proof.Trail)
 	o.Trust.Admit(m.Receipt.Key, from, func() {
 		sends := slices.Clone(e.sends)
-		o.release(from, releaseFor(&m.Receipt, m.Hint), m.Path)
+		release := releaseFor(&m.Receipt, m.Hint)
+		release.Top = m.Top
+		o.release(from, release, m.Path)
 		for _, s := range sends {
 			// A leader also passes on the receipts that others have fetched.
 			if s.state == ended && s.leader == from && !s.overruled && o.Env.Now.Sub(s.passed) < o.Deferring(2*o.Env.Timeout()) {
@@ -192,7 +195,7 @@ func (o *Outbox) deliver(e *errand, receipt *mail.Attestation, path []peer.Hop) 
 			o.Env.Reply(s.id, delivered, true)
 		case !slices.Contains(told, s.via):
 			told = append(told, s.via)
-			o.Env.Send(chain.Contact{Key: s.via}, &peer.Delivered{Receipt: *receipt, Hint: o.Atlas.Hint(receipt), Proof: o.proofForMember(receipt, s), Path: path})
+			o.Env.Send(chain.Contact{Key: s.via}, &peer.Delivered{Top: o.topOf(e), Receipt: *receipt, Hint: o.Atlas.Hint(receipt), Proof: o.proofForMember(receipt, s), Path: path})
 		}
 		o.end(s)
 	}

@@ -167,7 +167,7 @@ func (o *Outbox) authentic(s *send) error {
 	if len(fresh) == 0 {
 		return nil
 	}
-	if o.Ledger.Outranked(entry, &s.messages[0]) {
+	if _, outranked := o.Ledger.Outranked(entry, &s.messages[0]); outranked {
 		return mail.ErrOutranked
 	}
 	if err := o.room(s, entry, fresh); err != nil {

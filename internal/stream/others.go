@@ -35,14 +35,15 @@ func (l *Ledger) Others(e *Entry) uint64 {
 }
 
 // Outranked reports whether a message finds its outbox idle, and would be read before mail that another stream has had.
-func (l *Ledger) Outranked(e *Entry, m *mail.Message) bool {
+// It returns the rank of that mail.
+func (l *Ledger) Outranked(e *Entry, m *mail.Message) (top mail.SignedRank, outranked bool) {
 	if e.Held() > 0 || m.After != e.Head || !m.RankedByClock() {
-		return false
+		return top, false
 	}
-	top, pending := l.Past(&e.Stream).Top.Rank, l.Pending(&e.Stream)
+	top, pending := l.Past(&e.Stream).Top, l.Pending(&e.Stream)
 	for _, nonce := range pending[:min(len(pending), maxCompared)] {
 		other := mail.Stream{Sender: e.Stream.Sender, Recipient: e.Stream.Recipient, Nonce: nonce}
-		top = max(top, l.Get(mail.Outbox, other).Top.Rank)
+		top = top.Join(l.Get(mail.Outbox, other).Top)
 	}
-	return top > max(m.Rank, e.Top.Rank)
+	return top, top.Rank > max(m.Rank, e.Top.Rank)
 }

@@ -8,7 +8,7 @@ func orderMutants() []mutant {
 	return []mutant{
 		{
 			"order: a member lets a slow clock's rank pass",
-			"internal/stream/others.go", "top > max(m.Rank, e.Top.Rank)", "top < min(m.Rank, e.Top.Rank)",
+			"internal/stream/others.go", "top.Rank > max(m.Rank, e.Top.Rank)", "top.Rank < min(m.Rank, e.Top.Rank)",
 			inPackage("core", "RefusesASlowClock"), "is told",
 		},
 		{
