@@ -17,7 +17,6 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/ticket"
-	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -107,7 +106,8 @@ func New(config Config) (*Genesis, error) {
 	g.Offline, g.anchors = g.secretFor("offline", quorum.PublicKey{}), map[quorum.PublicKey]*quorum.Secret{}
 	terms := chain.Terms{
 		Number: 1, Expires: chain.Millis(config.Now.Add(cmp.Or(config.Valid, chain.RevisionLifetime))), Retires: charter.Founded,
-		Offline: quorum.Roster{g.Offline.Public()}, OfflineThreshold: 1, LeastWire: wire.Version,
+		Offline: quorum.Roster{g.Offline.Public()}, OfflineThreshold: 1,
+		LeastWire: 1, // part of the network's identity, so a new wire format would otherwise redraw every seed
 	}
 	addresses := make([]address.Address, len(config.Nodes))
 	for i, node := range config.Nodes {
