@@ -10,7 +10,7 @@ FIVE_CORES ?= 0-4
 SEVEN_CORES ?= 0-6
 SUDO = $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build release quick test lint simulated live unit race typescript slow-tests browser model mutants campaign workloads audit record everyday outsider full-disks overload collapse gates tipping heal flat fuzz bench speed vectors generate clean
+.PHONY: build release quick test lint simulated live unit race typescript slow-tests browser model closing mutants campaign workloads audit record everyday outsider full-disks overload collapse gates tipping heal flat fuzz bench speed vectors generate clean
 
 build: ## Build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -76,6 +76,9 @@ browser: build clients/typescript/node_modules browser/node_modules ## Test the 
 
 model: ## Search the models at larger sizes than `make test` does (needs 5 GB)
 	go test -v -timeout 30m ./model -large
+
+closing: ## Keep two small sections full for 90 simulated days (10 minutes)
+	go test -v -timeout 1h ./internal/lab/sim -run TestAFullSectionForgetsItsOldestStreams -closing-days 90
 
 campaign: ## Run 10,000 simulator seeds, and the scenarios at full size (about 16 hours of CPU)
 	go run ./cmd/lanternet-lab sim --seeds 1-10000

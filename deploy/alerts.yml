@@ -72,6 +72,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Accepted mail has had no receipt for over 30 s. It is safe, but its destination is cut off or stalled.
+      - alert: LanternetRoomShort
+        expr: lanternet_allowance_used_bytes > 0.95 * lanternet_allowance_limit_bytes
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: One part of the disk is nearly used up, and closing old streams does not free it. Raise `disk`.
+      - alert: LanternetNoRoom
+        expr: lanternet_no_room == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The node or its section refuses some mail for lack of room. `lanternet status` says which.
+      - alert: LanternetForgetting
+        expr: lanternet_remembers_seconds < 7 * 86400
+        labels: {severity: info}
+        annotations:
+          summary: The section remembers finished streams for under a week. More `disk` on its members lengthens that.
       - alert: LanternetRefusing
         expr: rate(lanternet_refused_total[10m]) > rate(lanternet_accepted_total[10m])
         for: 10m

@@ -55,6 +55,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Overload, and why it did not end by itself](overload.md)
 - [Whose mail fills the outboxes](allowance.md)
 - [Streams](streams.md)
+- [Closing streams](closing.md)
 - [Success means saved](saved-means-saved.md)
 - [A client that lasts, and one-offs](turns.md)
 - [Clients and a rolled-back section](rollbacks.md)

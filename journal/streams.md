@@ -38,7 +38,7 @@ So it takes a number that more than a third have reached, and that a quorum had 
 
 ## No section forgets a stream
 
-**Decision.** Both sections keep a stream's head for good. Streams have no closing time.
+**Decision,** since [replaced](closing.md). Both sections keep a stream's head for good. Streams have no closing time.
 
 A head is what tells a repeat from a new message, and what lets the destination sign a fresh receipt once the first one's key has retired. It costs a node 5 to 58 GB a year at the target's rate (calculated),
 so for a while we closed streams after half an hour, and forgot them once their senders had said that they knew the outcome, or after a week. That kept disks flat over 90 simulated days. But a sender that

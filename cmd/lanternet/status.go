@@ -15,6 +15,7 @@ import (
 	"github.com/lanternet/lanternet/internal/admission"
 	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/doctor"
 	"github.com/lanternet/lanternet/internal/node"
 )
 
@@ -53,6 +54,7 @@ type statusReport struct {
 	Held           int           `json:"held"`
 	OldestHeld     float64       `json:"oldest_held_s"`
 	StoredBytes    int64         `json:"stored_bytes"`
+	Room           call.Room     `json:"room"`
 	Counters       call.Counters `json:"counters"`
 }
 
@@ -79,6 +81,9 @@ func (a *app) statusCommand() *cobra.Command {
 				return err
 			}
 			hint := "if this lasts, run `lanternet doctor` on its machine"
+			if status.Room.Refusal != "" {
+				hint = doctor.NoRoomHint
+			}
 			if status.Stage == call.Applying && report.Awaits == call.AwaitsTime {
 				hint = "nothing is wrong: leave it running"
 			}
@@ -114,7 +119,7 @@ func describe(s *call.Status, now time.Time) *statusReport {
 		Revision: s.Revision.Number, RevisionExpiry: s.Revision.Expires,
 		TicketExpiry: s.Admission.Expires, Awaits: s.Admission.Awaits, Wait: s.Admission.Wait.Seconds(),
 		Members: len(s.Census.Members), Reserves: len(s.Census.Reserves), Neighbours: []string{}, Forks: len(s.Forks),
-		Held: s.Held, OldestHeld: s.OldestHeld.Seconds(), StoredBytes: s.Bytes, Counters: s.Counters,
+		Held: s.Held, OldestHeld: s.OldestHeld.Seconds(), StoredBytes: s.Bytes, Room: s.Room, Counters: s.Counters,
 	}
 	if i := slices.IndexFunc(s.Census.Members, func(n chain.Node) bool { return n.Key == s.Leader }); i >= 0 {
 		r.Leader = formatContact(s.Members()[i].Contact)
@@ -205,6 +210,9 @@ func warnings(s *call.Status, now time.Time) []string {
 		list = append(list, "this anchor has restarted, and issues no tickets until it hears from another anchor, "+
 			"or is started --without "+formatAwaited(anchor, s.Ref.Generation))
 	}
+	if s.Room.Refusal != "" {
+		list = append(list, "mail is refused: "+s.Room.Refusal)
+	}
 	if s.OldestHeld > heldTooLong {
 		list = append(list, fmt.Sprintf("%s held without a receipt, the oldest for %s", count(s.Held, "message"), span(s.OldestHeld)))
 	}
@@ -256,7 +264,20 @@ func (r *statusReport) write(w io.Writer, now time.Time) {
 	}
 	fmt.Fprintf(w, "  mail        %s stored, %d recorded and %d relayed since the start\n",
 		humanize.Bytes(uint64(max(r.StoredBytes, 0))), r.Counters.Recorded, r.Counters.Relayed)
+	writeRoom(w, &r.Room)
 	fmt.Fprintf(w, "  contact     %s\n", r.Contact)
+}
+
+func writeRoom(w io.Writer, r *call.Room) {
+	use := func(a call.Allowance) string {
+		return humanize.Bytes(uint64(max(a.Used, 0))) + " of " + humanize.Bytes(uint64(max(a.Limit, 0)))
+	}
+	fmt.Fprintf(w, "  room        inboxes %s, outboxes %s, waiting %s\n", use(r.Inboxes), use(r.Outboxes), use(r.Waiting))
+	if r.Remembers.IsZero() {
+		fmt.Fprintln(w, "  remembers   every stream")
+	} else {
+		fmt.Fprintf(w, "  remembers   every stream opened since %s\n", r.Remembers.Format(time.RFC3339))
+	}
 }
 
 // span writes a duration with no more precision than a person wants.

@@ -33,7 +33,8 @@ type Node interface {
 // Handler serves /livez, /readyz, /metrics and /debug/pprof/.
 //
 // A node is live if its protocol takes turns, and ready once it has its place, has caught
-// up, and hears a quorum of its section. Restarting a node that is live but not ready only sets it back.
+// up, hears a quorum of its section, and that has room for mail.
+// Restarting a node that is live but not ready only sets it back.
 func Handler(node Node) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector{node}, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -67,6 +68,9 @@ func summary(s *call.Status) string {
 	text := fmt.Sprintf("%s; %v", s.Stage, s.Headcount())
 	if s.Stage.Ready() && s.Lacks != "" {
 		text += fmt.Sprintf("; still copies the section's %s", s.Lacks)
+	}
+	if s.Room.Refusal != "" {
+		text += "; " + s.Room.Refusal
 	}
 	var endpoints []string
 	for _, member := range s.AwaitedContacts() {

@@ -44,6 +44,7 @@ func TestLiveIsNotReady(t *testing.T) {
 		{fake{status: call.Status{Stage: call.CatchingUp}}, 200, 503},
 		{fake{status: call.Status{Stage: call.Member, Key: chain.Key{Roster: make(quorum.Roster, 9)}, Down: 2}}, 200, 200},
 		{fake{status: call.Status{Stage: call.Member, Key: chain.Key{Roster: make(quorum.Roster, 9)}, Down: 3}}, 200, 503},
+		{fake{status: call.Status{Stage: call.Member, Room: call.Room{Refusal: "no room"}}}, 200, 503},
 		{fake{err: context.DeadlineExceeded}, 503, 503},
 	} {
 		if live, ready := get(&test.node, "/livez").Code, get(&test.node, "/readyz").Code; live != test.live || ready != test.ready {

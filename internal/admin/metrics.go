@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,6 +25,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	out := sink(metrics)
 	out.state(&status)
+	out.room(&status.Room)
 	out.counters(&status.Counters)
 	out.traffic(c.node.Traffic())
 	out.flag("over_bandwidth", "1 while traffic is over the cap, and new messages are turned away.", c.node.OverBandwidth())
@@ -67,6 +69,22 @@ func (out sink) state(s *call.Status) {
 	out.gauge("lag_seconds", "How long work waits for a CPU, here or at the median voter.", s.Lag.Seconds())
 	out.gauge("stored_bytes", "Size of the messages on disk.", float64(s.Bytes))
 	out.gauge("stored_boxes", "Outboxes and inboxes on disk, with or without messages.", float64(s.Boxes))
+}
+
+func (out sink) room(r *call.Room) {
+	label := []string{"allowance"}
+	used := prometheus.NewDesc("lanternet_allowance_used_bytes", "Use of one part of the disk.", label, nil)
+	limit := prometheus.NewDesc("lanternet_allowance_limit_bytes", "Use from which some mail is refused.", label, nil)
+	for name, a := range map[string]call.Allowance{"inboxes": r.Inboxes, "outboxes": r.Outboxes, "waiting": r.Waiting} {
+		out <- prometheus.MustNewConstMetric(used, prometheus.GaugeValue, float64(a.Used), name)
+		out <- prometheus.MustNewConstMetric(limit, prometheus.GaugeValue, float64(a.Limit), name)
+	}
+	remembers := math.Inf(1)
+	if !r.Remembers.IsZero() {
+		remembers = time.Since(r.Remembers).Seconds()
+	}
+	out.gauge("remembers_seconds", "How far back the section has forgotten no stream.", remembers)
+	out.flag("no_room", "1 while the node or its section refuses some mail for lack of room.", r.Refusal != "")
 }
 
 func (out sink) counters(c *call.Counters) {

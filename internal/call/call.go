@@ -342,6 +342,7 @@ type Status struct {
 	OldestHeld time.Duration
 	Bytes      int64 // of the messages on disk
 	Boxes      int   // the outboxes and inboxes on disk, with or without messages
+	Room       Room
 	// Leader is the member to which the node passes its clients' mail.
 	Leader quorum.PublicKey
 	// Lag is how long work waits for a CPU, here or in the rest of the section.

@@ -39,4 +39,8 @@ func (s *Status) AwaitedContacts() (contacts []chain.Contact) {
 
 // Ready reports whether the node has its place, has caught up, and hears a quorum of its section.
 // Operators wait for this before they take the next disk away, so the node must hold all that its section keeps.
-func (s *Status) Ready() bool { return s.Stage.Ready() && s.Lacks == "" && !s.Headcount().Short() }
+// Nor is a node ready whose section refuses mail for lack of room.
+func (s *Status) Ready() bool {
+	caughtUp := s.Stage.Ready() && s.Lacks == ""
+	return caughtUp && !s.Headcount().Short() && s.Room.Refusal == ""
+}

@@ -69,7 +69,7 @@ func (s *Stream) move() {
 	m, displaced, held := s.m, s.queue, s.held
 	m.sender.stop(s)
 	m.save(s.identity, s.headKey(), nil)
-	s.name.Nonce = [8]byte(displaced[0].Position.Hash[:])
+	s.name.Nonce = mail.Dated([8]byte(displaced[0].Position.Hash[:]), s.name.Epoch())
 	s.base, s.delivered, s.queue, s.bytes = s.base+s.delivered.Number, mail.Position{}, nil, 0
 	s.accepted, s.kept, s.shown, s.refusal, s.doubted, s.ordering = 0, 0, 0, nil, false, ordering{ordered: true, unranked: true}
 	for _, q := range displaced {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/closing"
 	"github.com/lanternet/lanternet/internal/delivery"
 	"github.com/lanternet/lanternet/internal/inbox"
 	"github.com/lanternet/lanternet/internal/mailbox"
@@ -23,6 +24,7 @@ type messagePath struct {
 	inbox    *inbox.Inbox
 	mailbox  *mailbox.Mailbox
 	polls    *poll.Polls
+	closing  *closing.Closing
 	pressure delivery.Pressure
 }
 
@@ -31,6 +33,7 @@ func newMessagePath(parts delivery.Parts) *messagePath {
 	member := &delivery.Member{Parts: parts}
 	p := &messagePath{member: member, outbox: outbox.New(member), inbox: inbox.New(member), mailbox: mailbox.New(member)}
 	p.polls = poll.New(member, p.mailbox)
+	p.closing = closing.New(member)
 	parts.Ledger.Each(address.Prefix{}, func(slot stream.Slot, e *stream.Entry) bool {
 		p.touched(slot, &stream.Entry{}, e)
 		return true
@@ -69,6 +72,7 @@ func (p *messagePath) shed() {
 	p.inbox.Shed()
 	p.outbox.Shed()
 	p.polls.Shed()
+	p.closing.Tick()
 }
 
 func (p *messagePath) hangup(id call.ID) {

@@ -150,6 +150,8 @@ func (c *caller) section(ctx context.Context) Finding {
 	switch {
 	case count.Short():
 		return Finding{"section", Failed, detail, "unless this machine is cut off, the section takes nothing new until enough members are back at those addresses"}
+	case c.status.Room.Refusal != "":
+		return Finding{"section", Failed, detail + ", but " + c.status.Room.Refusal, NoRoomHint}
 	case count.Up < count.Members:
 		return Finding{"section", Warning, detail, ""}
 	case !c.status.Stage.Ready():
@@ -159,3 +161,6 @@ func (c *caller) section(ctx context.Context) Finding {
 	}
 	return Finding{"section", OK, detail, ""}
 }
+
+// NoRoomHint says what to do about a node or a section that refuses mail for lack of room.
+const NoRoomHint = "free some space or raise `disk`, on each member that is full; a restart alone does not help"

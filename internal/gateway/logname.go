@@ -85,6 +85,7 @@ func (g *Gateway) connectLog(ctx context.Context, name logName) (disconnect func
 		}
 	}
 	config := client.Config{Network: g.config.Client.Network, Secret: secret, Beside: g.client, Log: g.log}
+	config.Undated = true
 	config.Reader = client.Sole // every copy of the gateway reads the whole log, and acknowledges for all
 	first, err := client.Open(config)
 	if err != nil {

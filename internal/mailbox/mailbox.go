@@ -52,6 +52,7 @@ func (mb *Mailbox) Touched(slot stream.Slot, before, after *stream.Entry) {
 	switch {
 	case after.Head.Number > before.Head.Number:
 		mb.announce(slot, after.Stream.Recipient, before.Head.Number)
+	case before.Ends > 0: // all of it was acknowledged, and none of it can return
 	case after.Head.Number < before.Head.Number:
 		// Nothing records how far each reader was served, so it would get the messages twice when they return.
 		for _, r := range slices.Clone(mb.mailboxes[before.Stream.Recipient]) {

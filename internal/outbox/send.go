@@ -136,6 +136,9 @@ func (o *Outbox) consecutive(messages []mail.Message) error {
 	if err := o.Serves(mail.AddressOf(s.Sender)); err != nil {
 		return err
 	}
+	if err := o.Ledger.Refuses(o.Ledger.Get(mail.Outbox, s)); err != nil {
+		return err
+	}
 	for i := range len(messages) - 1 {
 		if next := &messages[i+1]; next.Stream != s || next.After != messages[i].Position(o.Env.Net) {
 			_, err := o.Ledger.Check(&messages[i])

@@ -136,6 +136,13 @@ func (ps *Polls) word(q *call.Question, spans int) call.Word {
 		word.Sent = ps.history(q, spans)
 	}
 	for i, reached := range q.Reached {
+		if ps.forgotten(q, i) {
+			word.Heads = append(word.Heads, reached)
+			if q.Box == mail.Inbox {
+				word.Acknowledged[i] = reached
+			}
+			continue
+		}
 		word.Heads = append(word.Heads, min(reached, call.Number(ps.Ledger.Get(q.Box, q.Streams[i]).Head.Number)))
 	}
 	if q.Again {
@@ -154,6 +161,12 @@ func (ps *Polls) history(q *call.Question, limit int) *call.Sent {
 		top = mail.SignedRank{} // so that members agree while another client of the asker's is sending
 	}
 	return &call.Sent{Top: top, Awaited: awaited}
+}
+
+// forgotten reports whether the section may have forgotten a stream that an asker has had receipts for, or is
+// acknowledging. It had then come as far as the asker says, who must not take its absence for a rollback.
+func (ps *Polls) forgotten(q *call.Question, stream int) bool {
+	return (q.Box == mail.Outbox || len(q.Acks) > 0) && ps.Ledger.Forgotten(q.Box, q.Streams[stream])
 }
 
 func (ps *Polls) markOutbox(q *call.Question, answer *call.Word) {

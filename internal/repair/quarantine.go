@@ -100,6 +100,9 @@ func (r *Repair) Quarantine(state quorum.Hash, reports []quorum.Hash) (quorum.Ha
 			case record.Hearsay || r.inDoubt(record, r.soon()):
 				r.believe(record, r.witnessed(record, reports), r.soon())
 			}
+			if record.Ends > 0 {
+				record.Ends = r.witnessedEnd(record, reports)
+			}
 			if record.Summary != before {
 				changes = append(changes, merkle.Record{Key: d.Key, Value: wire.Encode(record)})
 			}
@@ -115,6 +118,7 @@ func (r *Repair) Quarantine(state quorum.Hash, reports []quorum.Hash) (quorum.Ha
 
 // review checks the marks of a proposed box. It notes one that leaves unmarked what this node cannot vouch for itself.
 func (r *Repair) review(c *Copy, w *want) error {
+	c.reviewEnd(w)
 	if outbox := w.to; outbox.Box == mail.Outbox {
 		excused := outbox.Doubt == stream.Unconfirmed && outbox.Held() > 0
 		if !excused && !confirms(w.from, outbox) && r.unconfirmed(outbox, nil, r.env.Now) {
@@ -137,11 +141,14 @@ func (r *Repair) review(c *Copy, w *want) error {
 }
 
 // NeedsWitnesses reports whether a copy for the purpose Proposal has met a box that only the reports can vouch for.
-func (c *Copy) NeedsWitnesses() bool { return len(c.unwitnessed) > 0 }
+func (c *Copy) NeedsWitnesses() bool { return len(c.unwitnessed)+len(c.ending) > 0 }
 
 // Witnessed reports whether they do. Each copy is of a different member's report.
 func (r *Repair) Witnessed(proposal *Copy, reports []*Copy) bool {
 	roots := rootsOf(reports)
+	if !r.endsWitnessed(proposal, roots) {
+		return false
+	}
 	return !slices.ContainsFunc(proposal.unwitnessed, func(record *stream.Record) bool {
 		if record.Box == mail.Outbox {
 			return r.unconfirmed(record, roots, r.env.Now)

@@ -74,6 +74,7 @@ type Accounts struct {
 	// DiskFull says that the disk itself has no room, whoever has filled it. Then no part has any.
 	// Until DiskSpent there is still some for what the node's fellows have taken in.
 	DiskFull, DiskSpent bool
+	Shortages           Shortages
 
 	limits Limits
 	ledger *stream.Ledger
@@ -91,6 +92,10 @@ type Accounts struct {
 	hashes   int64 // the part of that which the ledger can do without
 	grown    bool  // since Trim last looked
 	senders  map[name]int64
+
+	waiting  int64 // the bodies in outboxes
+	finished finished
+	ending   int // inboxes whose sources have closed them, and that are not yet due
 }
 
 // Open charges for all that is in a ledger. Changed must be told of every change from then on.
@@ -100,6 +105,7 @@ func Open(ledger *stream.Ledger, limits Limits) *Accounts {
 		pairs: map[name]account{}, writers: map[name]int{}, dropped: map[name]int64{}, senders: map[name]int64{}, rules: newRules(),
 		devices:   devices{lists: map[address.Address]*deviceList{}, ahead: map[name]int64{}},
 		mailboxes: map[name]mailbox{},
+		finished:  finished{{}, {}},
 	}
 	var ruling []*stream.Entry
 	ledger.Each(address.Prefix{}, func(_ stream.Slot, e *stream.Entry) bool {
@@ -124,9 +130,12 @@ func (a *Accounts) Changed(before, after *stream.Entry) {
 }
 
 func (a *Accounts) charge(before, after *stream.Entry) {
+	a.countFinished(before, -1)
+	a.countFinished(after, 1)
 	overhead, bodies := after.Overhead()-before.Overhead(), after.Bytes-before.Bytes
 	if after.Box == mail.Outbox {
 		a.outboxes, a.hashes, a.grown = a.outboxes+overhead, a.hashes+after.HashBytes()-before.HashBytes(), a.grown || overhead > 0
+		a.waiting += bodies
 		add(a.senders, nameOf(a, after.Stream.Sender), overhead)
 		return
 	}
@@ -150,7 +159,7 @@ func (a *Accounts) charge(before, after *stream.Entry) {
 	add(a.writers, nameOf(a, after.Stream.Recipient), int(min(now.unread, 1)-min(old.unread, 1)))
 }
 
-func add[T int | int64](sums map[name]T, owner name, more T) {
+func add[K comparable, T int | int64](sums map[K]T, owner K, more T) {
 	if more == 0 {
 		return
 	}

@@ -35,7 +35,7 @@ func (s *Summary) Guarantees(number uint64) bool {
 
 // Suspect puts a stream's outbox in doubt.
 func (l *Ledger) Suspect(name mail.Stream) {
-	if before := l.Get(mail.Outbox, name); before.Doubt == Sure {
+	if before := l.Get(mail.Outbox, name); before.Doubt == Sure && l.Refuses(before) == nil {
 		e := l.edit(before)
 		e.Doubt = Suspected
 		l.save(e.Slot(), before, e)

@@ -14,8 +14,24 @@ import (
 // it nor counts as a witness to it, until live evidence or a root confirms it. A root may have an inbox's mail as hearsay too.
 // The one exception is a position that the recipient has acknowledged, for which a member signs on the recipient's word.
 
+// codeHearsay also gives the box's end, which no box with hearsay has. The other fields must have been coded.
 func (s *Summary) codeHearsay(c *wire.Coder) {
-	if c.Bool(&s.Hearsay); s.Hearsay {
+	const hearsay, ending uint8 = 1, 2
+	var kind uint8
+	if s.Hearsay {
+		kind = hearsay
+	} else if s.Ends > 0 && s.Finished() {
+		kind = ending
+	}
+	wire.Small(c, &kind, ending)
+	if c.Reading() {
+		s.Hearsay, s.Ends = kind == hearsay, 0
+	}
+	if kind == ending {
+		s.Ends.Code(c)
+		c.Require(s.Ends > 0 && s.Finished(), "a box ends that is not finished")
+	}
+	if s.Hearsay {
 		s.Firsthand.Code(c)
 		c.Require(s.Firsthand.Number <= s.Attested().Number, "what is firsthand lies beyond the hearsay")
 	}

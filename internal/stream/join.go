@@ -115,6 +115,12 @@ func (l *Ledger) Join(records ...*Record) *Record {
 			joined.Released, joined.Ack = r.Released, r.Ack
 		}
 	}
+	joined.Ends = 0
+	for _, r := range records {
+		if r.Ends > 0 && r.Head == joined.Head && !joined.EndsBy(r.Ends) {
+			joined.Ends = r.Ends
+		}
+	}
 	return &joined
 }
 
@@ -154,6 +160,7 @@ func (l *Ledger) Set(slot Slot, r *Record) {
 	l.release(slot, e, r.Released)
 	e.Forked, e.Ack, e.Certified, e.Certificate = r.Forked, r.Ack, r.Certified, certificate
 	e.Hearsay, e.Firsthand, e.Doubt, e.Top = r.Hearsay, r.Firsthand, r.Doubt, r.Top
+	e.Ends = r.Ends
 	if !e.Empty() || !before.Empty() {
 		l.save(slot, before, e)
 	}

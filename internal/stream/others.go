@@ -31,7 +31,7 @@ func (l *Ledger) Others(e *Entry) uint64 {
 	if slices.ContainsFunc(l.Pending(&e.Stream), func(nonce [8]byte) bool { return nonce != e.Stream.Nonce }) {
 		return mail.Unsettled
 	}
-	return l.Past(&e.Stream).Sum ^ e.share()
+	return l.Past(&e.Stream).Sum ^ e.share() ^ l.closedShare()
 }
 
 // Outranked reports whether a message finds its outbox idle, and would be read before mail that another stream has had.

@@ -28,6 +28,12 @@ func (e *Entry) hashes() uint64 {
 // HashBytes is the part of Overhead that Trim can free.
 func (e *Entry) HashBytes() int64 { return int64(e.hashes()) * hashRecord }
 
+func (l *Ledger) dropHashes(slot Slot, e *Entry) {
+	for back := range e.hashes() {
+		l.store.Delete(bodyKey(slot, e.Released.Number-back))
+	}
+}
+
 // Trim drops the hashes of the next few outboxes that hold no mail.
 func (l *Ledger) Trim() {
 	lo, hi := kv.Key(kv.Entries), kv.Beyond(kv.Key(kv.Entries))
@@ -48,9 +54,7 @@ func (l *Ledger) Trim() {
 	})
 	for _, before := range idle {
 		slot, e := before.Slot(), l.edit(before)
-		for back := range e.hashes() {
-			l.store.Delete(bodyKey(slot, e.Released.Number-back))
-		}
+		l.dropHashes(slot, e)
 		e.trimmed = e.Released.Number
 		l.save(slot, before, e)
 	}

@@ -25,9 +25,9 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 - [RB1](RB1.md): If every disk of a section is restored from before its last handover, and its neighbours know the later key, the section stops until a disk with that key's state returns, or its operators fork the key on purpose. (`TestASectionThatHasLostItsLatestRootTakesMailAgain`)
 - [RB2](RB2.md): If every disk of a recipient's section is restored and its senders' sections are not, those who had written to it since the backup get no more receipts for that recipient, and are not told why. (`TestAStreamHasAnOutcomeAfterOnlyItsRecipientsSectionIsRolledBack`)
 - [BJ5](BJ5.md): A new network's section of 25 begins only once 21 of its founders are up, so five that are absent or hostile keep it waiting until the others are started with `--without`. `status` names them, and nothing is lost. (`TestASectionIsFoundedBesideASilentThird`)
-- [ST1](ST1.md): A section with the default 8 GiB takes about 1.5 million streams in all, from honest senders or from a flood. It then refuses new streams, before acceptance and without losing mail, and so all mail from clients that start afterwards, until its operators give their nodes more disk. (`TestFinishedStreamsLeaveTheDisk`)
+- [ST9](ST9.md): Once a section has forgotten inboxes, a reader's count of missed mail is short by the letters in those. Gaps within a stream are still told, and nothing is lost. A gateway's own key log is never forgotten, but a stranger's letters to it are, and can then hide from one copy of the gateway that another has cleaned the log during its reading. (`TestMissedMailIsCountedInASectionThatForgets`)
 - [DX4](DX4.md): With 3 GiB of mail that nobody reads, a stranger can make a section refuse new senders until its operators give it more disk, and with a hostile member of any section, or very many identities, refuse all. Nothing is lost, but what a section had accepted before it heard waits for that room. (`TestMailThatNobodyReadsDoesNotStopOtherMail`)
-- [RM2](RM2.md): A hostile member, or more slowly a stranger, can open some two million streams in a section, after which nobody there can open another until the operators give more disk. Streams that are open go on, and nothing is lost. (`TestIdentitiesThatWereMadeKnownCannotKeepOthersFromOpeningStreams`)
+- [RM2](RM2.md): A hostile member, or more slowly a stranger, can open some two million streams in a section, after which nobody there can open another for 60 hours or, if those have no date, until the operators give more disk. Streams that are open go on, and nothing is lost. (`TestIdentitiesThatWereMadeKnownCannotKeepOthersFromOpeningStreams`)
 - [K30](K30.md): Sending is free, so a flood of valid mail slows a section, and from many hundreds of addresses makes it refuse honest mail for as long as it lasts. That is before acceptance, so nothing is lost. (`TestAFloodOfValidMailTurnsNobodyElseAway`)
 - [K26](K26.md): If a section is cut off or switched off for over about five hours, its mail waits until the operator runs `lanternet checkpoint`. None is lost. (`TestAnOutageLongerThanAKeysLifeHealsByItself`)
 - [K27](K27.md): If the holders of the offline keys do not renew the network file before it expires, no new client or node can start, and no expired section can be revived, until they do. If they have lost those keys, that is for good. (`TestANewClientStartsAfterTheNetworkFileHasExpired`)

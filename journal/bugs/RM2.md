@@ -6,9 +6,9 @@ State: open.
 
 **How it showed.** Fifty identities open a stream each while there is room, and then more, until the outboxes' part of the disk is full.
 
-**Cause.** A head is kept for good, identities are free, and an identity that is known may always have 64 KiB of heads. [RM5](RM5.md) was the quicker way.
+**Cause.** A head is kept for 60 hours, and for good if its stream [has no date](../closing.md), identities are free, and an identity that is known may always have 64 KiB of heads. [RM5](RM5.md) was the quicker way.
 
-**Known issue.** A hostile member, or more slowly a stranger, can open some two million streams in a section, after which nobody there can open another until the operators give more disk. Streams that are open go on, and nothing is lost.
+**Known issue.** A hostile member, or more slowly a stranger, can open some two million streams in a section, after which nobody there can open another for 60 hours or, if those have no date, until the operators give more disk. Streams that are open go on, and nothing is lost.
 
 **Test.** `TestIdentitiesThatWereMadeKnownCannotKeepOthersFromOpeningStreams`, which is expected to fail.
 

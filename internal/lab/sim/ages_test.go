@@ -9,7 +9,6 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/clientcore"
 	"github.com/lanternet/lanternet/internal/kv"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
@@ -26,10 +25,16 @@ type ages struct {
 
 func newAges(t *testing.T, nodes int, prefixes ...string) *ages {
 	t.Helper()
+	return newAgesOn(t, 0, nodes, prefixes...)
+}
+
+func newAgesOn(t *testing.T, disk int64, nodes int, prefixes ...string) *ages {
+	t.Helper()
 	params := Small()
 	params.Silence = 100 * time.Second // so that a member can miss several handovers, and keep its seat
 	params.Renewal, params.Lifetime, params.Grace, params.Skew = 20*time.Second, 2*time.Minute, 10*time.Second, 2*time.Second
 	setup := Setup{Seed: 1, Params: params, Anchors: 1, Latency: 30 * time.Millisecond, Sync: time.Millisecond, Resend: true}
+	setup.DiskBytes = disk
 	for _, prefix := range prefixes {
 		setup.Sections = append(setup.Sections, Section{Prefix(prefix), nodes})
 	}
@@ -206,20 +211,6 @@ func TestAPartitionOfThreeWeeks(t *testing.T) {
 	a.chat(a.hour, recorded, waiting)
 	result := a.finish()
 	a.must(result.Receipts == result.Messages, "%d of %d messages have a receipt", result.Receipts, result.Messages)
-}
-
-func TestFinishedStreamsLeaveTheDisk(t *testing.T) {
-	t.Parallel()
-	a := newAges(t, 5, "0", "1")
-	s, other := a.pair("0", "1"), a.pair("0", "1")
-	s.Send(1, 100)
-	a.chat(a.day, other)
-	a.finish()
-	var err error
-	if outboxes, inboxes := a.holders(mail.Outbox, s.name), a.holders(mail.Inbox, s.name); outboxes+inboxes > 0 {
-		err = fmt.Errorf("a day after it was read, %d nodes keep the stream's outbox and %d its inbox", outboxes, inboxes)
-	}
-	knownbug.Expect(t, "ST1", "nodes keep the stream's outbox", err)
 }
 
 // Twelve pairs write to each other in every hour, and a node is replaced in every six. Each day a sender vanishes, and a new one comes.

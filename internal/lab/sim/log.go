@@ -42,15 +42,15 @@ func describe(message peer.Message) string {
 	case *peer.Answer:
 		gist = inside(&m.Cargo)
 	case *peer.Parcel:
-		gist = fmt.Sprintf("#%x %d token %x messages %d", m.Stream.Nonce[:2], m.Number, uint16(m.Token), len(m.Messages))
+		gist = fmt.Sprintf("#%x %d token %x messages %d", m.Stream.Nonce[6:], m.Number, uint16(m.Token), len(m.Messages))
 	case *peer.Outcome:
 		gist = fmt.Sprintf("links %d", len(m.Links))
 	case *peer.Forward:
 		if len(m.Messages) > 0 {
-			gist = fmt.Sprintf("#%x %d", m.Messages[0].Stream.Nonce[:2], m.Messages[len(m.Messages)-1].Number())
+			gist = fmt.Sprintf("#%x %d", m.Messages[0].Stream.Nonce[6:], m.Messages[len(m.Messages)-1].Number())
 		}
 	case *peer.Deferred:
-		gist = fmt.Sprintf("#%x %d delay %d", m.Stream.Nonce[:2], m.Number, m.Delay)
+		gist = fmt.Sprintf("#%x %d delay %d", m.Stream.Nonce[6:], m.Number, m.Delay)
 	case *peer.Greeting:
 		gist = fmt.Sprintf("token %x after %d", uint16(m.Token), m.After)
 	case *peer.Accepted:
@@ -64,7 +64,7 @@ func describe(message peer.Message) string {
 	case *peer.Propose:
 		gist = fmt.Sprintf("%v round %d", m.Key, m.Round)
 		for _, item := range m.Items {
-			gist += fmt.Sprintf(" #%x/%d/%d", item.Stream.Nonce[:2], item.Box, item.Position.Number)
+			gist += fmt.Sprintf(" #%x/%d/%d", item.Stream.Nonce[6:], item.Box, item.Position.Number)
 		}
 	case *peer.Prepare:
 		gist = fmt.Sprintf("%v snapshot %x", m.Key, m.Snapshot.Root[:4])
@@ -129,5 +129,5 @@ func (h *logHandler) Handle(_ context.Context, r slog.Record) error {
 }
 
 func claimed(a *mail.Attestation) string {
-	return fmt.Sprintf("#%x %d under %v", a.Stream.Nonce[:2], a.Position.Number, a.Key)
+	return fmt.Sprintf("#%x %d under %v", a.Stream.Nonce[6:], a.Position.Number, a.Key)
 }

@@ -97,6 +97,7 @@ type outflow struct {
 	queue    []*note // that have no receipt
 	follows  []*note // for the next
 	restored bool
+	ended    error // why it was abandoned
 }
 
 func (w *World) newPerson(devices int) *person {
@@ -204,7 +205,9 @@ func (l *life) write(to *person, size int) {
 		if last != nil {
 			before = last.core
 		}
-		o = l.open(l.machine.OpenStream(&l.identity, mail.Stream{Sender: l.secret.Public(), Recipient: to.address, Nonce: [8]byte(nonce[:])}, before))
+		name := mail.Stream{Sender: l.secret.Public(), Recipient: to.address}
+		name.Nonce = mail.Dated([8]byte(nonce[:]), mail.EpochAt(w.Network, w.Now()))
+		o = l.open(l.machine.OpenStream(&l.identity, name, before))
 		o.follows = slices.DeleteFunc(slices.Clone(to.inbound), func(n *note) bool { return n.from.person != l.person || !n.accepted })
 		if last != nil && !l.forgetful {
 			o.follows = append(o.follows, last.follows...)
@@ -221,7 +224,7 @@ func (l *life) write(to *person, size int) {
 		signed.Message = mail.Message{Stream: name, After: after, Salt: salt, Payload: make([]byte, max(size, 4))}
 		binary.BigEndian.PutUint32(signed.Message.Payload, uint32(n.id))
 		signed.Position = signed.Message.Sign(w.Network, l.secret)
-		w.log.Info("sim: signed", "note", n, "stream", fmt.Sprintf("#%x", name.Nonce[:2]), "number", signed.Position.Number)
+		w.log.Info("sim: signed", "note", n, "stream", fmt.Sprintf("#%x", name.Nonce[6:]), "number", signed.Position.Number)
 		return signed
 	}
 	w.figures.Messages++
@@ -256,7 +259,7 @@ func (o *outflow) hear(result clientcore.Result) {
 		if w.note("abandoned stream", "device", o.l.device.name, "notes", o.queue); !o.l.forgetful {
 			w.fail(Durable, "%s gave up %v, though it was never an old copy: %v", o.l.device.name, o.queue, r.Reason)
 		}
-		o.queue, o.l.dir.closed[o.core.Name()] = nil, true
+		o.queue, o.ended, o.l.dir.closed[o.core.Name()] = nil, r.Reason, true
 	}
 }
 

@@ -32,7 +32,7 @@ type Stream struct {
 	cheat *cheat
 }
 
-func (s *Stream) String() string { return fmt.Sprintf("%v>%v#%x", s.from, s.to, s.name.Nonce[:2]) }
+func (s *Stream) String() string { return fmt.Sprintf("%v>%v#%x", s.from, s.to, s.name.Nonce[6:]) }
 
 // Open starts a stream.
 func (a *App) Open(to *App) *Stream {

@@ -1,0 +1,21 @@
+package call
+
+import "time"
+
+// Allowance is one part of a node's disk.
+type Allowance struct {
+	Used int64 `json:"used_bytes"`
+	// Limit is the use from which the node refuses some mail.
+	Limit int64 `json:"limit_bytes"`
+}
+
+// Room is how much of its disk a node has used, and what its section has done about that.
+type Room struct {
+	Inboxes  Allowance `json:"inboxes"`
+	Outboxes Allowance `json:"outboxes"`
+	Waiting  Allowance `json:"waiting"` // for mail that awaits its receipt
+	// Remembers is the time from which the section has forgotten no stream, or zero if it has forgotten none at all.
+	Remembers time.Time `json:"remembers_since,omitzero"`
+	// Refusal says which mail is refused for lack of room, and why. It is empty if none is.
+	Refusal string `json:"refusal,omitempty"`
+}

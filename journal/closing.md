@@ -1,0 +1,48 @@
+# Closing streams
+
+**Decision.** A section forgets only what it will refuse for ever, only when over a third of its members need the room, and only at a handover. [peer-protocol.md](../docs/peer-protocol.md#closing-streams) has the rules.
+
+## The problem
+
+Heads stayed for good ([streams.md](streams.md)). At the target's 15,000 streams an hour a section refused new ones after four days (calculated), while `/readyz` passed. With 8 MB, run 1,339 of `send` was refused, though the mailbox was empty.
+
+## What stands for the streams that have gone
+
+| Option | Verdict |
+|---|---|
+| A tombstone for each stream | At most four times smaller than a head ([ST1](bugs/ST1.md)). |
+| A record for each sender and recipient | It would keep the counts of missed mail. But one-off identities fill the disk as before. |
+| A closing time in the stream's name, as once before | It changes every signed format, and closes streams that need not be. |
+| **An hour in the nonce, and one horizon for the section** | Chosen. No signed format changes. A random nonce has no date, or one centuries ahead, so older streams stay open. About two in a million for each year of a network's age look older, and can be refused. |
+
+## How members agree
+
+Boxes only ever grow, and a closing state must cover the members' reports. A deletion fits neither.
+
+| Option | Verdict |
+|---|---|
+| Each member forgets by itself | Repair brings the box back, and no state covers the reports. |
+| The leader leaves boxes out of the closing state | Every rule for covering gets an exception, and the difference is fetched while mail waits. |
+| The next root is the state without all that is old and finished | Each voter reads three million records while mail waits. |
+| **Members mark boxes beforehand, and the next root is the state without the marked** | Chosen. Marks are made in the background, and need over a third of the reports, as hearsay does. A voter finds them among its own marks and its differences from the state. |
+
+## How an inbox forgets
+
+An earlier model had a low-water mark in each link, with a list of exceptions. Anyone can overflow such a list by keeping old streams busy, and links are signed, so it was not built. The destination asks about single streams instead, which is also how it has a source with room close them.
+
+It then needs no memory at all, once every certificate has expired. Reading the rules for stranded mail showed one more way back: a neighbour honours the certificates of a stopped section's last *two* keys. So a source attests a closing only one key later.
+`TestClosingLosesAndRepeatsNothing`, in `model`, searches one stream's life, and fails each of eight weaker rules. It was written just after the first draft of the code, and changed none of its rules.
+
+## What went wrong
+
+- The first draft added a floor to every pair's rank, so that new mail would follow the unread mail of closed streams. Ranks became times meanwhile. What is left is that a section which has closed anything never says that a stream has no others, so its readers drain once for each new stream.
+- A reader that had never flushed could not, once its streams were forgotten: it took their absence for a rollback. The simulator found that. Members now answer that a forgotten stream has come as far as the asker says.
+
+## What it costs
+
+- A sender that returns after its stream has been closed gets no receipt, even if its message never left.
+- [Counts of missed mail](bugs/ST9.md) come from the heads, and so fall. A gateway's key log depends on them, so its streams have no date.
+- [A flood of streams with no date](bugs/RM2.md) still fills a section for good.
+- A node that was away for days keeps the mail that it then held unread, as mail that its source cannot certify again, and goes on asking about it.
+- A flush can be confirmed early, for a letter that arrives days late in a section that forgets, in the moment before a quorum has it.
+- The pause of a handover that prunes the target's 32,000 boxes has not been measured.
