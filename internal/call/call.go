@@ -45,6 +45,8 @@ type Send struct {
 	// Recount is for a sender that has found messages in its stream of which it knows nothing. It hands over one message, and is told
 	// what was delivered from that number on. The refusal is mail.ErrPending while that is open, and mail.ErrConflict if the member cannot say.
 	Recount bool
+	// WantsBusy asks for the section's word that it is busy. That may take one more Waiting, even after Accepted.
+	WantsBusy bool
 	// Capped is the node's own word, and no client's, that it has used up its bandwidth. It then takes no message that it does not hold.
 	Capped bool
 }
@@ -159,6 +161,8 @@ type Hangup struct{}
 type Waiting struct {
 	// Full says that the section takes mail no faster, so the client should hold back its other messages too.
 	Full bool
+	// Busy, if set, proves that the section is loaded. A call that wants it is given it once.
+	Busy *mail.Busy
 }
 
 // Accepted carries an attestation of the outbox's. The first need not be Kept, and then promises nothing. One that is follows if the receipt is late.
@@ -249,13 +253,7 @@ type Steps struct {
 type Ping struct{}
 
 // Pong answers a Ping.
-type Pong struct {
-	// Rest is for how long the node asks to be left alone, since its machine is full. Its open calls go on.
-	Rest time.Duration
-}
-
-// MaxRest bounds that.
-const MaxRest = 5 * time.Minute
+type Pong struct{}
 
 // Done ends a call that has nothing to say.
 type Done struct{}

@@ -8,7 +8,6 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/clientcore"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 // heldBehindDarkStreams returns the longest time for which a client keeps a new stream back, while ever more of its
@@ -47,6 +46,7 @@ func TestStreamsForADarkSectionHoldBackNoOtherThoughSomeMembersSayFull(t *testin
 	if held := heldBehindDarkStreams(t, 0); held > 0 {
 		t.Errorf("with no liars, a stream was kept back for %v", held)
 	}
-	held := heldBehindDarkStreams(t, 4)
-	knownbug.Expect(t, "WL1", "kept back", knownbug.If(held > 30*time.Second, "a stream was kept back for %v", held))
+	if held := heldBehindDarkStreams(t, 4); held > 30*time.Second {
+		t.Errorf("a stream was kept back for %v", held)
+	}
 }

@@ -43,8 +43,7 @@ type rig struct {
 	proves bool
 	// dead members answer no pings.
 	dead       map[chain.Contact]bool
-	rests      map[chain.Contact]time.Duration // that members ask for
-	unanswered []call.ID                       // the pings to the dead
+	unanswered []call.ID // the pings to the dead
 }
 
 func newRig(t *testing.T, id clientcore.Identity, entropy uint64) *rig {
@@ -84,7 +83,7 @@ func (r *rig) step(inputs ...clientcore.Input) {
 			r.trace = append(r.trace, fmt.Sprintf("%v %T %s", r.now, c.Request, c.To.API))
 			if _, ping := c.Request.(call.Ping); ping {
 				if !r.dead[c.To] {
-					inputs = append(inputs, clientcore.Answer{Call: c.ID, Event: call.Pong{Rest: r.rests[c.To]}})
+					inputs = append(inputs, clientcore.Answer{Call: c.ID, Event: call.Pong{}})
 				} else {
 					r.unanswered = append(r.unanswered, c.ID)
 				}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/wire"
-	"github.com/lanternet/lanternet/mail"
 )
 
 // errMute is the fault of a node that does not do its part in time.
@@ -32,16 +31,13 @@ const (
 type member struct {
 	chain.Contact
 
-	roundTrip time.Duration // the shortest seen
-	told      time.Time     // when it last said to wait, unless another then served at once
-	watch     watch         // over the calls that it keeps open
-	lost      time.Time     // when such a ping last failed
-	rest      time.Duration // that it last asked for
-	rested    time.Time     // when
-	probed    bool
-	strikes   int
-	faulted   time.Time
-	bench     time.Duration // the gravest of its faults since it was last benched
+	roundTrip  time.Duration // the shortest seen
+	unanswered time.Time     // when the first call was made since it last answered one
+	watch      watch         // over the calls that it keeps open
+	probed     bool
+	strikes    int
+	faulted    time.Time
+	bench      time.Duration // the gravest of its faults since it was last benched
 }
 
 func newMember(contact chain.Contact) *member {
@@ -65,9 +61,6 @@ func (m *member) fault(now time.Time, err error) {
 		bench = benchMute
 	case errors.Is(err, wire.ErrMalformed), errors.Is(err, chain.ErrInvalid) && !errors.Is(err, chain.ErrRetired):
 		bench = benchLiar
-	}
-	if bench != benchMute && !errors.Is(err, errTimeout) && !errors.Is(err, mail.ErrUnavailable) { // or it is there, and as full as it was
-		m.rest = 0
 	}
 	if !m.benched(now) {
 		m.strikes, m.bench = m.strikes+1, 0

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/timer"
 	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -34,17 +35,20 @@ var errNoMember = errors.New("no member of the section is left to try")
 
 // section knows the members of the client's own section, and which serve well.
 type section struct {
-	rota        rota
-	recheckedAt time.Time // when a member was last asked whether its rest still stands
-	calm        time.Time // until when no member is asked whether it needs rest, since one has said no
-	m           *Machine
-	seeds       []*member
-	anchors     []*member
-	key         chain.Trusted // whose census this is; zero until one is known
-	members     []*member     // those with an API, in seat order
-	moves       chain.Moves
-	accepting   estimate
-	lot         uint64 // orders the members for scattered; zero until it is drawn
+	m         *Machine
+	seeds     []*member
+	anchors   []*member
+	key       chain.Trusted // whose census this is; zero until one is known
+	members   []*member     // those with an API, in seat order
+	moves     chain.Moves
+	accepting estimate
+	lot       uint64 // orders the members for scattered; zero until it is drawn
+
+	busyPeriod time.Time // of the latest word that the section is busy
+	busyUntil  time.Time
+	probed     time.Time // when a stream last asked again for what an honest member should have
+	watched    time.Time // when a member that holds a call was last pinged
+	pinging    estimate  // how long such pings take
 
 	race      *race // nil unless a refresh is under way
 	refreshed time.Time
@@ -137,17 +141,6 @@ func (s *section) current() bool { return s.key.Ref == s.m.trust.head().Ref }
 
 // witnesses is the least number of members that includes an honest one.
 func (s *section) witnesses() int { return s.m.trust.head().Roster.Witnesses() }
-
-// full reports whether so many members have lately said to wait that it must be true.
-func (s *section) full() bool {
-	told := 0
-	for _, m := range s.members {
-		if s.m.now.Sub(m.told) < toldFor {
-			told++
-		}
-	}
-	return told >= s.witnesses()
-}
 
 func (s *section) has(m *member) bool { return slices.Contains(s.members, m) }
 
@@ -266,11 +259,10 @@ func (s *section) probe(m *member, pings int) {
 
 func (s *section) ping(m *member, times int, first bool) {
 	start := s.m.now
-	ask(s.m, nil, m, call.Ping{}, pingTime, func(pong call.Pong, err error) {
+	ask(s.m, nil, m, call.Ping{}, pingTime, func(_ call.Pong, err error) {
 		if err != nil {
 			m.fault(s.m.now, err)
 		} else {
-			m.asksRest(s.m.now, pong)
 			m.roundTrip = min(m.roundTrip, s.m.now.Sub(start))
 		}
 		if err == nil && times > 1 {
@@ -286,16 +278,15 @@ func (s *section) ping(m *member, times int, first bool) {
 // keepUp keeps the connection warm and the section's key fresh, so that a send waits for neither.
 // It also lets some members be measured again, in case a busy moment made them seem far.
 func (s *section) keepUp() {
-	best := s.best(nil)
-	if best != nil && best.resting(s.m.now) { // all this only saves time, so one member's word is enough
+	if s.busy() {
 		s.m.set(&s.upkeep, nil, s.m.jitter(upkeepEvery), s.keepUp)
 		return
 	}
 	for range min(waveSize/2, len(s.members)) {
 		s.members[s.m.rand.IntN(len(s.members))].probed = false
 	}
-	if best != nil && !s.pinging() {
-		s.listen(best)
+	if best := s.best(nil); best != nil {
+		s.knock(best)
 	}
 	s.survey()
 	s.refreshSoon()
@@ -312,6 +303,9 @@ func (s *section) bench(m *member, err error) {
 // fault benches a member, and looks whether the section has changed, which would explain it.
 func (s *section) fault(m *member, err error) {
 	s.bench(m, err)
+	if s.busy() && (errors.Is(err, mail.ErrUnavailable) || errors.Is(err, mail.ErrElsewhere)) {
+		s.refreshUnless(mail.BusyPeriod) // load explains neither
+	}
 	s.refreshSoon()
 }
 

@@ -62,24 +62,6 @@ func TestAClientThatIsToldToWaitCallsOthersSlowlyAndThenSeldom(t *testing.T) {
 	}
 }
 
-// Those who said to wait may have lost power since, which leaves their calls open.
-func TestAClientThatWasToldToWaitDoesNotWaitLongForASilentMember(t *testing.T) {
-	r := newRig(t, clientcore.Identity{Resend: time.Second}, 1)
-	r.backlog(0, 1)
-	answered := 0
-	for end := r.now.Add(30 * time.Second); r.now.Before(end); r.wait(100 * time.Millisecond) {
-		for ; answered < len(r.offered()); answered++ {
-			r.answer(answered, call.Waiting{})
-		}
-	}
-	for len(r.offered()) == answered {
-		r.wait(100 * time.Millisecond)
-	}
-	if r.wait(8 * time.Second); len(r.offered()) < answered+2 {
-		t.Error("it has called nobody else for 8 s")
-	}
-}
-
 // Those who said to wait before the outage may be dead, and any third of the rest may be silent.
 func TestAClientStartsOverOnceItsSectionsKeyHasExpired(t *testing.T) {
 	r := newRigOf(t, 25, clientcore.Identity{Resend: time.Second}, 1)
@@ -125,7 +107,7 @@ func TestAClientThatIsToldToWaitCallsAFullSizedSectionInPairs(t *testing.T) {
 			seconds = append(seconds, int(r.now.Sub(start).Round(time.Second)/time.Second))
 		}
 	}
-	if want := []int{0, 4, 4, 11, 11, 18, 18, 25, 25, 45, 65}; !slices.Equal(seconds, want) {
+	if want := []int{0, 4, 4, 11, 11, 18, 18, 25, 25, 50}; !slices.Equal(seconds, want) {
 		t.Errorf("it called at %v s, want %v", seconds, want)
 	}
 }
@@ -211,7 +193,7 @@ func TestWithAllRepliesFrozenTheBacklogChangesNothingThatIsSent(t *testing.T) {
 func TestAMemberThatSaysToWaitTooOftenIsLeftAtOnce(t *testing.T) {
 	r := newRig(t, clientcore.Identity{Resend: time.Second}, 1)
 	r.backlog(0, 1)
-	for range 3 {
+	for range 4 {
 		r.answer(0, call.Waiting{})
 	}
 	if r.wait(10 * time.Millisecond); len(r.offered()) != 2 {
@@ -287,25 +269,8 @@ func TestAnEarlierOverloadBuysLiarsNoTime(t *testing.T) {
 				seconds = append(seconds, int(r.now.Sub(start).Round(time.Second)/time.Second))
 			}
 		}
-		if want := []int{0, 4, 4, 11, 11, 18, 18, 25, 25, 45, 65}; !slices.Equal(seconds, want) {
+		if want := []int{0, 4, 4, 11, 11, 18, 18, 25, 25, 50}; !slices.Equal(seconds, want) {
 			t.Errorf("with full=%v, a new stream was offered at %v s, want %v", full, seconds, want)
-		}
-	}
-}
-
-// Then it sends accepted messages again only seldom, and asks for their receipts meanwhile, in case its member keeps them.
-func TestAClientRemembersThatItsSectionIsFullOnceALongWaitHasBorneItOut(t *testing.T) {
-	for _, full := range []bool{false, true} {
-		r := newRigOf(t, 25, clientcore.Identity{Resend: 5 * time.Second}, 1)
-		answered := r.overload(full)
-		signed := r.backlog(1, 1)[0]
-		r.wait(200 * time.Millisecond)
-		r.answer(answered, call.Waiting{Full: full})
-		r.wait(2 * time.Second)
-		r.answer(answered, call.Accepted{Attestation: r.attest(mail.Outbox, signed)})
-		r.wait(5 * time.Second)
-		if offers, asked := len(r.offered())-answered, len(made[call.Receipt](r)); offers == 1 != full || asked > 0 != full {
-			t.Errorf("with full=%v, a new stream was offered %d times in 7 s, and its receipt was asked for %d times", full, offers, asked)
 		}
 	}
 }

@@ -9,13 +9,13 @@ import (
 	"github.com/lanternet/lanternet/internal/clientcore"
 )
 
-// A quarter of the members are too starved to answer a ping, and the others ask for rest.
+// A quarter of the members are too starved to answer a ping.
 func TestAStarvedMemberCostsOneFurtherCall(t *testing.T) {
 	for entropy := range uint64(5) {
 		r, answered := newRigOf(t, 25, clientcore.Identity{Resend: time.Second}, entropy), 0
-		r.proves, r.rests, r.dead = true, map[chain.Contact]time.Duration{}, map[chain.Contact]bool{}
+		r.proves, r.dead = true, map[chain.Contact]bool{}
 		for seat, member := range r.chain.Census(r.chain.Genesis()).Members {
-			r.rests[member.Contact], r.dead[member.Contact] = 5*time.Minute, seat%4 == 1
+			r.dead[member.Contact] = seat%4 == 1
 		}
 		r.backlog(0, 1)
 		if r.keepWaiting(&answered, 4*time.Minute); answered > 17 {

@@ -106,6 +106,7 @@ func (m *Machine) judge(from *member, verdict error) error {
 // exchange is a call that is open.
 type exchange struct {
 	id     call.ID
+	to     *member
 	scope  *scope
 	single bool // it has one answer
 	limit  timer.Timer
@@ -115,8 +116,9 @@ type exchange struct {
 // open starts a call. After each event, the hearer must resume it or hang up.
 func (m *Machine) open(sc *scope, to *member, request call.Request, hear func(call.Event, error)) *exchange {
 	m.lastCall++
-	x := &exchange{id: m.lastCall, scope: sc, single: !Streams(request), hear: hear}
+	x := &exchange{id: m.lastCall, to: to, scope: sc, single: !Streams(request), hear: hear}
 	m.calls[x.id] = x
+	to.called(m.now)
 	for ; sc != nil; sc = sc.parent {
 		sc.calls = append(sc.calls, x)
 	}
@@ -144,6 +146,7 @@ func (in Answer) apply(m *Machine) {
 	if x == nil {
 		return
 	}
+	x.to.unanswered = time.Time{}
 	if x.single || in.Err != nil {
 		m.forget(x)
 	}
@@ -158,6 +161,9 @@ func (m *Machine) resume(x *exchange) {
 
 func (m *Machine) hangUp(x *exchange) {
 	if m.calls[x.id] != nil {
+		if !x.to.silent(m.now) {
+			x.to.unanswered = time.Time{} // it has had no time to answer
+		}
 		m.forget(x)
 		m.effects.Hangups = append(m.effects.Hangups, x.id)
 	}

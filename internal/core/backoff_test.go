@@ -128,14 +128,6 @@ func TestOnFullMachinesAQuestionIsLeftForAWhileToTheFirstMemberThatPollsForIt(t 
 	}
 }
 
-func TestASwampedMemberAsksForRestThoughItHasFewCalls(t *testing.T) {
-	t.Parallel()
-	w := newNetwork(t, 0).warm()
-	if w.runStrained(swamped, 20*time.Second, w.nodes[1]); w.turn(w.nodes[1]).Rest < 15*time.Second {
-		t.Errorf("it asks for %v", w.turn(w.nodes[1]).Rest)
-	}
-}
-
 // Its connections hold, and nothing comes from it for a minute and a half.
 func TestSwampedMembersWaitLongerBeforeTheyEvictOneThatMayBeStarved(t *testing.T) {
 	t.Parallel()

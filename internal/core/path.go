@@ -1,13 +1,13 @@
 package core
 
 import (
-	"time"
-
 	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/internal/busy"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/closing"
 	"github.com/lanternet/lanternet/internal/delivery"
 	"github.com/lanternet/lanternet/internal/inbox"
+	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/internal/mailbox"
 	"github.com/lanternet/lanternet/internal/outbox"
 	"github.com/lanternet/lanternet/internal/peer"
@@ -19,13 +19,14 @@ import (
 
 // messagePath holds the parts of the message path, and routes the events that concern more than one of them.
 type messagePath struct {
-	member   *delivery.Member
-	outbox   *outbox.Outbox
-	inbox    *inbox.Inbox
-	mailbox  *mailbox.Mailbox
-	polls    *poll.Polls
-	closing  *closing.Closing
-	pressure delivery.Pressure
+	member  *delivery.Member
+	outbox  *outbox.Outbox
+	inbox   *inbox.Inbox
+	mailbox *mailbox.Mailbox
+	polls   *poll.Polls
+	closing *closing.Closing
+	witness *busy.Witness
+	untold  busy.Calls
 }
 
 // newMessagePath returns a path that has picked up the boxes on disk.
@@ -34,6 +35,7 @@ func newMessagePath(parts delivery.Parts) *messagePath {
 	p := &messagePath{member: member, outbox: outbox.New(member), inbox: inbox.New(member), mailbox: mailbox.New(member)}
 	p.polls = poll.New(member, p.mailbox)
 	p.closing = closing.New(member)
+	p.witness, p.untold = busy.New(member), busy.Calls{}
 	parts.Ledger.Each(address.Prefix{}, func(slot stream.Slot, e *stream.Entry) bool {
 		p.touched(slot, &stream.Entry{}, e)
 		return true
@@ -78,12 +80,24 @@ func (p *messagePath) shed() {
 func (p *messagePath) hangup(id call.ID) {
 	p.polls.Hangup(id)
 	p.outbox.Hangup(id)
+	delete(p.untold, id)
 	p.mailbox.Hangup(id)
 }
 
-// rest returns how long clients should leave the node alone.
-func (p *messagePath) rest() time.Duration {
-	return p.pressure.Rest(p.member.Env, p.outbox.Calls()+p.mailbox.Calls()+p.polls.Calls())
+func (p *messagePath) send(id call.ID, request call.Send) {
+	if request.WantsBusy {
+		p.untold[id] = true
+	}
+	p.outbox.Send(id, request)
+}
+
+// announceLoad ends a turn. It has a loaded node sign that it is, and adds the section's word to the turn's replies.
+func (p *messagePath) announceLoad() {
+	e := p.member.Env
+	if e.Peak() > lag.Busy/2 {
+		p.witness.Attest()
+	}
+	e.Replies = p.untold.Tell(p.witness.Word(), e.Replies)
 }
 
 // release takes a receipt or an acknowledgement from another member.

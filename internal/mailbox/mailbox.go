@@ -70,6 +70,3 @@ func (mb *Mailbox) Hangup(id call.ID) {
 		mb.dismiss(r)
 	}
 }
-
-// Calls returns the number of clients' calls that are open.
-func (mb *Mailbox) Calls() int { return len(mb.readers) }

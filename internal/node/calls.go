@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 
 	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/call"
@@ -18,7 +17,6 @@ import (
 type calls struct {
 	inbox   *inbox
 	stopped chan struct{}
-	rest    atomic.Int64 // that of the last turn
 
 	mu   sync.Mutex
 	last call.ID

@@ -27,9 +27,6 @@ func (b *backend) Network() *chain.Network  { return b.file.current.Load() }
 func (b *backend) Traffic() transport.Stats { return b.peers.Stats() }
 func (b *backend) OverBandwidth() bool      { return !b.gate.open(time.Now()) }
 
-// Rest implements api.Rester.
-func (b *backend) Rest() time.Duration { return time.Duration(b.calls.rest.Load()) }
-
 func (b *backend) Tunnel(ctx context.Context, to chain.Contact) (net.Conn, error) {
 	return b.peers.Tunnel(ctx, to)
 }

@@ -99,9 +99,6 @@ func (o *Outbox) Hangup(id call.ID) {
 	}
 }
 
-// Calls returns the number of clients' calls that are open.
-func (o *Outbox) Calls() int { return len(o.sends) }
-
 // inOrder returns some errands in an order that does not depend on that of a map.
 func (o *Outbox) inOrder(which func(*errand) bool) (errands []*errand) {
 	for e := range maps.Values(o.errands) {

@@ -55,6 +55,3 @@ func (ps *Polls) Hangup(id call.ID) {
 		ps.dropQuestion(q)
 	}
 }
-
-// Calls returns the number of clients' calls that are open.
-func (ps *Polls) Calls() int { return len(ps.calls) }

@@ -45,8 +45,6 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 - [SD1](SD1.md): If most of a section restarts during a handover and a third of its members are hostile, mail can take somewhat over 30 s from the restart. Nothing is lost. (`TestMailIsInTimeThoughAllRestartInAHandoverBesideAHostileThird`)
 - [SD2](SD2.md): If so many leave that sections must merge and split again just after an outage, and a third of their members are hostile, mail can take somewhat over 30 s from the healing. Nothing is lost. No fix has been tried. (`make campaign`, rarely)
 - [RC2](RC2.md): If more mail piles up during an outage than the nodes can carry in 30 s, some of it arrives later than 30 s after the healing. No fix is possible but more CPU. (`TestABacklogOfAnySizeArrivesWithin30SecondsOfAHeal`)
-- [WL1](WL1.md): While a section is unreachable, a client with mail waiting for several recipients there can keep back its mail for healthy sections too, for minutes or until the outage ends. That takes a member of its own section that says it is full, falsely or in an overload. Nothing is lost. (`TestStreamsForADarkSectionHoldBackNoOtherThoughSomeMembersSayFull`)
-- [BM4](BM4.md): If a section's machines have been full for long and a third of its members are hostile, a sender or reader that was already waiting can get its receipt or mail up to about five minutes after the overload has ended. Nothing is lost. No fix has been tried for those. (`TestLiarsCannotProlongARestForAReaderThatWasWaiting`)
 - [LA2](LA2.md): A hostile leader that carries its accomplices' mail promptly can keep its place, and make other mail take a few seconds. That still arrives within the 30 s. Its members cannot tell it from an honest leader with hostile destinations. (`TestALeaderCannotKeepItsPlaceByRelayingForAnAccomplice`)
 - [LA5](LA5.md): A badly placed member can take the lead by claiming to be central, and mail then takes about 0.3 s longer. No fix has been tried. (`TestALeaderThatOnlyClaimsToBeCentralCostsAtMostHalfAsMuchAgain`)
 - [K45](K45.md): On full machines a crowd can have an honest leader passed over, and a burst for a section that is cut off may not all be accepted until it is back. These cost time and traffic, and no mail. No fix has been tried. (`former_demands_test.go`)

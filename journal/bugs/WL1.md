@@ -1,6 +1,6 @@
 # WL1. Once it is told "full", a sender with many streams to a dark section keeps back its other mail
 
-State: open.
+State: fixed.
 
 **Found by.** Someone who was running `make workloads`, on real processes.
 
@@ -11,13 +11,11 @@ The test shows it with no load: while 20 streams wait for a dark section and fou
 **Cause.** A stream that waits for a dark section keeps its place in [the client's window](../../docs/api.md#waiting), and each `waiting` without `full` makes up for that by adding one.
 But any member's `full` takes the window back to 1. It then needs as many such words as there are streams, each of which hears one in 20 s, or in the section's rest, and the next `full` undoes them again. The TypeScript client has the same rule.
 
-**Fix.** None.
+**Fix.** A stream gives up its place when it is told to wait without `full`, and also after 4 s unless [the section has signed that it is busy](../busy-word.md). Its further calls need no place. Liars that are called first still let only one stream go in each 4 s, until an honest member serves one promptly.
 
-**Test.** `TestStreamsForADarkSectionHoldBackNoOtherThoughSomeMembersSayFull` is expected to fail.
+**Test.** `TestStreamsForADarkSectionHoldBackNoOtherThoughSomeMembersSayFull`.
 
 **Cost.** None.
 
 **Tries that failed.** In the Go client, a stream took no place while a member that was at work on it had said `waiting` and not `full`. That cured the test's case. But if the four liars were the first to be called, the streams went one at a time, and the last waited 142 s.
 It also failed `TestAStreamThatWaitsForItsDestinationHoldsBackNoOther`, and it lets more calls through to a section that really is full, which was not measured. A whole cure must believe `full` only of more than a third, and has to pass `make collapse`.
-
-**Known issue.** While a section is unreachable, a client with mail waiting for several recipients there can keep back its mail for healthy sections too, for minutes or until the outage ends. That takes a member of its own section that says it is full, falsely or in an overload. Nothing is lost.

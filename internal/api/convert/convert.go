@@ -141,7 +141,7 @@ func EncodeDelivered(e *call.Delivered) *pb.Attested {
 // DecodeSendResponse returns an event of a call.Send.
 func DecodeSendResponse(d *Decoder, response *pb.SendResponse) call.Event {
 	if waiting := response.GetWaiting(); waiting != nil {
-		return call.Waiting{Full: waiting.GetFull()}
+		return decodeWaiting(d, waiting)
 	}
 	if accepted := cmp.Or(response.GetAccepted(), response.GetCertified()); accepted != nil { // only the signed claim can tell them apart
 		return call.Accepted{Attestation: Decode[mail.Attestation](d, accepted.GetAttestation())}

@@ -237,7 +237,7 @@ func (a *agent) againstFlow(kind Kind) tactic {
 	tactic, ok := map[Kind]tactic{
 		Censor: censor{pretender{a}}, Dawdle: dawdler{pretender{a}}, NeverRelay: hoarder{a}, ClaimFull: refuser{pretender{a}},
 		GreetIdle: idler{pretender{a}}, DropHalf: dropper{pretender{a}}, ClaimBusy: complainer{a}, Boast: boaster{a},
-		RaiseLag: misreporter{a, time.Hour}, HideLag: misreporter{a, 0}, StallClients: staller{a}, JunkParcels: &junker{agent: a},
+		RaiseLag: misreporter{a, time.Hour}, HideLag: misreporter{a, 0}, StallClients: &staller{agent: a}, JunkParcels: &junker{agent: a},
 	}[kind]
 	if !ok {
 		panic("attack: no such kind: " + kind)

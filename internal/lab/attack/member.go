@@ -7,6 +7,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // The attackers of this file are ordinary members that turn flow control against the honest.
@@ -25,12 +26,22 @@ func (m misreporter) say(_ chain.Contact, message peer.Message) peer.Message {
 	return message
 }
 
-// staller tells every sender to wait, and does nothing.
-type staller struct{ *agent }
+// staller tells every sender to wait, and does nothing. It repeats its section's last word that it was busy.
+type staller struct {
+	*agent
+	busy *mail.Busy
+}
 
-func (s staller) asked(id call.ID, request call.Request) call.Request {
+func (s *staller) hear(_ quorum.PublicKey, message peer.Message) peer.Message {
+	if word, ok := message.(*peer.Busy); ok {
+		s.busy = &word.Busy
+	}
+	return message
+}
+
+func (s *staller) asked(id call.ID, request call.Request) call.Request {
 	if _, ok := request.(call.Send); ok {
-		s.reply("clients told to wait", id, call.Waiting{Full: s.oneIn(2)}, false)
+		s.reply("clients told to wait", id, call.Waiting{Full: s.oneIn(2), Busy: s.busy}, false)
 		return nil
 	}
 	return request

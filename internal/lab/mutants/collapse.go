@@ -52,20 +52,20 @@ func collapseBugs() []mutant {
 		inPackage("lab/sim", "SlowDisksLengthen"), "no successor",
 	}, {
 		"collapse: pings at a fixed pace", "internal/clientcore/send_watch.go",
-		"if now.Sub(r.turn) < pingTime {", "if false {",
+		"if s.m.now.Sub(s.watched) < laterWait {", "if false {",
 		inPackage("clientcore", "WaitsLongPingsRarely"), "pings in",
 	}, {
-		"collapse: clients that give a full section no rest", "internal/clientcore/rest.go",
-		"min(pong.Rest, call.MaxRest)", "min(pong.Rest, call.MaxRest, 0)",
-		inPackage("clientcore", "AFullSectionIsLeftAlone"), "calls in",
+		"collapse: clients that ignore the word that their section is busy", "internal/clientcore/busy.go",
+		"if left <= 0 ||", "if left > 0 ||",
+		inPackage("clientcore", "CallsToABusySection"), "it called at",
 	}, {
-		"collapse: a rest that one member can ask for its section", "internal/clientcore/rest.go",
-		"	if len(rests) < s.witnesses() {\n\t\treturn 0", "	if len(rests) < s.witnesses() {\n\t\treturn slices.Max(append(rests, 0))",
-		inPackage("clientcore", "AThirdCannotHave"), "further members were called",
+		"collapse: a third can say that its section is busy", "mail/busy.go",
+		"roster.Witnesses(), roster", "roster.Witnesses()-1, roster",
+		inPackage("clientcore", "AWordThatProvesNothing"), "further members were called",
 	}, {
-		"collapse: a rest that leaves new mail with liars", "internal/clientcore/send_courier.go",
-		"errors.Is(reason, errMute) && k.atWork()", "false && errors.Is(reason, errMute) && k.atWork()",
-		inPackage("clientcore", "AnEarlierRest"), "members were called",
+		"collapse: a word that the section is busy never runs out", "mail/busy.go",
+		"return min(b.Period", "return max(b.Period",
+		inPackage("clientcore", "AWordThatProvesNothing"), "further members were called",
 	}, {
 		"collapse: a slow answer to a question is thrown away", "internal/clientcore/canvass.go",
 		"= 15 * time.Second, 2 * time.Minute", "= time.Second, 10 * time.Second",

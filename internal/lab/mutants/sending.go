@@ -12,18 +12,8 @@ func sendingMutants() []mutant {
 			policy("ToldToWait"), "calls in the first 4 s",
 		},
 		{
-			"sending: an outage is remembered as a full section",
-			courier, "if f.last <= k.accepted {", "if r.member.told = k.m.now; f.last <= k.accepted {",
-			policy("OnceALongWait"), "a new stream was offered",
-		},
-		{
-			"sending: a long outage is remembered as a full section",
-			courier, "if old.full && ", "if ",
-			policy("OnceALongWait"), "a new stream was offered",
-		},
-		{
 			"sending: a full section holds back nothing",
-			courier, "if e.Full {\n\t\tsender", "if false {\n\t\tsender",
+			courier, "if e.Full {\n\t\tk.m.sender", "if false {\n\t\tk.m.sender",
 			policy("AFullSection"), "to a full section",
 		},
 		{

@@ -82,7 +82,7 @@ func (n *Node) answerPing(x *exchange) {
 		work[cost.Dial], p.owed[cost.Dial] = p.owed[cost.Dial], 0
 		return func() {
 			if n.process == p {
-				n.reply(call.Reply{Call: x.id, Event: call.Pong{Rest: p.rest}, Last: true})
+				n.reply(call.Reply{Call: x.id, Event: call.Pong{}, Last: true})
 			}
 		}
 	})

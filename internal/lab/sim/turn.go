@@ -145,7 +145,7 @@ func (n *Node) compute(inputs []core.Input) (effects core.Effects, sprung *trap)
 	if sprung != nil && !sprung.commit {
 		return core.Effects{}, sprung
 	}
-	if n.process.rest = effects.Rest; effects.Listed && n.w.placed {
+	if effects.Listed && n.w.placed {
 		n.listedAt = new(effects.Place)
 	}
 	n.checkTurn(n.disk.commit(), effects.Sends, effects.Replies)
