@@ -124,6 +124,6 @@ func (t *Terms) codeThreshold(c *wire.Coder) (logs bool) {
 	if c.Reading() {
 		t.Threshold = coded % hasLogs
 	}
-	c.Require(t.Threshold <= quorum.MaxSeats, "the threshold is too large")
+	c.Require(t.Threshold >= 0 && t.Threshold <= quorum.MaxSeats, "the threshold is out of range")
 	return coded >= hasLogs
 }
