@@ -10,11 +10,13 @@ import (
 	"github.com/lanternet/lanternet/client"
 )
 
+// dossier returns a file without its stamp, which would refuse every change whatever the other checks did.
 func (w *world) dossier(c *client.Client, d *client.Dossier) []byte {
 	w.Helper()
 	if err := c.Complete(w.within(time.Minute), d); err != nil {
 		w.Fatal(err)
 	}
+	d.Stamp = nil
 	return d.File()
 }
 

@@ -93,7 +93,7 @@ paths:
       operationId: receiptFile
       summary: The receipt file, which a third party checks with `lanternet verify`.
       responses:
-        "200": {description: The file., content: {application/json: {schema: {type: object}}}}
+        "200": {description: "The file. Its `stamp` is null if the anchors gave none in time.", content: {application/json: {schema: {type: object}}}}
         "404": {$ref: "#/components/responses/Error", description: "No message has this key, or it has been deleted."}
         "409": {$ref: "#/components/responses/Error", description: "The message is not delivered, or the gateway was restored from before it was."}
         "503": {$ref: "#/components/responses/Error", description: The anchors did not confirm the key that signed.}

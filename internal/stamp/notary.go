@@ -12,8 +12,9 @@ import (
 
 const (
 	// logPace is the mean time between a log's entries under any load, while there are at most four anchors.
-	logPace = 500 * time.Millisecond
-	// slowestPace bounds the wait for one anchor's next batch.
+	logPace = 250 * time.Millisecond
+	// slowestPace bounds the wait for one anchor's next batch. With three round
+	// trips it must stay under core.StrangerIdle, after which the asker's connection may be closed.
 	slowestPace = 4 * logPace
 	// roundTimeout only frees memory. A round is never retried, since those who wait for it ask another anchor.
 	roundTimeout = 10 * time.Second

@@ -41,6 +41,10 @@ func newSealFinder(e *env.Env) *sealFinder { return &sealFinder{e, map[quorum.Ha
 // find gives then the best timestamp that any anchor has for a digest's stamp, or nil if none answers.
 func (f *sealFinder) find(digest quorum.Hash, stamp chain.Stamp, then func(*chain.Timestamp)) {
 	n := f.env.Net
+	if len(n.Revisions()) == 0 { // so nothing is sealed
+		then(&chain.Timestamp{Stamp: stamp})
+		return
+	}
 	id := stamp.ID(n, digest)
 	q, running := f.queries[id]
 	if !running {
@@ -68,7 +72,10 @@ func (f *sealFinder) answered(from quorum.PublicKey, m *peer.Seal) {
 	offered := m.Timestamp
 	offered.Stamp = q.best.Stamp // or an anchor could put a later stamp of the same root in its place
 	q.best.offer(f.env.Net, q.root, offered)
-	if len(q.silent) == 0 || q.best.dating.Sealed() {
+	terms := f.env.Net.Latest()
+	// A stamp that needs no seal yet is not worth waiting for an anchor that is down.
+	enough := len(terms.Anchors)-len(q.silent) >= terms.Threshold && !q.best.dating.Until.Before(terms.Expires)
+	if len(q.silent) == 0 || q.best.dating.Sealed() || enough {
 		f.finish(m.ID)
 	}
 }

@@ -52,8 +52,8 @@ var errNoAnchors = fmt.Errorf("%w: too few of the anchors answer", mail.ErrUnava
 // New returns the service.
 func New(e *env.Env, section Section) *Service {
 	s := &Service{env: e, section: section, seals: newSealFinder(e), revision: 1}
-	s.member = newUplink(e, memberPace, section.Leader)
-	s.leader = newUplink(e, leaderPace, nil)
+	s.member = newUplink(e, section.Leader)
+	s.leader = newUplink(e, nil)
 	own := ownLog{e}
 	s.notary, s.archive = newNotary(e, own), &archive{env: e, own: own}
 	s.closer = &closer{env: e, own: own, uplink: s.leader}

@@ -36,15 +36,15 @@ func TestTheLogGrowsWithTimeAndNotWithLoad(t *testing.T) {
 		all = append(all, w.request())
 		w.run(10 * time.Millisecond)
 	}
-	w.run(memberPace + leaderPace + slowestPace)
+	w.run(2*uplinkPace + slowestPace)
 	for _, s := range all {
 		if _, ok := w.events[s.call].(call.Stamped); !ok {
 			t.Fatalf("call %d got %v", s.call, w.events[s.call])
 		}
 	}
 	w.collect(all[5000])
-	if size := w.anchors()[0].archive.own.size(); size > burst+35 {
-		t.Errorf("the log has %d entries after 65 s", size)
+	if size := w.anchors()[0].archive.own.size(); size > burst+65 {
+		t.Errorf("the log has %d entries after 63 s", size)
 	}
 }
 

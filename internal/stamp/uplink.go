@@ -11,11 +11,11 @@ import (
 )
 
 const (
-	// memberPace and leaderPace are the mean times between their batches, at the least.
-	memberPace, leaderPace = time.Second, 2 * time.Second
+	// uplinkPace is the mean time between the batches of a member or a leader, at the least.
+	uplinkPace = time.Second
 	// anchorTimeout covers the wait for an anchor's next batch, and three round trips.
 	anchorTimeout = slowestPace + 1500*time.Millisecond
-	leaderTimeout = leaderPace + anchorTimeout
+	leaderTimeout = uplinkPace + anchorTimeout
 	// lastTimeout is added before the node gives up, since an answer to any earlier try still counts.
 	lastTimeout = 3 * time.Second
 )
@@ -37,9 +37,9 @@ type request struct {
 	timer env.Timer
 }
 
-func newUplink(e *env.Env, pace time.Duration, leader func() chain.Contact) *uplink {
+func newUplink(e *env.Env, leader func() chain.Contact) *uplink {
 	u := &uplink{env: e, leader: leader, requests: map[quorum.Hash]*request{}}
-	u.batcher = batcher{env: e, interval: func() time.Duration { return pace }, pass: u.start}
+	u.batcher = batcher{env: e, interval: func() time.Duration { return uplinkPace }, pass: u.start}
 	return u
 }
 

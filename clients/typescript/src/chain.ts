@@ -5,6 +5,7 @@ import { Census, type Network } from "./network.js";
 import { addressUnder, Prefix, side } from "./prefix.js";
 import { Certificate, checkCertificate, differing, Roster, Seats, validRoster } from "./quorum.js";
 import { inForce } from "./revision.js";
+import { rootOf } from "./stamp.js";
 import { Path, valueAt } from "./tree.js";
 import {
   atMost, bool, type Codec, type Decoded, digest, encode, Hash, type Hex, lastTime, list, must, oneOf, optional, type Reader, Signature, struct, time, uint, zeros,
@@ -230,8 +231,7 @@ const challengeDigest = (network: Network, challenge: Challenge): Hex => digest(
 export function bundleDigest(network: Network, challenge: Challenge, among?: Among): Hex | undefined {
   const { earliest, latest, path } = among ?? { earliest: challenge.time, latest: challenge.time, path: [] as Hex[] };
   if (challenge.time < earliest || challenge.time > latest) return undefined;
-  const join = (a: Hex, b: Hex) => digest(network.id, "bundle-pair", struct({ a: Hash, b: Hash }), a < b ? { a, b } : { a: b, b: a });
-  const root = path.reduce(join, challengeDigest(network, challenge));
+  const root = rootOf(network, challengeDigest(network, challenge), path);
   return digest(network.id, "bundle", struct({ root: Hash, earliest: time, latest: time }), { root, earliest, latest });
 }
 

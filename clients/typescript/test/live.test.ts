@@ -237,7 +237,9 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
 
       await local.go("send", to, payload, "--as", "witness", "--receipt", theirs, `--raw=${raw}`);
       const file = await readFile(theirs, "utf8");
-      const { from, expiry } = await verifyReceiptFile(network, file, { to, payload });
+      const { from, expiry, recorded } = await verifyReceiptFile(network, file, { to, payload });
+      assert.deepEqual(recorded, new Date((await local.go("verify", theirs))[0].recorded_by));
+      assert.ok((await local.go("verify", ours))[0].recorded_by);
       assert.equal(from, gopher);
       await assert.rejects(verifyReceiptFile(network, file, { to, payload: "invoice 18" }), /other content/);
       await assert.rejects(verifyReceiptFile(network, file, { to: gopher }), /another recipient/);
@@ -439,6 +441,8 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
   test("a client with the founding file follows a revision that retires it", async (t) => {
     const [draft, offline] = [join(local.dir, "revision.json"), join(local.dir, "network", "offline.key")];
     const member = (await local.map("look")).sections[0].members[0].api;
+    const [carol, dave] = await couple(t, "early");
+    const early = await dave.receiptFile(await dave.send(carol, "hello"));
     await local.operate("revise", "--network", join(local.dir, "network", "network.json"), "--file", draft, "--overlap", "0s");
     await local.operate("sign", draft, "--key", offline, "--yes");
     await local.operate("publish", draft, "--node", member);
@@ -452,5 +456,13 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     await verifyReceiptFile(network, file);
     await writeFile(join(local.dir, "revised.json"), file);
     await local.go("verify", join(local.dir, "revised.json"));
+
+    // That revision has sealed the earlier file's stamp, and anyone can fetch the seal.
+    const claimed = { to: carol, payload: "hello", existedBy: new Date("2100-01-01") };
+    await assert.rejects(verifyReceiptFile(network, early, claimed), /expired/);
+    const sealed = await alice.stamp(early);
+    assert.ok((await verifyReceiptFile(network, sealed, claimed)).sealed);
+    await writeFile(join(local.dir, "sealed.json"), sealed);
+    assert.ok((await local.go("verify", join(local.dir, "sealed.json")))[0].sealed);
   });
 });

@@ -1,0 +1,262 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/api/remote"
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/clientcore"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	// stampTime is how long a member has to bring a stamp. It covers a busy network with one anchor silent.
+	stampTime = 10 * time.Second
+	// completeStampTime is how long Complete waits for a stamp. It lets a second member be asked.
+	completeStampTime = stampTime * 3 / 2
+	// stampBatch is the most dossiers under one request, and ownPath their share of a stamp's path.
+	stampBatch, ownPath = 1 << ownPath, 12
+	// groupTime keeps one section that is down from holding up the stamps of the others' receipts.
+	groupTime, groupsAtOnce = 30 * time.Second, 16
+	// maxDenials is how many members must lack the seal of a stamp that needs one, since any of them may withhold it.
+	maxDenials = 4
+)
+
+var errNoSeal = fmt.Errorf("%w: it has no seal for the stamp", mail.ErrUnavailable)
+
+// ErrTooLate is returned by Stamp for a receipt whose key has expired, or whose anchors have retired, without a stamp.
+var ErrTooLate = errors.New("the receipt has expired, so it is too late to stamp it")
+
+// digest is what the anchors stamp. It covers the checkpoints, or retired anchors could later confirm a key that was
+// made up. It leaves out what needs no date: the revisions, the opening and the recipient's confirmation.
+func (d *Dossier) digest(n *chain.Network) quorum.Hash {
+	dated := &Dossier{Made: d.Made, Receipt: d.Receipt, Fork: d.Fork, Key: d.Key, Pages: d.Pages}
+	return n.Digest("dossier", wire.Func(dated.code))
+}
+
+func (d *Dossier) encodedStamp() []byte {
+	if d.Stamp == nil {
+		return nil
+	}
+	return wire.Encode(d.Stamp)
+}
+
+func (d *Dossier) decodeStamp(encoded []byte) error {
+	if encoded == nil {
+		return nil
+	}
+	d.Stamp = new(chain.Timestamp)
+	return wire.Decode(encoded, d.Stamp)
+}
+
+func (d *Dossier) expiredAt(n *chain.Network, at time.Time) bool {
+	return d.Key != nil && !at.Before(d.Key.Expiry(n))
+}
+
+// date adds what d's stamp shows to a finding. A stamp that came too late shows nothing.
+func (d *Dossier) date(revised *chain.Network, f *Finding) error {
+	if d.Stamp == nil {
+		return nil
+	}
+	dating, err := d.Stamp.Check(revised, d.digest(revised))
+	if err == nil && dating.By.Before(f.Expiry) && !dating.Until.Before(f.Expiry) {
+		f.Recorded, f.Expiry, f.Sealed = dating.By, dating.Until, dating.Sealed()
+	}
+	return err
+}
+
+// Complete fetches the proof for a dossier that holds just a receipt or a fork, and has a receipt stamped.
+// It needs the anchors to be up. If only the stamp fails it logs why, and leaves d.Stamp nil: call Stamp again soon.
+func (c *Client) Complete(ctx context.Context, d *Dossier) error {
+	if d.Stamp == nil { // a stamp covers the proof
+		if err := c.prove(ctx, d); err != nil || d.Receipt == nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, completeStampTime)
+	defer cancel()
+	if err := c.Stamp(ctx, d); err != nil {
+		c.config.Log.Warn("a receipt lacks its stamp or its seal", "reason", err)
+	}
+	return nil
+}
+
+// Stamp makes receipts last. Those without a stamp are completed and stamped together, which must be done while
+// their keys live. The others get their seal, if a revision of the network file has sealed their stamp by now.
+// A stamp needs its seal once the anchors that signed it are replaced. Any client can fetch that, at any time.
+//
+// If some receipts fail, Stamp does what it can for the rest. It waits for the anchors until ctx ends.
+func (c *Client) Stamp(ctx context.Context, dossiers ...*Dossier) error {
+	if slices.ContainsFunc(dossiers, func(d *Dossier) bool { return d.Receipt == nil }) {
+		return errors.New("only a receipt is stamped: the evidence of a fork does not expire")
+	}
+	groups := c.groupsOf(dossiers)
+	errs, ready := make([]error, len(groups)), make([][]*Dossier, len(groups))
+	var work errgroup.Group
+	work.SetLimit(groupsAtOnce)
+	for i, group := range groups {
+		work.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, groupTime)
+			defer cancel()
+			if group[0].Stamp != nil {
+				errs[i] = c.fetchSeal(ctx, group)
+			} else if errs[i] = c.readyToStamp(ctx, group); errs[i] == nil {
+				ready[i] = group
+			}
+			return nil
+		})
+	}
+	_ = work.Wait() // errs has them
+	for batch := range slices.Chunk(slices.Concat(ready...), stampBatch) {
+		errs = append(errs, c.stampBatch(ctx, batch))
+	}
+	return errors.Join(slices.Compact(slices.DeleteFunc(errs, func(err error) bool { return err == nil }))...)
+}
+
+// groupsOf puts together the dossiers that need the same answer: the proof of one key, or the seal of one stamp.
+func (c *Client) groupsOf(dossiers []*Dossier) [][]*Dossier {
+	groups := map[quorum.Hash][]*Dossier{}
+	for _, d := range dossiers {
+		need := d.Receipt.Attestation.Key.ID
+		if d.Stamp != nil {
+			need = d.Stamp.Stamp.ID(c.network, d.digest(c.network))
+		} else if len(d.Pages) > 0 {
+			need = d.digest(c.network)
+		}
+		groups[need] = append(groups[need], d)
+	}
+	return slices.Collect(maps.Values(groups))
+}
+
+// readyToStamp gives a group the proof of its key, and checks that there is time.
+func (c *Client) readyToStamp(ctx context.Context, group []*Dossier) error {
+	p := *group[0] // so that a failure leaves no half of a proof
+	if p.expiredAt(c.network, time.Now()) {
+		return ErrTooLate
+	}
+	if len(p.Pages) == 0 {
+		if err := c.prove(ctx, &p); err != nil {
+			return err
+		}
+	}
+	finding, err := p.Verify(c.revised(nil))
+	if err != nil {
+		return err
+	}
+	if !time.Now().Before(finding.Expiry) {
+		return ErrTooLate
+	}
+	for _, d := range group {
+		d.Network, d.Key, d.Revisions, d.Pages, d.Made = p.Network, p.Key, p.Revisions, p.Pages, p.Made
+	}
+	return nil
+}
+
+// revised returns the network as the client knows it, once it has taken the good ones of some revisions.
+func (c *Client) revised(revisions []chain.Revision) (n *chain.Network) {
+	c.Verifier(func(v *chain.Verifier) {
+		_ = v.Revise(revisions) // a stamp that rests on one that is refused is invalid
+		n = v.Network()
+	})
+	return n
+}
+
+// retryStamping is retry, with stampTime for each member.
+func (c *Client) retryStamping(ctx context.Context, try func(context.Context, remote.Node) error) error {
+	return c.retry(ctx, func(member remote.Node) error {
+		asking, cancel := context.WithTimeout(ctx, stampTime)
+		defer cancel()
+		if err := try(asking, member); !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+		return clientcore.ErrMute
+	})
+}
+
+func (c *Client) stampBatch(ctx context.Context, batch []*Dossier) error {
+	digests := make([]quorum.Hash, len(batch))
+	for i, d := range batch {
+		digests[i] = d.digest(c.network)
+	}
+	root, paths := chain.NewTree(c.network, digests)
+	var late error
+	err := c.retryStamping(ctx, func(ctx context.Context, member remote.Node) error {
+		answer, err := member.Stamp(ctx, call.Stamp{Digest: root, Revision: c.revised(nil).LatestID()})
+		if err != nil {
+			return err
+		}
+		n, stamp := c.revised(answer.Revisions), answer.Stamp
+		if len(stamp.Path) > chain.MaxPath-ownPath {
+			return fmt.Errorf("%w: the stamp's path is too long", chain.ErrInvalid)
+		}
+		if err := stamp.Check(n, root, time.Now()); err != nil {
+			return err
+		}
+		for i, d := range batch {
+			if d.expiredAt(n, stamp.Time()) {
+				late = ErrTooLate
+				continue
+			}
+			own := chain.Stamp{Path: slices.Concat(paths[i], stamp.Path), Cosignatures: stamp.Cosignatures}
+			d.Stamp, d.Revisions = &chain.Timestamp{Stamp: own}, n.Revisions()
+		}
+		return nil
+	})
+	return cmp.Or(err, late)
+}
+
+// fetchSeal gives a group a timestamp that lasts longer, if there is one.
+func (c *Client) fetchSeal(ctx context.Context, group []*Dossier) error {
+	first := group[0]
+	digest, denials := first.digest(c.network), 0
+	byRevisions := func(a, b *Dossier) int { return len(a.Revisions) - len(b.Revisions) }
+	n := c.revised(slices.MaxFunc(group, byRevisions).Revisions)
+	if dating, err := extend(n, group, first.Stamp); err != nil || dating.Sealed() {
+		return err
+	}
+	return c.retryStamping(ctx, func(ctx context.Context, member remote.Node) error {
+		answer, err := member.Seal(ctx, call.Seal{Digest: digest, Stamp: first.Stamp.Stamp, Revision: n.LatestID()})
+		if err != nil {
+			return err
+		}
+		n = c.revised(answer.Revisions)
+		dating, err := extend(n, group, &answer.Timestamp)
+		if err != nil || !dating.Until.Before(n.Latest().Expires) {
+			return err
+		}
+		denials++
+		if denials < maxDenials {
+			return errNoSeal
+		}
+		return nil
+	})
+}
+
+// extend gives a timestamp's restamp and seal to each of a group that lasts longer with them.
+func extend(n *chain.Network, group []*Dossier, offered *chain.Timestamp) (chain.Dating, error) {
+	with := func(d *Dossier) *chain.Timestamp {
+		return &chain.Timestamp{Stamp: d.Stamp.Stamp, Restamp: offered.Restamp, Seal: offered.Seal}
+	}
+	dating, err := with(group[0]).Check(n, group[0].digest(n))
+	if err != nil {
+		return dating, err
+	}
+	for _, d := range group {
+		if had, _ := d.Stamp.Check(n, d.digest(n)); dating.Until.After(had.Until) {
+			d.Stamp = with(d)
+		}
+		d.Revisions = n.Revisions()
+	}
+	return dating, nil
+}

@@ -1,0 +1,162 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/node"
+)
+
+const stampHelp = `Make receipt files last. It rewrites each in place, and needs no identity.
+
+A file without the anchors' stamp gets one, if its key still lives. A file with a
+stamp gets its seal, once a revision of the network file has sealed that stamp. A
+sealed file is proof for good. Without the seal it is proof until the anchors that
+stamped it are replaced, and anyone can fetch the seal then, or years later.
+
+The exit code is 0 if every file now lasts at least as long as the present anchors.
+It is 9 if one never will, and 6 if the network did not answer.`
+
+type stampResult struct {
+	File string `json:"file"`
+	dating
+	Expiry time.Time `json:"expiry"`
+}
+
+// dating is what a receipt's stamp shows.
+type dating struct {
+	Recorded time.Time `json:"recorded_by,omitzero"` // if the file was stamped in time
+	Sealed   bool      `json:"sealed"`
+}
+
+func (d dating) describe(expiry time.Time, expired bool) string {
+	switch {
+	case d.Sealed:
+		return "The network file has sealed the anchors' stamp, so this is proof for good."
+	case expired:
+		return fmt.Sprintf("The anchors' stamp counted until %s, and has no seal.", minute(expiry))
+	}
+	const text = "The anchors' stamp counts until %s, and under each renewal of the network file that keeps them."
+	return fmt.Sprintf(text, minute(expiry))
+}
+
+// by rounds up, so that the time stays a bound.
+func (d dating) by() string {
+	return d.Recorded.Add(time.Second - 1).Local().Format("2006-01-02 15:04:05 MST")
+}
+
+// lapsed is why a sound receipt is no proof.
+func (d dating) lapsed(path string) error {
+	if d.Recorded.IsZero() {
+		const text = "%s: its key has expired or its anchors are retired, and it may have been forged since"
+		return fail(exitExpired, fmt.Errorf(text, path), "rely on it only if you know that it is older than that")
+	}
+	const text = "%s: by this network file its anchors no longer count, so they may have backdated its stamp"
+	return fail(exitExpired, fmt.Errorf(text, path), "fetch its seal with `lanternet stamp %s`", path)
+}
+
+func (a *app) stampCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "stamp FILE...", Short: "Make receipt files last", Long: stampHelp, Args: cobra.MinimumNArgs(1),
+		Example: "  lanternet stamp receipts/*.json",
+	}
+	h := a.newHome(cmd)
+	h.nodeFlags(cmd)
+	timeout := cmd.Flags().Duration("timeout", 5*time.Minute, "how long to wait")
+	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
+		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
+		defer cancel()
+		return h.stamp(ctx, paths)
+	}
+	return cmd
+}
+
+func readReceipt(network *chain.Network, path string) (*client.Dossier, error) {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fail(exitUsage, err, "make one with `lanternet send --receipt FILE`")
+	}
+	dossier, err := client.ParseDossier(file)
+	if err == nil {
+		_, err = dossier.Verify(network)
+	}
+	if err == nil && dossier.Receipt == nil {
+		err = errors.New("it is the evidence of a fork, which does not expire")
+	}
+	if err != nil {
+		return nil, fail(exitInvalid, fmt.Errorf("%s: %w", path, err), "no file was changed")
+	}
+	return dossier, nil
+}
+
+func (h *home) stamp(ctx context.Context, paths []string) error {
+	network, err := h.network()
+	if err != nil {
+		return err
+	}
+	dossiers, before := make([]*client.Dossier, len(paths)), make([][]byte, len(paths))
+	for i, path := range paths {
+		if dossiers[i], err = readReceipt(network, path); err != nil {
+			return err
+		}
+		before[i] = dossiers[i].File()
+	}
+	c, err := client.Open(client.Config{Network: network, Nodes: h.nodes, Via: h.via})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if err := h.connect(ctx, c); err != nil {
+		return err
+	}
+	done := h.meanwhile("waiting for the anchors")
+	trouble := c.Stamp(ctx, dossiers...)
+	done()
+	c.Verifier(func(v *chain.Verifier) { network = v.Network() })
+	short := 0
+	for i, d := range dossiers {
+		finding, err := d.Verify(network)
+		if file := d.File(); err == nil && !bytes.Equal(file, before[i]) {
+			err = node.ReplaceFile(paths[i], file)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", paths[i], err)
+		}
+		if finding.Recorded.IsZero() || finding.Expiry.Before(network.Latest().Expires) {
+			short++
+		}
+		result := stampResult{paths[i], dating{finding.Recorded, finding.Sealed}, finding.Expiry}
+		if err := h.print(result, result.write); err != nil {
+			return err
+		}
+	}
+	return stampVerdict(short, trouble)
+}
+
+func stampVerdict(short int, trouble error) error {
+	err := errors.Join(fmt.Errorf("%s will not last", count(short, "file")), trouble)
+	switch {
+	case errors.Is(trouble, context.DeadlineExceeded), trouble != nil && !errors.Is(trouble, client.ErrTooLate):
+		return fail(exitUnreachable, trouble, "what was done is saved: run this again")
+	case short > 0:
+		return fail(exitExpired, err, "keep other evidence of their age")
+	}
+	return nil
+}
+
+func (r stampResult) write(w io.Writer) {
+	if r.Recorded.IsZero() {
+		fmt.Fprintf(w, "%s: not stamped, so it is proof only until %s.\n", r.File, minute(r.Expiry))
+		return
+	}
+	fmt.Fprintf(w, "%s: recorded by %s. %s\n", r.File, r.by(), r.describe(r.Expiry, !time.Now().Before(r.Expiry)))
+}

@@ -1,0 +1,142 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/boltfile"
+)
+
+const (
+	// stampEvery is how long receipts gather for one batch, unless it is full.
+	stampEvery = 2 * time.Second
+	stampBatch = 1024
+	// batchTime bounds one try, so that the operator hears of anchors that are down.
+	batchTime = 10 * time.Minute
+)
+
+// unstampedBucket has, in order of delivery, the keys of the records whose receipts wait for a stamp.
+var unstampedBucket = []byte("unstamped")
+
+func awaitStamp(tx *boltfile.Tx, r *record) error {
+	if r.Dossier == nil {
+		return nil
+	}
+	bucket := tx.Bucket(unstampedBucket)
+	place, err := bucket.NextSequence()
+	return errors.Join(err, bucket.Put(binary.BigEndian.AppendUint64(nil, place), []byte(r.Key)))
+}
+
+// openUnstamped makes that bucket, with the receipts that a journal had before there were stamps.
+func openUnstamped(tx *boltfile.Tx) error {
+	if bucket, err := tx.CreateBucketIfNotExists(unstampedBucket); err != nil || bucket.Sequence() > 0 {
+		return err
+	}
+	return tx.Bucket(recordBucket).ForEach(func(_, value []byte) error {
+		var r record
+		if err := json.Unmarshal(value, &r); err != nil {
+			return err
+		}
+		return awaitStamp(tx, &r)
+	})
+}
+
+// keptReceipt is a record's receipt file, on its way to the anchors and back.
+type keptReceipt struct {
+	key     string
+	was     []byte
+	dossier *client.Dossier
+	again   bool // it has no stamp, and there is still time
+}
+
+// unstamped returns the first places in that bucket, and those of their receipts that still lack a stamp.
+func (j *journal) unstamped() (places [][]byte, receipts []keptReceipt, err error) {
+	err = j.db.View(func(tx *boltfile.Tx) error {
+		cursor := tx.Bucket(unstampedBucket).Cursor()
+		for place, key := cursor.Seek(nil); place != nil && len(places) < stampBatch; place, key = cursor.Next() {
+			places = append(places, bytes.Clone(place))
+			r, err := read(tx, key)
+			if err != nil { // it has been deleted
+				continue
+			}
+			if dossier, err := client.ParseDossier(r.Dossier); err == nil && dossier.Stamp == nil {
+				receipts = append(receipts, keptReceipt{key: r.Key, was: r.Dossier, dossier: dossier})
+			}
+		}
+		return nil
+	})
+	return places, receipts, err
+}
+
+// keepStamps frees some places, and saves each receipt that has a stamp, unless its record has changed meanwhile.
+func (j *journal) keepStamps(places [][]byte, receipts []keptReceipt) error {
+	return j.db.Update(func(tx *boltfile.Tx) (err error) {
+		for _, place := range places {
+			err = errors.Join(err, tx.Bucket(unstampedBucket).Delete(place))
+		}
+		for _, kept := range receipts {
+			r, gone := read(tx, []byte(kept.key))
+			switch {
+			case gone != nil || !bytes.Equal(r.Dossier, kept.was):
+			case kept.again:
+				err = errors.Join(err, awaitStamp(tx, r))
+			case kept.dossier.Stamp != nil:
+				r.Dossier = kept.dossier.File()
+				err = errors.Join(err, put(tx.Bucket(recordBucket), []byte(r.Key), r))
+			}
+		}
+		return err
+	})
+}
+
+// keepStamping has every receipt stamped while its key lives, since its file may be asked for only years later.
+func (g *Gateway) keepStamping(ctx context.Context) {
+	for wait := stampEvery; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(wait):
+		}
+		full, err := g.stampBatch(ctx)
+		if err != nil && ctx.Err() == nil {
+			g.log.Warn("some receipts have no stamp, and are proof only until their keys expire", "reason", err)
+		}
+		wait = stampEvery
+		if full {
+			wait = 0
+		}
+	}
+}
+
+func (g *Gateway) stampBatch(ctx context.Context) (full bool, err error) {
+	places, receipts, err := g.journal.unstamped()
+	if err != nil || len(places) == 0 {
+		return false, err
+	}
+	dossiers := make([]*client.Dossier, len(receipts))
+	for i, kept := range receipts {
+		dossiers[i] = kept.dossier
+	}
+	ctx, cancel := context.WithTimeout(ctx, batchTime)
+	defer cancel()
+	err = g.client.Stamp(ctx, dossiers...)
+	for i, d := range dossiers {
+		receipts[i].again = d.Stamp == nil && d.Key != nil && time.Now().Before(d.Key.Expiry(g.config.Client.Network))
+	}
+	err = errors.Join(err, g.mustSave(g.journal.keepStamps(places, receipts)))
+	return err == nil && len(places) == stampBatch, err
+}
+
+// complete gives a record's receipt whatever it lacks of its proof, its stamp and its seal, and keeps those.
+func (g *Gateway) complete(ctx context.Context, r *record, dossier *client.Dossier) error {
+	had := dossier.Stamp
+	if err := g.client.Complete(ctx, dossier); err != nil || dossier.Stamp == had {
+		return err
+	}
+	return g.mustSave(g.journal.keepStamps(nil, []keptReceipt{{key: r.Key, was: r.Dossier, dossier: dossier}}))
+}
