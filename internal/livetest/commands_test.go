@@ -65,7 +65,7 @@ func commands(l *live) {
 	l.check(os.WriteFile(filepath.Join(l.dir, "said"), []byte("hello Bob"), 0o600))
 	l.lanternet(0, "", "verify", "receipt.json", "--to", bob, "--payload", "said")
 	out, _ = l.lanternet(0, "", "verify", "receipt.json")
-	l.contains(out, "valid receipt", "live until")
+	l.contains(out, "valid receipt", "recorded by", "stamp counts until")
 	file, err := os.ReadFile(filepath.Join(l.dir, "receipt.json"))
 	l.check(err)
 	dossier, err := client.ParseDossier(file)
