@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"github.com/lanternet/lanternet/internal/call"
@@ -69,7 +68,7 @@ func (n *node) word(r call.Marks) (answer call.Word) {
 			answer.AllDropped += number
 			answer.Unread = answer.Unread || int(number) < b.delivered
 			if number > 0 {
-				answer.Untouched = max(answer.Untouched, call.Number(binary.BigEndian.Uint64(s.Nonce[:]))+1)
+				answer.Untouched = max(answer.Untouched, call.Number(s.Serial())+1)
 			}
 			for i, asked := range r.Streams {
 				if asked == s {

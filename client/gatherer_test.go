@@ -53,7 +53,7 @@ func TestWordsOutOfOrderGiveNoLowRank(t *testing.T) {
 				}
 			}
 		})
-		if rank := w.delivered(w.send(c, "2"), time.Minute); w.boxes[rank.Message.Stream].messages[0].Rank != accepted.Rank+1 {
+		if rank := w.delivered(w.send(c, "2"), time.Minute); w.boxes[rank.Message.Stream].messages[0].Rank <= accepted.Rank {
 			w.Error("the later stream is not ranked after the earlier one")
 		}
 	})

@@ -52,7 +52,7 @@ func TestAClientThatStartsIsReadAfterAnEarlierOneWithAFasterClock(t *testing.T) 
 
 // refusingClocks is the conduct of a member that calls every rank from a clock too low.
 func refusingClocks(request call.Request, emit func(call.Event), honest func(call.Request, func(call.Event))) {
-	if send, ok := request.(call.Send); ok && send.Messages[0].RankedByClock() {
+	if send, ok := request.(call.Send); ok && send.Messages[0].MayBeOutranked() {
 		emit(call.Refused{Reason: mail.ErrOutranked})
 		return
 	}

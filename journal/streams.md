@@ -5,7 +5,7 @@
 **Decision.** A client opens new streams whenever it starts. A quorum of its section gives each a rank, and readers take a sender's streams by rank. [api.md](../docs/api.md#order) has the rules.
 
 Mail that was accepted earlier is held by an honest member of that quorum. So it is delivered and counted, as is all that its own rank counted, and the reader's next drain serves it. A liar only spoils its own answer.
-`TestRanksKeepASendersOrder`, in `model`, walks through that at random with a hostile third, crashes, copies and handovers, and fails each of seven weaker rules.
+Ranks were then counts, and are [now times](polls.md). A model walked through that at random with a hostile third, crashes, copies and handovers, and failed each of seven weaker rules.
 
 | Without | What happens |
 |---|---|

@@ -130,3 +130,38 @@ func TestAMemberThatHasNotVotedGetsTheRankWithTheReceipt(t *testing.T) {
 		t.Errorf("it has the rank %d", top.Rank)
 	}
 }
+
+// A rank that nobody can exceed would make every later word of an honest member void.
+func TestNoMemberCanForgeASendersRank(t *testing.T) {
+	t.Parallel()
+	forged := mail.SignedRank{Rank: 1 << 60}
+	check := func(w *network, s *writer, honest ...*node) {
+		for _, n := range honest {
+			if e := stream.Open(w.Network, n.store).Get(mail.Outbox, s.stream); e.Top == forged || e.Released != s.at {
+				w.Errorf("a member has the rank %d, and %d receipts", e.Top.Rank, e.Released.Number)
+			}
+		}
+	}
+	t.Run("WithAReceipt", func(t *testing.T) {
+		w := newNetwork(t, 1)
+		s := w.writer(0)
+		s.write(1, 1)
+		update := stream.Update{Stream: s.stream, Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &s)}, Top: forged}
+		w.send(w.nodes[1].Key, w.nodes[0].Key, &peer.Release{Update: update})
+		w.run(time.Second)
+		check(w, &s, w.nodes[0])
+	})
+	t.Run("InItsTree", func(t *testing.T) {
+		w := newNetwork(t, 0)
+		s, liar := w.writer(0), w.nodes[0]
+		w.call(liar, w.ranked(&s, 9))
+		w.run(10 * time.Second)
+		ledger := stream.Open(w.Network, liar.store)
+		record := ledger.Get(mail.Outbox, s.stream).Record()
+		record.Top = forged
+		ledger.Set(record.Slot(), record)
+		w.start(liar)
+		w.run(3 * time.Hour)
+		check(w, &s, w.nodes[1:]...)
+	})
+}

@@ -25,5 +25,5 @@ func (o *Outbox) returnOutranked(from quorum.PublicKey, messages []mail.Message)
 // outranks reports whether a rank that a leader shows is the sender's, and above that of a send which is not accepted.
 func (o *Outbox) outranks(top mail.SignedRank, s *send) bool {
 	first := &s.messages[0]
-	return first.RankedByClock() && top.Rank > first.Rank && top.SignedBy(o.Env.Net, first.Stream.Sender)
+	return first.MayBeOutranked() && top.Rank > first.Rank && top.SignedBy(o.Env.Net, first.Stream.Sender)
 }

@@ -1,8 +1,6 @@
 package space
 
 import (
-	"encoding/binary"
-
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/stream"
 )
@@ -16,7 +14,7 @@ func (a *Accounts) Others(e *stream.Entry) uint64 {
 	return pair.heads ^ stream.Share(&e.Stream, e.Head.Number)
 }
 
-// Untouched returns the lowest nonce from which on no stream to a recipient has an acknowledgement, of any device.
+// Untouched returns the lowest Serial from which on no stream to a recipient has an acknowledgement, of any device.
 func (a *Accounts) Untouched(recipient address.Address) uint64 {
 	return a.mailboxes[nameOf(a, recipient)].untouched
 }
@@ -29,13 +27,13 @@ func (a *Accounts) HasUnread(recipient address.Address) bool {
 // mailbox counts a recipient's inboxes that hold mail, and those that have an acknowledgement.
 type mailbox struct {
 	unread, touched int
-	untouched       uint64 // is higher than the nonces of the latter
+	untouched       uint64 // is higher than the Serials of the latter
 }
 
 func mailboxOf(e *stream.Entry) mailbox {
 	counts := mailbox{unread: min(e.Held(), 1)}
-	if nonce := binary.BigEndian.Uint64(e.Stream.Nonce[:]); e.Released.Number > 0 || len(e.Parts) > 0 {
-		counts.touched, counts.untouched = 1, max(nonce, nonce+1)
+	if e.Released.Number > 0 || len(e.Parts) > 0 {
+		counts.touched, counts.untouched = 1, e.Stream.Serial()+1
 	}
 	return counts
 }

@@ -37,7 +37,7 @@ func (l *Ledger) Others(e *Entry) uint64 {
 // Outranked reports whether a message finds its outbox idle, and would be read before mail that another stream has had.
 // It returns the rank of that mail.
 func (l *Ledger) Outranked(e *Entry, m *mail.Message) (top mail.SignedRank, outranked bool) {
-	if e.Held() > 0 || m.After != e.Head || !m.RankedByClock() {
+	if e.Held() > 0 || m.After != e.Head || !m.MayBeOutranked() {
 		return top, false
 	}
 	top, pending := l.Past(&e.Stream).Top, l.Pending(&e.Stream)

@@ -44,6 +44,9 @@ export const beyond = (count: bigint, other: bigint): bigint => (count > other ?
 
 export const greater = (count: bigint, other: bigint): bigint => (count > other ? count : other);
 
+/** Is higher for a stream of a later epoch, and 0 for one that has no date. */
+const serialOf = ({ nonce }: Stream): bigint => (/^d0(?!000000)/.test(nonce) ? BigInt(`0x${nonce}`) : 0n);
+
 const lesser = (count: bigint, other: bigint): bigint => (count < other ? count : other);
 
 /** Messages in a row that were acknowledged elsewhere, and not handed out. */
@@ -86,7 +89,7 @@ export class Order {
   private readonly settled = new Map<Hex, bigint>();
   /** A quorum's sum of the streams beside each, and the number up to which that holds. */
   private readonly surveyed = new Map<Hex, { others: bigint; upTo: bigint }>();
-  /** No stream with this nonce or a higher one had been acknowledged when the reading began. */
+  /** No stream with this serial or a higher one had been acknowledged when the reading began. */
   private untouched = 1n << 64n;
   private readonly senders = new Map<Hex, Correspondent>();
   /** By stream, until an acknowledgement passes them. */
@@ -180,7 +183,7 @@ export class Order {
 
   /** Spares a stream its question, if it cannot have been acknowledged and its sender has no other. */
   noteIfNew({ box, stream, others }: Claim): void {
-    const fresh = box === "outbox" && !others && BigInt(`0x${stream.nonce}`) >= this.untouched;
+    const fresh = box === "outbox" && !others && serialOf(stream) >= this.untouched;
     if (fresh && !this.recalled.has(streamID(stream))) this.recalled.set(streamID(stream), 0n);
   }
 

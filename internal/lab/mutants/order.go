@@ -7,6 +7,26 @@ func orderMutants() []mutant {
 	const history = "internal/clientcore/history.go"
 	return []mutant{
 		{
+			"order: a member takes any rank with a receipt",
+			"internal/stream/apply.go", " && l.topSigned(u)", "",
+			inPackage("core", "ForgeASendersRank"), "a member has the rank",
+		},
+		{
+			"order: a member copies any rank",
+			"internal/repair/want.go", "top == live.Top ||", "top != live.Top ||",
+			inPackage("core", "ForgeASendersRank"), "a member has the rank",
+		},
+		{
+			"order: a reader believes one member that a stream is untouched",
+			recall, "serials[heard.roster.Quorum()-1]", "serials[0]",
+			client("AFollower/CannotBeServed"), "read .*, want",
+		},
+		{
+			"order: a reader goes by a certificate while older mail is unread",
+			"internal/clientcore/read_survey.go", " && r.upToDate", "",
+			client("AFollower/TakesOld"), "read .*, want",
+		},
+		{
 			"order: a member lets a slow clock's rank pass",
 			"internal/stream/others.go", "top.Rank > max(m.Rank, e.Top.Rank)", "top.Rank < min(m.Rank, e.Top.Rank)",
 			inPackage("core", "RefusesASlowClock"), "is told",

@@ -34,7 +34,6 @@ type note struct {
 	size     int
 	follows  []*note       // which must be read before it
 	place    mail.Position // at which it was first read
-	opens    bool          // its stream
 	accepted bool
 	receipt  bool
 }
@@ -77,17 +76,18 @@ func newDirectory() directory {
 type life struct {
 	*client
 	*device
-	identity clientcore.Identity
-	dir      directory
-	unsynced [][]clientcore.Record
-	dead     bool
-	streams  map[address.Address]*outflow
-	flows    []*outflow
-	had      map[*note]bool
-	unacked  []*note          // in the order in which they came
-	last     []clientcore.Ack // for each of those
-	barred   map[*note]bool   // must not come
-	perusal  *perusal
+	identity  clientcore.Identity
+	dir       directory
+	unsynced  [][]clientcore.Record
+	dead      bool
+	streams   map[address.Address]*outflow
+	flows     []*outflow
+	had       map[*note]bool
+	unacked   []*note          // in the order in which they came
+	last      []clientcore.Ack // for each of those
+	barred    map[*note]bool   // must not come
+	inherited map[*note]bool   // its person had had accepted when it started
+	perusal   *perusal
 }
 
 // outflow is a life's side of a stream.
@@ -139,8 +139,20 @@ func (d *device) start(woken bool) {
 		}
 		o.follows = slices.Clone(o.queue)
 	}
+	l.inherited = map[*note]bool{}
+	for _, n := range w.notes {
+		l.inherited[n] = n.from.person == d.person && n.accepted
+	}
+	if w.dice.chance(0.5) { // as the commands do, and not every program
+		l.input(clientcore.Connect{Task: &clientcore.Task{Owner: unheard{}}})
+	}
 	l.queueTurn()
 }
+
+// unheard owns a task whose outcome does not matter.
+type unheard struct{}
+
+func (unheard) hear(clientcore.Result) {}
 
 // save writes a turn's records, and syncs if the machine asks for that.
 func (l *life) save(effects *clientcore.Effects) {
@@ -208,16 +220,15 @@ func (l *life) write(to *person, size int) {
 		name := mail.Stream{Sender: l.secret.Public(), Recipient: to.address}
 		name.Nonce = mail.Dated([8]byte(nonce[:]), mail.EpochAt(w.Network, w.Now()))
 		o = l.open(l.machine.OpenStream(&l.identity, name, before))
-		o.follows = slices.DeleteFunc(slices.Clone(to.inbound), func(n *note) bool { return n.from.person != l.person || !n.accepted })
+		o.follows = slices.DeleteFunc(slices.Clone(to.inbound), func(n *note) bool { return !l.inherited[n] })
 		if last != nil && !l.forgetful {
 			o.follows = append(o.follows, last.follows...)
 		}
 	}
-	if waiting, _ := o.core.Backlog(); waiting == 0 { // it starts a flight, which follows every stream that has begun
-		begun := func(n *note) bool { return n.from.person == l.person && n.opens && n.accepted }
-		o.follows = slices.Concat(o.follows, slices.DeleteFunc(slices.Clone(to.inbound), func(n *note) bool { return !begun(n) }))
-	}
-	n := &note{id: len(w.notes), from: l.device, to: to, size: size, follows: o.follows, opens: o.core.Tail().Number == 0}
+	// All clocks agree, so it follows whatever has a receipt.
+	open := func(n *note) bool { return n.from.person != l.person || !n.receipt }
+	o.follows = slices.Concat(o.follows, slices.DeleteFunc(slices.Clone(to.inbound), open))
+	n := &note{id: len(w.notes), from: l.device, to: to, size: size, follows: o.follows}
 	w.notes, to.inbound, o.queue, o.follows = append(w.notes, n), append(to.inbound, n), append(o.queue, n), []*note{n}
 	salt := w.dice.Uint64()
 	sign := func(name mail.Stream, after mail.Position) (signed clientcore.Signed) {

@@ -67,16 +67,6 @@ func TestSeedsOfTurmoil(t *testing.T) {
 	}
 }
 
-func TestSeedsWithRankedStreams(t *testing.T) {
-	t.Parallel()
-	for seed := uint64(1); seed <= 12; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			checkSeed(t, seed, sim.Draw{Plain: true, Options: sim.Options{Ranked: true}})
-		})
-	}
-}
-
 func TestSeedsInWhichBodiesWereStoredTwice(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{4336, 6457} {
