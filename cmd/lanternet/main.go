@@ -60,7 +60,7 @@ Exit codes:
   6  no node could be reached
   7  the node is not ready, or a check failed
   8  signed and saved, but not yet accepted: do not send it again
-  9  a receipt's key has expired, so it may have been forged since`
+  9  a receipt lacks its stamp or its seal, and may have been forged`
 
 // app is what all commands share.
 type app struct {

@@ -42,6 +42,7 @@ func all() []mutant {
 		mutants(),
 		answerMutants(),
 		clockMutants(),
+		stampMutants(),
 		damageMutants(),
 		edgeMutants(),
 		firstContact(),

@@ -1,0 +1,23 @@
+package main
+
+// stampMutants returns the bugs by which a receipt can be backdated, or does not last.
+func stampMutants() []mutant {
+	files := inPackage("vectors", "TestStampedReceiptFiles")
+	return []mutant{{
+		"stamps: one that came after the key's expiry counts", "client/stamp.go",
+		"dating.By.Before(f.Expiry) && ", "",
+		files, "stamped by the present anchors: it is stamped",
+	}, {
+		"stamps: any later revision may seal one", "chain/timestamp.go",
+		"r.Number <= last.revision+1", "true",
+		files, "sealed by a later revision: it is sealed",
+	}, {
+		"stamps: a restamp may come late", "chain/timestamp.go",
+		"!t.Restamp.Time().Before(dating.Until)", "false",
+		files, "restamped by the present anchors: it is stamped",
+	}, {
+		"stamps: an anchor trusts its disk", "internal/stamp/stamp.go",
+		"s.recovery.begin()", "",
+		inPackage("stamp", "TestSealsOutlastEveryAnchor"), "has no seal",
+	}}
+}
