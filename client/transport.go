@@ -41,11 +41,15 @@ func (t *Transport) CloseIdleConnections() {
 
 // node returns the node at a URL. Unless the client was given that, it is only some node's word.
 func (t *Transport) node(network *chain.Network, url string, given bool) remote.Node {
-	t.mu.Lock()
-	defer t.mu.Unlock()
 	if t.carrier != nil {
 		return remote.New(t.carrier, url)
 	}
+	return remote.New(t.pool(network, given), url)
+}
+
+func (t *Transport) pool(network *chain.Network, given bool) *mux.Pool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	var guarded quorum.Hash
 	dial := t.DialContext
 	if dial == nil && !given {
@@ -57,7 +61,7 @@ func (t *Transport) node(network *chain.Network, url string, given bool) remote.
 	if t.pools[guarded] == nil {
 		t.pools[guarded] = &mux.Pool{Dial: dial, TLS: t.TLSClientConfig}
 	}
-	return remote.New(t.pools[guarded], url)
+	return t.pools[guarded]
 }
 
 // outward returns a dialler that refuses private addresses if a network is public.

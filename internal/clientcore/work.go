@@ -111,6 +111,8 @@ type exchange struct {
 	single bool // it has one answer
 	limit  timer.Timer
 	hear   func(call.Event, error)
+	// arriving, unless nil, is told of the bytes of an answer that is not whole yet.
+	arriving func(bytes int)
 }
 
 // open starts a call. After each event, the hearer must resume it or hang up.

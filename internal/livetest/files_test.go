@@ -29,6 +29,7 @@ func TestFiles(t *testing.T) {
 	net := startWith(t, bin, "256MiB")
 	for name, test := range map[string]func(*live){
 		"killed commands": killedFileCommands, "answers": answeredCommands, "gateways": filesBetweenGateways,
+		"closed ports": closedPorts, "silent ports": silentPorts,
 	} {
 		t.Run(name, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), patience)

@@ -22,6 +22,9 @@ const (
 	// One Mail event holds at most about this much, so a slow reader costs no more.
 	mailBytes = 512 << 10
 	mailRuns  = peer.MaxItems
+	// A reader cannot tell a slow line from a member that stalls it, until a Mail is whole. So the first holds
+	// firstMailBytes, and each further one no more than all before it.
+	firstMailBytes = 128 << 10
 	// Readers share servedBytes, since a Mail is copied thrice on its way out. Each
 	// has leastMailBytes whatever the others hold, so that slow ones hold up nobody.
 	servedBytes    = 2 << 20
@@ -68,6 +71,7 @@ type reader struct {
 
 	busy     bool // it waits for its turn, or a Mail is being prepared or has not been taken yet
 	bytes    int  // of that Mail
+	taken    int  // and of all before it
 	caughtUp bool
 	stirred  bool
 	timer    env.Timer
@@ -207,7 +211,7 @@ func (mb *Mailbox) More(id call.ID) {
 // rest notes that a reader has no Mail on its way.
 func (mb *Mailbox) rest(r *reader) {
 	mb.serving -= r.bytes
-	r.busy, r.bytes = false, 0
+	r.busy, r.bytes, r.taken = false, 0, r.taken+r.bytes
 }
 
 // announce tells a mailbox's readers that a box has grown from an earlier head.
@@ -278,7 +282,7 @@ func (mb *Mailbox) Flush() {
 
 // attend takes the next step for a reader that has no Mail on its way.
 func (mb *Mailbox) attend(r *reader) {
-	room := min(max((servedBytes-mb.serving)/2, leastMailBytes), mailBytes)
+	room := min(max((servedBytes-mb.serving)/2, leastMailBytes), max(r.taken, firstMailBytes), mailBytes)
 	if due := min(len(r.due), r.backlog); !r.listing.Done() && due < room/runBytes { // new mail must not hold up the listing
 		mb.list(r, room/runBytes-due)
 	}

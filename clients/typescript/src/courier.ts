@@ -12,8 +12,6 @@ const [answerTime, laterAnswerTime] = [1_000, 5_000];
 /** After a word to wait, these still reach more than a third within 30 s. Once that many have said it, it must be true. */
 const [firstWait, laterWait, fullWait] = [4_000, 7_000, 20_000];
 const [receiptTime, listenTime] = [5_000, 45_000];
-/** Milliseconds for each byte, as on a link of 8 Mbit/s. */
-const uploadTime = 0.001;
 
 /** The refusals that no retry will change. "malformed" is not one: a forwarder can make a request so, and leave its transcript the same. */
 const final = ["conflict", "signature", "too large"];
@@ -59,7 +57,7 @@ export class Courier<T> {
   }
 
   /** Ends with a receipt, with a refusal that more than a third have given for good, or when the client is closed. */
-  async run(since: number, bytes: number, hand: Hand<T>): Promise<{ receipt: T } | { refusal: unknown }> {
+  async run(since: number, upload: number, hand: Hand<T>): Promise<{ receipt: T } | { refusal: unknown }> {
     let error: unknown;
     for (; !this.over.signal.aborted; this.failures++) {
       if (this.section.verifier.stranded(Date.now())) this.startOver();
@@ -69,7 +67,7 @@ export class Courier<T> {
         await this.window.enter(this.stream, since);
         if (this.accepted) count = 0; // an earlier call has done it meanwhile
       }
-      error = await this.callNext(count, bytes * uploadTime, hand).catch((error) => error);
+      error = await this.callNext(count, upload, hand).catch((error) => error);
       if (!this.over.signal.aborted) await this.moveOn(error);
     }
     if (!this.outcome) throw this.over.signal.reason;

@@ -1,5 +1,7 @@
 // Flow control: docs/api.md, section 4.
 
+import { Uplink } from "./line.js";
+
 /** The most streams that may have messages on offer which are not yet accepted. */
 export const maxOpen = 512;
 
@@ -14,6 +16,7 @@ interface Waiter {
  * it lets one stream go at a time, oldest first, and one more for each acceptance. Silence halves it.
  */
 export class Window {
+  readonly uplink = new Uplink();
   private size = maxOpen;
   private readonly open = new Set<object>();
   /** Oldest first. */

@@ -31,13 +31,16 @@ var (
 type conn struct {
 	pool   *Pool
 	url    string
+	key    string // in the pool: the URL, until the connection retires
 	writer Writer
 	ctx    context.Context // ends when the connection does
 	cancel context.CancelCauseFunc
 
+	dialled   time.Time
 	connected time.Time // zero while it is being dialled
 	source    net.IP    // nil unless it is an address that the machine can lose
 
+	answered bool // the node has taken the upgrade
 	last     uint64
 	calls    map[uint64]*exchange
 	unwanted bool
@@ -52,6 +55,7 @@ type conn struct {
 type exchange struct {
 	*conn
 	id        uint64
+	progress  func(bytes int) // may be nil
 	sent      bool
 	ready     chan struct{}
 	responses [][]byte
@@ -61,12 +65,12 @@ type exchange struct {
 }
 
 // begin adds a call to the connection to a node, which it starts if need be.
-func (p *Pool) begin(url string) *exchange {
+func (p *Pool) begin(url string, progress func(int)) *exchange {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	c := p.conns[url]
 	if c == nil {
-		c = &conn{pool: p, url: url, calls: map[uint64]*exchange{}}
+		c = &conn{pool: p, url: url, key: url, dialled: time.Now(), calls: map[uint64]*exchange{}}
 		c.ctx, c.cancel = context.WithCancelCause(context.Background())
 		c.watch = time.AfterFunc(quietTime, c.check)
 		if p.conns == nil {
@@ -79,7 +83,7 @@ func (p *Pool) begin(url string) *exchange {
 		c.expected = time.Now()
 	}
 	c.last++
-	x := &exchange{conn: c, id: c.last, ready: make(chan struct{}, 1)}
+	x := &exchange{conn: c, id: c.last, progress: progress, ready: make(chan struct{}, 1)}
 	c.calls[x.id], c.owed, c.unwanted = x, true, false
 	p.watchAddress(c)
 	return x
@@ -90,6 +94,9 @@ func (c *conn) expects() bool { return c.owed || len(c.calls) > 0 }
 
 func (c *conn) run() {
 	in, err := c.upgrade()
+	c.pool.mu.Lock()
+	c.answered = err == nil
+	c.pool.mu.Unlock()
 	for err == nil {
 		err = c.receive(in)
 	}
@@ -104,7 +111,7 @@ func (c *conn) run() {
 // fail ends the connection and its calls. The next call makes another.
 func (c *conn) fail(err error) {
 	if c.ctx.Err() == nil {
-		delete(c.pool.conns, c.url)
+		delete(c.pool.conns, c.key)
 		c.watch.Stop()
 		c.cancel(err)
 	}
@@ -114,7 +121,8 @@ func (c *conn) receive(in io.Reader) error {
 	var frame pb.NodeFrame
 	length, err := ReadLength(in, convert.MaxResponse+Overhead)
 	if err == nil {
-		err = ReadFrame(in, length, &frame)
+		now := time.Now()
+		err = ReadFrame(&arrival{conn: c, from: in, left: length, began: now, reported: now}, length, &frame)
 	}
 	if err != nil {
 		return err

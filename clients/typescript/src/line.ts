@@ -1,0 +1,101 @@
+// The client's own line: docs/api.md, "Slow lines".
+
+import { sleep } from "./patience.js";
+import type { Hex } from "./wire.js";
+
+/** The milliseconds for a byte on the slowest line that a client allows for: 256 kbit/s, less the headers, in base64. */
+const slowestByte = 0.048;
+
+/** A client offers as much as its line carries in uplinkQueue, and at least leastOffered. */
+const uplinkQueue = 3_000;
+const leastOffered = 64 << 10;
+
+/** A call of fewer bytes is not worth counting. */
+const smallCall = 4 << 10;
+
+const lookEvery = 50;
+
+/** The request of a call, which may take so long to leave. */
+export interface Upload {
+  allowed: number;
+  /** Says that it has left. */
+  end(): void;
+}
+
+/** Estimates how fast the line takes mail to the members. A copy for a further member would only slow what is leaving. */
+export class Uplink {
+  private perByte = slowestByte;
+  private readonly uploads = new Set<{ bytes: number; until: number }>();
+
+  /** The bytes that a call may have now. */
+  get room(): number {
+    return Math.max(Math.max(uplinkQueue / this.perByte, leastOffered) - this.queued(), smallCall);
+  }
+
+  fits(bytes: number): boolean {
+    return bytes <= this.room || this.queued() === 0;
+  }
+
+  /** Resolves once there may be more room. */
+  async pause(closed: AbortSignal): Promise<void> {
+    await sleep(lookEvery, closed);
+    closed.throwIfAborted();
+  }
+
+  begin(bytes: number): Upload {
+    const [since, queued] = [performance.now(), this.queued() + bytes];
+    const allowed = (bytes < smallCall ? queued - bytes : queued) * Math.min(2 * this.perByte, slowestByte);
+    const upload = { bytes, until: since + allowed };
+    if (bytes < smallCall) return { allowed, end() {} };
+    this.uploads.add(upload);
+    const end = () => {
+      this.uploads.delete(upload);
+      this.perByte = Math.min((performance.now() - since) / queued, slowestByte);
+    };
+    return { allowed, end };
+  }
+
+  private queued(): number {
+    let bytes = 0;
+    for (const upload of this.uploads) {
+      if (upload.until > performance.now()) bytes += upload.bytes;
+      else this.uploads.delete(upload);
+    }
+    return bytes;
+  }
+}
+
+/** The line is busy if a round of a second brings so many bytes of pages that are not whole yet: 128 kbit/s. */
+const busyBytes = 16_000;
+
+/** A member's bytes count for so many rounds, unless they bring a new message. */
+const longestPage = 15;
+
+/** Tells whether a drain waits for its own line. A second member would then send the same mail over the same line. */
+export class Downlink {
+  private readonly arrived = new Map<Hex, number>();
+  private readonly rounds = new Map<Hex, number>();
+
+  arriving(member: Hex, bytes: number): void {
+    if (this.roundsOf(member) < longestPage) this.arrived.set(member, (this.arrived.get(member) ?? 0) + bytes);
+  }
+
+  /** Counts the rounds in which a member has sent bytes that have brought no new message yet. */
+  roundsOf(member: Hex): number {
+    return this.rounds.get(member) ?? 0;
+  }
+
+  /** Lets a member's bytes count afresh. */
+  forgive(member: Hex): void {
+    this.rounds.delete(member);
+  }
+
+  /** Ends a round. If that has kept the line busy, it returns those of its senders that go on, the largest first. */
+  senders(goesOn: (member: Hex) => boolean): Hex[] {
+    const arrived = [...this.arrived].sort(([, a], [, b]) => b - a);
+    this.arrived.clear();
+    for (const [member] of arrived) this.rounds.set(member, this.roundsOf(member) + 1);
+    if (arrived.reduce((sum, [, bytes]) => sum + bytes, 0) < busyBytes) return [];
+    return arrived.map(([member]) => member).filter(goesOn);
+  }
+}

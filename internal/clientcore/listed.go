@@ -1,0 +1,16 @@
+package clientcore
+
+// Listed is where the members of the client's section take calls, and how many of them make a quorum.
+type Listed struct {
+	APIs   []string
+	Quorum int
+}
+
+// Listed returns what the latest census says.
+func (m *Machine) Listed() *Listed {
+	listed := &Listed{Quorum: m.trust.head().Roster.Quorum()}
+	for _, member := range m.section.members {
+		listed.APIs = append(listed.APIs, member.API)
+	}
+	return listed
+}

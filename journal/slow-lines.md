@@ -1,0 +1,36 @@
+# Clients on slow lines, and behind firewalls
+
+**The problem.** A tester put a client behind `tc`, with 25 members and letters of 60 KB. At 2 Mbit/s a reader with 40 letters had none after 120 s, and kept its line full.
+At 1 Mbit/s a sender delivered 22 and 5 of 40 in 140 s. The client took each slow call for a silent member, and gave the same bytes to further members.
+
+## Reading
+
+Bytes that arrive now put the reader's alarm off, while they come at 128 kbit/s or more. A hostile member can send bytes too, so each member's count for 15 s unless they bring a new letter.
+For that a node's first page has 128 KiB, where it had 512, and later ones double. The cost is two more pages for a long backlog, and that each hostile member can hold a reading up for 15 s, once.
+A drain that finds several members sending keeps one. A follower whose line is too busy for an audit drains instead, so members still take turns.
+
+| Real processes, one run each | The line needs | Before | Now |
+|---|---|---|---|
+| `recv`, 40 letters, 2 Mbit/s | 10 s | None in 120 s | 11 s |
+| `recv --drain`, 20 letters, 256 kbit/s | 38 s | | 43 s |
+| `recv`, the same | 38 s | | 43 s |
+| `recv --drain`, 2,000 letters of 1 KB, 1 Mbit/s | 16 s | None in 120 s for `recv` | 22 s |
+| TypeScript, 20 letters, 256 kbit/s | 38 s, or 50 in base64 | | 56 s |
+
+Smaller first pages alone, with bytes not yet counted, took the first row to 19 s. The second still ended with no letter.
+
+A node cannot take back what it has written to its socket, and acknowledgements would wait behind that. So the Go client gives no new call to a connection on which a frame has taken 0.3 s, and closes it with its last call.
+
+## Sending
+
+`fetch` does not tell how many bytes have left, and a kernel's buffer hides it from Go. So both clients estimate their line from how long a call takes, offer a few seconds of mail at a time, and allow twice that.
+To allow 256 kbit/s for a whole window of 2 MiB would have let each silent member cost a minute. The cost is that a new client's first call has one large message, or 64 KiB.
+
+## Closed ports
+
+Most members that cannot be dialled are down. If every client had those forwarded, each failure would load the living members. So a client turns to forwarders only when it reaches less than a quorum.
+Until then a closed port counts toward the third that may fail.
+
+## What is left
+
+A file of over 16 MiB that follows another stream of its sender's is fetched twice. The reader must hold it until a drain is complete, and has room for 16 MiB. This was read from the code, and not timed.
