@@ -33,6 +33,18 @@ An earlier model had a low-water mark in each link, with a list of exceptions. A
 It then needs no memory at all, once every certificate has expired. Reading the rules for stranded mail showed one more way back: a neighbour honours the certificates of a stopped section's last *two* keys. So a source attests a closing only one key later.
 `TestClosingLosesAndRepeatsNothing`, in `model`, searches one stream's life, and fails each of eight weaker rules. It was written just after the first draft of the code, and changed none of its rules.
 
+## A client that restarts
+
+Each start used to cost a head. To go on in the old stream is unsafe if the directory has a copy.
+
+| Option | Verdict |
+|---|---|
+| Go on after any clean close | A backup signs a number that the original has used. If it is killed before the recount, that message has no place, and cannot be encrypted again. |
+| Ask a quorum first | Copies that start together are all told yes, and fork the stream. |
+| **Members grant the next number to one question, before anything is signed** | Chosen. `TestNoTwoCopiesResumeOneStream` models it. The question takes the place of the one for a new stream's rank. But the message is not saved meanwhile, so it has 2 s. |
+
+Grants are only in memory. If most members forget one before its message comes, two copies can still meet, as clones of a running client can. A gateway holds its messages back, and so opens new streams as before.
+
 ## What went wrong
 
 - The first draft added a floor to every pair's rank, so that new mail would follow the unread mail of closed streams. Ranks became times meanwhile. What is left is that a section which has closed anything never says that a stream has no others, so its readers drain once for each new stream.

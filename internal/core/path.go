@@ -47,6 +47,7 @@ func newMessagePath(parts delivery.Parts) *messagePath {
 func (p *messagePath) touched(slot stream.Slot, before, after *stream.Entry) {
 	if after.Box == mail.Outbox {
 		p.outbox.Touched(slot, before, after)
+		p.polls.Touched(before, after)
 		return
 	}
 	p.mailbox.Touched(slot, before, after)

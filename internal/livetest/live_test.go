@@ -68,6 +68,8 @@ func TestLive(t *testing.T) {
 			"flooded mailbox":           floodedMailbox,
 			"pipelined":                 pipelined,
 			"commands":                  commands,
+			"resumed stream":            resumedStream,
+			"resumed command":           resumedCommand,
 			"killed sender":             killedSender,
 			"killed gateways":           killedGateways,
 			"restored gateway":          restoredGateway,

@@ -131,6 +131,9 @@ func (ps *Polls) word(q *call.Question, spans int) call.Word {
 		return call.Word{}
 	default:
 		ps.markOutbox(q, &word)
+		if q.Claims {
+			word.Past.Own = !ps.grant(q)
+		}
 	}
 	if q.Floor > 0 {
 		word.Sent = ps.history(q, spans)

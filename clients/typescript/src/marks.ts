@@ -48,7 +48,7 @@ async function inTurn(section: Section, round: () => Promise<unknown>): Promise<
 /** Takes the words that members have signed while serving under one key, and gives the result once they are enough. */
 export type Tally<T> = (from: Hex, answer: Word) => T | undefined;
 
-type Topic = Pick<Question, "box" | "streams" | "device" | "acks"> & { reached?: bigint[]; floor?: bigint };
+type Topic = Pick<Question, "box" | "streams" | "device" | "acks"> & Partial<Question>;
 
 const draw = <T>(some: T[]): T | undefined => some[Math.floor(Math.random() * some.length)];
 
@@ -133,7 +133,10 @@ async function canvass<T>(section: Section, identity: Identity, topic: Topic, ne
     }
     lately?.end();
     lately = new Deadline(longestWait, over.signal);
-    const question = { reached: [], floor: 0n, ...topic, asker: identity.key, key: { prefix, generation, id }, nonce, again: pause > late };
+    const question = {
+      reached: [], floor: 0n, claims: false, ...topic,
+      asker: identity.key, key: { prefix, generation, id }, nonce, again: pause > late,
+    };
     const marks = { question, signature: identity.sign(questionDigest(network.id, question)) };
     for (; count > 0; count--, first = undefined) {
       const member = first ?? next();
@@ -248,6 +251,27 @@ export async function askHistory(section: Section, identity: Identity, history: 
   const [floor, deadline] = [history.tick(), new Deadline(aheadTime)];
   const topic: Topic = { box: "outbox", streams: [], floor, device: onlyDevice, acks: [] };
   await canvass(section, identity, topic, (roster) => history.tally(roster, floor), deadline.signal).finally(() => deadline.end());
+}
+
+/** How long a quorum has to grant a stream. The application's message is not saved meanwhile. */
+const claimTime = 2000;
+
+/** Asks for the sole right to go on after a place, and learns the ranks that the next message must follow. */
+export async function claim(section: Section, identity: Identity, place: Place, history: History): Promise<boolean> {
+  const [floor, deadline, { number }] = [history.tick(), new Deadline(claimTime), place.position];
+  const topic: Topic = {
+    box: "outbox", streams: [place.stream], reached: [number], floor, claims: true, device: onlyDevice, acks: [],
+  };
+  const newTally = (roster: Hex[]): Tally<boolean> => {
+    const [learn, granting, refusing] = [history.tally(roster, floor), new Set<Hex>(), new Set<Hex>()];
+    return (from, word) => {
+      const known = learn(from, word);
+      (word.heads[0] === number && !word.past.own && word.pending.length === 0 ? granting : refusing).add(from);
+      if (known && granting.size >= quorum(roster)) return true;
+      return refusing.size > roster.length - quorum(roster) ? false : undefined;
+    };
+  };
+  return (await canvass(section, identity, topic, newTally, deadline.signal).finally(() => deadline.end())) === true;
 }
 
 /** Asks about no stream, which shows those that have no acknowledgement. */

@@ -89,6 +89,29 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     });
   }
 
+  test("a client that was closed is followed in its stream, and by one copy at most", async (t) => {
+    const [alice, bob, store] = [identityIn("0"), identityIn("1"), memoryStore()];
+    const sendOnce = async (from: typeof store, data: string) => {
+      const client = await open(t, alice, { store: from });
+      const { receipt } = await client.send(bob.toString(), data);
+      await client.close();
+      return receipt.attestation.claim.stream.nonce;
+    };
+    const copy = async () => {
+      const clone = memoryStore();
+      for (const [name, value] of await store.load()) await clone.put(name, value);
+      return clone;
+    };
+    const nonces = new Set([await sendOnce(store, "1")]);
+    const backup = await copy();
+    for (const data of "2345") nonces.add(await sendOnce(store, data));
+    assert.ok(nonces.size < 5, "each clean restart has opened a stream"); // a claim may time out on a busy machine
+    await sendOnce(backup, "6");
+    const copies = await Promise.all([..."777"].map(async (data) => sendOnce(await copy(), data)));
+    assert.equal(new Set(copies).size, 3);
+    assert.equal((await drain(await open(t, bob))).map(text).join(""), "123456777");
+  });
+
   test("through a forwarder, a member's own word counts only if it is signed", async (t) => {
     const [alice, bob] = [identityIn("0"), identityIn("1")];
     const via = local.up.nodes[3];

@@ -1,0 +1,30 @@
+// The dates of streams: docs/protocol.md, "Dates".
+
+import type { Network } from "./network.js";
+import type { Hex } from "./wire.js";
+
+type Calendar = Pick<Network, "founded" | "lifetime">;
+
+/** The first byte of a nonce whose next three are its epoch. */
+const marker = "d0";
+const maxEpoch = 2 ** 24 - 1;
+const epochsPerLifetime = 6;
+
+/** For how many epochs a client signs messages in a stream. */
+const writableEpochs = 12;
+
+export function epochAt({ founded, lifetime }: Calendar, time: number): number {
+  const length = Math.max(Math.floor(lifetime / epochsPerLifetime), 1);
+  return Math.min(1 + Math.floor(Math.max(time - founded, 0) / length), maxEpoch);
+}
+
+/** Returns a nonce's epoch, or 0 if it has no date. */
+export const epochOf = (nonce: Hex): number => (nonce.startsWith(marker) ? parseInt(nonce.slice(2, 8), 16) : 0);
+
+/** Returns a nonce that has an epoch in its first half. With no date it returns the nonce as it is. */
+export const dated = (nonce: Hex, epoch: number): Hex =>
+  epoch > 0 ? marker + epoch.toString(16).padStart(6, "0") + nonce.slice(8) : nonce;
+
+/** Says whether a stream has a date, and is young enough for further messages. */
+export const writable = (network: Calendar, nonce: Hex): boolean =>
+  epochOf(nonce) > 0 && epochAt(network, Date.now()) < epochOf(nonce) + writableEpochs;
