@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/lanternet/lanternet/client"
@@ -199,7 +200,8 @@ func secondDevice(l *live) {
 	l.lanternet(0, "", "recv", "phone", "--count", "2")
 	l.lanternet(0, "", "send", "phone", "3")
 	// The acknowledgement takes a moment to reach every member.
-	for out, errs := "", ""; !strings.Contains(out, `"number":1,"missed":2`) || !strings.Contains(errs, "missed 2 messages from me"); {
+	told := regexp.MustCompile(`"number":[1-3],"missed":2,`) // by how many of the sends have opened a stream
+	for out, errs := "", ""; !told.MatchString(out) || !strings.Contains(errs, "missed 2 messages from me"); {
 		out, errs = l.lanternet(0, "", "recv", "laptop", "--count", "1", "--keep", "--json")
 	}
 }

@@ -1,4 +1,4 @@
-// The dates of streams: docs/protocol.md, "Dates".
+// The dates of streams: docs/protocol.md, section 8.
 
 import type { Network } from "./network.js";
 import type { Hex } from "./wire.js";
