@@ -21,11 +21,16 @@ import (
 type denials struct {
 	held   []mail.Position
 	forked int
+	closed int
 	beyond []uint64 // for those that have a rival, the number up to which they may agree
 }
 
 // question asks a stream's source to confirm or deny a position. The caller comes again if it does neither.
 func (in *Inbox) question(stream mail.Stream, position mail.Position) {
+	if in.closed[stream] {
+		in.Repair.Abandoned(stream, position, 0)
+		return
+	}
 	in.reclaim(stream, position)
 	r, source := in.reclaims[reclaim{stream, position}], stream.Owner(mail.Outbox)
 	if r == nil || r.denials != nil {
@@ -55,9 +60,20 @@ func (in *Inbox) Disowned(from quorum.PublicKey, m *peer.Disowned) {
 		if r.heard[from] = true; r.denials[m.Key] == nil {
 			r.denials[m.Key] = new(denials)
 		}
+		in.noteClosed(r.denials[m.Key], key.Roster, m)
 		in.noteRival(r.denials[m.Key], key.Roster, m)
 		in.noteHeld(r.denials[m.Key], key.Roster, m)
 	})
+}
+
+// noteClosed counts an answer that says that the stream is closed. Once an honest member has, no answer can change.
+func (in *Inbox) noteClosed(all *denials, roster quorum.Roster, m *peer.Disowned) {
+	if m.Closed {
+		all.closed++
+	}
+	if all.closed >= roster.Witnesses() && !in.Repair.Orphan(m.Stream).Empty() {
+		in.closed[m.Stream] = true
+	}
 }
 
 // noteRival counts an answer that shows a rival of an inbox's hearsay.

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternet/lanternet/internal/delivery"
 	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -27,6 +28,7 @@ type Inbox struct {
 	receipts   map[stream.Slot]issued
 	spread     spread
 	reclaims   map[reclaim]*reclaimed
+	closed     map[mail.Stream]bool // by their sources, of those whose mail this node has set aside
 }
 
 // New returns an Inbox that has no parcels.
@@ -34,7 +36,7 @@ func New(member *delivery.Member) *Inbox {
 	in := &Inbox{
 		Member:  member,
 		arrived: map[parcelName]*arrival{}, cache: quota.NewPool[quorum.PublicKey](arrivedBytes, arrivedBytes/2, 0),
-		recordings: map[stream.Slot]*recording{}, receipts: map[stream.Slot]issued{},
+		recordings: map[stream.Slot]*recording{}, receipts: map[stream.Slot]issued{}, closed: map[mail.Stream]bool{},
 	}
 	in.Repair.Reclaim, in.Repair.Question = in.reclaim, in.question
 	return in

@@ -23,6 +23,7 @@ func (o *Outbox) disown(m *peer.Recertify) {
 	}
 	answer := &peer.Disowned{Key: own.Ref, Stream: m.Stream, Position: m.Position, Held: held, Forked: e.Forked}
 	answer.Unconfirmed = !e.Guarantees(held.Number)
+	answer.Closed = o.Ledger.Forgotten(mail.Outbox, m.Stream)
 	o.Env.Send(o.VetContact(m.From, m.Signed), answer)
 }
 

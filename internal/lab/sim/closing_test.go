@@ -226,3 +226,26 @@ func TestMissedMailIsCountedInASectionThatForgets(t *testing.T) {
 	}
 	knownbug.Expect(t, "ST9", "is told of 0", err)
 }
+
+// A member's disk is from when a message was unread, and both sections have forgotten its stream since.
+func TestAnOldDiskStopsAskingAboutForgottenMail(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, smallDisk/3, 4, "")
+	sender, reader := c.add(""), c.add("")
+	name := c.backUpUnsent(sender, reader)
+	c.Run(Deadline)
+	old := c.ordinary("")[0]
+	old.Backup()
+	c.pass(8*24, 1, []*device{sender}, []*device{reader})
+	c.must(c.holders(mail.Inbox, name) == 0, "the inbox was not forgotten")
+	down := c.Kill(old)
+	old.RollBack()
+	down.Heal()
+	c.staysRead(name, 12*c.hour)
+	c.traffic = &traffic{since: c.now}
+	c.Run(12 * c.hour)
+	for _, frames := range c.traffic.seconds {
+		c.must(frames["Disowned"] == 0, "the member still asks the source")
+	}
+	c.settle()
+}
