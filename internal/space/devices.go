@@ -80,7 +80,7 @@ func (a *Accounts) countAhead(e *stream.Entry, sign int64) {
 }
 
 // Dropped returns how many messages from a stream's sender a device is served no more: those that have ever left
-// the mailbox, and those that the device has acknowledged. Heads stay for good, so it follows from the ledger.
+// the mailbox, and those that the device has acknowledged. It leaves out forgotten inboxes.
 func (a *Accounts) Dropped(s *mail.Stream, device mail.Device) int64 {
 	return a.pairs[nameOf(a, pairOf(s))].dropped + a.devices.ahead[nameOf(a, deviceOf{pairOf(s), device})]
 }
