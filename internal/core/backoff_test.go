@@ -23,8 +23,8 @@ func TestASwampedMemberLeavesItsCallsToALateLeaderUntilItHasTimeToSpare(t *testi
 	w.stall(peer.Full)
 	w.runStrained(swamped, 2*time.Second, member)
 	ids := w.burst(member, 10, 3)
-	if w.runStrained(swamped, time.Minute, member); having[call.Accepted](w, ids) > 0 {
-		t.Errorf("it served %d calls itself", having[call.Accepted](w, ids))
+	if w.runStrained(swamped, time.Minute, member); having[call.Accepted](w, ids) > 2 { // a probe of each leader before it
+t.Errorf("it served %d calls itself", having[call.Accepted](w, ids))
 	}
 	if w.runRelieved(30*time.Second, member); having[call.Delivered](w, ids) != len(ids) {
 		t.Errorf("%d of %d calls were served within 30 s of the end of the load", having[call.Delivered](w, ids), len(ids))
@@ -32,7 +32,7 @@ func TestASwampedMemberLeavesItsCallsToALateLeaderUntilItHasTimeToSpare(t *testi
 }
 
 // The leader has the mail certified, and its parcels get nowhere.
-func TestSwampedMembersLeaveLateMailToItsCoordinatorUntilTheyHaveTimeToSpare(t *testing.T) {
+func TestSwampedMembersEachOfferOnlyOnceInVain(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1).warm()
 	leader, members, offers := w.nodes[0], w.nodes[1:seats], 0
@@ -44,8 +44,9 @@ func TestSwampedMembersLeaveLateMailToItsCoordinatorUntilTheyHaveTimeToSpare(t *
 		return from != leader || parcelIn(m) == nil
 	}
 	ids := w.burst(members[1], 20, 3)
-	if w.runStrained(swamped, time.Minute, members...); offers > 0 {
-		t.Errorf("the members made %d offers", offers)
+	w.runStrained(swamped, time.Minute, members...)
+	if vain := offers - having[call.Delivered](w, ids); vain > len(members) {
+		t.Errorf("the members made %d offers that brought no receipt", vain)
 	}
 	if w.runRelieved(30*time.Second, members...); having[call.Delivered](w, ids) != len(ids) {
 		t.Errorf("%d of %d calls were served within 30 s of the end of the load", having[call.Delivered](w, ids), len(ids))

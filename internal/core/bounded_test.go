@@ -116,8 +116,8 @@ func TestAMemberTakesNoTurnsWhileItsRoundIsOverdue(t *testing.T) {
 	member := w.nodes[2]
 	w.pass = dropping[*peer.Vote]()
 	w.hoard(member, 200)
-	if w.run(15 * time.Second); w.status(member).Counters.Takeovers != 48 {
-		t.Errorf("the member took up %d outboxes", w.status(member).Counters.Takeovers)
+	if w.run(time.Minute); w.status(member).Counters.Takeovers != 2 {
+t.Errorf("the member took up %d outboxes", w.status(member).Counters.Takeovers)
 	}
 }
 

@@ -38,7 +38,9 @@ func TestACrowdOnSixteenHostsHoldsUpNoOtherHost(t *testing.T) {
 			t.Errorf("another host's call took %v", took)
 		}
 	}
-	knownbug.Expect(t, "K45", "passed over", knownbug.If(w.passedOver(w.nodes) > 0, "honest leaders were passed over %d times", w.passedOver(w.nodes)))
+	if bars := w.passedOver(w.nodes); bars > 0 {
+		t.Errorf("honest leaders were passed over %d times", bars)
+	}
 }
 
 // The destination's leader ignores all that comes from whoever leads the source, and serves the other members' offers at once.

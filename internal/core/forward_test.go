@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -261,15 +260,20 @@ func TestABusyMemberGivesItsCallsToTheDeputyOfALeaderThatIsSilent(t *testing.T) 
 	}
 }
 
-func TestABusyMemberTakesNothingThatItsLeaderHasNoRoomFor(t *testing.T) {
+func TestABusyMemberKeepsTheCallsThatItsLeaderHasNoRoomFor(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1)
 	member := w.nodes[2]
 	w.stall(peer.Crowded)
 	w.runBusy(member, 2*time.Second)
-	id := w.post(member)
-	if w.run(0); !errors.Is(w.outcome(id), mail.ErrOverloaded) {
-		t.Errorf("the call got: %v", w.outcome(id))
+	ids := w.burst(member, 50, 3)
+	w.runBusy(member, 15*time.Second)
+	if got := w.status(member); got.Held > 0 || got.Counters.Forwarded > 60 {
+		t.Errorf("it took %d calls itself, and forwarded %d", got.Held, got.Counters.Forwarded)
+	}
+	w.pass = nil
+	if w.runRelieved(30*time.Second, member); having[call.Delivered](w, ids) != len(ids) {
+		t.Errorf("%d calls were served once there was room", having[call.Delivered](w, ids))
 	}
 }
 

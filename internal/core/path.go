@@ -7,7 +7,6 @@ import (
 	"github.com/lanternet/lanternet/internal/closing"
 	"github.com/lanternet/lanternet/internal/delivery"
 	"github.com/lanternet/lanternet/internal/inbox"
-	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/internal/mailbox"
 	"github.com/lanternet/lanternet/internal/outbox"
 	"github.com/lanternet/lanternet/internal/peer"
@@ -95,8 +94,11 @@ func (p *messagePath) send(id call.ID, request call.Send) {
 // announceLoad ends a turn. It has a loaded node sign that it is, and adds the section's word to the turn's replies.
 func (p *messagePath) announceLoad() {
 	e := p.member.Env
-	if e.Peak() > lag.Busy/2 {
+	if e.Gauge.Queued(e.Now) {
 		p.witness.Attest()
+	}
+	if word := p.witness.Word(); word != nil {
+		e.Gauge.Attested(word.Period)
 	}
 	e.Replies = p.untold.Tell(p.witness.Word(), e.Replies)
 }

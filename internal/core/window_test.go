@@ -80,13 +80,30 @@ func TestTheWindowGrowsOnlyWhileCallsWaitForIt(t *testing.T) {
 	}
 }
 
-func TestTheWindowNarrowsWhileTheSectionIsBusy(t *testing.T) {
+// Every receipt is on its way for 11 s.
+func TestTheWindowNarrowsWhileTheSectionIsBusyAndMailTakesLong(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1)
 	leader := w.nodes[0]
 	w.runBusy(leader, 2*time.Second)
+	const seconds, delay = 100, 11
+	var due [seconds + delay][]func()
 	ids := w.burst(leader, 200, 3)
-	if w.runBusy(leader, 40*time.Second); having[call.Delivered](w, ids) != len(ids) {
+	for second := range seconds {
+		w.pass = nil
+		for _, release := range due[second] {
+			release()
+		}
+		w.run(0)
+		w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+			if is[*peer.Receipt](m) {
+				due[second+delay] = append(due[second+delay], func() { w.send(from.Key, to, m) })
+			}
+			return !is[*peer.Receipt](m)
+		}
+		w.runBusy(leader, time.Second)
+	}
+	if having[call.Delivered](w, ids) != len(ids) {
 		t.Fatalf("%d calls were served", having[call.Delivered](w, ids))
 	}
 	if got := w.admits(100); got != leastWindow {

@@ -7,11 +7,6 @@ import (
 	"github.com/lanternet/lanternet/internal/lag"
 )
 
-// BacksOff reports whether something that would have been repeated by some time is to wait longer, since the machine is full.
-func (d *Member) BacksOff(due time.Time) bool {
-	return d.Env.Now.Sub(due) < d.Env.Backoff().Truncate(lag.Timeout(0))
-}
-
 // OnTheSecond sets a timer so that the node wakes once for all that wait.
 func (d *Member) OnTheSecond(timer *env.Timer, run func()) {
 	d.Env.Set(timer, d.Env.UntilTheSecond(), run)

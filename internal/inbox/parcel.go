@@ -45,6 +45,7 @@ type arrival struct {
 	trail     []chain.Vouch
 	path      []peer.Hop
 	since     time.Time
+	offer     bool
 	leader    quorum.PublicKey // to which it was passed, if it was
 	greetings int              // sent, and presented counts the answers
 	presented int
@@ -77,8 +78,7 @@ func (in *Inbox) Parcel(packet *relay.Arrival, m *peer.Parcel) {
 		}
 		if a := in.keep(packet, m); a != nil {
 			a.leader = leader.Key
-			due := in.Env.Now.Add(in.Deferring(in.Env.Timeout() * 3 / 2))
-			in.Env.Set(&a.timer, due.Sub(in.Env.Now), func() { in.standIn(a, due) })
+			in.Env.Set(&a.timer, in.Deferring(in.Env.Timeout()*3/2), func() { in.standIn(a) })
 		}
 	case !in.Atlas.Seated():
 		in.Atlas.Await(func() { in.Parcel(packet, m) })
@@ -92,18 +92,16 @@ func (in *Inbox) Parcel(packet *relay.Arrival, m *peer.Parcel) {
 	}
 }
 
-// standIn asks for an offer that was left to the leader until some time.
-func (in *Inbox) standIn(a *arrival, due time.Time) {
-	if in.BacksOff(due) {
-		in.OnTheSecond(&a.timer, func() { in.standIn(a, due) })
-	} else {
+// standIn asks for an offer that was left to the leader, if this member has leave for a round.
+func (in *Inbox) standIn(a *arrival) {
+	if in.Rounds.MayProbe() || !in.Env.Strained() {
 		in.greet(a)
 	}
 }
 
 // keep puts a parcel in the cache, and returns nil if it is there already, or has been dealt with for lack of room.
 func (in *Inbox) keep(packet *relay.Arrival, m *peer.Parcel) *arrival {
-	a := &arrival{Parcel: m, trail: packet.Trail, path: packet.Path, since: in.Env.Now}
+	a := &arrival{Parcel: m, trail: packet.Trail, path: packet.Path, since: in.Env.Now, offer: len(m.Messages) == 0}
 	a.hold.Evicted = func() { in.overflow(a) }
 	if in.arrived[a.name()] != nil {
 		return nil
@@ -245,6 +243,7 @@ func (in *Inbox) attest(a *arrival, m *peer.Certified, before uint64, proof *cha
 		toQuorum, toMost := in.Leaders.Reach()
 		r = &recording{Request: round.Request{
 			Box: mail.Inbox, Stream: a.Stream, After: before, Position: position, Evidence: evidence, Proof: proof,
+			Probe:   a.leader != quorum.PublicKey{},
 			StandIn: a.leader != quorum.PublicKey{} || len(m.Messages) > 0, // it was offered, or its first copy is late
 			Slack:   max(min(m.Budget, delivery.BudgetTrips*toMost)-toQuorum, 0),
 		}}
@@ -252,7 +251,10 @@ func (in *Inbox) attest(a *arrival, m *peer.Certified, before uint64, proof *cha
 		in.recordings[slot] = r
 		in.Rounds.Ask(&r.Request)
 	}
-	r.sources = slices.DeleteFunc(r.sources, func(other *arrival) bool { return other.From.Key == a.From.Key })
+	// The first attempt is answered before any offer, which tells its source that the offer was not needed.
+	r.sources = slices.DeleteFunc(r.sources, func(other *arrival) bool {
+		return other.From.Key == a.From.Key && other.offer == a.offer
+	})
 	r.sources = append(r.sources[max(len(r.sources)+1-quorum.MaxSeats, 0):], a)
 }
 

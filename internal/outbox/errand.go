@@ -30,7 +30,7 @@ type errandState uint8
 const (
 	watched errandState = iota // another member is thought to be at it, and this one offers it only in its turn
 	carried                    // this node coordinates it, and it counts against the window
-	overdue                    // it has had no receipt for a timeout, is offered again at each, and counts against the breaker
+	overdue                    // it has had no receipt for a timeout, is offered again, and counts against the breaker
 )
 
 // errand is an outbox that awaits a receipt, or for which a client waits.
@@ -45,6 +45,8 @@ type errand struct {
 	admitted int       // its weight when it last had a turn. What another member has added since counts against no limit
 	share    share     // what it is counted as at present
 	offered  bool      // by this member, in its last turn
+	faced    bool      // this member has had a turn at it since it was accepted
+	listed   bool      // among the retransmits
 	sends    []*send
 	timer    env.Timer
 
@@ -122,12 +124,9 @@ func (o *Outbox) Touched(slot stream.Slot, before, after *stream.Entry) {
 	}
 	if after.Released != before.Released {
 		if state != watched {
-			o.window.receipted(o.Env.Now, o.Env.Lag(), max(weight-e.weight, 0))
+			o.window.receipted(o.Env.Now, o.Env.Lag(), o.Env.Now.Sub(e.since), max(weight-e.weight, 0))
 		}
-		if e.offered {
-			e.offered = false
-			o.goOn()
-		}
+		e.offered, e.faced = false, false
 		o.noteRoom(after)
 		o.receipted(e, after)
 		// A section signs for any position that it holds, so one member could put off every retry with a receipt for each message in turn.
@@ -236,7 +235,7 @@ func (o *Outbox) budget(e *errand, s *send) time.Duration {
 // carry makes this node the coordinator of all that an outbox holds. The messages are relayed while their round runs.
 func (o *Outbox) carry(e *errand, slack time.Duration) {
 	head := o.Ledger.Get(mail.Outbox, e.stream).Head
-	if e.state != watched && e.asked >= head.Number && (e.rounds > 0 || e.timer.Running()) {
+	if e.state != watched && e.asked >= head.Number && (e.rounds > 0 || e.expecting()) {
 		return
 	}
 	e.admitted = e.weight
@@ -248,6 +247,7 @@ func (o *Outbox) carry(e *errand, slack time.Duration) {
 	}
 	e.request = &round.Request{Stream: e.stream, After: min(after, head.Number), Position: head, Slack: slack}
 	e.request.StandIn = slices.ContainsFunc(e.sends, func(s *send) bool { return s.overruled })
+	e.request.Probe = e.request.StandIn && !o.Leaders.Leads()
 	o.certify(e, e.request, func(p *parcel, key chain.Ref) { o.relay(e, p, key) })
 }
 
@@ -283,6 +283,7 @@ func (o *Outbox) certified(e *errand, a *mail.Attestation, again bool) {
 	for _, s := range e.sends {
 		if s.overruled && s.delay != peer.Blocked && s.state < accepted && s.last <= a.Position.Number {
 			o.blame(s)
+
 		}
 	}
 	o.accept(e, a)
@@ -291,7 +292,7 @@ func (o *Outbox) certified(e *errand, a *mail.Attestation, again bool) {
 		o.renew(a)
 		o.keepCertificate(e)
 	}
-	if e.state != watched && !e.timer.Running() {
+	if e.state != watched && !e.expecting() {
 		o.expectReceipt(e)
 	}
 }
@@ -303,7 +304,7 @@ func (o *Outbox) failed(e *errand, number uint64, err error) {
 	o.refuseAll(e, err, func(s *send) bool {
 		return s.state == taken && s.last <= number || conflict && (s.state < accepted || e.held == 0)
 	})
-	if e.rounds == 0 && (!e.timer.Running() || !o.offerable(e, e.certificate)) {
+	if e.rounds == 0 && (!e.expecting() || !o.offerable(e, e.certificate)) {
 		o.become(e, watched)
 	}
 	o.retire(e)

@@ -24,27 +24,13 @@ const (
 	// A member whose machine is loaded waits so long for its turn at the leader, which may have one to give to
 	// every other first. After that the next leader can still meet P4's 30 s.
 	patience = 16 * time.Second
+	// Any other waits workTimeouts for a leader that is running rounds, and one timeout for one that is not.
+	workTimeouts = 3
 	// maxForwarded bounds the sends of one stream that a member may have waiting at its leader.
 	maxForwarded = 256
 	// maxForwards leaders are given one send. Two that took turns to lead would otherwise pass it to and fro for ever.
 	maxForwards = 2
-	// A member whose own round lacks a quorum overrules nothing, nor for this long after. Otherwise each would fill its window
-	// during an outage, and all of those would be let go at once. If the backlog fills the machines, they have felt that by then.
-	afterStall = 5 * time.Second
-	// Each offer that brings the receipt for an outbox that another member carries pays for so many early turns.
-	earlyRefund = 4
 )
-
-// deferral is a node's experience of passing calls to leaders.
-type deferral struct {
-	stalledAt   time.Time // when a round of its own last lacked a quorum while a call waited
-	earlyAt     time.Time // when it last took an early turn that nothing had paid for
-	earlyTurns  int       // that are paid for
-	loadedAt    time.Time // when its peak was last half way to busy
-	overruledAt time.Time // when the node last served a call itself although its machine was loaded
-	crowdedAt   time.Time // since when leaders have kept saying that they have no room for its calls
-	crowdedLast time.Time // and when one last did
-}
 
 // route passes a send to the leader, or holds it until there is credit for that, unless it is for this node to take.
 func (o *Outbox) route(s *send) {
@@ -128,9 +114,14 @@ func (o *Outbox) forwardAgain(s *send) {
 		o.forward(s)
 		return
 	}
+	o.credit.restart()
+	o.holdAgain(s)
+}
+
+// holdAgain has a forwarded send wait for credit once more.
+func (o *Outbox) holdAgain(s *send) {
 	o.Env.Stop(&s.timer)
 	o.move(s, held)
-	o.credit.restart()
 	o.credit.held.push(s, o.destination(s.errand))
 	o.wait(s, peer.Slow)
 }
@@ -154,13 +145,7 @@ func (o *Outbox) abdicate() {
 	})
 }
 
-// loaded reports whether this node's machine has lately been short of time. Otherwise it need not believe a leader that says to wait.
-func (o *Outbox) loaded() bool {
-	if o.Env.Peak() > lag.Busy/2 {
-		o.deferral.loadedAt = o.Env.Now
-	}
-	return o.Env.Now.Sub(o.deferral.loadedAt) < busyFor
-}
+func (o *Outbox) loaded() bool { return o.Env.Strained() }
 
 // slow reports whether a client would take this node for silent before its messages could be accepted.
 func (o *Outbox) slow() bool {
@@ -208,9 +193,11 @@ func (o *Outbox) Deferred(from quorum.PublicKey, m *peer.Deferred) {
 		case s.state != forwarded || s.leader != from || s.last != m.Number:
 		case o.outranks(m.Top, s):
 			o.refuse(s, mail.ErrOutranked)
-		case m.Delay == peer.Crowded && o.believesCrowded():
-			o.refuse(s, delivery.ErrCrowded)
-		case m.Delay > peer.Crowded, m.Delay == peer.Crowded && o.Env.Lag() <= lag.Calm:
+		case m.Delay == peer.Crowded && o.loaded() && len(o.credit.open) > leastCredit:
+			o.credit.narrow()
+			s.forwards--
+			o.holdAgain(s)
+		case m.Delay > peer.Crowded, m.Delay == peer.Crowded && o.overrules(s):
 			s.leader = quorum.PublicKey{}
 			o.enqueue(s)
 		default:
@@ -226,20 +213,6 @@ func (o *Outbox) Deferred(from quorum.PublicKey, m *peer.Deferred) {
 	}
 }
 
-// believesCrowded reports whether to refuse a call on the leader's word. Only a loaded member does, and only until
-// its turn there is overdue. Then it keeps its calls, like any that are told to wait, or a liar could have all mail refused for good.
-func (o *Outbox) believesCrowded() bool {
-	if o.Env.Lag() <= lag.Calm || !o.loaded() {
-		return false
-	}
-	// That some calls are accepted meanwhile says nothing for the leader, since they may be its own.
-	if o.Env.Now.Sub(o.deferral.crowdedLast) > 2*patience {
-		o.deferral.crowdedAt = o.Env.Now
-	}
-	o.deferral.crowdedLast = o.Env.Now
-	return o.Env.Now.Sub(o.deferral.crowdedAt) < patience
-}
-
 // unanswered is for a forwarded send that is not accepted after a timeout.
 func (o *Outbox) unanswered(s *send) {
 	o.wait(s, peer.Slow)
@@ -251,7 +224,7 @@ func (o *Outbox) unanswered(s *send) {
 		o.credit.narrow()
 		o.Leaders.Check(s.leader)
 	}
-	if o.Paused() || (s.deferred || o.loaded()) && !o.Leaders.Leads() && !o.overrules(s) {
+	if o.Paused() || !o.Leaders.Leads() && !o.overrules(s) {
 		// On the second, so that the node wakes once for all that wait.
 		next := o.Env.Now.Add(o.Env.Timeout()).Truncate(lag.Timeout(0))
 		o.Env.Set(&s.timer, next.Sub(o.Env.Now), func() { o.unanswered(s) })
@@ -263,24 +236,16 @@ func (o *Outbox) unanswered(s *send) {
 	o.admit() // so that the next to be overruled sees the room that is left
 }
 
-// overrules reports whether to serve a send although the leader has said that it must wait, or may only be slow. However
-// full a leader is, it owes each member its turn. A loaded member serves only the call that has missed that, or it would undo the window.
+// overrules reports whether to serve a send in the leader's place.
 func (o *Outbox) overrules(s *send) bool {
-	if o.Rounds.Stalled() {
-		o.deferral.stalledAt = o.Env.Now
+	switch {
+	case !o.Rounds.MayProbe() || !o.window.open() || o.blocked(s.errand, false):
+		return false
+	case o.loaded(): // however full a leader is, it owes each member its turn
+		return o.window.inFlight == 0 && o.credit.stuck(o.Env.Now, s) >= patience
 	}
-	switch now := o.Env.Now; {
-	case now.Sub(o.deferral.stalledAt) < afterStall:
-		return false
-	case !o.window.open() || o.blocked(s.errand, false):
-		return false
-	case !o.loaded():
-		return true
-	case min(o.credit.stuck(now, s), now.Sub(o.deferral.overruledAt)) < patience+o.Env.Backoff():
-		return false
-	}
-	o.deferral.overruledAt = o.Env.Now
-	return true
+	overtaken := !s.deferred && o.Leaders.ServedSince(s.leader, s.passed)
+	return overtaken || !o.Leaders.AtWorkSince(s.passed) || o.Env.Now.Sub(s.passed) >= workTimeouts*o.Env.Timeout()
 }
 
 // Accepted takes an outbox's certificate from the member that has gathered it.
@@ -324,29 +289,19 @@ func (o *Outbox) Accepted(from quorum.PublicKey, m *peer.Accepted) {
 
 // awaitReceipt gives a member one early turn for its own client, in case the leader does not carry what it has had accepted.
 func (o *Outbox) awaitReceipt(s *send) {
-	due := o.Env.Now.Add(o.Deferring(2 * o.Env.Timeout()))
-	o.Env.Set(&s.timer, due.Sub(o.Env.Now), func() { o.earlyTurn(s, due) })
+	o.Env.Set(&s.timer, o.Deferring(2*o.Env.Timeout()), func() { o.earlyTurn(s) })
 }
 
-// earlyTurn takes it. On full machines every member that the client has called would do so, for a receipt that is only late.
-// So there a member takes one in a timeout, and more for each that does bring the receipt, which shows that it was needed.
-func (o *Outbox) earlyTurn(s *send, due time.Time) {
-	switch now := o.Env.Now; {
+// earlyTurn takes it, once there is leave.
+func (o *Outbox) earlyTurn(s *send) {
+	switch {
 	case s.errand.state != watched:
-		return
-	case o.BacksOff(due):
-		o.OnTheSecond(&s.timer, func() { o.earlyTurn(s, due) })
-		return
-	case !o.Env.Strained():
-	case o.deferral.earlyTurns > 0:
-		o.deferral.earlyTurns--
-	case now.Sub(o.deferral.earlyAt) >= o.Env.Timeout()+o.Env.Backoff():
-		o.deferral.earlyAt = now
+	case o.offers().Take(o.Env.Now, 1):
+		o.Env.Counters.Takeovers++
+		o.offer(s.errand, nil)
 	default:
-		o.OnTheSecond(&s.timer, func() { o.earlyTurn(s, due) })
-		return
+		o.OnTheSecond(&s.timer, func() { o.earlyTurn(s) })
 	}
-	o.offer(s.errand, nil)
 }
 
 // blame passes over a leader whose send this node has had to serve, if that was ignored or had no turn.
@@ -357,6 +312,7 @@ func (o *Outbox) blame(s *send) {
 	if s.overruled && s.leader != (quorum.PublicKey{}) {
 		if ignored || s.starved {
 			o.Leaders.Failed(s.leader)
+			o.Rounds.LeaderFailed()
 		} else if s.delay != peer.Blocked && s.plain && !o.loaded() && o.Untroubled(s.passed) {
 			o.Leaders.Faulted(s.leader, s.passed)
 		}

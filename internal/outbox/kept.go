@@ -13,15 +13,15 @@ import (
 // "accepted" only from a receipt or, if that is late, from a second round, in which a quorum stores the certificate and signs that it has.
 // The mark that this leaves in the outbox passes through handovers, and whoever holds the certificate carries it, seated or not.
 
-// keepCertificate asks for that second round, if somebody waits for it. While the destination gives other receipts, this
-// one is more likely slow than lost, and a round for every late message would add to the load. So it then waits longer.
+// keepCertificate asks for that second round, if somebody waits for it.
 func (o *Outbox) keepCertificate(e *errand) {
-	a, now := e.certificate, o.Env.Now
+	a := e.certificate
 	waits := func(s *send) bool { return s.state == accepted && !s.toldKept && s.last <= a.Position.Number }
 	if a == nil || a.Provisional || e.keeping || a.Key != o.Atlas.Own().Ref || !slices.ContainsFunc(e.sends, waits) {
 		return
 	}
-	if e.state == watched && o.BacksOff(e.since) || now.Sub(o.breaker.answered[o.destination(e)]) < o.Deferring(o.Env.Timeout()) && now.Sub(e.since) < o.Deferring(patience/2) {
+
+	if o.putsOffKeeping(e) {
 		return
 	}
 	if o.Ledger.Certify(a).Certified.Number < a.Position.Number {
@@ -30,13 +30,24 @@ func (o *Outbox) keepCertificate(e *errand) {
 	// It goes with the takeovers, since a sender that has forked can see to it that the round is neither won nor lost.
 	e.keeping = true
 	o.Rounds.Ask(&round.Request{
-		Stream: e.stream, After: a.Position.Number, Position: a.Position, Certificate: a, Everyone: true, Takeover: true,
+		Stream: e.stream, After: a.Position.Number, Position: a.Position, Certificate: a, Probe: !o.Leaders.Leads(), Everyone: true, Takeover: true,
 		Done: func(kept *mail.Attestation, err error) {
 			if e.keeping = false; err == nil && o.alive(e) {
 				o.accept(e, kept)
 			}
 		},
 	})
+}
+
+// putsOffKeeping reports whether a receipt is more likely slow than lost, or the leader is about to run the second
+// round itself. A round for every late message would add to the load.
+func (o *Outbox) putsOffKeeping(e *errand) bool {
+	waited, timeout := o.Env.Now.Sub(e.since), o.Env.Timeout()
+	if e.state == watched && o.Leaders.AtWorkSince(e.since.Add(timeout)) {
+		return waited < o.Deferring(patience*3/4) || o.onlyLate(e)
+	}
+	answers := o.Env.Now.Sub(o.breaker.answered[o.destination(e)]) < o.Deferring(timeout)
+	return (answers || o.loaded()) && waited < o.Deferring(patience/2)
 }
 
 // renew stores a certificate under the present key in place of one from before a handover, which soon stops counting.

@@ -9,12 +9,11 @@
 //   - errand.go has the outbox certified, while parcel.go relays the messages ahead.
 //   - Package inbox, at the destination, greets the source, is sent the certificate, and has the inbox certified.
 //   - receipt.go checks the receipt, and answers the call.
-//   - If none comes, retry.go offers the mail again, and kept.go has a quorum store the certificate, which makes it
-//     accepted.
+//   - If none comes, retransmit.go and turns.go say when to offer the mail again (offer.go), and kept.go has a quorum
+//     store the certificate, which makes it accepted.
 //
 // The outbox is what never drops. Everything else on the way may forget, because each member that holds
-// an outbox without a receipt offers it again in its turn. That is cheap enough to do at a steady pace
-// for all such mail, because the entrance bounds how much of it there is.
+// an outbox without a receipt offers it again in its turn.
 package outbox
 
 import (
@@ -25,6 +24,7 @@ import (
 
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/delivery"
+	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -36,13 +36,14 @@ type Outbox struct {
 	entrance
 	turns
 
-	sends    map[call.ID]*send
-	errands  map[stream.Slot]*errand
-	parcels  map[uint64]*parcel // by token
-	forks    []stream.Slot      // outboxes whose bodies can never be delivered
-	credit   credit
-	deferral deferral
-	hosts    hosts
+	sends       map[call.ID]*send
+	errands     map[stream.Slot]*errand
+	parcels     map[uint64]*parcel // by token
+	forks       []stream.Slot      // outboxes whose bodies can never be delivered
+	retransmits retransmits
+	credit      credit
+
+	hosts hosts
 	// sought says when each stream's destination was last asked for its receipt.
 	sought map[mail.Stream]time.Time
 }
@@ -51,7 +52,9 @@ type Outbox struct {
 func New(member *delivery.Member) *Outbox {
 	return &Outbox{
 		Member: member, entrance: newEntrance(), credit: newCredit(), hosts: newHosts(),
-		sends: map[call.ID]*send{}, errands: map[stream.Slot]*errand{}, parcels: map[uint64]*parcel{},
+		turns:       turns{takeovers: member.Env.Gauge.Budget(lag.Takeovers)},
+		retransmits: newRetransmits(&member.Env.Gauge),
+		sends:       map[call.ID]*send{}, errands: map[stream.Slot]*errand{}, parcels: map[uint64]*parcel{},
 	}
 }
 

@@ -156,3 +156,18 @@ func (o *Outbox) within(entry *stream.Entry, size int) mail.Position {
 	position, _ := o.Ledger.Position(entry, entry.Released.Number+uint64(len(run)))
 	return position
 }
+
+// earnings returns the leave for further offers that a receipt for a parcel earns. That is none if the first attempt
+// was only late. A loaded member takes that to be so of another's attempt if the destination had the messages.
+func (o *Outbox) earnings(p *parcel) (earned int) {
+	lacked := slices.ContainsFunc(p.greetings, func(g greeting) bool { return g.after < p.number })
+	if !p.offer || p.errand.state == watched && o.loaded() && !lacked {
+		return 0
+	}
+	for _, other := range p.errand.parcels {
+		if other.offer {
+			earned++
+		}
+	}
+	return earned + offerGain
+}

@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/lanternet/lanternet/address"
@@ -65,7 +64,7 @@ func (q *queue) pop(open func(address.Prefix) bool) *errand {
 		if q.ahead <= 0 {
 			return *a.address < *b.address
 		}
-		return cmp.Or(cmp.Compare(*a.member, *b.member), cmp.Compare(*a.address, *b.address)) < 0
+		return *a.member < *b.member
 	}
 	first := -1
 	for i := range q.places {

@@ -30,8 +30,8 @@ func (o *Outbox) Receipted(from quorum.PublicKey, m *peer.Receipt) {
 		if !o.alive(e) {
 			return
 		}
-		// The others are told at once if their turns are near, or if they should refuse mail.
-		urgent := o.Env.Now.Sub(e.since) > o.Env.Timeout()*3/2 || o.warns(receipt)
+		// The others are told at once if each would offer it in its turn, or if they should refuse mail.
+		urgent, needed := (e.kept || e.state == watched) && !o.loaded() || o.warns(receipt), o.earnings(p)
 		sends, healthy, takenOver := slices.Clone(e.sends), e.state != overdue && !m.Busy, e.state == watched
 		if len(m.Path) > 0 {
 			m.Path[0].Took = o.Env.Now.Sub(e.since)
@@ -40,9 +40,10 @@ func (o *Outbox) Receipted(from quorum.PublicKey, m *peer.Receipt) {
 			return
 		}
 		o.Env.Cause.Useful = true
-		if takenOver {
-			o.deferral.earlyTurns = min(o.deferral.earlyTurns+earlyRefund, maxOffered)
+		if takenOver && needed > 0 && !m.Busy {
+			o.goOn()
 		}
+		o.answered(o.destination(e), needed)
 		o.breaker.heard(o.Env.Now, receipt.Key.Prefix, m.Busy && !receipt.Key.Prefix.Overlaps(o.Atlas.Own().Prefix))
 		if release.Hint = o.Atlas.Hint(receipt); urgent {
 			o.Env.SendAll(o.Atlas.Own().Members, release)
@@ -57,7 +58,7 @@ func (o *Outbox) Receipted(from quorum.PublicKey, m *peer.Receipt) {
 				o.noteCarrier(s.leader, e, s.passed, false)
 			}
 		}
-		if p.offer {
+		if needed > 0 && !o.loaded() {
 			o.Leaders.Recorded(from)
 		}
 		switch { // what could not go with it follows to the same node

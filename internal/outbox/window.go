@@ -18,6 +18,8 @@ const (
 	// So many receipts narrow the window by one while the section is busy, or widen it by one while it is
 	// neither busy nor calm. While it is calm each does, so that a backlog soon finds out what can be carried.
 	windowStep = 4
+	// A busy section narrows the window only once mail takes so long, since a wide window makes rounds large and cheap.
+	longestFlight = 10 * time.Second
 
 	// The breaker for a prefix of d bits opens at overdueLimit/√2^d messages. So a dark half of the
 	// network holds 90 of a section's messages, and all the prefixes on the way to one address about 300.
@@ -38,10 +40,10 @@ type window struct {
 func (w *window) open() bool { return float64(w.inFlight) < w.size }
 
 // receipted moves the window, for mail of some weight that has had its receipt.
-func (w *window) receipted(now time.Time, late time.Duration, weight int) {
+func (w *window) receipted(now time.Time, late, took time.Duration, weight int) {
 	step := float64(weight) / windowStep
 	switch {
-	case late > lag.Busy:
+	case late > lag.Busy && took > longestFlight:
 		w.size = max(w.size-step, leastWindow)
 	case now.Sub(w.fullAt) > lag.Timeout(late):
 	case late > lag.Calm:

@@ -32,7 +32,7 @@ func TestReceiptsMoveTheWindow(t *testing.T) {
 	} {
 		w := window{size: 100, fullAt: now.Add(-c.sinceFull)}
 		for range c.receipts {
-			w.receipted(now, c.lag, 1)
+			w.receipted(now, c.lag, time.Minute, 1)
 		}
 		if w.size != c.want {
 			t.Errorf("%s: the window went from 100 to %v, want %v", name, w.size, c.want)
@@ -123,5 +123,13 @@ func TestADeadSectionBlocksNoOtherAtAnyDepth(t *testing.T) {
 		if b.add(dead, 1000); !b.blocks(dead, own, 1) || b.blocks(dead.Sibling(), own, 1) {
 			t.Errorf("at depth %d it takes mail, or blocks its sibling", dead.Len())
 		}
+	}
+}
+
+func TestABusySectionWidensItsWindowWhileMailIsNotLongOnItsWay(t *testing.T) {
+	now := time.Unix(1000, 0)
+	w := window{size: 100, fullAt: now}
+	if w.receipted(now, 2*lag.Busy, longestFlight, 40); w.size != 110 {
+		t.Errorf("the window went from 100 to %v", w.size)
 	}
 }

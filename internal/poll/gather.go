@@ -61,7 +61,6 @@ type poll struct {
 	signed    int          // have answered rightly
 	versions  []*version
 	timeouts  int
-	sent      time.Time // when it last was
 	timer     env.Timer
 }
 
@@ -155,7 +154,7 @@ func (ps *Polls) Flush() {
 				young++
 			}
 		}
-		if young >= maxYoungPolls || young > 0 && ps.Env.Backoff() >= lag.Timeout(0) {
+		if young >= maxYoungPolls || young > 0 && ps.Env.Busy() {
 			return
 		}
 		due := ps.latest.Add(ps.pollGap())
@@ -180,13 +179,10 @@ func (ps *Polls) overhear(asked quorum.Hash) {
 	}
 }
 
-// pollRepeat is how long a poll has to find its quorum, before the same is asked again by this member or another.
-func (ps *Polls) pollRepeat() time.Duration { return ps.Env.Timeout() + ps.Env.Backoff() }
-
 // pollGap returns how far apart this member's polls are. Impatient clients spread their questions
 // over all the members, so on full machines those that poll share one pace, and do not each have their own.
 func (ps *Polls) pollGap() time.Duration {
-	gap := lag.Stretch(ps.Env.Peak())/pollShare + ps.Env.Backoff()/16
+	gap := lag.Stretch(ps.Env.Peak()) / pollShare
 	if ps.Env.Strained() {
 		gap *= time.Duration(1 + len(ps.pollers))
 	}
@@ -196,7 +192,7 @@ func (ps *Polls) pollGap() time.Duration {
 // startPoll puts the questions that have waited longest to all the members, and reports whether there were any that are not left to another.
 func (ps *Polls) startPoll() bool {
 	own := ps.Atlas.Own()
-	p := &poll{members: own.Members, roster: own.Roster, sent: ps.Env.Now}
+	p := &poll{members: own.Members, roster: own.Roster}
 	var questions []call.Marks
 	var left []*question
 	for work := time.Duration(0); len(ps.waiting) > 0 && p.left < maxQuestions; ps.waiting[0], ps.waiting = nil, ps.waiting[1:] {
@@ -204,7 +200,7 @@ func (ps *Polls) startPoll() bool {
 		if q.ended {
 			continue
 		}
-		if at, ok := ps.overheard[q.asked]; ok && ps.Env.Now.Sub(at) < ps.pollRepeat() {
+		if at, ok := ps.overheard[q.asked]; ok && ps.Env.Now.Sub(at) < ps.Env.Timeout() {
 			left = append(left, q)
 			continue
 		}
@@ -234,8 +230,10 @@ func (ps *Polls) startPoll() bool {
 func (ps *Polls) pollOverdue(p *poll) {
 	p.timeouts++
 	ps.Env.Set(&p.timer, ps.Env.Timeout(), func() { ps.pollOverdue(p) })
-	if ps.answerPoll(p); p.left > 0 && p.signed < p.roster.Quorum() && !ps.BacksOff(p.sent) {
-		p.sent = ps.Env.Now
+	ps.answerPoll(p)
+	// Under load each repeat waits as long again as the poll has.
+	due := !ps.Env.Strained() || p.timeouts&(p.timeouts-1) == 0
+	if p.left > 0 && p.signed < p.roster.Quorum() && due {
 		ps.Env.SendAll(slices.DeleteFunc(slices.Clone(p.members), func(n chain.Node) bool { return p.heard.Has(p.roster.Seat(n.Key)) }), p.ask)
 	}
 }

@@ -48,7 +48,7 @@ func (ps *Polls) Shed() {
 	ps.shedClaims()
 	now := ps.Env.Now
 	maps.DeleteFunc(ps.pollers, func(_ quorum.PublicKey, at time.Time) bool { return now.Sub(at) > pollerFor })
-	maps.DeleteFunc(ps.overheard, func(_ quorum.Hash, at time.Time) bool { return now.Sub(at) > 2*ps.pollRepeat() })
+	maps.DeleteFunc(ps.overheard, func(_ quorum.Hash, at time.Time) bool { return now.Sub(at) > 2*ps.Env.Timeout() })
 }
 
 // Hangup forgets a client's call.

@@ -64,7 +64,7 @@ var errNotOwner = fmt.Errorf("%w: the question is not that of the boxes' owner",
 func (ps *Polls) AskMarks(from quorum.PublicKey, m *peer.AskMarks) {
 	var questions []call.Marks
 	// A member that is so far behind catches up by passing over these. If its word is still needed, it has been asked again by now.
-	if ps.Env.Cause.Waited > ps.pollRepeat() {
+	if ps.Env.Cause.Waited > ps.Env.Timeout() {
 		return
 	}
 	if !ps.Fellow(from) || wire.Decode(m.Questions, questionsOf(&questions)) != nil || len(questions) == 0 {

@@ -15,7 +15,7 @@ import (
 
 const (
 	// A bearer has credit for bearerBurst packets, and gets one back in bearerEvery. Each bearerBytes count as one more.
-	bearerBurst = 2 * wideBurst
+	bearerBurst = 64
 	bearerEvery = time.Second / 2
 	bearerBytes = 16 << 10
 	// Beyond maxBearers, those with all their credit are forgotten.

@@ -133,7 +133,7 @@ func TestWidePacketsThatGetNoAnswersRunOutOfCredit(t *testing.T) {
 	b := newBench(t)
 	burst := b.wide(false)
 	b.Now = b.Now.Add(10 * time.Second)
-	if later := b.wide(false); burst != 3+32 || later != 2 {
+	if later := b.wide(false); burst != 3+lag.WideInVain.Burst || later != 2 {
 		t.Errorf("%d packets went wide, and %d more after 10 s", burst, later)
 	}
 	if packets, _ := b.ask(far, 1, ignore); packets[0].Attempt == 0 {
@@ -141,13 +141,25 @@ func TestWidePacketsThatGetNoAnswersRunOutOfCredit(t *testing.T) {
 	}
 }
 
-func TestWhileTheSectionIsBusyOneWidePacketTakesAllTheCredit(t *testing.T) {
+func TestWhileTheSectionIsBusyOnlyOnePacketGoesWide(t *testing.T) {
 	b := newBench(t)
 	for range 100 {
 		b.Gauge.Waited(b.Now, 2*lag.Busy)
 	}
 	if got := b.wide(false); got != 1 {
 		t.Errorf("%d packets went wide", got)
+	}
+}
+
+func TestAWidePacketIsChargedByTheSquareOfItsWidth(t *testing.T) {
+	b, widest := newBench(t), 0
+	for range 10 {
+		if packets, _ := b.ask(near, 3, ignore); packets[0].Attempt > 0 {
+			widest++
+		}
+	}
+	if widest != 2 {
+		t.Errorf("%d packets went to eleven nodes at each hop", widest)
 	}
 }
 

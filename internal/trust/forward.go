@@ -95,7 +95,7 @@ func (t *Trust) press(f *forwarded, attempt int) {
 		return
 	}
 	place := f.ask.Address
-	t.env.SetBy(&f.timer, func() time.Duration { return t.patienceAt(place) }, func() { t.press(f, attempt+1) })
+	t.env.Set(&f.timer, t.patienceAt(place), func() { t.press(f, attempt+1) })
 	switch question := f.question; {
 	case f.believed:
 		t.askPast(f, attempt)

@@ -59,7 +59,7 @@ func (t *Trust) refresh() {
 			t.Poll(place, nil)
 		}
 	}
-	t.env.SetBy(new(env.Timer), func() time.Duration { return 2 * t.patience() }, func() {
+	t.env.Set(new(env.Timer), 2*t.patience(), func() {
 		var heads []chain.Trusted
 		for _, place := range places {
 			if head := t.atlas.Head(place); t.atlas.Counts(head.Ref) {
@@ -94,7 +94,7 @@ func (t *Trust) duePlaces() (places []address.Address) {
 func (t *Trust) renewAll(keys []chain.Trusted) {
 	batch := &petition{keys: keys}
 	t.canvass(batch)
-	t.env.SetBy(&batch.timer, func() time.Duration { return 2 * t.patience() }, func() {
+	t.env.Set(&batch.timer, 2*t.patience(), func() {
 		_, unfinished := t.vouching[batch.digest]
 		delete(t.vouching, batch.digest)
 		for i := 0; unfinished && len(keys) > 1 && i < len(keys); i++ {

@@ -34,7 +34,7 @@ func (t *Trust) showRivals() {
 // a hostile relay can make the evidence itself. The answers only pay for the wide packets.
 func (t *Trust) show(to address.Address, links []chain.Link, attempt int) {
 	if attempt+1 < forwardAttempts {
-		t.env.SetBy(new(env.Timer), t.patience, func() { t.show(to, links, attempt+1) })
+		t.env.Set(new(env.Timer), t.patience(), func() { t.show(to, links, attempt+1) })
 	}
 	for page := range slices.Chunk(links, peer.MaxBranch) {
 		t.relay.Send(to, &peer.Branch{Links: page}, nil, attempt, func(*peer.Answer) {})

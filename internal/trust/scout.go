@@ -2,7 +2,6 @@ package trust
 
 import (
 	"slices"
-	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/atlas"
@@ -31,6 +30,9 @@ func (t *Trust) lapsed(head chain.Trusted) bool {
 func (t *Trust) scout(key chain.Trusted, failed int) (chain.Contact, bool) {
 	own := t.atlas.Own()
 	if !t.env.Strained() || !t.atlas.Settled() || !t.atlas.TrustsTable() || t.follows(key.Prefix) {
+		return chain.Contact{}, false
+	}
+	if failed > 0 && !t.env.Busy() {
 		return chain.Contact{}, false
 	}
 	lot := t.lot(key)
@@ -68,9 +70,9 @@ func (t *Trust) enlist(f *fetch) {
 
 // overdue ends an attempt that has had no answer. But for as long as the machine is full, a fellow has longer for a long chain.
 func (t *Trust) overdue(f *fetch, times int) {
-	if f.source != nil && t.fellow(f.source.Key) && times < scoutPatience && t.env.Strained() && t.lapsed(t.atlas.Head(f.asking.place)) {
+	if f.source != nil && t.fellow(f.source.Key) && times < scoutPatience && t.env.Busy() && t.lapsed(t.atlas.Head(f.asking.place)) {
 		place := f.asking.place
-		t.env.SetBy(&f.timer, func() time.Duration { return t.patienceAt(place) }, func() { t.overdue(f, times+1) })
+		t.env.Set(&f.timer, t.patienceAt(place), func() { t.overdue(f, times+1) })
 	} else {
 		t.conclude(f)
 	}

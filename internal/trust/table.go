@@ -78,7 +78,7 @@ func (t *Trust) wantedUntil() time.Time { return t.env.Now.Add(max(petitionFor, 
 // petitionTurn is how long a petition is given, this node's or another's. On full machines the walks take a while.
 func (t *Trust) petitionTurn() time.Duration {
 	if t.env.Strained() {
-		return max(t.turnOf(1), t.env.Timeout()*3/2+t.env.Backoff()/4)
+		return max(t.turnOf(1), t.env.Timeout()*3/2)
 	}
 	return t.turnOf(1)
 }

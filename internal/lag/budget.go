@@ -1,0 +1,98 @@
+package lag
+
+import "time"
+
+// mostEarned bounds the leave that a Budget saves up from its successes.
+const mostEarned = 256
+
+// Budget is the leave to do work a second time, or in another node's place.
+//
+// It gives probes at a fixed rate. Any further retry must be earned by one that was needed, has succeeded, and has
+// met no queue. So retries are bounded by the work that has finished, and use only time that nothing else wants.
+type Budget struct {
+	gauge  *Gauge
+	rate   Rate
+	used   float64 // of the burst
+	at     time.Time
+	earned int
+}
+
+// Rate is how many probes a Budget gives.
+type Rate struct {
+	// Calm and Loaded are the timeouts between two. Under load an answer is more likely late than lost.
+	Calm, Loaded float64
+	Burst        int // that it saves up
+	// Owner marks the budget of the one node that owns some work. It earns under load too, since nobody else will do that.
+	Owner bool
+}
+
+// These are all the budgets of a node. A section has up to 30 members, each with its own.
+var (
+	// Rounds in the leader's place.
+	Rounds = Rate{Calm: 3, Loaded: 48, Burst: 1}
+	// LeadersOffers are for the mail that a leader coordinates.
+	LeadersOffers = Rate{Calm: 0.5, Loaded: 2, Burst: 16, Owner: true}
+	// MembersOffers are for the mail of another member's own clients.
+	MembersOffers = Rate{Calm: 1, Loaded: 16, Burst: 1, Owner: true}
+	// Takeovers are a member's offers in its turn.
+	Takeovers = Rate{Calm: 6, Loaded: 48, Burst: 2}
+	// WidePackets has a burst that pays for every width twice.
+	WidePackets = Rate{Calm: 5, Loaded: 20, Burst: 36}
+	// WideInVain is for the sections that have left every width unanswered, so that they cannot starve the rest.
+	WideInVain = Rate{Calm: 5, Loaded: 20, Burst: 18}
+)
+
+// Budget returns one that has its whole burst.
+func (g *Gauge) Budget(rate Rate) Budget { return Budget{gauge: g, rate: rate} }
+
+func (b *Budget) usedBy(now time.Time) float64 {
+	return max(b.used-float64(max(now.Sub(b.at), 0))/float64(b.Interval(now)), 0)
+}
+
+// Interval returns the time between two probes.
+func (b *Budget) Interval(now time.Time) time.Duration {
+	timeouts := b.rate.Calm
+	if b.gauge.Loaded(now) {
+		timeouts = b.rate.Loaded
+	}
+	return time.Duration(timeouts * float64(b.gauge.Timeout(now)))
+}
+
+// Refill gives back the whole burst.
+func (b *Budget) Refill() { b.used = 0 }
+
+func (b *Budget) hasEarned(now time.Time, price int) bool {
+	return b.earned >= price && b.earns(now)
+}
+
+// Allows reports whether there is leave for work of some price, which is 1 for a plain retry.
+func (b *Budget) Allows(now time.Time, price int) bool {
+	if !b.earns(now) {
+		return b.usedBy(now) == 0 // or every node would spend its burst as the load begins
+	}
+	return b.earned >= price || b.usedBy(now) <= float64(b.rate.Burst-price)
+}
+
+// Take uses up that leave, and reports whether there was any.
+func (b *Budget) Take(now time.Time, price int) bool {
+	switch {
+	case b.hasEarned(now, price):
+		b.earned -= price
+	case b.Allows(now, price):
+		b.used, b.at = b.usedBy(now)+float64(price), now
+	default:
+		return false
+	}
+	return true
+}
+
+// Earn follows a retry that was needed and has succeeded.
+func (b *Budget) Earn(now time.Time, leave int) {
+	if !b.earns(now) {
+		b.earned = 0
+	} else {
+		b.earned = min(b.earned+leave, mostEarned)
+	}
+}
+
+func (b *Budget) earns(now time.Time) bool { return b.rate.Owner || !b.gauge.Loaded(now) }
