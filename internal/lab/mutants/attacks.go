@@ -40,12 +40,12 @@ func pathAttacks() []mutant {
 		},
 		{
 			"attack: a failed round leaves its errand in the window",
-			"internal/outbox/errand.go", "(!e.timer.Running() || !o.offerable(e, e.certificate))", "!o.offerable(e, e.certificate)",
+			"internal/outbox/errand.go", "(!e.expecting() || !o.offerable(e, e.certificate))", "!o.offerable(e, e.certificate)",
 			machines("ARoundThatFails"), "mail within the section got",
 		},
 		{
 			"attack: a forked run of any length can be offered",
-			"internal/outbox/retry.go", "&& a.Position.Number <= reach", "&& (entry.Forked || a.Position.Number <= o.reach(entry).Number)",
+			"internal/outbox/offer.go", "&& a.Position.Number <= reach", "&& (entry.Forked || a.Position.Number <= o.reach(entry).Number)",
 			machines("AForkedRun"), "other mail for that section got",
 		},
 		{

@@ -11,14 +11,6 @@ func collapseBugs() []mutant {
 		"a.delay = extra", "a.delay = max(a.delay, extra)",
 		inPackage("core", "AHandoverWaitsOutNo"), "still sealed",
 	}, {
-		"collapse: no backoff", "internal/lag/lag.go",
-		"return mean > most || mean > Busy && g.backoff.lag >= baseTimeout", "return mean < 0",
-		inPackage("core", "Swamped"), "calls itself",
-	}, {
-		"collapse: a backoff that never ends", "internal/lag/lag.go",
-		"if g.backoff.lag == 0 || g.swamped(now) {", "if g.backoff.lag >= 0 {",
-		inPackage("core", "Swamped"), "within 30 s of the end of the load",
-	}, {
 		"collapse: a former leader that serves its backlog", "internal/outbox/entrance.go",
 		"o.abdicate()", "",
 		inPackage("core", "NoLongerLeads"), "it passed on",
@@ -28,15 +20,15 @@ func collapseBugs() []mutant {
 		inPackage("core", "AtWorkButFarBehind"), "followed another member",
 	}, {
 		"collapse: an early turn for every call", "internal/outbox/forward.go",
-		"case !o.Env.Strained():", "case true:",
+		"case o.offers().Take(o.Env.Now, 1):", "case true:",
 		inPackage("core", "DoNotAllOffer"), "before their turns began",
 	}, {
-		"collapse: early turns that earn no more", "internal/outbox/forward.go",
-		"earlyRefund = 4", "earlyRefund = 0",
+		"collapse: early turns that earn no more", "internal/outbox/retransmit.go",
+		"o.offers().Earn(o.Env.Now, earned)", "",
 		inPackage("core", "SitsOnAccepted"), "calls were served",
 	}, {
 		"collapse: a window for each member in an outage", "internal/outbox/forward.go",
-		"afterStall = 5 * time.Second", "afterStall = 0",
+		"!o.Rounds.MayProbe() || ", "",
 		inPackage("core", "EachFillAWindow"), "by itself",
 	}, {
 		"collapse: a handover timed by a follower's lag", "internal/membership/successor.go",

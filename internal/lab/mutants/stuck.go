@@ -11,7 +11,7 @@ func stuckBugs() []mutant {
 		"r.overfull(w.to, 0)", "false",
 		inPackage("core", "CopiesNoOverfullOutbox"), "it has copied",
 	}, {
-		"offering one branch under another's certificate", "internal/outbox/retry.go",
+		"offering one branch under another's certificate", "internal/outbox/offer.go",
 		"useful && o.Ledger.Holds(entry, a.Position)", "useful",
 		inPackage("core", "ForAnotherBranchOpensNoBreaker"), "in ten minutes",
 	}, {
@@ -20,22 +20,18 @@ func stuckBugs() []mutant {
 		inPackage("core", "ToAndFro"), "in five minutes",
 	}, {
 		"believing for ever that a leader is crowded", "internal/outbox/forward.go",
-		"return o.Env.Now.Sub(o.deferral.crowdedAt) < patience", "return true",
+		" && len(o.credit.open) > leastCredit", "",
 		inPackage("core", "SaysCrowdedToBusyMembers"), "no call was served",
-	}, {
-		"believing afresh each time that a leader is crowded", "internal/outbox/forward.go",
-		"if o.Env.Now.Sub(o.deferral.crowdedLast) > 2*patience {", "if o.Env.Now.Sub(o.deferral.crowdedAt) > patience/2 {",
-		inPackage("core", "ServingAnAccomplice"), "calls have been served",
 	}, {
 		"holding proposals back by times from an overload", "internal/round/panel.go",
 		"min(takes, longestHold)", "takes",
 		inPackage("core", "RoundsArePromptAgain"), "no certificate",
 	}, {
-		"a backlog that waits for the next lap", "internal/outbox/errand.go",
+		"a backlog that waits for the next lap", "internal/outbox/receipt.go",
 		"o.goOn()", "",
 		inPackage("core", "ABacklogLeaves"), "messages have arrived",
 	}, {
-		"a turn that is fixed by the lag of one moment", "internal/outbox/retry.go",
+		"a turn that is fixed by the lag of one moment", "internal/outbox/turns.go",
 		" && 3*step > 2*o.step", "",
 		inPackage("core", "ByALagThatHasPassed"), "has had no turn",
 	}}
@@ -88,35 +84,35 @@ func acceptanceBugs() []mutant {
 		"if r.ledger.Strays(w.to) {", "if false {",
 		inPackage("core", "CopiedOnlyWithItsCertificate"), "another branch",
 	}, {
-		"kept: certifying it again only with what has been added", "internal/outbox/retry.go",
+		"kept: certifying it again only with what has been added", "internal/outbox/offer.go",
 		"o.reach(entry), entry.Forked || e.kept", "o.reach(entry), entry.Forked",
 		inPackage("core", "AFurtherMessageAfterAHandover"), "0 of the destination",
 	}, {
-		"kept: carrying only with a seat", "internal/outbox/retry.go",
-		"(able || e.kept)", "able",
+		"kept: carrying only with a seat", "internal/outbox/turns.go",
+		"return idle || !able || !serving", "return able && (idle || !serving)",
 		inPackage("core", "WithoutAQuorum"), "have the accepted messages",
 	}, {
 		"kept: a certificate that is not renewed after a handover", "internal/outbox/kept.go",
 		"return mark.Number > 0 && (a == nil", "return false && (a == nil",
 		inPackage("core", "SurvivorsCarry"), "have the accepted messages",
 	}, {
-		"kept: a large outbox that waits for the throttle", "internal/outbox/retry.go",
-		"if e.kept && (!free || e.refused || !serving) && o.carryKept(e) {", "if !free || !serving && false {\ncontinue\n} else if false {",
+		"kept: a large outbox that waits for the throttle", "internal/outbox/turns.go",
+		"if stuck := !free || e.refused || !serving; e.kept && stuck && o.carryKept(e) {", "if !free || !serving && false {\nreturn false\n} else if false {",
 		inPackage("core", "ALargeOutboxIsTakenOver"), "after 30 s",
 	}, {
 		"kept: a second round that holds up new mail", "internal/outbox/kept.go",
-		"Certificate: a, Everyone: true, Takeover: true", "Certificate: a, Everyone: true",
+		"Leads(), Everyone: true, Takeover: true", "Leads(), Everyone: true",
 		inPackage("core", "ASecondRoundHoldsUp"), "shares the second round",
 	}, {
-		"kept: queueing among what is merely held", "internal/outbox/retry.go",
+		"kept: queueing among what is merely held", "internal/outbox/turns.go",
 		"interleave(errands, func(e *errand) bool { return e.kept })", "",
 		inPackage("core", "GoesAheadOf"), "still wait after",
 	}, {
-		"kept: waiting for a round that cannot end", "internal/outbox/retry.go",
-		" || e.kept && (!able || !serving) //", " //",
+		"kept: waiting for a round that cannot end", "internal/outbox/turns.go",
+		"return idle || !able || !serving", "return idle || false && serving",
 		inPackage("core", "ARoundThatCannotEnd"), "have the accepted messages",
 	}, {
-		"kept: making do with a certificate for less", "internal/outbox/retry.go",
+		"kept: making do with a certificate for less", "internal/outbox/offer.go",
 		"if a.Position.Number < min(entry.Certified.Number, reach) {", "if false {",
 		inPackage("core", "ACertificateForLess"), "have the accepted messages",
 	}, {
