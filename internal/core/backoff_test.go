@@ -24,7 +24,7 @@ func TestASwampedMemberLeavesItsCallsToALateLeaderUntilItHasTimeToSpare(t *testi
 	w.runStrained(swamped, 2*time.Second, member)
 	ids := w.burst(member, 10, 3)
 	if w.runStrained(swamped, time.Minute, member); having[call.Accepted](w, ids) > 2 { // a probe of each leader before it
-t.Errorf("it served %d calls itself", having[call.Accepted](w, ids))
+		t.Errorf("it served %d calls itself", having[call.Accepted](w, ids))
 	}
 	if w.runRelieved(30*time.Second, member); having[call.Delivered](w, ids) != len(ids) {
 		t.Errorf("%d of %d calls were served within 30 s of the end of the load", having[call.Delivered](w, ids), len(ids))

@@ -117,7 +117,7 @@ func TestAMemberTakesNoTurnsWhileItsRoundIsOverdue(t *testing.T) {
 	w.pass = dropping[*peer.Vote]()
 	w.hoard(member, 200)
 	if w.run(time.Minute); w.status(member).Counters.Takeovers != 2 {
-t.Errorf("the member took up %d outboxes", w.status(member).Counters.Takeovers)
+		t.Errorf("the member took up %d outboxes", w.status(member).Counters.Takeovers)
 	}
 }
 

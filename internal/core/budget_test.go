@@ -35,7 +35,7 @@ func TestABacklogForADarkSectionAddsNoOffers(t *testing.T) {
 			t.Errorf("%d of %d were delivered within 10 s of its return", having[call.Delivered](w, ids), backlog)
 		}
 	}
-	if offers[0] == 0 || offers[0] > 120 || offers[1] != offers[0] {
+	if offers[0] == 0 || offers[0] > 180 || offers[1] != offers[0] { // one for each turn, and each timeout
 		t.Errorf("offers in a minute, for 10 and for 80 messages: %v", offers)
 	}
 }

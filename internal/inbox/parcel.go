@@ -92,9 +92,9 @@ func (in *Inbox) Parcel(packet *relay.Arrival, m *peer.Parcel) {
 	}
 }
 
-// standIn asks for an offer that was left to the leader, if this member has leave for a round.
+// standIn asks for an offer that was left to the leader, unless its round would have to wait long for leave.
 func (in *Inbox) standIn(a *arrival) {
-	if in.Rounds.MayProbe() || !in.Env.Strained() {
+	if a.Accepted || in.Rounds.MayProbe() || !in.Env.Strained() {
 		in.greet(a)
 	}
 }
@@ -243,7 +243,7 @@ func (in *Inbox) attest(a *arrival, m *peer.Certified, before uint64, proof *cha
 		toQuorum, toMost := in.Leaders.Reach()
 		r = &recording{Request: round.Request{
 			Box: mail.Inbox, Stream: a.Stream, After: before, Position: position, Evidence: evidence, Proof: proof,
-			Probe:   a.leader != quorum.PublicKey{},
+			Probe:   a.leader != quorum.PublicKey{} && !a.Accepted,
 			StandIn: a.leader != quorum.PublicKey{} || len(m.Messages) > 0, // it was offered, or its first copy is late
 			Slack:   max(min(m.Budget, delivery.BudgetTrips*toMost)-toQuorum, 0),
 		}}
@@ -251,6 +251,7 @@ func (in *Inbox) attest(a *arrival, m *peer.Certified, before uint64, proof *cha
 		in.recordings[slot] = r
 		in.Rounds.Ask(&r.Request)
 	}
+	r.Probe = r.Probe && !a.Accepted
 	// The first attempt is answered before any offer, which tells its source that the offer was not needed.
 	r.sources = slices.DeleteFunc(r.sources, func(other *arrival) bool {
 		return other.From.Key == a.From.Key && other.offer == a.offer

@@ -22,7 +22,7 @@ type Rate struct {
 	// Calm and Loaded are the timeouts between two. Under load an answer is more likely late than lost.
 	Calm, Loaded float64
 	Burst        int // that it saves up
-	// Owner marks the budget of the one node that owns some work. It earns under load too, since nobody else will do that.
+	// Owner marks a budget for work that may have no other owner. It earns under load too.
 	Owner bool
 }
 
@@ -35,7 +35,7 @@ var (
 	// MembersOffers are for the mail of another member's own clients.
 	MembersOffers = Rate{Calm: 1, Loaded: 16, Burst: 1, Owner: true}
 	// Takeovers are a member's offers in its turn.
-	Takeovers = Rate{Calm: 6, Loaded: 48, Burst: 2}
+	Takeovers = Rate{Calm: 6, Loaded: 48, Burst: 2, Owner: true}
 	// WidePackets has a burst that pays for every width twice.
 	WidePackets = Rate{Calm: 5, Loaded: 20, Burst: 36}
 	// WideInVain is for the sections that have left every width unanswered, so that they cannot starve the rest.

@@ -92,7 +92,7 @@ func (o *Outbox) certifyAgain(e *errand, target mail.Position, onlyCertain bool,
 		target = certain
 	}
 	if e.rounds == 0 && target.Number > 0 {
-		o.certify(e, &round.Request{Stream: e.stream, After: target.Number, Position: target, Everyone: true, Takeover: e.state == watched, Probe: !o.Leaders.Leads()}, dispatch)
+		o.certify(e, &round.Request{Stream: e.stream, After: target.Number, Position: target, Everyone: true, Takeover: e.state == watched, Probe: !o.Leaders.Leads() && !e.kept}, dispatch)
 	}
 }
 

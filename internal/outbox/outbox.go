@@ -24,7 +24,6 @@ import (
 
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/delivery"
-	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -52,7 +51,7 @@ type Outbox struct {
 func New(member *delivery.Member) *Outbox {
 	return &Outbox{
 		Member: member, entrance: newEntrance(), credit: newCredit(), hosts: newHosts(),
-		turns:       turns{takeovers: member.Env.Gauge.Budget(lag.Takeovers)},
+		turns:       newTurns(&member.Env.Gauge),
 		retransmits: newRetransmits(&member.Env.Gauge),
 		sends:       map[call.ID]*send{}, errands: map[stream.Slot]*errand{}, parcels: map[uint64]*parcel{},
 	}

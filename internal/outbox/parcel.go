@@ -61,7 +61,9 @@ func (o *Outbox) forgetParcels(e *errand, which func(*parcel) bool) {
 // label returns a parcel as it travels, so far without messages or proof.
 func (o *Outbox) label(p *parcel) *peer.Parcel {
 	self, signed := o.OwnContact()
-	return &peer.Parcel{From: self, Signed: signed, Token: p.token, Stream: p.errand.stream, Number: p.number}
+	return &peer.Parcel{
+		From: self, Signed: signed, Token: p.token, Stream: p.errand.stream, Number: p.number, Accepted: p.errand.kept,
+	}
 }
 
 // relay sends a parcel section by section, with a trail if its destination may lack the key that will certify it. The links follow the greeting, which says what is held.

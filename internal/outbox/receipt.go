@@ -40,8 +40,8 @@ func (o *Outbox) Receipted(from quorum.PublicKey, m *peer.Receipt) {
 			return
 		}
 		o.Env.Cause.Useful = true
-		if takenOver && needed > 0 && !m.Busy {
-			o.goOn()
+		if takenOver && needed > 0 {
+			o.goOn(o.destination(e))
 		}
 		o.answered(o.destination(e), needed)
 		o.breaker.heard(o.Env.Now, receipt.Key.Prefix, m.Busy && !receipt.Key.Prefix.Overlaps(o.Atlas.Own().Prefix))

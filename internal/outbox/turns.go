@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/allowance"
 	"github.com/lanternet/lanternet/internal/env"
@@ -18,11 +19,15 @@ import (
 // who face it, so between them they reach over a third of the destination, and one of those is honest. That one may
 // leave the offer to its leader for 1.5 s. This leaves 8 s for finding the destination, the keys and the rounds.
 //
-// So a member's first offer of accepted mail needs no leave. Every other comes out of the member's budget.
+// So no budget may hold up accepted mail. A member's first offer of it needs no leave. After that each turn probes
+// each destination with one outbox of each account, and a receipt from there makes all its mail as good as new.
+// Every other offer comes out of the member's budget.
 
 const (
 	// In one turn a member offers at most maxOffered outboxes, and has at most maxCertified of those certified again.
 	maxOffered, maxCertified = 256, 48
+	// A loaded member makes no first offers, and has at most loadedProbes.
+	loadedProbes = 4
 	// Under load a receipt may be longestLate, and only after that is it taken for lost.
 	longestLate = time.Minute
 )
@@ -32,8 +37,20 @@ type turns struct {
 	nextTurn  env.Timer
 	step      time.Duration // from one member's turn to the next, when that timer was set
 	takeovers lag.Budget
+	probed    map[kind]bool           // in this turn
+	reached   map[address.Prefix]bool // by offers, since it last made any
 	more      env.Timer
 	relayed   bool // it has sent a large outbox by the relays in this turn
+}
+
+func newTurns(g *lag.Gauge) turns {
+	return turns{takeovers: g.Budget(lag.Takeovers), probed: map[kind]bool{}, reached: map[address.Prefix]bool{}}
+}
+
+// kind is the outboxes that one account has brought for one destination.
+type kind struct {
+	payer       allowance.Account
+	destination address.Prefix
 }
 
 // planTurn sets the timer for this member's next turn, if anything may need it.
@@ -59,13 +76,14 @@ func (o *Outbox) takeTurn() {
 	for _, e := range o.errands {
 		e.offered = false
 	}
-	o.relayed = false
+	o.relayed, o.probed = false, map[kind]bool{}
 	o.takeOver()
 }
 
 // goOn follows a receipt that this member has fetched in its coordinator's place. So a backlog goes as fast as it
 // can be delivered, and costs only probes while its destination is dark.
-func (o *Outbox) goOn() {
+func (o *Outbox) goOn(destination address.Prefix) {
+	o.reached[destination] = true
 	o.takeovers.Earn(o.Env.Now, 1+offerGain)
 	if !o.more.Running() {
 		o.Env.Set(&o.more, o.Env.Timeout()/10, o.takeOver)
@@ -80,15 +98,29 @@ func (o *Outbox) takeOver() {
 		o.askNeighbours(errands)
 		return
 	}
+	for _, e := range errands {
+		e.faced = e.faced && !o.reached[o.destination(e)]
+	}
+	clear(o.reached)
 	rounds := maxCertified
 	for _, e := range errands[:min(len(errands), maxOffered)] {
+		k := kind{o.Book.Payer(e.slot), o.destination(e)}
 		switch {
-		case e.kept && !e.faced && !o.loaded():
+		case o.owes(e, k):
 			e.faced = o.takeUp(e, able, &rounds)
+			o.probed[k] = true
 		case o.takeovers.Allows(o.Env.Now, 1) && o.takeUp(e, able, &rounds):
 			o.takeovers.Take(o.Env.Now, 1)
 		}
 	}
+}
+
+// owes reports whether an offer in this turn needs no leave.
+func (o *Outbox) owes(e *errand, k kind) bool {
+	if o.loaded() {
+		return e.kept && !o.probed[k] && len(o.probed) < loadedProbes
+	}
+	return e.kept && (!e.faced || !o.probed[k])
 }
 
 // neglected returns the outboxes that have been without a receipt for too long. It takes from each account in turn,
@@ -134,8 +166,7 @@ func (o *Outbox) takeUp(e *errand, able bool, rounds *int) bool {
 		return false
 	}
 	if !free || o.bestCertificate(e) == nil {
-		leave := o.Leaders.Leads() || o.Rounds.MayProbe()
-		if owed := e.kept && !o.loaded(); *rounds == 0 || !leave && !owed {
+		if leave := e.kept || o.Leaders.Leads() || o.Rounds.MayProbe(); *rounds == 0 || !leave {
 			return false
 		}
 		*rounds--
