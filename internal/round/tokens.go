@@ -55,14 +55,22 @@ func (r *Rounds) checkToken(coordinator quorum.PublicKey, m *peer.Propose) bool 
 // outdated notes that a voter has retired the token that a round names. If the round cannot do without such voters, it is made again.
 // That is done at once only the first few times, or if one of them must be honest, so that liars cannot keep a coordinator spinning.
 func (r *Rounds) outdated(round *round, seat int) {
-	round.stale = round.stale.With(seat)
-	spare := len(round.section.Roster) - round.need
-	if round.stale.Len() > spare || round.remade() < freeRemakes && (round.stale|round.excused).Len() > spare {
-		r.remake(round)
-		return
+	// Without the new token the same round would be made, and refused. The voter tells its token at each repeat.
+	if r.tokens.bySeat[seat] != round.token(seat) {
+		round.stale = round.stale.With(seat)
+		spare := len(round.section.Roster) - round.need
+		if round.stale.Len() > spare || round.remade() < freeRemakes && (round.stale|round.excused).Len() > spare {
+			r.remake(round)
+			return
+		}
 	}
 	r.excuse(round, seat)
 	r.count(round)
+}
+
+// token returns the one that a round names for a seat.
+func (round *round) token(seat int) peer.Token {
+	return (&peer.Propose{Tokens: round.tokens}).Token(seat)
 }
 
 // stalled reports whether a round that is overdue would have its quorum with the voters that have new tokens.

@@ -32,6 +32,10 @@ func oldDiskMutants() []mutant {
 		"s.confirmation.holds(own.Trusted) && ", "",
 		machines("TestAWipedMemberDoesNotLeaveOnTheWordOfAnother"), "has its seat",
 	}, {
+		"fence: a round is made again with the same tokens", "internal/round/tokens.go",
+		"r.tokens.bySeat[seat] != round.token(seat)", "true",
+		machines("TokensThatWereRefused"), "never come to rest",
+	}, {
 		"fence: a voter signs a round whatever token it names", "internal/round/tokens.go",
 		"return r.repair.Honours(named)", "return true",
 		machines("TestAVoteThatOnlyLiarsHoldMakesNoRival"), "each have a quorum",
