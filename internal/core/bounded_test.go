@@ -116,7 +116,7 @@ func TestAMemberTakesNoTurnsWhileItsRoundIsOverdue(t *testing.T) {
 	member := w.nodes[2]
 	w.pass = dropping[*peer.Vote]()
 	w.hoard(member, 200)
-	if w.run(time.Minute); w.status(member).Counters.Takeovers != 2 {
+	if w.run(time.Minute); w.status(member).Counters.Takeovers != 3 {
 		t.Errorf("the member took up %d outboxes", w.status(member).Counters.Takeovers)
 	}
 }

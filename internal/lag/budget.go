@@ -61,28 +61,23 @@ func (b *Budget) Interval(now time.Time) time.Duration {
 // Refill gives back the whole burst.
 func (b *Budget) Refill() { b.used = 0 }
 
-func (b *Budget) hasEarned(now time.Time, price int) bool {
-	return b.earned >= price && b.earns(now)
-}
-
-// Allows reports whether there is leave for work of some price, which is 1 for a plain retry.
-func (b *Budget) Allows(now time.Time, price int) bool {
+// Allows reports whether there is leave for a retry.
+func (b *Budget) Allows(now time.Time) bool {
 	if !b.earns(now) {
 		return b.usedBy(now) == 0 // or every node would spend its burst as the load begins
 	}
-	return b.earned >= price || b.usedBy(now) <= float64(b.rate.Burst-price)
+	return b.earned > 0 || b.usedBy(now) <= float64(b.rate.Burst-1)
 }
 
-// Take uses up that leave, and reports whether there was any.
+// Take uses up the leave for work of some price, which is 1 for a plain retry, and reports whether there was any.
+// Dear work may leave the budget in debt, or cheap work would keep it out for good.
 func (b *Budget) Take(now time.Time, price int) bool {
-	switch {
-	case b.hasEarned(now, price):
-		b.earned -= price
-	case b.Allows(now, price):
-		b.used, b.at = b.usedBy(now)+float64(price), now
-	default:
+	if !b.Allows(now) {
 		return false
 	}
+	b.Earn(now, 0)
+	paid := min(price, b.earned)
+	b.earned, b.used, b.at = b.earned-paid, b.usedBy(now)+float64(price-paid), now
 	return true
 }
 

@@ -24,8 +24,6 @@ const (
 	// A member whose machine is loaded waits so long for its turn at the leader, which may have one to give to
 	// every other first. After that the next leader can still meet P4's 30 s.
 	patience = 16 * time.Second
-	// Any other waits workTimeouts for a leader that is running rounds, and one timeout for one that is not.
-	workTimeouts = 3
 	// maxForwarded bounds the sends of one stream that a member may have waiting at its leader.
 	maxForwarded = 256
 	// maxForwards leaders are given one send. Two that took turns to lead would otherwise pass it to and fro for ever.
@@ -244,8 +242,7 @@ func (o *Outbox) overrules(s *send) bool {
 	case o.loaded(): // however full a leader is, it owes each member its turn
 		return o.window.inFlight == 0 && o.credit.stuck(o.Env.Now, s) >= patience
 	}
-	overtaken := !s.deferred && o.Leaders.ServedSince(s.leader, s.passed)
-	return overtaken || !o.Leaders.AtWorkSince(s.passed) || o.Env.Now.Sub(s.passed) >= workTimeouts*o.Env.Timeout()
+	return true
 }
 
 // Accepted takes an outbox's certificate from the member that has gathered it.

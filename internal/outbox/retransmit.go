@@ -64,14 +64,22 @@ func (o *Outbox) fallOverdue(e *errand) {
 	o.Env.Set(&r.timer, 0, o.retransmit)
 }
 
-// answered follows a receipt for a parcel.
+// answered follows a receipt for a parcel. If an offer was needed, so is one for all else that is overdue there.
+// Those go to one member together, and share its round.
 func (o *Outbox) answered(destination address.Prefix, earned int) {
 	r := &o.retransmits
 	delete(r.offered, destination)
-	if earned > 0 {
-		o.offers().Earn(o.Env.Now, earned)
-		o.Env.Set(&r.timer, 0, o.retransmit)
+	if earned == 0 {
+		return
 	}
+	alike := 0
+	for _, e := range r.errands {
+		if e.state == overdue && e.share.section == destination && o.Env.Now.Sub(e.retried) >= o.Env.Timeout() {
+			alike++
+		}
+	}
+	o.offers().Earn(o.Env.Now, max(earned, alike))
+	o.Env.Set(&r.timer, 0, o.retransmit)
 }
 
 // retransmit makes the offers that the budget allows. It takes the destinations in turn, and gives a silent one at
@@ -94,7 +102,7 @@ func (o *Outbox) retransmit() {
 	for _, e := range r.errands {
 		o.keepCertificate(e)
 	}
-	if !o.offers().Allows(now, 1) {
+	if !o.offers().Allows(now) {
 		return
 	}
 	due := slices.DeleteFunc(slices.Clone(r.errands), func(e *errand) bool {

@@ -27,7 +27,7 @@ const (
 	// In one turn a member offers at most maxOffered outboxes, and has at most maxCertified of those certified again.
 	maxOffered, maxCertified = 256, 48
 	// A loaded member makes no first offers, and has at most loadedProbes.
-	loadedProbes = 4
+	loadedProbes = 2
 	// Under load a receipt may be longestLate, and only after that is it taken for lost.
 	longestLate = time.Minute
 )
@@ -107,20 +107,24 @@ func (o *Outbox) takeOver() {
 		k := kind{o.Book.Payer(e.slot), o.destination(e)}
 		switch {
 		case o.owes(e, k):
-			e.faced = o.takeUp(e, able, &rounds)
+			e.faced = o.takeUp(e, able, &rounds) && e.kept
 			o.probed[k] = true
-		case o.takeovers.Allows(o.Env.Now, 1) && o.takeUp(e, able, &rounds):
+		case o.takeovers.Allows(o.Env.Now) && o.takeUp(e, able, &rounds):
 			o.takeovers.Take(o.Env.Now, 1)
 		}
 	}
 }
 
-// owes reports whether an offer in this turn needs no leave.
+// owes reports whether an offer in this turn needs no leave. The section's word does not count against accepted
+// mail, since a third and one loaded member can give it.
 func (o *Outbox) owes(e *errand, k kind) bool {
-	if o.loaded() {
-		return e.kept && !o.probed[k] && len(o.probed) < loadedProbes
+	switch {
+	case !e.kept:
+		return !o.probed[k] && !o.loaded()
+	case o.Env.Gauge.Queued(o.Env.Now):
+		return !o.probed[k] && len(o.probed) < loadedProbes
 	}
-	return e.kept && (!e.faced || !o.probed[k])
+	return !e.faced || !o.probed[k]
 }
 
 // neglected returns the outboxes that have been without a receipt for too long. It takes from each account in turn,

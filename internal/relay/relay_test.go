@@ -158,7 +158,7 @@ func TestAWidePacketIsChargedByTheSquareOfItsWidth(t *testing.T) {
 			widest++
 		}
 	}
-	if widest != 2 {
+	if widest != 3+2 { // from each of the two budgets
 		t.Errorf("%d packets went to eleven nodes at each hop", widest)
 	}
 }

@@ -13,7 +13,7 @@ import (
 const promptGain = 2
 
 // MayProbe reports whether this member has leave for a round in its leader's place.
-func (r *Rounds) MayProbe() bool { return !r.Stalled() && r.probes.Allows(r.env.Now, 1) }
+func (r *Rounds) MayProbe() bool { return !r.Stalled() && r.probes.Allows(r.env.Now) }
 
 // LeaderFailed gives leave for a probe of the next leader, since the last has been shown to be at fault.
 func (r *Rounds) LeaderFailed() { r.probes.Refill() }
@@ -22,7 +22,7 @@ func (r *Rounds) LeaderFailed() { r.probes.Refill() }
 // that is proposed again has had its leave.
 func (r *Rounds) lacksLeave(queue []*Request) bool {
 	owned := func(request *Request) bool { return !request.Probe || request.Proposed() }
-	return !slices.ContainsFunc(queue, owned) && !r.probes.Allows(r.env.Now, 1)
+	return !slices.ContainsFunc(queue, owned) && !r.probes.Allows(r.env.Now)
 }
 
 func (round *round) probes() bool {
