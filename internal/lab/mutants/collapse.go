@@ -24,7 +24,7 @@ func collapseBugs() []mutant {
 		inPackage("core", "DoNotAllOffer"), "before their turns began",
 	}, {
 		"collapse: early turns that earn no more", "internal/outbox/retransmit.go",
-		"o.offers().Earn(o.Env.Now, earned)", "",
+		"o.offers().Earn(o.Env.Now, max(earned, alike))", "_ = alike",
 		inPackage("core", "SitsOnAccepted"), "calls were served",
 	}, {
 		"collapse: a window for each member in an outage", "internal/outbox/forward.go",

@@ -21,14 +21,14 @@ func stuckBugs() []mutant {
 	}, {
 		"believing for ever that a leader is crowded", "internal/outbox/forward.go",
 		" && len(o.credit.open) > leastCredit", "",
-		inPackage("core", "SaysCrowdedToBusyMembers"), "no call was served",
+		inPackage("core", "SaysCrowdedToBusyMembers"), "never come to rest",
 	}, {
 		"holding proposals back by times from an overload", "internal/round/panel.go",
 		"min(takes, longestHold)", "takes",
 		inPackage("core", "RoundsArePromptAgain"), "no certificate",
 	}, {
 		"a backlog that waits for the next lap", "internal/outbox/receipt.go",
-		"o.goOn()", "",
+		"o.goOn(o.destination(e))", "",
 		inPackage("core", "ABacklogLeaves"), "messages have arrived",
 	}, {
 		"a turn that is fixed by the lag of one moment", "internal/outbox/turns.go",
