@@ -94,7 +94,7 @@ func (p *messagePath) send(id call.ID, request call.Send) {
 // announceLoad ends a turn. It has a loaded node sign that it is, and adds the section's word to the turn's replies.
 func (p *messagePath) announceLoad() {
 	e := p.member.Env
-	if e.Gauge.Queued(e.Now) {
+	if e.Gauge.Lagging(e.Now) {
 		p.witness.Attest()
 	}
 	if word := p.witness.Word(); word != nil {

@@ -24,6 +24,8 @@ type Rate struct {
 	Burst        int // that it saves up
 	// Owner marks a budget for work that may have no other owner. It earns under load too.
 	Owner bool
+	// Promised marks one that accepted mail may need, which therefore ignores the section's word.
+	Promised bool
 }
 
 // These are all the budgets of a node. A section has up to 30 members, each with its own.
@@ -37,9 +39,9 @@ var (
 	// Takeovers are a member's offers in its turn.
 	Takeovers = Rate{Calm: 6, Loaded: 48, Burst: 2, Owner: true}
 	// WidePackets has a burst that pays for every width twice.
-	WidePackets = Rate{Calm: 5, Loaded: 20, Burst: 36}
+	WidePackets = Rate{Calm: 1, Loaded: 20, Burst: 36, Promised: true}
 	// WideInVain is for the sections that have left every width unanswered, so that they cannot starve the rest.
-	WideInVain = Rate{Calm: 5, Loaded: 20, Burst: 18}
+	WideInVain = Rate{Calm: 1, Loaded: 20, Burst: 18, Promised: true}
 )
 
 // Budget returns one that has its whole burst.
@@ -52,7 +54,7 @@ func (b *Budget) usedBy(now time.Time) float64 {
 // Interval returns the time between two probes.
 func (b *Budget) Interval(now time.Time) time.Duration {
 	timeouts := b.rate.Calm
-	if b.gauge.Loaded(now) {
+	if b.loaded(now) {
 		timeouts = b.rate.Loaded
 	}
 	return time.Duration(timeouts * float64(b.gauge.Timeout(now)))
@@ -90,4 +92,11 @@ func (b *Budget) Earn(now time.Time, leave int) {
 	}
 }
 
-func (b *Budget) earns(now time.Time) bool { return b.rate.Owner || !b.gauge.Loaded(now) }
+func (b *Budget) earns(now time.Time) bool { return b.rate.Owner || !b.loaded(now) }
+
+func (b *Budget) loaded(now time.Time) bool {
+	if b.rate.Promised {
+		return b.gauge.Lagging(now)
+	}
+	return b.gauge.Loaded(now)
+}

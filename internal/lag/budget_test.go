@@ -45,8 +45,8 @@ func TestUnderLoadOnlyTheOwnerOfSomeWorkHasMoreThanAProbe(t *testing.T) {
 func TestTheSectionsWordLoadsACalmMemberButDoesNotMakeItSign(t *testing.T) {
 	var g Gauge
 	g.Attested(start)
-	if !g.Loaded(start) || g.Queued(start) || g.Loaded(start.Add(attestedFor)) {
+	if !g.Loaded(start) || g.Lagging(start) || g.Loaded(start.Add(attestedFor)) {
 		t.Errorf("loaded %v, would sign %v, still loaded later %v",
-			g.Loaded(start), g.Queued(start), g.Loaded(start.Add(attestedFor)))
+			g.Loaded(start), g.Lagging(start), g.Loaded(start.Add(attestedFor)))
 	}
 }

@@ -26,7 +26,7 @@ const (
 	patience = 16 * time.Second
 	// maxForwarded bounds the sends of one stream that a member may have waiting at its leader.
 	maxForwarded = 256
-	// maxForwards leaders are given one send. Two that took turns to lead would otherwise pass it to and fro for ever.
+	// maxForwards leaders are given one send within the patience. Two that took turns to lead would otherwise pass it to and fro for ever.
 	maxForwards = 2
 )
 
@@ -214,6 +214,9 @@ func (o *Outbox) Deferred(from quorum.PublicKey, m *peer.Deferred) {
 // unanswered is for a forwarded send that is not accepted after a timeout.
 func (o *Outbox) unanswered(s *send) {
 	o.wait(s, peer.Slow)
+	if o.Env.Now.Sub(s.passed) >= patience {
+		s.forwards = 0
+	}
 	if leader := o.Leaders.Leader().Key; leader != s.leader && leader != o.Env.Self.Key && s.forwards < maxForwards {
 		o.forwardAgain(s)
 		return

@@ -129,7 +129,7 @@ func (o *Outbox) sendOffer(e *errand, p *parcel, to *chain.Contact) {
 	default:
 		o.Relay.Send(recipient, o.label(p), nil, 0, func(*peer.Answer) {})
 	}
-	stale := now.Sub(e.since) > staleAfter*o.Env.Timeout() && now.Sub(listed) > relocateEvery && !o.onlyLate(e)
+	stale := now.Sub(e.since) > staleAfter*o.Env.Timeout() && now.Sub(listed) > relocateEvery && (!o.Env.Lagging() || !o.onlyLate(e))
 
 	if (len(members) == 0 || stale) && now.Sub(e.located) > relocateEvery {
 		e.located = now
@@ -144,7 +144,7 @@ func (o *Outbox) sendOffer(e *errand, p *parcel, to *chain.Contact) {
 // addressees returns the members of its destination to which an errand is offered now.
 func (o *Outbox) addressees(e *errand, members []chain.Node) (to []chain.Contact) {
 	// On loaded machines offers are kept few, and promise no time.
-	if roster := o.Atlas.Own().Roster; e.offered && roster.Has(o.Env.Self.Key) && !o.loaded() {
+	if roster := o.Atlas.Own().Roster; e.offered && roster.Has(o.Env.Self.Key) && !o.Env.Lagging() {
 		for _, member := range facing(members, roster.Seat(o.Env.Self.Key), len(roster)) {
 			to = append(to, member.Contact)
 		}

@@ -27,7 +27,7 @@ const (
 	// In one turn a member offers at most maxOffered outboxes, and has at most maxCertified of those certified again.
 	maxOffered, maxCertified = 256, 48
 	// A loaded member makes no first offers, and has at most loadedProbes.
-	loadedProbes = 2
+	loadedProbes = 8
 	// Under load a receipt may be longestLate, and only after that is it taken for lost.
 	longestLate = time.Minute
 )
@@ -121,7 +121,7 @@ func (o *Outbox) owes(e *errand, k kind) bool {
 	switch {
 	case !e.kept:
 		return !o.probed[k] && !o.loaded()
-	case o.Env.Gauge.Queued(o.Env.Now):
+	case o.Env.Lagging():
 		return !o.probed[k] && len(o.probed) < loadedProbes
 	}
 	return !e.faced || !o.probed[k]

@@ -133,7 +133,7 @@ func TestWidePacketsThatGetNoAnswersRunOutOfCredit(t *testing.T) {
 	b := newBench(t)
 	burst := b.wide(false)
 	b.Now = b.Now.Add(10 * time.Second)
-	if later := b.wide(false); burst != 3+lag.WideInVain.Burst || later != 2 {
+	if later := b.wide(false); burst != 3+lag.WideInVain.Burst || later != 10 { // which cost less than one of the widest
 		t.Errorf("%d packets went wide, and %d more after 10 s", burst, later)
 	}
 	if packets, _ := b.ask(far, 1, ignore); packets[0].Attempt == 0 {

@@ -99,7 +99,7 @@ func (t *Trust) press(f *forwarded, attempt int) {
 	switch question := f.question; {
 	case f.believed:
 		t.askPast(f, attempt)
-	case t.env.Strained() && t.lapsed(t.atlas.Head(f.ask.Address)) && !f.ask.Start:
+	case t.env.Lagging() && t.lapsed(t.atlas.Head(f.ask.Address)) && !f.ask.Start:
 		// No answer could be believed before the walk, and each would be taken for a reason to ask more widely.
 		t.Poll(f.ask.Address, func() {
 			if f.reply != nil && f.question == question {

@@ -29,7 +29,7 @@ func (t *Trust) lapsed(head chain.Trusted) bool {
 // scout returns the member that is to ask the section at some key after so many others have failed, unless this node should.
 func (t *Trust) scout(key chain.Trusted, failed int) (chain.Contact, bool) {
 	own := t.atlas.Own()
-	if !t.env.Strained() || !t.atlas.Settled() || !t.atlas.TrustsTable() || t.follows(key.Prefix) {
+	if !t.env.Lagging() || !t.atlas.Settled() || !t.atlas.TrustsTable() || t.follows(key.Prefix) {
 		return chain.Contact{}, false
 	}
 	if failed > 0 && !t.env.Busy() {
@@ -52,7 +52,7 @@ func (t *Trust) lot(key chain.Trusted) quorum.PublicKey {
 // full machines those are at first only a quorum and one more.
 func (t *Trust) spared(p *petition, member quorum.PublicKey) bool {
 	roster := t.atlas.Own().Roster
-	return t.env.Strained() && p.pressed > 0 && Rank(roster, member, t.lot(p.keys[0])) > roster.Quorum()+(p.pressed-1)*furtherSigners
+	return t.env.Lagging() && p.pressed > 0 && Rank(roster, member, t.lot(p.keys[0])) > roster.Quorum()+(p.pressed-1)*furtherSigners
 }
 
 // enlist leaves to a scout an attempt that would have been routed, if that is for a long chain or for a first list of members.

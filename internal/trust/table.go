@@ -77,7 +77,7 @@ func (t *Trust) wantedUntil() time.Time { return t.env.Now.Add(max(petitionFor, 
 
 // petitionTurn is how long a petition is given, this node's or another's. On full machines the walks take a while.
 func (t *Trust) petitionTurn() time.Duration {
-	if t.env.Strained() {
+	if t.env.Lagging() {
 		return max(t.turnOf(1), t.env.Timeout()*3/2)
 	}
 	return t.turnOf(1)

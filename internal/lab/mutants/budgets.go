@@ -10,7 +10,7 @@ func budgetBugs() []mutant {
 		inPackage("lag", "GivesItsBurst"), "it gave 0",
 	}, {
 		"budget: a member that earns under load", "internal/lag/budget.go",
-		"b.rate.Owner || !b.gauge.Loaded(now)", "true",
+		"b.rate.Owner || !b.loaded(now)", "true",
 		inPackage("lag", "OnlyTheOwner"), "owner:false",
 	}, {
 		"budget: an owner that earns nothing under load", "internal/lag/budget.go",
@@ -34,7 +34,7 @@ func budgetBugs() []mutant {
 		inPackage("core", "StandInAgainSoon"), "after the load",
 	}, {
 		"budget: a word that makes members sign the next", "internal/core/path.go",
-		"e.Gauge.Queued(e.Now)", "e.Gauge.Loaded(e.Now)",
+		"e.Gauge.Lagging(e.Now)", "e.Gauge.Loaded(e.Now)",
 		inPackage("core", "StandInAgainSoon"), "after the load",
 	}}
 }
