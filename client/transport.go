@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"syscall"
@@ -19,6 +20,7 @@ import (
 // Any number of clients may share it. Its fields are optional, and must be set before it is first used.
 type Transport struct {
 	// DialContext has the last word on where to connect. Without one, a client of a public network dials no private address that it was not given.
+	// It then also heeds HTTPS_PROXY, HTTP_PROXY and NO_PROXY.
 	DialContext     func(ctx context.Context, network, address string) (net.Conn, error)
 	TLSClientConfig *tls.Config
 
@@ -52,8 +54,10 @@ func (t *Transport) pool(network *chain.Network, given bool) *mux.Pool {
 	defer t.mu.Unlock()
 	var guarded quorum.Hash
 	dial := t.DialContext
-	if dial == nil && !given {
-		guarded, dial = network.ID, outward(network).DialContext
+	if dial == nil && given {
+		dial = proxied(http.ProxyFromEnvironment, &net.Dialer{KeepAlive: -1})
+	} else if dial == nil {
+		guarded, dial = network.ID, proxied(http.ProxyFromEnvironment, outward(network))
 	}
 	if t.pools == nil {
 		t.pools = map[quorum.Hash]*mux.Pool{}

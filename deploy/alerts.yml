@@ -15,7 +15,7 @@ groups:
         annotations:
           summary: No metrics have come from the node's machine for 5 minutes. It, or its agent, is down.
       - alert: LanternetNotReady
-        expr: lanternet_ready == 0
+        expr: lanternet_ready == 0 unless ignoring (stage) lanternet_stage{stage="applying"} # a ticket takes hours
         for: 15m
         labels: {severity: warning}
         annotations:

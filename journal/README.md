@@ -22,6 +22,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Proofs that nobody had checked](unchecked-proofs.md)
 - [First contact, and what the anchors and a client's own section are trusted for](first-contact.md)
 - [Succession of the network file](succession.md)
+- [Receipts that last](stamps.md)
 
 ## Sections
 
@@ -109,4 +110,5 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [The checks of the promises, run by run](audits.md)
 - [What changed between the first version and aae01a19](changes-until-aae01a19.md)
 - [Input that was silently misread](mistakes-in-input.md)
+- [Ordinary surroundings](surroundings.md)
 - [Every bug, with its cause, its fix and its test](bugs/README.md)

@@ -52,7 +52,7 @@ func saveFile(dir, name string, id quorum.Hash, content io.Reader) (path string,
 	stem, extension := safeName(name)
 	for _, suffix := range []string{"", fmt.Sprintf("-%.8s", id), "-" + id.String()} {
 		path = filepath.Join(dir, stem+suffix+extension)
-		err = os.Link(draft, path)
+		err = rawio.Publish(draft, path)
 		if err == nil || errors.Is(err, fs.ErrExist) && hasSum(path, sum) {
 			return path, errors.Join(rawio.SyncDir(dir), rawio.SyncDir(filepath.Dir(filepath.Clean(dir))))
 		}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -196,11 +195,10 @@ func (s *settings) parse() (config node.Config, err error) {
 		return config, fmt.Errorf("admin: %q is not a loopback address and port, and anyone who reaches it can use it", s.admin)
 	}
 	if s.tlsCert != "" || s.tlsKey != "" {
-		certificate, err := tls.LoadX509KeyPair(s.tlsCert, s.tlsKey)
+		config.TLS, err = node.ServeCertificate(s.tlsCert, s.tlsKey)
 		if err != nil {
 			return config, fmt.Errorf("tls-cert and tls-key: %w", err)
 		}
-		config.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
 	}
 	return config, nil
 }

@@ -38,6 +38,7 @@ type Node interface {
 func Handler(node Node) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector{node}, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(collectors.NewGoCollector())
 
 	mux := http.NewServeMux()
 	mux.Handle("GET /livez", health(node, func(*call.Status) bool { return true }))
@@ -45,6 +46,7 @@ func Handler(node Node) http.Handler {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	return mux
 }
 

@@ -13,6 +13,8 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
+
+	"github.com/lanternet/lanternet/internal/rawio"
 )
 
 // lockWait covers a restart right after a kill, when the lock may outlast its process a little.
@@ -92,7 +94,7 @@ func create(path string) error {
 	if err := errors.Join(err, db.Close()); err != nil {
 		return err
 	}
-	if err := os.Link(draft.Name(), path); !errors.Is(err, fs.ErrExist) { // another process may have been quicker
+	if err := rawio.Publish(draft.Name(), path); !errors.Is(err, fs.ErrExist) { // another process may be quicker
 		return err
 	}
 	return nil

@@ -240,7 +240,7 @@ components:
   schemas:
     Identity: {type: string, pattern: "^lnt1[a-z2-7]{56}$"}
     Hash: {type: string, pattern: "^[0-9a-f]{64}$"}
-    Key: {type: string, pattern: '^\w[\w.:-]{0,199}$'}
+    Key: {type: string, pattern: '^[\w+/-][\w.:+/=-]{0,199}$'}
     Message:
       type: object
       required: [key, to, state]

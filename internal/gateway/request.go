@@ -31,7 +31,7 @@ const (
 	maxWait     = time.Hour
 )
 
-var validKey = regexp.MustCompile(`^\w[\w.:-]{0,199}$`)
+var validKey = regexp.MustCompile(`^[\w+/-][\w.:+/=-]{0,199}$`)
 
 // singleHeaders are those that the gateway reads, and that are no lists.
 var singleHeaders = []string{"Authorization", "Content-Type", "Idempotency-Key"}
@@ -91,7 +91,7 @@ func waiting(r *http.Request) (context.Context, context.CancelFunc, error) {
 func readPost(w http.ResponseWriter, r *http.Request, large bodies) (posted *record, err error) {
 	posted = &record{Key: strings.Trim(r.Header.Get("Idempotency-Key"), `"`), State: pending}
 	if !validKey.MatchString(posted.Key) {
-		const rule = "of up to 200 letters, digits and _ . : - that starts with a letter or digit"
+		const rule = "of up to 200 letters, digits and _ - + / . : = that starts with none of the last three"
 		return posted, badRequest("give an Idempotency-Key %s", rule)
 	}
 	if !r.URL.Query().Has("to") {

@@ -46,8 +46,9 @@ func (g *Gateway) post(ctx context.Context) error {
 	b := newBacklog(maxHeld, g.client.Acknowledged, g.log)
 	group.Go(func() error { return g.eachLetter(ctx, b.add) })
 	group.Go(func() error {
+		hook := &politeWebhook{url: g.config.Webhook}
 		return b.offer(ctx, func(letter *client.Letter) (bool, error) {
-			if err := callWebhook(ctx, g.config.Webhook, letter); err != nil {
+			if err := hook.call(ctx, letter); err != nil {
 				g.log.Warn("the webhook did not take a letter", "id", letter.Position.Hash, "from", letter.From, "reason", err)
 				return false, nil
 			}
@@ -205,6 +206,9 @@ func callWebhook(ctx context.Context, url string, letter *client.Letter) error {
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, 4096) // so that the connection can be used again
+	if until, asked := retryAfter(response, time.Now()); asked {
+		return &busyError{response.Status, until}
+	}
 	if response.StatusCode/100 != 2 {
 		return fmt.Errorf("it answered %s", response.Status)
 	}

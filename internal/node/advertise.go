@@ -15,6 +15,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/inward"
+	"github.com/lanternet/lanternet/internal/transport"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -24,8 +25,6 @@ const (
 	recheck = 30 * time.Second
 	// A given endpoint can change only in what its name stands for, which matters only to the next ticket.
 	recheckName = 10 * time.Minute
-	// lookupTime is how long the names of the anchors may delay a start.
-	lookupTime = 3 * time.Second
 )
 
 // ErrPrivate says that other nodes could not reach this one.
@@ -38,6 +37,8 @@ type finder struct {
 	anchor string
 	// public says that every anchor has a public address. Otherwise some nodes are meant to share a private network.
 	public bool
+	// apiPort is the router's port for the API, once it has opened one.
+	apiPort int
 }
 
 func newFinder(ctx context.Context, c Config, self quorum.PublicKey) *finder {
@@ -49,14 +50,19 @@ func newFinder(ctx context.Context, c Config, self quorum.PublicKey) *finder {
 			c.APIURL = cmp.Or(c.APIURL, anchors[i].API)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, lookupTime)
+	ctx, cancel := context.WithTimeout(ctx, transport.LookupTimeout)
 	defer cancel()
+	var lookups sync.WaitGroup
+	addresses := make([][]netip.Addr, len(anchors))
+	for i, anchor := range anchors {
+		lookups.Go(func() { addresses[i], _ = net.DefaultResolver.LookupNetIP(ctx, "ip", hostOf(anchor.Endpoint)) })
+	}
+	lookups.Wait()
 	// While no anchor can be looked up, the operator's word is taken, but the node makes no guess that may be private.
 	f := &finder{Config: c, anchor: anchors[0].Endpoint, public: c.Endpoint == ""}
-	for _, anchor := range anchors {
-		host, port, _ := net.SplitHostPort(anchor.Endpoint)
-		ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-		if err != nil {
+	for seat, ips := range addresses {
+		_, port, _ := net.SplitHostPort(anchors[seat].Endpoint)
+		if len(ips) == 0 {
 			continue
 		}
 		if f.public = !slices.ContainsFunc(ips, inward.Addr); !f.public {
@@ -109,7 +115,7 @@ func (f *finder) find(ctx context.Context) (at core.Moved, err error) {
 			scheme = "https://"
 		}
 		if at.API = scheme + withHost(f.API, host); f.unreachable(address.IP.String()) {
-			at.API = scheme + net.JoinHostPort(host, fmt.Sprint(address.Port)) // where a router forwards it from
+			at.API = scheme + net.JoinHostPort(host, fmt.Sprint(cmp.Or(f.apiPort, address.Port))) // at the router
 		}
 	}
 	if api, err := url.Parse(at.API); err == nil && f.unreachable(api.Hostname()) {
@@ -133,7 +139,9 @@ func (f *finder) discover(ctx context.Context) (string, error) {
 	}
 	outside, err := f.Router.Open(ctx, inside)
 	if err == nil && f.API != nil {
-		_, err = f.Router.Open(ctx, netip.AddrPortFrom(inside.Addr(), f.API.Addr().(*net.TCPAddr).AddrPort().Port()))
+		api := netip.AddrPortFrom(inside.Addr(), f.API.Addr().(*net.TCPAddr).AddrPort().Port())
+		api, err = f.Router.Open(ctx, api)
+		f.apiPort = int(api.Port())
 	}
 	if err != nil {
 		return "", fmt.Errorf("%w: %s, and %w", ErrPrivate, inside.Addr(), err)

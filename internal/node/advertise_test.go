@@ -29,6 +29,8 @@ type homeRouter struct {
 	service string
 	// refuses returns the error with which it answers a request for a lease, or zero.
 	refuses func(seconds int) int
+	// takesOwn says that another machine at home has the ports on which the node listens.
+	takesOwn bool
 
 	mu        sync.Mutex
 	address   string
@@ -58,7 +60,9 @@ func (h *homeRouter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case action == `"`+urn+`#GetExternalIPAddress"`:
 		body, fault = "<Response><NewExternalIPAddress>"+h.address+"</NewExternalIPAddress></Response>", 0
 	case action == `"`+urn+`#AddPortMapping"` && add.NewProtocol == "TCP":
-		if fault = h.refuses(add.NewLeaseDuration); fault == 0 {
+		if h.takesOwn && add.NewExternalPort == add.NewInternalPort {
+			fault = 718
+		} else if fault = h.refuses(add.NewLeaseDuration); fault == 0 {
 			h.forwarded[add.NewExternalPort] = net.JoinHostPort(add.NewInternalClient, add.NewInternalPort)
 		}
 	}

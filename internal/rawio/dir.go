@@ -2,8 +2,22 @@ package rawio
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 )
+
+// Publish gives a finished draft its name, or fails with fs.ErrExist. The caller removes the draft if it is left.
+// It takes two calls to serve all file systems: FAT has no hard links, and NFS no rename that refuses to replace.
+func Publish(draft, path string) error {
+	err := os.Link(draft, path)
+	if err == nil || errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if unrenamed := renameUnlessTaken(draft, path); unrenamed != nil {
+		return errors.Join(err, unrenamed)
+	}
+	return nil
+}
 
 // SyncDir makes the names in a directory durable.
 func SyncDir(path string) error {

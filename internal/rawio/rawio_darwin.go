@@ -27,6 +27,8 @@ func SyncData(fd uintptr) error {
 	return err
 }
 
+func renameUnlessTaken(from, to string) error { return unix.RenamexNp(from, to, unix.RENAME_EXCL) }
+
 // Direct makes a file's reads and writes bypass the kernel's cache.
 func Direct(fd uintptr) error {
 	_, err := unix.FcntlInt(fd, unix.F_NOCACHE, 1)

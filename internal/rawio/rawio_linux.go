@@ -31,12 +31,14 @@ func transfer(trap, fd uintptr, p []byte) (int, error) {
 	}
 }
 
-// SyncData is syscall.Fdatasync.
+// SyncData is syscall.Fdatasync, repeated if a signal interrupts it, as one can on a network file system.
 func SyncData(fd uintptr) error {
-	if _, _, errno := syscall.RawSyscall(syscall.SYS_FDATASYNC, fd, 0, 0); errno != 0 {
-		return errno
-	}
-	return nil
+	_, err := transfer(syscall.SYS_FDATASYNC, fd, nil)
+	return err
+}
+
+func renameUnlessTaken(from, to string) error {
+	return unix.Renameat2(unix.AT_FDCWD, from, unix.AT_FDCWD, to, unix.RENAME_NOREPLACE)
 }
 
 // Direct makes a file's reads and writes bypass the kernel's cache. They must then be of whole, aligned blocks.

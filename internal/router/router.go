@@ -21,6 +21,10 @@ const (
 	patience = 15 * time.Second
 	// onlyPermanent is the error of a router that has no leases.
 	onlyPermanent = 725
+	// portTaken is the error for a port that is forwarded to another machine.
+	portTaken = 718
+	// So many ports are then tried, so far apart that a node's two do not meet.
+	portTries, portStep = 8, 10
 )
 
 // Router is the router of this machine's network. It is not safe for concurrent use.
@@ -32,8 +36,8 @@ type Router struct {
 // New returns the router whose device description is at a URL. With nil, it is searched for when first needed.
 func New(description *url.URL) *Router { return &Router{description: description} }
 
-// Open forwards the same TCP port of the router to an address inside, and returns the address outside.
-// It must be repeated well within the lease.
+// Open forwards a TCP port of the router to an address inside, and returns the address outside.
+// The port is the same unless that is taken. Open must be repeated well within the lease.
 func (r *Router) Open(ctx context.Context, inside netip.AddrPort) (outside netip.AddrPort, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -41,9 +45,9 @@ func (r *Router) Open(ctx context.Context, inside netip.AddrPort) (outside netip
 	if r.service != nil {
 		services = append(services, *r.service)
 	} else {
-		services = r.search(ctx)
+		services, err = r.search(ctx)
 	}
-	r.service, err = nil, errors.New("no router answers UPnP")
+	r.service, err = nil, errors.Join(errors.New("no router answers UPnP"), err)
 	for _, service := range services { // a router may have several lines, of which one is up
 		if outside, err = open(ctx, &service, inside); err == nil {
 			r.service = &service
@@ -53,15 +57,17 @@ func (r *Router) Open(ctx context.Context, inside netip.AddrPort) (outside netip
 	return outside, err
 }
 
-func (r *Router) search(ctx context.Context) (services []goupnp.ServiceClient) {
+func (r *Router) search(ctx context.Context) (services []goupnp.ServiceClient, err error) {
 	var devices []*goupnp.RootDevice
 	if r.description == nil {
-		found, _ := goupnp.DiscoverDevicesCtx(ctx, igd.URN_WANConnectionDevice_1) // later versions answer too
+		var found []goupnp.MaybeRootDevice
+		found, err = goupnp.DiscoverDevicesCtx(ctx, igd.URN_WANConnectionDevice_1) // later versions answer too
 		for _, answer := range found {
 			devices = append(devices, answer.Root)
 		}
 	} else {
-		device, _ := goupnp.DeviceByURLCtx(ctx, r.description)
+		var device *goupnp.RootDevice
+		device, err = goupnp.DeviceByURLCtx(ctx, r.description)
 		devices = append(devices, device)
 	}
 	for _, device := range devices {
@@ -72,7 +78,7 @@ func (r *Router) search(ctx context.Context) (services []goupnp.ServiceClient) {
 			}
 		}
 	}
-	return services
+	return services, err
 }
 
 // connection is what the three kinds of service have in common.
@@ -94,15 +100,34 @@ func open(ctx context.Context, service *goupnp.ServiceClient, inside netip.AddrP
 	if err != nil || !ip.IsValid() || ip.IsUnspecified() {
 		return netip.AddrPort{}, errors.Join(errors.New("the router gives no address of its own"), err)
 	}
-	forward := func(lease time.Duration) error {
-		return c.AddPortMappingCtx(ctx, "", inside.Port(), "TCP", inside.Port(), inside.Addr().String(), true, "Lanternet", uint32(lease.Seconds()))
-	}
-	err = forward(lease)
-	if fault, ok := errors.AsType[*soap.SOAPFaultError](err); ok && fault.Detail.UPnPError.Errorcode == onlyPermanent {
-		err = forward(0)
+	port := inside.Port()
+	err = forward(ctx, c, port, inside)
+	for tries := 1; tries < portTries && faultOf(err) == portTaken; tries++ {
+		port += portStep
+		err = forward(ctx, c, port, inside)
 	}
 	if err != nil {
 		return netip.AddrPort{}, fmt.Errorf("the router does not open port %d: %w", inside.Port(), err)
 	}
-	return netip.AddrPortFrom(ip, inside.Port()), nil
+	return netip.AddrPortFrom(ip, port), nil
+}
+
+func forward(ctx context.Context, c connection, port uint16, inside netip.AddrPort) error {
+	add := func(seconds uint32) error {
+		to := inside.Addr().String()
+		return c.AddPortMappingCtx(ctx, "", port, "TCP", inside.Port(), to, true, "Lanternet", seconds)
+	}
+	err := add(uint32(lease.Seconds()))
+	if faultOf(err) == onlyPermanent {
+		return add(0)
+	}
+	return err
+}
+
+// faultOf returns the router's error code, or zero.
+func faultOf(err error) int {
+	if fault, ok := errors.AsType[*soap.SOAPFaultError](err); ok {
+		return fault.Detail.UPnPError.Errorcode
+	}
+	return 0
 }

@@ -68,11 +68,11 @@ func (l *log) replay(e epoch, applied uint64, apply func(batch []byte) error) er
 		}
 	}
 	if later {
-		return errors.New("the tables are corrupt: they are older than the log")
+		return fmt.Errorf("the tables are %w: they are older than the log", errCorrupt)
 	}
 	for _, r := range slices.SortedFunc(maps.Values(found), func(a, b *remains) int { return cmp.Compare(a.first, b.first) }) {
 		if r.first > applied+1 {
-			return fmt.Errorf("the log is corrupt: turns %d to %d are unreadable", applied+1, r.first-1)
+			return fmt.Errorf("the log is %w: turns %d to %d are unreadable", errCorrupt, applied+1, r.first-1)
 		}
 		if !r.mend() {
 			continue

@@ -343,10 +343,11 @@ func TestCorruptionIsNeverServed(t *testing.T) {
 		flip(t, fs, value(victim)[:60])
 
 		s, err := Open("db", fs)
-		if err != nil {
+		if Damaged(err) {
 			continue
 		}
-		if got, ok := s.Get(fmt.Appendf(nil, "a%04d", victim)); ok || s.Commit() == nil {
+		must(t, err)
+		if got, ok := s.Get(fmt.Appendf(nil, "a%04d", victim)); ok || !Damaged(s.Commit()) {
 			t.Errorf("value %d: read %.20q, and the turn went on", victim, got)
 		}
 	}
