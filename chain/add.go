@@ -119,7 +119,7 @@ func (v *Verifier) checkLink(now time.Time, p *page, link *Link) error {
 		link.Parent = p.last.Ref.ID
 	}
 	parent, ok := v.lead(p, link.Parent)
-	if p.last = (lead{}); !ok {
+	if p.last = (lead{}); !ok || !v.network.judges(now, parent.Key, link) {
 		p.orphans = true
 		return nil
 	}
@@ -142,7 +142,7 @@ func (v *Verifier) checkLink(now time.Time, p *page, link *Link) error {
 	if old := v.pool.byDigest[c.digest]; old != nil {
 		c.Link = old.Link // whose certificate has been checked
 	} else if !c.accepted {
-		if err := p.batch.Add(parent.Roster, c.digest, &link.Certificate); err != nil {
+		if err := link.addTo(&p.batch, v.network, parent.Key, c.digest); err != nil {
 			return fmt.Errorf("link from key %v: %w", parent.Ref, invalid(err))
 		}
 	}

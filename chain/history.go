@@ -147,7 +147,7 @@ func (v *Verifier) checkSteps(steps []Step) ([]*Step, error) {
 		if _, err := step.Link.Apply(v.network, &step.Parent); err != nil {
 			return nil, err
 		}
-		if err := batch.Add(step.Parent.Roster, digest, &step.Link.Certificate); err != nil {
+		if err := step.Link.addTo(&batch, v.network, &step.Parent, digest); err != nil {
 			return nil, fmt.Errorf("step from section %v: %w", step.Parent.Prefix, invalid(err))
 		}
 		for _, origin := range step.Parent.Origins {
@@ -169,7 +169,7 @@ func (v *Verifier) Compact(parent quorum.Hash, cert *quorum.Certificate) (bool, 
 		return false, nil
 	}
 	key, ok := v.Lookup(parent)
-	if !ok {
+	if !ok || link.Kind == Refound {
 		return false, nil
 	}
 	if err := v.network.certified(key.Roster, link.Digest(v.network), cert); err != nil {

@@ -13,7 +13,8 @@ import (
 
 // statement returns one of some kind from a key, which is valid if the key allows that kind.
 func statement(key chain.Trusted, kind chain.Kind) *chain.Statement {
-	s := &chain.Statement{Parent: key.Ref.ID, Kind: kind, Birth: key.Birth, Children: []chain.Diff{{Kept: 1}}}
+	later := key.Birth.AddDate(0, 0, 1)
+	s := &chain.Statement{Parent: key.Ref.ID, Kind: kind, Birth: later, Children: []chain.Diff{{Kept: 1}}}
 	switch kind {
 	case chain.Renew:
 		s.Children = nil
@@ -35,16 +36,16 @@ func TestWhichLinksMaySucceedAKey(t *testing.T) {
 		key  chain.Trusted
 		want string
 	}{
-		{"the first key", b.Genesis(), "renew change split"},
-		{"0", zero, "renew change split ask accept"},
-		{"1", one, "renew change split ask accept"},
-		{"0, which asks", b.Ask(zero), "renew change accept yield"},
-		{"1, which asks", b.Ask(one), "renew change yield"},
-		{"1, long after it asked", b.Renew(b.Change(b.Ask(one))), "renew change yield"},
-		{"0, which has accepted", b.Accept(zero), "renew change absorb"},
-		{"1, long after it accepted", b.Renew(b.Change(b.Accept(one))), "renew change absorb"},
-		{"0, which asked and then accepted", b.Accept(b.Ask(zero)), "renew change absorb"},
-		{"a merged key", b.Merge(b.Split(zero)), "renew change split ask accept"},
+		{"the first key", b.Genesis(), "renew change split refound"},
+		{"0", zero, "renew change split ask accept refound"},
+		{"1", one, "renew change split ask accept refound"},
+		{"0, which asks", b.Ask(zero), "renew change accept yield refound"},
+		{"1, which asks", b.Ask(one), "renew change yield refound"},
+		{"1, long after it asked", b.Renew(b.Change(b.Ask(one))), "renew change yield refound"},
+		{"0, which has accepted", b.Accept(zero), "renew change absorb refound"},
+		{"1, long after it accepted", b.Renew(b.Change(b.Accept(one))), "renew change absorb refound"},
+		{"0, which asked and then accepted", b.Accept(b.Ask(zero)), "renew change absorb refound"},
+		{"a merged key", b.Merge(b.Split(zero)), "renew change split ask accept refound"},
 	} {
 		var allowed []string
 		for kind := range chain.LastKind + 2 {

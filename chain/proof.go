@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"slices"
+
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
@@ -129,4 +131,18 @@ type Step struct {
 func (s *Step) Code(c *wire.Coder) {
 	s.Parent.Code(c)
 	s.Link.Code(c)
+}
+
+// Make reports whether some steps make a key. Anyone can make up a key that names real links as its origins.
+func Make(n *Network, steps []Step, key Ref) bool {
+	switch len(steps) {
+	case 1:
+		children, _ := steps[0].Link.Apply(n, &steps[0].Parent)
+		return slices.ContainsFunc(children, func(child *Key) bool { return child.Ref(n) == key })
+	case 2:
+		a, b := &steps[0], &steps[1]
+		merged, err := Merged(n, [2]*Key{&a.Parent, &b.Parent}, [2]*Statement{&a.Link.Statement, &b.Link.Statement})
+		return err == nil && merged.Ref(n) == key
+	}
+	return false
 }

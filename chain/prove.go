@@ -178,7 +178,7 @@ func (v *Verifier) firstPage(lacking []descent, tips []Ref) (proof Proof, used i
 			if !ok {
 				return Proof{}, 0, false
 			}
-			if sent[parent.ID] = true; link.Kind.Merges() && slices.Contains(tips, v.halfMark(parent, link)) {
+			if sent[parent.ID] = true; link.Kind.Merges() && slices.Contains(tips, link.HalfRef(v.network, parent)) {
 				continue
 			}
 			if parent.ID == last {
@@ -196,12 +196,12 @@ func (v *Verifier) firstPage(lacking []descent, tips []Ref) (proof Proof, used i
 // withHalf adds the mark of a key's half of a merge, if that is accepted.
 func (v *Verifier) withHalf(tips []Ref, key Ref) []Ref {
 	if link, ok := v.Successor(key.ID); ok && link.Kind.Merges() {
-		return append(tips, v.halfMark(key, link))
+		return append(tips, link.HalfRef(v.network, key))
 	}
 	return tips
 }
 
-// halfMark is the tip that stands for an accepted half of a merge, which has made no key yet.
-func (v *Verifier) halfMark(parent Ref, half *Link) Ref {
-	return Ref{parent.Prefix, parent.Generation + 1, half.Digest(v.network)}
+// HalfRef stands for half of a merge, which has made no key yet, among tips and in a checkpoint.
+func (s *Statement) HalfRef(n *Network, parent Ref) Ref {
+	return Ref{parent.Prefix, parent.Generation + 1, s.Digest(n)}
 }

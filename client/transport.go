@@ -5,9 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
-	"syscall"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/api/mux"
@@ -57,7 +55,7 @@ func (t *Transport) pool(network *chain.Network, given bool) *mux.Pool {
 	if dial == nil && given {
 		dial = proxied(http.ProxyFromEnvironment, &net.Dialer{KeepAlive: -1})
 	} else if dial == nil {
-		guarded, dial = network.ID, proxied(http.ProxyFromEnvironment, outward(network))
+		guarded, dial = network.ID, proxied(http.ProxyFromEnvironment, inward.Refusing(network))
 	}
 	if t.pools == nil {
 		t.pools = map[quorum.Hash]*mux.Pool{}
@@ -66,27 +64,4 @@ func (t *Transport) pool(network *chain.Network, given bool) *mux.Pool {
 		t.pools[guarded] = &mux.Pool{Dial: dial, TLS: t.TLSClientConfig}
 	}
 	return t.pools[guarded]
-}
-
-// outward returns a dialler that refuses private addresses if a network is public.
-func outward(network *chain.Network) *net.Dialer {
-	return &net.Dialer{KeepAlive: -1, ControlContext: func(ctx context.Context, _, address string, _ syscall.RawConn) error {
-		if inward.Dial(address) && isPublic(ctx, network) {
-			return inward.ErrRefused
-		}
-		return nil
-	}}
-}
-
-// isPublic reports whether the anchors that can be looked up, of which there must be one, all have public addresses.
-func isPublic(ctx context.Context, network *chain.Network) (public bool) {
-	for _, anchor := range network.Latest().Contacts() {
-		host, _, _ := net.SplitHostPort(anchor.Endpoint)
-		ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-		if slices.ContainsFunc(ips, inward.Addr) {
-			return false
-		}
-		public = public || err == nil
-	}
-	return public
 }

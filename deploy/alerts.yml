@@ -65,7 +65,7 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: The section's key expires within the hour, after which it needs a checkpoint.
+          summary: The section's key expires within the hour, after which it needs a rescue.
       - alert: LanternetMailHeld
         expr: lanternet_held_oldest_seconds > 30
         for: 2m

@@ -38,6 +38,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Merging](merging.md)
 - [Nodes that move](moving.md)
 - [Stopping, leaving, and the floor of four](seats.md)
+- [One order for every stopped section](rescue.md)
 
 ## Messages
 

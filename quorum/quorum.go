@@ -38,6 +38,9 @@ func (r Roster) Quorum() int { return 2*len(r)/3 + 1 }
 // includes an honest one.
 func (r Roster) Witnesses() int { return len(r)/3 + 1 }
 
+// Spare is how many members may be silent while all others restart. With any minority they are fewer than a quorum.
+func (r Roster) Spare() int { return r.Quorum() - 1 - (len(r)-1)/2 }
+
 // Seat returns the seat of a member, or -1.
 func (r Roster) Seat(member PublicKey) int {
 	for seat := range r {

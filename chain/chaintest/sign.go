@@ -85,6 +85,30 @@ func (b *Builder) Last() chain.Link { return b.Links[len(b.Links)-1] }
 // Renew gives a section a new key with the same members.
 func (b *Builder) Renew(key chain.Trusted) chain.Trusted { return b.succeed(key, chain.Renew)[0] }
 
+// Refounding returns a link that keeps a key's first so many members. The anchors certify it after any changes.
+func (b *Builder) Refounding(key chain.Trusted, survivors int, changes ...func(*chain.Statement)) chain.Link {
+	census := b.keep(&chain.Census{Members: b.Census(key).Members[:survivors]})
+	s := chain.Statement{
+		Parent: key.Ref.ID, Kind: chain.Refound, Birth: chain.Millis(b.Now), Roots: [2]quorum.Hash{key.Root},
+		Children: []chain.Diff{chain.NewDiff(b.Network, key.Roster, census)}, Under: b.Network.LatestID(),
+	}
+	for _, change := range changes {
+		change(&s)
+	}
+	interim := *key.Key // It is made by hand, since the statement may be one that Apply refuses.
+	interim.Generation, interim.Refounded = key.Generation+1, s.Birth
+	interim.Origins = []quorum.Hash{s.Digest(b.Network)}
+	interim.Roster, interim.Census = slices.Concat(census.Roster(), s.Children[0].Added), s.Children[0].Census
+	return chain.Link{Statement: s, Certificate: b.Checkpoint(interim.Ref(b.Network)).Certificate}
+}
+
+// Refound founds a section again from its first so many members, and returns the interim key.
+func (b *Builder) Refound(key chain.Trusted, survivors int) chain.Trusted {
+	link := b.Refounding(key, survivors)
+	b.parents[key.Ref.ID], b.Links = key.Key, append(b.Links, link)
+	return b.crown(key.Prefix, must(link.Apply(b.Network, key.Key))...)[0]
+}
+
 // RenewAll renews every section.
 func (b *Builder) RenewAll() {
 	for _, key := range b.Heads() {

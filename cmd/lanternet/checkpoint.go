@@ -156,10 +156,15 @@ func (c *checkpointRun) sign(network *chain.Network, drafts []*checkpoint.Draft)
 	for _, draft := range drafts {
 		draft.Adopt(earlier)
 	}
-	if len(c.keys) == 0 {
-		c.keys = []string{node.Dir(c.dir).AnchorFile()}
+	return signAsAnchors(network, c.dir, c.keys, drafts)
+}
+
+// signAsAnchors signs with the keys in some files, or else with the anchor's key in a directory.
+func signAsAnchors(network *chain.Network, dir string, keys []string, drafts []*checkpoint.Draft) error {
+	if len(keys) == 0 {
+		keys = []string{node.Dir(dir).AnchorFile()}
 	}
-	for _, path := range c.keys {
+	for _, path := range keys {
 		secret, err := node.ReadKey(path)
 		if err != nil {
 			return err

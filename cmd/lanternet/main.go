@@ -29,7 +29,7 @@ func (a *app) addCommands(root *cobra.Command) {
 		a.devicesCommand(), a.gatewayCommand())
 	group("Looking closer:", a.traceCommand(), a.chainCommand(), a.verifyCommand(), a.stampCommand())
 	group("Running nodes:", a.nodeCommand(), a.statusCommand(), a.leaveCommand(), a.doctorCommand(),
-		a.networkCommand(), a.checkpointCommand())
+		a.networkCommand(), a.rescueCommand(), a.checkpointCommand())
 	root.AddCommand(a.versionCommand())
 }
 

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/node"
 )
@@ -116,4 +117,14 @@ func (m *missedMail) watch(ctx context.Context) (stop func()) {
 		cancel()
 		group.Wait()
 	}
+}
+
+// warnOfRefounding tells a reader whose section was ever founded again that older mail may be missing.
+func (a *app) warnOfRefounding(c *client.Client) {
+	c.Verifier(func(v *chain.Verifier) {
+		if at := v.Head(c.Identity().Address()).Refounded; !at.IsZero() {
+			a.progress("warning: the section was founded again at %s, so mail from before then may be missing",
+				at.Format(time.RFC3339))
+		}
+	})
 }

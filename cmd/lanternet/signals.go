@@ -6,10 +6,10 @@ import (
 	"syscall"
 )
 
-// stopSignals leaves out SIGHUP if that is ignored, since asking for it would undo nohup.
+// stopSignals returns SIGINT and SIGHUP. It leaves out SIGHUP if that is ignored, since asking for it would undo nohup.
 func stopSignals() []os.Signal {
 	if signal.Ignored(syscall.SIGHUP) {
-		return []os.Signal{os.Interrupt, syscall.SIGTERM}
+		return []os.Signal{os.Interrupt}
 	}
-	return []os.Signal{os.Interrupt, syscall.SIGTERM, syscall.SIGHUP}
+	return []os.Signal{os.Interrupt, syscall.SIGHUP}
 }

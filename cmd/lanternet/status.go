@@ -39,6 +39,7 @@ type statusReport struct {
 	Generation     uint64        `json:"generation"`
 	Expiry         time.Time     `json:"expiry"`
 	Revision       uint64        `json:"revision"`
+	Refounded      time.Time     `json:"refounded,omitzero"`
 	RevisionExpiry time.Time     `json:"revision_expiry"`
 	TicketExpiry   time.Time     `json:"ticket_expiry,omitzero"`
 	Awaits         call.Awaited  `json:"awaits,omitempty"`
@@ -115,7 +116,7 @@ func describe(s *call.Status, now time.Time) *statusReport {
 	r := &statusReport{
 		Ready: s.Ready(), Up: s.Headcount().Up, Needed: s.Headcount().Needed, Stage: s.Stage, Verdict: verdict(s), Warnings: warnings(s, now),
 		Contact: formatContact(s.Node.Contact), Address: s.Node.Address.String(),
-		Section: s.Ref.Prefix.String(), Generation: s.Ref.Generation, Expiry: s.Expiry,
+		Section: s.Ref.Prefix.String(), Generation: s.Ref.Generation, Expiry: s.Expiry, Refounded: s.Key.Refounded,
 		Revision: s.Revision.Number, RevisionExpiry: s.Revision.Expires,
 		TicketExpiry: s.Admission.Expires, Awaits: s.Admission.Awaits, Wait: s.Admission.Wait.Seconds(),
 		Members: len(s.Census.Members), Reserves: len(s.Census.Reserves), Neighbours: []string{}, Forks: len(s.Forks),
@@ -165,7 +166,7 @@ func verdict(s *call.Status) string {
 		return fmt.Sprintf("member of %s, which is handing over from key %d to the next", section, s.Ref.Generation)
 	case call.Expired:
 		if s.Renewal != nil {
-			return fmt.Sprintf("the key of %s has expired; its renewal is agreed, and waits for `lanternet checkpoint`", section)
+			return fmt.Sprintf("the key of %s has expired; its renewal is agreed, and waits for `lanternet rescue`", section)
 		}
 		return fmt.Sprintf("the key of %s has expired; it waits for the anchors, or for enough members to agree on a renewal", section)
 	case call.Leaving:
@@ -254,6 +255,9 @@ func (r *statusReport) write(w io.Writer, now time.Time) {
 		fmt.Fprintln(w, "  leader      this node")
 	} else if r.Leader != "" {
 		fmt.Fprintf(w, "  leader      %s\n", r.Leader)
+	}
+	if !r.Refounded.IsZero() {
+		fmt.Fprintf(w, "  refounded   at %s, so older mail may be missing\n", r.Refounded.Format(time.RFC3339))
 	}
 	fmt.Fprintf(w, "  network     revision %d, until %s\n", r.Revision, r.RevisionExpiry.Format(time.DateOnly))
 	if !r.TicketExpiry.IsZero() {

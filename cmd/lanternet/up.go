@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -61,7 +62,7 @@ func (a *app) upCommand() *cobra.Command {
 	// measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&u.once, "once", false, "stop after the first message")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		ctx, stop := signal.NotifyContext(cmd.Context(), stopSignals()...)
+		ctx, stop := signal.NotifyContext(cmd.Context(), append(stopSignals(), syscall.SIGTERM)...)
 		defer stop()
 		if err := u.run(ctx); ctx.Err() == nil {
 			return err

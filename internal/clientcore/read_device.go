@@ -166,7 +166,7 @@ func (r *reader) awaitPlace(limit time.Duration, then func()) {
 func (r *reader) complete() {
 	r.awaitPlace(stalls*readPatience, func() {
 		if r.listed() {
-			r.end(nil)
+			r.end(r.m.trust.awaitsHandIn())
 		} else {
 			r.end(Mention(ErrIncomplete, errUnplaced))
 		}

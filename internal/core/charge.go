@@ -106,7 +106,7 @@ func (b *bill) add(m peer.Message, answered int, reading time.Duration, cause en
 		b.work += questionWork
 	case *peer.Apply:
 		b.work += dialWork
-	case *peer.Join, *peer.Draw:
+	case *peer.Join, *peer.Draw, *peer.Ordered, *peer.Petition:
 		b.work += ticketWork
 	case *peer.Keep, *peer.AskTickets:
 		b.work += questionWork
@@ -162,7 +162,7 @@ func callWork(request call.Request, answered bool) time.Duration {
 		return statusWork
 	case call.Stamp:
 		return questionWork
-	case call.Revive, call.Revise, call.Seal, call.StampLog:
+	case call.Revive, call.Revise, call.Seal, call.StampLog, call.Survey, call.Rescue:
 		return networkWork
 	case call.Prove:
 		if !answered && request.Challenge == nil {

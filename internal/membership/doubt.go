@@ -9,6 +9,7 @@ import (
 	"github.com/lanternet/lanternet/internal/agreement"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/repair"
+	"github.com/lanternet/lanternet/internal/timer"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -126,6 +127,13 @@ func (m *Membership) named(t *term) (seats quorum.Seats) {
 		}
 	}
 	return seats
+}
+
+// GoWithout adds to the members that the node does not wait for under its present key, on a word given at some time.
+func (m *Membership) GoWithout(members []quorum.PublicKey, told time.Time) {
+	if m.without.add(members, m.atlas.Own().Generation) {
+		m.repair.GoWithout(m.without.Members, timer.Later(told, m.started))
+	}
 }
 
 // excused adds those that over a third of the members have been told so of, and so an honest one.

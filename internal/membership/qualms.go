@@ -19,13 +19,10 @@ import (
 // lapsedRound is the last round that a member which is sure may have forgotten. To enter it takes no quorum beyond the first, which is 0.
 const lapsedRound = 1
 
-// spare is how many members a node can do without to end its qualms. Together with any minority they are fewer than a quorum.
-func (t *term) spare() int { return t.Roster.Quorum() - 1 - (len(t.Roster)-1)/2 }
-
 // spares reports whether it can do without some members in the agreement: also if they, the unsure, a hostile third and itself are fewer than a quorum.
 func (m *Membership) spares(t *term, seats quorum.Seats) bool {
 	unsure := m.saying(t, func(c peer.Condition) bool { return c.Unsure || c.Forgot }) | t.unsure&m.consulted(t)
-	return seats.Len() <= t.spare() || (seats|unsure).Len()+t.Roster.Witnesses() < t.Roster.Quorum()
+	return seats.Len() <= t.Roster.Spare() || (seats|unsure).Len()+t.Roster.Witnesses() < t.Roster.Quorum()
 }
 
 // consulted returns the members whose word counts for a node with qualms.
@@ -43,7 +40,7 @@ func (m *Membership) saying(t *term, is func(peer.Condition) bool) (seats quorum
 
 // dispel ends a member's qualms if no quorum can have asked to close the key or left the first round, and reports whether it has.
 func (m *Membership) dispel(t *term) bool {
-	if (m.consulted(t) &^ m.saying(t, func(c peer.Condition) bool { return !c.Requested && c.Round == 0 })).Len() > t.spare() {
+	if (m.consulted(t) &^ m.saying(t, func(c peer.Condition) bool { return !c.Requested && c.Round == 0 })).Len() > t.Roster.Spare() {
 		return false
 	}
 	m.repair.StopSurvey(t.qualms)

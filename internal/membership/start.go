@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"slices"
+
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -26,4 +28,14 @@ func (w Without) Under(generation uint64) []quorum.PublicKey {
 		return nil
 	}
 	return w.Members
+}
+
+// add names more members under a key of some generation, and reports whether any is new.
+func (w *Without) add(members []quorum.PublicKey, generation uint64) bool {
+	named := quorum.Roster(w.Under(generation))
+	fresh := slices.DeleteFunc(slices.Clone(members), named.Has)
+	if len(fresh) > 0 {
+		*w = Without{slices.Concat(fresh, named), generation}
+	}
+	return len(fresh) > 0
 }

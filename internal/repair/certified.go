@@ -25,7 +25,7 @@ func (r *Repair) lacksCertificate(w *want) bool {
 		return false
 	}
 	a := r.ledger.Certificate(w.slot, w.to.Certified)
-	return a == nil || a.Key != r.atlas.Own().Ref
+	return a == nil || a.Key != r.atlas.Table.Closing()
 }
 
 // proveCertified checks and keeps the certificate that came unasked, or else the one that the source has shown.
@@ -45,7 +45,7 @@ func (r *Repair) proveCertified(c *Copy, w *want) error {
 
 func (r *Repair) keepCertificate(c *Copy, w *want, a *mail.Attestation) error {
 	fits := a != nil && a.Box == mail.Outbox && a.Stream == w.to.Stream && a.Position == w.to.Certified && !a.Provisional
-	if !fits || a.Key != r.atlas.Own().Ref || r.atlas.Admits(a) != nil {
+	if !fits || a.Key != r.atlas.Table.Closing() || r.atlas.Admits(a) != nil {
 		return errUnproved
 	}
 	if r.lapsed(c, a) {
@@ -59,7 +59,7 @@ func (r *Repair) keepCertificate(c *Copy, w *want, a *mail.Attestation) error {
 // could copy. If a quorum had said that it kept that mark, then the root has it.
 func (r *Repair) joinable(c *Copy, live *stream.Entry) *stream.Record {
 	record := live.Record()
-	if a := live.Certificate; c.Purpose == Adopt && (a == nil || a.Key != r.atlas.Own().Ref) {
+	if a := live.Certificate; c.Purpose == Adopt && (a == nil || a.Key != r.atlas.Table.Closing()) {
 		record.Certified = mail.Position{}
 	}
 	return record

@@ -123,7 +123,10 @@ func (t *Table) makers(d *descent, key chain.Trusted) ([]chain.Step, error) {
 		}
 		steps = append(steps, step)
 	}
-	if !t.make(steps, key.Ref) {
+	if steps[0].Link.Kind == chain.Refound {
+		return nil, ErrUnlisted // No quorum has signed it.
+	}
+	if !chain.Make(t.net, steps, key.Ref) {
 		return nil, ErrUnlisted
 	}
 	return steps, nil
@@ -144,14 +147,4 @@ func (t *Table) linksFrom(parents []chain.Trusted) (steps []chain.Step) {
 		steps = append(steps, chain.Step{Parent: *parent.Key, Link: *link})
 	}
 	return steps
-}
-
-// make reports whether some steps make a key. Anyone can make up a key that names real links as its origins.
-func (t *Table) make(steps []chain.Step, key chain.Ref) bool {
-	if len(steps) == 2 {
-		merged, err := chain.Merged(t.net, [2]*chain.Key{&steps[0].Parent, &steps[1].Parent}, [2]*chain.Statement{&steps[0].Link.Statement, &steps[1].Link.Statement})
-		return err == nil && merged.Ref(t.net) == key
-	}
-	children, _ := steps[0].Link.Apply(t.net, &steps[0].Parent)
-	return slices.ContainsFunc(children, func(child *chain.Key) bool { return child.Ref(t.net) == key })
 }

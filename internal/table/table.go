@@ -105,6 +105,12 @@ func (t *Table) Gains() uint64 { return t.gains }
 // Based reports whether the table has grown from the root of the closing key.
 func (t *Table) Based() bool { return t.live.under == t.closing.Ref.ID }
 
+// Closing returns the key under which evidence is judged.
+func (t *Table) Closing() chain.Ref { return t.closing.Ref }
+
+// Under returns the last key whose root the node has adopted.
+func (t *Table) Under() (chain.Trusted, bool) { return t.Key(t.live.under) }
+
 // Live returns the table as it is now. Until it is based, that is the last key's.
 func (t *Table) Live() Tree { return Tree{merkle.Open(t.store), t.live.root} }
 

@@ -144,6 +144,18 @@ func TestWhatOneMemberAdmitsItCanShowToAnotherWhichDoesNotTrustIt(t *testing.T) 
 	}
 }
 
+// Otherwise one hostile member, with the keys of retired anchors, could sign evidence for its whole section.
+func TestAKeyBehindARefoundingNeedsACertificate(t *testing.T) {
+	w := newWorld(t)
+	m, from := w.member(), len(w.Links)
+	w.Advance(w.Network.Params.Lifetime)
+	key := w.Renew(w.Refound(w.At("11"), 1))
+	w.follow(m, from)
+	w.expect(m, key, table.ErrUnlisted)
+	w.take(m, w.certify(w.own, 3, key))
+	w.expect(m, key, nil)
+}
+
 func TestAKeyTooFarFromTheTableNeedsACertificate(t *testing.T) {
 	w := newWorld(t)
 	first, second, from := w.member(), w.member(), len(w.Links)

@@ -16,4 +16,6 @@ Only the operator can know that a start is the first, and `--without` is how the
 
 **Test.** `TestASectionIsFoundedBesideASilentThird`, which is expected to fail.
 
-**Known issue.** A new network's section of 25 begins only once 21 of its founders are up, so five that are absent or hostile keep it waiting until the others are started with `--without`. `status` names them, and nothing is lost.
+**Cure by order.** [A rescue](../rescue.md) ends it for all sections at once. The bug stays open because that takes people.
+
+**Known issue.** A new network's section of 25 begins only once 21 of its founders are up, so five that are absent or hostile keep it waiting until the others are started with `--without`, or the anchors' operators run `lanternet rescue`. `status` names them, and nothing is lost.

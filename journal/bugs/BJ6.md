@@ -16,4 +16,6 @@ Nor does it help to go on and abstain: five honest members of seven are a quorum
 
 **Test.** `TestASectionOutlivesASilentThirdAndOneRestart`, which is expected to fail.
 
-**Known issue.** If five or more of 25 are dead or hostile, and they and those that restart before the next handover are over a third, the section gives no receipts though a quorum is up, until enough return or the restarted are started with `--without`. One that returns by a restart counts as restarted. If the section is in a handover then, which hostile members can arrange, its mail cannot be read meanwhile either. Likewise no tickets are issued if one anchor of four is silent when another restarts by itself. `status` names them, and nothing is lost.
+**Cure by order.** [A rescue](../rescue.md) ends it for all sections at once. The bug stays open because that takes people.
+
+**Known issue.** If five or more of 25 are dead or hostile, and they and those that restart before the next handover are over a third, the section gives no receipts though a quorum is up, until enough return or the restarted are started with `--without`, or the anchors' operators run `lanternet rescue`. One that returns by a restart counts as restarted. If the section is in a handover then, which hostile members can arrange, its mail cannot be read meanwhile either. Likewise no tickets are issued if one anchor of four is silent when another restarts by itself. `status` names them, and nothing is lost.

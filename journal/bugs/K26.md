@@ -14,4 +14,6 @@ State: open.
 
 **Cost.** None.
 
-**Known issue.** If a section is cut off or switched off for over about five hours, its mail waits until the operator runs `lanternet checkpoint`. None is lost.
+**Cure by order.** [A rescue](../rescue.md) ends it for all sections at once. The bug stays open because that takes people.
+
+**Known issue.** If a section is cut off or switched off for over about five hours, its mail waits until the anchors' operators run `lanternet rescue`. None is lost.

@@ -1,4 +1,4 @@
-# K3. A section that loses over a third of its members for good never signs again
+# K3. A section that loses over a third of its members for good never signs again by itself
 
 State: open.
 
@@ -14,4 +14,6 @@ State: open.
 
 **Cost.** None.
 
-**Known issue.** If over a third of a section's members are lost at once together with their keys, its addresses can send and receive no more mail, and mail that was accepted for them waits for ever. What it had recorded can still be read.
+**Cure by order.** [A rescue](../rescue.md) ends it for all sections at once. The bug stays open because that takes people.
+
+**Known issue.** If over a third of a section's members are lost for good, its mail waits until its key has expired and the anchors' operators have run `lanternet rescue`. What it had recorded can be read meanwhile. If no member survives, mail that was accepted for it waits for ever.

@@ -9,8 +9,10 @@ Before, they forked the key within a second, and eight hours later no mail from 
 
 **Cause.** A key's link names its root, and a member must hold that root before it signs. No disk has it.
 
-**Fix.** None is built. On its operator's word a member could start the later key from the root of the key before. But the table, the weighing of evidence and the precopy all read the key's own root, and every member must choose the same stand-in.
+**Fix.** None heals it by itself. On its operator's word a member could start the later key from the root of the key before. But the table, the weighing of evidence and the precopy all read the key's own root, and every member must choose the same stand-in.
 
 **Test.** `TestASectionThatHasLostItsLatestRootTakesMailAgain`, which is expected to fail.
 
-**Known issue.** If every disk of a section is restored from before its last handover, and its neighbours know the later key, the section stops until a disk with that key's state returns, or its operators fork the key on purpose.
+**Cure by order.** [A rescue](../rescue.md) ends it for all sections at once. The bug stays open because that takes people.
+
+**Known issue.** If every disk of a section is restored from before its last handover, and its neighbours know the later key, the section stops until a disk with that key's state returns, or until that key has expired and the anchors' operators have run `lanternet rescue`. That does not help if the disks are from before a split or a merge.

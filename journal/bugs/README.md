@@ -10,7 +10,7 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 
 ## Lost mail and wrong answers
 
-- [K3](K3.md): If over a third of a section's members are lost at once together with their keys, its addresses can send and receive no more mail, and mail that was accepted for them waits for ever. What it had recorded can still be read. (`TestASectionGoesOnThatHasLostTwelveOfTwentyFive`)
+- [K3](K3.md): If over a third of a section's members are lost for good, its mail waits until its key has expired and the anchors' operators have run `lanternet rescue`. What it had recorded can be read meanwhile. If no member survives, mail that was accepted for it waits for ever. (`TestASectionGoesOnThatHasLostTwelveOfTwentyFive`)
 - [RV3](RV3.md): A reader can be served a message that no honest member of its section ever records. If the network is then down for over five hours, old disks make the sender's section forget that message, and an old copy of the sender signs another for its number, the other gets a receipt and that reader cannot take it. (`TestNoRivalOfMailThatWasReadIsPromisedAfterALostDisk`)
 
 ## Collapse under overload
@@ -21,15 +21,15 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 
 ## A section stops, or refuses new mail
 
-- [BJ6](BJ6.md): If five or more of 25 are dead or hostile, and they and those that restart before the next handover are over a third, the section gives no receipts though a quorum is up, until enough return or the restarted are started with `--without`. One that returns by a restart counts as restarted. If the section is in a handover then, which hostile members can arrange, its mail cannot be read meanwhile either. Likewise no tickets are issued if one anchor of four is silent when another restarts by itself. `status` names them, and nothing is lost. (`TestASectionOutlivesASilentThirdAndOneRestart`)
-- [RB1](RB1.md): If every disk of a section is restored from before its last handover, and its neighbours know the later key, the section stops until a disk with that key's state returns, or its operators fork the key on purpose. (`TestASectionThatHasLostItsLatestRootTakesMailAgain`)
+- [BJ6](BJ6.md): If five or more of 25 are dead or hostile, and they and those that restart before the next handover are over a third, the section gives no receipts though a quorum is up, until enough return or the restarted are started with `--without`, or the anchors' operators run `lanternet rescue`. One that returns by a restart counts as restarted. If the section is in a handover then, which hostile members can arrange, its mail cannot be read meanwhile either. Likewise no tickets are issued if one anchor of four is silent when another restarts by itself. `status` names them, and nothing is lost. (`TestASectionOutlivesASilentThirdAndOneRestart`)
+- [RB1](RB1.md): If every disk of a section is restored from before its last handover, and its neighbours know the later key, the section stops until a disk with that key's state returns, or until that key has expired and the anchors' operators have run `lanternet rescue`. That does not help if the disks are from before a split or a merge. (`TestASectionThatHasLostItsLatestRootTakesMailAgain`)
 - [RB2](RB2.md): If every disk of a recipient's section is restored and its senders' sections are not, those who had written to it since the backup get no more receipts for that recipient, and are not told why. (`TestAStreamHasAnOutcomeAfterOnlyItsRecipientsSectionIsRolledBack`)
-- [BJ5](BJ5.md): A new network's section of 25 begins only once 21 of its founders are up, so five that are absent or hostile keep it waiting until the others are started with `--without`. `status` names them, and nothing is lost. (`TestASectionIsFoundedBesideASilentThird`)
 - [ST9](ST9.md): Once a section has forgotten inboxes, a reader's count of missed mail is short by the letters in those. Gaps within a stream are still told, and nothing is lost. A gateway's own key log is never forgotten, but a stranger's letters to it are, and can then hide from one copy of the gateway that another has cleaned the log during its reading. (`TestMissedMailIsCountedInASectionThatForgets`)
+- [BJ5](BJ5.md): A new network's section of 25 begins only once 21 of its founders are up, so five that are absent or hostile keep it waiting until the others are started with `--without`, or the anchors' operators run `lanternet rescue`. `status` names them, and nothing is lost. (`TestASectionIsFoundedBesideASilentThird`)
 - [DX4](DX4.md): With 3 GiB of mail that nobody reads, a stranger can make a section refuse new senders until its operators give it more disk, and with a hostile member of any section, or very many identities, refuse all. Nothing is lost, but what a section had accepted before it heard waits for that room. (`TestMailThatNobodyReadsDoesNotStopOtherMail`)
 - [RM2](RM2.md): A hostile member, or more slowly a stranger, can open some two million streams in a section, after which nobody there can open another for 60 hours or, if those have no date, until the operators give more disk. Streams that are open go on, and nothing is lost. (`TestIdentitiesThatWereMadeKnownCannotKeepOthersFromOpeningStreams`)
 - [K30](K30.md): Sending is free, so a flood of valid mail slows a section, and from many hundreds of addresses makes it refuse honest mail for as long as it lasts. That is before acceptance, so nothing is lost. (`TestAFloodOfValidMailTurnsNobodyElseAway`)
-- [K26](K26.md): If a section is cut off or switched off for over about five hours, its mail waits until the operator runs `lanternet checkpoint`. None is lost. (`TestAnOutageLongerThanAKeysLifeHealsByItself`)
+- [K26](K26.md): If a section is cut off or switched off for over about five hours, its mail waits until the anchors' operators run `lanternet rescue`. None is lost. (`TestAnOutageLongerThanAKeysLifeHealsByItself`)
 - [K27](K27.md): If the holders of the offline keys do not renew the network file before it expires, no new client or node can start, and no expired section can be revived, until they do. If they have lost those keys, that is for good. (`TestANewClientStartsAfterTheNetworkFileHasExpired`)
 - [K24](K24.md): Hostile members and failed ones count toward the same third. A section with a full hostile third stops when one more member fails, until that one returns. (`TestASectionOutlivesAHostileThirdAndOneCrash`)
 - [RM1](RM1.md): In a section that is full, a hostile member can add 768 KiB to every disk at each handover, and all that it has gathered if so many honest members are slow that a quorum needs its report, or to a member that catches up from it. Nothing is lost, but a disk that fills so [makes its node wait](RM4.md). (`TestAReportThatAQuorumNeedsFillsNoDisk`)

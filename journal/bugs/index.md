@@ -230,7 +230,7 @@ The letters of an id say only which review found it. Each file gives its bug's s
 | [HN4](HN4.md) | One member that says that it is behind slows a busy section's mail during a handover | K35 |
 | [HU1](HU1.md) | Damage to a client's or a gateway's file ended a drain without its mail, changed a message, or crashed the program |  |
 | [HU2](HU2.md) | A member that had its section's key but no fellow's present address never caught up |  |
-| [K3](K3.md) | A section that loses over a third of its members for good never signs again |  |
+| [K3](K3.md) | A section that loses over a third of its members for good never signs again by itself |  |
 | [K5](K5.md) | A device that was not told of the others could miss mail without a word |  |
 | [K9](K9.md) | A new client whose clock an attacker set back could be shown a replayed checkpoint | TU1 |
 | [K11](K11.md) | A gateway that was restored from a backup sent a used idempotency key again |  |

@@ -73,7 +73,7 @@ func judge(events []Event) *result {
 			continue
 		}
 		p, err := decode(e.Bytes, (*dec).proof)
-		got, _, ok := g.add(p.links)
+		got, _, ok := g.add(anyU, p.links)
 		count["bases"] += len(p.bases)
 		if err != nil || !ok || e.Note == "invalid" {
 			r.fail("P1 proofs are valid", "from %s at %s", e.Node, at(e.T))

@@ -310,7 +310,7 @@ func (g *graph) addSteps(steps [][]byte) (taken [][]byte) {
 		more = false
 		for _, b := range slices.Backward(steps) {
 			if l, err := decode(b, (*dec).step); err == nil && g.keys[l.parent] != nil && g.steps[l.digest()] == nil {
-				if _, _, ok := g.add([]Link{l}); ok {
+				if _, _, ok := g.add(anyU, []Link{l}); ok {
 					taken, more = append(taken, b), true
 				}
 			}

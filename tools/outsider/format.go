@@ -270,22 +270,30 @@ type Key struct {
 	origins      []H
 	pledge       H
 	absorbs      bool
+	refounded    uint64
 }
 
 func flagged(b bool) []byte { return map[bool][]byte{false: {0}, true: {1}}[b] }
 func (k Key) named() *Key {
-	pledge := flagged(false)
+	rare := []byte{0}
 	if k.pledge != (H{}) {
-		pledge = cat(flagged(true), k.pledge[:], flagged(k.absorbs))
+		rare = cat([]byte{1}, k.pledge[:], flagged(k.absorbs))
 	}
-	k.id = digest("key", k.prefix.enc(), U(k.gen), U(k.birth), list(k.roster), k.census[:], k.root[:], list(k.origins), pledge)
+	if k.refounded != 0 {
+		rare = cat([]byte{rare[0] | 2}, rare[1:], U(k.refounded))
+	}
+	k.id = digest("key", k.prefix.enc(), U(k.gen), U(k.birth), list(k.roster), k.census[:], k.root[:], list(k.origins), rare)
 	return &k
 }
 func (k *Key) later(o *Key) bool { return k.birth > o.birth || k.birth == o.birth && k.gen > o.gen }
 func (d *dec) keyEnd(k Key) *Key {
 	k.census, k.root, k.origins = d.h(), d.h(), many(d, 2, (*dec).h)
-	if d.flag() {
+	has := d.u(3)
+	if has&1 != 0 {
 		k.pledge, k.absorbs = d.h(), d.flag()
+	}
+	if has&2 != 0 {
+		k.refounded = d.time()
 	}
 	return k.named()
 }
@@ -301,9 +309,10 @@ const (
 	accept
 	yield
 	absorb
+	refound
 )
 
-var kindNames = [...]string{"renew", "change", "split", "ask", "accept", "yield", "absorb"}
+var kindNames = [...]string{"renew", "change", "split", "ask", "accept", "yield", "absorb", "refound"}
 
 type Diff struct {
 	kept   uint64
@@ -317,21 +326,25 @@ type Link struct {
 	diffs       []Diff
 	pledges     [2]H
 	yielded     H
+	under       H
 	cert        Cert
 }
 
 func (l Link) half() bool { return l.kind == yield || l.kind == absorb }
 func (d *dec) diff() Diff { return Diff{d.u(1<<32 - 1), many(d, 32, (*dec).h), d.h()} }
 func (d *dec) link() Link {
-	l := Link{parent: d.h(), kind: d.u(absorb), birth: d.time(), roots: [2]H{d.h()}}
+	l := Link{parent: d.h(), kind: d.u(refound), birth: d.time(), roots: [2]H{d.h()}}
 	if l.kind == split {
 		l.roots[1] = d.h()
 	}
-	for range []int{0, 1, 2, 1, 1, 0, 1}[l.kind] {
+	for range []int{0, 1, 2, 1, 1, 0, 1, 1}[l.kind] {
 		l.diffs = append(l.diffs, d.diff())
 	}
 	if l.half() {
 		l.pledges, l.yielded = [2]H{d.h(), d.h()}, d.h()
+	}
+	if l.kind == refound {
+		l.under = d.h()
 	}
 	l.cert = d.cert()
 	return l
@@ -346,6 +359,9 @@ func (l Link) digest() H {
 	}
 	if l.half() {
 		b = cat(b, l.pledges[0][:], l.pledges[1][:], l.yielded[:])
+	}
+	if l.kind == refound {
+		b = cat(b, l.under[:])
 	}
 	return digest("link", b)
 }
@@ -738,6 +754,8 @@ func (f Diff) apply(k Key) *Key {
 func children(k *Key, l Link) (out []*Key, ok bool) {
 	d, pledged := l.digest(), k.pledge != H{}
 	switch {
+	case l.kind == refound:
+		return interim(k, l)
 	case l.birth < k.birth, !l.cert.good(k.roster, quorum(len(k.roster)), d, false),
 		l.kind == split && (pledged || k.prefix.n >= 32), l.kind == ask && (pledged || k.prefix.n == 0),
 		l.kind == accept && (k.prefix.n == 0 || pledged && (k.absorbs || k.prefix.side() == 1)),
@@ -767,6 +785,17 @@ func children(k *Key, l Link) (out []*Key, ok bool) {
 	return out, true
 }
 
+// interim is children for a refounding.
+func interim(k *Key, l Link) ([]*Key, bool) {
+	c := l.diffs[0].apply(*k)
+	if c == nil || len(l.diffs[0].added) > 0 || l.birth < k.birth+network.lifetime || l.under != network.revision {
+		return nil, false
+	}
+	c.gen, c.refounded, c.root, c.origins = k.gen+1, l.birth, l.roots[0], []H{l.digest()}
+	c = c.named()
+	return []*Key{c}, l.cert.good(network.anchors, network.threshold, digest("checkpoint", c.enc()), false)
+}
+
 // merged is the key that two halves make, or nil.
 func merged(a, b *step) *Key {
 	if a.kind == yield {
@@ -778,6 +807,7 @@ func merged(a, b *step) *Key {
 	k := a.diffs[0].apply(*a.from)
 	k.prefix, k.gen, k.birth, k.root = a.from.prefix.cut(1), max(a.from.gen, b.from.gen)+1, max(a.birth, b.birth), a.roots[0]
 	k.origins, k.pledge, k.absorbs = []H{a.id, b.id}, H{}, false
+	k.refounded = max(k.refounded, b.from.refounded)
 	if a.from.prefix.side() == 1 {
 		slices.Reverse(k.origins)
 	}

@@ -34,7 +34,7 @@ func newGraph() graph {
 }
 
 // add takes a proof's links. It changes nothing if one is invalid.
-func (g *graph) add(links []Link, bases ...*Key) (got []*step, orphan, ok bool) {
+func (g *graph) add(now uint64, links []Link, bases ...*Key) (got []*step, orphan, ok bool) {
 	if len(links)+len(bases) == 0 {
 		return nil, false, true
 	}
@@ -49,7 +49,7 @@ func (g *graph) add(links []Link, bases ...*Key) (got []*step, orphan, ok bool) 
 		}
 		last = H{}
 		from := n.keys[l.parent]
-		if from == nil {
+		if from == nil || l.kind == refound && (l.under != network.revision || now < from.birth+network.lifetime) {
 			orphan = true
 			continue
 		}
@@ -256,7 +256,7 @@ func (v *Verifier) take(p Proof) string {
 	if started, good := v.trail(trail); started && !good {
 		return "invalid"
 	}
-	got, orphan, ok := v.add(p.links, bases...)
+	got, orphan, ok := v.add(v.now, p.links, bases...)
 	if missing = missing || orphan; !ok {
 		return "invalid"
 	}

@@ -29,9 +29,38 @@ const Pledge: typeof Written = {
   write: Written.write,
 };
 
-const particulars = { census: Hash, root: Hash, origins: list(Hash, 2), pledge: optional(Pledge) };
+const [hasPledge, hasRefounded] = [1, 2];
+const Has = atMost(hasPledge | hasRefounded);
 
-export const Key = struct({ prefix: Prefix, generation: uint, birth: time, roster: Roster, ...particulars });
+/** What few keys have. Mail that had its receipt before a section was `refounded` may be missing from it. */
+const Rarities: Codec<{ pledge: Decoded<typeof Pledge> | undefined; refounded?: number }> = {
+  read(from) {
+    const has = Has.read(from);
+    const pledge = has & hasPledge ? Pledge.read(from) : undefined;
+    return has & hasRefounded ? { pledge, refounded: time.read(from) } : { pledge };
+  },
+  write(to, { pledge, refounded }) {
+    Has.write(to, (pledge ? hasPledge : 0) | (refounded === undefined ? 0 : hasRefounded));
+    if (pledge) Pledge.write(to, pledge);
+    if (refounded !== undefined) time.write(to, refounded);
+  },
+};
+
+/** Adds to the first fields of a key those that follow its birth and roster. */
+function withParticulars<T>(first: Codec<T>) {
+  const second = struct({ census: Hash, root: Hash, origins: list(Hash, 2) });
+  const whole: Codec<T & Decoded<typeof second> & Decoded<typeof Rarities>> = {
+    read: (from) => ({ ...first.read(from), ...second.read(from), ...Rarities.read(from) }),
+    write(to, key) {
+      first.write(to, key);
+      second.write(to, key);
+      Rarities.write(to, key);
+    },
+  };
+  return whole;
+}
+
+export const Key = withParticulars(struct({ prefix: Prefix, generation: uint, birth: time, roster: Roster }));
 export type Key = Decoded<typeof Key>;
 
 export const Ref = struct({ prefix: Prefix, generation: uint, id: Hash });
@@ -46,24 +75,25 @@ type Diff = Decoded<typeof Diff>;
 const Half = struct({ pledge0: Hash, pledge1: Hash, yield: Hash });
 export type Half = Decoded<typeof Half>;
 
-const Opening = struct({ parent: Hash, kind: oneOf("renew", "change", "split", "ask", "accept", "yield", "absorb"), birth: time });
+const Opening = struct({ parent: Hash, kind: oneOf("renew", "change", "split", "ask", "accept", "yield", "absorb", "refound"), birth: time });
 type Kind = Decoded<typeof Opening>["kind"];
-const diffCount = { renew: 0, change: 1, split: 2, ask: 1, accept: 1, yield: 0, absorb: 1 };
+const diffCount = { renew: 0, change: 1, split: 2, ask: 1, accept: 1, yield: 0, absorb: 1, refound: 1 };
 
-export type Statement = Decoded<typeof Opening> & { roots: Hex[]; diffs: Diff[]; half?: Half };
+export type Statement = Decoded<typeof Opening> & { roots: Hex[]; diffs: Diff[]; half?: Half; under?: Hex };
 export const Statement: Codec<Statement> = {
   read(from) {
     const opening = Opening.read(from);
     const roots = Array.from({ length: opening.kind === "split" ? 2 : 1 }, () => Hash.read(from));
     const diffs = Array.from({ length: diffCount[opening.kind] }, () => Diff.read(from));
     const half = opening.kind === "yield" || opening.kind === "absorb" ? Half.read(from) : undefined;
-    return { ...opening, roots, diffs, half };
+    return { ...opening, roots, diffs, half, ...(opening.kind === "refound" && { under: Hash.read(from) }) };
   },
   write(to, statement) {
     Opening.write(to, statement);
     for (const root of statement.roots) Hash.write(to, root);
     for (const diff of statement.diffs) Diff.write(to, diff);
     if (statement.half) Half.write(to, statement.half);
+    if (statement.under) Hash.write(to, statement.under);
   },
 };
 
@@ -137,7 +167,7 @@ const Page: Codec<Link[]> = {
 };
 
 const Bare = struct({ prefix: Prefix, generation: uint, roster: Roster });
-const Particulars = struct({ birth: time, ...particulars });
+const Particulars = withParticulars(struct({ birth: time }));
 
 /** A key as a vouch spells it. Nodes send each other bare ones, which start no trail here. */
 const Signer: Codec<Key> = {
@@ -249,7 +279,7 @@ export function firstKey(network: Network): NamedKey {
 
 /** Whether a link of some kind may succeed a key. */
 function allows({ prefix, pledge }: Key, kind: Kind): boolean {
-  if (kind === "renew" || kind === "change") return true;
+  if (kind === "renew" || kind === "change" || kind === "refound") return true;
   if (kind === "split") return !pledge && prefix.length < maxDepth;
   if (prefix === "") return false;
   if (!pledge) return kind === "ask" || kind === "accept";
@@ -271,7 +301,24 @@ export function checkLink(network: Network, parent: Key, link: Link): void {
     const roster = rosterAfter(parent, diff);
     must(validRoster(roster) && roster.length <= network.maxSeats, "a link makes an invalid roster");
   }
-  checkCertificate(link.certificate, parent.roster, linkDigest(network, link));
+  checkSigners(network, parent, link);
+}
+
+/** Checks a link's certificate. That of a refounding is the anchors' checkpoint for its key, and outlasts their revision. */
+function checkSigners(network: Network, parent: Key, link: Link): void {
+  const { certificate, statement: { under, birth, diffs } } = link;
+  if (!under) return checkCertificate(certificate, parent.roster, linkDigest(network, link));
+  const terms = network.revisions.find(({ id }) => id === under);
+  must(terms, "a refounding names an unknown revision of the network file");
+  must(birth >= parent.birth + network.lifetime, "a link refounds a key that had not expired");
+  must(diffs[0]!.added.length === 0, "a link refounds a key with members that it never had");
+  const signed = checkpointDigest(network, { for: children(network, parent, link)[0]!, under, certificate });
+  checkCertificate(certificate, terms.anchors.map(({ signer }) => signer), signed, terms.threshold);
+}
+
+/** Whether a link can be a candidate yet. A refounding must not be a rival to the link of a live key. */
+export function judged(network: Network, now: number, parent: Key, { statement: { under } }: Link): boolean {
+  return !under || (now >= parent.birth + network.lifetime && network.revisions.some(({ id }) => id === under));
 }
 
 const rosterAfter = (parent: Key, diff: Diff) => [...diff.kept.map((seat) => parent.roster[seat]!), ...diff.added];
@@ -281,7 +328,8 @@ function successors(network: Network, parent: Key, link: Link): Key[] {
   const { kind, birth, roots, diffs } = link.statement;
   const origin = linkDigest(network, link);
   const pledge = kind === "ask" || kind === "accept" ? { digest: origin, absorbs: kind === "accept" } : parent.pledge;
-  const child = { ...parent, generation: parent.generation + 1n, birth, origins: [origin], pledge };
+  const dates = kind === "refound" ? { refounded: birth } : { birth };
+  const child = { ...parent, generation: parent.generation + 1n, ...dates, origins: [origin], pledge };
   if (kind === "renew") return [{ ...child, root: roots[0]! }];
   return diffs.map((diff, bit) => ({
     ...child,
@@ -310,6 +358,7 @@ export function merged(network: Network, a: Step, b: Step): NamedKey | undefined
 
   const [absorbing, yielding] = zero.link.statement.kind === "absorb" ? [zero, one] : [one, zero];
   if (yielding.link.statement.kind !== "yield" || absorbing.link.statement.half!.yield !== linkDigest(network, yielding.link)) return undefined;
+  const refoundings = [zero, one].flatMap(({ parent }) => parent.refounded ?? []);
   return named(network, {
     ...successors(network, absorbing.parent, absorbing.link)[0]!,
     prefix,
@@ -317,6 +366,7 @@ export function merged(network: Network, a: Step, b: Step): NamedKey | undefined
     birth: Math.max(zero.link.statement.birth, one.link.statement.birth),
     origins: [linkDigest(network, zero.link), linkDigest(network, one.link)],
     pledge: undefined,
+    ...(refoundings.length > 0 && { refounded: Math.max(...refoundings) }),
   });
 }
 
@@ -344,7 +394,8 @@ export function checkFork(network: Network, { key, first, second }: Fork): Hex[]
   must(linkDigest(network, first) !== linkDigest(network, second), "a fork's links are the same");
   for (const link of [first, second]) {
     must(link.statement.parent === named(network, key).id, "a fork's link is from another key");
-    checkCertificate(link.certificate, key.roster, linkDigest(network, link));
+    checkSigners(network, key, link);
   }
+  if (first.statement.under || second.statement.under) return []; // no member has signed a refounding
   return key.roster.filter((_, seat) => [first, second].every((link) => link.certificate.signers.includes(seat)));
 }

@@ -133,7 +133,7 @@ describe("attacks", () => {
       else if (step.type === "Ref") verifier.lookup(step.now, value);
       else if (step.type === "Attestation") mail.verifyForReading(verifier, step.now, value);
       else if (step.type === "Receipt") mail.verifyReceipt(verifier, step.now, value);
-      else assert.deepEqual(chain.checkFork(network, value), step.signed_both);
+      else assert.deepEqual(chain.checkFork(network, value), step.signed_both ?? []);
       return "accepted";
     } catch (error) {
       if (error instanceof InvalidError) return "invalid";

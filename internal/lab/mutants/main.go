@@ -65,6 +65,7 @@ func all() []mutant {
 		orderMutants(),
 		strangerMutants(),
 		succession(),
+		rescues(),
 		tableMutants(),
 		tickets(),
 	)

@@ -60,8 +60,8 @@ func oldDiskMutants() []mutant {
 		"m.Forgot || t.qualms != nil", "m.Forgot",
 		machines("TestABallotThatOnlyLiarsHold"), "two values in one round",
 	}, {
-		"qualms: a member does without one too many", "internal/membership/qualms.go",
-		"t.Roster.Quorum() - 1 -", "t.Roster.Quorum() -",
+		"qualms: a member does without one too many", "quorum/quorum.go",
+		"r.Quorum() - 1 -", "r.Quorum() -",
 		machines("TestASealThatOnlyLiarsKnowOf"), "its report does not cover",
 	}, {
 		"qualms: a member asks for a seal that it cannot vote under", "internal/membership/closing.go",

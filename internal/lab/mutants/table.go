@@ -42,7 +42,7 @@ func tableMutants() []mutant {
 		rules, "the walk gave",
 	}, {
 		"a table certificate for a key that no link made", "internal/table/walk.go",
-		"len(steps) == 0 || !t.make(steps, key.Ref)", "len(steps) < 0",
+		"len(steps) == 0 || !chain.Make(t.net, steps, key.Ref)", "len(steps) < 0",
 		rules, "the walk to a made-up key",
 	}, {
 		"a table certificate signed without a walk", "internal/trust/table.go",

@@ -26,6 +26,7 @@ type ledger struct {
 	links     []*chain.Link               // made during the run
 	shown     map[quorum.Hash]*chain.Link // by digest: those that honest nodes have sent before anybody accepted them
 	heads     []*entry                    // in tree order
+	ordered   []quorum.Hash               // the digests of the refoundings that operators have signed for
 }
 
 // keyPlace is where a key stands in the tree of chains. P2 allows one key in each place.
@@ -239,7 +240,7 @@ func (l *ledger) takeLink(who string, parent chain.Trusted, link *chain.Link) {
 		}
 		return
 	}
-	if !certified(w.Network.Domain, parent.Roster, digest, &link.Certificate) {
+	if !l.warranted(parent, *link) {
 		w.fail(Genuine, "%s accepted a link from %v that no quorum signed", who, parent.Ref)
 	}
 	l.successor[parent.Ref.ID], l.links = digest, append(l.links, link)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -146,6 +147,9 @@ func (r *reading) takeSalvaged(letter *clientcore.Arrived) {
 func (a *App) drainAll(done func()) {
 	r := &reading{}
 	r.done = func(err error) {
+		if _, refounded := errors.AsType[*clientcore.RefoundedError](err); refounded && len(a.w.ledger.ordered) > 0 {
+			err = nil // A quorum has nothing more.
+		}
 		if err != nil || slices.ContainsFunc(a.incoming, func(s *Stream) bool { return s.Unread() > 0 }) {
 			a.w.after(time.Second, func() { a.drainAll(done) })
 			return

@@ -66,7 +66,7 @@ func (l *ledger) genuine(proof *chain.Proof) error {
 		return fmt.Errorf("%d links of which only %d were ever made", len(proof.Links), len(parents))
 	}
 	for i, id := range parents {
-		if parent := l.keys[id]; !certified(network.Domain, parent.Roster, l.successor[id], &proof.Links[i].Certificate) {
+		if parent := l.keys[id]; !l.warranted(parent.Trusted, proof.Links[i]) {
 			return fmt.Errorf("the link from %v with a false certificate", parent.Ref)
 		}
 	}

@@ -290,12 +290,18 @@ func (n *Node) release() {
 
 // Status asks a node how it is, in a turn of its own that costs nothing. It reports false if the node does not answer at once.
 func (n *Node) Status() (status call.Status, ok bool) {
+	status, ok = n.answer(call.Inspect{}).(call.Status)
+	return status, ok
+}
+
+// answer makes a call that takes no time, and returns nil if the node cannot answer.
+func (n *Node) answer(request call.Request) (event call.Event) {
 	if !n.Up() || n.paused || n.w.failed() {
-		return status, false
+		return nil
 	}
 	p, id := n.process, n.host.newCall()
 	if p.ending {
-		return status, false
+		return nil
 	}
 	defer n.host.catchPanic()
 	n.disk.settled()
@@ -305,15 +311,15 @@ func (n *Node) Status() (status call.Status, ok bool) {
 		inputs, p.inbox = p.inbox, nil
 		n.readStalled()
 	}
-	effects, sprung := n.compute(append(inputs, core.Call{ID: id, Request: call.Inspect{}}))
+	effects, sprung := n.compute(append(inputs, core.Call{ID: id, Request: request}))
 	for _, reply := range effects.Replies {
 		if reply.Call == id {
-			status, ok = reply.Event.(call.Status)
+			event = reply.Event
 		}
 	}
 	p.unpaid = append(p.unpaid, effects)
 	if !p.busy || sprung != nil {
 		n.finishTurn(p, sprung)
 	}
-	return status, ok
+	return event
 }

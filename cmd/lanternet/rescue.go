@@ -1,0 +1,226 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/api"
+	"github.com/lanternet/lanternet/internal/checkpoint"
+	"github.com/lanternet/lanternet/internal/node"
+	"github.com/lanternet/lanternet/internal/rescue/order"
+	"github.com/lanternet/lanternet/internal/rescue/survey"
+	"github.com/lanternet/lanternet/internal/textfile"
+)
+
+const rescueHelp = `Find every section that has stopped, and bring them all back with one order.
+
+Run this on an anchor's machine, once all nodes that will return have run for a
+minute. It asks every member of every section. For each section that has stopped it
+says why, what the order would do, and what that would risk. Then it asks before it
+signs with the anchor's key.
+
+If several anchors must sign, take --file to the next anchor's machine, and run the
+same command there. Each run surveys the network for itself. The run that completes
+the order hands it out, and the sections recover by themselves. An order counts for
+twice a key's lifetime from its drafting.
+
+To sign is to give your word that the absent members have stopped, and are not only
+cut off from you. If that is wrong, a section's key may fork, and mail with receipts
+may be lost.`
+
+type rescueRun struct {
+	*app
+	dir, networkFile, file, url string
+	keys                        []string
+	yes, dryRun                 bool
+
+	network  *chain.Network
+	surveyed time.Time // when the survey began, which is what the operator's word is about
+}
+
+// rescueResult is one stopped section, and what became of its entry in the order.
+type rescueResult struct {
+	Section string       `json:"section"`
+	Key     string       `json:"key"`
+	Cause   survey.Cause `json:"cause"`
+	Members int          `json:"members"`
+	Up      int          `json:"up"`
+	Why     string       `json:"why"`
+	Cure    string       `json:"cure"`
+	Risk    string       `json:"risk,omitempty"`
+	Until   time.Time    `json:"until,omitzero"`
+	Missing int          `json:"signatures_missing,omitempty"`
+	Taken   int          `json:"taken_by,omitempty"`
+
+	finding *survey.Finding // nil if no order can help
+	draft   *survey.Draft   // nil unless it has been signed
+	refusal error
+}
+
+func (a *app) rescueCommand() *cobra.Command {
+	r := &rescueRun{app: a}
+	cmd := &cobra.Command{
+		Use: "rescue", Short: "Bring back every section that has stopped", Long: rescueHelp, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return r.run(cmd.Context()) },
+	}
+	dirFlag(cmd, &r.dir)
+	flags := cmd.Flags()
+	flags.StringVar(&r.networkFile, "network", "", "the network `file` (default: the one in the directory)")
+	flags.StringVar(&r.url, "node", ownNode, "API `URL` of your anchor")
+	flags.StringArrayVar(&r.keys, "key", nil, "an anchor's key `file`; may be repeated (default: anchor.key in --dir)")
+	flags.StringVar(&r.file, "file", "rescue.json", "`file` in which the order gathers signatures")
+	flags.BoolVar(&r.dryRun, "dry-run", false, "only say which sections have stopped")
+	// This lets a script sign, a gain that has no figure. It is off because only a person can know that the absent
+	// have really stopped. Turn it on when that has been checked in another way. See journal/rescue.md.
+	flags.BoolVar(&r.yes, "yes", false, "sign without asking")
+	return cmd
+}
+
+func (r *rescueRun) run(ctx context.Context) (err error) {
+	r.network, err = node.ReadNetwork(cmp.Or(r.networkFile, node.Dir(r.dir).NetworkFile()))
+	if err != nil {
+		return fail(exitUsage, err, "name an anchor's data directory with --dir")
+	}
+	if !checkpoint.Private(r.url) {
+		return fail(exitUsage, fmt.Errorf("anyone on the way to %s could answer for it", r.url),
+			"use its https URL, or a tunnel such as `ssh -L`")
+	}
+	transport := api.NewTransport()
+	defer transport.CloseIdleConnections()
+	nodes := survey.Remote{Network: r.network, URL: r.url, Anchor: api.NewRemote(transport, r.url)}
+	r.surveyed = time.Now()
+	taken, err := survey.Take(ctx, r.network, nodes, r.url)
+	if err != nil {
+		return fail(exitUnreachable, fmt.Errorf("%s: %w", r.url, err), "start your anchor, and name it with --node")
+	}
+	results := r.diagnose(ctx, taken)
+	if len(results) == 0 {
+		return ctx.Err()
+	}
+	curable := slices.DeleteFunc(slices.Clone(results), func(result *rescueResult) bool { return result.finding == nil })
+	if !r.dryRun && len(curable) > 0 {
+		if err := r.sign(curable); err != nil {
+			return err
+		}
+		r.deliver(ctx, taken, curable)
+	}
+	for _, result := range results {
+		if err := r.print(result, result.write); err != nil {
+			return err
+		}
+	}
+	return r.verdict(results)
+}
+
+// diagnose shows the operator each stopped section.
+func (r *rescueRun) diagnose(ctx context.Context, taken *survey.Survey) (results []*rescueResult) {
+	now := time.Now()
+	findings, sections := taken.Findings(ctx, now)
+	for _, f := range findings {
+		result := &rescueResult{
+			Section: f.Prefix.String(), Key: f.Ref.String(), Cause: f.Cause, Members: len(f.Roster), Up: f.Present(),
+		}
+		result.Why, result.Cure, result.Risk = f.Explain(r.network, now)
+		r.progress("section %s, key %s: %s\n  cure: %s", result.Section, result.Key, result.Why, result.Cure)
+		if f.Rescuable() {
+			result.finding = f
+			r.progress("  risk: %s", result.Risk)
+		}
+		results = append(results, result)
+	}
+	r.progress("%s answered. Stopped: %d of %s.",
+		count(taken.Answered(), "member"), len(findings), count(sections, "section"))
+	return results
+}
+
+// sign takes over the drafts in the file that still hold, adds this machine's signatures, and saves the order.
+func (r *rescueRun) sign(results []*rescueResult) error {
+	var earlier map[chain.Ref]*survey.Draft
+	text, err := textfile.Read(r.file)
+	if err == nil {
+		earlier, err = survey.Parse(r.network, text)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fail(exitUsage, fmt.Errorf("%s: %w", r.file, err), "copy it again, or name a new file with --file")
+	}
+	var drafts []*survey.Draft
+	for _, result := range results {
+		former := earlier[result.finding.Ref]
+		result.draft = result.finding.Draft(r.network, r.surveyed, former)
+		if former != nil && former != result.draft {
+			r.progress("section %s is no longer as %s says, so its entry needs new signatures", result.Section, r.file)
+		}
+		drafts = append(drafts, result.draft)
+	}
+	const question = "Sign only if you know that the absent members have stopped, and are not just cut off. Sign?"
+	if err := r.agree(r.yes, question); err != nil {
+		return err
+	}
+	var signable []*checkpoint.Draft
+	for _, draft := range drafts {
+		signable = append(signable, &draft.Draft)
+	}
+	if err := signAsAnchors(r.network, r.dir, r.keys, signable); err != nil {
+		return err
+	}
+	if text, err = survey.File(r.network, drafts); err != nil {
+		return err
+	}
+	return node.ReplaceFile(r.file, text)
+}
+
+// deliver hands out the entries that have enough signatures.
+func (r *rescueRun) deliver(ctx context.Context, taken *survey.Survey, results []*rescueResult) {
+	var entries []order.Entry
+	var signed []*rescueResult
+	for _, result := range results {
+		entry, missing := result.draft.Entry(r.network)
+		result.Until, result.Missing = entry.Until(r.network), missing
+		if missing == 0 {
+			entries, signed = append(entries, entry), append(signed, result)
+		}
+	}
+	for i, delivery := range taken.Deliver(ctx, entries) {
+		signed[i].Taken, signed[i].refusal = delivery.Taken, delivery.Refusal
+	}
+}
+
+func (r *rescueResult) write(w io.Writer) {
+	until := r.Until.Format(time.RFC3339)
+	switch {
+	case r.draft == nil:
+		fmt.Fprintf(w, "section %s: %s\n", r.Section, r.Cause)
+	case r.Missing > 0:
+		fmt.Fprintf(w, "section %s: signed, and needs %s by %s\n", r.Section, count(r.Missing, "more anchor"), until)
+	case r.Taken == 0:
+		fmt.Fprintf(w, "section %s: no member took the order: %q\n", r.Section, r.refusal)
+	default:
+		fmt.Fprintf(w, "section %s: order taken by %s, and counts until %s\n",
+			r.Section, count(r.Taken, "member"), until)
+	}
+}
+
+// verdict fails unless every stopped section has its order.
+func (r *rescueRun) verdict(results []*rescueResult) error {
+	left := slices.DeleteFunc(results, func(result *rescueResult) bool { return result.Taken > 0 })
+	switch {
+	case len(left) == 0:
+		return nil
+	case slices.ContainsFunc(left, func(result *rescueResult) bool { return result.Missing > 0 }):
+		return fail(exitUnhealthy, errors.New("more anchors must sign"),
+			"take %s to another anchor's machine, and run this command there", r.file)
+	case r.dryRun:
+		return fail(exitUnhealthy, fmt.Errorf("%s stopped", count(len(left), "section")),
+			"unless an order is under way, run it without --dry-run")
+	}
+	return fail(exitUnhealthy, fmt.Errorf("%s without an order", count(len(left), "stopped section")), "see above")
+}

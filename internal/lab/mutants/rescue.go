@@ -1,0 +1,23 @@
+package main
+
+// rescues returns the bugs that break a rule of bringing stopped sections back.
+func rescues() []mutant {
+	const anchor = "internal/rescue/anchor.go"
+	return []mutant{{
+		"rescue: an anchor signs for two successors", anchor,
+		"r.env.Now.Before(last.until)", "false",
+		simulated("TestRescue/AnchorsSignForOneSuccessor"), "for its rival",
+	}, {
+		"rescue: an anchor ignores the successor that the order names", anchor,
+		"return named.Digest(n) == digest", "return true",
+		simulated("TestRescue/OldQuorum"), "signed for a false successor",
+	}, {
+		"rescue: an order counts for ever", "internal/rescue/order/order.go",
+		"now.Before(t.Until(n)) && ", "",
+		simulated("TestRescue/FalseOrLapsed"), "had lapsed",
+	}, {
+		"restart: nobody waits for a turn", "internal/restart/turns.go",
+		"silent <= roster.Spare()", "silent >= 0",
+		inPackage("core", "TestPlannedRestarts/BesideADeadFifth"), "a letter after the upgrade",
+	}}
+}

@@ -1,0 +1,95 @@
+package order
+
+import (
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	// MaxHeads is eight times the sections of the target.
+	MaxHeads = 1 << 16
+	// MaxNeighbours allows for a section whose neighbours have all split further than it has.
+	MaxNeighbours = 4 * chain.MaxDepth
+)
+
+// Question asks a node for its Report.
+type Question struct {
+	Nonce quorum.Hash
+	// Heads also asks an anchor for its newest key of every section.
+	Heads bool
+	// Describe also asks for a key, with a page of the steps to it from keys of generation Since or later.
+	Describe *chain.Ref
+	Since    uint64
+}
+
+// Code implements the canonical encoding.
+func (q *Question) Code(c *wire.Coder) {
+	q.Nonce.Code(c)
+	c.Bool(&q.Heads)
+	wire.Optional(c, &q.Describe)
+	c.Uint(&q.Since)
+}
+
+// Report is a node's word on how its section stands.
+type Report struct {
+	Node       quorum.PublicKey
+	Key        chain.Ref
+	Neighbours []chain.Ref
+	Serving    bool
+	Waiting    bool         // for some members, before it can go on
+	Missing    quorum.Seats // it has not heard from these members
+	Root       quorum.Hash  // from which its state has grown
+	Decided    quorum.Hash  // the statement on which it has decided, if Key has expired
+	Link       *chain.Link  // with that statement, once a quorum has signed it
+}
+
+// Code implements the canonical encoding.
+func (r *Report) Code(c *wire.Coder) {
+	r.Node.Code(c)
+	r.Key.Code(c)
+	wire.List(c, &r.Neighbours, MaxNeighbours)
+	c.Bool(&r.Serving)
+	c.Bool(&r.Waiting)
+	r.Missing.Code(c)
+	r.Root.Code(c)
+	r.Decided.Code(c)
+	wire.Optional(c, &r.Link)
+}
+
+// Digest returns what the node signs.
+func (r *Report) Digest(n *chain.Network, nonce quorum.Hash) quorum.Hash {
+	return n.Digest("survey", &nonce, r)
+}
+
+// Description is what a node holds of one key. All of it can be checked against the key's ID.
+type Description struct {
+	Key    chain.Key
+	Census *chain.Census
+	Moves  chain.Moves
+	Steps  []chain.Step // newest first
+}
+
+// Code implements the canonical encoding.
+func (d *Description) Code(c *wire.Coder) {
+	d.Key.Code(c)
+	wire.Optional(c, &d.Census)
+	d.Moves.Code(c)
+	wire.List(c, &d.Steps, chain.PageLinks)
+}
+
+// Answer answers a Question.
+type Answer struct {
+	Report      Report
+	Signature   quorum.Signature
+	Heads       []chain.Ref
+	Description *Description // nil if the node does not trust that key
+}
+
+// Code implements the canonical encoding.
+func (a *Answer) Code(c *wire.Coder) {
+	a.Report.Code(c)
+	a.Signature.Code(c)
+	wire.List(c, &a.Heads, MaxHeads)
+	wire.Optional(c, &a.Description)
+}

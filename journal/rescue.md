@@ -1,0 +1,60 @@
+# One order for every stopped section
+
+## The problem
+
+A section stops for good in three ways. Its key expires ([K26](bugs/K26.md)). It restarts beside five dead members, and waits for them ([BJ5](bugs/BJ5.md), [BJ6](bugs/BJ6.md)). Or it loses over a third ([K3](bugs/K3.md)).
+A simulation of 8,000 sections, with 2% of nodes leaving each hour, gave these counts of sections that were still stopped after a week:
+
+| Event | Stopped for good | Of those K3, BJ6, K26 |
+|---|---|---|
+| 10% off for 8 h | 4 | 0, 1, 3 |
+| 20% off for 8 h | 488 | 9, 106, 372 |
+| 40% lost | 6,168 | 5,694, 462, 12 |
+| All off for 8 h | 8,000 | 407, 2,730, 4,864 |
+
+K26 took `lanternet checkpoint`, with a trusted node in each section. BJ6 took a flag on a third of the volunteers' machines. K3 had no cure.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| The sibling takes over | It forked with five liars and twelve members cut off, and the same outage strikes the sibling. |
+| Anchors follow a link from an expired key by themselves, for a day ([revival.patch](revival.patch)) | Mail resumed in 24 s. But old secrets forked a section that was only cut off, with nobody's word given. |
+| Anchors are spare voters in the agreement | It heals without people, in models. But it can end a drain early, and changes the agreement of every section. |
+| Every verifier follows an expired key while an order names it | Two verifiers can then meet different links first. |
+| Survivors hand over with a lower quorum | 61 places in the handover and in repair count quorums and witnesses. |
+| Stopped nodes report to the anchors | If all do, that is thousands of handshakes a second where an anchor allows 50. If few do, a liar says who has survived. |
+| **An order that lists sections, and online anchors that sign once** | Chosen. |
+
+## The design
+
+[The peer protocol](../docs/peer-protocol.md#rescues) has the rules. Three choices keep it small.
+
+- **Verifiers accept nothing new.** A key after an expired one still needs a checkpoint or two trails. An order only tells the anchors that they may sign one.
+- **The interim key is born expired.** A refounding changes the roster and nothing else: the birth, the root and the table's certificates stay. So the survivors close it by the ordinary handover, with ordinary quorums of the smaller roster, and the evidence for their mail still counts. With a fresh birth all that evidence would have lapsed at once.
+- **The refounding's certificate is the online anchors' checkpoint.** Had the operators signed the link, an order for a section that then recovered would have been evidence of a fork for ever.
+
+Lost members hand in mail as evicted ones always have. That needed no code.
+
+**Readers.** With nine of 25 lost and eight hostile, no honest survivor need have signed a given receipt, so it is never known that nothing is missing. A drain that failed for ever would make the section useless. So it fails for four key lifetimes, and after that its promise covers only later receipts. The key carries the time, since a client that starts at a checkpoint sees no link.
+
+`lanternet checkpoint` and `--without` stay: aae01a19's manual shows both, and each covers a case that an order leaves out.
+
+## What failed
+
+A sweep switched everything off at 85 moments of a merge, a split and a renewal, and a test does so at each kind of link. Three runs left a section stopped, all because the survey misjudged a link that few had heard of.
+
+- It called the section disputed, since members that had decided could not show the link. Reports now name the decision.
+- It took the state for lost, since no member had adopted the new root. A member that has decided holds it.
+- It called the section silent, since only a leaver had the key, without its census. Only a refounding needs that.
+
+## Planned restarts
+
+SIGTERM waits for a turn only while more members are silent than a restart can spare, four of 25. Turns at every stop would make the shutdown of a whole network take minutes.
+
+The first version let members go at once, as many at a time as the third allowed. With five of 20 dead that is one at a time. Each restart reset that member's count of the silence, so no quorum ever reported the dead. The limit of 80 s came, the rest stopped together, and the section was stuck.
+Now all wait a minute for the eviction first, which ends the wait after 42 s, and the limit is five minutes.
+
+## Figures
+
+On the simulator, with four sections of 25, from the order or the key's expiry until every stream had its receipts: 22 s with a fifth lost, 29 s with two fifths, and 27 s after all were off. Nothing was run with thousands of sections.
