@@ -12,9 +12,6 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// askNeighbourEvery is how long one neighbour has to answer before the next is asked.
-const askNeighbourEvery = 2 * time.Second
-
 // keyCheck keeps a section that has been rolled back whole from giving its key a second successor.
 // Its members cannot tell that from a power cut, but its neighbours hold its latest key.
 //
@@ -83,7 +80,7 @@ func (c *keyCheck) ask(then func()) {
 		}
 	}
 	c.turn++
-	c.env.Set(&c.timer, askNeighbourEvery+c.env.Backoff(), func() {
+	c.env.Set(&c.timer, 2*c.env.Timeout(), func() {
 		if c.ask(then); c.passed {
 			then()
 		}

@@ -25,6 +25,8 @@ type Walk struct {
 	shift   int
 	todo    []pair
 	blocked []pair
+	// SkipAbsent lets the walk leave out keys that only the first tree has, so its cost follows the second's size.
+	SkipAbsent bool
 }
 
 type pair struct {
@@ -59,7 +61,7 @@ func (w *Walk) Next() ([]Difference, error) {
 
 func (w *Walk) alike(p pair) bool {
 	same := p.from.ref == p.to.ref && len(p.to.unsaved) == 0
-	return same || !w.within.overlaps(p.at.span())
+	return same || w.SkipAbsent && p.to.count == 0 || !w.within.overlaps(p.at.span())
 }
 
 func (w *Walk) visit(p pair) ([]Difference, error) {

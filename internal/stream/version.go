@@ -34,7 +34,7 @@ func (v *versions) Code(c *wire.Coder) {
 }
 
 // Trees returns the store of the ledger's trees.
-func (l *Ledger) Trees() merkle.Store { return merkle.Open(littering{l.store, &l.litter}) }
+func (l *Ledger) Trees() merkle.Store { return merkle.Open(littering{l.nodes, &l.litter}) }
 
 // litter counts the nodes of trees that have been written since the last sweep. It is saved, or a node that keeps restarting would never sweep.
 type litter uint64
@@ -224,6 +224,9 @@ func (l *Ledger) Certificate(slot Slot, mark mail.Position) *mail.Attestation {
 
 // Evidence returns what the ledger has to show for an attested mark of a box and, if asked, for its being forked.
 func (l *Ledger) Evidence(slot Slot, mark mail.Position, forked bool) (evidence Evidence) {
+	if mark.Number == 0 && !forked {
+		return evidence
+	}
 	var attested, rivalled Evidence
 	if e, ok := l.At(slot); ok {
 		attested, rivalled = e.Evidence, e.Evidence

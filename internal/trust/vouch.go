@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/env"
+	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -52,7 +53,7 @@ func (t *Trust) planVouches() {
 		v.tally = t.env.Net.NewTally(own.Roster, chain.VouchDigest(t.env.Net, own.Ref.ID, v.ref))
 		t.vouching[id] = v
 		rank := (own.Roster.Seat(t.env.Self.Key) + int(own.Ref.ID[0])) % len(own.Roster)
-		t.env.Set(&v.timer, t.turnOf(rank), func() { t.gather(v) })
+		t.env.Set(&v.timer, t.vouchTurnOf(rank), func() { t.gather(v) })
 	}
 	for id, v := range t.vouching {
 		if !wanted[id] && (v.table == nil || v.by != own.Ref) {
@@ -67,7 +68,15 @@ func (t *Trust) turnOf(rank int) time.Duration {
 	if rank == 0 {
 		return 0
 	}
-	return firstTurn + min(8*t.env.Lag(), vouchRetry) + time.Duration(rank-1)*vouchTurn
+	return firstTurn + (t.env.Timeout()-lag.Timeout(0))/4 + time.Duration(rank-1)*vouchTurn
+}
+
+// vouchTurnOf is turnOf for a vouch. No mail waits long for one, so under strain each member gets a whole exchange.
+func (t *Trust) vouchTurnOf(rank int) time.Duration {
+	if rank > 0 && t.env.Strained() {
+		return time.Duration(rank+2) * t.env.Timeout() / 2
+	}
+	return t.turnOf(rank)
 }
 
 func (t *Trust) gather(v *vouching) {
@@ -76,7 +85,7 @@ func (t *Trust) gather(v *vouching) {
 		delete(t.vouching, v.ref.ID)
 		return
 	}
-	t.env.Set(&v.timer, max(vouchRetry, time.Duration(len(own.Roster))*vouchTurn), func() { t.gather(v) })
+	t.env.Set(&v.timer, max(vouchRetry, t.vouchTurnOf(len(own.Roster))), func() { t.gather(v) })
 	t.env.SendAll(own.Members, &peer.AskVouch{By: v.by, For: v.ref})
 	t.VouchVote(t.env.Self.Key, t.vouchVote(t.env.Self.Key, v.by, v.ref))
 }

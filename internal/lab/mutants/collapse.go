@@ -32,7 +32,7 @@ func collapseBugs() []mutant {
 		inPackage("core", "EachFillAWindow"), "by itself",
 	}, {
 		"collapse: a handover timed by a follower's lag", "internal/membership/successor.go",
-		"return lag.Stretch(m.env.Peak())", "return lag.Stretch(0)",
+		"return m.env.Timeout() - lag.Timeout(0)", "return 0",
 		inPackage("core", "AHandoverEndsThough"), "the handover took",
 	}, {
 		"collapse: a handover that allows nothing for slow disks", "internal/membership/successor.go",
