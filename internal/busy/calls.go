@@ -1,6 +1,7 @@
 package busy
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -12,17 +13,18 @@ import (
 type Calls map[call.ID]bool
 
 // Tell returns a turn's replies with the word added for each such call, if there is a word. It rides on a Waiting where
-// the turn has one, and otherwise goes ahead of the call's other replies. A call that gets its receipt needs none.
+// the turn has one, and otherwise goes ahead of the call's other replies.
+// A call that ends gets the word only if it is refused for overload, since load explains no other refusal.
 func (c Calls) Tell(word *mail.Busy, replies []call.Reply) []call.Reply {
 	for i, reply := range replies {
 		waiting, waits := reply.Event.(call.Waiting)
-		_, delivered := reply.Event.(call.Delivered)
+		refused, _ := reply.Event.(call.Refused)
 		switch {
 		case waits && word != nil && c[reply.Call]:
 			waiting.Busy = word
 			replies[i].Event = waiting
 			delete(c, reply.Call)
-		case delivered, reply.Last && word == nil:
+		case reply.Last && (word == nil || !errors.Is(refused.Reason, mail.ErrOverloaded)):
 			delete(c, reply.Call)
 		}
 	}

@@ -1,7 +1,6 @@
 package clientcore_test
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -110,25 +109,22 @@ func (r *busyRig) refusing(refusal error) func() []call.Event {
 	}
 }
 
-// A broken connection gives each member a strike, which would otherwise send the client to the anchors.
 func TestABusySectionThatRefusesIsAskedSeldom(t *testing.T) {
-	for _, refusal := range []error{mail.ErrOverloaded, errors.New("connection reset")} {
-		r := newBusyRig(t, time.Second)
-		r.backlog(0, 1)
-		before := len(r.trace)
-		r.run(4*time.Minute, r.refusing(refusal))
-		if sends, proves := r.callsOf("Send", before), r.callsOf("Prove", before); sends > 20 || proves > 3 {
-			t.Errorf("after %v, it made %d calls and asked for %d proofs in four minutes", refusal, sends, proves)
-		}
+	r := newBusyRig(t, time.Second)
+	r.backlog(0, 1)
+	if sends := r.run(4*time.Minute, r.refusing(mail.ErrOverloaded)); len(sends) > 20 || r.callsOf("Prove", 0) > 3 {
+		t.Errorf("it called at %v s, and asked for %d proofs", sends, r.callsOf("Prove", 0))
 	}
 }
 
-func TestAClientLooksWhetherABusySectionThatDoesNotServeHasMovedOn(t *testing.T) {
-	r := newBusyRig(t, time.Second)
-	r.backlog(0, 1)
-	r.run(mail.BusyPeriod, r.refusing(mail.ErrUnavailable))
-	if proves := r.callsOf("Prove", 0); proves != 1 {
-		t.Errorf("it has asked for %d proofs", proves)
+func TestAWordDoesNotHoldUpAClientWhoseSectionHasMovedOn(t *testing.T) {
+	for _, refusal := range []error{mail.ErrUnavailable, mail.ErrElsewhere} {
+		r := newBusyRig(t, time.Second)
+		r.backlog(0, 1)
+		sends := r.run(mail.BusyPeriod, r.refusing(refusal))
+		if proves := r.callsOf("Prove", 0); proves == 0 || proves > 3 || len(sends) < witnesses {
+			t.Errorf("after %v, it called at %v s, and asked for %d proofs", refusal, sends, proves)
+		}
 	}
 }
 
@@ -220,6 +216,27 @@ func TestAWordThatHasRunOutLeavesNoNewMessageWithLiars(t *testing.T) {
 		if seconds := r.run(27*time.Second, saying(lies...)); len(seconds) < witnesses {
 			t.Errorf("with certified=%v, it was left with liars, whom it called at %v s", certified, seconds)
 		}
+	}
+}
+
+// The members take 20 s over anything, so the word would have run out by the time that they had made it.
+func TestASectionThatIsTooStarvedToSignIsOnlyProbed(t *testing.T) {
+	r := newBusyRig(t, time.Second)
+	r.backlog(0, 5)
+	r.proves, r.dead = false, map[chain.Contact]bool{}
+	for _, member := range r.chain.Census(r.chain.Genesis()).Members {
+		r.dead[member.Contact] = true
+	}
+	var sends, calls []int // how many there had been, at each second
+	for second := range 240 {
+		r.wait(time.Second)
+		sends, calls = append(sends, len(r.offered())), append(calls, len(r.trace))
+		for ; second >= 20 && r.answered < sends[second-20]; r.answered++ {
+			r.answer(r.answered, call.Waiting{})
+		}
+	}
+	if made := calls[239] - calls[119]; made == 0 || made > 50 {
+		t.Errorf("it made %d calls in two minutes", made)
 	}
 }
 

@@ -33,6 +33,7 @@ type member struct {
 
 	roundTrip  time.Duration // the shortest seen
 	unanswered time.Time     // when the first call was made since it last answered one
+	late       bool          // that answer was
 	watch      watch         // over the calls that it keeps open
 	probed     bool
 	strikes    int

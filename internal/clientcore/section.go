@@ -283,13 +283,14 @@ func (s *section) keepUp() {
 		return
 	}
 	for range min(waveSize/2, len(s.members)) {
-		s.members[s.m.rand.IntN(len(s.members))].probed = false
+		m := s.members[s.m.rand.IntN(len(s.members))]
+		m.probed = m.probed && s.stalled()
 	}
 	if best := s.best(nil); best != nil {
 		s.knock(best)
 	}
 	s.survey()
-	s.refreshSoon()
+	s.refreshUnless(refreshGap)
 	if s.m.now.Sub(s.m.trust.pruned) > s.m.network.Params.Lifetime {
 		s.m.trust.prune()
 	}
@@ -303,8 +304,8 @@ func (s *section) bench(m *member, err error) {
 // fault benches a member, and looks whether the section has changed, which would explain it.
 func (s *section) fault(m *member, err error) {
 	s.bench(m, err)
-	if s.busy() && (errors.Is(err, mail.ErrUnavailable) || errors.Is(err, mail.ErrElsewhere)) {
-		s.refreshUnless(mail.BusyPeriod) // load explains neither
+	if errors.Is(err, mail.ErrUnavailable) || errors.Is(err, mail.ErrElsewhere) {
+		s.refreshUnless(firstWait) // even a section that is left alone, since load explains neither
 	}
 	s.refreshSoon()
 }

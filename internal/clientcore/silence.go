@@ -5,17 +5,14 @@ import "time"
 // Members that are starved of CPU can neither sign that they are busy nor say so in time. But while over a third are
 // silent, for whatever reason, the section has no quorum, and a client gains nothing by asking more than now and then.
 
-// called notes a call to a member. Silence is remembered for longestWait, since it may have ended unnoticed.
-func (m *member) called(now time.Time) {
-	if now.Sub(m.unanswered) >= longestWait {
-		m.unanswered = now
-	}
+// answered notes the first answer to a call. A member with CPU to spare gives that within answerTime.
+func (m *member) answered(took time.Duration) {
+	m.unanswered, m.late = time.Time{}, took >= pingTime
 }
 
-// silent reports whether a member has lately left a call without any answer for pingTime, and answered none since.
+// silent reports whether a member has left a call without any answer for pingTime, and has answered none promptly since.
 func (m *member) silent(now time.Time) bool {
-	since := now.Sub(m.unanswered)
-	return since >= pingTime && since < longestWait
+	return m.late || !m.unanswered.IsZero() && now.Sub(m.unanswered) >= pingTime
 }
 
 // stalled reports whether over a third of the members are silent.
@@ -29,9 +26,9 @@ func (s *section) stalled() bool {
 	return silent > 0 && silent >= s.witnesses()
 }
 
-// forgetSilence is for when a quorum has signed something new.
+// forgetSilence is for when a quorum has promptly signed something new.
 func (s *section) forgetSilence() {
 	for _, m := range s.members {
-		m.unanswered = time.Time{}
+		m.answered(0)
 	}
 }

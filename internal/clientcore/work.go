@@ -107,6 +107,7 @@ func (m *Machine) judge(from *member, verdict error) error {
 type exchange struct {
 	id     call.ID
 	to     *member
+	began  time.Time // until its first answer
 	scope  *scope
 	single bool // it has one answer
 	limit  timer.Timer
@@ -118,9 +119,11 @@ type exchange struct {
 // open starts a call. After each event, the hearer must resume it or hang up.
 func (m *Machine) open(sc *scope, to *member, request call.Request, hear func(call.Event, error)) *exchange {
 	m.lastCall++
-	x := &exchange{id: m.lastCall, to: to, scope: sc, single: !Streams(request), hear: hear}
+	x := &exchange{id: m.lastCall, to: to, began: m.now, scope: sc, single: !Streams(request), hear: hear}
 	m.calls[x.id] = x
-	to.called(m.now)
+	if to.unanswered.IsZero() {
+		to.unanswered = m.now
+	}
 	for ; sc != nil; sc = sc.parent {
 		sc.calls = append(sc.calls, x)
 	}
@@ -148,7 +151,10 @@ func (in Answer) apply(m *Machine) {
 	if x == nil {
 		return
 	}
-	x.to.unanswered = time.Time{}
+	if !x.began.IsZero() {
+		x.to.answered(m.now.Sub(x.began))
+		x.began = time.Time{}
+	}
 	if x.single || in.Err != nil {
 		m.forget(x)
 	}

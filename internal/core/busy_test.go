@@ -44,14 +44,22 @@ func TestABusySectionTellsEachCallOnce(t *testing.T) {
 	early, unasked, gone := w.askBusy(calm, 1), w.call(calm, call.Send{Messages: s.write(1, 1)}), w.askBusy(calm, 2)
 	w.turn(calm, core.Call{ID: gone, Request: call.Hangup{}})
 	w.runStrained(2*lag.Busy, 3*mail.BusyPeriod, w.nodes[:seats/3+1]...)
-	late, refused := w.askBusy(calm, 3), w.call(calm, call.Send{WantsBusy: true})
+	late, malformed := w.askBusy(calm, 3), w.call(calm, call.Send{WantsBusy: true})
+	w.turn(calm, core.Disk{Full: true})
+	refused := w.askBusy(calm, 5)
+	w.turn(calm, core.Disk{})
 	for name, id := range map[string]call.ID{"early": early, "late": late, "refused": refused} {
 		if words := w.busyWords(id); len(words) != 1 || words[0].Verify(w.Network, w.status(calm).Key.Roster) != nil {
 			t.Errorf("the %s call was told %v", name, w.events[id])
 		}
 	}
-	if _, last := w.events[refused][1].(call.Refused); !last || len(w.busyWords(unasked))+len(w.busyWords(gone)) > 0 {
-		t.Errorf("the other calls were told %v, %v and %v", w.events[refused], w.events[unasked], w.events[gone])
+	if _, last := w.events[refused][1].(call.Refused); !last {
+		t.Errorf("the word did not come before the refusal: %v", w.events[refused])
+	}
+	for name, id := range map[string]call.ID{"unasked": unasked, "gone": gone, "malformed": malformed} {
+		if len(w.busyWords(id)) > 0 {
+			t.Errorf("the %s call was told %v", name, w.events[id])
+		}
 	}
 	if w.runRelieved(time.Minute, w.nodes...); len(w.busyWords(w.askBusy(calm, 4))) > 0 {
 		t.Error("the word has outlasted the load by a minute")

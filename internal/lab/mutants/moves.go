@@ -46,7 +46,7 @@ func moves() []mutant {
 		suite{pkg: "./chain", tests: "TestMergeOfMoves"}, "forged",
 	}, {
 		"move: a client never asks an anchor", "internal/clientcore/refresh.go",
-		"	s.secondOpinion()\n", "",
+		"if len(s.anchors) == 0 ||", "if len(s.anchors) >= 0 ||",
 		simulated("TestAClientGetsPast"), "the client to find the members",
 	}}
 }
