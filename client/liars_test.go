@@ -46,7 +46,7 @@ type spoiler struct {
 }
 
 var responseOf = map[string]proto.Message{
-	"List": new(pb.ListResponse), "Marks": new(pb.MarksResponse),
+	"List": new(pb.ListResponse), "Marks": new(pb.MarksResponse), "Stamp": new(pb.StampResponse),
 	"Send": new(pb.SendResponse), "Read": new(pb.ReadResponse), "Prove": new(pb.ProveResponse), "Receipt": new(pb.ReceiptResponse),
 	"Explain": new(pb.ExplainResponse), "Ping": new(pb.PingResponse), "Acknowledge": new(pb.AcknowledgeResponse),
 }
