@@ -10,7 +10,7 @@ func (m *member) answered(took time.Duration) {
 	m.unanswered, m.late = time.Time{}, took >= pingTime
 }
 
-// silent reports whether a member has left a call without any answer for pingTime, and has answered none promptly since.
+// silent reports whether a member has left a call unanswered for pingTime, and has answered none promptly since.
 func (m *member) silent(now time.Time) bool {
 	return m.late || !m.unanswered.IsZero() && now.Sub(m.unanswered) >= pingTime
 }

@@ -253,6 +253,11 @@ func (e *encodings) addMail(b *chaintest.Builder) {
 	e.add("café's, of both", "Ack", new(device.Ack(n, bob, stream, second)), n.Digest("ack", &stream, &second, &device))
 	pass := mail.NewPass(n, bob, node, b.Now)
 	e.add("bob's, for node", "Pass", &pass, n.Digest("pass", &node, wire.Func(func(c *wire.Coder) { c.Time(&pass.Time) })))
+	genesis := b.Genesis()
+	busy := mail.Busy{Key: genesis.Ref, Period: b.Now.Truncate(mail.BusyPeriod)}
+	loaded := mail.BusyDigest(n, busy.Key, busy.Period)
+	busy.Certificate = b.Certify(genesis.Roster, genesis.Roster.Witnesses(), loaded)
+	e.add("of just over a third of the first key's members", "Busy", &busy, loaded)
 	api := url("https://node.example:7422")
 	e.add("of a node, as a pass for a salvage names it", "URL", &api, quorum.Hash(mail.SalvageAt(n, string(api))))
 	claim := mail.Claim{Box: mail.Inbox, Stream: stream, Position: second, Crowded: true}

@@ -79,6 +79,7 @@ func decoders() map[string]func() wire.Value {
 		"TableCertificate": zero[chain.TableCertificate], "Revision": zero[chain.Revision],
 		"Known": zero[chain.Known], "Fork": zero[chain.Fork], "Step": zero[chain.Step],
 		"Stream": zero[mail.Stream], "Message": zero[mail.Message], "Ack": zero[mail.Ack], "Device": zero[mail.Device], "Pass": zero[mail.Pass],
+		"Busy":       zero[mail.Busy],
 		"DeviceRule": zero[mail.DeviceRule],
 		"Claim":      zero[mail.Claim], "Attestation": zero[mail.Attestation], "Receipt": zero[mail.Receipt], "URL": zero[url],
 		"Marks": zero[call.Marks], "Marked": zero[call.Marked],

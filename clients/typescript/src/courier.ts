@@ -1,23 +1,38 @@
 // Whom to call about a stream, and when: docs/api.md, section 4.
 
-import { RefusedError } from "./api.js";
+import { RefusedError, type Waiting } from "./api.js";
 import { backOff, Deadline, LateError, sleep } from "./patience.js";
 import { witnesses } from "./quorum.js";
-import { type Member, pingTime, type Section } from "./section.js";
+import { longestWait, ago } from "./restraint.js";
+import type { Member, Section } from "./section.js";
 import type { Window } from "./window.js";
 import type { Hex } from "./wire.js";
 
 /** An honest member accepts, or says to wait, within about answerTime. The gap doubles with each silent pair. */
 const [answerTime, laterAnswerTime] = [1_000, 5_000];
-/** After a word to wait, these still reach more than a third within 30 s. Once that many have said it, it must be true. */
-const [firstWait, laterWait, fullWait] = [4_000, 7_000, 20_000];
-const [receiptTime, listenTime] = [5_000, 45_000];
+/** After a word to wait, these still reach more than a third within 30 s. */
+const [firstWait, laterWait] = [4_000, 7_000];
+/** The shortest wait of a stream that must wait, by its section's word or by that of over a third. */
+const leastWait = 15_000;
+const receiptTime = 5_000;
 
 /** The refusals that no retry will change. "malformed" is not one: a forwarder can make a request so, and leave its transcript the same. */
 const final = ["conflict", "signature", "too large"];
 
 /** Makes one call, and resolves with a verified receipt. */
 type Hand<T> = (member: Member, signal: AbortSignal) => Promise<T>;
+
+/** One of those calls. */
+interface Call {
+  member: Member;
+  made: number;
+  deadline: Deadline;
+  answered?: boolean;
+  /** Its member has said to wait. */
+  told?: boolean;
+  /** It has done so with the section's word that it is busy. */
+  busy?: boolean;
+}
 
 /**
  * Gets one receipt for a stream. It calls one member, and then others two at a time until more than a third
@@ -27,19 +42,14 @@ export class Courier<T> {
   /** Whether all has gone as it should so far. */
   smooth = true;
   private failures = 0;
-  private told = false;
-  private full = false;
+  /** When its present wait began. */
+  private began = 0;
   private waits = 0;
   private accepted = false;
   private readonly called = new Set<Hex>();
-  /** The last of those. */
-  private latest?: Hex;
-  /** Those who have said to wait, and are still at work. What members said of other calls does not count: the overload may have ended since. */
-  private readonly tellers = new Set<Hex>();
-  /** The calls whose members have stopped answering. */
-  private readonly lost = new Set<Deadline>();
+  private latest?: Call;
   private readonly refusers = new Set<Hex>();
-  private readonly calls: Deadline[] = [];
+  private readonly calls: Call[] = [];
   /** Ends when it is time to call further members. */
   private gap?: Deadline;
   /** What more than a third have refused for good. */
@@ -47,13 +57,10 @@ export class Courier<T> {
   private outcome?: { receipt: T } | { refusal: unknown };
   /** Ends all calls and waits, once there is an outcome or the client is closed. */
   private readonly over: Deadline;
-  /** The rests that were asked for before it began. */
-  private readonly oldWords: Set<object>;
 
   /** If it is `thorough`, a refusal ends it only once every member has had a turn. */
   constructor(private readonly section: Section, private readonly window: Window, private readonly stream: object, private readonly thorough = false) {
     this.over = new Deadline(Infinity, section.around.closed);
-    this.oldWords = section.words();
   }
 
   /** Ends with a receipt, with a refusal that more than a third have given for good, or when the client is closed. */
@@ -61,7 +68,7 @@ export class Courier<T> {
     let error: unknown;
     for (; !this.over.signal.aborted; this.failures++) {
       if (this.section.verifier.stranded(Date.now())) this.startOver();
-      let count = (error instanceof LateError || this.told) && !this.enoughAtWork() && !this.believed() ? 2 : 1;
+      let count = (error instanceof LateError || this.told()) && !this.restrained() ? Math.min(this.missing(), 2) : 1;
       // A stream that is owed a receipt needs no place, since asking for that adds no mail.
       if (!this.accepted) {
         await this.window.enter(this.stream, since);
@@ -91,42 +98,80 @@ export class Courier<T> {
   }
 
   /** Takes a member's word that the messages will take a while. */
-  waiting(member: Member, full: boolean): void {
+  waiting(member: Member, { full, busy }: Waiting): void {
+    const { restraint, verifier } = this.section;
+    const call = this.callAt(member);
+    if (!call) return;
+    if (busy) {
+      if (busy.key.generation > verifier.home.generation) this.findSoon();
+      restraint.takeBusy(busy);
+      call.busy = restraint.busyFor > 0;
+    }
     this.smooth = false;
     if (this.accepted) return;
-    const brief = this.believed() && this.patience() < fullWait;
-    this.window.waiting((this.full = full));
-    this.tellers.add(member.key);
-    if (this.told && !(brief && this.patience() === fullWait)) return;
-    this.told = true;
+    if (full) this.window.full();
+    // A word that comes later says nothing of why this call waits.
+    else if (!call.told || !busy) this.window.setAside(this.stream);
+    const first = !this.told();
+    call.told = true;
+    if (!first) return;
+    this.waits = 0;
     this.gap?.restart(this.patience());
+  }
+
+  /** Takes any answer of a member's. */
+  heard(member: Member): void {
+    const call = this.callAt(member);
+    if (call) this.endSilence(call);
   }
 
   /** Takes an acceptance. */
   accept(): void {
     if (this.accepted) return;
     this.accepted = true;
+    this.began = Date.now();
+    this.section.restraint.served(ago(this.latest?.made));
     this.window.accepted(this.stream);
     this.gap?.restart(this.patience());
   }
 
   /** A member that has refused has no open call, and so does not count. */
   private enough = (): boolean => this.calls.length >= witnesses(this.section.verifier.home.roster);
-  private enoughAtWork = (): boolean => this.calls.length - this.lost.size >= witnesses(this.section.verifier.home.roster);
-  private believed = (): boolean => this.tellers.size >= witnesses(this.section.verifier.home.roster);
+  private holders = (): Call[] => this.calls.filter(({ member, made }) => this.section.restraint.counts(member, made));
+  /** How many more must have the messages, for an honest member to be among them. */
+  private missing = (): number => witnesses(this.section.verifier.home.roster) - this.holders().length;
+  private told = (): boolean => this.holders().some(({ told }) => told);
+  private busy = (): boolean => this.latest?.busy || this.section.restraint.busyFor > 0;
+  private unheard = (): boolean =>
+    !this.accepted && !!this.latest && this.section.restraint.unheard(this.latest.member);
+  /** Whether further calls would only add to the load. */
+  private restrained = (): boolean => this.busy() || this.unheard() || this.missing() <= 0;
+  private callAt = ({ key }: Member): Call | undefined => this.calls.filter(({ member }) => member.key === key).at(-1);
+
+  private endSilence(call: Call): void {
+    if (!call.answered) this.section.restraint.answered(call.member, ago(call.made));
+    call.answered = true;
+  }
+
+  /** The wait that follows a call at some time. Calls then grow with the logarithm of the whole wait. */
+  private asLongAgain(called: number, least: number): number {
+    return Math.min(Math.max(called - this.began, least), longestWait);
+  }
+
+  private findSoon(): void {
+    const { section } = this;
+    if (section.restraint.takeTurn("find", 2 * laterWait)) section.find().catch(section.around.onTrouble);
+  }
 
   /** Forgets whom it has called, and what they said. After an outage that outlasts the key they may all be dead. */
   private startOver(): void {
     this.called.clear();
-    this.tellers.clear();
-    [this.told, this.waits] = [false, 0];
+    for (const call of this.calls) call.told = false;
   }
 
   private patience(): number {
-    // A silent member may be dead, and so may those who said to wait.
-    if (this.believed()) return this.accepted || this.full || this.tellers.has(this.latest!) ? fullWait : laterWait;
-    if (this.accepted) return this.enoughAtWork() ? 2 * receiptTime : receiptTime;
-    if (this.told) return this.waits === 0 ? firstWait : laterWait;
+    if (this.accepted) return receiptTime;
+    if (this.told()) return this.waits === 0 ? firstWait : laterWait;
     return Math.min(answerTime * 2 ** Math.max(Math.floor(this.called.size / 2) - 1, 0), laterAnswerTime);
   }
 
@@ -142,77 +187,70 @@ export class Courier<T> {
       this.called.clear();
     }
     const chosen = members.filter(({ key }) => !this.called.has(key)).slice(0, count);
-    for (const { key } of chosen) this.called.add((this.latest = key));
+    for (const { key } of chosen) this.called.add(key);
+    if (this.failures === 0) this.began = Date.now();
     const gap = (this.gap = new Deadline(this.patience() + upload, over));
+    const failed = new Deadline(Infinity, over);
     let open = chosen.length;
     for (const member of chosen) {
-      const call = new Deadline(Infinity, over);
+      const call = (this.latest = { member, made: Date.now(), deadline: new Deadline(Infinity, over) });
       if (this.calls.push(call) > witnesses(section.verifier.home.roster) + 1) this.hangUp();
-      void this.watch(member, call);
-      void this.follow(member, hand(member, call.signal), call).then((error) => {
+      section.restraint.called(member);
+      void this.follow(call, hand(member, call.deadline.signal)).then((error) => {
         if (this.outcome) this.over.end();
-        else if (--open === 0) gap.end(error);
+        else if (--open === 0) [gap, failed].forEach((wait) => wait.end(error));
       });
     }
     const why = await gap.ended();
-    for (let held = this.patience(); why instanceof LateError && !over.aborted && this.holdsBack(held); held += pingTime) {
-      if (this.accepted) section.confirm(this.oldWords); // or an honest member has a call
-      void section.recheck();
-      await sleep(pingTime, over);
-    }
-    return why;
+    if (why instanceof LateError) await this.holdBack(failed.signal);
+    failed.end(why);
+    return failed.signal.reason;
   }
 
-  /** Ends a call that no longer counts, or else the oldest. Otherwise each call that replaced one at a starved member would push out one that counts. */
+  /** Ends a call that no longer counts, or else the oldest. */
   private hangUp(): void {
-    const [call] = this.calls.splice(Math.max(this.calls.findIndex((call) => this.lost.has(call)), 0), 1);
-    this.lost.delete(call!);
-    call!.end();
+    const holders = this.holders();
+    const [call] = this.calls.splice(Math.max(this.calls.findIndex((call) => !holders.includes(call)), 0), 1);
+    call!.deadline.end();
   }
 
-  /**
-   * Says whether to call no further member yet, since the section has asked for rest. Messages that are not
-   * certified must first be with over a third, or they could be left with liars long after the overload has ended.
-   */
-  private holdsBack(waited: number): boolean {
-    const atWork = this.calls.length - this.lost.size;
-    return atWork >= (this.accepted ? 1 : witnesses(this.section.verifier.home.roster)) && waited < this.section.rest();
-  }
-
-  /** Pings a member while its call waits. One that loses power breaks no connection, so the call would pass for open. */
-  private async watch(member: Member, call: Deadline): Promise<void> {
-    await sleep(pingTime, call.signal);
-    // Once the messages are certified, it only matters whether the member wants rest, unless the client waits longer for the sake of its call.
-    const counts = () => !this.accepted || this.enough();
-    while (!call.signal.aborted && ((await this.section.answers(member)) || !counts())) {
-      for (let quiet = 0; quiet < listenTime && !counts() && this.section.restOf(member.key) === 0; quiet += pingTime) await sleep(pingTime, call.signal);
+  /** Puts off a further call for as long as that would only add load, but for no longer than it has already waited. */
+  private async holdBack(signal: AbortSignal): Promise<void> {
+    const { restraint } = this.section;
+    const made = this.latest?.made ?? -Infinity;
+    // If nobody has answered, the silent may be dead.
+    const left = () => this.asLongAgain(made, this.accepted || this.told() ? leastWait : firstWait) - ago(made);
+    for (; !signal.aborted && this.restrained(); await sleep(answerTime, signal)) {
+      if (!this.busy() && this.unheard()) {
+        if (restraint.takeTurn("probe")) return;
+        continue;
+      }
+      if (left() <= 0) return;
+      if (this.busy()) continue;
+      void restraint.watch(this.holders().map(({ member }) => member));
+      // If nothing explains the wait, an answer may have been lost.
+      if ((this.accepted || !this.told()) && restraint.takeTurn("probe")) return;
     }
-    if (call.signal.aborted) return;
-    const trusts = () => this.believed() || (this.accepted && this.enoughAtWork());
-    const trusted = trusts();
-    this.lost.add(call);
-    this.tellers.delete(member.key);
-    if (trusted && !trusts()) this.gap?.end(new LateError("a member that has the messages has stopped answering"));
   }
 
   /** Sees a call through, and resolves with its error, if any. */
-  private async follow(member: Member, answer: Promise<T>, call: Deadline): Promise<unknown> {
+  private async follow(call: Call, answer: Promise<T>): Promise<unknown> {
     const { section } = this;
+    const { member, deadline } = call;
     try {
       const receipt = await answer;
       if (!this.outcome) section.prefer(member);
       this.outcome ??= { receipt };
     } catch (error) {
-      if (!call.signal.aborted) section.around.onTrouble(error);
+      if (!deadline.signal.aborted) section.around.onTrouble(error);
       if (error instanceof RefusedError && final.includes(error.reason)) this.refusers.add(member.key);
       const { roster } = section.verifier.home;
       if (roster.filter((key) => this.refusers.has(key)).length >= witnesses(roster)) this.refusal ??= { refusal: error };
       if (!this.thorough) this.outcome ??= this.refusal;
       return error;
     } finally {
-      call.end();
-      this.lost.delete(call);
-      this.tellers.delete(member.key);
+      deadline.end();
+      this.endSilence(call);
       if (this.calls.includes(call)) this.calls.splice(this.calls.indexOf(call), 1);
     }
   }
@@ -224,14 +262,20 @@ export class Courier<T> {
     this.smooth = false;
     if (error instanceof LateError) {
       onTrouble(error);
-      if (this.told) this.waits++;
-      else if (this.enough() && !this.accepted) window.silent();
+      if (this.busy()) return;
+      if (this.told()) {
+        this.waits++;
+        window.setAside(this.stream); // nobody has proved that the section is full
+      } else if (this.enough() && !this.accepted) window.silent();
       // Those who say to wait may have sealed, and not know that the section has moved on.
-      if (this.told ? !this.full : this.enough()) section.find().catch(onTrouble);
+      if (this.told() || this.enough()) this.findSoon();
       return;
     }
-    if (error instanceof RefusedError && error.reason === "overloaded") window.full();
-    else {
+    if (error instanceof RefusedError && error.reason === "overloaded") {
+      window.full();
+      const pause = Math.min(this.asLongAgain(Date.now(), firstWait), section.restraint.busyFor);
+      if (this.latest?.busy) await sleep(pause, this.over.signal);
+    } else {
       window.leave(this.stream);
       await Promise.race([section.find().catch(onTrouble), this.over.ended()]);
     }

@@ -19,12 +19,14 @@ export class Window {
   readonly uplink = new Uplink();
   private size = maxOpen;
   private readonly open = new Set<object>();
+  /** The streams that wait for reasons of their own, and so count only against maxOpen. */
+  private readonly aside = new Set<object>();
   /** Oldest first. */
   private readonly queue: Waiter[] = [];
 
   /** Resolves once a stream has a place. One that has a place already keeps it, unless the window has shrunk. */
   async enter(stream: object, since: number): Promise<void> {
-    if (this.open.has(stream) && this.open.size <= this.size) return;
+    if (this.aside.has(stream) || (this.open.has(stream) && this.open.size <= this.size)) return;
     let at = this.queue.length;
     while (at > 0 && this.queue[at - 1]!.since > since) at--;
     await new Promise<void>((go) => {
@@ -35,6 +37,7 @@ export class Window {
 
   leave(stream: object): void {
     this.open.delete(stream);
+    this.aside.delete(stream);
     this.resize(this.size);
   }
 
@@ -42,7 +45,7 @@ export class Window {
   accepted(stream: object): void {
     const at = this.open.has(stream) ? -1 : this.queue.findIndex((waiter) => waiter.stream === stream);
     if (at >= 0) this.queue.splice(at, 1)[0]!.go();
-    if (this.open.delete(stream)) this.resize(this.size + 1);
+    if (this.open.delete(stream) || this.aside.delete(stream)) this.resize(this.size + 1);
   }
 
   /** The section takes mail no faster. */
@@ -51,9 +54,9 @@ export class Window {
   }
 
   /** A stream that waits for a reason of its own must not hold up those to other destinations. */
-  waiting(full: boolean): void {
-    if (full) this.full();
-    else if (this.open.size >= this.size) this.resize(this.size + 1);
+  setAside(stream: object): void {
+    if (this.open.delete(stream)) this.aside.add(stream);
+    this.resize(this.size);
   }
 
   silent(): void {
@@ -62,7 +65,8 @@ export class Window {
 
   private resize(size: number): void {
     this.size = Math.min(Math.max(size, 1), maxOpen);
-    for (const { stream, go } of this.queue.splice(0, Math.max(this.size - this.open.size, 0))) {
+    const room = Math.min(this.size, maxOpen - this.aside.size) - this.open.size;
+    for (const { stream, go } of this.queue.splice(0, Math.max(room, 0))) {
       this.open.add(stream);
       go();
     }

@@ -1,12 +1,14 @@
-// Flow control, against members that do as each test says, on a fake clock. Nothing is signed or verified here.
+// Flow control, against members that do as each test says, on a fake clock. No attestation is verified here.
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { concatBytes } from "@noble/hashes/utils.js";
 import { base64, base64nopad, hex } from "@scure/base";
+import { Busy, busyDigest, busyLife } from "../src/busy.js";
 import { Identity } from "../src/identity.js";
 import { Attestation, Message, positionOf } from "../src/mail.js";
 import { Outbox } from "../src/outbox.js";
+import { Restraint } from "../src/restraint.js";
 import { Section } from "../src/section.js";
 import { memoryStore } from "../src/store.js";
 import { maxOpen, Window } from "../src/window.js";
@@ -60,14 +62,14 @@ class Call {
 }
 
 function rig(t: TestContext) {
-  t.mock.timers.enable({ apis: ["setTimeout"] });
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: 1e12 });
   const calls: Call[] = [];
-  const [dead, resting] = [new Set<string>(), new Set<string>()];
+  const dead = new Set<string>();
   const pinged: string[] = [];
   const key = { expired: false };
   t.mock.method(globalThis, "fetch", async (url: string, { body, signal }: { body: Uint8Array; signal: AbortSignal }) => {
     signal.throwIfAborted();
-    if (url.endsWith("Ping")) return (pinged.push(url), dead.has(new URL(url).host)) ? new Promise(() => {}) : Response.json(resting.has(new URL(url).host) ? { rest: "120s" } : {});
+    if (url.endsWith("Ping")) return (pinged.push(url), dead.has(new URL(url).host)) ? new Promise(() => {}) : Response.json({});
     const { known, messages, recount } = JSON.parse(new TextDecoder().decode(body.subarray(5)));
     calls.push(new Call(new URL(url).host, decode(Message, base64.decode(messages[0])), signal, [known, ...messages, ...(recount ? [base64.encode(utf8("recount"))] : [])]));
     return new Response(calls.at(-1)!.body);
@@ -76,13 +78,14 @@ function rig(t: TestContext) {
   t.after(() => closer.abort());
   const section: Section = Object.assign(Object.create(Section.prototype), {
     around: { network: { id: zeros, lifetime: 6 * 3_600_000 }, store: memoryStore(), onTrouble() {}, closed: closer.signal },
-    verifier: { home: { roster, birth: 0 }, stranded: () => key.expired, head: () => ({ prefix: "" }), known: () => ({ scope: "", heads: [], tips: [] }) },
+    verifier: { home: { id: zeros, generation: 0n, roster, birth: 0 }, stranded: () => key.expired, head: () => ({ prefix: "" }), known: () => ({ scope: "", heads: [], tips: [] }) },
     turn: 0,
     current: () => !key.expired,
     members: () => roster.map((key, seat) => ({ key, api: `http://member${seat}` })),
     find: async () => assert.ok(!key.expired, "no node proves a live key"),
     verify: async () => {},
   });
+  Object.assign(section, { restraint: new Restraint(section) });
   const identity = { key: zeros, sign: () => signature } as unknown as Identity;
   const window = new Window();
   let streams = 0;
@@ -90,8 +93,6 @@ function rig(t: TestContext) {
     calls,
     /** The members that answer no pings. */
     dead,
-    /** Those that ask for two minutes of rest. */
-    resting,
     pinged,
     key,
     outbox: () => new Outbox(section, window, identity, zeros, new Map()),
@@ -135,35 +136,95 @@ for (const [name, lie, times] of [
   });
 }
 
-test("once more than a third have said to wait, it adds a call only every 20 s", async (t) => {
+test("once more than a third have said to wait, it adds a call after as long again as it has waited", async (t) => {
   const { calls, backlog, wait } = rig(t);
   await backlog(1);
   for (let told = 0, seconds = 0; seconds < 95; seconds++, await wait(1_000)) {
     while (told < calls.length) await calls[told++]!.say({ waiting: { full: true } });
   }
-  assert.equal(calls.length, 9 + 4); // at 32, 52, 72 and 92 s
+  assert.equal(calls.length, 9 + 1); // at 50 s
 });
 
-for (const [asking, sends, pings] of [[25, [1, 2], [1, 48]], [8, [12, 12], [1, Infinity]]] as const) {
-  test(`a full section is left alone, but not on the word of a third: ${asking} members ask for rest`, async (t) => {
-    const { calls, pinged, resting, backlog, wait } = rig(t);
-    for (let seat = 0; seat < asking; seat++) resting.add(`member${seat}`);
-    let told = 0;
-    const keepWaiting = async (seconds: number) => {
-      for (; seconds > 0; seconds--, await wait(1_000)) while (told < calls.length) await calls[told++]!.say({ waiting: { full: true } });
-      return [calls.length, pinged.length] as const;
-    };
-    await backlog(1);
-    const [before, after] = [await keepWaiting(60), await keepWaiting(240)];
-    [sends, pings].forEach(([least, most], at) => assert.ok(after[at]! - before[at]! >= least && after[at]! - before[at]! <= most, `from ${before} to ${after} sends and pings`));
-    resting.clear();
-    assert.ok((await keepWaiting(25))[0] > after[0], "it has not noticed that the section needs no more rest");
+/** A word to wait, with the signatures of so many members that the section is busy now. */
+function busy(signers = 9, change: Partial<Busy> = {}) {
+  const word = { key: { prefix: "", generation: 0n, id: zeros }, period: Date.now() - (Date.now() % 10_000) };
+  const signatures = members.slice(0, signers).map((member) => member.sign(busyDigest(zeros, word)));
+  const certificate = { signers: [...signatures.keys()], joint: false, signatures };
+  return { waiting: { full: true, busy: base64.encode(encode(Busy, { ...word, certificate, ...change })) } };
+}
+
+/** Answers the calls from the last one on for a while, and returns the seconds at which they came. */
+async function serve({ calls, wait }: ReturnType<typeof rig>, span: number, answer: (call: Call) => Promise<void>) {
+  const seconds: number[] = [];
+  for (let [second, next] = [0, calls.length - 1]; second < span; second++, await wait(1_000)) {
+    for (; next < calls.length; seconds.push(second)) await answer(calls[next++]!);
+  }
+  return seconds;
+}
+
+for (const certified of [false, true]) {
+  test(`calls to a busy section grow with the logarithm of the wait${certified ? " for a receipt" : ""}`, async (t) => {
+    const client = rig(t);
+    await client.backlog(1);
+    if (certified) await client.calls[0]!.attest("outbox");
+    assert.deepEqual(await serve(client, 200, (call) => call.say(busy())), [0, 15, 30, 60, 120, 180]);
+    assert.deepEqual(client.pinged, []);
   });
 }
 
+test("a backlog stays at home while the section is busy", async (t) => {
+  const client = rig(t);
+  await client.backlog(1);
+  await client.calls[0]!.say(busy());
+  await client.backlog(100);
+  await serve(client, 70, (call) => call.say(busy()));
+  assert.deepEqual(client.offered(), [0, 0, 0, 0]);
+});
+
+test("a full that nobody has signed holds back the next stream for 4 s", async (t) => {
+  const client = rig(t);
+  await client.backlog(1);
+  await client.calls[0]!.say({ waiting: { full: true } });
+  await client.backlog(1);
+  await client.wait(4_000);
+  assert.ok(client.offered().includes(1));
+});
+
+test("a busy section that refuses is asked seldom", async (t) => {
+  const client = rig(t);
+  await client.backlog(1);
+  const seconds = await serve(client, 120, (call) => call.say(busy()).then(() => call.refuseAsOverloaded()));
+  assert.ok(seconds.length > 3 && seconds.length < 10, `it called at ${seconds} s`);
+});
+
+for (const [name, lie, age] of [
+  ["that only a third have signed", () => busy(8), 0],
+  ["that is redated", () => busy(9, { period: Date.now() + 10_000 }), 0],
+  ["of another key", () => busy(9, { key: { prefix: "", generation: 0n, id: roster[0]! } }), 0],
+  ["that has run out", () => busy(), busyLife],
+] as const) {
+  test(`a word ${name} buys liars no time`, async (t) => {
+    const client = rig(t);
+    const word = lie();
+    await client.wait(age);
+    await client.backlog(1);
+    assert.ok((await serve(client, 27, (call) => call.say(word))).length >= 9);
+  });
+}
+
+test("once over a third are silent, all streams together call two members in 7 s", async (t) => {
+  const { calls, dead, backlog, wait } = rig(t);
+  roster.forEach((_, seat) => dead.add(`member${seat}`));
+  await backlog(10);
+  await wait(20_000);
+  const before = calls.length;
+  await wait(35_000);
+  assert.ok(calls.length > before && calls.length <= before + 2 * 5, `${calls.length - before} calls in 35 s`);
+});
+
 test("a starved member costs one further call", async (t) => {
-  const { calls, dead, resting, backlog, wait } = rig(t);
-  for (let seat = 0; seat < 25; seat++) (seat % 4 === 1 ? dead : resting).add(`member${seat}`);
+  const { calls, dead, backlog, wait } = rig(t);
+  for (let seat = 1; seat < 25; seat += 4) dead.add(`member${seat}`);
   await backlog(1);
   for (let told = 0, seconds = 0; seconds < 120; seconds++, await wait(1_000)) while (told < calls.length) await calls[told++]!.say({ waiting: { full: true } });
   assert.ok(calls.length <= 16, `${calls.length} calls in two minutes`);
@@ -205,16 +266,6 @@ test("it does not count on members that have lost power while they owed a receip
   for (const { member } of calls) dead.add(member);
   await wait(30_000);
   assert.ok(calls.length >= 2 * 9, `it has called only ${calls.length - 9} members since`);
-});
-
-test("after a word to wait that is not full, it does not wait long for a silent member", async (t) => {
-  const { calls, backlog, wait } = rig(t);
-  await backlog(1);
-  let told = 0;
-  for (let seconds = 0; seconds < 30; seconds++, await wait(1_000)) while (told < calls.length) await calls[told++]!.say({ waiting: {} });
-  while (calls.length === told) await wait(100);
-  await wait(8_000);
-  assert.equal(calls.length, told + 2);
 });
 
 test("it starts over once its section's key has expired", async (t) => {
@@ -372,19 +423,13 @@ for (const [name, box, kept] of [["a quorum keeps its certificate", "outbox", tr
   });
 }
 
-test("a rest that has ended leaves no new message with liars", async (t) => {
-  const { calls, resting, backlog, wait } = rig(t);
-  for (let seat = 0; seat < 25; seat++) resting.add(`member${seat}`);
-  await backlog(1);
-  for (let [seconds, told] = [0, 0]; seconds < 35; seconds++, await wait(1_000)) while (told < calls.length) await calls[told++]!.say({ waiting: { full: true } });
-  await calls[0]!.attest("inbox");
-  // The third that it calls first go on asking for rest. Each shows a certificate, and keeps the receipt back.
-  for (let seat = 8; seat < 25; seat++) resting.delete(`member${seat}`);
-  let [seconds, told] = [0, calls.length];
-  const before = told;
-  for (await backlog(1); calls.slice(before).every(({ member }) => resting.has(member)) && seconds < 600; seconds++, await wait(1_000)) {
-    while (told < calls.length) await calls[told++]!.attest("outbox");
-  }
-  t.diagnostic(`${seconds} s`);
-  assert.ok(seconds <= 30, `it was left with liars for ${seconds} s`);
+test("liars who repeat the last word cannot keep a new message once it has run out", async (t) => {
+  const client = rig(t);
+  await client.backlog(1);
+  await serve(client, 31, (call) => call.say(busy()));
+  const last = busy();
+  await client.calls[0]!.attest("inbox");
+  await client.wait(busyLife);
+  await client.backlog(1);
+  assert.ok((await serve(client, 27, (call) => call.say(last).then(() => call.attest("outbox")))).length >= 9);
 });

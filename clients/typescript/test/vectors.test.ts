@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { describe, test } from "node:test";
 import { hex } from "@scure/base";
+import { Busy, busyDigest } from "../src/busy.js";
 import * as chain from "../src/chain.js";
 import { formatIdentity, Identity, parseIdentity, seal } from "../src/identity.js";
 import { DeviceRule, listDevices } from "../src/devicelist.js";
@@ -16,7 +17,7 @@ import { bytes, type Codec, decode, encode, InvalidError, uint, utf8 } from "../
 
 const vectors = (name: string) => JSON.parse(readFileSync(new URL(`../../../../testdata/vectors/${name}.json`, import.meta.url), "utf8"));
 
-const codecs = { ...chain, ...mail, DeviceRule, uint, Prefix, Params, Revision, Census, Move, Moves, Roster, Certificate, URL: bytes(Infinity) } as unknown as Record<string, Codec<any>>;
+const codecs = { ...chain, ...mail, Busy, DeviceRule, uint, Prefix, Params, Revision, Census, Move, Moves, Roster, Certificate, URL: bytes(Infinity) } as unknown as Record<string, Codec<any>>;
 const read = ({ type, bytes }: { type: string; bytes: string }) => decode(codecs[type]!, hex.decode(bytes));
 
 describe("encoding", () => {
@@ -39,6 +40,7 @@ describe("encoding", () => {
       const rules = golden.values.filter(({ type }: { type: string }) => type === "DeviceRule").map(read);
       return listDevices(network.id, rules.slice(0, 1 + rules.findIndex(({ kind }: DeviceRule) => kind === rule.kind))).version!;
     },
+    Busy: (word) => busyDigest(network.id, word),
     Pass: (pass) => mail.passDigest(network.id, golden.identities[2].key, pass.time),
     URL: (url) => mail.salvageAt(network.id, new TextDecoder().decode(url)),
     Claim: (claim) => mail.claimDigest(network.id, claim),
