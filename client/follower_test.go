@@ -57,7 +57,7 @@ func TestAFollower(t *testing.T) {
 		inWorld(t, func(w *world) {
 			old, reader := post(w, "1"), w.open(client.Config{Secret: bob()})
 			w.ack(reader, w.expect(reader.Drain(w.within(time.Minute)), "1")...)
-			post(w, "2")
+			time.AfterFunc(3*time.Second, func() { post(w, "2") })
 			for _, n := range w.members(bob())[:4] {
 				w.do(func() {
 					n.says = func(word *call.Word) bool { word.Untouched = 0; return true }
@@ -65,6 +65,7 @@ func TestAFollower(t *testing.T) {
 				})
 			}
 			reads(w, "2")
+			time.Sleep(time.Second)
 		})
 	})
 	t.Run("TakesOldMailFirstThatItsSourceHasForgotten", func(t *testing.T) {

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -40,6 +41,7 @@ func TestWordsOutOfOrderGiveNoLowRank(t *testing.T) {
 						switch calls++; calls {
 						case 1:
 							before = n.marks(question)
+							slices.Reverse(before.(call.Marked).Answers) // so the liars' words complete the quorum
 							w.boxes[earlier].delivered++
 							event = n.marks(question, members[2:5]...)
 						case 2:

@@ -32,16 +32,29 @@ func (w *world) rawMailboxHas(want ...string) {
 
 // Two liars and two members that were left out know of nothing, and are the nearest.
 func TestAClientThatStartsIsReadAfterAnEarlierOneWithAFasterClock(t *testing.T) {
-	for name, receiptAfter := range map[string]time.Duration{"Delivered": 0, "OnlyAccepted": 10 * time.Second} {
+	for name, after := range map[string]struct{ receipt, send time.Duration }{
+		"Delivered": {0, time.Second}, "OnlyAccepted": {10 * time.Second, time.Second}, "BeforeItsHistoryHasCome": {},
+	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				earlier := w.fromAFastClock("1")
-				time.AfterFunc(receiptAfter, func() { w.do(func() { earlier.delivered++ }) })
+				time.AfterFunc(after.receipt, func() { w.do(func() { earlier.delivered++ }) })
 				for _, n := range w.members(alice())[:4] {
-					w.do(func() { n.says = func(word *call.Word) bool { word.Sent = new(call.Sent); return true } })
+					w.do(func() {
+						n.says = func(word *call.Word) bool { *word = call.Word{Sent: new(call.Sent), Heads: word.Heads}; return true }
+					})
 				}
+				nearest := w.members(alice())[0]
+				w.do(func() {
+					nearest.conduct = altering(func(e call.Marked) call.Event { // it speaks for the others too
+						for i := range e.Answers {
+							e.Answers[i].Word = e.Answers[0].Word
+						}
+						return e
+					})
+				})
 				c := w.connected(client.Config{Secret: alice(), Raw: true})
-				time.Sleep(time.Second)
+				time.Sleep(after.send)
 				w.send(c, "2")
 				w.delivered(w.send(c, "3"), time.Minute)
 				w.rawMailboxHas("1", "2", "3")

@@ -79,7 +79,7 @@ func TestASendersHighestRankOutlastsAHandover(t *testing.T) {
 	w := newNetwork(t, 0)
 	s, last := w.writer(0), w.nodes[seats-1]
 	w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
-		return to != last.Key || !is[*peer.Propose](m)
+		return to != last.Key || !is[*peer.Propose](m) && !is[*peer.Release](m)
 	}
 	for _, rank := range []uint64{9, 7} {
 		w.call(w.nodes[0], w.ranked(&s, rank))

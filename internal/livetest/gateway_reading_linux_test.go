@@ -31,15 +31,22 @@ func (g *gatewayProcess) events(count int) (texts []string, ids map[string]strin
 // A sender has two streams open. The program is at work on a letter of one while its gateway restarts, and mail comes in the other.
 func acknowledgementAfterARestartSkipsNoLetter(l *live) {
 	secret, bob := l.name("me", "00"), client.IdentityOf(l.name("bob", "11"))
-	lasting := l.open(client.Config{Secret: secret})
-	send := func(text string) {
-		sending, err := lasting.Send(l.ctx, bob, []byte(text))
+	config := client.Config{Secret: secret, Hold: true}
+	lasting, other := l.open(config), l.open(config)
+	write := func(c *client.Client, to client.Identity, text string) *client.Sending {
+		sending, err := c.Send(l.ctx, to, []byte(text))
 		l.check(err)
-		_, err = sending.Delivered(l.ctx)
+		return sending
+	}
+	deliver := func(sending *client.Sending) {
+		sending.Release()
+		_, err := sending.Delivered(l.ctx)
 		l.check(err)
 	}
-	send("1")
-	l.lanternet(0, "", "send", "bob", "2")
+	first, late := write(lasting, bob, "1"), write(lasting, bob, "3") // which is ranked before 2, and comes after it
+	deliver(write(other, client.IdentityOf(secret), "from now on it goes by its clock"))
+	deliver(first)
+	deliver(write(other, bob, "2"))
 	g := l.gateway("bob")
 	_, ids := g.events(2)
 	acknowledge := func(text string) {
@@ -49,12 +56,12 @@ func acknowledgementAfterARestartSkipsNoLetter(l *live) {
 	}
 	acknowledge("1")
 	g.kill()
-	send("3")
+	deliver(late)
 	g.start()
 	g.events(2) // which the program has yet to look at
 	acknowledge("2")
 	g.kill()
-	send("4")
+	deliver(write(lasting, bob, "4"))
 	g.start()
 	if texts, _ := g.events(1); texts[0] != "3" {
 		l.Errorf("the next letter is %s, and the program never had 3", texts[0])

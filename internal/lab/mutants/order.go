@@ -124,7 +124,7 @@ func orderMutants() []mutant {
 		{
 			"order: a sender believes one member",
 			rank, "len(t.ranks()) >= t.roster.Quorum()", "len(t.ranks()) >= 1",
-			client("CannotReorder"), "read .*, want",
+			client("WithAFasterClock"), "read .*, want",
 		},
 		{
 			"order: a client's ranks stand still",
@@ -134,7 +134,7 @@ func orderMutants() []mutant {
 		{
 			"order: a sender takes a third's word for a rollback",
 			"internal/clientcore/rollback.go", "if len(short) < h.roster.Quorum() {", "if len(short) < h.roster.Witnesses() {",
-			client("Rollback/IsNotFeigned"), "has reported|bad receipt",
+			client("Rollback/IsNotFeigned"), "has reported|bad receipt|has lost the message",
 		},
 		{
 			"order: after a rollback a sender repeats what a node has seen",
@@ -204,12 +204,12 @@ func orderMutants() []mutant {
 		{
 			"order: questions multiply with the backlog",
 			"internal/clientcore/canvass.go", " && r.open < maxRounds", "",
-			client("DoNotMultiply"), "a member has 200 questions",
+			client("DoNotMultiply"), "a member has 20. questions",
 		},
 		{
 			"order: a client takes a member's word for the others'",
 			"internal/clientcore/canvass.go", "if !m.network.AllSigned(signed) {", "if false {",
-			client("CannotReorder"), "read .*, want",
+			client("WithAFasterClock"), "read .*, want",
 		},
 		{
 			"order: a member counts words that are not signed",

@@ -22,6 +22,11 @@ func TestTheWorkForAMessage(t *testing.T) {
 	if !r.Pass {
 		t.Fatal("the run failed")
 	}
+	// Clients ask their one question as they open, and no more may move there unseen.
+	const opening = 112_000.0
+	if got := float64(r.Startup[report.Frames]); got > opening*(1+tolerance) {
+		t.Errorf("the start takes %v frames, and took %v", got, opening)
+	}
 	warm := r.Stretches[0]
 	for name, want := range map[string]float64{
 		report.Frames: 53.3, report.Rounds: 1.1, report.Syncs: 21.5, report.Checks: 135, report.Calls: 3.93,
