@@ -8,7 +8,7 @@ All four hosts of a network went back 20 s. A running sender's next message foll
 
 ## Senders
 
-The question for a [flight's rank](turns.md) also carries the number of the last receipt, so an idle sender learns of a rollback before any node has seen its message, and moves that to a new stream. A client that has restarted asks about its last stream in the same question.
+Since [messages no longer ask](polls.md), an idle sender finds out as a busy one does. The question for a [flight's rank](turns.md) also carries the number of the last receipt, so an idle sender learns of a rollback before any node has seen its message, and moves that to a new stream. A client that has restarted asks about its last stream in the same question.
 A busy sender asks once over a third have refused it for a gap.
 
 | Option | Verdict |

@@ -1,6 +1,6 @@
 # A client that lasts, and one-offs
 
-**Decision.** Any message may carry a rank. A client asks for one whenever a message finds its stream idle, and readers treat each such flight as they treated a new stream.
+**Decision, [since replaced](polls.md).** Any message may carry a rank. A client asks for one whenever a message finds its stream idle, and readers treat each such flight as they treated a new stream.
 
 ## The problem
 

@@ -10,6 +10,7 @@ State: open.
 A new stream to that recipient waits for the old one's receipts, so a restart of the client does not help.
 
 **Fix.** None was tried. The source holds the destination's own receipt for the gap, so a quorum of the destination could sign that it has lost those messages. The source could then release them, the sender report them, and a reader pass over them. One member's word will not do for any of those.
+Nothing simpler was found: without that quorum's word, a client cannot tell this from a partition, and must not overtake its accepted mail.
 
 **Test.** `TestAStreamHasAnOutcomeAfterOnlyItsRecipientsSectionIsRolledBack`, which is expected to fail.
 
