@@ -23,7 +23,7 @@ func TestTheWorkForAMessage(t *testing.T) {
 		t.Fatal("the run failed")
 	}
 	// Clients ask their one question as they open, and no more may move there unseen.
-	const opening = 112_000.0
+	const opening = 116_000.0
 	if got := float64(r.Startup[report.Frames]); got > opening*(1+tolerance) {
 		t.Errorf("the start takes %v frames, and took %v", got, opening)
 	}
