@@ -97,6 +97,7 @@ func TestAReceiptOutlastsEveryKeyAndAnchor(t *testing.T) {
 	gateway := l.gateway("shop", founding) // whose file nobody asks for until the end
 	gateway.outcome("invoice", bob, "due: 17")
 	send("first.json")
+	audit := l.deliverInvoices("founding.json")
 	l.asVersion2("first.json", "mended.json")
 	l.asVersion2("first.json", "bare.json")
 	l.contains(verify(0, "mended.json", founding), "not stamped")
@@ -142,6 +143,7 @@ func TestAReceiptOutlastsEveryKeyAndAnchor(t *testing.T) {
 		l.contains(verify(0, file, founding), "proof for good")
 		l.contains(verify(0, file, revised), "proof for good")
 	}
+	audit(revised)
 	var result struct {
 		By time.Time `json:"recorded_by"`
 	}
