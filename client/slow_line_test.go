@@ -84,7 +84,7 @@ func (w *world) sendLarge(c *client.Client, count int) (texts []string) {
 
 func TestASlowLineIsKeptFullOfNewMail(t *testing.T) {
 	for _, kbits := range []int{256, 2000} {
-		for _, how := range []string{"drain", "follow"} {
+		for _, how := range []string{"send", "drain", "follow"} {
 			t.Run(fmt.Sprint(how, kbits), func(t *testing.T) {
 				inWorld(t, func(w *world) {
 					slow := &line{kbits: kbits}

@@ -26,6 +26,14 @@ A node cannot take back what it has written to its socket, and acknowledgements 
 `fetch` does not tell how many bytes have left, and a kernel's buffer hides it from Go. So both clients estimate their line from how long a call takes, offer a few seconds of mail at a time, and allow twice that.
 To allow 256 kbit/s for a whole window of 2 MiB would have let each silent member cost a minute. The cost is that a new client's first call has one large message, or 64 KiB.
 
+| Real processes, one run each | The line needs | Go | TypeScript, whose base64 adds a third |
+|---|---|---|---|
+| 20 letters, 256 kbit/s | 38 s | 41 s | 55 s |
+| 40 letters, 1 Mbit/s | 19 s | 22 s | |
+| 40 letters, 2 Mbit/s | 10 s | | 16 s |
+
+With no time at all allowed for a small call, `TestAStarvedMemberCostsOneFurtherCall` made 24 calls where 17 may be. Why was not traced. Small calls keep their microsecond for each byte.
+
 ## Closed ports
 
 Most members that cannot be dialled are down. If every client had those forwarded, each failure would load the living members. So a client turns to forwarders only when it reaches less than a quorum.
