@@ -77,7 +77,7 @@ browser: build clients/typescript/node_modules browser/node_modules ## Test the 
 model: ## Search the models at larger sizes than `make test` does (needs 5 GB)
 	go test -v -timeout 30m ./model -large
 
-closing: ## Keep two small sections full for 90 simulated days (10 minutes)
+closing: ## Keep two small sections full for 90 simulated days (half an hour)
 	go test -v -timeout 1h ./internal/lab/sim -run TestAFullSectionForgetsItsOldestStreams -closing-days 90
 
 campaign: ## Run 10,000 simulator seeds, and the scenarios at full size (about 16 hours of CPU)

@@ -48,6 +48,7 @@ Grants are only in memory. If most members forget one before its message comes, 
 ## What went wrong
 
 - The first draft added a floor to every pair's rank, so that new mail would follow the unread mail of closed streams. Ranks became times meanwhile. What is left is that a section which has closed anything never says that a stream has no others, so its readers drain once for each new stream.
+- Four real nodes with 1 MiB and epochs of 4 s refused the 178th stream. The first guess was that members' words of their shortage, which then counted under one key only, came too seldom. But the simulator could not show that. The run had left out the five minutes of skew that are added to a stream's age. Words count for a minute since, which takes one table fewer.
 - A reader that had never flushed could not, once its streams were forgotten: it took their absence for a rollback. The simulator found that. Members now answer that a forgotten stream has come as far as the asker says.
 
 ## What it costs

@@ -27,9 +27,7 @@ func (c *Closing) attest(claims []mail.Claim, then func([]*mail.Attestation)) {
 					return
 				}
 				then(won)
-				if t := c.serving(); t != nil {
-					c.resume(t)
-				}
+				c.Changed()
 			},
 		})
 	}

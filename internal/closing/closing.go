@@ -41,8 +41,6 @@ type Closing struct {
 	step env.Timer
 	// open counts the claims of the round that is under way, which may outlast its key.
 	open int
-	// refusing is when each member last said that it refuses mail.
-	refusing map[quorum.PublicKey]time.Time
 }
 
 // term is the work under one key.
@@ -65,7 +63,7 @@ type goal struct {
 
 // New returns the part.
 func New(member *delivery.Member) *Closing {
-	return &Closing{Member: member, term: new(term), refusing: map[quorum.PublicKey]time.Time{}}
+	return &Closing{Member: member, term: new(term)}
 }
 
 // serving returns the work under the section's key, or nil if the node does not sign for it now.
@@ -85,12 +83,11 @@ func (c *Closing) runsRounds(t *term) bool { return space.Closer(t.key) == c.Env
 
 // Tick tells the other members of a shortage, and resumes the work. It is for every few seconds.
 func (c *Closing) Tick() {
-	c.shedRefusing()
-	t := c.serving()
-	if t == nil {
+	c.Space.Shortages.Shed(c.Env.Now)
+	if !c.Atlas.Seated() {
 		return
 	}
-	short := &peer.Short{Key: t.key.Ref, Refusing: c.Space.Use().Refusal != ""}
+	short := &peer.Short{Refusing: c.Space.Use().Refusal != ""}
 	oldest := mail.OldestKept(c.Env.Net, c.Env.Now)
 	for box := range short.Before {
 		short.Before[box] = min(c.Space.Shortage(mail.Box(box)), oldest)
@@ -103,17 +100,24 @@ func (c *Closing) Tick() {
 
 // Short takes a member's word of its shortage.
 func (c *Closing) Short(from quorum.PublicKey, m *peer.Short) {
-	if t := c.serving(); t != nil && m.Key == t.key.Ref && t.key.Roster.Has(from) {
-		c.noteRefusing(from, m.Refusing)
-		c.Space.Shortages.Note(m.Key, t.key.Roster.Seat(from), m.Before)
+	if c.Atlas.Own().Roster.Has(from) {
+		c.Space.Shortages[from] = space.Shortage{Before: m.Before, Refusing: m.Refusing, At: c.Env.Now}
+		c.Changed()
+	}
+}
+
+// Changed resumes the work after a change of the section's key, or of what there is to do.
+func (c *Closing) Changed() {
+	if t := c.serving(); t != nil {
 		c.resume(t)
 	}
 }
 
-// wanted returns what a sweep would now look for.
-func (c *Closing) wanted(t *term) (g goal) {
+// wanted returns what a sweep would now look for. Under one key that only grows, so liars cannot have sweeps repeated.
+func (c *Closing) wanted(t *term) goal {
+	g, oldest := t.goal, mail.OldestKept(c.Env.Net, c.Env.Now)
 	for box := range g.before {
-		g.before[box] = min(c.Space.Shortages.Agreed(t.key, mail.Box(box)), mail.OldestKept(c.Env.Net, c.Env.Now))
+		g.before[box] = max(g.before[box], min(c.Space.Shortages.Agreed(t.key.Roster, mail.Box(box)), oldest))
 	}
 	if c.Space.Ending() > 0 {
 		g.ended = mail.EpochAt(c.Env.Net, t.key.Birth)
@@ -124,7 +128,7 @@ func (c *Closing) wanted(t *term) (g goal) {
 // resume starts a sweep if the last has ended and the goal has moved, and has the next step taken if there is one.
 func (c *Closing) resume(t *term) {
 	if g := c.wanted(t); !t.sweeping && g != t.goal {
-		t.goal, t.sweeping = g, g != goal{}
+		t.goal, t.sweeping = g, true
 	}
 	rounds := c.open == 0 && len(t.asks)+len(t.closed) > 0
 	if (t.sweeping || rounds) && !c.step.Running() {

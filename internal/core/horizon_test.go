@@ -32,7 +32,7 @@ func TestAThirdClosesNoStream(t *testing.T) {
 	}
 	claimShortage := func(claimants []*node, span time.Duration) {
 		for range span / (hour / 4) {
-			short := &peer.Short{Key: w.status(w.nodes[0]).Ref, Before: [2]mail.Epoch{mail.MaxEpoch, mail.MaxEpoch}}
+			short := &peer.Short{Before: [2]mail.Epoch{mail.MaxEpoch, mail.MaxEpoch}}
 			for _, n := range w.nodes {
 				for _, from := range claimants {
 					w.tell(n, from.Key, short)

@@ -61,6 +61,7 @@ func (p *messagePath) changed() {
 	p.outbox.Changed()
 	p.polls.Changed()
 	p.mailbox.Changed()
+	p.closing.Changed()
 }
 
 func (p *messagePath) flush() {

@@ -11,7 +11,6 @@ const MaxClosing = 1024
 
 // Short tells the other members that the sender needs the room of the finished boxes before some epochs.
 type Short struct {
-	Key    chain.Ref
 	Before [2]mail.Epoch
 	// Refusing says that the sender already refuses some mail. It is only for the status.
 	Refusing bool
@@ -19,7 +18,6 @@ type Short struct {
 
 // Code implements the canonical encoding.
 func (m *Short) Code(c *wire.Coder) {
-	m.Key.Code(c)
 	m.Before[mail.Outbox].Code(c)
 	m.Before[mail.Inbox].Code(c)
 	c.Bool(&m.Refusing)

@@ -18,7 +18,7 @@ func (r *Rounds) agreesToClose(from quorum.PublicKey, key chain.Trusted, item *p
 	if item.Box == mail.Outbox {
 		return item.Position == mail.ClosedPosition && r.ledger.ClosedUnderParent(item.Stream)
 	}
-	return item.Stream.Before(r.space.Shortages.Agreed(key, mail.Inbox))
+	return item.Stream.Before(r.space.Shortages.Agreed(key.Roster, mail.Inbox))
 }
 
 // closingItem is itemFor for such a claim. Another key has another closer.

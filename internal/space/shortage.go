@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/stream"
@@ -57,31 +58,43 @@ func (a *Accounts) Shortage(box mail.Box) (before mail.Epoch) {
 	return before
 }
 
-// Shortages are those that the members of one key have told of.
-type Shortages struct {
-	key    chain.Ref
-	bySeat [2][quorum.MaxSeats]mail.Epoch
+// shortageFor is how long a member's word of its shortage counts. It repeats that every few seconds.
+const shortageFor = time.Minute
+
+// Shortage is what a member has last said of its room.
+type Shortage struct {
+	Before   [2]mail.Epoch // as Accounts.Shortage has them
+	Refusing bool
+	At       time.Time
 }
 
-// Note takes a member's word, and forgets what was said under other keys.
-func (s *Shortages) Note(key chain.Ref, seat int, before [2]mail.Epoch) {
-	if s.key != key {
-		*s = Shortages{key: key}
-	}
-	for box, epoch := range before {
-		s.bySeat[box][seat] = max(s.bySeat[box][seat], epoch)
-	}
+// Shortages are those of the section's members. They outlast a key, since keys may change faster than they are told.
+type Shortages map[quorum.PublicKey]Shortage
+
+// Shed forgets those that have not been repeated.
+func (s Shortages) Shed(now time.Time) {
+	maps.DeleteFunc(s, func(_ quorum.PublicKey, said Shortage) bool { return now.Sub(said.At) > shortageFor })
 }
 
-// Agreed returns the epoch before which over a third of a key's members want the boxes of one kind to go.
+// Agreed returns the epoch before which over a third of some members want the boxes of one kind to go.
 // So many include an honest one, and fewer cannot keep a quorum from taking mail.
-func (s *Shortages) Agreed(key chain.Trusted, box mail.Box) mail.Epoch {
-	if s.key != key.Ref {
-		return 0
+func (s Shortages) Agreed(roster quorum.Roster, box mail.Box) mail.Epoch {
+	wanted := make([]mail.Epoch, len(roster))
+	for seat, member := range roster {
+		wanted[seat] = s[member].Before[box]
 	}
-	wanted := s.bySeat[box]
-	slices.Sort(wanted[:])
-	return wanted[len(wanted)-key.Roster.Witnesses()]
+	slices.Sort(wanted)
+	return wanted[len(wanted)-roster.Witnesses()]
+}
+
+// Refusing counts those of some members that refuse mail.
+func (s Shortages) Refusing(roster quorum.Roster) (count int) {
+	for _, member := range roster {
+		if s[member].Refusing {
+			count++
+		}
+	}
+	return count
 }
 
 // Closer returns the one member that runs the rounds about closing under a key. A bad one only costs that key's time.

@@ -105,7 +105,7 @@ func Open(ledger *stream.Ledger, limits Limits) *Accounts {
 		pairs: map[name]account{}, writers: map[name]int{}, dropped: map[name]int64{}, senders: map[name]int64{}, rules: newRules(),
 		devices:   devices{lists: map[address.Address]*deviceList{}, ahead: map[name]int64{}},
 		mailboxes: map[name]mailbox{},
-		finished:  finished{{}, {}},
+		finished:  finished{{}, {}}, Shortages: Shortages{},
 	}
 	var ruling []*stream.Entry
 	ledger.Each(address.Prefix{}, func(_ stream.Slot, e *stream.Entry) bool {
