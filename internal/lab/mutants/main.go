@@ -50,6 +50,7 @@ func all() []mutant {
 		forkedAsker(),
 		gatewayMutants(),
 		handoverMutants(),
+		horizonMutants(),
 		hostileMutants(),
 		judgeMutants(),
 		lapsedMutants(),
