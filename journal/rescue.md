@@ -57,4 +57,6 @@ Now all wait a minute for the eviction first, which ends the wait after 42 s, an
 
 ## Figures
 
-On the simulator, with four sections of 25, from the order or the key's expiry until every stream had its receipts: 22 s with a fifth lost, 29 s with two fifths, and 27 s after all were off. Nothing was run with thousands of sections.
+On the simulator, with four sections of 25, from the order or the key's expiry until every stream had its receipts: 21 s with a fifth lost, 32 s with two fifths, and 23 s after all were off.
+On 26 real processes in two sections, following the manual, no section was stopped 17 s after the order with two fifths lost, and 20 s after it when all had been off and a fifth stayed away.
+ Nothing was run with thousands of sections.
