@@ -122,8 +122,14 @@ func (o *Outbox) released(from quorum.PublicKey, m *peer.Release) {
 		o.release(from, m, nil)
 		return
 	}
-	switch since := e.since; {
-	case !o.release(from, m, nil):
+	since, destination := e.since, o.destination(e)
+	if !o.release(from, m, nil) {
+		return
+	}
+	if _, silent := o.retransmits.offered[destination]; silent {
+		o.answered(destination, 1) // another member's probe has got through first
+	}
+	switch {
 	case from == coordinator:
 		o.noteCarrier(coordinator, e, since, true)
 	// Its own release is unhurried, and another's may overtake that. But it would have come with any proposal since.
