@@ -43,11 +43,14 @@ func (o *Outbox) keepCertificate(e *errand) {
 // round itself. A round for every late message would add to the load.
 func (o *Outbox) putsOffKeeping(e *errand) bool {
 	waited, timeout := o.Env.Now.Sub(e.since), o.Env.Timeout()
+	if o.onlyLate(e) {
+		return true
+	}
 	if e.state == watched && o.Leaders.AtWorkSince(e.since.Add(timeout)) {
-		return waited < o.Deferring(patience*3/4) || o.onlyLate(e)
+		return waited < o.Deferring(patience*3/4)
 	}
 	answers := o.Env.Now.Sub(o.breaker.answered[o.destination(e)]) < o.Deferring(timeout)
-	return (answers || o.loaded()) && waited < o.Deferring(patience/2)
+	return answers && waited < o.Deferring(patience/2)
 }
 
 // renew stores a certificate under the present key in place of one from before a handover, which soon stops counting.
