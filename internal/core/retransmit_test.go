@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -103,5 +104,48 @@ func TestATurnAtABacklogOfAcceptedMailIsOfBoundedSize(t *testing.T) {
 		if got := w.status(member).Counters.Takeovers; got == 0 || got > most {
 			t.Errorf("in one turn it took up %d outboxes, and may take %d", got, most)
 		}
+	}
+}
+
+func TestAWindowOfLostParcelsCostsOneTimeout(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool { return parcelIn(m) == nil || isOffer(m) }
+	ids := w.burst(w.nodes[0], 48, 3)
+	w.run(timeout * 3 / 2)
+	if got := having[call.Delivered](w, ids); got != len(ids) {
+		t.Errorf("%d of %d calls were served", got, len(ids))
+	}
+}
+
+// The outage may end at any moment, and the one message must then not wait for its lot to be drawn among the junk.
+func TestEachTurnProbesEachDestinationOfAcceptedMail(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 2).warm()
+	liar, honest := w.nodes[1], []*node{w.nodes[0], w.nodes[2], w.nodes[3]}
+	w.pass = losingParcels
+	w.leaveAccepted(liar, honest, 100, 3)
+	w.leaveAccepted(liar, honest, 1, 1)
+	w.run(20 * time.Second)
+	offered := w.offersLost()
+	w.run(10 * seats * timeout / 2)
+	elsewhere := func(to quorum.PublicKey) bool { return !among(w.nodes[seats:2*seats], to) }
+	for _, n := range honest {
+		if got := len(slices.DeleteFunc(offered[n], elsewhere)); got < 10 {
+			t.Errorf("a member made %d offers in ten laps", got)
+		}
+	}
+}
+
+// The destination's leader records nothing, and there are more messages than its members have probes.
+func TestLoadedStandInsRecordOneAcceptedMessageAfterAnother(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	liar, honest, destination := w.nodes[1], []*node{w.nodes[0], w.nodes[2], w.nodes[3]}, w.nodes[seats:]
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		return from != destination[0] || !is[*peer.Greeting](m)
+	}
+	for range seats {
+		w.meetsDeadline(w.leaveAccepted(liar, honest, 1, 3), justLoaded, destination...)
 	}
 }

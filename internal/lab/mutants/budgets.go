@@ -64,7 +64,7 @@ func probeBugs() []mutant {
 	}, {
 		"budget: no probe for the next leader", "internal/round/probe.go",
 		"r.probes.Refill()", "",
-		inPackage("core", "TwoLeadersInARow"), "follows a liar",
+		inPackage("core", "LeavesTwoLeadersInARow"), "follows a liar",
 	}, {
 		"budget: every member leads when the first candidates are lost", "internal/leader/leader.go",
 		"first.Key != l.env.Self.Key {", "true {",
@@ -83,9 +83,9 @@ func offerBugs() []mutant {
 		"if !p.offer || p.errand", "if p.errand",
 		inPackage("core", "OnlyLateCostAFew"), "late receipts",
 	}, {
-		"budget: an offer that was needed earns only itself", "internal/outbox/retransmit.go",
-		"offerGain = 3", "offerGain = 0",
-		inPackage("core", "SitsOnAccepted"), "calls were served",
+		"budget: a takeover that was needed earns nothing", "internal/outbox/retransmit.go",
+		"offerGain = 3", "offerGain = -1",
+		inPackage("core", "HasLostItsCoordinator"), "missing after 30 s",
 	}, {
 		"budget: a silent destination that has all the probes", "internal/outbox/retransmit.go",
 		" || now.Sub(r.offered[e.share.section]) < silence", " || silence < 0",
@@ -105,7 +105,7 @@ func offerBugs() []mutant {
 	}, {
 		"budget: no probe for each kind of accepted mail", "internal/outbox/turns.go",
 		"!e.faced || !o.probed[k]", "!e.faced",
-		inPackage("core", "AfterAnOutageByJunk"), "missing after 30 s",
+		inPackage("core", "ProbesEachDestination"), "offers in ten laps",
 	}, {
 		"budget: takeovers that earn nothing under load", "internal/lag/budget.go",
 		"Burst: 2, Owner: true", "Burst: 2",
@@ -113,7 +113,7 @@ func offerBugs() []mutant {
 	}, {
 		"budget: a stand-in that needs leave for accepted mail", "internal/outbox/parcel.go",
 		"Accepted: p.errand.kept", "Accepted: false",
-		inPackage("core", "LargeAcceptedRuns"), "missing after 30 s",
+		inPackage("core", "LoadedStandIns"), "missing after 30 s",
 	}, {
 		"budget: takeovers that cost nothing", "internal/outbox/turns.go",
 		"o.takeovers.Take(o.Env.Now, 1)", "",

@@ -23,9 +23,9 @@ func collapseBugs() []mutant {
 		"case o.offers().Take(o.Env.Now, 1):", "case true:",
 		inPackage("core", "DoNotAllOffer"), "before their turns began",
 	}, {
-		"collapse: early turns that earn no more", "internal/outbox/retransmit.go",
+		"collapse: offers that earn no more", "internal/outbox/retransmit.go",
 		"o.offers().Earn(o.Env.Now, max(earned, alike))", "_ = alike",
-		inPackage("core", "SitsOnAccepted"), "calls were served",
+		inPackage("core", "AWindowOfLostParcels"), "calls were served",
 	}, {
 		"collapse: a window for each member in an outage", "internal/outbox/forward.go",
 		"!o.Rounds.MayProbe() || ", "",
