@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,16 +14,21 @@ import (
 // The liar has left junk for as many dark sections as a loaded member has probes in a turn.
 func TestAcceptedMailIsNotBuriedByJunkInASlightlyLoadedSection(t *testing.T) {
 	t.Parallel()
-	w := newNetwork(t, 2).warm()
-	liar, honest, members := w.nodes[1], []*node{w.nodes[0], w.nodes[2], w.nodes[3]}, w.nodes[:seats]
-	w.down(2)
-	w.down(3)
-	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool { return from != liar || !isOffer(m) }
-	w.runStrained(justLoaded, 5*time.Second, members...)
-	w.leaveAccepted(liar, honest, 100, 2)
-	w.leaveAccepted(liar, honest, 100, 3)
-	w.runStrained(justLoaded, 30*time.Second, members...)
-	w.meetsDeadline(w.leaveAccepted(liar, honest, 1, 1), justLoaded, members...)
+	for junk := 100; junk < 106; junk++ { // the members draw lots, so one run may be lucky
+		t.Run(fmt.Sprint(junk), func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, 2).warm()
+			liar, honest, members := w.nodes[1], []*node{w.nodes[0], w.nodes[2], w.nodes[3]}, w.nodes[:seats]
+			w.down(2)
+			w.down(3)
+			w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool { return from != liar || !isOffer(m) }
+			w.runStrained(justLoaded, 5*time.Second, members...)
+			w.leaveAccepted(liar, honest, junk, 2)
+			w.leaveAccepted(liar, honest, junk, 3)
+			w.runStrained(justLoaded, 30*time.Second, members...)
+			w.meetsDeadline(w.leaveAccepted(liar, honest, 1, 1), justLoaded, members...)
+		})
+	}
 }
 
 // The nine honest holders sit in a row, and the first eight members that are offered the mail are hostile.
