@@ -18,7 +18,7 @@ func TestALongRunOfSuccessesSavesUpOnlySoMuchLeave(t *testing.T) {
 func TestUnderLoadProbesComeAtTheSlowerRate(t *testing.T) {
 	var g Gauge
 	b, probes := g.Budget(Rate{Calm: 1, Loaded: 10, Burst: 1}), 0
-	for since := time.Duration(0); since < 100*Timeout(loaded); since += time.Second {
+	for since := time.Duration(0); since < 100*g.Timeout(start); since += time.Second {
 		g.Attested(start.Add(since))
 		probes += takeAll(&b, start.Add(since))
 	}
