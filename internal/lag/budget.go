@@ -39,9 +39,9 @@ var (
 	// Takeovers are a member's offers in its turn.
 	Takeovers = Rate{Calm: 6, Loaded: 48, Burst: 2, Owner: true}
 	// WidePackets has a burst that pays for every width twice.
-	WidePackets = Rate{Calm: 1, Loaded: 20, Burst: 36, Promised: true}
+	WidePackets = Rate{Calm: 1, Loaded: 10, Burst: 52, Promised: true}
 	// WideInVain is for the sections that have left every width unanswered, so that they cannot starve the rest.
-	WideInVain = Rate{Calm: 1, Loaded: 20, Burst: 18, Promised: true}
+	WideInVain = Rate{Calm: 1, Loaded: 10, Burst: 26, Promised: true}
 )
 
 // Budget returns one that has its whole burst.

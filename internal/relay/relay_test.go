@@ -133,7 +133,7 @@ func TestWidePacketsThatGetNoAnswersRunOutOfCredit(t *testing.T) {
 	b := newBench(t)
 	burst := b.wide(false)
 	b.Now = b.Now.Add(10 * time.Second)
-	if later := b.wide(false); burst != 3+lag.WideInVain.Burst || later != 10 { // which cost less than one of the widest
+	if later := b.wide(false); burst != 3+6 || later != 2 {
 		t.Errorf("%d packets went wide, and %d more after 10 s", burst, later)
 	}
 	if packets, _ := b.ask(far, 1, ignore); packets[0].Attempt == 0 {
@@ -151,7 +151,7 @@ func TestWhileTheSectionIsBusyOnlyOnePacketGoesWide(t *testing.T) {
 	}
 }
 
-func TestAWidePacketIsChargedByTheSquareOfItsWidth(t *testing.T) {
+func TestAWidePacketIsChargedByItsWidth(t *testing.T) {
 	b, widest := newBench(t), 0
 	for range 10 {
 		if packets, _ := b.ask(near, 3, ignore); packets[0].Attempt > 0 {
