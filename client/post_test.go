@@ -64,11 +64,12 @@ func (w *world) recorded() (messages int) {
 func TestAFileHasOneReceiptAndArrivesAsOneLetter(t *testing.T) {
 	inWorld(t, func(w *world) {
 		outcomes, n, to := 0, w.chain.Network, client.IdentityOf(bob())
-		sender := w.open(client.Config{Secret: alice(), Ended: func(o []client.Outcome) error { outcomes += len(o); return nil }})
+		ended := func(o []client.Outcome) error { outcomes += len(o); return nil }
+		sender := w.open(client.Config{Secret: alice(), Ended: ended})
 		reader := w.open(client.Config{Secret: bob()})
 		for i, size := range []int{0, mail.MaxSingle, mail.MaxSingle + 1, 9 * mail.PartSize} {
 			content := noise(size)
-			e := mail.Envelope{Type: "application/pdf", Name: "Rechnung für März.pdf", Deadline: time.Now().Add(time.Hour)}
+			e := mail.Envelope{Type: "application/pdf", Name: "März 2027.pdf", Deadline: time.Now().Add(time.Hour)}
 			receipt := w.receiptOf(w.postFile(sender, e, content))
 			w.check(receipt.Shows(n, to, content))
 			letter := w.expect(reader.Drain(w.within(time.Minute)), string(content))[0]

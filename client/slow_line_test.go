@@ -117,7 +117,7 @@ func TestAMemberThatTricklesHoldsNoReader(t *testing.T) {
 		nearest := w.members(bob())[0]
 		texts := w.sendLarge(w.open(client.Config{Secret: alice()}), 2)
 		w.through(func(address string) (_, _ *line) {
-			if host, _, _ := net.SplitHostPort(address); nearest.url == "http://"+host || nearest.url == "http://"+address {
+			if host, _, _ := net.SplitHostPort(address); nearest.url == "http://"+host {
 				return new(line), &line{kbits: 64}
 			}
 			return new(line), new(line)

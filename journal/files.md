@@ -32,6 +32,19 @@ An acknowledgement covers a sender's other streams too, so the reader binds a fi
 
 `Payload` and a gateway's event hold the whole file. With a reference in its place, a program from before files would see an empty letter, and acknowledge it.
 
+## What a file costs others
+
+The aim was that other mail's p99 at most doubles. **It triples**, with 25 nodes and both clients on three cores and no added delay. A bystander sent one small message at a time. Each row is one run.
+
+| Parts on their way | File | Sent in | Bystander's p50, before and during | p99 |
+|---|---|---|---|---|
+| As many as do not slow their receipts by half, as shipped | 64 MiB | 51 s | 17 and 27 ms | 31 and 101 ms |
+| Always one | 24 MiB | 20 s | 16 and 26 ms | 27 and 89 ms |
+
+So the window is not the cause: one part keeps those cores busy for longer than a small message takes. Smaller parts were not tried. Nothing was measured with real round trips or slow nodes' lines, as in [CN1](bugs/CN1.md).
+
+For the 64 MiB, `send` took 30 MiB of memory, `recv` 3.5 s and 37 MiB, and `verify` 0.7 s and 38 MiB.
+
 ## Answers
 
 A waiting sender looks on in its own mailbox. A mailbox for each request, as other systems have, would not race with the identity's reader. But it opens a stream for each reply, and a late reply would reach nobody.

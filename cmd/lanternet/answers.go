@@ -56,7 +56,8 @@ func (k keptAnswers) forget(id quorum.Hash, confirmation bool) {
 // keep saves a letter if it is the first answer of its kind, and is wanted. A file is left to the reader that saves it.
 func (k keptAnswers) keep(letter *client.Letter) error {
 	confirmation := letter.Confirmation != nil
-	if letter.Answers == (quorum.Hash{}) || letter.Parts() > 1 || k.find(letter.From, letter.Answers, confirmation) != nil {
+	if letter.Answers == (quorum.Hash{}) || letter.Parts() > 1 ||
+		k.find(letter.From, letter.Answers, confirmation) != nil {
 		return nil
 	}
 	dir := k.dir(letter.Answers, confirmation)

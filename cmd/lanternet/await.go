@@ -121,7 +121,9 @@ func (w *waiting) command(confirmation bool) string {
 }
 
 // answer returns what comes to the mailbox, or what a recv has taken from there.
-func (w *waiting) answer(ctx context.Context, c *client.Client, kept keptAnswers, confirmation bool) (client.Letter, error) {
+func (w *waiting) answer(
+	ctx context.Context, c *client.Client, kept keptAnswers, confirmation bool,
+) (client.Letter, error) {
 	if err := kept.want(w.id, confirmation); err != nil {
 		return client.Letter{}, err
 	}

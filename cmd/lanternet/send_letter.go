@@ -36,7 +36,8 @@ func (l *letterFlags) add(cmd *cobra.Command) {
 	f.StringVar(&l.envelope.Type, "type", "", "the content's media `type`, such as application/json")
 	f.StringVar(&l.answers, "answers", "", "the `ID` of the message to which this one replies")
 	f.DurationVar(&l.deadline, "deadline", 0, "have the message shown as lapsed if it is read after this long")
-	f.BoolVar(&l.envelope.Confirm, "confirm", false, "wait for the recipient's signed confirmation, which --receipt keeps")
+	f.BoolVar(&l.envelope.Confirm, "confirm", false,
+		"wait for the recipient's signed confirmation, which --receipt keeps")
 	f.BoolVar(&l.awaitReply, "await-reply", false, "wait for the recipient's reply, and print it")
 	for _, name := range []string{"file", "name", "type", "answers", "deadline", "confirm", "await-reply"} {
 		cmd.MarkFlagsMutuallyExclusive("resume", name)
@@ -52,7 +53,8 @@ func (l *letterFlags) add(cmd *cobra.Command) {
 func (l *letterFlags) prepare(cmd *cobra.Command) error {
 	if cmd.Flags().Changed("answers") {
 		if err := l.envelope.Answers.UnmarshalText([]byte(l.answers)); err != nil {
-			return fail(exitUsage, fmt.Errorf("--answers is not an ID: %w", err), "`lanternet recv --json` prints each ID")
+			return fail(exitUsage, fmt.Errorf("--answers is not an ID: %w", err),
+				"`lanternet recv --json` prints each ID")
 		}
 	}
 	if cmd.Flags().Changed("file") {
@@ -126,7 +128,8 @@ func (s *sendRun) followFile(ctx context.Context, m *client.Sending) (stalled bo
 	return true
 }
 
-// finishEarlierFile waits for a file that an earlier run has begun, since nothing else is saved for its recipient until then.
+// finishEarlierFile waits for a file that an earlier run has begun, since nothing else is saved for its
+// recipient until then.
 func (s *sendRun) finishEarlierFile(ctx context.Context, to client.Identity) error {
 	for _, m := range s.before {
 		if m.Message.Stream.Recipient == to.Address() && s.followFile(ctx, m) {

@@ -36,7 +36,8 @@ func (d *display) addFlags(cmd *cobra.Command) {
 	// This gives a file or a pipe the exact bytes; no gain was measured. It is off because it shows neither senders nor
 	// where a message ends. Turn it on to receive one file. See journal/bugs/CL4.md.
 	cmd.Flags().BoolVar(&d.bare, "bare", false, "write the payloads alone, byte for byte")
-	cmd.Flags().StringVar(&d.into, "into", "", "the `directory` in which files are saved (default: files, in the identity's)")
+	cmd.Flags().StringVar(&d.into, "into", "",
+		"the `directory` in which files are saved (default: files, in the identity's)")
 	cmd.MarkFlagsMutuallyExclusive("bare", "into")
 }
 
@@ -64,7 +65,8 @@ func (d *display) show(letter *client.Letter) (err error) {
 	}
 	if isFile(letter) {
 		if result.File, err = saveFile(d.into, letter.Name, letter.ID(), letter.Content()); err != nil {
-			return fail(exitFailure, fmt.Errorf("a file cannot be saved: %w", err), "it stays in the mailbox; try another --into")
+			return fail(exitFailure, fmt.Errorf("a file cannot be saved: %w", err),
+				"it stays in the mailbox; try another --into")
 		}
 	}
 	line := fmt.Sprintf("%s%s: %s\n", d.nameOf(letter.From), remarks(&result), summary(&result))

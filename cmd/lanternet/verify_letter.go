@@ -39,6 +39,7 @@ func (r *verifyResult) writeLetter(w io.Writer) {
 		fmt.Fprintf(w, "           with the name %q and the type %q\n", e.Name, e.Type)
 	}
 	if !r.Confirmed.IsZero() {
-		fmt.Fprintf(w, "The recipient has confirmed it with its own signature, at %s on its clock.\n", minute(r.Confirmed))
+		fmt.Fprintf(w, "The recipient has confirmed it with its own signature, at %s on its clock.\n",
+			minute(r.Confirmed))
 	}
 }

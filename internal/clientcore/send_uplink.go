@@ -57,7 +57,7 @@ func (u *uplink) fit(now time.Time, batch []queued, idle bool) []queued {
 		switch {
 		case bytes < smallCall && (idle || used == 0), i == 0 && used == 0 && !yields:
 		case yields, used+bytes > whole, i > 0 && bytes > whole/2:
-			if !idle && used > 0 && sizeOf(batch[:i]) < smallCall { // or a backlog would leave in calls that are not counted
+			if !idle && used > 0 && sizeOf(batch[:i]) < smallCall { // or a backlog would leave uncounted
 				return nil
 			}
 			if idle && i == 0 {

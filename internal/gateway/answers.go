@@ -130,7 +130,8 @@ type confirmer struct {
 func (g *Gateway) startConfirmer() error {
 	main := &g.config.Client
 	dir := filepath.Join(main.Dir, "confirmations")
-	g.confirmer.config = client.Config{Network: main.Network, Secret: main.Secret, Log: main.Log, Beside: g.client, Dir: dir}
+	g.confirmer.config = client.Config{Network: main.Network, Secret: main.Secret, Log: main.Log,
+		Beside: g.client, Dir: dir}
 	if _, err := os.Stat(dir); err != nil {
 		return nil
 	}

@@ -63,7 +63,8 @@ func encodeLetter(letter *client.Letter) (io.Reader, int64, error) {
 	const end = `"}`
 	start, content := append(encoded[:len(encoded)-1], `,"payload":"`...), letter.Content()
 	size := len(start) + base64.StdEncoding.EncodedLen(int(content.Size())) + len(end)
-	return io.MultiReader(bytes.NewReader(start), &base64Reader{from: content}, strings.NewReader(end)), int64(size), nil
+	return io.MultiReader(bytes.NewReader(start), &base64Reader{from: content}, strings.NewReader(end)),
+		int64(size), nil
 }
 
 // base64Reader encodes what it reads.

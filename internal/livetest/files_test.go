@@ -73,7 +73,8 @@ func killedFileCommands(l *live) {
 	out, _ := l.lanternet(0, "", "recv", "bob", "--drain", "--into", "inbox")
 	l.contains(out, "a file of 8.0 MiB, saved as inbox/invoice.pdf")
 	entries, _ := os.ReadDir(filepath.Join(l.dir, "inbox"))
-	if got, _ := os.ReadFile(filepath.Join(l.dir, "inbox/invoice.pdf")); !bytes.Equal(got, content) || len(entries) != 1 {
+	got, _ := os.ReadFile(filepath.Join(l.dir, "inbox/invoice.pdf"))
+	if !bytes.Equal(got, content) || len(entries) != 1 {
 		l.Fatalf("%d bytes have come, in %v", len(got), entries)
 	}
 	out, _ = l.lanternet(0, "", "verify", "r.json", "--to", "bob", "--payload", "inbox/invoice.pdf")
@@ -90,7 +91,8 @@ func killedFileCommands(l *live) {
 func answeredCommands(l *live) {
 	l.name("bob", "10")
 	l.name("me", "00")
-	out, hint := l.lanternet(3, "", "send", "bob", "reboot", "--json", "--confirm", "--await-reply", "--deadline", "1ms",
+	out, hint := l.lanternet(3, "", "send", "bob", "reboot", "--json", "--confirm", "--await-reply",
+		"--deadline", "1ms",
 		"--receipt", "r.json", "--timeout", "8s")
 	var sent struct{ Hash string }
 	l.check(json.Unmarshal([]byte(out), &sent))
@@ -162,7 +164,8 @@ func filesBetweenGateways(l *live) {
 	reader.fetch(200, "POST", fmt.Sprintf("/v1/messages?to=%v&answers=%v", e.From, e.ID), "thanks", []byte("thanks"))
 	l.contains(string(sender.fetch(200, "GET", "/v1/messages/scan/reply", "", nil)), `"text":"thanks"`)
 	sender.fetch(200, "GET", "/v1/messages/scan/confirmation", "", nil)
-	l.check(os.WriteFile(filepath.Join(l.dir, "r.json"), sender.fetch(200, "GET", "/v1/messages/scan/receipt", "", nil), 0o600))
+	l.check(os.WriteFile(filepath.Join(l.dir, "r.json"),
+		sender.fetch(200, "GET", "/v1/messages/scan/receipt", "", nil), 0o600))
 	out, _ := l.lanternet(0, "", "verify", "r.json", "--to", "bob", "--payload", "scan.tiff")
 	l.contains(out, "recipient has confirmed")
 	bodies, _ := filepath.Glob(filepath.Join(l.dir, "lanternet/identities/me/gateway-*/bodies"))

@@ -31,7 +31,8 @@ func (l *live) deliverInvoices(networkFile string) (audit func(networkFlag strin
 	return func(networkFlag string) {
 		for name, content := range invoices {
 			l.word("stamp", networkFlag, name+".receipt")
-			verdict, _ := l.lanternet(0, "", "verify", name+".receipt", "--payload", name, "--to", customer, networkFlag)
+			verdict, _ := l.lanternet(0, "", "verify", name+".receipt", "--payload", name,
+				"--to", customer, networkFlag)
 			l.contains(verdict, "proof for good", "recipient has confirmed", filepath.Base(name))
 			file, _ := os.ReadFile(filepath.Join(l.dir, name+".receipt"))
 			receipt, err := client.ParseDossier(file)

@@ -80,7 +80,8 @@ export class Answers {
     try {
       for await (const letter of this.lookOn(reading.signal)) this.add(letter);
     } catch (error) {
-      if (!reading.signal.aborted) for (const waiters of this.waiters.values()) for (const { reject } of waiters) reject(error);
+      if (!reading.signal.aborted) for (const waiters of this.waiters.values())
+        for (const { reject } of waiters) reject(error);
     }
     reading.end();
   }

@@ -3,12 +3,14 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import type { Bulk } from "./bulk.js";
-import { Confirmation, confirmationType, confirms, Envelope, parsePart, type Part, partSize, partsOf } from "./envelope.js";
+import {
+  Confirmation, confirmationType, confirms, Envelope, parsePart, type Part, partSize, partsOf,
+} from "./envelope.js";
 import type { Mail } from "./inbox.js";
 import { type Place, type Position, streamID } from "./mail.js";
 import { decode, encode, type Hex } from "./wire.js";
 
-/** The parts of each file, which are acknowledged together or not at all. So they stay in the mailbox until it is whole. */
+/** The parts of each file, which are acknowledged together or not at all. So they stay in the mailbox. */
 export class Bindings {
   private readonly byStream = new Map<Hex, { after: Position; count: bigint }[]>();
 
@@ -20,9 +22,11 @@ export class Bindings {
 
   /** Returns the latest place, up to a given one, that divides no file. It forgets the files up to `acknowledged`. */
   whole({ stream, position }: Place, acknowledged = 0n): Place {
-    const files = this.byStream.get(streamID(stream))?.filter(({ after, count }) => after.number + count > acknowledged);
+    const files = this.byStream.get(streamID(stream))?.filter(({ after, count }) =>
+      after.number + count > acknowledged);
     if (files) this.byStream.set(streamID(stream), files);
-    const divided = files?.find(({ after, count }) => after.number < position.number && position.number < after.number + count);
+    const divided = files?.find(({ after, count }) =>
+      after.number < position.number && position.number < after.number + count);
     return { stream, position: divided?.after ?? position };
   }
 }
@@ -73,7 +77,8 @@ export class Assembler {
   private async add(key: string, mail: Mail, { envelope, index, data }: Part): Promise<Uint8Array | undefined> {
     if (index === 0) {
       const first = { stream: mail.place.stream, position: mail.after };
-      this.unfinished.set(key, { name: `part-${hex.encode(randomBytes(8))}`, envelope: spelling(envelope), first, parts: 0 });
+      this.unfinished.set(key,
+        { name: `part-${hex.encode(randomBytes(8))}`, envelope: spelling(envelope), first, parts: 0 });
       if (mail.proof === "section") this.bindings.bind(first, partsOf(envelope));
     }
     const file = this.unfinished.get(key);
@@ -96,7 +101,8 @@ export class Assembler {
     if (envelope?.type !== confirmationType) return undefined;
     try {
       const confirmation = decode(Confirmation, data);
-      const sound = confirmation.recipient === place.stream.sender && confirms(this.network, confirmation, envelope.answers);
+      const sound = confirmation.recipient === place.stream.sender &&
+        confirms(this.network, confirmation, envelope.answers);
       return sound ? confirmation : undefined;
     } catch {
       return undefined;

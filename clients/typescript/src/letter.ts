@@ -41,7 +41,8 @@ export async function checkLetter(
   const finding: LetterFinding = {};
   if (confirmation) {
     const recipients = addressOf(confirmation.recipient) === receipt.attestation.claim.stream.recipient;
-    must(recipients && confirms(network, confirmation, receipt.message.hash), "the confirmation is not for this letter");
+    must(recipients && confirms(network, confirmation, receipt.message.hash),
+      "the confirmation is not for this letter");
     finding.confirmed = new Date(confirmation.time);
   }
   if (payload === undefined) return finding;

@@ -3,7 +3,7 @@
 import { sleep } from "./patience.js";
 import type { Hex } from "./wire.js";
 
-/** The milliseconds for a byte on the slowest line that a client allows for: 256 kbit/s, less the headers, in base64. */
+/** The milliseconds for a byte on the slowest line allowed for: 256 kbit/s, less the headers, in base64. */
 const slowestByte = 0.048;
 
 /** A client offers as much as its line carries in uplinkQueue, and at least leastOffered. */
@@ -22,7 +22,7 @@ export interface Upload {
   end(): void;
 }
 
-/** Estimates how fast the line takes mail to the members. A copy for a further member would only slow what is leaving. */
+/** Estimates how fast the line takes mail to the members. A copy for a further member would only slow that. */
 export class Uplink {
   private perByte = slowestByte;
   private readonly uploads = new Set<{ bytes: number; until: number }>();

@@ -22,7 +22,8 @@ export class Posts {
   async resume(records: Map<string, Uint8Array>, restored: Map<Hex, Outbox>): Promise<Promise<Delivery | undefined>[]> {
     const { around, bulk } = this;
     const files = recordsOf(records, "file").map((record) => new Transfer(around, bulk, decode(SavedFile, record)));
-    for (const piece of await bulk.names()) if (!files.some(({ name }) => piece.startsWith(name))) await bulk.delete(piece);
+    for (const piece of await bulk.names())
+      if (!files.some(({ name }) => piece.startsWith(name))) await bulk.delete(piece);
     return files.map((file) => {
       const { to } = file.saved;
       return this.holdUp(to, file.resume(restored.get(addressOf(to)), () => this.outboxTo(to)));

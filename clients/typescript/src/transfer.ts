@@ -78,7 +78,8 @@ export class Transfer {
     await deletePieces(this.bulk, this.name);
   }
 
-  private async sendFrom(from: number, outbox: Outbox, { onAccepted, onProgress }: SendOptions = {}): Promise<Delivery> {
+  private async sendFrom(from: number, outbox: Outbox, told: SendOptions = {}): Promise<Delivery> {
+    const { onAccepted, onProgress } = told;
     const { saved } = this;
     const { to, envelope, salt, seed } = saved;
     const placed = (first: Place) => ((saved.first = first), this.save());

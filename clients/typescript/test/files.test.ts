@@ -21,7 +21,8 @@ async function drain(client: Client): Promise<Mail[]> {
 }
 
 test("the vectors of parts", async () => {
-  const { parts } = JSON.parse(await readFile(new URL("../../../../testdata/vectors/client.json", import.meta.url), "utf8"));
+  const { parts } = JSON.parse(await readFile(new URL("../../../../testdata/vectors/client.json", import.meta.url),
+    "utf8"));
   for (const { about, plaintext, name, size, index } of parts) {
     const part = parsePart(Buffer.from(plaintext, "hex"));
     assert.deepEqual([part?.envelope.name, part?.envelope.size, part?.index], [name, size, index], about);
@@ -57,7 +58,8 @@ describe("files and answers", { timeout: 300_000 }, () => {
     assert.ok(finding.confirmed && finding.envelope.name === "März.pdf");
 
     const to = client.identity.toString();
-    const sending = local.go("send", to, "--as", "bob", "--file", path, "--confirm", "--await-reply", "--receipt", receipt);
+    const sending = local.go("send", to, "--as", "bob", "--file", path,
+      "--confirm", "--await-reply", "--receipt", receipt);
     for await (const mail of client.receive()) {
       if (mail.confirmation) continue;
       assert.ok(content.equals(mail.data) && mail.envelope?.confirm && !mail.lapsed);
@@ -91,8 +93,10 @@ describe("files and answers", { timeout: 300_000 }, () => {
       const [file, late, last, ...more] = await drain(await open(t, bob));
       assert.ok(content.equals(file!.data));
       assert.deepEqual([text(late!), late!.lapsed, text(last!), more], ["late", true, "last", []]);
-      await verifyReceiptFile(network, await restarted.receiptFile((await restarted.resumed[0])!), { to, payload: content });
-      const left = kind === "memory" ? [...(await alice!.store.load()).keys()] : await readdir(join(local.dir, "a", "bulk.d"));
+      await verifyReceiptFile(network, await restarted.receiptFile((await restarted.resumed[0])!),
+        { to, payload: content });
+      const left = kind === "memory" ? [...(await alice!.store.load()).keys()]
+        : await readdir(join(local.dir, "a", "bulk.d"));
       assert.deepEqual(left.filter((name) => name.includes("file-")), []);
     });
   }
