@@ -34,10 +34,12 @@ func (c *Cache) Get(key []byte) ([]byte, bool) {
 	return value, ok
 }
 
-// Put implements kv.Store.
+// Put implements kv.Store. A key is the hash of its value, so one that is in memory is not written again.
 func (c *Cache) Put(key, value []byte) {
+	if c.young[string(key)] == nil && c.old[string(key)] == nil {
+		c.Store.Put(key, value)
+	}
 	c.keep(key, bytes.Clone(value)) // the value may be a small part of a large frame
-	c.Store.Put(key, value)
 }
 
 // Delete implements kv.Store.

@@ -225,7 +225,9 @@ func (p *Precopy) review(pending bool) {
 		}
 	}
 	said := &p.fellows[self]
-	if said.quiet >= ticksPerTimeout || said.Stage != p.own.Stage || said.Open != p.own.Open || !slices.Equal(said.Holds, p.own.Holds) {
+	stored := said.quiet > 0 && !slices.Equal(said.Holds, p.own.Holds) // at most once in a tick, and not for each copy
+	moved := said.Stage != p.own.Stage || said.Open != p.own.Open
+	if stored || moved || said.quiet >= ticksPerTimeout {
 		p.announce()
 	}
 }

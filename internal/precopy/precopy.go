@@ -7,10 +7,14 @@
 //
 //	idle       -> started    it has copied a leader's snapshot, or Levels from more than a third
 //	started    -> throttled  Levels from a quorum
+//	started    -> open       there is no quorum in time, or the member is strained and its own difference is light
 //	throttled  -> open       every member holds the leader's final snapshot and little else
 //	throttled  -> copying    some member does not, or the key is still unsealed after a while
 //	throttled  -> open       the same on full machines, unless the member's own difference is heavy
 //	copying    -> open       every member holds what every other offers, or the deadline has passed
+//
+// A member that starts tells only the leader, and throttles itself when the final snapshot comes. So it tells all the
+// others just once, when it has compared that. A strained one would not wait for them, and tells them nothing unasked.
 //
 // An ordinary handover never gets to copying, which is in exchange.go. One that does goes on with it until the seal, open or not.
 package precopy
@@ -19,6 +23,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/allowance"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/env"
@@ -49,10 +54,21 @@ const (
 	stopped
 )
 
+// audience is whom a member has sent a Level.
+type audience uint8
+
+const (
+	nobody audience = iota
+	theLeader
+	everyone
+)
+
 // Precopy is one member's part under one key. A nil one does nothing, and holds nothing up.
 type Precopy struct {
 	// Hurried says that a sibling has yielded, so that its mail waits for this handover. Ticks are then shorter.
 	Hurried bool
+	// Leader is that of the agreement's present round.
+	Leader chain.Contact
 
 	env     *env.Env
 	repair  *repair.Repair
@@ -66,6 +82,9 @@ type Precopy struct {
 	dirty, ticked bool
 	late          bool // it has done without the copying, and looks only now and then whether it still can
 
+	told     audience
+	toldAt   int  // the tick at which it first told all
+	far      bool // from the leader's final snapshot
 	own      peer.Level
 	fellows  []fellow // by seat, with this member
 	absent   quorum.Seats
@@ -93,7 +112,7 @@ func New(e *env.Env, r *repair.Repair, book *allowance.Book, section *atlas.Sect
 func (p *Precopy) Start() {
 	if p != nil && p.phase == idle {
 		p.enter(started)
-		p.announce()
+		p.noteOwn()
 	}
 }
 
@@ -137,7 +156,7 @@ func (p *Precopy) Copying() bool {
 // Snapshot names the leader's snapshot, and the copy that joins it to this member's ledger. The leader itself needs none.
 func (p *Precopy) Snapshot(root quorum.Hash, c *repair.Copy) {
 	if p.own.Stage == peer.Started && (p.snapshot == nil || p.mend != c) {
-		p.snapshot, p.mend, p.dirty = &root, c, true
+		p.snapshot, p.mend, p.far, p.dirty = &root, c, false, true
 	}
 }
 
@@ -174,6 +193,9 @@ func (p *Precopy) Flush(absent quorum.Seats) (ticked bool) {
 	if p.phase == throttled {
 		p.compare()
 	}
+	if p.phase == throttled && p.told != everyone {
+		p.announce()
+	}
 	if p.phase == copying {
 		p.copy()
 	}
@@ -181,18 +203,64 @@ func (p *Precopy) Flush(absent quorum.Seats) (ticked bool) {
 	return ticked
 }
 
-// gather waits for a quorum, since a third must not be able to throttle a member for a handover that nobody else wants.
+// gather waits for a quorum's Levels. Until then the throttle rests on the leader's word, and so ends by itself:
+// a third must not be able to keep a member throttled for a handover that nobody else wants.
 func (p *Precopy) gather() {
-	if p.count(func(f *fellow) bool { return f.heard }) >= p.section.Roster.Quorum() {
+	heard, throttle := p.count(func(f *fellow) bool { return f.heard }), &p.book.Throttle
+	quorate, over := heard >= p.section.Roster.Quorum(), p.ticks >= patientTicks
+	if !throttle.Imposed() && (quorate || p.snapshot != nil && !over) {
+		throttle.Impose()
+	}
+	if quorate {
 		p.enter(throttled)
-		p.book.Throttle.Impose()
 		return
 	}
-	// Levels get lost. But no key is sealed before more than a third of its members have started, and they start the rest.
-	if p.ticks >= ticksPerTimeout {
-		p.own.Open = true
+	if over {
+		throttle.Lift()
 		p.env.Stop(&p.timer)
 	}
+	nearer := !over && p.measure()
+	compared := p.far || p.own.Stage == peer.Near || p.ticks >= ticksPerTimeout
+	switch {
+	case p.told == everyone:
+		if nearer {
+			p.announce()
+		}
+		// Levels get lost. But no key is sealed before more than a third of its members have started, and they start the rest.
+		p.own.Open = p.own.Open || p.ticks-p.toldAt >= ticksPerTimeout
+	case heard >= p.section.Roster.Witnesses() && !p.mend.Running():
+		p.announce()
+	case p.own.Open:
+	case compared && p.onlyLate():
+		p.own.Open = true
+		p.tellLeader()
+	case compared:
+		p.announce()
+	case p.told == nobody:
+		p.tellLeader()
+	}
+}
+
+// measure compares the member's state with the final snapshot, and reports whether it has just been found near.
+func (p *Precopy) measure() bool {
+	if p.own.Stage != peer.Started || p.snapshot == nil || p.far {
+		return false
+	}
+	if c := p.mend; c != nil {
+		p.far = c.Weight() > allowance.Window || !c.Running() && !c.Whole()
+	}
+	if p.far || p.mend.Running() {
+		return false
+	}
+	// What it has beyond the snapshot is left for the pause, and so takes up the throttle's window. The rest all will have.
+	p.book.Throttle.Refill(allowance.Window)
+	if !p.book.Throttle.Reserve(p.excess(*p.snapshot, allowance.Window)) {
+		p.book.Throttle.Reserve(allowance.Window)
+		p.far = true
+		return false
+	}
+	p.own.Stage, p.own.Root = peer.Near, *p.snapshot
+	return true
 }
 
 // compare is all that an ordinary handover needs: members that are near one snapshot are near each other.
@@ -200,27 +268,19 @@ func (p *Precopy) compare() {
 	if due := p.ticked && p.ticks%patientTicks == 0; p.late && p.env.Strained() && !due {
 		return
 	}
-	far := p.ticks >= patientTicks
-	if c := p.mend; c != nil && p.own.Stage == peer.Started {
-		far = far || c.Weight() > allowance.Window || !c.Running() && !c.Whole()
-	}
-	if !far && p.own.Stage == peer.Started && p.snapshot != nil && !p.mend.Running() {
-		// What it has beyond the snapshot is left for the pause, and so takes up the throttle's window. The rest all will have.
-		p.book.Throttle.Refill(allowance.Window)
-		if far = !p.book.Throttle.Reserve(p.excess(*p.snapshot, allowance.Window)); !far {
-			p.own.Stage, p.own.Root = peer.Near, *p.snapshot
-			p.announce()
-		} else {
-			p.book.Throttle.Reserve(allowance.Window)
-		}
+	if p.ticks < patientTicks && p.measure() {
+		p.announce()
 	}
 	differs := func(f *fellow) bool {
 		return f.Stage >= peer.Copying || f.Stage == peer.Near && p.own.Stage == peer.Near && f.Root != p.own.Root
 	}
-	far = far || p.count(differs) > 0
+	far := p.far || p.ticks >= patientTicks || p.count(differs) > 0
 	if far && p.onlyLate() {
+		news := !p.own.Open
 		p.own.Open, p.late = true, true
-		p.announce()
+		if news {
+			p.announce()
+		}
 		return
 	}
 	if far {
@@ -228,7 +288,10 @@ func (p *Precopy) compare() {
 		p.begin()
 		return
 	}
-	p.openIf(func(f *fellow) bool { return f.Stage == peer.Near || !f.heard && p.ticks >= stragglerTicks })
+	p.openIf(func(f *fellow) bool {
+		straggles := !f.heard && p.ticks >= stragglerTicks
+		return f.Stage == peer.Near || straggles || f.Open && p.env.Strained()
+	})
 }
 
 // onlyLate reports whether to do without the copying. On full machines members always differ by what is on its way,
@@ -265,11 +328,24 @@ func (p *Precopy) count(match func(*fellow) bool) (n int) {
 	return n
 }
 
-func (p *Precopy) announce() {
+// noteOwn counts the member's own Level among the others', and returns it.
+func (p *Precopy) noteOwn() *peer.Level {
 	self := &p.fellows[p.section.Roster.Seat(p.env.Self.Key)]
 	self.Level, self.heard, self.quiet = p.own, true, 0
 	self.Holds = slices.Clone(p.own.Holds)
-	p.env.SendAll(p.section.Members, &self.Level)
+	return &self.Level
+}
+
+func (p *Precopy) tellLeader() {
+	p.told = theLeader
+	p.env.SendAll([]chain.Node{{Contact: p.Leader}}, p.noteOwn())
+}
+
+func (p *Precopy) announce() {
+	if p.told != everyone {
+		p.told, p.toldAt = everyone, p.ticks
+	}
+	p.env.SendAll(p.section.Members, p.noteOwn())
 }
 
 func (p *Precopy) enter(next phase) {

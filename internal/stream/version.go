@@ -34,7 +34,7 @@ func (v *versions) Code(c *wire.Coder) {
 }
 
 // Trees returns the store of the ledger's trees.
-func (l *Ledger) Trees() merkle.Store { return merkle.Open(littering{l.nodes, &l.litter}) }
+func (l *Ledger) Trees() merkle.Store { return merkle.Open(l.nodes) }
 
 // litter counts the nodes of trees that have been written since the last sweep. It is saved, or a node that keeps restarting would never sweep.
 type litter uint64

@@ -35,6 +35,22 @@ func collapseBugs() []mutant {
 		"return m.env.Timeout() - lag.Timeout(0)", "return 0",
 		inPackage("core", "AHandoverEndsThough"), "the handover took",
 	}, {
+		"collapse: offers of all mail after a split", "internal/membership/bequest.go",
+		"return !slices.Contains(m.Held, key)", "return true",
+		inPackage("core", "AnOrdinarySplitOffersNoMail"), "offers of mail",
+	}, {
+		"collapse: a notice of leaving each second", "internal/membership/leave.go",
+		"notices.Due(m.env.Now, m.env.Timeout(), m.tickEvery())", "notices.Due(m.env.Now, 0, 0)",
+		inPackage("core", "ALateHandoverIsAskedFor"), "notices in a minute",
+	}, {
+		"collapse: reports from each to each", "internal/membership/closing.go",
+		" && !c.SealOnly", "",
+		inPackage("core", "StrainedMembersReportOnly"), "were sent reports",
+	}, {
+		"collapse: a reserve that copies at full speed", "internal/membership/term.go",
+		"Background = !t.member", "Background = false",
+		inPackage("core", "AStrainedReserveRests"), "at once",
+	}, {
 		"collapse: a handover that allows nothing for slow disks", "internal/membership/successor.go",
 		" + m.diskWait(t)", "",
 		inPackage("lab/sim", "SlowDisksLengthen"), "no successor",

@@ -41,7 +41,7 @@ func precopyMutants() []mutant {
 		lying, "puts the handover off",
 	}, {
 		"pre-copy: copying in every handover", precopy,
-		"far = far || p.count(differs) > 0", "far = far || p.count(differs) >= 0",
+		"p.count(differs) > 0", "p.count(differs) >= 0",
 		ordinary, "sets about copying",
 	}, {
 		"pre-copy: joining an offer at once", exchange,
