@@ -110,6 +110,23 @@ func TestRollback(t *testing.T) {
 		}
 		w.mailboxHas("1", "5")
 	})
+	run("AnIdleSenderThatHasSeenItInAnotherStream", func(w *world, config client.Config, told *reports) {
+		c, restore := w.rolledBackSender(config)
+		toAnother := func() *client.Sending {
+			s, err := c.Send(w.Context(), client.IdentityOf(secretIn("010")), nil)
+			if err != nil {
+				w.Fatal(err)
+			}
+			return s
+		}
+		w.arrives(toAnother())
+		restore()
+		w.isInDoubt(toAnother())
+		w.send(c, "4")
+		w.arrives(w.send(c, "5"))
+		told.expect(w, "1 ", "messages 2 to 3 ")
+		w.mailboxHas("1", "4", "5")
+	})
 	run("ABusySender", func(w *world, config client.Config, told *reports) {
 		c, restore := w.rolledBackSender(config)
 		members := w.members(alice())

@@ -62,6 +62,7 @@ Two sends of the first run after the change took over a second. That was not exp
 
 - Between clients that are open at once, the polls kept some cases in order whatever the clocks. Now all cases hold if the clocks agree, or if two members are honest. A slow clock together with a liar breaks them.
 - An idle sender used to learn of a rollback before any node saw its next message. Now that message ends as "may have arrived". The rollback is reported as before, and later messages go on.
+  At first each stream paid that, and in `restore-all-four` a gateway gave up 15 messages that it had held for its key log. Now one stream's rollback has all others ask first.
 
 ## Wrong guesses
 

@@ -105,6 +105,7 @@ func outboxQuestion(streams ...receipted) call.Question {
 func (s *Stream) reportLoss(said *heads, box int, r receipted) bool {
 	head, lost := said.lost(box, r.number)
 	if lost {
+		s.m.rollbacks++
 		s.m.report(RolledBack{s.identity, mail.Outbox, r.name, head + 1, r.number, r.base})
 	}
 	return lost
@@ -121,6 +122,12 @@ func (k *courier) noteGap(from *member) {
 	}
 }
 
+// mayBeLost reports whether another stream has been found rolled back since this one was last known to be whole.
+// This one then asks before it shows its next message, which can still move.
+func (k *courier) mayBeLost() bool {
+	return k.outlasted < k.m.rollbacks && k.receipted().number > 0 && k.doubtful() == 0
+}
+
 // askHead finds out whether a gap that over a third have refused the stream for is a rollback. The courier goes on meanwhile.
 // Those refusals have had the members ask the recipient's section, which mends an outbox that alone has forgotten.
 func (k *courier) askHead() {
@@ -129,6 +136,7 @@ func (k *courier) askHead() {
 		return
 	}
 	k.askingHead = true
+	rollbacks := k.m.rollbacks
 	var said *heads
 	k.m.canvass(&k.scope, k.identity, outboxQuestion(own), func(roster quorum.Roster) tally {
 		said = newHeads(roster, 1)
@@ -137,7 +145,8 @@ func (k *courier) askHead() {
 			return said.settled(0, own.number)
 		}
 	}, func() {
-		k.askingHead = false
+		k.askingHead, k.outlasted = false, rollbacks
+		k.nudge()
 		if k.receipted() == own && k.reportLoss(said, 0, own) {
 			k.leaveLost()
 		}
