@@ -20,7 +20,7 @@ const aheadTime = 30 * time.Second
 // history is what an identity has learnt of its earlier clients, and the clock of its ranks. It is never saved, since
 // records may be old.
 type history struct {
-	asking scope
+	asking *scope // nil unless Connect has asked
 	// awaited is nil until a quorum has answered. It has the recipients to whom mail may then have been on its way.
 	awaited map[address.Address]bool
 	floor   uint64 // is above the ranks of other clients, as far as they are known
@@ -79,14 +79,17 @@ func (m *Machine) askHistories() {
 		if !id.history.known() {
 			q := call.Question{Box: mail.Outbox, Floor: id.history.tick(m.now)}
 			newTally := func(roster quorum.Roster) tally { return m.historyTally(id, roster, q.Floor) }
-			m.canvass(m.briefly(&id.history.asking), id, q, newTally, func() {})
+			id.history.asking = m.briefly(nil)
+			m.canvass(id.history.asking, id, q, newTally, func() {})
 		}
 	}
 	m.unasked = nil
 }
 
 func (m *Machine) forgetHistory(id *Identity) {
-	m.end(&id.history.asking)
+	if id.history.asking != nil {
+		m.end(id.history.asking)
+	}
 	m.unasked = slices.DeleteFunc(m.unasked, func(other *Identity) bool { return other == id })
 }
 
