@@ -227,15 +227,20 @@ func TestASectionThatIsTooStarvedToSignIsOnlyProbed(t *testing.T) {
 	for _, member := range r.chain.Census(r.chain.Genesis()).Members {
 		r.dead[member.Contact] = true
 	}
-	var sends, calls []int // how many there had been, at each second
+	var sends, pings, calls []int // how many there had been, at each second
 	for second := range 240 {
 		r.wait(time.Second)
 		sends, calls = append(sends, len(r.offered())), append(calls, len(r.trace))
+		if pings = append(pings, len(r.unanswered)); second > 20 {
+			for _, id := range r.unanswered[pings[second-21]:pings[second-20]] {
+				r.step(clientcore.Answer{Call: id, Event: call.Pong{}})
+			}
+		}
 		for ; second >= 20 && r.answered < sends[second-20]; r.answered++ {
 			r.answer(r.answered, call.Waiting{})
 		}
 	}
-	if made := calls[239] - calls[119]; made == 0 || made > 50 {
+	if made := calls[239] - calls[119]; made == 0 || made > 60 {
 		t.Errorf("it made %d calls in two minutes", made)
 	}
 }

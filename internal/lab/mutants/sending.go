@@ -23,8 +23,13 @@ func sendingMutants() []mutant {
 		},
 		{
 			"sending: silence does not narrow the window",
-			courier, "k.m.sender.window / 2", "k.m.sender.window",
+			courier, "k.m.sender.resize(k.m.sender.window / 2)\n\t\tk.m.sender.release(k)", "",
 			policy("AllRepliesFrozen"), "did not narrow|for 10,000",
+		},
+		{
+			"sending: a late answer passes for health",
+			"internal/clientcore/silence.go", "took >= pingTime", "took < 0",
+			policy("TooStarvedToSign"), "calls in two minutes",
 		},
 		{
 			"sending: silent members are tried one at a time",
