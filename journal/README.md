@@ -35,6 +35,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Junk in a handover's pause](junk.md)
 - [The first handover](handover.md)
 - [Cheap handovers](cheap-handovers.md)
+- [Handovers on full machines](handovers-under-load.md)
 - [Merging](merging.md)
 - [Nodes that move](moving.md)
 - [Stopping, leaving, and the floor of four](seats.md)
