@@ -298,12 +298,14 @@ func amongLiars(w *world, seed int) {
 			letters, complete = c.Receive(w.within(3*time.Minute)), false
 		}
 		for letter, err := range letters {
-			if errors.Is(err, client.ErrIncomplete) && via != "" || errors.Is(err, context.DeadlineExceeded) && !complete {
+			stalled := errors.Is(err, client.ErrIncomplete) || letter.Unchecked // a forwarder can keep the quorum away
+			if stalled && via != "" || errors.Is(err, context.DeadlineExceeded) && !complete {
 				complete = false
 				break
 			}
 			if read[letter.From]++; err != nil || string(letter.Payload) != fmt.Sprint(read[letter.From]) || letter.Missed > 0 {
-				w.Fatalf("round %d: letter %d is %q, with %d missed: %v", round, read[letter.From], letter.Payload, letter.Missed, err)
+				w.Fatalf("round %d: letter %d is %q, with %d missed, unchecked %v: %v",
+					round, read[letter.From], letter.Payload, letter.Missed, letter.Unchecked, err)
 			}
 			if r.IntN(2) == 0 {
 				if acked[letter.From] = read[letter.From]; c.Ack(letter) != nil {

@@ -58,8 +58,9 @@ A client that only reads asks for its history too, since `Connect` cannot know.
 
 Two sends of the first run after the change took over a second. That was not explained, and did not recur.
 
-**Two things are weaker.**
+**Three things are weaker.**
 
+- A new stream used to follow all mail that was accepted, even with no receipt yet. If its client was open before that, it now does so only because a member or its leader refuses it, which a liar need not. The simulator's people no longer demand it.
 - Between clients that are open at once, the polls kept some cases in order whatever the clocks. Now all cases hold if the clocks agree, or if two members are honest. A slow clock together with a liar breaks them.
 - An idle sender used to learn of a rollback before any node saw its next message. Now that message ends as "may have arrived". The rollback is reported as before, and later messages go on.
   At first each stream paid that, and in `restore-all-four` a gateway gave up 15 messages that it had held for its key log. Now one stream's rollback has all others ask first.
@@ -68,6 +69,7 @@ Two sends of the first run after the change took over a second. That was not exp
 
 - That every member holds an outbox's messages. A third hear only the receipt, so each of their records lacked its `Top` until repair copied it. It now goes with the receipt, for five batched checks.
 - That a refused message is the first of its client's queue. One behind an accepted message was refused for ever. Seeds 897 and 6947 showed that as soon as drawn seeds had clients that rank.
+- That a clock behind the floor should run on from there. Each client then kept a lead of its own for good, and two whose clocks agreed were read out of order.
 - That a voter gives the same answer to a repeated round. A later stream made it object, and a section without a quorum opened more rounds.
 - That the size of a payload follows the position. With a rank between them, a full message was refused as too large.
 

@@ -25,7 +25,6 @@ type history struct {
 	awaited map[address.Address]bool
 	floor   uint64 // is above the ranks of other clients, as far as they are known
 	latest  uint64 // rank
-	lead    uint64 // of the ranks over the machine's clock
 }
 
 func (h *history) known() bool { return h.awaited != nil }
@@ -33,11 +32,11 @@ func (h *history) known() bool { return h.awaited != nil }
 // clears reports whether all that earlier clients have had accepted for a recipient is delivered, and ranked below the floor.
 func (h *history) clears(recipient address.Address) bool { return h.known() && !h.awaited[recipient] }
 
-// tick returns the rank for now. A clock that is behind the floor goes on from there, at its own pace.
+// tick returns the rank for now. While the clock is behind, ranks stand still. If they ran on from there, one fast
+// clock would leave each later client with a lead of its own.
 func (h *history) tick(now time.Time) uint64 {
 	clock := mail.RankAt(now)
-	h.lead = max(h.lead, beyond(max(h.floor, h.latest), clock))
-	h.latest = clock + h.lead
+	h.latest = max(clock, h.floor, h.latest)
 	return h.latest
 }
 

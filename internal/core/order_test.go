@@ -165,3 +165,17 @@ func TestNoMemberCanForgeASendersRank(t *testing.T) {
 		check(w, &s, w.nodes[1:]...)
 	})
 }
+
+func TestANewStreamMustAskWhileAcceptedMailIsSlow(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	earlier, later := w.writer(0), w.writer(1)
+	w.pass = dropping[*peer.Receipt]()
+	accepted := w.call(w.nodes[0], w.ranked(&earlier, 50))
+	w.run(10 * time.Second)
+	id := w.call(w.nodes[1], w.ranked(&later, 100))
+	w.run(time.Second)
+	if !w.promised(accepted) || !errors.Is(w.outcome(id), mail.ErrOutranked) {
+		t.Errorf("after %v the later sender is told %v", w.events[accepted], w.events[id])
+	}
+}

@@ -22,8 +22,9 @@ func (o *Outbox) returnOutranked(from quorum.PublicKey, messages []mail.Message)
 	return outranked
 }
 
-// outranks reports whether a rank that a leader shows is the sender's, and above that of a send which is not accepted.
+// outranks reports whether a rank that a leader shows is the sender's, and could be a reason for a send to ask.
 func (o *Outbox) outranks(top mail.SignedRank, s *send) bool {
 	first := &s.messages[0]
-	return first.MayBeOutranked() && top.Rank > first.Rank && top.SignedBy(o.Env.Net, first.Stream.Sender)
+	precedes := top.Rank >= first.Rank || top.Rank > 0 && first.Number() == 1
+	return first.MayBeOutranked() && precedes && top.SignedBy(o.Env.Net, first.Stream.Sender)
 }

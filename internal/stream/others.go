@@ -43,7 +43,11 @@ func (l *Ledger) Outranked(e *Entry, m *mail.Message) (top mail.SignedRank, outr
 	top, pending := l.Past(&e.Stream).Top, l.Pending(&e.Stream)
 	for _, nonce := range pending[:min(len(pending), maxCompared)] {
 		other := mail.Stream{Sender: e.Stream.Sender, Recipient: e.Stream.Recipient, Nonce: nonce}
-		top = top.Join(l.Get(mail.Outbox, other).Top)
+		box := l.Get(mail.Outbox, other)
+		if m.Number() == 1 && box.Certified.Number > 0 {
+			return box.Top, true // that mail may be accepted, and a new stream must wait for its receipt
+		}
+		top = top.Join(box.Top)
 	}
-	return top, top.Rank > max(m.Rank, e.Top.Rank)
+	return top, top.Rank > max(m.Rank-1, e.Top.Rank)
 }

@@ -2,7 +2,7 @@
 
 import { messageDigest, type SignedRank } from "./mail.js";
 import type { Tally } from "./marks.js";
-import { beyond, greater } from "./order.js";
+import { greater } from "./order.js";
 import { quorum, signedBy } from "./quorum.js";
 import type { Hex } from "./wire.js";
 
@@ -20,8 +20,6 @@ export class History {
   private awaited?: Set<Hex>;
   /** No further rank is lower. */
   private floor = 0n;
-  /** Of the ranks over the machine's clock. */
-  private lead = 0n;
   private checked?: SignedRank;
 
   constructor(private readonly network: Hex, private readonly sender: Hex) {}
@@ -35,11 +33,9 @@ export class History {
     return this.awaited?.has(recipient) === false;
   }
 
-  /** Returns the rank for now. A clock that is behind the floor goes on from there, at its own pace. */
+  /** Returns the rank for now. While the clock is behind, ranks stand still. */
   tick(): bigint {
-    const clock = rankAt(Date.now());
-    this.lead = greater(this.lead, beyond(this.floor, clock));
-    return (this.floor = clock + this.lead);
+    return (this.floor = greater(this.floor, rankAt(Date.now())));
   }
 
   /** Returns the lowest odd rank that follows one and is at least another, and puts all further ranks above that. */

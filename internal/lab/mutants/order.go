@@ -7,6 +7,11 @@ func orderMutants() []mutant {
 	const history = "internal/clientcore/history.go"
 	return []mutant{
 		{
+			"order: a member lets a new stream overtake accepted mail",
+			"internal/stream/others.go", "box.Certified.Number > 0", "false",
+			inPackage("core", "WhileAcceptedMailIsSlow"), "is told",
+		},
+		{
 			"order: a member takes any rank with a receipt",
 			"internal/stream/apply.go", " && l.topSigned(u)", "",
 			inPackage("core", "ForgeASendersRank"), "a member has the rank",
@@ -28,7 +33,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a member lets a slow clock's rank pass",
-			"internal/stream/others.go", "top.Rank > max(m.Rank, e.Top.Rank)", "top.Rank < min(m.Rank, e.Top.Rank)",
+			"internal/stream/others.go", "top.Rank > max(m.Rank-1, e.Top.Rank)", "top.Rank < min(m.Rank, e.Top.Rank)",
 			inPackage("core", "RefusesASlowClock"), "is told",
 		},
 		{
