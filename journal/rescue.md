@@ -48,6 +48,14 @@ A sweep switched everything off at 85 moments of a merge, a split and a renewal,
 - It took the state for lost, since no member had adopted the new root. A member that has decided holds it.
 - It called the section silent, since only a leaver had the key, without its census. Only a refounding needs that.
 
+Liars in the survey could have the operators asked to sign for a forged key, in two ways. `TestRescueForksNoKey` has both.
+
+- One member showed a refounding of a live key, certified by anchors that may be retired. Only links from expired keys were doubted. Now refoundings are too.
+- A hostile third that was most of the survivors showed a link, signed with the lost members' secrets. The order named it in place of a refounding. A majority must now also be over a third of the roster.
+
+Both now end as `disputed`, so such liars can still keep a section from its rescue. Liars that also answer in the lost members' names are a quorum, and no survey can tell.
+The command also named only the quorum of the survivors as the risk, 11 of 16, though 6 can fork the key.
+
 ## Planned restarts
 
 SIGTERM waits for a turn only while more members are silent than a restart can spare, four of 25. Turns at every stop would make the shutdown of a whole network take minutes.

@@ -3,7 +3,16 @@ package main
 // rescues returns the bugs that break a rule of bringing stopped sections back.
 func rescues() []mutant {
 	const anchor = "internal/rescue/anchor.go"
+	const finding = "internal/rescue/survey/finding.go"
 	return []mutant{{
+		"rescue: a survey believes the refounding of a live key", finding,
+		"step.Link.Kind == chain.Refound || ", "",
+		simulated("TestRescueForksNoKey/OneLiar"), "would give a section",
+	}, {
+		"rescue: a survey believes a hostile third's link", finding,
+		" || others > 0 && followers < parent.Roster.Witnesses()", "",
+		simulated("TestRescueForksNoKey/AThird"), "the liars' link",
+	}, {
 		"rescue: an anchor signs for two successors", anchor,
 		"r.env.Now.Before(last.until)", "false",
 		simulated("TestRescue/AnchorsSignForOneSuccessor"), "for its rival",

@@ -135,6 +135,8 @@ func (s *Survey) agreed(key *key) (next *chain.Statement) {
 
 // disputed reports whether some link beyond the anchor's keys has a rival, or may be forged. Whoever has kept an
 // expired key's secrets can certify a link, so most of that key's members that answer must have signed or passed it.
+// Unless all of them have, they must also be more than a hostile third. The same goes for a refounding of any key,
+// since retired anchors can certify one.
 func (s *Survey) disputed(now time.Time, key *key, agreed *chain.Statement) bool {
 	steps := slices.Clip(key.steps)
 	if agreed != nil {
@@ -143,8 +145,11 @@ func (s *Survey) disputed(now time.Time, key *key, agreed *chain.Statement) bool
 	return slices.ContainsFunc(steps, func(step chain.Step) bool {
 		parent, digest := &step.Parent, step.Link.Digest(s.net)
 		follows := func(r *order.Report) bool { return r.Key.Generation > parent.Generation || r.Decided == digest }
-		doubts := s.count(parent, func(r *order.Report) bool { return !follows(r) }) > s.count(parent, follows)
-		return len(s.keys.successors[step.Link.Parent]) > 1 || doubts && !parent.Live(s.net, now)
+		followers := s.count(parent, follows)
+		others := s.count(parent, func(r *order.Report) bool { return !follows(r) })
+		doubts := others > followers || others > 0 && followers < parent.Roster.Witnesses()
+		forgeable := step.Link.Kind == chain.Refound || !parent.Live(s.net, now)
+		return len(s.keys.successors[step.Link.Parent]) > 1 || doubts && forgeable
 	})
 }
 
@@ -204,7 +209,9 @@ func (f *Finding) Explain(n *chain.Network, now time.Time) (why, cure, risk stri
 		refound += ", once its key expires at " + expiry
 	}
 	const cutOff = "if the absent are only cut off, the key may fork, and mail with receipts may be lost"
-	few := fmt.Sprintf("%d of those that are up can take the section over", make(quorum.Roster, f.Present()).Quorum())
+	needed := make(quorum.Roster, f.Present()).Quorum()
+	few := fmt.Sprintf("%d of those that are up can take the section over, and %d can fork its key or lose its mail",
+		needed, 2*needed-f.Present())
 	switch f.Cause {
 	case Waiting:
 		return up + ", but some have restarted and wait for the rest", "ends the wait for the absent", cutOff
