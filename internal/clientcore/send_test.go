@@ -62,6 +62,24 @@ func TestAClientThatIsToldToWaitCallsOthersSlowlyAndThenSeldom(t *testing.T) {
 	}
 }
 
+// Those who said to wait may have lost power since, which leaves their calls open.
+func TestAClientThatWasToldToWaitDoesNotWaitLongForASilentMember(t *testing.T) {
+	r := newRig(t, clientcore.Identity{Resend: time.Second}, 1)
+	r.backlog(0, 1)
+	answered := 0
+	for end := r.now.Add(30 * time.Second); r.now.Before(end); r.wait(100 * time.Millisecond) {
+		for ; answered < len(r.offered()); answered++ {
+			r.answer(answered, call.Waiting{})
+		}
+	}
+	for len(r.offered()) == answered {
+		r.wait(100 * time.Millisecond)
+	}
+	if r.wait(8 * time.Second); len(r.offered()) < answered+2 {
+		t.Error("it has called nobody else for 8 s")
+	}
+}
+
 // Those who said to wait before the outage may be dead, and any third of the rest may be silent.
 func TestAClientStartsOverOnceItsSectionsKeyHasExpired(t *testing.T) {
 	r := newRigOf(t, 25, clientcore.Identity{Resend: time.Second}, 1)

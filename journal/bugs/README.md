@@ -12,6 +12,8 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 
 - [K3](K3.md): If over a third of a section's members are lost for good, its mail waits until its key has expired and the anchors' operators have run `lanternet rescue`. What it had recorded can be read meanwhile. If no member survives, mail that was accepted for it waits for ever. (`TestASectionGoesOnThatHasLostTwelveOfTwentyFive`)
 - [RV3](RV3.md): A reader can be served a message that no honest member of its section ever records. If the network is then down for over five hours, old disks make the sender's section forget that message, and an old copy of the sender signs another for its number, the other gets a receipt and that reader cannot take it. (`TestNoRivalOfMailThatWasReadIsPromisedAfterALostDisk`)
+- [OR2](OR2.md): If two clients of one identity are open at once, one lying member or leader can have the first message of one's new stream read before mail of the other's that was accepted earlier and had no receipt yet. Nothing is lost or repeated. (`TestClientsThatAreOpenTogether`)
+- [OR3](OR3.md): After a client's clock has been ahead, and until real time has caught up, a client whose stream is busy can be read before mail for which another had a receipt earlier, though their own clocks agree. Nothing is lost or repeated. (`TestClientsThatAreOpenTogether`)
 
 ## Collapse under overload
 
