@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternet/lanternet/address"
@@ -30,6 +31,7 @@ type queue struct {
 type place struct {
 	errand      *errand
 	destination address.Prefix
+	joined      uint64 // after so many admissions
 	// When its address and its member last had an admission, or else joined the queue.
 	address, member *uint64
 }
@@ -55,7 +57,7 @@ func (q *queue) push(s *send, destination address.Prefix) {
 		q.byMember[s.via] = new(q.admitted)
 	}
 	q.has[s.errand] = true
-	q.places = append(q.places, place{s.errand, destination, q.byAddress[s.address], q.byMember[s.via]})
+	q.places = append(q.places, place{s.errand, destination, q.admitted, q.byAddress[s.address], q.byMember[s.via]})
 }
 
 // pop returns the stream whose turn it is, of those whose destinations take mail, or nil.
@@ -64,7 +66,11 @@ func (q *queue) pop(open func(address.Prefix) bool) *errand {
 		if q.ahead <= 0 {
 			return *a.address < *b.address
 		}
-		return *a.member < *b.member
+		// A member passes over a leader that leaves its oldest call waiting, so that one is overtaken only so often.
+		if a.member == b.member && q.admitted-b.joined >= headStart {
+			return false
+		}
+		return cmp.Or(cmp.Compare(*a.member, *b.member), cmp.Compare(*a.address, *b.address)) < 0
 	}
 	first := -1
 	for i := range q.places {

@@ -107,3 +107,19 @@ func TestAMemberGainsNoTurnsByHavingAddressesForgotten(t *testing.T) {
 		t.Errorf("%d streams went ahead of the other member's", ahead)
 	}
 }
+
+func TestNewcomersOvertakeAMembersOldestCallOnlySoOften(t *testing.T) {
+	var q queue
+	q.join(1, 1, address.Prefix{})
+	q.drain()
+	q.charge(1000)
+	q.ahead = 0
+	oldest := q.join(1, 1, address.Prefix{})
+	for from := range uint64(headStart + 2) {
+		q.join(2+from, 1, address.Prefix{})
+		if q.pop(anywhere) == oldest {
+			return
+		}
+	}
+	t.Error("it is still waiting")
+}
