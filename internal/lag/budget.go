@@ -24,7 +24,7 @@ type Rate struct {
 	Burst        int // that it saves up
 	// Owner marks a budget for work that may have no other owner. It earns under load too.
 	Owner bool
-	// Promised marks one that accepted mail may need, which therefore ignores the section's word.
+	// Promised marks one that accepted mail may need, whose burst and earnings the section's word leaves alone.
 	Promised bool
 }
 
@@ -38,10 +38,12 @@ var (
 	MembersOffers = Rate{Calm: 1, Loaded: 16, Burst: 1, Owner: true}
 	// Takeovers are a member's offers in its turn.
 	Takeovers = Rate{Calm: 6, Loaded: 48, Burst: 2, Owner: true}
+	// Searches are for the members of a destination whose members are known already.
+	Searches = Rate{Calm: 30, Loaded: 120, Burst: 2, Promised: true}
 	// WidePackets has a burst that pays for every width twice.
-	WidePackets = Rate{Calm: 1, Loaded: 10, Burst: 52, Promised: true}
+	WidePackets = Rate{Calm: 1, Loaded: 60, Burst: 52, Promised: true}
 	// WideInVain is for the sections that have left every width unanswered, so that they cannot starve the rest.
-	WideInVain = Rate{Calm: 1, Loaded: 10, Burst: 26, Promised: true}
+	WideInVain = Rate{Calm: 1, Loaded: 60, Burst: 26, Promised: true}
 )
 
 // Budget returns one that has its whole burst.
@@ -54,7 +56,7 @@ func (b *Budget) usedBy(now time.Time) float64 {
 // Interval returns the time between two probes.
 func (b *Budget) Interval(now time.Time) time.Duration {
 	timeouts := b.rate.Calm
-	if b.loaded(now) {
+	if b.gauge.Loaded(now) {
 		timeouts = b.rate.Loaded
 	}
 	return time.Duration(timeouts * float64(b.gauge.Timeout(now)))

@@ -129,16 +129,29 @@ func (o *Outbox) sendOffer(e *errand, p *parcel, to *chain.Contact) {
 	default:
 		o.Relay.Send(recipient, o.label(p), nil, 0, func(*peer.Answer) {})
 	}
-	stale := now.Sub(e.since) > staleAfter*o.Env.Timeout() && now.Sub(listed) > relocateEvery && (!o.Env.Lagging() || !o.onlyLate(e))
-
-	if (len(members) == 0 || stale) && now.Sub(e.located) > relocateEvery {
+	if now.Sub(e.located) <= relocateEvery {
+		return
+	}
+	if len(members) == 0 || o.doubtsListing(e, listed) && o.searches.Take(now, 1) {
 		e.located = now
 		o.Trust.Locate(recipient, func() {
+			if len(members) > 0 {
+				o.searches.Earn(o.Env.Now, 2)
+			}
 			if o.alive(e) && e.held > 0 {
 				o.offer(e, nil)
 			}
 		})
 	}
+}
+
+// doubtsListing reports whether an errand may be stuck because its destination's members have changed since some time.
+func (o *Outbox) doubtsListing(e *errand, listed time.Time) bool {
+	stuck, patience := o.Env.Now.Sub(e.since), staleAfter*o.Env.Timeout()
+	if _, greeted := e.greeter(0); greeted || o.Env.Lagging() {
+		patience = longestLate
+	}
+	return stuck > patience && o.Env.Now.Sub(listed) > relocateEvery
 }
 
 // addressees returns the members of its destination to which an errand is offered now.
