@@ -9,3 +9,5 @@ The simulator passes the stand-in with `vm2` even for a build that fails on real
 3. If two cores pass, do 25 machines of one core drain?
 
 ## The runs
+
+Two cores passed, and one collapsed. So: do rarer searches, or round trips that count as lag with a word that stops everything, let one core drain?
