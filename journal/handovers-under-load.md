@@ -35,7 +35,7 @@ but on the real machines it went on with no `Bequest` in sight. By its timing it
 | After a failed round, a lagging member has the others seal, and asks for no reports. | 600 reports fewer in such a handover, by count. |
 | A sealed leader sends `Close` with its `Prepare`. | One round trip of each later round. |
 | A tick of the pre-copy extends the round without a ballot. After the first round it had sent one to all, four times in *T*. | Not measured. |
-| `Leave`, `Prepare`, `Close`, `Bequest` and a leaver's questions are spaced by `lag.Repeat`. | At most 10 notices in a minute, from 60. `Leave` had been 200 to 360 frames a second, and left the seven largest kinds. |
+| `Leave`, `Prepare`, `Close`, `Bequest` and a leaver's questions are spaced by `load.Repeat`. | At most 10 notices in a minute, from 60. `Leave` had been 200 to 360 frames a second, and left the seven largest kinds. |
 | Sweeps, history, mirrors, reserves' copies, and handovers for joins or one eviction give way under load. | Not measured apart. |
 | One slack, *T* − 1 s, replaces the backoff and the multiples of the lag. Waits grow with failed rounds. | It removes the backoff, `Defer`, `SetBy` and the cap of 5 s. |
 

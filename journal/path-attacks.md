@@ -73,7 +73,7 @@ Most of these holes appear as soon as there are two addresses. The tests are in 
 | 15 | A client | Calls in the same turn in which credit is freed. | It took the credit 20 times in 20, ahead of a call that was held. | Held calls go first. |
 | 16 | A client | Sends 256 copies of a stream's second message, and then the first, which the leader returns. | The calm member served them all, and barred its honest leader at once for the copies. | A send that only goes along with another is not held against the leader. |
 | 17 | A member | Makes up addresses until the queue forgets them, and the members' turns with them. | In the queue alone, 50 of its streams went ahead of another member's (`internal/delivery`). Whether real frames can do that fast enough was not tried. | Members are forgotten separately. |
-| 18 | Nobody | A load ends, and the next round comes a minute later. | The waits of the two rounds before still counted, so the idle section was busy again, and a batch waited 2.3 s (`internal/lag`). | They fade like the other readings. |
+| 18 | Nobody | A load ends, and the next round comes a minute later. | The waits of the two rounds before still counted, so the idle section was busy again, and a batch waited 2.3 s (`internal/load`). | They fade like the other readings. |
 
 With 13 to 16 closed, the simulator's `collapse-flat.json` on two cores delivers 275 messages a second between 50 and 100 s, where it delivered 284. That is one seed.
 

@@ -12,7 +12,7 @@ import (
 	"github.com/lanternet/lanternet/internal/genesis"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/lab/attack"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
@@ -155,7 +155,7 @@ func TestATurnIsNotPutOffByALagThatHasPassed(t *testing.T) {
 		w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
 			return from != holder || !is[*peer.Contents](m)
 		}
-		for holder.waited = 0; w.status(holder).Lag >= lag.Calm; w.run(10 * time.Millisecond) {
+		for holder.waited = 0; w.status(holder).Lag >= load.Calm; w.run(10 * time.Millisecond) {
 			w.send(holder.Key, holder.Key, &peer.Pong{})
 		}
 		if w.run(30 * time.Second); w.status(holder).Counters.Takeovers == 0 {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -14,7 +14,7 @@ import (
 
 // On machines that are swamped everything is late. These tests guard the rule that lateness then makes no more work.
 
-const swamped = 4 * lag.Busy
+const swamped = 4 * load.Busy
 
 func TestASwampedMemberLeavesItsCallsToALateLeaderUntilItHasTimeToSpare(t *testing.T) {
 	t.Parallel()
@@ -92,12 +92,12 @@ func TestALeaderAtItsLeastWindowStillWorksOffABacklog(t *testing.T) {
 	t.Parallel()
 	w := newRealNetwork(t, 1, 1).warm()
 	members := w.nodes[:realSeats]
-	w.runLoaded(w.nodes, 2*lag.Busy, 5*time.Second)
+	w.runLoaded(w.nodes, 2*load.Busy, 5*time.Second)
 	var ids []call.ID
 	for _, n := range members[1:] {
 		ids = append(ids, w.callFrom(1, n, w.runs(20, 1, 1)...)...)
 	}
-	if w.runLoaded(w.nodes, 2*lag.Busy, 100*time.Second); w.passedOver(members) > 0 || having[call.Delivered](w, ids) != len(ids) {
+	if w.runLoaded(w.nodes, 2*load.Busy, 100*time.Second); w.passedOver(members) > 0 || having[call.Delivered](w, ids) != len(ids) {
 		t.Errorf("%d members passed their leader over, and %d of %d calls were served", w.passedOver(members), having[call.Delivered](w, ids), len(ids))
 	}
 }
@@ -107,7 +107,7 @@ func TestOnFullMachinesAQuestionIsLeftForAWhileToTheFirstMemberThatPollsForIt(t 
 	t.Parallel()
 	w := newNetwork(t, 0).warm()
 	members, s := w.nodes[:seats], w.writer(0)
-	w.runStrained(2*lag.Busy, 2*time.Second, members...)
+	w.runStrained(2*load.Busy, 2*time.Second, members...)
 	pollers := map[*node]bool{}
 	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
 		if is[*peer.AskMarks](m) {
@@ -119,12 +119,12 @@ func TestOnFullMachinesAQuestionIsLeftForAWhileToTheFirstMemberThatPollsForIt(t 
 	var last call.ID
 	for _, n := range members {
 		last = w.call(n, request)
-		w.runStrained(2*lag.Busy, timeout, members...)
+		w.runStrained(2*load.Busy, timeout, members...)
 	}
 	if len(pollers) != 1 {
 		t.Errorf("%d members polled for one question", len(pollers))
 	}
-	if w.runStrained(2*lag.Busy, busyTimeout, members...); w.signersOf(last, request) <= 2*seats/3 {
+	if w.runStrained(2*load.Busy, busyTimeout, members...); w.signersOf(last, request) <= 2*seats/3 {
 		t.Errorf("two timeouts later the last call has the words of %d members", w.signersOf(last, request))
 	}
 }
@@ -152,7 +152,7 @@ func TestOnFullMachinesASlowLeaderDoesNotHaveEachMemberReportToEach(t *testing.T
 	t.Parallel()
 	w := newNetwork(t, 0).warm()
 	members, before := w.nodes[:seats], w.status(w.nodes[0]).Ref
-	w.runStrained(2*lag.Busy, 4*time.Second, members...)
+	w.runStrained(2*load.Busy, 4*time.Second, members...)
 	var sealed time.Time
 	closers := map[*node]bool{}
 	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
@@ -165,7 +165,7 @@ func TestOnFullMachinesASlowLeaderDoesNotHaveEachMemberReportToEach(t *testing.T
 	}
 	w.turn(members[seats-1], core.Leave{})
 	for start := w.now; w.status(members[0]).Ref == before && w.now.Sub(start) < time.Minute; {
-		w.runStrained(2*lag.Busy, time.Second, members...)
+		w.runStrained(2*load.Busy, time.Second, members...)
 	}
 	if len(closers) != 1 || w.status(members[0]).Ref == before {
 		t.Errorf("%d members gathered reports, and the key is %v", len(closers), w.status(members[0]).Ref)
@@ -180,14 +180,14 @@ func TestOnFullMachinesMembersCopyEachOtherOnlyForAHeavyDifference(t *testing.T)
 		for nonce := range byte(runs) {
 			c.tell(c.victim, c.holders[1].Key, c.large(9+nonce, heavyRun))
 		}
-		c.runStrained(2*lag.Busy, 2*time.Second, c.nodes...)
+		c.runStrained(2*load.Busy, 2*time.Second, c.nodes...)
 		c.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
 			level, ok := m.(*peer.Level)
 			copying = copying || ok && level.Stage >= peer.Copying
 			return true
 		}
 		c.want()
-		if c.runStrained(2*lag.Busy, time.Minute, c.nodes...); copying != want || !c.handedOver() {
+		if c.runStrained(2*load.Busy, time.Minute, c.nodes...); copying != want || !c.handedOver() {
 			t.Errorf("with %d runs: copying is %v, and the handover %v", runs, copying, c.handedOver())
 		}
 	}
@@ -219,14 +219,14 @@ func TestMembersRememberTheStrainWhileTheirKeyIsSealed(t *testing.T) {
 		sealed = sealed || is[*peer.Report](m)
 		return !is[*peer.Report](m)
 	}
-	w.runStrained(2*lag.Busy, 4*time.Second, members...)
+	w.runStrained(2*load.Busy, 4*time.Second, members...)
 	w.turn(members[seats-1], core.Leave{})
 	for start := w.now; !sealed && w.now.Sub(start) < time.Minute; {
-		w.runStrained(2*lag.Busy, time.Second, members...)
+		w.runStrained(2*load.Busy, time.Second, members...)
 	}
-	w.runStrained(2*lag.Calm, 30*time.Second, members...)
+	w.runStrained(2*load.Calm, 30*time.Second, members...)
 	w.pass, w.delays = nil, func(*node, quorum.PublicKey) []time.Duration { return []time.Duration{5 * time.Second} }
-	if w.runStrained(2*lag.Calm, 2*time.Minute, members...); w.status(members[0]).Ref == before {
+	if w.runStrained(2*load.Calm, 2*time.Minute, members...); w.status(members[0]).Ref == before {
 		t.Error("two minutes later the key is still sealed")
 	}
 }
@@ -236,11 +236,11 @@ func TestALoadedMemberOffersOnlyAFewOutboxesInItsTurn(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1).warm()
 	coordinator, member := w.nodes[0], w.nodes[2]
-	w.runStrained(lag.Busy/3, 2*time.Second, w.nodes[1:seats]...)
+	w.runStrained(load.Busy/3, 2*time.Second, w.nodes[1:seats]...)
 	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool { return parcelIn(m) == nil }
 	w.burst(coordinator, 40, 3)
 	for w.status(member).Counters.Takeovers == 0 && w.status(member).OldestHeld < time.Minute {
-		w.runStrained(lag.Busy/3, timeout, w.nodes[1:seats]...)
+		w.runStrained(load.Busy/3, timeout, w.nodes[1:seats]...)
 	}
 	if got := w.status(member).Counters.Takeovers; got == 0 || got > 12 {
 		t.Errorf("it offered %d of the 40 outboxes that their coordinator was offering too", got)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/call"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 )
 
@@ -44,10 +44,10 @@ func TestACalmMemberOfABusySectionLeavesItsCallsToTheLeader(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1).warm()
 	member, others := w.nodes[3], w.nodes[:3]
-	w.runStrained(2*lag.Busy, 2*time.Second, others...)
+	w.runStrained(2*load.Busy, 2*time.Second, others...)
 	w.stall(peer.Full)
 	ids := w.burst(member, 10, 3)
-	if w.runStrained(2*lag.Busy, 15*time.Second, others...); having[call.Accepted](w, ids) > 0 {
+	if w.runStrained(2*load.Busy, 15*time.Second, others...); having[call.Accepted](w, ids) > 0 {
 		t.Errorf("it served %d calls itself", having[call.Accepted](w, ids))
 	}
 }
@@ -60,7 +60,7 @@ func TestAMemberWhoseProbeMeetsQueuesMakesNoMore(t *testing.T) {
 	w.stall(peer.Blocked)
 	for range 60 {
 		w.post(member)
-		w.runStrained(2*lag.Calm, timeout/2, others...)
+		w.runStrained(2*load.Calm, timeout/2, others...)
 	}
 	if rounds := w.status(member).Counters.Rounds; rounds == 0 || rounds > 10 {
 		t.Errorf("it ran %d rounds in 30 s", rounds)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -43,7 +43,7 @@ func TestABusySectionTellsEachCallOnce(t *testing.T) {
 	calm, s := w.nodes[seats-1], w.writer(0)
 	early, unasked, gone := w.askBusy(calm, 1), w.call(calm, call.Send{Messages: s.write(1, 1)}), w.askBusy(calm, 2)
 	w.turn(calm, core.Call{ID: gone, Request: call.Hangup{}})
-	w.runStrained(2*lag.Busy, 3*mail.BusyPeriod, w.nodes[:seats/3+1]...)
+	w.runStrained(2*load.Busy, 3*mail.BusyPeriod, w.nodes[:seats/3+1]...)
 	late, malformed := w.askBusy(calm, 3), w.call(calm, call.Send{WantsBusy: true})
 	w.turn(calm, core.Disk{Full: true})
 	refused := w.askBusy(calm, 5)
@@ -71,7 +71,7 @@ func TestALeaderCannotKeepBackTheWordThatItsSectionIsBusy(t *testing.T) {
 	w := newNetwork(t, 0).warm()
 	leader := w.status(w.nodes[0]).Leader
 	w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool { return to != leader || !is[*peer.BusyVote](m) }
-	w.runStrained(2*lag.Busy, 2*mail.BusyPeriod, w.nodes...)
+	w.runStrained(2*load.Busy, 2*mail.BusyPeriod, w.nodes...)
 	if len(w.busyWords(w.askBusy(w.nodes[seats-1], 1))) == 0 {
 		t.Error("there is no word")
 	}
@@ -88,11 +88,11 @@ func TestAThirdCannotSayThatItsSectionIsBusy(t *testing.T) {
 		}
 		return true
 	}
-	if w.runStrained(2*lag.Busy, mail.BusyPeriod, w.nodes...); !slices.ContainsFunc(recorded, is[*peer.Busy]) {
+	if w.runStrained(2*load.Busy, mail.BusyPeriod, w.nodes...); !slices.ContainsFunc(recorded, is[*peer.Busy]) {
 		t.Fatal("the real overload made no word")
 	}
 	w.runRelieved(time.Minute, w.nodes...)
-	w.runStrained(2*lag.Busy, 2*mail.BusyPeriod, third...)
+	w.runStrained(2*load.Busy, 2*mail.BusyPeriod, third...)
 	// The third, which really is loaded, repeats what the others said then: as it was, and as if it were new.
 	for _, redated := range []bool{false, true} {
 		for i, m := range slices.Clone(recorded) {

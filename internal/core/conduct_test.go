@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -61,7 +61,7 @@ func TestALeaderThatRecordsNothingIsLeftHereAndNextDoor(t *testing.T) {
 // Its turns wait three seconds, and those of the members just so long that they believe a leader that is late.
 func TestALeaderWithNoCPUToSpareGivesWayToAMemberThatHasSome(t *testing.T) {
 	t.Parallel()
-	for waited, stays := range map[time.Duration]bool{lag.Busy / 2: false, 2 * lag.Busy: true} {
+	for waited, stays := range map[time.Duration]bool{load.Busy / 2: false, 2 * load.Busy: true} {
 		w := newNetwork(t, 1).warm()
 		leader, members := w.nodes[0], w.nodes[1:seats]
 		for range 20 {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -49,7 +49,7 @@ func (w *network) runLoaded(nodes []*node, waited, d time.Duration) {
 // untilAccepted returns how long a call takes to be accepted on full machines, up to five minutes.
 func (w *network) untilAccepted(nodes []*node, id call.ID) (took time.Duration) {
 	for ; !has[call.Accepted](w, id) && took < 5*time.Minute; took += time.Second {
-		w.runLoaded(nodes, 2*lag.Busy, time.Second)
+		w.runLoaded(nodes, 2*load.Busy, time.Second)
 	}
 	return took
 }
@@ -76,9 +76,9 @@ func TestALeaderIsNotBlamedForWhatGoesWithACallThatItHasReturned(t *testing.T) {
 func TestABurstAtTheLeaderKeepsNoOtherHostWaitingAtItsMember(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 0).warm()
-	w.runLoaded(w.nodes, 2*lag.Busy, 5*time.Second)
+	w.runLoaded(w.nodes, 2*load.Busy, 5*time.Second)
 	w.callFrom(1, w.nodes[2], w.runs(60, 50, 0)...)
-	w.runLoaded(w.nodes, 2*lag.Busy, time.Second)
+	w.runLoaded(w.nodes, 2*load.Busy, time.Second)
 	if took := w.untilAccepted(w.nodes, w.callFrom(2, w.nodes[2], w.runs(1, 1, 0)...)[0]); took > 20*time.Second {
 		t.Errorf("the other host's call took %v", took)
 	}
@@ -92,9 +92,9 @@ func TestABurstBehindTheBreakerKeepsNoOtherHostWaitingAtItsMember(t *testing.T) 
 	w.down(1)
 	w.callFrom(1, w.nodes[0], w.runs(1, 100, 3)...)
 	w.run(2 * timeout)
-	w.runLoaded(source, 2*lag.Busy, 5*time.Second)
+	w.runLoaded(source, 2*load.Busy, 5*time.Second)
 	w.callFrom(1, w.nodes[2], w.runs(60, 50, 3)...)
-	w.runLoaded(source, 2*lag.Busy, time.Second)
+	w.runLoaded(source, 2*load.Busy, time.Second)
 	id := w.callFrom(2, w.nodes[2], w.runs(1, 1, 3)...)[0]
 	for _, n := range w.nodes[seats:] {
 		w.start(n)
@@ -150,7 +150,7 @@ func FuzzCredit(f *testing.F) {
 				w.turn(w.nodes[len(w.nodes)-1], core.Leave{})
 				w.turn(w.nodes[len(w.nodes)-2], core.Leave{})
 			case choice < 12:
-				waited = []time.Duration{0, 2 * lag.Calm, 2 * lag.Busy}[random.IntN(3)]
+				waited = []time.Duration{0, 2 * load.Calm, 2 * load.Busy}[random.IntN(3)]
 			case choice < 15 && len(ids) > 0:
 				if id := ids[len(ids)-1-random.IntN(min(len(ids), 10))]; open[id] != nil {
 					w.turn(open[id], core.Call{ID: id, Request: call.Hangup{}})
@@ -234,13 +234,13 @@ func TestTheLagFallsAfterAPauseThoughNoFrameWaitsAtAll(t *testing.T) {
 	}
 	hear(10 * time.Second)
 	hear(10 * time.Second)
-	if got := w.status(n).Lag; got < lag.Busy {
+	if got := w.status(n).Lag; got < load.Busy {
 		t.Fatalf("after the pause the lag is only %v", got)
 	}
 	for range 100 {
 		hear(0)
 	}
-	if got := w.status(n).Lag; got > lag.Calm {
+	if got := w.status(n).Lag; got > load.Calm {
 		t.Errorf("10 s after the pause the lag is %v", got)
 	}
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -29,7 +29,7 @@ func TestCallsThatWereHungUpLeaveRoomAtTheLeader(t *testing.T) {
 		}
 	}
 	w.run(time.Minute)
-	member.waited = 3 * lag.Calm
+	member.waited = 3 * load.Calm
 	for range 100 {
 		w.send(member.Key, member.Key, &peer.Pong{})
 	}

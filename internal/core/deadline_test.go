@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/call"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/quorum"
@@ -15,7 +15,7 @@ import (
 
 const (
 	// A machine whose frames wait notCalm is not loaded. One whose frames wait justLoaded is, but is far from busy.
-	notCalm, justLoaded = 2 * lag.Calm, lag.Busy / 3
+	notCalm, justLoaded = 2 * load.Calm, load.Busy / 3
 	// noWait is for runStrained on machines with time to spare.
 	noWait = time.Microsecond
 )

@@ -6,7 +6,7 @@ import (
 
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -23,14 +23,14 @@ func (w *network) leaders(nodes []*node) int {
 func TestACrowdOnSixteenHostsHoldsUpNoOtherHost(t *testing.T) {
 	t.Parallel()
 	w := newRealNetwork(t, 0, 1).warm()
-	w.runLoaded(w.nodes, 2*lag.Busy, 10*time.Second)
+	w.runLoaded(w.nodes, 2*load.Busy, 10*time.Second)
 	for range 7 {
 		for _, n := range w.nodes {
 			for from := range 16 {
 				w.callFrom(from, n, w.runs(1, 1, 0)...)
 			}
 		}
-		w.runLoaded(w.nodes, 2*lag.Busy, time.Second)
+		w.runLoaded(w.nodes, 2*load.Busy, time.Second)
 	}
 	for i := range 6 {
 		took := w.untilAccepted(w.nodes, w.callFrom(100+i, w.nodes[3+3*i], w.runs(1, 1, 0)...)[0])
@@ -94,11 +94,11 @@ func TestTwoBurstsInAMinuteDriveOutNoHonestLeader(t *testing.T) {
 func TestOneClientsLongRunsHoldUpNoOtherHostOnFullMachines(t *testing.T) {
 	t.Parallel()
 	w := newRealNetwork(t, 0, 1).warm()
-	w.runLoaded(w.nodes, 2*lag.Busy, 10*time.Second)
+	w.runLoaded(w.nodes, 2*load.Busy, 10*time.Second)
 	for _, n := range w.nodes[1:] {
 		w.callFrom(1, n, w.runs(2, 50, 0)...)
 	}
-	w.runLoaded(w.nodes, 2*lag.Busy, time.Second)
+	w.runLoaded(w.nodes, 2*load.Busy, time.Second)
 	if took := w.untilAccepted(w.nodes, w.callFrom(2, w.nodes[20], w.runs(1, 1, 0)...)[0]); took > 20*time.Second {
 		t.Errorf("another host's call took %v", took)
 	}
@@ -112,11 +112,11 @@ func TestALeaderThatDawdlesIsOverruledByAMemberThatIsNotQuiteCalm(t *testing.T) 
 	leader, member := w.nodes[0], w.nodes[2]
 	w.stallLeader(peer.Full)
 	forwards := record[*peer.Forward](w, member)
-	w.runLoaded([]*node{member}, 2*lag.Calm, 10*time.Second)
+	w.runLoaded([]*node{member}, 2*load.Calm, 10*time.Second)
 	var ids []call.ID
 	for i, stalling := 0, w.pass; i < 36; i++ {
 		ids = append(ids, w.callFrom(i, member, w.runs(5, 1, 3)...)...)
-		w.runLoaded([]*node{member}, 2*lag.Calm, 5*time.Second)
+		w.runLoaded([]*node{member}, 2*load.Calm, 5*time.Second)
 		w.pass = nil
 		w.tell(leader, member.Key, (*forwards)[i])
 		w.pass = stalling

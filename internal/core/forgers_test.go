@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
@@ -26,7 +26,7 @@ func TestAMemberThatIsShortOfTimeChecksOnlyTheFirstOfAFellowsForgeries(t *testin
 	t.Parallel()
 	w := newNetwork(t, 2).warm()
 	member, forger, honest := w.nodes[1], w.nodes[2], w.nodes[3]
-	w.runStrained(2*lag.Busy, 2*time.Second, member)
+	w.runStrained(2*load.Busy, 2*time.Second, member)
 	for nonce := range byte(50) {
 		w.tell(member, forger.Key, w.releaseOf(nonce, true))
 	}
@@ -62,7 +62,7 @@ func TestASwampedMemberDoesNotStartToCopyABequestAgainAtEachOffer(t *testing.T) 
 	r.comeBack(true)
 	r.run(time.Minute)
 	heir := r.forgetful[0]
-	r.runStrained(4*lag.Busy, time.Minute, heir)
+	r.runStrained(4*load.Busy, time.Minute, heir)
 	copies, pass := map[uint64]bool{}, r.pass
 	r.cut, r.pass = nil, func(from *node, to quorum.PublicKey, m peer.Message) bool {
 		if fetch, ok := m.(*peer.Fetch); ok && among(r.holders, to) {
@@ -73,7 +73,7 @@ func TestASwampedMemberDoesNotStartToCopyABequestAgainAtEachOffer(t *testing.T) 
 		}
 		return pass(from, to, m)
 	}
-	if r.runStrained(4*lag.Busy, 2*time.Minute, heir); len(copies) == 0 || len(copies) > 2*len(r.holders) {
+	if r.runStrained(4*load.Busy, 2*time.Minute, heir); len(copies) == 0 || len(copies) > 2*len(r.holders) {
 		t.Errorf("it has started %d copies in two minutes", len(copies))
 	}
 	r.pass = pass

@@ -6,7 +6,7 @@ import (
 
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -50,12 +50,12 @@ func TestBusyMembersTakeTurnsAtOverrulingTheirLeader(t *testing.T) {
 	w := newRealNetwork(t, 0, 1)
 	members := w.nodes[1:]
 	w.stall(peer.Full)
-	w.runLoaded(members, 2*lag.Busy, 2*time.Second)
+	w.runLoaded(members, 2*load.Busy, 2*time.Second)
 	var ids []call.ID
 	for _, member := range members {
 		ids = append(ids, w.post(member))
 	}
-	w.runLoaded(members, 2*lag.Busy, 40*time.Second)
+	w.runLoaded(members, 2*load.Busy, 40*time.Second)
 	served := having[call.Accepted](w, ids)
 	if served < 2 {
 		t.Errorf("only %d calls were served", served)

@@ -10,7 +10,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/genesis"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -82,9 +82,9 @@ func TestStrainedMembersReportOnlyToLeaders(t *testing.T) {
 		}
 		return !is[*peer.Report](m) || to != first.Key
 	}
-	w.runStrained(2*lag.Busy, 4*time.Second, members...)
+	w.runStrained(2*load.Busy, 4*time.Second, members...)
 	w.turn(members[seats-1], core.Leave{})
-	if w.runStrained(2*lag.Busy, 2*time.Minute, members[:seats-1]...); w.status(members[0]).Ref == before {
+	if w.runStrained(2*load.Busy, 2*time.Minute, members[:seats-1]...); w.status(members[0]).Ref == before {
 		t.Fatal("there is no handover")
 	}
 	if len(asked) > 3 {
@@ -111,7 +111,7 @@ func TestTheFramesOfAHandover(t *testing.T) {
 	for name, c := range map[string]struct {
 		wait time.Duration
 		most int
-	}{"Calm": {0, 1800}, "Strained": {lag.Busy, 1250}} {
+	}{"Calm": {0, 1800}, "Strained": {load.Busy, 1250}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newFullSection(t, size)
@@ -161,7 +161,7 @@ func TestAStrainedReserveRestsBetweenTheAnswersOfItsCopy(t *testing.T) {
 		}
 		return true
 	}
-	if w.runStrained(lag.Busy, time.Minute, reserve); w.box(reserve, mail.Inbox, &s).Held() != 40 {
+	if w.runStrained(load.Busy, time.Minute, reserve); w.box(reserve, mail.Inbox, &s).Held() != 40 {
 		t.Fatal("the reserve lacks the mail")
 	}
 	if pages[1].Sub(pages[0]) < timeout {

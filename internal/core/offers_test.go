@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -63,7 +63,7 @@ func TestTheTurnsOfAnyNineHoldersReachOverAThirdOfTheDestinationInOneLap(t *test
 func TestACoordinatorOffersToNoMemberTwiceBeforeItHasTriedThemAll(t *testing.T) {
 	t.Parallel()
 	w := newRealNetwork(t, 1, 1)
-	coordinator, waited := w.nodes[0], lag.Calm+100*time.Millisecond
+	coordinator, waited := w.nodes[0], load.Calm+100*time.Millisecond
 	w.runStrained(waited, 10*time.Second, coordinator)
 	offered := w.offersLost()
 	w.post(coordinator)

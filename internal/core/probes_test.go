@@ -6,7 +6,7 @@ import (
 
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -133,7 +133,7 @@ func TestMembersStandInAgainSoonAfterTheirSectionWasBusy(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1).warm()
 	members := w.nodes[:seats]
-	w.runStrained(2*lag.Busy, 5*time.Second, members...)
+	w.runStrained(2*load.Busy, 5*time.Second, members...)
 	w.runRelieved(45*time.Second, members...)
 	w.stall(peer.Full)
 	id := w.post(members[3])

@@ -8,7 +8,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -19,7 +19,7 @@ import (
 func strainedAndStale(t *testing.T) (w *network, stale []*node, far chain.Trusted) {
 	w = newRealNetwork(t, 2, 40, every(4 * realSeats)[3*realSeats:]...)
 	stale, key := w.nodes[3*realSeats:], w.genesis.Sections[0].Key
-	w.runStrained(2*lag.Busy, 2*time.Second, stale...)
+	w.runStrained(2*load.Busy, 2*time.Second, stale...)
 	return w, stale, chain.Trusted{Key: key, Ref: key.Ref(w.Network)}
 }
 
@@ -57,7 +57,7 @@ func TestASectionOnFullMachinesFetchesALongChainOnce(t *testing.T) {
 		return pass(from, to, m)
 	}
 	w.askTable(stale)
-	if w.runStrained(2*lag.Busy, 2*time.Second, stale...); len(routed) != 1 || len(petitioners) != 1 {
+	if w.runStrained(2*load.Busy, 2*time.Second, stale...); len(routed) != 1 || len(petitioners) != 1 {
 		t.Errorf("the chain was asked for %d times, and its certificate by %d members", len(routed), len(petitioners))
 	}
 	if slices.ContainsFunc(stale, func(n *node) bool { return !w.reopen(n).Table.Holds(far.Entry()) }) {
@@ -76,7 +76,7 @@ func TestASilentThirdCannotKeepASectionOnFullMachinesFromCertifyingAKey(t *testi
 	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
 		return !is[*peer.VouchVote](m) || slices.Contains(honest, from)
 	}
-	for start := w.now; !w.reopen(stale[0]).Table.Holds(far.Entry()); w.runStrained(2*lag.Busy, 8*time.Second, stale...) {
+	for start := w.now; !w.reopen(stale[0]).Table.Holds(far.Entry()); w.runStrained(2*load.Busy, 8*time.Second, stale...) {
 		if w.askTable(honest); w.now.Sub(start) > 90*time.Second {
 			t.Fatal("the section still lacks the key")
 		}
@@ -102,7 +102,7 @@ func TestHostileScoutsCannotKeepAChainFromTheirSection(t *testing.T) {
 			}
 			return false
 		}
-		for start := w.now; !w.reopen(stale[0]).Table.Holds(far.Entry()); w.runStrained(2*lag.Busy, 8*time.Second, stale...) {
+		for start := w.now; !w.reopen(stale[0]).Table.Holds(far.Entry()); w.runStrained(2*load.Busy, 8*time.Second, stale...) {
 			if w.askTable(stale[:1]); w.now.Sub(start) > 3*time.Minute {
 				t.Fatalf("with scouts that lie (%v), the section still lacks the key", lies)
 			}
@@ -131,7 +131,7 @@ func TestASectionOnFullMachinesAsksOnceForADestinationsMembers(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 2).warm()
 	members, offerers := w.nodes[:seats], map[*node]bool{}
-	w.runStrained(2*lag.Busy, 2*time.Second, members...)
+	w.runStrained(2*load.Busy, 2*time.Second, members...)
 	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
 		if isOffer(m) && among(w.nodes[3*seats:], to) && slices.Contains(members, from) {
 			offerers[from] = true
@@ -142,7 +142,7 @@ func TestASectionOnFullMachinesAsksOnceForADestinationsMembers(t *testing.T) {
 	for _, n := range members {
 		w.post(n)
 	}
-	if w.runStrained(2*lag.Busy, time.Minute, members...); len(offerers) < seats || len(routed) > 1 {
+	if w.runStrained(2*load.Busy, time.Minute, members...); len(offerers) < seats || len(routed) > 1 {
 		t.Errorf("%d members have found the destination's, with %d questions", len(offerers), len(routed))
 	}
 }
@@ -164,11 +164,11 @@ func TestOnAFullMachineOnlyTheFourthAttemptGoesWide(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 2).warm()
 	n, dark := w.nodes[1], w.nodes[3*seats:]
-	w.runStrained(2*lag.Busy, 2*time.Second, n)
+	w.runStrained(2*load.Busy, 2*time.Second, n)
 	stop(dark)
 	routed := w.routedQuestions([]*node{n})
 	w.call(n, call.Prove{Address: dark[0].Address})
-	w.runStrained(2*lag.Busy, 2*time.Minute, n)
+	w.runStrained(2*load.Busy, 2*time.Minute, n)
 	var wide []int
 	for _, attempt := range routed {
 		if attempt > 0 {

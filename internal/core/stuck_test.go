@@ -11,7 +11,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/genesis"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
@@ -198,7 +198,7 @@ func TestALeaderThatSaysCrowdedCannotRefuseAllMail(t *testing.T) {
 			var ids []call.ID
 			for second := range 300 {
 				for _, n := range w.nodes[1:seats] {
-					n.waited = 2 * lag.Calm
+					n.waited = 2 * load.Calm
 					for range 40 {
 						w.send(n.Key, n.Key, &peer.Pong{})
 					}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -63,7 +63,7 @@ func (w *network) down(section int) {
 
 // runBusy runs the network while a node's machine is overloaded.
 func (w *network) runBusy(n *node, d time.Duration) {
-	n.waited = 2 * lag.Busy
+	n.waited = 2 * load.Busy
 	for end := w.now.Add(d); w.now.Before(end); w.run(min(end.Sub(w.now), timeout/2)) {
 		for range 20 {
 			w.send(n.Key, n.Key, &peer.Pong{})

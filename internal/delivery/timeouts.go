@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/env"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 )
 
 // OnTheSecond sets a timer so that the node wakes once for all that wait.
@@ -15,5 +15,5 @@ func (d *Member) OnTheSecond(timer *env.Timer, run func()) {
 // Deferring is how long to leave some work to the member that should be doing it. On
 // busy machines that one is more likely slow than gone, and to do its work again costs most.
 func (d *Member) Deferring(calm time.Duration) time.Duration {
-	return calm + 4*lag.Stretch(d.Env.Peak())
+	return calm + 4*load.Stretch(d.Env.Peak())
 }

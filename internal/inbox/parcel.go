@@ -94,7 +94,7 @@ func (in *Inbox) Parcel(packet *relay.Arrival, m *peer.Parcel) {
 
 // standIn asks for an offer that was left to the leader, unless its round would have to wait long for leave.
 func (in *Inbox) standIn(a *arrival) {
-	if a.Accepted || in.Rounds.MayProbe() || !in.Env.Strained() {
+	if a.Accepted || in.Rounds.MayProbe() || !in.Env.Loaded() {
 		in.greet(a)
 	}
 }

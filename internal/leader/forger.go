@@ -3,7 +3,7 @@ package leader
 import (
 	"time"
 
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -38,7 +38,7 @@ func (h *health) forges(now time.Time) bool { return now.Sub(h.forged) < forgerF
 func (l *Leaders) Ignores(from quorum.PublicKey, m peer.Message) bool {
 	switch m.(type) {
 	case *peer.Propose, *peer.Release, *peer.Accepted, *peer.Delivered, *peer.AskVouch, *peer.Vouched, *peer.AskEntries, *peer.Forked:
-		return l.forger(from) && l.env.Peak() > lag.Calm
+		return l.forger(from) && l.env.Peak() > load.Calm
 	}
 	return false
 }

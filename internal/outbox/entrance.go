@@ -106,7 +106,7 @@ func (o *Outbox) admit() {
 	}
 	_, serving := o.Atlas.Serving()
 	leads := len(o.line.places) > 0 && o.Leaders.Leads()
-	if len(o.line.places) > 0 && !leads && o.loaded() {
+	if len(o.line.places) > 0 && !leads && o.Env.Loaded() {
 		o.abdicate()
 		o.forwardHeld()
 	}

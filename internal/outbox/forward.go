@@ -9,7 +9,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/delivery"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
@@ -48,7 +48,7 @@ func (o *Outbox) route(s *send) {
 
 // forwardHeld passes on what there is credit for, in turns by IP address.
 func (o *Outbox) forwardHeld() {
-	o.credit.strain(o.Env.Strained())
+	o.credit.strain(o.Env.Loaded())
 	for o.credit.freed && o.credit.left() {
 		e := o.credit.held.pop(o.credit.allows)
 		if e == nil {
@@ -98,7 +98,7 @@ func (o *Outbox) forward(s *send) {
 // shareTrial gives the other members a send that a leader under suspicion is slow to take. Clients may call only
 // a few of them, and the rest take nobody's word. So, as in PBFT, each passes it to the leader, and sees for itself.
 func (o *Outbox) shareTrial(s *send) {
-	if o.loaded() || s.delay == peer.Blocked || !o.Untroubled(s.passed) || !o.Leaders.Tries(o.Env.Self.Key) {
+	if o.Env.Loaded() || s.delay == peer.Blocked || !o.Untroubled(s.passed) || !o.Leaders.Tries(o.Env.Self.Key) {
 		return
 	}
 	fellows := slices.DeleteFunc(slices.Clone(o.Atlas.Own().Members), func(node chain.Node) bool { return node.Key == s.leader })
@@ -108,7 +108,7 @@ func (o *Outbox) shareTrial(s *send) {
 // forwardAgain takes a send from a former leader to the present one. On full machines it waits for
 // credit anew. A leader that was given every member's backlog at once would be late in its turn, and be left too.
 func (o *Outbox) forwardAgain(s *send) {
-	if !o.Env.Strained() || o.Leaders.Leads() || s.forwards == maxForwards {
+	if !o.Env.Loaded() || o.Leaders.Leads() || s.forwards == maxForwards {
 		o.forward(s)
 		return
 	}
@@ -143,12 +143,10 @@ func (o *Outbox) abdicate() {
 	})
 }
 
-func (o *Outbox) loaded() bool { return o.Env.Strained() }
-
 // slow reports whether a client would take this node for silent before its messages could be accepted.
 func (o *Outbox) slow() bool {
 	_, serving := o.Atlas.Serving()
-	return !serving || o.Rounds.Stalled() || lag.Stretch(o.Env.Lag()) > lag.Timeout(0)/4
+	return !serving || o.Rounds.Stalled() || load.Stretch(o.Env.Lag()) > load.Timeout(0)/4
 }
 
 // Forward takes a call that a member has passed on. It has checked the signatures, and this node will when their turn comes.
@@ -164,7 +162,7 @@ func (o *Outbox) Forward(from quorum.PublicKey, m *peer.Forward) {
 		}
 	}
 	trial := m.Purpose == peer.Trial
-	if trial && (!o.Fellow(from) || o.loaded() || delivery.SizeOf(m.Messages) > delivery.WeightBytes || o.consecutive(m.Messages) != nil || !o.Leaders.Tries(from)) {
+	if trial && (!o.Fellow(from) || o.Env.Loaded() || delivery.SizeOf(m.Messages) > delivery.WeightBytes || o.consecutive(m.Messages) != nil || !o.Leaders.Tries(from)) {
 		return
 	}
 	if !o.Fellow(from) || waiting >= maxForwarded || o.consecutive(m.Messages) != nil {
@@ -191,7 +189,7 @@ func (o *Outbox) Deferred(from quorum.PublicKey, m *peer.Deferred) {
 		case s.state != forwarded || s.leader != from || s.last != m.Number:
 		case o.outranks(m.Top, s):
 			o.refuse(s, mail.ErrOutranked)
-		case m.Delay == peer.Crowded && o.loaded() && len(o.credit.open) > leastCredit:
+		case m.Delay == peer.Crowded && o.Env.Loaded() && len(o.credit.open) > leastCredit:
 			o.credit.narrow()
 			s.forwards--
 			o.holdAgain(s)
@@ -199,7 +197,7 @@ func (o *Outbox) Deferred(from quorum.PublicKey, m *peer.Deferred) {
 			s.leader = quorum.PublicKey{}
 			o.enqueue(s)
 		default:
-			if m.Delay != peer.Slow && o.loaded() {
+			if m.Delay != peer.Slow && o.Env.Loaded() {
 				o.credit.narrow()
 			}
 			if m.Delay == peer.Blocked {
@@ -227,12 +225,12 @@ func (o *Outbox) unanswered(s *send) {
 	}
 	if o.Paused() || !o.Leaders.Leads() && !o.overrules(s) {
 		// On the second, so that the node wakes once for all that wait.
-		next := o.Env.Now.Add(o.Env.Timeout()).Truncate(lag.Timeout(0))
+		next := o.Env.Now.Add(o.Env.Timeout()).Truncate(load.Timeout(0))
 		o.Env.Set(&s.timer, next.Sub(o.Env.Now), func() { o.unanswered(s) })
 		return
 	}
 	s.led = !s.remote() && o.Leaders.Leads()
-	s.overruled, s.starved = true, o.loaded() && o.credit.stuck(o.Env.Now, s) >= patience
+	s.overruled, s.starved = true, o.Env.Loaded() && o.credit.stuck(o.Env.Now, s) >= patience
 	o.enqueue(s)
 	o.admit() // so that the next to be overruled sees the room that is left
 }
@@ -242,7 +240,7 @@ func (o *Outbox) overrules(s *send) bool {
 	switch {
 	case !o.Rounds.MayProbe() || !o.window.open() || o.blocked(s.errand, false):
 		return false
-	case o.loaded(): // however full a leader is, it owes each member its turn
+	case o.Env.Loaded(): // however full a leader is, it owes each member its turn
 		return o.window.inFlight == 0 && o.credit.stuck(o.Env.Now, s) >= patience
 	}
 	return true
@@ -308,12 +306,12 @@ func (o *Outbox) earlyTurn(s *send) {
 // That the leader was late is only a fault, since a client can bring it about for a moment.
 func (o *Outbox) blame(s *send) {
 	served := o.Leaders.ServedSince(s.leader, s.passed)
-	ignored := !s.deferred && !served && o.Env.Peak() <= lag.Calm && !o.Book.Throttle.Imposed()
+	ignored := !s.deferred && !served && o.Env.Peak() <= load.Calm && !o.Book.Throttle.Imposed()
 	if s.overruled && s.leader != (quorum.PublicKey{}) {
 		if ignored || s.starved {
 			o.Leaders.Failed(s.leader)
 			o.Rounds.LeaderFailed()
-		} else if s.delay != peer.Blocked && s.plain && !o.loaded() && o.Untroubled(s.passed) {
+		} else if s.delay != peer.Blocked && s.plain && !o.Env.Loaded() && o.Untroubled(s.passed) {
 			o.Leaders.Faulted(s.leader, s.passed)
 		}
 	}
@@ -321,7 +319,7 @@ func (o *Outbox) blame(s *send) {
 
 // timeAcceptance judges the leader by a send that it has had accepted, if nothing else can have held that up.
 func (o *Outbox) timeAcceptance(s *send) {
-	if s.plain && s.state == forwarded && !s.deferred && !o.loaded() && o.Untroubled(s.passed) {
+	if s.plain && s.state == forwarded && !s.deferred && !o.Env.Loaded() && o.Untroubled(s.passed) {
 		o.Leaders.Accepted(s.leader, s.passed)
 	}
 }
@@ -329,7 +327,7 @@ func (o *Outbox) timeAcceptance(s *send) {
 // endTrial judges the leader by a trial that has its receipt, since the member that shared it serves it before this one would.
 func (o *Outbox) endTrial(s *send) {
 	left := s.trial && s.plain && s.state < accepted && s.leader != quorum.PublicKey{} && s.delay != peer.Blocked
-	if left && !o.loaded() && o.Untroubled(s.passed) && o.Leaders.Late(s.leader, s.passed) {
+	if left && !o.Env.Loaded() && o.Untroubled(s.passed) && o.Leaders.Late(s.leader, s.passed) {
 		o.Leaders.Faulted(s.leader, s.passed)
 	}
 }
@@ -341,7 +339,7 @@ func (o *Outbox) noteCarrier(leader quorum.PublicKey, e *errand, given time.Time
 		return
 	}
 	// What has taken longer than any wait for a leader has met an outage.
-	if byLeader || o.Env.Now.Sub(given) < patience && !o.Env.Strained() && o.Untroubled(given) {
+	if byLeader || o.Env.Now.Sub(given) < patience && !o.Env.Loaded() && o.Untroubled(given) {
 		o.Leaders.Carried(leader, given, destination, byLeader)
 	}
 }

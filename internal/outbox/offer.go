@@ -7,7 +7,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/delivery"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/round"
 	"github.com/lanternet/lanternet/mail"
@@ -181,7 +181,7 @@ func facing(members []chain.Node, seat, seats int) []chain.Node {
 // untried returns a member that has not had this node's offer of an errand yet, or else starts again. It goes
 // by the clock, so that all of a node's offers to a section share a connection, and a round there.
 func (o *Outbox) untried(e *errand, members []chain.Node) chain.Contact {
-	turn := uint64(o.Env.Now.UnixNano()/int64(lag.Timeout(0)))*primeStride + uint64(o.Env.Self.Key[0])
+	turn := uint64(o.Env.Now.UnixNano()/int64(load.Timeout(0)))*primeStride + uint64(o.Env.Self.Key[0])
 	if e.tried.Len() >= len(members) {
 		e.tried = 0
 	}

@@ -24,7 +24,7 @@ import (
 
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/delivery"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -41,7 +41,7 @@ type Outbox struct {
 	parcels     map[uint64]*parcel // by token
 	forks       []stream.Slot      // outboxes whose bodies can never be delivered
 	retransmits retransmits
-	searches    lag.Budget
+	searches    load.Budget
 	credit      credit
 
 	hosts hosts
@@ -53,7 +53,7 @@ type Outbox struct {
 func New(member *delivery.Member) *Outbox {
 	return &Outbox{
 		Member: member, entrance: newEntrance(), credit: newCredit(), hosts: newHosts(),
-		searches:    member.Env.Gauge.Budget(lag.Searches),
+		searches:    member.Env.Gauge.Budget(load.Searches),
 		turns:       newTurns(&member.Env.Gauge),
 		retransmits: newRetransmits(&member.Env.Gauge),
 		sends:       map[call.ID]*send{}, errands: map[stream.Slot]*errand{}, parcels: map[uint64]*parcel{},

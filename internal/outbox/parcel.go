@@ -163,7 +163,7 @@ func (o *Outbox) within(entry *stream.Entry, size int) mail.Position {
 // was only late. A loaded member takes that to be so of another's attempt if the destination had the messages.
 func (o *Outbox) earnings(p *parcel) (earned int) {
 	lacked := slices.ContainsFunc(p.greetings, func(g greeting) bool { return g.after < p.number })
-	if !p.offer || p.errand.state == watched && o.loaded() && !lacked {
+	if !p.offer || p.errand.state == watched && o.Env.Loaded() && !lacked {
 		return 0
 	}
 	for _, other := range p.errand.parcels {

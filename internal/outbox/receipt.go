@@ -31,7 +31,7 @@ func (o *Outbox) Receipted(from quorum.PublicKey, m *peer.Receipt) {
 			return
 		}
 		// The others are told at once if each would offer it in its turn, or if they should refuse mail.
-		urgent, needed := (e.kept || e.state == watched) && !o.loaded() || o.warns(receipt), o.earnings(p)
+		urgent, needed := (e.kept || e.state == watched) && !o.Env.Loaded() || o.warns(receipt), o.earnings(p)
 		sends, healthy, takenOver := slices.Clone(e.sends), e.state != overdue && !m.Busy, e.state == watched
 		if len(m.Path) > 0 {
 			m.Path[0].Took = o.Env.Now.Sub(e.since)
@@ -58,7 +58,7 @@ func (o *Outbox) Receipted(from quorum.PublicKey, m *peer.Receipt) {
 				o.noteCarrier(s.leader, e, s.passed, false)
 			}
 		}
-		if needed > 0 && !o.loaded() {
+		if needed > 0 && !o.Env.Loaded() {
 			o.Leaders.Recorded(from)
 		}
 		switch { // what could not go with it follows to the same node

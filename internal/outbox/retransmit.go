@@ -8,7 +8,7 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/env"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -23,15 +23,15 @@ const offerGain = 3
 // retransmits is a coordinator's work for the errands that are overdue.
 type retransmits struct {
 	errands            []*errand // some may no longer be overdue
-	leading, following lag.Budget
+	leading, following load.Budget
 	// offered says when each destination was last made an offer, unless it has given a receipt since.
 	offered map[address.Prefix]time.Time
 	timer   env.Timer
 }
 
-func newRetransmits(g *lag.Gauge) retransmits {
+func newRetransmits(g *load.Gauge) retransmits {
 	return retransmits{
-		leading: g.Budget(lag.LeadersOffers), following: g.Budget(lag.MembersOffers),
+		leading: g.Budget(load.LeadersOffers), following: g.Budget(load.MembersOffers),
 		offered: map[address.Prefix]time.Time{},
 	}
 }
@@ -134,7 +134,7 @@ func (o *Outbox) retransmit() {
 }
 
 // offers returns the budget for offers of the mail that this node owns. Only one member at a time has the large one.
-func (o *Outbox) offers() *lag.Budget {
+func (o *Outbox) offers() *load.Budget {
 	if o.Leaders.Leads() {
 		return &o.retransmits.leading
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/allowance"
 	"github.com/lanternet/lanternet/internal/env"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -36,15 +36,15 @@ const (
 type turns struct {
 	nextTurn  env.Timer
 	step      time.Duration // from one member's turn to the next, when that timer was set
-	takeovers lag.Budget
+	takeovers load.Budget
 	probed    map[kind]bool           // in this turn
 	reached   map[address.Prefix]bool // by offers, since it last made any
 	more      env.Timer
 	relayed   bool // it has sent a large outbox by the relays in this turn
 }
 
-func newTurns(g *lag.Gauge) turns {
-	return turns{takeovers: g.Budget(lag.Takeovers), probed: map[kind]bool{}, reached: map[address.Prefix]bool{}}
+func newTurns(g *load.Gauge) turns {
+	return turns{takeovers: g.Budget(load.Takeovers), probed: map[kind]bool{}, reached: map[address.Prefix]bool{}}
 }
 
 // kind is the outboxes that one account has brought for one destination.
@@ -120,7 +120,7 @@ func (o *Outbox) takeOver() {
 func (o *Outbox) owes(e *errand, k kind) bool {
 	switch {
 	case !e.kept:
-		return !o.probed[k] && !o.loaded()
+		return !o.probed[k] && !o.Env.Loaded()
 	case o.Env.Lagging():
 		return !o.probed[k] && len(o.probed) < loadedProbes
 	}
@@ -201,4 +201,6 @@ func interleave[K comparable](errands []*errand, kindOf func(*errand) K) {
 }
 
 // onlyLate reports whether load explains why an errand has no receipt.
-func (o *Outbox) onlyLate(e *errand) bool { return o.loaded() && o.Env.Now.Sub(e.since) < longestLate }
+func (o *Outbox) onlyLate(e *errand) bool {
+	return o.Env.Loaded() && o.Env.Now.Sub(e.since) < longestLate
+}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/address"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 )
 
 // Two limits bound the mail that a coordinator holds without a receipt, and so all the work that it can cause.
@@ -43,10 +43,10 @@ func (w *window) open() bool { return float64(w.inFlight) < w.size }
 func (w *window) receipted(now time.Time, late, took time.Duration, weight int) {
 	step := float64(weight) / windowStep
 	switch {
-	case late > lag.Busy && took > longestFlight:
+	case late > load.Busy && took > longestFlight:
 		w.size = max(w.size-step, leastWindow)
-	case now.Sub(w.fullAt) > lag.Timeout(late):
-	case late > lag.Calm:
+	case now.Sub(w.fullAt) > load.Timeout(late):
+	case late > load.Calm:
 		w.size = min(w.size+step, mostWindow)
 	default:
 		w.size = min(w.size+float64(weight), mostWindow)

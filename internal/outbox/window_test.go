@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/address"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 )
 
 // section returns one of the prefixes of some length, up to 8, in tree order.
@@ -22,13 +22,13 @@ func TestReceiptsMoveTheWindow(t *testing.T) {
 		want           float64
 	}{
 		"calm and full":          {0, 0, 40, 140},
-		"loaded and full":        {lag.Busy, 0, 40, 110},
+		"loaded and full":        {load.Busy, 0, 40, 110},
 		"calm and not full":      {0, 2 * time.Second, 40, 100},
-		"busy and full":          {lag.Busy + 1, 0, 40, 90},
-		"busy and not full":      {lag.Busy + 1, time.Hour, 40, 90},
-		"busy for a long time":   {lag.Busy + 1, 0, 10_000, leastWindow},
+		"busy and full":          {load.Busy + 1, 0, 40, 90},
+		"busy and not full":      {load.Busy + 1, time.Hour, 40, 90},
+		"busy for a long time":   {load.Busy + 1, 0, 10_000, leastWindow},
 		"calm for a long time":   {0, 0, 100_000, mostWindow},
-		"loaded for a long time": {lag.Busy, 0, 100_000, mostWindow},
+		"loaded for a long time": {load.Busy, 0, 100_000, mostWindow},
 	} {
 		w := window{size: 100, fullAt: now.Add(-c.sinceFull)}
 		for range c.receipts {
@@ -129,7 +129,7 @@ func TestADeadSectionBlocksNoOtherAtAnyDepth(t *testing.T) {
 func TestABusySectionWidensItsWindowWhileMailIsNotLongOnItsWay(t *testing.T) {
 	now := time.Unix(1000, 0)
 	w := window{size: 100, fullAt: now}
-	if w.receipted(now, 2*lag.Busy, longestFlight, 40); w.size != 110 {
+	if w.receipted(now, 2*load.Busy, longestFlight, 40); w.size != 110 {
 		t.Errorf("the window went from 100 to %v", w.size)
 	}
 }

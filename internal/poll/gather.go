@@ -8,7 +8,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/delivery"
 	"github.com/lanternet/lanternet/internal/env"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/mailbox"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/quota"
@@ -158,7 +158,7 @@ func (ps *Polls) Flush() {
 			return
 		}
 		due := ps.latest.Add(ps.pollGap())
-		if (len(ps.waiting) < maxQuestions || ps.Env.Strained()) && due.After(ps.Env.Now) && !ps.latest.After(ps.Env.Now) {
+		if (len(ps.waiting) < maxQuestions || ps.Env.Loaded()) && due.After(ps.Env.Now) && !ps.latest.After(ps.Env.Now) {
 			ps.Env.Set(&ps.spacing, min(due.Sub(ps.Env.Now), ps.Env.Timeout()), func() {}) // the turn ends in another Flush
 			return
 		}
@@ -174,7 +174,7 @@ func (ps *Polls) Flush() {
 // overhear notes a question that another member has put. A client that waits gives it to over a third of
 // them, and all would poll for it. So on a full machine it is left to the first for a while, whose answer ends the other calls.
 func (ps *Polls) overhear(asked quorum.Hash) {
-	if _, known := ps.overheard[asked]; !known && len(ps.overheard) < maxOverheard && ps.Env.Strained() {
+	if _, known := ps.overheard[asked]; !known && len(ps.overheard) < maxOverheard && ps.Env.Loaded() {
 		ps.overheard[asked] = ps.Env.Now
 	}
 }
@@ -182,8 +182,8 @@ func (ps *Polls) overhear(asked quorum.Hash) {
 // pollGap returns how far apart this member's polls are. Impatient clients spread their questions
 // over all the members, so on full machines those that poll share one pace, and do not each have their own.
 func (ps *Polls) pollGap() time.Duration {
-	gap := lag.Stretch(ps.Env.Peak()) / pollShare
-	if ps.Env.Strained() {
+	gap := load.Stretch(ps.Env.Peak()) / pollShare
+	if ps.Env.Loaded() {
 		gap *= time.Duration(1 + len(ps.pollers))
 	}
 	return gap
@@ -232,7 +232,7 @@ func (ps *Polls) pollOverdue(p *poll) {
 	ps.Env.Set(&p.timer, ps.Env.Timeout(), func() { ps.pollOverdue(p) })
 	ps.answerPoll(p)
 	// Under load each repeat waits as long again as the poll has.
-	due := !ps.Env.Strained() || p.timeouts&(p.timeouts-1) == 0
+	due := !ps.Env.Loaded() || p.timeouts&(p.timeouts-1) == 0
 	if p.left > 0 && p.signed < p.roster.Quorum() && due {
 		ps.Env.SendAll(slices.DeleteFunc(slices.Clone(p.members), func(n chain.Node) bool { return p.heard.Has(p.roster.Seat(n.Key)) }), p.ask)
 	}

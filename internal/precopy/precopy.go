@@ -27,7 +27,7 @@ import (
 	"github.com/lanternet/lanternet/internal/allowance"
 	"github.com/lanternet/lanternet/internal/atlas"
 	"github.com/lanternet/lanternet/internal/env"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/repair"
 	"github.com/lanternet/lanternet/quorum"
@@ -265,7 +265,7 @@ func (p *Precopy) measure() bool {
 
 // compare is all that an ordinary handover needs: members that are near one snapshot are near each other.
 func (p *Precopy) compare() {
-	if due := p.ticked && p.ticks%patientTicks == 0; p.late && p.env.Strained() && !due {
+	if due := p.ticked && p.ticks%patientTicks == 0; p.late && p.env.Loaded() && !due {
 		return
 	}
 	if p.ticks < patientTicks && p.measure() {
@@ -290,14 +290,14 @@ func (p *Precopy) compare() {
 	}
 	p.openIf(func(f *fellow) bool {
 		straggles := !f.heard && p.ticks >= stragglerTicks
-		return f.Stage == peer.Near || straggles || f.Open && p.env.Strained()
+		return f.Stage == peer.Near || straggles || f.Open && p.env.Loaded()
 	})
 }
 
 // onlyLate reports whether to do without the copying. On full machines members always differ by what is on its way,
 // and for each to copy each takes far longer than for a leader to gather their reports. So it must be worth that.
 func (p *Precopy) onlyLate() bool {
-	return p.env.Strained() && p.mend.Weight() <= heavy && (p.snapshot == nil || p.excess(*p.snapshot, heavy) <= heavy)
+	return p.env.Loaded() && p.mend.Weight() <= heavy && (p.snapshot == nil || p.excess(*p.snapshot, heavy) <= heavy)
 }
 
 // openIf lets the member ask to close if something is true of all who are present.
@@ -355,7 +355,7 @@ func (p *Precopy) enter(next phase) {
 
 func (p *Precopy) tickEvery() time.Duration {
 	// The others wait for this member's request to close, so its own starvation is no reason to hold that back for longer than they do.
-	tick := min(p.env.Timeout(), lag.Timeout(2*lag.Busy)) / ticksPerTimeout
+	tick := min(p.env.Timeout(), load.Timeout(2*load.Busy)) / ticksPerTimeout
 	if p.Hurried {
 		return tick / hurry
 	}

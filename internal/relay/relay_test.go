@@ -7,8 +7,8 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/atlas/atlastest"
-	"github.com/lanternet/lanternet/internal/lag"
 	"github.com/lanternet/lanternet/internal/leader"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/relay"
 	"github.com/lanternet/lanternet/quorum"
@@ -144,7 +144,7 @@ func TestWidePacketsThatGetNoAnswersRunOutOfCredit(t *testing.T) {
 func TestWhileTheSectionIsBusyOnlyOnePacketGoesWide(t *testing.T) {
 	b := newBench(t)
 	for range 100 {
-		b.Gauge.Waited(b.Now, 2*lag.Busy)
+		b.Gauge.Waited(b.Now, 2*load.Busy)
 	}
 	if got := b.wide(false); got != 1 {
 		t.Errorf("%d packets went wide", got)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/env"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -56,7 +56,7 @@ func (r *Rounds) hold(postings []posting, hurry bool) {
 		case m.Voters.Has(seat):
 			due = now.Add(r.panel.slack(now, round.section.Roster[seat]) - room)
 		default: // only its readers are waiting
-			due = now.Add(r.panel.farthest + lag.Stretch(r.env.SteadyLag()))
+			due = now.Add(r.panel.farthest + load.Stretch(r.env.SteadyLag()))
 		}
 		if p.due[seat].IsZero() || due.Before(p.due[seat]) {
 			p.due[seat] = due

@@ -3,7 +3,7 @@ package round
 import (
 	"slices"
 
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 )
 
 // A round costs a section the same however little it carries, so a section has one coordinator. Any round that another
@@ -31,7 +31,7 @@ func (round *round) probes() bool {
 
 // probed follows a round that is won. A third of the members can neither raise nor hide its median wait.
 func (r *Rounds) probed(round *round) {
-	if round.probes() && round.repeats == 0 && lag.Prompt(round.waits) {
+	if round.probes() && round.repeats == 0 && load.Prompt(round.waits) {
 		r.probes.Earn(r.env.Now, promptGain)
 	}
 }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/env"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -68,12 +68,12 @@ func (t *Trust) turnOf(rank int) time.Duration {
 	if rank == 0 {
 		return 0
 	}
-	return firstTurn + (t.env.Timeout()-lag.Timeout(0))/4 + time.Duration(rank-1)*vouchTurn
+	return firstTurn + (t.env.Timeout()-load.Timeout(0))/4 + time.Duration(rank-1)*vouchTurn
 }
 
 // vouchTurnOf is turnOf for a vouch. No mail waits long for one, so under strain each member gets a whole exchange.
 func (t *Trust) vouchTurnOf(rank int) time.Duration {
-	if rank > 0 && t.env.Strained() {
+	if rank > 0 && t.env.Loaded() {
 		return time.Duration(rank+2) * t.env.Timeout() / 2
 	}
 	return t.turnOf(rank)

@@ -13,7 +13,7 @@ import (
 	"github.com/lanternet/lanternet/internal/api"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/checkpoint"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/localnet"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -197,7 +197,7 @@ func describeNode(node localnet.Node, reports checkpoint.Reports) nodeView {
 	return nodeView{
 		ID: node.ID, API: node.API, Key: status.Node.Key, Address: status.Node.Address,
 		Stage: status.Stage, Held: status.Held, Recorded: status.Counters.Recorded,
-		Late: status.OldestHeld > lateAfter, Overloaded: status.Lag >= lag.Busy,
+		Late: status.OldestHeld > lateAfter, Overloaded: status.Lag >= load.Busy,
 	}
 }
 

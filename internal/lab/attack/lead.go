@@ -4,7 +4,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -81,7 +81,7 @@ type dawdler struct{ pretender }
 
 func (d dawdler) later(what string, in core.Input) {
 	d.count(what)
-	d.after(lag.Timeout(0)*7/10, func() { d.inner.Step(d.now, in) }) // which leaves time for a round
+	d.after(load.Timeout(0)*7/10, func() { d.inner.Step(d.now, in) }) // which leaves time for a round
 }
 
 func (d dawdler) hear(from quorum.PublicKey, message peer.Message) peer.Message {

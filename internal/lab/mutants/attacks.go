@@ -90,8 +90,8 @@ func pathAttacks() []mutant {
 		},
 		{
 			"attack: the waits of old rounds never fade",
-			"internal/lag/lag.go", "g.rounds[0].read(now), g.rounds[1].read(now)", "g.rounds[0].lag, g.rounds[1].lag",
-			suite{pkg: "./internal/lag", tests: "RoundsOfLongAgo"}, "the lag is",
+			"internal/load/lag.go", "g.rounds[0].read(now), g.rounds[1].read(now)", "g.rounds[0].lag, g.rounds[1].lag",
+			suite{pkg: "./internal/load", tests: "RoundsOfLongAgo"}, "the lag is",
 		},
 	}
 }

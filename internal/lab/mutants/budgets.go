@@ -5,31 +5,31 @@ package main
 // budgetBugs are in the budget itself, and in the gauge that it goes by.
 func budgetBugs() []mutant {
 	return []mutant{{
-		"budget: leave that never comes back", "internal/lag/budget.go",
+		"budget: leave that never comes back", "internal/load/budget.go",
 		"b.used-float64(max(now.Sub(b.at), 0))", "b.used-float64(0)",
-		inPackage("lag", "GivesItsBurst"), "it gave 0",
+		inPackage("load", "GivesItsBurst"), "it gave 0",
 	}, {
-		"budget: a member that earns under load", "internal/lag/budget.go",
+		"budget: a member that earns under load", "internal/load/budget.go",
 		"b.rate.Owner || !b.loaded(now)", "true",
-		inPackage("lag", "OnlyTheOwner"), "owner:false",
+		inPackage("load", "OnlyTheOwner"), "owner:false",
 	}, {
-		"budget: an owner that earns nothing under load", "internal/lag/budget.go",
+		"budget: an owner that earns nothing under load", "internal/load/budget.go",
 		"b.rate.Owner || ", "",
-		inPackage("lag", "OnlyTheOwner"), "owner:true",
+		inPackage("load", "OnlyTheOwner"), "owner:true",
 	}, {
-		"budget: probes as often under load", "internal/lag/budget.go",
+		"budget: probes as often under load", "internal/load/budget.go",
 		"timeouts = b.rate.Loaded", "",
-		inPackage("lag", "AtTheSlowerRate"), "in 100 timeouts",
+		inPackage("load", "AtTheSlowerRate"), "in 100 timeouts",
 	}, {
-		"budget: saving up any amount of leave", "internal/lag/budget.go",
+		"budget: saving up any amount of leave", "internal/load/budget.go",
 		"min(b.earned+leave, mostEarned)", "b.earned + leave",
-		inPackage("lag", "SavesUpOnly"), "at once",
+		inPackage("load", "SavesUpOnly"), "at once",
 	}, {
 		"budget: a calm member that ignores its section's word", "internal/core/path.go",
 		"e.Gauge.Attested(word.Period)", "",
 		inPackage("core", "ACalmMemberOfABusySection"), "calls itself",
 	}, {
-		"budget: a word that holds for ever", "internal/lag/lag.go",
+		"budget: a word that holds for ever", "internal/load/lag.go",
 		"now.Sub(g.attested) < attestedFor", "!g.attested.IsZero()",
 		inPackage("core", "StandInAgainSoon"), "after the load",
 	}, {
@@ -47,7 +47,7 @@ func probeBugs() []mutant {
 		inPackage("core", "WhoseProbeMeetsQueues"), "rounds in 30 s",
 	}, {
 		"budget: a probe that meets queues earns more", "internal/round/probe.go",
-		"lag.Prompt(round.waits)", "lag.Calm > 0",
+		"load.Prompt(round.waits)", "load.Calm > 0",
 		inPackage("core", "WhoseProbeMeetsQueues"), "rounds in 30 s",
 	}, {
 		"budget: a prompt probe earns nothing", "internal/round/probe.go",
@@ -107,7 +107,7 @@ func offerBugs() []mutant {
 		"!e.faced || !o.probed[k]", "!e.faced",
 		inPackage("core", "ProbesEachDestination"), "offers in ten laps",
 	}, {
-		"budget: takeovers that earn nothing under load", "internal/lag/budget.go",
+		"budget: takeovers that earn nothing under load", "internal/load/budget.go",
 		"Burst: 2, Owner: true", "Burst: 2",
 		inPackage("core", "HasLostItsCoordinator"), "missing after 30 s",
 	}, {

@@ -4,7 +4,7 @@ package main
 func collapseBugs() []mutant {
 	return []mutant{{
 		"collapse: a whole backlog for the deputy", "internal/outbox/forward.go",
-		"if !o.Env.Strained() || o.Leaders.Leads() || s.forwards == maxForwards {", "if s != nil {",
+		"if !o.Env.Loaded() || o.Leaders.Leads() || s.forwards == maxForwards {", "if s != nil {",
 		inPackage("core", "MovesALittleAtATimeToo"), "it gave the deputy",
 	}, {
 		"collapse: a handover that waits out a backoff that has ended", "internal/agreement/agreement.go",
@@ -32,7 +32,7 @@ func collapseBugs() []mutant {
 		inPackage("core", "EachFillAWindow"), "by itself",
 	}, {
 		"collapse: a handover timed by a follower's lag", "internal/membership/successor.go",
-		"return m.env.Timeout() - lag.Timeout(0)", "return 0",
+		"return m.env.Timeout() - load.Timeout(0)", "return 0",
 		inPackage("core", "AHandoverEndsThough"), "the handover took",
 	}, {
 		"collapse: offers of all mail after a split", "internal/membership/bequest.go",

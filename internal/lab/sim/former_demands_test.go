@@ -9,7 +9,7 @@ import (
 	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/lab/sim"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -78,9 +78,9 @@ func TestAnIdleMemberSoonFeelsCongestionAndItsEnd(t *testing.T) {
 		return false
 	}
 	storm := w.Storm(sim.Weather{Reordering: 1, Delay: 300 * time.Millisecond})
-	felt := soon(func(late time.Duration) bool { return late >= lag.Busy })
+	felt := soon(func(late time.Duration) bool { return late >= load.Busy })
 	knownbug.Expect(t, "K45", "feeling the lag", knownbug.If(!felt, "feeling the lag took over 15 s"))
-	if storm.Heal(); !soon(func(late time.Duration) bool { return late < lag.Busy/4 }) {
+	if storm.Heal(); !soon(func(late time.Duration) bool { return late < load.Busy/4 }) {
 		t.Error("feeling its end took over 15 s")
 	}
 	check(t, w.Result())

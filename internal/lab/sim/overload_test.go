@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 )
 
 func TestTheNetworkDrainsAfterAnyOverload(t *testing.T) {
@@ -77,10 +77,10 @@ func TestMembersSoonFeelAShortageOfCPUAndItsEnd(t *testing.T) {
 		t.Errorf("%s took over 15 s", what)
 	}
 	shortage := w.slowHosts(w.hosts, 30)
-	await("feeling the lag", func(late time.Duration) bool { return late >= lag.Busy })
+	await("feeling the lag", func(late time.Duration) bool { return late >= load.Busy })
 	w.Run(5 * time.Second)
 	shortage.Heal()
-	await("feeling its end", func(late time.Duration) bool { return late < lag.Busy/4 })
+	await("feeling its end", func(late time.Duration) bool { return late < load.Busy/4 })
 	if w.failed() {
 		t.Error(w.violation)
 	}

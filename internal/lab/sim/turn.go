@@ -8,7 +8,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/lab/cost"
-	"github.com/lanternet/lanternet/internal/lag"
+	"github.com/lanternet/lanternet/internal/load"
 )
 
 // This file is the simulator's driver. A node that has input, or a timer that is due, queues for one of
@@ -248,7 +248,7 @@ func (n *Node) startSync() {
 	h.syncs[cost.SyncStep(took)]++
 	synced := func() {
 		if n.process == p {
-			if took > lag.QuickSync {
+			if took > load.QuickSync {
 				p.slowSync = took
 			}
 			n.w.post.synced(n, n.disk.sync(turns))

@@ -1,9 +1,9 @@
-// Package lag is the one signal of load, and the durations that follow from it.
+// Package load owns the one signal of load, the timeouts that follow from it, and the leave to retry (budget.go).
 //
 // Slow and broken cannot be told apart, so nothing here tries. The lag is how long work
 // waits for a CPU: this node's own, or that of the median voter in its rounds, which a third
 // of the members can neither raise nor hide. Neither distance nor an outage raises it.
-package lag
+package load
 
 import (
 	"slices"
