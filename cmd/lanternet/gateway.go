@@ -22,8 +22,9 @@ identity is "me" by default, which is made if need be. Any other is made by
 "lanternet keygen".
 
 A POST with an idempotency key returns the verified receipt, and can be repeated
-without making a second message, even after a crash. Mail goes to a webhook, or
-else to an event stream. The gateway describes its calls at /openapi.yaml.
+without making a second message, even after a crash. Mail goes to a webhook, to
+workers with leases, or else to an event stream. The gateway describes its calls
+at /openapi.yaml, and has /livez, /readyz and /metrics.
 
 Whoever can call the gateway acts as the identity, so it listens only on loopback
 unless it is given a token.`
@@ -36,7 +37,9 @@ const (
 type gatewayRun struct {
 	*home
 	listen, tokenFile, webhook string
-	salvage                    bool
+	secretFile                 string
+	workers                    int
+	salvage, leases            bool
 	keyLog                     uint8
 	device                     mail.Device
 }
@@ -57,6 +60,13 @@ func (a *app) gatewayCommand() *cobra.Command {
 	// A webhook spares the program a connection that it must keep open; no gain was measured. It is off because it needs a URL, and letters are
 	// acknowledged once that has answered. Turn it on for a program that serves HTTP. See journal/gateway.md.
 	f.StringVar(&g.webhook, "webhook", "", "`URL` to post each letter to, until it answers with success")
+	f.StringVar(&g.secretFile, "webhook-secret-file", "", "`file` with the whsec_ secret that signs the webhook's calls")
+	// N workers take up to N times as many letters a second. It is 1 because a webhook may rely on one call at a time.
+	// Raise it for any that does not. See journal/gateway-services.md.
+	f.IntVar(&g.workers, "workers", 1, "`number` of calls that the webhook gets at once, each for another sender")
+	// Leases let many workers share an inbox. They are off because they take the event stream's place.
+	// Turn them on for workers that serve no HTTP. See journal/gateway-services.md.
+	f.BoolVar(&g.leases, "leases", false, "let workers share the mail, by POST /v1/leases")
 	// With it mail was read in all 28 tested losses of a quorum, and without it in 6. It is off because such a letter has only its sender's
 	// signature, may never have been accepted, and comes again. Turn it on when a section is gone for good. See journal/salvage.md.
 	f.BoolVar(&g.salvage, "salvage", false, "if the section has no quorum, pass on mail that only its sender's signature proves")
@@ -68,10 +78,10 @@ func (a *app) gatewayCommand() *cobra.Command {
 }
 
 func (g *gatewayRun) config(name string) (config gateway.Config, err error) {
-	if g.webhook != "" && !isHTTP(g.webhook) {
-		return config, fail(exitUsage, errors.New("the webhook is not an HTTP URL"), "give one such as http://127.0.0.1:8000/mail")
+	if err := g.configureMail(&config); err != nil {
+		return config, err
 	}
-	config.Webhook, config.KeyLog = g.webhook, g.keyLog
+	config.KeyLog = g.keyLog
 	if g.tokenFile != "" {
 		if config.Token, err = readToken(g.tokenFile); err != nil {
 			return config, fail(exitUsage, err, "make one with `openssl rand -hex 32 > %s`", g.tokenFile)
@@ -81,6 +91,33 @@ func (g *gatewayRun) config(name string) (config gateway.Config, err error) {
 	config.Client, err = g.clientConfig(name, "gateway", client.Config{Device: g.device, Salvage: g.salvage, Log: g.logger(slog.LevelInfo)})
 	config.Client.DeviceName = "gateway"
 	return config, err
+}
+
+// configureMail says how the program gets its mail.
+func (g *gatewayRun) configureMail(config *gateway.Config) error {
+	switch {
+	case g.webhook != "" && !isHTTP(g.webhook):
+		return fail(exitUsage, errors.New("the webhook is not an HTTP URL"), "give one such as http://127.0.0.1:8000/mail")
+	case g.webhook != "" && g.leases:
+		return fail(exitUsage, errors.New("mail goes only one way"), "give either --webhook or --leases")
+	case g.webhook == "" && (g.workers != 1 || g.secretFile != ""):
+		return fail(exitUsage, errors.New("--workers and --webhook-secret-file are for a webhook"), "give --webhook too")
+	case g.workers < 1 || g.workers > gateway.MaxWorkers:
+		return fail(exitUsage, fmt.Errorf("--workers is %d", g.workers), "give 1 to %d", gateway.MaxWorkers)
+	}
+	config.Webhook, config.Workers, config.Leases = g.webhook, g.workers, g.leases
+	if g.secretFile == "" {
+		return nil
+	}
+	text, err := readToken(g.secretFile)
+	if err == nil {
+		config.WebhookSecret, err = gateway.ParseWebhookSecret(text)
+	}
+	if err != nil {
+		const hint = "make one with `echo whsec_$(openssl rand -base64 32) > %s`"
+		return fail(exitUsage, fmt.Errorf("--webhook-secret-file: %w", err), hint, g.secretFile)
+	}
+	return nil
 }
 
 func isHTTP(text string) bool {

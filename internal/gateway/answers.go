@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/boltfile"
@@ -91,7 +92,7 @@ func (g *Gateway) serveReply(ctx context.Context, w http.ResponseWriter, r *reco
 	if err != nil {
 		return err
 	}
-	event, _, err := encodeLetter(&letter)
+	event, _, err := encodeLetter(&letter, time.Now())
 	if err != nil {
 		return err
 	}

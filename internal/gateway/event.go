@@ -54,8 +54,8 @@ func EventOf(l *client.Letter, now time.Time) Event {
 }
 
 // encodeLetter returns a letter's event as JSON, and the size of that. A file is read from disk as the JSON is.
-func encodeLetter(letter *client.Letter) (io.Reader, int64, error) {
-	e := EventOf(letter, time.Now())
+func encodeLetter(letter *client.Letter, now time.Time) (io.Reader, int64, error) {
+	e := EventOf(letter, now)
 	encoded, err := json.Marshal(e)
 	if err != nil || e.Payload != nil {
 		return bytes.NewReader(encoded), int64(len(encoded)), err

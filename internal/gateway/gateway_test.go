@@ -170,7 +170,8 @@ func TestAWebhookTakesALetterOnlyWithSuccess(t *testing.T) {
 	server := httptest.NewServer(mux)
 	defer server.Close()
 	for path, taken := range map[string]bool{"/taken": true, "/moved": false, "/missing": false} {
-		if err := callWebhook(t.Context(), server.URL+path, new(client.Letter)); (err == nil) != taken {
+		hook := newWebhook(&Config{Webhook: server.URL + path})
+		if err := hook.call(t.Context(), new(client.Letter)); (err == nil) != taken {
 			t.Errorf("%s: %v", path, err)
 		}
 	}

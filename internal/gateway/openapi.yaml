@@ -5,7 +5,7 @@ info:
   description: >-
     Sends and reads as one identity. The gateway verifies every receipt and every letter itself, and trusts no node.
     Any call may also answer 400 (it has a parameter or a body that it does not take, or two values for one parameter or
-    header), 401 (the token is wrong), 403 (there is no token, and the host is not loopback) or 500.
+    header), 401 (the token is wrong), 403 (there is no token, and the host is not loopback or the caller is a web page) or 500.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:
   - url: http://127.0.0.1:7423
@@ -19,6 +19,27 @@ paths:
       summary: This description.
       responses:
         "200": {description: The description., content: {application/yaml: {}}}
+  /livez:
+    get:
+      operationId: live
+      summary: Whether the gateway runs.
+      security: []
+      responses:
+        "200": {description: It does.}
+  /readyz:
+    get:
+      operationId: ready
+      summary: Whether a quorum of the gateway's section answers, and its log has room for keys.
+      security: []
+      responses:
+        "200": {description: Both hold.}
+        "503": {$ref: "#/components/responses/Error", description: One does not.}
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Metrics for Prometheus.
+      responses:
+        "200": {description: The metrics., content: {text/plain: {}}}
   /v1/identity:
     get:
       operationId: identity
@@ -64,6 +85,49 @@ paths:
         "415": {$ref: "#/components/responses/Error", description: "The body is multipart, or has another Content-Encoding."}
         "422": {$ref: "#/components/responses/Error", description: "The key was used for another recipient or other content, or has been deleted."}
         "429": {$ref: "#/components/responses/Refused"}
+  /v1/batches:
+    post:
+      operationId: sendBatch
+      summary: Send many messages, each recipient's in the order given, and wait for their receipts.
+      parameters:
+        - $ref: "#/components/parameters/wait"
+      requestBody:
+        description: Up to 16 MiB. Each message has up to 65,484 bytes, and its fields mean what they do in a single POST.
+        content:
+          application/json:
+            schema:
+              type: array
+              maxItems: 1000
+              items:
+                type: object
+                required: [key, to]
+                oneOf: [{required: [text]}, {required: [payload]}]
+                additionalProperties: false
+                properties:
+                  key: {$ref: "#/components/schemas/Key"}
+                  to: {$ref: "#/components/schemas/Identity"}
+                  text: {type: string}
+                  payload: {type: string, contentEncoding: base64}
+                  type: {type: string, maxLength: 255}
+                  name: {type: string, maxLength: 255}
+                  answers: {$ref: "#/components/schemas/Hash"}
+                  deadline: {type: string, format: date-time}
+                  confirm: {type: boolean}
+      responses:
+        "200":
+          description: For each message in turn, the status and the answer that a single POST would have had.
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  required: [status, key]
+                  properties: {status: {type: integer}, error: {type: string}}
+                  oneOf: [{$ref: "#/components/schemas/Message"}, {required: [error]}]
+        "400": {$ref: "#/components/responses/Error", description: "A message is malformed, and none was sent."}
+        "413": {$ref: "#/components/responses/Error", description: "The batch or a message is too large, and none was sent."}
+        "415": {$ref: "#/components/responses/Error", description: The body has a Content-Encoding.}
   /v1/messages/{key}:
     parameters:
       - $ref: "#/components/parameters/key"
@@ -141,7 +205,7 @@ paths:
         No more comes while 256 letters are unacknowledged. An event's data is a Letter, on one line.
       responses:
         "200": {description: The events., content: {text/event-stream: {}}}
-        "409": {$ref: "#/components/responses/Error", description: "The mail goes to a webhook, or the gateway is not among the identity's devices."}
+        "409": {$ref: "#/components/responses/Error", description: "The mail goes to a webhook or out on leases, or the gateway is not among the identity's devices."}
   /v1/mail/{id}:
     delete:
       operationId: acknowledge
@@ -155,6 +219,43 @@ paths:
         "400": {$ref: "#/components/responses/Error", description: The ID or the wait is malformed.}
         "404": {$ref: "#/components/responses/Error", description: "It was acknowledged before, or else it will come again."}
         "409": {$ref: "#/components/responses/Error", description: "The gateway has been removed from the identity's devices."}
+  /v1/leases:
+    post:
+      operationId: lease
+      summary: Borrow the next letter of up to `max` senders. Nobody gets their other letters meanwhile.
+      parameters:
+        - {name: max, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1}}
+        - {name: for, in: query, description: Seconds., schema: {type: integer, minimum: 1, maximum: 3600, default: 30}}
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: The leases, or none if the wait is over.
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  required: [lease, letter]
+                  properties: {lease: {type: string}, letter: {$ref: "#/components/schemas/Letter"}}
+        "409": {$ref: "#/components/responses/Error", description: "The gateway runs without --leases, or is not among the identity's devices."}
+  /v1/leases/{lease}:
+    parameters:
+      - {name: lease, in: path, required: true, schema: {type: string}}
+    put:
+      operationId: renew
+      summary: Make a lease end so many seconds from now. With 0 the letter is given back.
+      parameters:
+        - {name: for, in: query, schema: {type: integer, minimum: 0, maximum: 3600, default: 30}}
+      responses:
+        "204": {description: It is done.}
+        "404": {$ref: "#/components/responses/Error", description: The lease has ended.}
+    delete:
+      operationId: finish
+      summary: Take the letter, as a webhook does by a 2xx.
+      responses:
+        "204": {description: The gateway has saved the acknowledgement.}
+        "404": {$ref: "#/components/responses/Error", description: "The lease has ended. If its letter was not taken, it comes again."}
   /v1/senders:
     get:
       operationId: senders
@@ -207,9 +308,12 @@ webhooks:
     post:
       operationId: letter
       summary: A letter, for a gateway that was started with --webhook.
-      description: Letters come one at a time. Each is repeated until it is taken, and holds up only its own sender's later ones.
+      description: Up to --workers letters come at a time, each from another sender. Each is repeated until it is taken, and holds up only its own sender's later ones.
       parameters:
         - {name: Idempotency-Key, in: header, required: true, description: The letter's ID., schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: webhook-id, in: header, required: true, description: The same., schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: webhook-timestamp, in: header, required: true, description: This call's Unix time., schema: {type: integer}}
+        - {name: webhook-signature, in: header, description: "By Standard Webhooks, if there is a secret.", schema: {type: string}}
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Letter"}}}
       responses:

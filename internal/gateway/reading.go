@@ -16,7 +16,7 @@ import (
 // be listed, or mail would be kept for it until the mailbox was full. One that is not listed still sends.
 
 const (
-	// unlistedRetry is how often a gateway with a webhook looks whether it has been added.
+	// unlistedRetry is how often a gateway with a webhook or leases looks whether it has been added.
 	unlistedRetry = 5 * time.Second
 	// enrolWait is how long GET /v1/mail waits to hear whether the gateway is listed. Without a quorum it goes on.
 	enrolWait = 2 * time.Second
@@ -58,14 +58,21 @@ func (r *reading) refuse() {
 // receive passes mail on until ctx ends. Nothing is acknowledged to the network before the program has taken it.
 func (g *Gateway) receive(ctx context.Context) error {
 	if g.config.Webhook != "" {
-		return g.post(ctx)
+		hook := newWebhook(&g.config)
+		defer hook.web.CloseIdleConnections()
+		return g.distribute(ctx, g.config.Workers, hook.hand)
+	}
+	if g.config.Leases {
+		return g.distribute(ctx, MaxWorkers, g.lessor.lend)
 	}
 	return g.eachLetter(ctx, g.mailbox.add)
 }
 
+func (c *Config) distributes() bool { return c.Webhook != "" || c.Leases }
+
 // resumeReading has a gateway read from the start if mail is kept for it anyway.
 func (g *Gateway) resumeReading(ctx context.Context) error {
-	reads := g.config.Webhook != "" || g.config.Client.Device.Shared()
+	reads := g.config.distributes() || g.config.Client.Device.Shared()
 	if !reads {
 		devices, _ := g.client.Devices(ctx) // it fails only as the gateway ends
 		reads = slices.ContainsFunc(devices, func(d mail.ListedDevice) bool { return d.Key == g.client.DeviceKey() })
@@ -94,7 +101,7 @@ func (g *Gateway) eachLetter(ctx context.Context, pass func(context.Context, *cl
 			told = err.Error()
 			g.log.Error("the gateway reads no mail", "reason", told)
 		}
-		if g.reading.refuse(); g.config.Webhook != "" {
+		if g.reading.refuse(); g.config.distributes() {
 			retry = time.After(unlistedRetry)
 		}
 	}
@@ -106,6 +113,7 @@ func (g *Gateway) readOnce(ctx context.Context, pass func(context.Context, *clie
 			err = g.journal.keepConfirmation(letter.Confirmation)
 		}
 		if err == nil {
+			g.metrics.held.Inc()
 			err = pass(ctx, &letter)
 		}
 		if err != nil {

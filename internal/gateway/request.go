@@ -31,6 +31,8 @@ const (
 	maxWait     = time.Hour
 )
 
+const keyRule = "of up to 200 letters, digits and _ - + / . : = that starts with none of the last three"
+
 var validKey = regexp.MustCompile(`^[\w+/-][\w.:+/=-]{0,199}$`)
 
 // singleHeaders are those that the gateway reads, and that are no lists.
@@ -60,7 +62,7 @@ func checkRequest(r *http.Request, parameters []string) error {
 			return badRequest("the header %s is given more than once, and takes one value", name)
 		}
 	}
-	if r.Method == http.MethodPost {
+	if r.Method == http.MethodPost && r.Pattern != "POST /v1/leases" {
 		return nil
 	}
 	if n, _ := io.ReadFull(r.Body, make([]byte, 1)); n > 0 {
@@ -87,12 +89,24 @@ func waiting(r *http.Request) (context.Context, context.CancelFunc, error) {
 	return ctx, cancel, nil
 }
 
+// numberIn returns a parameter that is a whole number within bounds.
+func numberIn(r *http.Request, name string, usual, least, most int) (int, error) {
+	query := r.URL.Query()
+	if !query.Has(name) {
+		return usual, nil
+	}
+	number, err := strconv.Atoi(query.Get(name))
+	if err != nil || number < least || number > most {
+		return 0, badRequest("%s is %q, and not a whole number from %d to %d", name, query.Get(name), least, most)
+	}
+	return number, nil
+}
+
 // readPost returns the record that a POST asks for. After an error too, that may have a body to drop.
 func readPost(w http.ResponseWriter, r *http.Request, large bodies) (posted *record, err error) {
 	posted = &record{Key: strings.Trim(r.Header.Get("Idempotency-Key"), `"`), State: pending}
 	if !validKey.MatchString(posted.Key) {
-		const rule = "of up to 200 letters, digits and _ - + / . : = that starts with none of the last three"
-		return posted, badRequest("give an Idempotency-Key %s", rule)
+		return posted, badRequest("give an Idempotency-Key %s", keyRule)
 	}
 	if !r.URL.Query().Has("to") {
 		return posted, badRequest("give the recipient in the URL, as in /v1/messages?to=IDENTITY")

@@ -2,27 +2,14 @@ package gateway
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
-
-	"github.com/lanternet/lanternet/client"
 )
 
 // maxRetryAfter keeps one mistaken answer from stopping the mail for longer.
 const maxRetryAfter = time.Hour
-
-// busyError is a webhook's answer that asks not to be called for a while.
-type busyError struct {
-	status string
-	until  time.Time
-}
-
-func (e *busyError) Error() string {
-	return fmt.Sprintf("it answered %s, and is left alone until %s", e.status, e.until.Format(time.RFC3339))
-}
 
 // retryAfter returns until when a response asks its caller to wait, if it does.
 func retryAfter(response *http.Response, now time.Time) (time.Time, bool) {
@@ -37,21 +24,33 @@ func retryAfter(response *http.Response, now time.Time) (time.Time, bool) {
 	return now.Add(min(wait, maxRetryAfter)), busy && wait > 0
 }
 
-// politeWebhook holds back every sender's letters for as long as the webhook has asked.
-type politeWebhook struct {
-	url   string
+// rest holds back every sender's letters for as long as the webhook has asked.
+type rest struct {
+	mu    sync.Mutex
 	until time.Time
 }
 
-func (h *politeWebhook) call(ctx context.Context, letter *client.Letter) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(time.Until(h.until)):
+func (r *rest) extend(until time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if until.After(r.until) {
+		r.until = until
 	}
-	err := callWebhook(ctx, h.url, letter)
-	if busy, ok := errors.AsType[*busyError](err); ok {
-		h.until = busy.until
+}
+
+func (r *rest) left() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Until(r.until)
+}
+
+func (r *rest) await(ctx context.Context) error {
+	for r.left() > 0 { // a call that was under way may extend it
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(r.left()):
+		}
 	}
-	return err
+	return nil
 }

@@ -39,7 +39,7 @@ func TestAWebhookIsLeftAloneForAsLongAsItAsks(t *testing.T) {
 		w.WriteHeader(http.StatusTooManyRequests)
 	}))
 	defer server.Close()
-	hook := &politeWebhook{url: server.URL}
+	hook := newWebhook(&Config{Webhook: server.URL})
 	for range 2 {
 		if hook.call(t.Context(), new(client.Letter)) == nil {
 			t.Fatal("the letter counts as taken")

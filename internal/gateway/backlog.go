@@ -1,0 +1,233 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/mail"
+)
+
+const (
+	// After a failure the pause doubles from firstPause up to lastPause.
+	firstPause = 100 * time.Millisecond
+	lastPause  = 30 * time.Second
+	// maxHeld bounds the memory of the letters that wait for the program. It is the default size of a mailbox, so while they
+	// are still in that, their senders are refused by the time that it is reached. After siftTime at it, the section is asked whether they are.
+	maxHeld, siftTime = 256 << 20, 10 * time.Second
+	// letterOverhead is about what a held letter takes besides its payload.
+	letterOverhead = 512
+)
+
+// line is one sender's letters that the program has yet to take, in order.
+type line struct {
+	letters []client.Letter
+	pause   time.Duration // after the first has failed
+	due     time.Time
+}
+
+func (l *line) isEmpty() bool { return len(l.letters) == 0 }
+
+func heldSize(letter *client.Letter) int64 { return letter.Content().Size() + letterOverhead }
+
+// handOver gives the program a letter. If the program takes it, handOver calls take.
+type handOver func(ctx context.Context, letter *client.Letter, take func() error) error
+
+// distribute passes mail to the program until ctx ends, for so many senders at once.
+func (g *Gateway) distribute(ctx context.Context, workers int, hand handOver) error {
+	group, ctx := errgroup.WithContext(ctx)
+	b := newBacklog(maxHeld, g.client.Acknowledged, g.log)
+	defer b.posts.Wait()
+	b.workers, b.held = workers, g.metrics.held
+	group.Go(func() error { return g.eachLetter(ctx, b.add) })
+	group.Go(func() error {
+		return b.offer(ctx, func(letter *client.Letter) (taken bool, err error) {
+			err = hand(ctx, letter, func() error {
+				taken = true
+				b.room.Release(heldSize(letter))
+				g.metrics.countTaken(1)
+				if err := g.confirmer.confirm(letter); err != nil {
+					return err
+				}
+				return g.client.Ack(*letter)
+			})
+			if taken || ctx.Err() != nil {
+				return taken, err
+			}
+			g.metrics.failed.Inc()
+			g.log.Warn("the program did not take a letter", "id", letter.Position.Hash, "from", letter.From, "reason", err)
+			return false, nil
+		})
+	})
+	return group.Wait()
+}
+
+// backlog is the letters on their way to a webhook, or to workers with leases.
+type backlog struct {
+	room         *semaphore.Weighted
+	arrived      chan client.Letter
+	crowded      chan struct{} // says that a letter has waited for room
+	acknowledged acknowledged
+	log          *slog.Logger
+	workers      int // how many letters may be with the program at once, if more than one
+	held         prometheus.Gauge
+	posts        sync.WaitGroup
+}
+
+// acknowledged is client.Client.Acknowledged.
+type acknowledged func(context.Context, []mail.Stream) (map[mail.Stream]uint64, error)
+
+func newBacklog(size int64, ask acknowledged, log *slog.Logger) *backlog {
+	return &backlog{
+		room: semaphore.NewWeighted(size), arrived: make(chan client.Letter), crowded: make(chan struct{}),
+		acknowledged: ask, log: log, held: prometheus.NewGauge(prometheus.GaugeOpts{}),
+	}
+}
+
+// add waits for room, and adds a letter.
+func (b *backlog) add(ctx context.Context, letter *client.Letter) error {
+	letter.Message.Payload = nil // the letter has it too, decrypted
+	for ctx.Err() == nil {
+		patience, cancel := context.WithTimeout(ctx, siftTime)
+		err := b.room.Acquire(patience, heldSize(letter))
+		cancel()
+		arrived, crowded := b.arrived, b.crowded
+		if err == nil {
+			crowded = nil
+		} else {
+			arrived = nil
+		}
+		select {
+		case arrived <- *letter:
+			return nil
+		case crowded <- struct{}{}:
+		case <-ctx.Done():
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// sift lets go of the letters in some lines that have left the mailbox, as those of a sender do that is blocked.
+func (b *backlog) sift(ctx context.Context, lines []*line) {
+	streams, count := map[mail.Stream]bool{}, 0
+	for _, l := range lines {
+		for i := range l.letters {
+			streams[l.letters[i].Message.Stream] = true
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, siftTime)
+	defer cancel()
+	numbers, _ := b.acknowledged(ctx, slices.Collect(maps.Keys(streams))) // it is asked again about the rest
+	for _, l := range lines {
+		l.letters = slices.DeleteFunc(l.letters, func(letter client.Letter) bool {
+			gone := letter.Position.Number <= numbers[letter.Message.Stream]
+			if gone {
+				count++
+				b.room.Release(heldSize(&letter))
+			}
+			return gone
+		})
+	}
+	b.held.Sub(float64(count))
+	if count > 0 {
+		b.log.Warn("letters that the program did not take have been discarded or acknowledged elsewhere, and are offered no more", "count", count)
+	} else {
+		b.log.Warn("the gateway reads no more mail until the program takes some, or its senders are blocked")
+	}
+}
+
+// offering is the end of one offer of a line's first letter.
+type offering struct {
+	line  *line
+	began time.Time
+	taken bool
+	err   error
+}
+
+// offer posts each letter until it is taken, and only then its sender's next. One that fails holds up only its own
+// sender, who may be anyone. A failure may be slow, so letters that have failed get at most half of the workers.
+// A single worker tries none again until the others have had as much time as the last failure took.
+func (b *backlog) offer(ctx context.Context, post func(*client.Letter) (taken bool, err error)) error {
+	lines := map[client.Identity]*line{}
+	var ready, failed []*line // in turn, and by when they are due; a line that is with a worker is in neither
+	var rested time.Time
+	workers, busy, retrying := max(b.workers, 1), 0, 0
+	ended := make(chan offering, workers)
+	start := func(l *line) {
+		busy++
+		letter, o := l.letters[0], offering{line: l, began: time.Now()}
+		b.posts.Go(func() {
+			o.taken, o.err = post(&letter)
+			ended <- o
+		})
+	}
+	now := make(chan struct{})
+	close(now)
+	for {
+		var turn <-chan struct{}
+		if len(ready) > 0 && busy < workers {
+			turn = now
+		}
+		var o offering
+		var due <-chan time.Time
+		if len(failed) > 0 && busy < workers && retrying < max(workers/2, 1) {
+			due = time.After(max(time.Until(failed[0].due), time.Until(rested)))
+		}
+		select {
+		case <-ctx.Done():
+			b.posts.Wait()
+			return context.Cause(ctx)
+		case <-turn:
+			start(ready[0])
+			ready = ready[1:]
+			continue
+		case <-due:
+			start(failed[0])
+			failed, retrying = failed[1:], retrying+1
+			continue
+		case o = <-ended:
+		case <-b.crowded:
+			b.sift(ctx, failed)
+			failed = slices.DeleteFunc(failed, (*line).isEmpty)
+			maps.DeleteFunc(lines, func(_ client.Identity, l *line) bool { return l.isEmpty() })
+			continue
+		case letter := <-b.arrived:
+			if lines[letter.From] == nil {
+				lines[letter.From] = new(line)
+				ready = append(ready, lines[letter.From])
+			}
+			lines[letter.From].letters = append(lines[letter.From].letters, letter)
+			continue
+		}
+		next := o.line
+		busy--
+		if next.pause > 0 {
+			retrying--
+		}
+		switch {
+		case o.err != nil:
+			return o.err
+		case !o.taken:
+			next.pause = min(max(2*next.pause, firstPause), lastPause)
+			next.due = time.Now().Add(next.pause)
+			if workers == 1 {
+				rested = time.Now().Add(time.Since(o.began))
+			}
+			place, _ := slices.BinarySearchFunc(failed, next.due, func(l *line, due time.Time) int { return l.due.Compare(due) })
+			failed = slices.Insert(failed, place, next)
+		case len(next.letters) == 1:
+			delete(lines, next.letters[0].From)
+		default:
+			clear(next.letters[:1])
+			next.letters, next.pause, ready = next.letters[1:], 0, append(ready, next)
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+)
+
+// attempt is a posted message, and what was known of its key when it came.
+type attempt struct {
+	posted, known *record
+	err           error
+}
+
+func (a *attempt) isNew() bool { return isUnused(a.known, a.err) }
+
+// isPending reports whether the same message is on its way already.
+func (a *attempt) isPending() bool {
+	return a.err == nil && a.known.State == pending && a.matches(a.known)
+}
+
+func (a *attempt) matches(r *record) bool { return r.To == a.posted.To && r.Digest == a.posted.Digest }
+
+// send sends a message unless its key has been used, and waits for the key's outcome until patience ends.
+func (g *Gateway) send(ctx, patience context.Context, posted *record) (*record, error) {
+	a := g.prepare(ctx, posted)
+	if a.isNew() {
+		if err := g.submit(posted); err != nil {
+			return nil, err
+		}
+	}
+	return g.conclude(ctx, patience, &a)
+}
+
+// prepare looks a message's key up. A new message is saved without a reading of the log, but not refused without one.
+func (g *Gateway) prepare(ctx context.Context, posted *record) attempt {
+	r, err := g.current(posted.Key)
+	if !isUnused(r, err) || g.keyLog.isFull() {
+		r, err = g.lookUp(ctx, posted.Key)
+	}
+	return attempt{posted, r, err}
+}
+
+// conclude waits for the outcome of an attempt, which has been submitted if it is new.
+func (g *Gateway) conclude(ctx, patience context.Context, a *attempt) (*record, error) {
+	r, err := a.known, a.err
+	if a.isNew() || a.isPending() {
+		r, err = g.follow(ctx, patience, a.posted.Key)
+	}
+	switch {
+	case errors.Is(err, errSpent):
+		return nil, problem{err, http.StatusUnprocessableEntity}
+	case err == nil && !a.matches(r):
+		return nil, errKeyInUse
+	}
+	return r, err
+}
+
+// submit sends one recipient's messages in order, except those whose keys the journal has already.
+func (g *Gateway) submit(records ...*record) error {
+	if len(records) == 0 {
+		return nil
+	}
+	to := records[0].To
+	defer g.takeTurn(to)()
+	fresh, err := g.journal.begin(records...)
+	switch {
+	case err != nil || len(fresh) == 0:
+		return g.mustSave(err)
+	case g.keyLog.isFull():
+		return g.mustSave(g.journal.refuseAll(fresh, errLogFull))
+	case len(g.turnOf(to).unsent[to]) > 0:
+		return g.mustSave(g.journal.refuseAll(fresh, errBacklog))
+	}
+	return g.hand(fresh)
+}
+
+// hand gives the client the end of a recipient's queue, under one sync if it has room for all.
+// If the client will not have a message, that is refused with all after it, so that a repeat keeps their order.
+func (g *Gateway) hand(records []*record) error {
+	patience, cancel := context.WithTimeoutCause(context.Background(), roomWait, errBacklog)
+	defer cancel()
+	for len(records) > 0 {
+		first, err := g.queue(patience, records[0])
+		if err != nil {
+			return g.mustSave(g.journal.refuseAll(records, err))
+		}
+		handed := []held{{records[0], first}}
+		for _, r := range records[1:] {
+			sending, err := g.queue(expired(errBacklog), r)
+			if err != nil {
+				break // room comes only once those before it are let go
+			}
+			handed = append(handed, held{r, sending})
+		}
+		if err := g.saveAndWatch(handed); err != nil {
+			return err
+		}
+		records = records[len(handed):]
+	}
+	return nil
+}
