@@ -162,3 +162,26 @@ func TestAMalformedTreeIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// A merge copies only the sibling's mail and its horizon, and then reads the horizon, which most sections lack.
+func TestAWalkForOneKeyFetchesAllThatIsNeededToLookItUp(t *testing.T) {
+	eachPair(func(_ *rand.Rand, a, b set) {
+		source := Open(kv.NewMemory())
+		root := b.tree(t, source)
+		for _, wanted := range append(a.records()[:min(len(a), 4)], Record{Key: Key{2}}) {
+			key, store := wanted.Key, Open(kv.NewMemory())
+			for w := store.Walk(quorum.Hash{}, root, Range{key, key}, 0); !w.Ended(); w.Resume() {
+				if _, err := w.Next(); err != nil {
+					t.Fatal(err)
+				}
+				for _, hash := range w.Missing() {
+					node, _ := source.Node(hash)
+					store.Add(node)
+				}
+			}
+			if value, err := store.Get(root, key); err != nil || string(value) != b[key] {
+				t.Fatalf("got %q, %v; want %q", value, err, b[key])
+			}
+		}
+	})
+}

@@ -100,14 +100,9 @@ func (r *Repair) mayBeDue(state quorum.Hash, scope address.Prefix) ([]merkle.Rec
 // inheritHorizon returns a state whose horizon covers that of a sibling's. A captured sibling may name any,
 // so it counts only as far as an honest one's could go.
 func (r *Repair) inheritHorizon(state, yielded quorum.Hash, birth time.Time) (quorum.Hash, error) {
-	// A mirror has only the nodes that its walks have met. A lookup of a key that is absent may lead to others.
-	var theirs stream.Horizon
-	whole := r.trees.Compare(quorum.Hash{}, yielded, horizonRange, func(d merkle.Difference) bool {
-		theirs, _ = stream.ParseHorizon(d.To)
-		return true
-	})
-	if !whole {
-		return state, merkle.ErrMissing
+	theirs, err := r.horizonIn(yielded)
+	if err != nil {
+		return state, err
 	}
 	return r.withHorizon(state, theirs.Within(r.ledger.FurthestHorizon(birth)))
 }
