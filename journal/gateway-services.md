@@ -15,6 +15,7 @@ A webhook of 20 ms took 45 letters a second. Four readers of the event stream ea
 | Slow failures | They get half of the workers. | A list of dead letters, which would be a second mailbox on one disk. |
 | The default for `--workers` | 1, since the released manual promises one call at a time. | |
 | A batch's outcome | One for each key, so that a batch and a single POST can repeat each other. | All or nothing, which the recipients' sections cannot give. |
+| Many identities | A whole gateway for each, opened at its first call, with shared connections. No format changes. | One log and one journal for all. It would spare each identity the search for its log's address, but an identity could no longer move to a gateway of its own. |
 
 A batch and a lease are POSTs that a web page can make without a preflight, so a gateway without a token now refuses calls from other origins.
 
@@ -27,5 +28,9 @@ Four nodes, the gateway and the caller shared three cores of a busy machine, wit
 | 320 letters of 32 senders to a webhook of 20 ms, with 1 worker and with 32 | 7.1 and 0.40 s |
 | 5,000 messages, 500 at a time: single POSTs, batches, the Go client | 5.2, 6.7 and 1.7 s |
 | One receipt, median of 21: a POST, the Go client | 29 and 8 ms |
+| The first messages of 40 new identities | 55 s, and 58 s of the gateway's CPU |
+| 2,000 identities open, of which 40 have their logs | 381 MB, 4,016 descriptors |
+
+2,000 identities at work have not been run.
 
 We expected batches to be faster. A sync costs nothing there, and a batch waits for its last receipt before the next begins. A POST is still [three receipts in a row](gateway-keys.md#what-is-left).

@@ -37,7 +37,7 @@ const (
 type gatewayRun struct {
 	*home
 	listen, tokenFile, webhook string
-	secretFile                 string
+	secretFile, othersFile     string
 	workers                    int
 	salvage, leases            bool
 	keyLog                     uint8
@@ -57,6 +57,7 @@ func (a *app) gatewayCommand() *cobra.Command {
 	// A token keeps others from sending and reading as this identity, a gain that has no figure. It is off because the gateway listens on
 	// loopback. Turn it on for any other address, or on a shared machine. It has no journal entry.
 	f.StringVar(&g.tokenFile, "token-file", "", "`file` with the bearer token that every request must give")
+	f.StringVar(&g.othersFile, "others", "", "`file` of further identities to act for: a name and a token on each line")
 	// A webhook spares the program a connection that it must keep open; no gain was measured. It is off because it needs a URL, and letters are
 	// acknowledged once that has answered. Turn it on for a program that serves HTTP. See journal/gateway.md.
 	f.StringVar(&g.webhook, "webhook", "", "`URL` to post each letter to, until it answers with success")
@@ -90,6 +91,9 @@ func (g *gatewayRun) config(name string) (config gateway.Config, err error) {
 	// Its state must not depend on the device, as that of recv does: it would forget its keys and its messages when that changed.
 	config.Client, err = g.clientConfig(name, "gateway", client.Config{Device: g.device, Salvage: g.salvage, Log: g.logger(slog.LevelInfo)})
 	config.Client.DeviceName = "gateway"
+	if err == nil && g.othersFile != "" {
+		err = g.configureOthers(&config, name)
+	}
 	return config, err
 }
 

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"runtime"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/boltfile"
@@ -27,9 +28,13 @@ type logName struct {
 // search looks for the log's identity for some tenths of a second, and returns it if it is found.
 // That takes about four searches.
 func (n *logName) search(owner *quorum.Secret) *quorum.Secret {
+	return n.searchAmong(owner, 1<<sharedBits/4)
+}
+
+func (n *logName) searchAmong(owner *quorum.Secret, tries uint64) *quorum.Secret {
 	seed, near := owner.Seed(), client.IdentityOf(owner).Address().Prefix(sharedBits)
 	mac := hmac.New(sha256.New, seed[:])
-	for end := n.Try + 1<<sharedBits/4; n.Try < end; n.Try++ {
+	for end := n.Try + tries; n.Try < end; n.Try++ {
 		mac.Reset()
 		mac.Write(binary.BigEndian.AppendUint64(append([]byte("lanternet/1/gateway-keys"), n.Number), n.Try))
 		if secret := quorum.NewSecret([32]byte(mac.Sum(nil))); near.Contains(client.IdentityOf(secret).Address()) {
@@ -75,14 +80,34 @@ func (w logWriter) post(ctx context.Context, payload []byte) (posting, error) {
 	return w.Send(ctx, w.to, payload)
 }
 
-// connectLog gives the log its clients, which have no directories, and returns what closes them.
-func (g *Gateway) connectLog(ctx context.Context, name logName) (disconnect func() error, err error) {
-	var secret *quorum.Secret
+// searching has an element for each search in the process. Many new identities must leave cores to those at work.
+var searching = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
+
+// findLog returns the log's identity. One that was found before does not wait behind searches.
+func (g *Gateway) findLog(ctx context.Context, name logName) (secret *quorum.Secret, err error) {
+	if secret := name.searchAmong(g.config.Client.Secret, 1); secret != nil {
+		return secret, nil
+	}
+	select {
+	case searching <- struct{}{}:
+		defer func() { <-searching }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
 	for secret == nil { // each step is saved, or a gateway that keeps being killed might never get there
 		secret = name.search(g.config.Client.Secret)
 		if err := cmp.Or(g.mustSave(g.journal.saveLogName(name)), context.Cause(ctx)); err != nil {
 			return nil, err
 		}
+	}
+	return secret, nil
+}
+
+// connectLog gives the log its clients, which have no directories, and returns what closes them.
+func (g *Gateway) connectLog(ctx context.Context, name logName) (disconnect func() error, err error) {
+	secret, err := g.findLog(ctx, name)
+	if err != nil {
+		return nil, err
 	}
 	config := client.Config{Network: g.config.Client.Network, Secret: secret, Beside: g.client, Log: g.log}
 	config.Undated = true

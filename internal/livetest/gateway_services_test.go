@@ -4,9 +4,15 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
+	"maps"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -133,4 +139,74 @@ func TestBatchesReachAPoolOfWorkersInOrderThroughKills(t *testing.T) {
 	if status := reader.tryCall(l.ctx, "GET", "/readyz", nil, nil); status != http.StatusServiceUnavailable {
 		t.Errorf("without a quorum /readyz gives %d", status)
 	}
+}
+
+// fleetGateway starts a gateway with so many other identities, and returns those by their tokens.
+func (l *live) fleetGateway(count int) (*gatewayProcess, map[string]client.Identity) {
+	var lines []byte
+	identities := map[string]client.Identity{}
+	for i := range count {
+		name, token := fmt.Sprint("device", i), fmt.Sprint("token-of-device-", i)
+		identities[token], lines = client.IdentityOf(l.name(name, "0")), fmt.Appendln(lines, name, token)
+	}
+	l.check(os.WriteFile(filepath.Join(l.dir, "others"), lines, 0o600))
+	l.check(os.WriteFile(filepath.Join(l.dir, "token"), []byte("token-of-the-operator"), 0o600))
+	return l.gateway("--token-file", "token", "--others", "others"), identities
+}
+
+// callWith makes a call with a token and the key "same". A POST's content is the token.
+func (g *gatewayProcess) callWith(token, method, path string) int {
+	var body io.Reader
+	if method == http.MethodPost {
+		body = strings.NewReader(token)
+	}
+	request, _ := http.NewRequestWithContext(g.ctx, method, fmt.Sprint(g.url.Load(), path), body)
+	request.Header = http.Header{"Authorization": {"Bearer " + token}, "Idempotency-Key": {"same"}}
+	response, err := http.DefaultClient.Do(request)
+	g.check(err)
+	defer response.Body.Close()
+	return response.StatusCode
+}
+
+// The gateway is killed after the 202s, and no device calls again until all have arrived.
+func TestEachTokenOfAGatewayHasItsOwnIdentityAndKeys(t *testing.T) {
+	t.Parallel()
+	l := fourNodesUnderLimit(t, 4096)
+	bob := l.open(client.Config{})
+	g, identities := l.fleetGateway(4)
+	expect := func(token, method, path string, want int) {
+		t.Helper()
+		if got := g.callWith(token, method, path); got != want {
+			t.Errorf("%s gets %d, want %d", token, got, want)
+		}
+	}
+	send := fmt.Sprint("/v1/messages?to=", bob.Identity())
+	expect("token-of-a-stranger", "POST", send, http.StatusUnauthorized)
+	expect("token-of-the-operator", "GET", "/metrics", http.StatusOK)
+	for token := range identities {
+		expect(token, "GET", "/metrics", http.StatusForbidden)
+		expect(token, "POST", send+"&wait=0", http.StatusAccepted)
+	}
+	g.kill()
+	g.start()
+	awaited := maps.Clone(identities)
+	for letter, err := range bob.Receive(l.ctx) {
+		l.check(err)
+		if awaited[string(letter.Payload)] != letter.From {
+			t.Fatalf("%s came twice, or from %v", letter.Payload, letter.From)
+		}
+		l.check(bob.Ack(letter))
+		delete(awaited, string(letter.Payload))
+		if len(awaited) == 0 {
+			break
+		}
+	}
+	for token := range identities {
+		expect(token, "POST", send, http.StatusOK)
+		expect(token, "GET", "/v1/mail", http.StatusOK)
+	}
+	for letter, err := range bob.Drain(l.ctx) {
+		t.Errorf("%s came again: %v", letter.Payload, err)
+	}
+	l.check(errors.Join(g.cmd.Process.Signal(os.Interrupt), g.cmd.Wait()))
 }

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/gateway"
+)
+
+// namedToken is a line of the file of --others.
+type namedToken struct{ name, token string }
+
+// parseOthers reads lines of a name and a token. None may come twice, or be the gateway's own. No error shows a token.
+func parseOthers(text string, own namedToken) (others []namedToken, err error) {
+	if strings.Contains(text, "\x00") {
+		return nil, errors.New("it is binary or UTF-16, and must be UTF-8 text")
+	}
+	names, tokens := map[string]bool{own.name: true}, map[string]bool{own.token: true}
+	for i, line := range strings.Split(strings.TrimPrefix(text, "\uFEFF"), "\n") {
+		fields := strings.Fields(line)
+		switch {
+		case len(fields) == 0 || strings.HasPrefix(fields[0], "#"):
+			continue
+		case len(fields) != 2 || !validName(fields[0]):
+			return nil, fmt.Errorf("line %d is not a name and a token", i+1)
+		case len(fields[1]) < minToken:
+			return nil, fmt.Errorf("the token in line %d has fewer than %d characters", i+1, minToken)
+		case names[fields[0]] || tokens[fields[1]]:
+			return nil, fmt.Errorf("line %d has a name or a token that is already in use", i+1)
+		}
+		names[fields[0]], tokens[fields[1]] = true, true
+		others = append(others, namedToken{fields[0], fields[1]})
+	}
+	if len(others) == 0 {
+		return nil, errors.New("it names no identity")
+	}
+	return others, nil
+}
+
+// configureOthers adds the identities of --others to the config of the gateway's own.
+func (g *gatewayRun) configureOthers(config *gateway.Config, name string) error {
+	if config.Token == "" {
+		return fail(exitUsage, errors.New("with --others the gateway's own identity needs a token too"), "give --token-file")
+	}
+	file, err := os.ReadFile(g.othersFile)
+	var others []namedToken
+	if err == nil {
+		others, err = parseOthers(string(file), namedToken{name, config.Token})
+	}
+	if err != nil {
+		return fail(exitUsage, fmt.Errorf("--others: %w", err), "give each identity a line with its name and a token")
+	}
+	for _, o := range others {
+		own, err := g.clientConfig(o.name, "gateway", client.Config{})
+		if err != nil {
+			return err
+		}
+		own.Network = config.Client.Network
+		config.Others = append(config.Others, gateway.Other{Token: o.token, Client: own})
+	}
+	config.Client.Transport = client.NewTransport()
+	return nil
+}
