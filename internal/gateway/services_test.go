@@ -202,3 +202,25 @@ func TestAMalformedBatchSendsNothing(t *testing.T) {
 		}
 	}
 }
+
+// No node answers, so the client's room for one recipient runs out in the middle of a batch.
+func TestNoMessageOfABatchOvertakesARefusedOne(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for room")
+	}
+	config := offline(t)
+	g := open(t, config)
+	var statuses []int
+	for !slices.Contains(statuses, http.StatusTooManyRequests) {
+		messages := make([]string, 999)
+		for i := range messages {
+			messages[i] = fmt.Sprintf(`"key":"k%d",BOB,"text":"%s"`, len(statuses)+i, strings.Repeat("x", i%2*20_000))
+		}
+		statuses = append(statuses, g.postBatch(t, batchOf(messages...))...)
+	}
+	g.Close()
+	accepted, kept := slices.Index(statuses, http.StatusTooManyRequests), len(open(t, config).client.Pending())
+	if !slices.IsSorted(statuses) || accepted == 0 || kept != accepted {
+		t.Errorf("%d messages are kept, and the first refusal is at %d: %v", kept, accepted, statuses[accepted:])
+	}
+}
