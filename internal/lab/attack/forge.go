@@ -2,6 +2,7 @@ package attack
 
 import (
 	"bytes"
+	"reflect"
 	"slices"
 
 	"github.com/lanternet/lanternet/address"
@@ -24,10 +25,11 @@ type forger struct {
 	overheard    recent[[]byte] // encoded messages of any kind
 	items        recent[peer.Item]
 	attestations recent[mail.Attestation]
+	said         map[reflect.Type]bool // the kinds of message that the node has passed on
 }
 
 func newForger(a *agent) *forger {
-	f := new(forger)
+	f := &forger{said: map[reflect.Type]bool{}}
 	f.agent, f.mint = a, f
 	return f
 }
@@ -126,10 +128,13 @@ func (f *forger) hear(from quorum.PublicKey, message peer.Message) peer.Message 
 }
 
 // say alters some of the mail and of the certificates that the node passes on.
+// It always alters the first of a kind, since a member that does not lead sends few receipts or forwarded calls.
 func (f *forger) say(_ chain.Contact, message peer.Message) peer.Message {
-	if !f.oneIn(4) {
+	kind := reflect.TypeOf(message)
+	if !f.oneIn(4) && f.said[kind] {
 		return boast(message)
 	}
+	f.said[kind] = true
 	switch m := message.(type) {
 	case *peer.Packet:
 		if parcel, ok := parcelIn(m); ok && len(parcel.Messages) > 0 {
