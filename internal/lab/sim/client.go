@@ -234,9 +234,28 @@ func (c *client) start(request clientcore.Call, asked time.Duration) {
 		c.via = node
 	}
 	x := &clientCall{request: request.Request, asked: asked, wanted: true}
+	hear := func(event call.Event, last bool) { c.receive(request.ID, x, event, last) }
+	if open := c.halfOpen(node); len(open) > 0 {
+		x.exchange = c.reset(node, open, hear)
+	} else {
+		ready, connects := c.connect(node)
+		x.exchange = c.dial(node, x.request, ready, connects, hear)
+	}
 	c.calls[request.ID] = x
-	ready, connects := c.connect(node)
-	x.exchange = c.dial(node, x.request, ready, connects, func(event call.Event, last bool) { c.receive(request.ID, x, event, last) })
+}
+
+// halfOpen returns the calls that still seem open at a node that has restarted since they were made.
+// The real client has one connection to each node (mux.Pool), so its next call goes the same way.
+func (c *client) halfOpen(node *Node) (open []*exchange) {
+	if conn := c.conns[node]; conn == nil || conn.process == node.process || !node.Up() {
+		return nil
+	}
+	for _, id := range slices.Sorted(maps.Keys(c.calls)) {
+		if x := c.calls[id].exchange; x.node == node && !x.closed {
+			open = append(open, x)
+		}
+	}
+	return open
 }
 
 // connect returns when a call can reach a node at the soonest, and whether it takes a new connection.

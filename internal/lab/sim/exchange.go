@@ -55,6 +55,21 @@ func (c *caller) dial(node *Node, request call.Request, earliest time.Duration, 
 	return x
 }
 
+// reset starts a call on a connection whose process is gone. Unless the node is still dark, that breaks the
+// connection, which ends the call and all others that were open on it.
+func (c *caller) reset(node *Node, open []*exchange, hear func(call.Event, bool)) *exchange {
+	x := &exchange{from: c, node: node, id: c.host.newCall(), hear: hear}
+	x.toNode(func() {
+		if node.dark {
+			return
+		}
+		for _, broken := range append(open, x) {
+			broken.answer(call.Refused{Reason: errDisconnected}, true)
+		}
+	})
+	return x
+}
+
 func (n *Node) answerCall(x *exchange, request call.Request, connects bool) {
 	n.calls[x.id] = x
 	if connects {
