@@ -3,6 +3,7 @@ package clientcore_test
 import (
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -77,5 +78,24 @@ func TestAClientAsksForAReceiptThatTheDeadOweIt(t *testing.T) {
 	}
 	if len(asked) < r.chain.Genesis().Roster.Witnesses() {
 		t.Errorf("in 30 s it has asked only %d of the living", len(asked))
+	}
+}
+
+// Members that have lost power and are back reset a connection as soon as it is used, so no ping is ever late.
+func TestOneHolderThatHasRestartedHasAllPinged(t *testing.T) {
+	r, answered := newRigOf(t, 25, clientcore.Identity{Resend: time.Second}, 1), 0
+	r.proves, r.dead = true, map[chain.Contact]bool{}
+	r.backlog(0, 1)
+	r.keepWaiting(&answered, time.Minute)
+	for _, c := range made[call.Send](r) {
+		r.dead[c.To] = true
+	}
+	for len(r.unanswered) == 0 {
+		r.keepWaiting(&answered, 100*time.Millisecond)
+	}
+	r.step(clientcore.Answer{Call: r.unanswered[0], Err: syscall.ECONNRESET})
+	r.keepWaiting(&answered, 3*time.Second)
+	if pinged := len(r.unanswered); pinged < r.chain.Genesis().Roster.Witnesses() {
+		t.Errorf("only %d holders have been pinged", pinged)
 	}
 }
