@@ -101,3 +101,19 @@ func TestANetworkFileCarriesItsRevisions(t *testing.T) {
 		}
 	}
 }
+
+func TestACheckpointUnderARivalCountsOnlyIfItsAnchorsDo(t *testing.T) {
+	b := chaintest.New(chaintest.Config{})
+	mistaken, thief, now := b.Branch(), b.Branch(), b.Network.Founded
+	mistaken.Revise(func(terms *chain.Terms) { terms.Admission = []byte("other") })
+	thief.Revise(b.NewAnchors)
+	b.Revise()
+	n, key := b.Network, b.Genesis().Ref
+	genuine := mistaken.Checkpoint(key)
+	if err := genuine.Relabeled(n, now).Check(n, now); err != nil || !genuine.Stale(n, now) {
+		t.Errorf("the same anchors' word was refused, or the original has changed: %v", err)
+	}
+	if stolen := thief.Checkpoint(key); stolen.Relabeled(n, now) != stolen {
+		t.Error("other anchors' word was relabeled")
+	}
+}

@@ -175,6 +175,20 @@ func (p *Checkpoint) Stale(n *Network, now time.Time) bool {
 	return !inForce
 }
 
+// Relabeled returns p under n's latest revision, if n does not know p's own and the signatures count under the
+// latest. Otherwise it returns p, which may be nil. The anchors do not sign Under, so any node could have done this.
+func (p *Checkpoint) Relabeled(n *Network, now time.Time) *Checkpoint {
+	if p == nil || n.Knows(p.Under) {
+		return p
+	}
+	relabeled := *p
+	relabeled.Under = n.LatestID()
+	if relabeled.Check(n, now) != nil {
+		return p
+	}
+	return &relabeled
+}
+
 // Check verifies that enough anchors of a revision that is in force signed p.
 func (p *Checkpoint) Check(n *Network, now time.Time) error {
 	terms, inForce := n.InForce(now, p.Under)

@@ -4,11 +4,11 @@ import { hex } from "@scure/base";
 import { Census, type Network } from "./network.js";
 import { addressUnder, Prefix, side } from "./prefix.js";
 import { Certificate, checkCertificate, differing, Roster, Seats, validRoster } from "./quorum.js";
-import { inForce } from "./revision.js";
+import { inForce, latest } from "./revision.js";
 import { rootOf } from "./stamp.js";
 import { Path, valueAt } from "./tree.js";
 import {
-  atMost, bool, type Codec, type Decoded, digest, encode, Hash, type Hex, lastTime, list, must, oneOf, optional, type Reader, Signature, struct, time, uint, zeros,
+  atMost, bool, type Codec, type Decoded, digest, encode, Hash, type Hex, InvalidError, lastTime, list, must, oneOf, optional, type Reader, Signature, struct, time, uint, zeros,
 } from "./wire.js";
 
 /** A section this deep cannot split. */
@@ -375,6 +375,21 @@ export function checkCheckpoint(network: Network, now: number, checkpoint: Check
   const terms = inForce(network, now, checkpoint.under);
   if (terms) checkCertificate(checkpoint.certificate, terms.anchors.map(({ signer }) => signer), checkpointDigest(network, checkpoint), terms.threshold);
   return terms !== undefined;
+}
+
+/**
+ * Returns a checkpoint under the latest revision, if its own is unknown and the signatures count under the latest.
+ * The anchors do not sign `under`, so any node could have done this.
+ */
+export function relabeled(network: Network, now: number, checkpoint?: Checkpoint): Checkpoint | undefined {
+  if (!checkpoint || network.revisions.some(({ id }) => id === checkpoint.under)) return checkpoint;
+  const other = { ...checkpoint, under: latest(network).id };
+  try {
+    return checkCheckpoint(network, now, other) ? other : checkpoint;
+  } catch (error) {
+    if (error instanceof InvalidError) return checkpoint;
+    throw error;
+  }
 }
 
 /** Checks that a base is in the table of another key: in its root, or in a certificate under it. */
