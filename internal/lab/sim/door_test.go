@@ -74,20 +74,7 @@ func TestRequestsThatDifferAtEachDoorKeepNoNewcomerOut(t *testing.T) {
 	t.Parallel()
 	for _, strangers := range []int{63, 64, 128} {
 		attempt(t, fmt.Sprint(strangers, " strangers"), func(t *testing.T) {
-			w := ticketed(ticket.Limits{}, Section{Prefix("*"), 5})
-			members := w.Members(address.Address{})
-			for range strangers {
-				n, place := w.stranger(), address.Address(w.dice.seed())
-				for i, member := range members {
-					place[len(place)-1] = byte(i)
-					join := &peer.Join{Contact: n.Contact, Address: place}
-					join.Signature = w.Network.Sign(n.secret, join.Digest(w.Network))
-					for at := time.Duration(0); at < 4*time.Minute; at += time.Second {
-						w.After(at, func() { n.send(core.Send{To: member.Contact, Data: peer.Encode(join)}) })
-					}
-				}
-			}
-			w.Run(15 * time.Second)
+			w := crowdedDoors(strangers)
 			newcomer := w.Join()
 			if !w.runUntil(3*time.Minute, func() bool { return placed(newcomer) }) || w.failed() {
 				t.Errorf("the newcomer has no place after three minutes; the checks say %v", w.violation)
@@ -145,4 +132,34 @@ func TestChoosingPlacesDoesNotCaptureAnAddress(t *testing.T) {
 	}
 	attempt(t, "control, an open network", script(ticket.Limits{}))
 	attempt(t, "with tickets", script(quick))
+}
+
+// Strangers who wait outside may win every place that falls free. So the three minutes above hold for two doorfuls,
+// whoever wins, only if one doorful costs under half of that.
+func TestOneDoorfulOfStrangersCostsANewcomerAboutAMinute(t *testing.T) {
+	t.Parallel()
+	w := crowdedDoors(64)
+	newcomer := w.Join()
+	if !w.runUntil(75*time.Second, func() bool { return placed(newcomer) }) || w.failed() {
+		t.Errorf("the newcomer has no place 90 s after the door filled; the checks say %v", w.violation)
+	}
+}
+
+// crowdedDoors returns an open network in which strangers have been asking each member for another address for 15 s.
+func crowdedDoors(strangers int) *World {
+	w := ticketed(ticket.Limits{}, Section{Prefix("*"), 5})
+	members := w.Members(address.Address{})
+	for range strangers {
+		n, place := w.stranger(), address.Address(w.dice.seed())
+		for i, member := range members {
+			place[len(place)-1] = byte(i)
+			join := &peer.Join{Contact: n.Contact, Address: place}
+			join.Signature = w.Network.Sign(n.secret, join.Digest(w.Network))
+			for at := time.Duration(0); at < 4*time.Minute; at += time.Second {
+				w.After(at, func() { n.send(core.Send{To: member.Contact, Data: peer.Encode(join)}) })
+			}
+		}
+	}
+	w.Run(15 * time.Second)
+	return w
 }
