@@ -45,6 +45,14 @@ Each start used to cost a head. To go on in the old stream is unsafe if the dire
 
 Grants are only in memory. If most members forget one before its message comes, two copies can still meet, as clones of a running client can. A gateway holds its messages back, and so opens new streams as before.
 
+## Runs
+
+| Run | Result |
+|---|---|
+| 90 simulated days, two sections of seven with two attackers each, 1.7 MB, on the first version that had closing | 12,962 streams. From day 8 the fullest node held 754 to 774 boxes, and 1,287 to 1,645 KiB apart from the chain. |
+| Four real nodes, 1 MiB, epochs of 2.5 s, the default skew | Outboxes stayed at 170 kB, but inboxes filled, and the 360th stream was refused. An inbox waits for twice the skew, which was 240 epochs here. |
+| The same, built with a skew of 2 s and a grace of 3 s, and sending 2.4 times as fast | 440 of 440 were read once and in order. Outboxes stayed at 175 kB and inboxes at 355 kB. |
+
 ## What went wrong
 
 - The first draft added a floor to every pair's rank, so that new mail would follow the unread mail of closed streams. Ranks became times meanwhile. What is left is that a section which has closed anything never says that a stream has no others, so its readers drain once for each new stream.
