@@ -95,7 +95,7 @@ func (p *messagePath) send(id call.ID, request call.Send) {
 // announceLoad ends a turn. It has a loaded node sign that it is, and adds the section's word to the turn's replies.
 func (p *messagePath) announceLoad() {
 	e := p.member.Env
-	if e.Gauge.Lagging(e.Now) {
+	if e.Gauge.Attests(e.Now) {
 		p.witness.Attest()
 	}
 	if word := p.witness.Word(); word != nil {

@@ -35,6 +35,8 @@ const (
 	peakMargin   = 3
 	// Beyond a peak of loaded a node signs that it is. The section's word counts for attestedFor, which outlasts its renewal.
 	loaded, attestedFor = Busy / 2, 20 * time.Second
+	// After pauseFades the peak of a pause is below loaded.
+	pauseFades = 4 * peakHalfLife
 
 	// QuickSync is the longest sync for which the fixed times leave room. A slower one counts up to longestSync.
 	QuickSync   = 100 * time.Millisecond
@@ -53,6 +55,7 @@ type Gauge struct {
 	rounds        [2]reading    // the median waits in the node's last rounds
 	disk          reading       // the slowest sync of late, beyond QuickSync
 	attested      time.Time     // the start of the last period for which the section has said that it is busy
+	resumed       time.Time     // when the node last went on after a pause, unless its work has had to wait since
 }
 
 // reading is a lag that fades when nothing renews it.
@@ -68,7 +71,7 @@ func (r reading) read(now time.Time) time.Duration {
 // Waited notes how long one of the node's turns had to wait. The steady lag counts only what two in a row
 // have waited, so a single pause for a sync or a collection of garbage moves just the mean and the peak.
 func (g *Gauge) Waited(now time.Time, wait time.Duration) {
-
+	g.notePause(now, wait)
 	lag := g.own.read(now)
 	way := min(wait, g.last, longestWait) - lag
 	share := shareOf(way)
@@ -84,6 +87,16 @@ func (g *Gauge) Waited(now time.Time, wait time.Duration) {
 	}
 	g.mean = reading{mean + time.Duration(float64(way)*share), now}
 	g.notePeak(now)
+}
+
+// notePause tells a pause from load: it is one long wait between calm turns, of a node that felt no load before.
+func (g *Gauge) notePause(now time.Time, wait time.Duration) {
+	switch {
+	case wait > onePause && g.last <= Calm && !g.Attests(now):
+		g.resumed = now
+	case wait > loaded:
+		g.resumed = time.Time{}
+	}
 }
 
 func shareOf(way time.Duration) float64 {
@@ -173,7 +186,13 @@ func (g *Gauge) Attested(period time.Time) { g.attested = period }
 // Lagging reports whether this node's work, or its median voter's, has lately had to wait.
 func (g *Gauge) Lagging(now time.Time) bool { return g.Peak(now) > loaded }
 
-// Loaded reports whether that is so, or the section has signed that it is busy. An answer is then more likely late than
+// Attests reports whether the node should sign that it is loaded: it is Lagging, and not just from a pause.
+// The word slows clients for up to a minute, which would cost mail its 30 s after an outage on idle machines.
+func (g *Gauge) Attests(now time.Time) bool {
+	return g.Lagging(now) && (now.Sub(g.resumed) > pauseFades || g.Read(now) > loaded)
+}
+
+// Loaded reports whether the node is Lagging, or the section has signed that it is busy. An answer is then more likely late than
 // lost, though a member on a calm machine feels nothing. A hostile third and one honest member can give that word, so
 // nothing that accepted mail needs may go by it.
 func (g *Gauge) Loaded(now time.Time) bool {

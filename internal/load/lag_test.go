@@ -111,3 +111,25 @@ func TestRoundsOfLongAgoDoNotMakeASectionBusyAgain(t *testing.T) {
 		t.Errorf("after a prompt round the lag is %v", g.Read(later))
 	}
 }
+
+func TestAPauseAloneIsNotAttestedAsLoad(t *testing.T) {
+	var g Gauge
+	now := time.Unix(1, 0)
+	for turn := range 600 {
+		wait := time.Microsecond
+		if turn == 10 || turn == 50 {
+			wait = 20 * time.Second
+		}
+		now = now.Add(100 * time.Millisecond)
+		g.Waited(now, wait)
+		if g.Attests(now) {
+			t.Fatalf("it attests in turn %d", turn)
+		}
+	}
+	for _, wait := range []time.Duration{20 * time.Second, time.Microsecond, 50 * time.Millisecond} {
+		g.Waited(now, wait)
+	}
+	if !g.Attests(now) {
+		t.Error("it does not attest, though work has waited since the pause")
+	}
+}

@@ -34,7 +34,7 @@ func budgetBugs() []mutant {
 		inPackage("core", "StandInAgainSoon"), "after the load",
 	}, {
 		"budget: a word that makes members sign the next", "internal/core/path.go",
-		"e.Gauge.Lagging(e.Now)", "e.Gauge.Loaded(e.Now)",
+		"e.Gauge.Attests(e.Now)", "e.Gauge.Loaded(e.Now)",
 		inPackage("core", "StandInAgainSoon"), "after the load",
 	}}
 }
