@@ -121,6 +121,9 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		"forged acceptance": {func(r *record) {
 			r.Sent[0].Acceptance.Crowded = true
 		}, []promise{accepted}},
+		"a forged sum of other streams": {func(r *record) {
+			r.Sent[slices.IndexFunc(r.Sent, func(s sent) bool { return s.Acceptance.Kept })].Acceptance.Others++
+		}, []promise{accepted}},
 		"an acceptance that no quorum keeps": {func(r *record) {
 			a := r.Sent[slices.IndexFunc(r.Sent, func(s sent) bool { return s.Acceptance.Kept })].Acceptance
 			a.Kept, a.Full = false, true // which hashes alike

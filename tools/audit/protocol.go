@@ -125,7 +125,14 @@ func (n network) next(s stream, p position, payload hash) position {
 
 // held returns what a quorum signs in an attestation.
 func (n network) held(a *attestation) hash {
-	h := n.digest("claim").uint(a.Box).place(a.Stream, a.Position).bool(a.Full || a.Kept).bool(a.Crowded).sum()
+	const othersFollow = 2
+	claim := n.digest("claim").uint(a.Box).place(a.Stream, a.Position).bool(a.Full || a.Kept)
+	if a.Box != inbox && !a.Crowded && a.Others != 0 {
+		claim = claim.uint(othersFollow).uint(a.Others)
+	} else {
+		claim = claim.bool(a.Crowded)
+	}
+	h := claim.sum()
 	for _, branch := range a.Path {
 		left, right := h, branch.Hash
 		if branch.Left {

@@ -126,7 +126,8 @@ type attestation struct {
 	Position position
 	Full     bool
 	Crowded  bool
-	Kept     bool // an outbox's, in the place of Full
+	Kept     bool   // an outbox's, in the place of Full
+	Others   uint64 // an outbox's, in the place of Crowded
 	Key      ref
 	Path     []struct {
 		Left bool

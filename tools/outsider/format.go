@@ -584,11 +584,19 @@ type Attestation struct {
 	provisional bool
 }
 
+// othersFollow has the place of provisional in an outbox's claim that sums up the sender's other streams.
+var othersFollow = []byte{2}
+
 func (d *dec) attestation() Attestation {
 	all := d.b
 	a := Attestation{inbox: d.flag(), stream: d.stream(), pos: d.pos()}
-	a.kept = d.flag() && !a.inbox        // or else full
-	a.provisional = d.flag() && !a.inbox // or else crowded
+	a.kept = d.flag() && !a.inbox // or else full
+	if !a.inbox && bytes.HasPrefix(d.b, othersFollow) {
+		d.take(len(othersFollow))
+		d.need(d.u(anyU) > 0, "an empty sum of other streams")
+	} else {
+		a.provisional = d.flag() && !a.inbox // or else crowded
+	}
 	a.root = digest("claim", all[:len(all)-len(d.b)])
 	a.key = d.ref()
 	for range d.u(16) {
