@@ -40,6 +40,9 @@ type label struct {
 func (l label) String() string { return fmt.Sprintf("%s %s %d %d", l.From, l.To, l.Number, l.Run) }
 
 func (l label) payload() string {
+	if l.isFile() {
+		return l.file()
+	}
 	padding := 200
 	if l.Number%50 == 0 {
 		padding = 60_000
@@ -255,6 +258,10 @@ func (r *recorder) commandSender(name string) {
 	for i := 0; pause(r.sending, 700*time.Millisecond); i++ {
 		l, receipt := r.next(name, i), filepath.Join(r.dir, name+".receipt")
 		args := []string{"send", l.To, l.payload(), "--as", name, "--timeout", "5s"}
+		if l.isFile() {
+			must(0, os.WriteFile(receipt+".file", []byte(l.payload()), 0o600))
+			args[2] = "--file=" + receipt + ".file"
+		}
 		switch i % 5 {
 		case 0:
 			args = append(args, "--accepted")
@@ -379,12 +386,21 @@ func (r *recorder) gatewaySender(name string) {
 
 // take notes a letter that a reader was given.
 func (r *recorder) take(reader string, line []byte) {
-	var got letter
+	var got struct {
+		letter
+		File string // where `recv` has saved the payload
+	}
 	if err := json.Unmarshal(line, &got); err != nil {
 		r.wrong(reader, "it was given %.300s", line)
 		return
 	}
-	r.takeLetter(reader, got)
+	if got.File != "" {
+		var err error
+		if got.Payload, err = os.ReadFile(got.File); err != nil {
+			r.wrong(reader, "it was given a file that is not there: %v", err)
+		}
+	}
+	r.takeLetter(reader, got.letter)
 }
 
 func (r *recorder) takeLetter(reader string, got letter) {
