@@ -47,6 +47,8 @@ func TestTipping(t *testing.T) {
 	if !*gates {
 		t.Skip("run make tipping")
 	}
+	// Nothing is excused up to floor, which is nine tenths of the highest rate at which both triggers have passed.
+	const floor = 72
 	for _, trigger := range []string{"cpu", "disk"} {
 		t.Run(trigger, func(t *testing.T) {
 			w := workloadtest.Shipped(t, "tipping-"+trigger)
@@ -63,6 +65,8 @@ func TestTipping(t *testing.T) {
 				t.Logf("GATE PASSED: well again by %v", by)
 			case errors.Is(err, gate.ErrNoVerdict):
 				t.Fatal(err)
+			case w.Rate <= floor:
+				t.Error("GATE FAILED: ", err)
 			default:
 				t.Log("GATE FAILED: ", err)
 				knownbug.Expect(t, "CR1", "not recovered|overloaded before", err)
@@ -77,8 +81,8 @@ func TestFlat(t *testing.T) {
 		t.Skip("run make flat")
 	}
 	const length = time.Minute
-	// A floor is nine tenths of the best 30 s so far. Raise it when goodput rises. With packets nothing arrives yet.
-	for name, c := range map[string]struct{ packet, floor float64 }{"loopback": {0, 145}, "packets": {350, 0}} {
+	// A floor is nine tenths of the best 30 s so far. Raise it when goodput rises.
+	for name, c := range map[string]struct{ packet, floor float64 }{"loopback": {0, 219}, "packets": {350, 45}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := workloadtest.Shipped(t, "collapse-flat")
