@@ -19,6 +19,7 @@ A walk kept a member from its clients for seconds. Those took it for gone, and a
 - A Go client pings a member whose proof is slow, and asks no seed while that needs rest. It asks the anchors for no second opinion while over a third need rest.
 
 The workload now drains, in four to seven minutes, by how busy the host is: [the runs](../flow-control.md#stale-sections). What is left is that the walks which must be made take the first 100 s or more, and the mail that has become overdue by then is delivered by offers, at about 40 a second, before the rate rises. The run of 1,150 nodes has not been repeated.
+With budgets, 270 real nodes on six cores, half of their sections 200 links behind, had caught up after 20 s of a rising load ([the runs](../collapse-attempts.md)). That is far milder than `stale-sections.json`, which those runs did not repeat, so the bug stays open.
 
 **Test.** `internal/core/scout_test.go`, the last two of `internal/clientcore/rest_test.go`, and `make collapse ONLY=stale-sections`, which needs cores of its own. That names this bug if mail is still on its way at the end, but no longer excuses mailboxes that cannot be read.
 

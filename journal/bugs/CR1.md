@@ -9,10 +9,11 @@ State: open. It is what is left of [RC1](RC1.md).
 **Cause.** To be sure of an honest member within 30 s, a client gives each late question and message to over a third of its section. That is bounded, but it all comes at once, with its connections, and before the members have been full for long enough to ask for rest.
 And a handover costs each member the hashing of all the mail since the last. A leader gets no more of a full machine than any other process, so one with twice the usual mail stays behind.
 
-**Fix.** None. A quorum's signed word that it is full would spare the further calls, but would leave mail with one member that may lie, for as long as that word lasts.
+**Fix.** In part, by budgets and the signed word that a section is busy. On real processes a burst, a pause of all nodes, starved machines and slow disks are now worked off within about 20 s: [the runs](../collapse-attempts.md).
+What is left is the stall on very small machines, and the sag while many sections change keys at once: 40 s after a tenth of the nodes were killed, receipts fell from 90 a second to 30 for 20 s. [CA1](CA1.md) and [CA2](CA2.md) are filed apart.
 
-**Test.** `TestABacklogDrainsOnAMachineOfAnySize` has a second demand, that half of the machine's rate arrives in the first minute, which is expected to fail. `make flat` and `make tipping` are expected to fail too: see [the gates](../honest-lab.md#the-gates).
+**Test.** `TestABacklogDrainsOnAMachineOfAnySize` has a second demand, that half of the machine's rate arrives in the first minute, which is expected to fail. `make flat` is expected to fail too. `make tipping` passes at 80 messages a second, and is excused only above 72. `workloads/busy-triggers.json` shows the sag.
 
 **Cost.** None.
 
-**Known issue.** On nodes with no CPU to spare, a large burst or the end of a partition can all but stop the mail for tens of seconds, and longer on very small machines, and a change of keys can slow it to a quarter for minutes. One run on two cores had delivered only three quarters after four and a half minutes. Nothing is lost.
+**Known issue.** On nodes with no CPU to spare, the end of a partition can all but stop the mail for a minute on very small machines, and while many sections change keys at once it slows to a third. Nothing is lost.

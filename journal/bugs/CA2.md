@@ -1,0 +1,16 @@
+# CA2. New senders' opening questions crowd out the mail
+
+State: open.
+
+**Found by.** A tester of the budgets, on real processes and in the simulator at 866a21bc.
+
+**How it showed.** With 100,000 senders, 110 nodes on three cores delivered 112 messages a second in their best 30 s. Offered 1,200 they delivered 76 in the worst.
+The lab starts all its senders at time 0, and in the next 30 s there were 16 receipts for 300 messages. [The run](../collapse-attempts.md#ten-times-the-capacity) has the frames.
+
+**Cause.** A new client asks a quorum for its history before it sends, and so before admission. Calls of `Marks` rise with what is offered, to about 2,000 a second, and their polls are six frames in ten. `make flat` shows the same frames when packets have a price.
+
+**Fix.** None.
+
+**Test.** `make build`, then `bin/lanternet-lab sim workloads/busy-one-off.json --client-cores 2 --until 150s`, or `bench` on seven cores.
+
+**Known issue.** Offered ten times its capacity by senders who each send about once, a network delivers only two thirds of that capacity. When tens of thousands of clients start at once on a few sections, next to no mail moves for 30 s.
