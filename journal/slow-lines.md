@@ -34,6 +34,10 @@ To allow 256 kbit/s for a whole window of 2 MiB would have let each silent membe
 
 With no time at all allowed for a small call, `TestAStarvedMemberCostsOneFurtherCall` made 24 calls where 17 may be. Why was not traced. Small calls keep their microsecond for each byte.
 
+The first estimate charged the line with all the time to a certificate. Where that took over a second, a client on a fast line sent messages of 64 KiB one at a time for good, and two drawn seeds missed the 30 s.
+Now a large message needs only some room, which alone takes `TestASlowSectionDoesNotMakeLargeMailGoSingly` from 19 of 41 receipts in 30 s to all in 27 s.
+And the time after a member's `waiting` is the section's, up to three quarters of the whole. That changes nothing in the test, but seed 700196 passed only with both.
+
 ## Closed ports
 
 Most members that cannot be dialled are down. If every client had those forwarded, each failure would load the living members. So a client turns to forwarders only when it reaches less than a quorum.

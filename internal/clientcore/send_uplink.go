@@ -12,6 +12,9 @@ const (
 	// A client offers as much as its line carries in uplinkQueue, and at least leastOffered. So its other calls wait no
 	// longer behind its mail, and a silent member costs at most twice that, however much mail there is.
 	uplinkQueue, leastOffered = 2 * time.Second, 64 << 10
+	// A member that says to wait has the whole call, so the rest of the time is the section's. That word is not signed,
+	// and so makes the line seem at most waitGain times as fast.
+	waitGain = 4
 	// A call of under smallCall bytes is not worth counting. It is allowed smallByte for each, as at 8 Mbit/s.
 	smallCall, smallByte = 4 << 10, time.Microsecond
 	// messageOverhead is about what a message takes besides its payload.
@@ -33,6 +36,7 @@ type upload struct {
 	bytes, queued int // its own, and with those before it
 	at            time.Time
 	allowed       time.Duration
+	answered      time.Duration // how long the member took to say to wait, or zero
 }
 
 func (u *uplink) byteTime() time.Duration { return cmp.Or(u.perByte, slowestByte) }
@@ -49,13 +53,14 @@ func (u *uplink) queued(now time.Time) (bytes int) {
 
 // fit returns the start of a batch that there is room for. A call takes half of the room at most, so that the line is
 // not idle while the call is certified. A stream with no call open may always make a small one.
+// One message that is larger than that half needs only some room, or the estimate could never grow beyond it.
 func (u *uplink) fit(now time.Time, batch []queued, idle bool) []queued {
 	whole, used := max(int(uplinkQueue/u.byteTime()), leastOffered), u.queued(now)
 	yields, bytes := !idle && now.Sub(u.wanted) <= roomEvery, 0
 	for i := range batch {
 		bytes += sizeOf(batch[i : i+1])
 		switch {
-		case bytes < smallCall && (idle || used == 0), i == 0 && used == 0 && !yields:
+		case bytes < smallCall && (idle || used == 0), i == 0 && used < whole && !yields && (used == 0 || bytes > whole/2):
 		case yields, used+bytes > whole, i > 0 && bytes > whole/2:
 			if !idle && used > 0 && sizeOf(batch[:i]) < smallCall { // or a backlog would leave uncounted
 				return nil
@@ -93,6 +98,7 @@ func (u *uplink) begin(now time.Time, batch []queued) *upload {
 // end notes that a call is certified, and so has left.
 func (u *uplink) end(up *upload, took time.Duration) {
 	if up.bytes > 0 {
+		took = max(cmp.Or(up.answered, took), took/waitGain)
 		u.perByte, up.bytes = min(max(took/time.Duration(up.queued), 1), slowestByte), 0
 	}
 }
