@@ -35,8 +35,8 @@ const (
 	peakMargin   = 3
 	// Beyond a peak of loaded a node signs that it is. The section's word counts for attestedFor, which outlasts its renewal.
 	loaded, attestedFor = Busy / 2, 20 * time.Second
-	// After pauseFades the peak of a pause is below loaded.
-	pauseFades = 4 * peakHalfLife
+	// A lone wait of over leastPause is a pause: starved machines have shorter ones. After pauseFades its peak is gone.
+	leastPause, pauseFades = 2 * longestWait, 4 * peakHalfLife
 
 	// QuickSync is the longest sync for which the fixed times leave room. A slower one counts up to longestSync.
 	QuickSync   = 100 * time.Millisecond
@@ -92,7 +92,7 @@ func (g *Gauge) Waited(now time.Time, wait time.Duration) {
 // notePause tells a pause from load: it is one long wait between calm turns, of a node that felt no load before.
 func (g *Gauge) notePause(now time.Time, wait time.Duration) {
 	switch {
-	case wait > onePause && g.last <= Calm && !g.Attests(now):
+	case wait > leastPause && g.last <= Calm && !g.Attests(now):
 		g.resumed = now
 	case wait > loaded:
 		g.resumed = time.Time{}
