@@ -92,7 +92,8 @@ func (c *Closing) Tick() {
 	for box := range short.Before {
 		short.Before[box] = min(c.Space.Shortage(mail.Box(box)), oldest)
 	}
-	if short.Refusing || short.Before != [2]mail.Epoch{} {
+	wasRefusing := c.Space.Shortages[c.Env.Self.Key].Refusing // The others are not ready until they hear of the end.
+	if short.Refusing || wasRefusing || short.Before != [2]mail.Epoch{} {
 		c.Env.Mention(c.Atlas.Own().Members, short)
 	}
 	c.Short(c.Env.Self.Key, short)

@@ -205,6 +205,20 @@ func TestASectionWhoseDisksAreFullRefusesMailAndServesReaders(t *testing.T) {
 	w.must("the reply", w.try(reply))
 }
 
+func TestMembersTakeBackTheirWordThatTheyHaveNoRoom(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	for _, full := range []bool{true, false} {
+		for _, n := range w.nodes[1:seats] {
+			w.turn(n, core.Disk{Full: full})
+		}
+		w.run(15 * time.Second)
+		if refusal := w.status(w.nodes[0]).Room.Refusal; (refusal != "") != full {
+			t.Errorf("the other disks are full: %v, and the node says %q", full, refusal)
+		}
+	}
+}
+
 func TestOneFullDiskStopsNoMail(t *testing.T) {
 	t.Parallel()
 	for i := range 2 * seats {
