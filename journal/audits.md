@@ -67,6 +67,14 @@ Unless a row says otherwise, each was on six cores of a machine with 32. Its loa
 | dcacd47 | `make record`, at the same time | Passed, all 25, with over 25,000 messages. The longest wait with all quorums up was 12.7 s. Up to 75 of 859 links between nodes were repeats, which fits [K43](bugs/K43.md). |
 | dcacd47 | `make audit`, on four cores, at the same time | Passed, all 16 checks, with 5,354 messages. The longest wait outside outages was 23.5 s, and 28.0 s from an acceptance. |
 | dcacd47 | All runs of `more` but `soak`, on four or six cores | Passed, all twelve, with 18,867 messages. The longest wait outside outages was 16.2 s, and 9.0 s in `large`. |
+| f5071968 | `make outsider`, on cores that were 67 to 88% busy | **Failed** all eight, since the outsider could not decode a claim with `others`. `crashes` also found [RY1](bugs/RY1.md). All 16,441 messages were delivered, and the longest wait outside outages was 17.9 s. The mended checker passes three of those records, and finds only RY1 in a fourth. In the other four the client had already marked 282 acceptances as wrong, and each of them has `others`. |
+| f5071968 | `make record ONLY=FilesBatches`, which was new, at the same time | Passed, with 1,115 messages: 774 in batches, 53 files of up to 490 kB that were read, 364 letters taken by leases, and 127 receipt files. The longest wait with all quorums up was 3.2 s. It has one worker for the leases, and no seals. |
+| b4a08f64 | `make record ONLY='WrongClocks\|Shipped\|Copied\|OldFull\|TypeScript\|Hostile'`, two at a time | Passed, all eight, with 16,839 messages. The longest wait with all quorums up was 15.1 s. The last two were moved to two cores while they ran. The other tests were not run. |
+| b4a08f64 | `make audit`, at the same time, on the same cores | **Failed 12 and 13**: 228 of 5,354 messages had no receipt, and 125 were late: [AU1](bugs/AU1.md). All else held. Before it was mended for `others`, the checker also took two genuine acceptances for forgeries. |
+| b4a08f64 | The same workload again, to keep its logs, on cores that were 99% busy | **Failed 12 and 13**, with 1,024 and 556. All else held. |
+| a9aed0f4 | `make audit`, as a control, beside that | **Failed** in the lab, with 440 and 1,526. |
+| 1808e8bb | `make audit`, on four cores of its own | Passed, all 16 checks. The longest wait outside outages was 27.4 s. Nothing had been done about AU1. |
+| 1808e8bb | `make everyday ONLY=defaults`, on two cores | Passed, all three. The other 28 schedules, which have all the faults of the network, were not run. |
 
 From f59a85e on, most runs shared eight cores with each other and with other work.
 Only the run that aimed at it showed [BJ6](bugs/BJ6.md), which also has a test of its own.

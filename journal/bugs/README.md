@@ -22,6 +22,7 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 - [CA1](CA1.md): On machines that are 80% busy, the backlog of a partition drains at a small part of their spare capacity, so receipts can come a minute after the healing. (`workloads/busy-partition.json`)
 - [CA2](CA2.md): Offered ten times its capacity by senders who each send about once, a network delivers only two thirds of that capacity. When tens of thousands of clients start at once on a few sections, next to no mail moves for 30 s. (`workloads/busy-one-off.json`)
 - [LA3](LA3.md): If a third of the nodes forge and lie while others keep joining, machines that would otherwise cope can run out of CPU, and receipts then take minutes. Fixes were tried, and cured only a part of it. (`make workloads ONLY=harsh-attack`)
+- [AU1](AU1.md): If hostile members, old disks and a partition meet on machines with no CPU to spare, a section's receipts can take over a minute, also after there is CPU again. (`make audit`, on shared cores)
 
 ## A section stops, or refuses new mail
 
