@@ -75,6 +75,7 @@ Unless a row says otherwise, each was on six cores of a machine with 32. Its loa
 | a9aed0f4 | `make audit`, as a control, beside that | **Failed** in the lab, with 440 and 1,526. |
 | 1808e8bb | `make audit`, on four cores of its own | Passed, all 16 checks. The longest wait outside outages was 27.4 s. Nothing had been done about AU1. |
 | 1808e8bb | `make everyday ONLY=defaults`, on two cores | Passed, all three. The other 28 schedules, which have all the faults of the network, were not run. |
+| 1808e8bb | `make outsider`, with the cure for RY1, on cores that were 53 to 74% busy | Passed, all eight, with 18,177 messages. The longest wait outside outages was 17.1 s. |
 
 From f59a85e on, most runs shared eight cores with each other and with other work.
 Only the run that aimed at it showed [BJ6](bugs/BJ6.md), which also has a test of its own.
