@@ -108,6 +108,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Fitting the runner to a thousand hosts](many-hosts.md)
 - [A lab that fails as real machines do, and what fills them in a collapse](honest-lab.md)
 - [Attempts to collapse the network once it had budgets](collapse-attempts.md)
+- [Figures of earlier builds](earlier-figures.md)
 - [Budgets for retries](budgets.md)
 - [The stand-in on 25 machines](stand-in-25.md)
 - [A waiting client backs off on a signed word](busy-word.md)

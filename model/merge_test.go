@@ -125,6 +125,9 @@ func keyWith(pledge traits, side int) *chain.Key {
 func linkRules() map[link]traits {
 	rules := map[link]traits{}
 	for kind := range chain.LastKind + 1 {
+		if kind == chain.Refound {
+			continue // the anchors make it, once a key has expired
+		}
 		for _, pledge := range []traits{0, asks, accepted} {
 			for side := range 2 {
 				if parent := keyWith(pledge, side); parent.Allows(kind) {

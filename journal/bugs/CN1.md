@@ -26,7 +26,7 @@ What is left: the leader's first attempt still fills its line, an inbox's run ca
 and a member that is behind fetches the same messages from several fellows. A cure would have a coordinator know its line's speed, and keep votes and small mail ahead of large.
 
 **Test.** `TestABurstOnLinesOfTenMegabitsHoldsUpNoOtherMail`, in which a message waited 56 s before, `TestAStandInSendsOnePieceAtATimeAndNoneTwice` and `TestAPieceThatIsLostIsSentAgain`.
-`TestABurstOnSlowerLinesHoldsUpNoOtherMail` has 4 Mbit/s, and is expected to fail: a message waits 125 s there, and waited 252 s before.
+`TestABurstOnSlowerLinesHoldsUpNoOtherMail` has 4 Mbit/s, where a message waited 252 s, then 125, and with [budgets](../budgets.md) 25. The same with 3 Mbit/s is expected to fail.
 
 **Cost.** A long run that is not a first attempt takes one more round trip for its inbox, and up to seven more for its outbox, or one for each piece where a trip takes over a timeout.
 A piece that is lost on a connection that stays up is sent again after a timeout and up to 10 s more, and no longer after one timeout. Members that a stand-in's round did not need fetch the inbox's messages themselves, so their readers may get those later.

@@ -55,6 +55,13 @@ func TestABurstOnLinesOfTenMegabitsHoldsUpNoOtherMail(t *testing.T) {
 
 func TestABurstOnSlowerLinesHoldsUpNoOtherMail(t *testing.T) {
 	t.Parallel()
-	slowest := burstOnSlowLines(t, 4)
+	if slowest := burstOnSlowLines(t, 4); slowest > 30*time.Second {
+		t.Errorf("a small message waited %v", slowest)
+	}
+}
+
+func TestABurstOnLinesOfThreeMegabitsHoldsUpNoOtherMail(t *testing.T) {
+	t.Parallel()
+	slowest := burstOnSlowLines(t, 3)
 	knownbug.Expect(t, "CN1", "a small message waited", knownbug.If(slowest > 30*time.Second, "a small message waited %v", slowest))
 }
