@@ -37,6 +37,8 @@ const (
 	loaded, attestedFor = Busy / 2, 20 * time.Second
 	// A lone wait of over leastPause is a pause: starved machines have shorter ones. After pauseFades its peak is gone.
 	leastPause, pauseFades = 2 * longestWait, 4 * peakHalfLife
+	// A shorter one, beyond onePause, was a pause too if no turn has had to wait in pauseProved after it.
+	pauseProved = baseTimeout
 
 	// QuickSync is the longest sync for which the fixed times leave room. A slower one counts up to longestSync.
 	QuickSync   = 100 * time.Millisecond
@@ -55,7 +57,7 @@ type Gauge struct {
 	rounds        [2]reading    // the median waits in the node's last rounds
 	disk          reading       // the slowest sync of late, beyond QuickSync
 	attested      time.Time     // the start of the last period for which the section has said that it is busy
-	resumed       time.Time     // when the node last went on after a pause, unless its work has had to wait since
+	resumed       time.Time     // from when the last lone wait counts as a pause, unless its work has had to wait since
 }
 
 // reading is a lag that fades when nothing renews it.
@@ -91,9 +93,12 @@ func (g *Gauge) Waited(now time.Time, wait time.Duration) {
 
 // notePause tells a pause from load: it is one long wait between calm turns, of a node that felt no load before.
 func (g *Gauge) notePause(now time.Time, wait time.Duration) {
+	lone := g.last <= Calm && !g.Attests(now)
 	switch {
-	case wait > leastPause && g.last <= Calm && !g.Attests(now):
+	case wait > leastPause && lone:
 		g.resumed = now
+	case wait > onePause && lone:
+		g.resumed = now.Add(pauseProved)
 	case wait > loaded:
 		g.resumed = time.Time{}
 	}
@@ -189,7 +194,8 @@ func (g *Gauge) Lagging(now time.Time) bool { return g.Peak(now) > loaded }
 // Attests reports whether the node should sign that it is loaded: it is Lagging, and not just from a pause.
 // The word slows clients for up to a minute, which would cost mail its 30 s after an outage on idle machines.
 func (g *Gauge) Attests(now time.Time) bool {
-	return g.Lagging(now) && (now.Sub(g.resumed) > pauseFades || g.Read(now) > loaded)
+	paused := !g.own.at.Before(g.resumed) && now.Sub(g.resumed) <= pauseFades
+	return g.Lagging(now) && (!paused || g.Read(now) > loaded)
 }
 
 // Loaded reports whether the node is Lagging, or the section has signed that it is busy. An answer is then more likely late than

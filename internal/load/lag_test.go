@@ -133,3 +133,25 @@ func TestAPauseAloneIsNotAttestedAsLoad(t *testing.T) {
 		t.Error("it does not attest, though work has waited since the pause")
 	}
 }
+
+func TestAShortPauseIsAttestedOnlyUntilCalmTurnsFollow(t *testing.T) {
+	var g Gauge
+	now := time.Unix(1, 0)
+	for range 3 {
+		g.Waited(now, 2*time.Second)
+		if !g.Attests(now) || !g.Attests(now.Add(2*time.Second)) {
+			t.Fatal("it does not attest, though it may be starved")
+		}
+		for turn := 1; turn <= 50; turn++ {
+			now = now.Add(100 * time.Millisecond)
+			g.Waited(now, time.Microsecond)
+			if want := turn < 10; g.Attests(now) != want {
+				t.Fatalf("after %d calm turns Attests is not %v", turn, want)
+			}
+		}
+	}
+	g.Waited(now, 50*time.Millisecond)
+	if !g.Attests(now) {
+		t.Error("it does not attest, though work has waited since the pause")
+	}
+}
