@@ -272,6 +272,24 @@ func TestOneMemberOfTheDestinationCannotKeepMailOut(t *testing.T) {
 	}
 }
 
+func TestAnUnansweredInquiryCallsNoMailboxFull(t *testing.T) {
+	t.Parallel()
+	w, erin := cramped(t, smallMailbox), application("erin", 3)
+	friend := w.from(application("friend", 0), erin, "")
+	w.must("the friend's first", w.try(friend.write(1, 100)))
+	w.flood(400, erin)
+	w.acknowledge(erin, friend)
+	w.run(5 * time.Second)
+	silent := true
+	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool { return !silent || !is[*peer.Room](m) }
+	letter := friend.write(1, 100)
+	if err := w.try(letter); !errors.Is(err, mail.ErrOverloaded) || errors.Is(err, mail.ErrMailboxFull) {
+		t.Errorf("the friend has room, and was told: %v", err)
+	}
+	silent = false
+	w.must("the friend, once the section answers", w.try(letter))
+}
+
 func TestAnAnswerOutlastsAWaitForTheWindow(t *testing.T) {
 	t.Parallel()
 	w, erin := cramped(t, smallMailbox), application("erin", 3)

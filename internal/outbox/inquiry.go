@@ -15,7 +15,8 @@ import (
 // Accepted mail must be delivered, so it is the sender's section that refuses what the recipient's has no room for. Receipts say
 // when room is short. From then on a member inquires before it takes more, which costs the destination no disk and no round.
 
-var errUnanswered = fmt.Errorf("%w, as far as is known: its section has not answered", mail.ErrMailboxFull)
+// Silence says nothing of room: the member that was asked may be down.
+var errUnanswered = fmt.Errorf("%w: the recipient's section has not said whether it has room", mail.ErrOverloaded)
 
 // inquire has a send wait until its destination has said how much room there is.
 func (o *Outbox) inquire(s *send) {
