@@ -25,15 +25,13 @@ func TestAThirdThatSignsOnlyRollCallsIsEvicted(t *testing.T) {
 	if i := slices.IndexFunc(honest, func(n *sim.Node) bool { return !seated(n) }); i >= 0 {
 		t.Errorf("honest member %d has lost its seat", i)
 	}
-	// The first member to hold the link has yet to hand it round, and until then the simulator goes by the old key.
-	w.Await("the link's arrival", time.Second, func() bool {
-		return !slices.ContainsFunc(honest, func(n *sim.Node) bool {
-			status, _ := n.Status()
-			return status.Key.Roster.Has(hostile[0].Contact.Key)
-		})
-	})
 	honest[0].Crash()
-	w.NewApp(address.Prefix{}).Open(w.NewApp(address.Prefix{})).Send(1, 1)
+	stream := w.NewApp(address.Prefix{}).Open(w.NewApp(address.Prefix{}))
+	stream.Send(1, 1)
+	// Draining may restart the crashed member, so the message must arrive before that.
+	if w.Run(30 * time.Second); stream.Pending() > 0 {
+		t.Error("the message has not arrived with one honest member down")
+	}
 	w.Drain()
 	check(t, w.Result())
 }
