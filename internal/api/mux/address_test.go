@@ -79,6 +79,7 @@ func TestAddress(t *testing.T) {
 	})
 	run("IdleConnectionsGoTogether", new(machine), func(t *testing.T, m *machine, p *Pool) {
 		_, _ = ending(p, "http://one", time.Second), ending(p, "http://other", time.Second)
+		synctest.Wait() // The pool looks at its addresses in this same instant, and must not see the move yet.
 		m.host.Add(1)
 		first, second := ending(p, "http://one", 3*time.Second), ending(p, "http://other", 9*time.Second)
 		if !errors.Is(first, errMoved) || !errors.Is(second, context.DeadlineExceeded) || m.dials.Load() != 3 {
