@@ -36,6 +36,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [The first handover](handover.md)
 - [Cheap handovers](cheap-handovers.md)
 - [Handovers on full machines](handovers-under-load.md)
+- [Handovers that cost what has changed](cost-of-churn.md)
 - [Merging](merging.md)
 - [Nodes that move](moving.md)
 - [Stopping, leaving, and the floor of four](seats.md)

@@ -41,14 +41,21 @@ func TestJoinsAndOneEvictionShareAHandover(t *testing.T) {
 
 func TestWhatIsUrgentDoesNotWaitToShareAHandover(t *testing.T) {
 	t.Parallel()
+	crash := func(count int) func(*sim.World, []*sim.Node) {
+		return func(_ *sim.World, members []*sim.Node) {
+			for _, member := range members[:count] {
+				member.Crash()
+			}
+		}
+	}
 	for name, c := range map[string]struct {
 		nodes int
 		event func(w *sim.World, members []*sim.Node)
 	}{
-		"a second eviction":           {25, func(_ *sim.World, members []*sim.Node) { members[0].Crash(); members[1].Crash() }},
-		"one eviction that leaves 19": {20, func(_ *sim.World, members []*sim.Node) { members[0].Crash() }},
-		"a leaver":                    {25, func(_ *sim.World, members []*sim.Node) { members[0].Leave() }},
-		"a join under strength":       {12, func(w *sim.World, _ []*sim.Node) { w.Join() }},
+		"three evictions of 25": {25, crash(3)},
+		"three evictions of 20": {20, crash(3)},
+		"a leaver":              {25, func(_ *sim.World, members []*sim.Node) { members[0].Leave() }},
+		"a join under strength": {12, func(w *sim.World, _ []*sim.Node) { w.Join() }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -1,0 +1,17 @@
+package membership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/quorum"
+)
+
+func TestNoEvictionWaitsWhileARestartWould(t *testing.T) {
+	for seats := 1; seats <= quorum.MaxSeats; seats++ {
+		roster := make(quorum.Roster, seats)
+		if wait := EvictionWindow(roster, roster.Spare()+1, time.Minute); wait != 0 {
+			t.Errorf("a section of %d waits %v with %d members lost", seats, wait, roster.Spare()+1)
+		}
+	}
+}
