@@ -1,7 +1,10 @@
-# `make test` is all that CI runs. It needs Go, a C compiler and Node 20, and installs the rest into bin/.
+# `make test` is all that CI runs. It needs Go, a C compiler, Node 20, Python 3.11 and micromamba, and installs the rest into bin/.
 
 GOLANGCI_VERSION := v2.12.2
 GOLANGCI := bin/golangci-lint-$(GOLANGCI_VERSION)
+RUFF_VERSION := 0.16.9
+MYPY_VERSION := 2.3.0
+PYTHON_TOOLS := $(CURDIR)/bin/ruff-$(RUFF_VERSION)-mypy-$(MYPY_VERSION)
 BUF_VERSION := v1.75.0
 FUZZTIME ?= 10s
 SCHEMES ?= 1000
@@ -10,7 +13,7 @@ FIVE_CORES ?= 0-4
 SEVEN_CORES ?= 0-6
 SUDO = $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build release quick test lint simulated live unit race typescript slow-tests browser model closing mutants campaign workloads audit record everyday outsider full-disks overload collapse gates tipping heal flat fuzz bench speed vectors generate clean
+.PHONY: build release quick test lint lint-python devices simulated live unit race typescript slow-tests browser model closing mutants campaign workloads audit record everyday outsider full-disks overload collapse gates tipping heal flat fuzz bench speed vectors generate clean
 
 build: ## Build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -31,11 +34,19 @@ test: ## Run the linters and all tests; JOBS=1 runs the stages in turn
 	@$(MAKE) --no-print-directory --keep-going --output-sync=target --jobs=$(JOBS) $(STAGES)
 
 # A cache shared with another checkout would report findings under that one's paths.
-lint: $(GOLANGCI) clients/typescript/node_modules
+lint: lint-python $(GOLANGCI) clients/typescript/node_modules
 	go mod tidy -diff
 	GOLANGCI_LINT_CACHE=$(CURDIR)/bin/lint-cache $(GOLANGCI) run
 	clients/typescript/node_modules/.bin/oxlint
 	clients/typescript/node_modules/.bin/tsc --noEmit --project clients/typescript
+
+lint-python: $(PYTHON_TOOLS)/bin/mypy
+	$(PYTHON_TOOLS)/bin/ruff check --no-cache examples/devices
+	$(PYTHON_TOOLS)/bin/ruff format --no-cache --diff examples/devices
+	cd examples/devices && $(PYTHON_TOOLS)/bin/mypy --cache-dir $(PYTHON_TOOLS)/cache .
+
+$(PYTHON_TOOLS)/bin/mypy:
+	micromamba create --yes --quiet --prefix $(PYTHON_TOOLS) --override-channels --channel conda-forge ruff=$(RUFF_VERSION) mypy=$(MYPY_VERSION)
 
 # These packages fill every core, and their results do not depend on the time that they take.
 # So they get only the CPU that the other stages leave, whose tests do run against a real clock.
@@ -120,6 +131,9 @@ everyday: ## Put the shipped clients through reboots, power cuts, sleep and rest
 
 outsider: build ## Check the promises with a client that shares no code with the project (10 minutes, 6 cores, root); ONLY=names picks some runs, or `more`; KEEP=dir keeps the logs
 	$(SUDO) env PATH="$$PATH" KEEP=$(abspath $(KEEP)) tools/outsider/run.sh bin/lanternet $(ONLY)
+
+devices: ## Run examples/devices with 2,000 devices, and measure their gateway (4 minutes, 3 cores)
+	go test -v -count=1 -timeout 0 ./internal/livetest -run TestDevicesReport -devices 2000
 
 full-disks: ## Fill small file systems under real nodes (2 minutes, root)
 	$(SUDO) env PATH="$$PATH" go test -v ./internal/livetest -mounts -run 'FillsEveryDisk|FillsTheDisks'

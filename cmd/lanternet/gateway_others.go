@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 
 	"github.com/lanternet/lanternet/client"
@@ -11,9 +12,13 @@ import (
 )
 
 // namedToken is a line of the file of --others.
-type namedToken struct{ name, token string }
+type namedToken struct {
+	name, token string
+	keyLog      uint8 // see gateway.Other
+}
 
-// parseOthers reads lines of a name and a token. None may come twice, or be the gateway's own. No error shows a token.
+// parseOthers reads lines of a name, a token and perhaps the number of a log.
+// No name or token may come twice, or be the gateway's own. No error shows a token.
 func parseOthers(text string, own namedToken) (others []namedToken, err error) {
 	if strings.Contains(text, "\x00") {
 		return nil, errors.New("it is binary or UTF-16, and must be UTF-8 text")
@@ -21,6 +26,12 @@ func parseOthers(text string, own namedToken) (others []namedToken, err error) {
 	names, tokens := map[string]bool{own.name: true}, map[string]bool{own.token: true}
 	for i, line := range strings.Split(strings.TrimPrefix(text, "\uFEFF"), "\n") {
 		fields := strings.Fields(line)
+		var keyLog uint64
+		if len(fields) == 3 {
+			if number, err := strconv.ParseUint(fields[2], 10, 8); err == nil && number > 0 {
+				fields, keyLog = fields[:2], number
+			}
+		}
 		switch {
 		case len(fields) == 0 || strings.HasPrefix(fields[0], "#"):
 			continue
@@ -32,7 +43,7 @@ func parseOthers(text string, own namedToken) (others []namedToken, err error) {
 			return nil, fmt.Errorf("line %d has a name or a token that is already in use", i+1)
 		}
 		names[fields[0]], tokens[fields[1]] = true, true
-		others = append(others, namedToken{fields[0], fields[1]})
+		others = append(others, namedToken{fields[0], fields[1], uint8(keyLog)})
 	}
 	if len(others) == 0 {
 		return nil, errors.New("it names no identity")
@@ -48,18 +59,18 @@ func (g *gatewayRun) configureOthers(config *gateway.Config, name string) error 
 	file, err := os.ReadFile(g.othersFile)
 	var others []namedToken
 	if err == nil {
-		others, err = parseOthers(string(file), namedToken{name, config.Token})
+		others, err = parseOthers(string(file), namedToken{name: name, token: config.Token})
 	}
 	if err != nil {
 		return fail(exitUsage, fmt.Errorf("--others: %w", err), "give each identity a line with its name and a token")
 	}
 	for _, o := range others {
-		own, err := g.clientConfig(o.name, "gateway", client.Config{})
+		own, err := g.clientConfig(o.name, "gateway", client.Config{Network: config.Client.Network})
 		if err != nil {
 			return err
 		}
-		own.Network = config.Client.Network
-		config.Others = append(config.Others, gateway.Other{Token: o.token, Client: own})
+		own.DeviceName = config.Client.DeviceName
+		config.Others = append(config.Others, gateway.Other{Token: o.token, KeyLog: o.keyLog, Client: own})
 	}
 	config.Client.Transport = client.NewTransport()
 	return nil

@@ -3,9 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"math"
-	"slices"
-	"sync"
 
 	"github.com/lanternet/lanternet/client"
 )
@@ -14,134 +11,33 @@ import (
 // whatever has left is in the log, however old the disk or the memory that the gateway goes on from. Receipts and
 // deletions follow, so that such a copy can also say what became of a key.
 
-// held is a message that awaits its verdict.
-type held struct {
-	record  *record
-	sending *client.Sending
-}
-
-// chores are what is yet to be settled with the log.
-type chores struct {
-	held      []held // in order for each recipient
-	receipts  []entry
-	deletions []string
-	asked     bool          // somebody waits for a reading
-	done      chan struct{} // is closed once they are settled
-}
-
-// choreList gathers chores for keepKeys.
-type choreList struct {
-	mu   sync.Mutex
-	next *chores
-	wake chan struct{}
-}
-
-func newChoreList() *choreList {
-	return &choreList{next: &chores{done: make(chan struct{})}, wake: make(chan struct{}, 1)}
-}
-
-// add changes the next chores, and returns a channel that is closed once they are settled.
-func (l *choreList) add(change func(*chores)) <-chan struct{} {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	change(l.next)
-	signal(l.wake)
-	return l.next.done
-}
-
-func (l *choreList) take() (taken *chores) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	taken, l.next = l.next, &chores{done: make(chan struct{})}
-	return taken
-}
-
-// keepKeys settles chores until ctx ends, or something fails for good.
-func (g *Gateway) keepKeys(ctx context.Context, name logName) (err error) {
-	disconnect, err := g.connectLog(ctx, name)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, disconnect()) }()
-	if err := g.catchUp(ctx); err != nil {
-		return err
-	}
-	var waiting []held
-	for {
-		chores := g.chores.take()
-		chores.held = append(waiting, chores.held...)
-		if waiting, err = g.settleChores(ctx, chores); err != nil {
-			return err
-		}
-		close(chores.done)
-		cleaned, err := g.keyLog.tidy(ctx)
-		if err != nil {
-			return err
-		}
-		if cleaned || len(waiting) > 0 && !g.keyLog.isFull() {
+// ahead adds to some chores what only the journal knows of the identity's entries in the log, as after a kill.
+func (g *Gateway) ahead(entries []entry, c *chores) error {
+	var keys []string
+	for _, e := range entries {
+		_, key := splitScope(e.Key)
+		keys = append(keys, key)
+		if e.Receipt != nil {
 			continue
 		}
-		select {
-		case <-g.chores.wake:
-		case <-g.keyLog.room:
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		if r, err := g.journal.get(key); err == nil && r.State == delivered {
+			c.receipts = append(c.receipts, g.entry(r))
 		}
 	}
+	deleted, err := g.journal.spentAmong(keys)
+	for _, key := range deleted {
+		c.deletions = append(c.deletions, g.scope+key)
+	}
+	return g.mustSave(err)
 }
 
-// catchUp reads the log, and tells it what only the journal knows, as after a kill.
-func (g *Gateway) catchUp(ctx context.Context) error {
-	if err := g.keyLog.read(ctx); err != nil {
-		return err
-	}
-	keys := g.keyLog.keys
-	ahead := &chores{deletions: g.keyLog.former.doubted(keys)}
-	claims := keys.claimsUpTo(math.MaxUint64)
-	for _, e := range claims.Entries {
-		if r, err := g.journal.get(e.Key); err == nil && r.State == delivered {
-			ahead.receipts = append(ahead.receipts, r.entry())
-		}
-	}
-	deleted, err := g.journal.spentAmong(claims.and(keys.factsUpTo(math.MaxUint64)).Entries)
-	if err != nil {
-		return g.mustSave(err)
-	}
-	ahead.deletions = append(ahead.deletions, deleted...)
-	_, err = g.settleChores(ctx, ahead)
-	return err
+// entry returns what the log is to say of a record.
+func (g *Gateway) entry(r *record) entry {
+	return entry{Key: g.scope + r.Key, To: r.To, Digest: r.Digest, Receipt: r.Receipt}
 }
 
-// settleChores returns the messages that have no verdict yet.
-func (g *Gateway) settleChores(ctx context.Context, c *chores) (waiting []held, err error) {
-	for _, e := range c.receipts {
-		g.keyLog.receipts[e.Key] = e
-	}
-	for _, key := range c.deletions {
-		g.keyLog.deletions[key] = true
-	}
-	c.held = slices.DeleteFunc(c.held, func(h held) bool { return hasEnded(h.sending) })
-	offers := make([]offer, len(c.held))
-	for i, h := range c.held {
-		r := h.record
-		offers[i] = offer{entry{Key: r.Key, Salt: h.sending.Message.Salt, To: r.To, Digest: r.Digest}}
-	}
-	verdicts, err := g.keyLog.settle(ctx, offers, c.asked)
-	if err != nil {
-		return nil, err
-	}
-	for i, h := range c.held {
-		switch verdicts[i] {
-		case granted:
-			h.sending.Release()
-		case taken:
-			err = errors.Join(err, g.takeBack(h.record.To, h.sending))
-		case undecided:
-			waiting = append(waiting, h)
-		}
-	}
-	return waiting, err
-}
+// inLog returns what the log is known to say of one of the identity's keys.
+func (g *Gateway) inLog(key string) (entry, stage) { return g.keyLog.keys.get(g.scope + key) }
 
 // hasEnded reports whether a message has its outcome, or has been withdrawn.
 func hasEnded(sending *client.Sending) bool {
@@ -164,33 +60,16 @@ func (g *Gateway) takeBack(to client.Identity, first *client.Sending) error {
 	if err != nil {
 		return err
 	}
-	records, err := g.journal.takeBack(to, len(withdrawn)+len(g.turnOf(to).unsent[to]), g.keyLog.keys)
+	records, err := g.journal.takeBack(to, len(withdrawn)+len(g.turnOf(to).unsent[to]), g.inLog)
 	if err != nil {
 		return g.mustSave(err)
 	}
 	return g.handOn(to, records)
 }
 
-// awaitKeys waits for a step of keepKeys.
-func (g *Gateway) awaitKeys(ctx context.Context, step <-chan struct{}) error {
-	select {
-	case <-step:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-g.keeping.Done():
-		return context.Cause(g.keeping)
-	}
-}
-
-// awaitReading waits until the log has been read.
-func (g *Gateway) awaitReading(ctx context.Context) error {
-	return g.awaitKeys(ctx, g.chores.add(func(c *chores) { c.asked = true }))
-}
-
 // logged reports whether a record may be told. A delivery may not before the log has it, or a copy would deny it.
 func (g *Gateway) logged(r *record) bool {
-	_, stage := g.keyLog.keys.get(r.Key)
+	_, stage := g.inLog(r.Key)
 	return r.State != delivered || stage >= arrived
 }
 
@@ -202,7 +81,7 @@ func (g *Gateway) awaitLogged(ctx context.Context, r *record) error {
 			return nil
 		}
 		if !noted { // the log may be a new one
-			g.chores.add(func(c *chores) { c.receipts = append(c.receipts, r.entry()) })
+			g.chores.add(func(c *chores) { c.receipts = append(c.receipts, g.entry(r)) })
 		}
 		if err := g.awaitKeys(ctx, change); err != nil {
 			return err
@@ -213,7 +92,7 @@ func (g *Gateway) awaitLogged(ctx context.Context, r *record) error {
 // current returns a key's record, with whatever more the log is known to say of it.
 func (g *Gateway) current(key string) (*record, error) {
 	r, err := g.journal.get(key)
-	e, stage := g.keyLog.keys.get(key)
+	e, stage := g.inLog(key)
 	switch {
 	case stage == free, err == nil && r.State == pending:
 	case stage == spent:
@@ -272,5 +151,5 @@ func (g *Gateway) forget(ctx context.Context, key string) error {
 	if err := g.journal.forget(key); err != nil {
 		return err
 	}
-	return g.awaitKeys(ctx, g.chores.add(func(c *chores) { c.deletions = append(c.deletions, key) }))
+	return g.awaitKeys(ctx, g.chores.add(func(c *chores) { c.deletions = append(c.deletions, g.scope+key) }))
 }

@@ -90,9 +90,9 @@ func TestAJournalOfFormat1IsMigrated(t *testing.T) {
 func TestAJournalOfALaterFormatIsRefused(t *testing.T) {
 	config := offline(t)
 	open(t, config).Close()
-	editJournal(t, config, func(tx *boltfile.Tx) { put(tx.Bucket(formatBucket), formatBucket, 4) })
+	editJournal(t, config, func(tx *boltfile.Tx) { put(tx.Bucket(formatBucket), formatBucket, 5) })
 	_, err := Open(config)
-	if err == nil || !strings.Contains(err.Error(), "has format 4, and this build reads 1 to 3") {
+	if err == nil || !strings.Contains(err.Error(), "has format 5, and this build reads 1 to 4") {
 		t.Error(err)
 	}
 }

@@ -56,12 +56,24 @@ type keyLog struct {
 
 func newKeyLog(log *slog.Logger) *keyLog {
 	m := &logMailbox{keys: newKeySet(), room: make(chan struct{}, 1), log: log, heads: map[mail.Stream]uint64{}}
+	m.former = formerUses{}
 	m.letters.sizes, m.letters.streams = map[client.Identity]int{}, map[mail.Stream]bool{}
 	return &keyLog{logMailbox: m, receipts: map[string]entry{}, deletions: map[string]bool{}}
 }
 
 // offer is the claim of a message that is saved and held.
 type offer struct{ entry }
+
+// pair is a sender and a recipient, whose offers are in order.
+type pair struct {
+	scope string
+	to    client.Identity
+}
+
+func (o *offer) pair() pair {
+	scope, _ := splitScope(o.Key)
+	return pair{scope, o.To}
+}
 
 // verdict is what becomes of an offer.
 type verdict uint8
@@ -72,15 +84,15 @@ const (
 	taken                    // its key has another message, or is spent, so it must not leave
 )
 
-// judgeEach returns what the log says of each offer. They are in order for each recipient.
+// judgeEach returns what the log says of each offer. They are in order for each pair.
 func (l *keyLog) judgeEach(offers []offer) []verdict {
-	verdicts, later := make([]verdict, len(offers)), map[client.Identity]bool{}
+	verdicts, later := make([]verdict, len(offers)), map[pair]bool{}
 	for i, o := range slices.Backward(offers) {
-		// A spent key does not say which message it had. But a recipient's offers are claimed in order.
+		// A spent key does not say which message it had. But a pair's offers are claimed in order.
 		switch e, stage := l.keys.get(o.Key); {
 		case stage == free:
-		case stage == spent && later[o.To], stage != spent && e.Salt == o.Salt:
-			verdicts[i], later[o.To] = granted, true
+		case stage == spent && later[o.pair()], stage != spent && e.Salt == o.Salt:
+			verdicts[i], later[o.pair()] = granted, true
 		default:
 			verdicts[i] = taken
 		}
@@ -90,12 +102,12 @@ func (l *keyLog) judgeEach(offers []offer) []verdict {
 
 // judge is like judgeEach, but the offers behind one that is not granted are undecided.
 func (l *keyLog) judge(offers []offer) []verdict {
-	verdicts, stopped := l.judgeEach(offers), map[client.Identity]bool{}
+	verdicts, stopped := l.judgeEach(offers), map[pair]bool{}
 	for i, o := range offers {
-		if stopped[o.To] {
+		if stopped[o.pair()] {
 			verdicts[i] = undecided
 		}
-		stopped[o.To] = verdicts[i] != granted
+		stopped[o.pair()] = verdicts[i] != granted
 	}
 	return verdicts
 }
@@ -103,11 +115,11 @@ func (l *keyLog) judge(offers []offer) []verdict {
 // newClaims returns the claims of offers whose keys are free. It leaves out those behind an offer that is taken,
 // which will be signed anew.
 func (l *keyLog) newClaims(offers []offer) (c contents) {
-	stopped := map[client.Identity]bool{}
+	stopped := map[pair]bool{}
 	for i, verdict := range l.judgeEach(offers) {
 		o := &offers[i]
-		stopped[o.To] = stopped[o.To] || verdict == taken
-		if verdict == undecided && !stopped[o.To] && len(c.Entries) < maxClaims {
+		stopped[o.pair()] = stopped[o.pair()] || verdict == taken
+		if verdict == undecided && !stopped[o.pair()] && len(c.Entries) < maxClaims {
 			c.Entries = append(c.Entries, o.entry)
 		}
 	}

@@ -301,3 +301,16 @@ func TestALogOfAnotherFormatIsRefused(t *testing.T) {
 		})
 	}
 }
+
+// One identity's later message says nothing of another's spent key, and one's taken key holds up no other's.
+func TestIdentitiesThatShareALogAreJudgedApart(t *testing.T) {
+	l, other := newKeyLog(nil), scopeOf(bob)
+	offers := []offer{{entry{Key: "a", To: bob}}, {entry{Key: other + "a", To: bob}}, {entry{Key: other + "b", To: bob}}}
+	l.keys.merge(page{Kind: whole, contents: contents{[]entry{offers[1].entry}, blocksOf([]string{"a"})}}, [8]byte{})
+	if got := l.judge(offers); !slices.Equal(got, []verdict{taken, granted, undecided}) {
+		t.Errorf("the verdicts are %v", got)
+	}
+	if claims := l.newClaims(offers).Entries; len(claims) != 1 {
+		t.Errorf("the claims are %v", claims)
+	}
+}

@@ -23,6 +23,8 @@ const sharedBits = 16
 type logName struct {
 	Number uint8  `json:"Device"` // see Config.KeyLog
 	Try    uint64 // where to start looking for an address that is near enough
+	// Host is the identity whose log it is, if that is another.
+	Host *client.Identity `json:",omitempty"`
 }
 
 // search looks for the log's identity for some tenths of a second, and returns it if it is found.
@@ -47,24 +49,39 @@ func (n *logName) searchAmong(owner *quorum.Secret, tries uint64) *quorum.Secret
 // logName returns the name of the log that a configuration asks for. It refuses any but the saved one, unless it is
 // asked for a higher number outright. So the configuration, which is all that a lost state leaves, names the log.
 func (j *journal) logName(config *Config) (name logName, err error) {
-	number := cmp.Or(config.KeyLog, config.Client.Device.Number, 1)
+	asked, outright := logName{Number: config.logNumber()}, config.KeyLog
+	if config.sharesLog() {
+		asked = logName{Number: config.host.config.logNumber(), Host: new(config.host.Identity())}
+	}
 	err = j.db.Update(func(tx *boltfile.Tx) error {
 		if value := tx.Bucket(logBucket).Get(logBucket); value != nil {
 			if err := json.Unmarshal(value, &name); err != nil {
 				return err
 			}
 		}
-		if name.Number == 0 || config.KeyLog > name.Number {
-			name = logName{Number: number}
+		sameHost := name.Host != nil && asked.Host != nil && *name.Host == *asked.Host
+		if sameHost {
+			outright = asked.Number // the host has been asked for it
 		}
-		if name.Number != number {
+		switch {
+		case name.Number == 0 || outright > name.Number:
+			name = asked
+		case name.Host == nil && asked.Host != nil:
+			return fmt.Errorf("its keys are in a log of its own; add %d to its line in --others", name.Number)
+		case name.Host != nil && !sameHost:
+			const text = "its keys are in the log of the gateway of %v; leave it among that one's --others, " +
+				"or begin an empty log with --key-log %d"
+			return fmt.Errorf(text, *name.Host, name.Number+1)
+		case name.Number != asked.Number:
 			const text = "this gateway's keys are in log %d, and not in log %d; start it with --key-log %[1]d"
-			return fmt.Errorf(text, name.Number, number)
+			return fmt.Errorf(text, name.Number, asked.Number)
 		}
 		return put(tx.Bucket(logBucket), logBucket, name)
 	})
 	return name, err
 }
+
+func (c *Config) logNumber() uint8 { return cmp.Or(c.KeyLog, c.Client.Device.Number, 1) }
 
 func (j *journal) saveLogName(name logName) error {
 	return j.db.Update(func(tx *boltfile.Tx) error { return put(tx.Bucket(logBucket), logBucket, name) })
@@ -103,25 +120,25 @@ func (g *Gateway) findLog(ctx context.Context, name logName) (secret *quorum.Sec
 	return secret, nil
 }
 
-// connectLog gives the log its clients, which have no directories, and returns what closes them.
-func (g *Gateway) connectLog(ctx context.Context, name logName) (disconnect func() error, err error) {
-	secret, err := g.findLog(ctx, name)
+// keepOwnLog gives the log its clients, which have no directories, and runs its keeper.
+func (g *Gateway) keepOwnLog(name logName) error {
+	secret, err := g.findLog(g.keeping, name)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	config := client.Config{Network: g.config.Client.Network, Secret: secret, Beside: g.client, Log: g.log}
 	config.Undated = true
 	config.Reader = client.Sole // every copy of the gateway reads the whole log, and acknowledges for all
 	first, err := client.Open(config)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	config.Secret = g.config.Client.Secret
 	second, err := client.Open(config)
 	if err != nil {
-		return nil, errors.Join(err, first.Close())
+		return errors.Join(err, first.Close())
 	}
 	to := first.Identity()
 	g.keyLog.reader, g.keyLog.writers = first, [2]pageWriter{logWriter{first, to}, logWriter{second, to}}
-	return func() error { return errors.Join(first.Close(), second.Close()) }, nil
+	return errors.Join(g.keepKeys(), first.Close(), second.Close())
 }

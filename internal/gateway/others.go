@@ -14,10 +14,12 @@ import (
 	"github.com/lanternet/lanternet/client"
 )
 
-// Other is a further identity that a gateway acts for, in the calls that have its token. It has the same state and
-// the same log of keys as a gateway of its own would, so it can move between the two. Its mail is an event stream.
+// Other is a further identity that a gateway acts for, in the calls that have its token. It has a state of its own,
+// and its mail is an event stream.
 type Other struct {
 	Token string
+	// KeyLog is as in Config, for an identity that has a log of its own. With zero its keys are in the gateway's log.
+	KeyLog uint8
 	// Client needs its Network, Secret and Dir.
 	Client client.Config
 }
@@ -75,7 +77,7 @@ func (s *others) open(o *other) (http.Handler, error) {
 	if o.gateway != nil || s.running.Err() != nil {
 		return o.handler, context.Cause(s.running)
 	}
-	config := Config{Client: o.Client, Token: o.Token, metrics: s.main.metrics}
+	config := Config{Client: o.Client, Token: o.Token, KeyLog: o.KeyLog, host: s.main}
 	config.Client.Transport = s.main.config.Client.Transport
 	config.Client.Log = s.main.log.With("identity", client.IdentityOf(o.Client.Secret))
 	g, err := Open(config)

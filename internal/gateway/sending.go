@@ -85,13 +85,13 @@ func (g *Gateway) hand(records []*record) error {
 		if err != nil {
 			return g.mustSave(g.journal.refuseAll(records, err))
 		}
-		handed := []held{{records[0], first}}
+		handed := []held{{records[0], first, g}}
 		for _, r := range records[1:] {
 			sending, err := g.queue(expired(errBacklog), r)
 			if err != nil {
 				break // room comes only once those before it are let go
 			}
-			handed = append(handed, held{r, sending})
+			handed = append(handed, held{r, sending, g})
 		}
 		if err := g.saveAndWatch(handed); err != nil {
 			return err

@@ -96,27 +96,29 @@ func (j *journal) keepStamps(places [][]byte, receipts []keptReceipt) error {
 
 // keepStamping has every receipt stamped while its key lives, since its file may be asked for only years later.
 func (g *Gateway) keepStamping(ctx context.Context) {
-	for wait := stampEvery; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(wait):
-		}
-		full, err := g.stampBatch(ctx)
-		if err != nil && ctx.Err() == nil {
-			g.log.Warn("some receipts have no stamp, and are proof only until their keys expire", "reason", err)
-		}
+	for wait := stampEvery; pause(ctx, wait) == nil; {
+		count, err := g.stampBatch(ctx)
 		wait = stampEvery
-		if full {
+		switch {
+		case ctx.Err() != nil:
+		case err != nil:
+			g.log.Warn("some receipts have no stamp, and are proof only until their keys expire", "reason", err)
+		case count == stampBatch:
 			wait = 0
+		case count == 0:
+			select {
+			case <-g.unstamped:
+			case <-ctx.Done():
+			}
 		}
 	}
 }
 
-func (g *Gateway) stampBatch(ctx context.Context) (full bool, err error) {
+// stampBatch returns how many places it has dealt with.
+func (g *Gateway) stampBatch(ctx context.Context) (count int, err error) {
 	places, receipts, err := g.journal.unstamped()
 	if err != nil || len(places) == 0 {
-		return false, err
+		return 0, err
 	}
 	dossiers := make([]*client.Dossier, len(receipts))
 	for i, kept := range receipts {
@@ -129,7 +131,7 @@ func (g *Gateway) stampBatch(ctx context.Context) (full bool, err error) {
 		receipts[i].again = d.Stamp == nil && d.Key != nil && time.Now().Before(d.Key.Expiry(g.config.Client.Network))
 	}
 	err = errors.Join(err, g.mustSave(g.journal.keepStamps(places, receipts)))
-	return err == nil && len(places) == stampBatch, err
+	return len(places), err
 }
 
 // complete gives a record's receipt whatever it lacks of its proof, its stamp and its seal, and keeps those.

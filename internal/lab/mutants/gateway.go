@@ -39,7 +39,7 @@ func gatewayMutants() []mutant {
 		},
 		{
 			"gateway: it takes back a granted message behind a deleted key",
-			log, "stage == spent && later[o.To]", "false && later[o.To]",
+			log, "stage == spent && later[o.pair()]", "false && later[o.To]",
 			inPackage("gateway", "TestAMessageBehindADeletedKey"), "the verdicts are",
 		},
 		{

@@ -1,0 +1,185 @@
+package gateway
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"log/slog"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/lanternet/lanternet/client"
+)
+
+// keeper is the one goroutine that uses a keyLog, for all the identities that have their keys in it.
+// Their chores share its pages, so a thousand identities that post at once cost about as much as one.
+type keeper struct {
+	keyLog  *keyLog
+	chores  *choreList
+	keeping context.Context // ends with keepKeys
+	stop    context.CancelCauseFunc
+}
+
+func newKeeper(log *slog.Logger) *keeper {
+	k := &keeper{keyLog: newKeyLog(log), chores: newChoreList()}
+	k.keeping, k.stop = context.WithCancelCause(context.Background())
+	return k
+}
+
+// scopeOf returns what comes before an identity's keys in the log of another. No caller's key has a space.
+func scopeOf(identity client.Identity) string {
+	return base64.RawURLEncoding.EncodeToString(identity[:15]) + " "
+}
+
+// splitScope divides a key of the log. The scope of the log's owner is empty.
+func splitScope(scoped string) (scope, key string) {
+	end := strings.IndexByte(scoped, ' ') + 1
+	return scoped[:end], scoped[end:]
+}
+
+// held is a message that awaits its verdict.
+type held struct {
+	record  *record
+	sending *client.Sending
+	owner   *Gateway
+}
+
+// chores are what is yet to be settled with the log.
+type chores struct {
+	joined    []*Gateway // whose journals may be ahead of the log
+	held      []held     // in order for each recipient
+	receipts  []entry
+	deletions []string
+	asked     bool          // somebody waits for a reading
+	done      chan struct{} // is closed once they are settled
+}
+
+// choreList gathers chores for a keeper.
+type choreList struct {
+	mu   sync.Mutex
+	next *chores
+	wake chan struct{}
+}
+
+func newChoreList() *choreList {
+	return &choreList{next: &chores{done: make(chan struct{})}, wake: make(chan struct{}, 1)}
+}
+
+// add changes the next chores, and returns a channel that is closed once they are settled.
+func (l *choreList) add(change func(*chores)) <-chan struct{} {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	change(l.next)
+	signal(l.wake)
+	return l.next.done
+}
+
+func (l *choreList) take() (taken *chores) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	taken, l.next = l.next, &chores{done: make(chan struct{})}
+	return taken
+}
+
+// keepKeys settles chores until the keeper is stopped, or something fails for good.
+func (k *keeper) keepKeys() error {
+	ctx := k.keeping
+	err := k.keyLog.read(ctx)
+	for waiting := []held(nil); err == nil; err = k.rest(len(waiting) > 0) {
+		chores := k.chores.take()
+		if err := k.catchUp(chores.joined); err != nil {
+			return err
+		}
+		chores.held = append(waiting, chores.held...)
+		if waiting, err = k.settleChores(chores); err != nil {
+			return err
+		}
+		close(chores.done)
+	}
+	return err
+}
+
+// rest takes a step of cleaning, or else waits until there is something to do.
+func (k *keeper) rest(undecided bool) error {
+	cleaned, err := k.keyLog.tidy(k.keeping)
+	offerAgain := undecided && !k.keyLog.isFull()
+	if err != nil || cleaned || offerAgain {
+		return err
+	}
+	select {
+	case <-k.chores.wake:
+	case <-k.keyLog.room:
+	case <-k.keeping.Done():
+	}
+	return context.Cause(k.keeping)
+}
+
+// catchUp tells the log what only the journals of some identities know.
+func (k *keeper) catchUp(joined []*Gateway) error {
+	if len(joined) == 0 {
+		return nil
+	}
+	keys, byScope := k.keyLog.keys, map[string][]entry{}
+	for _, e := range keys.claimsUpTo(math.MaxUint64).and(keys.factsUpTo(math.MaxUint64)).Entries {
+		scope, _ := splitScope(e.Key)
+		byScope[scope] = append(byScope[scope], e)
+	}
+	ahead := &chores{deletions: k.keyLog.former.doubted(keys)}
+	for _, g := range joined {
+		if err := g.ahead(byScope[g.scope], ahead); err != nil {
+			return err
+		}
+	}
+	_, err := k.settleChores(ahead)
+	return err
+}
+
+// settleChores returns the messages that have no verdict yet.
+func (k *keeper) settleChores(c *chores) (waiting []held, err error) {
+	for _, e := range c.receipts {
+		k.keyLog.receipts[e.Key] = e
+	}
+	for _, key := range c.deletions {
+		k.keyLog.deletions[key] = true
+	}
+	c.held = slices.DeleteFunc(c.held, func(h held) bool { return hasEnded(h.sending) })
+	offers := make([]offer, len(c.held))
+	for i, h := range c.held {
+		offers[i].entry = h.owner.entry(h.record)
+		offers[i].Salt = h.sending.Message.Salt
+	}
+	verdicts, err := k.keyLog.settle(k.keeping, offers, c.asked)
+	if err != nil {
+		return nil, err
+	}
+	for i, h := range c.held {
+		switch verdicts[i] {
+		case granted:
+			h.sending.Release()
+		case taken:
+			err = errors.Join(err, h.owner.takeBack(h.record.To, h.sending))
+		case undecided:
+			waiting = append(waiting, h)
+		}
+	}
+	return waiting, err
+}
+
+// awaitKeys waits for a step of keepKeys.
+func (k *keeper) awaitKeys(ctx context.Context, step <-chan struct{}) error {
+	select {
+	case <-step:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-k.keeping.Done():
+		return context.Cause(k.keeping)
+	}
+}
+
+// awaitReading waits until the log has been read.
+func (k *keeper) awaitReading(ctx context.Context) error {
+	return k.awaitKeys(ctx, k.chores.add(func(c *chores) { c.asked = true }))
+}
