@@ -54,16 +54,35 @@ func (c *Client) AddDevice(ctx context.Context, key mail.DeviceKey, name string,
 
 // RemoveDevice has mail kept for some devices no longer, and ends their reading. Mail that waited only for them is
 // dropped once the others have next read. It takes no secret away: whoever has the identity's key can add any device.
+// After the last has gone, mail waits for one that AddDevice adds.
 func (c *Client) RemoveDevice(ctx context.Context, keys ...mail.DeviceKey) error {
 	list, err := c.deviceList(ctx)
 	if err != nil {
 		return err
 	}
 	old, err := find(&list, keys)
+	if err != nil || len(old) == 0 {
+		return err
+	}
+	if err := c.keepClosed(ctx, &list, len(old)); err != nil {
+		return err
+	}
+	if err := c.unlist(ctx, &list, old); err != nil {
+		return err
+	}
+	list, err = c.deviceList(ctx) // another client may have removed the rest meanwhile
 	if err != nil {
 		return err
 	}
-	return c.unlist(ctx, &list, old)
+	return c.keepClosed(ctx, &list, 0)
+}
+
+// keepClosed sees to it that a list is not open once so many devices have left. They could otherwise read on.
+func (c *Client) keepClosed(ctx context.Context, list *mail.DeviceList, leaving int) error {
+	if list.Closed || len(list.Devices) > leaving {
+		return nil
+	}
+	return c.sendRule(ctx, mail.DeviceRule{Kind: mail.NumberClosed}.Payload())
 }
 
 // find returns the devices that have some keys. It fails if any has none, so that a mistyped key changes nothing.

@@ -26,36 +26,6 @@ func (w *world) disorder() error {
 
 // Two clients of one identity are open together. Their clocks agree.
 func TestClientsThatAreOpenTogether(t *testing.T) {
-	// These members never refuse a message as outranked, and a liar need not.
-	t.Run("ANewStreamFollowsTheOthersAcceptedMail", func(t *testing.T) {
-		inWorld(t, func(w *world) {
-			members := w.members(alice())
-			one, other := w.connected(client.Config{Secret: alice()}), w.connected(client.Config{Secret: alice()})
-			time.Sleep(time.Second)
-			slow := func(request call.Request, emit func(call.Event), honest func(call.Request, func(call.Event))) {
-				honest(request, func(event call.Event) {
-					emit(event)
-					if _, accepted := event.(call.Accepted); accepted {
-						time.Sleep(10 * time.Second)
-					}
-				})
-			}
-			w.do(func() { members[0].conduct = slow })
-			if _, err := w.send(one, "1").Accepted(w.within(time.Minute)); err != nil || one.Close() != nil {
-				w.Fatal(err)
-			}
-			w.do(func() { members[0].conduct = nil })
-			w.send(other, "2")
-			var read []string
-			for letter, err := range first(2, w.open(client.Config{Secret: bob()}).Receive(w.within(time.Minute))) {
-				if err != nil {
-					w.Fatal(err)
-				}
-				read = append(read, string(letter.Payload))
-			}
-			knownbug.Expect(w, "OR2", "2 1", knownbug.If(!slices.IsSorted(read), "read %v", read))
-		})
-	})
 	t.Run("AfterAnEarlierClientsClockWasAhead", func(t *testing.T) {
 		inWorld(t, func(w *world) {
 			earlier := mail.Stream{Sender: alice().Public(), Recipient: client.IdentityOf(bob()).Address()}

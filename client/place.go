@@ -66,7 +66,7 @@ func (e *UnlistedError) Listed() string {
 	for i, d := range e.Devices {
 		names[i] = d.String()
 	}
-	return strings.Join(names, ", ")
+	return cmp.Or(strings.Join(names, ", "), "none")
 }
 
 // tableDeviceKey is the store's record of device.key.
@@ -208,7 +208,7 @@ func (c *Client) offer(own mail.DeviceRule) {
 // admits reports whether a reader may list itself: as the first, or under a number that is reserved for it.
 func admits(list *mail.DeviceList, number uint8) bool {
 	_, reserved := list.Find(mail.PlaceKey(number))
-	return reserved || len(list.Devices) == 0
+	return reserved || list.Open()
 }
 
 // welcome records that this client has heard of the joining devices. It signs under no earlier list from now on,

@@ -7,11 +7,11 @@ import (
 	"github.com/lanternet/lanternet/mail"
 )
 
-// ErrRolledBack ends a message that was on its way when the client's section lost its stream in a Rollback.
+// ErrRolledBack ends a message that was on its way when a section lost its stream in a Rollback.
 // The message may have been read, so the client does not send it again. The error matches mail.ErrConflict too.
 var ErrRolledBack = clientcore.ErrRolledBack
 
-// Rollback says that a quorum of the client's section lacks messages that a quorum once had, as after its members were restored
+// Rollback says that a quorum of a section lacks messages that a quorum once had, as after its members were restored
 // from backups. Any other mail that the section recorded in that time may be lost too. The client goes on.
 type Rollback struct {
 	// Stream names the sender and the recipient. First and Last are the missing messages' numbers in it, as in their receipts.
@@ -21,10 +21,15 @@ type Rollback struct {
 	Incoming bool
 	// Base, added to the number of a message that was sent, gives its Sending.Number.
 	Base uint64
+	// AtRecipient says that the section is that of the messages' recipient. Otherwise it is the client's own.
+	AtRecipient bool
 }
 
 func (r Rollback) String() string {
-	const what = "the section has been rolled back"
+	what := "the section has been rolled back"
+	if r.AtRecipient {
+		what = "the recipient's section has been rolled back"
+	}
 	if r.Incoming {
 		return fmt.Sprintf("%s: it lacks %s that %v sent in stream %x, so other mail from that time may be lost unread",
 			what, messages("letter", r.First, r.Last), Identity(r.Stream.Sender), r.Stream.Nonce)
@@ -43,7 +48,7 @@ func messages(noun string, first, last uint64) string {
 
 // rolledBack tells the application and the log.
 func (c *Client) rolledBack(found *clientcore.RolledBack) {
-	r := Rollback{found.Stream, found.First, found.Last, found.Box == mail.Inbox, found.Base}
+	r := Rollback{found.Stream, found.First, found.Last, found.Box == mail.Inbox, found.Base, found.AtRecipient}
 	c.config.Log.Error(r.String())
 	if c.config.RolledBack != nil {
 		c.config.RolledBack(r)

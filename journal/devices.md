@@ -21,7 +21,7 @@ both were `1/2`; it was a third of which the others were not told; and [AK3](bug
 | Two first readers race | Each writes its rule, and then lists again. At least one sees the other, and withdraws before it has read. If both do, the later finds the list empty, and tries again. |
 | The device that reserved numbers is removed | The rule that closes its number reserves the others again. At first they went with it, and on real processes its replacement dropped three letters that waited for device 2. |
 | A listed reader is given a higher count | It stops until the others are added. At first it ignored the flag, and dropped their mail with exit code 0. |
-| The only device is removed while it runs | Members take any reader under an empty list, so it reads on, as it would after a restart. Add its replacement first. |
+| The only device is removed while it runs | It stops. At first it [read on](bugs/AK5.md), since members took any reader under an empty list. |
 | Two edits at once | Both hold. Two additions may make nine, and then readers stop until one is removed. |
 | A member hides or invents a device | A listing needs more than a third for, and a quorum against. |
 | A restored backup | It saves no list that it would sign under, so it cannot drop a newer device's mail. |

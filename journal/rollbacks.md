@@ -35,6 +35,21 @@ A liar that serves a letter and then denies it can still cause a report, if the 
 
 A reader that has flushed, and is served nothing old, asks nothing and reports nothing.
 
-## What is left
+## When only the recipient's section goes back
 
-If only the recipient's section is rolled back, the sender's quorum has all its receipts, and the client has nobody else to ask: [RB2](bugs/RB2.md).
+The sender's quorum then has all its receipts, and the next message waits at the inbox's gap for ever ([RB2](bugs/RB2.md)). So does each later stream of that pair.
+
+| Option | Verdict |
+|---|---|
+| The inbox passes over the gap | It would deliver the waiting mail. But an inbox's record, its joins and both readers' rule for gaps all change, and the lost mail could never return. |
+| The outbox keeps its mail, and stops counting as pending | That is a further stored state, and mail that does arrive is then out of order. |
+| The destination's own old receipt shows the loss | After a rescue that has expired, and an old quorum could forge one to have accepted mail dropped. |
+| **The source signs that it had the receipt, and the destination then signs a position that no message has** | Chosen. An outbox already takes a receipt that is off its chain as the end of that chain. So nothing stored changes, and a client that knows nothing of it ends with "may have arrived". |
+
+The first build waited out the 90 s again for a sender that returned after the claim's key had expired. A forwarded send for which nothing is held gets one offer, so it was never answered. The outbox's certificate of that position now gets the claim at once.
+
+It also gave every such stream up after 90 s, and deleted the dropped messages' hashes. `TestMailComesBackAlthoughItsHolderHasMoreThatHadNoReceipt` failed: a holder returned after five minutes, and its source could certify nothing.
+The hashes now stay, and mail that holds nobody up waits a day.
+
+The price is that mail behind the gap can be dropped, though a disk with the lost mail returns later. A client that has lost its state waits out that day behind its old stream. A section that was founded again expects such disks, and so gives nothing up for a day.
+An outbox that is in doubt signs nothing about its receipts, so its stream waits as before.

@@ -81,6 +81,7 @@ const (
 	DeviceWelcomed
 	// NumberClosed says that a number is reserved no longer. It stays for good, so that no number has two holders.
 	// Its Of keeps the other numbers reserved, since the rule that reserved them may go with this number's holder.
+	// The removal of a list's last device leaves one for the number 0, unless there is another. See DeviceList.Open.
 	NumberClosed
 )
 
@@ -155,6 +156,8 @@ type DeviceList struct {
 	// Version is a hash of the places. No place passes from one reader to another, so what a Device has
 	// acknowledged stays true whatever the list becomes.
 	Version quorum.Hash
+	// Closed says that some number is.
+	Closed bool
 }
 
 // ListDevices returns the list that some rules make, in whatever order they come.
@@ -178,7 +181,8 @@ func ListDevices(n *chain.Network, rules []DeviceRule) (list DeviceList) {
 			}
 		}
 	}
-	numbered := !slices.Contains(closed[:], true)
+	list.Closed = slices.Contains(closed[:], true)
+	numbered := !list.Closed
 	for i, d := range list.Devices {
 		if d.Number > 0 && holders[d.Number] == 1 && !closed[d.Number] {
 			list.Devices[i].place = PlaceKey(d.Number)
@@ -225,7 +229,10 @@ func (l *DeviceList) Place(key DeviceKey) (Device, bool) {
 	return Device{Number: uint8(i + 1), Of: uint8(len(l.Devices)), List: l.Version}, true
 }
 
-// Current reports whether a Device goes by this list. Any does if the list is empty, and the zero Device always does.
+// Open reports whether the list awaits its first reader. One that has been emptied does not.
+func (l *DeviceList) Open() bool { return len(l.Devices) == 0 && !l.Closed }
+
+// Current reports whether a Device goes by this list. Any does if the list is Open, and the zero Device always does.
 func (l *DeviceList) Current(d Device) bool {
-	return len(l.Devices) == 0 || d == Device{} || d.List == l.Version && int(d.Of) == len(l.Devices)
+	return l.Open() || d == Device{} || d.List == l.Version && int(d.Of) == len(l.Devices)
 }

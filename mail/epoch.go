@@ -85,5 +85,5 @@ func (s *Stream) Writable(n *chain.Network, now time.Time) bool {
 // ClosedPosition is that of an outbox's claim that its stream is closed, and will never be certified again.
 var ClosedPosition = Position{Hash: quorum.Hash{1}}
 
-// Closing reports whether a claim at this position is about closing streams, and so attests no message.
+// Closing reports whether a claim at this position is about closing or giving up streams, and so attests no message.
 func (p Position) Closing() bool { return p.Number == 0 && p != Position{} }

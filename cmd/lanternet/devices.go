@@ -108,7 +108,7 @@ func (d *devicesRun) change(ctx context.Context, c *client.Client) error {
 
 func showDevices(w io.Writer, devices []mail.ListedDevice) {
 	if len(devices) == 0 {
-		fmt.Fprintln(w, "no device is listed: the first reader will list itself")
+		fmt.Fprintln(w, "no device is listed: an identity's first reader lists itself, and any later one needs --add")
 	}
 	for _, d := range devices {
 		fmt.Fprintln(w, d)
@@ -117,6 +117,10 @@ func showDevices(w io.Writer, devices []mail.ListedDevice) {
 
 // unlisted gives the step with which a reader goes on that is not among its identity's devices.
 func unlisted(e *client.UnlistedError, name string, number uint8) error {
+	if len(e.Devices) == 0 {
+		return fail(exitUsage, fmt.Errorf("all the devices of %s have been removed", name),
+			"to read here, run `lanternet devices %s --add %v`", name, e.Key)
+	}
 	old := "OLD"
 	for _, d := range e.Devices {
 		if len(e.Devices) == 1 || number > 0 && d.Number == number {

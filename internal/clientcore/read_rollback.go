@@ -80,7 +80,7 @@ func (t *storeTally) conclude() {
 		t.cursors[ack.Stream] = at
 		t.setLacking(ack.Stream, time.Time{})
 		if head, lost := t.said.lost(i, ack.Position.Number); lost {
-			t.m.report(RolledBack{t.identity, mail.Inbox, ack.Stream, head + 1, ack.Position.Number, 0})
+			t.m.report(RolledBack{t.identity, mail.Inbox, ack.Stream, head + 1, ack.Position.Number, 0, false})
 		}
 	}
 }

@@ -18,7 +18,7 @@ var ErrRolledBack error = rolledBack{}
 type rolledBack struct{}
 
 func (rolledBack) Error() string {
-	return "the section has been rolled back, and has lost the message's stream"
+	return "a section has been rolled back, and has lost the message's stream"
 }
 
 // Unwrap makes it a conflict too, which applications already take as "may have arrived".
@@ -31,6 +31,7 @@ type RolledBack struct {
 	Stream      mail.Stream
 	First, Last uint64
 	Base        uint64 // of an outbox's stream, as Stream.Base has it
+	AtRecipient bool   // the stream is the identity's own, and its recipient's section lacks them
 }
 
 func (RolledBack) result() {}
@@ -106,7 +107,7 @@ func (s *Stream) reportLoss(said *heads, box int, r receipted) bool {
 	head, lost := said.lost(box, r.number)
 	if lost {
 		s.m.rollbacks++
-		s.m.report(RolledBack{s.identity, mail.Outbox, r.name, head + 1, r.number, r.base})
+		s.m.report(RolledBack{s.identity, mail.Outbox, r.name, head + 1, r.number, r.base, false})
 	}
 	return lost
 }
@@ -161,6 +162,14 @@ func (s *Stream) doubtful() int {
 		return i
 	}
 	return len(s.queue)
+}
+
+// leaveGivenUp follows the word of the recipient's section that it has lost the stream's messages from a number on.
+func (s *Stream) leaveGivenUp(first uint64) {
+	if last := s.delivered.Number; first <= last {
+		s.m.report(RolledBack{s.identity, mail.Outbox, s.name, first, last, s.base, true})
+	}
+	s.leaveLost()
 }
 
 // leaveLost ends the doubtful messages of a stream that has been rolled back, and moves the rest to a new stream.

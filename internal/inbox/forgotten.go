@@ -37,6 +37,12 @@ func (in *Inbox) liveEvidence(inbox *stream.Entry) *mail.Attestation {
 // of what the inbox holds, or of what has been acknowledged and can no longer be compared. It gets the receipt for the head, which puts it right.
 // If the head is hearsay, the receipt for what has been acknowledged does that.
 func (in *Inbox) receiptable(certificate *mail.Attestation) (mail.Position, *mail.Attestation) {
+	if first, released := certificate.Position.Released(); released {
+		return mail.LostPosition(first), certificate
+	}
+	if _, givenUp := certificate.Position.Lost(); givenUp {
+		return certificate.Position, certificate
+	}
 	inbox := in.Ledger.Get(mail.Inbox, certificate.Stream)
 	if in.Ledger.Holds(inbox, certificate.Position) || inbox.Vouched() != inbox.Head && certificate.Position.Number > inbox.Released.Number {
 		return certificate.Position, certificate

@@ -5,6 +5,7 @@
 //   - room.go tells a source whether there is room.
 //   - reclaim.go and disown.go ask a source about mail whose certificate has expired.
 //   - forgotten.go answers a source that has forgotten its receipts.
+//   - lost.go gives up a stream whose mail the section itself has lost.
 package inbox
 
 import (
@@ -28,6 +29,7 @@ type Inbox struct {
 	receipts   map[stream.Slot]issued
 	spread     spread
 	reclaims   map[reclaim]*reclaimed
+	gaps       map[mail.Stream]*gap
 	closed     map[mail.Stream]bool // by their sources, of those whose mail this node has set aside
 }
 
@@ -37,6 +39,7 @@ func New(member *delivery.Member) *Inbox {
 		Member:  member,
 		arrived: map[parcelName]*arrival{}, cache: quota.NewPool[quorum.PublicKey](arrivedBytes, arrivedBytes/2, 0),
 		recordings: map[stream.Slot]*recording{}, receipts: map[stream.Slot]issued{}, closed: map[mail.Stream]bool{},
+		gaps: map[mail.Stream]*gap{},
 	}
 	in.Repair.Reclaim, in.Repair.Question = in.reclaim, in.question
 	return in
@@ -54,4 +57,5 @@ func (in *Inbox) Touched(before, after *stream.Entry) {
 func (in *Inbox) Shed() {
 	in.shedInboxes()
 	in.shedReclaims()
+	in.shedGaps()
 }

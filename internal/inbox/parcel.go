@@ -167,6 +167,9 @@ func (in *Inbox) Certified(from quorum.PublicKey, m *peer.Certified) {
 	if a == nil || a.presented == a.greetings || certificate.Box != mail.Outbox || certificate.Stream != a.Stream {
 		return
 	}
+	if certificate.Position.Closing() {
+		return // it certifies no mail
+	}
 	a.presented++
 	news := in.Atlas.Arrived(m.Links, a.trail)
 	m.Links = nil
@@ -189,6 +192,11 @@ func (in *Inbox) record(a *arrival, m *peer.Certified, proof *chain.Proof) {
 	if err := in.Atlas.Storable(certificate); err != nil {
 		in.Env.Reject("parcel", err)
 		in.discard(a)
+		return
+	}
+	if _, givenUp := certificate.Position.Lost(); givenUp {
+		in.discard(a)
+		in.attest(a, m, 0, proof)
 		return
 	}
 	// With a handover near, a hostile source could otherwise give each member something that no other has.
@@ -222,6 +230,7 @@ func (in *Inbox) record(a *arrival, m *peer.Certified, proof *chain.Proof) {
 	default:
 		in.discard(a)
 		in.Repair.Nudge() // the source started at the last receipt, so it is this node that is behind
+		in.meetGap(a, inbox)
 	}
 }
 

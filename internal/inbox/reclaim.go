@@ -51,6 +51,10 @@ func (in *Inbox) Recertified(from quorum.PublicKey, m *peer.Recertified) {
 			in.Env.Reject("certificate", err)
 			return
 		}
+		if a.Position.Closing() {
+			in.takeReleased(a)
+			return
+		}
 		in.Repair.Reclaimed(a)
 		if in.Repair.AwaitsReceipt(a.Stream) {
 			in.AskAgain(a.Stream.Recipient, a.Stream, a.Position)

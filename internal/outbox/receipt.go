@@ -21,6 +21,9 @@ func (o *Outbox) Receipted(from quorum.PublicKey, m *peer.Receipt) {
 	if !ok || receipt.Stream != p.errand.stream || !receipt.Key.Prefix.Contains(receipt.Stream.Recipient) {
 		return
 	}
+	if o.spares(p.errand, receipt) {
+		return
+	}
 	e, release := p.errand, releaseFor(receipt, nil)
 	release.Top = o.topOf(e)
 	if o.stranded() {

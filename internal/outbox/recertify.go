@@ -47,7 +47,8 @@ func (o *Outbox) Recertify(to address.Address, m *peer.Recertify) {
 	if e.Forked && m.Position.Number > e.Certain().Number {
 		m.Position = e.Certain() // the rest will never be signed again
 	}
-	if m.Position.Number == 0 || !o.Ledger.Holds(e, m.Position) {
+	_, released := m.Position.Released() // which the round judges
+	if !released && (m.Position.Number == 0 || !o.Ledger.Holds(e, m.Position)) {
 		return
 	}
 	o.SignAgain(m, &round.Request{Stream: m.Stream, After: m.Position.Number, Position: m.Position, Exact: true, Everyone: true, Takeover: true})

@@ -51,3 +51,27 @@ func (l *Ledger) Outranked(e *Entry, m *mail.Message) (top mail.SignedRank, outr
 	}
 	return top, top.Rank > max(m.Rank-1, e.Top.Rank)
 }
+
+// Overtakes reports whether a box opens a stream whose first message must be read after mail that may be accepted, and
+// that has no receipt. No member signs for such a box. A quorum holds the mark of accepted mail, so no liar can have
+// the new stream certified first. A message with an odd rank has waited for that mail already.
+func (l *Ledger) Overtakes(e *Entry) bool {
+	if e.Box != mail.Outbox || e.Certain().Number > 0 || e.Stream.IsRule() {
+		return false
+	}
+	pending := l.Pending(&e.Stream)
+	return slices.ContainsFunc(pending[:min(len(pending), maxCompared)], func(nonce [8]byte) bool {
+		other := mail.Stream{Sender: e.Stream.Sender, Recipient: e.Stream.Recipient, Nonce: nonce}
+		return other != e.Stream && !other.IsRule() && l.precedes(l.Get(mail.Outbox, other), e)
+	})
+}
+
+// precedes reports whether an outbox has certified mail that is ranked no later than a new stream's first message.
+func (l *Ledger) precedes(other, opening *Entry) bool {
+	certified := l.First(other, 0, other.Certified.Number, 1)
+	if len(certified) == 0 {
+		return false
+	}
+	first := l.First(opening, 0, 1, 1)
+	return len(first) > 0 && first[0].MayBeOutranked() && certified[0].Rank <= first[0].Rank
+}

@@ -1,6 +1,6 @@
 # AK5. An identity's only device reads on after it is removed
 
-State: open.
+State: fixed.
 
 **Found by.** A test of `lanternet devices` on real processes.
 
@@ -8,8 +8,10 @@ State: open.
 
 **Cause.** Members take any reader under an empty list, so that a first reader can empty a full disk. So nobody tells the reader that it was removed.
 
-**Fix.** None was tried. A reader that was told would find the list empty, and list itself again, so a removal would have to leave a rule behind. Meanwhile, add the replacement first, as `--add KEY --remove OLD` does.
+**Fix.** The removal of the last device first closes the number 0. A list that has a closed number awaits no first reader, so members refuse every device under it, and no reader lists itself. That is one rule for an identity, however many devices come and go, and of a kind that was already there.
 
-**Test.** `TestRemovingTheOnlyDeviceEndsItsReading`, which is expected to fail.
+**Options that lost.** A tombstone for each key would let a new reader list itself, but grows for ever. A closing rule at every removal would keep a lost device listed in a section that has no room.
 
-**Known issue.** If an identity's only device is removed while it runs, it goes on reading and dropping mail, though `lanternet devices` lists none. No listed device loses mail.
+**Test.** `TestRemovingTheOnlyDeviceEndsItsReading`, `TestTwoDevicesThatRemoveEachOtherBothStop`, and `several devices` in TypeScript.
+
+**Cost.** After all devices were removed, the next reader needs `--add`, which its error names.

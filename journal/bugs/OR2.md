@@ -1,6 +1,6 @@
 # OR2. One liar can let an open client's new stream overtake another's accepted mail
 
-State: open. The last release kept this order against a hostile third.
+State: fixed. aae01a19 kept this order against a hostile third.
 
 **Found by.** A review of [ranks from a clock](../polls.md).
 
@@ -8,6 +8,10 @@ State: open. The last release kept this order against a hostile third.
 
 **Cause.** A client learns only at its start which mail is on its way. After that, only the member that it calls and that one's leader hold a new stream back.
 
-**Known issue.** If two clients of one identity are open at once, one lying member or leader can have the first message of one's new stream read before mail of the other's that was accepted earlier and had no receipt yet. Nothing is lost or repeated.
+**Fix.** No member signs for a new stream while it holds the certified mark of another of that pair's, whose mail is ranked no later (`Ledger.Overtakes`). A quorum stores that mark before the mail is called accepted, so an honest voter has it. No round, message or state is added.
 
-**Test.** `TestClientsThatAreOpenTogether`, which is expected to fail. `TestAnOpenClientsNewStreamWaitsForAnothersAcceptedMail` shows that honest members keep the order.
+The rule goes by ranks, so two new streams cannot wait for each other, and a busy stream cannot starve a new one.
+
+**What it does not restore.** The reader still goes by ranks. So a slow clock together with a liar breaks this order, as it does [any other between open clients](OR3.md).
+
+**Test.** `TestALiarHasNoNewStreamCertifiedAheadOfAcceptedMail`. The first test ran against the client's fake members, which have no voters.

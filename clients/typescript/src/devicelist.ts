@@ -54,6 +54,8 @@ export interface DeviceList {
   devices: ListedDevice[];
   /** Left out for a list of numbered devices that has never been edited. */
   version?: Hex;
+  /** Some number is closed, as 0 is once the last device has been removed. No first reader lists itself then. */
+  closed: boolean;
 }
 
 /** Returns the list that some rules make, in whatever order they come. */
@@ -79,8 +81,9 @@ export function listDevices(network: Hex, all: DeviceRule[]): DeviceList {
     number > 0 && holders(number) === 1 && !shut.has(number) ? placeKey(number) : key;
   const sorted = [...devices].sort((a, b) => (placeOf(a) < placeOf(b) ? -1 : 1));
   const numbered = devices.every((device) => isPlace(placeOf(device)) && device.number <= reserved);
-  if (numbered && shut.size === 0 && reserved >= 2) return { devices: sorted };
-  return { devices: sorted, version: digest(network, "devices", list(Key, Infinity), sorted.map(placeOf)) };
+  if (numbered && shut.size === 0 && reserved >= 2) return { devices: sorted, closed: false };
+  const version = digest(network, "devices", list(Key, Infinity), sorted.map(placeOf));
+  return { devices: sorted, version, closed: shut.size > 0 };
 }
 
 export const find = ({ devices }: DeviceList, key: Hex) => devices.find((device) => device.key === key);

@@ -21,7 +21,7 @@ import { decode, encode, type Hex, must } from "./wire.js";
 export class UnlistedError extends Error {
   override name = "UnlistedError";
   constructor(readonly key: Hex, readonly devices: ListedDevice[]) {
-    const names = devices.map(({ key, name }) => (name ? `${key} (${name})` : key)).join(", ");
+    const names = devices.map(({ key, name }) => (name ? `${key} (${name})` : key)).join(", ") || "none";
     super(`this reader is not among the identity's devices: it is ${key}, and they are ${names}; ` +
       `add it with addDevice or \`lanternet devices NAME --add ${key}\`, and remove any that it replaces`);
   }
@@ -74,7 +74,16 @@ export class Devices {
 
   async remove(keys: Hex[]): Promise<void> {
     const list = await this.list();
-    await this.unlist(list, findAll(list, keys));
+    const old = findAll(list, keys);
+    if (old.length === 0) return;
+    await this.keepClosed(list, old.length);
+    await this.unlist(list, old);
+    await this.keepClosed(await this.list(), 0); // another client may have removed the rest meanwhile
+  }
+
+  /** Sees to it that a list awaits no first reader once so many devices have left. They could otherwise read on. */
+  private async keepClosed(list: DeviceList, leaving: number): Promise<void> {
+    if (!list.closed && list.devices.length <= leaving) await this.write({ kind: closed });
   }
 
   /**
@@ -219,7 +228,7 @@ export class Listed implements Standing {
   private async listSelf(): Promise<DeviceList> {
     const { devices, own } = this;
     const { closed, onTrouble } = this.section.around;
-    const admits = (list: DeviceList) => list.devices.length === 0 || find(list, placeKey(own.number));
+    const admits = (list: DeviceList) => (list.devices.length === 0 && !list.closed) || find(list, placeKey(own.number));
     for (;;) {
       const rules = await devices.rules();
       const before = devices.listOf(rules);

@@ -1,13 +1,13 @@
 // Telling that a section has lost what it had: docs/api.md, "Rollbacks".
 
 import { formatIdentity } from "./identity.js";
-import { type Place, Stream, streamID, type Word } from "./mail.js";
+import { type Place, type Position, Stream, streamID, type Word } from "./mail.js";
 import { quorum, witnesses } from "./quorum.js";
 import { Queue, recordsOf, type Store } from "./store.js";
 import { decode, encode, type Hex, struct, time } from "./wire.js";
 
 /**
- * Says that a quorum of the client's section lacks messages that a quorum once had, as after its members were restored from backups.
+ * Says that a quorum of a section lacks messages that a quorum once had, as after its members were restored from backups.
  * Any other mail that the section recorded in that time may be lost too. `onTrouble` hears of it, and the client goes on.
  */
 export class RollbackError extends Error {
@@ -16,14 +16,24 @@ export class RollbackError extends Error {
   /**
    * `first` and `last` are the missing messages' numbers in the stream, as in their receipts. If they are `incoming`, this
    * client has read them. Otherwise it has sent them, and they may never be read in spite of their receipts.
+   * The section is the client's own, unless `atRecipient` is set.
    */
-  constructor(readonly stream: Stream, readonly first: bigint, readonly last: bigint, readonly incoming: boolean) {
+  constructor(
+    readonly stream: Stream, readonly first: bigint, readonly last: bigint,
+    readonly incoming: boolean, readonly atRecipient = false,
+  ) {
     const which = `messages ${first} to ${last} of stream ${stream.nonce}`;
     const loss = incoming
       ? `it lacks ${which} from ${formatIdentity(stream.sender)}, so other mail from that time may be lost unread`
       : `${which} to address ${stream.recipient} may be lost, in spite of any receipt, and so may all other mail from that time`;
-    super(`the section has been rolled back: ${loss}`);
+    super(`the ${atRecipient ? "recipient's " : ""}section has been rolled back: ${loss}`);
   }
+}
+
+/** Returns the first number that a recipient's section has lost, if a claim at this position gives its stream up. */
+export function lostFrom({ number, hash }: Position): bigint | undefined {
+  const [, first] = /^02([0-9a-f]{16})0{46}$/.exec(hash) ?? [];
+  return number === 1n << 52n && first ? BigInt(`0x${first}`) : undefined;
 }
 
 /** Stands in for `onTrouble`, so that lost mail is never passed over in silence. */

@@ -50,6 +50,10 @@ suite("several devices", { timeout: 120_000 }, () => {
     await phone.removeDevice(laptop.deviceKey);
     await assert.rejects(phone.removeDevice(laptop.deviceKey), /is not listed/);
     await assert.rejects(drain(laptop), UnlistedError);
+
+    await laptop.removeDevice(phone.deviceKey);
+    await assert.rejects(drain(phone), UnlistedError);
+    assert.deepEqual(await laptop.devices(), []);
   });
 
   test("a device outlives its client, and one that has lost its store is replaced in one step", async (t) => {

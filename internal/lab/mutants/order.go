@@ -7,6 +7,11 @@ func orderMutants() []mutant {
 	const history = "internal/clientcore/history.go"
 	return []mutant{
 		{
+			"order: a voter lets a new stream overtake accepted mail",
+			"internal/stream/others.go", "return other != e.Stream &&", "return false &&",
+			inPackage("core", "ALiarHasNoNewStream"), "members vote for the new stream",
+		},
+		{
 			"order: a member lets a new stream overtake accepted mail",
 			"internal/stream/others.go", "box.Certified.Number > 0", "false",
 			inPackage("core", "WhileAcceptedMailIsSlow"), "is told",
