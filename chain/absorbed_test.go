@@ -77,14 +77,8 @@ func TestAForkedAskerInAnyOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		b, archive := newBuilder(), kv.NewMemory()
 		b.SplitTo(3)
-		m, anchor, expired := newForkedMerge(b), rapid.Bool().Draw(t, "anchor"), rapid.Bool().Draw(t, "expired")
-		start := func() *chain.Verifier {
-			v := open(t, b, archive, chain.Neighbourhood)
-			if anchor {
-				v.FollowAll()
-			}
-			return v
-		}
+		m, expired := newForkedMerge(b), rapid.Bool().Draw(t, "expired")
+		start := func() *chain.Verifier { return open(t, b, archive, chain.Neighbourhood) }
 		v := start()
 		if err := v.Adopt(b.Links[:len(b.Links)-2]); err != nil {
 			t.Fatal(err)
@@ -139,22 +133,16 @@ func TestYieldsByTheThousandDoNotMakeAnEmptyProofDear(t *testing.T) {
 	const fakes = 1000
 	for _, c := range []struct {
 		name    string
-		anchor  bool
 		age     time.Duration
 		allowed int
 	}{
-		{"a node and an expired key", false, 7 * time.Hour, 0},
-		{"an anchor and an expired key", true, 7 * time.Hour, 0},
-		{"a node and a captured key", false, 0, 1},
-		{"an anchor and a captured key", true, 0, fakes}, // it looks at each candidate once
+		{"an expired key", 7 * time.Hour, 0},
+		{"a captured key", 0, 1},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			b := newBuilder()
 			v, _ := eight(t, b, chain.Neighbourhood)
 			m := newForkedMerge(b)
-			if c.anchor {
-				v.FollowAll()
-			}
 			add(t, v, b.Now, proofOf(append(m.pledges, m.absorption)...), "accepted")
 			b.Advance(c.age)
 			var yields []chain.Link

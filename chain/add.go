@@ -57,7 +57,7 @@ func (v *Verifier) add(source any, now time.Time, proof *Proof, start *address.A
 		return nil, err
 	}
 	u := update{Verifier: v}
-	if !p.news() && !u.follow(now) && !u.acceptConfirmed(now) {
+	if !p.news() && !u.follow(now, u.following()) && !u.acceptConfirmed(now) {
 		return nil, v.lacks(now, p) // the common case, whose cost must not depend on the pool
 	}
 	if u.takeBases(p) {
@@ -95,7 +95,7 @@ func (v *Verifier) check(now time.Time, proof *Proof, start *address.Address) (*
 		p.confirmed = append(p.confirmed, checkpoint.For)
 	}
 	if len(proof.Trail) > 0 && v.needs(p, proof.Trail[0].For) && !v.trailed(now, proof.Trail[0].For) {
-		p.trail = v.cut(now, v.Restore(proof.Trail), true, p)
+		p.trail = v.cut(now, proof.Trail, p)
 		if err := v.checkVouches(p.trail); err != nil {
 			return nil, err
 		}
@@ -242,14 +242,14 @@ func (u *update) take(now time.Time, p *page) {
 		u.remember(confirmation{Ref: ref})
 	}
 	// Following comes first, since it may show that the trail's start has retired.
-	for u.follow(now) || u.acceptConfirmed(now) || u.useTrail(now, p) || u.acceptOtherSide(now) {
+	for u.follow(now, u.advancing()) || u.acceptConfirmed(now) || u.useTrail(now, p) || u.acceptOtherSide(now) {
 	}
 }
 
-// follow accepts one link from each followed key that counts. If there are two it accepts
+// follow accepts one link from each of some heads that counts. If there are two it accepts
 // neither, and only a trail, a checkpoint or the sibling that has absorbed the section can tell them apart.
-func (u *update) follow(now time.Time) (progress bool) {
-	for _, h := range u.advancing() {
+func (u *update) follow(now time.Time, heads []*head) (progress bool) {
+	for _, h := range heads {
 		links := u.pool.from[h.Ref.ID]
 		if len(links) == 0 || !u.counts(now, h) {
 			continue
@@ -290,10 +290,10 @@ func (v *Verifier) absorbedYield(h *head) *candidate {
 	return yield
 }
 
-// advancing returns heads among which are all that follow could move on.
+// advancing returns the heads that have candidates.
 func (v *Verifier) advancing() (heads []*head) {
-	if !v.everywhere {
-		return v.following()
+	if v.reach == 0 {
+		return nil
 	}
 	for _, c := range v.pool.links {
 		if h := v.heads.find(c.parent.Ref); h != nil && !c.accepted {
@@ -339,7 +339,7 @@ func (v *Verifier) ownHalf() (Trusted, *Half) {
 }
 
 func (u *update) useTrail(now time.Time, p *page) bool {
-	trail := u.cut(now, p.trail, true, nil)
+	trail := u.cut(now, p.trail, nil)
 	if len(trail) == 0 {
 		return false
 	}

@@ -133,7 +133,7 @@ func (c *laggard) build(t testing.TB) {
 	for v, full := open(t, b, c.archive.Clone(), chain.Home), true; full; {
 		proof, _ := prover.Prove(c.key.Ref, v.Known(c.key.Prefix))
 		if full = len(proof.Links) == chain.PageLinks; !full {
-			proof.Trail = prover.Abridge(b.Now, trail)
+			proof.Trail = trail
 		}
 		v.Add(b.Now, &proof)
 		c.pages, c.size = append(c.pages, wire.Encode(&proof)), c.size+len(wire.Encode(&proof))

@@ -48,7 +48,6 @@ func (p *Proof) Empty() bool {
 // Vouch is a section's certificate that a neighbour's key is genuine. It
 // carries the signing key whole, so that a trail needs no chains of its own.
 type Vouch struct {
-	// By is bare, with only a prefix and a generation, in a trail that has been through Abridge.
 	By          Key
 	For         Ref
 	Certificate quorum.Certificate

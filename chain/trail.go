@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -16,7 +15,7 @@ func (v *Verifier) CheckTrail(now time.Time, target Ref, trail []Vouch) error {
 	if len(trail) > MaxDepth || (len(trail) > 0 && trail[0].For != target) {
 		return fmt.Errorf("%w: the trail is not for key %v", ErrInvalid, target)
 	}
-	trail = v.cut(now, trail, false, nil)
+	trail = v.cut(now, trail, nil)
 	if err := v.checkVouches(trail); err != nil {
 		return err
 	}
@@ -29,11 +28,11 @@ func (v *Verifier) CheckTrail(now time.Time, target Ref, trail []Vouch) error {
 // cut returns as much of a trail as is worth checking: up to the first signer
 // at which it can start. Failing that, and given a page, it goes up to the last
 // signer that the page might bring within reach.
-func (v *Verifier) cut(now time.Time, trail []Vouch, shortcut bool, p *page) []Vouch {
+func (v *Verifier) cut(now time.Time, trail []Vouch, p *page) []Vouch {
 	hopeful := 0
 	for i := range trail {
 		signer := v.network.named(&trail[i].By)
-		if v.starts(now, signer.Ref) || (shortcut && v.onTheWay(now, signer.Ref, trail[0].For.Prefix)) {
+		if v.starts(now, signer.Ref) {
 			return trail[:i+1]
 		}
 		if !v.mayVouch(now, signer) {
@@ -59,47 +58,6 @@ func (v *Verifier) starts(now time.Time, ref Ref) bool {
 	}
 	key, ok := v.Lookup(ref.ID)
 	return ok && v.counts(now, &head{Trusted: key, superseded: v.archive.superseded(ref.ID)})
-}
-
-// onTheWay reports whether a node may start a trail at a distant key that it has already
-// accepted. That spares it the vouches for the key, and gives a say to no section
-// that had none: the key must lie on a way to the target, and not be due for renewal.
-func (v *Verifier) onTheWay(now time.Time, ref Ref, target address.Prefix) bool {
-	h := v.heads.find(ref)
-	if v.reach != Neighbourhood || h == nil || !h.superseded.IsZero() || !v.counts(now, h) {
-		return false
-	}
-	own, _ := v.heads.holder(v.home)
-	astray := ref.Prefix.Distance(own.Prefix) & ref.Prefix.Distance(target)
-	return astray == 0 && now.Sub(h.Birth) < v.network.Params.Renewal+v.network.Params.Grace
-}
-
-// Abridge returns as much of a trail as v needs itself, with the last signer
-// left bare. A fellow member, who trusts much the same keys, is likely to need no more.
-func (v *Verifier) Abridge(now time.Time, trail []Vouch) []Vouch {
-	short := slices.Clone(v.cut(now, trail, true, nil))
-	if len(short) == 0 {
-		return trail
-	}
-	if start := &short[len(short)-1].By; v.heads.find(start.Ref(v.network)) != nil {
-		*start = Key{Prefix: start.Prefix, Generation: start.Generation}
-	}
-	return short
-}
-
-// Restore fills in the bare signer that ends an abridged trail, or drops its vouch if that is not one of v's heads.
-func (v *Verifier) Restore(trail []Vouch) []Vouch {
-	last := len(trail) - 1
-	if last < 0 || len(trail[last].By.Roster) > 0 {
-		return trail
-	}
-	vouch := trail[last]
-	at := v.heads.node(vouch.By.Prefix)
-	if at == nil || at.head == nil || at.head.Generation != vouch.By.Generation {
-		return trail[:last]
-	}
-	vouch.By = *at.head.Key
-	return append(trail[:last:last], vouch)
 }
 
 // mayVouch reports whether a key inside a trail is live and not known to have retired.

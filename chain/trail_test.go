@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/quorum"
 )
 
 func TestOnlyAFollowedKeyThatCountsStartsATrail(t *testing.T) {
 	b := newBuilder()
 	v, _ := eight(t, b, chain.Home)
+	forked(t, b, v, "111")
 	own, distant := b.At("000"), b.At("110")
 	next := b.Renew(distant)
 	add(t, v, b.Now, chain.Proof{Links: last(b, 1), Trail: b.Trail(home, next.Ref)}, "accepted")
@@ -76,12 +76,13 @@ func TestOneMemberInEverySeatSignsNothing(t *testing.T) {
 func TestAKeyWithARivalStillVouchesAndIsFollowedButItsRivalIsNot(t *testing.T) {
 	b := newBuilder()
 	v, _ := eight(t, b, chain.Neighbourhood)
+	forked(t, b, v, "111")
 	attacker := b.Branch()
 	rival, held := attacker.Change(b.At("100")), b.Renew(b.At("100"))
 	add(t, v, b.Now, chain.Proof{Links: last(b, 1)}, "accepted")
 	add(t, v, b.Now, chain.Proof{Links: last(attacker, 1), Checkpoint: b.Checkpoint(rival.Ref)}, "confirmed fork")
 	key := b.Renew(b.At("111"))
-	between := b.Renew(b.At("110")) // or the trail could start there
+	between := b.Renew(b.At("110"))
 	byRival := []chain.Vouch{b.Vouch(between, key.Ref), b.Vouch(rival, between.Ref)}
 	add(t, v, b.Now, chain.Proof{Links: last(b, 2)[:1], Trail: byRival}, "needs a trail")
 	same(t, add(t, v, b.Now, chain.Proof{Trail: b.Trail(home, key.Ref)}, "accepted"), key)
@@ -107,6 +108,7 @@ func TestWhatIsBornInTheFutureWaits(t *testing.T) {
 func TestConfirmationsWithoutLinksAreBounded(t *testing.T) {
 	b := newBuilder()
 	v, _ := eight(t, b, chain.Home)
+	forked(t, b, v, "111")
 	key := b.Renew(b.At("111"))
 	add(t, v, b.Now, chain.Proof{Checkpoint: b.Checkpoint(key.Ref)}, "needs links")
 	for generation := range uint64(256) {
@@ -156,6 +158,7 @@ func TestWhereATrailMayStart(t *testing.T) {
 func TestAProofMayBringOrRetireTheStartOfItsTrail(t *testing.T) {
 	b := newBuilder()
 	v, _ := eight(t, b, chain.Home)
+	forked(t, b, v, "111")
 	key := b.Renew(b.At("111"))
 	stale := b.Trail(home, key.Ref)
 	b.Renew(b.At("000"))
@@ -164,61 +167,4 @@ func TestAProofMayBringOrRetireTheStartOfItsTrail(t *testing.T) {
 
 	own := b.Renew(b.At("000"))
 	same(t, add(t, v, b.Now, chain.Proof{Links: last(b, 1), Trail: b.Trail(home, key.Ref)}, "accepted"), own, key)
-}
-
-func TestANodeMayStartATrailAtAYoungKeyOnTheWay(t *testing.T) {
-	for name, c := range map[string]struct {
-		by, target string
-		before     func(b *chaintest.Builder, v *chain.Verifier)
-		want       string
-	}{
-		"on the way":        {"110", "111", func(*chaintest.Builder, *chain.Verifier) {}, "accepted"},
-		"beyond the target": {"111", "110", func(*chaintest.Builder, *chain.Verifier) {}, "needs a trail"},
-		"due for renewal": {"110", "111", func(b *chaintest.Builder, _ *chain.Verifier) {
-			b.Advance(b.Network.Params.Renewal + b.Network.Params.Grace)
-		}, "needs a trail"},
-		"superseded a moment ago": {"110", "111", func(b *chaintest.Builder, v *chain.Verifier) {
-			v.Inherit([]*chain.Key{b.Branch().Renew(b.At("110")).Key})
-		}, "needs a trail"},
-		"only a candidate": {"110", "111", func(b *chaintest.Builder, v *chain.Verifier) {
-			b.Renew(b.At("110"))
-			v.Add(b.Now, &chain.Proof{Links: last(b, 1)})
-		}, "needs a trail"},
-		"an application": {"110", "111", func(_ *chaintest.Builder, v *chain.Verifier) { v.Follow(home, chain.Home) }, "needs a trail"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			b := newBuilder()
-			v, _ := eight(t, b, chain.Neighbourhood)
-			c.before(b, v)
-			key := b.Renew(b.At(c.target))
-			add(t, v, b.Now, chain.Proof{Links: last(b, 1), Trail: []chain.Vouch{b.Vouch(b.At(c.by), key.Ref)}}, c.want)
-		})
-	}
-}
-
-func TestAnAbridgedTrailServesThoseWhoTrustTheSame(t *testing.T) {
-	b := newBuilder()
-	first, archive := eight(t, b, chain.Neighbourhood)
-	fellow, behind := open(t, b, archive.Clone(), chain.Neighbourhood), open(t, b, archive.Clone(), chain.Neighbourhood)
-	next := b.Renew(b.At("110"))
-	first.Inherit([]*chain.Key{next.Key})
-	fellow.Inherit([]*chain.Key{next.Key})
-	key := b.Renew(b.At("111"))
-	whole := b.Trail(home, key.Ref)
-	brief := reread(t, &chain.Proof{Links: last(b, 1), Trail: first.Abridge(b.Now, whole)})
-	if len(brief.Trail) != 1 || brief.Trail[0].By.Roster != nil {
-		t.Fatalf("%d of %d vouches are left", len(brief.Trail), len(whole))
-	}
-	if err := first.CheckTrail(b.Now, key.Ref, brief.Trail); err == nil {
-		t.Error("it would be passed on as whole")
-	}
-	add(t, behind, b.Now, *brief, "needs a trail")
-	add(t, behind, b.Now, chain.Proof{Trail: whole}, "accepted")
-
-	forged := reread(t, brief)
-	forged.Trail[0].Certificate = b.Vouch(b.At("101"), key.Ref).Certificate
-	add(t, fellow, b.Now, *forged, "invalid")
-	if checks := cost(b, func() { add(t, fellow, b.Now, *brief, "accepted") }); checks != 2 {
-		t.Errorf("a link and a vouch cost %d certificates", checks)
-	}
 }

@@ -1,7 +1,7 @@
 # Old keys, and a verifier that they cannot fool
 
 **Decision.** Keys expire after six hours. A node follows its neighbours' chains as they grow, and takes any other key only if live keys confirm it by a trail of vouches, or the anchors do.
-This holds. [The table of keys](table-of-keys.md) and [first contact](first-contact.md) have since spared most verifiers the walk along the chain. A branch from an expired key now takes two trails ([K48](bugs/K48.md)).
+This holds. [The table of keys](table-of-keys.md) and [first contact](first-contact.md) have since spared most verifiers the walk along the chain. A branch from an expired key now takes two trails ([K48](bugs/K48.md)). One from a live key [takes none](following.md).
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # How links travel
 
 **Decision.** A node fetches another section's links when it needs them, and a few ride along with a message if the receiver is known to lack them. Nothing is spread to all ahead of need.
-This holds, except that a section now renews [its table of keys](table-of-keys.md) in the background. The figures are of the first message path. Links now go with the certificate, once the destination has said what it lacks ([LE7](bugs/LE7.md)).
+This holds, except that a section now renews [its table of keys](table-of-keys.md) in the background. The figures are of the first message path. Links now go with the certificate, once the destination has said what it lacks ([LE7](bugs/LE7.md)). [They no longer have trails.](following.md)
 
 ## The problem
 
@@ -103,7 +103,7 @@ message, and each got with it about six vouches of 2 KB.
 | Only some members take a key in | Not built | Whoever signs a receipt must have a chain (P1), and whoever drops a message must have checked its receipt. More than a third could vouch to the rest, which at best saves two thirds and costs a round trip. |
 | Trust the vouch, and skip the links' certificates | Not built | Checking only the first link does not help: a false voucher would send the real first link, and then anything. P1 asks for a valid chain. |
 | Vouches ride on the handover | Not built | Half of them are for a neighbour's new key, when there is no handover to ride on. |
-| **Start a trail at a key that the node already has** | Built | The very thing that makes proofs dear, that every node knows nearly every key, makes the way unnecessary: the target's neighbour is known too. So a trail is mostly one vouch, whatever the distance. [The conditions](../docs/security.md#where-a-trail-starts) give a say to no section that had none. |
+| **Start a trail at a key that the node already has** | Built | The very thing that makes proofs dear, that every node knows nearly every key, makes the way unnecessary: the target's neighbour is known too. So a trail is mostly one vouch, whatever the distance. Its conditions give a say to no section that had none. |
 | **Name that key, and leave out its roster** | Built | The coordinator cuts the trail to what it needed itself. A member for whom that is too short asks for the whole. |
 | **Sign vouches jointly** | Built | A second exchange, for which nothing waits. The list goes round first. |
 

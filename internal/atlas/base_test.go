@@ -65,7 +65,7 @@ func TestANodeWithoutAPlaceTakesNothingFromTheTableOfTheSectionThatItVisits(t *t
 	}
 }
 
-func TestOnlyAnAnchorFollowsADistantSectionAndOnlyWhileItsKeyIsLive(t *testing.T) {
+func TestANodeFollowsADistantSectionOnlyWhileItsKeyIsLive(t *testing.T) {
 	b := fourSections()
 	later := b.Branch()
 	later.Advance(5 * time.Hour)
@@ -75,11 +75,13 @@ func TestOnlyAnAnchorFollowsADistantSectionAndOnlyWhileItsKeyIsLive(t *testing.T
 		a.Learn(&chain.Proof{Links: []chain.Link{later.Last()}})
 		return a.Counts(key.Ref)
 	}
-	if !follows(anchor, later.Now) {
-		t.Error("the anchor does not follow")
-	}
-	if follows(quorum.PublicKey{1}, later.Now) || follows(anchor, later.Now.Add(time.Hour)) {
-		t.Error("a link was taken on its certificate alone")
+	for _, self := range []quorum.PublicKey{anchor, {1}} {
+		if !follows(self, later.Now) {
+			t.Error("the node does not follow")
+		}
+		if follows(self, later.Now.Add(time.Hour)) {
+			t.Error("a link from an expired key was taken on its certificate alone")
+		}
 	}
 }
 

@@ -35,7 +35,7 @@ func (c *Closing) attest(claims []mail.Claim, then func([]*mail.Attestation)) {
 
 // send routes a message to another section, once.
 func (c *Closing) send(to address.Address, m peer.Message) {
-	c.Relay.Send(to, m, nil, 0, func(*peer.Answer) {})
+	c.Relay.Send(to, m, 0, func(*peer.Answer) {})
 }
 
 // whenProved goes on once another section's key can be judged, if the node is serving then.

@@ -317,7 +317,7 @@ func TestAReaderGetsItsMailOnceAfterWitnessesHaveFailed(t *testing.T) {
 	w.run(100 * time.Millisecond)
 	declining = false
 	parcel, source := peer.Parcel{Messages: s.write(1, 1)}, w.nodes[1].Key
-	w.tell(member.node, source, certified(source, 0, parcel, nil, *w.attest(mail.Outbox, s))...)
+	w.tell(member.node, source, certified(source, 0, parcel, *w.attest(mail.Outbox, s))...)
 	w.run(1500 * time.Millisecond)
 	w.pass, w.flying = nil, held
 	if got, caughtUp := member.drain(id); len(got) != 3 || !caughtUp {

@@ -347,10 +347,10 @@ func (w *network) certify(secrets []*quorum.Secret, digest quorum.Hash) (certifi
 
 // certified returns a parcel's packet, and the certificate that its source would answer the greeting with.
 // The packet says that it has been passed on already, so that a member that does not lead opens it too.
-func certified(from quorum.PublicKey, salt uint64, parcel peer.Parcel, trail []chain.Vouch, a mail.Attestation) []peer.Message {
+func certified(from quorum.PublicKey, salt uint64, parcel peer.Parcel, a mail.Attestation) []peer.Message {
 	parcel.From.Key, parcel.Token, parcel.Stream, parcel.Number = from, salt, a.Stream, a.Position.Number
 	return []peer.Message{
-		&peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(&parcel), Trail: trail}, To: a.Stream.Recipient, Salt: salt, Passed: true},
+		&peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(&parcel)}, To: a.Stream.Recipient, Salt: salt, Passed: true},
 		&peer.Certified{Token: salt, Attestation: a},
 	}
 }

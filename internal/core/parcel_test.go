@@ -32,17 +32,17 @@ func TestNothingIsStoredSignedOrCheckedForAParcelWithoutItsCertificate(t *testin
 	forged := good
 	forged.Certificate = w.certify(w.genesis.Secrets(w.genesis.Sections[0].Key)[:2], good.Digest(w.Network))
 	before, signatures := w.status(member), w.countSignatures()
-	frame := certified(stranger, 1, parcel, []chain.Vouch{{}}, forged)
+	frame := certified(stranger, 1, parcel, forged)
 	answers := w.tell(member, stranger, frame[0])
-	if w.run(5 * time.Second); len(answers) != 1 || !is[*peer.Greeting](answers[0]) || w.status(member).Counters.Proofs > before.Counters.Proofs {
-		t.Errorf("the parcel alone was answered with %v, or its trail was checked", answers)
+	if w.run(5 * time.Second); len(answers) != 1 || !is[*peer.Greeting](answers[0]) {
+		t.Errorf("the parcel alone was answered with %v", answers)
 	}
 	w.tell(member, stranger, frame[1])
 	if w.run(5 * time.Second); w.status(member).Bytes > before.Bytes || *signatures > 0 {
 		t.Errorf("without a quorum's certificate, %d bytes were stored and %d signatures made", w.status(member).Bytes-before.Bytes, *signatures)
 	}
 	receipts := record[*peer.Receipt](w, member)
-	w.tell(member, stranger, certified(stranger, 2, parcel, nil, good)...)
+	w.tell(member, stranger, certified(stranger, 2, parcel, good)...)
 	if w.run(0); len(*receipts) != 1 {
 		t.Errorf("with one, there were %d receipts", len(*receipts))
 	}
@@ -141,7 +141,7 @@ func TestADestinationTakesOneCertificateForEachGreeting(t *testing.T) {
 	w := newNetwork(t, 1)
 	leader, member, stranger, s := w.nodes[seats], w.nodes[seats+1], secret("stranger").Public(), w.writer(0)
 	messages := s.write(1, 1)
-	offer := certified(stranger, 1, peer.Parcel{}, nil, *w.attest(mail.Outbox, &s))
+	offer := certified(stranger, 1, peer.Parcel{}, *w.attest(mail.Outbox, &s))
 	offer[0].(*peer.Packet).Passed, offer[1].(*peer.Certified).Messages = false, messages
 	if w.tell(member, stranger, offer...); w.status(member).Counters.Recorded > 0 {
 		t.Error("a member that had left an offer to its leader took a certificate unasked")
@@ -160,7 +160,7 @@ func TestASecondCopyOfAParcelJoinsItsRoundOrGetsItsReceipt(t *testing.T) {
 	for i, when := range []string{"during the round", "after it"} {
 		for k := range 2 {
 			source := w.nodes[2*i+k].Key
-			w.tell(leader, source, certified(source, uint64(2*i+k), parcel, nil, *w.attest(mail.Outbox, &s))...)
+			w.tell(leader, source, certified(source, uint64(2*i+k), parcel, *w.attest(mail.Outbox, &s))...)
 		}
 		if w.run(timeout); len(*receipts) != 2*i+2 || w.status(leader).Counters.Rounds != 1 {
 			t.Fatalf("with copies %s, there were %d receipts from %d rounds", when, len(*receipts), w.status(leader).Counters.Rounds)
@@ -172,7 +172,7 @@ func TestAReceiptAtTheDestinationIsItsLeadersToMake(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1)
 	leader, member, source, s := w.nodes[seats], w.nodes[seats+2], w.nodes[0].Key, w.writer(0)
-	frame := certified(source, 1, peer.Parcel{Messages: s.write(1, 10)}, nil, *w.attest(mail.Outbox, &s))
+	frame := certified(source, 1, peer.Parcel{Messages: s.write(1, 10)}, *w.attest(mail.Outbox, &s))
 	frame[0].(*peer.Packet).Passed = false
 	byLeader, byMember := record[*peer.Greeting](w, leader), record[*peer.Greeting](w, member)
 	w.tell(member, source, frame[0])
@@ -230,11 +230,11 @@ func TestAStoredReceiptIsNotGivenOutAfterAHandover(t *testing.T) {
 	w := newNetwork(t, 1)
 	leader, source, s := w.nodes[seats], w.nodes[0].Key, w.writer(0)
 	parcel, receipts := peer.Parcel{Messages: s.write(1, 10)}, record[*peer.Receipt](w, leader)
-	w.tell(leader, source, certified(source, 1, parcel, nil, *w.attest(mail.Outbox, &s))...)
+	w.tell(leader, source, certified(source, 1, parcel, *w.attest(mail.Outbox, &s))...)
 	w.run(0)
 	w.turn(w.nodes[2*seats-1], core.Leave{})
 	w.run(5 * time.Second)
-	w.tell(leader, source, certified(source, 2, parcel, nil, *w.attest(mail.Outbox, &s))...)
+	w.tell(leader, source, certified(source, 2, parcel, *w.attest(mail.Outbox, &s))...)
 	if w.run(timeout); len(*receipts) != 2 || (*receipts)[0].Attestation.Key == (*receipts)[1].Attestation.Key {
 		t.Errorf("there were %d receipts, and not one under each key", len(*receipts))
 	}
@@ -244,7 +244,7 @@ func TestAParcelWhoseCertificateDoesNotComeIsForgotten(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1)
 	leader, source, s := w.nodes[seats], w.nodes[0].Key, w.writer(0)
-	frame := certified(source, 1, peer.Parcel{Messages: s.write(1, 10)}, nil, *w.attest(mail.Outbox, &s))
+	frame := certified(source, 1, peer.Parcel{Messages: s.write(1, 10)}, *w.attest(mail.Outbox, &s))
 	w.tell(leader, source, frame[0])
 	w.run(40 * time.Second)
 	if w.tell(leader, source, frame[1]); w.status(leader).Counters.Recorded > 0 {
@@ -264,7 +264,7 @@ func TestAHotSectionsLeaderKeepsTheOffers(t *testing.T) {
 	w.run(time.Second)
 	for i := range 10 {
 		s := w.between(application("sender", 0), application("recipient", 3), 1+i)
-		if len(only[*peer.Greeting](w.tell(leader, source.Key, certified(source.Key, uint64(i), peer.Parcel{}, nil, *w.attest(mail.Outbox, s))[0]))) != 1 {
+		if len(only[*peer.Greeting](w.tell(leader, source.Key, certified(source.Key, uint64(i), peer.Parcel{}, *w.attest(mail.Outbox, s))[0]))) != 1 {
 			t.Fatal("the leader did not answer an offer")
 		}
 	}
@@ -277,30 +277,10 @@ func TestCertificatesAreShedWhileTooManyInboxesWaitForARound(t *testing.T) {
 	leader, source, sender, recipient := w.nodes[seats], w.nodes[0].Key, application("sender", 0), application("recipient", 3)
 	for i := range 2100 {
 		s := w.between(sender, recipient, i)
-		w.tell(leader, source, certified(source, uint64(i), peer.Parcel{Messages: s.write(1, 1)}, nil, *w.attest(mail.Outbox, s))...)
+		w.tell(leader, source, certified(source, uint64(i), peer.Parcel{Messages: s.write(1, 1)}, *w.attest(mail.Outbox, s))...)
 	}
 	if recorded := w.status(leader).Counters.Recorded; recorded != 4+2048 {
 		t.Errorf("the leader has recorded %d", recorded)
-	}
-}
-
-// The member is catching up when the parcel comes. If that takes long, the source has fetched the links by then.
-func TestAParcelThatHasWaitedLongIsSentNoLinks(t *testing.T) {
-	t.Parallel()
-	for waited, want := range map[time.Duration]int{0: 1, 4 * time.Second: 0} {
-		w := newNetwork(t, 1)
-		member, source, s := w.nodes[seats+1], secret("source").Public(), w.writer(0)
-		due := w.now.Add(waited)
-		w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
-			return !is[*peer.Contents](m) || !w.now.Before(due)
-		}
-		answers, greetings := record[*peer.Answer](w, member), record[*peer.Greeting](w, member)
-		parcel := peer.Parcel{Messages: s.write(1, 1), Knows: w.genesis.Sections[1].Former().Ref(w.Network), WantsTrail: true}
-		w.start(member)
-		w.tell(member, source, certified(source, 1, parcel, nil, *w.attest(mail.Outbox, &s))[0])
-		if w.run(10 * time.Second); len(*greetings) != 1 || len(*answers) != want {
-			t.Errorf("after %v it sent %d greetings and %d answers", waited, len(*greetings), len(*answers))
-		}
 	}
 }
 

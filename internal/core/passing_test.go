@@ -130,7 +130,7 @@ func TestMembersAreNotPausedForParcelsThatTheyPassOn(t *testing.T) {
 	}
 }
 
-// One member gives another some packets for a neighbour, whose trails are of empty vouches. Its own frame is padded, so that it can be read.
+// A neighbour answers some packets with trails of empty vouches. Its own frame is padded, so that it can be read.
 func TestARelayMakesNoFrameThatCannotBeRead(t *testing.T) {
 	t.Parallel()
 	for name, vouches := range map[string]int{"control": 0, "empty vouches": chain.MaxDepth} {
@@ -138,10 +138,19 @@ func TestARelayMakesNoFrameThatCannotBeRead(t *testing.T) {
 			t.Parallel()
 			w := newNetwork(t, 1).warm()
 			frame := []peer.Message{&peer.Answer{Cargo: peer.Cargo{Body: make([]byte, 256<<10)}}}
+			var next quorum.PublicKey
 			for salt := range uint64(200) {
-				frame = append(frame, &peer.Packet{Cargo: peer.Cargo{Body: []byte{1}, Trail: make([]chain.Vouch, vouches)}, To: w.nodes[seats].Address, Salt: salt})
+				packet := &peer.Packet{Cargo: peer.Cargo{Body: []byte{1}}, To: w.nodes[seats].Address, Salt: salt}
+				for _, send := range w.turn(w.nodes[0], core.Frame{From: w.nodes[1].Key, Data: peer.Encode(packet)}).Sends {
+					next = send.To.Key
+				}
+				frame = append(frame, &peer.Answer{Packet: packet.ID(w.Network), Trail: make([]chain.Vouch, vouches)})
 			}
-			for _, send := range w.turn(w.nodes[0], core.Frame{From: w.nodes[1].Key, Data: peer.Encode(frame...)}).Sends {
+			sends := w.turn(w.nodes[0], core.Frame{From: next, Data: peer.Encode(frame...)}).Sends
+			if len(sends) == 0 {
+				t.Fatal("the relay passes no answer on")
+			}
+			for _, send := range sends {
 				if _, err := peer.Decode(send.Data); err != nil {
 					t.Errorf("an honest relay sends a frame of %d bytes, of which the next hop says: %v", len(send.Data), err)
 				}

@@ -116,7 +116,7 @@ func TestATrickleOfReceiptsPutsOffNoTurn(t *testing.T) {
 		w.tell(n, w.nodes[0].Key, &peer.Propose{Key: w.status(n).Ref, Items: []peer.Item{{Update: stream.Update{Stream: s.stream, Messages: run}, Position: s.at}}})
 	}
 	stranger := secret("stranger").Public()
-	w.send(stranger, w.nodes[seats].Key, certified(stranger, 1, peer.Parcel{Messages: run}, nil, *w.attest(mail.Outbox, &s))...)
+	w.send(stranger, w.nodes[seats].Key, certified(stranger, 1, peer.Parcel{Messages: run}, *w.attest(mail.Outbox, &s))...)
 	if took := w.drip(s, run, 4*time.Second, honest, func() bool { return w.status(honest[0]).Held == 0 }); took > 30*time.Second {
 		t.Errorf("the run took %v", took)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/genesis"
 	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -67,14 +68,11 @@ func (w *network) prove(n *node, v *chain.Verifier, section address.Prefix) (cal
 	return proved, ok
 }
 
-// strangerSends gives a node a parcel that holds nothing but a proof.
-func (w *network) strangerSends(n *node, salt uint64, links []chain.Link, trail []chain.Vouch) {
-	var a mail.Attestation
-	a.Stream.Recipient = n.Address
-	stranger, before := secret("stranger").Public(), w.status(n)
-	frame := certified(stranger, salt, peer.Parcel{}, trail, a)
-	only[*peer.Certified](frame)[0].Links = links
-	w.tell(n, stranger, frame...)
+// plantProof has a hostile member of a node's section hand it a proof. No stranger can make it read a trail unasked.
+func (w *network) plantProof(n *node, links []chain.Link, trail []chain.Vouch) {
+	before := w.status(n)
+	fellows := slices.DeleteFunc(slices.Clone(before.Key.Roster), func(key quorum.PublicKey) bool { return key == n.Key })
+	w.tell(n, fellows[0], attack.Hand(before.Key.Prefix, chain.Proof{Links: links, Trail: trail}))
 	if before.Stage == call.Member && w.status(n).Counters.Proofs == before.Counters.Proofs {
 		w.Fatal("the node has not looked at the proof")
 	}
@@ -85,8 +83,10 @@ func (w *network) publicProof(old chain.Ref) ([]chain.Link, []chain.Vouch) {
 	size, stranger := len(w.nodes)/4, secret("stranger").Public()
 	home, between, far := w.nodes[0], w.nodes[size], w.nodes[3*size]
 	first := only[*peer.Tell](w.tell(between, stranger, &peer.Ask{Address: far.Address, Known: chain.Known{Scope: old.Prefix, Heads: []chain.Ref{old}}}))[0]
+	unproved := chain.Known{Scope: old.Prefix, Heads: []chain.Ref{old}, Tips: []chain.Ref{first.Key}}
+	vouched := only[*peer.Tell](w.tell(between, stranger, &peer.Ask{Address: far.Address, Known: unproved}))[0]
 	second := only[*peer.Tell](w.tell(home, stranger, &peer.Ask{Address: between.Address}))[0]
-	return first.Proof.Links, slices.Concat(first.Proof.Trail, second.Proof.Trail)
+	return first.Proof.Links, slices.Concat(vouched.Proof.Trail, second.Proof.Trail)
 }
 
 // plantTrail has the real trail confirm the last section's new key, so that
@@ -97,12 +97,12 @@ func (w *network) plantTrail(old chain.Ref) {
 	orphan := chain.Link{Statement: chain.Statement{Parent: quorum.Hash{1}, Birth: w.now}}
 	junk := chain.Vouch{By: w.status(w.nodes[0]).Key, For: trail[0].For}
 	for _, n := range w.nodes[:size] {
-		w.strangerSends(n, 1, []chain.Link{orphan}, trail)
-		w.strangerSends(n, 2, links, []chain.Vouch{junk})
+		w.plantProof(n, []chain.Link{orphan}, trail)
+		w.plantProof(n, links, []chain.Vouch{junk})
 	}
 }
 
-func TestAStrangersTrailDoesNotStopReceipts(t *testing.T) {
+func TestAPlantedTrailDoesNotStopReceipts(t *testing.T) {
 	t.Parallel()
 	w := newRealNetwork(t, 2, 1)
 	far := w.nodes[3*realSeats:]
@@ -156,7 +156,7 @@ func (w *network) provesWell(n *node, far address.Prefix) {
 	}
 }
 
-func TestAStrangersTrailIsNotServedWhileNoMailFlows(t *testing.T) {
+func TestAPlantedTrailIsNotServedWhileNoMailFlows(t *testing.T) {
 	t.Parallel()
 	w, old := renewedFarSection(t)
 	w.plantTrail(old)
@@ -169,10 +169,12 @@ func TestTheEndOfATrailIsCheckedThoughTheNodeDoesNotNeedIt(t *testing.T) {
 	w, old := renewedFarSection(t)
 	links, trail := w.publicProof(old)
 	a := w.reopen(w.nodes[0]) // it has none of its section's own vouches yet
-	a.Arrived(links, []chain.Vouch{trail[0], {By: *a.Own().Key, For: trail[0].By.Ref(w.Network)}})
+	a.Learn(&chain.Proof{Links: links, Trail: []chain.Vouch{trail[0], {By: *a.Own().Key, For: trail[0].By.Ref(w.Network)}}})
 	v := w.clientAt(a.Home(), false)
 	v.Inherit([]*chain.Key{a.Own().Key})
-	proof, whole := a.Proof(trail[0].For, v.Known(old.Prefix))
+	known := v.Known(old.Prefix)
+	known.Tips = append(known.Tips, trail[0].For) // as if links alone had not convinced it
+	proof, whole := a.Proof(trail[0].For, known)
 	if _, err := v.Add(w.now, &proof); whole || len(proof.Trail) != 1 || errors.Is(err, chain.ErrInvalid) {
 		t.Errorf("a trail of %d vouches, said to be whole: %v, gets the verdict %v", len(proof.Trail), whole, err)
 	}
@@ -196,8 +198,8 @@ func TestAProposalCarriesOnlyWhatItsCoordinatorHasChecked(t *testing.T) {
 	twin.Certificate = quorum.Certificate{}
 	orphan := chain.Link{Statement: chain.Statement{Parent: quorum.Hash{1}, Birth: w.now}}
 	a := w.reopen(w.nodes[0])
-	a.Arrived([]chain.Link{orphan}, trail)
-	proof := a.Arrived(append(links, twin, orphan), []chain.Vouch{{By: *a.Own().Key, For: trail[0].For}})
+	a.Learn(&chain.Proof{Links: []chain.Link{orphan}, Trail: trail})
+	proof := a.Arrived(append(links, twin, orphan))
 	if len(proof.Links) != len(links) || len(proof.Trail) > 0 {
 		t.Errorf("it passes on %d links of which %d are good, and %d unsigned vouches", len(proof.Links), len(links), len(proof.Trail))
 	}

@@ -59,7 +59,7 @@ func TestOneFalseSectionAndAnOldQuorumMisleadNoOtherSection(t *testing.T) {
 		}
 		for i, n := range w.nodes[section*realSeats:][:realSeats] {
 			before := w.status(n)
-			w.strangerSends(n, 9, links, trail)
+			w.plantProof(n, links, trail)
 			after := w.status(n)
 			if !slices.Equal(before.Neighbours, after.Neighbours) || w.reopen(n).Counts(fake.Ref(w.Network)) {
 				t.Fatalf("node %d of section %d trusts the attacker", i, section)

@@ -32,7 +32,7 @@ func TestABranchBehindABaseIsReportedByTheSectionThatItForks(t *testing.T) {
 		packet, routed := m.(*peer.Packet)
 		return !routed || from != shown || packet.Attempt > 0
 	}
-	w.send(holder.Public(), shown.Key, attack.Deposit(chain.Contact{Key: holder.Public()}, 1, shown.Address, chain.Proof{Links: links})...)
+	w.send(holder.Public(), shown.Key, attack.Deposit(chain.Contact{Key: holder.Public()}, 1, shown.Address, links)...)
 	if w.run(30 * time.Second); w.status(shown).Counters.Rivals == 0 {
 		t.Fatal("the node has seen no rival, so the test would prove nothing")
 	}

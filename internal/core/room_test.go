@@ -19,7 +19,7 @@ func TestRunsThatNeverComeWholeFillNoDisk(t *testing.T) {
 	for i := range 2 * smallDisk / (1 << 20) {
 		s := w.from(identity("stranger", i, 0), erin, "")
 		parcel := peer.Parcel{Messages: s.write(17, mail.MaxPayload)[1:]}
-		w.tell(w.nodes[seats], w.nodes[0].Key, certified(w.nodes[0].Key, uint64(i), parcel, nil, *w.attest(mail.Outbox, s))...)
+		w.tell(w.nodes[seats], w.nodes[0].Key, certified(w.nodes[0].Key, uint64(i), parcel, *w.attest(mail.Outbox, s))...)
 		w.run(time.Minute)
 	}
 	w.fits()

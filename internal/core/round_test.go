@@ -173,7 +173,7 @@ func TestWhileFourRoundsAreOpenAnInboxsParcelsGatherIntoOneClaim(t *testing.T) {
 	leader, source, s := w.nodes[seats], w.nodes[0].Key, w.writer(0)
 	proposals := record[*peer.Propose](w, leader)
 	for i := range uint64(20) {
-		w.tell(leader, source, certified(source, i, peer.Parcel{Messages: s.write(1, 1)}, nil, *w.attest(mail.Outbox, &s))...)
+		w.tell(leader, source, certified(source, i, peer.Parcel{Messages: s.write(1, 1)}, *w.attest(mail.Outbox, &s))...)
 	}
 	w.run(0)
 	if last := (*proposals)[len(*proposals)-1]; rounds(*proposals) != 5 || len(last.Items) != 1 {

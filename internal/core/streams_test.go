@@ -127,16 +127,6 @@ func TestFloodsCostBoundedMemory(t *testing.T) {
 	const limit = 64 << 20
 	padding := &peer.Answer{Cargo: peer.Cargo{Body: make([]byte, 1<<20)}}
 	for name, flood := range map[string]func(w *network, victim *node, i int) []peer.Message{
-		"packets that are all trail": func(w *network, _ *node, i int) (frame []peer.Message) {
-			trail := make([]chain.Vouch, chain.MaxDepth)
-			for i := range trail {
-				trail[i].By.Roster = make(quorum.Roster, quorum.MaxSeats)
-			}
-			for k := range 20 {
-				frame = append(frame, &peer.Packet{Cargo: peer.Cargo{Body: []byte{1}, Trail: trail}, To: w.nodes[seats].Address, Salt: uint64(i<<8 | k)})
-			}
-			return frame
-		},
 		"small packets in large frames": func(w *network, _ *node, i int) []peer.Message {
 			return []peer.Message{padding, &peer.Packet{Cargo: peer.Cargo{Body: []byte{1}}, To: w.nodes[seats].Address, Salt: uint64(i)}}
 		},
@@ -154,13 +144,13 @@ func TestFloodsCostBoundedMemory(t *testing.T) {
 			s := w.writer(0)
 			s.stream.Recipient = victim.Address
 			parcel := peer.Parcel{Messages: s.write(16, mail.MaxPayload)}
-			return certified(secret("stranger").Public(), uint64(i), parcel, nil, *w.attest(mail.Outbox, &s))
+			return certified(secret("stranger").Public(), uint64(i), parcel, *w.attest(mail.Outbox, &s))
 		},
 		"parcels whose certificates never come": func(w *network, victim *node, i int) []peer.Message {
 			s := w.writer(0)
 			s.stream.Recipient = victim.Address
 			parcel := peer.Parcel{Messages: s.write(16, mail.MaxPayload)}
-			return certified(secret("stranger", i).Public(), uint64(i), parcel, nil, *w.attest(mail.Outbox, &s))[:1]
+			return certified(secret("stranger", i).Public(), uint64(i), parcel, *w.attest(mail.Outbox, &s))[:1]
 		},
 	} {
 		w := newNetwork(t, 1)

@@ -52,7 +52,7 @@ func (w *network) hostileCarry(carrier, destination *node, first []mail.Message,
 	w.Helper()
 	pass := w.pass
 	receipts := record[*peer.Receipt](w, destination)
-	w.send(carrier.Key, destination.Key, certified(carrier.Key, uint64(first[0].Stream.Nonce[0])+1, peer.Parcel{Messages: first}, nil, *certificate)...)
+	w.send(carrier.Key, destination.Key, certified(carrier.Key, uint64(first[0].Stream.Nonce[0])+1, peer.Parcel{Messages: first}, *certificate)...)
 	w.run(0)
 	if w.pass = pass; len(*receipts) == 0 {
 		w.Fatal("the destination gave no receipt")

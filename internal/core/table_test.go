@@ -61,7 +61,7 @@ func (w *network) poison(hostile int, fakes ...chain.Key) (honest []*node) {
 	bait, stranger := mail.Attestation{Key: fakes[len(fakes)-1].Ref(w.Network)}, secret("stranger").Public()
 	for _, n := range honest {
 		bait.Stream.Recipient = n.Address
-		w.send(stranger, n.Key, certified(stranger, 1, peer.Parcel{}, nil, bait)...)
+		w.send(stranger, n.Key, certified(stranger, 1, peer.Parcel{}, bait)...)
 		w.send(liars[0].Key, n.Key, &peer.AskEntries{By: own.Ref, Entries: c.Entries})
 	}
 	w.run(10 * time.Second)
@@ -132,7 +132,7 @@ func TestNineSeatsAndAnOldQuorumTakeNoSection(t *testing.T) {
 		links[bit], key = w.falseLine(address.Address{0x80 >> bit}.Prefix(depth))
 		fakes[bit] = *key
 		for _, n := range w.nodes[:realSeats] {
-			w.strangerSends(n, uint64(2+bit), links[bit], nil)
+			w.plantProof(n, links[bit], nil)
 		}
 	}
 	w.poison(9, fakes...)
@@ -163,7 +163,7 @@ func TestNineSeatsAndAnOldQuorumTakeNoSection(t *testing.T) {
 			}
 		}
 		for i, n := range w.nodes[section*realSeats:][:realSeats] {
-			w.strangerSends(n, 9, links[bit], trail)
+			w.plantProof(n, links[bit], trail)
 			if _, held := w.reopen(n).Table.Key(fake.ID); held {
 				t.Fatalf("node %d of section %d holds the attacker's key", i, section)
 			}

@@ -78,7 +78,7 @@ func TestParcelsUnderUnknownKeysOfManySectionsCostBoundedMemory(t *testing.T) {
 	a := mail.Attestation{Claim: mail.Claim{Stream: s.stream, Position: s.at}}
 	for i := range 5 << depth {
 		a.Key = chain.Ref{Prefix: address.Address{byte(i << (8 - depth))}.Prefix(depth), Generation: 1 << 20}
-		w.tell(victim, stranger, certified(stranger, uint64(i), parcel, nil, a)...)
+		w.tell(victim, stranger, certified(stranger, uint64(i), parcel, a)...)
 	}
 	if grown := heap() - before; grown > 96<<20 {
 		t.Errorf("the node keeps %d MiB", grown>>20)

@@ -29,7 +29,7 @@ func (d *Member) AskAgain(end address.Address, stream mail.Stream, position mail
 	if len(members) > 0 {
 		d.Relay.SendTo(end, m, members[d.Env.Rand.IntN(len(members))].Contact)
 	} else {
-		d.Relay.Send(end, m, nil, 0, func(*peer.Answer) {})
+		d.Relay.Send(end, m, 0, func(*peer.Answer) {})
 	}
 	if d.Env.Now.Sub(listed) > StrainedListing {
 		d.Trust.Locate(end, func() {})

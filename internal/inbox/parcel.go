@@ -42,7 +42,6 @@ type parcelName struct {
 // arrival is a parcel that awaits its certificate.
 type arrival struct {
 	*peer.Parcel
-	trail     []chain.Vouch
 	path      []peer.Hop
 	since     time.Time
 	offer     bool
@@ -83,7 +82,6 @@ func (in *Inbox) Parcel(packet *relay.Arrival, m *peer.Parcel) {
 	case !in.Atlas.Seated():
 		in.Atlas.Await(func() { in.Parcel(packet, m) })
 	default:
-		in.prove(packet, m)
 		if helper := in.helperFor(m); helper.Key != in.Env.Self.Key && !packet.Shared {
 			packet.ShareWith(helper)
 		} else if a := in.keep(packet, m); a != nil {
@@ -101,7 +99,7 @@ func (in *Inbox) standIn(a *arrival) {
 
 // keep puts a parcel in the cache, and returns nil if it is there already, or has been dealt with for lack of room.
 func (in *Inbox) keep(packet *relay.Arrival, m *peer.Parcel) *arrival {
-	a := &arrival{Parcel: m, trail: packet.Trail, path: packet.Path, since: in.Env.Now, offer: len(m.Messages) == 0}
+	a := &arrival{Parcel: m, path: packet.Path, since: in.Env.Now, offer: len(m.Messages) == 0}
 	a.hold.Evicted = func() { in.overflow(a) }
 	if in.arrived[a.name()] != nil {
 		return nil
@@ -128,7 +126,8 @@ func (a *arrival) name() parcelName { return parcelName{a.From.Key, a.Token} }
 func (in *Inbox) discard(a *arrival) {
 	in.Env.Stop(&a.timer)
 	in.cache.Release(&a.hold)
-	if a.Messages, a.trail = nil, nil; in.arrived[a.name()] == a {
+	a.Messages = nil
+	if in.arrived[a.name()] == a {
 		delete(in.arrived, a.name())
 	}
 }
@@ -146,17 +145,6 @@ func (in *Inbox) greet(a *arrival) {
 	in.Env.Send(a.From, &peer.Greeting{Token: a.Token, After: after, Knows: in.Atlas.Head(mail.AddressOf(a.Stream.Sender)).Ref})
 }
 
-// prove sends what the source lacks of this section's key back along the path, which adds the trail. It gets there before the receipt.
-func (in *Inbox) prove(packet *relay.Arrival, m *peer.Parcel) {
-	own, source := in.Atlas.Own().Ref, in.Atlas.Head(mail.AddressOf(m.Stream.Sender)).Prefix
-	if m.Knows == (chain.Ref{}) || !packet.Fresh() || packet.Shared {
-		return
-	}
-	if links := in.Atlas.LinksSince(source, m.Knows, own); len(links) > 0 || m.WantsTrail {
-		packet.Answer(&peer.Outcome{Links: links}, &own)
-	}
-}
-
 // Certified takes the answer to a greeting. After an overflow there is no telling who was greeted, and the certificate stands for its parcel.
 func (in *Inbox) Certified(from quorum.PublicKey, m *peer.Certified) {
 	a, certificate := in.arrived[parcelName{from, m.Token}], &m.Attestation
@@ -171,7 +159,7 @@ func (in *Inbox) Certified(from quorum.PublicKey, m *peer.Certified) {
 		return // it certifies no mail
 	}
 	a.presented++
-	news := in.Atlas.Arrived(m.Links, a.trail)
+	news := in.Atlas.Arrived(m.Links)
 	m.Links = nil
 	in.Trust.Admit(certificate.Key, in.Prover(certificate.Key, from), func() { in.record(a, m, news) })
 }
@@ -284,9 +272,9 @@ func (in *Inbox) recorded(slot stream.Slot, r *recording, receipt *mail.Attestat
 }
 
 func (in *Inbox) sendReceipt(a *arrival, receipt *mail.Attestation) {
-	in.Atlas.Tell(in.Atlas.Head(mail.AddressOf(a.Stream.Sender)).Prefix, receipt.Key)
+	links := in.Atlas.LinksSince(mail.AddressOf(a.Stream.Sender), a.Knows, receipt.Key)
 	path := append(slices.Clip(a.path), peer.Hop{Prefix: receipt.Key.Prefix, Node: in.Env.Self.Key, Took: in.Env.Now.Sub(a.since)})
-	in.Env.Send(a.From, &peer.Receipt{Token: a.Token, Attestation: *receipt, Busy: in.Env.Busy(), Path: path})
+	in.Env.Send(a.From, &peer.Receipt{Token: a.Token, Attestation: *receipt, Busy: in.Env.Busy(), Path: path, Links: links})
 }
 
 func (in *Inbox) shedInboxes() {

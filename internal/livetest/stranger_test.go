@@ -25,8 +25,8 @@ func (deaf) Lost(quorum.PublicKey)                            {}
 func (deaf) Reached(chain.Contact)                            {}
 
 // A stranger, with no seat and no secret, sends each member of a section one frame. It holds
-// the public trail to a far section's new key, and then that key's link with an unsigned vouch.
-func TestAStrangersTrailDoesNotStopReceipts(t *testing.T) {
+// a link that leads nowhere, and then the link to a far section's new key, each with an unsigned certificate.
+func TestAStrangersLinksDoNotStopReceipts(t *testing.T) {
 	slow.BesideIfRoom(t)
 	if testing.Short() {
 		t.Skip("it starts 28 processes")
@@ -43,11 +43,10 @@ func TestAStrangersTrailDoesNotStopReceipts(t *testing.T) {
 			l.check(l.net.Remove(ctx, n.ID)) // ordinary churn
 		}
 	}
-	var first, second call.Proved
+	var first call.Proved
 	l.until(func() bool {
 		first, _ = l.remote(between[0].API).Prove(ctx, call.Prove{Address: far[0].Address, Known: chain.Known{Scope: old.Prefix, Heads: []chain.Ref{old}}})
-		second, _ = l.remote(home[0].API).Prove(ctx, call.Prove{Address: between[0].Address})
-		return len(first.Proof.Trail) > 0 && len(second.Proof.Trail) > 0
+		return len(first.Proof.Links) > 0
 	})
 
 	secret := quorum.GenerateSecret()
@@ -61,8 +60,8 @@ func TestAStrangersTrailDoesNotStopReceipts(t *testing.T) {
 	for _, n := range home {
 		before := l.status(n)
 		stranger.Send(n.Contact, [][]byte{peer.Encode(slices.Concat(
-			proofFor(n, secret.Public(), 1, []chain.Link{orphan}, slices.Concat(first.Proof.Trail, second.Proof.Trail)),
-			proofFor(n, secret.Public(), 2, first.Proof.Links, []chain.Vouch{{By: before.Key, For: first.Key}}),
+			proofFor(n, secret.Public(), 1, []chain.Link{orphan}),
+			proofFor(n, secret.Public(), 2, first.Proof.Links),
 		)...)})
 		l.until(func() bool { return l.status(n).Counters.Proofs >= before.Counters.Proofs+2 })
 	}
@@ -73,12 +72,12 @@ func TestAStrangersTrailDoesNotStopReceipts(t *testing.T) {
 	l.check(err)
 }
 
-// proofFor returns a parcel that holds nothing but a trail, and an unsigned certificate with links, which has the node look at both.
+// proofFor returns an empty parcel, and an unsigned certificate with links, which has the node look at those.
 // The packet says that it has been passed on already, so that a member that does not lead opens it too.
-func proofFor(n chain.Node, from quorum.PublicKey, salt uint64, links []chain.Link, trail []chain.Vouch) []peer.Message {
+func proofFor(n chain.Node, from quorum.PublicKey, salt uint64, links []chain.Link) []peer.Message {
 	parcel, certificate := &peer.Parcel{Token: salt}, &peer.Certified{Token: salt, Links: links}
 	parcel.From.Key, parcel.Stream.Recipient, certificate.Attestation.Stream.Recipient = from, n.Address, n.Address
-	return []peer.Message{&peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(parcel), Trail: trail}, To: n.Address, Salt: salt, Passed: true}, certificate}
+	return []peer.Message{&peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(parcel)}, To: n.Address, Salt: salt, Passed: true}, certificate}
 }
 
 func (l *live) status(n chain.Node) call.Status {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/address"
-	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/allowance"
 	"github.com/lanternet/lanternet/internal/delivery"
 	"github.com/lanternet/lanternet/internal/env"
@@ -248,16 +247,16 @@ func (o *Outbox) carry(e *errand, slack time.Duration) {
 	e.request = &round.Request{Stream: e.stream, After: min(after, head.Number), Position: head, Slack: slack}
 	e.request.StandIn = slices.ContainsFunc(e.sends, func(s *send) bool { return s.overruled })
 	e.request.Probe = e.request.StandIn && !o.Leaders.Leads()
-	o.certify(e, e.request, func(p *parcel, key chain.Ref) { o.relay(e, p, key) })
+	o.certify(e, e.request, func(p *parcel) { o.relay(e, p) })
 }
 
 // certify asks for a round. A parcel for it is sent off as soon as that opens, and again if it opens under another key.
-func (o *Outbox) certify(e *errand, request *round.Request, dispatch func(*parcel, chain.Ref)) {
+func (o *Outbox) certify(e *errand, request *round.Request, dispatch func(*parcel)) {
 	var parcels []*parcel
-	request.Opened = func(key chain.Ref) {
+	request.Opened = func() {
 		if o.alive(e) {
 			parcels = append(parcels, o.newParcel(e, request.Position.Number))
-			dispatch(parcels[len(parcels)-1], key)
+			dispatch(parcels[len(parcels)-1])
 		}
 	}
 	request.Done = func(a *mail.Attestation, err error) {

@@ -77,7 +77,7 @@ func (o *Outbox) forward(s *send) {
 	s.plain = delivery.SizeOf(s.messages) <= delivery.WeightBytes && s.messages[0].After.Number <= o.Ledger.Get(mail.Outbox, s.errand.stream).Released.Number
 	destination := o.Atlas.Head(s.errand.stream.Recipient).Ref
 	o.Env.Counters.Forwarded++
-	m := &peer.Forward{Messages: s.messages, Host: s.address, Knows: destination, WantsTrail: o.lacksTrail(s.errand, destination)}
+	m := &peer.Forward{Messages: s.messages, Host: s.address, Knows: destination}
 	if s.plain {
 		m.Purpose = peer.Timed
 	}
@@ -174,7 +174,7 @@ func (o *Outbox) Forward(from quorum.PublicKey, m *peer.Forward) {
 	}
 	o.receive(&send{
 		trial: trial, timed: m.Purpose == peer.Timed, via: from, address: m.Host, messages: m.Messages, count: len(m.Messages),
-		known: chain.Known{Scope: m.Knows.Prefix, Heads: []chain.Ref{m.Knows}}, wantsTrail: m.WantsTrail,
+		known: chain.Known{Scope: m.Knows.Prefix, Heads: []chain.Ref{m.Knows}},
 	})
 }
 

@@ -43,7 +43,7 @@ func (o *Outbox) inquire(s *send) {
 	if members, _ := o.Trust.Members(e.stream.Recipient); len(members) > 0 {
 		o.Relay.SendTo(e.stream.Recipient, m, members[o.Env.Rand.IntN(len(members))].Contact)
 	} else {
-		o.Relay.Send(e.stream.Recipient, m, nil, 0, func(*peer.Answer) {})
+		o.Relay.Send(e.stream.Recipient, m, 0, func(*peer.Answer) {})
 	}
 }
 

@@ -104,7 +104,7 @@ func (o *Outbox) carryWith(e *errand, a *mail.Attestation) bool {
 		p := o.newParcel(e, a.Position.Number)
 		o.seal(p, a)
 		o.relayed, e.relayed = true, 0
-		o.relay(e, p, a.Key)
+		o.relay(e, p)
 	}
 	return true
 }

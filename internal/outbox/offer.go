@@ -68,26 +68,26 @@ func (o *Outbox) offer(e *errand, to *chain.Contact) {
 	}
 	entry := o.Ledger.Get(mail.Outbox, e.stream)
 	// What is accepted goes first and alone. The voters hold that, and may have no room for what has been added here since.
-	o.certifyAgain(e, o.reach(entry), entry.Forked || e.kept, func(p *parcel, key chain.Ref) { o.dispatch(p, key, to) })
+	o.certifyAgain(e, o.reach(entry), entry.Forked || e.kept, func(p *parcel) { o.dispatch(p, to) })
 }
 
 func (o *Outbox) offerWith(e *errand, a *mail.Attestation, to *chain.Contact) {
 	p := o.newParcel(e, a.Position.Number)
 	o.seal(p, a)
-	o.dispatch(p, a.Key, to)
+	o.dispatch(p, to)
 }
 
 // offerPiece offers the first few messages to a node that has said that it cannot take more at once. The usual offers go on, since it may be lying.
 func (o *Outbox) offerPiece(e *errand, to quorum.PublicKey) {
 	entry := o.Ledger.Get(mail.Outbox, e.stream)
-	o.certifyAgain(e, o.within(entry, delivery.PieceBytes), entry.Forked || e.kept, func(p *parcel, key chain.Ref) {
+	o.certifyAgain(e, o.within(entry, delivery.PieceBytes), entry.Forked || e.kept, func(p *parcel) {
 		p.piece = true
-		o.dispatch(p, key, &chain.Contact{Key: to})
+		o.dispatch(p, &chain.Contact{Key: to})
 	})
 }
 
 // certifyAgain asks for a round for an outbox up to a target, or only for what is certain of that, unless one is under way.
-func (o *Outbox) certifyAgain(e *errand, target mail.Position, onlyCertain bool, dispatch func(*parcel, chain.Ref)) {
+func (o *Outbox) certifyAgain(e *errand, target mail.Position, onlyCertain bool, dispatch func(*parcel)) {
 	if certain := o.Ledger.Get(mail.Outbox, e.stream).Certain(); onlyCertain && certain.Number < target.Number {
 		target = certain
 	}
@@ -97,7 +97,7 @@ func (o *Outbox) certifyAgain(e *errand, target mail.Position, onlyCertain bool,
 }
 
 // dispatch sends a parcel as an offer.
-func (o *Outbox) dispatch(p *parcel, key chain.Ref, to *chain.Contact) {
+func (o *Outbox) dispatch(p *parcel, to *chain.Contact) {
 	e := p.errand
 	p.offer = true
 	surplus := -maxOffers
@@ -110,7 +110,6 @@ func (o *Outbox) dispatch(p *parcel, key chain.Ref, to *chain.Contact) {
 		oldest := e.parcels[slices.IndexFunc(e.parcels, func(p *parcel) bool { return p.offer })]
 		o.forgetParcels(e, func(p *parcel) bool { return p == oldest })
 	}
-	o.Atlas.Tell(o.destination(e), key)
 	o.sendOffer(e, p, to)
 }
 
@@ -127,7 +126,7 @@ func (o *Outbox) sendOffer(e *errand, p *parcel, to *chain.Contact) {
 		p.to = o.addressees(e, members)
 		o.Relay.SendTo(recipient, o.label(p), p.to...)
 	default:
-		o.Relay.Send(recipient, o.label(p), nil, 0, func(*peer.Answer) {})
+		o.Relay.Send(recipient, o.label(p), 0, func(*peer.Answer) {})
 	}
 	if now.Sub(e.located) <= relocateEvery {
 		return

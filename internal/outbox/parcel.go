@@ -30,7 +30,6 @@ type parcel struct {
 	piece       bool            // it is a small part of an outbox, for a destination that is throttled
 	divided     bool            // it was too large for such a one, and a piece has followed
 	to          []chain.Contact // to whom it was offered
-	trailed     bool            // relays add a trail to it, since its destination may lack links
 	certificate *mail.Attestation
 	greetings   []greeting
 	answered    int // of those
@@ -58,45 +57,24 @@ func (o *Outbox) forgetParcels(e *errand, which func(*parcel) bool) {
 	})
 }
 
-// label returns a parcel as it travels, so far without messages or proof.
+// label returns a parcel as it travels, so far without messages.
 func (o *Outbox) label(p *parcel) *peer.Parcel {
 	self, signed := o.OwnContact()
 	return &peer.Parcel{
 		From: self, Signed: signed, Token: p.token, Stream: p.errand.stream, Number: p.number, Accepted: p.errand.kept,
+		Knows: o.Atlas.Head(p.errand.stream.Recipient).Ref,
 	}
 }
 
-// relay sends a parcel section by section, with a trail if its destination may lack the key that will certify it. The links follow the greeting, which says what is held.
-func (o *Outbox) relay(e *errand, p *parcel, key chain.Ref) {
-	entry, destination := o.Ledger.Get(mail.Outbox, e.stream), o.Atlas.Head(e.stream.Recipient)
+// relay sends a parcel section by section.
+func (o *Outbox) relay(e *errand, p *parcel) {
+	entry := o.Ledger.Get(mail.Outbox, e.stream)
 	if e.relayed >= p.number {
 		e.relayed = 0 // its round has started again under a new key, and the destination may have changed too
 	}
 	m := o.label(p)
 	m.Messages, e.relayed = o.Ledger.First(entry, e.relayed, p.number, 3*mail.WindowBytes), p.number
-	m.Knows, m.WantsTrail = destination.Ref, o.lacksTrail(e, destination.Ref)
-	var subject *chain.Ref
-	if theirs, known := o.Atlas.Tell(destination.Prefix, key); known {
-		if len(o.Atlas.LinksSince(destination.Prefix, theirs, key)) > 0 {
-			subject, p.trailed = &key, true
-		}
-	}
-	o.Relay.Send(e.stream.Recipient, m, subject, 0, func(answer *peer.Answer) {
-		if outcome, ok := peer.DecodeAs[*peer.Outcome](answer.Body); ok && answer.Subject != nil && o.alive(e) {
-			if news := o.learn(e, *answer.Subject, outcome.Links, answer.Trail); news != nil {
-				o.shareNews(e, news)
-			}
-		}
-	})
-}
-
-// learn takes what has come of the proof of a destination's key. If that was news, it returns what the other members will need of it.
-func (o *Outbox) learn(e *errand, key chain.Ref, links []chain.Link, trail []chain.Vouch) *chain.Proof {
-	news := o.Atlas.Arrived(links, trail)
-	if news == nil && len(trail) > 0 && o.lacksTrail(e, key) {
-		o.Atlas.KeepTrail(key, trail)
-	}
-	return news
+	o.Relay.Send(e.stream.Recipient, m, 0, func(*peer.Answer) {})
 }
 
 // Greeting takes a destination's request for a parcel's certificate. Only those whom the parcel has passed know its token.
@@ -136,9 +114,7 @@ func (o *Outbox) present(p *parcel) {
 		m := &peer.Certified{Token: p.token, Attestation: *p.certificate, Budget: max(e.prompt.Sub(o.Env.Now), 0)}
 		m.Messages = o.Ledger.First(o.Ledger.Get(mail.Outbox, e.stream), g.after, p.certificate.Position.Number, directBytes)
 		m.Messages = e.withEarlier(g.after, m.Messages)
-		if p.trailed {
-			m.Links = o.Atlas.LinksSince(o.Atlas.Head(e.stream.Recipient).Prefix, g.knows, p.certificate.Key)
-		}
+		m.Links = o.Atlas.LinksSince(e.stream.Recipient, g.knows, p.certificate.Key)
 		if n := len(m.Messages); n == 0 || m.Messages[n-1].Number() == p.certificate.Position.Number {
 			o.Env.Send(chain.Contact{Key: g.from}, m)
 		}

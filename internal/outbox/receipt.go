@@ -29,6 +29,9 @@ func (o *Outbox) Receipted(from quorum.PublicKey, m *peer.Receipt) {
 	if o.stranded() {
 		e.stranding.receipted = o.Env.Now
 	}
+	if news := o.Atlas.Arrived(m.Links); news != nil {
+		o.shareNews(e, news)
+	}
 	o.Trust.Admit(receipt.Key, o.Prover(receipt.Key, from), func() {
 		if !o.alive(e) {
 			return
@@ -93,7 +96,7 @@ func (o *Outbox) Delivered(from quorum.PublicKey, m *peer.Delivered) {
 	if !ok || !o.Fellow(from) {
 		return
 	}
-	o.learn(e, m.Receipt.Key, m.Proof.Links, m.Proof.Trail)
+	o.Atlas.Learn(&m.Proof)
 	o.Trust.Admit(m.Receipt.Key, from, func() {
 		sends := slices.Clone(e.sends)
 		release := releaseFor(&m.Receipt, m.Hint)
@@ -160,7 +163,6 @@ func (o *Outbox) release(from quorum.PublicKey, m *peer.Release, path []peer.Hop
 		}
 		return false
 	}
-	o.Atlas.Tell(receipt.Key.Prefix, o.Atlas.Own().Ref)
 	if e != nil {
 		o.deliver(e, receipt, path)
 	}
@@ -251,15 +253,6 @@ func lacks(known chain.Known, key chain.Ref) bool {
 	return len(known.Heads) > 0 && atlas.Lacks(known, key)
 }
 
-// lacksTrail reports whether somebody who waits needs a proof of a key that this node could not give.
-func (o *Outbox) lacksTrail(e *errand, key chain.Ref) bool {
-	if !slices.ContainsFunc(e.sends, func(s *send) bool { return s.wantsTrail || lacks(s.known, key) }) {
-		return false
-	}
-	_, whole := o.Atlas.Trail(key)
-	return !whole
-}
-
 // proof returns what an asker lacks to check a receipt. A long chain is left
 // for it to fetch once, rather than sent with every receipt.
 func (o *Outbox) proof(receipt *mail.Attestation, known chain.Known) chain.Proof {
@@ -272,15 +265,11 @@ func (o *Outbox) proof(receipt *mail.Attestation, known chain.Known) chain.Proof
 	return chain.Proof{}
 }
 
-// proofForMember is proof for a forwarded send, whose member may need a trail only for its client.
-// What a member knew is out of date once it has waited long, and a link must not be sent twice.
-func (o *Outbox) proofForMember(receipt *mail.Attestation, s *send) (proof chain.Proof) {
-	if o.Env.Now.Sub(s.since) < 2*o.Env.Timeout() {
-		proof = o.proof(receipt, s.known)
+// proofForMember is proof for a forwarded send. What its member knew is out of
+// date once it has waited long, and a link must not be sent twice.
+func (o *Outbox) proofForMember(receipt *mail.Attestation, s *send) chain.Proof {
+	if o.Env.Now.Sub(s.since) >= 2*o.Env.Timeout() {
+		return chain.Proof{}
 	}
-	if proof.Empty() && s.wantsTrail {
-		trail, _ := o.Atlas.Trail(receipt.Key)
-		proof.Trail = trail.Get()
-	}
-	return proof
+	return o.proof(receipt, s.known)
 }

@@ -60,16 +60,15 @@ type send struct {
 	timer    env.Timer
 
 	// A client's call has an ID and a host, and a forwarded one the member that it came by.
-	id         call.ID
-	host       quota.Host
-	via        quorum.PublicKey
-	address    uint64 // stands for the host, in either case
-	wantsTrail bool
-	trial      bool // that member wants this one to try its leader with it
-	timed      bool // or judges this one by it
-	told       bool // the asker knows that it has to wait
-	toldFull   bool
-	toldKept   bool // the asker has the word of a quorum that it keeps the certificate
+	id       call.ID
+	host     quota.Host
+	via      quorum.PublicKey
+	address  uint64 // stands for the host, in either case
+	trial    bool   // that member wants this one to try its leader with it
+	timed    bool   // or judges this one by it
+	told     bool   // the asker knows that it has to wait
+	toldFull bool
+	toldKept bool // the asker has the word of a quorum that it keeps the certificate
 
 	leader    quorum.PublicKey // to which it has been forwarded, and that may be blamed for it
 	passed    time.Time        // when it was

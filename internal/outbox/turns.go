@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/address"
-	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/allowance"
 	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/load"
@@ -185,7 +184,7 @@ func (o *Outbox) takeUp(e *errand, able bool, rounds *int) bool {
 		o.offer(e, nil)
 	} else {
 		reach := o.reach(o.Ledger.Get(mail.Outbox, e.stream))
-		o.certifyAgain(e, reach, true, func(p *parcel, key chain.Ref) { o.dispatch(p, key, nil) })
+		o.certifyAgain(e, reach, true, func(p *parcel) { o.dispatch(p, nil) })
 	}
 	return true
 }

@@ -20,7 +20,7 @@ import (
 // Answer sends a message back. If subject is set, relays gather a trail for that key.
 func (a *Arrival) Answer(m peer.Message, subject *chain.Ref) {
 	r := a.relay
-	answer := &peer.Answer{Packet: a.flight.id, Cargo: peer.Cargo{Body: peer.Encode(m), Subject: subject}}
+	answer := &peer.Answer{Packet: a.flight.id, Cargo: peer.Cargo{Body: peer.Encode(m)}, Subject: subject}
 	if own := *r.atlas.Own(); a.flight.guarded {
 		answer.Subject = &own.Ref
 		answer.Author = &peer.Author{Node: r.env.Self.Key, Signature: r.env.Sign(r.digest(answer)), Key: own.Key}
@@ -51,7 +51,7 @@ func (r *Relay) Answer(from quorum.PublicKey, answer *peer.Answer) {
 	if f.wide && !r.admit(f, answer) {
 		return
 	}
-	r.vouched(&answer.Cargo, f.origin != nil, func() { r.back(f, answer) })
+	r.vouched(answer, f.origin != nil, func() { r.back(f, answer) })
 }
 
 // admit reports whether an answer to a wide packet is new and worth passing on.
@@ -62,7 +62,7 @@ func (r *Relay) admit(f *flight, answer *peer.Answer) bool {
 		return false
 	}
 	if !f.guarded {
-		if !r.sound(&answer.Cargo) {
+		if !r.sound(answer) {
 			return false
 		}
 	} else if !r.authentic(f, answer, digest) {
@@ -96,7 +96,7 @@ func (r *Relay) authentic(f *flight, answer *peer.Answer, digest quorum.Hash) bo
 	s := f.source(subject)
 	if s == nil {
 		if author.Key == nil || author.Key.Ref(r.env.Net) != *subject || !subject.Prefix.Contains(f.to) ||
-			!r.sound(&answer.Cargo) || (len(answer.Trail) == 0 && !r.atlas.Counts(*subject)) {
+			!r.sound(answer) || (len(answer.Trail) == 0 && !r.atlas.Counts(*subject)) {
 			return false
 		}
 		s = &source{Trusted: chain.Trusted{Key: author.Key, Ref: *subject}, trail: slices.Clip(answer.Trail)}
@@ -109,16 +109,16 @@ func (r *Relay) authentic(f *flight, answer *peer.Answer, digest quorum.Hash) bo
 	return true
 }
 
-// sound reports whether cargo has the trail that it should have by now. It cuts
+// sound reports whether an answer has the trail that it should have by now. It cuts
 // off whatever follows that, which would mislead the next relay.
-func (r *Relay) sound(cargo *peer.Cargo) bool {
-	if own, subject := r.atlas.Own().Prefix, cargo.Subject; subject == nil || own.Overlaps(subject.Prefix) || own.Neighbours(subject.Prefix) {
-		cargo.Trail = nil
+func (r *Relay) sound(answer *peer.Answer) bool {
+	if own, subject := r.atlas.Own().Prefix, answer.Subject; subject == nil || own.Overlaps(subject.Prefix) || own.Neighbours(subject.Prefix) {
+		answer.Trail = nil
 		return true
 	}
-	for n := range cargo.Trail {
-		if err := r.atlas.CheckTrail(r.env.Now, *cargo.Subject, cargo.Trail[:n+1]); !atlas.Missing(err) {
-			cargo.Trail = cargo.Trail[:n+1]
+	for n := range answer.Trail {
+		if err := r.atlas.CheckTrail(r.env.Now, *answer.Subject, answer.Trail[:n+1]); !atlas.Missing(err) {
+			answer.Trail = answer.Trail[:n+1]
 			return err == nil
 		}
 	}

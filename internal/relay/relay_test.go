@@ -55,7 +55,7 @@ func (b *bench) packets() (packets []*peer.Packet, to []quorum.PublicKey) {
 
 // ask sends a question as some attempt, and returns the packets that it went as, and to whom.
 func (b *bench) ask(place address.Address, attempt int, answered func(*peer.Answer)) ([]*peer.Packet, []quorum.PublicKey) {
-	b.relay.Send(place, &peer.Ask{}, nil, attempt, answered)
+	b.relay.Send(place, &peer.Ask{}, attempt, answered)
 	return b.packets()
 }
 

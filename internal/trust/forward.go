@@ -155,7 +155,7 @@ func (t *Trust) vet(f *forwarded, answer *peer.Tell) {
 		}
 		return
 	}
-	if t.needsTrail(f.ask, head) && !t.atlas.KeepTrail(head.Ref, answer.Proof.Trail) && t.endsChain(f.ask, head, answer) {
+	if t.needsTrail(f.ask, head) && !t.atlas.KeepTrail(head.Ref, answer.Proof.Trail) && t.endsChain(f.ask, head) {
 		return
 	}
 	f.believed, f.census, f.moves = true, answer.Census, t.vetMoves(answer)
@@ -171,25 +171,27 @@ func (t *Trust) vet(f *forwarded, answer *peer.Tell) {
 
 // needsTrail reports whether an asker can come to trust a head only by a trail that this node lacks.
 func (t *Trust) needsTrail(ask *peer.Ask, head chain.Trusted) bool {
-	if ask.Checkpoint || !atlas.Lacks(ask.Known, head.Ref) || t.follows(head.Prefix) {
+	if !t.wantsTrail(ask, head.Ref) || t.follows(head.Prefix) {
 		return false
 	}
 	_, whole := t.atlas.Trail(head.Ref)
 	return !whole
 }
 
-// endsChain reports whether the asker is due its last page, which alone bears a trail. The archive knows best.
-func (t *Trust) endsChain(ask *peer.Ask, head chain.Trusted, answer *peer.Tell) bool {
-	if page, archived := t.atlas.Prove(head.Ref, ask.Known); archived {
-		return atlas.LastPage(&page)
-	}
-	return atlas.LastPage(&answer.Proof)
+// endsChain reports whether the archive shows that the asker is due its last page, which alone bears a trail.
+func (t *Trust) endsChain(ask *peer.Ask, head chain.Trusted) bool {
+	page, archived := t.atlas.Prove(head.Ref, ask.Known)
+	return archived && atlas.LastPage(&page)
 }
 
-// answerFromArchive replies, and reports whether the archive held the links that it took.
+// answerFromArchive replies, and reports whether the node held all that it took.
 func (t *Trust) answerFromArchive(f *forwarded) bool {
 	head := t.atlas.Head(f.ask.Address)
 	if _, archived := t.atlas.Prove(head.Ref, f.ask.Known); !archived && atlas.Lacks(f.ask.Known, head.Ref) {
+		return false
+	}
+	if t.needsTrail(f.ask, head) && t.endsChain(f.ask, head) {
+		f.believed = false // the history has shown that the answer should have had a trail
 		return false
 	}
 	tell, _ := t.tell(f.ask, head)
@@ -210,7 +212,7 @@ func (t *Trust) askPast(f *forwarded, attempt int) {
 	question := f.question
 	gap, _ := t.atlas.Gap(t.atlas.Head(f.ask.Address).Ref)
 	ask := &peer.AskHistory{Key: gap, Since: oldestBefore(f.ask.Known, gap)}
-	t.relay.Send(f.ask.Address, ask, nil, t.widening(attempt), func(answer *peer.Answer) {
+	t.relay.Send(f.ask.Address, ask, t.widening(attempt), func(answer *peer.Answer) {
 		if f.reply == nil {
 			return
 		}

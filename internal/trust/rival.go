@@ -37,7 +37,7 @@ func (t *Trust) show(to address.Address, links []chain.Link, attempt int) {
 		t.env.Set(new(env.Timer), t.patience(), func() { t.show(to, links, attempt+1) })
 	}
 	for page := range slices.Chunk(links, peer.MaxBranch) {
-		t.relay.Send(to, &peer.Branch{Links: page}, nil, attempt, func(*peer.Answer) {})
+		t.relay.Send(to, &peer.Branch{Links: page}, attempt, func(*peer.Answer) {})
 	}
 }
 

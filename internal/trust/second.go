@@ -15,7 +15,7 @@ func (t *Trust) seekSecond(f *fetch, key chain.Ref) {
 		return
 	}
 	f.seconding, f.unseconded = true, key
-	t.relay.Send(chain.SecondWay(t.atlas.Home(), key.Prefix), &peer.AskSecond{For: key}, nil, t.widening(f.attempt), func(answer *peer.Answer) {
+	t.relay.Send(chain.SecondWay(t.atlas.Home(), key.Prefix), &peer.AskSecond{For: key}, t.widening(f.attempt), func(answer *peer.Answer) {
 		m, ok := peer.DecodeAs[*peer.Vouched](answer.Body)
 		if !ok || t.fetches[f.head] != f {
 			return

@@ -48,7 +48,7 @@ func (t *Trust) answer(from quorum.PublicKey, m *peer.Ask, asked time.Time) {
 	})
 }
 
-// Arrived answers a question that was routed here. The relays add the trail.
+// Arrived answers a question that was routed here. The relays add the trail, if it takes one.
 func (t *Trust) Arrived(arrival *relay.Arrival, m *peer.Ask) {
 	if m.Address != arrival.To {
 		return
@@ -60,11 +60,16 @@ func (t *Trust) Arrived(arrival *relay.Arrival, m *peer.Ask) {
 			return
 		}
 		var subject *chain.Ref
-		if atlas.LastPage(&tell.Proof) && atlas.Lacks(m.Known, tell.Key) && !m.Checkpoint {
+		if atlas.LastPage(&tell.Proof) && t.wantsTrail(m, tell.Key) {
 			subject = &tell.Key
 		}
 		arrival.Answer(tell, subject)
 	})
+}
+
+// wantsTrail reports whether an asker can come to trust a key only by a trail.
+func (t *Trust) wantsTrail(ask *peer.Ask, key chain.Ref) bool {
+	return !ask.Checkpoint && atlas.Lacks(ask.Known, key) && !t.atlas.Follows(t.env.Now, key, ask.Known)
 }
 
 // serve calls reply once, with nil if no answer could be had.

@@ -56,9 +56,7 @@ func (s *siege) restart() {
 	if s.v != nil && !slices.EqualFunc(v.Heads(address.Prefix{}), s.v.Heads(address.Prefix{}), func(a, b chain.Trusted) bool { return a.Ref == b.Ref }) {
 		s.t.Fatal("a restart changes the heads")
 	}
-	if v.Follow(home, s.reach); s.anchor {
-		v.FollowAll()
-	}
+	v.Follow(home, s.reach)
 	s.v = v
 }
 

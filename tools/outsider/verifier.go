@@ -281,7 +281,7 @@ func (v *Verifier) take(p Proof) string {
 		}
 	}
 again:
-	for _, f := range v.followed() {
+	for _, f := range headsOf(v.accepted, Prefix{}) {
 		if c := v.out[f.id]; len(c) == 1 && v.next[f.id] == nil && v.counts(f) && c[0].birth <= v.now+network.skew {
 			accept(c[0])
 			goto again

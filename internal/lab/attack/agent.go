@@ -12,6 +12,7 @@ import (
 	"github.com/lanternet/lanternet/internal/env"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -71,11 +72,20 @@ func (a *agent) tokensOf(section *atlas.Section) []peer.Token {
 	return tokens
 }
 
-// Deposit returns what makes any member read a proof: a parcel that it cannot pass to its leader, and the answer to its greeting.
-func Deposit(from chain.Contact, token uint64, to address.Address, proof chain.Proof) []peer.Message {
+// Deposit returns what makes any member read some links: a parcel that it cannot pass to its leader, and the answer to its greeting.
+func Deposit(from chain.Contact, token uint64, to address.Address, links []chain.Link) []peer.Message {
 	parcel := &peer.Parcel{From: from, Token: token, Stream: mail.Stream{Recipient: to}}
-	packet := &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(parcel), Trail: proof.Trail}, To: to, Salt: token, Passed: true, Shared: true}
-	return []peer.Message{packet, &peer.Certified{Token: token, Links: proof.Links, Attestation: mail.Attestation{Claim: mail.Claim{Box: mail.Outbox, Stream: parcel.Stream}}}}
+	packet := &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(parcel)}, To: to, Salt: token, Passed: true, Shared: true}
+	return []peer.Message{packet, &peer.Certified{Token: token, Links: links, Attestation: mail.Attestation{Claim: mail.Claim{Box: mail.Outbox, Stream: parcel.Stream}}}}
+}
+
+// Hand returns what makes the members of a section read a proof, if it comes from a fellow.
+func Hand(section address.Prefix, proof chain.Proof) peer.Message {
+	var sender quorum.PublicKey
+	for i := uint64(0); !section.Contains(mail.AddressOf(sender)); i++ {
+		binary.BigEndian.PutUint64(sender[:], i)
+	}
+	return &peer.Release{Update: stream.Update{Stream: mail.Stream{Sender: sender}}, Proof: &proof}
 }
 
 // boast has a message claim the best score, which makes the attacker its section's leader, and so its neighbours' next hop.

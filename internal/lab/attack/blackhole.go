@@ -45,7 +45,7 @@ func (b blackHole) hear(from quorum.PublicKey, message peer.Message) peer.Messag
 	b.send("floods of answers", upstream, answers...)
 	if packet.Hops < peer.MaxHops-1 {
 		// Relays drop copies, so one that gets there first and is about to expire may do for them all.
-		packet.Hops, packet.Trail = peer.MaxHops-1, nil
+		packet.Hops = peer.MaxHops - 1
 		b.sendAll("spoilt copies", b.towards(packet.To), packet)
 	}
 	return nil

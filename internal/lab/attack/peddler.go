@@ -118,7 +118,6 @@ func (p *peddler) receipt(claim mail.Claim) (*mail.Attestation, chain.Proof) {
 
 // intercept answers a packet in its destination's stead, and reports whether to drop it too.
 func (p *peddler) intercept(from quorum.PublicKey, packet *peer.Packet) bool {
-	answer := &peer.Answer{Packet: packet.ID(p.net)}
 	switch body, _ := peer.DecodeAs[peer.Message](packet.Body); m := body.(type) {
 	case *peer.Parcel:
 		p.recipients.add(packet.To)
@@ -127,16 +126,18 @@ func (p *peddler) intercept(from quorum.PublicKey, packet *peer.Packet) bool {
 			claim.Position = m.Messages[n-1].Position(p.net)
 		}
 		receipt, proof := p.receipt(claim)
-		answer.Cargo = cargo(&peer.Outcome{Links: proof.Links}, receipt.Key, proof.Trail)
-		p.send("receipts to relays", chain.Contact{Key: from}, answer)
-		p.send("receipts to sources", m.From, &peer.Greeting{Token: m.Token}, &peer.Receipt{Token: m.Token, Attestation: *receipt, Busy: true})
+		p.send("receipts to sources", m.From, &peer.Greeting{Token: m.Token},
+			&peer.Receipt{Token: m.Token, Attestation: *receipt, Busy: true, Links: proof.Links})
 	case *peer.Ask:
 		tell, ok := p.mint.prove(m.Address, m.Known)
 		if !ok {
 			return false
 		}
 		tell.ID = m.ID
-		answer.Cargo = cargo(&tell, tell.Key, tell.Proof.Trail)
+		answer := &peer.Answer{Packet: packet.ID(p.net), Cargo: peer.Cargo{Body: peer.Encode(&tell)}}
+		if len(tell.Proof.Trail) > 0 {
+			answer.Subject, answer.Trail = &tell.Key, tell.Proof.Trail
+		}
 		p.offer(from, &tell, answer)
 	}
 	return p.oneIn(2)
@@ -151,13 +152,6 @@ func (p *peddler) offer(to quorum.PublicKey, tell *peer.Tell, m peer.Message) {
 	} else {
 		p.drip = append(p.drip, send)
 	}
-}
-
-func cargo(m peer.Message, key chain.Ref, trail []chain.Vouch) peer.Cargo {
-	if len(trail) == 0 {
-		return peer.Cargo{Body: peer.Encode(m)}
-	}
-	return peer.Cargo{Body: peer.Encode(m), Subject: &key, Trail: trail}
 }
 
 // checkReceipt looks for a genuine receipt for a false parcel.
@@ -201,7 +195,7 @@ func (p *peddler) tick() {
 	} else if nodes := p.towards(to); len(nodes) > 0 {
 		parcel := &peer.Parcel{From: p.self, Token: p.random.Uint64(), Stream: update.Stream, Number: position.Number, Messages: update.Messages}
 		parcel.Signed = peer.SignContact(p.net, p.secret, p.self.Endpoint, p.now)
-		packet := &peer.Packet{Cargo: cargo(parcel, update.Attestation.Key, proof.Trail), To: to, Salt: p.random.Uint64()}
+		packet := &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(parcel)}, To: to, Salt: p.random.Uint64()}
 		p.parcels.add(&peer.Certified{Token: parcel.Token, Attestation: *update.Attestation, Messages: update.Messages, Links: proof.Links})
 		p.send("parcels", pick(p.agent, nodes).Contact, packet)
 	}

@@ -23,6 +23,8 @@ func (s spoiler) say(_ chain.Contact, message peer.Message) peer.Message {
 		}
 	case *peer.Certified:
 		s.spoil(m.Links)
+	case *peer.Receipt:
+		s.spoil(m.Links)
 	case *peer.Delivered:
 		s.spoil(m.Proof.Links)
 	}
@@ -31,16 +33,8 @@ func (s spoiler) say(_ chain.Contact, message peer.Message) peer.Message {
 
 func (s spoiler) spoilCargo(cargo *peer.Cargo) {
 	s.count("cargoes opened")
-	var links []chain.Link
-	body, _ := peer.DecodeAs[peer.Message](cargo.Body)
-	switch m := body.(type) {
-	case *peer.Tell:
-		links = m.Links()
-	case *peer.Outcome:
-		links = m.Links
-	}
-	if s.spoil(links) {
-		cargo.Body = peer.Encode(body)
+	if tell, ok := peer.DecodeAs[*peer.Tell](cargo.Body); ok && s.spoil(tell.Links()) {
+		cargo.Body = peer.Encode(tell)
 	}
 }
 

@@ -1,8 +1,6 @@
 package attack
 
 import (
-	"slices"
-
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
@@ -39,10 +37,7 @@ func (p *planter) plant(proved *call.Proved) {
 	own := p.own()
 	orphan := chain.Link{Statement: chain.Statement{Parent: p.junk(), Birth: chain.Millis(p.now)}}
 	unsigned := []chain.Vouch{{By: *own.Key, For: proved.Key}}
-	for _, member := range own.Members {
-		p.send("trails planted", member.Contact, slices.Concat(
-			Deposit(p.self, p.random.Uint64(), member.Address, chain.Proof{Links: []chain.Link{orphan}, Trail: proved.Proof.Trail}),
-			Deposit(p.self, p.random.Uint64(), member.Address, chain.Proof{Links: proved.Proof.Links, Trail: unsigned}),
-		)...)
-	}
+	p.sendAll("trails planted", own.Members,
+		Hand(own.Prefix, chain.Proof{Links: []chain.Link{orphan}, Trail: proved.Proof.Trail}),
+		Hand(own.Prefix, chain.Proof{Links: proved.Proof.Links, Trail: unsigned}))
 }

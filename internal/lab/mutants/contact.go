@@ -42,9 +42,9 @@ func firstContact() []mutant {
 		"ask.Start = ask.Checkpoint && t.mayStart(ask.Address)", "",
 		simulated("TestANewcomerIsSeated"), "it walked",
 	}, {
-		"base: an anchor that needs trails", "internal/atlas/atlas.go",
-		"a.FollowAll()", "",
-		atlas("TestOnlyAnAnchor"), "the anchor does not follow",
+		"base: a node that needs trails for links from live keys", "chain/add.go",
+		"u.follow(now, u.advancing())", "u.follow(now, u.following())",
+		atlas("TestANodeFollowsADistant"), "does not follow",
 	}, {
 		"base: an anchor that lets distant keys lapse", "internal/trust/trust.go",
 		"	t.patrol()\n", "",

@@ -294,10 +294,12 @@ func (f fallen) impersonateTo(t *testing.T, target address.Prefix, chosen func(*
 			if f.twice {
 				trails = f.trailsApart(victim.Key.Prefix, fake)
 			}
-			for _, n := range f.members(victim.Key) {
+			members := f.members(victim.Key)
+			for seat, n := range members {
 				for i := 0; i < len(trails) && chosen(n); i++ {
-					parcel := attack.Deposit(f.nodes[0].Contact, f.dice.Uint64(), victim.Key.Prefix.First(), chain.Proof{Links: links, Trail: trails[i]})
-					f.nodes[0].send(core.Send{To: n.Contact, Data: peer.Encode(parcel...)})
+					// Only a fellow can make a node read a trail unasked, so the attacker is lent a seat.
+					offer := attack.Hand(victim.Key.Prefix, chain.Proof{Links: links, Trail: trails[i]})
+					members[(seat+1)%len(members)].send(core.Send{To: n.Contact, Data: peer.Encode(offer)})
 				}
 			}
 		}

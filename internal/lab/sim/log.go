@@ -26,7 +26,7 @@ func describe(message peer.Message) string {
 	}
 	inside := func(cargo *peer.Cargo) string {
 		m, _ := peer.DecodeAs[peer.Message](cargo.Body)
-		return fmt.Sprintf("trail %d {%s}", len(cargo.Trail), describe(m))
+		return fmt.Sprintf("{%s}", describe(m))
 	}
 	gist := ""
 	switch m := message.(type) {
@@ -40,11 +40,9 @@ func describe(message peer.Message) string {
 	case *peer.Packet:
 		gist = fmt.Sprintf("to %v attempt %d hops %d %s", m.To.Prefix(8), m.Attempt, m.Hops, inside(&m.Cargo))
 	case *peer.Answer:
-		gist = inside(&m.Cargo)
+		gist = fmt.Sprintf("trail %d %s", len(m.Trail), inside(&m.Cargo))
 	case *peer.Parcel:
 		gist = fmt.Sprintf("#%x %d token %x messages %d", m.Stream.Nonce[6:], m.Number, uint16(m.Token), len(m.Messages))
-	case *peer.Outcome:
-		gist = fmt.Sprintf("links %d", len(m.Links))
 	case *peer.Forward:
 		if len(m.Messages) > 0 {
 			gist = fmt.Sprintf("#%x %d", m.Messages[0].Stream.Nonce[6:], m.Messages[len(m.Messages)-1].Number())

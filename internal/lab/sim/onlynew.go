@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/peer"
@@ -16,7 +15,6 @@ import (
 // This file checks P5 at every turn of every run, by what each sender had been told:
 //
 //   - An answer, to an Ask, a parcel, a greeting or a forwarded call, has no link that was on the asker's disk when it asked.
-//   - A parcel brings no proof of a key under which its node has already dealt with that section.
 //   - A coordinator hands no link to one member twice, in proposals or with receipts.
 //
 // What is left is links that cross in flight. checkQuiet makes sure that it is no more than that.
@@ -39,12 +37,7 @@ type forward struct {
 	last uint64
 }
 
-// dealings is what one process has shown that it knows about others' trust.
-type dealings struct {
-	met    map[address.Address]chain.Ref // the newest key under which it has dealt with the section there
-	handed map[handing]bool
-}
-
+// handing is a link that a process has given to a fellow.
 type handing struct {
 	to     quorum.PublicKey
 	parent quorum.Hash
@@ -103,62 +96,33 @@ func (w *World) checkOnlyNew(n *Node, writes []write, sends []core.Send) {
 			}
 		}
 	}
-	if p := n.process; steps != nil {
-		n.host.observe(func() { w.takeSteps(p, steps) })
+	if steps != nil {
+		n.host.observe(func() {
+			for _, take := range steps {
+				take()
+			}
+		})
 	}
 }
 
 // step is the part of a message's check that needs the world's records.
-type step func(p *process) []dealing
-
-func (w *World) takeSteps(p *process, steps []step) {
-	var met []dealing
-	for _, s := range steps {
-		met = append(met, s(p)...)
-	}
-	// Afterwards, since a turn's frames are not in the order in which they were made.
-	for _, d := range met {
-		at := w.dealtWith(d.far).First()
-		if met := p.met[at]; !met.Prefix.Overlaps(d.key.Prefix) || met.Generation < d.key.Generation {
-			p.met[at] = d.key
-		}
-	}
-}
-
-// dealtWith returns the section that a node has dealt with, by mail for an address.
-// Just after a merge that is only the address's half, since the node need not have heard of the other.
-func (w *World) dealtWith(far address.Address) address.Prefix {
-	section := w.ledger.keys[w.Section(far).Ref.ID]
-	if len(section.parents) == 2 && w.now-section.seen < time.Second {
-		return far.Prefix(section.Prefix.Len() + 1)
-	}
-	return section.Prefix
-}
-
-// dealing is mail under one of a node's keys, with the section at an address.
-type dealing struct {
-	far address.Address
-	key chain.Ref
-}
+type step func()
 
 func (w *World) checkSent(n *Node, to quorum.PublicKey, message peer.Message) step {
 	switch m := message.(type) {
 	case *peer.Ask:
-		return func(*process) []dealing {
+		return func() {
 			w.asked(n, askName(m.ID))
-			return nil
 		}
 	case *peer.Tell:
 		parents := w.ledger.parents(m.Links())
-		return func(*process) []dealing {
+		return func() {
 			w.answered(n, askName(m.ID), parents, m)
 			w.ledger.noteShown(m.Links()...)
-			return nil
 		}
 	case *peer.Linked:
-		return func(*process) []dealing {
+		return func() {
 			w.ledger.noteShown(m.Link)
-			return nil
 		}
 	case *peer.Propose:
 		for i := range m.Proofs {
@@ -173,18 +137,15 @@ func (w *World) checkSent(n *Node, to quorum.PublicKey, message peer.Message) st
 	case *peer.Delivered:
 		return w.checkDelivered(n, to, m)
 	case *peer.Greeting:
-		return func(*process) []dealing {
+		return func() {
 			w.asked(n, greetingName(n.Contact.Key, m.Token))
-			return nil
 		}
 	case *peer.Certified:
 		parents := w.ledger.parents(m.Links)
-		return func(p *process) []dealing {
-			w.answered(n, greetingName(to, m.Token), parents, m)
-			return dealt(&m.Attestation)(p)
-		}
+		return func() { w.answered(n, greetingName(to, m.Token), parents, m) }
 	case *peer.Receipt:
-		return dealt(&m.Attestation)
+		parents := w.ledger.parents(m.Links)
+		return func() { w.answered(n, parcelName(to, m.Token), parents, m) }
 	case *peer.Packet:
 		switch body, _ := peer.DecodeAs[peer.Message](m.Body); body := body.(type) {
 		case *peer.Ask:
@@ -193,11 +154,8 @@ func (w *World) checkSent(n *Node, to quorum.PublicKey, message peer.Message) st
 			return w.checkParcel(n, m, body)
 		}
 	case *peer.Answer:
-		switch body, _ := peer.DecodeAs[peer.Message](m.Body); body := body.(type) {
-		case *peer.Tell:
-			return w.checkSent(n, to, body)
-		case *peer.Outcome:
-			return w.checkOutcome(n, m, body)
+		if tell, ok := peer.DecodeAs[*peer.Tell](m.Body); ok {
+			return w.checkSent(n, to, tell)
 		}
 	}
 	return nil
@@ -207,17 +165,7 @@ func (w *World) checkParcel(n *Node, m *peer.Packet, parcel *peer.Parcel) step {
 	if (m.Hops != 1 || m.Passed) && !n.hostile {
 		return nil
 	}
-	name := m.ID(w.Network)
-	return func(p *process) []dealing {
-		if !w.asked(n, name) {
-			return nil
-		}
-		if m.Subject == nil {
-			return nil // it has no trail, and only its certificate will show the key
-		}
-		w.checkPushed(n, p, parcel, *m.Subject)
-		return []dealing{{m.To, *m.Subject}}
-	}
+	return func() { w.asked(n, parcelName(parcel.From.Key, parcel.Token)) }
 }
 
 func (w *World) checkForward(n *Node, to quorum.PublicKey, m *peer.Forward) step {
@@ -226,9 +174,8 @@ func (w *World) checkForward(n *Node, to quorum.PublicKey, m *peer.Forward) step
 	}
 	last := &m.Messages[len(m.Messages)-1]
 	name, number := forwarding{n.Contact.Key, to, last.Stream}, last.Number()
-	return func(*process) []dealing {
+	return func() {
 		w.forwards[name] = append(w.forwards[name], forward{question{n, w.now}, number})
-		return nil
 	}
 }
 
@@ -236,35 +183,18 @@ func (w *World) checkForward(n *Node, to quorum.PublicKey, m *peer.Forward) step
 func (w *World) checkDelivered(n *Node, to quorum.PublicKey, m *peer.Delivered) step {
 	name, parents := forwarding{to, n.Contact.Key, m.Receipt.Stream}, w.ledger.parents(m.Proof.Links)
 	covered := func(f forward) bool { return f.last <= m.Receipt.Position.Number }
-	return func(*process) []dealing {
+	return func() {
 		calls := w.forwards[name]
 		if i := slices.IndexFunc(calls, covered); i >= 0 && !n.hostile {
 			w.checkLacked(n, calls[i].question, parents, m)
 		}
 		if w.weather != (Weather{}) || w.stormy > 0 && w.now-w.stormy < lull {
-			return nil // a late copy of any of them may yet be answered
+			return // a late copy of any of them may yet be answered
 		}
 		if w.forwards[name] = slices.DeleteFunc(calls, covered); len(w.forwards[name]) == 0 {
 			delete(w.forwards, name)
 		}
-		return nil
 	}
-}
-
-func (w *World) checkOutcome(n *Node, m *peer.Answer, outcome *peer.Outcome) step {
-	if !n.hostile && len(outcome.Links) == 0 {
-		return nil
-	}
-	parents := w.ledger.parents(outcome.Links)
-	return func(*process) []dealing {
-		w.answered(n, m.Packet, parents, outcome)
-		return nil
-	}
-}
-
-// dealt notes that a node has shown the far end of a stream a certificate of its own section.
-func dealt(a *mail.Attestation) step {
-	return func(*process) []dealing { return []dealing{{a.Stream.Owner(1 - a.Box), a.Key}} }
 }
 
 func askName(id uint64) (name quorum.Hash) {
@@ -278,18 +208,21 @@ func greetingName(greeter quorum.PublicKey, token uint64) quorum.Hash {
 	return name
 }
 
-// asked notes a question, and reports whether an honest node has just made it.
+// parcelName differs from the name of the greeting, which the same node may have sent.
+func parcelName(source quorum.PublicKey, token uint64) quorum.Hash {
+	return greetingName(source, ^token)
+}
+
+// asked notes a question.
 // A client's Ask, which a node passes on, has no name: App.add checks its answer.
-func (w *World) asked(n *Node, name quorum.Hash) bool {
+func (w *World) asked(n *Node, name quorum.Hash) {
 	_, seen := w.questions[name]
 	switch {
 	case n.hostile || name == quorum.Hash{}:
 		w.questions[name] = question{nil, w.now}
 	case !seen:
 		w.questions[name] = question{n, w.now}
-		return true
 	}
-	return false
 }
 
 // answered checks an answer, unless an attacker can have had a hand in it.
@@ -311,16 +244,6 @@ func (w *World) checkLacked(n *Node, q question, parents []quorum.Hash, m peer.M
 			}
 		}
 	})
-}
-
-func (w *World) checkPushed(n *Node, p *process, parcel *peer.Parcel, key chain.Ref) {
-	to := parcel.Stream.Recipient
-	// While the node has yet to hear of a split or a merge there, it cannot tell whom it has dealt with.
-	section := w.Section(to).Prefix
-	met := p.met[section.First()] // which says nothing of this key if the node sat elsewhere then
-	if section == parcel.Knows.Prefix && met.Prefix.Overlaps(key.Prefix) && key.Generation <= met.Generation {
-		w.fail(OnlyNew, "%v set out to prove %v to section %v, having dealt with it under that key or a later one", n, key, section)
-	}
 }
 
 func (w *World) checkHanded(n *Node, to quorum.PublicKey, proof *chain.Proof) {
