@@ -124,7 +124,7 @@ func (m *Membership) Shown(mark *peer.Mark) {
 	m.save()
 	m.atlas.Seal()
 	m.atlas.Unseat()
-	if t := m.term; t.synced() {
+	if t := m.term; t.synced() || t.distant {
 		m.begin(*m.atlas.Own())
 	}
 }

@@ -238,6 +238,9 @@ func (s Store) passes(root quorum.Hash, key Key, wanted quorum.Hash, loaded map[
 			return false
 		}
 		hash = n.toward(key)
+		if n.children[key.digit(n.at.depth)].count <= leafRecords {
+			return hash == wanted // a leaf ends the way, and need not be read
+		}
 	}
 	return true
 }

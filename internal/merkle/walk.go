@@ -59,6 +59,18 @@ func (w *Walk) Next() ([]Difference, error) {
 	return nil, nil
 }
 
+// Some is Next until it has found so many differences.
+func (w *Walk) Some(count int) (found []Difference, err error) {
+	for len(found) < count {
+		differences, err := w.Next()
+		if len(differences) == 0 {
+			return found, err
+		}
+		found = append(found, differences...)
+	}
+	return found, nil
+}
+
 func (w *Walk) alike(p pair) bool {
 	same := p.from.ref == p.to.ref && len(p.to.unsaved) == 0
 	return same || w.SkipAbsent && p.to.count == 0 || !w.within.overlaps(p.at.span())

@@ -8,8 +8,8 @@
 //	idle       -> started    it has copied a leader's snapshot, or Levels from more than a third
 //	started    -> throttled  Levels from a quorum
 //	started    -> open       there is no quorum in time, or the member is strained and its own difference is light
-//	throttled  -> open       every member holds the leader's final snapshot and little else
-//	throttled  -> copying    some member does not, or the key is still unsealed after a while
+//	throttled  -> open       every member holds the leader's final snapshot and little else, or this one has for a while
+//	throttled  -> copying    some member does not, or this one has taken much while the key stayed unsealed
 //	throttled  -> open       the same on full machines, unless the member's own difference is heavy
 //	copying    -> open       every member holds what every other offers, or the deadline has passed
 //
@@ -40,6 +40,8 @@ const (
 	stragglerTicks = 2
 	// If the key is not sealed after so many, differences may be building up, and a member that has said nothing in as many is gone.
 	patientTicks = 16
+	// A member that is still level waits so many. Only the copying finds out that the quorum is lost.
+	levelTicks = 3 * patientTicks
 	// A hurried one has so many times as many.
 	hurry = 4
 )
@@ -274,7 +276,11 @@ func (p *Precopy) compare() {
 	differs := func(f *fellow) bool {
 		return f.Stage >= peer.Copying || f.Stage == peer.Near && p.own.Stage == peer.Near && f.Root != p.own.Root
 	}
-	far := p.far || p.ticks >= patientTicks || p.count(differs) > 0
+	// One member that copies makes all copy. So one that is near, and has taken little since, at first only stops waiting.
+	overdue := p.ticks >= patientTicks
+	level := p.own.Stage == peer.Near && p.book.Throttle.Used() <= outgrown && p.ticks < levelTicks
+	p.own.Open = p.own.Open || overdue && level
+	far := p.far || overdue && !level || p.count(differs) > 0
 	if far && p.onlyLate() {
 		news := !p.own.Open
 		p.own.Open, p.late = true, true
@@ -297,7 +303,10 @@ func (p *Precopy) compare() {
 // onlyLate reports whether to do without the copying. On full machines members always differ by what is on its way,
 // and for each to copy each takes far longer than for a leader to gather their reports. So it must be worth that.
 func (p *Precopy) onlyLate() bool {
-	return p.env.Loaded() && p.mend.Weight() <= heavy && (p.snapshot == nil || p.excess(*p.snapshot, heavy) <= heavy)
+	if !p.env.Loaded() || p.mend.Weight() > heavy {
+		return false
+	}
+	return p.snapshot == nil || p.mend.Running() || p.excess(*p.snapshot, heavy) <= heavy
 }
 
 // openIf lets the member ask to close if something is true of all who are present.

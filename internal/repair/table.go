@@ -18,7 +18,7 @@ func (r *Repair) tableIn(state quorum.Hash) table.Tree {
 
 // tryEntry is try for an entry of the table.
 func (r *Repair) tryEntry(c *Copy, w *want) error {
-	coverSuffices := c.Purpose != Proposal && c.Purpose != Adopt
+	coverSuffices := c.Purpose != Proposal && c.Purpose != Adopt && c.Purpose != AdoptTable
 	switch {
 	case coverSuffices && r.tableIn(c.From).Covers(*w.entry):
 		return nil

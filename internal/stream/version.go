@@ -61,6 +61,25 @@ func (l *Ledger) Littered() bool {
 	return l.litter > batch && int(l.litter) > batch+2*l.Trees().Count(l.root)
 }
 
+// maxNoted bounds the values that wait in memory for a commit, at about 200 bytes each.
+const maxNoted = 4096
+
+// noteChange marks a box for the next commit. Its value is kept, since to read it back takes half of a commit's time.
+func (l *Ledger) noteChange(slot Slot, e *Entry) {
+	var value []byte
+	if len(l.changed) < maxNoted {
+		value = e.Record().value()
+	}
+	l.changed[slot] = value
+}
+
+// CommitCanWait reports whether a commit would be costly now, and would cost less for each change later.
+// Changes share the tree's nodes, so that holds until their values no longer fit in memory.
+func (l *Ledger) CommitCanWait() bool {
+	const few = 64
+	return len(l.changed) > few && len(l.changed) < maxNoted*3/4
+}
+
 // Commit returns the tree of all the boxes as they are now. It fails only if the disk has.
 func (l *Ledger) Commit() (quorum.Hash, error) {
 	if len(l.changed) == 0 {
@@ -69,7 +88,10 @@ func (l *Ledger) Commit() (quorum.Hash, error) {
 	slots := slices.SortedFunc(maps.Keys(l.changed), func(a, b Slot) int { return bytes.Compare(a[:], b[:]) })
 	changes := make([]merkle.Record, len(slots))
 	for i, slot := range slots {
-		changes[i].Key = KeyOf(slot)
+		changes[i] = merkle.Record{Key: KeyOf(slot), Value: l.changed[slot]}
+		if changes[i].Value != nil {
+			continue
+		}
 		if e, _ := l.peek(slot); e != nil { // most are done with, and would only crowd out those in use
 			changes[i].Value = e.Record().value()
 		}
@@ -84,7 +106,7 @@ func (l *Ledger) Commit() (quorum.Hash, error) {
 			delete(l.recent, slot)
 		}
 	}
-	l.versions, l.changed = versions{l.commits + 1, root}, map[Slot]bool{}
+	l.versions, l.changed = versions{l.commits + 1, root}, map[Slot][]byte{}
 	l.store.Put(versionsKey, wire.Encode(&l.versions))
 	l.store.Put(litterKey, wire.Encode(&l.litter))
 	return root, nil
@@ -246,6 +268,12 @@ func (l *Ledger) Evidence(slot Slot, mark mail.Position, forked bool) (evidence 
 		evidence.Rivals = rivalled.Rivals
 	}
 	return evidence
+}
+
+// SweptEnough reports whether a sweep that has reached a cursor may end there. All that is left is to read every node,
+// which is worth it only once more have been written than the ledger has boxes.
+func (l *Ledger) SweptEnough(cursor []byte) bool {
+	return bytes.Equal(cursor, kv.Key(kv.Nodes)) && int(l.litter) < l.Boxes()
 }
 
 // Sweep deletes the nodes and bodies that belong neither to the ledger nor to some trees, and all kept

@@ -47,7 +47,7 @@ func collapseBugs() []mutant {
 		" && !c.SealOnly", "",
 		inPackage("core", "StrainedMembersReportOnly"), "were sent reports",
 	}, {
-		"collapse: a reserve that copies at full speed", "internal/membership/term.go",
+		"collapse: a reserve that copies at full speed", "internal/membership/reserve.go",
 		"Background = !t.member", "Background = false",
 		inPackage("core", "AStrainedReserveRests"), "at once",
 	}, {

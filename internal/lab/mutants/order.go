@@ -23,7 +23,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a member copies any rank",
-			"internal/repair/want.go", "top == live.Top ||", "top != live.Top ||",
+			"internal/repair/want.go", "Top == live.Top ||", "Top != live.Top ||",
 			inPackage("core", "ForgeASendersRank"), "a member has the rank",
 		},
 		{

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/membership"
 	"github.com/lanternet/lanternet/internal/repair"
 )
 
@@ -39,7 +40,8 @@ func TestOnlyTheFirstReservesFollowTheMail(t *testing.T) {
 	}
 }
 
-// Those that get seats must have the mail before the pause. The others have it from the next key's root, which needs no evidence.
+// Those that get seats must have the mail before the pause.
+// The next in line have it from the next key's root, which needs no evidence, and the rest copy none.
 func TestOnlyTheReservesThatWillBeSeatedCopyTheSnapshot(t *testing.T) {
 	t.Parallel()
 	const leavers = 4
@@ -56,7 +58,31 @@ func TestOnlyTheReservesThatWillBeSeatedCopyTheSnapshot(t *testing.T) {
 	if !slices.Equal(before, reserves[:leavers]) {
 		t.Errorf("before the link, %v of %v held the mail", before, reserves)
 	}
-	if w.Run(5 * time.Second); slices.ContainsFunc(reserves, func(n *Node) bool { return !holdsMail(n) }) || w.failed() {
-		t.Errorf("afterwards some reserve lacks it, or the checks say %v", w.violation)
+	w.Run(5 * time.Second)
+	after := slices.DeleteFunc(slices.Clone(reserves), func(n *Node) bool { return !holdsMail(n) })
+	if !slices.Equal(after, reserves[:leavers+membership.NearReserves]) || w.failed() {
+		t.Errorf("afterwards %v of %v hold it, and the checks say %v", after, reserves, w.violation)
+	}
+}
+
+func TestDistantReservesCopyTheMailBeforeTheyAreSeated(t *testing.T) {
+	t.Parallel()
+	w, reserves := reservesWithMail(t)
+	w.followers()[0].Leave()
+	w.Run(30 * time.Second)
+	old := w.Sections()[0].Ref
+	for _, n := range w.followers()[:7] {
+		n.Leave()
+	}
+	last, held := reserves[len(reserves)-1], false
+	if holdsMail(last) {
+		t.Fatal("the last reserve was not distant")
+	}
+	for w.Sections()[0].Ref == old && w.now < time.Hour {
+		held = holdsMail(last)
+		w.Run(pauseRoundTrip / 2)
+	}
+	if seated := w.Sections()[0].Roster.Has(last.Contact.Key); !seated || !held || w.failed() {
+		t.Errorf("the last reserve is seated: %v, and held the mail: %v; the checks say %v", seated, held, w.violation)
 	}
 }

@@ -1,0 +1,104 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/load"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+func copiesTheOthers(m peer.Message) bool {
+	level, ok := m.(*peer.Level)
+	return ok && level.Stage >= peer.Copying
+}
+
+// openManyStreams delivers a message on each of so many streams that a snapshot cannot list its changes.
+func (w *network) openManyStreams() {
+	for nonce := range 140 {
+		s := w.writer(byte(100 + nonce))
+		w.must("the mail", w.try(s.write(1, 1)))
+	}
+}
+
+func TestALateSealDoesNotMakeLevelMembersCopyEachOther(t *testing.T) {
+	t.Parallel()
+	c := newClosing(t)
+	copied, until := false, c.now.Add(6*time.Second)
+	c.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
+		copied = copied || copiesTheOthers(m)
+		return !is[*peer.Ready](m) || c.now.After(until)
+	}
+	c.want()
+	if c.run(20 * time.Second); copied || !c.handedOver() {
+		t.Errorf("members copied each other: %v, and handed over: %v", copied, c.handedOver())
+	}
+}
+
+func TestAStarvedMemberDoesNotMakeTheOthersCopyEachOther(t *testing.T) {
+	t.Parallel()
+	c := newClosing(t)
+	c.tell(c.leader, c.holders[1].Key, c.large(9, 1))
+	copied := false
+	c.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
+		copied = copied || copiesTheOthers(m)
+		return !is[*peer.Fetched](m) || to != c.victim.Key
+	}
+	c.runStrained(load.Busy, 2*time.Second, c.victim)
+	c.want()
+	if c.runStrained(load.Busy, 20*time.Second, c.victim); copied || !c.handedOver() {
+		t.Errorf("members copied each other: %v, and handed over: %v", copied, c.handedOver())
+	}
+}
+
+func TestADistantMemberDoesNotFetchTheFinalSnapshotFromTheTop(t *testing.T) {
+	t.Parallel()
+	c := newClosing(t)
+	c.openManyStreams()
+	c.tell(c.leader, c.holders[1].Key, c.large(8, 1))
+	c.delays = func(_ *node, to quorum.PublicKey) []time.Duration {
+		if to == c.victim.Key {
+			return []time.Duration{150 * time.Millisecond}
+		}
+		return []time.Duration{10 * time.Millisecond}
+	}
+	var snapshots []quorum.Hash
+	c.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		switch m := m.(type) {
+		case *peer.Prepare:
+			snapshots = slices.Compact(append(snapshots, m.Snapshot.Root))
+		case *peer.Fetch:
+			if len(snapshots) > 1 && slices.Contains(m.Nodes, snapshots[1]) {
+				t.Errorf("%s fetches the top of the final snapshot", from.Endpoint)
+			}
+		}
+		return true
+	}
+	for c.want(); len(snapshots) == 0; {
+		c.run(time.Millisecond)
+	}
+	c.tell(c.leader, c.holders[1].Key, c.large(9, 1))
+	if c.run(5 * time.Second); len(snapshots) != 2 || !c.handedOver() {
+		t.Errorf("%d snapshots; handed over: %v", len(snapshots), c.handedOver())
+	}
+}
+
+func TestMembersThatMailReachesCompareTheirStatesRarely(t *testing.T) {
+	t.Parallel()
+	w, compared := newNetwork(t, 0).warm(), map[*node]bool{}
+	w.openManyStreams()
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		if is[*peer.Compare](m) && slices.Contains(w.nodes[:seats], from) {
+			compared[from] = true
+		}
+		return true
+	}
+	if w.run(90 * time.Second); len(compared) > 0 {
+		t.Errorf("%d members compared their states within 90 s", len(compared))
+	}
+	if w.run(4 * time.Minute); len(compared) < seats {
+		t.Errorf("only %d members ever compared their states", len(compared))
+	}
+}
