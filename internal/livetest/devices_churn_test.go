@@ -42,6 +42,9 @@ func devicesComeAndGo(l *live) {
 	group.Go(func() error { return follow(ctx, phone, 0, &last) })
 	group.Go(func() error {
 		for ; sent.Load() < last.Load(); time.Sleep(5 * time.Millisecond) {
+			if ctx.Err() == nil && len(sender.Pending()) >= mail.Window {
+				continue // What piled up during an outage could rightly fill the small mailbox.
+			}
 			sent.Add(1)
 			if _, err := sender.Send(ctx, client.IdentityOf(bob), nil); err != nil {
 				return err
@@ -50,6 +53,7 @@ func devicesComeAndGo(l *live) {
 		return nil
 	})
 	for round := range 6 {
+		l.heal() // A member that has yet to catch up rightly waits for two that are dead, and leaves no quorum.
 		restart, guest := l.stop(members[round:][:2]), l.open(client.Config{Secret: bob})
 		l.check(guest.AddDevice(ctx, guest.DeviceKey(), "guest"))
 		for joining := true; joining; time.Sleep(50 * time.Millisecond) {
@@ -59,6 +63,9 @@ func devicesComeAndGo(l *live) {
 		}
 		owedAfter, enough := sent.Load(), new(atomic.Uint64)
 		enough.Store(owedAfter + 100)
+		if round%3 == 1 {
+			l.stop(members[round+2:][:1])() // The section has no quorum until one of the three has caught up.
+		}
 		restart()
 		l.check(follow(ctx, guest, owedAfter, enough))
 		l.check(guest.RemoveDevice(ctx, guest.DeviceKey()))

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -46,14 +47,17 @@ func (l *live) randomFile(name string, size int) []byte {
 	return content
 }
 
-// awaitParts returns once a mailbox holds the start of a file.
-func (l *live) awaitParts(secret *quorum.Secret) {
+// stopMidFile leaves a sender stopped, once a mailbox holds the start of its file.
+// The sender runs only between two listings, since one listing may take as long as the whole file.
+func (l *live) stopMidFile(sender *os.Process, secret *quorum.Secret) {
 	onlooker := l.open(client.Config{Secret: secret, Reader: client.Onlooker})
 	for ; ; time.Sleep(20 * time.Millisecond) {
+		l.check(sender.Signal(syscall.SIGSTOP))
 		box, err := onlooker.Mailbox(l.ctx)
 		if l.check(err); len(box.Unread) > 0 && box.Unread[0].Messages > 3 {
 			return
 		}
+		l.check(sender.Signal(syscall.SIGCONT))
 	}
 }
 
@@ -63,7 +67,7 @@ func killedFileCommands(l *live) {
 	reader := l.command("lanternet", "recv", "bob", "--into", "inbox")
 	l.check(reader.Start())
 	l.check(sender.Start())
-	l.awaitParts(bob)
+	l.stopMidFile(sender.Process, bob)
 	_, _, _, _ = sender.Process.Kill(), reader.Process.Kill(), sender.Wait(), reader.Wait()
 	l.check(os.Remove(filepath.Join(l.dir, "invoice.pdf")))
 	if out, _ := l.lanternet(0, "", "recv", "bob", "--drain", "--into", "inbox"); out != "" {
@@ -145,7 +149,7 @@ func filesBetweenGateways(l *live) {
 	sender := l.gateway()
 	post := fmt.Sprintf("/v1/messages?to=%v&name=scan.tiff&confirm=true", client.IdentityOf(bob))
 	sender.fetch(202, "POST", post+"&wait=0", "scan", content)
-	l.awaitParts(bob)
+	l.stopMidFile(sender.cmd.Process, bob)
 	sender.kill()
 	sender.start()
 	sender.fetch(422, "POST", post+"&type=other", "scan", content)

@@ -85,11 +85,27 @@ func TestLive(t *testing.T) {
 	}
 	t.Run("killed gateways and nodes", func(t *testing.T) { withRoom(t, true) })
 	t.Run("killed without a rest", func(t *testing.T) { withRoom(t, false) })
-	t.Run("killed with small mailboxes", func(t *testing.T) { run(t, func(l *live) { killedGatewaysAndNodes(l, true, fewKeys) }) })
-	t.Run("killed forwarder", func(t *testing.T) { run(t, killedForwarder) })
-	t.Run("devices come and go", func(t *testing.T) { run(t, devicesComeAndGo) })
-	t.Run("two survivors", func(t *testing.T) { run(t, twoSurvivors) })
-	t.Run("section down", func(t *testing.T) { run(t, sectionDown) })
+	// These kill nodes. Each starts with a whole network, however the one before has ended.
+	inTurn := func(name string, test func(*live)) {
+		t.Run(name, func(t *testing.T) { run(t, func(l *live) { l.heal(); test(l) }) })
+	}
+	inTurn("killed with small mailboxes", func(l *live) { killedGatewaysAndNodes(l, true, fewKeys) })
+	inTurn("killed forwarder", killedForwarder)
+	inTurn("devices come and go", devicesComeAndGo)
+	inTurn("two survivors", twoSurvivors)
+	inTurn("section down", sectionDown)
+}
+
+// heal starts the nodes that are not running, and waits until all have caught up.
+func (l *live) heal() {
+	l.Helper()
+	for _, node := range l.net.Nodes() {
+		if !node.Running {
+			l.check(l.net.Restart(node.ID))
+		}
+	}
+	_, err := l.net.Settle(l.ctx, func(int, int) {})
+	l.check(err)
 }
 
 func build(t testing.TB) (bin string) {

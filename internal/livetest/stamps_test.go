@@ -97,11 +97,11 @@ func TestAReceiptOutlastsEveryKeyAndAnchor(t *testing.T) {
 	gateway := l.gateway("shop", founding) // whose file nobody asks for until the end
 	gateway.outcome("invoice", bob, "due: 17")
 	send("first.json")
-	audit := l.deliverInvoices("founding.json")
 	l.asVersion2("first.json", "mended.json")
 	l.asVersion2("first.json", "bare.json")
 	l.contains(verify(0, "mended.json", founding), "not stamped")
 	l.word("stamp", "mended.json", founding)
+	audit := l.deliverInvoices("founding.json")
 	l.check(nodes[3].Process.Kill())
 	send("second.json")
 	stamped := time.Now()

@@ -8,7 +8,7 @@ State: fixed.
 
 **Cause.** A receipt raises a doubt when room is short, and also when its coordinator is catching up. The sender's section then asks one member of the destination, drawn by lot.
 If that one was down, the send was refused as `MAILBOX_FULL`, and after enough such refusals the client takes no more mail for that recipient.
-The test below shows that path. That it was the path of the failed run is not shown: the nodes' logs were not kept, and that machine's disk may have been nearly full, in which case the answer was true.
+The test below shows that path. The test failed again with this fix, and can really fill its mailbox: see [failures by chance](../failures-by-chance.md).
 
 **Fix.** Silence is refused as `OVERLOADED`, which a client retries while it goes on taking mail.
 

@@ -1,0 +1,38 @@
+# Tests that failed by chance
+
+Three tests failed in one run of `make test`, after passing in many.
+
+## `TestLive/devices_come_and_go`
+
+It said "the recipient's mailbox is full: too few members of the section answer alike: connection refused".
+
+**Cause.** The test killed two members of seven less than a second after restarting two others. A restarted member counts as down until it has caught up.
+That takes 1 to 2 s, and up to 8 s after its first three restarts under a key (two long graces in `repair/fence.go`), which the tests before this one had used up.
+So the section had no quorum for most of each round. The sender went on at 200 messages a second, the two devices had under a second in each round to acknowledge them, and the mailbox of 1 MiB takes 4,160.
+With logging, the members listed 771 KiB each after two such rounds, and in the next their answers to inquiries fell from 65,095 bytes to 0. So the mailbox does fill. That run still passed, since room came back 2 s later, and the failed run kept no logs.
+
+The same mistake could also stop the test for good, if the member had not yet copied the two that were killed next. That happened in 2 of 6 runs that followed each other on a network.
+
+| Wrong guess | What showed it |
+|---|---|
+| An unanswered inquiry ([MF1](bugs/MF1.md)) | The test failed again after the fix. |
+| The errors of several members are merged wrongly | The first part is the context's cause, from the sending goroutine. The rest is from a listing that this cancelled. |
+| Members disagree about the list of devices until the next repair | In about 100 rounds no disagreement lasted for two listings. |
+
+**Change.** The test waits for all members before it kills the next two. It takes the quorum on purpose in two rounds, with a third member that comes back at once. Its sender waits while a window of messages is pending.
+
+## `TestLive/two_survivors`
+
+The failure above had left two members dead, and this test waited for one of them. Each test that kills nodes now starts with a whole network.
+
+## `TestAddress/IdleConnectionsGoTogether`
+
+Under `testing/synctest` it changed the machine's address in the instant in which the pool's timer fired. Fake time does not order the events of one instant.
+It failed in 3 of 2,000 runs under the race detector, and in none of 5,000 with `synctest.Wait`.
+
+## Found by reading
+
+| Test | Race | Change |
+|---|---|---|
+| `TestFiles/killed_commands` | One listing could take as long as the whole file, which the test needs to be unfinished. | The sender is stopped during each listing. |
+| `TestAReceiptOutlastsEveryKeyAndAnchor` | An example ran between a receipt and its stamping, within a key's 30 s. | It runs after the stamping. |
