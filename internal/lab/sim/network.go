@@ -11,6 +11,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/lab/cost"
+	"github.com/lanternet/lanternet/internal/lab/workload"
 	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -81,6 +82,7 @@ type conn struct {
 	queued  int           // bytes sent that the peer has left unread
 	used    time.Duration // when a frame last went either way
 	kept    bool          // the peer is no stranger
+	waiting int           // frames in its own host's tunnel
 	// Of what comes in: the bytes that were read for one turn, and the frames that must wait for a later one.
 	turn, share int
 	stall       *stall
@@ -133,13 +135,34 @@ func (n *Node) send(send core.Send) {
 	if h.dice.chance(w.weather.Loss) {
 		return
 	}
+	if !n.tunnelled() {
+		n.transmit(n.process, c, data, 0)
+		return
+	}
+	p, packets := n.process, int64(1)
+	if c.waiting++; c.waiting > 1 {
+		packets = 0 // it shares a segment with one that has yet to leave
+	}
+	n.payForPackets(packets, func() {
+		if c.waiting--; n.process == p {
+			n.transmit(p, c, data, packets)
+		}
+	})
+}
+
+// transmit puts a frame on the line. Its receiver pays for so many packets.
+func (n *Node) transmit(p *process, c *conn, data []byte, packets int64) {
+	w, h := n.w, n.host
 	at := max(n.leaves(len(data))+h.transit(n.place, c.peer.place), c.clear)
 	c.clear = at
 	if h.dice.chance(w.weather.Reordering) {
 		at += h.dice.between(0, w.weather.Delay)
 	}
-	p := n.process
 	arrive := func() { c.peer.arrive(n, p, c, data) }
+	if n.tunnelled() {
+		deliver := arrive
+		arrive = func() { c.peer.payForPackets(packets, deliver) }
+	}
 	if w.saboteur != nil && !w.saboteur.intercept(n, c.peer, data, arrive) {
 		return
 	}
@@ -214,9 +237,11 @@ func (n *Node) connect(contact chain.Contact) *conn {
 	c := &conn{peer: to, process: to.process, clear: h.now + took + took/handshake, used: h.now}
 	back := &conn{peer: n, process: p, clear: c.clear, used: c.clear}
 	h.reach(to.host, func() {
+		to.payForPackets(workload.ConnectionPackets, nil)
 		c.process.accept(back)
 		to.trim(c.process)
 	})
+	n.payForPackets(workload.ConnectionPackets, nil)
 	p.conns[contact.Key] = c
 	p.owed[cost.Handshake]++
 	n.trim(p)

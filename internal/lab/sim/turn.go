@@ -8,6 +8,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/lab/cost"
+	"github.com/lanternet/lanternet/internal/lab/workload"
 	"github.com/lanternet/lanternet/internal/load"
 )
 
@@ -86,8 +87,12 @@ func (n *Node) takeTurn(inputs []core.Input) (finish func()) {
 	p := n.process
 	effects, sprung := n.compute(inputs)
 	n.countEffects(n.host.work, &effects)
+	packets := n.host.work[cost.Call] + n.host.work[cost.Reply] + n.host.work[cost.Dial]*workload.ConnectionPackets
 	p.unpaid = append(p.unpaid, effects)
-	return func() { n.finishTurn(p, sprung) }
+	return func() {
+		n.payForPackets(packets, nil) // those of its clients
+		n.finishTurn(p, sprung)
+	}
 }
 
 func (n *Node) countInputs(work *cost.Work) {

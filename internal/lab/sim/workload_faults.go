@@ -81,6 +81,7 @@ func (r *runner) strain() {
 	}
 	for machine, h := range r.w.hosts {
 		h.setCores(r.rig.Cores)
+		h.speed *= r.Plan.Hardware.Speed(machine, len(r.w.hosts))
 		if r.Director.Strain(machine).Starved {
 			h.speed *= starvedShare
 		}

@@ -3,11 +3,10 @@ package workload
 import (
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
-
-	"github.com/lanternet/lanternet/internal/lab/cost"
 )
 
 // Hardware is what separate machines have and loopback lacks. The zero Hardware adds nothing.
@@ -22,6 +21,8 @@ type Hardware struct {
 	Loss float64 `json:"loss,omitempty"`
 	// Sync is the mean of an exponential delay, which is added to each sync.
 	Sync Milliseconds `json:"sync_ms,omitempty"`
+	// Spread is the standard deviation of the logarithm of the machines' speeds. Only the simulator has it.
+	Spread float64 `json:"spread,omitempty"`
 	// Strangers, if set, is how many connections a node keeps to distant nodes.
 	// With few, a small network makes handshakes as often as a large one.
 	Strangers int `json:"strangers,omitempty"`
@@ -43,7 +44,7 @@ func (m Microseconds) Duration() time.Duration { return time.Duration(m * 1e3) }
 var profiles = map[string]Hardware{
 	// The second core of such a machine went to its tunnels and its hypervisor.
 	"vm2": {Cores: 1, Packet: 20, Jitter: 2, Loss: 0.004, Sync: 1},
-	"vm1": {Cores: 1, Packet: 350, Jitter: 2, Loss: 0.004, Sync: 1},
+	"vm1": {Cores: 1, Packet: 350, Jitter: 2, Loss: 0.004, Sync: 1, Spread: 0.27},
 }
 
 // Profile returns the hardware of a kind of real machine.
@@ -74,6 +75,11 @@ func (h *Hardware) Delay(random *rand.Rand, roundTrip time.Duration) time.Durati
 	return delay
 }
 
+// Speed returns that of one of some machines, against the median's. They take the normal quantiles, fastest first.
+func (h *Hardware) Speed(machine, machines int) float64 {
+	return math.Exp(h.Spread * math.Sqrt2 * math.Erfinv(1-float64(2*machine+1)/float64(machines)))
+}
+
 // SyncDelay draws how much longer a sync takes.
 func (h *Hardware) SyncDelay(random *rand.Rand) time.Duration { return exponential(random, h.Sync) }
 
@@ -83,15 +89,6 @@ func exponential(random *rand.Rand, mean Milliseconds) time.Duration {
 		return 0
 	}
 	return (mean * Milliseconds(random.ExpFloat64())).Duration()
-}
-
-// PacketPrices are what packets add to the prices of a node's work.
-func (h *Hardware) PacketPrices() cost.Prices {
-	one := float64(h.Packet.Duration())
-	return cost.Prices{
-		cost.FrameSent: one, cost.FrameReceived: one, cost.Call: one, cost.Reply: one,
-		cost.Handshake: ConnectionPackets * one, cost.Dial: ConnectionPackets * one,
-	}
 }
 
 // SetHardware replaces the workload's hardware, if that suits it.
@@ -105,6 +102,7 @@ func (w *Workload) SetHardware(h Hardware) error {
 func (w *Workload) checkHardware(p *problems) {
 	h := &w.Hardware
 	p.require(min(h.Cores, h.Strangers) >= 0 && h.Packet >= 0 && min(h.Jitter, h.Sync) >= 0, "hardware: a figure is negative")
+	p.require(h.Spread >= 0 && h.Spread <= 1, "hardware: spread must be from 0 to 1")
 	p.require(h.Loss >= 0 && h.Loss <= mostLoss, "hardware: loss must be from 0 to %v", mostLoss)
 	p.require(h.Cores == 0 || w.Machines > 0, "hardware: cores need a number of machines, which `lanternet-lab scale` sets")
 }

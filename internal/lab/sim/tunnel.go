@@ -1,0 +1,21 @@
+package sim
+
+import "time"
+
+// tunnelled reports whether packets have a price.
+func (n *Node) tunnelled() bool { return n.w.packetPrice > 0 }
+
+// payForPackets has the node's host carry some packets, and then runs a function, which may be nil.
+//
+// One thread carries the packets of all the nodes, as on a virtual machine. It gets no more of a busy core than any
+// node does, so frames queue before they reach a socket, where no node can see how long they have waited.
+func (n *Node) payForPackets(count int64, then func()) {
+	h, price := n.host, time.Duration(count)*n.w.packetPrice
+	j := job{left: price, effects: then}
+	n.used.CPU, n.used.PacketCPU, h.computed = n.used.CPU+price, n.used.PacketCPU+price, h.computed+price
+	if !n.tunnelled() || h.speed == 0 {
+		j.finish()
+		return
+	}
+	h.submit(&h.tunnel, j)
+}
