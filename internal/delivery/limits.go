@@ -22,9 +22,6 @@ const (
 	// UsefulCall is given back for a call that brings new mail, or lets mail go. How much
 	// of that a section takes is for the entrance to say, and a busy host may fill it.
 	UsefulCall = 2 * quota.Call
-	// BudgetTrips round trips to most of the section are what a prompt receipt may take: one for each of two rounds,
-	// and one for the client. A message waits for a batch only for as long as its receipt would still be prompt.
-	BudgetTrips = 3
 )
 
 // ErrCrowded refuses a call for which the node has no memory left.

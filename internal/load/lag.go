@@ -1,4 +1,5 @@
-// Package load owns the one signal of load, the timeouts that follow from it, and the leave to retry (budget.go).
+// Package load owns the signals of load, the timeouts that follow from the lag, how long batches wait (utilization.go),
+// and the leave to retry (budget.go).
 //
 // Slow and broken cannot be told apart, so nothing here tries. The lag is how long work
 // waits for a CPU: this node's own, or that of the median voter in its rounds, which a third
@@ -51,13 +52,14 @@ const (
 
 // Gauge follows one node and its section. The zero Gauge reads zero.
 type Gauge struct {
-	own, section  reading
-	mean, highest reading       // of all the waits, single ones included; and the highest lag or mean of late
-	last          time.Duration // the wait of the turn before
-	rounds        [2]reading    // the median waits in the node's last rounds
-	disk          reading       // the slowest sync of late, beyond QuickSync
-	attested      time.Time     // the start of the last period for which the section has said that it is busy
-	resumed       time.Time     // from when the last lone wait counts as a pause, unless its work has had to wait since
+	own, section    reading
+	mean, highest   reading       // of all the waits, single ones included; and the highest lag or mean of late
+	last            time.Duration // the wait of the turn before
+	rounds          [2]reading    // the median waits in the node's last rounds
+	disk            reading       // the slowest sync of late, beyond QuickSync
+	machine, voters usage         // of its own machine, and of the median voter in its last round
+	attested        time.Time     // the start of the last period for which the section has said that it is busy
+	resumed         time.Time     // from when the last lone wait counts as a pause, unless its work has had to wait since
 }
 
 // reading is a lag that fades when nothing renews it.

@@ -16,12 +16,8 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-const (
-	// Beyond ampleBudget the members are spread so wide that this would set the slowest waits. One round then counts only what it takes.
-	ampleBudget = 500 * time.Millisecond
-	// longRun messages of one stream are worth a round by themselves, and the stream's rate falls with every wait.
-	longRun = 32
-)
+// longRun messages of one stream are worth a round by themselves, and the stream's rate falls with every wait.
+const longRun = 32
 
 // errandState is this node's part in getting an outbox its receipt. Only become changes it.
 type errandState uint8
@@ -223,8 +219,7 @@ func (o *Outbox) retire(e *errand) bool {
 // budget sets until when a send's receipt would be prompt, and returns the half of its slack that the outbox may use.
 func (o *Outbox) budget(e *errand, s *send) time.Duration {
 	toQuorum, toMost := o.Leaders.Reach()
-	budget := min(delivery.BudgetTrips*toMost, max(ampleBudget, (delivery.BudgetTrips-1)*toMost+toQuorum))
-	e.prompt = s.since.Add(budget - o.Leaders.Trip(s.via))
+	e.prompt = s.since.Add(o.Env.Gauge.Target(o.Env.Now, toQuorum, toMost) - o.Leaders.Trip(s.via))
 	if e.held >= longRun {
 		e.prompt = s.since
 	}

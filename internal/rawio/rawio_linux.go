@@ -55,6 +55,15 @@ func ReadCached(fd uintptr, p []byte, offset int64) bool {
 	return errno == 0 && int(n) == len(p)
 }
 
+// readStart reads from the start of a file, and returns how much it got. A failure gets nothing.
+func readStart(fd uintptr, p []byte) int {
+	n, _, errno := syscall.RawSyscall6(unix.SYS_PREAD64, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(n)
+}
+
 // askForStamps may fail, and then reads bring no timestamp.
 func askForStamps(fd uintptr) {
 	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)

@@ -135,7 +135,9 @@ func (r *Rounds) vote(coordinator quorum.PublicKey, m *peer.Propose, digest quor
 	if i := slices.IndexFunc(mine.votes, func(c cast) bool { return c.digest == digest && c.vote.Round == m.Round }); i >= 0 {
 		return mine.votes[i].vote
 	}
-	vote := &peer.Vote{Round: m.Round, Signature: r.env.Sign(digest), Waited: r.env.Cause.Waited}
+	vote := &peer.Vote{
+		Round: m.Round, Signature: r.env.Sign(digest), Waited: r.env.Cause.Waited, Busy: r.env.Gauge.Utilization(),
+	}
 	mine.votes = append(mine.votes[max(0, len(mine.votes)+1-maxVotes):], cast{digest, vote})
 	cosigner, ok := r.env.Net.Cosigner()
 	if !ok {

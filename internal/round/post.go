@@ -17,6 +17,8 @@ const (
 	together = 15 * time.Millisecond
 	// A proposal is held only if the one before was this recent, or it would wait alone.
 	lively = time.Second
+	// When CPU is scarce, a member that does not vote gets the rounds of so many more round trips in one frame.
+	bystanderTrips = 8
 	// Larger ones may need the time to get down the wire.
 	maxHeldProposal = 16 << 10
 )
@@ -56,7 +58,8 @@ func (r *Rounds) hold(postings []posting, hurry bool) {
 		case m.Voters.Has(seat):
 			due = now.Add(r.panel.slack(now, round.section.Roster[seat]) - room)
 		default: // only its readers are waiting
-			due = now.Add(r.panel.farthest + load.Stretch(r.env.SteadyLag()))
+			thrift := r.env.Gauge.Thrift(now, min(bystanderTrips*r.panel.farthest, lively))
+			due = now.Add(r.panel.farthest + thrift + load.Stretch(r.env.SteadyLag()))
 		}
 		if p.due[seat].IsZero() || due.Before(p.due[seat]) {
 			p.due[seat] = due

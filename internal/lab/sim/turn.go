@@ -135,6 +135,9 @@ func (n *Node) compute(inputs []core.Input) (effects core.Effects, sprung *trap)
 		machine.Step(now, core.Synced{Took: p.slowSync})
 		p.slowSync = 0
 	}
+	if busy, due := n.utilization(); due {
+		machine.Step(now, core.Utilized{Busy: busy})
+	}
 	for _, in := range inputs {
 		machine.Step(now, in)
 	}
@@ -251,6 +254,7 @@ func (n *Node) startSync() {
 	h.figures.Syncs++
 	took := n.drag + h.dice.between(n.w.setup.Sync/2, n.w.setup.Sync*3/2) + n.w.setup.hardware.SyncDelay(h.dice.Rand)
 	h.syncs[cost.SyncStep(took)]++
+	p.utilized.disk += took
 	synced := func() {
 		if n.process == p {
 			if took > load.QuickSync {

@@ -1,0 +1,69 @@
+package load
+
+import (
+	"slices"
+	"time"
+)
+
+// The lag rises only when a machine is nearly full, and by then a handover or a burst tips it over. Utilization shows
+// long before that whether CPU is scarce. It sets only how long batches wait, and no timeout goes by it.
+
+// Utilization is the percentage of the time for which a machine's CPUs, or a node's disk, have been busy.
+type Utilization uint8
+
+// Full is the highest Utilization.
+const Full Utilization = 100
+
+const (
+	// Up to ample there is CPU to spare. From scarce on, a machine of half the speed has little left for a handover.
+	ample, scarce Utilization = 20, 35
+	// A reading says nothing after staleAfter.
+	staleAfter = 30 * time.Second
+
+	// With CPU to spare a receipt may take promptTrips round trips to most of the section: one for each of two rounds,
+	// and one for the client. Beyond promptWait the members are spread so wide that one round counts only what it takes.
+	promptTrips, promptWait = 3, 500 * time.Millisecond
+	// When CPU is scarce it may take thriftyTrips, up to thriftyWait, which keeps nearly all receipts within a second.
+	thriftyTrips, thriftyWait = 6, 800 * time.Millisecond
+)
+
+// Share returns the Utilization of something that was busy for part of a period.
+func Share(busy, period time.Duration) Utilization {
+	return Utilization(time.Duration(Full) * min(max(busy, 0), period) / max(period, 1))
+}
+
+// usage is a Utilization and its time.
+type usage struct {
+	Utilization
+	at time.Time
+}
+
+// Utilized notes that of the node's own machine.
+func (g *Gauge) Utilized(now time.Time, u Utilization) { g.machine = usage{min(u, Full), now} }
+
+// Utilization returns that of the node's own machine.
+func (g *Gauge) Utilization() Utilization { return g.machine.Utilization }
+
+// VotersUtilized notes what a quorum has said of its machines. It sorts them.
+func (g *Gauge) VotersUtilized(now time.Time, all []Utilization) {
+	slices.Sort(all)
+	g.voters = usage{all[len(all)/2], now}
+}
+
+// Thrift returns the part of a wait that is worth spending to save CPU: none while the median voter has ample, and all
+// once it is scarce. A node that has coordinated nothing lately goes by its own machine.
+func (g *Gauge) Thrift(now time.Time, wait time.Duration) time.Duration {
+	for _, u := range [...]usage{g.voters, g.machine} {
+		if now.Sub(u.at) < staleAfter {
+			return wait * time.Duration(min(max(u.Utilization, ample), scarce)-ample) / time.Duration(scarce-ample)
+		}
+	}
+	return 0
+}
+
+// Target returns how long a receipt may take, given the round trips to a quorum and to most members. A message waits
+// for a batch only for as long as its receipt would still meet that.
+func (g *Gauge) Target(now time.Time, toQuorum, toMost time.Duration) time.Duration {
+	prompt := min(promptTrips*toMost, max(promptWait, (promptTrips-1)*toMost+toQuorum))
+	return prompt + g.Thrift(now, max(min(thriftyTrips*toMost, thriftyWait)-prompt, 0))
+}
