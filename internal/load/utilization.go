@@ -61,6 +61,9 @@ func (g *Gauge) Thrift(now time.Time, wait time.Duration) time.Duration {
 	return 0
 }
 
+// Scarce reports whether saving CPU is worth a further round trip.
+func (g *Gauge) Scarce(now time.Time) bool { return g.Thrift(now, time.Second) >= time.Second/2 }
+
 // Target returns how long a receipt may take, given the round trips to a quorum and to most members. A message waits
 // for a batch only for as long as its receipt would still meet that.
 func (g *Gauge) Target(now time.Time, toQuorum, toMost time.Duration) time.Duration {
