@@ -28,7 +28,7 @@ type stampCounter struct {
 	waits   []time.Duration
 }
 
-func (c *stampCounter) Receive(_ quorum.PublicKey, frame []byte, arrived time.Time) bool {
+func (c *stampCounter) Receive(_ quorum.PublicKey, frame []byte, arrived time.Time, _ time.Duration) bool {
 	messages, _ := peer.Decode(frame) // a bad frame shows as stamps that lack
 	c.mu.Lock()
 	defer c.mu.Unlock()

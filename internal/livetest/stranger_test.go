@@ -20,9 +20,9 @@ import (
 // deaf is a peer that ignores all that it is sent.
 type deaf struct{}
 
-func (deaf) Receive(quorum.PublicKey, []byte, time.Time) bool { return false }
-func (deaf) Lost(quorum.PublicKey)                            {}
-func (deaf) Reached(chain.Contact)                            {}
+func (deaf) Receive(quorum.PublicKey, []byte, time.Time, time.Duration) bool { return false }
+func (deaf) Lost(quorum.PublicKey)                                           {}
+func (deaf) Reached(chain.Contact)                                           {}
 
 // A stranger, with no seat and no secret, sends each member of a section one frame. It holds
 // a link that leads nowhere, and then the link to a far section's new key, each with an unsigned certificate.

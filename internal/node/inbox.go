@@ -38,8 +38,8 @@ func newInbox() *inbox {
 func (b *inbox) Lost(peer quorum.PublicKey)    { b.put(core.Lost{Peer: peer}) }
 func (b *inbox) Reached(contact chain.Contact) { b.put(core.Reached{Contact: contact}) }
 
-func (b *inbox) Receive(from quorum.PublicKey, frame []byte, arrived time.Time) (held bool) {
-	in := core.Frame{From: from, Data: frame}
+func (b *inbox) Receive(from quorum.PublicKey, frame []byte, arrived time.Time, queued time.Duration) (held bool) {
+	in := core.Frame{From: from, Data: frame, Queued: queued}
 	if peers := b.peers.Load(); peers != nil {
 		in.Host = peers.HostOf(from)
 	}

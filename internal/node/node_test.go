@@ -141,7 +141,7 @@ func startRig(t *testing.T) *rig {
 	return r
 }
 
-func (r *rig) say(text string) { r.in.Receive(quorum.PublicKey{9}, []byte(text), time.Now()) }
+func (r *rig) say(text string) { r.in.Receive(quorum.PublicKey{9}, []byte(text), time.Now(), 0) }
 
 func (r *rig) expect(t *testing.T, want ...string) {
 	t.Helper()
@@ -219,11 +219,11 @@ func TestFloodGetsOnlyItsShareOfATurn(t *testing.T) {
 		defer b.close()
 		go func() {
 			for range 100_000 {
-				b.Receive(quorum.PublicKey{1}, nil, time.Now())
+				b.Receive(quorum.PublicKey{1}, nil, time.Now(), 0)
 			}
 		}()
 		synctest.Wait()
-		b.Receive(quorum.PublicKey{2}, nil, time.Now())
+		b.Receive(quorum.PublicKey{2}, nil, time.Now(), 0)
 		if n := len(b.take(nil)); n != core.PeerShare/core.FrameCost+1 {
 			t.Errorf("the turn has %d frames", n)
 		}
@@ -296,7 +296,7 @@ func TestAPeersFrameWaitsFromItsArrivalUntilTheTurn(t *testing.T) {
 		b := newInbox()
 		for range 2 {
 			b.put(core.Frame{})
-			b.Receive(quorum.PublicKey{1}, nil, time.Now().Add(-time.Second))
+			b.Receive(quorum.PublicKey{1}, nil, time.Now().Add(-time.Second), 0)
 			time.Sleep(time.Minute)
 			inputs := b.take(nil)
 			if own, peers := inputs[0].(core.Frame).Waited, inputs[1].(core.Frame).Waited; own != 0 || peers != time.Minute+time.Second {

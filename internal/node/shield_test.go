@@ -85,9 +85,9 @@ func TestAFrameThatCausesAPanicNeitherEndsTheNodeNorLeavesATrace(t *testing.T) {
 			if a, b := next(t, r.out), next(t, r.out); min(a, b) != "heard before" || max(a, b) != "kept before" {
 				t.Fatalf("got %q and %q", a, b)
 			}
-			r.in.Receive(quorum.PublicKey{6}, []byte("poison"), time.Now())
+			r.in.Receive(quorum.PublicKey{6}, []byte("poison"), time.Now(), 0)
 			next(t, made)
-			r.in.Receive(quorum.PublicKey{6}, []byte("more"), time.Now())
+			r.in.Receive(quorum.PublicKey{6}, []byte("more"), time.Now(), 0)
 		}
 		r.say("list")
 		r.expect(t, "[before]")

@@ -39,7 +39,7 @@ type party struct {
 	gone     <-chan struct{}
 }
 
-func (p *party) Receive(from quorum.PublicKey, frame []byte, arrived time.Time) (held bool) {
+func (p *party) Receive(from quorum.PublicKey, frame []byte, arrived time.Time, _ time.Duration) (held bool) {
 	select {
 	case p.frames <- received{from, frame, arrived}:
 	case <-p.gone:

@@ -62,11 +62,11 @@ func (w *wires) note(what string) {
 	w.events = append(w.events, fmt.Sprint(what, "@", time.Since(w.start)))
 }
 
-func (w *wires) Send(_ chain.Contact, frames [][]byte)            { w.note(string(frames[0])) }
-func (w *wires) Probe(chain.Contact)                              { w.note("probe") }
-func (w *wires) Receive(quorum.PublicKey, []byte, time.Time) bool { return false }
-func (w *wires) Lost(quorum.PublicKey)                            { w.note("lost") }
-func (w *wires) Reached(chain.Contact)                            {}
+func (w *wires) Send(_ chain.Contact, frames [][]byte)                           { w.note(string(frames[0])) }
+func (w *wires) Probe(chain.Contact)                                             { w.note("probe") }
+func (w *wires) Receive(quorum.PublicKey, []byte, time.Time, time.Duration) bool { return false }
+func (w *wires) Lost(quorum.PublicKey)                                           { w.note("lost") }
+func (w *wires) Reached(chain.Contact)                                           {}
 
 func TestDelaysAndPartitions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -76,7 +76,7 @@ func TestDelaysAndPartitions(t *testing.T) {
 		n.out, n.in, n.setAlarm = w, w, func(after time.Duration) { timer.Reset(after) }
 		send := func(to chain.Contact, text string) { n.Send(to, [][]byte{[]byte(text)}) }
 
-		n.Receive(near.Key, nil, time.Now())
+		n.Receive(near.Key, nil, time.Now(), 0)
 		send(far, "dialled")
 		send(near, "answer")
 		time.Sleep(time.Second)

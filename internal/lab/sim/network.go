@@ -136,22 +136,22 @@ func (n *Node) send(send core.Send) {
 		return
 	}
 	if !n.tunnelled() {
-		n.transmit(n.process, c, data, 0)
+		n.transmit(n.process, c, data, 0, 0)
 		return
 	}
-	p, packets := n.process, int64(1)
+	p, packets, sent := n.process, int64(1), h.now
 	if c.waiting++; c.waiting > 1 {
 		packets = 0 // it shares a segment with one that has yet to leave
 	}
 	n.payForPackets(packets, func() {
 		if c.waiting--; n.process == p {
-			n.transmit(p, c, data, packets)
+			n.transmit(p, c, data, packets, h.now-sent)
 		}
 	})
 }
 
-// transmit puts a frame on the line. Its receiver pays for so many packets.
-func (n *Node) transmit(p *process, c *conn, data []byte, packets int64) {
+// transmit puts a frame on the line, after it has queued for some time. Its receiver pays for so many packets.
+func (n *Node) transmit(p *process, c *conn, data []byte, packets int64, queued time.Duration) {
 	w, h := n.w, n.host
 	at := max(n.leaves(len(data))+h.transit(n.place, c.peer.place), c.clear)
 	c.clear = at
@@ -161,7 +161,7 @@ func (n *Node) transmit(p *process, c *conn, data []byte, packets int64) {
 	arrive := func() { c.peer.arrive(n, p, c, data) }
 	if n.tunnelled() {
 		deliver := arrive
-		arrive = func() { c.peer.payForPackets(packets, deliver) }
+		arrive = func() { c.peer.throughTunnel(packets, queued, deliver) }
 	}
 	if w.saboteur != nil && !w.saboteur.intercept(n, c.peer, data, arrive) {
 		return

@@ -66,7 +66,7 @@ func (n *Node) read(from *Node, in *conn, data []byte) {
 	if in.host.Local() {
 		in.host = quota.HostOf(netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(from.index >> 16), byte(from.index >> 8), byte(from.index)}), 1).String())
 	}
-	n.input(core.Frame{From: from.Contact.Key, Host: in.host, Data: data})
+	n.input(core.Frame{From: from.Contact.Key, Host: in.host, Data: data, Queued: n.host.queued})
 }
 
 // stopReading takes nothing from a peer for a while. The turn after that takes up what has waited.

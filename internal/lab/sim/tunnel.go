@@ -19,3 +19,14 @@ func (n *Node) payForPackets(count int64, then func()) {
 	}
 	h.submit(&h.tunnel, j)
 }
+
+// throughTunnel delivers a frame that has reached the node's host, after it queued for some time on its sender's.
+func (n *Node) throughTunnel(packets int64, queued time.Duration, deliver func()) {
+	h := n.host
+	sent := h.now - queued
+	n.payForPackets(packets, func() {
+		h.queued = h.now - sent
+		deliver()
+		h.queued = 0
+	})
+}
