@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"bytes"
+	"crypto/sha256"
 
 	edwards "github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
@@ -51,7 +52,12 @@ func (c curve) mask(secret *Secret, other PublicKey, b *scalar.Scalar) *scalar.S
 	}
 	session, common := useOf(secret, b).session, c.pair(secret, other)
 	low, high := secret.pads.with(other)
-	mask := hashToScalar("lanternet/1/musig2/signers-mask/session", common[:], low[:], high[:], session[:])
+	const tag = "lanternet/1/musig2/signers-mask/session"
+	text := append(append(make([]byte, 0, len(tag)+4*len(common)), tag...), common[:]...)
+	bits := sha256.Sum256(append(append(append(text, low[:]...), high[:]...), session[:]...))
+	// The group's order exceeds 2^252 by less than 2^125, so 252 bits are as good as a uniform scalar.
+	bits[31] &= 0x0f
+	mask, _ := scalar.NewFromBits(bits[:]) // the length is right
 	if !adds(secret.Public(), other) {
 		mask.Neg(mask)
 	}
