@@ -11,8 +11,11 @@ import (
 // and those of the far ends' attestations. Most of the work of a check is shared by all in a
 // batch. It only saves later checks the trouble: if a signature is wrong, they find out which.
 func (r *Rounds) Vet(from quorum.PublicKey, frame []peer.Message) {
-	if len(frame) < 2 || !r.atlas.Own().Roster.Has(from) {
-		return // a proposal by itself is vetted when its turn comes
+	if len(frame) == 0 || !r.atlas.Own().Roster.Has(from) {
+		return
+	}
+	if _, proposal := frame[0].(*peer.Propose); proposal && len(frame) == 1 {
+		return // it is vetted when its turn comes
 	}
 	var v vetting
 	for _, m := range frame {
@@ -21,6 +24,9 @@ func (r *Rounds) Vet(from quorum.PublicKey, frame []peer.Message) {
 			r.noteItems(&v, m.Items)
 		case *peer.Release:
 			r.noteEvidence(&v, &m.Update, m.Hint)
+			if len(m.Messages) == 0 && r.releases(&m.Update) {
+				v.updates = append(v.updates, &m.Update)
+			}
 		}
 	}
 	r.vet(&v)
@@ -37,6 +43,15 @@ func (r *Rounds) noteItems(v *vetting, items []peer.Item) {
 		v.updates = append(v.updates, &items[i].Update)
 		r.noteEvidence(v, &items[i].Update, items[i].Hint)
 	}
+}
+
+// releases reports whether an update's receipt or acknowledgement is news.
+func (r *Rounds) releases(u *stream.Update) bool {
+	released := r.ledger.Get(u.Box, u.Stream).Released.Number
+	if u.Box == mail.Inbox {
+		return u.Ack != nil && u.Ack.Position.Number > released
+	}
+	return u.FromFarEnd() && u.Attestation.Position.Number > released
 }
 
 func (r *Rounds) noteEvidence(v *vetting, u *stream.Update, hint quorum.Hint) {
