@@ -18,7 +18,7 @@ const (
 	// Up to ample there is CPU to spare. From scarce on, a machine of half the speed has little left for a handover.
 	ample, scarce Utilization = 20, 35
 	// From crowded on, packets may be queueing for this machine's CPUs.
-	crowded Utilization = 65
+	crowded Utilization = 85
 	// A reading says nothing after staleAfter.
 	staleAfter = 30 * time.Second
 
@@ -48,7 +48,7 @@ func (g *Gauge) Utilization() Utilization { return g.machine.Utilization }
 
 // Credible returns how much of a frame's delay on its way counts as a wait for the CPU. On a full machine packets queue
 // before they reach a socket, where no clock of the node's can time them. But a peer can feign such a delay, and so
-// lengthen every timeout. So it counts only if the machine has little CPU to spare.
+// lengthen every timeout. So it counts only if the machine has no CPU to spare.
 func (g *Gauge) Credible(queued time.Duration) time.Duration {
 	if g.machine.Utilization < crowded {
 		return 0

@@ -12,11 +12,16 @@ import (
 // tick is the unit of /proc/stat.
 const tick = 10 * time.Millisecond
 
+// normalPriority is what the system call gives for a niceness of zero.
+const normalPriority = 20
+
 // CPUs reads the kernel's accounts of the CPUs on which this process may run.
 type CPUs struct {
 	file    *os.File
 	fd      uintptr
+	text    [8 << 10]byte
 	allowed unix.CPUSet
+	niced   bool // this process has a low priority itself
 }
 
 // OpenCPUs opens the accounts.
@@ -26,6 +31,11 @@ func OpenCPUs() (*CPUs, error) {
 	if err != nil {
 		return nil, err
 	}
+	priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0)
+	if err != nil {
+		return nil, err
+	}
+	c.niced = priority < normalPriority
 	if c.file, err = os.Open("/proc/stat"); err != nil {
 		return nil, err
 	}
@@ -35,15 +45,14 @@ func OpenCPUs() (*CPUs, error) {
 
 // Times returns for how long those CPUs have been busy, and how long they have run in all. It counts the first hundred or so.
 func (c *CPUs) Times() (busy, all time.Duration) {
-	var text [8 << 10]byte
-	return sumTimes(text[:readStart(c.fd, text[:])], &c.allowed)
+	return c.sum(c.text[:readStart(c.fd, c.text[:])])
 }
 
 // Close releases the accounts.
 func (c *CPUs) Close() error { return c.file.Close() }
 
-// sumTimes counts what a hypervisor has withheld as busy. Work of low priority gives way to a node, and counts as idle.
-func sumTimes(stat []byte, allowed *unix.CPUSet) (busy, all time.Duration) {
+// sum counts what a hypervisor has withheld as busy. Work of low priority counts as idle if it gives way to this process.
+func (c *CPUs) sum(stat []byte) (busy, all time.Duration) {
 	const nice, idle, iowait, steal = 2, 4, 5, 8
 	for line := range bytes.Lines(stat) {
 		line, ok := bytes.CutPrefix(line, []byte("cpu"))
@@ -56,13 +65,13 @@ func sumTimes(stat []byte, allowed *unix.CPUSet) (busy, all time.Duration) {
 				break
 			}
 			n, _ := strconv.ParseInt(string(field), 10, 64)
-			if column == 0 && !allowed.IsSet(int(n)) || column > steal {
+			if column == 0 && !c.allowed.IsSet(int(n)) || column > steal {
 				break
 			}
 			if column > 0 {
 				all += time.Duration(n) * tick
 			}
-			if column > 0 && column != nice && column != idle && column != iowait {
+			if column > 0 && (column != nice || c.niced) && column != idle && column != iowait {
 				busy += time.Duration(n) * tick
 			}
 			column++
