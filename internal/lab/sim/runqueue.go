@@ -8,6 +8,8 @@ import (
 const (
 	// timeSlice is how long a thread keeps its core while others wait, about as under Linux.
 	timeSlice = 3 * time.Millisecond
+	// A thread of high priority is owed favour times the others' share.
+	favour = 10
 	// mostOwed bounds the time that a thread takes with it into its sleep: a slice and a tick of the kernel's clock.
 	mostOwed = timeSlice + 4*time.Millisecond
 )
@@ -21,11 +23,12 @@ type thread struct {
 	owed     time.Duration // how far it was behind that mean when it fell asleep
 	enrolled bool          // it is running, or in the queue
 	running  bool
+	favoured bool   // it has a high priority
 	order    uint64 // breaks ties, first come first served
 	index    int    // in the queue
 }
 
-// runQueue shares a host's cores as Linux's scheduler, EEVDF, does among threads of equal weight and slice.
+// runQueue shares a host's cores as Linux's scheduler, EEVDF, does among threads of equal slice.
 // The thread with the least virtual run time is next. One that wakes starts at the mean of the others, less what
 // it was owed. So a thread that mostly sleeps runs soon, and a busy one waits until all others have had as much.
 type runQueue struct {
@@ -76,6 +79,9 @@ func (q *runQueue) next() *thread {
 
 // charge notes that a running thread has had its core for some time.
 func (q *runQueue) charge(t *thread, ran time.Duration) {
+	if t.favoured {
+		ran /= favour
+	}
 	t.virtual += ran
 	q.sum += ran
 }

@@ -7,8 +7,8 @@ func (n *Node) tunnelled() bool { return n.w.packetPrice > 0 }
 
 // payForPackets has the node's host carry some packets, and then runs a function, which may be nil.
 //
-// One thread carries the packets of all the nodes, as on a virtual machine. It gets no more of a busy core than any
-// node does, so frames queue before they reach a socket, where no node can see how long they have waited.
+// One thread carries the packets of all the nodes, as on a virtual machine. It has a high priority, but on a busy core
+// frames still queue before they reach a socket, where no node can see how long they have waited.
 func (n *Node) payForPackets(count int64, then func()) {
 	h, price := n.host, time.Duration(count)*n.w.packetPrice
 	j := job{left: price, effects: then}
