@@ -17,7 +17,7 @@ func TestEveryOpenConnectionKeepsItsHostAndCanBePaused(t *testing.T) {
 			first, err := dialFrom(t, a, secret, 1)
 			must(t, err)
 			eventually(t, "it is connected", func() bool { return a.Connected(secret.Public()) })
-			a.trimTo(0, false) // as when there are too many strangers
+			a.trimTo(0, false)                                             // as when there are too many strangers
 			_, err = io.ReadFull(first.tls, make([]byte, 2*headerBytes+4)) // a timestamp and the goodbye
 			must(t, err)
 			if outlivesAnother {
