@@ -181,38 +181,6 @@ func TestAReceiptAtTheDestinationIsItsLeadersToMake(t *testing.T) {
 	}
 }
 
-// Three windows in a second call for four coordinators.
-func TestAHotSectionSharesItsParcelsUntilItCools(t *testing.T) {
-	t.Parallel()
-	w := newNetwork(t, 1).warm()
-	helpers := func() (count int) {
-		var before []uint64
-		for _, n := range w.nodes[seats+1:] {
-			before = append(before, w.status(n).Counters.Rounds)
-		}
-		ids := w.burst(w.nodes[0], 40, 3)
-		if w.run(0); having[call.Delivered](w, ids) != len(ids) {
-			t.Fatalf("%d calls were served", having[call.Delivered](w, ids))
-		}
-		for i, n := range w.nodes[seats+1:] {
-			if w.status(n).Counters.Rounds > before[i] {
-				count++
-			}
-		}
-		return count
-	}
-	cold := helpers()
-	for nonce := range byte(3) {
-		s := w.writer(nonce)
-		w.call(w.nodes[0], call.Send{Messages: s.write(mail.Window, 1)})
-	}
-	w.run(time.Second)
-	hot := helpers()
-	if w.run(5 * time.Second); cold != 0 || hot != seats-1 || helpers() != 0 {
-		t.Errorf("the leader had %d helpers at first and %d while it was hot, or has kept them", cold, hot)
-	}
-}
-
 func TestTheLinksForAReceiptReachTheMembersWithItsRelease(t *testing.T) {
 	t.Parallel()
 	w, _ := renewedFarSection(t)

@@ -11,6 +11,7 @@ package inbox
 import (
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/delivery"
 	"github.com/lanternet/lanternet/internal/quota"
 	"github.com/lanternet/lanternet/internal/stream"
@@ -36,7 +37,7 @@ type Inbox struct {
 // New returns an Inbox that has no parcels.
 func New(member *delivery.Member) *Inbox {
 	in := &Inbox{
-		Member:  member,
+		Member: member, spread: spread{sources: map[address.Prefix]bool{}},
 		arrived: map[parcelName]*arrival{}, cache: quota.NewPool[quorum.PublicKey](arrivedBytes, arrivedBytes/2, 0),
 		recordings: map[stream.Slot]*recording{}, receipts: map[stream.Slot]issued{}, closed: map[mail.Stream]bool{},
 		gaps: map[mail.Stream]*gap{},
@@ -49,7 +50,8 @@ func New(member *delivery.Member) *Inbox {
 func (in *Inbox) Touched(before, after *stream.Entry) {
 	if after.Head.Number > before.Head.Number {
 		weight := int(after.Head.Number-before.Head.Number) + int((after.Bytes-before.Bytes)/delivery.WeightBytes)
-		in.spread.note(in.Env.Now, weight)
+		in.enlist()
+		in.spread.note(in.Atlas.Head(after.Stream.Owner(mail.Outbox)).Prefix, weight)
 	}
 }
 

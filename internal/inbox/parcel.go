@@ -65,12 +65,14 @@ type issued struct {
 
 // Parcel takes a parcel that has reached this section. It is the leader's to record. But a member
 // that is offered one asks for it too after a while, which the source ignores if it has its receipt by then.
+// One of a crew records an offer at once: it runs rounds anyway, and has the connection.
 func (in *Inbox) Parcel(packet *relay.Arrival, m *peer.Parcel) {
 	if m.Stream.Recipient != packet.To {
 		return
 	}
+	own := packet.Passed || len(m.Messages) == 0 && in.inCrew()
 	switch leader := in.Leaders.Leader(); {
-	case leader.Key != in.Env.Self.Key && !packet.Passed:
+	case leader.Key != in.Env.Self.Key && !own:
 		packet.PassTo(leader)
 		if len(m.Messages) > 0 || !in.Atlas.Seated() {
 			return
@@ -82,7 +84,7 @@ func (in *Inbox) Parcel(packet *relay.Arrival, m *peer.Parcel) {
 	case !in.Atlas.Seated():
 		in.Atlas.Await(func() { in.Parcel(packet, m) })
 	default:
-		if helper := in.helperFor(m); helper.Key != in.Env.Self.Key && !packet.Shared {
+		if helper := in.helperFor(packet, m); helper.Key != in.Env.Self.Key {
 			packet.ShareWith(helper)
 		} else if a := in.keep(packet, m); a != nil {
 			in.greet(a)
@@ -274,7 +276,9 @@ func (in *Inbox) recorded(slot stream.Slot, r *recording, receipt *mail.Attestat
 func (in *Inbox) sendReceipt(a *arrival, receipt *mail.Attestation) {
 	links := in.Atlas.LinksSince(mail.AddressOf(a.Stream.Sender), a.Knows, receipt.Key)
 	path := append(slices.Clip(a.path), peer.Hop{Prefix: receipt.Key.Prefix, Node: in.Env.Self.Key, Took: in.Env.Now.Sub(a.since)})
-	in.Env.Send(a.From, &peer.Receipt{Token: a.Token, Attestation: *receipt, Busy: in.Env.Busy(), Path: path, Links: links})
+	in.Env.Send(a.From, &peer.Receipt{
+		Token: a.Token, Attestation: *receipt, Busy: in.Env.Busy(), Hot: in.inCrew(), Path: path, Links: links,
+	})
 }
 
 func (in *Inbox) shedInboxes() {

@@ -204,11 +204,13 @@ func TestHelpersAreTheNearestMembersThatAnswer(t *testing.T) {
 	w := newWorld(t).settled()
 	m := w.members[middle]
 	m.Lost(w.key(middle - 1))
-	var helpers []int
-	for _, helper := range m.Helpers(3) {
-		helpers = append(helpers, w.index(helper.Key))
+	m.Enlist(3)
+	helpers := map[int]bool{}
+	for lane := range 100 {
+		helper, _ := m.Helper(m.Atlas.Own(), lane)
+		helpers[w.index(helper.Key)] = true
 	}
-	if len(helpers) != 3 || !slices.Equal(helpers[:2], []int{middle, middle + 1}) || helpers[2] != middle-2 && helpers[2] != middle+2 {
+	if len(helpers) != 3 || !helpers[middle] || !helpers[middle+1] || helpers[middle-2] == helpers[middle+2] {
 		t.Errorf("the helpers are %v", helpers)
 	}
 }

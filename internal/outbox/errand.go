@@ -60,7 +60,6 @@ type errand struct {
 	prompt      time.Time    // until when a receipt would be
 	retried     time.Time    // when its coordinator last offered it
 	tried       quorum.Seats // of the destination, to which this node has offered it
-	located     time.Time    // when the destination's members were last asked for
 }
 
 // share is what an errand adds to the window and to the breaker.

@@ -17,12 +17,6 @@ import (
 // There is one kind of retry. A member offers a parcel straight to one member of its destination, which asks for
 // what it lacks. retransmit.go says when the coordinator does so, and turns.go when the other members do.
 
-const (
-	// A destination's members are asked for again once an errand has been stuck for staleAfter timeouts, but only this often.
-	staleAfter    = 4
-	relocateEvery = 15 * time.Second
-)
-
 // offerable reports whether a certificate will do for an offer. A key that has been
 // superseded soon stops counting, so its certificates are made again wherever they can be.
 func (o *Outbox) offerable(e *errand, a *mail.Attestation) bool {
@@ -113,44 +107,20 @@ func (o *Outbox) dispatch(p *parcel, to *chain.Contact) {
 	o.sendOffer(e, p, to)
 }
 
-// sendOffer sends an offer direct if the destination's members are known, and else by the relays while they are asked for.
+// sendOffer sends an offer to a node, or else to those of its destination's members whose turn it is.
 func (o *Outbox) sendOffer(e *errand, p *parcel, to *chain.Contact) {
-	recipient, now := e.stream.Recipient, o.Env.Now
-	members, listed := o.Trust.Members(recipient)
-	switch {
+	recipient := e.stream.Recipient
+	switch members, listed := o.Trust.Members(recipient); {
 	case to != nil:
 		p.to = []chain.Contact{*to}
 		o.Relay.SendTo(recipient, o.label(p), p.to...)
-		return
 	case len(members) > 0:
 		p.to = o.addressees(e, members)
 		o.Relay.SendTo(recipient, o.label(p), p.to...)
+		o.searchAgain(e, listed)
 	default:
-		o.Relay.Send(recipient, o.label(p), 0, func(*peer.Answer) {})
+		o.offerUnlisted(p)
 	}
-	if now.Sub(e.located) <= relocateEvery {
-		return
-	}
-	if len(members) == 0 || o.doubtsListing(e, listed) && o.searches.Take(now, 1) {
-		e.located = now
-		o.Trust.Locate(recipient, func() {
-			if len(members) > 0 {
-				o.searches.Earn(o.Env.Now, 2)
-			}
-			if o.alive(e) && e.held > 0 {
-				o.offer(e, nil)
-			}
-		})
-	}
-}
-
-// doubtsListing reports whether an errand may be stuck because its destination's members have changed since some time.
-func (o *Outbox) doubtsListing(e *errand, listed time.Time) bool {
-	stuck, patience := o.Env.Now.Sub(e.since), staleAfter*o.Env.Timeout()
-	if _, greeted := e.greeter(0); greeted || o.Env.Lagging() {
-		patience = longestLate
-	}
-	return stuck > patience && o.Env.Now.Sub(listed) > relocateEvery
 }
 
 // addressees returns the members of its destination to which an errand is offered now.

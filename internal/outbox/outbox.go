@@ -9,8 +9,8 @@
 //   - errand.go has the outbox certified, while parcel.go relays the messages ahead.
 //   - Package inbox, at the destination, greets the source, is sent the certificate, and has the inbox certified.
 //   - receipt.go checks the receipt, and answers the call.
-//   - If none comes, retransmit.go and turns.go say when to offer the mail again (offer.go), and kept.go has a quorum
-//     store the certificate, which makes it accepted.
+//   - If none comes, retransmit.go and turns.go say when to offer the mail again (offer.go), search.go finds out
+//     to whom, and kept.go has a quorum store the certificate, which makes it accepted.
 //
 // The outbox is what never drops. Everything else on the way may forget, because each member that holds
 // an outbox without a receipt offers it again in its turn.
@@ -22,9 +22,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/delivery"
-	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -41,7 +41,8 @@ type Outbox struct {
 	parcels     map[uint64]*parcel // by token
 	forks       []stream.Slot      // outboxes whose bodies can never be delivered
 	retransmits retransmits
-	searches    load.Budget
+	searches    searches
+	lanes       map[address.Prefix]*lane // by destination
 	credit      credit
 
 	hosts hosts
@@ -53,7 +54,8 @@ type Outbox struct {
 func New(member *delivery.Member) *Outbox {
 	return &Outbox{
 		Member: member, entrance: newEntrance(), credit: newCredit(), hosts: newHosts(),
-		searches:    member.Env.Gauge.Budget(load.Searches),
+		searches:    newSearches(&member.Env.Gauge),
+		lanes:       map[address.Prefix]*lane{},
 		turns:       newTurns(&member.Env.Gauge),
 		retransmits: newRetransmits(&member.Env.Gauge),
 		sends:       map[call.ID]*send{}, errands: map[stream.Slot]*errand{}, parcels: map[uint64]*parcel{},
@@ -94,6 +96,8 @@ func (o *Outbox) Shed() {
 		return o.Env.Now.Sub(asked) > delivery.ReclaimFor
 	})
 	o.breaker.shed(o.Env.Now)
+	o.shedSearches()
+	o.shedLanes()
 }
 
 // Hangup forgets a client's call. Its messages go on if they have reached an outbox, or the leader.

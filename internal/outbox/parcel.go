@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/peer"
@@ -25,7 +26,9 @@ type parcel struct {
 	errand      *errand
 	token       uint64
 	number      uint64
+	left        time.Time       // when it was relayed, unless it is an offer
 	offer       bool            // it has no messages with it
+	withheld    bool            // it is an offer that has not been sent: see search.go
 	inquiry     bool            // it only asks whether there is room for them
 	piece       bool            // it is a small part of an outbox, for a destination that is throttled
 	divided     bool            // it was too large for such a one, and a piece has followed
@@ -74,7 +77,8 @@ func (o *Outbox) relay(e *errand, p *parcel) {
 	}
 	m := o.label(p)
 	m.Messages, e.relayed = o.Ledger.First(entry, e.relayed, p.number, 3*mail.WindowBytes), p.number
-	o.Relay.Send(e.stream.Recipient, m, 0, func(*peer.Answer) {})
+	p.left = o.Env.Now
+	o.Relay.Post(e.stream.Recipient, m, o.laneNumber(e))
 }
 
 // Greeting takes a destination's request for a parcel's certificate. Only those whom the parcel has passed know its token.
@@ -95,6 +99,9 @@ func (o *Outbox) Greeting(from quorum.PublicKey, m *peer.Greeting) {
 	if g := (greeting{from, m.After, m.Knows}); alike < maxGreetings && !slices.Contains(p.greetings, g) {
 		p.greetings = append(p.greetings, g)
 		o.present(p)
+		if p.offer && len(p.to) == 0 {
+			o.probeGreeted(p)
+		}
 	}
 }
 

@@ -42,9 +42,11 @@ func (o *Outbox) Receipted(from quorum.PublicKey, m *peer.Receipt) {
 		if len(m.Path) > 0 {
 			m.Path[0].Took = o.Env.Now.Sub(e.since)
 		}
+		first := e.firstLeft()
 		if !o.release(from, release, m.Path) {
 			return
 		}
+		o.noteLane(from, p, first, m.Hot)
 		o.Env.Cause.Useful = true
 		if takenOver && needed > 0 {
 			o.goOn(o.destination(e))

@@ -42,7 +42,16 @@ func (e *errand) expecting() bool { return e.timer.Running() || e.state == overd
 // expectReceipt makes an errand overdue, unless all that is certified has its receipt within a timeout.
 func (o *Outbox) expectReceipt(e *errand) {
 	o.noteOwed(e)
-	o.Env.Set(&e.timer, o.Env.Timeout(), func() { o.fallOverdue(e) })
+	o.Env.Set(&e.timer, o.Env.Timeout(), func() { o.timedOut(e) })
+}
+
+// timedOut makes an errand overdue, once it no longer seems to be queued at its destination.
+func (o *Outbox) timedOut(e *errand) {
+	if o.queued(e) {
+		o.Env.Set(&e.timer, reordering, func() { o.timedOut(e) })
+	} else {
+		o.fallOverdue(e)
+	}
 }
 
 func (o *Outbox) noteOwed(e *errand) {
@@ -129,7 +138,7 @@ func (o *Outbox) retransmit() {
 		o.noteOwed(e)
 		e.retried, r.offered[destination] = now, now
 		o.Env.Counters.Retries++
-		o.offer(e, nil)
+		o.offer(e, o.helperFor(e))
 	}
 }
 

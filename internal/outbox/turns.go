@@ -16,7 +16,8 @@ import (
 // The sum for P4, with a third of both sections hostile and timeouts of a second. The turns begin after 5 s, and a
 // lap of 30 seats takes 15. Over a third of the members are honest and hold what was accepted. Each offers it to those
 // who face it, so between them they reach over a third of the destination, and one of those is honest. That one may
-// leave the offer to its leader for 1.5 s. This leaves 8 s for finding the destination, the keys and the rounds.
+// leave the offer to its leader for 1.5 s. Its holder has sent a wide question for the members within 2.5 s of its
+// turn (search.go). This leaves 6 s for the answer, the keys and the rounds. A hot destination changes none of this.
 //
 // So no budget may hold up accepted mail. A member's first offer of it needs no leave. After that each turn probes
 // each destination with one outbox of each account, and a receipt from there makes all its mail as good as new.
@@ -39,7 +40,9 @@ type turns struct {
 	probed    map[kind]bool           // in this turn
 	reached   map[address.Prefix]bool // by offers, since it last made any
 	more      env.Timer
-	relayed   bool // it has sent a large outbox by the relays in this turn
+	mayWiden  bool      // no search has begun in this turn
+	widening  env.Timer // of the turn's searches
+	relayed   bool      // it has sent a large outbox by the relays in this turn
 }
 
 func newTurns(g *load.Gauge) turns {
@@ -75,7 +78,7 @@ func (o *Outbox) takeTurn() {
 	for _, e := range o.errands {
 		e.offered = false
 	}
-	o.relayed, o.probed = false, map[kind]bool{}
+	o.relayed, o.mayWiden, o.probed = false, true, map[kind]bool{}
 	o.takeOver()
 }
 

@@ -2,8 +2,11 @@ package relay
 
 import (
 	"cmp"
+	"encoding/binary"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
@@ -21,8 +24,14 @@ var widths = [...]int{1, 3, 6, 11}
 // trail, and so get past a section that cannot vouch.
 const guardedWidth = 6
 
-// FirstGuarded is the first attempt of that width.
-const FirstGuarded = 2
+// FirstGuarded is the first attempt of that width, and FirstWidest of the greatest.
+const (
+	FirstGuarded = 2
+	FirstWidest  = 3
+)
+
+// Hops whose round trips lie in the same step are equally near.
+const tripStep = 20 * time.Millisecond
 
 func width(attempt int) int {
 	if attempt == 0 {
@@ -31,29 +40,66 @@ func width(attempt int) int {
 	return widths[1+(attempt-1)%(len(widths)-1)]
 }
 
-// next returns the nodes to which a packet goes next.
-func (r *Relay) next(packet *peer.Packet) []chain.Node {
+// next returns the nodes to which a packet goes next, and whether that is one of its destination's crew.
+func (r *Relay) next(packet *peer.Packet) (nodes []chain.Node, helper bool) {
 	closer, way := r.closer(packet.To), 0
 	last := closer[0].Prefix.Contains(packet.To)
+	if packet.Attempt == 0 && !last {
+		return r.leaders.Hops(r.way(closer, packet)), false
+	}
 	if packet.Attempt == 0 {
-		if !last {
-			way = max(0, slices.IndexFunc(closer, func(s *atlas.Section) bool { return !r.leaders.Dark(s) }))
-		}
-		return r.leaders.Hops(closer[way])
+		return r.lastHop(closer[0], packet)
 	}
 	// Half the hops of a guarded attempt take any way, to get round a section that has stalled. A question for a client makes only two such.
 	random := rand.New(rand.NewPCG(packet.Salt, ^uint64(packet.Hops)))
 	if packet.Attempt >= FirstGuarded && random.IntN(2) == 0 && !last {
 		way = random.IntN(len(closer))
 	}
-	return draw(closer[way].Members, packet, packet.Hops)
+	return draw(closer[way], packet), false
 }
 
-// draw returns the members to which a wide packet goes at one hop. All relays
-// of that hop draw the same ones, so the copies do not multiply.
-func draw(members []chain.Node, packet *peer.Packet, hop int) []chain.Node {
-	nodes := slices.Clone(members)
-	random := rand.New(rand.NewPCG(packet.Salt>>32, uint64(packet.Attempt)<<32|uint64(hop)))
+// way returns the neighbour by which a first attempt goes on, which is the closest that is not dark.
+//
+// Bits can be corrected in any order. So a parcel has the choice of all neighbours that leave as many, and takes the
+// nearest hop. Its lane decides among equals, which shares a hot section's mail among all its neighbours.
+func (r *Relay) way(closer []*atlas.Section, packet *peer.Packet) *atlas.Section {
+	best := closer[max(0, slices.IndexFunc(closer, func(s *atlas.Section) bool { return !r.leaders.Dark(s) }))]
+	if packet.Lane == 0 {
+		return best
+	}
+	own, target := r.atlas.Own().Prefix, r.atlas.Head(packet.To).Prefix
+	left := bits.OnesCount64(best.Prefix.Distance(target))
+	ways := slices.DeleteFunc(closer, func(s *atlas.Section) bool {
+		rest := s.Prefix.Distance(target)
+		return bits.OnesCount64(rest) != left || rest >= own.Distance(target) || r.leaders.HopTrip(s) == 0
+	})
+	if len(ways) == 0 {
+		return best
+	}
+	turn := func(s *atlas.Section) int {
+		return (bits.LeadingZeros64(s.Prefix.Distance(own)) + packet.Lane - 1) % target.Len()
+	}
+	return slices.MinFunc(ways, func(a, b *atlas.Section) int {
+		return cmp.Or(cmp.Compare(r.leaders.HopTrip(a)/tripStep, r.leaders.HopTrip(b)/tripStep), turn(a)-turn(b))
+	})
+}
+
+// lastHop returns the members of its destination to which a first attempt goes, and whether that is one of a crew.
+func (r *Relay) lastHop(destination *atlas.Section, packet *peer.Packet) (nodes []chain.Node, helper bool) {
+	if packet.Lane > 0 {
+		if node, ok := r.leaders.NeighboursHelper(destination, packet.Lane); ok {
+			return []chain.Node{node}, true
+		}
+	}
+	return r.leaders.Hops(destination), false
+}
+
+// draw returns the members of a section to which a wide packet goes. All relays draw the same ones, so the copies do
+// not multiply. Each width adds to the one before, wherever the packet comes from, so few connections serve them all.
+func draw(s *atlas.Section, packet *peer.Packet) []chain.Node {
+	nodes, first := slices.Clone(s.Members), s.Prefix.First()
+	cycle := uint64((packet.Attempt - 1) / (len(widths) - 1))
+	random := rand.New(rand.NewPCG(packet.Salt>>32, binary.BigEndian.Uint64(first[:])+cycle))
 	random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	return nodes[:min(width(packet.Attempt), len(nodes))]
 }

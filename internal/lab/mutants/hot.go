@@ -1,0 +1,47 @@
+package main
+
+// darkBugs are in the searches for a destination's members. ONLY=dark: picks them.
+func darkBugs() []mutant {
+	return []mutant{{
+		"dark: every offer goes by the relays", "internal/outbox/search.go",
+		"if !p.withheld {", "if true {",
+		inPackage("core", "OneOfferForEachDarkSection"), "turns cost",
+	}, {
+		"dark: a turn widens every search", "internal/outbox/search.go",
+		"o.widenSearches(1)", "o.widenSearches(9)",
+		inPackage("core", "OneOfferForEachDarkSection"), "turns cost",
+	}, {
+		"dark: a lone search is no wider", "internal/outbox/search.go",
+		"effort = trust.Widest", "effort = trust.Guarded",
+		inPackage("core", "OnlyTheWidestQuestion"), "missing after 30 s",
+	}}
+}
+
+// hotBugs are in crews, lanes and the choice of ways. ONLY=hot: picks them.
+func hotBugs() []mutant {
+	return []mutant{{
+		"hot: every parcel passes the leader", "internal/relay/next.go",
+		"if packet.Lane > 0 {", "if false {",
+		inPackage("core", "AHotSectionShares"), "not just its share",
+	}, {
+		"hot: a source keeps a lane that loses its parcels", "internal/outbox/lanes.go",
+		"1 + o.Env.Rand.IntN(peer.MaxLane)", "l.number",
+		inPackage("core", "LeavesAHelper"), "the same helper",
+	}, {
+		"hot: a queue is taken for loss", "internal/outbox/retransmit.go",
+		"if o.queued(e) {", "if false {",
+		inPackage("core", "AQueueAtAHelper"), "offers after",
+	}, {
+		"hot: a helper can hold a parcel for good", "internal/outbox/lanes.go",
+		"queuedTimeouts = 4", "queuedTimeouts = 400",
+		inPackage("core", "AQueueAtAHelper"), "0 offers after",
+	}, {
+		"hot: a parcel that is overtaken counts as queued", "internal/outbox/lanes.go",
+		" && l.left.Sub(left) < reordering", "",
+		inPackage("core", "IsOvertakenIsOffered"), "there were 0 offers",
+	}, {
+		"hot: any way will do", "internal/relay/next.go",
+		"tripStep = 20 * time.Millisecond", "tripStep = time.Hour",
+		inPackage("core", "NearerOfTwoWays"), "far away",
+	}}
+}
