@@ -5,3 +5,4 @@
 The simulator now has uneven machines and a queue for packets. With those it collapses as real machines did, and with batches that follow utilization it passes. Its queue is a guess, and loopback has none.
 
 1. Do 25 real machines of one core pass? Where does their CPU go, beside the nodes?
+2. Run 8 had a quarter of all rounds on one machine. Do they pass once leaders leave busy machines?

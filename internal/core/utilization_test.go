@@ -99,3 +99,41 @@ func TestAStragglerCostsAListOnlyWithCPUToSpare(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderOnAMachineThatOthersKeepBusyPassesTheLeadOn(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		voters  load.Utilization
+		machine core.Utilized
+		yields  bool
+	}{
+		"busier than the voters'": {30, core.Utilized{Busy: 80, Own: 4}, true},
+		"as busy as the voters'":  {75, core.Utilized{Busy: 80, Own: 4}, false},
+		"busy with the leader":    {30, core.Utilized{Busy: 80, Own: 50}, false},
+	} {
+		w := newNetwork(t, 1)
+		w.run(20 * time.Second)
+		leader := w.node(w.status(w.warm().nodes[0]).Leader)
+		w.utilize(c.voters, w.nodes...)
+		w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+			follower := among(w.nodes[seats+2:], from.Key)
+			if is[*peer.Barred](m) || is[*peer.Ping](m) && follower && among(w.nodes[:seats], to) {
+				t.Errorf("%s: a %T was sent", name, m)
+			}
+			return true
+		}
+		for range 30 {
+			id := w.post(w.nodes[seats-1])
+			w.turn(leader, c.machine)
+			if w.run(timeout / 2); w.outcome(id) != nil {
+				t.Fatalf("%s: a call got %v", name, w.outcome(id))
+			}
+		}
+		next := w.status(leader).Leader
+		for _, n := range w.nodes[:seats] {
+			if got := w.status(n).Leader; got != next || (got != leader.Key) != c.yields {
+				t.Errorf("%s: a member follows %v, and %v led", name, got, leader.Key)
+			}
+		}
+	}
+}

@@ -58,6 +58,7 @@ type Gauge struct {
 	rounds          [2]reading    // the median waits in the node's last rounds
 	disk            reading       // the slowest sync of late, beyond QuickSync
 	machine, voters usage         // of its own machine, and of the median voter in its last round
+	excess          float64       // of the first over the second
 	attested        time.Time     // the start of the last period for which the section has said that it is busy
 	resumed         time.Time     // from when the last lone wait counts as a pause, unless its work has had to wait since
 }

@@ -17,6 +17,10 @@ const Full Utilization = 100
 const (
 	// Up to ample there is CPU to spare. From scarce on, a machine of half the speed has little left for a handover.
 	ample, scarce Utilization = 20, 35
+	// A machine that is burdened, and leastExcess busier than the median, is no place for a leader.
+	burdened, leastExcess = 45, 12
+	// The excess is a mean over about so many readings, of up to mostExcess each. So one reading is never enough.
+	excessReadings, mostExcess = 4, 40
 	// From crowded on, packets may be queueing for this machine's CPUs.
 	crowded Utilization = 85
 	// A reading says nothing after staleAfter.
@@ -40,8 +44,25 @@ type usage struct {
 	at time.Time
 }
 
-// Utilized notes that of the node's own machine.
-func (g *Gauge) Utilized(now time.Time, u Utilization) { g.machine = usage{min(u, Full), now} }
+// Utilized notes that of the node's own machine, and how much of it is this node's doing. A process causes about as
+// much work again in its machine's network.
+func (g *Gauge) Utilized(now time.Time, machine, own Utilization) {
+	g.machine = usage{min(machine, Full), now}
+	excess := float64(min(int(machine)-2*int(own)-int(g.voters.Utilization), mostExcess))
+	if now.Sub(g.voters.at) >= staleAfter {
+		excess = 0
+	}
+	g.excess += (excess - g.excess) / excessReadings
+}
+
+// Excess returns by how much the node's machine has lately been busier than its median voter's, even without this
+// node, if that is worth a change of leader.
+func (g *Gauge) Excess() Utilization {
+	if g.machine.Utilization < burdened || g.excess < leastExcess {
+		return 0
+	}
+	return Utilization(g.excess)
+}
 
 // Utilization returns that of the node's own machine.
 func (g *Gauge) Utilization() Utilization { return g.machine.Utilization }

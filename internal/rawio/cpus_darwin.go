@@ -9,7 +9,7 @@ type CPUs struct{}
 func OpenCPUs() (*CPUs, error) { return new(CPUs), nil }
 
 // Times returns zeros.
-func (*CPUs) Times() (busy, all time.Duration) { return 0, 0 }
+func (*CPUs) Times() (busy, own, all time.Duration) { return 0, 0, 0 }
 
 // Close does nothing.
 func (*CPUs) Close() error { return nil }

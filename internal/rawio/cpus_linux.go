@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"os"
 	"strconv"
+	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -43,9 +45,13 @@ func OpenCPUs() (*CPUs, error) {
 	return c, nil
 }
 
-// Times returns for how long those CPUs have been busy, and how long they have run in all. It counts the first hundred or so.
-func (c *CPUs) Times() (busy, all time.Duration) {
-	return c.sum(c.text[:readStart(c.fd, c.text[:])])
+// Times returns for how long those CPUs have been busy, how long with this process, and how long they have run in all.
+// It counts the first hundred or so.
+func (c *CPUs) Times() (busy, own, all time.Duration) {
+	var used unix.Timespec
+	_, _, _ = syscall.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&used)), 0)
+	busy, all = c.sum(c.text[:readStart(c.fd, c.text[:])])
+	return busy, time.Duration(used.Nano()), all
 }
 
 // Close releases the accounts.

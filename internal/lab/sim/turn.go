@@ -135,8 +135,8 @@ func (n *Node) compute(inputs []core.Input) (effects core.Effects, sprung *trap)
 		machine.Step(now, core.Synced{Took: p.slowSync})
 		p.slowSync = 0
 	}
-	if busy, due := n.utilization(); due {
-		machine.Step(now, core.Utilized{Busy: busy})
+	if reading, due := n.utilization(); due {
+		machine.Step(now, reading)
 	}
 	for _, in := range inputs {
 		machine.Step(now, in)

@@ -11,19 +11,24 @@ import (
 type utilized struct {
 	since  time.Duration // zero until its first turn
 	worked time.Duration // by the host, until then
+	own    time.Duration // its CPU time, likewise
 	disk   time.Duration // in syncs, since then
 }
 
 // utilization returns a new reading, if one is due.
-func (n *Node) utilization() (busy load.Utilization, due bool) {
+func (n *Node) utilization() (reading core.Utilized, due bool) {
 	h, last := n.host, n.process.utilized
 	period := h.now - last.since
 	if last.since != 0 && period < core.UtilizedEvery {
-		return 0, false
+		return reading, false
 	}
-	n.process.utilized = utilized{since: h.now, worked: h.worked}
+	n.process.utilized = utilized{since: h.now, worked: h.worked, own: n.used.CPU - n.used.PacketCPU}
 	if last.since == 0 {
-		return 0, false
+		return reading, false
 	}
-	return load.Share(max((h.worked-last.worked)/time.Duration(h.cores), last.disk), period), true
+	reading.Busy = load.Share(max((h.worked-last.worked)/time.Duration(h.cores), last.disk), period)
+	if h.speed > 0 {
+		reading.Own = load.Share(n.process.utilized.own-last.own, time.Duration(float64(period)*float64(h.cores)*h.speed))
+	}
+	return reading, true
 }
