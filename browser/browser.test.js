@@ -58,6 +58,33 @@ describe("in Chromium, on 50 real nodes", () => {
     assert.deepEqual(answer, [gopher, "to a browser", true]);
   });
 
+  test("a page's store keeps a message and a file through a reload, and keeps a second page out", async () => {
+    const bundle = await build({ entryPoints: ["../clients/typescript/src/index.ts"], bundle: true, globalName: "lanternet", write: false });
+    const [context, [{ identity: keeper }]] = [await browser.newContext(), await local.go("keygen", "keeper")];
+    async function open() {
+      const page = await context.newPage();
+      await page.goto(elsewhere.url());
+      await page.addScriptTag({ content: bundle.outputFiles[0].text });
+      await page.evaluate(async (file) => {
+        const [identity, store] = [new lanternet.Identity(new Uint8Array(32).fill(1)), lanternet.browserStore("mail")];
+        window.client = await lanternet.Client.open({ network: lanternet.parseNetwork(file), identity, store });
+      }, local.file);
+      return page;
+    }
+    const first = await open();
+    await assert.rejects(open(), /another client is using this store/);
+    await first.evaluate(async (to) => {
+      window.fetch = () => Promise.reject(new Error("offline"));
+      await new Promise((onSaved) => client.send(to, "kept", { onSaved }));
+      await new Promise((onSaved) => client.post(to, new Uint8Array(300_000), { name: "zeros", onSaved }));
+    }, keeper);
+    await first.close();
+    await context.pages()[0].evaluate(() => navigator.locks.request("lanternet/mail", () => {}));
+    await (await open()).evaluate(() => client.flush());
+    const letters = await local.go("recv", "keeper", "--drain");
+    assert.deepEqual(letters.map(({ text, size }) => text ?? size), ["kept", 300_000]);
+  });
+
   test("another site cannot stop a node, or read the map", async () => {
     await elsewhere.evaluate((url) => fetch(`${url}/kill`, { method: "POST", mode: "no-cors", body: "[7]" }), local.up.map);
     await assert.rejects(elsewhere.evaluate((url) => fetch(`${url}/look`, { method: "POST", body: "{}" }), local.up.map));

@@ -9,6 +9,7 @@ import { rootOf } from "./stamp.js";
 import { Path, valueAt } from "./tree.js";
 import {
   atMost, bool, type Codec, type Decoded, digest, encode, Hash, type Hex, InvalidError, lastTime, list, must, oneOf, optional, type Reader, Signature, struct, time, uint, zeros,
+  type Writer,
 } from "./wire.js";
 
 /** A section this deep cannot split. */
@@ -128,7 +129,7 @@ function readShort(from: Reader, form: number, earlier: Link[]): Link {
   };
 }
 
-function writeShort(to: number[], { statement, certificate }: Link, earlier: Link[]): void {
+function writeShort(to: Writer, { statement, certificate }: Link, earlier: Link[]): void {
   const previous = earlier.at(-1)!;
   time.write(to, statement.birth - previous.statement.birth);
   Hash.write(to, statement.roots[0]!);

@@ -15,6 +15,7 @@ const migrations: Migration[] = [
   () => {}, // format 2 only adds the version
   () => {}, // format 3 adds the device's key, which a client of format 2 would ignore, and acknowledge for all devices
   () => {}, // the next adds files, which an earlier client would never finish
+  () => {}, // from format 5 on, a record may hold several messages
 ];
 
 /** A record's new value in hexadecimal, or null if it is deleted. */

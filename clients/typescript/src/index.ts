@@ -8,6 +8,7 @@ export { type Claimed, type Finding, verifyForkFile, verifyReceiptFile } from ".
 export { Confirmation, type Envelope, maxFile } from "./envelope.js";
 export { formatIdentity, Identity, maxPlaintext, parseIdentity } from "./identity.js";
 export { IncompleteError, type Mail, type ReceiveOptions, RefoundedError, WithheldError } from "./inbox.js";
+export { browserStore } from "./indexeddb.js";
 export type { Contents } from "./mailbox.js";
 export { type Device, maxPayload, Receipt, verifyReceipt } from "./mail.js";
 export { type Network, parseNetwork } from "./network.js";

@@ -3,8 +3,8 @@
 import { sleep } from "./patience.js";
 import type { Hex } from "./wire.js";
 
-/** The milliseconds for a byte on the slowest line allowed for: 256 kbit/s, less the headers, in base64. */
-const slowestByte = 0.048;
+/** The milliseconds for a byte on the slowest line allowed for: 256 kbit/s, less the headers. */
+const slowestByte = 0.036;
 
 /** A client offers as much as its line carries in uplinkQueue, and at least leastOffered. */
 const uplinkQueue = 3_000;

@@ -4,7 +4,9 @@ import { mulAddUnsafe } from "@noble/curves/abstract/curve.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE, concatBytes } from "@noble/curves/utils.js";
 import { sha256, sha512 } from "@noble/hashes/sha2.js";
-import { hex } from "@scure/base";
+import { base64urlnopad, hex } from "@scure/base";
+import { native } from "./native.js";
+import { remembering } from "./recent.js";
 import { atMost, type Codec, convert, Hash, type Hex, list, must, Signature, utf8 } from "./wire.js";
 
 export const maxSeats = 32;
@@ -56,10 +58,31 @@ export const quorum = (roster: unknown[]): number => Math.floor((2 * roster.leng
 /** How many of a roster are sure to include an honest member. */
 export const witnesses = (roster: unknown[]): number => Math.floor(roster.length / 3) + 1;
 
-/** Checks a signature by the rules of ZIP-215, which WebCrypto does not promise to follow. */
+const nativeKey = remembering(1024, (key) =>
+  native!.createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", x: base64urlnopad.encode(hex.decode(key)) } }));
+
+/** Checks a signature by the rules of ZIP-215. Those of RFC 8032, which Node and WebCrypto follow, accept only less. */
 export function signedBy(key: Hex, digest: Hex, signature: Hex): boolean {
-  return ed25519.verify(hex.decode(signature), hex.decode(digest), hex.decode(key), { zip215: true });
+  const [signed, made] = [hex.decode(digest), hex.decode(signature)];
+  if (native?.verify(null, signed, nativeKey(key), made)) return true;
+  return ed25519.verify(made, signed, hex.decode(key), { zip215: true });
 }
+
+const verifierOf = remembering(1024, async (key) =>
+  crypto.subtle.importKey("raw", hex.decode(key) as BufferSource, "Ed25519", false, ["verify"]));
+
+/** Is signedBy for many at once. WebCrypto checks the honest ones, on other threads. */
+export async function soonSignedBy(key: Hex, digest: Hex, signature: Hex): Promise<boolean> {
+  const [signed, made] = [hex.decode(digest), hex.decode(signature)] as [BufferSource, BufferSource];
+  const accepted = verifierOf(key).then((verifier) => crypto.subtle.verify("Ed25519", verifier, made, signed));
+  return (await accepted.catch(() => false)) || signedBy(key, digest, signature);
+}
+
+/** The same members sign again and again, and to decode all their keys takes longer than to check a signature. */
+const memberPoint = remembering(4096, (key) => {
+  const spelled = hex.decode(key);
+  return ed25519.utils.isValidPublicKey(spelled, true) ? ed25519.Point.fromBytes(spelled, true) : undefined;
+});
 
 /** Whether a key could be an honest node's: a point of the group's prime order, in its one spelling. */
 export function soundKey(key: Hex): boolean {
@@ -75,8 +98,8 @@ export type Sum = "weighted" | "plain";
 function jointKey(keys: Hex[], sum: Sum): Hex | undefined {
   const { Point } = ed25519;
   const spelled = keys.map((key) => hex.decode(key));
-  if (!spelled.every((key) => ed25519.utils.isValidPublicKey(key, true))) return undefined;
-  const points = spelled.map((key) => Point.fromBytes(key, true));
+  const points = keys.map(memberPoint).filter((point) => point !== undefined);
+  if (points.length < keys.length) return undefined;
   if (sum === "plain") return points.reduce((total, point) => total.add(point), Point.ZERO).toHex();
   const all = sha512(concatBytes(utf8("lanternet/1/musig2/list"), ...spelled));
   const coefficients = spelled.map((key) => Point.Fn.create(bytesToNumberLE(sha512(concatBytes(utf8("lanternet/1/musig2/key"), all, key)))));

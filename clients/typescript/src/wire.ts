@@ -2,6 +2,8 @@
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { hex } from "@scure/base";
+import { native } from "./native.js";
+import { remembering } from "./recent.js";
 
 /** Bytes of a fixed length, in lower-case hexadecimal, so that === and Map work on them. */
 export type Hex = string;
@@ -27,18 +29,45 @@ export class Reader {
   }
 }
 
+export class Writer {
+  private buffer = new Uint8Array(256);
+  private length = 0;
+
+  get written(): Uint8Array {
+    return this.buffer.subarray(0, this.length);
+  }
+
+  push(byte: number): void {
+    this.reserve(1);
+    this.buffer[this.length++] = byte;
+  }
+
+  append(data: Uint8Array): void {
+    this.reserve(data.length);
+    this.buffer.set(data, this.length);
+    this.length += data.length;
+  }
+
+  private reserve(count: number): void {
+    if (this.length + count <= this.buffer.length) return;
+    const { written } = this;
+    this.buffer = new Uint8Array(2 * this.buffer.length + count);
+    this.buffer.set(written);
+  }
+}
+
 /** How one type is spelled. Both directions come from one definition, so they cannot disagree. */
 export interface Codec<T> {
   read(from: Reader): T;
-  write(to: number[], value: T): void;
+  write(to: Writer, value: T): void;
 }
 
 export type Decoded<C> = C extends Codec<infer T> ? T : never;
 
 export function encode<T>(codec: Codec<T>, value: T): Uint8Array {
-  const to: number[] = [];
+  const to = new Writer();
   codec.write(to, value);
-  return Uint8Array.from(to);
+  return to.written.slice();
 }
 
 export function decode<T>(codec: Codec<T>, bytes: Uint8Array): T {
@@ -99,7 +128,7 @@ export function fixed(length: number): Codec<Hex> {
     read: (from) => hex.encode(from.take(length)),
     write(to, value) {
       must(value.length === 2 * length, `want ${length} bytes in hexadecimal`);
-      to.push(...hex.decode(value));
+      to.append(hex.decode(value));
     },
   };
 }
@@ -107,10 +136,10 @@ export function fixed(length: number): Codec<Hex> {
 export function bytes(limit: number): Codec<Uint8Array> {
   const length = atMost(limit);
   return {
-    read: (from) => Uint8Array.from(from.take(length.read(from))),
+    read: (from) => new Uint8Array(from.take(length.read(from))),
     write(to, value) {
       length.write(to, value.length);
-      for (const byte of value) to.push(byte);
+      to.append(value);
     },
   };
 }
@@ -143,15 +172,18 @@ export const Hash = fixed(32);
 export const Signature = fixed(64);
 export const zeros: Hex = "00".repeat(32);
 
-export const utf8 = (text: string): Uint8Array => new TextEncoder().encode(text);
+const encoder = new TextEncoder();
+export const utf8 = (text: string): Uint8Array => encoder.encode(text);
 
-export const hash = (data: Uint8Array): Hex => hex.encode(sha256(data));
+export const hash = (data: Uint8Array): Hex => native?.hash("sha256", data) ?? hex.encode(sha256(data));
+
+const purposeOf = remembering(256, (purpose) => encode(bytes(127), utf8(`lanternet/1/${purpose}`)));
 
 /** Hashes a value for one purpose in one network: section 3. */
 export function digest<T>(network: Hex, purpose: string, codec: Codec<T>, value: T): Hex {
-  const to: number[] = [];
-  bytes(127).write(to, utf8(`lanternet/1/${purpose}`));
+  const to = new Writer();
+  to.append(purposeOf(purpose));
   Hash.write(to, network);
   codec.write(to, value);
-  return hash(Uint8Array.from(to));
+  return hash(to.written);
 }

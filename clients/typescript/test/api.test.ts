@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import os from "node:os";
 import { test } from "node:test";
-import { acknowledge, list, read } from "../src/api.js";
+import { acknowledge, framed, list, read } from "../src/api.js";
 import { Identity } from "../src/identity.js";
 import { onlyDevice } from "../src/mail.js";
 import { zeros } from "../src/wire.js";
@@ -44,4 +44,11 @@ test("a silent call ends when the machine loses its address, and only then", asy
   assert.equal(await after(60_000), "");
   addresses = ["192.0.2.2"];
   assert.match(await after(2_000), /address has changed/);
+});
+
+test("one page of mail cannot take gigabytes", async (t) => {
+  const emptyRuns = new Uint8Array(2 << 20).map((_, at) => (at % 2 ? 0 : 0x0a));
+  t.mock.method(globalThis, "fetch", async () => new Response(framed(emptyRuns) as BodyInit));
+  const pass = { holder: zeros, time: 0, signature: zeros + zeros };
+  await assert.rejects(read(zeros, { api: "http://node", key: zeros }, pass, t.signal).next(), /too many elements/);
 });

@@ -10,6 +10,7 @@ import { Client, decode, encode, Identity, type Mail, memoryStore, type Network,
 import { Attestation } from "../src/mail.js";
 import { quorum } from "../src/quorum.js";
 import { digest, Hash, hash, zeros } from "../src/wire.js";
+import { mockFetch } from "./fetch.js";
 import { readerFor, startNetwork } from "./network.js";
 
 const text = (mail: Mail) => new TextDecoder().decode(mail.data);
@@ -50,7 +51,7 @@ function alter(response: Response, change: (value: any) => object): Response {
 /** Stands between the clients and all nodes. */
 function intercept(t: TestContext, answer: (url: URL, honest: () => Promise<Response>, signal: AbortSignal) => Promise<Response>): void {
   const honest = globalThis.fetch;
-  t.mock.method(globalThis, "fetch", (url: string, request: RequestInit) => {
+  mockFetch(t, (url: string, request: RequestInit) => {
     if (Buffer.from(request.body as Uint8Array).toString().includes('"challenge":')) return honest(url, request); // or no new client would stay to hear a liar's lies
     return answer(new URL(url), () => honest(url, request), request.signal!);
   });
@@ -93,7 +94,7 @@ describe("with faults at the client", { timeout: 600_000 }, () => {
   test("a message outlasts a crash once it is said to be saved, also offline", async (t) => {
     const [alice, bob, store, left] = [new Identity(), new Identity(), memoryStore(), memoryStore()];
     const client = await open(t, alice, { store: { ...store, put: (name, value) => sleep(20).then(() => store.put(name, value)) } });
-    const offline = t.mock.method(globalThis, "fetch", () => Promise.reject(new Error("offline")));
+    const offline = mockFetch(t, () => Promise.reject(new Error("offline")));
     const saved = ["1", "2", "3"].map((content) => new Promise<void>((onSaved) => client.send(`${bob}`, content, { onSaved }).catch(() => {})));
     assert.equal(await outcome(Promise.all(saved), 60), "resolved");
     for (const [name, value] of await store.load()) await left.put(name, value);
@@ -101,6 +102,28 @@ describe("with faults at the client", { timeout: 600_000 }, () => {
     offline.mock.restore();
     await (await open(t, alice, { store: left })).flush();
     assert.deepEqual((await drain(await open(t, bob))).map(text), ["1", "2", "3"]);
+  });
+
+  test("a burst shares its writes, and outlasts a crash when a part of a record has its receipts", async (t) => {
+    const [alice, bob, store, left] = [new Identity(), new Identity(), memoryStore(), memoryStore()];
+    const texts = Array.from({ length: 300 }, (_, at) => String(at).padStart(1000));
+    const client = await open(t, alice, { store });
+    const offline = mockFetch(t, () => Promise.reject(new Error("offline")));
+    await Promise.all(texts.map((each) => new Promise<void>((onSaved) => client.send(`${bob}`, each, { onSaved }).catch(() => {}))));
+    await client.close();
+    offline.mock.restore();
+    const records = async () => [...(await store.load()).keys()].filter((name) => name.startsWith("message-")).length;
+    assert.equal(await records(), 3);
+    // A new client's first call has at most 64 KiB.
+    const put = async (name: string, value: Uint8Array) => {
+      await store.put(name, value);
+      const first = name.startsWith("stream-") && (await left.load()).size === 0;
+      if (first) for (const record of await store.load()) await left.put(...record);
+    };
+    await (await open(t, alice, { store: { ...store, put } })).flush();
+    await (await open(t, alice, { store: left })).flush();
+    assert.deepEqual((await drain(await open(t, bob))).map(text), texts);
+    assert.equal(await records(), 0);
   });
 
   test("a closed client writes nothing to a store that another has", async (t) => {
@@ -162,7 +185,7 @@ describe("with faults at the client", { timeout: 600_000 }, () => {
     const { receipt } = await alice.send(`${bob}`, "first");
     const honest = globalThis.fetch;
     let forged = 0;
-    const lying = t.mock.method(globalThis, "fetch", async (url: string, request: RequestInit) => {
+    const lying = mockFetch(t, async (url: string, request: RequestInit) => {
       if (url.endsWith("Prove") && url.includes("/via/")) return Response.json(conflict, { status: 409 });
       if (!url.endsWith("Send")) return honest(url, request);
       // It passes the message on, and then names a key that nobody has heard of.
@@ -194,7 +217,7 @@ describe("with faults at the client", { timeout: 600_000 }, () => {
     const run: { messages?: string[]; attestation?: string } = {};
     let liar: string | undefined;
     const honest = globalThis.fetch;
-    t.mock.method(globalThis, "fetch", async (url: string, request: RequestInit) => {
+    mockFetch(t, async (url: string, request: RequestInit) => {
       if (url.endsWith("Read") && url === (liar ??= url)) return new Response(new Uint8Array(frame({ runs: [run] })));
       if (!url.endsWith("Send")) return honest(url, request);
       run.messages = JSON.parse(Buffer.from((request.body as Uint8Array).subarray(5)).toString()).messages;
@@ -213,7 +236,7 @@ describe("with faults at the client", { timeout: 600_000 }, () => {
     }
     const liars = (await reader["section"].inTurn()).slice(0, 2);
     const honest = globalThis.fetch;
-    t.mock.method(globalThis, "fetch", async (url: string, request: RequestInit) => {
+    mockFetch(t, async (url: string, request: RequestInit) => {
       const liar = liars.find(({ api }) => url.startsWith(`${api}/`));
       if (!liar || !url.endsWith("List")) return honest(url, request);
       const { pass } = JSON.parse(new TextDecoder().decode(request.body as Uint8Array));
@@ -233,7 +256,7 @@ describe("with faults at the client", { timeout: 600_000 }, () => {
       while ((await reader["contents"]["tally"](member, t.signal).catch(() => new Map())).size === 0) await sleep(100); // until it has the message
     }
     const [honest, crashed] = [globalThis.fetch, new Set<string>()];
-    t.mock.method(globalThis, "fetch", async (url: string, request: RequestInit) => {
+    mockFetch(t, async (url: string, request: RequestInit) => {
       const member = members.find(({ api }) => url.startsWith(`${api}/`));
       if (!member || !url.endsWith("Acknowledge") || crashed.has(member.key)) return honest(url, request);
       crashed.add(member.key);
@@ -276,7 +299,7 @@ describe("with faults at the client", { timeout: 600_000 }, () => {
     const members = await reader["section"].inTurn();
     const honest = globalThis.fetch;
     let stale = members.length;
-    t.mock.method(globalThis, "fetch", async (url: string, request: RequestInit) => {
+    mockFetch(t, async (url: string, request: RequestInit) => {
       if (!url.endsWith("List") || stale-- <= 0) return honest(url, request);
       const member = members.find(({ api }) => url.startsWith(`${api}/`))!;
       const { pass } = JSON.parse(new TextDecoder().decode(request.body as Uint8Array));

@@ -13,6 +13,7 @@ import { Section } from "../src/section.js";
 import { memoryStore } from "../src/store.js";
 import { maxOpen, Window } from "../src/window.js";
 import { decode, digest, encode, Hash, hash, struct, uint, utf8, zeros } from "../src/wire.js";
+import { mockFetch } from "./fetch.js";
 
 const signature = zeros + zeros;
 /** Eight of these may be hostile. */
@@ -67,7 +68,7 @@ function rig(t: TestContext) {
   const dead = new Set<string>();
   const pinged: string[] = [];
   const key = { expired: false };
-  t.mock.method(globalThis, "fetch", async (url: string, { body, signal }: { body: Uint8Array; signal: AbortSignal }) => {
+  mockFetch(t, async (url: string, { body, signal }: { body: Uint8Array; signal: AbortSignal }) => {
     signal.throwIfAborted();
     if (url.endsWith("Ping")) return (pinged.push(url), dead.has(new URL(url).host)) ? new Promise(() => {}) : Response.json({});
     const { known, messages, recount } = JSON.parse(new TextDecoder().decode(body.subarray(5)));
@@ -86,7 +87,7 @@ function rig(t: TestContext) {
     verify: async () => {},
   });
   Object.assign(section, { restraint: new Restraint(section) });
-  const identity = { key: zeros, sign: () => signature } as unknown as Identity;
+  const identity = { key: zeros, sign: () => signature, signSoon: async () => signature } as unknown as Identity;
   const window = new Window();
   let streams = 0;
   return {

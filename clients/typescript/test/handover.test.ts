@@ -6,6 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { base64 } from "@scure/base";
 import { Client, Identity, type Network, type Options, parseNetwork } from "../src/index.js";
 import { contains } from "../src/prefix.js";
+import { mockFetch } from "./fetch.js";
 import { readerFor, startNetwork } from "./network.js";
 
 function identityIn(half: "0" | "1"): Identity {
@@ -51,7 +52,7 @@ describe("with hostile answers", { timeout: 600_000 }, () => {
       await sleep(500);
     }
     await sleep(5_000);
-    t.mock.method(globalThis, "fetch", async (url: string, request: RequestInit) => {
+    mockFetch(t, async (url: string, request: RequestInit) => {
       if (url.startsWith(liar!.api) && url.endsWith("Prove") && lying) return Response.json({ key }); // "nothing has changed"
       if (url.startsWith(liar!.api) || url.startsWith(stopped!.api)) throw new Error("connection refused");
       return honest(url, request);

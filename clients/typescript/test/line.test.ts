@@ -59,8 +59,8 @@ describe("on a bad line", { timeout: 180_000 }, () => {
     });
     const texts = Array.from({ length: 12 }, (_, at) => String(at).padStart(60_000));
     await sendAndRead(client, texts);
-    const inBase64 = (texts.length * 60_000 * 4) / 3;
-    assert.ok(Math.max(up.bytes, down.bytes) < 1.5 * inBase64, `${up.bytes} bytes up and ${down.bytes} down`);
+    const needed = texts.length * 60_000;
+    assert.ok(Math.max(up.bytes, down.bytes) < 1.5 * needed, `${up.bytes} bytes up and ${down.bytes} down`);
   });
 
   test("members forward to those whose ports are closed", async (t) => {

@@ -14,6 +14,7 @@ import { addressOf, contains } from "../src/prefix.js";
 import { Section } from "../src/section.js";
 import { memoryStore, sortable } from "../src/store.js";
 import { digest, Hash, hash, zeros } from "../src/wire.js";
+import { mockFetch } from "./fetch.js";
 import { readerFor, startNetwork } from "./network.js";
 
 const text = (mail: Mail) => new TextDecoder().decode(mail.data);
@@ -35,7 +36,7 @@ async function drain(client: Client): Promise<Mail[]> {
 /** Has the next node that is asked to do something lie: one bit of a field in its answer is flipped. */
 function lieOnce(t: TestContext, method: string, field: string): void {
   const honest = globalThis.fetch;
-  const lying = t.mock.method(globalThis, "fetch", async (url: string, request: RequestInit) => {
+  const lying = mockFetch(t, async (url: string, request: RequestInit) => {
     const response = await honest(url, request);
     if (!url.endsWith(method)) return response;
     lying.mock.restore();
@@ -71,7 +72,7 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     let after = start;
     for (const [at, text] of texts.entries()) {
       const [data, place] = [new TextEncoder().encode(text), { stream, position: after }];
-      const unsigned = { stream, after, salt: 0n, payload: await seal(network.id, place, to.key, data, from.sealSeed(network.id, place, data)) };
+      const unsigned = { stream, after, salt: 0n, payload: await seal(network.id, place, to.key, data, from.postSeed(network.id, to.address, 0n)) };
       after = positionOf(network.id, unsigned);
       await store.put(`message-${to.address}${stream.nonce}-${sortable(at)}`, encode(Message, { ...unsigned, signature: from.sign(after.hash) }));
     }
@@ -317,7 +318,7 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     const store = directoryStore(join(local.dir, "store"));
     const first = await open(t, identity, { store });
     await first.send(`${bob.identity}`, "before");
-    const outage = t.mock.method(globalThis, "fetch", () => Promise.reject(new Error("offline")));
+    const outage = mockFetch(t, () => Promise.reject(new Error("offline")));
     await Promise.all([assert.rejects(first.send(`${bob.identity}`, "during"), /closed/), first.close()]);
     outage.mock.restore();
 
@@ -346,7 +347,7 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
   test("the sibling is asked too, but only once the section has asked to merge", async (t) => {
     const [honest, sibling] = [globalThis.fetch, "http://sibling.invalid"];
     let asked = 0;
-    t.mock.method(globalThis, "fetch", async (url: string, request: RequestInit) => {
+    mockFetch(t, async (url: string, request: RequestInit) => {
       if (url.startsWith(sibling)) throw new Error(`asked ${++asked} times`);
       return Response.json({ ...((await (await honest(url, request)).json()) as object), sibling: [sibling] });
     });
@@ -368,7 +369,7 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     const seats = (await local.map("look")).sections[1].members.length;
     const lacking = new Set<string>();
     const honest = globalThis.fetch;
-    t.mock.method(globalThis, "fetch", async (url: string, request: RequestInit) => {
+    mockFetch(t, async (url: string, request: RequestInit) => {
       if (!url.endsWith("Read")) return honest(url, request);
       if (lacking.size < Math.floor((2 * seats) / 3)) lacking.add(url);
       if (!lacking.has(url)) return sleep(2_000).then(() => honest(url, request));

@@ -8,6 +8,7 @@ import { Client, Identity, type Mail, memoryStore, type Network, type Options, p
 import { tallyAcknowledged, tallyPast } from "../src/marks.js";
 import { Order } from "../src/order.js";
 import { zeros } from "../src/wire.js";
+import { mockFetch } from "./fetch.js";
 import { readerFor, startNetwork } from "./network.js";
 
 const roster = ["a", "b", "c", "d", "e", "f", "g"];
@@ -224,7 +225,7 @@ describe("across restarts", { timeout: 600_000 }, () => {
       assert.deepEqual(had.map(({ missed }) => missed), [taken, 0]);
       let release!: () => void;
       const [honest, released] = [globalThis.fetch, new Promise<void>((resolve) => (release = resolve))];
-      t.mock.method(globalThis, "fetch", async (url: string, request: RequestInit) => {
+      mockFetch(t, async (url: string, request: RequestInit) => {
         if (url.endsWith("Read")) await released;
         return honest(url, request);
       });

@@ -13,6 +13,7 @@ import type { Order } from "../src/order.js";
 import { Section } from "../src/section.js";
 import { memoryStore } from "../src/store.js";
 import { decode, digest, encode, Hash, hash, utf8, zeros } from "../src/wire.js";
+import { mockFetch } from "./fetch.js";
 
 /** Two of these may be hostile, three include an honest one, and five are a quorum. */
 const members = Array.from({ length: 7 }, () => new Identity());
@@ -54,7 +55,7 @@ interface Call {
 
 /** Returns an inbox whose members' Reads go to `serve`. */
 function inboxAt(t: TestContext, serve: (call: Call) => void): Inbox {
-  t.mock.method(globalThis, "fetch", async (url: string, { body, signal }: { body: Uint8Array; signal: AbortSignal }) => {
+  mockFetch(t, async (url: string, { body, signal }: { body: Uint8Array; signal: AbortSignal }) => {
     if (url.endsWith("/Marks")) return nothingAcknowledged(body);
     const { pass, seen, device = "", salvage = false } = JSON.parse(new TextDecoder().decode(body.subarray(5)));
     const { host } = new URL(url);

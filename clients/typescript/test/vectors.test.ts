@@ -10,7 +10,7 @@ import * as mail from "../src/mail.js";
 import { mergeMoves, Move, moveDigest, Moves } from "../src/move.js";
 import { Census, Params, parseNetwork } from "../src/network.js";
 import { Prefix } from "../src/prefix.js";
-import { Certificate, Roster, signedBy, signedJointly, soundKey } from "../src/quorum.js";
+import { Certificate, Roster, signedBy, signedJointly, soonSignedBy, soundKey } from "../src/quorum.js";
 import { latest, Revision, revisionID } from "../src/revision.js";
 import { MissingError, Verifier } from "../src/verifier.js";
 import { bytes, type Codec, decode, encode, InvalidError, uint, utf8 } from "../src/wire.js";
@@ -97,6 +97,7 @@ describe("encoding", () => {
 
   for (const { name, key, digest, signature, valid } of golden.signatures) {
     test(`signature: ${name}`, () => assert.equal(signedBy(key, digest, signature), valid));
+    test(`signature, by WebCrypto: ${name}`, async () => assert.equal(await soonSignedBy(key, digest, signature), valid));
   }
 
   for (const { name, keys, stated, digest, signature, valid } of [...golden.joint_signatures, ...golden.stated_signatures]) {
@@ -181,7 +182,7 @@ describe("identities and encryption", () => {
 
   test("only the recipient opens what was sealed", async () => {
     const place = { stream: decode(mail.Message, hex.decode(golden.messages[0].message)).stream, position: mail.start };
-    const payload = await seal(golden.network_id, place, recipient.key, utf8("secret"), new Identity().sealSeed(golden.network_id, place, utf8("secret")));
+    const payload = await seal(golden.network_id, place, recipient.key, utf8("secret"), new Identity().postSeed(golden.network_id, recipient.address, 0n));
     assert.deepEqual(await recipient.open(golden.network_id, place, payload), utf8("secret"));
     assert.equal(await new Identity().open(golden.network_id, place, payload), undefined);
   });

@@ -1,0 +1,33 @@
+// The TypeScript end of BenchmarkInterfaces in internal/livetest. It says "ready", and then a line for each step done.
+//
+//   NETWORK STORE SEED send TO    for each line of input: sends so many small messages, or else that file
+//   NETWORK STORE SEED read N     reads so many letters
+
+import { openAsBlob } from "node:fs";
+import { readFile } from "node:fs/promises";
+import { createInterface } from "node:readline";
+import { directoryStore } from "../src/directory.js";
+import { Client, Identity, parseNetwork } from "../src/index.js";
+
+const [networkFile = "", store = "", seed = "", action, argument = ""] = process.argv.slice(2);
+const network = parseNetwork(await readFile(networkFile, "utf8"));
+const client = await Client.open({
+  network, identity: new Identity(Buffer.from(seed, "hex")), store: directoryStore(store),
+});
+console.log("ready");
+if (action === "send") {
+  for await (const line of createInterface(process.stdin)) {
+    const length = Number(line);
+    if (length) await Promise.all(Array.from({ length }, async () => void (await client.send(argument, "x".repeat(100)))));
+    else await client.post(argument, await openAsBlob(line), { name: "file" });
+    console.log("sent");
+  }
+} else {
+  let left = Number(argument);
+  for await (const mail of client.receive()) {
+    if (--left % 1000 === 0) await mail.acknowledge();
+    console.log("read");
+    if (left === 0) break;
+  }
+}
+await client.close();
