@@ -63,11 +63,22 @@ We guessed that the first log's four drains were the cost. A drain that finds no
 
 The code is not much shorter: about 1,400 lines for 1,498, though narrower ones, and 200 more that read the first format. What has gone is mechanisms.
 
+## From three receipts to two
+
+A POST was three receipts in a row: the claim's, the message's, and that of the log's copy of the receipt. The third only let a copy repeat a 200.
+
+| To drop the third | |
+|---|---|
+| Answer, and write the receipt later | A copy calls the last keys unknown whenever the original is lost under load. |
+| The claim holds the whole message, and a copy sends it again | It doubles the bytes, and a copy could fork a stream that two snapshots share. Not built. |
+| Ask a quorum how far the stream has come | It gives numbers and no hashes, so a snapshot's rival message could be called delivered. Not built. |
+| **The claim names its message's position, and the one before** | Chosen. A copy fetches the stream's last receipt, and follows the claims back from it. A claim grows by 74 bytes. |
+
+A receipt counts for a client only until two minutes after its key's successor. So the copy has it proved as a receipt file is, which holds until the key expires. After that the key stays unknown: nodes sign again only for a message that is sent again.
+The 200 still waits for the log if the message has moved, or is a file, or has a file behind it.
+Receipts wait up to a second for the next claim's page. On a page of their own they would hold that claim up, and a caller that posts in a loop would gain nothing.
+
 ## What is left
 
-A POST is three receipts in a row: the claim's, the message's, and that of the log's copy of the receipt.
-
-- The third could go if a claim named its message's place, and a copy could ask the recipient's section for a receipt without the message's bytes.
-- The first could overlap the second if a copy could always learn what a lost original had sent. Members keep only [a stream's last 256 hashes](bugs/SR1.md).
-- Claims and receipts already share pages. What limits a batch is the two syncs for each POST, one at a time for each recipient.
-- Each identity has a log, whose address takes about a second of CPU to find. Thousands of identities could share one, with the identity as a part of the key.
+The claim cannot overlap the message. If the message arrives and the claim is lost with the gateway, nothing in the network names the key, and a copy sends it again.
+The claim itself takes two rounds, an outbox's and an inbox's, where one would do if members kept registers that a client writes directly.

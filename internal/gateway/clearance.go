@@ -67,10 +67,9 @@ func (g *Gateway) takeBack(to client.Identity, first *client.Sending) error {
 	return g.handOn(to, records)
 }
 
-// logged reports whether a record may be told. A delivery may not before the log has it, or a copy would deny it.
+// logged reports whether a record may be told. A delivery may not while a copy would deny it.
 func (g *Gateway) logged(r *record) bool {
-	_, stage := g.inLog(r.Key)
-	return r.State != delivered || stage >= arrived
+	return r.State != delivered || g.keyLog.keys.shows(g.scope+r.Key, r.Receipt)
 }
 
 // awaitLogged waits until a record may be told.
@@ -124,6 +123,12 @@ func (g *Gateway) lookUp(ctx context.Context, key string) (*record, error) {
 		return r, nil
 	}
 	if err := g.reread(ctx); err != nil {
+		return nil, err
+	}
+	if r, err := g.current(key); err != nil || r.State != unknown {
+		return r, err
+	}
+	if err := g.recoverReceipt(ctx, key); err != nil {
 		return nil, err
 	}
 	return g.current(key)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -136,6 +137,8 @@ func (l *keyLog) facts() (c contents) {
 			c.Entries = append(c.Entries, e)
 		}
 	}
+	// Each stream's are in order, since only some pages may arrive: see recovery.go.
+	slices.SortFunc(c.Entries, func(a, b entry) int { return cmp.Compare(a.Receipt.Number, b.Receipt.Number) })
 	maps.DeleteFunc(l.deletions, func(key string, _ bool) bool {
 		_, stage := l.keys.get(key)
 		return stage == spent

@@ -289,8 +289,8 @@ func TestALogOfAnotherFormatIsRefused(t *testing.T) {
 	entries := []formerEntry{{entry: entry{Key: "invoice-17"}}}
 	format0 := wire.Join([]byte{1, 1}, wire.Func(func(c *wire.Coder) { wire.List(c, &entries, 1) }))
 	for want, payload := range map[string][]byte{
-		"have format 0, and this build reads 1 and 2; to begin a new log, start it with a higher --key-log": format0,
-		"have format 3, and this build reads 1 and 2":                                                       {0, 3, 1},
+		"have format 0, and this build reads 1 to 3; to begin a new log, start it with a higher --key-log": format0,
+		"have format 4, and this build reads 1 to 3":                                                       {0, 4, 1},
 	} {
 		withUser(t, 1<<20, func(u *user) {
 			letter, _ := u.log.writers[0].post(u.ctx, payload)

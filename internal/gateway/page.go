@@ -14,14 +14,15 @@ import (
 )
 
 const (
-	// logFormat follows a zero byte at the start of each page. No page of an earlier format starts with that byte.
-	logFormat = 2
+	// logFormat follows a zero byte at the start of each page. No page of format 1 starts with that byte.
+	// Format 2 lacks only the places of claims.
+	firstMarked, logFormat = 2, 3
 	// pageRoom is what a page has for entries and blocks. The rest of a letter is ample for its other fields.
 	pageRoom = client.MaxPlaintext - 64
 )
 
 func logFormatError(format byte, advice string) error {
-	const text = "the gateway's keys in the network have format %d, and this build reads 1 and %d; %s"
+	const text = "the gateway's keys in the network have format %d, and this build reads 1 to %d; %s"
 	return fmt.Errorf(text, format, logFormat, advice)
 }
 
@@ -42,6 +43,7 @@ type entry struct {
 	To      client.Identity
 	Digest  quorum.Hash // of the content
 	Receipt *receipt    // nil in a claim
+	Place   *place      // only in a claim
 }
 
 // Code implements the canonical encoding.
@@ -50,7 +52,22 @@ func (e *entry) Code(c *wire.Coder) {
 	c.Uint(&e.Salt)
 	c.Fixed(e.To[:])
 	e.Digest.Code(c)
-	wire.Optional(c, &e.Receipt)
+	const hasReceipt, hasPlace = 1, 2
+	var rest uint8
+	if e.Receipt != nil {
+		rest = hasReceipt
+	} else if e.Place != nil {
+		rest = hasPlace
+	}
+	wire.Small(c, &rest, hasPlace)
+	switch rest {
+	case hasReceipt:
+		e.Receipt = cmp.Or(e.Receipt, new(receipt))
+		e.Receipt.Code(c)
+	case hasPlace:
+		e.Place = cmp.Or(e.Place, new(place))
+		e.Place.Code(c)
+	}
 }
 
 // Code implements the canonical encoding.
@@ -95,13 +112,15 @@ func (c contents) and(more contents) contents {
 	return contents{slices.Concat(c.Entries, more.Entries), slices.Concat(c.Spent, more.Spent)}
 }
 
-// split returns the contents of one page or more, with the entries in order.
+// split returns the contents of one page or more, with the entries in order and the spent keys last.
 func (c contents) split() (pages []contents) {
 	for first := true; first || !c.isEmpty(); first = false {
 		var next contents
 		room := pageRoom
 		next.Entries, c.Entries = cut(c.Entries, &room)
-		next.Spent, c.Spent = cut(c.Spent, &room)
+		if len(c.Entries) == 0 {
+			next.Spent, c.Spent = cut(c.Spent, &room)
+		}
 		pages = append(pages, next)
 	}
 	return pages
@@ -146,7 +165,7 @@ func isMarked(payload []byte) bool { return len(payload) >= 2 && payload[0] == 0
 
 // decodePage reads a page that is marked.
 func decodePage(payload []byte) (p page, err error) {
-	if format := payload[1]; format != logFormat {
+	if format := payload[1]; format < firstMarked || format > logFormat {
 		return p, logFormatError(format, "run a later build")
 	}
 	if err := wire.Decode(payload[2:], &p); err != nil {

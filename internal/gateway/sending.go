@@ -6,6 +6,9 @@ import (
 	"net/http"
 )
 
+// maxHanded lets the first messages of a batch be claimed and sent while the others are signed.
+const maxHanded = 256
+
 // attempt is a posted message, and what was known of its key when it came.
 type attempt struct {
 	posted, known *record
@@ -75,7 +78,7 @@ func (g *Gateway) submit(records ...*record) error {
 	return g.hand(fresh)
 }
 
-// hand gives the client the end of a recipient's queue, under one sync if it has room for all.
+// hand gives the client the end of a recipient's queue, up to maxHanded under one sync.
 // If the client will not have a message, that is refused with all after it, so that a repeat keeps their order.
 func (g *Gateway) hand(records []*record) error {
 	patience, cancel := context.WithTimeoutCause(context.Background(), roomWait, errBacklog)
@@ -86,7 +89,7 @@ func (g *Gateway) hand(records []*record) error {
 			return g.mustSave(g.journal.refuseAll(records, err))
 		}
 		handed := []held{{records[0], first, g}}
-		for _, r := range records[1:] {
+		for _, r := range records[1:min(len(records), maxHanded)] {
 			sending, err := g.queue(expired(errBacklog), r)
 			if err != nil {
 				break // room comes only once those before it are let go

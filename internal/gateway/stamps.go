@@ -64,7 +64,7 @@ func (j *journal) unstamped() (places [][]byte, receipts []keptReceipt, err erro
 			if err != nil { // it has been deleted
 				continue
 			}
-			if dossier, err := client.ParseDossier(r.Dossier); err == nil && dossier.Stamp == nil {
+			if dossier, err := dossierIn(tx, r); err == nil && dossier.Stamp == nil {
 				receipts = append(receipts, keptReceipt{key: r.Key, was: r.Dossier, dossier: dossier})
 			}
 		}
@@ -86,7 +86,7 @@ func (j *journal) keepStamps(places [][]byte, receipts []keptReceipt) error {
 			case kept.again:
 				err = errors.Join(err, awaitStamp(tx, r))
 			case kept.dossier.Stamp != nil:
-				r.Dossier = kept.dossier.File()
+				r.setDossier(kept.dossier)
 				err = errors.Join(err, put(tx.Bucket(recordBucket), []byte(r.Key), r))
 			}
 		}

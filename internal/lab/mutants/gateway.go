@@ -39,7 +39,7 @@ func gatewayMutants() []mutant {
 		},
 		{
 			"gateway: it takes back a granted message behind a deleted key",
-			log, "stage == spent && later[o.pair()]", "false && later[o.To]",
+			log, "stage == spent && later[o.pair()]", "false && later[o.pair()]",
 			inPackage("gateway", "TestAMessageBehindADeletedKey"), "the verdicts are",
 		},
 		{
@@ -66,7 +66,8 @@ func gatewayMutants() []mutant {
 		},
 		{
 			"gateway: it tells of a delivery that its log lacks",
-			clearance, "stage >= arrived", "stage >= claimed", inPackage("gateway", "TestNoDeliveryIsTold"), "gets 200",
+			set, "return stage >= arrived", "return stage >= claimed",
+			inPackage("gateway", "TestNoDeliveryIsTold"), "gets 200",
 		},
 		{
 			"gateway: it tells an unknown outcome without a reading",

@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// A caller hears of a delivery before the log has its receipt, and the gateway may be lost in between. A copy then gets
+// the receipt from the section, which keeps that of each stream's last message. All messages after the one in question
+// have claims, and the log gets a stream's receipts in order. So claims lead back from that last message to the one.
+
+// recoveryTime is how long the members have to show a receipt.
+const recoveryTime = 10 * time.Second
+
+// place is where a claim's message was signed. A file's has only the stream.
+type place struct {
+	Stream   [8]byte     // its nonce
+	After    quorum.Hash // of the position before
+	Position mail.Position
+}
+
+// Code implements the canonical encoding.
+func (p *place) Code(c *wire.Coder) {
+	c.Fixed(p.Stream[:])
+	p.After.Code(c)
+	p.Position.Code(c)
+}
+
+func placeOf(s *client.Sending) *place {
+	return &place{s.Message.Stream.Nonce, s.Message.After.Hash, s.Position}
+}
+
+func (p *place) isFile() bool { return p.Position.Number == 0 }
+
+// receiptOf returns what a delivery says of the message at a position, which is that delivery's or leads to it.
+func receiptOf(d *client.Delivery, at mail.Position) *receipt {
+	a := &d.Receipt.Attestation
+	return &receipt{
+		ID: at.Hash, Number: at.Number, Verified: d.At.UTC().Truncate(time.Millisecond), // as the log has it
+		Key: a.Key.String(), Signers: a.Certificate.Signers.Len(), Members: len(d.Key.Roster),
+	}
+}
+
+// coveredBy returns the claims that lead to a delivery, with their receipts.
+func coveredBy(d *client.Delivery, claims []entry) (covered []entry) {
+	byID := map[quorum.Hash]entry{}
+	for _, e := range claims {
+		byID[e.Place.Position.Hash] = e
+	}
+	for e := byID[d.ID()]; e.Place != nil; {
+		at := e.Place
+		e.Receipt, e.Place = receiptOf(d, at.Position), nil
+		covered, e = append(covered, e), byID[at.After]
+	}
+	return covered
+}
+
+// placedClaims returns the identity's claims that name their messages.
+func (g *Gateway) placedClaims() []entry {
+	return slices.DeleteFunc(g.keyLog.keys.claimsUpTo(math.MaxUint64).Entries, func(e entry) bool {
+		scope, _ := splitScope(e.Key)
+		return scope != g.scope || e.Place == nil || e.Place.isFile()
+	})
+}
+
+// recoverReceipt gives the log a claimed key's receipt, if the section shows one. Otherwise the key stays unknown.
+func (g *Gateway) recoverReceipt(ctx context.Context, key string) error {
+	e, stage := g.inLog(key)
+	if stage != claimed || e.Place == nil || e.Place.isFile() {
+		return nil
+	}
+	asking, cancel := context.WithTimeout(ctx, recoveryTime)
+	defer cancel()
+	stream := mail.Stream{Sender: quorum.PublicKey(g.Identity()), Recipient: e.To.Address(), Nonce: e.Place.Stream}
+	delivery, none := g.client.ReceiptFrom(asking, stream, e.Place.Position.Number)
+	if none != nil {
+		return context.Cause(ctx)
+	}
+	if err := g.reread(ctx); err != nil { // a copy that runs may have gone on
+		return err
+	}
+	covered := coveredBy(&delivery, g.placedClaims())
+	return g.awaitKeys(ctx, g.chores.add(func(c *chores) { c.receipts = append(c.receipts, covered...) }))
+}
+
+// recoverAll does that at the start for the keys that only the log has, since their receipts expire within hours.
+func (g *Gateway) recoverAll(ctx context.Context) error {
+	if err := g.awaitKeys(ctx, g.chores.add(func(*chores) {})); err != nil {
+		return err
+	}
+	claims, ended := g.placedClaims(), map[[8]byte]bool{}
+	slices.SortFunc(claims, func(a, b entry) int { return cmp.Compare(a.Place.Position.Number, b.Place.Position.Number) })
+	for _, e := range claims {
+		_, key := splitScope(e.Key)
+		if r, err := g.journal.get(key); ended[e.Place.Stream] || err == nil && r.State == pending {
+			continue
+		}
+		if err := g.recoverReceipt(ctx, key); err != nil {
+			return err
+		}
+		_, stage := g.inLog(key)
+		ended[e.Place.Stream] = stage == claimed
+	}
+	return nil
+}
