@@ -13,7 +13,7 @@ FIVE_CORES ?= 0-4
 SEVEN_CORES ?= 0-6
 SUDO = $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build release quick test lint lint-python devices simulated live unit race typescript slow-tests browser model closing mutants campaign workloads audit record everyday outsider full-disks overload collapse gates tipping heal flat fuzz bench speed vectors generate clean
+.PHONY: build release quick test lint lint-python devices interfaces simulated live unit race typescript slow-tests browser model closing mutants campaign workloads audit record everyday outsider full-disks overload collapse gates tipping heal flat fuzz bench speed vectors generate clean
 
 build: ## Build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -134,6 +134,10 @@ outsider: build ## Check the promises with a client that shares no code with the
 
 devices: ## Run examples/devices with 2,000 devices, and measure their gateway (4 minutes, 3 cores)
 	go test -v -count=1 -timeout 0 ./internal/livetest -run TestDevicesReport -devices 2000
+
+interfaces: clients/typescript/node_modules ## Time sending and reading through each client, the commands and the gateway (15 minutes); ONLY=name picks some
+	cd clients/typescript && npm run build
+	go test -timeout 0 -run '^$$' -bench 'Interfaces/$(ONLY)' -benchtime 1x ./internal/livetest
 
 full-disks: ## Fill small file systems under real nodes (2 minutes, root)
 	$(SUDO) env PATH="$$PATH" go test -v ./internal/livetest -mounts -run 'FillsEveryDisk|FillsTheDisks'

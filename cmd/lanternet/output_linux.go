@@ -15,14 +15,14 @@ func awaitReader(ctx context.Context, file *os.File, mode os.FileMode) error {
 	if mode&os.ModeSocket != 0 {
 		unread = unreadInSocket
 	}
-	for pause := 20 * time.Microsecond; ; pause = min(2*pause, longestPause) {
+	for pause := 10 * time.Microsecond; ; pause = min(2*pause, longestPause) {
 		if left, err := unread(fd); err != nil || left == 0 {
 			return err
 		}
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		time.Sleep(pause)
+		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(pause))), nil) // time.Sleep would take a millisecond
 	}
 }
 
