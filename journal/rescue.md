@@ -56,6 +56,8 @@ Liars in the survey could have the operators asked to sign for a forged key, in 
 Both now end as `disputed`, so such liars can still keep a section from its rescue. Liars that also answer in the lost members' names are a quorum, and no survey can tell.
 The command also named only the quorum of the survivors as the risk, 11 of 16, though 6 can fork the key.
 
+A later review forked a key twice, though the operators' word was true ([RS1](bugs/RS1.md), [RS2](bugs/RS2.md)). Both times an order that was drafted while the key was live was used after it had expired. The word covers only the time of the drafting.
+
 ## Planned restarts
 
 SIGTERM waits for a turn only while more members are silent than a restart can spare, four of 25. Turns at every stop would make the shutdown of a whole network take minutes.
@@ -67,4 +69,8 @@ Now all wait a minute for the eviction first, which ends the wait after 42 s, an
 
 On the simulator, with four sections of 25, from the order or the key's expiry until every stream had its receipts: 21 s with a fifth lost, 32 s with two fifths, and 23 s after all were off.
 On 26 real processes in two sections, following the manual, no section was stopped 17 s after the order with two fifths lost, and 20 s after it when all had been off and a fifth stayed away.
- Nothing was run with thousands of sections.
+
+The reviewer ran 54 processes in two sections, with four anchors, 30 letters a second, `--lifetime 4m` and `--skew 15s`. Twelve of 30 were killed, and three operators signed while the key was live. Mail resumed within 50 s of the time that the command had named, and the sections merged.
+Then all were off beyond the key's life, and eight stayed away. The backlog was through 35 s after the order. All 54 had seats in the end, and 41,960 letters were read once and in order. But [no command reported the refounding](bugs/RS4.md).
+
+Nothing was run with thousands of sections.

@@ -84,6 +84,7 @@ func (a *app) networkInitCommand() *cobra.Command {
 	f.BoolVar(&trial, "trial", false, "allow fewer than four founders: until four are members, one failure stops the network")
 	f.DurationVar(&p.Lifetime, "lifetime", p.Lifetime, "how long a section's key is trusted")
 	f.DurationVar(&p.Renewal, "renewal", p.Renewal, "the age at which a section replaces its key")
+	f.DurationVar(&p.Skew, "skew", p.Skew, "how far clocks may differ; lower it with --lifetime, to try out a rescue")
 	f.DurationVar(&p.Batch, "batch", p.Batch, "how long a join, or one eviction, may wait to share a handover")
 	return cmd
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/rescue/order"
 	"github.com/lanternet/lanternet/internal/timer"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
@@ -33,6 +34,9 @@ func (r *Rescue) Petition(from quorum.PublicKey, m *peer.Petition) {
 	r.atlas.Accept(&m.Proof)
 	parent, known := r.atlas.Lookup(m.Next.Parent)
 	if !known || !r.allows(m, parent) || !r.makes(m, parent) {
+		return
+	}
+	if m.Next.Kind == chain.Refound && m.Entry.RefoundsEarly(r.env.Net) && !r.countPetitioner(from, &m.Entry) {
 		return
 	}
 	n, place := r.env.Net, kv.Key(kv.Self, []byte("rescue vote "), parent.Ref.ID[:])
@@ -63,7 +67,19 @@ func (r *Rescue) allows(m *peer.Petition, parent chain.Trusted) bool {
 	if named := m.Entry.Next; named != nil && named.Parent == parent.Ref.ID {
 		return named.Digest(n) == digest
 	}
-	return m.Next.Kind != chain.Refound
+	// A key that was live at the drafting may have got its successor since, unseen by the anchors.
+	stopped := parent.Interim() || !m.Entry.Issued.Before(parent.Expiry(n))
+	return stopped && m.Next.Kind != chain.Refound
+}
+
+// countPetitioner notes a survivor's word that the key has no successor, and reports whether a quorum has given that.
+func (r *Rescue) countPetitioner(from quorum.PublicKey, entry *order.Entry) bool {
+	roster, seats := entry.Key.Roster, r.petitioners[entry.Signed.For]
+	if seat := roster.Seat(from); seat >= 0 && !entry.Absent.Has(seat) {
+		seats = seats.With(seat)
+		r.petitioners[entry.Signed.For] = seats
+	}
+	return seats.Len() >= make(quorum.Roster, len(roster)-entry.Absent.Len()).Quorum()
 }
 
 // makes reports whether a petition's statement makes what is to be signed for, and has a quorum's certificate

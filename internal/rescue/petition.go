@@ -11,6 +11,9 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
+// windowsPerLifetime leaves time for several tries before an order lapses, however short the keys' lives.
+const windowsPerLifetime = 20
+
 // petition is a member's request for one checkpoint. The anchors' signatures add up over all its tries.
 type petition struct {
 	peer.Petition
@@ -33,7 +36,8 @@ func (r *Rescue) press() {
 	switch {
 	case p == nil || p.For != request.For:
 		tally := r.env.Net.NewTally(anchors.Signers(), chain.CheckpointDigest(r.env.Net, request.For))
-		p = &petition{Petition: *request, anchors: anchors, tally: tally, window: params.Silence}
+		window := min(params.Silence, params.Lifetime/windowsPerLifetime)
+		p = &petition{Petition: *request, anchors: anchors, tally: tally, window: window}
 		r.petition = p
 	case r.env.Now.Before(p.due):
 		return
@@ -51,7 +55,7 @@ func (r *Rescue) request() (*peer.Petition, bool) {
 	own, n := r.atlas.Own(), r.env.Net
 	if r.entry.Refounds() && r.entry.Next.Parent == own.Ref.ID {
 		interim, err := r.entry.Next.Apply(n, own.Key)
-		if err != nil {
+		if err != nil || r.entry.RefoundsEarly(n) && r.mayHaveSuccessor() {
 			return nil, false
 		}
 		return &peer.Petition{Entry: *r.entry, Next: *r.entry.Next, For: interim[0].Ref(n)}, true
@@ -74,6 +78,14 @@ func (r *Rescue) request() (*peer.Petition, bool) {
 	}
 	request.Proof.Links = append(request.Proof.Links, *link)
 	return request, true
+}
+
+// mayHaveSuccessor reports whether some node may have accepted a link from the section's expired key, or may yet.
+func (r *Rescue) mayHaveSuccessor() bool {
+	decided, _ := r.membership.Decision()
+	link, certified := r.atlas.Candidate(r.atlas.Own().Ref.ID)
+	certified = certified && link.Kind != chain.Refound
+	return decided != nil || certified || r.env.Now.Before(r.entry.Settled(r.env.Net))
 }
 
 // AnchorVote counts an anchor's signature, and hands round the link once its checkpoint is whole.

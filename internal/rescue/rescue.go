@@ -45,16 +45,18 @@ type Rescue struct {
 	moves      *directory.Directory
 	membership *membership.Membership
 
-	started   time.Time
-	entry     *order.Entry // the latest for the node's section, or nil
-	petition  *petition
-	timer     env.Timer
-	refounded time.Time // the last refounding of its section that has been logged
+	started     time.Time
+	entry       *order.Entry // the latest for the node's section, or nil
+	petition    *petition
+	petitioners map[chain.Ref]quorum.Seats // at an anchor, by entry: the survivors that want an early refounding
+	timer       env.Timer
+	refounded   time.Time // the last refounding of its section that has been logged
 }
 
 // New restores the part.
 func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, moves *directory.Directory, m *membership.Membership) *Rescue {
 	r := &Rescue{env: e, atlas: a, trust: t, moves: moves, membership: m, started: e.Now}
+	r.petitioners = map[chain.Ref]quorum.Seats{}
 	if saved := new(order.Entry); kv.Load(e.Store, entryKey, saved) {
 		r.entry = saved
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/rescue/order"
 	"github.com/lanternet/lanternet/internal/rescue/survey"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 func smallStricken(t *testing.T) *stricken { return newStricken(t, Small(), 7, "00", "01", "10", "11") }
@@ -32,16 +33,20 @@ func (s *stricken) expire(nodes ...*Node) {
 }
 
 // votes shows every anchor a petition for a link's child, and returns how many sign.
-func (s *stricken) votes(entry order.Entry, parent chain.Trusted, link chain.Link) (count int) {
+func (s *stricken) votes(entry order.Entry, parent chain.Trusted, link chain.Link) int {
 	child := must(link.Apply(s.Network, parent.Key))[0].Ref(s.Network)
 	petition := &peer.Petition{Entry: entry, Next: link.Statement, For: child}
 	petition.Proof.Links = []chain.Link{link}
+	return s.votesFor(parent.Roster[0], petition)
+}
+
+func (s *stricken) votesFor(from quorum.PublicKey, petition *peer.Petition) (count int) {
 	for _, anchor := range slices.DeleteFunc(s.Nodes(), func(n *Node) bool { return !n.anchor || !n.Up() }) {
 		anchor.disk.settled()
-		effects, _ := anchor.compute([]core.Input{core.Frame{From: parent.Roster[0], Data: peer.Encode(petition)}})
+		effects, _ := anchor.compute([]core.Input{core.Frame{From: from, Data: peer.Encode(petition)}})
 		for _, send := range effects.Sends {
 			for _, m := range must(peer.Decode(send.Data)) {
-				if vote, ok := m.(*peer.AnchorVote); ok && vote.For == child.ID {
+				if vote, ok := m.(*peer.AnchorVote); ok && vote.For == petition.For.ID {
 					count++
 				}
 			}
@@ -264,9 +269,9 @@ func TestRescue(t *testing.T) {
 		members, last := s.ordinary(victim), s.key(victim)
 		crashAll(members[:2])
 		s.Kill(members[2:]...).For(time.Second)
-		s.staysStopped(time.Minute)
-		entry := s.order(map[survey.Cause]int{survey.Waiting: 1}).Entries[0]
-		s.Run(10 * time.Minute)
+		s.staysStopped(11 * time.Minute)
+		entry := s.order(map[survey.Cause]int{survey.Expired: 1}).Entries[0]
+		s.Run(time.Second)
 		fakes := s.forge(last, 3)
 		fakes[2].Certificate.Signers, fakes[2].Certificate.Signatures = 15, fakes[2].Certificate.Signatures[:4]
 		if votes := s.votes(entry, last, fakes[2]); votes > 0 {

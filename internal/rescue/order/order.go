@@ -57,6 +57,18 @@ func (t *Terms) InForce(n *chain.Network, now time.Time) bool {
 // Refounds reports whether the section is to be founded again.
 func (t *Terms) Refounds() bool { return t.Next != nil && t.Next.Kind == chain.Refound }
 
+// Settled returns from when no honest clock has the key live, so that no link from it counts without the anchors.
+// That is well within the order's time. Keys that live for only a few skews need closer clocks in any case.
+func (t *Terms) Settled(n *chain.Network) time.Time {
+	return t.Key.Expiry(n).Add(min(2*n.Params.Skew, n.Params.Lifetime/4))
+}
+
+// RefoundsEarly reports whether the terms name a refounding, though the members could still give the key a successor
+// after the drafting. The operators' word does not cover that time, so a quorum of the survivors must add theirs.
+func (t *Terms) RefoundsEarly(n *chain.Network) bool {
+	return t.Refounds() && t.Issued.Before(t.Settled(n))
+}
+
 // Covers reports whether the terms speak of a key: theirs, or one that Next makes.
 func (t *Terms) Covers(n *chain.Network, key chain.Trusted) bool {
 	if key.Ref == t.Key.Ref(n) {

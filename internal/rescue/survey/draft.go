@@ -34,10 +34,19 @@ func newDraft(n *chain.Network, terms order.Terms) *Draft {
 	return &Draft{terms, checkpoint.Draft{Key: terms.Ref(n), Signatures: map[quorum.PublicKey][]byte{}}}
 }
 
+// current reports whether a draft counts, and lets the anchors do as much as one that is made now would.
+func (d *Draft) current(n *chain.Network, now time.Time) bool {
+	stops := d.Terms.Key.Expiry(n)
+	if d.Terms.Refounds() {
+		stops = d.Terms.Settled(n)
+	}
+	return d.Terms.InForce(n, now) && d.Terms.Issued.Before(stops) == now.Before(stops)
+}
+
 // Draft returns what to sign for a section that is Rescuable. That is an earlier operator's draft, which may be nil,
 // if the finding bears it out: the key and the cure are the same, and all whom the draft calls absent still are.
 func (f *Finding) Draft(n *chain.Network, now time.Time, earlier *Draft) *Draft {
-	if earlier != nil && earlier.Terms.InForce(n, now) && earlier.Terms.Absent&^f.Absent == 0 {
+	if earlier != nil && earlier.current(n, now) && earlier.Terms.Absent&^f.Absent == 0 {
 		own := f.terms(n, earlier.Terms.Issued, earlier.Terms.Absent)
 		if earlier.Terms.Next == nil && !own.Refounds() {
 			own.Next = nil // The members have agreed since.

@@ -205,8 +205,8 @@ func (f *Finding) Explain(n *chain.Network, now time.Time) (why, cure, risk stri
 	expiry := f.Expiry(n).Format(time.RFC3339)
 	up := fmt.Sprintf("%d of %d members are up", f.Present(), len(f.Roster))
 	refound := fmt.Sprintf("founds it again from those %d", f.Present())
-	if f.Live(n, now) {
-		refound += ", once its key expires at " + expiry
+	if settled := (&order.Terms{Key: *f.Key}).Settled(n); now.Before(settled) {
+		refound += ", at " + settled.Format(time.RFC3339) + ", when its key has expired by every clock"
 	}
 	const cutOff = "if the absent are only cut off, the key may fork, and mail with receipts may be lost"
 	needed := make(quorum.Roster, f.Present()).Quorum()
