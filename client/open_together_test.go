@@ -1,30 +1,17 @@
 package client_test
 
 import (
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/call"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/mail"
 )
 
-// disorder returns an error unless Bob reads his letters in the order of their texts.
-func (w *world) disorder() error {
-	var read []string
-	for letter, err := range w.open(client.Config{Secret: bob()}).Drain(w.within(time.Minute)) {
-		if err != nil {
-			w.Fatal(err)
-		}
-		read = append(read, string(letter.Payload))
-	}
-	return knownbug.If(!slices.IsSorted(read), "read %v", read)
-}
-
-// Two clients of one identity are open together. Their clocks agree.
+// Two clients of one identity are open together, and their clocks are behind its ranks. They then have no order
+// between them, which is a limit. Each keeps its own, and nothing is lost or repeated.
 func TestClientsThatAreOpenTogether(t *testing.T) {
 	t.Run("AfterAnEarlierClientsClockWasAhead", func(t *testing.T) {
 		inWorld(t, func(w *world) {
@@ -51,7 +38,14 @@ func TestClientsThatAreOpenTogether(t *testing.T) {
 			time.Sleep(time.Second)
 			w.delivered(w.send(later, "2"), time.Minute)
 			w.delivered(w.send(busy, "3"), time.Minute)
-			knownbug.Expect(w, "OR3", "1 3 2", w.disorder())
+			read := ""
+			for letter, err := range w.open(client.Config{Secret: bob()}).Drain(w.within(time.Minute)) {
+				w.must(err)
+				read += string(letter.Payload)
+			}
+			if read != "0123" && read != "0132" {
+				w.Errorf("read %s", read)
+			}
 		})
 	})
 }

@@ -52,17 +52,20 @@ Grants are only in memory. If most members forget one before its message comes, 
 | 90 simulated days, two sections of seven with two attackers each, 1.7 MB, on the first version that had closing | 12,962 streams. From day 8 the fullest node held 754 to 774 boxes, and 1,287 to 1,645 KiB apart from the chain. |
 | Four real nodes, 1 MiB, epochs of 2.5 s, the default skew | Outboxes stayed at 170 kB, but inboxes filled, and the 360th stream was refused. An inbox waits for twice the skew, which was 240 epochs here. |
 | The same, built with a skew of 2 s and a grace of 3 s, and sending 2.4 times as fast | 440 of 440 were read once and in order. Outboxes stayed at 175 kB and inboxes at 355 kB. |
+| `make closing` at 7fd22b22 | 12,962 streams. On day 90 the fullest node held 759 boxes, and 1,399 KiB. |
+| Four real nodes with 3 MiB, `--lifetime 30s --skew 2s`, for 22 minutes, run by a reviewer. One node was killed each minute. | 27,438 letters in 1,610 streams were read once and in order, and none was refused. Outboxes stayed at 495 to 527 kB of 590, and inboxes at 1.0 MB of 1.2. A letter that lay unread throughout was kept. A restored sender was given [a false reason](bugs/RS5.md). |
 
 ## What went wrong
 
 - The first draft added a floor to every pair's rank, so that new mail would follow the unread mail of closed streams. Ranks became times meanwhile. What is left is that a section which has closed anything never says that a stream has no others, so its readers drain once for each new stream.
 - Four real nodes with 1 MiB and epochs of 4 s refused the 178th stream. The first guess was that members' words of their shortage, which then counted under one key only, came too seldom. But the simulator could not show that. The run had left out the five minutes of skew that are added to a stream's age. Words count for a minute since, which takes one table fewer.
 - A reader that had never flushed could not, once its streams were forgotten: it took their absence for a rollback. The simulator found that. Members now answer that a forgotten stream has come as far as the asker says.
+- An outbox in doubt was never closed, and [one member can put all in doubt](bugs/RS3.md). None of the 90 days' attackers did that.
 
 ## What it costs
 
 - A sender that returns after its stream has been closed gets no receipt, even if its message never left.
-- [Counts of missed mail](bugs/ST9.md) come from the heads, and so fall. A gateway's key log depends on them, so its streams have no date.
+- [Counts of missed mail](bugs/ST9.md) come from the heads. A tally keeps each lasting recipient's total, but the count for one sender falls.
 - [A flood of streams with no date](bugs/RM2.md) still fills a section for good.
 - A node that was away for days keeps the mail that it then held unread, as mail that its source cannot certify again. It asks about that once after each start, and only a salvage serves it.
 - A flush can be confirmed early, for a letter that arrives days late in a section that forgets, in the moment before a quorum has it.

@@ -2,7 +2,6 @@ package mail
 
 import (
 	"encoding/binary"
-	"fmt"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
@@ -29,7 +28,12 @@ const (
 
 // ErrClosed refuses a message of a stream that its section may have forgotten.
 // It matches ErrConflict, which also means that the message may have arrived.
-var ErrClosed = fmt.Errorf("%w, or may have been: the section has closed streams as old as this one", ErrConflict)
+var ErrClosed error = closedError{}
+
+type closedError struct{}
+
+func (closedError) Error() string { return "the stream is so old that its section may have closed it" }
+func (closedError) Unwrap() error { return ErrConflict }
 
 // Code implements the canonical encoding.
 func (e *Epoch) Code(c *wire.Coder) { wire.Small(c, e, MaxEpoch) }

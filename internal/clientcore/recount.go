@@ -37,6 +37,14 @@ func (s *Stream) doubt() {
 	}
 }
 
+// conflict says why no member gives a recount. Members sign the same refusal for a stream that they have closed.
+func (s *Stream) conflict() error {
+	if n := s.m.network; s.name.Before(mail.OldestKept(n, s.m.now.Add(n.Params.Skew))) {
+		return mail.ErrClosed
+	}
+	return mail.ErrConflict
+}
+
 // restart ends the stream's calls, whose answers would be to another question.
 func (s *Stream) restart() {
 	s.m.sender.stop(s)

@@ -40,7 +40,7 @@ func (r *Repair) withHorizon(state quorum.Hash, h stream.Horizon) (quorum.Hash, 
 	return r.trees.Update(state, []merkle.Record{{Key: stream.HorizonKey, Value: wire.Encode(new(own.Join(h)))}})
 }
 
-// Prune returns a closing state without the boxes that are due, and with its horizon moved past them.
+// Prune returns a closing state without the boxes that are due, and with its horizon and tallies moved past them.
 // The result follows from the state and the next key's birth alone.
 func (r *Repair) Prune(state quorum.Hash, scope address.Prefix, birth time.Time) (quorum.Hash, error) {
 	before, err := r.horizonIn(state)
@@ -57,6 +57,7 @@ func (r *Repair) Prune(state quorum.Hash, scope address.Prefix, birth time.Time)
 	}
 	var after stream.Horizon
 	var gone []merkle.Record
+	forgotten := map[address.Address]uint64{}
 	for _, candidate := range candidates {
 		box, _ := stream.ParseRecord(candidate.Key, candidate.Value)
 		if box.Ends != stream.Due || !box.Stream.Before(furthest.Since[box.Box]) {
@@ -66,7 +67,12 @@ func (r *Repair) Prune(state quorum.Hash, scope address.Prefix, birth time.Time)
 		after.Since[box.Box] = max(after.Since[box.Box], box.Stream.Epoch()+1)
 		if box.Box == mail.Outbox {
 			after.Pruned = furthest.Pruned
+		} else {
+			forgotten[box.Stream.Recipient] += box.Head.Number
 		}
+	}
+	if state, err = r.withTallies(state, forgotten); err != nil {
+		return state, err
 	}
 	if state, err = r.trees.Update(state, gone); err != nil {
 		return state, err

@@ -85,7 +85,7 @@ func (a *Accounts) Dropped(s *mail.Stream, device mail.Device) int64 {
 	return a.pairs[nameOf(a, pairOf(s))].dropped + a.devices.ahead[nameOf(a, deviceOf{pairOf(s), device})]
 }
 
-// AllDropped is Dropped for all of a recipient's senders.
+// AllDropped is Dropped for all of a recipient's senders. It has the forgotten inboxes too, through their tally.
 func (a *Accounts) AllDropped(recipient address.Address, device mail.Device) int64 {
 	return a.dropped[nameOf(a, recipient)] + a.devices.ahead[nameOf(a, deviceOf{pair{recipient: recipient}, device})]
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // Version is the disk format. Whoever raises it adds a migration.
-const Version = 5
+const Version = 6
 
 // firstReleased is the oldest disk format that must open.
 const firstReleased = 2
@@ -23,6 +23,8 @@ var migrations = map[int]migration{
 	2: func(kv.Store) {},
 	3: stream.DropVoidParts,
 	4: stream.RebuildPasts,
+	// Format 6 adds tallies, and outboxes that end while in doubt.
+	5: func(kv.Store) {},
 }
 
 // migrationsFrom returns the steps from a store's format to Version.

@@ -65,10 +65,11 @@ func (l *Ledger) FurthestHorizon(birth time.Time) Horizon {
 // Due is the Summary.Ends of a box that is to go at the next handover.
 const Due mail.Epoch = 1
 
-// Finished reports whether a box has a date, holds no mail, and is in no doubt. Only such a box may end.
+// Finished reports whether a box has a date, and holds neither mail nor hearsay. Only such a box may end.
+// An outbox in doubt may too: a doubt guards only further messages, and any member can raise one.
 func (s *Summary) Finished() bool {
-	sure := !s.Hearsay && s.Doubt == Sure
-	return sure && s.Held() == 0 && s.Stream.Epoch() > 0 && !s.Empty()
+	settled := !s.Hearsay && s.Held() == 0
+	return settled && s.Stream.Epoch() > 0 && !s.Empty()
 }
 
 // closure is what a ledger knows of boxes that have gone, or are about to.
@@ -114,6 +115,8 @@ func (l *Ledger) SetHorizon(h Horizon) {
 // Refuses returns why nothing may be written to a box, or nil. It is mail.ErrClosed if that holds for ever.
 func (l *Ledger) Refuses(e *Entry) error {
 	switch {
+	case e.IsTally():
+		return mail.ErrSignature
 	case e.Box != mail.Outbox || !e.Empty():
 		return nil
 	case e.Stream.Before(l.closure.unsure):

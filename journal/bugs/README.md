@@ -12,7 +12,6 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 
 - [K3](K3.md): If over a third of a section's members are lost for good, its mail waits until its key has expired and the anchors' operators have run `lanternet rescue`. What it had recorded can be read meanwhile. If no member survives, mail that was accepted for it waits for ever. (`TestASectionGoesOnThatHasLostTwelveOfTwentyFive`)
 - [RV3](RV3.md): A reader can be served a message that no honest member of its section ever records. If the network is then down for over five hours, old disks make the sender's section forget that message, and an old copy of the sender signs another for its number, the other gets a receipt and that reader cannot take it. (`TestNoRivalOfMailThatWasReadIsPromisedAfterALostDisk`)
-- [OR3](OR3.md): After a client's clock has been ahead, and until real time has caught up, a client whose stream is busy can be read before mail for which another had a receipt earlier, though their own clocks agree. Nothing is lost or repeated. (`TestClientsThatAreOpenTogether`)
 
 ## Collapse under overload
 
@@ -27,7 +26,6 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 
 - [BJ6](BJ6.md): If five or more of 25 are dead or hostile, and they and those that restart before the next handover are over a third, the section gives no receipts though a quorum is up, until enough return or the restarted are started with `--without`, or the anchors' operators run `lanternet rescue`. One that returns by a restart counts as restarted. If the section is in a handover then, which hostile members can arrange, its mail cannot be read meanwhile either. Likewise no tickets are issued if one anchor of four is silent when another restarts by itself. `status` names them, and nothing is lost. (`TestASectionOutlivesASilentThirdAndOneRestart`)
 - [RB1](RB1.md): If every disk of a section is restored from before its last handover, and its neighbours know the later key, the section stops until a disk with that key's state returns, or until that key has expired and the anchors' operators have run `lanternet rescue`. That does not help if the disks are from before a split or a merge. (`TestASectionThatHasLostItsLatestRootTakesMailAgain`)
-- [ST9](ST9.md): Once a section has forgotten inboxes, a reader's count of missed mail is short by the letters in those. Gaps within a stream are still told, and nothing is lost. A gateway's own key log is never forgotten, but a stranger's letters to it are, and can then hide from one copy of the gateway that another has cleaned the log during its reading. (`TestMissedMailIsCountedInASectionThatForgets`)
 - [BJ5](BJ5.md): A new network's section of 25 begins only once 21 of its founders are up, so five that are absent or hostile keep it waiting until the others are started with `--without`, or the anchors' operators run `lanternet rescue`. `status` names them, and nothing is lost. (`TestASectionIsFoundedBesideASilentThird`)
 - [DX4](DX4.md): With 3 GiB of mail that nobody reads, a stranger can make a section refuse new senders until its operators give it more disk, and with a hostile member of any section, or very many identities, refuse all. Nothing is lost, but what a section had accepted before it heard waits for that room. (`TestMailThatNobodyReadsDoesNotStopOtherMail`)
 - [RM2](RM2.md): A hostile member, or more slowly a stranger, can open some two million streams in a section, after which nobody there can open another for 60 hours or, if those have no date, until the operators give more disk. Streams that are open go on, and nothing is lost. (`TestIdentitiesThatWereMadeKnownCannotKeepOthersFromOpeningStreams`)

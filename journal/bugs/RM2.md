@@ -13,3 +13,11 @@ State: open.
 **Test.** `TestIdentitiesThatWereMadeKnownCannotKeepOthersFromOpeningStreams`, which is expected to fail.
 
 No fix is possible while streams are free and are never forgotten, for the reason that [DX4](DX4.md) gives. A share for each member would only send the attacker to the other members' entrances.
+
+Closing does not change that, since nothing may be closed under 48 hours old. These were argued since:
+
+| Idea | Why not |
+|---|---|
+| Shares that shrink as the room does | It would pass the test, with its fifty identities. With one identity for each head, the share is under a head. |
+| The last part goes to senders that are older than the flood | Identities can wait. |
+| Streams with no date get only half of the room | A flood would then heal by itself. But half the effort stops all rules and new gateways for good, nine dated streams a second keep up the rest, and DX4 fills a section for good in any case. |

@@ -10,6 +10,14 @@ State: open. The rest of [RV1](RV1.md), and older than its fix.
 
 **Fix.** None has been built. A reader that took only the inbox's word would cost each message a round. A reader could instead notice that its inbox attests another chain than its cursor's, and report that or start again from the last position that they share.
 
+| Tried since | Result |
+|---|---|
+| A member that catches up takes the messages behind an expired receipt, and the root must keep them | The model then holds. Nodes take them already, as hearsay, but a hostile leader may drop that. It must be able to: if a liar reports an earlier message with a gap between, no record holds both. The model has two messages, and so no such gap. |
+| A doubt that closes the stream | A doubt has no evidence, so any member could close any stream. |
+| The reader goes on in the recorded chain | To deliver each rival and repeat nothing, it must know where the chains part. That takes a saved hash for each of its last 1,024 letters of a stream, and so a second record for every letter. |
+
+So it is no limit, but each cure costs every message or every stream. By reading, nothing beyond that reader's cursor is dropped, and a new device reads it.
+
 **Test.** `TestNoRivalOfMailThatWasReadIsPromisedAfterALostDisk`, in `model`, is expected to fail.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # ST9. A section that has forgotten a reader's old mail tells it of too little missed mail
 
-State: open.
+State: fixed.
 
 **Found by.** The developer who had sections [close streams](../closing.md).
 
@@ -8,8 +8,11 @@ State: open.
 
 **Cause.** Members count the acknowledged letters of the heads that they hold, and the reader takes off all that it has ever had.
 
-**Known issue.** Once a section has forgotten inboxes, a reader's count of missed mail is short by the letters in those. Gaps within a stream are still told, and nothing is lost. A gateway's own key log is never forgotten, but a stranger's letters to it are, and can then hide from one copy of the gateway that another has cleaned the log during its reading.
+**Fix.** The handover that forgets inboxes adds their messages to the recipient's *tally*, which is one more inbox. So splits, merges, copying and the members' sum needed no change, and nor did the clients.
+Only a recipient that takes room for good already gets one, or one with 64 boxes. A listed device and a gateway's key log both do. An identity that is used once leaves nothing behind.
 
-**Test.** `TestMissedMailIsCountedInASectionThatForgets`, which is expected to fail.
+**Options that lost.** To count only the streams since the horizon needs each reader to keep what it has told by epoch, and never tells of mail that was forgotten while the reader was away. A tally for each pair grows with every sender.
 
-**What would do.** A count for each recipient would grow for ever. Instead a word could name the horizon and count only the streams since, and the reader keep what it has skipped by stream, not by sender.
+**Test.** `TestMissedMailIsCountedInASectionThatForgets`, `TestOnlyARecipientThatLastsGetsATally` and `TestNoUpdateWritesATally`.
+
+**Cost.** 1 KiB for good, for each such recipient. The count for one sender, which was always "at least", still falls short: see [the limits](../../docs/limits.md#sending-and-reading).

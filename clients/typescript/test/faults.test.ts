@@ -7,8 +7,9 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { base64, hex } from "@scure/base";
 import { directoryStore } from "../src/directory.js";
 import { Client, decode, encode, Identity, type Mail, memoryStore, type Network, type Options, parseNetwork, Proof, Ref, type Store } from "../src/index.js";
-import { Attestation } from "../src/mail.js";
+import { Attestation, holdDigest, Message } from "../src/mail.js";
 import { quorum } from "../src/quorum.js";
+import { RollbackError } from "../src/rollback.js";
 import { digest, Hash, hash, zeros } from "../src/wire.js";
 import { mockFetch } from "./fetch.js";
 import { readerFor, startNetwork } from "./network.js";
@@ -226,6 +227,35 @@ describe("with faults at the client", { timeout: 600_000 }, () => {
     await reader.allow(new Identity().toString());
     assert.deepEqual(await drain(reader), []);
     assert.ok(liar && run.attestation);
+  });
+
+  test("a sender reports that its recipient's section has given a stream up, and goes on", async (t) => {
+    const reports: string[] = [];
+    const onTrouble = (error: unknown) => void (error instanceof RollbackError && reports.push(error.message));
+    const [sender, to] = [await open(t, new Identity(), { onTrouble }), `${new Identity()}`];
+    await sender.send(to, "1");
+    const { stream } = (await sender.send(to, "2")).receipt.attestation.claim;
+    const position = { number: 1n << 52n, hash: `02${"2".padStart(16, "0")}`.padEnd(64, "0") };
+    const [honest, secrets] = [globalThis.fetch, await local.secrets()];
+    function giveUp(receipt: string): string {
+      const word = decode(Attestation, base64.decode(receipt));
+      word.claim.position = position;
+      const { roster } = sender["section"].verifier.lookup(Date.now(), word.key);
+      const sign = (member: string) => secrets.find(({ key }) => key === member)!.sign(holdDigest(network.id, word));
+      word.certificate = { signers: [...roster.keys()], joint: false, signatures: roster.map(sign) };
+      return base64.encode(encode(Attestation, word));
+    }
+    t.mock.method(globalThis, "fetch", async (url: string, request: RequestInit) => {
+      const response = await honest(url, request);
+      if (!url.endsWith("Send")) return response;
+      const { messages } = JSON.parse(Buffer.from((request.body as Uint8Array).subarray(5)).toString());
+      const lost = decode(Message, base64.decode(messages[0])).stream.nonce === stream.nonce;
+      return alter(response, (value) =>
+        (lost && value.delivered ? { delivered: { attestation: giveUp(value.delivered.attestation) } } : value));
+    });
+    await assert.rejects(sender.send(to, "3"), /may have arrived.*rolled back/);
+    assert.notEqual((await sender.send(to, "4")).receipt.attestation.claim.stream.nonce, stream.nonce);
+    assert.match(reports.join("\n"), /^the recipient's section has been rolled back: messages 2 to 2 .*$/);
   });
 
   test("a hostile third cannot call a mailbox empty", async (t) => {

@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"flag"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +10,7 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/clientcore"
 	"github.com/lanternet/lanternet/internal/lab/attack"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
+	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -94,7 +93,7 @@ func (c *crowd) restoreClosed(d *device) {
 	flow := d.life.flows[0]
 	c.must(len(flow.queue) == 1, "the backup has %d notes without a receipt", len(flow.queue))
 	c.Run(Deadline)
-	c.must(errors.Is(flow.ended, mail.ErrConflict), "a restored sender was told: %v", flow.ended)
+	c.must(errors.Is(flow.ended, mail.ErrClosed), "a restored sender was told: %v", flow.ended)
 }
 
 func (c *crowd) settle() {
@@ -203,8 +202,48 @@ func TestAClosedStreamStaysClosed(t *testing.T) {
 	c.settle()
 }
 
+// A doubt needs no evidence, so one member's report can put all outboxes in doubt. No receipt will come to end that.
+func TestOneMembersDoubtsKeepNoStreamOpen(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, smallDisk/2, 4, "")
+	sender, restored := c.add(""), c.add("")
+	name := c.backUpUnsent(restored, sender)
+	c.pass(40, streamsAnHour+1, []*device{sender}, []*device{sender})
+	doubter := c.ordinary("")[0]
+	down := c.Kill(doubter)
+	ledger := stream.Open(c.Network, doubter.disk.settled().Memory)
+	for _, box := range doubter.boxes() {
+		ledger.Suspect(box.Stream)
+	}
+	down.Heal()
+	c.Run(3 * c.hour)
+	doubted := func(box stream.Summary) bool { return box.Stream == name && box.Doubt != stream.Sure }
+	c.must(slices.ContainsFunc(c.ordinary("")[1].boxes(), doubted), "the doubt has not spread")
+	c.Run(c.day)
+	c.must(c.holders(mail.Outbox, name) == 0, "the stream was not closed")
+	c.must(c.rooms("")[0].Refusal == "", "the section still refuses mail")
+	c.restoreClosed(restored)
+	c.settle()
+}
+
 func TestMissedMailIsCountedInASectionThatForgets(t *testing.T) {
 	t.Parallel()
+	attempt(t, "Steady", func(t *testing.T) { missOneLetter(t, func(*crowd) {}) })
+	attempt(t, "AfterASplit", func(t *testing.T) {
+		missOneLetter(t, func(c *crowd) {
+			for range 6 {
+				c.JoinUnder(Prefix("0"))
+				c.JoinUnder(Prefix("1"))
+			}
+			c.Await("a split", restLimit, func() bool { return c.Result().Splits > 0 })
+			c.Rest()
+		})
+	})
+}
+
+// missOneLetter has a copy of a reader take a letter, in a section that has forgotten inboxes. Then something
+// happens, and then the reader must be told of that letter.
+func missOneLetter(t *testing.T, meanwhile func(*crowd)) {
 	c := newCrowd(t, smallDisk/3, 4, "")
 	sender, reader := []*device{c.add("")}, c.add("")
 	c.pass(8*24, 1, sender, []*device{reader})
@@ -213,6 +252,7 @@ func TestMissedMailIsCountedInASectionThatForgets(t *testing.T) {
 	reader.life.sync(len(reader.life.unsynced))
 	reader.backup, reader.forgetful = reader.dir.clone(), true
 	c.pass(1, 1, sender, []*device{reader})
+	meanwhile(c)
 	reader.restart("restored", reader.backup, false)
 	var missed uint64
 	counted := false
@@ -220,11 +260,7 @@ func TestMissedMailIsCountedInASectionThatForgets(t *testing.T) {
 	reader.life.input(clientcore.CountMissed{Identity: &reader.life.identity, Count: &missed, Task: task})
 	c.Await("the count", Deadline, func() bool { return counted })
 	c.settle()
-	var err error
-	if missed != 1 {
-		err = fmt.Errorf("a reader that has missed one letter is told of %d", missed)
-	}
-	knownbug.Expect(t, "ST9", "is told of 0", err)
+	c.must(missed == 1, "a reader that has missed one letter is told of %d", missed)
 }
 
 // A member's disk is from when a message was unread, and both sections have forgotten its stream since.
