@@ -52,3 +52,35 @@ looks like, though no log was kept to prove it. Three causes were found by readi
 - **Calm members began to copy after 4 s** of waiting for a starved one, though they were level themselves.
 - **The final snapshot stopped the copy of the first,** from which it is described. A distant member then went down the
   tree again, one round trip for each level, which was 1.2 of the 2 s before the seal.
+
+With four sections of 35 and one leave in a span of 10 s, the simulator's p99 was 1.1 to 1.5 s over nine handovers. With
+these changes, and with links taken on their certificates, it was 0.6 to 1.1 s over four. The second change is probably
+most of that, since the pause itself stayed at 0.4 to 0.7 s: four round trips to the agreement's leader.
+
+## Merges
+
+On real processes, `waves-heavy` spends as much on history as on mail: 14.6 s in `History` and 11.7 s in `Fetched`, for
+three merges and 36 joins, after the changes below. Every member must hold both, so what is left is 30 copies of each.
+
+| Change | Gain by itself, in the simulator |
+|---|---|
+| A copy asks eight sources for the top node, and stays with the first that answers. It takes eight round trips, and had taken 0.1 to 2.8 s by the luck of one draw. The section that had yielded waited for its sibling's leader to finish one. | With the next row, from the seal for the acceptance to that for the absorption: 3.3 s, from 5.0. The span's p99 fell from 5.5 s to 3.6. |
+| A member repeats its `Ready` once it holds the sibling's state, and does not wait to be asked. | Not measured apart. |
+| Distant reserves copy no sibling's history, and a page of their own in 10 s. | `History` took at most 0.44 cores, from 1.12. The sum is the same. |
+
+**The cascade stays.** A short section whose sibling has split can merge only once that is whole again. It could wait
+below 20 seats, but the odds of a hostile third are worked out for 20. Or nodes could move, which tickets forbid.
+
+**Not done.** Parcels that wait at a member of the section that yielded are dropped with its seat, and come again by
+offers, 0.6 to 4 s after the absorption. Requests for a place in the sibling are up to 400 frames a second.
+
+## Hostile leaders
+
+The first leader is a hash of the generation, modulo the roster's size, and that repeats. From generation 400 on, 4 of
+7 seats lead in seven generations, 4 of 14, 8 of 27, and 21 of 30. So two usurpers could lead five times in a row.
+[A rotation](cost-of-churn-rotation.patch) ends that, and was not kept. Eight hostile members of 25 could still outlast the
+30 s, and seven fault tests depend on today's order. One of those needs a leader twice in a row. Under another,
+`FuzzSplice` met a routed `Ask` that was repeated without a pause, which was not traced.
+
+To refuse a mere renewal while a sibling has yielded was not built. An honest leader proposes one if too few hold the
+sibling's state, and the absorbing section would then stay sealed for the asker's sake.

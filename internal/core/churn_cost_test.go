@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/quorum"
@@ -100,5 +102,61 @@ func TestMembersThatMailReachesCompareTheirStatesRarely(t *testing.T) {
 	}
 	if w.run(4 * time.Minute); len(compared) < seats {
 		t.Errorf("only %d members ever compared their states", len(compared))
+	}
+}
+
+func TestANewcomerCopiesFromTheNearestMember(t *testing.T) {
+	t.Parallel()
+	for i := range seats {
+		w := newNetwork(t, 0).warm()
+		w.openManyStreams()
+		near, newcomer := w.nodes[i], w.add(address.Address{})
+		w.delays = func(from *node, to quorum.PublicKey) []time.Duration {
+			if to == newcomer.Key && from != near {
+				return []time.Duration{100 * time.Millisecond}
+			}
+			return []time.Duration{time.Millisecond}
+		}
+		sources := map[quorum.PublicKey]bool{}
+		w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+			if fetch, ok := m.(*peer.Fetch); ok && from == newcomer && len(fetch.Boxes) > 0 {
+				sources[to] = true
+			}
+			return true
+		}
+		w.startUnder(newcomer, address.Prefix{})
+		if w.run(30 * time.Second); len(sources) != 1 || !sources[near.Key] {
+			t.Errorf("it fetched mail from %d members, and from the nearest: %v", len(sources), sources[near.Key])
+		}
+	}
+}
+
+func TestAMemberSaysUnaskedThatItNowHoldsTheSiblingsMail(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	c, asker, s := closingIn(w), w.nodes[seats:], w.writer(1)
+	w.must("the mail", w.try(s.write(1, 1000)))
+	var said []quorum.Hash
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		if ready, ok := m.(*peer.Ready); ok && from == c.victim {
+			said = append(said, ready.Sibling)
+		}
+		switch m.(type) {
+		case *peer.Ready:
+			return slices.Contains(asker, from)
+		case *peer.Fetched:
+			return to != c.victim.Key || len(said) > 0
+		case *peer.Prepare:
+			return to != c.victim.Key || len(said) == 0
+		}
+		return true
+	}
+	w.turn(asker[2], core.Leave{})
+	w.turn(asker[3], core.Leave{})
+	for end := w.now.Add(time.Minute); len(said) == 0 && w.now.Before(end); {
+		w.run(100 * time.Millisecond)
+	}
+	if w.run(3 * time.Second); len(said) < 2 || said[0] == said[len(said)-1] {
+		t.Errorf("its Readies named %v", said)
 	}
 }

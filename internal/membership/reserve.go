@@ -10,7 +10,7 @@ import (
 
 // Members hold nearly all of a closing state before the handover, but a reserve must fetch all the mail since the last
 // root. So a reserve that is far from a seat is distant: it takes only the table of keys from each root, and its ledger
-// goes stale. It adopts the whole root once it nears a seat, or is sent a snapshot.
+// goes stale. It copies history slowly. It adopts the whole root once it nears a seat, or is sent a snapshot.
 
 // NearReserves is how many of the first reserves, beyond those for free seats, hold the mail of each key's root.
 const NearReserves = repair.Following + 1
@@ -25,6 +25,8 @@ func (m *Membership) farFromSeat(t *term) bool {
 	wish, _ := m.wish()
 	return place >= m.env.Net.Params.MaxSeats+NearReserves && wish != chain.Split
 }
+
+func (m *Membership) setDistant(t *term, distant bool) { t.distant, m.atlas.Distant = distant, distant }
 
 // startAdoption starts to fetch as much of the key's root as the node needs.
 func (m *Membership) startAdoption(t *term) {
@@ -42,7 +44,7 @@ func (m *Membership) approachSeat(t *term, snapshot *peer.Tree) {
 		return
 	}
 	if t.distant {
-		t.distant = false
+		m.setDistant(t, false)
 		m.repair.Stop(t.adoption)
 		m.startAdoption(t)
 		m.catchUp(t)

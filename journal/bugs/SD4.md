@@ -28,11 +28,11 @@ In the first minute of `make heal`, which fails either way, single runs gave 55 
 | Seed | Cause | Since |
 |---|---|---|
 | 820634, 820658, 820536 | Most of an idle section was paused for under 10 s, and signed that it was busy. The peak takes 16 s to fade, so it signed again in later periods. Under that word a client calls one member in 15 s, and a member waits 16 s for a hostile leader. | They pass. A lone wait of over 0.5 s counts as a pause once a second of calm turns has followed (`TestAShortPauseIsAttestedOnlyUntilCalmTurnsFollow`). The first word is still given, and can still cost time. |
-| 820315 | The sender's section had yielded. Two usurpers among its sibling's seven then led five times in a row, and each renewed the key in place of absorbing. The merge took 22.5 s, the certificate came after 29.8 s, and the receipt was not in time. | Open. Voters accept a mere renewal while they hold what the sibling has yielded. |
-| 820501 | The first leader was a usurper in three sections in a row. After its renewal the wait for a batch starts again, but a newcomer stays only for one batch and two minutes. It had knocked at the fourth for three minutes when the run's 35 ended. | Open. Keeping `wanted` across a fruitless renewal should cure it, but would let usurpers cause more handovers. That was not tried. |
+| 820315 | The sender's section had yielded. Two usurpers among its sibling's seven then led five times in a row, and each renewed the key in place of absorbing. The merge took 22.5 s, the certificate came after 29.8 s, and the receipt was not in time. | Open, though the seed now passes: it draws another run. Voters accept a mere renewal while they hold what the sibling has yielded, and [first leaders repeat](../cost-of-churn.md#hostile-leaders). |
+| 820501 | The first leader was a usurper in three sections in a row. After its renewal the wait for a batch starts again, but a newcomer stays only for one batch and two minutes. It had knocked at the fourth for three minutes when the run's 35 ended. | It passes. The first two fruitless renewals in a row do not start the wait again (`TestAHostileLeadersRenewalDoesNotCostANewcomerAnotherBatch`). A third does. |
 | 821064 | All restarted beside a silent third ([BJ6](BJ6.md)), and the operators' word came under 8 s before the key expired. The agreement took 23 s and seven rounds, so the section needs a rescue ([K26](K26.md)). | Open. The simulator excuses an expiry after an outage of `lifetime` less `renewal`, here 90 s, and this one took 88. That leaves no time for the handover. The check was not changed. |
 
 Taking every first lone wait of over 0.5 s for a pause at once ([patch](../busy-word-first-wait.patch), on 1808e8bb) also passed the first three seeds, but the best of `TestFlat/packets` fell from 52 to 34 again.
 With the second of calm turns it is 52, `TestFlat/loopback` has 246 for 244, and `make heal` 25 as before. Each is one run. Seeds 830001 to 830400 then all passed; they were not run without the change.
 
-**Known issue.** If most of a section restarts and a third of its members are hostile, the first message of a new stream can take over 30 s. So can mail that waits for a merge, if several hostile members lead in a row; each such leader also costs a newcomer ten minutes. No mail was seen to be lost.
+**Known issue.** If most of a section restarts and a third of its members are hostile, the first message of a new stream can take over 30 s. So can mail that waits for a merge, if several hostile members lead in a row; three such leaders also cost a newcomer ten minutes. No mail was seen to be lost.

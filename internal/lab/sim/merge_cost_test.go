@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/lab/attack"
+	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+func TestDistantReservesCopyNoMailInAMergeAndItsHistorySlowly(t *testing.T) {
+	t.Parallel()
+	sections := []Section{{Prefix("0"), 5}, {Prefix("1"), 9}}
+	w := New(Setup{Seed: 1, Params: Small(), Sections: sections, Anchors: 1, Links: 400, Latency: 20 * time.Millisecond})
+	w.Run(15 * time.Second)
+	w.NewApp(Prefix("1")).Open(w.NewApp(Prefix("1"))).Send(20, 100)
+	w.Drain()
+	asker, pieces, pages := w.ordinary("0"), 0, 0
+	newMole(w, asker[2]).swallow = func(_ quorum.PublicKey, m peer.Message) bool {
+		switch m := m.(type) {
+		case *peer.Fetched:
+			pieces += len(m.Pieces)
+		case *peer.History:
+			pages++
+		}
+		return false
+	}
+	asker[0].Leave()
+	asker[1].Leave()
+	w.Await("the merge", time.Minute, func() bool { return len(w.Sections()) == 1 })
+	w.Run(5 * time.Second)
+	early := pages
+	if w.Run(time.Minute); pieces > 0 || early > 1 || pages < 4 {
+		t.Errorf("it fetched %d boxes, and %d of %d pages of history at once", pieces, early, pages)
+	}
+	w.mustPass(t)
+}
+
+func TestAHostileLeadersRenewalDoesNotCostANewcomerAnotherBatch(t *testing.T) {
+	t.Parallel()
+	params := Small()
+	params.Batch = 10 * time.Minute
+	w := New(Setup{Seed: 1, Params: params, Sections: []Section{{Prefix("*"), 7}}, Anchors: 1, Latency: time.Millisecond})
+	before := w.Sections()[0]
+	w.Attack(attack.Usurp, w.firstLeader(before, 0))
+	w.Run(15 * time.Second)
+	newcomer := w.Join()
+	w.Await("the renewal", 11*time.Minute, func() bool { return w.Sections()[0].Ref != before.Ref })
+	if w.Sections()[0].Census != before.Census {
+		t.Fatal("the hostile leader admitted the newcomer")
+	}
+	w.Await("the admission", time.Minute, func() bool {
+		status, _ := newcomer.Status()
+		return status.Stage == call.Reserve
+	})
+	w.mustPass(t)
+}
