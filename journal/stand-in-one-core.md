@@ -6,3 +6,4 @@ The simulator now has uneven machines and a queue for packets. With those it col
 
 1. Do 25 real machines of one core pass? Where does their CPU go, beside the nodes?
 2. Run 8 had a quarter of all rounds on one machine. Do they pass once leaders leave busy machines?
+3. Runs 8 and 9 stall with the median machine half busy, and the simulator does not. Where do their frames and rounds wait?
