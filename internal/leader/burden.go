@@ -1,12 +1,10 @@
 package leader
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
-	"github.com/lanternet/lanternet/quorum"
 )
 
 // A leader does several times a member's work, and a machine may run many nodes. Sections choose their leaders apart,
@@ -42,17 +40,4 @@ func (h *health) rank() int {
 		return int(h.score-1) + burdenSteps
 	}
 	return int(h.score - 1)
-}
-
-// centre returns the best placed of the members, by which neighbours score theirs. If that were the leader, every
-// change of leader would have all the neighbours' members connect to the new one, and measure it.
-func (l *Leaders) centre() quorum.PublicKey {
-	best := l.Leader().Key
-	for _, node := range slices.Backward(l.atlas.Own().Members) { // so that the lowest seat wins a tie
-		h := l.health(node.Key)
-		if h.score != 0 && h.score-1 <= l.health(best).score-1 && !h.lost && !l.barred(node) {
-			best = node.Key
-		}
-	}
-	return best
 }

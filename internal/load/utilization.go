@@ -6,7 +6,7 @@ import (
 )
 
 // The lag rises only when a machine is nearly full, and by then a handover or a burst tips it over. Utilization shows
-// long before that whether CPU is scarce. It sets only how long batches wait, and no timeout goes by it.
+// long before that whether CPU is scarce. It sets how long batches wait, and how soon a first attempt is repeated.
 
 // Utilization is the percentage of the time for which a machine's CPUs, or a node's disk, have been busy.
 type Utilization uint8

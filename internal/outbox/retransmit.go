@@ -42,7 +42,7 @@ func (e *errand) expecting() bool { return e.timer.Running() || e.state == overd
 // expectReceipt makes an errand overdue, unless all that is certified has its receipt within a timeout.
 func (o *Outbox) expectReceipt(e *errand) {
 	o.noteOwed(e)
-	o.Env.Set(&e.timer, o.Env.Timeout(), func() { o.timedOut(e) })
+	o.Env.Set(&e.timer, o.Env.FirstTimeout(), func() { o.timedOut(e) })
 }
 
 // timedOut makes an errand overdue, once it no longer seems to be queued at its destination.
