@@ -223,7 +223,7 @@ func (o *Outbox) unanswered(s *send) {
 		o.credit.narrow()
 		o.Leaders.Check(s.leader)
 	}
-	early := o.Env.Now.Sub(s.passed) < o.Env.FirstTimeout()-o.Env.Timeout()
+	early := o.Env.Now.Sub(s.passed) < o.firstTimeout()-o.Env.Timeout()
 	if o.Paused() || !o.Leaders.Leads() && (early || !o.overrules(s)) {
 		// On the second, so that the node wakes once for all that wait.
 		next := o.Env.Now.Add(o.Env.Timeout()).Truncate(load.Timeout(0))
@@ -288,7 +288,7 @@ func (o *Outbox) Accepted(from quorum.PublicKey, m *peer.Accepted) {
 
 // awaitReceipt gives a member one early turn for its own client, in case the leader does not carry what it has had accepted.
 func (o *Outbox) awaitReceipt(s *send) {
-	o.Env.Set(&s.timer, o.Deferring(2*o.Env.FirstTimeout()), func() { o.earlyTurn(s) })
+	o.Env.Set(&s.timer, o.Deferring(2*o.firstTimeout()), func() { o.earlyTurn(s) })
 }
 
 // earlyTurn takes it, once there is leave.

@@ -39,10 +39,20 @@ func newRetransmits(g *load.Gauge) retransmits {
 // expecting reports whether the coordinator awaits the receipt for a certificate.
 func (e *errand) expecting() bool { return e.timer.Running() || e.state == overdue }
 
+// While CPU is scarce, a first attempt has graceTrips round trips longer, up to longestGrace.
+const graceTrips, longestGrace = 16, 2 * time.Second
+
+// firstTimeout is how long a first attempt has before anybody does its work again. While CPU is scarce, batches take
+// most of a timeout, and work that is done twice costs most. The 30 s for accepted mail do not depend on it.
+func (o *Outbox) firstTimeout() time.Duration {
+	_, toMost := o.Leaders.Reach()
+	return o.Env.Timeout() + o.Env.Gauge.Thrift(o.Env.Now, min(graceTrips*toMost, longestGrace))
+}
+
 // expectReceipt makes an errand overdue, unless all that is certified has its receipt within a timeout.
 func (o *Outbox) expectReceipt(e *errand) {
 	o.noteOwed(e)
-	o.Env.Set(&e.timer, o.Env.FirstTimeout(), func() { o.timedOut(e) })
+	o.Env.Set(&e.timer, o.firstTimeout(), func() { o.timedOut(e) })
 }
 
 // timedOut makes an errand overdue, once it no longer seems to be queued at its destination.
