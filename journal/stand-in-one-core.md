@@ -8,3 +8,4 @@ The simulator now has uneven machines and a queue for packets. With those it col
 2. Run 8 had a quarter of all rounds on one machine. Do they pass once leaders leave busy machines?
 3. Runs 8 and 9 stall with the median machine half busy, and the simulator does not. Where do their frames and rounds wait?
 4. Run 10 found 19 of 35 leaders on the two slowest machines, and an election that began only after time 0. Do they pass with that mended, and two minutes to warm up?
+5. One core now holds the quiet stretch, and not the waves. Do 25 machines of two cores pass, with room to climb?
