@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"bytes"
+	"math"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/kv"
@@ -85,12 +87,28 @@ func (r *records) save(s shelf, id quorum.Hash, value wire.Value) {
 func (r *records) drop(s shelf, id quorum.Hash) { r.Delete(s.at(id)) }
 
 func (r *records) scan(s shelf, visit func(id quorum.Hash, value []byte)) {
-	r.Scan([]byte{'c', byte(s)}, []byte{'c', byte(s) + 1}, func(key, value []byte) bool {
-		var id quorum.Hash
-		copy(id[:], key[2:])
+	r.scanFrom(s, nil, math.MaxInt, func(id quorum.Hash, value []byte) bool {
 		visit(id, value)
 		return true
 	})
+}
+
+// scanFrom visits up to limit records, from a cursor or the shelf's start, until visit returns false.
+// It returns the cursor at which to go on, or nil at the end.
+func (r *records) scanFrom(s shelf, cursor []byte, limit int, visit func(quorum.Hash, []byte) bool) (next []byte) {
+	if cursor == nil {
+		cursor = []byte{'c', byte(s)}
+	}
+	r.Scan(cursor, []byte{'c', byte(s) + 1}, func(key, value []byte) bool {
+		var id quorum.Hash
+		copy(id[:], key[2:])
+		limit--
+		if !visit(id, value) || limit == 0 {
+			next = append(bytes.Clone(key), 0)
+		}
+		return next == nil
+	})
+	return next
 }
 
 func (r *records) list(s shelf) (ids []quorum.Hash) {

@@ -77,6 +77,37 @@ func (v *Verifier) parentRefs(child Ref) (refs []Ref, ok bool) {
 	return refs, ok
 }
 
+// maxRuns bounds the keys for which RunStart has an answer. It covers the chains that a node fetches at once.
+const maxRuns = 256
+
+// RunStart returns an ancestor of a key that a long chain has lately brought. The archive
+// holds every link between the two, each has made its key, and none has changed the prefix.
+func (v *Verifier) RunStart(key Ref) (Trusted, bool) {
+	start, ok := v.runs[key.ID]
+	if !ok {
+		return Trusted{}, false
+	}
+	return v.Lookup(start.ID)
+}
+
+// noteRun remembers that for some links which have just been accepted, parents first.
+func (v *Verifier) noteRun(links []*candidate, end Ref) {
+	start := end
+	for _, c := range slices.Backward(links) {
+		if c.parent.Prefix != end.Prefix || len(c.children) != 1 || c.children[0].Ref != start {
+			break
+		}
+		start = c.parent.Ref
+	}
+	if end.Generation-start.Generation < 2 {
+		return
+	}
+	if v.runs == nil || len(v.runs) == maxRuns {
+		v.runs = map[quorum.Hash]Ref{}
+	}
+	v.runs[end.ID] = start
+}
+
 // History returns a page of the steps that led to an accepted key, newest first.
 func (v *Verifier) History(key Ref) []Step {
 	start, ok := v.Lookup(key.ID)
@@ -178,72 +209,4 @@ func (v *Verifier) Compact(parent quorum.Hash, cert *quorum.Certificate) (bool, 
 	link.Certificate = v.network.StateKey(key.Roster, *cert)
 	v.archive.save(linkShelf, parent, link)
 	return true, nil
-}
-
-// Prune drops from the archive the retired keys of sections beyond v's reach
-// that expired before cutoff. The followed keys keep all their ancestry, and
-// evidence of forks stays. It reads the whole archive, so call it seldom.
-func (v *Verifier) Prune(cutoff time.Time) {
-	v.traced, v.goodVouches = nil, nil // or they would fill up with what is never asked for again
-	keep := map[quorum.Hash]bool{}
-	ancestry(append(v.Followed(), v.network.named(v.network.Genesis())), func(key Trusted) []Trusted {
-		keep[key.Ref.ID] = true
-		parents, _ := v.Parents(key.Key)
-		return parents
-	})
-	needed := map[quorum.Hash]bool{} // the origins that a remaining key or link stands for
-	for _, id := range v.archive.list(keyShelf) {
-		key, ok := v.Lookup(id)
-		if !ok {
-			continue
-		}
-		if !keep[id] {
-			v.archive.drop(rootedShelf, id)
-		}
-		link, linked := v.Successor(id)
-		if !keep[id] && v.heads.find(key.Ref) == nil && key.Expiry(v.network).Before(cutoff) {
-			parents, _ := v.Parents(key.Key)
-			if !slices.ContainsFunc(parents, func(parent Trusted) bool { return keep[parent.Ref.ID] }) {
-				v.forget(key, link)
-				continue
-			}
-			// A key that split from a kept one stays, as the end of what is held of that chain.
-			if linked {
-				v.unlink(key, link)
-				v.loosen(key.Ref)
-				linked = false
-			}
-		}
-		for _, origin := range key.Origins {
-			needed[origin] = true
-		}
-		if linked {
-			needed[link.Digest(v.network)] = true
-		}
-	}
-	for _, origin := range v.archive.list(originShelf) {
-		if !needed[origin] {
-			v.archive.drop(originShelf, origin)
-		}
-	}
-}
-
-// forget drops a key, and its link if it has one.
-func (v *Verifier) forget(key Trusted, link *Link) {
-	v.unlink(key, link)
-	v.archive.drop(keyShelf, key.Ref.ID)
-	v.archive.drop(supersededShelf, key.Ref.ID)
-}
-
-// unlink drops a key's link, if it has one.
-func (v *Verifier) unlink(key Trusted, link *Link) {
-	v.traced, v.frontiers = nil, nil
-	if v.tie(key.Ref); link == nil {
-		return
-	}
-	v.archive.drop(linkShelf, key.Ref.ID)
-	v.archive.save(originShelf, link.Digest(v.network), new(quorum.Hash))
-	if link.Kind.Merges() {
-		v.archive.drop(halfShelf, key.Pledge)
-	}
 }

@@ -180,6 +180,24 @@ func TestTheEndOfATrailIsCheckedThoughTheNodeDoesNotNeedIt(t *testing.T) {
 	}
 }
 
+// The relays' trail is good, so to ask again would only bring the same one.
+func TestAMemberThatLacksItsOwnSectionsVouchAnswersWithTheRestOfTheTrail(t *testing.T) {
+	t.Parallel()
+	w, old := renewedFarSection(t)
+	member := w.nodes[0]
+	w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
+		return to != member.Key || !is[*peer.Vouched](m) && !is[*peer.VouchVote](m)
+	}
+	w.start(member)
+	w.run(time.Second)
+	known := chain.Known{Scope: old.Prefix, Heads: []chain.Ref{old}, Tips: []chain.Ref{w.status(w.nodes[3*seats]).Ref}}
+	id := w.call(member, call.Prove{Address: old.Prefix.First(), Known: known})
+	w.run(time.Second)
+	if proved, ok := w.events[id][0].(call.Proved); !ok || len(proved.Proof.Trail) != 1 {
+		t.Errorf("the answer is %v", w.events[id])
+	}
+}
+
 // reopen returns the atlas that a node would have after a restart.
 func (w *network) reopen(n *node) *atlas.Atlas {
 	a, err := atlas.Open(&env.Env{Net: w.Network, Store: n.store, Now: w.now, Log: slog.New(slog.DiscardHandler)})

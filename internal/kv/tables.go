@@ -2,9 +2,9 @@ package kv
 
 import "github.com/lanternet/lanternet/internal/wire"
 
-// The tables of a node's store, by the first byte of their keys. Package chain
-// keeps its archive under 'c'.
+// The tables of a node's store, by the first byte of their keys.
 const (
+	Chain    = 'c' // package chain's archive
 	Entries  = 's' // each box's marks and evidence, by slot
 	Bodies   = 'b' // messages, by slot and number
 	Kept     = 'k' // messages and attestations that only some version of the state names, by slot and position

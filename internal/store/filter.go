@@ -13,8 +13,8 @@ import (
 // Most messages open a stream, so every member looks for boxes that are not there. Pebble answers that from the
 // filter of each table in turn, which its small cache seldom holds. One filter in memory spares nearly all those reads.
 
-// filtered are the tables that the filter covers, in order.
-var filtered = slices.Sorted(slices.Values([]byte{kv.Entries, kv.Pasts}))
+// filtered are the tables that the filter covers, in order. Each new link, too, is looked for several times in vain.
+var filtered = slices.Sorted(slices.Values([]byte{kv.Chain, kv.Entries, kv.Pasts}))
 
 const (
 	// With keysPerWord, about one absent key in 25 passes.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/quorum"
@@ -14,8 +15,8 @@ const (
 	// MaxLinks is the most links that may lie between the table and an admitted
 	// key. It bounds what a handover must check, and lets certificates be rare.
 	MaxLinks = 8
-	// maxAdmitted bounds the keys remembered as admitted, to about 60 KB.
-	maxAdmitted = 1024
+	// maxAdmitted bounds the keys remembered as admitted, to twice the target's sections and under 2 MB.
+	maxAdmitted = 1 << 14
 )
 
 // ErrUnlisted is the verdict "not yet": the node knows of no way from the table to a key.
@@ -38,7 +39,7 @@ func (t *Table) Admit(ref chain.Ref) (chain.Trusted, error) {
 
 // Admits is Admit for a caller that has the key.
 func (t *Table) Admits(key chain.Trusted) error {
-	if t.admitted[key.Ref] {
+	if t.admitted[key.Prefix] == key.Ref.ID {
 		return nil
 	}
 	if t.lapsed(key) {
@@ -48,9 +49,9 @@ func (t *Table) Admits(key chain.Trusted) error {
 		return err
 	}
 	if t.admitted == nil || len(t.admitted) == maxAdmitted {
-		t.admitted = map[chain.Ref]bool{}
+		t.admitted = map[address.Prefix]quorum.Hash{}
 	}
-	t.admitted[key.Ref] = true
+	t.admitted[key.Prefix] = key.Ref.ID
 	return nil
 }
 

@@ -10,9 +10,9 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// The limits of a Proof. Together they come to about 4 MB, and an ordinary one for MaxKeys keys to 1 MB.
+// The limits of a Proof. Together they come to about 3 MB. An ordinary one for MaxKeys keys has 250 KB, and holds a turn for about 15 ms.
 const (
-	MaxKeys         = 1024
+	MaxKeys         = 256
 	maxCertificates = 128
 	maxSteps        = 256
 )

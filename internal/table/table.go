@@ -38,7 +38,8 @@ type Table struct {
 	gains   uint64
 	live    version
 
-	admitted   map[chain.Ref]bool // lately, under the closing key
+	// admitted has the key of each section that was last admitted under the closing key. To derive one reads the disk.
+	admitted   map[address.Prefix]quorum.Hash
 	lastRooted []chain.TableEntry
 }
 
@@ -91,13 +92,9 @@ func Open(n *chain.Network, store kv.Store, verifier *chain.Verifier) *Table {
 // TurnTo says which is the present key of the node's section, and so the next to close.
 func (t *Table) TurnTo(closing chain.Trusted) {
 	if closing.Ref != t.closing.Ref {
-		t.closing = closing
-		t.Shed()
+		t.closing, t.admitted, t.lastRooted = closing, nil, nil
 	}
 }
-
-// Shed drops what is kept in memory only to save work.
-func (t *Table) Shed() { t.admitted, t.lastRooted = nil, nil }
 
 // Gains counts the times that the node has come to hold a key, a certificate or a link that it lacked.
 func (t *Table) Gains() uint64 { return t.gains }
@@ -227,28 +224,26 @@ func (t *Table) putAside(key chain.Trusted) {
 	}
 }
 
-// Prune has the verifier prune its archive, and keeps all that the table names or may have to show.
-func (t *Table) Prune(now time.Time) {
+// StartPruning has the verifier begin to prune its archive, short of what the table may have to show.
+func (t *Table) StartPruning(now time.Time) {
 	cutoff := now.Add(-t.net.Params.Lifetime)
 	if horizon := t.horizon(); horizon.Before(cutoff) {
 		cutoff = horizon
 	}
-	entries := t.certified()
-	for _, tree := range []Tree{t.root(), t.Live()} {
-		some, _ := tree.Under(address.Prefix{}) // a root that is still being fetched is fetched with its keys
-		entries = append(entries, some...)
-	}
-	var old []chain.Trusted
-	for _, e := range entries {
-		if !e.Birth.Add(t.net.Params.Lifetime).Before(cutoff) {
-			continue
+	t.verifier.StartPruning(cutoff)
+}
+
+// PruneStep has the verifier take the next step of that, and puts aside the keys that it drops and the table names.
+func (t *Table) PruneStep() {
+	for _, key := range t.verifier.PruneStep() {
+		var former []chain.TableEntry // the last key's table is in use until the root is adopted
+		if !t.Based() {
+			former, _ = t.Live().get(key.Prefix)
 		}
-		if key, ok := t.verifier.Lookup(e.ID); ok {
-			old = append(old, key)
+		if t.listed(key.Entry()) || slices.ContainsFunc(former, key.Entry().Equal) {
+			t.putAside(key)
 		}
 	}
-	t.verifier.Prune(cutoff)
-	t.hold(old, false)
 }
 
 // listed reports whether an entry is the closing key, is in its root, or is in a certificate under it.

@@ -111,7 +111,7 @@ func (w *world) renew(prefix string, times int) chain.Trusted {
 
 func (w *world) expect(m *member, key chain.Trusted, want error) {
 	w.Helper()
-	m.Shed()
+	w.forget(m)
 	if _, got := m.Admit(key.Ref); !errors.Is(got, want) {
 		w.Errorf("the verdict on %v is %v, want %v", key.Ref, got, want)
 	}
@@ -134,7 +134,7 @@ func TestWhatOneMemberAdmitsItCanShowToAnotherWhichDoesNotTrustIt(t *testing.T) 
 			w.expect(second, key, table.ErrUnlisted)
 			w.take(second, show(first, key))
 			w.must(second.Rebase(true))
-			second.Prune(w.Now.Add(100 * time.Hour))
+			second.prune(w.Now.Add(100 * time.Hour))
 			w.take(third, show(second, key))
 			w.expect(third, key, nil)
 			if _, trusted := third.verifier.Lookup(key.Ref.ID); trusted {
@@ -242,7 +242,7 @@ func TestAKeyCountsIfItWasUnexpiredWhenTheClosingKeyWasBornLessTheSkew(t *testin
 		m, old, from := w.member(), w.At("11"), len(w.Links)
 		child := w.renew("11", 1)
 		w.follow(m, from)
-		m.Prune(w.Now.Add(100 * params.Lifetime))
+		m.prune(w.Now.Add(100 * params.Lifetime))
 		if counts {
 			w.expect(m, old, nil)
 			w.expect(m, child, nil)
@@ -372,7 +372,19 @@ func BenchmarkAdmitAKeyThreeLinksOn(b *testing.B) {
 	key := w.renew(far.Prefix.String(), 3)
 	w.follow(m, from)
 	for b.Loop() {
-		m.Shed()
+		w.forget(m)
 		w.must(m.Admits(key))
 	}
+}
+
+func (m *member) prune(now time.Time) {
+	for m.StartPruning(now); m.verifier.Pruning(); {
+		m.PruneStep()
+	}
+}
+
+// forget has a member work out again which keys it admits.
+func (w *world) forget(m *member) {
+	m.TurnTo(chain.Trusted{})
+	m.TurnTo(w.own)
 }

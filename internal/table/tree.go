@@ -121,16 +121,49 @@ func spanned(p address.Prefix, by []address.Prefix) bool {
 // Join returns the table that covers both t and some entries. It drops the
 // entries that later ones cover, so the result does not depend on their order.
 func (t Tree) Join(entries ...chain.TableEntry) (Tree, error) {
-	for _, e := range entries {
-		changes, err := t.changes(e)
+	renewals, others, err := t.renewals(entries)
+	if err == nil && len(renewals) > 0 {
+		t.Root, err = t.Store.Update(t.Root, renewals)
+	}
+	for ; err == nil && len(others) > 0; others = others[1:] {
+		var changes []merkle.Record
+		changes, err = t.changes(others[0])
 		if err == nil && len(changes) > 0 {
 			t.Root, err = t.Store.Update(t.Root, changes)
 		}
-		if err != nil {
-			return Tree{}, err
-		}
+	}
+	if err != nil {
+		return Tree{}, err
 	}
 	return t, nil
+}
+
+// renewals returns the records for those entries that only replace one of the same prefix, and the other entries.
+// Nearly all do, and one update for all of them writes each node of the tree once.
+func (t Tree) renewals(entries []chain.TableEntry) (records []merkle.Record, others []chain.TableEntry, err error) {
+	renewed := map[address.Prefix]bool{}
+	for _, e := range entries {
+		near, err := t.Under(e.Prefix)
+		if err != nil {
+			return nil, nil, err
+		}
+		alone := len(near) == 1 && near[0].Prefix == e.Prefix
+		if !alone || renewed[e.Prefix] {
+			others = append(others, e)
+		} else if !covered(e, near) {
+			records, renewed[e.Prefix] = append(records, recordOf(e)), true
+		}
+	}
+	return sorted(records), others, nil
+}
+
+func recordOf(e chain.TableEntry) merkle.Record {
+	return merkle.Record{Key: chain.TablePlace(e.Prefix), Value: wire.Encode(&e)}
+}
+
+func sorted(records []merkle.Record) []merkle.Record {
+	slices.SortFunc(records, func(a, b merkle.Record) int { return a.Key.Compare(b.Key) })
+	return records
 }
 
 func (t Tree) changes(e chain.TableEntry) ([]merkle.Record, error) {
@@ -142,7 +175,7 @@ func (t Tree) changes(e chain.TableEntry) ([]merkle.Record, error) {
 	if err != nil || covered(e, near) {
 		return nil, err
 	}
-	changes := []merkle.Record{{Key: chain.TablePlace(e.Prefix), Value: wire.Encode(&e)}}
+	changes := []merkle.Record{recordOf(e)}
 	for _, old := range near {
 		if old.Prefix == e.Prefix || old.Compare(e) > 0 {
 			continue
@@ -155,17 +188,15 @@ func (t Tree) changes(e chain.TableEntry) ([]merkle.Record, error) {
 			changes = append(changes, merkle.Record{Key: chain.TablePlace(old.Prefix)})
 		}
 	}
-	slices.SortFunc(changes, func(a, b merkle.Record) int { return a.Key.Compare(b.Key) })
-	return changes, nil
+	return sorted(changes), nil
 }
 
 // Build returns the table of some keys whose prefixes do not overlap.
 func Build(store merkle.Store, keys []chain.Trusted) (Tree, error) {
 	records := make([]merkle.Record, len(keys))
 	for i, key := range keys {
-		records[i] = merkle.Record{Key: chain.TablePlace(key.Prefix), Value: wire.Encode(new(key.Entry()))}
+		records[i] = recordOf(key.Entry())
 	}
-	slices.SortFunc(records, func(a, b merkle.Record) int { return a.Key.Compare(b.Key) })
-	root, err := store.Update(quorum.Hash{}, records)
+	root, err := store.Update(quorum.Hash{}, sorted(records))
 	return Tree{store, root}, err
 }

@@ -1,11 +1,13 @@
 package table_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/table"
 )
 
 // Listing one half drops the entry at which the walk to the other half would have ended on that side of the merge.
@@ -42,6 +44,30 @@ func TestAWalkRefusesARivalThatIsLaterOnlyByBirthOrOnlyByGeneration(t *testing.T
 		w.must(err)
 		if _, err := m.Walk(fake); err == nil {
 			t.Errorf("%s, and the walk is good", name)
+		}
+	}
+}
+
+// A walk skips the links that the verifier has only just checked, but must not skip an entry with them.
+func TestAWalkMeetsAnEntryAmongLinksThatHaveJustCome(t *testing.T) {
+	for name, want := range map[string]error{"on the line": nil, "on a rival line": table.ErrRival} {
+		w := newWorld(t)
+		m, from, rival := w.member(), len(w.Links), &world{TB: t, Builder: w.Branch()}
+		w.Advance(w.Network.Params.Lifetime)
+		listed := w.renew("11", 5)
+		if want != nil {
+			listed = rival.renew("11", 5)
+		}
+		key := w.renew("11", 5)
+		_, err := m.verifier.Add(w.Now, &chain.Proof{Links: w.Links[from:], Checkpoint: w.Checkpoint(key.Ref)})
+		w.must(err)
+		if start, ok := m.verifier.RunStart(key.Ref); !ok || start.Generation != key.Generation-10 {
+			t.Fatal("the verifier offers no shortcut")
+		}
+		_, err = m.Take(new(w.certify(w.own, 3, listed)), false)
+		w.must(err)
+		if _, err := m.Walk(key); !errors.Is(err, want) {
+			t.Errorf("with an entry %s the verdict is %v", name, err)
 		}
 	}
 }

@@ -42,6 +42,7 @@ type forwarded struct {
 
 	// These are set once an answer is believed.
 	believed   bool
+	trailless  bool // the answer had no good trail, and the asker may need one
 	census     *chain.Census
 	moves      chain.Moves
 	checkpoint *chain.Checked[chain.Checkpoint]
@@ -155,7 +156,8 @@ func (t *Trust) vet(f *forwarded, answer *peer.Tell) {
 		}
 		return
 	}
-	if t.needsTrail(f.ask, head) && !t.atlas.KeepTrail(head.Ref, answer.Proof.Trail) && t.endsChain(f.ask, head) {
+	f.trailless = t.needsTrail(f.ask, head) && !t.atlas.KeepTrail(head.Ref, answer.Proof.Trail)
+	if f.trailless && t.endsChain(f.ask, head) {
 		return
 	}
 	f.believed, f.census, f.moves = true, answer.Census, t.vetMoves(answer)
@@ -190,7 +192,7 @@ func (t *Trust) answerFromArchive(f *forwarded) bool {
 	if _, archived := t.atlas.Prove(head.Ref, f.ask.Known); !archived && atlas.Lacks(f.ask.Known, head.Ref) {
 		return false
 	}
-	if t.needsTrail(f.ask, head) && t.endsChain(f.ask, head) {
+	if f.trailless && t.needsTrail(f.ask, head) && t.endsChain(f.ask, head) {
 		f.believed = false // the history has shown that the answer should have had a trail
 		return false
 	}
@@ -245,8 +247,7 @@ func (t *Trust) takePast(gap chain.Ref, answer *peer.Answer) int {
 		return 0
 	}
 	if t.backfilled >= maxBackfilled {
-		t.backfilled = 0
-		t.atlas.Tidy()
+		t.startPruning()
 	}
 	if err := t.atlas.Backfill(history.Steps); err != nil {
 		t.env.Reject("history", err)

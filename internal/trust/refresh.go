@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/lanternet/lanternet/address"
@@ -19,6 +20,8 @@ const (
 	refreshBatch    = chain.MaxTableEntries / 2
 	// leastTurn leaves a turn the time for its polls and its certificate, however short a network's keys live.
 	leastTurn = 10 * time.Second
+	// A turn reads a part of the table with about 2^refreshBits entries, which takes a few milliseconds.
+	refreshBits = 10
 )
 
 // planRefresh sets the timer for this member's next turn.
@@ -66,6 +69,7 @@ func (t *Trust) refresh() {
 				heads = append(heads, head)
 			}
 		}
+		t.env.Log.Debug("renewing entries of the table", "count", len(heads))
 		t.renewAll(heads)
 	})
 }
@@ -73,7 +77,9 @@ func (t *Trust) refresh() {
 // duePlaces returns an address in each of some sections whose entries are due. They
 // are drawn by lot, so that sections which do not answer cannot use up every turn.
 func (t *Trust) duePlaces() (places []address.Address) {
-	entries, _ := t.atlas.Table.Live().Under(address.Prefix{})
+	var lot address.Address
+	binary.BigEndian.PutUint64(lot[:], t.env.Rand.Uint64())
+	entries, _ := t.atlas.Table.Live().Overlapping(lot.Prefix(max(t.atlas.Own().Prefix.Len()-refreshBits, 0)))
 	for _, i := range t.env.Rand.Perm(len(entries)) {
 		e := entries[i]
 		for _, head := range t.atlas.Heads(e.Prefix) {

@@ -21,6 +21,8 @@ A walk kept a member from its clients for seconds. Those took it for gone, and a
 The workload now drains, in four to seven minutes, by how busy the host is: [the runs](../flow-control.md#stale-sections). What is left is that the walks which must be made take the first 100 s or more, and the mail that has become overdue by then is delivered by offers, at about 40 a second, before the rate rises. The run of 1,150 nodes has not been repeated.
 With budgets, 270 real nodes on six cores, half of their sections 200 links behind, had caught up after 20 s of a rising load ([the runs](../collapse-attempts.md)). That is far milder than `stale-sections.json`, which those runs did not repeat, so the bug stays open.
 
+[A walk now costs half as much](../many-sections.md#stale-sections), and three fifths of that is its signatures. A chain is still checked in one turn, which takes about 50 ms for 400 links.
+
 **Test.** `internal/core/scout_test.go`, the last two of `internal/clientcore/rest_test.go`, and `make collapse ONLY=stale-sections`, which needs cores of its own. That names this bug if mail is still on its way at the end, but no longer excuses mailboxes that cannot be read.
 
 **Cost.** On full machines, each hostile or dead scout holds a long chain back for 4.5*T* and three quarters of the backoff, which is 25 to 70 s, and a silent third holds up a certificate for about as long. A hostile relay holds a question up for three attempts there, and one that a client has asked gets no wide packet in time.
@@ -31,4 +33,4 @@ Keeping mail at the entrance until its destination's chain was walked made fewer
 Giving every question that patience kept an anchor that had been paused from returning within 30 s.
 Longer waits for questions, with one scout and no other change, had delivered under a third after 260 s.
 
-**Known issue.** When all sections are hundreds of keys behind each other at once, and the machines have no CPU to spare, next to no mail arrives until they have caught up, which took about two minutes with 400 nodes on three cores. The backlog then drains over some minutes, and nothing is lost.
+**Known issue.** When many sections are hundreds of keys behind at once, each needs about a second of CPU for every other section that it deals with. On full machines all mail is late until that is done. With 400 nodes on three cores, and half their sections 400 links behind, that took 45 s, and the slowest receipt 36 s. Nothing is lost.
