@@ -13,7 +13,7 @@ FIVE_CORES ?= 0-4
 SEVEN_CORES ?= 0-6
 SUDO = $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build release quick test lint lint-python devices interfaces simulated live unit race typescript slow-tests browser model closing mutants campaign workloads audit record everyday outsider full-disks overload collapse gates tipping heal flat fuzz bench speed vectors generate clean
+.PHONY: build release quick test lint lint-python devices interfaces simulated live unit race typescript slow-tests browser model closing mutants campaign workloads audit record everyday outsider full-disks overload collapse lifetimes gates tipping heal flat fuzz bench speed vectors generate clean
 
 build: ## Build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -104,6 +104,9 @@ workloads: ## Run the workloads on real processes, two at a time (about an hour)
 
 overload: ## Offer four cores more than three times what they can carry, and see the network recover; CORES names them
 	taskset -c $(CORES) go test -v -timeout 0 ./internal/lab/bench -workloads -run Overload
+
+lifetimes: ## Run real processes through the expiry of keys and tickets, the table's refresh and a pruning (11 minutes)
+	go test -v -timeout 0 ./internal/lab/bench -workloads -run Lifetimes
 
 collapse: ## Give three cores a backlog of minutes, and see it drain (half an hour); FIVE_CORES names those and the load generator's, ONLY=name picks some
 	taskset -c $(FIVE_CORES) go test -v -timeout 0 ./internal/lab/bench -workloads -run 'Collapse/$(ONLY)'

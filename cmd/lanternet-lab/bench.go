@@ -184,6 +184,7 @@ func benchCommand() *cobra.Command {
 	}
 	flags.register(cmd)
 	cmd.Flags().DurationVar(&flags.Lifetime, "lifetime", 0, "let keys live this long, and not 6h, so that they are renewed during the run")
+	cmd.Flags().BoolVar(&flags.Tickets, "tickets", false, "make newcomers get tickets, which last as long as keys")
 	// JSON is for scripts that compare runs, and is off because people read text more easily. No gain was measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as one JSON object")
 	return cmd

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -19,6 +20,8 @@ type Layout struct {
 	Port  int      // the first
 
 	deal *workload.Deal
+	// spread gives each node a loopback address of its own, after the host's, since an address earns one ticket at a time.
+	spread bool
 }
 
 // loopback returns an address of its own for a run, so that runs on one machine do not collide.
@@ -28,7 +31,13 @@ func loopback() Layout {
 
 func (l *Layout) address(slot, offset int) string {
 	host, number := l.deal.Node(slot)
-	return net.JoinHostPort(l.Hosts[host], strconv.Itoa(l.Port+2*number+offset))
+	name := l.Hosts[host]
+	if l.spread {
+		ip := net.ParseIP(name).To4()
+		binary.BigEndian.PutUint16(ip[2:], binary.BigEndian.Uint16(ip[2:])+uint16(number))
+		name = ip.String()
+	}
+	return net.JoinHostPort(name, strconv.Itoa(l.Port+2*number+offset))
 }
 
 func (l *Layout) endpoint(slot int) string { return l.address(slot, 0) }
