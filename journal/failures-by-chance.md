@@ -30,6 +30,11 @@ The failure above had left two members dead, and this test waited for one of the
 Under `testing/synctest` it changed the machine's address in the instant in which the pool's timer fired. Fake time does not order the events of one instant.
 It failed in 3 of 2,000 runs under the race detector, and in none of 5,000 with `synctest.Wait`.
 
+## The TypeScript reader on a fake clock
+
+"One node cannot crowd the survivors out of a salvage" failed in 1 of 3 runs on busy cores. The fake clock moved on after five turns of the event loop, while Web Crypto checked a signature in another thread.
+With 8 ms added to each such call, 4 of that file's 11 tests failed. The clock now waits for those calls (`test/settle.ts`), and all pass with that delay.
+
 ## Found by reading
 
 | Test | Race | Change |

@@ -14,12 +14,12 @@ import { memoryStore } from "../src/store.js";
 import { maxOpen, Window } from "../src/window.js";
 import { decode, digest, encode, Hash, hash, struct, uint, utf8, zeros } from "../src/wire.js";
 import { mockFetch } from "./fetch.js";
+import { settle } from "./settle.js";
 
 const signature = zeros + zeros;
 /** Eight of these may be hostile. */
 const members = Array.from({ length: 25 }, () => new Identity());
 const roster = members.map(({ key }) => key);
-const settle = () => new Promise((resolve) => setImmediate(resolve));
 
 /** One Send, which stays open until the test answers it. */
 class Call {

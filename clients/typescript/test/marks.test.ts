@@ -9,6 +9,7 @@ import { Marked, markedDigest, Marks, messageDigest, start } from "../src/mail.j
 import { askPast, type Past } from "../src/marks.js";
 import type { Section } from "../src/section.js";
 import { decode, encode, zeros } from "../src/wire.js";
+import { settle } from "./settle.js";
 
 /** What a member does with a question. `say` gives the signed word of some seats, which names a rank. */
 type Conduct = (seat: number, say: (rank: bigint, seats: number[]) => Marked[0], now: number) => Promise<Marked>;
@@ -54,7 +55,7 @@ async function ask(t: TestContext, size: number, seconds: number, conduct: Condu
   void askPast(section, sender, [{ stream, position: start }], new History(zeros, sender.key)).then((answer) => (outcome.past = answer?.result));
   for (; now < 1_000 * seconds && !outcome.past; now += 100) {
     t.mock.timers.tick(100);
-    await new Promise((resolve) => setImmediate(resolve));
+    await settle();
   }
   return outcome;
 }

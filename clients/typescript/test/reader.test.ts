@@ -14,6 +14,7 @@ import { Section } from "../src/section.js";
 import { memoryStore } from "../src/store.js";
 import { decode, digest, encode, Hash, hash, utf8, zeros } from "../src/wire.js";
 import { mockFetch } from "./fetch.js";
+import { settle } from "./settle.js";
 
 /** Two of these may be hostile, three include an honest one, and five are a quorum. */
 const members = Array.from({ length: 7 }, () => new Identity());
@@ -100,7 +101,7 @@ async function secondsToRead(t: TestContext, untilEmpty: boolean, limit: number,
     for await (const { data } of inboxAt(t, serve).receive({ untilEmpty })) found ||= new TextDecoder().decode(data) === "wanted";
   })().catch(() => {});
   for (; seconds < limit && !found; seconds += 0.5, t.mock.timers.tick(500)) {
-    for (let turns = 0; turns < 5; turns++) await new Promise((resolve) => setImmediate(resolve));
+    await settle(5);
   }
   return found ? seconds : Infinity;
 }
@@ -137,7 +138,7 @@ test("a drain is complete but for the streams that over a third withhold", async
     let outcome: unknown;
     void inbox.receive({ untilEmpty: true }).next().then(() => (outcome = "complete"), (error: unknown) => (outcome = error));
     for (let seconds = 0; seconds < 200 && !outcome; seconds++, t.mock.timers.tick(1000)) {
-      for (let turns = 0; turns < 5; turns++) await new Promise((resolve) => setImmediate(resolve));
+      await settle(5);
     }
     if (naming === 2) assert.equal(outcome, "complete");
     else assert.deepEqual(outcome instanceof WithheldError ? outcome.streams : outcome, [doubted]);
@@ -246,7 +247,7 @@ test("a silent member holds up only one drain", async (t) => {
     let [tenths, done] = [0, false];
     void inbox.receive({ untilEmpty: true }).next().then(() => (done = true));
     for (; !done && tenths < 100; tenths++, t.mock.timers.tick(100)) {
-      for (let turns = 0; turns < 5; turns++) await new Promise((resolve) => setImmediate(resolve));
+      await settle(5);
     }
     return tenths;
   }
