@@ -83,8 +83,7 @@ describe("with faults at the client", { timeout: 600_000 }, () => {
     let offline = true;
     intercept(t, (url, honest) => (offline && url.pathname.endsWith("Send") ? Promise.reject(new Error("offline")) : honest()));
     for (const [at, client] of clients.entries()) {
-      client.send(bob.toString(), String(at)).catch(() => {});
-      await sleep(500);
+      await new Promise<void>((onSaved, failed) => client.send(`${bob}`, String(at), { onSaved }).catch(failed));
     }
     for (const client of clients) await client.close();
     offline = false;
@@ -245,7 +244,7 @@ describe("with faults at the client", { timeout: 600_000 }, () => {
       word.certificate = { signers: [...roster.keys()], joint: false, signatures: roster.map(sign) };
       return base64.encode(encode(Attestation, word));
     }
-    t.mock.method(globalThis, "fetch", async (url: string, request: RequestInit) => {
+    mockFetch(t, async (url: string, request: RequestInit) => {
       const response = await honest(url, request);
       if (!url.endsWith("Send")) return response;
       const { messages } = JSON.parse(Buffer.from((request.body as Uint8Array).subarray(5)).toString());
