@@ -1,6 +1,8 @@
 package round
 
 import (
+	"slices"
+
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
@@ -18,10 +20,14 @@ func (r *Rounds) Vet(from quorum.PublicKey, frame []peer.Message) {
 		return // it is vetted when its turn comes
 	}
 	var v vetting
+	r.vetted = r.vetted[:0]
 	for _, m := range frame {
 		switch m := m.(type) {
 		case *peer.Propose:
 			r.noteItems(&v, m.Items)
+			if len(m.Proofs) == 0 {
+				r.vetted = append(r.vetted, m.Round)
+			}
 		case *peer.Release:
 			r.noteEvidence(&v, &m.Update, m.Hint)
 			if len(m.Messages) == 0 && r.releases(&m.Update) {
@@ -29,6 +35,17 @@ func (r *Rounds) Vet(from quorum.PublicKey, frame []peer.Message) {
 			}
 		}
 	}
+	r.vet(&v)
+}
+
+// vetProposal checks a proposal's signatures at once, unless Vet has just done so.
+func (r *Rounds) vetProposal(m *peer.Propose) {
+	if i := slices.Index(r.vetted, m.Round); i >= 0 {
+		r.vetted = slices.Delete(r.vetted, i, i+1)
+		return
+	}
+	var v vetting
+	r.noteItems(&v, m.Items)
 	r.vet(&v)
 }
 
