@@ -21,8 +21,8 @@ const (
 	burdened, leastExcess = 45, 12
 	// The excess is a mean over about so many readings, of up to mostExcess each. So one reading is never enough.
 	excessReadings, mostExcess = 4, 40
-	// From crowded on, packets may be queueing for this machine's CPUs.
-	crowded Utilization = 85
+	// A crowded machine has none to spare. From saturated on, packets may be queueing for its CPUs.
+	crowded, saturated Utilization = 70, 85
 	// A reading says nothing after staleAfter.
 	staleAfter = 30 * time.Second
 
@@ -30,7 +30,9 @@ const (
 	// and one for the client. Beyond promptWait the members are spread so wide that one round counts only what it takes.
 	promptTrips, promptWait = 3, 500 * time.Millisecond
 	// When CPU is scarce it may take thriftyTrips, up to thriftyWait, which keeps nearly all receipts within a second.
-	thriftyTrips, thriftyWait = 6, 800 * time.Millisecond
+	thriftyTrips, thriftyWait = 5, 680 * time.Millisecond
+	// Busier machines miss that second anyway. By the time they are crowded, it may take crowdedTrips, up to crowdedWait.
+	crowdedTrips, crowdedWait = 7, time.Second
 )
 
 // Share returns the Utilization of something that was busy for part of a period.
@@ -71,7 +73,7 @@ func (g *Gauge) Utilization() Utilization { return g.machine.Utilization }
 // before they reach a socket, where no clock of the node's can time them. But a peer can feign such a delay, and so
 // lengthen every timeout. So it counts only if the machine has no CPU to spare.
 func (g *Gauge) Credible(queued time.Duration) time.Duration {
-	if g.machine.Utilization < crowded {
+	if g.machine.Utilization < saturated {
 		return 0
 	}
 	return queued
@@ -84,11 +86,17 @@ func (g *Gauge) VotersUtilized(now time.Time, all []Utilization) {
 }
 
 // Thrift returns the part of a wait that is worth spending to save CPU: none while the median voter has ample, and all
-// once it is scarce. A node that has coordinated nothing lately goes by its own machine.
+// once it is scarce.
 func (g *Gauge) Thrift(now time.Time, wait time.Duration) time.Duration {
+	return g.ramp(now, ample, scarce, wait)
+}
+
+// ramp returns the part of a wait that the median voter has come from one utilization to another. A node that has
+// coordinated nothing lately goes by its own machine.
+func (g *Gauge) ramp(now time.Time, from, to Utilization, wait time.Duration) time.Duration {
 	for _, u := range [...]usage{g.voters, g.machine} {
 		if now.Sub(u.at) < staleAfter {
-			return wait * time.Duration(min(max(u.Utilization, ample), scarce)-ample) / time.Duration(scarce-ample)
+			return wait * time.Duration(min(max(u.Utilization, from), to)-from) / time.Duration(to-from)
 		}
 	}
 	return 0
@@ -101,5 +109,7 @@ func (g *Gauge) Scarce(now time.Time) bool { return g.Thrift(now, time.Second) >
 // for a batch only for as long as its receipt would still meet that.
 func (g *Gauge) Target(now time.Time, toQuorum, toMost time.Duration) time.Duration {
 	prompt := min(promptTrips*toMost, max(promptWait, (promptTrips-1)*toMost+toQuorum))
-	return prompt + g.Thrift(now, max(min(thriftyTrips*toMost, thriftyWait)-prompt, 0))
+	thrifty := max(min(thriftyTrips*toMost, thriftyWait), prompt)
+	longest := max(min(crowdedTrips*toMost, crowdedWait), thrifty)
+	return prompt + g.Thrift(now, thrifty-prompt) + g.ramp(now, burdened, crowded, longest-thrifty)
 }
