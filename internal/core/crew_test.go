@@ -92,8 +92,33 @@ func TestAHotSectionSharesItsParcelsUntilItCools(t *testing.T) {
 		t.Errorf("the leader had %d parcels, and not just its share", seen)
 	}
 	w.run(5 * time.Second)
+	w.recorders() // for which the relays ask the leader again
+	w.run(timeout)
+	w.recorders()
 	if cooled := distinct(w.recorders()); cold != 1 || hot != seats || cooled != 1 {
 		t.Errorf("the leader had a crew of %d at first, %d while it was hot, and %d afterwards", cold, hot, cooled)
+	}
+}
+
+func TestAHotSectionThatIsSlowToConfirmKeepsItsLanes(t *testing.T) {
+	t.Parallel()
+	w := newHotNetwork(t)
+	w.heat()
+	before := w.recorders()
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		return !is[*peer.Confirm](m) || !among(w.members, from.Key) || among(w.members, to)
+	}
+	for range 3 {
+		w.heat()
+	}
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		if packet, ok := m.(*peer.Packet); ok && from == w.members[0] && packet.Hops > 0 {
+			t.Error("a parcel went by other members")
+		}
+		return !is[*peer.Confirm](m)
+	}
+	if !slices.Equal(w.recorders(), before) {
+		t.Error("the parcels went to other members")
 	}
 }
 

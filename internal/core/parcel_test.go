@@ -232,7 +232,9 @@ func TestAHotSectionsLeaderKeepsTheOffers(t *testing.T) {
 	w.run(time.Second)
 	for i := range 10 {
 		s := w.between(application("sender", 0), application("recipient", 3), 1+i)
-		if len(only[*peer.Greeting](w.tell(leader, source.Key, certified(source.Key, uint64(i), peer.Parcel{}, *w.attest(mail.Outbox, s))[0]))) != 1 {
+		offer := certified(source.Key, uint64(i), peer.Parcel{}, *w.attest(mail.Outbox, s))[0].(*peer.Packet)
+		offer.Lane = i
+		if len(only[*peer.Greeting](w.tell(leader, source.Key, offer))) != 1 {
 			t.Fatal("the leader did not answer an offer")
 		}
 	}

@@ -58,6 +58,7 @@ func (in *Inbox) Touched(before, after *stream.Entry) {
 // Shed forgets what has waited too long to matter.
 func (in *Inbox) Shed() {
 	in.shedInboxes()
+	in.enlist()
 	in.shedReclaims()
 	in.shedGaps()
 }

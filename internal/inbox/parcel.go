@@ -65,12 +65,11 @@ type issued struct {
 
 // Parcel takes a parcel that has reached this section. It is the leader's to record. But a member
 // that is offered one asks for it too after a while, which the source ignores if it has its receipt by then.
-// One of a crew records an offer at once: it runs rounds anyway, and has the connection.
 func (in *Inbox) Parcel(packet *relay.Arrival, m *peer.Parcel) {
 	if m.Stream.Recipient != packet.To {
 		return
 	}
-	own := packet.Passed || len(m.Messages) == 0 && in.inCrew()
+	own := packet.Passed || len(m.Messages) == 0 && in.recordsOffers()
 	switch leader := in.Leaders.Leader(); {
 	case leader.Key != in.Env.Self.Key && !own:
 		packet.PassTo(leader)
@@ -277,7 +276,7 @@ func (in *Inbox) sendReceipt(a *arrival, receipt *mail.Attestation) {
 	links := in.Atlas.LinksSince(mail.AddressOf(a.Stream.Sender), a.Knows, receipt.Key)
 	path := append(slices.Clip(a.path), peer.Hop{Prefix: receipt.Key.Prefix, Node: in.Env.Self.Key, Took: in.Env.Now.Sub(a.since)})
 	in.Env.Send(a.From, &peer.Receipt{
-		Token: a.Token, Attestation: *receipt, Busy: in.Env.Busy(), Hot: in.inCrew(), Path: path, Links: links,
+		Token: a.Token, Attestation: *receipt, Busy: in.Env.Busy(), Hot: in.hot(), Path: path, Links: links,
 	})
 }
 

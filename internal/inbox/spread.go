@@ -22,6 +22,8 @@ const (
 	crowd, coordinatorSources = 96, 16
 	// Both are measured over spreadPeriod.
 	spreadPeriod = time.Second
+	// The mail that has waited for a handover comes within afterHandover.
+	afterHandover = 5 * time.Second
 )
 
 // spread is how much mail the section's inboxes take, and from how many sections.
@@ -30,7 +32,6 @@ type spread struct {
 	weight  int                     // since then
 	sources map[address.Prefix]bool // likewise
 	wanted  int                     // coordinators
-	shared  time.Time               // when this node was last given a parcel as one of a crew
 }
 
 // note counts mail that has been recorded, whoever coordinated it. Only certified mail is, so junk cannot scatter
@@ -44,11 +45,12 @@ func (s *spread) note(source address.Prefix, weight int) {
 
 // review works out how many coordinators are wanted, and reports whether the crew should be chosen again.
 // The number rises at once, but falls only once it is twice too many, since a change may reorder parcels.
-func (s *spread) review(now time.Time) bool {
+// It does not fall while a handover hinders the section, when less mail means a backlog.
+func (s *spread) review(now time.Time, hindered bool) bool {
 	elapsed := now.Sub(s.since)
 	seconds := max(elapsed, spreadPeriod).Seconds()
 	wanted := 1 + int(float64(s.weight)/seconds/coordinatorRate)
-	if sources := int(float64(len(s.sources)) / seconds); sources > crowd {
+	if sources := len(s.sources); sources > crowd && elapsed < afterHandover {
 		wanted = max(wanted, sources/coordinatorSources)
 	}
 	risen := wanted > s.wanted
@@ -58,7 +60,7 @@ func (s *spread) review(now time.Time) bool {
 	if elapsed < spreadPeriod {
 		return risen
 	}
-	if 2*wanted <= s.wanted {
+	if 2*wanted <= s.wanted && !hindered {
 		s.wanted = wanted
 	}
 	s.since, s.weight = now, 0
@@ -68,25 +70,26 @@ func (s *spread) review(now time.Time) bool {
 
 // enlist keeps the crew as large as the mail needs, if this node leads.
 func (in *Inbox) enlist() {
-	if in.spread.review(in.Env.Now) {
+	now := in.Env.Now
+	hindered := in.spread.wanted > 1 && !in.Untroubled(now.Add(-afterHandover))
+	if in.spread.review(now, hindered) {
 		in.Leaders.Enlist(in.spread.wanted)
 	}
 }
 
-// inCrew reports whether this node records parcels as one of a crew. Anyone can say that it should, so the section
-// must also be hot by this node's own count.
-func (in *Inbox) inCrew() bool {
-	s := &in.spread
-	return s.wanted > 1 && in.Env.Now.Sub(s.since) < 2*spreadPeriod && in.Env.Now.Sub(s.shared) < in.Env.Timeout()
+// hot reports whether the section has a crew, by this node's own count of its mail.
+func (in *Inbox) hot() bool { return in.spread.wanted > 1 }
+
+// recordsOffers reports whether this node records an offer at once, over the connection that brought it. A hot leader
+// could not dial all who make one. A leader that records nothing is still given them, since that is how it is found out.
+func (in *Inbox) recordsOffers() bool {
+	return in.hot() && in.Leaders.RecordedSince(in.Env.Now.Add(-afterHandover-in.Env.Timeout()))
 }
 
 // helperFor returns the member that should record a parcel that has come to the leader. An offer stays there, since
 // its helper may be what lost it.
 func (in *Inbox) helperFor(packet *relay.Arrival, m *peer.Parcel) chain.Contact {
 	in.enlist()
-	if packet.Shared {
-		in.spread.shared = in.Env.Now
-	}
 	helper, ok := in.Leaders.Helper(in.Atlas.Own(), packet.Lane)
 	if !ok || packet.Shared || len(m.Messages) == 0 {
 		return in.Env.Self

@@ -14,8 +14,14 @@ import (
 // each parcel to the crew's member for the parcel's lane. So the leader sees only its own share, and a source needs one
 // connection. A crew is trusted with nothing: a source whose parcels are lost changes its lane.
 
-// A crew is used for crewTimeouts after it was last named.
-const crewTimeouts = 4
+// An overloaded crew is slow to confirm, and so is its leader. If the mail then went back to the leader, that would need
+// a handshake with every source just when it has least time. So both waits are long.
+const (
+	// A crew is used for crewFor after it was last named, unless its leader ends it.
+	crewFor = upkeepEvery
+	// A helper keeps its lanes until it has owed a confirmation for helperTimeouts.
+	helperTimeouts = 4
+)
 
 // crew is the members among which a section's incoming parcels are shared.
 type crew struct {
@@ -31,7 +37,7 @@ func (l *Leaders) Enlist(count int) {
 		return
 	}
 	others := slices.DeleteFunc(l.candidates(), func(node chain.Node) bool {
-		return node.Key == l.env.Self.Key || l.Mute(node.Key) || l.Trip(node.Key) == 0
+		return node.Key == l.env.Self.Key || l.gone(node.Key) || l.Trip(node.Key) == 0
 	})
 	// The nearest are as central as the leader, and cost a parcel the least time.
 	slices.SortStableFunc(others, func(a, b chain.Node) int {
@@ -47,13 +53,13 @@ func (l *Leaders) Enlist(count int) {
 
 // crewOf returns the crew of the node's own section or of a neighbour, or nil.
 func (l *Leaders) crewOf(s *atlas.Section) []quorum.PublicKey {
-	if c, ok := l.crews[s.Prefix]; ok && l.env.Now.Sub(c.named) < crewTimeouts*l.env.Timeout() {
+	if c, ok := l.crews[s.Prefix]; ok && l.env.Now.Sub(c.named) < crewFor {
 		return c.members
 	}
 	return nil
 }
 
-// Helper returns the member of a section's crew that takes a lane, unless there is none or that one is mute.
+// Helper returns the member of a section's crew that takes a lane, unless there is none or that one has gone.
 // A lane belongs to a seat if that is in the crew, so a large crew that loses a member moves few lanes.
 func (l *Leaders) Helper(s *atlas.Section, lane int) (chain.Node, bool) {
 	crew := l.crewOf(s)
@@ -65,13 +71,22 @@ func (l *Leaders) Helper(s *atlas.Section, lane int) (chain.Node, bool) {
 		key = crew[lane%len(crew)]
 	}
 	node, ok := s.Find(key)
-	return node, ok && !l.Mute(key)
+	return node, ok && !l.gone(key)
+}
+
+// gone reports whether a helper is mute, and not just late.
+func (l *Leaders) gone(node quorum.PublicKey) bool {
+	if !l.Mute(node) {
+		return false
+	}
+	h := l.health(node)
+	return h.lost || h.forges(l.env.Now) || l.env.Now.Sub(h.asked) >= helperTimeouts*l.env.Timeout()
 }
 
 // NeighboursHelper is Helper for the last relay, which keeps asking the neighbour's leader for its crew. A helper is
-// given parcels only while it confirms, and until then its leader passes them on.
+// given parcels only once it has confirmed, and until then its leader passes them on.
 func (l *Leaders) NeighboursHelper(s *atlas.Section, lane int) (chain.Node, bool) {
-	helper, _ := l.Helper(s, lane)
+	helper, there := l.Helper(s, lane)
 	if helper.Key == (quorum.PublicKey{}) {
 		return helper, false
 	}
@@ -81,5 +96,10 @@ func (l *Leaders) NeighboursHelper(s *atlas.Section, lane int) (chain.Node, bool
 	if !l.works(helper.Key) {
 		l.probe(s, helper)
 	}
-	return helper, l.works(helper.Key)
+	return helper, there && !l.health(helper.Key).confirmed.IsZero()
+}
+
+// RecordedSince reports whether the leader has proposed another section's mail since some time.
+func (l *Leaders) RecordedSince(since time.Time) bool {
+	return l.health(l.Leader().Key).recorded.After(since)
 }

@@ -46,6 +46,8 @@ func (o *Outbox) laneNumber(e *errand) int {
 	return 1 + int(binary.BigEndian.Uint64(first[:])>>(64-own.Len())%peer.MaxLane)
 }
 
+func (o *Outbox) drawLane() int { return 1 + o.Env.Rand.IntN(peer.MaxLane) }
+
 // noteLane follows a good receipt for a parcel. One for an offer shows that the lane has lost the first attempt,
 // which left at some time.
 func (o *Outbox) noteLane(from quorum.PublicKey, p *parcel, first time.Time, hot bool) {
@@ -57,7 +59,7 @@ func (o *Outbox) noteLane(from quorum.PublicKey, p *parcel, first time.Time, hot
 	}
 	switch {
 	case lost && first.After(l.changed):
-		*l = lane{number: 1 + o.Env.Rand.IntN(peer.MaxLane), changed: now}
+		*l = lane{number: o.drawLane(), changed: now}
 	case !p.offer && hot:
 		l.helper, l.answered, l.left = from, now, timer.Later(l.left, p.left)
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/load"
-	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/trust"
 )
 
@@ -75,9 +74,10 @@ func (o *Outbox) offerUnlisted(p *parcel) {
 	}
 }
 
+// relayOffer sends an offer by the relays. It takes any lane, or a hot leader would have to dial all who make one.
 func (o *Outbox) relayOffer(s *search, p *parcel) {
 	s.relayed, p.withheld = o.Env.Now, false
-	o.Relay.Send(p.errand.stream.Recipient, o.label(p), 0, func(*peer.Answer) {})
+	o.Relay.Post(p.errand.stream.Recipient, o.label(p), o.drawLane())
 }
 
 // probeGreeted follows the greeting of an offer that went by the relays. Those that were withheld take the same way.

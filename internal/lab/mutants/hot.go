@@ -25,7 +25,7 @@ func hotBugs() []mutant {
 		inPackage("core", "AHotSectionShares"), "not just its share",
 	}, {
 		"hot: a source keeps a lane that loses its parcels", "internal/outbox/lanes.go",
-		"1 + o.Env.Rand.IntN(peer.MaxLane)", "l.number",
+		"o.drawLane(), changed", "l.number, changed",
 		inPackage("core", "LeavesAHelper"), "the same helper",
 	}, {
 		"hot: a queue is taken for loss", "internal/outbox/retransmit.go",
@@ -39,6 +39,10 @@ func hotBugs() []mutant {
 		"hot: a parcel that is overtaken counts as queued", "internal/outbox/lanes.go",
 		" && l.left.Sub(left) < reordering", "",
 		inPackage("core", "IsOvertakenIsOffered"), "there were 0 offers",
+	}, {
+		"hot: a late helper loses its lanes", "internal/leader/crew.go",
+		"helperTimeouts = 4", "helperTimeouts = 0",
+		inPackage("core", "SlowToConfirm"), "other members",
 	}, {
 		"hot: any way will do", "internal/relay/next.go",
 		"tripStep = 20 * time.Millisecond", "tripStep = time.Hour",
