@@ -9,8 +9,8 @@ The figures are single runs on a busy machine, by `go test ./internal/table -run
 
 | With 8,192 sections | Before | Now | How |
 |---|---|---|---|
-| Pruning the archive | One turn of 1.5 to 3 s (calculated) | Steps of about 5 ms of CPU, 100 ms apart | A mark and sweep with a cursor. The roots are marked again before each step, since the node may have come to follow other sections. |
-| A newcomer's page of the table | 1,024 keys in a turn | 256 | It takes four times the round trips. |
+| Pruning the archive | One turn of 1.5 to 3 s (calculated) | Steps of about 5 ms of CPU, 100 ms apart. The longest took 38 ms, with its commit. | A mark and sweep with a cursor. The roots are marked again before each step, since the node may have come to follow other sections. |
+| A newcomer's page of the table | 1,024 keys in a turn | 256. The longest took 38 ms. | It takes four times the round trips. |
 | Looking for entries that are due | The whole table | About 1,000 entries, drawn by lot | |
 | Joining an entry to the table (2,048 sections) | 113 to 200 µs | 56 to 72 µs | One update of the tree for a whole certificate. |
 | Admitting a key that is two links on, at each member | 100 to 300 µs for nearly every message | That, once for each key and handover | It was remembered for 10 s, which is enough only in a small network. |

@@ -38,8 +38,8 @@ func TestMessagesCrossLongPathsWithUnderAThirdOfEverySectionHostile(t *testing.T
 	for kind, things := range map[attack.Kind][]string{
 		attack.Silent:     {"packets dropped", "proposals ignored"},
 		attack.BlackHole:  {"packets acknowledged and dropped", "false confirmations", "false greetings", "offers swallowed", "floods of answers", "spoilt copies"},
-		attack.Forge:      {"receipts to relays", "parcels altered", "proofs"},
-		attack.OldKeyFork: {"receipts to relays", "endless pages", "heard itself reported"},
+		attack.Forge:      {"receipts to sources", "parcels altered", "proofs"},
+		attack.OldKeyFork: {"receipts to sources", "endless pages", "heard itself reported"},
 	} {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
@@ -126,9 +126,9 @@ func TestNothingForgedByExactlyAThirdIsAccepted(t *testing.T) {
 	result := w.Result()
 	check(t, result)
 	t.Logf("%+v", result.Figures)
-	fired(t, result, attack.Forge, "parcels", "parcels altered", "proposals declined", "receipts to members", "receipts to relays",
+	fired(t, result, attack.Forge, "parcels", "parcels altered", "proposals declined", "receipts to members", "receipts to sources",
 		"receipts to clients", "mail to clients", "mail altered", "proofs", "proofs to clients", "links", "vouches", "replays",
-		"forwarded calls", "answers to forwarded calls", "receipts to sources", "receipts for certificates", "parcels answered",
+		"forwarded calls", "answers to forwarded calls", "receipts for certificates", "parcels answered",
 		"forwarded calls altered", "certificates altered", "acceptances altered", "receipts altered", "deliveries altered")
 	if result.Receipts == 0 || result.Reads == 0 || result.Handovers == 0 {
 		t.Error("the network did no real work")
