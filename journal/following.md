@@ -40,3 +40,4 @@ The lab's workloads could leak a live key, and now leak the last that has expire
 - **A prover cannot always know that links will do.** The receiver may know of a fork, or its clock may be ahead. Its second question names the key as a tip, and so gets the trail. That also serves clients which do not follow.
 - **A member that holds a key without its chain cannot tell whether its client needs a trail** until it has fetched the history. At first it then answered without one, so a relay that cut trails made clients fail.
 - **Two tests of captured sections passed for no reason.** Their attackers had put trails on parcels, and the first new way of handing them over was dropped unread. Only the tests that demand that somebody *is* misled showed it.
+- **A member that had just been seated became the leader, and handed everybody a link that only it had lacked.** That failed the simulator's check of P5. It now passes on no link that is older than its seat, so fellows that lack one must ask.

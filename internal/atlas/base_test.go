@@ -177,3 +177,20 @@ func TestAClientThatStartedIsNotSentAPledgeThatItHolds(t *testing.T) {
 		t.Errorf("the client is at %v", client.Head(home).Ref)
 	}
 }
+
+func TestANewMemberPassesOnNoLinkFromBeforeItHadItsSeat(t *testing.T) {
+	b := fourSections()
+	later := b.Branch()
+	later.Advance(time.Minute)
+	later.Renew(later.At("11"))
+	distant := later.Last()
+	later.Advance(time.Minute)
+	roster := later.Change(later.At("00")).Roster
+	for self, want := range map[quorum.PublicKey]int{roster[0]: 1, roster[len(roster)-1]: 0} {
+		a := open(t, b, self, later.Now)
+		a.Learn(&chain.Proof{Links: []chain.Link{later.Last()}})
+		if got := len(a.Arrived([]chain.Link{distant}).Links); got != want {
+			t.Errorf("seat %d passes on %d links, want %d", roster.Seat(self), got, want)
+		}
+	}
+}

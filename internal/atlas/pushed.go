@@ -2,6 +2,7 @@ package atlas
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
@@ -46,9 +47,24 @@ func (a *Atlas) Arrived(links []chain.Link) *chain.Proof {
 	accepted, _ := a.Sift(links)
 	for _, link := range accepted {
 		same := func(other chain.Link) bool { return other.Parent == link.Parent }
-		if own, ok := a.Successor(link.Parent); ok && !slices.ContainsFunc(held, same) {
+		if own, ok := a.Successor(link.Parent); ok && !slices.ContainsFunc(held, same) && a.memberSince(link.Birth) {
 			proof.Links, held = append(proof.Links, *own), append(held, link)
 		}
 	}
 	return proof
+}
+
+// memberSince reports whether the node has had its seat since some time. Only members are handed
+// links, so a link from before then may be news to this node alone. Fellows that lack it too will ask.
+func (a *Atlas) memberSince(at time.Time) bool {
+	seats := func(key chain.Trusted) bool { return key.Roster.Has(a.env.Self.Key) }
+	for key := a.own.Trusted; key.Birth.After(at); {
+		parents, _ := a.Parents(key.Key)
+		i := slices.IndexFunc(parents, seats)
+		if i < 0 {
+			return false
+		}
+		key = parents[i]
+	}
+	return true
 }
