@@ -53,6 +53,10 @@ looks like, though no log was kept to prove it. Three causes were found by readi
 - **The final snapshot stopped the copy of the first,** from which it is described. A distant member then went down the
   tree again, one round trip for each level, which was 1.2 of the 2 s before the seal.
 
+`Report` had a cause of its own. After a failed leader, each calm member fetched every report in case it led. On real
+processes a handover at the end of a partition spent 5.3 s in `Report`. Now only the next third of the leaders do, which
+by count is 10 members of 25. The frames of a calm handover were not cut: the `Level` and the mark from each to each stay.
+
 With four sections of 35 and one leave in a span of 10 s, the simulator's p99 was 1.1 to 1.5 s over nine handovers. With
 these changes, and with links taken on their certificates, it was 0.6 to 1.1 s over four. The second change is probably
 most of that, since the pause itself stayed at 0.4 to 0.7 s: four round trips to the agreement's leader.
@@ -73,6 +77,8 @@ below 20 seats, but the odds of a hostile third are worked out for 20. Or nodes 
 
 **Not done.** Parcels that wait at a member of the section that yielded are dropped with its seat, and come again by
 offers, 0.6 to 4 s after the absorption. Requests for a place in the sibling are up to 400 frames a second.
+And all that the asker takes while its sibling copies its root is copied after the yield, while its mail waits. In the real
+run that was 20 s of mail, and the spans with a merge had a p99 of 5 to 10 s.
 
 ## Hostile leaders
 

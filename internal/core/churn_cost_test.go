@@ -160,3 +160,25 @@ func TestAMemberSaysUnaskedThatItNowHoldsTheSiblingsMail(t *testing.T) {
 		t.Errorf("its Readies named %v", said)
 	}
 }
+
+func TestAfterAFailedLeaderOnlyTheNextThirdGatherReports(t *testing.T) {
+	t.Parallel()
+	const size = 25
+	w := newFullSection(t, size)
+	w.run(2 * time.Second)
+	before, asked := w.status(w.nodes[0]).Ref, map[quorum.PublicKey]bool{}
+	var first *node
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		if first == nil && is[*peer.Close](m) {
+			first = from
+		}
+		if is[*peer.Report](m) {
+			asked[to] = true
+		}
+		return !is[*peer.Report](m) || to != first.Key
+	}
+	w.turn(w.nodes[size-1], core.Leave{})
+	if w.run(10 * time.Second); w.status(w.nodes[0]).Ref == before || len(asked) > size/3+3 {
+		t.Errorf("%d members were sent reports, and the key is %v", len(asked), w.status(w.nodes[0]).Ref)
+	}
+}
