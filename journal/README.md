@@ -94,6 +94,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [The gateway, receipt files and honest health](gateway.md)
 - [The gateway's log of keys](gateway-keys.md)
 - [A gateway for services](gateway-services.md)
+- [Two applications from the guide alone](from-the-guide.md)
 - [The speed of each interface](interfaces.md)
 - [Envelopes, whole files and answers](files.md)
 - [Clients on slow lines, and behind firewalls](slow-lines.md)

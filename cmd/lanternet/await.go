@@ -95,6 +95,9 @@ func (w *waiting) wait(ctx context.Context, confirmation bool) error {
 	letter, err := w.answer(ctx, c, kept, confirmation)
 	switch {
 	case err != nil:
+		if errors.Is(err, context.DeadlineExceeded) {
+			err = fmt.Errorf("none came within %v", w.timeout)
+		}
 		err = fmt.Errorf("the message was delivered, but has no %s yet: %w", kindOfAnswer(confirmation), err)
 		return fail(exitPending, err, "do not send it again; `%s` goes on waiting", w.command(confirmation))
 	case confirmation:

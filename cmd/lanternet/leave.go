@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,6 +26,9 @@ as soon as it can, unless it is restarted. It is 6 if the node is not running.`
 const anchorHasLeft = "it is an anchor, so keep its directory until `lanternet network revise` has replaced it: " +
 	"while too few anchors run, no new client can start and no node can join"
 
+const formerAnchorHasLeft = "it is no longer an anchor: its directory may go once " +
+	"`lanternet network stamps` exits with 0"
+
 // leavePoll is how often leave reads the node's answer.
 const leavePoll = 50 * time.Millisecond
 
@@ -38,13 +42,14 @@ func (a *app) leaveCommand() *cobra.Command {
 				return err
 			}
 			result := map[string]bool{"left": true}
-			if _, err := os.Stat(node.Dir(dir).AnchorFile()); err == nil {
+			advice := anchorAdvice(node.Dir(dir))
+			if advice != "" {
 				result["anchor"] = true
 			}
 			return a.print(result, func(w io.Writer) {
 				fmt.Fprintln(w, "the node has left the network; if it is started again, it joins again")
-				if result["anchor"] {
-					fmt.Fprintln(w, anchorHasLeft)
+				if advice != "" {
+					fmt.Fprintln(w, advice)
 				}
 			})
 		},
@@ -52,6 +57,19 @@ func (a *app) leaveCommand() *cobra.Command {
 	dirFlag(cmd, &dir)
 	cmd.Flags().DurationVar(&timeout, "timeout", 5*time.Minute, "how long to wait for the node to leave")
 	return cmd
+}
+
+// anchorAdvice says for how long a directory with an anchor's key is needed. It is empty for any other.
+func anchorAdvice(dir node.Dir) string {
+	if _, err := os.Stat(dir.AnchorFile()); err != nil {
+		return ""
+	}
+	signer, keyErr := node.ReadKey(dir.AnchorFile())
+	network, err := dir.Network()
+	if keyErr != nil || err != nil || slices.Contains(network.Latest().Signers(), signer.Public()) {
+		return anchorHasLeft
+	}
+	return formerAnchorHasLeft
 }
 
 // leave returns nil once a node has left. Meanwhile it shows what keeps the node.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/client"
@@ -166,4 +167,14 @@ func (s *sendRun) writeOldestReceipt(ctx context.Context, c *client.Client) erro
 		s.progress("writing the oldest of %s; run this again for the next", count(more+1, "receipt"))
 	}
 	return s.writeReceipt(ctx, c, path)
+}
+
+// reportUnwritten tells of receipts that earlier runs asked for. They can be stamped only while their keys live.
+func (s *sendRun) reportUnwritten() {
+	all, _ := s.owed.list() // this run's own work is done, so it does not fail here
+	kept := slices.DeleteFunc(all, func(r *owedReceipt) bool { return r.Dossier == nil })
+	if len(kept) > 0 {
+		const text = "%s from before must be written soon, to get a stamp: `lanternet send --resume --as %s --receipt FILE`"
+		s.progress(text, count(len(kept), "receipt"), s.as)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -75,7 +76,7 @@ func (a *app) stampCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
-		return h.stamp(ctx, paths)
+		return h.stamp(ctx, withoutNetworkFiles(paths))
 	}
 	return cmd
 }
@@ -96,6 +97,18 @@ func readReceipt(network *chain.Network, path string) (*client.Dossier, error) {
 		return nil, fail(exitInvalid, fmt.Errorf("%s: %w", path, err), "no file was changed")
 	}
 	return dossier, nil
+}
+
+// withoutNetworkFiles leaves out the network files that an archive keeps beside its receipts, unless it has no others.
+func withoutNetworkFiles(paths []string) []string {
+	others := slices.DeleteFunc(slices.Clone(paths), func(path string) bool {
+		_, err := node.ReadNetwork(path)
+		return err == nil
+	})
+	if len(others) == 0 {
+		return paths
+	}
+	return others
 }
 
 func (h *home) stamp(ctx context.Context, paths []string) error {

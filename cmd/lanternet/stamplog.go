@@ -33,6 +33,8 @@ type anchorLog struct {
 	Stamps   int64  `json:"stamps"`
 	State    string `json:"state"`
 	Done     bool   `json:"done"`
+
+	newer bool // the anchor has a later revision than the network file
 }
 
 func (a *app) networkStampsCommand() *cobra.Command {
@@ -67,12 +69,23 @@ func (a *app) networkStampsCommand() *cobra.Command {
 				fmt.Fprintf(w, "%s: %s\n", log.Endpoint, log.State)
 			}
 		})
-		if err == nil && slices.ContainsFunc(logs, func(log anchorLog) bool { return !log.Done }) {
-			return fail(exitUnhealthy, errors.New("not every anchor has every log"), "keep all running, and ask again")
+		if err != nil {
+			return err
 		}
-		return err
+		return logsVerdict(logs)
 	}
 	return cmd
+}
+
+func logsVerdict(logs []anchorLog) error {
+	switch {
+	case slices.ContainsFunc(logs, func(log anchorLog) bool { return log.newer }):
+		return fail(exitUnhealthy, errors.New("this network file is out of date"),
+			"give --network the network.json of a running node")
+	case slices.ContainsFunc(logs, func(log anchorLog) bool { return !log.Done }):
+		return fail(exitUnhealthy, errors.New("not every anchor has every log"), "keep all running, and ask again")
+	}
+	return nil
 }
 
 func describeLog(network *chain.Network, reports stamplog.Reports, anchor chain.Anchor) anchorLog {
@@ -82,7 +95,7 @@ func describeLog(network *chain.Network, reports stamplog.Reports, anchor chain.
 		log.State, log.Done = "does not answer", log.Former
 		return log
 	}
-	log.Stamps = r.Head.Size
+	log.Stamps, log.newer = r.Head.Size, r.Revision > terms.Number
 	switch uncopied := reports.Uncopied(r); {
 	case r.Revision != terms.Number:
 		log.State = fmt.Sprintf("has revision %d, and this network file has %d", r.Revision, terms.Number)

@@ -61,6 +61,7 @@ func TestVerifyNamesTheRealMistake(t *testing.T) {
 	foreign := &client.Dossier{Network: quorum.Hash{1}, Receipt: receipt, Opening: &client.Opening{}}
 	for want, file := range map[string][]byte{
 		"from another network": foreign.File(),
+		"is neither a receipt": network.File(),
 		"neither a receipt":    []byte(`{"error":"no message has this key"}`),
 	} {
 		if _, err := examine(network, file, claim{to: &to, payloadFile: "invoice"}, time.Now()); err == nil || !strings.Contains(err.Error(), want) {

@@ -18,7 +18,15 @@ log = logging.getLogger(__name__)
 
 Letter = TypedDict(
     "Letter",
-    {"id": str, "from": str, "text": NotRequired[str], "answers": NotRequired[str], "lapsed": NotRequired[bool]},
+    {
+        "id": str,
+        "from": str,
+        "stream": str,
+        "number": int,
+        "text": NotRequired[str],
+        "answers": NotRequired[str],
+        "lapsed": NotRequired[bool],
+    },
 )
 
 

@@ -1,7 +1,9 @@
 """What runs on one device: it reports now and then, and answers commands. It needs no disk."""
 
+import itertools
 import json
 import os
+import secrets
 import time
 
 from api import Gateway
@@ -9,9 +11,10 @@ from api import Gateway
 
 def report(gateway: Gateway, service: str, every: float) -> None:
     """Reports at once, and then every so many seconds."""
-    while True:
+    run = secrets.token_hex(8)  # so that a device that restarts uses no key again
+    for number in itertools.count(1):
         now = int(time.time())
-        key = f"report-{now}"  # keys that count up take least room once they are deleted
+        key = f"report-{run}-{number}"  # deleted keys that do not count up by one would fill the gateway's log
         gateway.send([{"key": key, "to": service, "text": json.dumps({"time": now, "load": os.getloadavg()[0]})}])
         gateway.forget(key)
         time.sleep(every)
@@ -23,7 +26,7 @@ def answer(gateway: Gateway, service: str) -> None:
         if letter["from"] != service:  # anyone can write to a device
             continue
         text = "too late" if letter.get("lapsed") else obey(letter.get("text", ""))
-        key = f"answer-{letter['id']}"
+        key = f"answer-{letter['stream']}-{letter['number']}"
         gateway.send([{"key": key, "to": service, "text": text, "answers": letter["id"]}])
         gateway.forget(key)
 

@@ -35,7 +35,8 @@ func readEnvelope(query url.Values) (e *mail.Envelope, err error) {
 		return nil, badRequest("answers is not the ID of a letter, which has 64 hexadecimal digits")
 	}
 	if query.Has("deadline") && e.Deadline.UnmarshalText([]byte(query.Get("deadline"))) != nil {
-		return nil, badRequest("deadline is %q, and not a time such as 2027-01-08T17:00:00Z", query.Get("deadline"))
+		const text = "deadline is %q, and not a time such as 2027-01-08T17:00:00Z; in a URL, write + as %%2B"
+		return nil, badRequest(text, query.Get("deadline"))
 	}
 	if e.Confirm, err = strconv.ParseBool(query.Get("confirm")); err != nil && query.Has("confirm") {
 		return nil, badRequest("confirm is %q, and neither true nor false", query.Get("confirm"))

@@ -45,6 +45,7 @@ func TestNoPartOfARequestIsIgnored(t *testing.T) {
 		{"POST", send + "&ttl=60", "", nil, 400, `no parameter \"ttl\": it takes to, wait, type`},
 		{"POST", send + "&answers=17", "", nil, 400, "not the ID of a letter"},
 		{"POST", send + "&deadline=5m", "", nil, 400, "not a time"},
+		{"POST", send + "&deadline=2030-01-01T00:00:00+00:00", "", nil, 400, "write + as %2B"},
 		{"POST", send + "&confirm=", "", nil, 400, "neither true nor false"},
 		{"POST", send + "&name=%ff", "", nil, 400, "bytes of UTF-8"},
 		{"POST", send + "&ttl=%zz", "", nil, 400, "query is malformed"},

@@ -153,7 +153,8 @@ func receiptOutlastsATimeout(l *live) {
 	if code != exitPending && code != exitSaved {
 		l.Fatalf("send exited with %d: %s", code, said)
 	}
-	l.lanternet(0, "", "send", "bob", "later")
+	_, said = l.lanternet(0, "", "send", "bob", "later")
+	l.contains(said, "1 receipt from before must be written")
 	l.lanternet(0, "", "send", "--resume", "--receipt", "receipt.json")
 	l.lanternet(0, "", "verify", "receipt.json", "--to", "bob", "--payload", "invoice")
 	l.lanternet(1, "", "send", "--resume", "--receipt", "another.json")

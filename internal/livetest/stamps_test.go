@@ -137,7 +137,7 @@ func TestAReceiptOutlastsEveryKeyAndAnchor(t *testing.T) {
 
 	files := []string{"first.json", "mended.json", "second.json", "after-the-draft.json"}
 	l.contains(verify(9, "first.json", revised), "lanternet stamp first.json")
-	l.word(append([]string{"stamp", revised}, files...)...)
+	l.word(append([]string{"stamp", revised, "founding.json"}, files...)...)
 	l.download(gateway.url.Load().(string)+"/v1/messages/invoice/receipt", "gateway.json")
 	for _, file := range append(files, "gateway.json") {
 		l.contains(verify(0, file, founding), "proof for good")
