@@ -115,6 +115,9 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Attempts to collapse the network once it had budgets](collapse-attempts.md)
 - [Figures of earlier builds](earlier-figures.md)
 - [Budgets for retries](budgets.md)
+- [What a partition costs](dark-sections.md)
+- [A hot section's crew](hot-section.md)
+- [The choice of hops](long-paths.md)
 - [The stand-in on 25 machines](stand-in-25.md)
 - [A waiting client backs off on a signed word](busy-word.md)
 - [Attackers, and what they broke](attackers.md)

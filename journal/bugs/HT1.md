@@ -1,0 +1,16 @@
+# HT1. A hot section is slow under a hostile leader, and stops for a handover
+
+State: open.
+
+**Found by.** The developer of [the crew](../hot-section.md), in three runs of the simulator at 4,000 messages a second from 252 sections.
+
+**How it showed.** When a black hole took the lead, about 3,200 messages a second arrived, with a p99 of 6 to 8 s. It was barred after 20 s, and retries were still as many 10 s later, when the run was cut.
+In another run the section changed its key after 60,000 messages, and next to nothing arrived for about 5 s, until that run was cut.
+
+**Cause.** Only the leader names the crew, so behind a hostile one all mail goes by offers. Why the bar did not help was not traced: the next leader may have been hostile too. A handover's work grows with the mail since the last.
+
+**Fix.** None. The crew no longer shrinks around a handover, whose gain was not measured.
+
+**Test.** `make build`, then `bin/lanternet-lab sim speed/sections/hostile.json --prices speed/sections/prices.json --until 41s`. When a black hole leads differs from build to build.
+
+**Known issue.** A section that takes thousands of messages a second falls behind while a hostile member leads it, with receipts after 6 to 13 s, and its mail stops for 5 s or more when it changes its key.

@@ -1,0 +1,35 @@
+# The choice of hops
+
+**Decision.** A parcel takes the nearest hop among the neighbours that leave as many bits to correct. It still crosses the sections. Questions about keys keep the fixed order.
+
+## A model first
+
+4,096 sections of 25 on the twelve regions of `world.json`, with no CPU or batches, and no connection yet between the two ends. These are p99, in ms.
+
+| Sections on the path | 3 | 7 | 13 |
+|---|---|---|---|
+| The first bit first | 834 | 965 | 1,112 |
+| **The nearest leader among the ways** | 839 | 871 | 917 |
+| The nearest member of the next section | 832 | 871 | 889 |
+| The nearest leader, and the certificate by the relays too | 679 | 707 | 765 |
+| The first bit first, with four times the weight on landmarks | 718 | 799 | 846 |
+
+Nearest members would all need connections and round trips to every neighbour, and would share no frames. Heavier landmarks let one badly placed leader draw the rest, and this was one lucky seed.
+
+## The simulator
+
+Each figure is one run, at p99 once the leaders had settled.
+
+| | Before | After |
+|---|---|---|
+| `regions.json`: 252 sections, up to 9 on the path, and one stranger kept, so that most pairs need a handshake | 959 ms | 903 ms |
+| Its paths of 9 alone | 968 ms | 885 ms |
+| `lopsided.json --lopsided 12`: one path of 13, whose ends stay connected | 619 ms | 613 ms |
+
+The files are in `speed/sections`. At 72519589 the first row was 912 ms, and three more seeds of the last were 755 to 868 ms. Paths grew by under 1%.
+**Paths of 13 between strangers were not simulated,** since that takes 120,000 nodes. The model adds about 30 ms to those of 9.
+
+## The handshake between the two ends stays
+
+The certificate and the receipt could go by the relays. At 2,000 sections that trades a handshake for about 2.5 more frames, and saves about 1 ms a message (calculated).
+But the greeting says which links the destination lacks, so every pair that has not met since a handover would still need it. It was not built. [Datagrams](direct.md) lost before.
