@@ -150,4 +150,10 @@ func TestLiarsHaveNoStreamGivenUp(t *testing.T) {
 			t.Errorf("%s: %d members vote, want %d", c.what, votes, c.votes)
 		}
 	}
+	for _, n := range near {
+		core.Suspect(n.machine, s.stream)
+	}
+	if votes := w.votesAmong(near, released(1)); votes > 0 {
+		t.Errorf("%d members vouch for a receipt that may be forged", votes)
+	}
 }
