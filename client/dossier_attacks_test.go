@@ -96,7 +96,7 @@ func TestEvidenceAndReceiptsOfOldKeysCanBeSaved(t *testing.T) {
 				c := w.connected(client.Config{Secret: alice()})
 				delivery, old := w.delivered(w.send(c, "hello"), time.Minute), w.chain.At("11")
 				rival := w.chain.Branch()
-				rival.Change(old)
+				w.changeOn(rival, old)
 				w.grow(func(b *chaintest.Builder) {
 					for range since {
 						b.Renew(b.At("11"))

@@ -32,7 +32,7 @@ func TestADossierNeedsOnlyTheNetworkFile(t *testing.T) {
 		c := w.open(client.Config{Secret: alice()})
 		delivery, signer := w.delivered(w.send(c, "hello"), time.Minute), w.chain.At("11")
 		rival := w.chain.Branch()
-		fake := rival.Change(signer)
+		fake := w.changeOn(rival, signer)
 		w.grow(func(b *chaintest.Builder) {
 			for range chain.PageLinks + 1 {
 				b.Renew(b.At("11"))

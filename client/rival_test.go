@@ -10,6 +10,12 @@ import (
 	"github.com/lanternet/lanternet/internal/call"
 )
 
+// changeOn gives a key a successor on a branch. That takes the world's lock, since a branch shares the chain's maps.
+func (w *world) changeOn(branch *chaintest.Builder, key chain.Trusted) (next chain.Trusted) {
+	w.do(func() { next = branch.Change(key) })
+	return next
+}
+
 // The liars hold the whole quorum of the very key that the client has last seen.
 func TestAReceiptOnABranchFromAnExpiredKeyCostsOnlyTime(t *testing.T) {
 	inWorld(t, func(w *world) {
@@ -22,7 +28,7 @@ func TestAReceiptOnABranchFromAnExpiredKeyCostsOnlyTime(t *testing.T) {
 		}
 		time.Sleep(2 * time.Minute) // for it to follow its own section
 		rival.Now = time.Now()
-		fake, lies := rival.Change(rival.At("11")), 0
+		fake, lies := w.changeOn(rival, rival.At("11")), 0
 		lying := altering(func(e call.Delivered) call.Event {
 			w.do(func() { e.Attestation, lies = w.attest(fake, seats, e.Attestation.Claim), lies+1 })
 			e.Proof = chain.Proof{Links: []chain.Link{rival.Last()}}

@@ -35,6 +35,10 @@ It failed in 3 of 2,000 runs under the race detector, and in none of 5,000 with 
 "One node cannot crowd the survivors out of a salvage" failed in 1 of 3 runs on busy cores. The fake clock moved on after five turns of the event loop, while Web Crypto checked a signature in another thread.
 With 8 ms added to each such call, 4 of that file's 11 tests failed. The clock now waits for those calls (`test/settle.ts`), and all pass with that delay.
 
+## A rival branch in the client's tests
+
+The race detector caught a test that extended a branch of the chain without its world's lock. A branch shares maps with the chain, which the fake nodes read. Two other tests did the same, and all three now take the lock.
+
 ## Found by reading
 
 | Test | Race | Change |
