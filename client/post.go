@@ -189,7 +189,7 @@ func (p *post) begin(o *outgoing) {
 
 func (p *post) adopt(part *Sending) *Sending {
 	s := p.sending
-	part.post, part.queuedAt = p, time.Now()
+	part.post = p
 	s.current, s.digest = part.current, part.digest
 	if p.parts() == 1 {
 		s.Message, s.Position = part.Message, part.Position
@@ -209,7 +209,7 @@ func (p *post) ended(o *outgoing, part *Sending) bool {
 		p.settle(&part.current.Message)
 	}
 	if part.err == nil && part != p.sending {
-		p.partDelivered(time.Since(part.queuedAt))
+		p.delivered++
 		return false
 	}
 	p.end(o, part.err)

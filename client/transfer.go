@@ -14,32 +14,10 @@ import (
 // the receipt of the last proves all. That stream may be a restored one, which takes nothing else: every copy of the
 // directory signs the same bytes for each part.
 
-const (
-	// maxParts bounds a file's parts that have no receipt, to half of mail.WindowBytes.
-	maxParts = 32
-	// A part that takes over queueing times as long as the quickest has waited in a queue, and so has other mail.
-	queueing = 1.5
-)
-
-// transfer is how far a file has come, and how fast it may go.
+// transfer is how far a file has come.
 type transfer struct {
 	delivered int  // parts
 	released  bool // Config.Hold keeps the parts back no longer
-	window    float64
-	quickest  time.Duration
-}
-
-// partDelivered widens the window by a part in each round trip without queueing, and halves it in each with.
-func (t *transfer) partDelivered(took time.Duration) {
-	t.delivered++
-	if t.quickest == 0 || took < t.quickest {
-		t.quickest = took
-	}
-	if float64(took) <= queueing*float64(t.quickest) {
-		t.window = min(t.window+1/t.window, maxParts)
-	} else {
-		t.window = max(t.window-0.5, 1)
-	}
 }
 
 // Progress returns how many bytes of a letter of Client.Post have a receipt, and how many it has.
@@ -57,9 +35,9 @@ func (s *Sending) Progress() (delivered, size int64) {
 	return int64(s.post.delivered) * mail.PartSize, size
 }
 
-// startTransfer gives the file its stream until it ends. The window starts at one part, so only the first can move.
+// startTransfer gives the file its stream until it ends. Its first part goes alone, so only that can move.
 func (p *post) startTransfer(o *outgoing) {
-	o.file, p.window, p.released = p, 1, !p.c.config.Hold
+	o.file, p.released = p, !p.c.config.Hold
 	p.c.transfers.Go(func() {
 		if p.feed(o) && p.c.sync() == nil {
 			p.removeCopy()
@@ -89,30 +67,40 @@ func (p *post) queued(o *outgoing) int { return int(o.stream.Count() + 1 - p.fir
 // feed queues the parts after the first. It reports whether the file has ended, and else the client has.
 func (p *post) feed(o *outgoing) (ended bool) {
 	c := p.c
+	pace := newPace()
+	var since time.Time // when the last burst set out
 	for {
 		c.driver.mu.Lock()
 		ended, next, change := o.file != p, p.queued(o), o.room.next()
-		due := p.released && next < min(p.delivered+int(p.window), p.parts())
+		due := p.released && next <= p.delivered && next < p.parts()
 		c.driver.mu.Unlock()
 		switch {
 		case ended || c.ctx.Err() != nil:
 			return ended
 		case due:
-			p.queueNext(o, next)
+			if !since.IsZero() {
+				pace.burstTook(time.Since(since))
+			}
+			p.queueBurst(o, next, min(next+pace.window, p.parts()))
+			since = time.Now()
 		default:
 			_ = c.await(c.ctx, change) // the next round sees that the client has ended
 		}
 	}
 }
 
-func (p *post) queueNext(o *outgoing, index int) {
+// queueBurst signs some parts, and lets them go together.
+func (p *post) queueBurst(o *outgoing, from, to int) {
 	c := p.c
-	d, err := p.draft(index)
-	if err != nil {
-		c.halt(fmt.Errorf("reading the copy of a file that is being sent: %w", err))
-		return
+	var err error
+	for index := from; index < to && err == nil; index++ {
+		d, unread := p.draft(index)
+		if unread != nil {
+			c.halt(fmt.Errorf("reading the copy of a file that is being sent: %w", unread))
+			return
+		}
+		_, err = o.append(c.ctx, d)
 	}
-	_, err = o.append(c.ctx, d)
 	c.driver.mu.Lock()
 	defer c.driver.mu.Unlock()
 	switch {

@@ -4,15 +4,12 @@ import { type Bulk, deletePieces } from "./bulk.js";
 import { Envelope, extentOf, partSize, partsOf, plaintextOf } from "./envelope.js";
 import { Place } from "./mail.js";
 import { type Delivery, NotSavedError, type Outbox, type SendOptions } from "./outbox.js";
+import { maxParts, Pace } from "./pace.js";
 import type { Section } from "./section.js";
 import { bool, type Decoded, encode, Hash, optional, struct, uint } from "./wire.js";
 
-/** A file has at most so many parts without a receipt. The store keeps its content in pieces of as many. */
-const maxParts = 32;
+/** The store keeps a file's content in pieces of as many parts as a burst may have. */
 const pieceSize = maxParts * partSize;
-
-/** A part that takes over so many times as long as the quickest has waited in a queue, and so has other mail. */
-const queueing = 1.5;
 
 /** A file that has not ended. Its first part follows `first`, and is known to be delivered once it is `settled`. */
 export const SavedFile = struct({
@@ -28,8 +25,6 @@ export class Transfer {
   /** Of its record. The names of its pieces start with it. */
   readonly name: string;
   private piece?: { number: number; data: Uint8Array };
-  private window = 1;
-  private quickest = Infinity;
 
   constructor(private readonly around: Section["around"], private readonly bulk: Bulk, readonly saved: SavedFile) {
     this.name = `file-${saved.salt.toString(16).padStart(16, "0")}`;
@@ -87,24 +82,23 @@ export class Transfer {
     saved.settled = true;
     await this.save();
     const first = saved.first!;
-    const sent: Promise<Delivery>[] = [];
-    for (let index = Math.max(from, 1); index < partsOf(envelope); index++) {
-      while (sent.length >= Math.floor(this.window)) await sent.shift();
-      const options = index === partsOf(envelope) - 1 ? { onAccepted } : {};
-      const [plaintext, since] = [await this.plaintext(index), performance.now()];
-      sent.push(outbox.send(to, plaintext, options, { salt, seed, follows: { first, index } }));
-      const delivered = () => (this.pace(performance.now() - since), onProgress?.(extentOf(envelope, index)[1]));
-      void sent.at(-1)!.then(delivered, () => {}); // a failure is thrown in its turn
+    const pace = new Pace();
+    for (let index = Math.max(from, 1); ; ) {
+      const texts: Uint8Array[] = [];
+      const count = Math.min(pace.window, partsOf(envelope) - index);
+      while (texts.length < count) texts.push(await this.plaintext(index + texts.length));
+      let since = 0;
+      const onSaved = () => void (since = performance.now());
+      const deliveries = await Promise.all(texts.map((text) => {
+        const options = index === partsOf(envelope) - 1 ? { onAccepted } : { onSaved };
+        return outbox.send(to, text, options, { salt, seed, follows: { first, index: index++ } });
+      }));
+      const [, delivered] = extentOf(envelope, index - 1);
+      if (onProgress) queueMicrotask(() => onProgress(delivered));
+      const opening = { after: first.position, seed, salt };
+      if (index === partsOf(envelope)) return { ...deliveries.at(-1)!, envelope, opening };
+      pace.burstTook(performance.now() - since);
     }
-    const delivery = (await Promise.all(sent)).at(-1)!;
-    return { ...delivery, envelope, opening: { after: first.position, seed, salt } };
-  }
-
-  /** Widens the window by a part in each round trip without queueing, and halves it in each with. */
-  private pace(took: number): void {
-    this.quickest = Math.min(this.quickest, took);
-    const step = took <= queueing * this.quickest ? 1 / this.window : -0.5;
-    this.window = Math.min(Math.max(this.window + step, 1), maxParts);
   }
 
   private async plaintext(index: number): Promise<Uint8Array> {

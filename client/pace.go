@@ -1,0 +1,44 @@
+package client
+
+import "time"
+
+// A file goes in bursts, each once the one before has its receipts. A burst of w parts takes b + w·c, where b is a
+// small message's time, and holds other mail up by w·c. If it takes at most 4/3 of a single part's time, w·c ≤ b.
+// Parts that overlapped would wait for each other's rounds, which cannot be told from a queue.
+
+const (
+	// maxParts bounds a burst, to half of mail.WindowBytes.
+	maxParts = 32
+	// After a slow burst, the next rest/w² have no more parts. The rest doubles each time, up to longestRest.
+	firstRest, longestRest = 8, 256
+)
+
+// pace says how many parts the next burst has.
+type pace struct {
+	window  int
+	single  time.Duration // a moving average, since receipts differ by a third anyway
+	rest    int           // zero until a burst has been slow
+	resting int           // bursts
+}
+
+// newPace begins with three single parts.
+func newPace() pace { return pace{window: 1, resting: 2} }
+
+func (p *pace) burstTook(took time.Duration) {
+	if p.single == 0 || 3*took < 2*p.single { // that was timed in a bad moment
+		p.single = took
+	} else if p.window == 1 {
+		p.single += (took - p.single) / 3
+	}
+	switch {
+	case p.window > 1 && 3*took > 4*p.single:
+		p.window, p.rest = p.window*2/3, min(max(2*p.rest, firstRest), longestRest)
+		p.resting = p.rest / (p.window * p.window)
+	case p.resting > 0:
+		p.resting--
+	case p.rest == 0:
+		p.window = min(p.window+(p.window+1)/2, maxParts)
+	default:
+		p.window = min(p.window+1, maxParts)
+	}
+}
